@@ -29,6 +29,8 @@ type peer struct {
 
 	// isSilent is set by a disconnect or an overdue probe, until the next message.
 	isSilent bool
+	// reconnectDeadline follows the last end of isSilent by the longest time that a failing dial and its backoff take.
+	reconnectDeadline time.Duration
 	// reportedUntil ends the suspicion that the node asked for itself.
 	reportedUntil time.Duration
 	// hintedUntil ends the suspicion that hintSource asked for.
@@ -120,7 +122,9 @@ func (p *peer) handleHint(target *peer) {
 func (p *peer) HandleMessage(_ eventloop.Connection, message wire.Message) {
 	s := p.session
 	stopTimer(&p.probeTimer)
-	p.isSilent = false
+	if p.isSilent {
+		p.isSilent, p.reconnectDeadline = false, s.loop.Now()+s.config.ProbeTimeout+s.config.MaxBackoff
+	}
 	switch message := message.(type) {
 	case *wire.Refusal:
 		p.disconnect(refusalError{message})

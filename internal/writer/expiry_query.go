@@ -2,6 +2,7 @@ package writer
 
 import (
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -11,7 +12,7 @@ import (
 )
 
 // queryExpiries ends the claims on those of keys, which share placement, whose last record a voter remembers as expired, or as a saved delete.
-// It calls done, never before it returns, once all voters have answered or a single key is decided, or after FenceTimeout.
+// It calls done, never before it returns, once all voters have answered or a single key is decided, or FenceTimeout after their reconnection is due.
 func (w *Writer) queryExpiries(placement *ring.Range, keys []string, done func()) {
 	d := w.dispatcher
 	queried := make([]wire.KeyGeneration, 0, len(keys))
@@ -32,33 +33,49 @@ func (w *Writer) queryExpiries(placement *ring.Range, keys []string, done func()
 			callback()
 		}
 	}
-	voters := d.listHistorySources(placement)
-	remainingCount := len(voters)
-	if remainingCount == 0 {
-		d.loop.Defer(finish)
-		return
-	}
-	timer := d.loop.After(d.config.FenceTimeout, finish)
-	for _, id := range voters {
-		d.sendRequest(id, func(requestID uint64) wire.Message {
-			return &wire.ReadExpiries{RequestID: requestID, Incarnation: d.session.GetRing().Incarnation, Keys: queried}
-		}, func(message wire.Message) {
-			var expired, deleted []wire.KeyGeneration
-			if reply, isReply := message.(*wire.ReadExpiriesReply); isReply {
-				expired, deleted = reply.Expired, reply.Deleted
-			}
-			for _, ended := range expired {
+	remainingCount, deadline := len(placement.Voters), max(d.loop.Now(), d.session.GetReconnectDeadline(placement.Voters))
+	timer := d.loop.After(deadline-d.loop.Now()+d.config.FenceTimeout, finish)
+	query := wire.ReadExpiries{Incarnation: d.session.GetRing().Incarnation, Keys: queried}
+	for _, id := range placement.Voters {
+		d.readExpiries(id, query, deadline, func(reply *wire.ReadExpiriesReply) {
+			for _, ended := range reply.Expired {
 				w.applyExpiry(ended)
 			}
-			for _, ended := range deleted {
+			for _, ended := range reply.Deleted {
 				w.applyDelete(ended)
 			}
-			if remainingCount--; remainingCount == 0 || len(keys) == 1 && len(expired)+len(deleted) > 0 {
+			if remainingCount--; remainingCount == 0 || len(keys) == 1 && len(reply.Expired)+len(reply.Deleted) > 0 {
 				timer.Stop()
 				finish()
 			}
 		})
 	}
+}
+
+// readExpiries calls done, never before it returns, with the reply of voter id to query, or with an empty one.
+// It waits until deadline for a suspected voter, since the voters reconnect at different times after a partition.
+func (d *Dispatcher) readExpiries(id ring.NodeID, query wire.ReadExpiries, deadline time.Duration, done func(*wire.ReadExpiriesReply)) {
+	retry := func() {
+		if d.loop.Now() < deadline && d.session.IsSuspected(id) {
+			d.loop.After(d.config.MaxRetryDelay, func() { d.readExpiries(id, query, deadline, done) })
+		} else {
+			d.loop.Defer(func() { done(&wire.ReadExpiriesReply{}) })
+		}
+	}
+	if d.session.IsSuspected(id) || d.session.GetFormatVersion(id) < wire.FormatVersion4 {
+		retry()
+		return
+	}
+	d.sendRequest(id, func(requestID uint64) wire.Message {
+		query.RequestID = requestID
+		return &query
+	}, func(message wire.Message) {
+		if reply, isReply := message.(*wire.ReadExpiriesReply); isReply {
+			done(reply)
+		} else {
+			retry()
+		}
+	})
 }
 
 // listHistorySources returns the responsive voters of placement that answer wire.ReadExpiries and wire.ReadHashedKeys.
