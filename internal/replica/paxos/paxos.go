@@ -83,6 +83,7 @@ type Voter struct {
 	reply                wire.WriteReply
 	recoveringKeys       map[string]bool
 	reservations         reservations
+	lastTagScan          tagScan
 	commits              commitState
 	expirer              expirer
 	stages               stageQueue

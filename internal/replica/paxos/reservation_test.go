@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -66,5 +67,63 @@ func TestRemainingTTLLimitsOnlyAReservationAgainstTheOwner(t *testing.T) {
 		table.reserveKey("k", holder, held, 0)
 		require.False(t, table.admitPrepare(plainPrepare, held, 99*time.Millisecond))
 		require.Equal(t, holder == keyAcquirer, table.admitPrepare(plainPrepare, held, 100*time.Millisecond))
+	}
+}
+
+// uniformSlot is a ttlSource that lists one record keyCount times, with half of its TTL remaining.
+type uniformSlot struct {
+	key      string
+	owner    record.Writer
+	ttl      time.Duration
+	keyCount int
+}
+
+func (s uniformSlot) ScanSlot(_ ring.Slot, _ string, visit func(string, record.State) bool) {
+	state := ownedState
+	state.Saved.Owner, state.Saved.Expiry.TTL = s.owner, s.ttl
+	for range s.keyCount {
+		if !visit(s.key, state) {
+			return
+		}
+	}
+}
+
+func (uniformSlot) GetRemainingTTL(_ string, expiry record.Expiry) time.Duration {
+	return expiry.TTL / 2
+}
+
+func TestTTLsOfTheOwnersTagLimitAReservation(t *testing.T) {
+	const ttl = 600 * time.Millisecond
+	var scan tagScan
+	for index, test := range []struct {
+		slot             uniformSlot
+		isGrouped        bool
+		ownTTL, expected time.Duration
+	}{
+		{uniformSlot{"{a}2", keyOwner, ttl, 1}, false, 0, ttl / 6},
+		{uniformSlot{"{a}2", keyOwner, ttl, 1}, true, time.Hour, ttl / 6},
+		{uniformSlot{"{a}2", keyOwner, ttl, 1}, true, ttl / 4, ttl / 12},
+		{uniformSlot{"{b}2", keyOwner, ttl, 1}, true, 0, reservationDuration},
+		{uniformSlot{"{a}2", keyAcquirer, ttl, 1}, true, 0, reservationDuration},
+		{uniformSlot{"{a}2", keyOwner, 0, maxTagScanCount}, true, 0, reservationDuration},
+		{uniformSlot{"{a}2", keyOwner, 0, 2 * maxTagScanCount}, true, 0, 0},
+		{uniformSlot{"{a}2", keyOwner, 0, 2 * maxTagScanCount}, false, 0, reservationDuration},
+	} {
+		table, held, now := reservations{}, ownedState, time.Duration(index)*tagScanLifetime
+		held.Saved.Grouped, held.Saved.Expiry.TTL = test.isGrouped, test.ownTTL
+		table.reserveKey("{a}1", keyAcquirer, scan.applyTagTTL(test.slot, "{a}1", held, now), now)
+		require.Equal(t, test.expected, table["{a}1"].until-now, "case %d", index)
+		require.LessOrEqual(t, scan.visitedCount, maxTagScanCount+1)
+	}
+}
+
+func TestTagScanIsSharedOnlyWithinATagAndAnOwner(t *testing.T) {
+	slot, otherState := uniformSlot{"{a}2", keyOwner, 2 * time.Second, 1}, ownedState
+	otherState.Saved.Owner = keyAcquirer
+	for previousKey, previousState := range map[string]record.State{"{b}1": ownedState, "{a}3": otherState} {
+		var scan tagScan
+		scan.applyTagTTL(slot, previousKey, previousState, 0)
+		require.Equal(t, time.Second, scan.applyTagTTL(slot, "{a}1", ownedState, 0).Saved.Expiry.TTL)
+		require.Equal(t, time.Second, scan.applyTagTTL(uniformSlot{}, "{a}4", ownedState, 1).Saved.Expiry.TTL)
 	}
 }

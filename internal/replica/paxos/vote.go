@@ -134,7 +134,8 @@ func (v *Voter) voteOnPromise(vote unsyncedVote, state *rangeState, received *wi
 		return
 	}
 	if received.HasPriority() {
-		v.reservations.reserveKey(strings.Clone(key), received.Proposer, v.getStateWithRemainingTTL(key), v.loop.Now())
+		limited := v.lastTagScan.applyTagTTL(v.store, key, v.getStateWithRemainingTTL(key), v.loop.Now())
+		v.reservations.reserveKey(strings.Clone(key), received.Proposer, limited, v.loop.Now())
 	}
 	if v.store.AppendPromiseAt(handle, key, received.Promise); received.PreviousID != 0 {
 		v.findOrCreateInbox(state, vote.channel.peer.ID, originLogEpoch).extendRun(received.PreviousID, received.ID, v.lastTick)

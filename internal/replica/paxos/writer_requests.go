@@ -197,13 +197,13 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 		}
 		if request.IsReadOnly && !isAfterBarrier {
 			// A read with priority announces a phase 1 at another origin.
-			v.reservations.admitPrepare(request, held, v.loop.Now())
+			v.admitPrepare(request, held)
 		}
 		if request.IsReadOnly || !canPrepare(request, held, isAfterBarrier) {
 			reply.Newest = held.Saved
 			return true
 		}
-		if !v.reservations.admitPrepare(request, held, v.loop.Now()) {
+		if !v.admitPrepare(request, held) {
 			reply.Status = wire.StatusPreempted
 			connection.Send(reply)
 			return false

@@ -125,3 +125,28 @@ func TestPreemptedCommitKeepsItsReservations(t *testing.T) {
 		require.Less(c.t, owner.lastSaveTime, reservedAt+50*millisecond)
 	})
 }
+
+func TestAbandonedReservationLetsNoOtherMemberOfACommitExpire(t *testing.T) {
+	const ttl = 800 * millisecond
+	runContention(t, "2 keys", func(c contention) {
+		acquirer, owner, keys := c.startWriter("acquirer"), c.startWriter("owner"), listGroupKeys(2)
+		lastSaveTime, longestInterval := c.Now(), time.Duration(0)
+		var submitCommit func()
+		submitCommit = func() {
+			c.submitMembers(owner.writer, []writer.Operation{{Key: keys[0]}, {Key: keys[1], Timer: writer.Timer{TTL: ttl}}}, func(results []writer.Result) {
+				if results[0].Err == nil {
+					lastSaveTime, longestInterval = c.Now(), max(longestInterval, c.Now()-lastSaveTime)
+					owner.process.After(10*millisecond, submitCommit)
+				}
+			})
+		}
+		submitCommit()
+		c.advanceTime(100 * millisecond)
+		c.startReservingAcquisition(acquirer, keys[:1])
+		for _, m := range c.machines {
+			c.Partition([]string{acquirer.address}, []string{m.address})
+		}
+		c.advanceTime(3 * time.Second)
+		require.Less(c.t, max(longestInterval, c.Now()-lastSaveTime), ttl)
+	})
+}
