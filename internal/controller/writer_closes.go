@@ -90,10 +90,11 @@ func (s *state) markWithdrawn(withdrawn storedWriter) {
 	current := s.Writers[withdrawn.Name]
 	// An open that an earlier build has stored has no PreviousEpoch, and none of the flags.
 	if merged := s.mergeUnusedOpens(current.Epoch); merged.PreviousEpoch != 0 {
-		if current.State == wire.WriterAlive {
-			current.WasAbandoned = merged.WasAbandoned
-		} else if current.State == wire.WriterClosed && merged.WasAbandoned {
-			current.State = wire.WriterLeaseLapsed
+		// A lapse that watchers may have seen is final.
+		if merged.WasAbandoned || current.getReportedState() == wire.WriterLeaseLapsed {
+			current.RestoredState = wire.WriterLeaseLapsed
+		} else {
+			current.RestoredState = wire.WriterClosed
 		}
 		s.Writers[withdrawn.Name] = current
 	}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -43,42 +45,103 @@ func TestOverlappingFailedOpensLeaveTheStateOfTheLastWriter(t *testing.T) {
 		{"open:a open:b fail:b fail:a", wire.WriterClosed},
 		{lapse + "open:a upgrade:a withdraw:a", wire.WriterLeaseLapsed},
 		{"open:z open:a upgrade:a withdraw:a", wire.WriterAlive},
+		{lapse + "open:a open:b withdraw:b withdraw:a tool:c close:c", wire.WriterLeaseLapsed},
+		{lapse + "open:a open:b withdraw:b withdraw:a upgrade:b open:c withdraw:c", wire.WriterLeaseLapsed},
+		{lapse + "open:a open:b withdraw:b withdraw:a open:c close:c", wire.WriterClosed},
+		{lapse + "open:a withdraw:a adopt:a tool:b close:b", wire.WriterClosed},
 		{"open:z open:a close:z", wire.WriterAlive},
 		{"open:z open:a open:b withdraw:b close:z", wire.WriterAlive},
 	} {
 		t.Run(test.steps, func(t *testing.T) {
-			c := startHealthyCluster(t, 1, 3)
-			runCommand := func(command wire.Command) wire.CommandReply {
-				reply := c.sendAttempt(c.listFollowers()[0], command)
-				require.Equal(t, wire.StatusOK, reply.Status, reply.Message)
-				c.world.RunFor(time.Second)
-				return reply
-			}
-			epochs, lastEpoch := map[string]uint64{}, uint64(0)
-			for step := range strings.FieldsSeq(test.steps) {
-				action, label, _ := strings.Cut(step, ":")
-				openID, identity := uint64(label[0]), record.Writer{Name: "zone", Epoch: epochs[label]}
-				switch action {
-				case "open", "lease", "tool":
-					command := wire.Command{Action: wire.ActionOpenWriter, Name: "zone", OpenID: openID, Guard: &wire.OpenGuard{SeenEpoch: lastEpoch, IsTool: action == "tool"}}
-					if action == "lease" {
-						command.Lease = time.Minute
-					}
-					lastEpoch = runCommand(command).Epoch
-					epochs[label] = lastEpoch
-				case "upgrade":
-					// The snapshot of an earlier build has only these fields.
-					c.getLeader().controller.replica.state.RecentOpens = []writerOpen{{OpenID: openID, Epoch: identity.Epoch}}
-				case "fail":
-					runCommand(wire.Command{Action: wire.ActionCloseWriter, Writer: identity, IsUnused: true})
-				case "adopt":
-					adopter := record.Writer{Name: "adopter", Epoch: runCommand(wire.Command{Action: wire.ActionOpenWriter, Name: "adopter"}).Epoch}
-					runCommand(wire.Command{Action: wire.ActionAdopt, Writer: adopter, Name: "zone", ExpectedEpoch: &identity.Epoch})
-				default:
-					runCommand(wire.Command{Action: wire.ActionCloseWriter, Writer: identity, OpenID: openID, IsUnused: action == "withdraw", IsLapse: action == "lapse"})
-				}
-			}
-			require.Equal(t, test.expected, c.getLeader().controller.replica.state.Writers["zone"].State)
+			events := runOpenSteps(t, test.steps)
+			require.Equal(t, test.expected, events[len(events)-1].State)
 		})
+	}
+}
+
+// runOpenSteps runs steps of the form action:label on one name, and returns what a watch reports after each.
+func runOpenSteps(t *testing.T, steps string) (events []wire.WriterEvent) {
+	c := startHealthyCluster(t, 1, 3)
+	runCommand := func(command wire.Command) wire.CommandReply {
+		reply := c.sendAttempt(c.listFollowers()[0], command)
+		require.Equal(t, wire.StatusOK, reply.Status, reply.Message)
+		c.world.RunFor(time.Second)
+		return reply
+	}
+	epochs, lastEpoch := map[string]uint64{}, uint64(0)
+	for step := range strings.FieldsSeq(steps) {
+		action, label, _ := strings.Cut(step, ":")
+		openID, identity := uint64(label[0]), record.Writer{Name: "zone", Epoch: epochs[label]}
+		switch action {
+		case "open", "lease", "tool":
+			command := wire.Command{Action: wire.ActionOpenWriter, Name: "zone", OpenID: openID, Guard: &wire.OpenGuard{SeenEpoch: lastEpoch, IsTool: action == "tool"}}
+			if action == "lease" {
+				command.Lease = time.Minute
+			}
+			lastEpoch = runCommand(command).Epoch
+			epochs[label] = lastEpoch
+		case "upgrade":
+			// The snapshot of an earlier build has only these fields.
+			c.getLeader().controller.replica.state.RecentOpens = []writerOpen{{OpenID: openID, Epoch: identity.Epoch}}
+		case "fail":
+			runCommand(wire.Command{Action: wire.ActionCloseWriter, Writer: identity, IsUnused: true})
+		case "adopt":
+			adopter := record.Writer{Name: "adopter", Epoch: runCommand(wire.Command{Action: wire.ActionOpenWriter, Name: "adopter"}).Epoch}
+			runCommand(wire.Command{Action: wire.ActionAdopt, Writer: adopter, Name: "zone", ExpectedEpoch: &identity.Epoch})
+		default:
+			runCommand(wire.Command{Action: wire.ActionCloseWriter, Writer: identity, OpenID: openID, IsUnused: action == "withdraw", IsLapse: action == "lapse"})
+		}
+		events = append(events, (&writerWatches{leader: &leader{replica: c.getLeader().controller.replica}}).describeWriter("zone"))
+	}
+	return events
+}
+
+func TestTwoFailedOpensLeaveAClosedNameClosed(t *testing.T) {
+	events := runOpenSteps(t, "open:z close:z lease:a lease:b withdraw:b withdraw:a")
+	knownissue.Expect(t, "the name is not closed", func(t require.TestingT) {
+		require.Equal(t, wire.WriterClosed, events[5].State, "the name is not closed")
+	})
+}
+
+// A client of an earlier build keeps the first end that it receives for an epoch.
+func TestEarlierWatcherSeesALapseAfterTwoFailedOpens(t *testing.T) {
+	events := runOpenSteps(t, "lease:z lapse:z open:a lease:b withdraw:b withdraw:a")
+	require.Equal(t, wire.WriterLeaseLapsed, events[5].State)
+	knownissue.Expect(t, "the epoch was reported as closed", func(t require.TestingT) {
+		require.False(t, events[4].State == wire.WriterClosed && events[4].Epoch == events[5].Epoch, "the epoch was reported as closed")
+	})
+}
+
+// A replica of an earlier build keeps only OpenID and Epoch of an open, and has no RestoredState.
+func TestWithdrawalsKeepTheTablesOfEarlierReplicasEqual(t *testing.T) {
+	for seed := range uint64(400) {
+		random, current, earlier := rand.New(rand.NewPCG(seed, 0)), newState(nil), newState(nil)
+		version := uint8(wire.FormatVersion3 + seed%2)
+		current.FormatVersion, earlier.FormatVersion = version, version
+		for range 20 {
+			lastEpoch := current.LastWriterEpoch
+			epoch := lastEpoch - random.Uint64N(min(max(lastEpoch, 1), 3))
+			change := entry{EndedWriters: []storedWriter{{Name: "zone", Epoch: epoch}}, EndCause: epochEnd(random.IntN(4))}
+			if kind := random.IntN(3); kind == 0 || lastEpoch == 0 {
+				guard := &wire.OpenGuard{SeenEpoch: lastEpoch, IsTool: random.IntN(4) == 0}
+				change = entry{Writer: &writerChange{Name: "zone", OpenID: lastEpoch + 1, Guard: guard, LeaseMilliseconds: random.Int64N(2)}}
+			} else if kind == 1 && version >= wire.FormatVersion4 {
+				change = entry{Writer: &writerChange{Name: "zone", OpenID: epoch, IsWithdrawal: true}}
+			}
+			for _, applied := range []*state{current, earlier} {
+				_, err := applied.applyEntry(&change)
+				require.NoError(t, err)
+			}
+			for index, open := range earlier.RecentOpens {
+				earlier.RecentOpens[index] = writerOpen{OpenID: open.OpenID, Epoch: open.Epoch}
+			}
+			actual := current.Writers["zone"]
+			if version >= wire.FormatVersion4 {
+				actual.RestoredState = 0
+			} else {
+				require.Equal(t, earlier.RecentOpens, current.RecentOpens, "seed %d", seed)
+			}
+			require.Equal(t, earlier.Writers["zone"], actual, "seed %d", seed)
+		}
 	}
 }

@@ -164,6 +164,9 @@ func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
 	next.WasAbandoned = change.Guard != nil && current.isAbandoned()
 	if guard := change.Guard; guard != nil && guard.IsTool {
 		next.IsTool, next.ResumableEpoch, next.RetryID = true, s.findResumableEpoch(change), current.RetryID
+		if current.hasRestoredState() {
+			next.RestoredState = current.RestoredState
+		}
 	} else if guard != nil {
 		next.RetryID = guard.RetryID
 	}
@@ -183,6 +186,9 @@ func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
 		open := writerOpen{OpenID: change.OpenID, Epoch: next.Epoch}
 		if s.FormatVersion >= wire.FormatVersion4 && current.State != wire.WriterAdopted {
 			open.PreviousEpoch, open.IsTool, open.WasAbandoned, open.WasOpen = current.Epoch, next.IsTool, next.WasAbandoned, next.WasOpen
+			if current.hasRestoredState() {
+				open.WasAbandoned = current.RestoredState == wire.WriterLeaseLapsed
+			}
 		}
 		s.addRecentOpen(open)
 	}

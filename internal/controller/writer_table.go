@@ -40,6 +40,25 @@ type writerEntry struct {
 	AreEndedStopped bool `json:"Stopped,omitempty"`
 	// MayHaveSuccessor means that a lost Raft group may have given Epoch+1 to this name. The result of no Raft entry depends on it.
 	MayHaveSuccessor bool `json:"MayHaveSuccessor,omitempty"`
+	// RestoredState, unless zero, is what watches report for the end of an unused epoch: the state before a run of failed opens.
+	// A replica of an earlier build lacks it, so neither another field nor an eviction may depend on it.
+	RestoredState wire.WriterState `json:"Restored,omitempty"`
+}
+
+func (e writerEntry) hasRestoredState() bool {
+	return e.RestoredState != 0 && e.State != wire.WriterAdopted
+}
+
+// getReportedState returns the state that watches report.
+func (e writerEntry) getReportedState() wire.WriterState {
+	switch {
+	case e.IsRetired:
+		return wire.WriterClosed
+	case e.State != wire.WriterAlive && e.hasRestoredState():
+		return e.RestoredState
+	default:
+		return e.State
+	}
 }
 
 // isPersistent reports whether the epoch is an application's, and stays open until it is closed.

@@ -39,11 +39,8 @@ func newWriterWatches(l *leader) *writerWatches {
 
 func (w *writerWatches) describeWriter(name string) wire.WriterEvent {
 	current := w.leader.replica.state.Writers[name]
-	if current.IsRetired {
-		current.State = wire.WriterClosed
-	}
 	isFullyFenced := w.leader.replica.state.isFullyFenced(storedWriter{Name: name, Epoch: current.Epoch})
-	return wire.WriterEvent{Name: name, Epoch: current.Epoch, IsAlive: !isFullyFenced, State: current.State}
+	return wire.WriterEvent{Name: name, Epoch: current.Epoch, IsAlive: !isFullyFenced, State: current.getReportedState()}
 }
 
 // handleChange follows an entry that may have changed name. The end of an epoch waits briefly for
