@@ -7,7 +7,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// maxExpiryQueryCount, at intervals of Config.MaxRetryDelay, outlasts the reconnection of a voter after a partition.
+// maxExpiryQueryCount bounds the queries, at intervals of Config.MaxRetryDelay, unless a voter may yet reconnect after a partition.
 const maxExpiryQueryCount = 10
 
 // isProvableDelete reports whether a saved tombstone of the generation of sent proves its commit. An abort also leaves one, on a key that was absent.
@@ -35,7 +35,7 @@ func (c *commit) queryEndedGenerations(queue *keyQueue) bool {
 		return false
 	}
 	if now := d.loop.Now(); now >= c.nextQueryTime {
-		if c.expiryQueryCount == maxExpiryQueryCount {
+		if c.expiryQueryCount >= maxExpiryQueryCount && now >= d.session.GetReconnectDeadline(d.session.GetRing().FindRange(queue.key.slot).Voters) {
 			return false
 		}
 		c.expiryQueryCount, c.nextQueryTime = c.expiryQueryCount+1, now+d.config.MaxRetryDelay

@@ -14,11 +14,18 @@ import (
 )
 
 // startPartitionedWriter returns a writer at the end of a partition, in which the key "{a}2" expired and another key's
-// forced acquisition raised the floor. Only the node with expiringIndex remembers the expiry, and it is reachable after reconnectDelay.
+// forced acquisition raised the floor.
 func startPartitionedWriter(t *testing.T, expiringIndex int, reconnectDelay time.Duration) (*scriptedCluster, *writer.Writer) {
 	c, w := startWriter(t)
 	require.NoError(t, c.runOperation(w, &writer.Operation{Key: "{a}2", Timer: writer.Timer{TTL: time.Hour}}).Err)
 	c.purgeMembers(record.DisplacementGap + 6)
+	c.disconnectVoters(expiringIndex, reconnectDelay)
+	c.runUntil(func() bool { return !slices.ContainsFunc(c.ring.Controllers, c.session.IsConnected) })
+	return c, w
+}
+
+// disconnectVoters closes every connection. Only the node with expiringIndex remembers the expiry of "{a}2", and it is reachable after reconnectDelay.
+func (c *scriptedCluster) disconnectVoters(expiringIndex int, reconnectDelay time.Duration) {
 	rememberMemberExpiry(c)
 	answerQuery, reconnectTime := c.intercept, c.world.Now()+reconnectDelay
 	c.intercept = func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
@@ -40,8 +47,6 @@ func startPartitionedWriter(t *testing.T, expiringIndex int, reconnectDelay time
 			connection.Close()
 		}
 	}
-	c.runUntil(func() bool { return !slices.ContainsFunc(c.ring.Controllers, c.session.IsConnected) })
-	return c, w
 }
 
 func TestQueuedWriteOfAnExpiredKeyWaitsForAReconnectingVoter(t *testing.T) {
@@ -65,4 +70,13 @@ func TestOnlyRefusalsAfterAReconnectionWaitForAnAbsentVoter(t *testing.T) {
 		requireOnly(t, put.Err, writer.ErrNotOwner)
 		require.Less(t, put.latency, maxLatency)
 	}
+}
+
+func TestLostCommitWaitsForAReconnectingVoter(t *testing.T) {
+	for index := range 3 {
+		_, err := releaseExpiringKeys(t, 0, func(c *scriptedCluster) { c.disconnectVoters(index, 4*time.Second) })
+		require.NoError(t, err, "node index %d", index)
+	}
+	_, err := releaseExpiringKeys(t, 0, func(c *scriptedCluster) { c.disconnectVoters(0, time.Hour) })
+	requireOnly(t, err, writer.ErrOutcomeUnknown)
 }
