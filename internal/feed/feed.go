@@ -45,8 +45,8 @@ type Replica interface {
 	GetBarrierStart(slot ring.Slot) (start time.Duration, isServing bool)
 	// IsSlotConsistent reports whether the saved records of slot hold no part of a commit. A barrier makes it so.
 	IsSlotConsistent(slot ring.Slot) bool
-	// HasCurrentDeadlines reports whether the remaining TTLs of slot exclude the time for which the node was down or behind.
-	HasCurrentDeadlines(slot ring.Slot) bool
+	// HasCurrentDeadline reports whether the remaining TTL of key excludes the time for which the node was down or behind.
+	HasCurrentDeadline(key string) bool
 	// RunBarrier calls done after a barrier that starts after this call.
 	RunBarrier(slot ring.Slot, done func(ok bool))
 	// ListLogPositions returns a position that each voter of slot has already reached.

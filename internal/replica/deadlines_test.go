@@ -94,8 +94,114 @@ func TestRestartedVoterServesNoTTLThatIncludesItsDowntime(t *testing.T) {
 
 // waitForCurrentDeadlines requires that node id claims current deadlines only once it has them.
 func (c *deadlineCluster) waitForCurrentDeadlines(id ring.NodeID) {
-	c.waitUntil("current deadlines", func() bool { return c.nodes[id].replica.HasCurrentDeadlines(0) })
+	c.waitUntil("current deadlines", func() bool {
+		c.requireNoLateTTL(id, "key/0", "missed")
+		return c.nodes[id].replica.HasCurrentDeadlines(0)
+	})
 	require.Zero(c.t, c.countLateDeadlines(id))
+}
+
+// requireNoLateTTL requires that node id refuses each of keys that it holds with a late deadline.
+func (c *deadlineCluster) requireNoLateTTL(id ring.NodeID, keys ...string) {
+	for _, key := range keys {
+		if c.getSaved(id, key).Expiry.TTL > 0 && c.nodes[id].replica.HasCurrentDeadline(key) {
+			require.LessOrEqual(c.t, c.world.Now()+c.nodes[id].store.GetRemainingTTL(key, testExpiry), c.deadlines[key]+time.Second, key)
+		}
+	}
+}
+
+// missExpiringKey returns once node 3 has pulled key from both sources, 5 s late.
+func (c *deadlineCluster) missExpiringKey(key string) {
+	c.nodes[3].process.Pause()
+	c.putExpiring(key)
+	c.world.RunFor(5 * time.Second)
+	c.nodes[3].process.Resume()
+	c.waitForPages(3, 20)
+}
+
+func TestLagBlocksOnlyTheTTLsThatBeganDuringIt(t *testing.T) {
+	c := startDeadlineCluster(t)
+	lagged := c.nodes[3].replica
+	c.missExpiringKey("missed")
+	c.putExpiring("later")
+	require.True(t, lagged.HasCurrentDeadline("key/0"))
+	require.True(t, lagged.HasCurrentDeadline("later"))
+	c.renewEpoch()
+	require.True(t, lagged.HasCurrentDeadline("key/0"))
+	require.False(t, lagged.HasCurrentDeadlines(0), "the pass has ended")
+}
+
+func TestSecondLagBlocksTheTTLsThatBeganDuringIt(t *testing.T) {
+	c := startDeadlineCluster(t)
+	lagged := c.nodes[3]
+	c.missExpiringKey("first")
+	lagged.process.Pause()
+	c.putExpiring("missed")
+	c.world.RunFor(5 * time.Second)
+	lagged.store.AppendSaved(record.Record{Key: "missed", Header: c.getSaved(1, "missed"), Value: testValue})
+	require.False(t, lagged.replica.HasCurrentDeadline("missed"))
+	lagged.process.Resume()
+	c.waitForPages(3, 40)
+	c.renewEpoch()
+	require.False(t, lagged.replica.HasCurrentDeadline("missed"))
+	c.waitForCurrentDeadlines(3)
+}
+
+func TestLagEndsOnlyWithAFullPullOfEverySource(t *testing.T) {
+	c := startDeadlineCluster(t)
+	c.world.Partition([]string{getAddress(2)}, []string{getAddress(3)})
+	c.missExpiringKey("missed")
+	c.nodes[3].store.AppendSaved(record.Record{Key: "from-node-2", Header: c.getSaved(1, "missed"), Value: testValue})
+	require.False(t, c.nodes[3].replica.HasCurrentDeadline("from-node-2"))
+}
+
+func TestRefusedTTLEndsThePacingOfOnePassAfterALag(t *testing.T) {
+	c := startDeadlineCluster(t)
+	isPaced := func(id ring.NodeID) bool {
+		const tickCount, streamCount = 40, 2
+		clear(c.pageCounts)
+		c.world.RunFor(tickCount * c.nodes[id].replica.config.TickInterval)
+		require.Positive(t, c.pageCounts[getAddress(id)])
+		return c.pageCounts[getAddress(id)] <= (tickCount+1)*streamCount
+	}
+	for _, isRefused := range []bool{true, false} {
+		clear(c.pageCounts)
+		if c.missExpiringKey(fmt.Sprint("missed/", isRefused)); isRefused {
+			require.False(t, c.nodes[3].replica.HasCurrentDeadlines(0))
+		}
+		require.Equal(t, !isRefused, isPaced(3))
+		c.world.RunFor(5 * time.Second)
+	}
+	clear(c.pageCounts)
+	c.startNode(3, c.cutPower(3))
+	c.nodes[3].replica.ConfirmDisk()
+	c.waitForPages(3, 1)
+	require.False(t, c.nodes[3].replica.HasCurrentDeadline("key/0"))
+	require.False(t, c.nodes[3].replica.node.Ranges[0].Deadlines.IsAwaited, "after a restart")
+}
+
+func TestPromotedLearnerServesNoLateTTLOfItsOnlySource(t *testing.T) {
+	c := startDeadlineCluster(t)
+	countPages := c.world.OnSend
+	c.world.OnSend = func(_, to string, message wire.Message) {
+		if reply, isReply := message.(*wire.ListTimersReply); isReply && to == getAddress(4) {
+			for index := range reply.Timers {
+				reply.Timers[index].Remaining += 5 * time.Second
+			}
+		}
+	}
+	c.demoteThirdVoter()
+	c.nodes[4].replica.ConfirmDisk()
+	c.waitUntilCaughtUp(4)
+	c.world.RunFor(time.Second)
+	require.Positive(t, c.countLateDeadlines(4))
+	c.world.OnSend = countPages
+	for _, epoch := range []uint64{3, 4} {
+		c.changeRange(ring.Range{Epoch: epoch, Voters: []ring.NodeID{1, 2, 4}})
+		require.False(t, c.nodes[4].replica.HasCurrentDeadlines(0))
+		require.True(t, c.nodes[4].replica.node.Ranges[0].HasAdoptedDeadlines(), "readiness waits for a pass")
+	}
+	c.waitForCurrentDeadlines(4)
 }
 
 func (c *deadlineCluster) requireCurrentDeadlinesFor(id ring.NodeID, duration time.Duration) {
@@ -173,6 +279,7 @@ func TestFirstTTLAfterARestartNeedsNoAbsentVoter(t *testing.T) {
 	c.world.RunFor(5 * time.Second)
 	c.putExpiring("first")
 	c.requireCurrentDeadlinesFor(1, time.Second)
+	require.True(t, c.nodes[1].replica.node.Ranges[0].HasCurrentDeadline(c.world.Now()), "a TTL that began after the last tick")
 }
 
 func TestFullVoterAdoptsDeadlinesAfterARestart(t *testing.T) {

@@ -44,9 +44,29 @@ func (r *Replica) GetRangeStatuses() []RangeStatus {
 }
 
 // HasCurrentDeadlines reports whether the remaining TTLs of slot exclude the time for which this node was down or behind.
+// A false result sets [role.DeadlineStatus.IsAwaited].
 func (r *Replica) HasCurrentDeadlines(slot ring.Slot) bool {
+	return r.checkDeadlines(slot, (*role.Range).HasCurrentDeadlines)
+}
+
+// HasCurrentDeadline is [Replica.HasCurrentDeadlines] for one key, whose saved record has a TTL.
+func (r *Replica) HasCurrentDeadline(key string) bool {
+	return r.checkDeadlines(ring.HashKey(key), func(state *role.Range) bool {
+		return state.HasCurrentDeadline(r.node.Store.GetTimerStart(key))
+	})
+}
+
+func (r *Replica) checkDeadlines(slot ring.Slot, isCurrent func(*role.Range) bool) bool {
 	state := role.FindSlot(r.node.Ranges, slot)
-	return state != nil && state.HasCurrentDeadlines()
+	if state == nil {
+		return false
+	}
+	if isCurrent(state) {
+		return true
+	}
+	// The pass after a start stays paced: in a rolling restart, the other voters give the TTLs.
+	state.Deadlines.IsAwaited = state.Deadlines.IsAdopted
+	return false
 }
 
 // SetRing adopts current, which the caller has just put in the store, or a new diskID.

@@ -131,6 +131,18 @@ func TestVoterFreesItsFullIndexAfterDeletes(t *testing.T) {
 	}
 }
 
+func TestDemotedLearnerFreesItsFullIndexAfterDeletes(t *testing.T) {
+	c, generations := startWithFullIndex(t)
+	full := c.nodes[3]
+	full.process.Pause()
+	c.rewriteKeys(longPrefix, generations[:len(generations)-100], nil)
+	c.world.RunFor(2 * time.Minute)
+	c.demoteThirdVoter()
+	require.True(t, full.store.IsIndexFull())
+	full.process.Resume()
+	c.waitUntil("the learner frees its index", func() bool { return !full.store.IsIndexFull() })
+}
+
 // deleteFirstKey returns a function that reports whether node 3 still holds the tombstone.
 func (c *testCluster) deleteFirstKey(generations []uint64) (holdsTombstone func() bool) {
 	c.rewriteKeys(longPrefix, generations[:1], nil)

@@ -105,6 +105,13 @@ func (s *Store) FindSavedByHash(hash uint64) record.Header {
 	return saved
 }
 
+// GetTimerStart returns the loop's time from which the TTL of key counts. The saved record of key must have one.
+func (s *Store) GetTimerStart(key string) time.Duration {
+	var lookup index.Lookup
+	s.index.FindKey(key, &lookup)
+	return lookup.State.Deadline - lookup.State.Saved.Expiry.TTL - s.uptime.offset
+}
+
 // GetStartedTimerCount returns the number of TTLs that have begun here since [Open].
 func (s *Store) GetStartedTimerCount() int { return s.uptime.startedCount }
 

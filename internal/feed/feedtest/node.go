@@ -142,8 +142,8 @@ func (n *Node) GetBarrierStart(slot ring.Slot) (time.Duration, bool) {
 // IsSlotConsistent implements feed.Replica.
 func (n *Node) IsSlotConsistent(ring.Slot) bool { return !n.IsInconsistent }
 
-// HasCurrentDeadlines implements feed.Replica. No time passes for a TTL.
-func (*Node) HasCurrentDeadlines(ring.Slot) bool { return true }
+// HasCurrentDeadline implements feed.Replica. No time passes for a TTL.
+func (*Node) HasCurrentDeadline(string) bool { return true }
 
 // RunBarrier implements feed.Replica.
 func (n *Node) RunBarrier(_ ring.Slot, done func(ok bool)) {

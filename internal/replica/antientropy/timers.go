@@ -2,6 +2,7 @@ package antientropy
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -81,13 +82,21 @@ func (e *Engine) updateDeadlineStatus(state *rangeState, now time.Duration) {
 	status := &state.Deadlines
 	if lastFullPull := state.getLastFullPull(); lastFullPull != 0 {
 		status.LagStart = lastFullPull + maxDeadlineLag + e.config.IdlePullInterval
-		status.IsAdopted = state.HasAdoptedDeadlines() || !slices.ContainsFunc(state.streams, func(s *stream) bool { return !s.timers.isDone })
+		if e.store.GetTimerCount() == 0 || !slices.ContainsFunc(state.streams, func(s *stream) bool { return !s.timers.isDone }) {
+			status.IsAdopted, status.IsFromLearner = true, false
+		}
+	}
+	// One source is not enough: it may have lagged too, and hold as pending a record that the other one saved before the lag.
+	status.LagEnd = min(status.LagEnd, now)
+	if slices.ContainsFunc(state.streams, func(s *stream) bool { return now-s.fullPull.Time > maxDeadlineLag+e.config.IdlePullInterval }) {
+		status.LagEnd = math.MaxInt64
 	}
 	status.HasLagged = now > status.LagStart ||
 		status.HasLagged && !slices.ContainsFunc(state.streams, func(s *stream) bool { return s.timers == timerSync{isDone: true} })
 	if !status.HasLagged {
-		status.StartedTimerCount = e.store.GetStartedTimerCount()
+		status.StartedTimerCount, status.LastCurrentTime = e.store.GetStartedTimerCount(), now
 	}
+	status.IsAwaited = status.IsAwaited && !state.HasCurrentDeadlines()
 }
 
 // requestTimers requests the next page of the pass of s, and reports whether it could.
@@ -117,7 +126,7 @@ func (e *Engine) requestTimers(s *stream) bool {
 			s.timers.rewindPass()
 		}
 		s.timers.pass.lacksQuorum = reply.LacksQuorum
-		for isSent := !s.isResyncPaced && e.awaitsTimers(s.state); isSent; {
+		for isSent := s.state.Deadlines.IsAwaited || !s.isResyncPaced && e.awaitsTimers(s.state); isSent; {
 			isSent = e.requestTimers(s)
 		}
 	})
