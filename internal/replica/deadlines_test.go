@@ -124,6 +124,7 @@ func TestLagBlocksOnlyTheTTLsThatBeganDuringIt(t *testing.T) {
 	lagged := c.nodes[3].replica
 	c.missExpiringKey("missed")
 	c.putExpiring("later")
+	c.waitUntil("the later key", func() bool { return c.getSaved(3, "later").Expiry.TTL > 0 })
 	require.True(t, lagged.HasCurrentDeadline("key/0"))
 	require.True(t, lagged.HasCurrentDeadline("later"))
 	c.renewEpoch()
@@ -279,7 +280,7 @@ func TestFirstTTLAfterARestartNeedsNoAbsentVoter(t *testing.T) {
 	c.world.RunFor(5 * time.Second)
 	c.putExpiring("first")
 	c.requireCurrentDeadlinesFor(1, time.Second)
-	require.True(t, c.nodes[1].replica.node.Ranges[0].HasCurrentDeadline(c.world.Now()), "a TTL that began after the last tick")
+	require.True(t, c.nodes[1].replica.node.Ranges[0].HasCurrentDeadline(c.nodes[1].process.Now()), "a TTL that began after the last tick")
 }
 
 func TestFullVoterAdoptsDeadlinesAfterARestart(t *testing.T) {
