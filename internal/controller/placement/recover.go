@@ -128,7 +128,7 @@ func (d *draft) recoverRanges(abandoned, runningNodes []ring.NodeID) (recovery R
 	var lostNodes []ring.NodeID
 	for index := range d.Ring.Ranges {
 		current := &d.Ring.Ranges[index]
-		if old := &before.Ranges[index]; HasLostQuorum(current, d.mayBeRunning) || d.isBlockedByUnreadableKey(current) {
+		if old := &before.Ranges[index]; d.needsRestart(current, old, before, abandoned) {
 			recovered, hasIntactSource := d.restartRange(current, old, before, liveNodes)
 			recovery.Ranges = append(recovery.Ranges, recovered)
 			for _, node := range d.Ring.Nodes {
@@ -159,6 +159,19 @@ func (d *draft) recoverRanges(abandoned, runningNodes []ring.NodeID) (recovery R
 		recovery.ReplacedDiskAddresses = d.listReplacedDisks(before)
 	}
 	return recovery, nil
+}
+
+// needsRestart reports whether a recovery must restart current, which was old in the ring before until the recovery admitted new disks.
+func (d *draft) needsRestart(current, old *ring.Range, before *ring.Ring, abandoned []ring.NodeID) bool {
+	isIntact := func(id ring.NodeID) bool { return d.mayBeRunning(id) && !d.isRolledBack(id, old, before) }
+	if HasLostQuorum(current, isIntact) || d.isBlockedByUnreadableKey(current) {
+		return true
+	}
+	// One of two voters has every write unless it was restored from a copy, which only the disk of the other could rule out.
+	intact := FilterIDs(current.Voters, isIntact)
+	return len(old.Previous) == 0 && len(intact) == 1 && d.isDiskUnverified(intact[0], old) && slices.ContainsFunc(old.Voters, func(id ring.NodeID) bool {
+		return slices.Contains(abandoned, id) || !current.HasVoter(id)
+	})
 }
 
 // listReplacedDisks returns the addresses of the nodes that run without their disk of before. It cannot return to a new incarnation.

@@ -143,6 +143,26 @@ func TestMergeEndsAlthoughOneVoterFills(t *testing.T) {
 	})
 }
 
+func TestRecoveryChecksTheLastOfTwoVoters(t *testing.T) {
+	restarted, learner := testCopy{entries: earlierEntries, isRestarted: true}, []ring.NodeID{2}
+	require.Equal(t, []ring.NodeID{1, 2}, recoverFromCopies(t, learner, restarted, laterDamagedDisk).Ring.Ranges[0].Voters)
+	require.Equal(t, learner, recoverFromCopies(t, learner, restarted, testCopy{entries: laterEntries}).Ring.Ranges[0].Voters)
+	require.Empty(t, recoverFromCopies(t, learner, restarted, testCopy{entries: earlierEntries}).LastRecovery.Ranges)
+}
+
+func TestRecoveryNamesAnUnverifiedVoterWhosePartnerItGivesUp(t *testing.T) {
+	unverified := wire.NodeReport{DiskWaits: []wire.DiskWait{{Epoch: 1}}}
+	twoVoters := ring.Range{Voters: []ring.NodeID{1, 2}, Target: []ring.NodeID{1, 2, 3}}
+	require.Empty(t, recoverOneRange(t, twoVoters, map[ring.NodeID]wire.NodeReport{1: {}, 2: {DiskID: 1000}}).LastRecovery.Ranges)
+	require.Len(t, recoverOneRange(t, twoVoters, map[ring.NodeID]wire.NodeReport{1: unverified, 2: {DiskID: 1000}}).LastRecovery.Ranges, 1)
+
+	waiting := recoverOneRange(t, twoVoters, map[ring.NodeID]wire.NodeReport{1: unverified})
+	unverified.DiskID = waiting.Ring.FindNode(1).DiskID
+	_, reply := DecideRestart(waiting, waiting.Ring, 1, map[ring.NodeID]Observation{1: {IsReporting: true, Address: "1", Report: unverified}}, &wire.Command{IsDryRun: true})
+	require.NotEmpty(t, reply.Recovered)
+	require.Contains(t, reply.Recovered[0].Loss, "if it was restored from a copy")
+}
+
 func TestRecoveryBesideALaterDamagedDiskRevivesNoKey(t *testing.T) {
 	sources := recoverFromCopies(t, nil, largeSnapshot, laterDamagedDisk).Ring.Ranges[0].Voters
 	knownissue.Expect(t, "the snapshot's deleted keys are merged", func(t require.TestingT) {

@@ -48,6 +48,8 @@ type recovery struct {
 	address     string
 	tokenExpiry time.Time
 	results     []*wire.CommandReply
+	// incompatibleAddresses lists the nodes of format version 3 or lower that have rejected the nonce of the node to which they delegate.
+	incompatibleAddresses []string
 }
 
 // runAttempt returns nil once the recovery is done.
@@ -55,12 +57,18 @@ func (r *recovery) runAttempt(ctx context.Context) error {
 	if err := r.chooseReceiver(ctx); err != nil {
 		return err
 	}
-	for {
+	for hasRelayedNonce := false; ; {
 		reply, err := r.client.sendCommandTo(ctx, r.address, r.command)
 		switch {
 		case err != nil:
 			return err
+		case hasRelayedNonce && reply.Token.IsLeaderless && reply.Token.Nonce == 0:
+			if !slices.Contains(r.incompatibleAddresses, r.address) {
+				r.incompatibleAddresses = append(r.incompatibleAddresses, r.address)
+			}
+			return fmt.Errorf("node %s runs an earlier release, and cannot forward the command: waiting for an upgraded node", r.address)
 		case reply.Token != (wire.CommandToken{}):
+			hasRelayedNonce = reply.Token.Nonce != 0
 			r.command.Token, r.tokenExpiry = reply.Token, time.Now().Add(reply.TokenLifetime)
 		case reply.IsDone:
 			r.addResult(reply)
@@ -81,7 +89,7 @@ func (r *recovery) addResult(reply *wire.CommandReply) {
 }
 
 // chooseReceiver asks the client's addresses, and then all other members, for a controller leader. It chooses
-// a node that has one, or else the first with the newest ring. It also notes which members run with their data.
+// a node that has one, or else the first compatible one with the newest ring. It also notes which members run with their data.
 func (r *recovery) chooseReceiver(ctx context.Context) error {
 	address, status, err := r.client.findNewestStatus(ctx, r.client.addresses)
 	if status == nil {
@@ -96,7 +104,7 @@ func (r *recovery) chooseReceiver(ctx context.Context) error {
 		return fmt.Errorf("recover %w: %s, or stop it to recover without it", ErrRefused, answers.moveWaits[0])
 	}
 	r.address, r.command.RunningNodes = address, nil
-	var others []string
+	var others, compatible []string
 	for _, member := range status.Nodes {
 		if _, isRunning := answers.reports[member.ID]; isRunning {
 			r.command.RunningNodes = append(r.command.RunningNodes, member.ID)
@@ -107,6 +115,16 @@ func (r *recovery) chooseReceiver(ctx context.Context) error {
 	}
 	if address, other, _ := r.client.findNewestStatus(ctx, others); other != nil && other.Leader != "" && other.ClusterID == status.ClusterID {
 		r.address = address
+	} else if status.Leader == "" && slices.Contains(r.incompatibleAddresses, r.address) {
+		for _, member := range status.Nodes {
+			hasAnswered := slices.Contains(r.command.RunningNodes, member.ID) || slices.Contains(answers.otherDiskAddresses, member.Address)
+			if hasAnswered && !slices.Contains(r.incompatibleAddresses, member.Address) {
+				compatible = append(compatible, member.Address)
+			}
+		}
+		if address, other, _ := r.client.findNewestStatus(ctx, compatible); other != nil && other.ClusterID == status.ClusterID {
+			r.address = address
+		}
 	}
 	return nil
 }
