@@ -253,8 +253,10 @@ func (e *exclusions) startExclusionIfDue(others []uint64) {
 		return
 	}
 	newest := e.known[slices.MaxFunc(next.listPartners(), func(first, second uint64) int { return compareExclusions(e.known[first], e.known[second]) })]
+	// A partner with a stalled disk may still publish an exclusion whose withdrawal the excluded replica answered before this one joined.
+	hasEnded := e.known[next.ExcludedID] == wire.Exclusion{ReplicaID: next.ExcludedID, Number: newest.Number}
 	switch {
-	case newest.Number > number && newest.ExcludedID == next.ExcludedID:
+	case newest.Number > number && newest.ExcludedID == next.ExcludedID && !hasEnded:
 		next.Number = newest.Number
 	case e.shouldPropose(next):
 		next.Number = max(number, newest.Number) + 1

@@ -213,3 +213,14 @@ func TestExcludedReplicasOfFiveReturnBesideTwoStalledDisks(t *testing.T) {
 	require.Positive(t, c.tryOpenWriter(majority[2]))
 	knownissue.Expect(t, "commits nothing", func(t require.TestingT) { require.Positive(t, epoch, "the controller commits nothing") })
 }
+
+func TestCloseOfALostEpochOutlastsARecovery(t *testing.T) {
+	c := startClusterWithZone(t)
+	for _, node := range c.nodes {
+		node.setZoneFence(zoneEpoch+2, false)
+	}
+	leader := c.recoverFromFollower()
+	c.world.RunFor(10 * time.Second)
+	isOpen := leader.controller.replica.state.Writers["zone"].isOpen()
+	knownissue.Expect(t, "listed as open", func(t require.TestingT) { require.False(t, isOpen, "the closed name is listed as open") })
+}

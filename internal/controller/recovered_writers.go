@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math"
 	"slices"
+	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -143,17 +144,31 @@ func (s *state) listRecoveredWriters() (writers []storedWriter) {
 	return writers
 }
 
+// collectWriterEpochs returns the last epoch of every name.
+func (s *state) collectWriterEpochs() map[uint64]bool {
+	epochs := make(map[uint64]bool, len(s.Writers))
+	for _, current := range s.Writers {
+		epochs[current.Epoch] = true
+	}
+	return epochs
+}
+
 // restoreLostCloses closes those of uncheckedWriters that the nodes have fenced although they have no successor.
 // It leaves an epoch with a lease to lapse, since a lost lapse has the same fence.
 func (l *leader) restoreLostCloses() {
+	if len(l.uncheckedWriters) == 0 {
+		return
+	}
 	var closed []storedWriter
+	getIssuedEpochs := sync.OnceValue(l.replica.state.collectWriterEpochs)
 	for count := min(len(l.uncheckedWriters), maxWritersPerEntry); count > 0 && l.checkNodeFences(); count-- {
 		writer := l.uncheckedWriters[0]
 		l.uncheckedWriters = l.uncheckedWriters[1:]
 		current := l.replica.state.Writers[writer.Name]
 		switch fence, _ := l.config.Host.GetWriterFence(writer.Name); {
 		case fence != writer.Epoch+1 || current.LeaseMilliseconds > 0:
-		case current.MayHaveSuccessor:
+		case !getIssuedEpochs()[fence]:
+			// MayHaveSuccessor cannot decide this, since a recovery by an earlier release has not set it.
 			l.querySuccessor(record.Writer{Name: writer.Name, Epoch: fence}, func(hasSuccessor bool) {
 				if !hasSuccessor {
 					l.proposeLostCloses(writer)

@@ -254,3 +254,20 @@ func TestLeaderRestoresACloseThatARecoveryLost(t *testing.T) {
 		})
 	}
 }
+
+func TestSuccessorStaysOpenAfterARecoveryByAnEarlierRelease(t *testing.T) {
+	c := startClusterWithZone(t)
+	for _, node := range c.nodes {
+		node.lacksFences = true
+	}
+	leader := c.recoverFromFollower()
+	zone := leader.controller.replica.state.Writers["zone"]
+	zone.MayHaveSuccessor = false
+	leader.controller.replica.state.Writers["zone"] = zone
+	for _, node := range c.nodes {
+		node.setZoneFence(zoneEpoch+1, true)
+		node.lacksFences = false
+	}
+	c.world.RunFor(10 * time.Second)
+	require.True(t, leader.controller.replica.state.Writers["zone"].isOpen())
+}

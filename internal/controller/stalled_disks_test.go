@@ -135,3 +135,26 @@ func TestRestartedReplicaPublishesTheEndOfItsEarlierExclusions(t *testing.T) {
 		return known.ReplicaID == earlier.ReplicaID && known.Number >= earlier.Number && known.ExcludedID == 0
 	}))
 }
+
+// The stalled partner still publishes an exclusion that the other two have ended.
+func TestNewReplicaAcceptsNoEndedExclusion(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 4)
+		c.world.RunFor(3 * time.Second)
+		followers := c.listFollowers()
+		excluded, partner := followers[0], followers[1]
+		added := c.listNodes(func(node *testNode) bool { return node.controller.replica == nil })[0]
+		leaving := c.listNodes(func(node *testNode) bool { return node != excluded && node != partner && node != added })[0]
+		c.killNodes(excluded)
+		require.True(t, c.hasExclusion())
+		partner.isDiskStalled = true
+		excluded.start()
+		require.Positive(t, c.tryOpenWriter(leaving))
+		c.runCommand(wire.Command{Action: wire.ActionLeave, Address: leaving.address})
+		c.world.RunFor(30 * time.Second)
+		require.NotNil(t, added.controller.replica)
+		c.killNodes(excluded)
+		excluded.start()
+		require.Positive(t, c.tryOpenWriter(added), "after the restart")
+	})
+}
