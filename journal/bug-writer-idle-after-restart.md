@@ -7,7 +7,7 @@ The same happened just after every node that knew the writers had left. `import`
 
 **Cause.** A node knows a writer only from its connection. The commands took "not connected" as final while the clients were still in their backoff.
 
-**Fix.** For 3 s after a restart or the removal of a member, a node reports the remaining time. The check repeats until that has passed, or until it finds the one name that it asks for.
+**Fix.** For 3 s after a restart or the removal of a member, a node reports the remaining time. If most nodes do, the check repeats for 3 s, or until it finds the one name that it asks for.
 
 **Rejected on paper.** Delaying the node's reply: earlier commands and agents give up after 1 s. Waiting for every open name: each crashed zone would delay these commands permanently.
 

@@ -20,6 +20,8 @@ const (
 	inspectWritersTimeout    = time.Second
 	reconnectionPollInterval = 250 * time.Millisecond
 	maxConcurrentCloses      = 64
+	// reconnectionTimeout counts from the start of each check. At a common deadline, concurrent checks would all find a name free.
+	reconnectionTimeout = 3 * time.Second
 )
 
 // WriterState is one row of the list of writers.
@@ -43,6 +45,18 @@ func (c *Client) ListWriters(ctx context.Context) ([]WriterState, error) {
 	for _, status := range reply.Writers {
 		states = append(states, WriterState{WriterStatus: status, IsConnected: connected[status.Name] && !status.IsRetired})
 		delete(connected, status.Name)
+	}
+	// Only connected names take their row from the second read: CloseWriters needs an epoch from before the check.
+	if len(connected) > 0 {
+		if reply, err = c.RunCommand(ctx, wire.Command{Action: wire.ActionListWriters}, nil); err != nil {
+			return nil, err
+		}
+		for _, status := range reply.Writers {
+			if connected[status.Name] {
+				states = append(states, WriterState{WriterStatus: status, IsConnected: !status.IsRetired})
+				delete(connected, status.Name)
+			}
+		}
 	}
 	// A recovery may have lost the entry of a running writer.
 	for name := range connected {
@@ -104,8 +118,8 @@ func (c *Client) findConnectedWriters(ctx context.Context, onlyName string) (map
 	return connected, err
 }
 
-// collectConnectedWriters adds the names that the nodes at addresses list to connected, and returns
-// their longest wire.CommandReply.ReconnectionWait. It fails only if none answers.
+// collectConnectedWriters adds the names that the nodes at addresses list to connected. It fails only if none answers.
+// An open announces a writer to a quorum of every range, so wait is zero unless most answers have a wire.CommandReply.ReconnectionWait.
 func (c *Client) collectConnectedWriters(ctx context.Context, addresses []string, onlyName string, connected map[string]bool) (wait time.Duration, err error) {
 	type answer struct {
 		names []string
@@ -127,13 +141,20 @@ func (c *Client) collectConnectedWriters(ctx context.Context, addresses []string
 		}
 		return result, nil
 	})
+	answerCount, waitingCount := 0, 0
 	for _, reply := range replies {
 		if reply != nil {
-			err, wait = nil, max(wait, reply.wait)
+			err = nil
+			if answerCount++; reply.wait > 0 {
+				waitingCount++
+			}
 			for _, name := range reply.names {
 				connected[name] = true
 			}
 		}
+	}
+	if 2*waitingCount > answerCount {
+		wait = reconnectionTimeout
 	}
 	return wait, err
 }

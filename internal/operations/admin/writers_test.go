@@ -2,11 +2,13 @@ package admin
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -33,4 +35,71 @@ func TestWriterListHasConnectedNameThatControllerLacks(t *testing.T) {
 	listed, err := client.ListWriters(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []WriterState{{WriterStatus: wire.WriterStatus{Name: "forgotten"}, IsConnected: true}, {WriterStatus: known, IsConnected: true}}, listed)
+}
+
+// connectToRestartedNodes starts three nodes, of which restartedCount report a reconnection wait that is about to end.
+// The first node lists the name "zone" from its second answer on, and so does the controller.
+func connectToRestartedNodes(t *testing.T, restartedCount int) *Client {
+	var current *ring.Ring
+	var nodes []*scriptedNode
+	var writers []wire.WriterStatus
+	for index := range 3 {
+		var names []string
+		nodes = append(nodes, &scriptedNode{
+			answerCommand: func(command *wire.Command) wire.CommandReply {
+				reply := wire.CommandReply{IsDone: true, Writers: writers}
+				if command.Action == wire.ActionListWriters {
+					writers = []wire.WriterStatus{{Name: "unchecked", Epoch: 2}, {Name: "zone", Epoch: 1}}
+				} else if index < restartedCount {
+					reply.ReconnectionWait = time.Millisecond
+				}
+				return reply
+			},
+			answerOther: func(message wire.Message) wire.Message {
+				if _, isHello := message.(*wire.Hello); isHello {
+					return wire.NewRingUpdate(current, 0)
+				}
+				reply := &wire.InspectWritersReply{Names: names}
+				if index == 0 {
+					names = []string{"zone"}
+				}
+				return reply
+			},
+		})
+	}
+	addresses, loop := startScriptedNodes(t, nodes...)
+	loop.Call(func() {
+		current = placement.NewInitial(1, []ring.Node{{Address: addresses[0], DiskID: 1}, {Address: addresses[1], DiskID: 3}, {Address: addresses[2], DiskID: 5}}).Ring
+	})
+	client := NewClient(addresses, nil)
+	t.Cleanup(func() { client.Close() })
+	return client
+}
+
+func TestEachWriterCheckWaitsFromItsOwnStart(t *testing.T) {
+	t.Parallel()
+	client, startedAt := connectToRestartedNodes(t, 2), time.Now()
+	isConnected, err := client.IsWriterConnected(t.Context(), "free")
+	require.NoError(t, err)
+	require.False(t, isConnected)
+	require.GreaterOrEqual(t, time.Since(startedAt), 3*time.Second)
+}
+
+func TestWriterCheckAsksOnceAfterTheRestartOfAMinority(t *testing.T) {
+	isConnected, err := connectToRestartedNodes(t, 1).IsWriterConnected(t.Context(), "zone")
+	require.NoError(t, err)
+	require.False(t, isConnected, "the check was repeated")
+}
+
+func TestWriterThatOnlyARestartedMinorityKnewCountsAsConnected(t *testing.T) {
+	isConnected, err := connectToRestartedNodes(t, 1).IsWriterConnected(t.Context(), "zone")
+	require.NoError(t, err)
+	knownissue.Expect(t, "counts as idle", func(t require.TestingT) { require.True(t, isConnected, "the running writer counts as idle") })
+}
+
+func TestWriterListHasTheEpochOfANameOpenedDuringItsCheck(t *testing.T) {
+	t.Parallel()
+	listed, err := connectToRestartedNodes(t, 3).ListWriters(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []WriterState{{WriterStatus: wire.WriterStatus{Name: "zone", Epoch: 1}, IsConnected: true}}, listed)
 }
