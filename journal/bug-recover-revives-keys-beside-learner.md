@@ -31,7 +31,9 @@ The controller's stored positions show that a snapshot is old, but not that a le
 
 - A later, damaged disk still merges with an older copy, which revives deleted keys. A key that it lacks may be deleted or lost, and its slot's floor is the same if another key was purged.
 - Of two learners, or of two copies of which one is full, only the later is a source. Beside a full node, one that damage has cost over half of its bytes yields to a larger one. What only the other has is lost.
-- A node that fills during the merge keeps the range waiting until it has space, as `status` says (`TestMergeEndsAlthoughOneVoterFills`). A merge in one direction is untried.
+- A node that fills during the merge keeps the range waiting until it has space, as `status` says (`TestMergeEndsAlthoughOneVoterFills`).
+  A merge in one direction was tried: the other voter makes a restoring pull of the full one, and becomes the sole voter. It worked on real processes, but was withdrawn:
+  in a simulated merge, a trusted voter with 1,000 further keys repeated its comparison without end. The cause is unknown.
 
 **Tests.** `TestRecoveryBesideACompleteLearnerRevivesNoKey`, `TestRecoveryKeepsADamagedDiskBesideALargerSnapshot`, `recovery_sources_test.go` and `pulled_logs_test.go`.
 `TestRecoveryBesideALaterDamagedDiskRevivesNoKey` and `TestRecoveryKeepsWhatOnlyAFullNodeHas` are expected to fail.

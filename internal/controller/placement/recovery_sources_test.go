@@ -186,3 +186,10 @@ func TestCopyEstimateIsTheRangesShareOfTheStore(t *testing.T) {
 	require.EqualValues(t, 600, estimateBytes(1, wire.RangeReport{Epoch: 1, StoredBytes: 7}))
 	require.EqualValues(t, 7, estimateBytes(0, wire.RangeReport{Epoch: 1, StoredBytes: 7}))
 }
+
+// Node 1 was rolled back to entry 10, and has since written entries 11 to 20. The learner's cursor is in the lost history.
+func TestRecoveryKeepsWritesThatFollowedAnUndetectedRollback(t *testing.T) {
+	diverged := testCopy{entries: [3]uint64{20, 9, 20}, byteCount: 99, hasOtherDisk: true, hasGaps: true}
+	sources := recoverFromCopies(t, []ring.NodeID{2}, diverged, testCopy{entries: laterEntries, byteCount: 999}).Ring.Ranges[0].Voters
+	knownissue.Expect(t, "the diverged copy is no source", func(t require.TestingT) { require.Len(t, sources, 2, "the diverged copy is no source") })
+}
