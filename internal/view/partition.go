@@ -25,6 +25,7 @@ type partition struct {
 	cursors []wire.LogPosition
 	// hasOverflowed is set from an overflow until a stream has reconciled without one.
 	hasOverflowed bool
+	subscribers   subscriptionQueue
 
 	stream
 	outgoing outgoingStream

@@ -32,6 +32,7 @@ func (v *View) repartition() {
 	for _, p := range previous {
 		if p.route.isReplaced {
 			p.closeStreams()
+			p.unblockSubscribers()
 			for watch := range p.listings {
 				watch.listingCount--
 			}

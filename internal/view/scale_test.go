@@ -94,6 +94,57 @@ func TestNewWatchDoesNotPollThoseThatAreLoading(t *testing.T) {
 	require.Empty(t, v.waiters.blocked)
 }
 
+// watchCoveredKeys starts a watch of each of watchCount keys under a loaded prefix. All but maxUnansweredKeys wait for the source.
+func (c *testClient) watchCoveredKeys(watchCount int, onPoll func(), done func(error)) (v *View, cancels []func(error)) {
+	v = c.reader.NewView(Options{})
+	require.NoError(c.t, c.watchPrefix(v, "k/"))
+	for index := range watchCount {
+		cancels = append(cancels, v.Watch([]string{fmt.Sprint("k/", index)}, done))
+		added := v.waiters.all.Back().Value.(*waiter)
+		isReady := added.isReady
+		added.isReady = func() bool { onPoll(); return isReady() }
+		v.sendRequests()
+	}
+	require.Equal(c.t, watchCount-maxUnansweredKeys, v.waiters.all.Len())
+	return v, cancels
+}
+
+func TestNewWatchDoesNotPollThoseThatAwaitSubscriptions(t *testing.T) {
+	const watchCount = 400
+	for name, disturb := range map[string]func(*testClient){
+		"no fault":    func(*testClient) {},
+		"split":       func(c *testClient) { c.reader.HandleRing(c.Ring, splitFirstRange(c.Ring)) },
+		"dead source": func(c *testClient) { c.findSourceNode("k/399").Process.Kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, pollCount, loadedCount := startDefaultClient(t, feed.Config{}), 0, 0
+			v, _ := c.watchCoveredKeys(watchCount, func() { pollCount++ }, func(err error) { require.NoError(t, err); loadedCount++ })
+			disturb(c)
+			c.waitUntil("every watch is loaded", func() bool { return loadedCount == watchCount })
+			require.LessOrEqual(t, pollCount, 3*watchCount)
+			require.Empty(t, v.waiters.blocked)
+		})
+	}
+}
+
+func TestEndedWatchesLeaveTheSubscriptionQueue(t *testing.T) {
+	const watchCount = 100
+	c := startDefaultClient(t, feed.Config{})
+	v, cancels := c.watchCoveredKeys(watchCount, func() {}, func(error) {})
+	v.UnwatchPrefix("k/")
+	v.Unwatch([]string{"k/99"})
+	v.waiters.unblockWaiters(watchTarget{name: "k/98"})
+	v.sendRequests()
+	require.Equal(t, watchCount-maxUnansweredKeys-1, v.waiters.all.Len())
+	for _, cancel := range cancels {
+		cancel(errViewClosed)
+	}
+	require.Empty(t, v.waiters.blocked)
+	for _, p := range v.partitions {
+		require.Zero(t, p.subscribers.Len())
+	}
+}
+
 func TestSplitNeedsNoComparison(t *testing.T) {
 	c := startDefaultClient(t, feed.Config{})
 	v := c.watchPlayers(10, 5)

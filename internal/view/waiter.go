@@ -8,9 +8,10 @@ import (
 
 // waiter is a call that waits for the view.
 type waiter struct {
-	// isReady may set blocker, if it stays false until that key's entry or that prefix changes.
-	isReady func() bool
-	blocker *watchTarget
+	// isReady may set blocker, if it stays false until that key's entry or that prefix changes, or until subscription is answered.
+	isReady      func() bool
+	blocker      *watchTarget
+	subscription awaitedSubscription
 	// element is nil once the waiter is complete.
 	element *list.Element
 	// id grows with each waiter.
@@ -71,6 +72,7 @@ func (v *View) addWaiter(added *waiter) (cancel func(cause error)) {
 // completeWaiter defers the callback, which may call the view.
 func (v *View) completeWaiter(completed *waiter, err error) {
 	v.waiters.all.Remove(completed.element)
+	completed.subscription.leaveQueue()
 	if completed.element = nil; completed.blocker != nil {
 		blocked, target := v.waiters.blocked, *completed.blocker
 		if blocked[target] = slices.DeleteFunc(blocked[target], func(other *waiter) bool { return other == completed }); len(blocked[target]) == 0 {
@@ -157,6 +159,7 @@ func (v *View) checkWaiters() {
 	polled, awaitsRelease := v.waiters.polled, v.isReleasing() && v.isOverLimit()
 	v.waiters.polled = nil
 	for _, waiting := range polled {
+		waiting.subscription.leaveQueue()
 		switch waiting.blocker = nil; {
 		case waiting.element == nil:
 		case waiting.canOverflow && awaitsRelease:

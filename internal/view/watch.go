@@ -77,8 +77,11 @@ func (v *View) Watch(keys []string, done func(error)) (cancel func(cause error))
 		if addedCount < len(keys) {
 			addKeys()
 			v.sendTask.Yield()
-		} else if loadedCount < len(keys) && !v.table.lookUp(keys[loadedCount]).entry.isVisible() {
+		} else if loadedCount < len(keys) {
 			waiting.blocker = &watchTarget{name: keys[loadedCount]}
+			if found := v.table.lookUp(keys[loadedCount]); found.entry.isVisible() {
+				v.findPartition(found.tag).subscribers.addWaiter(waiting, awaitedID)
+			}
 		}
 		return loadedCount == len(keys)
 	}
@@ -153,6 +156,7 @@ func (v *View) sendRequests() {
 	remainingKeys := v.reader.config.StepKeys
 	for _, p := range v.partitions {
 		p.advanceStream(&remainingKeys)
+		p.unblockSubscribers()
 	}
 	if remainingKeys <= 0 {
 		v.sendTask.Yield()
