@@ -151,3 +151,22 @@ func TestSlowViewGetsCommitsPastTheSizeLimitOfOneTag(t *testing.T) {
 		require.Less(t, v.GetLag(), 7*time.Second, "the view is frozen")
 	})
 }
+
+func TestWatchDuringAFalseAlarmDoesNotFreezeALargeTag(t *testing.T) {
+	c := startSlowClient(t)
+	v := c.startView(goldKey)
+	require.NoError(t, c.watchPrefix(v, "hot/"))
+	c.commitForever("hot/{0}/%d", 3000, 300)
+	c.World.RunFor(5 * time.Second)
+	for deadline := c.World.Now() + 5*time.Second; c.World.Now() < deadline && v.partitions[0].outgoing.source == nil; {
+		c.World.RunFor(10 * time.Millisecond)
+	}
+	require.Less(t, v.GetLag(), 7*time.Second)
+	isLoaded := false
+	v.Watch([]string{"other"}, func(err error) { isLoaded = err == nil })
+	c.World.RunFor(10 * time.Second)
+	knownissue.Expect(t, "is frozen", func(t require.TestingT) {
+		require.Less(t, v.GetLag(), 7*time.Second, "the view is frozen")
+		require.True(t, isLoaded, "the watch is frozen")
+	})
+}

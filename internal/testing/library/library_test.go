@@ -256,6 +256,22 @@ func TestReaderThatNeverEndsItsTickIsServed(t *testing.T) {
 	knownissue.Expect(t, "call ringkv_end_tick", func(t require.TestingT) { require.Empty(t, output) })
 }
 
+func TestLargeTableGrowsAndIsListedInSteps(t *testing.T) {
+	const maxStepKeys = 16_384
+	requirePrograms(t, "c++")
+	trackSources(t)
+	f := fixture{t.TempDir()}
+	var movedCount, listedCount int
+	_, err := fmt.Sscan(f.run(t, f.compileTable(t), "largest-steps"), &movedCount, &listedCount)
+	require.NoError(t, err)
+	knownissue.Expect(t, "one insertion moved", func(t require.TestingT) {
+		require.LessOrEqual(t, movedCount, maxStepKeys, "one insertion moved %d records", movedCount)
+	})
+	knownissue.Expect(t, "under one lock", func(t require.TestingT) {
+		require.LessOrEqual(t, listedCount, maxStepKeys, "the first take listed %d keys under one lock", listedCount)
+	})
+}
+
 func (f fixture) testTable(t *testing.T, sanitizers string) {
 	path := f.compileTable(t, "-O1", "-g", "-fsanitize="+sanitizers, "-fno-sanitize-recover=all")
 	// These sanitizers need an address space that some kernels' randomization does not leave.

@@ -364,9 +364,56 @@ void test_removed_keys_are_dropped_in_steps() {
     }
 }
 
+// Prints the most records that one insertion moves to a new array, and the most keys that the first take lists while it holds write_mutex.
+void print_largest_steps() {
+    bridge_table *table = bridge_create_table(1 << 30);
+    ringkv_view view{0, table->self};
+    size_t max_moved_count = 0, max_listed_count = 0;
+    for (size_t index = 0; index < 100'000; index++) {
+        const size_t previous_mask = table->cells.load()->mask;
+        set_item(table, get_key(index), 1, 1);
+        ringkv::CellArray &cells = *table->cells;
+        if (cells.mask == previous_mask) continue;
+        size_t moved_count = 0;
+        for (size_t cell_index = 0; cell_index <= cells.mask; cell_index++) moved_count += cells.get_cell(cell_index).record != nullptr;
+        max_moved_count = std::max(max_moved_count, moved_count);
+    }
+    publish_watermarks(table);
+    ringkv_reader *reader;
+    CHECK(ringkv_open_reader(&view, &reader) == RINGKV_OK);
+    std::atomic<bool> is_taken{false};
+    std::thread taker([&] {
+        const ringkv_item *changes;
+        size_t count;
+        CHECK(ringkv_take_changes(reader, &changes, &count) == RINGKV_OK);
+        is_taken = true;
+    });
+    size_t previous_count = 0;
+    for (bool is_last = false; !is_last; std::this_thread::sleep_for(std::chrono::microseconds(10))) {
+        is_last = is_taken;
+        std::lock_guard lock(table->write_mutex);
+        ringkv::CellArray &cells = *table->cells;
+        size_t listed_count = 0;
+        for (size_t index = 0; index <= cells.mask; index++) {
+            const ringkv::Record *record = cells.get_cell(index).record;
+            listed_count += record != nullptr && record->batch_number != 0;
+        }
+        max_listed_count = std::max(max_listed_count, listed_count - previous_count);
+        previous_count = listed_count;
+    }
+    taker.join();
+    ringkv_close_reader(reader);
+    bridge_close_table(table);
+    printf("%zu %zu\n", max_moved_count, max_listed_count);
+}
+
 }  // namespace
 
-int main(int argument_count, char **) {
+int main(int argument_count, char **arguments) {
+    if (argument_count > 1 && std::string_view(arguments[1]) == "largest-steps") {
+        print_largest_steps();
+        return 0;
+    }
     if (argument_count > 1) {
         print_endless_tick_error();
         return 0;
