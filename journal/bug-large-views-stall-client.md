@@ -25,5 +25,6 @@ No watch may fail for memory that is being released, or succeed in a view past `
 
 **Left on the loop.** One cheap pass over a view's keys after a `recover`, over a range's keys when a listing ends in an overflow, and over the keys of a `Watch` whose first key loads last.
 With 3 million keys, loading a C view and its first `ringkv_take_changes` still stall the client for up to 0.5 s.
+That is open: `resize_cells` moves every record in one insertion, and `start_tracking_changes` lists every key under `write_mutex`. `TestLargeTableGrowsAndIsListedInSteps` counts both, and is expected to fail.
 
 **Tests.** `internal/view/release_test.go`, `TestPassThatOverlapsACommitYieldsEachOfItsKeysOnce`, `TestViewCloseFreesDecodedValues` and `TestLargeListingIsSortedOutsideTheLoop`.
