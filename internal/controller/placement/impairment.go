@@ -77,10 +77,22 @@ func (d *draft) listCutLinks(stalled map[ring.NodeID]bool) map[ring.NodeID][]rin
 		for _, other := range observed.Report.UnreachableNodes {
 			// A report may date from before one of the two returned. A new leader keeps its predecessor's decision meanwhile.
 			isCurrent := observed.IsSteady && d.getObservation(other).IsSteady || d.Members[node.ID].IsImpaired || d.Members[other].IsImpaired
-			if isCurrent && other != node.ID && isUsable(node.ID) && isUsable(other) {
+			if isCurrent && other != node.ID && isUsable(node.ID) && isUsable(other) && !d.canMoveWithoutLink(node.ID, other) {
 				cutNodes[node.ID], cutNodes[other] = addID(cutNodes[node.ID], other), addID(cutNodes[other], node.ID)
 			}
 		}
 	}
 	return cutNodes
+}
+
+// canMoveWithoutLink reports whether a planned move takes the votes of unreachable, which accepts no connections, and needs no link
+// from reporter to it. A learner copies from another voter, whereas a demotion would leave two voters until that copy ends.
+func (d *draft) canMoveWithoutLink(reporter, unreachable ring.NodeID) bool {
+	if member := d.Members[unreachable]; !member.IsReplaced || member.IsDown || !d.getObservation(unreachable).IsUnreachable {
+		return false
+	}
+	isOtherSource := func(id ring.NodeID) bool { return id != unreachable && !d.Members[id].IsDown }
+	return !slices.ContainsFunc(d.Ring.Ranges, func(current ring.Range) bool {
+		return current.HasVoter(unreachable) && (current.HasVoter(reporter) || !slices.ContainsFunc(current.Voters, isOtherSource))
+	})
 }

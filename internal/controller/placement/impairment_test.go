@@ -84,3 +84,67 @@ func TestLastVoterWithStalledDiskIsNoCopySource(t *testing.T) {
 	m.settle()
 	require.Subset(t, m.current.Ring.Ranges[0].Target, ListHolders(&m.current.Ring.Ranges[0]))
 }
+
+// startMoveFromUnreachableNode stalls the copies that replace node 4. Nodes 1 and 7 are learners that cannot connect to it.
+func startMoveFromUnreachableNode(t *testing.T) *placementModel {
+	m := newPlacementModel(t, 1, 7, 0)
+	for _, node := range m.nodes {
+		node.start()
+	}
+	m.isStalled, m.getNode(4).IsUnreachable, m.getNode(4).IsReachabilityExpired = true, true, true
+	m.runStep(1)
+	require.True(t, m.current.Members[4].IsReplaced)
+	m.getNode(1).Report.UnreachableNodes, m.getNode(7).Report.UnreachableNodes = []ring.NodeID{4}, []ring.NodeID{4}
+	m.runStep(1)
+	return m
+}
+
+func TestUnreachableNodeVotesUntilItsSuccessorsDo(t *testing.T) {
+	m := startMoveFromUnreachableNode(t)
+	for step := range 40 {
+		m.isStalled = step < 5
+		m.runStep(1)
+		for _, current := range m.current.Ring.Ranges {
+			require.Len(t, current.Voters, ring.ReplicaCount)
+		}
+	}
+	for _, current := range m.current.Ring.Ranges {
+		require.False(t, current.HasVoter(4))
+	}
+}
+
+func TestCutLinkOfAnUnreachableNodeCounts(t *testing.T) {
+	for name, addCondition := range map[string]func(m *placementModel){
+		"between voters": func(m *placementModel) { m.getNode(3).Report.UnreachableNodes = []ring.NodeID{4} },
+		"once the leader reaches it": func(m *placementModel) {
+			m.getNode(4).IsUnreachable, m.getNode(4).IsReachabilityExpired = false, false
+			m.getNode(1).Report.UnreachableNodes = nil
+		},
+		"if it is the only source": func(m *placementModel) {
+			m.stopNode(5, false)
+			m.stopNode(6, false)
+		},
+		"if it is down already": func(m *placementModel) {
+			m.getNode(4).Report.IsDiskStalled = true
+			m.runStep(1)
+			m.getNode(4).Report.IsDiskStalled = false
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := startMoveFromUnreachableNode(t)
+			addCondition(m)
+			m.runStep(1)
+			m.runStep(1)
+			require.True(t, m.current.Members[4].IsImpaired)
+			require.False(t, m.current.Members[1].IsDown || m.current.Members[7].IsDown)
+		})
+	}
+}
+
+func TestCutLinkOfAnUnreachableNodeCountsBeforeItsReplacement(t *testing.T) {
+	m := newPlacementModel(t, 1, 7, 0)
+	m.cutLinks(1, 4)
+	m.getNode(4).IsUnreachable, m.getNode(4).Report.UnreachableNodes = true, nil
+	m.settle()
+	require.Equal(t, []ring.NodeID{4}, m.listDownNodes())
+}
