@@ -103,6 +103,8 @@ type Progress struct {
 	ReceivedBytes uint64
 	// BulkQueuedBytes were passed to SendBulk, and BulkDeliveredBytes of them have reached the peer.
 	BulkQueuedBytes, BulkDeliveredBytes uint64
+	// BulkReceivedBytes is the part of ReceivedBytes that the peer passed to SendBulk.
+	BulkReceivedBytes uint64
 }
 
 // Handler receives the events of a connection, on the loop.

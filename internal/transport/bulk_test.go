@@ -29,6 +29,7 @@ func TestBulkMessagesArriveInOrder(t *testing.T) {
 		require.Greater(t, progress.BulkQueuedBytes, uint64(4*record.MaxValueBytes))
 		require.Equal(t, progress.BulkQueuedBytes, progress.BulkDeliveredBytes)
 		require.Greater(t, progress.ReceivedBytes, progress.BulkQueuedBytes)
+		require.Equal(t, progress.BulkQueuedBytes, progress.BulkReceivedBytes)
 	})
 }
 

@@ -13,6 +13,8 @@ const (
 	maxFetchBytes    = 1 << 20
 	maxFetchKeyCount = 1024
 	maxFetchCount    = 8
+	// maxFetchKeyBytes limits the keys of one Fetch, since the source is silent until the whole request has arrived.
+	maxFetchKeyBytes = 64 << 10
 	// maxSmallBatchBytes is the size of the missing values up to which a pull never waits for the other stream's fetches.
 	maxSmallBatchBytes = 256 << 10
 	// maxUnsyncedBytes is the backlog of the disk at which a batch waits for it.
@@ -133,7 +135,7 @@ func (s *stream) isFetchBlocked() bool {
 func (e *Engine) takeMissingValues(s *stream, fetchBytes, keyCount int, now time.Duration) []resync.MissingValue {
 	current := s.batch
 	var values []resync.MissingValue
-	for fetchBytes > 0 && len(values) < keyCount && s.hasUnrequestedValue(now) {
+	for keyBytes := 0; fetchBytes > 0 && keyBytes < maxFetchKeyBytes && len(values) < keyCount && s.hasUnrequestedValue(now); {
 		var value resync.MissingValue
 		switch {
 		case len(current.retries) > 0:
@@ -148,7 +150,7 @@ func (e *Engine) takeMissingValues(s *stream, fetchBytes, keyCount int, now time
 			value = s.resync.TakeMissingValue()
 		}
 		values = append(values, value)
-		fetchBytes -= value.ValueBytes
+		fetchBytes, keyBytes = fetchBytes-value.ValueBytes, keyBytes+len(value.Key)
 	}
 	return values
 }

@@ -370,7 +370,12 @@ func (e *Engine) replaceSilentSource(state *rangeState, now time.Duration) {
 	if !current.peer.IsOpen() {
 		timeout = min(timeout, e.config.IdlePullInterval)
 	}
-	if now-current.lastAnswer < timeout || state.IsFull() && current.reclaim.follower == nil {
+	lastProgress := current.lastAnswer
+	if !current.isRefused {
+		// On a slow link a reply, with those queued before it, may take longer than timeout.
+		lastProgress = max(lastProgress, current.peer.GetLastPartialArrival())
+	}
+	if now-lastProgress < timeout || state.IsFull() && current.reclaim.follower == nil {
 		return
 	}
 	next := state.Voters[(slices.Index(state.Voters, current.peer.ID)+1)%len(state.Voters)]

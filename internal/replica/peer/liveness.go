@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
@@ -18,9 +19,10 @@ type liveness struct {
 	typicalWait time.Duration
 	isSuspected bool
 	nextHint    time.Duration
-	// receivedBytes and lastHeardAtCheck are the values at the last checkProgress.
-	receivedBytes    uint64
-	lastHeardAtCheck time.Duration
+	// progress and lastHeardAtCheck are the values at the last checkProgress.
+	progress           eventloop.Progress
+	lastHeardAtCheck   time.Duration
+	lastPartialArrival time.Duration
 }
 
 // ExpectAnswer starts the silence timeout of the neighbor, unless it is running.
@@ -44,12 +46,20 @@ func (p *Peer) checkProgress() {
 	if !p.IsOpen() {
 		return
 	}
-	state, receivedBytes := &p.liveness, p.Link.GetProgress().ReceivedBytes
-	if receivedBytes != state.receivedBytes && state.lastHeard == state.lastHeardAtCheck {
+	state, progress := &p.liveness, p.Link.GetProgress()
+	isPartial := progress.ReceivedBytes != state.progress.ReceivedBytes && state.lastHeard == state.lastHeardAtCheck
+	if isPartial {
 		p.recordArrival()
 	}
-	state.receivedBytes, state.lastHeardAtCheck = receivedBytes, state.lastHeard
+	// Whole messages may arrive between the fragments of a bulk message.
+	if isPartial || progress.BulkReceivedBytes > state.progress.BulkReceivedBytes {
+		state.lastPartialArrival = p.set.config.Loop.Now()
+	}
+	state.progress, state.lastHeardAtCheck = progress, state.lastHeard
 }
+
+// GetLastPartialArrival returns the last time at which part of a large message arrived from the neighbor, or zero.
+func (p *Peer) GetLastPartialArrival() time.Duration { return p.liveness.lastPartialArrival }
 
 // GetSilence returns the time since the neighbor was last heard.
 func (p *Peer) GetSilence() time.Duration { return p.set.config.Loop.Now() - p.liveness.lastHeard }

@@ -35,6 +35,7 @@ func (e *endpoint) enqueueBulk(next packet) {
 // handleFragmentArrival counts a delivered fragment, and sends the next one.
 func (e *endpoint) handleFragmentArrival(delivered packet) {
 	e.progress.BulkDeliveredBytes += uint64(delivered.byteCount)
+	e.peer.progress.BulkReceivedBytes += uint64(delivered.byteCount)
 	e.progress.ReceivedBytes++ // The acknowledgement.
 	e.bulk.isInFlight = len(e.bulk.unsent) > 0
 	if e.bulk.isInFlight {
