@@ -1,0 +1,49 @@
+package writer_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+// cancelUnsavedCreate submits a put of "k" whose Write no node receives, and cancels it.
+func (c *scriptedCluster) cancelUnsavedCreate(w *writer.Writer) {
+	isSent := false
+	c.intercept = func(_ *scriptedNode, _ eventloop.Connection, message wire.Message) bool {
+		_, isWrite := message.(*wire.Write)
+		isSent = isSent || isWrite
+		return isWrite
+	}
+	started := c.submit(w, "put k a")
+	c.runUntil(func() bool { return isSent })
+	w.Cancel(&started.operation, session.ErrUnavailable)
+	require.ErrorIs(c.t, started.Err, writer.ErrOutcomeUnknown)
+	c.intercept = nil
+}
+
+func TestUnsavedCreateIsWritableAfterAPurgeInItsSlot(t *testing.T) {
+	c, w := startWriter(t)
+	c.cancelUnsavedCreate(w)
+	const floor = 6
+	*c.getRegister("k") = register{promise: floor, floor: floor}
+	require.NoError(t, c.run(w, "put k b").Err)
+}
+
+func TestUnsavedCreateIsWritableAfterAForcedAcquisitionInItsSlot(t *testing.T) {
+	c, w := startWriter(t)
+	c.cancelUnsavedCreate(w)
+	// The purge of another key's forced acquisition raises the slot's floor.
+	const floor = record.DisplacementGap + 6
+	*c.getRegister("k") = register{promise: floor, floor: floor}
+	err := c.run(w, "put k b").Err
+	require.NoError(t, c.run(w, "acquire k").Err)
+	require.NoError(t, c.run(w, "put k b").Err)
+	knownissue.Expect(t, "to create it again, acquire it first", func(t require.TestingT) { require.NoError(t, err) })
+}
