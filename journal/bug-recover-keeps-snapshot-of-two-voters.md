@@ -11,3 +11,6 @@
 **Cost.** That second case starts a new incarnation although the disk may be intact.
 
 **Tests.** `TestRecoveryChecksTheLastOfTwoVoters` and `TestRecoveryNamesAnUnverifiedVoterWhosePartnerItGivesUp`.
+
+**The simulator's operator.** It declined any recovery of an exclusion that restarts a range, so about one seed in 5,000 then ended without a leader.
+It now accepts a restart from the waiting node's own unverified disk. No loss is excused, so those seeds pass only if every key is right.

@@ -126,15 +126,19 @@ func (c *cluster) hasAgreed(waitingAddress, partnerAddress string) bool {
 }
 
 // recoverWithoutPartners runs recover if all partners agreed to the exclusion, and their disks are absent. It leaves the wait in place
-// if the dry run would restart a range or give up another node, and fails the run if the recovery does, so the checks of every key still apply.
+// if the dry run would give up another node, or restart a range other than from the unverified disk of the waiting node. It fails the run
+// if the recovery does, so the checks of every key still apply.
 func (f *injector) recoverWithoutPartners(waitingAddress string, partners []string) {
 	hasDisk := func(address string) bool { return !f.hasAbsentDisk(address) }
 	if slices.ContainsFunc(partners, func(address string) bool { return hasDisk(address) || !f.hasAgreed(waitingAddress, address) }) {
 		return
 	}
+	mayLoseWrites := func(recovered wire.RecoveredRange) bool {
+		return recovered.Source != waitingAddress || !hasDisk(waitingAddress) || !strings.Contains(recovered.Loss, "is unverified")
+	}
 	f.operator.sendRequest(f.operator.chooseReceiver(), &wire.Command{Action: wire.ActionRecover, IsDryRun: true}, func(message wire.Message) {
 		plan, isReply := message.(*wire.CommandReply)
-		if !isReply || plan.RestartAddress == "" || len(plan.Recovered) > 0 || slices.ContainsFunc(plan.AbandonedAddresses, hasDisk) {
+		if !isReply || plan.RestartAddress == "" || slices.ContainsFunc(plan.Recovered, mayLoseWrites) || slices.ContainsFunc(plan.AbandonedAddresses, hasDisk) {
 			return
 		}
 		// The command line refuses to give up a node that still answers it, so the operator stops that node first.
@@ -145,7 +149,7 @@ func (f *injector) recoverWithoutPartners(waitingAddress string, partners []stri
 		f.operator.runCommand(wire.Command{Action: wire.ActionRecover}, func(reply *wire.CommandReply) {
 			f.commandCount--
 			isUnplanned := func(address string) bool { return !slices.Contains(plan.AbandonedAddresses, address) }
-			if len(reply.Recovered) > 0 || reply.LosesWriters || slices.ContainsFunc(reply.AbandonedAddresses, isUnplanned) {
+			if slices.ContainsFunc(reply.Recovered, mayLoseWrites) || reply.LosesWriters || slices.ContainsFunc(reply.AbandonedAddresses, isUnplanned) {
 				f.fail(fmt.Errorf("%w: recover without %v returned %+v, but its dry run %+v", ErrLiveness, partners, *reply, *plan))
 			}
 			f.repeatLostMaintenanceStop()
