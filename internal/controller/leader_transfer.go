@@ -21,7 +21,7 @@ func (l *leader) listRequiredSilentNodes() (required []ring.NodeID) {
 			continue
 		}
 		for _, id := range slices.Concat(current.Voters, current.Previous) {
-			if l.getRecord(id).hasMissedAnnouncement {
+			if node := l.getRecord(id); node.hasMissedAnnouncement && !l.detector.isReporting(node) {
 				required = append(required, id)
 			}
 		}

@@ -90,3 +90,16 @@ func TestLeadershipStaysIfTheRequiredVoterIsConnectedButSendsNoHeartbeat(t *test
 	other.process.Kill()
 	require.False(t, c.losesLeadershipAfterCut(other, 30*time.Second))
 }
+
+func TestLeadershipStaysIfTheRequiredVoterHasReconnected(t *testing.T) {
+	c := startHealthyCluster(t, 1, 12)
+	voters := c.listVotersOfARangeWithoutTheLeader()
+	voters[0].process.Kill()
+	c.world.RunFor(6 * time.Second)
+	startNodes(voters[0])
+	c.waitUntilHealthy(30 * time.Second)
+	leader := c.getLeader()
+	voters[1].process.Kill()
+	voters[2].process.Kill()
+	require.False(t, c.world.RunUntil(30*time.Second, func() bool { return leader.controller.getLeader() == nil }))
+}
