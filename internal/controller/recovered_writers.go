@@ -107,9 +107,11 @@ func (l *leader) checkLostEpochs(command wire.Command, run func(wire.Command, re
 		isRestorable := applied.FormatVersion >= wire.FormatVersion3
 		switch {
 		case isOutdated && command.ExpectedEpoch != nil && *command.ExpectedEpoch != fence:
-			reply := wire.NewFailure(wire.StatusFenced, "writer name %q was opened again or adopted before a recovery, and is at epoch %d", command.Name, fence)
-			reply.Epoch = fence
-			done(reply)
+			if command.Action == wire.ActionAdopt && isRestorable && current.isAbandoned() {
+				l.restoreLostLapse(record.Writer{Name: command.Name, Epoch: fence}, done)
+			} else {
+				done(newLostEpochRefusal(command.Name, fence))
+			}
 		case isOutdated && isRestorable:
 			l.propose(entry{Restoration: &leaseRestoration{Writer: storedWriter{Name: command.Name, Epoch: fence}}}, func(reply wire.CommandReply) {
 				if reply.Status == wire.StatusOK {
@@ -131,6 +133,30 @@ func (l *leader) checkLostEpochs(command wire.Command, run func(wire.Command, re
 	default:
 		finish(fence > endFence)
 	}
+}
+
+func newLostEpochRefusal(name string, epoch uint64) wire.CommandReply {
+	reply := wire.NewFailure(wire.StatusFenced, "writer name %q was opened again or adopted before a recovery, and is at epoch %d", name, epoch)
+	reply.Epoch = epoch
+	return reply
+}
+
+// restoreLostLapse refuses an adoption. Unless a writer has announced the epoch of fence, it first enters the epoch before it with the
+// shortest lease, so that watches report a lapse that can be adopted. That lapse fences nobody, since the nodes already have its fence.
+func (l *leader) restoreLostLapse(fence record.Writer, done replyFunc) {
+	l.querySuccessor(fence, func(hasSuccessor bool) {
+		if hasSuccessor {
+			done(newLostEpochRefusal(fence.Name, fence.Epoch))
+			return
+		}
+		ended := storedWriter{Name: fence.Name, Epoch: fence.Epoch - 1}
+		l.propose(entry{Restoration: &leaseRestoration{Writer: ended, LeaseMilliseconds: 1}}, func(reply wire.CommandReply) {
+			if reply.Status == wire.StatusOK {
+				reply = newLostEpochRefusal(ended.Name, ended.Epoch)
+			}
+			done(reply)
+		})
+	}, done)
 }
 
 // listRecoveredWriters returns the open epochs from before a recovery, sorted by name.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -270,4 +271,67 @@ func TestSuccessorStaysOpenAfterARecoveryByAnEarlierRelease(t *testing.T) {
 	}
 	c.world.RunFor(10 * time.Second)
 	require.True(t, leader.controller.replica.state.Writers["zone"].isOpen())
+}
+
+// recoverWithLapsedZone returns a recovered cluster in whose table zoneEpoch has lapsed, while every node has fence.
+func recoverWithLapsedZone(t *testing.T, fence uint64, isAnnounced bool) *testCluster {
+	t.Helper()
+	c := startHealthyCluster(t, 1, 3)
+	c.world.RunFor(3 * time.Second)
+	c.openWriter("adopter")
+	require.EqualValues(t, zoneEpoch, c.repeatUntilDone(wire.Command{Action: wire.ActionOpenWriter, Name: "zone", OpenID: 9, Lease: time.Second}).Epoch)
+	c.world.RunFor(3 * time.Second)
+	c.recoverFromFollower()
+	for _, node := range c.nodes {
+		node.setZoneFence(fence, isAnnounced)
+	}
+	return c
+}
+
+// getZoneAfterRefusal returns the entry of the name "zone" one second after the leader has refused command.
+func (c *testCluster) getZoneAfterRefusal(command wire.Command) writerEntry {
+	c.t.Helper()
+	require.Equal(c.t, wire.StatusFenced, c.sendCommand(c.getLeader(), command).Status)
+	c.world.RunFor(time.Second)
+	return c.getLeader().controller.replica.state.Writers["zone"]
+}
+
+func TestNameWhoseAdoptionARecoveryLostCanBeAdopted(t *testing.T) {
+	const fence = zoneEpoch + 2
+	c := recoverWithLapsedZone(t, fence, false)
+	require.EqualValues(t, zoneEpoch, c.getZoneAfterRefusal(newConditionalOpen(zoneEpoch)).Epoch)
+	zone := c.getZoneAfterRefusal(newZoneAdoption(zoneEpoch))
+	require.Equal(t, wire.WriterLeaseLapsed, zone.getReportedState())
+	require.True(t, c.runCommand(newZoneAdoption(zone.Epoch)).IsDone)
+	require.EqualValues(t, fence, zone.getFence(), "the refused adoption changed the fence")
+}
+
+func TestRefusedAdoptionOffersNoEpochThatFencesARunningWriter(t *testing.T) {
+	const runningEpoch = zoneEpoch + 2
+	c := recoverWithLapsedZone(t, runningEpoch, true)
+	for _, epoch := range []uint64{zoneEpoch, runningEpoch - 1} {
+		require.EqualValues(t, zoneEpoch, c.getZoneAfterRefusal(newZoneAdoption(epoch)).Epoch)
+	}
+
+	// The writer reconnects only after the first refusal.
+	c = recoverWithLapsedZone(t, runningEpoch, false)
+	zone := c.getZoneAfterRefusal(newZoneAdoption(zoneEpoch))
+	c.listFollowers()[0].setZoneFence(runningEpoch, true)
+	require.EqualValues(t, runningEpoch, c.getZoneAfterRefusal(newZoneAdoption(zone.Epoch)).getFence())
+}
+
+func TestReportedEpochCanBeAdoptedAfterARecoveryLostAnOpen(t *testing.T) {
+	c := recoverWithLapsedZone(t, zoneEpoch+2, true)
+	reply := c.runCommand(newZoneAdoption(c.getZoneAfterRefusal(newZoneAdoption(zoneEpoch)).Epoch))
+	knownissue.Expect(t, "was refused", func(t require.TestingT) { require.True(t, reply.IsDone, "the reported epoch was refused") })
+}
+
+func TestConditionalOpenAfterARecoveryEndsBesideAnUnreachableMember(t *testing.T) {
+	c := startClusterWithZone(t)
+	leader := c.recoverFromFollower()
+	leader.setZoneFence(zoneEpoch+1, false)
+	c.redirectDials(c.listFollowers()[0], "unused:1")
+	c.world.RunFor(20 * time.Second)
+	reply := c.sendCommand(leader, newConditionalOpen(zoneEpoch))
+	knownissue.Expect(t, "the open waits", func(t require.TestingT) { require.True(t, reply.IsDone, "the open waits") })
 }
