@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -61,4 +62,43 @@ func TestSilentNeighborThatPassesGetsOneLongProbeAMinute(t *testing.T) {
 	const seconds = 100
 	require.False(t, c.world.RunUntil(seconds*time.Second, func() bool { return c.getState(neighbor) != ring.NodeUp }))
 	require.InDelta(t, 2*seconds+2*longProbeRoundCount, probeCount, 5)
+}
+
+// isDemotedAfterResets resets resetCount consecutive long probes on a link with a round trip of 10 ms, and reports whether one of its ends is demoted.
+func isDemotedAfterResets(t *testing.T, resetCount int) (isDemoted bool) {
+	c, prober, neighbor := startClusterWithSilentNeighbor(t)
+	isProbe := func(from, to string, message wire.Message) bool {
+		_, isInspect := message.(*wire.Inspect)
+		return isInspect && from == prober.address && to == neighbor.address
+	}
+	requestCount, sentAt := 0, time.Duration(0)
+	c.world.OnSend = func(from, to string, message wire.Message) {
+		if isProbe(from, to, message) {
+			requestCount, sentAt = requestCount+1, c.world.Now()
+		}
+	}
+	for range 10_000 {
+		c.world.HoldMessages(func(from, to string, message wire.Message) bool {
+			return isProbe(from, to, message) && c.world.Now()-sentAt < 10*time.Millisecond
+		})
+		c.world.RunFor(time.Millisecond)
+		if resetCount > 0 && requestCount >= longProbeRoundCount/2 {
+			resetCount, requestCount, prober.silentNeighbors = resetCount-1, 0, nil
+			neighbor.process.ResetConnections(prober.address)
+		}
+		isDemoted = isDemoted || c.getState(neighbor) != ring.NodeUp || c.getState(prober) != ring.NodeUp
+	}
+	require.Zero(t, resetCount)
+	c.world.Heal()
+	c.waitUntilHealthy(10 * time.Second)
+	return isDemoted
+}
+
+func TestOneResetOfALongProbeDemotesNoNode(t *testing.T) {
+	require.False(t, isDemotedAfterResets(t, 1))
+}
+
+func TestTwoResetsOfLongProbesDemoteNoNode(t *testing.T) {
+	isDemoted := isDemotedAfterResets(t, 2)
+	knownissue.Expect(t, "was demoted", func(t require.TestingT) { require.False(t, isDemoted, "a node with working links was demoted") })
 }
