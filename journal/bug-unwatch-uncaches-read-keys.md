@@ -6,8 +6,8 @@
 
 **Cause.** A read under a prefix adds no entry, and only the expiry of a closed connection's prefix added them.
 
-**Fix.** An unwatched prefix expires in the same way, at the next probe that reaches the cluster. Until then it is the first entry to be evicted.
+**Fix.** An unwatched prefix expires in the same way, at the next probe that reaches the cluster.
 
-**Cost.** Its keys stay loaded for about a second longer. One with over 1,024 absent keys that were read stays until it is evicted.
+**Cost.** Its keys stay loaded for about a second longer. The fix caused [regressions](bug-unwatched-prefix-evicts-read-keys.md).
 
 **Tests.** `TestUnwatchedPrefixKeepsItsReadKeysAndHasNoRetention` and `TestPrefixStaysIfAnOutageFailsTheWatchOfItsKeys`.

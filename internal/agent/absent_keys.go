@@ -26,8 +26,9 @@ func (c *cache) recordAbsentKey(key string) {
 		c.absentBytes += int64(absentKeyBytes + len(key))
 		if len(entry.absentKeys) > maxAbsentKeys || c.absentBytes > c.budget.maxBytes/absentBytesDivisor {
 			c.clearAbsentKeys(entry)
-			entry.hasUnrecordedKeys = true
-			c.cancelExpiry(entry)
+			if entry.hasUnrecordedKeys = true; !entry.isUnwatched() {
+				c.cancelExpiry(entry)
+			}
 		}
 	}
 }

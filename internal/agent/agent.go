@@ -107,6 +107,8 @@ type server struct {
 	isFenced atomic.Bool
 	// hasFailedProbe is set from a failed probe until one succeeds.
 	hasFailedProbe atomic.Bool
+	// stalledLoadCount counts the loads that have exceeded loadStallTimeout.
+	stalledLoadCount atomic.Int64
 	// cutOffCause is nil while the probes reach the cluster.
 	cutOffCause atomic.Pointer[error]
 

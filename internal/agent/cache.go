@@ -44,6 +44,8 @@ type cache struct {
 
 	// evictionMutex keeps concurrent evictions from each freeing the same excess.
 	evictionMutex sync.Mutex
+	// expiryLock is held during expirePrefixes.
+	expiryLock chan struct{}
 
 	// usedFlags has a flag for each hash of a key. A read sets it, which spares the key from one
 	// pass of the clock. Keys that share a flag only make the choice of a victim less exact.
@@ -78,7 +80,7 @@ type cacheEntry struct {
 	isDropped atomic.Bool
 	// absentKeys has the keys under a prefix that were read and that the view cannot list.
 	absentKeys map[string]struct{}
-	// hasUnrecordedKeys is set once they exceed their limit. The prefix can then be evicted, but does not expire.
+	// hasUnrecordedKeys is set once they exceed their limit. The prefix can then be evicted, but expires only after RKV.UNWATCH.
 	hasUnrecordedKeys bool
 }
 
@@ -93,7 +95,8 @@ func (e *cacheEntry) countBytes() int64 {
 func newCache(budget *budget, feed *changeFeed) *cache {
 	created := &cache{
 		view: budget.view, feed: feed, budget: budget, keys: map[string]struct{}{}, prefixes: map[string]*cacheEntry{},
-		usedFlags: make([]atomic.Uint32, min(max(budget.maxBytes/bytesPerUsedFlag, minUsedFlags), maxUsedFlags)/32),
+		expiryLock: make(chan struct{}, 1),
+		usedFlags:  make([]atomic.Uint32, min(max(budget.maxBytes/bytesPerUsedFlag, minUsedFlags), maxUsedFlags)/32),
 	}
 	created.phase.Store(&expiryPhase{})
 	return created
@@ -204,11 +207,15 @@ func (c *cache) unwatchEntries(keys, prefixes []string) {
 	c.feed.handleChange()
 }
 
+func (c *cache) countUsedBytes() int64 {
+	return c.view.GetBytes() + c.keyBytes.Load() + c.budget.prefixBytes.Load()
+}
+
 // evictEntries evicts until at most targetBytes are used.
 func (c *cache) evictEntries(targetBytes int64) {
 	c.evictionMutex.Lock()
 	defer c.evictionMutex.Unlock()
-	for c.view.GetBytes()+c.keyBytes.Load()+c.budget.prefixBytes.Load() > targetBytes {
+	for c.countUsedBytes() > targetBytes {
 		if !c.evictBatch(1 + c.countEntries()/evictionBatchDivisor) {
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	// the newest maxIdlePrefixes are unwatched after releasedPrefixRetention.
 	maxIdlePrefixes, releasedPrefixRetention = 256, 10 * time.Second
 	expiryBatchSize                          = 256
+	// The entries that one batch adds leave 1/32 of the limit free below the eviction target. In a full cache they may displace as much.
+	expiryMarginDivisor = 32
 )
 
 // releasedPrefix is an element of cache.released.
@@ -79,6 +82,9 @@ func (c *cache) holdPrefix(ctx context.Context, prefix string) (*cacheEntry, err
 	if err := c.watchPrefix(ctx, prefix); err != nil {
 		return nil, err
 	}
+	if c.countUsedBytes() > c.getTargetBytes() {
+		c.expireUnwatchedPrefixes(ctx)
+	}
 	c.evictEntries(c.getTargetBytes())
 	entry, isNew, err := c.addHolder(prefix)
 	if !isNew {
@@ -122,6 +128,11 @@ func (c *cache) watchPrefix(ctx context.Context, prefix string) error {
 		if c.feed.handleChange(); !errors.Is(err, ringkv.ErrViewFull) || attempt == maxWatchAttempts {
 			return err
 		}
+		if attempt == 1 {
+			if c.expireUnwatchedPrefixes(ctx); c.batchCount.Load() != batchCount {
+				continue
+			}
+		}
 		if errors.Is(err, view.ErrWatchLimit) {
 			c.evictionMutex.Lock()
 			c.evictBatch(attempt * attempt)
@@ -137,7 +148,7 @@ func (c *cache) watchPrefix(ctx context.Context, prefix string) error {
 }
 
 // releasePrefix ends one hold. After the last, the prefix stays watched until it is evicted or expires. If keepsWatching
-// is set, that leaves time for a client to reconnect. Otherwise the prefix is the next to be evicted, and to expire.
+// is set, that leaves time for a client to reconnect. Otherwise the prefix is the next to expire.
 func (c *cache) releasePrefix(entry *cacheEntry, keepsWatching bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -149,37 +160,78 @@ func (c *cache) releasePrefix(entry *cacheEntry, keepsWatching bool) {
 	if c.insertPrefix(entry); entry.holderCount > 0 || keepsWatching {
 		return
 	}
-	if c.clock.MoveToFront(entry.element); entry.releasedElement != nil {
-		entry.releasedElement.Value = releasedPrefix{entry: entry}
-		c.released.MoveToFront(entry.releasedElement)
+	c.cancelExpiry(entry)
+	entry.releasedElement = c.released.PushFront(releasedPrefix{entry: entry})
+}
+
+// isUnwatched reports whether e awaits its expiry after RKV.UNWATCH. The caller holds the mutex.
+func (e *cacheEntry) isUnwatched() bool {
+	return e.releasedElement != nil && e.releasedElement.Value.(releasedPrefix).releasedAt.IsZero()
+}
+
+// expireReleasedPrefixes enforces releasedPrefixRetention.
+func (c *cache) expireReleasedPrefixes(now time.Time) (hasMore bool) {
+	defer c.loadLateKeys()
+	return c.expirePrefixes(context.Background(), now)
+}
+
+// expireUnwatchedPrefixes frees their memory ahead of the next probe. No retention has passed at the zero time.
+func (c *cache) expireUnwatchedPrefixes(ctx context.Context) {
+	for hasMore := true; hasMore; {
+		hasMore = c.expirePrefixes(ctx, time.Time{})
 	}
 }
 
-// expireReleasedPrefixes enforces releasedPrefixRetention. A read under a prefix adds no entry, so the keys that were read get one now.
-// One call adds at most maxLoadKeys, and reports whether it has reached that limit.
-func (c *cache) expireReleasedPrefixes(now time.Time) (hasMore bool) {
-	defer c.loadLateKeys()
+// expirePrefixes unwatches those that have expired at now. A read under a prefix adds no entry, so the keys that were read get one now.
+// It stops after the batch with which it has added maxLoadKeys, and then reports that there may be more.
+func (c *cache) expirePrefixes(ctx context.Context, now time.Time) (hasMore bool) {
+	select {
+	case c.expiryLock <- struct{}{}:
+		defer func() { <-c.expiryLock }()
+	case <-ctx.Done():
+		return false
+	}
 	defer c.startPhase(nil)
-	for keyLimit := maxLoadKeys; keyLimit > 0; {
+	for addedCount := 0; addedCount < maxLoadKeys; {
 		expired := c.listExpiredPrefixes(now)
 		if len(expired) == 0 {
 			return false
 		}
 		c.startPhase(expired)
-		keys, scannedCount := c.listUsedKeys(expired, keyLimit)
-		ctx, cancel := context.WithTimeout(context.Background(), DefaultWriteTimeout)
-		err := c.view.Watch(ctx, keys...)
-		if cancel(); err == nil {
-			c.addKeys(keys)
-			keyLimit -= len(keys)
-			expired = expired[:scannedCount]
-		} else if !errors.Is(err, ringkv.ErrViewFull) {
+		keys := c.truncateToCapacity(c.listUsedKeys(expired))
+		if err := c.watchCoveredKeys(ctx, keys); err != nil && !errors.Is(err, ringkv.ErrViewFull) {
 			return false
 		}
+		addedCount += len(keys)
 		c.expireBatch(expired)
 		c.evictEntries(c.getTargetBytes())
 	}
 	return true
+}
+
+// watchCoveredKeys adds entries for keys in parts, each of which has its own timeout. The first that fails is the last.
+func (c *cache) watchCoveredKeys(parent context.Context, keys []string) error {
+	for part := range slices.Chunk(keys, maxLoadKeys) {
+		ctx, cancel := context.WithTimeout(parent, DefaultWriteTimeout)
+		err := c.view.Watch(ctx, part...)
+		if cancel(); err != nil {
+			return err
+		}
+		c.addKeys(part)
+	}
+	return nil
+}
+
+// truncateToCapacity returns the first of keys whose entries fit once the view has shrunk by freedBytes.
+func (c *cache) truncateToCapacity(keys []string, freedBytes int64) []string {
+	marginBytes := c.budget.maxBytes / expiryMarginDivisor
+	freeBytes := max(c.getTargetBytes()-c.countUsedBytes()+freedBytes-marginBytes, marginBytes)
+	for index, key := range keys {
+		if freeBytes -= (&cacheEntry{name: key}).countBytes(); freeBytes < 0 {
+			return keys[:index]
+		}
+	}
+	return keys
 }
 
 // listExpiredPrefixes returns the oldest, and at most expiryBatchSize.
@@ -197,26 +249,23 @@ func (c *cache) listExpiredPrefixes(now time.Time) (expired []releasedPrefix) {
 	return expired
 }
 
-// listUsedKeys returns up to keyLimit keys that were read and that only expired covers, and the number of prefixes that have no more.
-func (c *cache) listUsedKeys(expired []releasedPrefix, keyLimit int) (keys []string, scannedCount int) {
-	for index, released := range expired {
+// listUsedKeys returns the keys that were read and that only expired covers, and the bytes of its unread keys and values.
+func (c *cache) listUsedKeys(expired []releasedPrefix) (keys []string, unreadBytes int64) {
+	for _, released := range expired {
 		// A shorter prefix may have been added after these reads.
-		if keys = append(keys, c.listAbsentKeys(released.entry)...); len(keys) >= keyLimit {
-			return keys[:keyLimit], index
-		}
+		keys = append(keys, c.listAbsentKeys(released.entry)...)
 		if c.hasShorterPrefix(released.entry.name) {
 			continue
 		}
 		for item := range c.view.Scan(released.entry.name) {
-			if !c.isUsed(item.Key) || c.hasKeyEntry(item.Key) {
-				continue
-			}
-			if keys = append(keys, strings.Clone(item.Key)); len(keys) == keyLimit {
-				return keys, index
+			if !c.isUsed(item.Key) {
+				unreadBytes += int64(len(item.Key) + len(item.Value))
+			} else if !c.hasKeyEntry(item.Key) {
+				keys = append(keys, strings.Clone(item.Key))
 			}
 		}
 	}
-	return keys, len(expired)
+	return keys, unreadBytes
 }
 
 func (c *cache) hasKeyEntry(key string) bool {

@@ -6,6 +6,24 @@ import (
 	"unsafe"
 )
 
+// loadStallTimeout is the duration after which a load of at most maxLoadKeys indicates an unavailable range.
+const loadStallTimeout = time.Second
+
+// hasOutage reports whether a range appears to be unavailable. A probe tests only one.
+func (s *server) hasOutage() bool { return s.hasFailedProbe.Load() || s.stalledLoadCount.Load() > 0 }
+
+// monitorLoad calls load, and counts it while it is stalled. After a failure it counts until the next load could replace it.
+func (s *server) monitorLoad(load func() error) error {
+	timer := time.AfterFunc(loadStallTimeout, func() { s.stalledLoadCount.Add(1) })
+	err := load()
+	if isStalled := !timer.Stop(); isStalled && err == nil {
+		s.stalledLoadCount.Add(-1)
+	} else if isStalled {
+		time.AfterFunc(loadStallTimeout, func() { s.stalledLoadCount.Add(-1) })
+	}
+	return err
+}
+
 // borrowKey returns argument without a copy.
 func borrowKey(argument []byte) string {
 	return unsafe.String(unsafe.SliceData(argument), len(argument))
@@ -44,7 +62,7 @@ func (c *connection) leaveCachedReadsPool(next request) error {
 	ctx, cancel := newProgressContext(c.ctx, &budget.loads.successCount, c.server.config.WriteTimeout)
 	defer cancel()
 	c.runBlockingCall(func() {
-		for !c.tryReserveCommand(&budget.commands, c.commandBytes) && (len(budget.cachedReads.waiterLock) == 0 || !c.server.hasFailedProbe.Load()) && ctx.Err() == nil {
+		for !c.tryReserveCommand(&budget.commands, c.commandBytes) && (len(budget.cachedReads.waiterLock) == 0 || !c.server.hasOutage()) && ctx.Err() == nil {
 			time.Sleep(maxPollInterval)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -156,4 +157,32 @@ func TestCachedWideReadOfAFullCacheStaysWithinTheLimit(t *testing.T) {
 	knownissue.Expect(t, "the entries exceed the limit", func(t require.TestingT) {
 		require.LessOrEqual(t, cache.keyBytes.Load(), budget.getFreeBytes(), "the entries exceed the limit")
 	})
+}
+
+func TestStalledLoadIndicatesAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		agent := &server{}
+		for _, result := range []error{nil, ringkv.ErrUnavailable} {
+			require.Equal(t, result, agent.monitorLoad(func() error { return result }))
+			require.Equal(t, result, agent.monitorLoad(func() error {
+				require.False(t, agent.hasOutage())
+				time.Sleep(2 * loadStallTimeout)
+				require.True(t, agent.hasOutage())
+				return result
+			}))
+			require.Equal(t, result != nil, agent.hasOutage())
+			time.Sleep(2 * loadStallTimeout)
+			require.Zero(t, agent.stalledLoadCount.Load())
+		}
+	})
+}
+
+func TestInvalidationPrecedesAnImmediateReply(t *testing.T) {
+	t.Parallel()
+	idle := newIdleConnection(t, time.Minute)
+	idle.tracker = idle.server.changes.addTracker("key")
+	idle.invalidateKeys([]string{"key"})
+	idle.reply.writeString("reply")
+	idle.queueReply()
+	require.Regexp(t, `(?s)invalidate.*key.*reply`, string(idle.output.bytes))
 }

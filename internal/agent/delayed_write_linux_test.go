@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -43,6 +44,21 @@ func (c *rawConnection) corkSocket() {
 		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CORK, 1)
 	}))
 	require.NoError(c.t, err)
+}
+
+// closeAndAwaitAcknowledgement returns once the agent's socket has processed the FIN, which Close does not ensure.
+func (c *rawConnection) closeAndAwaitAcknowledgement() {
+	c.t.Helper()
+	require.NoError(c.t, c.CloseWrite())
+	raw, err := c.SyscallConn()
+	require.NoError(c.t, err)
+	require.NoError(c.t, raw.Control(func(descriptor uintptr) {
+		assert.Eventually(c.t, func() bool {
+			unacknowledgedBytes, err := unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQ)
+			return err == nil && unacknowledgedBytes == 0
+		}, testTimeout, time.Millisecond)
+	}))
+	require.NoError(c.t, c.Close())
 }
 
 func TestDelayedPipelineLosesOnlyItsContendedWrite(t *testing.T) {
@@ -141,7 +157,7 @@ func TestPendingWriteOfAnotherNameDoesNotFollowALaterOne(t *testing.T) {
 	stopNodes(t, cluster)
 	for command, pair := range connections {
 		pair[0].requirePending(formatCommands(command+" %s older", command))
-		require.NoError(t, pair[0].Close())
+		pair[0].closeAndAwaitAcknowledgement()
 		pair[1].requirePending(formatCommands("DEL %s", command))
 	}
 	startNodes(t, cluster)
@@ -231,7 +247,7 @@ func TestAbandonedWritesOfAFormerOwnerStallTheOwnerOnlyOnce(t *testing.T) {
 	}
 	stopNodes(t, cluster)
 	former.requireReplyLine("RKV.SETASYNC player older", "+OK")
-	require.NoError(t, former.Close())
+	former.closeAndAwaitAcknowledgement()
 	// Only the first write that must follow the abandoned one waits for the timeout.
 	owner.send("RKV.SETASYNC player newer\r\nSET player newer\r\nDEL player\r\nRKV.SETASYNC player expiring PX 1\r\n")
 	const immediateError = `^-UNAVAILABLE.* incomplete\r`

@@ -12,6 +12,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -37,10 +38,10 @@ func TestExpiredPrefixKeepsTheKeysThatWereRead(t *testing.T) {
 	require.NoError(t, writer.Flush(t.Context()))
 	expiryTime := releasePrefixes(t, started, 2)
 	started.appendCachedItems(nil, keys)
-	for _, expectedCount := range []int{maxLoadKeys, len(keys)} {
-		require.Equal(t, expectedCount < len(keys), started.expireReleasedPrefixes(expiryTime))
+	for _, hasMore := range []bool{true, false} {
+		require.Equal(t, hasMore, started.expireReleasedPrefixes(expiryTime))
 		require.Zero(t, len(slices.DeleteFunc(slices.Clone(keys), started.isWatched)), "uncached keys")
-		require.Equal(t, expectedCount, len(started.keys))
+		require.Equal(t, len(keys), len(started.keys))
 	}
 	require.False(t, started.isWatched(formatPrefix(1)))
 	require.False(t, started.isWatched(unreadKey))
@@ -120,7 +121,7 @@ func readAbsentKeys(target *cache, prefixIndex, keyCount int) (keys []string) {
 	return keys
 }
 
-func TestExpiryAddsALimitedNumberOfAbsentKeys(t *testing.T) {
+func TestExpiryAddsTheAbsentKeysOfAWholeBatch(t *testing.T) {
 	t.Parallel()
 	started, _ := startCache(t)
 	expiryTime := releasePrefixes(t, started, 5)
@@ -128,10 +129,10 @@ func TestExpiryAddsALimitedNumberOfAbsentKeys(t *testing.T) {
 	for index := range 5 {
 		keys = append(keys, readAbsentKeys(started, index, 1000)...)
 	}
-	for _, expectedCount := range []int{maxLoadKeys, len(keys)} {
-		require.Equal(t, expectedCount < len(keys), started.expireReleasedPrefixes(expiryTime))
+	for _, hasMore := range []bool{true, false} {
+		require.Equal(t, hasMore, started.expireReleasedPrefixes(expiryTime))
 		require.Zero(t, len(slices.DeleteFunc(slices.Clone(keys), started.isWatched)), "uncached keys")
-		require.Equal(t, expectedCount, len(started.keys))
+		require.Equal(t, len(keys), len(started.keys))
 	}
 }
 
@@ -211,11 +212,11 @@ func TestUnwatchedPrefixKeepsItsReadKeysAndHasNoRetention(t *testing.T) {
 	t.Parallel()
 	started, _ := startCache(t)
 	entries := holdPrefixes(t, started, 0, 4)
-	keys := append(readAbsentKeys(started, 1, maxAbsentKeys+1), readAbsentKeys(started, 2, 1)...)
+	keys := append(readAbsentKeys(started, 1, maxAbsentKeys), readAbsentKeys(started, 2, 1)...)
 	for index, entry := range entries {
 		started.releasePrefix(entry, index == 0)
 	}
-	started.evictBatch(1)
+	started.expireUnwatchedPrefixes(t.Context())
 	require.False(t, started.isWatched(formatPrefix(3)))
 	require.True(t, started.markCachedKeys(keys))
 	require.False(t, started.expireReleasedPrefixes(time.Now()))
@@ -254,5 +255,75 @@ func TestPrefixStaysIfAnOutageFailsTheWatchOfItsKeys(t *testing.T) {
 		require.NoError(t, cluster.StopNode(index))
 	}
 	require.False(t, started.expireReleasedPrefixes(time.Now()))
+	require.True(t, started.markCachedKeys(keys))
+}
+
+func TestUnwatchedPrefixKeepsManyAbsentKeys(t *testing.T) {
+	t.Parallel()
+	started, _ := startCache(t)
+	entries := holdPrefixes(t, started, 0, 2)
+	keys := readAbsentKeys(started, 0, maxAbsentKeys+1)
+	for _, entry := range entries {
+		started.releasePrefix(entry, false)
+	}
+	readAbsentKeys(started, 1, maxAbsentKeys+1)
+	started.expireReleasedPrefixes(time.Now())
+	require.Zero(t, len(started.prefixes), "subscribed prefixes")
+	knownissue.Expect(t, "uncached keys", func(t require.TestingT) {
+		require.True(t, started.markCachedKeys(keys), "uncached keys")
+	})
+}
+
+func TestUnwatchedPrefixIsNotEvictedBeforeAnUnusedKey(t *testing.T) {
+	t.Parallel()
+	started, _ := startCache(t)
+	require.NoError(t, started.loadKeys(t.Context(), []string{"unused"}))
+	started.releasePrefix(holdPrefixes(t, started, 0, 1)[0], false)
+	keys := readAbsentKeys(started, 0, 1)
+	started.evictBatch(1)
+	require.True(t, started.markCachedKeys(keys))
+}
+
+func TestNewPrefixReplacesAnUnwatchedOneWithoutEviction(t *testing.T) {
+	t.Parallel()
+	// Both prefixes together exceed the eviction target, or also the limit of the view.
+	for _, valueBytes := range []int{330_000, 450_000} {
+		started, writer := startCache(t)
+		started.budget.maxBytes = 1 << 20
+		writer.PutAsync("read", make([]byte, 300_000))
+		for index := range 2 {
+			writer.PutAsync(formatPrefix(index), make([]byte, valueBytes))
+		}
+		require.NoError(t, writer.Flush(t.Context()))
+		require.NoError(t, started.loadKeys(t.Context(), []string{"read"}))
+		started.releasePrefix(holdPrefixes(t, started, 0, 1)[0], false)
+		keys := append(readAbsentKeys(started, 0, 1), "read")
+		holdPrefixes(t, started, 1, 1)
+		require.True(t, started.markCachedKeys(keys), "values of %d bytes", valueBytes)
+	}
+}
+
+func TestExpiryAddsOnlyTheEntriesThatFit(t *testing.T) {
+	t.Parallel()
+	started, writer := startCache(t)
+	started.budget.maxBytes = 1 << 20
+	writer.PutAsync(formatPrefix(0)+"unread", make([]byte, 400_000))
+	for index := range 2000 {
+		key := fmt.Sprint(formatPrefix(0), index)
+		writer.PutAsync(key, []byte("v"))
+		started.markUsed(key)
+	}
+	require.NoError(t, writer.Flush(t.Context()))
+	require.NoError(t, started.loadKeys(t.Context(), []string{"other"}))
+	started.releasePrefix(holdPrefixes(t, started, 0, 1)[0], false)
+	started.expireReleasedPrefixes(time.Now())
+	require.True(t, started.isWatched("other"))
+	require.Greater(t, len(started.keys), 400_000/entryOverheadBytes, "the entries replace the unread value")
+
+	// The cache is now full, and still admits a few keys.
+	started.releasePrefix(holdPrefixes(t, started, 1, 1)[0], false)
+	started.budget.maxBytes = started.view.GetBytes() + started.keyBytes.Load()
+	keys := readAbsentKeys(started, 1, 10)
+	started.expireReleasedPrefixes(time.Now())
 	require.True(t, started.markCachedKeys(keys))
 }

@@ -129,14 +129,14 @@ func (c *connection) outputCachedRead(format readFormat) (isCached bool, _ error
 	return true, c.outputItems(items, format)
 }
 
-// countLoadBytes returns bytesPerKey for each of keys plus the memory of one load, or an error if that exceeds the size of a reply.
+// countLoadBytes returns bytesPerKey for each of keys plus the memory of one load, and also an error if that exceeds the size of a reply.
 func (c *connection) countLoadBytes(keys []string, bytesPerKey int) (int64, error) {
 	byteCount := int64(maxLoadKeys * loadingKeyBytes)
 	for _, key := range keys {
 		byteCount += int64(bytesPerKey + len(key))
 	}
 	if maxBytes := c.getMaxReplyBytes(); byteCount > maxBytes {
-		return 0, fmt.Errorf("%w: a read of %d keys needs %d bytes, and its share of --max-bytes is %d: read fewer keys at once", ringkv.ErrOverloaded, len(keys), byteCount, maxBytes)
+		return byteCount, fmt.Errorf("%w: a read of %d keys needs %d bytes, and its share of --max-bytes is %d: read fewer keys at once", ringkv.ErrOverloaded, len(keys), byteCount, maxBytes)
 	}
 	return byteCount, nil
 }
@@ -151,7 +151,7 @@ func (c *connection) getMaxReplyBytes() int64 {
 func (c *connection) loadKeys(keys []string) error {
 	for part := range slices.Chunk(keys, maxLoadKeys) {
 		ctx, cancel := c.newCallContext()
-		err := c.server.cache.loadKeys(ctx, part)
+		err := c.server.monitorLoad(func() error { return c.server.cache.loadKeys(ctx, part) })
 		if cancel(); err != nil {
 			return err
 		}

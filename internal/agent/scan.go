@@ -121,11 +121,11 @@ func (t *cursorTable) closeAll() {
 // scanLimiter bounds the concurrent RKV.OWNED commands of the shared writer. They divide one event loop, so many at once would all time out.
 type scanLimiter struct {
 	slots chan struct{}
-	// releaseCount counts the commands that have left a slot.
+	// releaseCount counts the commands that have left a slot without an error.
 	releaseCount atomic.Int64
 }
 
-// acquireSlot returns false when ctx ends, or after a stallTimeout in which no slot was released. The caller
+// acquireSlot returns false when ctx ends, or after a stallTimeout in which no command succeeded. The caller
 // then runs without one, since the commands in the slots may wait for a range that it does not need.
 func (l *scanLimiter) acquireSlot(ctx context.Context, stallTimeout time.Duration) bool {
 	ctx, cancel := newProgressContext(ctx, &l.releaseCount, stallTimeout)
@@ -138,8 +138,10 @@ func (l *scanLimiter) acquireSlot(ctx context.Context, stallTimeout time.Duratio
 	}
 }
 
-func (l *scanLimiter) releaseSlot() {
-	l.releaseCount.Add(1)
+func (l *scanLimiter) releaseSlot(hasSucceeded bool) {
+	if hasSucceeded {
+		l.releaseCount.Add(1)
+	}
 	<-l.slots
 }
 
@@ -212,11 +214,12 @@ func (c *connection) scanKeys(arguments [][]byte, writer *ringkv.Writer) error {
 	} else if scan, err = c.server.cursors.takeCursor(options.cursorID, source); err != nil {
 		return err
 	}
+	var hasSucceeded bool
 	// The cursor has left the table, which could drop it during this wait.
 	if limiter := &c.server.ownedScans; writer != nil && writer == c.server.writer {
 		var hasSlot bool
 		if c.runBlockingCall(func() { hasSlot = limiter.acquireSlot(c.ctx, c.server.config.WriteTimeout/2) }); hasSlot {
-			defer limiter.releaseSlot()
+			defer func() { limiter.releaseSlot(hasSucceeded) }()
 		}
 	}
 	ctx, cancel := c.newCallContext()
@@ -227,6 +230,7 @@ func (c *connection) scanKeys(arguments [][]byte, writer *ringkv.Writer) error {
 		hasMore bool
 	)
 	c.runBlockingCall(func() { keys, hasMore, err = scan.readKeys(options) })
+	hasSucceeded = err == nil && scan.err == nil
 	// A cursor's page may be older than this connection's last reply, which the view is not.
 	keys = slices.DeleteFunc(keys, func(key string) bool {
 		item, isWatched := c.server.cache.view.Get(key)

@@ -20,7 +20,7 @@ func TestScanWaitsForASlotUnlessAllAreStalled(t *testing.T) {
 			go func() {
 				if limiter.acquireSlot(t.Context(), stallTimeout) {
 					time.Sleep(time.Second)
-					limiter.releaseSlot()
+					limiter.releaseSlot(true)
 				}
 			}()
 		}
@@ -36,13 +36,18 @@ func TestOnlyScansOfTheSharedWriterTakeASlot(t *testing.T) {
 	idle, shared := newIdleConnection(t, time.Minute), &ringkv.Writer{}
 	limiter := &idle.server.ownedScans
 	limiter.slots = make(chan struct{}, 1)
+	var scanError error
+	next := func() (ringkv.Item, error, bool) { return ringkv.Item{}, scanError, false }
 	countSlots := func(writer *ringkv.Writer) int64 {
-		id := idle.server.cursors.putCursor(&cursor{source: scanSource{writer: writer}, cancel: func() {}, stop: func() {}, err: io.EOF}, 0)
-		require.ErrorIs(t, idle.scanKeys([][]byte{fmt.Append(nil, id)}, writer), io.EOF)
+		id := idle.server.cursors.putCursor(&cursor{source: scanSource{writer: writer}, cancel: func() {}, stop: func() {}, next: next}, 0)
+		require.ErrorIs(t, idle.scanKeys([][]byte{fmt.Append(nil, id)}, writer), scanError)
 		return limiter.releaseCount.Swap(0)
 	}
 	require.Zero(t, countSlots(nil))
 	require.Zero(t, countSlots(shared))
 	idle.server.writer = shared
 	require.EqualValues(t, 1, countSlots(shared))
+	scanError = io.EOF
+	require.Zero(t, countSlots(shared), "a failed scan must not restart the timeout of the waiting ones")
+	require.Empty(t, limiter.slots)
 }

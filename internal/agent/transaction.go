@@ -162,13 +162,15 @@ func (c *connection) runExec([][]byte) error {
 
 // reserveWideTransaction reserves the memory for reading keys, until releaseReply and a releaseLoad of loadBytes.
 func (c *connection) reserveWideTransaction(keys []string, hasWrites bool) (loadBytes int64, err error) {
-	if loadBytes, err = c.countLoadBytes(keys, readKeyBytes+snapshotKeyBytes); err != nil {
-		return 0, err
-	}
-	if !hasWrites {
+	loadBytes, err = c.countLoadBytes(keys, readKeyBytes+snapshotKeyBytes)
+	// A cached read has the same limit on its width, but needs no memory for a load beside the watched prefixes.
+	if !hasWrites && loadBytes <= c.server.budget.replies.maxBytes {
 		if isCached, err := c.reserveCachedRead(keys, cachedSnapshotKeyBytes); isCached || err != nil {
 			return 0, err
 		}
+	}
+	if err != nil {
+		return 0, err
 	}
 	return loadBytes, c.reserveLoad(loadBytes)
 }

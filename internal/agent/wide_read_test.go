@@ -198,3 +198,23 @@ func TestCachedWideReadOvertakesLargeCommands(t *testing.T) {
 	requireReply(t, holder, "OK", "DISCARD")
 	require.Eventually(t, func() bool { return getUsedBytes(t, client) < 10_000 }, testTimeout, pollInterval, "every reservation is released")
 }
+
+func TestCachedWideTransactionRunsBesideALargePrefix(t *testing.T) {
+	t.Parallel()
+	const keyCount = 6000
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
+	address := startAgent(t, agent.Config{Client: cluster, MaxBytes: 16 << 20, WriteTimeout: testTimeout})
+	writer := openWriter(t, cluster, "zone")
+	for index := range 12 {
+		putValue(t, writer, fmt.Sprint("map/", index), strings.Repeat("x", 1_000_000))
+	}
+	connection := connectRaw(t, address)
+	putValue(t, writer, "map/s", "v")
+	connection.requireReplyLine("RKV.WATCH map/", "+OK")
+	var keys strings.Builder
+	for index := range keyCount {
+		fmt.Fprintf(&keys, "$8\r\nmap/%04d\r\n", index)
+	}
+	connection.send(fmt.Sprintf("MULTI\r\n*%d\r\n$6\r\nEXISTS\r\n$5\r\nmap/s\r\n%sEXEC\r\n", keyCount+2, keys.String()))
+	connection.requireLines("+OK", "+QUEUED", "*1", ":1")
+}
