@@ -13,4 +13,4 @@
 **Tests.** `TestRecoveryChecksTheLastOfTwoVoters` and `TestRecoveryNamesAnUnverifiedVoterWhosePartnerItGivesUp`.
 
 **The simulator's operator.** It declined any recovery of an exclusion that restarts a range, so about one seed in 5,000 then ended without a leader.
-It now accepts a restart from the waiting node's own unverified disk. No loss is excused, so those seeds pass only if every key is right.
+It now accepts a restart from the waiting node's own unverified disk. My first version thereby exempted those ranges from the checks, as a reviewer showed with a mutation. They are now checked.

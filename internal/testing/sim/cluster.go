@@ -45,6 +45,8 @@ type cluster struct {
 	// hasAcceptedLoss means that a recovery has restarted the controller or recoveredSpans.
 	hasAcceptedLoss bool
 	recoveredSpans  []ring.Span
+	// hasRecoveredExclusion means that recoverWithoutPartners has run recover, which must lose no write.
+	hasRecoveredExclusion bool
 	// ignoredMachine, unless nil, is one whose rings and replies the checks do not follow.
 	ignoredMachine *machine
 

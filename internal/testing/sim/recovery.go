@@ -18,6 +18,9 @@ func (c *cluster) observeRecovery(message wire.Message) {
 		return
 	}
 	c.hasAcceptedLoss = true
+	if c.hasRecoveredExclusion && c.counts[AcceptedLosses] == 0 {
+		return
+	}
 	for _, recovered := range reply.Recovered {
 		c.recoveredSpans = append(c.recoveredSpans, ring.Span{First: recovered.FirstSlot, Last: recovered.LastSlot})
 	}

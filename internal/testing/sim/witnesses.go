@@ -146,6 +146,7 @@ func (f *injector) recoverWithoutPartners(waitingAddress string, partners []stri
 			f.stopNode(broken, killProcess)
 		}
 		f.commandCount++
+		f.hasRecoveredExclusion = true
 		f.operator.runCommand(wire.Command{Action: wire.ActionRecover}, func(reply *wire.CommandReply) {
 			f.commandCount--
 			isUnplanned := func(address string) bool { return !slices.Contains(plan.AbandonedAddresses, address) }
