@@ -126,7 +126,7 @@ func (c *cluster) hasAgreed(waitingAddress, partnerAddress string) bool {
 }
 
 // recoverWithoutPartners runs recover if all partners agreed to the exclusion, and their disks are absent. It leaves the wait in place
-// if the dry run would give up another node, or restart a range other than from the unverified disk of the waiting node. It fails the run
+// if the dry run would give up another node, or restart a range other than from an intact but unverified disk. It fails the run
 // if the recovery does, so the checks of every key still apply.
 func (f *injector) recoverWithoutPartners(waitingAddress string, partners []string) {
 	hasDisk := func(address string) bool { return !f.hasAbsentDisk(address) }
@@ -134,7 +134,7 @@ func (f *injector) recoverWithoutPartners(waitingAddress string, partners []stri
 		return
 	}
 	mayLoseWrites := func(recovered wire.RecoveredRange) bool {
-		return recovered.Source != waitingAddress || !hasDisk(waitingAddress) || !strings.Contains(recovered.Loss, "is unverified")
+		return !hasDisk(recovered.Source) || !strings.Contains(recovered.Loss, "is unverified")
 	}
 	f.operator.sendRequest(f.operator.chooseReceiver(), &wire.Command{Action: wire.ActionRecover, IsDryRun: true}, func(message wire.Message) {
 		plan, isReply := message.(*wire.CommandReply)
