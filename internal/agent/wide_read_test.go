@@ -201,11 +201,11 @@ func TestCachedWideReadOvertakesLargeCommands(t *testing.T) {
 
 func TestCachedWideTransactionRunsBesideALargePrefix(t *testing.T) {
 	t.Parallel()
-	const keyCount = 6000
+	const keyCount = 10_000
 	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
-	address := startAgent(t, agent.Config{Client: cluster, MaxBytes: 16 << 20, WriteTimeout: testTimeout})
+	address := startAgent(t, agent.Config{Client: cluster, MaxBytes: 32 << 20, WriteTimeout: testTimeout})
 	writer := openWriter(t, cluster, "zone")
-	for index := range 12 {
+	for index := range 25 {
 		putValue(t, writer, fmt.Sprint("map/", index), strings.Repeat("x", 1_000_000))
 	}
 	connection := connectRaw(t, address)
