@@ -15,3 +15,5 @@ The same happened just after every node that knew the writers had left. `import`
 A process that is paused or cut off for longer is not connected, and counts as `idle` as before.
 
 **Tests.** `TestCommandsWaitForRunningWritersAfterAFullRestart` and `TestOnlyARestartOrARemovedNodeStartsAReconnectionWait`.
+
+**Open: short timeouts.** The wait counts against the caller's timeout, so one of 3 s or less always fails during it. A tester of the fixes, a model, showed that on real processes. No fix was tried. `TestWriterCheckAfterARestartSucceedsWithAShortTimeout` is expected to fail.

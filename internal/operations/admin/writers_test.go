@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -102,4 +103,13 @@ func TestWriterListHasTheEpochOfANameOpenedDuringItsCheck(t *testing.T) {
 	listed, err := connectToRestartedNodes(t, 3).ListWriters(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []WriterState{{WriterStatus: wire.WriterStatus{Name: "zone", Epoch: 1}, IsConnected: true}}, listed)
+}
+
+func TestWriterCheckAfterARestartSucceedsWithAShortTimeout(t *testing.T) {
+	t.Parallel()
+	client := connectToRestartedNodes(t, 3)
+	ctx, cancel := context.WithTimeout(t.Context(), reconnectionTimeout/2)
+	defer cancel()
+	_, err := client.IsWriterConnected(ctx, "free")
+	knownissue.Expect(t, "the check has timed out", func(t require.TestingT) { require.NoError(t, err, "the check has timed out") })
 }
