@@ -36,6 +36,7 @@ type Store struct {
 	space    *segment.Space
 	reader   *segment.Reader
 
+	keyFloors    keyFloors
 	checkpoints  checkpointer
 	cleaner      cleaner
 	uptime       uptimeClock

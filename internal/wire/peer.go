@@ -123,7 +123,7 @@ type Vote struct {
 	IsAccepted bool
 	// PromisedGeneration is the voter's promise, in a rejection.
 	PromisedGeneration uint64
-	// GenerationFloor is the slot's floor, in an accepted promise.
+	// GenerationFloor is the key's floor, or that of its slot, in an accepted promise.
 	GenerationFloor uint64
 	// NewestRecord is the voter's newest record, if it accepted a promise and holds a
 	// newer record than the origin.

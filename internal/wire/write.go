@@ -42,7 +42,7 @@ type PrepareReply struct {
 	RequestID  uint64
 	Status     Status
 	Generation uint64
-	// Floor is the higher of the two voters' generation floors for the key's slot.
+	// Floor is the higher of the two voters' generation floors for the key, which are at most those of its slot.
 	// A record of the key that they have purged has a lower generation.
 	Floor uint64
 	// Newest is the newest record, saved or pending. StatusNotOwner sets it too.

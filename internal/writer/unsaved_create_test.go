@@ -6,9 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
-	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/session"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
@@ -34,16 +32,4 @@ func TestUnsavedCreateIsWritableAfterAPurgeInItsSlot(t *testing.T) {
 	const floor = 6
 	*c.getRegister("k") = register{promise: floor, floor: floor}
 	require.NoError(t, c.run(w, "put k b").Err)
-}
-
-func TestUnsavedCreateIsWritableAfterAForcedAcquisitionInItsSlot(t *testing.T) {
-	c, w := startWriter(t)
-	c.cancelUnsavedCreate(w)
-	// The purge of another key's forced acquisition raises the slot's floor.
-	const floor = record.DisplacementGap + 6
-	*c.getRegister("k") = register{promise: floor, floor: floor}
-	err := c.run(w, "put k b").Err
-	require.NoError(t, c.run(w, "acquire k").Err)
-	require.NoError(t, c.run(w, "put k b").Err)
-	knownissue.Expect(t, "to create it again, acquire it first", func(t require.TestingT) { require.NoError(t, err) })
 }

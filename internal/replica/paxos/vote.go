@@ -5,7 +5,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/replica/role"
-	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -146,7 +145,7 @@ func (v *Voter) voteOnPromise(vote unsyncedVote, state *rangeState, received *wi
 	}
 	newest := record.Record{Key: key, Header: held.GetNewest()}
 	if canOmitCreate || newest.Version.Compare(received.Record.Version) <= 0 {
-		vote.IsAccepted, vote.GenerationFloor = true, v.store.GetFloor(ring.HashKey(key))
+		vote.IsAccepted, vote.GenerationFloor = true, v.store.GetKeyFloor(key)
 		v.queueVote(vote)
 		return
 	}

@@ -58,6 +58,7 @@ var mutations = []mutation{
 	// Purges, copies and disks.
 	skipStatement("purge-ignores-other-voters", "replica/antientropy/purge.go", "confirmedEntry = min(confirmedEntry, s.confirmedEntry)"),
 	newMutation("purge-leaves-no-floor", "replica/antientropy/purge.go", "e.store.Purge(key)", "e.store.Drop(key)"),
+	newMutation("key-floor-omits-its-purge", "storage/key_floors.go", "max(f.recent.byKeyHash[hash], keyFloor)", "0"),
 	disableCondition("purge-runs-during-voter-change", "replica/antientropy/purge.go", "state.IsChanging()"),
 	skipStatement("learner-keeps-purged-key", "replica/antientropy/merge.go", "e.store.Drop(key)"),
 	newMutation("transfer-skips-resync", "replica/antientropy/transfer.go",

@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/internal/vfs"
+)
+
+// sellAndPurge has buyer take soldKey from seller by force and delete it, which raises the floor of its slot past the gap.
+func (s *scenario) sellAndPurge(seller, buyer *client, soldKey string) {
+	s.t.Helper()
+	s.saveThroughClient(seller, history.Put, soldKey)
+	s.forceAndDelete(buyer, soldKey)
+	s.awaitFloorPastTheGap()
+}
+
+func (s *scenario) awaitFloorPastTheGap() {
+	s.t.Helper()
+	for _, m := range s.listVoters(s.key) {
+		s.requireThat("the purge at "+m.address, func() bool { return m.node.GetStore().GetFloor(ring.HashKey(s.key)) > record.DisplacementGap })
+	}
+}
+
+// cancelUnsavedCreate submits a write of keys whose phase 2 no node receives, and cancels it.
+func (s *scenario) cancelUnsavedCreate(owner *client, keys []string) {
+	s.t.Helper()
+	s.holdWrites(owner)
+	operation, write := s.startExpiringWrite(owner, keys, lastingTTL)
+	s.advanceTime(200 * millisecond)
+	owner.writer.Cancel(operation, session.ErrUnavailable)
+	require.Equal(s.t, history.Unknown, write.Outcome)
+	s.loseReplies(owner)
+}
+
+func TestUnsavedCreateIsWritableAfterAForcedAcquisitionInItsSlot(t *testing.T) {
+	for name, keyCount := range map[string]int{"put": 1, "commit": 2} {
+		t.Run(name, func(t *testing.T) {
+			runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+				seller, buyer, soldKey := s.startWriter("seller"), s.startWriter("buyer"), s.settings.keys[keyCount]
+				s.cancelUnsavedCreate(seller, s.settings.keys[:keyCount])
+				s.sellAndPurge(seller, buyer, soldKey)
+				s.saveThroughClient(seller, history.Put, s.key)
+				require.Equal(s.t, history.Refused, s.awaitOutcome(seller.submitWrite(history.Put, soldKey, 0)))
+			})
+		})
+	}
+}
+
+func TestUnsavedCreateIsWritableAfterASaleInItsSlotAndARestart(t *testing.T) {
+	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+		seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
+		s.cancelUnsavedCreate(seller, s.settings.keys[:1])
+		s.sellAndPurge(seller, buyer, s.settings.keys[1])
+		s.advanceTime(time.Second)
+		s.restartAllNodes()
+		outcome := s.awaitOutcome(seller.submitWrite(history.Put, s.key, 0))
+		s.saveThroughClient(seller, history.Acquire, s.key)
+		s.saveThroughClient(seller, history.Put, s.key)
+		knownissue.Expect(s.t, "the put was refused", func(t require.TestingT) { require.NotEqual(t, history.Refused, outcome, "the put was refused") })
+	})
+}
+
+func TestSoldKeyWhoseCreateTimedOutIsRefusedAfterAnyLossOfKeyFloors(t *testing.T) {
+	for name, loseKeyFloors := range map[string]func(s *scenario){
+		"no loss": func(*scenario) {},
+		"restart": (*scenario).restartAllNodes,
+		"new disks": func(s *scenario) {
+			for _, m := range s.machines {
+				s.replaceDisk(m, vfs.NewMemory())
+				s.startNode(m)
+				s.advanceTime(time.Second)
+				s.waitUntilHealthy()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+				seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
+				s.holdReplies(seller)
+				operation, _ := s.startExpiringWrite(seller, s.settings.keys[:1], lastingTTL)
+				s.requireThat("three copies", func() bool { return s.countLiveCopies() == 3 })
+				seller.writer.Cancel(operation, session.ErrUnavailable)
+				s.loseReplies(seller)
+				s.forceAndDelete(buyer, s.key)
+				s.awaitPurge(s.a, s.b, s.c)
+				loseKeyFloors(s)
+				// A later purge in the slot must not hide that of the key.
+				s.saveThroughClient(buyer, history.Put, s.settings.keys[1])
+				s.saveThroughClient(buyer, history.Delete, s.settings.keys[1])
+				s.advanceTime(2 * time.Second)
+				s.requireLostKey(seller)
+			})
+		})
+	}
+}
+
+func TestLostPutIsSavedAfterItsTTLAndAPurgeInItsSlot(t *testing.T) {
+	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+		owner, seller, buyer := s.startWriter("first"), s.startWriter("seller"), s.startWriter("buyer")
+		s.saveThroughClient(seller, history.Put, s.settings.keys[1])
+		s.holdWrites(owner)
+		_, write := s.startExpiringWrite(owner, s.settings.keys[:1], 100*millisecond)
+		s.requireThat("phase 1", func() bool { return s.getState(s.a).Promise > 0 })
+		s.advanceTime(50 * millisecond)
+		owner.process.Pause()
+		s.forceAndDelete(buyer, s.settings.keys[1])
+		s.awaitFloorPastTheGap()
+		owner.process.Resume()
+		s.loseReplies(owner)
+		require.Equal(s.t, history.Saved, s.awaitOutcome(write))
+	})
+}
