@@ -37,7 +37,17 @@ func (s *scenario) cancelUnsavedCreate(owner *client, keys []string) {
 	s.advanceTime(200 * millisecond)
 	owner.writer.Cancel(operation, session.ErrUnavailable)
 	require.Equal(s.t, history.Unknown, write.Outcome)
-	s.loseReplies(owner)
+	s.loseHeldWrites(owner)
+}
+
+// loseHeldWrites resets the connections of cl at the nodes, which then never receive the writes of holdWrites.
+func (s *scenario) loseHeldWrites(cl *client) {
+	for _, m := range s.machines {
+		m.process.ResetConnections(cl.address)
+	}
+	s.loseReplies(cl)
+	s.advanceTime(millisecond)
+	require.Zero(s.t, s.countLiveCopies())
 }
 
 func TestUnsavedCreateIsWritableAfterAForcedAcquisitionInItsSlot(t *testing.T) {
@@ -113,8 +123,8 @@ func TestLostPutIsSavedAfterItsTTLAndAPurgeInItsSlot(t *testing.T) {
 		owner.process.Pause()
 		s.forceAndDelete(buyer, s.settings.keys[1])
 		s.awaitFloorPastTheGap()
+		s.loseHeldWrites(owner)
 		owner.process.Resume()
-		s.loseReplies(owner)
 		require.Equal(s.t, history.Saved, s.awaitOutcome(write))
 	})
 }
