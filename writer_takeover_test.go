@@ -68,39 +68,37 @@ func TestTakeover(t *testing.T) {
 	}
 }
 
-// testScanWindow counts the keys that a scan has acquired ahead of its consumer.
+// testScanWindow counts the keys that a scan has acquired ahead of its consumer. It scans adopted keys and compares
+// their owner, since the recovery of a slow write also raises a version.
 func testScanWindow(t *testing.T, config ringkv.Config) {
 	const consumedCount = 500
-	countReadAhead := func() (acquiredCount int) {
-		client, restarted := startWriter(t, config, "scanning")
-		versions := map[string]ringkv.Version{}
-		for item, err := range client.Scan(t.Context(), "scanned/") {
-			require.NoError(t, err)
-			versions[item.Key] = item.Version
-		}
-		for item, err := range restarted.Scan(t.Context(), "scanned/") {
+	_, owner := startWriter(t, config, "scanning")
+	countReadAhead := func(name string) (acquiredCount int) {
+		client, adopter := startWriter(t, config, name)
+		_, err := takeKeys(adopter.Adopt(t.Context(), owner.Name(), owner.Epoch()), 1)
+		require.NoError(t, err)
+		owner = adopter
+		for item, err := range adopter.Scan(t.Context(), "scanned/") {
 			if require.NoError(t, err); item.Key == fmt.Sprintf("scanned/%04d", consumedCount) {
-				require.NoError(t, restarted.Flush(t.Context()))
+				require.NoError(t, adopter.Flush(t.Context()))
 				break
 			}
 		}
 		for item, err := range client.Scan(t.Context(), "scanned/") {
-			if require.NoError(t, err); item.Version != versions[item.Key] {
+			if require.NoError(t, err); item.Owner == name {
 				acquiredCount++
 			}
 		}
 		return acquiredCount - consumedCount
 	}
-	_, zone := startWriter(t, config, "scanning")
-	putKeys(t, zone, "scanned/", 3000)
-	require.Equal(t, 2048, countReadAhead())
+	putKeys(t, owner, "scanned/", 3000)
+	require.Equal(t, 2048, countReadAhead("scanning-small"))
 
 	large := make([]byte, ringkv.MaxValueBytes)
 	_, _ = rand.Read(large)
-	_, zone = startWriter(t, config, "scanning")
-	_, err := zone.Put(t.Context(), "scanned/large", large)
+	_, err := owner.Put(t.Context(), "scanned/large", large)
 	require.NoError(t, err)
-	require.Equal(t, 256, countReadAhead())
+	require.Equal(t, 256, countReadAhead("scanning-large"))
 }
 
 func testOneRescuerWins(t *testing.T, config ringkv.Config) {
