@@ -1,11 +1,16 @@
 package main
 
 import (
+	"context"
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
 )
 
 // The pause of the agent stands for its backoff, so the commands reach the nodes first unless the machine is very slow.
@@ -25,4 +30,42 @@ func TestCommandsWaitForRunningWritersAfterAFullRestart(t *testing.T) {
 	agent.sendSignal(syscall.SIGCONT)
 	put.requireFailure("a live process holds")
 	require.Contains(t, list.requireSuccess(), "connected")
+}
+
+// Each rival opens the name between the check and the open of the caller.
+func TestOpenDuringTheCheckOfANameIsNotFenced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, "")
+	ctx, client, operator := t.Context(), c.connect(), admin.NewClient(c.addresses, nil)
+	defer operator.Close()
+	for _, rivalOptions := range [][]ringkv.WriterOption{nil, {admin.MarkAsTool}} {
+		for _, state := range []string{"new", "closed", "adopted"} {
+			name := fmt.Sprint(state, len(rivalOptions))
+			if state != "new" {
+				previous := c.openWriter(name)
+				require.NoError(t, previous.Close())
+				if state == "adopted" {
+					for _, err := range c.openWriter("adopter-"+name).Adopt(ctx, name, previous.Epoch()) {
+						require.NoError(t, err)
+					}
+				}
+				require.Eventually(t, func() bool {
+					isConnected, err := operator.IsWriterConnected(ctx, name)
+					return err == nil && !isConnected
+				}, waitTimeout, 10*time.Millisecond)
+			}
+			var rival *ringkv.Writer
+			err := operator.OpenFreeName(ctx, name, time.Time{}, func(ctx context.Context, guard admin.WriterOption) (err error) {
+				if rival == nil {
+					rival, err = c.connect().OpenWriter(ctx, name, rivalOptions...)
+					require.NoError(t, err)
+				}
+				_, err = client.OpenWriter(ctx, name, guard)
+				return err
+			})
+			require.ErrorIs(t, err, admin.ErrNameHeld, name)
+			_, err = rival.Put(ctx, name, []byte("value"))
+			require.NoError(t, err, name)
+		}
+	}
 }

@@ -24,6 +24,9 @@ type writeFlags struct {
 	keepsValue bool
 }
 
+// writeFunc makes the write of one command.
+type writeFunc func(context.Context, *ringkv.Writer) (ringkv.Version, error)
+
 func newWriteFlags(command *cobra.Command) *writeFlags {
 	write := &writeFlags{cluster: newClusterFlags(command, defaultRequestTimeout, "the write")}
 	flags := command.Flags()
@@ -35,52 +38,55 @@ func newWriteFlags(command *cobra.Command) *writeFlags {
 }
 
 // writeKey runs write as the named writer, and prints the saved version.
-func (f *writeFlags) writeKey(ctx context.Context, key string, write func(context.Context, *ringkv.Writer) (ringkv.Version, error)) error {
+func (f *writeFlags) writeKey(ctx context.Context, key string, write writeFunc) error {
 	// Opening a writer fences its predecessor, so invalid input must fail before that.
 	if len(key) > record.MaxKeyBytes {
 		return fmt.Errorf("the key is too large: %d bytes, limit %d", len(key), record.MaxKeyBytes)
 	}
-	ctx, cancel := f.cluster.withTimeout(ctx)
+	timeoutContext, cancel := f.cluster.withTimeout(ctx)
 	defer cancel()
-	return f.cluster.runClient(ctx, func(client *ringkv.Client) error {
-		if err := f.checkNameFree(ctx); err != nil {
-			return err
+	return f.cluster.runClient(timeoutContext, func(client *ringkv.Client) error {
+		if f.isForced {
+			return f.openAndWrite(timeoutContext, client, key, write)
 		}
-		options := []ringkv.WriterOption{admin.MarkAsTool}
-		if f.takesOwnership && !f.keepsValue {
-			options = append(options, ringkv.WithLease(admin.ToolLease))
-		}
-		writer, err := client.OpenWriter(ctx, f.writerName, options...)
+		operator, err := f.cluster.newAdminClient()
 		if err != nil {
 			return err
 		}
-		if f.takesOwnership {
-			if _, err := writer.Acquire(ctx, key, ringkv.Force()); err != nil {
-				return err
-			}
-		}
-		saved, err := write(ctx, writer)
-		if errors.Is(err, ringkv.ErrNotOwner) && !errors.Is(err, ringkv.ErrDenied) {
-			return fmt.Errorf("%w; --take-ownership takes the key", err)
-		}
-		if err == nil {
-			_, err = fmt.Fprintln(stdout, saved)
+		defer operator.Close()
+		deadline, _ := timeoutContext.Deadline()
+		err = operator.OpenFreeName(ctx, f.writerName, deadline, func(ctx context.Context, guard admin.WriterOption) error {
+			return f.openAndWrite(ctx, client, key, write, guard)
+		})
+		if errors.Is(err, admin.ErrNameHeld) {
+			return fmt.Errorf("%w; --force fences it", err)
 		}
 		return err
 	})
 }
 
-func (f *writeFlags) checkNameFree(ctx context.Context) error {
-	if f.isForced {
-		return nil
+func (f *writeFlags) openAndWrite(ctx context.Context, client *ringkv.Client, key string, write writeFunc, options ...ringkv.WriterOption) error {
+	options = append(options, admin.MarkAsTool)
+	if f.takesOwnership && !f.keepsValue {
+		options = append(options, ringkv.WithLease(admin.ToolLease))
 	}
-	return f.cluster.runAdmin(ctx, func(ctx context.Context, client *admin.Client) error {
-		isConnected, err := client.IsWriterConnected(ctx, f.writerName)
-		if isConnected {
-			return fmt.Errorf("a live process holds the writer name %q; --force fences it", f.writerName)
-		}
+	writer, err := client.OpenWriter(ctx, f.writerName, options...)
+	if err != nil {
 		return err
-	})
+	}
+	if f.takesOwnership {
+		if _, err := writer.Acquire(ctx, key, ringkv.Force()); err != nil {
+			return err
+		}
+	}
+	saved, err := write(ctx, writer)
+	if errors.Is(err, ringkv.ErrNotOwner) && !errors.Is(err, ringkv.ErrDenied) {
+		return fmt.Errorf("%w; --take-ownership takes the key", err)
+	}
+	if err == nil {
+		_, err = fmt.Fprintln(stdout, saved)
+	}
+	return err
 }
 
 func newPutCommand() *cobra.Command {

@@ -76,6 +76,9 @@ their keys and can be opened again. A process that is only cut off or paused is 
 			})
 			verb := "would close"
 			if *isForced {
+				// The list may have waited past the deadline of ctx.
+				ctx, cancel := cluster.withTimeout(command.Context())
+				defer cancel()
 				if verb, err = "closed", client.CloseWriters(ctx, writers); err != nil {
 					return err
 				}

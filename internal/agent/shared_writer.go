@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
@@ -24,20 +25,25 @@ func (s *server) openSharedWriter(ctx context.Context, credentials *security.Cre
 	if err != nil {
 		return fmt.Errorf(unwritableFormat, s.config.StateDirectory, err)
 	}
-	switch err = file.loadEpoch(); {
-	case s.config.ShouldTakeOver:
-		file.Epoch, file.RetryID, file.MayHaveLostWrites, err = 0, 0, file.MayHaveLostWrites || err != nil, nil
-	case err == nil && file.Epoch == 0:
-		err = s.checkNameFree(ctx, credentials)
-	}
-	if err != nil {
+	if err = file.loadEpoch(); s.config.ShouldTakeOver {
+		file.Epoch, file.RetryID, file.MayHaveLostWrites = 0, 0, file.MayHaveLostWrites || err != nil
+	} else if err != nil {
 		return err
 	}
-	// With the stored ID, a later start can tell the epoch of this open from that of a successor.
-	if err := file.storeEpoch(file.Epoch, cmp.Or(file.RetryID, rand.Uint64()|1)); err != nil {
-		return fmt.Errorf(unwritableFormat, s.config.StateDirectory, err)
+	open := func(options ...ringkv.WriterOption) (err error) {
+		// With the stored ID, a later start can tell the epoch of this open from that of a successor.
+		if err := file.storeEpoch(file.Epoch, cmp.Or(file.RetryID, rand.Uint64()|1)); err != nil {
+			return fmt.Errorf(unwritableFormat, s.config.StateDirectory, err)
+		}
+		s.writer, err = s.openStoredName(ctx, file, options)
+		return err
 	}
-	if s.writer, err = s.openStoredName(ctx, file); errors.Is(err, ringkv.ErrFenced) && file.Epoch != 0 {
+	if file.Epoch == 0 && !s.config.ShouldTakeOver {
+		err = s.openFreeName(ctx, credentials, open)
+	} else {
+		err = open()
+	}
+	if errors.Is(err, ringkv.ErrFenced) && file.Epoch != 0 {
 		s.config.Logger.Warn("the stored epoch is not the name's", "epoch", file.Epoch, "error", err)
 		s.markFenced()
 		// No open of this agent got an epoch, so a stored RetryID would restore claims that another writer has outdated.
@@ -82,26 +88,22 @@ func (s *server) closeSharedWriter() error {
 	return err
 }
 
-// checkNameFree returns an error if a live process holds Config.WriterName.
-func (s *server) checkNameFree(ctx context.Context, credentials *security.Credentials) error {
+// openFreeName calls open, unless a live process holds Config.WriterName. open has a timeout of its own.
+func (s *server) openFreeName(ctx context.Context, credentials *security.Credentials, open func(...ringkv.WriterOption) error) error {
 	operator := admin.NewClient(s.config.Client.Addresses, credentials)
 	defer operator.Close()
 	operator.PinCluster(s.client.ClusterID())
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(s.config.Client.Timeout, s.config.WriteTimeout))
-	defer cancel()
-	isConnected, err := operator.IsWriterConnected(ctx, s.config.WriterName)
-	if err != nil {
-		return fmt.Errorf("check whether a process holds the writer name %q: %w", s.config.WriterName, err)
+	deadline := time.Now().Add(cmp.Or(s.config.Client.Timeout, s.config.WriteTimeout))
+	err := operator.OpenFreeName(ctx, s.config.WriterName, deadline, func(_ context.Context, guard admin.WriterOption) error { return open(guard) })
+	if errors.Is(err, admin.ErrNameHeld) {
+		return fmt.Errorf("%w, and --state-dir has no epoch of it for this --listen; --take-over fences that process", err)
 	}
-	if isConnected {
-		return fmt.Errorf("a live process holds the writer name %q, and --state-dir has no epoch of it for this --listen; --take-over fences that process", s.config.WriterName)
-	}
-	return nil
+	return err
 }
 
 // openStoredName opens the name if it is at the epoch of file, unless that is zero. With an epoch, it waits for an unavailable cluster.
-func (s *server) openStoredName(ctx context.Context, file *epochFile) (*ringkv.Writer, error) {
-	options := []ringkv.WriterOption{s.budget.limitWriter, disableTracking, file.claims.applyOptions}
+func (s *server) openStoredName(ctx context.Context, file *epochFile, options []ringkv.WriterOption) (*ringkv.Writer, error) {
+	options = append(options, s.budget.limitWriter, disableTracking, file.claims.applyOptions)
 	if s.config.Lease != 0 {
 		options = append(options, ringkv.WithLease(s.config.Lease))
 	}

@@ -209,6 +209,8 @@ func (n *testNode) GetWriterFence(name string) (uint64, time.Duration) {
 
 func (n *testNode) IsFenceAnnounced(name string) bool { return n.fences[name].IsAnnounced }
 
+func (*testNode) GetAnnouncedEpoch(string) uint64 { return 0 }
+
 func (*testNode) HasForgottenWriters() bool { return false }
 
 func (*testNode) FindAdoptedRecords(_ record.Adoptions, done func(record.Adoptions)) { done(nil) }

@@ -49,7 +49,7 @@ func (c *Controller) runCommand(command wire.Command, done replyFunc) {
 	case command.Action == wire.ActionDescribeDiskWait:
 		done(wire.CommandReply{
 			IsDone: true, Message: describeDiskWaits(c.config.Host.GetRing(), c.config.Address, c.getReport().DiskWaits),
-			ReconnectionWait: c.reconnections.getRemainingWait(c.config.Loop.Now()),
+			ReconnectionWait: c.reconnections.getRemainingWait(c.config.Loop.Now()), AnnouncedEpoch: c.config.Host.GetAnnouncedEpoch(command.Name),
 		})
 	case command.Action == wire.ActionInit:
 		c.runInit(command, false, done)

@@ -67,6 +67,8 @@ type Host interface {
 	GetWriterFence(name string) (epoch uint64, completeAt time.Duration)
 	// IsFenceAnnounced reports whether a writer may have sent this node the fence of name as its own epoch.
 	IsFenceAnnounced(name string) bool
+	// GetAnnouncedEpoch returns the highest epoch of name that a writer has sent to this process, or zero if it remembers none.
+	GetAnnouncedEpoch(name string) uint64
 	// HasForgottenWriters reports whether this node may have dropped the fence of a name.
 	HasForgottenWriters() bool
 	// FindAdoptedRecords fences adoptions, and calls done with those that cover a record of this node. A later call ends an earlier one.

@@ -203,6 +203,8 @@ type CommandReply struct {
 	LosesWriters bool `json:",omitempty"`
 	// ReconnectionWait is, for ActionDescribeDiskWait, for how much longer the receiver's InspectWritersReply may lack a running writer.
 	ReconnectionWait time.Duration `json:",omitempty"`
+	// AnnouncedEpoch is, for ActionDescribeDiskWait, the highest epoch of its Name that a writer has sent to the receiver's process, or zero.
+	AnnouncedEpoch uint64 `json:",omitempty"`
 	// RemainingSlots counts the slots that a leaving node still has a role in.
 	RemainingSlots int              `json:",omitempty"`
 	Epoch          uint64           `json:",omitempty"`

@@ -28,6 +28,13 @@ const (
 // ErrNameSuperseded accompanies ErrFenced if the controller refuses an open of a name that is in its table.
 var ErrNameSuperseded = errors.New("the name was opened again, retired or adopted")
 
+// PreemptedError is the failure of an open whose name is at Epoch instead of Options.CheckedEpoch.
+type PreemptedError struct{ Epoch uint64 }
+
+func (e PreemptedError) Error() string {
+	return fmt.Sprintf("the name was opened during the check for a live process, and is at epoch %d", e.Epoch)
+}
+
 // opening gets an epoch for a name, and then fences the lower epochs.
 type opening struct {
 	dispatcher *Dispatcher
@@ -70,6 +77,9 @@ const (
 // Dispatcher withdraws the open. The Session must have a ring.
 func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer, error)) (cancel func(cause error)) {
 	o := &opening{dispatcher: d, request: d.newOpenRequest(name, options), options: options, done: done}
+	if options.CheckedEpoch != nil {
+		o.request.Guard.SeenEpoch = *options.CheckedEpoch
+	}
 	if options.Epoch == 0 {
 		o.requestEpoch()
 	} else {
@@ -202,6 +212,10 @@ func (o *opening) handleEpoch(message wire.Message) {
 		o.sendFences()
 	case wire.StatusPreempted:
 		o.countRefusal(reply.Epoch)
+		if o.options.CheckedEpoch != nil {
+			o.finish(nil, PreemptedError{Epoch: reply.Epoch})
+			return
+		}
 		o.request.OpenID, o.request.Guard.SeenEpoch = d.drawID(), reply.Epoch
 		o.requestEpoch()
 	case wire.StatusNoSpace:

@@ -41,6 +41,9 @@ type Options struct {
 	// IsConditional makes OpenWriter fail with ErrFenced unless the name is at ExpectedEpoch.
 	IsConditional bool
 	ExpectedEpoch uint64
+	// CheckedEpoch, unless nil, makes OpenWriter fail with a PreemptedError unless it is the name's epoch, or zero for a name without one.
+	// Unlike ExpectedEpoch, it may be an adopted epoch, and the open of a tool outdates it.
+	CheckedEpoch *uint64
 	// RetryID and IsTool are those of wire.OpenGuard. RetryID lets another process repeat a conditional open.
 	RetryID uint64
 	IsTool  bool

@@ -9,7 +9,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -39,8 +38,12 @@ func TestWriterListHasConnectedNameThatControllerLacks(t *testing.T) {
 }
 
 // connectToRestartedNodes starts three nodes, of which restartedCount report a reconnection wait that is about to end.
-// The first node lists the name "zone" from its second answer on, and so does the controller.
-func connectToRestartedNodes(t *testing.T, restartedCount int) *Client {
+// The first node lists the name "zone" from its second answer on, and so does the controller. Watches report openNames at epoch 1.
+func connectToRestartedNodes(t *testing.T, restartedCount int, openNames ...string) *Client {
+	var events []wire.WriterEvent
+	for _, name := range openNames {
+		events = append(events, wire.WriterEvent{Name: name, Epoch: 1, IsAlive: true})
+	}
 	var current *ring.Ring
 	var nodes []*scriptedNode
 	var writers []wire.WriterStatus
@@ -48,7 +51,10 @@ func connectToRestartedNodes(t *testing.T, restartedCount int) *Client {
 		var names []string
 		nodes = append(nodes, &scriptedNode{
 			answerCommand: func(command *wire.Command) wire.CommandReply {
-				reply := wire.CommandReply{IsDone: true, Writers: writers}
+				reply := wire.CommandReply{IsDone: true, Writers: writers, Events: events}
+				if command.Name == "crashed" {
+					reply.AnnouncedEpoch = 1
+				}
 				if command.Action == wire.ActionListWriters {
 					writers = []wire.WriterStatus{{Name: "unchecked", Epoch: 2}, {Name: "zone", Epoch: 1}}
 				} else if index < restartedCount {
@@ -93,9 +99,39 @@ func TestWriterCheckAsksOnceAfterTheRestartOfAMinority(t *testing.T) {
 }
 
 func TestWriterThatOnlyARestartedMinorityKnewCountsAsConnected(t *testing.T) {
-	isConnected, err := connectToRestartedNodes(t, 1).IsWriterConnected(t.Context(), "zone")
+	isConnected, err := connectToRestartedNodes(t, 1, "zone").IsWriterConnected(t.Context(), "zone")
 	require.NoError(t, err)
-	knownissue.Expect(t, "counts as idle", func(t require.TestingT) { require.True(t, isConnected, "the running writer counts as idle") })
+	require.True(t, isConnected, "the running writer counts as idle")
+	listed, err := connectToRestartedNodes(t, 1, "zone").ListWriters(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []WriterState{{WriterStatus: wire.WriterStatus{Name: "zone", Epoch: 1}, IsConnected: true}}, listed)
+}
+
+func TestWriterCheckWaitsForAnOpenThatHasReachedNoNode(t *testing.T) {
+	isConnected, err := connectToRestartedNodes(t, 0, "zone").IsWriterConnected(t.Context(), "zone")
+	require.NoError(t, err)
+	require.True(t, isConnected)
+	names, err := connectToRestartedNodes(t, 0).FilterConnectedWriters(t.Context(), map[string]bool{"free": true, "zone": true}, map[string]uint64{"zone": 1})
+	require.NoError(t, err)
+	require.Equal(t, []string{"zone"}, names)
+}
+
+func TestWriterCheckDoesNotWaitForACrashedWriter(t *testing.T) {
+	check := &writerCheck{onlyName: "crashed"}
+	epoch, err := connectToRestartedNodes(t, 0, "crashed").checkName(t.Context(), check)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, epoch)
+	require.Zero(t, check.waitDuration)
+}
+
+func TestOpenAfterAWaitHasTheRestOfItsTimeout(t *testing.T) {
+	t.Parallel()
+	deadline := time.Now().Add(time.Hour)
+	require.NoError(t, connectToRestartedNodes(t, 3).OpenFreeName(t.Context(), "free", deadline, func(ctx context.Context, _ WriterOption) error {
+		extended, _ := ctx.Deadline()
+		require.GreaterOrEqual(t, extended.Sub(deadline), reconnectionTimeout)
+		return nil
+	}))
 }
 
 func TestWriterListHasTheEpochOfANameOpenedDuringItsCheck(t *testing.T) {
@@ -111,5 +147,5 @@ func TestWriterCheckAfterARestartSucceedsWithAShortTimeout(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), reconnectionTimeout/2)
 	defer cancel()
 	_, err := client.IsWriterConnected(ctx, "free")
-	knownissue.Expect(t, "the check has timed out", func(t require.TestingT) { require.NoError(t, err, "the check has timed out") })
+	require.NoError(t, err, "the check has timed out")
 }

@@ -25,6 +25,8 @@ const (
 	// releasingWriterName starts the name that writes the keys that have no owner.
 	releasingWriterName = "ringkv-import"
 	maxConcurrentWrites = 512
+	// maxConcurrentNameChecks bounds the checks of single writer names, each of which connects to every node.
+	maxConcurrentNameChecks = 16
 	// maxOpenWriters and maxCachedKeys bound the memory for a backup with many owners.
 	maxOpenWriters = 4096
 	maxCachedKeys  = 2 * maxConcurrentWrites
@@ -58,6 +60,8 @@ type clusterDestination struct {
 	displacedOwners map[string]string
 	// epochs has the last known epoch of the checked names. Unless IsForced, the import opens a name only at that epoch.
 	epochs map[string]uint64
+	// checkSlots is a semaphore for the checks of single names.
+	checkSlots chan struct{}
 	// getAdoptions returns the adoptions by adopted name, as of its first call.
 	getAdoptions func(context.Context) (map[string]record.Adoptions, error)
 	// slotGrowths is indexed by slot.
@@ -76,7 +80,7 @@ func NewClusterDestination(config DestinationConfig) Destination {
 		releasingName = releasingWriterName
 	}
 	created := &clusterDestination{
-		releasingName: releasingName, startTime: time.Now(), epochs: map[string]uint64{},
+		releasingName: releasingName, startTime: time.Now(), epochs: map[string]uint64{}, checkSlots: make(chan struct{}, maxConcurrentNameChecks),
 		DestinationConfig: config, checkedNames: map[string]bool{}, retiredNames: map[string]bool{}, displacedOwners: map[string]string{},
 		slotGrowths: make([]growth, ring.SlotCount), writers: map[string]func() (*ringkv.Writer, error){},
 	}
@@ -125,7 +129,7 @@ func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) 
 	}
 	// A process may have started since CheckCluster.
 	maps.DeleteFunc(unopenedNames, func(name string, _ bool) bool { _, isGuarded := d.epochs[name]; return isGuarded || d.IsForced })
-	if err := d.checkLiveWriters(ctx, unopenedNames); err != nil {
+	if err := d.checkLiveWriters(ctx, unopenedNames, nil); err != nil {
 		return err
 	}
 	var (
@@ -185,10 +189,26 @@ func (d *clusterDestination) openWriter(ctx context.Context, name string) (*ring
 	if len(d.displacedOwners) > 0 {
 		options = append(options, ringkv.WithLease(admin.ToolLease))
 	}
-	if epoch, isKnown := d.epochs[name]; isKnown && !d.IsForced {
+	if d.IsForced {
+		return d.Client.OpenWriter(ctx, name, options...)
+	}
+	epoch, isKnown := d.epochs[name]
+	if isKnown {
 		options = append(options, ringkv.IfEpoch(epoch))
 	}
-	return d.Client.OpenWriter(ctx, name, options...)
+	var opened *ringkv.Writer
+	open := func(ctx context.Context, guard admin.WriterOption) (err error) {
+		opened, err = d.Client.OpenWriter(ctx, name, append(options, guard)...)
+		return err
+	}
+	// IfEpoch alone would fence another tool, and covers no new or adopted name.
+	err := open(ctx, admin.IfCheckedEpoch(epoch))
+	if admin.IsPreempted(err) {
+		d.checkSlots <- struct{}{}
+		defer func() { <-d.checkSlots }()
+		err = d.Admin.OpenFreeName(ctx, name, time.Time{}, open)
+	}
+	return opened, err
 }
 
 func (d *clusterDestination) closeWriters() error {

@@ -75,7 +75,7 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 	}
 	owners, states, err := d.findDisplacedOwners(ctx, entries)
 	if err == nil {
-		err = d.checkLiveWriters(ctx, owners)
+		err = d.checkLiveWriters(ctx, owners, nil)
 	}
 	if err != nil {
 		return err
@@ -102,7 +102,7 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 		return nil
 	})
 	if err == nil {
-		if err = errors.Join(d.checkLiveWriters(ctx, owners), d.checkNewAdoptions(ctx, owners, adoptions)); err != nil {
+		if err = errors.Join(d.checkLiveWriters(ctx, owners, nil), d.checkNewAdoptions(ctx, owners, adoptions)); err != nil {
 			err = fmt.Errorf("%w; it started during the import, and must acquire its keys again", err)
 		}
 	}

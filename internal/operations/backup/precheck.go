@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -127,14 +126,15 @@ func (d *clusterDestination) CheckCluster(ctx context.Context) error {
 	if err := d.checkCapacity(status); err != nil {
 		return err
 	}
-	if err := d.recordEpochs(ctx); err != nil {
+	openEpochs, err := d.recordEpochs(ctx)
+	if err != nil {
 		return err
 	}
 	names := maps.Clone(d.checkedNames)
 	for name := range d.displacedOwners {
 		names[name] = true
 	}
-	if err := d.checkLiveWriters(ctx, names); err != nil {
+	if err := d.checkLiveWriters(ctx, names, openEpochs); err != nil {
 		return err
 	}
 	if err := d.findRetiredNames(ctx); err != nil {
@@ -143,26 +143,29 @@ func (d *clusterDestination) CheckCluster(ctx context.Context) error {
 	return d.checkRetiredNames()
 }
 
-// recordEpochs sets d.epochs. It precedes checkLiveWriters, so that a process which that misses has a later epoch.
-func (d *clusterDestination) recordEpochs(ctx context.Context) error {
+// recordEpochs sets d.epochs, and returns those that are open. It precedes checkLiveWriters, so that a process which that misses has a later epoch.
+func (d *clusterDestination) recordEpochs(ctx context.Context) (openEpochs map[string]uint64, err error) {
 	if d.IsForced {
-		return nil
+		return nil, nil
 	}
+	openEpochs = map[string]uint64{}
 	events, err := d.Client.NewWriterWatch("").Poll(ctx)
 	for _, event := range events {
 		if d.checkedNames[event.Name] && event.State != ringkv.WriterAdopted {
-			d.epochs[event.Name] = event.Epoch
+			if d.epochs[event.Name] = event.Epoch; event.State == ringkv.WriterAlive {
+				openEpochs[event.Name] = event.Epoch
+			}
 		}
 	}
-	return err
+	return openEpochs, err
 }
 
 // checkLiveWriters returns an error if a live process holds one of names, and the import may not fence it or take its keys.
-func (d *clusterDestination) checkLiveWriters(ctx context.Context, names map[string]bool) error {
+func (d *clusterDestination) checkLiveWriters(ctx context.Context, names map[string]bool, openEpochs map[string]uint64) error {
 	if len(names) == 0 {
 		return nil
 	}
-	liveNames, err := d.listLiveWriters(ctx, names)
+	liveNames, err := d.listLiveWriters(ctx, names, openEpochs)
 	for _, name := range liveNames {
 		switch {
 		case name == d.releasingName && d.checkedNames[name]:
@@ -181,16 +184,28 @@ func (d *clusterDestination) checkLiveWriters(ctx context.Context, names map[str
 }
 
 // listLiveWriters asks for each name by itself if the credential may not list them all.
-func (d *clusterDestination) listLiveWriters(ctx context.Context, names map[string]bool) (liveNames []string, err error) {
+func (d *clusterDestination) listLiveWriters(ctx context.Context, names map[string]bool, openEpochs map[string]uint64) (liveNames []string, err error) {
 	if d.Identity.CanOperate() {
-		return d.Admin.FilterConnectedWriters(ctx, names)
+		return d.Admin.FilterConnectedWriters(ctx, names, openEpochs)
 	}
-	for _, name := range slices.Sorted(maps.Keys(names)) {
-		isConnected, nameErr := d.Admin.IsWriterConnected(ctx, name)
-		if err = cmp.Or(err, nameErr); isConnected {
-			liveNames = append(liveNames, name)
-		}
+	var (
+		mutex sync.Mutex
+		group errgroup.Group
+	)
+	group.SetLimit(maxConcurrentNameChecks)
+	for name := range names {
+		group.Go(func() error {
+			isConnected, err := d.Admin.IsWriterConnected(ctx, name)
+			if isConnected {
+				mutex.Lock()
+				defer mutex.Unlock()
+				liveNames = append(liveNames, name)
+			}
+			return err
+		})
 	}
+	err = group.Wait()
+	slices.Sort(liveNames)
 	return liveNames, err
 }
 

@@ -1,0 +1,222 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+const (
+	// inspectWritersTimeout is short because the answer is advisory, and a writer uses many nodes.
+	inspectWritersTimeout    = time.Second
+	reconnectionPollInterval = 250 * time.Millisecond
+	// reconnectionTimeout bounds the wait for a running writer that no node lists yet. It counts from the start of each check.
+	reconnectionTimeout = 3 * time.Second
+)
+
+// ErrNameHeld is the failure of OpenFreeName for a name that a process uses on an open connection.
+var ErrNameHeld = errors.New("a live process holds the writer name")
+
+// WriterOption is assignable to ringkv.WriterOption.
+type WriterOption = func(*client.WriterOptions)
+
+// IfCheckedEpoch makes an open fail, with an error for which IsPreempted holds, unless the name is at epoch.
+func IfCheckedEpoch(epoch uint64) WriterOption {
+	return func(options *client.WriterOptions) { options.CheckedEpoch = &epoch }
+}
+
+// IsPreempted reports whether an open has failed because of IfCheckedEpoch.
+func IsPreempted(err error) bool { return errors.As(err, &writer.PreemptedError{}) }
+
+// OpenFreeName calls open unless a live process holds name, and starts again if the name was opened during that check.
+// open must pass guard to OpenWriter. deadline, unless zero, applies to both, and is extended by each wait for a running writer.
+func (c *Client) OpenFreeName(ctx context.Context, name string, deadline time.Time, open func(ctx context.Context, guard WriterOption) error) error {
+	var waitDuration time.Duration
+	runWithDeadline := func(run func(context.Context) error) error {
+		if deadline.IsZero() {
+			return run(ctx)
+		}
+		ctx, cancel := context.WithDeadline(ctx, deadline.Add(waitDuration))
+		defer cancel()
+		return run(ctx)
+	}
+	for preemption, isPreempted := (writer.PreemptedError{}), false; ; {
+		var epoch uint64
+		check := &writerCheck{onlyName: name}
+		if err := runWithDeadline(func(ctx context.Context) (err error) { epoch, err = c.checkName(ctx, check); return err }); err != nil {
+			return fmt.Errorf("check whether a process holds the writer name %q: %w", name, err)
+		}
+		if check.connected[name] {
+			return fmt.Errorf("%w %q", ErrNameHeld, name)
+		}
+		// Both epochs precede the check. That of a preemption is the one that the controller compares.
+		if isPreempted {
+			epoch = preemption.Epoch
+		}
+		waitDuration += check.waitDuration
+		err := runWithDeadline(func(ctx context.Context) error { return open(ctx, IfCheckedEpoch(epoch)) })
+		if preemption, isPreempted = errors.AsType[writer.PreemptedError](err); !isPreempted {
+			return err
+		}
+	}
+}
+
+// FilterConnectedWriters returns those of names that a process uses on an open connection, sorted.
+// It waits for the writers of openEpochs, which has those of names that the controller has reported as open, or is nil.
+func (c *Client) FilterConnectedWriters(ctx context.Context, names map[string]bool, openEpochs map[string]uint64) ([]string, error) {
+	sorted, check := slices.Sorted(maps.Keys(names)), &writerCheck{openEpochs: openEpochs}
+	// A writer credential may ask only about a single name.
+	if len(sorted) == 1 {
+		check.onlyName = sorted[0]
+	}
+	err := c.findConnectedWriters(ctx, check)
+	return slices.DeleteFunc(sorted, func(name string) bool { return !check.connected[name] }), err
+}
+
+// IsWriterConnected is FilterConnectedWriters for one name, whose epoch it gets from the controller.
+func (c *Client) IsWriterConnected(ctx context.Context, name string) (bool, error) {
+	check := &writerCheck{onlyName: name}
+	_, err := c.checkName(ctx, check)
+	return check.connected[name], err
+}
+
+// writerCheck is the state of one search for connected writers.
+type writerCheck struct {
+	// onlyName, unless empty, is the one name that the nodes are asked about.
+	onlyName string
+	// openEpochs has the checked names that were open before the first request to a node. It may be nil.
+	openEpochs map[string]uint64
+	connected  map[string]bool
+	// announcedEpoch is the highest epoch of onlyName that a node had received before it listed its writers.
+	announcedEpoch uint64
+	waitDuration   time.Duration
+}
+
+// hasUnannouncedWriter reports whether an open epoch may be missing from the nodes' lists although its process runs:
+// its open has yet to reach a node, or the nodes that knew it have stopped.
+func (w *writerCheck) hasUnannouncedWriter() bool {
+	for name, epoch := range w.openEpochs {
+		if !w.connected[name] && epoch > w.announcedEpoch {
+			return true
+		}
+	}
+	return false
+}
+
+// checkName returns the controller's epoch of check.onlyName, or zero, from before it runs findConnectedWriters.
+func (c *Client) checkName(ctx context.Context, check *writerCheck) (epoch uint64, err error) {
+	reply, err := c.RunCommand(ctx, wire.Command{Action: wire.ActionWatchWriters, Name: check.onlyName}, nil)
+	if err != nil {
+		return 0, fmt.Errorf("get its epoch from the controller: %w", err)
+	}
+	for _, event := range reply.Events {
+		if event.Name != check.onlyName {
+			continue
+		}
+		if epoch = event.Epoch; event.IsAlive && event.State == wire.WriterAlive {
+			check.openEpochs = map[string]uint64{event.Name: epoch}
+		}
+	}
+	return epoch, c.findConnectedWriters(ctx, check)
+}
+
+// findConnectedWriters asks every node that is not known to be down. While a running writer may be missing from
+// their lists, it asks again for up to reconnectionTimeout, which does not count against the deadline of ctx.
+func (c *Client) findConnectedWriters(ctx context.Context, check *writerCheck) error {
+	currentRing, err := c.GetRing(ctx)
+	if err != nil {
+		return err
+	}
+	addresses := listRunningAddresses(currentRing)
+	check.connected = map[string]bool{}
+	needsReconnectionWait, err := c.collectConnectedWriters(ctx, addresses, check)
+	ctx, cancel := extendDeadline(ctx, reconnectionTimeout+inspectWritersTimeout)
+	defer cancel()
+	startTime := time.Now()
+	for wait := reconnectionTimeout; err == nil && wait > 0 && !check.connected[check.onlyName] && (needsReconnectionWait || check.hasUnannouncedWriter()); {
+		if err = sleep(ctx, min(wait, reconnectionPollInterval)); err != nil {
+			return fmt.Errorf("wait for running writers to reconnect: %w", err)
+		}
+		wait = reconnectionTimeout - time.Since(startTime)
+		_, err = c.collectConnectedWriters(ctx, addresses, check)
+		check.waitDuration = time.Since(startTime)
+	}
+	return err
+}
+
+// extendDeadline returns a context whose deadline is extension after that of ctx. It follows a cancellation of ctx only before the earlier deadline.
+func extendDeadline(ctx context.Context, extension time.Duration) (context.Context, context.CancelFunc) {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return context.WithCancel(ctx)
+	}
+	extended, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline.Add(extension))
+	stop := context.AfterFunc(ctx, func() {
+		if errors.Is(ctx.Err(), context.Canceled) {
+			cancel()
+		}
+	})
+	return extended, func() { stop(); cancel() }
+}
+
+// writerList is one node's answer to a writerCheck.
+type writerList struct {
+	names            []string
+	reconnectionWait time.Duration
+	announcedEpoch   uint64
+}
+
+// collectConnectedWriters adds the answers of the nodes at addresses to check. It fails only if none answers.
+// One node may be the only one that knew a writer. For a name that the controller does not hold open, needsReconnectionWait takes most nodes.
+func (c *Client) collectConnectedWriters(ctx context.Context, addresses []string, check *writerCheck) (needsReconnectionWait bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, inspectWritersTimeout)
+	defer cancel()
+	isOpen := check.openEpochs[check.onlyName] != 0
+	lists, err := callEach(ctx, addresses, func(ctx context.Context, address string) (*writerList, error) {
+		return c.listNodeWriters(ctx, address, check.onlyName, isOpen)
+	})
+	answerCount, waitingCount := 0, 0
+	for _, list := range lists {
+		if list != nil {
+			err = nil
+			if answerCount++; list.reconnectionWait > 0 {
+				waitingCount++
+			}
+			check.announcedEpoch = max(check.announcedEpoch, list.announcedEpoch)
+			for _, name := range list.names {
+				check.connected[name] = true
+			}
+		}
+	}
+	return 2*waitingCount > answerCount || waitingCount > 0 && (isOpen || check.onlyName == ""), err
+}
+
+// listNodeWriters asks the node at address. It sets announcedEpoch only if needsEpoch.
+func (c *Client) listNodeWriters(ctx context.Context, address, onlyName string, needsEpoch bool) (*writerList, error) {
+	request := &wire.InspectWriters{Name: onlyName}
+	listed, err := callNode[*wire.InspectWritersReply](ctx, c, address, request)
+	if err != nil {
+		return nil, err
+	}
+	// The names count even if a later call fails.
+	list := &writerList{names: listed.Names}
+	if version, _ := c.formatVersions.Load(address); version.(uint8) < wire.FormatVersion4 {
+		return list, nil
+	}
+	if reply, err := callNode[*wire.CommandReply](ctx, c, address, &wire.Command{Action: wire.ActionDescribeDiskWait, Name: onlyName}); err == nil {
+		if list.reconnectionWait = reply.ReconnectionWait; needsEpoch && reply.AnnouncedEpoch != 0 && len(list.names) == 0 {
+			// The announcement may have followed the first list.
+			if listed, err = callNode[*wire.InspectWritersReply](ctx, c, address, request); err == nil {
+				list.names, list.announcedEpoch = listed.Names, reply.AnnouncedEpoch
+			}
+		}
+	}
+	return list, nil
+}
