@@ -10,5 +10,12 @@
 
 **Test.** `TestWriterCheckAsksOnceAfterTheRestartOfAMinority`.
 
-**Open.** A writer that sends nothing is not announced to nodes that join later. If only a minority knows it and those restart together, it counts as idle until it reconnects, as in earlier releases.
-This follows from the code, and `TestWriterThatOnlyARestartedMinorityKnewCountsAsConnected` is the expected failure. Announcing writers to each new member was not tried.
+## A writer that only the restarted minority knew
+
+A paused agent had been announced to three nodes of seven, and those restarted together. `put` then fenced it, on real processes.
+
+**Fix.** One node's request is enough for a name that the controller holds open, and for a list of names. The wait no longer counts against the timeout. The same `put` is now refused.
+
+**Cost.** For 3 s after any restart, `writer list`, `writer close`, `import` and the check of a crashed writer's name take 3 s longer.
+
+**Test.** `TestWriterThatOnlyARestartedMinorityKnewCountsAsConnected`, whose controller now reports the name as open.

@@ -6,7 +6,7 @@
 
 **Cause.** Both checks ended at the node's deadline, so both found the name free.
 
-**Fix.** A check that waits takes 3 s from its own start, so the later one sees the earlier one's open. Checks that start within milliseconds can still both pass, as in earlier releases.
+**Fix.** A check that waits takes 3 s from its own start, so the later one sees the earlier one's open. [Checks that start within milliseconds](bug-concurrent-name-checks.md) needed another fix.
 
 **Cost.** The wait for a free name is the full 3 s.
 

@@ -16,4 +16,12 @@ A process that is paused or cut off for longer is not connected, and counts as `
 
 **Tests.** `TestCommandsWaitForRunningWritersAfterAFullRestart` and `TestOnlyARestartOrARemovedNodeStartsAReconnectionWait`.
 
-**Open: short timeouts.** The wait counts against the caller's timeout, so one of 3 s or less always fails during it. A tester of the fixes, a model, showed that on real processes. No fix was tried. `TestWriterCheckAfterARestartSucceedsWithAShortTimeout` is expected to fail.
+## Short timeouts
+
+The wait counted against the caller's timeout, so one of 3 s or less always failed during it. A tester of the fixes, a model, showed that on real processes.
+
+**Fix.** The wait extends the deadline by its own length. With `--timeout 1s` just after a full restart, `put`, `writer list` and a new agent failed before the fix and succeeded after it.
+
+**Cost.** Such a command can run 3 s past its `--timeout`, and an interrupt after that timeout takes effect when the wait ends. `writer close --force` has one timeout for its list and another for its closes.
+
+**Tests.** `TestWriterCheckAfterARestartSucceedsWithAShortTimeout` and `TestOpenAfterAWaitHasTheRestOfItsTimeout`.

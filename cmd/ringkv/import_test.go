@@ -154,6 +154,23 @@ func TestImportSparesAWriterThatStartsAfterItsCheck(t *testing.T) {
 	}
 }
 
+func TestImportSparesAToolThatStartsAfterItsCheck(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := startCluster(t, 3, ""), t.Context()
+	cluster.writeKeys("zone", 1)
+	cluster.waitUntilNoWriterIsConnected()
+	config, _ := cluster.newImportConfig("", false)
+	entries := []backup.Entry{{Key: "restored", Owner: "zone", Value: []byte("restored")}}
+	require.NoError(t, config.Destination.CheckEntries(ctx, entries))
+	require.NoError(t, config.Destination.CheckCluster(ctx))
+
+	tool, err := cluster.connect().OpenWriter(ctx, "zone", admin.MarkAsTool)
+	require.NoError(t, err)
+	require.ErrorIs(t, config.Destination.WriteEntries(ctx, entries), admin.ErrNameHeld)
+	_, err = tool.Put(ctx, "data/0", []byte("saved"))
+	require.NoError(t, err)
+}
+
 func TestImportKnowsTheOwnerOfAKeyInAnUnfinishedAdoption(t *testing.T) {
 	t.Parallel()
 	cluster, path := startCluster(t, 3, ""), filepath.Join(t.TempDir(), "backup")
