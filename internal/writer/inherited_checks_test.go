@@ -2,6 +2,7 @@ package writer_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -120,7 +121,7 @@ func TestEphemeralKeyIsWritableAfterItsAgentAndItsVoterRestarted(t *testing.T) {
 }
 
 func TestInheritedCheckSeesAnExpiryAtOlderVoters(t *testing.T) {
-	putAfterExpiry := func(otherKeyCount int) error {
+	putAfterExpiry := func(otherKeyCount int, isDisconnectedAtClose bool) error {
 		c := newScriptedCluster(t, writer.Config{})
 		for _, node := range c.nodes {
 			node.FormatVersion = wire.FormatVersion3
@@ -136,7 +137,15 @@ func TestInheritedCheckSeesAnExpiryAtOlderVoters(t *testing.T) {
 		other.Close()
 		w := c.openWriter("zone", writer.Options{})
 		require.NoError(t, c.runOperation(w, newTimedPut(writer.Timer{TTL: 3 * time.Second})).Err)
+		if isDisconnectedAtClose {
+			c.world.Partition([]string{"second"}, []string{"node1:7000", "node2:7000", "node3:7000"})
+			for _, node := range c.nodes {
+				node.ResetConnections("second")
+			}
+			c.runUntil(func() bool { return !slices.ContainsFunc(c.ring.Ranges[0].Voters, c.session.IsConnected) })
+		}
 		w.Close()
+		c.world.Heal()
 		w = c.openWriter("zone", writer.Options{})
 		c.answerChecksWithTombstone(2)
 		c.world.RunFor(time.Minute)
@@ -144,7 +153,7 @@ func TestInheritedCheckSeesAnExpiryAtOlderVoters(t *testing.T) {
 		c.intercept, *c.getRegister("k") = nil, register{promise: floor, floor: floor}
 		return c.run(w, "put k b").Err
 	}
-	require.NoError(t, putAfterExpiry(4095))
-	err := putAfterExpiry(4096)
-	knownissue.Expect(t, "acquire it first", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, putAfterExpiry(4095, false))
+	require.NoError(t, putAfterExpiry(4096, false))
+	require.NoError(t, putAfterExpiry(4096, true))
 }
