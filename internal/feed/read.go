@@ -100,7 +100,7 @@ func (f *Feed) serveRead(connection eventloop.Connection, request *wire.Read, ar
 			}
 		}
 	}
-	if request.NeedsTTL && slices.ContainsFunc(reply.Records, func(saved record.Record) bool {
+	if request.NeedsTTL() && slices.ContainsFunc(reply.Records, func(saved record.Record) bool {
 		return saved.Expiry.TTL > 0 && !f.replica.HasCurrentDeadline(saved.Key)
 	}) {
 		refuseRead(connection, request, wire.StatusUnavailable)

@@ -191,7 +191,7 @@ func (c *call) checkReply(id ring.NodeID, reply *wire.ReadReply) error {
 	case wire.StatusOverloaded:
 		return fmt.Errorf("node %d is overloaded", id)
 	case wire.StatusUnavailable:
-		if c.request.NeedsTTL {
+		if c.request.NeedsTTL() {
 			return fmt.Errorf("node %d is still copying deadlines, reaches no quorum or cannot read its disk", id)
 		}
 		return fmt.Errorf("node %d reaches no quorum or cannot read its disk", id)

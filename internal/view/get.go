@@ -178,7 +178,7 @@ func (k *keyRead) distribute(indexes []int) {
 
 func (k *keyRead) readPage(target *route, indexes []int) {
 	keyCount, isAtomic := k.planRequest(indexes)
-	request := wire.Read{Keys: make([]string, keyCount), IsAtomic: isAtomic, NeedsTTL: k.ttls != nil, MaxBytes: maxPageBytes}
+	request := wire.Read{Keys: make([]string, keyCount), IsAtomic: isAtomic, IgnoresTTL: k.ttls == nil, MaxBytes: maxPageBytes}
 	for position := range request.Keys {
 		request.Keys[position] = k.keys[indexes[position]]
 	}

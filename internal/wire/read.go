@@ -33,14 +33,17 @@ type Read struct {
 	Keys    []string
 	// IsAtomic asks for no part of a commit among Keys, in which the tagged keys of a slot are adjacent.
 	IsAtomic bool
-	// NeedsTTL asks for StatusUnavailable in place of a remaining TTL that may be too long. Earlier versions ignore it.
-	NeedsTTL bool
+	// IgnoresTTL accepts a remaining TTL of Keys that may be too long, in place of StatusUnavailable. Earlier versions neither set nor read it.
+	IgnoresTTL bool
 
 	IsScan           bool
 	Prefix, StartKey string
 	// MaxBytes is a soft limit on the page: a reply ends with the record that passes it.
 	MaxBytes uint32
 }
+
+// NeedsTTL reports whether the sender may use the remaining TTLs of the reply. No release uses those of a scan.
+func (m *Read) NeedsTTL() bool { return len(m.Keys) > 0 && !m.IgnoresTTL }
 
 // Transcode implements Message.
 func (m *Read) Transcode(c *Codec) {
@@ -49,7 +52,7 @@ func (m *Read) Transcode(c *Codec) {
 	c.Span(&m.Span)
 	Integer(c, &m.Barrier)
 	List(c, &m.Keys, (*Codec).Key)
-	c.Flags(&m.IsScan, &m.IsAtomic, &m.NeedsTTL)
+	c.Flags(&m.IsScan, &m.IsAtomic, &m.IgnoresTTL)
 	c.Key(&m.Prefix)
 	c.Key(&m.StartKey)
 	Integer(c, &m.MaxBytes)

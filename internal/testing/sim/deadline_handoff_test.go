@@ -89,6 +89,13 @@ func TestNoReadOrCutHasATTLThatIncludesDowntime(t *testing.T) {
 		require.NoError(s.t, readKey("absent", ttls))
 		require.ErrorContains(s.t, readKey(s.key, ttls), "copying deadlines")
 		require.ErrorIs(s.t, takeCut(), cut.ErrNoQuorum)
+		// A client of an earlier release sets no flag, also for GetTTL.
+		for _, m := range []*machine{s.a, s.b} {
+			status, request := wire.StatusUnknown, &wire.Read{RequestID: 1, Incarnation: s.ring.Incarnation, Span: s.getRange().Span, Keys: []string{s.key}}
+			s.operator.sendRequest(m.address, request, func(reply wire.Message) { status = reply.(*wire.ReadReply).Status })
+			s.requireThat("the reply", func() bool { return status != wire.StatusUnknown })
+			require.Equal(s.t, wire.StatusUnavailable, status)
+		}
 
 		s.OnSend = onSend
 		s.advanceTime(time.Second)
