@@ -117,27 +117,35 @@ func (r *Replica) answerRelayRequest(relay *peer.Peer, request *wire.RelayReques
 	link := relay.Link
 	r.node.Store.Sync(func() {
 		if reply.End = r.node.Store.GetDurable(); relay.Link == link {
+			link.Send(wire.NewTunnelOffer(r.node.ID))
 			link.Send(reply)
 		}
 	})
 }
 
 func (r *Replica) handleRelayReply(sender *peer.Peer, reply *wire.RelayReply) {
+	hasTunnelOffer := sender.Link.OfferedHolder == reply.Holder
+	sender.Link.OfferedHolder = 0
 	switch {
 	case !canRelay(sender):
+	case reply.IsTunnelOffer():
+		sender.Link.OfferedHolder = reply.Holder
 	case reply.RingVersion > r.node.Ring.Version:
 		// A witness confirms a disk only under its own ring or a later one.
 		sender.Link.Send(&wire.RingUpdate{Version: r.node.Ring.Version})
 	case reply.Requester != r.node.ID:
 		if requester := r.node.Peers.Find(reply.Requester); reply.Holder == sender.ID && canRelay(requester) {
+			if hasTunnelOffer {
+				requester.Link.Send(wire.NewTunnelOffer(reply.Holder))
+			}
 			requester.Link.Send(reply)
 		}
 	case reply.LogEpoch == r.node.Store.GetDurable().LogEpoch:
-		r.acceptRelayReply(sender, reply)
+		r.acceptRelayReply(sender, reply, hasTunnelOffer)
 	}
 }
 
-func (r *Replica) acceptRelayReply(relay *peer.Peer, reply *wire.RelayReply) {
+func (r *Replica) acceptRelayReply(relay *peer.Peer, reply *wire.RelayReply, hasTunnelOffer bool) {
 	holder := r.node.Peers.Find(reply.Holder)
 	if holder == nil || !r.checkWitness(holder, &reply.Witness) {
 		return
@@ -152,7 +160,7 @@ func (r *Replica) acceptRelayReply(relay *peer.Peer, reply *wire.RelayReply) {
 		// The relay's cursor trails the holder's log, and might never reach its newest end.
 		holder.RelayedEnd = reply.End
 	}
-	if reply.End != (record.Position{}) && isAbsent(holder) && r.needsTunnel(holder) {
+	if hasTunnelOffer && isAbsent(holder) && r.needsTunnel(holder) {
 		r.node.Peers.DialTunnel(holder, relay)
 	}
 	r.checkVerification()

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -111,4 +112,30 @@ func TestTunnelDeliversOnlyAPrefixOfADial(t *testing.T) {
 	require.Zero(t, dialer.GetSpace())
 	deliverFrame(wire.TunnelFrame{From: 1, TunnelID: 2, Sequence: 2, IsFromDialer: true}, &wire.Space{})
 	require.False(t, dialer.IsOpen())
+}
+
+// A node of 36fdf8d has format version 4, offers no tunnel, and closes a connection on which it gets a TunnelFrame.
+func TestEarlierBuildGetsNoTunnelFrame(t *testing.T) {
+	holder, learners := []string{getAddress(2)}, []string{getAddress(3), getAddress(4)}
+	for _, earlierAddresses := range [][]string{holder, learners} {
+		c, _ := startWithTwoVoters(t)
+		replyCount := 0
+		c.world.OnSend = func(from, to string, message wire.Message) {
+			switch sent := message.(type) {
+			case *wire.RelayReply:
+				if sent.IsTunnelOffer() && (slices.Contains(earlierAddresses, from) || slices.Contains(earlierAddresses, to)) {
+					*sent = wire.RelayReply{}
+				} else if to == getAddress(1) && sent.End.Entry != 0 {
+					replyCount++
+				}
+			case *wire.TunnelFrame:
+				require.NotContains(t, earlierAddresses, to)
+			}
+		}
+		c.cutPower(2)
+		c.restartVotersWithoutTheirLink(c.cutPower(1))
+		c.waitUntil("three relayed replies", func() bool { return replyCount >= 3 })
+		c.world.Heal()
+		c.waitUntil("both vote", func() bool { return c.canVote(1) && c.canVote(2) })
+	}
 }

@@ -35,6 +35,13 @@ type RelayReply struct {
 	End record.Position
 }
 
+// NewTunnelOffer returns the message that precedes a RelayReply of holder, if holder and the sender both take a TunnelFrame.
+// It is a RelayReply without a Requester, which a build that lacks TunnelFrame neither forwards nor refuses.
+func NewTunnelOffer(holder ring.NodeID) *RelayReply { return &RelayReply{Holder: holder} }
+
+// IsTunnelOffer reports whether m is a result of NewTunnelOffer.
+func (m *RelayReply) IsTunnelOffer() bool { return m.Requester == 0 }
+
 // Transcode implements Message.
 func (m *RelayReply) Transcode(c *Codec) {
 	Integer(c, &m.Requester)
@@ -45,7 +52,7 @@ func (m *RelayReply) Transcode(c *Codec) {
 	c.Position(&m.End)
 }
 
-// TunnelFrame carries one message of the link between From and To, through a neighbor of both. It needs format version 4.
+// TunnelFrame carries one message of the link between From and To, through a neighbor of both. It needs the offer of NewTunnelOffer.
 type TunnelFrame struct {
 	From, To ring.NodeID
 	// TunnelID is random. Sequence counts the earlier frames of that tunnel in this direction.

@@ -56,6 +56,8 @@ type Link struct {
 	ShortestRoundTrip time.Duration
 	// Space is the last one that the neighbor sent, and SentSpace the last one sent to it.
 	Space, SentSpace wire.Space
+	// OfferedHolder is the holder of the neighbor's last wire.RelayReply, if that was a tunnel offer, and otherwise zero.
+	OfferedHolder ring.NodeID
 	// HasVerifiedPosition says that this node's log has the last position that the neighbor remembers in it.
 	HasVerifiedPosition bool
 	// HasCheckedWitness says that the neighbor's wire.Witness has arrived, and HasSentPosition that this process has since replaced it.
