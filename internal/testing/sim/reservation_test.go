@@ -150,3 +150,28 @@ func TestAbandonedReservationLetsNoOtherMemberOfACommitExpire(t *testing.T) {
 		require.Less(c.t, max(longestInterval, c.Now()-lastSaveTime), ttl)
 	})
 }
+
+// A client of 36fdf8d reserves keys, and never sends EndsPriority.
+func TestReservationsThatNoClientEndsLetNoRenewedKeyExpire(t *testing.T) {
+	for _, ttl := range []time.Duration{500 * millisecond, time.Hour} {
+		for _, keys := range [][]string{listGroupKeys(1), listGroupKeys(3)} {
+			runContention(t, fmt.Sprint(len(keys), " keys, TTL ", ttl), func(c contention) {
+				acquirer := c.startWriter("acquirer")
+				owner := c.startBusyOwner(writer.Operation{Timer: writer.Timer{TTL: ttl}}, keys, 0)
+				for range 3 {
+					call := c.startReservingAcquisition(acquirer, keys)
+					c.OnSend = func(_, _ string, message wire.Message) {
+						if prepare, isPrepare := message.(*wire.Prepare); isPrepare {
+							prepare.EndsPriority = false
+						}
+					}
+					acquirer.writer.Cancel(call.operation, session.ErrUnavailable)
+					cancelTime := c.Now()
+					require.True(c.t, c.RunUntil(callTimeout, func() bool { return owner.lastSaveTime > cancelTime+50*millisecond }))
+				}
+				require.NoError(c.t, owner.err)
+				require.Less(c.t, owner.longestInterval, min(ttl, 1500*millisecond))
+			})
+		}
+	}
+}
