@@ -24,6 +24,9 @@ type claim struct {
 // ephemeralForeignGeneration is below that of every following owner, as zero is. It marks a value that ends with its writer.
 const ephemeralForeignGeneration = 1
 
+// leastForeignGeneration is the least generation in which an owner can follow any record.
+const leastForeignGeneration = 2
+
 // unknownGeneration replaces a claim.generation that a recovery may have lost. No voter grants it.
 const unknownGeneration = 1 << 62
 
@@ -59,7 +62,7 @@ func (w *Writer) widenClaim(hash uint64, held claim) claim {
 	// The surviving record has at least generation 1. Only a forced acquisition follows one that the writer's name owns.
 	widened := claim{held.generation, min(held.allowRemoval().foreignGeneration, 1+record.DisplacementGap)}
 	if w.evictedKeys.hasTransferredKey {
-		widened.foreignGeneration = 2
+		widened.foreignGeneration = leastForeignGeneration
 	}
 	if w.checks.byHash[hash] == nil && w.checks.hashed.findCheck(hash) == nil && !held.isEphemeral() {
 		// A lost generation is granted again, so an expiry in it would be that of another owner's value.

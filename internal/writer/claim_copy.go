@@ -1,6 +1,10 @@
 package writer
 
-import "math"
+import (
+	"math"
+
+	"github.com/helmsgate/ringkv/internal/wire"
+)
 
 // maxClaimsOnLoop is the number of claims that the loop copies itself, in a few milliseconds. A longer copy would delay the renewals of leases.
 const maxClaimsOnLoop = 4096
@@ -19,16 +23,23 @@ func (d *Dispatcher) runClaimCopy(claimCount int, work, done func()) {
 type frozenClaims struct {
 	*Writer
 	incarnation uint64
+	// hasOlderNode is the result of Dispatcher.hasOlderNode when the writer stopped.
+	hasOlderNode bool
 }
+
+func (d *Dispatcher) newFrozenClaims(source *Writer) *frozenClaims {
+	return &frozenClaims{source, d.session.GetRing().Incarnation, d.hasOlderNode()}
+}
+
+// hasOlderNode reports whether a member is known to have a format version below 4.
+func (d *Dispatcher) hasOlderNode() bool { return d.session.HasNodeBelowVersion(wire.FormatVersion4) }
 
 // freezeClaims moves the claims out of a stopped writer, which keeps only the keys that have operations. Later calls have the same result.
 func (w *Writer) freezeClaims() *frozenClaims {
 	if w.frozen != nil {
 		return w.frozen
 	}
-	w.frozen = &frozenClaims{
-		&Writer{identity: w.identity, options: w.options, keys: w.keys, evictedKeys: w.evictedKeys, checks: w.checks}, w.dispatcher.session.GetRing().Incarnation,
-	}
+	w.frozen = w.dispatcher.newFrozenClaims(&Writer{identity: w.identity, options: w.options, keys: w.keys, evictedKeys: w.evictedKeys, checks: w.checks})
 	w.keys, w.idleKeys, w.evictedKeys, w.checks = map[string]*keyState{}, list[keyState]{}, newEvictedKeys(), newExpiryChecks()
 	for _, queue := range w.activeQueues.listElements() {
 		if key := queue.key; w.frozen.keys[key.name] == key {
@@ -47,7 +58,7 @@ func (w *Writer) storeClaims() {
 	if w.options.OnClose != nil {
 		var snapshot *ClaimSnapshot
 		w.onCloseDone = make(chan struct{})
-		w.dispatcher.runClaimCopy(frozen.countClaims(), func() { snapshot, _ = frozen.newClaimSnapshot(frozen.incarnation, math.MaxInt) }, func() {
+		w.dispatcher.runClaimCopy(frozen.countClaims(), func() { snapshot, _ = frozen.newClaimSnapshot(math.MaxInt) }, func() {
 			w.options.OnClose(snapshot)
 			close(w.onCloseDone)
 		})

@@ -41,17 +41,21 @@ type StoredCheck struct {
 
 // appendClaim stores held for a value that may expire, or be deleted under the same name, before the
 // next writer opens. So only a record.DisplacementGap can show another owner.
-func appendClaim(stored []StoredClaim, hash uint64, held claim) []StoredClaim {
+func (w *frozenClaims) appendClaim(stored []StoredClaim, hash uint64, held claim) []StoredClaim {
 	if !held.isSet() {
 		return stored
+	}
+	if w.hasOlderNode && held.foreignGeneration == 0 {
+		// Such a node leaves no gap above the record of a fenced writer, so any delete may be that of another owner.
+		held.foreignGeneration = leastForeignGeneration
 	}
 	return append(stored, StoredClaim{hash, held.generation, held.allowRemoval().foreignGeneration})
 }
 
-func listStoredClaims(sets ...claimSet) (stored []StoredClaim) {
+func (w *frozenClaims) listStoredClaims(sets ...claimSet) (stored []StoredClaim) {
 	for _, set := range sets {
 		for hash, held := range set {
-			stored = appendClaim(stored, hash, held)
+			stored = w.appendClaim(stored, hash, held)
 		}
 	}
 	return stored
@@ -67,12 +71,12 @@ func newClaimSet(stored []StoredClaim) claimSet {
 
 // newClaimSnapshot stores the checks whose keys do not fit in maxKeyBytes by hash. keyBytes omits the keys
 // with finalGenerations, which are always stored, since the proof that a delete was saved needs the key.
-func (w *Writer) newClaimSnapshot(incarnation uint64, maxKeyBytes int) (snapshot *ClaimSnapshot, keyBytes int) {
+func (w *frozenClaims) newClaimSnapshot(maxKeyBytes int) (snapshot *ClaimSnapshot, keyBytes int) {
 	e := w.evictedKeys
 	snapshot = &ClaimSnapshot{
 		Epoch: w.identity.Epoch, FinalGenerations: maps.Clone(w.checks.finalGenerations),
-		Incarnation: incarnation, HasTransferredKey: e.hasTransferredKey,
-		Owned: listStoredClaims(e.owned, e.unlisted), Lost: listStoredClaims(e.lost), OlderLost: listStoredClaims(e.olderLost),
+		Incarnation: w.incarnation, HasTransferredKey: e.hasTransferredKey,
+		Owned: w.listStoredClaims(e.owned, e.unlisted), Lost: w.listStoredClaims(e.lost), OlderLost: w.listStoredClaims(e.olderLost),
 	}
 	addCheck := func(key string) {
 		if byteCount := keyBytes + stringHeaderBytes + len(key); byteCount <= maxKeyBytes {
@@ -89,7 +93,7 @@ func (w *Writer) newClaimSnapshot(incarnation uint64, maxKeyBytes int) (snapshot
 		}
 	}
 	for name, key := range w.keys {
-		if snapshot.Owned = appendClaim(snapshot.Owned, xxh3.HashString(name), key.claim); key.claim.isEphemeral() {
+		if snapshot.Owned = w.appendClaim(snapshot.Owned, xxh3.HashString(name), key.claim); key.claim.isEphemeral() {
 			addCheck(name)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 const (
@@ -85,7 +84,7 @@ func (w *Writer) retainClaims(frozen *frozenClaims) {
 // getMaxClosedKeyBytes returns maxClosedKeyBytes, unless a node cannot answer a check by hash. Each check
 // then keeps its key, as in an open writer, and maxClosedClaimBytes bounds their number.
 func (d *Dispatcher) getMaxClosedKeyBytes() int {
-	if d.session.HasNodeBelowVersion(wire.FormatVersion4) {
+	if d.hasOlderNode() {
 		return math.MaxInt
 	}
 	return maxClosedKeyBytes
@@ -101,7 +100,7 @@ func (d *Dispatcher) copyClosedClaims() {
 	c.isCopying = true
 	var snapshot *ClaimSnapshot
 	closed, keyBytes := c.writers[index], d.getMaxClosedKeyBytes()-c.keyBytes
-	d.runClaimCopy(closed.claimCount, func() { snapshot, keyBytes = closed.frozen.newClaimSnapshot(closed.frozen.incarnation, keyBytes) }, func() {
+	d.runClaimCopy(closed.claimCount, func() { snapshot, keyBytes = closed.frozen.newClaimSnapshot(keyBytes) }, func() {
 		if c.isCopying = false; slices.Contains(c.writers, closed) {
 			closed.frozen, closed.snapshot, closed.keyBytes, c.keyBytes = nil, snapshot, keyBytes, c.keyBytes+keyBytes
 		}
@@ -172,14 +171,14 @@ func (w *Writer) inheritClaims() bool {
 // copyOpenClaims is copyClaims for a predecessor that has not closed.
 func (w *Writer) copyOpenClaims(predecessor *Writer) bool {
 	predecessor.claimIncompleteWrites()
-	source := &frozenClaims{predecessor, w.dispatcher.session.GetRing().Incarnation}
+	source := w.dispatcher.newFrozenClaims(predecessor)
 	if predecessor.frozen != nil || predecessor.countClaims() > maxClaimsOnLoop {
 		predecessor.markFenced()
 		source = predecessor.freezeClaims()
 	}
 	maxKeyBytes := w.dispatcher.getMaxClosedKeyBytes()
 	return !source.hasInheritableClaims() || w.copyClaims(predecessor.identity.Epoch, source.countClaims(), func() *ClaimSnapshot {
-		snapshot, _ := source.newClaimSnapshot(source.incarnation, maxKeyBytes)
+		snapshot, _ := source.newClaimSnapshot(maxKeyBytes)
 		return snapshot
 	})
 }

@@ -1,0 +1,59 @@
+package writer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+// putAfterReopeningAtOlderNodes saves the key "k" with timer at nodes of format version 3, closes
+// its writer, runs meanwhile, and returns the error of the next writer's put.
+func putAfterReopeningAtOlderNodes(t *testing.T, isNewProcess bool, timer writer.Timer, meanwhile func(*scriptedCluster)) error {
+	c := newScriptedCluster(t, writer.Config{})
+	for _, node := range c.nodes {
+		node.FormatVersion = wire.FormatVersion3
+	}
+	c.startClient("second", writer.Config{})
+	var stored *writer.ClaimSnapshot
+	predecessor := c.openWriter("zone", writer.Options{OnClose: func(snapshot *writer.ClaimSnapshot) { stored = snapshot }})
+	require.NoError(t, c.runOperation(predecessor, newTimedPut(timer)).Err)
+	predecessor.Close()
+	var successor writer.Options
+	if isNewProcess {
+		c.startClient("restarted", writer.Config{})
+		successor = writer.Options{IsConditional: true, ExpectedEpoch: predecessor.GetIdentity().Epoch, InheritedClaims: stored}
+	}
+	meanwhile(c)
+	return c.run(c.openWriter("zone", successor), "put k b").Err
+}
+
+// sellWithoutGap takes, deletes and purges the key "k" as a node of 544aa63 does if its owner is fenced.
+func sellWithoutGap(c *scriptedCluster) {
+	c.overwrite("k", "", record.Writer{})
+	c.deleteAndPurge("k")
+}
+
+func TestSuccessorRefusesAKeyThatOlderNodesSoldWithoutAGap(t *testing.T) {
+	for _, isNewProcess := range []bool{false, true} {
+		require.NoError(t, putAfterReopeningAtOlderNodes(t, isNewProcess, writer.Timer{}, func(*scriptedCluster) {}))
+		requireOnly(t, putAfterReopeningAtOlderNodes(t, isNewProcess, writer.Timer{}, sellWithoutGap), writer.ErrNotOwner)
+	}
+}
+
+func TestSuccessorRefusesAnExpiringKeyThatOlderNodesSoldWithoutAGap(t *testing.T) {
+	err := putAfterReopeningAtOlderNodes(t, true, writer.Timer{TTL: time.Hour}, sellWithoutGap)
+	knownissue.Expect(t, "the put created the key", func(t require.TestingT) { require.Error(t, err, "the put created the key") })
+}
+
+func TestKeyThatAToolDeletedAtOlderNodesIsWritableAfterACleanRestart(t *testing.T) {
+	err := putAfterReopeningAtOlderNodes(t, true, writer.Timer{}, func(c *scriptedCluster) {
+		require.NoError(t, c.run(c.openWriter("zone", writer.Options{IsTool: true}), "delete k").Err)
+	})
+	knownissue.Expect(t, "acquire it first", func(t require.TestingT) { require.NoError(t, err) })
+}
