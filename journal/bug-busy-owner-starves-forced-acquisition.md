@@ -28,7 +28,15 @@ It only refuses promises, so safety is untouched. It differs from the failed del
 **Cost.** If an acquirer crashes or is cut off while it has a reservation, one write of the owner waits for up to 1 s and a retry delay. Other keys that the owner renews only after that write wait too.
 Both the client and the nodes must be upgraded.
 
+A client of `36fdf8d` reserves keys but ends no reservation. Its cancelled call therefore costs the owner what a crashed acquirer does, and no more, since the other three rules are the voter's.
+`TestReservationsThatNoClientEndsLetNoRenewedKeyExpire` repeats such calls against an owner that renews a TTL of 500 ms.
+
 **Still open.** An acquirer whose round trip, with the transfer of the value, outlasts the reservation. A longer one would delay the owner as the failed attempt did.
+A second attempt let it last for the whole remaining TTL. An unreachable acquirer then delayed renewals past their TTL: up to 1.24 s for a TTL of 1 s, and 740 ms for 500 ms.
+
+An acquirer rewrites the value that its phase 1 returned, so the owner can save nothing for one round trip of the acquirer. If that exceeds the TTL, no reservation serves both.
+Only an origin that changes the owner itself avoids this. Its request must name the owner that it replaces, or a delayed copy could take the key from any later owner.
+`Prepare` has no room for that, and a new kind needs format version 5, since `36fdf8d` refuses unknown kinds. That was not built. The call fails with a timeout, and loses nothing.
 
 **Tests.** `TestForcedAcquisitionPrevailsOverABusyOwner`, `TestOwnerWritesAgainAfterAnAbandonedForcedAcquisition`, and `reservation_test.go` of the simulator and of `paxos`.
 `TestForcedAcquisitionThatOutlastsItsReservationPrevails` is expected to fail.

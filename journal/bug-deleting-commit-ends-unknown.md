@@ -11,4 +11,7 @@ A key that was absent before proves nothing, since an abort gives it a tombstone
 
 **Cost.** A commit with a delete whose outcome stays unknown fails 2 s later. The README lists the cases in which no voter has the proof.
 
-**Tests.** `TestCommitOfDeletesIsConfirmedAfterItsPurge` and `TestPurgedTombstoneOfAnAbsentKeyConfirmsNoCommit`.
+**What remains.** Without a voter's entry, "saved and purged" and "never saved, and then sold and purged" can leave the same floor. Success is wrong in the second case, and a repetition could delete another owner's key.
+Entries on disk would outlast a restart, and were not built. No [bounded store](bug-unsaved-create-is-refused.md) holds them all, and `ErrOutcomeUnknown` is true in both cases.
+
+**Tests.** `TestCommitOfDeletesIsConfirmedAfterItsPurge` and `TestPurgedTombstoneOfAnAbsentKeyConfirmsNoCommit`. `TestCommitOfDeletesIsConfirmedAfterAllVotersRestarted` is expected to fail.

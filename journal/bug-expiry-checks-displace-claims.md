@@ -10,7 +10,8 @@
 
 **Cost.** Closed writers can take 11 MiB instead of 4. A close now also copies the claims of many keys with a TTL, which [stalled the client](bug-close-stalls-client.md).
 
-**Open regression,** found by the tester of claims, a model, on real processes. Only an upgraded node answers a check by hash, so beside older nodes the successor misses the expiry, and refuses the key after a sale in its slot.
-Keeping every key for older nodes would exceed the 4 MiB, and was not tried. `TestInheritedCheckSeesAnExpiryAtOlderVoters` is expected to fail.
+**Regression,** found by the tester of claims, a model, on real processes. Only an upgraded node answers a check by hash, so beside older nodes the successor missed the expiry, and refused the key after a sale in its slot.
+Every check now keeps its key while the last connection to any member had a format version below 4, as in an open writer. The limit on claims still bounds their number.
+Until the upgrade, closed writers can so take about 170,000 times the length of a key more. On real nodes of `544aa63`, `SET` of the expired key got `NOTOWNER` before and gets `OK` now.
 
-**Tests.** `TestExpiryChecksDisplaceNoClaimsOfAnyName` and `TestClosedWritersShareOneLimitForTheKeysOfChecks`. `TestClaimsOfClosedWritersAreBounded` reached the limit with long keys, which was this bug, and now reaches it with claims.
+**Tests.** `TestInheritedCheckSeesAnExpiryAtOlderVoters`, `TestExpiryChecksDisplaceNoClaimsOfAnyName` and `TestClosedWritersShareOneLimitForTheKeysOfChecks`. `TestClaimsOfClosedWritersAreBounded` reached the limit with long keys, which was this bug, and now reaches it with claims.

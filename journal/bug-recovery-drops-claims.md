@@ -10,5 +10,6 @@
 
 **Cost.** A key that the recovery lost needs `Acquire` if another key of its slot was sold since the writer acquired it. So does, in such a slot, a key whose expiry or delete the writer missed before the recovery, since the voters' memory of those holds for one incarnation.
 `TestKeyThatARecoveryLostIsWritableAfterASaleInItsSlot` shows the first case, and is expected to fail.
+The [key floor](bug-unsaved-create-is-refused.md) narrows both cases. Without it, the nodes hold the same floor whether this key was lost and another sold, or the reverse, so no rule in the writer is right in both.
 
 **Test.** `TestSoldKeyIsNotCreatedAgainAfterARecovery`. It replaces the case "other incarnation" of `TestSnapshotPassesOnlyValidClaims`, which required the bug. The seed passes at `be945fd` with this change.

@@ -18,6 +18,7 @@ that generation has ended with an expiry, and the release's own TTL cannot have 
 - A release, if the expiring voter has forgotten the expiry or is unreachable, or if the release had a generation of its own, as after an eviction or a repetition.
 - A write whose own TTL passes before its reply. "Saved, expired and purged" and "never saved" leave the same records, and a voter's lack of an entry proves nothing.
   An entry could turn the first into a success. That was not tried: it saves no data, and after `recover` the entry could be another writer's.
+  The [key floor](bug-unsaved-create-is-refused.md) now proves the second, unless a voter has lost it, and the write is then repeated.
 
 **Tests.** `TestReleaseIsRepeatedAfterThePrecedingValueExpiredAndWasPurged`, `TestLostWriteIsRepeatedAfterThePrecedingValueExpired` and `TestExpiryQueryReachesAVoterThatReconnectsLate`.
 The known issue has `TestLostReleaseIsSavedAfterTheExpiringVoterRestarted` and `TestLostPutIsSavedAfterItsTTLHasPassed`.

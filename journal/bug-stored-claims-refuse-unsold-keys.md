@@ -19,6 +19,7 @@ One rule of the first attempt stays. A restored check has no counter, so an earl
 
 **What remains.** In each case the writer sees the same state as after a sale: a floor above the gap, or a delete that a buyer of a surviving release could have saved.
 Undoing the earlier fixes would let those sold keys return.
+The [key floor](bug-unsaved-create-is-refused.md) now separates a key from the others of its slot until a voter restarts. On real processes, `SET` of a key that a tool had deleted beside a sold one got `NOTOWNER` before it, and gets `OK`.
 
 **Tests** that are expected to fail: `TestClosedWriterSeesTheExpiryOfItsEphemeralKey`, `TestEphemeralKeyIsWritableAfterItsAgentAndItsVoterRestarted`,
 `TestRememberedDeleteOfAToolEndsAClaim` and `TestKeyThatAToolDeletedAfterARecoveryIsWritable`.

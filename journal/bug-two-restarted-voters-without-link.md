@@ -16,7 +16,7 @@ Without a check of the responses too, the attesting replica won a campaign that 
 
 **Rejected on paper.** A pull of the learner's own keys. They may be outdated, and would revive purged ones.
 
-**Cost.** A new kind in wire version 4, `TunnelFrame`. An earlier build of that version closes the connection on which it gets one, which happens only during this fault.
+**Cost.** A new kind in wire version 4, `TunnelFrame`. It goes [only to nodes that offer a tunnel](bug-tunnel-breaks-links-of-earlier-build.md).
 
 **Tests.** `TestTwoRestartedVotersResumeWithoutTheirLink`, `internal/replica/tunnel_test.go` and `internal/controller/relayed_attestation_test.go`.
 On real processes, writes resumed after 3 s, and a voter on an older copy of its directory was detected.
