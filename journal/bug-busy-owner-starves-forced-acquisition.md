@@ -32,7 +32,7 @@ A client of `36fdf8d` reserves keys but ends no reservation. Its cancelled call 
 `TestReservationsThatNoClientEndsLetNoRenewedKeyExpire` repeats such calls against an owner that renews a TTL of 500 ms.
 
 **Still open.** An acquirer whose round trip, with the transfer of the value, outlasts the reservation. A longer one would delay the owner as the failed attempt did.
-A second attempt let it last for the whole remaining TTL. An unreachable acquirer then delayed renewals past their TTL: up to 1.24 s for a TTL of 1 s, and 740 ms for 500 ms.
+A second attempt let it last for the whole remaining TTL. The known-issue test passed, but an unreachable acquirer then delayed renewals past their TTL: up to 1.24 s for a TTL of 1 s, and 740 ms for 500 ms.
 
 An acquirer rewrites the value that its phase 1 returned, so the owner can save nothing for one round trip of the acquirer. If that exceeds the TTL, no reservation serves both.
 Only an origin that changes the owner itself avoids this. Its request must name the owner that it replaces, or a delayed copy could take the key from any later owner.
