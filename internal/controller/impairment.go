@@ -103,7 +103,7 @@ func (d *impairmentDetector) addFindings(report *Report) {
 		}
 	}
 	for id, link := range d.links {
-		if link.stallCount >= minStallCount {
+		if link.isCut() {
 			report.UnreachableNodes = append(report.UnreachableNodes, id)
 		}
 	}

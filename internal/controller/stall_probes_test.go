@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -99,6 +98,23 @@ func TestOneResetOfALongProbeDemotesNoNode(t *testing.T) {
 }
 
 func TestTwoResetsOfLongProbesDemoteNoNode(t *testing.T) {
-	isDemoted := isDemotedAfterResets(t, 2)
-	knownissue.Expect(t, "was demoted", func(t require.TestingT) { require.False(t, isDemoted, "a node with working links was demoted") })
+	require.False(t, isDemotedAfterResets(t, 2), "a node with working links was demoted")
+}
+
+func TestLinkThatResetsEveryLongProbeCountsAsCut(t *testing.T) {
+	c, prober, neighbor := startClusterWithSilentNeighbor(t)
+	requestCount := 0
+	c.world.OnSend = func(from, to string, message wire.Message) {
+		if _, isProbe := message.(*wire.Inspect); isProbe && from == prober.address && to == neighbor.address {
+			requestCount++
+		}
+	}
+	require.True(t, c.world.RunUntil(15*time.Second, func() bool {
+		if requestCount >= longProbeRoundCount/2 {
+			requestCount, prober.silentNeighbors = 0, nil
+			neighbor.process.ResetConnections(prober.address)
+		}
+		return c.getState(neighbor) != ring.NodeUp || c.getState(prober) != ring.NodeUp
+	}))
+	c.waitUntilHealthy(10 * time.Second)
 }
