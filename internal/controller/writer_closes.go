@@ -13,9 +13,13 @@ const withdrawnEpoch = math.MaxUint64
 // closeWriter runs wire.ActionCloseWriter.
 func (l *leader) closeWriter(command wire.Command, done replyFunc) {
 	ended := []storedWriter{storedWriter(command.Writer)}
+	if l.replica.state.FormatVersion >= wire.FormatVersion4 {
+		l.deferUnusedEnd(&command)
+	}
 	switch {
 	case command.IsUnused && command.OpenID != 0 && l.replica.state.FormatVersion >= wire.FormatVersion4:
-		l.proposeEnd(command.Writer.Name, entry{Writer: &writerChange{Name: command.Writer.Name, OpenID: command.OpenID, IsWithdrawal: true}}, done)
+		change := &writerChange{Name: command.Writer.Name, OpenID: command.OpenID, IsWithdrawal: true, IsEndUnreported: l.watches.isEndDeferred(command.Writer.Name)}
+		l.proposeEnd(command.Writer.Name, entry{Writer: change}, done)
 	case command.IsUnused:
 		l.proposeEnd(command.Writer.Name, entry{EndedWriters: ended, EndCause: endByFailedOpen}, done)
 	default:
@@ -33,6 +37,49 @@ func (l *leader) closeWriter(command wire.Command, done replyFunc) {
 			}
 		})
 	}
+}
+
+// deferUnusedEnd precedes the close of command. If that ends the name's last epoch, which no application has used, the state to restore
+// may depend on an earlier open that is failing too. The withdrawal of such an open gets its OpenID, since only a writerChange has IsEndUnreported.
+func (l *leader) deferUnusedEnd(command *wire.Command) {
+	applied, name := l.replica.state, command.Writer.Name
+	current := applied.Writers[name]
+	if !command.IsUnused && !current.IsTool {
+		return
+	}
+	index := slices.IndexFunc(applied.RecentOpens, func(open writerOpen) bool {
+		return open.OpenID == command.OpenID || command.OpenID == 0 && open.Epoch == command.Writer.Epoch
+	})
+	if index < 0 {
+		return
+	}
+	switch open := applied.RecentOpens[index]; {
+	case open.Epoch == current.Epoch && current.isOpen():
+		l.watches.deferEnd(name, current.Epoch)
+	case command.IsUnused && l.watches.isEndDeferred(name):
+		command.OpenID = open.OpenID
+	}
+}
+
+// mayRestoreOtherState reports whether epoch is unused, and withdrawals of the open epochs before it could change the state that its end restores.
+func (s *state) mayRestoreOtherState(epoch uint64) bool {
+	wasAbandoned, isOpen, hasPassedUnused := s.mergeUnusedOpens(epoch).WasAbandoned, false, false
+	for _, open := range slices.Backward(s.RecentOpens) {
+		if open.Epoch != epoch {
+			continue
+		}
+		if !open.IsWithdrawn && !open.IsTool {
+			if !isOpen {
+				return false
+			}
+			hasPassedUnused = true
+		}
+		if hasPassedUnused && open.WasAbandoned != wasAbandoned {
+			return true
+		}
+		epoch, isOpen = open.PreviousEpoch, open.HasOpenPredecessor
+	}
+	return false
 }
 
 // proposeEnd proposes a close or a withdrawal, and then ends a withdrawn epoch of name that stayed open only for that predecessor.
@@ -74,13 +121,15 @@ func (s *state) applyWithdrawal(change *writerChange) {
 		s.addRecentOpen(writerOpen{OpenID: change.OpenID, Epoch: withdrawnEpoch})
 		return
 	}
-	if s.markWithdrawn(withdrawn); !s.Writers[change.Name].WasOpen {
+	if s.markEpochWithdrawn(withdrawn, change.IsEndUnreported); !s.Writers[change.Name].WasOpen {
 		s.applyEpochEnd(withdrawn, endByFailedOpen)
 	}
 }
 
-// markWithdrawn passes the state before a failed open on to the unused epochs after it. Opens that overlap may fail in any order.
-func (s *state) markWithdrawn(withdrawn storedWriter) {
+func (s *state) markWithdrawn(withdrawn storedWriter) { s.markEpochWithdrawn(withdrawn, false) }
+
+// markEpochWithdrawn passes the state before a failed open on to the unused epochs after it. Opens that overlap may fail in any order.
+func (s *state) markEpochWithdrawn(withdrawn storedWriter, isEndUnreported bool) {
 	index := slices.IndexFunc(s.RecentOpens, func(open writerOpen) bool { return open.Epoch == withdrawn.Epoch })
 	if index < 0 || s.FormatVersion < wire.FormatVersion4 {
 		return
@@ -91,7 +140,7 @@ func (s *state) markWithdrawn(withdrawn storedWriter) {
 	// An open that an earlier build has stored has no PreviousEpoch, and none of the flags.
 	if merged := s.mergeUnusedOpens(current.Epoch); merged.PreviousEpoch != 0 {
 		// A lapse that watchers may have seen is final.
-		if merged.WasAbandoned || current.getReportedState() == wire.WriterLeaseLapsed {
+		if merged.WasAbandoned || !isEndUnreported && current.getReportedState() == wire.WriterLeaseLapsed {
 			current.RestoredState = wire.WriterLeaseLapsed
 		} else {
 			current.RestoredState = wire.WriterClosed
@@ -107,7 +156,7 @@ func (s *state) applyPredecessorEnd(ended storedWriter) {
 		if open := s.RecentOpens[index]; open.Epoch == epoch {
 			if epoch = open.PreviousEpoch; epoch == ended.Epoch {
 				s.RecentOpens = slices.Clone(s.RecentOpens)
-				s.RecentOpens[index].WasOpen = false
+				s.RecentOpens[index].WasOpen, s.RecentOpens[index].HasOpenPredecessor = false, false
 			}
 		}
 	}

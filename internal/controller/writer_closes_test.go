@@ -33,8 +33,24 @@ func TestOverlappingFailedOpensLeaveTheStateOfTheLastWriter(t *testing.T) {
 		{lapse + "open:a withdraw:a adopt:a withdraw:a", wire.WriterAdopted},
 		{lapse + "open:a withdraw:a adopt:a open:b withdraw:b", wire.WriterClosed},
 		{"lease:a lease:b withdraw:a withdraw:b", wire.WriterClosed},
+		{"lease:a lease:b withdraw:b withdraw:a", wire.WriterClosed},
+		{"lease:a lease:b fail:b fail:a", wire.WriterClosed},
+		{"lease:a lease:b lease:c withdraw:c withdraw:b withdraw:a", wire.WriterClosed},
+		{"lease:a lease:b withdraw:b withdraw:a open:c withdraw:c", wire.WriterClosed},
+		{"lease:a tool:b close:b withdraw:a", wire.WriterClosed},
+		{"lease:a lease:b withdraw:a lease:c withdraw:c withdraw:b", wire.WriterClosed},
+		{"lease:a tool:b close:b wait:b", wire.WriterLeaseLapsed},
+		{lapse + "open:a tool:b close:b", wire.WriterAlive},
+		{lapse + "lease:a lease:b withdraw:b", wire.WriterLeaseLapsed},
+		{"open:a tool:b close:b", wire.WriterClosed},
+		{"lease:a lease:b withdraw:b wait:b", wire.WriterLeaseLapsed},
+		{"lease:a lease:b withdraw:b close:a", wire.WriterLeaseLapsed},
+		{"lease:a lease:b withdraw:b adopt:b", wire.WriterAdopted},
+		{lapse + "lease:a withdraw:a", wire.WriterLeaseLapsed},
 		// A lapse that watchers may have seen is final.
-		{"lease:a lease:b withdraw:b withdraw:a", wire.WriterLeaseLapsed},
+		{"lease:a lease:b withdraw:b wait:b withdraw:a", wire.WriterLeaseLapsed},
+		{"lease:a lease:b withdraw:b wait:b withdraw:b withdraw:a", wire.WriterLeaseLapsed},
+		{"lease:a lease:b lapse:b withdraw:b withdraw:a", wire.WriterLeaseLapsed},
 		{"open:a lease:b lapse:b withdraw:a", wire.WriterLeaseLapsed},
 		{"open:z open:a open:b withdraw:a withdraw:b", wire.WriterAlive},
 		{"open:z open:a withdraw:a close:z", wire.WriterClosed},
@@ -83,6 +99,8 @@ func runOpenSteps(t *testing.T, steps string) (events []wire.WriterEvent) {
 		case "upgrade":
 			// The snapshot of an earlier build has only these fields.
 			c.getLeader().controller.replica.state.RecentOpens = []writerOpen{{OpenID: openID, Epoch: identity.Epoch}}
+		case "wait":
+			c.world.RunFor(c.getLeader().controller.config.DemoteAfter)
 		case "fail":
 			runCommand(wire.Command{Action: wire.ActionCloseWriter, Writer: identity, IsUnused: true})
 		case "adopt":
@@ -91,24 +109,47 @@ func runOpenSteps(t *testing.T, steps string) (events []wire.WriterEvent) {
 		default:
 			runCommand(wire.Command{Action: wire.ActionCloseWriter, Writer: identity, OpenID: openID, IsUnused: action == "withdraw", IsLapse: action == "lapse"})
 		}
-		events = append(events, (&writerWatches{leader: &leader{replica: c.getLeader().controller.replica}}).describeWriter("zone"))
+		events = append(events, getLastEvent(t, c.getLeader().controller.getLeader().watches))
 	}
 	return events
 }
 
+// getLastEvent returns the last event of the name "zone" that a running watch has received. A new watch must get the same state.
+func getLastEvent(t *testing.T, watches *writerWatches) (last wire.WriterEvent) {
+	for _, event := range watches.events {
+		if event.Name == "zone" {
+			last = event
+		}
+	}
+	require.Equal(t, watches.describeWriter("zone").State, last.State)
+	return last
+}
+
 func TestTwoFailedOpensLeaveAClosedNameClosed(t *testing.T) {
 	events := runOpenSteps(t, "open:z close:z lease:a lease:b withdraw:b withdraw:a")
-	knownissue.Expect(t, "the name is not closed", func(t require.TestingT) {
-		require.Equal(t, wire.WriterClosed, events[5].State, "the name is not closed")
-	})
+	require.Equal(t, wire.WriterAlive, events[4].State)
+	require.Equal(t, wire.WriterClosed, events[5].State, "the name is not closed")
 }
 
 // A client of an earlier build keeps the first end that it receives for an epoch.
 func TestEarlierWatcherSeesALapseAfterTwoFailedOpens(t *testing.T) {
 	events := runOpenSteps(t, "lease:z lapse:z open:a lease:b withdraw:b withdraw:a")
 	require.Equal(t, wire.WriterLeaseLapsed, events[5].State)
+	require.False(t, events[4].State == wire.WriterClosed && events[4].Epoch == events[5].Epoch, "the epoch was reported as closed")
+}
+
+func TestLateWithdrawalLeavesAClosedNameClosed(t *testing.T) {
+	events := runOpenSteps(t, "open:z close:z lease:a lease:b withdraw:b wait:b withdraw:a")
+	knownissue.Expect(t, "the name is not closed", func(t require.TestingT) {
+		require.Equal(t, wire.WriterClosed, events[6].State, "the name is not closed")
+	})
+}
+
+func TestEarlierWatcherSeesALapseAfterALateWithdrawal(t *testing.T) {
+	events := runOpenSteps(t, "lease:z lapse:z open:a lease:b withdraw:b wait:b withdraw:a")
+	require.Equal(t, wire.WriterLeaseLapsed, events[6].State)
 	knownissue.Expect(t, "the epoch was reported as closed", func(t require.TestingT) {
-		require.False(t, events[4].State == wire.WriterClosed && events[4].Epoch == events[5].Epoch, "the epoch was reported as closed")
+		require.False(t, events[5].State == wire.WriterClosed && events[5].Epoch == events[6].Epoch, "the epoch was reported as closed")
 	})
 }
 
@@ -126,7 +167,7 @@ func TestWithdrawalsKeepTheTablesOfEarlierReplicasEqual(t *testing.T) {
 				guard := &wire.OpenGuard{SeenEpoch: lastEpoch, IsTool: random.IntN(4) == 0}
 				change = entry{Writer: &writerChange{Name: "zone", OpenID: lastEpoch + 1, Guard: guard, LeaseMilliseconds: random.Int64N(2)}}
 			} else if kind == 1 && version >= wire.FormatVersion4 {
-				change = entry{Writer: &writerChange{Name: "zone", OpenID: epoch, IsWithdrawal: true}}
+				change = entry{Writer: &writerChange{Name: "zone", OpenID: epoch, IsWithdrawal: true, IsEndUnreported: seed%4 == 1}}
 			}
 			for _, applied := range []*state{current, earlier} {
 				_, err := applied.applyEntry(&change)

@@ -16,6 +16,8 @@ type writerChange struct {
 	Name         string `json:"Name"`
 	IsRetirement bool   `json:"IsRetirement"`
 	IsWithdrawal bool   `json:"IsWithdrawal,omitempty"`
+	// IsEndUnreported marks a withdrawal during which watches did not report the end of the name's last epoch.
+	IsEndUnreported bool `json:"Unreported,omitempty"`
 	// OpenID, ExpectedEpoch and Guard are those of wire.Command.
 	OpenID            uint64          `json:"OpenID,omitempty"`
 	ExpectedEpoch     *uint64         `json:"ExpectedEpoch,omitempty"`
@@ -35,6 +37,8 @@ type writerOpen struct {
 	IsTool       bool `json:"Tool,omitempty"`
 	WasAbandoned bool `json:"Abandoned,omitempty"`
 	WasOpen      bool `json:"WasOpen,omitempty"`
+	// HasOpenPredecessor means that PreviousEpoch had not ended before the open, and has not been closed since. It decides only when watches report an end.
+	HasOpenPredecessor bool `json:"OpenPredecessor,omitempty"`
 	// IsWithdrawn means that the open returned no writer.
 	IsWithdrawn bool `json:"Withdrawn,omitempty"`
 }
@@ -186,6 +190,7 @@ func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
 		open := writerOpen{OpenID: change.OpenID, Epoch: next.Epoch}
 		if s.FormatVersion >= wire.FormatVersion4 && current.State != wire.WriterAdopted {
 			open.PreviousEpoch, open.IsTool, open.WasAbandoned, open.WasOpen = current.Epoch, next.IsTool, next.WasAbandoned, next.WasOpen
+			open.HasOpenPredecessor = current.Epoch != 0 && current.isOpen()
 			if current.hasRestoredState() {
 				open.WasAbandoned = current.RestoredState == wire.WriterLeaseLapsed
 			}

@@ -25,6 +25,8 @@ type writerWatches struct {
 	cursor  wire.WriterCursor
 	events  []wire.WriterEvent
 	waiting []*writerWatch
+	// deferredEpochs has, by name, the epochs whose withdrawal, or close by a tool, began less than Config.DemoteAfter ago.
+	deferredEpochs map[string]uint64
 }
 
 type writerWatch struct {
@@ -34,11 +36,38 @@ type writerWatch struct {
 }
 
 func newWriterWatches(l *leader) *writerWatches {
-	return &writerWatches{leader: l, cursor: wire.WriterCursor{LeaderID: l.config.Loop.Random().Uint64() | 1}}
+	return &writerWatches{leader: l, cursor: wire.WriterCursor{LeaderID: l.config.Loop.Random().Uint64() | 1}, deferredEpochs: map[string]uint64{}}
+}
+
+// deferEnd lets watches report the open epoch of name as alive after its end, for up to Config.DemoteAfter.
+func (w *writerWatches) deferEnd(name string, epoch uint64) {
+	if w.deferredEpochs[name] == epoch {
+		return
+	}
+	w.deferredEpochs[name] = epoch
+	w.leader.config.Loop.After(w.leader.config.DemoteAfter, func() {
+		if w.leader.isStopped || w.deferredEpochs[name] != epoch {
+			return
+		}
+		wasDeferred := w.isEndDeferred(name)
+		if delete(w.deferredEpochs, name); wasDeferred {
+			w.handleChange(name)
+		}
+	})
+}
+
+// isEndDeferred reports whether the unused last epoch of name still waits for the withdrawal or close of its predecessor.
+func (w *writerWatches) isEndDeferred(name string) bool {
+	applied := w.leader.replica.state
+	current, exists := applied.Writers[name]
+	return exists && w.deferredEpochs[name] == current.Epoch && current.State != wire.WriterAdopted && applied.mayRestoreOtherState(current.Epoch)
 }
 
 func (w *writerWatches) describeWriter(name string) wire.WriterEvent {
 	current := w.leader.replica.state.Writers[name]
+	if w.isEndDeferred(name) {
+		return wire.WriterEvent{Name: name, Epoch: current.Epoch, IsAlive: true}
+	}
 	isFullyFenced := w.leader.replica.state.isFullyFenced(storedWriter{Name: name, Epoch: current.Epoch})
 	return wire.WriterEvent{Name: name, Epoch: current.Epoch, IsAlive: !isFullyFenced, State: current.getReportedState()}
 }
