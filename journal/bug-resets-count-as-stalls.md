@@ -1,4 +1,4 @@
-# Two connection resets demoted a healthy voter (open)
+# Two connection resets demoted a healthy voter
 
 Found by the simulator, with seed 12016659 at `1619545`. It was not run on real processes.
 
@@ -6,10 +6,11 @@ Found by the simulator, with seed 12016659 at `1619545`. It was not run on real 
 The controller demoted it in mid-move, which left a range with two voters. The check of planned moves then stopped one of them and held all Raft messages, so the range saved no write.
 That check skips a cluster with a demoted node, but the state `leaving` hides a demotion.
 
-**Cause.** `continueLongProbe` counts any error after the first reply as a stall, including a reset. After two, the link is reported as cut until the next long probe has completed its 128 round trips.
+**Cause.** `continueLongProbe` counted any error after the first reply as a stall, including a reset. After two, the link was reported as cut until the next long probe has completed its 128 round trips.
 The leader ignores that report until both ends have reported for `DemoteAfter`, so after a restart the demotion can follow a healthy `status`.
 
-**Not fixed.** No change was tried. Counting only timeouts would cover this seed, but would miss a path that resets each connection after some bytes.
-Clearing the count when the neighbor has restarted would cover this seed too, but not two resets without a restart.
+**Fix.** Only a timeout counts as a stall. Other failures make the link count as cut after eight in a row, so a path that resets each connection after some bytes is still detected.
 
-**Tests.** `TestTwoResetsOfLongProbesDemoteNoNode` is expected to fail. `TestOneResetOfALongProbeDemotesNoNode` is its control. In both the cluster is healthy at the end.
+**Cost.** Such a path is detected six probes later, which is 3 s on a fast link.
+
+**Tests.** `TestTwoResetsOfLongProbesDemoteNoNode` and `TestLinkThatResetsEveryLongProbeCountsAsCut`.

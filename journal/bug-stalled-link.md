@@ -19,7 +19,7 @@ In both runs the voter was then demoted after 5 s and replaced. The later kill f
 With stalls after 100,000 bytes the voter passed every probe, kept up in bursts and stayed. After the kill, 3 writes timed out in 15 s, and lag reached 2.3 s.
 
 **Fix.** A neighbor that is silent and yet answers its probe, three times in a minute, gets a long probe: 128 padded round trips on one connection, each with its own timeout.
-Two consecutive ones that fail after their first reply make the link count as cut. They are repeated until one passes, so a replaced node stays out.
+Two consecutive ones that time out after their first reply, or [eight that are reset](bug-resets-count-as-stalls.md), make the link count as cut. They are repeated until one passes, so a replaced node stays out.
 On eight real processes the voter was demoted within 15 s and replaced, and it returned once the fault had ended.
 
 **Cost.** 2.3 MB for such a neighbor, at most once a minute while the probe passes.

@@ -11,8 +11,21 @@ Replicas of `544aa63` are not affected: the rule needs format version 4.
 
 **Cost.** A replica that applied the entries under an earlier build, or got its snapshot from one, reports that build's result until the name is opened again. Eviction ignores the corrected state.
 
-**Still open.** The same tester showed two gaps on real processes. In both, the later of two failed opens is withdrawn first, while the earlier one still looks like a running writer.
+**Two gaps.** The same tester showed two gaps on real processes. In both, the later of two failed opens is withdrawn first, while the earlier one still looks like a running writer.
 A closed name is then reported as lapsed if the earlier open had a lease. A lapsed name is reported as closed and then as lapsed, and an earlier client drops the second event.
 A correction under a new epoch would reach every watcher, but was not built: it needs two entries, shows the name alive between them, fails a rescuer's `Adopt` of the reported epoch, and cannot undo an adoption.
 
-**Tests.** `TestWithdrawalsKeepTheTablesOfEarlierReplicasEqual`. `TestTwoFailedOpensLeaveAClosedNameClosed` and `TestEarlierWatcherSeesALapseAfterTwoFailedOpens` are expected to fail.
+**Tests.** `TestWithdrawalsKeepTheTablesOfEarlierReplicasEqual`.
+
+## The later open is withdrawn first (partly open)
+
+**Fix.** If the state that a withdrawal or a tool's close restores depends on an earlier epoch that was still open, the leader reports the name as alive for up to 3 s more.
+A withdrawal of that earlier open within this time decides the state. Entries and fences are applied at once, as before, and earlier replicas keep the same table.
+On five real processes with two paused, a closed name ended as lapsed in 4 of 6 rounds before the fix, and in none of 6 after it.
+
+**Cost.** After a failed open or a forced command has fenced a running writer, watchers may see the end 3 s later. The withdrawal entry and the recent opens each have a new optional field.
+
+**Tests.** `TestTwoFailedOpensLeaveAClosedNameClosed` and `TestEarlierWatcherSeesALapseAfterTwoFailedOpens`.
+
+**Open.** The earlier withdrawal may come after those 3 s, or after a change of leader. Until it does, its client looks like a writer that has crashed, so a longer wait would delay real takeovers.
+`TestLateWithdrawalLeavesAClosedNameClosed` and `TestEarlierWatcherSeesALapseAfterALateWithdrawal` are expected to fail.
