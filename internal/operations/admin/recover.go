@@ -103,6 +103,13 @@ func (r *recovery) chooseReceiver(ctx context.Context) error {
 	if len(answers.moveWaits) > 0 {
 		return fmt.Errorf("recover %w: %s, or stop it to recover without it", ErrRefused, answers.moveWaits[0])
 	}
+	for _, address := range answers.otherDiskAddresses {
+		// Such a node does not report what its disk still holds, so the recovery would give up what may be the last copy.
+		if version, _ := r.client.formatVersions.Load(address); version.(uint8) < wire.FormatVersion4 {
+			return fmt.Errorf("recover %w: node %s runs an earlier release on a damaged or new data directory; "+
+				"restart it with this release, or stop it to recover without its data", ErrRefused, address)
+		}
+	}
 	r.address, r.command.RunningNodes = address, nil
 	var others, compatible []string
 	for _, member := range status.Nodes {
