@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -154,4 +155,35 @@ func TestDelayedInitFormsNoClusterOnOtherDisks(t *testing.T) {
 			require.Zero(t, c.nodes[0].controller.getClusterID(), "token %v sent to node %s", attempt.Token, node.address)
 		}
 	}
+}
+
+func TestWaitingMaintenanceCommandsTakeTurns(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 3+int(seed%3))
+		current := c.getLeader().controller.getLeader().getRing()
+		var waiting []wire.Command
+		for _, id := range current.Ranges[0].Voters {
+			waiting = append(waiting, wire.Command{Action: wire.ActionStartMaintenance, Address: current.FindNode(id).Address})
+		}
+		for len(waiting) > 0 {
+			var safe []wire.Command
+			for deadline := c.world.Now() + 30*time.Second; len(safe) == 0; c.world.RunFor(100 * time.Millisecond) {
+				require.Less(t, c.world.Now(), deadline, "none of %d commands is done", len(waiting))
+				waiting = slices.DeleteFunc(waiting, func(command wire.Command) bool {
+					isDone := c.runCommand(command).IsDone
+					if isDone {
+						safe = append(safe, command)
+					}
+					return isDone
+				})
+			}
+			require.Len(t, safe, 1)
+			c.world.RunFor(2 * time.Second)
+			for _, command := range waiting {
+				require.Contains(t, c.runCommand(command).Message, "until the maintenance of node "+safe[0].Address+" ends")
+			}
+			c.repeatUntilDone(wire.Command{Action: wire.ActionStopMaintenance, Address: safe[0].Address})
+		}
+		c.waitUntilHealthy(5 * time.Second)
+	})
 }

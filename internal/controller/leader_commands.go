@@ -122,8 +122,15 @@ func (l *leader) findGroupProblem() string {
 
 // findStopBlocker returns why stopping a node would cost a quorum or a pause, or "".
 func (l *leader) findStopBlocker(id ring.NodeID) string {
+	if l.getPlacement().Members[id].IsQueued {
+		neighbor := "a neighbor"
+		if node := l.getPlacement().FindStoppingNeighbor(id); node != nil {
+			neighbor = "node " + node.Address
+		}
+		return fmt.Sprintf("a range would have fewer than %d running voters until the maintenance of %s ends", ring.QuorumSize, neighbor)
+	}
 	isStaying := func(other ring.NodeID) bool {
-		return other != id && !l.getPlacement().Members[other].IsInMaintenance && l.isIntact(l.getRecord(other))
+		return other != id && !l.getPlacement().Members[other].IsStopping() && l.isIntact(l.getRecord(other))
 	}
 	isServing := func(other ring.NodeID) bool {
 		return isStaying(other) && l.findUnreachableProblem(l.getRecord(other)) == ""

@@ -52,9 +52,32 @@ func (d *draft) applyNodeCommand(command *wire.Command) wire.CommandReply {
 		// A node that is replaced already has no data to pass on.
 		d.startLeaves(node.ID)
 	default:
-		d.updateMember(node.ID, func(flags *Member) { flags.IsInMaintenance, flags.LeavesWith = isStart, 0 })
+		d.updateMember(node.ID, func(flags *Member) { flags.IsInMaintenance, flags.IsQueued, flags.LeavesWith = isStart, isStart, 0 })
 	}
 	return wire.CommandReply{IsDone: true}
+}
+
+// startQueuedMaintenance lets the queued nodes stop, one at a time where they share a range. Two that
+// gave up their votes together would each wait for the other to serve that range.
+func (d *draft) startQueuedMaintenance() {
+	for _, node := range d.Ring.Nodes {
+		if d.Members[node.ID].IsQueued && d.FindStoppingNeighbor(node.ID) == nil {
+			d.updateMember(node.ID, func(flags *Member) { flags.IsQueued = false })
+		}
+	}
+}
+
+// FindStoppingNeighbor returns a node in maintenance that a range needs back before node id can stop, or nil.
+func (p *Placement) FindStoppingNeighbor(id ring.NodeID) *ring.Node {
+	isStopping := func(other ring.NodeID) bool { return other != id && p.Members[other].IsStopping() }
+	isStaying := func(other ring.NodeID) bool { return other != id && !p.Members[other].IsStopping() }
+	for _, current := range p.Ring.Ranges {
+		if index := slices.IndexFunc(current.Target, isStopping); index >= 0 && slices.Contains(current.Target, id) &&
+			len(FilterIDs(current.Voters, isStaying)) < ring.QuorumSize {
+			return p.Ring.FindNode(current.Target[index])
+		}
+	}
+	return nil
 }
 
 // applyLeave takes node out of the plan if the others have the capacity. Dead nodes may fit only if they
@@ -102,7 +125,7 @@ func (d *draft) cancelDeferredLeaves() {
 func (d *draft) startLeaves(ids ...ring.NodeID) {
 	for _, id := range ids {
 		d.updateMember(id, func(flags *Member) {
-			flags.IsLeaving, flags.IsInMaintenance, flags.LeavesWith = true, false, 0
+			flags.IsLeaving, flags.IsInMaintenance, flags.IsQueued, flags.LeavesWith = true, false, false, 0
 		})
 	}
 }

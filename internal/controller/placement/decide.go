@@ -102,6 +102,7 @@ func Decide(current *Placement, inputs *Inputs) (change *Change, replies []wire.
 	for index := range inputs.Commands {
 		replies[index] = d.applyCommand(&inputs.Commands[index])
 	}
+	d.startQueuedMaintenance()
 	d.updateTargets()
 	d.replaceExpiredNodes()
 	d.replaceUnreachableNodes()
@@ -156,7 +157,7 @@ func (d *draft) getHealth(id ring.NodeID) health {
 		return healthUnknown
 	case observed.Report.IsFull():
 		return healthFull
-	case d.Members[id].IsInMaintenance:
+	case d.Members[id].IsStopping():
 		return healthMaintenance
 	default:
 		return healthGood

@@ -123,11 +123,18 @@ func (p *Placement) CanLead(replica ReplicaObservation) bool {
 	return !replica.IsLearner && replica.IsLive && replica.IsCaughtUp && !p.Members[replica.Node].isUnfitToLead()
 }
 
-// findNextLeader returns a successor if the leader's node is unfit to lead.
+// findNextLeader returns a successor if the leader's node is unfit to lead. For a leader that is to stop, a queued node will do.
 func (g *groupView) findNextLeader() uint64 {
 	if slices.ContainsFunc(g.voters, func(voter ReplicaObservation) bool { return voter.IsLeader && g.Members[voter.Node].isUnfitToLead() }) {
 		for _, voter := range g.voters {
 			if g.CanLead(voter) {
+				return voter.ID
+			}
+		}
+	}
+	if slices.ContainsFunc(g.voters, func(voter ReplicaObservation) bool { return voter.IsLeader && g.Members[voter.Node].IsStopping() }) {
+		for _, voter := range g.voters {
+			if voter.IsLive && voter.IsCaughtUp && g.Members[voter.Node].IsQueued {
 				return voter.ID
 			}
 		}

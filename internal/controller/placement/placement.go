@@ -44,6 +44,8 @@ type Member struct {
 	IsReplaced      bool `json:"IsReplaced"`
 	// IsImpaired means that the node reports, and IsDown because of its disk or a cut link.
 	IsImpaired bool `json:"IsImpaired,omitempty"`
+	// IsQueued means that the node IsInMaintenance, but keeps its votes and is not safe to stop until a neighbor's maintenance ends.
+	IsQueued bool `json:"IsQueued,omitempty"`
 	// LeavesWith is the node that this one's leave would have filled, or zero. While both stay down, that node's leave removes both.
 	LeavesWith ring.NodeID `json:"LeavesWith,omitempty"`
 	// PreviousArc is what a replaced node takes back if it returns.
@@ -124,6 +126,9 @@ func (p *Placement) CheckChange(change *Change) error {
 // MayBeRunning reports whether the node may still serve the ranges in which it votes.
 func (m Member) MayBeRunning() bool { return !m.IsDown || m.IsImpaired }
 
+// IsStopping reports whether the node is in maintenance, and gives up its votes.
+func (m Member) IsStopping() bool { return m.IsInMaintenance && !m.IsQueued }
+
 // isPlanned reports whether the node is to have an arc.
 func (m Member) isPlanned() bool { return !m.IsLeaving && !m.IsReplaced }
 
@@ -173,7 +178,8 @@ func deriveMembers(current *ring.Ring, older map[ring.NodeID]Member) map[ring.No
 		members[node.ID] = Member{
 			IsDown:    !node.State.IsRunning(),
 			IsLeaving: node.State == ring.NodeLeaving, IsReplaced: node.State == ring.NodeReplaced,
-			IsInMaintenance: node.State == ring.NodeMaintenance, PreviousArc: older[node.ID].PreviousArc,
+			IsInMaintenance: node.State == ring.NodeMaintenance, IsQueued: node.State == ring.NodeMaintenance && older[node.ID].IsQueued,
+			PreviousArc: older[node.ID].PreviousArc,
 		}
 	}
 	return members

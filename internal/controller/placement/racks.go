@@ -70,7 +70,7 @@ func (d *draft) findVoterInRack(id ring.NodeID, current *ring.Range) ring.NodeID
 func (d *draft) findExchangedVoter(id ring.NodeID, current *ring.Range) ring.NodeID {
 	voter := d.findVoterInRack(id, current)
 	isSuccessor := slices.Contains(current.Target, id) && !slices.Contains(current.Target, voter)
-	if voter == 0 || !isSuccessor && !d.Members[voter].IsInMaintenance ||
+	if voter == 0 || !isSuccessor && !d.Members[voter].IsStopping() ||
 		slices.ContainsFunc(d.listAwaitedNodes(current, current.Voters), func(awaited ring.NodeID) bool { return d.canGetCopy(awaited, current) }) {
 		return 0
 	}

@@ -29,7 +29,7 @@ func (d *draft) startRescueCopy(current *ring.Range, budget *copyBudget) {
 	hasRackQuorum := d.HasUnplannedRackQuorum(current)
 	isExpired := func(id ring.NodeID) bool { return d.getObservation(id).IsExpired && !d.Members[id].IsInMaintenance }
 	liveVoters := d.listLiveNodes(current.Voters)
-	switch staying := FilterIDs(liveVoters, func(id ring.NodeID) bool { return !d.Members[id].IsInMaintenance }); {
+	switch staying := FilterIDs(liveVoters, func(id ring.NodeID) bool { return !d.Members[id].IsStopping() }); {
 	case lacksQuorum, hasRackQuorum:
 	case len(staying) < len(liveVoters) && slices.ContainsFunc(current.Target, isExpired):
 		liveVoters = staying
