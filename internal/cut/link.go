@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -81,7 +82,7 @@ func convertStatus(reply *wire.SnapshotReply) error {
 	case wire.StatusUnavailable:
 		return errUnreadable
 	case wire.StatusOverloaded:
-		return errors.New("busy with another export")
+		return errors.New(cmp.Or(reply.Reason, "busy with another export"))
 	default:
 		return errors.New("another node, cluster or incarnation answers at this address")
 	}

@@ -2,6 +2,7 @@ package cut
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,8 +15,10 @@ import (
 const (
 	// MaxHoldDuration bounds a hold, whatever a coordinator asks for.
 	MaxHoldDuration = time.Second
-	// maxSnapshots bounds the snapshots of a node. One more replaces the least recently used.
+	// maxSnapshots bounds the snapshots of a node. One more replaces the least recently used, or is refused if that is in use.
 	maxSnapshots = 4
+	// maxRenewalInterval is the time for which a snapshot counts as in use. A coordinator renews it every Config.RequestTimeout.
+	maxRenewalInterval = 10 * time.Second
 	// expiryCheckInterval is the longest time for which a failed or expired snapshot stays open.
 	expiryCheckInterval = time.Second
 )
@@ -115,6 +118,8 @@ func (p *Participant) handleCommand(connection eventloop.Connection, command *wi
 	switch action := command.Action; {
 	case !p.isTarget(command.Target):
 		reply.Status = wire.StatusInvalid
+	case (action == wire.SnapshotProbe || action == wire.SnapshotHold) && p.areAllSnapshotsInUse():
+		reply.Status, reply.Reason = wire.StatusOverloaded, fmt.Sprintf("busy with %d other exports, which is its limit", maxSnapshots)
 	case action == wire.SnapshotProbe && 0 < command.Duration && command.Duration <= maxPauseDuration:
 		arrivalTime := p.loop.Now()
 		p.awaitIntents(connection, command, arrivalTime, func(seenAt time.Duration) bool { return seenAt <= arrivalTime })
@@ -154,6 +159,11 @@ func (p *Participant) handleCommand(connection eventloop.Connection, command *wi
 }
 
 const missingSnapshotReason = "it has restarted, or its snapshot has expired"
+
+func (p *Participant) areAllSnapshotsInUse() bool {
+	return len(p.captures) == maxSnapshots &&
+		!slices.ContainsFunc(p.captures, func(candidate *capture) bool { return p.loop.Now()-candidate.lastUse > maxRenewalInterval })
+}
 
 func (p *Participant) listVotedRanges() (voted []wire.SnapshotRange) {
 	self := p.host.GetID()

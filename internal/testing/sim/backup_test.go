@@ -169,3 +169,37 @@ func TestExportStartsOverIfTheRemainingQuorumIsNotInItsCut(t *testing.T) {
 		require.ErrorIs(s.t, results[1], cut.ErrLost)
 	})
 }
+
+// A node has 4 snapshots. One that replaced a snapshot in use would restart that export, which would replace another.
+func TestFifthExportWaitsForAFreeSnapshot(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		process := s.StartProcess("exporter")
+		awaitResult := func(start func(done func(error))) error {
+			var results []error
+			start(func(err error) { results = append(results, err) })
+			s.requireThat("the result", func() bool { return len(results) == 1 })
+			return results[0]
+		}
+		var coordinators []*cut.Coordinator
+		for range 5 {
+			coordinator := cut.NewCoordinator(cut.Config{Loop: process, Network: process, Ring: s.ring})
+			defer coordinator.Close()
+			coordinators = append(coordinators, coordinator)
+		}
+		running, fifth := coordinators[:4], coordinators[4]
+		for _, coordinator := range running {
+			require.NoError(s.t, awaitResult(coordinator.TakeCut))
+		}
+		s.advanceTime(12_000 * millisecond)
+		require.ErrorContains(s.t, awaitResult(fifth.TakeCut), "busy with 4 other exports")
+
+		running[2].Close()
+		s.advanceTime(11_000 * millisecond)
+		require.NoError(s.t, awaitResult(fifth.TakeCut), "the snapshot of an interrupted export is replaced")
+		for _, coordinator := range slices.Delete(coordinators, 2, 3) {
+			require.NoError(s.t, awaitResult(func(done func(error)) {
+				coordinator.ReadCut([]wire.ScanInterval{cut.AllKeys}, func(_ cut.Page, onWritten func()) { onWritten() }, done)
+			}))
+		}
+	})
+}
