@@ -70,6 +70,12 @@ func (c *Client) listWarnings(status *wire.ClusterStatus) []string {
 		warnings = append(warnings, "an older release runs on "+strings.Join(older[:min(len(older), maxNamedNodes)], ", ")+
 			": an upgrade takes effect once every member runs the new release, and the controller then accepts no replica on an older one")
 	}
+	if replaced := slices.DeleteFunc(slices.Clone(status.Nodes), func(member wire.NodeStatus) bool {
+		return member.State != ring.NodeReplaced || member.HasAnswered
+	}); len(replaced) > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d of %d nodes are down and replaced, such as %s: start each, or remove it with ringkv leave",
+			len(replaced), len(status.Nodes), replaced[0].Address))
+	}
 	if expiring := slices.DeleteFunc(slices.Clone(status.Nodes), func(member wire.NodeStatus) bool { return !isNear(member.CredentialExpiry) }); len(expiring) > 0 {
 		first := slices.MinFunc(expiring, func(a, b wire.NodeStatus) int { return a.CredentialExpiry.Compare(b.CredentialExpiry) })
 		warnings = append(warnings, fmt.Sprintf("%d of %d nodes will stop when their credential expires; that of %s %s",

@@ -185,3 +185,12 @@ func TestOverrideIsReplacedOnlyIfAnAwaitedNodeHasMoved(t *testing.T) {
 		require.Equal(t, isReplaced, problems[0] != problem, problem)
 	}
 }
+
+func TestStatusWarnsOfAReplacedMember(t *testing.T) {
+	client := NewClient([]string{"up"}, nil)
+	defer client.Close()
+	status := &wire.ClusterStatus{Nodes: []wire.NodeStatus{{Address: "up", State: ring.NodeUp}, {Address: "dead", State: ring.NodeReplaced}}}
+	require.Equal(t, []string{"1 of 2 nodes are down and replaced, such as dead: start each, or remove it with ringkv leave"}, client.listWarnings(status))
+	status.Nodes[1].HasAnswered = true
+	require.Empty(t, client.listWarnings(status))
+}
