@@ -14,4 +14,7 @@
 | Split the group into sets of keys that share no commit | Transfers between random keys join all of them into one set |
 | Read the snapshot's values from the log as the credit allows | A slow client would delay the cleaning of segments. This is the likeliest complete fix |
 
+A second review found no small change either. Several messages would need a flag that older views ignore, so they would publish part of a commit, and version 4 cannot tell them from newer ones.
+The slow reload of a smaller tag after a change of source [is fixed](bug-watch-freezes-slow-view.md).
+
 **Test.** `TestSlowViewGetsCommitsPastTheSizeLimitOfOneTag` is expected to fail.

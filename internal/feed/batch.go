@@ -120,7 +120,11 @@ func (f *Feed) finishDiskRead(s *stream, records []record.Record, errors []error
 func (f *Feed) sendSelection(selected *selection) {
 	s := selected.stream
 	f.startDiskRead(selected)
-	if s.completeLoad() || selected.recordCount > 0 {
+	hasCompleted := false
+	for s.completeLoad() {
+		hasCompleted = true
+	}
+	if hasCompleted || selected.recordCount > 0 {
 		f.addUpdate(selected)
 		f.sendBatch(s.client)
 	}

@@ -28,6 +28,8 @@ type group struct {
 	loads        []*load
 	hasChange    bool
 	barrierStart time.Duration
+	// loadBytes is the size of the records that loads have added.
+	loadBytes int
 }
 
 // groupQueue holds the groups of one stream.
@@ -48,6 +50,8 @@ type groupQueue struct {
 	// If that update hasExhaustedCredit, the streams with a lower one go first.
 	turnBytes          uint64
 	hasExhaustedCredit bool
+	// exhaustingBytes is the size of that update if it hasExhaustedCredit, until advanceLoadsAhead has used it.
+	exhaustingBytes int
 }
 
 // isGrouped reports whether saved goes with the group of its slot. A purge erases the flag, so
@@ -107,15 +111,18 @@ func (f *Feed) queueGrouped(s *stream, key string, reason purpose) {
 
 // selectGrouped is selectRecord for a record that goes with its group.
 func (f *Feed) selectGrouped(selected *selection, saved *record.Record) {
-	f.queueGrouped(selected.stream, saved.Key, selected.purpose)
-	if selected.load != nil {
-		selected.remainingBytes -= computeRecordBytes(saved.Key, saved.ValueLength)
+	q := &selected.stream.groups
+	isQueued := q.queuedKeys[saved.Key]
+	if f.queueGrouped(selected.stream, saved.Key, selected.purpose); selected.load != nil && !isQueued {
+		byteCount := computeRecordBytes(saved.Key, saved.ValueLength)
+		selected.remainingBytes -= byteCount
+		q.groupsBySlot[ring.HashKey(saved.Key)].loadBytes += byteCount
 	}
 }
 
 // loadQueuedKeys lets the waiting groups of s serve the keys that its started load has yet to send, which adds no bytes to them.
 func (f *Feed) loadQueuedKeys(s *stream) {
-	if len(s.loads) == 0 || s.loads[0].RequestID != s.startedRequest || s.loads[0].Operation.HasPrefixes() {
+	if len(s.loads) == 0 || !s.loads[0].isStarted || s.loads[0].Operation.HasPrefixes() {
 		return
 	}
 	current := s.loads[0]
@@ -152,6 +159,7 @@ func (f *Feed) sendGroups() {
 	for range f.groupStreams.Len() {
 		s := f.groupStreams.PopFront()
 		// This must not schedule s again, since it may be reading at that turn.
+		f.advanceLoadsAhead(s)
 		f.loadQueuedKeys(s)
 		if s.groups.isScheduled = false; f.yieldCredit(s) {
 			f.scheduleGroups(s)
@@ -299,7 +307,7 @@ func (f *Feed) finishGroups(s *stream, records []record.Record) {
 	f.sendSelection(&selected)
 	s.groups.turnBytes = s.client.credit.sentBytes + uint64(selected.creditBytes)
 	if s.groups.hasExhaustedCredit = s.client.credit.getRemaining(f.config.CreditBytes) <= 0; s.groups.hasExhaustedCredit {
-		s.client.changeShareBytes = selected.creditBytes
+		s.client.changeShareBytes, s.groups.exhaustingBytes = selected.creditBytes, selected.creditBytes
 	}
 	f.scheduleLoad(s)
 }

@@ -22,6 +22,7 @@ func (f *Feed) isLarge(saved *record.Record) bool {
 func (f *Feed) queueLargeValue(s *stream, added largeValue) {
 	if added.load != nil {
 		added.load.deferredCount++
+		added.load.largeValueCount++
 		s.largeValues.PushBack(added)
 		f.scheduleLargeValues(s)
 		return
@@ -77,6 +78,7 @@ func (f *Feed) sendLargeValue(s *stream) int {
 	next := s.largeValues.PopFront()
 	if next.load != nil {
 		next.load.deferredCount--
+		next.load.largeValueCount--
 	} else {
 		delete(s.largeChanges, next.key)
 	}

@@ -22,8 +22,9 @@ type load struct {
 	nextSequence, endSequence uint64
 	// listedKeys are those that it has named. The view loads a key each time that it is named.
 	listedKeys map[string]bool
-	// deferredCount counts the keys of the load in stream.largeValues, and its groups in stream.groups.
-	deferredCount int
+	// deferredCount counts the keys of the load in stream.largeValues, and its groups in stream.groups. largeValueCount counts the former.
+	deferredCount, largeValueCount int
+	isStarted                      bool
 }
 
 func (l *load) hasWork() bool { return len(l.Keys) > 0 || l.nextSequence < l.endSequence }
@@ -202,16 +203,24 @@ func (f *Feed) runLoadSlice() {
 
 // advanceLoad sends the next page of the first load of s. It returns the cost in keys.
 func (f *Feed) advanceLoad(s *stream) (cost int) {
-	current := s.loads[0]
-	if current.Operation == wire.ListChanges && s.startedRequest != current.RequestID {
+	// A page is a fraction of the credit, so that the client applies one while the next is read.
+	cost, spentBytes := f.sendPage(s.loads[0], min(f.getLoadCredit(s.client), f.config.CreditBytes/8+1))
+	s.client.loadShareBytes = max(s.client.loadShareBytes-spentBytes, 0)
+	return cost
+}
+
+// sendPage starts current, and selects about pageBytes of it. It returns the cost in keys, and the bytes that it has sent or queued.
+func (f *Feed) sendPage(current *load, pageBytes int) (cost, spentBytes int) {
+	s := current.stream
+	if current.Operation == wire.ListChanges && !current.isStarted {
 		first, isComplete := f.history.findPosition(current.Since, f.store.GetHead())
 		if s.isHistoryLost = !isComplete; isComplete {
 			current.nextSequence, current.endSequence, current.listedKeys = first, f.history.nextSequence, map[string]bool{}
 		}
 	}
-	s.startedRequest = current.RequestID
-	// A page is a fraction of the credit, so that the client applies one while the next is read.
-	pageBytes := min(f.getLoadCredit(s.client), f.config.CreditBytes/8+1)
+	if !current.isStarted {
+		current.isStarted, s.startedRequest = true, current.RequestID
+	}
 	selected := f.startSelection(s, pageBytes, purpose{load: current})
 	for current.hasWork() && cost < f.config.SliceKeys && selected.remainingBytes > 0 {
 		switch {
@@ -228,9 +237,8 @@ func (f *Feed) advanceLoad(s *stream) (cost int) {
 		}
 		cost++
 	}
-	s.client.loadShareBytes = max(s.client.loadShareBytes-(pageBytes-selected.remainingBytes), 0)
 	f.sendSelection(&selected)
-	return max(cost, 1)
+	return max(cost, 1), pageBytes - selected.remainingBytes
 }
 
 // skippedChangesPerKey is how many changes that a ListChanges passes over cost as much as one that it sends.
@@ -308,7 +316,7 @@ func (s *stream) completeLoad() bool {
 		return false
 	}
 	first := s.loads[0]
-	if first.RequestID != s.startedRequest || first.hasWork() || first.deferredCount > 0 || s.isReadingFor(first) {
+	if !first.isStarted || first.hasWork() || first.deferredCount > 0 || s.isReadingFor(first) {
 		return false
 	}
 	s.completedRequest = first.RequestID

@@ -119,7 +119,7 @@ func (r *Reader) checkHeartbeat(current *route, serving *voter, streaming *sourc
 		// Without a neighbor's hint, the node may only have been late to send.
 		deadline += r.config.SilenceMargin
 	}
-	if !r.hasPassed(deadline, now) {
+	if !r.hasPassed(deadline, now) || r.isReceiving(current, streaming, now) {
 		return false
 	}
 	next, readyTime := r.selectVoter(current, func(id ring.NodeID) bool { return id == serving.id })
@@ -141,6 +141,19 @@ func (r *Reader) checkHeartbeat(current *route, serving *voter, streaming *sourc
 	}
 	r.moveRoute(current, next)
 	return true
+}
+
+// isReceiving reports whether the overdue batch of streaming is probably a large one that is still arriving. That is
+// assumed only in a range that has lately had a backlog, since it delays a failover, and for up to maxMinTimeout.
+func (r *Reader) isReceiving(current *route, streaming *source, now time.Duration) bool {
+	hadBacklog := func(other *voter) bool { return other.backlogTime != 0 && now-other.backlogTime < backlogRetention }
+	if now-streaming.deadline >= maxMinTimeout || !slices.ContainsFunc(current.voters, hadBacklog) {
+		return false
+	}
+	if receivedBytes := r.session.GetReceivedBytes(streaming.id); receivedBytes != streaming.receivedBytes {
+		streaming.receivedBytes, streaming.receivedTime = receivedBytes, now
+	}
+	return !r.hasPassed(streaming.receivedTime+monitorInterval, now)
 }
 
 // raiseTimeout follows a move that gained nothing, and that timeout would have avoided.

@@ -165,8 +165,54 @@ func TestWatchDuringAFalseAlarmDoesNotFreezeALargeTag(t *testing.T) {
 	isLoaded := false
 	v.Watch([]string{"other"}, func(err error) { isLoaded = err == nil })
 	c.World.RunFor(10 * time.Second)
-	knownissue.Expect(t, "is frozen", func(t require.TestingT) {
-		require.Less(t, v.GetLag(), 7*time.Second, "the view is frozen")
-		require.True(t, isLoaded, "the watch is frozen")
-	})
+	require.Less(t, v.GetLag(), 7*time.Second, "the view is frozen")
+	require.True(t, isLoaded, "the watch is frozen")
+}
+
+func TestReconcileDoesNotResendALargeTagForEachPage(t *testing.T) {
+	for _, hasCursors := range []bool{true, false} {
+		c := startSlowClientWithOneSource(t, 1)
+		v := c.startView(goldKey)
+		require.NoError(t, c.watchPrefix(v, "hot/"))
+		c.commitForever("hot/{0}/%d", 3000, 300)
+		c.World.RunFor(4 * time.Second)
+		p, startTime := v.partitions[0], c.World.Now()
+		if !hasCursors {
+			p.cursors = nil
+		}
+		p.closeStreams()
+		v.sendTask.Defer()
+		c.waitUntil("the view has reconciled", p.isVerified)
+		require.Less(t, c.World.Now()-startTime, 10*time.Second, "hasCursors is %v", hasCursors)
+	}
+}
+
+func TestTagPastTheSizeLimitLoadsBesideABusyOne(t *testing.T) {
+	c := startSlowClientWithOneSource(t, 1)
+	v, value := c.startView(goldKey), newRandomValue(100_000)
+	for index := range 140 {
+		c.Commit(fmt.Sprint("cold/{1}/", index), value, "cold/{1}/offer")
+	}
+	require.NoError(t, c.watchPrefix(v, "hot/"))
+	c.process.Hardware.LinkBytesPerSecond = 5 << 20
+	c.commitForever("hot/{0}/%d", 500, 4000)
+	c.World.RunFor(time.Second)
+	require.NoError(t, c.watchPrefix(v, "cold/"))
+	require.Zero(t, c.Nodes[0].Feed.GetStats().Overflows)
+}
+
+func TestSlowViewLeavesItsSourceOnlyOnceNoBytesArrive(t *testing.T) {
+	c := startSlowClient(t)
+	v := c.startView(goldKey)
+	require.NoError(t, c.watchPrefix(v, "hot/"))
+	c.commitForever("hot/{0}/%d", 3000, 300)
+	c.World.RunFor(5 * time.Second)
+	timeoutCount := c.reader.stats.Timeouts
+	c.World.RunFor(20 * time.Second)
+	require.Equal(t, timeoutCount, c.reader.stats.Timeouts)
+	id := c.reader.routes[0].source
+	c.reader.routes[0].minTimeout = 0
+	c.World.Partition([]string{clientAddress}, []string{c.Nodes[id-1].Address})
+	c.World.RunFor(maxMinTimeout / 2)
+	require.NotEqual(t, id, c.reader.routes[0].source)
 }

@@ -32,6 +32,9 @@ type source struct {
 	isSuspected bool
 	// isOverdue means that a route has left it for its silence since the last recordFalseAlarms.
 	isOverdue bool
+	// receivedBytes is the last count of its connection that isReceiving has seen, first at receivedTime.
+	receivedBytes uint64
+	receivedTime  time.Duration
 	// watchLimit is the last of its present connection.
 	watchLimit wire.WatchLimit
 }
