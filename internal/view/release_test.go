@@ -168,3 +168,29 @@ func TestRefusedWatchSendsNoKeyDuringItsRelease(t *testing.T) {
 	v.sendRequests()
 	require.Zero(t, p.sentCount)
 }
+
+func TestConsecutiveReleasesShareOneAllowance(t *testing.T) {
+	const maxBytes = 1 << 20
+	c, v, _, _ := startCountedView(t, maxBytes)
+	c.World.Partition([]string{clientAddress}, c.GetAddresses())
+	keys := listAbsentKeys(3 * releaseStepKeys)
+	v.Watch([]string{"oldest"}, func(error) {})
+	for range 2 {
+		v.Watch(keys, func(error) {})
+	}
+	c.World.RunFor(time.Millisecond)
+	// The additions stand for the values that the oldest watch loads.
+	v.totalBytes.Add(maxBytes)
+	v.checkWaiters()
+	require.Equal(t, 2, v.waiters.all.Len())
+	v.totalBytes.Add(9 * maxBytes / 10)
+	for v.isReleasing() {
+		v.continueSettling()
+	}
+	v.checkWaiters()
+	require.Equal(t, 1, v.waiters.all.Len())
+	require.True(t, v.isReleasing())
+	v.totalBytes.Add(maxBytes / 5)
+	v.checkWaiters()
+	require.Zero(t, v.waiters.all.Len(), "a watch is loading at %d bytes", v.GetBytes())
+}

@@ -47,6 +47,8 @@ type waiterSet struct {
 	settling []*waiter
 	// releaseStartBytes is the size that the view had when isReleasing last became true.
 	releaseStartBytes int64
+	// keepsReleaseStart is set while watches have kept the view past its limit since then. Otherwise each release would let them add another MaxBytes.
+	keepsReleaseStart bool
 }
 
 // unblockWaiters follows each change of target.
@@ -111,8 +113,8 @@ func (v *View) isReleasing() bool {
 
 // recordReleaseStart precedes each change that can make isReleasing true.
 func (v *View) recordReleaseStart() {
-	if !v.isReleasing() {
-		v.waiters.releaseStartBytes = v.GetBytes()
+	if !v.isReleasing() && !v.waiters.keepsReleaseStart {
+		v.waiters.releaseStartBytes, v.waiters.keepsReleaseStart = v.GetBytes(), v.waiters.all.Len() > 0 && v.isOverLimit()
 	}
 }
 
@@ -148,6 +150,7 @@ func (v *View) discardStagedRecords() {
 // checkWaiters completes the waiters that are ready, and fails the newest watches
 // while the view is too large. They wait instead for a release that may make room.
 func (v *View) checkWaiters() {
+	v.waiters.keepsReleaseStart = v.waiters.keepsReleaseStart && v.waiters.all.Len() > 0 && v.isOverLimit()
 	for element := v.waiters.all.Back(); element != nil && v.staysOverLimit(); {
 		waiting := element.Value.(*waiter)
 		if element = element.Prev(); waiting.canOverflow {
