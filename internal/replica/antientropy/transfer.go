@@ -278,16 +278,21 @@ func (e *Engine) storeChunk(s *stream, records []record.Record, omitsValues bool
 
 // fetchListedValues fetches the next missing values. The resync finds those that the reply omits.
 func (e *Engine) fetchListedValues(s *stream, keyCount, valueBytes int) {
-	var values []resync.MissingValue
-	for missing := &s.transfer.missing; missing.Len() > 0 && len(values) < keyCount && valueBytes > 0; {
-		values = append(values, missing.PopFront())
-		valueBytes -= values[len(values)-1].ValueBytes
-	}
+	values := s.transfer.takeMissingValues(keyCount, valueBytes)
 	sendTransferRequest(e, s, e.buildFetch(values), func(reply *wire.FetchReply) (cost int) {
 		_, fetchedBytes := e.mergeFetched(s, values, reply)
 		e.countCopiedBytes(s, fetchedBytes, true)
 		return len(values)*fetchCostBytes + fetchedBytes
 	})
+}
+
+// takeMissingValues removes the values of one fetch: up to keyCount, and up to about valueBytes and maxFetchKeyBytes.
+func (t *transfer) takeMissingValues(keyCount, valueBytes int) (values []resync.MissingValue) {
+	for keyBytes := 0; t.missing.Len() > 0 && len(values) < keyCount && valueBytes > 0 && keyBytes < maxFetchKeyBytes; {
+		value := t.missing.PopFront()
+		values, valueBytes, keyBytes = append(values, value), valueBytes-value.ValueBytes, keyBytes+len(value.Key)
+	}
+	return values
 }
 
 // endRound starts another round while that shrinks the backlog, and otherwise the resync.

@@ -1,0 +1,11 @@
+# The fetch of a transfer had no limit on its key bytes
+
+**Found by** a model, by reading. No stall was staged.
+
+**Cause.** A source is silent until a whole `Fetch` has arrived, so `99964aff` limited the keys of one to 64 KiB. It left out `fetchListedValues`, whose 1,024 keys could take 1 MiB.
+
+**Fix.** It has the same limit. The repair of corrupt values still has none.
+
+**Cost.** Keys of over 64 bytes take more requests.
+
+**Test.** `TestFetchOfATransferLimitsItsKeyBytes`.
