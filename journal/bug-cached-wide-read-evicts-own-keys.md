@@ -16,5 +16,24 @@ Twelve concurrent reads of most of a full cache still evict, and running them on
 
 **Tests.** `TestCachedWideReadEvictsNoKey`, `TestCachedWideTransactionEvictsNoKey`, `TestWideTransactionReservesALoadUnlessItOnlyReadsCachedKeys` and `TestCachedWideReadIsTracked`.
 
-**Open.** The free memory that admits such a read leaves out the cache's entries. Twelve clients that read most of a full agent of 128 MiB took it to between 156 and 183 MiB, against 162 in one run before. Counting the entries would evict the keys of the read.
-`TestCachedWideReadOfAFullCacheStaysWithinTheLimit` is expected to fail.
+## It then exceeded the limit
+
+**How it showed.** Twelve clients that read most of a full agent of 128 MiB took it to between 156 and 183 MiB.
+
+**Cause.** The free memory that admitted such a read left out the cache's entries, and eviction left out the read. A transaction did not count the list of its keys.
+
+**Fix.** A read that does not fit beside the entries waits for the other such reads, and eviction counts it. In an outage, eviction leaves out up to 1/8 of the limit for such reads.
+A transaction reserves 26 bytes more for each argument of a read. Without that last change, the waiting transactions took the agent to 176 MiB.
+
+| 160,000 cached keys, real processes, one run each | peak MiB before | after |
+|---|---|---|
+| 12 clients, `MGET` of 150,000 keys | 159 | 157 |
+| The same in an outage | 176 | 153 |
+| 12 clients, `MULTI` of 90,000 keys | 171 | 154 |
+| The same in an outage | 169, and 4 of 23 succeed | 160, and all 27 succeed |
+
+The limit and its allowances come to 170 MiB. The twelve `MGET` commands themselves exceed the pool for commands, and evict keys or get `OVERLOADED`, before and after.
+
+**Cost.** Until the agent has noticed an outage, which takes up to 2 s, a read of nearly all of a full cache can evict the least used keys. A client that does not read such a reply delays each other one by up to 4 s.
+
+**Tests.** `TestCachedWideReadOfAFullCacheStaysWithinTheLimit`, `TestOversizedCachedReadsRunOneAtATime`, `TestCachedReadEvictsBesideAStalledOne` and `TestTransactionReservesTheListOfItsReadKeys`.

@@ -13,3 +13,6 @@
 **Cost.** In the last case the absent keys leave the cache, as in `544aa63`, which is a known issue. The next probe waits for a whole batch.
 
 **Tests.** `TestNewPrefixReplacesAnUnwatchedOneWithoutEviction`, `TestUnwatchedPrefixIsNotEvictedBeforeAnUnusedKey`, `TestExpiryAddsOnlyTheEntriesThatFit`, `TestExpiredPrefixKeepsTheKeysThatWereRead` and `TestUnwatchedPrefixKeepsManyAbsentKeys`.
+
+**Later.** A prefix now goes on recording absent keys past 1,024, so it keeps them after `RKV.UNWATCH`. Once all prefixes have 1/32 of `--max-bytes`, the one with the most loses its record.
+That case stays open, since the record needs a bound: `TestUnwatchedPrefixKeepsAbsentKeysPastTheirShareOfMemory` is expected to fail. Neither case was staged on real processes again.

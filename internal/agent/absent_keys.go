@@ -1,11 +1,14 @@
 package agent
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 const (
 	// absentKeyBytes approximates the memory of an element of cacheEntry.absentKeys beyond its bytes.
 	absentKeyBytes = 128
-	// One prefix records at most maxAbsentKeys, and all together 1/32 of the limit.
+	// All prefixes together record up to 1/32 of the limit. Those with over maxAbsentKeys lose theirs first.
 	maxAbsentKeys, absentBytesDivisor = 1024, 32
 )
 
@@ -24,12 +27,31 @@ func (c *cache) recordAbsentKey(key string) {
 	for entry = c.findPrefixWithoutKey(key); entry != nil; entry = c.findPrefixWithoutKey(key) {
 		setEntry(&entry.absentKeys, strings.Clone(key), struct{}{})
 		c.absentBytes += int64(absentKeyBytes + len(key))
-		if len(entry.absentKeys) > maxAbsentKeys || c.absentBytes > c.budget.maxBytes/absentBytesDivisor {
-			c.clearAbsentKeys(entry)
-			if entry.hasUnrecordedKeys = true; !entry.isUnwatched() {
-				c.cancelExpiry(entry)
-			}
+		if len(entry.absentKeys) == maxAbsentKeys+1 {
+			c.largeAbsentSets = append(c.largeAbsentSets, entry)
+			c.retainPrefix(entry)
 		}
+		for c.absentBytes > c.budget.maxBytes/absentBytesDivisor && !entry.hasUnrecordedKeys {
+			victim := entry
+			if len(c.largeAbsentSets) > 0 {
+				victim = slices.MaxFunc(c.largeAbsentSets, func(a, b *cacheEntry) int { return len(a.absentKeys) - len(b.absentKeys) })
+			}
+			c.clearAbsentKeys(victim)
+			victim.hasUnrecordedKeys = true
+			c.retainPrefix(victim)
+		}
+	}
+}
+
+// isRetained reports whether e has too many absent keys to expire without RKV.UNWATCH. It can still be evicted. The caller holds the mutex.
+func (e *cacheEntry) isRetained() bool {
+	return e.hasUnrecordedKeys || len(e.absentKeys) > maxAbsentKeys
+}
+
+// retainPrefix follows a change that makes entry.isRetained true. The caller holds the mutex.
+func (c *cache) retainPrefix(entry *cacheEntry) {
+	if !entry.isUnwatched() {
+		c.cancelExpiry(entry)
 	}
 }
 
@@ -50,6 +72,9 @@ func (c *cache) findPrefixWithoutKey(key string) *cacheEntry {
 
 // clearAbsentKeys needs the mutex.
 func (c *cache) clearAbsentKeys(entry *cacheEntry) {
+	if len(entry.absentKeys) > maxAbsentKeys {
+		c.largeAbsentSets = slices.DeleteFunc(c.largeAbsentSets, func(other *cacheEntry) bool { return other == entry })
+	}
 	for key := range entry.absentKeys {
 		c.absentBytes -= int64(absentKeyBytes + len(key))
 	}

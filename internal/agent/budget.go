@@ -46,8 +46,12 @@ type budget struct {
 	loads pool
 	// cachedReads has the reads of cached keys that commands has no capacity for. None of them waits for the cluster.
 	cachedReads pool
-	// cachedItemBytes is the part of replies that reserveCachedRead has reserved.
+	// cachedItemBytes is the part of replies that reserveCachedRead has reserved in an outage.
 	cachedItemBytes atomic.Int64
+	// oversizedReadLock is held by the cached read, if any, whose items do not fit beside the cache's entries.
+	oversizedReadLock chan struct{}
+	// oversizedReadCount counts the releases of that lock.
+	oversizedReadCount atomic.Int64
 }
 
 // pool may always hold minBytes, and up to maxBytes while the budget has capacity.
@@ -66,7 +70,7 @@ type pool struct {
 }
 
 func newBudget(view *ringkv.View, maxBytes int64) *budget {
-	b := &budget{view: view, maxBytes: maxBytes}
+	b := &budget{view: view, maxBytes: maxBytes, oversizedReadLock: make(chan struct{}, 1)}
 	for _, current := range b.listPools() {
 		current.budget, current.minBytes, current.maxBytes = b, minPoolBytes, max(maxBytes/4, minPoolBytes)
 	}
@@ -120,10 +124,13 @@ func (p *pool) hasCapacity(byteCount int64) bool {
 	return total <= p.minBytes || total <= p.maxBytes && byteCount <= p.budget.getFreeBytes()
 }
 
-func (p *pool) tryReserve(byteCount int64) bool {
+func (p *pool) tryReserve(byteCount int64) bool { return p.tryReserveBeside(byteCount, 0) }
+
+// tryReserveBeside fails unless keptBytes of the budget's free memory remain, if that is positive.
+func (p *pool) tryReserveBeside(byteCount, keptBytes int64) bool {
 	p.budget.mutex.Lock()
 	defer p.budget.mutex.Unlock()
-	hasCapacity := p.hasCapacity(byteCount)
+	hasCapacity := p.hasCapacity(byteCount) && (keptBytes <= 0 || byteCount+keptBytes <= p.budget.getFreeBytes())
 	if hasCapacity {
 		p.usedBytes.Add(byteCount)
 	}
@@ -215,6 +222,10 @@ func (c *connection) releaseReply() {
 		c.server.budget.cachedItemBytes.Add(-c.cachedItemBytes)
 		c.cachedItemBytes = 0
 	}
+	if c.hasOversizedRead {
+		c.hasOversizedRead = false
+		c.server.budget.unlockOversizedRead()
+	}
 }
 
 // reserveCommand makes the connection's reservation cover its transaction and byteCount more, until releaseCommand.
@@ -265,7 +276,7 @@ func (c *connection) tryReserveCommand(target *pool, totalBytes int64) bool {
 }
 
 func (c *connection) countCommandBytes(byteCount int) int64 {
-	return int64(c.transaction.byteCount+byteCount) / commandBlockBytes * commandBlockBytes
+	return int64(c.transaction.byteCount+c.transaction.reserveBytes+byteCount) / commandBlockBytes * commandBlockBytes
 }
 
 // releaseCommand keeps the reservation of an open transaction.

@@ -46,6 +46,8 @@ type cache struct {
 	evictionMutex sync.Mutex
 	// expiryLock is held during expirePrefixes.
 	expiryLock chan struct{}
+	// hasFailedExpiry is set from a failure of expirePrefixes until a call succeeds.
+	hasFailedExpiry atomic.Bool
 
 	// usedFlags has a flag for each hash of a key. A read sets it, which spares the key from one
 	// pass of the clock. Keys that share a flag only make the choice of a victim less exact.
@@ -63,6 +65,8 @@ type cache struct {
 	heldBytes int64
 	// absentBytes is the memory of the absentKeys of all prefixes.
 	absentBytes int64
+	// largeAbsentSets has the prefixes with over maxAbsentKeys of them.
+	largeAbsentSets []*cacheEntry
 	// lateKeys has the keys that were read while their prefix expired, and lateBytes is their memory.
 	lateKeys  map[string]bool
 	lateBytes int64
@@ -80,7 +84,7 @@ type cacheEntry struct {
 	isDropped atomic.Bool
 	// absentKeys has the keys under a prefix that were read and that the view cannot list.
 	absentKeys map[string]struct{}
-	// hasUnrecordedKeys is set once they exceed their limit. The prefix can then be evicted, but expires only after RKV.UNWATCH.
+	// hasUnrecordedKeys is set once they exceed their limit. absentKeys is then empty.
 	hasUnrecordedKeys bool
 }
 
@@ -109,9 +113,11 @@ func (c *cache) findUsedFlag(key string) (*atomic.Uint32, uint32) {
 }
 
 // getTargetBytes returns the size to evict to. It leaves 1/8 of the limit for loads, growth and
-// buffers, and more if the buffers need it. It makes no room for the items of cached reads, which would evict their own keys.
+// buffers, and more if the buffers need it. In an outage, an evicted key cannot be loaded again, so the items of
+// cached reads may instead use another 1/8, which entryOverheadBytes has counted as the garbage collector's headroom.
 func (c *cache) getTargetBytes() int64 {
-	return c.budget.maxBytes - max(c.budget.maxBytes/8, c.budget.getBufferBytes()-c.budget.cachedItemBytes.Load())
+	marginBytes := c.budget.maxBytes / 8
+	return c.budget.maxBytes - max(marginBytes, c.budget.getBufferBytes()-min(c.budget.cachedItemBytes.Load(), marginBytes))
 }
 
 // appendCachedItems appends the item of each key to items, marks the keys as used, and

@@ -40,7 +40,7 @@ func (c *cache) insertPrefix(entry *cacheEntry) {
 	c.prefixLengths.Add(entry.name)
 	if c.budget.prefixBytes.Add(entry.countBytes()); entry.holderCount > 0 {
 		c.heldBytes += entry.countBytes()
-	} else if entry.element = c.clock.PushBack(entry); !entry.hasUnrecordedKeys {
+	} else if entry.element = c.clock.PushBack(entry); !entry.isRetained() {
 		entry.releasedElement = c.released.PushBack(releasedPrefix{entry, time.Now()})
 	}
 }
@@ -176,8 +176,14 @@ func (c *cache) expireReleasedPrefixes(now time.Time) (hasMore bool) {
 }
 
 // expireUnwatchedPrefixes frees their memory ahead of the next probe. No retention has passed at the zero time.
+// An expiry may wait for a range that the caller does not need. So it gets half of the caller's timeout, and after a failure is left to the probes.
 func (c *cache) expireUnwatchedPrefixes(ctx context.Context) {
-	for hasMore := true; hasMore; {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	for hasMore := true; hasMore && !c.hasFailedExpiry.Load(); {
 		hasMore = c.expirePrefixes(ctx, time.Time{})
 	}
 }
@@ -189,9 +195,12 @@ func (c *cache) expirePrefixes(ctx context.Context, now time.Time) (hasMore bool
 	case c.expiryLock <- struct{}{}:
 		defer func() { <-c.expiryLock }()
 	case <-ctx.Done():
+		c.hasFailedExpiry.Store(true)
 		return false
 	}
 	defer c.startPhase(nil)
+	hasFailed := false
+	defer func() { c.hasFailedExpiry.Store(hasFailed) }()
 	for addedCount := 0; addedCount < maxLoadKeys; {
 		expired := c.listExpiredPrefixes(now)
 		if len(expired) == 0 {
@@ -200,6 +209,7 @@ func (c *cache) expirePrefixes(ctx context.Context, now time.Time) (hasMore bool
 		c.startPhase(expired)
 		keys := c.truncateToCapacity(c.listUsedKeys(expired))
 		if err := c.watchCoveredKeys(ctx, keys); err != nil && !errors.Is(err, ringkv.ErrViewFull) {
+			hasFailed = true
 			return false
 		}
 		addedCount += len(keys)

@@ -9,6 +9,9 @@ import (
 // loadStallTimeout is the duration after which a load of at most maxLoadKeys indicates an unavailable range.
 const loadStallTimeout = time.Second
 
+// oversizedReadTimeout bounds the delay that a client which does not read its reply causes for the cached reads of others.
+const oversizedReadTimeout = 2 * time.Second
+
 // hasOutage reports whether a range appears to be unavailable. A probe tests only one.
 func (s *server) hasOutage() bool { return s.hasFailedProbe.Load() || s.stalledLoadCount.Load() > 0 }
 
@@ -79,14 +82,56 @@ func (c *connection) reserveCachedRead(keys []string, bytesPerKey int) (isCached
 	if !c.server.cache.markCachedKeys(keys) {
 		return false, nil
 	}
-	if err := c.reserveReply(int64(len(keys) * bytesPerKey)); err != nil {
+	if err := c.reserveCachedItems(int64(len(keys) * bytesPerKey)); err != nil {
 		return false, err
 	}
-	c.cachedItemBytes = c.replyBytes
-	c.server.budget.cachedItemBytes.Add(c.cachedItemBytes)
 	// The reservation may have evicted some.
 	if isCached = c.server.cache.markCachedKeys(keys); !isCached {
 		c.releaseReply()
 	}
 	return isCached, nil
+}
+
+// reserveCachedItems is reserveReply for a connection that has no reservation. The reads that do not fit beside the
+// cache's entries run one at a time, since each would evict keys of the others. If one stalls, the others do evict.
+func (c *connection) reserveCachedItems(byteCount int64) error {
+	budget, cache := c.server.budget, c.server.cache
+	if budget.replies.tryReserveBeside(byteCount, cache.keyBytes.Load()) {
+		c.replyBytes += byteCount
+	} else {
+		isLocked := c.lockOversizedRead()
+		err := c.reserveReply(byteCount)
+		if c.hasOversizedRead = isLocked; err != nil {
+			c.releaseReply()
+			return err
+		}
+		if !isLocked {
+			defer func() { cache.evictEntries(cache.getTargetBytes()) }()
+		}
+	}
+	if c.server.hasOutage() {
+		c.cachedItemBytes = c.replyBytes
+		budget.cachedItemBytes.Add(c.cachedItemBytes)
+	}
+	return nil
+}
+
+// lockOversizedRead reports false after an oversizedReadTimeout without a release of the lock, or when the connection ends.
+func (c *connection) lockOversizedRead() (isLocked bool) {
+	budget := c.server.budget
+	ctx, cancel := newProgressContext(c.ctx, &budget.oversizedReadCount, min(oversizedReadTimeout, c.server.config.WriteTimeout))
+	defer cancel()
+	c.runBlockingCall(func() {
+		select {
+		case budget.oversizedReadLock <- struct{}{}:
+			isLocked = true
+		case <-ctx.Done():
+		}
+	})
+	return isLocked
+}
+
+func (b *budget) unlockOversizedRead() {
+	b.oversizedReadCount.Add(1)
+	<-b.oversizedReadLock
 }

@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+	"unsafe"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 func parseRequest(command string) request { return request{arguments: bytes.Fields([]byte(command))} }
@@ -120,10 +123,11 @@ func TestFetchedItemIsInvalidatedUnlessTheViewHasItsVersion(t *testing.T) {
 	require.Equal(t, []string{"different", "unwatched"}, idle.tracker.invalidatedKeys)
 }
 
-func TestCachedReadDoesNotLowerTheEvictionTarget(t *testing.T) {
+func TestCachedReadInAnOutageDoesNotLowerTheEvictionTarget(t *testing.T) {
 	t.Parallel()
 	idle, keys := newIdleConnection(t, time.Minute), []string{"cached"}
 	require.NoError(t, idle.loadKeys(keys))
+	idle.server.hasFailedProbe.Store(true)
 	targetBytes := idle.server.cache.getTargetBytes()
 	isCached, err := idle.reserveCachedRead(keys, 2*minReplyBytes)
 	require.NoError(t, err)
@@ -154,9 +158,62 @@ func TestCachedWideReadOfAFullCacheStaysWithinTheLimit(t *testing.T) {
 	_, err := idle.reserveCachedRead(keys, 2*minReplyBytes)
 	require.NoError(t, err)
 	cache.evictEntries(cache.getTargetBytes())
-	knownissue.Expect(t, "the entries exceed the limit", func(t require.TestingT) {
-		require.LessOrEqual(t, cache.keyBytes.Load(), budget.getFreeBytes(), "the entries exceed the limit")
+	require.LessOrEqual(t, cache.keyBytes.Load(), budget.getFreeBytes(), "the entries exceed the limit")
+}
+
+// startOversizedRead returns a connection whose read of the key "cached" does not fit beside the entries, and an idle one.
+func startOversizedRead(t *testing.T) (holder, idle *connection) {
+	t.Helper()
+	holder = newIdleConnection(t, time.Hour)
+	require.NoError(t, holder.loadKeys([]string{"cached"}))
+	holder.server.cache.keyBytes.Add(holder.server.budget.maxBytes - minReplyBytes)
+	isCached, err := holder.reserveCachedRead([]string{"cached"}, minReplyBytes)
+	require.NoError(t, err)
+	require.True(t, isCached)
+	require.True(t, holder.hasOversizedRead)
+	return holder, &connection{ctx: t.Context(), server: holder.server, input: holder.input}
+}
+
+func TestOversizedCachedReadsRunOneAtATime(t *testing.T) {
+	t.Parallel()
+	holder, _ := startOversizedRead(t)
+	server := holder.server
+	holder.releaseReply()
+	synctest.Test(t, func(t *testing.T) {
+		server.budget.oversizedReadLock = make(chan struct{}, 1)
+		var group sync.WaitGroup
+		for range 12 {
+			group.Go(func() {
+				reader := &connection{ctx: t.Context(), server: server, input: holder.input}
+				isCached, err := reader.reserveCachedRead([]string{"cached"}, minReplyBytes)
+				assert.NoError(t, err)
+				assert.True(t, isCached)
+				time.Sleep(oversizedReadTimeout * 3 / 4)
+				assert.EqualValues(t, minReplyBytes, server.budget.replies.usedBytes.Load())
+				reader.releaseReply()
+			})
+		}
+		group.Wait()
 	})
+}
+
+func TestCachedReadEvictsBesideAStalledOne(t *testing.T) {
+	t.Parallel()
+	_, second := startOversizedRead(t)
+	second.server.config.WriteTimeout = time.Millisecond
+	isCached, err := second.reserveCachedRead([]string{"cached"}, minReplyBytes)
+	require.NoError(t, err)
+	require.False(t, isCached)
+	require.Len(t, second.server.budget.oversizedReadLock, 1)
+}
+
+func TestRefusedCachedReadReleasesTheLock(t *testing.T) {
+	t.Parallel()
+	holder, second := startOversizedRead(t)
+	holder.releaseReply()
+	_, err := second.reserveCachedRead([]string{"cached"}, int(holder.server.budget.maxBytes))
+	require.ErrorIs(t, err, ringkv.ErrOverloaded)
+	require.Empty(t, holder.server.budget.oversizedReadLock)
 }
 
 func TestStalledLoadIndicatesAnOutage(t *testing.T) {
@@ -185,4 +242,13 @@ func TestInvalidationPrecedesAnImmediateReply(t *testing.T) {
 	idle.reply.writeString("reply")
 	idle.queueReply()
 	require.Regexp(t, `(?s)invalidate.*key.*reply`, string(idle.output.bytes))
+}
+
+func TestTransactionReservesTheListOfItsReadKeys(t *testing.T) {
+	t.Parallel()
+	const keyCount = 50_000
+	idle := newIdleConnection(t, time.Minute)
+	idle.transaction.state = transactionQueueing
+	require.NoError(t, idle.queueRequest(parseRequest("MGET"+strings.Repeat(" k", keyCount)), flagRead))
+	require.Greater(t, idle.commandBytes, int64(keyCount*(argumentOverheadBytes+unsafe.Sizeof(""))))
 }

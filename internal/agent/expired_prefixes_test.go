@@ -1,11 +1,14 @@
 package agent
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -149,8 +152,10 @@ func TestPrefixWithTooManyAbsentKeysIsEvictedButDoesNotExpire(t *testing.T) {
 		started.expireReleasedPrefixes(expiryTime)
 		require.Zero(t, len(slices.DeleteFunc(slices.Clone(keys), started.isWatched)), "uncached keys")
 		require.Empty(t, started.keys)
-		require.Zero(t, started.absentBytes)
+		require.LessOrEqual(t, started.absentBytes, maxBytes/absentBytesDivisor)
 		started.evictEntries(0)
+		require.Zero(t, started.absentBytes)
+		require.Empty(t, started.largeAbsentSets)
 		require.False(t, slices.ContainsFunc(keys, started.isWatched))
 	}
 }
@@ -256,6 +261,7 @@ func TestPrefixStaysIfAnOutageFailsTheWatchOfItsKeys(t *testing.T) {
 	}
 	require.False(t, started.expireReleasedPrefixes(time.Now()))
 	require.True(t, started.markCachedKeys(keys))
+	require.True(t, started.hasFailedExpiry.Load())
 }
 
 func TestUnwatchedPrefixKeepsManyAbsentKeys(t *testing.T) {
@@ -269,9 +275,37 @@ func TestUnwatchedPrefixKeepsManyAbsentKeys(t *testing.T) {
 	readAbsentKeys(started, 1, maxAbsentKeys+1)
 	started.expireReleasedPrefixes(time.Now())
 	require.Zero(t, len(started.prefixes), "subscribed prefixes")
+	require.True(t, started.markCachedKeys(keys), "uncached keys")
+}
+
+func TestUnwatchedPrefixKeepsAbsentKeysPastTheirShareOfMemory(t *testing.T) {
+	t.Parallel()
+	started, _ := startCache(t)
+	started.budget.maxBytes = 8 << 20
+	entries := holdPrefixes(t, started, 0, 2)
+	manyKeys, fewKeys := readAbsentKeys(started, 0, 1500), readAbsentKeys(started, 1, 500)
+	for _, entry := range entries {
+		started.releasePrefix(entry, false)
+	}
+	started.expireReleasedPrefixes(time.Now())
+	require.Zero(t, len(started.prefixes), "subscribed prefixes")
+	require.True(t, started.markCachedKeys(fewKeys), "the prefix with the most keys loses them first")
 	knownissue.Expect(t, "uncached keys", func(t require.TestingT) {
-		require.True(t, started.markCachedKeys(keys), "uncached keys")
+		require.True(t, started.markCachedKeys(manyKeys), "uncached keys")
 	})
+}
+
+func TestCoveredKeysAreWatchedInParts(t *testing.T) {
+	t.Parallel()
+	started, _ := startCache(t)
+	var keys []string
+	for index := range maxLoadKeys {
+		keys = append(keys, fmt.Sprint(index))
+	}
+	// The oversized key fails its own part only.
+	keys = append(keys, strings.Repeat("k", ringkv.MaxKeyBytes+1))
+	require.ErrorIs(t, started.watchCoveredKeys(t.Context(), keys), ringkv.ErrTooLarge)
+	require.Equal(t, maxLoadKeys, len(started.keys))
 }
 
 func TestUnwatchedPrefixIsNotEvictedBeforeAnUnusedKey(t *testing.T) {
@@ -326,4 +360,23 @@ func TestExpiryAddsOnlyTheEntriesThatFit(t *testing.T) {
 	keys := readAbsentKeys(started, 1, 10)
 	started.expireReleasedPrefixes(time.Now())
 	require.True(t, started.markCachedKeys(keys))
+}
+
+func TestBlockedExpiryTakesHalfOfOneCommandsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 4 * time.Second
+		blocked := &cache{expiryLock: make(chan struct{}, 1)}
+		blocked.phase.Store(&expiryPhase{})
+		blocked.expiryLock <- struct{}{}
+		for _, expected := range []time.Duration{timeout / 2, 0} {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			startTime := time.Now()
+			blocked.expireUnwatchedPrefixes(ctx)
+			cancel()
+			require.Equal(t, expected, time.Since(startTime))
+		}
+		<-blocked.expiryLock
+		blocked.expirePrefixes(t.Context(), time.Now())
+		require.False(t, blocked.hasFailedExpiry.Load())
+	})
 }

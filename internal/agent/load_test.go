@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
@@ -66,5 +67,16 @@ func TestLoadWaitsWhileEarlierOnesSucceed(t *testing.T) {
 		require.NoError(t, idle.loadKeys(slices.Repeat([]string{"key"}, maxScratchItems+1)))
 	}
 	idle.releaseLoad(maxBytes)
+	require.NoError(t, <-result)
+}
+
+func TestBlockedLoadOfKeysIndicatesAnOutage(t *testing.T) {
+	t.Parallel()
+	idle, result := newIdleConnection(t, time.Hour), make(chan error, 1)
+	// The load blocks in its eviction.
+	idle.server.cache.evictionMutex.Lock()
+	go func() { result <- idle.loadKeys([]string{"key"}) }()
+	assert.Eventually(t, idle.server.hasOutage, time.Minute, time.Millisecond)
+	idle.server.cache.evictionMutex.Unlock()
 	require.NoError(t, <-result)
 }

@@ -51,3 +51,20 @@ func TestOnlyScansOfTheSharedWriterTakeASlot(t *testing.T) {
 	require.Zero(t, countSlots(shared), "a failed scan must not restart the timeout of the waiting ones")
 	require.Empty(t, limiter.slots)
 }
+
+func TestScanThatFailsAfterSomeKeysIsNoSuccess(t *testing.T) {
+	t.Parallel()
+	idle, shared := newIdleConnection(t, time.Minute), &ringkv.Writer{}
+	limiter := &idle.server.ownedScans
+	limiter.slots, idle.server.writer = make(chan struct{}, 1), shared
+	results := []error{nil, ringkv.ErrUnavailable}
+	next := func() (ringkv.Item, error, bool) {
+		err := results[0]
+		results = results[1:]
+		return ringkv.Item{Key: "key"}, err, true
+	}
+	id := idle.server.cursors.putCursor(&cursor{source: scanSource{writer: shared}, cancel: func() {}, stop: func() {}, next: next}, 0)
+	require.NoError(t, idle.scanKeys([][]byte{fmt.Append(nil, id)}, shared), "the error is left to the next call")
+	require.Empty(t, results)
+	require.Zero(t, limiter.releaseCount.Load())
+}

@@ -17,6 +17,8 @@ type transaction struct {
 	leadingReads, trailingReads []request
 	writes                      stagedWrites
 	byteCount                   int
+	// reserveBytes is reserved beyond byteCount, for the list of the keys that EXEC reads.
+	reserveBytes int
 
 	// snapshot answers the run of reads that is being executed.
 	snapshot snapshot
@@ -71,6 +73,9 @@ func (c *connection) queueRequest(next request, flags commandFlags) error {
 	open, stage := &c.transaction, stagingFunctions[string(next.arguments[0])]
 	for index := 0; index < len(next.arguments) && open.state != transactionAborted; index++ {
 		open.byteCount += len(next.arguments[index]) + argumentOverheadBytes
+	}
+	if stage == nil && open.state != transactionAborted {
+		open.reserveBytes += len(next.arguments) * argumentReserveBytes
 	}
 	if err := c.reserveCommand(0, next.arguments); err != nil {
 		return err
