@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/feed"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -108,4 +109,31 @@ func TestLimitOfAFormerSourceExaminesNoWatch(t *testing.T) {
 		return nil
 	}
 	c.reader.handleWatchLimit(former.id, &wire.WatchLimit{RefusesKeys: true})
+}
+
+func TestViewsOfRepeatedFailoversFitInTheOtherVoters(t *testing.T) {
+	first := startDefaultClient(t, feed.Config{Limits: feed.Limits{MaxSubscriptions: 640}})
+	first.Repartition(1, 0)
+	world, failing := first.World, first.Nodes[0]
+	var views []*View
+	// One node admits each view, and is empty again after each restart.
+	for index := range 5 {
+		if index > 0 {
+			failing.Start()
+			world.RunFor(10 * time.Millisecond)
+		}
+		address := fmt.Sprint(clientAddress, index)
+		world.Partition([]string{address}, first.GetAddresses()[1:])
+		c := startClient(t, first.Cluster, address, Config{RebalanceInterval: time.Hour})
+		views = append(views, c.startView("clock"))
+		require.NoError(t, c.watchKeys(views[index], listAbsentKeys(290)...))
+		world.Heal()
+		failing.Process.Kill()
+		world.RunFor(10 * time.Second)
+	}
+	knownissue.Expect(t, "is frozen", func(t require.TestingT) {
+		for index, v := range views {
+			require.Less(t, v.GetLag(), time.Second, "view %d is frozen", index)
+		}
+	})
 }
