@@ -8,7 +8,9 @@
 
 **Fixed.** `recover` and its dry run report that loss, and what a stopped zone must do. The agent's error names it as a possible cause. `writer list` and `writer retire` include connected names that the table lacks.
 
-**Open.** The stopped zone still needs `--take-over` once. The surviving nodes hold only a fence for each name, and that is E+1 both after a close of epoch E and after a successor's open with the next epoch.
+[The writer history](bug-recover-loses-ends-of-names.md) restores the names of the last several thousand changes.
+
+**Open.** A zone that stopped before those, or before the upgrade, still needs `--take-over` once. The surviving nodes hold only its fence, and that is E+1 both after a close of epoch E and after a successor's open with the next epoch.
 Accepting it would let a replaced zone fence its running successor. Never giving one name consecutive epochs would separate the two cases, but nothing that survives says whether an epoch was issued under that rule.
 
-**Tests.** `TestWriterListHasConnectedNameThatControllerLacks`. `TestStoppedWriterReopensAfterRecoveryWithoutReplica` is the expected failure.
+**Tests.** `TestWriterListHasConnectedNameThatControllerLacks`, `TestRecentlyStoppedWriterReopensAfterRecoveryWithoutReplica`. `TestStoppedWriterReopensAfterRecoveryWithoutReplica` is the expected failure.

@@ -52,12 +52,6 @@ A command is confirmed by two of three replicas, and a fence by two of three vot
 C has the same disk and receives the same messages in both, so it cannot be right in both. To differ, every command would have to wait for every node, and one dead node would stop them all.
 A saved write has the same limit, which is why `recover` needs `--accept-data-loss`. The retirement showed on real processes.
 
-If a survivor has the fence but not the entry, the ended epoch cannot be adopted or reopened again. Three results are still lost, since a fence is only an epoch:
-
-- A retirement looks like an open, so the name can be opened again.
-- An adoption lacks its adopter, who loses the keys that it has not acquired yet.
-- The close of a leased writer looks like a lapse, and is reported as one.
-
-No fix of these three was tried. It needs the cause and the adopter in each stored and replicated fence. Treating every such fence as a retirement would refuse a running zone permanently.
+If a survivor has the fence but not the entry, the ended epoch cannot be adopted or reopened again, and [the writer history](bug-recover-loses-ends-of-names.md) usually restores the rest.
 
 The expected failures are the four tests whose names end in `ThatNoSurvivorReceivedOutlastsARecovery`.

@@ -1,4 +1,4 @@
-# After `recover`, `Adopt` refused the only epoch that watches reported (partly open)
+# After `recover`, `Adopt` refused the only epoch that watches reported
 
 **Found by** the controller tester, a model, on real processes. It was a regression of [the check of lost epochs](bug-recover-loses-confirmed-open.md).
 
@@ -6,15 +6,14 @@
 
 **Cause.** `checkLostEpochs` took the adoption's fence for a later epoch, and left the table as it was.
 
-**Fix.** When it refuses the adoption of a leased or lapsed name, the leader asks the nodes whether a writer has announced the fence's epoch. If none has, it enters the epoch before the fence with a lease of 1 ms.
-Watches then report that lapse, and its adoption covers all earlier epochs. The lapse raises no fence, and the adoption repeats the query.
+**Fix.** [The writer history](bug-recover-loses-ends-of-names.md) restores the adoption, or a lost open with its lease, which then lapses.
+If only the fence has survived, a refused adoption enters the fence as the name's open epoch, without a lease. Watches report that epoch, and its adoption covers all earlier ones. A running writer restores its lease with its next renewal.
+
+**Failed attempt.** The first fix entered the epoch before the fence as lapsed, unless a writer had announced the fence. A running writer that had reached no running member was then fenced by the adoption of the reported epoch.
+And if the writer had announced its epoch and died, watches kept an epoch that `Adopt` refused.
 
 **Rejected on paper.** Accepting the outdated epoch would omit the keys of a lost later one. A lease for the fence's own epoch could fence a running writer that has none.
 
-**Cost and limits.** The first `Adopt` still fails, and now waits for the query. Watches report the name as alive until the next lease check.
-The query misses a running writer that has reached no running member since its open, so the reported epoch's adoption would fence it.
+**Cost.** Where only the fence has survived, the first `Adopt` fails, and a dead name then counts as alive. So a supervisor that waits for a lapse does not adopt it, and an operator must.
 
-**Tests.** `TestNameWhoseAdoptionARecoveryLostCanBeAdopted`, `TestRefusedAdoptionOffersNoEpochThatFencesARunningWriter`.
-
-**Open.** If the recovery lost an open whose writer then died, watches keep the earlier epoch. `Adopt` accepts the epoch that its error names.
-No fix was tried: the fence does not tell whether that writer had a lease, or still runs. The expected failure is `TestReportedEpochCanBeAdoptedAfterARecoveryLostAnOpen`.
+**Tests.** `TestEpochThatNoSurvivingReplicaReceivedLapsesAndCanBeAdopted`, `TestReportedEpochCanBeAdoptedAfterARecoveryLostAnOpen`, `TestRefusedAdoptionOffersNoEpochThatFencesARunningWriter`.

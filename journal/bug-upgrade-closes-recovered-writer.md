@@ -12,4 +12,4 @@
 
 **Test.** `TestSuccessorStaysOpenAfterARecoveryByAnEarlierRelease`.
 
-**Open.** A name stays open if a recovery lost both its reopening and its close. Its fence may also be that of a lapse or an adoption. No fix was tried. The expected failure is `TestCloseOfALostEpochOutlastsARecovery`.
+A name also stayed open if a recovery lost both its reopening and its close. [The writer history](bug-recover-loses-ends-of-names.md) restores both, unless only the fence has survived.

@@ -142,8 +142,8 @@ func printRecovery(reply *wire.CommandReply, isApplied bool) bool {
 		fmt.Fprintf(stdout, "controller: %s from %s: the last leave, maintenance and writer retire commands may be lost\n", restart, reply.RestartAddress)
 	}
 	if reply.LosesWriters {
-		fmt.Fprintln(stdout, "no controller replica is left, so all writer names, retirements and adoptions are lost: "+
-			"a zone that has stopped must start once with --take-over, or without IfEpoch")
+		fmt.Fprintln(stdout, "no controller replica is left, so all writer names, retirements and adoptions are lost, except for the latest: "+
+			"a stopped zone that is refused must start once with --take-over, or without IfEpoch")
 	}
 	for _, recovered := range reply.Recovered {
 		fmt.Fprintf(stdout, "slots %d-%d: %s from %s: %s\n", recovered.FirstSlot, recovered.LastSlot, restart, recovered.Source, recovered.Loss)

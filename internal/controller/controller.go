@@ -41,6 +41,9 @@ type Controller struct {
 	addresses     addressBook
 	impairments   impairmentDetector
 	reconnections reconnections
+	history       writerHistory
+	// isPullingHistory is set during a request of pullWriterHistory.
+	isPullingHistory bool
 	// initSurvey is the last one that is incomplete, or nil.
 	initSurvey *initSurvey
 	// hasWaitedForInit means that a survey has lacked answers. surveyedToken is then the result of the last complete one.
@@ -70,6 +73,7 @@ func New(config Config) *Controller {
 	c.fenceQueries = fenceQueries{fencedEpochs: map[string]uint64{}, queued: map[record.Writer]struct{}{}}
 	c.addresses, c.impairments = newAddressBook(c), newImpairmentDetector(c)
 	c.reconnections = newReconnections(config.Host.GetRing(), c.startedAt)
+	c.history = loadWriterHistory(config.Store)
 	if data := config.Store.GetMetadata(identityName); data != nil {
 		c.identityError = json.Unmarshal(data, &c.identity)
 	}
@@ -184,7 +188,7 @@ func (c *Controller) getRingVersion() uint64 {
 // AddRoutes makes router pass the control plane's messages to the controller.
 func (c *Controller) AddRoutes(router *eventloop.Router) {
 	router.AddRouteForAll(c.handleMessage, new(wire.Heartbeat), new(wire.NodeUsage), new(wire.DiskWaits), new(wire.RaftEnvelope),
-		new(wire.ExtendedRaftEnvelope), new(wire.Inspect), new(wire.Locate),
+		new(wire.ExtendedRaftEnvelope), new(wire.Inspect), new(wire.InspectReply), new(wire.Locate),
 		new(wire.ForwardedCommand), new(wire.Command), new(wire.OpenWriter), new(wire.GuardedOpenWriter), new(wire.FenceBatchReply))
 }
 
@@ -204,6 +208,10 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 	case *wire.FenceBatchReply:
 		if current := c.getLeader(); current != nil {
 			current.fences.handleReply(connection, message)
+		}
+	case *wire.InspectReply:
+		if current := c.getLeader(); current != nil && current.sessions[connection] != nil {
+			current.sessions[connection].handleInspectReply(message)
 		}
 	case *wire.NodeUsage:
 		if current := c.getLeader(); current != nil && current.sessions[connection] != nil {
@@ -361,12 +369,12 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 		reply.Wait = c.replica.witnesses.describeWait()
 		reply.LastTerm, reply.LastIndex = c.replica.storage.getLastEntry()
 	}
-	for _, name := range request.WriterNames {
-		epoch, _ := c.config.Host.GetWriterFence(name)
-		reply.Fences = append(reply.Fences, wire.WriterFence{Writer: record.Writer{Name: name, Epoch: epoch}, IsAnnounced: c.config.Host.IsFenceAnnounced(name)})
+	reply.Fences = c.listFences(request.WriterNames)
+	if request.WriterChangesAfter != nil {
+		reply.WriterChanges = c.history.listChanges(*request.WriterChangesAfter, historyPageBytes)
 	}
 	if request.NeedsRing {
-		reply.StoredBytes, reply.Ranges = report.StoredBytes, report.Ranges
+		reply.StoredBytes, reply.Ranges, reply.LastWriterChange = report.StoredBytes, report.Ranges, c.history.getLastPosition()
 		reply.Position, reply.IsDiskFull, reply.IsIndexFull = report.Position, report.IsDiskFull, report.IsIndexFull
 		reply.DiskWaits, reply.PulledLogs = report.DiskWaits, report.Usage.PulledLogs
 		if c.getRingVersion() > request.RingVersion {

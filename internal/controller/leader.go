@@ -227,6 +227,7 @@ func (l *leader) handleTick() {
 	l.fences.scheduleStep()
 	l.fences.forgetEndedNames()
 	l.restoreLostCloses()
+	l.sendWriterHistory()
 	// The periodic decision covers what no event announces, such as freed disk space.
 	if hasChanged || now-l.decidedAt >= l.config.DemoteAfter {
 		l.scheduleDecision()

@@ -281,6 +281,8 @@ func (l *leaderClient) handleMessage(message wire.Message) {
 		connection := l.link.connection
 		l.config.Host.FenceWriters(message.Fences)
 		l.config.Store.Sync(func() { connection.Send(&wire.FenceBatchReply{Sequence: message.Sequence}) })
+	case *wire.Inspect:
+		l.handleInspect(message)
 	case *wire.ForwardedReply:
 		l.controller.commands.finishCommand(message.Reply.RequestID, message.Reply)
 	}

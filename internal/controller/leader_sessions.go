@@ -54,6 +54,8 @@ type nodeRecord struct {
 	isAnnouncing       bool
 	// hasMissedAnnouncement means that the last one got no reply.
 	hasMissedAnnouncement bool
+	// hasUnansweredHistory means that the last page of the writer history got no reply, in any session.
+	hasUnansweredHistory bool
 }
 
 // session is one connection from a node.
@@ -81,6 +83,10 @@ type session struct {
 	repliedAt        time.Duration
 	// The node has durably stored the pending fences up to storedFenceSequence.
 	sentFenceSequence, storedFenceSequence uint64
+	history                                historyTransfer
+	// inspections has the callbacks of sendInspection, by request ID.
+	inspections      map[uint64]func(*wire.InspectReply)
+	lastInspectionID uint64
 	reachability
 	// unreachableSince is the first of the consecutive decisions at which others could not connect to the node, or zero.
 	unreachableSince time.Duration

@@ -360,8 +360,9 @@ func (r *raftReplica) applyEntry(data []byte) error {
 	if err := json.Unmarshal(data, &change); err != nil {
 		return err
 	}
-	previous := r.state.Placement
+	previous, previousWriters := r.state.Placement, r.state.collectWriterEntries(&change)
 	reply, err := r.state.applyEntry(&change)
+	r.recordWriterChange(&change, previousWriters)
 	r.fenceWriters(change.listWriterNames())
 	if err == nil && r.leader != nil {
 		r.leader.handleApplied(&change, previous, reply)

@@ -3,19 +3,22 @@ package controller
 import (
 	"cmp"
 	"encoding/json"
+	"maps"
 	"math"
 	"slices"
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // A recovery restarts the Raft group from one replica. That may have logged a confirmed change of a writer
-// name without applying it, which recoverWriters repairs, or have missed it, which checkLostEpochs detects in the nodes' fences.
+// name without applying it, or have missed one that another node's writerHistory has. recoverWriters repairs both.
+// If only the fence of a change has survived, checkLostEpochs detects that.
 
 // maxSurveyedNames keeps the fences in a wire.InspectReply under the size of a message.
 const maxSurveyedNames = 8192
@@ -47,14 +50,83 @@ func listChangedNames(changes []entry) (names []string) {
 	return names[:min(len(names), maxSurveyedNames)]
 }
 
-// recoverWriters returns applied after the entries of unapplied. Each was either confirmed, or has an unknown outcome. It omits them
-// if a fence in survey shows that the lost group went on differently with one of their names, whose running writer they could then fence.
-func recoverWriters(applied *state, unapplied []entry, survey []inspection) *state {
+// listWriterOutcomes decodes this node's history after position.
+func (c *Controller) listWriterOutcomes(position wire.RaftPosition) (outcomes []writerOutcome) {
+	for _, change := range c.history.listChanges(position, math.MaxInt) {
+		var outcome writerOutcome
+		if json.Unmarshal(change.Data, &outcome) == nil {
+			outcomes = append(outcomes, outcome)
+		}
+	}
+	return outcomes
+}
+
+// recoverWriters returns applied after the entries of unapplied, and then after committed, which follows applied too.
+func recoverWriters(applied *state, unapplied []entry, committed []writerOutcome, survey []inspection) *state {
+	recovered := replayUnappliedEntries(applied, unapplied, committed, survey)
+	if applied.FormatVersion >= wire.FormatVersion3 {
+		for _, outcome := range committed {
+			recovered.restoreWriterOutcome(outcome)
+		}
+	}
+	mayHaveSuccessor := applied.newSuccessorCheck()
+	for name, current := range recovered.Writers {
+		if current.getEndFence() > applied.LastWriterEpoch || applied.isBeforeRecovery(current.Epoch) && mayHaveSuccessor(current) {
+			current.MayHaveSuccessor = true
+			recovered.Writers[name] = current
+		}
+	}
+	recovered.AreSuccessorsMarked = true
+	return recovered
+}
+
+// restoreWriterOutcome enters the elements of outcome, except for the names that the log has taken further.
+func (s *state) restoreWriterOutcome(outcome writerOutcome) {
+	getRank := func(e writerEntry) []uint64 { return []uint64{e.Epoch, uint64(e.State)} }
+	for _, name := range slices.Sorted(maps.Keys(outcome.Writers)) {
+		restored := outcome.Writers[name]
+		if slices.Compare(getRank(s.Writers[name]), getRank(restored)) > 0 || !s.reserveWriterEntry(name, restored) {
+			continue
+		}
+		if outcome.Adopter != "" && (s.Writers[name].Epoch != restored.Epoch || s.Writers[name].State != wire.WriterAdopted) {
+			// If the table of adoptions is full, the epoch still counts as adopted, so it has no second winner.
+			s.addAdoption(storedWriter{Name: name, Epoch: restored.Epoch}, outcome.Adopter)
+		}
+		s.Writers[name] = restored
+	}
+}
+
+// newSuccessorCheck returns a function that reports whether a lost group may have given the end fence of an entry
+// from before a recovery to the same name. Without AreSuccessorsMarked, it rules out only the epochs that s shows to be issued.
+func (s *state) newSuccessorCheck() func(writerEntry) bool {
+	getIssuedEpochs := sync.OnceValue(s.collectWriterEpochs)
+	getLastOpens := sync.OnceValue(func() map[uint64]uint64 {
+		lastEpochs := map[uint64]uint64{}
+		for _, open := range s.RecentOpens {
+			lastEpochs[placement.GetGroup(open.Epoch)] = open.Epoch
+		}
+		return lastEpochs
+	})
+	return func(current writerEntry) bool {
+		fence := current.getEndFence()
+		return current.MayHaveSuccessor || !s.AreSuccessorsMarked && fence > getLastOpens()[placement.GetGroup(fence)] && !getIssuedEpochs()[fence]
+	}
+}
+
+// replayUnappliedEntries returns applied after the entries of unapplied. Each was either confirmed, or has an unknown outcome. It omits them if
+// committed, or a fence in survey, shows that the lost group may have gone on differently with one of their names, whose running writer they could then fence.
+func replayUnappliedEntries(applied *state, unapplied []entry, committed []writerOutcome, survey []inspection) *state {
+	// loggedEntries has each entry that a name has had in the log, without the fields that only follow from its earlier ones.
+	loggedEntries := map[string][]writerEntry{}
+	reduceEntry := func(e writerEntry) writerEntry {
+		return writerEntry{Epoch: e.Epoch, IsRetired: e.IsRetired, State: e.State, LeaseMilliseconds: e.LeaseMilliseconds, AdopterEpoch: e.AdopterEpoch}
+	}
 	// isOpened has each fence that the log can have caused, and says whether that is the epoch of a writer.
 	recovered, isOpened := applied.clone(), map[record.Writer]bool{}
 	addFences := func(names []string) {
 		for _, name := range names {
 			current := recovered.Writers[name]
+			loggedEntries[name] = append(loggedEntries[name], reduceEntry(current))
 			isOpened[record.Writer{Name: name, Epoch: current.Epoch + 1}] = false
 			isOpened[record.Writer{Name: name, Epoch: current.AdoptionFence}] = false
 			isOpened[record.Writer{Name: name, Epoch: current.Epoch}] = true
@@ -71,12 +143,13 @@ func recoverWriters(applied *state, unapplied []entry, survey []inspection) *sta
 		return fence.Epoch > applied.LastWriterEpoch && (!isExpected || fence.IsAnnounced && !hasWriter)
 	}
 	if slices.ContainsFunc(survey, func(result inspection) bool { return slices.ContainsFunc(result.reply.Fences, isConflicting) }) {
-		recovered = applied.clone()
+		return applied.clone()
 	}
-	for name, current := range recovered.Writers {
-		if current.getEndFence() > applied.LastWriterEpoch {
-			current.MayHaveSuccessor = true
-			recovered.Writers[name] = current
+	for _, outcome := range committed {
+		for name, current := range outcome.Writers {
+			if logged, isLogged := loggedEntries[name]; isLogged && !slices.Contains(logged, reduceEntry(current)) {
+				return applied.clone()
+			}
 		}
 	}
 	return recovered
@@ -92,9 +165,9 @@ func dependsOnLastEpoch(command *wire.Command, current writerEntry) bool {
 	return command.ExpectedEpoch != nil || command.Guard != nil && command.Guard.IsTool
 }
 
-// checkLostEpochs passes command to run, unless the nodes' fences show that a recovery has lost a change of its name. It then refuses
-// a command that expects another epoch than the fence, and for any other first enters the fence as the name's epoch.
-// The refusal needs no commit, since a fence is never withdrawn.
+// checkLostEpochs passes command to run, unless the nodes' fences show that a recovery has lost a change of its name. It then enters the
+// fence as the name's open epoch, and refuses a command that expects another. An open's refusal needs no commit, since a fence is never withdrawn.
+// The entered epoch has no lease until its writer renews one: a lapse would let an adopter fence a running writer that no member has heard.
 func (l *leader) checkLostEpochs(command wire.Command, run func(wire.Command, replyFunc), done replyFunc) {
 	applied := l.replica.state
 	current, exists := applied.Writers[command.Name]
@@ -104,31 +177,30 @@ func (l *leader) checkLostEpochs(command wire.Command, run func(wire.Command, re
 	}
 	fence, _ := l.config.Host.GetWriterFence(command.Name)
 	finish := func(isOutdated bool) {
-		isRestorable := applied.FormatVersion >= wire.FormatVersion3
+		isRestorable, next := applied.FormatVersion >= wire.FormatVersion3, run
+		if isOutdated && command.ExpectedEpoch != nil && *command.ExpectedEpoch != fence {
+			// After a refused adoption, watches report the epoch that can be adopted.
+			isRestorable = isRestorable && command.Action == wire.ActionAdopt
+			next = func(wire.Command, replyFunc) { done(newLostEpochRefusal(command.Name, fence)) }
+		}
 		switch {
-		case isOutdated && command.ExpectedEpoch != nil && *command.ExpectedEpoch != fence:
-			if command.Action == wire.ActionAdopt && isRestorable && current.isAbandoned() {
-				l.restoreLostLapse(record.Writer{Name: command.Name, Epoch: fence}, done)
-			} else {
-				done(newLostEpochRefusal(command.Name, fence))
-			}
 		case isOutdated && isRestorable:
 			l.propose(entry{Restoration: &leaseRestoration{Writer: storedWriter{Name: command.Name, Epoch: fence}}}, func(reply wire.CommandReply) {
 				if reply.Status == wire.StatusOK {
-					run(command, done)
+					next(command, done)
 				} else {
 					done(reply)
 				}
 			})
 		default:
-			run(command, done)
+			next(command, done)
 		}
 	}
 	switch endFence := current.getEndFence(); {
 	case !l.checkNodeFences() || fence > endFence && !applied.isBeforeRecovery(fence):
 		// A fence of this group that the table lacks comes from a later leader.
 		done(wire.NewFailure(wire.StatusUnavailable, "the controller leader has yet to pull the writer epochs of its neighbors"))
-	case fence == endFence && current.MayHaveSuccessor:
+	case fence == endFence && applied.newSuccessorCheck()(current):
 		l.querySuccessor(record.Writer{Name: command.Name, Epoch: fence}, finish, done)
 	default:
 		finish(fence > endFence)
@@ -139,24 +211,6 @@ func newLostEpochRefusal(name string, epoch uint64) wire.CommandReply {
 	reply := wire.NewFailure(wire.StatusFenced, "writer name %q was opened again or adopted before a recovery, and is at epoch %d", name, epoch)
 	reply.Epoch = epoch
 	return reply
-}
-
-// restoreLostLapse refuses an adoption. Unless a writer has announced the epoch of fence, it first enters the epoch before it with the
-// shortest lease, so that watches report a lapse that can be adopted. That lapse fences nobody, since the nodes already have its fence.
-func (l *leader) restoreLostLapse(fence record.Writer, done replyFunc) {
-	l.querySuccessor(fence, func(hasSuccessor bool) {
-		if hasSuccessor {
-			done(newLostEpochRefusal(fence.Name, fence.Epoch))
-			return
-		}
-		ended := storedWriter{Name: fence.Name, Epoch: fence.Epoch - 1}
-		l.propose(entry{Restoration: &leaseRestoration{Writer: ended, LeaseMilliseconds: 1}}, func(reply wire.CommandReply) {
-			if reply.Status == wire.StatusOK {
-				reply = newLostEpochRefusal(ended.Name, ended.Epoch)
-			}
-			done(reply)
-		})
-	}, done)
 }
 
 // listRecoveredWriters returns the open epochs from before a recovery, sorted by name.
@@ -224,11 +278,11 @@ func (l *leader) querySuccessor(fence record.Writer, finish func(hasSuccessor bo
 		return
 	}
 	l.isQueryingSuccessor = true
-	c, window, request := l.replica.controller, newRequestWindow(l.config), &wire.Inspect{WriterNames: []string{fence.Name}}
+	window, request := newRequestWindow(l.config), &wire.Inspect{WriterNames: []string{fence.Name}}
 	remainingCount, hasFailed, hasSuccessor := len(members), false, false
 	for _, member := range members {
 		window.addRequest(func(finishRequest func()) {
-			callNode(c, member.Address, request, l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
+			l.inspectMember(member, request, func(reply *wire.InspectReply, err error) {
 				finishRequest()
 				if err != nil || reply.DiskID != member.DiskID {
 					hasFailed = true

@@ -191,10 +191,21 @@ func TestNewestReplicaIsChosenByAppliedIndexBesideAnEarlierRelease(t *testing.T)
 	require.Same(t, earlierRelease, findNewestReplica([]inspection{{reply: longest}, {reply: latest}, {reply: earlierRelease}}))
 }
 
+type inspectionDroppingConnection struct{ eventloop.Connection }
+
+func (c inspectionDroppingConnection) Send(message wire.Message) {
+	if _, isInspect := message.(*wire.Inspect); !isInspect {
+		c.Connection.Send(message)
+	}
+}
+
 func TestSuccessorQueryNeedsOneCompleteAnswerFromEachMember(t *testing.T) {
 	c := startClusterWithZone(t)
 	leader, open := c.recoverFromFollower(), newConditionalOpen(zoneEpoch)
 	leader.setZoneFence(zoneEpoch+1, false)
+	// As for an earlier release, only a new connection gets an answer.
+	session := leader.controller.getLeader().getRecord(c.listFollowers()[0].controller.identity.Node).session
+	session.connection = inspectionDroppingConnection{session.connection}
 	c.redirectDials(c.listFollowers()[0], c.listFollowers()[1].address)
 	require.Equal(t, wire.StatusUnavailable, c.sendCommand(leader, open).Status, "another node answers")
 	c.world.ResolveAddress = nil
@@ -296,42 +307,86 @@ func (c *testCluster) getZoneAfterRefusal(command wire.Command) writerEntry {
 	return c.getLeader().controller.replica.state.Writers["zone"]
 }
 
-func TestNameWhoseAdoptionARecoveryLostCanBeAdopted(t *testing.T) {
+// The fence is that of a lost adoption or, if it is announced, of a lost open. It may also be that of a running writer that no member has heard.
+func TestReportedEpochCanBeAdoptedAfterARecoveryLostAnOpen(t *testing.T) {
 	const fence = zoneEpoch + 2
-	c := recoverWithLapsedZone(t, fence, false)
-	require.EqualValues(t, zoneEpoch, c.getZoneAfterRefusal(newConditionalOpen(zoneEpoch)).Epoch)
-	zone := c.getZoneAfterRefusal(newZoneAdoption(zoneEpoch))
-	require.Equal(t, wire.WriterLeaseLapsed, zone.getReportedState())
-	require.True(t, c.runCommand(newZoneAdoption(zone.Epoch)).IsDone)
-	require.EqualValues(t, fence, zone.getFence(), "the refused adoption changed the fence")
+	for _, isAnnounced := range []bool{false, true} {
+		c := recoverWithLapsedZone(t, fence, isAnnounced)
+		require.EqualValues(t, zoneEpoch, c.getZoneAfterRefusal(newConditionalOpen(zoneEpoch)).Epoch)
+		zone := c.getZoneAfterRefusal(newZoneAdoption(zoneEpoch))
+		require.LessOrEqual(t, zone.getFence(), uint64(fence), "the refused adoption raised the fence")
+		require.True(t, c.runCommand(newZoneAdoption(zone.Epoch)).IsDone)
+	}
 }
 
 func TestRefusedAdoptionOffersNoEpochThatFencesARunningWriter(t *testing.T) {
 	const runningEpoch = zoneEpoch + 2
-	c := recoverWithLapsedZone(t, runningEpoch, true)
-	for _, epoch := range []uint64{zoneEpoch, runningEpoch - 1} {
-		require.EqualValues(t, zoneEpoch, c.getZoneAfterRefusal(newZoneAdoption(epoch)).Epoch)
+	for _, isAnnounced := range []bool{false, true} {
+		c := recoverWithLapsedZone(t, runningEpoch, isAnnounced)
+		for _, epoch := range []uint64{zoneEpoch, runningEpoch - 1} {
+			c.getZoneAfterRefusal(newZoneAdoption(epoch))
+			c.world.RunFor(time.Minute)
+			zone := c.getLeader().controller.replica.state.Writers["zone"]
+			require.EqualValues(t, runningEpoch, zone.Epoch)
+			require.Equal(t, wire.WriterAlive, zone.getReportedState())
+		}
 	}
-
-	// The writer reconnects only after the first refusal.
-	c = recoverWithLapsedZone(t, runningEpoch, false)
-	zone := c.getZoneAfterRefusal(newZoneAdoption(zoneEpoch))
-	c.listFollowers()[0].setZoneFence(runningEpoch, true)
-	require.EqualValues(t, runningEpoch, c.getZoneAfterRefusal(newZoneAdoption(zone.Epoch)).getFence())
 }
 
-func TestReportedEpochCanBeAdoptedAfterARecoveryLostAnOpen(t *testing.T) {
-	c := recoverWithLapsedZone(t, zoneEpoch+2, true)
-	reply := c.runCommand(newZoneAdoption(c.getZoneAfterRefusal(newZoneAdoption(zoneEpoch)).Epoch))
-	knownissue.Expect(t, "was refused", func(t require.TestingT) { require.True(t, reply.IsDone, "the reported epoch was refused") })
+// A lapse of zoneEpoch leaves the same fence.
+func TestAdoptionFencesNoSuccessorThatNoSurvivorHasHeard(t *testing.T) {
+	const runningEpoch = zoneEpoch + 1
+	reply := recoverWithLapsedZone(t, runningEpoch, false).runCommand(newZoneAdoption(zoneEpoch))
+	knownissue.Expect(t, "was adopted", func(t require.TestingT) { require.False(t, reply.IsDone, "the outdated epoch was adopted") })
 }
 
 func TestConditionalOpenAfterARecoveryEndsBesideAnUnreachableMember(t *testing.T) {
-	c := startClusterWithZone(t)
-	leader := c.recoverFromFollower()
-	leader.setZoneFence(zoneEpoch+1, false)
-	c.redirectDials(c.listFollowers()[0], "unused:1")
-	c.world.RunFor(20 * time.Second)
-	reply := c.sendCommand(leader, newConditionalOpen(zoneEpoch))
-	knownissue.Expect(t, "the open waits", func(t require.TestingT) { require.True(t, reply.IsDone, "the open waits") })
+	for isAnnounced, expected := range map[bool]wire.Status{false: wire.StatusOK, true: wire.StatusFenced} {
+		c := startClusterWithZone(t)
+		leader := c.recoverFromFollower()
+		leader.setZoneFence(zoneEpoch+1, false)
+		c.listFollowers()[0].setZoneFence(zoneEpoch+1, isAnnounced)
+		c.redirectDials(c.listFollowers()[0], "unused:1")
+		c.world.RunFor(20 * time.Second)
+		require.Equal(t, expected, c.sendCommand(leader, newConditionalOpen(zoneEpoch)).Status)
+	}
+}
+
+// removeSuccessorMarks leaves the replicas as a recovery by an earlier release does.
+func (c *testCluster) removeSuccessorMarks() {
+	for _, node := range c.nodes {
+		applied := node.controller.replica.state
+		zone := applied.Writers["zone"]
+		zone.MayHaveSuccessor, applied.AreSuccessorsMarked = false, false
+		applied.Writers["zone"] = zone
+	}
+}
+
+func TestOutdatedEpochIsRefusedAfterARecoveryByAnEarlierRelease(t *testing.T) {
+	for name, test := range map[string]struct {
+		isNextEpochTaken, isRecoveredAgain bool
+		expected                           wire.Status
+	}{
+		"successor":                       {expected: wire.StatusFenced},
+		"successor and a second recovery": {isRecoveredAgain: true, expected: wire.StatusFenced},
+		"closed on the earlier release":   {isNextEpochTaken: true},
+		"closed and a second recovery":    {isNextEpochTaken: true, isRecoveredAgain: true},
+	} {
+		for _, newCommand := range []func(uint64) wire.Command{newConditionalOpen, newZoneAdoption} {
+			t.Run(name, func(t *testing.T) {
+				c := startClusterWithZone(t)
+				for openID := uint64(10); test.isNextEpochTaken && openID < 12; openID++ {
+					c.repeatUntilDone(wire.Command{Action: wire.ActionOpenWriter, Name: "other", OpenID: openID})
+				}
+				c.recoverFromFollower()
+				if c.removeSuccessorMarks(); test.isRecoveredAgain {
+					c.recoverFromFollower()
+				}
+				for _, node := range c.nodes {
+					node.setZoneFence(zoneEpoch+1, true)
+				}
+				require.Equal(t, test.expected, c.sendCommand(c.getLeader(), newCommand(zoneEpoch)).Status)
+			})
+		}
+	}
 }

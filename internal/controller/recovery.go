@@ -53,9 +53,15 @@ func (c *Controller) recoverGroup(command wire.Command, isDelegated bool, done r
 		}
 		if best := findNewestReplica(members); best.Address != c.config.Address && !isDelegated {
 			c.delegateFormation(best.Address, command, done)
-		} else {
-			done(c.restartGroup(command, newest, results))
+			return
 		}
+		position := slices.MaxFunc([]wire.RaftPosition{c.getRecoveryPosition(newest), c.history.getLastPosition()}, compareRaftPositions)
+		if source := findHistorySource(members, position); source != "" {
+			c.pullWriterHistory(source, position)
+			done(wire.NewFailure(wire.StatusUnavailable, "copying the last changes of writer names from node %s", source))
+			return
+		}
+		done(c.restartGroup(command, newest, results))
 	})
 }
 
@@ -101,15 +107,15 @@ func (c *Controller) restartGroup(command wire.Command, newest *ring.Ring, resul
 	if token := c.issueRestartToken(observations); command.Token != token {
 		return wire.CommandReply{Token: token, TokenLifetime: c.config.getRecoveryTokenLifetime()}
 	}
-	recovered = recoverWriters(recovered, c.listUnappliedWriterEntries(), results)
-	recovered.Placement, recovered.LastWriterEpoch = next, next.Ring.Version
 	if !hasState {
 		// The abandoned members never report, so the leader could not raise the format version.
 		oldest := slices.MinFunc(results, func(a, b inspection) int { return cmp.Compare(a.reply.FormatVersion, b.reply.FormatVersion) })
 		if version := oldest.reply.FormatVersion; version >= wire.FormatVersion3 {
-			recovered.applyFormatVersion(version)
+			recovered.FormatVersion, recovered.LastUntrackedEpoch = version, next.Ring.Version
 		}
 	}
+	recovered = recoverWriters(recovered, c.listUnappliedWriterEntries(), c.listWriterOutcomes(c.getRecoveryPosition(newest)), results)
+	recovered.Placement, recovered.LastWriterEpoch = next, next.Ring.Version
 	c.restartToken = restartToken{}
 	logRecovery(&c.config, &reply)
 	c.formGroup(recovered)

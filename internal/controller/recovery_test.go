@@ -201,15 +201,31 @@ func TestRecoveryWithoutReplicaKeepsFormatVersion(t *testing.T) {
 }
 
 // The nodes hold the same fence for a name that has closed as for one whose successor got the next epoch.
-func TestStoppedWriterReopensAfterRecoveryWithoutReplica(t *testing.T) {
+// reopenAfterRecoveryWithoutReplica closes a name, loses every replica, and returns the reply to an open that expects the closed epoch.
+// Without keepsHistory, the nodes lack the close, as they do if it preceded the upgrade or maxWriterHistoryBytes of later changes.
+func reopenAfterRecoveryWithoutReplica(t *testing.T, keepsHistory bool) wire.CommandReply {
+	t.Helper()
 	c := startHealthyCluster(t, 1, 8)
 	epoch := c.openWriter("zone")
 	c.repeatUntilDone(wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: "zone", Epoch: epoch}})
 	for _, node := range append(c.listFollowers(), c.getLeader()) {
 		node.crash()
 	}
+	if c.world.RunFor(time.Second); !keepsHistory {
+		for _, node := range c.listNodes((*testNode).isRunning) {
+			node.controller.history = writerHistory{store: node}
+		}
+	}
 	require.True(t, c.recoverThrough(c.chooseRunningNode()).LosesWriters)
 	change := &writerChange{Name: "zone", OpenID: 1, ExpectedEpoch: &epoch, NodeFence: epoch + 1}
-	reply := c.getLeader().controller.replica.state.clone().applyWriterOpen(change)
+	return c.getLeader().controller.replica.state.clone().applyWriterOpen(change)
+}
+
+func TestRecentlyStoppedWriterReopensAfterRecoveryWithoutReplica(t *testing.T) {
+	require.True(t, reopenAfterRecoveryWithoutReplica(t, true).IsDone)
+}
+
+func TestStoppedWriterReopensAfterRecoveryWithoutReplica(t *testing.T) {
+	reply := reopenAfterRecoveryWithoutReplica(t, false)
 	knownissue.Expect(t, "refused the stopped writer", func(t require.TestingT) { require.True(t, reply.IsDone, "refused the stopped writer") })
 }

@@ -171,6 +171,11 @@ type Inspect struct {
 	ProbedNode ring.NodeID `json:",omitempty"`
 	// WriterNames asks for the receiver's fences of these names.
 	WriterNames []string `json:",omitempty"`
+	// WriterChangesAfter asks for the first of the receiver's changes of writer names after that position.
+	WriterChangesAfter *RaftPosition `json:",omitempty"`
+	// RequestID and WriterChanges are set only by the leader, in the receiver's session. The receiver stores the changes.
+	RequestID     uint64         `json:",omitempty"`
+	WriterChanges []WriterChange `json:",omitempty"`
 	// Padding makes a probe large. A receiver of format version 4 returns it, and an older one ignores it.
 	Padding string `json:",omitempty"`
 }
@@ -185,8 +190,20 @@ type WriterFence struct {
 	IsAnnounced bool `json:",omitempty"`
 }
 
-// InspectReply answers Inspect.
+// RaftPosition identifies a committed entry of the controller. Each recovery of the controller starts a higher Group.
+type RaftPosition struct {
+	Group, Index uint64
+}
+
+// WriterChange is the effect of one committed entry on the writer names. Only the controller decodes Data.
+type WriterChange struct {
+	Position RaftPosition
+	Data     []byte
+}
+
+// InspectReply answers Inspect. In a session with the leader, it has only RequestID, DiskID, Fences and LastWriterChange.
 type InspectReply struct {
+	RequestID         uint64 `json:",omitempty"`
 	Address, Rack     string
 	ClusterID, DiskID uint64
 	// Node is the ID under which the sender was last admitted, or zero.
@@ -202,7 +219,11 @@ type InspectReply struct {
 	ProbedDiskID uint64 `json:",omitempty"`
 	// Fences has one element for each of Inspect.WriterNames.
 	Fences []WriterFence `json:",omitempty"`
-	Ring   *ring.Ring
+	// LastWriterChange is that of the sender's last stored change, in a session or for Inspect.NeedsRing. An earlier release stores none.
+	LastWriterChange RaftPosition `json:",omitzero"`
+	// WriterChanges answers Inspect.WriterChangesAfter.
+	WriterChanges []WriterChange `json:",omitempty"`
+	Ring          *ring.Ring
 	// RemainingGrace is for how much longer the sender's side may be without a leader, and still prevail over a recovery by a minority.
 	RemainingGrace time.Duration `json:",omitempty"`
 	// FormatVersion is that of the connection. Only a sender of version 4 sets it, and the fields up to Ranges.

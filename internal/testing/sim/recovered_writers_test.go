@@ -12,11 +12,13 @@ import (
 )
 
 // recoverWithoutRaftEntries runs change while one follower receives no Raft message, and then recovers from that node alone.
-func (s *scenario) recoverWithoutRaftEntries(change func()) {
+// Without keepsHistory, the follower also receives no change of the writer history, and so has only the fences.
+func (s *scenario) recoverWithoutRaftEntries(keepsHistory bool, change func()) {
 	s.advanceTime(s.settings.node.Controller.DemoteAfter)
 	survivor := s.listMachines(func(m *machine) bool { return m != s.findLeader() })[0]
 	s.HoldMessages(func(_, to string, message wire.Message) bool {
-		return to == survivor.address && message.Kind().IsRaft()
+		request, isInspect := message.(*wire.Inspect)
+		return to == survivor.address && (message.Kind().IsRaft() || !keepsHistory && isInspect && len(request.WriterChanges) > 0)
 	})
 	change()
 	for _, m := range s.machines {
@@ -45,11 +47,17 @@ func (s *scenario) openIfEpoch(epoch uint64) bool {
 	return cl.writer != nil
 }
 
+func runWithAndWithoutHistory(t *testing.T, run func(s *scenario, keepsHistory bool)) {
+	for name, keepsHistory := range map[string]bool{"history": true, "fences": false} {
+		t.Run(name, func(t *testing.T) { runDirected(t, 3, func(s *scenario) { run(s, keepsHistory) }) })
+	}
+}
+
 func TestOutdatedEpochFencesNoWriterWhoseOpenARecoveryLost(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
+	runWithAndWithoutHistory(t, func(s *scenario, keepsHistory bool) {
 		outdatedEpoch := s.startWriter("zone").writer.GetIdentity().Epoch
 		var successor *client
-		s.recoverWithoutRaftEntries(func() { successor = s.startWriter("zone") })
+		s.recoverWithoutRaftEntries(keepsHistory, func() { successor = s.startWriter("zone") })
 		require.False(s.t, s.openIfEpoch(outdatedEpoch))
 		s.saveThroughClient(successor, history.Put, s.key)
 
@@ -62,10 +70,10 @@ func TestOutdatedEpochFencesNoWriterWhoseOpenARecoveryLost(t *testing.T) {
 
 // The close leaves the same fence as the successor in the test above.
 func TestWriterWhoseCloseARecoveryLostReopens(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
+	runWithAndWithoutHistory(t, func(s *scenario, keepsHistory bool) {
 		stopped := s.startWriter("zone")
 		epoch := stopped.writer.GetIdentity().Epoch
-		s.recoverWithoutRaftEntries(func() {
+		s.recoverWithoutRaftEntries(keepsHistory, func() {
 			closeWriter(stopped, "")
 			s.advanceTime(s.settings.node.Controller.DemoteAfter / 3)
 		})
