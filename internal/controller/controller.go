@@ -376,7 +376,7 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 	if request.NeedsRing {
 		reply.StoredBytes, reply.Ranges, reply.LastWriterChange = report.StoredBytes, report.Ranges, c.history.getLastPosition()
 		reply.Position, reply.IsDiskFull, reply.IsIndexFull = report.Position, report.IsDiskFull, report.IsIndexFull
-		reply.DiskWaits, reply.PulledLogs = report.DiskWaits, report.Usage.PulledLogs
+		reply.DiskWaits, reply.StartPositions, reply.PulledLogs = report.DiskWaits, report.Usage.StartPositions, report.Usage.PulledLogs
 		if c.getRingVersion() > request.RingVersion {
 			reply.Ring = c.config.Host.GetRing()
 		}

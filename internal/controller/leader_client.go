@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -234,7 +235,7 @@ func isSameProgress(a, b *wire.Heartbeat) bool {
 
 // isSimilarUsage reports whether two usages have the same LeaderProbeError, PulledLogs and ranges, whose index bytes differ by at most 1/1024 of the limit.
 func isSimilarUsage(a, b *wire.NodeUsage) bool {
-	return a.IndexLimitBytes == b.IndexLimitBytes && a.LeaderProbeError == b.LeaderProbeError && slices.Equal(a.PulledLogs, b.PulledLogs) &&
+	return a.IndexLimitBytes == b.IndexLimitBytes && a.LeaderProbeError == b.LeaderProbeError && reflect.DeepEqual(a.PulledLogs, b.PulledLogs) &&
 		maps.EqualFunc(a.RangeIndexBytes, b.RangeIndexBytes, func(x, y int64) bool {
 			return max(x-y, y-x) <= b.IndexLimitBytes/1024
 		})

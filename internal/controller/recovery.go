@@ -155,7 +155,8 @@ func observeSurvey(current *ring.Ring, results []inspection) map[ring.NodeID]pla
 				IsReporting: true, Address: reply.Address, Rack: reply.Rack,
 				Report: Report{
 					DiskID: reply.DiskID, StoredBytes: reply.StoredBytes, Ranges: reply.Ranges, Position: reply.Position,
-					IsDiskFull: reply.IsDiskFull, IsIndexFull: reply.IsIndexFull, DiskWaits: reply.DiskWaits, Usage: wire.NodeUsage{PulledLogs: reply.PulledLogs},
+					IsDiskFull: reply.IsDiskFull, IsIndexFull: reply.IsIndexFull, DiskWaits: reply.DiskWaits,
+					Usage: wire.NodeUsage{PulledLogs: reply.PulledLogs, StartPositions: reply.StartPositions},
 				},
 			}
 		}

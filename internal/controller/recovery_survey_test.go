@@ -22,7 +22,8 @@ func TestSurveyCarriesWhatARecoveryCompares(t *testing.T) {
 	surveyor, member := c.nodes[0], c.nodes[1]
 	expected := Report{
 		DiskID: member.disk.id, Position: record.Position{LogEpoch: 3, Entry: 4}, IsDiskFull: true, IsIndexFull: true, StoredBytes: 5,
-		Ranges: []RangeReport{{Epoch: 1}}, DiskWaits: []wire.DiskWait{{Epoch: 1}}, Usage: wire.NodeUsage{PulledLogs: []wire.PulledLog{{Node: 1, Entry: 6}}},
+		Ranges: []RangeReport{{Epoch: 1}}, DiskWaits: []wire.DiskWait{{Epoch: 1}},
+		Usage: wire.NodeUsage{PulledLogs: []wire.PulledLog{{Node: 1, Entry: 6}}, StartPositions: []record.Position{{LogEpoch: 2, Entry: 4}}},
 	}
 	member.controller.config.Host = fixedReportHost{member, expected}
 	var results []inspection

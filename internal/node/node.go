@@ -301,7 +301,7 @@ func (n *Node) GetReport() controller.Report {
 		Usage: wire.NodeUsage{
 			IndexBytes: stats.IndexBytes, IndexLimitBytes: stats.IndexLimitBytes, RangeIndexBytes: map[uint64]int64{},
 			OverdueKeyCount: n.replica.GetStats().OverdueKeys, UnreadableKeyCount: len(n.replica.ListUnreadableKeys()),
-			PulledLogs: n.replica.ListStalledPulls(),
+			PulledLogs: n.replica.ListStalledPulls(), StartPositions: n.replica.ListStartPositions(),
 		},
 	}
 	if n.config.GetCredentialExpiry != nil {

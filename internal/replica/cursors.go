@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -33,3 +34,6 @@ func (r *Replica) ListVotedSpans() (spans []ring.Span) {
 
 // ListStalledPulls is [antientropy.Engine.ListStalledPulls].
 func (r *Replica) ListStalledPulls() []wire.PulledLog { return r.engine.ListStalledPulls() }
+
+// ListStartPositions is [antientropy.Engine.ListStartPositions].
+func (r *Replica) ListStartPositions() []record.Position { return r.engine.ListStartPositions() }

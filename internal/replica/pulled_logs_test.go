@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +15,8 @@ import (
 // describeLogEnds returns what a node reports that has all of the logs of ids.
 func (c *testCluster) describeLogEnds(hasGaps bool, ids ...ring.NodeID) (ends []wire.PulledLog) {
 	for _, id := range ids {
-		ends = append(ends, wire.PulledLog{Last: allSlots.Last, Node: id, DiskID: getDiskID(id), Entry: c.nodes[id].store.GetHead().Entry, HasGaps: hasGaps})
+		head := c.nodes[id].store.GetHead()
+		ends = append(ends, wire.PulledLog{Last: allSlots.Last, Node: id, DiskID: getDiskID(id), Entry: head.Entry, LogEpochs: []uint64{head.LogEpoch}, HasGaps: hasGaps})
 	}
 	return ends
 }
@@ -85,5 +87,45 @@ func TestUnfinishedComparisonMarksGapsInPulledLogs(t *testing.T) {
 		for _, pulled := range stalled {
 			require.True(t, pulled.HasGaps, "isFull %v", isFull)
 		}
+	}
+}
+
+func TestPulledLogsListTheLogEpochsThatTheirCursorHasPassed(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.demoteThirdVoter()
+	var expected []uint64
+	for range 3 {
+		c.startNode(2, c.cutPower(2))
+		c.nodes[2].replica.ConfirmDisk()
+		c.waitUntilCaughtUp(2)
+		expected = append(expected, c.nodes[2].store.GetHead().LogEpoch)
+		c.put(1, "key", testValue)
+		require.Empty(t, c.waitForStalledPulls(3))
+	}
+	c.cutPower(1)
+	c.cutPower(2)
+	c.startNode(3, c.cutPower(3))
+	stalled := c.waitForStalledPulls(3)
+	require.Equal(t, expected, stalled[slices.IndexFunc(stalled, func(pulled wire.PulledLog) bool { return pulled.Node == 2 })].LogEpochs[1:])
+}
+
+func TestStartPositionsOutlastRestartsAndDamage(t *testing.T) {
+	c, value := startCluster(t, Config{}), []byte("a value to corrupt")
+	c.startNode(3, c.cutPower(3))
+	c.appendSaved("key/", 1, value, 1, 2, 3)
+	c.appendSaved("later/", 100, []byte("intact"), 1, 2, 3)
+	c.cutPower(1)
+	c.cutPower(2)
+	var expected []record.Position
+	for startIndex := range 4 {
+		expected = append(expected, c.nodes[3].store.GetHead())
+		disk := c.cutPower(3)
+		if startIndex == 1 {
+			c.corruptValues(3, value)
+		}
+		c.startNode(3, disk)
+		require.Equal(t, startIndex >= 1, c.nodes[3].store.IsDamaged())
+		require.Equal(t, expected, c.nodes[3].replica.ListStartPositions(), "start %d", startIndex)
+		c.world.RunFor(time.Second)
 	}
 }

@@ -237,10 +237,11 @@ type InspectReply struct {
 	StoredBytes int64         `json:",omitempty"`
 	Ranges      []RangeReport `json:",omitempty"`
 	// So are these, up to PulledLogs, which a recovery needs to choose its sources.
-	Position                record.Position `json:",omitzero"`
-	IsDiskFull, IsIndexFull bool            `json:",omitempty"`
-	DiskWaits               []DiskWait      `json:",omitempty"`
-	PulledLogs              []PulledLog     `json:",omitempty"`
+	Position                record.Position   `json:",omitzero"`
+	IsDiskFull, IsIndexFull bool              `json:",omitempty"`
+	DiskWaits               []DiskWait        `json:",omitempty"`
+	StartPositions          []record.Position `json:",omitempty"`
+	PulledLogs              []PulledLog       `json:",omitempty"`
 	// Wait says for which witnesses the sender's controller replica waits, and is otherwise empty.
 	Wait    string
 	Padding string `json:",omitempty"`

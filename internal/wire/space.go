@@ -3,6 +3,7 @@ package wire
 import (
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
@@ -34,6 +35,8 @@ type NodeUsage struct {
 	LeaderProbeError string `json:"leader_probe_error,omitempty"`
 	// PulledLogs covers the ranges that the node holds, and has not pulled recently. It needs format version 4.
 	PulledLogs []PulledLog `json:"pulled_logs,omitempty"`
+	// StartPositions has the end of the node's log at its start, in each earlier log epoch that ended there. It needs format version 4.
+	StartPositions []record.Position `json:"start_positions,omitempty"`
 }
 
 // PulledLog says that a node has received every change to the slots from First to Last, up to Entry
@@ -44,6 +47,8 @@ type PulledLog struct {
 	Node   ring.NodeID `json:"Node"`
 	DiskID uint64      `json:"DiskID"`
 	Entry  uint64      `json:"Entry"`
+	// LogEpochs lists the log epochs through which the node has followed that log up to Entry. Only a report has it.
+	LogEpochs []uint64 `json:"LogEpochs,omitempty"`
 	// HasGaps means that the node may have lost some of them since: by damage, or as a learner in an unfinished comparison.
 	HasGaps bool `json:"HasGaps,omitempty"`
 	// IsMostlyLost means that damage has also removed over half of the bytes that the node stored.

@@ -17,6 +17,10 @@ type survivingCopy struct {
 	// logsWithGaps lists the nodes of whose changes the copy may since have lost some.
 	logsWithGaps []ring.NodeID
 	isMostlyLost bool
+	// pulledLogs has the cursors from which heldEntries was computed.
+	pulledLogs []wire.PulledLog
+	// endEpochs lists the log epochs in which the node's own log has had its present end.
+	endEpochs []uint64
 }
 
 // describeCopy returns node id's copy of old, which is a range of before that involves it.
@@ -26,6 +30,7 @@ func (d *draft) describeCopy(id ring.NodeID, old *ring.Range, before *ring.Ring)
 	entries, slotCounts := map[ring.NodeID][]uint64{}, map[ring.NodeID]int{}
 	for _, pulled := range report.Usage.PulledLogs {
 		if old.Overlaps(pulled.GetSpan()) && before.IsAdmitted(pulled.Node, pulled.DiskID) {
+			described.pulledLogs = append(described.pulledLogs, pulled)
 			described.isMostlyLost = described.isMostlyLost || pulled.IsMostlyLost
 			if pulled.HasGaps {
 				described.logsWithGaps = addID(described.logsWithGaps, pulled.Node)
@@ -38,7 +43,12 @@ func (d *draft) describeCopy(id ring.NodeID, old *ring.Range, before *ring.Ring)
 	}
 	// An earlier release answers a survey without its position.
 	if report.Position.LogEpoch != 0 {
-		described.heldEntries[id] = report.Position.Entry
+		described.heldEntries[id], described.endEpochs = report.Position.Entry, []uint64{report.Position.LogEpoch}
+		for _, start := range report.Usage.StartPositions {
+			if start.Entry == report.Position.Entry {
+				described.endEpochs = append(described.endEpochs, start.LogEpoch)
+			}
+		}
 	}
 	return described
 }
@@ -66,7 +76,15 @@ func (c survivingCopy) precedes(other survivingCopy) bool {
 func (c survivingCopy) isContainedIn(other survivingCopy) bool {
 	_, hasEnd := c.heldEntries[c.node]
 	_, hasCursor := other.heldEntries[c.node]
-	return hasEnd && hasCursor && !slices.Contains(other.logsWithGaps, c.node) && !c.isAheadOf(other)
+	return hasEnd && hasCursor && !slices.Contains(other.logsWithGaps, c.node) && !c.isAheadOf(other) && !c.mayHaveDivergedFrom(other)
+}
+
+// mayHaveDivergedFrom reports whether a cursor of other in the log of c was never in a log epoch in which that log has had its end.
+// After an undetected rollback, the cursor's entry number then refers to a lost history.
+func (c survivingCopy) mayHaveDivergedFrom(other survivingCopy) bool {
+	return slices.ContainsFunc(other.pulledLogs, func(pulled wire.PulledLog) bool {
+		return pulled.Node == c.node && !slices.ContainsFunc(c.endEpochs, func(epoch uint64) bool { return slices.Contains(pulled.LogEpochs, epoch) })
+	})
 }
 
 // isDiskUnverified reports whether node id has restarted, and has yet to fetch what its disk may lack.

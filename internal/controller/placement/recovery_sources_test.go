@@ -18,12 +18,15 @@ type testCopy struct {
 	byteCount                                  int64
 	hasOtherDisk, hasGaps, isFull, isRestarted bool
 	changeLog                                  func(*wire.PulledLog)
+	// logEpoch is that of the node's process. Zero stands for 1, which is that of every cursor.
+	logEpoch       uint64
+	startPositions []record.Position
 }
 
 func recoverFromCopies(t *testing.T, learners []ring.NodeID, first, second testCopy) *Placement {
 	reports := map[ring.NodeID]wire.NodeReport{}
 	for id, source := range map[ring.NodeID]testCopy{1: first, 2: second} {
-		report := wire.NodeReport{StoredBytes: source.byteCount, IsDiskFull: source.isFull}
+		report := wire.NodeReport{StoredBytes: source.byteCount, IsDiskFull: source.isFull, Usage: wire.NodeUsage{StartPositions: source.startPositions}}
 		if source.hasOtherDisk {
 			report.DiskID = 1000
 		}
@@ -32,9 +35,9 @@ func recoverFromCopies(t *testing.T, learners []ring.NodeID, first, second testC
 		}
 		for index, entry := range source.entries {
 			if node := ring.NodeID(index + 1); entry != 0 && node == id {
-				report.Position = record.Position{LogEpoch: 1, Entry: entry}
+				report.Position = record.Position{LogEpoch: max(1, source.logEpoch), Entry: entry}
 			} else if entry != 0 {
-				pulled := wire.PulledLog{Last: ring.SlotCount - 1, Node: node, DiskID: 10*uint64(node) + 1, Entry: entry, HasGaps: source.hasGaps}
+				pulled := wire.PulledLog{Last: ring.SlotCount - 1, Node: node, DiskID: 10*uint64(node) + 1, Entry: entry, LogEpochs: []uint64{1}, HasGaps: source.hasGaps}
 				if source.changeLog != nil {
 					source.changeLog(&pulled)
 				}
@@ -187,9 +190,22 @@ func TestCopyEstimateIsTheRangesShareOfTheStore(t *testing.T) {
 	require.EqualValues(t, 7, estimateBytes(0, wire.RangeReport{Epoch: 1, StoredBytes: 7}))
 }
 
-// Node 1 was rolled back to entry 10, and has since written entries 11 to 20. The learner's cursor is in the lost history.
+// Node 1 was restored to entry 10 of log epoch 1, and then started in epoch 3. The learner has followed it through epoch 2 of the lost history.
 func TestRecoveryKeepsWritesThatFollowedAnUndetectedRollback(t *testing.T) {
-	diverged := testCopy{entries: [3]uint64{20, 9, 20}, byteCount: 99, hasOtherDisk: true, hasGaps: true}
-	sources := recoverFromCopies(t, []ring.NodeID{2}, diverged, testCopy{entries: laterEntries, byteCount: 999}).Ring.Ranges[0].Voters
-	knownissue.Expect(t, "the diverged copy is no source", func(t require.TestingT) { require.Len(t, sources, 2, "the diverged copy is no source") })
+	learner := testCopy{entries: laterEntries, byteCount: 999, changeLog: func(pulled *wire.PulledLog) { pulled.LogEpochs = []uint64{1, 2} }}
+	snapshotEnd, both := record.Position{LogEpoch: 1, Entry: 10}, []ring.NodeID{1, 2}
+	for name, test := range map[string]struct {
+		end            record.Position
+		startPositions []record.Position
+		expected       []ring.NodeID
+	}{
+		"writes":                 {record.Position{LogEpoch: 3, Entry: 20}, []record.Position{snapshotEnd}, both},
+		"writes and a restart":   {record.Position{LogEpoch: 4, Entry: 20}, []record.Position{{LogEpoch: 3, Entry: 20}}, both},
+		"no write":               {record.Position{LogEpoch: 3, Entry: 10}, []record.Position{snapshotEnd}, both[1:]},
+		"no write and a restart": {record.Position{LogEpoch: 4, Entry: 10}, []record.Position{snapshotEnd, {LogEpoch: 3, Entry: 10}}, both[1:]},
+		"a snapshot of epoch 2":  {record.Position{LogEpoch: 3, Entry: 20}, []record.Position{{LogEpoch: 2, Entry: 20}}, both[1:]},
+	} {
+		restored := testCopy{entries: [3]uint64{test.end.Entry, 9, 20}, byteCount: 99, hasOtherDisk: true, logEpoch: test.end.LogEpoch, startPositions: test.startPositions}
+		require.Equal(t, test.expected, recoverFromCopies(t, both[1:], restored, learner).Ring.Ranges[0].Voters, name)
+	}
 }

@@ -92,6 +92,9 @@ type Engine struct {
 	nextPull, nextSlowCheck time.Duration
 	// pulledLogs has at most one element for each slot and node. See pulled_logs.go.
 	pulledLogs []wire.PulledLog
+	// See log_epochs.go.
+	logEpochs      logEpochs
+	startPositions []record.Position
 
 	// listedKeys and listedStates are the memory of the last PullReply.
 	listedKeys   map[string]bool
@@ -153,6 +156,7 @@ func New(config Config) *Engine {
 	e := &Engine{config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store, listedKeys: map[string]bool{}}
 	e.repairs.versions = map[string]record.Version{}
 	e.pacer = pacer{loop: e.loop, onReady: e.advanceTransfers, rate: initialRate, typicalCost: pacedChunkBytes}
+	e.loadLogEpochs()
 	if e.store.IsDamaged() {
 		e.recordDamage()
 	}

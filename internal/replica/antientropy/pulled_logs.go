@@ -3,6 +3,7 @@ package antientropy
 import (
 	"slices"
 
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -16,6 +17,7 @@ func (e *Engine) ListStalledPulls() (stalled []wire.PulledLog) {
 		if !slices.ContainsFunc(e.ranges, func(state *rangeState) bool {
 			return state.Overlaps(pulled.GetSpan()) && e.loop.Now()-max(state.getLastFullPull(), state.createdAt) < e.config.RequestTimeout
 		}) {
+			pulled.LogEpochs = e.listLogEpochs(pulled)
 			stalled = append(stalled, pulled)
 		}
 	}
@@ -30,22 +32,23 @@ func (e *Engine) updatePulledLogs() {
 			if !s.isComplete() || s.fullPull.Time == 0 {
 				continue
 			}
-			e.setPulledLog(state.Span, s.peer.ID, s.cursor.Entry)
+			e.setPulledLog(state.Span, s.peer.ID, s.cursor)
 			if !state.IsVoter {
 				for _, cursor := range state.translatedCursors {
-					e.setPulledLog(state.Span, cursor.Node, cursor.Position.Entry)
+					e.setPulledLog(state.Span, cursor.Node, cursor.Position)
 				}
 			}
 		}
 	}
 }
 
-func (e *Engine) setPulledLog(span ring.Span, id ring.NodeID, entry uint64) {
+func (e *Engine) setPulledLog(span ring.Span, id ring.NodeID, cursor record.Position) {
 	source := e.node.Ring.FindNode(id)
 	if source == nil {
 		return
 	}
-	latest := wire.PulledLog{First: span.First, Last: span.Last, Node: id, DiskID: source.DiskID, Entry: entry}
+	e.recordLogEpoch(source, cursor.LogEpoch)
+	latest := wire.PulledLog{First: span.First, Last: span.Last, Node: id, DiskID: source.DiskID, Entry: cursor.Entry}
 	isReplaced := func(pulled wire.PulledLog) bool { return pulled.Node == id && span.Overlaps(pulled.GetSpan()) }
 	// A stable order keeps an idle node from storing its progress again.
 	index := max(0, slices.IndexFunc(e.pulledLogs, isReplaced))
