@@ -20,11 +20,11 @@ func (c *testCluster) rewriteKeys(prefix string, generations []uint64, value []b
 	}
 }
 
-// fillWithOwnData writes keys through node 1 until node 3 is full, and has missed some.
+// fillWithOwnData writes keys through node 1 until node 3 is full, and has missed more of them than a cleaning of its segments makes room for.
 func (c *testCluster) fillWithOwnData() (generations []uint64) {
 	full := c.nodes[3]
 	full.disk.SetCapacity(2 << 20)
-	for missedCount := 0; missedCount < 40; {
+	for missedCount := 0; missedCount < 160; {
 		generations = append(generations, c.put(1, fmt.Sprint("key/", len(generations)), make([]byte, 2000)))
 		if full.store.IsDiskFull() {
 			missedCount++
@@ -58,6 +58,26 @@ func TestFullLearnerLeavesASilentSource(t *testing.T) {
 		c.cutPower(stopped)
 		c.nodes[3].process.Resume()
 		c.waitUntil("node 3 has space", func() bool { return !c.nodes[3].store.IsDiskFull() })
+	}
+}
+
+func TestFullLearnerThatHasCaughtUpLeavesASilentSource(t *testing.T) {
+	for _, stopped := range []ring.NodeID{1, 2} {
+		c := startCluster(t, Config{})
+		c.appendSaved("key/", 1, testValue, 1, 2, 3)
+		c.demoteThirdVoter()
+		c.waitUntilCaughtUp(3)
+		full := c.nodes[3]
+		full.disk.SetCapacity(1)
+		for !full.store.IsDiskFull() {
+			full.store.PutMetadata("filler", make([]byte, 4000))
+			c.world.RunFor(10 * time.Millisecond)
+		}
+		require.True(t, full.isCaughtUp())
+		c.cutPower(stopped)
+		remaining := full.replica.node.Peers.FindOrCreate(3 - stopped)
+		c.waitUntil("node 3 follows the remaining voter", func() bool { return full.replica.engine.IsFollowing(remaining) })
+		require.True(t, full.store.IsDiskFull())
 	}
 }
 

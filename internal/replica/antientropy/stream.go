@@ -375,7 +375,7 @@ func (e *Engine) replaceSilentSource(state *rangeState, now time.Duration) {
 		// On a slow link a reply, with those queued before it, may take longer than timeout.
 		lastProgress = max(lastProgress, current.peer.GetLastPartialArrival())
 	}
-	if now-lastProgress < timeout || state.IsFull() && current.reclaim.follower == nil {
+	if now-lastProgress < timeout || state.IsFull() && current.reclaim.follower == nil && current.awaitsSpace(now) {
 		return
 	}
 	next := state.Voters[(slices.Index(state.Voters, current.peer.ID)+1)%len(state.Voters)]
