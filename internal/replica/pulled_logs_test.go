@@ -53,7 +53,6 @@ func TestDamageMarksGapsInPulledLogs(t *testing.T) {
 		c.appendSaved("key/", corruptCount, value, 1, 2, 3)
 		c.appendSaved("later/", intactCount, []byte("intact"), 1, 2, 3)
 		expected := c.describeLogEnds(true, 1, 2)
-		expected[0].IsMostlyLost, expected[1].IsMostlyLost = isMostlyLost, isMostlyLost
 		c.cutPower(1)
 		c.cutPower(2)
 		disk := c.cutPower(3)

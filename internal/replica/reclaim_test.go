@@ -20,16 +20,18 @@ func (c *testCluster) rewriteKeys(prefix string, generations []uint64, value []b
 	}
 }
 
-// fillWithOwnData writes keys through node 1 until node 3 is full, and has missed more of them than a cleaning of its segments makes room for.
+// fillWithOwnData writes keys through node 1 until node 3 is full, and has missed some.
 func (c *testCluster) fillWithOwnData() (generations []uint64) {
 	full := c.nodes[3]
 	full.disk.SetCapacity(2 << 20)
-	for missedCount := 0; missedCount < 160; {
+	for missedCount := 0; missedCount < 40; {
 		generations = append(generations, c.put(1, fmt.Sprint("key/", len(generations)), make([]byte, 2000)))
 		if full.store.IsDiskFull() {
 			missedCount++
 		}
 	}
+	// A cleaning frees about two segments, which would otherwise be room for all missed keys.
+	full.disk.SetCapacity(full.disk.GetUsedBytes() - 200<<10)
 	return generations
 }
 

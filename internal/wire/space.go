@@ -51,8 +51,6 @@ type PulledLog struct {
 	LogEpochs []uint64 `json:"LogEpochs,omitempty"`
 	// HasGaps means that the node may have lost some of them since: by damage, or as a learner in an unfinished comparison.
 	HasGaps bool `json:"HasGaps,omitempty"`
-	// IsMostlyLost means that damage has also removed over half of the bytes that the node stored.
-	IsMostlyLost bool `json:"IsMostlyLost,omitempty"`
 }
 
 // GetSpan returns the slots from First to Last.

@@ -106,7 +106,7 @@ func (d *draft) applyRecovery(command *wire.Command) wire.CommandReply {
 	return recovery.BuildReply()
 }
 
-// recoverRanges restarts each range without a quorum from its live nodes, and replaces the down nodes of every range that has no quorum.
+// recoverRanges restarts each range without a quorum from its live nodes, and replaces the down nodes of every range that has no quorum with space.
 // It abandons the disks of abandoned, and of the down nodes that hold a restarted range. It fails, with d undefined, if one is in runningNodes.
 func (d *draft) recoverRanges(abandoned, runningNodes []ring.NodeID) (recovery Recovery, failure *wire.CommandReply) {
 	for _, node := range d.Ring.Nodes {
@@ -128,7 +128,9 @@ func (d *draft) recoverRanges(abandoned, runningNodes []ring.NodeID) (recovery R
 	var lostNodes []ring.NodeID
 	for index := range d.Ring.Ranges {
 		current := &d.Ring.Ranges[index]
-		if old := &before.Ranges[index]; d.needsRestart(current, old, before, abandoned) {
+		old := &before.Ranges[index]
+		isRestarted := d.needsRestart(current, old, before, abandoned)
+		if isRestarted {
 			recovered, hasIntactSource := d.restartRange(current, old, before, liveNodes)
 			recovery.Ranges = append(recovery.Ranges, recovered)
 			for _, node := range d.Ring.Nodes {
@@ -138,9 +140,10 @@ func (d *draft) recoverRanges(abandoned, runningNodes []ring.NodeID) (recovery R
 				}
 			}
 		}
+		liveVoters := d.listLiveNodes(slices.Concat(current.Voters, current.Previous))
+		hasFullSource := isRestarted && slices.ContainsFunc(liveVoters, func(id ring.NodeID) bool { return d.getHealth(id) == healthFull })
 		for _, id := range current.Target {
-			if len(d.listLiveNodes(slices.Concat(current.Voters, current.Previous))) < ring.QuorumSize &&
-				d.getHealth(id) == healthDown && d.Members[id].isPlanned() {
+			if (len(liveVoters) < ring.QuorumSize || hasFullSource) && d.getHealth(id) == healthDown && d.Members[id].isPlanned() {
 				lostNodes = addID(lostNodes, id)
 			}
 		}

@@ -16,7 +16,6 @@ type survivingCopy struct {
 	heldEntries map[ring.NodeID]uint64
 	// logsWithGaps lists the nodes of whose changes the copy may since have lost some.
 	logsWithGaps []ring.NodeID
-	isMostlyLost bool
 	// pulledLogs has the cursors from which heldEntries was computed.
 	pulledLogs []wire.PulledLog
 	// endEpochs lists the log epochs in which the node's own log has had its present end.
@@ -31,7 +30,6 @@ func (d *draft) describeCopy(id ring.NodeID, old *ring.Range, before *ring.Ring)
 	for _, pulled := range report.Usage.PulledLogs {
 		if old.Overlaps(pulled.GetSpan()) && before.IsAdmitted(pulled.Node, pulled.DiskID) {
 			described.pulledLogs = append(described.pulledLogs, pulled)
-			described.isMostlyLost = described.isMostlyLost || pulled.IsMostlyLost
 			if pulled.HasGaps {
 				described.logsWithGaps = addID(described.logsWithGaps, pulled.Node)
 			}
@@ -104,7 +102,7 @@ func (d *draft) isRolledBack(id ring.NodeID, old *ring.Range, before *ring.Ring)
 }
 
 // chooseIncompleteCopies returns the one or two sources of a range of before that has no intact voter, or none if no node has data.
-// It prefers later copies, and then larger ones. The second is one that the first does not contain, and only one is a learner.
+// It prefers later copies, and then larger ones. The second is one that the first does not contain, and is a second learner only if no other remains.
 func (d *draft) chooseIncompleteCopies(old *ring.Range, before *ring.Ring) []ring.NodeID {
 	hasSameDisk := func(id ring.NodeID) bool { return before.IsAdmitted(id, d.getObservation(id).Report.DiskID) }
 	isLearner := func(id ring.NodeID) bool { return hasSameDisk(id) && slices.Contains(old.Learners, id) }
@@ -118,21 +116,18 @@ func (d *draft) chooseIncompleteCopies(old *ring.Range, before *ring.Ring) []rin
 		return nil
 	}
 	first := findBestCopy(copies)
-	copies = slices.DeleteFunc(copies, func(other survivingCopy) bool {
-		return other.node == first.node || other.isContainedIn(first) || isLearner(first.node) && isLearner(other.node)
-	})
+	copies = slices.DeleteFunc(copies, func(other survivingCopy) bool { return other.node == first.node || other.isContainedIn(first) })
+	if isLearner(first.node) {
+		// No learner follows the log of another, so two of them compare by the voters' logs.
+		hasFormerVoter := slices.ContainsFunc(copies, func(other survivingCopy) bool { return !isLearner(other.node) })
+		copies = slices.DeleteFunc(copies, func(other survivingCopy) bool {
+			return isLearner(other.node) && (hasFormerVoter || len(first.logsWithGaps) == 0 && other.precedes(first))
+		})
+	}
 	if len(copies) == 0 {
 		return []ring.NodeID{first.node}
 	}
-	second := findBestCopy(copies)
-	if !d.getObservation(first.node).Report.IsFull() && !d.getObservation(second.node).Report.IsFull() {
-		return addID([]ring.NodeID{first.node}, second.node)
-	}
-	// A full node could never finish the merge. The later copy prevails, unless damage has made it the smaller one. Deletes do not count.
-	if first.isMostlyLost && first.byteCount < second.byteCount {
-		return []ring.NodeID{second.node}
-	}
-	return []ring.NodeID{first.node}
+	return addID([]ring.NodeID{first.node}, findBestCopy(copies).node)
 }
 
 // findBestCopy returns the largest of those copies that precede no other.

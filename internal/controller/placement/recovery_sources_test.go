@@ -57,7 +57,6 @@ var (
 	earlierEntries, laterEntries = [3]uint64{10, 9, 9}, [3]uint64{50, 50, 50}
 	largeSnapshot                = testCopy{entries: earlierEntries, byteCount: 99, hasOtherDisk: true}
 	laterDamagedDisk             = testCopy{entries: laterEntries, byteCount: 60, hasOtherDisk: true, hasGaps: true}
-	mostlyLostDisk               = testCopy{entries: laterEntries, byteCount: 60, hasOtherDisk: true, hasGaps: true, changeLog: func(pulled *wire.PulledLog) { pulled.IsMostlyLost = true }}
 )
 
 func TestRecoveryComparesCopiesByTheirPulledLogs(t *testing.T) {
@@ -85,15 +84,11 @@ func TestRecoveryComparesCopiesByTheirPulledLogs(t *testing.T) {
 		},
 		"the later of two learners": {both, testCopy{entries: earlierEntries, byteCount: 99}, testCopy{entries: [3]uint64{0, 50, 50}}, second},
 		"two learners that are ahead only in their own logs": {
-			both, testCopy{entries: [3]uint64{10, 9, 0}, byteCount: 99}, testCopy{entries: [3]uint64{0, 50, 0}, byteCount: 9}, first,
+			both, testCopy{entries: [3]uint64{10, 9, 0}, byteCount: 99}, testCopy{entries: [3]uint64{0, 50, 0}, byteCount: 9}, both,
 		},
-		"a damaged disk is later than a full learner": {first, testCopy{entries: earlierEntries, byteCount: 99, isFull: true}, laterDamagedDisk, second},
-		"deletes have shrunk a damaged disk":          {first, testCopy{entries: earlierEntries, byteCount: 9999, isFull: true}, laterDamagedDisk, second},
-		"damage has left less than a full copy":       {first, testCopy{entries: earlierEntries, byteCount: 121, isFull: true}, mostlyLostDisk, first},
-		"damage has left more than a full copy":       {first, testCopy{entries: earlierEntries, byteCount: 59, isFull: true}, mostlyLostDisk, second},
-		"a snapshot has under half of an earlier full copy": {
-			first, testCopy{entries: earlierEntries, byteCount: 121, isFull: true}, testCopy{entries: [3]uint64{9, 50, 50}, hasOtherDisk: true}, second,
-		},
+		"the later of two learners has gaps":      {both, testCopy{entries: earlierEntries}, testCopy{entries: [3]uint64{0, 50, 50}, hasGaps: true}, both},
+		"a learner is in its first copy":          {both, testCopy{entries: earlierEntries}, testCopy{entries: [3]uint64{0, 50, 0}, byteCount: 9}, both},
+		"a learner contains a full snapshot":      {second, testCopy{entries: earlierEntries, hasOtherDisk: true, isFull: true}, testCopy{entries: laterEntries}, second},
 		"a damaged disk exposes a restored voter": {nil, testCopy{entries: earlierEntries, isRestarted: true}, laterDamagedDisk, both},
 		"a restarted voter has every entry":       {nil, testCopy{entries: laterEntries, isRestarted: true}, laterDamagedDisk, first},
 		"a restarted voter reports no position":   {nil, testCopy{isRestarted: true}, laterDamagedDisk, first},
@@ -130,20 +125,50 @@ func TestDiskWaitOfAnotherEpochCountsOnlyUnderAnOutdatedRing(t *testing.T) {
 
 func TestRecoveryKeepsWhatOnlyAFullNodeHas(t *testing.T) {
 	full := testCopy{entries: earlierEntries, byteCount: 99, isFull: true}
-	sources := recoverFromCopies(t, []ring.NodeID{1}, full, laterDamagedDisk).Ring.Ranges[0].Voters
+	require.Equal(t, []ring.NodeID{1, 2}, recoverFromCopies(t, []ring.NodeID{1}, full, laterDamagedDisk).Ring.Ranges[0].Voters)
+}
+
+// Node 1 has since fetched later keys in a comparison, which its cursors do not show.
+func TestRecoveryKeepsWhatAnEarlierLearnerHasFetchedSince(t *testing.T) {
+	comparing, later := testCopy{entries: earlierEntries, hasGaps: true}, testCopy{entries: [3]uint64{0, 50, 50}}
+	sources := recoverFromCopies(t, []ring.NodeID{1, 2}, comparing, later).Ring.Ranges[0].Voters
 	knownissue.Expect(t, "one copy is no source", func(t require.TestingT) { require.Len(t, sources, 2, "one copy is no source") })
 }
 
+func TestRecoveryReplacesTheDownTargetBesideAFullSource(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		next := recoverOneRange(t, ring.Range{Voters: []ring.NodeID{2, 3}, Learners: []ring.NodeID{1}, Target: []ring.NodeID{1, 2, 3}},
+			map[ring.NodeID]wire.NodeReport{1: {StoredBytes: 9, IsDiskFull: isFull}, 2: {DiskID: 1000, StoredBytes: 9}, 4: {}, 5: {}})
+		require.Equal(t, isFull, next.Members[3].IsReplaced)
+	}
+}
+
 func TestMergeEndsAlthoughOneVoterFills(t *testing.T) {
-	merging := []ring.NodeID{1, 2}
-	next := recoverOneRange(t, ring.Range{Voters: merging, Previous: merging, Learners: []ring.NodeID{3}, Target: []ring.NodeID{1, 2, 3}},
-		map[ring.NodeID]wire.NodeReport{
-			1: {IsDiskFull: true, Ranges: []wire.RangeReport{{Epoch: 1}}, DiskWaits: []wire.DiskWait{{Epoch: 1, NeedsSpace: true}}},
-			2: {Ranges: []wire.RangeReport{{Epoch: 1}}}, 3: {Ranges: []wire.RangeReport{{Epoch: 1, IsCaughtUp: true}}},
-		})
-	knownissue.Expect(t, "the full node stays a voter", func(t require.TestingT) {
-		require.NotContains(t, next.Ring.Ranges[0].Voters, ring.NodeID(1), "the full node stays a voter")
-	})
+	merging, waits := []ring.NodeID{1, 2}, []wire.DiskWait{{Epoch: 1, NeedsSpace: true}}
+	for name, test := range map[string]struct {
+		waits                       []wire.DiskWait
+		isPulled, isLearnerCaughtUp bool
+		expected                    []ring.NodeID
+	}{
+		"the other voter has yet to pull the full one": {waits, false, true, merging},
+		"the full voter waits for space":               {waits, true, false, merging[1:]},
+		"the full voter still serves":                  {nil, true, false, merging},
+		"a learner can take its vote":                  {nil, true, true, merging[1:]},
+	} {
+		current := &Placement{LastRangeEpoch: 1, Ring: &ring.Ring{
+			Nodes: []ring.Node{{ID: 1}, {ID: 2}, {ID: 3}}, Ranges: []ring.Range{{Epoch: 1, Voters: merging, Previous: merging, Learners: []ring.NodeID{3}, Target: []ring.NodeID{1, 2, 3}}},
+		}}
+		d := newDraft(current, &Inputs{Nodes: map[ring.NodeID]Observation{
+			1: {IsReporting: true, Report: wire.NodeReport{IsDiskFull: true, Ranges: []wire.RangeReport{{Epoch: 1}}, DiskWaits: test.waits}},
+			2: {IsReporting: true, Report: wire.NodeReport{Ranges: []wire.RangeReport{{Epoch: 1, IsCaughtUp: test.isPulled}}}},
+			3: {IsReporting: true, Report: wire.NodeReport{Ranges: []wire.RangeReport{{Epoch: 1, IsCaughtUp: test.isLearnerCaughtUp}}}},
+		}})
+		next := &d.Ring.Ranges[0]
+		d.advanceRange(next)
+		require.Equal(t, test.expected, next.Voters, name)
+		require.Contains(t, ListHolders(next), ring.NodeID(1), name)
+		require.NoError(t, CheckTransition(current.Ring, d.Ring), name)
+	}
 }
 
 func TestRecoveryChecksTheLastOfTwoVoters(t *testing.T) {

@@ -63,17 +63,21 @@ func TestRecoveryChoosesTheBestCopies(t *testing.T) {
 			ring.Range{Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{3}},
 			map[ring.NodeID]wire.NodeReport{1: {DiskID: otherDisk, StoredBytes: 99}, 3: copyOf(9)}, []ring.NodeID{1, 3},
 		},
-		"a full learner cannot merge": {
+		"a full learner merges": {
 			ring.Range{Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{3}},
-			map[ring.NodeID]wire.NodeReport{1: {DiskID: otherDisk, StoredBytes: 99}, 3: {IsDiskFull: true, Ranges: copyOf(9).Ranges}}, []ring.NodeID{1},
+			map[ring.NodeID]wire.NodeReport{1: {DiskID: otherDisk, StoredBytes: 99}, 3: {IsDiskFull: true, Ranges: copyOf(9).Ranges}}, []ring.NodeID{1, 3},
 		},
-		"a full damaged disk cannot merge": {
+		"a full damaged disk merges": {
 			ring.Range{Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{3}},
-			map[ring.NodeID]wire.NodeReport{1: {DiskID: otherDisk, IsIndexFull: true, StoredBytes: 1}, 3: copyOf(9)}, []ring.NodeID{3},
+			map[ring.NodeID]wire.NodeReport{1: {DiskID: otherDisk, IsIndexFull: true, StoredBytes: 1}, 3: copyOf(9)}, []ring.NodeID{1, 3},
+		},
+		"a damaged disk beside two larger learners": {
+			ring.Range{Voters: []ring.NodeID{1, 5}, Learners: []ring.NodeID{2, 3}},
+			map[ring.NodeID]wire.NodeReport{1: {DiskID: otherDisk, StoredBytes: 1}, 2: copyOf(8), 3: copyOf(9)}, []ring.NodeID{1, 3},
 		},
 		"a learner that has yet to report the epoch": {
 			ring.Range{Voters: []ring.NodeID{4, 5}, Learners: []ring.NodeID{2, 3}},
-			map[ring.NodeID]wire.NodeReport{2: copyOf(1), 3: {StoredBytes: 9}}, []ring.NodeID{3},
+			map[ring.NodeID]wire.NodeReport{2: copyOf(1), 3: {StoredBytes: 9}}, []ring.NodeID{2, 3},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

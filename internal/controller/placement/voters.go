@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // A voter set changes by one node at a time, so that old and new quorums meet.
@@ -121,6 +122,7 @@ func (d *draft) advanceRemoval(current *ring.Range) {
 		return
 	}
 	if len(current.Previous) < ring.ReplicaCount {
+		d.endMergeWithFullVoter(current)
 		return
 	}
 	hasRackQuorum := func(voters []ring.NodeID) bool {
@@ -142,6 +144,22 @@ func (d *draft) advanceRemoval(current *ring.Range) {
 			current.Voters, current.Previous = current.Previous, nil
 		}
 		d.renewEpoch(current)
+	}
+}
+
+// endMergeWithFullVoter makes a learner of a voter that has no space to pull the other, once that other has pulled it and so holds every write.
+// A full voter that trusts its disk still serves reads and deletes, so it stays until a learner can take its vote.
+func (d *draft) endMergeWithFullVoter(current *ring.Range) {
+	hasSuccessor := slices.ContainsFunc(current.Learners, func(id ring.NodeID) bool { return d.getHealth(id) == healthGood && d.isCaughtUp(id, current) })
+	needsSpace := func(wait wire.DiskWait) bool { return wait.Epoch == current.Epoch && wait.NeedsSpace }
+	for _, id := range current.Voters {
+		staying := removeID(current.Voters, id)
+		if d.getHealth(id) == healthFull && d.getHealth(staying[0]).isLive() && d.isCaughtUp(staying[0], current) &&
+			(hasSuccessor || slices.ContainsFunc(d.getObservation(id).Report.DiskWaits, needsSpace)) {
+			current.Voters, current.Previous, current.Learners = staying, nil, addID(current.Learners, id)
+			d.renewEpoch(current)
+			return
+		}
 	}
 }
 

@@ -20,8 +20,6 @@ type progress struct {
 	Witnesses []nodeWitness `json:"Witnesses"`
 	// PulledLogs is erased by an earlier release, which would not keep it true.
 	PulledLogs []wire.PulledLog `json:"PulledLogs,omitempty"`
-	// LiveBytes is that of the store. After damage, it shows how much was lost.
-	LiveBytes int64 `json:"LiveBytes,omitempty"`
 }
 
 // storedPosition is the stored form of a record.Position.
@@ -135,7 +133,7 @@ func (e *Engine) SaveProgress() {
 	}
 	e.updatePulledLogs()
 	current := describeProgress(voterRanges, e.node.Peers.List())
-	current.PulledLogs, current.LiveBytes = e.pulledLogs, e.store.GetStats().LiveBytes
+	current.PulledLogs = e.pulledLogs
 	e.storeProgress(current)
 	for _, update := range updates {
 		e.store.Sync(update)

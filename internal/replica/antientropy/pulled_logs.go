@@ -91,10 +91,6 @@ func (e *Engine) prepareDrop(state *rangeState) {
 // recordDamage stores that any change may be missing. It must precede [storage.Store.ClearDamage].
 func (e *Engine) recordDamage() {
 	stored := e.loadProgress()
-	isMostlyLost := 2*e.store.GetStats().LiveBytes < stored.LiveBytes
-	for index := range stored.PulledLogs {
-		pulled := &stored.PulledLogs[index]
-		pulled.HasGaps, pulled.IsMostlyLost = true, pulled.IsMostlyLost || isMostlyLost
-	}
+	markGaps(stored.PulledLogs, ring.Span{Last: ring.SlotCount - 1})
 	e.storeProgress(stored)
 }

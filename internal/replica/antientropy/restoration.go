@@ -16,6 +16,16 @@ func (s *stream) isRestoring() bool {
 	return s.state.Trust == role.TrustWitnessed || s.isRelaying || s.isFromFormerVoter()
 }
 
+// needsRestoringPull reports whether s is part of a merge, and its source refuses other pulls while it is full. Such a source may never
+// finish its own restoring pull. It saves no write without this node, so one restoring pull gives this node all that it has.
+func (s *stream) needsRestoringPull() bool {
+	if !s.state.isMerging() || s.state.isCaughtUp || !s.isRefused {
+		return false
+	}
+	space := s.peer.GetSpace()
+	return space.IsDiskFull || space.IsIndexFull
+}
+
 // isFromFormerVoter reports whether s follows a node outside the voters, for restoring pulls only.
 func (s *stream) isFromFormerVoter() bool {
 	return s.state.IsVoter && !s.state.IsIncoming && !s.state.HasVoter(s.peer.ID)
@@ -41,6 +51,10 @@ func (e *Engine) fenceEarlierProcesses(s *stream) bool {
 // endRestoringPull takes the source's cursors in the other logs, as of a restoring pull that has reached the end.
 func (e *Engine) endRestoringPull(s *stream, sourceCursors []wire.Cursor) {
 	if s.isRelaying = false; s.state.Trust != role.TrustWitnessed {
+		if s.state.isMerging() && s.state.CanVote() {
+			s.isMerged = true
+			e.reportIfCaughtUp(s)
+		}
 		return
 	}
 	e.store.Sync(func() {

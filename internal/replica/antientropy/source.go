@@ -125,7 +125,9 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 	// A cursor never passes an entry that a crash could still remove.
 	reply.Cursor = e.store.GetDurable()
 	if pull.After == (record.Position{}) || e.store.CheckPosition(pull.After) != nil {
-		reply.IsCursorLost = true
+		// If the entries that await a sync exceed the retention, a resync would only get the same cursor again.
+		reply.IsRefused = pull.After == reply.Cursor
+		reply.IsCursorLost = !reply.IsRefused
 		return
 	}
 	reply.IsAtEnd = true

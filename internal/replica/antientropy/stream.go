@@ -75,8 +75,10 @@ type stream struct {
 	isRestored bool
 	// relayedCursors holds the source's cursors in other logs, as of the last such pull.
 	relayedCursors []wire.Cursor
-	// isRelaying makes the next full pull a restoring one, for a neighbor that cannot reach the source.
+	// isRelaying makes the next full pull a restoring one, for a neighbor that cannot reach the source, or for a merge.
 	isRelaying bool
+	// isMerged says that such a pull has ended in a merge. See needsRestoringPull.
+	isMerged bool
 	// unfetched holds the values taken from resync whose fetches a lost connection ended.
 	unfetched []resync.MissingValue
 	// isResyncPaced says that, at the last reply, either end served client writes and the range had a quorum.
@@ -199,6 +201,7 @@ func startBatch[Reply wire.PeerReplyMessage](e *Engine, s *stream, requests []wi
 
 func (e *Engine) sendPull(s *stream) {
 	start, peerHeldEntry := e.node.Clock.TakeTimestamp(), s.peerHeldEntry
+	s.isRelaying = s.isRelaying || s.needsRestoringPull()
 	isRestoring := s.isRestoring()
 	s.isPullDue = false
 	heldRuns := e.config.WritePath.ListHeldRuns(s.state.Range)
@@ -338,6 +341,11 @@ func (e *Engine) handleFullPull(pulledStream *stream) {
 	if state.IsIncoming {
 		e.loop.Defer(e.config.OnRestored)
 	}
+	e.reportIfCaughtUp(pulledStream)
+}
+
+func (e *Engine) reportIfCaughtUp(pulledStream *stream) {
+	state := pulledStream.state
 	if !state.isCaughtUp && state.isFullyPulled(e.node.ID) {
 		resyncCount := state.resyncCount // A resync begun meanwhile may not be durable yet.
 		// After a restart, the stored cursors let a neighbor serve this node before it trusts its own disk.
@@ -355,7 +363,7 @@ func (e *Engine) handleFullPull(pulledStream *stream) {
 func (state *rangeState) isFullyPulled(self ring.NodeID) bool {
 	if incoming, _ := state.FindSwap(); incoming != self && state.IsVoter {
 		return !slices.ContainsFunc(state.streams, func(s *stream) bool {
-			return s.peer.ID != incoming && state.HasVoter(s.peer.ID) && s.fullPull.Time == 0
+			return s.peer.ID != incoming && state.HasVoter(s.peer.ID) && s.fullPull.Time == 0 && !s.isMerged
 		})
 	}
 	return state.countPulledStreams() >= min(len(state.streams), ring.QuorumSize)

@@ -134,7 +134,7 @@ func (f *injector) recoverWithoutPartners(waitingAddress string, partners []stri
 		return
 	}
 	mayLoseWrites := func(recovered wire.RecoveredRange) bool {
-		return !hasDisk(recovered.Source) || !strings.Contains(recovered.Loss, "is unverified")
+		return slices.ContainsFunc(strings.Split(recovered.Source, " and "), f.hasAbsentDisk) || !strings.Contains(recovered.Loss, "is unverified")
 	}
 	f.operator.sendRequest(f.operator.chooseReceiver(), &wire.Command{Action: wire.ActionRecover, IsDryRun: true}, func(message wire.Message) {
 		plan, isReply := message.(*wire.CommandReply)
