@@ -24,14 +24,15 @@ func (c *testCluster) rewriteKeys(prefix string, generations []uint64, value []b
 func (c *testCluster) fillWithOwnData() (generations []uint64) {
 	full := c.nodes[3]
 	full.disk.SetCapacity(2 << 20)
-	for missedCount := 0; missedCount < 40; {
+	for missedCount := 0; missedCount < 160; {
 		generations = append(generations, c.put(1, fmt.Sprint("key/", len(generations)), make([]byte, 2000)))
 		if full.store.IsDiskFull() {
 			missedCount++
 		}
 	}
-	// A cleaning frees about two segments, which would otherwise be room for all missed keys.
-	full.disk.SetCapacity(full.disk.GetUsedBytes() - 200<<10)
+	// A cleaning frees about two segments, which some of the missed keys then take.
+	c.world.RunFor(5 * time.Second)
+	require.True(c.t, full.store.IsDiskFull())
 	return generations
 }
 
