@@ -287,7 +287,8 @@ func TestFullVoterAdoptsDeadlinesAfterARestart(t *testing.T) {
 	c := startDeadlineCluster(t)
 	c.nodes[1].disk.SetCapacity(1)
 	for !c.nodes[1].store.IsDiskFull() {
-		c.appendSaved(fmt.Sprint("fill/", c.world.Now()), 1, make([]byte, 1000), 1, 2, 3)
+		// With few values in a step, the segment is mostly superseded metadata, whose space a start can free.
+		c.appendSaved(fmt.Sprint("fill/", c.world.Now()), 20, make([]byte, 1000), 1, 2, 3)
 		c.world.RunFor(time.Second)
 	}
 	c.restartTwoVotersAfterAMinute()
