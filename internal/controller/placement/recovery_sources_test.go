@@ -155,20 +155,34 @@ func TestMergeEndsAlthoughOneVoterFills(t *testing.T) {
 		"the full voter still serves":                  {nil, true, false, merging},
 		"a learner can take its vote":                  {nil, true, true, merging[1:]},
 	} {
-		current := &Placement{LastRangeEpoch: 1, Ring: &ring.Ring{
-			Nodes: []ring.Node{{ID: 1}, {ID: 2}, {ID: 3}}, Ranges: []ring.Range{{Epoch: 1, Voters: merging, Previous: merging, Learners: []ring.NodeID{3}, Target: []ring.NodeID{1, 2, 3}}},
-		}}
-		d := newDraft(current, &Inputs{Nodes: map[ring.NodeID]Observation{
-			1: {IsReporting: true, Report: wire.NodeReport{IsDiskFull: true, Ranges: []wire.RangeReport{{Epoch: 1}}, DiskWaits: test.waits}},
-			2: {IsReporting: true, Report: wire.NodeReport{Ranges: []wire.RangeReport{{Epoch: 1, IsCaughtUp: test.isPulled}}}},
-			3: {IsReporting: true, Report: wire.NodeReport{Ranges: []wire.RangeReport{{Epoch: 1, IsCaughtUp: test.isLearnerCaughtUp}}}},
-		}})
-		next := &d.Ring.Ranges[0]
-		d.advanceRange(next)
+		next := advanceMerge(t, wire.NodeReport{IsDiskFull: true, Ranges: []wire.RangeReport{{Epoch: 1}}, DiskWaits: test.waits},
+			wire.NodeReport{Ranges: []wire.RangeReport{{Epoch: 1, IsCaughtUp: test.isPulled}}},
+			wire.NodeReport{Ranges: []wire.RangeReport{{Epoch: 1, IsCaughtUp: test.isLearnerCaughtUp}}})
 		require.Equal(t, test.expected, next.Voters, name)
 		require.Contains(t, ListHolders(next), ring.NodeID(1), name)
-		require.NoError(t, CheckTransition(current.Ring, d.Ring), name)
 	}
+}
+
+// advanceMerge returns the next step of a merge of nodes 1 and 2, beside the learner 3. reports has those of the three.
+func advanceMerge(t *testing.T, reports ...wire.NodeReport) *ring.Range {
+	merging, inputs := []ring.NodeID{1, 2}, &Inputs{Nodes: map[ring.NodeID]Observation{}}
+	current := &Placement{LastRangeEpoch: 1, Ring: &ring.Ring{
+		Ranges: []ring.Range{{Epoch: 1, Voters: merging, Previous: merging, Learners: []ring.NodeID{3}, Target: []ring.NodeID{1, 2, 3}}},
+	}}
+	for index, report := range reports {
+		id := ring.NodeID(index + 1)
+		current.Ring.Nodes, inputs.Nodes[id] = append(current.Ring.Nodes, ring.Node{ID: id}), Observation{IsReporting: true, Report: report}
+	}
+	d := newDraft(current, inputs)
+	d.advanceRange(&d.Ring.Ranges[0])
+	require.NoError(t, CheckTransition(current.Ring, d.Ring))
+	return &d.Ring.Ranges[0]
+}
+
+func TestMergeEndsAlthoughBothVotersFill(t *testing.T) {
+	full := wire.NodeReport{IsDiskFull: true, Ranges: []wire.RangeReport{{Epoch: 1}}, DiskWaits: []wire.DiskWait{{Epoch: 1, NeedsSpace: true}}}
+	next := advanceMerge(t, full, full, wire.NodeReport{Ranges: []wire.RangeReport{{Epoch: 1, IsCaughtUp: true}}})
+	knownissue.Expect(t, "the merge waits for space", func(t require.TestingT) { require.Greater(t, next.Epoch, uint64(1), "the merge waits for space") })
 }
 
 func TestRecoveryChecksTheLastOfTwoVoters(t *testing.T) {
@@ -193,6 +207,15 @@ func TestRecoveryNamesAnUnverifiedVoterWhosePartnerItGivesUp(t *testing.T) {
 
 func TestRecoveryBesideALaterDamagedDiskRevivesNoKey(t *testing.T) {
 	sources := recoverFromCopies(t, nil, largeSnapshot, laterDamagedDisk).Ring.Ranges[0].Voters
+	knownissue.Expect(t, "the snapshot's deleted keys are merged", func(t require.TestingT) {
+		require.NotContains(t, sources, ring.NodeID(1), "the snapshot's deleted keys are merged")
+	})
+}
+
+// Node 1 restarted after its snapshot, and the learner got its first cursor only then.
+func TestRecoveryBesideANewLearnerRevivesNoKey(t *testing.T) {
+	learner := testCopy{entries: laterEntries, changeLog: func(pulled *wire.PulledLog) { pulled.LogEpochs = []uint64{2} }}
+	sources := recoverFromCopies(t, []ring.NodeID{2}, largeSnapshot, learner).Ring.Ranges[0].Voters
 	knownissue.Expect(t, "the snapshot's deleted keys are merged", func(t require.TestingT) {
 		require.NotContains(t, sources, ring.NodeID(1), "the snapshot's deleted keys are merged")
 	})
