@@ -13,7 +13,7 @@ a learner that had been down won against a voter with one corrupt byte, and a sn
 
 **Cost.** The older copy revives the keys whose tombstones the other has purged, as the command says. Choosing one copy could lose saved writes instead.
 
-**A full node** could never finish the merge, as the tester of recoveries, a model, showed. The larger copy is then the only source.
+**A full node** could never finish the merge, as the tester of recoveries, a model, showed. The larger copy was then the only source, until [the merge could go one way](bug-recover-omits-full-node.md).
 
 **Later,** [cursors replaced sizes](bug-recover-revives-keys-beside-learner.md) as the first criterion.
 

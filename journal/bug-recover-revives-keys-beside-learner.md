@@ -22,7 +22,7 @@ With the end of its own log, that is a version vector, which the node reports on
 The survey of a recovery without a leader carries all of that, and whether a node is full. It had merged a full learner, which left the range unwritable.
 
 **Failed attempts.** [Choosing by size, and always merging](bug-recover-chooses-node-without-range.md). Marking gaps at the start of every comparison was replaced, since each new epoch starts one.
-Letting a later, damaged copy yield to a full one of twice its size lost 303 writes after large deletes, in a script of the tester of the operator's tools, a model. A node now measures what the damage took.
+Letting a later, damaged copy yield to a full one of twice its size lost 303 writes after large deletes, in a script of the tester of the operator's tools, a model.
 The controller's stored positions show that a snapshot is old, but not that a learner is later.
 
 **Cost.** `replica/progress` has a second entry for each cursor. `NodeUsage` and `InspectReply` have new fields. Copies of an earlier release have no cursors, and merge.
@@ -30,10 +30,8 @@ The controller's stored positions show that a snapshot is old, but not that a le
 **Open.**
 
 - A later, damaged disk still merges with an older copy, which revives deleted keys. A key that it lacks may be deleted or lost, and its slot's floor is the same if another key was purged.
-- Of two learners, or of two copies of which one is full, only the later is a source. Beside a full node, one that damage has cost over half of its bytes yields to a larger one. What only the other has is lost.
-- A node that fills during the merge keeps the range waiting until it has space, as `status` says (`TestMergeEndsAlthoughOneVoterFills`).
-  A merge in one direction was tried: the other voter makes a restoring pull of the full one, and becomes the sole voter. It worked on real processes, but was withdrawn:
-  in a simulated merge, a trusted voter with 1,000 further keys repeated its comparison without end. The cause is unknown.
+  Omitting the older copy would lose every key that the damage took, and an unreadable frame does not say which keys it had. So the merge stays.
+- [What the merge omits](bug-recover-omits-full-node.md).
 
 **Tests.** `TestRecoveryBesideACompleteLearnerRevivesNoKey`, `TestRecoveryKeepsADamagedDiskBesideALargerSnapshot`, `recovery_sources_test.go` and `pulled_logs_test.go`.
-`TestRecoveryBesideALaterDamagedDiskRevivesNoKey` and `TestRecoveryKeepsWhatOnlyAFullNodeHas` are expected to fail.
+`TestRecoveryBesideALaterDamagedDiskRevivesNoKey` is expected to fail.
