@@ -128,3 +128,35 @@ func TestStartPositionsOutlastRestartsAndDamage(t *testing.T) {
 		c.world.RunFor(time.Second)
 	}
 }
+
+func TestGapInTheLogKeepsEarlierCursorsAndLaterTombstones(t *testing.T) {
+	for _, dropsKey := range []bool{false, true} {
+		c, value := startCluster(t, Config{}), []byte("a value to corrupt")
+		deleteAndPurge := func(key string) {
+			require.Equal(t, wire.StatusOK, c.write(1, key, c.put(1, key, testValue), 2, nil))
+			c.waitUntil("node 3 has the tombstone", func() bool { return c.getSaved(3, key).Deleted })
+			c.waitUntil("the purge", func() bool { return !c.getSaved(3, key).Deleted })
+		}
+		deleteAndPurge("earlier")
+		expected := c.nodes[1].store.GetHead().Entry
+		c.appendSaved("key/", 1, value, 3, 1, 2)
+		deleteAndPurge("later")
+		if dropsKey {
+			c.nodes[3].store.Drop("key/0")
+		}
+		c.appendSaved("last/", 1, testValue, 1, 2, 3)
+		c.cutPower(1)
+		c.cutPower(2)
+		disk := c.cutPower(3)
+		c.corruptValues(3, value)
+		c.startNode(3, disk)
+		require.True(t, c.nodes[3].store.IsDamaged())
+		require.True(t, c.getSaved(3, "later").Deleted)
+		stalled := c.waitForStalledPulls(3)
+		pulled := stalled[slices.IndexFunc(stalled, func(pulled wire.PulledLog) bool { return pulled.Node == 1 })]
+		if dropsKey {
+			expected = 0
+		}
+		require.Equal(t, expected, pulled.GetIntactEntry())
+	}
+}

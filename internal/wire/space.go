@@ -51,6 +51,16 @@ type PulledLog struct {
 	LogEpochs []uint64 `json:"LogEpochs,omitempty"`
 	// HasGaps means that the node may have lost some of them since: by damage, or as a learner in an unfinished comparison.
 	HasGaps bool `json:"HasGaps,omitempty"`
+	// IntactEntry, with HasGaps, is an earlier Entry up to which the node has lost nothing, or zero.
+	IntactEntry uint64 `json:"IntactEntry,omitempty"`
+}
+
+// GetIntactEntry returns the entry up to which the node still has every change.
+func (p PulledLog) GetIntactEntry() uint64 {
+	if p.HasGaps {
+		return p.IntactEntry
+	}
+	return p.Entry
 }
 
 // GetSpan returns the slots from First to Last.

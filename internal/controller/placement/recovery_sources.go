@@ -14,8 +14,8 @@ type survivingCopy struct {
 	byteCount float64
 	// heldEntries is a version vector: for each node, the entry of its log up to which the copy has received every change.
 	heldEntries map[ring.NodeID]uint64
-	// logsWithGaps lists the nodes of whose changes the copy may since have lost some.
-	logsWithGaps []ring.NodeID
+	// hasGaps says that the copy may since have lost some of them.
+	hasGaps bool
 	// pulledLogs has the cursors from which heldEntries was computed.
 	pulledLogs []wire.PulledLog
 	// endEpochs lists the log epochs in which the node's own log has had its present end.
@@ -30,9 +30,7 @@ func (d *draft) describeCopy(id ring.NodeID, old *ring.Range, before *ring.Ring)
 	for _, pulled := range report.Usage.PulledLogs {
 		if old.Overlaps(pulled.GetSpan()) && before.IsAdmitted(pulled.Node, pulled.DiskID) {
 			described.pulledLogs = append(described.pulledLogs, pulled)
-			if pulled.HasGaps {
-				described.logsWithGaps = addID(described.logsWithGaps, pulled.Node)
-			}
+			described.hasGaps = described.hasGaps || pulled.HasGaps
 			entries[pulled.Node] = append(entries[pulled.Node], pulled.Entry)
 			if slotCounts[pulled.Node] += old.CountSharedSlots(pulled.GetSpan()); slotCounts[pulled.Node] == old.CountSlots() {
 				described.heldEntries[pulled.Node] = slices.Min(entries[pulled.Node])
@@ -72,9 +70,10 @@ func (c survivingCopy) precedes(other survivingCopy) bool {
 
 // isContainedIn reports whether other has every change in the log of c. A merge could then only revive deleted keys.
 func (c survivingCopy) isContainedIn(other survivingCopy) bool {
-	_, hasEnd := c.heldEntries[c.node]
+	end, hasEnd := c.heldEntries[c.node]
+	mayLackChange := slices.ContainsFunc(other.pulledLogs, func(pulled wire.PulledLog) bool { return pulled.Node == c.node && pulled.GetIntactEntry() < end })
 	_, hasCursor := other.heldEntries[c.node]
-	return hasEnd && hasCursor && !slices.Contains(other.logsWithGaps, c.node) && !c.isAheadOf(other) && !c.mayHaveDivergedFrom(other)
+	return hasEnd && hasCursor && !mayLackChange && !c.isAheadOf(other) && !c.mayHaveDivergedFrom(other)
 }
 
 // mayHaveDivergedFrom reports whether a cursor of other in the log of c was never in a log epoch in which that log has had its end.
@@ -121,7 +120,7 @@ func (d *draft) chooseIncompleteCopies(old *ring.Range, before *ring.Ring) []rin
 		// No learner follows the log of another, so two of them compare by the voters' logs.
 		hasFormerVoter := slices.ContainsFunc(copies, func(other survivingCopy) bool { return !isLearner(other.node) })
 		copies = slices.DeleteFunc(copies, func(other survivingCopy) bool {
-			return isLearner(other.node) && (hasFormerVoter || len(first.logsWithGaps) == 0 && other.precedes(first))
+			return isLearner(other.node) && (hasFormerVoter || !first.hasGaps && other.precedes(first))
 		})
 	}
 	if len(copies) == 0 {

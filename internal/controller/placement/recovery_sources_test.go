@@ -205,6 +205,15 @@ func TestRecoveryNamesAnUnverifiedVoterWhosePartnerItGivesUp(t *testing.T) {
 	require.Contains(t, reply.Recovered[0].Loss, "if it was restored from a copy")
 }
 
+func TestRecoveryOmitsASnapshotThatPrecedesAGapInTheLog(t *testing.T) {
+	for intactEntry, expected := range map[uint64][]ring.NodeID{9: {1, 2}, 10: {2}} {
+		damaged := laterDamagedDisk
+		damaged.changeLog = func(pulled *wire.PulledLog) { pulled.IntactEntry = intactEntry }
+		require.Equal(t, expected, recoverFromCopies(t, nil, largeSnapshot, damaged).Ring.Ranges[0].Voters, "IntactEntry %d", intactEntry)
+	}
+}
+
+// The damage is in the checkpoint, so no cursor is intact.
 func TestRecoveryBesideALaterDamagedDiskRevivesNoKey(t *testing.T) {
 	sources := recoverFromCopies(t, nil, largeSnapshot, laterDamagedDisk).Ring.Ranges[0].Voters
 	knownissue.Expect(t, "the snapshot's deleted keys are merged", func(t require.TestingT) {

@@ -1,6 +1,7 @@
 package antientropy
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -93,7 +94,7 @@ func (e *Engine) recordLogEpoch(source *ring.Node, logEpoch uint64) {
 func (e *Engine) listLogEpochs(pulled wire.PulledLog) (ids []uint64) {
 	for _, followed := range e.logEpochs.Followed {
 		for _, epoch := range followed.Epochs {
-			if followed.DiskID == pulled.DiskID && pulled.Entry >= epoch.MinEntry {
+			if followed.DiskID == pulled.DiskID && cmp.Or(pulled.IntactEntry, pulled.Entry) >= epoch.MinEntry {
 				ids = append(ids, epoch.ID)
 			}
 		}

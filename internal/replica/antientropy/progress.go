@@ -94,10 +94,13 @@ func (p progress) findCursor(span ring.Span, node ring.NodeID) (position record.
 }
 
 func (e *Engine) loadProgress() progress {
-	var stored progress
 	e.savedProgress = e.store.GetMetadata(progressMetadataName)
-	if e.savedProgress != nil {
-		if err := json.Unmarshal(e.savedProgress, &stored); err != nil {
+	return decodeProgress(e.savedProgress)
+}
+
+func decodeProgress(encoded []byte) (stored progress) {
+	if encoded != nil {
+		if err := json.Unmarshal(encoded, &stored); err != nil {
 			panic(fmt.Sprintf("decode metadata %q, which has a valid checksum: %v", progressMetadataName, err))
 		}
 	}

@@ -71,11 +71,11 @@ func trimPulledLogs(pulledLogs []wire.PulledLog, current *ring.Ring, self ring.N
 	return trimmed
 }
 
-// markGaps sets HasGaps in those of pulledLogs that overlap span, and reports whether any has changed.
+// markGaps sets HasGaps, with no IntactEntry, in those of pulledLogs that overlap span, and reports whether any has changed.
 func markGaps(pulledLogs []wire.PulledLog, span ring.Span) (hasChanged bool) {
 	for index := range pulledLogs {
-		if pulled := &pulledLogs[index]; !pulled.HasGaps && span.Overlaps(pulled.GetSpan()) {
-			pulled.HasGaps, hasChanged = true, true
+		if pulled := &pulledLogs[index]; (!pulled.HasGaps || pulled.IntactEntry != 0) && span.Overlaps(pulled.GetSpan()) {
+			pulled.HasGaps, pulled.IntactEntry, hasChanged = true, 0, true
 		}
 	}
 	return hasChanged
@@ -88,9 +88,17 @@ func (e *Engine) prepareDrop(state *rangeState) {
 	}
 }
 
-// recordDamage stores that any change may be missing. It must precede [storage.Store.ClearDamage].
+// recordDamage stores that changes may be missing: those after the cursors that precede a gap in the log, or else any. It must precede [storage.Store.ClearDamage].
 func (e *Engine) recordDamage() {
 	stored := e.loadProgress()
 	markGaps(stored.PulledLogs, ring.Span{Last: ring.SlotCount - 1})
+	for _, earlier := range decodeProgress(e.store.GetMetadataBeforeGap(progressMetadataName)).PulledLogs {
+		for index := range stored.PulledLogs {
+			pulled := &stored.PulledLogs[index]
+			if pulled.DiskID == earlier.DiskID && earlier.First <= pulled.First && pulled.Last <= earlier.Last {
+				pulled.IntactEntry = min(earlier.GetIntactEntry(), pulled.Entry)
+			}
+		}
+	}
 	e.storeProgress(stored)
 }
