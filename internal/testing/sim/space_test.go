@@ -91,7 +91,11 @@ func TestBarriersCompleteAfterABulkLoadFillsTheDisks(t *testing.T) {
 // Another program takes all free space, so the nodes have had no warning that would have limited the open puts.
 func TestBarriersCompleteAfterTwoDisksFillAtOnceUnderABulkLoad(t *testing.T) {
 	t.Parallel()
-	currentCount := countCurrentNodesAfterDisksFill(t, [3]int64{1, 1, 1 << 30}, 60*millisecond, 256, 16_000)
+	currentCount := 3
+	// The outcome of one delay depends on how full the active segments then are.
+	for delay := 60 * millisecond; delay < 76*millisecond; delay += 2 * millisecond {
+		currentCount = min(currentCount, countCurrentNodesAfterDisksFill(t, [3]int64{1, 1, 1 << 30}, delay, 256, 16_000))
+	}
 	knownissue.Expect(t, "barriers wait", func(t require.TestingT) { require.GreaterOrEqual(t, currentCount, 2, "barriers wait for space") })
 }
 
