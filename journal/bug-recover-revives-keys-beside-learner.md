@@ -27,11 +27,16 @@ The controller's stored positions show that a snapshot is old, but not that a le
 
 **Cost.** `replica/progress` has a second entry for each cursor. `NodeUsage` and `InspectReply` have new fields. Copies of an earlier release have no cursors, and merge.
 
+**A gap in the log.** A damaged disk still merged with any older copy, which revived 50 of 50 deleted keys on real processes, wherever the corrupt frame was. Now it revives none.
+A gap loses only later changes, so the node keeps the cursors that it had stored before the gap, and an older copy that those cover is omitted.
+If they do not cover it, the purges that it lacks follow the gap. The replay skips those, so the merge finds the tombstones.
+A missing file, a damaged checkpoint or a learner's drop after the gap voids those cursors.
+
 **Open.**
 
-- A later, damaged disk still merges with an older copy, which revives deleted keys. A key that it lacks may be deleted or lost, and its slot's floor is the same if another key was purged.
-  Omitting the older copy would lose every key that the damage took, and an unreadable frame does not say which keys it had. So the merge stays.
+- After such damage, the disk still merges with an older copy, which revives deleted keys. A key that it lacks may be deleted or lost, and its slot's floor is the same if another key was purged.
+  Omitting the older copy would lose every key that the damage took.
 - [What the merge omits](bug-recover-omits-full-node.md).
 
-**Tests.** `TestRecoveryBesideACompleteLearnerRevivesNoKey`, `TestRecoveryKeepsADamagedDiskBesideALargerSnapshot`, `recovery_sources_test.go` and `pulled_logs_test.go`.
+**Tests.** `TestRecoveryBesideACompleteLearnerRevivesNoKey`, `TestGapInTheLogKeepsEarlierCursorsAndLaterTombstones`, `TestRecoveryKeepsADamagedDiskBesideALargerSnapshot`, `recovery_sources_test.go` and `pulled_logs_test.go`.
 `TestRecoveryBesideALaterDamagedDiskRevivesNoKey` is expected to fail.
