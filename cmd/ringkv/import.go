@@ -81,7 +81,7 @@ func (f *importFlags) runImport(ctx context.Context, run func(backup.Destination
 	return f.cluster.runWithRing(ctx, func(_ context.Context, adminClient *admin.Client, current *ring.Ring) error {
 		return f.cluster.runClient(ctx, func(client *ringkv.Client) error {
 			return run(backup.NewClusterDestination(backup.DestinationConfig{
-				Client: client, Admin: adminClient, Identity: credentials.GetIdentity(), IsForced: f.isForced, IsReleased: f.isReleased,
+				Client: client, Admin: adminClient, Identity: credentials.GetIdentity(), IsForced: f.isForced, IsReleased: f.isReleased, Timeout: f.cluster.timeout,
 			}), current)
 		})
 	})

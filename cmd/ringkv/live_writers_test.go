@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -68,4 +69,29 @@ func TestOpenDuringTheCheckOfANameIsNotFenced(t *testing.T) {
 			require.NoError(t, err, name)
 		}
 	}
+}
+
+func TestNameReturnsToItsStateAfterAnImportIsKilled(t *testing.T) {
+	t.Parallel()
+	c, ctx, path := startCluster(t, 3, ""), t.Context(), filepath.Join(t.TempDir(), "backup")
+	c.writeKeys("zone", 10_000)
+	c.run("export", path).requireSuccess()
+	client := c.connect()
+	waitForEvent := func(isExpected func(ringkv.WriterEvent) bool) (last ringkv.WriterEvent) {
+		ctx, cancel := context.WithTimeout(ctx, 2*waitTimeout)
+		defer cancel()
+		for event, err := range client.WatchWriters(ctx, "zone") {
+			require.NoError(t, err, "last event: %+v", last)
+			if last = event; isExpected(event) {
+				break
+			}
+		}
+		return last
+	}
+	closed := waitForEvent(func(event ringkv.WriterEvent) bool { return event.State == ringkv.WriterClosed })
+	running := c.run("import", "--timeout", "30s", path)
+	waitForEvent(func(event ringkv.WriterEvent) bool { return event.Epoch > closed.Epoch })
+	running.kill()
+	ended := waitForEvent(func(event ringkv.WriterEvent) bool { return event.State != ringkv.WriterAlive })
+	require.Equal(t, ringkv.WriterClosed, ended.State)
 }

@@ -66,10 +66,7 @@ func (f *writeFlags) writeKey(ctx context.Context, key string, write writeFunc) 
 }
 
 func (f *writeFlags) openAndWrite(ctx context.Context, client *ringkv.Client, key string, write writeFunc, options ...ringkv.WriterOption) error {
-	options = append(options, admin.MarkAsTool)
-	if f.takesOwnership && !f.keepsValue {
-		options = append(options, ringkv.WithLease(admin.ToolLease))
-	}
+	options = append(options, admin.MarkAsTool, admin.WithToolLease(f.cluster.timeout, f.takesOwnership && !f.keepsValue))
 	writer, err := client.OpenWriter(ctx, f.writerName, options...)
 	if err != nil {
 		return err

@@ -74,6 +74,9 @@ func (l *leader) openWriter(command wire.Command, done replyFunc) {
 			done(reply)
 			return
 		}
+	} else if command.Guard != nil && command.Guard.IsTool {
+		// Under format version 2, the end of any leased epoch counts as a lapse.
+		change.LeaseMilliseconds = 0
 	}
 	l.propose(entry{Writer: change}, done)
 }

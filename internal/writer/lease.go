@@ -32,8 +32,8 @@ func (w *Writer) scheduleRenewal() {
 	w.cancelRenewal = func(error) { timer.Stop() }
 }
 
-// HasLease reports whether the writer was opened with one.
-func (w *Writer) HasLease() bool { return w.options.Lease > 0 }
+// HasLease reports whether the writer was opened with one that lets it own ephemeral keys.
+func (w *Writer) HasLease() bool { return w.options.Lease > 0 && !w.options.RefusesEphemeralKeys }
 
 func (w *Writer) newRenewalCommand() wire.Command {
 	return wire.Command{Action: wire.ActionRenewLease, Writer: w.identity, Lease: w.options.Lease}

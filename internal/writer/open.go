@@ -174,7 +174,9 @@ func (o *opening) requestEpoch() {
 	o.countRequest()
 	d.sendRequest(id, func(requestID uint64) wire.Message {
 		if request.RequestID = requestID; d.session.GetFormatVersion(id) < wire.FormatVersion3 {
-			o.isUnguarded = true
+			if o.isUnguarded = true; o.options.IsTool {
+				request.Lease = 0 // The end of any leased epoch would count as a lapse.
+			}
 			return &request.OpenWriter
 		}
 		return &request
@@ -203,7 +205,7 @@ func (o *opening) handleEpoch(message wire.Message) {
 		o.writer = newWriter(d, record.Writer{Name: o.request.Name, Epoch: reply.Epoch}, o.options)
 		o.writer.adoptions = reply.Adoptions
 		o.writer.epochRun = o.joinEpochRun(reply.Epoch)
-		if o.writer.HasLease() {
+		if o.options.Lease > 0 {
 			o.writer.scheduleRenewal()
 		}
 		o.fenceDeadline = d.loop.Now() + d.config.FenceTimeout

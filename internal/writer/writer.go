@@ -38,6 +38,8 @@ type Options struct {
 	Adoptions record.Adoptions
 	// Lease, unless zero, is how long the controller keeps the epoch without a renewal.
 	Lease time.Duration
+	// RefusesEphemeralKeys makes the writer treat ephemeral keys as if it had no Lease.
+	RefusesEphemeralKeys bool
 	// IsConditional makes OpenWriter fail with ErrFenced unless the name is at ExpectedEpoch.
 	IsConditional bool
 	ExpectedEpoch uint64

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -77,9 +78,16 @@ func (c *Client) CloseWriters(ctx context.Context, writers []WriterState) error 
 	return group.Wait()
 }
 
-// ToolLease lets a tool take an ephemeral key, which only a writer with a lease may. It is long because
-// a controller of format version 2 reports its lapse, on which takeover loops adopt the keys of the name.
-const ToolLease = 24 * time.Hour
+// minToolLease and maxToolLease bound the lease of WithToolLease.
+const minToolLease, maxToolLease = 10 * time.Second, 10 * time.Minute
+
+// WithToolLease is an option beside MarkAsTool that ends the epoch of a tool that has died, so that its name returns to its earlier state.
+// The lease is the tool's timeout, of which zero is none. Unless takesEphemeralKeys, the writer refuses those keys as one without a lease does.
+func WithToolLease(timeout time.Duration, takesEphemeralKeys bool) WriterOption {
+	return func(options *client.WriterOptions) {
+		options.Lease, options.RefusesEphemeralKeys = min(max(cmp.Or(timeout, maxToolLease), minToolLease), maxToolLease), !takesEphemeralKeys
+	}
+}
 
 // MarkAsTool is a ringkv.WriterOption for a tool that opens an application's name. Its epoch is no successor, so the
 // name's stopped owner can still open it with IfEpoch, and a name whose lease had lapsed is reported so again afterwards.

@@ -40,6 +40,8 @@ type DestinationConfig struct {
 	Admin  *admin.Client
 	// Identity is that of both clients' credential, or zero if they have none.
 	Identity security.Identity
+	// Timeout is that of one page, or zero for none. It sets the lease of the writers.
+	Timeout time.Duration
 	// IsForced fences the live processes that hold an owner's name, takes keys from owners
 	// that the entries do not name, and writes a retired owner's keys as released.
 	IsForced bool
@@ -185,10 +187,7 @@ func (d *clusterDestination) visitEntries(ctx context.Context, entries []Entry, 
 }
 
 func (d *clusterDestination) openWriter(ctx context.Context, name string) (*ringkv.Writer, error) {
-	options := []ringkv.WriterOption{admin.MarkAsTool, ringkv.WithMaxCachedKeys(maxCachedKeys)}
-	if len(d.displacedOwners) > 0 {
-		options = append(options, ringkv.WithLease(admin.ToolLease))
-	}
+	options := []ringkv.WriterOption{admin.MarkAsTool, admin.WithToolLease(d.Timeout, len(d.displacedOwners) > 0), ringkv.WithMaxCachedKeys(maxCachedKeys)}
 	if d.IsForced {
 		return d.Client.OpenWriter(ctx, name, options...)
 	}
