@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -201,16 +202,32 @@ func (c *testCluster) getStatus(flags ...string) wire.ClusterStatus {
 	return decodeJSON[wire.ClusterStatus](c.t, c.run(append([]string{"status", "--json"}, flags...)...).requireSuccess())
 }
 
-// requireConvergence waits for a healthy cluster, and verifies it once.
+// unfinishedVerification matches the output of a verify whose only findings are a timeout or a demotion of a slow node.
+var unfinishedVerification = regexp.MustCompile(`^((slots \d+-\d+: )?(node \S+ is catching up or cannot reach a second voter|` +
+	`node \S+: no reply: context deadline exceeded|the range has 2 voters, expected 3)\n)+NOT VERIFIED: .*\n$`)
+
+// requireConvergence waits for a healthy cluster, and verifies it. The first difference or corruption fails the test.
 func (c *testCluster) requireConvergence() {
 	c.t.Helper()
-	require.True(c.t, c.getStatus("--wait").IsHealthy)
-	c.run("verify").requireSuccess()
+	for deadline := time.Now().Add(waitTimeout); ; {
+		require.True(c.t, c.getStatus("--wait").IsHealthy)
+		verification := c.run("verify")
+		if verification.waitForExit() != exitNegative || !unfinishedVerification.MatchString(verification.stdout.String()) || time.Now().After(deadline) {
+			verification.requireSuccess()
+			return
+		}
+		c.t.Logf("verify is repeated after:\n%s", verification.stdout.String())
+	}
 }
 
 func (c *testCluster) connect() *ringkv.Client {
 	c.t.Helper()
-	client, err := ringkv.Connect(c.t.Context(), ringkv.Config{Addresses: c.addresses, CredentialsFile: c.getCredentials("operator")})
+	return c.connectWithTimeout(ringkv.DefaultTimeout)
+}
+
+func (c *testCluster) connectWithTimeout(timeout time.Duration) *ringkv.Client {
+	c.t.Helper()
+	client, err := ringkv.Connect(c.t.Context(), ringkv.Config{Addresses: c.addresses, CredentialsFile: c.getCredentials("operator"), Timeout: timeout})
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = client.Close() }) // Tests check the writes that they depend on.
 	return client
@@ -223,10 +240,18 @@ func (c *testCluster) openWriter(name string) *ringkv.Writer {
 	return writer
 }
 
+// openSetupWriter is openWriter with a timeout of waitTimeout, for bulk writes whose duration the test does not check.
+func (c *testCluster) openSetupWriter(name string) *ringkv.Writer {
+	c.t.Helper()
+	writer, err := c.connectWithTimeout(waitTimeout).OpenWriter(c.t.Context(), name)
+	require.NoError(c.t, err)
+	return writer
+}
+
 // writeKeys saves keyCount keys under "data/", owned by name, and closes the writer.
 func (c *testCluster) writeKeys(name string, keyCount int) {
 	c.t.Helper()
-	writer := c.openWriter(name)
+	writer := c.openSetupWriter(name)
 	for index := range keyCount {
 		writer.PutAsync("data/"+strconv.Itoa(index), bytes.Repeat([]byte(strconv.Itoa(index)), index%500))
 	}

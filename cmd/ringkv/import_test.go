@@ -174,7 +174,7 @@ func TestImportSparesAToolThatStartsAfterItsCheck(t *testing.T) {
 func TestImportKnowsTheOwnerOfAKeyInAnUnfinishedAdoption(t *testing.T) {
 	t.Parallel()
 	cluster, path := startCluster(t, 3, ""), filepath.Join(t.TempDir(), "backup")
-	ctx, former := t.Context(), cluster.openWriter("zone-1")
+	ctx, former := t.Context(), cluster.openSetupWriter("zone-1")
 	for index := range 20_000 {
 		former.PutAsync("npc/"+strconv.Itoa(index), nil)
 	}
@@ -186,7 +186,7 @@ func TestImportKnowsTheOwnerOfAKeyInAnUnfinishedAdoption(t *testing.T) {
 	former.DeleteAsync("player/gold")
 	require.NoError(t, former.Close())
 
-	adopter := cluster.openWriter("zone-2")
+	adopter := cluster.openSetupWriter("zone-2")
 	for _, err := range adopter.Adopt(ctx, "zone-1", former.Epoch()) {
 		require.NoError(t, err)
 		break

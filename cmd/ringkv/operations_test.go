@@ -141,7 +141,7 @@ func TestRecoverRestartsRangesFromTheLastReplica(t *testing.T) {
 func TestRecoverDeletesAndNamesAKeyWithNoReadableCopy(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 3, "")
-	writer, random := cluster.openWriter("zone"), rand.NewChaCha8([32]byte{})
+	writer, random := cluster.openSetupWriter("zone"), rand.NewChaCha8([32]byte{})
 	// The later values end the first one's segment, so that a start does not read it.
 	values := make([][]byte, 24)
 	for index := range values {

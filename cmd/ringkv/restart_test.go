@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,6 +50,7 @@ func runRestoreBesideStaleNode(t *testing.T, waitsForExclusion bool) {
 	c := startCluster(t, 3, "")
 	restored, witness, stale := c.nodes[0], c.nodes[1], c.nodes[2]
 	c.run("put", "--writer", "owner", "key", "old").requireSuccess()
+	staleStopTime := time.Now()
 	c.stopNodes(stale)
 	restored.sendSignal(syscall.SIGSTOP)
 	outdatedCopy := copyDirectory(t, restored.directory)
@@ -63,6 +65,8 @@ func runRestoreBesideStaleNode(t *testing.T, waitsForExclusion bool) {
 	c.stopNodes(restored, witness)
 	// On a slow machine, the write alone outlasts the delay of an exclusion. The log determines the only valid result.
 	isStaleExcluded := strings.Contains(witness.stderr.String(), exclusionLog)
+	// A demotion takes 3.3 s from the last heartbeat, which is up to 1 s older than the stop.
+	mayBeStaleDemoted := time.Since(staleStopTime) > 2*time.Second
 
 	restored.directory = outdatedCopy
 	c.startNodes(restored, stale)
@@ -90,7 +94,12 @@ func runRestoreBesideStaleNode(t *testing.T, waitsForExclusion bool) {
 		require.Contains(t, plan.stdout.String(), "the original data directory of "+restored.address+" would be given up")
 		result := c.run("recover", "--accept-data-loss").requireSuccess()
 		require.Contains(t, result, "the original data directory of "+restored.address+" was given up")
-		require.NotRegexp(t, "(?m)^(slots|node) ", plan.stdout.String()+result)
+		output := plan.stdout.String() + result
+		if mayBeStaleDemoted {
+			// The witness is then the only intact voter, and the source of the range.
+			output = regexp.MustCompile("(?m)^slots 0-65535: (would restart|restarted) from "+witness.address+": the last writes, .*").ReplaceAllString(output, "")
+		}
+		require.NotRegexp(t, "(?m)^(slots|node) ", output)
 	}
 
 	// The stale node waits too, unless it pulled the copy before that was exposed.

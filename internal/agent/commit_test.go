@@ -183,7 +183,6 @@ func testCachedCommits(t *testing.T, config agent.Config) {
 	cached, isCached := 0, false
 	invalidate := func(key string) { isCached = isCached && key != "{cached}a" }
 	for cached < commitCount {
-		require.NoError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
 		connection.send(strings.Repeat("GET {cached}a\r\nGET {cached}b\r\n", pipelineLength))
 		for range pipelineLength {
 			cached, isCached = connection.readNumber(invalidate), true

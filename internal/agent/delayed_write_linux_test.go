@@ -180,7 +180,7 @@ func TestHalfClosedConnectionsWithDisjointKeysAreNotRefused(t *testing.T) {
 	t.Parallel()
 	const connectionCount, keyCount = 100, 100
 	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
-	address := startAgent(t, agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: testTimeout}, WriterName: "loader", WriteTimeout: testTimeout})
+	address := startAgent(t, agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: 4 * testTimeout}, WriterName: "loader", WriteTimeout: 4 * testTimeout})
 	stopNodes(t, cluster)
 	loaders := make([]*rawConnection, connectionCount)
 	for index := range loaders {
@@ -196,7 +196,6 @@ func TestHalfClosedConnectionsWithDisjointKeysAreNotRefused(t *testing.T) {
 	}
 	startNodes(t, cluster)
 	for _, loader := range loaders {
-		require.NoError(t, loader.SetDeadline(time.Now().Add(testTimeout)))
 		loader.requireLines("*2", "$1", "0", "*0")
 		for range keyCount {
 			loader.requireLines("+OK")

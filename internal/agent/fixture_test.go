@@ -89,8 +89,10 @@ func connectRedis(t *testing.T, options redis.Options) *redis.Client {
 	return client
 }
 
+// openWriter opens name on a client of its own, whose timeout is testTimeout whatever that of config.
 func openWriter(t *testing.T, config ringkv.Config, name string) *ringkv.Writer {
 	t.Helper()
+	config.Timeout = testTimeout
 	client, err := ringkv.Connect(t.Context(), config)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, client.Close()) })
@@ -133,11 +135,20 @@ func connectRaw(t *testing.T, address string) *rawConnection {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
 	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
-	return &rawConnection{TCPConn: socket.(*net.TCPConn), t: t, reader: bufio.NewReader(socket)}
+	return &rawConnection{TCPConn: socket.(*net.TCPConn), t: t, reader: bufio.NewReader(timeoutReader{socket})}
+}
+
+// timeoutReader applies testTimeout to each read, so that a test with many replies may take longer.
+type timeoutReader struct{ socket net.Conn }
+
+func (r timeoutReader) Read(buffer []byte) (int, error) {
+	_ = r.socket.SetReadDeadline(time.Now().Add(testTimeout)) // If the socket is closed, Read fails too.
+	return r.socket.Read(buffer)
 }
 
 func (c *rawConnection) send(text string) {
 	c.t.Helper()
+	require.NoError(c.t, c.SetWriteDeadline(time.Now().Add(testTimeout)))
 	_, err := c.Write([]byte(text))
 	require.NoError(c.t, err)
 }

@@ -42,7 +42,6 @@ func TestHalfClosedConnectionsPastTheKeyLimitAreNotRefused(t *testing.T) {
 	}
 	startNodes(t, cluster)
 	for _, loader := range loaders {
-		require.NoError(t, loader.SetDeadline(time.Now().Add(testTimeout)))
 		loader.requireLines("*2", "$1", "0", "*0")
 		for range keyCount {
 			loader.requireLines("+OK")
@@ -64,6 +63,21 @@ func TestScanOfOwnedKeysFollowsTheWritesOfEarlierHangups(t *testing.T) {
 	current.requireLines("*2", "$1", "0", "*0")
 }
 
+// getClientCount returns the connected_clients of INFO, or -1 after an error.
+func (c *rawConnection) getClientCount() int {
+	c.send("INFO clients\r\nPING\r\n")
+	clientCount := -1
+	for {
+		line, err := c.reader.ReadString('\n')
+		if err != nil || line == "+PONG\r\n" {
+			return clientCount
+		}
+		if text, isCount := strings.CutPrefix(line, "connected_clients:"); isCount {
+			_, _ = fmt.Sscan(text, &clientCount)
+		}
+	}
+}
+
 func TestClosedConnectionsKeepNoClientOutInAnOutage(t *testing.T) {
 	t.Parallel()
 	const maxConnections = 4
@@ -80,6 +94,8 @@ func TestClosedConnectionsKeepNoClientOutInAnOutage(t *testing.T) {
 		if len(waiting) > maxConnections {
 			waiting[0].requireClosed()
 			waiting = waiting[1:]
+			// The agent closes the socket before it releases the slot.
+			require.Eventually(t, func() bool { return timedOut.getClientCount() == len(waiting)+1 }, testTimeout, pollInterval)
 		}
 		timedOut.send(fmt.Sprintf("SET %d 1\r\n", index))
 		require.NoError(t, timedOut.CloseWrite())

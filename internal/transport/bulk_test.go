@@ -42,7 +42,7 @@ func TestSmallMessageOvertakesBulkButNotConversely(t *testing.T) {
 		network.loop.Call(func() {
 			connection.SendBulk(bulk)
 			connection.Send(later)
-			connection.Close()
+			closeWithoutTimeout(connection)
 		})
 		expectMessages(t, server, []wire.Message{earlier, later, bulk})
 		expectCause(t, server, io.EOF)

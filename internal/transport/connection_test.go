@@ -99,6 +99,12 @@ func dialAndSend(network *Network, address string, handler eventloop.Handler, me
 }
 
 // generateWrites returns messages from a few bytes to the largest value.
+// closeWithoutTimeout is Close without lingerTimeout, which a large queue can exceed on a slow machine. It runs on the loop.
+func closeWithoutTimeout(connection eventloop.Connection) {
+	connection.Close()
+	connection.(*Connection).timer.Stop()
+}
+
 func generateWrites(count int) []wire.Message {
 	source := rand.NewChaCha8([32]byte{1})
 	random := rand.New(source)

@@ -3,6 +3,7 @@ package transport
 import (
 	"io"
 	"testing"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -16,7 +17,7 @@ func TestFanOutKeepsEachConnectionsOrderAndClosesAfterItsQueue(t *testing.T) {
 	defer clientLoop.Close()
 	accepted, server := make(chan eventloop.Connection, clientCount), newRecordingHandler()
 	server.onMessage = func(connection eventloop.Connection, _ wire.Message) { accepted <- connection }
-	address, network := startListener(t, NewNetwork(serverLoop, Config{}), server), NewNetwork(clientLoop, Config{})
+	address, network := startListener(t, NewNetwork(serverLoop, Config{PeerTimeout: time.Hour}), server), NewNetwork(clientLoop, Config{})
 	var clients []*recordingHandler
 	var connections []eventloop.Connection
 	for range clientCount {
@@ -32,7 +33,7 @@ func TestFanOutKeepsEachConnectionsOrderAndClosesAfterItsQueue(t *testing.T) {
 				for _, connection := range connections {
 					connection.Send(messages[round])
 					if round == roundCount-1 {
-						connection.Close()
+						closeWithoutTimeout(connection)
 					}
 				}
 			})

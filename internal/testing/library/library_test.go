@@ -8,7 +8,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,7 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/server"
+	"github.com/helmsgate/ringkv/internal/localcluster"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
@@ -157,13 +156,8 @@ func (p *program) finish(t *testing.T) string {
 
 // startCluster runs "ringkv dev", and returns its addresses and the process ID of each node.
 func (f fixture) startCluster(t *testing.T) (addresses string, processIDs []int) {
-	var ports []string
-	for len(ports) == 0 || server.CheckAddressesFree(ports...) != nil {
-		ports = nil
-		for port := 2000 + 10*rand.IntN(480); len(ports) <= 2*nodeCount; port++ {
-			ports = append(ports, "127.0.0.1:"+strconv.Itoa(port))
-		}
-	}
+	ports, err := localcluster.AllocateAddresses(2*nodeCount + 1)
+	require.NoError(t, err)
 	cluster := f.start(t, f.getPath("ringkv"), "dev", "--nodes", strconv.Itoa(nodeCount), "--base-port", strings.TrimPrefix(ports[0], "127.0.0.1:"), "--data-dir", t.TempDir())
 	t.Cleanup(func() { _ = cluster.Wait() })
 	for range nodeCount {
