@@ -114,6 +114,19 @@ func (s *Session) SendBulk(id ring.NodeID, message wire.Message) {
 	}
 }
 
+// SendAfterEarlier makes message follow every message that was sent to node id on its present connection, established
+// or not. It may arrive twice. Without a connection it does nothing.
+func (s *Session) SendAfterEarlier(id ring.NodeID, message wire.Message) {
+	target := s.peers[id]
+	if target == nil || target.connection == nil {
+		return
+	}
+	target.connection.Send(message)
+	if progress := target.connection.GetProgress(); progress.BulkDeliveredBytes < progress.BulkQueuedBytes {
+		target.connection.SendBulk(message)
+	}
+}
+
 // getConnection returns the connection for a message to node id, or nil if it must be dropped.
 func (s *Session) getConnection(id ring.NodeID) eventloop.Connection {
 	target := s.getPeer(id)

@@ -255,9 +255,7 @@ func (w *Writer) Close() {
 	}
 	w.storeClaims()
 	for _, node := range d.session.GetRing().Nodes {
-		if d.session.IsConnected(node.ID) {
-			d.session.Send(node.ID, &wire.CloseWriter{Writer: w.identity})
-		}
+		d.session.SendAfterEarlier(node.ID, &wire.CloseWriter{Writer: w.identity})
 	}
 }
 
