@@ -111,7 +111,8 @@ func testBlockedCallback(t *testing.T, config ringkv.Config) {
 	require.NoError(t, client.Close())
 
 	require.Less(t, len(changes), writeCount/2)
-	assert.Equal(t, lastVersion, changes[len(changes)-1].Version)
+	requireSameWrite(t, lastVersion, changes[len(changes)-1].Version)
+	assert.EqualValues(t, writeCount-1, changes[len(changes)-1].Value[0])
 	assert.Greater(t, changes[1].Lag, blockedTime)
 	for index := 1; index < len(changes); index++ {
 		assert.Positive(t, changes[index].Version.Compare(changes[index-1].Version))

@@ -97,7 +97,17 @@ func TestViewAndReadsReturnValuesOfEverySize(t *testing.T) {
 	require.Less(t, absent[0].Lag, time.Minute)
 	require.Equal(t, ringkv.Item{Key: "other", Lag: ringkv.UnwatchedLag}, absent[1])
 	require.Eventually(t, func() bool { return changeCount.Load() >= int64(len(keys)) }, 30*time.Second, time.Millisecond)
-	require.Zero(t, testing.AllocsPerRun(100, func() { f.view.Get("k/largest"); f.view.Get("k/absent"); f.view.Get("other") }))
+	requireNoAllocations(t, func() { f.view.Get("k/largest"); f.view.Get("k/absent"); f.view.Get("other") })
+}
+
+// requireNoAllocations takes the lowest of 10 measurements, since one that is preempted also counts the allocations of the nodes.
+func requireNoAllocations(t *testing.T, run func()) {
+	t.Helper()
+	allocationCount := testing.AllocsPerRun(100, run)
+	for range 9 {
+		allocationCount = min(allocationCount, testing.AllocsPerRun(100, run))
+	}
+	require.Zero(t, allocationCount)
 }
 
 // Readers race with updates, with the table's growth, and with a restart of every node in turn.

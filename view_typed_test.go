@@ -48,7 +48,7 @@ func TestTypedViewDecodesOnceForEachChange(t *testing.T) {
 		readers.Wait()
 		require.EqualValues(t, points, decodeCount.Load())
 	}
-	require.Zero(t, testing.AllocsPerRun(100, func() { scores.Get("score/alice") }))
+	requireNoAllocations(t, func() { scores.Get("score/alice") })
 
 	putValue("score/bob", "not a number")
 	var errs []error

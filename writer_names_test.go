@@ -21,7 +21,7 @@ func cycleLongNames(t *testing.T, client *ringkv.Client, nameCount int, use func
 	group.SetLimit(32)
 	for range nameCount {
 		group.Go(func() error {
-			opened, err := client.OpenWriter(t.Context(), fmt.Sprint(strings.Repeat("<", 250), lastIndex.Add(1)))
+			opened, err := client.OpenWriter(newSetupContext(t), fmt.Sprint(strings.Repeat("<", 250), lastIndex.Add(1)))
 			if err != nil {
 				return err
 			}
@@ -42,7 +42,7 @@ func TestUnacquiredKeysOutlastLaterAdoptions(t *testing.T) {
 	// A reply lists all adoptions of its adopter, so a single one would make the test quadratic.
 	client, _ := startWriter(t, config, "collector")
 	cycleLongNames(t, client, 800, func(target *ringkv.Writer) error {
-		collector, err := client.OpenWriter(t.Context(), "collector"+strings.TrimLeft(target.Name(), "<"))
+		collector, err := client.OpenWriter(newSetupContext(t), "collector"+strings.TrimLeft(target.Name(), "<"))
 		if err != nil {
 			return err
 		}

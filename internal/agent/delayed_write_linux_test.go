@@ -68,13 +68,14 @@ func TestDelayedPipelineLosesOnlyItsContendedWrite(t *testing.T) {
 	address := startAgent(t, agent.Config{Client: cluster, WriterName: "zone", WriteTimeout: testTimeout})
 	delayed, client := connectRaw(t, address), connectRedis(t, redis.Options{Addr: address})
 	delayed.requireReplyLine("PING", "+PONG")
-	_, err := client.Pipelined(t.Context(), func(pipeline redis.Pipeliner) error {
-		for index := range foreignKeyCount {
-			pipeline.Set(t.Context(), fmt.Sprint("foreign/", index), "new", 0)
+	// One read timeout covers all replies of a pipeline.
+	pipeline := client.Pipeline()
+	for index := range foreignKeyCount {
+		if pipeline.Set(t.Context(), fmt.Sprint("foreign/", index), "new", 0); pipeline.Len() == foreignKeyCount/10 {
+			_, err := pipeline.Exec(t.Context())
+			require.NoError(t, err)
 		}
-		return nil
-	})
-	require.NoError(t, err)
+	}
 	time.Sleep(retransmissionTimeout)
 
 	var commands strings.Builder

@@ -31,9 +31,6 @@ func TestDeniedTakeoverHasNoEffect(t *testing.T) {
 	roots := x509.NewCertPool()
 	require.True(t, roots.AppendCertsFromPEM(rootPEM))
 	full := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{CredentialsDirectory: directory}).GetAddresses(), CredentialsFile: fullPath}
-	reader, err := ringkv.Connect(t.Context(), full)
-	require.NoError(t, err)
-	defer reader.Close()
 
 	for suffix, paths := range map[string][2]string{"agent": {restrictedPath, fullPath}, "client": {fullPath, restrictedPath}} {
 		t.Run("restricted "+suffix, func(t *testing.T) {
@@ -51,6 +48,10 @@ func TestDeniedTakeoverHasNoEffect(t *testing.T) {
 			}
 			requireDenied := func(key string, version ringkv.Version, command ...any) {
 				require.Regexp(t, "^ERR .*permission denied", caller.Do(t.Context(), command...).Err(), command)
+				// Only the first read of a client has every earlier write of other clients.
+				reader, err := ringkv.Connect(t.Context(), full)
+				require.NoError(t, err)
+				defer reader.Close()
 				item, err := reader.Get(t.Context(), key+suffix)
 				require.NoError(t, err)
 				require.Equal(t, version, item.Version)

@@ -211,6 +211,7 @@ func TestCachedWideTransactionRunsBesideALargePrefix(t *testing.T) {
 	connection := connectRaw(t, address)
 	putValue(t, writer, "map/s", "v")
 	connection.requireReplyLine("RKV.WATCH map/", "+OK")
+	waitForValue(t, connectRedis(t, redis.Options{Addr: address}), "map/s", "v")
 	var keys strings.Builder
 	for index := range keyCount {
 		fmt.Fprintf(&keys, "$8\r\nmap/%04d\r\n", index)
