@@ -115,7 +115,7 @@ func TestExportAndImport(t *testing.T) {
 	t.Parallel()
 	source, path := startCluster(t, 4, ""), filepath.Join(t.TempDir(), "backup")
 	source.writeKeys("zone", 3000)
-	market := source.openWriter("market")
+	market := source.openSetupWriter("market")
 	for index := range 5000 {
 		market.PutAsync("{one slot}"+strconv.Itoa(index), []byte{byte(index)})
 	}

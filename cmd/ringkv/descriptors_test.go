@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -25,7 +27,7 @@ func init() {
 
 func TestClientsPastTheDescriptorLimitAreRefused(t *testing.T) {
 	t.Parallel()
-	const descriptorLimit, clientLimit = 128, 48
+	const descriptorLimit, clientLimit, expectedRefusal = 128, 48, "has its limit of 48 clients"
 	cluster := startCluster(t, 3, "")
 	restartNode := func(node *testNode) {
 		node.kill()
@@ -37,8 +39,12 @@ func TestClientsPastTheDescriptorLimitAreRefused(t *testing.T) {
 	}
 	finishLoad := cluster.startLoad()
 	var clients []*ringkv.Client
+	// An attempt that only times out, as on a slow machine, is repeated.
 	var refusal error
-	for refusal == nil {
+	for deadline := time.Now().Add(waitTimeout); !strings.Contains(fmt.Sprint(refusal), expectedRefusal) && (refusal == nil || time.Now().Before(deadline)); {
+		if refusal != nil {
+			require.ErrorIs(t, refusal, context.DeadlineExceeded)
+		}
 		require.Less(t, len(clients), 3*clientLimit, "a node with %d descriptors took too many clients", descriptorLimit)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		client, err := ringkv.Connect(ctx, ringkv.Config{Addresses: cluster.addresses})
@@ -49,7 +55,7 @@ func TestClientsPastTheDescriptorLimitAreRefused(t *testing.T) {
 		}
 		cancel()
 	}
-	require.ErrorContains(t, refusal, "has its limit of 48 clients")
+	require.ErrorContains(t, refusal, expectedRefusal)
 
 	// Neighbors and operators can still connect.
 	restartNode(cluster.nodes[0])

@@ -72,7 +72,10 @@ func runRestoreBesideStaleNode(t *testing.T, waitsForExclusion bool) {
 	c.startNodes(restored, stale)
 	read := c.run("get", "--timeout", "5s", "key")
 	require.Equal(t, exitFailure, read.waitForExit(), "get printed %q", read.stdout.String())
-	require.Contains(t, c.run("status").requireSuccess(), "node "+restored.address+" has restarted, and waits for "+witness.address)
+	// Without a leader, status has only the wait of the node that answers first.
+	waitUntil(t, "status names the wait of the restored node", func() bool {
+		return strings.Contains(c.run("status").requireSuccess(), "node "+restored.address+" has restarted, and waits for "+witness.address)
+	})
 
 	// The witness exposes the copy. It has restarted too, and the original directory may have a write that its own lacks.
 	c.startNode(witness)

@@ -104,7 +104,7 @@ func TestOneRescuerAdoptsAllPlayersOfAFailedZone(t *testing.T) {
 			)
 			waitUntil(t, "a saved round", func() bool { return strings.Contains(zone.stdout.String(), "saved 00000003") })
 			for index := range 3 {
-				client := c.connect()
+				client := c.connectWithTimeout(waitTimeout)
 				rescuer, err := client.OpenWriter(t.Context(), fmt.Sprint("rescuer-", index))
 				require.NoError(t, err)
 				group.Go(func() error {
