@@ -283,7 +283,9 @@ func (l *leader) startDecision() {
 		case change == nil && len(commands) == 0:
 			l.finishDecision(nil, nil, wire.CommandReply{})
 		default:
-			l.propose(entry{Placement: change}, func(result wire.CommandReply) { l.finishDecision(commands, replies, result) })
+			l.propose(entry{Placement: change, Positions: l.collectLearnerPositions(change)}, func(result wire.CommandReply) {
+				l.finishDecision(commands, replies, result)
+			})
 		}
 	})
 }

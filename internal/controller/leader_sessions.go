@@ -319,6 +319,23 @@ func (l *leader) recordPosition(open *session) {
 	}
 }
 
+// collectLearnerPositions returns the positions of the nodes that change, which may be nil, makes voters.
+// They commit with it, since no voter has pulled such a node, and only they expose a rollback to before its copy.
+func (l *leader) collectLearnerPositions(change *placement.Change) map[ring.NodeID]diskPosition {
+	if change == nil {
+		return nil
+	}
+	positions := map[ring.NodeID]diskPosition{}
+	for _, changed := range change.Delta.Ranges {
+		for _, id := range l.getRing().FindRange(changed.First).Learners {
+			if changed.HasVoter(id) {
+				positions[id] = l.getRecord(id).position
+			}
+		}
+	}
+	return positions
+}
+
 // savePositions replicates the positions that changed. The commit also proves that
 // this leader's knowledge was current, so it confirms the disks that wait.
 func (l *leader) savePositions() {

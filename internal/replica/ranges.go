@@ -78,6 +78,9 @@ func (r *Replica) SetRing(current *ring.Ring, self ring.NodeID, diskID uint64) {
 	}
 	node.Ring, node.ID, node.Ranges, r.diskID = current, self, nil, diskID
 	node.Peers.SetRing(current, self)
+	if previous == nil {
+		r.loadLastOwnEpoch()
+	}
 
 	// Announcing every version would flood each of them through the whole cluster. A node
 	// whose ranges are unchanged gets the ring with the reply to its next heartbeat.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,11 +32,32 @@ type verification struct {
 	confirmedAt             time.Duration
 	nextRelay               time.Duration
 	isWaitLogged            bool
+	// lastOwnEpoch is the last range epoch that the disk had stored before it lacked the controller's confirmation.
+	// In a later epoch, the node may have been removed and promoted again, and only the controller has its position from then.
+	lastOwnEpoch uint64
+}
+
+// lastOwnEpochMetadataName holds verification.lastOwnEpoch until the confirmation, since the stored ring changes meanwhile.
+const lastOwnEpochMetadataName = "replica/last-own-epoch"
+
+// loadLastOwnEpoch follows the first ring of the process.
+func (r *Replica) loadLastOwnEpoch() {
+	if stored := r.node.Store.GetMetadata(lastOwnEpochMetadataName); len(stored) == 8 {
+		r.verification.lastOwnEpoch = binary.BigEndian.Uint64(stored)
+		return
+	}
+	for _, current := range r.node.Ring.Ranges {
+		r.verification.lastOwnEpoch = max(r.verification.lastOwnEpoch, current.Epoch)
+	}
+	if !r.verification.isConfirmedByController {
+		r.node.Store.PutMetadata(lastOwnEpochMetadataName, binary.BigEndian.AppendUint64(nil, r.verification.lastOwnEpoch))
+	}
 }
 
 // ConfirmDisk records that the adopted ring is current, and that the controller knows no position that the log lacks.
 func (r *Replica) ConfirmDisk() {
 	r.verification.isConfirmedByController, r.verification.confirmedAt = true, r.node.Loop.Now()
+	r.node.Store.DeleteMetadata(lastOwnEpochMetadataName)
 	r.markActive()
 	r.checkVerification()
 }
@@ -140,7 +162,8 @@ func (r *Replica) isWaitOverridden() bool {
 func (r *Replica) hasEnoughWitnesses(state *role.Range) bool {
 	holders := state.ListHolders()
 	hasAllHolders := !slices.ContainsFunc(holders, func(id ring.NodeID) bool { return !r.node.Peers.FindOrCreate(id).HasConfirmedDisk })
-	return hasAllHolders && (len(holders) >= ring.QuorumSize || r.verification.isConfirmedByController) || r.maySkipAbsentWitnesses()
+	needsController := len(holders) < ring.QuorumSize || state.Epoch > r.verification.lastOwnEpoch
+	return hasAllHolders && (!needsController || r.verification.isConfirmedByController) || r.maySkipAbsentWitnesses()
 }
 
 // isEpochCurrent reports whether no earlier process of this node can have voted in a later epoch than that of state.

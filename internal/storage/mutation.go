@@ -157,6 +157,14 @@ func (s *Store) DropSpan(span ring.Span) {
 	}
 }
 
+// emptyEntryKey names the entries of AdvancePosition. An entry says only that its key may have changed, so any valid key will do.
+const emptyEntryKey = "ringkv/empty-entry"
+
+// AdvancePosition appends an entry that changes nothing. A drop is no entry, so only a later position shows that a log has it.
+func (s *Store) AdvancePosition() {
+	s.logOperation(&wal.Operation{Kind: wal.OperationSaved, Name: emptyEntryKey, Number: s.history.GetHead() + 1})
+}
+
 // RaiseFloor raises the promise that the absent keys of slot inherit.
 func (s *Store) RaiseFloor(slot ring.Slot, floor uint64) {
 	s.keyFloors.addCopiedFloor(slot, floor)
