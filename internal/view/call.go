@@ -1,6 +1,7 @@
 package view
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,6 +18,8 @@ const (
 	// maxOpenCalls limits the requests of plain reads that are in progress.
 	maxOpenCalls = 1 << 16
 )
+
+var errDisconnected = errors.New("disconnected")
 
 // call is one wire.Read, sent to the voters of a range until one answers. It ends
 // with one of its three callbacks, which never run inside startCall.
@@ -142,7 +145,11 @@ func (c *call) restart() {
 func (c *call) handleFailure(failed *attempt, cause error) {
 	delete(c.reader.attempts, failed.requestID)
 	c.attempts = slices.DeleteFunc(c.attempts, func(open *attempt) bool { return open == failed })
-	if c.lastError = cause; c.onlyNode != 0 {
+	// A voter's refusal says more than the lost connection to another, which Session.Explain reports.
+	if c.lastError == nil || !errors.Is(cause, errDisconnected) {
+		c.lastError = cause
+	}
+	if c.onlyNode != 0 {
 		c.fail(cause)
 	} else {
 		c.task.Defer()

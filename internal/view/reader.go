@@ -261,7 +261,7 @@ func (r *Reader) HandleDisconnect(id ring.NodeID) {
 	}
 	for _, open := range listInOrder(r.attempts) {
 		if open.node == id && r.attempts[open.requestID] != nil {
-			open.call.handleFailure(open, fmt.Errorf("node %d disconnected", id))
+			open.call.handleFailure(open, fmt.Errorf("node %d %w", id, errDisconnected))
 		}
 	}
 }

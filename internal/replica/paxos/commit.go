@@ -73,6 +73,8 @@ func (v *Voter) handleCommit(connection eventloop.Connection, request *wire.Writ
 	proposed := wire.Proposal{Proposer: request.Writer, Record: request.Record, Members: request.Members}
 	status, isSaved := v.checkCommit(state, request)
 	switch {
+	case status == wire.StatusPreempted:
+		v.publishFloors(state, request)
 	case status != wire.StatusOK || isSaved:
 	case !v.canAcceptIntents(state, slot, &proposed):
 		if status = wire.StatusPreempted; mayCatchUp {
@@ -107,6 +109,17 @@ func (v *Voter) checkCommit(state *rangeState, request *wire.Write) (status wire
 		}
 	}
 	return status, false
+}
+
+// publishFloors logs a promise for each member of a refused commit that is below its slot's floor here. Phase 1 of such a key may
+// run at another origin, which holds a lower promise. No pull would tell it of the floor, so every repetition would be refused too.
+func (v *Voter) publishFloors(state *rangeState, request *wire.Write) {
+	for member := range request.ListRecords {
+		if held, exists := v.store.Get(member.Key); !exists && member.Version.Generation < held.Promise && state.CanAdmit(member.Key, 0) {
+			v.store.AppendPromise(member.Key, held.Promise+1)
+			v.node.MarkActive()
+		}
+	}
 }
 
 // canAcceptIntents reports whether this node may append every record of proposed. It must have
