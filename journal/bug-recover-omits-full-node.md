@@ -19,6 +19,7 @@ So the only cursor that it could give was already truncated, and each resync sta
 **Cost.** If neither source has space for the other's keys, the range waits, where it lost them before (`TestMergeEndsAlthoughBothVotersFill`). The earlier of the two can revive deleted keys, as in any merge.
 
 **Open.** A learner's cursors do not show what it has fetched in an unfinished comparison (`TestRecoveryKeepsWhatAnEarlierLearnerHasFetchedSince`). Merging every such learner would revive its deleted keys beside one that is current.
-A merge has at most two sources.
+A merge has at most two sources. The loss is not fixed, but the listing of `recover` now names each discarded copy that no source is known to contain
+(`TestRecoveryNamesEachCopyThatItOmits`, and three damaged directories on real processes). Such a copy need not have any further write.
 
 **Tests.** `TestRecoveryKeepsWhatOnlyAFullNodeHas`, `TestMergeEndsAlthoughOneVoterFills` and `internal/replica/merge_test.go`.

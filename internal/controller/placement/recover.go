@@ -208,7 +208,12 @@ func (d *draft) restartRange(current, old *ring.Range, before *ring.Ring, liveNo
 	}
 	loss := "the last writes, if only the lost voters had saved them"
 	if hasIntactSource = len(voters) > 0; !hasIntactSource {
-		voters, loss = d.chooseIncompleteCopies(old, before), "every write that this incomplete or outdated copy lacks; deleted keys may reappear"
+		var omitted []ring.NodeID
+		voters, omitted = d.chooseIncompleteCopies(old, before)
+		loss = "every write that this incomplete or outdated copy lacks; deleted keys may reappear"
+		for _, id := range omitted {
+			loss += "; the copy on " + d.Ring.FindNode(id).Address + " is discarded, although it may have some of those writes"
+		}
 	} else if !slices.ContainsFunc(voters, func(id ring.NodeID) bool { return !d.isDiskUnverified(id, old) }) {
 		loss += "; this data directory is unverified, so if it was restored from a copy, also every write and delete since that copy"
 	}

@@ -102,7 +102,8 @@ func (d *draft) isRolledBack(id ring.NodeID, old *ring.Range, before *ring.Ring)
 
 // chooseIncompleteCopies returns the one or two sources of a range of before that has no intact voter, or none if no node has data.
 // It prefers later copies, and then larger ones. The second is one that the first does not contain, and is a second learner only if no other remains.
-func (d *draft) chooseIncompleteCopies(old *ring.Range, before *ring.Ring) []ring.NodeID {
+// omitted lists the other nodes whose copies no source is known to contain.
+func (d *draft) chooseIncompleteCopies(old *ring.Range, before *ring.Ring) (sources, omitted []ring.NodeID) {
 	hasSameDisk := func(id ring.NodeID) bool { return before.IsAdmitted(id, d.getObservation(id).Report.DiskID) }
 	isLearner := func(id ring.NodeID) bool { return hasSameDisk(id) && slices.Contains(old.Learners, id) }
 	var copies []survivingCopy
@@ -112,10 +113,11 @@ func (d *draft) chooseIncompleteCopies(old *ring.Range, before *ring.Ring) []rin
 		}
 	}
 	if len(copies) == 0 {
-		return nil
+		return nil, nil
 	}
 	first := findBestCopy(copies)
-	copies = slices.DeleteFunc(copies, func(other survivingCopy) bool { return other.node == first.node || other.isContainedIn(first) })
+	copies = dropContainedCopies(copies, first)
+	uncontained := slices.Clone(copies)
 	if isLearner(first.node) {
 		// No learner follows the log of another, so two of them compare by the voters' logs.
 		hasFormerVoter := slices.ContainsFunc(copies, func(other survivingCopy) bool { return !isLearner(other.node) })
@@ -123,10 +125,19 @@ func (d *draft) chooseIncompleteCopies(old *ring.Range, before *ring.Ring) []rin
 			return isLearner(other.node) && (hasFormerVoter || !first.hasGaps && other.precedes(first))
 		})
 	}
-	if len(copies) == 0 {
-		return []ring.NodeID{first.node}
+	if sources = []ring.NodeID{first.node}; len(copies) > 0 {
+		second := findBestCopy(copies)
+		sources, uncontained = addID(sources, second.node), dropContainedCopies(uncontained, second)
 	}
-	return addID([]ring.NodeID{first.node}, findBestCopy(copies).node)
+	for _, other := range uncontained {
+		omitted = append(omitted, other.node)
+	}
+	return sources, omitted
+}
+
+// dropContainedCopies removes source from copies, and those that it contains.
+func dropContainedCopies(copies []survivingCopy, source survivingCopy) []survivingCopy {
+	return slices.DeleteFunc(copies, func(other survivingCopy) bool { return other.node == source.node || other.isContainedIn(source) })
 }
 
 // findBestCopy returns the largest of those copies that precede no other.

@@ -135,6 +135,17 @@ func TestRecoveryKeepsWhatAnEarlierLearnerHasFetchedSince(t *testing.T) {
 	knownissue.Expect(t, "one copy is no source", func(t require.TestingT) { require.Len(t, sources, 2, "one copy is no source") })
 }
 
+func TestRecoveryNamesEachCopyThatItOmits(t *testing.T) {
+	getLoss := func(recovered *Placement) string { return recovered.LastRecovery.Ranges[0].Loss }
+	comparing, later := testCopy{entries: earlierEntries, hasGaps: true}, testCopy{entries: [3]uint64{0, 50, 50}}
+	require.Contains(t, getLoss(recoverFromCopies(t, []ring.NodeID{1, 2}, comparing, later)), "the copy on 1 is discarded")
+	require.NotContains(t, getLoss(recoverFromCopies(t, []ring.NodeID{2}, largeSnapshot, testCopy{entries: laterEntries})), "discarded", "a contained copy")
+	require.NotContains(t, getLoss(recoverFromCopies(t, nil, largeSnapshot, laterDamagedDisk)), "discarded", "a merged copy")
+
+	damaged := map[ring.NodeID]wire.NodeReport{1: {DiskID: 1000, StoredBytes: 9}, 2: {DiskID: 1000, StoredBytes: 7}, 3: {DiskID: 1000, StoredBytes: 8}}
+	require.Contains(t, getLoss(recoverOneRange(t, ring.Range{Voters: []ring.NodeID{1, 2, 3}}, damaged)), "the copy on 2 is discarded")
+}
+
 func TestRecoveryReplacesTheDownTargetBesideAFullSource(t *testing.T) {
 	for _, isFull := range []bool{false, true} {
 		next := recoverOneRange(t, ring.Range{Voters: []ring.NodeID{2, 3}, Learners: []ring.NodeID{1}, Target: []ring.NodeID{1, 2, 3}},
