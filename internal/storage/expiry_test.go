@@ -78,3 +78,30 @@ func TestEphemeralKeyIsDueOnceItsOwnerIsFenced(t *testing.T) {
 	}
 	require.Equal(t, []string{"fenced/true"}, h.listDueKeys())
 }
+
+func TestPassListsEveryTimerWhileTheIndexIsCompacted(t *testing.T) {
+	const keyCount, keptStride = 8000, 7
+	h := startHarness(t, 1, Config{SegmentBytes: 1 << 20, MemoryBytes: 16 << 20})
+	formatLongKey := func(number int) string { return fmt.Sprintf("%01000d", number) }
+	for number := range keyCount {
+		h.saveExpiring(formatLongKey(number), 1, record.Expiry{ID: uint64(number + 1), TTL: time.Hour})
+	}
+	for number := range keyCount {
+		if number%keptStride != 0 {
+			h.store.Purge(formatLongKey(number))
+		}
+	}
+	allSlots, before := ring.Span{Last: ring.SlotCount - 1}, h.store.GetStats().MemoryUse
+	firstPage, end := h.store.ListTimers(allSlots, h.store.GetTimerCount(), 100)
+	h.world.RunFor(time.Second)
+	after := h.store.GetStats().MemoryUse
+	require.Less(t, after.IndexBytes+after.IndexGapBytes, before.IndexBytes+before.IndexGapBytes-3<<20, "no cell was moved")
+	secondPage, _ := h.store.ListTimers(allSlots, end, keyCount)
+	listedKeys := map[string]bool{}
+	for _, timer := range append(firstPage, secondPage...) {
+		require.Equal(t, formatLongKey(int(timer.ExpiryID-1)), timer.Key)
+		require.Less(t, h.store.GetRemainingTTL(timer.Key, record.Expiry{ID: timer.ExpiryID, TTL: time.Hour}), time.Hour, "the cell has another timer")
+		listedKeys[timer.Key] = true
+	}
+	require.Equal(t, keyCount/keptStride+1, len(listedKeys))
+}

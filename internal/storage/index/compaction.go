@@ -29,12 +29,18 @@ func (x *Index) FindCellToMove(maxGapBytes int64) CellID {
 }
 
 // MoveCell gives the key in the cell with id another cell, outside the evacuated chunk. A scan in memory order may then miss the key.
+// Every timer keeps its position.
 func (x *Index) MoveCell(id CellID) {
 	var state State
 	var lookup Lookup
 	x.LoadState(id, &state)
 	key, lastEntry := x.GetKey(id), x.cells.getCell(id).get32(cellLastEntry)
+	hasTimer, timerPosition := x.cells.getCell(id).hasFlag(cellTimed), x.cells.getCell(id).get32(cellOwner)
 	x.RemoveCell(id, &state)
 	x.FindKey(key, &lookup)
 	x.StoreState(&lookup, &state, uint64(lastEntry))
+	if hasTimer && state.Saved.HasTimer() {
+		// The new timer is the last one, which a pass in progress has left behind.
+		x.swapTimers(timerPosition, uint32(x.timers.count-1))
+	}
 }

@@ -80,6 +80,15 @@ func (x *Index) removeTimer(target cell) {
 	}
 }
 
+// swapTimers exchanges the timers at the positions first and second.
+func (x *Index) swapTimers(first, second uint32) {
+	firstTimer, secondTimer := *x.timers.getTimer(first), *x.timers.getTimer(second)
+	x.timers.setTimer(first, &secondTimer)
+	x.timers.setTimer(second, &firstTimer)
+	x.cells.getCell(secondTimer.id).set32(cellOwner, first)
+	x.cells.getCell(firstTimer.id).set32(cellOwner, second)
+}
+
 func (x *Index) loadTimer(source cell, state *State) {
 	found := x.timers.getTimer(source.get32(cellOwner))
 	state.Saved.Expiry, state.Saved.IsEphemeral, state.Deadline = found.expiry, found.isEphemeral, found.deadline
