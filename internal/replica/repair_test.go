@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -167,4 +168,21 @@ func TestLastLiveVoterOfTwoListsItsUnreadableKey(t *testing.T) {
 	c.waitUntil("a sole voter lists the key", func() bool { return len(survivor.ListUnreadableKeys()) == 1 })
 	require.Equal(t, []string{"sole/0"}, survivor.DeleteUnreadableKeys([]string{"sole/0"}))
 	c.waitUntilCaughtUp(4)
+}
+
+func TestFetchOfARepairLimitsItsKeyBytes(t *testing.T) {
+	const keyCount = 500
+	c, value := startCluster(t, Config{}), []byte("a value to corrupt")
+	c.appendSaved(strings.Repeat("k", 1000), keyCount, value, 1, 2, 3)
+	c.corruptValues(1, value)
+	maxKeyCount := 0
+	c.world.OnSend = func(_, _ string, message wire.Message) {
+		if fetch, isFetch := message.(*wire.Fetch); isFetch {
+			maxKeyCount = max(maxKeyCount, len(fetch.Keys))
+		}
+	}
+	require.Equal(t, keyCount, len(c.runScrub(1).CorruptKeys))
+	c.world.RunFor(30 * time.Second)
+	require.Equal(t, 64<<10/1000+1, maxKeyCount)
+	require.Empty(t, c.runScrub(1))
 }

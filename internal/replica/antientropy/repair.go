@@ -13,7 +13,7 @@ import (
 
 const (
 	maxCorruptValues = 4096
-	// The fetches of one interval have up to maxFetchKeyCount keys, and about maxRepairBytes.
+	// The fetches of one interval have up to maxFetchKeyCount keys, about maxFetchKeyBytes of keys, and about maxRepairBytes of values.
 	maxRepairBytes = 4 << 20
 )
 
@@ -53,8 +53,8 @@ func (e *Engine) repairValues() {
 	if queue.keys.Len() == 0 || e.store.IsDiskExhausted() {
 		return
 	}
-	requested, valueBytes := map[*rangeState][]wire.HeldKey{}, 0
-	for count := min(queue.keys.Len(), maxFetchKeyCount); count > 0 && valueBytes < maxRepairBytes; count-- {
+	requested, keyBytes, valueBytes := map[*rangeState][]wire.HeldKey{}, 0, 0
+	for count := min(queue.keys.Len(), maxFetchKeyCount); count > 0 && keyBytes < maxFetchKeyBytes && valueBytes < maxRepairBytes; count-- {
 		key := queue.keys.PopFront()
 		version, isCorrupt := queue.versions[key]
 		state := role.FindSlot(e.ranges, ring.HashKey(key))
@@ -65,6 +65,7 @@ func (e *Engine) repairValues() {
 		}
 		queue.keys.PushBack(key)
 		requested[state] = append(requested[state], wire.HeldKey{Key: key})
+		keyBytes += len(key)
 		valueBytes += int(max(held.Saved.ValueLength, held.GetNewest().ValueLength))
 	}
 	for _, state := range e.ranges {
