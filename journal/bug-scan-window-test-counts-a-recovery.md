@@ -12,3 +12,6 @@ Without the detector, 128 runs with delayed loops or disks all passed.
 
 **Fix.** The test scans adopted keys, and counts those whose owner has changed. It expects the same two exact counts.
 It passed 85 of 85 runs, some with delayed loops, and fails if the window ignores the largest listed value.
+
+That left the listing of a restarted writer's own keys untested, as a tester, a model, showed with a mutant.
+`TestLargestOwnValueLimitsTheScanWindowOfARestartedWriter` checks that window's limit in the simulator, and fails with the mutant.

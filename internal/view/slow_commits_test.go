@@ -216,3 +216,17 @@ func TestSlowViewLeavesItsSourceOnlyOnceNoBytesArrive(t *testing.T) {
 	c.World.RunFor(maxMinTimeout / 2)
 	require.NotEqual(t, id, c.reader.routes[0].source)
 }
+
+func TestBytesCountAsAHeartbeatForOneMonitorInterval(t *testing.T) {
+	c := startSlowClient(t)
+	v := c.startView(goldKey)
+	require.NoError(t, c.watchPrefix(v, "hot/"))
+	c.commitForever("hot/{0}/%d", 3000, 300)
+	c.World.RunFor(5 * time.Second)
+	current := c.reader.routes[0]
+	streaming, now := c.reader.sourcesByID[current.source], c.reader.loop.Now()
+	streaming.deadline, streaming.receivedBytes = now, 0
+	require.True(t, c.reader.isReceiving(current, streaming, now))
+	require.True(t, c.reader.isReceiving(current, streaming, now+monitorInterval-1))
+	require.False(t, c.reader.isReceiving(current, streaming, now+monitorInterval), "no byte has arrived for monitorInterval")
+}
