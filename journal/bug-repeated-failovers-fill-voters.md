@@ -9,6 +9,6 @@ No node passes `MaxSubscriptions` by more than one request: it ends the stream i
 
 **No fix was built.** Admission would need the neighbors' counts, which no message carries. A lower limit only adds a round.
 
-**Also seen.** The first watch of a range counts twice until the node has applied it, so it can be refused up to 16,384 keys early.
+**Also seen.** The first watch of a range [can be refused early](bug-first-watch-counts-twice.md).
 
 **Test.** `TestViewsOfRepeatedFailoversFitInTheOtherVoters` is expected to fail.

@@ -137,3 +137,11 @@ func TestViewsOfRepeatedFailoversFitInTheOtherVoters(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstWatchOfARangeMayUseTheWholeLimit(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{Limits: feed.Limits{MaxSubscriptions: 6400}})
+	c.Repartition(1, 0)
+	c.World.RunFor(100 * time.Millisecond)
+	err := c.watchKeys(c.startView(), listAbsentKeys(2000)...)
+	knownissue.Expect(t, "limit of 3000 watched keys", func(t require.TestingT) { require.NoError(t, err) })
+}

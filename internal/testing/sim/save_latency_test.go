@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
@@ -81,4 +82,30 @@ func TestFailedNodeDelaysNoSaveForLong(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Some of the puts go to the node that is cut off, whatever the seed. Its neighbors still reach it, and so send no hint.
+func TestNodeCutOffFromClientsDelaysNoLargeValue(t *testing.T) {
+	t.Parallel()
+	r := startLatencyRun(t, latencySettings{
+		seed: 1, nodeCount: 6, clientCount: 8, watchedClientCount: 2, keysPerClient: 100, valueBytes: 100, writesPerSecond: 3000,
+	})
+	probe := &saveProbe{name: "large", valueBytes: 70_000}
+	submitPuts := func() {
+		probe.latencies = nil
+		for index := range 64 {
+			probe.submitPut(r, index)
+		}
+		r.advanceTime(time.Second)
+	}
+	for range 5 {
+		submitPuts()
+	}
+	require.Less(t, slices.Max(probe.latencies), 50*millisecond, "simulated time of a put without a fault")
+	r.Partition([]string{r.machines[2].address}, r.addresses)
+	submitPuts()
+	r.finish()
+	knownissue.Expect(t, "waits for the suspicion", func(t require.TestingT) {
+		require.Less(t, slices.Max(probe.latencies), 50*millisecond, "a put waits for the suspicion of its node")
+	})
 }
