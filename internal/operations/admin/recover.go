@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -103,12 +104,8 @@ func (r *recovery) chooseReceiver(ctx context.Context) error {
 	if len(answers.moveWaits) > 0 {
 		return fmt.Errorf("recover %w: %s, or stop it to recover without it", ErrRefused, answers.moveWaits[0])
 	}
-	for _, address := range answers.otherDiskAddresses {
-		// Such a node does not report what its disk still holds, so the recovery would give up what may be the last copy.
-		if version, _ := r.client.formatVersions.Load(address); version.(uint8) < wire.FormatVersion4 {
-			return fmt.Errorf("recover %w: node %s runs an earlier release on a damaged or new data directory; "+
-				"restart it with this release, or stop it to recover without its data", ErrRefused, address)
-		}
+	if err := r.client.checkRecoveryReleases(status, answers); err != nil {
+		return err
 	}
 	r.address, r.command.RunningNodes = address, nil
 	var others, compatible []string
@@ -134,6 +131,37 @@ func (r *recovery) chooseReceiver(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// checkRecoveryReleases refuses a recovery that may have to choose between copies of a range, while a member runs format
+// version 3 or lower. Such a node reports nothing of a damaged disk, and ignores those reports and all cursors if it decides.
+// Any member may decide, as the leader or as the receiver's delegate.
+func (c *Client) checkRecoveryReleases(status *wire.ClusterStatus, answers probeAnswers) error {
+	isIntact := map[string]bool{}
+	var outdated []string
+	for _, member := range status.Nodes {
+		_, isIntact[member.Address] = answers.reports[member.ID]
+		version, isKnown := c.formatVersions.Load(member.Address)
+		if (isIntact[member.Address] || slices.Contains(answers.otherDiskAddresses, member.Address)) && isKnown && version.(uint8) < wire.FormatVersion4 {
+			outdated = append(outdated, member.Address)
+		}
+	}
+	countIntact := func(addresses []string) int {
+		return len(slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return !isIntact[address] }))
+	}
+	needsChoice := len(answers.otherDiskAddresses) > 0 || slices.ContainsFunc(status.Ranges, func(current wire.RangeStatus) bool {
+		voterCount := countIntact(current.Voters)
+		return voterCount == 0 || voterCount < ring.QuorumSize && countIntact(current.Learners) > 0
+	})
+	if !needsChoice || len(outdated) == 0 {
+		return nil
+	}
+	subject := "node " + outdated[0] + " runs"
+	if len(outdated) > 1 {
+		subject = "nodes " + strings.Join(outdated, ", ") + " run"
+	}
+	return fmt.Errorf("recover %w: %s an earlier release, which could discard the last copy of a range; "+
+		"restart each with this release, on its data directory, and run recover again", ErrRefused, subject)
 }
 
 // findNewestStatus returns the status with the newest ring, of those with a leader if there is one, and the first of addresses that has it.

@@ -184,3 +184,46 @@ func TestRecoverIsRefusedBesideAnEarlierReleaseOnAnotherDisk(t *testing.T) {
 	require.NoError(t, recoverBeside(addresses[1]), "the damaged node is upgraded")
 	require.NoError(t, recoverBeside(startFormat3Proxy(t, addresses[2])), "the node of the earlier release is intact")
 }
+
+func TestRecoverIsRefusedIfAnEarlierReleaseMayChooseBetweenCopies(t *testing.T) {
+	var status atomic.Pointer[wire.ClusterStatus]
+	var recoveryCount atomic.Int64
+	newNode := func(id ring.NodeID) *scriptedNode {
+		return &scriptedNode{health: wire.InspectHealthReply{Node: id}, answerCommand: func(command *wire.Command) wire.CommandReply {
+			if command.Action == wire.ActionRecover {
+				recoveryCount.Add(1)
+			}
+			return wire.CommandReply{IsDone: true, Cluster: status.Load()}
+		}}
+	}
+	addresses, _ := startScriptedNodes(t, newNode(1), newNode(2), newNode(3), newNode(0))
+	upgraded, damaged := addresses[0], addresses[3]
+	outdated := []string{startFormat3Proxy(t, addresses[1]), startFormat3Proxy(t, addresses[2])}
+	for name, test := range map[string]struct {
+		members, voters, learners []string
+		isRefused                 bool
+	}{
+		"damaged disk":           {[]string{upgraded, outdated[0], outdated[1], damaged}, []string{upgraded, damaged}, nil, true},
+		"no voter":               {[]string{upgraded, outdated[0], outdated[1]}, []string{"lost"}, []string{upgraded}, true},
+		"one voter, one learner": {[]string{upgraded, outdated[0], outdated[1]}, []string{upgraded, "lost"}, outdated[:1], true},
+		"one voter":              {[]string{upgraded, outdated[0], outdated[1]}, []string{outdated[0], "lost"}, []string{"silent"}, false},
+		"quorum":                 {[]string{upgraded, outdated[0], outdated[1]}, outdated, []string{upgraded}, false},
+		"all upgraded":           {addresses, []string{damaged, "lost"}, []string{upgraded}, false},
+	} {
+		next := &wire.ClusterStatus{Ranges: []wire.RangeStatus{{Voters: test.voters, Learners: test.learners}}}
+		for index, address := range test.members {
+			next.Nodes = append(next.Nodes, wire.NodeStatus{ID: ring.NodeID(index + 1), Address: address})
+		}
+		status.Store(next)
+		recoveryCount.Store(0)
+		client := NewClient(addresses[:1], nil)
+		_, err := client.Recover(t.Context(), false, func(int, string) {})
+		client.Close()
+		if test.isRefused {
+			require.ErrorContains(t, err, "nodes "+outdated[0]+", "+outdated[1]+" run an earlier release", name)
+			require.Zero(t, recoveryCount.Load(), name)
+		} else {
+			require.NoError(t, err, name)
+		}
+	}
+}
