@@ -73,14 +73,14 @@ func (s claimSet) take(hash uint64) claim {
 	return held
 }
 
-func (w *Writer) rememberEvictedKey(key string, held claim) {
+func (w *Writer) rememberEvictedKey(key *keyState) {
 	e := w.evictedKeys
-	if held.isReleased() {
-		e.lost[xxh3.HashString(key)] = held
+	if key.claim.isReleased() && !key.wasOwned {
+		e.lost[xxh3.HashString(key.name)] = key.claim
 		w.limitLostKeys()
 		return
 	}
-	e.owned[xxh3.HashString(key)] = held
+	e.owned[xxh3.HashString(key.name)] = key.claim
 }
 
 // sweepIfDue starts a sweep once the owned keys have doubled.

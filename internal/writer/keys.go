@@ -30,6 +30,9 @@ type keyState struct {
 	// isRefused follows a refusal that has cost a promise, and so may have preempted another writer. Phase 1
 	// then runs only after a read has allowed it. See journal/bug-refused-calls-preempt-writers.md.
 	isRefused bool
+	// wasOwned means that the claim came from evictedKeys.owned or unlisted, and no record was saved since. A claim
+	// of generation 1 with leastForeignGeneration equals that of a release, but must not count toward the limit of lost keys.
+	wasOwned bool
 }
 
 // applySaved follows the save of a record for operation, and reports whether the writer keeps the key.
@@ -37,6 +40,7 @@ func (w *Writer) applySaved(key *keyState, saved *record.Record, operation *Oper
 	invariant.Check((saved.Owner == w.identity) != operation.Kind.clearsOwner(), "the %v of key %q saved the owner %v", operation.Kind, key.name, saved.Owner)
 	invariant.Check(!saved.IsEphemeral || saved.Owner == w.identity && w.HasLease(), "ephemeral key %q was saved without a leased owner", key.name)
 	key.isLive, key.isEphemeral, key.expiryID = !saved.Deleted, saved.IsEphemeral, saved.GetExpiryID()
+	key.wasOwned = false
 	// A rewrite has no Timer: it keeps a deadline that only the voters know.
 	w.claimSaved(key, saved.Header, operation.Timer.TTL)
 	return !operation.Kind.clearsOwner()
@@ -64,7 +68,9 @@ func (w *Writer) addKey(name string) *keyState {
 	// The copy keeps the cache from holding a larger string that contains the key.
 	key := &keyState{name: strings.Clone(name), slot: ring.HashKey(name)}
 	w.keys[key.name] = key
-	key.claim = w.evictedKeys.take(name)
+	set, hash := w.evictedKeys.findSet(name)
+	key.wasOwned = w.evictedKeys.owned[hash].isSet() || w.evictedKeys.unlisted[hash].isSet()
+	key.claim = set.take(hash)
 	w.expandCheck(key)
 	w.sweepIfDue()
 	return key
@@ -73,7 +79,7 @@ func (w *Writer) addKey(name string) *keyState {
 // evictKey forgets all of an idle key except its claim.
 func (w *Writer) evictKey(key *keyState) {
 	if key.claim.isSet() {
-		w.rememberEvictedKey(key.name, key.claim)
+		w.rememberEvictedKey(key)
 	}
 	w.removeKey(key)
 	w.compactCheck(key.name)

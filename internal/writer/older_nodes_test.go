@@ -1,12 +1,14 @@
 package writer_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
@@ -56,4 +58,25 @@ func TestKeyThatAToolDeletedAtOlderNodesIsWritableAfterACleanRestart(t *testing.
 		require.NoError(t, c.run(c.openWriter("zone", writer.Options{IsTool: true}), "delete k").Err)
 	})
 	knownissue.Expect(t, "acquire it first", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestInheritedClaimIsNotEvictedAsThatOfAReleasedKey(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	for _, node := range c.nodes {
+		node.FormatVersion = wire.FormatVersion3
+	}
+	c.startClient("second", writer.Config{})
+	options := writer.Options{MaxCachedKeys: 1}
+	predecessor := c.openWriter("zone", options)
+	require.NoError(t, c.run(predecessor, "put k a").Err)
+	predecessor.Close()
+	w := c.openWriter("zone", options)
+	w.Cancel(&c.submit(w, "put k b").operation, session.ErrUnavailable)
+	for index := range 2 * writer.MinLostKeys {
+		require.NoError(t, c.run(w, fmt.Sprintf("release lost%d a", index)).Err)
+		c.writes = nil
+	}
+	c.takeByForce("k")
+	c.deleteAndPurge("k")
+	requireOnly(t, c.run(w, "put k c").Err, writer.ErrNotOwner)
 }
