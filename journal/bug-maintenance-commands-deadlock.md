@@ -1,4 +1,4 @@
-# Two `maintenance start` commands wait for each other
+# Two `maintenance start` commands wait for each other (partly open)
 
 **Found by** the operator's tester, a model, on real processes.
 
@@ -13,6 +13,26 @@
 **Fix.** A node enters maintenance with `IsQueued`, and keeps its votes. A decision clears the flag once no range needs a stopping neighbor back, and never sets it again. Only then can the command return.
 With only the node's health changed, the exchange of votes within a rack still used the old flag, and placement did not settle in 5 of 60 seeds. Every rule that takes votes now uses `IsStopping`.
 
-**Cost.** While one rack is down, neighbors in the other two racks take turns too. A leader of an earlier release ignores the flag, and applies its stricter rule.
+**Cost.** While one rack is down, neighbors in the other two racks take turns too.
 
 **Test.** `TestWaitingMaintenanceCommandsTakeTurns`. On real processes, one of the two commands now returns.
+
+## Two more deadlocks
+
+**Found by** the tester of mixed clusters, a model, on real processes. Both earlier releases have them.
+
+**How they showed.** Three controller replicas that share no range all left the queue, and each waited for the controller's majority.
+Two nodes waited for a dead node between them, and its replacement or `leave` made them neighbors.
+
+**Fix.** A node also stays queued while the controller's majority needs a stopping replica back, or while both it and a stopping node keep a vote because a node is down.
+
+**Rejected.** Queueing a node again: no replica knows whether a leader has called it safe. Keeping it queued for any missing voter: a rescue copy starts only for a stopping node.
+
+**Cost.** Nodes beside down nodes give up their votes one at a time, also if they are far apart.
+
+**Tests.** `TestMaintenanceCommandsOfControllerReplicasTakeTurns` and `TestMaintenanceCommandsTakeTurnsAfterTheDeadNodeBetweenThemHasLeft`. On real processes, a command now returns in both cases.
+
+## What remains
+
+A leader of an earlier release, or a restart of the controller by `recover`, [empties the queue](bug-two-voters-safe-to-stop.md), and the commands then wait for each other until `maintenance stop` of all but one.
+Such a leader records nothing when it calls a node safe, so no later one can let any of them vote again. `TestMaintenanceCommandsTakeTurnsAfterALeaderOfAnEarlierRelease` is expected to fail.

@@ -120,14 +120,24 @@ func (l *leader) findGroupProblem() string {
 	return fmt.Sprintf("the controller replicas are changing: %d vote, expected %d", len(voters), expectedSize)
 }
 
+// describeQueueBlocker returns what the queued node id waits for.
+func (l *leader) describeQueueBlocker(id ring.NodeID) string {
+	if node := l.getPlacement().FindStoppingNeighbor(id); node != nil {
+		return fmt.Sprintf("a range would have fewer than %d running voters until the maintenance of node %s ends", ring.QuorumSize, node.Address)
+	}
+	if node := l.getPlacement().FindStoppingController(id); node != nil {
+		return fmt.Sprintf("the controller would have no majority until the maintenance of node %s ends", node.Address)
+	}
+	if node := l.getPlacement().FindBlockedPredecessor(id); node != nil {
+		return fmt.Sprintf("a range would have fewer than %d running voters, since a node is down, and node %s stops first: see ringkv status", ring.QuorumSize, node.Address)
+	}
+	return "waiting for the controller's next decision"
+}
+
 // findStopBlocker returns why stopping a node would cost a quorum or a pause, or "".
 func (l *leader) findStopBlocker(id ring.NodeID) string {
 	if l.getPlacement().Members[id].IsQueued {
-		neighbor := "a neighbor"
-		if node := l.getPlacement().FindStoppingNeighbor(id); node != nil {
-			neighbor = "node " + node.Address
-		}
-		return fmt.Sprintf("a range would have fewer than %d running voters until the maintenance of %s ends", ring.QuorumSize, neighbor)
+		return l.describeQueueBlocker(id)
 	}
 	isStaying := func(other ring.NodeID) bool {
 		return other != id && !l.getPlacement().Members[other].IsStopping() && l.isIntact(l.getRecord(other))

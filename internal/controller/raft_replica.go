@@ -13,6 +13,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/ring"
 )
 
 const (
@@ -45,6 +46,8 @@ type raftReplica struct {
 	logBytes                  int
 	// leader is set while this replica leads and has applied an entry of its term.
 	leader *leader
+	// proposedQueuedNodes has the queued members of that leader's last placement.Change, which may not be applied yet.
+	proposedQueuedNodes []ring.NodeID
 
 	timer eventloop.Timer
 	// isTicking says whether timer is the leader's tick or the election timer.
@@ -260,6 +263,7 @@ func (r *raftReplica) handleRaftChange() {
 		}
 	}
 	if isLeader && r.leader == nil && r.appliedTerm == status.GetTerm() {
+		r.proposedQueuedNodes = nil
 		r.leader = newLeader(r)
 	}
 	r.scheduleReady()
@@ -393,6 +397,10 @@ func (r *raftReplica) applyMembershipChange(data []byte) error {
 
 func (r *raftReplica) proposeEntry(change *entry) error {
 	defer r.scheduleReady()
+	if change.Placement != nil {
+		r.proposedQueuedNodes = placement.ListQueuedNodes(change.Placement.Members)
+	}
+	change.QueuedNodes = append(placement.ListQueuedNodes(r.state.Placement.Members), r.proposedQueuedNodes...)
 	return r.node.Propose(encodeJSON(change))
 }
 

@@ -63,6 +63,9 @@ type entry struct {
 	UnusedAdoptions []storedWriter `json:"UnusedAdoptions,omitempty"`
 	// Capacities has those that have changed.
 	Capacities map[ring.NodeID]placement.Capacity `json:"Capacities,omitempty"`
+	// QueuedNodes includes every node that is queued for the proposer. Any other leaves the queue, since the proposer may call
+	// it safe to stop. A leader of an earlier release has no queue, and one that has restored a snapshot of such a release lacks it.
+	QueuedNodes []ring.NodeID `json:"QueuedNodes,omitempty"`
 }
 
 // listWriterNames returns the names whose entries e may alter.
@@ -120,6 +123,9 @@ func (s *state) applyEntry(change *entry) (wire.CommandReply, error) {
 			delete(s.Outages, id)
 			delete(s.Capacities, id)
 		}
+	}
+	if s.Placement != nil {
+		s.Placement = s.Placement.RestrictQueue(change.QueuedNodes)
 	}
 	for id, position := range change.Positions {
 		if s.Placement.Ring.FindNode(id) != nil {

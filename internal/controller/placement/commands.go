@@ -61,7 +61,8 @@ func (d *draft) applyNodeCommand(command *wire.Command) wire.CommandReply {
 // gave up their votes together would each wait for the other to serve that range.
 func (d *draft) startQueuedMaintenance() {
 	for _, node := range d.Ring.Nodes {
-		if d.Members[node.ID].IsQueued && d.FindStoppingNeighbor(node.ID) == nil {
+		if d.Members[node.ID].IsQueued && d.FindStoppingNeighbor(node.ID) == nil &&
+			d.FindStoppingController(node.ID) == nil && d.FindBlockedPredecessor(node.ID) == nil {
 			d.updateMember(node.ID, func(flags *Member) { flags.IsQueued = false })
 		}
 	}
@@ -78,6 +79,40 @@ func (p *Placement) FindStoppingNeighbor(id ring.NodeID) *ring.Node {
 		}
 	}
 	return nil
+}
+
+// FindStoppingController returns a node in maintenance that the controller's majority needs back before node id can stop, or nil.
+func (p *Placement) FindStoppingController(id ring.NodeID) *ring.Node {
+	voters := p.Ring.Controllers
+	stopping := FilterIDs(voters, func(other ring.NodeID) bool { return other != id && p.Members[other].IsStopping() })
+	if len(stopping) == 0 || !slices.Contains(voters, id) || len(voters)-len(stopping)-1 > len(voters)/2 {
+		return nil
+	}
+	return p.Ring.FindNode(stopping[0])
+}
+
+// FindBlockedPredecessor returns a stopping node that keeps a vote because a node is down, if node id would do so too, or nil.
+// The replacement of the down nodes may make the two neighbors.
+func (p *Placement) FindBlockedPredecessor(id ring.NodeID) *ring.Node {
+	isDown := func(other ring.NodeID) bool { return p.Members[other].IsDown }
+	var predecessor *ring.Node
+	isBlocked := false
+	for _, current := range p.Ring.Ranges {
+		if !slices.ContainsFunc(current.Target, isDown) {
+			continue
+		}
+		if running := FilterIDs(current.Voters, func(voter ring.NodeID) bool { return !isDown(voter) }); len(running) <= ring.QuorumSize {
+			for _, voter := range running {
+				if isBlocked = isBlocked || voter == id; voter != id && p.Members[voter].IsStopping() {
+					predecessor = p.Ring.FindNode(voter)
+				}
+			}
+		}
+	}
+	if !isBlocked {
+		return nil
+	}
+	return predecessor
 }
 
 // applyLeave takes node out of the plan if the others have the capacity. Dead nodes may fit only if they

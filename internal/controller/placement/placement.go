@@ -129,6 +129,33 @@ func (m Member) MayBeRunning() bool { return !m.IsDown || m.IsImpaired }
 // IsStopping reports whether the node is in maintenance, and gives up its votes.
 func (m Member) IsStopping() bool { return m.IsInMaintenance && !m.IsQueued }
 
+// ListQueuedNodes returns the sorted IDs of the members with IsQueued.
+func ListQueuedNodes(members map[ring.NodeID]Member) (ids []ring.NodeID) {
+	for id, flags := range members {
+		if flags.IsQueued {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// RestrictQueue returns a placement in which no node outside ids is queued. That is p if nothing changes.
+func (p *Placement) RestrictQueue(ids []ring.NodeID) *Placement {
+	removed := FilterIDs(ListQueuedNodes(p.Members), func(id ring.NodeID) bool { return !slices.Contains(ids, id) })
+	if len(removed) == 0 {
+		return p
+	}
+	next := *p
+	next.Members = maps.Clone(p.Members)
+	for _, id := range removed {
+		flags := next.Members[id]
+		flags.IsQueued = false
+		next.Members[id] = flags
+	}
+	return &next
+}
+
 // isPlanned reports whether the node is to have an arc.
 func (m Member) isPlanned() bool { return !m.IsLeaving && !m.IsReplaced }
 
@@ -171,15 +198,14 @@ func (p *Placement) restartGroup(newest *ring.Ring, first ring.NodeID) *Placemen
 	return &next
 }
 
-// deriveMembers returns the flags that the node states of current imply.
+// deriveMembers returns the flags that the node states of current imply. No node is queued, since the lost group may have called it safe to stop.
 func deriveMembers(current *ring.Ring, older map[ring.NodeID]Member) map[ring.NodeID]Member {
 	members := map[ring.NodeID]Member{}
 	for _, node := range current.Nodes {
 		members[node.ID] = Member{
 			IsDown:    !node.State.IsRunning(),
 			IsLeaving: node.State == ring.NodeLeaving, IsReplaced: node.State == ring.NodeReplaced,
-			IsInMaintenance: node.State == ring.NodeMaintenance, IsQueued: node.State == ring.NodeMaintenance && older[node.ID].IsQueued,
-			PreviousArc: older[node.ID].PreviousArc,
+			IsInMaintenance: node.State == ring.NodeMaintenance, PreviousArc: older[node.ID].PreviousArc,
 		}
 	}
 	return members
