@@ -6,7 +6,7 @@ One failure was a [bug of the product](bug-closed-writer-stays-connected.md). Th
 | test | it assumed that | it now |
 |---|---|---|
 | Callers of `requireConvergence` | A healthy node completes a barrier within 1 s | Repeats a `verify` whose only findings are timeouts or demotions. A difference still fails at once |
-| `TestRestoredDirectoryFormsNoQuorumWithAStaleNode` | The stale node is not demoted before the others stop | Accepts a restart of the range from the witness, if a demotion was possible |
+| `TestRestoredDirectoryFormsNoQuorumWithAStaleNode` | The stale node is not demoted before the others stop, and the first node answers `status` | Accepts a restart of the range from the witness if a demotion was possible, and repeats `status` |
 | `TestSmallMessageOvertakesBulkButNotConversely`, `TestFanOutKeepsEachConnectionsOrderAndClosesAfterItsQueue` | A closed connection sends its queue within 5 s | Stops that timer |
 | Tests of the agent with a raw connection | All replies of a connection arrive within 30 s | Has that timeout for each read |
 | `TestDelayedPipelineLosesOnlyItsContendedWrite` | 20,000 writes take under 30 s | Sends them in ten pipelines |
@@ -15,6 +15,8 @@ One failure was a [bug of the product](bug-closed-writer-stays-connected.md). Th
 | `TestDeniedTakeoverHasNoEffect`, `TestCachedWideTransactionRunsBesideALargePrefix` | A read has another client's last write | Reads with a new client, or waits for the value |
 | `TestWriter/values_round_trip`, `TestCallbacks/blocked` | No recovery raises the version of a large value | Accepts a higher generation with the same value |
 | Checks of a view's allocations | No node allocates during the measurement | Takes the lowest of ten |
-| `TestLibrary` | Parallel subtests draw different ports | Reserves them |
+| `TestClientsPastTheDescriptorLimitAreRefused` | An open takes under 2 s | Repeats one that only times out |
+| `TestPausedQuorumRefusesWritesAndViewsReportLag` | Its nodes get the CPU beside 31 other clusters | Runs alone, with the same limit |
+| `TestLibrary` | Parallel subtests draw different ports, a view lags by under 0.5 s, and a close is fenced within 1 s | Reserves the ports, has phases of 2 s, and waits for the fence |
 
 `TestCommandsWaitForRunningWritersAfterAFullRestart` failed because the nodes started seconds apart, and `writer list` waited only if most had just restarted. It now waits if any has.

@@ -23,8 +23,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 )
 
+// It is not parallel, since the lag of 1 s is promised only if the nodes get the CPU.
 func TestPausedQuorumRefusesWritesAndViewsReportLag(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t, 3, "")
 	writer := cluster.openWriter("zone")
 	_, err := writer.Put(t.Context(), "key", []byte("saved"))

@@ -300,12 +300,12 @@ func (f fixture) testZones(t *testing.T, command ...string) {
 	addresses, processIDs := f.startCluster(t)
 	// This is the command of the README.
 	f.run(t, f.getPath("ringkv"), "put", "--cluster", addresses, "--writer", "zone-1", "player/42", `{"hp":100}`)
-	zones := f.start(t, append(command, addresses, "10")...)
+	zones := f.start(t, append(command, addresses, "40")...)
 	zones.waitForLine(t, "kill a storage node")
 	require.NoError(t, syscall.Kill(processIDs[0], syscall.SIGKILL))
 	output := zones.finish(t)
-	require.Contains(t, output, "released at step 10, acquired at step 10")
-	// The last reports show changes that were written after the kill.
+	require.Contains(t, output, "released at step 40, acquired at step 40")
+	// The last reports show changes that were written after the kill. A phase has 2 s, since a view may lag by 1 s.
 	require.Regexp(t, `zone-3 restarts\n  zone-1: 19 players, [1-9]\d+ market.*\n  zone-2: 21 players, [1-9]\d+ market.*\n  zone-3: 20 players.*\n\nevery write was saved`, output)
 }
 

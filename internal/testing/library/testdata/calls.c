@@ -199,13 +199,16 @@ static void test_longest_ttl(void) {
     ringkv_free_future(future);
 }
 
-/* Returns the next event of watch, which must be the only one. */
+/* Returns the next event of watch, which must be the only one. It skips an end that precedes its fence. */
 static ringkv_writer_event wait_for_event(ringkv_writer_watch *watch) {
-    size_t count;
-    CHECK(ringkv_poll_writers(watch, &future) == RINGKV_OK && ringkv_wait(future, -1) == RINGKV_OK);
-    const ringkv_writer_event event = *ringkv_get_writer_events(future, &count);
-    CHECK(count == 1 && is_equal(event.name, "leased"));
-    ringkv_free_future(future);
+    ringkv_writer_event event;
+    do {
+        size_t count;
+        CHECK(ringkv_poll_writers(watch, &future) == RINGKV_OK && ringkv_wait(future, -1) == RINGKV_OK);
+        event = *ringkv_get_writer_events(future, &count);
+        CHECK(count == 1 && is_equal(event.name, "leased"));
+        ringkv_free_future(future);
+    } while (event.is_alive && event.state != RINGKV_WRITER_ALIVE);
     return event;
 }
 
