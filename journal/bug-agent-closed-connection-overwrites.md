@@ -1,4 +1,4 @@
-# A write of a closed connection overwrote a later one
+# A write of a closed connection overwrote a later one (partly open)
 
 **Found by** the connectors' tester and the tester of known issues, both models.
 

@@ -1,4 +1,4 @@
-# A busy owner starved a forced acquisition
+# A busy owner starved a forced acquisition (partly open)
 
 **Found by** the history tester, a model, on real processes with no fault. `544aa63` has it too.
 

@@ -1,4 +1,4 @@
-# A change of source blocked uncached reads for seconds
+# A change of source blocked uncached reads for seconds (partly open)
 
 **Found by** the clients' tester, a model. It was a regression from the [fix for large loads](bug-load-stalls-loaded-keys.md).
 

@@ -1,4 +1,4 @@
-# Open: one corrupt file stops its ranges after a full stop
+# One corrupt file stops its ranges after a full stop (open)
 
 **Found by** the tester of restarts, a model, on real processes.
 

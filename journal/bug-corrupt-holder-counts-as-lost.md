@@ -12,7 +12,7 @@ The cluster became healthy by itself, with 50 of 50 writes lost. The same happen
 **Rejected on paper.** Pulling what the damaged store can read. It may include purged keys, and may lack the very write, so the pull would prove nothing.
 
 **Cost.** If nodes restart together and one finds its directory corrupt or outdated, its ranges wait for the operator, also after a clean stop. A node that restarts alone is not affected.
-A corrupt checkpoint already had that effect, as the same tester found. `TestRangesResumeAfterAFullStopThatCorruptsOneDirectory` is the expected failure.
+A corrupt checkpoint already had that effect, as the same tester found. That is [an open bug](bug-corrupt-directory-stops-restarted-cluster.md).
 The writes on a corrupt directory are still not fetched, so the override loses them if another disk was rolled back.
 
 Two directed tests, and `TestRestoredDirectoryFormsNoQuorumWithAStaleNode`, had a rollback of A and a restart of the other holder resolve by themselves. That holder cannot tell this from the second case above, so they now follow the advice of `status`.

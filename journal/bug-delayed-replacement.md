@@ -1,4 +1,4 @@
-# Ranges kept two voters long after `--replace-after`
+# Ranges kept two voters long after `--replace-after` (partly open)
 
 **Found by** the controller's author, a model. A developer, also a model, repeated both cases on real processes.
 

@@ -1,4 +1,4 @@
-# A saved commit of deletes ended with an unknown outcome
+# A saved commit of deletes ended with an unknown outcome (partly open)
 
 **Found by** the tester of histories, a model, on real processes.
 

@@ -1,4 +1,4 @@
-# Open: the first of two dead nodes does not repair a cluster of three
+# The first of two dead nodes does not repair a cluster of three (open)
 
 **Found by** the tester of restarts, a model, on real processes.
 

@@ -1,4 +1,4 @@
-# One stalled disk left the controller without a leader
+# One stalled disk left the controller without a leader (partly open)
 
 **Found by** simulator seed 379, in a run of the developer of the writer's fixes, a model. `544aa63` has no exclusions.
 

@@ -1,4 +1,4 @@
-# A writer kept every key with a TTL
+# A writer kept every key with a TTL (partly open)
 
 **Found by** the clients tester, a model.
 

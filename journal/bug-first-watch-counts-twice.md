@@ -2,7 +2,7 @@
 
 **Found by** a developer, a model, in the model cluster. It was not staged on real processes.
 
-**How it shows.** A new view watches 2,000 keys at an empty node that takes 3,000, and gets `ErrFull`.
+**How it shows.** A new view watches 2,000 keys at an empty node that takes 3,000, and gets `ErrViewFull`.
 
 **Cause.** A new stream sends its keys in `SubscribeKeys`, and again in `WatchKeys`. The node counts the keys of each request that it has not applied yet, so these count twice. The error is up to 16,384 keys.
 

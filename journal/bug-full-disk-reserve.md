@@ -1,4 +1,4 @@
-# A full disk's reserve can run out
+# A full disk's reserve can run out (partly open)
 
 **Found by** the simulator. Both cases are still open in part.
 

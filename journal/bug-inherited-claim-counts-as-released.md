@@ -11,6 +11,6 @@
 **Cost.** One flag for each cached key, in existing padding.
 
 **What remains.** The claim refuses from generation 2 until its key is written again, also after the upgrade and later restarts, since the sale may have preceded those.
-So `SET` of a key that `ringkv delete` removed under the agent's name gets `NOTOWNER`, which the tester showed on real processes. The README lists it.
+So `SET` of a key that `ringkv delete` removed under the agent's name gets `NOTOWNER`, which the tester showed on real processes. That is [a known issue](bug-older-nodes-sell-without-a-gap.md).
 
 **Test.** `TestInheritedClaimIsNotEvictedAsThatOfAReleasedKey`.

@@ -1,4 +1,4 @@
-# Work on millions of keys stalled a client, and fenced its leased writers
+# Work on millions of keys stalled a client, and fenced its leased writers (partly open)
 
 **Found by** the tester of clients, a model, on real processes. The developer who fixed it found the cases of `Watch`, of a repeated `WatchPrefix` and of `Changes`.
 

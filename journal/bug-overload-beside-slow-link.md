@@ -1,4 +1,4 @@
-# An overload saved under 75% of capacity beside a slow link
+# An overload saved under 75% of capacity beside a slow link (partly open)
 
 **Found by** the review of tests, a model, with the overload seeds 1007 and 1109. All figures here are simulated; it was not run on real processes.
 

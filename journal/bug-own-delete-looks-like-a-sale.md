@@ -1,4 +1,4 @@
-# A writer took its own delete for a sale
+# A writer took its own delete for a sale (partly open)
 
 **Found by** the tester of histories, a model. It came with the [fix for undecided deletes](bug-undecided-delete.md).
 

@@ -1,4 +1,4 @@
-# An exclusion that no partner accepted stopped the controller
+# An exclusion that no partner accepted stopped the controller (partly open)
 
 **Found by** the tester of exclusions, a model, on real processes. All three cases came with [the previous fix](bug-running-partner-hides-rollback.md). None lost data.
 

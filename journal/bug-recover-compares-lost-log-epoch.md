@@ -1,4 +1,4 @@
-# `recover` compares a cursor with a log that has diverged
+# `recover` compares a cursor with a log that has diverged (partly open)
 
 **Found by** the tester of recoveries, a model, on real processes. [The comparison of copies](bug-recover-revives-keys-beside-learner.md) caused it.
 

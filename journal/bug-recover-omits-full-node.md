@@ -1,4 +1,4 @@
-# `recover` omitted a full node, or a second learner
+# `recover` omitted a full node, or a second learner (partly open)
 
 **Found by** the tester of recoveries, a model, and by a developer's review of [the choice of sources](bug-recover-revives-keys-beside-learner.md).
 

@@ -1,4 +1,4 @@
-# `recover` could not tell which copy was later
+# `recover` could not tell which copy was later (partly open)
 
 **Found by** the testers of disks and of recoveries, both models, on real processes.
 

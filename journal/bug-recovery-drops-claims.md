@@ -1,4 +1,4 @@
-# A sold key was created again after a recovery
+# A sold key was created again after a recovery (partly open)
 
 **Found by** the simulator, with seed 5041867 at `be945fd`.
 

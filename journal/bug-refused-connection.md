@@ -1,4 +1,4 @@
-# A refused connection counted as a stopped replica
+# A refused connection counted as a stopped replica (partly open)
 
 **Found by** the tester of known losses, a model.
 

@@ -1,4 +1,4 @@
-# The only writer's release of an expired key was dropped
+# The only writer's release of an expired key was dropped (partly open)
 
 **Found by** the clients' tester, a model, from a lead of the tester of histories.
 

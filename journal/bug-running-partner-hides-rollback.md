@@ -1,4 +1,4 @@
-# A partner that kept running attested to a restored disk
+# A partner that kept running attested to a restored disk (partly open)
 
 **Found by** the tester of attestations, a model, on real processes. `544aa63` has no exclusions, and passes this case.
 

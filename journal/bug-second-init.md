@@ -1,4 +1,4 @@
-# `init` formed a second cluster on unmounted volumes
+# `init` formed a second cluster on unmounted volumes (partly open)
 
 **Found by** the known-losses tester, a model, on real processes.
 

@@ -1,4 +1,4 @@
-# Open: after a full stop, a cluster of 3 or 4 waits for a dead node
+# After a full stop, a cluster of 3 or 4 waits for a dead node (open)
 
 **Found by** the replication tester, a model. The manual had it as an exception.
 

@@ -1,4 +1,4 @@
-# Small incomplete writes took five times the memory that they were charged
+# Small incomplete writes took five times the memory that they were charged (partly open)
 
 **Found by** the agent's developer, a model.
 

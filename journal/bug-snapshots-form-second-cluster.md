@@ -1,4 +1,4 @@
-# Snapshots on other addresses formed a second cluster
+# Snapshots on other addresses formed a second cluster (partly open)
 
 **Found by** the author of [an earlier fix](bug-copy-starts-with-original.md), a model, and with Btrfs by the tester of moves, a model.
 

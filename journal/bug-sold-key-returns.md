@@ -1,4 +1,4 @@
-# A former owner created a sold key again
+# A former owner created a sold key again (partly open)
 
 Found by the writer tester, the clients tester and the tester of known wrong answers, all models.
 

@@ -1,4 +1,4 @@
-# A link that stalled only established connections was not detected
+# A link that stalled only established connections was not detected (partly open)
 
 **Found by** the author of the probes, a model. A developer, also a model, repeated it on eight real processes under load.
 

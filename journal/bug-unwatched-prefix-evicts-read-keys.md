@@ -1,4 +1,4 @@
-# An unwatched prefix evicted read keys, or stayed subscribed
+# An unwatched prefix evicted read keys, or stayed subscribed (partly open)
 
 **Found by** the testers of views and of the agent, both models, on real processes. These were regressions of `445e235`.
 

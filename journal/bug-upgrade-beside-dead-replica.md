@@ -1,4 +1,4 @@
-# Open: an upgrade beside a dead controller replica stops all writes
+# An upgrade beside a dead controller replica stops all writes (open)
 
 **Found by** the tester of exclusions, a model, on real processes.
 

@@ -1,4 +1,4 @@
-# Open: the witness of an undetected rollback costs the controller its leader
+# The witness of an undetected rollback costs the controller its leader (open)
 
 **Found by** the tester of known losses, a model, on real processes.
 
