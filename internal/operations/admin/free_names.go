@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -19,6 +22,8 @@ const (
 	reconnectionPollInterval = 250 * time.Millisecond
 	// reconnectionTimeout bounds the wait for a running writer that no node lists yet. It counts from the start of each check.
 	reconnectionTimeout = 3 * time.Second
+	// MaxConcurrentNameChecks bounds the checks of single writer names, each of which connects to every node.
+	MaxConcurrentNameChecks = 16
 )
 
 // ErrNameHeld is the failure of OpenFreeName for a name that a process uses on an open connection.
@@ -87,6 +92,58 @@ func (c *Client) IsWriterConnected(ctx context.Context, name string) (bool, erro
 	return check.connected[name], err
 }
 
+// FilterConnectedWritersByName is IsWriterConnected for each of names, for a credential that may not list them.
+// Their waits overlap. timeout, unless zero, applies to each name. The connected names are sorted, and valid beside an error.
+func (c *Client) FilterConnectedWritersByName(ctx context.Context, names map[string]bool, timeout time.Duration) (connectedNames []string, err error) {
+	var checks []*writerCheck
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		checks = append(checks, &writerCheck{onlyName: name})
+	}
+	err = visitChecks(ctx, checks, timeout, func(ctx context.Context, check *writerCheck) error {
+		if _, err := c.readEpoch(ctx, check); err != nil {
+			return err
+		}
+		return c.startCheck(ctx, check)
+	})
+	if err == nil {
+		err = visitChecks(ctx, checks, timeout, c.finishCheck)
+	}
+	for _, check := range checks {
+		if check.connected[check.onlyName] {
+			connectedNames = append(connectedNames, check.onlyName)
+		}
+	}
+	return connectedNames, err
+}
+
+// visitChecks calls visit, concurrently, with each of checks, until one fails. timeout, unless zero, applies to each call.
+func visitChecks(ctx context.Context, checks []*writerCheck, timeout time.Duration, visit func(context.Context, *writerCheck) error) error {
+	var (
+		group     errgroup.Group
+		hasFailed atomic.Bool
+	)
+	group.SetLimit(MaxConcurrentNameChecks)
+	for _, check := range checks {
+		if hasFailed.Load() {
+			break
+		}
+		group.Go(func() error {
+			ctx := ctx
+			if timeout > 0 {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(ctx, timeout)
+				defer cancel()
+			}
+			err := visit(ctx, check)
+			if err != nil {
+				hasFailed.Store(true)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
 // writerCheck is the state of one search for connected writers.
 type writerCheck struct {
 	// onlyName, unless empty, is the one name that the nodes are asked about.
@@ -96,7 +153,12 @@ type writerCheck struct {
 	connected  map[string]bool
 	// announcedEpoch is the highest epoch of onlyName that a node had received before it listed its writers.
 	announcedEpoch uint64
-	waitDuration   time.Duration
+	// addresses, startTime and needsReconnectionWait are those of the first poll.
+	addresses             []string
+	startTime             time.Time
+	needsReconnectionWait bool
+	// waitDuration is the time from the start of the first poll to that of the last.
+	waitDuration time.Duration
 }
 
 // hasUnannouncedWriter reports whether an open epoch may be missing from the nodes' lists although its process runs:
@@ -112,6 +174,14 @@ func (w *writerCheck) hasUnannouncedWriter() bool {
 
 // checkName returns the controller's epoch of check.onlyName, or zero, from before it runs findConnectedWriters.
 func (c *Client) checkName(ctx context.Context, check *writerCheck) (epoch uint64, err error) {
+	if epoch, err = c.readEpoch(ctx, check); err != nil {
+		return 0, err
+	}
+	return epoch, c.findConnectedWriters(ctx, check)
+}
+
+// readEpoch returns the controller's epoch of check.onlyName, or zero, and sets check.openEpochs.
+func (c *Client) readEpoch(ctx context.Context, check *writerCheck) (epoch uint64, err error) {
 	reply, err := c.RunCommand(ctx, wire.Command{Action: wire.ActionWatchWriters, Name: check.onlyName}, nil)
 	if err != nil {
 		return 0, fmt.Errorf("get its epoch from the controller: %w", err)
@@ -124,31 +194,52 @@ func (c *Client) checkName(ctx context.Context, check *writerCheck) (epoch uint6
 			check.openEpochs = map[string]uint64{event.Name: epoch}
 		}
 	}
-	return epoch, c.findConnectedWriters(ctx, check)
+	return epoch, nil
 }
 
 // findConnectedWriters asks every node that is not known to be down. While a running writer may be missing from
 // their lists, it asks again for up to reconnectionTimeout, which does not count against the deadline of ctx.
 func (c *Client) findConnectedWriters(ctx context.Context, check *writerCheck) error {
+	if err := c.startCheck(ctx, check); err != nil {
+		return err
+	}
+	return c.finishCheck(ctx, check)
+}
+
+// startCheck makes the first poll of check.
+func (c *Client) startCheck(ctx context.Context, check *writerCheck) error {
 	currentRing, err := c.GetRing(ctx)
 	if err != nil {
 		return err
 	}
-	addresses := listRunningAddresses(currentRing)
-	check.connected = map[string]bool{}
-	needsReconnectionWait, err := c.collectConnectedWriters(ctx, addresses, check)
+	check.addresses, check.connected, check.startTime = listRunningAddresses(currentRing), map[string]bool{}, time.Now()
+	check.needsReconnectionWait, err = c.collectConnectedWriters(ctx, check.addresses, check)
+	return err
+}
+
+// finishCheck repeats the poll while a running writer may be missing, until one has started reconnectionTimeout after the first.
+func (c *Client) finishCheck(ctx context.Context, check *writerCheck) error {
 	ctx, cancel := extendDeadline(ctx, reconnectionTimeout+inspectWritersTimeout)
 	defer cancel()
-	startTime := time.Now()
-	for wait := reconnectionTimeout; err == nil && wait > 0 && !check.connected[check.onlyName] && (needsReconnectionWait || check.hasUnannouncedWriter()); {
-		if err = sleep(ctx, min(wait, reconnectionPollInterval)); err != nil {
+	for check.waitDuration < reconnectionTimeout && !check.connected[check.onlyName] && (check.needsReconnectionWait || check.hasUnannouncedWriter()) {
+		if err := sleep(ctx, getPollDelay(time.Since(check.startTime))); err != nil {
 			return fmt.Errorf("wait for running writers to reconnect: %w", err)
 		}
-		wait = reconnectionTimeout - time.Since(startTime)
-		_, err = c.collectConnectedWriters(ctx, addresses, check)
-		check.waitDuration = time.Since(startTime)
+		check.waitDuration = time.Since(check.startTime)
+		if _, err := c.collectConnectedWriters(ctx, check.addresses, check); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
+}
+
+// getPollDelay returns the delay before the next poll of a check that started elapsed ago.
+// It skips the polls that a silent node would make overlap the last one, which starts at reconnectionTimeout.
+func getPollDelay(elapsed time.Duration) time.Duration {
+	if remaining := reconnectionTimeout - elapsed; remaining < reconnectionPollInterval+inspectWritersTimeout {
+		return max(remaining, 0)
+	}
+	return reconnectionPollInterval
 }
 
 // extendDeadline returns a context whose deadline is extension after that of ctx. It follows a cancellation of ctx only before the earlier deadline.

@@ -2,7 +2,9 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -148,4 +150,62 @@ func TestWriterCheckAfterARestartSucceedsWithAShortTimeout(t *testing.T) {
 	defer cancel()
 	_, err := client.IsWriterConnected(ctx, "free")
 	require.NoError(t, err, "the check has timed out")
+}
+
+// No node has heard from any of the open names, so each check waits. "zone-0" reconnects once every name has had its first poll.
+func TestChecksOfManyNamesShareTheirWait(t *testing.T) {
+	t.Parallel()
+	names, polledNames := map[string]bool{}, map[string]bool{}
+	for index := range 3 * MaxConcurrentNameChecks {
+		names[fmt.Sprint("zone-", index)] = true
+	}
+	var current *ring.Ring
+	node := &scriptedNode{
+		answerCommand: func(command *wire.Command) wire.CommandReply {
+			return wire.CommandReply{IsDone: true, Events: []wire.WriterEvent{{Name: command.Name, Epoch: 1, IsAlive: true}}}
+		},
+		answerOther: func(message wire.Message) wire.Message {
+			request, isPoll := message.(*wire.InspectWriters)
+			if !isPoll {
+				return wire.NewRingUpdate(current, 0)
+			}
+			if polledNames[request.Name] = true; len(polledNames) == len(names) && request.Name == "zone-0" {
+				return &wire.InspectWritersReply{Names: []string{request.Name}}
+			}
+			return &wire.InspectWritersReply{}
+		},
+	}
+	addresses, loop := startScriptedNodes(t, node, node, node)
+	loop.Call(func() {
+		current = placement.NewInitial(1, []ring.Node{{Address: addresses[0], DiskID: 1}, {Address: addresses[1], DiskID: 3}, {Address: addresses[2], DiskID: 5}}).Ring
+	})
+	client := NewClient(addresses, nil)
+	defer client.Close()
+	connectedNames, err := client.FilterConnectedWritersByName(t.Context(), names, time.Minute)
+	require.NoError(t, err)
+	require.Equal(t, []string{"zone-0"}, connectedNames)
+}
+
+func TestEachNameHasItsOwnTimeout(t *testing.T) {
+	checks := make([]*writerCheck, 3*MaxConcurrentNameChecks)
+	for index := range checks {
+		checks[index] = &writerCheck{}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		require.NoError(t, visitChecks(t.Context(), checks, 2*time.Second, func(ctx context.Context, _ *writerCheck) error { return sleep(ctx, time.Second) }))
+		startTime := time.Now()
+		err := visitChecks(t.Context(), checks, time.Second, func(ctx context.Context, _ *writerCheck) error { return sleep(ctx, time.Hour) })
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.LessOrEqual(t, time.Since(startTime), 2*time.Second, "the checks continued after a failure")
+	})
+}
+
+func TestLastPollStartsAtTheReconnectionTimeoutBesideASilentNode(t *testing.T) {
+	for pollDuration := time.Duration(0); pollDuration <= inspectWritersTimeout; pollDuration += 10 * time.Millisecond {
+		var pollStart time.Duration
+		for pollStart < reconnectionTimeout {
+			pollStart += pollDuration + getPollDelay(pollStart+pollDuration)
+		}
+		require.Equal(t, reconnectionTimeout, pollStart, "poll duration %v", pollDuration)
+	}
 }

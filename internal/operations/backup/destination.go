@@ -25,8 +25,6 @@ const (
 	// releasingWriterName starts the name that writes the keys that have no owner.
 	releasingWriterName = "ringkv-import"
 	maxConcurrentWrites = 512
-	// maxConcurrentNameChecks bounds the checks of single writer names, each of which connects to every node.
-	maxConcurrentNameChecks = 16
 	// maxOpenWriters and maxCachedKeys bound the memory for a backup with many owners.
 	maxOpenWriters = 4096
 	maxCachedKeys  = 2 * maxConcurrentWrites
@@ -40,7 +38,7 @@ type DestinationConfig struct {
 	Admin  *admin.Client
 	// Identity is that of both clients' credential, or zero if they have none.
 	Identity security.Identity
-	// Timeout is that of one page, or zero for none. It sets the lease of the writers.
+	// Timeout is that of one page, or zero for none. It sets the lease of the writers, and bounds each step of CheckCluster.
 	Timeout time.Duration
 	// IsForced fences the live processes that hold an owner's name, takes keys from owners
 	// that the entries do not name, and writes a retired owner's keys as released.
@@ -82,7 +80,7 @@ func NewClusterDestination(config DestinationConfig) Destination {
 		releasingName = releasingWriterName
 	}
 	created := &clusterDestination{
-		releasingName: releasingName, startTime: time.Now(), epochs: map[string]uint64{}, checkSlots: make(chan struct{}, maxConcurrentNameChecks),
+		releasingName: releasingName, startTime: time.Now(), epochs: map[string]uint64{}, checkSlots: make(chan struct{}, admin.MaxConcurrentNameChecks),
 		DestinationConfig: config, checkedNames: map[string]bool{}, retiredNames: map[string]bool{}, displacedOwners: map[string]string{},
 		slotGrowths: make([]growth, ring.SlotCount), writers: map[string]func() (*ringkv.Writer, error){},
 	}

@@ -24,6 +24,7 @@ type Destination interface {
 	// CheckEntries returns an error if WriteEntries would refuse entries. It changes nothing.
 	CheckEntries(ctx context.Context, entries []Entry) error
 	// CheckCluster returns an error if the cluster cannot take all the checked entries.
+	// Its duration may grow with the number of writer names, so it applies its own timeouts.
 	CheckCluster(ctx context.Context) error
 	// FilterUnsavedEntries returns those of entries that it cannot show to be stored as they are.
 	// A TTL counts as stored if it has run for at most maxAge.
@@ -106,7 +107,7 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 		return config.Destination.CheckEntries(ctx, unsaved)
 	})
 	if err == nil {
-		err = checkBeforeWrites(ctx, config.Destination, config.PageTimeout, config.Prefix, summary.KeyCount)
+		err = checkBeforeWrites(ctx, config.Destination, config.Prefix, summary.KeyCount)
 	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("%s: %w; nothing was imported", config.Path, err)
@@ -130,11 +131,11 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 }
 
 // checkBeforeWrites makes the last checks, once destination has checked the keyCount keys under prefix.
-func checkBeforeWrites(ctx context.Context, destination Destination, timeout time.Duration, prefix string, keyCount uint64) error {
+func checkBeforeWrites(ctx context.Context, destination Destination, prefix string, keyCount uint64) error {
 	if keyCount == 0 && prefix != "" {
 		return fmt.Errorf("no key starts with %q", prefix)
 	}
-	return runWithTimeout(ctx, timeout, destination.CheckCluster)
+	return destination.CheckCluster(ctx)
 }
 
 // runWithTimeout calls run with a context that ends after timeout, unless that is zero.

@@ -119,14 +119,18 @@ func (d *clusterDestination) CheckCluster(ctx context.Context) error {
 	if len(d.checkedNames) == 0 {
 		return nil
 	}
-	status, err := d.Admin.GetStatus(ctx)
-	if err != nil {
+	var openEpochs map[string]uint64
+	err := runWithTimeout(ctx, d.Timeout, func(ctx context.Context) error {
+		status, err := d.Admin.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if err := d.checkCapacity(status); err != nil {
+			return err
+		}
+		openEpochs, err = d.recordEpochs(ctx)
 		return err
-	}
-	if err := d.checkCapacity(status); err != nil {
-		return err
-	}
-	openEpochs, err := d.recordEpochs(ctx)
+	})
 	if err != nil {
 		return err
 	}
@@ -186,27 +190,18 @@ func (d *clusterDestination) checkLiveWriters(ctx context.Context, names map[str
 // listLiveWriters asks for each name by itself if the credential may not list them all.
 func (d *clusterDestination) listLiveWriters(ctx context.Context, names map[string]bool, openEpochs map[string]uint64) (liveNames []string, err error) {
 	if d.Identity.CanOperate() {
-		return d.Admin.FilterConnectedWriters(ctx, names, openEpochs)
-	}
-	var (
-		mutex sync.Mutex
-		group errgroup.Group
-	)
-	group.SetLimit(maxConcurrentNameChecks)
-	for name := range names {
-		group.Go(func() error {
-			isConnected, err := d.Admin.IsWriterConnected(ctx, name)
-			if isConnected {
-				mutex.Lock()
-				defer mutex.Unlock()
-				liveNames = append(liveNames, name)
-			}
+		err = runWithTimeout(ctx, d.Timeout, func(ctx context.Context) (err error) {
+			liveNames, err = d.Admin.FilterConnectedWriters(ctx, names, openEpochs)
 			return err
 		})
+		return liveNames, err
 	}
-	err = group.Wait()
-	slices.Sort(liveNames)
-	return liveNames, err
+	if d.IsForced {
+		// Only this name can stop a forced import, so the refusal of another must not end the check.
+		names = maps.Clone(names)
+		maps.DeleteFunc(names, func(name string, _ bool) bool { return name != d.releasingName })
+	}
+	return d.Admin.FilterConnectedWritersByName(ctx, names, d.Timeout)
 }
 
 // checkCapacity returns an error if a range or a node cannot take its part of the entries.
@@ -251,23 +246,28 @@ func (d *clusterDestination) checkCapacity(status *wire.ClusterStatus) error {
 // findRetiredNames sets d.retiredNames.
 func (d *clusterDestination) findRetiredNames(ctx context.Context) error {
 	if d.Identity.CanOperate() {
-		reply, err := d.Admin.RunCommand(ctx, wire.Command{Action: wire.ActionListWriters}, nil)
-		if err != nil {
-			return err
-		}
-		for _, listed := range reply.Writers {
-			if listed.IsRetired && (d.checkedNames[listed.Name] || listed.Name == d.releasingName) {
-				d.retiredNames[listed.Name] = true
+		return runWithTimeout(ctx, d.Timeout, func(ctx context.Context) error {
+			reply, err := d.Admin.RunCommand(ctx, wire.Command{Action: wire.ActionListWriters}, nil)
+			if err != nil {
+				return err
 			}
-		}
-		return nil
+			for _, listed := range reply.Writers {
+				if listed.IsRetired && (d.checkedNames[listed.Name] || listed.Name == d.releasingName) {
+					d.retiredNames[listed.Name] = true
+				}
+			}
+			return nil
+		})
 	}
 	// A writer credential may not list names, so it tries each. This is the last check, since it fences them.
 	for name := range d.checkedNames {
-		writer, err := d.openWriter(ctx, name)
-		if err == nil {
-			d.epochs[name], err = writer.Epoch(), writer.Close()
-		}
+		err := runWithTimeout(ctx, d.Timeout, func(ctx context.Context) error {
+			writer, err := d.openWriter(ctx, name)
+			if err == nil {
+				d.epochs[name], err = writer.Epoch(), writer.Close()
+			}
+			return err
+		})
 		if errors.Is(err, ringkv.ErrFenced) {
 			d.retiredNames[name] = true
 		} else if err != nil {

@@ -48,7 +48,7 @@ func ImportRedis(ctx context.Context, config RedisConfig) (RedisSummary, error) 
 		checked, err = visitRedisPages(ctx, config, source, config.Destination.CheckEntries)
 	}
 	if err == nil {
-		err = checkBeforeWrites(ctx, config.Destination, config.PageTimeout, config.Prefix, checked.KeyCount)
+		err = checkBeforeWrites(ctx, config.Destination, config.Prefix, checked.KeyCount)
 	}
 	if err != nil {
 		return RedisSummary{}, fmt.Errorf("%s: %w; nothing was imported", config.Source.Addr, err)
