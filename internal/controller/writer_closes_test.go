@@ -186,3 +186,23 @@ func TestWithdrawalsKeepTheTablesOfEarlierReplicasEqual(t *testing.T) {
 		}
 	}
 }
+
+// A replica of 36fdf8d reports State, since it has no RestoredState.
+func TestEarlierReplicaReportsTheSameStateAfterTwoFailedOpens(t *testing.T) {
+	table := newState(nil)
+	table.FormatVersion = wire.FormatVersion4
+	for _, change := range []entry{
+		{Writer: &writerChange{Name: "zone", OpenID: 1, Guard: &wire.OpenGuard{}, LeaseMilliseconds: 1}},
+		{Writer: &writerChange{Name: "zone", OpenID: 2, Guard: &wire.OpenGuard{SeenEpoch: 1}, LeaseMilliseconds: 1}},
+		{Writer: &writerChange{Name: "zone", OpenID: 1, IsWithdrawal: true}},
+		{Writer: &writerChange{Name: "zone", OpenID: 2, IsWithdrawal: true}},
+	} {
+		_, err := table.applyEntry(&change)
+		require.NoError(t, err)
+	}
+	current := table.Writers["zone"]
+	require.Equal(t, wire.WriterClosed, current.getReportedState())
+	knownissue.Expect(t, "the replicas disagree", func(t require.TestingT) {
+		require.Equal(t, wire.WriterClosed, current.State, "the replicas disagree")
+	})
+}
