@@ -209,3 +209,12 @@ func TestLastPollStartsAtTheReconnectionTimeoutBesideASilentNode(t *testing.T) {
 		require.Equal(t, reconnectionTimeout, pollStart, "poll duration %v", pollDuration)
 	}
 }
+
+// The nodes have received the epoch of "crashed", so only the restart is a reason to wait.
+func TestCheckOfAnAnnouncedNameWaitsAfterTheRestartOfAMinority(t *testing.T) {
+	t.Parallel()
+	check := &writerCheck{onlyName: "crashed"}
+	_, err := connectToRestartedNodes(t, 1, "crashed").checkName(t.Context(), check)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, check.waitDuration, reconnectionTimeout)
+}
