@@ -16,7 +16,11 @@ const (
 // scheduleRenewal keeps the lease until the writer is closed or fenced.
 func (w *Writer) scheduleRenewal() {
 	d := w.dispatcher
-	interval := min(w.options.Lease/renewalsPerLease, maxRenewalIntervalMultiple*d.config.FenceTimeout)
+	interval := w.options.Lease / renewalsPerLease
+	// An import holds thousands of names, whose renewals at this bound would saturate a slow link.
+	if !w.options.IsTool {
+		interval = min(interval, maxRenewalIntervalMultiple*d.config.FenceTimeout)
+	}
 	timer := d.loop.After(interval, func() {
 		if w.stopCause != nil {
 			return
