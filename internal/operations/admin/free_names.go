@@ -213,7 +213,7 @@ func (c *Client) startCheck(ctx context.Context, check *writerCheck) error {
 		return err
 	}
 	check.addresses, check.connected, check.startTime = listRunningAddresses(currentRing), map[string]bool{}, time.Now()
-	check.needsReconnectionWait, err = c.collectConnectedWriters(ctx, check.addresses, check)
+	check.needsReconnectionWait, err = c.pollNodes(ctx, check)
 	return err
 }
 
@@ -226,7 +226,7 @@ func (c *Client) finishCheck(ctx context.Context, check *writerCheck) error {
 			return fmt.Errorf("wait for running writers to reconnect: %w", err)
 		}
 		check.waitDuration = time.Since(check.startTime)
-		if _, err := c.collectConnectedWriters(ctx, check.addresses, check); err != nil {
+		if _, err := c.pollNodes(ctx, check); err != nil {
 			return err
 		}
 	}
@@ -262,6 +262,16 @@ type writerList struct {
 	names            []string
 	reconnectionWait time.Duration
 	announcedEpoch   uint64
+}
+
+// pollNodes repeats collectConnectedWriters while no node answers in time, as behind a saturated link, until ctx ends.
+func (c *Client) pollNodes(ctx context.Context, check *writerCheck) (needsReconnectionWait bool, err error) {
+	for {
+		needsReconnectionWait, err = c.collectConnectedWriters(ctx, check.addresses, check)
+		if !errors.Is(err, context.DeadlineExceeded) || isPermanent(err) || ctx.Err() != nil {
+			return needsReconnectionWait, err
+		}
+	}
 }
 
 // collectConnectedWriters adds the answers of the nodes at addresses to check. It fails only if none answers.

@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/transport"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -217,4 +219,34 @@ func TestCheckOfAnAnnouncedNameWaitsAfterTheRestartOfAMinority(t *testing.T) {
 	_, err := connectToRestartedNodes(t, 1, "crashed").checkName(t.Context(), check)
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, check.waitDuration, reconnectionTimeout)
+}
+
+// droppingNode omits the reply to its first request for writers.
+type droppingNode struct {
+	scriptedNode
+	hasDropped bool
+}
+
+func (n *droppingNode) HandleMessage(connection eventloop.Connection, message wire.Message) {
+	if eventloop.IsType[*wire.InspectWriters](message) && !n.hasDropped {
+		n.hasDropped = true
+		return
+	}
+	n.scriptedNode.HandleMessage(connection, message)
+}
+
+func TestPollIsRepeatedIfNoNodeAnswersInTime(t *testing.T) {
+	t.Parallel()
+	_, loop := startScriptedNodes(t)
+	listener, err := transport.NewNetwork(loop, transport.Config{}).Listen("127.0.0.1:0", &droppingNode{scriptedNode: scriptedNode{
+		answerCommand: func(*wire.Command) wire.CommandReply { return wire.CommandReply{IsDone: true} },
+		answerOther:   func(wire.Message) wire.Message { return &wire.InspectWritersReply{Names: []string{"zone"}} },
+	}})
+	require.NoError(t, err)
+	check := &writerCheck{addresses: []string{listener.GetAddress()}, connected: map[string]bool{}}
+	client := NewClient(check.addresses, nil)
+	defer client.Close()
+	_, err = client.pollNodes(t.Context(), check)
+	require.NoError(t, err)
+	require.True(t, check.connected["zone"])
 }
