@@ -264,10 +264,11 @@ type writerList struct {
 	announcedEpoch   uint64
 }
 
-// pollNodes repeats collectConnectedWriters while no node answers in time, as behind a saturated link, until ctx ends.
+// pollNodes repeats collectConnectedWriters while no node answers in time, until ctx ends.
+// The timeout doubles, since a slow link may need longer for a list of thousands of names.
 func (c *Client) pollNodes(ctx context.Context, check *writerCheck) (needsReconnectionWait bool, err error) {
-	for {
-		needsReconnectionWait, err = c.collectConnectedWriters(ctx, check.addresses, check)
+	for timeout := inspectWritersTimeout; ; timeout *= 2 {
+		needsReconnectionWait, err = c.collectConnectedWriters(ctx, check.addresses, check, timeout)
 		if !errors.Is(err, context.DeadlineExceeded) || isPermanent(err) || ctx.Err() != nil {
 			return needsReconnectionWait, err
 		}
@@ -276,8 +277,8 @@ func (c *Client) pollNodes(ctx context.Context, check *writerCheck) (needsReconn
 
 // collectConnectedWriters adds the answers of the nodes at addresses to check. It fails only if none answers.
 // One node may be the only one that knew a writer. For a name that the controller does not hold open, needsReconnectionWait takes most nodes.
-func (c *Client) collectConnectedWriters(ctx context.Context, addresses []string, check *writerCheck) (needsReconnectionWait bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, inspectWritersTimeout)
+func (c *Client) collectConnectedWriters(ctx context.Context, addresses []string, check *writerCheck, timeout time.Duration) (needsReconnectionWait bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	isOpen := check.openEpochs[check.onlyName] != 0
 	lists, err := callEach(ctx, addresses, func(ctx context.Context, address string) (*writerList, error) {
