@@ -14,7 +14,7 @@ import (
 func TestToolRenewsFourTimesPerLease(t *testing.T) {
 	c, renewalCounts := newScriptedCluster(t, writer.Config{}), map[string]int{}
 	c.openWriter("zone", writer.Options{Lease: time.Minute})
-	c.openWriter("tool", writer.Options{Lease: time.Minute, IsTool: true})
+	c.openWriter("tool", writer.Options{Lease: time.Minute, IsTool: true, RefusesEphemeralKeys: true})
 	c.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
 		command, isCommand := message.(*wire.Command)
 		if !isCommand || command.Action != wire.ActionRenewLease {
