@@ -28,6 +28,8 @@ const (
 	// maxOpenWriters and maxCachedKeys bound the memory for a backup with many owners.
 	maxOpenWriters = 4096
 	maxCachedKeys  = 2 * maxConcurrentWrites
+	// leasePerOpenWriter lengthens the lease of many names, so that their renewals, about 40 per second in all, do not saturate a slow link.
+	leasePerOpenWriter = 100 * time.Millisecond
 	// maxEntriesBeforeReopen bounds the evicted keys that the writers remember.
 	maxEntriesBeforeReopen = 1 << 22
 )
@@ -184,8 +186,16 @@ func (d *clusterDestination) visitEntries(ctx context.Context, entries []Entry, 
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
+// getLease returns the argument of admin.WithToolLease, of which zero is the longest lease.
+func (d *clusterDestination) getLease() time.Duration {
+	if d.Timeout == 0 {
+		return 0
+	}
+	return max(d.Timeout, time.Duration(min(len(d.checkedNames), maxOpenWriters))*leasePerOpenWriter)
+}
+
 func (d *clusterDestination) openWriter(ctx context.Context, name string) (*ringkv.Writer, error) {
-	options := []ringkv.WriterOption{admin.MarkAsTool, admin.WithToolLease(d.Timeout, len(d.displacedOwners) > 0), ringkv.WithMaxCachedKeys(maxCachedKeys)}
+	options := []ringkv.WriterOption{admin.MarkAsTool, admin.WithToolLease(d.getLease(), len(d.displacedOwners) > 0), ringkv.WithMaxCachedKeys(maxCachedKeys)}
 	if d.IsForced {
 		return d.Client.OpenWriter(ctx, name, options...)
 	}
