@@ -47,6 +47,9 @@ func TestOverlappingFailedOpensLeaveTheStateOfTheLastWriter(t *testing.T) {
 		{"lease:a lease:b withdraw:b close:a", wire.WriterLeaseLapsed},
 		{"lease:a lease:b withdraw:b adopt:b", wire.WriterAdopted},
 		{lapse + "lease:a withdraw:a", wire.WriterLeaseLapsed},
+		{lapse + "leased-tool:a", wire.WriterAlive},
+		{lapse + "leased-tool:a expire:a", wire.WriterLeaseLapsed},
+		{"open:z close:z leased-tool:a expire:a", wire.WriterClosed},
 		// A lapse that watchers may have seen is final.
 		{"lease:a lease:b withdraw:b wait:b withdraw:a", wire.WriterLeaseLapsed},
 		{"lease:a lease:b withdraw:b wait:b withdraw:b withdraw:a", wire.WriterLeaseLapsed},
@@ -89,9 +92,9 @@ func runOpenSteps(t *testing.T, steps string) (events []wire.WriterEvent) {
 		action, label, _ := strings.Cut(step, ":")
 		openID, identity := uint64(label[0]), record.Writer{Name: "zone", Epoch: epochs[label]}
 		switch action {
-		case "open", "lease", "tool":
-			command := wire.Command{Action: wire.ActionOpenWriter, Name: "zone", OpenID: openID, Guard: &wire.OpenGuard{SeenEpoch: lastEpoch, IsTool: action == "tool"}}
-			if action == "lease" {
+		case "open", "lease", "tool", "leased-tool":
+			command := wire.Command{Action: wire.ActionOpenWriter, Name: "zone", OpenID: openID, Guard: &wire.OpenGuard{SeenEpoch: lastEpoch, IsTool: strings.HasSuffix(action, "tool")}}
+			if strings.HasPrefix(action, "lease") {
 				command.Lease = time.Minute
 			}
 			lastEpoch = runCommand(command).Epoch
@@ -99,6 +102,8 @@ func runOpenSteps(t *testing.T, steps string) (events []wire.WriterEvent) {
 		case "upgrade":
 			// The snapshot of an earlier build has only these fields.
 			c.getLeader().controller.replica.state.RecentOpens = []writerOpen{{OpenID: openID, Epoch: identity.Epoch}}
+		case "expire":
+			c.world.RunFor(time.Minute + 10*time.Second)
 		case "wait":
 			c.world.RunFor(c.getLeader().controller.config.DemoteAfter)
 		case "fail":
