@@ -14,4 +14,7 @@
 
 While an old node leads, a close and a lapse give identical events, so no client can tell them apart.
 
+**Tools.** Since [tools have a lease](bug-killed-tool-keeps-names-alive.md), their close is also a lapse under a leader of `544aa63` in such a cluster: 10 of 12 names on real processes, and none before.
+That leader keeps the lease, and the node that forwards the open need not be the old one, so the client cannot tell. Under a leader of `64074c6`, all 12 were lapsed both before and after.
+
 **Test.** `TestCloseIsNoLapseBesideReplicasOfFormatVersion2`, expected to fail.

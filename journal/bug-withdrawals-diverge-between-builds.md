@@ -1,4 +1,4 @@
-# Controller replicas of two builds applied withdrawals differently
+# Controller replicas of two builds applied withdrawals differently (partly open)
 
 **Found by** the writer tester, a model, from the code. A unit test confirmed it; it was not shown on real processes. The fix of [overlapping failed opens](bug-overlapping-failed-opens-hide-a-lapse.md) caused it.
 
@@ -10,6 +10,8 @@ Replicas of `544aa63` are not affected: the rule needs format version 4.
 **Fix.** Both fields follow the earlier rules again. The corrected state is a field of its own, `RestoredState`, which decides only what watches report.
 
 **Cost.** A replica that applied the entries under an earlier build, or got its snapshot from one, reports that build's result until the name is opened again. Eviction ignores the corrected state.
+The tester of key floors and opens, a model, showed that on real processes: after about 1,900 overlapping failed opens, 27 of 490 names changed state with the leader.
+It stays open, since a replica of `36fdf8d` cannot store the correction, and no format version tells it from a current one. `TestEarlierReplicaReportsTheSameStateAfterTwoFailedOpens` is expected to fail.
 
 **Two gaps.** The same tester showed two gaps on real processes. In both, the later of two failed opens is withdrawn first, while the earlier one still looks like a running writer.
 A closed name is then reported as lapsed if the earlier open had a lease. A lapsed name is reported as closed and then as lapsed, and an earlier client drops the second event.
