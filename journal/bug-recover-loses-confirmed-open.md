@@ -1,4 +1,4 @@
-# `recover` lost a confirmed writer open
+# `recover` lost a confirmed writer open (partly open)
 
 It broke the promises of `IfEpoch` and `Adopt`. `544aa63` has it too.
 
@@ -54,4 +54,5 @@ A saved write has the same limit, which is why `recover` needs `--accept-data-lo
 
 If a survivor has the fence but not the entry, the ended epoch cannot be adopted or reopened again, and [the writer history](bug-recover-loses-ends-of-names.md) usually restores the rest.
 
-The expected failures are the four tests whose names end in `ThatNoSurvivorReceivedOutlastsARecovery`.
+The expected failures are `TestRetirementThatNoSurvivorReceivedOutlastsARecovery`, `TestAdoptionThatNoSurvivorReceivedOutlastsARecovery`,
+`TestCloseThatNoSurvivorReceivedOutlastsARecovery` and `TestOpenThatNoSurvivorReceivedOutlastsARecovery`.

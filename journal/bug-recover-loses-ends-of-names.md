@@ -45,5 +45,6 @@ These pairs of histories then leave the same bytes on its disk, so no recovery c
 
 To rule out the second histories, each command would have to wait for every node, and one dead node would stop them all. Sending the history between neighbors too would narrow the cases, and was not attempted.
 
-The expected failures are `TestCloseOfALostEpochOutlastsARecovery`, `TestAdoptionFencesNoSuccessorThatNoSurvivorHasHeard`, and, for survivors that lack the fence too, `TestRetirementThatNoSurvivorReceivedOutlastsARecovery`,
-`TestAdoptionThatNoSurvivorReceivedOutlastsARecovery`, `TestCloseThatNoSurvivorReceivedOutlastsARecovery` and `TestOpenThatNoSurvivorReceivedOutlastsARecovery`.
+The expected failures are `TestCloseOfALostEpochOutlastsARecovery`, `TestNameWhoseAdoptionARecoveryLostIsNotReportedAsAlive` and `TestAdoptionFencesNoSuccessorThatNoSurvivorHasHeard`.
+For survivors that lack the fence too, they are `TestRetirementThatNoSurvivorReceivedOutlastsARecovery`, `TestAdoptionThatNoSurvivorReceivedOutlastsARecovery`,
+`TestCloseThatNoSurvivorReceivedOutlastsARecovery` and `TestOpenThatNoSurvivorReceivedOutlastsARecovery`.

@@ -209,7 +209,12 @@ func (n *testNode) GetWriterFence(name string) (uint64, time.Duration) {
 
 func (n *testNode) IsFenceAnnounced(name string) bool { return n.fences[name].IsAnnounced }
 
-func (*testNode) GetAnnouncedEpoch(string) uint64 { return 0 }
+func (n *testNode) GetAnnouncedEpoch(name string) uint64 {
+	if fence := n.fences[name]; fence.IsUsed {
+		return fence.Epoch
+	}
+	return 0
+}
 
 func (*testNode) HasForgottenWriters() bool { return false }
 

@@ -69,14 +69,13 @@ func recoverWriters(applied *state, unapplied []entry, committed []writerOutcome
 			recovered.restoreWriterOutcome(outcome)
 		}
 	}
-	mayHaveSuccessor := applied.newSuccessorCheck()
 	for name, current := range recovered.Writers {
-		if current.getEndFence() > applied.LastWriterEpoch || applied.isBeforeRecovery(current.Epoch) && mayHaveSuccessor(current) {
+		if current.getEndFence() > applied.LastWriterEpoch {
 			current.MayHaveSuccessor = true
 			recovered.Writers[name] = current
 		}
 	}
-	recovered.AreSuccessorsMarked = true
+	recovered.AreSuccessorsMarked = applied.AreSuccessorsMarked || placement.GetGroup(applied.LastWriterEpoch) == 0
 	return recovered
 }
 
@@ -96,21 +95,26 @@ func (s *state) restoreWriterOutcome(outcome writerOutcome) {
 	}
 }
 
-// newSuccessorCheck returns a function that reports whether a lost group may have given the end fence of an entry
-// from before a recovery to the same name. Without AreSuccessorsMarked, it rules out only the epochs that s shows to be issued.
-func (s *state) newSuccessorCheck() func(writerEntry) bool {
-	getIssuedEpochs := sync.OnceValue(s.collectWriterEpochs)
-	getLastOpens := sync.OnceValue(func() map[uint64]uint64 {
-		lastEpochs := map[uint64]uint64{}
-		for _, open := range s.RecentOpens {
-			lastEpochs[placement.GetGroup(open.Epoch)] = open.Epoch
-		}
-		return lastEpochs
-	})
-	return func(current writerEntry) bool {
-		fence := current.getEndFence()
-		return current.MayHaveSuccessor || !s.AreSuccessorsMarked && fence > getLastOpens()[placement.GetGroup(fence)] && !getIssuedEpochs()[fence]
+// mayHaveUnmarkedSuccessor reports whether a recovery by an earlier release may have lost an open that got the end fence of current.
+// That needs current to be the last known open of its group.
+func (s *state) mayHaveUnmarkedSuccessor(current writerEntry) bool {
+	if s.AreSuccessorsMarked {
+		return false
 	}
+	fence := current.getEndFence()
+	group := placement.GetGroup(fence)
+	for _, open := range slices.Backward(s.RecentOpens) {
+		if placement.GetGroup(open.Epoch) == group {
+			return fence > open.Epoch && !s.collectWriterEpochs()[fence]
+		}
+	}
+	// The table is less exact, since it also has the lost epochs that were restored.
+	for _, other := range s.Writers {
+		if other.Epoch >= fence && placement.GetGroup(other.Epoch) == group {
+			return false
+		}
+	}
+	return true
 }
 
 // replayUnappliedEntries returns applied after the entries of unapplied. Each was either confirmed, or has an unknown outcome. It omits them if
@@ -200,8 +204,11 @@ func (l *leader) checkLostEpochs(command wire.Command, run func(wire.Command, re
 	case !l.checkNodeFences() || fence > endFence && !applied.isBeforeRecovery(fence):
 		// A fence of this group that the table lacks comes from a later leader.
 		done(wire.NewFailure(wire.StatusUnavailable, "the controller leader has yet to pull the writer epochs of its neighbors"))
-	case fence == endFence && applied.newSuccessorCheck()(current):
-		l.querySuccessor(record.Writer{Name: command.Name, Epoch: fence}, finish, done)
+	case fence == endFence && current.MayHaveSuccessor:
+		l.querySuccessor(record.Writer{Name: command.Name, Epoch: fence}, mayShowSuccessor, finish, done)
+	case fence == endFence && applied.mayHaveUnmarkedSuccessor(current):
+		// The earlier release has also stored the fence, which so counts as announced whatever caused it.
+		l.querySuccessor(record.Writer{Name: command.Name, Epoch: fence}, provesSuccessor, finish, done)
 	default:
 		finish(fence > endFence)
 	}
@@ -249,7 +256,7 @@ func (l *leader) restoreLostCloses() {
 		case fence != writer.Epoch+1 || current.LeaseMilliseconds > 0:
 		case !getIssuedEpochs()[fence]:
 			// MayHaveSuccessor cannot decide this, since a recovery by an earlier release has not set it.
-			l.querySuccessor(record.Writer{Name: writer.Name, Epoch: fence}, func(hasSuccessor bool) {
+			l.querySuccessor(record.Writer{Name: writer.Name, Epoch: fence}, mayShowSuccessor, func(hasSuccessor bool) {
 				if !hasSuccessor {
 					l.proposeLostCloses(writer)
 				}
@@ -268,9 +275,22 @@ func (l *leader) proposeLostCloses(writers ...storedWriter) {
 	}
 }
 
+// successorCheck decides from a member's reply whether fence is the epoch of a writer.
+type successorCheck func(reply *wire.InspectReply, fence record.Writer) bool
+
+// mayShowSuccessor is true unless reply rules a writer out, which a node of an earlier release cannot.
+func mayShowSuccessor(reply *wire.InspectReply, fence record.Writer) bool {
+	return len(reply.Fences) == 0 || reply.Fences[0].Writer == fence && reply.Fences[0].IsAnnounced
+}
+
+// provesSuccessor is true only if the member's process has had a request of that writer.
+func provesSuccessor(reply *wire.InspectReply, fence record.Writer) bool {
+	return len(reply.Fences) > 0 && reply.Fences[0].Writer == fence && reply.Fences[0].IsUsed
+}
+
 // querySuccessor asks every running member whether a writer has announced the epoch of fence, which may also be only the end of
-// the epoch before. It passes the answer to finish, or a failure to fail. One query runs at a time.
-func (l *leader) querySuccessor(fence record.Writer, finish func(hasSuccessor bool), fail replyFunc) {
+// the epoch before. It passes to finish whether a reply satisfies check, or a failure to fail. One query runs at a time.
+func (l *leader) querySuccessor(fence record.Writer, check successorCheck, finish func(hasSuccessor bool), fail replyFunc) {
 	members := slices.DeleteFunc(slices.Clone(l.getRing().Nodes), func(node ring.Node) bool { return !l.getPlacement().Members[node.ID].MayBeRunning() })
 	waiting := wire.NewFailure(wire.StatusUnavailable, "waiting for every running node to tell whether writer name %q had epoch %d", fence.Name, fence.Epoch)
 	if l.isQueryingSuccessor || len(members) == 0 {
@@ -286,8 +306,7 @@ func (l *leader) querySuccessor(fence record.Writer, finish func(hasSuccessor bo
 				finishRequest()
 				if err != nil || reply.DiskID != member.DiskID {
 					hasFailed = true
-				} else if len(reply.Fences) == 0 || reply.Fences[0] == (wire.WriterFence{Writer: fence, IsAnnounced: true}) {
-					// A node of an earlier release cannot rule it out.
+				} else if check(reply, fence) {
 					hasSuccessor = true
 				}
 				if remainingCount--; remainingCount > 0 || l.isStopped {

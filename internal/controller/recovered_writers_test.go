@@ -314,9 +314,18 @@ func TestReportedEpochCanBeAdoptedAfterARecoveryLostAnOpen(t *testing.T) {
 		c := recoverWithLapsedZone(t, fence, isAnnounced)
 		require.EqualValues(t, zoneEpoch, c.getZoneAfterRefusal(newConditionalOpen(zoneEpoch)).Epoch)
 		zone := c.getZoneAfterRefusal(newZoneAdoption(zoneEpoch))
-		require.LessOrEqual(t, zone.getFence(), uint64(fence), "the refused adoption raised the fence")
+		require.EqualValues(t, fence, zone.Epoch)
+		require.Zero(t, zone.getFence(), "the refused adoption fenced an epoch")
 		require.True(t, c.runCommand(newZoneAdoption(zone.Epoch)).IsDone)
 	}
+}
+
+// The fence is that of a lost adoption. A takeover loop waits for a lapse, and so never adopts the name again.
+func TestNameWhoseAdoptionARecoveryLostIsNotReportedAsAlive(t *testing.T) {
+	zone := recoverWithLapsedZone(t, zoneEpoch+2, false).getZoneAfterRefusal(newZoneAdoption(zoneEpoch))
+	knownissue.Expect(t, "reported as alive", func(t require.TestingT) {
+		require.NotEqual(t, wire.WriterAlive, zone.getReportedState(), "the ended name is reported as alive")
+	})
 }
 
 func TestRefusedAdoptionOffersNoEpochThatFencesARunningWriter(t *testing.T) {
@@ -362,31 +371,75 @@ func (c *testCluster) removeSuccessorMarks() {
 	}
 }
 
-func TestOutdatedEpochIsRefusedAfterARecoveryByAnEarlierRelease(t *testing.T) {
-	for name, test := range map[string]struct {
-		isNextEpochTaken, isRecoveredAgain bool
-		expected                           wire.Status
-	}{
-		"successor":                       {expected: wire.StatusFenced},
-		"successor and a second recovery": {isRecoveredAgain: true, expected: wire.StatusFenced},
-		"closed on the earlier release":   {isNextEpochTaken: true},
-		"closed and a second recovery":    {isNextEpochTaken: true, isRecoveredAgain: true},
-	} {
-		for _, newCommand := range []func(uint64) wire.Command{newConditionalOpen, newZoneAdoption} {
-			t.Run(name, func(t *testing.T) {
-				c := startClusterWithZone(t)
-				for openID := uint64(10); test.isNextEpochTaken && openID < 12; openID++ {
-					c.repeatUntilDone(wire.Command{Action: wire.ActionOpenWriter, Name: "other", OpenID: openID})
-				}
-				c.recoverFromFollower()
-				if c.removeSuccessorMarks(); test.isRecoveredAgain {
-					c.recoverFromFollower()
-				}
-				for _, node := range c.nodes {
-					node.setZoneFence(zoneEpoch+1, true)
-				}
-				require.Equal(t, test.expected, c.sendCommand(c.getLeader(), newCommand(zoneEpoch)).Status)
-			})
+// earlierRecovery describes what surrounds a recovery by an earlier release, which has also stored the fence zoneEpoch+1 on every node.
+type earlierRecovery struct {
+	// isNextEpochTaken gives zoneEpoch+1 to another name, which is then opened again.
+	isNextEpochTaken, isRecoveredAgain, hasEvictedRecentOpens bool
+}
+
+// startCluster returns the recovered cluster, in which zoneEpoch has lapsed.
+func (r earlierRecovery) startCluster(t *testing.T) *testCluster {
+	t.Helper()
+	c := startHealthyCluster(t, 1, 3)
+	c.world.RunFor(3 * time.Second)
+	c.openWriter("adopter")
+	require.EqualValues(t, zoneEpoch, c.repeatUntilDone(wire.Command{Action: wire.ActionOpenWriter, Name: "zone", OpenID: 9, Lease: time.Second}).Epoch)
+	for openID := uint64(10); r.isNextEpochTaken && openID < 12; openID++ {
+		c.repeatUntilDone(wire.Command{Action: wire.ActionOpenWriter, Name: "other", OpenID: openID})
+	}
+	c.world.RunFor(3 * time.Second)
+	c.recoverFromFollower()
+	if c.removeSuccessorMarks(); r.isRecoveredAgain {
+		c.recoverFromFollower()
+	}
+	for index := uint64(0); r.hasEvictedRecentOpens && index < maxRecentOpens; index++ {
+		for _, node := range c.nodes {
+			node.controller.replica.state.applyWriterOpen(&writerChange{Name: "later", OpenID: 100 + index})
 		}
 	}
+	for _, node := range c.nodes {
+		node.setZoneFence(zoneEpoch+1, true)
+	}
+	return c
+}
+
+// runAfterEarlierRecoveries runs check with a conditional open and with an adoption of zoneEpoch, after each kind of earlierRecovery.
+func runAfterEarlierRecoveries(t *testing.T, isNextEpochTaken bool, check func(*testing.T, *testCluster, wire.Command)) {
+	for name, recovery := range map[string]earlierRecovery{
+		"one recovery": {}, "second recovery": {isRecoveredAgain: true}, "many later opens": {hasEvictedRecentOpens: true},
+	} {
+		recovery.isNextEpochTaken = isNextEpochTaken
+		for _, newCommand := range []func(uint64) wire.Command{newConditionalOpen, newZoneAdoption} {
+			t.Run(name, func(t *testing.T) { check(t, recovery.startCluster(t), newCommand(zoneEpoch)) })
+		}
+	}
+}
+
+func TestOutdatedEpochIsRefusedAfterARecoveryByAnEarlierRelease(t *testing.T) {
+	runAfterEarlierRecoveries(t, false, func(t *testing.T, c *testCluster, command wire.Command) {
+		c.listFollowers()[0].fences["zone"] = wire.WriterFence{Writer: record.Writer{Name: "zone", Epoch: zoneEpoch + 1}, IsAnnounced: true, IsUsed: true}
+		require.Equal(t, wire.StatusFenced, c.sendCommand(c.getLeader(), command).Status)
+	})
+}
+
+func TestLastEpochIsAcceptedAfterALosslessRecoveryByAnEarlierRelease(t *testing.T) {
+	for _, isNextEpochTaken := range []bool{false, true} {
+		runAfterEarlierRecoveries(t, isNextEpochTaken, func(t *testing.T, c *testCluster, command wire.Command) {
+			// Only the name that was opened last may need a query.
+			c.getLeader().controller.getLeader().isQueryingSuccessor = isNextEpochTaken
+			require.True(t, c.sendCommand(c.getLeader(), command).IsDone)
+		})
+	}
+}
+
+// A successor that stopped before the upgrade leaves the same bytes as the lossless recovery.
+func TestEpochBeforeAStoppedSuccessorIsRefusedAfterARecoveryByAnEarlierRelease(t *testing.T) {
+	reply := earlierRecovery{}.startCluster(t).runCommand(newConditionalOpen(zoneEpoch))
+	knownissue.Expect(t, "was resumed", func(t require.TestingT) { require.False(t, reply.IsDone, "the outdated epoch was resumed") })
+}
+
+// The fence of the lapse counts as announced, since an earlier release has stored it.
+func TestEpochThatLapsedBeforeTheUpgradeCanBeAdoptedAfterARecovery(t *testing.T) {
+	reply := recoverWithLapsedZone(t, zoneEpoch+1, true).runCommand(newZoneAdoption(zoneEpoch))
+	knownissue.Expect(t, "was refused", func(t require.TestingT) { require.True(t, reply.IsDone, "the lapsed epoch was refused") })
 }

@@ -52,10 +52,15 @@ func (c *Controller) recoverGroup(command wire.Command, isDelegated bool, done r
 			}
 		}
 		if best := findNewestReplica(members); best.Address != c.config.Address && !isDelegated {
-			c.delegateFormation(best.Address, command, done)
+			if source := findIgnoredHistory(members, best); source != "" {
+				done(wire.NewFailure(wire.StatusInvalid, "node %s has the newest controller replica, but runs an earlier release that would lose "+
+					"the later changes of writer names on node %s; restart it with this release", best.Address, source))
+			} else {
+				c.delegateFormation(best.Address, command, done)
+			}
 			return
 		}
-		position := slices.MaxFunc([]wire.RaftPosition{c.getRecoveryPosition(newest), c.history.getLastPosition()}, compareRaftPositions)
+		position := slices.MaxFunc([]wire.RaftPosition{c.getRecoveryPosition(), c.history.getLastPosition()}, compareRaftPositions)
 		if source := findHistorySource(members, position); source != "" {
 			c.pullWriterHistory(source, position)
 			done(wire.NewFailure(wire.StatusUnavailable, "copying the last changes of writer names from node %s", source))
@@ -114,7 +119,7 @@ func (c *Controller) restartGroup(command wire.Command, newest *ring.Ring, resul
 			recovered.FormatVersion, recovered.LastUntrackedEpoch = version, next.Ring.Version
 		}
 	}
-	recovered = recoverWriters(recovered, c.listUnappliedWriterEntries(), c.listWriterOutcomes(c.getRecoveryPosition(newest)), results)
+	recovered = recoverWriters(recovered, c.listUnappliedWriterEntries(), c.listWriterOutcomes(c.getRecoveryPosition()), results)
 	recovered.Placement, recovered.LastWriterEpoch = next, next.Ring.Version
 	c.restartToken = restartToken{}
 	logRecovery(&c.config, &reply)

@@ -64,7 +64,10 @@ func (l *leaderClient) handleInspect(request *wire.Inspect) {
 func (c *Controller) listFences(names []string) (fences []wire.WriterFence) {
 	for _, name := range names {
 		epoch, _ := c.config.Host.GetWriterFence(name)
-		fences = append(fences, wire.WriterFence{Writer: record.Writer{Name: name, Epoch: epoch}, IsAnnounced: c.config.Host.IsFenceAnnounced(name)})
+		fences = append(fences, wire.WriterFence{
+			Writer: record.Writer{Name: name, Epoch: epoch}, IsAnnounced: c.config.Host.IsFenceAnnounced(name),
+			IsUsed: epoch != 0 && c.config.Host.GetAnnouncedEpoch(name) == epoch,
+		})
 	}
 	return fences
 }

@@ -28,7 +28,7 @@ type state struct {
 	LastWriterEpoch uint64                 `json:"LastWriterEpoch"`
 	// LastUntrackedEpoch is the last one issued before FormatVersion was set. Until then Writers also evicted open names.
 	LastUntrackedEpoch uint64 `json:"LastUntrackedEpoch,omitempty"`
-	// AreSuccessorsMarked means that the last recovery has set writerEntry.MayHaveSuccessor. An earlier release neither sets nor keeps both.
+	// AreSuccessorsMarked means that every recovery has set writerEntry.MayHaveSuccessor. An earlier release neither sets nor keeps both.
 	AreSuccessorsMarked bool `json:"SuccessorsMarked,omitempty"`
 	// Writers is for listing, retirement and conditional opens. New epochs do not depend on it.
 	Writers     map[string]writerEntry `json:"Writers"`

@@ -115,13 +115,12 @@ func (r *raftReplica) getAppliedPosition() wire.RaftPosition {
 	return wire.RaftPosition{Group: placement.GetGroup(r.state.Placement.Ring.Version), Index: r.appliedIndex}
 }
 
-// getRecoveryPosition returns the position of this node's replica, or the start of the group of newest if that is later.
-func (c *Controller) getRecoveryPosition(newest *ring.Ring) wire.RaftPosition {
-	start := wire.RaftPosition{Group: placement.GetGroup(newest.Version)}
+// getRecoveryPosition returns the position of this node's replica. Without one it is zero, so a recovery uses the history of every group.
+func (c *Controller) getRecoveryPosition() wire.RaftPosition {
 	if c.replica == nil || c.replica.state == nil {
-		return start
+		return wire.RaftPosition{}
 	}
-	return slices.MaxFunc([]wire.RaftPosition{start, c.replica.getAppliedPosition()}, compareRaftPositions)
+	return c.replica.getAppliedPosition()
 }
 
 // recordWriterChange follows the application of change. previous is the result of collectWriterEntries before it.
@@ -200,6 +199,14 @@ func findHistorySource(members []inspection, position wire.RaftPosition) string 
 		return ""
 	}
 	return latest.Address
+}
+
+// findIgnoredHistory returns the address of a member whose history passes the replica of restarter, if that runs an earlier release, or "".
+func findIgnoredHistory(members []inspection, restarter *wire.InspectReply) string {
+	if restarter.LastIndex >= restarter.AppliedIndex {
+		return ""
+	}
+	return findHistorySource(members, wire.RaftPosition{Group: placement.GetGroup(restarter.RingVersion), Index: restarter.AppliedIndex})
 }
 
 // pullWriterHistory copies the changes after position from the node at address, until that has no more or a request fails.

@@ -1,7 +1,9 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -23,19 +26,26 @@ func startZoneBesideSpare(t *testing.T) (c *testCluster, spare *testNode) {
 	return c, c.listNodes(func(node *testNode) bool { return !node.controller.GetStats().IsReplica })[0]
 }
 
-// recoverBesideSpare runs change while one replica is off, powers off all nodes, and recovers from that replica and spare.
-// It returns the state of the lost leader.
-func (c *testCluster) recoverBesideSpare(spare *testNode, change func()) *state {
+// loseMajorityBesideSpare runs change while the replica of stale is off, powers off all nodes, and starts stale and spare.
+// lost is the state of the lost leader.
+func (c *testCluster) loseMajorityBesideSpare(spare *testNode, change func()) (stale *testNode, lost *state) {
 	c.t.Helper()
 	stale, leader := c.listFollowers()[0], c.getLeader()
 	stale.process.PowerOff()
 	change()
 	c.world.RunFor(time.Second)
-	lost := leader.controller.replica.state.clone()
+	lost = leader.controller.replica.state.clone()
 	for _, node := range c.listNodes((*testNode).isRunning) {
 		node.process.PowerOff()
 	}
 	startNodes(stale, spare)
+	return stale, lost
+}
+
+// recoverBesideSpare recovers after loseMajorityBesideSpare, and returns the state of the lost leader.
+func (c *testCluster) recoverBesideSpare(spare *testNode, change func()) *state {
+	c.t.Helper()
+	stale, lost := c.loseMajorityBesideSpare(spare, change)
 	require.Equal(c.t, stale.address, c.recoverThrough(spare).RestartAddress)
 	return lost
 }
@@ -86,6 +96,78 @@ func TestEpochThatNoSurvivingReplicaReceivedLapsesAndCanBeAdopted(t *testing.T) 
 	require.Equal(t, wire.WriterLeaseLapsed, zone.getReportedState())
 	require.Equal(t, wire.StatusFenced, c.runCommand(newZoneAdoption(zoneEpoch)).Status)
 	require.True(t, c.runCommand(newZoneAdoption(zone.Epoch)).IsDone)
+}
+
+func TestRecoveryWithoutReplicaKeepsTheHistoryFromBeforeAnEarlierRecovery(t *testing.T) {
+	for _, isHistoryLocal := range []bool{true, false} {
+		c := startHealthyCluster(t, 1, 11)
+		c.world.RunFor(3 * time.Second)
+		c.openWriter("adopter")
+		c.openWriter("zone")
+		c.repeatUntilDone(newZoneAdoption(zoneEpoch))
+		c.repeatUntilDone(wire.Command{Action: wire.ActionRetireWriter, Name: "retired"})
+		c.world.RunFor(time.Second)
+		expected := c.getLeader().controller.replica.state.clone()
+		survivor := c.listFollowers()[0]
+		c.killNodes(append(c.listFollowers()[1:], c.getLeader())...)
+		c.recoverThrough(survivor)
+		c.world.RunFor(20 * time.Second)
+		c.killNodes(append(c.listFollowers(), c.getLeader())...)
+
+		// Without a replica, the survivor with the lowest ID restarts the controller.
+		survivors := c.listNodes((*testNode).isRunning)
+		lowest := slices.MinFunc(survivors, func(a, b *testNode) int { return cmp.Compare(a.controller.identity.Node, b.controller.identity.Node) })
+		if !isHistoryLocal {
+			lowest.controller.history = writerHistory{store: lowest}
+		}
+		reply := c.recoverThrough(lowest)
+		require.True(t, reply.LosesWriters)
+		require.Equal(t, lowest.address, reply.RestartAddress)
+		recovered := c.getLeader().controller.replica.state
+		require.Equal(t, expected.listWriters(), recovered.listWriters())
+		require.Equal(t, expected.Adoptions, recovered.Adoptions)
+	}
+}
+
+// editInspectReplies passes edit each reply on its way to the node at address.
+func (c *testCluster) editInspectReplies(address string, edit func(*wire.InspectReply)) {
+	c.world.HoldMessages(func(_, to string, message wire.Message) bool {
+		if reply, isReply := message.(*wire.InspectReply); isReply && to == address {
+			edit(reply)
+		}
+		return false
+	})
+}
+
+func TestRecoveryIsRefusedIfAnEarlierReleaseWouldIgnoreTheHistory(t *testing.T) {
+	for _, isRetired := range []bool{false, true} {
+		c, spare := startZoneBesideSpare(t)
+		stale, _ := c.loseMajorityBesideSpare(spare, func() {
+			if isRetired {
+				c.repeatUntilDone(wire.Command{Action: wire.ActionRetireWriter, Name: "zone"})
+			}
+		})
+		// An earlier release does not report its last entry.
+		c.editInspectReplies(spare.address, func(reply *wire.InspectReply) { reply.LastTerm, reply.LastIndex = 0, 0 })
+		if c.world.RunFor(10 * time.Second); isRetired {
+			reply := c.sendAttempt(spare, recoverCommand)
+			require.Equal(t, wire.StatusInvalid, reply.Status)
+			require.Contains(t, reply.Message, "node "+stale.address+" has the newest controller replica")
+			c.world.HoldMessages(nil)
+		}
+		c.recoverThrough(spare)
+		require.Equal(t, isRetired, c.getLeader().controller.replica.state.Writers["zone"].IsRetired)
+	}
+}
+
+func TestRecoveryByAnEarlierReleaseKeepsARetirementFromTheHistory(t *testing.T) {
+	c, spare := startZoneBesideSpare(t)
+	stale, _ := c.loseMajorityBesideSpare(spare, func() { c.repeatUntilDone(wire.Command{Action: wire.ActionRetireWriter, Name: "zone"}) })
+	// An earlier release does not decode this field.
+	c.editInspectReplies(stale.address, func(reply *wire.InspectReply) { reply.LastWriterChange = wire.RaftPosition{} })
+	c.recoverThrough(stale)
+	reply := c.runCommand(wire.Command{Action: wire.ActionOpenWriter, Name: "zone"})
+	knownissue.Expect(t, "was opened", func(t require.TestingT) { require.False(t, reply.IsDone, "the retired name was opened") })
 }
 
 // The spare returns under another leader, and the recovery pulls several pages from it.

@@ -188,6 +188,8 @@ type WriterFence struct {
 	record.Writer
 	// IsAnnounced means that a writer may have sent Epoch to the node as its own.
 	IsAnnounced bool `json:",omitempty"`
+	// IsUsed means that a writer has sent Epoch as its own since the node's process started.
+	IsUsed bool `json:",omitempty"`
 }
 
 // RaftPosition identifies a committed entry of the controller. Each recovery of the controller starts a higher Group.
