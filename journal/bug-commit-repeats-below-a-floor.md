@@ -7,7 +7,9 @@
 **Cause.** Two voters held an abandoned promise of generation 2 for one absent key. The third had purged it, and a sale had raised its slot's floor to 10,008.
 Phase 1 of that key ran at one of the two, whose quorum gave it generation 3. The commit went to the third, which refused it. A floor is no log entry, so no pull passed it on, and each repetition gained one generation.
 
-**Fix.** An origin that refuses a commit logs a promise above the floor for each such key. The others pull it, and the next phase 1 exceeds it. A higher promise is always safe, and clients of every release gain.
+**Failed attempt.** The first fix acted on every refusal. The tester of that change, a model, delayed a commit by 28 s on real processes: the promise's purge then raised the key floor, and the key's only writer got `NOTOWNER`.
+
+**Fix.** An origin that refuses a commit again, at a higher generation, logs a promise above the floor for each such key. The others pull it, and the next phase 1 exceeds it. A higher promise is always safe, and clients of every release gain.
 A plain write is left as it is, since both of its phases prefer one origin.
 
 **Test.** `TestPhaseOneElsewhereExceedsTheFloorThatRefusedACommit`, and seed 37.

@@ -12,9 +12,11 @@ And the controller committed positions only at its next tick, so a power loss co
 
 **Fix.** Three rules, and the tests fail without any one of them:
 
-- A learner appends an entry that changes nothing before it reports that it has caught up. It is an operation of disk format 2, so earlier releases replay it.
+- A joining learner appends an entry that changes nothing before it reports that it has caught up. It is an operation of disk format 2, so earlier releases replay it.
 - The controller commits a learner's position in the entry that promotes it.
 - In a range epoch later than those on its disk, a restarted node needs the controller's confirmation. It stores that limit as `replica/last-own-epoch`: it adopts the later ring at once, and a second restart would otherwise trust it.
+
+**Failed attempt.** At first every learner appended the entry. The tester of that change, a model, showed that `recover` then took it for a write that the voters lacked, and merged the outdated copy of a node in maintenance (`TestLearnerInMaintenanceAppendsNoEntry`).
 
 **Rejected.** Witness positions of learners at the voters: a learner talks to only one of them, and each would need a sync before the promotion.
 

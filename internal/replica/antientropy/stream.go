@@ -348,8 +348,8 @@ func (e *Engine) reportIfCaughtUp(pulledStream *stream) {
 	state := pulledStream.state
 	if !state.isCaughtUp && state.isFullyPulled(e.node.ID) {
 		resyncCount := state.resyncCount // A resync begun meanwhile may not be durable yet.
-		if !state.IsVoter {
-			// The position in the report must expose a rollback to before the drops of purged keys.
+		if state.Joining == e.node.ID {
+			// The position at the promotion must expose a rollback to before the drops of purged keys.
 			e.store.AdvancePosition()
 		}
 		// After a restart, the stored cursors let a neighbor serve this node before it trusts its own disk.

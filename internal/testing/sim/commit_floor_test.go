@@ -23,15 +23,22 @@ func TestPhaseOneElsewhereExceedsTheFloorThatRefusedACommit(t *testing.T) {
 			m.node.GetStore().RaiseFloor(ring.HashKey(s.key), record.DisplacementGap)
 		}
 		intents := s.buildIntents(l, owner)[:2]
-		intents[0].Version.Generation, intents[1].Version.Generation = record.DisplacementGap+1, 2
-		for index, intent := range intents {
-			intent.Link.WasAbsent, intent.Link.NextKey, intent.Link.NextVersion = true, intents[1-index].Key, intents[1-index].Version
+		requireRefusal := func(generation uint64) {
+			intents[0].Version.Generation, intents[1].Version.Generation = record.DisplacementGap+generation, generation
+			for index, intent := range intents {
+				intent.Link.WasAbsent, intent.Link.NextKey, intent.Link.NextVersion = true, intents[1-index].Key, intents[1-index].Version
+			}
+			status := wire.StatusUnknown
+			request := &wire.Write{RequestID: 1, Incarnation: s.ring.Incarnation, Writer: owner.owner.GetIdentity(), Record: intents[0], Members: intents[1:]}
+			s.operator.sendRequest(s.a.address, request, func(reply wire.Message) { status = reply.(*wire.WriteReply).Status })
+			s.requireThat("the reply", func() bool { return status != wire.StatusUnknown })
+			require.Equal(s.t, wire.StatusPreempted, status)
 		}
-		status := wire.StatusUnknown
-		request := &wire.Write{RequestID: 1, Incarnation: s.ring.Incarnation, Writer: owner.owner.GetIdentity(), Record: intents[0], Members: intents[1:]}
-		s.operator.sendRequest(s.a.address, request, func(reply wire.Message) { status = reply.(*wire.WriteReply).Status })
-		s.requireThat("the reply", func() bool { return status != wire.StatusUnknown })
-		require.Equal(s.t, wire.StatusPreempted, status)
+		requireRefusal(1)
+		requireRefusal(1)
+		_, exists := s.a.node.GetStore().Get(l.keys[1])
+		require.False(s.t, exists, "a delayed commit and its duplicate must leave the key floor as it is")
+		requireRefusal(2)
 
 		s.key = l.keys[1]
 		var reply *wire.PrepareReply

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // purgeKeyDuringAbsence makes A a voter without a controller replica, whose Raft log would expose a rollback. It deletes
@@ -49,6 +50,21 @@ func TestRollbackToBeforeADropRevivesNoKey(t *testing.T) {
 		s.replaceDisk(s.a, backup.restoreContents())
 		s.startNode(s.a)
 		s.requireNoValue()
+	})
+}
+
+// No voter pulls a learner, so recover would take an entry of its own for a write that the others lack, and merge its outdated copy.
+func TestLearnerInMaintenanceAppendsNoEntry(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		s.createKey()
+		s.advanceTime(s.settings.node.Controller.DemoteAfter)
+		head := s.a.node.GetStore().GetHead()
+		s.operator.runCommand(wire.Command{Action: wire.ActionStartMaintenance, Address: s.a.address}, func(*wire.CommandReply) {})
+		s.awaitRemoval(s.a)
+		s.advanceTime(2 * s.settings.node.Controller.DemoteAfter)
+		require.Equal(s.t, head, s.a.node.GetStore().GetHead())
+		s.operator.runCommand(wire.Command{Action: wire.ActionStopMaintenance, Address: s.a.address}, func(*wire.CommandReply) {})
+		s.waitUntilHealthy()
 	})
 }
 
