@@ -46,11 +46,11 @@ type budget struct {
 	loads pool
 	// cachedReads has the reads of cached keys that commands has no capacity for. None of them waits for the cluster.
 	cachedReads pool
-	// cachedItemBytes is the part of replies that reserveCachedRead has reserved in an outage.
+	// cachedItemBytes is the part of replies that reserveCachedRead has reserved.
 	cachedItemBytes atomic.Int64
 	// oversizedReadLock is held by the cached read, if any, whose items do not fit beside the cache's entries.
 	oversizedReadLock chan struct{}
-	// oversizedReadCount counts the releases of that lock.
+	// oversizedReadCount counts the releases of that lock that precede its timeout.
 	oversizedReadCount atomic.Int64
 }
 
@@ -222,9 +222,9 @@ func (c *connection) releaseReply() {
 		c.server.budget.cachedItemBytes.Add(-c.cachedItemBytes)
 		c.cachedItemBytes = 0
 	}
-	if c.hasOversizedRead {
-		c.hasOversizedRead = false
-		c.server.budget.unlockOversizedRead()
+	if c.oversizedReadTimer != nil {
+		c.server.budget.unlockOversizedRead(c.oversizedReadTimer)
+		c.oversizedReadTimer = nil
 	}
 }
 

@@ -113,11 +113,9 @@ func (c *cache) findUsedFlag(key string) (*atomic.Uint32, uint32) {
 }
 
 // getTargetBytes returns the size to evict to. It leaves 1/8 of the limit for loads, growth and
-// buffers, and more if the buffers need it. In an outage, an evicted key cannot be loaded again, so the items of
-// cached reads may instead use another 1/8, which entryOverheadBytes has counted as the garbage collector's headroom.
+// buffers, and more if the buffers need it. It makes no room for the items of cached reads, which would evict their own keys.
 func (c *cache) getTargetBytes() int64 {
-	marginBytes := c.budget.maxBytes / 8
-	return c.budget.maxBytes - max(marginBytes, c.budget.getBufferBytes()-min(c.budget.cachedItemBytes.Load(), marginBytes))
+	return c.budget.maxBytes - max(c.budget.maxBytes/8, c.budget.getBufferBytes()-c.budget.cachedItemBytes.Load())
 }
 
 // appendCachedItems appends the item of each key to items, marks the keys as used, and

@@ -9,7 +9,7 @@ import (
 // loadStallTimeout is the duration after which a load of at most maxLoadKeys indicates an unavailable range.
 const loadStallTimeout = time.Second
 
-// oversizedReadTimeout bounds the delay that a client which does not read its reply causes for the cached reads of others.
+// oversizedReadTimeout bounds how long one read holds budget.oversizedReadLock, since its client may not read the reply.
 const oversizedReadTimeout = 2 * time.Second
 
 // hasOutage reports whether a range appears to be unavailable. A probe tests only one.
@@ -93,45 +93,44 @@ func (c *connection) reserveCachedRead(keys []string, bytesPerKey int) (isCached
 }
 
 // reserveCachedItems is reserveReply for a connection that has no reservation. The reads that do not fit beside the
-// cache's entries run one at a time, since each would evict keys of the others. If one stalls, the others do evict.
+// cache's entries run one at a time, unless one stalls, since the eviction target leaves them out.
 func (c *connection) reserveCachedItems(byteCount int64) error {
-	budget, cache := c.server.budget, c.server.cache
-	if budget.replies.tryReserveBeside(byteCount, cache.keyBytes.Load()) {
+	budget := c.server.budget
+	if budget.replies.tryReserveBeside(byteCount, c.server.cache.keyBytes.Load()) {
 		c.replyBytes += byteCount
 	} else {
-		isLocked := c.lockOversizedRead()
+		timer := c.lockOversizedRead()
 		err := c.reserveReply(byteCount)
-		if c.hasOversizedRead = isLocked; err != nil {
+		if c.oversizedReadTimer = timer; err != nil {
 			c.releaseReply()
 			return err
 		}
-		if !isLocked {
-			defer func() { cache.evictEntries(cache.getTargetBytes()) }()
-		}
 	}
-	if c.server.hasOutage() {
-		c.cachedItemBytes = c.replyBytes
-		budget.cachedItemBytes.Add(c.cachedItemBytes)
-	}
+	c.cachedItemBytes = c.replyBytes
+	budget.cachedItemBytes.Add(c.cachedItemBytes)
 	return nil
 }
 
-// lockOversizedRead reports false after an oversizedReadTimeout without a release of the lock, or when the connection ends.
-func (c *connection) lockOversizedRead() (isLocked bool) {
-	budget := c.server.budget
-	ctx, cancel := newProgressContext(c.ctx, &budget.oversizedReadCount, min(oversizedReadTimeout, c.server.config.WriteTimeout))
+// lockOversizedRead returns the timer that releases the lock after oversizedReadTimeout.
+// It returns nil after such a timeout in which no holder has finished, or when the connection ends.
+func (c *connection) lockOversizedRead() (timer *time.Timer) {
+	budget, timeout := c.server.budget, min(oversizedReadTimeout, c.server.config.WriteTimeout)
+	ctx, cancel := newProgressContext(c.ctx, &budget.oversizedReadCount, timeout)
 	defer cancel()
 	c.runBlockingCall(func() {
 		select {
 		case budget.oversizedReadLock <- struct{}{}:
-			isLocked = true
+			timer = time.AfterFunc(timeout, func() { <-budget.oversizedReadLock })
 		case <-ctx.Done():
 		}
 	})
-	return isLocked
+	return timer
 }
 
-func (b *budget) unlockOversizedRead() {
-	b.oversizedReadCount.Add(1)
-	<-b.oversizedReadLock
+// unlockOversizedRead releases the lock, unless timer has done so.
+func (b *budget) unlockOversizedRead(timer *time.Timer) {
+	if timer.Stop() {
+		b.oversizedReadCount.Add(1)
+		<-b.oversizedReadLock
+	}
 }

@@ -88,8 +88,8 @@ type connection struct {
 	commandPool              *pool
 	// cachedItemBytes is its part of budget.cachedItemBytes.
 	cachedItemBytes int64
-	// hasOversizedRead is set while it holds budget.oversizedReadLock.
-	hasOversizedRead bool
+	// oversizedReadTimer, unless nil, releases budget.oversizedReadLock if releaseReply does not come first.
+	oversizedReadTimer *time.Timer
 	// calls has the goroutines of pending replies.
 	calls sync.WaitGroup
 	// keys and items are scratch space for the current command. The keys of a read point into its request.
