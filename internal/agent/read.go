@@ -101,6 +101,13 @@ func (c *connection) runWideRead(format readFormat) error {
 	if err != nil {
 		return err
 	}
+	if hasLoaded, err := c.loadFirstPart(c.keys, byteCount); err != nil {
+		return err
+	} else if hasLoaded {
+		if isAnswered, err := c.outputCachedRead(format); isAnswered || err != nil {
+			return err
+		}
+	}
 	if err := c.reserveLoad(byteCount); err != nil {
 		return err
 	}
@@ -110,6 +117,34 @@ func (c *connection) runWideRead(format readFormat) error {
 		return err
 	}
 	return c.outputRead(keys, format)
+}
+
+// loadFirstPart loads up to maxLoadKeys uncached ones of keys, if a reservation of loadBytes for all of them could evict.
+// A read that fails in an outage thus evicts no keys for memory that it never uses.
+func (c *connection) loadFirstPart(keys []string, loadBytes int64) (hasLoaded bool, err error) {
+	cache := c.server.cache
+	if cache.keyBytes.Load()+loadBytes <= c.server.budget.getFreeBytes() {
+		return false, nil
+	}
+	var missing []string
+	var byteCount int64
+	for index := 0; index < len(keys) && len(missing) < maxLoadKeys; index++ {
+		if key := keys[index]; !cache.isWatched(key) {
+			missing, byteCount = append(missing, key), byteCount+int64(loadingKeyBytes+len(key))
+		}
+	}
+	if len(missing) == 0 {
+		return false, nil
+	}
+	if err := c.reserveLoad(byteCount); err != nil {
+		return false, err
+	}
+	defer c.releaseLoad(byteCount)
+	if c.runBlockingCall(func() { err = c.loadKeys(cloneKeys(missing)) }); err != nil {
+		return false, err
+	}
+	c.server.budget.loads.successCount.Add(1)
+	return true, nil
 }
 
 // outputCachedRead marks connection.keys as used, and answers their read if the view has all of them.

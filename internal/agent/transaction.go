@@ -20,6 +20,8 @@ type transaction struct {
 	// reserveBytes is reserved beyond byteCount, for the list of the keys that EXEC reads.
 	reserveBytes int
 
+	// loadError, unless nil, is the failure of loadFirstPart, after which EXEC loads no key.
+	loadError error
 	// snapshot answers the run of reads that is being executed.
 	snapshot snapshot
 }
@@ -177,7 +179,29 @@ func (c *connection) reserveWideTransaction(keys []string, hasWrites bool) (load
 	if err != nil {
 		return 0, err
 	}
+	if !hasWrites {
+		if isReserved, err := c.reserveAfterFirstPart(keys, loadBytes); isReserved || err != nil {
+			return 0, err
+		}
+	}
 	return loadBytes, c.reserveLoad(loadBytes)
+}
+
+// reserveAfterFirstPart calls loadFirstPart, and reserves keys as a cached read if no further load follows.
+func (c *connection) reserveAfterFirstPart(keys []string, loadBytes int64) (isReserved bool, _ error) {
+	hasLoaded, loadError := c.loadFirstPart(keys, loadBytes)
+	switch {
+	case hasLoaded:
+		return c.reserveCachedRead(keys, cachedSnapshotKeyBytes)
+	case loadError == nil || errors.Is(loadError, ringkv.ErrOverloaded):
+		return false, loadError
+	}
+	// The transaction's reads of cached keys still succeed.
+	if err := c.reserveCachedItems(int64(len(keys) * cachedSnapshotKeyBytes)); err != nil {
+		return false, err
+	}
+	c.transaction.loadError = loadError
+	return true, nil
 }
 
 // runTransaction runs the three parts of finished, and outputs nothing. It commits only after the leading reads have succeeded.
@@ -264,7 +288,11 @@ func (c *connection) loadItems(keys []string, ttls map[string]time.Duration) ([]
 	items, isComplete := c.server.cache.appendCachedItems(nil, keys)
 	if !isComplete {
 		c.prepareToBlock()
-		if err := c.loadKeys(keys); err != nil {
+		err := c.transaction.loadError
+		if err == nil {
+			err = c.loadKeys(keys)
+		}
+		if err != nil {
 			c.trackKeys(keys)
 			return nil, err
 		}

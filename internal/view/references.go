@@ -51,14 +51,16 @@ func (s *waiterSet) takeRevocation(target watchTarget, ended *waiter, hasFailed 
 	return true
 }
 
-// settleKeys ends the pending references of ended to keys, which it keeps unless it has failed.
-func (v *View) settleKeys(ended *waiter, keys []string, hasFailed bool) {
+// settleKeys ends the pending references of ended to keys, which it keeps unless it has failed. awaitedID is that of isLoading.
+func (v *View) settleKeys(ended *waiter, keys []string, hasFailed bool, awaitedID uint64) {
 	for _, key := range keys {
 		if v.waiters.takeRevocation(watchTarget{name: key}, ended, hasFailed) {
 			continue
 		}
 		found := v.table.lookUp(key)
-		if found.getState().pendingCount--; hasFailed {
+		adoptKey := v.adoptKey.Load()
+		isAdopted := ended.isCancelled && adoptKey != nil && !v.isLoading(&found, awaitedID) && (*adoptKey)(key)
+		if found.getState().pendingCount--; hasFailed && !isAdopted {
 			v.releaseKey(&found, key)
 		}
 	}

@@ -194,3 +194,22 @@ func TestConsecutiveReleasesShareOneAllowance(t *testing.T) {
 	v.checkWaiters()
 	require.Zero(t, v.waiters.all.Len(), "a watch is loading at %d bytes", v.GetBytes())
 }
+
+func TestReleaseAfterAReturnWithinTheLimitGetsANewAllowance(t *testing.T) {
+	const maxBytes = 1 << 20
+	c, v, _, _ := startCountedView(t, maxBytes)
+	c.World.Partition([]string{clientAddress}, c.GetAddresses())
+	v.Watch([]string{"oldest"}, func(error) {})
+	v.Watch(listAbsentKeys(3*releaseStepKeys), func(error) {})
+	c.World.RunFor(time.Millisecond)
+	v.totalBytes.Add(maxBytes)
+	v.checkWaiters()
+	require.True(t, v.waiters.keepsReleaseStart)
+	v.totalBytes.Add(-maxBytes)
+	for v.isReleasing() {
+		v.continueSettling()
+	}
+	v.checkWaiters()
+	v.recordReleaseStart()
+	require.Equal(t, v.GetBytes(), v.waiters.releaseStartBytes)
+}

@@ -54,6 +54,8 @@ type View struct {
 	changes    changeSet
 	groupLock  groupLock
 	onUnwatch  atomic.Pointer[func(name string, isPrefix bool)]
+	// adoptKey is the callback of SetAdoptKey.
+	adoptKey atomic.Pointer[func(key string) bool]
 
 	reader    *Reader
 	options   Options

@@ -1,0 +1,130 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/ringkvtest"
+)
+
+// startCacheWithNodes returns a cache of 64 MiB, and a function that stops the first stoppedCount of its nodes.
+func startCacheWithNodes(t *testing.T, nodeCount int) (_ *cache, stopNodes func(stoppedCount int)) {
+	t.Helper()
+	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: nodeCount})
+	client, err := ringkv.Connect(t.Context(), ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: time.Minute})
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, client.Close()) })
+	view, err := client.NewView(ringkv.ViewConfig{})
+	require.NoError(t, err)
+	limits := newBudget(view, 64<<20)
+	return newCache(limits, newChangeFeed(view, &limits.keySets)), func(stoppedCount int) {
+		for index := range stoppedCount {
+			require.NoError(t, cluster.StopNode(index))
+		}
+	}
+}
+
+func formatKeys(prefix string, keyCount int) (keys []string) {
+	for index := range keyCount {
+		keys = append(keys, fmt.Sprint(prefix, index))
+	}
+	return keys
+}
+
+// readDuringFailingLoad returns a key that was read while load waited for an unavailable range, once load has failed.
+func readDuringFailingLoad(t *testing.T, load func(ctx context.Context, started *cache, keys []string) error) (_ *cache, readKey string) {
+	t.Helper()
+	started, stopNodes := startCacheWithNodes(t, 4)
+	// The last node is a voter of some ranges only.
+	stopNodes(3)
+	keys, result := formatKeys("k", 1000), make(chan error, 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() { result <- load(ctx, started, keys) }()
+	require.Eventually(t, func() bool { return slices.ContainsFunc(keys, started.isWatched) }, time.Minute, time.Millisecond)
+	readKey = keys[slices.IndexFunc(keys, started.isWatched)]
+	_, isComplete := started.appendCachedItems(nil, []string{readKey})
+	require.True(t, isComplete)
+	cancel()
+	require.Error(t, <-result)
+	return started, readKey
+}
+
+func TestKeyThatIsReadDuringAFailingLoadStaysCached(t *testing.T) {
+	t.Parallel()
+	started, readKey := readDuringFailingLoad(t, func(ctx context.Context, started *cache, keys []string) error { return started.loadKeys(ctx, keys) })
+	require.True(t, started.isWatched(readKey))
+	require.Equal(t, map[string]struct{}{readKey: {}}, started.keys)
+	started.evictEntries(0)
+	require.False(t, started.isWatched(readKey), "the entry owns the only reference")
+}
+
+func TestKeyThatIsReadDuringAFailingPrefixWatchStaysCached(t *testing.T) {
+	t.Parallel()
+	started, readKey := readDuringFailingLoad(t, func(ctx context.Context, started *cache, _ []string) error { return started.watchPrefix(ctx, "k") })
+	knownissue.Expect(t, "has no entry", func(t require.TestingT) {
+		require.True(t, started.hasKeyEntry(readKey), "the key that was read has no entry")
+	})
+}
+
+// startFullAgent returns a connection whose cache is at its eviction target, and a command that reads one uncached key among cached ones.
+func startFullAgent(t *testing.T, timeout time.Duration) (_ *connection, command string, stopNodes func(stoppedCount int)) {
+	t.Helper()
+	idle := newIdleConnection(t, timeout)
+	idle.isAuthenticated = true
+	started, stopNodes := startCacheWithNodes(t, 3)
+	idle.server.cache, idle.server.changes, idle.server.budget = started, started.feed, started.budget
+	require.NoError(t, started.loadKeys(t.Context(), []string{"cached"}))
+	started.keyBytes.Add(started.getTargetBytes() - started.countUsedBytes() - 1<<20)
+	return idle, "EXISTS uncached" + strings.Repeat(" cached", 40_000), stopNodes
+}
+
+func TestFailingWideReadEvictsNoKey(t *testing.T) {
+	t.Parallel()
+	idle, command, stopNodes := startFullAgent(t, 50*time.Millisecond)
+	stopNodes(3)
+	idle.keys = strings.Fields(command)[1:]
+	require.ErrorIs(t, idle.runWideRead(formatFoundCount), ringkv.ErrUnavailable)
+	require.Zero(t, idle.server.cache.evictionCount.Load())
+
+	idle.transaction = transaction{state: transactionQueueing, leadingReads: []request{parseRequest(command), parseRequest("EXISTS cached")}}
+	require.NoError(t, idle.runExec(nil))
+	require.Zero(t, idle.server.cache.evictionCount.Load())
+	require.Regexp(t, `^\*2\r\n-UNAVAILABLE .*\r\n:0\r\n$`, string(idle.output.bytes))
+	require.EqualValues(t, 2, idle.server.cache.missCount.Load()-1, "each command loads once")
+	require.NoError(t, idle.transaction.loadError)
+	require.Zero(t, idle.server.budget.getBufferBytes())
+}
+
+func TestWideReadOfOneUncachedKeyEvictsNoKey(t *testing.T) {
+	t.Parallel()
+	idle, command, _ := startFullAgent(t, time.Minute)
+	idle.keys = strings.Fields(command)[1:]
+	require.NoError(t, idle.runWideRead(formatFoundCount))
+	require.Equal(t, ":0\r\n", string(idle.output.bytes))
+	idle.output.bytes = nil
+	idle.transaction = transaction{state: transactionQueueing, leadingReads: []request{parseRequest(command + " other")}}
+	require.NoError(t, idle.runExec(nil))
+	require.Equal(t, "*1\r\n:0\r\n", string(idle.output.bytes))
+	require.Zero(t, idle.server.cache.evictionCount.Load())
+	require.Zero(t, idle.server.budget.getBufferBytes())
+}
+
+func TestWideTransactionThatWritesEvictsNoKeyInAnOutage(t *testing.T) {
+	t.Parallel()
+	idle, command, stopNodes := startFullAgent(t, 50*time.Millisecond)
+	stopNodes(3)
+	_, _ = idle.reserveWideTransaction(strings.Fields(command)[1:], true)
+	knownissue.Expect(t, "evicted keys", func(t require.TestingT) {
+		require.Zero(t, idle.server.cache.evictionCount.Load(), "evicted keys")
+	})
+}
