@@ -36,4 +36,23 @@ The limit and its allowances come to 170 MiB. The twelve `MGET` commands themsel
 
 **Cost.** Until the agent has noticed an outage, which takes up to 2 s, a read of nearly all of a full cache can evict the least used keys. A client that does not read such a reply delays each other one by up to 4 s.
 
-**Tests.** `TestCachedWideReadOfAFullCacheStaysWithinTheLimit`, `TestOversizedCachedReadsRunOneAtATime`, `TestCachedReadEvictsBesideAStalledOne` and `TestTransactionReservesTheListOfItsReadKeys`.
+**Tests.** `TestCachedWideReadOfAFullCacheStaysWithinTheLimit`, `TestOversizedCachedReadsRunOneAtATime` and `TestTransactionReservesTheListOfItsReadKeys`.
+
+## That fix evicted the keys again, and is partly undone
+
+**Found by** the views' tester, a model, on real processes. Both were regressions of `e51ea8c3`.
+
+**How it showed.** One client that repeated an `MGET` of 160,000 cached keys lost 52,083 of them while one range was down, and evicted them in a healthy cluster too.
+A client that did not read its reply delayed every other wide read by 2.1 s.
+
+**Cause.** Eviction left out the read only once a probe had failed, and a probe tests one range. Each read repeated the whole wait for the stalled one.
+
+**Fix.** Eviction always leaves out the items of cached reads. Those that do not fit still run one at a time, but each holds the lock for at most 2 s.
+The same `MGET` now evicts no key in either case, and the reads beside a stalled one take about 0.15 s.
+
+**Cost.** A read that arrives in the first 2 s of a stalled one waits for the rest of them.
+
+**Open.** The items of such a read come on top of a full cache, so `TestCachedWideReadOfAFullCacheStaysWithinTheLimit` is expected to fail again. No rule gives both: the memory can only come from the keys.
+Twelve clients took an agent of 128 MiB to between 151 and 167 MiB, and their commands still evict keys.
+
+**Tests.** `TestCachedReadDoesNotLowerTheEvictionTarget` and `TestStalledCachedReadDelaysOthersOnceAndEvictsNoKey`.

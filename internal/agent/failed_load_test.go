@@ -16,14 +16,26 @@ import (
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
-// startCacheWithNodes returns a cache of 64 MiB, and a function that stops the first stoppedCount of its nodes.
-func startCacheWithNodes(t *testing.T, nodeCount int) (_ *cache, stopNodes func(stoppedCount int)) {
+// startCacheWithNodes returns an empty cache of 64 MiB for a cluster that has storedKeys, and a function that stops the first stoppedCount of its nodes.
+func startCacheWithNodes(t *testing.T, nodeCount int, storedKeys ...string) (_ *cache, stopNodes func(stoppedCount int)) {
 	t.Helper()
 	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: nodeCount})
-	client, err := ringkv.Connect(t.Context(), ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: time.Minute})
+	connectClient := func() *ringkv.Client {
+		client, err := ringkv.Connect(t.Context(), ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: time.Minute})
+		require.NoError(t, err)
+		t.Cleanup(func() { assert.NoError(t, client.Close()) })
+		return client
+	}
+	// A client that has written cannot read from a voter without a quorum.
+	writer, err := connectClient().OpenWriter(t.Context(), "zone")
 	require.NoError(t, err)
-	t.Cleanup(func() { assert.NoError(t, client.Close()) })
-	view, err := client.NewView(ringkv.ViewConfig{})
+	for _, key := range storedKeys {
+		_, err := writer.Put(t.Context(), key, []byte("value"))
+		require.NoError(t, err)
+	}
+	require.NoError(t, writer.Close())
+	require.NoError(t, cluster.WaitUntilHealthy(t.Context()))
+	view, err := connectClient().NewView(ringkv.ViewConfig{})
 	require.NoError(t, err)
 	limits := newBudget(view, 64<<20)
 	return newCache(limits, newChangeFeed(view, &limits.keySets)), func(stoppedCount int) {
@@ -43,10 +55,10 @@ func formatKeys(prefix string, keyCount int) (keys []string) {
 // readDuringFailingLoad returns a key that was read while load waited for an unavailable range, once load has failed.
 func readDuringFailingLoad(t *testing.T, load func(ctx context.Context, started *cache, keys []string) error) (_ *cache, readKey string) {
 	t.Helper()
-	started, stopNodes := startCacheWithNodes(t, 4)
+	keys, result := formatKeys("k", 100), make(chan error, 1)
+	started, stopNodes := startCacheWithNodes(t, 4, keys...)
 	// The last node is a voter of some ranges only.
 	stopNodes(3)
-	keys, result := formatKeys("k", 1000), make(chan error, 1)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	go func() { result <- load(ctx, started, keys) }()
@@ -80,7 +92,7 @@ func TestKeyThatIsReadDuringAFailingPrefixWatchStaysCached(t *testing.T) {
 func startFullAgent(t *testing.T, timeout time.Duration) (_ *connection, command string, stopNodes func(stoppedCount int)) {
 	t.Helper()
 	idle := newIdleConnection(t, timeout)
-	idle.isAuthenticated = true
+	idle.isAuthenticated, idle.pipeline.expectedValueBytes = true, 1
 	started, stopNodes := startCacheWithNodes(t, 3)
 	idle.server.cache, idle.server.changes, idle.server.budget = started, started.feed, started.budget
 	require.NoError(t, started.loadKeys(t.Context(), []string{"cached"}))
