@@ -1,4 +1,4 @@
-# A failing load dropped keys that other clients had read
+# A failing load dropped keys that other clients had read (partly open)
 
 **Found by** the views' tester, a model, on real processes. `544aa63` has it too.
 

@@ -1,4 +1,4 @@
-# A wide read with one uncached key evicted much of the cache
+# A wide read with one uncached key evicted much of the cache (partly open)
 
 **Found by** the views' tester, a model, on real processes. It was a regression since `544aa63`.
 
