@@ -1,4 +1,4 @@
-# A wide read of cached keys evicted them
+# A wide read of cached keys evicted them (partly open)
 
 **Found by** the agent's tester, a model. It was a regression of `e8011f8`.
 
