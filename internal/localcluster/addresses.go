@@ -11,11 +11,11 @@ import (
 )
 
 // The ports lie below the ephemeral range and those of package ringkvtest, so that
-// no outgoing connection takes the port of a stopped node.
+// no outgoing connection takes the port of a stopped node. They also lie below the fixed ports of package compatibility, from 11900.
 const (
 	firstPort  = 7168
 	blockSize  = 64
-	blockCount = 75
+	blockCount = 73
 )
 
 // allocator hands out the ports of the blocks that this process has reserved. A UDP socket
