@@ -35,9 +35,22 @@ func describeDiskWaits(current *ring.Ring, address string, waits []wire.DiskWait
 		return fmt.Sprintf("node %[1]s has restarted, and waits for %[2]s to return any saved writes that its disk lacks: start or reconnect %[2]s with its intact data directory; %[3]s",
 			address, awaited, describeOverride(address))
 	case slices.ContainsFunc(waits, func(wait wire.DiskWait) bool { return wait.NeedsSpace }):
-		return fmt.Sprintf("node %s has restarted, and is too full to fetch the writes that its disk lacks: free disk space or raise --memory-bytes; %s",
-			address, describeOverride(address))
+		return fmt.Sprintf("node %s has restarted, and is too full to fetch the writes that its disk lacks: free disk space or raise --memory-bytes; %s%s",
+			address, describeBlockedMerge(current, waits), describeOverride(address))
 	default:
 		return ""
 	}
+}
+
+// describeBlockedMerge returns a second remedy if one of waits needs space in a range whose two voters merge, and otherwise "".
+// An earlier release of the same format version cannot end such a merge, and its reports do not identify it.
+func describeBlockedMerge(current *ring.Ring, waits []wire.DiskWait) string {
+	for _, merging := range current.Ranges {
+		if len(merging.Voters) == ring.QuorumSize && slices.Equal(merging.Voters, merging.Previous) &&
+			slices.ContainsFunc(waits, func(wait wire.DiskWait) bool { return wait.NeedsSpace && wait.Epoch == merging.Epoch }) {
+			return fmt.Sprintf("or, if %s or %s runs an earlier release, upgrade it, so that they can merge their copies; ",
+				current.FindNode(merging.Voters[0]).Address, current.FindNode(merging.Voters[1]).Address)
+		}
+	}
+	return ""
 }

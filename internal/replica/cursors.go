@@ -35,5 +35,8 @@ func (r *Replica) ListVotedSpans() (spans []ring.Span) {
 // ListStalledPulls is [antientropy.Engine.ListStalledPulls].
 func (r *Replica) ListStalledPulls() []wire.PulledLog { return r.engine.ListStalledPulls() }
 
+// ListCopyBounds is [antientropy.Engine.ListCopyBounds].
+func (r *Replica) ListCopyBounds() []wire.PulledLog { return r.engine.ListCopyBounds() }
+
 // ListStartPositions is [antientropy.Engine.ListStartPositions].
 func (r *Replica) ListStartPositions() []record.Position { return r.engine.ListStartPositions() }

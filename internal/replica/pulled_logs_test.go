@@ -160,3 +160,28 @@ func TestGapInTheLogKeepsEarlierCursorsAndLaterTombstones(t *testing.T) {
 		require.Equal(t, expected, pulled.GetIntactEntry())
 	}
 }
+
+func TestGapInTheLogKeepsNoCursorThatHadGapsAlready(t *testing.T) {
+	c, value := startCluster(t, Config{}), []byte("a value to corrupt")
+	generations := c.fillWithOwnData()
+	c.demoteThirdVoter()
+	c.rewriteKeys("key/", generations[:1], []byte("small"))
+	learner := c.nodes[3]
+	c.waitUntil("the learner drops a key", func() bool { return learner.replica.GetStats().DroppedKeys > 0 })
+	c.cutPower(1)
+	c.cutPower(2)
+	learner.disk.SetCapacity(64 << 20)
+	c.world.RunFor(5 * time.Second)
+	c.appendSaved("corrupt/", 1, value, 3)
+	c.appendSaved("last/", 1, testValue, 3)
+	c.world.RunFor(time.Second)
+	disk := c.cutPower(3)
+	c.corruptValues(3, value)
+	c.startNode(3, disk)
+	require.NotNil(t, c.nodes[3].store.GetMetadataBeforeGap("replica/progress"))
+	stalled := c.waitForStalledPulls(3)
+	require.NotEmpty(t, stalled)
+	for _, pulled := range stalled {
+		require.Zero(t, pulled.GetIntactEntry())
+	}
+}

@@ -20,19 +20,25 @@ func (c *testCluster) rewriteKeys(prefix string, generations []uint64, value []b
 	}
 }
 
-// fillWithOwnData writes keys through node 1 until node 3 is full, and has missed some.
-func (c *testCluster) fillWithOwnData() (generations []uint64) {
+// writeUntilKeysAreMissed writes keys through node 1 until node 3 is full, and has missed missedKeyCount.
+func (c *testCluster) writeUntilKeysAreMissed(missedKeyCount int) (generations []uint64) {
 	full := c.nodes[3]
 	full.disk.SetCapacity(2 << 20)
-	for missedCount := 0; missedCount < 160; {
+	for missedCount := 0; missedCount < missedKeyCount; {
 		generations = append(generations, c.put(1, fmt.Sprint("key/", len(generations)), make([]byte, 2000)))
 		if full.store.IsDiskFull() {
 			missedCount++
 		}
 	}
+	return generations
+}
+
+// fillWithOwnData leaves node 3 full even after a cleaning.
+func (c *testCluster) fillWithOwnData() (generations []uint64) {
+	generations = c.writeUntilKeysAreMissed(160)
 	// A cleaning frees about two segments, which some of the missed keys then take.
 	c.world.RunFor(5 * time.Second)
-	require.True(c.t, full.store.IsDiskFull())
+	require.True(c.t, c.nodes[3].store.IsDiskFull())
 	return generations
 }
 
@@ -87,7 +93,7 @@ func TestFullLearnerThatHasCaughtUpLeavesASilentSource(t *testing.T) {
 func TestFullVoterAppliesTheDeletesThatItMissed(t *testing.T) {
 	// The first page of the log has only values that node 3 lacks.
 	c := startCluster(t, Config{BatchKeyCount: 16})
-	generations := c.fillWithOwnData()
+	generations := c.writeUntilKeysAreMissed(40)
 	disk := c.cutPower(3)
 	c.rewriteKeys("key/", generations[:400], nil)
 	// A start frees a few segments.

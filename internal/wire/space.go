@@ -18,7 +18,7 @@ type Space struct {
 func (m *Space) Transcode(c *Codec) { c.Flags(&m.IsDiskFull, &m.IsIndexFull, &m.IsDiskLow) }
 
 // NodeUsage precedes the first Heartbeat of each round of status requests, from format version 3. From version 4,
-// it also precedes one whenever the index has changed much, or PulledLogs has changed.
+// it also precedes one whenever the index has changed much, or PulledLogs or CopyBounds has changed.
 type NodeUsage struct {
 	// The node refuses new keys while IndexBytes exceeds IndexLimitBytes.
 	IndexBytes      int64 `json:"index_bytes"`
@@ -37,6 +37,11 @@ type NodeUsage struct {
 	PulledLogs []PulledLog `json:"pulled_logs,omitempty"`
 	// StartPositions has the end of the node's log at its start, in each earlier log epoch that ended there. It needs format version 4.
 	StartPositions []record.Position `json:"start_positions,omitempty"`
+	// CopyBounds covers such ranges too. In each span, the node has stored no change since the log of its source ended at Entry,
+	// in the only element of LogEpochs. It needs format version 4.
+	CopyBounds []PulledLog `json:"copy_bounds,omitempty"`
+	// PositionsBeforeGap has the last entry before the first gap of a damaged log, in each of its last log epochs. It needs format version 4.
+	PositionsBeforeGap []record.Position `json:"positions_before_gap,omitempty"`
 }
 
 // PulledLog says that a node has received every change to the slots from First to Last, up to Entry

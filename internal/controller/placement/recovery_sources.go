@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -20,6 +21,9 @@ type survivingCopy struct {
 	pulledLogs []wire.PulledLog
 	// endEpochs lists the log epochs in which the node's own log has had its present end.
 	endEpochs []uint64
+	// bounds is empty, or has the elements of [wire.NodeUsage.CopyBounds] that cover the range.
+	bounds             []wire.PulledLog
+	positionsBeforeGap []record.Position
 }
 
 // describeCopy returns node id's copy of old, which is a range of before that involves it.
@@ -36,6 +40,15 @@ func (d *draft) describeCopy(id ring.NodeID, old *ring.Range, before *ring.Ring)
 				described.heldEntries[pulled.Node] = slices.Min(entries[pulled.Node])
 			}
 		}
+	}
+	boundedSlotCount := 0
+	for _, bound := range report.Usage.CopyBounds {
+		if old.Overlaps(bound.GetSpan()) && before.IsAdmitted(bound.Node, bound.DiskID) {
+			described.bounds, boundedSlotCount = append(described.bounds, bound), boundedSlotCount+old.CountSharedSlots(bound.GetSpan())
+		}
+	}
+	if described.positionsBeforeGap = report.Usage.PositionsBeforeGap; boundedSlotCount != old.CountSlots() {
+		described.bounds = nil
 	}
 	// An earlier release answers a survey without its position.
 	if report.Position.LogEpoch != 0 {
@@ -62,10 +75,31 @@ func (c survivingCopy) isAheadOf(other survivingCopy, ignored ...ring.NodeID) bo
 	return false
 }
 
-// precedes reports whether the log of c lacks entries that other has received from it, or other has followed a third node's log further.
+// precedes reports whether the log of c lacks entries that other has received from it, or other has followed a third node's log further,
+// or has passed the bounds of c.
 // That each is ahead in its own log shows nothing.
 func (c survivingCopy) precedes(other survivingCopy) bool {
-	return other.isAheadOf(c, other.node) && !c.isAheadOf(other, c.node)
+	return other.isAheadOf(c, other.node) && !c.isAheadOf(other, c.node) || c.isBoundedBy(other)
+}
+
+// isBoundedBy reports whether c stored its last change at a position of its source's log that other has passed without loss.
+func (c survivingCopy) isBoundedBy(other survivingCopy) bool {
+	return len(c.bounds) > 0 && !slices.ContainsFunc(c.bounds, func(bound wire.PulledLog) bool { return !other.hasPassed(bound) })
+}
+
+// hasPassed reports whether c still has every change of the log that bound names, up to an entry after bound.
+func (c survivingCopy) hasPassed(bound wire.PulledLog) bool {
+	isBoundEpoch := func(logEpoch uint64) bool { return slices.Contains(bound.LogEpochs, logEpoch) }
+	if bound.Node == c.node {
+		// Only the cursors show that the node has not dropped keys as a learner since.
+		return len(c.pulledLogs) > 0 && !slices.ContainsFunc(c.pulledLogs, func(pulled wire.PulledLog) bool { return pulled.GetIntactEntry() == 0 }) &&
+			slices.ContainsFunc(c.positionsBeforeGap, func(end record.Position) bool { return isBoundEpoch(end.LogEpoch) && end.Entry >= bound.Entry }) &&
+			c.positionsBeforeGap[0].Entry > bound.Entry
+	}
+	_, hasCursor := c.heldEntries[bound.Node]
+	return hasCursor && !slices.ContainsFunc(c.pulledLogs, func(pulled wire.PulledLog) bool {
+		return pulled.Node == bound.Node && (pulled.GetIntactEntry() <= bound.Entry || !slices.ContainsFunc(pulled.LogEpochs, isBoundEpoch))
+	})
 }
 
 // isContainedIn reports whether other has every change in the log of c. A merge could then only revive deleted keys.
@@ -137,7 +171,9 @@ func (d *draft) chooseIncompleteCopies(old *ring.Range, before *ring.Ring) (sour
 
 // dropContainedCopies removes source from copies, and those that it contains.
 func dropContainedCopies(copies []survivingCopy, source survivingCopy) []survivingCopy {
-	return slices.DeleteFunc(copies, func(other survivingCopy) bool { return other.node == source.node || other.isContainedIn(source) })
+	return slices.DeleteFunc(copies, func(other survivingCopy) bool {
+		return other.node == source.node || other.isContainedIn(source) || other.isBoundedBy(source)
+	})
 }
 
 // findBestCopy returns the largest of those copies that precede no other.

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,12 +22,16 @@ type testCopy struct {
 	// logEpoch is that of the node's process. Zero stands for 1, which is that of every cursor.
 	logEpoch       uint64
 	startPositions []record.Position
+	// bounds and positionsBeforeGap are reported as they are.
+	bounds             []wire.PulledLog
+	positionsBeforeGap []record.Position
 }
 
 func recoverFromCopies(t *testing.T, learners []ring.NodeID, first, second testCopy) *Placement {
 	reports := map[ring.NodeID]wire.NodeReport{}
 	for id, source := range map[ring.NodeID]testCopy{1: first, 2: second} {
 		report := wire.NodeReport{StoredBytes: source.byteCount, IsDiskFull: source.isFull, Usage: wire.NodeUsage{StartPositions: source.startPositions}}
+		report.Usage.CopyBounds, report.Usage.PositionsBeforeGap = source.bounds, source.positionsBeforeGap
 		if source.hasOtherDisk {
 			report.DiskID = 1000
 		}
@@ -276,4 +281,62 @@ func TestRecoveryKeepsWritesThatFollowedAnUndetectedRollback(t *testing.T) {
 		restored := testCopy{entries: [3]uint64{test.end.Entry, 9, 20}, byteCount: 99, hasOtherDisk: true, logEpoch: test.end.LogEpoch, startPositions: test.startPositions}
 		require.Equal(t, test.expected, recoverFromCopies(t, both[1:], restored, learner).Ring.Ranges[0].Voters, name)
 	}
+}
+
+// buildBounds returns those of a learner that has stored no change since entry of the log of source.
+func buildBounds(source ring.NodeID, entry uint64) []wire.PulledLog {
+	return []wire.PulledLog{{Last: ring.SlotCount - 1, Node: source, DiskID: 10*uint64(source) + 1, Entry: entry, LogEpochs: []uint64{1}}}
+}
+
+func TestRecoveryOmitsALearnerWhoseBoundAnotherCopyHasPassed(t *testing.T) {
+	first, second, both := []ring.NodeID{1}, []ring.NodeID{2}, []ring.NodeID{1, 2}
+	learner, damaged := testCopy{entries: [3]uint64{0, 50, 50}, byteCount: 9}, laterDamagedDisk
+	damaged.changeLog = func(pulled *wire.PulledLog) { pulled.IntactEntry = 30 }
+	damaged.positionsBeforeGap = []record.Position{{LogEpoch: 2, Entry: 40}, {LogEpoch: 1, Entry: 35}}
+	dropped, lastEpochOnly := damaged, damaged
+	dropped.changeLog, lastEpochOnly.positionsBeforeGap = nil, []record.Position{{LogEpoch: 1, Entry: 40}}
+	for name, test := range map[string]struct {
+		other       testCopy
+		source      ring.NodeID
+		entry       uint64
+		changeBound func(*wire.PulledLog)
+		expected    []ring.NodeID
+	}{
+		"a learner has passed it":                   {learner, 3, 49, nil, second},
+		"a learner has only reached it":             {learner, 3, 50, nil, both},
+		"a learner never followed that log":         {testCopy{entries: [3]uint64{50, 50, 0}}, 3, 9, nil, both},
+		"it is in another log epoch":                {learner, 3, 49, func(bound *wire.PulledLog) { bound.LogEpochs[0] = 7 }, both},
+		"it is in the log of an earlier disk":       {learner, 3, 49, func(bound *wire.PulledLog) { bound.DiskID += 2 }, both},
+		"it covers part of the range":               {learner, 3, 49, func(bound *wire.PulledLog) { bound.Last-- }, both},
+		"a cursor had passed it before a gap":       {damaged, 3, 29, nil, second},
+		"a cursor passed it only after a gap":       {damaged, 3, 31, nil, both},
+		"its source had passed it before a gap":     {lastEpochOnly, 2, 39, nil, second},
+		"its source passed it only after a gap":     {lastEpochOnly, 2, 40, nil, both},
+		"its source restarted before a gap":         {damaged, 2, 35, nil, second},
+		"its source was rolled back":                {damaged, 2, 36, nil, both},
+		"its source has dropped keys as a learner":  {dropped, 2, 9, nil, both},
+		"its source has no position before the gap": {laterDamagedDisk, 2, 9, nil, both},
+	} {
+		stale, learners := testCopy{entries: [3]uint64{70, 0, 0}, byteCount: 99, bounds: buildBounds(test.source, test.entry)}, both
+		if test.changeBound != nil {
+			test.changeBound(&stale.bounds[0])
+		}
+		if test.other.hasOtherDisk {
+			learners = first
+		}
+		require.Equal(t, test.expected, recoverFromCopies(t, learners, stale, test.other).Ring.Ranges[0].Voters, name)
+	}
+}
+
+// Node 1 stopped while it stored changes, so it has no bound.
+func TestRecoveryBesideACopyThatStoppedUnderLoadRevivesNoKey(t *testing.T) {
+	damaged := laterDamagedDisk
+	damaged.entries[0], damaged.changeLog = 8, func(pulled *wire.PulledLog) { pulled.IntactEntry = min(pulled.Entry, 40) }
+	damaged.positionsBeforeGap = []record.Position{{LogEpoch: 1, Entry: 40}}
+	besideDamage := recoverFromCopies(t, []ring.NodeID{1}, testCopy{entries: earlierEntries}, damaged)
+	besideLearner := recoverFromCopies(t, []ring.NodeID{1, 2}, testCopy{entries: [3]uint64{10, 0, 0}, byteCount: 9}, testCopy{entries: [3]uint64{0, 50, 50}})
+	sources := slices.Concat(besideDamage.Ring.Ranges[0].Voters, besideLearner.Ring.Ranges[0].Voters)
+	knownissue.Expect(t, "the stale copy's deleted keys are merged", func(t require.TestingT) {
+		require.NotContains(t, sources, ring.NodeID(1), "the stale copy's deleted keys are merged")
+	})
 }

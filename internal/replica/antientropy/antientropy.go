@@ -92,6 +92,9 @@ type Engine struct {
 	nextPull, nextSlowCheck time.Duration
 	// pulledLogs has at most one element for each slot and node. See pulled_logs.go.
 	pulledLogs []wire.PulledLog
+	// copyBounds has at most one element for each slot, and was valid at boundsCheckedAt in this node's log. See copy_bounds.go.
+	copyBounds      []wire.PulledLog
+	boundsCheckedAt record.Position
 	// See log_epochs.go.
 	logEpochs      logEpochs
 	startPositions []record.Position
@@ -124,6 +127,8 @@ type rangeState struct {
 	copiedBytes int64
 	// translatedCursors holds a learner's source's cursors, as of its last full pull.
 	translatedCursors []wire.Cursor
+	// lastBoundCheck is the end of a learner's log when requestCopyBounds last found no bound.
+	lastBoundCheck record.Position
 	// pullPages holds the last page sent to each neighbor that has not fully pulled this node's log.
 	pullPages map[ring.NodeID]pullPage
 	// backlogDeadline ends the wait of CheckPullBacklog for the neighbors.
@@ -223,7 +228,7 @@ func (e *Engine) HandleRanges() {
 	stored, previous := progress{}, e.ranges
 	if !e.hasRing {
 		stored = e.loadProgress()
-		e.pulledLogs = stored.PulledLogs
+		e.pulledLogs, e.copyBounds, e.boundsCheckedAt = stored.PulledLogs, stored.CopyBounds, record.Position(stored.BoundsCheckedAt)
 	} else if e.incarnation == e.node.Ring.Incarnation {
 		stored = describeProgress(previous, nil)
 	}
@@ -240,6 +245,7 @@ func (e *Engine) HandleRanges() {
 	}
 	e.hasRing, e.incarnation = true, e.node.Ring.Incarnation
 	e.pulledLogs = trimPulledLogs(e.pulledLogs, e.node.Ring, e.node.ID)
+	e.copyBounds = trimPulledLogs(e.copyBounds, e.node.Ring, e.node.ID)
 	role.UpdateStates(&e.ranges, e.node.Ranges, func(current *role.Range) *rangeState { return e.createRange(current, stored, previous) })
 	for _, state := range e.ranges {
 		// A removal ends within its epoch.
@@ -358,6 +364,7 @@ func (e *Engine) HandleTick(now, pullInterval time.Duration) {
 	if now >= e.nextSlowCheck {
 		e.nextSlowCheck = now + e.config.IdlePullInterval - e.config.TickInterval/2
 		e.SaveProgress()
+		e.requestCopyBounds()
 		e.repairValues()
 		e.startDueComparisons(now)
 		e.stopIdleScans(now)

@@ -20,6 +20,9 @@ type progress struct {
 	Witnesses []nodeWitness `json:"Witnesses"`
 	// PulledLogs is erased by an earlier release, which would not keep it true.
 	PulledLogs []wire.PulledLog `json:"PulledLogs,omitempty"`
+	// So is CopyBounds, which was valid at BoundsCheckedAt in this node's log.
+	CopyBounds      []wire.PulledLog `json:"CopyBounds,omitempty"`
+	BoundsCheckedAt storedPosition   `json:"BoundsCheckedAt,omitzero"`
 }
 
 // storedPosition is the stored form of a record.Position.
@@ -137,6 +140,9 @@ func (e *Engine) SaveProgress() {
 	e.updatePulledLogs()
 	current := describeProgress(voterRanges, e.node.Peers.List())
 	current.PulledLogs = e.pulledLogs
+	if e.dropOutdatedBounds(); len(e.copyBounds) > 0 {
+		current.CopyBounds, current.BoundsCheckedAt = e.copyBounds, storedPosition(e.boundsCheckedAt)
+	}
 	e.storeProgress(current)
 	for _, update := range updates {
 		e.store.Sync(update)

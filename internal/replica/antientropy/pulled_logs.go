@@ -14,14 +14,18 @@ import (
 // ListStalledPulls returns the elements of pulledLogs whose range has had no full pull for RequestTimeout. The others change with every write.
 func (e *Engine) ListStalledPulls() (stalled []wire.PulledLog) {
 	for _, pulled := range e.pulledLogs {
-		if !slices.ContainsFunc(e.ranges, func(state *rangeState) bool {
-			return state.Overlaps(pulled.GetSpan()) && e.loop.Now()-max(state.getLastFullPull(), state.createdAt) < e.config.RequestTimeout
-		}) {
+		if e.isStalled(pulled.GetSpan()) {
 			pulled.LogEpochs = e.listLogEpochs(pulled)
 			stalled = append(stalled, pulled)
 		}
 	}
 	return stalled
+}
+
+func (e *Engine) isStalled(span ring.Span) bool {
+	return !slices.ContainsFunc(e.ranges, func(state *rangeState) bool {
+		return state.Overlaps(span) && e.loop.Now()-max(state.getLastFullPull(), state.createdAt) < e.config.RequestTimeout
+	})
 }
 
 // updatePulledLogs records the cursors of the streams that have fully pulled their source in this epoch.
