@@ -29,7 +29,7 @@ The controller's stored positions show that a snapshot is old, but not that a le
 
 **A gap in the log.** A damaged disk still merged with any older copy, which revived 50 of 50 deleted keys on real processes, wherever the corrupt frame was. Now it revives none.
 A gap loses only later changes, so the node keeps the cursors that it had stored before the gap, and an older copy that those cover is omitted.
-If they do not cover it, the purges that it lacks follow the gap. The replay skips those, so the merge finds the tombstones.
+The replay skips the purges after the gap, so a merge with a later copy finds those tombstones. [A stale learner](bug-recover-merges-stale-learner.md) needs another rule.
 A missing file, a damaged checkpoint or a learner's drop after the gap voids those cursors.
 
 **Open.**
