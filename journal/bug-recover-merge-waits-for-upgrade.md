@@ -1,4 +1,4 @@
-# A merge with a full node waits for an upgrade
+# A merge with a full node waits for an upgrade (open)
 
 **Found by** the tester of merges, a model, on real processes.
 

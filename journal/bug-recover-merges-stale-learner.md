@@ -1,4 +1,4 @@
-# `recover` merged a stale learner, and revived its deleted keys
+# `recover` merged a stale learner, and revived its deleted keys (partly open)
 
 **Found by** the tester of merges, a model, on real processes. [Merging full nodes and second learners](bug-recover-omits-full-node.md) had caused the first two rows.
 
