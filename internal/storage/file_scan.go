@@ -30,7 +30,7 @@ type chunkMemory struct {
 
 // ChunkRequest asks a [FileScan] for its next records.
 type ChunkRequest struct {
-	// The chunk ends with the record that reaches one of these limits. MaxValueBytes does not apply if OmitsValues.
+	// The chunk ends with the record that reaches one of these limits. MaxValueBytes counts keys and owner names too, and only those if OmitsValues.
 	MaxKeyCount, MaxValueBytes int
 	OmitsValues                bool
 	// Done runs once the chunk is read, in any order of requests and never inside ReadChunk. It does not run after Stop.
@@ -87,14 +87,15 @@ func (c *FileScan) serveRequest(request ChunkRequest) {
 	chunk, reads := Chunk{Records: memory.records[:0]}, memory.reads[:0]
 	var keys strings.Builder
 	keys.Grow(c.keyBytes * 9 / 8)
-	valueBytes := 0
+	chunkBytes := 0
 	c.order.takeCells(func(id index.CellID, state *index.State) bool {
 		if state.Saved.Version.IsZero() {
 			return true
 		}
 		saved := record.Record{Key: s.index.CopyKey(&keys, id), Header: state.Saved}
+		chunkBytes += len(saved.Key) + len(saved.Owner.Name)
 		if source := state.SavedValue.Location; source != 0 && !request.OmitsValues {
-			valueBytes += int(saved.ValueLength)
+			chunkBytes += int(saved.ValueLength)
 			if saved.Value = s.findValue(state.SavedValue, &saved.Header); saved.Value == nil {
 				reads = append(reads, segment.Read{Key: saved.Key, Header: saved.Header, Location: source, RecordIndex: len(chunk.Records)})
 			}
@@ -103,7 +104,7 @@ func (c *FileScan) serveRequest(request ChunkRequest) {
 			chunk.PromisedKeys = append(chunk.PromisedKeys, strings.Clone(saved.Key))
 		}
 		chunk.Records = append(chunk.Records, saved)
-		return len(chunk.Records) < request.MaxKeyCount && valueBytes < request.MaxValueBytes
+		return len(chunk.Records) < request.MaxKeyCount && chunkBytes < request.MaxValueBytes
 	})
 	c.keyBytes = keys.Len()
 	chunk.Next, chunk.IsEnd = c.order.position, c.order.isAtEnd()

@@ -62,6 +62,24 @@ func TestFileScanSelectsBySpanAndEntry(t *testing.T) {
 	require.ElementsMatch(t, expected, keys)
 }
 
+func TestFileScanCountsKeysTowardTheSizeOfAChunk(t *testing.T) {
+	const expectedCount = 8
+	h := startHarness(t, 1, Config{})
+	for number := range 4 * expectedCount {
+		h.putValue(fmt.Sprintf("%0*d", record.MaxKeyBytes, number), 1)
+	}
+	h.waitUntilDurable()
+	for _, omitsValues := range []bool{false, true} {
+		recordCount := 0
+		h.store.StartFileScan(index.AllSlots, 0, FilePosition{}).ReadChunk(ChunkRequest{
+			MaxKeyCount: 4096, MaxValueBytes: expectedCount * record.MaxKeyBytes, OmitsValues: omitsValues,
+			Done: func(chunk Chunk) { recordCount = len(chunk.Records) },
+		})
+		h.waitUntil(func() bool { return recordCount > 0 })
+		require.Equal(t, expectedCount, recordCount, "OmitsValues %t", omitsValues)
+	}
+}
+
 func TestBulkAppendOnlyBorrowsItsValues(t *testing.T) {
 	h := startHarness(t, 1, Config{SegmentBytes: 64 << 10})
 	saved := h.makeRecord("key", record.Version{Generation: 1, Counter: 1}, 100)

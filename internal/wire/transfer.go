@@ -42,7 +42,8 @@ type Transfer struct {
 	Start        FilePosition
 	ChangedAfter record.Position
 	// OmitsValues asks only for keys and headers.
-	OmitsValues                bool
+	OmitsValues bool
+	// MaxValueBytes counts keys and owner names too, except at a source of an earlier release.
 	MaxKeyCount, MaxValueBytes int
 }
 
