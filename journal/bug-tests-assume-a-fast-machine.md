@@ -17,6 +17,7 @@ One failure was a [bug of the product](bug-closed-writer-stays-connected.md). Th
 | Checks of a view's allocations | No node allocates during the measurement | Takes the lowest of ten |
 | `TestClientsPastTheDescriptorLimitAreRefused` | An open takes under 2 s | Repeats one that only times out |
 | `TestPausedQuorumRefusesWritesAndViewsReportLag` | Its nodes get the CPU beside 31 other clusters | Runs alone, with the same limit |
+| `TestExportIsAConsistentCutUnderWritesAndFailures` | Every voter joins a cut within its hold of about 40 ms | Repeats an export that logs the loss of its cut, and still requires a resumed one |
 | `TestLibrary` | Parallel subtests draw different ports, a view lags by under 0.5 s, and a close is fenced within 1 s | Reserves the ports, has phases of 2 s, and waits for the fence |
 
 `TestCommandsWaitForRunningWritersAfterAFullRestart` failed because the nodes started seconds apart, and `writer list` waited only if most had just restarted. It now waits if any has.

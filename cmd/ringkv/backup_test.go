@@ -68,7 +68,7 @@ func (c *testCluster) exportWithFault(ctx context.Context, path string, injectFa
 	injectOnce := sync.OnceFunc(injectFault)
 	return backup.Export(ctx, backup.ExportConfig{
 		Path: path, Header: getBackupHeader(current), Source: client.NewCutReader(current, time.Hour, waitTimeout),
-		MaxResumeAge: time.Hour, Logger: slog.New(slog.DiscardHandler), OnProgress: func(int64) { injectOnce() },
+		MaxResumeAge: time.Hour, Logger: slog.New(slog.NewTextHandler(&c.exportLog, nil)), OnProgress: func(int64) { injectOnce() },
 	})
 }
 
@@ -86,19 +86,28 @@ func TestExportIsAConsistentCutUnderWritesAndFailures(t *testing.T) {
 	}
 
 	// An interrupted export keeps its cut, although the keys change and a node fails.
-	ctx, interrupt := context.WithCancel(t.Context())
-	_, err := source.exportWithFault(ctx, path, interrupt)
-	require.ErrorIs(t, err, context.Canceled)
-	waitForWrites()
-	summary, err := source.exportWithFault(t.Context(), path, source.nodes[0].kill)
-	require.NoError(t, err)
-	require.Positive(t, summary.ResumedKeyCount)
-	requireConsistentBackup()
-	source.startNode(source.nodes[0])
-	source.getStatus("--wait")
+	// A cut omits a voter that is slow, and is then lost with the node. Only that permits another attempt.
+	const maxAttemptCount = 10
+	for attemptCount, isResumed := 0, false; !isResumed; attemptCount++ {
+		require.Less(t, attemptCount, maxAttemptCount, "no export was resumed: %s", source.exportLog.String())
+		ctx, interrupt := context.WithCancel(t.Context())
+		_, err := source.exportWithFault(ctx, path, interrupt)
+		require.ErrorIs(t, err, context.Canceled)
+		waitForWrites()
+		logLength := len(source.exportLog.String())
+		summary, err := source.exportWithFault(t.Context(), path, source.nodes[0].kill)
+		require.NoError(t, err)
+		if isResumed = summary.ResumedKeyCount > 0; !isResumed {
+			t.Logf("the export started over: %s", source.exportLog.String()[logLength:])
+			require.Contains(t, source.exportLog.String()[logLength:], "starting over with a new cut")
+		}
+		requireConsistentBackup()
+		source.startNode(source.nodes[0])
+		source.getStatus("--wait")
+	}
 
 	// A restart of every node loses the cut, so the export starts over.
-	_, err = source.exportWithFault(t.Context(), path, func() {
+	_, err := source.exportWithFault(t.Context(), path, func() {
 		for _, node := range source.nodes {
 			node.kill()
 			source.startNode(node)

@@ -152,6 +152,8 @@ type testCluster struct {
 	addresses []string
 	// credentialsDirectory is empty for plaintext.
 	credentialsDirectory string
+	// exportLog has the logs of exportWithFault.
+	exportLog testutil.LockedBuffer
 }
 
 // startCluster forms a cluster. It runs init first, which must wait for the nodes.
