@@ -32,7 +32,29 @@ Two nodes waited for a dead node between them, and its replacement or `leave` ma
 
 **Tests.** `TestMaintenanceCommandsOfControllerReplicasTakeTurns` and `TestMaintenanceCommandsTakeTurnsAfterTheDeadNodeBetweenThemHasLeft`. On real processes, a command now returns in both cases.
 
+## Two deadlocks while a rack is down
+
+**Found by** the tester of the maintenance queue, a model, on real processes.
+
+**How they showed.** Of 6 nodes, both nodes of one rack got the command. Each is the other's spare, and the second left the queue once it had the first's votes.
+Of 9 nodes, two left the queue although 2 of the 7 controller replicas were dead, and both waited for the majority.
+
+**Fix.** A node stays queued for a stopping node with any role in one of its ranges, not only in its target. Replicas that are down do not count toward the controller's majority.
+Both rules only keep a node queued longer.
+
+**Cost.** More nodes take turns while one is down.
+
+**Tests.** `TestMaintenanceCommandsTakeTurnsInARackOutage`, of which only the case of 6 nodes failed before, and `TestDownReplicasAreNoPartOfTheMajorityThatAQueuedNodeLeaves`. On real processes, every command now returns in both cases.
+
 ## What remains
 
 A leader of an earlier release, or a restart of the controller by `recover`, [empties the queue](bug-two-voters-safe-to-stop.md), and the commands then wait for each other until `maintenance stop` of all but one.
 Such a leader records nothing when it calls a node safe, so no later one can let any of them vote again. `TestMaintenanceCommandsTakeTurnsAfterALeaderOfAnEarlierRelease` is expected to fail.
+
+The same tester found two more, on real processes. `maintenance stop` of one node ends each wait. Both earlier releases have them.
+
+- **A failure just before the commands.** The nodes on both sides leave the queue before the dead one counts as down, and its replacement makes them neighbors.
+  Failed attempt: treating a suspected node as down fixed the simulated case, but not the one on real processes, for a reason that was not found.
+  `TestMaintenanceCommandsTakeTurnsBesideAnUndetectedFailure` is expected to fail.
+- **A command for the dead node.** Its neighbor waits for its replacement, but a node in maintenance is not replaced, and it is queued behind that neighbor.
+  No rule that keeps a node queued helps, and replacing a queued node was not tried. `TestMaintenanceCommandsOfADeadNodeAndItsNeighborTakeTurns` is expected to fail.

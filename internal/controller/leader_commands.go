@@ -160,6 +160,10 @@ func (l *leader) findStopBlocker(id ring.NodeID) string {
 			return fmt.Sprintf("waiting for the other voters to take over slots %d-%d", current.First, current.Last)
 		}
 	}
+	// Its promotion may have been proposed already.
+	if slices.ContainsFunc(l.replica.state.Replicas, func(replica placement.Replica) bool { return replica.Node == id && replica.IsLearner }) {
+		return "waiting for the controller to remove the node's learner replica"
+	}
 	voters := placement.ListVotingNodes(l.replica.state.Replicas)
 	if slices.Contains(voters, id) && len(placement.FilterIDs(voters, isStaying)) <= len(voters)/2 {
 		return "the controller would have no majority"

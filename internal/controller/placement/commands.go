@@ -73,9 +73,10 @@ func (p *Placement) FindStoppingNeighbor(id ring.NodeID) *ring.Node {
 	isStopping := func(other ring.NodeID) bool { return other != id && p.Members[other].IsStopping() }
 	isStaying := func(other ring.NodeID) bool { return other != id && !p.Members[other].IsStopping() }
 	for _, current := range p.Ring.Ranges {
-		if index := slices.IndexFunc(current.Target, isStopping); index >= 0 && slices.Contains(current.Target, id) &&
+		involved := ListInvolvedNodes(&current)
+		if index := slices.IndexFunc(involved, isStopping); index >= 0 && slices.Contains(involved, id) &&
 			len(FilterIDs(current.Voters, isStaying)) < ring.QuorumSize {
-			return p.Ring.FindNode(current.Target[index])
+			return p.Ring.FindNode(involved[index])
 		}
 	}
 	return nil
@@ -85,7 +86,10 @@ func (p *Placement) FindStoppingNeighbor(id ring.NodeID) *ring.Node {
 func (p *Placement) FindStoppingController(id ring.NodeID) *ring.Node {
 	voters := p.Ring.Controllers
 	stopping := FilterIDs(voters, func(other ring.NodeID) bool { return other != id && p.Members[other].IsStopping() })
-	if len(stopping) == 0 || !slices.Contains(voters, id) || len(voters)-len(stopping)-1 > len(voters)/2 {
+	staying := FilterIDs(voters, func(other ring.NodeID) bool {
+		return other != id && !p.Members[other].IsStopping() && !p.Members[other].IsDown
+	})
+	if len(stopping) == 0 || !slices.Contains(voters, id) || len(staying) > len(voters)/2 {
 		return nil
 	}
 	return p.Ring.FindNode(stopping[0])

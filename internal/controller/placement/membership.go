@@ -63,8 +63,8 @@ type MembershipStep struct {
 func DecideMembership(current *Placement, replicas []ReplicaObservation, spares []Replica) MembershipStep {
 	group := groupView{Placement: current}
 	for _, replica := range replicas {
-		switch {
-		case replica.IsLost, replica.IsLearner && (group.isRetiring(replica) || current.Members[replica.Node].IsDown):
+		switch flags := current.Members[replica.Node]; {
+		case replica.IsLost, replica.IsLearner && (group.isRetiring(replica) || flags.IsDown || flags.IsStopping()):
 			return MembershipStep{Replica: replica.Replica, IsRemoval: true}
 		case replica.IsLearner && replica.IsLive && replica.IsCaughtUp:
 			return MembershipStep{Replica: Replica{ID: replica.ID, Node: replica.Node}}

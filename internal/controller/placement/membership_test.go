@@ -80,3 +80,12 @@ func TestDecideMembership(t *testing.T) {
 		})
 	}
 }
+
+func TestDownReplicasAreNoPartOfTheMajorityThatAQueuedNodeLeaves(t *testing.T) {
+	current := NewInitial(1, make([]ring.Node, 7))
+	current.Ring.Controllers = []ring.NodeID{1, 2, 3, 4, 5, 6, 7}
+	current.Members = map[ring.NodeID]Member{1: {IsInMaintenance: true}, 2: {IsInMaintenance: true, IsQueued: true}, 6: {IsDown: true}}
+	require.Nil(t, current.FindStoppingController(2))
+	current.Members[7] = Member{IsDown: true}
+	require.Equal(t, current.Ring.FindNode(1), current.FindStoppingController(2))
+}

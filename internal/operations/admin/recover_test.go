@@ -227,3 +227,42 @@ func TestRecoverIsRefusedIfAnEarlierReleaseMayChooseBetweenCopies(t *testing.T) 
 		}
 	}
 }
+
+// The restarted controller adds a learner, so the next attempt is refused beside the node of the earlier release.
+func TestRecoverReportsARestartThatPrecedesItsRefusal(t *testing.T) {
+	for _, isConfirmed := range []bool{true, false} {
+		var status atomic.Pointer[wire.ClusterStatus]
+		var restartedStatus atomic.Pointer[wire.ClusterStatus]
+		answerCommand := func(command *wire.Command) wire.CommandReply {
+			switch {
+			case command.Action == wire.ActionStatus:
+				return wire.CommandReply{IsDone: true, Cluster: status.Load()}
+			case command.Token.Nonce == 0:
+				return wire.CommandReply{Token: wire.CommandToken{Nonce: 1, IsLeaderless: true}}
+			case !command.IsDryRun:
+				status.Store(restartedStatus.Load())
+				return wire.CommandReply{RestartAddress: "survivor", Message: "waiting for the leader"}
+			case isConfirmed:
+				return wire.CommandReply{IsDone: true, IsApplied: true, RestartAddress: "survivor"}
+			default:
+				return wire.NewFailure(wire.StatusUnavailable, "no leader")
+			}
+		}
+		addresses, _ := startScriptedNodes(t, &scriptedNode{health: wire.InspectHealthReply{Node: 1}, answerCommand: answerCommand},
+			&scriptedNode{health: wire.InspectHealthReply{Node: 2}, answerCommand: answerCommand})
+		outdated := startFormat3Proxy(t, addresses[1])
+		members := []wire.NodeStatus{{ID: 1, Address: addresses[0]}, {ID: 2, Address: outdated}}
+		status.Store(&wire.ClusterStatus{Nodes: members, Ranges: []wire.RangeStatus{{Voters: addresses[:1]}}})
+		restartedStatus.Store(&wire.ClusterStatus{Nodes: members, Ranges: []wire.RangeStatus{{Voters: addresses[:1], Learners: []string{outdated}}}})
+		client := NewClient(addresses[:1], nil)
+		results, err := client.Recover(t.Context(), false, func(int, string) {})
+		client.Close()
+		require.Len(t, results, 1)
+		require.Equal(t, "survivor", results[0].RestartAddress)
+		if isConfirmed {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "the outcome is unknown")
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# A controller replica gets a vote after its node was called safe to stop
+
+**Found by** the tester of the maintenance queue, a model, by reading. A simulated test confirmed it. It was not staged on real processes.
+
+**How it showed.** `maintenance start` returned for a node with a learner replica, which was then promoted. Beside two dead replicas of 5, the majority of 6 would need that node.
+
+**Cause.** The check of the majority counted only voting replicas, and promotion ignored maintenance.
+
+**Fix.** The leader removes the learner replica of a stopping node, as it does that of a down node. The command waits until the node has no learner, since a promotion may have been proposed already.
+
+**Cost.** The group gets its missing replica from another node, or after the maintenance.
+
+**Tests.** `TestLearnerReplicaOfAStoppingNodeIsNotPromoted`. `TestLearnerReplicaReturnsAfterTheMaintenanceOfItsNode` checks that the group fills again.
