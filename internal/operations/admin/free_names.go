@@ -159,6 +159,8 @@ type writerCheck struct {
 	needsReconnectionWait bool
 	// waitDuration is the time from the start of the first poll to that of the last.
 	waitDuration time.Duration
+	// timeoutCount counts the polls that no node has answered in time.
+	timeoutCount int
 }
 
 // hasUnannouncedWriter reports whether an open epoch may be missing from the nodes' lists although its process runs:
@@ -266,12 +268,17 @@ type writerList struct {
 
 // pollNodes repeats collectConnectedWriters while no node answers in time, until ctx ends.
 // The timeout doubles, since a slow link may need longer for a list of thousands of names.
+// The cause may be an outage, in which no writer can reconnect, so the wait of check starts again at the first answer.
 func (c *Client) pollNodes(ctx context.Context, check *writerCheck) (needsReconnectionWait bool, err error) {
-	for timeout := inspectWritersTimeout; ; timeout *= 2 {
-		needsReconnectionWait, err = c.collectConnectedWriters(ctx, check.addresses, check, timeout)
+	for isRepeated := false; ; isRepeated = true {
+		needsReconnectionWait, err = c.collectConnectedWriters(ctx, check.addresses, check, inspectWritersTimeout<<check.timeoutCount)
+		if isRepeated {
+			check.startTime, check.waitDuration = time.Now(), 0
+		}
 		if !errors.Is(err, context.DeadlineExceeded) || isPermanent(err) || ctx.Err() != nil {
 			return needsReconnectionWait, err
 		}
+		check.timeoutCount++
 	}
 }
 

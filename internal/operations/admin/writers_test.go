@@ -246,7 +246,13 @@ func TestPollIsRepeatedIfNoNodeAnswersInTime(t *testing.T) {
 	check := &writerCheck{addresses: []string{listener.GetAddress()}, connected: map[string]bool{}}
 	client := NewClient(check.addresses, nil)
 	defer client.Close()
+	check.startTime, check.waitDuration = time.Now(), reconnectionTimeout
+	firstStart := check.startTime
 	_, err = client.pollNodes(t.Context(), check)
 	require.NoError(t, err)
 	require.True(t, check.connected["zone"])
+
+	// Writers could not reconnect while no node answered, so their time starts again.
+	require.GreaterOrEqual(t, check.startTime.Sub(firstStart), inspectWritersTimeout)
+	require.Zero(t, check.waitDuration)
 }
