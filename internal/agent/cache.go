@@ -11,7 +11,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/prefixes"
 	"github.com/helmsgate/ringkv/internal/view"
 )
@@ -104,7 +103,6 @@ func newCache(budget *budget, feed *changeFeed) *cache {
 		usedFlags:  make([]atomic.Uint32, min(max(budget.maxBytes/bytesPerUsedFlag, minUsedFlags), maxUsedFlags)/32),
 	}
 	created.phase.Store(&expiryPhase{})
-	client.GetTarget(created.view).SetAdoptKey(created.adoptUsedKey)
 	return created
 }
 
@@ -191,33 +189,18 @@ func (c *cache) addKeys(keys []string) {
 	var duplicates []string
 	c.mutex.Lock()
 	for _, key := range keys {
-		if !c.insertKey(key) {
+		if _, isDuplicate := c.keys[key]; isDuplicate {
 			duplicates = append(duplicates, key)
+		} else {
+			entry := &cacheEntry{name: key}
+			c.keys[key], entry.element = struct{}{}, c.clock.PushBack(entry)
+			c.keyBytes.Add(entry.countBytes())
 		}
 	}
 	c.mutex.Unlock()
 	if len(duplicates) > 0 {
 		c.unwatchEntries(duplicates, nil)
 	}
-}
-
-// insertKey adds an entry for key, and reports false if it has one. The caller holds the mutex.
-func (c *cache) insertKey(key string) (isNew bool) {
-	if _, isDuplicate := c.keys[key]; isDuplicate {
-		return false
-	}
-	entry := &cacheEntry{name: key}
-	c.keys[key], entry.element = struct{}{}, c.clock.PushBack(entry)
-	c.keyBytes.Add(entry.countBytes())
-	return true
-}
-
-// adoptUsedKey takes over the reference of a cancelled load to key, if a read has used it meanwhile. Such a read adds no entry.
-// It runs on the client's loop, for which no holder of the mutex may wait.
-func (c *cache) adoptUsedKey(key string) (isAdopted bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.isUsed(key) && c.insertKey(key)
 }
 
 func (c *cache) unwatchEntries(keys, prefixes []string) {

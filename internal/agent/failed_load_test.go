@@ -74,10 +74,27 @@ func readDuringFailingLoad(t *testing.T, load func(ctx context.Context, started 
 func TestKeyThatIsReadDuringAFailingLoadStaysCached(t *testing.T) {
 	t.Parallel()
 	started, readKey := readDuringFailingLoad(t, func(ctx context.Context, started *cache, keys []string) error { return started.loadKeys(ctx, keys) })
-	require.True(t, started.isWatched(readKey))
-	require.Equal(t, map[string]struct{}{readKey: {}}, started.keys)
-	started.evictEntries(0)
-	require.False(t, started.isWatched(readKey), "the entry owns the only reference")
+	knownissue.Expect(t, "has no entry", func(t require.TestingT) {
+		require.True(t, started.hasKeyEntry(readKey), "the key that was read has no entry")
+	})
+}
+
+func TestFailingReadsOfTheSameKeysAddNoEntry(t *testing.T) {
+	t.Parallel()
+	started, stopNodes := startCacheWithNodes(t, 4)
+	stopNodes(3)
+	keys, result := formatKeys("k", 1000), make(chan error, 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() { result <- started.loadKeys(ctx, keys) }()
+	require.Eventually(t, func() bool { return slices.ContainsFunc(keys, started.isWatched) }, time.Minute, time.Millisecond)
+	// This second read marks the loaded keys as used, but serves none of them.
+	_, isComplete := started.appendCachedItems(nil, keys)
+	require.False(t, isComplete)
+	cancel()
+	require.Error(t, <-result)
+	require.Zero(t, started.countEntries(), "entries of keys that were never served can evict those of served keys")
+	require.Eventually(t, func() bool { return !slices.ContainsFunc(keys, started.isWatched) }, time.Minute, time.Millisecond)
 }
 
 func TestKeyThatIsReadDuringAFailingPrefixWatchStaysCached(t *testing.T) {

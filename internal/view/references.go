@@ -51,16 +51,14 @@ func (s *waiterSet) takeRevocation(target watchTarget, ended *waiter, hasFailed 
 	return true
 }
 
-// settleKeys ends the pending references of ended to keys, which it keeps unless it has failed. awaitedID is that of isLoading.
-func (v *View) settleKeys(ended *waiter, keys []string, hasFailed bool, awaitedID uint64) {
+// settleKeys ends the pending references of ended to keys, which it keeps unless it has failed.
+func (v *View) settleKeys(ended *waiter, keys []string, hasFailed bool) {
 	for _, key := range keys {
 		if v.waiters.takeRevocation(watchTarget{name: key}, ended, hasFailed) {
 			continue
 		}
 		found := v.table.lookUp(key)
-		adoptKey := v.adoptKey.Load()
-		isAdopted := ended.isCancelled && adoptKey != nil && !v.isLoading(&found, awaitedID) && (*adoptKey)(key)
-		if found.getState().pendingCount--; hasFailed && !isAdopted {
+		if found.getState().pendingCount--; hasFailed {
 			v.releaseKey(&found, key)
 		}
 	}

@@ -54,8 +54,6 @@ type View struct {
 	changes    changeSet
 	groupLock  groupLock
 	onUnwatch  atomic.Pointer[func(name string, isPrefix bool)]
-	// adoptKey is the callback of SetAdoptKey.
-	adoptKey atomic.Pointer[func(key string) bool]
 
 	reader    *Reader
 	options   Options

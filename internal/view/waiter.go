@@ -24,8 +24,6 @@ type waiter struct {
 	err error
 	// canOverflow marks a watch that adds to the view.
 	canOverflow bool
-	// isCancelled is set if its caller has failed it, such as at a timeout.
-	isCancelled bool
 	done        func(error)
 }
 
@@ -68,7 +66,6 @@ func (v *View) addWaiter(added *waiter) (cancel func(cause error)) {
 	v.sendTask.Defer()
 	return func(cause error) {
 		if added.element != nil {
-			added.isCancelled = true
 			v.completeWaiter(added, cause)
 		}
 	}

@@ -48,7 +48,7 @@ func (v *View) Watch(keys []string, done func(error)) (cancel func(cause error))
 	waiting := &waiter{done: done}
 	waiting.settle = func(hasFailed bool) bool {
 		end := min(settledCount+v.reader.config.StepKeys, addedCount)
-		v.settleKeys(waiting, keys[settledCount:end], hasFailed, awaitedID)
+		v.settleKeys(waiting, keys[settledCount:end], hasFailed)
 		settledCount = end
 		return settledCount == addedCount
 	}
@@ -132,10 +132,6 @@ func (v *View) releaseKey(found *lookup, key string) {
 // SetOnUnwatch has callback called on the loop once a key, or the absent keys under a prefix, may have left the view, and
 // before any later change is readable. It must not retain name. Unlike the loop's other methods, this one is safe on any goroutine.
 func (v *View) SetOnUnwatch(callback func(name string, isPrefix bool)) { v.onUnwatch.Store(&callback) }
-
-// SetAdoptKey has callback called on the loop for each key that a cancelled Watch has loaded. If it returns true,
-// the reference stays, and its caller must Unwatch it. Like SetOnUnwatch, this method is safe on any goroutine.
-func (v *View) SetAdoptKey(callback func(key string) bool) { v.adoptKey.Store(&callback) }
 
 // removeUnwatchedEntry reports the key twice: Changes drops its last change from the removal on, and a read can return it until then.
 func (v *View) removeUnwatchedEntry(found *lookup) {
