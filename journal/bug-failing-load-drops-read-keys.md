@@ -1,4 +1,4 @@
-# A failing load dropped keys that other clients had read (partly open)
+# A failing load dropped keys that other clients had read (open)
 
 **Found by** the views' tester, a model, on real processes. `544aa63` has it too.
 
@@ -6,8 +6,17 @@
 
 **Cause.** A read adds no entry for a key that the view has. Only the pending watch held these keys, and it released them at its timeout.
 
-**Fix.** A cancelled watch offers each loaded key to the cache, which takes over the reference if the key was read. None of the tester's keys fails now.
+The same happens under an `RKV.WATCH` that fails. That was seen in a test, and not staged on real processes.
 
-**Open.** The same happens under an `RKV.WATCH` that fails. Those keys have no subscription of their own to take over, and no fix was built. This was seen in a test, and not staged on real processes.
+**Failed attempt.** In `dbda6e34`, a cancelled watch offered each loaded key to the cache, which took over the reference if the key was marked as used.
+The cache's tester, a model, found that failed reads then evicted served keys in an outage. A read that fails marks its keys too, keys share marks, and the new entries ignored the eviction target.
 
-**Tests.** `TestKeyThatIsReadDuringAFailingLoadStaysCached`. `TestKeyThatIsReadDuringAFailingPrefixWatchStaysCached` is expected to fail.
+| 80,000 cached keys, 2 clients with 30 failing `MGET`s each, real processes, one run each | with the attempt | without |
+|---|---|---|
+| Evicted keys | 73,858 | 0 |
+| Failed reads of 1,000 earlier cached keys | 352 | 0 |
+
+The attempt is undone. A check of the eviction target was not built: keys that were never served would still fill the cache to that target, and the next load would evict.
+A fix needs an exact record of the keys that a reply has served.
+
+**Tests.** `TestFailingReadsOfTheSameKeysAddNoEntry` fails with the attempt. `TestKeyThatIsReadDuringAFailingLoadStaysCached` and `TestKeyThatIsReadDuringAFailingPrefixWatchStaysCached` are expected to fail.

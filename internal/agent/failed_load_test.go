@@ -105,6 +105,21 @@ func TestKeyThatIsReadDuringAFailingPrefixWatchStaysCached(t *testing.T) {
 	})
 }
 
+func TestTransactionAnswersAnAvailableKeyBesideAnUnavailableOne(t *testing.T) {
+	t.Parallel()
+	started, availableKey := readDuringFailingLoad(t, func(ctx context.Context, started *cache, keys []string) error { return started.loadKeys(ctx, keys) })
+	require.Eventually(t, func() bool { return !started.isWatched(availableKey) }, time.Minute, time.Millisecond)
+	idle := newIdleConnection(t, time.Minute)
+	idle.server.cache, idle.server.changes, idle.server.budget = started, started.feed, started.budget
+	// This is the state of EXEC after its load has failed.
+	idle.transaction.loadError = ringkv.ErrUnavailable
+	taken := idle.takeSnapshot([]request{parseRequest("GET " + availableKey), parseRequest("EXISTS " + strings.Join(formatKeys("k", 1000), " "))})
+	require.ErrorIs(t, taken.err, ringkv.ErrUnavailable)
+	knownissue.Expect(t, "lacks the available key", func(t require.TestingT) {
+		require.NotNil(t, taken.items[availableKey], "the snapshot lacks the available key")
+	})
+}
+
 // startFullAgent returns a connection whose cache is at its eviction target, and a command that reads one uncached key among cached ones.
 func startFullAgent(t *testing.T, timeout time.Duration) (_ *connection, command string, stopNodes func(stoppedCount int)) {
 	t.Helper()
