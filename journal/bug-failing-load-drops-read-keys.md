@@ -16,7 +16,7 @@ The cache's tester, a model, found that failed reads then evicted served keys in
 | Evicted keys | 73,858 | 0 |
 | Failed reads of 1,000 earlier cached keys | 352 | 0 |
 
-The attempt is undone. A check of the eviction target was not built: keys that were never served would still fill the cache to that target, and the next load would evict.
+The attempt is undone. A patched build that adopted only below the eviction target also evicted no key in this case. It was not taken: keys that were never served could still fill the cache, and a full cache would keep the bug.
 A fix needs an exact record of the keys that a reply has served.
 
 **Tests.** `TestFailingReadsOfTheSameKeysAddNoEntry` fails with the attempt. `TestKeyThatIsReadDuringAFailingLoadStaysCached` and `TestKeyThatIsReadDuringAFailingPrefixWatchStaysCached` are expected to fail.
