@@ -8,10 +8,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -38,6 +38,16 @@ func copyDirectory(t *testing.T, source string) string {
 	return destination
 }
 
+// isVoterInNewestRing reports whether node votes in the first range of the newest ring that a node has. It needs no controller leader.
+func (c *testCluster) isVoterInNewestRing(node *testNode) bool {
+	c.t.Helper()
+	client := admin.NewClient(c.addresses, nil)
+	defer client.Close()
+	newest, err := client.GetRing(c.t.Context())
+	require.NoError(c.t, err)
+	return newest.Ranges[0].HasVoter(newest.FindNodeByAddress(node.address).ID)
+}
+
 // Neither the restored node nor the stale one knows of the last write, and together they are a majority.
 func TestRestoredDirectoryFormsNoQuorumWithAStaleNode(t *testing.T) {
 	t.Parallel()
@@ -50,7 +60,6 @@ func runRestoreBesideStaleNode(t *testing.T, waitsForExclusion bool) {
 	c := startCluster(t, 3, "")
 	restored, witness, stale := c.nodes[0], c.nodes[1], c.nodes[2]
 	c.run("put", "--writer", "owner", "key", "old").requireSuccess()
-	staleStopTime := time.Now()
 	c.stopNodes(stale)
 	restored.sendSignal(syscall.SIGSTOP)
 	outdatedCopy := copyDirectory(t, restored.directory)
@@ -65,8 +74,8 @@ func runRestoreBesideStaleNode(t *testing.T, waitsForExclusion bool) {
 	c.stopNodes(restored, witness)
 	// On a slow machine, the write alone outlasts the delay of an exclusion. The log determines the only valid result.
 	isStaleExcluded := strings.Contains(witness.stderr.String(), exclusionLog)
-	// A demotion takes 3.3 s from the last heartbeat, which is up to 1 s older than the stop.
-	mayBeStaleDemoted := time.Since(staleStopTime) > 2*time.Second
+	// It can also outlast that of a demotion. The leader logs the change of the ring.
+	isStaleDemoted := strings.Contains(restored.stderr.String()+witness.stderr.String(), "address="+stale.address+" state=down")
 
 	restored.directory = outdatedCopy
 	c.startNodes(restored, stale)
@@ -92,13 +101,15 @@ func runRestoreBesideStaleNode(t *testing.T, waitsForExclusion bool) {
 	require.Equal(t, exitFailure, read.waitForExit(), "get printed %q", read.stdout.String())
 
 	if isStaleExcluded {
+		// A leader may stop between the commit of a demotion and its log line.
+		isStaleDemoted = isStaleDemoted || !c.isVoterInNewestRing(stale)
 		plan := c.run("recover")
 		plan.requireFailure("requires --accept-data-loss")
 		require.Contains(t, plan.stdout.String(), "the original data directory of "+restored.address+" would be given up")
 		result := c.run("recover", "--accept-data-loss").requireSuccess()
 		require.Contains(t, result, "the original data directory of "+restored.address+" was given up")
 		output := plan.stdout.String() + result
-		if mayBeStaleDemoted {
+		if isStaleDemoted {
 			// The witness is then the only intact voter, and the source of the range.
 			output = regexp.MustCompile("(?m)^slots 0-65535: (would restart|restarted) from "+witness.address+": the last writes, .*").ReplaceAllString(output, "")
 		}

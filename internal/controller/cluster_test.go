@@ -82,6 +82,8 @@ type testNode struct {
 	invalidationCount int
 	clientRefusal     string
 	failure           error
+	// earlierUsedEpochs has, by name, an epoch below the fence that has sent a request.
+	earlierUsedEpochs map[string]uint64
 }
 
 func (n *testNode) mutateDisk(mutation func(*testDisk)) {
@@ -213,7 +215,7 @@ func (n *testNode) GetAnnouncedEpoch(name string) uint64 {
 	if fence := n.fences[name]; fence.IsUsed {
 		return fence.Epoch
 	}
-	return 0
+	return n.earlierUsedEpochs[name]
 }
 
 func (*testNode) HasForgottenWriters() bool { return false }

@@ -375,15 +375,21 @@ func (c *testCluster) removeSuccessorMarks() {
 type earlierRecovery struct {
 	// isNextEpochTaken gives zoneEpoch+1 to another name, which is then opened again.
 	isNextEpochTaken, isRecoveredAgain, hasEvictedRecentOpens bool
+	// isZoneOpen opens zoneEpoch without a lease.
+	isZoneOpen bool
 }
 
-// startCluster returns the recovered cluster, in which zoneEpoch has lapsed.
+// startCluster returns the recovered cluster, in which zoneEpoch has lapsed unless isZoneOpen.
 func (r earlierRecovery) startCluster(t *testing.T) *testCluster {
 	t.Helper()
 	c := startHealthyCluster(t, 1, 3)
 	c.world.RunFor(3 * time.Second)
 	c.openWriter("adopter")
-	require.EqualValues(t, zoneEpoch, c.repeatUntilDone(wire.Command{Action: wire.ActionOpenWriter, Name: "zone", OpenID: 9, Lease: time.Second}).Epoch)
+	open := wire.Command{Action: wire.ActionOpenWriter, Name: "zone", OpenID: 9, Lease: time.Second}
+	if r.isZoneOpen {
+		open.Lease = 0
+	}
+	require.EqualValues(t, zoneEpoch, c.repeatUntilDone(open).Epoch)
 	for openID := uint64(10); r.isNextEpochTaken && openID < 12; openID++ {
 		c.repeatUntilDone(wire.Command{Action: wire.ActionOpenWriter, Name: "other", OpenID: openID})
 	}
@@ -403,14 +409,17 @@ func (r earlierRecovery) startCluster(t *testing.T) *testCluster {
 	return c
 }
 
-// runAfterEarlierRecoveries runs check with a conditional open and with an adoption of zoneEpoch, after each kind of earlierRecovery.
+// runAfterEarlierRecoveries runs check with a conditional open and with an adoption of zoneEpoch, open and lapsed, after each kind of earlierRecovery.
 func runAfterEarlierRecoveries(t *testing.T, isNextEpochTaken bool, check func(*testing.T, *testCluster, wire.Command)) {
 	for name, recovery := range map[string]earlierRecovery{
 		"one recovery": {}, "second recovery": {isRecoveredAgain: true}, "many later opens": {hasEvictedRecentOpens: true},
 	} {
 		recovery.isNextEpochTaken = isNextEpochTaken
 		for _, newCommand := range []func(uint64) wire.Command{newConditionalOpen, newZoneAdoption} {
-			t.Run(name, func(t *testing.T) { check(t, recovery.startCluster(t), newCommand(zoneEpoch)) })
+			for state, isZoneOpen := range map[string]bool{"open": true, "lapsed": false} {
+				recovery.isZoneOpen = isZoneOpen
+				t.Run(name+"/"+state, func(t *testing.T) { check(t, recovery.startCluster(t), newCommand(zoneEpoch)) })
+			}
 		}
 	}
 }
@@ -430,6 +439,16 @@ func TestLastEpochIsAcceptedAfterALosslessRecoveryByAnEarlierRelease(t *testing.
 			require.True(t, c.sendCommand(c.getLeader(), command).IsDone)
 		})
 	}
+}
+
+// The owner of zoneEpoch has sent a request since the upgrade. That is no request of a successor.
+func TestUsedEpochBelowTheFenceIsNoSuccessorAfterARecoveryByAnEarlierRelease(t *testing.T) {
+	runAfterEarlierRecoveries(t, false, func(t *testing.T, c *testCluster, command wire.Command) {
+		for _, node := range c.nodes {
+			node.earlierUsedEpochs = map[string]uint64{"zone": zoneEpoch}
+		}
+		require.True(t, c.sendCommand(c.getLeader(), command).IsDone)
+	})
 }
 
 // A successor that stopped before the upgrade leaves the same bytes as the lossless recovery.

@@ -78,14 +78,15 @@ func (c *Client) CloseWriters(ctx context.Context, writers []WriterState) error 
 	return group.Wait()
 }
 
-// minToolLease and maxToolLease bound the lease of WithToolLease.
+// minToolLease and maxToolLease bound the timeout of WithToolLease.
 const minToolLease, maxToolLease = 10 * time.Second, 10 * time.Minute
 
 // WithToolLease is an option beside MarkAsTool that ends the epoch of a tool that has died, so that its name returns to its earlier state.
-// The lease is the tool's timeout, of which zero is none. Unless takesEphemeralKeys, the writer refuses those keys as one without a lease does.
+// The lease is 4/3 of the tool's timeout, of which zero is none: a pause can start a quarter of the lease after the last renewal.
+// Unless takesEphemeralKeys, the writer refuses those keys as one without a lease does.
 func WithToolLease(timeout time.Duration, takesEphemeralKeys bool) WriterOption {
 	return func(options *client.WriterOptions) {
-		options.Lease, options.RefusesEphemeralKeys = min(max(cmp.Or(timeout, maxToolLease), minToolLease), maxToolLease), !takesEphemeralKeys
+		options.Lease, options.RefusesEphemeralKeys = min(max(cmp.Or(timeout, maxToolLease), minToolLease), maxToolLease)*4/3, !takesEphemeralKeys
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/vfs"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // sellAndPurge has buyer take soldKey from seller by force and delete it, which raises the floor of its slot past the gap.
@@ -74,6 +76,66 @@ func TestUnsavedCreateIsWritableAfterASaleInItsSlotAndARestart(t *testing.T) {
 		outcome := s.awaitOutcome(seller.submitWrite(history.Put, s.key, 0))
 		s.saveThroughClient(seller, history.Acquire, s.key)
 		s.saveThroughClient(seller, history.Put, s.key)
+		knownissue.Expect(s.t, "the put was refused", func(t require.TestingT) { require.NotEqual(t, history.Refused, outcome, "the put was refused") })
+	})
+}
+
+// putAfterDelayedCommit cancels a commit that creates two keys, and delivers its phase 2 after a sale in their slot is purged.
+// Unless holdRetry is nil, it does the same with the messages of a retry that holdRetry holds. It returns the outcome of a later put of the first key.
+func (s *scenario) putAfterDelayedCommit(holdRetry func(*scenario, *client)) history.Outcome {
+	s.t.Helper()
+	seller, buyer, soldKey := s.startWriter("seller"), s.startWriter("buyer"), s.settings.keys[2]
+	s.saveThroughClient(seller, history.Put, soldKey)
+	cancelCommit := func() {
+		operation, write := s.startExpiringWrite(seller, s.settings.keys[:2], lastingTTL)
+		s.advanceTime(200 * millisecond)
+		seller.writer.Cancel(operation, session.ErrUnavailable)
+		require.NotEqual(s.t, history.Saved, write.Outcome)
+	}
+	s.holdWrites(seller)
+	cancelCommit()
+	if holdRetry != nil {
+		holdRetry(s, seller)
+		cancelCommit()
+	}
+	s.forceAndDelete(buyer, soldKey)
+	s.awaitFloorPastTheGap()
+	isPromised := func() bool {
+		return slices.ContainsFunc(s.machines, func(m *machine) bool { _, exists := m.node.GetStore().Get(s.key); return exists })
+	}
+	s.requireThat("the purge of the first promises", func() bool { return !isPromised() })
+	s.HoldMessages(nil)
+	s.advanceTime(100 * millisecond)
+	require.Equal(s.t, holdRetry != nil, isPromised(), "whether the delayed messages left a promise")
+	require.Zero(s.t, s.countLiveCopies())
+	s.requireThat("the purge of the late promises", func() bool { return !isPromised() })
+	return s.awaitOutcome(seller.submitWrite(history.Put, s.key, 0))
+}
+
+func (s *scenario) holdPreparesAndWrites(cl *client) {
+	s.HoldMessages(func(from, _ string, message wire.Message) bool {
+		_, isPrepare := message.(*wire.Prepare)
+		_, isWrite := message.(*wire.Write)
+		return from == cl.address && (isPrepare || isWrite)
+	})
+}
+
+func TestUnsavedCreateIsWritableAfterASaleInItsSlotAndADelayedCommit(t *testing.T) {
+	runAdjusted(t, useLongPurgeDelay, func(s *scenario) { require.Equal(s.t, history.Saved, s.putAfterDelayedCommit(nil)) })
+}
+
+// The promise of the late phase 1 inherits the slot's floor, and its purge raises the key floor to that.
+func TestUnsavedCreateIsWritableAfterADelayedPhaseOneOfItsRetry(t *testing.T) {
+	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+		outcome := s.putAfterDelayedCommit((*scenario).holdPreparesAndWrites)
+		knownissue.Expect(s.t, "the put was refused", func(t require.TestingT) { require.NotEqual(t, history.Refused, outcome, "the put was refused") })
+	})
+}
+
+// A voter that refuses two generations of the commit publishes the slot's floor as a promise, with the same result.
+func TestUnsavedCreateIsWritableAfterADelayedPhaseTwoOfItsRetry(t *testing.T) {
+	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+		outcome := s.putAfterDelayedCommit((*scenario).holdWrites)
 		knownissue.Expect(s.t, "the put was refused", func(t require.TestingT) { require.NotEqual(t, history.Refused, outcome, "the put was refused") })
 	})
 }
