@@ -11,6 +11,6 @@ The import then took 28 s at 2 Mbit/s, as before the lease, and 72 to 79 s in 4 
 
 **Failed attempts.** Fewer renewals were enough at 2 Mbit/s. At 1 Mbit/s, repeated polls of 1 s failed in 7 of 8 runs. Doubled timeouts without the longer lease finished none of 4 runs in 95 s.
 
-**Cost.** The names of a killed import return after up to 7 minutes with the default `--timeout`. A `recover` that loses a tool's epoch may fence it before its next renewal, and the tool must then be run again.
+**Cost.** The names of a killed import return after up to 9 minutes with the default `--timeout`. A `recover` that loses a tool's epoch may fence it before its next renewal, and the tool must then be run again.
 
 **Tests.** `TestToolRenewsFourTimesPerLease`, `TestLeaseGrowsWithTheNumberOfOpenNames` and `TestPollIsRepeatedIfNoNodeAnswersInTime`.

@@ -6,7 +6,7 @@
 
 **Cause.** A tool opened a name without a lease, or with one of 24 h. The resumed run skipped the saved pages, and so never closed their owners. A killed `put`, `delete` or `release` had the same gap.
 
-**Fix.** Each tool's epoch has a lease of its `--timeout`, between 10 s and 10 minutes. Its lapse returns the name to its earlier state. Tools refuse ephemeral keys where they did before.
+**Fix.** Each tool's epoch has a lease [derived from its `--timeout`](bug-short-pause-fences-a-tool.md). Its lapse returns the name to its earlier state. Tools refuse ephemeral keys where they did before.
 All 20 names then became lapsed again, also with nodes of `544aa63`. The tester's script had to wait for the default lease of one minute.
 
 **Cost.** A tool that is paused or cut off for its lease is fenced, and must be run again. Each open name was renewed every 3 s, which [broke imports on slow links](bug-import-fails-on-a-slow-link.md). An import of 9,000 owners took 4.8 and 4.9 s, against 4.4 and 5.1 s before.

@@ -6,7 +6,7 @@ One failure was a [bug of the product](bug-closed-writer-stays-connected.md). Th
 | test | it assumed that | it now |
 |---|---|---|
 | Callers of `requireConvergence` | A healthy node completes a barrier within 1 s | Repeats a `verify` whose only findings are timeouts or demotions. A difference still fails at once |
-| `TestRestoredDirectoryFormsNoQuorumWithAStaleNode` | The stale node is not demoted before the others stop, and the first node answers `status` | Accepts a restart of the range from the witness if a demotion was possible, and repeats `status` |
+| `TestRestoredDirectoryFormsNoQuorumWithAStaleNode` | The stale node is not demoted before the others stop, and the first node answers `status` | Accepts a restart of the range from the witness only if a log or the newest ring shows the demotion, and repeats `status` |
 | `TestSmallMessageOvertakesBulkButNotConversely`, `TestFanOutKeepsEachConnectionsOrderAndClosesAfterItsQueue` | A closed connection sends its queue within 5 s | Stops that timer |
 | Tests of the agent with a raw connection | All replies of a connection arrive within 30 s | Has that timeout for each read |
 | `TestDelayedPipelineLosesOnlyItsContendedWrite` | 20,000 writes take under 30 s | Sends them in ten pipelines |

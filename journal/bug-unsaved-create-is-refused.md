@@ -30,6 +30,11 @@ Promises still inherit the slot's floor. No format changes, and clients of earli
 **What remains.** The slot's floor applies if a voter of the quorum is not upgraded, or since the other key's purge has restarted, copied the range or purged 65,536 further keys.
 It also applies once a later phase 1 of the key has been abandoned and purged, since that promise inherited it.
 
+**A delayed retry (open).** The tester of the last fixes, a model, got this refusal on real processes without a restart. An `MSET` and its retry timed out in a proxy, which delivered both after the other key's purge.
+The simulator shows two causes. A late phase 1 of the retry leaves a promise above the slot's floor. Or a voter refuses the late commits of both attempts, and [publishes that floor](bug-commit-repeats-below-a-floor.md) as a promise.
+The purge of either promise raises the key floor. A build that publishes no floor has only the first cause, and a delayed commit without a retry has neither. No fix was tried: the last row above objects to the obvious one.
+`TestUnsavedCreateIsWritableAfterADelayedPhaseOneOfItsRetry` and `TestUnsavedCreateIsWritableAfterADelayedPhaseTwoOfItsRetry` are expected to fail.
+
 Storing and copying the key floors would change the disk and wire formats, and remove only the restart and the copy from this list. No bounded store removes the list.
 Let a writer's creates of n keys time out, let those of a subset S be saved, and let a buyer take and delete these. The writer's state does not depend on S, and no live data remains.
 If the nodes hold fewer than n bits, two subsets leave the same state, and a key that is in only one of them gets the same answer in both. Refusing it is the safe answer.
