@@ -31,7 +31,7 @@ Promises still inherit the slot's floor. No format changes, and clients of earli
 It also applies once a later phase 1 of the key has been abandoned and purged, since that promise inherited it.
 
 **A delayed retry (open).** The tester of the last fixes, a model, got this refusal on real processes without a restart. An `MSET` and its retry timed out in a proxy, which delivered both after the other key's purge.
-The simulator shows two causes. A late phase 1 of the retry leaves a promise above the slot's floor. Or a voter refuses the late commits of both attempts, and [publishes that floor](bug-commit-repeats-below-a-floor.md) as a promise.
+The simulator shows two causes, and a traced build showed the first in that run. A late phase 1 of the retry leaves a promise above the slot's floor. Or a voter refuses the late commits of both attempts, and [publishes that floor](bug-commit-repeats-below-a-floor.md) as a promise.
 The purge of either promise raises the key floor. A build that publishes no floor has only the first cause, and a delayed commit without a retry has neither. No fix was tried: the last row above objects to the obvious one.
 `TestUnsavedCreateIsWritableAfterADelayedPhaseOneOfItsRetry` and `TestUnsavedCreateIsWritableAfterADelayedPhaseTwoOfItsRetry` are expected to fail.
 
