@@ -81,12 +81,13 @@ func testValuesRoundTrip(t *testing.T, config ringkv.Config) {
 		client, writer := startWriter(t, config, "values")
 		for index, value := range [][]byte{{}, {0, 255}, bytes.Repeat([]byte("ab"), 50_000), random} {
 			key := fmt.Sprint("values/\x00", index)
-			version, err := writer.Put(t.Context(), key, value)
+			ctx := newSetupContext(t)
+			version, err := writer.Put(ctx, key, value)
 			require.NoError(t, err)
-			read, err := client.Get(t.Context(), key)
+			read, err := client.Get(ctx, key)
 			require.NoError(t, err)
 			requireSameWrite(t, version, read.Version)
-			acquired, err := writer.Acquire(t.Context(), key)
+			acquired, err := writer.Acquire(ctx, key)
 			require.NoError(t, err)
 			for _, item := range []ringkv.Item{read, acquired} {
 				require.True(t, item.Found && item.Owner == "values" && bytes.Equal(value, item.Value), "value %d", index)

@@ -13,7 +13,7 @@ One failure was a [bug of the product](bug-closed-writer-stays-connected.md). Th
 | Tests with bulk writes or a short `Config.Timeout` | The set-up fits in that timeout, or in the default | Has a longer timeout for the set-up |
 | `TestClosedConnectionsKeepNoClientOutInAnOutage` | A connection's slot is free once its socket is closed | Waits for `connected_clients` |
 | `TestDeniedTakeoverHasNoEffect`, `TestCachedWideTransactionRunsBesideALargePrefix` | A read has another client's last write | Reads with a new client, or waits for the value |
-| `TestWriter/values_round_trip`, `TestCallbacks/blocked` | No recovery raises the version of a large value | Accepts a higher generation with the same value |
+| `TestWriter/values_round_trip`, `TestCallbacks/blocked` | No recovery raises the version of a large value | Accepts a higher generation with the same value. The first has a minute for each value, since recoveries preempted its 1 MiB for 10 s at a load average of 130 |
 | Checks of a view's allocations | No node allocates during the measurement | Takes the lowest of ten |
 | `TestClientsPastTheDescriptorLimitAreRefused` | An open takes under 2 s | Repeats one that only times out |
 | `TestPausedQuorumRefusesWritesAndViewsReportLag` | Its nodes get the CPU beside 31 other clusters | Runs alone, with the same limit |
