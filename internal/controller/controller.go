@@ -377,7 +377,7 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 		reply.StoredBytes, reply.Ranges, reply.LastWriterChange = report.StoredBytes, report.Ranges, c.history.getLastPosition()
 		reply.Position, reply.IsDiskFull, reply.IsIndexFull = report.Position, report.IsDiskFull, report.IsIndexFull
 		reply.DiskWaits, reply.StartPositions, reply.PulledLogs = report.DiskWaits, report.Usage.StartPositions, report.Usage.PulledLogs
-		reply.CopyBounds, reply.PositionsBeforeGap = report.Usage.CopyBounds, report.Usage.PositionsBeforeGap
+		reply.CopyBounds = report.Usage.CopyBounds
 		if c.getRingVersion() > request.RingVersion {
 			reply.Ring = c.config.Host.GetRing()
 		}

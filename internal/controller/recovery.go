@@ -162,7 +162,7 @@ func observeSurvey(current *ring.Ring, results []inspection) map[ring.NodeID]pla
 					DiskID: reply.DiskID, StoredBytes: reply.StoredBytes, Ranges: reply.Ranges, Position: reply.Position,
 					IsDiskFull: reply.IsDiskFull, IsIndexFull: reply.IsIndexFull, DiskWaits: reply.DiskWaits,
 					Usage: wire.NodeUsage{
-						PulledLogs: reply.PulledLogs, StartPositions: reply.StartPositions, CopyBounds: reply.CopyBounds, PositionsBeforeGap: reply.PositionsBeforeGap,
+						PulledLogs: reply.PulledLogs, StartPositions: reply.StartPositions, CopyBounds: reply.CopyBounds,
 					},
 				},
 			}

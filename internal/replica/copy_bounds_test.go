@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -64,4 +66,23 @@ func TestDamageVoidsALearnersBound(t *testing.T) {
 	c.world.RunFor(2 * time.Second)
 	require.Empty(t, c.nodes[3].replica.ListCopyBounds())
 	require.True(t, c.nodes[3].store.IsDamaged())
+}
+
+// The learner cannot finish its comparison, so it may hold saved writes of another source. Only one of two voters has them all.
+func TestIncompleteLearnerHasNoBoundInTheLogOfOneOfThreeVoters(t *testing.T) {
+	for _, voters := range [][]ring.NodeID{{1, 2}, {1, 2, 3}} {
+		c := startCluster(t, Config{})
+		c.appendSaved("key/", 10, testValue, 1, 2, 3)
+		c.world.OnSend = func(_, to string, message wire.Message) {
+			_, isPullReply := message.(*wire.PullReply)
+			if reply, isReply := message.(wire.PeerReplyMessage); isReply && !isPullReply && to == getAddress(4) {
+				reply.GetPeerReply().IsRefused = true
+			}
+		}
+		c.changeRange(ring.Range{Epoch: 2, Voters: voters, Learners: []ring.NodeID{4}})
+		hasBound := c.world.RunUntil(10*time.Second, func() bool {
+			return bytes.Contains(c.nodes[4].store.GetMetadata("replica/progress"), []byte("CopyBounds"))
+		})
+		require.Equal(t, len(voters) == 2, hasBound, "voters %v", voters)
+	}
 }

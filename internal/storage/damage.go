@@ -1,9 +1,6 @@
 package storage
 
 import (
-	"slices"
-
-	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage/segment"
 	"github.com/helmsgate/ringkv/internal/storage/wal"
@@ -11,9 +8,6 @@ import (
 
 // A damaged store may be merged with an older copy, which must restore the lost keys but no deleted one. A gap in the log loses only
 // later changes. So a copy that precedes the gap has nothing to restore, and for a later one the store keeps the tombstones.
-
-// maxPositionsBeforeGap limits the result of ListPositionsBeforeGap.
-const maxPositionsBeforeGap = 32
 
 // GetMetadataBeforeGap returns the value that name had at the first gap in the log, if this start has lost nothing that the store held there.
 // Otherwise, and without a gap, it returns nil.
@@ -25,25 +19,12 @@ func (s *Store) GetMetadataBeforeGap(name string) []byte {
 	return value
 }
 
-// ListPositionsBeforeGap returns the ends that the last log epochs had at that gap, newest first, until ClearDamage.
-// It returns nil whenever GetMetadataBeforeGap does. The caller must not change the result.
-func (s *Store) ListPositionsBeforeGap() []record.Position {
-	if s.metadataBeforeGap == nil || !s.isDamaged {
-		return nil
-	}
-	return s.positionsBeforeGap
-}
-
 // reportGap is reportDamage for missing frames of the log. A checkpoint is complete only with the frames before its NextSequence.
 func (r *recovery) reportGap(format string, arguments ...any) {
 	s := r.store
 	kept := s.metadataBeforeGap
 	if !r.isDamageFound && r.nextSequence >= s.checkpoints.durable.NextSequence {
 		kept = &metadataTable{values: *s.metadata.values.Copy()}
-		epochs, end := s.history.GetEpochs(), s.history.GetHead()
-		for _, epoch := range slices.Backward(epochs[max(0, len(epochs)-maxPositionsBeforeGap):]) {
-			s.positionsBeforeGap, end = append(s.positionsBeforeGap, record.Position{LogEpoch: epoch.ID, Entry: end}), epoch.StartHead
-		}
 	}
 	r.reportDamage(format, arguments...)
 	s.metadataBeforeGap = kept

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/storage/index"
 )
 
@@ -28,11 +27,9 @@ func (h *harness) reopenDamagedStore() {
 func TestStateBeforeAGapIsThatOfTheFirstGap(t *testing.T) {
 	h := startHarness(t, 1, Config{SegmentBytes: 1 << 20})
 	h.putWithMetadata("before")
-	earlierEnd := h.store.GetHead()
 	h.killProcess(false, 0)
 	require.NoError(t, h.openStore())
 	h.putWithMetadata("restarted")
-	expected := []record.Position{h.store.GetHead(), earlierEnd}
 	for _, key := range []string{"first gap", "between", "second gap", "after"} {
 		h.putWithMetadata(key)
 	}
@@ -40,9 +37,6 @@ func TestStateBeforeAGapIsThatOfTheFirstGap(t *testing.T) {
 	h.corruptValue("second gap")
 	h.reopenDamagedStore()
 	require.Equal(t, "first gap", string(h.store.GetMetadataBeforeGap("last")))
-	require.Equal(t, expected, h.store.ListPositionsBeforeGap())
-	h.store.ClearDamage()
-	require.Empty(t, h.store.ListPositionsBeforeGap())
 }
 
 func TestMissingFileVoidsTheStateBeforeAGap(t *testing.T) {
@@ -64,7 +58,7 @@ func TestMissingFileVoidsTheStateBeforeAGap(t *testing.T) {
 		}
 		h.reopenDamagedStore()
 		require.Equal(t, isFileMissing, h.store.GetMetadataBeforeGap("last") == nil)
-		require.Equal(t, isFileMissing, h.store.ListPositionsBeforeGap() == nil)
+		require.Equal(t, isFileMissing, h.store.GetMetadataBeforeGap("last") == nil)
 	}
 }
 

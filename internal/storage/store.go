@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
-	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/storage/datadir"
 	"github.com/helmsgate/ringkv/internal/storage/index"
 	"github.com/helmsgate/ringkv/internal/storage/segment"
@@ -52,8 +51,6 @@ type Store struct {
 
 	// metadataBeforeGap is nil unless GetMetadataBeforeGap has results.
 	metadataBeforeGap *metadataTable
-	// positionsBeforeGap is valid unless metadataBeforeGap is nil.
-	positionsBeforeGap []record.Position
 
 	cacheMissCount                                int64
 	isMaintenanceScheduled, isSweeping, isDamaged bool

@@ -243,7 +243,6 @@ type InspectReply struct {
 	IsDiskFull, IsIndexFull bool              `json:",omitempty"`
 	DiskWaits               []DiskWait        `json:",omitempty"`
 	StartPositions          []record.Position `json:",omitempty"`
-	PositionsBeforeGap      []record.Position `json:",omitempty"`
 	CopyBounds              []PulledLog       `json:",omitempty"`
 	PulledLogs              []PulledLog       `json:",omitempty"`
 	// Wait says for which witnesses the sender's controller replica waits, and is otherwise empty.

@@ -40,8 +40,6 @@ type NodeUsage struct {
 	// CopyBounds covers such ranges too. In each span, the node has stored no change since the log of its source ended at Entry,
 	// in the only element of LogEpochs. It needs format version 4.
 	CopyBounds []PulledLog `json:"copy_bounds,omitempty"`
-	// PositionsBeforeGap has the last entry before the first gap of a damaged log, in each of its last log epochs. It needs format version 4.
-	PositionsBeforeGap []record.Position `json:"positions_before_gap,omitempty"`
 }
 
 // PulledLog says that a node has received every change to the slots from First to Last, up to Entry

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -22,8 +21,7 @@ type survivingCopy struct {
 	// endEpochs lists the log epochs in which the node's own log has had its present end.
 	endEpochs []uint64
 	// bounds is empty, or has the elements of [wire.NodeUsage.CopyBounds] that cover the range.
-	bounds             []wire.PulledLog
-	positionsBeforeGap []record.Position
+	bounds []wire.PulledLog
 }
 
 // describeCopy returns node id's copy of old, which is a range of before that involves it.
@@ -47,7 +45,7 @@ func (d *draft) describeCopy(id ring.NodeID, old *ring.Range, before *ring.Ring)
 			described.bounds, boundedSlotCount = append(described.bounds, bound), boundedSlotCount+old.CountSharedSlots(bound.GetSpan())
 		}
 	}
-	if described.positionsBeforeGap = report.Usage.PositionsBeforeGap; boundedSlotCount != old.CountSlots() {
+	if boundedSlotCount != old.CountSlots() {
 		described.bounds = nil
 	}
 	// An earlier release answers a survey without its position.
@@ -90,14 +88,8 @@ func (c survivingCopy) isBoundedBy(other survivingCopy) bool {
 // hasPassed reports whether c still has every change of the log that bound names, up to an entry after bound.
 func (c survivingCopy) hasPassed(bound wire.PulledLog) bool {
 	isBoundEpoch := func(logEpoch uint64) bool { return slices.Contains(bound.LogEpochs, logEpoch) }
-	if bound.Node == c.node {
-		// Only the cursors show that the node has not dropped keys as a learner since.
-		return len(c.pulledLogs) > 0 && !slices.ContainsFunc(c.pulledLogs, func(pulled wire.PulledLog) bool { return pulled.GetIntactEntry() == 0 }) &&
-			slices.ContainsFunc(c.positionsBeforeGap, func(end record.Position) bool { return isBoundEpoch(end.LogEpoch) && end.Entry >= bound.Entry }) &&
-			c.positionsBeforeGap[0].Entry > bound.Entry
-	}
 	_, hasCursor := c.heldEntries[bound.Node]
-	return hasCursor && !slices.ContainsFunc(c.pulledLogs, func(pulled wire.PulledLog) bool {
+	return bound.Node != c.node && hasCursor && !slices.ContainsFunc(c.pulledLogs, func(pulled wire.PulledLog) bool {
 		return pulled.Node == bound.Node && (pulled.GetIntactEntry() <= bound.Entry || !slices.ContainsFunc(pulled.LogEpochs, isBoundEpoch))
 	})
 }

@@ -22,16 +22,15 @@ type testCopy struct {
 	// logEpoch is that of the node's process. Zero stands for 1, which is that of every cursor.
 	logEpoch       uint64
 	startPositions []record.Position
-	// bounds and positionsBeforeGap are reported as they are.
-	bounds             []wire.PulledLog
-	positionsBeforeGap []record.Position
+	// bounds is reported as it is.
+	bounds []wire.PulledLog
 }
 
 func recoverFromCopies(t *testing.T, learners []ring.NodeID, first, second testCopy) *Placement {
 	reports := map[ring.NodeID]wire.NodeReport{}
 	for id, source := range map[ring.NodeID]testCopy{1: first, 2: second} {
 		report := wire.NodeReport{StoredBytes: source.byteCount, IsDiskFull: source.isFull, Usage: wire.NodeUsage{StartPositions: source.startPositions}}
-		report.Usage.CopyBounds, report.Usage.PositionsBeforeGap = source.bounds, source.positionsBeforeGap
+		report.Usage.CopyBounds = source.bounds
 		if source.hasOtherDisk {
 			report.DiskID = 1000
 		}
@@ -292,9 +291,6 @@ func TestRecoveryOmitsALearnerWhoseBoundAnotherCopyHasPassed(t *testing.T) {
 	first, second, both := []ring.NodeID{1}, []ring.NodeID{2}, []ring.NodeID{1, 2}
 	learner, damaged := testCopy{entries: [3]uint64{0, 50, 50}, byteCount: 9}, laterDamagedDisk
 	damaged.changeLog = func(pulled *wire.PulledLog) { pulled.IntactEntry = 30 }
-	damaged.positionsBeforeGap = []record.Position{{LogEpoch: 2, Entry: 40}, {LogEpoch: 1, Entry: 35}}
-	dropped, lastEpochOnly := damaged, damaged
-	dropped.changeLog, lastEpochOnly.positionsBeforeGap = nil, []record.Position{{LogEpoch: 1, Entry: 40}}
 	for name, test := range map[string]struct {
 		other       testCopy
 		source      ring.NodeID
@@ -302,20 +298,15 @@ func TestRecoveryOmitsALearnerWhoseBoundAnotherCopyHasPassed(t *testing.T) {
 		changeBound func(*wire.PulledLog)
 		expected    []ring.NodeID
 	}{
-		"a learner has passed it":                   {learner, 3, 49, nil, second},
-		"a learner has only reached it":             {learner, 3, 50, nil, both},
-		"a learner never followed that log":         {testCopy{entries: [3]uint64{50, 50, 0}}, 3, 9, nil, both},
-		"it is in another log epoch":                {learner, 3, 49, func(bound *wire.PulledLog) { bound.LogEpochs[0] = 7 }, both},
-		"it is in the log of an earlier disk":       {learner, 3, 49, func(bound *wire.PulledLog) { bound.DiskID += 2 }, both},
-		"it covers part of the range":               {learner, 3, 49, func(bound *wire.PulledLog) { bound.Last-- }, both},
-		"a cursor had passed it before a gap":       {damaged, 3, 29, nil, second},
-		"a cursor passed it only after a gap":       {damaged, 3, 31, nil, both},
-		"its source had passed it before a gap":     {lastEpochOnly, 2, 39, nil, second},
-		"its source passed it only after a gap":     {lastEpochOnly, 2, 40, nil, both},
-		"its source restarted before a gap":         {damaged, 2, 35, nil, second},
-		"its source was rolled back":                {damaged, 2, 36, nil, both},
-		"its source has dropped keys as a learner":  {dropped, 2, 9, nil, both},
-		"its source has no position before the gap": {laterDamagedDisk, 2, 9, nil, both},
+		"a learner has passed it":             {learner, 3, 49, nil, second},
+		"a learner has only reached it":       {learner, 3, 50, nil, both},
+		"a learner never followed that log":   {testCopy{entries: [3]uint64{50, 50, 0}}, 3, 9, nil, both},
+		"it is in another log epoch":          {learner, 3, 49, func(bound *wire.PulledLog) { bound.LogEpochs[0] = 7 }, both},
+		"it is in the log of an earlier disk": {learner, 3, 49, func(bound *wire.PulledLog) { bound.DiskID += 2 }, both},
+		"it covers part of the range":         {learner, 3, 49, func(bound *wire.PulledLog) { bound.Last-- }, both},
+		"a cursor had passed it before a gap": {damaged, 3, 29, nil, second},
+		"a cursor passed it only after a gap": {damaged, 3, 31, nil, both},
+		"its source is the damaged copy":      {damaged, 2, 9, nil, both},
 	} {
 		stale, learners := testCopy{entries: [3]uint64{70, 0, 0}, byteCount: 99, bounds: buildBounds(test.source, test.entry)}, both
 		if test.changeBound != nil {
@@ -332,7 +323,6 @@ func TestRecoveryOmitsALearnerWhoseBoundAnotherCopyHasPassed(t *testing.T) {
 func TestRecoveryBesideACopyThatStoppedUnderLoadRevivesNoKey(t *testing.T) {
 	damaged := laterDamagedDisk
 	damaged.entries[0], damaged.changeLog = 8, func(pulled *wire.PulledLog) { pulled.IntactEntry = min(pulled.Entry, 40) }
-	damaged.positionsBeforeGap = []record.Position{{LogEpoch: 1, Entry: 40}}
 	besideDamage := recoverFromCopies(t, []ring.NodeID{1}, testCopy{entries: earlierEntries}, damaged)
 	besideLearner := recoverFromCopies(t, []ring.NodeID{1, 2}, testCopy{entries: [3]uint64{10, 0, 0}, byteCount: 9}, testCopy{entries: [3]uint64{0, 50, 50}})
 	sources := slices.Concat(besideDamage.Ring.Ranges[0].Voters, besideLearner.Ring.Ranges[0].Voters)

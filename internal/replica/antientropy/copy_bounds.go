@@ -49,6 +49,10 @@ func (e *Engine) requestCopyBounds() {
 		if state.lastBoundCheck = start; previous == (record.Position{}) || !s.peer.IsReachable() || e.mayHaveChanged(state.Span, previous) {
 			continue
 		}
+		// One voter of three may lack saved writes that the learner has from another source. A full pull has dropped or matched those.
+		if s.fullPull.Time == 0 && (len(state.Voters) > ring.QuorumSize || len(state.Previous) > 0) {
+			continue
+		}
 		sendRequest(s, &wire.Pull{}, func(reply *wire.PullReply) {
 			if reply.IsRefused || e.hasCopyBound(state.Span) || e.mayHaveChanged(state.Span, start) {
 				return
