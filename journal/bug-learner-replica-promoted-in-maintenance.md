@@ -1,4 +1,4 @@
-# A controller replica gets a vote after its node was called safe to stop
+# A controller replica gets a vote after its node was called safe to stop (partly open)
 
 **Found by** the tester of the maintenance queue, a model, by reading. A simulated test confirmed it. It was not staged on real processes.
 
@@ -9,5 +9,8 @@
 **Fix.** The leader removes the learner replica of a stopping node, as it does that of a down node. The command waits until the node has no learner, since a promotion may have been proposed already.
 
 **Cost.** The group gets its missing replica from another node, or after the maintenance.
+
+**Open.** With 3 nodes there is no other. The tester of this change, a model, showed on real processes that a second failure then leaves no leader, although the node in maintenance still runs. The command must come while the replica is a learner, for 10 to 50 ms.
+The rule stays, since the same happens if the maintenance starts before the disk is replaced, and the node is meant to stop. `TestGroupOfThreeKeepsTheLearnerOfANodeInMaintenance` is expected to fail.
 
 **Tests.** `TestLearnerReplicaOfAStoppingNodeIsNotPromoted`. `TestLearnerReplicaReturnsAfterTheMaintenanceOfItsNode` checks that the group fills again.

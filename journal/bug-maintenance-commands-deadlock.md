@@ -46,6 +46,9 @@ Both rules only keep a node queued longer.
 
 **Tests.** `TestMaintenanceCommandsTakeTurnsInARackOutage`, of which only the case of 6 nodes failed before, and `TestDownReplicasAreNoPartOfTheMajorityThatAQueuedNodeLeaves`. On real processes, every command now returns in both cases.
 
+The next tester, a model, found that this held only late in the outage. Earlier, the dead rack's controller replicas had yet to be replaced, and a queued node counted neither as a spare for one nor toward the majority after a removal.
+It now counts as both (`TestQueuedNodeIsASpareForAControllerReplica`, `TestQueuedReplicaCountsTowardTheMajorityAfterARemoval`).
+
 ## What remains
 
 A leader of an earlier release, or a restart of the controller by `recover`, [empties the queue](bug-two-voters-safe-to-stop.md), and the commands then wait for each other until `maintenance stop` of all but one.

@@ -395,7 +395,7 @@ func (l *leader) observeReplicas() (replicas []placement.ReplicaObservation) {
 func (l *leader) listSpares() (spares []placement.Replica) {
 	for _, node := range l.getRing().Nodes {
 		record := l.getRecord(node.ID)
-		if node.State != ring.NodeUp || l.getPlacement().Members[node.ID].IsReplaced || !l.isIntact(record) || record.session.heartbeat.Report.IsFull() ||
+		if flags := l.getPlacement().Members[node.ID]; node.State != ring.NodeUp && !flags.IsQueued || flags.IsReplaced || !l.isIntact(record) || record.session.heartbeat.Report.IsFull() ||
 			record.session.connection.GetFormatVersion() < l.replica.state.FormatVersion {
 			continue
 		}

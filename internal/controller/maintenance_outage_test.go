@@ -151,3 +151,18 @@ func TestLearnerReplicaReturnsAfterTheMaintenanceOfItsNode(t *testing.T) {
 		c.waitUntilHealthy(time.Minute)
 	})
 }
+
+func TestQueuedNodeIsASpareForAControllerReplica(t *testing.T) {
+	c := startHealthyCluster(t, 1, 6)
+	queued := c.getMemberID(c.listNodes(func(node *testNode) bool { return node.controller.replica == nil })[0])
+	leader := c.getLeader().controller.getLeader()
+	shared := leader.getRing().Ranges[slices.IndexFunc(leader.getRing().Ranges, func(current ring.Range) bool { return current.HasVoter(queued) })]
+	stopping := placement.FilterIDs(shared.Voters, func(id ring.NodeID) bool { return id != queued })[0]
+	c.repeatUntilDone(c.newMaintenanceCommand(stopping, true))
+	c.runCommand(c.newMaintenanceCommand(queued, true))
+	leader = c.getLeader().controller.getLeader()
+	require.True(t, leader.getPlacement().Members[queued].IsQueued)
+	spares := leader.listSpares()
+	require.Len(t, spares, 1)
+	require.Equal(t, queued, spares[0].Node)
+}

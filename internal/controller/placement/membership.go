@@ -145,7 +145,7 @@ func (g *groupView) findNextLeader() uint64 {
 // chooseRemoval removes the least useful voter of a group that is too large, or a
 // leaving one that has no successor, provided that a live majority remains outside maintenance.
 func (g *groupView) chooseRemoval(expectedSize int, hasLearner bool) MembershipStep {
-	isAvailable := func(voter ReplicaObservation) bool { return voter.IsLive && !g.Members[voter.Node].IsInMaintenance }
+	isAvailable := func(voter ReplicaObservation) bool { return voter.IsLive && !g.Members[voter.Node].IsStopping() }
 	var worst ReplicaObservation
 	worstRank, liveCount := 0, 0
 	for _, voter := range g.voters {

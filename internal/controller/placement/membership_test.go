@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 func TestDecideMembership(t *testing.T) {
@@ -88,4 +89,32 @@ func TestDownReplicasAreNoPartOfTheMajorityThatAQueuedNodeLeaves(t *testing.T) {
 	require.Nil(t, current.FindStoppingController(2))
 	current.Members[7] = Member{IsDown: true}
 	require.Equal(t, current.Ring.FindNode(1), current.FindStoppingController(2))
+}
+
+// buildGroup returns a placement of count nodes, and their live replicas, of which the first leads.
+func buildGroup(count int) (*Placement, []ReplicaObservation) {
+	current := NewInitial(1, make([]ring.Node, count))
+	current.Members = map[ring.NodeID]Member{}
+	var group []ReplicaObservation
+	for _, node := range current.Ring.Nodes {
+		group = append(group, ReplicaObservation{Replica: Replica{ID: uint64(node.ID), Node: node.ID}, IsLeader: node.ID == 1, IsLive: true, IsCaughtUp: true})
+	}
+	return current, group
+}
+
+func TestQueuedReplicaCountsTowardTheMajorityAfterARemoval(t *testing.T) {
+	current, group := buildGroup(6)
+	current.Members[2], current.Members[3] = Member{IsInMaintenance: true}, Member{IsInMaintenance: true, IsQueued: true}
+	for _, index := range []int{4, 5} {
+		group[index].IsLive, group[index].IsExpired = false, true
+	}
+	require.Equal(t, MembershipStep{Replica: group[4].Replica, IsRemoval: true}, DecideMembership(current, group, nil))
+}
+
+// A group of two voters has no leader once either fails, although the third node still runs.
+func TestGroupOfThreeKeepsTheLearnerOfANodeInMaintenance(t *testing.T) {
+	current, group := buildGroup(3)
+	current.Members[3], group[2].IsLearner = Member{IsInMaintenance: true}, true
+	step := DecideMembership(current, group, nil)
+	knownissue.Expect(t, "two replicas remain", func(t require.TestingT) { require.False(t, step.IsRemoval, "two replicas remain") })
 }
