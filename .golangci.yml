@@ -12,15 +12,15 @@ linters:
       rules:
         state-machines:
           files:
-            - "**/internal/{controller,cut,feed,node,replica,session,storage,view,writer}/*.go"
-            - "**/internal/{controller,replica,storage}/**/*.go"
+            - "**/internal/{controller,node,node/cut,node/feed,node/replica,node/storage}/*.go"
+            - "**/internal/{client,controller,node/replica,node/storage}/**/*.go"
             - "!**/bench/**"
             - "!$test"
           deny:
             - {pkg: net$, desc: use eventloop.Network}
             - {pkg: os$, desc: use vfs.FS}
             - {pkg: crypto/rand$, desc: use eventloop.Loop}
-            - {pkg: github.com/helmsgate/ringkv/internal/transport$, desc: use eventloop.Loop and eventloop.Network}
+            - {pkg: github.com/helmsgate/ringkv/internal/runtime/transport$, desc: use eventloop.Loop and eventloop.Network}
   exclusions:
     presets:
       - std-error-handling

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/writer"
+	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 // Limits of one Commit or AcquireGroup. The bytes are those of the keys and values together.

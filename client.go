@@ -15,14 +15,14 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/eventloop"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/security"
-	"github.com/helmsgate/ringkv/internal/session"
-	"github.com/helmsgate/ringkv/internal/transport"
-	"github.com/helmsgate/ringkv/internal/view"
-	"github.com/helmsgate/ringkv/internal/wire"
-	"github.com/helmsgate/ringkv/internal/writer"
+	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/view"
+	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+	"github.com/helmsgate/ringkv/internal/runtime/security"
+	"github.com/helmsgate/ringkv/internal/runtime/transport"
 )
 
 // DefaultTimeout is the default of Config.Timeout.

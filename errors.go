@@ -1,8 +1,8 @@
 package ringkv
 
 import (
-	"github.com/helmsgate/ringkv/internal/session"
-	"github.com/helmsgate/ringkv/internal/writer"
+	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/writer"
 )
 
 // A failed write matches, under [errors.Is], exactly one of these errors. All but

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/writer"
+	"github.com/helmsgate/ringkv/internal/client/writer"
 )
 
 // callerSource is the source of every write and flush of the public API, which cannot tell its callers apart.

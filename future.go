@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/writer"
+	"github.com/helmsgate/ringkv/internal/client/writer"
 )
 
 // Future is the outcome of an asynchronous write. It need not be waited for.

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/latency"
+	"github.com/helmsgate/ringkv/internal/runtime/latency"
 )
 
 // LatencyHistogram counts durations in buckets from 100 µs to 10 s.

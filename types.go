@@ -7,9 +7,9 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/view"
-	"github.com/helmsgate/ringkv/internal/writer"
+	"github.com/helmsgate/ringkv/internal/client/view"
+	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
 // Size limits, in bytes.

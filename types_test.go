@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/view"
+	"github.com/helmsgate/ringkv/internal/client/view"
 )
 
 func TestItemHasTheLayoutOfViewItem(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/view"
+	"github.com/helmsgate/ringkv/internal/client/view"
 )
 
 // DefaultViewMaxBytes is the default of ViewConfig.MaxBytes.

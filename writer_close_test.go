@@ -8,7 +8,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	clientcore "github.com/helmsgate/ringkv/internal/client"
-	writercore "github.com/helmsgate/ringkv/internal/writer"
+	writercore "github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 

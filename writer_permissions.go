@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/security"
-	"github.com/helmsgate/ringkv/internal/writer"
+	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
 // Scan is Writer.Scan for a caller whose identity, unless nil, restricts it beyond the client's credential.

@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/security"
-	"github.com/helmsgate/ringkv/internal/writer"
+	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
 // maxRangeDelay is how long one range may keep a scan from the keys of the others.

@@ -1,6 +1,6 @@
 package ringkv
 
-import "github.com/helmsgate/ringkv/internal/writer"
+import "github.com/helmsgate/ringkv/internal/client/writer"
 
 // PutUncancellable is Writer.PutAsync for a caller that will not cancel the result.
 func (a writerAccess) PutUncancellable(key string, value []byte, options []PutOption) *Future {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	internalclient "github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/invariant"
+	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
 
 // client is the target of a ringkv_client.

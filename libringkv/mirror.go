@@ -13,11 +13,11 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	internalclient "github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/clock"
-	"github.com/helmsgate/ringkv/internal/eventloop"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/transport"
-	internalview "github.com/helmsgate/ringkv/internal/view"
+	internalview "github.com/helmsgate/ringkv/internal/client/view"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+	"github.com/helmsgate/ringkv/internal/runtime/transport"
 )
 
 const (

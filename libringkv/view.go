@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/invariant"
+	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
 
 // view is the target of a ringkv_view.

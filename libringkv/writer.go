@@ -16,7 +16,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	internalclient "github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/invariant"
+	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
 
 // writer is the target of a ringkv_writer.

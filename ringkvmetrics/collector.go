@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/latency"
-	"github.com/helmsgate/ringkv/internal/metrics"
+	"github.com/helmsgate/ringkv/internal/operations/metrics"
+	"github.com/helmsgate/ringkv/internal/runtime/latency"
 )
 
 type snapshot struct {

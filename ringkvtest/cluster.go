@@ -18,10 +18,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/node/server"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/security"
-	"github.com/helmsgate/ringkv/internal/server"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
 const (

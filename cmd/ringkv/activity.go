@@ -10,8 +10,8 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/operations/activity"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
-	"github.com/helmsgate/ringkv/internal/printable"
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/operations/printable"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 const rateColumns = "WRITES/S\tWRITTEN/S\tREADS/S\tREAD/S\tDELIVERIES/S\tDELIVERED/S"

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/helmsgate/ringkv/internal/security"
+	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
 func newCredentialsCommand() *cobra.Command {

@@ -15,9 +15,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/helmsgate/ringkv/internal/node/server"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/server"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/helmsgate/ringkv/internal/printable"
+	"github.com/helmsgate/ringkv/internal/operations/printable"
 )
 
 // logFlushTimeout bounds the wait for a blocked standard error when a process exits.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"github.com/helmsgate/ringkv/internal/server"
+	"github.com/helmsgate/ringkv/internal/node/server"
 )
 
 // nonHeapBytes and 1/nonHeapDivisor of a node's memory are for the program's file and the kernel's socket buffers.

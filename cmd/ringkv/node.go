@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/helmsgate/ringkv/internal/controller"
-	"github.com/helmsgate/ringkv/internal/security"
-	"github.com/helmsgate/ringkv/internal/server"
+	"github.com/helmsgate/ringkv/internal/node/server"
+	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
 func newNodeCommand() *cobra.Command {

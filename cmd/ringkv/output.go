@@ -10,7 +10,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
 
-	"github.com/helmsgate/ringkv/internal/printable"
+	"github.com/helmsgate/ringkv/internal/operations/printable"
 )
 
 // All output goes through these, except the exact bytes of a value that get writes to a pipe or with --raw.

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/printable"
+	"github.com/helmsgate/ringkv/internal/operations/printable"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/helmsgate/ringkv/internal/operations/admin"
-	"github.com/helmsgate/ringkv/internal/printable"
+	"github.com/helmsgate/ringkv/internal/operations/printable"
 )
 
 func newWriterCommand() *cobra.Command {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/security"
+	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
 const handshakeTimeout = 5 * time.Second

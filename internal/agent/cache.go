@@ -11,8 +11,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/prefixes"
-	"github.com/helmsgate/ringkv/internal/view"
+	"github.com/helmsgate/ringkv/internal/client/view"
+	"github.com/helmsgate/ringkv/internal/protocol/prefixes"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/view"
+	"github.com/helmsgate/ringkv/internal/client/view"
 )
 
 const (

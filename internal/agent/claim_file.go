@@ -11,7 +11,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/writer"
+	"github.com/helmsgate/ringkv/internal/client/writer"
 )
 
 // claimFile carries what the shared writer knows of its keys across a clean restart, since the application may keep running.

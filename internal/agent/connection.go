@@ -12,8 +12,8 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/connlimit"
-	"github.com/helmsgate/ringkv/internal/security"
+	"github.com/helmsgate/ringkv/internal/runtime/connlimit"
+	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/helmsgate/ringkv/internal/vfs"
+	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
 
 // epochFile holds the epoch at which an agent last opened its writer. A cluster, a writer

@@ -1,6 +1,6 @@
 package agent
 
-import "github.com/helmsgate/ringkv/internal/transport"
+import "github.com/helmsgate/ringkv/internal/runtime/transport"
 
 // LimitEncryptedBytes makes each TLS connection reach its usage limit after byteCount.
 func (c *Config) LimitEncryptedBytes(byteCount int64) {

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/transport"
+	"github.com/helmsgate/ringkv/internal/runtime/transport"
 )
 
 // countingSocket is the socket under a TLS connection. It counts the bytes of both directions.

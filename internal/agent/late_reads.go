@@ -7,7 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/helmsgate/ringkv/internal/prefixes"
+	"github.com/helmsgate/ringkv/internal/protocol/prefixes"
 )
 
 // expiryPhase is the time in which a batch of prefixes expires, from before the listing of their used keys.

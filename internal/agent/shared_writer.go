@@ -10,9 +10,9 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
-	"github.com/helmsgate/ringkv/internal/security"
-	"github.com/helmsgate/ringkv/internal/writer"
+	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
 var errPreviousRun = fmt.Errorf("%w: the agent has restarted, and an RKV.SETASYNC before that may not be saved", ringkv.ErrOutcomeUnknown)

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 // maxChangedKeys bounds the keys that one subscription has yet to collect.

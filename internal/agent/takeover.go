@@ -8,7 +8,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/writer"
+	"github.com/helmsgate/ringkv/internal/client/writer"
 )
 
 // maxWriterPollDuration exceeds the second for which the controller holds a poll.

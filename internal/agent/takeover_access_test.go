@@ -12,7 +12,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
-	"github.com/helmsgate/ringkv/internal/security"
+	"github.com/helmsgate/ringkv/internal/runtime/security"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 // runTracking implements CLIENT TRACKING ON|OFF. With OPTIN, OPTOUT and NOLOOP it still

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // maxAdoptionBytes limits the encoded state.Adoptions. adoptionSweep makes room, and a further adoption waits for it.

@@ -2,8 +2,8 @@ package controller
 
 import (
 	"github.com/helmsgate/ringkv/internal/controller/placement"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // diskToleranceDivisor gives the fraction by which a disk's capacity may differ from the replicated one. It varies with the garbage in the log.

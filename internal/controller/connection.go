@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/eventloop"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 var errLocalClose = errors.New("local connection closed")

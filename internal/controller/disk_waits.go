@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // describeOverride returns the last resort for the wait of the restarted node at address.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // exclusions lets a replica restart while only a bare majority runs: two of 3 replicas, or three of 5.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // impairmentDetector finds what keeps a node that reaches the controller from voting: a

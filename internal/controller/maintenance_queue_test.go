@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
-	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 func (c *testCluster) getLeaderPlacement() *placement.Placement {

@@ -3,8 +3,8 @@ package controller
 import (
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // outage is for how long a member has been unable to vote. It is replicated as durations, since leaders share no clock.

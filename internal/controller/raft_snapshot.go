@@ -6,7 +6,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/helmsgate/ringkv/internal/storage"
+	"github.com/helmsgate/ringkv/internal/node/storage"
 )
 
 const (

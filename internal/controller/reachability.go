@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // A node dials its leader and its neighbors, so it can report and vote although clients cannot connect to it.

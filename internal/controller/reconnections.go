@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 // reconnectionTimeout covers a client's backoff or two retransmissions of its dial, and the announcement of its writers.

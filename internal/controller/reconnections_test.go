@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 func TestOnlyARestartOrARemovedNodeStartsAReconnectionWait(t *testing.T) {

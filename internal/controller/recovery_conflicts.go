@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // A recovery cannot tell a lost node from one behind a partition. If the two sides meet again, neither adopts the

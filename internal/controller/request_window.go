@@ -5,7 +5,7 @@ import (
 
 	"github.com/gammazero/deque"
 
-	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 // maxOpenRequests is the size of a requestWindow. journal/thousand-machines.md has the measurements.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/eventloop"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 // A path may stall each connection only after more bytes than a probe has. A neighbor that is repeatedly silent, and yet

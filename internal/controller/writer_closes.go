@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // withdrawnEpoch is the writerOpen.Epoch of an open whose withdrawal came first. No name reaches it.

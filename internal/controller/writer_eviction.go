@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"sort"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // A fence is only an epoch: it tells neither why an epoch ended, nor who adopted it. So nodes without a replica also store

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
-	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // startZoneBesideSpare returns a cluster with one node that has no replica, in which the name "zone" is open at zoneEpoch with a lease.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // storedWriter is the stored form of a record.Writer.

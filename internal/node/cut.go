@@ -1,9 +1,9 @@
 package node
 
 import (
-	"github.com/helmsgate/ringkv/internal/cut"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/node/cut"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // cutHost implements cut.Host.

@@ -10,14 +10,14 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller"
-	"github.com/helmsgate/ringkv/internal/cut"
-	"github.com/helmsgate/ringkv/internal/eventloop"
-	"github.com/helmsgate/ringkv/internal/feed"
-	"github.com/helmsgate/ringkv/internal/replica"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/storage"
-	"github.com/helmsgate/ringkv/internal/vfs"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/node/cut"
+	"github.com/helmsgate/ringkv/internal/node/feed"
+	"github.com/helmsgate/ringkv/internal/node/replica"
+	"github.com/helmsgate/ringkv/internal/node/storage"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
 
 const (

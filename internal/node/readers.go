@@ -6,8 +6,8 @@ import (
 	"maps"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/eventloop"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 // unresponsiveReaderRetention is how long a reader stays listed after its connection has timed out.

@@ -14,7 +14,7 @@ import (
 	store "github.com/helmsgate/ringkv/bench/internal/target/ringkv"
 	"github.com/helmsgate/ringkv/bench/internal/workload"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 const (

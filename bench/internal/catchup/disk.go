@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/helmsgate/ringkv/internal/vfs"
+	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
 
 // The disk's limits are those of diskQueueDepth sequential requests at a time, to a new file.

@@ -13,7 +13,7 @@ import (
 	"github.com/helmsgate/ringkv/bench/internal/server"
 	"github.com/helmsgate/ringkv/bench/internal/target"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 // A load runs for warmUpTime, and then for baselineTime to give the healthy latency.

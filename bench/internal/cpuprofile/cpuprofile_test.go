@@ -8,7 +8,7 @@ import (
 )
 
 var testSamples = []Sample{
-	{[]string{"runtime.memequal", benchmarkPrefix + "internal/check.(*History).ResolveItem", modulePrefix + "/internal/view.(*View).announceChange"}, time.Millisecond},
+	{[]string{"runtime.memequal", benchmarkPrefix + "internal/check.(*History).ResolveItem", modulePrefix + "/internal/client/view.(*View).announceChange"}, time.Millisecond},
 	{[]string{"github.com/klauspost/compress/s2.Encode", modulePrefix + ".(*Writer).PutAsync", benchmarkPrefix + "internal/runner.(*runner).issueWrite"}, 2 * time.Millisecond},
 	{[]string{"bytes.Clone", driverPrefix + "/sharded.(*writer).Write", benchmarkPrefix + "internal/runner.(*runner).issueWrite"}, time.Millisecond},
 	{[]string{"internal/poll.(*FD).Read", "slices.Sort[go.shape.[]example.com/a.T]", "google.golang.org/grpc.read"}, time.Millisecond},

@@ -3,7 +3,7 @@ package placement
 import (
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 // copyBudget counts what the copies in progress use of each node.

@@ -3,8 +3,8 @@ package placement
 import (
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // A node that reports another disk ID may have lost its disk, or may only have started before its volume was mounted.

@@ -3,7 +3,7 @@ package placement
 import (
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 // addID returns the sorted set ids with id. It does not modify ids.

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 // An impaired node reports to the controller and cannot vote. It counts as down, so the rules for a

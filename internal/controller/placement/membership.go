@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 // The sizes of the Raft group. Five replicas survive the two failures that a handoff must.

@@ -3,7 +3,7 @@ package placement
 import (
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 // A rack with two voters of a range saves writes alone, and loses them when it fails. So if Target spans

@@ -3,8 +3,8 @@ package placement
 import (
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // Recovery is a recover command that took effect. A duplicate gets the same reply.

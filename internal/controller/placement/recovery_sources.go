@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // survivingCopy is what a reporting node has of a range without a quorum.

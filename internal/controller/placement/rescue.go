@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 // startRescueCopies gives a learner outside Target to each range that has lost the second of two

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 // A planned move swaps one voter for another, and never passes through two voters:

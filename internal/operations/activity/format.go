@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/helmsgate/ringkv/internal/printable"
+	"github.com/helmsgate/ringkv/internal/operations/printable"
 )
 
 // FormatRate returns rate with thousands separators, and with one decimal if it is below 10.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 // MaxWriterNames limits the names that are listed for one client.

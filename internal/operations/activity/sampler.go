@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 const (

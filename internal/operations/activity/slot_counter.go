@@ -1,6 +1,6 @@
 package activity
 
-import "github.com/helmsgate/ringkv/internal/ring"
+import "github.com/helmsgate/ringkv/internal/protocol/ring"
 
 // SlotCounter counts events by slot. It applies them in batches, whose cache misses overlap. The zero SlotCounter is ready to use.
 type SlotCounter struct {

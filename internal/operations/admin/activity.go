@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/operations/activity"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // activityTimeout is short because a result without a hung node is still useful.

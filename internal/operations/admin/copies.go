@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // inspectionTimeout limits how long a silent node delays InspectNodes.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/operations/health"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // Recover restarts the ranges, and the controller, that have lost their quorum. It returns each distinct result,

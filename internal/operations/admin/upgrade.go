@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/transport"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/transport"
 )
 
 // CheckUpgrade returns nil if most running members of current answer with a compatible wire format, and none with

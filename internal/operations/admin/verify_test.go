@@ -6,11 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/eventloop"
-	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/transport"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+	"github.com/helmsgate/ringkv/internal/runtime/transport"
 )
 
 // mockVoter holds one key, in slot 0 of a ring with one range.

@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/cut"
+	"github.com/helmsgate/ringkv/internal/node/cut"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
-	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 const (

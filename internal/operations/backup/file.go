@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/vfs"
+	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
 
 // privateMode is the mode of a backup, which holds every value in plaintext.

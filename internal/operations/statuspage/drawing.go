@@ -9,9 +9,9 @@ import (
 	"strings"
 
 	"github.com/helmsgate/ringkv/internal/operations/admin"
-	"github.com/helmsgate/ringkv/internal/printable"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/operations/printable"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // The geometry, in units of the SVG view box, whose origin is the ring's center.

@@ -17,9 +17,9 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/operations/activity"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
-	"github.com/helmsgate/ringkv/internal/printable"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/operations/printable"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // cacheLifetime bounds the load on the cluster: one rendering asks every node.

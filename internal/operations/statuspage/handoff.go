@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 const (

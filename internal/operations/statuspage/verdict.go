@@ -5,8 +5,8 @@ import (
 	"math"
 
 	"github.com/helmsgate/ringkv/internal/operations/admin"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // verdict is the first line of the page.

@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/node/server"
 	"github.com/helmsgate/ringkv/internal/operations/backup"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/server"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 var newFixtureName = flag.String("fixture", "", "name of the fixture that TestGenerateFixture adds to testdata")

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
 // Adoption is one call that asks for the keys of Target.

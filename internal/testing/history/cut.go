@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
 // ErrInconsistentCut is the error that CheckCuts wraps.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
 func TestCheckCuts(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
 var (

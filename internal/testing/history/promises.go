@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 // The limits in P5 and P6.

@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/cut"
-	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/node/cut"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/testing/history"
-	"github.com/helmsgate/ringkv/internal/wire"
-	"github.com/helmsgate/ringkv/internal/writer"
 )
 
 // TestBackupsCutChainsOfWritesConsistently issues each write when the one before is saved,

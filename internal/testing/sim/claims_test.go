@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
-	"github.com/helmsgate/ringkv/internal/wire"
-	"github.com/helmsgate/ringkv/internal/writer"
 )
 
 func useLongPurgeDelay(drawn *settings) {

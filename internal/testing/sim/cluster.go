@@ -11,13 +11,13 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/controller"
 	"github.com/helmsgate/ringkv/internal/node"
-	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/storage"
+	"github.com/helmsgate/ringkv/internal/node/storage"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
-	"github.com/helmsgate/ringkv/internal/vfs"
-	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // ErrLiveness reports a cluster that stops making progress without a fault.

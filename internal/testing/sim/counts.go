@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/helmsgate/ringkv/internal/node"
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 )
 

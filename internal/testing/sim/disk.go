@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
-	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
 const dataDirectory = "data"

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	clientcore "github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/session"
-	"github.com/helmsgate/ringkv/internal/writer"
+	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
 // checkEvictedExpiries lets the evicted keys of one slot expire beside two sold ones, and runs awaitPurges before their writer puts them again.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/cut"
+	"github.com/helmsgate/ringkv/internal/node/cut"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
-	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // exporter takes one backup after another, as ringkv export does. It reads slowly, so

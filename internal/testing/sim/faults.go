@@ -5,9 +5,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
-	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // fault injects one fault that involves the running machine target, or nothing if

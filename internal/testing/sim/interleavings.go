@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // The faults in this file delay chosen messages. Each holds open a window that is

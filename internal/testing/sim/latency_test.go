@@ -10,13 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	clientcore "github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/view"
+	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
-	"github.com/helmsgate/ringkv/internal/vfs"
-	"github.com/helmsgate/ringkv/internal/view"
-	"github.com/helmsgate/ringkv/internal/wire"
-	"github.com/helmsgate/ringkv/internal/writer"
 )
 
 // latencyRun measures write-to-visible latency with production timeouts. Each client

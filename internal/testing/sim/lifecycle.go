@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 var (

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/vfs"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
 
 // This file has the faults that destroy data or change the membership. They stay

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/testing/history"
-	"github.com/helmsgate/ringkv/internal/writer"
 )
 
 var (

@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/vfs"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
 
 // restoreDuringOutage isolates a node, so that it misses writes. It then cuts all power, and target comes back from

@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 	"github.com/helmsgate/ringkv/internal/testing/history"
-	"github.com/helmsgate/ringkv/internal/vfs"
-	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // restoreAfterPowerLoss stops every node, and gives A the disk of backup.

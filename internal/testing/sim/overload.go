@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/view"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
-	"github.com/helmsgate/ringkv/internal/view"
-	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // The load of RunOverload, in multiples of the measured capacity, and what must hold under it.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
-	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // swapStepCount is the number of epochs in a planned move: joining, swapping and settled.

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/testing/history"
-	"github.com/helmsgate/ringkv/internal/view"
 )
 
 // watcher is one view of a client, with what it watches.

@@ -5,17 +5,17 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/view"
+	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/controller"
-	"github.com/helmsgate/ringkv/internal/feed"
 	"github.com/helmsgate/ringkv/internal/node"
-	"github.com/helmsgate/ringkv/internal/replica"
-	"github.com/helmsgate/ringkv/internal/replica/admission"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/session"
-	"github.com/helmsgate/ringkv/internal/storage"
+	"github.com/helmsgate/ringkv/internal/node/feed"
+	"github.com/helmsgate/ringkv/internal/node/replica"
+	"github.com/helmsgate/ringkv/internal/node/replica/admission"
+	"github.com/helmsgate/ringkv/internal/node/storage"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
-	"github.com/helmsgate/ringkv/internal/view"
-	"github.com/helmsgate/ringkv/internal/writer"
 )
 
 const (

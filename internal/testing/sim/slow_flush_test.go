@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/view"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
-	"github.com/helmsgate/ringkv/internal/view"
-	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // runSlowDiskScenario runs scenario on nodeCount nodes with the production timeouts and segment size.

@@ -9,11 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	clientcore "github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
-	"github.com/helmsgate/ringkv/internal/view"
 )
 
 // virtualMachine is a process whose clock omits stoppedTime.

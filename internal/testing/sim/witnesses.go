@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // These match the advice of a status to override a wait, and capture the waiting node. holderWaitPattern also captures the awaited ones.

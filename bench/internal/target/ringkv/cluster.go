@@ -23,8 +23,8 @@ import (
 	"github.com/helmsgate/ringkv/bench/internal/target"
 	"github.com/helmsgate/ringkv/bench/internal/workload"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/security"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
 const (

@@ -1,8 +1,8 @@
 package simnet
 
 import (
-	"github.com/helmsgate/ringkv/internal/invariant"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
 
 // overwriteBorrowed destroys the parts of a handled message that a real connection would reuse.

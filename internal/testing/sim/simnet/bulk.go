@@ -1,8 +1,8 @@
 package simnet
 
 import (
-	"github.com/helmsgate/ringkv/internal/eventloop"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 // fragmentBytes is the part of a bulk message that one packet carries.

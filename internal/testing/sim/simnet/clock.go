@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/clock"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
 
 const (

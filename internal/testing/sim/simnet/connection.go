@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/eventloop"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 // The causes given to HandleClose.

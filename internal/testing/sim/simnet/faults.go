@@ -3,7 +3,7 @@ package simnet
 import (
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 type link struct{ from, to string }

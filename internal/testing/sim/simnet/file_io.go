@@ -3,7 +3,7 @@ package simnet
 import (
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 // fileRequest is a request of StartFileIO whose callback has not run.

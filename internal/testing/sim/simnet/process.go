@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/clock"
-	"github.com/helmsgate/ringkv/internal/eventloop"
-	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 // Process is one run of a program. It implements [eventloop.Loop] and

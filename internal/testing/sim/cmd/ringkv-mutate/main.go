@@ -112,7 +112,7 @@ func (r *runner) findFailingTest(ctx context.Context) (string, error) {
 }
 
 func runDirectedTests(ctx context.Context, flags ...string) (string, error) {
-	packages := []string{"./internal/testing/sim", "./internal/clock", "./internal/view", "./internal/writer", "./internal/controller/...", "./internal/replica/..."}
+	packages := []string{"./internal/testing/sim", "./internal/runtime/clock", "./internal/client/view", "./internal/client/writer", "./internal/controller/...", "./internal/node/replica/..."}
 	return runCommand(ctx, "go", slices.Concat([]string{"test"}, flags, packages)...)
 }
 

@@ -1,0 +1,212 @@
+package session
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+)
+
+// peer is the state of one node. It is idle, has a connection, or is in backoff.
+type peer struct {
+	session    *Session
+	id         ring.NodeID
+	connection eventloop.Connection
+	// address is the one dialed last.
+	address string
+	// failure is set from a disconnect until the next connection is established.
+	failure connectionFailure
+	// isEstablished is set once the node has answered the connection's Hello.
+	isEstablished bool
+	// lastFormatVersion is that of the last established connection, or zero.
+	lastFormatVersion uint8
+	// announcedVersion is the ring version that the node last reported.
+	announcedVersion uint64
+
+	probeTimer, backoffTimer eventloop.Timer
+	failureCount             int
+	hasDroppedMessage        bool
+
+	// isSilent is set by a disconnect or an overdue probe, until the next message.
+	isSilent bool
+	// reconnectDeadline follows the last end of isSilent by the longest time that a failing dial and its backoff take.
+	reconnectDeadline time.Duration
+	// reportedUntil ends the suspicion that the node asked for itself.
+	reportedUntil time.Duration
+	// hintedUntil ends the suspicion that hintSource asked for.
+	hintedUntil time.Duration
+	hintSource  *peer
+	// lastHintTarget is the node that this one last reported, at lastHintAt.
+	lastHintTarget    *peer
+	lastHintAt        time.Duration
+	hintsIgnoredUntil time.Duration
+}
+
+func (p *peer) isSuspected() bool {
+	now := p.session.loop.Now()
+	return p.isSilent || now < p.reportedUntil || now < p.hintedUntil
+}
+
+func (p *peer) findNode() *ring.Node {
+	if p.session.ring == nil {
+		return nil
+	}
+	return p.session.ring.FindNode(p.id)
+}
+
+func (p *peer) connect() {
+	if p.connection != nil || p.backoffTimer != nil || p.session.isClosed {
+		return
+	}
+	node := p.findNode()
+	if node == nil {
+		p.startBackoff()
+		return
+	}
+	p.address, p.connection = node.Address, p.session.config.Network.Dial(node.Address, p)
+	p.probe()
+}
+
+// probe sends a Hello, which any later message from the node answers.
+func (p *peer) probe() {
+	if p.connection == nil || p.probeTimer != nil {
+		return
+	}
+	s := p.session
+	p.connection.Send(s.newHello(p.id))
+	p.probeTimer = s.loop.After(s.config.SuspectAfter, func() {
+		p.announceSuspicion()
+		p.isSilent = true
+		p.probeTimer = s.loop.After(s.config.ProbeTimeout-s.config.SuspectAfter, func() {
+			p.disconnect(fmt.Errorf("no answer within %v", s.config.ProbeTimeout))
+		})
+		s.discovery.start()
+	})
+}
+
+// announceSuspicion schedules HandleSuspicion, unless the node is suspected already.
+func (p *peer) announceSuspicion() {
+	if p.isSuspected() {
+		return
+	}
+	p.session.loop.Defer(func() {
+		for _, listener := range p.session.listeners {
+			listener.HandleSuspicion(p.id)
+		}
+	})
+}
+
+// handleHint applies this node's report that target is silent. A node that reports
+// several neighbors at once is probably the one cut off, so its hints are ignored.
+func (p *peer) handleHint(target *peer) {
+	now, duration := p.session.loop.Now(), p.session.config.SuspicionDuration
+	if target == p {
+		p.announceSuspicion()
+		p.reportedUntil = now + duration
+		return
+	}
+	if previous := p.lastHintTarget; previous != nil && previous != target && now < p.lastHintAt+duration {
+		p.hintsIgnoredUntil = now + duration
+		if previous.hintSource == p {
+			previous.hintedUntil = 0
+		}
+	}
+	p.lastHintTarget, p.lastHintAt = target, now
+	if now >= p.hintsIgnoredUntil {
+		target.announceSuspicion()
+		target.hintedUntil, target.hintSource = now+duration, p
+	}
+}
+
+// HandleMessage implements eventloop.Handler.
+func (p *peer) HandleMessage(_ eventloop.Connection, message wire.Message) {
+	s := p.session
+	stopTimer(&p.probeTimer)
+	if p.isSilent {
+		p.isSilent, p.reconnectDeadline = false, s.loop.Now()+s.config.ProbeTimeout+s.config.MaxBackoff
+	}
+	switch message := message.(type) {
+	case *wire.Refusal:
+		p.disconnect(refusalError{message})
+	case *wire.RingUpdate:
+		p.handleRingUpdate(message)
+	case *wire.Suspicion:
+		if s.ring.FindNode(message.Node) != nil {
+			p.handleHint(s.getPeer(message.Node))
+		}
+	default:
+		for _, listener := range s.listeners {
+			if listener.HandleMessage(p.id, message) {
+				return
+			}
+		}
+	}
+}
+
+func (p *peer) handleRingUpdate(update *wire.RingUpdate) {
+	s := p.session
+	received, err := s.resolveRing(update)
+	if err != nil {
+		p.disconnect(err)
+		return
+	}
+	p.isEstablished, p.failureCount, p.announcedVersion = true, 0, update.Version
+	p.failure.cause, p.failure.isRefusal, p.lastFormatVersion = nil, false, p.connection.GetFormatVersion()
+	s.discovery.stop()
+	s.adoptRing(received)
+	if update.Version > s.ring.Version {
+		s.refreshRing()
+	}
+}
+
+// HandleClose implements eventloop.Handler.
+func (p *peer) HandleClose(_ eventloop.Connection, cause error) {
+	p.connection = nil
+	p.disconnect(cause)
+}
+
+func (p *peer) close() {
+	if p.connection != nil {
+		p.connection.Close()
+	}
+	p.connection, p.isEstablished, p.announcedVersion = nil, false, 0
+	stopTimer(&p.probeTimer)
+	stopTimer(&p.backoffTimer)
+}
+
+func (p *peer) disconnect(cause error) {
+	p.session.recordFailure(&p.failure, p.address, cause)
+	p.close()
+	p.isSilent = true
+	p.session.disconnectCount++
+	p.startBackoff()
+	p.session.discovery.start()
+	p.announceDisconnect()
+}
+
+func (p *peer) announceDisconnect() {
+	p.hasDroppedMessage = false
+	for _, listener := range p.session.listeners {
+		listener.HandleDisconnect(p.id)
+	}
+}
+
+func (p *peer) startBackoff() {
+	p.backoffTimer = p.session.loop.After(p.session.drawBackoff(p.failureCount), func() {
+		p.backoffTimer = nil
+		p.redial()
+		if p.hasDroppedMessage {
+			p.announceDisconnect()
+		}
+	})
+	p.failureCount++
+}
+
+// redial reconnects without waiting for a Send, which a suspected node would not get.
+func (p *peer) redial() {
+	if node := p.findNode(); node != nil && node.State.IsRunning() {
+		p.connect()
+	}
+}

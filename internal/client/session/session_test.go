@@ -1,0 +1,262 @@
+package session_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+)
+
+// fixture is a Session, its Listener, and four nodes that answer Hello.
+type fixture struct {
+	*session.Session
+	t     *testing.T
+	world *simnet.World
+	ring  ring.Ring
+	nodes map[ring.NodeID]*fakeNode
+	// sentRingCount counts the full rings that nodes have sent.
+	sentRingCount           int
+	disconnects, suspicions []ring.NodeID
+	discoveryErrors         []error
+	onDisconnect            func(ring.NodeID)
+}
+
+type fakeNode struct {
+	*simnet.Process
+	fixture *fixture
+	id      ring.NodeID
+	// client is the connection of the last Hello.
+	client eventloop.Connection
+}
+
+func getAddress(id ring.NodeID) string { return fmt.Sprintf("node%d:7000", id) }
+
+func newFixture(t *testing.T, addresses ...string) *fixture {
+	t.Helper()
+	voters := []ring.NodeID{1, 2, 3}
+	f := &fixture{t: t, world: simnet.NewWorld(simnet.Config{Seed: 1}), nodes: map[ring.NodeID]*fakeNode{}}
+	f.ring = ring.Ring{ClusterID: 7, Version: 1, Incarnation: 1, Controllers: voters, Ranges: []ring.Range{
+		{Span: ring.Span{Last: ring.SlotCount - 1}, Epoch: 1, Voters: voters, Target: voters},
+	}}
+	for id := ring.NodeID(1); id <= 4; id++ {
+		f.ring.Nodes = append(f.ring.Nodes, ring.Node{ID: id, Address: getAddress(id), State: ring.NodeUp, DiskID: 1})
+		f.startNode(id)
+	}
+	client := f.world.StartProcess("client")
+	f.Session = session.New(session.Config{Loop: client, Network: client, Addresses: addresses, OnDiscoveryError: func(_ string, cause error) {
+		f.discoveryErrors = append(f.discoveryErrors, cause)
+	}})
+	f.AddListener(f)
+	return f
+}
+
+func newConnectedFixture(t *testing.T) *fixture {
+	t.Helper()
+	f := newFixture(t, getAddress(1))
+	f.runUntil(func() bool { return f.GetRing() != nil })
+	for _, node := range f.ring.Nodes {
+		f.Connect(node.ID)
+	}
+	f.runUntil(func() bool { return f.GetStats().ConnectedNodes == len(f.nodes) })
+	return f
+}
+
+func (f *fixture) startNode(id ring.NodeID) {
+	f.nodes[id] = &fakeNode{Process: f.world.StartProcess(getAddress(id)), fixture: f, id: id}
+	f.nodes[id].Listen(f.nodes[id])
+}
+
+func (f *fixture) runUntil(isDone func() bool) {
+	f.t.Helper()
+	require.True(f.t, f.world.RunUntil(time.Minute, isDone), "condition not met within a simulated minute")
+}
+
+func (f *fixture) announceRing() {
+	f.ring.Version++
+	for _, node := range f.ring.Nodes {
+		f.nodes[node.ID].client.Send(&wire.RingUpdate{Version: f.ring.Version})
+	}
+}
+
+func (*fixture) HandleMessage(ring.NodeID, wire.Message) bool { return false }
+func (*fixture) HandleRing(_, _ *ring.Ring)                   {}
+func (f *fixture) HandleSuspicion(id ring.NodeID)             { f.suspicions = append(f.suspicions, id) }
+
+func (f *fixture) HandleDisconnect(id ring.NodeID) {
+	if f.disconnects = append(f.disconnects, id); f.onDisconnect != nil {
+		f.onDisconnect(id)
+	}
+}
+
+func (*fakeNode) HandleClose(eventloop.Connection, error) {}
+
+func (n *fakeNode) HandleMessage(connection eventloop.Connection, message wire.Message) {
+	if hello, isHello := message.(*wire.Hello); isHello {
+		if refusal := wire.CheckReceiver(n.GetAddress(), n.fixture.ring.ClusterID, n.id, hello.ClusterID, hello.Node); refusal != nil {
+			connection.Send(refusal)
+			connection.Close()
+			return
+		}
+		update := &wire.RingUpdate{Version: n.fixture.ring.Version}
+		if hello.RingVersion < update.Version {
+			update.Ring = &n.fixture.ring
+			n.fixture.sentRingCount++
+		}
+		n.client = connection
+		connection.Send(update)
+	}
+}
+
+func TestBootstrapPassesDeadAndPausedAddresses(t *testing.T) {
+	f := newFixture(t, "nowhere:1", getAddress(1), getAddress(2), getAddress(3))
+	f.nodes[1].Pause()
+	f.nodes[2].PowerOff()
+	f.runUntil(func() bool { return f.IsConnected(3) })
+	require.Less(t, f.world.Now(), 200*time.Millisecond, "simulated time")
+	require.False(t, f.IsConnected(4), "connections are lazy")
+}
+
+func TestInvalidRingIsReportedAndNotAdopted(t *testing.T) {
+	f := newFixture(t, getAddress(1))
+	f.ring.Ranges[0].Last--
+	f.runUntil(func() bool { return len(f.discoveryErrors) > 0 })
+	require.ErrorContains(t, f.discoveryErrors[0], "invalid ring")
+	require.Nil(t, f.GetRing())
+	f.ring.Ranges[0].Last++
+	f.runUntil(func() bool { return f.GetRing() != nil })
+}
+
+func TestRingOfAnotherClusterIsNotAdopted(t *testing.T) {
+	f := newConnectedFixture(t)
+	f.ring.ClusterID++
+	f.announceRing()
+	f.world.RunFor(5 * time.Second)
+	require.EqualValues(t, 1, f.GetRing().Version)
+	require.NotEmpty(t, f.disconnects)
+	require.ErrorIs(t, f.Explain(session.ErrUnavailable), session.ErrWrongCluster)
+}
+
+func TestRefreshAsksOneNode(t *testing.T) {
+	f := newConnectedFixture(t)
+	f.sentRingCount = 0
+	f.announceRing()
+	f.world.RunFor(5 * time.Second)
+	require.EqualValues(t, 2, f.GetRing().Version)
+	require.Equal(t, 1, f.sentRingCount)
+}
+
+func TestRefreshPassesSilentNodes(t *testing.T) {
+	f := newConnectedFixture(t)
+	f.world.HoldMessages(func(_, to string, _ wire.Message) bool { return to != "client" && to != getAddress(4) })
+	f.announceRing()
+	f.runUntil(func() bool { return f.GetRing().Version == 2 })
+	require.Empty(t, f.disconnects)
+}
+
+func TestLosingEveryConnectionTriesTheRingsNodes(t *testing.T) {
+	f := newFixture(t, getAddress(1))
+	f.runUntil(func() bool { return f.IsConnected(1) })
+	for _, node := range f.ring.Nodes {
+		f.nodes[node.ID].Kill()
+	}
+	f.world.RunFor(time.Minute)
+	f.ring.Version++
+	f.startNode(4)
+	f.runUntil(func() bool { return f.GetRing().Version == 2 && f.IsConnected(4) })
+}
+
+func TestResendingOnDisconnectIsPacedByBackoff(t *testing.T) {
+	f := newConnectedFixture(t)
+	f.onDisconnect = func(id ring.NodeID) { f.Send(id, &wire.Fence{}) }
+	f.nodes[2].Kill()
+	f.world.RunFor(5 * time.Second)
+	require.InDelta(t, 35, len(f.disconnects), 25)
+	require.True(t, f.IsSuspected(2))
+	f.startNode(2)
+	f.runUntil(func() bool { return f.IsConnected(2) && !f.IsSuspected(2) })
+}
+
+func TestProbeSuspectsAndThenDisconnectsASilentNode(t *testing.T) {
+	f := newConnectedFixture(t)
+	f.nodes[2].Pause()
+	f.Probe(2)
+	f.Probe(3)
+	f.world.RunFor(time.Second)
+	require.Equal(t, []ring.NodeID{2}, f.suspicions)
+	require.Empty(t, f.disconnects)
+	f.runUntil(func() bool { return slices.Contains(f.disconnects, 2) })
+	f.nodes[2].Resume()
+	f.runUntil(func() bool { return !f.IsSuspected(2) })
+}
+
+func TestHintsExpireAndThoseOfAnIsolatedNodeAreIgnored(t *testing.T) {
+	f := newConnectedFixture(t)
+	f.nodes[1].client.Send(&wire.Suspicion{Node: 2})
+	f.runUntil(func() bool { return f.IsSuspected(2) })
+	f.nodes[1].client.Send(&wire.Suspicion{Node: 3})
+	f.nodes[4].client.Send(&wire.Suspicion{Node: 1})
+	f.world.RunFor(10 * time.Millisecond)
+	require.Equal(t, []bool{true, false, false}, []bool{f.IsSuspected(1), f.IsSuspected(2), f.IsSuspected(3)})
+	f.world.RunFor(time.Second)
+	require.False(t, f.IsSuspected(1))
+}
+
+func TestRemovedNodeIsDisconnected(t *testing.T) {
+	f := newConnectedFixture(t)
+	f.ring.Nodes = f.ring.Nodes[:3]
+	f.announceRing()
+	f.world.RunFor(5 * time.Second)
+	require.Equal(t, []ring.NodeID{4}, f.disconnects)
+	require.False(t, f.IsConnected(4))
+}
+
+func TestIdleAndClosedSessionsRunNoTimers(t *testing.T) {
+	f := newConnectedFixture(t)
+	requireIdle := func() {
+		f.world.RunFor(time.Second)
+		eventCount := f.world.GetEventCount()
+		f.world.RunFor(time.Minute)
+		require.Equal(t, eventCount, f.world.GetEventCount())
+	}
+	requireIdle()
+	f.nodes[2].Kill()
+	f.world.RunFor(time.Second)
+	f.Close()
+	requireIdle()
+}
+
+func TestAddressThatLeadsToAnotherNodeIsNotUsed(t *testing.T) {
+	f := newFixture(t, getAddress(1))
+	f.runUntil(func() bool { return f.IsConnected(1) })
+	f.nodes[2].id = 3
+	f.Connect(2)
+	f.world.RunFor(time.Second)
+	require.False(t, f.IsConnected(2))
+	require.ErrorContains(t, f.Explain(session.ErrUnavailable), "reached node 3 at node2:7000; expected node 2")
+	require.NotErrorIs(t, f.Explain(session.ErrUnavailable), session.ErrWrongCluster)
+
+	f.nodes[2].id = 2
+	f.runUntil(func() bool { return f.IsConnected(2) })
+	require.Equal(t, session.ErrUnavailable, f.Explain(session.ErrUnavailable))
+}
+
+func TestSilentNodeIsDialedAtItsNewAddress(t *testing.T) {
+	f := newConnectedFixture(t)
+	f.nodes[2].Pause()
+	f.Probe(2)
+	f.runUntil(func() bool { return f.IsSuspected(2) })
+	moved := &fakeNode{Process: f.world.StartProcess("moved:7000"), fixture: f, id: 2}
+	moved.Listen(moved)
+	f.ring.Nodes[1].Address = moved.GetAddress()
+	f.ring.Version++
+	f.nodes[1].client.Send(&wire.RingUpdate{Version: f.ring.Version})
+	require.True(t, f.world.RunUntil(100*time.Millisecond, func() bool { return moved.client != nil }))
+}

@@ -1,0 +1,104 @@
+package view
+
+import (
+	"fmt"
+	"unsafe"
+
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+)
+
+// entry is one immutable state of a key. It is the head of a single allocation,
+// which continues with the key, the owner's name and the value. The allocation
+// has no pointers, so the garbage collector never scans it.
+type entry struct {
+	// version is zero for an absent key.
+	version     record.Version
+	valueLength uint32
+	keyLength   uint16
+	ownerLength uint8
+	flags       entryFlags
+}
+
+type entryFlags uint8
+
+const (
+	// entryFound marks a value, as opposed to a tombstone or an absent key.
+	entryFound entryFlags = 1 << iota
+	// entryHidden marks a key that has not been loaded, and that reads ignore.
+	entryHidden
+)
+
+const entryHeaderBytes = int(unsafe.Sizeof(entry{}))
+
+// entryOverheadBytes approximates the table space of one key.
+const entryOverheadBytes = 128
+
+// allocateEntry returns an entry, and its value for the caller to fill in.
+func allocateEntry(key string, version record.Version, owner string, valueLength int, flags entryFlags) (created *entry, value []byte) {
+	// The extra byte keeps a pointer to an empty last field inside the allocation.
+	size := entryHeaderBytes + len(key) + len(owner) + valueLength + 1
+	words := make([]uint64, (size+7)/8)
+	created = (*entry)(unsafe.Pointer(unsafe.SliceData(words)))
+	*created = entry{
+		version: version, flags: flags,
+		valueLength: uint32(valueLength), keyLength: uint16(len(key)), ownerLength: uint8(len(owner)),
+	}
+	data := unsafe.Slice(created.getData(0), size-entryHeaderBytes)
+	data = data[copy(data, key):]
+	data = data[copy(data, owner):]
+	return created, data[:valueLength:valueLength]
+}
+
+func newEntry(key string, version record.Version, owner string, value []byte, flags entryFlags) *entry {
+	created, copied := allocateEntry(key, version, owner, len(value), flags)
+	copy(copied, value)
+	return created
+}
+
+// newRecordEntry returns the entry for saved, whose value it decompresses in place if need be.
+func newRecordEntry(saved *record.Record, flags entryFlags) (*entry, error) {
+	length, err := record.GetValueLength(saved.Header, saved.Value)
+	if err != nil {
+		return nil, fmt.Errorf("key %q: %w", saved.Key, err)
+	}
+	if saved.IsLive() {
+		flags |= entryFound
+	}
+	created, value := allocateEntry(saved.Key, saved.Version, saved.Owner.Name, length, flags)
+	if err := record.CopyValue(value, saved.Header, saved.Value); err != nil {
+		return nil, fmt.Errorf("key %q: %w", saved.Key, err)
+	}
+	return created, nil
+}
+
+func newAbsentEntry(key string, flags entryFlags) *entry {
+	return newEntry(key, record.Version{}, "", nil, flags)
+}
+
+func (e *entry) getData(offset int) *byte {
+	return (*byte)(unsafe.Add(unsafe.Pointer(e), entryHeaderBytes+offset))
+}
+
+func (e *entry) getKey() string { return unsafe.String(e.getData(0), e.keyLength) }
+
+func (e *entry) getOwner() string { return unsafe.String(e.getData(int(e.keyLength)), e.ownerLength) }
+
+func (e *entry) getValue() []byte {
+	if !e.isFound() {
+		return nil
+	}
+	return unsafe.Slice(e.getData(int(e.keyLength)+int(e.ownerLength)), e.valueLength)
+}
+
+func (e *entry) isFound() bool { return e.flags&entryFound != 0 }
+
+// isVisible reports false for a nil entry too.
+func (e *entry) isVisible() bool { return e != nil && e.flags&entryHidden == 0 }
+
+// isPurgeable reports whether e is a tombstone that replicas will forget.
+func (e *entry) isPurgeable() bool { return !e.isFound() && e.ownerLength == 0 && !e.version.IsZero() }
+
+// getBytes returns the memory that e counts for.
+func (e *entry) getBytes() int64 {
+	return int64(entryOverheadBytes+entryHeaderBytes) + int64(e.keyLength) + int64(e.ownerLength) + int64(e.valueLength)
+}

@@ -1,0 +1,65 @@
+package view
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/node/feed"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+)
+
+func TestViewDoesNotShowAnExpiredTombstoneAgain(t *testing.T) {
+	for name, resendTombstone := range map[string]func(*testClient, *View){
+		"plain read": func(c *testClient, v *View) {
+			v.OrderPlainReads()
+			startTime := c.World.Now()
+			for range 10 {
+				require.NotZero(c.t, c.getItem("k/key").Version)
+			}
+			require.Less(c.t, c.World.Now()-startTime, 200*time.Millisecond, "reads wait for the view's watermark")
+		},
+		"reconcile": func(_ *testClient, v *View) {
+			for _, p := range v.partitions {
+				p.cursors = nil
+				p.closeStreams()
+			}
+			v.sendTask.Defer()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, changeCount := startDefaultClient(t, feed.Config{}), 0
+			c.Put("k/key", []byte("value"))
+			v := c.reader.NewView(Options{OnChange: func(Item) { changeCount++ }})
+			require.NoError(t, c.watchPrefix(v, "k/"))
+			for round := range 2 {
+				c.Delete("k/key", "")
+				c.World.RunFor(11 * time.Second)
+				resendTombstone(c, v)
+				c.World.RunFor(time.Second)
+				item, _ := v.Get("k/key")
+				require.Zero(t, item.Version)
+				require.Equal(t, 2+2*round, changeCount)
+				c.Put("k/key", nil)
+			}
+
+			// After a recovery, an equal version may be another delete.
+			v.discardVersions()
+			require.Zero(t, v.expired)
+		})
+	}
+}
+
+func TestExpiredTombstonesAreBounded(t *testing.T) {
+	version := record.Version{Generation: 1, Counter: 2}
+	for maxBytes, generationSize := range map[int64]int{0: maxExpiredTombstones, 1 << 30: maxExpiredTombstones, 100 << 10: 100} {
+		var expired expiredTombstones
+		for index := range 3 * generationSize {
+			expired.add(fmt.Sprint(index), version, maxBytes)
+		}
+		require.False(t, expired.contains(fmt.Sprint(generationSize-1), version))
+		require.True(t, expired.contains(fmt.Sprint(generationSize), version))
+	}
+}

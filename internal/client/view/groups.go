@@ -1,0 +1,322 @@
+package view
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+)
+
+// The grouped records of an update hold each commit whole, together with those that the stream sent before. A view
+// publishes them in one step, once no readable key can be behind the stream. See journal/atomic-commits.md.
+
+// groupLock lets a read of several keys exclude a publication. A reader takes the
+// mutex only after an attempt without it has overlapped one.
+type groupLock struct {
+	_ [64]byte
+	// sequence is odd during a publication.
+	sequence atomic.Uint64
+	mutex    sync.RWMutex
+	_        [32]byte
+}
+
+func (l *groupLock) runPublication(publish func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sequence.Add(1)
+	defer l.sequence.Add(1)
+	publish()
+}
+
+// runRead calls read once or twice, and returns the sequence that held throughout the last call.
+func (l *groupLock) runRead(read func()) uint64 {
+	if sequence := l.sequence.Load(); sequence%2 == 0 {
+		if read(); l.sequence.Load() == sequence {
+			return sequence
+		}
+	}
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	read()
+	return l.sequence.Load()
+}
+
+// stagedRecord is the last record of a key that a stream has sent and the view has not published.
+type stagedRecord struct {
+	record.Record
+	// decoded is nil for an absent key.
+	decoded        *entry
+	startedRequest uint64
+	isDiscarded    bool
+}
+
+// stage holds a stream's unpublished records, at most one for each key.
+type stage struct {
+	stagedRecords []stagedRecord
+	stagedIndexes map[string]int
+	// The records wait for the verifications up to lastBlockingID, whose keys may be behind them.
+	lastBlockingID uint64
+	// stagedBytes is about what the publication will add to a view that has Options.MaxBytes.
+	stagedBytes int64
+	// unpublishedBytes is the memory of the records until then, while the entries that they replace remain.
+	unpublishedBytes int64
+}
+
+// mayFollowCommit reports whether saved may be, or come after, a write of its key in a commit that is later than
+// the version held. A purge erases the flag of a grouped key, and the key's next record then has a new generation.
+func mayFollowCommit(saved *record.Record, held record.Version) bool {
+	return saved.Grouped || saved.Version.Generation != held.Generation && ring.HasTag(saved.Key)
+}
+
+func (v *View) mayFollowCommit(saved *record.Record) bool {
+	if saved.Grouped || !ring.HasTag(saved.Key) {
+		return saved.Grouped
+	}
+	found := v.table.lookUp(saved.Key)
+	return mayFollowCommit(saved, getHeldVersion(&found))
+}
+
+// mustStage reports whether saved waits for publishGroups. A source sends no other record ahead of a commit
+// in its slot, but the view may lack commits from before the stream, or hold some back.
+func (p *partition) mustStage(saved *record.Record) bool {
+	if saved.Grouped || len(p.stagedRecords) == 0 && p.hasCompletedVerifications(p.lastBlockingID) {
+		return saved.Grouped
+	}
+	_, isKeyStaged := p.stagedIndexes[saved.Key]
+	return isKeyStaged || p.view.mayFollowCommit(saved)
+}
+
+// confirmStaged follows a version of key that came without its value. Only an absence could undo what that confirms.
+func (p *partition) confirmStaged(key string) {
+	if index, isStaged := p.stagedIndexes[key]; isStaged && p.stagedRecords[index].decoded == nil {
+		p.stagedRecords[index].isDiscarded = true
+	}
+}
+
+// stageRecord keeps saved, which has its value and may be borrowed memory, for publishGroups. decoded, unless nil, is the entry for it.
+func (p *partition) stageRecord(saved *record.Record, decoded *entry, startedRequest uint64) (err error) {
+	if !p.route.span.Contains(ring.HashKey(saved.Key)) {
+		return fmt.Errorf("key %q is outside the slots %v of its stream", saved.Key, p.route.span)
+	}
+	if p.refusesExpansion(saved) {
+		return ErrFull
+	}
+	if decoded == nil && !saved.Version.IsZero() {
+		if decoded, err = newRecordEntry(saved, 0); err != nil {
+			return err
+		}
+	}
+	staged := stagedRecord{Record: record.Record{Header: saved.Header}, decoded: decoded, startedRequest: startedRequest}
+	if decoded == nil {
+		staged.Key = strings.Clone(saved.Key)
+	} else {
+		staged.Key, staged.Owner.Name = decoded.getKey(), decoded.getOwner()
+	}
+	index, isKeyStaged := p.stagedIndexes[saved.Key]
+	switch {
+	case !isKeyStaged:
+		if p.stagedIndexes == nil {
+			p.stagedIndexes = map[string]int{}
+		}
+		p.stagedIndexes[staged.Key], p.stagedRecords = len(p.stagedRecords), append(p.stagedRecords, staged)
+		p.countStagedBytes(decoded, 1)
+	case decoded == nil || startedRequest >= p.stagedRecords[index].startedRequest && saved.Version.Compare(p.stagedRecords[index].Version) >= 0:
+		// Otherwise a later record has overtaken this large one.
+		p.countStagedBytes(p.stagedRecords[index].decoded, -1)
+		p.countStagedBytes(decoded, 1)
+		p.stagedRecords[index] = staged
+	}
+	return nil
+}
+
+func (p *partition) countStagedBytes(staged *entry, sign int64) {
+	if staged != nil && p.view.options.MaxBytes > 0 {
+		p.unpublishedBytes += sign * staged.getBytes()
+		p.stagedBytes += sign * staged.getBytes()
+		if replaced := p.view.table.lookUp(staged.getKey()).entry; replaced != nil {
+			p.stagedBytes -= sign * replaced.getBytes()
+		}
+	}
+}
+
+// publishGroups applies the staged records, unless a readable key may be behind them.
+func (p *partition) publishGroups() {
+	v := p.view
+	if v.commitWaiterCount > 0 {
+		v.sendTask.Defer()
+	}
+	if p.phase != phaseFollowing {
+		p.lastBlockingID = v.lastRequestID
+	}
+	if len(p.stagedRecords) == 0 || !p.hasCompletedVerifications(p.lastBlockingID) {
+		return
+	}
+	// The absence of a key with an overlay is inconclusive. It starts a verification, for which the others wait.
+	for index := range p.stagedRecords {
+		if staged := &p.stagedRecords[index]; staged.decoded == nil && !staged.isDiscarded {
+			found := v.table.lookUp(staged.Key)
+			if found.entry.isVisible() && (found.getState().isOverlay || !hasStarted(staged.startedRequest, found.getState().minRequestID)) {
+				p.applyStaged(staged)
+				p.lastBlockingID = v.lastRequestID
+			}
+		}
+	}
+	if !p.hasCompletedVerifications(p.lastBlockingID) {
+		return
+	}
+	v.groupLock.runPublication(func() {
+		for index := range p.stagedRecords {
+			p.applyStaged(&p.stagedRecords[index])
+		}
+	})
+	clear(p.stagedRecords)
+	clear(p.stagedIndexes)
+	p.stagedBytes, p.unpublishedBytes = 0, 0
+	if p.stagedRecords = p.stagedRecords[:0]; cap(p.stagedRecords) > 2*record.MaxCommitKeys {
+		p.stagedRecords, p.stagedIndexes = nil, nil
+	}
+}
+
+// hasCompletedVerifications ignores those after lastID, which on a slow cluster may always be open.
+func (p *partition) hasCompletedVerifications(lastID uint64) bool {
+	return p.phase == phaseFollowing && !slices.ContainsFunc(p.requests, func(open *request) bool { return open.isVerification && open.RequestID <= lastID })
+}
+
+func (p *partition) applyStaged(staged *stagedRecord) {
+	if staged.isDiscarded {
+		return
+	}
+	staged.isDiscarded = true
+	current := p.startedRequest
+	p.startedRequest = staged.startedRequest
+	// stageRecord has found the errors that are possible.
+	_ = p.applyRecord(&staged.Record, computeTag(staged.Key), staged.decoded, staged.startedRequest)
+	p.startedRequest = current
+}
+
+// HandleOwnCommit is HandleOwnWrite for the records of a commit, or for one that may follow a commit. A view that lacks
+// the previous version of one may also lack the commit that wrote or deleted it, so done waits for its stream.
+func (r *Reader) HandleOwnCommit(records []record.Record, startTime time.Duration, done func()) {
+	r.recordOwnWrite(records[0].Key)
+	remainingCount := 1
+	finishView := func() {
+		if remainingCount--; remainingCount == 0 {
+			done()
+		}
+	}
+	for _, v := range r.views {
+		covered := slices.DeleteFunc(slices.Clone(records), func(saved record.Record) bool { return !v.isCovering(saved.Key) })
+		switch {
+		case len(covered) == 0:
+		case slices.ContainsFunc(covered, func(saved record.Record) bool { return !v.hasPrevious(&saved, startTime) }):
+			remainingCount++
+			v.awaitCommit(covered, finishView)
+		default:
+			v.groupLock.runPublication(func() {
+				for index := range covered {
+					v.applyOverlay(&covered[index], startTime)
+				}
+			})
+		}
+	}
+	finishView()
+}
+
+func (v *View) isCovering(key string) bool {
+	return v.table.lookUp(key).entry != nil || v.findCoveringWatch(key) != nil
+}
+
+// hasVersion reports whether the view reads key at version or later.
+func (v *View) hasVersion(key string, version record.Version) bool {
+	found := v.table.lookUp(key)
+	return getHeldVersion(&found).Compare(version) >= 0
+}
+
+// hasPrevious reports whether the view has saved, or the version that its link names as the previous one.
+// An absent key is no such version: commits may have created and deleted it since.
+func (v *View) hasPrevious(saved *record.Record, startTime time.Duration) bool {
+	found := v.table.lookUp(saved.Key)
+	held := getHeldVersion(&found)
+	return startTime > v.reader.incarnationTime && !held.IsZero() &&
+		(saved.Link != nil && held == saved.Link.Previous || held.Compare(saved.Version) >= 0)
+}
+
+// awaitCommit calls done once the stream has delivered records, which are saved. It does not use their values.
+func (v *View) awaitCommit(records []record.Record, done func()) {
+	v.reader.stats.Refreshes++
+	v.commitWaiterCount++
+	savedTime, keyTag := int64(v.loop.Now()), computeTag(records[0].Key)
+	if v.tickInterval > 0 {
+		// A source sends a group at once if a load waits for it.
+		v.findPartition(keyTag).queueRefresh(records[0].Key)
+	}
+	v.addWaiter(&waiter{
+		isReady: func() bool {
+			watermark := v.findPartition(keyTag).getWatermark()
+			return watermark != noWatermark && watermark > savedTime ||
+				!slices.ContainsFunc(records, func(saved record.Record) bool {
+					return v.isCovering(saved.Key) && !v.hasVersion(saved.Key, saved.Version)
+				})
+		},
+		done: func(error) {
+			v.commitWaiterCount--
+			done()
+		},
+	})
+}
+
+// changePass is the keys of one pass over Changes.
+type changePass struct {
+	// ids has the result of each takeAll.
+	ids  []uint64
+	keys []string
+	// taggedItems holds the state that the tagged ones had at startTime, at sequence of the groupLock.
+	taggedItems map[string]Item
+	startTime   time.Duration
+	sequence    uint64
+}
+
+// startChangePass reads, in a second attempt, only the keys that have changed since the first, because the loop waits for it.
+func (v *View) startChangePass() (pass changePass) {
+	pass.startTime = v.loop.Now()
+	var firstPositions map[string]int
+	var laterKeys []string
+	pass.sequence = v.groupLock.runRead(func() {
+		keys, positions, id := v.changes.takeAll()
+		if pass.ids = append(pass.ids, id); len(pass.ids) == 1 {
+			pass.keys, firstPositions = keys, positions
+		} else {
+			laterKeys = keys
+		}
+		for _, key := range keys {
+			if !ring.HasTag(key) {
+				continue
+			}
+			if pass.taggedItems == nil {
+				pass.taggedItems = map[string]Item{}
+			}
+			var item Item
+			v.ReadItem(key, pass.startTime, &item)
+			pass.taggedItems[key] = item
+		}
+	})
+	pass.keys = append(pass.keys, slices.DeleteFunc(laterKeys, func(key string) bool { return firstPositions[key] != 0 })...)
+	return pass
+}
+
+// readChange is Get, unless a publication since the start of pass may have changed key. The next pass has that change.
+func (v *View) readChange(pass *changePass, key string) (item Item, ok bool) {
+	item, ok = v.Get(key)
+	if earlier, isTagged := pass.taggedItems[key]; ok && isTagged && earlier.Version != item.Version && v.groupLock.sequence.Load() != pass.sequence {
+		if ok = earlier.Lag != UnwatchedLag; ok {
+			earlier.Lag += v.loop.Now() - pass.startTime
+		}
+		return earlier, ok
+	}
+	return item, ok
+}

@@ -1,0 +1,94 @@
+package view
+
+import (
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/invariant"
+)
+
+// outgoingStream is a stream that a partition has left, and that stays open until the new one has reconciled. Either may
+// be behind the other, so the records of both are overlays. Its watermark holds, and the partition can return to it, for as
+// long as the view takes each of its records, and watches, reloads and forgets no key. It ends at the first exception.
+type outgoingStream struct {
+	stream
+	// startTime is when the partition left it. Its records follow every absence that the view knew before.
+	startTime time.Duration
+}
+
+// moveStream prepares the partition for the source id. A stream that is up to date becomes the outgoing one.
+func (p *partition) moveStream(id ring.NodeID) {
+	switch {
+	case p.outgoing.source != nil && p.outgoing.source.id == id:
+		p.closeStream()
+		p.stream, p.outgoing = p.outgoing.stream, outgoingStream{}
+		p.view.reader.addPartition(p.source, p)
+		p.sendTick()
+	case p.isVerified() && len(p.requests)+len(p.listings)+len(p.pendingValues)+len(p.stagedRecords) == 0:
+		invariant.Check(p.outgoing.source == nil, "stream %d has reconciled beside an outgoing one", p.streamID)
+		p.source.removePartition(p)
+		p.stream, p.outgoing = stream{}, outgoingStream{p.stream, p.view.loop.Now()}
+	default:
+		p.closeStream()
+	}
+}
+
+func (p *partition) closeOutgoing() {
+	if p.outgoing.source != nil {
+		p.view.reader.endStream(&p.outgoing.stream)
+		p.outgoing = outgoingStream{}
+	}
+}
+
+// handleOutgoingUpdate applies all of update, or ends its stream.
+func (p *partition) handleOutgoingUpdate(update *wire.StreamUpdate) {
+	v := p.view
+	records, isUsable := p.parseOverlays(update.Records)
+	if update.Status != wire.StatusOK || !isUsable {
+		p.closeOutgoing()
+		return
+	}
+	invariant.Check(len(p.listings) == 0, "an outgoing stream is open beside the first listing of %d prefixes", len(p.listings))
+	p.route.recordObservation(p.outgoing.source.id, v.reader.advanceClock())
+	applyAll := func() {
+		for index := range records {
+			isUsable = v.applyOverlay(&records[index], p.outgoing.startTime) && isUsable
+		}
+	}
+	if slices.ContainsFunc(records, func(saved record.Record) bool { return saved.Grouped }) {
+		v.groupLock.runPublication(applyAll)
+	} else {
+		applyAll()
+	}
+	if !isUsable {
+		p.closeOutgoing()
+		return
+	}
+	p.advanceWatermark(update.Watermark)
+	if p.outgoing.streamWatermark = update.Watermark; len(update.Cursors) > 0 {
+		p.cursors = update.Cursors
+	}
+	if v.waiters.all.Len() > 0 {
+		v.sendTask.Defer()
+	}
+}
+
+// parseOverlays returns the records of data, which they borrow, and reports whether the view can take each at once.
+func (p *partition) parseOverlays(data []byte) (records []record.Record, isUsable bool) {
+	for len(data) > 0 {
+		var saved record.Record
+		presence, remainder, err := wire.ParseFeedRecord(data, &saved)
+		if err != nil || presence != wire.ValueIncluded || saved.Version.IsZero() || p.view.reader.isSlowToDecode(&saved) {
+			return nil, false
+		}
+		found := p.view.table.lookUp(saved.Key)
+		if !p.route.span.Contains(found.tag.getSlot()) || p.findAbsenceTime(&found, saved.Key) >= p.outgoing.startTime {
+			return nil, false
+		}
+		records, data = append(records, saved), remainder
+	}
+	return records, true
+}

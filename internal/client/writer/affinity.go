@@ -1,0 +1,43 @@
+package writer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+)
+
+// A busy node sends a packet to each of its views in every cycle. A client that writes to its views' source gets its replies in those
+// packets, and the other voters send it none. That costs each origin exchanges with four neighbors instead of two, which pays only in a
+// small, busy cluster. See journal/saturation.md.
+const (
+	// minAffinityRatePerNode is the requests a second, for each node of the ring, from which the nodes probably run in cycles.
+	minAffinityRatePerNode = 150
+	// A client with more than maxAffinityRate requests a second fills a packet to every voter, and would overload one.
+	maxAffinityRate = 6000
+	rateWindow      = 100 * time.Millisecond
+)
+
+// requestRate measures a client's requests over the last complete window.
+type requestRate struct {
+	windowStart      time.Duration
+	count, perSecond int
+}
+
+func (r *requestRate) addRequest(now time.Duration) {
+	if elapsed := now - r.windowStart; elapsed >= rateWindow {
+		*r = requestRate{windowStart: now, perSecond: int(time.Duration(r.count) * time.Second / elapsed)}
+	}
+	r.count++
+}
+
+// findPreferredVoter returns the index in r.voters of the first choice for the origin of queue.
+func (r *route) findPreferredVoter(queue *keyQueue) int {
+	d := r.dispatcher
+	if rate := d.rate.perSecond; d.config.GetSource != nil && !queue.isGrouped() && minAffinityRatePerNode*len(d.routeRing.Nodes) <= rate && rate <= maxAffinityRate {
+		if index := slices.Index(r.placement.Voters, d.config.GetSource(queue.key.slot)); index >= 0 {
+			return index
+		}
+	}
+	return ring.FindCentralArc(r.arcs, queue.key.slot)
+}

@@ -1,0 +1,358 @@
+package writer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+	"github.com/helmsgate/ringkv/internal/runtime/invariant"
+)
+
+// Each member of a commit waits in its key's queue, and runs phase 1 there if it must. Once all lead their
+// queues with a generation, a queue of the commit's own, the sender, runs phase 2. See journal/atomic-commits.md.
+const (
+	// maxUncertainProposals bounds the proposals of one commit whose outcome is unknown.
+	maxUncertainProposals = 256
+	// confirmationHedgeFactor lengthens the hedge delay of a phase 1 that includes a confirmation.
+	confirmationHedgeFactor = 3
+	// yieldFactor times the hedge delay is about how long another writer needs to take grouped keys.
+	yieldFactor = 6
+)
+
+var errOutcomeHidden = errors.New("later writes hide whether the commit was applied")
+
+// commit is the state of an Operation with members.
+type commit struct {
+	operation *Operation
+	members   []Operation
+	// sender is set from the first proposal on. Its key has a version while the last proposal is being sent.
+	sender *keyQueue
+	// proposals holds the last one, and the earlier ones that may yet be committed.
+	proposals []commitProposal
+	// isSending is set while the members wait for the sender.
+	isSending bool
+	// isUnapplied says that phase 1 has shown, since the last proposal, that none was applied.
+	isUnapplied bool
+	results     []Result
+	// isChecking is set while checkOwners waits. firstMember, unless nil, is expected to be refused, and runs phase 1 before the others.
+	isChecking  bool
+	firstMember *Operation
+	contention  contention
+	// expiryQueryCount counts the rounds of queryEndedGenerations, of which the next may start at nextQueryTime.
+	expiryQueryCount int
+	nextQueryTime    time.Duration
+}
+
+// commitProposal is the members of a commit under one set of versions.
+type commitProposal struct {
+	records     []record.Record
+	results     []Result
+	startTime   time.Duration
+	incarnation uint64
+	// replacedExpiryIDs holds the Expiry.ID that each member ends, or zero.
+	replacedExpiryIDs []uint64
+}
+
+// SetMembers makes o, whose Handler gets the outcome, write two or more members atomically. Their keys must differ and
+// have one tag, and their handlers are not called. It may be called from any goroutine, before Reserve.
+func (o *Operation) SetMembers(members []Operation) error {
+	o.Kind, o.Key = KindCommit, members[0].Key
+	totalBytes := 0
+	for index := range members {
+		totalBytes += len(members[index].Key) + len(members[index].Value)
+	}
+	if err := checkCommitSize(len(members), totalBytes); err != nil {
+		return err
+	}
+	o.commit = &commit{operation: o, members: members}
+	return nil
+}
+
+func checkCommitSize(keyCount, totalBytes int) error {
+	if keyCount > record.MaxCommitKeys || totalBytes > record.MaxCommitBytes {
+		return fmt.Errorf("%w: %d keys with %d bytes exceed the limits of %d and %d", session.ErrTooLarge, keyCount, totalBytes, record.MaxCommitKeys, record.MaxCommitBytes)
+	}
+	return nil
+}
+
+// FindMemberResult returns the result for key of a saved commit, and reports whether key is a member.
+func (o *Operation) FindMemberResult(key string) (Result, bool) {
+	for index := 0; o.commit != nil && index < len(o.commit.results); index++ {
+		if o.commit.members[index].Key == key {
+			return o.commit.results[index], true
+		}
+	}
+	return Result{}, false
+}
+
+// countBytes returns the memory of the members of c, which may be nil.
+func (c *commit) countBytes(w *Writer) (total int) {
+	for index := 0; c != nil && index < len(c.members); index++ {
+		total += OperationOverheadBytes + len(c.members[index].Key) + c.members[index].countValueBytes(w)
+	}
+	return total
+}
+
+func (w *Writer) submitCommit(c *commit) {
+	var started []*keyQueue
+	for index := range c.members {
+		member := &c.members[index]
+		member.commit, member.sequence, member.submittedAt = c, w.newSequence(), c.operation.submittedAt
+		if queue := w.enqueueOperation(member); queue != nil {
+			started = append(started, queue)
+		}
+		if w.keys[member.Key].isRefused {
+			c.firstMember = member
+		}
+	}
+	if w.stopCause != nil {
+		c.fail(w, w.stopCause)
+		return
+	}
+	if c.members[0].getMode() == record.AcquireExplicit {
+		c.checkOwners(w)
+	}
+	for _, queue := range started {
+		queue.advance()
+	}
+}
+
+func (c *commit) getQueue(w *Writer, index int) *keyQueue { return w.keys[c.members[index].Key].queue }
+
+func (c *commit) findMember(key string) int {
+	return slices.IndexFunc(c.proposals[0].records, func(proposed record.Record) bool { return proposed.Key == key })
+}
+
+func (c *commit) isUncertain() bool { return c.sender != nil && c.sender.uncertainCount > 0 }
+
+// advanceCommit is the start of advance for a queue that a commit or a member leads. It reports whether q has nothing to send.
+func (q *keyQueue) advanceCommit() (isWaiting bool) {
+	w, c := q.writer, q.head.commit
+	isSender := q == c.sender
+	if isSender && !q.key.version.IsZero() || !isSender && !c.isSending && q.key.version.IsZero() && c.canPrepare(q.head) {
+		return false
+	}
+	w.dispatcher.schedule.clearDeadline(q)
+	if q.head == c.firstMember && !q.key.version.IsZero() {
+		c.firstMember = nil
+		c.resumeMembers(w)
+	}
+	switch {
+	case isSender && c.isSending:
+		c.restart(w)
+	case !isSender && !c.isSending && c.areMembersReady(w):
+		c.propose(w)
+	}
+	return true
+}
+
+func (c *commit) areMembersReady(w *Writer) bool {
+	for index := range slices.Backward(c.members) {
+		if queue := c.getQueue(w, index); queue.head != &c.members[index] || queue.key.version.IsZero() {
+			return false
+		}
+	}
+	return true
+}
+
+// restart follows a preempted proposal. Every member runs phase 1 again, after the preempting writer has had its turn.
+func (c *commit) restart(w *Writer) {
+	c.isSending, c.isUnapplied = false, false
+	deadline := w.dispatcher.drawYieldDeadline()
+	for index := range c.members {
+		queue := c.getQueue(w, index)
+		queue.startNextBatch(false)
+		w.dispatcher.schedule.setDeadline(queue, deadline)
+	}
+}
+
+// drawYieldDeadline returns when a preempted write of grouped keys may run phase 1. Without the
+// wait, a busy owner would preempt every acquisition, whose phase 1 takes several round trips.
+func (d *Dispatcher) drawYieldDeadline() time.Duration {
+	delay := min(yieldFactor*d.latency.getUsualLimit(), d.config.MaxRetryDelay)
+	return d.loop.Now() + eventloop.DrawDuration(d.loop, delay, 2*delay)
+}
+
+// propose gives the members their versions and links, and has the sender run phase 2.
+func (c *commit) propose(w *Writer) {
+	switch isAcquisition := c.members[0].Kind == KindAcquire; {
+	case !c.isUncertain() || isAcquisition && c.isUnapplied:
+		c.proposals = nil
+	case isAcquisition:
+		// Repeating an acquisition changes no value. Its first proposal dates the writer's ownership.
+		c.proposals = c.proposals[:1]
+	case c.queryEndedGenerations(c.getQueue(w, 0)):
+		return
+	case !c.isUnapplied || len(c.proposals) == maxUncertainProposals:
+		c.fail(w, errOutcomeHidden)
+		return
+	}
+	count := len(c.members)
+	next := commitProposal{records: make([]record.Record, count), results: make([]Result, count), replacedExpiryIDs: make([]uint64, count), startTime: w.dispatcher.loop.Now()}
+	next.incarnation = w.dispatcher.session.GetRing().Incarnation
+	for index := range c.members {
+		queue := c.getQueue(w, index)
+		invariant.Check(queue.head == &c.members[index] && !queue.key.version.IsZero(), "member %q is proposed out of turn, or without a generation", queue.key.name)
+		queue.key.isGrouped = true
+		queue.formBatch(next.startTime)
+		next.records[index], next.results[index] = queue.record, Result{Version: queue.record.Version, WasLive: queue.key.isLive}
+		if queue.head.Kind.rewritesNewest() {
+			next.results[index].Acquired = &next.records[index]
+		} else {
+			next.replacedExpiryIDs[index] = queue.key.expiryID
+		}
+		queue.clearBatch()
+	}
+	for index := range next.records {
+		link, following := next.records[index].Link, &next.records[(index+1)%count]
+		link.NextKey, link.NextVersion = following.Key, following.Version
+	}
+	if err := checkCommitSize(count, wire.CountRecordBytes(next.records)); err != nil {
+		c.fail(w, err)
+		return
+	}
+	if c.sender == nil {
+		c.sender = &keyQueue{writer: w, head: c.operation, tail: c.operation, batchTail: c.operation, batchID: w.newSequence()}
+		c.sender.key = &keyState{slot: ring.HashKey(c.operation.Key), queue: c.sender}
+		w.activeQueues.pushBack(&c.sender.activeLink, c.sender)
+	}
+	c.proposals, c.isSending = append(c.proposals, next), true
+	c.sender.record, c.sender.members, c.sender.key.version = next.records[0], next.records[1:], next.records[0].Version
+	c.sender.startRound()
+	c.sender.advance()
+}
+
+// inspectNewest learns from phase 1 of the member that leads q what became of uncertain
+// proposals. It reports true if one was committed, which completes the commit.
+func (c *commit) inspectNewest(q *keyQueue, reply *wire.PrepareReply) (isComplete bool) {
+	if !c.isUncertain() {
+		return false
+	}
+	newest, index := reply.Newest, c.findMember(q.key.name)
+	if c.members[0].Kind == KindAcquire {
+		c.isUnapplied = c.isUnapplied || newest.Owner != q.writer.identity
+		return false
+	}
+	for _, proposed := range c.proposals {
+		if newest.ProvesCommit(proposed.records[index].Version) || provesSave(newest, &c.members[index], &proposed.records[index]) {
+			c.complete(q.writer, proposed, false)
+			return true
+		}
+	}
+	// The members run phase 1 at different times, so a later proposal may have a version above a successor of the first.
+	first := c.proposals[0].records[index].Version
+	switch {
+	case reply.Status != wire.StatusOK:
+	case isExpiryOf(newest, c.proposals[0].replacedExpiryIDs[index]):
+		c.isUnapplied = true
+	case newest.Owner != q.writer.identity && q.isRemovableOnlyByForce(&c.proposals[0].records[index], c.members[0].submittedAt) &&
+		getOwnedGeneration(reply) < first.Generation+record.DisplacementGap:
+		c.isUnapplied = true
+	case newest.Version.IsZero():
+		// A purge of the member, or of a successor, raises the floor above its generation.
+		c.isUnapplied = c.isUnapplied || reply.Floor <= first.Generation
+	case newest.Grouped:
+		c.isUnapplied = c.isUnapplied || newest.Version.GetOriginal().Compare(first) < 0
+	default:
+		// A successor of the member is grouped, unless another name has created the key again after a purge.
+		c.isUnapplied = c.isUnapplied || newest.Owner.Name == q.writer.identity.Name || newest.GetOriginalGeneration() < first.Generation
+	}
+	return false
+}
+
+// removeMembers takes the commit out of all queues, and returns those that its members led. They
+// advance at once, but not within this call, whose caller may be using one.
+func (c *commit) removeMembers(w *Writer) (led []*keyQueue) {
+	d := w.dispatcher
+	for index := range c.members {
+		queue := c.getQueue(w, index)
+		if queue.head == &c.members[index] {
+			led = append(led, queue)
+			queue.waitingLink.unlink()
+			d.schedule.setDeadline(queue, d.loop.Now())
+		}
+		queue.removeOperation(&c.members[index])
+	}
+	if sender := c.sender; sender != nil {
+		sender.head, sender.key.queue, sender.isRetired = nil, nil, true
+		sender.activeLink.unlink()
+		sender.waitingLink.unlink()
+		d.schedule.clearDeadline(sender)
+	}
+	c.sender, c.proposals = nil, nil
+	w.releaseBytes(c.operation, c.operation.reservedBytes)
+	return led
+}
+
+// complete has the commit acknowledged as saved. Only the sender's own reply shows that the generations still hold.
+func (c *commit) complete(w *Writer, saved commitProposal, isAnswered bool) {
+	buffers := make([]*valueBuffer, len(c.members))
+	for index := range c.members {
+		buffers[index] = c.members[index].buffer
+	}
+	queues := c.removeMembers(w)
+	invariant.Check(len(queues) == len(c.members), "only %d of the %d members of a saved commit led their queues", len(queues), len(c.members))
+	for index, queue := range queues {
+		keepsKey := w.applySaved(queue.key, &saved.records[index], &c.members[index])
+		queue.startNextBatch(isAnswered && keepsKey)
+	}
+	c.results, c.operation.isSaved = saved.results, true
+	acknowledge := func() { w.completeOperation(c.operation, Result{Version: saved.results[0].Version}) }
+	if onCommitted := w.dispatcher.config.OnCommitted; onCommitted != nil {
+		onCommitted(saved.records, saved.startTime, acknowledge)
+	} else {
+		acknowledge()
+	}
+	for index, queue := range queues {
+		if buffers[index].free(); isAnswered {
+			queue.advance()
+		}
+	}
+}
+
+// fail completes the commit with cause, or with ErrOutcomeUnknown if a proposal may have been appended.
+func (c *commit) fail(w *Writer, cause error) {
+	if c.isUncertain() {
+		cause = newUnknownError(cause)
+		c.applyUncertain(w)
+	}
+	for _, queue := range c.removeMembers(w) {
+		queue.startNextBatch(false)
+	}
+	w.completeOperation(c.operation, Result{Err: cause})
+}
+
+// applyUncertain updates the claims on the members for the proposals that may have been committed.
+func (c *commit) applyUncertain(w *Writer) {
+	for _, proposed := range c.proposals {
+		for index := range c.members {
+			sent := proposed.records[index].Header
+			w.applyUncertain(w.keys[c.members[index].Key], sent, sent.Version.Generation)
+		}
+	}
+}
+
+// failCommit is failBatch for a queue that a commit or a member leads.
+func (q *keyQueue) failCommit(cause error) {
+	if notOwner, isNotOwner := errors.AsType[*NotOwnerError](cause); isNotOwner {
+		notOwner.Key = q.key.name
+	}
+	q.head.commit.fail(q.writer, cause)
+}
+
+// linkRecord marks the batch's record as grouped if its key is. It precedes the assignment of its version.
+func (q *keyQueue) linkRecord() {
+	if q.record.Grouped, q.record.Link = q.key.isGrouped, nil; !q.key.isGrouped {
+		return
+	}
+	q.record.Link = &record.Link{Previous: q.key.version}
+	if q.key.version.Counter == 0 {
+		q.record.Link.Previous, q.record.Link.WasAbsent = q.prepared, q.wasPreparedAbsent
+	}
+}

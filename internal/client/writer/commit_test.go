@@ -1,0 +1,37 @@
+package writer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+func TestCommitIsRepeatedOnlyIfAMemberPrecedesItsFirstProposal(t *testing.T) {
+	newHeader := func(generation, counter uint64, isGrouped bool) record.Header {
+		return record.Header{Version: record.Version{Generation: generation, Counter: counter}, Grouped: isGrouped}
+	}
+	predecessorCopy := newHeader(2, 6, true)
+	predecessorCopy.Version = predecessorCopy.GetRecoveredVersion(9)
+	for name, test := range map[string]struct {
+		reply       wire.PrepareReply
+		isUnapplied bool
+	}{
+		"predecessor":                     {wire.PrepareReply{Newest: newHeader(2, 6, true)}, true},
+		"copy of the predecessor":         {wire.PrepareReply{Newest: predecessorCopy}, true},
+		"never written":                   {wire.PrepareReply{Floor: 2}, true},
+		"successor of the first proposal": {wire.PrepareReply{Newest: newHeader(4, 1, true)}, false},
+		"purged after the first proposal": {wire.PrepareReply{Floor: 4}, false},
+		"created again by another name":   {wire.PrepareReply{Newest: newHeader(4, 1, false)}, false},
+	} {
+		c := &commit{members: make([]Operation, 2), sender: &keyQueue{uncertainCount: 1}}
+		for _, proposed := range []record.Header{newHeader(2, 7, true), newHeader(5, 1, true)} {
+			c.proposals = append(c.proposals, commitProposal{records: []record.Record{{Key: "{a}", Header: proposed}}, replacedExpiryIDs: []uint64{0}})
+		}
+		member := &keyQueue{writer: &Writer{identity: record.Writer{Name: "zone", Epoch: 1}}, key: &keyState{name: "{a}"}}
+		require.False(t, c.inspectNewest(member, &test.reply), name)
+		require.Equal(t, test.isUnapplied, c.isUnapplied, name)
+	}
+}

@@ -1,0 +1,123 @@
+package writer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+// Errors of the write side. The root package documents and exports them.
+var (
+	ErrNotOwner       = errors.New("writer does not own the key")
+	ErrFenced         = errors.New("writer is fenced")
+	ErrOutcomeUnknown = errors.New("write outcome unknown")
+	ErrInvalid        = errors.New("invalid argument")
+)
+
+// ErrAwaitingVoter is no failure. A scan or an adoption with a poll interval yields it while it has the keys of
+// every range's quorum and waits for a last voter, and then continues.
+var ErrAwaitingVoter = errors.New("a replica that may hold further keys has not answered, and is not removed yet")
+
+// NotOwnerError is an ErrNotOwner for which phase 1 has read the key's newest record.
+type NotOwnerError struct {
+	// Key is set if the operation has several.
+	Key string
+	// Owner is the name that owns the key, or empty.
+	Owner string
+	// IsLive reports whether the key has a value.
+	IsLive bool
+}
+
+func (e *NotOwnerError) Error() string {
+	switch {
+	case e.Owner != "":
+		return fmt.Sprintf("%v: its owner is %q", ErrNotOwner, e.Owner)
+	case e.IsLive:
+		return fmt.Sprintf("%v: it was released, and must be acquired first", ErrNotOwner)
+	default:
+		return fmt.Sprintf("%v: another owner may have had it and deleted it; to create it again, acquire it first", ErrNotOwner)
+	}
+}
+
+func (*NotOwnerError) Unwrap() error { return ErrNotOwner }
+
+// MissingRangesError is the ErrUnavailable of a scan or an adoption that lacks the keys of some ranges.
+type MissingRangesError struct {
+	Spans []ring.Span
+	// Cause matches ErrUnavailable.
+	Cause error
+	// selection is what remains of a listing.
+	selection keySelection
+}
+
+func (e *MissingRangesError) Error() string {
+	names := make([]string, len(e.Spans))
+	for index, span := range slices.SortedFunc(slices.Values(e.Spans), func(a, b ring.Span) int { return cmp.Compare(a.First, b.First) }) {
+		names[index] = fmt.Sprintf("%d-%d", span.First, span.Last)
+	}
+	return fmt.Sprintf("the keys of slots %s are missing: %v", strings.Join(slices.Compact(names), ", "), e.Cause)
+}
+
+func (e *MissingRangesError) Unwrap() error { return e.Cause }
+
+// InterruptedError is an ErrUnavailable for a call that its caller ended. An operation
+// that is cancelled with it matches Cause even if its outcome is unknown.
+type InterruptedError struct{ Cause error }
+
+func (e InterruptedError) Error() string {
+	return fmt.Sprintf("%v: %v", session.ErrUnavailable, e.Cause)
+}
+
+func (e InterruptedError) Unwrap() []error { return []error{session.ErrUnavailable, e.Cause} }
+
+// newUnknownError reports that cause ended a write that may have been appended. The
+// result does not match cause, which would promise that the write was not applied.
+func newUnknownError(cause error) error {
+	if interrupted, isInterrupted := errors.AsType[InterruptedError](cause); isInterrupted {
+		return fmt.Errorf("%w, after it was sent: %w", ErrOutcomeUnknown, interrupted.Cause)
+	}
+	if errors.Is(cause, ErrOutcomeUnknown) {
+		return cause
+	}
+	return fmt.Errorf("%w, after it was sent: %s", ErrOutcomeUnknown, cause.Error())
+}
+
+// MarkUnknown returns cause as the error of an open or an adoption that may have taken effect. Such a call can be repeated,
+// so the result still matches cause, unless that is ErrDenied, which promises that nothing has changed.
+func MarkUnknown(cause error) error {
+	switch {
+	case cause == nil || errors.Is(cause, ErrOutcomeUnknown):
+		return cause
+	case errors.Is(cause, session.ErrDenied):
+		return newUnknownError(cause)
+	default:
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)
+	}
+}
+
+// deniedError also matches ErrNotOwner, which says that the write was not applied.
+type deniedError struct{}
+
+func (deniedError) Error() string {
+	return "permission denied: the credential does not cover this writer name or key"
+}
+
+func (deniedError) Unwrap() []error { return []error{session.ErrDenied, ErrNotOwner} }
+
+// newStatusError describes a refusal by node id that no retry can fix.
+func newStatusError(id ring.NodeID, status wire.Status) error {
+	switch status {
+	case wire.StatusNotOwner:
+		return ErrNotOwner
+	case wire.StatusDenied:
+		return deniedError{}
+	default:
+		return fmt.Errorf("%w: node %d rejected the request as invalid", session.ErrUnavailable, id)
+	}
+}

@@ -1,0 +1,89 @@
+package writer_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+)
+
+func (c *scriptedCluster) submitPuts(target *writer.Writer, keyCount int, value string) (calls []*call) {
+	for index := range keyCount {
+		calls = append(calls, c.submit(target, fmt.Sprintf("put key%d %s", index, value)))
+	}
+	return calls
+}
+
+func TestRefusingRangeGetsOnlyProbesAndStillTakesDeletes(t *testing.T) {
+	const keyCount = 5000
+	c, w := startWriter(t)
+	c.runLoad(w, keyCount, 0)
+	c.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+		write, isWrite := message.(*wire.Write)
+		if isWrite = isWrite && len(write.Record.Value) > 0; isWrite {
+			connection.Send(&wire.WriteReply{RequestID: write.RequestID, Status: wire.StatusUnavailable})
+		}
+		return isWrite
+	}
+	calls := c.submitPuts(w, keyCount, "refused")
+	c.world.RunFor(time.Second)
+	c.writes = nil
+	c.world.RunFor(5 * time.Second)
+	require.Less(t, len(c.writes), 5*10*len(c.nodes))
+
+	deletion := c.submit(w, "delete other")
+	c.waitFor(deletion)
+	require.Less(t, deletion.latency, 10*time.Millisecond, "simulated time")
+
+	c.intercept = nil
+	startTime := c.world.Now()
+	c.waitFor(calls...)
+	require.Less(t, c.world.Now()-startTime, 500*time.Millisecond, "simulated time")
+}
+
+func TestWindowHoldsWritesInTheClientWhereTheyCoalesce(t *testing.T) {
+	const keyCount, tickCount = 300, 10
+	c, loud := startWriter(t)
+	quiet := c.openWriter("quiet", writer.Options{})
+	c.window = wire.GetRequestCost(0)
+	c.runLoad(loud, keyCount, time.Millisecond)
+	require.NoError(t, c.run(quiet, "put quiet a").Err)
+	c.writes = nil
+	var calls []*call
+	for tick := range tickCount {
+		calls = append(calls, c.submitPuts(loud, keyCount, fmt.Sprint(tick))...)
+	}
+	require.Equal(t, len(c.nodes), c.dispatcher.GetStats().OutstandingRequests)
+
+	put := c.submit(quiet, "put quiet b")
+	c.waitFor(put)
+	require.Less(t, put.latency, 5*time.Millisecond, "simulated time")
+	c.waitFor(calls...)
+	require.Less(t, len(c.writes), keyCount+20)
+	for index := range keyCount {
+		require.Equal(t, fmt.Sprint(tickCount-1), c.getValue(fmt.Sprint("key", index)))
+	}
+}
+
+func TestDelaysFollowSlowCommitsAndLinks(t *testing.T) {
+	c, w := startWriter(t)
+	for _, node := range c.nodes {
+		node.replyDelay = 1200 * time.Millisecond
+	}
+	for range 4 {
+		require.NoError(t, c.run(w, "put k a").Err)
+	}
+	hedgeCount := c.dispatcher.GetStats().Hedges
+	require.NoError(t, c.run(w, "put k b").Err)
+	for _, node := range c.nodes {
+		node.replyDelay = 4 * time.Second
+	}
+	require.NoError(t, c.run(w, "put k "+strings.Repeat("v", 4<<20)).Err)
+	require.Equal(t, hedgeCount, c.dispatcher.GetStats().Hedges)
+}

@@ -1,0 +1,110 @@
+package writer
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/latency"
+)
+
+const (
+	// outlierFactor times the 90th percentile of latency is the most that is usual.
+	outlierFactor = 2
+	// hedgeDelayPercent of that percentile is the wait before a write may be hedged.
+	hedgeDelayPercent = 125
+	// The percentile rises by 1/8 for a sample above it and falls by 1/80 for one below,
+	// which balances when about a tenth of the samples are above. One outlier moves it little.
+	riseDivisor, fallDivisor = 8, 80
+	// A sample under 1/fastFallRatio of the percentile lowers it by 1/riseDivisor, so that a stall is soon forgotten.
+	fastFallRatio = 4
+	// A sample moves the typical latency by 1/typicalDivisor of their difference.
+	typicalDivisor = 32
+	// prepareHedgeFactor times the usual limit is the hedge delay of phase 1, which takes longer
+	// than phase 2 and whose duplicate preempts the original.
+	prepareHedgeFactor = 2
+	// maxHedgeBackoff bounds the growth of the delay between the hedges of one round.
+	maxHedgeBackoff = time.Second
+)
+
+// clusterLatency describes the successful requests to all nodes, except those with a large value.
+// Each node's own latency is judged against it. See journal/origins.md.
+type clusterLatency struct {
+	minDelay, maxDelay time.Duration
+	// typical estimates the mean without outliers, and tail the 90th percentile.
+	typical, tail time.Duration
+	// slowSince is when a sample first exceeded the usual limit since the last that did not, or zero.
+	slowSince, firstSlowSample time.Duration
+}
+
+func newClusterLatency(minDelay, maxDelay time.Duration) clusterLatency {
+	return clusterLatency{minDelay: minDelay, maxDelay: maxDelay, typical: minDelay, tail: min(2*minDelay, maxDelay/outlierFactor)}
+}
+
+func (l *clusterLatency) getUsualLimit() time.Duration { return outlierFactor * l.tail }
+
+func (l *clusterLatency) getHedgeDelay() time.Duration {
+	return max(l.minDelay, l.tail*hedgeDelayPercent/100)
+}
+
+func (l *clusterLatency) addSample(sentAt, now time.Duration) {
+	sample := now - sentAt
+	switch {
+	case sample <= l.getUsualLimit():
+		l.slowSince = 0
+	case l.slowSince == 0:
+		l.slowSince, l.firstSlowSample = now, sample
+	case sentAt >= l.slowSince:
+		// Two round trips in sequence were slow, which one stall cannot explain.
+		l.tail, l.slowSince = max(l.tail, min(sample, l.firstSlowSample)), 0
+	}
+	l.typical += (min(sample, l.getUsualLimit()) - l.typical) / typicalDivisor
+	switch {
+	case sample > l.tail:
+		l.tail += l.tail / riseDivisor
+	case sample < l.tail/fastFallRatio:
+		l.tail -= l.tail / riseDivisor
+	default:
+		l.tail -= l.tail / fallDivisor
+	}
+	l.tail = min(max(l.tail, l.minDelay/outlierFactor), l.maxDelay/outlierFactor)
+}
+
+// shouldHedge reports whether every node that has an attempt of q is measured to be clearly slower than target.
+// Only an attempt at a suspected node is hedged past the window of target, or with a large value,
+// which on a slow link waits for seconds at a healthy node.
+func (q *keyQueue) shouldHedge(target choice, requestLane lane, now time.Duration) bool {
+	d := q.writer.dispatcher
+	needsSuspicion := target.origin.isFull(requestLane) || requestLane == laneLargeValue
+	// An overloaded target has old requests before their replies say so.
+	targetLatency := d.measureLatency(target.origin, now)
+	if oldest := target.origin.requests.getFirst(); oldest != nil {
+		targetLatency = max(targetLatency, now-oldest.sentAt)
+	}
+	for _, id := range q.attempts[:q.attemptCount] {
+		// Half of this request's own wait counts, for a node that answers all others.
+		current := max(d.measureLatency(d.getOrigin(id), now), (now-q.sentAt)/2)
+		if needsSuspicion && !d.session.IsSuspected(id) || !latency.IsClearlySlower(current, targetLatency) {
+			return false
+		}
+	}
+	return true
+}
+
+func (q *keyQueue) getHedgeDelay() time.Duration {
+	d := q.writer.dispatcher
+	delay, shift := d.latency.getHedgeDelay(), q.hedgeCount/2
+	if q.key.version.IsZero() {
+		// Only successes measure the latency. If it has risen past the delay, each hedge preempts its original, and none succeeds.
+		if isPreempted := q.refusers[0] == 0; isPreempted {
+			shift += q.failureCount
+		}
+		delay = prepareHedgeFactor * d.latency.getUsualLimit()
+		if q.isGrouped() || q.head.Kind.rewritesNewest() && ring.HasTag(q.key.name) {
+			delay *= confirmationHedgeFactor
+		}
+	}
+	return max(delay, min(delay<<min(shift, 16), maxHedgeBackoff, d.config.MaxHedgeDelay))
+}
+
+// isGrouped reports whether the next request is of a commit, or for a key that has been in one.
+func (q *keyQueue) isGrouped() bool { return q.key.isGrouped || q.head.commit != nil }

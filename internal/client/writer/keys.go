@@ -1,0 +1,133 @@
+package writer
+
+import (
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/invariant"
+)
+
+// keyState is what a Writer remembers of one key.
+type keyState struct {
+	link link[keyState]
+	name string
+	// version has the generation that phase 1 granted and the last counter used.
+	// It is zero if phase 1 must run.
+	version record.Version
+	// queue is set while the key has operations.
+	queue *keyQueue
+	// expiryID is that of the newest known record, or zero.
+	expiryID uint64
+	claim    claim
+	slot     ring.Slot
+	// isLive reports whether the newest known record has a value.
+	isLive bool
+	// isGrouped is the flag of that record, and isEphemeral that of the last one that the writer saved.
+	isGrouped, isEphemeral bool
+	// isRefused follows a refusal that has cost a promise, and so may have preempted another writer. Phase 1
+	// then runs only after a read has allowed it. See journal/bug-refused-calls-preempt-writers.md.
+	isRefused bool
+	// wasOwned means that the claim came from evictedKeys.owned or unlisted, and no record was saved since. A claim
+	// of generation 1 with leastForeignGeneration equals that of a release, but must not count toward the limit of lost keys.
+	wasOwned bool
+}
+
+// applySaved follows the save of a record for operation, and reports whether the writer keeps the key.
+func (w *Writer) applySaved(key *keyState, saved *record.Record, operation *Operation) (keepsKey bool) {
+	invariant.Check((saved.Owner == w.identity) != operation.Kind.clearsOwner(), "the %v of key %q saved the owner %v", operation.Kind, key.name, saved.Owner)
+	invariant.Check(!saved.IsEphemeral || saved.Owner == w.identity && w.HasLease(), "ephemeral key %q was saved without a leased owner", key.name)
+	key.isLive, key.isEphemeral, key.expiryID = !saved.Deleted, saved.IsEphemeral, saved.GetExpiryID()
+	key.wasOwned = false
+	// A rewrite has no Timer: it keeps a deadline that only the voters know.
+	w.claimSaved(key, saved.Header, operation.Timer.TTL)
+	return !operation.Kind.clearsOwner()
+}
+
+// forgetGenerations makes every key run phase 1 again, after versions may have gone back.
+// The claims stay, since the recovery may have lost nothing of their ranges.
+func (w *Writer) forgetGenerations() {
+	for w.idleKeys.length > 0 {
+		w.evictKey(w.idleKeys.getFirst())
+	}
+	for _, set := range w.evictedKeys.listSets() {
+		for hash, held := range set {
+			set[hash] = w.widenClaim(hash, held)
+		}
+	}
+	for _, queue := range w.activeQueues.listElements() {
+		key := queue.key
+		key.version, key.claim, queue.expiredGeneration = record.Version{}, w.widenClaim(xxh3.HashString(key.name), key.claim), 0
+		queue.startRound()
+	}
+}
+
+func (w *Writer) addKey(name string) *keyState {
+	// The copy keeps the cache from holding a larger string that contains the key.
+	key := &keyState{name: strings.Clone(name), slot: ring.HashKey(name)}
+	w.keys[key.name] = key
+	set, hash := w.evictedKeys.findSet(name)
+	key.wasOwned = w.evictedKeys.owned[hash].isSet() || w.evictedKeys.unlisted[hash].isSet()
+	key.claim = set.take(hash)
+	w.expandCheck(key)
+	w.sweepIfDue()
+	return key
+}
+
+// evictKey forgets all of an idle key except its claim.
+func (w *Writer) evictKey(key *keyState) {
+	if key.claim.isSet() {
+		w.rememberEvictedKey(key)
+	}
+	w.removeKey(key)
+	w.compactCheck(key.name)
+}
+
+func (w *Writer) removeKey(key *keyState) {
+	invariant.Check(key.queue == nil, "key %q is removed while it has operations", key.name)
+	key.link.unlink()
+	delete(w.keys, key.name)
+}
+
+// releaseQueue makes the key of an empty queue idle.
+func (w *Writer) releaseQueue(queue *keyQueue) {
+	key := queue.key
+	invariant.Check(queue.head == nil && queue.uncertainCount == 0, "the queue of key %q is released with an open operation", key.name)
+	key.queue = nil
+	queue.activeLink.unlink()
+	w.dispatcher.freeQueues.ReturnObject(queue, maxFreeObjects)
+	w.addOverheadBytes(-computeQueueBytes(key.name))
+	if key.version.IsZero() && !key.isRefused && (!key.claim.isSet() || key.claim.isReleased()) {
+		w.evictKey(key)
+		return
+	}
+	w.idleKeys.pushBack(&key.link, key)
+	if w.idleKeys.length > w.options.MaxCachedKeys {
+		w.evictKey(w.idleKeys.getFirst())
+	}
+	if w.options.SharesCachedKeys {
+		w.dispatcher.limitSharedKeys(w.options.MaxCachedKeys)
+	}
+}
+
+// limitSharedKeys follows a key that has become idle. It evicts the keys beyond maxKeyCount of all writers with
+// SharesCachedKeys, from those that have more than an equal share. It counts them only once in len(d.writers) calls.
+func (d *Dispatcher) limitSharedKeys(maxKeyCount int) {
+	if d.idledKeyCount++; d.idledKeyCount < len(d.writers) {
+		return
+	}
+	d.idledKeyCount = 0
+	keyCount, writerCount := 0, 0
+	for _, w := range d.writers {
+		if w.options.SharesCachedKeys {
+			keyCount, writerCount = keyCount+w.idleKeys.length, writerCount+1
+		}
+	}
+	for _, w := range d.writers {
+		for ; keyCount > maxKeyCount && w.options.SharesCachedKeys && w.idleKeys.length > maxKeyCount/writerCount; keyCount-- {
+			w.evictKey(w.idleKeys.getFirst())
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package writer
+
+import (
+	"errors"
+
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+const (
+	// renewalsPerLease is how often a lease is renewed, and attemptsPerRenewal how often an unanswered renewal is repeated meanwhile.
+	renewalsPerLease, attemptsPerRenewal = 4, 4
+	// maxRenewalIntervalMultiple times Config.FenceTimeout bounds the time between renewals, from which a recovered controller learns the lease again.
+	maxRenewalIntervalMultiple = 3
+)
+
+// scheduleRenewal keeps the lease until the writer is closed or fenced.
+func (w *Writer) scheduleRenewal() {
+	d := w.dispatcher
+	interval := w.options.Lease / renewalsPerLease
+	// An import holds thousands of names, whose renewals at this bound would saturate a slow link.
+	if !w.options.IsTool {
+		interval = min(interval, maxRenewalIntervalMultiple*d.config.FenceTimeout)
+	}
+	timer := d.loop.After(interval, func() {
+		if w.stopCause != nil {
+			return
+		}
+		w.cancelRenewal = d.runCommand(w.newRenewalCommand(), interval/attemptsPerRenewal,
+			func(_ *wire.CommandReply, err error) {
+				if errors.Is(err, ErrFenced) {
+					w.markFenced()
+				}
+				w.scheduleRenewal()
+			})
+	})
+	w.cancelRenewal = func(error) { timer.Stop() }
+}
+
+// HasLease reports whether the writer was opened with one that lets it own ephemeral keys.
+func (w *Writer) HasLease() bool { return w.options.Lease > 0 && !w.options.RefusesEphemeralKeys }
+
+func (w *Writer) newRenewalCommand() wire.Command {
+	return wire.Command{Action: wire.ActionRenewLease, Writer: w.identity, Lease: w.options.Lease}
+}
+
+func (w *Writer) newCloseCommand() wire.Command {
+	if w.isOpened && w.options.ShouldKeepLease != nil && w.options.ShouldKeepLease() {
+		return w.newRenewalCommand()
+	}
+	return wire.Command{
+		Action: wire.ActionCloseWriter, Writer: w.identity, IsUnused: !w.isOpened, IsStopped: w.isOpened, IsLapse: w.options.HasCrashed != nil && w.options.HasCrashed(),
+	}
+}
+
+// ConfirmClose repeats the report of Close, until every range has fenced the writer.
+func (w *Writer) ConfirmClose(done func(error)) (cancel func(cause error)) {
+	command := w.newCloseCommand()
+	command.Lease = w.options.Lease
+	return w.dispatcher.runCommand(command, openHedgeDelay, func(_ *wire.CommandReply, err error) { done(err) })
+}

@@ -1,0 +1,345 @@
+package writer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+)
+
+const (
+	// openHedgeDelay is the wait for an epoch before another node is asked too.
+	openHedgeDelay = 250 * time.Millisecond
+	// minConnectDelay is the first wait for a connection to any node.
+	minConnectDelay = 500 * time.Microsecond
+	// maxInterruptedOpens bounds Dispatcher.interruptedOpens and the withdrawals of opens without an epoch.
+	maxInterruptedOpens = 256
+	// controlRetryDelay is the wait before a refused OpenWriter, Fence or ListOwned is repeated.
+	controlRetryDelay = 50 * time.Millisecond
+)
+
+// ErrNameSuperseded accompanies ErrFenced if the controller refuses an open of a name that is in its table.
+var ErrNameSuperseded = errors.New("the name was opened again, retired or adopted")
+
+// PreemptedError is the failure of an open whose name is at Epoch instead of Options.CheckedEpoch.
+type PreemptedError struct{ Epoch uint64 }
+
+func (e PreemptedError) Error() string {
+	return fmt.Sprintf("the name was opened during the check for a live process, and is at epoch %d", e.Epoch)
+}
+
+// opening gets an epoch for a name, and then fences the lower epochs.
+type opening struct {
+	dispatcher *Dispatcher
+	// request is sent in every attempt, under a new RequestID. Its OpenID changes with its SeenEpoch.
+	request wire.GuardedOpenWriter
+	options Options
+	// done is nil once it has been called.
+	done         func(*Writer, error)
+	timer        eventloop.Timer
+	connectDelay time.Duration
+	// isSent is set once a request has been sent, and isUnguarded once a node of format version 2 has got one.
+	isSent, isUnguarded bool
+	// countingRun has counted request as unanswered, or is nil. Its lastEpoch was countedEpoch then.
+	countingRun  *epochRun
+	countedEpoch uint64
+
+	writer        *Writer
+	fenceDeadline time.Duration
+	fenceStates   map[ring.NodeID]fenceState
+	// outstandingCount is the number of nodes in fenceOutstanding.
+	outstandingCount int
+	// arePredecessorsStopped is the controller's answer, for which the next query starts at nextQueryAt.
+	arePredecessorsStopped bool
+	nextQueryAt            time.Duration
+	cancelQuery            func(cause error)
+}
+
+type fenceState uint8
+
+const (
+	fenceUnsent fenceState = iota
+	fenceOutstanding
+	fenceFailed
+	fenceDone
+)
+
+// OpenWriter gets a new epoch for name and fences its predecessors. It retries until
+// it calls done, never before it returns. cancel fails it with cause, unless it has
+// completed. After a request has been sent, that error matches ErrOutcomeUnknown, and the
+// Dispatcher withdraws the open. The Session must have a ring.
+func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer, error)) (cancel func(cause error)) {
+	o := &opening{dispatcher: d, request: d.newOpenRequest(name, options), options: options, done: done}
+	if options.CheckedEpoch != nil {
+		o.request.Guard.SeenEpoch = *options.CheckedEpoch
+	}
+	if options.Epoch == 0 {
+		o.requestEpoch()
+	} else {
+		d.loop.Defer(func() { o.handleEpoch(&wire.OpenWriterReply{Epoch: options.Epoch, Adoptions: options.Adoptions}) })
+	}
+	return o.cancel
+}
+
+// newOpenRequest continues an interrupted open with the same condition. That one may have
+// advanced the name to an epoch that no Writer has used, which must not fail its own retry.
+func (d *Dispatcher) newOpenRequest(name string, options Options) wire.GuardedOpenWriter {
+	for index, interrupted := range d.interruptedOpens {
+		if options.IsConditional && interrupted.Name == name && interrupted.ExpectedEpoch == options.ExpectedEpoch && interrupted.Lease == options.Lease {
+			d.interruptedOpens = slices.Delete(d.interruptedOpens, index, index+1)
+			return interrupted
+		}
+	}
+	request := wire.GuardedOpenWriter{
+		OpenWriter: wire.OpenWriter{Name: name, OpenID: d.drawID(), Lease: options.Lease, IsConditional: options.IsConditional, ExpectedEpoch: options.ExpectedEpoch},
+		Guard:      wire.OpenGuard{SeenEpoch: options.ExpectedEpoch, IsTool: options.IsTool},
+	}
+	if options.IsConditional {
+		request.Guard.RetryID = cmp.Or(options.RetryID, request.OpenID)
+	}
+	return request
+}
+
+func (d *Dispatcher) drawID() uint64 { return d.loop.Random().Uint64() | 1 }
+
+func (o *opening) cancel(cause error) {
+	d := o.dispatcher
+	if o.done == nil {
+		return
+	}
+	// A retry gets another OpenID, so that it has neither the epoch that is withdrawn, nor the withdrawal's fence.
+	if o.writer != nil {
+		if unfenced := o.findUnfencedRange(); unfenced != nil {
+			cause = fmt.Errorf("slots %d-%d have no quorum that has fenced the name's earlier writer, which may still save there: %w", unfenced.First, unfenced.Last, cause)
+		}
+		o.writer.Close()
+		o.request.OpenID = d.drawID()
+	} else if o.isSent && !o.isUnguarded {
+		d.withdrawOpen(wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: o.request.Name}, OpenID: o.request.OpenID, IsUnused: true})
+		o.request.OpenID = d.drawID()
+	}
+	if o.request.IsConditional {
+		d.interruptedOpens = append(d.interruptedOpens[max(0, len(d.interruptedOpens)+1-maxInterruptedOpens):], o.request)
+	}
+	if o.isSent {
+		cause = MarkUnknown(cause)
+	}
+	o.finish(nil, cause)
+}
+
+func (o *opening) finish(writer *Writer, err error) {
+	if done := o.done; done != nil {
+		if o.done = nil; o.cancelQuery != nil {
+			o.cancelQuery(session.ErrClosed)
+		}
+		done(writer, err)
+	}
+}
+
+func (o *opening) setTimer(delay time.Duration, callback func()) {
+	if o.timer != nil {
+		o.timer.Stop()
+	}
+	o.timer = o.dispatcher.loop.After(delay, callback)
+}
+
+func (o *opening) needsEpoch() bool {
+	return o.done != nil && o.writer == nil && !o.dispatcher.isClosed
+}
+
+// requestEpoch asks a random node. A duplicate request gets the same epoch.
+func (o *opening) requestEpoch() {
+	if !o.needsEpoch() {
+		return
+	}
+	d := o.dispatcher
+	// The kind of the request depends on the connection's format version.
+	d.session.Connect(d.chooseNode())
+	id := d.chooseNodeAmong(d.session.IsConnected)
+	// The open follows the withdrawal of an earlier one, since it records the state that a withdrawal of its own restores.
+	if id == 0 || d.isWithdrawing(o.request.Name) {
+		o.connectDelay = min(controlRetryDelay, 2*o.connectDelay+minConnectDelay)
+		o.setTimer(o.connectDelay, o.requestEpoch)
+		return
+	}
+	request := o.request
+	o.isSent = true
+	o.countRequest()
+	d.sendRequest(id, func(requestID uint64) wire.Message {
+		if request.RequestID = requestID; d.session.GetFormatVersion(id) < wire.FormatVersion3 {
+			if o.isUnguarded = true; o.options.IsTool {
+				request.Lease = 0 // The end of any leased epoch would count as a lapse.
+			}
+			return &request.OpenWriter
+		}
+		return &request
+	}, func(message wire.Message) {
+		if request.OpenID == o.request.OpenID {
+			o.handleEpoch(message)
+		}
+	})
+	o.setTimer(openHedgeDelay, o.requestEpoch)
+}
+
+func (o *opening) handleEpoch(message wire.Message) {
+	if !o.needsEpoch() {
+		return
+	}
+	reply, isReply := message.(*wire.OpenWriterReply)
+	if !isReply {
+		reply = &wire.OpenWriterReply{Status: wire.StatusUnknown}
+	}
+	switch d := o.dispatcher; reply.Status {
+	case wire.StatusOK:
+		if !o.options.IsConditional {
+			// The controller has accepted the guard, so SeenEpoch is the name's previous epoch, or zero.
+			o.options.ExpectedEpoch = o.request.Guard.SeenEpoch
+		}
+		o.writer = newWriter(d, record.Writer{Name: o.request.Name, Epoch: reply.Epoch}, o.options)
+		o.writer.adoptions = reply.Adoptions
+		o.writer.epochRun = o.joinEpochRun(reply.Epoch)
+		if o.options.Lease > 0 {
+			o.writer.scheduleRenewal()
+		}
+		o.fenceDeadline = d.loop.Now() + d.config.FenceTimeout
+		o.nextQueryAt = o.fenceDeadline
+		o.fenceStates = map[ring.NodeID]fenceState{}
+		o.sendFences()
+	case wire.StatusPreempted:
+		o.countRefusal(reply.Epoch)
+		if o.options.CheckedEpoch != nil {
+			o.finish(nil, PreemptedError{Epoch: reply.Epoch})
+			return
+		}
+		o.request.OpenID, o.request.Guard.SeenEpoch = d.drawID(), reply.Epoch
+		o.requestEpoch()
+	case wire.StatusNoSpace:
+		o.finish(nil, fmt.Errorf("%w: the controller holds the maximum of open and retired writer names; close some, or use a name that it holds", session.ErrTooLarge))
+	case wire.StatusFenced:
+		o.countRefusal(reply.Epoch)
+		o.finish(nil, o.newFencedError(reply.Epoch))
+	case wire.StatusDenied:
+		o.finish(nil, fmt.Errorf("%w: the credential does not cover this writer name", session.ErrDenied))
+	case wire.StatusInvalid:
+		o.finish(nil, fmt.Errorf("the controller rejected the name %q as invalid", o.request.Name))
+	default:
+		o.setTimer(controlRetryDelay, o.requestEpoch)
+	}
+}
+
+// newFencedError describes the controller's refusal of a name that is at currentEpoch.
+func (o *opening) newFencedError(currentEpoch uint64) error {
+	switch {
+	case currentEpoch != 0:
+		return fmt.Errorf("%w: %w, and is at epoch %d", ErrFenced, ErrNameSuperseded, currentEpoch)
+	case o.request.IsConditional:
+		return fmt.Errorf("%w: the name is retired, or is not at epoch %d", ErrFenced, o.request.ExpectedEpoch)
+	default:
+		return fmt.Errorf("%w: the name is retired", ErrFenced)
+	}
+}
+
+// sendFences runs periodically, past the end of OpenWriter if necessary, until every
+// range has a quorum that refuses the predecessors.
+func (o *opening) sendFences() {
+	d := o.dispatcher
+	if o.writer.stopCause == nil {
+		nodes := d.session.GetRing().Nodes
+		for index := range nodes {
+			if state := o.fenceStates[nodes[index].ID]; state != fenceDone && state != fenceOutstanding && nodes[index].State.IsRunning() {
+				o.sendFence(nodes[index].ID)
+			}
+		}
+	}
+	o.checkFences()
+	switch {
+	case o.done != nil:
+		o.queryPredecessors()
+		o.setTimer(controlRetryDelay, o.sendFences)
+	case o.writer.stopCause == nil && o.findUnfencedRange() != nil:
+		o.setTimer(d.config.FenceTimeout, o.sendFences)
+	}
+}
+
+// queryPredecessors asks the controller whether the open needs the fences that it lacks. An Options.Epoch may be one that has ended.
+func (o *opening) queryPredecessors() {
+	loop := o.dispatcher.loop
+	if o.cancelQuery != nil || loop.Now() < o.nextQueryAt || o.options.Epoch != 0 {
+		return
+	}
+	o.cancelQuery = o.writer.runCommand(o.writer.newRenewalCommand(), func(reply *wire.CommandReply, err error) {
+		if errors.Is(err, ErrFenced) {
+			o.writer.markFenced()
+		}
+		o.cancelQuery, o.nextQueryAt, o.arePredecessorsStopped = nil, loop.Now()+openHedgeDelay, err == nil && reply.ArePredecessorsStopped
+	})
+}
+
+func (o *opening) sendFence(id ring.NodeID) {
+	o.fenceStates[id] = fenceOutstanding
+	o.outstandingCount++
+	o.writer.sendFence(id, func(reply *wire.FenceReply) {
+		o.fenceStates[id] = fenceFailed
+		if reply != nil && reply.Status == wire.StatusOK {
+			o.fenceStates[id] = fenceDone
+		} else if reply != nil && reply.Status == wire.StatusNoSpace && o.done != nil {
+			o.writer.stop(fmt.Errorf("%w: node %d holds the maximum of writer names; use a name that was opened before", session.ErrTooLarge, id))
+		}
+		o.outstandingCount--
+		o.checkFences()
+	})
+}
+
+// checkFences ends OpenWriter once no predecessor can save a write. Until fenceDeadline it also waits for the other reachable nodes.
+func (o *opening) checkFences() {
+	if o.done == nil {
+		return
+	}
+	if cause := o.writer.stopCause; cause != nil {
+		o.writer.Close()
+		o.finish(nil, MarkUnknown(cause))
+	} else if o.arePredecessorsStopped || (o.dispatcher.loop.Now() >= o.fenceDeadline || !o.awaitsReachableNode()) && o.findUnfencedRange() == nil {
+		if !o.writer.inheritClaims() {
+			return
+		}
+		o.writer.isOpened = true
+		o.finish(o.writer, nil)
+	}
+}
+
+func (o *opening) awaitsReachableNode() bool {
+	if o.outstandingCount == 0 {
+		return false
+	}
+	return slices.ContainsFunc(o.dispatcher.session.GetRing().Nodes, func(node ring.Node) bool {
+		return o.fenceStates[node.ID] == fenceOutstanding && !o.dispatcher.session.IsSuspected(node.ID)
+	})
+}
+
+func (o *opening) hasFencedQuorum(voters []ring.NodeID) bool {
+	fencedCount := 0
+	for _, id := range voters {
+		if o.fenceStates[id] == fenceDone {
+			fencedCount++
+		}
+	}
+	return fencedCount >= ring.QuorumSize
+}
+
+// findUnfencedRange returns a range in which no quorum has confirmed the fence, or nil.
+func (o *opening) findUnfencedRange() *ring.Range {
+	ranges := o.dispatcher.session.GetRing().Ranges
+	for index := range ranges {
+		if placement := &ranges[index]; !o.hasFencedQuorum(placement.Voters) || placement.IsSwapping() && !o.hasFencedQuorum(placement.Previous) {
+			return placement
+		}
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+package writer
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+)
+
+// Kind selects what an Operation does.
+type Kind uint8
+
+const (
+	// KindPut writes Value, owned by the writer.
+	KindPut Kind = iota
+	// KindDelete writes a tombstone with no owner.
+	KindDelete
+	// KindRelease writes Value with no owner.
+	KindRelease
+	// KindAcquire rewrites the newest record with the writer as its owner, under Mode.
+	KindAcquire
+	// KindResume is KindAcquire for a key that the writer's name owns already.
+	KindResume
+	// KindDisown is KindRelease with the newest record's value.
+	KindDisown
+	// KindCommit is set by Operation.SetMembers.
+	KindCommit
+)
+
+// String returns the name of the operation in error messages.
+func (k Kind) String() string {
+	return [...]string{"put", "delete", "release", "acquire", "resume", "release", "commit"}[k]
+}
+
+func (k Kind) rewritesNewest() bool { return k == KindAcquire || k == KindResume || k == KindDisown }
+func (k Kind) clearsOwner() bool    { return k == KindDelete || k == KindRelease || k == KindDisown }
+
+// Result is the outcome of an Operation.
+type Result struct {
+	// Err wraps ErrOutcomeUnknown unless the operation was not applied and never will be.
+	Err error
+	// Version is unique to the operation, even if a later one was saved in its stead.
+	Version record.Version
+	// WasLive reports whether the key had a value before the operation.
+	WasLive bool
+	// Acquired is the record that an acquisition or KindDisown saved.
+	Acquired *record.Record
+}
+
+// Handler receives the Result of an Operation, once, on the loop. It may be called
+// from within Submit, Cancel or Close, and must not call the Writer before it returns.
+type Handler interface {
+	HandleResult(result Result)
+}
+
+// HandlerFunc adapts a function to Handler.
+type HandlerFunc func(result Result)
+
+// HandleResult implements Handler.
+func (f HandlerFunc) HandleResult(result Result) { f(result) }
+
+// Timer says when the value of a put or release is deleted. The zero Timer means never, or for KindDisown no change.
+type Timer struct {
+	TTL         time.Duration
+	IsEphemeral bool
+}
+
+// Operation is one call on one key. The Writer owns its fields from Submit on.
+type Operation struct {
+	Key string
+	// Value holds the stored bytes of a put or release. It is immutable.
+	Value   []byte
+	Timer   Timer
+	Handler Handler
+	Kind    Kind
+	// Mode is AcquireExplicit or AcquireForce for KindAcquire, and otherwise ignored.
+	Mode         record.AcquireMode
+	IsCompressed bool
+	// IsInherited expects a record of an adopted name, which saves the round trip in which a node refuses it.
+	IsInherited bool
+	// WasForeign is set, before the operation completes, if its phase 1 has found a record that is not the writer's own.
+	WasForeign bool
+	// IsAsync lets a put or delete supersede the unsent one before it, whose value then no longer counts as pending.
+	IsAsync bool
+	// IsNeverCancelled is the exception to Options.CancelsAsyncWrites.
+	IsNeverCancelled bool
+
+	// commit is set in an operation with members, and in each of them.
+	commit *commit
+	// buffer holds Value after CopyValue.
+	buffer *valueBuffer
+	// isSuperseded marks an operation whose Value counts in Dispatcher.supersededBytes, or is freed if isValueFreed.
+	isSuperseded, isValueFreed bool
+	// mayHaveOwnRecord marks the tail of a batchPrefix, unless the last phase 1 has shown that its record was not saved.
+	mayHaveOwnRecord bool
+	// isSaved marks an operation that has left its queue and awaits Config.OnSaved.
+	isSaved bool
+	isDone  bool
+	// reservedBytes is this operation's share of Writer.pendingBytes.
+	reservedBytes int32
+	sequence      uint64
+	// version is set while the operation is in a batch.
+	version        record.Version
+	submittedAt    time.Duration
+	previous, next *Operation
+}
+
+// OperationOverheadBytes approximates the memory of a queued Operation and its Handler.
+const OperationOverheadBytes = 256
+
+func (o *Operation) isCoalescible() bool {
+	return (o.Kind == KindPut || o.Kind == KindDelete) && o.commit == nil
+}
+
+func (o *Operation) getMode() record.AcquireMode {
+	if o.Kind == KindAcquire {
+		return max(o.Mode, record.AcquireExplicit)
+	}
+	return record.AcquireImplicit
+}

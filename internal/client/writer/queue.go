@@ -1,0 +1,254 @@
+package writer
+
+import (
+	"errors"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+)
+
+// keyQueue holds the incomplete operations of one key, and the progress of the first.
+//
+// A batch is the leading operations that one record stands for: a run of puts and
+// deletes, or one operation of another kind. It is formed when its record is first
+// sent, and one is outstanding at a time. A batch of puts can grow meanwhile (extension.go).
+type keyQueue struct {
+	writer     *Writer
+	key        *keyState
+	head, tail *Operation
+
+	// batchTail is the last operation of the batch, or nil if there is none.
+	batchTail *Operation
+	// batchID identifies record, and prefixes holds the batch's earlier records, oldest first.
+	batchID  uint64
+	prefixes []batchPrefix
+	// record is the batch's record, or before that the newest one for an acquisition.
+	record record.Record
+	// members follows record in the sender of a commit, and isRetired marks a sender whose commit is complete.
+	members   []record.Record
+	isRetired bool
+	// prepared and wasPreparedAbsent describe the newest record at the last phase 1, as a record.Link does.
+	wasPreparedAbsent bool
+	prepared          record.Version
+	// firstVersion is the version under which the batch was first sent.
+	firstVersion      record.Version
+	versionAssignedAt time.Duration
+	// replacedGeneration is that of the newest record when the batch was first sent.
+	replacedGeneration uint64
+	// releaseGenerations holds each generation under which a release or a delete was sent.
+	releaseGenerations []uint64
+	// uncertainCount is the number of Writes of the batch that no node has refused.
+	// While it is positive the batch may have been appended.
+	uncertainCount int
+	// absenceCount is the number of times that phase 1 has then found the key absent.
+	absenceCount int
+	// isConfirmingRefusal is set while phase 1 is repeated before a refusal.
+	isConfirmingRefusal bool
+	// isDeleteSaved is set once a voter has reported that it purged the batch's own tombstone.
+	isDeleteSaved bool
+	// expiredGeneration is a generation of the writer whose last record is known to have expired, or zero.
+	expiredGeneration uint64
+
+	// round identifies the current run of phase 1 or 2, whose attempts are identical.
+	round uint64
+	// attempts[:attemptCount] are the nodes that have a request of this round.
+	attempts     [ring.ReplicaCount]ring.NodeID
+	attemptCount int
+	// refusers holds the nodes that most recently refused or lost an attempt.
+	refusers [ring.ReplicaCount - 1]ring.NodeID
+	// sentAt is the time of the last attempt. hedgeAt and extendAt are the earliest for a hedge and for extendBatch.
+	sentAt, hedgeAt, extendAt time.Duration
+	// failureCount and hedgeCount set the next backoff and hedge delay.
+	failureCount, hedgeCount int
+	contention               contention
+	// hasReservation is set from a Prepare with priority until endReservation.
+	hasReservation bool
+	// basePromise is the first promise that a reply has reported, or the last that was another proposer's.
+	// prepareCount is the number of Prepares that can have raised it since.
+	basePromise, prepareCount uint64
+	// fullNode is the last node that answered StatusNoSpace for the leading operations, or zero.
+	fullNode ring.NodeID
+
+	// deadline is zero unless the queue is in the schedule, at heapIndex.
+	deadline                time.Duration
+	heapIndex               int
+	activeLink, waitingLink link[keyQueue]
+}
+
+func (q *keyQueue) isInBatch(operation *Operation) bool {
+	return q.batchTail != nil && operation.sequence <= q.batchTail.sequence
+}
+
+func (q *keyQueue) pushOperation(operation *Operation) {
+	last := q.tail
+	operation.previous, q.tail = last, operation
+	if last == nil {
+		q.head = operation
+		return
+	}
+	last.next = operation
+	q.supersedePrevious(operation)
+}
+
+func (q *keyQueue) removeOperation(operation *Operation) {
+	if operation.previous == nil {
+		q.head = operation.next
+	} else {
+		operation.previous.next = operation.next
+	}
+	if operation.next == nil {
+		q.tail = operation.previous
+	} else {
+		operation.next.previous = operation.previous
+	}
+	q.writer.releaseBytes(operation, operation.reservedBytes)
+	if operation.isSuperseded {
+		q.writer.dispatcher.supersededBytes -= int64(operation.countValueBytes(q.writer))
+	}
+	operation.previous, operation.next, operation.Value, operation.buffer = nil, nil, nil, nil
+}
+
+// findBatchTail returns the last operation of the batch, or of the one that would be formed now.
+func (q *keyQueue) findBatchTail() *Operation {
+	if q.batchTail != nil {
+		return q.batchTail
+	}
+	last := q.head
+	for last.isCoalescible() && last.next != nil && last.next.isCoalescible() {
+		last = last.next
+	}
+	return last
+}
+
+// formBatch builds the record for the leading operations. Phase 1 must have succeeded.
+func (q *keyQueue) formBatch(now time.Duration) {
+	last := q.findBatchTail()
+	q.batchTail, q.batchID = last, q.writer.newSequence()
+	if !last.Kind.rewritesNewest() {
+		q.setRecord(last.Value, last.Kind == KindDelete, last.IsCompressed)
+		q.record.Expiry, q.record.IsEphemeral = q.writer.drawExpiry(last.Timer), last.Timer.IsEphemeral
+	}
+	if q.replacedGeneration = q.key.version.Generation; q.key.version.Counter == 0 {
+		q.replacedGeneration = q.prepared.Generation
+	}
+	q.assignVersions(nil, now)
+	q.firstVersion = q.record.Version
+}
+
+func (q *keyQueue) setRecord(value []byte, isDeleted, isCompressed bool) {
+	q.record = record.Record{Key: q.key.name, Value: value, Header: record.Header{
+		Deleted:     isDeleted,
+		Compressed:  isCompressed,
+		ValueLength: uint32(len(value)),
+		Checksum:    record.ComputeChecksum(value),
+	}}
+}
+
+// assignVersions gives the record a new version. The operations of the batch after kept, or all if that
+// is nil, get the counters before it. Each so precedes every copy of a record that stands for a later one.
+func (q *keyQueue) assignVersions(kept *Operation, now time.Duration) {
+	q.linkRecord()
+	q.key.version.Counter++
+	first := q.head
+	if kept != nil {
+		first = kept.next
+	}
+	for operation := first; operation != nil && q.isInBatch(operation); operation = operation.next {
+		if operation.version = q.key.version; operation != q.batchTail {
+			q.key.version.Counter++
+		}
+	}
+	q.record.Version, q.versionAssignedAt = q.key.version, now
+	if !q.batchTail.Kind.clearsOwner() {
+		q.record.Owner = q.writer.identity
+	} else {
+		// A generation that was dropped here makes the outcome unknown if its record is found.
+		q.releaseGenerations = append(q.releaseGenerations[max(len(q.releaseGenerations)-maxUncertainProposals, 0):], q.record.Version.Generation)
+	}
+}
+
+func (q *keyQueue) clearBatch() {
+	q.batchTail, q.batchID, q.uncertainCount, q.absenceCount, q.record = nil, 0, 0, 0, record.Record{}
+	q.prefixes, q.releaseGenerations, q.isConfirmingRefusal, q.isDeleteSaved = nil, nil, false, false
+}
+
+// startNextBatch starts on the operations that remain. A generation is kept only after a
+// saved write that the writer owns, and not for an operation that depends on the newest record.
+func (q *keyQueue) startNextBatch(keepsGeneration bool) {
+	if !keepsGeneration || q.key.version.Counter > record.MaxGroupedCounter/2 || q.head != nil && q.needsNewest() {
+		q.key.version = record.Version{}
+	}
+	q.clearBatch()
+	q.failureCount, q.fullNode, q.refusers = 0, 0, [len(q.refusers)]ring.NodeID{}
+	q.contention = contention{}
+	q.endReservation()
+	q.startRound()
+}
+
+// completeBatch takes the batch, whose record is saved, out of the queue and has it acknowledged.
+func (q *keyQueue) completeBatch() {
+	if c := q.head.commit; c != nil {
+		c.complete(q.writer, c.proposals[len(c.proposals)-1], true)
+		return
+	}
+	q.startNextBatch(q.acknowledgeThrough(q.batchTail, &q.record, q.versionAssignedAt))
+}
+
+// acknowledgeThrough takes the operations up to last out of the queue, and has them acknowledged. Their
+// record got its version at assignedAt. It reports whether the writer keeps the key.
+func (q *keyQueue) acknowledgeThrough(last *Operation, saved *record.Record, assignedAt time.Duration) (keepsKey bool) {
+	d := q.writer.dispatcher
+	acknowledged := d.newAcknowledgement()
+	acknowledged.writer, acknowledged.result, last.version = q.writer, Result{WasLive: q.key.isLive}, saved.Version
+	if last.Kind.rewritesNewest() {
+		acknowledged.result.Acquired = new(*saved)
+	}
+	// saved refers to this buffer.
+	defer last.buffer.free()
+	for !last.isSaved {
+		operation := q.head
+		if operation.isSuperseded && operation != last {
+			operation.buffer.free()
+		}
+		q.removeOperation(operation)
+		operation.isSaved = true
+		acknowledged.operations = append(acknowledged.operations, operation)
+	}
+	d.stats.CoalescedWrites += uint64(len(acknowledged.operations) - 1)
+	keepsKey = q.writer.applySaved(q.key, saved, last)
+	if d.config.OnSaved == nil {
+		acknowledged.completeOperations()
+	} else {
+		d.config.OnSaved(*saved, assignedAt, acknowledged.onVisible)
+	}
+	return keepsKey
+}
+
+// failBatch fails the leading operations with cause, or with ErrOutcomeUnknown if
+// their record may have been appended.
+func (q *keyQueue) failBatch(cause error) {
+	if q.head.commit != nil {
+		q.failCommit(cause)
+		return
+	}
+	last := q.findBatchTail()
+	_, isLost := errors.AsType[*NotOwnerError](cause)
+	// The phase 1 of this round may have read the key before a later operation was submitted.
+	for isLost && last != q.head && last.sequence > q.round {
+		last = last.previous
+	}
+	if q.uncertainCount > 0 {
+		q.writer.applyUncertain(q.key, q.record.Header, q.firstVersion.Generation)
+		// A resumption changes neither value nor name, so it does not matter whether it preceded the loss.
+		if !isLost || last.Kind != KindResume {
+			cause = newUnknownError(cause)
+		}
+	}
+	for q.head != nil && q.head.sequence <= last.sequence {
+		operation := q.head
+		q.removeOperation(operation)
+		q.writer.completeOperation(operation, Result{Err: cause})
+	}
+	q.startNextBatch(false)
+}

@@ -1,0 +1,129 @@
+package writer_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+)
+
+// submitToKey submits an operation of kind for the key "k", which appends its error to errs.
+func submitToKey(w *writer.Writer, kind writer.Kind, errs *[]error) *writer.Operation {
+	operation := &writer.Operation{Kind: kind, Key: "k", Handler: writer.HandlerFunc(func(result writer.Result) { *errs = append(*errs, result.Err) })}
+	w.Submit(operation)
+	return operation
+}
+
+func TestRefusalFailsNoPutThatWasSubmittedAfterItsRead(t *testing.T) {
+	c, w := startWriter(t)
+	c.overwrite("k", "a", record.Writer{Name: "other", Epoch: 1})
+	var errs []error
+	c.intercept = func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+		prepare, isPrepare := message.(*wire.Prepare)
+		if isPrepare {
+			connection.Send(node.applyPrepare(prepare))
+			c.intercept, c.getRegister("k").newest = nil, record.Record{}
+			submitToKey(w, writer.KindPut, &errs)
+		}
+		return isPrepare
+	}
+	submitToKey(w, writer.KindPut, &errs)
+	c.runUntil(func() bool { return len(errs) == 2 })
+	requireOnly(t, errs[0], writer.ErrNotOwner)
+	require.NoError(t, errs[1])
+}
+
+// The scripted nodes remember no purged delete, so the writer must see its tombstone.
+func TestCancelledDeleteEndsTheClaimOnceItsTombstoneIsRead(t *testing.T) {
+	c, w := startWriter(t)
+	require.NoError(t, c.run(w, "put k a").Err)
+	c.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+		read, isRead := message.(*wire.ReadHeaders)
+		if isRead {
+			connection.Send(&wire.ReadHeadersReply{RequestID: read.RequestID, Headers: []record.Header{c.getRegister("k").newest.Header}})
+		}
+		return isRead
+	}
+	var errs []error
+	deletion := submitToKey(w, writer.KindDelete, &errs)
+	c.runUntil(func() bool { return c.getRegister("k").newest.Deleted })
+	w.Cancel(deletion, session.ErrUnavailable)
+	requireOnly(t, errs[0], writer.ErrOutcomeUnknown)
+	c.world.RunUntil(10*time.Second, func() bool { return false })
+	const floor = record.DisplacementGap + 6
+	*c.getRegister("k") = register{promise: floor, floor: floor}
+	require.NoError(t, c.run(w, "put k b").Err)
+}
+
+func TestAdoptedNameReplacesTheEphemeralValueOfItsPredecessor(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	for _, key := range []string{"presence", "player"} {
+		c.overwrite(key, "a", record.Writer{Name: "zone", Epoch: 1})
+	}
+	c.getRegister("presence").newest.IsEphemeral = true
+	w := c.openWriter("zone", writer.Options{Epoch: 3, Adoptions: record.Adoptions{{Name: "zone", LastEpoch: 1, Owner: "rescuer"}}})
+	require.NoError(t, c.run(w, "put presence b").Err)
+	requireOnly(t, c.run(w, "put player b").Err, writer.ErrNotOwner)
+}
+
+func TestLostCreateIsRepeatedInTheSecondHalfOfItsTTL(t *testing.T) {
+	for delay, expectedError := range map[time.Duration]error{30 * time.Second: nil, 40 * time.Second: writer.ErrOutcomeUnknown} {
+		c, w := startWriter(t)
+		c.loseNextReply(false, func() {
+			*c.getRegister("k") = register{promise: 9, floor: 9}
+			c.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+				prepare, isPrepare := message.(*wire.Prepare)
+				if isPrepare {
+					connection.Send(&wire.PrepareReply{RequestID: prepare.RequestID, Status: wire.StatusUnavailable})
+				}
+				return isPrepare
+			}
+			c.nodes[0].After(delay, func() { c.intercept = nil })
+		})
+		put := &writer.Operation{Kind: writer.KindPut, Key: "k", Timer: writer.Timer{TTL: 40 * time.Second}}
+		require.ErrorIs(t, c.runOperation(w, put).Err, expectedError)
+	}
+}
+
+func TestEveryCloseIsReportedAfterAnOutage(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	var writers []*writer.Writer
+	for index := range 400 {
+		writers = append(writers, c.openWriter(fmt.Sprint("zone", index), writer.Options{}))
+	}
+	isAvailable, closedNames := false, map[string]bool{}
+	c.intercept = func(_ *scriptedNode, _ eventloop.Connection, message wire.Message) bool {
+		command, isCommand := message.(*wire.Command)
+		if isCommand && isAvailable && command.Action == wire.ActionCloseWriter {
+			closedNames[command.Writer.Name] = true
+		}
+		return isCommand && !isAvailable
+	}
+	for _, w := range writers {
+		w.Close()
+	}
+	c.nodes[0].After(100*time.Millisecond, func() { isAvailable = true })
+	c.runUntil(func() bool { return len(closedNames) == len(writers) })
+}
+
+func TestCancelledPutLeavesNoValueForItsSuccessorToFind(t *testing.T) {
+	c, w := startWriter(t)
+	var (
+		errs   []error
+		result *writer.Result
+	)
+	cancelled := submitToKey(w, writer.KindPut, &errs)
+	w.Submit(&writer.Operation{Kind: writer.KindPut, Key: "k", Handler: writer.HandlerFunc(func(received writer.Result) { result = &received })})
+	c.loseNextReply(false, func() { w.Cancel(cancelled, session.ErrUnavailable) })
+	c.runUntil(func() bool { return result != nil })
+	requireOnly(t, errs[0], writer.ErrOutcomeUnknown)
+	require.NoError(t, result.Err)
+	require.False(t, result.WasLive)
+}

@@ -1,0 +1,80 @@
+package writer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+)
+
+// takeByForce has otherWriter take key with its value.
+func (c *scriptedCluster) takeByForce(key string) {
+	state := c.getRegister(key)
+	state.promise = max(state.promise, state.newest.Version.Generation+record.DisplacementGap-1)
+	c.overwrite(key, c.getValue(key), otherWriter)
+}
+
+func (c *scriptedCluster) runOperation(w *writer.Writer, operation *writer.Operation) writer.Result {
+	c.t.Helper()
+	var result *writer.Result
+	operation.Handler = writer.HandlerFunc(func(completed writer.Result) { result = &completed })
+	w.Submit(operation)
+	c.runUntil(func() bool { return result != nil })
+	return *result
+}
+
+func TestRepeatedReleaseLeavesTheNextOwnersEqualValue(t *testing.T) {
+	for _, kind := range []writer.Kind{writer.KindRelease, writer.KindDisown} {
+		for _, isRecovered := range []bool{false, true} {
+			c, w := startWriter(t)
+			require.NoError(t, c.run(w, "put k sword").Err)
+			var expected record.Record
+			c.loseNextReply(true, func() {
+				c.overwrite("k", "sword", record.Writer{})
+				if isRecovered {
+					c.recoverRecord("k")
+				}
+				expected = c.getRegister("k").newest
+			})
+			result := c.runOperation(w, &writer.Operation{Kind: kind, Key: "k", Value: []byte("sword"), Timer: writer.Timer{TTL: time.Minute}})
+			require.Equal(t, expected, c.getRegister("k").newest)
+			requireOnly(t, result.Err, writer.ErrOutcomeUnknown)
+		}
+	}
+}
+
+func TestRepeatedForceLeavesALaterOwner(t *testing.T) {
+	for _, keys := range [][]string{{"{a}1"}, {"{a}1", "{a}2"}} {
+		for _, isApplied := range []bool{false, true} {
+			c, w := startWriter(t)
+			members := make([]writer.Operation, len(keys))
+			for index, key := range keys {
+				c.overwrite(key, "theirs", otherWriter)
+				members[index] = writer.Operation{Kind: writer.KindAcquire, Mode: record.AcquireForce, Key: key}
+			}
+			operation := &members[0]
+			if len(members) > 1 {
+				operation = &writer.Operation{}
+				require.NoError(t, operation.SetMembers(members))
+			}
+			c.loseNextReply(isApplied, func() {
+				if isApplied {
+					c.takeByForce(keys[0])
+				} else {
+					c.overwrite(keys[0], "renewed", otherWriter)
+				}
+			})
+			err := c.runOperation(w, operation).Err
+			if owner := c.getRegister(keys[0]).newest.Owner; isApplied {
+				require.Equal(t, otherWriter, owner)
+				requireOnly(t, err, writer.ErrOutcomeUnknown)
+			} else {
+				require.Equal(t, w.GetIdentity(), owner)
+				require.NoError(t, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,364 @@
+package writer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+// maxFollowingOwners bounds wire.ExtendedListOwned.Following.
+const maxFollowingOwners = 1024
+
+// removalWaitMultiple times Config.FenceTimeout exceeds the time in which the controller removes a silent voter.
+const removalWaitMultiple = 8
+
+// allSlots is the whole ring.
+var allSlots = []ring.Span{{Last: ring.SlotCount - 1}}
+
+// keySelection is the keys under prefix, in spans, whose records name one of owners. A zero owner is the writer's own name.
+type keySelection struct {
+	// owners are listed in turn. A key only passes from an older adoption's name to a newer
+	// one's, so in that order none escapes between two lists.
+	owners []record.Writer
+	prefix string
+	spans  []ring.Span
+	// lacksAdoptedOwners is set until the names that the writer has adopted precede owners.
+	lacksAdoptedOwners bool
+	// unfenced, unless zero, is the last of owners, and the listing must not fence it.
+	unfenced record.Writer
+	// allVotersDeadline ends the time in which a range needs the list of every voter. One that does not answer may hold
+	// a predecessor's unsaved create, which a recovery would save after the scan, and which the voter's removal discards.
+	allVotersDeadline time.Duration
+	// voterTimeout is that of ListMissingKeys.
+	voterTimeout time.Duration
+}
+
+// listing collects a selection from a quorum of every range. The ranges proceed independently.
+type listing struct {
+	writer *Writer
+	keySelection
+	// visit receives each page. A key can be in several.
+	visit func(keys []string)
+	// done is nil once it has been called.
+	done    func(err error)
+	timeout time.Duration
+	// progressAt is when the last page arrived.
+	progressAt time.Duration
+	// ranges holds the ranges that lack a quorum of complete lists.
+	ranges []*rangeListing
+}
+
+// rangeListing reads the lists of all voters of one range epoch for one owner, and needs any two, or all before allVotersDeadline.
+type rangeListing struct {
+	ring.Range
+	ownerIndex    int
+	cursors       []listCursor
+	completeCount int
+	// needsRepetition is set once the range has passed an owner without a late voter's list. It then
+	// completes all owners with a quorum, and lists them again with isRepeated, which waits for every voter.
+	needsRepetition, isRepeated bool
+}
+
+// listCursor is the progress of one voter's list.
+type listCursor struct {
+	node                      ring.NodeID
+	startKey                  string
+	isOutstanding, isComplete bool
+	// hasFence means that the node refuses keySelection.unfenced already.
+	hasFence bool
+	// emptyCount is wire.ExtendedListOwnedReply.EmptyCount.
+	emptyCount int
+}
+
+// ListKeys calls done, never before it returns, with the sorted keys under prefix
+// that the writer's name may own. No key of an acknowledged write is missing. Submit
+// a KindResume for each to learn whether the name still owns it.
+//
+// If no page arrives for timeout, or cancel is called first with an ErrUnavailable, done
+// gets the keys of the ranges that are complete, and a *MissingRangesError for the others. A range that
+// lacks only the last voter's list gives its keys and is not in Spans, but ListMissingKeys lists it again.
+func (w *Writer) ListKeys(prefix string, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
+	return w.listSelection(keySelection{owners: []record.Writer{{}}, prefix: prefix, spans: allSlots, lacksAdoptedOwners: true, allVotersDeadline: w.allVotersDeadline}, timeout, done)
+}
+
+// extendAllVotersDeadline follows each event that gives the writer the keys of another: its open, and an adoption.
+func (w *Writer) extendAllVotersDeadline() {
+	w.allVotersDeadline = w.dispatcher.loop.Now() + removalWaitMultiple*w.dispatcher.config.FenceTimeout
+}
+
+// ListMissingKeys repeats, for the missing ranges only, the ListKeys or Adopt that ended with missing.
+// voterTimeout, unless zero, also ends it once every range has the lists of a quorum.
+func (w *Writer) ListMissingKeys(missing *MissingRangesError, timeout, voterTimeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
+	selection := missing.selection
+	selection.voterTimeout = voterTimeout
+	return w.listSelection(selection, timeout, done)
+}
+
+func (w *Writer) listSelection(selection keySelection, timeout time.Duration, done func([]string, error)) (cancel func(cause error)) {
+	var pages [][]string
+	keyCount := 0
+	addPage := func(page []string) { pages, keyCount = append(pages, slices.Clone(page)), keyCount+len(page) }
+	return w.startListing(selection, timeout, addPage, func(err error) {
+		var missingSpans []ring.Span
+		if missing, isMissing := errors.AsType[*MissingRangesError](err); isMissing {
+			missingSpans = missing.Spans
+		} else if err != nil {
+			done(nil, err)
+			return
+		}
+		var keys []string
+		w.dispatcher.runClaimCopy(keyCount, func() {
+			keys, pages = slices.Concat(pages...), nil
+			slices.Sort(keys)
+			// A range that has merged since may reach beyond the selection.
+			keys = slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return !ContainsKey(selection.spans, key) || ContainsKey(missingSpans, key) })
+		}, func() { done(keys, err) })
+	})
+}
+
+// ContainsKey reports whether the slot of key is in one of spans.
+func ContainsKey(spans []ring.Span, key string) bool {
+	return slices.ContainsFunc(spans, func(span ring.Span) bool { return span.Contains(ring.HashKey(key)) })
+}
+
+func (w *Writer) startListing(selection keySelection, timeout time.Duration, visit func([]string), done func(error)) (cancel func(cause error)) {
+	l := &listing{writer: w, keySelection: selection, visit: visit, done: done, timeout: timeout, progressAt: w.dispatcher.loop.Now()}
+	for index := 0; index < len(l.spans) && len(l.owners) > 0; index++ {
+		l.addRanges(l.spans[index])
+	}
+	w.dispatcher.loop.Defer(l.requestMissingPages)
+	return l.finish
+}
+
+// addRanges adds the current ranges that overlap span.
+func (l *listing) addRanges(span ring.Span) {
+	for _, placement := range l.writer.dispatcher.session.GetRing().Ranges {
+		if placement.Overlaps(span) && !slices.ContainsFunc(l.ranges, func(other *rangeListing) bool { return other.Epoch == placement.Epoch }) {
+			l.addRange(placement, 0)
+		}
+	}
+}
+
+func (l *listing) addRange(placement ring.Range, ownerIndex int) *rangeListing {
+	added := &rangeListing{Range: placement, ownerIndex: ownerIndex}
+	for _, id := range placement.Voters {
+		added.cursors = append(added.cursors, listCursor{node: id})
+	}
+	l.ranges = append(l.ranges, added)
+	return added
+}
+
+func (l *listing) removeRange(removed *rangeListing) {
+	l.ranges = slices.DeleteFunc(l.ranges, func(other *rangeListing) bool { return other == removed })
+}
+
+func (l *listing) finish(err error) {
+	done := l.done
+	if done == nil {
+		return
+	}
+	if l.done = nil; errors.Is(err, session.ErrUnavailable) && len(l.ranges) > 0 {
+		missing := &MissingRangesError{Cause: err, selection: l.keySelection}
+		missing.selection.spans, err = nil, missing
+		for _, listed := range l.ranges {
+			for _, span := range l.spans {
+				if !span.Overlaps(listed.Span) {
+					continue
+				}
+				overlap := ring.Span{First: max(span.First, listed.First), Last: min(span.Last, listed.Last)}
+				if missing.selection.spans = append(missing.selection.spans, overlap); l.lacksQuorum(listed) {
+					missing.Spans = append(missing.Spans, overlap)
+				}
+			}
+		}
+	}
+	done(err)
+}
+
+// requestMissingPages runs periodically. It restarts ranges whose epoch has ended,
+// and repeats refused and lost requests.
+func (l *listing) requestMissingPages() {
+	d := l.writer.dispatcher
+	if l.done != nil && l.writer.stopCause == nil {
+		l.skipLateVoters()
+	}
+	switch {
+	case l.done == nil:
+		return
+	case l.writer.stopCause != nil:
+		l.finish(l.writer.stopCause)
+		return
+	case len(l.ranges) == 0:
+		l.finish(nil)
+		return
+	case d.loop.Now()-l.progressAt > l.timeout && l.lacksAdoptedOwners:
+		l.finish(fmt.Errorf("%w: the controller has not decided an earlier Adopt within %v", session.ErrUnavailable, l.timeout))
+		return
+	case d.loop.Now()-l.progressAt > l.timeout,
+		l.voterTimeout > 0 && d.loop.Now()-l.progressAt > l.voterTimeout && !slices.ContainsFunc(l.ranges, l.lacksQuorum):
+		l.finish(d.session.Explain(fmt.Errorf("%w: no quorum within %v", session.ErrUnavailable, l.timeout)))
+		return
+	}
+	for _, listed := range slices.Clone(l.ranges) {
+		if d.session.GetRing().FindRange(listed.First).Epoch != listed.Epoch {
+			l.removeRange(listed)
+			l.addRanges(listed.Span)
+		}
+	}
+	if w := l.writer; l.lacksAdoptedOwners && w.resolveAdoptions() {
+		l.owners, l.lacksAdoptedOwners = append(w.listOwnAdoptedOwners(), l.owners...), false
+	}
+	for index := 0; index < len(l.ranges) && !l.lacksAdoptedOwners; index++ {
+		l.requestRangePages(l.ranges[index])
+	}
+	d.loop.After(controlRetryDelay, l.requestMissingPages)
+}
+
+func (l *listing) requestRangePages(listed *rangeListing) {
+	for index := range listed.cursors {
+		if cursor := &listed.cursors[index]; !cursor.isOutstanding && !cursor.isComplete {
+			l.requestPage(listed, cursor)
+		}
+	}
+}
+
+func (l *listing) requestPage(listed *rangeListing, cursor *listCursor) {
+	cursor.isOutstanding = true
+	l.writer.dispatcher.sendRequest(cursor.node, func(requestID uint64) wire.Message {
+		request := wire.ListOwned{
+			RequestID: requestID, Writer: l.writer.identity, Adopted: l.owners[listed.ownerIndex], RangeEpoch: listed.Epoch, Prefix: l.prefix, StartKey: cursor.startKey,
+		}
+		if l.listsAsOwner(listed, cursor) {
+			request.Writer, request.Adopted = l.unfenced, record.Writer{}
+		}
+		if l.writer.dispatcher.session.GetFormatVersion(cursor.node) < wire.FormatVersion3 {
+			return &request
+		}
+		extended := &wire.ExtendedListOwned{ListOwned: request}
+		if cursor.startKey == "" {
+			extended.Following = l.listFollowingOwners(listed)
+		}
+		return extended
+	}, func(message wire.Message) {
+		cursor.isOutstanding = false
+		largestBytes := uint32(record.MaxValueBytes)
+		if reply, isExtended := message.(*wire.ExtendedListOwnedReply); isExtended {
+			message, cursor.emptyCount, largestBytes = &reply.ListOwnedReply, max(0, reply.EmptyCount), reply.LargestValueBytes
+		}
+		if reply, isReply := message.(*wire.ListOwnedReply); isReply && l.done != nil && slices.Contains(l.ranges, listed) {
+			l.writer.largestListedBytes.Store(max(l.writer.largestListedBytes.Load(), largestBytes))
+			l.handlePage(listed, cursor, reply)
+		}
+	})
+}
+
+// listsAsOwner reports whether the request of cursor goes under the identity of unfenced, which fences only its predecessors.
+func (l *listing) listsAsOwner(listed *rangeListing, cursor *listCursor) bool {
+	return l.unfenced.Name != "" && l.owners[listed.ownerIndex] == l.unfenced && !cursor.hasFence
+}
+
+// listFollowingOwners returns the adopted writers after that of listed. Most of them own no key any more.
+func (l *listing) listFollowingOwners(listed *rangeListing) []record.Writer {
+	following := l.owners[listed.ownerIndex+1:]
+	following = following[:min(len(following), maxFollowingOwners)]
+	if index := slices.Index(following, l.unfenced); index >= 0 {
+		return following[:index]
+	}
+	return following
+}
+
+// hasEnoughLists reports whether listed is complete.
+func (l *listing) hasEnoughLists(listed *rangeListing) bool {
+	if listed.needsRepetition || !l.awaitsAllVoters() {
+		return listed.completeCount >= ring.QuorumSize || listed.isRepeated
+	}
+	return listed.completeCount >= ring.QuorumSize && !slices.ContainsFunc(listed.cursors, func(cursor listCursor) bool {
+		return !cursor.isComplete && cursor.node != listed.Joining
+	})
+}
+
+// lacksQuorum reports whether the range of listed lacks the lists of a quorum for any owner.
+func (l *listing) lacksQuorum(listed *rangeListing) bool {
+	return !listed.isRepeated && (listed.completeCount < ring.QuorumSize || listed.getNextOwnerIndex() < len(l.owners))
+}
+
+func (l *listing) awaitsAllVoters() bool { return l.writer.dispatcher.loop.Now() < l.allVotersDeadline }
+
+// skipLateVoters advances the ranges whose wait for a last voter has ended, or would delay the keys of further owners.
+func (l *listing) skipLateVoters() {
+	for _, listed := range slices.Clone(l.ranges) {
+		if listed.completeCount >= ring.QuorumSize && l.lacksQuorum(listed) {
+			listed.needsRepetition = true
+		}
+		if l.hasEnoughLists(listed) {
+			l.advanceRange(listed)
+		}
+	}
+}
+
+// advanceRange replaces listed, which is complete, by the listing of its range's next owner, if there is one.
+func (l *listing) advanceRange(listed *rangeListing) {
+	l.removeRange(listed)
+	ownerIndex, isRepeated := listed.getNextOwnerIndex(), listed.isRepeated
+	if ownerIndex >= len(l.owners) && listed.needsRepetition {
+		ownerIndex, isRepeated = 0, true
+	}
+	if ownerIndex < len(l.owners) && (!isRepeated || l.awaitsAllVoters()) {
+		next := l.addRange(listed.Range, ownerIndex)
+		next.needsRepetition, next.isRepeated = listed.needsRepetition && !isRepeated, isRepeated
+		l.requestRangePages(next)
+	}
+}
+
+// getNextOwnerIndex skips the owners for which every voter with a complete list has no record.
+func (r *rangeListing) getNextOwnerIndex() int {
+	emptyCount := maxFollowingOwners
+	for _, cursor := range r.cursors {
+		if cursor.isComplete {
+			emptyCount = min(emptyCount, cursor.emptyCount)
+		}
+	}
+	return r.ownerIndex + 1 + emptyCount
+}
+
+func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wire.ListOwnedReply) {
+	switch reply.Status {
+	case wire.StatusOK:
+	case wire.StatusFenced:
+		if l.listsAsOwner(listed, cursor) {
+			cursor.hasFence = true
+			l.requestPage(listed, cursor)
+			return
+		}
+		l.writer.markFenced()
+		l.finish(l.writer.stopCause)
+		return
+	case wire.StatusDenied, wire.StatusInvalid:
+		l.finish(newStatusError(cursor.node, reply.Status))
+		return
+	default:
+		return
+	}
+	l.progressAt = l.writer.dispatcher.loop.Now()
+	if l.visit(reply.Keys); l.done == nil {
+		return
+	}
+	if reply.HasMore {
+		cursor.startKey = reply.NextKey
+		l.requestPage(listed, cursor)
+		return
+	}
+	cursor.isComplete = true
+	if listed.completeCount++; l.hasEnoughLists(listed) {
+		l.advanceRange(listed)
+	}
+	if len(l.ranges) == 0 {
+		l.finish(nil)
+	}
+}

@@ -1,0 +1,49 @@
+package writer
+
+import (
+	"fmt"
+
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+)
+
+// drawExpiry returns the Expiry for a new value with timer.
+func (w *Writer) drawExpiry(timer Timer) record.Expiry {
+	if timer.TTL == 0 {
+		return record.Expiry{}
+	}
+	return record.Expiry{ID: w.dispatcher.loop.Random().Uint64() | 1, TTL: timer.TTL}
+}
+
+// isOrphan reports whether newest is an ephemeral record of a fenced writer whose other keys this one
+// inherits. The nodes are about to delete it.
+func (w *Writer) isOrphan(newest record.Header) bool {
+	return newest.IsEphemeral && newest.Owner != w.identity && w.resolveOwner(newest).Owner.Name == w.identity.Name
+}
+
+// checkEphemeralOwner returns ErrInvalid if newest is ephemeral, and the leading operation would leave it without a leased owner.
+func (q *keyQueue) checkEphemeralOwner(newest record.Header) error {
+	switch kind := q.head.Kind; {
+	case !newest.IsEphemeral || q.writer.isOrphan(newest):
+	case kind == KindRelease || kind == KindDisown:
+		return fmt.Errorf("%w: the ephemeral key %.64q cannot be released; delete it, or let a writer with a lease take it by force", ErrInvalid, q.key.name)
+	case kind == KindAcquire && !q.writer.HasLease():
+		return fmt.Errorf("%w: only a writer with a lease can acquire the ephemeral key %.64q", ErrInvalid, q.key.name)
+	}
+	return nil
+}
+
+// setRewrittenRecord makes the batch's record a copy of newest, with value. It keeps the deadline, unless the operation has a TTL.
+func (q *keyQueue) setRewrittenRecord(newest record.Header, value []byte) {
+	if !q.head.isDone && newest.Owner != q.writer.identity {
+		q.head.WasForeign = true
+	}
+	if !newest.IsLive() || q.writer.isOrphan(newest) {
+		q.setRecord(nil, true, false)
+		return
+	}
+	q.setRecord(value, false, newest.Compressed)
+	q.record.Expiry, q.record.IsEphemeral = newest.Expiry, newest.IsEphemeral
+	if q.head.Timer.TTL > 0 {
+		q.record.Expiry = q.writer.drawExpiry(q.head.Timer)
+	}
+}

@@ -1,0 +1,323 @@
+package writer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/invariant"
+)
+
+// Options configures one Writer. A zero limit selects its default.
+type Options struct {
+	// MaxPendingBytes bounds the operations that Reserve admits. The default is 256 MiB without their futures and queues.
+	MaxPendingBytes int64
+	// SharedPendingBytes, if set, counts all pending memory of several writers.
+	SharedPendingBytes *atomic.Int64
+	// CallerBytes is the memory of the caller's own records of each incomplete operation, which counts as pending too.
+	CallerBytes int64
+	// MaxCachedKeys (1,048,576) bounds the idle keys whose generation is remembered.
+	// A write to any other key runs phase 1 first.
+	MaxCachedKeys int
+	// SharesCachedKeys makes MaxCachedKeys also the limit for all writers of the Dispatcher that set it, together.
+	SharesCachedKeys bool
+	// CancelsAsyncWrites says that the caller cancels any operation without IsNeverCancelled, which so supersedes none.
+	CancelsAsyncWrites bool
+	// OnClose, if set, is called on the loop when an opened writer closes, or later if it has many claims.
+	// Its argument can be the InheritedClaims of the name's next open.
+	OnClose         func(*ClaimSnapshot)
+	InheritedClaims *ClaimSnapshot
+	// Epoch, if set, is one that the controller has issued, and OpenWriter asks for none.
+	Epoch uint64
+	// Adoptions came with Epoch.
+	Adoptions record.Adoptions
+	// Lease, unless zero, is how long the controller keeps the epoch without a renewal.
+	Lease time.Duration
+	// RefusesEphemeralKeys makes the writer treat ephemeral keys as if it had no Lease.
+	RefusesEphemeralKeys bool
+	// IsConditional makes OpenWriter fail with ErrFenced unless the name is at ExpectedEpoch.
+	IsConditional bool
+	ExpectedEpoch uint64
+	// CheckedEpoch, unless nil, makes OpenWriter fail with a PreemptedError unless it is the name's epoch, or zero for a name without one.
+	// Unlike ExpectedEpoch, it may be an adopted epoch, and the open of a tool outdates it.
+	CheckedEpoch *uint64
+	// RetryID and IsTool are those of wire.OpenGuard. RetryID lets another process repeat a conditional open.
+	RetryID uint64
+	IsTool  bool
+	// HasCrashed, if set, is called on the loop when the writer closes. True makes watchers see a lapse of its lease instead.
+	HasCrashed func() bool
+	// ShouldKeepLease, if set, is called before HasCrashed. True replaces the report of the close with a last renewal of the lease.
+	ShouldKeepLease func() bool
+}
+
+const (
+	// futureBytes is the memory of an incomplete operation beyond OperationOverheadBytes: the rest of its future, and that future's channel.
+	futureBytes = 192
+	// queueOverheadBytes is the memory of a key that has operations: its keyQueue, keyState and map entry.
+	queueOverheadBytes = 768
+)
+
+func computeQueueBytes(key string) int64 { return int64(queueOverheadBytes + len(key)) }
+
+func (w *Writer) getFutureBytes() int64 { return futureBytes + w.options.CallerBytes }
+
+// Writer writes under one name and epoch.
+type Writer struct {
+	dispatcher *Dispatcher
+	identity   record.Writer
+	options    Options
+	// adoptions has those from and to the name.
+	adoptions record.Adoptions
+	// undecidedAdoptions holds the commands whose outcome the writer has not learned, and isResolving is set while it repeats the first.
+	undecidedAdoptions []wire.Command
+	isResolving        bool
+	// cancelRenewal is nil without a lease.
+	cancelRenewal func(cause error)
+	keys          map[string]*keyState
+	// idleKeys holds the keys with no operation, least recently used first.
+	idleKeys    list[keyState]
+	evictedKeys *evictedKeys
+	checks      expiryChecks
+
+	activeQueues list[keyQueue]
+	// overheadBytes is the memory of futures and queues. It counts with pendingBytes, unless hasDefaultLimit.
+	pendingBytes, overheadBytes atomic.Int64
+	hasDefaultLimit             bool
+	// largestListedBytes is the stored length of the largest value that a listing may have named.
+	largestListedBytes atomic.Uint32
+	// lastSequence numbers operations, rounds and batches.
+	lastSequence uint64
+	pendingCount int
+	flushes      []*Flush
+	// allVotersDeadline is keySelection.allVotersDeadline for ListKeys and Adopt.
+	allVotersDeadline time.Duration
+	// isOpened is set once OpenWriter has returned the writer.
+	isOpened bool
+	// hasSuccessor is set once a later writer has inherited the claims.
+	hasSuccessor bool
+	// frozen is set by freezeClaims, until the close.
+	frozen *frozenClaims
+	// onCloseDone is nil unless the close calls Options.OnClose, and is closed after that call.
+	onCloseDone chan struct{}
+	// inheritance is the progress of inheritClaims.
+	inheritance *inheritance
+	// epochRun contains the writer's epoch. It is nil for a tool.
+	epochRun *epochRun
+	// stopCause fails all operations once the writer is fenced or closed.
+	stopCause error
+	// stopped is closed once stopCause is set, and never before.
+	stopped chan struct{}
+}
+
+func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) *Writer {
+	hasDefaultLimit := options.MaxPendingBytes == 0
+	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 256<<20)
+	options.MaxCachedKeys = cmp.Or(options.MaxCachedKeys, 1<<20)
+	options.SharedPendingBytes = cmp.Or(options.SharedPendingBytes, new(atomic.Int64))
+	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}, evictedKeys: newEvictedKeys()}
+	writer.stopped, writer.checks = make(chan struct{}), newExpiryChecks()
+	writer.hasDefaultLimit = hasDefaultLimit
+	writer.extendAllVotersDeadline()
+	writer.restoreClaims(options.InheritedClaims, options.ExpectedEpoch)
+	writer.options.InheritedClaims = nil
+	dispatcher.writers = append(dispatcher.writers, writer)
+	dispatcher.scheduleEpochChecks()
+	return writer
+}
+
+// GetIdentity returns the writer's name and epoch.
+func (w *Writer) GetIdentity() record.Writer { return w.identity }
+
+// Reserve counts operation against MaxPendingBytes until it completes, or returns
+// ErrOverloaded. It may be called from any goroutine, and Submit must follow.
+func (w *Writer) Reserve(operation *Operation) error {
+	byteCount := int64(OperationOverheadBytes + len(operation.Key) + operation.countValueBytes(w) + operation.commit.countBytes(w))
+	overheadBytes, total := w.getFutureBytes()+operation.estimateQueueBytes(), w.pendingBytes.Add(byteCount)
+	isSoleOperation := total == byteCount
+	if !w.hasDefaultLimit {
+		total += w.overheadBytes.Load() + overheadBytes
+	}
+	if total > w.options.MaxPendingBytes && !isSoleOperation {
+		w.pendingBytes.Add(-byteCount)
+		return fmt.Errorf("%w: %d pending bytes would exceed the limit of %d", session.ErrOverloaded, total, w.options.MaxPendingBytes)
+	}
+	operation.reservedBytes = int32(byteCount)
+	w.options.SharedPendingBytes.Add(byteCount)
+	w.addOverheadBytes(overheadBytes)
+	return nil
+}
+
+// estimateQueueBytes returns what the keys of o count for from Reserve until Submit, which finds out whether they need queues.
+func (o *Operation) estimateQueueBytes() (total int64) {
+	if o.commit == nil {
+		return computeQueueBytes(o.Key)
+	}
+	for index := range o.commit.members {
+		total += computeQueueBytes(o.commit.members[index].Key)
+	}
+	return total
+}
+
+// AddPendingBytes counts byteCount, which may be negative, against MaxPendingBytes for memory
+// that outlives an operation. It may be called from any goroutine.
+func (w *Writer) AddPendingBytes(byteCount int64) {
+	w.pendingBytes.Add(byteCount)
+	w.options.SharedPendingBytes.Add(byteCount)
+}
+
+func (w *Writer) addOverheadBytes(byteCount int64) {
+	w.overheadBytes.Add(byteCount)
+	w.options.SharedPendingBytes.Add(byteCount)
+}
+
+// Submit queues operation behind the earlier ones for its key. It is retried until
+// it is saved, is cancelled, or can no longer be saved.
+func (w *Writer) Submit(operation *Operation) {
+	operation.sequence, operation.submittedAt = w.newSequence(), w.dispatcher.loop.Now()
+	w.pendingCount++
+	if operation.reservedBytes > 0 {
+		w.addOverheadBytes(-operation.estimateQueueBytes())
+	} else {
+		w.addOverheadBytes(w.getFutureBytes())
+	}
+	if operation.commit != nil {
+		w.submitCommit(operation.commit)
+	} else if queue := w.enqueueOperation(operation); queue != nil {
+		queue.advance()
+	}
+}
+
+// enqueueOperation returns the queue of the key of operation if it had none. The caller must advance it.
+func (w *Writer) enqueueOperation(operation *Operation) *keyQueue {
+	key := w.keys[operation.Key]
+	if key == nil {
+		key = w.addKey(operation.Key)
+	}
+	if key.queue != nil {
+		key.queue.pushOperation(operation)
+		if key.queue.isExtensible() {
+			key.queue.scheduleAttempt()
+		}
+		return nil
+	}
+	key.link.unlink()
+	queue := w.dispatcher.freeQueues.TakeObject()
+	w.addOverheadBytes(computeQueueBytes(key.name))
+	queue.writer, queue.key, key.queue = w, key, queue
+	w.activeQueues.pushBack(&queue.activeLink, queue)
+	queue.pushOperation(operation)
+	queue.startNextBatch(true)
+	return queue
+}
+
+// CanWithdraw reports whether operation is incomplete, and Cancel would fail it definitely.
+func (w *Writer) CanWithdraw(operation *Operation) bool {
+	if operation.commit != nil {
+		return operation.sequence != 0 && !operation.isDone && !operation.isSaved && !operation.commit.isUncertain()
+	}
+	return operation.sequence != 0 && !operation.isDone && !operation.isSaved && w.keys[operation.Key].queue.canWithdraw(operation)
+}
+
+// Cancel completes a submitted operation now, unless it is complete. If the operation
+// can be withdrawn, it is never applied and its error is cause; otherwise its error
+// is ErrOutcomeUnknown.
+func (w *Writer) Cancel(operation *Operation, cause error) {
+	if operation.isSaved {
+		w.completeOperation(operation, Result{Err: newUnknownError(cause)})
+	} else if operation.sequence != 0 && !operation.isDone && operation.commit != nil {
+		operation.commit.fail(w, cause)
+	} else if operation.sequence != 0 && !operation.isDone {
+		w.keys[operation.Key].queue.cancelOperation(operation, cause)
+	}
+}
+
+// Close fails the incomplete operations and all later ones. The name keeps its keys.
+func (w *Writer) Close() {
+	d := w.dispatcher
+	index := slices.Index(d.writers, w)
+	if index < 0 {
+		return
+	}
+	d.writers = slices.Delete(d.writers, index, index+1)
+	w.stop(fmt.Errorf("writer %q is %w", w.identity.Name, session.ErrClosed))
+	if w.cancelRenewal != nil {
+		w.cancelRenewal(w.stopCause)
+	}
+	w.cancelCommands()
+	d.withdrawOpen(w.newCloseCommand())
+	for w.activeQueues.length > 0 {
+		w.activeQueues.getFirst().advance()
+	}
+	w.storeClaims()
+	for _, node := range d.session.GetRing().Nodes {
+		d.session.SendAfterEarlier(node.ID, &wire.CloseWriter{Writer: w.identity})
+	}
+}
+
+func (w *Writer) newSequence() uint64 {
+	w.lastSequence++
+	return w.lastSequence
+}
+
+// IsStopped reports whether the writer is closed, or knows that it is fenced.
+func (w *Writer) IsStopped() bool { return w.stopCause != nil }
+
+// markFenced stops the writer. Each key fails at its next reply or deadline, so
+// that an attempt that is about to be refused still fails definitely.
+func (w *Writer) markFenced() {
+	if w.stopCause == nil {
+		w.stop(fmt.Errorf("%w: name %q was opened again, retired or adopted after epoch %d, or its lease lapsed", ErrFenced, w.identity.Name, w.identity.Epoch))
+	}
+}
+
+// stop sets stopCause, unless the writer has one.
+func (w *Writer) stop(cause error) {
+	if w.stopCause == nil {
+		w.stopCause = cause
+		close(w.stopped)
+	}
+}
+
+// Done returns a channel that is closed once the writer IsStopped. It may be called from any goroutine.
+func (w *Writer) Done() <-chan struct{} { return w.stopped }
+
+// Err returns the first cause that stopped the writer, or nil. It may be called from any goroutine.
+func (w *Writer) Err() error {
+	select {
+	case <-w.stopped:
+		return w.stopCause
+	default:
+		return nil
+	}
+}
+
+// releaseBytes returns up to byteCount of the bytes that operation reserved.
+func (w *Writer) releaseBytes(operation *Operation, byteCount int32) {
+	byteCount = min(byteCount, operation.reservedBytes)
+	operation.reservedBytes -= byteCount
+	w.AddPendingBytes(-int64(byteCount))
+}
+
+// completeOperation reports result, unless operation was cancelled earlier.
+func (w *Writer) completeOperation(operation *Operation, result Result) {
+	if operation.isDone {
+		return
+	}
+	operation.isDone = true
+	w.pendingCount--
+	w.addOverheadBytes(-w.getFutureBytes())
+	invariant.Check(w.pendingCount >= 0 && (result.Err != nil || !result.Version.IsZero()), "the %v of key %q completes unsubmitted, or is saved without a version", operation.Kind, operation.Key)
+	if result.Err == nil {
+		w.dispatcher.stats.SavedWrites++
+		w.dispatcher.stats.SaveLatency.Add(w.dispatcher.loop.Now() - operation.submittedAt)
+	} else {
+		w.dispatcher.stats.FailedWrites++
+	}
+	operation.Handler.HandleResult(result)
+	w.advanceFlushes(operation.sequence)
+}

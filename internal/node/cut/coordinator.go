@@ -1,0 +1,175 @@
+package cut
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+)
+
+// Config configures a Coordinator. A zero tuning field selects its default.
+type Config struct {
+	Loop    eventloop.Loop
+	Network eventloop.Network
+	// Ring lists the nodes to ask. It may be out of date: each node reports its own ranges.
+	Ring *ring.Ring
+	// Retention is the time for which nodes keep the cut after the coordinator has
+	// stopped. It is at least 6 times RequestTimeout.
+	Retention time.Duration
+	// StallTimeout is the time after which a read fails if one page makes no progress, unless it is zero.
+	StallTimeout time.Duration
+
+	// HoldMargin (40 ms) is what the limit of a hold adds to four measured round trips.
+	// A hold lasts one round trip unless a node or the coordinator fails.
+	HoldMargin time.Duration
+	// RequestTimeout (5 s) bounds one request to one node.
+	RequestTimeout time.Duration
+	// PageKeyCount (2,048) limits the keys of a page.
+	PageKeyCount int
+	// MaxOpenPages (32) limits the pages that are being read or handled.
+	MaxOpenPages int
+}
+
+// Coordinator takes or resumes one cut, and reads it. After a failure, close it and use a new one.
+type Coordinator struct {
+	config Config
+	id     uint64
+	links  []*link
+	// ranges is set once the cut exists. It covers every slot with the voters that have a snapshot.
+	ranges   []*rangeVoters
+	isClosed bool
+}
+
+// NewCoordinator returns a coordinator with no cut.
+func NewCoordinator(config Config) *Coordinator {
+	config.HoldMargin = cmp.Or(config.HoldMargin, 40*time.Millisecond)
+	config.RequestTimeout = cmp.Or(config.RequestTimeout, 5*time.Second)
+	config.PageKeyCount = cmp.Or(config.PageKeyCount, maxPageKeys/2)
+	config.MaxOpenPages = cmp.Or(config.MaxOpenPages, 32)
+	config.Retention = max(config.Retention, 6*config.RequestTimeout)
+	c := &Coordinator{config: config}
+	for _, member := range config.Ring.Nodes {
+		c.links = append(c.links, newLink(c, member))
+	}
+	return c
+}
+
+// GetID returns the ID with which another coordinator can resume the cut.
+func (c *Coordinator) GetID() uint64 { return c.id }
+
+// newRound returns a round outside a hold, which can afford to wait for a slow node.
+func (c *Coordinator) newRound(action wire.SnapshotAction, done func(*round, error)) *round {
+	return &round{
+		action: action, duration: c.config.Retention,
+		timeout: c.config.RequestTimeout, gracePeriod: c.config.RequestTimeout / 10, done: done,
+	}
+}
+
+// TakeCut makes one attempt to take a cut. It has every write that was saved before the call.
+func (c *Coordinator) TakeCut(done func(error)) {
+	c.id = c.config.Loop.Random().Uint64() | 1
+	// The first probe connects and finds the live nodes, so that the second one measures only a round trip.
+	connect := c.newRound(wire.SnapshotProbe, func(connected *round, err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		start := c.config.Loop.Now()
+		probe := c.newRound(wire.SnapshotProbe, func(probed *round, err error) {
+			if err != nil {
+				done(err)
+				return
+			}
+			holdLimit := min(4*(c.config.Loop.Now()-start)+c.config.HoldMargin, MaxHoldDuration)
+			c.awaitDecisions(probed.responders, func() {
+				c.pauseCommits(probed.responders, pauseRoundCount, func() { c.holdAndCapture(probed.responders, holdLimit, done) }, done)
+			}, done)
+		})
+		probe.duration, probe.gracePeriod = 0, c.config.HoldMargin/4
+		c.startRound(connected.responders, probe)
+	})
+	connect.duration = 0
+	c.startRound(c.links, connect)
+}
+
+func (c *Coordinator) holdAndCapture(links []*link, holdLimit time.Duration, done func(error)) {
+	hold := &round{action: wire.SnapshotHold, duration: holdLimit, timeout: holdLimit, gracePeriod: holdLimit / 4}
+	hold.done = func(held *round, err error) {
+		if err != nil {
+			c.discardOn(links)
+			done(err)
+			return
+		}
+		// This is the time T of the package comment. A node that answers later may have begun its hold after T.
+		c.startRound(held.responders, c.newRound(wire.SnapshotCapture, func(captured *round, err error) {
+			if err != nil {
+				c.discardOn(held.responders)
+			}
+			c.adoptRanges(captured, err, done)
+		}))
+		c.discardOn(excludeLinks(links, held.responders))
+	}
+	c.startRound(links, hold)
+}
+
+func excludeLinks(links, excluded []*link) []*link {
+	return slices.DeleteFunc(slices.Clone(links), func(candidate *link) bool { return slices.Contains(excluded, candidate) })
+}
+
+// ResumeCut finds the snapshots of the cut with id. It fails if a range has fewer than two.
+func (c *Coordinator) ResumeCut(id uint64, done func(error)) {
+	c.id = id
+	c.startRound(c.links, c.newRound(wire.SnapshotRenew, func(renewed *round, err error) { c.adoptRanges(renewed, err, done) }))
+}
+
+func (c *Coordinator) adoptRanges(ended *round, err error, done func(error)) {
+	if err == nil {
+		c.ranges = ended.ranges
+		c.scheduleRenewal(ended.responders)
+	}
+	done(err)
+}
+
+// scheduleRenewal keeps the snapshots that no read uses, and notices that a failed node is back.
+func (c *Coordinator) scheduleRenewal(links []*link) {
+	c.runAfter(c.config.RequestTimeout, func() {
+		for _, target := range links {
+			target.sendCommand(wire.SnapshotRenew, 0, c.config.RequestTimeout, func(*wire.SnapshotReply, error) {})
+		}
+		c.scheduleRenewal(links)
+	})
+}
+
+func (c *Coordinator) discardOn(links []*link) {
+	for _, target := range links {
+		target.sendCommand(wire.SnapshotDiscard, 0, c.config.RequestTimeout, func(*wire.SnapshotReply, error) {})
+	}
+}
+
+// DiscardCut frees the snapshots. A node that it does not reach keeps its own for Config.Retention.
+func (c *Coordinator) DiscardCut(done func()) {
+	discard := c.newRound(wire.SnapshotDiscard, func(*round, error) { done() })
+	discard.timeout = discard.gracePeriod
+	c.startRound(c.links, discard)
+}
+
+// Close ends all connections. No callback runs afterwards, and the nodes keep their snapshots.
+func (c *Coordinator) Close() {
+	c.isClosed = true
+	for _, closed := range c.links {
+		closed.Disconnect(errors.New("the coordinator was closed"))
+	}
+}
+
+// runAfter runs callback after delay, unless the coordinator is closed first.
+func (c *Coordinator) runAfter(delay time.Duration, callback func()) eventloop.Timer {
+	return c.config.Loop.After(delay, func() {
+		if !c.isClosed {
+			callback()
+		}
+	})
+}

@@ -1,0 +1,98 @@
+package cut
+
+import (
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+)
+
+const (
+	maxOpenReads = 32
+	// A page ends at the first of these limits, which keep one step of the loop near 1 ms.
+	maxPageKeys  = 4096
+	maxPageSlots = 4096
+	maxPageBytes = 1 << 20
+)
+
+// getSpan returns the slots that interval touches, and whether it is a valid interval with any.
+func getSpan(interval wire.ScanInterval) (span ring.Span, isValid bool) {
+	lastSlot := interval.End.Slot
+	if interval.End.Key == "" {
+		lastSlot--
+	}
+	return ring.Span{First: ring.Slot(interval.Start.Slot), Last: ring.Slot(lastSlot)},
+		interval.Start.Compare(interval.End) < 0 && lastSlot < ring.SlotCount
+}
+
+func (p *Participant) handleRead(connection eventloop.Connection, request *wire.ReadSnapshot) {
+	reply := &wire.SnapshotReply{RequestID: request.RequestID}
+	span, isValid := getSpan(request.Interval)
+	source := p.useCapture(request.Target)
+	switch {
+	case !isValid || request.MaxKeyCount < 1:
+		reply.Status = wire.StatusInvalid
+	case source == nil || !slices.ContainsFunc(source.ranges, func(captured wire.SnapshotRange) bool {
+		return captured.Contains(span.First) && captured.Contains(span.Last)
+	}):
+		reply.Status, reply.Reason = wire.StatusWrongNode, missingSnapshotReason
+	case p.openReadCount == maxOpenReads:
+		reply.Status = wire.StatusOverloaded
+	default:
+		if err := source.snapshot.Check(span); err != nil {
+			reply.Status, reply.Reason = wire.StatusWrongNode, err.Error()
+		}
+	}
+	if reply.Status != wire.StatusOK {
+		connection.Send(reply)
+		return
+	}
+	reply.Records, reply.Next = listPage(source.snapshot, request)
+	for index := range reply.Records {
+		if listed := &reply.Records[index]; listed.Expiry.TTL > 0 {
+			listed.Expiry.TTL = source.snapshot.GetRemainingTTL(listed.Key, listed.Expiry)
+		}
+	}
+	p.openReadCount++
+	source.snapshot.BorrowValues(reply.Records, func(errors []error) {
+		p.openReadCount--
+		if errors != nil {
+			reply = &wire.SnapshotReply{RequestID: request.RequestID, Status: wire.StatusUnavailable}
+		}
+		connection.SendBulk(reply)
+	})
+}
+
+// listPage returns the records for request, without values, and the end of the page.
+func listPage(snapshot Snapshot, request *wire.ReadSnapshot) (records []record.Record, next wire.ScanPosition) {
+	knownVersions := make(map[string]record.Version, len(request.Known))
+	for _, known := range request.Known {
+		knownVersions[known.Key] = known.Version
+	}
+	next, end := request.Interval.Start, request.Interval.End
+	if limit := (wire.ScanPosition{Slot: next.Slot + maxPageSlots}); limit.Compare(end) < 0 {
+		end = limit
+	}
+	remainingKeys, remainingBytes := min(request.MaxKeyCount, maxPageKeys), maxPageBytes
+	for ; next.Compare(end) < 0; next = (wire.ScanPosition{Slot: next.Slot + 1}) {
+		snapshot.ScanSlot(ring.Slot(next.Slot), next.Key, func(key string, header record.Header) bool {
+			position := wire.ScanPosition{Slot: next.Slot, Key: key}
+			if position.Compare(end) >= 0 {
+				return false
+			}
+			if remainingKeys == 0 || remainingBytes <= 0 {
+				end = position
+				return false
+			}
+			remainingKeys--
+			if header.Version.Compare(knownVersions[key]) > 0 {
+				records = append(records, record.Record{Key: key, Header: header})
+				remainingBytes -= len(key) + len(header.Owner.Name) + int(header.ValueLength)
+			}
+			return true
+		})
+	}
+	return records, end
+}

@@ -1,0 +1,187 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/node/storage"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+// change is a key that waits to be sent.
+type change struct {
+	key string
+	// barrierStart is the start of a barrier that completed before the key changed.
+	// Until the key is sent, the stream's watermark must not pass it.
+	barrierStart time.Duration
+	// sequence is the change's number in the history.
+	sequence uint64
+	handle   storage.Handle
+}
+
+// round holds what the subscribers of a change share. A round begins with each callback that
+// sends changes, during which the store stays the same, and with each new subscription.
+type round struct {
+	id uint64
+	// queuedKeys holds, by slot, keys that every subscriber has queued since the round began.
+	queuedKeys [256]struct {
+		roundID uint64
+		key     string
+	}
+	// encodings locates in buffer, by sequence, the changes that the round has read from the store.
+	encodings [1024]encoding
+	buffer    []byte
+}
+
+type encoding struct {
+	roundID, sequence       uint64
+	start, end, creditBytes int32
+}
+
+func (f *Feed) startRound() {
+	f.round.id++
+	f.round.buffer = f.round.buffer[:0]
+}
+
+// HandleSaved reports that the saved record of key has changed. The node must call it
+// before it completes a barrier that covers the change. The Feed retains key. handle may be zero.
+func (f *Feed) HandleSaved(slot ring.Slot, key string, handle storage.Handle) {
+	changed := change{key: key, handle: handle}
+	changed.sequence = f.history.add(recentChange{key: key, slot: slot, time: f.loop.GetTimeUpperBound(), logEntry: f.store.GetHead().Entry})
+	if f.subscriptions.count == 0 {
+		return
+	}
+	queued := &f.round.queuedKeys[int(slot)%len(f.round.queuedKeys)]
+	if queued.roundID == f.round.id && queued.key == key {
+		return
+	}
+	queued.roundID, queued.key = f.round.id, key
+	for subscriber := range f.subscriptions.listStreams(key) {
+		if subscriber.span.Contains(slot) {
+			f.markChanged(subscriber, changed)
+		}
+	}
+}
+
+func (f *Feed) scheduleFlush(c *client) {
+	if c.isFlushScheduled || c.credit.getRemaining(f.config.CreditBytes) <= 0 {
+		return
+	}
+	c.isFlushScheduled = true
+	if f.changedClients.PushBack(c); f.changedClients.Len() == 1 {
+		f.flushTask.Defer()
+	}
+}
+
+// flushChanges sends one batch to each client that has changes, oldest first,
+// until it has done a slice of work. It never waits for more: changes come in the
+// batches in which the node took its writes, which grow with the load. See journal/delivery.md.
+func (f *Feed) flushChanges() {
+	startTime, sentBytes := f.loop.Now(), f.stats.SentBytes
+	f.startRound()
+	for remainingKeys := 8 * f.config.SliceKeys; f.changedClients.Len() > 0; {
+		if remainingKeys <= 0 || f.stats.SentBytes-sentBytes >= uint64(f.config.CreditBytes) {
+			f.flushTask.RunAt(startTime)
+			return
+		}
+		c := f.changedClients.PopFront()
+		keyCount, hasMore := f.flushClient(c, startTime)
+		remainingKeys -= keyCount
+		if c.isFlushScheduled = hasMore && c.credit.getRemaining(f.config.CreditBytes) > 0; c.isFlushScheduled {
+			f.changedClients.PushBack(c)
+		}
+	}
+}
+
+// flushClient sends changes of every stream of c, and at least every MinHeartbeat
+// the watermarks of the unchanged ones.
+func (f *Feed) flushClient(c *client, now time.Duration) (keyCount int, hasMore bool) {
+	needsProgress := now-c.progressTime >= f.config.MinHeartbeat
+	if needsProgress {
+		c.progressTime = now
+	}
+	// refreshBarrier may remove the stream that it is given.
+	for _, s := range slices.Backward(c.streams) {
+		if needsProgress || len(s.changes) > 0 {
+			f.refreshBarrier(s)
+		}
+	}
+	// Equal shares keep one busy stream from starving the others.
+	streamCredit := max(f.config.CreditBytes/max(len(c.streams), 1), 1)
+	for _, s := range c.streams {
+		if !needsProgress && len(s.changes) == 0 {
+			continue
+		}
+		keyCount += f.addChanges(s, min(streamCredit, c.credit.getRemaining(f.config.CreditBytes)), needsProgress)
+		hasMore = hasMore || len(s.changes) > 0
+	}
+	if hasMore {
+		// The stream that found no credit left goes earlier next time.
+		first := c.streams[0]
+		c.streams = append(slices.Delete(c.streams, 0, 1), first)
+	}
+	if keyCount > 0 {
+		c.deliveryTime, c.isPaced = now, false
+		c.deliveryTask.Stop()
+	}
+	f.sendBatch(c)
+	for index := 0; index < len(c.streams) && c.alignedCount > 0; index++ {
+		if s := c.streams[index]; len(s.groups.waiting) > 0 {
+			s.groups.isDue = true
+			f.scheduleGroups(s)
+		}
+	}
+	return keyCount, hasMore
+}
+
+// addChanges moves the oldest changes of s into the batch, and returns their count.
+func (f *Feed) addChanges(s *stream, creditBytes int, needsProgress bool) int {
+	selected := f.startSelection(s, creditBytes, purpose{})
+	count := 0
+	for ; count < min(len(s.changes), f.config.SliceKeys) && selected.remainingBytes > 0; count++ {
+		next := &s.changes[count]
+		if s.isIndexed {
+			delete(s.changedKeys, next.key)
+		}
+		if len(selected.missing) == 0 {
+			selected.barrierStart = next.barrierStart
+		}
+		f.selectChange(&selected, next)
+	}
+	f.unsentChangeCount -= count
+	if count == len(s.changes) {
+		if s.isIndexed && cap(s.changes) > 2*f.config.SliceKeys {
+			// Neither a slice nor a map shrinks after a backlog.
+			s.changes, s.changedKeys = nil, map[string]bool{}
+		}
+		s.changes, s.isIndexed = s.changes[:0], false
+	} else {
+		s.changes = s.changes[count:]
+	}
+	f.startDiskRead(&selected)
+	if selected.recordCount > 0 || needsProgress {
+		f.addUpdate(&selected)
+	}
+	return count
+}
+
+// selectChange reads and encodes the record of next once in a round, however many streams send it.
+func (f *Feed) selectChange(selected *selection, next *change) {
+	shared := &f.round.encodings[next.sequence%uint64(len(f.round.encodings))]
+	if shared.roundID != f.round.id || shared.sequence != next.sequence || selected.stream.groups.isHoldingSlot(next.key) {
+		saved, hasValue := f.store.PeekSaved(next.handle, next.key)
+		if !hasValue || f.isLarge(&saved) || selected.stream.isGrouped(&saved) {
+			f.selectRecord(selected, &saved, hasValue)
+			return
+		}
+		start := len(f.round.buffer)
+		f.round.buffer = wire.AppendFeedRecord(f.round.buffer, &saved, wire.ValueIncluded)
+		*shared = encoding{
+			roundID: f.round.id, sequence: next.sequence, start: int32(start), end: int32(len(f.round.buffer)),
+			creditBytes: int32(computeRecordBytes(saved.Key, saved.ValueLength)),
+		}
+	}
+	f.records = append(f.records, f.round.buffer[shared.start:shared.end]...)
+	f.countRecord(selected, next.key, int(shared.creditBytes))
+}

@@ -1,0 +1,203 @@
+package feed
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+)
+
+// Limits on plain reads. Past the last two, the answer is StatusOverloaded.
+const (
+	maxReplyBytes       = 1 << 20
+	maxOpenReads        = 1 << 14
+	maxQueuedReplyBytes = 16 << 20
+)
+
+func (f *Feed) handleRead(connection eventloop.Connection, request *wire.Read) {
+	f.stats.Reads++
+	arrivalTime := f.loop.Now()
+	status := f.checkRead(connection, request)
+	switch {
+	case status != wire.StatusOK:
+		refuseRead(connection, request, status)
+	case request.Barrier == wire.BarrierNone:
+		f.serveConsistentRead(connection, request, arrivalTime, maxReadBarriers)
+	default:
+		f.openReads++
+		f.runBarrier(request.Span, request.Barrier, func(mayServe bool) {
+			f.openReads--
+			if mayServe {
+				f.serveConsistentRead(connection, request, arrivalTime, maxReadBarriers)
+			} else {
+				refuseRead(connection, request, wire.StatusUnavailable)
+			}
+		})
+	}
+}
+
+func refuseRead(connection eventloop.Connection, request *wire.Read, status wire.Status) {
+	connection.Send(&wire.ReadReply{RequestID: request.RequestID, Status: status})
+}
+
+func (f *Feed) checkRead(connection eventloop.Connection, request *wire.Read) wire.Status {
+	if len(request.Keys) > wire.MaxKeysPerRequest {
+		return wire.StatusInvalid
+	}
+	for _, key := range request.Keys {
+		if !request.Span.Contains(ring.HashKey(key)) {
+			return wire.StatusInvalid
+		}
+	}
+	if _, isServing := f.getBarrierStart(request.Incarnation, request.Span); !isServing {
+		return wire.StatusWrongNode
+	}
+	if f.isOverloaded(connection) {
+		return wire.StatusOverloaded
+	}
+	return wire.StatusOK
+}
+
+func (f *Feed) isOverloaded(connection eventloop.Connection) bool {
+	return f.openReads >= maxOpenReads || f.openReadBytes >= f.config.MaxOpenReadBytes ||
+		connection.GetQueuedBytes() >= maxQueuedReplyBytes
+}
+
+// serveRead answers with the records saved now, even if the disk takes a while.
+func (f *Feed) serveRead(connection eventloop.Connection, request *wire.Read, arrivalTime time.Duration) {
+	barrierStart, isServing := f.getBarrierStart(request.Incarnation, request.Span)
+	if !isServing {
+		refuseRead(connection, request, wire.StatusWrongNode)
+		return
+	}
+	if f.isOverloaded(connection) {
+		refuseRead(connection, request, wire.StatusOverloaded)
+		return
+	}
+	reply := &wire.ReadReply{
+		RequestID: request.RequestID,
+		Lag:       max(arrivalTime-barrierStart, 0),
+		IsStale:   f.loop.Now()-barrierStart > f.config.StaleAfter,
+	}
+	remainingBytes := min(max(int(request.MaxBytes), 1), maxReplyBytes)
+	addRecord := func(saved record.Record) bool {
+		reply.Records = append(reply.Records, saved)
+		remainingBytes -= computeRecordBytes(saved.Key, saved.ValueLength)
+		return remainingBytes > 0
+	}
+	if request.IsScan {
+		page := f.scanPage(request.Span, request.Prefix, request.StartKey, f.config.SliceKeys, addRecord)
+		reply.NextKey, reply.HasMore = page.nextKey, page.hasMore
+	} else {
+		for index, key := range request.Keys {
+			if saved, _ := f.store.PeekSaved(0, key); !addRecord(saved) && !continuesGroup(request, index, -remainingBytes) {
+				break
+			}
+		}
+	}
+	if request.NeedsTTL() && slices.ContainsFunc(reply.Records, func(saved record.Record) bool {
+		return saved.Expiry.TTL > 0 && !f.replica.HasCurrentDeadline(saved.Key)
+	}) {
+		refuseRead(connection, request, wire.StatusUnavailable)
+		return
+	}
+	f.sendWithValues(connection, reply)
+}
+
+// scanResult says where a scan continues, if hasMore.
+type scanResult struct {
+	nextKey       string
+	hasMore       bool
+	examinedCount int
+}
+
+// scanPage visits the saved records of span under prefix, without their values, from
+// startKey, until visit returns false or maxKeyCount keys have been examined.
+func (f *Feed) scanPage(span ring.Span, prefix, startKey string, maxKeyCount int, visit func(record.Record) bool) (page scanResult) {
+	f.store.ScanKeys(max(prefix, startKey), func(key string, slot ring.Slot, state record.State) bool {
+		if !strings.HasPrefix(key, prefix) {
+			return false
+		}
+		if page.examinedCount >= maxKeyCount {
+			page.nextKey, page.hasMore = key, true
+			return false
+		}
+		page.examinedCount++
+		if span.Contains(slot) && !state.Saved.Version.IsZero() && !visit(record.Record{Key: key, Header: state.Saved}) {
+			maxKeyCount = 0
+		}
+		return true
+	})
+	return page
+}
+
+// sendReply lets other messages overtake a reply with a large value.
+func (f *Feed) sendReply(connection eventloop.Connection, reply *wire.ReadReply, valueBytes int) {
+	for index := range reply.Records {
+		saved := &reply.Records[index]
+		if f.config.OnRead != nil {
+			f.config.OnRead(connection, saved.Key, len(saved.Key)+len(saved.Value))
+		}
+		if saved.Expiry.TTL > 0 {
+			saved.Expiry.TTL = f.store.GetRemainingTTL(saved.Key, saved.Expiry)
+		}
+	}
+	if valueBytes > f.config.LargeValueBytes {
+		connection.SendBulk(reply)
+	} else {
+		connection.Send(reply)
+		f.HandleReply(connection)
+	}
+}
+
+func (f *Feed) sendWithValues(connection eventloop.Connection, reply *wire.ReadReply) {
+	var missing []record.Record
+	var missingIndexes []int
+	replyBytes := 0
+	for index := range reply.Records {
+		saved := &reply.Records[index]
+		replyBytes += int(saved.ValueLength)
+		hasValue := len(saved.Value) == int(saved.ValueLength)
+		if !hasValue {
+			*saved, hasValue = f.store.PeekSaved(0, saved.Key)
+		}
+		if !hasValue {
+			missing, missingIndexes = append(missing, *saved), append(missingIndexes, index)
+		}
+	}
+	if len(missing) == 0 {
+		f.sendReply(connection, reply, replyBytes)
+		return
+	}
+	retainValues(reply.Records)
+	f.stats.DiskReads += uint64(len(missing))
+	f.openReads++
+	f.openReadBytes += replyBytes
+	f.store.ReadValues(missing, func(errors []error) {
+		f.openReads--
+		f.openReadBytes -= replyBytes
+		for index, saved := range missing {
+			reply.Records[missingIndexes[index]].Value = saved.Value
+		}
+		switch {
+		case errors != nil:
+			connection.Send(&wire.ReadReply{RequestID: reply.RequestID, Status: wire.StatusUnavailable})
+		case connection.GetQueuedBytes() >= maxQueuedReplyBytes:
+			connection.Send(&wire.ReadReply{RequestID: reply.RequestID, Status: wire.StatusOverloaded})
+		default:
+			f.sendReply(connection, reply, replyBytes)
+		}
+	})
+}
+
+// retainValues copies the values of Store.PeekSaved in records, which are about to wait for the disk.
+func retainValues(records []record.Record) {
+	for index := range records {
+		records[index].Value = bytes.Clone(records[index].Value)
+	}
+}

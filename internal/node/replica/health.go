@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+// GetDiskStallTime returns for how long a sync has waited without any finishing.
+func (r *Replica) GetDiskStallTime() time.Duration { return r.node.Disk.GetStallTime() }
+
+// ListNeighbors returns the neighbors that were heard within maxSilence, and the others whose logs this node follows.
+func (r *Replica) ListNeighbors(maxSilence time.Duration) (answering, silent []ring.NodeID) {
+	for _, neighbor := range r.node.Peers.List() {
+		if neighbor.IsOpen() && neighbor.GetSilence() < maxSilence {
+			answering = append(answering, neighbor.ID)
+		} else if r.engine.IsFollowing(neighbor) {
+			silent = append(silent, neighbor.ID)
+		}
+	}
+	return answering, silent
+}
+
+// ListAcceptingRanges returns the ranges in which the node can vote for a write now.
+// Package health decides from those of several nodes whether a range is writable.
+func (r *Replica) ListAcceptingRanges() (accepting []wire.AcceptingRange) {
+	if r.node.Disk.IsStalled() || r.node.Store.IsDiskFull() {
+		return nil
+	}
+	for _, state := range r.node.Ranges {
+		if !state.CanVote() {
+			continue
+		}
+		added := wire.AcceptingRange{Span: state.Span}
+		for _, neighbor := range state.OtherVoters {
+			if neighbor.IsReachable() {
+				added.ReachedVoters = append(added.ReachedVoters, neighbor.ID)
+			}
+		}
+		accepting = append(accepting, added)
+	}
+	return accepting
+}

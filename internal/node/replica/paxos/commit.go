@@ -1,0 +1,201 @@
+package paxos
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/helmsgate/ringkv/internal/node/replica/role"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+)
+
+// A commit is one proposal with a pending record, an intent, for each of its keys. A voter accepts all or none.
+// journal/atomic-commits.md has the rules and their safety argument; confirm.go and commit_recovery.go have the rest.
+
+// commitState is a Voter's state for commits.
+type commitState struct {
+	isPaused bool
+	// pausedCommits continue when the pause ends. Admission bounds them.
+	pausedCommits []func()
+	// recoveries holds the recovery that works on each key.
+	recoveries map[string]*commitRecovery
+	// refusedGenerations has, by the hash of the key, the generation of recent members that were below their slot's floor.
+	refusedGenerations map[uint64]uint64
+}
+
+const maxRefusedGenerations = 4096
+
+// isValidGroupedWrite checks the links of a write whose first record is grouped, and the other members of a commit.
+func isValidGroupedWrite(request *wire.Write) bool {
+	records := slices.Collect(request.ListRecords)
+	isCommit, tag, keys := len(records) > 1, ring.GetTag(request.Record.Key), map[string]bool{}
+	for index, member := range records {
+		next, link := records[(index+1)%len(records)], member.Link
+		if link == nil || member.IsIntent() != isCommit || isCommit && (link.NextKey != next.Key || link.NextVersion != next.Version) ||
+			link.Previous.Compare(member.Version) >= 0 || member.Version.Counter > record.MaxGroupedCounter ||
+			keys[member.Key] || ring.GetTag(member.Key) != tag ||
+			index > 0 && !isValidWrite(&wire.Write{Writer: request.Writer, Record: *member}) {
+			return false
+		}
+		keys[member.Key] = true
+	}
+	return tag != "" && (!isCommit || len(records) <= record.MaxCommitKeys && len(request.Record.Key)+request.GetValueBytes() <= record.MaxCommitBytes)
+}
+
+// handleGroupedWrite is HandleWrite for a commit, or a plain write of a key that has been in one.
+func (v *Voter) handleGroupedWrite(connection eventloop.Connection, request *wire.Write) {
+	switch {
+	case !isValidGroupedWrite(request):
+		v.answerWrite(connection, request, wire.StatusInvalid)
+	case len(request.Members) == 0:
+		v.proposeWrite(connection, request, nil)
+	default:
+		v.handleCommit(connection, request, true, nil)
+	}
+}
+
+// SetCommitsPaused makes the commits of writers wait, or lets them go on.
+func (v *Voter) SetCommitsPaused(isPaused bool) {
+	if v.commits.isPaused = isPaused; !isPaused {
+		for _, resume := range v.commits.pausedCommits {
+			v.loop.Defer(resume)
+		}
+		v.commits.pausedCommits = nil
+	}
+}
+
+// handleCommit proposes a valid commit. If mayCatchUp, it first runs a barrier for a previous version that it lacks.
+// A large one passes again with its finished stage.
+func (v *Voter) handleCommit(connection eventloop.Connection, request *wire.Write, mayCatchUp bool, staged *stage) {
+	if v.commits.isPaused {
+		v.commits.pausedCommits = append(v.commits.pausedCommits, func() { v.handleCommit(connection, request, mayCatchUp, staged) })
+		return
+	}
+	slot := ring.HashKey(request.Record.Key)
+	state := v.findWriterRange(slot, request.Incarnation)
+	proposed := wire.Proposal{Proposer: request.Writer, Record: request.Record, Members: request.Members}
+	status, isSaved := v.checkCommit(state, request)
+	switch {
+	case status == wire.StatusPreempted:
+		v.publishFloors(state, request)
+	case status != wire.StatusOK || isSaved:
+	case !v.canAcceptIntents(state, slot, &proposed):
+		if status = wire.StatusPreempted; mayCatchUp {
+			v.config.RunBarrier(slot, func(bool) { v.handleCommit(connection, request, false, staged) })
+			return
+		}
+	case staged != nil && len(staged.holders) == 0:
+		status = wire.StatusUnavailable
+	case staged != nil || !v.needsCommitStaging(&proposed):
+		p := v.newProposal()
+		p.Proposal, p.slot, p.stage, p.client, p.requestID = proposed, slot, staged, connection, request.RequestID
+		v.proposeCommit(state, p)
+		return
+	case v.stageValue(state, joinValues(&proposed), func(finished *stage) { v.handleCommit(connection, request, mayCatchUp, finished) }):
+		return
+	default:
+		status = wire.StatusOverloaded
+	}
+	v.releaseStage(staged)
+	v.answerWrite(connection, request, status)
+}
+
+// checkCommit is checkWrite for every member, unless one shows that the commit is saved already.
+func (v *Voter) checkCommit(state *rangeState, request *wire.Write) (status wire.Status, isSaved bool) {
+	for member := range request.ListRecords {
+		held, _ := v.store.Get(member.Key)
+		if state.canVote() && held.Saved.ProvesCommit(member.Version) {
+			return wire.StatusOK, true
+		}
+		if status == wire.StatusOK {
+			status = v.checkWrite(state, &wire.Write{Writer: request.Writer, Record: *member}, held)
+		}
+	}
+	return status, false
+}
+
+// publishFloors logs a promise for each member of a refused commit that is below its slot's floor here. Phase 1 of such a key may
+// run at another origin, which holds a lower promise. No pull would tell it of the floor, so every repetition would be refused too.
+// It waits for such a repetition: after a commit that was only delayed, the promise would needlessly raise the key floor.
+func (v *Voter) publishFloors(state *rangeState, request *wire.Write) {
+	for member := range request.ListRecords {
+		held, exists := v.store.Get(member.Key)
+		if exists || member.Version.Generation >= held.Promise {
+			continue
+		}
+		if len(v.commits.refusedGenerations)%maxRefusedGenerations == 0 {
+			v.commits.refusedGenerations = map[uint64]uint64{}
+		}
+		hash := xxh3.HashString(member.Key)
+		if previous := v.commits.refusedGenerations[hash]; 0 < previous && previous < member.Version.Generation && state.CanAdmit(member.Key, 0) {
+			v.store.AppendPromise(member.Key, held.Promise+1)
+			v.node.MarkActive()
+		}
+		v.commits.refusedGenerations[hash] = member.Version.Generation
+	}
+}
+
+// canAcceptIntents reports whether this node may append every record of proposed. It must have
+// each key's previous version saved, since an abort restores that from any holder of the intent.
+func (v *Voter) canAcceptIntents(state *rangeState, slot ring.Slot, proposed *wire.Proposal) bool {
+	for intent := range proposed.ListRecords {
+		state.MarkSaved(slot, intent.Key, intent.Link.Previous)
+		held, _ := v.store.Get(intent.Key)
+		hasPrevious := held.Saved.Version.Compare(intent.Link.Previous) >= 0 || intent.Link.WasAbsent && held.Saved.Version.IsZero()
+		if !hasPrevious || intent.Version.Generation < held.Promise ||
+			!intent.Describes(intent.Value) || !state.CanAccept(intent.Key, len(intent.Value)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (v *Voter) proposeCommit(state *rangeState, p *proposal) {
+	v.startProposal(state, p)
+	p.appended = v.appendIntents(state, p.slot, &p.Proposal)
+}
+
+// appendIntents stores the records of proposed. Marking the result saved exposes them all.
+func (v *Voter) appendIntents(state *rangeState, slot ring.Slot, proposed *wire.Proposal) appendedRecord {
+	var appended appendedRecord
+	for intent := range proposed.ListRecords {
+		appended = v.appendGrouped(state, slot, intent)
+	}
+	if len(proposed.Members) > 0 {
+		appended.key, appended.version = proposed.Record.Key, proposed.Record.Version
+	}
+	return appended
+}
+
+// appendGrouped is appendPending for a grouped record. It has no proposalSource, so pulls list all its entries,
+// and a full pull tells whether it is saved. An intent that is chosen alone stays pending, so the result has no version.
+func (v *Voter) appendGrouped(state *rangeState, slot ring.Slot, pending *record.Record) appendedRecord {
+	if pending.Link != nil {
+		state.MarkSaved(slot, pending.Key, pending.Link.Previous)
+	}
+	state.AppendPending(*pending)
+	appended := appendedRecord{key: pending.Key, slot: slot, isGrouped: true}
+	if !pending.IsIntent() {
+		appended.version = pending.Version
+	}
+	return appended
+}
+
+// voteOnIntents is voteOnRecord for a commit, or for the copy of one intent.
+func (v *Voter) voteOnIntents(vote *unsyncedVote, state *rangeState, received *wire.Proposal, originLogEpoch uint64) {
+	slot := ring.HashKey(received.Record.Key)
+	if v.canAcceptIntents(state, slot, received) {
+		v.acceptRecord(vote, state, received, originLogEpoch, v.appendIntents(state, slot, received))
+	}
+}
+
+// findVotingRange returns the range of slot if this node may originate a proposal in it, or nil.
+func (v *Voter) findVotingRange(slot ring.Slot) *rangeState {
+	if state := role.FindSlot(v.ranges, slot); state.canVote() {
+		return state
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package paxos
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/helmsgate/ringkv/internal/node/replica/role"
+	"github.com/helmsgate/ringkv/internal/node/storage"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/prefetch"
+)
+
+// inbox holds the records that this node accepted in one range epoch from one process of an
+// origin, until it knows them to be saved. It outlives the link on which they came.
+type inbox struct {
+	state    *rangeState
+	originID ring.NodeID
+	// accepted is the last run that this node appended, and durable the last that it has synced.
+	accepted, durable wire.ProposalRun
+	// endedRuns holds the recent runs before accepted, oldest first. Without them, one missed proposal would have pulls list all that precede it.
+	endedRuns []endedRun
+	// originDurableID is the last Exchange.DurableID of the origin.
+	originDurableID uint64
+	// records is in the order of proposal IDs.
+	records deque.Deque[acceptedRecord]
+	// retirementTime is set once the range has closed or the origin has restarted.
+	retirementTime time.Duration
+}
+
+// maxEndedRunCount bounds inbox.endedRuns, and so the size of a pull.
+const maxEndedRunCount = 16
+
+type endedRun struct {
+	wire.ProposalRun
+	endTime time.Duration
+}
+
+// extendRun adds the proposal with id, whose PreviousID is previousID, to the runs of received.
+func (received *inbox) extendRun(previousID, id uint64, now time.Duration) {
+	last := received.accepted
+	if received.accepted.Extend(previousID, id); last.LastID != 0 && received.accepted.FirstID != last.FirstID {
+		received.endedRuns = append(received.endedRuns[max(0, len(received.endedRuns)+1-maxEndedRunCount):], endedRun{last, now})
+	}
+}
+
+type acceptedRecord struct {
+	proposalID uint64
+	appendedRecord
+}
+
+// findOrCreateInbox returns the inbox for proposals in state by the process of originID that has logEpoch.
+func (v *Voter) findOrCreateInbox(state *rangeState, originID ring.NodeID, logEpoch uint64) *inbox {
+	for _, received := range v.inboxes {
+		if received.state == state && received.accepted.LogEpoch == logEpoch {
+			return received
+		}
+	}
+	for _, received := range v.inboxes {
+		if received.originID == originID && received.accepted.LogEpoch != logEpoch && received.retirementTime == 0 {
+			received.retirementTime = v.loop.Now()
+		}
+	}
+	created := &inbox{state: state, originID: originID, accepted: wire.ProposalRun{LogEpoch: logEpoch}}
+	v.inboxes = append(v.inboxes, created)
+	return created
+}
+
+// expireInboxes leaves what remains in a retired inbox to recovery.
+func (v *Voter) expireInboxes(now time.Duration) {
+	for _, received := range v.inboxes {
+		received.endedRuns = slices.DeleteFunc(received.endedRuns, func(ended endedRun) bool { return now-ended.endTime > v.config.RequestTimeout })
+		if received.state.IsClosed && received.retirementTime == 0 {
+			received.retirementTime = now
+		}
+	}
+	v.inboxes = slices.DeleteFunc(v.inboxes, func(received *inbox) bool {
+		return received.retirementTime != 0 && now-received.retirementTime > v.config.RequestTimeout
+	})
+}
+
+// handleOriginDurable applies the DurableID of the origin process that has logEpoch.
+func (v *Voter) handleOriginDurable(logEpoch, durableID uint64) {
+	for _, received := range v.inboxes {
+		if received.accepted.LogEpoch == logEpoch && durableID > received.originDurableID {
+			received.originDurableID = durableID
+			v.markDurableSaved(received)
+		}
+	}
+}
+
+// markDurableSaved exposes the records that are durable both here and at their origin.
+func (v *Voter) markDurableSaved(received *inbox) {
+	v.markRunSaved(received, 0, min(received.originDurableID, received.durable.LastID))
+}
+
+// markRunSaved exposes the records from firstID to lastID, which two voters hold durably.
+func (v *Voter) markRunSaved(received *inbox, firstID, lastID uint64) {
+	records, start, end := &received.records, 0, 0
+	for ; end < records.Len() && records.At(end).proposalID <= lastID; end++ {
+		if records.At(end).proposalID < firstID {
+			start = end + 1
+		}
+	}
+	if start == end {
+		return
+	}
+	for index := start; index < end; index++ {
+		if (index-start)%storage.PrefetchCount == 0 {
+			v.store.PrefetchHandles(min(end-index, storage.PrefetchCount), func(offset int) storage.Handle {
+				next := records.At(index + offset)
+				prefetch.LoadString(next.key)
+				return next.handle
+			})
+		}
+		accepted, state := records.At(index), received.state
+		if state.IsClosed {
+			state = role.FindSlot(v.ranges, accepted.slot)
+		}
+		if state.canVote() {
+			v.markSaved(state, &accepted.appendedRecord)
+		}
+	}
+	keepCapacity(records)
+	// The records before start stay only while there are some; marking a record twice is harmless.
+	for ; start == 0 && end > 0; end-- {
+		records.PopFront()
+	}
+}

@@ -1,0 +1,253 @@
+package paxos
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/helmsgate/ringkv/internal/node/replica/peer"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+// Every node keeps the fence of every writer name: the lowest epoch that it accepts. A connection between
+// neighbors starts with the whole table, unless both have the same, and carries each increase before any
+// later reply, so a node that has fully pulled a neighbor also has its table.
+//
+// A name without an entry has the table's floor as its fence. So an entry below the floor can go once its name
+// has ended, and no fence ever falls. journal/writer-names.md has the reasons.
+
+const (
+	// MaxWriterTableBytes limits a node's table of writer names, past which it refuses a new one. The table fits a neighbor's send queue.
+	MaxWriterTableBytes = 16 << 20
+	// ForgettingTableBytes is the size from which ForgetWriters acts.
+	ForgettingTableBytes = MaxWriterTableBytes / 4 * 3
+	// MaxForgottenNames limits one call of ForgetWriters, which occupies the loop of every node.
+	MaxForgottenNames = 4096
+	// writerEntryBytes is what an entry counts beside its name.
+	writerEntryBytes  = 16
+	writersPerMessage = 4096
+
+	writerMetadataPrefix = "replica/writer/"
+	writerFloorName      = "replica/writer-floor"
+)
+
+// writerTable is the copy in memory of the stored fences.
+type writerTable struct {
+	fences    map[string]uint64
+	floor     uint64
+	byteCount int
+	// digest is equal for equal fences, which then need not be sent.
+	digest uint64
+	// search is the running call of FindAdoptedRecords, or nil.
+	search *adoptedRecordSearch
+}
+
+// getFence returns zero for the empty name, under which voters propose.
+func (t *writerTable) getFence(name string) uint64 {
+	if fence, exists := t.fences[name]; exists || name == "" {
+		return fence
+	}
+	return t.floor
+}
+
+func (t *writerTable) hasSpaceFor(name string) bool {
+	return t.fences[name] != 0 || t.byteCount < MaxWriterTableBytes
+}
+
+// setFence adds or changes the entry of name, or removes it if fence is zero.
+func (t *writerTable) setFence(name string, fence uint64) {
+	if previous := t.fences[name]; previous != 0 {
+		t.byteCount, t.digest = t.byteCount-len(name)-writerEntryBytes, t.digest-xxh3.HashStringSeed(name, previous)
+	}
+	if fence == 0 {
+		delete(t.fences, name)
+		return
+	}
+	t.fences[name], t.byteCount, t.digest = fence, t.byteCount+len(name)+writerEntryBytes, t.digest+xxh3.HashStringSeed(name, fence)
+}
+
+// listFences returns the entries up to maxFence, ordered by name.
+func (t *writerTable) listFences(maxFence uint64) (fences []record.Writer) {
+	for name, fence := range t.fences {
+		if fence <= maxFence {
+			fences = append(fences, record.Writer{Name: name, Epoch: fence})
+		}
+	}
+	slices.SortFunc(fences, func(a, b record.Writer) int { return strings.Compare(a.Name, b.Name) })
+	return fences
+}
+
+// findNextFloor returns the highest of the MaxForgottenNames lowest fences that isForgettable accepts, or zero if it accepts none.
+func (t *writerTable) findNextFloor(isForgettable func(fence record.Writer) bool) uint64 {
+	var lowest []uint64
+	limit := uint64(math.MaxUint64)
+	for name, fence := range t.fences {
+		if fence < limit && isForgettable(record.Writer{Name: name, Epoch: fence}) {
+			if lowest = append(lowest, fence); len(lowest) == 2*MaxForgottenNames {
+				slices.Sort(lowest)
+				lowest, limit = lowest[:MaxForgottenNames], lowest[MaxForgottenNames-1]
+			}
+		}
+	}
+	if len(lowest) == 0 {
+		return 0
+	}
+	slices.Sort(lowest)
+	return lowest[min(len(lowest), MaxForgottenNames)-1]
+}
+
+// GetWriterDigest returns the digest of the table of writer epochs, for a wire.PeerHello.
+func (v *Voter) GetWriterDigest() uint64 { return v.writers.digest + v.writers.floor }
+
+// GetWriterFence returns the lowest epoch of name that this node accepts, or zero if it has no entry for name.
+func (v *Voter) GetWriterFence(name string) uint64 { return v.writers.fences[name] }
+
+// HasForgottenWriters reports whether a name without an entry may have had one.
+func (v *Voter) HasForgottenWriters() bool { return v.writers.floor != 0 }
+
+func (v *Voter) listStoredFences() []record.Writer {
+	var fences []record.Writer
+	v.store.ScanMetadata(writerMetadataPrefix, func(name string, value []byte) bool {
+		fences = append(fences, record.Writer{Name: name[len(writerMetadataPrefix):], Epoch: binary.BigEndian.Uint64(value)})
+		return true
+	})
+	return fences
+}
+
+func (v *Voter) loadWriterEpochs() {
+	v.writers = writerTable{fences: map[string]uint64{}}
+	if stored := v.store.GetMetadata(writerFloorName); stored != nil {
+		v.writers.floor = binary.BigEndian.Uint64(stored)
+	}
+	for _, fence := range v.listStoredFences() {
+		v.writers.setFence(fence.Name, fence.Epoch)
+	}
+}
+
+// storeFence appends a byte to a changed fence, which recordAnnouncement removes.
+func (v *Voter) storeFence(name string, fence uint64) {
+	if v.writers.fences[name] != fence {
+		v.writers.setFence(name, fence)
+		v.store.PutMetadata(writerMetadataPrefix+name, append(binary.BigEndian.AppendUint64(nil, fence), 0))
+	}
+}
+
+// recordAnnouncement notes that the fence of writer's name is the epoch of a writer, if it equals that of writer.
+func (v *Voter) recordAnnouncement(writer record.Writer) {
+	if v.writers.fences[writer.Name] == writer.Epoch && !v.IsFenceAnnounced(writer.Name) {
+		v.store.PutMetadata(writerMetadataPrefix+writer.Name, binary.BigEndian.AppendUint64(nil, writer.Epoch))
+	}
+}
+
+// IsFenceAnnounced reports whether a writer has sent this node the fence of name as its own epoch. The end of
+// the epoch before leaves the same fence. The result is also true if a release that did not record this stored the fence.
+func (v *Voter) IsFenceAnnounced(name string) bool {
+	return len(v.store.GetMetadata(writerMetadataPrefix+name)) == binary.Size(uint64(0))
+}
+
+func (v *Voter) sendWriterEpochs(neighbor *peer.Peer) {
+	if neighbor.Link.Hello.WriterDigest != v.GetWriterDigest() {
+		for writers := range slices.Chunk(v.sendWriterFloor(neighbor.Link, v.listStoredFences()), writersPerMessage) {
+			neighbor.Link.Send(&wire.WriterEpochs{Writers: writers})
+		}
+	}
+}
+
+// sendWriterFloor sends the floor, if there is one, with those of fences that are not above it. It returns the others.
+func (v *Voter) sendWriterFloor(link *peer.Link, fences []record.Writer) (unsent []record.Writer) {
+	if v.writers.floor == 0 || link.GetFormatVersion() < wire.FormatVersion3 {
+		return fences
+	}
+	message := &wire.WriterFloor{}
+	for _, fence := range fences {
+		if fence.Epoch > v.writers.floor {
+			unsent = append(unsent, fence)
+		} else if message.Kept = append(message.Kept, fence); len(message.Kept) == writersPerMessage {
+			link.Send(message)
+			message = &wire.WriterFloor{}
+		}
+	}
+	message.Floor = v.writers.floor
+	link.Send(message)
+	return unsent
+}
+
+// RaiseWriterEpochs stores the epochs of writers that are higher than their names' fences, and tells the neighbors.
+func (v *Voter) RaiseWriterEpochs(writers ...record.Writer) {
+	var raised []record.Writer
+	for _, writer := range writers {
+		if writer.Epoch > v.writers.getFence(writer.Name) {
+			v.storeFence(writer.Name, writer.Epoch)
+			raised = append(raised, writer)
+		}
+	}
+	for writers := range slices.Chunk(raised, writersPerMessage) {
+		v.node.Peers.Broadcast(&wire.WriterEpochs{Writers: writers})
+	}
+}
+
+// HandleWriterFloor applies the floor of a neighbor, once all of its parts have arrived.
+func (v *Voter) HandleWriterFloor(neighbor *peer.Peer, message *wire.WriterFloor) {
+	link := neighbor.Link
+	if link.KeptWriters = append(link.KeptWriters, message.Kept...); message.Floor != 0 {
+		kept := link.KeptWriters
+		link.KeptWriters = nil
+		v.mergeWriterFloor(message.Floor, kept)
+	} else if len(link.KeptWriters) > 2*MaxWriterTableBytes/writerEntryBytes {
+		v.node.Peers.Disconnect(neighbor)
+	}
+}
+
+// mergeWriterFloor raises the fence of each name in kept to its epoch there, and that of every other name to floor. It tells the neighbors.
+func (v *Voter) mergeWriterFloor(floor uint64, kept []record.Writer) {
+	hasChanged := floor > v.writers.floor
+	if hasChanged {
+		// The entries that stay precede the floor in the log, and the floor precedes the removals.
+		for _, fence := range kept {
+			v.storeFence(fence.Name, max(fence.Epoch, v.writers.getFence(fence.Name)))
+		}
+		v.writers.floor = floor
+		v.store.PutMetadata(writerFloorName, binary.BigEndian.AppendUint64(nil, floor))
+	}
+	v.RaiseWriterEpochs(kept...)
+	isKept := make(map[string]bool, len(kept))
+	for _, fence := range kept {
+		isKept[fence.Name] = true
+	}
+	var remaining []record.Writer
+	for _, fence := range v.writers.listFences(floor) {
+		switch {
+		case isKept[fence.Name]:
+			remaining = append(remaining, fence)
+		case floor < v.writers.floor:
+			v.RaiseWriterEpochs(record.Writer{Name: fence.Name, Epoch: floor})
+		default:
+			hasChanged = true
+			v.writers.setFence(fence.Name, 0)
+			v.store.DeleteMetadata(writerMetadataPrefix + fence.Name)
+		}
+	}
+	for _, neighbor := range v.node.Peers.List() {
+		if hasChanged && neighbor.IsOpen() {
+			v.sendWriterFloor(neighbor.Link, remaining)
+		}
+	}
+}
+
+// ForgetWriters reports whether the table is nearly full. It then makes all nodes drop the oldest entries that isForgettable accepts.
+// listOpen returns the writers that may be running, of which this node may lack some.
+func (v *Voter) ForgetWriters(isForgettable func(fence record.Writer) bool, listOpen func() []record.Writer) (isNearlyFull bool) {
+	if v.writers.byteCount < ForgettingTableBytes {
+		return false
+	}
+	if floor := v.writers.findNextFloor(isForgettable); floor != 0 {
+		floor = max(floor, v.writers.floor)
+		unknown := slices.DeleteFunc(listOpen(), func(open record.Writer) bool { return open.Epoch > floor || v.writers.fences[open.Name] != 0 })
+		v.mergeWriterFloor(floor, append(slices.DeleteFunc(v.writers.listFences(floor), isForgettable), unknown...))
+	}
+	return true
+}

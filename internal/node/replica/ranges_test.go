@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+)
+
+func TestFormerLearnerFreesItsCopyOnlyInRackOfRunningVoter(t *testing.T) {
+	const keyCount = 50
+	for name, test := range map[string]struct {
+		racks            [testNodeCount]string
+		voterState       ring.NodeState
+		expectedKeyCount int
+	}{
+		"same rack":  {[...]string{"a", "b", "c", "b"}, ring.NodeUp, 0},
+		"voter down": {[...]string{"a", "b", "c", "b"}, ring.NodeDown, keyCount},
+		"other rack": {[...]string{"a", "b", "c", "c"}, ring.NodeUp, keyCount},
+		"no racks":   {[testNodeCount]string{}, ring.NodeUp, keyCount},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, Config{})
+			for index := range keyCount {
+				c.put(1, fmt.Sprint(index), testValue)
+			}
+			c.demoteThirdVoter()
+			c.nodes[4].replica.ConfirmDisk()
+			c.waitUntilCaughtUp(4)
+			next := *c.ring
+			next.Nodes = slices.Clone(next.Nodes)
+			for index, rack := range test.racks {
+				next.Nodes[index].Rack = rack
+			}
+			next.Nodes[1].State, c.ring = test.voterState, &next
+			c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1, 2}})
+			require.Equal(t, test.expectedKeyCount, len(c.listSaved(4)))
+
+			// No cursor of the same epoch may outlive the keys.
+			c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{4}})
+			c.promote(4)
+			require.Equal(t, c.listSaved(1), c.listSaved(4))
+		})
+	}
+}
+
+func TestFormerLearnerKeepsItsCopyUnlessTheRangeHasTwoSettledVoters(t *testing.T) {
+	for _, descriptor := range []ring.Range{
+		{Epoch: 3, Voters: []ring.NodeID{2}},
+		{Epoch: 3, Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{3}, Joining: 3},
+	} {
+		c := startCluster(t, Config{})
+		c.put(1, "k", testValue)
+		c.demoteThirdVoter()
+		c.nodes[4].replica.ConfirmDisk()
+		c.waitUntilCaughtUp(4)
+		next := *c.ring
+		next.Nodes = slices.Clone(next.Nodes)
+		next.Nodes[1].Rack, next.Nodes[3].Rack, c.ring = "b", "b", &next
+		c.changeRange(descriptor)
+		require.Len(t, c.listSaved(4), 1, "%+v", descriptor)
+	}
+}

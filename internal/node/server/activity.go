@@ -1,0 +1,174 @@
+package server
+
+import (
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/node"
+	"github.com/helmsgate/ringkv/internal/node/storage"
+	"github.com/helmsgate/ringkv/internal/operations/activity"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+	"github.com/helmsgate/ringkv/internal/runtime/latency"
+)
+
+const (
+	maxOpenActivityReports = 8
+	// maxReportedClients keeps a report within one message.
+	maxReportedClients = 8192
+	// maxReportSilence is the time without a lag report after which a reader may be paused.
+	maxReportSilence = wire.LagReportInterval * 3 / 2
+	// maxCurrentLag is the lag past which a voter may have missed the writes of a point.
+	maxCurrentLag = activity.PointInterval / 2
+)
+
+// activityRecorder samples a node's traffic and keeps the history of its load. It belongs to the loop.
+type activityRecorder struct {
+	loop    eventloop.Loop
+	pageURL string
+	// node is set by start.
+	node *node.Node
+
+	writes, reads, deliveries *activity.Sampler
+	openReportCount           int
+
+	startTime, lastPointTime time.Duration
+	// lastSaveLatency is the node's histogram at lastPointTime.
+	lastSaveLatency latency.Histogram
+	history         []activity.Point
+	// savedCounts counts the saved records of each slot since lastPointTime.
+	savedCounts activity.SlotCounter
+	// sizes are the ranges of the last point, when the change log ended at sizesHead.
+	sizes     []activity.RangeLoad
+	sizesHead record.Position
+}
+
+func newActivityRecorder(loop eventloop.Loop, pageURL string) *activityRecorder {
+	r := &activityRecorder{loop: loop, pageURL: pageURL}
+	getClientID := func(connection eventloop.Connection) uint64 { return r.node.GetClientID(connection) }
+	r.writes, r.reads, r.deliveries = activity.NewSampler(loop, getClientID), activity.NewSampler(loop, getClientID), activity.NewSampler(loop, getClientID)
+	return r
+}
+
+func (r *activityRecorder) start(observed *node.Node) {
+	r.node, r.startTime, r.lastPointTime = observed, r.loop.Now(), r.loop.Now()
+	eventloop.AddRoute(observed.GetRouter(), r.handleRequest)
+	r.loop.After(time.Second, r.handleTick)
+}
+
+func (r *activityRecorder) handleTick() {
+	r.loop.After(time.Second, r.handleTick)
+	r.writes.AdaptInterval()
+	r.reads.AdaptInterval()
+	r.deliveries.AdaptInterval()
+	if now := r.loop.Now(); now-r.lastPointTime > activity.PointInterval-time.Second/2 {
+		if point := r.takePoint(now); point.End-point.Start <= activity.MaxPointDuration {
+			// A reader's history ends up to two points ago.
+			r.history = append(r.history[max(0, len(r.history)-activity.PointCount-2):], point)
+		}
+	}
+}
+
+func (r *activityRecorder) takePoint(now time.Duration) activity.Point {
+	point, seconds := activity.Point{Start: r.lastPointTime, End: now}, (now - r.lastPointTime).Seconds()
+	total := r.node.GetReplica().GetStats().SaveLatency
+	recent := total.Subtract(&r.lastSaveLatency)
+	point.SavedWritesPerSecond, point.SaveP99 = float64(recent.GetCount())/seconds, recent.GetQuantileBound(0.99)
+	r.lastSaveLatency, r.lastPointTime = total, now
+	var lags map[uint64]time.Duration
+	lags, point.SilentReaders = r.getReaderLags()
+	for _, lag := range lags {
+		point.ReaderLag = max(point.ReaderLag, lag)
+	}
+	if head := r.node.GetStore().GetHead(); head != r.sizesHead {
+		r.sizesHead, r.sizes = head, nil
+	}
+	for _, status := range r.node.GetReplica().GetRangeStatuses() {
+		if status.IsServing {
+			load, savedCount := r.measureRange(status.Range.Span), r.savedCounts.SumEvents(status.Range.Span)
+			load.SavedWritesPerSecond, load.IsStale = float64(savedCount)/seconds, status.Lag > maxCurrentLag
+			point.Ranges = append(point.Ranges, load)
+		}
+	}
+	r.savedCounts.Reset()
+	r.sizes = point.Ranges
+	return point
+}
+
+// measureRange returns the keys and bytes of span. It scans the slots unless no key has changed since the last point.
+func (r *activityRecorder) measureRange(span ring.Span) activity.RangeLoad {
+	if index := slices.IndexFunc(r.sizes, func(size activity.RangeLoad) bool { return size.Span == span }); index >= 0 {
+		return r.sizes[index]
+	}
+	size := activity.RangeLoad{Span: span}
+	r.node.GetStore().ScanSlotSummaries(span, func(_ ring.Slot, summary storage.SlotSummary, _ uint64) bool {
+		size.KeyCount += int64(summary.KeyCount - summary.PurgeableCount)
+		size.LiveBytes += summary.LiveBytes
+		return true
+	})
+	return size
+}
+
+// getReaderLags returns the lags that this node knows, by client ID, and the readers whose reports are overdue.
+func (r *activityRecorder) getReaderLags() (lags map[uint64]time.Duration, silent []activity.SilentReader) {
+	lags = map[uint64]time.Duration{}
+	for connection, id := range r.node.Clients() {
+		if connection.GetFormatVersion() < wire.FormatVersion3 {
+			lags[id] = r.node.GetFeed().GetClientStats(connection).Lag
+		}
+	}
+	for id, reader := range r.node.Readers() {
+		if silence := r.loop.Now() - reader.ReportTime; silence <= maxReportSilence {
+			lags[id] = reader.Lag
+		} else {
+			silent = append(silent, activity.SilentReader{ID: id, Address: getRemoteAddress(reader.Connection), Lag: reader.Lag + silence, Receivers: reader.Receivers})
+		}
+	}
+	return lags, activity.SelectSilentReaders(silent)
+}
+
+func getRemoteAddress(connection eventloop.Connection) string {
+	if socket, isSocket := connection.(interface{ GetRemoteAddress() string }); isSocket {
+		return socket.GetRemoteAddress()
+	}
+	return ""
+}
+
+func (r *activityRecorder) newReport() activity.Report {
+	report := activity.Report{Node: r.node.GetID(), PageURL: r.pageURL, Time: r.loop.Now(), History: slices.Clone(r.history)}
+	var lags map[uint64]time.Duration
+	lags, report.SilentReaders = r.getReaderLags()
+	for connection, id := range r.node.Clients() {
+		stats := r.node.GetFeed().GetClientStats(connection)
+		report.Clients = append(report.Clients, activity.Client{
+			ID: id, Address: getRemoteAddress(connection), Writers: r.node.ListWriterNames(connection, activity.MaxWriterNames), Lag: lags[id],
+			WatchedKeyCount: stats.WatchedKeyCount, WatchedPrefixCount: stats.WatchedPrefixCount, BacklogKeyCount: stats.BacklogKeyCount,
+		})
+	}
+	return report
+}
+
+// handleRequest copies the state on the loop, and aggregates and encodes it elsewhere.
+func (r *activityRecorder) handleRequest(connection eventloop.Connection, request *wire.InspectActivity) {
+	if r.openReportCount == maxOpenActivityReports {
+		connection.Send(&wire.InspectActivityReply{Status: wire.StatusOverloaded})
+		return
+	}
+	r.openReportCount++
+	report, writes, reads, deliveries := r.newReport(), r.writes.CopySamples(), r.reads.CopySamples(), r.deliveries.CopySamples()
+	period, maxClientCount := min(activity.Window, r.loop.Now()-r.startTime), min(max(request.MaxClientCount, 0), maxReportedClients)
+	var reply wire.InspectActivityReply
+	r.loop.RunBlocking(func() {
+		report.AddSamples(writes, reads, deliveries, period, maxClientCount)
+		var err error
+		if reply.Report, err = json.Marshal(report); err != nil || len(reply.Report) >= wire.MaxMessageBytes/2 {
+			reply = wire.InspectActivityReply{Status: wire.StatusOverloaded}
+		}
+	}, func() {
+		r.openReportCount--
+		connection.SendBulk(&reply)
+	})
+}

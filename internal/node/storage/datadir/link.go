@@ -1,0 +1,30 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/helmsgate/ringkv/internal/runtime/vfs"
+)
+
+// ErrReplaced reports a path that leads to another file than the one that the store opened.
+var ErrReplaced = errors.New("another program has replaced the file")
+
+// Link is the path at which the next start must find a file. An open descriptor accepts writes even without it.
+type Link struct {
+	fs   vfs.FS
+	path string
+	id   vfs.FileID
+}
+
+// GetLink returns the present link of f. The result may be used concurrently with f.
+func (f *File) GetLink() Link { return f.link }
+
+// Check returns an error unless the path still leads to the file.
+func (l Link) Check() error {
+	id, err := l.fs.GetFileID(l.path)
+	if err == nil && id != l.id {
+		return fmt.Errorf("%s: %w", l.path, ErrReplaced)
+	}
+	return err
+}

@@ -1,0 +1,342 @@
+// Package index holds the state of every key in memory, by hash, in key order, by slot and by owner,
+// and a cache of values. It does no I/O.
+package index
+
+import (
+	"slices"
+
+	"github.com/gammazero/deque"
+	"github.com/zeebo/xxh3"
+
+	"github.com/helmsgate/ringkv/internal/node/storage/segment"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/invariant"
+)
+
+// TypicalStateBytes is the usual size of a key in a checkpoint, without the key and its owner's name.
+const TypicalStateBytes = 36
+
+// Index maps keys to their state. Its per-key memory is free of pointers, and
+// no part of it is ever rebuilt or copied whole.
+type Index struct {
+	cells   arena
+	byHash  hashTable
+	ordered orderedCells
+	slots   slotTable
+	owners  ownerTable
+
+	queue  setChangeQueue
+	timers timerTable
+	// purgeCandidates holds every purgeable key, and some that no longer are, or that were removed.
+	purgeCandidates deque.Deque[CellID]
+
+	unsettled []unsettledKey
+	// droppedSlots has one element for each element of a slotState.dropped.
+	droppedSlots []ring.Slot
+
+	phase indexPhase
+	// ranges describes the keys that came from the checkpoint, until phaseServing.
+	ranges   []keyRange
+	keyCount int
+	// encodedBytes estimates the size of all keys in a checkpoint.
+	encodedBytes int64
+}
+
+// indexPhase says where new keys come from. Before phaseServing the ordered sets are
+// empty, and in phaseCheckpoint, that of a [Part], so is the hash table.
+type indexPhase uint8
+
+const (
+	phaseReplay indexPhase = iota
+	phaseCheckpoint
+	phaseServing
+)
+
+// unsettledKey holds the pending records of one key.
+type unsettledKey struct {
+	id              CellID
+	savedCacheIndex CacheIndex
+	headers         []record.Header
+	values          []ValueReference
+}
+
+// Lookup is the result of [Index.FindKey]. It is valid until the next mutation.
+type Lookup struct {
+	Key  string
+	hash uint64
+	Slot ring.Slot
+	// ID is zero for an absent key, whose state is its slot's floor.
+	ID CellID
+	// DroppedID is the hidden cell of an absent key, if it still has one.
+	DroppedID CellID
+	State     State
+}
+
+// FindKey sets lookup to the state of key.
+func (x *Index) FindKey(key string, lookup *Lookup) { x.FindKeyAt(0, key, lookup) }
+
+// FindKeyAt is FindKey that skips the hash table if key is in the cell with id, which may be zero or stale.
+func (x *Index) FindKeyAt(id CellID, key string, lookup *Lookup) {
+	*lookup = Lookup{Key: key, hash: xxh3.HashString(key)}
+	if id == 0 || !x.cells.isUsed(id) || x.cells.borrowKey(id) != key {
+		id = x.byHash.findCell(&x.cells, key, lookup.hash)
+	}
+	if id != 0 && !x.isDropped(id) {
+		lookup.ID, lookup.Slot = id, x.cells.getCell(id).getSlot()
+		x.LoadState(id, &lookup.State)
+		return
+	}
+	lookup.DroppedID, lookup.Slot = id, ring.HashKey(key)
+	lookup.State.Promise = x.slots.getFloor(lookup.Slot)
+}
+
+func (x *Index) isDropped(id CellID) bool {
+	if len(x.droppedSlots) == 0 {
+		return false
+	}
+	slot := x.slots.findSlot(x.cells.getCell(id).getSlot())
+	if len(slot.dropped) == 0 {
+		return false
+	}
+	x.applySetChanges()
+	leaf := slot.keys.findLeaf(x.cells.borrowKey(id))
+	return leaf == nil || !slices.Contains(leaf.ids, id)
+}
+
+// GetKey returns a copy of the key in the cell with id.
+func (x *Index) GetKey(id CellID) string { return string(x.cells.getCell(id).getKey()) }
+
+// BorrowKey is GetKey without the copy. The result is valid until the cell is removed.
+func (x *Index) BorrowKey(id CellID) string { return x.cells.borrowKey(id) }
+
+// LoadState sets state to that of the cell with id.
+func (x *Index) LoadState(id CellID, state *State) {
+	source := x.cells.getCell(id)
+	state.Promise = source.get64(cellPromise)
+	state.Saved = record.Header{
+		Version:     record.Version{Generation: source.get64(cellGeneration), Counter: source.get64(cellCounter)},
+		Owner:       x.owners.getOwner(x.getOwnerID(source)),
+		Deleted:     source.hasFlag(cellDeleted),
+		Compressed:  source.hasFlag(cellCompressed),
+		Grouped:     source.hasFlag(cellGrouped),
+		ValueLength: source.get32(cellLength) & cellLengthMask,
+		Checksum:    source.get32(cellChecksum),
+	}
+	link := source.get32(cellLink)
+	state.SavedValue = ValueReference{segment.Location(source.get64(cellLocation)), CacheIndex(link)}
+	state.Pending, state.PendingValues, state.Deadline = nil, nil, 0
+	if source.hasFlag(cellTimed) {
+		x.loadTimer(source, state)
+	}
+	if source.hasFlag(cellUnsettled) {
+		pending := &x.unsettled[link]
+		state.SavedValue.CacheIndex, state.Pending, state.PendingValues = pending.savedCacheIndex, pending.headers, pending.values
+	}
+}
+
+// SetCacheIndex records where the value of a record of the cell with id is cached.
+func (x *Index) SetCacheIndex(id CellID, recordIndex int, cached CacheIndex) {
+	switch target := x.cells.getCell(id); {
+	case !target.hasFlag(cellUnsettled):
+		target.set32(cellLink, uint32(cached))
+	case recordIndex == 0:
+		x.unsettled[target.get32(cellLink)].savedCacheIndex = cached
+	default:
+		x.unsettled[target.get32(cellLink)].values[recordIndex-1].CacheIndex = cached
+	}
+}
+
+// GetLastEntry returns the highest number up to head with the 32 low bits stored in the cell.
+func (x *Index) GetLastEntry(id CellID, head uint64) uint64 {
+	return head - min(head, uint64(uint32(head)-x.cells.getCell(id).get32(cellLastEntry)))
+}
+
+// StoreState sets the state of the key of lookup, which must have no hidden cell, and lookup.ID.
+func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
+	if invariant.IsEnabled {
+		invariant.Check(x.phase == phaseCheckpoint || x.byHash.findCell(&x.cells, lookup.Key, lookup.hash) == lookup.ID,
+			"a key is stored through a stale lookup")
+	}
+	slot, id := x.slots.ensureSlot(lookup.Slot), lookup.ID
+	previousLiveBytes := slot.summary.LiveBytes
+	if id == 0 {
+		id = x.insertKey(lookup, slot)
+		lookup.ID = id
+		x.slots.keyCounts[lookup.Slot/slotsPerPage]++
+	} else {
+		slot.summary.addState(lookup.hash, &lookup.State.State, -1)
+	}
+	slot.summary.addState(lookup.hash, &next.State, 1)
+	x.slots.liveBytes[lookup.Slot/slotsPerPage] += slot.summary.LiveBytes - previousLiveBytes
+
+	target, saved := x.cells.getCell(id), &next.Saved
+	if saved.Owner != lookup.State.Saved.Owner {
+		x.setOwner(id, x.owners.retainOwner(saved.Owner))
+		x.encodedBytes += int64(len(saved.Owner.Name) - len(lookup.State.Saved.Owner.Name))
+	}
+	length := saved.ValueLength | target.get32(cellLength)&(cellReplayed|cellCandidate)
+	if length&cellCandidate == 0 && isPurgeable(&next.State) {
+		length |= cellCandidate
+		x.purgeCandidates.PushBack(id)
+	}
+	if saved.Deleted {
+		length |= cellDeleted
+	}
+	if saved.Grouped {
+		length |= cellGrouped
+	}
+	if saved.Compressed {
+		length |= cellCompressed
+	}
+	if saved.HasTimer() || target.hasFlag(cellTimed) {
+		length |= x.storeTimer(id, next)
+	}
+	link := uint32(next.SavedValue.CacheIndex)
+	switch wasUnsettled := target.hasFlag(cellUnsettled); {
+	case len(next.Pending) > 0:
+		length |= cellUnsettled
+		if link = target.get32(cellLink); !wasUnsettled {
+			link, x.unsettled = uint32(len(x.unsettled)), append(x.unsettled, unsettledKey{})
+		}
+		x.unsettled[link] = unsettledKey{id, next.SavedValue.CacheIndex, next.Pending, next.PendingValues}
+	case wasUnsettled:
+		x.removeUnsettled(target.get32(cellLink))
+	}
+	target.set32(cellLink, link)
+	target.set64(cellPromise, next.Promise)
+	target.set64(cellGeneration, saved.Version.Generation)
+	target.set64(cellCounter, saved.Version.Counter)
+	target.set64(cellLocation, uint64(next.SavedValue.Location))
+	target.set32(cellChecksum, saved.Checksum)
+	target.set32(cellLength, length)
+	target.set32(cellLastEntry, uint32(lastEntry))
+}
+
+// setOwner gives the cell with id the retained ownerID, and releases its last owner.
+func (x *Index) setOwner(id CellID, ownerID uint32) {
+	target := x.cells.getCell(id)
+	previousID := x.getOwnerID(target)
+	if previous, next := x.owners.getKeys(previousID), x.owners.getKeys(ownerID); previous != next && x.phase == phaseServing {
+		if previous != nil {
+			x.queueSetChange(setOfOwner, previous, id, true)
+		}
+		if next != nil {
+			x.queueSetChange(setOfOwner, next, id, false)
+		}
+	}
+	x.owners.releaseOwner(previousID)
+	if target.hasFlag(cellTimed) {
+		x.timers.getTimer(target.get32(cellOwner)).ownerID = ownerID
+	} else {
+		target.set32(cellOwner, ownerID)
+	}
+}
+
+func (x *Index) getOwnerID(source cell) uint32 {
+	if source.hasFlag(cellTimed) {
+		return x.timers.getTimer(source.get32(cellOwner)).ownerID
+	}
+	return source.get32(cellOwner)
+}
+
+func (x *Index) insertKey(lookup *Lookup, slot *slotState) CellID {
+	if x.queue.hasRemovedCell {
+		x.applySetChanges()
+	}
+	id := x.cells.allocateCell(lookup.Key, lookup.Slot)
+	if x.phase != phaseCheckpoint {
+		x.byHash.insertCell(id, lookup.hash)
+	}
+	switch x.phase {
+	case phaseReplay:
+		x.cells.getCell(id).set32(cellLength, cellReplayed)
+	case phaseServing:
+		x.queueSetChange(setOfAllKeys, &x.ordered, id, false)
+		x.queueSetChange(setOfSlot, &slot.keys, id, false)
+	}
+	x.keyCount++
+	x.encodedBytes += int64(TypicalStateBytes + len(lookup.Key))
+	return id
+}
+
+func (x *Index) removeUnsettled(position uint32) {
+	last := len(x.unsettled) - 1
+	x.unsettled[position] = x.unsettled[last]
+	x.cells.getCell(x.unsettled[position].id).set32(cellLink, position)
+	x.unsettled[last] = unsettledKey{}
+	x.unsettled = x.unsettled[:last]
+}
+
+// RemoveCell frees a visible or hidden cell whose state is state.
+func (x *Index) RemoveCell(id CellID, state *State) {
+	target := x.cells.getCell(id)
+	hash, slot := xxh3.Hash(target.getKey()), x.slots.findSlot(target.getSlot())
+	isVisible := !x.isDropped(id)
+	if x.phase == phaseServing {
+		x.queueSetChange(setOfAllKeys, &x.ordered, id, true)
+		x.queueSetChange(setOfSlot, &slot.keys, id, true)
+		for index := range slot.dropped {
+			slot.dropped[index].removeCell(&x.cells, id)
+		}
+	}
+	if isVisible {
+		previousLiveBytes := slot.summary.LiveBytes
+		slot.summary.addState(hash, &state.State, -1)
+		x.slots.liveBytes[target.getSlot()/slotsPerPage] += slot.summary.LiveBytes - previousLiveBytes
+		x.slots.keyCounts[target.getSlot()/slotsPerPage]--
+		x.keyCount--
+	}
+	x.byHash.removeCell(id, hash)
+	if target.hasFlag(cellUnsettled) {
+		x.removeUnsettled(target.get32(cellLink))
+	}
+	x.encodedBytes -= int64(TypicalStateBytes + target.getKeyLength() + len(state.Saved.Owner.Name))
+	x.setOwner(id, 0)
+	if target.hasFlag(cellTimed) {
+		x.removeTimer(target)
+	}
+	if x.queue.hasRemovedCell = true; x.cells.isAloneInChunk(id) {
+		x.applySetChanges()
+	}
+	x.cells.freeCell(id)
+}
+
+// HideSpan makes the keys of span absent, in time proportional to its slots. It releases those that are empty already.
+func (x *Index) HideSpan(span ring.Span) {
+	x.applySetChanges()
+	x.slots.scanSlots(span, func(number ring.Slot, slot *slotState) bool {
+		if slot.summary.KeyCount > 0 {
+			x.keyCount -= slot.summary.KeyCount
+			x.slots.keyCounts[number/slotsPerPage] -= int32(slot.summary.KeyCount)
+			x.slots.liveBytes[number/slotsPerPage] -= slot.summary.LiveBytes
+			slot.dropped = append(slot.dropped, slot.keys)
+			slot.keys, slot.summary = orderedCells{}, SlotSummary{}
+			x.droppedSlots = append(x.droppedSlots, number)
+		}
+		x.releaseSlotIfEmpty(number, slot)
+		return true
+	})
+}
+
+// FindDroppedCell returns a hidden cell, or zero if none is left. It releases the slots that have become empty.
+func (x *Index) FindDroppedCell() CellID {
+	for last := len(x.droppedSlots) - 1; last >= 0; last-- {
+		number := x.droppedSlots[last]
+		slot := x.slots.findSlot(number)
+		if leaf := slot.dropped[0].getLastLeaf(); leaf != nil {
+			return leaf.ids[len(leaf.ids)-1]
+		}
+		slot.dropped, x.droppedSlots = slices.Delete(slot.dropped, 0, 1), x.droppedSlots[:last]
+		x.releaseSlotIfEmpty(number, slot)
+	}
+	return 0
+}
+
+func (x *Index) releaseSlotIfEmpty(number ring.Slot, slot *slotState) {
+	if len(slot.dropped) == 0 && slot.summary.KeyCount == 0 && slot.floor == 0 {
+		// Queued changes point into the slot's page.
+		x.applySetChanges()
+		x.slots.releaseSlot(number)
+	}
+}

@@ -1,0 +1,163 @@
+package storage
+
+import (
+	"errors"
+
+	"github.com/helmsgate/ringkv/internal/node/storage/index"
+)
+
+// The shares of Config.MemoryBytes. The cache gets what the others leave.
+const (
+	historyMemoryDivisor  = 16
+	bufferMemoryDivisor   = 32
+	unsyncedMemoryDivisor = 8
+	maxUnsyncedBytes      = 64 << 20
+	maxIdleBufferBytes    = 32 << 20
+	// minCacheDivisor keeps the values that views are about to read, however full the index is.
+	minCacheDivisor = 32
+	// A client's new key is refused once the index has admittedIndexSixteenths of the memory. A copy
+	// from another replica may take it to maxIndexSixteenths, so that it can hold what those have admitted.
+	admittedIndexSixteenths = 12
+	maxIndexSixteenths      = 14
+	// An index that was past those limits at Open may still grow by 1/restartIndexDivisor of the memory, so that the node catches up.
+	restartIndexDivisor = 64
+	// The gaps in the index count toward its limits only past 1/gapMemoryDivisor of the memory, or maxGapBytes. A sweep then closes them.
+	gapMemoryDivisor, maxGapBytes = 8, 512 << 20
+)
+
+// IndexSlotBytes and IndexOwnerBytes are what the first key of a slot, and of an epoch of a writer, adds to MemoryUse.IndexBytes.
+const IndexSlotBytes, IndexOwnerBytes = index.SlotBytes, index.OwnerBytes
+
+// EstimateIndexBytes returns what each key adds to MemoryUse.IndexBytes. A key with a TTL, or an ephemeral one, has a timer.
+func EstimateIndexBytes(keyLength int, hasTimer bool) int64 {
+	return index.EstimateKeyBytes(keyLength, hasTimer)
+}
+
+// EstimateCheckpointBytes returns what each key adds to the two checkpoint files, with the room that they keep for growth.
+func EstimateCheckpointBytes(keyLength, ownerLength int, hasTimer bool) int64 {
+	return index.EstimateEncodedBytes(keyLength, ownerLength, hasTimer) * checkpointFileCount * 5 / 4
+}
+
+var (
+	// ErrDiskFull refuses a change for lack of disk space.
+	ErrDiskFull = errors.New("the disk is full")
+	// ErrIndexFull refuses a new key for lack of memory.
+	ErrIndexFull = errors.New("the index of keys is full")
+)
+
+// MemoryUse estimates the memory of a [Store], in bytes.
+type MemoryUse struct {
+	// CacheBytes includes the end of the log, durable or not.
+	IndexBytes, CacheBytes, HistoryBytes, BufferBytes, SnapshotBytes int64
+	// IndexLimitBytes is the IndexBytes past which CheckSpace refuses new keys.
+	IndexLimitBytes int64
+	// IndexGapBytes is what removed keys have left for new ones, beside IndexBytes.
+	IndexGapBytes int64
+}
+
+func (s *Store) getUncountedGapBytes() int64 {
+	return min(max(s.config.MemoryBytes/gapMemoryDivisor, index.MinCompactedGapBytes), maxGapBytes)
+}
+
+func (s *Store) getIndexBytes() (countedBytes, gapBytes int64) {
+	totalBytes, gapBytes := s.index.GetMemoryBytes()
+	gapBytes = min(gapBytes, s.getUncountedGapBytes())
+	return totalBytes - gapBytes, gapBytes
+}
+
+func (s *Store) getIndexLimitBytes() int64 {
+	return min(s.config.MemoryBytes/16*admittedIndexSixteenths, index.MaxMemoryBytes/15*14)
+}
+
+// setMaxIndexBytes follows the recovery.
+func (s *Store) setMaxIndexBytes() {
+	recoveredBytes, _ := s.getIndexBytes()
+	s.maxIndexBytes = min(max(s.config.MemoryBytes/16*maxIndexSixteenths, recoveredBytes+s.config.MemoryBytes/restartIndexDivisor), index.MaxMemoryBytes)
+}
+
+func (s *Store) getMemoryUse() MemoryUse {
+	use := MemoryUse{
+		IndexLimitBytes: s.getIndexLimitBytes(), CacheBytes: s.cache.GetUsedBytes() + s.log.GetTailBytes(),
+		HistoryBytes: s.history.GetMemoryBytes(), BufferBytes: s.log.GetBufferBytes() + s.directory.GetIdleBufferBytes(),
+	}
+	use.IndexBytes, use.IndexGapBytes = s.getIndexBytes()
+	for _, snapshot := range s.snapshots {
+		use.SnapshotBytes += snapshot.memoryBytes
+	}
+	return use
+}
+
+// fitCache shrinks or grows the cache to the memory that the other parts leave.
+func (s *Store) fitCache() {
+	use := s.getMemoryUse()
+	remainingBytes := s.config.MemoryBytes - use.IndexBytes - use.IndexGapBytes - use.HistoryBytes - use.BufferBytes - use.SnapshotBytes
+	s.divideCache(min(s.config.CacheBytes, max(s.config.MemoryBytes/minCacheDivisor, remainingBytes)))
+}
+
+// IsBacklogged reports that the caller should append no further value until the disk has caught up.
+func (s *Store) IsBacklogged() bool {
+	return int64(s.GetUnsyncedBytes()) >= min(maxUnsyncedBytes, s.config.MemoryBytes/unsyncedMemoryDivisor)
+}
+
+// The disk and the index each have two limits. Past the first one they are full, and clients are refused. The headroom up to the
+// second one is for what the replicas have admitted already, without which their pending records could not be settled.
+
+// IsDiskFull reports that a client's values and new keys are refused. A reserve of segment files admits the other mutations.
+func (s *Store) IsDiskFull() bool { return s.space.IsFull() }
+
+// IsDiskLow reports that the values which the replicas may have under way could fill the disk.
+func (s *Store) IsDiskLow() bool { return s.space.IsLow() }
+
+// GetHeadroomShareBytes returns what one origin may have under way, so that the values of all origins fit the disk's headroom.
+func (s *Store) GetHeadroomShareBytes() int { return int(s.config.SegmentBytes / 4) }
+
+// HasRoomToDouble reports whether the index and the disk have room for as many keys and values again.
+func (s *Store) HasRoomToDouble() bool {
+	indexBytes, _ := s.getIndexBytes()
+	return 2*indexBytes <= s.getIndexLimitBytes() && s.segments.GetLiveBytes()+checkpointFileCount*s.checkpoints.estimateBytes() <= s.space.GetFreeBytes()
+}
+
+// IsIndexFull reports that a client's new keys are refused.
+func (s *Store) IsIndexFull() bool {
+	indexBytes, _ := s.getIndexBytes()
+	return indexBytes > s.getIndexLimitBytes()
+}
+
+// IsDiskExhausted reports that a full disk has no headroom left.
+func (s *Store) IsDiskExhausted() bool {
+	return s.space.IsFull() && (!s.space.HasHeadroom() || !s.checkpoints.hasHeadroom())
+}
+
+// IsIndexExhausted reports that a full index has no headroom left.
+func (s *Store) IsIndexExhausted() bool {
+	indexBytes, _ := s.getIndexBytes()
+	return indexBytes > s.maxIndexBytes
+}
+
+// CheckSpace returns [ErrDiskFull] or [ErrIndexFull] if the caller should refuse a client's change
+// of key that appends valueBytes. A full disk admits a promise or a tombstone for a held key, which
+// a checkpoint has room for, except while the log waits for a checkpoint to free its next file.
+func (s *Store) CheckSpace(key string, valueBytes int) error {
+	return s.checkLimits(key, valueBytes, s.IsDiskFull(), s.IsIndexFull())
+}
+
+// CheckHeadroom is [Store.CheckSpace] for a change that another replica has admitted. It may take the disk's headroom only if usesDiskHeadroom.
+func (s *Store) CheckHeadroom(key string, valueBytes int, usesDiskHeadroom bool) error {
+	return s.checkLimits(key, valueBytes, s.IsDiskFull() && (!usesDiskHeadroom || s.IsDiskExhausted()), s.IsIndexExhausted())
+}
+
+func (s *Store) checkLimits(key string, valueBytes int, isDiskFull, isIndexFull bool) error {
+	if isDiskFull && (valueBytes > 0 || s.log.IsNearEnd()) {
+		return ErrDiskFull
+	}
+	if !isDiskFull && !isIndexFull {
+		return nil
+	}
+	switch handle, _ := s.Find(key); {
+	case handle != 0:
+		return nil
+	case isDiskFull:
+		return ErrDiskFull
+	}
+	return ErrIndexFull
+}

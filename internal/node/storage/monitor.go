@@ -1,0 +1,64 @@
+package storage
+
+import (
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/node/storage/datadir"
+	"github.com/helmsgate/ringkv/internal/node/storage/segment"
+)
+
+// monitoredSegmentCount segments have their links checked in each Config.MonitorInterval, in turn.
+const monitoredSegmentCount = 256
+
+// scheduleMonitor notices what other programs do to the file system, and starts the maintenance that no mutation
+// prompts. The next round checks the segments from position first on.
+func (s *Store) scheduleMonitor(first int) {
+	s.monitorTimer = s.executor.RunAfter(s.config.MonitorInterval, func() {
+		segments := s.segments.GetSegments()
+		if first >= len(segments) {
+			first = 0
+		}
+		end := min(first+monitoredSegmentCount, len(segments))
+		s.checkLinks(segments[first:end], func() {
+			s.space.MeasureFreeBytes(s.restoreDeletedFormat, func() {
+				s.scheduleMaintenance()
+				s.scheduleMonitor(end)
+			})
+		})
+	})
+}
+
+// restoreDeletedFormat runs off the loop. After a failure, the next round tries again.
+func (s *Store) restoreDeletedFormat() {
+	if err := s.directory.RestoreDeletedFormat(); err != nil {
+		s.config.Logger.Error("file was deleted; replacing it from memory", "directory", s.config.Directory, "file", datadir.FormatName, "result", err)
+	}
+}
+
+// checkLinks fails the store if a start would not find the checkpoint files or those of segments. Otherwise it runs done.
+func (s *Store) checkLinks(segments []*segment.Segment, done func()) {
+	segments = slices.DeleteFunc(slices.Clone(segments), func(listed *segment.Segment) bool { return listed.File == nil })
+	var links []datadir.Link
+	for _, listed := range segments {
+		links = append(links, listed.File.GetLink())
+	}
+	for _, file := range s.checkpoints.files {
+		links = append(links, file.GetLink())
+	}
+	results := make([]error, len(links))
+	s.executor.RunWork(func() error {
+		for position, link := range links {
+			results[position] = link.Check()
+		}
+		return nil
+	}, func(error) {
+		for position, err := range results {
+			// The file of a segment that was recycled meanwhile has a new name.
+			if err != nil && (position >= len(segments) || s.segments.FindSegment(segments[position].ID) != nil) {
+				s.executor.Fail("find an open file", err)
+				return
+			}
+		}
+		done()
+	})
+}

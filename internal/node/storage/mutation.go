@@ -1,0 +1,326 @@
+package storage
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/helmsgate/ringkv/internal/node/storage/index"
+	"github.com/helmsgate/ringkv/internal/node/storage/segment"
+	"github.com/helmsgate/ringkv/internal/node/storage/wal"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/invariant"
+)
+
+// AppendPromise raises the promise of key to generation, and reports whether it was lower.
+func (s *Store) AppendPromise(key string, generation uint64) bool {
+	_, isAppended := s.AppendPromiseAt(0, key, generation)
+	return isAppended
+}
+
+// AppendPromiseAt is [Store.AppendPromise] with a handle of key. It returns the current handle.
+func (s *Store) AppendPromiseAt(handle Handle, key string, generation uint64) (Handle, bool) {
+	var lookup index.Lookup
+	s.index.FindKeyAt(handle, key, &lookup)
+	if generation <= lookup.State.Promise {
+		return lookup.ID, false
+	}
+	change := wal.Operation{Kind: wal.OperationEntry, State: lookup.State}
+	change.State.Promise = generation
+	s.changeKey(&lookup, &change, appendedValue{})
+	return lookup.ID, true
+}
+
+// AppendPending adds a pending record, unless it is held or not newer than the
+// saved one, and reports whether it did.
+func (s *Store) AppendPending(pending record.Record) bool {
+	var lookup Lookup
+	s.LookUp(0, pending.Key, &lookup)
+	_, isAppended := s.AppendPendingAt(&lookup, &pending)
+	return isAppended
+}
+
+// AppendPendingAt is [Store.AppendPending] with a lookup of the key, whose ID it keeps current. It returns where the value is.
+func (s *Store) AppendPendingAt(lookup *Lookup, pending *record.Record) (Location, bool) {
+	if invariant.IsEnabled {
+		_, held := s.Find(pending.Key)
+		invariant.Check(HashState(pending.Key, held) == HashState(lookup.Key, lookup.State.State), "a key has changed since its lookup")
+	}
+	if pending.Version.Compare(lookup.State.Saved.Version) <= 0 || lookup.State.FindVersion(pending.Version) >= 0 {
+		return 0, false
+	}
+	checkRecord(pending)
+	change := wal.Operation{Kind: wal.OperationEntry, State: lookup.State}
+	recordIndex := s.pending.AddPending(&change.State, &pending.Header)
+	s.changeKey(lookup, &change, appendedValue{bytes: pending.Value, recordIndex: recordIndex})
+	return change.State.GetLocation(recordIndex), true
+}
+
+// AppendSaved sets the saved record if it is newer, drops the pending records
+// that are not newer, and reports whether it did. It ignores the value if that version is pending.
+// An absent key does not inherit its slot's floor here, so that a copy equals its source.
+func (s *Store) AppendSaved(saved record.Record) bool {
+	var lookup index.Lookup
+	s.index.FindKey(saved.Key, &lookup)
+	if saved.Version.Compare(lookup.State.Saved.Version) <= 0 {
+		return false
+	}
+	if !s.promotePending(&lookup, saved.Version) {
+		checkRecord(&saved)
+		if lookup.ID == 0 {
+			lookup.State.Promise = 0
+		}
+		s.changeKey(&lookup, &wal.Operation{Kind: wal.OperationEntry, State: lookup.State.WithSaved(saved.Header, index.ValueReference{})}, appendedValue{bytes: saved.Value})
+		s.log.CountCopiedBytes(len(saved.Value))
+	}
+	return true
+}
+
+// AppendSavedBatch is [Store.AppendSaved] for the records of a bulk transfer. It calls onAppended
+// with the index of each record that it has just appended.
+func (s *Store) AppendSavedBatch(records []record.Record, onAppended func(position int)) {
+	if len(records) >= minBulkRecords {
+		s.checkpoints.postponeRoutine()
+	}
+	for _, job := range s.index.DeferSetChanges(func() { s.appendSavedRecords(records, onAppended) }) {
+		s.config.Loop.RunBlocking(job, func() {})
+	}
+}
+
+func (s *Store) appendSavedRecords(records []record.Record, onAppended func(position int)) {
+	for start := 0; start < len(records); start += index.PrefetchCount {
+		group := records[start:min(len(records), start+index.PrefetchCount)]
+		s.PrefetchKeysForChange(len(group), func(position int) string { return group[position].Key })
+		for position := range group {
+			if s.AppendSaved(group[position]) {
+				onAppended(start + position)
+			}
+		}
+	}
+}
+
+// MarkSaved makes a pending record the saved one, and reports whether version was pending.
+func (s *Store) MarkSaved(key string, version record.Version) bool {
+	return s.MarkSavedAt(0, key, version)
+}
+
+// MarkSavedAt is [Store.MarkSaved] with a handle of key.
+func (s *Store) MarkSavedAt(handle Handle, key string, version record.Version) bool {
+	var lookup index.Lookup
+	s.index.FindKeyAt(handle, key, &lookup)
+	return s.promotePending(&lookup, version)
+}
+
+func (s *Store) promotePending(lookup *index.Lookup, version record.Version) bool {
+	recordIndex := lookup.State.FindVersion(version)
+	if recordIndex <= 0 {
+		return false
+	}
+	s.changeKey(lookup, &wal.Operation{Kind: wal.OperationSaved, State: lookup.State.WithSavedPending(recordIndex)}, appendedValue{})
+	return true
+}
+
+// Repair writes the value of a held version again. It does nothing if that
+// version is not held or the value does not match the held checksum.
+func (s *Store) Repair(intact record.Record) {
+	var lookup index.Lookup
+	s.index.FindKey(intact.Key, &lookup)
+	recordIndex := lookup.State.FindVersion(intact.Version)
+	if recordIndex >= 0 && len(intact.Value) > 0 && segment.IsValueIntact(lookup.State.GetHeader(recordIndex), intact.Value) {
+		s.changeKey(&lookup, &wal.Operation{Kind: wal.OperationState, State: lookup.State}, appendedValue{bytes: intact.Value, recordIndex: recordIndex})
+	}
+}
+
+// Purge removes all state of key and raises its slot's floor above the key's promise.
+func (s *Store) Purge(key string) {
+	if state, isPresent := s.Get(key); isPresent {
+		slot, floor := ring.HashKey(key), max(state.Promise, state.Promise+1)
+		s.keyFloors.addPurge(key, slot, s.GetFloor(slot), floor)
+		s.logOperation(&wal.Operation{Kind: wal.OperationRemove, Name: key, Number: floor})
+		s.startSweep()
+	}
+}
+
+// Drop removes all state of key and leaves the floor, so the key may later get lower versions.
+func (s *Store) Drop(key string) {
+	if _, isPresent := s.Get(key); isPresent {
+		s.logOperation(&wal.Operation{Kind: wal.OperationRemove, Name: key})
+		s.startSweep()
+	}
+}
+
+// DropSpan is [Store.Drop] for every key in span. It frees their memory and space in the background.
+func (s *Store) DropSpan(span ring.Span) {
+	if !s.index.ScanSlotSummaries(span, func(_ ring.Slot, summary SlotSummary, _ uint64) bool { return summary.KeyCount == 0 }) {
+		s.logOperation(&wal.Operation{Kind: wal.OperationDropSpan, Span: span})
+		s.startSweep()
+	}
+}
+
+// emptyEntryKey names the entries of AdvancePosition. An entry says only that its key may have changed, so any valid key will do.
+const emptyEntryKey = "ringkv/empty-entry"
+
+// AdvancePosition appends an entry that changes nothing. A drop is no entry, so only a later position shows that a log has it.
+func (s *Store) AdvancePosition() {
+	s.logOperation(&wal.Operation{Kind: wal.OperationSaved, Name: emptyEntryKey, Number: s.history.GetHead() + 1})
+}
+
+// RaiseFloor raises the promise that the absent keys of slot inherit.
+func (s *Store) RaiseFloor(slot ring.Slot, floor uint64) {
+	s.keyFloors.addCopiedFloor(slot, floor)
+	if floor > s.GetFloor(slot) {
+		s.logOperation(&wal.Operation{Kind: wal.OperationFloor, Span: ring.Span{First: slot}, Number: floor})
+	}
+}
+
+func checkRecord(checked *record.Record) {
+	if len(checked.Value) != int(checked.ValueLength) || len(checked.Value) > wal.MaxStoredValueBytes ||
+		len(checked.Owner.Name) > record.MaxWriterNameBytes {
+		panic(fmt.Sprintf("storage: invalid record for key %q: %d value bytes, ValueLength %d, owner name of %d bytes",
+			checked.Key, len(checked.Value), checked.ValueLength, len(checked.Owner.Name)))
+	}
+}
+
+// appendedValue is the value, if bytes is not empty, of the record at recordIndex of a key's new state.
+type appendedValue struct {
+	bytes       []byte
+	recordIndex int
+}
+
+// changeKey logs and applies change.State as the state of the key of lookup, and appends value.
+func (s *Store) changeKey(lookup *index.Lookup, change *wal.Operation, value appendedValue) {
+	if len(lookup.Key) > record.MaxKeyBytes {
+		panic(fmt.Sprintf("storage: key of %d bytes exceeds the limit of %d", len(lookup.Key), record.MaxKeyBytes))
+	}
+	s.index.PrefetchSlot(lookup.Slot)
+	if change.State.Saved.Expiry.TTL > 0 {
+		s.setDeadline(&lookup.State, change)
+	}
+	if len(s.snapshots) > 0 && change.State.GetNewest().Version != lookup.State.GetNewest().Version {
+		s.preserveKey(lookup.Key, lookup.Slot, &lookup.State)
+	}
+	change.Name, change.Number, change.Extra = lookup.Key, s.history.GetHead()+1, uint64(len(value.bytes))
+	if change.Kind == wal.OperationState {
+		change.Number = s.index.GetLastEntry(lookup.ID, s.history.GetHead())
+	}
+	target := s.log.Reserve(change.GetMaxBytes(), value.bytes)
+	if len(value.bytes) > 0 {
+		change.State.SetValue(value.recordIndex, index.ValueReference{Location: target})
+	}
+	s.log.Append(change)
+	s.applyState(lookup, change, s.log.GetActive())
+}
+
+// logOperation logs and applies an operation that has no value.
+func (s *Store) logOperation(change *wal.Operation) {
+	s.log.Reserve(change.GetMaxBytes(), nil)
+	s.log.Append(change)
+	s.applyOperation(change, s.log.GetActive())
+}
+
+// applyOperation changes the state in memory. source is the log segment that
+// holds change, or nil for a checkpoint.
+func (s *Store) applyOperation(change *wal.Operation, source *segment.Segment) {
+	var lookup index.Lookup
+	switch change.Kind {
+	case wal.OperationEntry, wal.OperationState:
+		s.index.FindKey(change.Name, &lookup)
+		s.applyState(&lookup, change, source)
+	case wal.OperationSaved:
+		s.index.FindKey(change.Name, &lookup)
+		if recordIndex := lookup.State.FindVersion(change.State.Saved.Version); recordIndex > 0 {
+			change.State = lookup.State.WithSavedPending(recordIndex)
+			s.applyState(&lookup, change, source)
+		} else {
+			// The checkpoint has a later state of the key.
+			s.appendEntry(change, lookup.Slot, source)
+		}
+	case wal.OperationRemove:
+		s.index.FindKey(change.Name, &lookup)
+		s.preserveKey(lookup.Key, lookup.Slot, &lookup.State)
+		s.index.RaiseFloor(lookup.Slot, change.Number)
+		s.removeCell(lookup.ID)
+		s.checkpoints.replayCost += updateReplayCost
+	case wal.OperationDropSpan:
+		s.dropFromSnapshots(change.Span)
+		s.applyDropSpan(change.Span)
+	case wal.OperationFloor:
+		s.index.RaiseFloor(change.Span.First, change.Number)
+	case wal.OperationPutMetadata:
+		s.metadata.putValue(change.Name, change.Value)
+	case wal.OperationDeleteMetadata:
+		s.metadata.deleteValue(change.Name)
+	case wal.OperationEpoch:
+		s.history.AddEpoch(wal.LogEpoch{ID: change.Number, StartHead: change.Extra})
+	case wal.OperationDamage:
+		if s.isDamaged = change.Number != 0; s.isDamaged {
+			s.history.ForgetEpochs()
+			s.history.TruncateThrough(math.MaxUint64)
+		}
+	}
+}
+
+// applyDropSpan hides the keys of span, for the sweep to free. It removes those
+// with pending records at once, and during recovery all of them.
+func (s *Store) applyDropSpan(span ring.Span) {
+	x, keyCount := &s.index, s.index.GetKeyCount()
+	if !x.IsServing() {
+		x.ScanCells(func(id index.CellID) {
+			if span.Contains(x.GetSlot(id)) {
+				s.removeCell(id)
+			}
+		})
+	}
+	for position := x.GetUnsettledCount() - 1; position >= 0; position-- {
+		if id := x.GetUnsettledCell(position); span.Contains(x.GetSlot(id)) {
+			s.removeCell(id)
+		}
+	}
+	x.HideSpan(span)
+	s.checkpoints.replayCost += keyCount/cellsPerReplayCost + (keyCount-x.GetKeyCount())*updateReplayCost
+}
+
+func (s *Store) applyState(lookup *index.Lookup, change *wal.Operation, source *segment.Segment) {
+	s.checkpoints.replayCost += updateReplayCost
+	if lookup.ID == 0 {
+		s.checkpoints.replayCost += insertReplayCost
+		s.removeCell(lookup.DroppedID)
+	}
+	for position := range change.State.GetRecordCount() {
+		if change.State.HasValueNotIn(position, &lookup.State) {
+			s.segments.RetainValues(change.State.GetLocation(position).GetSegmentID(), int64(change.State.GetHeader(position).ValueLength))
+		}
+	}
+	s.releaseValuesNotIn(&lookup.State, &change.State)
+	s.index.StoreState(lookup, &change.State, change.Number)
+	s.appendEntry(change, lookup.Slot, source)
+}
+
+// appendEntry adds change to the retained entries, if it is an entry of the log segment source.
+func (s *Store) appendEntry(change *wal.Operation, slot ring.Slot, source *segment.Segment) {
+	if change.IsEntry() && source != nil {
+		s.history.AppendEntry(change, slot)
+		source.LastEntry = change.Number
+	}
+}
+
+func (s *Store) releaseValuesNotIn(state, kept *index.State) {
+	for position := range state.GetRecordCount() {
+		if state.HasValueNotIn(position, kept) {
+			value, header := state.GetValue(position), state.GetHeader(position)
+			s.cache.RemoveValue(value, header.Checksum)
+			s.segments.ReleaseValue(value.Location.GetSegmentID(), int64(header.ValueLength), s.log.GetLastSequence())
+		}
+	}
+}
+
+// removeCell frees the cell with id, if id is not zero, and releases its values.
+func (s *Store) removeCell(id index.CellID) {
+	if id == 0 {
+		return
+	}
+	var state index.State
+	s.index.LoadState(id, &state)
+	s.releaseValuesNotIn(&state, &index.State{})
+	s.index.RemoveCell(id, &state)
+}

@@ -1,0 +1,199 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/helmsgate/ringkv/internal/node/storage/index"
+	"github.com/helmsgate/ringkv/internal/node/storage/segment"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+)
+
+const (
+	// minPreimageLimit is the number of changed keys that any snapshot may keep. That of a
+	// larger store may keep as many as the store had.
+	minPreimageLimit = 1 << 20
+	// preimageBytes is the size of a preimage beside its key.
+	preimageBytes = 128
+	// A snapshot that keeps segments from reuse fails once the free space is below this many segments.
+	snapshotFreeSegmentCount = 8
+)
+
+var errSnapshotClosed = errors.New("its snapshot was closed")
+
+// preimage is the newest record that a key had when a snapshot was opened. Its header is zero if there was none.
+type preimage struct {
+	slot     ring.Slot
+	key      string
+	header   record.Header
+	location segment.Location
+	// remainingTTL is what remained of the TTL of header when the snapshot was opened.
+	remainingTTL time.Duration
+}
+
+func isPreimageLess(a, b *preimage) bool { return a.slot < b.slot || a.slot == b.slot && a.key < b.key }
+
+// Snapshot is the newest record, saved or pending, that each key had at [Store.OpenSnapshot].
+// It copies a key's header before its first change, and keeps the segment with the value
+// from reuse. It lives in memory, and fails rather than fill the disk.
+type Snapshot struct {
+	store *Store
+	// uptime is that of the store at OpenSnapshot.
+	uptime        time.Duration
+	preimages     *btree.BTreeG[*preimage]
+	preimageLimit int
+	// memoryBytes estimates the size of preimages.
+	memoryBytes int64
+	// pinnedSegments holds the segments of which the snapshot has one use, and isPinned the same set.
+	pinnedSegments []*segment.Segment
+	isPinned       map[segment.ID]bool
+	droppedSpans   []ring.Span
+	// failure is set once the snapshot is closed or has failed.
+	failure error
+	// searchKey spares each search an allocation.
+	searchKey preimage
+}
+
+// OpenSnapshot takes a snapshot in constant time. It calls onReadable, never inside
+// the call, once all its values are on the disk. The caller must close the snapshot.
+func (s *Store) OpenSnapshot(onReadable func()) *Snapshot {
+	opened := &Snapshot{
+		store: s, uptime: s.getUptime(), preimages: btree.NewBTreeGOptions(isPreimageLess, btree.Options{NoLocks: true}),
+		preimageLimit: max(minPreimageLimit, s.index.GetKeyCount()), isPinned: map[segment.ID]bool{},
+	}
+	s.snapshots = append(s.snapshots, opened)
+	s.Sync(onReadable)
+	return opened
+}
+
+// preserveKey must precede each change of the newest record of key, whose state is current.
+func (s *Store) preserveKey(key string, slot ring.Slot, current *index.State) {
+	// A snapshot that fails removes itself from the list.
+	for _, snapshot := range slices.Backward(s.snapshots) {
+		if snapshot.findPreimage(slot, key) == nil && !snapshot.hasDropped(ring.Span{First: slot, Last: slot}) {
+			newest := current.GetNewest()
+			snapshot.addPreimage(&preimage{slot, key, newest, current.GetLocation(len(current.Pending)), computeRemainingTTL(current, newest.Expiry, snapshot.uptime)})
+		}
+	}
+}
+
+// dropFromSnapshots gives up span in every snapshot, which cannot afford to copy all its keys.
+func (s *Store) dropFromSnapshots(span ring.Span) {
+	for _, snapshot := range s.snapshots {
+		snapshot.droppedSpans = append(snapshot.droppedSpans, span)
+	}
+}
+
+func (p *Snapshot) hasDropped(span ring.Span) bool {
+	return slices.ContainsFunc(p.droppedSpans, span.Overlaps)
+}
+
+func (p *Snapshot) findPreimage(slot ring.Slot, key string) *preimage {
+	p.searchKey.slot, p.searchKey.key = slot, key
+	found, _ := p.preimages.Get(&p.searchKey)
+	return found
+}
+
+func (p *Snapshot) addPreimage(added *preimage) {
+	p.preimages.Set(added)
+	p.memoryBytes += int64(preimageBytes + len(added.key))
+	if id := added.location.GetSegmentID(); added.location != 0 && !p.isPinned[id] {
+		pinned := p.store.segments.FindSegment(id)
+		p.store.segments.BeginUse(pinned)
+		p.pinnedSegments, p.isPinned[id] = append(p.pinnedSegments, pinned), true
+	}
+	p.EnforceLimits()
+}
+
+// EnforceLimits makes the snapshot fail if it takes too much memory, or disk space that writes need.
+func (p *Snapshot) EnforceLimits() {
+	s := p.store
+	switch indexBytes, _ := s.index.GetMemoryBytes(); {
+	case p.failure != nil:
+	case p.preimages.Len() > p.preimageLimit:
+		p.release(fmt.Errorf("more than %d of its keys have changed since its snapshot", p.preimageLimit))
+	case p.memoryBytes > (s.config.MemoryBytes-indexBytes)/2/int64(len(s.snapshots)):
+		p.release(fmt.Errorf("its memory limit is too low for the %d keys that have changed since its snapshot", p.preimages.Len()))
+	case len(p.pinnedSegments) > 0 && (s.space.IsFull() || s.space.GetFreeBytes() < snapshotFreeSegmentCount*s.config.SegmentBytes):
+		p.release(errors.New("its disk is too full to keep overwritten values for its snapshot"))
+	}
+}
+
+// Close frees the snapshot. Reads that are under way complete.
+func (p *Snapshot) Close() {
+	if p.failure == nil {
+		p.release(errSnapshotClosed)
+	}
+}
+
+func (p *Snapshot) release(cause error) {
+	s := p.store
+	s.snapshots = slices.DeleteFunc(s.snapshots, func(open *Snapshot) bool { return open == p })
+	for _, pinned := range p.pinnedSegments {
+		s.segments.EndUse(pinned)
+	}
+	*p = Snapshot{store: s, failure: cause}
+}
+
+// Check returns an error unless the snapshot still has all of span. Other methods may read only such a span.
+func (p *Snapshot) Check(span ring.Span) error {
+	if p.hasDropped(span) {
+		return errors.New("it has handed off the range")
+	}
+	return p.failure
+}
+
+// ScanSlot visits the records of slot from startKey, inclusive, in order, until visit
+// returns false. visit must not mutate the store.
+func (p *Snapshot) ScanSlot(slot ring.Slot, startKey string, visit func(key string, header record.Header) bool) {
+	iterator := p.preimages.Iter()
+	defer iterator.Release()
+	hasPreimage, isOpen := iterator.Seek(&preimage{slot: slot, key: startKey}), true
+	visitRecord := func(key string, header record.Header) { isOpen = header.Version.IsZero() || visit(key, header) }
+	isPreimageNext := func() bool { return isOpen && hasPreimage && iterator.Item().slot == slot }
+	visitPreimage := func() {
+		visitRecord(iterator.Item().key, iterator.Item().header)
+		hasPreimage = iterator.Next()
+	}
+	p.store.ScanSlot(slot, startKey, func(key string, state record.State) bool {
+		for isPreimageNext() && iterator.Item().key < key {
+			visitPreimage()
+		}
+		if isPreimageNext() && iterator.Item().key == key {
+			visitPreimage()
+		} else if isOpen {
+			visitRecord(key, state.GetNewest())
+		}
+		return isOpen
+	})
+	for isPreimageNext() {
+		visitPreimage()
+	}
+}
+
+// GetRemainingTTL is [Store.GetRemainingTTL] as of the snapshot, for a record that [Snapshot.ScanSlot] has listed.
+func (p *Snapshot) GetRemainingTTL(key string, expiry record.Expiry) time.Duration {
+	if preserved := p.findPreimage(ring.HashKey(key), key); preserved != nil {
+		return preserved.remainingTTL
+	}
+	var lookup index.Lookup
+	p.store.index.FindKey(key, &lookup)
+	return computeRemainingTTL(&lookup.State, expiry, p.uptime)
+}
+
+// BorrowValues is [Store.BorrowValues] for records that [Snapshot.ScanSlot] has listed.
+func (p *Snapshot) BorrowValues(records []record.Record, done func(errors []error)) {
+	p.store.readValues(records, true, func(key string, version record.Version, read *segment.Read) bool {
+		preserved := p.findPreimage(ring.HashKey(key), key)
+		if preserved == nil {
+			return p.store.lookUpValue(key, version, read)
+		}
+		read.Key, read.Header, read.Location = key, preserved.header, preserved.location
+		return preserved.header.Version == version
+	}, done)
+}

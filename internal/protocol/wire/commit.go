@@ -1,0 +1,69 @@
+package wire
+
+import "github.com/helmsgate/ringkv/internal/protocol/record"
+
+// Query is what a Proposal with a Promise asks for in place of that promise.
+type Query uint8
+
+const (
+	// QueryNone is phase 1.
+	QueryNone Query = iota
+	// QueryConfirm is accepted once the voter has the version of the record saved, in a consistent slot.
+	QueryConfirm
+	// QuerySaved asks for the voter's saved record, if it is newer than the record.
+	QuerySaved
+)
+
+// transcodeLink transcodes the link of a grouped header.
+func (c *Codec) transcodeLink(link **record.Link) {
+	hasLink := *link != nil
+	if c.Flags(&hasLink); !hasLink {
+		return
+	}
+	if c.isDecoding {
+		*link = new(record.Link)
+	}
+	c.Version(&(*link).Previous)
+	c.Flags(&(*link).WasAbsent)
+	c.Key(&(*link).NextKey)
+	c.Version(&(*link).NextVersion)
+}
+
+// transcodeMembers transcodes the records that follow first in a commit. It takes no byte for any other record.
+func (c *Codec) transcodeMembers(first *record.Record, members *[]record.Record) {
+	if first.IsIntent() {
+		List(c, members, (*Codec).Record)
+	}
+}
+
+// CountRecordBytes returns the size of the keys and values of records.
+func CountRecordBytes(records []record.Record) (total int) {
+	for index := range records {
+		total += len(records[index].Key) + len(records[index].Value)
+	}
+	return total
+}
+
+// GetValueBytes returns the size by which flow control counts m.
+func (m *Write) GetValueBytes() int { return len(m.Record.Value) + CountRecordBytes(m.Members) }
+
+// ListRecords yields Record and each of Members.
+func (m *Write) ListRecords(yield func(*record.Record) bool) {
+	listRecords(&m.Record, m.Members, yield)
+}
+
+// ListRecords yields Record and each of Members.
+func (p *Proposal) ListRecords(yield func(*record.Record) bool) {
+	listRecords(&p.Record, p.Members, yield)
+}
+
+func listRecords(first *record.Record, members []record.Record, yield func(*record.Record) bool) {
+	if !yield(first) {
+		return
+	}
+	for index := range members {
+		if !yield(&members[index]) {
+			return
+		}
+	}
+}

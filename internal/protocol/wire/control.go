@@ -1,0 +1,320 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+)
+
+// OpenWriter asks any node for a new epoch of a writer name. It needs no Hello.
+type OpenWriter struct {
+	RequestID uint64
+	Name      string
+	// OpenID is random, and the same in every attempt of one open. Unless it is zero,
+	// all attempts get one epoch, or StatusFenced once the name has a later one.
+	OpenID uint64
+	// If IsConditional, the name must be at ExpectedEpoch. An unknown name is at zero.
+	ExpectedEpoch uint64
+	IsConditional bool
+	// Lease, unless zero, is how long the epoch lasts without an ActionRenewLease.
+	Lease time.Duration
+}
+
+// Transcode implements Message.
+func (m *OpenWriter) Transcode(c *Codec) {
+	Integer(c, &m.RequestID)
+	c.String(&m.Name)
+	Integer(c, &m.OpenID)
+	Integer(c, &m.ExpectedEpoch)
+	c.Flags(&m.IsConditional)
+	Integer(c, &m.Lease)
+}
+
+// GetCommand returns the equivalent Command.
+func (m *OpenWriter) GetCommand() Command {
+	command := Command{Action: ActionOpenWriter, Name: m.Name, OpenID: m.OpenID, Lease: m.Lease}
+	if m.IsConditional {
+		command.ExpectedEpoch = &m.ExpectedEpoch
+	}
+	return command
+}
+
+// OpenGuard keeps an open whose caller has given up from taking effect after a later one.
+type OpenGuard struct {
+	// SeenEpoch must be the name's epoch in the controller's table, or zero if it has none. Otherwise
+	// the reply is StatusPreempted with that epoch, and only a caller that still waits tries again.
+	SeenEpoch uint64 `json:"SeenEpoch,omitempty"`
+	// RetryID, unless zero, is the same in all calls that repeat one conditional open. The
+	// epochs that they have received do not count against its condition.
+	RetryID uint64 `json:"RetryID,omitempty"`
+	// IsTool marks the open of a tool, whose epoch counts against no later condition.
+	IsTool bool `json:"IsTool,omitempty"`
+}
+
+// GuardedOpenWriter replaces OpenWriter from format version 3. A cluster that still has older nodes ignores Guard.
+type GuardedOpenWriter struct {
+	OpenWriter
+	Guard OpenGuard
+}
+
+// Transcode implements Message.
+func (m *GuardedOpenWriter) Transcode(c *Codec) {
+	m.OpenWriter.Transcode(c)
+	Integer(c, &m.Guard.SeenEpoch)
+	Integer(c, &m.Guard.RetryID)
+	c.Flags(&m.Guard.IsTool)
+}
+
+// OpenWriterReply answers OpenWriter. StatusUnavailable and StatusOverloaded ask
+// for a retry, StatusFenced means that the name is retired or at another epoch, and
+// StatusInvalid that it is empty, too long or not UTF-8. Only GuardedOpenWriter gets
+// StatusPreempted, and StatusNoSpace if the controller cannot hold another name.
+type OpenWriterReply struct {
+	RequestID uint64
+	Status    Status
+	// Epoch is higher than every epoch issued before the open's first attempt, for any
+	// name. With StatusFenced or StatusPreempted it is the name's epoch, if that is the cause.
+	Epoch uint64
+	// Adoptions has those from and to the name.
+	Adoptions []record.Adoption
+}
+
+// Transcode implements Message.
+func (m *OpenWriterReply) Transcode(c *Codec) {
+	Integer(c, &m.RequestID)
+	Integer(c, &m.Status)
+	Integer(c, &m.Epoch)
+	List(c, &m.Adoptions, transcodeAdoption)
+}
+
+// Action selects what a Command does.
+type Action string
+
+// The actions of a Command.
+const (
+	// ActionInit forms a cluster from Addresses. It is done when all have joined.
+	ActionInit Action = "init"
+	// ActionStatus sets CommandReply.Cluster.
+	ActionStatus Action = "status"
+	// ActionDescribeDiskWait sets CommandReply.Message to why the receiver does not vote after its restart, if that needs an operator. It needs format version 4.
+	ActionDescribeDiskWait Action = "describe-disk-wait"
+	// ActionLeave moves the arc of the node at Address away. It is done when the node is removed.
+	ActionLeave Action = "leave"
+	// ActionStartMaintenance is done when the node at Address is safe to stop.
+	ActionStartMaintenance Action = "start-maintenance"
+	// ActionStopMaintenance lets the node at Address vote, and be replaced, again.
+	ActionStopMaintenance Action = "stop-maintenance"
+	// ActionRecover restarts the ranges, and the controller, that lost a quorum.
+	// It sets CommandReply.Recovered.
+	ActionRecover Action = "recover"
+	// ActionOpenWriter does what OpenWriter does, and sets CommandReply.Epoch.
+	ActionOpenWriter Action = "open-writer"
+	// ActionListWriters sets CommandReply.Writers.
+	ActionListWriters Action = "list-writers"
+	// ActionListAdoptions sets CommandReply.Adoptions to those of all names. A leader of format version 2 refuses it.
+	ActionListAdoptions Action = "list-adoptions"
+	// ActionRetireWriter refuses every later OpenWriter of Name. CommandReply.Epoch
+	// is a new epoch, with which the caller fences the name and releases its keys.
+	ActionRetireWriter Action = "retire-writer"
+)
+
+// Command is an operator's request to the controller. Any node accepts it, with
+// no Hello, and answers within about 3 s. Every command may be repeated: the
+// caller does so on StatusUnavailable, and on StatusOK until IsDone.
+type Command struct {
+	RequestID uint64
+	Action    Action
+	// Address is the advertised address of the node to act on.
+	Address string `json:",omitempty"`
+	// Addresses lists the nodes of a new cluster.
+	Addresses []string `json:",omitempty"`
+	// ClusterID is the random, non-zero ID of a new cluster. It tells a repeated
+	// ActionInit, which succeeds, from a second one, which gets StatusInvalid.
+	ClusterID uint64 `json:",omitempty"`
+	// MinUptime is how long each node of ActionInit must have run, so that the members of an existing cluster have found it.
+	MinUptime time.Duration `json:",omitempty"`
+	// Name is the writer name to act on.
+	Name string `json:",omitempty"`
+	// OpenID and ExpectedEpoch are those of OpenWriter. ExpectedEpoch is nil unless IsConditional.
+	OpenID        uint64     `json:",omitempty"`
+	ExpectedEpoch *uint64    `json:",omitempty"`
+	Guard         *OpenGuard `json:",omitempty"`
+	// Lease is that of OpenWriter, also in ActionRenewLease.
+	Lease time.Duration `json:",omitempty"`
+	// IsLapse makes ActionCloseWriter report a leased Writer as WriterLeaseLapsed.
+	IsLapse bool `json:",omitempty"`
+	// IsStopped says that ActionCloseWriter comes from Writer itself, which sends no more writes. The reply then waits for the fence only if Lease is set.
+	IsStopped bool `json:",omitempty"`
+	// IsUnused says in ActionCloseWriter that the open of Writer has failed, so that its name returns to its earlier state.
+	// Without an epoch in Writer, OpenID identifies that open.
+	IsUnused bool `json:",omitempty"`
+	// WriterPatterns makes ActionAdopt fail with StatusDenied unless each list matches every name that Name has adopted.
+	WriterPatterns [][]string `json:",omitempty"`
+	// NeedsAdoptions makes an ActionWatchWriters without a Cursor also set CommandReply.Adoptions, to those from and to Name.
+	NeedsAdoptions bool `json:",omitempty"`
+	// Writers is the subject of ActionCheckFences.
+	Writers []record.Writer `json:",omitempty"`
+	// Writer is the sender of a takeover action.
+	Writer record.Writer `json:",omitzero"`
+	Cursor WriterCursor  `json:",omitzero"`
+	// IsDryRun makes ActionRecover list the ranges and change nothing. With a Token that was used, it gets the result of that.
+	IsDryRun bool `json:",omitempty"`
+	// RunningNodes lists the members that answer the sender of ActionRecover with their data. It is refused if it would abandon one.
+	RunningNodes []ring.NodeID `json:",omitempty"`
+	// Token repeats the last CommandReply.Token that was not zero.
+	Token CommandToken `json:",omitzero"`
+}
+
+// CommandToken orders the commands that are not idempotent: init, leave, maintenance and
+// recover. An attempt without a valid token changes nothing and gets one. A command takes
+// effect at most once for its token, and never after a conflicting one with a later token.
+type CommandToken struct {
+	// Nonce is the sum of the IDs of the empty disks on which ActionInit may form a cluster. In a leaderless token it is random.
+	Nonce uint64 `json:"DiskIDSum,omitempty"`
+	// RingVersion is the version that the leader created to issue the token.
+	RingVersion uint64
+	// IsLeaderless marks a token that only allows ActionRecover to restart the controller.
+	IsLeaderless bool `json:",omitempty"`
+}
+
+// Transcode implements Message.
+func (m *Command) Transcode(c *Codec) { c.JSON(m) }
+
+// CommandReply answers Command. StatusInvalid is final.
+type CommandReply struct {
+	RequestID uint64
+	Status    Status
+	// Message is the reason for a failure, or what an unfinished command waits for.
+	Message string `json:",omitempty"`
+	IsDone  bool
+	// Token, unless zero, asks the caller to repeat the command with it at once.
+	Token CommandToken `json:",omitzero"`
+	// TokenLifetime, unless zero, is the time after which an unused Token is invalid.
+	TokenLifetime time.Duration `json:",omitempty"`
+	// IsApplied means that the result of ActionRecover has taken effect. RestartAddress is the node from
+	// which the controller restarts, if it does. AbandonedAddresses lists the nodes that may return only with an empty disk.
+	IsApplied          bool     `json:",omitempty"`
+	RestartAddress     string   `json:",omitempty"`
+	AbandonedAddresses []string `json:",omitempty"`
+	// ReplacedDiskAddresses lists the nodes that run on another disk than the ring's. The recovery abandons the ring's.
+	ReplacedDiskAddresses []string `json:",omitempty"`
+	// LosesWriters means that no controller replica is left, so the table of writer names and the adoptions start empty.
+	LosesWriters bool `json:",omitempty"`
+	// ReconnectionWait is, for ActionDescribeDiskWait, for how much longer the receiver's InspectWritersReply may lack a running writer.
+	ReconnectionWait time.Duration `json:",omitempty"`
+	// AnnouncedEpoch is, for ActionDescribeDiskWait, the highest epoch of its Name that a writer has sent to the receiver's process, or zero.
+	AnnouncedEpoch uint64 `json:",omitempty"`
+	// RemainingSlots counts the slots that a leaving node still has a role in.
+	RemainingSlots int              `json:",omitempty"`
+	Epoch          uint64           `json:",omitempty"`
+	Cluster        *ClusterStatus   `json:",omitempty"`
+	Writers        []WriterStatus   `json:",omitempty"`
+	Recovered      []RecoveredRange `json:",omitempty"`
+	// ArePredecessorsStopped means, for ActionRenewLease, that every earlier epoch of the name has stopped or is fenced in every range.
+	ArePredecessorsStopped bool `json:",omitempty"`
+	// IsNameKnown means that the Name of ActionListWriters may have been opened, even if Writers lacks it.
+	IsNameKnown bool `json:",omitempty"`
+	// MayBeApplied means that a duplicate of a refused ActionAdopt may have won, before the adopter's epoch ended.
+	MayBeApplied bool `json:",omitempty"`
+	// Adoptions has those from and to the name that opens, adopts or is retired.
+	Adoptions     record.Adoptions `json:",omitempty"`
+	Events        []WriterEvent    `json:",omitempty"`
+	Cursor        WriterCursor     `json:",omitzero"`
+	FencedWriters []record.Writer  `json:",omitempty"`
+}
+
+// Transcode implements Message.
+func (m *CommandReply) Transcode(c *Codec) { c.JSON(m) }
+
+// ClusterStatus is the output of `ringkv status --json`. Nodes appear by address.
+type ClusterStatus struct {
+	// IsHealthy means that every range has 3 voters, no change is under way, and
+	// every voter and controller replica answered after the request began, intact
+	// and caught up. It is true exactly if Problems is empty.
+	IsHealthy bool `json:"healthy"`
+	// Problems says what is wrong, and what an operator can do.
+	Problems []string `json:"problems"`
+	// Warnings says what will go wrong unless an operator acts. The reader of a status adds those that depend on a clock.
+	Warnings    []string `json:"warnings"`
+	ClusterID   uint64   `json:"cluster_id,string"`
+	RingVersion uint64   `json:"ring_version"`
+	Incarnation uint64   `json:"incarnation"`
+	// Leader is empty if no controller leader answered. The rest then comes from one node's ring.
+	Leader string `json:"controller_leader"`
+	// FormatVersion is the wire format whose rules the controller follows, or zero if no leader reported one.
+	FormatVersion uint8         `json:"format_version"`
+	Nodes         []NodeStatus  `json:"nodes"`
+	Ranges        []RangeStatus `json:"ranges"`
+}
+
+// NodeStatus describes one node in a ClusterStatus.
+type NodeStatus struct {
+	ID           ring.NodeID    `json:"id"`
+	Address      string         `json:"address"`
+	Rack         string         `json:"rack"`
+	State        ring.NodeState `json:"state"`
+	IsController bool           `json:"controller"`
+	// IsSeparated means that a recovery keeps the node from returning with its data directory.
+	IsSeparated bool `json:"separated,omitempty"`
+	// HasAnswered means that the node reported after the request began.
+	HasAnswered bool `json:"answered"`
+	IsDiskFull  bool `json:"disk_full"`
+	// IsIndexFull means that the node refuses new keys.
+	IsIndexFull bool `json:"index_full"`
+	// These are those of NodeUsage, or zero for a node that does not send it.
+	IndexBytes       int64     `json:"index_bytes"`
+	IndexLimitBytes  int64     `json:"index_limit_bytes"`
+	OverdueKeyCount  int       `json:"overdue_keys"`
+	CredentialExpiry time.Time `json:"credential_expiry,omitzero"`
+	// SlotCount counts the slots in which the node votes.
+	SlotCount   int   `json:"slot_count"`
+	StoredBytes int64 `json:"stored_bytes"`
+	FreeBytes   int64 `json:"free_bytes"`
+	// Lag is the highest lag of the ranges in which the node votes.
+	Lag time.Duration `json:"lag_ns"`
+}
+
+// IsFull reports whether the node lacks disk space or memory for further keys.
+func (s NodeStatus) IsFull() bool { return s.IsDiskFull || s.IsIndexFull }
+
+// RangeStatus describes one range in a ClusterStatus.
+type RangeStatus struct {
+	FirstSlot ring.Slot `json:"first_slot"`
+	LastSlot  ring.Slot `json:"last_slot"`
+	Epoch     uint64    `json:"epoch"`
+	Voters    []string  `json:"voters"`
+	Learners  []string  `json:"learners"`
+	Target    []string  `json:"target"`
+	// IsWritable means that a write to the range can be saved now, as package health defines it.
+	IsWritable bool `json:"writable"`
+	// IsChanging means that a voter is being added or removed.
+	IsChanging  bool         `json:"changing"`
+	StoredBytes int64        `json:"stored_bytes"`
+	Copies      []CopyStatus `json:"copies,omitempty"`
+}
+
+// CopyStatus is the progress of one learner.
+type CopyStatus struct {
+	Address        string `json:"address"`
+	CopiedBytes    int64  `json:"copied_bytes"`
+	RemainingBytes int64  `json:"remaining_bytes"`
+}
+
+// WriterStatus is the last epoch issued for a writer name.
+type WriterStatus struct {
+	Name      string `json:"name"`
+	Epoch     uint64 `json:"epoch"`
+	IsRetired bool   `json:"retired"`
+	// NeedsClose means that the epoch is open and has no lease, so a crash does not end it.
+	NeedsClose bool `json:"needs_close"`
+}
+
+// RecoveredRange is a range that ActionRecover restarted without its quorum.
+type RecoveredRange struct {
+	FirstSlot ring.Slot `json:"first_slot"`
+	LastSlot  ring.Slot `json:"last_slot"`
+	Source    string    `json:"source"`
+	// Loss says what may be lost.
+	Loss string `json:"loss"`
+}

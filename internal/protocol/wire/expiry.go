@@ -1,0 +1,38 @@
+package wire
+
+import "github.com/helmsgate/ringkv/internal/protocol/record"
+
+// ExpiringKey is one key of an [ExpiryProposal].
+type ExpiringKey struct {
+	Key string
+	// Generation is the one to promise, and then that of the tombstone.
+	Generation uint64
+	// Version and ExpiryID are those of the value that has expired.
+	Version  record.Version
+	ExpiryID uint64
+}
+
+// ExpiryProposal is a [Proposal] that runs one phase for many keys of a range. A Vote in an
+// Exchange answers it, and accepts it for all keys or for none. It needs format version 3.
+type ExpiryProposal struct {
+	ID, PreviousID, RangeEpoch uint64
+	// LogEpoch identifies the origin's process.
+	LogEpoch  uint64
+	IsPromise bool
+	Keys      []ExpiringKey
+}
+
+// Transcode implements Message.
+func (m *ExpiryProposal) Transcode(c *Codec) {
+	Integer(c, &m.ID)
+	Integer(c, &m.PreviousID)
+	Integer(c, &m.RangeEpoch)
+	Integer(c, &m.LogEpoch)
+	c.Flags(&m.IsPromise)
+	List(c, &m.Keys, func(c *Codec, expiring *ExpiringKey) {
+		c.Key(&expiring.Key)
+		Integer(c, &expiring.Generation)
+		c.Version(&expiring.Version)
+		Integer(c, &expiring.ExpiryID)
+	})
+}

@@ -1,0 +1,191 @@
+// Package transport implements [eventloop.Loop] and [eventloop.Network] with
+// real clocks, threads and TCP sockets.
+package transport
+
+import (
+	cryptorand "crypto/rand"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/bufferpool"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+)
+
+// maxPooledBytes bounds the idle buffers that the connections of a loop share. An idle connection holds none.
+const maxPooledBytes = 16 << 20
+
+// Loop runs callbacks one at a time. It is a lock, not a goroutine: the
+// goroutine that observes an event takes the lock and runs one batch, which is
+// the ready events, then the deferred callbacks, then one write for each
+// connection that has output.
+//
+// After, Defer, RunBlocking and Random may be called only from callbacks. The
+// other methods are safe on any goroutine.
+type Loop struct {
+	poller poller
+	done   chan struct{}
+	// goroutines counts the goroutines that Close waits for.
+	goroutines sync.WaitGroup
+	// callbacks is nil except in a client loop.
+	callbacks *callbackRunner
+	// nextCallerBatchTime is when RunPosted may next run a batch itself.
+	nextCallerBatchTime atomic.Int64
+
+	postMutex sync.Mutex
+	posted    []func()
+	hasPosted atomic.Bool
+	isClosed  atomic.Bool // written with both mutexes held
+
+	// mutex is held during a batch, and guards the fields below.
+	mutex       sync.Mutex
+	sparePosted []func()
+	deferred    []func()
+	timers      timerQueue
+	workers     workerPool
+	random      *rand.Rand
+	codec       wire.Codec
+	buffers     bufferpool.Pool
+	connections map[*Connection]struct{}
+	unflushed   []*Connection
+	pacer       pacer
+	// plaintext receives decrypted bytes, for every connection in turn.
+	plaintext []byte
+}
+
+var _ eventloop.Loop = (*Loop)(nil)
+
+// NewLoop starts a loop. The caller must Close it.
+func NewLoop() *Loop { return newLoop(newPlatformPoller) }
+
+func newLoop(newPoller func(*Loop) poller) *Loop {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // never returns an error
+	loop := &Loop{
+		done:        make(chan struct{}),
+		random:      rand.New(rand.NewChaCha8(seed)),
+		connections: map[*Connection]struct{}{},
+	}
+	loop.buffers.MaxBytes, loop.codec.Buffers = maxPooledBytes, &loop.buffers
+	loop.poller = newPoller(loop)
+	loop.goroutines.Go(loop.poller.run)
+	return loop
+}
+
+// Now implements [eventloop.Loop]. All loops of a process share one origin.
+func (*Loop) Now() time.Duration { return readClock() }
+
+// GetTimeUpperBound returns a time from Now to Now plus [MaxClockOvershoot]. It is
+// cheaper than Now, and suits an age that must not be understated.
+func (*Loop) GetTimeUpperBound() time.Duration { return readClockUpperBound() }
+
+// Random implements [eventloop.Loop].
+func (l *Loop) Random() *rand.Rand { return l.random }
+
+// Defer implements [eventloop.Loop].
+func (l *Loop) Defer(callback func()) { l.deferred = append(l.deferred, callback) }
+
+// Post schedules callback, in call order, and returns without running it. The
+// caller bounds the callbacks that it has outstanding. After Close, Post does nothing.
+func (l *Loop) Post(callback func()) {
+	l.postMutex.Lock()
+	defer l.postMutex.Unlock()
+	if l.appendPosted(callback) {
+		l.poller.wake()
+	}
+}
+
+// appendPosted reports whether callback is the first that awaits a batch. The caller holds postMutex.
+func (l *Loop) appendPosted(callback func()) (isFirst bool) {
+	if l.isClosed.Load() {
+		return false
+	}
+	l.posted = append(l.posted, callback)
+	return !l.hasPosted.Swap(true)
+}
+
+// Call runs callback on the loop, after everything posted earlier, and waits for
+// it. It reports false, without running callback, if the loop is closed. Other
+// callbacks may run on the calling goroutine, so the caller must hold no lock
+// that they take. Calling it from a callback deadlocks.
+func (l *Loop) Call(callback func()) bool {
+	l.mutex.Lock()
+	return l.runBatchAndUnlock(callback)
+}
+
+func (l *Loop) runBatchAndUnlock(callback func()) bool {
+	defer l.mutex.Unlock()
+	if l.isClosed.Load() {
+		return false
+	}
+	if l.pacer.isEnabled {
+		l.pacer.batchStart = readClock()
+	}
+	l.runPosted()
+	callback()
+	l.finishBatch()
+	if l.pacer.isEnabled {
+		l.pacer.recordBatch(readClock())
+	}
+	return true
+}
+
+// Done returns a channel that is closed when the loop has run its last callback.
+func (l *Loop) Done() <-chan struct{} { return l.done }
+
+// Close runs the callbacks posted so far, writes what the sockets accept at once,
+// closes every connection and listener without calling its handler, and waits
+// for blocking work that has started. Calling it from a callback deadlocks.
+func (l *Loop) Close() {
+	l.mutex.Lock()
+	if !l.isClosed.Load() {
+		l.postMutex.Lock()
+		l.isClosed.Store(true)
+		l.postMutex.Unlock()
+		l.runPosted()
+		l.finishBatch()
+		for connection := range l.connections {
+			connection.release()
+		}
+		close(l.done)
+		l.poller.wake()
+	}
+	l.mutex.Unlock()
+	l.goroutines.Wait()
+}
+
+func (l *Loop) runPosted() {
+	if !l.hasPosted.Load() {
+		return
+	}
+	l.postMutex.Lock()
+	callbacks := l.posted
+	l.posted = l.sparePosted
+	l.hasPosted.Store(false)
+	l.postMutex.Unlock()
+	for _, callback := range callbacks {
+		callback()
+	}
+	clear(callbacks)
+	l.sparePosted = callbacks[:0]
+}
+
+// finishBatch runs the deferred callbacks, then starts the batch's blocking work
+// and writes its output. A failed write defers a further callback.
+func (l *Loop) finishBatch() {
+	for {
+		for index := 0; index < len(l.deferred); index++ {
+			l.deferred[index]()
+		}
+		clear(l.deferred)
+		l.deferred = l.deferred[:0]
+		l.dispatchJobs()
+		l.flushConnections()
+		if len(l.deferred) == 0 {
+			break
+		}
+	}
+	l.armTimer()
+}
