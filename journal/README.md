@@ -6,7 +6,7 @@ and [Architecture](../docs/architecture.md) describes today's. The last column m
 ## Bugs
 
 Each bug found since `544aa63` has a file `bug-*.md`, named for its symptom: who found it, how it showed, its cause, the attempts, the fix with its cost, and its test.
-Its title ends in "(open)" or "(partly open)" if it has a [known issue](../README.md#known-issues), and says so if it was not reproduced.
+Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/known-issues.md), and says so if it was not reproduced.
 
 ## Writes and ownership
 

@@ -1,26 +1,19 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// version is set by the release script. Other builds report the module's version.
-var version string
+// version is the number of this release. The release script replaces it by its argument.
+var version = "0.5"
 
 func formatVersion() string {
-	moduleVersion := "unknown"
-	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
-		moduleVersion = info.Main.Version
-	}
-	return fmt.Sprintf("%s (wire format %d, %s, %s/%s)",
-		cmp.Or(version, moduleVersion), wire.FormatVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("%s (wire format %d, %s, %s/%s)", version, wire.FormatVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 func newVersionCommand() *cobra.Command {

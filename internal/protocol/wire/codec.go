@@ -16,7 +16,9 @@ import (
 
 const (
 	// FormatVersion is the newest version of the wire format that this build speaks.
-	FormatVersion = FormatVersion4
+	FormatVersion = FormatVersion5
+	// FormatVersion5 is what a connection needs for the kinds, fields and rules that are marked "format version 5".
+	FormatVersion5 = 5
 	// FormatVersion4 is what a connection needs for the kinds and rules that are marked "format version 4".
 	FormatVersion4 = 4
 	// FormatVersion3 is what a connection needs for the kinds and rules that are marked "format version 3".
@@ -44,6 +46,9 @@ type Message interface {
 type Codec struct {
 	// Buffers, unless nil, replaces the buffer of Encode when that is too small.
 	Buffers *bufferpool.Pool
+	// ReceiverVersion is the format version of the connection that Encode writes for. Zero means [FormatVersion].
+	// Decoding needs no version: flags and the length of a message show which fields it has.
+	ReceiverVersion uint8
 
 	buffer                  []byte
 	isDecoding, isBorrowing bool
@@ -62,7 +67,7 @@ func (c *Codec) Encode(buffer []byte, message Message) []byte {
 	return buffer
 }
 
-// Decode parses one message. The result shares no memory with data.
+// Decode parses one message, and ignores the trailing fields of later releases. The result shares no memory with data.
 func (c *Codec) Decode(data []byte) (Message, error) {
 	if len(data) == 0 {
 		return nil, fmt.Errorf("%w: no kind byte", ErrMalformed)
@@ -76,9 +81,6 @@ func (c *Codec) Decode(data []byte) (Message, error) {
 func (c *Codec) decodeInto(message Message, data []byte, isBorrowing bool) (Message, error) {
 	c.buffer, c.isDecoding, c.isBorrowing, c.err = data[1:], true, isBorrowing, nil
 	message.Transcode(c)
-	if len(c.buffer) > 0 {
-		c.Fail("%d trailing bytes", len(c.buffer))
-	}
 	if c.err != nil {
 		return nil, fmt.Errorf("%w: %T: %w", ErrMalformed, message, c.err)
 	}
@@ -87,6 +89,25 @@ func (c *Codec) decodeInto(message Message, data []byte, isBorrowing bool) (Mess
 
 // IsDecoding reports the direction of the current call.
 func (c *Codec) IsDecoding() bool { return c.isDecoding }
+
+// CanEncode reports whether the receiver of the message that is being encoded speaks formatVersion.
+func (c *Codec) CanEncode(formatVersion uint8) bool {
+	return c.ReceiverVersion == 0 || c.ReceiverVersion >= formatVersion
+}
+
+// HasOptionalFields reports whether Transcode must continue with trailing fields that a receiver may ignore.
+// They are omitted for a receiver of format version 4, which refuses trailing bytes, and so also before the handshake ends.
+func (c *Codec) HasOptionalFields() bool { return c.HasRequiredFields(c.CanEncode(FormatVersion5)) }
+
+// HasRequiredFields reports whether Transcode must continue with trailing fields that restrict a request.
+// They are encoded whenever isSet, so a receiver of format version 4 refuses the message instead of ignoring them.
+// A receiver of version 5 ignores unknown fields, so a later release must raise the format version for such a field.
+func (c *Codec) HasRequiredFields(isSet bool) bool {
+	if c.isDecoding {
+		return len(c.buffer) > 0
+	}
+	return isSet
+}
 
 // Fail ends decoding with an error. Later fields keep their zero values.
 func (c *Codec) Fail(format string, arguments ...any) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -83,18 +84,54 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-func TestTruncatedOrExtendedMessagesAreMalformed(t *testing.T) {
+// A prefix of a message is valid only if it ends where trailing fields begin.
+func TestTruncatedMessagesAreMalformedAndUnknownFieldsAreIgnored(t *testing.T) {
 	var codec Codec
 	for _, encoded := range generateEncodings() {
-		if _, err := codec.Decode(encoded); err != nil {
+		expected, err := codec.Decode(encoded)
+		if err != nil {
 			continue // a generated span can be reversed
 		}
+		var validLengths []int
 		for length := range encoded {
-			_, err := codec.Decode(encoded[:length])
-			require.ErrorIs(t, err, ErrMalformed, "kind %d, first %d bytes", encoded[0], length)
+			if _, err := codec.Decode(encoded[:length]); err == nil {
+				validLengths = append(validLengths, length)
+			} else {
+				require.ErrorIs(t, err, ErrMalformed, "kind %d, first %d bytes", encoded[0], length)
+			}
 		}
-		_, err := codec.Decode(append(encoded, 0))
-		require.ErrorIs(t, err, ErrMalformed, "kind %d with a trailing byte", encoded[0])
+		require.LessOrEqual(t, len(validLengths), 1, "kind %d", encoded[0])
+		extended, err := codec.Decode(append(slices.Clone(encoded), make([]byte, 32)...))
+		require.NoError(t, err, "kind %d with trailing bytes", encoded[0])
+		require.Equal(t, expected, extended, "kind %d with trailing bytes", encoded[0])
+	}
+}
+
+// extendedMessage has one trailing field, which is required if isRequired is set.
+type extendedMessage struct {
+	Refusal
+	isRequired bool
+	field      uint64
+}
+
+func (m *extendedMessage) Transcode(c *Codec) {
+	m.Refusal.Transcode(c)
+	if m.isRequired && c.HasRequiredFields(m.field != 0) || !m.isRequired && c.HasOptionalFields() {
+		Integer(c, &m.field)
+	}
+}
+
+func TestOnlyOptionalFieldsAreOmittedForFormatVersion4(t *testing.T) {
+	for _, test := range []struct {
+		receiverVersion uint8
+		isRequired      bool
+		expected        uint64
+	}{{0, false, 7}, {5, false, 7}, {4, false, 0}, {5, true, 7}, {4, true, 7}} {
+		codec := Codec{ReceiverVersion: test.receiverVersion}
+		decoded := &extendedMessage{isRequired: test.isRequired}
+		_, err := codec.decodeInto(decoded, codec.Encode(nil, &extendedMessage{isRequired: test.isRequired, field: 7}), false)
+		require.NoError(t, err)
+		require.Equal(t, test.expected, decoded.field, "%+v", test)
 	}
 }
 

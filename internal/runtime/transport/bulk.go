@@ -36,7 +36,7 @@ func (c *Connection) SendBulk(message wire.Message) {
 	if c.isClosed {
 		return
 	}
-	bulk, frame := c.getBulkStream(), c.network.appendMessage(c.loop.buffers.TakeBuffer(smallFrameBytes), message)
+	bulk, frame := c.getBulkStream(), c.network.appendMessage(c.loop.buffers.TakeBuffer(smallFrameBytes), message, c.GetFormatVersion())
 	bulk.unsent.PushBack(frame)
 	bulk.queuedBytes += uint64(len(frame))
 	c.checkQueue(message, len(frame))

@@ -169,7 +169,7 @@ func (c *bulkConnection) Send(message wire.Message) {
 		return
 	}
 	frame := bulkFrames.Get().(*bulkFrame)
-	frame.data = c.network.appendMessage(frame.data[:0], message)
+	frame.data = c.network.appendMessage(frame.data[:0], message, c.GetFormatVersion())
 	c.network.stats.SentBytes += uint64(len(frame.data))
 	if queuedBytes := c.queuedBytes.Add(int64(len(frame.data))); queuedBytes > int64(c.network.config.MaxQueuedBytes) || len(c.unsent) == maxQueuedFrames {
 		c.fail(fmt.Errorf("%w: %d messages of %d bytes", ErrQueueFull, len(c.unsent)+1, queuedBytes))

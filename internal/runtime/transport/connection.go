@@ -97,7 +97,7 @@ func (c *Connection) Send(message wire.Message) {
 		return
 	}
 	chunk := c.getOpenChunk()
-	c.lastChunk = c.network.appendMessage(chunk, message)
+	c.lastChunk = c.network.appendMessage(chunk, message, c.GetFormatVersion())
 	frameBytes := len(c.lastChunk) - len(chunk)
 	c.queuedBytes += frameBytes
 	c.checkQueue(message, frameBytes)
@@ -116,8 +116,9 @@ func (c *Connection) getOpenChunk() []byte {
 }
 
 // appendMessage appends the frame of message to buffer, and counts it.
-func (n *Network) appendMessage(buffer []byte, message wire.Message) []byte {
+func (n *Network) appendMessage(buffer []byte, message wire.Message, formatVersion uint8) []byte {
 	start := len(buffer)
+	n.loop.codec.ReceiverVersion = formatVersion
 	buffer = n.loop.codec.Encode(append(buffer, 0, 0, 0, 0), message)
 	appendFrameHeader(buffer[:start], frameMessage, len(buffer)-start-frameHeaderBytes)
 	n.stats.SentMessages++

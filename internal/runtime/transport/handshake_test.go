@@ -30,7 +30,7 @@ func TestPreambleOfAnotherRelease(t *testing.T) {
 	defer loop.Close()
 	client := newRecordingHandler()
 	dialAndSend(NewNetwork(loop, Config{}), startRawServer(t, []byte("ringkv\x01\x00")), client)
-	expectCause(t, client, ErrIncompatible, "the peer uses wire format 1, this process uses 2 to 4; upgrade the peer")
+	expectCause(t, client, ErrIncompatible, "the peer uses wire format 1, this process uses 2 to 5; upgrade the peer")
 
 	// The two previous releases, and a later one that speaks versions 3 to 5.
 	for preamble, expected := range map[string]uint8{"ringkv\x02\x00": 2, "ringkv\x03\x10": 3, "ringkv\x05\x20": 4} {

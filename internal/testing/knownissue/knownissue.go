@@ -29,7 +29,7 @@ func Expect(t TestingT, symptom string, check func(t require.TestingT)) {
 	<-done
 	switch failure := recorder.messages.String(); {
 	case failure == "":
-		t.Errorf("known issue %q does not occur: remove knownissue.Expect and the row in README.md", symptom)
+		t.Errorf("known issue %q does not occur: remove knownissue.Expect and the row in docs/known-issues.md", symptom)
 	case !strings.Contains(failure, symptom):
 		t.Errorf("expected a failure that contains %q, got: %s", symptom, failure)
 	default:

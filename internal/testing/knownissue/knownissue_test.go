@@ -29,7 +29,7 @@ func TestExpectAcceptsOnlyTheStatedFailure(t *testing.T) {
 	require.Equal(t, 1, countErrors(true, "the key is lost"))
 }
 
-func TestReadmeListsEveryKnownIssue(t *testing.T) {
+func TestManualListsEveryKnownIssue(t *testing.T) {
 	const root = "../../.."
 	testName := regexp.MustCompile(`\bTest[A-Z]\w*`)
 	var markedTests []string
@@ -47,10 +47,7 @@ func TestReadmeListsEveryKnownIssue(t *testing.T) {
 		return err
 	}))
 
-	readme, err := os.ReadFile(filepath.Join(root, "README.md"))
+	page, err := os.ReadFile(filepath.Join(root, "docs", "known-issues.md"))
 	require.NoError(t, err)
-	_, section, isFound := strings.Cut(string(readme), "\n## Known issues\n")
-	require.True(t, isFound)
-	section, _, _ = strings.Cut(section, "\n## ")
-	require.ElementsMatch(t, markedTests, testName.FindAllString(section, -1))
+	require.ElementsMatch(t, markedTests, testName.FindAllString(string(page), -1))
 }

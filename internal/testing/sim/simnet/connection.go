@@ -104,6 +104,7 @@ func (e *endpoint) sendMessage(message wire.Message, enqueue func(packet)) {
 		return
 	}
 	world := e.world
+	world.codec.ReceiverVersion = e.GetFormatVersion()
 	world.buffer = world.codec.Encode(world.buffer[:0], message)
 	decoded, err := world.codec.Decode(bytes.Clone(world.buffer)) // The message may refer to its encoding.
 	if err != nil || len(world.buffer) > wire.MaxMessageBytes {
