@@ -52,7 +52,7 @@ type Config struct {
 	Timeout time.Duration
 	// DisableCompression stores every value as it is. That saves the writers' and
 	// readers' CPU time, and costs network and disk bytes for compressible values.
-	// Set it if the values are compressed or encrypted. See journal/compression.md.
+	// Set it if the values are compressed or encrypted. See journal/decisions/compression.md.
 	DisableCompression bool
 }
 

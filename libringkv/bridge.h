@@ -1,5 +1,5 @@
 /* The functions that the Go half of the library calls. The native half never calls Go: it queues
- * requests, so no thread of the host program runs Go code. See journal/c-library.md. */
+ * requests, so no thread of the host program runs Go code. See journal/decisions/c-library.md. */
 #ifndef RINGKV_BRIDGE_H
 #define RINGKV_BRIDGE_H
 

@@ -17,7 +17,7 @@ const (
 
 // adviseHugePages asks Linux to back the heap's first 2 GiB, or a quarter of memoryBytes, with
 // transparent huge pages. That spares a busy node a tenth of its CPU time, in TLB misses
-// and page faults (journal/storage-engine.md). GODEBUG=disablethp=1 turns it off.
+// and page faults (journal/decisions/storage-engine.md). GODEBUG=disablethp=1 turns it off.
 //
 // The advice must precede the first use of a page, and the Go runtime gives none. So this
 // allocates the range without touching it and frees it; the heap reuses low addresses first.

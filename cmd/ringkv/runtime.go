@@ -22,7 +22,7 @@ const (
 
 // raiseProcessorCount keeps a thread that is blocked in a log commit from delaying
 // the event loop on a small machine. Setting GOMAXPROCS turns this off. See
-// journal/transport.md.
+// journal/decisions/transport.md.
 func raiseProcessorCount() {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < minProcessorCount {
 		runtime.GOMAXPROCS(minProcessorCount)
@@ -30,7 +30,7 @@ func raiseProcessorCount() {
 }
 
 // setAgentProcessorCount spares an agent the wake-ups of idle threads on a large
-// machine. Setting GOMAXPROCS turns this off. See journal/agent.md.
+// machine. Setting GOMAXPROCS turns this off. See journal/decisions/agent.md.
 func setAgentProcessorCount() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(agentProcessorCount)

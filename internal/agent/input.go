@@ -22,7 +22,7 @@ var errInputDiscarded = fmt.Errorf("%w: the pipeline exceeds the share of --max-
 // input reads a connection's socket. The connection's own goroutine normally does so,
 // which spares a read from memory any goroutine switch. While that goroutine waits,
 // another reads ahead: so the agent notices a close, and a client can send a long
-// pipeline before it reads any reply. See journal/agent.md.
+// pipeline before it reads any reply. See journal/decisions/agent.md.
 type input struct {
 	socket io.Reader
 	pool   *pool

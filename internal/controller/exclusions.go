@@ -25,7 +25,7 @@ import (
 // Every later envelope of that process carries the echo, and so attests to nothing. A later process publishes its exclusion
 // only after a Raft message of A, which carries the withdrawal too. In a group of 5, that message could come from the second partner.
 //
-// An excluded replica then returns only with the help of two others. journal/bug-running-partner-hides-rollback.md has the proofs.
+// An excluded replica then returns only with the help of two others. journal/bugs/controller/running-partner-hides-rollback.md has the proofs.
 type exclusions struct {
 	replica *raftReplica
 	// known has the newest state of each replica, which all pass on. This replica's own is durable.

@@ -236,7 +236,7 @@ func (l *leader) handleTick() {
 
 // maxNodeVersionsPerHeartbeat limits the node count times the ring versions in one heartbeat
 // interval. A version costs each client time in proportion to the node count, and a longer
-// pause between decisions puts more steps into one version. journal/scale.md has the measurements.
+// pause between decisions puts more steps into one version. journal/decisions/scale.md has the measurements.
 const maxNodeVersionsPerHeartbeat = 10_000
 
 // getVersionInterval returns the least time between two ring versions.

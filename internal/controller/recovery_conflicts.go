@@ -13,7 +13,7 @@ import (
 )
 
 // A recovery cannot tell a lost node from one behind a partition. If the two sides meet again, neither adopts the
-// other's ring, and one stops and keeps its data directories. journal/bug-recover-erases-data.md has the rules.
+// other's ring, and one stops and keeps its data directories. journal/bugs/recovery/recover-erases-data.md has the rules.
 
 // conflictName holds the reason why the node's side has stopped for good.
 const conflictName = "controller/conflict"

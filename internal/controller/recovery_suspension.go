@@ -10,7 +10,7 @@ import (
 )
 
 // Lost nodes that return together may elect a leader. That counts against their recovery only if it was
-// established before they met the recovery. journal/bug-late-leader-stops-recovery.md has the reasons.
+// established before they met the recovery. journal/bugs/recovery/late-leader-stops-recovery.md has the reasons.
 
 const (
 	// conflictGraceMultiple times Config.DemoteAfter is how long a side may lack its leader or a member, as during a restart, and still prevail.

@@ -8,7 +8,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
-// maxOpenRequests is the size of a requestWindow. journal/thousand-machines.md has the measurements.
+// maxOpenRequests is the size of a requestWindow. journal/decisions/thousand-machines.md has the measurements.
 const maxOpenRequests = 16
 
 // requestWindow spreads work for every node over time, at the rate of the answers. All at once, it would

@@ -22,7 +22,7 @@ import (
 //   - One up-to-date replica. A replica is up to date while it can rule out that a majority has worked without its knowledge.
 //   - The rest of a bare majority, with which it had agreed to ignore the others. See exclusions.
 //
-// journal/old-disks.md has the reasons.
+// journal/decisions/old-disks.md has the reasons.
 type witnesses struct {
 	replica    *raftReplica
 	timer      eventloop.Timer

@@ -10,7 +10,7 @@ import (
 )
 
 // A message to a client costs a system call, and broadcasts follow failures, when the votes of this node matter most.
-// So one is sent in up to maxSliceCount slices of at least minSliceLength clients. See journal/failover.md.
+// So one is sent in up to maxSliceCount slices of at least minSliceLength clients. See journal/decisions/failover.md.
 const (
 	sliceInterval                 = time.Millisecond
 	minSliceLength, maxSliceCount = 32, 16

@@ -72,7 +72,7 @@ func (c *clock) runAtTimes(ctx context.Context, times iter.Seq[time.Duration], p
 
 // preciseTimer blocks its thread on a timerfd. The runtime's timers and its network
 // poller both wake a goroutine over a millisecond late at p99, which would count as
-// write latency. journal/benchmark.md compares the alternatives.
+// write latency. journal/measurements/benchmark.md compares the alternatives.
 type preciseTimer struct {
 	clock      *clock
 	descriptor int

@@ -13,7 +13,7 @@ import (
 )
 
 // The grouped records of an update hold each commit whole, together with those that the stream sent before. A view
-// publishes them in one step, once no readable key can be behind the stream. See journal/atomic-commits.md.
+// publishes them in one step, once no readable key can be behind the stream. See journal/decisions/atomic-commits.md.
 
 // groupLock lets a read of several keys exclude a publication. A reader takes the
 // mutex only after an attempt without it has overlapped one.

@@ -12,7 +12,7 @@ import (
 )
 
 // A range leaves its source for a voter whose measured delay is clearly lower. An overdue heartbeat or barrier is a
-// delay too, and moves it at once. Other moves are optional, and a client makes one at a time. See journal/sources.md.
+// delay too, and moves it at once. Other moves are optional, and a client makes one at a time. See journal/decisions/sources.md.
 const (
 	// monitorInterval is the longest time between two checks while there are views.
 	monitorInterval = 200 * time.Millisecond

@@ -33,7 +33,7 @@ const (
 	phaseFollowing
 )
 
-// reconcile is the progress of a stream through its phases. journal/view-failover.md has the alternatives.
+// reconcile is the progress of a stream through its phases. journal/decisions/view-failover.md has the alternatives.
 type reconcile struct {
 	phase reconcilePhase
 	// firstRequestID is the stream's first request, whose barrier follows all that the client knew.

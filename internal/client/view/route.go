@@ -178,7 +178,7 @@ func (r *Reader) updateVoters(target *route, current *ring.Ring, ids []ring.Node
 // planSources covers the ring with few nodes, so that one message carries the changes of
 // several ranges. Where a source's arc ends, it takes a node whose arc starts there, so each
 // voter of a range gets a third of the clients. It plans for Target, which a brief failure does not change.
-// journal/delivery.md compares this with taking each range from the writers' origin.
+// journal/decisions/delivery.md compares this with taking each range from the writers' origin.
 func planSources(current *ring.Ring, seed uint64) []ring.NodeID {
 	sources := make([]ring.NodeID, len(current.Ranges))
 	firstIndex := current.FindRangeIndex(ring.Slot(seed))

@@ -10,7 +10,7 @@ import (
 
 // An adoption is a decision of the controller, which changes no record. Each writer applies it to the newest
 // record that phase 1 returns. A writer knows every adoption that concerns its name: the earlier ones from
-// its open, and a later one either is its own or fences it. journal/takeover.md has the reasons.
+// its open, and a later one either is its own or fences it. journal/decisions/takeover.md has the reasons.
 
 // resolveOwner returns header with the owner that the writer's adoptions give it.
 // No adoption keeps a name from the ephemeral values of its predecessor, which only await their expiry.

@@ -9,7 +9,7 @@ import (
 
 // A busy node sends a packet to each of its views in every cycle. A client that writes to its views' source gets its replies in those
 // packets, and the other voters send it none. That costs each origin exchanges with four neighbors instead of two, which pays only in a
-// small, busy cluster. See journal/saturation.md.
+// small, busy cluster. See journal/decisions/saturation.md.
 const (
 	// minAffinityRatePerNode is the requests a second, for each node of the ring, from which the nodes probably run in cycles.
 	minAffinityRatePerNode = 150

@@ -12,7 +12,7 @@ import (
 
 // claim is a writer's memory of the records that it has sent for a key. It lasts until its delete of the key is saved, or it
 // learns that its value has expired. The writer creates an absent key only if no other owner can have followed those
-// records. The zero claim is none. journal/bug-sold-key-returns.md has the argument.
+// records. The zero claim is none. journal/bugs/writer/sold-key-returns.md has the argument.
 type claim struct {
 	// generation is that of the writer's last record.
 	generation uint64

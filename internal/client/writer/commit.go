@@ -15,7 +15,7 @@ import (
 )
 
 // Each member of a commit waits in its key's queue, and runs phase 1 there if it must. Once all lead their
-// queues with a generation, a queue of the commit's own, the sender, runs phase 2. See journal/atomic-commits.md.
+// queues with a generation, a queue of the commit's own, the sender, runs phase 2. See journal/decisions/atomic-commits.md.
 const (
 	// maxUncertainProposals bounds the proposals of one commit whose outcome is unknown.
 	maxUncertainProposals = 256

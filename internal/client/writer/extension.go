@@ -11,7 +11,7 @@ import (
 
 // A batch of puts can be extended while its record is outstanding: the puts behind it join it, and a
 // record for all of them follows under the same generation. Only that newest record is ever repeated,
-// so a value cannot go back. journal/hot-keys.md has the safety argument.
+// so a value cannot go back. journal/decisions/hot-keys.md has the safety argument.
 const (
 	// maxPrefixCount bounds the earlier records of one batch.
 	maxPrefixCount = 8

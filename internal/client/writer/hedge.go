@@ -27,7 +27,7 @@ const (
 )
 
 // clusterLatency describes the successful requests to all nodes, except those with a large value.
-// Each node's own latency is judged against it. See journal/origins.md.
+// Each node's own latency is judged against it. See journal/decisions/origins.md.
 type clusterLatency struct {
 	minDelay, maxDelay time.Duration
 	// typical estimates the mean without outliers, and tail the 90th percentile.

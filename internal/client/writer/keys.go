@@ -28,7 +28,7 @@ type keyState struct {
 	// isGrouped is the flag of that record, and isEphemeral that of the last one that the writer saved.
 	isGrouped, isEphemeral bool
 	// isRefused follows a refusal that has cost a promise, and so may have preempted another writer. Phase 1
-	// then runs only after a read has allowed it. See journal/bug-refused-calls-preempt-writers.md.
+	// then runs only after a read has allowed it. See journal/bugs/writer/refused-calls-preempt-writers.md.
 	isRefused bool
 	// wasOwned means that the claim came from evictedKeys.owned or unlisted, and no record was saved since. A claim
 	// of generation 1 with leastForeignGeneration equals that of a release, but must not count toward the limit of lost keys.

@@ -2,7 +2,7 @@ package writer
 
 const (
 	// A scan acquires between minScanWindow and maxScanWindow keys at once, as many as fit in scanWindowBytes at the size of
-	// the largest recent value. A wider window delays the writer's other writes, and gains little: see journal/ownership.md.
+	// the largest recent value. A wider window delays the writer's other writes, and gains little: see journal/decisions/ownership.md.
 	minScanWindow, maxScanWindow, scanWindowBytes = 4, 2048, 8 << 20
 	// scanHistoryKeys is about how many keys count as recent. So many may be acquired at once however large a later value is.
 	scanHistoryKeys = 256

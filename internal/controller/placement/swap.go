@@ -15,7 +15,7 @@ import (
 //     Previous in this epoch: those have stopped the old epoch, and hold every write that it saved.
 //  3. Once it reports that, a new epoch clears Previous.
 //
-// So whichever node fails, the others form a quorum without the controller. journal/planned-moves.md has the reasons.
+// So whichever node fails, the others form a quorum without the controller. journal/decisions/planned-moves.md has the reasons.
 
 // canStay reports whether ids are fit to remain as voters during a swap. A full disk qualifies,
 // although it may lag: it still serves its data, and only a move can free its space.

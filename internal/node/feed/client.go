@@ -14,7 +14,7 @@ const pullInterval = time.Second
 
 // The silence allowed after a change grows with a node's clients, and with the nodes
 // that a client may hear from. A node thus sends, and a client receives, at most about
-// 4,000 such heartbeats per second. journal/scale.md has the measurements.
+// 4,000 such heartbeats per second. journal/decisions/scale.md has the measurements.
 const (
 	sendIntervalPerClient = 250 * time.Microsecond
 	heartbeatDelayPerNode = 100 * time.Microsecond

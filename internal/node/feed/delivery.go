@@ -76,7 +76,7 @@ func (f *Feed) scheduleFlush(c *client) {
 
 // flushChanges sends one batch to each client that has changes, oldest first,
 // until it has done a slice of work. It never waits for more: changes come in the
-// batches in which the node took its writes, which grow with the load. See journal/delivery.md.
+// batches in which the node took its writes, which grow with the load. See journal/decisions/delivery.md.
 func (f *Feed) flushChanges() {
 	startTime, sentBytes := f.loop.Now(), f.stats.SentBytes
 	f.startRound()

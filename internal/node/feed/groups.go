@@ -12,7 +12,7 @@ import (
 )
 
 // A stream sends the keys that may have been in a commit by slot. It reads all that wait in a consistent slot at
-// one instant, and sends them in one update, whatever their size. See journal/atomic-commits.md.
+// one instant, and sends them in one update, whatever their size. See journal/decisions/atomic-commits.md.
 const (
 	// maxGroupBytes keeps an update under wire.MaxMessageBytes. Past it the stream ends, and the view loads the keys in pages.
 	maxGroupBytes = 12 << 20

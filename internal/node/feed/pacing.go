@@ -8,7 +8,7 @@ import (
 )
 
 // Where packets queue, the changes for a busy connection wait for a delivery gap, or for a reply. The gap is
-// deliveryGapFactor times the queueing delay, and at most sendIntervalPerClient for each client. See journal/pacing.md.
+// deliveryGapFactor times the queueing delay, and at most sendIntervalPerClient for each client. See journal/decisions/pacing.md.
 const (
 	// A round trip counts as queueing delay above both fastRoundTrip and distancePercent of the connection's shortest.
 	fastRoundTrip   = 1500 * time.Microsecond

@@ -24,7 +24,7 @@ import (
 //     it cannot reach is pulled through a third voter (relay.go), or else awaited.
 //
 // No position stands in for a holder, since others learn of a position only after the write is acknowledged.
-// journal/bug-old-disk-votes.md has the reasons.
+// journal/bugs/replication/old-disk-votes.md has the reasons.
 
 // verification is the part of that decision that belongs to no range.
 type verification struct {

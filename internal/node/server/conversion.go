@@ -25,7 +25,7 @@ var errAskingNodes = errors.New("it is asking the other nodes")
 
 // waitForUpgradedCluster returns once the data directory of store may be converted, which the release that wrote it
 // cannot undo: most members of its cluster run a compatible release, and none runs an incompatible one. The
-// members wait for each other, so it answers their probes meanwhile. journal/format-conversion.md has the reasons.
+// members wait for each other, so it answers their probes meanwhile. journal/decisions/format-conversion.md has the reasons.
 func (s *Server) waitForUpgradedCluster(ctx context.Context, store *storage.Store) error {
 	storedRing, err := node.ReadStoredRing(store)
 	if storedRing == nil {

@@ -17,7 +17,7 @@ import (
 
 // A data directory that has moved cannot be told from a snapshot whose original starts later. Only one process can listen
 // at an address, so a node that runs where the ring records it is unique. A node at any other address starts only
-// beside a majority of such nodes, which then admit either it or its original. journal/bug-snapshots-form-second-cluster.md has the reasons.
+// beside a majority of such nodes, which then admit either it or its original. journal/bugs/operations/snapshots-form-second-cluster.md has the reasons.
 
 // AnyFormerAddress is the Config.FormerAddress that confirms every move.
 const AnyFormerAddress = "any"

@@ -17,7 +17,7 @@ const (
 )
 
 // memoryBudget divides Config.MemoryBytes. It leaves a fifth to the garbage collector and to
-// the kernel's socket buffers. journal/memory-limit.md has the measurements.
+// the kernel's socket buffers. journal/decisions/memory-limit.md has the measurements.
 type memoryBudget struct {
 	storageBytes int64
 	// connectionBytes limits the send queues and partly received messages of all connections.

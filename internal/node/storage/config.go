@@ -54,7 +54,7 @@ type Config struct {
 	// ImageBytes is the unit in which the end of the log stays in memory. Default 1 to 8 MiB, by CacheBytes and MemoryBytes.
 	ImageBytes int64
 	// MaxConcurrentSyncs bounds the requested syncs in flight. Default 1: more shorten a write only on a slow disk
-	// that serves flushes in parallel, and cost CPU time on any other. See journal/commit-path.md.
+	// that serves flushes in parallel, and cost CPU time on any other. See journal/decisions/commit-path.md.
 	MaxConcurrentSyncs int
 	// FlushDelay bounds the time before a mutation with no Sync is written. Default 10 ms.
 	FlushDelay time.Duration

@@ -9,7 +9,7 @@ import (
 // minRememberedPurges is the least number of its last purged keys whose own floor a store remembers.
 const minRememberedPurges = 1 << 16
 
-// keyFloors records, in memory, which keys have raised the floor of each slot since [Open]. See journal/bug-unsaved-create-is-refused.md.
+// keyFloors records, in memory, which keys have raised the floor of each slot since [Open]. See journal/bugs/writer/unsaved-create-is-refused.md.
 type keyFloors struct {
 	// recent replaces older when it is full.
 	recent, older purgeSet

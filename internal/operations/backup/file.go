@@ -111,7 +111,7 @@ func isRecent(path string, maxAge time.Duration) bool {
 }
 
 // syncIntervalBytes keeps the kernel from writing gigabytes at once, which would stall
-// the commits of a node on the same disk. journal/consistent-backup.md has the measurements.
+// the commits of a node on the same disk. journal/decisions/consistent-backup.md has the measurements.
 const syncIntervalBytes = 4 << 20
 
 // errSyncFailed marks a file that must not be resumed, for the reason that publishFile gives.

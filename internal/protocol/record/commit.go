@@ -7,7 +7,7 @@ const (
 )
 
 // Link ties a pending record of a grouped key to the key's history and, in a commit, to the
-// next member. It is immutable, and a saved record has none. See journal/atomic-commits.md.
+// next member. It is immutable, and a saved record has none. See journal/decisions/atomic-commits.md.
 type Link struct {
 	// Previous is the saved version that the record replaces.
 	Previous Version

@@ -10,7 +10,7 @@ func (v Version) IsValidForWriter() bool {
 
 // GetRecoveredVersion returns the version under which a recovery in generation rewrites h.
 // A tombstone or a released value names no writer, so the counter of its copy records the original's
-// generation. See journal/ownership.md.
+// generation. See journal/decisions/ownership.md.
 func (h Header) GetRecoveredVersion(generation uint64) Version {
 	if h.Grouped {
 		return h.Version.GetCopyVersion(generation)

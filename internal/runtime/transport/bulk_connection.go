@@ -22,7 +22,7 @@ const (
 )
 
 // bulkConnection implements the [eventloop.Connection] of DialBulk. Goroutines do its system calls, its
-// TLS and its decoding, so the loop only encodes a message or handles one. See journal/catch-up.md.
+// TLS and its decoding, so the loop only encodes a message or handles one. See journal/decisions/catch-up.md.
 type bulkConnection struct {
 	network       *Network
 	remoteAddress string

@@ -7,7 +7,7 @@ import (
 )
 
 // The window shrinks when the round trip grows and the window's own bytes can be the cause. So a small message waits
-// behind about bulkDelayTarget of a connection's bulk data, wherever on the path the queue is. See journal/lag.md.
+// behind about bulkDelayTarget of a connection's bulk data, wherever on the path the queue is. See journal/decisions/lag.md.
 const (
 	maxFragmentBytes   = 128 << 10
 	minBulkWindowBytes = 32 << 10

@@ -7,7 +7,7 @@ import (
 
 // A client's batches are small, so waking threads costs it more than the work does. A client loop therefore
 // lets the goroutine that has a write send it, and lets the goroutine that runs callbacks receive what causes
-// them. See journal/client-wake-ups.md.
+// them. See journal/decisions/client-wake-ups.md.
 const (
 	// minCallerBatchInterval separates the batches that RunPosted runs on its callers. A burst of
 	// writes thus costs its caller one send, and the rest is sent in batches.

@@ -10,7 +10,7 @@ import (
 
 // A node's cost is mostly system calls and wake-ups, which do not depend on the size of a batch. A loop that served each
 // event at once would spend any speed that it gained on smaller batches. So a busy loop runs in cycles: it sleeps between
-// them, and no event wakes it. Only a sync that ends is handled at once. See journal/cycles.md.
+// them, and no event wakes it. Only a sync that ends is handled at once. See journal/decisions/cycles.md.
 const (
 	// maxAutomaticInterval is the longest interval that a loop chooses by itself. Its cycle is far below the silence that makes a neighbor suspect.
 	maxAutomaticInterval = 3 * time.Millisecond

@@ -70,7 +70,7 @@ var blockingPollerCount atomic.Int64
 // newPlatformPoller prefers to block in epoll_wait, which wakes one thread where
 // Go's network poller wakes two. A blocked poller holds a Go processor, so those
 // past a share of GOMAXPROCS nest their descriptor in Go's network poller instead.
-// See journal/transport.md.
+// See journal/decisions/transport.md.
 func newPlatformPoller(loop *Loop) poller {
 	isNested := blockingPollerCount.Add(1)*processorsPerBlockingPoller > int64(runtime.GOMAXPROCS(0))
 	defer blockingPollerCount.Add(-1) // newEpollPoller has counted itself by then

@@ -32,7 +32,7 @@ repl-diskless-sync-delay 0
 client-output-buffer-limit replica 4gb 0 0
 client-output-buffer-limit pubsub 1gb 0 0
 `
-	// faultConfiguration spares a paused replica a full resync. It costs CPU and tail latency; see journal/peers.md.
+	// faultConfiguration spares a paused replica a full resync. It costs CPU and tail latency; see journal/measurements/peers.md.
 	faultConfiguration = "repl-backlog-size 256mb\n"
 	// shardNamePrefix and the shard's number are its name in a Sentinel.
 	shardNamePrefix = "shard"

@@ -19,7 +19,7 @@ const (
 
 // limiter sets the cost that may be open at once: what the path's throughput finishes within a target latency. That
 // saturates the slowest resource, whichever it is, and builds no long queue there. The target follows the measured
-// latency of the disk, so a disk that becomes slow raises the limit at once. See journal/overload.md.
+// latency of the disk, so a disk that becomes slow raises the limit at once. See journal/decisions/overload.md.
 type limiter struct {
 	minLimit       int
 	getDiskLatency func() time.Duration

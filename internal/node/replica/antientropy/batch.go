@@ -119,7 +119,7 @@ func (e *Engine) recordAnswer(s *stream, reply *wire.PeerReply) {
 const roundTripPerPacedFetch = 400 * time.Microsecond
 
 // countPacedFetches returns how many paced fetches may be outstanding. With only one, a
-// longer round trip would slow the copy in proportion. journal/scale.md has the measurements.
+// longer round trip would slow the copy in proportion. journal/decisions/scale.md has the measurements.
 func (s *stream) countPacedFetches() int {
 	return min(1+int(s.peer.Link.ShortestRoundTrip/roundTripPerPacedFetch), maxFetchCount)
 }

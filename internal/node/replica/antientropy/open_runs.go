@@ -8,7 +8,7 @@ import (
 
 // While a pull travels, origins send both of its ends further proposals. Listing those would cost a saturated node most, because its
 // pulls wait longest. So a busy puller leaves its runs open. The source omits their later proposals too and names the last of each,
-// and the puller checks that it has them by now. If not, it pulls again with closed runs. See journal/saturation.md.
+// and the puller checks that it has them by now. If not, it pulls again with closed runs. See journal/decisions/saturation.md.
 
 // After a reply that assumed too much, runs stay closed for closedRoundTripCount times that pull's round trip.
 // Under jitter many replies do, and each doubles the time of a barrier.

@@ -14,7 +14,7 @@ import (
 
 // A transfer closes a large difference in bulk: the source sends its saved records in the order of its files, and nobody
 // names a key. It runs in rounds, each for the keys that changed during the one before, so it needs no retained log.
-// A resync follows and finds what it missed, so a transfer needs to be fast, not exact. journal/catch-up.md has the measurements.
+// A resync follows and finds what it missed, so a transfer needs to be fast, not exact. journal/decisions/catch-up.md has the measurements.
 
 const (
 	// maxTransferChunks bounds the chunks that are requested and not yet durable.

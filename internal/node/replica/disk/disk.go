@@ -1,5 +1,5 @@
 // Package disk says how slow a node's disk is. Every timeout, limit and report that depends on that
-// derives it here, from what the log measures. See journal/slow-parts.md.
+// derives it here, from what the log measures. See journal/decisions/slow-parts.md.
 package disk
 
 import (

@@ -13,7 +13,7 @@ import (
 )
 
 // A commit is one proposal with a pending record, an intent, for each of its keys. A voter accepts all or none.
-// journal/atomic-commits.md has the rules and their safety argument; confirm.go and commit_recovery.go have the rest.
+// journal/decisions/atomic-commits.md has the rules and their safety argument; confirm.go and commit_recovery.go have the rest.
 
 // commitState is a Voter's state for commits.
 type commitState struct {

@@ -100,7 +100,7 @@ func (v *Voter) handleSync() {
 }
 
 // sendProposals empties a subscribed outbox, as far as the neighbor's credit goes. A
-// proposal leaves before its own fsync, so that all three overlap; see journal/write-path.md.
+// proposal leaves before its own fsync, so that all three overlap; see journal/decisions/write-path.md.
 func (v *Voter) sendProposals(c *channel, queue *outbox) {
 	keepCapacity(&queue.proposals)
 	for queue.isSubscribed && queue.proposals.Len() > 0 && c.usedCreditBytes < v.getCreditBytes() {

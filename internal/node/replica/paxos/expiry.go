@@ -15,7 +15,7 @@ import (
 )
 
 // A key expires by an ordinary delete that a voter proposes itself. Phase 1 shows that no newer write precedes it.
-// Each voter's deadline is an upper bound, so any voter may act on its own. journal/expiry.md has the reasons.
+// Each voter's deadline is an upper bound, so any voter may act on its own. journal/decisions/expiry.md has the reasons.
 
 const (
 	// maxOpenExpiries exceeds the requests that admission keeps open. Each expired key cost its writer

@@ -12,7 +12,7 @@ import (
 
 // A late create is the first record of a key, and reaches a voter only after that has fenced its writer. The successor may have
 // listed its keys there without it. A pulled copy is no acceptance, so two such voters form a phase 1 quorum that has accepted
-// no record, and may save a tombstone. journal/bug-create-appears-after-scan.md has the argument.
+// no record, and may save a tombstone. journal/bugs/replication/create-appears-after-scan.md has the argument.
 
 const (
 	// maxLateCreates bounds rangeState.lateCreates. Any further one is recovered with its value.

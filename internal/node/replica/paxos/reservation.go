@@ -12,7 +12,7 @@ import (
 )
 
 // A writer that keeps running phase 1 would preempt every phase 2 of a slower one, whichever of the two owns the key.
-// A reservation only refuses promises, which is always safe. See journal/bug-busy-owner-starves-forced-acquisition.md.
+// A reservation only refuses promises, which is always safe. See journal/bugs/writer/busy-owner-starves-forced-acquisition.md.
 const (
 	reservationDuration = time.Second
 	// remainingTTLDivisor limits a reservation to a part of the key's remaining TTL, which leaves the owner time for a renewal.

@@ -14,7 +14,7 @@ import (
 
 // An origin stages a large value: it sends the value to the other voters' memory, on their bulk streams,
 // before it appends the record. The proposal then only names the value. So the record is pending for no
-// longer than a small one, and holds up no barrier while its bytes travel. See journal/slow-parts.md.
+// longer than a small one, and holds up no barrier while its bytes travel. See journal/decisions/slow-parts.md.
 const (
 	// maxWaitingStageBytes limits the values whose staging has not begun.
 	maxWaitingStageBytes = 32 << 20

@@ -4,7 +4,7 @@ import "time"
 
 // The configured timeouts are minimums, for fast disks and links. They stretch with the time that
 // syncs and proposals have recently taken, so that slow hardware does not look like a failure.
-// See journal/slow-parts.md.
+// See journal/decisions/slow-parts.md.
 const (
 	requestTimeoutFactor = 4
 	recoveryDelayFactor  = 2

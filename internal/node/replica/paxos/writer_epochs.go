@@ -18,7 +18,7 @@ import (
 // later reply, so a node that has fully pulled a neighbor also has its table.
 //
 // A name without an entry has the table's floor as its fence. So an entry below the floor can go once its name
-// has ended, and no fence ever falls. journal/writer-names.md has the reasons.
+// has ended, and no fence ever falls. journal/decisions/writer-names.md has the reasons.
 
 const (
 	// MaxWriterTableBytes limits a node's table of writer names, past which it refuses a new one. The table fits a neighbor's send queue.

@@ -4,7 +4,7 @@ import "slices"
 
 // A write to blocks that are only allocated must also make file system metadata durable,
 // which about doubles its latency. So while the log has no recycled files, spare files are
-// filled with zeros, in small steps at the log's own rate. journal/commit-path.md has the measurements.
+// filled with zeros, in small steps at the log's own rate. journal/decisions/commit-path.md has the measurements.
 const (
 	// maxPrewriteStepBytes bounds what a concurrent sync has to carry.
 	maxPrewriteStepBytes = 128 << 10

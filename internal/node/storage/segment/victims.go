@@ -10,7 +10,7 @@ const (
 	// bytes, and stops pacing itself at twice that.
 	garbagePercent = 40
 	// spareGarbagePercent applies instead while the free space exceeds the live
-	// bytes. Emptier segments cost fewer moved bytes (journal/secondary-paths.md).
+	// bytes. Emptier segments cost fewer moved bytes (journal/decisions/secondary-paths.md).
 	spareGarbagePercent = 65
 	// A segment whose live share is below 1/sparseDivisor is cleaned at any time:
 	// moving its values is cheap, and syncs to a recycled file are faster than to a new one.

@@ -10,7 +10,7 @@ import (
 )
 
 // The end of the log stays in memory, as a list of images. A value is copied once, into its frame in the last image.
-// Frames are written from there, and recent values are read from there. See journal/log-tail.md.
+// Frames are written from there, and recent values are read from there. See journal/decisions/log-tail.md.
 //
 // An image is reused once its frames are durable and the list exceeds its capacity. A slice of it is therefore valid
 // only until the next append or the end of the running callback, unless a [Pin] holds it.

@@ -12,7 +12,7 @@ import (
 
 // Under writes and deletes, most slots differ in a few keys: those in flight, and those that only one side has purged.
 // Both sides know such keys without a scan of the slot. So the source lists its own, and each side subtracts them from its digest.
-// A slot whose remaining digests are equal needs no page. journal/catch-up.md has the measurements.
+// A slot whose remaining digests are equal needs no page. journal/decisions/catch-up.md has the measurements.
 
 const (
 	// These times the page size bound the log entries and the purge candidates that one request examines.

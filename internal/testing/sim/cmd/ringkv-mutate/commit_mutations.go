@@ -1,6 +1,6 @@
 package main
 
-// commitMutations break the rules of journal/atomic-commits.md.
+// commitMutations break the rules of journal/decisions/atomic-commits.md.
 var commitMutations = []mutation{
 	disableCondition("commit-ignores-promise", "node/replica/paxos/commit.go", "intent.Version.Generation < held.Promise"),
 	newMutation("commit-accepted-without-previous", "node/replica/paxos/commit.go", "if !hasPrevious ||", "if false && !hasPrevious ||"),

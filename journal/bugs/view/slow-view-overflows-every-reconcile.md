@@ -1,0 +1,17 @@
+# A slow view with over 65,536 waiting keys never got a commit (partly open)
+
+**Found by** the views' developer, a model, after [an earlier fix](slow-view-starves-loads.md).
+
+**How it showed.** With 300,000 hot keys on a link of 30 Mbit/s, a committed key was 129 s old after 130 s. The lag was truthful.
+
+**Cause.** A stream whose queue is full ends, and the view reconciles on a new one. That one overflowed before it had reconciled, and only then does a view publish commits or load new watches.
+
+**Fix.** After an overflow, the view sends `SurviveOverflow` on its next stream. The node then drops the plain changes that do not fit, and keeps the stream's watermark before the first of them.
+So a dropped change is like one that waits. The view replaces such a stream once the reconcile and the deferred loads are complete. In the same run the commit is at most 36 s old, and the lag about 70 s.
+
+**Cost.** Commits arrive once for each reconcile, which may load every key. A hot plain key was up to 10 s old in that run, and up to 4 s before. Both the node and the client need format version 4.
+
+**Open.** A stream still ends if over 65,792 keys *of commits* wait. Dropping those would let a later load show part of a commit.
+
+**Tests.** `TestSlowViewGetsCommitsPastTheBacklogLimit`, `TestOverflowingViewHasABoundedAndTruthfulLag`, `TestOverflowingViewCompletesLargeWatches` and `TestListingCoversAKeyWhoseDeleteWasDropped`.
+`TestSlowViewGetsCommitsPastTheLimitOfCommittedKeys` is expected to fail.
