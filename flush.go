@@ -52,7 +52,7 @@ func (writerAccess) UntrackWrite(write *Future) { write.untrackFailure() }
 // Config.Timeout, Flush returns ErrOutcomeUnknown, covers nothing, and the writes go on.
 func (w *Writer) Flush(ctx context.Context) error {
 	cursor := w.failures.NewCursor(callerSource)
-	defer cursor.SettleReports(0)
+	defer cursor.SettleReports()
 	return w.startFlush(cursor)(ctx)
 }
 

@@ -20,7 +20,7 @@ func testConcurrentFlushes(t *testing.T, config ringkv.Config) {
 		cursor := client.GetTarget(writer).NewCursor()
 		wait := client.GetTarget(writer).StartFlush(cursor)
 		return func(ctx context.Context) error {
-			defer cursor.SettleReports(0)
+			defer cursor.SettleReports()
 			return wait(ctx)
 		}
 	}

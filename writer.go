@@ -142,7 +142,7 @@ func (w *Writer) Close() error {
 		w.mutex.Unlock()
 		cursor := w.failures.NewCursor(callerSource)
 		w.closeError = w.startCursorFlush(cursor)(context.Background())
-		cursor.SettleReports(0)
+		cursor.SettleReports()
 		w.client.loop.Call(w.core.Close)
 		if w.core.HasLease() {
 			w.confirmClose()

@@ -42,7 +42,7 @@ func (l *flushReportList) settleObserved() {
 		// The caller can observe the future until it frees it, so the reference count is read first.
 		isShared, isObserved := C.bridge_is_shared(report.result.native) != 0, C.bridge_is_observed(report.result.native) != 0
 		if isObserved {
-			report.cursor.SettleReports(0)
+			report.cursor.SettleReports()
 		} else if isShared {
 			return false
 		}

@@ -84,7 +84,7 @@ type server struct {
 	// writer is nil without Config.WriterName, and if the agent started fenced.
 	writer *ringkv.Writer
 	// failures is the log of writer, and epochFile its file.
-	failures    client.FailureLog
+	failures    writerFailures
 	epochFile   *epochFile
 	writerNames writerNames
 	writeOrder  writeOrder

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,6 +71,8 @@ func TestFlushInABufferedTLSRecordRepeatsTheFailure(t *testing.T) {
 		for _, reply := range callCommands("RKV.FLUSH", "RKV.FLUSH", "RKV.FLUSH") {
 			require.Contains(t, reply, "-NOTOWNER")
 		}
-		require.Equal(t, []string{"+OK\r\n"}, callCommands("RKV.FLUSH"))
+		reply := callCommands("RKV.FLUSH")[0]
+		require.Contains(t, reply, "-NOTOWNER")
+		require.Equal(t, []string{"+OK\r\n"}, callCommands(strings.TrimSpace(reply[strings.LastIndex(reply, "RKV.FLUSH ACK"):])))
 	}
 }

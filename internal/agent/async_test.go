@@ -13,7 +13,6 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -28,6 +27,8 @@ func TestAsyncWrites(t *testing.T) {
 		"flush after a crash":         testFlushAfterCrash,
 		"flush after a lost reply":    testFlushAfterLostReply,
 		"flush before the last reply": testFlushBeforePreviousReply,
+		"acknowledgement in a pool":   testAcknowledgementOnAnotherConnection,
+		"acknowledgement's scope":     testAcknowledgementCoversOnlyItsReport,
 		"quit":                        testQuitFlushes,
 		"reopen":                      testReopenKeepsWrites,
 		"reopen after a fence":        testReopenAfterFence,
@@ -57,6 +58,55 @@ func (c *rawConnection) requireReplyLine(command, prefix string) {
 	c.requireLines(prefix)
 }
 
+// requireFailedFlush returns the command that acknowledges the failure, whose reply starts with prefix.
+func (c *rawConnection) requireFailedFlush(command, prefix string) (acknowledgement string) {
+	c.t.Helper()
+	c.send(command + "\r\n")
+	line, err := c.reader.ReadString('\n')
+	require.NoError(c.t, err)
+	require.Regexp(c.t, "^"+prefix+`.* RKV\.FLUSH ACK \d+\r\n$`, line)
+	return strings.TrimSpace(line[strings.LastIndex(line, "RKV.FLUSH ACK"):])
+}
+
+// acknowledgeFailure requires a failed flush, and that its acknowledgement ends the failure.
+func (c *rawConnection) acknowledgeFailure(prefix string) {
+	c.t.Helper()
+	c.requireReplyLine(c.requireFailedFlush("RKV.FLUSH", prefix), "+OK")
+	c.requireReplyLine("RKV.FLUSH", "+OK")
+}
+
+func testAcknowledgementOnAnotherConnection(t *testing.T, config agent.Config) {
+	address := startAgent(t, config)
+	first, second := connectRaw(t, address), connectRaw(t, address)
+	first.queueRefusedWrite()
+	second.requireReplyLine(first.requireFailedFlush("RKV.FLUSH", "-NOTOWNER"), "+OK")
+	first.requireReplyLine("RKV.FLUSH", "+OK")
+
+	first.queueRefusedWrite()
+	acknowledgement := first.requireFailedFlush("RKV.FLUSH", "-NOTOWNER")
+	require.NoError(t, first.Close())
+	connectRaw(t, address).requireReplyLine(acknowledgement, "+OK")
+	connectRaw(t, address).requireReplyLine("RKV.FLUSH", "+OK")
+	second.acknowledgeFailure("-NOTOWNER")
+}
+
+func testAcknowledgementCoversOnlyItsReport(t *testing.T, config agent.Config) {
+	connection := connectRaw(t, startAgent(t, config))
+	connection.queueRefusedWrite()
+	first := connection.requireFailedFlush("RKV.FLUSH", "-NOTOWNER")
+	for _, invalid := range []string{"ACK", "ACK -1", "ACK one", "1", "OK 1"} {
+		connection.requireReplyLine("RKV.FLUSH "+invalid, "-ERR syntax error")
+	}
+	require.Equal(t, first, connection.requireFailedFlush("RKV.FLUSH ACK 0", "-NOTOWNER"))
+	connection.queueRefusedWrite()
+	require.Equal(t, first, connection.requireFailedFlush("RKV.FLUSH", "-NOTOWNER"))
+	second := connection.requireFailedFlush(first, "-NOTOWNER")
+	require.Equal(t, second, connection.requireFailedFlush(first, "-NOTOWNER"))
+	for range 2 {
+		connection.requireReplyLine(second, "+OK")
+	}
+}
+
 func testFlushOfAnotherConnection(t *testing.T, config agent.Config) {
 	address := startAgent(t, config)
 	first, second := connectRaw(t, address), connectRaw(t, address)
@@ -64,8 +114,7 @@ func testFlushOfAnotherConnection(t *testing.T, config agent.Config) {
 	second.requireReplyLine("RKV.FLUSH", "+OK")
 	first.queueRefusedWrite()
 	for _, connection := range []*rawConnection{second, first} {
-		connection.requireReplyLine("RKV.FLUSH", "-NOTOWNER")
-		connection.requireReplyLine("RKV.FLUSH", "+OK")
+		connection.acknowledgeFailure("-NOTOWNER")
 	}
 	connectRaw(t, address).requireReplyLine("RKV.FLUSH", "+OK")
 }
@@ -83,7 +132,7 @@ func testFlushAfterReconnect(t *testing.T, config agent.Config) {
 	connectRaw(t, startAgent(t, config)).requireReplyLine("RKV.FLUSH", "-UNKNOWN")
 }
 
-// The agent cannot tell a reply that was read from one that was lost, unless a command follows it.
+// The agent cannot tell a reply that was read from one that was lost.
 func testFlushAfterLostReply(t *testing.T, config agent.Config) {
 	for index, commands := range []string{"RKV.FLUSH", "RKV.FLUSH\r\nRKV.FLUSH", "RKV.FLUSH\r\nQUIT"} {
 		for _, config.WriterName = range []string{fmt.Sprint("lost-", index), ""} {
@@ -115,7 +164,7 @@ func testFlushBeforePreviousReply(t *testing.T, config agent.Config) {
 	connection.queueRefusedWrite()
 	connection.send("RKV.FLUSH\r\nPING\r\nRKV.FLUSH\r\n")
 	connection.requireLines("-NOTOWNER", "+PONG", "-NOTOWNER")
-	connection.requireReplyLine("RKV.FLUSH", "+OK")
+	connection.acknowledgeFailure("-NOTOWNER")
 }
 
 func TestFlushAfterADiscardedReplyFails(t *testing.T) {
@@ -127,10 +176,8 @@ func TestFlushAfterADiscardedReplyFails(t *testing.T) {
 	connection.queueRefusedWrite()
 	// The client's library reads this reply after its caller has timed out.
 	connection.requireReplyLine("RKV.FLUSH", "-NOTOWNER")
-	connection.send("RKV.FLUSH\r\n")
-	reply, err := connection.reader.ReadString('\n')
-	require.NoError(t, err)
-	knownissue.Expect(t, "+OK", func(t require.TestingT) { require.Contains(t, reply, "-NOTOWNER") })
+	connection.requireReplyLine("PING", "+PONG")
+	connection.requireReplyLine("RKV.FLUSH", "-NOTOWNER")
 }
 
 // A crash leaves the state that the running agent has.
@@ -150,12 +197,14 @@ func testFlushAfterCrash(t *testing.T, config agent.Config) {
 	for _, config.ShouldTakeOver = range []bool{false, true} {
 		running = launchAgent(t, config)
 		for range 2 {
-			connection = connectRaw(t, running.address)
-			connection.requireReplyLine("RKV.FLUSH", "-UNKNOWN")
-			connection.requireReplyLine("RKV.FLUSH", "+OK")
+			connectRaw(t, running.address).requireFailedFlush("RKV.FLUSH", "-UNKNOWN")
 		}
 		running.stop()
 	}
+	running = launchAgent(t, config)
+	connectRaw(t, running.address).acknowledgeFailure("-UNKNOWN")
+	running.stop()
+	connectRaw(t, startAgent(t, config)).requireReplyLine("RKV.FLUSH", "+OK")
 }
 
 func testQuitFlushes(t *testing.T, config agent.Config) {
@@ -168,8 +217,7 @@ func testQuitFlushes(t *testing.T, config agent.Config) {
 	quitting.requireClosed()
 	successor := connectRaw(t, address)
 	successor.requireReplyLine("RKV.OPEN quitting", "+OK")
-	successor.requireReplyLine("RKV.FLUSH", "-UNKNOWN")
-	successor.requireReplyLine("RKV.FLUSH", "+OK")
+	successor.acknowledgeFailure("-UNKNOWN")
 }
 
 func testReopenKeepsWrites(t *testing.T, config agent.Config) {
@@ -209,8 +257,7 @@ func testReopenAfterFence(t *testing.T, config agent.Config) {
 	zone.queueRefusedWrite()
 	successor := openWriter(t, config.Client, "fenced")
 	zone.requireReplyLine(fmt.Sprint("RKV.OPEN fenced IFEPOCH ", successor.Epoch()), "+OK")
-	zone.requireReplyLine("RKV.FLUSH", "-UNKNOWN")
-	zone.requireReplyLine("RKV.FLUSH", "+OK")
+	zone.acknowledgeFailure("-UNKNOWN")
 
 	openWriter(t, config.Client, "fenced")
 	zone.requireReplyLine("SET fenced 1", "-FENCED")

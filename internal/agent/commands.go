@@ -91,7 +91,7 @@ func listCommands() map[string]*command {
 		"RKV.WRITERS":  {1, 4, 0, flagBarrier, (*connection).runWriters},
 		"RKV.ADOPT":    {2, 3, 0, flagBarrier | flagOwnership, (*connection).runAdopt},
 		"RKV.OPEN":     {1, 5, 0, flagBarrier, (*connection).runOpen},
-		"RKV.FLUSH":    {0, 0, 0, flagBarrier, (*connection).runFlush},
+		"RKV.FLUSH":    {0, 2, 0, flagBarrier, (*connection).runFlush},
 
 		"AUTH":    {1, 2, 0, flagPublic, (*connection).runAuth},
 		"HELLO":   {0, unlimited, 0, flagPublic | flagBarrier, (*connection).runHello},

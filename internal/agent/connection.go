@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/runtime/connlimit"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
@@ -27,11 +26,9 @@ const (
 type connection struct {
 	server *server
 	// ctx ends with the connection.
-	ctx    context.Context
-	cancel context.CancelFunc
-	socket net.Conn
-	// rawSocket is socket without TLS.
-	rawSocket    *observedSocket
+	ctx          context.Context
+	cancel       context.CancelFunc
+	socket       net.Conn
 	input        *input
 	directWriter *directWriter
 	// writeScanner gets no input without --writer.
@@ -104,8 +101,7 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 	defer s.connectionCancels.Delete(id)
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	delayed := s.newDelayedInput(socket)
-	observed := newObservedSocket(socket)
-	secured, counted, identity, err := s.secureSocket(ctx, observed)
+	secured, counted, identity, err := s.secureSocket(ctx, socket)
 	if err != nil {
 		// A client that only connects and leaves is a port probe.
 		if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) && ctx.Err() == nil {
@@ -114,7 +110,7 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 		return
 	}
 	stopExpiryTimer := s.cancelAtExpiry(secured, cancel)
-	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, rawSocket: observed, counted: counted, identity: identity, slot: slot, id: id, delayedInput: delayed}
+	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, counted: counted, identity: identity, slot: slot, id: id, delayedInput: delayed}
 	c.setWriter(s.writer, &s.failures)
 	c.pipeline = pipeline{pool: &s.budget.pipelines, expectedValueBytes: ringkv.MaxValueBytes}
 	c.output.writeLargeValue = c.sendLargeValue
@@ -134,7 +130,6 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 		c.drainTimer.Stop()
 	}
 	isClosedByAgent := stopExpiryTimer() || c.isKeyExhausted() || serverContext.Err() != nil
-	c.async.cursor.SettleReports(client.ForeignFailureRetention)
 	cancel()
 	c.cancelPendingReplies()
 	c.input.close()
@@ -181,19 +176,13 @@ func (c *connection) executeRequests() {
 		if c.isAuthenticated {
 			limits = c.server.budget.getRequestLimits()
 		}
-		c.async.mayBeReceipt = c.async.hasUnsettledReport && reader.Buffered() == 0 && !c.hasUnreadInput()
 		next, err := reader.readRequest(limits)
-		mayBeReceipt := c.async.mayBeReceipt
-		c.async.mayBeReceipt = false
 		if errors.Is(err, errProtocol) || errors.Is(err, errInputDiscarded) {
 			c.executeRequest(request{err: err})
 		}
 		if err != nil {
 			c.finishPendingReplies()
 			return
-		}
-		if mayBeReceipt {
-			c.settleReports(next)
 		}
 		if next.err = c.leaveCachedReadsPool(next); len(next.arguments) > 0 || next.err != nil {
 			c.executeRequest(next)
@@ -270,17 +259,7 @@ func (c *connection) sendLargeValue(value []byte) {
 	c.sendBytes(value)
 }
 
-// sendBytes checks asyncWrites.mayBeReceipt again before the last byte. A check before the send would miss
-// input that arrives in between, and one after it could find the command of a client that has read the reply.
 func (c *connection) sendBytes(bytes []byte) {
-	if lastIndex := len(bytes) - 1; c.async.mayBeReceipt && lastIndex > 0 {
-		c.writeSocket(bytes[:lastIndex])
-		c.async.mayBeReceipt, bytes = !c.hasUnreadInput(), bytes[lastIndex:]
-	}
-	c.writeSocket(bytes)
-}
-
-func (c *connection) writeSocket(bytes []byte) {
 	if len(bytes) == 0 || c.drainTimer != nil {
 		return
 	}

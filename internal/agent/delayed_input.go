@@ -135,7 +135,7 @@ func (c *connection) verifyOpen() {
 	for deadline := time.Now().Add(maxVerificationTime); ; {
 		c.input.readAhead()
 		receivedBytes := getReceivedBytes(input.socket)
-		unreadBytes, _ := getQueueLengths(input.socket)
+		unreadBytes := getUnreadBytes(input.socket)
 		if waitForHangup(input.socket) {
 			break
 		}

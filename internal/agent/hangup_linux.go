@@ -64,21 +64,17 @@ func waitForHangup(socket *net.TCPConn) (hasHungUp bool) {
 	return hasHungUp || err != nil
 }
 
-// getQueueLengths returns the input of socket that the agent has not read, and the output that the client's kernel has
-// not acknowledged, or on a Unix socket that the client has not read. A length that the kernel does not report is 1.
-func getQueueLengths(socket syscall.Conn) (unreadBytes, undeliveredBytes int) {
-	getLength := func(request uint) int {
-		length := 1
-		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(descriptor uintptr) {
-				if value, err := unix.IoctlGetUint32(int(descriptor), request); err == nil {
-					length = int(value)
-				}
-			})
-		}
-		return length
+// getUnreadBytes returns the length of the input of socket that the agent has not read, or 1 if the kernel does not report it.
+func getUnreadBytes(socket syscall.Conn) uint32 {
+	byteCount := uint32(1)
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			if value, err := unix.IoctlGetUint32(int(descriptor), unix.SIOCINQ); err == nil {
+				byteCount = value
+			}
+		})
 	}
-	return getLength(unix.SIOCINQ), getLength(unix.SIOCOUTQ)
+	return byteCount
 }
 
 // hangupPoller reports the sockets whose client has closed or shut down its side, even if unread input precedes that.

@@ -12,7 +12,7 @@ func waitForHangup(*net.TCPConn) bool             { return false }
 func getReceivedBytes(*net.TCPConn) uint64        { return 0 }
 func getConnectionAge(*net.TCPConn) time.Duration { return 0 }
 
-func getQueueLengths(syscall.Conn) (unreadBytes, undeliveredBytes int) { return 0, 0 }
+func getUnreadBytes(syscall.Conn) uint32 { return 0 }
 
 // hangupPoller reports nothing without epoll. A close is then noticed only when reading ahead meets it.
 type hangupPoller struct{}

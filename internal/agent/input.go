@@ -216,12 +216,6 @@ func (i *input) hasEnded() bool {
 	return i.err != nil || i.hasDiscarded
 }
 
-func (i *input) hasBuffered() bool {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	return i.bufferedBytes > 0
-}
-
 // isFull reports, after readAhead, whether a limit has stopped it.
 func (i *input) isFull() bool {
 	i.mutex.Lock()

@@ -124,13 +124,6 @@ func (o *writeOrder) collectHangups(endedIDs ...int64) {
 	}
 }
 
-func (o *writeOrder) hasHungUp(id int64) bool {
-	o.collectHangups()
-	o.membership.RLock()
-	defer o.membership.RUnlock()
-	return o.findDraining(id) >= 0
-}
-
 func (o *writeOrder) findDraining(id int64) int {
 	return slices.IndexFunc(o.draining, func(other drainingConnection) bool { return other.id == id })
 }

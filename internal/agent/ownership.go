@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -38,7 +39,7 @@ func (c *connection) runOpen(arguments [][]byte) error {
 	}
 	var (
 		opened   *ringkv.Writer
-		failures *client.FailureLog
+		failures *writerFailures
 	)
 	if c.runBlockingCall(func() { opened, failures, err = c.openWriter(entry, options) }); err != nil {
 		names.removeReference(entry)
@@ -63,7 +64,7 @@ func (c *connection) waitForWriter(writer *ringkv.Writer) (err error) {
 }
 
 // openWriter opens the name of entry, after the agent's earlier opens of it. It returns the writer and its log.
-func (c *connection) openWriter(entry *writerName, options []ringkv.WriterOption) (*ringkv.Writer, *client.FailureLog, error) {
+func (c *connection) openWriter(entry *writerName, options []ringkv.WriterOption) (*ringkv.Writer, *writerFailures, error) {
 	ctx, cancel := c.newCallContext()
 	defer cancel()
 	select {
@@ -82,7 +83,7 @@ func (c *connection) openWriter(entry *writerName, options []ringkv.WriterOption
 	}); err != nil {
 		return nil, nil, err
 	}
-	failures := inheritFailures(client.Source(c.id), append(listUnsettledFailures(c.writer, c.async.failures), listUnsettledFailures(c.server.writerNames.getWriter(entry))...))
+	failures := inheritFailure(cmp.Or(findUnsettledFailure(c.writer, c.async.failures), findUnsettledFailure(c.server.writerNames.getWriter(entry))))
 	c.server.writerNames.setWriter(entry, opened, failures)
 	return opened, failures, nil
 }
@@ -149,11 +150,8 @@ func (c *connection) closeWriter() {
 	if c.writerName == nil {
 		return
 	}
-	err := c.writer.Close()
-	if unsettled := listUnsettledFailures(c.writer, c.async.failures); len(unsettled) > 0 {
-		err = unsettled[0].Err
-	}
-	if err != nil {
+	closeError := c.writer.Close()
+	if err := cmp.Or(findUnsettledFailure(c.writer, c.async.failures), closeError); err != nil {
 		c.server.config.Logger.Warn("an asynchronous write failed", "writer", c.writer.Name(), "error", err)
 	}
 	c.server.writerNames.removeReference(c.writerName)

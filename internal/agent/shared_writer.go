@@ -57,7 +57,7 @@ func (s *server) openSharedWriter(ctx context.Context, credentials *security.Cre
 		return err
 	}
 	if file.MayHaveLostWrites {
-		s.config.Logger.Warn("the previous run may have lost writes, so the first RKV.FLUSH of each connection fails", "period", client.ForeignFailureRetention)
+		s.config.Logger.Warn("the previous run may have lost writes, so RKV.FLUSH fails until a client acknowledges that")
 		s.failures.AddWrite(client.NoSource, errPreviousRun)
 	}
 	s.epochFile, file.MayHaveLostWrites = file, true
@@ -75,11 +75,11 @@ func (s *server) closeSharedWriter() error {
 	err := s.writer.Close()
 	s.epochFile.claims.storeClaims()
 	for _, failure := range s.failures.ListUnsettled() {
-		if failure.SettledAt.IsZero() && !errors.Is(failure.Err, errPreviousRun) {
+		if !failure.IsReported && !errors.Is(failure.Err, errPreviousRun) {
 			err = cmp.Or(err, failure.Err)
 		}
 	}
-	if len(listUnsettledFailures(s.writer, &s.failures)) == 0 {
+	if findUnsettledFailure(s.writer, &s.failures) == nil {
 		s.epochFile.MayHaveLostWrites = false
 		if storeError := s.epochFile.storeEpoch(s.epochFile.Epoch, 0); storeError != nil {
 			s.config.Logger.Warn("the next start cannot tell that every write was saved", "error", storeError)

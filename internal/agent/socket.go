@@ -1,67 +1,10 @@
 package agent
 
 import (
-	"errors"
-	"io"
 	"net"
-	"os"
-	"sync/atomic"
 	"syscall"
 	"unsafe"
 )
-
-// streamSocket is a *net.TCPConn or a *net.UnixConn.
-type streamSocket interface {
-	net.Conn
-	syscall.Conn
-	CloseWrite() error
-}
-
-// observedSocket is a socket that reports whether its reader is blocked. One goroutine at a time may call Read.
-type observedSocket struct {
-	streamSocket
-	// isReadBlocked is set from a system call that finds no input until just before the next one.
-	isReadBlocked atomic.Bool
-
-	raw syscall.RawConn
-	// onReadable is readOnce, bound once. buffer is its argument, and byteCount and err are its results.
-	onReadable func(descriptor uintptr) bool
-	buffer     []byte
-	byteCount  int
-	err        error
-}
-
-func newObservedSocket(socket net.Conn) *observedSocket {
-	observed := &observedSocket{streamSocket: socket.(streamSocket)}
-	observed.raw, _ = observed.SyscallConn() // It fails only for a nil socket.
-	observed.onReadable = observed.readOnce
-	return observed
-}
-
-func (s *observedSocket) Read(buffer []byte) (int, error) {
-	s.buffer = buffer
-	err := s.raw.Read(s.onReadable)
-	switch s.buffer = nil; {
-	case err != nil:
-		return 0, err
-	case s.err != nil:
-		return 0, os.NewSyscallError("read", s.err)
-	case s.byteCount == 0 && len(buffer) > 0:
-		return 0, io.EOF
-	default:
-		return s.byteCount, nil
-	}
-}
-
-func (s *observedSocket) readOnce(descriptor uintptr) (isDone bool) {
-	s.isReadBlocked.Store(false)
-	for s.err = syscall.EINTR; errors.Is(s.err, syscall.EINTR); {
-		s.byteCount, s.err = syscall.Read(int(descriptor), s.buffer)
-	}
-	isBlocked := errors.Is(s.err, syscall.EAGAIN)
-	s.isReadBlocked.Store(isBlocked)
-	return !isBlocked
-}
 
 // directWriter writes what a socket accepts at once. Such a write cannot block, so it needs
 // no deadline, no reading ahead and no notice to the Go scheduler.

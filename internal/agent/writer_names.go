@@ -40,7 +40,7 @@ type writerName struct {
 	referenceCount int
 	// writer is the name's newest, or nil, and failures is its log.
 	writer   *ringkv.Writer
-	failures *client.FailureLog
+	failures *writerFailures
 }
 
 // addReference returns the entry of name, which is valid until removeReference.
@@ -49,7 +49,7 @@ func (n *writerNames) addReference(name string) *writerName {
 	defer n.mutex.Unlock()
 	entry := n.entries[name]
 	if entry == nil {
-		entry = &writerName{name: name, turn: make(chan struct{}, 1), failures: &client.FailureLog{}}
+		entry = &writerName{name: name, turn: make(chan struct{}, 1), failures: &writerFailures{}}
 		n.entries[name] = entry
 		hash := xxh3.HashString(name)
 		if _, isEvicted := n.evicted[hash]; isEvicted || n.hasOverflowed {
@@ -70,12 +70,12 @@ func (n *writerNames) removeReference(entry *writerName) {
 	if entry.referenceCount--; entry.referenceCount > 0 {
 		return
 	}
-	unsettled := entry.failures.ListUnsettled()
-	if len(unsettled) == 0 {
+	failure := findUnsettledFailure(nil, entry.failures)
+	if failure == nil {
 		delete(n.entries, entry.name)
 		return
 	}
-	entry.writer, entry.failures = nil, inheritFailures(client.NoSource, unsettled)
+	entry.writer, entry.failures = nil, inheritFailure(failure)
 	if n.closed = append(n.closed, entry.name); len(n.closed) > maxClosedNames {
 		n.evictName(n.closed[0])
 		n.closed = n.closed[1:]
@@ -83,10 +83,9 @@ func (n *writerNames) removeReference(entry *writerName) {
 }
 
 func (n *writerNames) evictName(name string) {
-	hasFailure := len(n.entries[name].failures.ListUnsettled()) > 0
 	delete(n.entries, name)
 	switch {
-	case !hasFailure || n.hasOverflowed:
+	case n.hasOverflowed:
 	case len(n.evicted) == maxEvictedNames:
 		n.evicted, n.hasOverflowed = nil, true
 	case n.evicted == nil:
@@ -96,38 +95,32 @@ func (n *writerNames) evictName(name string) {
 	}
 }
 
-func (n *writerNames) getWriter(entry *writerName) (*ringkv.Writer, *client.FailureLog) {
+func (n *writerNames) getWriter(entry *writerName) (*ringkv.Writer, *writerFailures) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return entry.writer, entry.failures
 }
 
-func (n *writerNames) setWriter(entry *writerName, writer *ringkv.Writer, failures *client.FailureLog) {
+func (n *writerNames) setWriter(entry *writerName, writer *ringkv.Writer, failures *writerFailures) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	entry.writer, entry.failures = writer, failures
 }
 
-// predecessorError is the failure of an earlier writer's write, for the first flush of the next.
+// predecessorError is the failure of an earlier writer's write, for the flushes of the next.
 // It does not match its cause, since FENCED would describe the new writer.
 type predecessorError struct{ cause string }
 
-// inheritFailures returns a log for the next writer, with the one of unsettled that lasts longest as a failure of source.
-// Only a failure that was inherited before keeps its SettledAt, which ends the chain for a client that closes after each error.
-func inheritFailures(source client.Source, unsettled []client.UnsettledFailure) *client.FailureLog {
-	var longest client.UnsettledFailure
-	for _, failure := range unsettled {
-		if _, isInherited := errors.AsType[predecessorError](failure.Err); !isInherited {
-			failure = client.UnsettledFailure{Err: predecessorError{failure.Err.Error()}}
-		}
-		if longest.Err == nil || !longest.SettledAt.IsZero() && (failure.SettledAt.IsZero() || failure.SettledAt.After(longest.SettledAt)) {
-			longest = failure
-		}
+// inheritFailure returns the failures with which the next writer starts: none, or the unacknowledged failure of an earlier writer.
+func inheritFailure(failure error) *writerFailures {
+	failures := &writerFailures{}
+	if failure == nil {
+		return failures
 	}
-	failures := &client.FailureLog{}
-	if longest.Err != nil {
-		failures.AddUnsettled(source, longest)
+	if _, isInherited := errors.AsType[predecessorError](failure); !isInherited {
+		failure = predecessorError{failure.Error()}
 	}
+	failures.AddWrite(client.NoSource, failure)
 	return failures
 }
 

@@ -4,29 +4,26 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"time"
 )
 
 const (
 	// maxFailures bounds a FailureLog, which then merges its two oldest entries.
 	maxFailures = 4096
-	// ForeignFailureRetention is how long new cursors still get a failure that only other sources have been given.
-	// Its own source may be a connection that has broken, and whose client will ask on a new one.
-	ForeignFailureRetention = 10 * time.Minute
-	// NoSource is the source of a failure that no cursor owns, and of a cursor that owns no failure.
+	// NoSource is the source of a failure that no cursor owns.
 	NoSource Source = -1
 )
 
 // Source identifies who issued a write, or who asks for its outcome.
 type Source int64
 
-// FailureLog holds the failures of asynchronous writes, for any number of cursors. No cursor takes a failure
-// from another: each gets every failure that was not settled before the cursor was created. A failure is
-// settled by FlushCursor.SettleReports of its own source, or ForeignFailureRetention after any other has reported it.
-// It is safe for concurrent use.
+// FailureLog holds the failures of asynchronous writes, for any number of cursors. A cursor reports a failure until that cursor
+// settles it, and gets every failure that no cursor had settled before it was created. For example, if cursors A and B exist
+// when A settles a failure, B still reports it, and a later cursor C does not. It is safe for concurrent use.
 type FailureLog struct {
 	mutex        sync.Mutex
 	lastSequence uint64
+	// settlementCount numbers the calls that settle failures.
+	settlementCount uint64
 	// failures is ordered by sequence.
 	failures []failure
 }
@@ -38,19 +35,10 @@ type failure struct {
 	err                         error
 	// mergedCount is the number of its writes beyond one.
 	mergedCount int
-	// settledAt is zero until the failure counts as reported, and may be in the future.
-	settledAt time.Time
-}
-
-func (f *failure) isSettled(now time.Time) bool {
-	return !f.settledAt.IsZero() && !f.settledAt.After(now)
-}
-
-// scheduleSettlement settles f at settledAt at the latest.
-func (f *failure) scheduleSettlement(settledAt time.Time) {
-	if !f.isSettled(settledAt) {
-		f.settledAt = settledAt
-	}
+	// isReported is set once a cursor has covered the failure.
+	isReported bool
+	// settlement is the FailureLog.settlementCount at which a cursor first settled the failure, or zero.
+	settlement uint64
 }
 
 // LogPosition is the position of a write in a FailureLog. The methods of the zero LogPosition do nothing.
@@ -122,58 +110,48 @@ func (l *FailureLog) insertFailure(position LogPosition, err error) {
 // mergeFailures returns an entry that is reported wherever older or newer would be.
 func mergeFailures(older, newer failure) failure {
 	merged := newer
-	if older.settledAt.IsZero() || !newer.settledAt.IsZero() && older.settledAt.After(newer.settledAt) {
+	if older.settlement == 0 || newer.settlement != 0 && older.settlement > newer.settlement {
 		merged = older
 	}
-	if now := time.Now(); older.source != newer.source && !older.isSettled(now) && !newer.isSettled(now) {
-		merged.source = NoSource
-	}
 	merged.firstSequence, merged.lastSequence = older.firstSequence, max(older.lastSequence, newer.lastSequence)
-	merged.mergedCount = older.mergedCount + newer.mergedCount + 1
+	merged.mergedCount, merged.isReported = older.mergedCount+newer.mergedCount+1, older.isReported && newer.isReported
 	return merged
 }
 
 // UnsettledFailure is a failure that a new cursor would get.
 type UnsettledFailure struct {
 	Err error
-	// SettledAt is zero if the failure does not count as reported.
-	SettledAt time.Time
+	// IsReported is set if FlushCursor.ReportFailures has covered the failure.
+	IsReported bool
 }
 
 // ListUnsettled returns the failures that a new cursor would get, and reports none.
 func (l *FailureLog) ListUnsettled() (unsettled []UnsettledFailure) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now := time.Now()
 	for _, entry := range l.failures {
-		if !entry.isSettled(now) {
-			unsettled = append(unsettled, UnsettledFailure{entry.err, entry.settledAt})
+		if entry.settlement == 0 {
+			unsettled = append(unsettled, UnsettledFailure{entry.err, entry.isReported})
 		}
 	}
 	return unsettled
 }
 
-// AddUnsettled gives the next position to a failure of another log.
-func (l *FailureLog) AddUnsettled(source Source, unsettled UnsettledFailure) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.lastSequence++
-	l.insertFailure(LogPosition{l, l.lastSequence, source, true}, unsettled.Err)
-	l.failures[len(l.failures)-1].settledAt = unsettled.SettledAt
-}
-
-// FlushCursor is what one source has been told of a FailureLog. It is not safe for concurrent use.
+// FlushCursor is what one source has been told of a FailureLog. It is safe for concurrent use.
 type FlushCursor struct {
-	log       *FailureLog
-	source    Source
-	createdAt time.Time
-	// sequence is that of the last write that a report has covered.
-	sequence uint64
+	log    *FailureLog
+	source Source
+	// priorSettlementCount is the FailureLog.settlementCount at the cursor's creation.
+	priorSettlementCount uint64
+	// reportedSequence is the sequence of the last write that a report has covered, and settledSequence of the last that a settled report has.
+	reportedSequence, settledSequence uint64
 }
 
 // NewCursor returns a cursor that has reported nothing.
 func (l *FailureLog) NewCursor(source Source) *FlushCursor {
-	return &FlushCursor{log: l, source: source, createdAt: time.Now()}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return &FlushCursor{log: l, source: source, priorSettlementCount: l.settlementCount}
 }
 
 // GetLastSequence returns the sequence of the newest write of the cursor's log.
@@ -183,45 +161,44 @@ func (c *FlushCursor) GetLastSequence() uint64 {
 	return c.log.lastSequence
 }
 
-// GetCoveredSequence returns the sequence of the last write that ReportFailures has covered.
-func (c *FlushCursor) GetCoveredSequence() uint64 { return c.sequence }
-
-// ReportFailures advances the cursor over the writes up to lastSequence, which must be complete.
-// It returns the first failure of its own source among them, or else the first of any.
-// Those of its own source stay unsettled until SettleReports, since the result may not reach it.
+// ReportFailures covers the writes up to lastSequence, which must be complete. Of their failures that the cursor has
+// not settled, it returns the first of its own source, or else the first of any.
 func (c *FlushCursor) ReportFailures(lastSequence uint64) error {
 	c.log.mutex.Lock()
 	defer c.log.mutex.Unlock()
-	var ownError, foreignError error
-	now := time.Now()
+	var ownError, firstError error
 	for index := range c.log.failures {
 		entry := &c.log.failures[index]
-		if entry.firstSequence > lastSequence || entry.lastSequence <= c.sequence || entry.isSettled(c.createdAt) {
+		isSettled := entry.lastSequence <= c.settledSequence || entry.settlement != 0 && entry.settlement <= c.priorSettlementCount
+		if isSettled || entry.firstSequence > lastSequence {
 			continue
 		}
-		if c.isOwnFailure(entry) {
+		firstError, entry.isReported = cmp.Or(firstError, entry.err), entry.isReported || entry.lastSequence <= lastSequence
+		if entry.source == c.source {
 			ownError = cmp.Or(ownError, entry.err)
-		} else if foreignError = cmp.Or(foreignError, entry.err); entry.lastSequence <= lastSequence {
-			entry.scheduleSettlement(now.Add(ForeignFailureRetention))
 		}
 	}
-	c.sequence = lastSequence
-	return cmp.Or(ownError, foreignError)
+	c.reportedSequence = lastSequence
+	return cmp.Or(ownError, firstError)
 }
 
-func (c *FlushCursor) isOwnFailure(entry *failure) bool {
-	return entry.source == c.source && c.source != NoSource
+// SettleReports settles the failures that the cursor has reported. The source must have received the last result of ReportFailures.
+func (c *FlushCursor) SettleReports() {
+	c.log.mutex.Lock()
+	lastSequence := c.reportedSequence
+	c.log.mutex.Unlock()
+	c.SettleFailures(lastSequence)
 }
 
-// SettleReports settles, after delay, the failures of the cursor's source that it has reported.
-// A delay of zero requires that the source has received every result of ReportFailures.
-func (c *FlushCursor) SettleReports(delay time.Duration) {
+// SettleFailures settles the failures of the writes up to lastSequence, which any cursor of the log must have reported.
+func (c *FlushCursor) SettleFailures(lastSequence uint64) {
 	c.log.mutex.Lock()
 	defer c.log.mutex.Unlock()
-	settledAt := time.Now().Add(delay)
+	c.settledSequence = max(c.settledSequence, lastSequence)
+	c.log.settlementCount++
 	for index := range c.log.failures {
-		if entry := &c.log.failures[index]; c.isOwnFailure(entry) && entry.lastSequence <= c.sequence {
-			entry.scheduleSettlement(settledAt)
+		if entry := &c.log.failures[index]; entry.lastSequence <= lastSequence && entry.settlement == 0 {
+			entry.settlement = c.log.settlementCount
 		}
 	}
 }

@@ -4,34 +4,31 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
 func reportAll(cursor *FlushCursor) error {
-	defer cursor.SettleReports(0)
+	defer cursor.SettleReports()
 	return cursor.ReportFailures(cursor.GetLastSequence())
 }
 
-func TestFailureIsSettledByItsSourceOrByRetention(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var log FailureLog
-		first, second := log.NewCursor(1), log.NewCursor(2)
-		firstError, secondError := errors.New("first"), errors.New("second")
-		log.AddWrite(1, firstError)
-		position := log.AddWrite(2, nil)
-		position.AddFailure(secondError)
-		time.Sleep(2 * ForeignFailureRetention)
-		require.Equal(t, secondError, reportAll(second))
-		require.NoError(t, reportAll(second))
-		time.Sleep(ForeignFailureRetention - time.Second)
-		require.Equal(t, firstError, reportAll(log.NewCursor(3)))
-		time.Sleep(time.Second)
-		require.NoError(t, reportAll(log.NewCursor(4)))
-		require.Equal(t, firstError, reportAll(first))
-	})
+func TestFailureIsReportedUntilItsCursorSettlesIt(t *testing.T) {
+	var log FailureLog
+	first, second := log.NewCursor(1), log.NewCursor(2)
+	firstError, secondError := errors.New("first"), errors.New("second")
+	log.AddWrite(1, firstError)
+	position := log.AddWrite(2, nil)
+	position.AddFailure(secondError)
+	for range 2 {
+		require.Equal(t, secondError, second.ReportFailures(second.GetLastSequence()))
+	}
+	third := log.NewCursor(3)
+	second.SettleReports()
+	require.NoError(t, reportAll(second))
+	require.NoError(t, reportAll(log.NewCursor(4)))
+	require.Equal(t, firstError, reportAll(third))
+	require.Equal(t, firstError, reportAll(first))
 }
 
 func TestFullFailureLogForgetsNoFailure(t *testing.T) {
