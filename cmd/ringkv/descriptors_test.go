@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"strconv"
 	"strings"
@@ -64,4 +66,37 @@ func TestClientsPastTheDescriptorLimitAreRefused(t *testing.T) {
 		require.NoError(t, client.Close())
 	}
 	finishLoad()
+}
+
+func TestAgentKeepsDescriptorsForItsNodes(t *testing.T) {
+	t.Parallel()
+	const descriptorLimit, connectionLimit = 128, 96
+	cluster, address := startCluster(t, 3, ""), allocateAddresses(1)[0]
+	startProcess(t, []string{fmt.Sprint(descriptorLimitVariable, "=", descriptorLimit)},
+		"agent", "--cluster", strings.Join(cluster.addresses, ","), "--listen", address, "--writer", "zone", "--state-dir", t.TempDir(), "--write-timeout", waitTimeout.String(),
+	).waitForLog("agent is ready")
+	callCommand := func(socket net.Conn, command string) string {
+		require.NoError(t, socket.SetDeadline(time.Now().Add(waitTimeout)))
+		_, _ = fmt.Fprint(socket, command, "\r\n") // A refused connection may be closed already.
+		reply, err := bufio.NewReader(socket).ReadString('\n')
+		require.NoError(t, err)
+		return reply
+	}
+	var sockets []net.Conn
+	for index := range 2 * descriptorLimit {
+		socket, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = socket.Close() })
+		if sockets = append(sockets, socket); index < connectionLimit {
+			require.Equal(t, "+PONG\r\n", callCommand(socket, "PING"))
+		} else {
+			require.Contains(t, callCommand(socket, "PING"), "OVERLOADED the agent has its limit of 96 connections")
+		}
+	}
+	for _, node := range cluster.nodes {
+		node.kill()
+		cluster.startNode(node)
+		cluster.getStatus("--wait")
+	}
+	require.Equal(t, "+OK\r\n", callCommand(sockets[0], "SET key value"))
 }

@@ -21,6 +21,12 @@ import (
 )
 
 func testPassword(t *testing.T, config agent.Config) {
+	unprotected := launchAgent(t, config)
+	connectRaw(t, unprotected.address).requireReplyLine("AUTH secret", "-ERR AUTH <password> called without any password configured")
+	connectRaw(t, unprotected.address).requireReplyLine("AUTH default secret", "+OK")
+	unprotected.stop()
+
+	config.ShouldTakeOver = true
 	config.PasswordFile = filepath.Join(t.TempDir(), "password")
 	require.NoError(t, os.WriteFile(config.PasswordFile, []byte("\uFEFFsecret \r\n"), 0o600))
 	address := startAgent(t, config)

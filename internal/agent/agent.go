@@ -32,6 +32,8 @@ const (
 const (
 	// acceptRetryDelay is the pause after a failed accept, such as at the descriptor limit.
 	acceptRetryDelay = 50 * time.Millisecond
+	// maxReservedDescriptors bounds the quarter of the descriptor limit that is kept for the nodes, the state files and HTTP.
+	maxReservedDescriptors = 4096
 	// maintenanceInterval is the period of runMaintenance.
 	maintenanceInterval = time.Second
 	// minOverflowBytes is the growth past the limit that one commit may cause before runMaintenance has evicted.
@@ -114,6 +116,8 @@ type server struct {
 
 	startedAt   time.Time
 	connections connlimit.Limiter
+	// maxSocketCount limits the open and the draining connections together, so that they leave descriptors for the cluster.
+	maxSocketCount int
 	// connectionCancels has the context.CancelFunc of each connection, by its ID.
 	connectionCancels sync.Map
 	// writeScanners has the *writeScanner of each connection under --writer, by its ID.
@@ -132,7 +136,13 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.WriteTimeout < 0 || config.MaxBytes < 0 {
 		return fmt.Errorf("write timeout %v and byte limit %d must be positive", config.WriteTimeout, config.MaxBytes)
 	}
-	s := &server{config: config, startedAt: time.Now(), overflowed: make(chan struct{}, 1), refusedRecords: make(chan map[string]int64, 1)}
+	descriptorLimit := connlimit.GetDescriptorLimit()
+	maxSocketCount := descriptorLimit - min(descriptorLimit/4, maxReservedDescriptors)
+	if config.MaxConnections > maxSocketCount {
+		config.Logger.Warn("the limit on open files lowers --max-connections", "open_files", descriptorLimit, "max_connections", maxSocketCount)
+		config.MaxConnections = maxSocketCount
+	}
+	s := &server{config: config, maxSocketCount: maxSocketCount, startedAt: time.Now(), overflowed: make(chan struct{}, 1), refusedRecords: make(chan map[string]int64, 1)}
 	s.ownedScans.slots = make(chan struct{}, maxOwnedScans)
 	if s.passwordHash, err = loadPasswordHash(config.PasswordFile); err != nil {
 		return err
@@ -268,7 +278,7 @@ func (s *server) acceptConnections(ctx context.Context, listener *listener) {
 			}
 			continue
 		}
-		slot := s.connections.AcquireSlot(s.config.MaxConnections+s.limitDrainingConnections(id), func() { _ = socket.Close() })
+		slot := s.connections.AcquireSlot(min(s.config.MaxConnections+s.limitDrainingConnections(id), s.maxSocketCount), func() { _ = socket.Close() })
 		if slot == nil {
 			cause := fmt.Errorf("the agent has its limit of %d connections", s.config.MaxConnections)
 			s.denials.LogDenial(s.config.Logger, "connection refused", socket.RemoteAddr(), cause)

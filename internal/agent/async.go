@@ -15,6 +15,7 @@ type asyncWrites struct {
 	cursor   *client.FlushCursor
 	// isUnconfirmed is set from a write until a flush succeeds.
 	isUnconfirmed bool
+	window        asyncWindow
 
 	mutex sync.Mutex
 	// incomplete has the last write of each key, until its callback has run.
@@ -35,6 +36,7 @@ func (c *connection) runSetAsync(arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
+	c.async.window.makeRoom(c.ctx, c.runBlockingCall)
 	var future *ringkv.Future
 	if err := c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
 		future = client.GetTarget(writer).PutUncancellable(c.keys[0], arguments[1], options)
@@ -54,6 +56,7 @@ func (c *connection) runSetAsync(arguments [][]byte) error {
 
 func (a *asyncWrites) addWrite(key string, future *ringkv.Future) {
 	a.isUnconfirmed = true
+	a.window.addWrite(future.Done())
 	a.mutex.Lock()
 	if a.incomplete == nil {
 		a.incomplete = map[string]*ringkv.Future{}

@@ -27,6 +27,8 @@ func (c *connection) runAuth(arguments [][]byte) error {
 	username := "default"
 	if len(arguments) == 2 {
 		username = string(arguments[0])
+	} else if c.server.passwordHash == nil {
+		return errors.New("AUTH <password> called without any password configured: the agent has no --password-file")
 	}
 	if err := c.authenticate(username, string(arguments[len(arguments)-1])); err != nil {
 		return err

@@ -77,6 +77,18 @@ func getUnreadBytes(socket syscall.Conn) uint32 {
 	return byteCount
 }
 
+// setRetransmissionTimeout ends socket if its output stays unacknowledged, or unsent for lack of a window, for timeout.
+func setRetransmissionTimeout(socket syscall.Conn, timeout time.Duration) error {
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlError := raw.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+	return errors.Join(err, controlError)
+}
+
 // hangupPoller reports the sockets whose client has closed or shut down its side, even if unread input precedes that.
 type hangupPoller struct{ descriptor int }
 

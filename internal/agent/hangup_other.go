@@ -14,6 +14,8 @@ func getConnectionAge(*net.TCPConn) time.Duration { return 0 }
 
 func getUnreadBytes(syscall.Conn) uint32 { return 0 }
 
+func setRetransmissionTimeout(syscall.Conn, time.Duration) error { return nil }
+
 // hangupPoller reports nothing without epoll. A close is then noticed only when reading ahead meets it.
 type hangupPoller struct{}
 

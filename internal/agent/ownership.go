@@ -52,6 +52,11 @@ func (c *connection) runOpen(arguments [][]byte) error {
 		option(&settings)
 	}
 	c.writerName, c.lease = entry, settings.Lease
+	if socket := c.delayedInput.socket; socket != nil {
+		if err := setSilenceTimeout(socket, c.lease); err != nil && c.ctx.Err() == nil {
+			c.server.config.Logger.Warn("the lease may outlast a silent client", "writer", name, "error", err)
+		}
+	}
 	c.reply.writeOK()
 	return nil
 }

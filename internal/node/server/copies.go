@@ -89,7 +89,7 @@ func (s *Server) startProbeServer(handler *waitHandler) (*monitor.Server, error)
 	handler.setCause(errAskingNodes)
 	server, err := monitor.Start(monitor.Config{
 		Address: s.config.HTTPAddress, Credentials: s.config.Credentials, IsInsecure: s.config.IsInsecure,
-		Logger: s.config.Logger, MaxConnections: s.descriptors.httpCount,
+		Logger:      s.config.Logger,
 		CheckHealth: func(context.Context) error { return nil },
 		CheckReady:  func(context.Context) error { return handler.refusal.Load().ToError() },
 	})

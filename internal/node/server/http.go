@@ -16,14 +16,13 @@ import (
 func (s *Server) startHTTP() (err error) {
 	s.adminClient = admin.NewClient([]string{s.config.ListenAddress}, s.config.Credentials)
 	s.monitor, err = monitor.Start(monitor.Config{
-		Address:        s.config.HTTPAddress,
-		Credentials:    s.config.Credentials,
-		IsInsecure:     s.config.IsInsecure,
-		Logger:         s.config.Logger,
-		CheckHealth:    s.checkHealth,
-		CheckReady:     s.checkReady,
-		StatusPage:     statuspage.NewHandler(statuspage.Config{Address: s.config.AdvertiseAddress, GetStatus: s.adminClient.GetStatus, GetActivity: s.getActivity}),
-		MaxConnections: s.descriptors.httpCount,
+		Address:     s.config.HTTPAddress,
+		Credentials: s.config.Credentials,
+		IsInsecure:  s.config.IsInsecure,
+		Logger:      s.config.Logger,
+		CheckHealth: s.checkHealth,
+		CheckReady:  s.checkReady,
+		StatusPage:  statuspage.NewHandler(statuspage.Config{Address: s.config.AdvertiseAddress, GetStatus: s.adminClient.GetStatus, GetActivity: s.getActivity}),
 	})
 	if err != nil {
 		return err

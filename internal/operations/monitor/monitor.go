@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/helmsgate/ringkv/internal/runtime/connlimit"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
@@ -41,7 +42,7 @@ type Config struct {
 	CheckHealth, CheckReady func(context.Context) error
 	// StatusPage serves /, unless it is nil.
 	StatusPage http.Handler
-	// MaxConnections (256) limits the open connections. A further one replaces the oldest that is idle or has no credential.
+	// MaxConnections (256, or a sixteenth of the descriptor limit) limits the open connections. A further one replaces the oldest that is idle or has no credential.
 	MaxConnections int
 }
 
@@ -62,7 +63,7 @@ func Start(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{Registry: newRegistry(config.Credentials), listener: &limitedListener{Listener: listener, maxCount: cmp.Or(config.MaxConnections, defaultMaxConnections)}}
+	s := &Server{Registry: newRegistry(config.Credentials), listener: &limitedListener{Listener: listener, maxCount: cmp.Or(config.MaxConnections, min(connlimit.GetDescriptorLimit()/16, defaultMaxConnections))}}
 	if tlsConfig := config.Credentials.GetHTTPTLS(); tlsConfig != nil {
 		s.listener = tls.NewListener(s.listener, tlsConfig)
 	}
