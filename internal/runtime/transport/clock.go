@@ -10,14 +10,9 @@ import (
 // MaxClockOvershoot is the most by which [Loop.GetTimeUpperBound] exceeds [Loop.Now].
 const MaxClockOvershoot = 100 * time.Microsecond
 
-var (
-	monotonicOrigin = time.Now().Add(-time.Second)
-	processClock    = clock.New(clock.Sources{
-		ReadMonotonic: readMonotonicClock, ReadUnslewed: readUnslewedClock, ReadWithSuspend: readSuspendClock,
-	})
-)
-
-func readMonotonicClock() time.Duration { return time.Since(monotonicOrigin) }
+var processClock = clock.New(clock.Sources{
+	ReadMonotonic: readMonotonicClock, ReadUnslewed: readUnslewedClock, ReadWithSuspend: readSuspendClock,
+})
 
 func readClock() time.Duration { return processClock.Read() }
 

@@ -1,4 +1,4 @@
-//go:build !linux && !darwin
+//go:build !linux && !darwin && !windows
 
 package transport
 
@@ -7,10 +7,9 @@ import (
 	"time"
 )
 
-// readSuspendClock returns Go's monotonic time, which counts suspend on Windows.
+// readSuspendClock returns Go's monotonic time. No release supports these systems.
 func readSuspendClock() time.Duration { return readMonotonicClock() }
 
-// readUnslewedClock returns Go's monotonic time, which Windows does not slew.
 func readUnslewedClock() time.Duration { return readMonotonicClock() }
 
 // setUserTimeout keeps the system's retransmission limit.
