@@ -7,20 +7,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/node/server"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/oserror"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
@@ -55,7 +55,7 @@ type Cluster struct {
 	// servers has a nil element for a stopped node.
 	servers []*server.Server
 	// reservations has a UDP socket on each of addresses, which keeps other clusters from taking that of a stopped node.
-	reservations []net.PacketConn
+	reservations []io.Closer
 }
 
 // Start returns a healthy cluster that ends with the test.
@@ -129,14 +129,14 @@ func (c *Cluster) AddNode() (int, error) {
 		if err == nil {
 			return index, nil
 		}
-		if !errors.Is(err, syscall.EADDRINUSE) || attempt >= maxPortAttempts {
+		if !errors.Is(err, oserror.AddressInUse) || attempt >= maxPortAttempts {
 			return 0, err
 		}
 	}
 }
 
 func (c *Cluster) addNodeAt(address string) error {
-	reservation, err := net.ListenPacket("udp", address)
+	reservation, err := reservePort(address)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -63,6 +64,9 @@ func newAgentCommand() *cobra.Command {
 // directory, as in the container image, it returns the system's directory.
 func getDefaultStateDirectory() string {
 	base := os.Getenv("XDG_STATE_HOME")
+	if runtime.GOOS == "windows" {
+		base = os.Getenv("LOCALAPPDATA")
+	}
 	if base == "" {
 		home := os.Getenv("HOME")
 		if home == "" || home == "/" {

@@ -8,10 +8,9 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
 
 // claimFile carries what the shared writer knows of its keys across a clean restart, since the application may keep running.
@@ -48,7 +47,7 @@ func (f *claimFile) storeClaims() {
 	var contents bytes.Buffer
 	err := gob.NewEncoder(&contents).Encode(f.snapshot)
 	if err == nil {
-		err = renameio.WriteFile(f.path, contents.Bytes(), 0o600)
+		err = vfs.ReplaceFile(f.path, contents.Bytes())
 	}
 	if err != nil {
 		f.logger.Warn("the next run will not know the keys that this one lost", "path", f.path, "error", err)

@@ -7,11 +7,11 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/runtime/connlimit"
+	"github.com/helmsgate/ringkv/internal/runtime/oserror"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
@@ -104,7 +104,7 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 	secured, counted, identity, err := s.secureSocket(ctx, socket)
 	if err != nil {
 		// A client that only connects and leaves is a port probe.
-		if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) && ctx.Err() == nil {
+		if !errors.Is(err, io.EOF) && !errors.Is(err, oserror.ConnectionReset) && ctx.Err() == nil {
 			s.denials.LogDenial(s.config.Logger, "connection refused", socket.RemoteAddr(), err)
 		}
 		return
@@ -271,7 +271,7 @@ func (c *connection) sendBytes(bytes []byte) {
 	if err == nil {
 		_, err = c.socket.Write(bytes)
 	}
-	if c.input.endSend(); errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) {
+	if c.input.endSend(); errors.Is(err, oserror.BrokenPipe) || errors.Is(err, oserror.ConnectionReset) {
 		// The commands that have arrived still run. The timeout keeps an outage from delaying the lapse of a crashed client's lease.
 		c.server.writeOrder.collectHangups(c.id)
 		c.drainTimer = time.AfterFunc(c.server.config.WriteTimeout, c.cancel)

@@ -11,8 +11,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
 
@@ -81,7 +79,7 @@ func (f *epochFile) storeEpoch(epoch, retryID uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(f.path, append(contents, '\n'), 0o600); err != nil {
+	if err := vfs.ReplaceFile(f.path, append(contents, '\n')); err != nil {
 		return err
 	}
 	return vfs.OS{}.SyncDirectory(filepath.Dir(f.path))

@@ -3,7 +3,6 @@ package agent
 import (
 	"net"
 	"syscall"
-	"unsafe"
 )
 
 // directWriter writes what a socket accepts at once. Such a write cannot block, so it needs
@@ -34,12 +33,4 @@ func (w *directWriter) writePrefix(bytes []byte) (unsent []byte) {
 	_ = w.raw.Write(w.onWritable)
 	unsent, w.unsent = w.unsent, nil
 	return unsent
-}
-
-func (w *directWriter) writeOnce(descriptor uintptr) (isDone bool) {
-	count, _, errno := syscall.RawSyscall(syscall.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&w.unsent[0])), uintptr(len(w.unsent)))
-	if errno == 0 {
-		w.unsent = w.unsent[count:]
-	}
-	return true
 }

@@ -14,8 +14,8 @@ import (
 
 const maxLogTailBytes = 64 << 10
 
-// Process is one run of a program. On Linux, signals also reach its children, and it
-// is killed if this process ends. Its methods are safe for concurrent use.
+// Process is one run of a program. On Linux, signals also reach its children. On Linux and
+// Windows, it is killed if this process ends. Its methods are safe for concurrent use.
 type Process struct {
 	command *exec.Cmd
 	// logPath is empty unless StartWithLog started the process.
@@ -34,7 +34,7 @@ func Start(command *exec.Cmd) (*Process, error) {
 		// Linux sends the parent-death signal when the thread that started the child ends.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := command.Start()
+		err := startChild(command)
 		if startErrors <- err; err == nil {
 			_ = command.Wait() // ProcessState has the result.
 			close(p.exited)
@@ -86,7 +86,7 @@ func (p *Process) SendSignal(signal syscall.Signal) {
 func Stop(signal syscall.Signal, processes ...*Process) {
 	for _, p := range processes {
 		p.SendSignal(signal)
-		p.SendSignal(syscall.SIGCONT)
+		p.resume()
 	}
 	for _, p := range processes {
 		p.WaitForExit()

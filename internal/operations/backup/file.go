@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
@@ -19,28 +18,23 @@ const privateMode fs.FileMode = 0o600
 // openPartialFile opens and locks the file at path. It replaces one that another user could
 // have opened, since a change of mode would not end their access.
 func openPartialFile(path string) (*os.File, error) {
-	file, err := openLockedFile(path, 0)
+	file, err := openLockedFile(path, false)
 	if err != nil {
 		return nil, err
 	}
-	info, err := file.Stat()
-	if err == nil && isPrivate(info) {
+	isPrivate, err := vfs.IsPrivate(file)
+	if isPrivate {
 		return file, nil
 	}
 	defer func() { _ = file.Close() }() // Nothing was written.
-	if err = errors.Join(err, os.Remove(path)); err != nil {
+	if err = errors.Join(err, vfs.OS{}.Remove(path)); err != nil {
 		return nil, err
 	}
-	return openLockedFile(path, os.O_EXCL)
+	return openLockedFile(path, true)
 }
 
-func isPrivate(info fs.FileInfo) bool {
-	status, _ := info.Sys().(*syscall.Stat_t)
-	return info.Mode()&^privateMode == 0 && int(status.Uid) == os.Geteuid() && status.Nlink == 1
-}
-
-func openLockedFile(path string, extraFlags int) (*os.File, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW|extraFlags, privateMode)
+func openLockedFile(path string, isExclusive bool) (*os.File, error) {
+	file, err := vfs.OpenPrivateFile(path, isExclusive)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +46,7 @@ func openLockedFile(path string, extraFlags int) (*os.File, error) {
 
 // lockFile fails if another export holds file, or has published it since it was opened.
 func lockFile(file *os.File) error {
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	if err := vfs.TryExclusiveLock(file); err != nil {
 		return err
 	}
 	locked, err := file.Stat()
@@ -141,7 +135,7 @@ func publishFile(file *os.File, path string, syncFile func() error) error {
 	if err := syncFile(); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
+	if err := (vfs.OS{}).Rename(file.Name(), path); err != nil {
 		return err
 	}
 	return vfs.SyncDirectory(filepath.Dir(path))

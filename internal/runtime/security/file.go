@@ -47,16 +47,7 @@ func ReadPrivateFile(path string) ([]byte, error) {
 
 // writePrivateFile replaces path durably and atomically, so that a reload never sees part of it.
 func writePrivateFile(path string, content []byte) error {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*") // mode 0600
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		_ = os.Remove(file.Name())
+	if err := vfs.ReplaceFile(path, content); err != nil {
 		return err
 	}
 	// A directory may be writable without being readable.

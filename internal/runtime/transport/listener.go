@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"syscall"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/runtime/connlimit"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+	"github.com/helmsgate/ringkv/internal/runtime/oserror"
 )
 
 // acceptRetryDelay follows a failed accept, which usually means no free descriptor.
@@ -102,7 +102,7 @@ func (l *Listener) admitConnection(ctx context.Context, stream *net.TCPConn, slo
 	if err != nil {
 		slot.Release()
 		// A peer that only connects and leaves is a port probe or a cancelled dial.
-		if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, context.Canceled) {
+		if !errors.Is(err, io.EOF) && !errors.Is(err, oserror.ConnectionReset) && !errors.Is(err, context.Canceled) {
 			l.reportRefusal(remoteAddress, err)
 		}
 		return

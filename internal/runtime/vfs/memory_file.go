@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"syscall"
+
+	"github.com/helmsgate/ringkv/internal/runtime/oserror"
 )
 
 // inode is the contents of one file of a Memory.
@@ -119,7 +121,7 @@ func (f *memoryFile) checkOperation(operation Operation, offset, length int64) e
 	case offset < 0 || offset%memoryBlockBytes != 0 || length%memoryBlockBytes != 0:
 		err = syscall.EINVAL
 	case operation != OperationRead && growth > 0 && f.memory.sumSizes()+growth > f.memory.capacityBytes:
-		err = syscall.ENOSPC
+		err = oserror.NoSpace
 	case operation == OperationRead && slices.ContainsFunc(f.node.badBlocks, matchOffsets(offset, length)):
 		err = syscall.EIO
 	default:

@@ -1,15 +1,10 @@
-//go:build unix
-
 package vfs
 
 import (
+	"crypto/rand"
 	"errors"
-	"fmt"
-	"io/fs"
 	"os"
-	"syscall"
-
-	"golang.org/x/sys/unix"
+	"path/filepath"
 )
 
 const (
@@ -40,101 +35,8 @@ func (OS) List(directory string) ([]string, error) {
 	return names, err
 }
 
-// Open implements [FS]. It uses buffered I/O if the file system refuses direct I/O.
-func (OS) Open(path string) (File, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|directFlag, fileMode)
-	isRefused := errors.Is(err, unix.EINVAL)
-	if isRefused {
-		file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, fileMode)
-	}
-	if err != nil {
-		return nil, err
-	}
-	opened := &osFile{file: file, descriptor: int(file.Fd())}
-	if err := opened.markInUse(); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	opened.dropCleanPages()
-	if isRefused || directFlag == 0 {
-		return opened, nil
-	}
-	return directFile{opened}, nil
-}
-
-// Rename implements [FS].
-func (OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
-
-// Remove implements [FS].
-func (OS) Remove(path string) error { return os.Remove(path) }
-
-// GetFileID implements [FS].
-func (OS) GetFileID(path string) (FileID, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return FileID{}, err
-	}
-	status, _ := info.Sys().(*syscall.Stat_t)
-	return FileID{device: uint64(status.Dev), inode: status.Ino}, nil //nolint:unconvert // The type of Dev depends on the platform.
-}
-
 // SyncDirectory implements [FS].
 func (OS) SyncDirectory(directory string) error { return SyncDirectory(directory) }
-
-// GetFreeBytes implements [FS].
-func (OS) GetFreeBytes(directory string) (int64, error) {
-	var status unix.Statfs_t
-	if err := unix.Statfs(directory, &status); err != nil {
-		return 0, fmt.Errorf("statfs %s: %w", directory, err)
-	}
-	return getAvailableBytes(&status), nil
-}
-
-type osFile struct {
-	file       *os.File
-	descriptor int
-}
-
-type directFile struct{ *osFile }
-
-func (f directFile) GetDescriptor() int { return f.descriptor }
-
-func (f *osFile) ReadAt(buffer []byte, offset int64) error {
-	return readBlocks(buffer, offset, func(buffer []byte, offset int64) (count int, err error) {
-		err = f.retryInterrupted("pread", func() error {
-			count, err = unix.Pread(f.descriptor, buffer, offset)
-			return err
-		})
-		return count, err
-	})
-}
-
-// readBlocks treats a partial block as the end of the file. [os.File.ReadAt] would
-// continue at an unaligned offset, which direct I/O on XFS refuses with EINVAL.
-func readBlocks(buffer []byte, offset int64, read func([]byte, int64) (int, error)) error {
-	for len(buffer) > 0 {
-		count, err := read(buffer, offset)
-		if err != nil {
-			return err
-		}
-		if buffer, offset = buffer[count:], offset+int64(count); count == 0 || count%osBlockBytes != 0 {
-			break
-		}
-	}
-	clear(buffer)
-	return nil
-}
-
-func (f *osFile) retryInterrupted(name string, call func() error) error {
-	for {
-		err := call()
-		if err == nil {
-			return nil
-		}
-		if !errors.Is(err, unix.EINTR) {
-			return &fs.PathError{Op: name, Path: f.file.Name(), Err: err}
-		}
-	}
-}
 
 func (f *osFile) WriteAt(buffer []byte, offset int64) error {
 	_, err := f.file.WriteAt(buffer, offset)
@@ -168,3 +70,20 @@ func (f *osFile) GetSize() (int64, error) {
 }
 
 func (f *osFile) Close() error { return f.file.Close() }
+
+// ReplaceFile atomically replaces the file at path by one that holds content and is accessible to this
+// user alone. The content is durable, and the name is after [SyncDirectory].
+func ReplaceFile(path string, content []byte) error {
+	file, err := OpenPrivateFile(filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+"-"+rand.Text()[:10]), true)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = OS{}.Rename(file.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name())
+	}
+	return err
+}

@@ -28,7 +28,7 @@ func lockDirectory(lockPath string, timeout time.Duration) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := tryExclusiveLock(file); err != nil {
+	if err := TryExclusiveLock(file); err != nil {
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", lockPath, err), file.Close())
 	}
 	lock := fileLock{file}
@@ -67,10 +67,11 @@ func isInUse(path string) bool {
 		return false
 	}
 	defer func() { _ = fileLock{file}.Close() }() // nothing was written
-	return errors.Is(tryExclusiveLock(file), ErrLocked)
+	return errors.Is(TryExclusiveLock(file), ErrLocked)
 }
 
-func tryExclusiveLock(file *os.File) error {
+// TryExclusiveLock locks file until it is closed, or returns [ErrLocked].
+func TryExclusiveLock(file *os.File) error {
 	err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
 	if errors.Is(err, unix.EWOULDBLOCK) {
 		return ErrLocked

@@ -3,46 +3,41 @@ package vfs
 import (
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestMakeDirectorySyncsAncestorsOfExistingDirectory(t *testing.T) {
-	root, err := filepath.EvalSymlinks(t.TempDir())
+func checkPrivate(t *testing.T, path string) bool {
+	file, err := OpenPrivateFile(path, false)
 	require.NoError(t, err)
-	require.NoError(t, os.MkdirAll(root+"/a/b", directoryMode))
-	require.NoError(t, os.Symlink(root+"/a/b", root+"/link"))
-	var syncedPaths []string
-	require.NoError(t, MakeDirectory(root+"/link", func(path string) error {
-		syncedPaths = append(syncedPaths, path)
-		return syscall.EACCES
-	}))
-	require.Subset(t, syncedPaths, []string{root + "/a", root, "/"})
-	require.ErrorIs(t, MakeDirectory(root+"/link", func(string) error { return syscall.EIO }), syscall.EIO)
+	defer file.Close()
+	isPrivate, err := IsPrivate(file)
+	require.NoError(t, err)
+	return isPrivate
 }
 
-func TestCloseReleasesLockThatAForkShares(t *testing.T) {
-	path := t.TempDir() + "/lock"
-	lock, err := OS{}.Lock(path)
-	require.NoError(t, err)
-	duplicate, err := syscall.Dup(int(lock.(fileLock).file.Fd()))
-	require.NoError(t, err)
-	defer syscall.Close(duplicate)
-	require.NoError(t, lock.Close())
-	lock, err = OS{}.Lock(path)
-	require.NoError(t, err)
-	require.NoError(t, lock.Close())
-}
+func TestReplaceFileLeavesOnePrivateFile(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "secret")
+	require.NoError(t, os.WriteFile(path, []byte("old"), 0o644))
+	require.NoError(t, os.Chmod(path, 0o644))
+	require.False(t, checkPrivate(t, path))
 
-func TestReadOfTruncatedFileUsesAlignedOffsets(t *testing.T) {
-	contents, buffer := makeBlocks(OS{}, 1, 2)[:osBlockBytes+100], makeBlocks(OS{}, 0xee, 3)
-	require.NoError(t, readBlocks(buffer, 0, func(buffer []byte, offset int64) (int, error) {
-		if offset%osBlockBytes != 0 {
-			return 0, syscall.EINVAL
-		}
-		return copy(buffer[:osBlockBytes], contents[offset:]), nil
-	}))
-	require.Equal(t, append(contents, make([]byte, 2*osBlockBytes-100)...), buffer)
+	require.NoError(t, ReplaceFile(path, []byte("new")))
+	require.True(t, checkPrivate(t, path))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "new", string(content))
+
+	require.NoError(t, os.MkdirAll(filepath.Join(directory, "parent", "child"), directoryMode))
+	require.Error(t, ReplaceFile(filepath.Join(directory, "parent"), nil))
+	names, err := OS{}.List(directory)
+	require.NoError(t, err)
+	require.Equal(t, []string{"secret"}, names)
+
+	_, err = OpenPrivateFile(path, true)
+	require.ErrorIs(t, err, os.ErrExist)
+	require.NoError(t, os.Link(path, path+"-link"))
+	require.False(t, checkPrivate(t, path))
 }

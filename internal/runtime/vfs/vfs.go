@@ -9,6 +9,8 @@ import (
 	"io"
 	"syscall"
 	"unsafe"
+
+	"github.com/helmsgate/ringkv/internal/runtime/oserror"
 )
 
 // ErrLocked reports that another user holds a lock file.
@@ -70,7 +72,7 @@ type DirectFile interface {
 
 // IsNoSpace reports whether err was caused by a full disk, an exhausted quota or a lack of descriptors.
 func IsNoSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || IsOutOfDescriptors(err)
+	return errors.Is(err, oserror.NoSpace) || errors.Is(err, oserror.QuotaExceeded) || IsOutOfDescriptors(err)
 }
 
 // IsOutOfDescriptors reports whether err was caused by the limit on the open files of the process or the system.
