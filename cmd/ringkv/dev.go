@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -18,19 +19,24 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/server"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/oserror"
+	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
 const (
 	devStartTimeout = 2 * time.Minute
 	devWriterName   = "dev-agent"
+	loopbackHost    = "127.0.0.1"
 	maxPort         = 65535
 )
 
 // devCluster uses the ports from basePort up: the nodes, the agent, and the nodes' HTTP ports.
 type devCluster struct {
 	nodeCount, basePort int
-	directory           string
-	isTemporary         bool
+	// listenHost is the host that every process binds.
+	listenHost  string
+	directory   string
+	isTemporary bool
 }
 
 func newDevCommand() *cobra.Command {
@@ -38,21 +44,38 @@ func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a whole cluster and an agent on this machine",
-		Long: `Start one process for each node and an agent, on loopback and without credentials,
-form the cluster, and print a line that starts with "ready". SIGINT or SIGTERM
-stops them all. A process that exits later is reported and not restarted.`,
+		Long: `Start one process for each node and an agent, without credentials, form the cluster,
+and print a line that starts with "ready". SIGINT or SIGTERM stops them all. A
+process that exits later is reported and not restarted.
+
+In a container, pass --listen 0.0.0.0 and publish each port under its own number
+on the host's 127.0.0.1. Anyone who can reach the ports can read and write.`,
 		Args: requireArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error { return cluster.run(command.Context()) },
 	}
 	flags := command.Flags()
 	flags.IntVar(&cluster.nodeCount, "nodes", 6, "number of storage nodes")
 	flags.IntVar(&cluster.basePort, "base-port", 7000, "first port: the nodes, then the agent, then the nodes' HTTP ports")
+	flags.StringVar(&cluster.listenHost, "listen", loopbackHost, "`HOST` to bind, which clients dial; with 0.0.0.0 or :: they dial "+loopbackHost)
 	flags.StringVar(&cluster.directory, "data-dir", "", "`DIR` for data and logs, kept for the next run (default: a temporary directory, deleted at exit)")
 	return command
 }
 
-func (d *devCluster) getAddresses(firstOffset, count int) []string {
-	return localcluster.FormatAddresses(d.basePort+firstOffset, count)
+func (d *devCluster) formatAddresses(host string, firstOffset, count int) []string {
+	addresses := make([]string, count)
+	for index := range addresses {
+		addresses[index] = net.JoinHostPort(host, strconv.Itoa(d.basePort+firstOffset+index))
+	}
+	return addresses
+}
+
+// getAdvertisedHost returns the host that clients dial. Loopback reaches a wildcard address both from
+// inside a container and, through its published ports, from the container's host.
+func (d *devCluster) getAdvertisedHost() string {
+	if net.ParseIP(d.listenHost).IsUnspecified() {
+		return loopbackHost
+	}
+	return d.listenHost
 }
 
 func (d *devCluster) run(ctx context.Context) (err error) {
@@ -62,8 +85,13 @@ func (d *devCluster) run(ctx context.Context) (err error) {
 	if lastPort := d.basePort + 2*d.nodeCount; d.basePort < 1 || lastPort > maxPort {
 		return fmt.Errorf("--base-port %d needs the ports %d to %d, outside 1 to %d", d.basePort, d.basePort, lastPort, maxPort)
 	}
-	if err := server.CheckAddressesFree(d.getAddresses(0, 2*d.nodeCount+1)...); err != nil {
+	if _, err := netip.ParseAddr(d.listenHost); d.listenHost == "" || err != nil && strings.ContainsAny(d.listenHost, ":[], ") {
+		return fmt.Errorf("--listen is %q, expected one host name or IP address without a port: --base-port sets the ports", d.listenHost)
+	}
+	if err := server.CheckAddressesFree(d.formatAddresses(d.listenHost, 0, 2*d.nodeCount+1)...); errors.Is(err, oserror.AddressInUse) {
 		return fmt.Errorf("%w; choose another --base-port", err)
+	} else if err != nil {
+		return fmt.Errorf("%w; check --listen and --base-port", err)
 	}
 	if d.isTemporary = d.directory == ""; d.isTemporary {
 		if d.directory, err = os.MkdirTemp("", "ringkv-dev-"); err != nil {
@@ -89,12 +117,13 @@ func (d *devCluster) run(ctx context.Context) (err error) {
 }
 
 func (d *devCluster) start(ctx context.Context, children *processGroup) error {
-	nodes, pages := d.getAddresses(0, d.nodeCount), d.getAddresses(d.nodeCount+1, d.nodeCount)
-	cluster, agent := strings.Join(nodes, ","), d.getAddresses(d.nodeCount, 1)[0]
+	bound, advertised := d.formatAddresses(d.listenHost, 0, 2*d.nodeCount+1), d.formatAddresses(d.getAdvertisedHost(), 0, 2*d.nodeCount+1)
+	nodes, agent, statusPage := advertised[:d.nodeCount], advertised[d.nodeCount], advertised[d.nodeCount+1]
+	cluster := strings.Join(nodes, ",")
 	for index, address := range nodes {
 		name := "node-" + strconv.Itoa(index)
-		node := localcluster.Node{DataDirectory: filepath.Join(d.directory, name), Address: address, HTTPAddress: pages[index]}
-		if err := children.start(name, address, node.ListArguments(nodes, "--moved-from", server.AnyFormerAddress)...); err != nil {
+		node := localcluster.Node{DataDirectory: filepath.Join(d.directory, name), Address: bound[index], HTTPAddress: bound[d.nodeCount+1+index]}
+		if err := children.start(name, address, node.ListArguments(nodes, "--advertise", address, "--insecure", "--moved-from", server.AnyFormerAddress)...); err != nil {
 			return err
 		}
 	}
@@ -103,17 +132,21 @@ func (d *devCluster) start(ctx context.Context, children *processGroup) error {
 	if err := children.runWhileAlive(ctx, func(ctx context.Context) error { return formCluster(ctx, nodes) }); err != nil {
 		return err
 	}
-	if err := children.start("agent", agent, "agent", "--listen", agent, "--cluster", cluster, "--writer", devWriterName, "--take-over", "--state-dir", filepath.Join(d.directory, "agent")); err != nil {
+	if err := children.start("agent", agent, "agent", "--listen", bound[d.nodeCount], "--insecure", "--cluster", cluster,
+		"--writer", devWriterName, "--take-over", "--state-dir", filepath.Join(d.directory, "agent")); err != nil {
 		return err
 	}
 	if err := children.runWhileAlive(ctx, func(ctx context.Context) error { return waitUntilListening(ctx, agent) }); err != nil {
 		return err
 	}
+	if (*security.Credentials)(nil).CheckListenAddress(bound[0], false) != nil {
+		fmt.Fprintf(stderr, "warning: anyone who can reach --listen %s can read and write this cluster\n", d.listenHost)
+	}
 	location := d.directory
 	if d.isTemporary {
 		location += " (deleted at exit; --data-dir keeps them)"
 	}
-	fmt.Fprintf(stdout, "ready: cluster %s, agent %s, status page http://%s/, data and logs in %s\n", cluster, agent, pages[0], location)
+	fmt.Fprintf(stdout, "ready: cluster %s, agent %s, status page http://%s/, data and logs in %s\n", cluster, agent, statusPage, location)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"net"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -45,4 +46,32 @@ func TestDevServesAndKeepsDataAcrossRuns(t *testing.T) {
 	require.Equal(t, "value\n", cluster.run("get", "key").requireSuccess())
 	moved.sendSignal(syscall.SIGTERM)
 	moved.requireSuccess()
+}
+
+func TestDevBindsAndAdvertisesItsListenHost(t *testing.T) {
+	t.Parallel()
+	const host = "127.0.0.2"
+	addresses := allocateAddresses(7)
+	_, basePort, err := net.SplitHostPort(addresses[0])
+	require.NoError(t, err)
+	cluster := &testCluster{t: t, addresses: []string{net.JoinHostPort(host, basePort)}}
+	for _, invalidHost := range []string{"", host + ":7000", "[::1]", host + "," + host} {
+		cluster.run("dev", "--listen", invalidHost).requireFailure("expected one host name or IP address without a port")
+	}
+
+	running := cluster.run("dev", "--nodes", "3", "--base-port", basePort, "--listen", host)
+	running.waitForOutput("ready")
+	require.NoError(t, server.CheckAddressesFree(addresses...))
+	agent := redis.NewClient(&redis.Options{Addr: strings.Replace(addresses[3], loopbackHost, host, 1)})
+	require.NoError(t, agent.Set(t.Context(), "key", "value", 0).Err())
+	require.NoError(t, agent.Close())
+	require.Equal(t, "value\n", cluster.run("get", "key").requireSuccess())
+	running.sendSignal(syscall.SIGINT)
+	running.requireSuccess()
+}
+
+func TestDevAdvertisesLoopbackForAWildcardHost(t *testing.T) {
+	for listenHost, expected := range map[string]string{"0.0.0.0": loopbackHost, "::": loopbackHost, "::1": "::1", "ringkv": "ringkv"} {
+		require.Equal(t, expected, (&devCluster{listenHost: listenHost}).getAdvertisedHost())
+	}
 }
