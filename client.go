@@ -63,6 +63,8 @@ type clientAccess struct {
 	*transport.Loop
 	// ScanKeys is Client.Scan with view.Reader.NewKeyScanner.
 	ScanKeys func(ctx context.Context, prefix string, bufferBytes int) iter.Seq2[Item, error]
+	// ScanSavedKeys is Client.Scan with view.Reader.NewSavedKeyScanner.
+	ScanSavedKeys func(ctx context.Context, prefix string) iter.Seq2[Item, error]
 	// Probe is view.Reader.Probe.
 	Probe func(ctx context.Context) error
 	// GetManyWithTTL is Client.GetMany with the result of Client.GetTTL for each key.
@@ -189,7 +191,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	c := &Client{config: config, credentials: credentials, closed: make(chan struct{}), writers: map[*Writer]struct{}{}}
 	c.loop, c.callbacks = startLoop()
-	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.scanKeys, c.probeRange, c.getManyWithTTL, &c.refusedWriteCount})
+	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.scanKeys, c.scanSavedKeys, c.probeRange, c.getManyWithTTL, &c.refusedWriteCount})
 	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: credentials.GetClientTLS(), LocalAddress: config.LocalAddress})
 	watcher := &connectWatcher{addresses: config.Addresses, causes: map[string]error{}, result: make(chan error, 1)}
 	c.loop.Call(func() {
@@ -343,6 +345,10 @@ func (c *Client) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error]
 
 func (c *Client) scanKeys(ctx context.Context, prefix string, bufferBytes int) iter.Seq2[Item, error] {
 	return c.runScan(ctx, prefix, func(prefix string) *view.Scanner { return c.reader.NewKeyScanner(prefix, bufferBytes) })
+}
+
+func (c *Client) scanSavedKeys(ctx context.Context, prefix string) iter.Seq2[Item, error] {
+	return c.runScan(ctx, prefix, c.reader.NewSavedKeyScanner)
 }
 
 func (c *Client) runScan(ctx context.Context, prefix string, newScanner func(prefix string) *view.Scanner) iter.Seq2[Item, error] {

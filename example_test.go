@@ -2,6 +2,7 @@ package ringkv_test
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -118,13 +119,14 @@ type account struct {
 	Gold int
 	// Intent is the account's last payment. It is open until the payee has applied it.
 	Intent payment
-	// Applied holds the number of each payer's last applied payment.
-	Applied map[string]int
+	// Applied holds each payer's last applied payment.
+	Applied map[string]payment
 }
 
 type payment struct {
+	// Number orders the payments of one payer. A restore can make it go back, so only the random ID identifies a payment.
 	Number, Gold int
-	Payee        string
+	ID, Payee    string
 }
 
 // Two owners move gold with no transaction. Each step is one write to one key, and
@@ -145,22 +147,34 @@ func Example_trade() {
 		}
 		return state
 	}
-	alice, bob := account{Gold: 100}, account{Applied: map[string]int{}}
+	alice, bob := account{Gold: 100}, account{Applied: map[string]payment{}}
 
-	// 1. The payer's owner takes the gold and records the intent, in one write.
-	alice.Gold, alice.Intent = alice.Gold-30, payment{Number: alice.Intent.Number + 1, Gold: 30, Payee: "player/bob"}
-	saveAccount(payerZone, "player/alice", alice)
-
-	// 2. On each tick, the payee's owner applies an intent that it has not yet applied.
-	for range 3 {
-		if intent := readAccount("player/alice").Intent; intent.Payee == "player/bob" && intent.Number > bob.Applied["player/alice"] {
-			bob.Gold, bob.Applied["player/alice"] = bob.Gold+intent.Gold, intent.Number
-			saveAccount(payeeZone, "player/bob", bob)
+	payBob := func(gold int) {
+		// 1. The payer's owner takes the gold and records the intent, in one write.
+		alice.Gold, alice.Intent = alice.Gold-gold, payment{Number: alice.Intent.Number + 1, ID: rand.Text(), Gold: gold, Payee: "player/bob"}
+		saveAccount(payerZone, "player/alice", alice)
+		for {
+			// 2. On each tick, the payee's owner applies an intent whose number is above the last applied one.
+			if intent := readAccount("player/alice").Intent; intent.Payee == "player/bob" && intent.Number > bob.Applied["player/alice"].Number {
+				bob.Gold, bob.Applied["player/alice"] = bob.Gold+intent.Gold, intent
+				saveAccount(payeeZone, "player/bob", bob)
+			}
+			// 3. On each tick, the payer's owner looks for its ID. It renumbers the intent if another payment has used the number.
+			if applied := readAccount("player/bob").Applied["player/alice"]; applied.ID == alice.Intent.ID {
+				break
+			} else if applied.Number >= alice.Intent.Number {
+				alice.Intent.Number = applied.Number + 1
+				saveAccount(payerZone, "player/alice", alice)
+			}
 		}
+		fmt.Println(readAccount("player/alice").Gold, readAccount("player/bob").Gold)
 	}
-
-	// 3. Once the payer's owner sees that, the intent may be replaced by the next.
-	isSettled := readAccount("player/bob").Applied["player/alice"] == alice.Intent.Number
-	fmt.Println(readAccount("player/alice").Gold, readAccount("player/bob").Gold, isSettled)
-	// Output: 70 30 true
+	backup := alice
+	payBob(30)
+	// A restore of Alice refunds that payment, which Bob keeps. Her next payment still reaches him.
+	alice = backup
+	payBob(50)
+	// Output:
+	// 70 30
+	// 50 80
 }

@@ -44,6 +44,9 @@ func getBackupHeader(current *ring.Ring) backup.Header {
 
 func printSummary(verb, path string, summary backup.Summary) {
 	fmt.Fprintf(stdout, "%s %d keys (%s, %s)\n", verb, summary.KeyCount, path, formatBytes(summary.FileBytes))
+	if summary.DeletedKeyCount > 0 {
+		fmt.Fprintf(stdout, "deleted %d keys that are not in the backup\n", summary.DeletedKeyCount)
+	}
 	if summary.ResumedKeyCount > 0 || summary.HasEarlierCut {
 		fmt.Fprintf(stdout, "resumed after %d keys of an interrupted run\n", summary.ResumedKeyCount)
 	}

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/operations/backup"
+	"github.com/helmsgate/ringkv/internal/operations/printable"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
@@ -30,6 +32,7 @@ type importFlags struct {
 	cluster                               *clusterFlags
 	maxResumeAge                          *time.Duration
 	isForced, isReleased, skipsOtherTypes bool
+	isExact, isMerge, isDryRun            bool
 	prefix, sourceURL, writerName         string
 }
 
@@ -41,13 +44,16 @@ func newImportCommand() *cobra.Command {
 		Long: `Check the whole source against the cluster, then write its keys under their owners' names.
 Existing keys that the source has are overwritten, and others are kept. The same command
 resumes an interrupted import of a file. To restore one player while the zones run, use
---released with --prefix.`,
+--released --prefix PREFIX --exact, which also deletes the keys that the backup lacks.`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			if command.Flags().Changed("from") {
 				return requireArguments(0, 0)(command, arguments)
 			}
 			if command.Flags().Changed("writer") || options.skipsOtherTypes {
 				return errors.New("--writer and --skip-other-types require --from")
+			}
+			if (options.isExact || options.isMerge) && (!options.isReleased || options.prefix == "") {
+				return errors.New("--exact and --merge require --released and a --prefix that is not empty")
 			}
 			return requireBackupFile("input")(command, arguments)
 		},
@@ -65,10 +71,15 @@ resumes an interrupted import of a file. To restore one player while the zones r
 	flags.BoolVar(&options.isReleased, "released", false,
 		"write the keys with no owner, and fence nobody; --force then only takes the keys that a live writer owns")
 	flags.StringVar(&options.prefix, "prefix", "", "import only the keys that start with `PREFIX`")
+	flags.BoolVar(&options.isExact, "exact", false, "with --released and --prefix, delete the keys under PREFIX that the backup lacks, instead of refusing the import")
+	flags.BoolVar(&options.isMerge, "merge", false, "with --released and --prefix, keep the keys under PREFIX that the backup lacks, instead of refusing the import")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "check the import, list the keys that it would create, update or delete, and change nothing")
 	flags.StringVar(&options.sourceURL, "from", "",
-		"copy the string keys of the Redis or Valkey server or cluster at `URL`, redis[s]://[USER@]HOST:PORT[/DB], with the password in $"+redisPasswordVariable)
+		"copy the string keys of the Redis or Valkey server or cluster at `URL`, redis[s]://[USER@]HOST:PORT[/DB] or valkey[s]://..., with the password in $"+redisPasswordVariable)
 	flags.StringVar(&options.writerName, "writer", "", "`NAME` of the writer that gets the keys of --from")
 	flags.BoolVar(&options.skipsOtherTypes, "skip-other-types", false, "omit the keys of --from that are not strings, instead of refusing the import")
+	command.MarkFlagsMutuallyExclusive("exact", "merge", "from")
+	command.MarkFlagsMutuallyExclusive("dry-run", "from")
 	return command
 }
 
@@ -81,21 +92,39 @@ func (f *importFlags) runImport(ctx context.Context, run func(backup.Destination
 	return f.cluster.runWithRing(ctx, func(_ context.Context, adminClient *admin.Client, current *ring.Ring) error {
 		return f.cluster.runClient(ctx, func(client *ringkv.Client) error {
 			return run(backup.NewClusterDestination(backup.DestinationConfig{
-				Client: client, Admin: adminClient, Identity: credentials.GetIdentity(), IsForced: f.isForced, IsReleased: f.isReleased, Timeout: f.cluster.timeout,
+				Client: client, Admin: adminClient, Identity: credentials.GetIdentity(), IsForced: f.isForced, IsReleased: f.isReleased,
+				IsDryRun: f.isDryRun, Timeout: f.cluster.timeout,
 			}), current)
 		})
 	})
 }
 
+// getSurplusPolicy refuses by default to restore part of a prefix, which could keep an item and refund its price.
+func (f *importFlags) getSurplusPolicy() backup.SurplusPolicy {
+	switch {
+	case f.isExact:
+		return backup.DeleteSurplus
+	case f.isReleased && f.prefix != "" && !f.isMerge:
+		return backup.RefuseSurplus
+	default:
+		return backup.KeepSurplus
+	}
+}
+
 func (f *importFlags) importFile(ctx context.Context, path string) error {
 	return f.runImport(ctx, func(destination backup.Destination, current *ring.Ring) error {
 		bar := newProgressBar("import")
-		summary, err := backup.Import(ctx, backup.ImportConfig{
-			Path: path, Cluster: getBackupHeader(current), Destination: destination, Prefix: f.prefix, IsReleased: f.isReleased,
+		config := backup.ImportConfig{
+			Path: path, Cluster: getBackupHeader(current), Destination: destination, Prefix: f.prefix, IsReleased: f.isReleased, Surplus: f.getSurplusPolicy(),
 			MaxResumeAge: *f.maxResumeAge, PageTimeout: f.cluster.timeout, Logger: newWarningLogger(), OnProgress: bar.update,
-		})
+		}
+		if f.isDryRun {
+			config.OnProgress = func(int64, int64) {}
+			config.OnChange = func(change backup.Change) { fmt.Fprintln(stdout, change.Kind, printable.Quote(change.Key)) }
+		}
+		summary, err := backup.Import(ctx, config)
 		bar.clear()
-		if err == nil {
+		if err == nil && !f.isDryRun {
 			printSummary("imported", path, summary)
 		}
 		return err
@@ -110,6 +139,9 @@ func (f *importFlags) importRedis(ctx context.Context) error {
 		return fmt.Errorf("--writer must be 1 to %d bytes of UTF-8", ringkv.MaxWriterNameBytes)
 	}
 	trimPadding(&f.sourceURL)
+	if suffix, isValkey := strings.CutPrefix(f.sourceURL, "valkey"); isValkey && strings.HasPrefix(strings.TrimPrefix(suffix, "s"), "://") {
+		f.sourceURL = "redis" + suffix
+	}
 	source, err := redis.ParseURL(f.sourceURL)
 	if _, isSyntaxError := errors.AsType[*url.Error](err); isSyntaxError {
 		return errors.New("--from is no URL, expected redis://HOST:PORT") // err would repeat a password.

@@ -87,6 +87,18 @@ func TestImportFromValkey(t *testing.T) {
 	require.InDelta(t, time.Hour, cluster.getTTL("session"), float64(time.Minute))
 }
 
+func TestImportFromValkeyExplainsAnUnusableSource(t *testing.T) {
+	t.Parallel()
+	source, cluster, ctx := startValkey(t), startCluster(t, 3, ""), t.Context()
+	require.NoError(t, source.Set(ctx, "key", "value", 0).Err())
+	require.NoError(t, source.ACLSetUser(ctx, "reader", "on", ">password", "~*", "+@read", "+@connection").Err())
+	url := "valkey://reader:password@" + source.Options().Addr
+	cluster.run("import", "--released", "--from", url).requireFailure("grant the user +info")
+	require.NoError(t, source.ACLSetUser(ctx, "reader", "+info").Err())
+	cluster.run("import", "--released", "--from", url+"/1").requireFailure("database 1 has no string key")
+	require.Contains(t, cluster.run("import", "--released", "--from", url).requireSuccess(), "imported 1 keys")
+}
+
 func TestImportFromValkeyClusterReadsEveryShard(t *testing.T) {
 	t.Parallel()
 	ctx, busAddresses := t.Context(), allocateAddresses(2)

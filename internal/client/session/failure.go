@@ -47,6 +47,8 @@ func (s *Session) Explain(err error) error {
 	for _, target := range s.listPeers() {
 		if target.failure.cause != nil && (target.failure.isRefusal || !reported.isRefusal) {
 			reported = target.failure
+		} else if reported.cause == nil && target.connection != nil && !target.isEstablished {
+			reported.cause = fmt.Errorf("%s: no answer to the connection attempt yet", target.address)
 		}
 	}
 	switch {

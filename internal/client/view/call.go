@@ -37,7 +37,9 @@ type call struct {
 	reader        *Reader
 	id            uint64
 	ownWriteClock uint64
-	attempts      []*attempt
+	// needsBarrier makes every attempt wire.BarrierRequired. The caller asks for it with that mode in request, or with onlyNode.
+	needsBarrier bool
+	attempts     []*attempt
 	// task sends the next attempt, or ends the call at its deadline.
 	task      *eventloop.Task
 	deadline  time.Duration
@@ -69,6 +71,7 @@ func (r *Reader) startCall(started *call) {
 	started.deadline = r.loop.Now() + r.config.ReadTimeout
 	started.task = eventloop.NewTask(r.loop, started.sendAttempt)
 	started.request.Incarnation, started.request.Span = r.incarnation, started.route.span
+	started.needsBarrier = started.onlyNode != 0 || started.request.Barrier == wire.BarrierRequired
 	if started.request.IsScan {
 		started.ownWriteClock = started.route.ownWriteClock
 	}
@@ -113,7 +116,7 @@ func (c *call) sendAttempt() {
 		call: c, requestID: r.session.NewRequestID(), node: id, sentClock: r.advanceClock(), sentTime: now,
 		barrier: c.route.selectBarrier(id, 0, c.ownWriteClock),
 	}
-	if c.onlyNode != 0 {
+	if c.needsBarrier {
 		sent.barrier = wire.BarrierRequired
 	}
 	c.attempts, r.attempts[sent.requestID] = append(c.attempts, sent), sent

@@ -26,6 +26,7 @@ type Scanner struct {
 	merged      []scannedRecord
 	bufferBytes int
 	omitsValues bool
+	barrier     wire.BarrierMode
 }
 
 // scannedRecord is a key with a value, which stays compressed until it is returned.
@@ -55,6 +56,13 @@ func (r *Reader) NewScanner(prefix string) *Scanner {
 func (r *Reader) NewKeyScanner(prefix string, bufferBytes int) *Scanner {
 	scanner := r.NewScanner(prefix)
 	scanner.bufferBytes, scanner.omitsValues = min(bufferBytes, scanBufferBytes), true
+	return scanner
+}
+
+// NewSavedKeyScanner returns a key scanner that runs a barrier for each page, so it sees every write that was saved before the scan.
+func (r *Reader) NewSavedKeyScanner(prefix string) *Scanner {
+	scanner := r.NewKeyScanner(prefix, scanBufferBytes)
+	scanner.barrier = wire.BarrierRequired
 	return scanner
 }
 
@@ -90,7 +98,7 @@ func (s *Scanner) readPage(read *operation, cursor *scanCursor) {
 		s.readPage(read, remainder)
 	}
 	request := wire.Read{
-		IsScan: true, Prefix: s.prefix, StartKey: cursor.nextKey,
+		IsScan: true, Prefix: s.prefix, StartKey: cursor.nextKey, Barrier: s.barrier,
 		MaxBytes: uint32(min(max(s.bufferBytes/len(s.reader.routes), minScanPageBytes), maxPageBytes)),
 	}
 	read.startCall(target, request, func(reply *wire.ReadReply, watermark time.Duration) error {

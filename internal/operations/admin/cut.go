@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -124,7 +125,27 @@ func (r *CutReader) takeSnapshots(ctx context.Context) (id uint64, err error) {
 		}
 		return err
 	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		if silent := r.listSilentAddresses(ctx); len(silent) > 0 {
+			return 0, fmt.Errorf("%w: no answer at the advertised addresses %s", ctx.Err(), strings.Join(silent[:min(len(silent), maxNamedNodes)], ", "))
+		}
+	}
 	return id, err
+}
+
+// listSilentAddresses returns the sorted addresses of the members that fail a probe.
+func (r *CutReader) listSilentAddresses(ctx context.Context) (silent []string) {
+	var addresses []string
+	for _, member := range r.config.Ring.Nodes {
+		addresses = append(addresses, member.Address)
+	}
+	for probed := range r.client.startProbes(ctx, addresses) {
+		if probed.err != nil {
+			silent = append(silent, probed.address)
+		}
+	}
+	slices.Sort(silent)
+	return silent
 }
 
 // ResumeCut selects the cut with id, which an earlier reader took. It finds none if a writer was adopted since.

@@ -96,6 +96,7 @@ func (s *losingSource) ReadCut(ctx context.Context, intervals []wire.ScanInterva
 
 // memoryDestination collects entries, and fails after remainingPageCount pages.
 type memoryDestination struct {
+	Destination
 	entries            []Entry
 	remainingPageCount int
 }

@@ -48,6 +48,8 @@ type DestinationConfig struct {
 	// IsReleased means that no entry has an owner. The import then fences nobody, even if IsForced,
 	// and takes the keys of every name that no live process holds.
 	IsReleased bool
+	// IsDryRun omits the one check that opens writers.
+	IsDryRun bool
 }
 
 // clusterDestination writes entries with ordinary writers, so that versions never go back.

@@ -41,6 +41,8 @@ type Summary struct {
 	KeyCount uint64
 	// ResumedKeyCount is the part of KeyCount that an interrupted run had done.
 	ResumedKeyCount uint64
+	// DeletedKeyCount counts the keys that an import has deleted because the backup lacks them.
+	DeletedKeyCount uint64
 	// HasEarlierCut says that an export has the instant of an interrupted run, which may have written no key.
 	HasEarlierCut bool
 	FileBytes     int64

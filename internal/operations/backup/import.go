@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"log/slog"
 	"os"
 	"slices"
@@ -29,6 +30,10 @@ type Destination interface {
 	// FilterUnsavedEntries returns those of entries that it cannot show to be stored as they are.
 	// A TTL counts as stored if it has run for at most maxAge.
 	FilterUnsavedEntries(ctx context.Context, entries []Entry, maxAge time.Duration) ([]Entry, error)
+	// ListChanges returns, in key order, what WriteEntries would change.
+	ListChanges(ctx context.Context, entries []Entry) ([]Change, error)
+	// ScanKeys yields the keys under prefix that have a value. It sees every write that was saved before the call.
+	ScanKeys(ctx context.Context, prefix string) iter.Seq2[string, error]
 	// WriteEntries returns once all entries are saved. Repeating it is harmless.
 	WriteEntries(ctx context.Context, entries []Entry) error
 }
@@ -43,6 +48,9 @@ type ImportConfig struct {
 	Prefix string
 	// IsReleased removes the owner from every entry.
 	IsReleased bool
+	Surplus    SurplusPolicy
+	// OnChange, if set, makes the import a dry run, which passes it each change and writes nothing.
+	OnChange func(Change)
 	// MaxResumeAge is the time after its last progress within which an import is continued.
 	MaxResumeAge time.Duration
 	// PageTimeout bounds the time to check or write one page, unless it is zero.
@@ -97,20 +105,45 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 		}
 		return config.Destination.FilterUnsavedEntries(ctx, entries, time.Since(progress.StartTime))
 	}
+	checkEntries := func(ctx context.Context, entries []Entry) error {
+		if config.OnChange != nil {
+			changes, err := config.Destination.ListChanges(ctx, entries)
+			if err != nil {
+				return err
+			}
+			for _, change := range changes {
+				config.OnChange(change)
+			}
+		}
+		return config.Destination.CheckEntries(ctx, entries)
+	}
+	surplus := surplusFinder{config: config}
 	checked, err := visitPages(ctx, config, file, info.Size(), func(ctx context.Context, entries []Entry, state fileState) error {
 		defer config.OnProgress(state.offset, 2*info.Size())
 		summary.KeyCount += uint64(len(entries))
+		surplus.addBackupEntries(entries)
 		unsaved, err := filterUnsaved(ctx, entries, state)
 		if err != nil {
 			return err
 		}
-		return config.Destination.CheckEntries(ctx, unsaved)
+		return checkEntries(ctx, unsaved)
 	})
+	// A prefix without a key in the backup is refused below, so that a wrong file or prefix deletes nothing.
+	if err == nil && summary.KeyCount > 0 {
+		err = surplus.checkSurplus(ctx, checkEntries)
+	}
 	if err == nil {
 		err = checkBeforeWrites(ctx, config.Destination, config.Prefix, summary.KeyCount)
 	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("%s: %w; nothing was imported", config.Path, err)
+	}
+	if config.OnChange != nil {
+		return summary, nil
+	}
+	// The deletes come first, so that an interruption cannot leave a purchase both refunded and delivered.
+	if summary.DeletedKeyCount, err = surplus.deleteSurplus(ctx); err != nil {
+		return Summary{}, err
 	}
 	progress.FileChecksum = checked.checksum
 	_, err = visitPages(ctx, config, file, info.Size(), func(ctx context.Context, entries []Entry, state fileState) error {
@@ -127,7 +160,7 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	return summary, progress.remove()
+	return summary, errors.Join(surplus.verifyResult(ctx), progress.remove())
 }
 
 // checkBeforeWrites makes the last checks, once destination has checked the keyCount keys under prefix.

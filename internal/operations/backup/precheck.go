@@ -259,6 +259,9 @@ func (d *clusterDestination) findRetiredNames(ctx context.Context) error {
 			return nil
 		})
 	}
+	if d.IsDryRun {
+		return nil
+	}
 	// A writer credential may not list names, so it tries each. This is the last check, since it fences them.
 	for name := range d.checkedNames {
 		err := runWithTimeout(ctx, d.Timeout, func(ctx context.Context) error {

@@ -47,6 +47,9 @@ func ImportRedis(ctx context.Context, config RedisConfig) (RedisSummary, error) 
 	if err == nil {
 		checked, err = visitRedisPages(ctx, config, source, config.Destination.CheckEntries)
 	}
+	if err == nil && checked.KeyCount == 0 && config.Prefix == "" {
+		err = fmt.Errorf("database %d has no string key: check the database number of the URL", config.Source.DB)
+	}
 	if err == nil {
 		err = checkBeforeWrites(ctx, config.Destination, config.Prefix, checked.KeyCount)
 	}

@@ -116,6 +116,9 @@ func dialRedisTLS(ctx context.Context, network, address string, config *tls.Conf
 
 func readInfo(ctx context.Context, server redis.Cmdable, section string) (map[string]string, error) {
 	text, err := server.Info(ctx, section).Result()
+	if redis.IsPermissionError(err) {
+		err = fmt.Errorf("%w: the import needs INFO to detect a restart or a replica; grant the user +info", err)
+	}
 	return parseFields(text), err
 }
 

@@ -1,0 +1,63 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
+)
+
+// ChangeKind says what the write of an entry does to its key.
+type ChangeKind string
+
+// The kinds of changes. An update changes the value, the owner or the TTL.
+const (
+	ChangeCreate ChangeKind = "create"
+	ChangeUpdate ChangeKind = "update"
+	ChangeDelete ChangeKind = "delete"
+)
+
+// Change is the effect of one entry on a destination.
+type Change struct {
+	Kind ChangeKind
+	Key  string
+}
+
+// ListChanges implements Destination.
+func (d *clusterDestination) ListChanges(ctx context.Context, entries []Entry) (changes []Change, err error) {
+	var mutex sync.Mutex
+	err = d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, ttl time.Duration) error {
+		kind := ChangeUpdate
+		switch {
+		case existing.Found && entry.IsAbsent:
+			kind = ChangeDelete
+		case !existing.Found && !entry.IsAbsent:
+			kind = ChangeCreate
+		case existing.Owner == entry.Owner && ttl == entry.TTL && bytes.Equal(existing.Value, entry.Value):
+			return nil
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		changes = append(changes, Change{kind, entry.Key})
+		return nil
+	})
+	slices.SortFunc(changes, func(a, b Change) int { return strings.Compare(a.Key, b.Key) })
+	return changes, err
+}
+
+// ScanKeys implements Destination.
+func (d *clusterDestination) ScanKeys(ctx context.Context, prefix string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for item, err := range client.GetTarget(d.Client).ScanSavedKeys(ctx, prefix) {
+			if !yield(item.Key, err) {
+				return
+			}
+		}
+	}
+}
