@@ -161,6 +161,7 @@ func addStorageMetrics(c *collector) {
 	c.AddGauge("log_retained_bytes", "Bytes of the log that neighbors can still pull.", func(s *snapshot) float64 { return float64(s.storage.RetainedBytes) })
 	c.AddCounter("disk_read_bytes", "Bytes read from the store's files.", func(s *snapshot) float64 { return float64(s.storage.ReadBytes) })
 	c.AddCounter("disk_written_bytes", "Bytes written to the store's files.", func(s *snapshot) float64 { return float64(s.storage.WrittenBytes) })
+	c.AddCounter("cleaner_moved_bytes", "Bytes of values that the cleaner copied to free their segments.", func(s *snapshot) float64 { return float64(s.storage.MovedBytes) })
 	c.AddCounter("commits", "Syncs of the log.", func(s *snapshot) float64 { return float64(s.storage.SyncCount) })
 	c.AddHistogram("commit_seconds", "Duration of those syncs.", func(s *snapshot) *latency.Histogram { return &s.storage.SyncLatency })
 	c.AddCounter("cache_misses", "Values read from the disk for a request.", func(s *snapshot) float64 { return float64(s.storage.CacheMissCount) })

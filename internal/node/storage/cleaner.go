@@ -13,38 +13,54 @@ import (
 )
 
 const (
-	// scanStepCells takes about 0.1 ms of the loop.
+	// scanStepCells takes about 0.1 ms of the loop. A step of the scan takes that many for each step that the cleaner may have in flight.
 	scanStepCells   = 4096
 	scanStepDelay   = 100 * time.Microsecond
 	maxMovesPerStep = 256
 	// A step logs its moves in slices, each about 0.05 ms of the loop.
-	movesPerSlice     = 32
+	movesPerSlice = 32
+	// cleaningStepDelay follows each step while the cleaner has no backlog.
 	cleaningStepDelay = 2 * time.Millisecond
 	// unreadableRetryCount is the delay, in units of RetryDelay, before a segment
 	// with an unreadable value is cleaned again.
 	unreadableRetryCount = 60
+	readJobsPerStep      = 2
 )
 
 // cleaner moves the live values of a batch of segments to a data segment. It
-// finds them in the index, so it reads nothing else from the disk.
+// finds them in the index, so it reads nothing else from the disk. A step reads some
+// values, writes them durably, and logs their locations. The backlog sets the number of steps in flight.
 type cleaner struct {
 	store      *Store
 	phase      cleanerPhase
-	isUrgent   bool
 	movedBytes int64
-	victims    map[segment.ID]bool
-	// victimFilter has the low byte of each victim's ID, and spares most cells a search of victims.
-	victimFilter [256]bool
-	// scanned holds the moves that each step of the scan found. Growing one slice would stall the loop.
-	scanned [][]move
-	// moves lists the values still to move, in the order of their locations.
+	// moves lists the values that no step has taken, in the order of their locations.
 	moves []move
-	// buffer holds the values of one step.
-	buffer []byte
-	// target is the data segment being filled, up to offset.
-	target *segment.Segment
+	// stepCount counts the steps in flight, and movingBytes their values.
+	stepCount, movingBytes int64
+	// spareBuffers holds the memory of the batch's past steps.
+	spareBuffers [][]byte
+	target       *cleaningTarget
+	nextID       segment.ID
+}
+
+// cleaningTarget is a data segment that the cleaner is filling.
+type cleaningTarget struct {
+	*segment.Segment
+	// offset is the end of the blocks that steps have reserved.
 	offset int64
-	nextID segment.ID
+	// userCount counts the steps in flight to the segment, and one more until it has a successor.
+	userCount int
+}
+
+// cleaningStep copies some values to consecutive bytes of a target.
+type cleaningStep struct {
+	*cleaner
+	reads  []segment.Read
+	buffer []byte
+	// The step has reserved valueBytes of destination, from offset on.
+	destination        *cleaningTarget
+	offset, valueBytes int64
 }
 
 type cleanerPhase uint8
@@ -52,7 +68,7 @@ type cleanerPhase uint8
 const (
 	// cleanerIdle has no victims and no moves.
 	cleanerIdle cleanerPhase = iota
-	// cleanerScanning collects the moves from the index.
+	// cleanerScanning selects the victims, and collects their moves from the index.
 	cleanerScanning
 	// cleanerMoving copies the values of the sorted moves.
 	cleanerMoving
@@ -65,40 +81,37 @@ type move struct {
 
 func (c *cleaner) startIfDue() {
 	s := c.store
-	if c.phase != cleanerIdle || s.isSweeping {
+	if c.phase != cleanerIdle || s.isSweeping || !s.space.IsCleaningDue() {
 		return
 	}
-	victims, isUrgent := s.space.SelectVictims(s.log.GetActive().ID, s.isReclaimable)
-	if len(victims) == 0 {
-		return
-	}
-	c.phase, c.isUrgent, c.victims = cleanerScanning, isUrgent, make(map[segment.ID]bool, len(victims))
-	clear(c.victimFilter[:])
-	for _, victim := range victims {
-		c.victims[victim.ID], c.victimFilter[uint8(victim.ID)] = true, true
-	}
-	c.findMoves(index.FirstCell)
+	c.phase = cleanerScanning
+	s.space.SelectVictims(s.log.GetActive().ID, func(victims *segment.Victims) {
+		if victims.IsEmpty() {
+			c.phase = cleanerIdle
+		} else {
+			c.findMoves(victims, index.FirstCell, nil)
+		}
+	})
 }
 
-// findMoves scans one step of the index for values in the victims.
-func (c *cleaner) findMoves(start index.CellID) {
+// findMoves scans one step of the index for values in victims. scanned holds the moves
+// that each earlier step found, since growing one slice would stall the loop.
+func (c *cleaner) findMoves(victims *segment.Victims, start index.CellID, scanned [][]move) {
 	s := c.store
-	var found []move
-	next := s.index.ScanValues(start, scanStepCells, func(id segment.ID) bool { return c.victimFilter[uint8(id)] && c.victims[id] },
-		func(id index.CellID, source segment.Location) { found = append(found, move{source, id}) })
-	if c.scanned = append(c.scanned, found); next != 0 {
-		s.executor.RunAfter(scanStepDelay, func() { c.findMoves(next) })
+	var moves []move
+	next := s.index.ScanValues(start, scanStepCells*int(s.space.GetCleaningStepCount()), victims.Contains,
+		func(id index.CellID, source segment.Location) { moves = append(moves, move{source, id}) })
+	if scanned = append(scanned, moves); next != 0 {
+		s.executor.RunAfter(scanStepDelay, func() { c.findMoves(victims, next, scanned) })
 		return
 	}
-	var moves []move
-	scanned := c.scanned
 	s.executor.RunWork(func() error {
 		moves = slices.Concat(scanned...)
 		slices.SortFunc(moves, func(a, b move) int { return cmp.Compare(a.source, b.source) })
 		return nil
 	}, func(error) {
-		c.phase, c.scanned, c.moves = cleanerMoving, nil, moves
-		c.runStep()
+		c.phase, c.moves = cleanerMoving, moves
+		c.startSteps()
 	})
 }
 
@@ -117,136 +130,163 @@ func (c *cleaner) resolveMove(pending move) (segment.Read, bool) {
 	return segment.Read{Key: s.index.GetKey(pending.id), Header: *state.GetHeader(recordIndex), Location: pending.source}, true
 }
 
-// runStep reads the next values that fit in the target.
-func (c *cleaner) runStep() {
+// startSteps starts as many steps as the backlog allows, or ends the batch. A large value counts as several steps.
+func (c *cleaner) startSteps() {
 	s := c.store
 	invariant.Check(c.phase == cleanerMoving, "cleaning step outside the moving phase")
-	var reads []segment.Read
-	var totalBytes int64
-	for count := 0; len(c.moves) > 0 && totalBytes < s.segments.GetStepBytes() && count < maxMovesPerStep; count++ {
+	limit := s.space.GetCleaningStepCount()
+	for len(c.moves) > 0 && c.stepCount < limit && c.movingBytes < limit*s.segments.GetStepBytes() {
+		if c.target != nil && c.target.File == nil {
+			return
+		}
+		c.startStep()
+	}
+	if len(c.moves) == 0 && c.stepCount == 0 {
+		c.phase, c.moves, c.spareBuffers = cleanerIdle, nil, nil
+		s.scheduleMaintenance()
+	}
+}
+
+// startStep reads the next values that fit in the target. If none does, it replaces the target instead.
+func (c *cleaner) startStep() {
+	s, step := c.store, &cleaningStep{cleaner: c, destination: c.target}
+	for count := 0; len(c.moves) > 0 && step.valueBytes < s.segments.GetStepBytes() && count < maxMovesPerStep; count++ {
 		if count%index.PrefetchCount == 0 {
 			s.index.PrefetchCells(min(index.PrefetchCount, len(c.moves)), func(position int) index.CellID { return c.moves[position].id }, &s.cache)
 		}
 		if read, isLive := c.resolveMove(c.moves[0]); isLive {
-			totalBytes += int64(read.Header.ValueLength)
-			if c.target == nil || (c.offset+totalBytes > s.config.SegmentBytes && (c.offset > 0 || len(reads) > 0)) {
-				if len(reads) > 0 {
+			valueBytes := step.valueBytes + int64(read.Header.ValueLength)
+			if c.target == nil || (c.target.offset+valueBytes > s.config.SegmentBytes && (c.target.offset > 0 || len(step.reads) > 0)) {
+				if len(step.reads) > 0 {
 					break
 				}
-				c.startDataSegment()
+				c.replaceTarget()
 				return
 			}
-			reads = append(reads, read)
+			step.reads, step.valueBytes = append(step.reads, read), valueBytes
 		}
 		c.moves = c.moves[1:]
 	}
-	jobCount := 2
-	if c.isUrgent {
-		jobCount = segment.MaxReadsPerCall
-	}
-	c.buffer = segment.AssignBuffer(reads, c.buffer)
-	s.reader.ReadValues(reads, jobCount, func() {
-		s.reportCorruptValues(reads)
-		c.copyValues(slices.DeleteFunc(reads, func(read segment.Read) bool {
-			if read.Err != nil {
-				read.Segment.CleanAfter = s.config.Loop.Now() + unreadableRetryCount*s.config.RetryDelay
-			}
-			return read.Err != nil
-		}))
-	})
-}
-
-// startDataSegment replaces the target. The step continues once it has a file.
-func (c *cleaner) startDataSegment() {
-	s := c.store
-	if c.target != nil {
-		c.target.IsWriting = false
-	}
-	c.target, c.offset = s.segments.EnsureSegment(c.nextID), 0
-	c.target.CreatedDuring, c.target.IsWriting = s.log.GetActive().ID, true
-	c.nextID += segment.IDStep
-	s.space.RequestFile(c.target, c.runStep)
-}
-
-// copyValues makes the copies durable, and only then logs their locations.
-func (c *cleaner) copyValues(reads []segment.Read) {
-	if len(reads) == 0 {
-		c.endStep()
+	c.stepCount++
+	c.movingBytes += step.valueBytes
+	if len(step.reads) == 0 {
+		s.executor.RunAfter(0, step.end)
 		return
 	}
-	s, totalBytes := c.store, int64(0)
-	for position := range reads {
-		totalBytes += int64(len(reads[position].Value))
+	// Steps end in any order, so each has blocks of its own. Those of a failed copy count as garbage.
+	step.offset = c.target.offset
+	c.target.offset += s.directory.AlignUp(step.valueBytes)
+	c.target.UsedBytes += step.valueBytes
+	c.target.userCount++
+	if last := len(c.spareBuffers) - 1; last >= 0 {
+		step.buffer, c.spareBuffers = c.spareBuffers[last], c.spareBuffers[:last]
 	}
-	target, offset, size := c.target, c.offset, s.directory.AlignUp(totalBytes)
+	step.buffer = segment.AssignBuffer(step.reads, step.buffer)
+	s.reader.ReadValues(step.reads, readJobsPerStep, step.copyValues)
+}
+
+// replaceTarget starts a data segment. The steps continue once it has a file.
+func (c *cleaner) replaceTarget() {
+	s := c.store
+	if c.target != nil {
+		c.releaseTarget(c.target)
+	}
+	c.target = &cleaningTarget{Segment: s.segments.EnsureSegment(c.nextID), userCount: 1}
+	c.target.CreatedDuring, c.target.IsWriting = s.log.GetActive().ID, true
+	c.nextID += segment.IDStep
+	s.space.RequestFile(c.target.Segment, c.startSteps)
+}
+
+func (c *cleaner) releaseTarget(target *cleaningTarget) {
+	if target.userCount--; target.userCount == 0 {
+		target.IsWriting = false
+		c.store.segments.MarkReclaimable(target.Segment)
+	}
+}
+
+// copyValues makes the copies of the readable values durable, and only then logs their locations.
+func (p *cleaningStep) copyValues() {
+	s, totalBytes := p.store, int64(0)
+	s.reportCorruptValues(p.reads)
+	p.reads = slices.DeleteFunc(p.reads, func(read segment.Read) bool {
+		if read.Err != nil {
+			read.Segment.CleanAfter = s.config.Loop.Now() + unreadableRetryCount*s.config.RetryDelay
+		}
+		totalBytes += int64(len(read.Value))
+		return read.Err != nil
+	})
+	if len(p.reads) == 0 {
+		p.waitForLog()
+		return
+	}
+	file := p.destination.File
 	s.executor.RunWork(func() error {
-		return s.directory.WithBuffer(size, func(buffer []byte) error {
+		return s.directory.WithBuffer(s.directory.AlignUp(totalBytes), func(buffer []byte) error {
 			end := 0
-			for position := range reads {
-				end += copy(buffer[end:], reads[position].Value)
+			for position := range p.reads {
+				end += copy(buffer[end:], p.reads[position].Value)
 			}
 			clear(buffer[end:])
-			return target.File.WriteDurableAt(buffer, offset)
+			return file.WriteDurableAt(buffer, p.offset)
 		})
 	}, func(err error) {
 		switch {
 		case err == nil:
-			c.offset += size
-			target.UsedBytes += totalBytes
-			c.movedBytes += totalBytes
-			c.relocateValues(reads, segment.NewLocation(target.ID, offset))
+			p.movedBytes += totalBytes
+			p.relocateValues()
 		case vfs.IsNoSpace(err):
 			s.space.HandleNoSpace(err)
-			s.executor.RunAfter(s.config.RetryDelay, c.endStep)
+			s.executor.RunAfter(s.config.RetryDelay, p.waitForLog)
 		default:
-			s.executor.Fail("write to "+target.ID.GetName(), err)
+			s.executor.Fail("write to "+p.destination.ID.GetName(), err)
 		}
 	})
 }
 
-// relocateValues points the keys that still hold the values of reads to their copies from target on,
-// and then ends the step.
-func (c *cleaner) relocateValues(reads []segment.Read, target segment.Location) {
-	s := c.store
-	count := len(reads)
-	if !c.isUrgent {
-		count = min(count, movesPerSlice)
-	}
-	s.PrefetchKeysForChange(count, func(position int) string { return reads[position].Key })
+// relocateValues points the keys that still hold the values of reads to their copies, a slice at a time.
+func (p *cleaningStep) relocateValues() {
+	s, count := p.store, min(len(p.reads), movesPerSlice)
+	s.PrefetchKeysForChange(count, func(position int) string { return p.reads[position].Key })
 	var lookup index.Lookup
 	for position := range count {
-		read := &reads[position]
+		read := &p.reads[position]
 		s.index.FindKey(read.Key, &lookup)
 		if recordIndex := lookup.State.FindLocation(read.Location); recordIndex >= 0 {
 			change := wal.Operation{Kind: wal.OperationState, State: lookup.State}
-			change.State.SetValue(recordIndex, index.ValueReference{Location: target})
+			change.State.SetValue(recordIndex, index.ValueReference{Location: segment.NewLocation(p.destination.ID, p.offset)})
 			s.changeKey(&lookup, &change, appendedValue{})
 		}
-		target += segment.Location(len(read.Value))
+		p.offset += int64(len(read.Value))
 	}
-	if count < len(reads) {
-		s.executor.RunAfter(0, func() { c.relocateValues(reads[count:], target) })
+	if p.reads = p.reads[count:]; len(p.reads) > 0 {
+		s.executor.RunAfter(0, p.relocateValues)
 	} else {
-		c.endStep()
+		p.waitForLog()
 	}
 }
 
-// endStep continues once the step's operations are durable, if the log is
-// behind, so that the cleaner cannot fill the memory while syncs stall.
-func (c *cleaner) endStep() {
-	s := c.store
-	switch {
-	case len(c.moves) == 0:
-		c.phase, c.victims, c.moves, c.buffer = cleanerIdle, nil, nil, nil
-		s.scheduleMaintenance()
-	case s.space.IsFull() && s.log.IsNearEnd():
+// waitForLog ends the step. If the log is behind, it first waits until the step's
+// operations are durable, so that the cleaner cannot fill the memory while syncs stall.
+func (p *cleaningStep) waitForLog() {
+	switch s := p.store; {
+	case len(p.moves) > 0 && s.space.IsFull() && s.log.IsNearEnd():
 		// The rest of the log is for the syncs that a checkpoint waits for.
-		s.executor.RunAfter(s.config.RetryDelay/10, c.endStep)
+		s.executor.RunAfter(s.config.RetryDelay/10, p.waitForLog)
 	case s.log.IsBehind():
-		s.log.RunWhenDurable(c.runStep)
-	case c.isUrgent:
-		s.executor.RunAfter(0, c.runStep)
+		s.log.RunWhenDurable(p.end)
+	case len(p.moves) == 0 || s.space.GetCleaningStepCount() > 1:
+		p.end()
 	default:
-		s.executor.RunAfter(cleaningStepDelay, c.runStep)
+		s.executor.RunAfter(cleaningStepDelay, p.end)
 	}
+}
+
+func (p *cleaningStep) end() {
+	p.stepCount--
+	p.movingBytes -= p.valueBytes
+	if p.valueBytes > 0 {
+		p.spareBuffers = append(p.spareBuffers, p.buffer)
+		p.releaseTarget(p.destination)
+	}
+	p.startSteps()
 }

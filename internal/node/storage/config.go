@@ -62,7 +62,7 @@ type Config struct {
 	RetryDelay time.Duration
 	// MonitorInterval separates measurements of the free space and checks for deleted files. Default 1 s.
 	MonitorInterval time.Duration
-	// ScrubInterval separates background passes over all files and values. Default 1 hour.
+	// ScrubInterval separates background passes over all files and values. A pass takes at most 11 times as long. Default 1 hour.
 	ScrubInterval time.Duration
 	Logger        *slog.Logger
 	// OnFailure runs once, after a failed write or fsync, or when a file has been deleted. Nothing becomes durable afterwards.

@@ -35,7 +35,7 @@ func (s *Store) checkFiles(getDelay func(byteCount int64) time.Duration, done fu
 		firstCheckpointID: s.checkpoints.durable.FileID, lastSegment: s.log.GetActive().ID, lastSequence: s.log.GetDurableSequence(),
 	}
 	s.space.ExpireReadChecks(func() {
-		s.checkLinks(s.segments.GetSegments(), func() {
+		s.segments.ScanSegments(s.checkLinks, func() {
 			c.runRead(0, s.directory.RepairFormat, func(err error) {
 				if err != nil {
 					c.reportDamage(datadir.FormatName, err)
@@ -216,12 +216,14 @@ func (c *fileChecker) handleLogDamage(id segment.ID, cause error) {
 
 // listUncheckedSegments returns the retained log segments with no known bad block, and the log segments from next on, which may have no frame yet.
 func (c *fileChecker) listUncheckedSegments(next segment.ID) (ids []segment.ID) {
-	firstReplayed := c.store.checkpoints.durable.FirstSegment
-	for _, listed := range c.store.segments.GetSegments() {
-		isRetained := listed.ID >= c.store.getOldestRetainedSegment(firstReplayed) && listed.ID < firstReplayed
-		if listed.ID.IsLog() && (isRetained && !listed.HasBadBlock || listed.ID >= next) {
-			ids = append(ids, listed.ID)
+	s, firstReplayed := c.store, c.store.checkpoints.durable.FirstSegment
+	for id := s.getOldestRetainedSegment(firstReplayed); id < firstReplayed; id += segment.IDStep {
+		if retained := s.segments.FindSegment(id); retained != nil && !retained.HasBadBlock {
+			ids = append(ids, id)
 		}
+	}
+	for id := next; id <= s.log.GetActive().ID || s.segments.FindSegment(id) != nil; id += segment.IDStep {
+		ids = append(ids, id)
 	}
 	return ids
 }

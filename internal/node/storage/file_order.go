@@ -1,9 +1,10 @@
 package storage
 
 import (
-	"cmp"
 	"math"
 	"slices"
+
+	"github.com/tidwall/btree"
 
 	"github.com/helmsgate/ringkv/internal/node/storage/index"
 	"github.com/helmsgate/ringkv/internal/node/storage/segment"
@@ -37,7 +38,6 @@ func getRank(source segment.Location) uint64 {
 
 // plannedSegment lists the cells whose saved values were in one segment, as values of FilePosition.Item.
 type plannedSegment struct {
-	rank  uint64
 	items []uint64
 }
 
@@ -53,8 +53,8 @@ type fileOrder struct {
 	maxCellCount          int
 	// position follows the last cell taken.
 	position FilePosition
-	// plan is sorted, and covers the ranks from position to before endRank.
-	plan      []plannedSegment
+	// plan covers the ranks from position to before endRank.
+	plan      btree.Map[uint64, *plannedSegment]
 	cellCount int
 	endRank   uint64
 	isStopped bool
@@ -67,10 +67,10 @@ func (s *Store) newFileOrder(span ring.Span, firstEntry uint64, start FilePositi
 	}
 }
 
-func (o *fileOrder) isAtEnd() bool { return len(o.plan) == 0 && o.endRank == lastRank }
+func (o *fileOrder) isAtEnd() bool { return o.plan.Len() == 0 && o.endRank == lastRank }
 
 // needsPlan reports whether buildPlan must precede the next takeCells.
-func (o *fileOrder) needsPlan() bool { return len(o.plan) == 0 && o.endRank != lastRank }
+func (o *fileOrder) needsPlan() bool { return o.plan.Len() == 0 && o.endRank != lastRank }
 
 // buildPlan lists the next cells, in short steps, and then runs done.
 func (o *fileOrder) buildPlan(done func()) {
@@ -82,36 +82,40 @@ func (o *fileOrder) buildPlan(done func()) {
 }
 
 func (o *fileOrder) planStep(start index.CellID, done func()) {
-	s, bucket := o.store, 0
+	s := o.store
+	var planned *plannedSegment
+	var plannedRank uint64
 	next := s.index.ScanChanges(start, planStepCells, o.span, o.firstEntry, s.history.GetHead(), func(id index.CellID, source segment.Location) {
 		rank, item := getRank(source), uint64(source.GetOffset())<<32|uint64(id)
 		isPastLast := rank > uint64(o.lastLogID) && rank < dataSegmentRank || rank > dataSegmentRank+uint64(o.lastDataID)
 		if isPastLast || rank >= o.endRank || rank < o.position.Rank || rank == o.position.Rank && item < o.position.Item {
 			return
 		}
-		if bucket >= len(o.plan) || o.plan[bucket].rank != rank {
+		if planned == nil || plannedRank != rank {
 			var isFound bool
-			bucket, isFound = slices.BinarySearchFunc(o.plan, rank, func(planned plannedSegment, rank uint64) int { return cmp.Compare(planned.rank, rank) })
-			if !isFound {
-				o.plan = slices.Insert(o.plan, bucket, plannedSegment{rank: rank})
+			if planned, isFound = o.plan.Get(rank); !isFound {
+				planned = &plannedSegment{}
+				o.plan.Set(rank, planned)
 			}
+			plannedRank = rank
 		}
-		o.plan[bucket].items = append(o.plan[bucket].items, item)
+		planned.items = append(planned.items, item)
 		o.cellCount++
 	})
-	for last := len(o.plan) - 1; last > 0 && o.cellCount > o.maxCellCount; last-- {
-		o.endRank, o.cellCount = o.plan[last].rank, o.cellCount-len(o.plan[last].items)
-		o.plan = slices.Delete(o.plan, last, last+1)
+	for o.plan.Len() > 1 && o.cellCount > o.maxCellCount {
+		o.endRank, planned, _ = o.plan.PopMax()
+		o.cellCount -= len(planned.items)
 	}
-	switch plan := o.plan; {
+	switch {
 	case o.isStopped:
 	case next != 0:
 		s.executor.RunAfter(0, func() { o.planStep(next, done) })
 	default:
 		s.executor.RunWork(func() error {
-			for _, planned := range plan {
+			o.plan.Scan(func(_ uint64, planned *plannedSegment) bool {
 				slices.Sort(planned.items)
-			}
+				return true
+			})
 			return nil
 		}, func(error) { done() })
 	}
@@ -121,15 +125,15 @@ func (o *fileOrder) planStep(start index.CellID, done func()) {
 func (o *fileOrder) takeCells(visit func(index.CellID, *index.State) bool) {
 	x := &o.store.index
 	var state index.State
-	for needsMore := true; needsMore && len(o.plan) > 0; {
-		planned := &o.plan[0]
+	for needsMore := true; needsMore && o.plan.Len() > 0; {
+		rank, planned, _ := o.plan.Min()
 		if len(planned.items) > prefetchDistance {
 			x.PrefetchCell(index.CellID(planned.items[prefetchDistance]))
 		}
 		id := index.CellID(planned.items[0])
-		o.position, planned.items = FilePosition{Rank: planned.rank, Item: planned.items[0] + 1}, planned.items[1:]
+		o.position, planned.items = FilePosition{Rank: rank, Item: planned.items[0] + 1}, planned.items[1:]
 		if len(planned.items) == 0 {
-			o.plan[0], o.plan = plannedSegment{}, o.plan[1:]
+			o.plan.PopMin()
 		}
 		if x.IsVisible(id) && o.span.Contains(x.GetSlot(id)) {
 			x.LoadState(id, &state)

@@ -1,6 +1,10 @@
 package storage
 
-import "github.com/helmsgate/ringkv/internal/node/storage/segment"
+import (
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/node/storage/segment"
+)
 
 // scheduleMaintenance runs runMaintenance once the mutations so far are durable.
 func (s *Store) scheduleMaintenance() {
@@ -19,23 +23,52 @@ func (s *Store) runMaintenance() {
 	s.cleaner.startIfDue()
 }
 
-func (s *Store) recycleEmptySegments() {
-	oldestRetained := s.getOldestRetainedSegment(s.log.GetActive().ID)
-	for _, candidate := range s.segments.GetSegments() {
-		if candidate.ID < oldestRetained {
-			s.history.TruncateThrough(candidate.LastEntry)
-		}
-	}
-	s.segments.RemoveEmpty(s.log.GetDurableSequence(), s.isReclaimable, s.space.RecycleFile)
+// logRetention follows the log segments, in order, until they are reclaimable.
+type logRetention struct {
+	// The segments before nextTruncated retain no entry, and a checkpoint covers those before nextCovered.
+	nextTruncated, nextCovered segment.ID
+	// covered holds the covered segments that still retain entries.
+	covered []*segment.Segment
 }
 
-// isReclaimable reports whether only its live values keep candidate on the disk.
-// A full disk gives up the retained entries that a restart would otherwise rebuild.
-func (s *Store) isReclaimable(candidate *segment.Segment) bool {
-	if !candidate.ID.IsLog() {
-		return !candidate.IsWriting
+// startRetention classifies the segments that the recovery found.
+func (s *Store) startRetention() {
+	r := &s.retention
+	r.nextCovered = s.checkpoints.durable.FirstSegment
+	r.nextTruncated = s.getOldestRetainedSegment(s.log.GetActive().ID)
+	for _, found := range s.segments.GetSegments() {
+		if found.ID < r.nextTruncated {
+			s.history.TruncateThrough(found.LastEntry)
+		}
+		if !found.ID.IsLog() {
+			s.segments.MarkReclaimable(found)
+		} else if found.ID < r.nextCovered {
+			r.covered = append(r.covered, found)
+		}
 	}
-	return candidate.ID < s.checkpoints.durable.FirstSegment && (candidate.LastEntry <= s.history.GetTruncated() || s.space.IsFull())
+}
+
+func (s *Store) recycleEmptySegments() {
+	r := &s.retention
+	for end := s.getOldestRetainedSegment(s.log.GetActive().ID); r.nextTruncated < end; r.nextTruncated += segment.IDStep {
+		if old := s.segments.FindSegment(r.nextTruncated); old != nil {
+			s.history.TruncateThrough(old.LastEntry)
+		}
+	}
+	for ; r.nextCovered < s.checkpoints.durable.FirstSegment; r.nextCovered += segment.IDStep {
+		if covered := s.segments.FindSegment(r.nextCovered); covered != nil {
+			r.covered = append(r.covered, covered)
+		}
+	}
+	r.covered = slices.DeleteFunc(r.covered, func(covered *segment.Segment) bool {
+		// A full disk gives up the retained entries that a restart would otherwise rebuild.
+		isReclaimable := covered.LastEntry <= s.history.GetTruncated() || s.space.IsFull()
+		if isReclaimable {
+			s.segments.MarkReclaimable(covered)
+		}
+		return isReclaimable
+	})
+	s.segments.RemoveEmpty(s.log.GetDurableSequence(), s.space.RecycleFile)
 }
 
 // getOldestRetainedSegment bounds the disk space of the retained entries, which

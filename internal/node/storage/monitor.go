@@ -7,25 +7,22 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/storage/segment"
 )
 
-// monitoredSegmentCount segments have their links checked in each Config.MonitorInterval, in turn.
-const monitoredSegmentCount = 256
+// scheduleMonitor runs the next round of the monitor, which notices what other programs do to
+// the file system, and starts the maintenance that no mutation prompts.
+func (s *Store) scheduleMonitor(runRound func()) {
+	s.monitorTimer = s.executor.RunAfter(s.config.MonitorInterval, runRound)
+}
 
-// scheduleMonitor notices what other programs do to the file system, and starts the maintenance that no mutation
-// prompts. The next round checks the segments from position first on.
-func (s *Store) scheduleMonitor(first int) {
-	s.monitorTimer = s.executor.RunAfter(s.config.MonitorInterval, func() {
-		segments := s.segments.GetSegments()
-		if first >= len(segments) {
-			first = 0
-		}
-		end := min(first+monitoredSegmentCount, len(segments))
-		s.checkLinks(segments[first:end], func() {
+// startMonitorPass checks the links of all segments, one step of their scan in each round.
+func (s *Store) startMonitorPass() {
+	s.segments.ScanSegments(func(segments []*segment.Segment, next func()) {
+		s.checkLinks(segments, func() {
 			s.space.MeasureFreeBytes(s.restoreDeletedFormat, func() {
 				s.scheduleMaintenance()
-				s.scheduleMonitor(end)
+				s.scheduleMonitor(next)
 			})
 		})
-	})
+	}, s.startMonitorPass)
 }
 
 // restoreDeletedFormat runs off the loop. After a failure, the next round tries again.

@@ -57,6 +57,7 @@ func (s *Store) recoverState() error {
 	r.removeKeysWithoutFiles()
 	s.index.BuildOrderedSets(r.runner)
 	r.resumeLog()
+	s.startRetention()
 	s.recycleEmptySegments()
 	s.isMaintenanceScheduled = false
 	s.logOperation(&wal.Operation{Kind: wal.OperationEpoch, Number: s.config.Loop.Random().Uint64() | 1, Extra: s.history.GetHead()})

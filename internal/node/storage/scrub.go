@@ -17,18 +17,22 @@ const (
 	scrubMemoryDivisor = 16
 	// scrubIdleTime is how long after the last entry the log counts as idle.
 	scrubIdleTime = time.Second
-	// Otherwise a requested scrub reads up to about 150 MB/s, and the background one always 1 MB/s.
+	// Otherwise a requested scrub reads up to about 150 MB/s, and the background one at least 1 MB/s.
 	scrubStepDelay           = time.Millisecond
 	backgroundScrubStepDelay = 250 * time.Millisecond
-	// backgroundPlanDivisor shrinks the plans of the background scrub, which holds one for hours.
+	// The background scrub reads faster if it would otherwise take more than scrubDurationFactor times Config.ScrubInterval.
+	// With the default, two reads of a value are at most 11 + 1 + 11 hours apart.
+	scrubDurationFactor = 11
+	// backgroundPlanDivisor shrinks the plans of the background scrub, which holds one for hours. It also bounds their number.
 	backgroundPlanDivisor = 64
 )
 
 // scrubber reads values in the order of the files.
 type scrubber struct {
-	store        *Store
-	order        *fileOrder
-	isBackground bool
+	store *Store
+	order *fileOrder
+	// stepPeriod is zero unless this is the background scrub, whose steps must start that often. The next one is due at nextStepTime.
+	stepPeriod, nextStepTime time.Duration
 	// isCanceled, unless nil, limits the scrub to the segments in which a read has failed, and ends it early.
 	isCanceled func() bool
 	// stepCount counts the steps that are reading or in their delay.
@@ -85,40 +89,47 @@ func (s *Store) newScrubber(span ring.Span, done func(ScrubResult)) *scrubber {
 func (s *Store) scheduleBackgroundScrub() {
 	s.scrubTimer = s.executor.RunAfter(s.config.ScrubInterval, func() {
 		pass := s.newScrubber(index.AllSlots, func(ScrubResult) { s.scheduleBackgroundScrub() })
-		pass.isBackground = true
-		pass.order.maxCellCount /= backgroundPlanDivisor
+		// The files hold every value and all that a start reads. A step ends at its limit of bytes or of keys, or with a plan.
+		stats := s.GetStats()
+		maxStepCount := stats.DiskBytes/s.segments.GetStepBytes() + int64(stats.KeyCount/maxScrubStepKeys) + 2*backgroundPlanDivisor
+		pass.stepPeriod, pass.nextStepTime = max(1, scrubDurationFactor*s.config.ScrubInterval/time.Duration(maxStepCount)), s.config.Loop.Now()
+		pass.order.maxCellCount = max(pass.order.maxCellCount, stats.KeyCount) / backgroundPlanDivisor
 		pass.startWithFiles()
 	})
 }
 
 func (c *scrubber) startWithFiles() {
-	getDelay := func(byteCount int64) time.Duration {
-		return c.getStepDelay() * time.Duration(byteCount/c.store.segments.GetStepBytes())
-	}
-	c.store.checkFiles(getDelay, func(damagedNames []string) {
+	c.store.checkFiles(func(byteCount int64) time.Duration { return c.countSteps(byteCount / c.store.segments.GetStepBytes()) }, func(damagedNames []string) {
 		c.result.DamagedFiles = damagedNames
 		c.startSteps()
 	})
 }
 
-// getStepDelay returns zero if the scrub may run at full speed.
-func (c *scrubber) getStepDelay() time.Duration {
+// isUnpaced reports whether the scrub may run at full speed.
+func (c *scrubber) isUnpaced() bool {
 	now := c.store.config.Loop.Now()
 	if head := c.store.history.GetHead(); head != c.lastHead {
 		c.lastHead, c.lastHeadAt = head, now
 	}
+	return c.stepPeriod == 0 && c.isCanceled == nil && (c.lastHeadAt == 0 || now-c.lastHeadAt >= scrubIdleTime)
+}
+
+// countSteps records that stepCount steps have read their bytes, and returns the delay before the next one.
+func (c *scrubber) countSteps(stepCount int64) time.Duration {
+	count := time.Duration(stepCount)
 	switch {
-	case c.isBackground:
-		return backgroundScrubStepDelay
-	case c.isCanceled != nil || c.lastHeadAt != 0 && now-c.lastHeadAt < scrubIdleTime:
-		return scrubStepDelay
+	case c.isUnpaced():
+		return 0
+	case c.stepPeriod == 0:
+		return count * scrubStepDelay
 	}
-	return 0
+	c.nextStepTime += count * c.stepPeriod
+	return min(max(c.nextStepTime-c.store.config.Loop.Now(), count*scrubStepDelay), count*backgroundScrubStepDelay)
 }
 
 func (c *scrubber) startSteps() {
-	delay, maxStepCount, sizeFactor := c.getStepDelay(), 1, 1
-	if delay == 0 {
+	maxStepCount, sizeFactor := 1, 1
+	if c.isUnpaced() {
 		maxStepCount, sizeFactor = idleScrubSteps, idleStepFactor
 	}
 	for !c.isPlanning && c.stepCount < maxStepCount && c.readingBytes <= c.store.config.MemoryBytes/scrubMemoryDivisor && !c.order.isAtEnd() && (c.isCanceled == nil || !c.isCanceled()) {
@@ -129,7 +140,7 @@ func (c *scrubber) startSteps() {
 			})
 			return
 		}
-		c.runStep(c.collectReads(sizeFactor), delay)
+		c.runStep(c.collectReads(sizeFactor))
 	}
 	if !c.isPlanning && c.stepCount == 0 {
 		slices.Sort(c.result.CorruptKeys)
@@ -138,7 +149,7 @@ func (c *scrubber) startSteps() {
 	}
 }
 
-func (c *scrubber) runStep(reads []segment.Read, delay time.Duration) {
+func (c *scrubber) runStep(reads []segment.Read) {
 	s := c.store
 	c.stepCount++
 	buffer := s.reader.AssignBuffer(reads)
@@ -147,7 +158,7 @@ func (c *scrubber) runStep(reads []segment.Read, delay time.Duration) {
 		c.readingBytes -= int64(len(buffer))
 		s.reader.ReleaseBuffer(buffer)
 		c.result.CorruptKeys = append(c.result.CorruptKeys, s.reportCorruptValues(reads)...)
-		s.executor.RunAfter(delay, func() {
+		s.executor.RunAfter(c.countSteps(1), func() {
 			c.stepCount--
 			c.startSteps()
 		})

@@ -39,6 +39,7 @@ type Store struct {
 	keyFloors    keyFloors
 	checkpoints  checkpointer
 	cleaner      cleaner
+	retention    logRetention
 	uptime       uptimeClock
 	scrubTimer   eventloop.Timer
 	monitorTimer eventloop.Timer
@@ -112,7 +113,7 @@ func Open(config Config) (*Store, error) {
 	s.setMaxIndexBytes()
 	s.scheduleMaintenance()
 	s.scheduleBackgroundScrub()
-	s.scheduleMonitor(0)
+	s.scheduleMonitor(s.startMonitorPass)
 	return s, nil
 }
 

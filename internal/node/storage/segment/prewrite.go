@@ -30,7 +30,9 @@ func (s *Space) CountFrame(frameBytes int64) {
 	writtenCount := 0
 	for _, spare := range s.pool {
 		if s.isWritten(spare) {
-			writtenCount++
+			if writtenCount++; writtenCount == writtenFileCount {
+				break
+			}
 		}
 	}
 	switch {

@@ -19,7 +19,7 @@ type readChecks struct {
 
 // ExpireReadChecks makes the log read each further file before it takes it. It runs done once every file that the log took earlier belongs to its segment.
 func (s *Space) ExpireReadChecks(done func()) {
-	if clear(s.checks.checkedFiles); s.checks.isAssigning {
+	if s.checks.checkedFiles = map[*datadir.File]bool{}; s.checks.isAssigning {
 		s.checks.waiters = append(s.checks.waiters, done)
 	} else {
 		done()

@@ -71,8 +71,8 @@ type Segment struct {
 	ID ID
 	// File is nil until the segment gets one, and for a segment that recovery found only references to.
 	File *datadir.File
-	// FileBytes is the size of the file. UsedBytes is the most that LiveBytes has
-	// been for a data segment written since the start, and otherwise FileBytes.
+	// FileBytes is the size of the file. UsedBytes is the size of the values that the cleaner
+	// has assigned to a data segment since the start, and for any other segment FileBytes.
 	FileBytes, UsedBytes int64
 	LiveBytes            int64
 	// LastEntry is the highest entry number in a log segment.
@@ -92,4 +92,19 @@ type Segment struct {
 	useCount int
 	// releaseSequence is a frame at or after the last one that superseded a value here.
 	releaseSequence uint64
+	// position is the index of the segment in Table.list.
+	position int
+	// isReclaimable says that only live values and users keep the segment on the disk, and isEmptied that it is in Table.emptied.
+	isReclaimable, isEmptied bool
 }
+
+// getGarbageBytes returns what cleaning the segment would free, or zero if it cannot be cleaned or needs no cleaning.
+func (s *Segment) getGarbageBytes() int64 {
+	// Below 1/16 of garbage, the padding of the copy could cancel the gain.
+	if garbageBytes := s.UsedBytes - s.LiveBytes; s.isReclaimable && s.LiveBytes > 0 && garbageBytes > s.UsedBytes/16 {
+		return garbageBytes
+	}
+	return 0
+}
+
+func (s *Segment) isSparse() bool { return s.LiveBytes <= s.UsedBytes/sparseDivisor }

@@ -22,8 +22,8 @@ const (
 	reserveFileCount = minReserveFileCount + 2
 	// With free space for ampleFileCount more files, IsFull does not ask the reservation.
 	ampleFileCount = 64
-	// minPoolLimit files may wait for reuse while the store is writing.
-	minPoolLimit = 24
+	// While the store is writing, an eighth of its files may wait for reuse, within these limits.
+	minPoolLimit, maxPoolLimit = 24, 256
 	// poolIdleRetryCount is the idle time, in units of RetryDelay, after which the pool shrinks to the reserve.
 	poolIdleRetryCount = 5
 	removalDelay       = 10 * time.Millisecond
@@ -183,7 +183,7 @@ func (s *Space) RecycleFile(empty *Segment) {
 }
 
 func (s *Space) addToPool(added *poolFile) {
-	if added.fileBytes < s.table.segmentBytes || added.fileBytes > 2*s.table.segmentBytes {
+	if added.fileBytes < s.table.segmentBytes || added.fileBytes > 2*s.table.segmentBytes || len(s.pool) >= maxPoolLimit {
 		s.discarded = append(s.discarded, added)
 	} else {
 		s.pool = append(s.pool, added)

@@ -2,12 +2,12 @@ package segment
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 )
 
 const (
-	// Cleaning starts when reclaimable garbage passes this share of the live
-	// bytes, and stops pacing itself at twice that.
+	// Cleaning starts when the garbage passes this share of the live bytes.
 	garbagePercent = 40
 	// spareGarbagePercent applies instead while the free space exceeds the live
 	// bytes. Emptier segments cost fewer moved bytes (journal/decisions/secondary-paths.md).
@@ -18,43 +18,103 @@ const (
 	// A batch has at most 1/batchDivisor of the segments, and shares one scan of the index.
 	batchDivisor     = 32
 	minBatchSegments = 8
+	// maxCleaningSteps is the highest result of GetCleaningStepCount.
+	maxCleaningSteps = 8
+	// One unit of backlog is 1/backlogDivisor of the live bytes, plus half a segment.
+	backlogDivisor = 256
+	// The cleaner keeps headroomUnits of space available, whatever the share of garbage.
+	headroomUnits = 2 * maxCleaningSteps
+	// filterBytesPerVictim makes about that many tests of other segments take one search.
+	filterBytesPerVictim = 32
 )
 
-// SelectVictims returns the segments, among those that isReclaimable accepts, whose cleaning frees the
-// most, for longest, for each byte moved. active is the active log segment.
-func (s *Space) SelectVictims(active ID, isReclaimable func(*Segment) bool) (victims []*Segment, isUrgent bool) {
-	table, now := s.table, s.executor.Loop.Now()
-	var garbageBytes int64
-	for _, candidate := range table.list {
-		// Below 1/16 of garbage, the padding of the copy could cancel the gain.
-		if garbage := candidate.UsedBytes - candidate.LiveBytes; candidate.LiveBytes > 0 && garbage > candidate.UsedBytes/16 &&
-			candidate.CleanAfter <= now && isReclaimable(candidate) {
-			victims = append(victims, candidate)
-			garbageBytes += garbage
-		}
+func (s *Space) getBacklogUnitBytes() int64 {
+	return s.table.liveBytes/backlogDivisor + s.table.segmentBytes/2
+}
+
+// getBacklogBytes returns the garbage that must be reclaimed now: what exceeds the limit, or else what restores the headroom.
+func (s *Space) getBacklogBytes() int64 {
+	table, limitPercent := s.table, int64(garbagePercent)
+	if s.isFull {
+		return table.garbageBytes
 	}
-	limitPercent := int64(garbagePercent)
 	if s.freeBytes > table.liveBytes {
 		limitPercent = spareGarbagePercent
 	}
-	limitBytes := table.liveBytes*limitPercent/100 + table.segmentBytes
-	isUrgent = s.isFull || garbageBytes > 2*limitBytes+minPoolLimit*table.segmentBytes
-	if garbageBytes <= limitBytes && !s.isFull {
-		victims = slices.DeleteFunc(victims, func(candidate *Segment) bool { return candidate.LiveBytes > candidate.UsedBytes/sparseDivisor })
-		// A scan of a large index is not worth a few segments.
-		if len(victims) < len(table.list)/(4*batchDivisor) {
-			return nil, false
-		}
+	availableBytes := s.freeBytes + int64(len(s.pool)+len(s.discarded)-reserveFileCount)*table.segmentBytes
+	missingBytes := headroomUnits*s.getBacklogUnitBytes() - availableBytes
+	return max(0, table.garbageBytes-table.liveBytes*limitPercent/100-table.segmentBytes, min(table.garbageBytes, missingBytes))
+}
+
+// GetCleaningStepCount returns how many steps the cleaner may have in flight: one, and one more for each unit of backlog.
+// For example, beside 100 GB of values, it reaches 8 at 2.8 GB of garbage past the limit, or at 3.6 GB of available space.
+// The steps together hold at most one segment, which a full disk has in its reserve.
+func (s *Space) GetCleaningStepCount() int64 {
+	limit := max(1, min(maxCleaningSteps, s.table.segmentBytes/s.table.stepBytes))
+	if s.isFull {
+		return limit
 	}
-	getScore := func(candidate *Segment) float64 {
-		age := float64(1 + active - candidate.CreatedDuring)
-		if s.isFull {
-			age = 1
-		}
-		return age * float64(candidate.UsedBytes-candidate.LiveBytes) / float64(candidate.LiveBytes)
+	return min(limit, 1+s.getBacklogBytes()/s.getBacklogUnitBytes())
+}
+
+// IsCleaningDue reports, in constant time, whether a call of SelectVictims is worth its scan of the index.
+func (s *Space) IsCleaningDue() bool {
+	return s.getBacklogBytes() > 0 || s.table.sparseCount >= max(1, len(s.table.list)/(4*batchDivisor))
+}
+
+// Victims is the set of segments that the cleaner empties in one batch.
+type Victims struct {
+	ids map[ID]bool
+	// filter is indexed by the low bits of an ID, and spares most calls of Contains a search of ids.
+	filter []bool
+}
+
+// IsEmpty reports whether the set has no segment.
+func (v *Victims) IsEmpty() bool { return len(v.ids) == 0 }
+
+// Contains reports whether the segment with id is in the set.
+func (v *Victims) Contains(id ID) bool { return v.filter[int(id)&(len(v.filter)-1)] && v.ids[id] }
+
+type candidate struct {
+	id    ID
+	score float64
+}
+
+// selectBest sorts candidates, and returns the count best ones.
+func selectBest(candidates []candidate, count int) *Victims {
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(b.score, a.score), cmp.Compare(a.id, b.id)) })
+	victims := &Victims{ids: map[ID]bool{}, filter: make([]bool, filterBytesPerVictim<<bits.Len(uint(count)))}
+	for _, selected := range candidates[:min(len(candidates), count)] {
+		victims.ids[selected.id], victims.filter[int(selected.id)&(len(victims.filter)-1)] = true, true
 	}
-	slices.SortFunc(victims, func(a, b *Segment) int {
-		return cmp.Or(cmp.Compare(getScore(b), getScore(a)), cmp.Compare(a.ID, b.ID))
+	return victims
+}
+
+// SelectVictims passes to done the segments whose cleaning frees the most, for longest, for each byte moved.
+// active is the active log segment. It scores the segments in short steps, and sorts them off the loop.
+func (s *Space) SelectVictims(active ID, done func(*Victims)) {
+	acceptsOnlySparse, now := s.getBacklogBytes() == 0, s.executor.Loop.Now()
+	var parts [][]candidate
+	s.table.ScanSegments(func(segments []*Segment, next func()) {
+		var part []candidate
+		for _, listed := range segments {
+			if listed.getGarbageBytes() == 0 || listed.CleanAfter > now || acceptsOnlySparse && !listed.isSparse() {
+				continue
+			}
+			score := float64(listed.getGarbageBytes()) / float64(listed.LiveBytes)
+			if !s.isFull {
+				score *= float64(1 + max(active, listed.CreatedDuring) - listed.CreatedDuring)
+			}
+			part = append(part, candidate{listed.ID, score})
+		}
+		parts = append(parts, part)
+		s.executor.RunAfter(0, next)
+	}, func() {
+		var victims *Victims
+		count := max(minBatchSegments, len(s.table.list)/batchDivisor)
+		s.executor.RunWork(func() error {
+			victims = selectBest(slices.Concat(parts...), count)
+			return nil
+		}, func(error) { done(victims) })
 	})
-	return victims[:min(len(victims), max(minBatchSegments, len(table.list)/batchDivisor))], isUrgent
 }
