@@ -22,6 +22,7 @@ import (
 	"github.com/helmsgate/ringkv/bench/internal/catchup"
 	"github.com/helmsgate/ringkv/bench/internal/runner"
 	"github.com/helmsgate/ringkv/bench/internal/server"
+	"github.com/helmsgate/ringkv/bench/internal/steady"
 	"github.com/helmsgate/ringkv/bench/internal/target"
 	"github.com/helmsgate/ringkv/bench/internal/target/etcd"
 	"github.com/helmsgate/ringkv/bench/internal/target/nats"
@@ -77,8 +78,8 @@ func main() {
 			}
 		}
 	}
-	// Its one load needs no larger heap, so it keeps the default of Go.
-	root.AddCommand(catchup.NewCommand())
+	// Their one load needs no larger heap, so they keep the default of Go.
+	root.AddCommand(catchup.NewCommand(), steady.NewCommand(func(code int) error { return exitCode(code) }))
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

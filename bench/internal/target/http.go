@@ -28,28 +28,40 @@ func FetchURL(ctx context.Context, client *http.Client, url string) ([]byte, err
 	return io.ReadAll(response.Body)
 }
 
-// FetchCounters returns the Prometheus counters and histogram sums at url whose names
-// start with prefix, summed over their labels, without prefix and the _total or _sum suffix.
-// Histogram buckets keep their suffix and labels.
-func FetchCounters(ctx context.Context, client *http.Client, url, prefix string) (map[string]float64, error) {
+// FetchMetrics returns the Prometheus samples at url whose names start with prefix,
+// without prefix. They are summed over their labels, except that histogram buckets keep theirs.
+func FetchMetrics(ctx context.Context, client *http.Client, url, prefix string) (map[string]float64, error) {
 	body, err := FetchURL(ctx, client, url)
 	if err != nil {
 		return nil, err
 	}
-	counters := map[string]float64{}
+	metrics := map[string]float64{}
 	for line := range strings.Lines(string(body)) {
 		fields := strings.Fields(line)
 		if len(fields) < 2 || !strings.HasPrefix(line, prefix) {
 			continue
 		}
 		name, _, _ := strings.Cut(fields[0][len(prefix):], "{")
-		isBucket := strings.HasSuffix(name, "_bucket")
-		if isBucket {
+		if strings.HasSuffix(name, "_bucket") {
 			name = fields[0][len(prefix):]
 		}
+		if value, err := strconv.ParseFloat(fields[len(fields)-1], 64); err == nil {
+			metrics[name] += value
+		}
+	}
+	return metrics, nil
+}
+
+// FetchCounters returns the counters, histogram sums and buckets of FetchMetrics, without the _total or _sum suffix.
+func FetchCounters(ctx context.Context, client *http.Client, url, prefix string) (map[string]float64, error) {
+	metrics, err := FetchMetrics(ctx, client, url, prefix)
+	if err != nil {
+		return nil, err
+	}
+	counters := map[string]float64{}
+	for name, value := range metrics {
 		name, isCounter := strings.CutSuffix(name, "_total")
-		name, isSum := strings.CutSuffix(name, "_sum")
-		if value, err := strconv.ParseFloat(fields[len(fields)-1], 64); (isCounter || isSum || isBucket) && err == nil {
+		if name, isSum := strings.CutSuffix(name, "_sum"); isCounter || isSum || strings.Contains(name, "_bucket{") {
 			counters[name] += value
 		}
 	}

@@ -292,6 +292,11 @@ func (c *Cluster) GetCounters(ctx context.Context, nodeIndex int) (map[string]fl
 	return target.FetchCounters(ctx, c.httpClient, c.formatURL(nodeIndex, "/metrics"), "ringkv_")
 }
 
+// GetMetrics returns all metrics of a node, gauges included.
+func (c *Cluster) GetMetrics(ctx context.Context, nodeIndex int) (map[string]float64, error) {
+	return target.FetchMetrics(ctx, c.httpClient, c.formatURL(nodeIndex, "/metrics"), "ringkv_")
+}
+
 func (c *Cluster) FetchProfile(ctx context.Context, nodeIndex, seconds int) ([]byte, error) {
 	return target.FetchURL(ctx, c.httpClient, c.formatURL(nodeIndex, "/debug/pprof/profile?seconds="+strconv.Itoa(seconds)))
 }
