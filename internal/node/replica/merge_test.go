@@ -40,6 +40,8 @@ func (c *testCluster) requireMergeWithSpace(keyCount int) {
 	c.waitUntilCaughtUp(1, 3)
 	require.Len(c.t, c.listSaved(1), keyCount)
 	require.Equal(c.t, c.listSaved(1), c.listSaved(3))
+	// Node 3 announces its space at its next tick.
+	require.True(c.t, c.world.RunUntil(250*time.Millisecond, func() bool { return !c.nodes[1].replica.node.Peers.Find(3).GetSpace().IsDiskFull }))
 	c.put(1, "key", testValue)
 }
 
