@@ -44,7 +44,7 @@ func (s *adoptionSweep) listVoters() (voters []ring.NodeID) {
 	slices.Sort(voters)
 	voters = slices.Compact(voters)
 	if slices.ContainsFunc(voters, func(id ring.NodeID) bool {
-		return !l.isIntact(l.getRecord(id)) || l.getReportedFormatVersion(id) < wire.FormatVersion4
+		return !l.isIntact(l.getRecord(id))
 	}) {
 		return nil
 	}
@@ -57,7 +57,7 @@ func (s *adoptionSweep) runQuery() {
 		return
 	}
 	var voters []ring.NodeID
-	if applied.FormatVersion >= wire.FormatVersion4 && len(encodeJSON(applied.Adoptions)) >= sweptAdoptionBytes {
+	if len(encodeJSON(applied.Adoptions)) >= sweptAdoptionBytes {
 		voters = s.listVoters()
 	}
 	if voters == nil {
@@ -147,7 +147,7 @@ func (s *state) removeAdoptions(unused []storedWriter) {
 
 // listAdoptionWarnings warns before the table delays adoptions.
 func (s *state) listAdoptionWarnings() []string {
-	if s.FormatVersion < wire.FormatVersion4 || len(encodeJSON(s.Adoptions)) < adoptionWarningBytes {
+	if len(encodeJSON(s.Adoptions)) < adoptionWarningBytes {
 		return nil
 	}
 	return []string{fullAdoptionsAdvice}

@@ -21,10 +21,7 @@ type adoptionChange struct {
 
 // adoptWriter runs wire.ActionAdopt.
 func (l *leader) adoptWriter(command wire.Command, done replyFunc) {
-	change := &adoptionChange{Adopter: storedWriter(command.Writer), Target: storedWriter{command.Name, *command.ExpectedEpoch}}
-	if l.replica.state.FormatVersion >= wire.FormatVersion4 {
-		change.WriterPatterns = command.WriterPatterns
-	}
+	change := &adoptionChange{Adopter: storedWriter(command.Writer), Target: storedWriter{command.Name, *command.ExpectedEpoch}, WriterPatterns: command.WriterPatterns}
 	l.propose(entry{Adoption: change}, done)
 }
 

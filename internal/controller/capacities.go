@@ -11,7 +11,7 @@ const diskToleranceDivisor = 16
 
 // saveCapacities replicates the capacities that have changed, so that any leader knows those of absent nodes.
 func (l *leader) saveCapacities() {
-	if l.isSavingCapacities || l.replica.state.FormatVersion < wire.FormatVersion4 {
+	if l.isSavingCapacities {
 		return
 	}
 	changed := map[ring.NodeID]placement.Capacity{}

@@ -189,7 +189,7 @@ func (c *Controller) getRingVersion() uint64 {
 func (c *Controller) AddRoutes(router *eventloop.Router) {
 	router.AddRouteForAll(c.handleMessage, new(wire.Heartbeat), new(wire.NodeUsage), new(wire.DiskWaits), new(wire.RaftEnvelope),
 		new(wire.ExtendedRaftEnvelope), new(wire.Inspect), new(wire.InspectReply), new(wire.Locate),
-		new(wire.ForwardedCommand), new(wire.Command), new(wire.OpenWriter), new(wire.GuardedOpenWriter), new(wire.FenceBatchReply))
+		new(wire.ForwardedCommand), new(wire.Command), new(wire.OpenWriter), new(wire.FenceBatchReply))
 }
 
 // handleMessage handles a message on an accepted connection.
@@ -239,16 +239,12 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 			connection.Send(&reply)
 		})
 	case *wire.OpenWriter:
-		c.handleOpenWriter(connection, message, nil)
-	case *wire.GuardedOpenWriter:
-		c.handleOpenWriter(connection, &message.OpenWriter, &message.Guard)
+		c.handleOpenWriter(connection, message)
 	}
 }
 
-func (c *Controller) handleOpenWriter(connection eventloop.Connection, request *wire.OpenWriter, guard *wire.OpenGuard) {
-	command := request.GetCommand()
-	command.Guard = guard
-	c.runCommand(command, func(reply wire.CommandReply) {
+func (c *Controller) handleOpenWriter(connection eventloop.Connection, request *wire.OpenWriter) {
+	c.runCommand(request.GetCommand(), func(reply wire.CommandReply) {
 		connection.Send(&wire.OpenWriterReply{RequestID: request.RequestID, Status: reply.Status, Epoch: reply.Epoch, Adoptions: reply.Adoptions})
 	})
 }

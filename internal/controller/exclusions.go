@@ -227,9 +227,9 @@ func (e *exclusions) buildOffer() (offer storedExclusion) {
 			silent = append(silent, id)
 		}
 	}
-	// An exclusion vouches for the disk as it is, and a partner of an older format would never withdraw.
+	// An exclusion vouches for the disk as it is.
 	if len(heard) != len(silent) || len(heard) != 1 && len(heard) != 2 || e.getOwn().ExcludedID != 0 ||
-		!r.isVoter() || !r.witnesses.isVerified || r.state.FormatVersion < wire.FormatVersion4 {
+		!r.isVoter() || !r.witnesses.isVerified {
 		return offer
 	}
 	offer.PartnerID, offer.ExcludedID = heard[0], silent[0]

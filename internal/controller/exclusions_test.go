@@ -77,29 +77,20 @@ func (c *testCluster) waitUntilHealthyAfterDiskLoss(timeout time.Duration) {
 	c.waitUntilHealthy(deadline - c.world.Now())
 }
 
-// runWithAndWithoutExclusions runs test on three nodes at format version 4, and at 3, which has no exclusions and so never allows recover.
-// A recovery skips epochs, so only the latter compares epochs strictly.
-func runWithAndWithoutExclusions(t *testing.T, test func(t *testing.T, c *testCluster, first, second, third *testNode)) {
-	for _, formatVersion := range []int{3, 4} {
-		t.Run(fmt.Sprint("format", formatVersion), func(t *testing.T) {
-			runSeeds(t, func(t *testing.T, seed uint64) {
-				c := newTestCluster(t, seed, 3)
-				if formatVersion == 3 {
-					c.nodes[seed%3].process.FormatVersion = wire.FormatVersion3
-				}
-				c.repeatUntilDone(c.newInitCommand())
-				c.waitUntilHealthy(time.Second)
-				c.world.RunFor(3 * time.Second)
-				require.EqualValues(t, formatVersion, c.getLeader().controller.replica.state.FormatVersion)
-				test(t, c, c.nodes[seed%3], c.nodes[(seed+1)%3], c.nodes[(seed+2)%3])
-			})
-		})
-	}
+// runOnThreeReplicas runs test for each seed on a healthy cluster of three nodes.
+func runOnThreeReplicas(t *testing.T, test func(t *testing.T, c *testCluster, first, second, third *testNode)) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := newTestCluster(t, seed, 3)
+		c.repeatUntilDone(c.newInitCommand())
+		c.waitUntilHealthy(time.Second)
+		c.world.RunFor(3 * time.Second)
+		test(t, c, c.nodes[seed%3], c.nodes[(seed+1)%3], c.nodes[(seed+2)%3])
+	})
 }
 
 // The other two replicas run behind a firewall that rejects the connections of the stale one.
 func TestRefusedConnectionDoesNotShowThatAReplicaHasStopped(t *testing.T) {
-	runWithAndWithoutExclusions(t, func(t *testing.T, c *testCluster, stale, witness, rolledBack *testNode) {
+	runOnThreeReplicas(t, func(t *testing.T, c *testCluster, stale, witness, rolledBack *testNode) {
 		backup := rolledBack.disk.clone()
 		for _, other := range []*testNode{witness, rolledBack} {
 			c.world.Reject(stale.address, other.address)

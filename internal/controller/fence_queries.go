@@ -56,13 +56,6 @@ func (c *Controller) queryFences() {
 	})
 	clear(q.queued)
 	c.commands.forwardCommand(wire.Command{Action: wire.ActionCheckFences, Writers: owners}, func(reply wire.CommandReply) {
-		if reply.Status == wire.StatusInvalid {
-			// A leader of format version 2 confirms no fence, so this node's own table decides.
-			reply.FencedWriters = slices.DeleteFunc(slices.Clone(owners), func(owner record.Writer) bool {
-				fence, _ := c.config.Host.GetWriterFence(owner.Name)
-				return fence <= owner.Epoch
-			})
-		}
 		if len(q.fencedEpochs) >= maxFencedNames {
 			clear(q.fencedEpochs)
 		}

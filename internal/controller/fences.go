@@ -3,7 +3,6 @@ package controller
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -131,7 +130,7 @@ func (t *fenceTracker) listFences(first, last uint64) (fences []record.Writer, c
 func (t *fenceTracker) sendFences() {
 	for _, node := range t.leader.getRing().Nodes {
 		open := t.leader.getRecord(node.ID).session
-		if open == nil || open.connection.GetFormatVersion() < wire.FormatVersion3 || open.storedFenceSequence < open.sentFenceSequence {
+		if open == nil || open.storedFenceSequence < open.sentFenceSequence {
 			continue
 		}
 		if fences, covered := t.listFences(open.sentFenceSequence, t.lastSequence); len(fences) > 0 {
@@ -152,11 +151,7 @@ func (t *fenceTracker) handleReply(connection eventloop.Connection, reply *wire.
 func (t *fenceTracker) getStoredSequence(voters []ring.NodeID) uint64 {
 	sequences := make([]uint64, max(len(voters), ring.QuorumSize))
 	for index, id := range voters {
-		switch node := t.leader.getRecord(id); {
-		case node == nil || node.session == nil || !t.leader.isAdmitted(node.session):
-		case node.session.connection.GetFormatVersion() < wire.FormatVersion3:
-			sequences[index] = math.MaxUint64 // It gets fences only from its neighbors, and cannot confirm them.
-		default:
+		if node := t.leader.getRecord(id); node != nil && node.session != nil && t.leader.isAdmitted(node.session) {
 			sequences[index] = node.session.storedFenceSequence
 		}
 	}

@@ -22,20 +22,22 @@ func (l *leader) getReportedFormatVersion(id ring.NodeID) uint8 {
 }
 
 // raiseFormatVersion commits the newest format version that every member reports, whatever the member's state.
+// A member that does not report counts as wire.MinFormatVersion, since no older release can connect.
 func (l *leader) raiseFormatVersion() {
 	applied := l.replica.state
 	if applied.FormatVersion >= wire.FormatVersion || l.isRaisingFormatVersion || l.membership == membershipPending {
 		return
 	}
-	// applyFormatVersion leaves version 2 at a log position at which every fence is confirmed.
+	// applyFormatVersion leaves version 2, in which release 0.2 has stored its state, at a log position at which every fence is confirmed.
 	if applied.FormatVersion < wire.FormatVersion3 && len(l.proposals)+len(l.fences.pending) > 0 {
 		return
 	}
 	version := uint8(wire.FormatVersion)
 	for _, node := range l.getRing().Nodes {
-		if version = min(version, l.getReportedFormatVersion(node.ID)); version <= applied.getFormatVersion() {
-			return
-		}
+		version = min(version, max(l.getReportedFormatVersion(node.ID), wire.MinFormatVersion))
+	}
+	if version <= applied.FormatVersion {
+		return
 	}
 	l.isRaisingFormatVersion = true
 	l.propose(entry{FormatVersion: version}, func(reply wire.CommandReply) {

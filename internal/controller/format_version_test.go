@@ -22,34 +22,31 @@ func startMixedCluster(t *testing.T, formatVersion uint8) (c *testCluster, outda
 }
 
 func TestFormatVersionWaitsForStoppedMember(t *testing.T) {
-	for _, formatVersion := range []uint8{wire.MinFormatVersion, wire.FormatVersion3} {
-		t.Run(fmt.Sprint(formatVersion), func(t *testing.T) {
-			c, outdated := startMixedCluster(t, formatVersion)
-			outdated.crash()
-			c.world.RunFor(2 * testReplaceAfter)
-			require.Equal(t, ring.NodeReplaced, c.getState(outdated))
-			status := c.waitUntilHealthy(time.Second)
-			require.Equal(t, formatVersion, status.FormatVersion)
-			require.Len(t, status.Warnings, 1)
-			require.Contains(t, status.Warnings[0], "start the new release on "+outdated.address+";")
+	const formatVersion uint8 = wire.MinFormatVersion
+	c, outdated := startMixedCluster(t, formatVersion)
+	outdated.crash()
+	c.world.RunFor(2 * testReplaceAfter)
+	require.Equal(t, ring.NodeReplaced, c.getState(outdated))
+	status := c.waitUntilHealthy(time.Second)
+	require.Equal(t, formatVersion, status.FormatVersion)
+	require.Len(t, status.Warnings, 1)
+	require.Contains(t, status.Warnings[0], "start the new release on "+outdated.address+";")
 
-			outdated.start()
-			c.world.RunFor(5 * time.Second)
-			status = c.waitUntilHealthy(10 * time.Second)
-			require.EqualValues(t, wire.FormatVersion, status.FormatVersion)
-			require.Empty(t, status.Warnings)
+	outdated.start()
+	c.world.RunFor(5 * time.Second)
+	status = c.waitUntilHealthy(10 * time.Second)
+	require.EqualValues(t, wire.FormatVersion, status.FormatVersion)
+	require.Empty(t, status.Warnings)
 
-			outdated.crash()
-			outdated.start()
-			outdated.process.FormatVersion = formatVersion
-			c.world.RunFor(5 * time.Second)
-			require.Contains(t, fmt.Sprint(c.waitUntilHealthy(time.Second).Warnings), "upgrade "+outdated.address)
-		})
-	}
+	outdated.crash()
+	outdated.start()
+	outdated.process.FormatVersion = formatVersion
+	c.world.RunFor(5 * time.Second)
+	require.Contains(t, fmt.Sprint(c.waitUntilHealthy(time.Second).Warnings), "upgrade "+outdated.address)
 }
 
 func TestFormatVersionRisesOnceLostMemberHasLeft(t *testing.T) {
-	c, outdated := startMixedCluster(t, wire.FormatVersion3)
+	c, outdated := startMixedCluster(t, wire.MinFormatVersion)
 	outdated.crash()
 	c.repeatUntilDone(wire.Command{Action: wire.ActionLeave, Address: outdated.address})
 	require.EqualValues(t, wire.FormatVersion, c.waitUntilHealthy(5*time.Second).FormatVersion)

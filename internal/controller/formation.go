@@ -171,7 +171,7 @@ func (c *Controller) finishInit(command wire.Command, isDelegated bool, results 
 			done(wire.NewFailure(wire.StatusInvalid, "node %s advertises %q, which is empty or listed twice", result.address, result.reply.Address))
 			return
 		}
-		if result.reply.FormatVersion >= wire.FormatVersion4 && result.reply.Uptime < command.MinUptime {
+		if result.reply.Uptime < command.MinUptime {
 			done(wire.NewFailure(wire.StatusUnavailable, "waiting to see whether an existing cluster looks for node %s", result.address))
 			return
 		}

@@ -96,22 +96,6 @@ func TestTwoReplicasOfThreeRestartTogetherBesideAnExcludedOne(t *testing.T) {
 	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
 }
 
-// The dead member keeps the format version below the one that exclusions need.
-func TestReplicaRestartsBesideADeadOneDuringAnUpgrade(t *testing.T) {
-	c := newTestCluster(t, 1, 3)
-	restarted, dead := c.nodes[1], c.nodes[2]
-	dead.process.FormatVersion = wire.FormatVersion3
-	c.repeatUntilDone(c.newInitCommand())
-	c.world.RunFor(3 * time.Second)
-	require.EqualValues(t, wire.FormatVersion3, c.waitUntilHealthy(time.Second).FormatVersion)
-	c.killNodes(dead)
-	c.openWriter("zone")
-	c.killNodes(restarted)
-	restarted.start()
-	hasLeader := c.world.RunUntil(time.Minute, c.hasLeader)
-	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
-}
-
 // No override hides the rollbacks: the only witness of one runs on an old directory too, and later on its original.
 func TestControllerKeepsALeaderWhenAnOriginalDirectoryReturnsAfterTwoRollbacks(t *testing.T) {
 	c, stale, witness, rolledBack := startClusterOfThree(t, 1)

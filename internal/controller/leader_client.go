@@ -260,12 +260,11 @@ func (l *leaderClient) sendHeartbeat(onlyIfChanged bool) {
 		IsConfirmed: l.confirmedDiskID == report.DiskID, Report: report,
 	}
 	if !onlyIfChanged || !isSameProgress(link.lastSent, heartbeat) {
-		if formatVersion := link.connection.GetFormatVersion(); link.lastSent != nil && link.lastSent.Probe != link.probe && formatVersion >= wire.FormatVersion3 ||
-			link.session != 0 && formatVersion >= wire.FormatVersion4 && !isSimilarUsage(&link.lastUsage, &report.Usage) {
+		if link.lastSent != nil && link.lastSent.Probe != link.probe || link.session != 0 && !isSimilarUsage(&link.lastUsage, &report.Usage) {
 			link.lastUsage = report.Usage
 			link.connection.Send(&report.Usage)
 		}
-		if len(report.DiskWaits) > 0 && link.session != 0 && link.connection.GetFormatVersion() >= wire.FormatVersion4 {
+		if len(report.DiskWaits) > 0 && link.session != 0 {
 			link.connection.Send(&wire.DiskWaits{Ranges: report.DiskWaits})
 		}
 		link.lastSent = heartbeat

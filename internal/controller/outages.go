@@ -45,7 +45,7 @@ func (l *leader) updateOutages() {
 
 // saveOutages replicates the timers that have changed. One counts from DemoteAfter until it has passed ReplaceAfter.
 func (l *leader) saveOutages() {
-	if l.isSavingOutages || l.replica.state.FormatVersion < wire.FormatVersion4 {
+	if l.isSavingOutages {
 		return
 	}
 	getElapsed := func(since time.Duration) time.Duration {

@@ -120,7 +120,7 @@ func (p *raftPeers) sendEnvelope(envelope *wire.RaftEnvelope) {
 		for _, id := range p.replica.witnesses.exclusions.buildOffer().listExcluded() {
 			envelope.Exclusions = append(envelope.Exclusions, wire.Exclusion{ReplicaID: envelope.From, ExcludedID: id})
 		}
-		if len(envelope.Exclusions) > 0 && connection.GetFormatVersion() >= wire.FormatVersion4 {
+		if len(envelope.Exclusions) > 0 {
 			connection.Send(&wire.ExtendedRaftEnvelope{RaftEnvelope: *envelope})
 		} else {
 			connection.Send(envelope)

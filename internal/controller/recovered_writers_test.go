@@ -450,15 +450,3 @@ func TestUsedEpochBelowTheFenceIsNoSuccessorAfterARecoveryByAnEarlierRelease(t *
 		require.True(t, c.sendCommand(c.getLeader(), command).IsDone)
 	})
 }
-
-// A successor that stopped before the upgrade leaves the same bytes as the lossless recovery.
-func TestEpochBeforeAStoppedSuccessorIsRefusedAfterARecoveryByAnEarlierRelease(t *testing.T) {
-	reply := earlierRecovery{}.startCluster(t).runCommand(newConditionalOpen(zoneEpoch))
-	knownissue.Expect(t, "was resumed", func(t require.TestingT) { require.False(t, reply.IsDone, "the outdated epoch was resumed") })
-}
-
-// The fence of the lapse counts as announced, since an earlier release has stored it.
-func TestEpochThatLapsedBeforeTheUpgradeCanBeAdoptedAfterARecovery(t *testing.T) {
-	reply := recoverWithLapsedZone(t, zoneEpoch+1, true).runCommand(newZoneAdoption(zoneEpoch))
-	knownissue.Expect(t, "was refused", func(t require.TestingT) { require.True(t, reply.IsDone, "the lapsed epoch was refused") })
-}

@@ -115,9 +115,7 @@ func (c *Controller) restartGroup(command wire.Command, newest *ring.Ring, resul
 	if !hasState {
 		// The abandoned members never report, so the leader could not raise the format version.
 		oldest := slices.MinFunc(results, func(a, b inspection) int { return cmp.Compare(a.reply.FormatVersion, b.reply.FormatVersion) })
-		if version := oldest.reply.FormatVersion; version >= wire.FormatVersion3 {
-			recovered.FormatVersion, recovered.LastUntrackedEpoch = version, next.Ring.Version
-		}
+		recovered.FormatVersion, recovered.LastUntrackedEpoch = oldest.reply.FormatVersion, next.Ring.Version
 	}
 	recovered = recoverWriters(recovered, c.listUnappliedWriterEntries(), c.listWriterOutcomes(c.getRecoveryPosition()), results)
 	recovered.Placement, recovered.LastWriterEpoch = next, next.Ring.Version

@@ -31,7 +31,7 @@ func (s *session) handleInspectReply(reply *wire.InspectReply) {
 func (l *leader) inspectMember(member ring.Node, request *wire.Inspect, done func(*wire.InspectReply, error)) {
 	dialMember := func() { callNode(l.replica.controller, member.Address, request, l.config.DemoteAfter, done) }
 	node := l.getRecord(member.ID)
-	if node == nil || node.session == nil || node.session.connection.GetFormatVersion() < wire.FormatVersion4 {
+	if node == nil || node.session == nil {
 		dialMember()
 		return
 	}

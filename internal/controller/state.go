@@ -21,9 +21,9 @@ type state struct {
 	Replicas      []placement.Replica  `json:"Replicas"`
 	// Positions holds the last durable log position that each node reported.
 	Positions map[ring.NodeID]diskPosition `json:"Positions"`
-	// Capacities holds the last that each member reported. It is empty before format version 4.
+	// Capacities holds the last that each member reported.
 	Capacities map[ring.NodeID]placement.Capacity `json:"Capacities,omitempty"`
-	// Outages omits the members that can vote. It is empty before format version 4.
+	// Outages omits the members that can vote.
 	Outages         map[ring.NodeID]outage `json:"Outages,omitempty"`
 	LastWriterEpoch uint64                 `json:"LastWriterEpoch"`
 	// LastUntrackedEpoch is the last one issued before FormatVersion was set. Until then Writers also evicted open names.

@@ -13,25 +13,14 @@ import (
 // Two replicas elect a leader, and are then both rolled back, so no witness remains and the next leader gets the same term.
 // One of them later returns with its original disk, whose entries have the terms and indexes of other entries.
 func TestReplicaFollowsNoLeaderWhoseLogReusesItsTerm(t *testing.T) {
-	t.Run("format3", func(t *testing.T) { runReusedTerms(t, false) })
-	t.Run("format4", func(t *testing.T) { runReusedTerms(t, true) })
-}
-
-func runReusedTerms(t *testing.T, hasExclusions bool) {
 	reusedTermCount := 0
 	for seed := range uint64(20) {
 		c := newTestCluster(t, seed, 3)
 		stale, original, other := c.nodes[seed%3], c.nodes[(seed+1)%3], c.nodes[(seed+2)%3]
-		if !hasExclusions {
-			stale.process.FormatVersion = wire.FormatVersion3
-		}
 		c.repeatUntilDone(c.newInitCommand())
 		c.world.RunFor(3 * time.Second)
 		stale.process.Kill()
-		// An exclusion of stale in the backups would prevent the second history.
-		if !hasExclusions {
-			c.world.RunFor(10 * time.Second)
-		}
+		// The backups precede an exclusion of stale, which would prevent the second history.
 		backups := map[*testNode]testDisk{}
 		for _, node := range []*testNode{original, other} {
 			node.process.Kill()
@@ -55,12 +44,8 @@ func runReusedTerms(t *testing.T, hasExclusions bool) {
 		for _, node := range c.nodes {
 			node.start()
 		}
-		if hasExclusions {
-			// The original replica must return before the other two exclude it.
-			c.world.RunFor(2 * time.Second)
-		} else {
-			c.world.RunFor(5 * time.Second)
-		}
+		// The original replica must return before the other two exclude it.
+		c.world.RunFor(2 * time.Second)
 		require.Positive(t, c.sendCommand(other, wire.Command{Action: wire.ActionOpenWriter, Name: "second-history"}).Epoch)
 		if stale.controller.replica.storage.header.Term != originalTerm {
 			continue

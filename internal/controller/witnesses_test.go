@@ -56,7 +56,7 @@ func TestThreeReplicasWaitForTheAbsentOneAfterATotalStop(t *testing.T) {
 
 func TestReplicaThatMissedCommitsDoesNotAttest(t *testing.T) {
 	for _, isPaused := range []bool{false, true} {
-		runWithAndWithoutExclusions(t, func(t *testing.T, c *testCluster, stale, witness, rolledBack *testNode) {
+		runOnThreeReplicas(t, func(t *testing.T, c *testCluster, stale, witness, rolledBack *testNode) {
 			c.world.Partition([]string{stale.address}, []string{witness.address, rolledBack.address})
 			if isPaused {
 				stale.process.Pause()

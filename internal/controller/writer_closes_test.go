@@ -136,25 +136,10 @@ func TestTwoFailedOpensLeaveAClosedNameClosed(t *testing.T) {
 	require.Equal(t, wire.WriterClosed, events[5].State, "the name is not closed")
 }
 
-// A client of an earlier build keeps the first end that it receives for an epoch.
-func TestEarlierWatcherSeesALapseAfterTwoFailedOpens(t *testing.T) {
-	events := runOpenSteps(t, "lease:z lapse:z open:a lease:b withdraw:b withdraw:a")
-	require.Equal(t, wire.WriterLeaseLapsed, events[5].State)
-	require.False(t, events[4].State == wire.WriterClosed && events[4].Epoch == events[5].Epoch, "the epoch was reported as closed")
-}
-
 func TestLateWithdrawalLeavesAClosedNameClosed(t *testing.T) {
 	events := runOpenSteps(t, "open:z close:z lease:a lease:b withdraw:b wait:b withdraw:a")
 	knownissue.Expect(t, "the name is not closed", func(t require.TestingT) {
 		require.Equal(t, wire.WriterClosed, events[6].State, "the name is not closed")
-	})
-}
-
-func TestEarlierWatcherSeesALapseAfterALateWithdrawal(t *testing.T) {
-	events := runOpenSteps(t, "lease:z lapse:z open:a lease:b withdraw:b wait:b withdraw:a")
-	require.Equal(t, wire.WriterLeaseLapsed, events[6].State)
-	knownissue.Expect(t, "the epoch was reported as closed", func(t require.TestingT) {
-		require.False(t, events[5].State == wire.WriterClosed && events[5].Epoch == events[6].Epoch, "the epoch was reported as closed")
 	})
 }
 
@@ -190,24 +175,4 @@ func TestWithdrawalsKeepTheTablesOfEarlierReplicasEqual(t *testing.T) {
 			require.Equal(t, earlier.Writers["zone"], actual, "seed %d", seed)
 		}
 	}
-}
-
-// A replica of 36fdf8d reports State, since it has no RestoredState.
-func TestEarlierReplicaReportsTheSameStateAfterTwoFailedOpens(t *testing.T) {
-	table := newState(nil)
-	table.FormatVersion = wire.FormatVersion4
-	for _, change := range []entry{
-		{Writer: &writerChange{Name: "zone", OpenID: 1, Guard: &wire.OpenGuard{}, LeaseMilliseconds: 1}},
-		{Writer: &writerChange{Name: "zone", OpenID: 2, Guard: &wire.OpenGuard{SeenEpoch: 1}, LeaseMilliseconds: 1}},
-		{Writer: &writerChange{Name: "zone", OpenID: 1, IsWithdrawal: true}},
-		{Writer: &writerChange{Name: "zone", OpenID: 2, IsWithdrawal: true}},
-	} {
-		_, err := table.applyEntry(&change)
-		require.NoError(t, err)
-	}
-	current := table.Writers["zone"]
-	require.Equal(t, wire.WriterClosed, current.getReportedState())
-	knownissue.Expect(t, "the replicas disagree", func(t require.TestingT) {
-		require.Equal(t, wire.WriterClosed, current.State, "the replicas disagree")
-	})
 }

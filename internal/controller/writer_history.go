@@ -169,7 +169,7 @@ func (l *leader) sendWriterHistory() {
 
 // sendHistoryPage first asks for the node's position. A node of an earlier release never answers that.
 func (l *leader) sendHistoryPage(open *session) {
-	if l.replica.state.FormatVersion < wire.FormatVersion4 || open.history.isOutstanding || !l.isAdmitted(open) {
+	if open.history.isOutstanding || !l.isAdmitted(open) {
 		return
 	}
 	transfer, request := &open.history, &wire.Inspect{}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // startZoneBesideSpare returns a cluster with one node that has no replica, in which the name "zone" is open at zoneEpoch with a lease.
@@ -158,16 +157,6 @@ func TestRecoveryIsRefusedIfAnEarlierReleaseWouldIgnoreTheHistory(t *testing.T) 
 		c.recoverThrough(spare)
 		require.Equal(t, isRetired, c.getLeader().controller.replica.state.Writers["zone"].IsRetired)
 	}
-}
-
-func TestRecoveryByAnEarlierReleaseKeepsARetirementFromTheHistory(t *testing.T) {
-	c, spare := startZoneBesideSpare(t)
-	stale, _ := c.loseMajorityBesideSpare(spare, func() { c.repeatUntilDone(wire.Command{Action: wire.ActionRetireWriter, Name: "zone"}) })
-	// An earlier release does not decode this field.
-	c.editInspectReplies(stale.address, func(reply *wire.InspectReply) { reply.LastWriterChange = wire.RaftPosition{} })
-	c.recoverThrough(stale)
-	reply := c.runCommand(wire.Command{Action: wire.ActionOpenWriter, Name: "zone"})
-	knownissue.Expect(t, "was opened", func(t require.TestingT) { require.False(t, reply.IsDone, "the retired name was opened") })
 }
 
 // The spare returns under another leader, and the recovery pulls several pages from it.

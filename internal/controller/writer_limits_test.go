@@ -30,13 +30,3 @@ func TestCrashedWritersWithoutALeaseLeaveRoomForNewNames(t *testing.T) {
 	_, status := table.openOtherName()
 	knownissue.Expect(t, "the table is full", func(t require.TestingT) { require.Equal(t, wire.StatusOK, status, "the table is full") })
 }
-
-func TestCloseIsNoLapseBesideReplicasOfFormatVersion2(t *testing.T) {
-	table := newState(nil)
-	zone := storedWriter{Name: "zone", Epoch: table.applyWriterOpen(&writerChange{Name: "zone", LeaseMilliseconds: 1}).Epoch}
-	_, err := table.applyEntry(&entry{EndedWriters: []storedWriter{zone}, EndCause: endByStop})
-	require.NoError(t, err)
-	knownissue.Expect(t, "reported as lapsed", func(t require.TestingT) {
-		require.Equal(t, wire.WriterClosed, table.Writers["zone"].State, "reported as lapsed")
-	})
-}

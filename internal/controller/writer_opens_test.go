@@ -2,11 +2,9 @@ package controller
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -35,12 +33,4 @@ func TestRecentOpensAreBounded(t *testing.T) {
 	require.Len(t, applied.RecentOpens, maxRecentOpens)
 	require.Zero(t, applied.findRecentOpen(10))
 	require.NotZero(t, applied.findRecentOpen(11))
-}
-
-func TestCloseOfALeasedToolIsNoLapseUnderFormatVersion2(t *testing.T) {
-	c, _ := startMixedCluster(t, wire.MinFormatVersion)
-	leader := c.getLeader()
-	opened := c.sendAttempt(leader, wire.Command{Action: wire.ActionOpenWriter, Name: "zone", OpenID: 1, Lease: time.Minute, Guard: &wire.OpenGuard{IsTool: true}})
-	c.sendAttempt(leader, wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: "zone", Epoch: opened.Epoch}, IsStopped: true})
-	require.Equal(t, wire.WriterClosed, leader.controller.replica.state.Writers["zone"].State)
 }

@@ -161,7 +161,7 @@ func TestOnlyEvictedNamesAreForgottenAndNeverCountAsUnchanged(t *testing.T) {
 	table := newTestTable()
 	untracked := table.startWriter("untracked")
 	delete(table.Writers, untracked.Name) // Format version 2 evicts open names.
-	table.FormatVersion = wire.MinFormatVersion
+	table.FormatVersion = 0
 	table.applyFormatVersion(wire.FormatVersion)
 	closed := table.startWriter("closed")
 	table.closeWriter(closed)
@@ -185,24 +185,6 @@ func TestRetryIDOutlastsOnlyItsOwnEpochs(t *testing.T) {
 	require.Equal(t, wire.StatusFenced, table.openName("zone", &zone.Epoch, wire.OpenGuard{RetryID: 8}).Status)
 	table.startWriter("zone")
 	require.Equal(t, wire.StatusFenced, table.openName("zone", &zone.Epoch, guard).Status)
-}
-
-// An older replica would ignore the guard, and issue an epoch that the others refuse.
-func TestGuardAppliesOnlyOnceEveryReplicaIsUpgraded(t *testing.T) {
-	c := newTestCluster(t, 1, 3)
-	outdated := c.nodes[2]
-	outdated.process.FormatVersion = wire.MinFormatVersion
-	c.repeatUntilDone(c.newInitCommand())
-	c.waitUntilHealthy(time.Second)
-	staleOpen := wire.Command{Action: wire.ActionOpenWriter, Name: "zone", Guard: &wire.OpenGuard{SeenEpoch: 1000}}
-	require.Equal(t, wire.StatusOK, c.runCommand(staleOpen).Status)
-
-	outdated.crash()
-	c.world.RunFor(10 * time.Second)
-	require.Equal(t, wire.StatusOK, c.runCommand(staleOpen).Status)
-	outdated.start()
-	c.waitUntilHealthy(10 * time.Second)
-	require.Equal(t, wire.StatusPreempted, c.runCommand(staleOpen).Status)
 }
 
 // dropNewFields returns what a replica of format version 2 decodes of value.

@@ -20,8 +20,6 @@ type peer struct {
 	failure connectionFailure
 	// isEstablished is set once the node has answered the connection's Hello.
 	isEstablished bool
-	// lastFormatVersion is that of the last established connection, or zero.
-	lastFormatVersion uint8
 	// announcedVersion is the ring version that the node last reported.
 	announcedVersion uint64
 
@@ -153,7 +151,7 @@ func (p *peer) handleRingUpdate(update *wire.RingUpdate) {
 		return
 	}
 	p.isEstablished, p.failureCount, p.announcedVersion = true, 0, update.Version
-	p.failure.cause, p.failure.isRefusal, p.lastFormatVersion = nil, false, p.connection.GetFormatVersion()
+	p.failure.cause, p.failure.isRefusal = nil, false
 	s.discovery.stop()
 	s.adoptRing(received)
 	if update.Version > s.ring.Version {

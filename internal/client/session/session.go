@@ -165,16 +165,6 @@ func (s *Session) GetFormatVersion(id ring.NodeID) uint8 {
 	return s.peers[id].connection.GetFormatVersion()
 }
 
-// HasNodeBelowVersion reports whether the last connection to any member had a format version below version.
-func (s *Session) HasNodeBelowVersion(version uint8) bool {
-	for _, target := range s.peers {
-		if target.lastFormatVersion != 0 && target.lastFormatVersion < version {
-			return true
-		}
-	}
-	return false
-}
-
 // IsSuspected reports whether node id is better avoided: it has been silent since
 // a disconnect or a probe, or it or a neighbor has just reported it.
 func (s *Session) IsSuspected(id ring.NodeID) bool {

@@ -44,7 +44,7 @@ func (l *lagReporter) sendReports() {
 		connections.Send(id, report)
 	}
 	for _, id := range previous {
-		if !slices.Contains(l.receivers, id) && connections.GetFormatVersion(id) >= wire.FormatVersion3 {
+		if !slices.Contains(l.receivers, id) && connections.IsConnected(id) {
 			connections.Send(id, &wire.LagReport{})
 		}
 	}
@@ -65,7 +65,6 @@ func (l *lagReporter) chooseReceivers() []ring.NodeID {
 			if member.State.IsRunning() && !connections.IsSuspected(member.ID) {
 				unconnected = member.ID
 			}
-		case connections.GetFormatVersion(member.ID) < wire.FormatVersion3:
 		case connections.IsSuspected(member.ID):
 			suspected = append(suspected, member.ID)
 		default:

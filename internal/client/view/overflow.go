@@ -11,7 +11,7 @@ import (
 // Each such stream publishes commits, completes the first loads, and advances the watermark to about its start.
 
 func (p *partition) requestOverflowSurvival() {
-	if session := p.view.reader.session; p.hasOverflowed && session.GetFormatVersion(p.source.id) >= wire.FormatVersion4 {
+	if session := p.view.reader.session; p.hasOverflowed && session.IsConnected(p.source.id) {
 		session.Send(p.source.id, &wire.StreamRequest{StreamID: p.streamID, Operation: wire.SurviveOverflow})
 	}
 }

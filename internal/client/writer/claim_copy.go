@@ -2,8 +2,6 @@ package writer
 
 import (
 	"math"
-
-	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // maxClaimsOnLoop is the number of claims that the loop copies itself, in a few milliseconds. A longer copy would delay the renewals of leases.
@@ -23,16 +21,11 @@ func (d *Dispatcher) runClaimCopy(claimCount int, work, done func()) {
 type frozenClaims struct {
 	*Writer
 	incarnation uint64
-	// hasOlderNode is the result of Dispatcher.hasOlderNode when the writer stopped.
-	hasOlderNode bool
 }
 
 func (d *Dispatcher) newFrozenClaims(source *Writer) *frozenClaims {
-	return &frozenClaims{source, d.session.GetRing().Incarnation, d.hasOlderNode()}
+	return &frozenClaims{source, d.session.GetRing().Incarnation}
 }
-
-// hasOlderNode reports whether a member is known to have a format version below 4.
-func (d *Dispatcher) hasOlderNode() bool { return d.session.HasNodeBelowVersion(wire.FormatVersion4) }
 
 // freezeClaims moves the claims out of a stopped writer, which keeps only the keys that have operations. Later calls have the same result.
 func (w *Writer) freezeClaims() *frozenClaims {

@@ -45,10 +45,6 @@ func (w *frozenClaims) appendClaim(stored []StoredClaim, hash uint64, held claim
 	if !held.isSet() {
 		return stored
 	}
-	if w.hasOlderNode && held.foreignGeneration == 0 {
-		// Such a node leaves no gap above the record of a fenced writer, so any delete may be that of another owner.
-		held.foreignGeneration = leastForeignGeneration
-	}
 	return append(stored, StoredClaim{hash, held.generation, held.allowRemoval().foreignGeneration})
 }
 

@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"math"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -81,15 +80,6 @@ func (w *Writer) retainClaims(frozen *frozenClaims) {
 	w.dispatcher.copyClosedClaims()
 }
 
-// getMaxClosedKeyBytes returns maxClosedKeyBytes, unless a node cannot answer a check by hash. Each check
-// then keeps its key, as in an open writer, and maxClosedClaimBytes bounds their number.
-func (d *Dispatcher) getMaxClosedKeyBytes() int {
-	if d.hasOlderNode() {
-		return math.MaxInt
-	}
-	return maxClosedKeyBytes
-}
-
 // copyClosedClaims builds the missing snapshots in sequence, since each may use what the others leave of maxClosedKeyBytes.
 func (d *Dispatcher) copyClosedClaims() {
 	c := &d.closedClaims
@@ -99,7 +89,7 @@ func (d *Dispatcher) copyClosedClaims() {
 	}
 	c.isCopying = true
 	var snapshot *ClaimSnapshot
-	closed, keyBytes := c.writers[index], d.getMaxClosedKeyBytes()-c.keyBytes
+	closed, keyBytes := c.writers[index], maxClosedKeyBytes-c.keyBytes
 	d.runClaimCopy(closed.claimCount, func() { snapshot, keyBytes = closed.frozen.newClaimSnapshot(keyBytes) }, func() {
 		if c.isCopying = false; slices.Contains(c.writers, closed) {
 			closed.frozen, closed.snapshot, closed.keyBytes, c.keyBytes = nil, snapshot, keyBytes, c.keyBytes+keyBytes
@@ -176,7 +166,7 @@ func (w *Writer) copyOpenClaims(predecessor *Writer) bool {
 		predecessor.markFenced()
 		source = predecessor.freezeClaims()
 	}
-	maxKeyBytes := w.dispatcher.getMaxClosedKeyBytes()
+	maxKeyBytes := maxClosedKeyBytes
 	return !source.hasInheritableClaims() || w.copyClaims(predecessor.identity.Epoch, source.countClaims(), func() *ClaimSnapshot {
 		snapshot, _ := source.newClaimSnapshot(maxKeyBytes)
 		return snapshot

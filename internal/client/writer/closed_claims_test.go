@@ -110,7 +110,7 @@ func TestClaimsOutlastFailedOpens(t *testing.T) {
 				isStalled := false
 				c.intercept = func(_ *scriptedNode, _ eventloop.Connection, message wire.Message) bool {
 					_, isDropped := message.(*wire.Fence)
-					if open, isOpen := message.(*wire.GuardedOpenWriter); isOpen && test.isEpochReplyLost && open.Guard.SeenEpoch == c.lastEpoch {
+					if open, isOpen := message.(*wire.OpenWriter); isOpen && test.isEpochReplyLost && open.Guard.SeenEpoch == c.lastEpoch {
 						c.lastEpoch++
 						c.issuedEpochs[open.Name], isDropped = c.lastEpoch, true
 					}

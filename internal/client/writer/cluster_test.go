@@ -194,7 +194,7 @@ func (n *scriptedNode) HandleMessage(connection eventloop.Connection, message wi
 		}
 		connection.Send(&wire.RingUpdate{Version: c.ring.Version, Ring: c.ring})
 		return
-	case *wire.GuardedOpenWriter:
+	case *wire.OpenWriter:
 		if current := c.issuedEpochs[message.Name]; message.Guard.SeenEpoch != current {
 			reply = &wire.OpenWriterReply{RequestID: message.RequestID, Status: wire.StatusPreempted, Epoch: current}
 			break

@@ -47,7 +47,7 @@ func (c *commit) queryEndedGenerations(queue *keyQueue) bool {
 
 func (c *commit) sendGenerationQueries(queue *keyQueue, proposed commitProposal, keys []wire.KeyGeneration) {
 	w, d := queue.writer, queue.writer.dispatcher
-	for _, id := range d.listHistorySources(d.session.GetRing().FindRange(queue.key.slot)) {
+	for _, id := range d.listHeaderSources(d.session.GetRing().FindRange(queue.key.slot)) {
 		d.sendRequest(id, func(requestID uint64) wire.Message {
 			// A later incarnation may have granted the generations to another writer.
 			return &wire.ReadExpiries{RequestID: requestID, Incarnation: proposed.incarnation, Keys: keys}

@@ -70,11 +70,11 @@ func (q *keyQueue) endReservation() {
 	}
 }
 
-// sendReservation sends hasReservation to the voters other than skippedID. An earlier version would grant a promise instead.
+// sendReservation sends hasReservation to the voters other than skippedID.
 func (q *keyQueue) sendReservation(skippedID ring.NodeID) {
 	d := q.writer.dispatcher
 	for _, id := range d.session.GetRing().FindRange(q.key.slot).Voters {
-		if id != skippedID && d.session.GetFormatVersion(id) >= wire.FormatVersion4 {
+		if id != skippedID && d.session.IsConnected(id) {
 			d.sendRequest(id, func(requestID uint64) wire.Message {
 				return &wire.Prepare{
 					RequestID: requestID, Incarnation: d.session.GetRing().Incarnation, Key: q.key.name, Writer: q.writer.identity,

@@ -98,7 +98,7 @@ type Dispatcher struct {
 	// unannouncedNodes have lost the connection that told them of the open writers.
 	unannouncedNodes []ring.NodeID
 	// interruptedOpens holds the most recent conditional opens that were cancelled, oldest first.
-	interruptedOpens []wire.GuardedOpenWriter
+	interruptedOpens []wire.OpenWriter
 	closedClaims     closedClaims
 	// withdrawals holds those of closed writers and failed opens, oldest first.
 	withdrawals []*withdrawal

@@ -30,13 +30,10 @@ func (w *Writer) compactCheck(key string) {
 	}
 }
 
-// canReadByHash reports whether slot has a connected voter, and all those have format version 4.
-// Beside an older voter, the others may stop or be rolled back before a check is due.
+// canReadByHash reports whether slot has a connected voter.
 func (d *Dispatcher) canReadByHash(slot ring.Slot) bool {
 	voters := d.session.GetRing().FindRange(slot).Voters
-	return slices.ContainsFunc(voters, d.session.IsConnected) && !slices.ContainsFunc(voters, func(id ring.NodeID) bool {
-		return d.session.IsConnected(id) && d.session.GetFormatVersion(id) < wire.FormatVersion4
-	})
+	return slices.ContainsFunc(voters, d.session.IsConnected)
 }
 
 // expandCheck undoes compactCheck for a key that has just returned to the cache.
@@ -57,7 +54,7 @@ func (w *Writer) sendHashedChecks(due []hashedCheck) {
 		for ; len(due) > 0 && placement.Contains(due[0].getSlot()); due = due[1:] {
 			keys = append(keys, wire.HashedKey{Hash: due[0].hash, Slot: due[0].getSlot(), Generation: w.evictedKeys.findClaimByHash(due[0].hash).generation})
 		}
-		if voters := d.listHistorySources(placement); len(voters) > 0 {
+		if voters := d.listHeaderSources(placement); len(voters) > 0 {
 			w.readHashedKeys(voters[d.loop.Random().IntN(len(voters))], keys, func(reply *wire.ReadHashedKeysReply) {
 				w.finishHashedChecks(placement, keys, reply.Headers)
 			})
@@ -76,7 +73,7 @@ func (w *Writer) finishHashedChecks(placement *ring.Range, keys []wire.HashedKey
 	if len(undecided) == 0 {
 		return
 	}
-	for _, id := range w.dispatcher.listHistorySources(placement) {
+	for _, id := range w.dispatcher.listHeaderSources(placement) {
 		w.readHashedKeys(id, undecided, func(reply *wire.ReadHashedKeysReply) {
 			for _, expired := range reply.Expired {
 				if w.isClaimUnchanged(expired) {

@@ -77,25 +77,17 @@ func (e *evictingWriter) putAfterSale() error {
 	return e.run(e.writer, "put k b").Err
 }
 
-func TestChecksOfEvictedKeysKeepTheirKeysOnlyForOlderVoters(t *testing.T) {
-	const keyCount = 500
-	for olderVoterCount, expectedCount := range []int{1, keyCount, keyCount, keyCount} {
-		c := newScriptedCluster(t, writer.Config{})
-		for index, node := range c.nodes {
-			if node.FormatVersion = wire.FormatVersion4; index < olderVoterCount {
-				node.FormatVersion = wire.FormatVersion3
-			}
-		}
-		c.startClient("second", writer.Config{})
-		e := &evictingWriter{scriptedCluster: c}
-		e.writer = c.openWriter("zone", writer.Options{Epoch: 1, MaxCachedKeys: 1, OnClose: func(snapshot *writer.ClaimSnapshot) { e.snapshot = snapshot }})
-		for index := range 2 * keyCount {
-			e.putExpiring(fmt.Sprint("key/", index%keyCount), time.Hour)
-		}
-		e.writer.Close()
-		require.Len(t, e.snapshot.ExpiringKeys, expectedCount)
-		require.Len(t, e.snapshot.HashedChecks, keyCount-expectedCount)
+func TestChecksOfEvictedKeysKeepOnlyHashes(t *testing.T) {
+	const keyCount, expectedCount = 500, 1
+	c := newScriptedCluster(t, writer.Config{})
+	e := &evictingWriter{scriptedCluster: c}
+	e.writer = c.openWriter("zone", writer.Options{Epoch: 1, MaxCachedKeys: 1, OnClose: func(snapshot *writer.ClaimSnapshot) { e.snapshot = snapshot }})
+	for index := range 2 * keyCount {
+		e.putExpiring(fmt.Sprint("key/", index%keyCount), time.Hour)
 	}
+	e.writer.Close()
+	require.Len(t, e.snapshot.ExpiringKeys, expectedCount)
+	require.Len(t, e.snapshot.HashedChecks, keyCount-expectedCount)
 }
 
 func TestHashedCheckRepeatsUntilItSeesTheExpiry(t *testing.T) {

@@ -18,7 +18,7 @@ func TestSweepKeepsLostKeys(t *testing.T) {
 	c := newScriptedCluster(t, writer.Config{})
 	w := c.openWriter("zone", writer.Options{MaxCachedKeys: 1})
 	c.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
-		request, isList := message.(*wire.ExtendedListOwned)
+		request, isList := message.(*wire.ListOwned)
 		if isList {
 			keys := slices.DeleteFunc(slices.Sorted(maps.Keys(c.registers)), func(key string) bool { return c.registers[key].newest.Owner.Name != "zone" })
 			connection.Send(&wire.ListOwnedReply{RequestID: request.RequestID, Keys: keys})

@@ -62,7 +62,7 @@ func (d *Dispatcher) readExpiries(id ring.NodeID, query wire.ReadExpiries, deadl
 			d.loop.Defer(func() { done(&wire.ReadExpiriesReply{}) })
 		}
 	}
-	if d.session.IsSuspected(id) || d.session.GetFormatVersion(id) < wire.FormatVersion4 {
+	if d.session.IsSuspected(id) || !d.session.IsConnected(id) {
 		retry()
 		return
 	}
@@ -76,11 +76,6 @@ func (d *Dispatcher) readExpiries(id ring.NodeID, query wire.ReadExpiries, deadl
 			retry()
 		}
 	})
-}
-
-// listHistorySources returns the responsive voters of placement that answer wire.ReadExpiries and wire.ReadHashedKeys.
-func (d *Dispatcher) listHistorySources(placement *ring.Range) []ring.NodeID {
-	return slices.DeleteFunc(d.listHeaderSources(placement), func(id ring.NodeID) bool { return d.session.GetFormatVersion(id) < wire.FormatVersion4 })
 }
 
 // listFinalGenerations returns the generations whose expiry or saved delete ends the claim on key.

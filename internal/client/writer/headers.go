@@ -11,7 +11,7 @@ import (
 // listHeaderSources returns the responsive voters of placement that answer wire.ReadHeaders.
 func (d *Dispatcher) listHeaderSources(placement *ring.Range) []ring.NodeID {
 	return slices.DeleteFunc(slices.Clone(placement.Voters), func(id ring.NodeID) bool {
-		return d.session.GetFormatVersion(id) < wire.FormatVersion3 || d.session.IsSuspected(id)
+		return !d.session.IsConnected(id) || d.session.IsSuspected(id)
 	})
 }
 

@@ -2,7 +2,6 @@ package writer_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -118,42 +117,4 @@ func TestEphemeralKeyIsWritableAfterItsAgentAndItsVoterRestarted(t *testing.T) {
 		*c.getRegister("k") = register{promise: floor, floor: floor}
 	})
 	knownissue.Expect(t, "acquire it first", func(t require.TestingT) { require.NoError(t, err) })
-}
-
-func TestInheritedCheckSeesAnExpiryAtOlderVoters(t *testing.T) {
-	putAfterExpiry := func(otherKeyCount int, isDisconnectedAtClose bool) error {
-		c := newScriptedCluster(t, writer.Config{})
-		for _, node := range c.nodes {
-			node.FormatVersion = wire.FormatVersion3
-		}
-		c.startClient("second", writer.Config{})
-		other := c.openWriter("other", writer.Options{})
-		for index := range otherKeyCount {
-			// Each check takes 1 KiB of the 4 MiB for keys.
-			put := newTimedPut(writer.Timer{TTL: time.Hour})
-			put.Key = fmt.Sprintf("%01008d", index)
-			require.NoError(t, c.runOperation(other, put).Err)
-		}
-		other.Close()
-		w := c.openWriter("zone", writer.Options{})
-		require.NoError(t, c.runOperation(w, newTimedPut(writer.Timer{TTL: 3 * time.Second})).Err)
-		if isDisconnectedAtClose {
-			c.world.Partition([]string{"second"}, []string{"node1:7000", "node2:7000", "node3:7000"})
-			for _, node := range c.nodes {
-				node.ResetConnections("second")
-			}
-			c.runUntil(func() bool { return !slices.ContainsFunc(c.ring.Ranges[0].Voters, c.session.IsConnected) })
-		}
-		w.Close()
-		c.world.Heal()
-		w = c.openWriter("zone", writer.Options{})
-		c.answerChecksWithTombstone(2)
-		c.world.RunFor(time.Minute)
-		const floor = record.DisplacementGap + 6
-		c.intercept, *c.getRegister("k") = nil, register{promise: floor, floor: floor}
-		return c.run(w, "put k b").Err
-	}
-	require.NoError(t, putAfterExpiry(4095, false))
-	require.NoError(t, putAfterExpiry(4096, false))
-	require.NoError(t, putAfterExpiry(4096, true))
 }

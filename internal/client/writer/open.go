@@ -39,14 +39,14 @@ func (e PreemptedError) Error() string {
 type opening struct {
 	dispatcher *Dispatcher
 	// request is sent in every attempt, under a new RequestID. Its OpenID changes with its SeenEpoch.
-	request wire.GuardedOpenWriter
+	request wire.OpenWriter
 	options Options
 	// done is nil once it has been called.
 	done         func(*Writer, error)
 	timer        eventloop.Timer
 	connectDelay time.Duration
-	// isSent is set once a request has been sent, and isUnguarded once a node of format version 2 has got one.
-	isSent, isUnguarded bool
+	// isSent is set once a request has been sent.
+	isSent bool
 	// countingRun has counted request as unanswered, or is nil. Its lastEpoch was countedEpoch then.
 	countingRun  *epochRun
 	countedEpoch uint64
@@ -90,16 +90,16 @@ func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer,
 
 // newOpenRequest continues an interrupted open with the same condition. That one may have
 // advanced the name to an epoch that no Writer has used, which must not fail its own retry.
-func (d *Dispatcher) newOpenRequest(name string, options Options) wire.GuardedOpenWriter {
+func (d *Dispatcher) newOpenRequest(name string, options Options) wire.OpenWriter {
 	for index, interrupted := range d.interruptedOpens {
 		if options.IsConditional && interrupted.Name == name && interrupted.ExpectedEpoch == options.ExpectedEpoch && interrupted.Lease == options.Lease {
 			d.interruptedOpens = slices.Delete(d.interruptedOpens, index, index+1)
 			return interrupted
 		}
 	}
-	request := wire.GuardedOpenWriter{
-		OpenWriter: wire.OpenWriter{Name: name, OpenID: d.drawID(), Lease: options.Lease, IsConditional: options.IsConditional, ExpectedEpoch: options.ExpectedEpoch},
-		Guard:      wire.OpenGuard{SeenEpoch: options.ExpectedEpoch, IsTool: options.IsTool},
+	request := wire.OpenWriter{
+		Name: name, OpenID: d.drawID(), Lease: options.Lease, IsConditional: options.IsConditional, ExpectedEpoch: options.ExpectedEpoch,
+		Guard: wire.OpenGuard{SeenEpoch: options.ExpectedEpoch, IsTool: options.IsTool},
 	}
 	if options.IsConditional {
 		request.Guard.RetryID = cmp.Or(options.RetryID, request.OpenID)
@@ -121,7 +121,7 @@ func (o *opening) cancel(cause error) {
 		}
 		o.writer.Close()
 		o.request.OpenID = d.drawID()
-	} else if o.isSent && !o.isUnguarded {
+	} else if o.isSent {
 		d.withdrawOpen(wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: o.request.Name}, OpenID: o.request.OpenID, IsUnused: true})
 		o.request.OpenID = d.drawID()
 	}
@@ -160,7 +160,7 @@ func (o *opening) requestEpoch() {
 		return
 	}
 	d := o.dispatcher
-	// The kind of the request depends on the connection's format version.
+	// A request waits for a connection, so that a cancellation before that has a known outcome.
 	d.session.Connect(d.chooseNode())
 	id := d.chooseNodeAmong(d.session.IsConnected)
 	// The open follows the withdrawal of an earlier one, since it records the state that a withdrawal of its own restores.
@@ -173,12 +173,7 @@ func (o *opening) requestEpoch() {
 	o.isSent = true
 	o.countRequest()
 	d.sendRequest(id, func(requestID uint64) wire.Message {
-		if request.RequestID = requestID; d.session.GetFormatVersion(id) < wire.FormatVersion3 {
-			if o.isUnguarded = true; o.options.IsTool {
-				request.Lease = 0 // The end of any leased epoch would count as a lapse.
-			}
-			return &request.OpenWriter
-		}
+		request.RequestID = requestID
 		return &request
 	}, func(message wire.Message) {
 		if request.OpenID == o.request.OpenID {

@@ -79,9 +79,6 @@ func (q *keyQueue) handlePrepared(id ring.NodeID, reply *wire.PrepareReply) prep
 		q.startRound()
 		return outcomeAdvance
 	}
-	if outcome, isUnusable := q.checkDisplacementGap(id, reply, ownerName); isUnusable {
-		return outcome
-	}
 	if q.head.Kind == KindAcquire && !q.canPutOver(reply) {
 		q.writer.evictedKeys.hasTransferredKey = true
 	}
@@ -206,8 +203,7 @@ func (q *keyQueue) isRemovableOnlyByForce(sent *record.Record, sentAt time.Durat
 	if sent.Owner.Name == "" {
 		return false
 	}
-	outdatedCount, _ := q.writer.dispatcher.countOutdatedVoters(q.key.slot)
-	return outdatedCount == 0 && !q.mayHaveExpired(sent, sentAt)
+	return !q.mayHaveExpired(sent, sentAt)
 }
 
 // mayHaveExpired reports whether the TTL of sent can have passed, if it was saved after sentAt.

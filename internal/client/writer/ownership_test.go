@@ -194,7 +194,7 @@ func TestListKeysUnitesAQuorumOfOneRangeEpoch(t *testing.T) {
 	// Node 3 answers only in epoch 1, and the others only in epoch 2.
 	lists := map[ring.NodeID][]string{1: {"a", "c"}, 2: {"b", "c"}}
 	c.intercept = func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
-		request, isList := message.(*wire.ExtendedListOwned)
+		request, isList := message.(*wire.ListOwned)
 		if !isList {
 			return false
 		}

@@ -174,7 +174,7 @@ func TestClaimsOutlastTheControllersLossOfTheirEpoch(t *testing.T) {
 			c.issuedEpochs["zone"] = survivingEpoch
 			if c.publishRecovery(); isReplyLost {
 				c.intercept = func(_ *scriptedNode, _ eventloop.Connection, message wire.Message) bool {
-					open, isOpen := message.(*wire.GuardedOpenWriter)
+					open, isOpen := message.(*wire.OpenWriter)
 					if isOpen = isOpen && open.Guard.SeenEpoch == survivingEpoch; isOpen {
 						c.lastEpoch++
 						c.issuedEpochs["zone"], c.intercept = c.lastEpoch, nil

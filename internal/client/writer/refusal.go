@@ -2,12 +2,7 @@ package writer
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 
-	"github.com/helmsgate/ringkv/internal/client/session"
-	"github.com/helmsgate/ringkv/internal/protocol/record"
-	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -91,32 +86,4 @@ func (q *keyQueue) awaitExpiryQuery() {
 			q.advance()
 		}
 	})
-}
-
-// countOutdatedVoters returns the voters of slot, and how many of them are known to leave no record.DisplacementGap.
-func (d *Dispatcher) countOutdatedVoters(slot ring.Slot) (outdatedCount, voterCount int) {
-	voters := d.session.GetRing().FindRange(slot).Voters
-	return len(slices.DeleteFunc(slices.Clone(voters), func(id ring.NodeID) bool { return !d.isOutdated(id) })), len(voters)
-}
-
-func (d *Dispatcher) isOutdated(id ring.NodeID) bool {
-	return d.session.IsConnected(id) && d.session.GetFormatVersion(id) < wire.FormatVersion3
-}
-
-// checkDisplacementGap handles a forced phase 1 at an origin that leaves no gap, after which the key's owner would take
-// the loss for an expiry. It reports true with the outcome if the generation must not be used.
-func (q *keyQueue) checkDisplacementGap(id ring.NodeID, reply *wire.PrepareReply, ownerName string) (prepareOutcome, bool) {
-	d := q.writer.dispatcher
-	if ownerName == "" || ownerName == q.writer.identity.Name || !d.isOutdated(id) || reply.Generation >= reply.Newest.Version.Generation+record.DisplacementGap {
-		return outcomeAdvance, false
-	}
-	if outdatedCount, voterCount := d.countOutdatedVoters(q.key.slot); outdatedCount < voterCount {
-		q.startRound()
-		return outcomeRetry, true
-	}
-	if reply.Newest.Expiry.TTL == 0 {
-		return outcomeAdvance, false
-	}
-	q.failBatch(fmt.Errorf("%w: a key with a TTL cannot be taken by force until one of its replicas, such as node %d, has format version %d", session.ErrUnavailable, id, wire.FormatVersion3))
-	return outcomeAdvance, true
 }

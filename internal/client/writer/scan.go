@@ -12,7 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// maxFollowingOwners bounds wire.ExtendedListOwned.Following.
+// maxFollowingOwners bounds wire.ListOwned.Following.
 const maxFollowingOwners = 1024
 
 // removalWaitMultiple times Config.FenceTimeout exceeds the time in which the controller removes a silent voter.
@@ -237,14 +237,10 @@ func (l *listing) requestPage(listed *rangeListing, cursor *listCursor) {
 		if l.listsAsOwner(listed, cursor) {
 			request.Writer, request.Adopted = l.unfenced, record.Writer{}
 		}
-		if l.writer.dispatcher.session.GetFormatVersion(cursor.node) < wire.FormatVersion3 {
-			return &request
-		}
-		extended := &wire.ExtendedListOwned{ListOwned: request}
 		if cursor.startKey == "" {
-			extended.Following = l.listFollowingOwners(listed)
+			request.Following = l.listFollowingOwners(listed)
 		}
-		return extended
+		return &request
 	}, func(message wire.Message) {
 		cursor.isOutstanding = false
 		largestBytes := uint32(record.MaxValueBytes)

@@ -30,7 +30,7 @@ func TestLargeListingIsSortedOutsideTheLoop(t *testing.T) {
 		expected = append(expected, fmt.Sprintf("%04d", index))
 	}
 	c.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
-		request, isList := message.(*wire.ExtendedListOwned)
+		request, isList := message.(*wire.ListOwned)
 		if isList {
 			connection.Send(&wire.ListOwnedReply{RequestID: request.RequestID, Keys: expected})
 		}

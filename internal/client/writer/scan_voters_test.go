@@ -19,7 +19,7 @@ func TestListingAwaitsTheLastVoterForEveryAdoptedName(t *testing.T) {
 	}})
 	isSilent := true
 	c.intercept = func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
-		request, isList := message.(*wire.ExtendedListOwned)
+		request, isList := message.(*wire.ListOwned)
 		if isList && node.id != 3 {
 			connection.Send(&wire.ListOwnedReply{RequestID: request.RequestID, Keys: []string{"saved/" + request.Adopted.Name}})
 		} else if isList && isSilent {

@@ -45,10 +45,6 @@ func (w *WriterWatch) Poll(done func([]wire.WriterEvent, error)) (cancel func(ca
 func mergeEvents(last, received wire.WriterEvent) wire.WriterEvent {
 	// The withdrawal of an earlier open turns the close of an unused epoch into a lapse.
 	isLateLapse := last.State == wire.WriterClosed && received.State == wire.WriterLeaseLapsed
-	if !received.IsAlive && received.State == wire.WriterAlive {
-		// A node of format version 2 gives no reason, and its rescuers adopt every writer that has ended.
-		received.State = wire.WriterLeaseLapsed
-	}
 	switch {
 	case received.Epoch > last.Epoch:
 		return received

@@ -330,10 +330,3 @@ func TestRecoveryBesideACopyThatStoppedUnderLoadRevivesNoKey(t *testing.T) {
 		require.NotContains(t, sources, ring.NodeID(1), "the stale copy's deleted keys are merged")
 	})
 }
-
-// Node 2 runs 36fdf8d, which answers a survey without its position, and cannot pull a full node that has restarted.
-func TestRecoveryStartsNoMergeThatAnEarlierReleaseCannotEnd(t *testing.T) {
-	full := testCopy{entries: earlierEntries, byteCount: 99, isFull: true, isRestarted: true}
-	recovered := recoverFromCopies(t, []ring.NodeID{1}, full, testCopy{byteCount: 99, hasOtherDisk: true}).Ring.Ranges[0]
-	knownissue.Expect(t, "the merge waits for an upgrade", func(t require.TestingT) { require.Empty(t, recovered.Previous, "the merge waits for an upgrade") })
-}

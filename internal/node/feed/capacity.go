@@ -17,7 +17,7 @@ func (f *Feed) getWatchLimit() wire.WatchLimit {
 // checkWatchLimit follows a request of c that adds subscriptions. Past the limit, its views withdraw their incomplete watches.
 func (f *Feed) checkWatchLimit(c *client) {
 	limit := f.getWatchLimit()
-	if !limit.RefusesKeys || c.connection.GetFormatVersion() < wire.FormatVersion4 {
+	if !limit.RefusesKeys {
 		return
 	}
 	if !c.watchLimit.RefusesKeys {

@@ -85,7 +85,7 @@ func (r *Replica) getRelation(neighbor *peer.Peer) peer.Relation {
 func (r *Replica) announceSpace() {
 	space := wire.Space{IsDiskFull: r.node.Store.IsDiskFull(), IsIndexFull: r.node.Store.IsIndexFull(), IsDiskLow: r.node.Store.IsDiskLow()}
 	for _, neighbor := range r.node.Peers.List() {
-		if link := neighbor.Link; neighbor.IsOpen() && link.SentSpace != space && link.GetFormatVersion() >= wire.FormatVersion3 {
+		if link := neighbor.Link; neighbor.IsOpen() && link.SentSpace != space {
 			link.SentSpace = space
 			link.Send(&link.SentSpace)
 		}

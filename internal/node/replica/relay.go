@@ -24,7 +24,7 @@ import (
 // reaches both, and then the link itself, as a tunnel. A checks and pulls B on that as on any link, and then closes it.
 
 func canRelay(neighbor *peer.Peer) bool {
-	return neighbor != nil && neighbor.IsUsable() && neighbor.Link.GetFormatVersion() >= wire.FormatVersion4
+	return neighbor != nil && neighbor.IsUsable()
 }
 
 // requestRelays asks, once in each IdlePullInterval, for the holders that are awaited and unreachable.

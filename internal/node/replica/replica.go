@@ -187,7 +187,6 @@ func (r *Replica) GetStats() Stats {
 // AddRoutes makes router pass writers' requests and neighbors' messages to the replica.
 func (r *Replica) AddRoutes(router *eventloop.Router) {
 	eventloop.AddRoute(router, r.voter.HandleListOwned)
-	eventloop.AddRoute(router, r.voter.HandleExtendedListOwned)
 	eventloop.AddRoute(router, r.voter.HandleReadHeaders)
 	eventloop.AddRoute(router, r.voter.HandleReadExpiries)
 	eventloop.AddRoute(router, r.voter.HandleReadHashedKeys)

@@ -115,11 +115,6 @@ func (r *activityRecorder) measureRange(span ring.Span) activity.RangeLoad {
 // getReaderLags returns the lags that this node knows, by client ID, and the readers whose reports are overdue.
 func (r *activityRecorder) getReaderLags() (lags map[uint64]time.Duration, silent []activity.SilentReader) {
 	lags = map[uint64]time.Duration{}
-	for connection, id := range r.node.Clients() {
-		if connection.GetFormatVersion() < wire.FormatVersion3 {
-			lags[id] = r.node.GetFeed().GetClientStats(connection).Lag
-		}
-	}
 	for id, reader := range r.node.Readers() {
 		if silence := r.loop.Now() - reader.ReportTime; silence <= maxReportSilence {
 			lags[id] = reader.Lag

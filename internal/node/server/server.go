@@ -82,8 +82,8 @@ type Server struct {
 	failures    chan error
 }
 
-// Start opens the data directory and listens. With the directory of an older release, it first waits
-// until the cluster has been upgraded or ctx ends. The caller must Close the result.
+// Start opens the data directory and listens. With a directory that has moved to another address, it first waits
+// until the move is safe or ctx ends. The caller must Close the result.
 func Start(ctx context.Context, config Config) (*Server, error) {
 	if config.AdvertiseAddress == "" {
 		config.AdvertiseAddress = config.ListenAddress
@@ -143,7 +143,6 @@ func (s *Server) openNode(ctx context.Context) error {
 		Storage: storage.Config{
 			LogRetentionBytes: s.config.LogRetentionBytes, CacheBytes: s.config.CacheBytes, SegmentBytes: s.config.SegmentBytes,
 			MaxOpenFiles: s.descriptors.segmentFileCount, MemoryBytes: s.memory.storageBytes,
-			BeforeConversion: func(store *storage.Store) error { return s.waitForUpgradedCluster(ctx, store) },
 		},
 		Controller: controller.Config{ReplaceAfter: s.config.ReplaceAfter},
 	})

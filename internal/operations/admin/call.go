@@ -70,9 +70,6 @@ func callNode[Reply wire.Message](ctx context.Context, client *Client, address s
 		}
 		caller = client.takeCaller(address)
 		caller.StartCall(0, eventloop.IsType[Reply], func(message wire.Message, err error) {
-			if err == nil {
-				client.formatVersions.Store(address, caller.GetFormatVersion())
-			}
 			client.releaseCaller(caller, message)
 			caller = nil
 			done(message, err)

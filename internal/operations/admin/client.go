@@ -36,8 +36,6 @@ type Client struct {
 	pinnedClusterID uint64
 	// lastRing is the last result of GetRing. It says which node and cluster each address must lead to.
 	lastRing atomic.Pointer[ring.Ring]
-	// formatVersions has, by address, the uint8 format version of the last reply.
-	formatVersions sync.Map
 	// preferredIndex is the index of the address that answered the last command.
 	preferredIndex atomic.Int64
 	loop           *transport.Loop

@@ -3,7 +3,6 @@ package admin
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -66,10 +65,6 @@ func (c *Client) listWarnings(status *wire.ClusterStatus) []string {
 		return fmt.Sprintf("expires %s, at %s: renew it with ringkv credentials issue", humanize.Time(expiry), expiry.UTC().Format(time.RFC3339))
 	}
 	warnings := append([]string{}, status.Warnings...)
-	if older := c.listOlderNodes(status); len(older) > 0 {
-		warnings = append(warnings, "an older release runs on "+strings.Join(older[:min(len(older), maxNamedNodes)], ", ")+
-			": an upgrade takes effect once every member runs the new release, and the controller then accepts no replica on an older one")
-	}
 	if replaced := slices.DeleteFunc(slices.Clone(status.Nodes), func(member wire.NodeStatus) bool {
 		return member.State != ring.NodeReplaced || member.HasAnswered
 	}); len(replaced) > 0 {
@@ -85,19 +80,6 @@ func (c *Client) listWarnings(status *wire.ClusterStatus) []string {
 		warnings = append(warnings, fmt.Sprintf("this command's credential, %q, %s", identity.Name, describeExpiry(expiry)))
 	}
 	return warnings
-}
-
-// listOlderNodes returns the members that are known to use an older wire format, unless a leader that names them itself wrote status.
-func (c *Client) listOlderNodes(status *wire.ClusterStatus) (addresses []string) {
-	if status.Leader != "" && status.FormatVersion != 0 {
-		return nil
-	}
-	for _, member := range status.Nodes {
-		if version, isKnown := c.formatVersions.Load(member.Address); isKnown && version.(uint8) < wire.FormatVersion {
-			addresses = append(addresses, member.Address)
-		}
-	}
-	return addresses
 }
 
 // DescribeControllerRole returns "leader", "replica" or "".

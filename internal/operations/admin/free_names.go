@@ -316,9 +316,6 @@ func (c *Client) listNodeWriters(ctx context.Context, address, onlyName string, 
 	}
 	// The names count even if a later call fails.
 	list := &writerList{names: listed.Names}
-	if version, _ := c.formatVersions.Load(address); version.(uint8) < wire.FormatVersion4 {
-		return list, nil
-	}
 	if reply, err := callNode[*wire.CommandReply](ctx, c, address, &wire.Command{Action: wire.ActionDescribeDiskWait, Name: onlyName}); err == nil {
 		if list.reconnectionWait = reply.ReconnectionWait; needsEpoch && reply.AnnouncedEpoch != 0 && len(list.names) == 0 {
 			// The announcement may have followed the first list.

@@ -137,8 +137,7 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 	for index := range status.Nodes {
 		member := &status.Nodes[index]
 		nodesByAddress[member.Address] = member
-		// A status lacks its format version if an older release wrote or forwarded it. The members' replies show their releases.
-		if status.Leader == "" || status.FormatVersion == 0 && (member.HasAnswered || member.Address == status.Leader) {
+		if status.Leader == "" {
 			addresses[member.ID] = member.Address
 		}
 	}
@@ -192,12 +191,6 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 	}
 	replaceOverridesForMoves(status.Problems, formerAddresses)
 	removeNeedlessAdvice(status, absentNodes)
-	// A leader before format version 4 reports no format version, and knows of no disk waits.
-	if status.Leader != "" && status.FormatVersion == 0 {
-		waits := c.collectDiskWaits(ctx, unproven, silentNodes)
-		replaceOverridesForMoves(waits, formerAddresses)
-		status.Problems = append(waits, status.Problems...)
-	}
 	if status.Leader == "" && len(answers.otherDiskAddresses) > 0 {
 		addOtherDiskProblems(status, answers.otherDiskAddresses, len(reports)+len(refusals))
 	}
@@ -234,30 +227,6 @@ func replaceOverridesForMoves(problems, formerAddresses []string) {
 			}
 		}
 	}
-}
-
-// collectDiskWaits asks the running voters of unwritable why they do not vote. Nodes of earlier releases answer with an error.
-func (c *Client) collectDiskWaits(ctx context.Context, unwritable []*wire.RangeStatus, silentNodes map[string]bool) []string {
-	var voters []string
-	for _, current := range unwritable {
-		voters = append(voters, current.Voters...)
-	}
-	slices.Sort(voters)
-	voters = slices.DeleteFunc(slices.Compact(voters), func(address string) bool { return silentNodes[address] })
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	waits := make([]string, len(voters))
-	var group sync.WaitGroup
-	for index, address := range voters {
-		group.Go(func() {
-			reply, err := callNode[*wire.CommandReply](ctx, c, address, &wire.Command{Action: wire.ActionDescribeDiskWait})
-			if err == nil && reply.Status == wire.StatusOK {
-				waits[index] = reply.Message
-			}
-		})
-	}
-	group.Wait()
-	return slices.DeleteFunc(waits, func(wait string) bool { return wait == "" })
 }
 
 // addOtherDiskProblems says of the nodes at addresses what a leader would. runningCount is the number of other nodes that run.

@@ -98,30 +98,6 @@ func TestStatusDoesNotAdviseStartingSeparatedNodes(t *testing.T) {
 	require.Contains(t, status.Problems[0], "lack a usable data directory")
 }
 
-func TestStatusAsksVotersForDiskWaitsUnderAnOlderLeader(t *testing.T) {
-	const wait = "node a has restarted, and waits for b to return any saved writes that its disk lacks: restart a once with --skip-disk-verification"
-	newNode := func(id ring.NodeID, reply wire.CommandReply) *scriptedNode {
-		return &scriptedNode{health: wire.InspectHealthReply{ClusterID: 1, Node: id}, answerCommand: func(*wire.Command) wire.CommandReply { return reply }}
-	}
-	addresses, _ := startScriptedNodes(t, newNode(1, wire.CommandReply{IsDone: true, Message: wait}),
-		newNode(2, wire.NewFailure(wire.StatusInvalid, "unknown action")), newNode(3, wire.CommandReply{IsDone: true}))
-	client := NewClient(addresses, nil)
-	defer client.Close()
-	// A leader that reports its format version has listed the waits itself.
-	for _, status := range []*wire.ClusterStatus{{}, {FormatVersion: wire.FormatVersion3}} {
-		status.ClusterID, status.Leader, status.Ranges = 1, addresses[1], []wire.RangeStatus{{Voters: addresses}, {Voters: addresses}}
-		for index, address := range addresses {
-			status.Nodes = append(status.Nodes, wire.NodeStatus{ID: ring.NodeID(index + 1), Address: address})
-		}
-		client.completeStatus(t.Context(), status)
-		if status.FormatVersion == 0 {
-			require.Equal(t, []string{wait}, status.Problems[1:])
-		} else {
-			require.Empty(t, status.Problems[1:])
-		}
-	}
-}
-
 func TestRecoveryIsAdvisedIfMostRunningNodesHaveLostTheirReplicas(t *testing.T) {
 	for lostCount := 1; lostCount <= 2; lostCount++ {
 		status := &wire.ClusterStatus{
@@ -133,40 +109,6 @@ func TestRecoveryIsAdvisedIfMostRunningNodesHaveLostTheirReplicas(t *testing.T) 
 		}
 		removeNeedlessAdvice(status, map[string]bool{})
 		require.Equal(t, lostCount == 2, strings.Contains(status.Problems[0], "ringkv recover"))
-	}
-}
-
-func TestStatusNamesALeaderOnAnOlderRelease(t *testing.T) {
-	client := NewClient([]string{"leader"}, nil)
-	defer client.Close()
-	status := &wire.ClusterStatus{Leader: "leader", FormatVersion: wire.FormatVersion3, Nodes: []wire.NodeStatus{{Address: "leader"}, {Address: "follower"}}}
-	require.Empty(t, client.listWarnings(status))
-	status.FormatVersion = 0
-	client.formatVersions.Store("leader", uint8(wire.FormatVersion))
-	require.Empty(t, client.listWarnings(status), "an older node has forwarded the status")
-	client.formatVersions.Store("leader", uint8(wire.FormatVersion3))
-	require.Contains(t, strings.Join(client.listWarnings(status), ""), "an older release runs on leader:")
-	status.Leader = ""
-	client.formatVersions.Store("leader", uint8(wire.FormatVersion))
-	client.formatVersions.Store("follower", uint8(wire.FormatVersion3))
-	require.Contains(t, strings.Join(client.listWarnings(status), ""), "an older release runs on follower:")
-}
-
-// An older leader does not report the releases of the members, so only their own connections show them.
-func TestStatusProbesEveryRunningMemberUnderAnOlderLeader(t *testing.T) {
-	addresses, _ := startScriptedNodes(t, &scriptedNode{}, &scriptedNode{}, &scriptedNode{})
-	for formatVersion, expected := range map[uint8][]bool{0: {true, true, false}, wire.FormatVersion3: {false, false, false}} {
-		client := NewClient(addresses, nil)
-		status := &wire.ClusterStatus{Leader: addresses[0], FormatVersion: formatVersion}
-		for index, address := range addresses {
-			status.Nodes = append(status.Nodes, wire.NodeStatus{ID: ring.NodeID(index + 1), Address: address, HasAnswered: index == 1})
-		}
-		client.completeStatus(t.Context(), status)
-		for index, address := range addresses {
-			_, isKnown := client.formatVersions.Load(address)
-			require.Equal(t, expected[index], isKnown, "format version %d, node %d", formatVersion, index)
-		}
-		client.Close()
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -49,8 +48,6 @@ type recovery struct {
 	address     string
 	tokenExpiry time.Time
 	results     []*wire.CommandReply
-	// incompatibleAddresses lists the nodes of format version 3 or lower that have rejected the nonce of the node to which they delegate.
-	incompatibleAddresses []string
 }
 
 // runAttempt returns nil once the recovery is done.
@@ -58,18 +55,12 @@ func (r *recovery) runAttempt(ctx context.Context) error {
 	if err := r.chooseReceiver(ctx); err != nil {
 		return err
 	}
-	for hasRelayedNonce := false; ; {
+	for {
 		reply, err := r.client.sendCommandTo(ctx, r.address, r.command)
 		switch {
 		case err != nil:
 			return err
-		case hasRelayedNonce && reply.Token.IsLeaderless && reply.Token.Nonce == 0:
-			if !slices.Contains(r.incompatibleAddresses, r.address) {
-				r.incompatibleAddresses = append(r.incompatibleAddresses, r.address)
-			}
-			return fmt.Errorf("node %s runs an earlier release, and cannot forward the command: waiting for an upgraded node", r.address)
 		case reply.Token != (wire.CommandToken{}):
-			hasRelayedNonce = reply.Token.Nonce != 0
 			r.command.Token, r.tokenExpiry = reply.Token, time.Now().Add(reply.TokenLifetime)
 		case reply.IsDone:
 			r.addResult(reply)
@@ -90,7 +81,7 @@ func (r *recovery) addResult(reply *wire.CommandReply) {
 }
 
 // chooseReceiver asks the client's addresses, and then all other members, for a controller leader. It chooses
-// a node that has one, or else the first compatible one with the newest ring. It also notes which members run with their data.
+// a node that has one, or else the first one with the newest ring. It also notes which members run with their data.
 func (r *recovery) chooseReceiver(ctx context.Context) error {
 	address, status, err := r.client.findNewestStatus(ctx, r.client.addresses)
 	if status == nil {
@@ -104,11 +95,8 @@ func (r *recovery) chooseReceiver(ctx context.Context) error {
 	if len(answers.moveWaits) > 0 {
 		return fmt.Errorf("recover %w: %s, or stop it to recover without it", ErrRefused, answers.moveWaits[0])
 	}
-	if err := r.client.checkRecoveryReleases(status, answers); err != nil {
-		return err
-	}
 	r.address, r.command.RunningNodes = address, nil
-	var others, compatible []string
+	var others []string
 	for _, member := range status.Nodes {
 		if _, isRunning := answers.reports[member.ID]; isRunning {
 			r.command.RunningNodes = append(r.command.RunningNodes, member.ID)
@@ -119,49 +107,8 @@ func (r *recovery) chooseReceiver(ctx context.Context) error {
 	}
 	if address, other, _ := r.client.findNewestStatus(ctx, others); other != nil && other.Leader != "" && other.ClusterID == status.ClusterID {
 		r.address = address
-	} else if status.Leader == "" && slices.Contains(r.incompatibleAddresses, r.address) {
-		for _, member := range status.Nodes {
-			hasAnswered := slices.Contains(r.command.RunningNodes, member.ID) || slices.Contains(answers.otherDiskAddresses, member.Address)
-			if hasAnswered && !slices.Contains(r.incompatibleAddresses, member.Address) {
-				compatible = append(compatible, member.Address)
-			}
-		}
-		if address, other, _ := r.client.findNewestStatus(ctx, compatible); other != nil && other.ClusterID == status.ClusterID {
-			r.address = address
-		}
 	}
 	return nil
-}
-
-// checkRecoveryReleases refuses a recovery that may have to choose between copies of a range, while a member runs format
-// version 3 or lower. Such a node reports nothing of a damaged disk, and ignores those reports and all cursors if it decides.
-// Any member may decide, as the leader or as the receiver's delegate.
-func (c *Client) checkRecoveryReleases(status *wire.ClusterStatus, answers probeAnswers) error {
-	isIntact := map[string]bool{}
-	var outdated []string
-	for _, member := range status.Nodes {
-		_, isIntact[member.Address] = answers.reports[member.ID]
-		version, isKnown := c.formatVersions.Load(member.Address)
-		if (isIntact[member.Address] || slices.Contains(answers.otherDiskAddresses, member.Address)) && isKnown && version.(uint8) < wire.FormatVersion4 {
-			outdated = append(outdated, member.Address)
-		}
-	}
-	countIntact := func(addresses []string) int {
-		return len(slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return !isIntact[address] }))
-	}
-	needsChoice := len(answers.otherDiskAddresses) > 0 || slices.ContainsFunc(status.Ranges, func(current wire.RangeStatus) bool {
-		voterCount := countIntact(current.Voters)
-		return voterCount == 0 || voterCount < ring.QuorumSize && countIntact(current.Learners) > 0
-	})
-	if !needsChoice || len(outdated) == 0 {
-		return nil
-	}
-	subject := "node " + outdated[0] + " runs"
-	if len(outdated) > 1 {
-		subject = "nodes " + strings.Join(outdated, ", ") + " run"
-	}
-	return fmt.Errorf("recover %w: %s an earlier release, which could discard the last copy of a range; "+
-		"restart each with this release, on its data directory, and run recover again", ErrRefused, subject)
 }
 
 // findNewestStatus returns the status with the newest ring, of those with a leader if there is one, and the first of addresses that has it.

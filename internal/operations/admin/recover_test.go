@@ -1,10 +1,7 @@
 package admin
 
 import (
-	"bytes"
 	"context"
-	"io"
-	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -134,98 +131,6 @@ func TestRecoverLeavesAReceiverThatRejectsTheNonceOfItsDelegate(t *testing.T) {
 	defer client.Close()
 	_, err := client.Recover(t.Context(), false, func(int, string) {})
 	require.NoError(t, err)
-}
-
-// startFormat3Proxy returns an address at which the node at target speaks format version 3.
-func startFormat3Proxy(t *testing.T, target string) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	forwardStream := func(destination, source net.Conn) {
-		defer func() { _ = destination.Close() }()
-		preamble := make([]byte, len("ringkv")+2)
-		if _, err := io.ReadFull(source, preamble); err == nil {
-			preamble[len(preamble)-2], preamble[len(preamble)-1] = wire.FormatVersion3, preamble[len(preamble)-1]&0xf
-			_, _ = io.Copy(destination, io.MultiReader(bytes.NewReader(preamble), source))
-		}
-	}
-	go func() {
-		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			if node, err := net.Dial("tcp", target); err == nil {
-				go forwardStream(node, client)
-				go forwardStream(client, node)
-			}
-		}
-	}()
-	return listener.Addr().String()
-}
-
-func TestRecoverIsRefusedBesideAnEarlierReleaseOnAnotherDisk(t *testing.T) {
-	var status atomic.Pointer[wire.ClusterStatus]
-	var recoveryCount atomic.Int64
-	answerCommand := func(command *wire.Command) wire.CommandReply {
-		if command.Action == wire.ActionRecover {
-			recoveryCount.Add(1)
-		}
-		return wire.CommandReply{IsDone: true, Cluster: status.Load()}
-	}
-	addresses, _ := startScriptedNodes(t, &scriptedNode{health: wire.InspectHealthReply{Node: 1}, answerCommand: answerCommand},
-		&scriptedNode{answerCommand: answerCommand}, &scriptedNode{health: wire.InspectHealthReply{Node: 2}, answerCommand: answerCommand})
-	recoverBeside := func(address string) error {
-		status.Store(&wire.ClusterStatus{Nodes: []wire.NodeStatus{{ID: 1, Address: addresses[0]}, {ID: 2, Address: address}}})
-		client := NewClient(addresses[:1], nil)
-		defer client.Close()
-		_, err := client.Recover(t.Context(), false, func(int, string) {})
-		return err
-	}
-	damaged := startFormat3Proxy(t, addresses[1])
-	require.ErrorContains(t, recoverBeside(damaged), "node "+damaged+" runs an earlier release")
-	require.Zero(t, recoveryCount.Load())
-	require.NoError(t, recoverBeside(addresses[1]), "the damaged node is upgraded")
-	require.NoError(t, recoverBeside(startFormat3Proxy(t, addresses[2])), "the node of the earlier release is intact")
-}
-
-func TestRecoverIsRefusedIfAnEarlierReleaseMayChooseBetweenCopies(t *testing.T) {
-	var status atomic.Pointer[wire.ClusterStatus]
-	var recoveryCount atomic.Int64
-	newNode := func(id ring.NodeID) *scriptedNode {
-		return &scriptedNode{health: wire.InspectHealthReply{Node: id}, answerCommand: func(command *wire.Command) wire.CommandReply {
-			if command.Action == wire.ActionRecover {
-				recoveryCount.Add(1)
-			}
-			return wire.CommandReply{IsDone: true, Cluster: status.Load()}
-		}}
-	}
-	addresses, _ := startScriptedNodes(t, newNode(1), newNode(2), newNode(3), newNode(0))
-	upgraded, damaged := addresses[0], addresses[3]
-	outdated := []string{startFormat3Proxy(t, addresses[1]), startFormat3Proxy(t, addresses[2])}
-	for name, test := range map[string]struct {
-		members, voters, learners []string
-		isRefused                 bool
-	}{
-		"damaged disk":           {[]string{upgraded, outdated[0], outdated[1], damaged}, []string{upgraded, damaged}, nil, true},
-		"no voter":               {[]string{upgraded, outdated[0], outdated[1]}, []string{"lost"}, []string{upgraded}, true},
-		"one voter, one learner": {[]string{upgraded, outdated[0], outdated[1]}, []string{upgraded, "lost"}, outdated[:1], true},
-		"one voter":              {[]string{upgraded, outdated[0], outdated[1]}, []string{outdated[0], "lost"}, []string{"silent"}, false},
-		"quorum":                 {[]string{upgraded, outdated[0], outdated[1]}, outdated, []string{upgraded}, false},
-		"all upgraded":           {addresses, []string{damaged, "lost"}, []string{upgraded}, false},
-	} {
-		next := &wire.ClusterStatus{Ranges: []wire.RangeStatus{{Voters: test.voters, Learners: test.learners}}}
-		for index, address := range test.members {
-			next.Nodes = append(next.Nodes, wire.NodeStatus{ID: ring.NodeID(index + 1), Address: address})
-		}
-		status.Store(next)
-		recoveryCount.Store(0)
-		client := NewClient(addresses[:1], nil)
-		_, err := client.Recover(t.Context(), false, func(int, string) {})
-		client.Close()
-		if test.isRefused {
-			require.ErrorContains(t, err, "nodes "+outdated[0]+", "+outdated[1]+" run an earlier release", name)
-			require.Zero(t, recoveryCount.Load(), name)
-		} else {
-			require.NoError(t, err, name)
-		}
-	}
 }
 
 // The restarted controller adds a learner, so the next attempt is refused beside the node of the earlier release.

@@ -114,7 +114,7 @@ type StartRepairReply struct{}
 func (*StartRepairReply) Transcode(*Codec) {}
 
 // UnreadableKeys asks the sole voter of a range for the keys whose values it cannot pass on. With
-// KeysToDelete, it deletes those of them that it would list. It needs format version 4.
+// KeysToDelete, it deletes those of them that it would list.
 type UnreadableKeys struct {
 	KeysToDelete []string
 }

@@ -19,12 +19,12 @@ const (
 	FormatVersion = FormatVersion5
 	// FormatVersion5 is what a connection needs for the kinds, fields and rules that are marked "format version 5".
 	FormatVersion5 = 5
-	// FormatVersion4 is what a connection needs for the kinds and rules that are marked "format version 4".
+	// FormatVersion4 is the format of release 0.4.
 	FormatVersion4 = 4
-	// FormatVersion3 is what a connection needs for the kinds and rules that are marked "format version 3".
+	// FormatVersion3 is spoken by no connection. The controller needs it to replay the stored entries of release 0.3.
 	FormatVersion3 = 3
-	// MinFormatVersion is the oldest. A connection uses the newest that both ends speak.
-	MinFormatVersion = 2
+	// MinFormatVersion is the oldest that this build speaks: the previous release's. A connection uses the newest that both ends speak.
+	MinFormatVersion = FormatVersion4
 	// MaxMessageBytes is the limit on one encoded message.
 	MaxMessageBytes = 16 << 20
 	// MaxListLength is the limit on the elements of one list in a message.

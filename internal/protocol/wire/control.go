@@ -19,6 +19,7 @@ type OpenWriter struct {
 	IsConditional bool
 	// Lease, unless zero, is how long the epoch lasts without an ActionRenewLease.
 	Lease time.Duration
+	Guard OpenGuard
 }
 
 // Transcode implements Message.
@@ -29,11 +30,14 @@ func (m *OpenWriter) Transcode(c *Codec) {
 	Integer(c, &m.ExpectedEpoch)
 	c.Flags(&m.IsConditional)
 	Integer(c, &m.Lease)
+	Integer(c, &m.Guard.SeenEpoch)
+	Integer(c, &m.Guard.RetryID)
+	c.Flags(&m.Guard.IsTool)
 }
 
 // GetCommand returns the equivalent Command.
 func (m *OpenWriter) GetCommand() Command {
-	command := Command{Action: ActionOpenWriter, Name: m.Name, OpenID: m.OpenID, Lease: m.Lease}
+	command := Command{Action: ActionOpenWriter, Name: m.Name, OpenID: m.OpenID, Lease: m.Lease, Guard: &m.Guard}
 	if m.IsConditional {
 		command.ExpectedEpoch = &m.ExpectedEpoch
 	}
@@ -52,24 +56,10 @@ type OpenGuard struct {
 	IsTool bool `json:"IsTool,omitempty"`
 }
 
-// GuardedOpenWriter replaces OpenWriter from format version 3. A cluster that still has older nodes ignores Guard.
-type GuardedOpenWriter struct {
-	OpenWriter
-	Guard OpenGuard
-}
-
-// Transcode implements Message.
-func (m *GuardedOpenWriter) Transcode(c *Codec) {
-	m.OpenWriter.Transcode(c)
-	Integer(c, &m.Guard.SeenEpoch)
-	Integer(c, &m.Guard.RetryID)
-	c.Flags(&m.Guard.IsTool)
-}
-
 // OpenWriterReply answers OpenWriter. StatusUnavailable and StatusOverloaded ask
 // for a retry, StatusFenced means that the name is retired or at another epoch, and
-// StatusInvalid that it is empty, too long or not UTF-8. Only GuardedOpenWriter gets
-// StatusPreempted, and StatusNoSpace if the controller cannot hold another name.
+// StatusInvalid that it is empty, too long or not UTF-8. StatusPreempted means that
+// Guard.SeenEpoch is outdated, and StatusNoSpace that the controller cannot hold another name.
 type OpenWriterReply struct {
 	RequestID uint64
 	Status    Status
@@ -97,7 +87,7 @@ const (
 	ActionInit Action = "init"
 	// ActionStatus sets CommandReply.Cluster.
 	ActionStatus Action = "status"
-	// ActionDescribeDiskWait sets CommandReply.Message to why the receiver does not vote after its restart, if that needs an operator. It needs format version 4.
+	// ActionDescribeDiskWait sets CommandReply.Message to why the receiver does not vote after its restart, if that needs an operator.
 	ActionDescribeDiskWait Action = "describe-disk-wait"
 	// ActionLeave moves the arc of the node at Address away. It is done when the node is removed.
 	ActionLeave Action = "leave"
@@ -112,7 +102,7 @@ const (
 	ActionOpenWriter Action = "open-writer"
 	// ActionListWriters sets CommandReply.Writers.
 	ActionListWriters Action = "list-writers"
-	// ActionListAdoptions sets CommandReply.Adoptions to those of all names. A leader of format version 2 refuses it.
+	// ActionListAdoptions sets CommandReply.Adoptions to those of all names.
 	ActionListAdoptions Action = "list-adoptions"
 	// ActionRetireWriter refuses every later OpenWriter of Name. CommandReply.Epoch
 	// is a new epoch, with which the caller fences the name and releases its keys.

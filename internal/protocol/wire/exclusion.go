@@ -12,7 +12,7 @@ type Exclusion struct {
 	IsWithdrawn bool `json:"IsWithdrawn"`
 }
 
-// ExtendedRaftEnvelope is a RaftEnvelope with its Exclusions. It needs format version 4.
+// ExtendedRaftEnvelope is a RaftEnvelope with its Exclusions.
 type ExtendedRaftEnvelope struct{ RaftEnvelope }
 
 // Transcode implements Message.

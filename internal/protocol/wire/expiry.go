@@ -13,7 +13,7 @@ type ExpiringKey struct {
 }
 
 // ExpiryProposal is a [Proposal] that runs one phase for many keys of a range. A Vote in an
-// Exchange answers it, and accepts it for all keys or for none. It needs format version 3.
+// Exchange answers it, and accepts it for all keys or for none.
 type ExpiryProposal struct {
 	ID, PreviousID, RangeEpoch uint64
 	// LogEpoch identifies the origin's process.

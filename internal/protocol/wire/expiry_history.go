@@ -12,7 +12,7 @@ func transcodeKeyGeneration(c *Codec, named *KeyGeneration) {
 }
 
 // ReadExpiries asks a node which of Keys it remembers having expired while their newest record had that generation.
-// It has at most record.MaxCommitKeys, and needs format version 4.
+// It has at most record.MaxCommitKeys.
 type ReadExpiries struct {
 	RequestID   uint64
 	Incarnation uint64

@@ -18,7 +18,7 @@ func transcodeHashedKey(c *Codec, key *HashedKey) {
 	Integer(c, &key.Generation)
 }
 
-// ReadHashedKeys is both ReadHeaders and ReadExpiries for at most record.MaxCommitKeys Keys. It needs format version 4.
+// ReadHashedKeys is both ReadHeaders and ReadExpiries for at most record.MaxCommitKeys Keys.
 type ReadHashedKeys struct {
 	RequestID   uint64
 	Incarnation uint64

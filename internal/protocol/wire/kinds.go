@@ -38,7 +38,6 @@ func (*Write) Kind() Kind                  { return 7 }
 func (*WriteReply) Kind() Kind             { return 8 }
 func (*Fence) Kind() Kind                  { return 9 }
 func (*FenceReply) Kind() Kind             { return 10 }
-func (*ListOwned) Kind() Kind              { return 11 }
 func (*ListOwnedReply) Kind() Kind         { return 12 }
 func (*Read) Kind() Kind                   { return 13 }
 func (*ReadReply) Kind() Kind              { return 14 }
@@ -56,10 +55,9 @@ func (*ReadExpiriesReply) Kind() Kind      { return 25 }
 func (*ReadHeaders) Kind() Kind            { return 26 }
 func (*ReadHeadersReply) Kind() Kind       { return 27 }
 func (*LagReport) Kind() Kind              { return 29 }
-func (*OpenWriter) Kind() Kind             { return 30 }
 func (*OpenWriterReply) Kind() Kind        { return 31 }
-func (*GuardedOpenWriter) Kind() Kind      { return 32 }
-func (*ExtendedListOwned) Kind() Kind      { return 33 }
+func (*OpenWriter) Kind() Kind             { return 32 }
+func (*ListOwned) Kind() Kind              { return 33 }
 func (*ExtendedListOwnedReply) Kind() Kind { return 34 }
 func (*WatchLimit) Kind() Kind             { return 38 }
 func (*CloseWriter) Kind() Kind            { return 39 }
@@ -140,7 +138,6 @@ var constructors = [256]func() Message{
 	8:   newMessage[WriteReply],
 	9:   newMessage[Fence],
 	10:  newMessage[FenceReply],
-	11:  newMessage[ListOwned],
 	12:  newMessage[ListOwnedReply],
 	13:  newMessage[Read],
 	14:  newMessage[ReadReply],
@@ -158,10 +155,9 @@ var constructors = [256]func() Message{
 	26:  newMessage[ReadHeaders],
 	27:  newMessage[ReadHeadersReply],
 	29:  newMessage[LagReport],
-	30:  newMessage[OpenWriter],
 	31:  newMessage[OpenWriterReply],
-	32:  newMessage[GuardedOpenWriter],
-	33:  newMessage[ExtendedListOwned],
+	32:  newMessage[OpenWriter],
+	33:  newMessage[ListOwned],
 	34:  newMessage[ExtendedListOwnedReply],
 	38:  newMessage[WatchLimit],
 	39:  newMessage[CloseWriter],

@@ -52,7 +52,7 @@ type WriterEpochs struct {
 func (m *WriterEpochs) Transcode(c *Codec) { List(c, &m.Writers, (*Codec).Writer) }
 
 // WriterFloor says that every writer name is fenced below Floor, except those in Kept and those with a higher fence.
-// A long list comes in parts, of which only the last has a Floor. It needs format version 3.
+// A long list comes in parts, of which only the last has a Floor.
 type WriterFloor struct {
 	Floor uint64
 	Kept  []record.Writer

@@ -38,10 +38,10 @@ type Pull struct {
 	PeerRequest
 	// After is the cursor. The zero Position asks only for the end of the log.
 	After record.Position
-	// Held is the position up to which the puller holds every change durably. From format version 3, none of them is still pending there.
+	// Held is the position up to which the puller holds every change durably. None of them is still pending there.
 	Held record.Position
 	// HeldRuns are the proposals whose records the puller has, and which the reply need not list.
-	// From format version 3, a run may end at OpenRunEnd.
+	// A run may end at OpenRunEnd.
 	HeldRuns []ProposalRun
 }
 

@@ -54,7 +54,7 @@ const (
 	SubscribeKeys
 	SubscribePrefixes
 	// SurviveOverflow makes a stream whose queue is full drop changes instead of ending, so that its requests complete.
-	// It has no RequestID either, and needs format version 4.
+	// It has no RequestID either.
 	SurviveOverflow
 )
 
@@ -117,7 +117,7 @@ func (m *StreamRequest) Transcode(c *Codec) {
 }
 
 // WatchLimit tells a client whether a node takes new watches. It precedes the answer to each request that subscribes past
-// the limit, which the node carries out all the same, and follows once there is room again. It needs format version 4.
+// the limit, which the node carries out all the same, and follows once there is room again.
 type WatchLimit struct {
 	MaxKeys                      int
 	RefusesKeys, RefusesPrefixes bool
@@ -143,7 +143,7 @@ const (
 	MaxLagReceivers   = 3
 )
 
-// LagReport tells a node the highest lag of the sender's views, which only operators read. It has no reply, and needs format version 3.
+// LagReport tells a node the highest lag of the sender's views, which only operators read. It has no reply.
 type LagReport struct {
 	Lag time.Duration
 	// Receivers lists all nodes that get this report. It is empty in the last report to a node.

@@ -4,7 +4,7 @@ import "github.com/helmsgate/ringkv/internal/protocol/ring"
 
 // CompareRecent asks for the states of the source's recent keys in a prefix of Slots, and for the digests of the other keys there.
 // A key is recent if it changed after the entry After, is purgeable, or has a state that a Transfer did not convey, as after a purge.
-// The source may omit any. It needs format version 3.
+// The source may omit any.
 type CompareRecent struct {
 	PeerRequest
 	// Slots is in order.

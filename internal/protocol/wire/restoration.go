@@ -5,7 +5,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
-// RelayRequest goes from a restarted node to a holder of its writes that it cannot reach, through a neighbor of both. It needs format version 4.
+// RelayRequest goes from a restarted node to a holder of its writes that it cannot reach, through a neighbor of both.
 type RelayRequest struct {
 	Requester, Holder ring.NodeID
 	// Start is the requester's disk ID, and a durable position of its present process.
@@ -73,7 +73,7 @@ func (m *TunnelFrame) Transcode(c *Codec) {
 	c.Bytes(&m.Payload)
 }
 
-// DiskWaits precedes each Heartbeat of a node that does not trust its disk in every range, from format version 4.
+// DiskWaits precedes each Heartbeat of a node that does not trust its disk in every range.
 type DiskWaits struct {
 	Ranges []DiskWait `json:"ranges"`
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
-// Space tells a neighbor which changes of clients the sender refuses. It is sent when it changes, from format version 3.
+// Space tells a neighbor which changes of clients the sender refuses. It is sent when it changes.
 type Space struct {
 	IsDiskFull, IsIndexFull bool
 	// IsDiskLow says that the values under way could fill the disk.
@@ -17,15 +17,15 @@ type Space struct {
 // Transcode implements Message.
 func (m *Space) Transcode(c *Codec) { c.Flags(&m.IsDiskFull, &m.IsIndexFull, &m.IsDiskLow) }
 
-// NodeUsage precedes the first Heartbeat of each round of status requests, from format version 3. From version 4,
+// NodeUsage precedes the first Heartbeat of each round of status requests. From version 4,
 // it also precedes one whenever the index has changed much, or PulledLogs or CopyBounds has changed.
 type NodeUsage struct {
 	// The node refuses new keys while IndexBytes exceeds IndexLimitBytes.
 	IndexBytes      int64 `json:"index_bytes"`
 	IndexLimitBytes int64 `json:"index_limit_bytes"`
-	// RangeIndexBytes divides IndexBytes among the node's range epochs, by their numbers of keys. It needs format version 4.
+	// RangeIndexBytes divides IndexBytes among the node's range epochs, by their numbers of keys.
 	RangeIndexBytes map[uint64]int64 `json:"range_index_bytes,omitempty"`
-	// UnreadableKeyCount counts the keys that an UnreadableKeys would list. It needs format version 4.
+	// UnreadableKeyCount counts the keys that an UnreadableKeys would list.
 	UnreadableKeyCount int `json:"unreadable_keys,omitempty"`
 	// OverdueKeyCount counts the keys that were due to expire over 2 s ago.
 	OverdueKeyCount int `json:"overdue_keys"`
@@ -33,12 +33,12 @@ type NodeUsage struct {
 	CredentialExpiry time.Time `json:"credential_expiry,omitzero"`
 	// LeaderProbeError, unless empty, is why this controller replica cannot connect to the leader's advertised address.
 	LeaderProbeError string `json:"leader_probe_error,omitempty"`
-	// PulledLogs covers the ranges that the node holds, and has not pulled recently. It needs format version 4.
+	// PulledLogs covers the ranges that the node holds, and has not pulled recently.
 	PulledLogs []PulledLog `json:"pulled_logs,omitempty"`
-	// StartPositions has the end of the node's log at its start, in each earlier log epoch that ended there. It needs format version 4.
+	// StartPositions has the end of the node's log at its start, in each earlier log epoch that ended there.
 	StartPositions []record.Position `json:"start_positions,omitempty"`
 	// CopyBounds covers such ranges too. In each span, the node has stored no change since the log of its source ended at Entry,
-	// in the only element of LogEpochs. It needs format version 4.
+	// in the only element of LogEpochs.
 	CopyBounds []PulledLog `json:"copy_bounds,omitempty"`
 }
 

@@ -21,10 +21,10 @@ const ActionCheckFences Action = "check-fences"
 
 // ActionFindAdoptedRecords goes from the leader to the one node of RunningNodes in ClusterID. Each of Writers is the last epoch of an
 // adoption, which starts after any earlier element of its name. The node fences them, and sets CommandReply.Adoptions to those
-// that cover a saved or pending record of its own. It needs format version 4.
+// that cover a saved or pending record of its own.
 const ActionFindAdoptedRecords Action = "find-adopted-records"
 
-// FenceBatch asks a node, in its session with the controller leader, to refuse the epochs below those of Fences. It needs format version 3.
+// FenceBatch asks a node, in its session with the controller leader, to refuse the epochs below those of Fences.
 type FenceBatch struct {
 	Sequence uint64
 	Fences   []record.Writer

@@ -19,7 +19,7 @@ func (p *FilePosition) transcode(c *Codec) {
 	Integer(c, &p.Item)
 }
 
-// BulkHello opens a second connection to a neighbor, for its TransferReply messages, from format version 3.
+// BulkHello opens a second connection to a neighbor, for its TransferReply messages.
 // The same message goes on the link that the connection belongs to.
 type BulkHello struct {
 	From ring.NodeID

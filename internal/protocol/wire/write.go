@@ -135,6 +135,8 @@ type ListOwned struct {
 	Prefix, StartKey string
 	// Adopted, unless zero, asks instead for the records of its name up to its epoch, and fences those epochs.
 	Adopted record.Writer
+	// Following has further adopted writers, which the voter fences too, and whose records it looks for.
+	Following []record.Writer
 }
 
 // Transcode implements Message.
@@ -145,6 +147,7 @@ func (m *ListOwned) Transcode(c *Codec) {
 	c.Key(&m.Prefix)
 	c.Key(&m.StartKey)
 	c.Writer(&m.Adopted)
+	List(c, &m.Following, (*Codec).Writer)
 }
 
 // ListOwnedReply answers ListOwned with one page of keys, in order.
@@ -166,19 +169,7 @@ func (m *ListOwnedReply) Transcode(c *Codec) {
 	c.Flags(&m.HasMore)
 }
 
-// ExtendedListOwned replaces ListOwned from format version 3. It also fences the adopted writers of Following, and looks for their records.
-type ExtendedListOwned struct {
-	ListOwned
-	Following []record.Writer
-}
-
-// Transcode implements Message.
-func (m *ExtendedListOwned) Transcode(c *Codec) {
-	m.ListOwned.Transcode(c)
-	List(c, &m.Following, (*Codec).Writer)
-}
-
-// ExtendedListOwnedReply answers ExtendedListOwned. On the last page, the lists of the first EmptyCount writers of Following are empty.
+// ExtendedListOwnedReply answers ListOwned. On the last page, the lists of the first EmptyCount writers of Following are empty.
 type ExtendedListOwnedReply struct {
 	ListOwnedReply
 	EmptyCount int
@@ -203,7 +194,7 @@ type CloseWriter struct {
 func (m *CloseWriter) Transcode(c *Codec) { c.Writer(&m.Writer) }
 
 // ReadHeaders asks a voter for its saved records of Keys, which share a range, without their values.
-// It changes nothing and waits for nothing, so the answer may be stale. It needs format version 3.
+// It changes nothing and waits for nothing, so the answer may be stale.
 type ReadHeaders struct {
 	RequestID   uint64
 	Incarnation uint64

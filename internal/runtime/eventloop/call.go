@@ -53,9 +53,6 @@ func IsType[T wire.Message](message wire.Message) bool {
 	return isType
 }
 
-// GetFormatVersion returns that of the connection, which must have carried a reply.
-func (c *Caller) GetFormatVersion() uint8 { return c.connection.GetFormatVersion() }
-
 // StartCall sends requests, and passes done the first message that isReply accepts, or the failure. A zero timeout is none.
 func (c *Caller) StartCall(timeout time.Duration, isReply func(wire.Message) bool, done func(wire.Message, error), requests ...wire.Message) {
 	if c.connection == nil {

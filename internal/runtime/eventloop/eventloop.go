@@ -63,7 +63,7 @@ type Network interface {
 	// Dial returns a connection to address at once. Messages queue until it is
 	// established; a failure is reported to handler.HandleClose.
 	Dial(address string, handler Handler) Connection
-	// DialBulk is Dial for a node of format version 3 that is to send large messages, and to get only small
+	// DialBulk is Dial for a node that is to send large messages, and to get only small
 	// ones. Neither loop does the connection's I/O. Its Close discards what is queued, at both ends.
 	DialBulk(address string, handler Handler) Connection
 }

@@ -119,14 +119,11 @@ func (i *Identity) canSend(message wire.Message) bool {
 		return i.CanUseWriter(message.Writer.Name) && i.CanWriteKey(message.Key)
 	case *wire.OpenWriter:
 		return i.CanUseWriter(message.Name)
-	case *wire.GuardedOpenWriter:
-		return i.CanUseWriter(message.Name)
 	case *wire.Fence:
 		return i.CanUseWriter(message.Writer.Name)
 	case *wire.ListOwned:
-		return i.CanUseWriter(message.Writer.Name) && (message.Adopted.Name == "" || i.CanUseWriter(message.Adopted.Name))
-	case *wire.ExtendedListOwned:
-		return i.canSend(&message.ListOwned) && !slices.ContainsFunc(message.Following, func(adopted record.Writer) bool { return !i.CanUseWriter(adopted.Name) })
+		return i.CanUseWriter(message.Writer.Name) && (message.Adopted.Name == "" || i.CanUseWriter(message.Adopted.Name)) &&
+			!slices.ContainsFunc(message.Following, func(adopted record.Writer) bool { return !i.CanUseWriter(adopted.Name) })
 	case *wire.CloseWriter:
 		return i.CanUseWriter(message.Writer.Name)
 	case *wire.InspectWriters:
@@ -172,8 +169,6 @@ func describeRequest(request wire.Message) string {
 		return fmt.Sprintf(writeFormat, request.Key, request.Writer.Name)
 	case *wire.OpenWriter:
 		return fmt.Sprintf(writerFormat, request.Name)
-	case *wire.GuardedOpenWriter:
-		return describeRequest(&request.OpenWriter)
 	case *wire.Command:
 		if request.Action.IsTakeover() {
 			return fmt.Sprintf("%s as writer %.64q", request.Action, request.Writer.Name)
@@ -197,12 +192,8 @@ func newDeniedReply(request wire.Message) wire.Message {
 		return &wire.PrepareReply{RequestID: request.RequestID, Status: wire.StatusDenied}
 	case *wire.OpenWriter:
 		return &wire.OpenWriterReply{RequestID: request.RequestID, Status: wire.StatusDenied}
-	case *wire.GuardedOpenWriter:
-		return newDeniedReply(&request.OpenWriter)
 	case *wire.Fence:
 		return &wire.FenceReply{RequestID: request.RequestID, Status: wire.StatusDenied}
-	case *wire.ExtendedListOwned:
-		return newDeniedReply(&request.ListOwned)
 	case *wire.ListOwned:
 		return &wire.ListOwnedReply{RequestID: request.RequestID, Status: wire.StatusDenied}
 	case *wire.Command:

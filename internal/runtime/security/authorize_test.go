@@ -174,8 +174,8 @@ func TestWriterIsLimitedToItsNamesAndPrefixes(t *testing.T) {
 		{&wire.Prepare{RequestID: 9, Writer: foreign, Key: "player/1"}, deniedPrepare},
 		{&wire.OpenWriter{RequestID: 9, Name: "zone"}, &wire.OpenWriterReply{RequestID: 9, Status: wire.StatusDenied}},
 		{&wire.Fence{RequestID: 9, Writer: foreign}, &wire.FenceReply{RequestID: 9, Status: wire.StatusDenied}},
-		{&wire.GuardedOpenWriter{OpenWriter: wire.OpenWriter{RequestID: 9, Name: foreign.Name}}, &wire.OpenWriterReply{RequestID: 9, Status: wire.StatusDenied}},
-		{&wire.ExtendedListOwned{ListOwned: wire.ListOwned{RequestID: 9, Writer: own}, Following: []record.Writer{own, foreign}}, &wire.ListOwnedReply{RequestID: 9, Status: wire.StatusDenied}},
+		{&wire.OpenWriter{RequestID: 9, Name: foreign.Name}, &wire.OpenWriterReply{RequestID: 9, Status: wire.StatusDenied}},
+		{&wire.ListOwned{RequestID: 9, Writer: own, Following: []record.Writer{own, foreign}}, &wire.ListOwnedReply{RequestID: 9, Status: wire.StatusDenied}},
 		{&wire.ListOwned{RequestID: 9, Writer: foreign}, &wire.ListOwnedReply{RequestID: 9, Status: wire.StatusDenied}},
 		{&wire.ListOwned{RequestID: 9, Writer: own, Adopted: foreign}, &wire.ListOwnedReply{RequestID: 9, Status: wire.StatusDenied}},
 		{&wire.Command{RequestID: 9, Action: wire.ActionAdopt, Writer: own, Name: foreign.Name}, deniedCommand},
@@ -190,7 +190,7 @@ func TestWriterIsLimitedToItsNamesAndPrefixes(t *testing.T) {
 	allowed := []wire.Message{
 		newWrite("zone-1", "zone-1", "player/1"), newWrite("market", "", "player/"), &wire.Prepare{Writer: own, Key: "player/1"},
 		&wire.OpenWriter{Name: "market"}, &wire.Fence{Writer: own}, &wire.ListOwned{Writer: own}, &wire.CloseWriter{Writer: own},
-		&wire.GuardedOpenWriter{OpenWriter: wire.OpenWriter{Name: "market"}}, &wire.ExtendedListOwned{ListOwned: wire.ListOwned{Writer: own}, Following: []record.Writer{own}},
+		&wire.OpenWriter{Name: "market"}, &wire.ListOwned{Writer: own, Following: []record.Writer{own}},
 		&wire.InspectWriters{Name: own.Name}, &wire.Command{Action: wire.ActionAdopt, Writer: own, Name: "zone-2"},
 		&wire.Command{Action: wire.ActionRenewLease, Writer: own}, &wire.Command{Action: wire.ActionCloseWriter, Writer: own},
 	}

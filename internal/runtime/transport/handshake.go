@@ -24,7 +24,7 @@ const (
 	modeTLS       byte = 1
 	// modeFull refuses a connection past the listener's limit.
 	modeFull byte = 2
-	// modeBulk is added to the mode of DialBulk, which needs format version 3.
+	// modeBulk is added to the mode of DialBulk.
 	modeBulk byte = 8
 )
 

@@ -156,25 +156,6 @@ func TestReplacedKeySurvivesItsBatchAndTheOthersExpire(t *testing.T) {
 	})
 }
 
-func TestKeysExpireBesideAVoterOfFormatVersion2(t *testing.T) {
-	t.Parallel()
-	runSlowDiskScenario(t, 3, func(c *cluster) {
-		c.machines[0].process.FormatVersion = wire.MinFormatVersion
-		c.HoldMessages(func(_, _ string, message wire.Message) bool {
-			_, isBatch := message.(*wire.ExpiryProposal)
-			require.False(t, isBatch)
-			return false
-		})
-		for tag := range 20 {
-			c.storeExpiringKeys(fmt.Sprint(tag), 50)
-		}
-		c.advanceTime(1400 * millisecond)
-		for _, m := range c.machines {
-			require.Zero(t, m.countLiveKeys())
-		}
-	})
-}
-
 // The other two voters promise a generation to a writer while one phase of a batch is on its way to them.
 func TestBatchSavesNoTombstoneAgainstALaterPromise(t *testing.T) {
 	t.Parallel()

@@ -46,7 +46,7 @@ func TestFailedOpenFencesNoLaterOne(t *testing.T) {
 				failing, later, remainingCount := s.startWriter("zone"), s.startWriter("other"), passedCount
 				var passed wire.Message
 				s.HoldMessages(func(from, _ string, message wire.Message) bool {
-					if _, isOpen := message.(*wire.GuardedOpenWriter); !isOpen || from != failing.address {
+					if _, isOpen := message.(*wire.OpenWriter); !isOpen || from != failing.address {
 						return false
 					}
 					if remainingCount > 0 {

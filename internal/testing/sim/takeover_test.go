@@ -178,7 +178,7 @@ func TestScanSkipsAdoptedWritersWithoutKeys(t *testing.T) {
 		requestCount := 0
 		s.onMessage = func(_, _ string, message wire.Message) {
 			switch message.(type) {
-			case *wire.ListOwned, *wire.ExtendedListOwned:
+			case *wire.ListOwned:
 				requestCount++
 			}
 		}

@@ -50,7 +50,7 @@ func TestFullTableOfWriterNamesRefusesOnlyNewNames(t *testing.T) {
 		c.waitUntil("a write under a known name", func() bool { return write.Outcome == history.Saved })
 
 		adopted := record.Writer{Name: "adopted", Epoch: 1}
-		filler.Send(&wire.ExtendedListOwned{ListOwned: wire.ListOwned{Writer: successor.writer.GetIdentity()}, Following: []record.Writer{adopted}})
+		filler.Send(&wire.ListOwned{Writer: successor.writer.GetIdentity(), Following: []record.Writer{adopted}})
 		c.onMessage = func(_, _ string, message wire.Message) {
 			if table, isTable := message.(*wire.WriterEpochs); isTable {
 				require.NotEqual(t, adopted.Name, table.Writers[0].Name, "a listing adds no name to a full table")
@@ -90,7 +90,7 @@ func TestNodesForgetEndedNamesAndStillFenceThem(t *testing.T) {
 			ended = append(ended, record.Writer{Name: fmt.Sprintf("%0*d", record.MaxWriterNameBytes, index), Epoch: lastEpoch - 1})
 		}
 		for adopted := range slices.Chunk(ended, 1024) {
-			filler.Send(&wire.ExtendedListOwned{ListOwned: wire.ListOwned{Writer: zone.writer.GetIdentity()}, Following: adopted})
+			filler.Send(&wire.ListOwned{Writer: zone.writer.GetIdentity(), Following: adopted})
 		}
 		countEntries := func(m *machine) (count int) {
 			m.node.GetStore().ScanMetadata("replica/writer/", func(string, []byte) bool { count++; return count < 3 })

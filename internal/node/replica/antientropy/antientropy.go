@@ -31,7 +31,7 @@ type WritePath interface {
 	Subscribe(pulled *role.Range, neighbor *peer.Peer)
 	SendPosition(neighbor *peer.Peer)
 	ListHeldRuns(current *role.Range) []wire.ProposalRun
-	FindCoveringRun(entry uint64, runs []wire.ProposalRun, coversTombstones bool) (runIndex int, proposalID uint64)
+	FindCoveringRun(entry uint64, runs []wire.ProposalRun) (runIndex int, proposalID uint64)
 	ListDurableRuns(current *role.Range) []wire.ProposalRun
 	HandleDurableRuns(current *role.Range, runs []wire.ProposalRun)
 	HasClientWrites() bool

@@ -16,7 +16,7 @@ const closedRoundTripCount = 8
 
 // openRuns returns the runs for the next pull of s. They stay closed if a second round trip is likely, or would delay a failover.
 func (e *Engine) openRuns(s *stream, heldRuns []wire.ProposalRun) []wire.ProposalRun {
-	if e.loop.Now() < s.closedUntil || !e.config.WritePath.HasClientWrites() || s.peer.Link.GetFormatVersion() < wire.FormatVersion3 || s.state.HasSuspectedVoter() {
+	if e.loop.Now() < s.closedUntil || !e.config.WritePath.HasClientWrites() || s.state.HasSuspectedVoter() {
 		return heldRuns
 	}
 	opened := slices.Clone(heldRuns)

@@ -76,13 +76,13 @@ func (e *Engine) advancePurgeLimit(state *rangeState, isSweepDue bool) {
 
 // probeOtherVoters sets probedEntry to the last entry that every other voter holds, once each has answered a probe.
 //
-// From wire version 3 on, a voter reports an entry as held only after a later barrier of its own. So it has saved all members of
+// A voter reports an entry as held only after a later barrier of its own. So it has saved all members of
 // a tombstone's commit, and it needs the same report from this node before it purges any of them.
 // The probe does what else the full pull would do: it renews the witness, and ends the work that may have read an older record.
 func (e *Engine) probeOtherVoters(state *rangeState) {
 	heldEntry, awaitedCount := ^uint64(0), len(state.streams)
 	for _, s := range state.streams {
-		if !s.peer.IsUsable() || s.peer.Link.GetFormatVersion() < wire.FormatVersion3 {
+		if !s.peer.IsUsable() {
 			return
 		}
 		heldEntry = min(heldEntry, s.peerHeldEntry)

@@ -75,7 +75,6 @@ func (e *Engine) advanceReclaim(s *stream) {
 		return
 	}
 	s.isPullDue = false
-	s.endRecentPassIfUnsupported(pass.follower)
 	e.sendComparisonStep(s, pass.follower, func(source *wire.KeyState) bool {
 		e.reclaimKey(s.state, source)
 		return true

@@ -132,7 +132,7 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 	}
 	reply.IsAtEnd = true
 	page := state.pullPages[neighbor.ID].grow(reply.Cursor.Entry - min(pull.After.Entry, reply.Cursor.Entry))
-	keyLimit, isHeldSettled := e.config.BatchKeyCount<<page.doublingCount, neighbor.Link.GetFormatVersion() >= wire.FormatVersion3
+	keyLimit := e.config.BatchKeyCount << page.doublingCount
 	// The reply is encoded before the next one is built.
 	listedKeys := e.listedKeys
 	clear(listedKeys)
@@ -147,7 +147,7 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 		lastEntry = e.store.GetHead().Entry
 	}
 	e.store.ScanEntries(pull.After.Entry, lastEntry, state.Span, func(entry uint64, key string) bool {
-		if runIndex, id := e.config.WritePath.FindCoveringRun(entry, pull.HeldRuns, isHeldSettled); runIndex >= 0 {
+		if runIndex, id := e.config.WritePath.FindCoveringRun(entry, pull.HeldRuns); runIndex >= 0 {
 			omittedRuns[runIndex].LastID = max(omittedRuns[runIndex].LastID, id)
 			return true
 		}

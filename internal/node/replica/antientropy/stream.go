@@ -282,7 +282,6 @@ func (s *stream) isBlockingBarriers() bool {
 const comparisonRequestCount, pacedComparisonRequestCount = 8, 4
 
 func (e *Engine) sendComparison(s *stream) {
-	s.endRecentPassIfUnsupported(s.resync)
 	switch difference := s.resync.TakeDifference(); {
 	case difference == nil || !e.isTransferDue(s, difference):
 		e.sendComparisonStep(s, s.resync, func(source *wire.KeyState) bool { return e.mergeState(s.state, source) }, s.endResyncIfDone)
@@ -292,12 +291,6 @@ func (e *Engine) sendComparison(s *stream) {
 	default:
 		e.startTransfer(s)
 		e.advanceTransfer(s)
-	}
-}
-
-func (s *stream) endRecentPassIfUnsupported(follower *resync.Follower) {
-	if s.peer.Link.GetFormatVersion() < wire.FormatVersion3 {
-		follower.EndRecentPass()
 	}
 }
 

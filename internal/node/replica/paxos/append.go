@@ -27,7 +27,6 @@ func (v *Voter) appendPending(state *rangeState, lookup *storage.Lookup, pending
 		return v.appendGrouped(state, lookup.Slot, pending), 0
 	}
 	location, isNew := v.store.AppendPendingAt(lookup, pending)
-	source.isTombstone = pending.Deleted
 	appended := appendedRecord{key: pending.Key, version: pending.Version, slot: lookup.Slot, handle: lookup.ID, source: source}
 	if isNew {
 		appended.state, appended.trackedNumber = state, state.Barriers.TrackPending(pending.Key, pending.Version)

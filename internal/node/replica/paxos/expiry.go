@@ -187,7 +187,7 @@ func (v *Voter) startExpiries(maxCount int) {
 		// A pending record may replace the expired one, and phase 1 would preempt its writer.
 		case len(held.Pending) > 0 || v.recoveringKeys[key] || !v.hasExpired(handle, key, held.Saved) || v.checkChange(state, key, 0) != wire.StatusOK:
 			v.store.ReleaseClaim(handle)
-		case held.Saved.Grouped || held.Promise != held.Saved.GetOriginalGeneration() || !state.supportsExpiryBatches():
+		case held.Saved.Grouped || held.Promise != held.Saved.GetOriginalGeneration():
 			v.expireKey(state, key, handle)
 		default:
 			state.expiries.addKey(wire.ExpiringKey{Key: key, Generation: held.Promise + 1, Version: held.Saved.Version, ExpiryID: held.Saved.GetExpiryID()}, handle)

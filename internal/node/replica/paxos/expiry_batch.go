@@ -45,13 +45,6 @@ func getExpiryBytes(keys []wire.ExpiringKey) (byteCount int) {
 	return byteCount
 }
 
-// supportsExpiryBatches reports whether no other voter of state is known to lack wire.ExpiryProposal.
-func (state *rangeState) supportsExpiryBatches() bool {
-	return !slices.ContainsFunc(state.OtherVoters, func(neighbor *peer.Peer) bool {
-		return neighbor.IsOpen() && neighbor.Link.GetFormatVersion() < wire.FormatVersion3
-	})
-}
-
 // prepareExpiries runs phase 1 for the keys that state has collected.
 func (v *Voter) prepareExpiries(state *rangeState) {
 	batch := state.expiries
@@ -130,9 +123,6 @@ func (v *Voter) canRestartTombstones(state *rangeState, keys []wire.ExpiringKey)
 
 // sendExpiries sends a batch after the proposals that precede it.
 func (v *Voter) sendExpiries(c *channel, p *proposal) {
-	if c.link.GetFormatVersion() < wire.FormatVersion3 {
-		return
-	}
 	if len(c.outgoing.Proposals) > 0 {
 		v.sendExchange(c)
 	}

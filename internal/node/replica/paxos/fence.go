@@ -47,14 +47,9 @@ func (v *Voter) HandleFence(connection eventloop.Connection, request *wire.Fence
 	v.store.Sync(func() { connection.Send(reply) })
 }
 
-// HandleListOwned answers with one page of the keys that a writer may own.
+// HandleListOwned answers with one page of the keys that a writer may own, and tells which of the next lists it may skip.
 func (v *Voter) HandleListOwned(connection eventloop.Connection, request *wire.ListOwned) {
-	v.listAfterFences(request, nil, func(reply *wire.ExtendedListOwnedReply) { connection.Send(&reply.ListOwnedReply) })
-}
-
-// HandleExtendedListOwned is HandleListOwned that also tells which of the next lists the writer may skip.
-func (v *Voter) HandleExtendedListOwned(connection eventloop.Connection, request *wire.ExtendedListOwned) {
-	v.listAfterFences(&request.ListOwned, request.Following, func(reply *wire.ExtendedListOwnedReply) { connection.Send(reply) })
+	v.listAfterFences(request, request.Following, func(reply *wire.ExtendedListOwnedReply) { connection.Send(reply) })
 }
 
 func (v *Voter) listAfterFences(request *wire.ListOwned, following []record.Writer, done func(*wire.ExtendedListOwnedReply)) {

@@ -10,7 +10,7 @@ import (
 // So while all voters get every proposal, a pull lists next to nothing.
 //
 // The puller may hold such a record only as pending. That is enough for a barrier and for a full pull. A purge
-// needs it saved, which wire.Pull.Held says from format version 3. For an older puller, tombstones are always listed.
+// needs it saved, which wire.Pull.Held says.
 
 // sourceTableLength covers a second at the highest write rate. A pull that is later lists every key, and falls further behind.
 const sourceTableLength = 1 << 17
@@ -19,7 +19,6 @@ const sourceTableLength = 1 << 17
 type proposalSource struct {
 	// logEpoch is that of the origin, which is new at each of its starts.
 	logEpoch, id uint64
-	isTombstone  bool
 }
 
 // sourceTable remembers which proposal caused each recent log entry.
@@ -42,14 +41,14 @@ func (t *sourceTable) setSource(entry uint64, source proposalSource) {
 
 // FindCoveringRun returns the index of the one of runs that has the record or the promise of one of this node's log entries,
 // and the ID of that proposal. The index is -1 if a voter with runs may lack it.
-func (v *Voter) FindCoveringRun(entry uint64, runs []wire.ProposalRun, coversTombstones bool) (runIndex int, proposalID uint64) {
+func (v *Voter) FindCoveringRun(entry uint64, runs []wire.ProposalRun) (runIndex int, proposalID uint64) {
 	index := int(entry % sourceTableLength)
 	if index >= len(v.sources.elements) || v.sources.elements[index].entry != entry {
 		return -1, 0
 	}
 	source := &v.sources.elements[index].proposalSource
 	for runIndex, run := range runs {
-		if run.Contains(source.logEpoch, source.id) && (coversTombstones || !source.isTombstone) {
+		if run.Contains(source.logEpoch, source.id) {
 			return runIndex, source.id
 		}
 	}

@@ -159,7 +159,7 @@ func (v *Voter) sendWriterEpochs(neighbor *peer.Peer) {
 
 // sendWriterFloor sends the floor, if there is one, with those of fences that are not above it. It returns the others.
 func (v *Voter) sendWriterFloor(link *peer.Link, fences []record.Writer) (unsent []record.Writer) {
-	if v.writers.floor == 0 || link.GetFormatVersion() < wire.FormatVersion3 {
+	if v.writers.floor == 0 {
 		return fences
 	}
 	message := &wire.WriterFloor{}

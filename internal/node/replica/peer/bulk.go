@@ -20,7 +20,7 @@ type bulkConnection struct {
 // RequestBulkConnection dials the second connection, once for each link.
 func (p *Peer) RequestBulkConnection() {
 	config, link := &p.set.config, p.Link
-	if link.incoming.token != 0 || link.GetFormatVersion() < wire.FormatVersion3 {
+	if link.incoming.token != 0 {
 		return
 	}
 	link.incoming.token = config.Loop.Random().Uint64() | 1

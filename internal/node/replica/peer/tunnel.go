@@ -29,7 +29,7 @@ func (t *tunnel) Send(message wire.Message)     { t.sendFrame(t.codec.Encode(nil
 func (t *tunnel) SendBulk(message wire.Message) { t.Send(message) }
 func (*tunnel) GetProgress() eventloop.Progress { return eventloop.Progress{} }
 func (t *tunnel) GetQueuedBytes() int           { return t.relay.GetQueuedBytes() }
-func (*tunnel) GetFormatVersion() uint8         { return wire.FormatVersion4 }
+func (*tunnel) GetFormatVersion() uint8         { return wire.MinFormatVersion }
 
 func (t *tunnel) Close() {
 	t.sendFrame(nil)

@@ -128,8 +128,8 @@ type recentPass struct {
 	resolvedCount int
 }
 
-// EndRecentPass leaves the slots of the present pass, if there is one, to the pages.
-func (f *Follower) EndRecentPass() {
+// endRecentPass leaves the slots of the present pass, if there is one, to the pages.
+func (f *Follower) endRecentPass() {
 	f.differingSlots, f.recent = append(f.differingSlots, f.recent.slots...), recentPass{}
 }
 
@@ -162,7 +162,7 @@ func (f *Follower) advanceRecent(reply *wire.CompareRecentReply) []wire.KeyState
 	// Passes go on while they resolve half of their slots. The next one resolves those that a write in flight spoiled.
 	switch pass.slots = pass.slots[len(slots):]; {
 	case len(slots) == 0 || pass.resolvedCount < len(f.differingSlots):
-		f.EndRecentPass()
+		f.endRecentPass()
 	case len(pass.slots) == 0:
 		f.differingSlots, f.recent = nil, recentPass{slots: f.differingSlots}
 	}

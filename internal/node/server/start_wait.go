@@ -7,9 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/node"
-	"github.com/helmsgate/ringkv/internal/node/storage"
-	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/transport"
@@ -22,29 +19,6 @@ const (
 
 // errAskingNodes is the cause of a wait until its first check has ended.
 var errAskingNodes = errors.New("it is asking the other nodes")
-
-// waitForUpgradedCluster returns once the data directory of store may be converted, which the release that wrote it
-// cannot undo: most members of its cluster run a compatible release, and none runs an incompatible one. The
-// members wait for each other, so it answers their probes meanwhile. journal/decisions/format-conversion.md has the reasons.
-func (s *Server) waitForUpgradedCluster(ctx context.Context, store *storage.Store) error {
-	storedRing, err := node.ReadStoredRing(store)
-	if storedRing == nil {
-		return err
-	}
-	handler := &waitHandler{purpose: "convert its data directory", health: &wire.InspectHealthReply{ClusterID: storedRing.ClusterID}}
-	if self := storedRing.FindNodeByAddress(s.config.AdvertiseAddress); self != nil {
-		handler.health.Node = self.ID
-	}
-	client := admin.NewClient([]string{s.config.AdvertiseAddress}, s.config.Credentials)
-	defer client.Close()
-	err = s.waitBeforeStart(ctx, handler, "waiting to convert the data directory, which the previous release can still open", func() error {
-		return client.CheckUpgrade(ctx, storedRing, s.config.JoinAddresses, s.config.IsDiskTrusted)
-	})
-	if err == nil {
-		s.config.Logger.Info("converting the data directory to the format of this release", "data_dir", s.config.DataDirectory)
-	}
-	return err
-}
 
 // waitBeforeStart repeats check until it returns nil. Meanwhile it logs logMessage, and handler answers at the listen address.
 func (s *Server) waitBeforeStart(ctx context.Context, handler *waitHandler, logMessage string, check func() error) error {
@@ -72,8 +46,6 @@ func (s *Server) waitBeforeStart(ctx context.Context, handler *waitHandler, logM
 type waitHandler struct {
 	// purpose completes "the node waits to".
 	purpose string
-	// health, unless nil, answers wire.InspectHealth.
-	health  *wire.InspectHealthReply
 	refusal atomic.Pointer[wire.Refusal]
 }
 
@@ -84,9 +56,7 @@ func (h *waitHandler) setCause(cause error) {
 
 // HandleMessage implements eventloop.Handler.
 func (h *waitHandler) HandleMessage(connection eventloop.Connection, message wire.Message) {
-	if _, isProbe := message.(*wire.InspectHealth); isProbe && h.health != nil {
-		connection.Send(h.health)
-	} else if hello, isHello := message.(*wire.Hello); !isHello || !hello.IsCheckOnly {
+	if hello, isHello := message.(*wire.Hello); !isHello || !hello.IsCheckOnly {
 		connection.Send(h.refusal.Load())
 		connection.Close()
 	}
