@@ -12,6 +12,23 @@ import (
 // getFormatVersion returns the version of the wire format whose rules s follows.
 func (s *state) getFormatVersion() uint8 { return max(s.FormatVersion, wire.MinFormatVersion) }
 
+// getRingFormatVersion returns the ring.Ring.FormatVersion that tells nodes and clients of s.FormatVersion.
+func (s *state) getRingFormatVersion() uint8 {
+	if s.FormatVersion < wire.FormatVersion5 {
+		return 0
+	}
+	return s.FormatVersion
+}
+
+// findCommonFormatVersion returns the newest format version that this node shares with every node of results.
+func findCommonFormatVersion(results []inspection) uint8 {
+	version := uint8(wire.FormatVersion)
+	for _, result := range results {
+		version = min(version, result.reply.FormatVersion)
+	}
+	return version
+}
+
 // getReportedFormatVersion returns the newest format version that this leader and node id share. It returns
 // zero for a node that does not report, which may return on any release.
 func (l *leader) getReportedFormatVersion(id ring.NodeID) uint8 {
@@ -43,6 +60,7 @@ func (l *leader) raiseFormatVersion() {
 	l.propose(entry{FormatVersion: version}, func(reply wire.CommandReply) {
 		if l.isRaisingFormatVersion = false; reply.Status == wire.StatusOK {
 			l.config.Logger.Info("raised the controller's format version", "version", version)
+			l.scheduleDecision()
 		}
 	})
 }

@@ -29,6 +29,7 @@ func TestFormatVersionWaitsForStoppedMember(t *testing.T) {
 	require.Equal(t, ring.NodeReplaced, c.getState(outdated))
 	status := c.waitUntilHealthy(time.Second)
 	require.Equal(t, formatVersion, status.FormatVersion)
+	require.Zero(t, c.nodes[0].controller.config.Host.GetRing().FormatVersion)
 	require.Len(t, status.Warnings, 1)
 	require.Contains(t, status.Warnings[0], "start the new release on "+outdated.address+";")
 
@@ -37,6 +38,9 @@ func TestFormatVersionWaitsForStoppedMember(t *testing.T) {
 	status = c.waitUntilHealthy(10 * time.Second)
 	require.EqualValues(t, wire.FormatVersion, status.FormatVersion)
 	require.Empty(t, status.Warnings)
+	for _, node := range c.nodes {
+		require.EqualValues(t, wire.FormatVersion, node.controller.config.Host.GetRing().FormatVersion, node.address)
+	}
 
 	outdated.crash()
 	outdated.start()

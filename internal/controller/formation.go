@@ -195,7 +195,10 @@ func (c *Controller) finishInit(command wire.Command, isDelegated bool, results 
 		done(wire.NewFailure(wire.StatusInvalid, "the nodes have other data directories than when this init began, so it may have formed "+
 			"the cluster on volumes that are not mounted now: mount them and restart the nodes, or else run init again"))
 	default:
-		c.formGroup(newState(placement.NewInitial(command.ClusterID, nodes)))
+		initial := newState(placement.NewInitial(command.ClusterID, nodes))
+		initial.FormatVersion = findCommonFormatVersion(results)
+		initial.Placement.Ring.FormatVersion = initial.getRingFormatVersion()
+		c.formGroup(initial)
 		c.commands.forwardCommand(command, done)
 	}
 }

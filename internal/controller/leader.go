@@ -311,6 +311,7 @@ func (l *leader) collectInputs() *placement.Inputs {
 	inputs := &placement.Inputs{
 		Nodes: make(map[ring.NodeID]placement.Observation, len(l.nodes)), Replicas: l.replica.state.Replicas,
 		StalledEpochs: map[uint64]bool{}, MaxCopiesPerNode: l.config.MaxCopiesPerNode,
+		FormatVersion:        l.replica.state.getRingFormatVersion(),
 		IsChangingMembership: l.membership != membershipSettled, Capacities: maps.Clone(l.replica.state.Capacities),
 	}
 	isRecovering := false

@@ -114,8 +114,7 @@ func (c *Controller) restartGroup(command wire.Command, newest *ring.Ring, resul
 	}
 	if !hasState {
 		// The abandoned members never report, so the leader could not raise the format version.
-		oldest := slices.MinFunc(results, func(a, b inspection) int { return cmp.Compare(a.reply.FormatVersion, b.reply.FormatVersion) })
-		recovered.FormatVersion, recovered.LastUntrackedEpoch = oldest.reply.FormatVersion, next.Ring.Version
+		recovered.FormatVersion, recovered.LastUntrackedEpoch = findCommonFormatVersion(results), next.Ring.Version
 	}
 	recovered = recoverWriters(recovered, c.listUnappliedWriterEntries(), c.listWriterOutcomes(c.getRecoveryPosition()), results)
 	recovered.Placement, recovered.LastWriterEpoch = next, next.Ring.Version

@@ -54,6 +54,8 @@ type Inputs struct {
 	StalledEpochs    map[uint64]bool
 	Commands         []wire.Command
 	MaxCopiesPerNode int
+	// FormatVersion is the next ring.Ring.FormatVersion, unless that is higher already.
+	FormatVersion uint8
 }
 
 // health orders nodes from the best voter to the worst.
@@ -119,6 +121,7 @@ func newDraft(current *Placement, inputs *Inputs) *draft {
 	d := &draft{Placement: *current, base: current, inputs: inputs}
 	next := *current.Ring
 	next.Version++
+	next.FormatVersion = max(next.FormatVersion, inputs.FormatVersion)
 	next.Nodes, next.Ranges = slices.Clone(next.Nodes), slices.Clone(next.Ranges)
 	next.Controllers = ListVotingNodes(inputs.Replicas)
 	d.Ring, d.Members = &next, map[ring.NodeID]Member{}
@@ -140,7 +143,7 @@ func (d *draft) computeChange() *Change {
 		change.Recovery = &d.LastRecovery
 	}
 	change.Delta = ring.ComputeDelta(d.base.Ring, d.Ring)
-	if len(change.Members)+len(change.Delta.Nodes)+len(change.Delta.RemovedNodes)+len(change.Delta.Ranges) == 0 &&
+	if len(change.Members)+len(change.Delta.Nodes)+len(change.Delta.RemovedNodes)+len(change.Delta.Ranges) == 0 && d.Ring.FormatVersion == d.base.Ring.FormatVersion &&
 		!d.hasIssuedToken && change.Recovery == nil && d.Ring.Incarnation == d.base.Ring.Incarnation && slices.Equal(d.Ring.Controllers, d.base.Ring.Controllers) {
 		return nil
 	}

@@ -69,6 +69,9 @@ type Config struct {
 	OnFailure func(error)
 	// OnCorruptValue runs for a held value that cannot be read back. [Store.Repair] replaces it.
 	OnCorruptValue func(key string)
+	// BeforeConversion, unless nil, runs in Open before a directory of an older format is converted. It may block, and
+	// may only read metadata. If it fails, so does Open, and the release that wrote the directory can still open it.
+	BeforeConversion func(*Store) error
 }
 
 func (c *Config) applyDefaults() error {

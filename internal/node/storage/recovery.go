@@ -46,6 +46,11 @@ func (s *Store) recoverState() error {
 			return err
 		}
 	}
+	if s.directory.HasOlderFormat() && s.config.BeforeConversion != nil {
+		if err := s.config.BeforeConversion(s); err != nil {
+			return err
+		}
+	}
 	if err := s.directory.UpgradeFormat(); err != nil {
 		return err
 	}

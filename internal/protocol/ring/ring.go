@@ -133,6 +133,9 @@ type Ring struct {
 	Version uint64 `json:"Version"`
 	// Incarnation increases when versions of keys may have gone back.
 	Incarnation uint64 `json:"Incarnation"`
+	// FormatVersion is the wire format that is in effect: every member has spoken it, and the controller follows its rules.
+	// It is zero before format 5, whose predecessors cannot store the field, and it never decreases.
+	FormatVersion uint8 `json:"FormatVersion,omitempty"`
 	// Nodes is sorted by ID.
 	Nodes []Node `json:"Nodes"`
 	// Ranges is sorted by First and covers every slot once.

@@ -37,8 +37,8 @@ func DecodeStored(data []byte) (*Ring, error) {
 }
 
 func (c *storedCodec) transcodeRing(r *Ring) {
-	// Disk format 1 has the version twice, a constant 1 before the ring and a constant 0 after it.
-	repeatedVersion, prefix, suffix := r.Version, 1, 0
+	// Disk format 1 has the version twice, and a constant 1 before the ring. Formats 1 and 2 have a zero as FormatVersion.
+	repeatedVersion, prefix := r.Version, 1
 	transcodeInteger(c, &repeatedVersion)
 	transcodeInteger(c, &prefix)
 	transcodeInteger(c, &r.ClusterID)
@@ -47,7 +47,7 @@ func (c *storedCodec) transcodeRing(r *Ring) {
 	transcodeList(c, &r.Nodes, (*storedCodec).transcodeNode)
 	transcodeList(c, &r.Ranges, (*storedCodec).transcodeRange)
 	transcodeList(c, &r.Controllers, transcodeInteger)
-	transcodeInteger(c, &suffix)
+	transcodeInteger(c, &r.FormatVersion)
 }
 
 func (c *storedCodec) transcodeNode(node *Node) {
@@ -69,7 +69,7 @@ func (c *storedCodec) transcodeRange(current *Range) {
 	transcodeList(c, &current.Target, transcodeInteger)
 }
 
-func transcodeInteger[T ~uint16 | ~uint32 | ~uint64 | ~int](c *storedCodec, value *T) {
+func transcodeInteger[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int](c *storedCodec, value *T) {
 	if !c.isDecoding {
 		c.data = binary.AppendUvarint(c.data, uint64(*value))
 		return

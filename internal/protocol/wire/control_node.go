@@ -128,8 +128,7 @@ func (m *HeartbeatReply) Transcode(c *Codec) {
 	c.Flags(&m.NeedsReport, &m.IsConfirmed, &m.IsReplica)
 	Integer(c, &m.AppliedIndex)
 	Integer(c, &m.RingVersion)
-	c.Ring(&m.Ring)
-	List(c, &m.Deltas, transcodeDelta)
+	c.ringAndDeltas(&m.Ring, &m.Deltas)
 }
 
 // Redirect answers a Heartbeat that the sender does not accept.
@@ -228,7 +227,7 @@ type InspectReply struct {
 	Ring          *ring.Ring
 	// RemainingGrace is for how much longer the sender's side may be without a leader, and still prevail over a recovery by a minority.
 	RemainingGrace time.Duration `json:",omitempty"`
-	// FormatVersion is that of the connection. Only a sender of version 4 sets it, and the fields up to Ranges.
+	// FormatVersion is the connection's format version.
 	FormatVersion uint8 `json:",omitempty"`
 	// A sender without a cluster sets its Uptime, and the cluster that its configuration or a running member expects it in, if any.
 	Uptime            time.Duration `json:",omitempty"`

@@ -75,8 +75,7 @@ func (m *RingUpdate) ResolveRing(current *ring.Ring) (*ring.Ring, error) {
 // Transcode implements Message.
 func (m *RingUpdate) Transcode(c *Codec) {
 	Integer(c, &m.Version)
-	c.Ring(&m.Ring)
-	List(c, &m.Deltas, transcodeDelta)
+	c.ringAndDeltas(&m.Ring, &m.Deltas)
 }
 
 // RefusalCause classifies a Refusal.

@@ -2,6 +2,21 @@ package wire
 
 import "github.com/helmsgate/ringkv/internal/protocol/ring"
 
+// ringAndDeltas transcodes the last fields of a message: a ring, its deltas, and then the optional fields of each.
+func (c *Codec) ringAndDeltas(current **ring.Ring, deltas *[]ring.Delta) {
+	c.Ring(current)
+	List(c, deltas, transcodeDelta)
+	if !c.HasOptionalFields() {
+		return
+	}
+	if *current != nil {
+		Integer(c, &(*current).FormatVersion)
+	}
+	for index := range *deltas {
+		Integer(c, &(*deltas)[index].FormatVersion)
+	}
+}
+
 // Ring transcodes a ring, which may be nil. The receiver must validate it.
 func (c *Codec) Ring(pointer **ring.Ring) {
 	isPresent := *pointer != nil

@@ -36,6 +36,7 @@ type Directory struct {
 	lock io.Closer
 	// staleFormatCopies lists the copies of the format header that are invalid or of an older version, the invalid ones first.
 	staleFormatCopies []int64
+	hasOlderFormat    bool
 	// initialNames lists the files present when the directory was opened.
 	initialNames []string
 

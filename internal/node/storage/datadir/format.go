@@ -62,6 +62,7 @@ func (d *Directory) loadFormat() (err error) {
 	if len(invalidCopies) == formatCopyCount {
 		return fmt.Errorf("%w: file %q has no valid header", ErrFormat, FormatName)
 	}
+	d.hasOlderFormat = len(invalidCopies)+len(oldCopies) == formatCopyCount
 	d.staleFormatCopies = append(invalidCopies, oldCopies...)
 	return nil
 }
@@ -93,6 +94,9 @@ func (d *Directory) createFormat() error {
 	}
 	return target.RenameDurably(FormatName)
 }
+
+// HasOlderFormat reports whether an older release could open the directory when [Open] read it.
+func (d *Directory) HasOlderFormat() bool { return d.hasOlderFormat }
 
 // UpgradeFormat makes older releases refuse the directory, and must precede the first sync. It
 // overwrites one copy of the header at a time, so it needs no space and a crash leaves a valid copy.
