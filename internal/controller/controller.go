@@ -225,6 +225,7 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 		c.recordSighting(message.ClusterID)
 		c.handleEnvelope(connection, message)
 	case *wire.ExtendedRaftEnvelope:
+		c.recordSighting(message.ClusterID)
 		c.handleEnvelope(connection, &message.RaftEnvelope)
 	case *wire.Locate:
 		c.recordSighting(message.ClusterID)

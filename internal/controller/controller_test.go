@@ -490,7 +490,8 @@ func TestWriterEpochs(t *testing.T) {
 		"a": wire.StatusFenced, "b": wire.StatusOK, "": wire.StatusInvalid, "\xff": wire.StatusInvalid, strings.Repeat("x", 256): wire.StatusInvalid,
 	} {
 		var reply *wire.OpenWriterReply
-		callNode(caller, c.nodes[2].address, &wire.OpenWriter{RequestID: 9, Name: name}, time.Second, func(result *wire.OpenWriterReply, _ error) { reply = result })
+		request := &wire.OpenWriter{RequestID: 9, Name: name, Guard: wire.OpenGuard{SeenEpoch: map[string]uint64{"a": retirement, "b": second}[name]}}
+		callNode(caller, c.nodes[2].address, request, time.Second, func(result *wire.OpenWriterReply, _ error) { reply = result })
 		c.world.RunFor(time.Second)
 		require.Equal(t, expected, reply.Status, "name %q", name)
 		require.EqualValues(t, 9, reply.RequestID)

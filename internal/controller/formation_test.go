@@ -92,7 +92,7 @@ func TestNewInitIsRefusedWhileEveryVolumeIsUnmounted(t *testing.T) {
 	knownissue.Expect(t, "formed a second cluster", func(t require.TestingT) { require.False(t, reply.IsDone, "init formed a second cluster") })
 }
 
-// With two of five replicas dead, only the first envelope of a connection is not a wire.ExtendedRaftEnvelope.
+// With two of five replicas dead, every envelope is a wire.ExtendedRaftEnvelope.
 func TestInitIsRefusedBesideAReplicaThatSendsOnlyRaftEnvelopes(t *testing.T) {
 	c := startHealthyCluster(t, 1, 7)
 	founders := append(c.listNodes(func(node *testNode) bool { return node.controller.replica == nil }), c.listFollowers()[0])
