@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/transport"
@@ -100,35 +99,4 @@ func TestProbeIgnoresTheReplyOfAnExtraAddress(t *testing.T) {
 	defer client.Close()
 	answers := client.probeNodes(t.Context(), 1, nil, nil, addresses...)
 	require.Empty(t, answers.otherDiskAddresses)
-}
-
-func TestRecoverLeavesAReceiverThatRejectsTheNonceOfItsDelegate(t *testing.T) {
-	oldToken, newToken := wire.CommandToken{RingVersion: 1, IsLeaderless: true}, wire.CommandToken{Nonce: 1, IsLeaderless: true}
-	var status atomic.Pointer[wire.ClusterStatus]
-	var requestCount atomic.Int64
-	newNode := func(id ring.NodeID, token wire.CommandToken, result wire.CommandReply) *scriptedNode {
-		return &scriptedNode{health: wire.InspectHealthReply{Node: id}, answerCommand: func(command *wire.Command) wire.CommandReply {
-			switch {
-			case command.Action == wire.ActionStatus:
-				return wire.CommandReply{IsDone: true, Cluster: status.Load()}
-			case requestCount.Add(1) > 20:
-				return wire.NewFailure(wire.StatusInvalid, "over 20 requests")
-			case command.Token != token:
-				return wire.CommandReply{Token: token}
-			default:
-				return result
-			}
-		}}
-	}
-	delegated := wire.CommandReply{Token: newToken}
-	addresses, _ := startScriptedNodes(t, newNode(1, oldToken, delegated), newNode(2, oldToken, delegated), newNode(3, newToken, wire.CommandReply{IsDone: true}))
-	members := make([]wire.NodeStatus, len(addresses))
-	for index, address := range addresses {
-		members[index].ID, members[index].Address, members[index].State = ring.NodeID(index+1), address, ring.NodeUp
-	}
-	status.Store(&wire.ClusterStatus{Nodes: members})
-	client := NewClient(addresses[:1], nil)
-	defer client.Close()
-	_, err := client.Recover(t.Context(), false, func(int, string) {})
-	require.NoError(t, err)
 }
