@@ -1,41 +1,42 @@
-# Prometheus alert rules. They expect the nodes to be scraped as the job "ringkv".
+# Prometheus alert rules. Scrape the nodes of each cluster as one job, whose name starts with "ringkv".
 groups:
   - name: ringkv
     rules:
       - alert: RingkvRangeUnavailable
-        expr: max(ringkv_cluster_unavailable_ranges) > 0
+        expr: max by (job) (ringkv_cluster_unavailable_ranges) > 0
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "Ranges cannot save writes, or a node cannot reach their voters."
+          summary: "Ranges of {{ $labels.job }} cannot save writes, or a node cannot reach their voters."
           description: "Run ringkv status, which names the nodes to start. Stop no node meanwhile."
+      # The first term covers a job that has had nodes within a day, and the second a Prometheus that has seen none.
       - alert: RingkvNoNodeReady
-        expr: absent(ringkv_ready == 1)
+        expr: (count by (job) (last_over_time(ringkv_ready[1d])) unless on (job) ringkv_ready == 1) or absent(max_over_time(ringkv_ready[1d]))
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No node is ready, so none reports the unavailable ranges."
+          summary: "No node of {{ $labels.job }} is ready, so none reports the unavailable ranges."
           description: "Run ringkv status, and start the stopped nodes. /ready of a running node names what it waits for."
       - alert: RingkvRangeDegraded
-        expr: max(ringkv_cluster_degraded_ranges) > 0
+        expr: max by (job) (ringkv_cluster_degraded_ranges) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Ranges have had only 2 voters for 15 minutes."
+          summary: "Ranges of {{ $labels.job }} have had only 2 voters for 15 minutes."
           description: "Run ringkv status. A replacement may lack disk space, or a node may still be in maintenance."
       - alert: RingkvNodeDown
-        expr: up{job="ringkv"} == 0
+        expr: up{job=~"ringkv.*"} == 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
           description: "Restart it before --replace-after to avoid a copy of its arc."
       - alert: RingkvNodeCountsAsDown
-        expr: max(ringkv_cluster_down_nodes) > 0
+        expr: max by (job) (ringkv_cluster_down_nodes) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "The cluster counts nodes as down."
+          summary: "The cluster {{ $labels.job }} counts nodes as down."
           description: "Run ringkv status, which names them. A node that answers scrapes may have a hung disk, or be cut off from a neighbor."
       - alert: RingkvReplicaLag
         expr: ringkv_lag_seconds > 1

@@ -196,9 +196,6 @@ func TestHTTPEndpoints(t *testing.T) {
 	fetch(agentAddresses[1], "/ready")
 	exported := fetch(cluster.nodes[0].httpAddress, "/metrics") + fetch(agentAddresses[1], "/metrics")
 	require.Regexp(t, `\nringkv_peer_sent_bytes_total [1-9]`, exported)
-	alerts, err := os.ReadFile("../../deploy/alerts.yaml")
-	require.NoError(t, err)
-	require.Contains(t, string(alerts), "expr: max(ringkv_cluster_down_nodes) > 0\n        for: 1m", "a node with a hung disk still answers scrapes")
 	for _, path := range []string{"../../deploy/alerts.yaml", "../../deploy/dashboard.json"} {
 		text, err := os.ReadFile(path)
 		require.NoError(t, err)

@@ -119,7 +119,7 @@ func (r *activityRecorder) getReaderLags() (lags map[uint64]time.Duration, silen
 		if silence := r.loop.Now() - reader.ReportTime; silence <= maxReportSilence {
 			lags[id] = reader.Lag
 		} else {
-			silent = append(silent, activity.SilentReader{ID: id, Address: getRemoteAddress(reader.Connection), Lag: reader.Lag + silence, Receivers: reader.Receivers})
+			silent = append(silent, activity.SilentReader{ID: id, Address: getRemoteAddress(reader.Connection), Lag: reader.Lag + silence, Silence: silence, Receivers: reader.Receivers})
 		}
 	}
 	return lags, activity.SelectSilentReaders(silent)
@@ -133,7 +133,7 @@ func getRemoteAddress(connection eventloop.Connection) string {
 }
 
 func (r *activityRecorder) newReport() activity.Report {
-	report := activity.Report{Node: r.node.GetID(), PageURL: r.pageURL, Time: r.loop.Now(), History: slices.Clone(r.history)}
+	report := activity.Report{Node: r.node.GetID(), PageURL: r.pageURL, Time: r.loop.Now(), StartTime: r.startTime, History: slices.Clone(r.history)}
 	var lags map[uint64]time.Duration
 	lags, report.SilentReaders = r.getReaderLags()
 	for connection, id := range r.node.Clients() {

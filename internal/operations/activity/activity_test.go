@@ -122,6 +122,19 @@ func TestReaderIsSilentOnlyIfNoReceiverHearsIt(t *testing.T) {
 	}
 }
 
+func TestReaderStaysSilentAfterItsOtherReceiversRestart(t *testing.T) {
+	reports := []*Report{newReport(1, 0), newReport(2, 0), newReport(3, 0)}
+	reports[0].SilentReaders = []SilentReader{{ID: 7, Lag: time.Minute, Silence: time.Minute, Receivers: []ring.NodeID{1, 2, 3}}}
+	reports[0].History[0].SilentReaders = reports[0].SilentReaders
+	for _, restarted := range reports[1:] {
+		require.Empty(t, MergeReports(reports, requestTime).Clients)
+		restarted.StartTime = restarted.Time - 30*time.Second
+	}
+	summary := MergeReports(reports, requestTime)
+	require.Equal(t, []Client{{ID: 7, Writers: []string{}, Lag: time.Minute, IsSilent: true}}, summary.Clients)
+	require.Equal(t, time.Minute, summary.History[PointCount-1].ReaderLag)
+}
+
 // BenchmarkAddRecord is the cost for each write at a million writes a second.
 func BenchmarkAddRecord(b *testing.B) {
 	_, sampler := newTestSampler()

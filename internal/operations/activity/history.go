@@ -62,17 +62,17 @@ func mergeHistories(reports []*Report, requestTime time.Time) []ClusterPoint {
 	for index := range merged {
 		point := &merged[index]
 		point.Time = newestTime.Add(-time.Duration(PointCount-1-index) * PointInterval)
-		loadsBySpan, silentReaders := map[ring.Span][]RangeLoad{}, map[ring.NodeID][]SilentReader{}
+		loadsBySpan, receivers := map[ring.Span][]RangeLoad{}, map[ring.NodeID]receiverState{}
 		for _, report := range reports {
 			if reported := report.findPoint(point.Time); reported != nil {
 				point.SaveP99, point.ReaderLag = max(point.SaveP99, reported.SaveP99), max(point.ReaderLag, reported.ReaderLag)
-				silentReaders[report.Node] = reported.SilentReaders
+				receivers[report.Node] = receiverState{reported.SilentReaders, reported.End - report.StartTime}
 				for _, load := range reported.Ranges {
 					loadsBySpan[load.Span] = append(loadsBySpan[load.Span], load)
 				}
 			}
 		}
-		for _, reader := range confirmSilentReaders(silentReaders) {
+		for _, reader := range confirmSilentReaders(receivers) {
 			point.ReaderLag = max(point.ReaderLag, reader.Lag)
 		}
 		point.addRanges(loadsBySpan)

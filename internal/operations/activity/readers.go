@@ -16,8 +16,8 @@ const maxSilentReaders = 8
 type SilentReader struct {
 	ID      uint64
 	Address string
-	// Lag is its last reported lag, plus the time since.
-	Lag time.Duration
+	// Silence is the time since its last report, and Lag the lag in that report plus Silence.
+	Lag, Silence time.Duration
 	// Receivers are the nodes to which it sent its last report.
 	Receivers []ring.NodeID
 }
@@ -28,16 +28,27 @@ func SelectSilentReaders(readers []SilentReader) []SilentReader {
 	return slices.Clone(readers[:min(len(readers), maxSilentReaders)])
 }
 
-// confirmSilentReaders returns the readers, possibly repeated, that are silent at each of their receivers in
-// readersByNode. A reader that is silent at only some is running, and it is those nodes that are cut off.
-func confirmSilentReaders(readersByNode map[ring.NodeID][]SilentReader) (confirmed []SilentReader) {
-	for _, node := range slices.Sorted(maps.Keys(readersByNode)) {
-		for _, reader := range readersByNode[node] {
-			isHeardBy := func(id ring.NodeID) bool {
-				silent, hasReported := readersByNode[id]
-				return hasReported && !slices.ContainsFunc(silent, func(other SilentReader) bool { return other.ID == reader.ID })
-			}
-			if !slices.ContainsFunc(reader.Receivers, isHeardBy) {
+// receiverState is what one node knew of the readers at an instant, at which it had run for uptime.
+type receiverState struct {
+	silentReaders []SilentReader
+	uptime        time.Duration
+}
+
+// isHearing reports whether the node gets the reports of reader, which has named it as a receiver.
+// A node that has started since that report does not list the reader because it has never heard of it.
+func (s receiverState) isHearing(reader SilentReader) bool {
+	return s.uptime >= reader.Silence && !slices.ContainsFunc(s.silentReaders, func(other SilentReader) bool { return other.ID == reader.ID })
+}
+
+// confirmSilentReaders returns the readers, possibly repeated, that none of their receivers in
+// states hears. A reader that is silent at only some is running, and it is those nodes that are cut off.
+func confirmSilentReaders(states map[ring.NodeID]receiverState) (confirmed []SilentReader) {
+	for _, node := range slices.Sorted(maps.Keys(states)) {
+		for _, reader := range states[node].silentReaders {
+			if !slices.ContainsFunc(reader.Receivers, func(id ring.NodeID) bool {
+				state, hasReported := states[id]
+				return hasReported && state.isHearing(reader)
+			}) {
 				confirmed = append(confirmed, reader)
 			}
 		}

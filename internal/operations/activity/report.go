@@ -38,8 +38,9 @@ type Report struct {
 	// History is oldest first.
 	History []Point
 	// Time is the node's clock when it reported, and ArrivalTime the reader's when the report arrived.
-	Time        time.Duration
-	ArrivalTime time.Time `json:"-"`
+	// StartTime is the node's clock when its process began to take lag reports.
+	Time, StartTime time.Duration
+	ArrivalTime     time.Time `json:"-"`
 }
 
 // AddSamples sets the rates of r and of its Clients, from samples taken during period.
@@ -102,9 +103,9 @@ func MergeReports(reports []*Report, requestTime time.Time) Summary {
 		}
 		summary.Clients[clientIndexes[client.ID]].merge(client)
 	}
-	silentReaders := map[ring.NodeID][]SilentReader{}
+	receivers := map[ring.NodeID]receiverState{}
 	for _, report := range reports {
-		silentReaders[report.Node] = report.SilentReaders
+		receivers[report.Node] = receiverState{report.SilentReaders, report.Time - report.StartTime}
 		summary.PageURLs[report.Node] = report.PageURL
 		summary.Total.add(report.Total)
 		for _, usage := range report.Keys {
@@ -117,7 +118,7 @@ func MergeReports(reports []*Report, requestTime time.Time) Summary {
 			addClient(client)
 		}
 	}
-	for _, reader := range confirmSilentReaders(silentReaders) {
+	for _, reader := range confirmSilentReaders(receivers) {
 		addClient(Client{ID: reader.ID, Address: reader.Address, Lag: reader.Lag, IsSilent: true})
 	}
 	summary.Keys, summary.Prefixes = keys.listUsages(), prefixes.listUsages()

@@ -1,0 +1,31 @@
+rule_files: [../../../deploy/alerts.yaml]
+tests:
+  - name: a ready staging cluster hides no outage, and agents are no cluster
+    interval: 1m
+    input_series:
+      - {series: 'ringkv_ready{job="ringkv", instance="a"}', values: 1 1 stale}
+      - {series: 'ringkv_ready{job="ringkv", instance="b"}', values: 1 1 0x10}
+      - {series: 'ringkv_ready{job="ringkv-staging", instance="c"}', values: 1x12}
+      - {series: 'up{job="ringkv-agents", instance="d"}', values: 1x12}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 1m}
+      - expr: ALERTS
+        eval_time: 10m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvNoNodeReady", alertstate="firing", job="ringkv", severity="critical"}', value: 1}]
+  - name: no node was ever scraped
+    interval: 1m
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 10m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvNoNodeReady", alertstate="firing", severity="critical"}', value: 1}]
+  - name: a node with a hung disk still answers scrapes, and the alert names its cluster
+    interval: 1m
+    input_series:
+      - {series: 'ringkv_ready{job="ringkv", instance="a"}', values: 1x5}
+      - {series: 'ringkv_cluster_down_nodes{job="ringkv", instance="a"}', values: 0x5}
+      - {series: 'ringkv_ready{job="ringkv-staging", instance="b"}', values: 1x5}
+      - {series: 'ringkv_cluster_down_nodes{job="ringkv-staging", instance="b"}', values: 1x5}
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 1m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvNodeCountsAsDown", alertstate="firing", job="ringkv-staging", severity="warning"}', value: 1}]
