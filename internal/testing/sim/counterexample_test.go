@@ -198,7 +198,7 @@ func TestScanMissesNoAcknowledgedKey(t *testing.T) {
 			var reply wire.Message
 			s.operator.sendRequest(voter.address, fence, func(message wire.Message) { reply = message })
 			s.requireThat("the listing", func() bool { return reply != nil })
-			require.Equal(s.t, &wire.ListOwnedReply{}, reply)
+			require.Equal(s.t, &wire.ExtendedListOwnedReply{}, reply)
 		}
 		s.Heal()
 		require.NotEqual(s.t, history.Saved, s.awaitOutcome(create.Write))
