@@ -125,6 +125,21 @@ func TestNoWriteToADeletedOrReplacedLogBecomesDurable(t *testing.T) {
 	}
 }
 
+func TestWritesWaitWhileThePathOfTheLogCannotBeChecked(t *testing.T) {
+	for _, cause := range []error{syscall.EACCES, syscall.ENOMEM, syscall.ESTALE} {
+		h, isDurable := startHarness(t, 1, Config{SegmentBytes: 8192}), false
+		h.world.RunFor(time.Second)
+		h.disk.SetStatError(cause)
+		h.putValue("key", 10)
+		h.store.Sync(func() { isDurable = true })
+		h.world.RunFor(10 * time.Second)
+		require.NoError(t, h.failure)
+		require.False(t, isDurable)
+		h.disk.SetStatError(nil)
+		h.waitUntil(func() bool { return isDurable })
+	}
+}
+
 func TestIdleStoreFailsWhenAFileIsDeleted(t *testing.T) {
 	for fileIndex, deletedCount := 0, 0; ; fileIndex++ {
 		h := startHarness(t, 0, getSmallConfig(0))

@@ -51,7 +51,7 @@ func (s *Store) checkLinks(segments []*segment.Segment, done func()) {
 	}, func(error) {
 		for position, err := range results {
 			// The file of a segment that was recycled meanwhile has a new name.
-			if err != nil && (position >= len(segments) || s.segments.FindSegment(segments[position].ID) != nil) {
+			if datadir.IsLinkBroken(err) && (position >= len(segments) || s.segments.FindSegment(segments[position].ID) != nil) {
 				s.executor.Fail("find an open file", err)
 				return
 			}

@@ -38,6 +38,7 @@ const (
 type Memory struct {
 	mutex        sync.Mutex
 	files        map[string]*inode
+	statError    error
 	durableFiles map[string]*inode
 	// unsyncedLinks lists the changes that lead from durableFiles to files.
 	unsyncedLinks []linkChange
@@ -302,10 +303,20 @@ func (m *Memory) moveLink(operation Operation, oldPath, newPath string) error {
 	return nil
 }
 
+// SetStatError makes GetFileID fail with err, unless that is nil.
+func (m *Memory) SetStatError(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.statError = err
+}
+
 // GetFileID implements [FS].
 func (m *Memory) GetFileID(path string) (FileID, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.statError != nil {
+		return FileID{}, &fs.PathError{Op: "stat", Path: path, Err: m.statError}
+	}
 	if m.files[path] == nil {
 		return FileID{}, &fs.PathError{Op: "stat", Path: path, Err: syscall.ENOENT}
 	}

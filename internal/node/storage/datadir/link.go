@@ -3,6 +3,8 @@ package datadir
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"syscall"
 
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
@@ -27,4 +29,10 @@ func (l Link) Check() error {
 		return fmt.Errorf("%s: %w", l.path, ErrReplaced)
 	}
 	return err
+}
+
+// IsLinkBroken reports whether err, a result of [Link.Check], proves that a start would not find the file.
+// Any other error, such as EACCES during a change of a parent directory's mode, leaves that unknown.
+func IsLinkBroken(err error) bool {
+	return errors.Is(err, ErrReplaced) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
 }

@@ -188,9 +188,7 @@ func (w *Writer) handleSyncDone(logFrame *frame) {
 	switch {
 	case w.executor.IsStopped():
 	case logFrame.err == nil:
-		// A write to a deleted file succeeds, but no start would find it.
-		if err := logFrame.segment.File.GetLink().Check(); err != nil {
-			w.executor.Fail("write to "+logFrame.segment.ID.GetName(), err)
+		if !w.verifyLink(logFrame) {
 			return
 		}
 		logFrame.phase = frameWritten
@@ -204,6 +202,23 @@ func (w *Writer) handleSyncDone(logFrame *frame) {
 	default:
 		w.executor.Fail("write to "+logFrame.segment.ID.GetName(), logFrame.err)
 	}
+}
+
+// verifyLink reports whether a start would find logFrame, since a write to a deleted file succeeds too. While that
+// is unknown, the frame is not durable and handleSyncDone is repeated, so the node looks like one with a stalled disk.
+func (w *Writer) verifyLink(logFrame *frame) bool {
+	err := logFrame.segment.File.GetLink().Check()
+	switch {
+	case datadir.IsLinkBroken(err):
+		w.executor.Fail("write to "+logFrame.segment.ID.GetName(), err)
+	case err != nil:
+		if !w.isLinkUnknown {
+			w.executor.Logger.Error("writes wait until the path of the log can be checked", "error", err)
+		}
+		w.executor.RunAfter(w.executor.RetryDelay, func() { w.handleSyncDone(logFrame) })
+	}
+	w.isLinkUnknown = err != nil
+	return err == nil
 }
 
 // retireFrames advances the durable position over the complete frames at the front of the queue.

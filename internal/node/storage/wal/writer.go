@@ -63,6 +63,8 @@ type Writer struct {
 	tail      logTail
 	// These are the results of GetDiskLatency and GetLastSyncTime.
 	diskLatency, lastSyncTime time.Duration
+	// isLinkUnknown is set while verifyLink fails, so that it logs once.
+	isLinkUnknown bool
 
 	// requestedThrough is the last log segment that has a file or is waiting for one.
 	requestedThrough segment.ID
