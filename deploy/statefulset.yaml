@@ -31,6 +31,9 @@ spec:
   serviceName: ringkv
   replicas: 6
   podManagementPolicy: Parallel
+  # A RollingUpdate of Parallel pods restarts one while another is down, unless the feature gate
+  # MaxUnavailableStatefulSet is on. docs/operations.md has the loop that updates the pods.
+  updateStrategy: {type: OnDelete}
   minReadySeconds: 10
   selector:
     matchLabels: {app: ringkv}
@@ -96,6 +99,9 @@ spec:
             timeoutSeconds: 6
           readinessProbe:
             httpGet: {path: /ready, port: https, scheme: HTTPS}
+            # Other pods may resolve the name to its old IP address for 30 s. An eviction waits
+            # only for the previous pod's readiness, and not for minReadySeconds.
+            initialDelaySeconds: 35
             periodSeconds: 2
           resources:
             requests: {cpu: "2", memory: 4Gi}
