@@ -17,7 +17,8 @@
 namespace {
 
 // Makes rt_sigprocmask, and a prlimit64 that reads no limit, succeed with no effect. The filter applies
-// to the calling thread and to those that it creates, and to no thread of the host.
+// to the calling thread and to those that it creates, and to no thread of the host. But the host's own
+// SECCOMP_FILTER_FLAG_TSYNC then fails, since that needs every thread to have an ancestor of its filter.
 bool filter_system_calls() {
     constexpr uint32_t old_limit_offset = offsetof(seccomp_data, args[3]);
     sock_filter instructions[] = {
