@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,6 +39,19 @@ func TestAllNodesRestartAtNewAddresses(t *testing.T) {
 		c.requireSameNodes(before, c.nodes)
 		require.Len(t, c.newest.Nodes, len(c.nodes))
 	})
+}
+
+func TestEmptyDiskUnderAnotherSpellingReplacesItsNode(t *testing.T) {
+	c := startHealthyCluster(t, 1, 4)
+	node := c.listNodes(func(node *testNode) bool { return !node.controller.GetStats().IsReplica })[0]
+	id := c.newest.FindNodeByAddress(node.address).ID
+	node.crash()
+	node.wipeDisk()
+	node.address = strings.ToUpper(node.address)
+	node.start()
+	c.world.RunFor(10 * time.Second)
+	require.Len(t, c.waitUntilHealthy(time.Minute).Nodes, 4)
+	require.Equal(t, node.address, c.newest.FindNode(id).Address)
 }
 
 func TestNodesRotateTheirAddresses(t *testing.T) {

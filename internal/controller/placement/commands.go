@@ -28,7 +28,7 @@ func (d *draft) applyCommand(command *wire.Command) wire.CommandReply {
 
 func (d *draft) applyNodeCommand(command *wire.Command) wire.CommandReply {
 	node, isLeave := d.Ring.FindNodeByAddress(command.Address), command.Action == wire.ActionLeave
-	if node == nil && isLeave && slices.Contains(d.RemovedAddresses, command.Address) {
+	if node == nil && isLeave && slices.ContainsFunc(d.RemovedAddresses, func(removed string) bool { return ring.IsSameAddress(removed, command.Address) }) {
 		return wire.CommandReply{IsDone: true}
 	} else if node == nil {
 		return wire.NewFailure(wire.StatusInvalid, "no node of the cluster advertises the address %q", command.Address)

@@ -35,12 +35,12 @@ func (s *Server) checkMove(ctx context.Context, storedRing *ring.Ring, diskID ui
 		return nil
 	}
 	self := storedRing.FindNodeByDisk(diskID)
-	if self == nil || self.Address == s.config.AdvertiseAddress {
+	if self == nil || ring.IsSameAddress(self.Address, s.config.AdvertiseAddress) {
 		return nil
 	}
 	client := admin.NewClient([]string{self.Address}, s.config.Credentials)
 	defer client.Close()
-	if s.config.FormerAddress != self.Address && s.config.FormerAddress != AnyFormerAddress {
+	if !ring.IsSameAddress(s.config.FormerAddress, self.Address) && s.config.FormerAddress != AnyFormerAddress {
 		newest, err := s.waitForUnmovedMajority(ctx, client, storedRing, self)
 		if err != nil {
 			return err

@@ -131,7 +131,7 @@ func (c *Client) waitForPinnedCluster(ctx context.Context, onProgress ProgressFu
 func (c *Client) IsFormed(ctx context.Context) bool {
 	_, status, _ := c.findNewestStatus(ctx, c.addresses)
 	return status != nil && !slices.ContainsFunc(c.addresses, func(address string) bool {
-		return !slices.ContainsFunc(status.Nodes, func(member wire.NodeStatus) bool { return member.Address == address })
+		return !slices.ContainsFunc(status.Nodes, func(member wire.NodeStatus) bool { return ring.IsSameAddress(member.Address, address) })
 	})
 }
 

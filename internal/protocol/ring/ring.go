@@ -179,9 +179,12 @@ func (r *Ring) FindNodeByDisk(diskID uint64) *Node {
 	return &r.Nodes[index]
 }
 
-// FindNodeByAddress returns the node that advertises address, or nil.
+// FindNodeByAddress returns the node that advertises address, or else another spelling of it, or nil.
 func (r *Ring) FindNodeByAddress(address string) *Node {
 	index := slices.IndexFunc(r.Nodes, func(node Node) bool { return node.Address == address })
+	if index < 0 {
+		index = slices.IndexFunc(r.Nodes, func(node Node) bool { return IsSameAddress(node.Address, address) })
+	}
 	if index < 0 {
 		return nil
 	}
