@@ -41,6 +41,7 @@ type raftPeers struct {
 	receivedTokens map[uint64]uint64
 
 	processID, startWriteCount uint64
+	restarts                   replicaRestarts
 }
 
 type raftConnection struct {
@@ -116,6 +117,7 @@ func (p *raftPeers) sendEnvelope(envelope *wire.RaftEnvelope) {
 		envelope.Sender, envelope.IsUpToDate = p.replica.controller.addresses.getOwnAddress(), p.replica.witnesses.checkUpToDate()
 		envelope.Token, envelope.EchoedToken = connection.token, p.receivedTokens[envelope.To]
 		envelope.LastTerm, envelope.LastIndex = p.replica.storage.getLastEntry()
+		p.attachRestartIDs(envelope, connection)
 		envelope.Exclusions = p.replica.witnesses.exclusions.listKnown()
 		for _, id := range p.replica.witnesses.exclusions.buildOffer().listExcluded() {
 			envelope.Exclusions = append(envelope.Exclusions, wire.Exclusion{ReplicaID: envelope.From, ExcludedID: id})
@@ -156,6 +158,9 @@ func (p *raftPeers) handleEnvelope(envelope *wire.RaftEnvelope) error {
 		}
 	}
 	p.senderAddresses[envelope.From], p.receivedTokens[envelope.From] = envelope.Sender.Address, envelope.Token
+	if p.restarts.recordEnvelope(envelope) {
+		p.replica.discardPartialMajority(envelope.From)
+	}
 	isFresh := p.checkEchoedToken(envelope)
 	if isFresh {
 		p.replica.witnesses.recordAttestation(envelope)

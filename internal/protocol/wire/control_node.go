@@ -298,10 +298,26 @@ type RaftEnvelope struct {
 	Payload []byte
 	// Exclusions holds the newest state that the sender knows of each replica. Only an ExtendedRaftEnvelope transfers it.
 	Exclusions []Exclusion
+	// RestartID is random for each process that has found its replica on its disk, and otherwise zero.
+	// HeardRestartIDs has those of the last envelopes that the sender got. Both need format version 5.
+	RestartID       uint64
+	HeardRestartIDs []uint64
 }
 
 // Transcode implements Message.
 func (m *RaftEnvelope) Transcode(c *Codec) {
+	m.transcodeLeadingFields(c)
+	m.transcodeRestartIDs(c)
+}
+
+func (m *RaftEnvelope) transcodeRestartIDs(c *Codec) {
+	if c.HasRequiredFields(m.RestartID != 0 || len(m.HeardRestartIDs) > 0) {
+		Integer(c, &m.RestartID)
+		List(c, &m.HeardRestartIDs, Integer)
+	}
+}
+
+func (m *RaftEnvelope) transcodeLeadingFields(c *Codec) {
 	Integer(c, &m.ClusterID)
 	Integer(c, &m.Sender.Node)
 	c.String(&m.Sender.Address)

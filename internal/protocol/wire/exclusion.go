@@ -17,11 +17,12 @@ type ExtendedRaftEnvelope struct{ RaftEnvelope }
 
 // Transcode implements Message.
 func (m *ExtendedRaftEnvelope) Transcode(c *Codec) {
-	m.RaftEnvelope.Transcode(c)
+	m.transcodeLeadingFields(c)
 	List(c, &m.Exclusions, func(c *Codec, exclusion *Exclusion) {
 		Integer(c, &exclusion.ReplicaID)
 		Integer(c, &exclusion.Number)
 		Integer(c, &exclusion.ExcludedID)
 		c.Flags(&exclusion.IsWithdrawn)
 	})
+	m.transcodeRestartIDs(c)
 }
