@@ -43,6 +43,11 @@ func (all adoptions) mayInherit(name string, stamp record.Writer, deadline time.
 	return false
 }
 
+// mayCover reports whether a call begun by deadline may have taken the keys of stamp from its name.
+func (all adoptions) mayCover(stamp record.Writer, deadline time.Duration) bool {
+	return slices.ContainsFunc(all, func(call *Adoption) bool { return call.Start <= deadline && call.covers(stamp) })
+}
+
 // separates reports whether the keys of stamp were adopted before its name was opened as successor.
 func (all adoptions) separates(stamp, successor record.Writer) bool {
 	return slices.ContainsFunc(all, func(call *Adoption) bool {

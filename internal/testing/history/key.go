@@ -54,7 +54,7 @@ func (h *History) splitByKey() []*keyHistory {
 	for _, write := range h.Writes {
 		key := getKey(write.Key)
 		key.writes = append(key.writes, write)
-		if write.Kind == Put || write.Kind == Release {
+		if write.Kind.writesValue() {
 			key.writesByValue[write.Content.Value] = write
 		}
 		if write.Outcome == Saved && !write.IsCoalesced {

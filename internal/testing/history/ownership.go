@@ -25,6 +25,11 @@ func (k *keyHistory) checkOwnership(listings []Listing) error {
 			return fmt.Errorf("%w: %v took the key from %v", ErrOwnership, current, previous)
 		}
 		previous = current
+	}
+	for _, current := range k.listAppliedWrites() {
+		if current.write.Outcome == Unknown {
+			continue
+		}
 		for _, call := range k.adoptions {
 			if err := k.checkAdoption(call, current); err != nil {
 				return err
@@ -72,7 +77,7 @@ func (k *keyHistory) checkListing(listing Listing, saved *savedVersion) error {
 	if isPredecessor && write.Start > listing.End {
 		return fmt.Errorf("%w: %v began after the scan of epoch %d ended at %v", ErrOwnership, write, listing.Writer.Epoch, listing.End)
 	}
-	isCovered := isPredecessor || write.Writer == listing.Writer && write.End < listing.Start
+	isCovered := isPredecessor || write.Writer == listing.Writer && write.Outcome == Saved && write.End < listing.Start
 	if isCovered && !write.Kind.clearsOwner() && strings.HasPrefix(k.name, listing.Prefix) &&
 		!slices.Contains(listing.Keys, k.name) && !k.mayLoseOwner(saved, listing.End, nil) {
 		return fmt.Errorf("%w: the scan of epoch %d (%v to %v) misses %v", ErrOwnership, listing.Writer.Epoch, listing.Start, listing.End, write)

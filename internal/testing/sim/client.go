@@ -168,7 +168,7 @@ func (cl *client) finishWrite(write *history.Write, result writer.Result) {
 		}
 		cl.ownedKeys[write.Key] = write.Kind != history.Release && write.Kind != history.Delete && write.Kind != history.Disown
 	case !errors.Is(result.Err, writer.ErrOutcomeUnknown):
-		write.Outcome = history.Refused
+		write.Outcome, write.Refusal = history.Refused, getRefusal(write, result.Err)
 		cl.ownedKeys[write.Key] = false
 	}
 	if errors.Is(result.Err, writer.ErrFenced) && cl.writer != nil && cl.writer.GetIdentity() == write.Writer {
@@ -177,6 +177,14 @@ func (cl *client) finishWrite(write *history.Write, result writer.Result) {
 	if c.options.Log != nil {
 		c.logf("%s ends %s: %v: %v", cl.address, write.Key, write, result.Err)
 	}
+}
+
+// getRefusal returns what err, the error of write or of its commit, says about the key of write.
+func getRefusal(write *history.Write, err error) history.Refusal {
+	if refusal, isRefusal := errors.AsType[*writer.NotOwnerError](err); isRefusal && (refusal.Key == "" || refusal.Key == write.Key) {
+		return history.NotOwner
+	}
+	return ""
 }
 
 // listKeys runs the listing of Writer.Scan, and passes a successful result to done.

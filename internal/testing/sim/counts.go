@@ -55,7 +55,7 @@ const (
 	CompletedCommits
 	AbortedCommits
 	GroupReads
-	Sales
+	RefusedFormerOwners
 	Events
 	SimulatedMilliseconds
 	counterCount
@@ -67,7 +67,7 @@ var counterNames = [counterCount]string{
 	"joins", "leaves", "address changes", "faults", "crashes", "disk losses", "second disk losses", "rollbacks during an outage", "starts on unmounted volumes",
 	"corrupt values", "starts delayed by a full disk", "availability checks", "failures during planned moves", "overridden waits for witnesses",
 	"recoveries with data loss", "backups", "resumed backups", "commits", "commits completed by a recovery", "commits aborted by a recovery", "reads of a whole group",
-	"keys sold", "events", "simulated ms",
+	"refusals of an absent key", "events", "simulated ms",
 }
 
 // String returns the name of the counter in a report.

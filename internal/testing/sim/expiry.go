@@ -20,8 +20,6 @@ var (
 type expiryRecord struct {
 	puts       []timedPut
 	tombstones []expiryTombstone
-	// lastValues holds the newest saved record with a value of each key.
-	lastValues map[string]record.Header
 	// timedValues holds the values that were written with a TTL or as ephemeral.
 	timedValues []string
 	// ephemeralOwners has every opened writer, also those that their clients no longer use, which still renew their leases.
@@ -69,7 +67,7 @@ func (cl *client) submitTimedPut(key string, timer writer.Timer) *history.Write 
 // recordExpiry records the expiry of put as a delete of unknown outcome, which checkExpiries then restricts. A zero ttl stands for an ephemeral put.
 func (c *cluster) recordExpiry(put *history.Write, ttl time.Duration) {
 	expiry := c.recordWrite("expiry", record.Writer{Name: "expiry", Epoch: 1}, history.Delete, put.Key)
-	if put.Content.Found {
+	if expiry.Expired = put; put.Content.Found {
 		c.expiries.timedValues = append(c.expiries.timedValues, put.Content.Value)
 	}
 	if ttl > 0 {
@@ -81,12 +79,6 @@ func (c *cluster) recordExpiry(put *history.Write, ttl time.Duration) {
 func (c *cluster) observeExpiry(key string, saved record.Header) {
 	if saved.IsLive() && !saved.HasTimer() && slices.Contains(c.expiries.timedValues, c.getContent(saved).Value) {
 		c.fail(fmt.Errorf("%w: key %q at version %v", errLostTimer, key, saved.Version))
-	}
-	if saved.IsLive() && saved.Version.Compare(c.expiries.lastValues[key].Version) > 0 {
-		if c.expiries.lastValues == nil {
-			c.expiries.lastValues = map[string]record.Header{}
-		}
-		c.expiries.lastValues[key] = saved
 	}
 	seen := expiryTombstone{keyVersion{key, saved.Version}, c.Now()}
 	// The even ID of an ephemeral value has no deadline.

@@ -11,52 +11,177 @@ import (
 	"github.com/helmsgate/ringkv/internal/testing/history"
 )
 
-var (
-	errOwnKeyRefused    = errors.New("the only writer of a key was refused")
-	errLostKeyRecreated = errors.New("a writer wrote a key that another owner had taken and deleted")
-)
-
 // lastingTTL does not pass within a run.
 const lastingTTL = time.Hour
 
-// market runs beside the workload, on two keys of its own. A seller writes them with TTLs, in puts and commits
-// that may time out. It must be refused exactly after a sale, in which a buyer takes a key, by force or after its release, and deletes it.
-// Each step follows the last, until a client stops.
+// market runs beside the workload, and moves two keys of its own between more names than a record lists. Most of its calls
+// wait for the one before, so that the history shows for certain who has lost a key, which the racing workload rarely does.
 type market struct {
-	cluster       *cluster
-	load          *workload
-	keys          []string
-	seller, buyer trader
-	// isPermanent holds the keys that the seller's present writer owns, and that cannot expire.
-	isPermanent map[string]bool
+	cluster *cluster
+	keys    []string
+	traders []*trader
+	// holders has, for each key, the traders of its acknowledged writes, latest last. It only steers the calls.
+	holders   map[string][]*trader
+	steps     []marketStep
+	isStopped bool
 }
 
+// trader is one writer name.
 type trader struct {
-	*client
-	owner *writer.Writer
+	name string
+	// owner is nil while the name is not open at client.
+	client *client
+	owner  *writer.Writer
+	// isCached is history.Write.IsCached.
+	isCached, isOpening bool
 }
 
-func startMarket(c *cluster, load *workload) {
+// marketStep makes calls for keys, and then calls next at most once.
+type marketStep func(m *market, keys []string, next func())
+
+var marketSteps = []weighted[marketStep]{
+	{3, (*market).putItems},
+	{2, (*market).deleteItems},
+	{3, (*market).sellItems},
+	{2, (*market).takeItems},
+	{1, (*market).passItemsAround},
+	{2, (*market).adoptHolder},
+	{3, (*market).writeAsFormerHolder},
+	{2, (*market).writeAsAnyTrader},
+	{2, (*market).reopenTrader},
+	{2, (*market).stayIdle},
+}
+
+func startMarket(c *cluster) *market {
 	tag := c.random.IntN(1000)
-	m := &market{cluster: c, load: load, keys: []string{fmt.Sprintf("m/{m%d}0", tag), fmt.Sprintf("m/{m%d}1", tag)}}
-	m.openSeller(func() { m.openTrader(&m.buyer, "buyer", m.listItems) })
+	m := &market{cluster: c, keys: []string{fmt.Sprintf("m/{m%d}0", tag), fmt.Sprintf("m/{m%d}1", tag)}}
+	m.steps = append(drawMix(c.random, marketSteps), (*market).putItems, (*market).sellItems, (*market).writeAsFormerHolder)
+	for index := range pickElement(c.random, 2, 3, 7) {
+		m.traders = append(m.traders, &trader{name: fmt.Sprint("trader-", index)})
+		m.openTrader(m.traders[index], func() {})
+	}
+	m.holders = map[string][]*trader{m.keys[0]: {m.traders[0]}, m.keys[1]: {m.traders[0]}}
+	m.runStep()
+	return m
 }
 
-func (m *market) openSeller(next func()) {
-	m.isPermanent = map[string]bool{}
-	m.openTrader(&m.seller, "seller", next)
+// runStep starts the next step when this one ends, or when a fault has delayed it. Its calls then race with the later ones.
+func (m *market) runStep() {
+	c, isEnded := m.cluster, false
+	next := func() {
+		if !isEnded && !m.isStopped {
+			isEnded = true
+			c.After(drawDuration(c.random, 0, millisecond), m.runStep)
+		}
+	}
+	c.After(c.settings.faultDuration*pickElement[time.Duration](c.random, 1, 4), next)
+	pickElement(c.random, m.steps...)(m, pickElement(c.random, m.keys[:1], m.keys[:1], m.keys[:1], m.keys[1:], m.keys), next)
 }
 
-func (m *market) openTrader(t *trader, name string, next func()) {
+func (m *market) getHolder(keys []string) *trader {
+	return m.holders[keys[0]][len(m.holders[keys[0]])-1]
+}
+
+func (m *market) pickOtherTrader(keys []string) *trader {
+	return pickElement(m.cluster.random, slices.DeleteFunc(slices.Clone(m.traders), func(t *trader) bool { return t == m.getHolder(keys) })...)
+}
+
+// pickFormerHolder prefers the last one, and the oldest of those that a record can list.
+func (m *market) pickFormerHolder(keys []string) *trader {
+	holders := m.holders[keys[0]]
+	return holders[max(0, len(holders)-1-pickElement(m.cluster.random, 1, 1, 1, 2, 3, 4, 4, 5))]
+}
+
+func (m *market) putItems(keys []string, next func()) {
+	m.submitCall(m.getHolder(keys), history.Put, keys, next)
+}
+
+func (m *market) deleteItems(keys []string, next func()) {
+	m.submitCall(m.getHolder(keys), history.Delete, keys, next)
+}
+
+// takeItems moves keys to another trader, by force or after a release.
+func (m *market) takeItems(keys []string, next func()) {
+	buyer := m.pickOtherTrader(keys)
+	if kind := pickElement(m.cluster.random, history.Force, history.Force, history.Disown, history.Release); kind == history.Force {
+		m.submitCall(buyer, kind, keys, next)
+	} else {
+		m.submitCall(m.getHolder(keys), kind, keys, func() { m.submitCall(buyer, history.Acquire, keys, next) })
+	}
+}
+
+// sellItems has a buyer take keys, and delete them or write a value that may expire.
+func (m *market) sellItems(keys []string, next func()) {
+	m.takeItems(keys, func() {
+		m.submitCall(m.getHolder(keys), pickElement(m.cluster.random, history.Delete, history.Delete, history.Put), keys, next)
+	})
+}
+
+func (m *market) passItemsAround(keys []string, next func()) {
+	var passOn func(remaining []*trader)
+	passOn = func(remaining []*trader) {
+		if len(remaining) == 0 {
+			m.deleteItems(keys, next)
+		} else {
+			m.submitCall(remaining[0], history.Force, keys, func() { passOn(remaining[1:]) })
+		}
+	}
+	passOn(m.traders[m.cluster.random.IntN(len(m.traders)):])
+}
+
+// adoptHolder has another trader adopt the holder, whose name then opens again.
+func (m *market) adoptHolder(keys []string, next func()) {
+	target, adopter := m.getHolder(keys), m.pickOtherTrader(keys)
+	if !target.isOpen() || !adopter.isOpen() {
+		next()
+		return
+	}
+	adopter.client.adoptAs(adopter.owner, target.owner.GetIdentity(), func([]string) {
+		kind := pickElement(m.cluster.random, history.Resume, history.Resume, history.Delete)
+		m.submitCall(adopter, kind, keys[:1], func() { m.openTrader(target, next) })
+	})
+}
+
+func (m *market) writeAsFormerHolder(keys []string, next func()) {
+	m.submitCall(m.pickFormerHolder(keys), m.pickImplicitKind(), keys, next)
+}
+
+func (m *market) writeAsAnyTrader(keys []string, next func()) {
+	m.submitCall(pickElement(m.cluster.random, m.traders...), m.pickImplicitKind(), keys, next)
+}
+
+func (m *market) pickImplicitKind() history.Kind {
+	return pickElement(m.cluster.random, history.Put, history.Put, history.Put, history.Put, history.Delete, history.Release)
+}
+
+func (m *market) reopenTrader(keys []string, next func()) {
+	m.openTrader(pickElement(m.cluster.random, m.getHolder(keys), m.pickFormerHolder(keys)), next)
+}
+
+// stayIdle lets values expire, tombstones be purged and the retention end.
+func (m *market) stayIdle(_ []string, next func()) {
 	c := m.cluster
-	switch t.client = pickElement(c.random, c.listClients()...); {
-	case m.load.isStopped:
-	case !t.isActive():
-		c.After(millisecond, func() { m.openTrader(t, name, next) })
+	c.After(drawDuration(c.random, 0, 4*c.settings.faultDuration), next)
+}
+
+func (t *trader) isOpen() bool { return t.owner != nil && !t.owner.IsStopped() && t.client.isActive() }
+
+// openTrader opens the name of t at any client. Its earlier writer keeps its incomplete calls.
+func (m *market) openTrader(t *trader, next func()) {
+	c := m.cluster
+	switch cl := pickElement(c.random, c.listClients()...); {
+	case m.isStopped || t.isOpening && !t.client.process.IsCrashed():
+	case !cl.isActive():
+		c.After(millisecond, func() { m.openTrader(t, next) })
 	default:
-		t.openCount++
-		t.dispatcher.OpenWriter(name, writer.Options{MaxCachedKeys: pickElement(c.random, 1, 64)}, func(opened *writer.Writer, err error) {
-			if t.openCount--; err == nil {
+		t.client, t.owner, t.isOpening, t.isCached = cl, nil, true, c.random.IntN(2) == 0
+		options := writer.Options{MaxCachedKeys: 1}
+		if t.isCached {
+			options.MaxCachedKeys = len(m.keys) + 1
+		}
+		cl.openCount++
+		cl.dispatcher.OpenWriter(t.name, options, func(opened *writer.Writer, err error) {
+			if t.isOpening, cl.openCount = false, cl.openCount-1; err == nil {
 				t.owner = opened
 				next()
 			}
@@ -64,117 +189,42 @@ func (m *market) openTrader(t *trader, name string, next func()) {
 	}
 }
 
-func (m *market) listItems() {
-	c := m.cluster
-	shortTTL := drawDuration(c.random, millisecond, c.settings.faultDuration)
-	ttl, keys := pickElement(c.random, 0, lastingTTL, shortTTL, shortTTL, shortTTL), m.keys[:1+c.random.IntN(2)]
-	timeout := pickElement(c.random, 0, drawDuration(c.random, 0, 4*millisecond))
-	m.submitCall(m.seller, history.Put, keys, ttl, timeout, func(err error) {
-		if errors.Is(err, writer.ErrNotOwner) && !slices.ContainsFunc(keys, c.isRecovered) {
-			c.fail(fmt.Errorf("%w: keys %q: %w", errOwnKeyRefused, keys, err))
-			return
-		}
-		m.continueWith(pickElement(c.random, keys...))
-	})
-}
-
-// continueWith sells key, acquires it again, perhaps after a restart of the seller, or leaves it.
-func (m *market) continueWith(key string) {
-	reacquire := func() { m.saveCall(m.seller, history.Acquire, key, func() { m.continueWith(key) }) }
-	switch choice := m.cluster.random.IntN(8); {
-	case choice < 3 && (m.isPermanent[key] || m.cluster.expiries.lastValues[key].Owner == m.seller.owner.GetIdentity()):
-		m.sellItem(key, history.Force)
-	case choice == 5:
-		m.submitCall(m.seller, history.Disown, []string{key}, 0, 0, func(err error) {
-			if err == nil && m.cluster.expiries.lastValues[key].Owner.Name == "" {
-				m.sellItem(key, history.Acquire)
-			} else {
-				reacquire()
-			}
-		})
-	case choice == 3:
-		reacquire()
-	case choice == 4:
-		m.openSeller(reacquire)
-	default:
-		m.listItems()
+// submitCall writes keys in one operation, which may time out.
+func (m *market) submitCall(t *trader, kind history.Kind, keys []string, next func()) {
+	c, cl, owner := m.cluster, t.client, t.owner
+	switch {
+	case m.isStopped || owner != nil && cl.process.IsPaused():
+		return
+	case !t.isOpen() || cl.process.IsCrashed():
+		m.openTrader(t, func() { m.submitCall(t, kind, keys, next) })
+		return
 	}
-}
-
-// sellItem has the buyer take key with an acquisition of kind. If the value expires first, the buyer takes nothing from the seller.
-func (m *market) sellItem(key string, kind history.Kind) {
-	c := m.cluster
-	listed := c.expiries.lastValues[key].Version
-	m.saveCall(m.buyer, kind, key, func() {
-		m.saveCall(m.buyer, history.Delete, key, func() {
-			last := c.expiries.lastValues[key]
-			isSold := m.isPermanent[key] || last.Owner.Name == "buyer" && last.Version != listed
-			c.counts[Sales]++
-			m.writeSoldKey(key, isSold)
-		})
-	})
-}
-
-// writeSoldKey has the seller put key, perhaps after deletes that may time out. None may succeed if isSold.
-func (m *market) writeSoldKey(key string, isSold bool) {
-	c := m.cluster
-	kind, ttl, timeout := history.Put, pickElement(c.random, 0, lastingTTL), time.Duration(0)
-	if c.random.IntN(3) == 0 {
-		kind, ttl, timeout = history.Delete, 0, pickElement(c.random, 0, drawDuration(c.random, 0, millisecond))
-	}
-	m.submitCall(m.seller, kind, []string{key}, ttl, timeout, func(err error) {
-		switch {
-		case err == nil && isSold && !c.isRecovered(key):
-			c.fail(fmt.Errorf("%w: %s of key %q", errLostKeyRecreated, kind, key))
-		case kind == history.Delete:
-			m.writeSoldKey(key, isSold)
-		default:
-			m.saveCall(m.seller, history.Acquire, key, m.listItems)
-		}
-	})
-}
-
-// saveCall repeats a call, which may time out, until it is saved.
-func (m *market) saveCall(t trader, kind history.Kind, key string, next func()) {
-	m.submitCall(t, kind, []string{key}, 0, m.cluster.drawTimeout(), func(err error) {
-		if err == nil {
-			next()
-		} else {
-			m.saveCall(t, kind, key, next)
-		}
-	})
-}
-
-// submitCall writes keys in one operation, after a pause in which they may expire and be purged.
-func (m *market) submitCall(t trader, kind history.Kind, keys []string, ttl, timeout time.Duration, done func(error)) {
-	c := m.cluster
-	t.process.After(drawDuration(c.random, 0, pickElement(c.random, millisecond, millisecond, 2*c.settings.faultDuration)), func() {
-		if m.load.isStopped {
-			return
-		}
-		writes, members := make([]*history.Write, len(keys)), make([]writer.Operation, len(keys))
-		for index, key := range keys {
-			writes[index] = c.recordWrite(t.address, t.owner.GetIdentity(), kind, key)
-			members[index] = newOperation(writes[index])
+	writes, members := make([]*history.Write, len(keys)), make([]writer.Operation, len(keys))
+	for index, key := range keys {
+		write := c.recordWrite(cl.address, owner.GetIdentity(), kind, key)
+		write.IsCached = t.isCached
+		writes[index], members[index] = write, newOperation(write)
+		shortTTL := drawDuration(c.random, millisecond, c.settings.faultDuration)
+		if ttl := pickElement(c.random, 0, 0, lastingTTL, shortTTL, shortTTL); ttl > 0 && write.Content.Found {
 			members[index].Timer.TTL = ttl
-			if t.openCount++; ttl > 0 {
-				c.recordExpiry(writes[index], ttl)
-			}
-			if ttl > 0 || kind == history.Disown {
-				delete(m.isPermanent, key)
+			c.recordExpiry(write, ttl)
+		}
+	}
+	cl.openCount += len(keys)
+	c.logf("%s starts %v", cl.address, writes)
+	operation := c.submitMembers(owner, members, func(results []writer.Result) {
+		for index, write := range writes {
+			cl.finishWrite(write, results[index])
+			if c.sampleReplicas(write.Key); write.Outcome == history.Saved && t != m.getHolder(keys[index:]) {
+				m.holders[write.Key] = append(m.holders[write.Key], t)
 			}
 		}
-		operation := c.submitMembers(t.owner, members, func(results []writer.Result) {
-			for index, write := range writes {
-				t.finishWrite(write, results[index])
-				if acquired := results[index].Acquired; t == m.seller && results[index].Err == nil {
-					m.isPermanent[write.Key] = kind == history.Put && ttl == 0 || kind == history.Acquire && !acquired.HasTimer()
-				}
-			}
-			done(results[0].Err)
-		})
-		if timeout > 0 {
-			t.process.After(timeout, func() { t.owner.Cancel(operation, session.ErrUnavailable) })
+		if refusal, isRefusal := errors.AsType[*writer.NotOwnerError](results[0].Err); isRefusal && refusal.Owner == "" && !refusal.IsLive {
+			c.counts[RefusedFormerOwners]++
 		}
+		next()
 	})
+	if timeout := pickElement(c.random, 0, c.drawTimeout()); timeout > 0 {
+		cl.process.After(timeout, func() { owner.Cancel(operation, session.ErrUnavailable) })
+	}
 }

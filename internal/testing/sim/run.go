@@ -34,18 +34,23 @@ func Run(seed uint64, options Options) Result {
 		load := startWorkload(c)
 		faults := startFaults(c, load)
 		var accounts *ledger
+		var trades *market
 		switch seed % 3 {
 		case 0:
 			accounts = startLedger(faults)
 		case 1:
-			startMarket(c, load)
+			trades = startMarket(c)
 		}
 		var backups *exporter
 		if c.random.IntN(4) == 0 {
 			backups = startExporter(c)
 		}
 		c.advanceTime(c.settings.duration)
-		load.isStopped = true
+		if load.isStopped = true; trades != nil {
+			// Its calls mostly wait for each other, so it needs more time.
+			c.advanceTime(3 * c.settings.duration)
+			trades.isStopped = true
+		}
 		faults.stop()
 		if backups != nil {
 			backups.finishBackups()

@@ -40,11 +40,15 @@ func adoptRecentWriter(cl *client, _ string) {
 
 // adoptWriter runs the decision and the listing of Writer.Adopt, and passes a successful result to done.
 func (cl *client) adoptWriter(target record.Writer, done func(keys []string)) *history.Adoption {
+	return cl.adoptAs(cl.writer, target, done)
+}
+
+func (cl *client) adoptAs(adopter *writer.Writer, target record.Writer, done func(keys []string)) *history.Adoption {
 	c := cl.cluster
-	call := &history.Adoption{Adopter: cl.writer.GetIdentity(), Target: target, Start: c.Now(), End: history.Never}
+	call := &history.Adoption{Adopter: adopter.GetIdentity(), Target: target, Start: c.Now(), End: history.Never}
 	c.history.Adoptions = append(c.history.Adoptions, call)
 	cl.openCount++
-	adopter, timeout := cl.writer, c.settings.writer.RequestTimeout
+	timeout := c.settings.writer.RequestTimeout
 	var (
 		keys          []string
 		handleListing func(listed []string, err error)
