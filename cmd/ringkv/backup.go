@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/operations/backup"
+	"github.com/helmsgate/ringkv/internal/operations/recovery"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
@@ -69,7 +71,11 @@ An existing FILE is replaced only if it is empty or a backup of the same cluster
 	maxResumeAge := addResumeFlag(command)
 	ignoresAdoptions := command.Flags().Bool("ignore-adoptions", false,
 		"export without a controller leader; a key that its adopter has not yet acquired keeps its old owner")
+	nodeAddress := command.Flags().String("node", "", "export only the data directory of the node at `ADDRESS`, which needs no quorum and is no consistent cut")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if command.Flags().Changed("node") {
+			return exportNode(command.Context(), cluster, *nodeAddress, arguments[0])
+		}
 		return cluster.runWithRing(command.Context(), func(_ context.Context, client *admin.Client, current *ring.Ring) error {
 			bar, source := newProgressBar("export"), client.NewCutReader(current, *maxResumeAge, cluster.timeout)
 			source.IgnoresAdoptions = *ignoresAdoptions
@@ -89,4 +95,30 @@ An existing FILE is replaced only if it is empty or a backup of the same cluster
 		})
 	}
 	return command
+}
+
+// exportNode writes what the node at address holds to path.
+func exportNode(ctx context.Context, cluster *clusterFlags, address, path string) error {
+	trimPadding(&address)
+	if err := admin.CheckAddresses([]string{address}); err != nil {
+		return fmt.Errorf("--node: %w", err)
+	}
+	return cluster.runAdmin(ctx, func(requestContext context.Context, client *admin.Client) error {
+		disk, err := client.InspectDisk(requestContext, address, math.MaxUint64)
+		if err != nil {
+			return err
+		}
+		omittedCount := 0
+		summary, err := recovery.ExportDisk(ctx, disk, path, backup.Header{ClusterID: disk.ClusterID, Incarnation: disk.Incarnation}, func(key string) {
+			omittedCount++
+			fmt.Fprintf(stderr, "omitted key %q: the node cannot read its value\n", key)
+		})
+		if err != nil {
+			return err
+		}
+		if printSummary("exported", path, summary); omittedCount > 0 {
+			return errNegativeAnswer
+		}
+		return nil
+	})
 }

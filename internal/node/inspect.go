@@ -30,6 +30,7 @@ func (i *inspector) addRoutes(router *eventloop.Router) {
 	addLimitedRoute(i, router, &wire.InspectDigestsReply{Status: wire.StatusOverloaded}, i.readDigests)
 	addLimitedRoute(i, router, &wire.InspectRecordsReply{Status: wire.StatusOverloaded}, i.readRecords)
 	addLimitedRoute(i, router, &wire.ScrubReply{Status: wire.StatusOverloaded}, i.scrub)
+	i.addCopyRoutes(router)
 	eventloop.AddRoute(router, i.reportHealth)
 	eventloop.AddRoute(router, i.handleUnreadableKeys)
 	eventloop.AddRoute(router, func(connection eventloop.Connection, request *wire.StartRepair) {

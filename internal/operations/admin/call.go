@@ -45,6 +45,7 @@ func (c *Client) newIdentityCheck(address string, request wire.Message) *wire.He
 	case *wire.Hello:
 		return nil
 	case *wire.Command: // Any node forwards it.
+	case *wire.InspectDisk, *wire.ListCopy, *wire.ReadCopy: // They concern a disk, which may be no member's.
 	default:
 		if known != nil && known.FindNodeByAddress(address) != nil {
 			check.Node = known.FindNodeByAddress(address).ID

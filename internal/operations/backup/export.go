@@ -174,26 +174,13 @@ func exportCut(ctx context.Context, config ExportConfig, file *os.File, state ex
 
 // writeCutPage splits read into pages of bounded decompressed size.
 func writeCutPage(output *encoder, read cut.Page) error {
-	next, pageBytes := page{interval: read.Interval}, 0
+	pages := pageBuilder{output: output, next: page{interval: read.Interval}}
 	for _, stored := range read.Records {
-		if stored.IsEphemeral {
-			continue // Its writer is not part of a backup.
+		if err := pages.addRecord(stored); err != nil {
+			return err
 		}
-		if pageBytes >= targetPageBytes || len(next.entries) == maxPageEntries {
-			next.interval.End = wire.GetScanPosition(stored.Key)
-			if err := output.writePage(next); err != nil {
-				return err
-			}
-			next, pageBytes = page{interval: wire.ScanInterval{Start: next.interval.End, End: read.Interval.End}}, 0
-		}
-		entry, err := convertRecord(stored)
-		if err != nil {
-			return fmt.Errorf("key %q: %w", stored.Key, err)
-		}
-		next.entries = append(next.entries, entry)
-		pageBytes += len(entry.Key) + len(entry.Owner) + len(entry.Value)
 	}
-	return output.writePage(next)
+	return pages.endPage(read.Interval.End)
 }
 
 func convertRecord(saved record.Record) (Entry, error) {

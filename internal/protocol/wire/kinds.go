@@ -101,6 +101,12 @@ func (*ExpiryProposal) Kind() Kind         { return 78 }
 func (*NodeUsage) Kind() Kind              { return 79 }
 func (*Command) Kind() Kind                { return 80 }
 func (*CommandReply) Kind() Kind           { return 81 }
+func (*InspectDisk) Kind() Kind            { return 90 }
+func (*InspectDiskReply) Kind() Kind       { return 91 }
+func (*ListCopy) Kind() Kind               { return 92 }
+func (*ListCopyReply) Kind() Kind          { return 93 }
+func (*ReadCopy) Kind() Kind               { return 94 }
+func (*ReadCopyReply) Kind() Kind          { return 95 }
 func (*InspectDigests) Kind() Kind         { return 100 }
 func (*InspectDigestsReply) Kind() Kind    { return 101 }
 func (*InspectRecords) Kind() Kind         { return 102 }
@@ -201,6 +207,12 @@ var constructors = [256]func() Message{
 	79:  newMessage[NodeUsage],
 	80:  newMessage[Command],
 	81:  newMessage[CommandReply],
+	90:  newMessage[InspectDisk],
+	91:  newMessage[InspectDiskReply],
+	92:  newMessage[ListCopy],
+	93:  newMessage[ListCopyReply],
+	94:  newMessage[ReadCopy],
+	95:  newMessage[ReadCopyReply],
 	100: newMessage[InspectDigests],
 	101: newMessage[InspectDigestsReply],
 	102: newMessage[InspectRecords],

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"crypto/rand"
+	"maps"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+)
+
+func TestExportOfOneNodeNeedsNoQuorum(t *testing.T) {
+	t.Parallel()
+	cluster, path := startCluster(t, 3, generateCredentials(t)), filepath.Join(t.TempDir(), "backup")
+	// One tag exceeds a page of headers, and the large values a page of values.
+	writer := cluster.openSetupWriter("zone")
+	for index := range 5000 {
+		writer.PutAsync("{tag}/"+strconv.Itoa(index), []byte("value"))
+		writer.PutAsync("key/"+strconv.Itoa(index), []byte("value"))
+	}
+	for index := range 4 {
+		value := make([]byte, ringkv.MaxValueBytes)
+		_, _ = rand.Read(value) // It never fails.
+		writer.PutAsync("{tag}/large/"+strconv.Itoa(index), value)
+	}
+	writer.PutAsync("session", []byte("value"), ringkv.TTL(time.Hour))
+	writer.DeleteAsync("key/7")
+	require.NoError(t, writer.Close())
+	cluster.requireConvergence()
+	expected := cluster.readAll()
+	cluster.nodes[1].kill()
+	cluster.nodes[2].kill()
+
+	startProcess(t, nil, "credentials", "issue", "--authority", cluster.getCredentials("authority"), "--role", "reader", "--name", "reader",
+		cluster.getCredentials("reader")).requireSuccess()
+	cluster.run("export", "--node", cluster.addresses[0], path, "--credentials", cluster.getCredentials("reader")).requireFailure("refused")
+	cluster.run("export", "--node", cluster.addresses[1], path).requireFailure(cluster.addresses[1])
+	require.NoFileExists(t, path)
+	require.Contains(t, cluster.run("export", "--node", cluster.addresses[0], path).requireSuccess(), "exported 10004 keys")
+	restored := startCluster(t, 3, "")
+	restored.run("import", path).requireSuccess()
+	restored.requireConvergence()
+	require.True(t, maps.Equal(expected, restored.readAll()), "the restored keys differ")
+	require.InDelta(t, time.Hour, restored.getTTL("session"), float64(5*time.Minute))
+}
