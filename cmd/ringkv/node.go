@@ -9,6 +9,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/controller"
 	"github.com/helmsgate/ringkv/internal/node/server"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
@@ -51,6 +52,8 @@ node and stop it.`,
 	flags.StringVar(&config.Rack, "rack", "", "`NAME` of the failure domain; a range's replicas go to different racks")
 	flags.StringVar(&config.HTTPAddress, "http", "", "`HOST:PORT` for the status page, /metrics, /health, /ready and /debug/pprof/")
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", 5*time.Minute, "time after which the neighbors of an unreachable node take over its arc")
+	flags.DurationVar(&config.TombstoneRetention, "tombstone-retention", record.MinTombstoneRetention,
+		"time for which a deleted key refuses its former owners; the default is the minimum")
 	flags.Var(newByteCountValue(&config.LogRetentionBytes), "log-retention-bytes", "size of the log from which a lagging replica can catch up (default 256MiB)")
 	flags.Var(newByteCountValue(&config.CacheBytes), "cache-bytes", "size of the value cache (default 128MiB)")
 	flags.Var(newByteCountValue(&config.MemoryBytes), "memory-bytes", "memory limit of the node, at least 256MiB (default: that of its cgroup, or the machine's memory)")

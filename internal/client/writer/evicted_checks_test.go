@@ -94,7 +94,7 @@ func TestHashedCheckRepeatsUntilItSeesTheExpiry(t *testing.T) {
 	e := openEvictingWriter(newScriptedCluster(t, writer.Config{}))
 	e.putAndEvict(time.Second)
 	earlierDelete := record.Header{Version: record.Version{Generation: 1, Counter: 1}, Deleted: true}
-	for _, saved := range []record.Header{earlierDelete, e.getRegister("k").newest.Header, record.NewExpiryTombstone(2, 1, 1)} {
+	for _, saved := range []record.Header{earlierDelete, e.getRegister("k").newest.Header, record.NewExpiryTombstone(2, 1, record.Ending{ExpiryID: 1})} {
 		e.awaitHashedRead()(saved, false)
 	}
 	require.NoError(t, e.putAfterSale())
@@ -108,7 +108,7 @@ func TestLateReplyToAHashedCheckEndsNoLaterClaim(t *testing.T) {
 		}
 		answer := e.awaitHashedRead()
 		e.putAndEvict(time.Hour)
-		answer(record.NewExpiryTombstone(2, 1, 1), true)
+		answer(record.NewExpiryTombstone(2, 1, record.Ending{ExpiryID: 1}), true)
 		requireOnly(t, e.putAfterSale(), writer.ErrNotOwner)
 	}
 }

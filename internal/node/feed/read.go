@@ -128,7 +128,15 @@ func (f *Feed) scanPage(span ring.Span, prefix, startKey string, maxKeyCount int
 			return false
 		}
 		page.examinedCount++
-		if span.Contains(slot) && !state.Saved.Version.IsZero() && !visit(record.Record{Key: key, Header: state.Saved}) {
+		if !span.Contains(slot) {
+			return true
+		}
+		saved := record.Record{Key: key, Header: state.Saved}
+		if saved.Deleted {
+			// The store hides an old retained tombstone.
+			saved, _ = f.store.PeekSaved(0, key)
+		}
+		if !saved.Version.IsZero() && !visit(saved) {
 			maxKeyCount = 0
 		}
 		return true

@@ -17,6 +17,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/operations/monitor"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 	"github.com/helmsgate/ringkv/internal/runtime/transport"
@@ -52,6 +53,8 @@ type Config struct {
 	ReplaceAfter      time.Duration
 	LogRetentionBytes int64
 	CacheBytes        int64
+	// TombstoneRetention is the time for which a deleted key refuses its former owners. Zero selects record.MinTombstoneRetention.
+	TombstoneRetention time.Duration
 	// MemoryBytes is what the queues, caches and index of the node must fit in. Zero gives each its own default.
 	MemoryBytes int64
 	// BatchInterval is the time between two reads of the clients' sockets. If nil, the node chooses it from its load.
@@ -142,7 +145,8 @@ func (s *Server) openNode(ctx context.Context) error {
 		OnSaved:             recorder.savedCounts.AddEvent,
 		Storage: storage.Config{
 			LogRetentionBytes: s.config.LogRetentionBytes, CacheBytes: s.config.CacheBytes, SegmentBytes: s.config.SegmentBytes,
-			MaxOpenFiles: s.descriptors.segmentFileCount, MemoryBytes: s.memory.storageBytes,
+			TombstoneRetention: s.config.TombstoneRetention,
+			MaxOpenFiles:       s.descriptors.segmentFileCount, MemoryBytes: s.memory.storageBytes,
 		},
 		Controller: controller.Config{ReplaceAfter: s.config.ReplaceAfter},
 	})
@@ -245,6 +249,9 @@ func (c *Config) validate() error {
 	if c.ReplaceAfter < 0 || c.LogRetentionBytes < 0 || c.CacheBytes < 0 {
 		return fmt.Errorf("--replace-after (%v), --log-retention-bytes (%d) and --cache-bytes (%d) must not be negative",
 			c.ReplaceAfter, c.LogRetentionBytes, c.CacheBytes)
+	}
+	if c.TombstoneRetention != 0 && (c.TombstoneRetention < record.MinTombstoneRetention || c.TombstoneRetention > record.MaxTTL) {
+		return fmt.Errorf("--tombstone-retention is %v, expected %v to %v", c.TombstoneRetention, record.MinTombstoneRetention, record.MaxTTL)
 	}
 	if c.MemoryBytes != 0 && c.MemoryBytes < MinMemoryBytes {
 		return fmt.Errorf("--memory-bytes is %d, expected at least %d MiB", c.MemoryBytes, MinMemoryBytes>>20)

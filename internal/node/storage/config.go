@@ -10,6 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/storage/datadir"
 	"github.com/helmsgate/ringkv/internal/node/storage/segment"
 	"github.com/helmsgate/ringkv/internal/node/storage/wal"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
@@ -64,14 +65,15 @@ type Config struct {
 	MonitorInterval time.Duration
 	// ScrubInterval separates background passes over all files and values. A pass takes at most 11 times as long. Default 1 hour.
 	ScrubInterval time.Duration
-	Logger        *slog.Logger
+	// TombstoneRetention is the least time for which a tombstone with former owners stays. Default 1 hour.
+	TombstoneRetention time.Duration
+	// PurgeDelay is the age from which [Store.PeekSaved] hides such a tombstone. Default 10 s.
+	PurgeDelay time.Duration
+	Logger     *slog.Logger
 	// OnFailure runs once, after a failed write or fsync, or when a file has been deleted. Nothing becomes durable afterwards.
 	OnFailure func(error)
 	// OnCorruptValue runs for a held value that cannot be read back. [Store.Repair] replaces it.
 	OnCorruptValue func(key string)
-	// BeforeConversion, unless nil, runs in Open before a directory of an older format is converted. It may block, and
-	// may only read metadata. If it fails, so does Open, and the release that wrote the directory can still open it.
-	BeforeConversion func(*Store) error
 }
 
 func (c *Config) applyDefaults() error {
@@ -86,6 +88,8 @@ func (c *Config) applyDefaults() error {
 	c.RetryDelay = cmp.Or(c.RetryDelay, time.Second)
 	c.MonitorInterval = cmp.Or(c.MonitorInterval, time.Second)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, time.Hour)
+	c.TombstoneRetention = cmp.Or(c.TombstoneRetention, record.MinTombstoneRetention)
+	c.PurgeDelay = cmp.Or(c.PurgeDelay, 10*time.Second)
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}

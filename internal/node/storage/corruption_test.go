@@ -157,9 +157,9 @@ func TestScrubFindsCorruptValueAndRepairReplacesIt(t *testing.T) {
 
 func TestOpenRefusesUnknownFormat(t *testing.T) {
 	edits := map[string]func(*harness){
-		"version 3": func(h *harness) {
+		"version 4": func(h *harness) {
 			h.editBlock("format", 0, func(block []byte) {
-				block[8] = 3
+				block[8] = 4
 				binary.LittleEndian.PutUint64(block[24:], xxh3.Hash(block[:24]))
 			})
 		},

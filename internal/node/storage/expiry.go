@@ -52,13 +52,16 @@ func (s *Store) SaveUptime() {
 	}
 }
 
-// setDeadline completes change, whose saved record has a TTL and follows previous.
+// setDeadline completes change, whose saved record has a deadline and follows previous.
 func (s *Store) setDeadline(previous *index.State, change *wal.Operation) {
 	if change.Kind == wal.OperationSaved {
 		change.Kind = wal.OperationEntry // The short form has no deadline.
 	}
 	switch next := &change.State; {
 	case next.Deadline != 0:
+	case next.Saved.IsRetained():
+		s.SaveUptime()
+		next.Deadline = s.getUptime() + s.config.TombstoneRetention
 	case next.Saved.Expiry == previous.Saved.Expiry:
 		next.Deadline = previous.Deadline
 	default:
@@ -66,6 +69,20 @@ func (s *Store) setDeadline(previous *index.State, change *wal.Operation) {
 		s.uptime.startedCount++
 		next.Deadline = s.getUptime() + next.Saved.Expiry.TTL
 	}
+}
+
+// HasRetentionPassed reports whether the saved record of key is a retained tombstone with version, and past its deadline.
+func (s *Store) HasRetentionPassed(handle Handle, key string, version record.Version) bool {
+	var lookup index.Lookup
+	s.index.FindKeyAt(handle, key, &lookup)
+	return lookup.State.Saved.Version == version && lookup.State.Saved.IsRetained() && lookup.State.Deadline <= s.getUptime()
+}
+
+// isHiddenTombstone reports whether the saved record of state is of no use to readers: a retained
+// tombstone at the age at which any other is purged, or the one that has ended its retention.
+func (s *Store) isHiddenTombstone(state *index.State) bool {
+	return state.Saved.IsRetentionEnd() ||
+		state.Saved.IsRetained() && state.Deadline-s.config.TombstoneRetention+s.config.PurgeDelay <= s.getUptime()
 }
 
 // GetTimerCount returns the number of keys whose saved record has a timer.

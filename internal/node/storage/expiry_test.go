@@ -105,3 +105,39 @@ func TestPassListsEveryTimerWhileTheIndexIsCompacted(t *testing.T) {
 	}
 	require.Equal(t, keyCount/keptStride+1, len(listedKeys))
 }
+
+// With more keys the tombstones come from a checkpoint, and otherwise from the log.
+func TestRetainedTombstoneIsHiddenAndThenDueAcrossARestart(t *testing.T) {
+	for _, keyCount := range []int{3, 500} {
+		config := getSmallConfig(1)
+		config.TombstoneRetention = time.Minute
+		h, version := startHarness(t, 1, config), record.Version{Generation: 1, Counter: 1}
+		tombstone := record.Header{Version: version, Deleted: true, Lineage: record.Lineage{FormerOwners: record.FormerOwners{7, 8}}}
+		for number := range keyCount {
+			h.store.AppendPending(record.Record{Key: fmt.Sprint("key/", number), Header: tombstone})
+			h.store.MarkSaved(fmt.Sprint("key/", number), version)
+		}
+		visible, _ := h.store.PeekSaved(0, "key/0")
+		require.Equal(t, tombstone, visible.Header)
+		h.runWithUptime(40 * time.Second)
+		h.store.AppendPromise("key/0", 2)
+		tombstone.Version.Counter++
+		h.store.AppendSaved(record.Record{Key: "key/1", Header: tombstone})
+		h.runWithUptime(time.Second)
+		h.killProcess(false, 1)
+		h.world.RunFor(time.Hour)
+		require.NoError(t, h.openStore())
+
+		hidden, _ := h.store.PeekSaved(0, "key/0")
+		require.Zero(t, hidden.Header)
+		require.Empty(t, h.store.TakePurgeable(keyCount, func(ring.Slot) uint64 { return 1 << 30 }))
+		h.runWithUptime(18900 * time.Millisecond)
+		require.Empty(t, h.listDueKeys())
+		require.False(t, h.store.HasRetentionPassed(0, "key/0", version))
+		h.runWithUptime(1500 * time.Millisecond)
+		require.Len(t, h.listDueKeys(), keyCount-1)
+		require.True(t, h.store.HasRetentionPassed(0, "key/0", version))
+		require.False(t, h.store.HasRetentionPassed(0, "key/0", tombstone.Version))
+		require.False(t, h.store.HasRetentionPassed(0, "key/1", tombstone.Version), "a later tombstone restarts the retention")
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
 
@@ -19,7 +20,36 @@ func (h *harness) editFormatCopies(edit func(copyIndex int, header []byte)) {
 	}
 }
 
-// The fixtures of internal/testing/compatibility test the files of version 1. This tests the change of the version.
+// requireFormatVersion checks both copies of the header of a stopped store.
+func (h *harness) requireFormatVersion(expected int) {
+	h.editFormatCopies(func(_ int, header []byte) {
+		require.EqualValues(h.t, expected, header[8])
+		require.Equal(h.t, xxh3.Hash(header[:24]), binary.LittleEndian.Uint64(header[24:]))
+	})
+}
+
+func TestFormatIsUpgradedBeforeTheFirstLineageIsStored(t *testing.T) {
+	for _, isPending := range []bool{false, true} {
+		h := startHarness(t, 1, getSmallConfig(1))
+		h.putValue("key", 10)
+		h.closeStore()
+		h.requireFormatVersion(2)
+		require.NoError(t, h.openStore())
+		released := h.makeRecord("key", record.Version{Generation: 2, Counter: 1}, 10)
+		if released.Lineage.Author = 7; isPending {
+			h.store.AppendPending(released)
+		} else {
+			h.store.AppendSaved(released)
+		}
+		isDurable := false
+		h.store.Sync(func() { isDurable = true })
+		h.waitUntil(func() bool { return isDurable })
+		h.killProcess(false, 0)
+		h.requireFormatVersion(3)
+	}
+}
+
+// The fixtures of internal/testing/compatibility test the files of earlier versions. This tests the change from version 1 to 2, and then to 3.
 func TestUpgradeFromVersion1SurvivesCrashAtEachOperation(t *testing.T) {
 	original := startHarness(t, 1, getSmallConfig(1))
 	original.runWorkload(60)
@@ -44,14 +74,15 @@ func TestUpgradeFromVersion1SurvivesCrashAtEachOperation(t *testing.T) {
 					}
 					return nil
 				})
-				isComplete = h.openStore() == nil
+				if h.openStore() == nil {
+					h.store.UpgradeFormat()
+					isComplete = h.store.Close() == nil
+				}
 				h.killProcess(crashSeed == 1, crashSeed)
 				h.recoverStore()
-				h.killProcess(false, 0)
-				h.editFormatCopies(func(_ int, header []byte) {
-					require.EqualValues(t, 2, header[8])
-					require.Equal(t, xxh3.Hash(header[:24]), binary.LittleEndian.Uint64(header[24:]))
-				})
+				h.store.UpgradeFormat()
+				h.closeStore()
+				h.requireFormatVersion(3)
 			}
 		}
 	}

@@ -39,9 +39,13 @@ func (s *Store) GetKeyAt(handle Handle) string {
 
 // PeekSaved returns the saved record of key, and whether it includes its value, which it does if that needs no I/O.
 // The value is valid only until the next mutation or the end of the running callback.
+// It serves readers, so a retained tombstone counts as purged after Config.PurgeDelay.
 func (s *Store) PeekSaved(handle Handle, key string) (saved record.Record, hasValue bool) {
 	var lookup index.Lookup
 	s.index.FindKeyAt(handle, key, &lookup)
+	if lookup.State.Saved.Deleted && s.isHiddenTombstone(&lookup.State) {
+		return record.Record{Key: key}, true
+	}
 	saved = record.Record{Key: key, Header: lookup.State.Saved, Value: s.borrowValue(lookup.State.SavedValue, &lookup.State.Saved)}
 	return saved, saved.Value != nil || saved.ValueLength == 0
 }

@@ -136,6 +136,13 @@ func (h *harness) drawRecord(key string, state record.State) record.Record {
 	if valueBytes == 150 {
 		drawn.Expiry = record.Expiry{ID: version.Counter%3 + 1, TTL: time.Hour}
 	}
+	// Half of the generations have a lineage, of every length.
+	for index := range int(version.Generation % 2 * (version.Counter % (record.MaxFormerOwners + 1))) {
+		drawn.Lineage.FormerOwners[index] = record.HashName(fmt.Sprint(key, index))
+	}
+	if drawn.IsLive() && drawn.Owner.Name == "" && version.Counter%2 == 0 {
+		drawn.Lineage.Author = record.HashName(key)
+	}
 	return drawn
 }
 

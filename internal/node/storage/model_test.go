@@ -132,7 +132,7 @@ func (m *model) getSummaries() map[ring.Slot]SlotSummary {
 			summary.LiveDigest += index.HashSaved(key, state.Saved)
 			summary.LiveBytes += int64(state.Saved.ValueLength)
 		}
-		if len(state.Pending) == 0 && (state.Saved.Version.IsZero() || (state.Saved.Deleted && state.Saved.Owner == record.Writer{})) {
+		if len(state.Pending) == 0 && (state.Saved.Version.IsZero() || (state.Saved.Deleted && state.Saved.Owner == record.Writer{} && state.Saved.Lineage == record.Lineage{})) {
 			summary.PurgeableCount++
 		}
 		summaries[ring.HashKey(key)] = summary

@@ -51,6 +51,7 @@ func (s *Store) AppendPendingAt(lookup *Lookup, pending *record.Record) (Locatio
 	}
 	checkRecord(pending)
 	change := wal.Operation{Kind: wal.OperationEntry, State: lookup.State}
+	s.ensureFormat(&pending.Header)
 	recordIndex := s.pending.AddPending(&change.State, &pending.Header)
 	s.changeKey(lookup, &change, appendedValue{bytes: pending.Value, recordIndex: recordIndex})
 	return change.State.GetLocation(recordIndex), true
@@ -67,6 +68,7 @@ func (s *Store) AppendSaved(saved record.Record) bool {
 	}
 	if !s.promotePending(&lookup, saved.Version) {
 		checkRecord(&saved)
+		s.ensureFormat(&saved.Header)
 		if lookup.ID == 0 {
 			lookup.State.Promise = 0
 		}
@@ -173,6 +175,13 @@ func (s *Store) RaiseFloor(slot ring.Slot, floor uint64) {
 	}
 }
 
+// ensureFormat precedes the append of header, which a writer may send before this node has learned that the upgrade is in effect.
+func (s *Store) ensureFormat(header *record.Header) {
+	if !header.Lineage.IsZero() {
+		s.UpgradeFormat()
+	}
+}
+
 func checkRecord(checked *record.Record) {
 	if len(checked.Value) != int(checked.ValueLength) || len(checked.Value) > wal.MaxStoredValueBytes ||
 		len(checked.Owner.Name) > record.MaxWriterNameBytes {
@@ -193,7 +202,7 @@ func (s *Store) changeKey(lookup *index.Lookup, change *wal.Operation, value app
 		panic(fmt.Sprintf("storage: key of %d bytes exceeds the limit of %d", len(lookup.Key), record.MaxKeyBytes))
 	}
 	s.index.PrefetchSlot(lookup.Slot)
-	if change.State.Saved.Expiry.TTL > 0 {
+	if change.State.Saved.HasDeadline() {
 		s.setDeadline(&lookup.State, change)
 	}
 	if len(s.snapshots) > 0 && change.State.GetNewest().Version != lookup.State.GetNewest().Version {

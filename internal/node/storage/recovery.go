@@ -46,12 +46,7 @@ func (s *Store) recoverState() error {
 			return err
 		}
 	}
-	if s.directory.HasOlderFormat() && s.config.BeforeConversion != nil {
-		if err := s.config.BeforeConversion(s); err != nil {
-			return err
-		}
-	}
-	if err := s.directory.UpgradeFormat(); err != nil {
+	if err := s.directory.WriteStaleFormatCopies(); err != nil {
 		return err
 	}
 	r.removeKeysWithoutFiles()

@@ -150,6 +150,9 @@ func (s *Store) Close() error {
 // earlier mutations are durable. The sync starts at the end of the loop's batch.
 func (s *Store) Sync(done func()) { s.log.Sync(done) }
 
+// UpgradeFormat makes the previous release refuse the directory, before any later mutation is written.
+func (s *Store) UpgradeFormat() { s.directory.RequestUpgrade() }
+
 // GetUnsyncedBytes returns the size of the mutations that are not durable. The
 // caller bounds it by delaying its appends.
 func (s *Store) GetUnsyncedBytes() int { return s.log.GetUnsyncedBytes() }

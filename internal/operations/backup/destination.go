@@ -23,7 +23,7 @@ import (
 
 const (
 	// releasingWriterName starts the name that writes the keys that have no owner.
-	releasingWriterName = "ringkv-import"
+	releasingWriterName = record.ImportWriterPrefix
 	maxConcurrentWrites = 512
 	// maxOpenWriters and maxCachedKeys bound the memory for a backup with many owners.
 	maxOpenWriters = 4096

@@ -19,7 +19,7 @@ func (h *Header) HasTimer() bool { return h.Expiry.ID != 0 || h.IsEphemeral }
 
 // HasValidTimer reports whether a writer may send the Expiry and IsEphemeral of h.
 func (h *Header) HasValidTimer() bool {
-	if h.Expiry != (Expiry{}) && (h.Expiry.ID == 0 || h.Expiry.TTL <= 0 || h.Expiry.TTL > MaxTTL) {
+	if h.Expiry != (Expiry{}) && (h.Expiry.ID == 0 || h.IsRetentionEnd() || h.Expiry.TTL <= 0 || h.Expiry.TTL > MaxTTL) {
 		return false
 	}
 	return !h.HasTimer() || !h.Deleted && (!h.IsEphemeral || h.Owner.Name != "")
@@ -37,11 +37,34 @@ func (h *Header) GetExpiryID() uint64 {
 // IsExpiry reports whether h is the tombstone with which a value expired.
 func (h Header) IsExpiry() bool { return h.Deleted && h.Expiry.ID != 0 }
 
-// NewExpiryTombstone returns the record that ends, in generation, the value with expiryID that was written in
-// endedGeneration. Its counter is the distance between the two.
-func NewExpiryTombstone(generation, endedGeneration, expiryID uint64) Header {
+// RetentionExpiryID is the Expiry.ID of the tombstone that replaces a retained one. It is even, and above that of every epoch.
+const RetentionExpiryID = 1<<64 - 2
+
+// IsRetentionEnd reports whether h has replaced a retained tombstone.
+func (h *Header) IsRetentionEnd() bool { return h.Expiry.ID == RetentionExpiryID }
+
+// HasDeadline reports whether each replica keeps a deadline for h, once that is saved.
+func (h *Header) HasDeadline() bool { return h.Expiry.TTL > 0 || h.IsRetained() }
+
+// Ending is what the expiry of a record leaves in its tombstone.
+type Ending struct {
+	ExpiryID     uint64
+	FormerOwners FormerOwners
+}
+
+// GetEnding returns the Ending of h. An expired value passes on its former owners, and the end of the retention drops them.
+func (h *Header) GetEnding() Ending {
+	if h.IsRetained() {
+		return Ending{ExpiryID: RetentionExpiryID}
+	}
+	return Ending{h.GetExpiryID(), h.Lineage.FormerOwners}
+}
+
+// NewExpiryTombstone returns the record that ends, in generation, one that was written in endedGeneration. Its counter is the
+// distance between the two.
+func NewExpiryTombstone(generation, endedGeneration uint64, ending Ending) Header {
 	version := Version{Generation: generation, Counter: min(generation-endedGeneration, MaxGroupedCounter)}
-	return Header{Version: version, Deleted: true, Expiry: Expiry{ID: expiryID}}
+	return Header{Version: version, Deleted: true, Expiry: Expiry{ID: ending.ExpiryID}, Lineage: Lineage{FormerOwners: ending.FormerOwners}}
 }
 
 // GetOwnedGeneration returns a generation above which no writer's record precedes h or is h.

@@ -60,6 +60,7 @@ type Header struct {
 	ValueLength uint32
 	Checksum    uint32
 	Expiry      Expiry
+	Lineage     Lineage
 	// Link is set only while a grouped record is pending.
 	Link *Link
 }
@@ -112,9 +113,9 @@ type Position struct {
 type AcquireMode uint8
 
 const (
-	// AcquireImplicit takes a key of the same name, or an absent or deleted one with no owner.
+	// AcquireImplicit takes a key of the same name, or an absent one with no owner, unless the name has lost it.
 	AcquireImplicit AcquireMode = iota
-	// AcquireExplicit also takes a released key.
+	// AcquireExplicit also takes a released key, and an absent one that the name has lost.
 	AcquireExplicit
 	// AcquireForce also takes a key of another name.
 	AcquireForce
@@ -129,7 +130,7 @@ func (w Writer) CanAcquire(newest Header, mode AcquireMode) bool {
 	case w.Name:
 		return !w.IsFencedBy(newest.Owner)
 	case "":
-		return mode != AcquireImplicit || !newest.IsLive()
+		return mode != AcquireImplicit || !newest.IsLive() && !newest.HasFormerOwner(w.Name)
 	default:
 		return mode == AcquireForce
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -314,7 +315,17 @@ func (c *Codec) Header(header *record.Header) {
 		Integer(c, &header.Expiry.TTL)
 	}
 	Integer(c, &header.ValueLength)
-	Integer(c, &header.Checksum)
+	checksumField := uint64(header.Checksum)
+	if !c.isDecoding && !header.Lineage.IsZero() {
+		checksumField |= extensionLineage
+	}
+	Integer(c, &checksumField)
+	if c.isDecoding {
+		header.Checksum = uint32(checksumField)
+	}
+	if checksumField > math.MaxUint32 {
+		c.transcodeExtensions(header, checksumField&^math.MaxUint32)
+	}
 }
 
 // Record transcodes a record. Its Value may be omitted, whatever its ValueLength.

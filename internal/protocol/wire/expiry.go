@@ -1,15 +1,19 @@
 package wire
 
-import "github.com/helmsgate/ringkv/internal/protocol/record"
+import (
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+)
 
 // ExpiringKey is one key of an [ExpiryProposal].
 type ExpiringKey struct {
 	Key string
 	// Generation is the one to promise, and then that of the tombstone.
 	Generation uint64
-	// Version and ExpiryID are those of the value that has expired.
-	Version  record.Version
-	ExpiryID uint64
+	// Version and Ending describe the value or the retained tombstone that has expired.
+	Version record.Version
+	record.Ending
 }
 
 // ExpiryProposal is a [Proposal] that runs one phase for many keys of a range. A Vote in an
@@ -35,4 +39,12 @@ func (m *ExpiryProposal) Transcode(c *Codec) {
 		c.Version(&expiring.Version)
 		Integer(c, &expiring.ExpiryID)
 	})
+	if c.HasRequiredFields(slices.ContainsFunc(m.Keys, func(expiring ExpiringKey) bool { return !expiring.FormerOwners.IsEmpty() })) {
+		for index := range m.Keys {
+			lineage := record.Lineage{FormerOwners: m.Keys[index].FormerOwners}
+			if c.transcodeLineage(&lineage); c.isDecoding {
+				m.Keys[index].FormerOwners = lineage.FormerOwners
+			}
+		}
+	}
 }

@@ -43,6 +43,6 @@ type ReadHashedKeysReply struct {
 // Transcode implements Message.
 func (m *ReadHashedKeysReply) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
-	List(c, &m.Headers, (*Codec).Header)
+	List(c, &m.Headers, (*Codec).ClientHeader)
 	List(c, &m.Expired, transcodeHashedKey)
 }

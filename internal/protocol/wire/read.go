@@ -80,6 +80,6 @@ func (m *ReadReply) Transcode(c *Codec) {
 	Integer(c, &m.Status)
 	Integer(c, &m.Lag)
 	c.Flags(&m.IsStale, &m.HasMore)
-	List(c, &m.Records, (*Codec).Record)
+	List(c, &m.Records, (*Codec).ClientRecord)
 	c.Key(&m.NextKey)
 }

@@ -125,6 +125,6 @@ func (m *SnapshotReply) Transcode(c *Codec) {
 		c.Span(&voted.Span)
 		Integer(c, &voted.Epoch)
 	})
-	List(c, &m.Records, (*Codec).Record)
+	List(c, &m.Records, (*Codec).ClientRecord)
 	m.Next.transcode(c)
 }

@@ -58,7 +58,7 @@ func (m *PrepareReply) Transcode(c *Codec) {
 	Integer(c, &m.Status)
 	Integer(c, &m.Generation)
 	Integer(c, &m.Floor)
-	c.Header(&m.Newest)
+	c.ClientHeader(&m.Newest)
 	c.Bytes(&m.Value)
 	Integer(c, &m.Window)
 }
@@ -218,5 +218,5 @@ type ReadHeadersReply struct {
 // Transcode implements Message.
 func (m *ReadHeadersReply) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
-	List(c, &m.Headers, (*Codec).Header)
+	List(c, &m.Headers, (*Codec).ClientHeader)
 }

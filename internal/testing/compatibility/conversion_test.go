@@ -17,7 +17,7 @@ import (
 
 func TestDirectoryOfAnEarlierReleaseMovesAloneOnlyWithAConfirmation(t *testing.T) {
 	lockAddresses(t)
-	directory := getDataDirectory(extractNodes(t, "testdata/v2"), 0)
+	directory := getDataDirectory(extractNodes(t, "testdata/0.2"), 0)
 	startAndClose := func(address, formerAddress string) error {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
@@ -45,7 +45,7 @@ func TestDirectoryOfAnEarlierReleaseMovesAloneOnlyWithAConfirmation(t *testing.T
 // A build after 544aa63 stored its address in node/location, which 544aa63 did not update when it moved the node during a rollback.
 func TestUpgradeStartsAtTheAddressOfAMoveDuringARollback(t *testing.T) {
 	lockAddresses(t)
-	directory := getDataDirectory(extractNodes(t, "testdata/v2"), 0)
+	directory := getDataDirectory(extractNodes(t, "testdata/0.2"), 0)
 	store, err := storage.Open(storage.Config{Loop: simnet.NewWorld(simnet.Config{Seed: 1}).StartProcess("node"), FS: vfs.OS{}, Directory: directory})
 	require.NoError(t, err)
 	store.PutMetadata("node/location", []byte(`{"Address":"`+nodeAddresses[1]+`","FileFingerprint":"1@1"}`))

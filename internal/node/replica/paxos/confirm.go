@@ -51,7 +51,7 @@ func (v *Voter) acquireGeneration(state *rangeState, key string, proposer record
 
 // mayHavePurged reports whether a node that holds held for a key can have had the record expected, and purged it.
 func mayHavePurged(held record.State, expected record.Header) bool {
-	return expected.Deleted && expected.Owner.Name == "" && held.GetNewest().Version.IsZero()
+	return expected.Deleted && expected.IsPurgeable() && held.GetNewest().Version.IsZero()
 }
 
 // awaitSaved passes done the range of key once this node has expected or a newer record saved, and the slot

@@ -44,8 +44,10 @@ type expirer struct {
 	// needsOnlyEphemeral marks a pass that began with enough keys claimed. It does not count the overdue ones.
 	needsOnlyEphemeral bool
 	// claimed holds keys that were due when a pass saw them, the ephemeral ones first.
-	claimed   deque.Deque[storage.Handle]
-	openCount int
+	claimed deque.Deque[storage.Handle]
+	// claimedTombstones holds those whose retention has passed. They take only the rate that claimed leaves.
+	claimedTombstones deque.Deque[storage.Handle]
+	openCount         int
 	// lastStep is the time of the last tick, and startedTimerCount the store's counter then.
 	lastStep          time.Duration
 	startedTimerCount int
@@ -84,7 +86,7 @@ func (v *Voter) expireKeys(now time.Duration) {
 	}
 	startedCount := v.store.GetStartedTimerCount()
 	v.startExpiries(v.countBacklogExpiries(now-x.lastStep) + startedCount - x.startedTimerCount)
-	if x.lastStep, x.startedTimerCount = now, startedCount; x.end > 0 || x.claimed.Len() > 0 {
+	if x.lastStep, x.startedTimerCount = now, startedCount; x.end > 0 || x.claimed.Len()+x.claimedTombstones.Len() > 0 {
 		v.node.MarkActive()
 	}
 }
@@ -129,6 +131,9 @@ func (v *Voter) claimKey(due storage.DueKey) bool {
 	if !state.canVote() {
 		return false
 	}
+	if due.IsRetained {
+		return x.claimTombstone(state, due)
+	}
 	if due.Lateness >= OverdueDelay {
 		x.overdueCount++
 	}
@@ -145,6 +150,20 @@ func (v *Voter) claimKey(due storage.DueKey) bool {
 	return true
 }
 
+// claimTombstone is claimKey for a retained tombstone. Its end is never urgent, so it is not overdue, and no other voter takes over.
+func (x *expirer) claimTombstone(state *rangeState, due storage.DueKey) bool {
+	if due.IsClaimed || !state.isOwnSlot(due.Slot) || state.reachableCount < ring.QuorumSize || x.claimedTombstones.Len() >= maxClaimedKeys {
+		return false
+	}
+	x.claimedTombstones.PushBack(due.Handle)
+	return true
+}
+
+// isOwnSlot reports whether rankVoter has assigned slot to this voter.
+func (state *rangeState) isOwnSlot(slot ring.Slot) bool {
+	return uint32(slot)%state.reachableCount == state.rank
+}
+
 // rankVoter divides the slots of state among its reachable voters, so that they rarely preempt each other.
 func (v *Voter) rankVoter(state *rangeState) {
 	state.reachableCount, state.rank = 1, 0
@@ -158,7 +177,7 @@ func (v *Voter) rankVoter(state *rangeState) {
 }
 
 func (v *Voter) isOwnExpiry(state *rangeState, due storage.DueKey) bool {
-	if uint32(due.Slot)%state.reachableCount == state.rank {
+	if state.isOwnSlot(due.Slot) {
 		return state.reachableCount >= ring.QuorumSize
 	}
 	// The voter of the slot may have a later deadline, after a restart or a copy.
@@ -171,16 +190,31 @@ func (v *Voter) isOwnExpiry(state *rangeState, due storage.DueKey) bool {
 
 // hasExpired reports whether newest, a record of key, is past its deadline or has lost its ephemeral owner.
 func (v *Voter) hasExpired(handle storage.Handle, key string, newest record.Header) bool {
+	if newest.IsRetained() {
+		return v.store.HasRetentionPassed(handle, key, newest.Version)
+	}
 	return newest.IsEphemeral && v.isFullyFenced(newest.Owner) || newest.Expiry.TTL > 0 && v.store.GetRemainingTTLAt(handle, key, newest.Expiry) == 1
 }
 
 // startExpiries starts up to maxCount expiries, whose phases then share their syncs and messages.
 func (v *Voter) startExpiries(maxCount int) {
 	x := &v.expirer
-	count := min(maxCount, x.claimed.Len(), maxOpenExpiries-x.openCount)
-	v.store.PrefetchHandles(count, x.claimed.At)
+	maxCount = min(maxCount, maxOpenExpiries-x.openCount)
+	for _, claimed := range [...]*deque.Deque[storage.Handle]{&x.claimed, &x.claimedTombstones} {
+		count := min(maxCount, claimed.Len())
+		v.collectExpiries(claimed, count)
+		maxCount -= count
+	}
+	for _, state := range v.ranges {
+		v.prepareExpiries(state)
+	}
+}
+
+// collectExpiries takes count keys from claimed, and adds each to the batch of its range or expires it by itself.
+func (v *Voter) collectExpiries(claimed *deque.Deque[storage.Handle], count int) {
+	v.store.PrefetchHandles(count, claimed.At)
 	for range count {
-		handle := x.claimed.PopFront()
+		handle := claimed.PopFront()
 		key := v.store.GetKeyAt(handle)
 		state := role.FindSlot(v.ranges, ring.HashKey(key))
 		switch _, held := v.store.FindAt(handle, key); {
@@ -190,14 +224,11 @@ func (v *Voter) startExpiries(maxCount int) {
 		case held.Saved.Grouped || held.Promise != held.Saved.GetOriginalGeneration():
 			v.expireKey(state, key, handle)
 		default:
-			state.expiries.addKey(wire.ExpiringKey{Key: key, Generation: held.Promise + 1, Version: held.Saved.Version, ExpiryID: held.Saved.GetExpiryID()}, handle)
+			state.expiries.addKey(wire.ExpiringKey{Key: key, Generation: held.Promise + 1, Version: held.Saved.Version, Ending: held.Saved.GetEnding()}, handle)
 			if len(state.expiries.keys) == maxExpiryBatchKeys {
 				v.prepareExpiries(state)
 			}
 		}
-	}
-	for _, state := range v.ranges {
-		v.prepareExpiries(state)
 	}
 }
 
@@ -217,7 +248,7 @@ func (v *Voter) expireKey(state *rangeState, key string, handle storage.Handle) 
 			onEnd(wire.StatusPreempted)
 			return
 		}
-		tombstone = record.NewExpiryTombstone(result.generation, result.newest.GetOriginalGeneration(), result.newest.GetExpiryID())
+		tombstone = record.NewExpiryTombstone(result.generation, result.newest.GetOriginalGeneration(), result.newest.GetEnding())
 		tombstone.Grouped = result.newest.Grouped
 		v.proposeOwnRecord(state, record.Record{Key: key, Header: tombstone}, nil, onEnd)
 	})

@@ -35,7 +35,7 @@ func (b *expiryBatch) addKey(expiring wire.ExpiringKey, handle storage.Handle) {
 
 // newBatchTombstone returns the record that every voter derives from expiring. A batch holds only keys whose value has the preceding generation.
 func newBatchTombstone(expiring *wire.ExpiringKey) record.Header {
-	return record.NewExpiryTombstone(expiring.Generation, expiring.Generation-1, expiring.ExpiryID)
+	return record.NewExpiryTombstone(expiring.Generation, expiring.Generation-1, expiring.Ending)
 }
 
 func getExpiryBytes(keys []wire.ExpiringKey) (byteCount int) {

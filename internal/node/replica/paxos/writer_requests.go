@@ -55,7 +55,7 @@ func (v *Voter) findWriterRange(slot ring.Slot, incarnation uint64) *rangeState 
 
 func isValidWrite(request *wire.Write) bool {
 	written := &request.Record
-	return written.Version.IsValidForWriter() && written.HasValidTimer() &&
+	return written.Version.IsValidForWriter() && written.HasValidTimer() && written.HasValidLineage() &&
 		(written.Owner == record.Writer{} || written.Owner == request.Writer) &&
 		len(written.Value) <= record.MaxValueBytes && (!written.Deleted || len(written.Value) == 0) &&
 		written.Describes(written.Value) && written.Checksum == record.ComputeChecksum(written.Value) && written.IsDecodable(written.Value)

@@ -34,9 +34,12 @@ type Directory struct {
 	// salt seeds frame checksums. It never leaves the node, so no value can imitate a frame.
 	salt uint64
 	lock io.Closer
-	// staleFormatCopies lists the copies of the format header that are invalid or of an older version, the invalid ones first.
-	staleFormatCopies []int64
-	hasOlderFormat    bool
+	// version is the directory's format version. storedVersions has that in each copy of the header, or zero for an invalid copy.
+	version        uint32
+	storedVersions [formatCopyCount]uint32
+	// formatMutex guards both, and the file, once the store runs.
+	formatMutex                    sync.Mutex
+	isUpgradeRequested, isUpgraded atomic.Bool
 	// initialNames lists the files present when the directory was opened.
 	initialNames []string
 

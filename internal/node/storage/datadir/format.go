@@ -18,8 +18,10 @@ const (
 	newFormatName = "format.new"
 	formatMagic   = "ringkv\x00\x00"
 	// Every file of the versions from oldestFormatVersion on is valid in formatVersion.
-	formatVersion       = 2
+	formatVersion       = 3
 	oldestFormatVersion = 1
+	// previousFormatVersion is that of the previous release. A directory keeps it until RequestUpgrade, so that a node can be rolled back.
+	previousFormatVersion = 2
 	// The format file has formatCopyCount copies of its header, each in its own block.
 	formatCopyCount = 2
 )
@@ -31,7 +33,7 @@ func (d *Directory) loadFormat() (err error) {
 	if d.initialNames, err = d.fs.List(d.path); err != nil {
 		return err
 	}
-	if !slices.Contains(d.initialNames, FormatName) {
+	if d.version = previousFormatVersion; !slices.Contains(d.initialNames, FormatName) {
 		return d.createFormat()
 	}
 	source, _, err := d.OpenFile(FormatName)
@@ -43,11 +45,9 @@ func (d *Directory) loadFormat() (err error) {
 	if err := errors.Join(source.Sync(), source.ReadAt(buffer, 0), source.Close()); err != nil {
 		return err
 	}
-	var invalidCopies, oldCopies []int64
-	for offset := int64(0); offset < int64(len(buffer)); offset += d.blockBytes {
-		block := buffer[offset:]
+	for index := range d.storedVersions {
+		block := buffer[int64(index)*d.blockBytes:]
 		if !bytes.HasPrefix(block, []byte(formatMagic)) || binary.LittleEndian.Uint64(block[24:]) != xxh3.Hash(block[:24]) {
-			invalidCopies = append(invalidCopies, offset)
 			continue
 		}
 		version, blockBytes := binary.LittleEndian.Uint32(block[8:]), int64(binary.LittleEndian.Uint32(block[12:]))
@@ -55,21 +55,17 @@ func (d *Directory) loadFormat() (err error) {
 			return fmt.Errorf("%w: version %d with %d-byte blocks, expected version %d to %d with %d-byte blocks",
 				ErrFormat, version, blockBytes, oldestFormatVersion, formatVersion, d.blockBytes)
 		}
-		if d.salt = binary.LittleEndian.Uint64(block[16:]); version < formatVersion {
-			oldCopies = append(oldCopies, offset)
-		}
+		d.salt, d.storedVersions[index], d.version = binary.LittleEndian.Uint64(block[16:]), version, max(d.version, version)
 	}
-	if len(invalidCopies) == formatCopyCount {
+	if d.storedVersions == [formatCopyCount]uint32{} {
 		return fmt.Errorf("%w: file %q has no valid header", ErrFormat, FormatName)
 	}
-	d.hasOlderFormat = len(invalidCopies)+len(oldCopies) == formatCopyCount
-	d.staleFormatCopies = append(invalidCopies, oldCopies...)
 	return nil
 }
 
 // encodeFormat returns copyCount blocks that each start with the header.
 func (d *Directory) encodeFormat(copyCount int64) []byte {
-	header := binary.LittleEndian.AppendUint32([]byte(formatMagic), formatVersion)
+	header := binary.LittleEndian.AppendUint32([]byte(formatMagic), d.version)
 	header = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(header, uint32(d.blockBytes)), d.salt)
 	header = binary.LittleEndian.AppendUint64(header, xxh3.Hash(header))
 	buffer := d.GrowBuffer(nil, copyCount*d.blockBytes)
@@ -92,30 +88,52 @@ func (d *Directory) createFormat() error {
 	if err := errors.Join(target.WriteDurableAt(d.encodeFormat(formatCopyCount), 0), target.Close()); err != nil {
 		return err
 	}
+	d.storedVersions = [formatCopyCount]uint32{d.version, d.version}
 	return target.RenameDurably(FormatName)
 }
 
-// HasOlderFormat reports whether an older release could open the directory when [Open] read it.
-func (d *Directory) HasOlderFormat() bool { return d.hasOlderFormat }
-
-// UpgradeFormat makes older releases refuse the directory, and must precede the first sync. It
-// overwrites one copy of the header at a time, so it needs no space and a crash leaves a valid copy.
-func (d *Directory) UpgradeFormat() error {
-	for _, offset := range d.staleFormatCopies {
+// WriteStaleFormatCopies completes an interrupted upgrade, or converts from version 1, and must precede the first sync.
+// It overwrites one copy of the header at a time, an invalid one first, so it needs no space and a crash leaves a valid copy.
+func (d *Directory) WriteStaleFormatCopies() error {
+	for {
+		index := slices.Index(d.storedVersions[:], slices.Min(d.storedVersions[:]))
+		if d.storedVersions[index] == d.version {
+			return nil
+		}
 		target, _, err := d.OpenFile(FormatName)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(target.WriteDurableAt(d.encodeFormat(1), offset), target.Close()); err != nil {
+		if err := errors.Join(target.WriteDurableAt(d.encodeFormat(1), int64(index)*d.blockBytes), target.Close()); err != nil {
 			return err
 		}
+		d.storedVersions[index] = d.version
 	}
-	d.staleFormatCopies = nil
-	return nil
+}
+
+// RequestUpgrade makes the next call of CompleteUpgrade raise the directory's version, after which the previous release refuses it.
+func (d *Directory) RequestUpgrade() { d.isUpgradeRequested.Store(true) }
+
+// IsUpgradeDue reports whether CompleteUpgrade has work to do.
+func (d *Directory) IsUpgradeDue() bool { return d.isUpgradeRequested.Load() && !d.isUpgraded.Load() }
+
+// CompleteUpgrade must precede every write of the log. It blocks only if IsUpgradeDue, and may be repeated after an error.
+func (d *Directory) CompleteUpgrade() error {
+	if !d.IsUpgradeDue() {
+		return nil
+	}
+	d.formatMutex.Lock()
+	defer d.formatMutex.Unlock()
+	d.version = formatVersion
+	err := d.WriteStaleFormatCopies()
+	d.isUpgraded.Store(err == nil)
+	return err
 }
 
 // RepairFormat rewrites each copy of the header that is missing or differs. It returns [ErrCorrupt] if there was one.
 func (d *Directory) RepairFormat() (err error) {
+	d.formatMutex.Lock()
+	defer d.formatMutex.Unlock()
 	target, _, err := d.OpenFile(FormatName)
 	defer func() { err = errors.Join(err, target.Close()) }()
 	if err != nil {

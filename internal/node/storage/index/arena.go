@@ -23,7 +23,7 @@ const (
 	cellLocation   = 24
 	cellChecksum   = 32
 	cellLength     = 36 // value length in the low 24 bits, flags above
-	cellOwner      = 40 // the position in Index.timers with cellTimed, and otherwise the owner ID
+	cellOwner      = 40 // the position in Index.lineages with cellLineage, and otherwise the result of getOwnerReference
 	cellLastEntry  = 44 // low 32 bits
 	cellLink       = 48 // the position in index.unsettled with cellUnsettled, and otherwise the saved value's CacheIndex
 	cellSlot       = 52
@@ -44,6 +44,8 @@ const (
 	cellGrouped  = 1 << 31
 	// cellTimed marks a cell that has an element of Index.timers.
 	cellTimed = 1 << 29
+	// cellLineage marks a cell that has an element of Index.lineages.
+	cellLineage = 1 << 30
 )
 
 const (

@@ -35,11 +35,11 @@ func (x *Index) MoveCell(id CellID) {
 	var lookup Lookup
 	x.LoadState(id, &state)
 	key, lastEntry := x.GetKey(id), x.cells.getCell(id).get32(cellLastEntry)
-	hasTimer, timerPosition := x.cells.getCell(id).hasFlag(cellTimed), x.cells.getCell(id).get32(cellOwner)
+	hasTimer, timerPosition := x.cells.getCell(id).hasFlag(cellTimed), x.getOwnerReference(x.cells.getCell(id))
 	x.RemoveCell(id, &state)
 	x.FindKey(key, &lookup)
 	x.StoreState(&lookup, &state, uint64(lastEntry))
-	if hasTimer && state.Saved.HasTimer() {
+	if hasTimer && needsTimer(&state.Saved) {
 		// The new timer is the last one, which a pass in progress has left behind.
 		x.swapTimers(timerPosition, uint32(x.timers.count-1))
 	}

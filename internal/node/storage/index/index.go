@@ -26,8 +26,9 @@ type Index struct {
 	slots   slotTable
 	owners  ownerTable
 
-	queue  setChangeQueue
-	timers timerTable
+	queue    setChangeQueue
+	timers   timerTable
+	lineages lineageTable
 	// purgeCandidates holds every purgeable key, and some that no longer are, or that were removed.
 	purgeCandidates deque.Deque[CellID]
 
@@ -126,6 +127,9 @@ func (x *Index) LoadState(id CellID, state *State) {
 	link := source.get32(cellLink)
 	state.SavedValue = ValueReference{segment.Location(source.get64(cellLocation)), CacheIndex(link)}
 	state.Pending, state.PendingValues, state.Deadline = nil, nil, 0
+	if source.hasFlag(cellLineage) {
+		state.Saved.Lineage = x.lineages.getLineage(source.get32(cellOwner)).lineage
+	}
 	if source.hasFlag(cellTimed) {
 		x.loadTimer(source, state)
 	}
@@ -175,7 +179,10 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 		x.setOwner(id, x.owners.retainOwner(saved.Owner))
 		x.encodedBytes += int64(len(saved.Owner.Name) - len(lookup.State.Saved.Owner.Name))
 	}
-	length := saved.ValueLength | target.get32(cellLength)&(cellReplayed|cellCandidate)
+	if !saved.Lineage.IsZero() || target.hasFlag(cellLineage) {
+		x.storeLineage(id, &saved.Lineage)
+	}
+	length := saved.ValueLength | target.get32(cellLength)&(cellReplayed|cellCandidate|cellLineage)
 	if length&cellCandidate == 0 && isPurgeable(&next.State) {
 		length |= cellCandidate
 		x.purgeCandidates.PushBack(id)
@@ -189,7 +196,7 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 	if saved.Compressed {
 		length |= cellCompressed
 	}
-	if saved.HasTimer() || target.hasFlag(cellTimed) {
+	if needsTimer(saved) || target.hasFlag(cellTimed) {
 		length |= x.storeTimer(id, next)
 	}
 	link := uint32(next.SavedValue.CacheIndex)
@@ -227,17 +234,17 @@ func (x *Index) setOwner(id CellID, ownerID uint32) {
 	}
 	x.owners.releaseOwner(previousID)
 	if target.hasFlag(cellTimed) {
-		x.timers.getTimer(target.get32(cellOwner)).ownerID = ownerID
+		x.timers.getTimer(x.getOwnerReference(target)).ownerID = ownerID
 	} else {
-		target.set32(cellOwner, ownerID)
+		x.setOwnerReference(target, ownerID)
 	}
 }
 
 func (x *Index) getOwnerID(source cell) uint32 {
 	if source.hasFlag(cellTimed) {
-		return x.timers.getTimer(source.get32(cellOwner)).ownerID
+		return x.timers.getTimer(x.getOwnerReference(source)).ownerID
 	}
-	return source.get32(cellOwner)
+	return x.getOwnerReference(source)
 }
 
 func (x *Index) insertKey(lookup *Lookup, slot *slotState) CellID {
@@ -296,6 +303,7 @@ func (x *Index) RemoveCell(id CellID, state *State) {
 	if target.hasFlag(cellTimed) {
 		x.removeTimer(target)
 	}
+	x.storeLineage(id, &record.Lineage{})
 	if x.queue.hasRemovedCell = true; x.cells.isAloneInChunk(id) {
 		x.applySetChanges()
 	}

@@ -37,9 +37,9 @@ func (r TaskRunner) RunTasks(count int, task func(index int)) {
 type Part struct {
 	keys              Index
 	firstKey, lastKey []byte
-	// These translate the part's cell IDs, timer positions and owner IDs to those of the index.
-	firstChunk, firstTimer int
-	ownerIDs               []uint32
+	// These translate the part's cell IDs, positions and owner IDs to those of the index.
+	firstChunk, firstTimer, firstLineage int
+	ownerIDs                             []uint32
 }
 
 // NewPart returns an empty part.
@@ -71,7 +71,7 @@ func (x *Index) MergeParts(parts []*Part, runner TaskRunner) {
 	invariant.Check(x.phase == phaseReplay && x.keyCount == 0, "checkpoint merged in phase %d with %d keys", x.phase, x.keyCount)
 	x.cells.extend(0)
 	for _, part := range parts {
-		part.firstChunk, part.firstTimer = len(x.cells.chunks), x.timers.count
+		part.firstChunk, part.firstTimer, part.firstLineage = len(x.cells.chunks), x.timers.count, x.lineages.count
 		x.ranges = append(x.ranges, keyRange{lowerBound: part.firstKey, firstChunk: part.firstChunk})
 		x.cells.appendChunks(&part.keys.cells)
 		part.ownerIDs = x.owners.addOwners(&part.keys.owners)
@@ -82,6 +82,7 @@ func (x *Index) MergeParts(parts []*Part, runner TaskRunner) {
 			return true
 		})
 		x.adoptTimers(part)
+		x.adoptLineages(part)
 		for id := range part.keys.purgeCandidates.Iter() {
 			x.purgeCandidates.PushBack(part.translateCell(id))
 		}
@@ -97,7 +98,7 @@ func (x *Index) MergeParts(parts []*Part, runner TaskRunner) {
 
 func (p *Part) translateCell(id CellID) CellID { return id + getChunkStart(p.firstChunk) }
 
-// adoptCells gives the cells of part their final owner IDs and timer positions, and inserts them into the
+// adoptCells gives the cells of part their final owner IDs and positions, and inserts them into the
 // hash table. The order of the insertions affects no lookup's result.
 func (x *Index) adoptCells(part *Part, shardLocks *[1 << shardBits]sync.Mutex) {
 	type hashedCell struct {
@@ -117,10 +118,13 @@ func (x *Index) adoptCells(part *Part, shardLocks *[1 << shardBits]sync.Mutex) {
 		batches[shard] = batches[shard][:0]
 	}
 	x.cells.scanChunks(getChunkStart(part.firstChunk), part.firstChunk+len(part.keys.cells.chunks), math.MaxInt, func(id CellID, current cell) {
-		if current.hasFlag(cellTimed) {
-			current.set32(cellOwner, uint32(part.firstTimer)+current.get32(cellOwner))
+		if current.hasFlag(cellLineage) {
+			current.set32(cellOwner, uint32(part.firstLineage)+current.get32(cellOwner))
+		}
+		if reference := x.getOwnerReference(current); current.hasFlag(cellTimed) {
+			x.setOwnerReference(current, uint32(part.firstTimer)+reference)
 		} else {
-			current.set32(cellOwner, part.ownerIDs[current.get32(cellOwner)])
+			x.setOwnerReference(current, part.ownerIDs[reference])
 		}
 		hash := xxh3.Hash(current.getKey())
 		shard := getShardIndex(hash)

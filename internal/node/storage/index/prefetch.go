@@ -85,8 +85,10 @@ func (x *Index) PrefetchSlot(slot ring.Slot) { x.slots.prefetchSlot(slot) }
 func guessSlot(keyHash uint64) ring.Slot { return ring.Slot(keyHash >> 48) }
 
 func (x *Index) prefetchLinkedState(source cell, cache *Cache) {
-	if source.hasFlag(cellTimed) {
-		prefetchLine(unsafe.Pointer(x.timers.getTimer(source.get32(cellOwner))))
+	if source.hasFlag(cellLineage) {
+		prefetch.LoadBytes(unsafe.Pointer(x.lineages.getLineage(source.get32(cellOwner))), uintptr(lineageBytes))
+	} else if source.hasFlag(cellTimed) {
+		prefetchLine(unsafe.Pointer(x.timers.getTimer(x.getOwnerReference(source))))
 	}
 	link := source.get32(cellLink)
 	if source.hasFlag(cellUnsettled) {

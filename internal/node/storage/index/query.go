@@ -24,7 +24,7 @@ func EstimateEncodedBytes(keyLength, ownerLength int, hasTimer bool) int64 {
 
 // GetEncodedBytes estimates the size of all keys in a checkpoint.
 func (x *Index) GetEncodedBytes() int64 {
-	return x.encodedBytes + int64(x.timers.count)*encodedTimerBytes
+	return x.encodedBytes + int64(x.timers.count)*encodedTimerBytes + int64(x.lineages.count)*encodedLineageBytes
 }
 
 // GetFloorCount returns the number of slots with a floor.

@@ -20,14 +20,14 @@ type SlotSummary struct {
 	StateDigest uint64
 	// KeyCount counts the keys with any state.
 	KeyCount int
-	// PurgeableCount counts the keys whose state is only a promise or an unowned tombstone.
+	// PurgeableCount counts the keys whose state is only a promise or a purgeable tombstone.
 	PurgeableCount int
 	// LiveBytes is the size of the saved values.
 	LiveBytes int64
 }
 
 func isPurgeable(state *record.State) bool {
-	return len(state.Pending) == 0 && !state.Saved.IsLive() && state.Saved.Owner.Name == ""
+	return len(state.Pending) == 0 && state.Saved.IsPurgeable()
 }
 
 // addState adds state to the summary if sign is 1, and subtracts it if sign is -1.

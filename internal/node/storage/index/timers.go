@@ -15,7 +15,7 @@ const (
 	neverDue          = time.Duration(math.MaxInt64)
 )
 
-// timer holds what a cell has no field for: the Expiry and IsEphemeral of its saved record, and the owner whose field it takes.
+// timer holds what a cell has no field for: the Expiry, IsEphemeral and deadline of its saved record, and the owner whose field it takes.
 type timer struct {
 	id          CellID
 	ownerID     uint32
@@ -23,15 +23,18 @@ type timer struct {
 	expiry      record.Expiry
 	slot        ring.Slot
 	isEphemeral bool
+	isRetained  bool
 	isClaimed   bool
 }
+
+func needsTimer(saved *record.Header) bool { return saved.HasTimer() || saved.IsRetained() }
 
 // getEarliest returns a lower bound on the time at which t is due.
 func (t *timer) getEarliest() time.Duration {
 	switch {
 	case t.isEphemeral:
 		return 0
-	case t.expiry.TTL == 0:
+	case t.expiry.TTL == 0 && !t.isRetained:
 		return neverDue
 	}
 	return t.deadline
@@ -69,12 +72,12 @@ func (t *timerTable) addTimer(added *timer) (position uint32) {
 
 // removeTimer returns the owner ID to target, and moves the last timer to the free position. The caller clears cellTimed.
 func (x *Index) removeTimer(target cell) {
-	t, position := &x.timers, target.get32(cellOwner)
+	t, position := &x.timers, x.getOwnerReference(target)
 	t.count--
 	ownerID, last := t.getTimer(position).ownerID, t.getTimer(uint32(t.count))
 	t.setTimer(position, last)
-	x.cells.getCell(last.id).set32(cellOwner, position)
-	target.set32(cellOwner, ownerID)
+	x.setOwnerReference(x.cells.getCell(last.id), position)
+	x.setOwnerReference(target, ownerID)
 	if lastPage := len(t.pages) - 1; t.count < (lastPage-1)*timersPerPage {
 		t.pages[lastPage], t.pages = timerPage{}, t.pages[:lastPage]
 	}
@@ -85,29 +88,29 @@ func (x *Index) swapTimers(first, second uint32) {
 	firstTimer, secondTimer := *x.timers.getTimer(first), *x.timers.getTimer(second)
 	x.timers.setTimer(first, &secondTimer)
 	x.timers.setTimer(second, &firstTimer)
-	x.cells.getCell(secondTimer.id).set32(cellOwner, first)
-	x.cells.getCell(firstTimer.id).set32(cellOwner, second)
+	x.setOwnerReference(x.cells.getCell(secondTimer.id), first)
+	x.setOwnerReference(x.cells.getCell(firstTimer.id), second)
 }
 
 func (x *Index) loadTimer(source cell, state *State) {
-	found := x.timers.getTimer(source.get32(cellOwner))
+	found := x.timers.getTimer(x.getOwnerReference(source))
 	state.Saved.Expiry, state.Saved.IsEphemeral, state.Deadline = found.expiry, found.isEphemeral, found.deadline
 }
 
 // storeTimer follows a change of the owner of the cell with id, and precedes that of its flags. It returns cellTimed or zero.
 func (x *Index) storeTimer(id CellID, next *State) (flag uint32) {
 	target := x.cells.getCell(id)
-	if !next.Saved.HasTimer() {
+	if !needsTimer(&next.Saved) {
 		x.removeTimer(target)
 		return 0
 	}
 	stored := timer{id: id, ownerID: x.getOwnerID(target), deadline: next.Deadline, expiry: next.Saved.Expiry, slot: target.getSlot()}
-	stored.isEphemeral = next.Saved.IsEphemeral && stored.ownerID != 0
-	if position := target.get32(cellOwner); target.hasFlag(cellTimed) {
+	stored.isEphemeral, stored.isRetained = next.Saved.IsEphemeral && stored.ownerID != 0, next.Saved.IsRetained()
+	if position := x.getOwnerReference(target); target.hasFlag(cellTimed) {
 		stored.isClaimed = x.timers.getTimer(position).isClaimed
 		x.timers.setTimer(position, &stored)
 	} else {
-		target.set32(cellOwner, x.timers.addTimer(&stored))
+		x.setOwnerReference(target, x.timers.addTimer(&stored))
 	}
 	return cellTimed
 }
@@ -124,13 +127,15 @@ func (x *Index) adoptTimers(part *Part) {
 // GetTimerCount returns the number of cells, hidden ones included, whose saved record has a timer.
 func (x *Index) GetTimerCount() int { return x.timers.count }
 
-// DueKey is a visible live key whose deadline has passed, or whose ephemeral record's owner is fenced.
+// DueKey is a visible key whose deadline has passed, or whose ephemeral record's owner is fenced.
 type DueKey struct {
 	Handle CellID
 	Slot   ring.Slot
 	// Lateness is the time since the deadline, or since the first scan that found the owner fenced.
 	Lateness    time.Duration
 	IsEphemeral bool
+	// IsRetained marks a tombstone whose retention has passed.
+	IsRetained bool
 	// IsClaimed says that an earlier scan claimed the key, and ReleaseClaim has not followed.
 	IsClaimed bool
 }
@@ -155,7 +160,7 @@ func (x *Index) ScanDueTimers(end, maxCount int, now time.Duration, needsOnlyEph
 					dueTime = min(dueTime, current.deadline)
 				}
 			}
-			if dueTime <= now && !x.isDropped(current.id) && claim(DueKey{current.id, current.slot, now - dueTime, current.isEphemeral, current.isClaimed}) {
+			if dueTime <= now && !x.isDropped(current.id) && claim(DueKey{current.id, current.slot, now - dueTime, current.isEphemeral, current.isRetained, current.isClaimed}) {
 				current.isClaimed = true
 			}
 		}
@@ -179,7 +184,7 @@ func (t *ownerTable) getFenceTime(id uint32, now time.Duration, isFenced func(re
 // ReleaseClaim lets later scans claim the key in the cell with id, which may be stale.
 func (x *Index) ReleaseClaim(id CellID) {
 	if x.cells.isUsed(id) && x.cells.getCell(id).hasFlag(cellTimed) {
-		x.timers.getTimer(x.cells.getCell(id).get32(cellOwner)).isClaimed = false
+		x.timers.getTimer(x.getOwnerReference(x.cells.getCell(id))).isClaimed = false
 	}
 }
 

@@ -54,6 +54,10 @@ const (
 	headerEphemeral
 	headerGrouped
 	headerLinked
+	// headerLineage needs format version 3. It reserves the next two bits, for the anchor of a delta and the suffix of conditional writes.
+	headerLineage
+	// knownHeaderFlags is the sum of the flags above.
+	knownHeaderFlags = 1<<iota - 1
 )
 
 const (
@@ -63,6 +67,8 @@ const (
 	maxHeaderBytes = 49
 	// maxExpiryBytes bounds what an Expiry and a deadline add to it.
 	maxExpiryBytes = 30
+	// maxLineageBytes bounds what a Lineage adds: a byte of flags, a count, the hashes, and the deadline of a retained tombstone.
+	maxLineageBytes = 2 + 8*(1+record.MaxFormerOwners) + binary.MaxVarintLen64
 )
 
 // Operation is one change in the log or one item of a checkpoint.
@@ -92,6 +98,9 @@ func (o *Operation) GetMaxBytes() int {
 			if size += maxHeaderBytes + len(header.Owner.Name) + getMaxLinkBytes(header.Link); header.Expiry.ID != 0 {
 				size += maxExpiryBytes
 			}
+			if !header.Lineage.IsZero() {
+				size += maxLineageBytes
+			}
 		}
 	}
 	return size
@@ -105,7 +114,7 @@ func (o *Operation) AppendTo(buffer []byte) []byte {
 		for position := range o.State.GetRecordCount() {
 			buffer = appendHeader(buffer, o.State.GetHeader(position), o.State.GetLocation(position))
 		}
-		if o.State.Saved.Expiry.TTL > 0 {
+		if o.State.Saved.HasDeadline() {
 			buffer = appendNumbers(buffer, uint64(o.State.Deadline))
 		}
 	case OperationSaved:
@@ -160,6 +169,9 @@ func appendHeader(buffer []byte, header *record.Header, target segment.Location)
 	if header.IsEphemeral {
 		flags |= headerEphemeral
 	}
+	if !header.Lineage.IsZero() {
+		flags |= headerLineage
+	}
 	buffer = appendNumbers(buffer, flags, header.Version.Generation, header.Version.Counter, header.Owner.Epoch,
 		uint64(header.ValueLength))
 	buffer = binary.LittleEndian.AppendUint32(appendString(buffer, header.Owner.Name), header.Checksum)
@@ -171,6 +183,9 @@ func appendHeader(buffer []byte, header *record.Header, target segment.Location)
 	}
 	if header.Link != nil {
 		buffer = appendLink(buffer, header.Link)
+	}
+	if flags&headerLineage != 0 {
+		buffer = header.Lineage.AppendTo(buffer)
 	}
 	return buffer
 }
@@ -221,7 +236,7 @@ func (d *decoder) readString(maxBytes uint64) string {
 }
 
 func (d *decoder) readHeader() (header record.Header, target segment.Location) {
-	flags := d.readNumber(headerPresent | headerDeleted | headerCompressed | headerExpiring | headerEphemeral | headerGrouped | headerLinked)
+	flags := d.readNumber(knownHeaderFlags)
 	if flags == 0 {
 		return header, 0
 	}
@@ -237,6 +252,10 @@ func (d *decoder) readHeader() (header record.Header, target segment.Location) {
 	}
 	if header.Grouped = flags&headerGrouped != 0; flags&headerLinked != 0 {
 		header.Link = d.readLink()
+	}
+	if flags&headerLineage != 0 {
+		length := header.Lineage.Parse(d.data[d.offset:])
+		d.offset, d.isInvalid = d.offset+length, d.isInvalid || length == 0
 	}
 	d.isInvalid = d.isInvalid || header.Version.IsZero() || (header.ValueLength > 0 && target == 0)
 	return header, target
@@ -256,7 +275,7 @@ func (d *decoder) readOperation(o *Operation) {
 			o.State.Pending = append(o.State.Pending, header)
 			o.State.PendingValues = append(o.State.PendingValues, index.ValueReference{Location: target})
 		}
-		if o.State.Saved.Expiry.TTL > 0 {
+		if o.State.Saved.HasDeadline() {
 			o.State.Deadline = time.Duration(d.readNumber(math.MaxInt64))
 		}
 	case OperationSaved:

@@ -109,7 +109,8 @@ func (w *Writer) CountCopiedBytes(byteCount int) { w.open.copiedBytes += byteCou
 
 // startSync starts the write of a frame that has a file.
 func (w *Writer) startSync(logFrame *frame) {
-	if logFrame.copiedBytes > maxLoopCopiedBytes || !logFrame.request.StartWrite(logFrame.segment.File, logFrame.header.Offset, w.getSealedBytes(logFrame)) {
+	if logFrame.copiedBytes > maxLoopCopiedBytes || w.directory.IsUpgradeDue() ||
+		!logFrame.request.StartWrite(logFrame.segment.File, logFrame.header.Offset, w.getSealedBytes(logFrame)) {
 		w.executor.Loop.RunBlocking(logFrame.work, logFrame.done)
 	}
 	w.config.Space.CountFrame(int64(len(logFrame.buffer)))
@@ -125,7 +126,9 @@ func (w *Writer) getSealedBytes(logFrame *frame) []byte {
 }
 
 func (w *Writer) writeLogFrame(logFrame *frame) error {
-	logFrame.err = logFrame.segment.File.WriteDurableAt(w.getSealedBytes(logFrame), logFrame.header.Offset)
+	if logFrame.err = w.directory.CompleteUpgrade(); logFrame.err == nil {
+		logFrame.err = logFrame.segment.File.WriteDurableAt(w.getSealedBytes(logFrame), logFrame.header.Offset)
+	}
 	logFrame.isWritten = logFrame.err == nil
 	return logFrame.err
 }

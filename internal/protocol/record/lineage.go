@@ -1,0 +1,128 @@
+package record
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	// MaxFormerOwners is the number of names that a record keeps. A further one displaces the oldest.
+	MaxFormerOwners = 4
+	// MinTombstoneRetention is the least time for which a node keeps a tombstone with former owners. Writers rely on it.
+	MinTombstoneRetention = time.Hour
+	// ImportWriterPrefix starts the names under which an import writes the keys that have no owner.
+	ImportWriterPrefix = "ringkv-import"
+)
+
+// NameHash stands for a writer name in a Lineage, which so has a fixed size and no pointer. Zero means none.
+type NameHash uint64
+
+// HashName returns the NameHash of name. It is zero for a name that never becomes a former owner: the empty one, and those of imports.
+func HashName(name string) NameHash {
+	if name == "" || strings.HasPrefix(name, ImportWriterPrefix) {
+		return 0
+	}
+	return NameHash(max(1, xxh3.HashString(name)))
+}
+
+// FormerOwners lists the names that have lost a key and not acquired it again, the latest first. Zeros follow them.
+type FormerOwners [MaxFormerOwners]NameHash
+
+// IsEmpty reports whether f lists no name.
+func (f *FormerOwners) IsEmpty() bool { return f[0] == 0 }
+
+// IsFull reports whether f may have dropped a name.
+func (f *FormerOwners) IsFull() bool { return f[MaxFormerOwners-1] != 0 }
+
+// Lineage says which names have had a key. It is zero until the key is released or changes owners.
+// journal/decisions/former-owners.md has the reasons.
+type Lineage struct {
+	// Author is the name that wrote a released value. Any other record has none.
+	Author NameHash
+	// FormerOwners is copied by every later record, including a tombstone and a recovery's copy.
+	FormerOwners FormerOwners
+}
+
+// IsZero reports whether l names no writer.
+func (l *Lineage) IsZero() bool { return l.Author == 0 && l.FormerOwners.IsEmpty() }
+
+// AppendTo appends the encoding of l on the wire and on the disk: a byte with twice the number of former
+// owners, plus one if it has an Author, and then each hash in 8 little-endian bytes, the Author's first.
+func (l *Lineage) AppendTo(buffer []byte) []byte {
+	start := len(buffer)
+	if buffer = append(buffer, 0); l.Author != 0 {
+		buffer[start] = 1
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(l.Author))
+	}
+	for index := 0; index < MaxFormerOwners && l.FormerOwners[index] != 0; index++ {
+		buffer[start] += 2
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(l.FormerOwners[index]))
+	}
+	return buffer
+}
+
+// Parse sets l to the result of AppendTo that starts data. It returns the length of that encoding, or zero if it is invalid.
+func (l *Lineage) Parse(data []byte) (length int) {
+	if len(data) == 0 {
+		return 0
+	}
+	authorCount, formerCount := int(data[0]%2), int(data[0]/2)
+	if length = 1 + 8*(authorCount+formerCount); formerCount > MaxFormerOwners || length > len(data) {
+		return 0
+	}
+	var hashes [1 + MaxFormerOwners]NameHash
+	for index := range authorCount + formerCount {
+		hash := NameHash(binary.LittleEndian.Uint64(data[1+8*index:]))
+		if hash == 0 {
+			return 0
+		}
+		hashes[1-authorCount+index] = hash
+	}
+	*l = Lineage{hashes[0], FormerOwners(hashes[1:])}
+	return length
+}
+
+// HasFormerOwner reports whether name has lost the key of h.
+func (h *Header) HasFormerOwner(name string) bool {
+	if h.Lineage.FormerOwners.IsEmpty() {
+		return false
+	}
+	hash := HashName(name)
+	return hash != 0 && slices.Contains(h.Lineage.FormerOwners[:], hash)
+}
+
+// GetNextFormerOwners returns the former owners in a record that name writes over h. For example, if zone-1 takes a key
+// from zone-3 whose former owners are zone-2 and zone-1, they become zone-3 and zone-2. An adoption is no exception.
+func (h *Header) GetNextFormerOwners(name string) (next FormerOwners) {
+	taker, holder := HashName(name), cmp.Or(HashName(h.Owner.Name), h.Lineage.Author)
+	count := 0
+	if holder != 0 && holder != taker {
+		next[0], count = holder, 1
+	}
+	for _, former := range h.Lineage.FormerOwners {
+		if former != taker && former != holder && count < len(next) {
+			next[count] = former
+			count++
+		}
+	}
+	return next
+}
+
+// HasValidLineage reports whether a writer may send the Lineage of h.
+func (h *Header) HasValidLineage() bool {
+	return h.Lineage.Author == 0 || h.IsLive() && h.Owner.Name == ""
+}
+
+// IsVacant reports whether the key of h has neither a value nor an owner.
+func (h *Header) IsVacant() bool { return !h.IsLive() && h.Owner.Name == "" }
+
+// IsRetained reports whether h is a tombstone that stays for the retention, to refuse its former owners.
+func (h *Header) IsRetained() bool { return !h.Lineage.FormerOwners.IsEmpty() && h.IsVacant() }
+
+// IsPurgeable reports whether h is no record, or a tombstone that replicas remove once all hold it.
+func (h *Header) IsPurgeable() bool { return h.IsVacant() && h.Lineage.FormerOwners.IsEmpty() }

@@ -1,0 +1,61 @@
+package record
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newFormerOwners(names string) (former FormerOwners) {
+	for index, name := range strings.Fields(names) {
+		former[index] = HashName(name)
+	}
+	return former
+}
+
+func TestNextFormerOwners(t *testing.T) {
+	for _, test := range []struct {
+		owner, author, former, taker, expected string
+		isDeleted                              bool
+	}{
+		{owner: "a", taker: "a"},
+		{author: "a", taker: "a"},
+		{owner: "a", taker: "b", expected: "a"},
+		{author: "a", taker: "b", expected: "a"},
+		{owner: "a", isDeleted: true, taker: "b", expected: "a"},
+		{isDeleted: true, former: "b a", taker: "c", expected: "b a"},
+		{isDeleted: true, former: "b a", taker: "b", expected: "a"},
+		{owner: "c", former: "b a", taker: "a", expected: "c b"},
+		{owner: "e", former: "d c b a", taker: "f", expected: "e d c b"},
+		{owner: "e", former: "d c b a", taker: "c", expected: "e d b a"},
+		{owner: "ringkv-import-7", former: "a", taker: "b", expected: "a"},
+		{owner: "b", former: "a", taker: "ringkv-import", expected: "b a"},
+	} {
+		header := Header{Version: Version{1, 1}, Owner: Writer{Name: test.owner}, Deleted: test.isDeleted, Lineage: Lineage{HashName(test.author), newFormerOwners(test.former)}}
+		require.Equal(t, newFormerOwners(test.expected), header.GetNextFormerOwners(test.taker), "%+v", test)
+	}
+}
+
+func TestOnlyAFormerOwnerIsRefusedAnAbsentKey(t *testing.T) {
+	tombstone := Header{Version: Version{1, 1}, Deleted: true, Lineage: Lineage{FormerOwners: newFormerOwners("b a")}}
+	for name, expected := range map[string]bool{"a": false, "b": false, "c": true, "ringkv-import": true} {
+		require.Equal(t, expected, Writer{Name: name}.CanAcquire(tombstone, AcquireImplicit), name)
+		require.True(t, Writer{Name: name}.CanAcquire(tombstone, AcquireExplicit), name)
+	}
+}
+
+func TestLineageEncodingIsParsedOnlyWhole(t *testing.T) {
+	for _, expected := range []Lineage{{Author: 7}, {FormerOwners: newFormerOwners("a")}, {7, newFormerOwners("a b c d")}} {
+		encoded := expected.AppendTo([]byte("prefix"))[len("prefix"):]
+		var parsed Lineage
+		for length := range encoded {
+			require.Zero(t, parsed.Parse(encoded[:length]))
+		}
+		require.Equal(t, len(encoded), parsed.Parse(append(encoded, 1)))
+		require.Equal(t, expected, parsed)
+		clear(encoded[1:9])
+		require.Zero(t, parsed.Parse(encoded), "a hash is zero")
+	}
+	require.Zero(t, new(Lineage).Parse([]byte("\x0a"+strings.Repeat("x", 40))), "five former owners")
+}
