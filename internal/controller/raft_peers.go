@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+	"github.com/helmsgate/ringkv/internal/runtime/oserror"
 )
 
 const (
@@ -105,7 +105,7 @@ func (p *raftPeers) sendEnvelope(envelope *wire.RaftEnvelope) {
 		connection = raftConnection{address: address, token: loop.Random().Uint64(), dialedAt: loop.Now()}
 		connection.Connection = p.replica.config.Network.Dial(address, &eventloop.HandlerFuncs{OnClose: func(cause error) {
 			delete(p.connections, envelope.To)
-			if errors.Is(cause, syscall.ECONNREFUSED) {
+			if errors.Is(cause, oserror.ConnectionRefused) {
 				p.replica.witnesses.getPeer(envelope.To).refusedAt = loop.Now()
 			}
 			p.replica.handlePeerClose(envelope.To)

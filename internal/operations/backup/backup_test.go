@@ -262,7 +262,7 @@ func TestExportWritesOnlyToAPrivateFile(t *testing.T) {
 	require.NoError(t, err)
 	info, err := os.Stat(path)
 	require.NoError(t, err)
-	require.Equal(t, privateMode, info.Mode())
+	require.Equal(t, os.FileMode(0o600), info.Mode())
 	leaked, err := io.ReadAll(shared)
 	require.NoError(t, err)
 	require.Empty(t, leaked)
@@ -339,7 +339,7 @@ func TestExportReplacesOnlyAnEmptyFileOrABackup(t *testing.T) {
 	entries := generateEntries(10, 20)
 	path, data := createBackup(t, entries, 5)
 	for _, contents := range [][]byte{[]byte("player,gold\n"), []byte("ring"), data[:len(magic)+4]} {
-		require.NoError(t, os.WriteFile(path, contents, privateMode))
+		require.NoError(t, os.WriteFile(path, contents, 0o600))
 		_, err := exportEntries(t, path, 1, &memorySource{entries, 5, unlimited})
 		require.ErrorContains(t, err, "is not a backup of this cluster")
 		kept, err := os.ReadFile(path)
@@ -347,7 +347,7 @@ func TestExportReplacesOnlyAnEmptyFileOrABackup(t *testing.T) {
 		require.Equal(t, contents, kept)
 	}
 	for _, contents := range [][]byte{nil, data} {
-		require.NoError(t, os.WriteFile(path, contents, privateMode))
+		require.NoError(t, os.WriteFile(path, contents, 0o600))
 		_, err := exportEntries(t, path, 1, &memorySource{entries[:3], 5, unlimited})
 		require.NoError(t, err)
 		requireContents(t, path, entries[:3])

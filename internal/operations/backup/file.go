@@ -12,9 +12,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
 
-// privateMode is the mode of a backup, which holds every value in plaintext.
-const privateMode fs.FileMode = 0o600
-
 // openPartialFile opens and locks the file at path. It replaces one that another user could
 // have opened, since a change of mode would not end their access.
 func openPartialFile(path string) (*os.File, error) {

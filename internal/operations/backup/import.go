@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
 
 // ProgressSuffix ends the name of the file in which an import records its progress.
@@ -236,7 +236,7 @@ func (p *progressFile) save(offset int64) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(p.path, data, privateMode); err != nil {
+	if err := vfs.ReplaceFile(p.path, data); err != nil {
 		p.isDisabled = true
 		p.logger.Warn("cannot record progress; an interrupted import repeats its writes", "error", err)
 	}
