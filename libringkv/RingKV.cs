@@ -1,10 +1,16 @@
 // The C# binding of libringkv. Compile it into your program with unsafe code allowed.
 // ringkv.h documents each call, and docs/c-library.md the rest. It needs C# 7.
+#if NETCOREAPP3_0_OR_GREATER
+// It has no nullable annotations, and Mono's compiler refuses the directive that would say so.
+#pragma warning disable CS8600, CS8602, CS8603, CS8604, CS8618, CS8625
+#endif
 using System;
 using System.Collections.Generic;
+using System.Runtime.CompilerServices;
 using System.Runtime.InteropServices;
 using System.Text;
 using System.Threading;
+using System.Threading.Tasks;
 
 namespace RingKV
 {
@@ -86,6 +92,8 @@ namespace RingKV
         readonly IntPtr pointer;
         // One for each Reference, and one until Dispose. The object is closed at 0.
         int referenceCount = 1, isDisposed;
+        /// <summary>Whether OpenHandles has it.</summary>
+        internal bool IsRegistered;
 
         internal Handle(IntPtr pointer) { this.pointer = pointer; }
         internal abstract void Close(IntPtr closed);
@@ -119,6 +127,7 @@ namespace RingKV
         public void Dispose()
         {
             if (Interlocked.Exchange(ref isDisposed, 1) != 0) return;
+            if (IsRegistered) OpenHandles.Remove(this);
             if (CanCloseFail)
             {
                 SpinWait.SpinUntil(() => Interlocked.CompareExchange(ref referenceCount, 0, 1) == 1);
@@ -126,6 +135,9 @@ namespace RingKV
             }
             else RemoveReference();
         }
+
+        /// <summary>Is Dispose on a thread of the pool, since closing a client or a writer waits for the network.</summary>
+        public Task DisposeAsync() => Task.Run(new Action(Dispose));
 
         internal unsafe delegate Status Operation(IntPtr handle, Native.Bytes* keys, IntPtr* future);
 
@@ -136,6 +148,128 @@ namespace RingKV
             using (var list = new KeyList(keys))
             using (Reference self = AddReference()) Native.Check(operation(self.Pointer, list.Keys, &future));
             return new Future(future);
+        }
+    }
+
+    /// <summary>
+    /// The library outlives a managed domain, and would go on renewing the leases of its writers.
+    /// So the clients, writers, views, watches and readers of a domain are disposed when it is unloaded.
+    /// </summary>
+    sealed class OpenHandles
+    {
+        static readonly OpenHandles instance = new OpenHandles();
+        readonly HashSet<Handle> handles = new HashSet<Handle>();
+
+        OpenHandles()
+        {
+#if NETCOREAPP3_0_OR_GREATER
+            var context = System.Runtime.Loader.AssemblyLoadContext.GetLoadContext(typeof(OpenHandles).Assembly);
+            if (context.IsCollectible) context.Unloading += _ => HandleUnload();
+#else
+            // The default domain ends with its process, which must leave a lease to lapse as a crash does.
+            if (AppDomain.CurrentDomain.IsDefaultAppDomain()) GC.SuppressFinalize(this);
+            else AppDomain.CurrentDomain.DomainUnload += (sender, arguments) => HandleUnload();
+#endif
+        }
+
+        // It runs in an unload only, once the domain's threads have ended, and so none has a pointer into a reader.
+        ~OpenHandles() { DisposeHandles(handle => true); }
+
+        static void HandleUnload()
+        {
+            foreach (RingKVException error in DisposeAllButReaders()) Console.Error.WriteLine($"RingKV: a flush before the unload failed: {error.Message}");
+        }
+
+        internal static T Add<T>(T handle) where T : Handle
+        {
+            handle.IsRegistered = true;
+            lock (instance.handles) instance.handles.Add(handle);
+            return handle;
+        }
+
+        internal static void Remove(Handle handle)
+        {
+            lock (instance.handles) instance.handles.Remove(handle);
+        }
+
+        /// <summary>Returns the errors of the final flushes.</summary>
+        internal static RingKVException[] DisposeAllButReaders() => instance.DisposeHandles(handle => !(handle is Reader));
+
+        RingKVException[] DisposeHandles(Predicate<Handle> isSelected)
+        {
+            List<Handle> selected;
+            lock (handles) selected = new List<Handle>(handles).FindAll(isSelected);
+            // A client flushes its writers concurrently, so an unavailable cluster costs one timeout for each client.
+            selected.Sort((left, right) => (right is Client).CompareTo(left is Client));
+            var errors = new List<RingKVException>();
+            foreach (Handle handle in selected)
+            {
+                try { handle.Dispose(); }
+                catch (RingKVException error) { errors.Add(error); }
+            }
+            return errors.ToArray();
+        }
+    }
+
+    /// <summary>Completes a task for each awaited future. One thread serves them all, and exists only while there are any.</summary>
+    static class CompletionThread
+    {
+        // Bounds the time for which the thread is in native code, where it would delay the unload of its domain.
+        const long PollIntervalMilliseconds = 100;
+        // The waiters of each future. Its lock also guards queue, which is zero if there is no thread.
+        static readonly Dictionary<IntPtr, List<TaskCompletionSource<bool>>> waiters = new Dictionary<IntPtr, List<TaskCompletionSource<bool>>>();
+        static IntPtr queue;
+
+        /// <summary>Completes once future has, without observing its outcome. The caller must keep future open until then.</summary>
+        internal static async Task WaitAsync(IntPtr future, CancellationToken cancellationToken)
+        {
+            var waiter = new TaskCompletionSource<bool>(TaskCreationOptions.RunContinuationsAsynchronously);
+            lock (waiters)
+            {
+                if (queue == IntPtr.Zero) StartThread();
+                Native.Check(Native.ringkv_notify_on_completion(future, queue));
+                if (!waiters.ContainsKey(future)) waiters.Add(future, new List<TaskCompletionSource<bool>>());
+                waiters[future].Add(waiter);
+            }
+            using (cancellationToken.Register(() => CancelWaiter(future, waiter, cancellationToken))) await waiter.Task.ConfigureAwait(false);
+        }
+
+        static void CancelWaiter(IntPtr future, TaskCompletionSource<bool> waiter, CancellationToken cancellationToken)
+        {
+            lock (waiters)
+            {
+                if (!waiter.TrySetCanceled(cancellationToken)) return;
+                waiters[future].Remove(waiter);
+                if (waiters[future].Count == 0) waiters.Remove(future);
+            }
+        }
+
+        static void StartThread()
+        {
+            Native.Check(Native.ringkv_open_completion_queue(out IntPtr opened));
+            new Thread(() =>
+            {
+                try { while (DispatchCompletion(opened)) { } }
+                finally { Native.ringkv_close_completion_queue(opened); }
+            }) { IsBackground = true, Name = "RingKV completions" }.Start();
+            queue = opened;
+        }
+
+        /// <summary>Returns false if the thread must end.</summary>
+        static bool DispatchCompletion(IntPtr source)
+        {
+            Native.ringkv_take_completion(source, PollIntervalMilliseconds, out IntPtr future);
+            lock (waiters)
+            {
+                if (waiters.TryGetValue(future, out List<TaskCompletionSource<bool>> completed))
+                {
+                    waiters.Remove(future);
+                    completed.ForEach(waiter => waiter.SetResult(true));
+                }
+                Native.ringkv_free_future(future);
+                if (future == IntPtr.Zero && waiters.Count == 0) queue = IntPtr.Zero;
+                return queue != IntPtr.Zero;
+            }
         }
     }
 
@@ -166,7 +300,8 @@ namespace RingKV
         }
     }
 
-    public sealed unsafe class Future : Handle
+    /// <summary>The outcome of an operation. "await future" is AsTask.</summary>
+    public sealed class Future : Handle
     {
         readonly Lifetime lifetime = new Lifetime { EndingCalls = "Future.Dispose" };
 
@@ -178,7 +313,7 @@ namespace RingKV
             Native.ringkv_free_future(closed);
         }
 
-        /// <summary>Status.Pending until the operation is complete. It never blocks.</summary>
+        /// <summary>Status.Pending until the operation is complete. It never blocks. Like Wait, it reports an error in place of Flush.</summary>
         public Status Status { get { using (Reference self = AddReference()) return Native.ringkv_wait(self.Pointer, 0); } }
 
         /// <summary>The result of Client.FetchTTL, once it has succeeded.</summary>
@@ -187,24 +322,28 @@ namespace RingKV
         /// <summary>Blocks, and returns a copy of the result or throws the error.</summary>
         public Item[] Wait(long timeoutMilliseconds = -1)
         {
-            using (Reference self = AddReference()) Native.Check(Native.ringkv_wait(self.Pointer, timeoutMilliseconds));
-            return GetResult();
+            using (Reference self = AddReference())
+            {
+                Native.Check(Native.ringkv_wait(self.Pointer, timeoutMilliseconds));
+                return CopyItems(self.Pointer);
+            }
         }
+
+        /// <summary>Is Wait without blocking a thread. A cancellation ends only the wait: the operation goes on, and Flush reports a write's failure.</summary>
+        public Task<Item[]> WaitAsync(CancellationToken cancellationToken = default(CancellationToken)) => WaitAndCopyAsync(CopyItems, cancellationToken);
+
+        /// <summary>Is WaitAsync, and disposes the future.</summary>
+        public Task<Item[]> AsTask(CancellationToken cancellationToken = default(CancellationToken))
+        {
+            using (this) return WaitAsync(cancellationToken);
+        }
+
+        public TaskAwaiter<Item[]> GetAwaiter() => AsTask().GetAwaiter();
 
         /// <summary>Returns a copy of the result without blocking. A LoadOwnKeys or Adopt that has failed has the keys that it reached.</summary>
         public Item[] GetResult()
         {
-            using (Reference self = AddReference())
-            {
-                Native.Item* source = Native.ringkv_get_result(self.Pointer, out UIntPtr count);
-                var items = new Item[(int)count];
-                for (int index = 0; index < items.Length; index++, source++)
-                {
-                    items[index].Borrow(ref *source, lifetime);
-                    items[index].copies = new[] { source->Key.ToArray(), source->Value.ToArray(), source->Owner.ToArray() };
-                }
-                return items;
-            }
+            using (Reference self = AddReference()) return CopyItems(self.Pointer);
         }
 
         /// <summary>Is Wait for WriterWatch.Poll.</summary>
@@ -213,24 +352,55 @@ namespace RingKV
             using (Reference self = AddReference())
             {
                 Native.Check(Native.ringkv_wait(self.Pointer, timeoutMilliseconds));
-                Native.WriterEvent* source = Native.ringkv_get_writer_events(self.Pointer, out UIntPtr count);
-                var events = new WriterEvent[(int)count];
-                for (int index = 0; index < events.Length; index++, source++)
-                {
-                    events[index] = new WriterEvent
-                    {
-                        Name = new Bytes(source->Name, lifetime, 0, source->Name.ToArray()), Epoch = source->Epoch, IsAlive = source->IsAlive != 0, State = source->State,
-                    };
-                }
-                return events;
+                return CopyWriterEvents(self.Pointer);
             }
         }
+
+        /// <summary>Is WaitAsync for WriterWatch.Poll.</summary>
+        public Task<WriterEvent[]> WaitForWriterEventsAsync(CancellationToken cancellationToken = default(CancellationToken)) =>
+            WaitAndCopyAsync(CopyWriterEvents, cancellationToken);
 
         /// <summary>Blocks, throws the error if there is one, and disposes the future.</summary>
         public void WaitAndDispose()
         {
             using (this)
             using (Reference self = AddReference()) Native.Check(Native.ringkv_wait(self.Pointer, -1));
+        }
+
+        async Task<T> WaitAndCopyAsync<T>(Func<IntPtr, T> copyResult, CancellationToken cancellationToken)
+        {
+            using (Reference self = AddReference())
+            {
+                await CompletionThread.WaitAsync(self.Pointer, cancellationToken).ConfigureAwait(false);
+                Native.Check(Native.ringkv_wait(self.Pointer, 0));
+                return copyResult(self.Pointer);
+            }
+        }
+
+        unsafe Item[] CopyItems(IntPtr future)
+        {
+            Native.Item* source = Native.ringkv_get_result(future, out UIntPtr count);
+            var items = new Item[(int)count];
+            for (int index = 0; index < items.Length; index++, source++)
+            {
+                items[index].Borrow(ref *source, lifetime);
+                items[index].copies = new[] { source->Key.ToArray(), source->Value.ToArray(), source->Owner.ToArray() };
+            }
+            return items;
+        }
+
+        unsafe WriterEvent[] CopyWriterEvents(IntPtr future)
+        {
+            Native.WriterEvent* source = Native.ringkv_get_writer_events(future, out UIntPtr count);
+            var events = new WriterEvent[(int)count];
+            for (int index = 0; index < events.Length; index++, source++)
+            {
+                events[index] = new WriterEvent
+                {
+                    Name = new Bytes(source->Name, lifetime, 0, source->Name.ToArray()), Epoch = source->Epoch, IsAlive = source->IsAlive != 0, State = source->State,
+                };
+            }
+            return events;
         }
     }
 
@@ -250,9 +420,19 @@ namespace RingKV
                     TimeoutMilliseconds = timeoutMilliseconds, DisableCompression = disableCompression ? 1 : 0,
                 };
                 Native.Check(Native.ringkv_connect(&config, out IntPtr client));
-                return new Client(client);
+                return OpenHandles.Add(new Client(client));
             }
         }
+
+        /// <summary>Is Connect on a thread of the pool.</summary>
+        public static Task<Client> ConnectAsync(string addresses, string credentialsFile = "", ulong clusterID = 0, long timeoutMilliseconds = 0, bool disableCompression = false) =>
+            Task.Run(() => Connect(addresses, credentialsFile, clusterID, timeoutMilliseconds, disableCompression));
+
+        /// <summary>
+        /// Disposes every client of this domain, with its writers, views and watches, and returns the errors of their final flushes.
+        /// The unload of a domain calls it, and so does the Unity package on leaving play mode.
+        /// </summary>
+        public static RingKVException[] DisposeAll() => OpenHandles.DisposeAllButReaders();
 
         public Future Fetch(params string[] keys) => Start((handle, list, future) => Native.ringkv_fetch(handle, list, (UIntPtr)keys.Length, future), keys);
 
@@ -262,7 +442,7 @@ namespace RingKV
         {
             IntPtr view;
             using (Reference self = AddReference()) Native.Check(Native.ringkv_open_view(self.Pointer, maxBytes, out view));
-            return new View(view);
+            return OpenHandles.Add(new View(view));
         }
 
         public Writer OpenWriter(string name, ulong ifEpoch = 0, long leaseMilliseconds = 0)
@@ -270,15 +450,18 @@ namespace RingKV
             var options = new Native.WriterOptions { IfEpoch = ifEpoch, LeaseMilliseconds = leaseMilliseconds };
             IntPtr writer;
             using (Reference self = AddReference()) Native.Check(Native.ringkv_open_writer(self.Pointer, Native.EncodeText(name), &options, out writer));
-            return new Writer(writer);
+            return OpenHandles.Add(new Writer(writer));
         }
+
+        /// <summary>Is OpenWriter on a thread of the pool.</summary>
+        public Task<Writer> OpenWriterAsync(string name, ulong ifEpoch = 0, long leaseMilliseconds = 0) => Task.Run(() => OpenWriter(name, ifEpoch, leaseMilliseconds));
 
         public WriterWatch WatchWriters(string prefix)
         {
             IntPtr watch;
             using (var list = new KeyList(prefix))
             using (Reference self = AddReference()) Native.Check(Native.ringkv_open_writer_watch(self.Pointer, list.Keys[0], out watch));
-            return new WriterWatch(watch);
+            return OpenHandles.Add(new WriterWatch(watch));
         }
     }
 
@@ -323,7 +506,7 @@ namespace RingKV
         {
             IntPtr reader;
             using (Reference self = AddReference()) Native.Check(Native.ringkv_open_reader(self.Pointer, out reader));
-            return new Reader(reader);
+            return OpenHandles.Add(new Reader(reader));
         }
     }
 
@@ -476,6 +659,10 @@ namespace RingKV
             return new Future(future);
         }
 
+        /// <summary>Only the task reports the write's failure, so use Put for a write that nobody awaits.</summary>
+        public Task<Item[]> PutAsync(string key, byte[] value, PutOptions options = default(PutOptions), CancellationToken cancellationToken = default(CancellationToken)) =>
+            PutWithFuture(key, value, options).AsTask(cancellationToken);
+
         public Future Delete(string key) => Start((handle, list, future) => Native.ringkv_delete(handle, list[0], future), key);
         public Future Acquire(string key, bool isForced = false) => Start((handle, list, future) => Native.ringkv_acquire(handle, list[0], isForced ? 1 : 0, future), key);
         public Future LoadOwnKeys(string prefix) => Start((handle, list, future) => Native.ringkv_load_own_keys(handle, list[0], future), prefix);
@@ -611,6 +798,10 @@ namespace RingKV
         [DllImport(Library)] public static extern Status ringkv_wait(IntPtr future, long timeoutMilliseconds);
         [DllImport(Library)] public static extern Item* ringkv_get_result(IntPtr future, out UIntPtr count);
         [DllImport(Library)] public static extern void ringkv_free_future(IntPtr future);
+        [DllImport(Library)] public static extern Status ringkv_open_completion_queue(out IntPtr queue);
+        [DllImport(Library)] public static extern void ringkv_close_completion_queue(IntPtr queue);
+        [DllImport(Library)] public static extern Status ringkv_notify_on_completion(IntPtr future, IntPtr queue);
+        [DllImport(Library)] public static extern Status ringkv_take_completion(IntPtr queue, long timeoutMilliseconds, out IntPtr future);
         [DllImport(Library)] public static extern Status ringkv_connect(Config* config, out IntPtr client);
         [DllImport(Library)] public static extern Status ringkv_close(IntPtr client);
         [DllImport(Library)] public static extern Status ringkv_fetch(IntPtr client, Bytes* keys, UIntPtr count, IntPtr* future);

@@ -1,4 +1,4 @@
-//go:build linux && cgo
+//go:build cgo && (linux || windows)
 
 package main
 
@@ -40,7 +40,7 @@ func (c client) startOperation(operation C.bridge_operation, next request) {
 	go func() {
 		switch operation {
 		case C.BRIDGE_CLOSE:
-			flushReports.settleObserved()
+			failureReports.settleObserved()
 			next.future.complete(c.Close())
 		case C.BRIDGE_FETCH:
 			items, err := c.GetMany(context.Background(), arguments...)

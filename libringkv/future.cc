@@ -1,7 +1,6 @@
 #include "future.hh"
 
 #include <algorithm>
-#include <chrono>
 
 #include "queue.hh"
 
@@ -20,6 +19,21 @@ ringkv_status ringkv::report_error(ringkv_status status, std::string_view messag
     return status;
 }
 
+std::chrono::milliseconds ringkv::convert_timeout(int64_t timeout_milliseconds) {
+    return std::chrono::milliseconds(timeout_milliseconds < 0 ? kMaxTimeoutMilliseconds : std::min(timeout_milliseconds, kMaxTimeoutMilliseconds));
+}
+
+CompletedFutures::~CompletedFutures() {
+    for (ringkv_future *future : futures) ringkv_free_future(future);
+}
+
+void CompletedFutures::add_future(ringkv_future *future) {
+    future->reference_count++;
+    std::lock_guard lock(mutex);
+    futures.push_back(future);
+    filled.notify_one();
+}
+
 const char *ringkv_get_last_error(void) { return last_error; }
 
 ringkv_status ringkv_wait(ringkv_future *future, int64_t timeout_milliseconds) {
@@ -27,9 +41,8 @@ ringkv_status ringkv_wait(ringkv_future *future, int64_t timeout_milliseconds) {
     auto is_complete = [&] { return future->status != RINGKV_PENDING; };
     if (!is_complete() && is_forked_process()) return report_error(RINGKV_OUTCOME_UNKNOWN, "the operation belongs to the parent of this process");
     if (!is_complete() && timeout_milliseconds != 0) {
-        auto timeout = timeout_milliseconds < 0 ? kMaxTimeoutMilliseconds : std::min(timeout_milliseconds, kMaxTimeoutMilliseconds);
         std::unique_lock lock(future->mutex);
-        future->completed.wait_for(lock, std::chrono::milliseconds(timeout), is_complete);
+        future->completed.wait_for(lock, convert_timeout(timeout_milliseconds), is_complete);
     }
     ringkv_status status = future->status;
     if (status != RINGKV_PENDING) future->is_observed = true;
@@ -99,5 +112,8 @@ void bridge_complete(ringkv_future *future, ringkv_status status, const char *me
         future->status = status;
     }
     future->completed.notify_all();
+    for (const auto &subscriber : future->subscribers) {
+        if (auto completed = subscriber.lock()) completed->add_future(future);
+    }
     ringkv_free_future(future);
 }

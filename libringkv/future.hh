@@ -1,19 +1,40 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <condition_variable>
 #include <deque>
+#include <memory>
 #include <mutex>
 #include <string>
 #include <vector>
 
 #include "status.hh"
 
+namespace ringkv {
+
+// Converts the timeout_milliseconds of ringkv.h, which is negative for no timeout.
+std::chrono::milliseconds convert_timeout(int64_t timeout_milliseconds);
+
+// The contents of a ringkv_completion_queue. It holds one reference to each of futures.
+struct CompletedFutures {
+    std::mutex mutex;
+    std::condition_variable filled;
+    std::deque<ringkv_future *> futures;
+
+    ~CompletedFutures();
+    void add_future(ringkv_future *future);
+};
+
+}  // namespace ringkv
+
 // The outcome of a request. The caller and the Go half each hold one reference.
 struct ringkv_future {
     std::atomic<int> reference_count{2};
     std::mutex mutex;
     std::condition_variable completed;
+    // The queues that get this future when it completes. mutex guards it until then.
+    std::vector<std::weak_ptr<ringkv::CompletedFutures>> subscribers;
     // Set once a caller has seen the outcome.
     std::atomic<bool> is_observed{false};
     // The Go half writes the fields below status before it sets status, and never afterwards.

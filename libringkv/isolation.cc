@@ -1,3 +1,5 @@
+//go:build linux
+
 // Keeps the Go runtime from installing signal handlers in the host process, and from taking its signals. The linker's
 // --wrap, which main.go sets, sends Go's calls of libc here. The host's calls are unaffected. See journal/decisions/c-library.md.
 #include <pthread.h>

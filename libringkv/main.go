@@ -1,4 +1,4 @@
-//go:build linux && cgo
+//go:build cgo && (linux || windows)
 
 // Command libringkv is the C library, which scripts/build-library.sh builds and installs.
 //
@@ -8,7 +8,7 @@ package main
 
 /*
 #cgo CXXFLAGS: -std=c++17 -O2 -Wall -Wextra -fvisibility=hidden
-#cgo LDFLAGS: -Wl,--wrap=sigaction -Wl,--wrap=pthread_create
+#cgo linux LDFLAGS: -Wl,--wrap=sigaction -Wl,--wrap=pthread_create
 #include "bridge.h"
 */
 import "C"

@@ -36,7 +36,9 @@ Queue &get_queue() {
 }
 
 bool is_fork = false;
+#ifndef _WIN32
 [[maybe_unused]] const int fork_handler_error = pthread_atfork(nullptr, nullptr, [] { is_fork = true; });
+#endif
 
 std::unique_ptr<QueuedRequest> copy_request(const bridge_request &request, size_t argument_bytes) {
     auto copied = std::make_unique<QueuedRequest>();

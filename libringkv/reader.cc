@@ -17,6 +17,7 @@ struct ringkv_reader {
     std::vector<ringkv_item> changes;
 };
 
+#ifndef _WIN32
 // CLOCK_BOOTTIME counts suspend and needs no system call, but NTP may slow it by 10%, which the factor of 9/8 covers.
 int64_t bridge_read_clock(void) {
     timespec now;
@@ -24,6 +25,7 @@ int64_t bridge_read_clock(void) {
     int64_t nanoseconds = now.tv_sec * int64_t{1'000'000'000} + now.tv_nsec;
     return nanoseconds + nanoseconds / 8;
 }
+#endif
 
 namespace {
 

@@ -12,7 +12,9 @@
 #ifdef __cplusplus
 extern "C" {
 #endif
+#ifndef _WIN32
 #pragma GCC visibility push(default)
+#endif
 
 /* After any failure but RINGKV_OUTCOME_UNKNOWN, a write was not applied and never will be. */
 typedef enum ringkv_status {
@@ -36,6 +38,7 @@ typedef struct ringkv_reader ringkv_reader;
 typedef struct ringkv_writer ringkv_writer;
 typedef struct ringkv_writer_watch ringkv_writer_watch;
 typedef struct ringkv_future ringkv_future;
+typedef struct ringkv_completion_queue ringkv_completion_queue;
 
 /* Arbitrary bytes, with no terminator. data may be NULL if length is 0. */
 typedef struct ringkv_bytes {
@@ -75,6 +78,17 @@ ringkv_status ringkv_wait(ringkv_future *future, int64_t timeout_milliseconds);
 const ringkv_item *ringkv_get_result(ringkv_future *future, size_t *count);
 /* Does not cancel the operation. */
 void ringkv_free_future(ringkv_future *future);
+
+/* Completion queues, with which one thread waits for many futures. */
+
+ringkv_status ringkv_open_completion_queue(ringkv_completion_queue **queue);
+/* No other call may be using queue. */
+void ringkv_close_completion_queue(ringkv_completion_queue *queue);
+/* Adds future to queue once it is complete, even if it was freed. The calls before that add it once. */
+ringkv_status ringkv_notify_on_completion(ringkv_future *future, ringkv_completion_queue *queue);
+/* Removes the oldest future of queue, or returns RINGKV_PENDING after a timeout as in ringkv_wait. *future equals
+ * the pointer that was passed to ringkv_notify_on_completion, and needs a ringkv_free_future of its own. */
+ringkv_status ringkv_take_completion(ringkv_completion_queue *queue, int64_t timeout_milliseconds, ringkv_future **future);
 
 /* Clients. A process normally needs one. */
 
@@ -189,9 +203,9 @@ ringkv_status ringkv_release_with_options(ringkv_writer *writer, ringkv_bytes ke
 ringkv_status ringkv_acquire(ringkv_writer *writer, ringkv_bytes key, int32_t is_forced, ringkv_future **future);
 /* Acquires the keys under prefix that this name owns. The result has their items, in key order. */
 ringkv_status ringkv_load_own_keys(ringkv_writer *writer, ringkv_bytes prefix, ringkv_future **future);
-/* Completes after every earlier write, with the first error among them. It omits the writes of a flush whose outcome
- * ringkv_wait has returned, so the error of a flush that was freed before that is repeated, also by a close. No
- * flush reports a later write's failure. An acquisition that has a future reports its error only there.
+/* Completes after every earlier write, with the first error among them. It omits a write if ringkv_wait has returned
+ * its outcome, or the outcome of a flush that covered it. So the error of a future that was freed before that is repeated,
+ * also by a close. No flush reports a later write's failure. An acquisition that has a future reports its error only there.
  * With no such error, it fails if the writer was closed or fenced. */
 ringkv_status ringkv_flush(ringkv_writer *writer, ringkv_future **future);
 
@@ -250,7 +264,9 @@ const ringkv_writer_event *ringkv_get_writer_events(ringkv_future *future, size_
  * that an earlier attempt took. */
 ringkv_status ringkv_adopt(ringkv_writer *writer, ringkv_bytes name, uint64_t epoch, ringkv_future **future);
 
+#ifndef _WIN32
 #pragma GCC visibility pop
+#endif
 #ifdef __cplusplus
 }
 #endif

@@ -1,4 +1,4 @@
-//go:build !ringkv_patched_runtime
+//go:build linux && !ringkv_patched_runtime
 
 // Confines an unpatched Go runtime, which is what a plain "go build" links. It raises RLIMIT_NOFILE, and each of
 // its threads unblocks SIGCHLD, SIGPROF, SIGURG and SIGRTMIN, with system calls that do not pass through libc.

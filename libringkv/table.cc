@@ -48,6 +48,7 @@ struct Registry {
 
 Registry &registry = *new Registry;
 
+#ifndef _WIN32
 // A child has only the thread that forked, so no other thread may hold a mutex of a table, or be in a publication.
 void lock_tables() {
     registry.mutex.lock();
@@ -66,6 +67,7 @@ void unlock_tables() {
 }
 
 [[maybe_unused]] const int fork_handler_error = pthread_atfork(lock_tables, unlock_tables, unlock_tables);
+#endif
 
 // Approximates the memory of a removed key in a ChangeBatch.
 size_t compute_removed_bytes(std::string_view key) { return 128 + 2 * key.size(); }

@@ -1,4 +1,4 @@
-//go:build linux && cgo
+//go:build cgo && (linux || windows)
 
 package main
 
@@ -86,13 +86,13 @@ func (w *writer) startOperation(operation C.bridge_operation, next request) {
 		// The errors that a flush without a future would cover remain for the next one.
 		if next.future.native != nil {
 			access := internalclient.GetTarget(w.Writer)
-			flushReports.settleObserved()
+			failureReports.settleObserved()
 			cursor := access.NewCursor()
 			wait := access.StartFlush(cursor)
 			w.completeFlush(next.future, func(ctx context.Context) error {
 				err := wait(ctx)
 				if err != nil {
-					flushReports.addReport(next.future, cursor)
+					failureReports.addReport(next.future, cursor.SettleReports)
 				}
 				return err
 			})
@@ -100,7 +100,7 @@ func (w *writer) startOperation(operation C.bridge_operation, next request) {
 	case C.BRIDGE_CLOSE_WRITER:
 		// The flush reports the writes that were refused because the client had closed the writer.
 		access := internalclient.GetTarget(w.Writer)
-		flushReports.settleObserved()
+		failureReports.settleObserved()
 		cursor := access.NewCursor()
 		w.completeFlush(next.future, func(ctx context.Context) error { return cmp.Or(w.Close(), access.FlushCursor(ctx, cursor)) })
 	default:
@@ -138,7 +138,7 @@ func listPutOptions(ttl time.Duration, isEphemeral bool) (options []ringkv.PutOp
 	return options
 }
 
-// forwardOutcome leaves a failure for Flush to report too, since the caller may never look at result.
+// forwardOutcome leaves a failure for Flush to report too, unless the caller observes it in result.
 // On success, result gets items with the version of write.
 func (w *writer) forwardOutcome(write *ringkv.Future, result future, items ...ringkv.Item) {
 	if result.native == nil {
@@ -149,6 +149,9 @@ func (w *writer) forwardOutcome(write *ringkv.Future, result future, items ...ri
 	write.OnDone(func(version ringkv.Version, err error) {
 		for index := range items {
 			items[index].Version = version
+		}
+		if err != nil {
+			failureReports.addReport(result, func() { internalclient.GetTarget(w.Writer).UntrackWrite(write) })
 		}
 		w.completeOperation(result, err, items...)
 		completions.Done()

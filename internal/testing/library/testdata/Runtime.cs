@@ -79,6 +79,22 @@ static class Program
         using (Future items = client.Fetch(keys)) Require(items.Wait().Select(item => item.Value.ToArray()[0]).SequenceEqual(new byte[] { 1, 2 }), "the values at the time of each call");
     }
 
+    // Dispose repeats the failure of a write, unless its future has reported it.
+    static void CheckHandledErrors(Client client, Writer owner, string key)
+    {
+        owner.PutWithFuture(key, new byte[0]).WaitAndDispose();
+        using (Writer refused = client.OpenWriter(key)) RequireNotOwner(refused.PutWithFuture(key, new byte[0]).WaitAndDispose);
+        Writer unobserved = client.OpenWriter(key);
+        unobserved.PutWithFuture(key, new byte[0]).Dispose();
+        RequireNotOwner(unobserved.Dispose);
+    }
+
+    static void RequireNotOwner(Action call)
+    {
+        try { call(); } catch (RingKVException error) when (error.Status == Status.NotOwner) { return; }
+        throw new Exception("expected Status.NotOwner");
+    }
+
     static void RequireDisposed(Func<object> access, string description)
     {
         try { access(); } catch (ObjectDisposedException) { return; }
@@ -146,6 +162,7 @@ static class Program
         {
             CheckTakeover(client, writer, name + " leased");
             CheckReusedBuffer(client, writer, name + " batch");
+            CheckHandledErrors(client, writer, name + " refused");
             view.WatchPrefix(name).WaitAndDispose();
             CheckLifetimes(client, writer, view, name + "/lifetime");
             List<Thread> threads = Enumerable.Range(0, 3).Select(index => new Thread(() => RunTicks(view, writer, name + index))).ToList();

@@ -1,5 +1,6 @@
 /* Checks every call of ringkv.h from C, against the cluster in the first argument. */
 #define _GNU_SOURCE
+#ifndef _WIN32
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <pthread.h>
@@ -7,6 +8,7 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
+#endif
 
 #include "check.h"
 
@@ -135,6 +137,50 @@ static void test_ownership(void) {
     CHECK(ringkv_put(other, to_bytes("c/fenced"), empty, NULL) == RINGKV_OK && ringkv_close_writer(other) == RINGKV_FENCED);
 }
 
+/* A flush and a close repeat the failure of a write, unless ringkv_wait has returned it. */
+static void test_observed_failures(void) {
+    const ringkv_bytes foreign_key = to_bytes("observed/foreign"), value = to_bytes("1");
+    const ringkv_write write = {RINGKV_PUT, foreign_key, value, {0, 0}};
+    ringkv_writer *refused;
+    ringkv_future *held;
+    CHECK(ringkv_open_writer(client, "observed", NULL, &refused) == RINGKV_OK && RUN(ringkv_put, writer, foreign_key, value) == RINGKV_OK);
+    CHECK(RUN(ringkv_delete, refused, foreign_key) == RINGKV_NOT_OWNER && RUN(ringkv_release, refused, foreign_key, NULL) == RINGKV_NOT_OWNER);
+    CHECK(RUN(ringkv_commit, refused, &write, 1) == RINGKV_NOT_OWNER && RUN(ringkv_flush, refused) == RINGKV_OK);
+    for (int is_freed = 0; is_freed < 2; is_freed++) {
+        CHECK(ringkv_put(refused, foreign_key, value, &held) == RINGKV_OK);
+        if (is_freed) ringkv_free_future(held);
+        for (int round = 0; round < 200; round++) CHECK(RUN(ringkv_put, refused, foreign_key, value) == RINGKV_NOT_OWNER);
+        CHECK(RUN(ringkv_flush, refused) == RINGKV_NOT_OWNER && RUN(ringkv_flush, refused) == RINGKV_OK);
+        if (!is_freed) CHECK(finish_operation(RINGKV_OK, &held) == RINGKV_NOT_OWNER);
+    }
+    CHECK(RUN(ringkv_put, refused, foreign_key, value) == RINGKV_NOT_OWNER && ringkv_close_writer(refused) == RINGKV_OK);
+}
+
+static void test_completion_queue(void) {
+    ringkv_completion_queue *queue, *closed_queue;
+    ringkv_writer *notifying;
+    ringkv_future *done, *taken;
+    CHECK(ringkv_open_completion_queue(NULL) == RINGKV_INVALID && ringkv_take_completion(NULL, 0, &taken) == RINGKV_INVALID);
+    CHECK(ringkv_open_completion_queue(&queue) == RINGKV_OK && ringkv_open_completion_queue(&closed_queue) == RINGKV_OK);
+    CHECK(ringkv_open_writer(client, "notifying", NULL, &notifying) == RINGKV_OK && ringkv_get_done_future(notifying, &done) == RINGKV_OK);
+    CHECK(ringkv_notify_on_completion(NULL, queue) == RINGKV_INVALID && ringkv_notify_on_completion(done, closed_queue) == RINGKV_OK);
+    CHECK(ringkv_notify_on_completion(done, queue) == RINGKV_OK && ringkv_notify_on_completion(done, queue) == RINGKV_OK);
+    ringkv_close_completion_queue(closed_queue);
+    CHECK(ringkv_take_completion(queue, 10, &taken) == RINGKV_PENDING && taken == NULL);
+
+    CHECK(ringkv_put(notifying, to_bytes("notifying/key"), to_bytes("1"), &future) == RINGKV_OK && ringkv_notify_on_completion(future, queue) == RINGKV_OK);
+    ringkv_free_future(future);
+    CHECK(finish_operation(ringkv_take_completion(queue, -1, &taken), &taken) == RINGKV_OK);
+
+    CHECK(ringkv_close_writer(notifying) == RINGKV_OK && ringkv_take_completion(queue, -1, &taken) == RINGKV_OK && taken == done);
+    CHECK(finish_operation(RINGKV_OK, &taken) == RINGKV_CLOSED && ringkv_take_completion(queue, 10, &taken) == RINGKV_PENDING);
+    /* A complete future is added at once. */
+    CHECK(ringkv_notify_on_completion(done, queue) == RINGKV_OK && ringkv_take_completion(queue, 0, &taken) == RINGKV_OK && taken == done);
+    ringkv_free_future(taken);
+    CHECK(ringkv_notify_on_completion(done, queue) == RINGKV_OK && finish_operation(RINGKV_OK, &done) == RINGKV_CLOSED);
+    ringkv_close_completion_queue(queue);
+}
+
 static void test_flush(void) {
     const ringkv_bytes foreign_key = to_bytes("flush/foreign"), value = to_bytes("1");
     ringkv_writer *flushed, *successor;
@@ -193,7 +239,7 @@ static void test_null_handles(void) {
 static void test_longest_ttl(void) {
     const int64_t max_milliseconds = INT64_C(876000) * 3600000;
     const ringkv_bytes key = to_bytes("longest");
-    CHECK(RUN(ringkv_put_with_options, writer, key, key, (ringkv_put_options){INT64_MAX, 0}) == RINGKV_INVALID && RUN(ringkv_flush, writer) == RINGKV_INVALID);
+    CHECK(RUN(ringkv_put_with_options, writer, key, key, (ringkv_put_options){INT64_MAX, 0}) == RINGKV_INVALID && RUN(ringkv_flush, writer) == RINGKV_OK);
     CHECK(RUN(ringkv_put_with_options, writer, key, key, (ringkv_put_options){max_milliseconds, 0}) == RINGKV_OK);
     CHECK(ringkv_fetch_ttl(client, key, &future) == RINGKV_OK && ringkv_wait(future, -1) == RINGKV_OK && ringkv_get_ttl(future) / 1000000 > max_milliseconds - 3600000);
     ringkv_free_future(future);
@@ -236,7 +282,7 @@ static void test_takeover(void) {
 static void test_expiry(void) {
     const ringkv_bytes value = to_bytes("1"), lasting_key = to_bytes("lasting");
     ringkv_writer *leased;
-    CHECK(RUN(ringkv_put_with_options, writer, lasting_key, value, (ringkv_put_options){0, 1}) == RINGKV_INVALID && RUN(ringkv_flush, writer) == RINGKV_INVALID);
+    CHECK(RUN(ringkv_put_with_options, writer, lasting_key, value, (ringkv_put_options){0, 1}) == RINGKV_INVALID && RUN(ringkv_flush, writer) == RINGKV_OK);
     CHECK(RUN(ringkv_put_with_options, writer, lasting_key, value, (ringkv_put_options){3600000, 0}) == RINGKV_OK);
     CHECK(ringkv_fetch_ttl(client, lasting_key, &future) == RINGKV_OK && ringkv_wait(future, -1) == RINGKV_OK);
     CHECK(ringkv_get_ttl(future) > INT64_C(3000000000000) && ringkv_get_ttl(future) < INT64_C(3700000000000));
@@ -286,7 +332,7 @@ static void test_done(const char *addresses) {
 static void test_commits(void) {
     const ringkv_bytes keys[] = {to_bytes("c/prefix/{t}a"), to_bytes("c/prefix/{t}b"), to_bytes("c/prefix/{t}c")};
     ringkv_write writes[] = {{.key = keys[0], .value = to_bytes("1")}, {.key = keys[1], .value = to_bytes("2")}, {.key = to_bytes("c/prefix/untagged")}};
-    CHECK(RUN(ringkv_commit, writer, writes, 3) == RINGKV_INVALID && RUN(ringkv_flush, writer) == RINGKV_INVALID && has_value("c/prefix/{t}a", NULL));
+    CHECK(RUN(ringkv_commit, writer, writes, 3) == RINGKV_INVALID && RUN(ringkv_flush, writer) == RINGKV_OK && has_value("c/prefix/{t}a", NULL));
     writes[2].key = keys[2];
     CHECK(RUN(ringkv_commit, writer, writes, 3) == RINGKV_OK && has_value("c/prefix/{t}b", "2") && has_value("c/prefix/{t}c", ""));
     writes[0].kind = RINGKV_DELETE;
@@ -303,6 +349,7 @@ static void test_commits(void) {
     CHECK(RUN(ringkv_commit, writer, NULL, 0) == RINGKV_OK && RUN(ringkv_acquire_group, writer, NULL, 0, 0) == RINGKV_OK);
 }
 
+#ifndef _WIN32
 /* Reads under a filter that kills the process at this thread's first system call, other than exit. */
 static void *read_without_system_calls(void *is_done) {
     struct sock_filter filter[] = {
@@ -345,6 +392,7 @@ static void test_signals_and_fork(void) {
     if (child == 0) _exit(RUN(ringkv_flush, writer) != RINGKV_CLOSED || !has_value("c/prefix/old", "1"));
     CHECK(waitpid(child, &status, 0) == child && status == 0);
 }
+#endif
 
 static void test_close(void) {
     CHECK(ringkv_put(writer, to_bytes("c/prefix/new"), to_bytes("flushed by close"), NULL) == RINGKV_OK && ringkv_close(client) == RINGKV_OK);
@@ -371,6 +419,8 @@ int main(int argument_count, char **arguments) {
     test_tick(arguments[1]);
     test_ownership();
     test_flush();
+    test_observed_failures();
+    test_completion_queue();
     test_abandoned_poll();
     test_longest_ttl();
     test_null_handles();
@@ -379,7 +429,9 @@ int main(int argument_count, char **arguments) {
     test_release_deadline();
     test_done(arguments[1]);
     test_commits();
+#ifndef _WIN32
     test_system_calls();
     test_signals_and_fork();
+#endif
     test_close();
 }
