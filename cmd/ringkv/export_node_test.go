@@ -35,7 +35,7 @@ func TestExportOfOneNodeNeedsNoQuorum(t *testing.T) {
 	cluster.nodes[1].kill()
 	cluster.nodes[2].kill()
 
-	startProcess(t, nil, "credentials", "issue", "--authority", cluster.getCredentials("authority"), "--role", "reader", "--name", "reader",
+	startProcess(t, nil, "credentials", "issue", "--authority", cluster.getCredentials("authority"), "--role", "read-only", "--name", "reader",
 		cluster.getCredentials("reader")).requireSuccess()
 	cluster.run("export", "--node", cluster.addresses[0], path, "--credentials", cluster.getCredentials("reader")).requireFailure("refused")
 	cluster.run("export", "--node", cluster.addresses[1], path).requireFailure(cluster.addresses[1])
