@@ -20,6 +20,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/helmsgate/ringkv/bench/internal/catchup"
+	"github.com/helmsgate/ringkv/bench/internal/reconnect"
 	"github.com/helmsgate/ringkv/bench/internal/runner"
 	"github.com/helmsgate/ringkv/bench/internal/server"
 	"github.com/helmsgate/ringkv/bench/internal/steady"
@@ -57,6 +58,7 @@ type benchmark struct {
 	skipsFaults      bool
 	findsCapacity    bool
 	storageNodeCount int
+	rackCount        int
 	dataShare        float64
 	durationSeconds  float64
 	warmupSeconds    float64
@@ -79,7 +81,8 @@ func main() {
 		}
 	}
 	// Their one load needs no larger heap, so they keep the default of Go.
-	root.AddCommand(catchup.NewCommand(), steady.NewCommand(func(code int) error { return exitCode(code) }))
+	newExitError := func(code int) error { return exitCode(code) }
+	root.AddCommand(catchup.NewCommand(), steady.NewCommand(newExitError), reconnect.NewCommand(newExitError))
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()
@@ -104,6 +107,7 @@ func newCommand(name, description string, b *benchmark) *cobra.Command {
 	flags.Float64Var(&b.LoadFactor, "load-factor", 1, "multiplier of every write rate; for capacity, the first one tried")
 	flags.BoolVar(&b.skipsFaults, "no-faults", false, "skip the workload's faults")
 	flags.IntVar(&b.storageNodeCount, "storage-nodes", 0, "scale the workload to `N` storage nodes")
+	flags.IntVar(&b.rackCount, "racks", 0, "replace the workload's rack_count by `N`")
 	flags.Float64Var(&b.dataShare, "data-share", 1, "scale the inactive keys by this `SHARE` in (0, 1]")
 	flags.Float64Var(&b.durationSeconds, "duration", 0, "scale the workload to `SECONDS`")
 	flags.Float64Var(&b.warmupSeconds, "warmup", 0, "run the load for `SECONDS` more before the measurement")
@@ -134,7 +138,7 @@ func (b *benchmark) loadWorkload() (err error) {
 	if b.skipsFaults || b.findsCapacity {
 		w.Faults = nil
 	}
-	w.Seed = cmp.Or(b.seed, w.Seed)
+	w.Seed, w.RackCount = cmp.Or(b.seed, w.Seed), cmp.Or(b.rackCount, w.RackCount)
 	if b.Workload, err = w.Scale(cmp.Or(b.storageNodeCount, w.StorageNodeCount), b.dataShare, cmp.Or(b.durationSeconds, w.DurationSeconds)); err != nil {
 		return err
 	}

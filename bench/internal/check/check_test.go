@@ -31,7 +31,7 @@ func newFixture() *fixture {
 	w := &workload.Workload{Classes: []workload.Class{{Prefix: "k/", PrefixCount: 1, KeyCount: 1, ValueBytes: [][3]float64{{1, 50, 90}}}}}
 	f := &fixture{}
 	f.History = NewHistory(&workload.Schedule{
-		Class: &w.Classes[0], Values: w.NewValueGenerator(0), FirstWrites: []int32{firstUpdate}, LastWrites: []int32{deletion},
+		Class: &w.Classes[0], Values: w.NewValueGenerator(0, nil), FirstWrites: []int32{firstUpdate}, LastWrites: []int32{deletion},
 		Writes: []workload.Write{
 			firstUpdate:  {At: time.Second, Kind: workload.Update, Next: secondUpdate},
 			secondUpdate: {At: 2 * time.Second, Kind: workload.Update, Next: deletion},

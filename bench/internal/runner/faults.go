@@ -168,13 +168,18 @@ func (f *faultRunner) takeSnapshot(ctx context.Context, fault *fault) error {
 		return err
 	}
 	fault.snapshot.start = f.clock.getTime()
-	var group errgroup.Group
-	for _, node := range f.getNodes(fault) {
-		group.Go(node.SnapshotDisk)
-	}
-	err := group.Wait()
+	err := visitConcurrently(f.getNodes(fault), (*server.Process).SnapshotDisk)
 	fault.snapshot.end = f.clock.getTime()
 	return err
+}
+
+// visitConcurrently makes a fault of several nodes simultaneous.
+func visitConcurrently(nodes []*server.Process, visit func(*server.Process) error) error {
+	var group errgroup.Group
+	for _, node := range nodes {
+		group.Go(func() error { return visit(node) })
+	}
+	return group.Wait()
 }
 
 func (f *faultRunner) getNodes(fault *fault) (nodes []*server.Process) {
@@ -192,12 +197,7 @@ func (f *faultRunner) applyFault(ctx context.Context, fault *fault) (end func() 
 		return f.applyApplicationFault(ctx, fault, ruleName)
 	}
 	nodes := f.getNodes(fault)
-	visitNodes := func(visit func(*server.Process) error) (err error) {
-		for _, node := range nodes {
-			err = errors.Join(err, visit(node))
-		}
-		return err
-	}
+	visitNodes := func(visit func(*server.Process) error) error { return visitConcurrently(nodes, visit) }
 	restart := func() error { return visitNodes((*server.Process).Start) }
 
 	switch fault.Action {
@@ -240,6 +240,8 @@ func (f *faultRunner) applyFault(ctx context.Context, fault *fault) (end func() 
 		return func() error { return setFlushTime(f.FsyncTime) }, setFlushTime(workload.ToDuration(fault.FsyncMilliseconds / 1000))
 	case workload.ActionSlowLink:
 		return f.firewall.SlowLinks(ruleName, nodes, int64(fault.MegabitsPerSecond*1e6))
+	case workload.ActionSlowCPU:
+		return server.LimitCPU(ctx, nodes, fault.CPUPercent/100), nil
 	case workload.ActionPause:
 		return func() error {
 			for _, node := range nodes {
@@ -276,13 +278,13 @@ func (f *faultRunner) waitUntilReady(ctx context.Context, nodes []*server.Proces
 // startHandoff starts a join or leave. The returned function waits until it is complete.
 func (f *faultRunner) startHandoff(ctx context.Context, fault *fault) (wait func() error, err error) {
 	resizer, _ := f.cluster.(target.Resizer)
-	if fault.Action == workload.ActionJoin {
+	for fault.Action == workload.ActionJoin && len(fault.nodeIndexes) < max(fault.NodeCount, 1) {
 		nodeIndex, err := resizer.AddNode()
 		if err != nil {
 			return nil, err
 		}
 		f.mutex.Lock()
-		fault.nodeIndexes = []int{nodeIndex}
+		fault.nodeIndexes = append(fault.nodeIndexes, nodeIndex)
 		f.mutex.Unlock()
 	}
 	return func() error {
@@ -291,32 +293,30 @@ func (f *faultRunner) startHandoff(ctx context.Context, fault *fault) (wait func
 		if fault.Action == workload.ActionJoin {
 			return target.RetryUntilSuccess(ctx, 250*time.Millisecond, func() error { return f.checkJoin(ctx, fault) })
 		}
-		for _, node := range f.getNodes(fault) {
+		return visitConcurrently(f.getNodes(fault), func(node *server.Process) error {
 			node.ExpectExit()
 			if err := resizer.RemoveNode(ctx, node.Index); err != nil {
 				return err
 			}
 			server.KillAll([]*server.Process{node})
-		}
-		return nil
+			return nil
+		})
 	}, nil
 }
 
-// checkJoin returns nil once the new node votes and no copy to a running node is under way.
+// checkJoin returns nil once each new node votes, and copies no range.
 func (f *faultRunner) checkJoin(ctx context.Context, fault *fault) error {
 	placement, err := f.cluster.GetPlacement(ctx)
 	if err != nil {
 		return err
 	}
-	isVoter := false
-	for _, shard := range placement.Shards {
-		if slices.Contains(shard.Learners, fault.nodeIndexes[0]) {
-			return fmt.Errorf("node %d is still copying", fault.nodeIndexes[0])
+	for _, nodeIndex := range fault.nodeIndexes {
+		if slices.ContainsFunc(placement.Shards, func(shard target.Shard) bool { return slices.Contains(shard.Learners, nodeIndex) }) {
+			return fmt.Errorf("node %d is still copying", nodeIndex)
 		}
-		isVoter = isVoter || slices.Contains(shard.Voters, fault.nodeIndexes[0])
-	}
-	if !isVoter {
-		return fmt.Errorf("node %d votes in no range", fault.nodeIndexes[0])
+		if !slices.ContainsFunc(placement.Shards, func(shard target.Shard) bool { return slices.Contains(shard.Voters, nodeIndex) }) {
+			return fmt.Errorf("node %d votes in no range", nodeIndex)
+		}
 	}
 	fault.placement = placement
 	return nil

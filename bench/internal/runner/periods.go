@@ -29,7 +29,7 @@ func (f *faultRunner) isHealthy(at time.Duration) bool {
 func (f *fault) stopsReplication() bool {
 	switch f.Action {
 	case workload.ActionJoin, workload.ActionLeave, workload.ActionClockJump,
-		workload.ActionOverload, workload.ActionSlowDisk, workload.ActionSlowLink, workload.ActionBackup:
+		workload.ActionOverload, workload.ActionSlowDisk, workload.ActionSlowLink, workload.ActionSlowCPU, workload.ActionBackup:
 		return false
 	default:
 		return f.IsolateFrom != workload.IsolateApplication

@@ -87,12 +87,14 @@ type FaultResult struct {
 	Description  string  `json:"description"`
 	StartSeconds float64 `json:"start_s"`
 	// EndSeconds is 0 for a permanent fault.
-	EndSeconds           float64 `json:"end_s,omitempty"`
-	VisibleP99           float64 `json:"visible_p99_ms"`
-	SavedWritesPerSecond float64 `json:"saved_writes_per_s"`
-	RecoverySeconds      float64 `json:"recovery_s"`
-	ChangedBytes         int64   `json:"changed_bytes"`
-	CatchUpBytes         int64   `json:"catch_up_bytes"`
+	EndSeconds float64 `json:"end_s,omitempty"`
+	VisibleP99 float64 `json:"visible_p99_ms"`
+	// VisibleP99BySecond has each window, of which VisibleP99 is the worst.
+	VisibleP99BySecond   []float64 `json:"visible_p99_by_second_ms"`
+	SavedWritesPerSecond float64   `json:"saved_writes_per_s"`
+	RecoverySeconds      float64   `json:"recovery_s"`
+	ChangedBytes         int64     `json:"changed_bytes"`
+	CatchUpBytes         int64     `json:"catch_up_bytes"`
 }
 
 func roundNumber(value float64) float64 { return math.Round(value*1000) / 1000 }

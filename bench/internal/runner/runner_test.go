@@ -58,6 +58,23 @@ func newTestConfig(t *testing.T, faults ...workload.Fault) Config {
 	}
 }
 
+func TestFaultsOfSeveralNodesAndASlowCPU(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig(t,
+		workload.Fault{AtSeconds: 0.1, Action: workload.ActionPause, Target: workload.TargetRack, DurationSeconds: 0.3},
+		workload.Fault{AtSeconds: 1, Action: workload.ActionSlowCPU, Target: workload.TargetAll, CPUPercent: 5, DurationSeconds: 1},
+		workload.Fault{AtSeconds: 2.5, Action: workload.ActionJoin, NodeCount: 3},
+	)
+	config.Workload.StorageNodeCount, config.Workload.RackCount, config.Workload.DurationSeconds = 6, 3, 10
+	config.Workload.Classes[0].Encoding, config.Workload.Classes[1].Encoding = workload.EncodingJSON, workload.EncodingProtobuf
+	result, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.Empty(t, result.ViolationExamples)
+	require.Regexp(t, `\[(0 3|1 4|2 5)\]$`, result.Faults[0].Description)
+	require.Greater(t, result.Faults[1].VisibleP99, 50.0, "the nodes stop for 95 ms at a time")
+	require.Equal(t, "join of storage nodes [6 7 8]", result.Faults[2].Description)
+}
+
 func TestRunWithKilledNodeHasNoViolation(t *testing.T) {
 	t.Parallel()
 	fault := workload.Fault{AtSeconds: 0.5, Action: workload.ActionKill, Target: workload.TargetHottest, DurationSeconds: 1}

@@ -49,6 +49,9 @@ func (f *faultRunner) trySelection(ctx context.Context, fault *fault) error {
 		fault.nodeIndexes, fault.application = previous.nodeIndexes, previous.application
 	case workload.TargetAll:
 		fault.nodeIndexes = slices.DeleteFunc(f.listNodeIndexes(), func(index int) bool { return slices.Contains(f.removedIndexes, index) })
+	case workload.TargetRack:
+		rack := random.IntN(f.Workload.RackCount)
+		fault.nodeIndexes = slices.DeleteFunc(f.listNodeIndexes(), func(index int) bool { return f.Workload.GetRack(index) != rack || !f.isEligible(index) })
 	case workload.TargetApplication:
 		candidates := slices.DeleteFunc(slices.Clone(f.applications), f.hasApplicationFault)
 		if len(candidates) == 0 {
@@ -60,11 +63,11 @@ func (f *faultRunner) trySelection(ctx context.Context, fault *fault) error {
 		if err != nil {
 			return err
 		}
-		first := slices.IndexFunc(candidates, f.isEligible)
-		if first < 0 {
+		eligible := slices.DeleteFunc(slices.Clone(candidates), func(index int) bool { return !f.isEligible(index) })
+		if len(eligible) < max(fault.NodeCount, 1) {
 			return errNoCandidate
 		}
-		fault.nodeIndexes = []int{candidates[first]}
+		fault.nodeIndexes = eligible[:max(fault.NodeCount, 1)]
 	}
 	if fault.Action == workload.ActionLeave {
 		f.removedIndexes = append(f.removedIndexes, fault.nodeIndexes...)

@@ -161,7 +161,11 @@ func (s *statistics) fillLatencies(r *runner, result *Result) {
 	}
 	for window, visible := range s.faultWindows {
 		entry := &result.Faults[window.faultIndex]
-		entry.VisibleP99 = max(entry.VisibleP99, visible.GetQuantileMilliseconds(0.99))
+		for len(entry.VisibleP99BySecond) <= window.second {
+			entry.VisibleP99BySecond = append(entry.VisibleP99BySecond, 0)
+		}
+		entry.VisibleP99BySecond[window.second] = visible.GetQuantileMilliseconds(0.99)
+		entry.VisibleP99 = slices.Max(entry.VisibleP99BySecond)
 		result.FaultVisibleP99 = max(result.FaultVisibleP99, entry.VisibleP99)
 	}
 }

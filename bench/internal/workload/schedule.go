@@ -40,7 +40,7 @@ type Write struct {
 // Schedule holds every write of one class. It is immutable.
 type Schedule struct {
 	Class  *Class
-	Values *ValueGenerator
+	Values ValueGenerator
 	// Writes is indexed by write number. Element 0 stands for the initial values.
 	Writes []Write
 	// FirstWrites and LastWrites hold a write number, or 0, for each key index ever used.
@@ -76,7 +76,6 @@ func (w *Workload) buildSchedule(classIndex int, loadFactor float64) (*Schedule,
 	totalKeyCount := class.KeyCount + len(streams[Create])
 	schedule := &Schedule{
 		Class:       class,
-		Values:      w.NewValueGenerator(classIndex),
 		Writes:      make([]Write, 1, 1+len(streams[Create])+len(streams[Update])+len(streams[Delete])),
 		FirstWrites: make([]int32, totalKeyCount),
 		LastWrites:  make([]int32, totalKeyCount),
@@ -108,6 +107,7 @@ func (w *Workload) buildSchedule(classIndex int, loadFactor float64) (*Schedule,
 		}
 		schedule.appendWrite(write)
 	}
+	schedule.Values = w.NewValueGenerator(classIndex, schedule.Writes)
 	return schedule, nil
 }
 

@@ -24,6 +24,8 @@ func (w *Workload) validate() error {
 	var p problems
 	p.require(w.DurationSeconds > 0, "duration_s is %v, expected a positive number", w.DurationSeconds)
 	p.require(w.StorageNodeCount >= 3, "storage_node_count is %d, expected at least 3", w.StorageNodeCount)
+	p.require(w.RackCount == 0 || w.RackCount >= 3 && w.RackCount <= w.StorageNodeCount,
+		"rack_count is %d, expected 0, or 3 to storage_node_count %d", w.RackCount, w.StorageNodeCount)
 	p.require(w.ApplicationNodeCount >= 1, "application_node_count is %d, expected at least 1", w.ApplicationNodeCount)
 	p.require(w.TickHertz > 0, "tick_hz is %v, expected a positive number", w.TickHertz)
 	p.require(len(w.Classes) > 0, "classes is empty")
@@ -63,6 +65,8 @@ func (w *Workload) validateClass(p *problems, index int) {
 	p.require(class.WriteSkew >= 0, "write_skew is %v, expected at least 0", class.WriteSkew)
 	p.require(class.Compressibility >= 0 && class.Compressibility <= 1,
 		"compressibility is %v, expected 0 to 1", class.Compressibility)
+	p.require(class.Encoding == "" || documentEncodings[class.Encoding] != nil,
+		"encoding is %q, expected none, %q or %q", class.Encoding, EncodingJSON, EncodingProtobuf)
 	p.require(class.CreateShare >= 0 && class.DeleteShare >= 0 && class.CreateShare+class.DeleteShare <= 1,
 		"create_share is %v and delete_share is %v, expected a sum of 0 to 1", class.CreateShare, class.DeleteShare)
 	probabilitySum := 0.0
@@ -97,10 +101,10 @@ func (w *Workload) validateFault(p *problems, index int) {
 	applicationActions := []string{ActionKill, ActionPause, ActionPartition, ActionClockJump}
 	actions := append([]string{
 		ActionRestart, ActionPowerLoss, ActionSilentKill, ActionWipeDisk, ActionRestoreDisk, ActionJoin, ActionLeave,
-		ActionOverload, ActionSlowDisk, ActionSlowLink, ActionBackup,
+		ActionOverload, ActionSlowDisk, ActionSlowLink, ActionSlowCPU, ActionBackup,
 	}, applicationActions...)
 	targets := []string{
-		TargetRandom, TargetHottest, TargetNeighbor, TargetPrevious, TargetNext, TargetAll, TargetApplication,
+		TargetRandom, TargetHottest, TargetNeighbor, TargetPrevious, TargetNext, TargetAll, TargetRack, TargetApplication,
 		TargetCopySource, TargetCopyReceiver, TargetControllerLeader,
 	}
 	p.require(slices.Contains(actions, fault.Action), "action is %q, expected one of %v", fault.Action, actions)
@@ -118,6 +122,10 @@ func (w *Workload) validateFault(p *problems, index int) {
 	} else {
 		p.require(slices.Contains(targets, fault.Target), "target is %q, expected one of %v", fault.Target, targets)
 	}
+	p.require(fault.Target != TargetRack || w.RackCount > 0, "target %q needs a rack_count", fault.Target)
+	p.require(fault.NodeCount >= 0, "node_count is %d, expected at least 0", fault.NodeCount)
+	p.require(fault.NodeCount == 0 || !slices.Contains([]string{TargetAll, TargetRack, TargetPrevious, TargetApplication}, fault.Target),
+		"node_count is %d, expected none for the target %q", fault.NodeCount, fault.Target)
 	if w.TargetsApplication(index) {
 		p.require(slices.Contains(applicationActions, fault.Action), "action %q does not apply to an application node", fault.Action)
 	}
@@ -136,6 +144,9 @@ func (w *Workload) validateFault(p *problems, index int) {
 		p.require(fault.FsyncMilliseconds > 0, "fsync_ms is %v, expected a positive number", fault.FsyncMilliseconds)
 	case ActionSlowLink:
 		p.require(fault.MegabitsPerSecond > 0, "mbit_per_s is %v, expected a positive number", fault.MegabitsPerSecond)
+	case ActionSlowCPU:
+		p.require(fault.CPUPercent > 0 && fault.CPUPercent < 100 && fault.DurationSeconds > 0,
+			"cpu_percent is %v and duration_s is %v, expected a value in (0, 100) and more than 0", fault.CPUPercent, fault.DurationSeconds)
 	case ActionRestoreDisk:
 		p.require(fault.AgeSeconds > 0 && fault.AgeSeconds <= fault.AtSeconds,
 			"age_s is %v, expected a value in (0, at_s %v]", fault.AgeSeconds, fault.AtSeconds)

@@ -65,30 +65,42 @@ func (w *Workload) ParseKey(key string) (classIndex, keyIndex int, isValid bool)
 func ParseWriteNumber(value []byte) uint64 { return binary.BigEndian.Uint64(value[8:]) }
 
 // ValueGenerator computes the value of any write of one class, so that no value
-// has to be stored to check an answer.
-type ValueGenerator struct {
+// has to be stored to check an answer. It is safe for concurrent use.
+type ValueGenerator interface {
+	// GetSize returns the length of a value, or the approximate length of a document.
+	GetSize(keyIndex, writeNumber int) int
+	// FillValue returns a value, reusing the capacity of buffer.
+	FillValue(buffer []byte, keyIndex, writeNumber int) []byte
+	// IsEqual reports whether value is the one that FillValue returns.
+	IsEqual(value []byte, keyIndex, writeNumber int) bool
+}
+
+// blockGenerator is the ValueGenerator of a class without an encoding. Every write has a new size and new bytes.
+type blockGenerator struct {
 	buckets [][3]float64
 	seed    uint64
 	// blockMask clears the compressible end of a block.
 	blockMask [blockBytes / 8]uint64
 }
 
-// NewValueGenerator returns the generator of the class at classIndex.
-func (w *Workload) NewValueGenerator(classIndex int) *ValueGenerator {
+// NewValueGenerator returns the generator of the class at classIndex, whose Schedule has writes.
+func (w *Workload) NewValueGenerator(classIndex int, writes []Write) ValueGenerator {
 	class := &w.Classes[classIndex]
-	generator := &ValueGenerator{buckets: class.ValueBytes, seed: w.NewRandom(StreamValues, classIndex).Uint64()}
+	generator := &blockGenerator{buckets: class.ValueBytes, seed: w.NewRandom(StreamValues, classIndex).Uint64()}
 	for position := range blockBytes - int(blockBytes*class.Compressibility) {
 		generator.blockMask[position/8] |= 0xff << (position % 8 * 8)
+	}
+	if class.Encoding != "" {
+		return newDocumentGenerator(generator, class.Encoding, writes)
 	}
 	return generator
 }
 
-func (g *ValueGenerator) getState(keyIndex, writeNumber int) uint64 {
+func (g *blockGenerator) getState(keyIndex, writeNumber int) uint64 {
 	return mixBits(mixBits(g.seed+uint64(keyIndex)*goldenRatio) + uint64(writeNumber)*goldenRatio)
 }
 
-// GetSize returns the length of a value.
-func (g *ValueGenerator) GetSize(keyIndex, writeNumber int) int {
+func (g *blockGenerator) GetSize(keyIndex, writeNumber int) int {
 	state := g.getState(keyIndex, writeNumber)
 	position := float64(state>>11) / (1 << 53)
 	bucket := g.buckets[len(g.buckets)-1]
@@ -101,8 +113,7 @@ func (g *ValueGenerator) GetSize(keyIndex, writeNumber int) int {
 	return int(bucket[1]) + int(mixBits(state)%uint64(bucket[2]-bucket[1]+1))
 }
 
-// FillValue returns a value, reusing the capacity of buffer.
-func (g *ValueGenerator) FillValue(buffer []byte, keyIndex, writeNumber int) []byte {
+func (g *blockGenerator) FillValue(buffer []byte, keyIndex, writeNumber int) []byte {
 	size := g.GetSize(keyIndex, writeNumber)
 	value := slices.Grow(buffer[:0], size+blockBytes)[:size+blockBytes]
 	binary.BigEndian.PutUint64(value, uint64(keyIndex))
@@ -114,8 +125,8 @@ func (g *ValueGenerator) FillValue(buffer []byte, keyIndex, writeNumber int) []b
 	return value[:size]
 }
 
-// IsEqual reports whether value is the one that FillValue returns, without building that one.
-func (g *ValueGenerator) IsEqual(value []byte, keyIndex, writeNumber int) bool {
+// IsEqual does not build the expected value.
+func (g *blockGenerator) IsEqual(value []byte, keyIndex, writeNumber int) bool {
 	if len(value) != g.GetSize(keyIndex, writeNumber) ||
 		binary.BigEndian.Uint64(value) != uint64(keyIndex) || ParseWriteNumber(value) != uint64(writeNumber) {
 		return false
@@ -135,7 +146,7 @@ func (g *ValueGenerator) IsEqual(value []byte, keyIndex, writeNumber int) bool {
 }
 
 // fillBlock returns the state for the next block.
-func (g *ValueGenerator) fillBlock(block *[blockBytes]byte, state uint64) uint64 {
+func (g *blockGenerator) fillBlock(block *[blockBytes]byte, state uint64) uint64 {
 	for word, mask := range &g.blockMask {
 		state += goldenRatio
 		binary.LittleEndian.PutUint64(block[word*8:], mixBits(state)&mask)

@@ -17,6 +17,7 @@ type Workload struct {
 	Seed                 int64   `json:"seed"`
 	DurationSeconds      float64 `json:"duration_s"`
 	StorageNodeCount     int     `json:"storage_node_count"`
+	RackCount            int     `json:"rack_count"`
 	ApplicationNodeCount int     `json:"application_node_count"`
 	TickHertz            float64 `json:"tick_hz"`
 	ReplaceAfterSeconds  float64 `json:"replace_after_s"`
@@ -37,6 +38,7 @@ type Class struct {
 	// ValueBytes holds buckets of [probability, minimum, maximum].
 	ValueBytes      [][3]float64  `json:"value_bytes"`
 	Compressibility float64       `json:"compressibility"`
+	Encoding        string        `json:"encoding"`
 	WriterCount     int           `json:"writer_count"`
 	WritesPerSecond float64       `json:"writes_per_s"`
 	CreateShare     float64       `json:"create_share"`
@@ -88,6 +90,7 @@ type Fault struct {
 	AtSeconds         float64 `json:"at_s"`
 	Action            string  `json:"action"`
 	Target            string  `json:"target"`
+	NodeCount         int     `json:"node_count"`
 	DurationSeconds   float64 `json:"duration_s"`
 	IsolateFrom       string  `json:"isolate_from"`
 	AgeSeconds        float64 `json:"age_s"`
@@ -95,6 +98,7 @@ type Fault struct {
 	WriteFactor       float64 `json:"write_factor"`
 	FsyncMilliseconds float64 `json:"fsync_ms"`
 	MegabitsPerSecond float64 `json:"mbit_per_s"`
+	CPUPercent        float64 `json:"cpu_percent"`
 }
 
 // HasRelativeTarget reports whether the target depends on that of the preceding fault.
@@ -124,6 +128,7 @@ const (
 	ActionSlowDisk    = "slow_disk"
 	ActionBackup      = "backup"
 	ActionSlowLink    = "slow_link"
+	ActionSlowCPU     = "slow_cpu"
 )
 
 // The values of Fault.Target.
@@ -134,6 +139,7 @@ const (
 	TargetPrevious         = "previous"
 	TargetNext             = "next"
 	TargetAll              = "all"
+	TargetRack             = "rack"
 	TargetApplication      = "application"
 	TargetCopySource       = "copy_source"
 	TargetCopyReceiver     = "copy_receiver"
@@ -154,6 +160,9 @@ func ToDuration(seconds float64) time.Duration {
 
 // GetDuration returns the length of the run.
 func (w *Workload) GetDuration() time.Duration { return ToDuration(w.DurationSeconds) }
+
+// GetRack returns the rack of a storage node. RackCount must not be zero.
+func (w *Workload) GetRack(nodeIndex int) int { return nodeIndex % w.RackCount }
 
 // HasAction reports whether a fault has one of actions.
 func (w *Workload) HasAction(actions ...string) bool {

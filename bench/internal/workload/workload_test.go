@@ -65,6 +65,11 @@ func TestParseRejectsInvalidFields(t *testing.T) {
 		{`"prefix": "order/", "write_factor": 2`, `"prefix": "other/"`, "matches no class"},
 		{`"kill"`, `"partition"`, `isolate_from is ""`},
 		{`"kill"`, `"restore_disk"`, "age_s is 0"},
+		{`"kill"`, `"slow_cpu"`, "cpu_percent is 0"},
+		{`"random"`, `"rack"`, "needs a rack_count"},
+		{`"random"`, `"all", "node_count": 2`, "node_count is 2"},
+		{`"seed"`, `"rack_count": 2, "seed"`, "rack_count is 2"},
+		{`"key_count"`, `"encoding": "xml", "key_count"`, `encoding is "xml"`},
 		{`"random"`, `"previous"`, "needs an earlier fault"},
 		{`"kill", "target": "random"`, `"wipe_disk", "target": "application"`, "does not apply to an application node"},
 	} {
@@ -169,7 +174,7 @@ func TestKeysRoundTrip(t *testing.T) {
 
 func TestValuesHaveHeaderSizeAndZeroBytes(t *testing.T) {
 	const valueCount, randomBytesPerBlock = 4000, 64 - 25
-	generator, largeCount := parseExample(t).NewValueGenerator(0), 0
+	generator, largeCount := parseExample(t).NewValueGenerator(0, nil), 0
 	firstBlocks := map[string]bool{}
 	for number := range valueCount {
 		value := generator.FillValue(bytes.Repeat([]byte{0xff}, 4096), 9, number)
@@ -192,7 +197,7 @@ func TestValuesHaveHeaderSizeAndZeroBytes(t *testing.T) {
 
 func TestIsEqualDetectsEveryChangedByte(t *testing.T) {
 	w := &Workload{Classes: []Class{{ValueBytes: [][3]float64{{1, 16, 300}}, Compressibility: 0.3}}}
-	generator := w.NewValueGenerator(0)
+	generator := w.NewValueGenerator(0, nil)
 	for number := range 200 {
 		value := generator.FillValue(nil, 7, number)
 		require.True(t, generator.IsEqual(value, 7, number))

@@ -25,13 +25,15 @@ func convertItem(item *ringkv.Item) target.Item {
 	return target.Item{Key: item.Key, Value: item.Value, Found: item.Found, Version: target.Version(item.Version), Lag: item.Lag}
 }
 
+// GetClientConfig returns the configuration of an application's client.
+func (c *Cluster) GetClientConfig() ringkv.Config {
+	return ringkv.Config{Addresses: c.listAddresses(), CredentialsFile: c.getCredentialsPath("writer"), DisableCompression: !c.isCompressed}
+}
+
 func (c *Cluster) Connect(ctx context.Context, config target.ClientConfig) (target.Client, error) {
-	connection, err := ringkv.Connect(ctx, ringkv.Config{
-		Addresses:          c.listAddresses(),
-		CredentialsFile:    c.getCredentialsPath("writer"),
-		DisableCompression: !c.isCompressed,
-		LocalAddress:       config.LocalAddress,
-	})
+	clientConfig := c.GetClientConfig()
+	clientConfig.LocalAddress = config.LocalAddress
+	connection, err := ringkv.Connect(ctx, clientConfig)
 	if err != nil {
 		return nil, err
 	}

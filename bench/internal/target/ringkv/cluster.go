@@ -153,6 +153,9 @@ func (c *Cluster) StartNode(node *server.Process) error {
 	if seconds := c.Workload.ReplaceAfterSeconds; seconds != 0 {
 		node.Command = append(node.Command, "--replace-after", workload.ToDuration(seconds).String())
 	}
+	if c.Workload.RackCount != 0 {
+		node.Command = append(node.Command, "--rack", "rack-"+strconv.Itoa(c.Workload.GetRack(node.Index)))
+	}
 	if byteCount := c.Workload.LogRetentionBytes; byteCount != 0 {
 		node.Command = append(node.Command, "--log-retention-bytes", strconv.FormatInt(byteCount, 10))
 	}
