@@ -86,6 +86,9 @@ type Config struct {
 	StageBytes int
 }
 
+// promiseTimeoutMultiple times PurgeDelay is paxos.Config.PromiseTimeout. It bounds the time between the two phases of a slow writer.
+const promiseTimeoutMultiple = 3
+
 func (c *Config) applyDefaults() {
 	c.TickInterval = cmp.Or(c.TickInterval, 5*time.Millisecond)
 	c.ActivePullInterval = cmp.Or(c.ActivePullInterval, 20*time.Millisecond)
@@ -149,7 +152,7 @@ func New(config Config) *Replica {
 	}
 	r.voter = paxos.New(paxos.Config{
 		Node: &r.node, RunBarrier: r.RunBarrier, IsFullyFenced: config.Host.IsFullyFenced,
-		RequestTimeout: config.RequestTimeout, RecoveryDelay: config.RecoveryDelay,
+		RequestTimeout: config.RequestTimeout, RecoveryDelay: config.RecoveryDelay, PromiseTimeout: promiseTimeoutMultiple * config.PurgeDelay,
 		BatchKeyCount: config.BatchKeyCount, CreditBytes: config.CreditBytes, StageBytes: config.StageBytes,
 	})
 	r.admission = admission.New(config.Loop, r.voter, config.Admission)

@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,6 +38,9 @@ func describeIndex(s *Store) (lines []string) {
 			return true
 		})
 	}
+	promises := s.ListOpenPromises(index.AllSlots)
+	slices.SortFunc(promises, func(a, b OpenPromise) int { return strings.Compare(a.Key, b.Key) })
+	lines = append(lines, fmt.Sprint(promises))
 	stats := s.GetStats()
 	return append(lines, fmt.Sprint(stats.KeyCount, stats.UnsettledKeyCount, stats.LiveBytes, s.index.GetEncodedBytes(), s.index.GetOwnerCount()))
 }

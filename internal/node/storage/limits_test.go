@@ -125,7 +125,11 @@ func TestCompactionOfTheIndexKeepsEveryPartOfAKeysState(t *testing.T) {
 		case 1:
 			h.store.AppendPending(written)
 		case 2:
-			h.store.AppendPromise(written.Key, 1)
+			if number%8 == 2 {
+				h.store.AppendPromise(written.Key, 1)
+			} else {
+				h.store.AppendSaved(record.Record{Key: written.Key, Header: record.Header{Version: written.Version, Deleted: true}})
+			}
 		default:
 			h.store.AppendSaved(written)
 		}
@@ -142,7 +146,8 @@ func TestCompactionOfTheIndexKeepsEveryPartOfAKeysState(t *testing.T) {
 	require.Equal(t, expected, describeIndex(h.store))
 	h.checkValues()
 	require.InDelta(t, time.Hour-time.Second, h.store.GetRemainingTTL(formatLongKey(196*keptStride), record.Expiry{ID: 1, TTL: time.Hour}), float64(time.Second/2))
-	require.Len(t, h.store.TakePurgeable(h.store.GetPurgeCandidateCount(), func(ring.Slot) uint64 { return 1 << 62 }), keyCount/keptStride/4+1)
+	require.Len(t, h.store.TakePurgeable(h.store.GetPurgeCandidateCount(), func(ring.Slot) uint64 { return 1 << 62 }), keyCount/keptStride/8+1, "tombstones, and no open promise")
+	require.Len(t, h.store.ListOpenPromises(ring.Span{Last: ring.SlotCount - 1}), 3*(keyCount/keptStride/8+1)-1, "promises and pending records")
 }
 
 func TestIndexThatExceedsItsLimitAtOpenHasHeadroom(t *testing.T) {

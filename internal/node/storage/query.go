@@ -36,7 +36,7 @@ func (s *Store) PrefetchKeysForChange(count int, getKey func(position int) strin
 // GetPurgeCandidateCount returns the count with which TakePurgeable examines every purgeable key.
 func (s *Store) GetPurgeCandidateCount() int { return s.index.GetPurgeCandidateCount() }
 
-// TakePurgeable examines the next count candidates. It returns the keys whose state is only a promise or an unowned tombstone,
+// TakePurgeable examines the next count candidates. It returns the purgeable tombstones that have no open promise,
 // and whose last entry is at most the result of getMaxEntry. The caller must purge them. Other purgeable keys come again later.
 func (s *Store) TakePurgeable(count int, getMaxEntry func(ring.Slot) uint64) (keys []string) {
 	s.index.TakePurgeable(count, func(id index.CellID) bool {

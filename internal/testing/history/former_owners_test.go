@@ -105,7 +105,7 @@ var formerOwnerCases = map[string]struct {
 		b.addWrite(zoneA, Put, "y", 0)
 		b.addListing()
 		b.addRead("y", 9)
-	}, nil},
+	}, ErrOwnership},
 }
 
 func TestCheckFormerOwners(t *testing.T) {

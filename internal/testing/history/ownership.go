@@ -8,7 +8,7 @@ import (
 )
 
 // checkOwnership checks P8: an acquisition returns every write saved before it, a
-// key changes owner only as the rules allow, and a scan fences and misses nothing.
+// key changes owner only as the rules allow, and a scan fences and misses nothing, not even a write of unknown outcome that applies later.
 func (k *keyHistory) checkOwnership(listings []Listing) error {
 	if earlier, later := k.findReversal(func(_, later *savedVersion) bool {
 		return later.write != nil && later.write.Kind.isAcquisition()
@@ -27,9 +27,6 @@ func (k *keyHistory) checkOwnership(listings []Listing) error {
 		previous = current
 	}
 	for _, current := range k.listAppliedWrites() {
-		if current.write.Outcome == Unknown {
-			continue
-		}
 		for _, call := range k.adoptions {
 			if err := k.checkAdoption(call, current); err != nil {
 				return err

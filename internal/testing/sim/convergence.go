@@ -71,7 +71,7 @@ func (c *cluster) findKeyDivergence(key string) string {
 			expected = state.Saved
 		}
 		switch {
-		case len(state.Pending) > 0 || state.Saved != expected:
+		case len(state.Pending) > 0 || exists && state.HasOpenPromise() || state.Saved != expected:
 			return fmt.Sprintf("%s holds %+v, and %s has saved %+v", voter.address, state, voters[0].address, expected)
 		case c.isAwaitingExpiry(expected):
 			return fmt.Sprintf("%s has not expired %+v", voter.address, state)

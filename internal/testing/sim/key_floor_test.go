@@ -134,7 +134,11 @@ func TestUnsavedCreateIsWritableAfterADelayedPhaseOneOfItsRetry(t *testing.T) {
 
 // A voter that refuses two generations of the commit publishes the slot's floor as a promise, with the same result.
 func TestUnsavedCreateIsWritableAfterADelayedPhaseTwoOfItsRetry(t *testing.T) {
-	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+	keepConnections := func(drawn *settings) {
+		useLongPurgeDelay(drawn)
+		drawn.writer.RequestTimeout, drawn.session.ProbeTimeout = time.Minute, time.Minute
+	}
+	runAdjusted(t, keepConnections, func(s *scenario) {
 		outcome := s.putAfterDelayedCommit((*scenario).holdWrites)
 		knownissue.Expect(s.t, "the put was refused", func(t require.TestingT) { require.NotEqual(t, history.Refused, outcome, "the put was refused") })
 	})

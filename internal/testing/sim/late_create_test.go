@@ -3,97 +3,107 @@ package sim
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/testing/history"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
-// hasUnlistedKey leaves a create of the name "zone" pending at one voter that is cut off, and heals that once list has
-// passed on its keys. It reports whether the create is then saved, although the list lacks it.
-func (s *scenario) hasUnlistedKey(list func(zone *client, done func(keys []string))) bool {
-	zone := s.startWriter("zone")
-	identity := zone.writer.GetIdentity()
-	version := s.acquireVersion(s.a, identity)
+// keepVoters keeps the controller from removing a voter, which would discard its pending records.
+func keepVoters(drawn *settings) {
+	drawn.node.Controller.DemoteAfter, drawn.writer.RequestTimeout = 20*drawn.node.Controller.DemoteAfter, callTimeout
+	drawn.node.Controller.ReplaceAfter = 2 * drawn.node.Controller.DemoteAfter
+}
+
+// lateWrite leaves a write of the name "zone" pending at voter a alone, and lists that name's keys at the other two.
+type lateWrite struct {
+	// beforePrepare and afterListing may be nil.
+	beforePrepare, afterListing func(s *scenario)
+	isAdopted                   bool
+}
+
+func (late lateWrite) requireNoUnlistedKey(s *scenario) {
+	runStep := func(step func(*scenario)) {
+		if step != nil {
+			step(s)
+		}
+	}
+	zone, lister := s.startWriter("zone").writer.GetIdentity(), s.startWriter("rescuer")
+	runStep(late.beforePrepare)
+	version := s.acquireVersion(s.a, zone)
 	s.blockOutput(s.a, s.b, s.c)
-	s.startWrite(s.a, identity, history.Put, version)
+	s.startWrite(s.a, zone, history.Put, version)
 	s.requireThat("a pending record", func() bool { return len(s.getState(s.a).Pending) > 0 })
 	s.advanceTime(20 * millisecond)
+
 	var listed []string
-	isDone := false
-	list(zone, func(keys []string) { listed, isDone = keys, true })
-	s.requireThat("the list", func() bool { return isDone })
-	s.Heal()
-	s.advanceTime(4 * testLease)
-	return s.getState(s.b).Saved.IsLive() && !slices.Contains(listed, s.key)
-}
-
-func useDefaultWriterTimeouts(drawn *settings) {
-	drawn.writer.FenceTimeout, drawn.writer.RequestTimeout = time.Second, 10*time.Second
-}
-
-func TestAdoptionWaitsForTheRemovalOfASilentVoter(t *testing.T) {
-	runDirectedSeeds(t, 6, 3, useDefaultWriterTimeouts, func(s *scenario) {
-		rescuer := s.startWriter("rescuer")
-		// The wait that follows the rescuer's open has ended.
-		s.advanceTime(9 * time.Second)
-		require.False(s.t, s.hasUnlistedKey(func(zone *client, done func([]string)) {
-			s.Block(s.a.address, rescuer.address)
-			rescuer.adoptWriter(zone.writer.GetIdentity(), done)
-		}))
-	})
-}
-
-func TestScanWaitsForTheRemovalOfASilentVoter(t *testing.T) {
-	runDirectedSeeds(t, 6, 3, useDefaultWriterTimeouts, func(s *scenario) {
-		require.False(s.t, s.hasUnlistedKey(func(_ *client, done func([]string)) {
-			restarted := s.startWriter("zone")
-			s.Block(s.a.address, restarted.address)
-			restarted.listKeys("", done)
-		}))
-	})
-}
-
-// The voter's removal takes longer than the wait, which is a multiple of the drawn FenceTimeout.
-func hasUnlistedKeyAfterAdoption(t *testing.T, afterAdoption func(*scenario)) (hasUnlistedKey bool) {
-	result := runScenario(drawDirectedSettings(1, 3), Options{}, func(c *cluster) {
-		s := &scenario{cluster: c, t: t, key: c.settings.keys[0]}
-		voters := c.listVoters(s.key)
-		s.a, s.b, s.c = voters[0], voters[1], voters[2]
-		rescuer := s.startWriter("rescuer")
-		hasUnlistedKey = s.hasUnlistedKey(func(zone *client, done func([]string)) {
-			s.Block(s.a.address, rescuer.address)
-			rescuer.adoptWriter(zone.writer.GetIdentity(), func(keys []string) {
-				afterAdoption(s)
-				done(keys)
-			})
-		})
-	})
-	require.NoError(t, result.Err)
-	return hasUnlistedKey
-}
-
-func TestAdoptionOmitsNoLateCreate(t *testing.T) {
-	require.False(t, hasUnlistedKeyAfterAdoption(t, func(*scenario) {}))
-}
-
-func TestAdoptionOmitsNoLateCreateIfASecondVoterFails(t *testing.T) {
-	hasUnlistedKey := hasUnlistedKeyAfterAdoption(t, func(s *scenario) { s.stopNode(s.c, losePower) })
-	knownissue.Expect(t, "a key appeared", func(t require.TestingT) { require.False(t, hasUnlistedKey, "a key appeared after the adoption") })
-}
-
-func TestScanOmitsNoLateCreateOfAVoterThatIsNotRemoved(t *testing.T) {
-	keepVoter := func(drawn *settings) {
-		drawn.node.Controller.DemoteAfter += 8 * drawn.writer.FenceTimeout
-		drawn.writer.RequestTimeout += 8 * drawn.writer.FenceTimeout
+	isListed := false
+	handleListing := func(keys []string) { listed, isListed = keys, true }
+	if !late.isAdopted {
+		lister = s.startWriter("zone")
 	}
-	runDirectedSeeds(t, unstagedSeedCount, 3, keepVoter, func(s *scenario) {
-		require.False(s.t, s.hasUnlistedKey(func(_ *client, done func([]string)) {
-			restarted := s.startWriter("zone")
-			s.Block(s.a.address, restarted.address)
-			restarted.listKeys("", done)
-		}))
+	if s.Block(s.a.address, lister.address); late.isAdopted {
+		lister.adoptWriter(zone, handleListing)
+	} else {
+		lister.listKeys("", handleListing)
+	}
+	s.requireThat("the listing", func() bool { return isListed })
+	require.True(s.t, s.getRange().HasVoter(s.getID(s.a)), "the listing has waited for the removal of the silent voter")
+	runStep(late.afterListing)
+
+	s.Heal()
+	s.requireThat("the end of the pending record", func() bool { return len(s.getState(s.a).Pending) == 0 })
+	require.False(s.t, slices.Contains(listed, s.key))
+	require.NotEqual(s.t, zone, s.getState(s.a).Saved.Owner, "a key appeared after the listing")
+}
+
+func TestListingOmitsNoLateWrite(t *testing.T) {
+	stopThirdVoter := func(s *scenario) { s.stopNode(s.c, losePower) }
+	restartOtherVoters := func(s *scenario) {
+		for _, m := range []*machine{s.b, s.c} {
+			s.stopNode(m, killProcess)
+			s.startNode(m)
+		}
+	}
+	deleteKey := func(s *scenario) { s.saveWrite(s.a, firstWriter, history.Delete, s.acquireVersion(s.a, firstWriter)) }
+	for name, late := range map[string]lateWrite{
+		"scan":                           {},
+		"adoption":                       {isAdopted: true},
+		"second voter fails":             {afterListing: stopThirdVoter},
+		"second voter fails an adopter":  {afterListing: stopThirdVoter, isAdopted: true},
+		"other voters restart":           {afterListing: restartOtherVoters},
+		"create follows a tombstone":     {beforePrepare: deleteKey, afterListing: stopThirdVoter},
+		"write takes another name's key": {beforePrepare: func(s *scenario) { s.createKey() }, afterListing: stopThirdVoter},
+	} {
+		t.Run(name, func(t *testing.T) { runAdjusted(t, keepVoters, late.requireNoUnlistedKey) })
+	}
+}
+
+// Voters purge at different times. Had b and c purged the promise, nothing would show them that a can still accept its record.
+func TestOpenPromiseIsNotPurged(t *testing.T) {
+	runAdjusted(t, keepVoters, func(s *scenario) {
+		version := s.acquireVersion(s.a, firstWriter)
+		s.requireThat("the promise at every voter", func() bool { return s.getState(s.b).Promise > 0 && s.getState(s.c).Promise > 0 })
+		for _, m := range []*machine{s.a, s.b, s.c} {
+			s.requireThat("a saved record", func() bool {
+				held, exists := m.node.GetStore().Get(s.key)
+				require.True(s.t, exists, "%s has purged the open promise", m.address)
+				return held.Saved.Version.Generation > version.Generation
+			})
+		}
+	})
+}
+
+func TestListingLeavesAWriterTimeForItsSecondPhase(t *testing.T) {
+	runAdjusted(t, keepVoters, func(s *scenario) {
+		lister, isListed := s.startWriter("zone"), false
+		version := s.acquireVersion(s.a, firstWriter)
+		lister.listKeys("", func([]string) { isListed = true })
+		s.advanceTime(s.settings.node.Replica.RecoveryDelay)
+		require.False(s.t, isListed)
+		s.saveWrite(s.a, firstWriter, history.Put, version)
+		s.requireThat("the listing", func() bool { return isListed })
+		require.Equal(s.t, record.State{Promise: version.Generation, Saved: s.getState(s.a).Saved}, s.getState(s.a))
 	})
 }

@@ -111,40 +111,6 @@ func TestNewLeaderEndsLeaseOfDeadWriter(t *testing.T) {
 	})
 }
 
-// The create is pending at one voter that the adoption's listing does not reach, and that stays a voter past the listing's wait.
-func TestLateCreateBelongsToAdopter(t *testing.T) {
-	keepVoter := func(drawn *settings) { drawn.node.Controller.DemoteAfter += 8 * drawn.writer.FenceTimeout }
-	runDirectedSeeds(t, unstagedSeedCount, 3, keepVoter, func(s *scenario) {
-		zone, rescuer := s.startWriter("zone").writer.GetIdentity(), s.startWriter("rescuer")
-		version := s.acquireVersion(s.a, zone)
-		s.blockOutput(s.a, s.b, s.c)
-		late := s.startWrite(s.a, zone, history.Put, version)
-		s.requireThat("a pending record", func() bool { return len(s.getState(s.a).Pending) > 0 })
-		s.advanceTime(20 * millisecond)
-		s.Block(s.a.address, rescuer.address)
-
-		adoption := rescuer.adoptWriter(zone, func([]string) {})
-		s.requireThat("the adoption", func() bool { return adoption.End != history.Never })
-		require.True(s.t, adoption.IsWon)
-		require.Empty(s.t, adoption.Keys)
-		reopened := s.startWriter("zone")
-		s.Heal()
-		// Together with c, b would discard the create.
-		s.isolateMachine(s.c)
-		s.requireThat("the recovery of the create", func() bool { return s.getContent(s.getState(s.b).Saved) == late.Content })
-		s.Heal()
-
-		for _, kind := range []history.Kind{history.Resume, history.Acquire, history.Put} {
-			require.Equal(s.t, history.Refused, s.awaitOutcome(reopened.submitWrite(kind, s.key, 0)))
-		}
-		var listed []string
-		rescuer.listKeys("", func(keys []string) { listed = keys })
-		s.requireThat("a scan", func() bool { return listed != nil })
-		require.Equal(s.t, []string{s.key}, listed)
-		require.Equal(s.t, late.Content, s.saveThroughClient(rescuer, history.Resume, s.key).Content)
-	})
-}
-
 // The first adopter dies before it acquires the key, which therefore still names the zone.
 func TestAdoptionIncludesKeysThatItsTargetAdopted(t *testing.T) {
 	runDirected(t, 3, func(s *scenario) {

@@ -1,4 +1,6 @@
-# A predecessor's create appeared after `Writer.Scan` (partly open)
+# A predecessor's create appeared after `Writer.Scan`
+
+Version 0.5 [replaced](../../decisions/open-promises.md) both mechanisms of this page.
 
 **Found by** the project, which had recorded it as a limit. The tester of known answers, a model, showed it on real processes.
 

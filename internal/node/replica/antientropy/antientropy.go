@@ -27,7 +27,6 @@ import (
 type WritePath interface {
 	// RememberDelete precedes the purge of key.
 	RememberDelete(key string)
-	HandlePulledPending(key string, pending record.Header)
 	Subscribe(pulled *role.Range, neighbor *peer.Peer)
 	SendPosition(neighbor *peer.Peer)
 	ListHeldRuns(current *role.Range) []wire.ProposalRun

@@ -36,10 +36,12 @@ func (e *Engine) mergeState(state *rangeState, source *wire.KeyState) bool {
 		if !source.Pending.Describes(source.PendingValue) {
 			return false
 		}
-		e.config.WritePath.HandlePulledPending(key, source.Pending)
 		state.AppendPending(record.Record{Key: key, Header: source.Pending, Value: source.PendingValue})
 	}
-	if !exists || source.Promise > held.Promise {
+	if !exists && source.Saved.Version.IsZero() && source.Pending.Version.IsZero() {
+		// A listing at this node must find the open promise, even if that is below the slot's floor.
+		e.store.AppendPromise(key, max(source.Promise, held.Promise+1))
+	} else if !exists || source.Promise > held.Promise {
 		e.store.AppendPromise(key, source.Promise)
 	}
 	return true

@@ -22,7 +22,6 @@ type appendedRecord struct {
 
 // appendPending stores the record that source proposed, and returns the location of its value if that is new. lookup is that of its key.
 func (v *Voter) appendPending(state *rangeState, lookup *storage.Lookup, pending *record.Record, source proposalSource) (appendedRecord, storage.Location) {
-	delete(state.lateCreates, pending.Key)
 	if pending.Grouped {
 		return v.appendGrouped(state, lookup.Slot, pending), 0
 	}

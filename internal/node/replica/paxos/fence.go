@@ -49,29 +49,31 @@ func (v *Voter) HandleFence(connection eventloop.Connection, request *wire.Fence
 
 // HandleListOwned answers with one page of the keys that a writer may own, and tells which of the next lists it may skip.
 func (v *Voter) HandleListOwned(connection eventloop.Connection, request *wire.ListOwned) {
-	v.listAfterFences(request, request.Following, func(reply *wire.ExtendedListOwnedReply) { connection.Send(reply) })
-}
-
-func (v *Voter) listAfterFences(request *wire.ListOwned, following []record.Writer, done func(*wire.ExtendedListOwnedReply)) {
 	reply := &wire.ExtendedListOwnedReply{ListOwnedReply: wire.ListOwnedReply{RequestID: request.RequestID, Status: v.admitWriter(request.Writer)}}
 	var fences []record.Writer
-	for _, adopted := range append(slices.Clip(following), request.Adopted) {
+	for _, adopted := range append(slices.Clip(request.Following), request.Adopted) {
 		if adopted.Name != "" && reply.Status == wire.StatusOK {
 			fences = append(fences, record.Writer{Name: adopted.Name, Epoch: adopted.Epoch + 1})
 		}
 	}
 	v.FenceWriters(fences)
 	v.store.Sync(func() {
-		defer done(reply)
 		state := role.FindEpoch(v.ranges, request.RangeEpoch)
-		if reply.Status == wire.StatusOK && !state.canVote() {
-			reply.Status = wire.StatusWrongNode
+		sendPage := func(status wire.Status) {
+			if reply.Status = status; status == wire.StatusOK && !state.canVote() {
+				reply.Status = wire.StatusWrongNode
+			} else if status == wire.StatusOK {
+				if v.listOwnedKeys(state, request, reply); !reply.HasMore && len(request.Following) > 0 {
+					reply.EmptyCount = v.countEmptyLists(state, request.Following)
+				}
+			}
+			connection.Send(reply)
 		}
-		if reply.Status != wire.StatusOK {
-			return
-		}
-		if v.listOwnedKeys(state, request, reply); !reply.HasMore && len(following) > 0 {
-			reply.EmptyCount = v.countEmptyLists(state, following)
+		// A later page follows the first at the same voter, and in the same range epoch.
+		if reply.Status == wire.StatusOK && state.canVote() && request.StartKey == "" {
+			v.awaitOpenPromises(state, sendPage)
+		} else {
+			sendPage(reply.Status)
 		}
 	})
 }

@@ -6,6 +6,7 @@
 package paxos
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -35,6 +36,9 @@ type Config struct {
 	// IsFullyFenced is replica.Host.IsFullyFenced.
 	IsFullyFenced func(owner record.Writer, isFenced bool) bool
 
+	// PromiseTimeout is the least age at which an open promise is settled without a listing.
+	PromiseTimeout time.Duration
+
 	RequestTimeout, RecoveryDelay          time.Duration
 	BatchKeyCount, CreditBytes, StageBytes int
 }
@@ -47,7 +51,7 @@ type Stats struct {
 	SaveLatency latency.Histogram
 	// WritesRefused counts the writes that this node did not append.
 	WritesRefused uint64
-	// Recoveries counts the pending records that this node began to settle.
+	// Recoveries counts the pending records and open promises that this node began to settle.
 	Recoveries uint64
 	// Expiries counts the keys that this node deleted for their TTL or their ephemeral owner.
 	Expiries uint64
@@ -114,9 +118,9 @@ type rangeState struct {
 	reachableCount, rank uint32
 	// expiries collects the next batch, during one step of expiry.
 	expiries expiryBatch
-	// recoveryBackoffs has only keys that had a pending record, or another voter's recovery, at the last tick.
+	// recoveryBackoffs has only keys that had a pending record, an open promise or another voter's recovery, at the last tick.
 	recoveryBackoffs map[string]recoveryBackoff
-	lateCreates      map[string]lateCreate
+	promises         promiseSettler
 }
 
 // outbox holds the proposals of one range that one voter has not been sent.
@@ -153,8 +157,14 @@ func (v *Voter) HasClientWrites() bool {
 
 // HandleRanges adopts the ranges of the node.
 func (v *Voter) HandleRanges() {
+	for _, state := range v.ranges {
+		if state.IsClosed {
+			state.promises.endWaiters(math.MaxInt64, wire.StatusWrongNode)
+		}
+	}
 	role.UpdateStates(&v.ranges, v.node.Ranges, func(current *role.Range) *rangeState {
-		state := &rangeState{Range: current, proposed: wire.ProposalRun{LogEpoch: v.store.GetHead().LogEpoch}, lateCreates: map[string]lateCreate{}}
+		state := &rangeState{Range: current, proposed: wire.ProposalRun{LogEpoch: v.store.GetHead().LogEpoch}}
+		state.promises.start = v.loop.Now()
 		for _, neighbor := range current.OtherVoters {
 			state.outboxes = append(state.outboxes, &outbox{peer: neighbor})
 		}
@@ -210,6 +220,7 @@ func (v *Voter) HandleTick(now time.Duration, wasPaused bool) {
 	v.reservations.removeExpired(now)
 	for _, state := range v.ranges {
 		v.recoverRecords(state, now)
+		v.settlePromises(state, now)
 	}
 	v.expireKeys(now)
 }

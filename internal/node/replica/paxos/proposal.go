@@ -44,9 +44,6 @@ type proposal struct {
 	// acceptorRecord is the first accepting voter's newest record, if newer than the origin's.
 	acceptorRecord *record.Record
 	acceptorFloor  uint64
-	// needsAbsence counts a promise that comes with a record as a rejection, and in holderCount.
-	needsAbsence bool
-	holderCount  int
 }
 
 // maxSpareProposals covers the batches of a saturated node.
@@ -264,7 +261,7 @@ func (v *Voter) countVotes(c *channel, votes []wire.Vote) {
 		p := v.findProposal(vote.ID)
 		switch {
 		case p == nil:
-		case vote.IsAccepted && (!p.needsAbsence || vote.NewestRecord == nil):
+		case vote.IsAccepted:
 			p.acceptedCount++
 			if p.acceptedCount == 1 {
 				p.acceptorRecord, p.acceptorFloor = vote.NewestRecord, vote.GenerationFloor
@@ -274,9 +271,7 @@ func (v *Voter) countVotes(c *channel, votes []wire.Vote) {
 			}
 		case p.acceptedCount > 0:
 		default:
-			if p.outstandingVoteCount--; vote.IsAccepted {
-				p.holderCount++
-			}
+			p.outstandingVoteCount--
 			// Of two origins that refuse each other's promise, one yields. The third voter may never decide, if its disk hangs.
 			isQuorumUnlikely := p.outstandingVoteCount == 0 || p.state.HasSuspectedVoter() ||
 				p.Promise != 0 && vote.PromisedGeneration > 0 && c.peer.ID < v.node.ID

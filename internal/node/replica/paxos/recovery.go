@@ -28,10 +28,9 @@ type recoveryBackoff struct {
 // delay is drawn anew at each tick, so that two voters rarely preempt each other.
 func (v *Voter) recoverRecords(state *rangeState, now time.Duration) {
 	maps.DeleteFunc(state.recoveryBackoffs, func(key string, backoff recoveryBackoff) bool {
-		held, _ := v.store.Get(key)
-		return len(held.Pending) == 0 && now >= backoff.yieldedUntil
+		held, exists := v.store.Get(key)
+		return (!exists || !isUnsettled(held)) && now >= backoff.yieldedUntil
 	})
-	v.trimLateCreates(state, now)
 	if !state.Barriers.HasUnsettled() || v.checkOrigin(state) != wire.StatusOK {
 		return
 	}
@@ -40,16 +39,26 @@ func (v *Voter) recoverRecords(state *rangeState, now time.Duration) {
 		// A view is failing over, and the origin is probably gone. Less than the time of a proposal would preempt live writers.
 		delay = max(delay/8, v.getStepTime(now))
 	}
-	// Voters take turns in the order of the voter list.
-	delay += delay * time.Duration(slices.Index(state.Voters, v.node.ID)) / 2
+	delay = v.staggerDelay(state, delay)
 	delay = eventloop.DrawDuration(v.loop, delay, delay*3/2)
-	state.Barriers.ScanOverdue(now, delay, 4*v.config.BatchKeyCount, func(key string) bool {
-		if v.isRecovering(state, key) || len(v.recoveringKeys) >= maxConcurrentRecoveries || now < state.recoveryBackoffs[key].until {
-			return false
-		}
-		v.recoverKey(state, key)
-		return true
-	})
+	state.Barriers.ScanOverdue(now, delay, 4*v.config.BatchKeyCount, func(key string) bool { return v.tryRecovery(state, key, now) })
+}
+
+// staggerDelay makes the voters take turns, in the order of the voter list.
+func (v *Voter) staggerDelay(state *rangeState, delay time.Duration) time.Duration {
+	return delay + delay*time.Duration(slices.Index(state.Voters, v.node.ID))/2
+}
+
+// isUnsettled reports whether held has a pending record or an open promise.
+func isUnsettled(held record.State) bool { return len(held.Pending) > 0 || held.HasOpenPromise() }
+
+// tryRecovery starts a recovery of key, unless one is under way or must wait, and reports whether it did.
+func (v *Voter) tryRecovery(state *rangeState, key string, now time.Duration) bool {
+	if v.isRecovering(state, key) || len(v.recoveringKeys) >= maxConcurrentRecoveries || now < state.recoveryBackoffs[key].until {
+		return false
+	}
+	v.recoverKey(state, key)
+	return true
 }
 
 // yieldRecovery gives the recovery for which this voter has just promised the time to finish.
@@ -71,24 +80,24 @@ func (state *rangeState) setRecoveryBackoff(key string, backoff recoveryBackoff)
 	state.recoveryBackoffs[key] = backoff
 }
 
-// recoverKey runs both phases for key, keeping the value and owner that phase 1 returns.
+// recoverKey runs both phases for key, keeping the value and owner that phase 1 returns. If that returns no record, it saves a tombstone.
 func (v *Voter) recoverKey(state *rangeState, key string) {
 	v.stats.Recoveries++
 	if held, _ := v.store.Get(key); held.GetNewest().IsIntent() {
 		v.recoverCommit(state, key)
 		return
 	}
-	if v.recoveringKeys[key] = true; v.isDiscardable(state, key) {
-		v.discardCreate(state, key)
-		return
-	}
+	v.recoveringKeys[key] = true
 	v.proposePromise(state, key, record.Writer{}, true, func(result prepareResult) {
-		if result.status != wire.StatusOK || result.newest.Version.IsZero() || result.newest.IsIntent() {
+		if result.status != wire.StatusOK || result.newest.IsIntent() {
 			v.endRecovery(state, key, result.status)
 			return
 		}
 		rewritten := result.newest
 		rewritten.Version = result.newest.GetRecoveredVersion(result.generation)
+		if result.newest.Version.IsZero() {
+			rewritten.Header = record.Header{Version: record.Version{Generation: result.generation, Counter: 1}, Deleted: true}
+		}
 		v.rewriteRecord(state, rewritten, func(status wire.Status) { v.endRecovery(state, key, status) })
 	})
 }
@@ -118,7 +127,7 @@ func (v *Voter) proposeOwnRecord(state *rangeState, rewritten record.Record, sta
 
 func (v *Voter) endRecovery(state *rangeState, key string, status wire.Status) {
 	delete(v.recoveringKeys, key)
-	if held, _ := v.store.Get(key); status == wire.StatusOK || len(held.Pending) == 0 {
+	if held, _ := v.store.Get(key); status == wire.StatusOK || !isUnsettled(held) {
 		return
 	}
 	backoff := state.recoveryBackoffs[key]

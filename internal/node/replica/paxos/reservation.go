@@ -64,8 +64,12 @@ func (r reservations) admitPrepare(request *wire.Prepare, held record.State, now
 		r.reserveKey(request.Key, request.Writer, held, now)
 		return true
 	}
-	reserved, isCurrent := r.findReservation(request.Key, held)
-	return !isCurrent || now >= reserved.until
+	return !r.isReserved(request.Key, held, now)
+}
+
+func (r reservations) isReserved(key string, held record.State, now time.Duration) bool {
+	reserved, isCurrent := r.findReservation(key, held)
+	return isCurrent && now < reserved.until
 }
 
 // endReservation ends the reservation of key, if holder has it.

@@ -123,15 +123,6 @@ func (v *Voter) voteOnPromise(vote unsyncedVote, state *rangeState, received *wi
 		v.queueVote(vote)
 		return
 	}
-	if received.Proposer.Name == "" {
-		v.markLateCreate(state, key, received.Record.Header)
-	}
-	canOmitCreate := received.Proposer.Name == "" && v.canOmitCreate(state, key)
-	if canOmitCreate && !state.HasSuspectedVoter() && received.Record.Version == state.lateCreates[key].version {
-		// The third voter grants this recovery if it has accepted the record.
-		v.queueVote(vote)
-		return
-	}
 	if received.HasPriority() {
 		limited := v.lastTagScan.applyTagTTL(v.store, key, v.getStateWithRemainingTTL(key), v.loop.Now())
 		v.reservations.reserveKey(strings.Clone(key), received.Proposer, limited, v.loop.Now())
@@ -140,11 +131,11 @@ func (v *Voter) voteOnPromise(vote unsyncedVote, state *rangeState, received *wi
 		v.findOrCreateInbox(state, vote.channel.peer.ID, originLogEpoch).extendRun(received.PreviousID, received.ID, v.lastTick)
 		v.sources.setSource(v.store.GetHead().Entry, proposalSource{logEpoch: originLogEpoch, id: received.ID})
 	}
-	if now := v.loop.Now(); received.Proposer.Name == "" && (len(held.Pending) > 0 || received.Record.Version.Compare(held.Saved.Version) > 0) {
+	if now := v.loop.Now(); received.Proposer.Name == "" && (isUnsettled(held) || received.Record.Version.Compare(held.Saved.Version) > 0) {
 		state.yieldRecovery(key, now, 2*v.getRecoveryDelay(now))
 	}
 	newest := record.Record{Key: key, Header: held.GetNewest()}
-	if canOmitCreate || newest.Version.Compare(received.Record.Version) <= 0 {
+	if newest.Version.Compare(received.Record.Version) <= 0 {
 		vote.IsAccepted, vote.GenerationFloor = true, v.store.GetKeyFloor(key)
 		v.queueVote(vote)
 		return

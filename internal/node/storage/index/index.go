@@ -31,6 +31,8 @@ type Index struct {
 	lineages lineageTable
 	// purgeCandidates holds every purgeable key, and some that no longer are, or that were removed.
 	purgeCandidates deque.Deque[CellID]
+	// openPromises holds the cells with record.State.HasOpenPromise.
+	openPromises cellSet
 
 	unsettled []unsettledKey
 	// droppedSlots has one element for each element of a slotState.dropped.
@@ -163,13 +165,16 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 			"a key is stored through a stale lookup")
 	}
 	slot, id := x.slots.ensureSlot(lookup.Slot), lookup.ID
-	previousLiveBytes := slot.summary.LiveBytes
+	previousLiveBytes, hadOpenPromise := slot.summary.LiveBytes, id != 0 && lookup.State.HasOpenPromise()
 	if id == 0 {
 		id = x.insertKey(lookup, slot)
 		lookup.ID = id
 		x.slots.keyCounts[lookup.Slot/slotsPerPage]++
 	} else {
 		slot.summary.addState(lookup.hash, &lookup.State.State, -1)
+	}
+	if next.HasOpenPromise() != hadOpenPromise {
+		x.openPromises.setMember(id, !hadOpenPromise)
 	}
 	slot.summary.addState(lookup.hash, &next.State, 1)
 	x.slots.liveBytes[lookup.Slot/slotsPerPage] += slot.summary.LiveBytes - previousLiveBytes
@@ -295,6 +300,7 @@ func (x *Index) RemoveCell(id CellID, state *State) {
 		x.keyCount--
 	}
 	x.byHash.removeCell(id, hash)
+	x.openPromises.setMember(id, false)
 	if target.hasFlag(cellUnsettled) {
 		x.removeUnsettled(target.get32(cellLink))
 	}

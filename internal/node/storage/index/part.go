@@ -86,6 +86,9 @@ func (x *Index) MergeParts(parts []*Part, runner TaskRunner) {
 		for id := range part.keys.purgeCandidates.Iter() {
 			x.purgeCandidates.PushBack(part.translateCell(id))
 		}
+		for id := range part.keys.openPromises {
+			x.openPromises.setMember(part.translateCell(id), true)
+		}
 		x.keyCount += part.keys.keyCount
 		x.encodedBytes += part.keys.encodedBytes
 	}

@@ -5,8 +5,8 @@ import "github.com/helmsgate/ringkv/internal/protocol/ring"
 // GetPurgeCandidateCount returns the count with which TakePurgeable examines every purgeable key.
 func (x *Index) GetPurgeCandidateCount() int { return x.purgeCandidates.Len() }
 
-// TakePurgeable examines the next count candidates, and passes to take the keys whose state is only a promise or an
-// unowned tombstone. The caller must remove each key for which take returns true. The others come again after all the rest.
+// TakePurgeable examines the next count candidates, and passes to take the purgeable keys that have no open promise.
+// The caller must remove each key for which take returns true. The others come again after all the rest.
 func (x *Index) TakePurgeable(count int, take func(CellID) bool) {
 	var state State
 	for count = min(count, x.purgeCandidates.Len()); count > 0; count-- {
@@ -17,7 +17,7 @@ func (x *Index) TakePurgeable(count int, take func(CellID) bool) {
 		if !x.IsVisible(id) || !x.cells.getCell(id).hasFlag(cellCandidate) {
 			continue
 		}
-		if x.LoadState(id, &state); isPurgeable(&state.State) && !take(id) {
+		if x.LoadState(id, &state); isPurgeable(&state.State) && (state.HasOpenPromise() || !take(id)) {
 			x.purgeCandidates.PushBack(id)
 		} else {
 			target := x.cells.getCell(id)

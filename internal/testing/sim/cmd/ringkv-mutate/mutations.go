@@ -35,7 +35,7 @@ var mutations = []mutation{
 	// The write path.
 	newMutation("origin-acknowledges-before-sync", "node/replica/paxos/proposal.go", "p.acceptedCount > 0 && p.ID <= v.durableID", "p.acceptedCount > 0"),
 	newMutation("voter-accepts-before-sync", "node/replica/paxos/exchange.go", "v.store.Sync(v.syncCallback)", "v.loop.Defer(v.syncCallback)"),
-	newMutation("rejection-counts-as-acceptance", "node/replica/paxos/proposal.go", "case vote.IsAccepted &&", "case true &&"),
+	newMutation("rejection-counts-as-acceptance", "node/replica/paxos/proposal.go", "case vote.IsAccepted:", "case true:"),
 	disableCondition("voter-ignores-promise", "node/replica/paxos/vote.go", "proposed.Version.Generation < lookup.State.Promise"),
 	newMutation("generation-is-granted-twice", "node/replica/paxos/vote.go", "received.Promise <= held.Promise", "received.Promise < held.Promise"),
 	disableCondition("phase-one-ignores-voter-record", "node/replica/paxos/proposal.go", "p.acceptorRecord != nil"),
