@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: "The cluster {{ $labels.job }} counts nodes as down."
           description: "Run ringkv status, which names them. A node that answers scrapes may have a hung disk, or be cut off from a neighbor."
+      - alert: RingkvNodeCannotKeepUp
+        expr: max by (job, node) (max_over_time(ringkv_cluster_lagging_node[1m])) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot keep up with its neighbors, and has lost its votes."
+          description: "Repair its link, disk or CPU, or run ringkv leave. It is never replaced by itself, and until it returns no other slow node is demoted."
       - alert: RingkvReplicaLag
         expr: ringkv_lag_seconds > 1
         for: 1m

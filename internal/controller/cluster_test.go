@@ -58,6 +58,9 @@ type testNode struct {
 	// isAccepting makes it report that it reaches the other voters of its ranges.
 	isAccepting     bool
 	silentNeighbors []ring.NodeID
+	// lag is that of each of its ranges.
+	lag          time.Duration
+	isOverloaded bool
 	// fences is set only by tests. lacksFences means that the node has not pulled them yet.
 	fences      map[string]wire.WriterFence
 	lacksFences bool
@@ -164,6 +167,7 @@ func (n *testNode) GetReport() Report {
 		return report
 	}
 	report.Usage = wire.NodeUsage{IndexLimitBytes: n.indexLimitBytes, RangeIndexBytes: map[uint64]int64{}}
+	report.IsOverloaded = n.isOverloaded
 	self := n.disk.ring.FindNodeByDisk(n.disk.id)
 	for _, current := range n.disk.ring.Ranges {
 		if self != nil && (current.HasVoter(self.ID) || slices.Contains(current.Learners, self.ID)) {
@@ -171,7 +175,7 @@ func (n *testNode) GetReport() Report {
 				n.epochSeenAt[current.Epoch] = n.process.Now()
 			}
 			isCaughtUp := !n.isCopyStalled && n.process.Now()-n.epochSeenAt[current.Epoch] >= testCopyTime
-			report.Ranges = append(report.Ranges, RangeReport{Epoch: current.Epoch, IsCaughtUp: isCaughtUp})
+			report.Ranges = append(report.Ranges, RangeReport{Epoch: current.Epoch, IsCaughtUp: isCaughtUp, Lag: n.lag})
 			if n.isAccepting && current.HasVoter(self.ID) {
 				others := slices.DeleteFunc(slices.Clone(current.Voters), func(id ring.NodeID) bool { return id == self.ID })
 				report.Accepting = append(report.Accepting, wire.AcceptingRange{Span: current.Span, ReachedVoters: others})

@@ -19,7 +19,9 @@ type impairmentDetector struct {
 	// silentNodes holds the nodes that were silent as neighbors, until they answer. A node that has
 	// lost its ranges therefore still knows that it could not take them back.
 	silentNodes map[ring.NodeID]*silentNode
-	links       map[ring.NodeID]*linkHistory
+	// stallTimes has, for each neighbor that was silent and yet answered a probe, that silence less half of all other time.
+	// A path that stalls each connection only after some bytes passes every probe, and shows only in this way.
+	stallTimes map[ring.NodeID]time.Duration
 }
 
 type silentNode struct {
@@ -32,7 +34,7 @@ type silentNode struct {
 }
 
 func newImpairmentDetector(controller *Controller) impairmentDetector {
-	return impairmentDetector{controller: controller, config: &controller.config, silentNodes: map[ring.NodeID]*silentNode{}, links: map[ring.NodeID]*linkHistory{}}
+	return impairmentDetector{controller: controller, config: &controller.config, silentNodes: map[ring.NodeID]*silentNode{}, stallTimes: map[ring.NodeID]time.Duration{}}
 }
 
 // checkNeighbors runs twice in each heartbeat interval.
@@ -41,8 +43,15 @@ func (d *impairmentDetector) checkNeighbors() {
 	if current == nil {
 		return
 	}
-	d.checkLinks(current)
 	answering, silent := d.config.Host.ListNeighbors(d.config.getHeartbeatInterval() / 2)
+	for id := range d.stallTimes {
+		if slices.Contains(silent, id) && d.silentNodes[id] == nil {
+			continue
+		}
+		if d.stallTimes[id] -= d.config.getHeartbeatInterval() / 4; d.stallTimes[id] <= 0 {
+			delete(d.stallTimes, id)
+		}
+	}
 	for _, id := range silent {
 		if d.silentNodes[id] == nil {
 			d.silentNodes[id] = &silentNode{since: d.config.Loop.Now()}
@@ -80,7 +89,7 @@ func (d *impairmentDetector) probeNode(current *ring.Ring, id ring.NodeID) {
 		switch {
 		case d.silentNodes[id] != node:
 		case err == nil && reply.ClusterID == current.ClusterID && reply.Node == id:
-			d.recordAnsweredProbe(id)
+			d.stallTimes[id] = min(d.stallTimes[id]+d.config.getHeartbeatInterval()/2, 2*d.config.DemoteAfter)
 			d.forgetNode(id)
 		case d.config.Loop.Now()-node.since >= d.config.DemoteAfter-d.config.getHeartbeatInterval():
 			node.isUnreachable = true
@@ -89,7 +98,7 @@ func (d *impairmentDetector) probeNode(current *ring.Ring, id ring.NodeID) {
 	})
 }
 
-// addFindings sets IsDiskStalled and UnreachableNodes of report.
+// addFindings sets IsDiskStalled, UnreachableNodes and StallingNodes of report.
 func (d *impairmentDetector) addFindings(report *Report) {
 	now := d.config.Loop.Now()
 	// A full disk has its own rules, and its commits may wait for the cleaner.
@@ -102,11 +111,11 @@ func (d *impairmentDetector) addFindings(report *Report) {
 			report.UnreachableNodes = append(report.UnreachableNodes, id)
 		}
 	}
-	for id, link := range d.links {
-		if link.isCut() {
-			report.UnreachableNodes = append(report.UnreachableNodes, id)
+	for id, stallTime := range d.stallTimes {
+		if stallTime >= d.config.DemoteAfter {
+			report.StallingNodes = append(report.StallingNodes, id)
 		}
 	}
 	slices.Sort(report.UnreachableNodes)
-	report.UnreachableNodes = slices.Compact(report.UnreachableNodes)
+	slices.Sort(report.StallingNodes)
 }

@@ -26,6 +26,7 @@ type leader struct {
 	formerNodeProbes             *requestWindow
 	addressProbes                *requestWindow
 	detector                     failureDetector
+	lag                          *lagDetector
 	leases                       *leaseTable
 	watches                      *writerWatches
 	fences                       *fenceTracker
@@ -93,6 +94,7 @@ func newLeader(replica *raftReplica) *leader {
 	l.formerNodes, l.formerNodeProbes = map[string]*formerNode{}, newRequestWindow(l.config)
 	l.addressProbes = newRequestWindow(l.config)
 	l.detector = newFailureDetector(l.config, replica.isAfterFullRestart())
+	l.lag = newLagDetector(l.config, l.findAdmittedReport)
 	l.leases, l.watches, l.fences = newLeaseTable(l), newWriterWatches(l), newFenceTracker(l)
 	l.uncheckedWriters = l.replica.state.listRecoveredWriters()
 	for _, node := range l.getRing().Nodes {
@@ -214,6 +216,7 @@ func (l *leader) handleTick() {
 	}
 	l.updateOutages()
 	hasChanged := l.detector.updateLiveness(l.getPlacement(), l.nodes)
+	hasChanged = l.lag.updateFindings(l.getPlacement()) || hasChanged
 	for _, node := range l.getRing().Nodes {
 		if record := l.getRecord(node.ID); !l.detector.isReporting(record) && !record.isAnnouncing && now >= record.nextAnnouncementAt {
 			l.announceTo(record)
@@ -331,6 +334,10 @@ func (l *leader) collectInputs() *placement.Inputs {
 		} else if observed.IsReporting && record.session.isReachable {
 			inputs.Joining = append(inputs.Joining, observed)
 		}
+	}
+	// A controller replica of format version 4 would drop Member.IsLagging.
+	if l.lag.updateFindings(l.getPlacement()); l.replica.state.FormatVersion >= wire.FormatVersion5 {
+		inputs.Lag = l.lag.findings
 	}
 	now, startedAt := l.config.Loop.Now(), map[uint64]time.Duration{}
 	for index := range l.getRing().Ranges {

@@ -174,6 +174,7 @@ func (l *leader) describeNodes(cluster *wire.ClusterStatus, neededNodes map[ring
 				}
 			}
 		}
+		node.IsLagging = l.getPlacement().Members[node.ID].IsLagging
 		node.IsSeparated = l.getRecord(node.ID).isSeparated || l.getRing().IsAdmitted(node.ID, placement.AbandonedDiskID)
 		if problem := l.findNodeProblem(node, neededNodes[node.ID], slices.Contains(keptForRack, node.ID)); problem != "" {
 			problems = append(problems, "node "+node.Address+" "+problem)
@@ -228,6 +229,8 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded, isKeptForRack 
 			"or a disk or an index would fill: start it, or add a node", placement.MaxSilentPercent, ring.ReplicaCount)
 	case node.State == ring.NodeDown:
 		return fmt.Sprintf("is down: start it; it is replaced after %v of silence, or by ringkv leave %s", l.config.ReplaceAfter, node.Address)
+	case node.IsLagging:
+		return "cannot keep up with its neighbors, and votes again once it does: repair its link, disk or CPU, or run ringkv leave " + node.Address
 	case !node.HasAnswered:
 		return "did not answer with a confirmed disk"
 	case record.session.usage.UnreadableKeyCount > 0:
@@ -241,6 +244,8 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded, isKeptForRack 
 		return fmt.Sprintf("lags by %v, and a range needs it: keep it running, and start or reconnect its neighbors", node.Lag.Round(time.Second))
 	case node.Lag > l.config.DemoteAfter:
 		return fmt.Sprintf("lags by %v", node.Lag.Round(time.Second))
+	case len(record.session.heartbeat.Report.StallingNodes) > 0:
+		return "has connections to a neighbor that keep stalling: repair the network"
 	case node.OverdueKeyCount > 0:
 		return fmt.Sprintf("holds %d keys that are overdue for expiry", node.OverdueKeyCount)
 	default:

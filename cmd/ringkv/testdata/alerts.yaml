@@ -29,3 +29,14 @@ tests:
       - expr: ALERTS
         eval_time: 1m
         exp_samples: [{labels: 'ALERTS{alertname="RingkvNodeCountsAsDown", alertstate="firing", job="ringkv-staging", severity="warning"}', value: 1}]
+  - name: the leader names a node that is demoted for lag, also across a change of leader
+    interval: 1m
+    input_series:
+      - {series: 'ringkv_ready{job="ringkv", instance="a"}', values: 1x5}
+      - {series: 'ringkv_cluster_lagging_node{job="ringkv", instance="a", node="c:7000"}', values: 1 1 stale}
+      - {series: 'ringkv_cluster_lagging_node{job="ringkv", instance="b", node="c:7000"}', values: _ _ 1 1 1}
+      - {series: 'ringkv_cluster_lagging_node{job="ringkv", instance="c"}', values: 0x5}
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 3m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvNodeCannotKeepUp", alertstate="firing", job="ringkv", node="c:7000", severity="warning"}', value: 1}]

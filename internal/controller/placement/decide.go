@@ -52,6 +52,7 @@ type Inputs struct {
 	IsChangingMembership bool
 	// StalledEpochs marks the removals whose full pull takes too long.
 	StalledEpochs    map[uint64]bool
+	Lag              LagFindings
 	Commands         []wire.Command
 	MaxCopiesPerNode int
 	// FormatVersion is the next ring.Ring.FormatVersion, unless that is higher already.
@@ -63,6 +64,7 @@ type health int
 
 const (
 	healthGood health = iota
+	healthLagging
 	healthMaintenance
 	healthFull
 	healthUnknown
@@ -108,6 +110,7 @@ func Decide(current *Placement, inputs *Inputs) (change *Change, replies []wire.
 	d.updateTargets()
 	d.replaceExpiredNodes()
 	d.replaceUnreachableNodes()
+	d.updateLaggingNode()
 	for index := range d.Ring.Ranges {
 		d.decideRange(&d.Ring.Ranges[index], d.advanceRange)
 	}
@@ -162,6 +165,8 @@ func (d *draft) getHealth(id ring.NodeID) health {
 		return healthFull
 	case d.Members[id].IsStopping():
 		return healthMaintenance
+	case d.Members[id].IsLagging:
+		return healthLagging
 	default:
 		return healthGood
 	}

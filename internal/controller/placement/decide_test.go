@@ -42,6 +42,7 @@ type placementModel struct {
 	isStalled     bool
 	StalledEpochs map[uint64]bool
 	capacities    map[ring.NodeID]Capacity
+	lag           LagFindings
 }
 
 func getSampleSlot(sample int) ring.Slot { return ring.Slot(sample*ring.SlotCount/sampleCount + 77) }
@@ -171,7 +172,7 @@ func (m *placementModel) runStep(progressProbability float64, commands ...wire.C
 		}
 	}
 	m.saveWrites()
-	inputs := &Inputs{Nodes: map[ring.NodeID]Observation{}, Commands: commands, MaxCopiesPerNode: testCopyLimit, StalledEpochs: m.StalledEpochs, Capacities: m.capacities}
+	inputs := &Inputs{Nodes: map[ring.NodeID]Observation{}, Commands: commands, MaxCopiesPerNode: testCopyLimit, StalledEpochs: m.StalledEpochs, Capacities: m.capacities, Lag: m.lag}
 	for address, node := range m.nodes {
 		if member := m.current.Ring.FindNodeByAddress(address); member != nil {
 			inputs.Nodes[member.ID] = node.Observation

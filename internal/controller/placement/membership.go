@@ -113,9 +113,9 @@ func (g *groupView) improvesRackSpread(id ring.NodeID) bool {
 	return slices.ContainsFunc(g.stayingNodes, func(other ring.NodeID) bool { return g.countInRack(other) > g.countInRack(id)+1 })
 }
 
-// isUnfitToLead reports whether the node is about to stop, or was replaced because it accepts no connections.
+// isUnfitToLead reports whether the node is about to stop, lags, or was replaced because it accepts no connections.
 func (m Member) isUnfitToLead() bool {
-	return m.IsLeaving || m.IsInMaintenance || m.IsReplaced && !m.IsDown
+	return m.IsLeaving || m.IsInMaintenance || m.IsLagging || m.IsReplaced && !m.IsDown
 }
 
 // CanLead reports whether the leadership may be transferred to replica.

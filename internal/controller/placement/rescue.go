@@ -10,7 +10,7 @@ import (
 // startRescueCopies gives a learner outside Target to each range that has lost the second of two
 // voters. Its writes would otherwise wait until a failed node returns or is replaced. So does a range whose two voters share a rack,
 // and one whose third node stays full: that node keeps its arc, since it would take it back as soon as it had dropped the data.
-// So does one with a voter in maintenance, if its third node stays down and is not replaced.
+// So does one with a voter in maintenance, if its third node stays down and is not replaced, and one with a node that lags.
 // The learner joins as any other, and is swapped out when the target's nodes are back.
 func (d *draft) startRescueCopies(budget *copyBudget) {
 	for index := range d.Ring.Ranges {
@@ -30,7 +30,7 @@ func (d *draft) startRescueCopy(current *ring.Range, budget *copyBudget) {
 	isExpired := func(id ring.NodeID) bool { return d.getObservation(id).IsExpired && !d.Members[id].IsInMaintenance }
 	liveVoters := d.listLiveNodes(current.Voters)
 	switch staying := FilterIDs(liveVoters, func(id ring.NodeID) bool { return !d.Members[id].IsStopping() }); {
-	case lacksQuorum, hasRackQuorum:
+	case lacksQuorum, hasRackQuorum, d.needsSpareForLag(current):
 	case len(staying) < len(liveVoters) && slices.ContainsFunc(current.Target, isExpired):
 		liveVoters = staying
 	case !slices.ContainsFunc(current.Target, needsSpare):

@@ -83,7 +83,7 @@ func (d *draft) startSwap(current *ring.Range) {
 func (d *draft) advanceSwap(current *ring.Range) {
 	incoming, outgoing := current.FindSwap()
 	staying := removeID(current.Voters, incoming)
-	hasFailed := d.getHealth(incoming) == healthDown || d.getHealth(incoming) == healthFull
+	hasFailed := d.getHealth(incoming) == healthDown || d.getHealth(incoming) == healthFull || d.getHealth(incoming) == healthLagging
 	switch {
 	case d.isCaughtUp(incoming, current):
 		current.Previous = nil

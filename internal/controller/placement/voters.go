@@ -168,13 +168,13 @@ func (d *draft) hasQuorum(current *ring.Range) bool {
 	return len(FilterIDs(current.Voters, func(voter ring.NodeID) bool { return !d.Members[voter].IsDown })) >= ring.QuorumSize
 }
 
-// canJoin reports whether a learner may become a voter. One in maintenance may
+// canJoin reports whether a learner may become a voter. One that lags or is in maintenance may
 // only if the range has no quorum without it.
 func (d *draft) canJoin(id ring.NodeID, current *ring.Range) bool {
 	switch d.getHealth(id) {
 	case healthGood:
 		return true
-	case healthMaintenance:
+	case healthLagging, healthMaintenance:
 		return !d.hasQuorum(current)
 	default:
 		return false

@@ -10,12 +10,18 @@ import (
 // GetDiskStallTime returns for how long a sync has waited without any finishing.
 func (r *Replica) GetDiskStallTime() time.Duration { return r.node.Disk.GetStallTime() }
 
-// ListNeighbors returns the neighbors that were heard within maxSilence, and the others whose logs this node follows.
+// GetSyncTime returns the duration of the longest recent sync, finished or not.
+func (r *Replica) GetSyncTime() time.Duration { return r.node.Disk.GetSyncTime(r.node.Loop.Now()) }
+
+// IsOverloaded reports whether most recent requests of writers had to wait for admission.
+func (r *Replica) IsOverloaded() bool { return r.admission.IsOverloaded() }
+
+// ListNeighbors returns the neighbors that were heard within maxSilence, and the others whose logs this node follows and whose answer is overdue.
 func (r *Replica) ListNeighbors(maxSilence time.Duration) (answering, silent []ring.NodeID) {
 	for _, neighbor := range r.node.Peers.List() {
 		if neighbor.IsOpen() && neighbor.GetSilence() < maxSilence {
 			answering = append(answering, neighbor.ID)
-		} else if r.engine.IsFollowing(neighbor) {
+		} else if (!neighbor.IsOpen() || neighbor.IsSuspected()) && r.engine.IsFollowing(neighbor) {
 			silent = append(silent, neighbor.ID)
 		}
 	}

@@ -32,6 +32,8 @@ type snapshot struct {
 	ringVersion        uint64
 	copiedBytes        int64
 	refusedClientCount uint64
+	// laggingAddress is empty unless this node leads the controller.
+	laggingAddress string
 	// The first two counts are of this node's ranges, and the others of the whole ring.
 	voterRangeCount, learnerRangeCount                       int
 	degradedRangeCount, unavailableRangeCount, downNodeCount int
@@ -65,6 +67,7 @@ func (s *Server) takeSnapshot(requestTime time.Duration) snapshot {
 		feed:               s.node.GetFeed().GetStats(),
 		network:            s.network.GetStats(),
 		refusedClientCount: s.node.GetRefusedClientCount(),
+		laggingAddress:     s.node.GetController().GetLaggingAddress(),
 		nodeID:             s.node.GetID(),
 		isReady:            s.findReadinessProblem() == nil,
 		isDiskFull:         s.node.GetStore().IsDiskFull(),
@@ -120,6 +123,7 @@ func addStateMetrics(c *collector) {
 	c.AddGauge("learner_copied_bytes", "Bytes copied so far of those ranges.", func(s *snapshot) float64 { return float64(s.copiedBytes) })
 	c.AddGauge("cluster_degraded_ranges", "Ranges of the ring with 2 voters.", func(s *snapshot) float64 { return float64(s.degradedRangeCount) })
 	c.AddGauge("cluster_unavailable_ranges", "Ranges that cannot save a write now, as this node finds by asking their voters.", func(s *snapshot) float64 { return float64(s.unavailableRangeCount) })
+	c.AddLabeledFlag("cluster_lagging_node", "Set by the controller leader for the node that is demoted because it cannot keep up.", "node", func(s *snapshot) string { return s.laggingAddress })
 	c.AddGauge("cluster_down_nodes", "Nodes that are down and not yet replaced.", func(s *snapshot) float64 { return float64(s.downNodeCount) })
 }
 

@@ -2,6 +2,8 @@
 package metrics
 
 import (
+	"strings"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/helmsgate/ringkv/internal/runtime/latency"
@@ -44,6 +46,17 @@ func (c *Collector[Snapshot]) AddFlag(name, help string, read func(*Snapshot) bo
 		}
 		return 0
 	})
+}
+
+// AddLabeledFlag adds a gauge whose label has the result of read. It is 0 if that is empty, and otherwise 1.
+func (c *Collector[Snapshot]) AddLabeledFlag(name, help, label string, read func(*Snapshot) string) {
+	description := prometheus.NewDesc(c.namePrefix+name, help, []string{label}, nil)
+	c.definitions = append(c.definitions, definition[Snapshot]{description, func(snapshot *Snapshot) prometheus.Metric {
+		if value := read(snapshot); value != "" {
+			return prometheus.MustNewConstMetric(description, prometheus.GaugeValue, 1, strings.ToValidUTF8(value, "?"))
+		}
+		return prometheus.MustNewConstMetric(description, prometheus.GaugeValue, 0, "")
+	}})
 }
 
 // AddHistogram adds the metrics name_bucket, name_sum and name_count, in seconds.

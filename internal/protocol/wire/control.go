@@ -247,6 +247,8 @@ type NodeStatus struct {
 	IsController bool           `json:"controller"`
 	// IsSeparated means that a recovery keeps the node from returning with its data directory.
 	IsSeparated bool `json:"separated,omitempty"`
+	// IsLagging means that the node is demoted, because it cannot keep up with its neighbors.
+	IsLagging bool `json:"lagging,omitempty"`
 	// HasAnswered means that the node reported after the request began.
 	HasAnswered bool `json:"answered"`
 	IsDiskFull  bool `json:"disk_full"`

@@ -20,6 +20,12 @@ type NodeReport struct {
 	IsDiskStalled bool
 	// UnreachableNodes lists the present and former neighbors that have been silent for as long, and do not answer a probe.
 	UnreachableNodes []ring.NodeID
+	// StallingNodes lists the neighbors that answer probes, but whose connections are silent for over a third of the time.
+	// SyncTime is the duration of the longest recent sync. IsOverloaded means that most recent writes had to wait for admission.
+	// These three need format version 5.
+	StallingNodes []ring.NodeID
+	SyncTime      time.Duration
+	IsOverloaded  bool
 	// FreeBytes is zero or negative if unknown.
 	StoredBytes, FreeBytes int64
 	// Ranges has one element for each range in which the node is a voter or a learner.
@@ -92,6 +98,11 @@ func (m *Heartbeat) Transcode(c *Codec) {
 	Integer(c, &m.Report.FreeBytes)
 	List(c, &m.Report.Ranges, transcodeRangeReport)
 	List(c, &m.Report.Accepting, transcodeAcceptingRange)
+	if c.HasOptionalFields() {
+		List(c, &m.Report.StallingNodes, Integer)
+		Integer(c, &m.Report.SyncTime)
+		c.Flags(&m.Report.IsOverloaded)
+	}
 }
 
 // HeartbeatReply goes to a node when the leader has news for it, and otherwise

@@ -64,6 +64,7 @@ type Controller struct {
 	limits   Limits
 	limiter  limiter
 	pause    pauseBudget
+	overload overloadMeter
 	// small and large keep requests apart by the size of their value, so that neither waits for the other.
 	small, large class
 	admitTask    *eventloop.Task
@@ -161,8 +162,10 @@ func (c *Controller) handleRequest(connection eventloop.Connection, message wire
 	if source.cost+cost >= source.peakCost || now-source.peakTime > max(peakLifetimeFactor*c.limiter.getTargetLatency(), minPeakLifetime) {
 		source.peakCost, source.peakTime = source.cost+cost, now
 	}
+	isAdmitted := class.queuedCost == 0 && class.openCost < c.getLimit(class)
+	c.overload.countRequest(now, hasBacklog || !isAdmitted)
 	switch {
-	case class.queuedCost == 0 && class.openCost < c.getLimit(class):
+	case isAdmitted:
 		source.addCost(cost)
 		c.dispatchRequest(source, message, cost, now)
 	case c.canQueue(source):

@@ -1,0 +1,241 @@
+package controller
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+)
+
+// A voter that cannot keep up is worse than a dead one: its ranges seem to have three voters, so no spare copies them.
+// A node's delay in a range is its lag there plus the time of its syncs, and it lags while that exceeds placement.MaxHealthyLag.
+// The leader demotes a voter that has lagged for Config.DemoteAfter, or whose connections to another voter keep stalling, if
+//
+//   - it alone is the cause: no other node has lagged in that time, and every stalling link ends at it;
+//   - each of its ranges has two other voters that are current, and not overloaded;
+//   - no other node is demoted for lag.
+//
+// For example, a node on a link of 10 Mbit/s loses its votes about 5 s after its first lag. If the link of a whole
+// rack slows down, or the load exceeds the cluster's capacity, none does. journal/decisions/lagging-voters.md has the reasons.
+
+const (
+	// A demoted node follows its ranges as a learner for at least minHoldMultiple times Config.DemoteAfter.
+	minHoldMultiple = 10
+	// Each further demotion doubles that time, up to maxHoldDoublings times, unless the node has voted for twice the longest one.
+	maxHoldDoublings = 4
+	// The other voters' delays must be under 1/delayRatio of the lagging one's, or half of placement.MaxHealthyLag.
+	delayRatio = 4
+)
+
+// lagHistory is what a leader has seen of one node's lag.
+type lagHistory struct {
+	// since is the start of the present lag, or zero. lastAt is the last time at which the node lagged, and lastDelay its delay then.
+	since, lastAt, lastDelay time.Duration
+	// holdEndsAt is the earliest end of the last demotion, and demotedUntil the last time at which the node was demoted.
+	holdEndsAt, demotedUntil time.Duration
+	demotionCount            int
+	isDemoted                bool
+}
+
+// lagDetector turns the nodes' reports into placement.Inputs.Lag.
+type lagDetector struct {
+	config *Config
+	// findReport returns the recent report of a node with its admitted disk, or nil.
+	findReport func(ring.NodeID) *Report
+	nodes      map[ring.NodeID]*lagHistory
+	// degradedSince has, by epoch, the start of the present lag in each range with two usable voters.
+	degradedSince map[uint64]time.Duration
+	findings      placement.LagFindings
+}
+
+func newLagDetector(config *Config, findReport func(ring.NodeID) *Report) *lagDetector {
+	return &lagDetector{config: config, findReport: findReport, nodes: map[ring.NodeID]*lagHistory{}}
+}
+
+// findUsableReport is findReport for a node whose lag no other rule explains. A stalled disk may only be a very slow one.
+func (d *lagDetector) findUsableReport(current *placement.Placement, id ring.NodeID) *Report {
+	if report := d.findReport(id); report != nil && (!current.Members[id].IsDown || report.IsDiskStalled) && !report.IsFull() && len(report.DiskWaits) == 0 {
+		return report
+	}
+	return nil
+}
+
+// findDelay returns the delay of node id in a range, and whether it has reported one.
+func (d *lagDetector) findDelay(current *placement.Placement, id ring.NodeID, shared *ring.Range) (delay time.Duration, isKnown bool) {
+	report := d.findUsableReport(current, id)
+	if report == nil {
+		return 0, false
+	}
+	progress, isKnown := placement.FindRangeReport(report, shared.Epoch)
+	return progress.Lag + report.SyncTime, isKnown
+}
+
+// measureDelays returns the highest delay of each node that is judged, and updates degradedSince.
+// A voter is judged where it can pull two others: of two voters both lag, whichever is slow.
+func (d *lagDetector) measureDelays(current *placement.Placement) map[ring.NodeID]time.Duration {
+	delays, degradedSince := map[ring.NodeID]time.Duration{}, map[uint64]time.Duration{}
+	for index := range current.Ring.Ranges {
+		shared := &current.Ring.Ranges[index]
+		voters := placement.FilterIDs(shared.Voters, func(id ring.NodeID) bool { return d.findUsableReport(current, id) != nil })
+		incoming, _ := shared.FindSwap()
+		for _, id := range slices.Concat(voters, shared.Learners) {
+			switch delay, isKnown := d.findDelay(current, id, shared); {
+			case !isKnown && current.Members[id].IsLagging:
+				// Only a report that it keeps up ends a demotion.
+				delays[id] = max(delays[id], d.config.DemoteAfter+placement.MaxHealthyLag)
+			case !isKnown || id == incoming || len(voters) < ring.QuorumSize && !current.Members[id].IsLagging:
+			case current.Members[id].IsLagging || current.Members[id].IsImpaired || shared.HasVoter(id) && len(voters) == ring.ReplicaCount:
+				delays[id] = max(delays[id], delay)
+			case shared.HasVoter(id) && delay > placement.MaxHealthyLag:
+				degradedSince[shared.Epoch] = cmp.Or(d.degradedSince[shared.Epoch], d.config.Loop.Now())
+			}
+		}
+	}
+	d.degradedSince = degradedSince
+	return delays
+}
+
+func (d *lagDetector) ensureHistory(id ring.NodeID) *lagHistory {
+	if d.nodes[id] == nil {
+		d.nodes[id] = &lagHistory{}
+	}
+	return d.nodes[id]
+}
+
+// updateHistories records the present delays, and the start and the end of a demotion.
+func (d *lagDetector) updateHistories(current *placement.Placement) {
+	now, minHold := d.config.Loop.Now(), minHoldMultiple*d.config.DemoteAfter
+	for id, delay := range d.measureDelays(current) {
+		if delay > placement.MaxHealthyLag {
+			history := d.ensureHistory(id)
+			if history.lastAt, history.lastDelay = now, delay; history.since == 0 {
+				history.since = now
+			}
+		} else if history := d.nodes[id]; history != nil {
+			history.since = 0
+		}
+	}
+	if id := current.FindLaggingNode(); id != 0 {
+		history := d.ensureHistory(id)
+		if !history.isDemoted {
+			hold := minHold << min(history.demotionCount, maxHoldDoublings)
+			d.config.Logger.Warn("node lags behind its neighbors, and gives up its votes", "address", current.Ring.FindNode(id).Address, "min_duration", hold)
+			history.holdEndsAt = now + hold
+			history.demotionCount++
+		}
+		history.demotedUntil = now
+	}
+	for id, history := range d.nodes {
+		history.isDemoted = current.Members[id].IsLagging
+		// A late heartbeat does not interrupt a lag, but a time as long as a permitted silence does.
+		if !d.hasLagged(history) {
+			history.since = 0
+			if history.demotionCount == 0 || now-history.demotedUntil > 2*minHold<<maxHoldDoublings {
+				delete(d.nodes, id)
+			}
+		}
+	}
+}
+
+// hasLagged reports whether the node has lagged at any time within Config.DemoteAfter.
+func (d *lagDetector) hasLagged(history *lagHistory) bool {
+	return history.lastAt != 0 && d.config.Loop.Now()-history.lastAt < d.config.DemoteAfter
+}
+
+// keepsLagging reports whether node id has lagged in every report for Config.DemoteAfter.
+func (d *lagDetector) keepsLagging(id ring.NodeID) bool {
+	history := d.nodes[id]
+	return history != nil && history.since != 0 && history.lastAt-history.since >= d.config.DemoteAfter
+}
+
+// updateFindings runs at each tick and before each decision. It reports whether findings has changed.
+func (d *lagDetector) updateFindings(current *placement.Placement) (hasChanged bool) {
+	d.updateHistories(current)
+	now, next := d.config.Loop.Now(), placement.LagFindings{Node: current.FindLaggingNode()}
+	laggingNodes := placement.FilterIDs(slices.Collect(maps.Keys(d.nodes)), func(id ring.NodeID) bool { return d.hasLagged(d.nodes[id]) })
+	if history := d.nodes[next.Node]; next.Node == 0 {
+		next.Node = d.findLaggingVoter(current, laggingNodes)
+	} else if now >= history.holdEndsAt && !d.hasLagged(history) {
+		next.Node = 0
+	}
+	for _, epoch := range slices.Sorted(maps.Keys(d.degradedSince)) {
+		if len(laggingNodes) <= 1 && now-d.degradedSince[epoch] >= d.config.DemoteAfter {
+			next.DegradedEpochs = append(next.DegradedEpochs, epoch)
+		}
+	}
+	hasChanged = next.Node != d.findings.Node || !slices.Equal(next.DegradedEpochs, d.findings.DegradedEpochs)
+	d.findings = next
+	return hasChanged
+}
+
+// listStallingLinks returns the pairs of voters of one range of which the second reports the first in Report.StallingNodes.
+func (d *lagDetector) listStallingLinks(current *placement.Placement) (links [][]ring.NodeID) {
+	for _, node := range current.Ring.Nodes {
+		report := d.findUsableReport(current, node.ID)
+		if report == nil {
+			continue
+		}
+		for _, other := range report.StallingNodes {
+			if d.findUsableReport(current, other) != nil &&
+				slices.ContainsFunc(current.Ring.Ranges, func(shared ring.Range) bool { return shared.HasVoter(node.ID) && shared.HasVoter(other) }) {
+				links = append(links, []ring.NodeID{other, node.ID})
+			}
+		}
+	}
+	return links
+}
+
+// findLaggingVoter returns the node to demote, or zero. candidates has the nodes that have lagged recently.
+func (d *lagDetector) findLaggingVoter(current *placement.Placement, candidates []ring.NodeID) ring.NodeID {
+	links := d.listStallingLinks(current)
+	switch {
+	case len(candidates) > 1:
+		return 0
+	case len(candidates) == 0 && len(links) > 0:
+		candidates = links[0]
+	}
+	for _, id := range candidates {
+		if (len(links) > 0 || d.keepsLagging(id)) && d.canOthersReplace(current, id) &&
+			!slices.ContainsFunc(links, func(ends []ring.NodeID) bool { return !slices.Contains(ends, id) }) {
+			return id
+		}
+	}
+	return 0
+}
+
+// canOthersReplace reports whether each range that needs the vote of id has two other voters that are clearly faster, and can take its clients.
+func (d *lagDetector) canOthersReplace(current *placement.Placement, id ring.NodeID) bool {
+	maxDelay := placement.MaxHealthyLag / 2
+	if history := d.nodes[id]; history != nil && history.since != 0 {
+		maxDelay = max(maxDelay, history.lastDelay/delayRatio)
+	}
+	return !slices.ContainsFunc(current.Ring.Ranges, func(shared ring.Range) bool {
+		return placement.NeedsVote(&shared, id) && len(placement.FilterIDs(shared.Voters, func(other ring.NodeID) bool {
+			delay, isKnown := d.findDelay(current, other, &shared)
+			return other != id && isKnown && delay <= maxDelay && !d.findReport(other).IsOverloaded
+		})) < ring.QuorumSize
+	})
+}
+
+// findAdmittedReport implements lagDetector.findReport.
+func (l *leader) findAdmittedReport(id ring.NodeID) *Report {
+	if node := l.getRecord(id); node != nil && l.detector.isReporting(node) && l.isAdmitted(node.session) {
+		return &node.session.heartbeat.Report
+	}
+	return nil
+}
+
+// GetLaggingAddress returns, on the leader, the address of the node that is demoted for lag. Otherwise it returns "".
+func (c *Controller) GetLaggingAddress() string {
+	if c.replica == nil || c.replica.leader == nil {
+		return ""
+	}
+	current := c.replica.leader.getPlacement()
+	if node := current.Ring.FindNode(current.FindLaggingNode()); node != nil {
+		return node.Address
+	}
+	return ""
+}

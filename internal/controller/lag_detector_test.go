@@ -1,0 +1,197 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+const testLag = 10 * time.Second
+
+// lagCluster has 9 nodes. slow does not lead, shares a range with neighbor, and none with distant.
+type lagCluster struct {
+	*testCluster
+	slow, neighbor, distant *testNode
+}
+
+func getNodeID(node *testNode) ring.NodeID { return node.controller.identity.Node }
+
+func startLagCluster(t *testing.T) *lagCluster {
+	c := &lagCluster{testCluster: startHealthyCluster(t, 1, 9)}
+	others := c.listNodes(func(node *testNode) bool { return node != c.getLeader() })
+	c.slow = others[0]
+	for _, node := range others[1:] {
+		if slices.ContainsFunc(c.slow.disk.ring.Ranges, func(shared ring.Range) bool {
+			return shared.HasVoter(getNodeID(c.slow)) && shared.HasVoter(getNodeID(node))
+		}) {
+			c.neighbor = node
+		} else {
+			c.distant = node
+		}
+	}
+	return c
+}
+
+func (c *lagCluster) isDemotedWithin(node *testNode, timeout time.Duration) bool {
+	return c.world.RunUntil(timeout, func() bool { return c.countVotingSlots(node) == 0 })
+}
+
+// measureTimeUntilVote returns the time until node votes again.
+func (c *lagCluster) measureTimeUntilVote(node *testNode) time.Duration {
+	start := c.world.Now()
+	require.True(c.t, c.world.RunUntil(time.Hour, func() bool { return c.countVotingSlots(node) > 0 }))
+	return c.world.Now() - start
+}
+
+func (c *testCluster) requireUnchangedRing(duration time.Duration) {
+	version := c.getLeader().disk.ring.Version
+	c.world.RunFor(duration)
+	require.Equal(c.t, version, c.getLeader().disk.ring.Version, "ring version")
+}
+
+func TestLaggingVoterIsNamedAndNeverReplaced(t *testing.T) {
+	c := startLagCluster(t)
+	c.slow.lag = testLag
+	require.False(t, c.isDemotedWithin(c.slow, 3*time.Second))
+	require.True(t, c.isDemotedWithin(c.slow, 2*time.Second))
+	c.world.RunFor(5 * time.Second)
+	c.requireUnchangedRing(3 * testReplaceAfter)
+	status := c.runCommand(wire.Command{Action: wire.ActionStatus}).Cluster
+	require.Contains(t, fmt.Sprint(status.Problems), "node "+c.slow.address+" cannot keep up")
+	for _, node := range status.Nodes {
+		require.Equal(t, node.Address == c.slow.address, node.IsLagging, node.Address)
+		require.Equal(t, ring.NodeUp, node.State)
+	}
+	for _, described := range status.Ranges {
+		require.Len(t, described.Voters, ring.ReplicaCount)
+	}
+	require.Equal(t, c.slow.address, c.getLeader().controller.GetLaggingAddress())
+
+	c.slow.lag = 0
+	c.waitUntilHealthy(10 * time.Second)
+	require.Empty(t, c.getLeader().controller.GetLaggingAddress())
+}
+
+func TestLagDemotesNoNodeUnlessOneAloneIsTheCause(t *testing.T) {
+	for name, prepare := range map[string]func(c *lagCluster){
+		"a neighbor lags":          func(c *lagCluster) { c.neighbor.lag = testLag },
+		"a distant node lags":      func(c *lagCluster) { c.distant.lag = 2 * time.Second },
+		"a neighbor nearly lags":   func(c *lagCluster) { c.slow.lag, c.neighbor.lag = 1200*time.Millisecond, 900*time.Millisecond },
+		"a neighbor is overloaded": func(c *lagCluster) { c.neighbor.isOverloaded = true },
+		"another link stalls":      func(c *lagCluster) { c.stallLinkOutside(c.slow) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startLagCluster(t)
+			c.slow.lag = testLag
+			prepare(c)
+			c.requireUnchangedRing(time.Minute)
+		})
+	}
+}
+
+// stallLinkOutside makes a link between two voters of a range without excluded count as stalling at once.
+func (c *lagCluster) stallLinkOutside(excluded *testNode) {
+	ranges := excluded.disk.ring.Ranges
+	voters := ranges[slices.IndexFunc(ranges, func(other ring.Range) bool { return !other.HasVoter(getNodeID(excluded)) })].Voters
+	reporter := c.listNodes(func(node *testNode) bool { return getNodeID(node) == voters[0] })[0]
+	reporter.silentNeighbors, reporter.controller.impairments.stallTimes[voters[1]] = voters[1:2], time.Minute
+}
+
+func TestInterruptedLagDemotesNoNode(t *testing.T) {
+	c := startLagCluster(t)
+	for range 10 {
+		c.slow.lag = testLag
+		c.requireUnchangedRing(2 * time.Second)
+		c.slow.lag = 0
+		c.requireUnchangedRing(time.Second)
+	}
+}
+
+func TestOnlyOneNodeIsDemotedForLag(t *testing.T) {
+	c := startLagCluster(t)
+	c.slow.lag = testLag
+	require.True(t, c.isDemotedWithin(c.slow, 5*time.Second))
+	c.slow.lag, c.distant.lag = 0, testLag
+	require.False(t, c.isDemotedWithin(c.distant, 29*time.Second))
+	require.True(t, c.isDemotedWithin(c.distant, 5*time.Second))
+}
+
+func TestEachDemotionForLagLastsTwiceAsLongUpToALimit(t *testing.T) {
+	c := startLagCluster(t)
+	runDemotion := func(expectedSeconds int) {
+		c.slow.lag = testLag
+		require.True(t, c.isDemotedWithin(c.slow, 10*time.Second))
+		c.slow.lag = 0
+		require.InDelta(t, expectedSeconds, c.measureTimeUntilVote(c.slow).Seconds(), 2)
+		c.waitUntilHealthy(10 * time.Second)
+	}
+	for _, seconds := range []int{30, 60, 120, 240, 480, 480} {
+		runDemotion(seconds)
+	}
+	c.world.RunFor(17 * time.Minute)
+	runDemotion(30)
+}
+
+func TestDemotionForLagSurvivesANewLeaderAndARestart(t *testing.T) {
+	c := startLagCluster(t)
+	c.slow.lag = testLag
+	require.True(t, c.isDemotedWithin(c.slow, 5*time.Second))
+	c.world.RunFor(2 * time.Second)
+	for _, node := range []*testNode{c.getLeader(), c.slow} {
+		node.crash()
+		require.False(t, c.world.RunUntil(5*time.Second, func() bool { return c.countVotingSlots(c.slow) > 0 }))
+		node.start()
+		require.False(t, c.world.RunUntil(time.Minute, func() bool { return c.countVotingSlots(c.slow) > 0 }))
+	}
+}
+
+func TestLaggingNodeCanLeaveOrBeMaintained(t *testing.T) {
+	for _, action := range []wire.Action{wire.ActionLeave, wire.ActionStartMaintenance} {
+		c := startLagCluster(t)
+		c.slow.lag = testLag
+		require.True(t, c.isDemotedWithin(c.slow, 5*time.Second))
+		c.repeatUntilDone(wire.Command{Action: action, Address: c.slow.address})
+		require.Empty(t, c.getLeader().controller.GetLaggingAddress())
+	}
+}
+
+func TestLagDemotesNoNodeDuringAnUpgrade(t *testing.T) {
+	c, outdated := startMixedCluster(t, wire.FormatVersion4)
+	outdated.lag = testLag
+	c.requireUnchangedRing(time.Minute)
+	require.Contains(t, fmt.Sprint(c.runCommand(wire.Command{Action: wire.ActionStatus}).Cluster.Problems), "node "+outdated.address+" lags by 10s")
+}
+
+func TestNeighborThatIsSilentAndAnswersProbesLosesItsVotesUntilThatEnds(t *testing.T) {
+	c := startLagCluster(t)
+	c.neighbor.silentNeighbors = []ring.NodeID{getNodeID(c.slow)}
+	require.True(t, c.isDemotedWithin(c.slow, 15*time.Second))
+	c.neighbor.silentNeighbors = nil
+	require.InDelta(t, 30, c.measureTimeUntilVote(c.slow).Seconds(), 2)
+	c.waitUntilHealthy(10 * time.Second)
+}
+
+func TestOccasionalSilenceOrResetsDemoteNoNode(t *testing.T) {
+	c := startLagCluster(t)
+	for range 20 {
+		c.neighbor.silentNeighbors = []ring.NodeID{getNodeID(c.slow)}
+		c.slow.process.ResetConnections(c.neighbor.address)
+		c.requireUnchangedRing(time.Second)
+		c.neighbor.silentNeighbors = nil
+		c.requireUnchangedRing(3 * time.Second)
+	}
+}
+
+func TestCrashedNeighborDoesNotCountAsStalling(t *testing.T) {
+	c := startLagCluster(t)
+	c.neighbor.silentNeighbors = []ring.NodeID{getNodeID(c.slow)}
+	c.world.RunFor(2 * time.Second)
+	c.slow.process.PowerOff()
+	require.False(t, c.world.RunUntil(15*time.Second, func() bool { return len(c.neighbor.controller.getReport().StallingNodes) > 0 }))
+}

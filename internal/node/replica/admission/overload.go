@@ -1,0 +1,27 @@
+package admission
+
+import "time"
+
+// Requests are counted over overloadWindow. An overload lasts for overloadMemory after such a window, since its queues come and go.
+const overloadWindow, overloadMemory = time.Second, 3 * time.Second
+
+// overloadMeter says whether most recent requests had to wait, at this node or in their client.
+type overloadMeter struct {
+	windowEnd, overloadEnd    time.Duration
+	requestCount, waitedCount int
+}
+
+func (m *overloadMeter) countRequest(now time.Duration, hasWaited bool) {
+	if now >= m.windowEnd {
+		if 2*m.waitedCount > m.requestCount {
+			m.overloadEnd = m.windowEnd + overloadMemory
+		}
+		m.windowEnd, m.requestCount, m.waitedCount = now+overloadWindow, 0, 0
+	}
+	if m.requestCount++; hasWaited {
+		m.waitedCount++
+	}
+}
+
+// IsOverloaded reports whether most requests of a recent second had to wait.
+func (c *Controller) IsOverloaded() bool { return c.loop.Now() < c.overload.overloadEnd }
