@@ -12,10 +12,11 @@ const maxRecentDeltaCount = 256
 // Delta is the difference between two versions of a ring. Its size does not
 // depend on the size of the cluster.
 type Delta struct {
-	BaseVersion   uint64 `json:"BaseVersion"`
-	Version       uint64 `json:"Version"`
-	Incarnation   uint64 `json:"Incarnation"`
-	FormatVersion uint8  `json:"FormatVersion,omitempty"`
+	BaseVersion   uint64   `json:"BaseVersion"`
+	Version       uint64   `json:"Version"`
+	Incarnation   uint64   `json:"Incarnation"`
+	FormatVersion uint8    `json:"FormatVersion,omitempty"`
+	Recovery      Recovery `json:"Recovery,omitzero"`
 	// Nodes holds the added and changed nodes.
 	Nodes        []Node   `json:"Nodes,omitempty"`
 	RemovedNodes []NodeID `json:"RemovedNodes,omitempty"`
@@ -35,7 +36,7 @@ func (r *Range) Equal(other *Range) bool {
 func ComputeDelta(base, next *Ring) Delta {
 	delta := Delta{
 		BaseVersion: base.Version, Version: next.Version,
-		Incarnation: next.Incarnation, FormatVersion: next.FormatVersion, Controllers: next.Controllers,
+		Incarnation: next.Incarnation, FormatVersion: next.FormatVersion, Recovery: next.Recovery, Controllers: next.Controllers,
 	}
 	for _, node := range next.Nodes {
 		if old := base.FindNode(node.ID); old == nil || *old != node {
@@ -69,7 +70,7 @@ func (r *Ring) ApplyDeltas(deltas ...Delta) (*Ring, error) {
 			return nil, fmt.Errorf("delta applies to ring version %d, not %d", delta.BaseVersion, next.Version)
 		}
 		next.Version, next.Incarnation, next.Controllers = delta.Version, delta.Incarnation, delta.Controllers
-		next.FormatVersion = delta.FormatVersion
+		next.FormatVersion, next.Recovery = delta.FormatVersion, delta.Recovery
 		next.applyNodes(&delta)
 		next.applyRanges(delta.Ranges)
 		next.recentDeltas = append(next.recentDeltas, delta)

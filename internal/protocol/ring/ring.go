@@ -135,7 +135,8 @@ type Ring struct {
 	Incarnation uint64 `json:"Incarnation"`
 	// FormatVersion is the wire format that is in effect: every member has spoken it, and the controller follows its rules.
 	// It is zero before format 5, whose predecessors cannot store the field, and it never decreases.
-	FormatVersion uint8 `json:"FormatVersion,omitempty"`
+	FormatVersion uint8    `json:"FormatVersion,omitempty"`
+	Recovery      Recovery `json:"Recovery,omitzero"`
 	// Nodes is sorted by ID.
 	Nodes []Node `json:"Nodes"`
 	// Ranges is sorted by First and covers every slot once.

@@ -48,6 +48,24 @@ func (c *storedCodec) transcodeRing(r *Ring) {
 	transcodeList(c, &r.Ranges, (*storedCodec).transcodeRange)
 	transcodeList(c, &r.Controllers, transcodeInteger)
 	transcodeInteger(c, &r.FormatVersion)
+	if recovery := &r.Recovery; c.isDecoding && len(c.data) > 0 || recovery.ID != 0 {
+		transcodeInteger(c, &recovery.ID)
+		transcodeInteger(c, &recovery.FirstWriterEpoch)
+		transcodeInteger(c, &recovery.FirstCertainEpoch)
+		c.transcodeFlag(&recovery.AcceptsAnyEpoch)
+		c.transcodeFlag(&recovery.IsHeld)
+		c.transcodeFlag(&recovery.HasWithheldKeys)
+	}
+}
+
+func (c *storedCodec) transcodeFlag(flag *bool) {
+	var value uint8
+	if *flag {
+		value = 1
+	}
+	if transcodeInteger(c, &value); c.isDecoding {
+		*flag = value != 0
+	}
 }
 
 func (c *storedCodec) transcodeNode(node *Node) {

@@ -20,6 +20,8 @@ type Hello struct {
 	ClientID uint64
 	// IsCheckOnly asks for no RingUpdate.
 	IsCheckOnly bool
+	// IsTool marks a client of the operator's command line, which a held cluster serves.
+	IsTool bool
 }
 
 // Transcode implements Message.
@@ -28,7 +30,7 @@ func (m *Hello) Transcode(c *Codec) {
 	Integer(c, &m.Node)
 	Integer(c, &m.RingVersion)
 	Integer(c, &m.ClientID)
-	c.Flags(&m.IsCheckOnly)
+	c.Flags(&m.IsCheckOnly, &m.IsTool)
 }
 
 // RingUpdate announces the sender's ring. A client that lacks Version and did

@@ -1,19 +1,26 @@
 package wire
 
-import "github.com/helmsgate/ringkv/internal/protocol/ring"
+import (
+	"slices"
 
-// ringAndDeltas transcodes the last fields of a message: a ring, its deltas, and then the optional fields of each.
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+)
+
+// ringAndDeltas transcodes the last fields of a message: a ring, its deltas, and then the fields of format version 5 of each.
 func (c *Codec) ringAndDeltas(current **ring.Ring, deltas *[]ring.Delta) {
 	c.Ring(current)
 	List(c, deltas, transcodeDelta)
-	if !c.HasOptionalFields() {
+	isRecovered := *current != nil && (*current).Recovery.ID != 0 || slices.ContainsFunc(*deltas, func(delta ring.Delta) bool { return delta.Recovery.ID != 0 })
+	if !c.HasRequiredFields(isRecovered || c.CanEncode(FormatVersion5)) {
 		return
 	}
 	if *current != nil {
 		Integer(c, &(*current).FormatVersion)
+		transcodeRecovery(c, &(*current).Recovery)
 	}
 	for index := range *deltas {
 		Integer(c, &(*deltas)[index].FormatVersion)
+		transcodeRecovery(c, &(*deltas)[index].Recovery)
 	}
 }
 
@@ -61,4 +68,11 @@ func transcodeRange(c *Codec, current *ring.Range) {
 	List(c, &current.Learners, Integer)
 	Integer(c, &current.Joining)
 	List(c, &current.Target, Integer)
+}
+
+func transcodeRecovery(c *Codec, recovery *ring.Recovery) {
+	Integer(c, &recovery.ID)
+	Integer(c, &recovery.FirstWriterEpoch)
+	Integer(c, &recovery.FirstCertainEpoch)
+	c.Flags(&recovery.AcceptsAnyEpoch, &recovery.IsHeld, &recovery.HasWithheldKeys)
 }
