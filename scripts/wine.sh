@@ -11,8 +11,10 @@ if [ "${1:?usage: $0 install | wineserver ARGUMENT... | PROGRAM ARGUMENT...}" = 
   rm -rf "$directory.partial"
   mkdir -p "$directory.partial"
   mmdebstrap --quiet --mode=chrootless --variant=extract --include=wine64 trixie "$directory.partial"
-  # The package's installation script, which an extraction omits, would copy this file.
-  cp "$directory.partial"/usr/{x86_64-w64-mingw32/lib/zlib1.dll,lib/x86_64-linux-gnu/wine/x86_64-windows}
+  # The package's installation script, which an extraction omits, copies this library and marks it as one of Wine's.
+  zlib=$directory.partial/usr/lib/x86_64-linux-gnu/wine/x86_64-windows/zlib1.dll
+  cp "$directory.partial/usr/x86_64-w64-mingw32/lib/zlib1.dll" "$zlib"
+  printf 'Wine builtin DLL' | dd of="$zlib" bs=32 seek=2 conv=notrunc,sync status=none
   exec mv "$directory.partial" "$directory"
 fi
 
@@ -21,6 +23,8 @@ export WINESERVER=/usr/lib/wine/wineserver64 WINELOADER=/usr/lib/wine/wine64
 # Wine must not download its Mono or its browser, write to the desktop's menus, or wait in a debugger after a crash.
 export WINEDLLOVERRIDES='mshtml=;winemenubuilder.exe=;winedbg.exe='
 [ "$1" != wineboot ] || WINEDLLOVERRIDES+=';mscoree='
+# This build of Wine aborts in free() if TMPDIR is set.
+unset TMPDIR
 if [ "$1" = wineserver ]; then
   set -- "$WINESERVER" "${@:2}"
 else

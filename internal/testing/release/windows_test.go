@@ -1,0 +1,113 @@
+//go:build linux
+
+package release
+
+import (
+	"debug/pe"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/localcluster"
+	"github.com/helmsgate/ringkv/internal/node/server"
+)
+
+var wineScript = filepath.Join(rootDirectory, "scripts/wine.sh")
+
+// startWine starts a Wine server for the fixture's prefix. If the test is killed, it ends 20 minutes after its last program.
+func (f fixture) startWine(t *testing.T) {
+	require.NoError(t, os.Mkdir(f.getPath("wine"), 0o700))
+	f.run(t, wineScript, "wineserver", "--persistent=1200")
+	t.Cleanup(func() {
+		f.run(t, wineScript, "wineserver", "--kill")
+		f.run(t, wineScript, "wineserver", "--wait")
+	})
+	f.run(t, wineScript, "wineboot", "--init")
+}
+
+// requirePrivateFiles uses the modes into which Wine translates access lists.
+func requirePrivateFiles(t *testing.T, pattern string) {
+	paths, err := filepath.Glob(pattern)
+	require.NoError(t, err)
+	require.NotEmpty(t, paths, pattern)
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		require.Equal(t, fs.FileMode(0), info.Mode().Perm()&0o077, path)
+	}
+}
+
+func (f fixture) testWindowsCommand(t *testing.T) {
+	executable, directory := f.getReleasedPath("ringkv", "windows", "ringkv.exe"), filepath.Join("data", "windows")
+	cluster := f.startCluster(t, directory, wineScript, executable)
+	runCommand := func(arguments ...string) string {
+		t.Helper()
+		return f.run(t, append(append([]string{wineScript, executable}, arguments...), "--cluster", cluster.getAddresses(), "--timeout", waitTimeout.String())...)
+	}
+	agent := redis.NewClient(&redis.Options{Addr: cluster.ports[nodeCount], ReadTimeout: waitTimeout})
+	defer agent.Close()
+	largeValue := strings.Repeat("v", 1<<20)
+	require.NoError(t, agent.Set(t.Context(), "agent/key", largeValue, 0).Err())
+	require.True(t, agent.Get(t.Context(), "agent/key").Val() == largeValue)
+	runCommand("put", "--writer", "zone", "player/1", "é 1")
+	runCommand("release", "--writer", "zone", "player/1")
+	require.Contains(t, runCommand("scan", "player/"), "player/1")
+	// The second export replaces the first.
+	for range 2 {
+		runCommand("export", "backup")
+	}
+	requirePrivateFiles(t, f.getPath("backup"))
+	f.run(t, wineScript, executable, "credentials", "generate", "credentials")
+	f.run(t, wineScript, executable, "credentials", "issue", "--authority", "credentials/authority.pem", "--role", "operator", "--name", "new", "credentials/operator.pem")
+	requirePrivateFiles(t, f.getPath("credentials/*"))
+
+	// The job object ends the nodes and the agent.
+	localcluster.Stop(syscall.SIGKILL, cluster.Process)
+	require.Eventually(t, func() bool { return server.CheckAddressesFree(cluster.ports...) == nil }, waitTimeout, pollInterval)
+	cluster = f.startCluster(t, directory, wineScript, executable)
+	require.Equal(t, "é 1\n", runCommand("get", "player/1"))
+	runCommand("delete", "--writer", "zone", "player/1")
+	runCommand("import", "--prefix", "player/", "backup")
+	require.Equal(t, "é 1\n", runCommand("get", "player/1"))
+	runCommand("verify")
+}
+
+func (f fixture) testWindowsLibrary(t *testing.T) {
+	directory, prefix := t.TempDir(), f.getReleasedPath("libringkv", "windows", "")
+	library, err := pe.Open(filepath.Join(prefix, "bin/ringkv.dll"))
+	require.NoError(t, err)
+	defer library.Close()
+	symbols, err := library.ImportedSymbols()
+	require.NoError(t, err)
+	require.NotEmpty(t, symbols)
+	for _, symbol := range symbols {
+		require.Regexp(t, `:(KERNEL32|msvcrt)\.dll$`, symbol, "the library needs a DLL that Windows lacks")
+		// Wine does not implement all of these, so host.c cannot see their effect.
+		require.NotRegexp(t, `^(WerSetFlags|SetProcessPriorityBoost|SetConsoleCtrlHandler|SetUnhandledExceptionFilter|AddVectoredContinueHandler):`, symbol)
+	}
+
+	f.run(t, "cmake", "-S", getTestdataPath("cmake"), "-B", directory, "-DCMAKE_PREFIX_PATH="+prefix,
+		"-DCMAKE_SYSTEM_NAME=Windows", "-DCMAKE_C_COMPILER=x86_64-w64-mingw32-gcc-posix")
+	f.run(t, "cmake", "--build", directory)
+	addresses := f.startLinuxCluster(t).getAddresses()
+	f.run(t, wineScript, filepath.Join(directory, "calls.exe"), addresses)
+	require.Equal(t, "the host's filter got the fault\r\n", f.run(t, wineScript, filepath.Join(directory, "host.exe"), addresses))
+}
+
+// testWindowsPackages runs the tests of the code that differs on Windows, and of package ringkvtest.
+func (f fixture) testWindowsPackages(t *testing.T) {
+	runTests := func(arguments ...string) {
+		// -trimpath shares the compiled packages with the release.
+		output := f.run(t, append([]string{"env", "GOOS=windows", "GOARCH=amd64", "CGO_ENABLED=0",
+			"go", "-C", rootDirectory, "test", "-trimpath", "-vet=off", "-count=1", "-exec", wineScript}, arguments...)...)
+		require.NotContains(t, output, "no tests to run")
+	}
+	runTests("./internal/runtime/oserror", "./internal/runtime/vfs", "./ringkvtest")
+	runTests("-run", "TestClockStep", "./internal/runtime/transport")
+}
