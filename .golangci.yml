@@ -4,6 +4,7 @@ linters:
   enable:
     - depguard
     - errorlint
+    - forbidigo
     - misspell
     - unconvert
     - usetesting
@@ -21,7 +22,13 @@ linters:
             - {pkg: os$, desc: use vfs.FS}
             - {pkg: crypto/rand$, desc: use eventloop.Loop}
             - {pkg: github.com/helmsgate/ringkv/internal/runtime/transport$, desc: use eventloop.Loop and eventloop.Network}
+    forbidigo:
+      forbid:
+        - pattern: ^syscall\.(EADDRINUSE|ECONNREFUSED|ECONNRESET|EDQUOT|ENOSPC|EPIPE)$
+          msg: it matches no error on Windows; use package oserror
   exclusions:
+    rules:
+      - {linters: [forbidigo], path: '(_test\.go|_linux\.go|/oserror/|/testing/|^bench/)'}
     presets:
       - std-error-handling
 issues:

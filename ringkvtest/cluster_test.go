@@ -2,12 +2,12 @@ package ringkvtest_test
 
 import (
 	"net"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/runtime/oserror"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -44,5 +44,5 @@ func TestStoppedNodeKeepsItsPortReserved(t *testing.T) {
 	cluster := ringkvtest.Start(t, ringkvtest.Config{})
 	require.NoError(t, cluster.StopNode(0))
 	_, err := net.ListenPacket("udp", cluster.GetAddresses()[0])
-	require.ErrorIs(t, err, syscall.EADDRINUSE)
+	require.ErrorIs(t, err, oserror.AddressInUse)
 }

@@ -10,7 +10,7 @@ if [ "${1:?usage: $0 install | wineserver ARGUMENT... | PROGRAM ARGUMENT...}" = 
   [ ! -d "$directory" ] || exit 0
   rm -rf "$directory.partial"
   mkdir -p "$directory.partial"
-  mmdebstrap --quiet --mode=chrootless --variant=extract --include=wine64 trixie "$directory.partial"
+  mmdebstrap --quiet --mode=chrootless --variant=extract --include=wine64,libc-bin trixie "$directory.partial"
   # The package's installation script, which an extraction omits, copies this library and marks it as one of Wine's.
   zlib=$directory.partial/usr/lib/x86_64-linux-gnu/wine/x86_64-windows/zlib1.dll
   cp "$directory.partial/usr/x86_64-w64-mingw32/lib/zlib1.dll" "$zlib"
@@ -19,7 +19,7 @@ if [ "${1:?usage: $0 install | wineserver ARGUMENT... | PROGRAM ARGUMENT...}" = 
 fi
 
 export WINEPREFIX=${WINEPREFIX:-$directory/prefix} WINEDEBUG=${WINEDEBUG:--all}
-export WINESERVER=/usr/lib/wine/wineserver64 WINELOADER=/usr/lib/wine/wine64
+export LC_ALL=C.UTF-8 WINESERVER=/usr/lib/wine/wineserver64 WINELOADER=/usr/lib/wine/wine64
 # Wine must not download its Mono or its browser, write to the desktop's menus, or wait in a debugger after a crash.
 export WINEDLLOVERRIDES='mshtml=;winemenubuilder.exe=;winedbg.exe='
 [ "$1" != wineboot ] || WINEDLLOVERRIDES+=';mscoree='

@@ -1,6 +1,7 @@
 package oserror
 
 import (
+	"errors"
 	"net"
 	"testing"
 
@@ -25,6 +26,9 @@ func TestSocketErrorsMatch(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, server.(*net.TCPConn).SetLinger(0))
 	require.NoError(t, server.Close())
-	_, err = client.Read(make([]byte, 1))
-	require.ErrorIs(t, err, ConnectionReset)
+	// Wine can report a reset to a read as the end of the stream, so a write asks for it.
+	for err == nil {
+		_, err = client.Write(make([]byte, 1))
+	}
+	require.True(t, errors.Is(err, ConnectionReset) || errors.Is(err, BrokenPipe), "%v", err)
 }

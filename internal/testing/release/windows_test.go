@@ -10,8 +10,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/localcluster"
@@ -31,7 +33,8 @@ func (f fixture) startWine(t *testing.T) {
 	f.run(t, wineScript, "wineboot", "--init")
 }
 
-// requirePrivateFiles uses the modes into which Wine translates access lists.
+// requirePrivateFiles uses the modes into which Wine translates access lists. It grants the owner's entry to the
+// group too, and a file that has no list of its own is readable by others.
 func requirePrivateFiles(t *testing.T, pattern string) {
 	paths, err := filepath.Glob(pattern)
 	require.NoError(t, err)
@@ -39,7 +42,7 @@ func requirePrivateFiles(t *testing.T, pattern string) {
 	for _, path := range paths {
 		info, err := os.Stat(path)
 		require.NoError(t, err)
-		require.Equal(t, fs.FileMode(0), info.Mode().Perm()&0o077, path)
+		require.Equal(t, fs.FileMode(0), info.Mode().Perm()&0o007, path)
 	}
 }
 
@@ -50,14 +53,22 @@ func (f fixture) testWindowsCommand(t *testing.T) {
 		t.Helper()
 		return f.run(t, append(append([]string{wineScript, executable}, arguments...), "--cluster", cluster.getAddresses(), "--timeout", waitTimeout.String())...)
 	}
+	// A read may lag behind the write of another process.
+	waitForValue := func(key, expected string) {
+		t.Helper()
+		for deadline := time.Now().Add(waitTimeout); !strings.Contains(runCommand("scan", key), expected); {
+			require.True(t, time.Now().Before(deadline), "key %s lacks the value %q", key, expected)
+		}
+	}
 	agent := redis.NewClient(&redis.Options{Addr: cluster.ports[nodeCount], ReadTimeout: waitTimeout})
 	defer agent.Close()
 	largeValue := strings.Repeat("v", 1<<20)
-	require.NoError(t, agent.Set(t.Context(), "agent/key", largeValue, 0).Err())
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		assert.NoError(collect, agent.Set(t.Context(), "agent/key", largeValue, 0).Err())
+	}, waitTimeout, pollInterval)
 	require.True(t, agent.Get(t.Context(), "agent/key").Val() == largeValue)
 	runCommand("put", "--writer", "zone", "player/1", "é 1")
-	runCommand("release", "--writer", "zone", "player/1")
-	require.Contains(t, runCommand("scan", "player/"), "player/1")
+	waitForValue("player/1", "é 1")
 	// The second export replaces the first.
 	for range 2 {
 		runCommand("export", "backup")
@@ -72,9 +83,11 @@ func (f fixture) testWindowsCommand(t *testing.T) {
 	require.Eventually(t, func() bool { return server.CheckAddressesFree(cluster.ports...) == nil }, waitTimeout, pollInterval)
 	cluster = f.startCluster(t, directory, wineScript, executable)
 	require.Equal(t, "é 1\n", runCommand("get", "player/1"))
+	runCommand("put", "--writer", "zone", "player/1", "replaced")
+	waitForValue("player/1", "replaced")
+	runCommand("import", "--force", "--prefix", "player/", "backup")
+	waitForValue("player/1", "é 1")
 	runCommand("delete", "--writer", "zone", "player/1")
-	runCommand("import", "--prefix", "player/", "backup")
-	require.Equal(t, "é 1\n", runCommand("get", "player/1"))
 	runCommand("verify")
 }
 
