@@ -2,7 +2,6 @@
 # Runs a Windows program under the Wine 10 of Debian 13, since Go programs do not start under the Wine 8 of Debian 12.
 # "install" unpacks it into bin/wine, and needs mmdebstrap. The other forms need bubblewrap.
 # Usage: scripts/wine.sh install | wineserver ARGUMENT... | PROGRAM ARGUMENT...
-# For example: GOOS=windows go test -exec "$PWD/scripts/wine.sh" ./ringkvtest
 set -euo pipefail
 directory=$(realpath -m "$(dirname "$0")/../bin/wine")
 
