@@ -45,8 +45,8 @@ type Config struct {
 	CredentialsFile string
 	// LocalAddress, if set, is the source IP address of the client's connections.
 	LocalAddress string
-	// Timeout bounds the wait for an unavailable cluster in Connect, OpenWriter and
-	// a Writer's blocking calls, when their context has no deadline. A blocking write that is
+	// Timeout bounds the wait for an unavailable cluster in Connect, OpenWriter and a Writer's blocking calls, and
+	// the time without progress in a watch, when their context has no deadline. A blocking write that is
 	// still unsent or refused after Timeout fails with ErrUnavailable whatever its
 	// context. An asynchronous write has no timeout. The default is DefaultTimeout.
 	Timeout time.Duration
@@ -96,12 +96,17 @@ type Client struct {
 	writers map[*Writer]struct{}
 }
 
-// applyTimeout gives ctx a deadline after Config.Timeout, unless it has one.
-func (c *Client) applyTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+// getTimeout returns Config.Timeout, or zero if ctx has a deadline.
+func (c *Client) getTimeout(ctx context.Context) time.Duration {
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
-		return context.WithCancel(ctx)
+		return 0
 	}
-	return context.WithTimeout(ctx, c.config.Timeout)
+	return cmp.Or(client.GetStallTimeout(ctx), c.config.Timeout)
+}
+
+// getReadTimeout returns the time without progress that ends a read or a scan, even if ctx has a later deadline.
+func (c *Client) getReadTimeout(ctx context.Context) time.Duration {
+	return min(cmp.Or(client.GetStallTimeout(ctx), c.config.Timeout), c.config.Timeout)
 }
 
 // Close closes every Writer, which flushes it, and then the connections. It returns
@@ -166,10 +171,25 @@ func callLoop[T any](ctx context.Context, client *Client, start func(done func(T
 	}
 }
 
-// runOperation is callLoop with applyTimeout, for an operation that has no result.
+// callWithTimeout is callLoop with getTimeout, for an operation whose duration does not grow with the data.
+func callWithTimeout[T any](ctx context.Context, client *Client, start func(done func(T, error)) (cancel func(cause error))) (T, error) {
+	timeout := client.getTimeout(ctx)
+	if timeout == 0 {
+		return callLoop(ctx, client, start)
+	}
+	return callLoop(ctx, client, func(done func(T, error)) (cancel func(error)) {
+		timer := client.session.AfterTimeout(timeout, func() {
+			cancel(client.session.Explain(fmt.Errorf("%w: %w", ErrUnavailable, context.DeadlineExceeded)))
+		})
+		return start(func(value T, err error) {
+			timer.Stop()
+			done(value, err)
+		})
+	})
+}
+
+// runOperation is callLoop for an operation that has no result.
 func (c *Client) runOperation(ctx context.Context, start func(done func(error)) (cancel func(cause error))) error {
-	ctx, cancel := c.applyTimeout(ctx)
-	defer cancel()
 	_, err := callLoop(ctx, c, func(done func(struct{}, error)) func(error) {
 		return start(func(err error) { done(struct{}{}, err) })
 	})
@@ -193,7 +213,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c.loop, c.callbacks = startLoop()
 	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.scanKeys, c.scanSavedKeys, c.probeRange, c.getManyWithTTL, &c.refusedWriteCount})
 	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: credentials.GetClientTLS(), LocalAddress: config.LocalAddress})
-	watcher := &connectWatcher{addresses: config.Addresses, causes: map[string]error{}, result: make(chan error, 1)}
+	watcher := &connectWatcher{client: c, addresses: config.Addresses, causes: map[string]error{}, result: make(chan error, 1)}
 	c.loop.Call(func() {
 		core := client.New(client.Config{
 			Session: session.Config{
@@ -204,13 +224,14 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		})
 		c.session, c.reader, c.dispatcher = core.Session, core.Reader, core.Dispatcher
 		c.session.AddListener(watcher)
+		if timeout := c.getTimeout(ctx); timeout != 0 {
+			watcher.timer = c.session.AfterTimeout(timeout, func() { watcher.finish(watcher.newTimeoutError(context.DeadlineExceeded)) })
+		}
 	})
-	ctx, cancel := c.applyTimeout(ctx)
-	defer cancel()
 	select {
 	case err = <-watcher.result:
 	case <-ctx.Done():
-		c.loop.Call(func() { err = fmt.Errorf("%w: %w: %w", ErrUnavailable, ctx.Err(), watcher.joinCauses()) })
+		c.loop.Call(func() { err = watcher.newTimeoutError(ctx.Err()) })
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("connect: %w", err), c.Close())
@@ -238,6 +259,9 @@ func (c Config) validate() error {
 
 // connectWatcher waits for the first ring, and keeps each address's last error.
 type connectWatcher struct {
+	client *Client
+	// timer is nil if the context of Connect has a deadline.
+	timer     eventloop.Timer
 	addresses []string
 	causes    map[string]error
 	result    chan error
@@ -245,6 +269,9 @@ type connectWatcher struct {
 }
 
 func (w *connectWatcher) finish(err error) {
+	if w.timer != nil {
+		w.timer.Stop()
+	}
 	if !w.isDone {
 		w.isDone = true
 		w.result <- err
@@ -268,16 +295,24 @@ func (w *connectWatcher) handleError(address string, cause error) {
 	}
 }
 
+func (w *connectWatcher) newTimeoutError(cause error) error {
+	return fmt.Errorf("%w: %w: %w", ErrUnavailable, cause, w.joinCauses())
+}
+
 func (w *connectWatcher) joinCauses() error {
 	causes := make([]error, len(w.addresses))
 	for index, address := range w.addresses {
-		cause := cmp.Or(w.causes[address], errors.New("no ring yet: the node is unreachable or has not joined a cluster"))
+		cause := cmp.Or(w.causes[address], errors.New("no ring yet: "+w.client.session.DescribeDiscovery(address)))
 		causes[index] = fmt.Errorf("%s: %w", address, cause)
 	}
 	return errors.Join(causes...)
 }
 
-func (w *connectWatcher) HandleRing(_, _ *ring.Ring)                 { w.finish(nil) }
+func (w *connectWatcher) HandleRing(_, current *ring.Ring) {
+	w.client.network.ResolveAhead(current.Nodes)
+	w.finish(nil)
+}
+
 func (*connectWatcher) HandleMessage(ring.NodeID, wire.Message) bool { return false }
 func (*connectWatcher) HandleDisconnect(ring.NodeID)                 {}
 func (*connectWatcher) HandleSuspicion(ring.NodeID)                  {}
@@ -321,7 +356,9 @@ func convertItemSlice(items []view.Item) []Item {
 }
 
 func (c *Client) getItems(ctx context.Context, keys []string) ([]view.Item, error) {
-	return callLoop(ctx, c, func(done func([]view.Item, error)) func(error) { return c.reader.Get(keys, done) })
+	return callLoop(ctx, c, func(done func([]view.Item, error)) func(error) {
+		return c.reader.GetWithTimeout(keys, nil, c.getReadTimeout(ctx), done)
+	})
 }
 
 func (c *Client) probeRange(ctx context.Context) error {
@@ -354,6 +391,7 @@ func (c *Client) scanSavedKeys(ctx context.Context, prefix string) iter.Seq2[Ite
 func (c *Client) runScan(ctx context.Context, prefix string, newScanner func(prefix string) *view.Scanner) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		scanner := newScanner(prefix)
+		scanner.Timeout = c.getReadTimeout(ctx)
 		for hasMore := true; hasMore; {
 			page, err := callLoop(ctx, c, func(done func(scanPage, error)) func(error) {
 				return scanner.Next(func(items []view.Item, hasMore bool, err error) {

@@ -68,10 +68,11 @@ func (c *Client) NewView(config ViewConfig) (*View, error) {
 
 // Watch adds one reference to each key, which need not exist, and returns once all
 // are loaded. If it fails, it adds none: with ErrViewFull, or with ErrUnavailable when
-// ctx ends. Config.Timeout applies if ctx has no deadline.
+// ctx ends. If ctx has no deadline, the load may take any time, and fails after Config.Timeout without progress.
 func (v *View) Watch(ctx context.Context, keys ...string) error {
 	keys = slices.Clone(keys)
-	if err := v.client.runOperation(ctx, func(done func(error)) func(error) { return v.core.Watch(keys, done) }); err != nil {
+	timeout := v.client.getTimeout(ctx)
+	if err := v.client.runOperation(ctx, func(done func(error)) func(error) { return v.core.WatchWithTimeout(keys, timeout, done) }); err != nil {
 		return fmt.Errorf("watch %d keys: %w", len(keys), err)
 	}
 	return nil
@@ -79,7 +80,8 @@ func (v *View) Watch(ctx context.Context, keys ...string) error {
 
 // WatchPrefix is Watch for every present and future key under prefix.
 func (v *View) WatchPrefix(ctx context.Context, prefix string) error {
-	if err := v.client.runOperation(ctx, func(done func(error)) func(error) { return v.core.WatchPrefix(prefix, done) }); err != nil {
+	timeout := v.client.getTimeout(ctx)
+	if err := v.client.runOperation(ctx, func(done func(error)) func(error) { return v.core.WatchPrefixWithTimeout(prefix, timeout, done) }); err != nil {
 		return fmt.Errorf("watch prefix %.64q: %w", prefix, err)
 	}
 	return nil

@@ -251,7 +251,9 @@ func newTooLargeError(field string, byteCount, limit int) error {
 // ErrFenced if so, and ErrUnavailable if that node does not answer. A nil result is no
 // lock: the name can be opened at any time, and a node can learn of that late.
 func (w *Writer) CheckEpoch(ctx context.Context) error {
-	if err := w.client.runOperation(ctx, w.core.CheckEpoch); err != nil {
+	if _, err := callWithTimeout(ctx, w.client, func(done func(struct{}, error)) func(error) {
+		return w.core.CheckEpoch(func(err error) { done(struct{}{}, err) })
+	}); err != nil {
 		return fmt.Errorf("check the epoch of writer %q: %w", w.Name(), err)
 	}
 	return nil
@@ -319,9 +321,7 @@ func (c *Client) openWriter(ctx context.Context, name string, options []WriterOp
 	case settings.MaxPendingBytes < 0 || settings.MaxCachedKeys < 0:
 		return nil, fmt.Errorf("negative limit: %d pending bytes, %d cached keys", settings.MaxPendingBytes, settings.MaxCachedKeys)
 	}
-	ctx, cancel := c.applyTimeout(ctx)
-	defer cancel()
-	core, err := callLoop(ctx, c, func(done func(*writer.Writer, error)) func(error) {
+	core, err := callWithTimeout(ctx, c, func(done func(*writer.Writer, error)) func(error) {
 		return c.dispatcher.OpenWriter(name, settings.Options, done)
 	})
 	if err != nil {

@@ -69,9 +69,7 @@ func (w *Writer) adoptKeys(ctx context.Context, name string, epoch uint64, calle
 			if err := w.checkAdoption(ctx, target, scan.permissions); err != nil {
 				return nil, err
 			}
-			ctx, cancel := w.client.applyTimeout(ctx)
-			defer cancel()
-			keys, err := callLoop(ctx, w.client, func(done func([]string, error)) func(error) {
+			keys, err := callWithTimeout(ctx, w.client, func(done func([]string, error)) func(error) {
 				return w.core.Adopt(target, scan.permissions, timeout, done)
 			})
 			mayBeApplied = err == nil || errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, errClientClosed)
@@ -141,6 +139,8 @@ type keyScan struct {
 	isInherited bool
 	// pollInterval, unless zero, is the wait for a last voter before each yield of writer.ErrAwaitingVoter.
 	pollInterval time.Duration
+	// timeout is how long a range may make no progress.
+	timeout time.Duration
 	// keys holds those that remain, and window the acquisitions of the first of them.
 	keys       []string
 	window     []*Future
@@ -162,7 +162,8 @@ func (s *keyScan) yieldKeys(ctx context.Context, list func(timeout time.Duration
 			s.cancelAcquisition(future)
 		}
 	}()
-	keys, err := list(min(maxRangeDelay, client.config.Timeout, cmp.Or(s.pollInterval, maxRangeDelay)))
+	s.timeout = client.getReadTimeout(ctx)
+	keys, err := list(min(maxRangeDelay, s.timeout, cmp.Or(s.pollInterval, maxRangeDelay)))
 	late, err := s.resumeListedKeys(ctx, keys, err)
 	var earlierKeys []string
 	// A listing with no missing span waits only for a last voter, and that wait has a deadline of its own.
@@ -173,7 +174,7 @@ func (s *keyScan) yieldKeys(ctx context.Context, list func(timeout time.Duration
 		earlierKeys = append(earlierKeys, keys...)
 		slices.Sort(earlierKeys)
 		keys, err = callLoop(ctx, client, func(done func([]string, error)) func(error) {
-			return s.writer.core.ListMissingKeys(late, client.config.Timeout, s.pollInterval, done)
+			return s.writer.core.ListMissingKeys(late, s.timeout, s.pollInterval, done)
 		})
 		keys = slices.DeleteFunc(keys, func(key string) bool { _, wasListed := slices.BinarySearch(earlierKeys, key); return wasListed })
 		late, err = s.resumeListedKeys(ctx, keys, err)
@@ -229,7 +230,7 @@ func (s *keyScan) fillWindow(size int) {
 // awaitFirstKey reports whether the first acquisition is complete. If another range has overtaken
 // it for maxRangeDelay, it moves the incomplete keys of its range to the end instead. If it times out, it skips the stalled ranges.
 func (s *keyScan) awaitFirstKey(ctx context.Context) bool {
-	first, timeout := s.window[0], time.After(s.writer.client.config.Timeout)
+	first, timeout := s.window[0], time.After(s.timeout)
 	ticker := time.NewTicker(maxRangeDelay)
 	defer ticker.Stop()
 	var stalledKeys []string
@@ -245,6 +246,10 @@ func (s *keyScan) awaitFirstKey(ctx context.Context) bool {
 			s.skipRanges(s.keys, writer.InterruptedError{Cause: ctx.Err()})
 			return false
 		case <-timeout:
+			if remaining := s.getRemainingTimeout(); remaining > 0 {
+				timeout = time.After(remaining)
+				continue
+			}
 			stalledKeys = s.listIncompleteKeys()
 			first.cancelAtTimeout(ctx)
 		case <-ticker.C:
@@ -262,6 +267,17 @@ func (s *keyScan) awaitFirstKey(ctx context.Context) bool {
 			})
 		}
 	}
+}
+
+// getRemainingTimeout returns what remains of the timeout since the first key's reply last advanced behind other bytes.
+func (s *keyScan) getRemainingTimeout() (remaining time.Duration) {
+	client := s.writer.client
+	client.loop.Call(func() {
+		if backlogTime := client.session.GetBacklogTime(client.session.GetRing().FindRange(ring.HashKey(s.keys[0])).Voters...); backlogTime != 0 {
+			remaining = s.timeout - (client.loop.Now() - backlogTime)
+		}
+	})
+	return remaining
 }
 
 // skipRanges adds the ranges of keys to those that are missing.

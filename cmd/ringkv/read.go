@@ -153,7 +153,7 @@ func newWatchCommand() *cobra.Command {
 that changes faster than it is printed appears with its newest value only.`,
 		Args: requireArguments(1, 1),
 	}
-	cluster, isJSON := newClusterFlags(command, time.Minute, "connecting, and for loading the prefix"), addJSONFlag(command)
+	cluster, isJSON := newClusterFlags(command, time.Minute, "connecting, and for a load of the prefix that makes no progress"), addJSONFlag(command)
 	maxBytes := int64(ringkv.DefaultViewMaxBytes)
 	command.Flags().Var(newByteCountValue(&maxBytes), "max-bytes", "memory limit for the watched keys and values")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -162,9 +162,7 @@ that changes faster than it is printed appears with its newest value only.`,
 			if err != nil {
 				return err
 			}
-			loadContext, cancel := cluster.withTimeout(command.Context())
-			defer cancel()
-			if err := view.WatchPrefix(loadContext, arguments[0]); err != nil {
+			if err := view.WatchPrefix(command.Context(), arguments[0]); err != nil {
 				return err
 			}
 			return printChanges(command.Context(), view, *isJSON)

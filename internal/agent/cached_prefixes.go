@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/client/view"
 )
 
@@ -178,9 +179,9 @@ func (c *cache) expireReleasedPrefixes(now time.Time) (hasMore bool) {
 // expireUnwatchedPrefixes frees their memory ahead of the next probe. No retention has passed at the zero time.
 // An expiry may wait for a range that the caller does not need. So it gets half of the caller's timeout, and after a failure is left to the probes.
 func (c *cache) expireUnwatchedPrefixes(ctx context.Context) {
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+	if timeout := client.GetStallTimeout(ctx); timeout != 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		ctx, cancel = context.WithTimeout(ctx, timeout/2)
 		defer cancel()
 	}
 	for hasMore := true; hasMore && !c.hasFailedExpiry.Load(); {

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -369,10 +368,8 @@ func TestBlockedExpiryTakesHalfOfOneCommandsTimeout(t *testing.T) {
 		blocked.phase.Store(&expiryPhase{})
 		blocked.expiryLock <- struct{}{}
 		for _, expected := range []time.Duration{timeout / 2, 0} {
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			startTime := time.Now()
-			blocked.expireUnwatchedPrefixes(ctx)
-			cancel()
+			blocked.expireUnwatchedPrefixes(client.WithStallTimeout(t.Context(), timeout))
 			require.Equal(t, expected, time.Since(startTime))
 		}
 		<-blocked.expiryLock

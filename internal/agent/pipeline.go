@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
 )
 
 // A connection starts no further command while its pending replies exceed these limits.
@@ -172,16 +173,19 @@ func (c *connection) startWrites(byteCount int, futures []*ringkv.Future, output
 	})
 }
 
-// startCall makes the current command's reply wait for call, which gets a goroutine of its own.
+// startCall makes the current command's reply wait for call, which gets a goroutine of its own and the context of getLoadContext.
 func (c *connection) startCall(pending *pendingReply, call func(ctx context.Context) error) {
 	pending.done = make(chan struct{})
 	c.calls.Go(func() {
 		defer close(pending.done)
-		ctx, cancel := c.newCallContext()
-		defer cancel()
-		pending.err = call(ctx)
+		pending.err = call(c.getLoadContext())
 	})
 	c.pushPendingReply(pending)
+}
+
+// getLoadContext bounds the time without progress of a watch, a read or a scan.
+func (c *connection) getLoadContext() context.Context {
+	return client.WithStallTimeout(c.ctx, c.server.config.WriteTimeout)
 }
 
 // waitForKeys waits until a command may use keys. An asynchronous write need not

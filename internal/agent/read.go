@@ -185,9 +185,7 @@ func (c *connection) getMaxReplyBytes() int64 {
 // loadKeys loads keys in parts, each of which has its own timeout. The first that fails is the last.
 func (c *connection) loadKeys(keys []string) error {
 	for part := range slices.Chunk(keys, maxLoadKeys) {
-		ctx, cancel := c.newCallContext()
-		err := c.server.monitorLoad(func() error { return c.server.cache.loadKeys(ctx, part) })
-		if cancel(); err != nil {
+		if err := c.server.monitorLoad(func() error { return c.server.cache.loadKeys(c.getLoadContext(), part) }); err != nil {
 			return err
 		}
 	}
@@ -304,8 +302,7 @@ func (c *connection) fetchItems(keys []string, needsTTL bool, reservedBytes int6
 		return nil, nil, err
 	}
 	c.prepareToBlock()
-	ctx, cancel := c.newCallContext()
-	defer cancel()
+	ctx := c.getLoadContext()
 	if !needsTTL {
 		// A read of TTLs may have to wait for a replica with current deadlines.
 		items, err := c.server.client.GetMany(ctx, keys...)

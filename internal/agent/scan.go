@@ -56,7 +56,7 @@ type cursor struct {
 }
 
 func (s *server) newCursor(source scanSource, caller *security.Identity) *cursor {
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(client.WithStallTimeout(context.Background(), s.config.WriteTimeout))
 	items := client.GetTarget(s.client).ScanKeys(ctx, source.prefix, int(s.config.MaxBytes/cursorBufferDivisor))
 	if source.writer != nil {
 		items = client.GetTarget(source.writer).Scan(ctx, source.prefix, caller, min(voterPollInterval, s.config.WriteTimeout/2))
@@ -222,9 +222,7 @@ func (c *connection) scanKeys(arguments [][]byte, writer *ringkv.Writer) error {
 			defer func() { limiter.releaseSlot(hasSucceeded) }()
 		}
 	}
-	ctx, cancel := c.newCallContext()
-	defer cancel()
-	defer context.AfterFunc(ctx, scan.cancel)()
+	defer context.AfterFunc(c.ctx, scan.cancel)()
 	var (
 		keys    []string
 		hasMore bool

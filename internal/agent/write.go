@@ -197,7 +197,9 @@ func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOpt
 	}
 	return c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
 		future := writer.AcquireGroupAsync(keys, options...)
-		c.startCall(&pendingReply{keys: keys, byteCount: byteCount, holdsValues: len(c.pipeline.replies) > 0, output: output}, func(ctx context.Context) (err error) {
+		c.startCall(&pendingReply{keys: keys, byteCount: byteCount, holdsValues: len(c.pipeline.replies) > 0, output: output}, func(context.Context) (err error) {
+			ctx, cancel := c.newCallContext()
+			defer cancel()
 			defer context.AfterFunc(ctx, future.Cancel)()
 			items, err = future.WaitItems(context.Background(), keys...)
 			return err

@@ -4,23 +4,30 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
-// discovery looks for the ring while no node answers. It dials the configured
-// addresses and the last ring's nodes in turn, without waiting for earlier dials,
-// so that a paused node does not delay it. ProbeTimeout bounds the open dials.
+// discovery looks for the ring while no node answers. It dials the configured addresses and the last ring's nodes in turn,
+// without waiting for earlier dials, so that a paused node does not delay it. It skips an address that has a connection.
 type discovery struct {
 	session   *Session
 	timer     eventloop.Timer
 	nextIndex int
-	dialCount int
-	dials     []*discoveryDial
+	turnCount int
+	// dialedAt is the time of the last dial, or of the start.
+	dialedAt time.Duration
+	dials    []*discoveryDial
 	// failure is that of the last dial since the start.
 	failure connectionFailure
 }
+
+// secondDialDivisor divides Config.ProbeTimeout into the wait before a second dial of an address that is no member's.
+// That may be a load balancer, which has passed the first one to a paused node.
+const secondDialDivisor = 5
 
 // discoveryDial is one connection that asks an address for its ring.
 type discoveryDial struct {
@@ -28,17 +35,22 @@ type discoveryDial struct {
 	address    string
 	connection eventloop.Connection
 	timer      eventloop.Timer
+	dialedAt   time.Duration
+	// successor, unless nil, has taken over the connection, and gets every event but the answer to the discovery's Hello.
+	successor  *peer
+	isAnswered bool
 }
 
 func (d *discovery) start() {
 	if d.timer == nil && !d.session.isClosed {
+		d.dialedAt = d.session.loop.Now()
 		d.dialNextAddress()
 	}
 }
 
 func (d *discovery) stop() {
 	stopTimer(&d.timer)
-	d.dialCount, d.failure.cause, d.failure.isRefusal = 0, nil, false
+	d.turnCount, d.failure.cause, d.failure.isRefusal = 0, nil, false
 	for len(d.dials) > 0 {
 		d.dials[0].close()
 	}
@@ -60,16 +72,69 @@ func (d *discovery) dialNextAddress() {
 			}
 		}
 	}
-	dial := &discoveryDial{discovery: d, address: addresses[d.nextIndex%len(addresses)]}
-	dial.connection = s.config.Network.Dial(dial.address, dial)
+	// A handshake proves that its node runs, and further ones would compete with it.
+	isHandshake := func(connection eventloop.Connection) bool {
+		return connection.GetProgress().Phase == eventloop.PhaseHandshake
+	}
+	if s.loop.Now()-d.dialedAt >= s.config.ProbeTimeout || !slices.ContainsFunc(s.listConnections(), isHandshake) {
+		busyAddresses := d.listBusyAddresses()
+		for range addresses {
+			address := addresses[d.nextIndex%len(addresses)]
+			if d.nextIndex++; !busyAddresses[address] {
+				d.dialAddress(address)
+				break
+			}
+		}
+	}
+	d.turnCount++
+	d.timer = s.loop.After(s.drawBackoff(d.turnCount/min(len(addresses), 8)), d.dialNextAddress)
+}
+
+// listBusyAddresses returns the addresses that must not be dialed again now.
+func (d *discovery) listBusyAddresses() map[string]bool {
+	s, busyAddresses := d.session, map[string]bool{}
+	for _, dial := range d.dials {
+		_, isSecond := busyAddresses[dial.address]
+		busyAddresses[dial.address] = isSecond || s.loop.Now()-dial.dialedAt < s.config.ProbeTimeout/secondDialDivisor ||
+			s.ring != nil && s.ring.FindNodeByAddress(dial.address) != nil
+	}
+	for _, target := range s.peers {
+		if target.connection != nil {
+			busyAddresses[target.address] = true
+		}
+	}
+	return busyAddresses
+}
+
+func (d *discovery) dialAddress(address string) {
+	s := d.session
+	dial := &discoveryDial{discovery: d, address: address, dialedAt: s.loop.Now()}
+	dial.connection = s.config.Network.Dial(address, dial)
 	dial.connection.Send(s.newHello(0))
-	dial.timer = s.loop.After(s.config.ProbeTimeout, func() {
-		dial.fail(fmt.Errorf("no ring within %v: the node is unreachable or has not joined a cluster", s.config.ProbeTimeout))
+	dial.timer = eventloop.AfterSilence(s.loop, dial.connection, s.config.ProbeTimeout, func() {
+		dial.fail(fmt.Errorf("no ring within %v: %s", s.config.ProbeTimeout, dial.describeWait()))
 	})
-	d.dials = append(d.dials, dial)
-	d.nextIndex++
-	d.dialCount++
-	d.timer = s.loop.After(s.drawBackoff(d.dialCount/min(len(addresses), 8)), d.dialNextAddress)
+	d.dials, d.dialedAt = append(d.dials, dial), dial.dialedAt
+}
+
+// takeConnection passes successor the connection of a dial to its address, or returns nil. Its own Hello then checks the node's ID.
+func (d *discovery) takeConnection(successor *peer) eventloop.Connection {
+	for _, dial := range d.dials {
+		if ring.IsSameAddress(dial.address, successor.address) {
+			connection := dial.connection
+			dial.connection, dial.successor = nil, successor
+			dial.close()
+			return connection
+		}
+	}
+	return nil
+}
+
+func (d *discoveryDial) describeWait() string {
+	if phase := d.connection.GetProgress().Phase; phase != eventloop.PhaseEstablished {
+		return phase.DescribeWait()
+	}
+	return "the node is unresponsive or has not joined a cluster"
 }
 
 func (d *discoveryDial) close() {
@@ -89,7 +154,14 @@ func (d *discoveryDial) fail(cause error) {
 }
 
 // HandleMessage implements eventloop.Handler.
-func (d *discoveryDial) HandleMessage(_ eventloop.Connection, message wire.Message) {
+func (d *discoveryDial) HandleMessage(connection eventloop.Connection, message wire.Message) {
+	isFirstRing := !d.isAnswered && eventloop.IsType[*wire.RingUpdate](message)
+	if d.isAnswered = d.isAnswered || isFirstRing; d.successor != nil {
+		if !isFirstRing {
+			d.successor.HandleMessage(connection, message)
+		}
+		return
+	}
 	switch message := message.(type) {
 	case *wire.Refusal:
 		d.fail(refusalError{message})
@@ -98,7 +170,7 @@ func (d *discoveryDial) HandleMessage(_ eventloop.Connection, message wire.Messa
 	}
 }
 
-// handleRing adopts the ring of update and connects to a member, which then reports ring changes.
+// handleRing adopts the ring of update and passes each dial of a member to its peer, which then gets ring changes.
 func (d *discoveryDial) handleRing(update *wire.RingUpdate) {
 	s := d.discovery.session
 	received, err := s.resolveRing(update)
@@ -110,15 +182,21 @@ func (d *discoveryDial) handleRing(update *wire.RingUpdate) {
 		d.fail(errors.New("the answer to Hello has no ring"))
 		return
 	}
-	d.close()
 	s.adoptRing(received)
-	if node := s.ring.FindNodeByAddress(d.address); node != nil {
-		s.Connect(node.ID)
+	for _, dial := range slices.Clone(d.discovery.dials) {
+		if node := s.ring.FindNodeByAddress(dial.address); node != nil {
+			s.Connect(node.ID)
+		}
 	}
+	d.close()
 }
 
 // HandleClose implements eventloop.Handler.
-func (d *discoveryDial) HandleClose(_ eventloop.Connection, cause error) {
+func (d *discoveryDial) HandleClose(connection eventloop.Connection, cause error) {
+	if d.successor != nil {
+		d.successor.HandleClose(connection, cause)
+		return
+	}
 	d.connection = nil
 	d.fail(cause)
 }

@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -39,24 +40,44 @@ func (s *Session) recordFailure(failure *connectionFailure, address string, caus
 	}
 }
 
-// Explain returns err, which reports an unavailable cluster, with the reason for which a
-// node cannot be used now, if there is one. A refusal takes precedence over other failures.
+// maxExplainedNodes is the number of unusable nodes that Explain names.
+const maxExplainedNodes = 3
+
+// Explain returns err, which reports an unavailable cluster, with the addresses of the nodes that cannot be
+// used now, and the reasons. A refusal replaces them all.
 // The result matches the same errors as err, and also ErrWrongCluster if that is the reason.
 func (s *Session) Explain(err error) error {
-	reported := s.discovery.failure
+	var reasons []string
+	refusal := s.discovery.failure
 	for _, target := range s.listPeers() {
-		if target.failure.cause != nil && (target.failure.isRefusal || !reported.isRefusal) {
-			reported = target.failure
-		} else if reported.cause == nil && target.connection != nil && !target.isEstablished {
-			reported.cause = fmt.Errorf("%s: no answer to the connection attempt yet", target.address)
+		switch {
+		case target.failure.isRefusal:
+			refusal = target.failure
+		case target.failure.cause != nil:
+			reasons = append(reasons, target.failure.cause.Error())
+		case target.connection != nil && (target.isSilent || !target.isEstablished):
+			reasons = append(reasons, target.address+": "+target.connection.GetProgress().Phase.DescribeWait())
 		}
 	}
 	switch {
-	case reported.cause == nil:
+	case refusal.isRefusal:
+		return fmt.Errorf("%w: %w", err, refusal.cause)
+	case len(reasons) > maxExplainedNodes:
+		reasons = append(reasons[:maxExplainedNodes], fmt.Sprintf("and %d more nodes", len(reasons)-maxExplainedNodes))
+	case len(reasons) == 0 && s.discovery.failure.cause == nil:
 		return err
-	case reported.isRefusal:
-		return fmt.Errorf("%w: %w", err, reported.cause)
-	default:
-		return fmt.Errorf("%w: %s", err, reported.cause.Error())
+	case len(reasons) == 0:
+		reasons = []string{s.discovery.failure.cause.Error()}
 	}
+	return fmt.Errorf("%w: %s", err, strings.Join(reasons, "; "))
+}
+
+// DescribeDiscovery says why address has sent no ring, if no dial of it has failed.
+func (s *Session) DescribeDiscovery(address string) string {
+	for _, dial := range s.discovery.dials {
+		if dial.address == address {
+			return dial.describeWait()
+		}
+	}
+	return "not dialed"
 }

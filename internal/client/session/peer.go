@@ -63,7 +63,10 @@ func (p *peer) connect() {
 		p.startBackoff()
 		return
 	}
-	p.address, p.connection = node.Address, p.session.config.Network.Dial(node.Address, p)
+	p.address = node.Address
+	if p.connection = p.session.discovery.takeConnection(p); p.connection == nil {
+		p.connection = p.session.config.Network.Dial(node.Address, p)
+	}
 	p.probe()
 }
 
@@ -77,7 +80,7 @@ func (p *peer) probe() {
 	p.probeTimer = s.loop.After(s.config.SuspectAfter, func() {
 		p.announceSuspicion()
 		p.isSilent = true
-		p.probeTimer = s.loop.After(s.config.ProbeTimeout-s.config.SuspectAfter, func() {
+		p.probeTimer = eventloop.AfterSilence(s.loop, p.connection, s.config.ProbeTimeout-s.config.SuspectAfter, func() {
 			p.disconnect(fmt.Errorf("no answer within %v", s.config.ProbeTimeout))
 		})
 		s.discovery.start()

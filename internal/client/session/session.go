@@ -32,7 +32,7 @@ type Config struct {
 	MinBackoff, MaxBackoff time.Duration
 	// SuspectAfter (200 ms) is how long a Hello may go unanswered before its node is suspected.
 	SuspectAfter time.Duration
-	// ProbeTimeout (5 s) is how long a Hello may go unanswered before its connection is closed.
+	// ProbeTimeout (5 s) is how long an established connection may be silent after a Hello before it is closed.
 	ProbeTimeout time.Duration
 	// SuspicionDuration (450 ms) is how long one hint or report keeps a node suspected.
 	SuspicionDuration time.Duration

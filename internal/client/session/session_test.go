@@ -61,11 +61,7 @@ func newFixture(t *testing.T, addresses ...string) *fixture {
 func newConnectedFixture(t *testing.T) *fixture {
 	t.Helper()
 	f := newFixture(t, getAddress(1))
-	f.runUntil(func() bool { return f.GetRing() != nil })
-	for _, node := range f.ring.Nodes {
-		f.Connect(node.ID)
-	}
-	f.runUntil(func() bool { return f.GetStats().ConnectedNodes == len(f.nodes) })
+	f.connectAllNodes()
 	return f
 }
 
@@ -259,4 +255,88 @@ func TestSilentNodeIsDialedAtItsNewAddress(t *testing.T) {
 	f.ring.Version++
 	f.nodes[1].client.Send(&wire.RingUpdate{Version: f.ring.Version})
 	require.True(t, f.world.RunUntil(100*time.Millisecond, func() bool { return moved.client != nil }))
+}
+
+// countingNetwork counts the connections that a session has dialed, and those that it has open.
+type countingNetwork struct {
+	eventloop.Network
+	dialCount, openCount int
+}
+
+type countedConnection struct {
+	eventloop.Connection
+	eventloop.Handler
+	network *countingNetwork
+}
+
+func (n *countingNetwork) Dial(address string, handler eventloop.Handler) eventloop.Connection {
+	n.dialCount++
+	n.openCount++
+	counted := &countedConnection{Handler: handler, network: n}
+	counted.Connection = n.Network.Dial(address, counted)
+	return counted
+}
+
+func (c *countedConnection) Close() {
+	c.network.openCount--
+	c.Connection.Close()
+}
+
+func (c *countedConnection) HandleClose(connection eventloop.Connection, cause error) {
+	c.network.openCount--
+	c.Handler.HandleClose(connection, cause)
+}
+
+// restartSession replaces the session by one that knows every address, and whose handshakes take handshakeTime.
+func (f *fixture) restartSession(handshakeTime time.Duration) *countingNetwork {
+	f.Close()
+	client := f.world.StartProcess("other client")
+	client.Hardware.HandshakeTime = handshakeTime
+	network := &countingNetwork{Network: client}
+	f.Session = session.New(session.Config{Loop: client, Network: network, Addresses: []string{getAddress(1), getAddress(2), getAddress(3), getAddress(4)}})
+	return network
+}
+
+func (f *fixture) connectAllNodes() {
+	f.t.Helper()
+	f.runUntil(func() bool { return f.GetRing() != nil })
+	for _, node := range f.ring.Nodes {
+		f.Connect(node.ID)
+	}
+	f.runUntil(func() bool { return f.GetStats().ConnectedNodes == len(f.nodes) })
+}
+
+func TestEachNodeIsDialedOnceHoweverLongItsHandshakeTakes(t *testing.T) {
+	for _, handshakeTime := range []time.Duration{0, 100 * time.Millisecond, 3 * time.Second, 20 * time.Second} {
+		f := newFixture(t, getAddress(1))
+		network := f.restartSession(handshakeTime)
+		f.connectAllNodes()
+		require.Equal(t, len(f.nodes), network.dialCount, "handshakes of %v", handshakeTime)
+	}
+}
+
+func TestSlowHandshakeRestartsTheTimeoutOfACall(t *testing.T) {
+	f := newFixture(t, getAddress(1))
+	f.restartSession(3 * time.Second)
+	startTime, hasExpired := f.world.Now(), false
+	f.AfterTimeout(time.Second, func() { hasExpired = true })
+	f.runUntil(func() bool { return hasExpired })
+	require.InDelta(t, 4, (f.world.Now() - startTime).Seconds(), 0.1)
+}
+
+func TestSessionThatIsCutOffHasOneConnectionForEachNode(t *testing.T) {
+	f := newFixture(t, getAddress(1))
+	network := f.restartSession(0)
+	f.connectAllNodes()
+	f.world.Partition([]string{"other client"}, []string{getAddress(1), getAddress(2), getAddress(3), getAddress(4)})
+	for _, node := range f.ring.Nodes {
+		f.Probe(node.ID)
+	}
+	f.world.RunFor(time.Second)
+	explained := f.Explain(session.ErrUnavailable)
+	require.ErrorContains(t, explained, getAddress(1)+": the node is connected, but has not answered; "+getAddress(2))
+	require.ErrorContains(t, explained, "and 1 more nodes")
+	require.False(t, f.world.RunUntil(time.Minute, func() bool { return network.openCount > len(f.nodes) }))
+	f.world.Heal()
+	f.connectAllNodes()
 }

@@ -46,6 +46,7 @@ func (p *partition) applyRecords(data []byte) (err error) {
 			}
 			group.tags[count] = computeTag(group.records[count].Key)
 		}
+		p.recordLoadProgress(count)
 		p.view.table.prefetchStates(group.tags[:count])
 		for index := range count {
 			if err := p.receiveRecord(&group.records[index], group.presences[index], group.tags[index]); err != nil {

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,6 +29,8 @@ type call struct {
 	request wire.Read
 	// onlyNode, if set, is the one voter to ask, once and with a barrier.
 	onlyNode ring.NodeID
+	// timeout, unless zero, replaces Config.ReadTimeout.
+	timeout time.Duration
 	// onReply gets the time before which the reply holds every saved write.
 	onReply func(reply *wire.ReadReply, watermark time.Duration)
 	onError func(error)
@@ -68,7 +71,8 @@ func (e *latencyEstimate) addSample(latency time.Duration) {
 
 func (r *Reader) startCall(started *call) {
 	started.reader, started.id = r, r.session.NewRequestID()
-	started.deadline = r.loop.Now() + r.config.ReadTimeout
+	started.timeout = cmp.Or(started.timeout, r.config.ReadTimeout)
+	started.deadline = r.loop.Now() + started.timeout
 	started.task = eventloop.NewTask(r.loop, started.sendAttempt)
 	started.request.Incarnation, started.request.Span = r.incarnation, started.route.span
 	started.needsBarrier = started.onlyNode != 0 || started.request.Barrier == wire.BarrierRequired
@@ -92,13 +96,22 @@ func (r *Reader) startCall(started *call) {
 // sendAttempt asks the best voter that has no open attempt.
 func (c *call) sendAttempt() {
 	r, now := c.reader, c.reader.loop.Now()
+	backlogTime := c.getBacklogTime()
+	if backlogTime != 0 {
+		c.deadline = max(c.deadline, backlogTime+c.timeout)
+	}
 	if now >= c.deadline {
 		err := fmt.Errorf("%w: no voter of slots %d-%d answered in %v", session.ErrUnavailable,
-			c.route.span.First, c.route.span.Last, r.config.ReadTimeout)
+			c.route.span.First, c.route.span.Last, c.timeout)
 		if c.lastError != nil {
 			err = fmt.Errorf("%w (%w)", err, c.lastError)
 		}
 		c.fail(r.session.Explain(err))
+		return
+	}
+	if backlogTime != 0 && now-backlogTime < loadSilenceTimeout && (c.request.IsScan || len(c.request.Keys) > 1) {
+		// A hedge would send the page again, probably over the same link.
+		c.task.RunAt(min(backlogTime+loadSilenceTimeout, c.deadline))
 		return
 	}
 	id, readyTime := r.selectVoter(c.route, func(id ring.NodeID) bool {
@@ -124,6 +137,16 @@ func (c *call) sendAttempt() {
 	r.session.Send(id, &c.request)
 	hedgeDelay := min(max(2*r.readLatency.mean+4*r.readLatency.deviation, r.config.MinHedgeDelay), maxHedgeDelay)
 	c.task.RunAt(min(now+hedgeDelay*time.Duration(len(c.attempts)), c.deadline))
+}
+
+// getBacklogTime returns when the reply to an open attempt last advanced behind other bytes, or zero.
+func (c *call) getBacklogTime() (latest time.Duration) {
+	for _, open := range c.attempts {
+		if backlogTime := c.reader.session.GetBacklogTime(open.node); backlogTime > open.sentTime {
+			latest = max(latest, backlogTime)
+		}
+	}
+	return latest
 }
 
 // stop ends the call without a callback.

@@ -42,7 +42,8 @@ func TestViewDoesNotShowAnExpiredTombstoneAgain(t *testing.T) {
 				item, _ := v.Get("k/key")
 				require.Zero(t, item.Version)
 				require.Equal(t, 2+2*round, changeCount)
-				c.Put("k/key", nil)
+				c.Put("k/key", []byte("value"))
+				c.waitForValue(v, "k/key", "value")
 			}
 
 			// After a recovery, an equal version may be another delete.

@@ -17,7 +17,9 @@ const maxPageBytes = 1 << 20
 type operation struct {
 	reader    *Reader
 	startTime time.Duration
-	calls     map[*call]struct{}
+	// timeout is the call.timeout of each call.
+	timeout time.Duration
+	calls   map[*call]struct{}
 	// onEnd runs after the last call, or at the first error.
 	onEnd   func(error)
 	isEnded bool
@@ -34,7 +36,7 @@ func (r *Reader) newOperation(onEnd func(error)) *operation {
 func (o *operation) startCall(
 	target *route, request wire.Read, onReply func(*wire.ReadReply, time.Duration) error, onRestart func(),
 ) {
-	started := &call{route: target, request: request, onError: o.end}
+	started := &call{route: target, request: request, timeout: o.timeout, onError: o.end}
 	started.onRestart = func() {
 		delete(o.calls, started)
 		onRestart()
@@ -107,12 +109,17 @@ func (r *Reader) setLags(items []Item) {
 // never before it returns. It retains keys until then. cancel fails the read with
 // cause, unless it has completed.
 func (r *Reader) Get(keys []string, done func([]Item, error)) (cancel func(cause error)) {
-	return r.startKeyRead(&keyRead{keys: keys}, done)
+	return r.startKeyRead(&keyRead{keys: keys}, 0, done)
 }
 
 // GetWithTTL is Get. Before done, it sets each element of ttls to its key's remaining time to live, or zero.
 func (r *Reader) GetWithTTL(keys []string, ttls []time.Duration, done func([]Item, error)) (cancel func(cause error)) {
-	return r.startKeyRead(&keyRead{keys: keys, ttls: ttls}, done)
+	return r.GetWithTimeout(keys, ttls, 0, done)
+}
+
+// GetWithTimeout is GetWithTTL, or Get if ttls is nil. timeout, unless zero, replaces Config.ReadTimeout.
+func (r *Reader) GetWithTimeout(keys []string, ttls []time.Duration, timeout time.Duration, done func([]Item, error)) (cancel func(cause error)) {
+	return r.startKeyRead(&keyRead{keys: keys, ttls: ttls}, timeout, done)
 }
 
 // Probe is Get of no key in the range of a random slot. No node counts it as a read.
@@ -127,7 +134,7 @@ func (r *Reader) Probe(done func([]Item, error)) (cancel func(cause error)) {
 	return probe.end
 }
 
-func (r *Reader) startKeyRead(read *keyRead, done func([]Item, error)) (cancel func(cause error)) {
+func (r *Reader) startKeyRead(read *keyRead, timeout time.Duration, done func([]Item, error)) (cancel func(cause error)) {
 	keys, items := read.keys, make([]Item, len(read.keys))
 	read.items = items
 	read.operation = r.newOperation(func(err error) {
@@ -138,6 +145,7 @@ func (r *Reader) startKeyRead(read *keyRead, done func([]Item, error)) (cancel f
 		r.setLags(items)
 		done(items, nil)
 	})
+	read.timeout = timeout
 	if err := checkKeys(keys...); err != nil || len(keys) == 0 {
 		read.end(err)
 		return read.end

@@ -90,7 +90,7 @@ func (r *Reader) checkRoute(current *route, index int, now time.Duration) (isWat
 			current.minTimeout, current.minTimeoutTime = current.minTimeout/2, now
 		}
 		streaming.isSuspected = streaming.isSuspected || serving.barrierTime != 0 || r.session.IsSuspected(serving.id)
-		if !r.checkHeartbeat(current, serving, streaming, now) {
+		if !r.isDeliveringLoad(current, now) && !r.checkHeartbeat(current, serving, streaming, now) {
 			r.checkBarrier(current, serving, streaming, now)
 		}
 	}
@@ -150,10 +150,7 @@ func (r *Reader) isReceiving(current *route, streaming *source, now time.Duratio
 	if now-streaming.deadline >= maxMinTimeout || !slices.ContainsFunc(current.voters, hadBacklog) {
 		return false
 	}
-	if receivedBytes := r.session.GetReceivedBytes(streaming.id); receivedBytes != streaming.receivedBytes {
-		streaming.receivedBytes, streaming.receivedTime = receivedBytes, now
-	}
-	return !r.hasPassed(streaming.receivedTime+monitorInterval, now)
+	return !r.hasPassed(r.session.GetProgress(streaming.id).ReceivedAt+monitorInterval, now)
 }
 
 // raiseTimeout follows a move that gained nothing, and that timeout would have avoided.
@@ -246,7 +243,8 @@ func (r *Reader) moveAfterProbe(current *route, candidate *voter, isStillNeeded 
 		onRestart: func() { candidate.isProbed = false },
 		onReply: func(reply *wire.ReadReply, _ time.Duration) {
 			candidate.isProbed = false
-			if now := r.loop.Now(); !reply.IsStale && current.source != candidate.id && current.findVoter(candidate.id) != nil && isStillNeeded(now-r.getWatermark(current), now-start) {
+			if now := r.loop.Now(); !reply.IsStale && current.source != candidate.id && current.findVoter(candidate.id) != nil &&
+				!r.isDeliveringLoad(current, now) && isStillNeeded(now-r.getWatermark(current), now-start) {
 				r.moveRoute(current, candidate.id)
 			}
 		},

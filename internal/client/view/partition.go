@@ -26,6 +26,7 @@ type partition struct {
 	// hasOverflowed is set from an overflow until a stream has reconciled without one.
 	hasOverflowed bool
 	subscribers   subscriptionQueue
+	load          loadProgress
 
 	stream
 	outgoing outgoingStream
@@ -40,6 +41,8 @@ type stream struct {
 	requests       []*request
 	sentCount      int
 	startedRequest uint64
+	// loadedRecordCount counts the records that have arrived while the stream was loading.
+	loadedRecordCount int
 	// barrierClock is the reader's clock when the stream last asked for a barrier.
 	barrierClock uint64
 	// verificationCount counts the requests that readable keys wait for. Each limits the view's watermark.
@@ -206,7 +209,7 @@ func (p *partition) advanceStream(remainingKeys *int) {
 	case p.isEmpty():
 		invariant.Check(len(p.listings) == 0, "a partition with no prefix has %d listings", len(p.listings))
 		p.closeStreams()
-		if p.cursors = nil; p.getWatermark() != noWatermark {
+		if p.cursors, p.load = nil, (loadProgress{}); p.getWatermark() != noWatermark {
 			p.setWatermark(noWatermark)
 		}
 		return
@@ -306,6 +309,7 @@ func (p *partition) applyProgress(progress *wire.StreamProgress) {
 		p.view.sendTask.Defer()
 	}
 	for p.sentCount > 0 && p.requests[0].RequestID <= progress.CompletedRequest {
+		p.recordLoadProgress(0)
 		completed := p.requests[0]
 		p.requests[0] = nil
 		p.requests, p.sentCount = p.requests[1:], p.sentCount-1
@@ -313,6 +317,9 @@ func (p *partition) applyProgress(progress *wire.StreamProgress) {
 	}
 	if p.publishGroups(); p.phase != phaseFollowing || len(p.stagedRecords) > 0 {
 		return
+	}
+	if len(p.requests) == 0 {
+		p.load.minRecordCount, p.load.hasCompleted, p.loadedRecordCount = 0, true, 0
 	}
 	watermark := progress.Watermark
 	p.streamWatermark = watermark

@@ -142,6 +142,11 @@ func (v *View) removeMember(removed *lookup) {
 
 // WatchPrefix is Watch for every present and future key under prefix.
 func (v *View) WatchPrefix(prefix string, done func(error)) (cancel func(cause error)) {
+	return v.WatchPrefixWithTimeout(prefix, 0, done)
+}
+
+// WatchPrefixWithTimeout is WatchPrefix with the timeout of WatchWithTimeout.
+func (v *View) WatchPrefixWithTimeout(prefix string, timeout time.Duration, done func(error)) (cancel func(cause error)) {
 	if v.rejectWatch([]string{prefix}, done) {
 		return func(error) {}
 	}
@@ -176,6 +181,7 @@ func (v *View) WatchPrefix(prefix string, done func(error)) (cancel func(cause e
 		waiting.blocker = &watchTarget{name: prefix, isPrefix: true}
 		return watch.listingCount == 0 || watch.referenceCount == 0
 	}
+	v.limitStall(waiting, timeout, func() []*partition { return v.listListingPartitions(watch) })
 	return v.addWaiter(waiting)
 }
 

@@ -37,7 +37,7 @@ type Config struct {
 	Loop    eventloop.Loop
 	Session *session.Session
 
-	// ReadTimeout (5 s) ends a plain read that no voter answers.
+	// ReadTimeout (5 s) ends a request of a plain read that no voter answers, unless its reply may be in a backlog.
 	ReadTimeout time.Duration
 	// MinHedgeDelay (5 ms) is the least time before a read is also sent to another voter.
 	MinHedgeDelay time.Duration

@@ -19,6 +19,9 @@ const (
 
 // Scanner merges the pages of every range into key order. It is not a snapshot.
 type Scanner struct {
+	// Timeout, unless zero, replaces Config.ReadTimeout.
+	Timeout time.Duration
+
 	reader  *Reader
 	prefix  string
 	cursors []*scanCursor
@@ -76,6 +79,7 @@ func (s *Scanner) Next(done func(items []Item, hasMore bool, err error)) (cancel
 		}
 		done(s.takeItems())
 	})
+	read.timeout = s.Timeout
 	err := checkKeys(s.prefix)
 	for _, cursor := range slices.Clone(s.cursors) {
 		if err == nil && len(s.merged) == 0 && cursor.hasMore && len(cursor.records) == 0 {

@@ -224,8 +224,9 @@ func TestBytesCountAsAHeartbeatForOneMonitorInterval(t *testing.T) {
 	c.commitForever("hot/{0}/%d", 3000, 300)
 	c.World.RunFor(5 * time.Second)
 	current := c.reader.routes[0]
-	streaming, now := c.reader.sourcesByID[current.source], c.reader.loop.Now()
-	streaming.deadline, streaming.receivedBytes = now, 0
+	streaming, now := c.reader.sourcesByID[current.source], c.reader.session.GetProgress(current.source).ReceivedAt
+	require.Less(t, c.reader.loop.Now()-now, monitorInterval/2)
+	streaming.deadline = now
 	require.True(t, c.reader.isReceiving(current, streaming, now))
 	require.True(t, c.reader.isReceiving(current, streaming, now+monitorInterval-1))
 	require.False(t, c.reader.isReceiving(current, streaming, now+monitorInterval), "no byte has arrived for monitorInterval")

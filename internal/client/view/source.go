@@ -32,9 +32,8 @@ type source struct {
 	isSuspected bool
 	// isOverdue means that a route has left it for its silence since the last recordFalseAlarms.
 	isOverdue bool
-	// receivedBytes is the last count of its connection that isReceiving has seen, first at receivedTime.
-	receivedBytes uint64
-	receivedTime  time.Duration
+	// loadAdvancedAt is the latest loadProgress.advancedAt that one of its streams has caused.
+	loadAdvancedAt time.Duration
 	// watchLimit is the last of its present connection.
 	watchLimit wire.WatchLimit
 }
@@ -179,6 +178,7 @@ func (r *Reader) handleStreamUpdate(p *partition, update *wire.StreamUpdate) {
 		p.closeStream()
 		p.view.sendTask.Defer()
 	case update.Status != wire.StatusOK || p.handleUpdate(update) != nil:
+		p.load.minRecordCount = max(p.load.minRecordCount, p.loadedRecordCount+1)
 		r.failStream(p)
 	case p.startedRequest != 0 || update.IsStale:
 		r.markAnswered(p.route, p.source.id, update.IsStale)

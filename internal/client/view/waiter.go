@@ -4,6 +4,8 @@ import (
 	"container/list"
 	"fmt"
 	"slices"
+
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 // waiter is a call that waits for the view.
@@ -25,6 +27,8 @@ type waiter struct {
 	// canOverflow marks a watch that adds to the view.
 	canOverflow bool
 	done        func(error)
+	// stallTimer is set for a watch with a timeout.
+	stallTimer eventloop.Timer
 }
 
 // watchTarget is a key or a prefix.
@@ -75,6 +79,9 @@ func (v *View) addWaiter(added *waiter) (cancel func(cause error)) {
 func (v *View) completeWaiter(completed *waiter, err error) {
 	v.waiters.all.Remove(completed.element)
 	completed.subscription.leaveQueue()
+	if completed.stallTimer != nil {
+		completed.stallTimer.Stop()
+	}
 	if completed.element = nil; completed.blocker != nil {
 		blocked, target := v.waiters.blocked, *completed.blocker
 		if blocked[target] = slices.DeleteFunc(blocked[target], func(other *waiter) bool { return other == completed }); len(blocked[target]) == 0 {

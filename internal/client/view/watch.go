@@ -3,6 +3,7 @@ package view
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -39,6 +40,11 @@ func (v *View) rejectWatch(keys []string, done func(error)) bool {
 // before it returns. It retains keys until then. A watch that fails holds no
 // reference. cancel fails it with cause, unless it has completed.
 func (v *View) Watch(keys []string, done func(error)) (cancel func(cause error)) {
+	return v.WatchWithTimeout(keys, 0, done)
+}
+
+// WatchWithTimeout is Watch, and fails with session.ErrUnavailable after timeout without progress, unless that is zero.
+func (v *View) WatchWithTimeout(keys []string, timeout time.Duration, done func(error)) (cancel func(cause error)) {
 	if v.rejectWatch(keys, done) {
 		return func(error) {}
 	}
@@ -85,6 +91,7 @@ func (v *View) Watch(keys []string, done func(error)) (cancel func(cause error))
 		}
 		return loadedCount == len(keys)
 	}
+	v.limitStall(waiting, timeout, func() []*partition { return v.listLoadingPartitions(keys[loadedCount:addedCount], awaitedID) })
 	addKeys()
 	return v.addWaiter(waiting)
 }

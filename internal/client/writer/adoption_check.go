@@ -48,8 +48,11 @@ func (w *Writer) CheckAdoption(target record.Writer, permissions Permissions, ti
 	}
 	var cancelStep func(error)
 	query := wire.Command{Action: wire.ActionWatchWriters, Name: target.Name, NeedsAdoptions: true}
+	timer := w.dispatcher.session.AfterTimeout(timeout, func() {
+		cancelStep(w.dispatcher.session.Explain(fmt.Errorf("%w: the controller has not answered within %v", session.ErrUnavailable, timeout)))
+	})
 	cancelStep = w.runCommand(query, func(reply *wire.CommandReply, err error) {
-		if err != nil {
+		if timer.Stop(); err != nil {
 			done(err)
 			return
 		}

@@ -187,6 +187,7 @@ func (l *listing) requestMissingPages() {
 	d := l.writer.dispatcher
 	if l.done != nil && l.writer.stopCause == nil {
 		l.skipLateVoters()
+		l.progressAt = max(l.progressAt, l.getBacklogTime())
 	}
 	switch {
 	case l.done == nil:
@@ -218,6 +219,18 @@ func (l *listing) requestMissingPages() {
 		l.requestRangePages(l.ranges[index])
 	}
 	d.loop.After(controlRetryDelay, l.requestMissingPages)
+}
+
+// getBacklogTime returns when a requested page last advanced behind other bytes, or zero.
+func (l *listing) getBacklogTime() (latest time.Duration) {
+	for _, listed := range l.ranges {
+		for _, cursor := range listed.cursors {
+			if cursor.isOutstanding {
+				latest = max(latest, l.writer.dispatcher.session.GetBacklogTime(cursor.node))
+			}
+		}
+	}
+	return latest
 }
 
 func (l *listing) requestRangePages(listed *rangeListing) {

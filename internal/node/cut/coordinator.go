@@ -3,6 +3,7 @@ package cut
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -60,6 +61,17 @@ func NewCoordinator(config Config) *Coordinator {
 
 // GetID returns the ID with which another coordinator can resume the cut.
 func (c *Coordinator) GetID() uint64 { return c.id }
+
+// ExplainTimeout returns err with some of the nodes whose replies are outstanding.
+func (c *Coordinator) ExplainTimeout(err error) error {
+	causes := []error{err}
+	for _, awaited := range c.links {
+		if awaited.HasOpenCalls() && len(causes) <= maxReportedFailures {
+			causes = append(causes, fmt.Errorf("node %s: %s", awaited.Address, awaited.GetPhase().DescribeWait()))
+		}
+	}
+	return errors.Join(causes...)
+}
 
 // newRound returns a round outside a hold, which can afford to wait for a slow node.
 func (c *Coordinator) newRound(action wire.SnapshotAction, done func(*round, error)) *round {

@@ -86,6 +86,10 @@ func (f *Feed) scheduleTick(s *stream) {
 	if delay < 0 {
 		delay += s.tickInterval
 	}
+	// The client's clock is converted as if it were slow, so the tick of the last delivery can seem microseconds ahead.
+	if now+delay-c.deliveryTime < min(tickMargin, s.tickInterval)/4 {
+		delay += s.tickInterval
+	}
 	c.deliveryTask.RunAt(now + min(delay, f.config.MaxHeartbeat))
 }
 

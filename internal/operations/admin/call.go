@@ -15,6 +15,9 @@ const maxIdleCallersPerAddress = 4
 // example because of the credential. A retry does not help.
 var ErrRefused = wire.ErrRefused
 
+// errNoAnswer reports a node that has accepted the connection.
+var errNoAnswer = errors.New("no reply")
+
 // errOtherEpoch reports a node whose ring is older or newer than the caller's.
 var errOtherEpoch = errors.New("is not a voter of the range in the requested epoch")
 
@@ -81,18 +84,23 @@ func callNode[Reply wire.Message](ctx context.Context, client *Client, address s
 		return reply, nil
 	}
 	if errors.Is(err, ctx.Err()) {
-		err = fmt.Errorf("no reply: %w", err)
-		client.loop.Post(func() {
+		wait := errors.New("no reply")
+		client.loop.Call(func() {
 			if caller != nil {
+				if wait = errNoAnswer; caller.GetPhase() != eventloop.PhaseEstablished {
+					wait = errors.New(caller.GetPhase().DescribeWait())
+				}
 				caller.Disconnect(ctx.Err())
 			}
 		})
+		err = fmt.Errorf("%w: %w", wait, err)
 	}
 	return reply, fmt.Errorf("node %s: %w", address, err)
 }
 
-// callWithTimeout is callNode with requestTimeout.
+// callWithTimeout is callNode with requestTimeout, which starts once the IP address is known.
 func callWithTimeout[Reply wire.Message](ctx context.Context, client *Client, address string, request wire.Message) (Reply, error) {
+	client.network.WaitForLookup(ctx, address)
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	return callNode[Reply](ctx, client, address, request)

@@ -106,7 +106,7 @@ func (c *Client) GetRing(ctx context.Context) (*ring.Ring, error) {
 
 func (c *Client) getRingFrom(ctx context.Context, address string) (*ring.Ring, error) {
 	update, err := callWithTimeout[*wire.RingUpdate](ctx, c, address, &wire.Hello{ClusterID: c.pinnedClusterID})
-	if errors.Is(err, context.DeadlineExceeded) || err == nil && update.Ring == nil {
+	if errors.Is(err, errNoAnswer) || err == nil && update.Ring == nil {
 		return nil, fmt.Errorf("node %s sent no ring: it is unresponsive, or has not joined a cluster (see ringkv init)", address)
 	}
 	if err != nil {
@@ -145,6 +145,9 @@ func retryUntilDone(ctx context.Context, attempt func() error) error {
 			lastErr = err
 		}
 		if err := sleep(ctx, retryInterval); err != nil {
+			if errors.Is(lastErr, err) {
+				return lastErr
+			}
 			return fmt.Errorf("%w: %w", err, lastErr)
 		}
 	}

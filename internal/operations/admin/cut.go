@@ -65,6 +65,13 @@ func (r *CutReader) runCoordinator(ctx context.Context, start func(*cut.Coordina
 		r.coordinator = cut.NewCoordinator(config)
 		start(r.coordinator, func(err error) { done(r.coordinator.GetID(), err) })
 	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		r.client.loop.Call(func() {
+			if r.coordinator != nil {
+				err = r.coordinator.ExplainTimeout(err)
+			}
+		})
+	}
 	if errors.Is(err, ErrRefused) {
 		return 0, fmt.Errorf("export refused: %w", err)
 	}

@@ -53,6 +53,12 @@ func IsType[T wire.Message](message wire.Message) bool {
 	return isType
 }
 
+// HasOpenCalls reports whether any call waits for its reply.
+func (c *Caller) HasOpenCalls() bool { return len(c.calls) > 0 }
+
+// GetPhase returns the phase of the connection, which must have an open call.
+func (c *Caller) GetPhase() Phase { return c.connection.GetProgress().Phase }
+
 // StartCall sends requests, and passes done the first message that isReply accepts, or the failure. A zero timeout is none.
 func (c *Caller) StartCall(timeout time.Duration, isReply func(wire.Message) bool, done func(wire.Message, error), requests ...wire.Message) {
 	if c.connection == nil {

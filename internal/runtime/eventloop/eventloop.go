@@ -79,7 +79,7 @@ type Connection interface {
 	// wire.BulkValueBytes. It arrives after every earlier message, but a later Send may
 	// overtake it. So the messages of Send and of SendBulk each arrive as a prefix.
 	SendBulk(message wire.Message)
-	// GetProgress returns the byte counters of an open connection.
+	// GetProgress returns the state of an open connection.
 	GetProgress() Progress
 	// GetQueuedBytes returns the encoded bytes not yet handed to the network.
 	GetQueuedBytes() int
@@ -87,7 +87,7 @@ type Connection interface {
 	// message kinds of that version. Before the handshake ends, those are the kinds of [wire.MinFormatVersion].
 	GetFormatVersion() uint8
 	// Close sends what is queued, if it can, and ends the connection. The local
-	// handler gets no further call, not even HandleClose.
+	// handler gets no further call, not even HandleClose. A dial that the peer has yet to answer may be abandoned.
 	Close()
 }
 
@@ -95,16 +95,6 @@ type Connection interface {
 type RoundTripMeter interface {
 	// GetShortestRoundTrip returns the network's round trip without queues, or zero if that is unknown. It may cost a system call.
 	GetShortestRoundTrip() time.Duration
-}
-
-// Progress counts bytes since the start of a connection. A counter that moves tells a slow link from a dead one.
-type Progress struct {
-	// ReceivedBytes includes parts of messages, and acknowledgements of bulk bytes.
-	ReceivedBytes uint64
-	// BulkQueuedBytes were passed to SendBulk, and BulkDeliveredBytes of them have reached the peer.
-	BulkQueuedBytes, BulkDeliveredBytes uint64
-	// BulkReceivedBytes is the part of ReceivedBytes that the peer passed to SendBulk.
-	BulkReceivedBytes uint64
 }
 
 // Handler receives the events of a connection, on the loop.

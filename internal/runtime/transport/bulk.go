@@ -44,7 +44,8 @@ func (c *Connection) SendBulk(message wire.Message) {
 
 // GetProgress implements [eventloop.Connection].
 func (c *Connection) GetProgress() eventloop.Progress {
-	progress := eventloop.Progress{ReceivedBytes: c.receivedBytes, BulkReceivedBytes: c.bulk.getReceivedBytes()}
+	progress := c.progress
+	progress.BulkReceivedBytes = c.bulk.getReceivedBytes()
 	if c.bulk != nil {
 		progress.BulkQueuedBytes, progress.BulkDeliveredBytes = c.bulk.queuedBytes, c.bulk.deliveredBytes
 	}

@@ -66,9 +66,7 @@ func (n *Network) newBulkConnection(remoteAddress string, handler eventloop.Hand
 func (n *Network) DialBulk(address string, handler eventloop.Handler) eventloop.Connection {
 	c := n.newBulkConnection(address, handler)
 	n.loop.goroutines.Go(func() {
-		ctx, cancel := context.WithTimeout(c.ctx, n.config.HandshakeTimeout)
-		defer cancel()
-		if result, err := n.connect(ctx, address, true); err != nil {
+		if result, err := n.connect(c.ctx, address, true, func(eventloop.Phase) {}); err != nil {
 			c.fail(err)
 		} else {
 			c.serve(result, wire.MaxMessageBytes)

@@ -39,6 +39,7 @@ func TestSmallMessageOvertakesBulkButNotConversely(t *testing.T) {
 		earlier, bulk := &wire.PrepareReply{RequestID: 1, Value: make([]byte, 1<<20)}, &wire.PrepareReply{RequestID: 2, Value: make([]byte, 8<<20)}
 		later := &wire.Hello{RingVersion: 3}
 		connection := dialAndSend(network, startListener(t, NewNetwork(startLoop(), Config{}), server), newRecordingHandler(), earlier)
+		waitUntilEstablished(t, network)
 		network.loop.Call(func() {
 			connection.SendBulk(bulk)
 			connection.Send(later)

@@ -60,8 +60,9 @@ type Connection struct {
 	// usualChunkBytes follows the recent peak, so that a chunk is rarely copied to grow it.
 	usualChunkBytes int
 
-	parser        frameParser
-	receivedBytes uint64
+	parser frameParser
+	// progress lacks the counters of bulk.
+	progress eventloop.Progress
 	// bulk is nil until the first bulk message in either direction.
 	bulk *bulkStream
 }
@@ -151,7 +152,8 @@ func (c *Connection) startLinger() {
 	if c.isClosed {
 		return
 	}
-	if c.socket == nil && c.GetQueuedBytes() == 0 {
+	// Every dial has a hello queued, so finishing the setup for its sake would double the dials of a client that gives up.
+	if c.socket == nil {
 		c.release()
 		return
 	}
@@ -237,9 +239,10 @@ func (c *Connection) establish(result handshakeResult) {
 		return
 	}
 	c.socket, c.cipher, c.formatVersion = attached, result.cipher, result.formatVersion
+	c.progress.EnterPhase(eventloop.PhaseEstablished, readClock())
 	c.network.stats.ConnectionCount++
 	c.scheduleFlush()
-	if certificate := c.GetPeerCertificate(); certificate != nil && !c.isClosed {
+	if certificate := c.GetPeerCertificate(); certificate != nil {
 		c.setTimer(time.Until(certificate.NotAfter), func() {
 			c.refuse(fmt.Errorf("certificate %q expired at %s", certificate.Subject.CommonName, certificate.NotAfter.Format(time.RFC3339)))
 		})
@@ -334,8 +337,8 @@ func (c *Connection) fillWriteBuffer() error {
 // handleBytes takes bytes from the socket. It does not retain data.
 func (c *Connection) handleBytes(data []byte) {
 	c.network.stats.ReceivedBytes += uint64(len(data))
-	c.receivedBytes += uint64(len(data))
-	defer c.acknowledgeFragments()
+	c.progress.ReceivedBytes += uint64(len(data))
+	defer c.finishRead()
 	if c.cipher == nil {
 		c.parseFrames(&c.parser, data)
 		return
@@ -354,4 +357,11 @@ func (c *Connection) handleBytes(data []byte) {
 		}
 	}
 	c.cipher.input = nil
+}
+
+// finishRead follows the last frame of handleBytes.
+func (c *Connection) finishRead() {
+	isPartial := c.parser.partialFrame != nil || c.parser.fragmentBytes > 0 || c.bulk != nil && c.bulk.parser.partialFrame != nil
+	c.progress.RecordArrival(readClockUpperBound(), isPartial)
+	c.acknowledgeFragments()
 }

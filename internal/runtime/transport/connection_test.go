@@ -98,13 +98,18 @@ func dialAndSend(network *Network, address string, handler eventloop.Handler, me
 	return connection
 }
 
-// generateWrites returns messages from a few bytes to the largest value.
+func waitUntilEstablished(t *testing.T, network *Network) {
+	t.Helper()
+	require.Eventually(t, func() bool { return getStats(network).ConnectionCount > 0 }, testTimeout, time.Millisecond)
+}
+
 // closeWithoutTimeout is Close without lingerTimeout, which a large queue can exceed on a slow machine. It runs on the loop.
 func closeWithoutTimeout(connection eventloop.Connection) {
 	connection.Close()
 	connection.(*Connection).timer.Stop()
 }
 
+// generateWrites returns messages from a few bytes to the largest value.
 func generateWrites(count int) []wire.Message {
 	source := rand.NewChaCha8([32]byte{1})
 	random := rand.New(source)
@@ -158,12 +163,13 @@ func TestOneBatchIsOneWriteCall(t *testing.T) {
 	})
 }
 
-func TestCloseSendsTheQueueEvenBeforeTheHandshake(t *testing.T) {
+func TestCloseSendsTheQueue(t *testing.T) {
 	runWithEachPoller(t, func(t *testing.T, startLoop func() *Loop) {
 		server, client, messages := newRecordingHandler(), newRecordingHandler(), generateWrites(300)
 		address, network := startListener(t, NewNetwork(startLoop(), Config{}), server), NewNetwork(startLoop(), Config{})
+		connection := dialAndSend(network, address, client)
+		waitUntilEstablished(t, network)
 		network.loop.Call(func() {
-			connection := network.Dial(address, client)
 			for _, message := range messages {
 				connection.Send(message)
 			}

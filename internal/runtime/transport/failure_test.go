@@ -151,10 +151,6 @@ func TestDialPassesOverSilentAddressOfHost(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, live, stream.RemoteAddr().String())
 	require.NoError(t, stream.Close())
-
-	resolved, err := resolveAddress(ctx, "localhost:7000")
-	require.NoError(t, err)
-	require.Contains(t, resolved, "127.0.0.1:7000")
 }
 
 func TestConnectionLimit(t *testing.T) {

@@ -3,7 +3,6 @@ package transport
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -63,31 +62,41 @@ type handshakeResult struct {
 	isBulk bool
 }
 
-// runHandshake blocks until stream is ready for frames or ctx ends. tlsConfig is
-// nil for plaintext; wrapTLS is [tls.Client] or [tls.Server]. On failure it closes stream.
-func (n *Network) runHandshake(ctx context.Context, stream *net.TCPConn, tlsConfig *tls.Config,
-	wrapTLS func(net.Conn, *tls.Config) *tls.Conn, isBulk bool,
+// runHandshake blocks until stream is ready for frames or ctx ends. It calls runTLS if usesTLS. On failure it closes stream.
+func (n *Network) runHandshake(ctx context.Context, stream *net.TCPConn, isBulk, usesTLS bool,
+	runTLS func(context.Context, *cipherStream) error,
 ) (handshakeResult, error) {
-	stopCancellation := context.AfterFunc(ctx, func() { _ = stream.Close() })
 	result := handshakeResult{stream: stream}
-	err := n.configureStream(stream)
-	if err == nil {
-		result.formatVersion, result.isBulk, err = exchangePreambles(stream, tlsConfig != nil, isBulk)
-	}
-	if err == nil && tlsConfig != nil {
-		result.cipher, err = startTLS(ctx, stream, tlsConfig, wrapTLS)
-	}
-	if err != nil && ctx.Err() == nil {
-		drainAndClose(stream)
-	}
-	if !stopCancellation() || err != nil && ctx.Err() != nil {
-		_ = stream.Close()
-		err = fmt.Errorf("not completed within %s: %w", n.config.HandshakeTimeout, ctx.Err())
+	err := runHandshakeStep(ctx, stream, n.config.HandshakeTimeout, func(context.Context) (err error) {
+		if err = n.configureStream(stream); err == nil {
+			result.formatVersion, result.isBulk, err = exchangePreambles(stream, usesTLS, isBulk)
+		}
+		return err
+	})
+	if err == nil && usesTLS {
+		result.cipher = &cipherStream{Conn: stream}
+		err = runHandshakeStep(ctx, stream, tlsTimeout, func(ctx context.Context) error { return runTLS(ctx, result.cipher) })
 	}
 	if err != nil {
 		return handshakeResult{}, fmt.Errorf("handshake: %w", err)
 	}
 	return result, nil
+}
+
+// runHandshakeStep closes stream if step fails, or has not returned when ctx or timeout ends.
+func runHandshakeStep(ctx context.Context, stream *net.TCPConn, timeout time.Duration, step func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	stopCancellation := context.AfterFunc(ctx, func() { _ = stream.Close() })
+	err := step(ctx)
+	if err != nil && ctx.Err() == nil {
+		drainAndClose(stream)
+	}
+	if !stopCancellation() || err != nil && ctx.Err() != nil {
+		_ = stream.Close()
+		return fmt.Errorf("not completed within %s: %w", timeout, ctx.Err())
+	}
+	return err
 }
 
 func (n *Network) configureStream(stream *net.TCPConn) error {
@@ -136,19 +145,6 @@ func checkPeerMode(mode, peerMode byte) error {
 	default:
 		return fmt.Errorf("%w: unknown preamble mode %d", ErrIncompatible, peerMode)
 	}
-}
-
-func startTLS(ctx context.Context, stream net.Conn, config *tls.Config, wrapTLS func(net.Conn, *tls.Config) *tls.Conn) (*cipherStream, error) {
-	cipher := &cipherStream{Conn: stream}
-	cipher.session = wrapTLS(cipher, config)
-	if err := cipher.session.HandshakeContext(ctx); err != nil {
-		return nil, classifyTLSError(err)
-	}
-	if certificates := cipher.session.ConnectionState().PeerCertificates; len(certificates) > 0 {
-		cipher.peerCertificate = certificates[0]
-	}
-	cipher.isDetached = true
-	return cipher, nil
 }
 
 // drainAndClose closes stream without the reset that unread input causes, so

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -81,7 +80,7 @@ func (l *Listener) acceptConnections(ctx context.Context) {
 // startHandshake cancels the oldest handshake if the listener is at its limit, and refuses stream if there is none.
 func (l *Listener) startHandshake(ctx context.Context, stream *net.TCPConn) {
 	limit := l.network.config.MaxConnections
-	ctx, cancel := context.WithTimeout(ctx, l.network.config.HandshakeTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	slot := l.limiter.AcquireSlot(limit, cancel)
 	if slot == nil {
 		cancel()
@@ -98,7 +97,7 @@ func (l *Listener) startHandshake(ctx context.Context, stream *net.TCPConn) {
 
 func (l *Listener) admitConnection(ctx context.Context, stream *net.TCPConn, slot *connlimit.Slot) {
 	network, remoteAddress := l.network, stream.RemoteAddr().String()
-	result, err := network.runHandshake(ctx, stream, network.config.ServerTLS, tls.Server, false)
+	result, err := network.runHandshake(ctx, stream, false, network.config.ServerTLS != nil, network.runServerTLS)
 	if err != nil {
 		slot.Release()
 		// A peer that only connects and leaves is a port probe or a cancelled dial.

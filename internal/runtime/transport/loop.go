@@ -3,6 +3,7 @@
 package transport
 
 import (
+	"context"
 	cryptorand "crypto/rand"
 	"math/rand/v2"
 	"sync"
@@ -27,6 +28,9 @@ const maxPooledBytes = 16 << 20
 type Loop struct {
 	poller poller
 	done   chan struct{}
+	// context ends when done is closed.
+	context       context.Context
+	cancelContext context.CancelFunc
 	// goroutines counts the goroutines that Close waits for.
 	goroutines sync.WaitGroup
 	// callbacks is nil except in a client loop.
@@ -69,6 +73,7 @@ func newLoop(newPoller func(*Loop) poller) *Loop {
 		connections: map[*Connection]struct{}{},
 	}
 	loop.buffers.MaxBytes, loop.codec.Buffers = maxPooledBytes, &loop.buffers
+	loop.context, loop.cancelContext = context.WithCancel(context.Background())
 	loop.poller = newPoller(loop)
 	loop.goroutines.Go(loop.poller.run)
 	return loop
@@ -150,6 +155,7 @@ func (l *Loop) Close() {
 			connection.release()
 		}
 		close(l.done)
+		l.cancelContext()
 		l.poller.wake()
 	}
 	l.mutex.Unlock()

@@ -2,13 +2,9 @@ package transport
 
 import (
 	"cmp"
-	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
-	"net"
-	"net/netip"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
@@ -40,8 +36,8 @@ type Config struct {
 	MaxBufferedBytes int
 	// MaxConnections limits the connections of one listener. Default 16,384.
 	MaxConnections int
-	// HandshakeTimeout limits the time from Dial or accept to an established
-	// connection. Default 5 s.
+	// HandshakeTimeout limits the time to connect to an IP address, and then that to get the peer's preamble.
+	// A lookup and the TLS handshake have their own limits. Default 5 s.
 	HandshakeTimeout time.Duration
 	// PeerTimeout ends a connection whose peer's kernel acknowledges nothing, or
 	// accepts no bytes, for this long. Default 10 s.
@@ -66,9 +62,13 @@ type Stats struct {
 
 // Network implements [eventloop.Network] with TCP.
 type Network struct {
-	loop   *Loop
-	config Config
-	stats  Stats
+	loop       *Loop
+	config     Config
+	stats      Stats
+	resolver   *resolver
+	handshakes *handshakeQueue
+	// aheadAddresses holds the addresses of the last ResolveAhead.
+	aheadAddresses map[string]bool
 	// addedBytes counts what connections have buffered since their total was last computed.
 	addedBytes int
 	// nextLogTime is the earliest time of the next logged refusal.
@@ -85,86 +85,11 @@ func NewNetwork(loop *Loop, config Config) *Network {
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 5*time.Second)
 	config.PeerTimeout = cmp.Or(config.PeerTimeout, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	return &Network{loop: loop, config: config}
+	return &Network{loop: loop, config: config, resolver: newResolver(loop), handshakes: processHandshakes}
 }
 
 // GetStats returns the totals. It may be called only on the loop.
 func (n *Network) GetStats() Stats { return n.stats }
-
-// Dial implements [eventloop.Network].
-func (n *Network) Dial(address string, handler eventloop.Handler) eventloop.Connection {
-	ctx, cancel := context.WithTimeout(context.Background(), n.config.HandshakeTimeout)
-	connection := n.addConnection(address, handler)
-	connection.cancelDial = cancel
-	n.loop.goroutines.Go(func() {
-		defer cancel()
-		result, err := n.connect(ctx, address, false)
-		if err != nil {
-			n.loop.Call(func() { connection.fail(err) })
-		} else if !n.loop.Call(func() { connection.establish(result) }) {
-			_ = result.stream.Close()
-		}
-	})
-	return connection
-}
-
-// firstDialTimeout is below the 1 s after which the kernel repeats a lost SYN.
-const firstDialTimeout = 200 * time.Millisecond
-
-// dialWithRetries connects to one of addresses, which it tries in turn. It finds a machine
-// that has just come back sooner than the kernel would, and fails if all of addresses refuse.
-func dialWithRetries(ctx context.Context, dialer net.Dialer, addresses []string) (net.Conn, error) {
-	for dialer.Timeout = firstDialTimeout; ; dialer.Timeout += dialer.Timeout / 2 {
-		var errs []error
-		hasTimedOut := false
-		for _, address := range addresses {
-			stream, err := dialer.DialContext(ctx, "tcp", address)
-			if err == nil || ctx.Err() != nil {
-				return stream, err
-			}
-			cause, isNetworkError := errors.AsType[net.Error](err)
-			errs, hasTimedOut = append(errs, err), hasTimedOut || isNetworkError && cause.Timeout()
-		}
-		if !hasTimedOut {
-			return nil, errors.Join(errs...)
-		}
-	}
-}
-
-// resolveAddress returns address with each IP address of its host. A [net.Dialer] would count
-// the lookup toward its short timeout, and spend all of that on the first IP address.
-func resolveAddress(ctx context.Context, address string) (resolved []string, err error) {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil || host == "" {
-		return []string{address}, err
-	}
-	hosts, err := net.DefaultResolver.LookupHost(ctx, host)
-	for _, host := range hosts {
-		resolved = append(resolved, net.JoinHostPort(host, port))
-	}
-	return resolved, err
-}
-
-func (n *Network) connect(ctx context.Context, address string, isBulk bool) (handshakeResult, error) {
-	dialer := net.Dialer{KeepAlive: -1}
-	if n.config.LocalAddress != "" {
-		source, err := netip.ParseAddr(n.config.LocalAddress)
-		if err != nil {
-			return handshakeResult{}, fmt.Errorf("local address: %w", err)
-		}
-		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
-	}
-	addresses, err := resolveAddress(ctx, address)
-	if err != nil {
-		return handshakeResult{}, err
-	}
-	stream, err := dialWithRetries(ctx, dialer, addresses)
-	if err != nil {
-		return handshakeResult{}, err
-	}
-	tcpStream, _ := stream.(*net.TCPConn)
-	return n.runHandshake(ctx, tcpStream, n.config.ClientTLS, tls.Client, isBulk)
-}
 
 func (n *Network) addConnection(remoteAddress string, handler eventloop.Handler) *Connection {
 	connection := &Connection{loop: n.loop, network: n, remoteAddress: remoteAddress, handler: handler}

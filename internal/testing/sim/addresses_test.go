@@ -36,8 +36,11 @@ func TestStaleNameDoesNotCountOneNodeTwice(t *testing.T) {
 		predecessor := s.startWriter("zone")
 		s.isolateMachine(s.c)
 		s.saveThroughClient(predecessor, history.Put, s.key)
+		// The client keeps the connection on which it gets its first ring, so the name is stale before that.
+		staleLookup := lookup{fmt.Sprint("c", len(s.clients)+1), s.b.address}
+		s.staleLookups[staleLookup] = s.c
 		successor := s.startClient()
-		s.staleLookups[lookup{successor.address, s.b.address}] = s.c
+		require.Equal(s.t, staleLookup, lookup{successor.address, s.b.address})
 		s.requireThat("a ring", func() bool { return successor.session.GetRing() != nil })
 		successor.session.Connect(s.getID(s.b))
 		s.advanceTime(200 * millisecond)

@@ -82,7 +82,11 @@ func (p *Process) Dial(address string, handler eventloop.Handler) eventloop.Conn
 	if !p.isCrashed {
 		p.endpoints = append(p.endpoints, local)
 		p.resources.cpu.reserve(p.world.now, p.Hardware.ConnectionTime)
-		local.enqueue(packet{arrival: p.world.getLinkReadyTime(p.address, address)})
+		local.enqueue(packet{arrival: max(p.world.getLinkReadyTime(p.address, address), p.world.now+p.Hardware.HandshakeTime)})
+		if p.Hardware.HandshakeTime > 0 {
+			local.progress.EnterPhase(eventloop.PhaseHandshake, p.Now())
+			p.After(p.Hardware.HandshakeTime, func() { local.progress.EnterPhase(eventloop.PhaseEstablished, p.Now()) })
+		}
 	}
 	return local
 }
@@ -248,6 +252,7 @@ func (e *endpoint) deliverPacket() {
 			e.handleFragmentArrival(next)
 		}
 		e.peer.progress.ReceivedBytes += uint64(next.byteCount)
+		e.peer.recordArrival(next.isFragment && next.message == nil || e.hasWaitingPacket())
 		e.peer.process.chargeMessage(world.now, next.byteCount)
 		if e.peer.receivePacket(next); !continuesTurn {
 			return
@@ -255,6 +260,17 @@ func (e *endpoint) deliverPacket() {
 	}
 	e.isDeliveryDue = false
 	e.scheduleDelivery()
+}
+
+// hasWaitingPacket reports whether the next packet of e would have arrived but for the speed of the link.
+func (e *endpoint) hasWaitingPacket() bool {
+	return e.firstPacket < len(e.packets) && e.packets[e.firstPacket].arrival < e.world.now
+}
+
+func (e *endpoint) recordArrival(isPartial bool) {
+	if e.process != nil {
+		e.progress.RecordArrival(e.process.Now(), isPartial)
+	}
 }
 
 func (e *endpoint) canDeliver(message wire.Message) bool {

@@ -19,6 +19,8 @@ type Hardware struct {
 	MessageTime, KibibyteTime time.Duration
 	// ConnectionTime is the time of a finite CPU to dial or accept a connection.
 	ConnectionTime time.Duration
+	// HandshakeTime is how long each dial of the process stays in eventloop.PhaseHandshake.
+	HandshakeTime time.Duration
 	// StallTime is for how long a finite CPU is taken away, as by a hypervisor, after each StallInterval.
 	StallTime, StallInterval Delay
 	// LinkBytesPerSecond and LinkDelay apply to each direction.
@@ -121,6 +123,7 @@ func (e *endpoint) transmitSegment(next *packet) bool {
 	// Part of a message is progress too.
 	if next.transmittedBytes > 0 {
 		e.peer.progress.ReceivedBytes++
+		e.peer.recordArrival(true)
 	}
 	byteCount := min(next.byteCount-next.transmittedBytes, segmentBytes)
 	if byteCount == 0 {
