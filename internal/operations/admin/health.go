@@ -32,17 +32,18 @@ type probe struct {
 	err     error
 }
 
-// startProbes asks each of addresses at once. It closes the result when all have answered or failed, within probeTimeout.
+// startProbes asks each of addresses at once. It closes the result when all have answered or failed, within probeTimeout of their lookups.
 func (c *Client) startProbes(ctx context.Context, addresses []string) <-chan probe {
 	probes := make(chan probe, len(addresses))
 	go func() {
 		defer close(probes)
-		// A probe outlives an early return of the caller, which would otherwise close its reusable connection.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
-		defer cancel()
 		var group sync.WaitGroup
 		for _, address := range addresses {
 			group.Go(func() {
+				c.network.WaitForLookup(ctx, address)
+				// A probe outlives an early return of the caller, which would otherwise close its reusable connection.
+				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
+				defer cancel()
 				reply, err := callNode[*wire.InspectHealthReply](ctx, c, address, &wire.InspectHealth{})
 				probes <- probe{address, reply, err}
 			})
