@@ -96,8 +96,7 @@ func (r *Reader) startCall(started *call) {
 // sendAttempt asks the best voter that has no open attempt.
 func (c *call) sendAttempt() {
 	r, now := c.reader, c.reader.loop.Now()
-	backlogTime := c.getBacklogTime()
-	if backlogTime != 0 {
+	if backlogTime := c.getBacklogTime(); backlogTime != 0 {
 		c.deadline = max(c.deadline, backlogTime+c.timeout)
 	}
 	if now >= c.deadline {
@@ -109,9 +108,8 @@ func (c *call) sendAttempt() {
 		c.fail(r.session.Explain(err))
 		return
 	}
-	if backlogTime != 0 && now-backlogTime < loadSilenceTimeout && (c.request.IsScan || len(c.request.Keys) > 1) {
-		// A hedge would send the page again, probably over the same link.
-		c.task.RunAt(min(backlogTime+loadSilenceTimeout, c.deadline))
+	if c.isReceivingPage(now) {
+		c.task.RunAt(min(now+r.getHedgeDelay(), c.deadline))
 		return
 	}
 	id, readyTime := r.selectVoter(c.route, func(id ring.NodeID) bool {
@@ -135,8 +133,11 @@ func (c *call) sendAttempt() {
 	c.attempts, r.attempts[sent.requestID] = append(c.attempts, sent), sent
 	c.request.RequestID, c.request.Barrier = sent.requestID, sent.barrier
 	r.session.Send(id, &c.request)
-	hedgeDelay := min(max(2*r.readLatency.mean+4*r.readLatency.deviation, r.config.MinHedgeDelay), maxHedgeDelay)
-	c.task.RunAt(min(now+hedgeDelay*time.Duration(len(c.attempts)), c.deadline))
+	c.task.RunAt(min(now+r.getHedgeDelay()*time.Duration(len(c.attempts)), c.deadline))
+}
+
+func (r *Reader) getHedgeDelay() time.Duration {
+	return min(max(2*r.readLatency.mean+4*r.readLatency.deviation, r.config.MinHedgeDelay), maxHedgeDelay)
 }
 
 // getBacklogTime returns when the reply to an open attempt last advanced behind other bytes, or zero.

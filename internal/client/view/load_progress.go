@@ -83,18 +83,20 @@ func (v *View) listListingPartitions(watch *prefixWatch) []*partition {
 	})
 }
 
-// isDeliveringLoad reports whether current has a load on its source, which is congested and still delivers current data.
+// isDeliveringLoad reports whether current has a load on its source, which still delivers current data but may be congested.
 // A move would have the bytes in flight sent again. If it returns true, the range is checked again in time.
 func (r *Reader) isDeliveringLoad(current *route, now time.Duration) bool {
 	streaming, serving := r.sourcesByID[current.source], current.findVoter(current.source)
 	if streaming == nil || serving == nil || r.isStale(serving, now) {
 		return false
 	}
-	isLoading, timeout := false, loadSilenceTimeout
+	isLoading, isLargeFirstLoad, timeout := false, false, loadSilenceTimeout
 	for _, p := range streaming.partitions {
 		if p.route == current {
 			if isLoading = isLoading || p.isLoading(); p.load.hasCompleted {
 				timeout = loadedSilenceTimeout
+			} else if p.loadedRecordCount > 0 {
+				isLargeFirstLoad = true
 			}
 		}
 	}
@@ -102,7 +104,19 @@ func (r *Reader) isDeliveringLoad(current *route, now time.Duration) bool {
 		return false
 	}
 	progress := r.session.GetProgress(streaming.id)
+	return (isLargeFirstLoad || isCongested(progress, now)) && !r.hasPassed(progress.ReceivedAt+timeout, now)
+}
+
+func isCongested(progress eventloop.Progress, now time.Duration) bool {
 	backlogTime := progress.GetBacklogTime(now)
-	isCongested := progress.HasPartialMessage() || backlogTime != 0 && now-backlogTime < backlogRetention
-	return isCongested && !r.hasPassed(progress.ReceivedAt+timeout, now)
+	return progress.HasPartialMessage() || backlogTime != 0 && now-backlogTime < loadSilenceTimeout
+}
+
+// isReceivingPage reports whether c asks for several records, and their reply is probably arriving over a congested link.
+// A hedge would send them again. The read of one key is hedged anyway, since that matters more for its latency.
+func (c *call) isReceivingPage(now time.Duration) bool {
+	return (c.request.IsScan || len(c.request.Keys) > 1) && slices.ContainsFunc(c.attempts, func(open *attempt) bool {
+		progress := c.reader.session.GetProgress(open.node)
+		return isCongested(progress, now) && now-progress.ReceivedAt < loadedSilenceTimeout
+	})
 }

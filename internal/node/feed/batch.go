@@ -136,6 +136,9 @@ func (f *Feed) addUpdate(selected *selection) {
 	c := s.client
 	if selected.recordCount > 0 {
 		c.credit.sentBytes += uint64(selected.creditBytes)
+		if selected.load != nil {
+			c.loadWindow.addSentBytes(selected.creditBytes, f.loop.Now())
+		}
 		f.stats.SentBytes += uint64(selected.creditBytes)
 		f.stats.SentRecords += uint64(selected.recordCount)
 		c.heartbeatInterval = f.getMinHeartbeat(c)
@@ -159,7 +162,8 @@ func (f *Feed) sendBatch(c *client) {
 	}
 	now := f.loop.Now()
 	f.batch.SentBytes, f.batch.NextBatchDelay, f.batch.SentTime = c.credit.sentBytes, c.heartbeatInterval, c.convertTime(now)
-	f.batch.NeedsPull = c.credit.sentBytes-c.requestedBytes > uint64(f.config.CreditBytes/8) ||
+	unrequestedBytes := int(c.credit.sentBytes - c.requestedBytes)
+	f.batch.NeedsPull = unrequestedBytes > f.config.CreditBytes/8 || c.loadWindow.needsConfirmation(unrequestedBytes) ||
 		now-max(c.readings[0].loopTime, c.pullRequestTime) > pullInterval || c.transitTime == 0 && c.alignedCount > 0
 	if f.batch.NeedsPull {
 		c.requestedBytes, c.pullRequestTime = c.credit.sentBytes, now

@@ -33,6 +33,7 @@ type client struct {
 	credit, largeCredit credit
 	// loadShareBytes is what loads may send although changes fill the credit. It grows by half of the credit that returns.
 	loadShareBytes int
+	loadWindow     loadWindow
 	// changeShareBytes is what plain changes may send ahead of groups. It starts at the size of an update of groups that has exhausted the credit.
 	changeShareBytes int
 	// requestedBytes is the part of credit that the client has been asked to return.
@@ -111,6 +112,7 @@ func (f *Feed) handlePull(sender *client, pull *wire.FeedPull) {
 	previousBytes := sender.credit.receivedBytes
 	sender.credit.confirm(pull.ReceivedBytes)
 	sender.loadShareBytes = min(sender.loadShareBytes+int(sender.credit.receivedBytes-previousBytes)/2, f.config.CreditBytes/4+1)
+	sender.loadWindow.confirmBytes(int(sender.credit.receivedBytes-previousBytes), sender.shortestRoundTrip, f.loop.Now())
 	sender.largeCredit.confirm(pull.ReceivedLargeBytes)
 	sender.addReading(pull.ClientTime, f.loop.Now())
 	if pull.TransitTime > 0 {
