@@ -100,6 +100,11 @@ var formerOwnerCases = map[string]struct {
 	"create finds the value": {func(b *builder) { b.refuseWrite(zoneB, Exists).Condition = IfAbsent }, nil},
 	"create finds no value":  {func(b *builder) { b.sellKey(1); b.refuseWrite(zoneA, Exists).Condition = IfAbsent }, ErrWrongRefusal},
 
+	"unknown write is taken before a scan": {func(b *builder) {
+		b.addWrite(zoneA, Put, "y", 0)
+		b.saveWrite(zoneB, Force, "y")
+		b.addListing()
+	}, nil},
 	"create appears after a scan": {func(b *builder) {
 		b.saveWrite(zoneA, Delete, "")
 		b.addWrite(zoneA, Put, "y", 0)

@@ -138,7 +138,9 @@ func (k *keyHistory) mayFollow(write *Write, earlier *savedVersion, deadline tim
 	case write.Outcome == Refused || write.Start > deadline:
 		return false
 	case write.Outcome == Saved:
-		return write.Version.Compare(earlier.version) > 0
+		// An acquisition shares its version with a write of unknown outcome whose value it is the first to show.
+		order := write.Version.Compare(earlier.version)
+		return order > 0 || order == 0 && earlier.write != nil && earlier.write.Outcome == Unknown
 	default:
 		return write.End >= k.getEarliestTime(earlier)
 	}
