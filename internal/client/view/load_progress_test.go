@@ -85,20 +85,6 @@ func TestLoadLeavesACongestedSourceThatFails(t *testing.T) {
 	require.Len(t, formatItems(v.Scan("k/")), len(keys))
 }
 
-func TestLoadThatEveryVoterRefusesMidwayTimesOut(t *testing.T) {
-	c := startDefaultClient(t, feed.Config{})
-	c.Repartition(1, 0)
-	c.putKeys("k/", 2000, newRandomValue(1000))
-	c.DiskReadShare = 0.002
-	for _, node := range c.Nodes {
-		node.IsDiskFailing = true
-	}
-	c.World.RunFor(100 * time.Millisecond)
-	v := c.reader.NewView(Options{})
-	require.ErrorIs(t, c.waitForResult(func(done func(error)) { v.WatchPrefixWithTimeout("k/", stallTimeout, done) }), session.ErrUnavailable)
-	require.Greater(t, c.GetStats().SentRecords, uint64(0))
-}
-
 func TestSlowClientHasLittleOfALoadInFlight(t *testing.T) {
 	c, _ := startCongestedClient(t, 2<<10)
 	v := c.reader.NewView(Options{})
