@@ -22,6 +22,7 @@ var ErrMixedTags = fmt.Errorf("%w: the keys do not share one {tag}", ErrInvalid)
 
 // Batch collects writes to keys with one {tag}, for [Writer.Commit]. It copies their values, and
 // keeps only the last write to each key. The zero Batch is empty. It is not safe for concurrent use.
+// Every [IfExists] and [IfAbsent] tests its key as it is before the commit, and one that is not met fails the whole commit.
 type Batch struct {
 	operations []writer.Operation
 	indexes    map[string]int
@@ -30,12 +31,12 @@ type Batch struct {
 
 // Put adds a [Writer.Put].
 func (b *Batch) Put(key string, value []byte, options ...PutOption) {
-	b.addOperation(writer.Operation{Kind: writer.KindPut, Key: key, Value: value, Timer: combinePutOptions(options)})
+	b.addOperation(newOperation(writer.KindPut, key, value, options))
 }
 
 // Delete adds a [Writer.Delete].
-func (b *Batch) Delete(key string) {
-	b.addOperation(writer.Operation{Kind: writer.KindDelete, Key: key})
+func (b *Batch) Delete(key string, options ...PutOption) {
+	b.addOperation(newOperation(writer.KindDelete, key, nil, options))
 }
 
 // Release adds a [Writer.Release]. A nil finalValue keeps the value and the deadline that the key has after the batch's earlier writes.
@@ -47,6 +48,7 @@ func (b *Batch) Release(key string, finalValue []byte, options ...PutOption) {
 		return
 	}
 	earlier := &b.operations[index]
+	earlier.Condition |= release.Condition
 	release.Timer.IsEphemeral = release.Timer.IsEphemeral || earlier.Timer.IsEphemeral
 	switch {
 	case finalValue != nil:
@@ -73,6 +75,7 @@ func (b *Batch) addOperation(operation writer.Operation) {
 	b.values = append(b.values, operation.Value...)
 	operation.Value = b.values[start:]
 	if index, isWritten := b.indexes[operation.Key]; isWritten {
+		operation.Condition |= b.operations[index].Condition
 		b.operations[index] = operation
 		return
 	}

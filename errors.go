@@ -14,6 +14,10 @@ var (
 	// ErrNotOwner means that the key belongs to another writer name, or that it was
 	// released or lost and has not been acquired again. See [NotOwnerError].
 	ErrNotOwner = writer.ErrNotOwner
+	// ErrNotFound means that the key of a write with [IfExists] has no value.
+	ErrNotFound = writer.ErrNotFound
+	// ErrExists means that the key of a write with [IfAbsent] has a value.
+	ErrExists = writer.ErrExists
 	// ErrFenced means that a later process opened the writer's name, that the name was adopted
 	// or retired, or that the writer's lease lapsed. Every later call on the writer fails too.
 	ErrFenced = writer.ErrFenced

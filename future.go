@@ -1,7 +1,6 @@
 package ringkv
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -141,15 +140,20 @@ func newContextError(ctx context.Context) error {
 	return fmt.Errorf("%w: %w", ErrOutcomeUnknown, ctx.Err())
 }
 
+// describeError returns the public form of cause. That of a commit names the refused key, or else the first.
 func (f *Future) describeError(cause error) error {
-	return fmt.Errorf("%v %.64q: %w", f.operation.Kind, f.operation.Key, cause)
+	key := f.operation.Key
+	if member, isMember := errors.AsType[*writer.MemberError](cause); isMember {
+		key, cause = member.Key, member.Cause
+	}
+	if refusal, isNotOwner := errors.AsType[*writer.NotOwnerError](cause); isNotOwner {
+		cause = &NotOwnerError{Key: key, Owner: refusal.Owner, Found: refusal.IsLive}
+	}
+	return fmt.Errorf("%v %.64q: %w", f.operation.Kind, key, cause)
 }
 
 func (f *Future) complete(result writer.Result) {
 	if result.Err != nil {
-		if cause, isNotOwner := errors.AsType[*writer.NotOwnerError](result.Err); isNotOwner {
-			result.Err = &NotOwnerError{Key: cmp.Or(cause.Key, f.operation.Key), Owner: cause.Owner, Found: cause.IsLive}
-		}
 		result.Err = f.describeError(result.Err)
 	}
 	f.result = result

@@ -62,8 +62,19 @@ func convertItem(source view.Item) (item Item) {
 // MaxTTL is the limit on a time to live.
 const MaxTTL = record.MaxTTL
 
-// PutOption is an option of a put or, except for [Ephemeral], of a release.
-type PutOption struct{ timer writer.Timer }
+// PutOption is an option of a put. A release takes all but [Ephemeral], and a delete only [IfExists] and [IfAbsent].
+type PutOption struct {
+	timer     writer.Timer
+	condition writer.Condition
+}
+
+// IfExists makes a write fail with ErrNotFound unless the key has a value. So a put never creates the key, however long ago
+// another owner deleted it. It adds no round trip to the writes of an owner.
+func IfExists() PutOption { return PutOption{condition: writer.IfExists} }
+
+// IfAbsent makes a write fail with ErrExists if the key has a value, whoever owns it. Such a put also creates a key that
+// the name has lost. It is never coalesced.
+func IfAbsent() PutOption { return PutOption{condition: writer.IfAbsent} }
 
 // TTL makes the cluster delete the key once ttl has passed since the write was saved: never earlier, and in a healthy
 // cluster within 2 s. Acquire keeps that deadline, another TTL replaces it, and a Put without one clears it.
@@ -71,23 +82,30 @@ func TTL(ttl time.Duration) PutOption {
 	if ttl == 0 {
 		ttl = -1 // A Timer with no TTL is valid.
 	}
-	return PutOption{writer.Timer{TTL: ttl}}
+	return PutOption{timer: writer.Timer{TTL: ttl}}
 }
 
 // Ephemeral makes the cluster delete the key when this writer closes, is fenced or loses its lease.
 // The writer must have a lease. Only a Put without this option makes the key persistent again: a release
 // of the key, and an acquisition by a writer without a lease, fail with ErrInvalid.
-func Ephemeral() PutOption { return PutOption{writer.Timer{IsEphemeral: true}} }
+func Ephemeral() PutOption { return PutOption{timer: writer.Timer{IsEphemeral: true}} }
 
-func combinePutOptions(options []PutOption) (timer writer.Timer) {
+func newOperation(kind writer.Kind, key string, value []byte, options []PutOption) writer.Operation {
+	operation := writer.Operation{Kind: kind, Key: key, Value: value}
 	for _, option := range options {
+		timer := &operation.Timer
 		timer.TTL, timer.IsEphemeral = cmp.Or(option.timer.TTL, timer.TTL), timer.IsEphemeral || option.timer.IsEphemeral
+		operation.Condition |= option.condition
 	}
-	return timer
+	return operation
 }
 
-func (w *Writer) checkTimer(kind writer.Kind, timer writer.Timer) error {
-	switch {
+func (w *Writer) checkOptions(operation *writer.Operation) error {
+	switch kind, timer := operation.Kind, operation.Timer; {
+	case operation.Condition == writer.IfExists|writer.IfAbsent:
+		return fmt.Errorf("%w: IfExists and IfAbsent exclude each other", ErrInvalid)
+	case kind == writer.KindDelete && timer != writer.Timer{}:
+		return fmt.Errorf("%w: a delete takes neither TTL nor Ephemeral", ErrInvalid)
 	case timer.TTL < 0 || timer.TTL > MaxTTL:
 		return fmt.Errorf("%w: a TTL must be positive and at most %v", ErrInvalid, MaxTTL)
 	case timer.IsEphemeral && kind != writer.KindPut:

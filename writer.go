@@ -69,9 +69,7 @@ func (w *Writer) Acquire(ctx context.Context, key string, options ...AcquireOpti
 
 // AcquireAsync starts an Acquire and never blocks. [Future.WaitItem] returns the item.
 func (w *Writer) AcquireAsync(key string, options ...AcquireOption) *Future {
-	operation := newAcquisition(key, options)
-	operation.IsAsync = true
-	return w.submit(operation)
+	return w.submitAsync(newAcquisition(key, options))
 }
 
 func newAcquisition(key string, options []AcquireOption) writer.Operation {
@@ -82,17 +80,17 @@ func newAcquisition(key string, options []AcquireOption) writer.Operation {
 	return writer.Operation{Kind: writer.KindAcquire, Key: key, Mode: mode}
 }
 
-// Put writes value and returns once it is saved. It acquires a key that this name owns
-// or that is absent. Any other key, and one that this writer has lost to another
-// owner, needs Acquire first. The options are [TTL] and [Ephemeral].
+// Put writes value and returns once it is saved. It acquires a key that this name owns or that is absent. Any other key needs
+// Acquire first. So does one that this name has lost to another, until the key has been absent for the nodes' --tombstone-retention.
+// The options are [TTL], [Ephemeral], [IfExists] and [IfAbsent].
 func (w *Writer) Put(ctx context.Context, key string, value []byte, options ...PutOption) (Version, error) {
-	result := w.write(ctx, writer.Operation{Kind: writer.KindPut, Key: key, Value: value, Timer: combinePutOptions(options)})
+	result := w.write(ctx, newOperation(writer.KindPut, key, value, options))
 	return Version(result.Version), result.Err
 }
 
-// Delete removes key and releases its ownership. Deleting an absent key succeeds.
-func (w *Writer) Delete(ctx context.Context, key string) (Version, error) {
-	result := w.write(ctx, writer.Operation{Kind: writer.KindDelete, Key: key})
+// Delete removes key and releases its ownership. Deleting an absent key succeeds, unless the name has lost it or the call has [IfExists].
+func (w *Writer) Delete(ctx context.Context, key string, options ...PutOption) (Version, error) {
+	result := w.write(ctx, newOperation(writer.KindDelete, key, nil, options))
 	return Version(result.Version), result.Err
 }
 
@@ -107,13 +105,11 @@ func (w *Writer) Release(ctx context.Context, key string, finalValue []byte, opt
 
 // ReleaseAsync starts a Release and never blocks. It copies finalValue, and retries as PutAsync does.
 func (w *Writer) ReleaseAsync(key string, finalValue []byte, options ...PutOption) *Future {
-	operation := newRelease(key, finalValue, options)
-	operation.IsAsync = true
-	return w.submit(operation)
+	return w.submitAsync(newRelease(key, finalValue, options))
 }
 
 func newRelease(key string, finalValue []byte, options []PutOption) writer.Operation {
-	release := writer.Operation{Kind: writer.KindRelease, Key: key, Value: finalValue, Timer: combinePutOptions(options)}
+	release := newOperation(writer.KindRelease, key, finalValue, options)
 	if finalValue == nil {
 		release.Kind = writer.KindDisown
 	}
@@ -121,15 +117,16 @@ func newRelease(key string, finalValue []byte, options []PutOption) writer.Opera
 }
 
 // PutAsync starts a Put and never blocks. It copies value, and retries until the write
-// is saved or ownership is lost. Of a key's writes that follow each other faster
-// than they are sent, only the last is; the others succeed with it, under versions of their own.
+// is saved or refused. Of a key's writes that follow each other faster than they are sent, and that all have
+// [IfExists] or no condition, only the last is sent; the others succeed with it, under versions of their own.
+// Without [IfAbsent], a write that finds its key absent after 30 minutes fails.
 func (w *Writer) PutAsync(key string, value []byte, options ...PutOption) *Future {
-	return w.submit(writer.Operation{Kind: writer.KindPut, Key: key, Value: value, Timer: combinePutOptions(options), IsAsync: true})
+	return w.submitAsync(newOperation(writer.KindPut, key, value, options))
 }
 
 // DeleteAsync starts a Delete, as PutAsync starts a Put.
-func (w *Writer) DeleteAsync(key string) *Future {
-	return w.submit(writer.Operation{Kind: writer.KindDelete, Key: key, IsAsync: true})
+func (w *Writer) DeleteAsync(key string, options ...PutOption) *Future {
+	return w.submitAsync(newOperation(writer.KindDelete, key, nil, options))
 }
 
 // Close refuses new writes, flushes as Flush does with no deadline, and fails the writes
@@ -147,7 +144,6 @@ func (w *Writer) Close() error {
 		if w.core.HasLease() {
 			w.confirmClose()
 		}
-		w.core.WaitForOnClose(w.client.loop.Done())
 		w.client.mutex.Lock()
 		delete(w.client.writers, w)
 		w.client.mutex.Unlock()
@@ -161,6 +157,11 @@ func (w *Writer) write(ctx context.Context, operation writer.Operation) writer.R
 		return writer.Result{Err: fmt.Errorf("%v %.64q: %w", operation.Kind, operation.Key, writer.InterruptedError{Cause: ctx.Err()})}
 	}
 	return w.submit(operation).waitOrCancel(ctx)
+}
+
+func (w *Writer) submitAsync(operation writer.Operation) *Future {
+	operation.IsAsync = true
+	return w.submit(operation)
 }
 
 // submit hands operation to the loop, with a copy of its value, or fails it at once.
@@ -187,7 +188,7 @@ func (w *Writer) prepareOperation(operation *writer.Operation) error {
 	case len(operation.Value) > MaxValueBytes:
 		return newTooLargeError("value", len(operation.Value), MaxValueBytes)
 	}
-	if err := w.checkTimer(operation.Kind, operation.Timer); err != nil {
+	if err := w.checkOptions(operation); err != nil {
 		return err
 	}
 	operation.CopyValue(!w.client.config.DisableCompression)
@@ -280,10 +281,7 @@ func WithMaxPendingBytes(byteCount int64) WriterOption {
 
 // WithMaxCachedKeys limits the keys whose version the writer caches, at about 150 bytes
 // each beyond the key. The default is 1,048,576. The next write to an evicted key takes
-// an extra round trip. An evicted key still costs up to 40 bytes while the name owns it, so
-// that Put never creates a key again that another owner has taken and deleted. A released
-// or lost key is forgotten only after keyCount further ones, and at least 65,536.
-// An evicted key with a TTL costs about 20 bytes more, until it expires.
+// an extra round trip. An evicted key costs no memory.
 func WithMaxCachedKeys(keyCount int) WriterOption {
 	return func(options *writerOptions) { options.MaxCachedKeys = keyCount }
 }

@@ -14,7 +14,8 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 
 | file | subject | superseded |
 |---|---|---|
-| [ownership.md](decisions/ownership.md) | A Paxos register for each key, and how a writer remembers lost keys | Its guesses why a key is gone, by [sold-key-returns.md](bugs/writer/sold-key-returns.md) |
+| [ownership.md](decisions/ownership.md) | A Paxos register for each key, and how a writer remembers lost keys | Its guesses why a key is gone, by [former-owners.md](decisions/former-owners.md) |
+| [former-owners.md](decisions/former-owners.md) | The record names its former owners; `IfExists` and `IfAbsent`. It supersedes the claims, key floors and expiry checks of the files in [bugs/writer](bugs/writer) | |
 | [proposal-runs.md](decisions/proposal-runs.md) | Proposals in runs, saved at any two voters | |
 | [origins.md](decisions/origins.md) | Origins and hedges by measured latency | |
 | [hedging.md](decisions/hedging.md) | The first hedging of writes | Its health levels, budget and failover accounting, by [origins.md](decisions/origins.md) |

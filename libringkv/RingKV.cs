@@ -14,7 +14,7 @@ using System.Threading.Tasks;
 
 namespace RingKV
 {
-    public enum Status { Ok, Pending, NotWatched, Unavailable, NotOwner, Fenced, Overloaded, TooLarge, OutcomeUnknown, Denied, Closed, Invalid }
+    public enum Status { Ok, Pending, NotWatched, Unavailable, NotOwner, Fenced, Overloaded, TooLarge, OutcomeUnknown, Denied, Closed, Invalid, NotFound, Exists }
 
     public sealed class RingKVException : Exception
     {
@@ -595,11 +595,29 @@ namespace RingKV
         }
     }
 
+    /// <summary>What a put requires of its key. It fails with Status.NotFound or Status.Exists, and so does its whole commit.</summary>
+    public enum Condition { None, IfExists, IfAbsent }
+
     [StructLayout(LayoutKind.Sequential)]
     public struct PutOptions
     {
         public long TTLMilliseconds;
         int isEphemeral;
+        /// <summary>Only a put may have one. It lies in the padding of ringkv_put_options, so the library gets it separately.</summary>
+        public Condition Condition;
+
+        internal PutOptions CheckRelease() => Condition == Condition.None ? this : throw new ArgumentException("a release takes no Condition");
+
+        internal Native.WriteKind GetPutKind()
+        {
+            switch (Condition)
+            {
+                case Condition.None: return Native.WriteKind.Put;
+                case Condition.IfExists: return Native.WriteKind.PutIfExists;
+                case Condition.IfAbsent: return Native.WriteKind.PutIfAbsent;
+                default: throw new ArgumentOutOfRangeException(nameof(Condition));
+            }
+        }
 
         public bool IsEphemeral { get => isEphemeral != 0; set => isEphemeral = value ? 1 : 0; }
     }
@@ -611,12 +629,13 @@ namespace RingKV
         internal readonly List<byte[]> Values = new List<byte[]>();
         internal readonly List<Native.Write> Writes = new List<Native.Write>();
 
-        public Batch Put(string key, byte[] value, PutOptions options = default(PutOptions)) => Add(Native.WriteKind.Put, key, value, options);
+        public Batch Put(string key, byte[] value, PutOptions options = default(PutOptions)) => Add(options.GetPutKind(), key, value, options);
         public Batch Delete(string key) => Add(Native.WriteKind.Delete, key, new byte[0]);
+        public Batch DeleteIfExists(string key) => Add(Native.WriteKind.DeleteIfExists, key, new byte[0]);
 
         /// <summary>If finalValue is null, the key keeps its value, and its deadline unless options has a TTL.</summary>
         public Batch Release(string key, byte[] finalValue = null, PutOptions options = default(PutOptions)) =>
-            finalValue == null ? Add(Native.WriteKind.ReleaseKeepValue, key, new byte[0], options) : Add(Native.WriteKind.Release, key, finalValue, options);
+            Add(finalValue == null ? Native.WriteKind.ReleaseKeepValue : Native.WriteKind.Release, key, finalValue ?? new byte[0], options.CheckRelease());
 
         Batch Add(Native.WriteKind kind, string key, byte[] value, PutOptions options = default(PutOptions))
         {
@@ -664,6 +683,7 @@ namespace RingKV
             PutWithFuture(key, value, options).AsTask(cancellationToken);
 
         public Future Delete(string key) => Start((handle, list, future) => Native.ringkv_delete(handle, list[0], future), key);
+        public Future DeleteIfExists(string key) => Start((handle, list, future) => Native.ringkv_delete_if_exists(handle, list[0], future), key);
         public Future Acquire(string key, bool isForced = false) => Start((handle, list, future) => Native.ringkv_acquire(handle, list[0], isForced ? 1 : 0, future), key);
         public Future LoadOwnKeys(string prefix) => Start((handle, list, future) => Native.ringkv_load_own_keys(handle, list[0], future), prefix);
         public Future Adopt(string name, ulong epoch) => Start((handle, list, future) => Native.ringkv_adopt(handle, list[0], epoch, future), name);
@@ -675,7 +695,7 @@ namespace RingKV
             fixed (byte* data = finalValue)
             {
                 var value = new Native.Bytes(data, finalValue?.Length ?? 0);
-                return Native.ringkv_release_with_options(handle, list[0], finalValue == null ? null : &value, options, future);
+                return Native.ringkv_release_with_options(handle, list[0], finalValue == null ? null : &value, options.CheckRelease(), future);
             }
         }, key);
 
@@ -703,7 +723,7 @@ namespace RingKV
             using (Reference self = AddReference())
             fixed (byte* keyData = encoded, valueData = value)
             {
-                return Native.ringkv_put_with_options(self.Pointer, new Native.Bytes(keyData, encoded.Length), new Native.Bytes(valueData, value.Length), options, future);
+                return Native.ringkv_put_if(self.Pointer, new Native.Bytes(keyData, encoded.Length), new Native.Bytes(valueData, value.Length), options, options.Condition, future);
             }
         }
     }
@@ -768,7 +788,7 @@ namespace RingKV
             public long LeaseMilliseconds;
         }
 
-        public enum WriteKind { Put, Delete, Release, ReleaseKeepValue }
+        public enum WriteKind { Put, Delete, Release, ReleaseKeepValue, PutIfExists, PutIfAbsent, DeleteIfExists }
 
         [StructLayout(LayoutKind.Sequential)]
         public struct Write
@@ -826,8 +846,9 @@ namespace RingKV
         [DllImport(Library)] public static extern Status ringkv_close_writer(IntPtr writer);
         [DllImport(Library)] public static extern Status ringkv_get_done_future(IntPtr writer, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_get_writer_error(IntPtr writer);
-        [DllImport(Library)] public static extern Status ringkv_put_with_options(IntPtr writer, Bytes key, Bytes value, PutOptions options, IntPtr* future);
+        [DllImport(Library)] public static extern Status ringkv_put_if(IntPtr writer, Bytes key, Bytes value, PutOptions options, Condition condition, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_delete(IntPtr writer, Bytes key, IntPtr* future);
+        [DllImport(Library)] public static extern Status ringkv_delete_if_exists(IntPtr writer, Bytes key, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_release_with_options(IntPtr writer, Bytes key, Bytes* finalValue, PutOptions options, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_acquire(IntPtr writer, Bytes key, int isForced, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_acquire_group(IntPtr writer, Bytes* keys, UIntPtr count, int isForced, IntPtr* future);

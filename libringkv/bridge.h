@@ -28,8 +28,8 @@ typedef enum bridge_operation {
     BRIDGE_SET_TICK,    /* numbers: delay, interval */
     BRIDGE_OPEN_WRITER, /* arguments: name; numbers: if_epoch, lease */
     BRIDGE_CLOSE_WRITER,
-    BRIDGE_PUT,         /* arguments: key, value; numbers: TTL, is_ephemeral */
-    BRIDGE_DELETE,      /* arguments: key */
+    BRIDGE_PUT,         /* arguments: key, value; numbers: TTL, is_ephemeral, ringkv_condition */
+    BRIDGE_DELETE,      /* arguments: key; numbers: as BRIDGE_PUT */
     BRIDGE_RELEASE,     /* arguments: key, and optionally the value; numbers: as BRIDGE_PUT */
     BRIDGE_ACQUIRE,     /* arguments: keys; numbers: is_forced */
     BRIDGE_COMMIT,      /* arguments: for each write its key, its value and its bridge_write */

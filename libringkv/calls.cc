@@ -35,8 +35,8 @@ namespace {
 
 template <typename Target>
 bridge_request make_request(bridge_operation operation, const Target *target, const ringkv_bytes *arguments = nullptr, size_t argument_count = 0,
-                            int64_t first_number = 0, int64_t second_number = 0) {
-    return {operation, target == nullptr ? 0 : target->handle, {first_number, second_number}, arguments, argument_count, nullptr};
+                            int64_t first_number = 0, int64_t second_number = 0, int64_t third_number = 0) {
+    return {operation, target == nullptr ? 0 : target->handle, {first_number, second_number, third_number}, arguments, argument_count, nullptr};
 }
 
 // Runs request, and on success passes its complete future to handle_result.
@@ -145,8 +145,19 @@ ringkv_status ringkv_put(ringkv_writer *writer, ringkv_bytes key, ringkv_bytes v
 }
 
 ringkv_status ringkv_put_with_options(ringkv_writer *writer, ringkv_bytes key, ringkv_bytes value, ringkv_put_options options, ringkv_future **future) {
+    return ringkv_put_if(writer, key, value, options, RINGKV_UNCONDITIONAL, future);
+}
+
+ringkv_status ringkv_put_if(ringkv_writer *writer, ringkv_bytes key, ringkv_bytes value, ringkv_put_options options, ringkv_condition condition, ringkv_future **future) {
+    if (future != nullptr) *future = nullptr;
+    const int64_t number = condition;
+    if (number < RINGKV_UNCONDITIONAL || number > RINGKV_IF_ABSENT) return report_error(RINGKV_INVALID, "condition is not a ringkv_condition");
     const ringkv_bytes arguments[] = {key, value};
-    return submit_request(make_request(BRIDGE_PUT, writer, arguments, 2, options.ttl_milliseconds, options.is_ephemeral), future);
+    return submit_request(make_request(BRIDGE_PUT, writer, arguments, 2, options.ttl_milliseconds, options.is_ephemeral, number), future);
+}
+
+ringkv_status ringkv_delete_if_exists(ringkv_writer *writer, ringkv_bytes key, ringkv_future **future) {
+    return submit_request(make_request(BRIDGE_DELETE, writer, &key, 1, 0, 0, RINGKV_IF_EXISTS), future);
 }
 
 ringkv_status ringkv_delete(ringkv_writer *writer, ringkv_bytes key, ringkv_future **future) {
@@ -178,8 +189,8 @@ ringkv_status ringkv_commit(ringkv_writer *writer, const ringkv_write *writes, s
     for (size_t index = 0; index < count; index++) {
         const ringkv_write &write = writes[index];
         headers[index] = {write.kind, write.options.ttl_milliseconds, write.options.is_ephemeral};
-        if (headers[index].kind < RINGKV_PUT || headers[index].kind > RINGKV_RELEASE_KEEP_VALUE) return report_error(RINGKV_INVALID, "a write's kind is not a ringkv_write_kind");
-        const bool has_value = write.kind == RINGKV_PUT || write.kind == RINGKV_RELEASE;
+        if (headers[index].kind < RINGKV_PUT || headers[index].kind > RINGKV_DELETE_IF_EXISTS) return report_error(RINGKV_INVALID, "a write's kind is not a ringkv_write_kind");
+        const bool has_value = write.kind != RINGKV_DELETE && write.kind != RINGKV_DELETE_IF_EXISTS && write.kind != RINGKV_RELEASE_KEEP_VALUE;
         arguments.insert(arguments.end(), {write.key, has_value ? write.value : ringkv_bytes{}, {reinterpret_cast<const char *>(&headers[index]), sizeof(bridge_write)}});
     }
     return submit_request(make_request(BRIDGE_COMMIT, writer, arguments.data(), arguments.size()), future);

@@ -22,6 +22,8 @@ var statuses = []struct {
 	{ringkv.ErrDenied, C.RINGKV_DENIED},
 	{ringkv.ErrClosed, C.RINGKV_CLOSED},
 	{ringkv.ErrNotOwner, C.RINGKV_NOT_OWNER},
+	{ringkv.ErrNotFound, C.RINGKV_NOT_FOUND},
+	{ringkv.ErrExists, C.RINGKV_EXISTS},
 	{ringkv.ErrFenced, C.RINGKV_FENCED},
 	{ringkv.ErrOverloaded, C.RINGKV_OVERLOADED},
 	{ringkv.ErrViewFull, C.RINGKV_OVERLOADED},

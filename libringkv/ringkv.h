@@ -29,7 +29,9 @@ typedef enum ringkv_status {
     RINGKV_OUTCOME_UNKNOWN = 8, /* The write may have been applied, or may still be. */
     RINGKV_DENIED = 9,          /* The credential does not allow the call. */
     RINGKV_CLOSED = 10,         /* The client is closed, or this process is a fork. */
-    RINGKV_INVALID = 11         /* An argument or the configuration is wrong. */
+    RINGKV_INVALID = 11,        /* An argument or the configuration is wrong. */
+    RINGKV_NOT_FOUND = 12,      /* The key of a write with RINGKV_IF_EXISTS has no value. */
+    RINGKV_EXISTS = 13          /* The key of a put with RINGKV_IF_ABSENT has a value, whoever owns it. */
 } ringkv_status;
 
 typedef struct ringkv_client ringkv_client;
@@ -194,6 +196,16 @@ typedef struct ringkv_put_options {
 } ringkv_put_options;
 
 ringkv_status ringkv_put_with_options(ringkv_writer *writer, ringkv_bytes key, ringkv_bytes value, ringkv_put_options options, ringkv_future **future);
+
+/* What a write requires of its key. It is checked before the key's ownership. */
+typedef enum ringkv_condition {
+    RINGKV_UNCONDITIONAL = 0,
+    RINGKV_IF_EXISTS = 1, /* The write never creates the key. */
+    RINGKV_IF_ABSENT = 2  /* The put only creates the key, also if this name has lost it. */
+} ringkv_condition;
+
+ringkv_status ringkv_put_if(ringkv_writer *writer, ringkv_bytes key, ringkv_bytes value, ringkv_put_options options, ringkv_condition condition, ringkv_future **future);
+ringkv_status ringkv_delete_if_exists(ringkv_writer *writer, ringkv_bytes key, ringkv_future **future);
 /* Gives up ownership, and saves *final_value. If final_value is NULL, the key keeps its value and its
  * deadline. The release of an ephemeral key fails with RINGKV_INVALID. */
 ringkv_status ringkv_release(ringkv_writer *writer, ringkv_bytes key, const ringkv_bytes *final_value, ringkv_future **future);
@@ -216,13 +228,17 @@ typedef enum ringkv_write_kind {
     RINGKV_PUT = 0,
     RINGKV_DELETE = 1,
     RINGKV_RELEASE = 2,            /* Saves value. */
-    RINGKV_RELEASE_KEEP_VALUE = 3
+    RINGKV_RELEASE_KEEP_VALUE = 3,
+    /* These test their key as it is before the commit, and fail the whole commit. */
+    RINGKV_PUT_IF_EXISTS = 4,
+    RINGKV_PUT_IF_ABSENT = 5,
+    RINGKV_DELETE_IF_EXISTS = 6
 } ringkv_write_kind;
 
 typedef struct ringkv_write {
     ringkv_write_kind kind;
     ringkv_bytes key, value;
-    /* For every kind but RINGKV_DELETE. */
+    /* A delete ignores them. */
     ringkv_put_options options;
 } ringkv_write;
 

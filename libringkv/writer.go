@@ -65,15 +65,15 @@ func (w *writer) startOperation(operation C.bridge_operation, next request) {
 	}
 	switch operation {
 	case C.BRIDGE_PUT:
-		w.forwardOutcome(w.PutAsync(key, next.getBytes(1), listPutOptions(next.getDuration(0), next.numbers[1] != 0)...), next.future, ringkv.Item{Key: key})
+		w.forwardOutcome(w.PutAsync(key, next.getBytes(1), next.listPutOptions()...), next.future, ringkv.Item{Key: key})
 	case C.BRIDGE_DELETE:
-		w.forwardOutcome(w.DeleteAsync(key), next.future, ringkv.Item{Key: key})
+		w.forwardOutcome(w.DeleteAsync(key, next.listPutOptions()...), next.future, ringkv.Item{Key: key})
 	case C.BRIDGE_RELEASE:
 		var finalValue []byte
 		if len(next.arguments) == 2 {
 			finalValue = next.getBytes(1)
 		}
-		w.forwardOutcome(w.ReleaseAsync(key, finalValue, listPutOptions(next.getDuration(0), next.numbers[1] != 0)...), next.future, ringkv.Item{Key: key})
+		w.forwardOutcome(w.ReleaseAsync(key, finalValue, next.listPutOptions()...), next.future, ringkv.Item{Key: key})
 	case C.BRIDGE_ACQUIRE:
 		w.startAcquire(next.copyStrings(), next.numbers[0] != 0, next.future)
 	case C.BRIDGE_COMMIT:
@@ -113,12 +113,18 @@ func buildBatch(commit request) *ringkv.Batch {
 	for index := 0; index < len(commit.arguments); index += 3 {
 		var header C.bridge_write
 		copy(unsafe.Slice((*byte)(unsafe.Pointer(&header)), unsafe.Sizeof(header)), commit.getBytes(index+2))
-		options := listPutOptions(convertMilliseconds(header.ttl_milliseconds), header.is_ephemeral != 0)
+		options := listTimerOptions(convertMilliseconds(header.ttl_milliseconds), header.is_ephemeral != 0)
 		switch key, value := commit.copyString(index), commit.getBytes(index+1); header.kind {
 		case C.RINGKV_PUT:
 			batch.Put(key, value, options...)
+		case C.RINGKV_PUT_IF_EXISTS:
+			batch.Put(key, value, append(options, ringkv.IfExists())...)
+		case C.RINGKV_PUT_IF_ABSENT:
+			batch.Put(key, value, append(options, ringkv.IfAbsent())...)
 		case C.RINGKV_DELETE:
 			batch.Delete(key)
+		case C.RINGKV_DELETE_IF_EXISTS:
+			batch.Delete(key, ringkv.IfExists())
 		case C.RINGKV_RELEASE:
 			batch.Release(key, value, options...)
 		case C.RINGKV_RELEASE_KEEP_VALUE:
@@ -128,7 +134,19 @@ func buildBatch(commit request) *ringkv.Batch {
 	return &batch
 }
 
-func listPutOptions(ttl time.Duration, isEphemeral bool) (options []ringkv.PutOption) {
+// listPutOptions returns the options in the numbers of a put, a delete or a release.
+func (r request) listPutOptions() []ringkv.PutOption {
+	options := listTimerOptions(r.getDuration(0), r.numbers[1] != 0)
+	switch r.numbers[2] {
+	case C.RINGKV_IF_EXISTS:
+		return append(options, ringkv.IfExists())
+	case C.RINGKV_IF_ABSENT:
+		return append(options, ringkv.IfAbsent())
+	}
+	return options
+}
+
+func listTimerOptions(ttl time.Duration, isEphemeral bool) (options []ringkv.PutOption) {
 	if ttl != 0 {
 		options = append(options, ringkv.TTL(ttl))
 	}

@@ -38,6 +38,11 @@ func TestDataCommands(t *testing.T) {
 	require.Equal(t, exitNegative, absent.waitForExit())
 	require.Empty(t, absent.stdout.String())
 	watch.waitForOutput("market/iron (deleted)\n")
+	_, err := cluster.openWriter("login").Acquire(t.Context(), "market/{a}new")
+	require.NoError(t, err)
+	cluster.run("put", "--writer", "zone", "market/{a}next", "1").requireSuccess()
+	watch.waitForOutput("market/{a}next\t1\n")
+	require.NotContains(t, watch.stdout.String(), "market/{a}new")
 	watch.sendSignal(syscall.SIGINT)
 	watch.requireSuccess()
 

@@ -171,13 +171,30 @@ that changes faster than it is printed appears with its newest value only.`,
 	return command
 }
 
+// watchedKeys says, for each key that has a value or an owner, whether it has a value.
+type watchedKeys map[string]bool
+
+// observeChange records item. It reports false if only the owner of an absent key has changed, which is no deletion.
+func (k watchedKeys) observeChange(item ringkv.Item) (changesValue bool) {
+	wasFound, wasHeld := k[item.Key]
+	isHeld := item.Found || item.Owner != ""
+	if k[item.Key] = item.Found; !isHeld {
+		delete(k, item.Key)
+	}
+	return item.Found || wasFound || !wasHeld && !isHeld
+}
+
 // printChanges prints until ctx ends, and reports when the lag crosses 1 s in either direction.
 func printChanges(ctx context.Context, view *ringkv.View, isJSON bool) error {
 	output := bufio.NewWriter(os.Stdout)
 	ticker := time.NewTicker(watchPollInterval)
 	defer ticker.Stop()
+	keys := watchedKeys{}
 	for isStale := false; ; {
 		for item := range view.Changes() {
+			if !isJSON && !keys.observeChange(item) {
+				continue
+			}
 			if err := writeItem(output, item, isJSON); err != nil {
 				return err
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/helmsgate/ringkv"
 )
@@ -37,6 +38,8 @@ var stagingFunctions = map[string]func(*stagedWrites, [][]byte) error{
 	"DEL":         (*stagedWrites).stageDelete,
 	"UNLINK":      (*stagedWrites).stageDelete,
 	"RKV.RELEASE": (*stagedWrites).stageRelease,
+	"RKV.SET":     (*stagedWrites).stageConditionalSet,
+	"RKV.DEL":     (*stagedWrites).stageConditionalDelete,
 }
 
 // addKey returns a copy of key, which is written with a value of valueBytes.
@@ -54,7 +57,15 @@ func (s *stagedWrites) addPut(key, value []byte, options ...ringkv.PutOption) {
 	s.isLive[name] = true
 }
 
+// stageSet takes no condition: Redis would apply the transaction's other writes without this one, which no commit does.
 func (s *stagedWrites) stageSet(arguments [][]byte) error {
+	if slices.ContainsFunc(arguments[2:], func(word []byte) bool { return conditionOptions[parseKeyword(word)] != ringkv.PutOption{} }) {
+		return errors.New("SET with NX or XX is not allowed in MULTI: use RKV.SET, whose condition fails the whole commit")
+	}
+	return s.stageConditionalSet(arguments)
+}
+
+func (s *stagedWrites) stageConditionalSet(arguments [][]byte) error {
 	options, err := parsePutOptions(arguments[2:])
 	if err == nil {
 		s.addPut(arguments[0], arguments[1], options...)
@@ -87,6 +98,17 @@ func (s *stagedWrites) stageDelete(arguments [][]byte) error {
 		s.isLive[name] = false
 	}
 	s.replies = append(s.replies, reply)
+	return nil
+}
+
+// stageConditionalDelete takes key XX.
+func (s *stagedWrites) stageConditionalDelete(arguments [][]byte) error {
+	if parseKeyword(arguments[1]) != "XX" {
+		return fmt.Errorf("%w: got %.16q, expected XX", errSyntax, arguments[1])
+	}
+	name := s.addKey(arguments[0], 0)
+	s.batch.Delete(name, ringkv.IfExists())
+	s.isLive[name], s.replies = false, append(s.replies, stagedReply{})
 	return nil
 }
 
@@ -174,13 +196,15 @@ func (r stagedReply) writeTo(output *replyBuffer, commit *ringkv.Future) {
 	output.writeInteger(count)
 }
 
-// runSetMany implements MSET, whose keys must share a {tag}.
-func (c *connection) runSetMany(arguments [][]byte) error {
-	var writes stagedWrites
-	if err := writes.stagePairs(arguments); err != nil {
-		return err
+// newCommitCommand returns a command that is a commit by itself, of the writes that stage adds.
+func newCommitCommand(stage func(*stagedWrites, [][]byte) error) func(*connection, [][]byte) error {
+	return func(c *connection, arguments [][]byte) error {
+		var writes stagedWrites
+		if err := stage(&writes, arguments); err != nil {
+			return err
+		}
+		return c.startCommit(&writes, false)
 	}
-	return c.startCommit(&writes, false)
 }
 
 // runAcquireGroup implements RKV.MACQUIRE key... [FORCE]. That word has no {tag}, so it cannot be one of several keys.

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -21,17 +20,12 @@ type epochFile struct {
 	WriterName    string `json:"writer"`
 	ListenAddress string `json:"listen"`
 	Epoch         uint64 `json:"epoch"`
-	// LastOpenedEpoch is the last Epoch other than zero.
-	LastOpenedEpoch uint64 `json:"last_opened_epoch,omitempty"`
 	// RetryID is set from before an open until its epoch is stored. Epoch is zero if that open has no condition.
 	RetryID uint64 `json:"retry_id,omitempty"`
 	// MayHaveLostWrites is set from the start of an agent until it stops with every RKV.SETASYNC saved or reported.
 	MayHaveLostWrites bool `json:"may_have_lost_writes,omitempty"`
 
-	path   string
-	claims claimFile
-	// hasUnknownOpen is set if an open since LastOpenedEpoch had an unknown outcome, and so may have got an epoch.
-	hasUnknownOpen bool
+	path string
 }
 
 // newEpochFile creates Config.StateDirectory.
@@ -46,11 +40,12 @@ func newEpochFile(config Config, clusterID uint64) (*epochFile, error) {
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %q %q", clusterID, config.WriterName, address))
 	path := filepath.Join(config.StateDirectory, fmt.Sprintf("epoch-%x.json", digest[:12]))
-	claims := claimFile{path: filepath.Join(config.StateDirectory, fmt.Sprintf("claims-%x.gob", digest[:12])), logger: config.Logger}
+	// Release 0.4 stored its writer's keys there. Nothing reads the file, so a failure is harmless.
+	_ = os.Remove(filepath.Join(config.StateDirectory, fmt.Sprintf("claims-%x.gob", digest[:12])))
 	if err := (vfs.OS{}).MakeDirectory(config.StateDirectory); err != nil {
 		return nil, err
 	}
-	return &epochFile{ClusterID: clusterID, WriterName: config.WriterName, ListenAddress: address, path: path, claims: claims}, nil
+	return &epochFile{ClusterID: clusterID, WriterName: config.WriterName, ListenAddress: address, path: path}, nil
 }
 
 // loadEpoch leaves Epoch and RetryID zero if the file does not exist.
@@ -66,15 +61,12 @@ func (f *epochFile) loadEpoch() error {
 		return fmt.Errorf("%s holds no valid epoch: if no other process serves %q, start once with --take-over", f.path, f.WriterName)
 	}
 	f.Epoch, f.RetryID, f.MayHaveLostWrites = stored.Epoch, stored.RetryID, stored.MayHaveLostWrites
-	if f.LastOpenedEpoch = cmp.Or(stored.Epoch, stored.LastOpenedEpoch); stored.RetryID != 0 {
-		f.claims.epochBeforeFailedOpen, f.hasUnknownOpen = f.LastOpenedEpoch, true
-	}
 	return nil
 }
 
 // storeEpoch returns once epoch, retryID and MayHaveLostWrites are durable.
 func (f *epochFile) storeEpoch(epoch, retryID uint64) error {
-	f.Epoch, f.RetryID, f.LastOpenedEpoch = epoch, retryID, cmp.Or(epoch, f.LastOpenedEpoch)
+	f.Epoch, f.RetryID = epoch, retryID
 	contents, err := json.Marshal(f)
 	if err != nil {
 		return err

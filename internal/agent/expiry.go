@@ -17,10 +17,14 @@ const (
 
 var ttlUnits = map[string]time.Duration{"EX": time.Second, "PX": time.Millisecond}
 
-// parsePutOptions parses [EX seconds | PX milliseconds] [EPHEMERAL].
+var conditionOptions = map[string]ringkv.PutOption{"NX": ringkv.IfAbsent(), "XX": ringkv.IfExists()}
+
+// parsePutOptions parses [NX | XX] [EX seconds | PX milliseconds] [EPHEMERAL].
 func parsePutOptions(arguments [][]byte) (options []ringkv.PutOption, err error) {
-	for hasTTL := false; len(arguments) > 0; {
+	for hasTTL, condition := false, ""; len(arguments) > 0; {
 		switch option := parseKeyword(arguments[0]); {
+		case (option == "NX" || option == "XX") && (condition == "" || condition == option):
+			options, arguments, condition = append(options, conditionOptions[option]), arguments[1:], option
 		case option == "EPHEMERAL":
 			options, arguments = append(options, ringkv.Ephemeral()), arguments[1:]
 		case ttlUnits[option] != 0 && len(arguments) >= 2 && !hasTTL:
@@ -30,7 +34,7 @@ func parsePutOptions(arguments [][]byte) (options []ringkv.PutOption, err error)
 			}
 			options, arguments, hasTTL = append(options, ringkv.TTL(ttl)), arguments[2:], true
 		default:
-			return nil, fmt.Errorf("%w at the option %.16q: ringkv supports EPHEMERAL, and one of EX seconds and PX milliseconds", errSyntax, option)
+			return nil, fmt.Errorf("%w at the option %.16q: ringkv supports EPHEMERAL, one of NX and XX, and one of EX seconds and PX milliseconds", errSyntax, option)
 		}
 	}
 	return options, nil

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -62,6 +63,8 @@ type pendingReply struct {
 	// when its turn comes, unless the call or a write has failed.
 	encoded []byte
 	output  func() error
+	// isNullIfUnmet replies to the unmet condition of a write with a null, as Redis does.
+	isNullIfUnmet bool
 	// undo, if set, reverses a call that succeeded but whose connection ended before output.
 	undo func()
 	// done is nil except for a call. It is closed once err is set.
@@ -163,14 +166,16 @@ func (c *connection) writeOutput(reply []byte) {
 }
 
 // startWrites makes the current command's reply wait for futures, which write its keys.
-func (c *connection) startWrites(byteCount int, futures []*ringkv.Future, output func() error) {
-	c.pushPendingReply(&pendingReply{
+func (c *connection) startWrites(byteCount int, futures []*ringkv.Future, output func() error) *pendingReply {
+	pending := &pendingReply{
 		keys:      slices.Clone(c.keys),
 		byteCount: byteCount,
 		futures:   futures,
 		deadline:  time.Now().Add(c.server.config.WriteTimeout),
 		output:    output,
-	})
+	}
+	c.pushPendingReply(pending)
+	return pending
 }
 
 // startCall makes the current command's reply wait for call, which gets a goroutine of its own and the context of getLoadContext.
@@ -279,7 +284,9 @@ func (c *connection) outputReply(complete *pendingReply) {
 	if err == nil {
 		err = complete.output()
 	}
-	if err != nil {
+	if complete.isNullIfUnmet && (errors.Is(err, ringkv.ErrNotFound) || errors.Is(err, ringkv.ErrExists)) {
+		c.output.writeNull()
+	} else if err != nil {
 		c.output.writeError(err)
 	}
 	c.flushFullOutput()

@@ -22,6 +22,8 @@ var errorCodes = []struct {
 	{ringkv.ErrOutcomeUnknown, "UNKNOWN"},
 	{ringkv.ErrDenied, "ERR"},
 	{ringkv.ErrNotOwner, "NOTOWNER"},
+	{ringkv.ErrNotFound, "NOTFOUND"},
+	{ringkv.ErrExists, "EXISTS"},
 	{ringkv.ErrFenced, "FENCED"},
 	{ringkv.ErrOverloaded, "OVERLOADED"},
 	{ringkv.ErrViewFull, "OVERLOADED"},

@@ -10,7 +10,6 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
@@ -46,12 +45,6 @@ func (s *server) openSharedWriter(ctx context.Context, credentials *security.Cre
 	if errors.Is(err, ringkv.ErrFenced) && file.Epoch != 0 {
 		s.config.Logger.Warn("the stored epoch is not the name's", "epoch", file.Epoch, "error", err)
 		s.markFenced()
-		// No open of this agent got an epoch, so a stored RetryID would restore claims that another writer has outdated.
-		if errors.Is(err, writer.ErrNameSuperseded) && !file.hasUnknownOpen {
-			if err := file.storeEpoch(file.Epoch, 0); err != nil {
-				return fmt.Errorf(unwritableFormat, s.config.StateDirectory, err)
-			}
-		}
 		return nil
 	} else if err != nil {
 		return err
@@ -73,7 +66,6 @@ func (s *server) closeSharedWriter() error {
 		return nil
 	}
 	err := s.writer.Close()
-	s.epochFile.claims.storeClaims()
 	for _, failure := range s.failures.ListUnsettled() {
 		if !failure.IsReported && !errors.Is(failure.Err, errPreviousRun) {
 			err = cmp.Or(err, failure.Err)
@@ -103,7 +95,7 @@ func (s *server) openFreeName(ctx context.Context, credentials *security.Credent
 
 // openStoredName opens the name if it is at the epoch of file, unless that is zero. With an epoch, it waits for an unavailable cluster.
 func (s *server) openStoredName(ctx context.Context, file *epochFile, options []ringkv.WriterOption) (*ringkv.Writer, error) {
-	options = append(options, s.budget.limitWriter, disableTracking, file.claims.applyOptions)
+	options = append(options, s.budget.limitWriter, disableTracking)
 	if s.config.Lease != 0 {
 		options = append(options, ringkv.WithLease(s.config.Lease))
 	}
@@ -112,7 +104,6 @@ func (s *server) openStoredName(ctx context.Context, file *epochFile, options []
 	}
 	for {
 		opened, err := s.client.OpenWriter(ctx, s.config.WriterName, options...)
-		file.hasUnknownOpen = file.hasUnknownOpen || errors.Is(err, ringkv.ErrOutcomeUnknown)
 		if file.Epoch == 0 || !errors.Is(err, ringkv.ErrUnavailable) || ctx.Err() != nil {
 			return opened, err
 		}

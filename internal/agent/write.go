@@ -33,7 +33,7 @@ func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future) e
 	return err
 }
 
-// runSet implements SET key value [EX seconds | PX milliseconds] [EPHEMERAL].
+// runSet implements SET key value [NX | XX] [EX seconds | PX milliseconds] [EPHEMERAL].
 func (c *connection) runSet(arguments [][]byte) error {
 	options, err := parsePutOptions(arguments[2:])
 	if err != nil {
@@ -41,7 +41,7 @@ func (c *connection) runSet(arguments [][]byte) error {
 	}
 	return c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
 		futures := []*ringkv.Future{writer.PutAsync(c.keys[0], arguments[1], options...)}
-		c.startWrites(len(arguments[1]), futures, c.outputOK)
+		c.startWrites(len(arguments[1]), futures, c.outputOK).isNullIfUnmet = true
 		return futures
 	})
 }

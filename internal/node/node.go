@@ -105,6 +105,7 @@ func New(config Config) (*Node, error) {
 	storageConfig := config.Storage
 	storageConfig.Loop, storageConfig.FS, storageConfig.Directory = config.Loop, config.FS, config.Directory
 	storageConfig.Logger, storageConfig.OnFailure = config.Logger, callbacks.Fail
+	storageConfig.PurgeDelay = config.Replica.PurgeDelay
 	storageConfig.OnCorruptValue = func(key string) { n.replica.HandleCorruptValue(key) }
 	var err error
 	if n.store, err = storage.Open(storageConfig); err != nil {
@@ -199,6 +200,9 @@ func (n *Node) replaceDiskID() {
 func (n *Node) applyRing() {
 	if n.ring == nil {
 		return
+	}
+	if n.ring.FormatVersion >= wire.FormatVersion5 {
+		n.store.UpgradeFormat()
 	}
 	n.id = n.controller.FindSelf(n.ring, n.identity.DiskID)
 	n.replica.SetRing(n.ring, n.id, n.identity.DiskID)

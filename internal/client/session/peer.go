@@ -29,8 +29,6 @@ type peer struct {
 
 	// isSilent is set by a disconnect or an overdue probe, until the next message.
 	isSilent bool
-	// reconnectDeadline follows the last end of isSilent by the longest time that a failing dial and its backoff take.
-	reconnectDeadline time.Duration
 	// reportedUntil ends the suspicion that the node asked for itself.
 	reportedUntil time.Duration
 	// hintedUntil ends the suspicion that hintSource asked for.
@@ -125,9 +123,7 @@ func (p *peer) handleHint(target *peer) {
 func (p *peer) HandleMessage(_ eventloop.Connection, message wire.Message) {
 	s := p.session
 	stopTimer(&p.probeTimer)
-	if p.isSilent {
-		p.isSilent, p.reconnectDeadline = false, s.loop.Now()+s.config.ProbeTimeout+s.config.MaxBackoff
-	}
+	p.isSilent = false
 	switch message := message.(type) {
 	case *wire.Refusal:
 		p.disconnect(refusalError{message})

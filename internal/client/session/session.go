@@ -146,17 +146,6 @@ func (s *Session) IsConnected(id ring.NodeID) bool {
 	return target != nil && target.isEstablished
 }
 
-// GetReconnectDeadline returns the time by which every reachable node of ids has been dialed again,
-// if a partition ended when the last of them answered after a silence. It returns zero if none has done so.
-func (s *Session) GetReconnectDeadline(ids []ring.NodeID) (deadline time.Duration) {
-	for _, id := range ids {
-		if target := s.peers[id]; target != nil {
-			deadline = max(deadline, target.reconnectDeadline)
-		}
-	}
-	return deadline
-}
-
 // GetFormatVersion returns the version of the wire format that the connection to node id may carry, or zero unless it IsConnected.
 func (s *Session) GetFormatVersion(id ring.NodeID) uint8 {
 	if !s.IsConnected(id) {

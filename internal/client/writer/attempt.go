@@ -189,13 +189,9 @@ func (q *keyQueue) handleReply(answered *request, reply wire.Message) {
 	case status == wire.StatusOK && isWriteReply:
 		q.completeBatch()
 	case (status == wire.StatusOK || status == wire.StatusNotOwner) && isPrepareReply:
-		switch q.handlePrepared(answered.origin.id, prepareReply) {
-		case outcomeRetry:
+		if q.handlePrepared(prepareReply) == outcomeRetry {
 			q.retry(answered.origin, wire.StatusUnknown)
 			return
-		case outcomeWait:
-			return
-		case outcomeAdvance:
 		}
 	default:
 		q.handleRefusal(answered, status)

@@ -15,11 +15,11 @@ var errSuccessorCancelled = fmt.Errorf("%w: a later write of the key replaced it
 // if it fits, in place of earlier ones of its key if need be, because successor may be cancelled.
 func (q *keyQueue) supersedePrevious(successor *Operation) {
 	w, d := q.writer, q.writer.dispatcher
-	if successor == nil || !successor.isCoalescible() || !successor.IsAsync || w.options.CancelsAsyncWrites && !successor.IsNeverCancelled {
+	if successor == nil || !successor.IsAsync || w.options.CancelsAsyncWrites && !successor.IsNeverCancelled {
 		return
 	}
 	operation := successor.previous
-	if operation == nil || !operation.isCoalescible() || q.isInBatch(operation) || operation.isSuperseded || len(operation.Value) == 0 {
+	if operation == nil || !successor.canReplace(operation) || q.isInBatch(operation) || operation.isSuperseded || len(operation.Value) == 0 {
 		return
 	}
 	w.releaseBytes(operation, int32(operation.countValueBytes(w)))
@@ -81,7 +81,7 @@ func (q *keyQueue) cancelOperation(operation *Operation, cause error) {
 // withdrawOperation removes a complete operation, and fails the earlier ones that have no value to send without it.
 func (q *keyQueue) withdrawOperation(operation *Operation) {
 	previous, next := operation.previous, operation.next
-	isReplaced := next != nil && next.isCoalescible()
+	isReplaced := next.canReplace(operation)
 	q.removeOperation(operation)
 	q.supersedePrevious(next)
 	for !isReplaced && previous != nil && previous.isValueFreed {

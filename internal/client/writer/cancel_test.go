@@ -84,7 +84,7 @@ func TestCancelledPutIsNotRepeatedAfterItsRefusal(t *testing.T) {
 			if isWrite {
 				c.intercept = nil
 				cancelCalls(w, last)
-				c.deleteAndPurge("k")
+				c.takeAndDelete("k")
 				connection.Send(&wire.WriteReply{RequestID: write.RequestID, Status: wire.StatusPreempted})
 			}
 			return isWrite

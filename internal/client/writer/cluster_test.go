@@ -1,6 +1,7 @@
 package writer_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -72,7 +73,7 @@ func newScriptedCluster(t *testing.T, config writer.Config) *scriptedCluster {
 		registers:    map[string]*register{},
 		epochs:       map[string]uint64{},
 		issuedEpochs: map[string]uint64{},
-		ring: &ring.Ring{ClusterID: 7, Version: 1, Incarnation: 1, Controllers: voters, Ranges: []ring.Range{
+		ring: &ring.Ring{ClusterID: 7, Version: 1, Incarnation: 1, FormatVersion: wire.FormatVersion, Controllers: voters, Ranges: []ring.Range{
 			{Span: ring.Span{Last: ring.SlotCount - 1}, Epoch: 1, Voters: voters, Target: voters},
 		}},
 	}
@@ -120,12 +121,16 @@ func (c *scriptedCluster) publishRing(change func(*ring.Ring)) {
 	c.runUntil(func() bool { return c.session.GetRing().Version == c.ring.Version })
 }
 
-// overwrite saves a record under a new generation, as another writer or a recovery would.
+// overwrite saves a record under a new generation, as owner would. Without an owner, otherWriter acquires and releases the key.
 func (c *scriptedCluster) overwrite(key, value string, owner record.Writer) {
 	state := c.getRegister(key)
 	state.promise++
+	lineage := record.Lineage{FormerOwners: state.newest.GetNextFormerOwners(cmp.Or(owner.Name, otherWriter.Name))}
+	if owner.Name == "" {
+		lineage.Author = record.HashName(otherWriter.Name)
+	}
 	state.newest = record.Record{Key: key, Value: []byte(value), Header: record.Header{
-		Version: record.Version{Generation: state.promise, Counter: 1}, Owner: owner,
+		Version: record.Version{Generation: state.promise, Counter: 1}, Owner: owner, Lineage: lineage,
 		ValueLength: uint32(len(value)), Checksum: record.ComputeChecksum([]byte(value)),
 	}}
 }
@@ -137,13 +142,31 @@ func (c *scriptedCluster) recoverRecord(key string) {
 	state.newest.Version = state.newest.GetRecoveredVersion(state.promise)
 }
 
-// deleteAndPurge has another writer delete key, after taking it by force if it has an owner, and the nodes purge its tombstone.
-func (c *scriptedCluster) deleteAndPurge(key string) {
-	if c.getRegister(key).newest.Owner.Name != "" {
-		c.takeByForce(key)
-	}
+// takeAndDelete has otherWriter acquire key and delete it. The tombstone stays if it has a former owner.
+func (c *scriptedCluster) takeAndDelete(key string) {
 	c.overwrite(key, "", record.Writer{})
-	*c.getRegister(key) = register{promise: c.getRegister(key).promise + 1, floor: c.getRegister(key).promise + 1}
+	tombstone := &c.getRegister(key).newest
+	if tombstone.Deleted, tombstone.Lineage.Author = true, 0; !tombstone.IsRetained() {
+		c.purgeKey(key)
+	}
+}
+
+// purgeKey removes the record of key, as its expiry or the end of its retention does. Other purges have raised the slot's floor further.
+func (c *scriptedCluster) purgeKey(key string) {
+	floor := c.getRegister(key).promise + 20_000
+	*c.getRegister(key) = register{promise: floor, floor: floor}
+}
+
+// refusePrepares answers every Prepare with StatusUnavailable, for duration.
+func (c *scriptedCluster) refusePrepares(duration time.Duration) {
+	c.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+		prepare, isPrepare := message.(*wire.Prepare)
+		if isPrepare {
+			connection.Send(&wire.PrepareReply{RequestID: prepare.RequestID, Status: wire.StatusUnavailable})
+		}
+		return isPrepare
+	}
+	c.nodes[0].After(duration, func() { c.intercept = nil })
 }
 
 // loseNextReply answers the next Write with StatusUnknown, after applying it if
@@ -229,9 +252,6 @@ func (n *scriptedNode) applyPrepare(prepare *wire.Prepare) *wire.PrepareReply {
 	case !prepare.Writer.CanAcquire(state.newest.Header, prepare.Mode):
 		reply.Status = wire.StatusNotOwner
 	default:
-		if prepare.NeedsGap && state.newest.Owner.Name != "" {
-			state.promise = max(state.promise, state.newest.Version.Generation+record.DisplacementGap-1)
-		}
 		state.promise++
 		reply.Generation = state.promise
 		if prepare.NeedsValue {
@@ -251,7 +271,9 @@ func (n *scriptedNode) applyWrite(write *wire.Write) wire.Status {
 	case write.Record.Version.Generation < state.promise:
 		return wire.StatusPreempted
 	case write.Record.Version.Compare(state.newest.Version) > 0:
-		state.newest = write.Record
+		for written := range write.ListRecords {
+			n.cluster.getRegister(written.Key).newest = *written
+		}
 	}
 	return wire.StatusOK
 }
@@ -275,11 +297,13 @@ type call struct {
 	latency time.Duration
 }
 
-// submit starts an asynchronous operation, written as "kind key [value]".
+// submit starts an asynchronous operation, written as "kind key [value]". The kinds update, create and remove have a condition.
 func (c *scriptedCluster) submit(target *writer.Writer, text string) *call {
 	kinds := map[string]writer.Kind{"put": writer.KindPut, "delete": writer.KindDelete, "release": writer.KindRelease, "acquire": writer.KindAcquire, "resume": writer.KindResume, "disown": writer.KindDisown}
+	kinds["remove"] = writer.KindDelete
+	conditions := map[string]writer.Condition{"update": writer.IfExists, "create": writer.IfAbsent, "remove": writer.IfExists}
 	words, startTime := strings.Fields(text), c.world.Now()
-	started := &call{operation: writer.Operation{Kind: kinds[words[0]], Key: words[1], IsAsync: true}}
+	started := &call{operation: writer.Operation{Kind: kinds[words[0]], Key: words[1], Condition: conditions[words[0]], IsAsync: true}}
 	if len(words) > 2 {
 		started.operation.Value = []byte(words[2])
 	}
@@ -320,7 +344,7 @@ func (c *scriptedCluster) listWrittenValues() []string {
 func requireOnly(t *testing.T, err, expected error) {
 	t.Helper()
 	require.ErrorIs(t, err, expected)
-	for _, other := range []error{writer.ErrNotOwner, writer.ErrFenced, writer.ErrOutcomeUnknown, session.ErrUnavailable} {
+	for _, other := range []error{writer.ErrNotOwner, writer.ErrFenced, writer.ErrOutcomeUnknown, writer.ErrNotFound, writer.ErrExists, session.ErrUnavailable} {
 		if other.Error() != expected.Error() {
 			require.NotErrorIs(t, err, other)
 		}

@@ -44,17 +44,13 @@ type commit struct {
 	isChecking  bool
 	firstMember *Operation
 	contention  contention
-	// expiryQueryCount counts the rounds of queryEndedGenerations, of which the next may start at nextQueryTime.
-	expiryQueryCount int
-	nextQueryTime    time.Duration
 }
 
 // commitProposal is the members of a commit under one set of versions.
 type commitProposal struct {
-	records     []record.Record
-	results     []Result
-	startTime   time.Duration
-	incarnation uint64
+	records   []record.Record
+	results   []Result
+	startTime time.Duration
 	// replacedExpiryIDs holds the Expiry.ID that each member ends, or zero.
 	replacedExpiryIDs []uint64
 }
@@ -181,27 +177,27 @@ func (d *Dispatcher) drawYieldDeadline() time.Duration {
 
 // propose gives the members their versions and links, and has the sender run phase 2.
 func (c *commit) propose(w *Writer) {
-	switch isAcquisition := c.members[0].Kind == KindAcquire; {
-	case !c.isUncertain() || isAcquisition && c.isUnapplied:
-		c.proposals = nil
-	case isAcquisition:
-		// Repeating an acquisition changes no value. Its first proposal dates the writer's ownership.
-		c.proposals = c.proposals[:1]
-	case c.queryEndedGenerations(c.getQueue(w, 0)):
-		return
-	case !c.isUnapplied || len(c.proposals) == maxUncertainProposals:
+	mayBeApplied := c.isUncertain() && !c.isUnapplied
+	switch {
+	case !c.isUncertain() || c.members[0].Kind == KindAcquire:
+		// Repeating an acquisition changes no value.
+		c.proposals, mayBeApplied = nil, false
+	case mayBeApplied && !c.deletesOnly() || len(c.proposals) == maxUncertainProposals:
 		c.fail(w, errOutcomeHidden)
 		return
 	}
 	count := len(c.members)
 	next := commitProposal{records: make([]record.Record, count), results: make([]Result, count), replacedExpiryIDs: make([]uint64, count), startTime: w.dispatcher.loop.Now()}
-	next.incarnation = w.dispatcher.session.GetRing().Incarnation
 	for index := range c.members {
 		queue := c.getQueue(w, index)
 		invariant.Check(queue.head == &c.members[index] && !queue.key.version.IsZero(), "member %q is proposed out of turn, or without a generation", queue.key.name)
 		queue.key.isGrouped = true
 		queue.formBatch(next.startTime)
 		next.records[index], next.results[index] = queue.record, Result{Version: queue.record.Version, WasLive: queue.key.isLive}
+		if mayBeApplied && !queue.key.isLive {
+			first := &c.proposals[0]
+			next.results[index].WasLive = first.results[index].WasLive && !queue.mayHaveExpired(first.replacedExpiryIDs[index])
+		}
 		if queue.head.Kind.rewritesNewest() {
 			next.results[index].Acquired = &next.records[index]
 		} else {
@@ -228,17 +224,19 @@ func (c *commit) propose(w *Writer) {
 	c.sender.advance()
 }
 
+// deletesOnly reports whether c has only deletes. Had it been applied, its keys would be absent unless another name has
+// them, which phase 1 refuses. So its repetition changes nothing.
+func (c *commit) deletesOnly() bool {
+	return !slices.ContainsFunc(c.members, func(member Operation) bool { return member.Kind != KindDelete })
+}
+
 // inspectNewest learns from phase 1 of the member that leads q what became of uncertain
 // proposals. It reports true if one was committed, which completes the commit.
 func (c *commit) inspectNewest(q *keyQueue, reply *wire.PrepareReply) (isComplete bool) {
-	if !c.isUncertain() {
+	if !c.isUncertain() || c.members[0].Kind == KindAcquire {
 		return false
 	}
 	newest, index := reply.Newest, c.findMember(q.key.name)
-	if c.members[0].Kind == KindAcquire {
-		c.isUnapplied = c.isUnapplied || newest.Owner != q.writer.identity
-		return false
-	}
 	for _, proposed := range c.proposals {
 		if newest.ProvesCommit(proposed.records[index].Version) || provesSave(newest, &c.members[index], &proposed.records[index]) {
 			c.complete(q.writer, proposed, false)
@@ -251,8 +249,7 @@ func (c *commit) inspectNewest(q *keyQueue, reply *wire.PrepareReply) (isComplet
 	case reply.Status != wire.StatusOK:
 	case isExpiryOf(newest, c.proposals[0].replacedExpiryIDs[index]):
 		c.isUnapplied = true
-	case newest.Owner != q.writer.identity && q.isRemovableOnlyByForce(&c.proposals[0].records[index], c.members[0].submittedAt) &&
-		getOwnedGeneration(reply) < first.Generation+record.DisplacementGap:
+	case q.lacksTrace(&newest, &c.proposals[0].records[index]):
 		c.isUnapplied = true
 	case newest.Version.IsZero():
 		// A purge of the member, or of a successor, raises the floor above its generation.
@@ -320,7 +317,10 @@ func (c *commit) complete(w *Writer, saved commitProposal, isAnswered bool) {
 func (c *commit) fail(w *Writer, cause error) {
 	if c.isUncertain() {
 		cause = newUnknownError(cause)
-		c.applyUncertain(w)
+		for index := range c.members {
+			queue := c.getQueue(w, index)
+			queue.key.updateOnlyUntil = queue.getUpdateOnlyUntil()
+		}
 	}
 	for _, queue := range c.removeMembers(w) {
 		queue.startNextBatch(false)
@@ -328,20 +328,10 @@ func (c *commit) fail(w *Writer, cause error) {
 	w.completeOperation(c.operation, Result{Err: cause})
 }
 
-// applyUncertain updates the claims on the members for the proposals that may have been committed.
-func (c *commit) applyUncertain(w *Writer) {
-	for _, proposed := range c.proposals {
-		for index := range c.members {
-			sent := proposed.records[index].Header
-			w.applyUncertain(w.keys[c.members[index].Key], sent, sent.Version.Generation)
-		}
-	}
-}
-
 // failCommit is failBatch for a queue that a commit or a member leads.
 func (q *keyQueue) failCommit(cause error) {
-	if notOwner, isNotOwner := errors.AsType[*NotOwnerError](cause); isNotOwner {
-		notOwner.Key = q.key.name
+	if isRefusal(cause) {
+		cause = &MemberError{Key: q.key.name, Cause: cause}
 	}
 	q.head.commit.fail(q.writer, cause)
 }

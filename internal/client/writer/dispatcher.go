@@ -46,8 +46,8 @@ type Config struct {
 	// FenceTimeout (1 s) bounds the wait of OpenWriter for the nodes that it does not need, and separates two checks of a writer's epoch.
 	// It also bounds the wait of a fenced writer for its last replies.
 	FenceTimeout time.Duration
-	// ExpiryCheckDelay (4 s) is the time from a key's deadline to the read that finds its expiry. It is well under the nodes' purge delay.
-	ExpiryCheckDelay time.Duration
+	// MaxCreateAge (30 minutes) is the age from which a call without IfAbsent creates no key. It is at most half of the nodes' tombstone retention.
+	MaxCreateAge time.Duration
 	// MaxWindow (16 MiB) bounds the window that a node grants for one lane.
 	MaxWindow int
 }
@@ -99,7 +99,6 @@ type Dispatcher struct {
 	unannouncedNodes []ring.NodeID
 	// interruptedOpens holds the most recent conditional opens that were cancelled, oldest first.
 	interruptedOpens []wire.OpenWriter
-	closedClaims     closedClaims
 	// withdrawals holds those of closed writers and failed opens, oldest first.
 	withdrawals []*withdrawal
 	stats       Stats
@@ -151,7 +150,7 @@ func NewDispatcher(config Config) *Dispatcher {
 	config.MaxRetryDelay = cmp.Or(config.MaxRetryDelay, 200*time.Millisecond)
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, 10*time.Second)
 	config.FenceTimeout = cmp.Or(config.FenceTimeout, time.Second)
-	config.ExpiryCheckDelay = cmp.Or(config.ExpiryCheckDelay, 4*time.Second)
+	config.MaxCreateAge = cmp.Or(config.MaxCreateAge, record.MinTombstoneRetention/2)
 	config.MaxWindow = cmp.Or(config.MaxWindow, 16<<20)
 	d := &Dispatcher{
 		config:   config,
@@ -276,10 +275,6 @@ func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
 	case *wire.FenceReply:
 		requestID = message.RequestID
 	case *wire.ReadHeadersReply:
-		requestID = message.RequestID
-	case *wire.ReadHashedKeysReply:
-		requestID = message.RequestID
-	case *wire.ReadExpiriesReply:
 		requestID = message.RequestID
 	case *wire.ListOwnedReply:
 		requestID = message.RequestID

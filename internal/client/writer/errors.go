@@ -26,8 +26,6 @@ var ErrAwaitingVoter = errors.New("a replica that may hold further keys has not 
 
 // NotOwnerError is an ErrNotOwner for which phase 1 has read the key's newest record.
 type NotOwnerError struct {
-	// Key is set if the operation has several.
-	Key string
 	// Owner is the name that owns the key, or empty.
 	Owner string
 	// IsLive reports whether the key has a value.
@@ -41,11 +39,21 @@ func (e *NotOwnerError) Error() string {
 	case e.IsLive:
 		return fmt.Sprintf("%v: it was released, and must be acquired first", ErrNotOwner)
 	default:
-		return fmt.Sprintf("%v: another owner may have had it and deleted it; to create it again, acquire it first", ErrNotOwner)
+		return fmt.Sprintf("%v: another owner took it, and it is gone; to create it again, acquire it first", ErrNotOwner)
 	}
 }
 
 func (*NotOwnerError) Unwrap() error { return ErrNotOwner }
+
+// MemberError is the refusal of one member of a commit.
+type MemberError struct {
+	Key   string
+	Cause error
+}
+
+func (e *MemberError) Error() string { return fmt.Sprintf("key %.64q: %v", e.Key, e.Cause) }
+
+func (e *MemberError) Unwrap() error { return e.Cause }
 
 // MissingRangesError is the ErrUnavailable of a scan or an adoption that lacks the keys of some ranges.
 type MissingRangesError struct {

@@ -1,7 +1,6 @@
 package writer_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -9,9 +8,9 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 func newTimedWrite(kind writer.Kind, ttl time.Duration) *writer.Operation {
@@ -25,20 +24,18 @@ func startWriterOfExpiringKey(t *testing.T) (*scriptedCluster, *writer.Writer) {
 	return c, w
 }
 
-// purgeExpiredKey leaves the state that follows the expiry and purge of generation 1 of the key "k".
-func (c *scriptedCluster) purgeExpiredKey() {
-	*c.getRegister("k") = register{promise: 3, floor: 3}
-	c.rememberEnd("k", 1, true)
-}
+// purgeExpiredKey leaves the state that follows the expiry and purge of the key "k".
+func (c *scriptedCluster) purgeExpiredKey() { c.purgeKey("k") }
 
 func TestLostWriteIsRepeatedAfterThePrecedingValueExpired(t *testing.T) {
 	for name, test := range map[string]struct {
 		operation     *writer.Operation
 		expectedValue string
 	}{
-		"release":          {newTimedWrite(writer.KindRelease, 0), "value"},
-		"release with TTL": {newTimedWrite(writer.KindRelease, time.Hour), "value"},
-		"delete":           {&writer.Operation{Kind: writer.KindDelete, Key: "k"}, ""},
+		"release":                 {newTimedWrite(writer.KindRelease, 0), "value"},
+		"release with TTL":        {newTimedWrite(writer.KindRelease, time.Hour), "value"},
+		"release without a value": {&writer.Operation{Kind: writer.KindDisown, Key: "k"}, ""},
+		"delete":                  {&writer.Operation{Kind: writer.KindDelete, Key: "k"}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, w := startWriterOfExpiringKey(t)
@@ -47,24 +44,6 @@ func TestLostWriteIsRepeatedAfterThePrecedingValueExpired(t *testing.T) {
 			require.Equal(t, test.expectedValue, c.getValue("k"))
 			require.Empty(t, c.getRegister("k").newest.Owner.Name)
 		})
-	}
-}
-
-func TestExpiryQueryReachesAVoterThatReconnectsLate(t *testing.T) {
-	for index := range 3 {
-		c, w := startWriterOfExpiringKey(t)
-		expiringNode := c.nodes[index]
-		c.loseNextReply(false, func() {
-			c.purgeExpiredKey()
-			answerQuery := c.intercept
-			c.intercept = func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
-				return node == expiringNode && answerQuery(node, connection, message)
-			}
-			for _, connection := range slices.Clone(expiringNode.clients) {
-				connection.Close()
-			}
-		})
-		require.NoError(t, c.runOperation(w, newTimedWrite(writer.KindRelease, 0)).Err, "node %d remembers the expiry", expiringNode.id)
 	}
 }
 
@@ -77,30 +56,37 @@ func TestReleaseThatMayItselfHaveExpiredIsNotRepeated(t *testing.T) {
 
 func TestReleaseOfAnExpiringKeyIsNotRepeatedAfterASale(t *testing.T) {
 	c, w := startWriterOfExpiringKey(t)
-	c.loseNextReply(true, func() { c.deleteAndPurge("k") })
+	c.loseNextReply(true, func() { c.takeAndDelete("k") })
 	requireOnly(t, c.runOperation(w, newTimedWrite(writer.KindRelease, 0)).Err, writer.ErrOutcomeUnknown)
 	require.Empty(t, c.getValue("k"))
 }
 
-func TestExpiryProvesNothingAboutTheRepetitionOfARelease(t *testing.T) {
+func TestRepeatedReleaseIsNotRepeatedAgainAfterALoss(t *testing.T) {
 	c, w := startWriterOfExpiringKey(t)
-	isSold := false
+	isLost := false
 	c.loseNextReply(false, func() {
 		c.purgeExpiredKey()
-		answerQuery := c.intercept
-		c.loseNextReply(true, func() {
-			c.deleteAndPurge("k")
-			c.intercept, isSold = answerQuery, true
+		c.nodes[0].After(0, func() {
+			c.loseNextReply(true, func() { c.takeAndDelete("k"); isLost = true })
+			loseReply := c.intercept
+			c.intercept = func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+				write, isWrite := message.(*wire.Write)
+				return isWrite && write.Record.Version.Generation > 1 && loseReply(node, connection, message)
+			}
 		})
-		loseReply := c.intercept
-		c.intercept = func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
-			write, isWrite := message.(*wire.Write)
-			return answerQuery(node, connection, message) || isWrite && write.Record.Version.Generation > 1 && loseReply(node, connection, message)
-		}
 	})
 	requireOnly(t, c.runOperation(w, newTimedWrite(writer.KindRelease, 0)).Err, writer.ErrOutcomeUnknown)
-	require.True(t, isSold)
+	require.True(t, isLost)
 	require.Empty(t, c.getValue("k"))
+}
+
+func TestPutThatOutlastsItsTTLIsUnknownAndTheKeyStaysWritable(t *testing.T) {
+	c, w := startWriter(t)
+	require.NoError(t, c.run(w, "put k a").Err)
+	c.loseNextReply(true, c.purgeExpiredKey)
+	requireOnly(t, c.runOperation(w, newTimedWrite(writer.KindPut, time.Millisecond)).Err, writer.ErrOutcomeUnknown)
+	require.Empty(t, c.getValue("k"))
+	require.NoError(t, c.run(w, "put k b").Err)
 }
 
 func TestCancelledReleaseDoesNotCreateAnExpiredKey(t *testing.T) {
@@ -116,18 +102,39 @@ func TestCancelledReleaseDoesNotCreateAnExpiredKey(t *testing.T) {
 	require.True(t, acquired.Acquired.Deleted)
 }
 
-// The scripted nodes remember no expiry, as after a restart.
-func TestLostReleaseIsSavedAfterTheExpiringVoterRestarted(t *testing.T) {
-	c, w := startWriterOfExpiringKey(t)
-	c.loseNextReply(false, func() { *c.getRegister("k") = register{promise: 3, floor: 3} })
-	err := c.runOperation(w, newTimedWrite(writer.KindRelease, 0)).Err
-	knownissue.Expect(t, "the value was not saved, has expired", func(t require.TestingT) { require.NoError(t, err) })
+func TestRepeatedReleaseWithATTLDoesNotCreateADeletedKey(t *testing.T) {
+	c, w := startWriter(t)
+	require.NoError(t, c.run(w, "put k a").Err)
+	newRelease := func() *writer.Operation {
+		return &writer.Operation{Kind: writer.KindRelease, Key: "k", Value: []byte("final"), Timer: writer.Timer{TTL: time.Hour}}
+	}
+	c.loseNextReply(true, func() { c.takeAndDelete("k") })
+	requireOnly(t, c.runOperation(w, newRelease()).Err, writer.ErrOutcomeUnknown)
+	requireOnly(t, c.runOperation(w, newRelease()).Err, writer.ErrNotOwner)
+	require.Empty(t, c.getValue("k"))
 }
 
-func TestLostPutIsSavedAfterItsTTLHasPassed(t *testing.T) {
-	c, w := startWriter(t)
-	// The purge of another key raises the slot's floor.
-	c.loseNextReply(false, func() { *c.getRegister("k") = register{promise: 9, floor: 9} })
-	err := c.runOperation(w, newTimedWrite(writer.KindPut, time.Millisecond)).Err
-	knownissue.Expect(t, "the value was not saved, has expired", func(t require.TestingT) { require.NoError(t, err) })
+func TestCancelledPutOfAnOpenBatchIsNotRepeatedAfterAnExpiry(t *testing.T) {
+	c, w := startWriterOfExpiringKey(t)
+	// The next two puts are queued behind this one, and form one batch.
+	preceding := newTimedWrite(writer.KindPut, time.Hour)
+	var cancelled *writer.Operation
+	preceding.Handler = writer.HandlerFunc(func(result writer.Result) {
+		require.NoError(t, result.Err)
+		c.loseNextReply(false, func() {
+			c.purgeExpiredKey()
+			w.Cancel(cancelled, session.ErrUnavailable)
+			c.overwrite("k", "later", record.Writer{Name: "other", Epoch: 1})
+			c.takeAndDelete("k")
+		})
+	})
+	w.Submit(preceding)
+	var errs []error
+	submitToKey(w, writer.KindPut, &errs)
+	cancelled = submitToKey(w, writer.KindPut, &errs)
+	c.runUntil(func() bool { return len(errs) == 2 })
+	require.Zero(t, c.getRegister("k").newest.Version, "the cancelled put follows another writer's delete")
+	for _, err := range errs {
+		require.ErrorIs(t, err, writer.ErrOutcomeUnknown)
+	}
 }

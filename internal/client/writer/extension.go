@@ -41,7 +41,7 @@ func (o *Operation) isPlainPut() bool {
 // isExtensible reports whether operations wait behind a batch that only waits for its first reply.
 // A grouped record names its predecessor, which must be saved.
 func (q *keyQueue) isExtensible() bool {
-	return q.batchTail != nil && q.batchTail.next != nil && q.batchTail.isPlainPut() && !q.key.isGrouped &&
+	return q.batchTail != nil && q.batchTail.next.canReplace(q.batchTail) && q.batchTail.isPlainPut() && !q.key.isGrouped &&
 		q.attemptCount > 0 && q.failureCount == 0 && q.key.version == q.record.Version && len(q.prefixes) < maxPrefixCount
 }
 
@@ -69,7 +69,7 @@ func (q *keyQueue) extendBatch(now time.Duration) {
 		return
 	}
 	addedCount := uint64(0)
-	for ; last.next != nil && last.next.isCoalescible(); last = last.next {
+	for ; last.next.canReplace(last); last = last.next {
 		addedCount++
 	}
 	if addedCount == 0 || !last.isPlainPut() {

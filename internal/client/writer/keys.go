@@ -2,8 +2,7 @@ package writer
 
 import (
 	"strings"
-
-	"github.com/zeebo/xxh3"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -21,8 +20,12 @@ type keyState struct {
 	queue *keyQueue
 	// expiryID is that of the newest known record, or zero.
 	expiryID uint64
-	claim    claim
-	slot     ring.Slot
+	// formerOwners is that of the records under the generation of version, or nil if it is empty.
+	formerOwners *record.FormerOwners
+	// Before updateOnlyUntil the writer's saved value cannot expire, so an absent key was taken by another name, and is not
+	// created. It is forever after a refusal for a loss, which keeps a tick loop that ignores errors refused past the retention.
+	updateOnlyUntil time.Duration
+	slot            ring.Slot
 	// isLive reports whether the newest known record has a value.
 	isLive bool
 	// isGrouped is the flag of that record, and isEphemeral that of the last one that the writer saved.
@@ -30,9 +33,20 @@ type keyState struct {
 	// isRefused follows a refusal that has cost a promise, and so may have preempted another writer. Phase 1
 	// then runs only after a read has allowed it. See journal/bugs/writer/refused-calls-preempt-writers.md.
 	isRefused bool
-	// wasOwned means that the claim came from evictedKeys.owned or unlisted, and no record was saved since. A claim
-	// of generation 1 with leastForeignGeneration equals that of a release, but must not count toward the limit of lost keys.
-	wasOwned bool
+}
+
+func (k *keyState) setFormerOwners(names record.FormerOwners) {
+	if k.formerOwners = nil; !names.IsEmpty() {
+		k.formerOwners = new(names)
+	}
+}
+
+// getLineage returns the Lineage of the key's next record, without an Author.
+func (k *keyState) getLineage() (lineage record.Lineage) {
+	if k.formerOwners != nil {
+		lineage.FormerOwners = *k.formerOwners
+	}
+	return lineage
 }
 
 // applySaved follows the save of a record for operation, and reports whether the writer keeps the key.
@@ -40,26 +54,18 @@ func (w *Writer) applySaved(key *keyState, saved *record.Record, operation *Oper
 	invariant.Check((saved.Owner == w.identity) != operation.Kind.clearsOwner(), "the %v of key %q saved the owner %v", operation.Kind, key.name, saved.Owner)
 	invariant.Check(!saved.IsEphemeral || saved.Owner == w.identity && w.HasLease(), "ephemeral key %q was saved without a leased owner", key.name)
 	key.isLive, key.isEphemeral, key.expiryID = !saved.Deleted, saved.IsEphemeral, saved.GetExpiryID()
-	key.wasOwned = false
-	// A rewrite has no Timer: it keeps a deadline that only the voters know.
-	w.claimSaved(key, saved.Header, operation.Timer.TTL)
+	key.updateOnlyUntil = computeUpdateOnlyUntil(&saved.Header, operation)
 	return !operation.Kind.clearsOwner()
 }
 
 // forgetGenerations makes every key run phase 1 again, after versions may have gone back.
-// The claims stay, since the recovery may have lost nothing of their ranges.
 func (w *Writer) forgetGenerations() {
 	for w.idleKeys.length > 0 {
-		w.evictKey(w.idleKeys.getFirst())
-	}
-	for _, set := range w.evictedKeys.listSets() {
-		for hash, held := range set {
-			set[hash] = w.widenClaim(hash, held)
-		}
+		w.removeKey(w.idleKeys.getFirst())
 	}
 	for _, queue := range w.activeQueues.listElements() {
 		key := queue.key
-		key.version, key.claim, queue.expiredGeneration = record.Version{}, w.widenClaim(xxh3.HashString(key.name), key.claim), 0
+		key.version, key.updateOnlyUntil = record.Version{}, 0
 		queue.startRound()
 	}
 }
@@ -68,21 +74,7 @@ func (w *Writer) addKey(name string) *keyState {
 	// The copy keeps the cache from holding a larger string that contains the key.
 	key := &keyState{name: strings.Clone(name), slot: ring.HashKey(name)}
 	w.keys[key.name] = key
-	set, hash := w.evictedKeys.findSet(name)
-	key.wasOwned = w.evictedKeys.owned[hash].isSet() || w.evictedKeys.unlisted[hash].isSet()
-	key.claim = set.take(hash)
-	w.expandCheck(key)
-	w.sweepIfDue()
 	return key
-}
-
-// evictKey forgets all of an idle key except its claim.
-func (w *Writer) evictKey(key *keyState) {
-	if key.claim.isSet() {
-		w.rememberEvictedKey(key)
-	}
-	w.removeKey(key)
-	w.compactCheck(key.name)
 }
 
 func (w *Writer) removeKey(key *keyState) {
@@ -99,13 +91,13 @@ func (w *Writer) releaseQueue(queue *keyQueue) {
 	queue.activeLink.unlink()
 	w.dispatcher.freeQueues.ReturnObject(queue, maxFreeObjects)
 	w.addOverheadBytes(-computeQueueBytes(key.name))
-	if key.version.IsZero() && !key.isRefused && (!key.claim.isSet() || key.claim.isReleased()) {
-		w.evictKey(key)
+	if key.version.IsZero() && !key.isRefused && key.updateOnlyUntil == 0 {
+		w.removeKey(key)
 		return
 	}
 	w.idleKeys.pushBack(&key.link, key)
 	if w.idleKeys.length > w.options.MaxCachedKeys {
-		w.evictKey(w.idleKeys.getFirst())
+		w.removeKey(w.idleKeys.getFirst())
 	}
 	if w.options.SharesCachedKeys {
 		w.dispatcher.limitSharedKeys(w.options.MaxCachedKeys)
@@ -127,7 +119,7 @@ func (d *Dispatcher) limitSharedKeys(maxKeyCount int) {
 	}
 	for _, w := range d.writers {
 		for ; keyCount > maxKeyCount && w.options.SharesCachedKeys && w.idleKeys.length > maxKeyCount/writerCount; keyCount-- {
-			w.evictKey(w.idleKeys.getFirst())
+			w.removeKey(w.idleKeys.getFirst())
 		}
 	}
 }

@@ -25,9 +25,6 @@ const (
 	controlRetryDelay = 50 * time.Millisecond
 )
 
-// ErrNameSuperseded accompanies ErrFenced if the controller refuses an open of a name that is in its table.
-var ErrNameSuperseded = errors.New("the name was opened again, retired or adopted")
-
 // PreemptedError is the failure of an open whose name is at Epoch instead of Options.CheckedEpoch.
 type PreemptedError struct{ Epoch uint64 }
 
@@ -47,9 +44,6 @@ type opening struct {
 	connectDelay time.Duration
 	// isSent is set once a request has been sent.
 	isSent bool
-	// countingRun has counted request as unanswered, or is nil. Its lastEpoch was countedEpoch then.
-	countingRun  *epochRun
-	countedEpoch uint64
 
 	writer        *Writer
 	fenceDeadline time.Duration
@@ -80,12 +74,25 @@ func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer,
 	if options.CheckedEpoch != nil {
 		o.request.Guard.SeenEpoch = *options.CheckedEpoch
 	}
-	if options.Epoch == 0 {
-		o.requestEpoch()
-	} else {
-		d.loop.Defer(func() { o.handleEpoch(&wire.OpenWriterReply{Epoch: options.Epoch, Adoptions: options.Adoptions}) })
-	}
+	o.start()
 	return o.cancel
+}
+
+// isUpgradeUnfinished reports whether a node may still run a release that stores no former owners.
+func (d *Dispatcher) isUpgradeUnfinished() bool {
+	return d.session.GetRing().FormatVersion < wire.FormatVersion5
+}
+
+func (o *opening) start() {
+	switch d := o.dispatcher; {
+	case !o.needsEpoch():
+	case d.isUpgradeUnfinished():
+		o.setTimer(controlRetryDelay, o.start)
+	case o.options.Epoch == 0:
+		o.requestEpoch()
+	default:
+		d.loop.Defer(func() { o.handleEpoch(&wire.OpenWriterReply{Epoch: o.options.Epoch, Adoptions: o.options.Adoptions}) })
+	}
 }
 
 // newOpenRequest continues an interrupted open with the same condition. That one may have
@@ -124,6 +131,8 @@ func (o *opening) cancel(cause error) {
 	} else if o.isSent {
 		d.withdrawOpen(wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: o.request.Name}, OpenID: o.request.OpenID, IsUnused: true})
 		o.request.OpenID = d.drawID()
+	} else if d.isUpgradeUnfinished() {
+		cause = fmt.Errorf("a client of this release writes only once every node runs it, and ringkv status names those that do not: %w", cause)
 	}
 	if o.request.IsConditional {
 		d.interruptedOpens = append(d.interruptedOpens[max(0, len(d.interruptedOpens)+1-maxInterruptedOpens):], o.request)
@@ -171,7 +180,6 @@ func (o *opening) requestEpoch() {
 	}
 	request := o.request
 	o.isSent = true
-	o.countRequest()
 	d.sendRequest(id, func(requestID uint64) wire.Message {
 		request.RequestID = requestID
 		return &request
@@ -193,13 +201,8 @@ func (o *opening) handleEpoch(message wire.Message) {
 	}
 	switch d := o.dispatcher; reply.Status {
 	case wire.StatusOK:
-		if !o.options.IsConditional {
-			// The controller has accepted the guard, so SeenEpoch is the name's previous epoch, or zero.
-			o.options.ExpectedEpoch = o.request.Guard.SeenEpoch
-		}
 		o.writer = newWriter(d, record.Writer{Name: o.request.Name, Epoch: reply.Epoch}, o.options)
 		o.writer.adoptions = reply.Adoptions
-		o.writer.epochRun = o.joinEpochRun(reply.Epoch)
 		if o.options.Lease > 0 {
 			o.writer.scheduleRenewal()
 		}
@@ -208,7 +211,6 @@ func (o *opening) handleEpoch(message wire.Message) {
 		o.fenceStates = map[ring.NodeID]fenceState{}
 		o.sendFences()
 	case wire.StatusPreempted:
-		o.countRefusal(reply.Epoch)
 		if o.options.CheckedEpoch != nil {
 			o.finish(nil, PreemptedError{Epoch: reply.Epoch})
 			return
@@ -218,7 +220,6 @@ func (o *opening) handleEpoch(message wire.Message) {
 	case wire.StatusNoSpace:
 		o.finish(nil, fmt.Errorf("%w: the controller holds the maximum of open and retired writer names; close some, or use a name that it holds", session.ErrTooLarge))
 	case wire.StatusFenced:
-		o.countRefusal(reply.Epoch)
 		o.finish(nil, o.newFencedError(reply.Epoch))
 	case wire.StatusDenied:
 		o.finish(nil, fmt.Errorf("%w: the credential does not cover this writer name", session.ErrDenied))
@@ -233,7 +234,7 @@ func (o *opening) handleEpoch(message wire.Message) {
 func (o *opening) newFencedError(currentEpoch uint64) error {
 	switch {
 	case currentEpoch != 0:
-		return fmt.Errorf("%w: %w, and is at epoch %d", ErrFenced, ErrNameSuperseded, currentEpoch)
+		return fmt.Errorf("%w: the name was opened again, retired or adopted, and is at epoch %d", ErrFenced, currentEpoch)
 	case o.request.IsConditional:
 		return fmt.Errorf("%w: the name is retired, or is not at epoch %d", ErrFenced, o.request.ExpectedEpoch)
 	default:
@@ -301,9 +302,6 @@ func (o *opening) checkFences() {
 		o.writer.Close()
 		o.finish(nil, MarkUnknown(cause))
 	} else if o.arePredecessorsStopped || (o.dispatcher.loop.Now() >= o.fenceDeadline || !o.awaitsReachableNode()) && o.findUnfencedRange() == nil {
-		if !o.writer.inheritClaims() {
-			return
-		}
 		o.writer.isOpened = true
 		o.finish(o.writer, nil)
 	}

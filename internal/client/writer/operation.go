@@ -74,6 +74,7 @@ type Operation struct {
 	Kind    Kind
 	// Mode is AcquireExplicit or AcquireForce for KindAcquire, and otherwise ignored.
 	Mode         record.AcquireMode
+	Condition    Condition
 	IsCompressed bool
 	// IsInherited expects a record of an adopted name, which saves the round trip in which a node refuses it.
 	IsInherited bool
@@ -107,8 +108,14 @@ type Operation struct {
 // OperationOverheadBytes approximates the memory of a queued Operation and its Handler.
 const OperationOverheadBytes = 256
 
+// isCoalescible reports whether o leaves its own Condition met, so that a run of such operations succeeds or fails together.
 func (o *Operation) isCoalescible() bool {
-	return (o.Kind == KindPut || o.Kind == KindDelete) && o.commit == nil
+	return (o.Kind == KindPut && o.Condition != IfAbsent || o.Kind == KindDelete && o.Condition == 0) && o.commit == nil
+}
+
+// canReplace reports whether the record of o, which may be nil, can also stand for previous.
+func (o *Operation) canReplace(previous *Operation) bool {
+	return o != nil && o.isCoalescible() && previous.isCoalescible() && o.Condition == previous.Condition
 }
 
 func (o *Operation) getMode() record.AcquireMode {

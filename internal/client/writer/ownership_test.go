@@ -36,7 +36,7 @@ func TestLostReplyIsResolvedByPhaseOne(t *testing.T) {
 	recoverRecord := func(c *scriptedCluster) { c.recoverRecord("k") }
 	takeOver := func(c *scriptedCluster) { c.overwrite("k", "theirs", otherWriter) }
 	takeOverAndRelease := func(c *scriptedCluster) { c.overwrite("k", "theirs", record.Writer{}) }
-	purge := func(c *scriptedCluster) { c.deleteAndPurge("k") }
+	takeAndDelete := func(c *scriptedCluster) { c.takeAndDelete("k") }
 	for name, test := range map[string]struct {
 		isCreate, isApplied bool
 		operation           string
@@ -48,16 +48,16 @@ func TestLostReplyIsResolvedByPhaseOne(t *testing.T) {
 		"put, recovered":                   {false, true, "put k new", recoverRecord, nil, "new"},
 		"put, taken over":                  {false, true, "put k new", takeOver, writer.ErrOutcomeUnknown, "theirs"},
 		"create, preempted":                {true, false, "put k new", preempt, nil, "new"},
-		"create, deleted and purged":       {true, true, "put k new", purge, writer.ErrOutcomeUnknown, ""},
+		"create, taken and deleted":        {true, true, "put k new", takeAndDelete, writer.ErrOutcomeUnknown, ""},
 		"release, preempted":               {false, false, "release k final", preempt, nil, "final"},
 		"release, recovered":               {false, true, "release k final", recoverRecord, nil, "final"},
 		"release, acquired by a successor": {false, true, "release k final", takeOver, writer.ErrOutcomeUnknown, "theirs"},
 		"release, released again":          {false, true, "release k final", takeOverAndRelease, writer.ErrOutcomeUnknown, "theirs"},
-		"release, deleted and purged":      {false, true, "release k final", purge, writer.ErrOutcomeUnknown, ""},
+		"release, taken and deleted":       {false, true, "release k final", takeAndDelete, writer.ErrOutcomeUnknown, ""},
 		"disown, preempted":                {false, false, "disown k", preempt, nil, "old"},
 		"disown, recovered":                {false, true, "disown k", recoverRecord, nil, "old"},
 		"disown, released again":           {false, true, "disown k", takeOverAndRelease, writer.ErrOutcomeUnknown, "theirs"},
-		"disown, deleted and purged":       {false, true, "disown k", purge, writer.ErrOutcomeUnknown, ""},
+		"disown, taken and deleted":        {false, true, "disown k", takeAndDelete, writer.ErrOutcomeUnknown, ""},
 		"delete, recovered":                {false, true, "delete k", recoverRecord, nil, ""},
 		"delete, created again":            {false, true, "delete k", takeOver, writer.ErrOutcomeUnknown, "theirs"},
 		"acquire, recovered":               {false, true, "acquire k", recoverRecord, nil, "old"},
@@ -85,7 +85,7 @@ func TestLostReplyIsResolvedByPhaseOne(t *testing.T) {
 func TestLostKeyIsNotCreatedAgainUntilAcquired(t *testing.T) {
 	c, w := startWriter(t)
 	require.NoError(t, c.run(w, "put k mine").Err)
-	c.deleteAndPurge("k")
+	c.takeAndDelete("k")
 	for range 3 {
 		requireOnly(t, c.run(w, "put k again").Err, writer.ErrNotOwner)
 	}
@@ -98,7 +98,7 @@ func TestLostKeyIsNotCreatedAgainAfterEviction(t *testing.T) {
 	c := newScriptedCluster(t, writer.Config{})
 	w := c.openWriter("zone", writer.Options{MaxCachedKeys: 1})
 	require.NoError(t, c.run(w, "put k mine").Err)
-	c.deleteAndPurge("k")
+	c.takeAndDelete("k")
 	for range 2 {
 		require.NoError(t, c.run(w, "put other a").Err)
 		requireOnly(t, c.run(w, "put k again").Err, writer.ErrNotOwner)
@@ -111,7 +111,7 @@ func TestLostKeyIsNotCreatedAgainAfterEviction(t *testing.T) {
 func TestRepeatedReleaseDoesNotCreateADeletedKey(t *testing.T) {
 	c, w := startWriter(t)
 	require.NoError(t, c.run(w, "put k mine").Err)
-	c.loseNextReply(true, func() { c.deleteAndPurge("k") })
+	c.loseNextReply(true, func() { c.takeAndDelete("k") })
 	requireOnly(t, c.run(w, "release k final").Err, writer.ErrOutcomeUnknown)
 	requireOnly(t, c.run(w, "release k final").Err, writer.ErrNotOwner)
 	require.Empty(t, c.getValue("k"))
@@ -234,22 +234,9 @@ func TestCreateIsRepeatedIfItsOriginDiedWithTheOnlyCopy(t *testing.T) {
 
 func TestCreateIsRepeatedIfItsOnlyCopyWasLostBeforeAPurge(t *testing.T) {
 	c, w := startWriter(t)
-	c.loseNextReply(false, func() { *c.getRegister("k") = register{promise: 6, floor: 6} })
+	c.loseNextReply(false, func() { c.purgeKey("k") })
 	require.NoError(t, c.run(w, "put k a").Err)
 	require.Equal(t, "a", c.getValue("k"))
-}
-
-func TestCreateWaitsForItsRecordPendingOutsideTheQuorum(t *testing.T) {
-	c, w := startWriter(t)
-	// The purge of another key's forced acquisition has raised the slot's floor, so the key's absence proves nothing.
-	const floor = record.DisplacementGap + 6
-	c.loseNextReply(false, func() { *c.getRegister("k") = register{promise: floor, floor: floor} })
-	put := c.submit(w, "put k a")
-	c.world.RunFor(300 * time.Millisecond)
-	require.False(t, put.isDone, "the put ended with %v before a recovery could save its record", put.Err)
-	c.overwrite("k", "a", c.writes[0].Owner)
-	c.waitFor(put)
-	require.NoError(t, put.Err)
 }
 
 func TestCreateIsRepeatedOverARecoveredEarlierTombstoneOnly(t *testing.T) {
@@ -258,9 +245,7 @@ func TestCreateIsRepeatedOverARecoveredEarlierTombstoneOnly(t *testing.T) {
 		require.NoError(t, c.run(w, "delete k").Err)
 		c.loseNextReply(isDeletedByAnother, func() {
 			if isDeletedByAnother {
-				c.takeByForce("k")
-				c.overwrite("k", "", record.Writer{})
-				c.getRegister("k").newest.Deleted = true
+				c.takeAndDelete("k")
 			}
 			c.recoverRecord("k")
 			c.recoverRecord("k")

@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"errors"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -11,7 +10,7 @@ import (
 // keyQueue holds the incomplete operations of one key, and the progress of the first.
 //
 // A batch is the leading operations that one record stands for: a run of puts and
-// deletes, or one operation of another kind. It is formed when its record is first
+// deletes with one Condition, or one operation of another kind. It is formed when its record is first
 // sent, and one is outstanding at a time. A batch of puts can grow meanwhile (extension.go).
 type keyQueue struct {
 	writer     *Writer
@@ -34,21 +33,15 @@ type keyQueue struct {
 	// firstVersion is the version under which the batch was first sent.
 	firstVersion      record.Version
 	versionAssignedAt time.Duration
-	// replacedGeneration is that of the newest record when the batch was first sent.
-	replacedGeneration uint64
+	// replacedHolder describes the newest record before the first attempt of an acquisition.
+	replacedHolder holder
 	// releaseGenerations holds each generation under which a release or a delete was sent.
 	releaseGenerations []uint64
 	// uncertainCount is the number of Writes of the batch that no node has refused.
 	// While it is positive the batch may have been appended.
 	uncertainCount int
-	// absenceCount is the number of times that phase 1 has then found the key absent.
-	absenceCount int
 	// isConfirmingRefusal is set while phase 1 is repeated before a refusal.
 	isConfirmingRefusal bool
-	// isDeleteSaved is set once a voter has reported that it purged the batch's own tombstone.
-	isDeleteSaved bool
-	// expiredGeneration is a generation of the writer whose last record is known to have expired, or zero.
-	expiredGeneration uint64
 
 	// round identifies the current run of phase 1 or 2, whose attempts are identical.
 	round uint64
@@ -115,7 +108,7 @@ func (q *keyQueue) findBatchTail() *Operation {
 		return q.batchTail
 	}
 	last := q.head
-	for last.isCoalescible() && last.next != nil && last.next.isCoalescible() {
+	for last.next.canReplace(last) {
 		last = last.next
 	}
 	return last
@@ -128,9 +121,6 @@ func (q *keyQueue) formBatch(now time.Duration) {
 	if !last.Kind.rewritesNewest() {
 		q.setRecord(last.Value, last.Kind == KindDelete, last.IsCompressed)
 		q.record.Expiry, q.record.IsEphemeral = q.writer.drawExpiry(last.Timer), last.Timer.IsEphemeral
-	}
-	if q.replacedGeneration = q.key.version.Generation; q.key.version.Counter == 0 {
-		q.replacedGeneration = q.prepared.Generation
 	}
 	q.assignVersions(nil, now)
 	q.firstVersion = q.record.Version
@@ -160,17 +150,20 @@ func (q *keyQueue) assignVersions(kept *Operation, now time.Duration) {
 		}
 	}
 	q.record.Version, q.versionAssignedAt = q.key.version, now
-	if !q.batchTail.Kind.clearsOwner() {
+	if q.record.Lineage = q.key.getLineage(); !q.batchTail.Kind.clearsOwner() {
 		q.record.Owner = q.writer.identity
 	} else {
+		if !q.record.Deleted {
+			q.record.Lineage.Author = record.HashName(q.writer.identity.Name)
+		}
 		// A generation that was dropped here makes the outcome unknown if its record is found.
 		q.releaseGenerations = append(q.releaseGenerations[max(len(q.releaseGenerations)-maxUncertainProposals, 0):], q.record.Version.Generation)
 	}
 }
 
 func (q *keyQueue) clearBatch() {
-	q.batchTail, q.batchID, q.uncertainCount, q.absenceCount, q.record = nil, 0, 0, 0, record.Record{}
-	q.prefixes, q.releaseGenerations, q.isConfirmingRefusal, q.isDeleteSaved = nil, nil, false, false
+	q.batchTail, q.batchID, q.uncertainCount, q.record = nil, 0, 0, record.Record{}
+	q.prefixes, q.releaseGenerations, q.isConfirmingRefusal = nil, nil, false
 }
 
 // startNextBatch starts on the operations that remain. A generation is kept only after a
@@ -233,15 +226,13 @@ func (q *keyQueue) failBatch(cause error) {
 		return
 	}
 	last := q.findBatchTail()
-	_, isLost := errors.AsType[*NotOwnerError](cause)
-	// The phase 1 of this round may have read the key before a later operation was submitted.
-	for isLost && last != q.head && last.sequence > q.round {
+	for last != q.head && q.isExempt(last, cause) {
 		last = last.previous
 	}
 	if q.uncertainCount > 0 {
-		q.writer.applyUncertain(q.key, q.record.Header, q.firstVersion.Generation)
+		q.key.updateOnlyUntil = q.getUpdateOnlyUntil()
 		// A resumption changes neither value nor name, so it does not matter whether it preceded the loss.
-		if !isLost || last.Kind != KindResume {
+		if !isRefusal(cause) || last.Kind != KindResume {
 			cause = newUnknownError(cause)
 		}
 	}

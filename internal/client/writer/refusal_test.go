@@ -40,25 +40,15 @@ func TestRefusalFailsNoPutThatWasSubmittedAfterItsRead(t *testing.T) {
 	require.NoError(t, errs[1])
 }
 
-// The scripted nodes remember no purged delete, so the writer must see its tombstone.
-func TestCancelledDeleteEndsTheClaimOnceItsTombstoneIsRead(t *testing.T) {
+func TestCancelledDeleteLeavesItsKeyWritable(t *testing.T) {
 	c, w := startWriter(t)
 	require.NoError(t, c.run(w, "put k a").Err)
-	c.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
-		read, isRead := message.(*wire.ReadHeaders)
-		if isRead {
-			connection.Send(&wire.ReadHeadersReply{RequestID: read.RequestID, Headers: []record.Header{c.getRegister("k").newest.Header}})
-		}
-		return isRead
-	}
 	var errs []error
 	deletion := submitToKey(w, writer.KindDelete, &errs)
 	c.runUntil(func() bool { return c.getRegister("k").newest.Deleted })
 	w.Cancel(deletion, session.ErrUnavailable)
 	requireOnly(t, errs[0], writer.ErrOutcomeUnknown)
-	c.world.RunUntil(10*time.Second, func() bool { return false })
-	const floor = record.DisplacementGap + 6
-	*c.getRegister("k") = register{promise: floor, floor: floor}
+	c.purgeKey("k")
 	require.NoError(t, c.run(w, "put k b").Err)
 }
 
@@ -77,15 +67,8 @@ func TestLostCreateIsRepeatedInTheSecondHalfOfItsTTL(t *testing.T) {
 	for delay, expectedError := range map[time.Duration]error{30 * time.Second: nil, 40 * time.Second: writer.ErrOutcomeUnknown} {
 		c, w := startWriter(t)
 		c.loseNextReply(false, func() {
-			*c.getRegister("k") = register{promise: 9, floor: 9}
-			c.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
-				prepare, isPrepare := message.(*wire.Prepare)
-				if isPrepare {
-					connection.Send(&wire.PrepareReply{RequestID: prepare.RequestID, Status: wire.StatusUnavailable})
-				}
-				return isPrepare
-			}
-			c.nodes[0].After(delay, func() { c.intercept = nil })
+			c.purgeKey("k")
+			c.refusePrepares(delay)
 		})
 		put := &writer.Operation{Kind: writer.KindPut, Key: "k", Timer: writer.Timer{TTL: 40 * time.Second}}
 		require.ErrorIs(t, c.runOperation(w, put).Err, expectedError)
@@ -126,4 +109,25 @@ func TestCancelledPutLeavesNoValueForItsSuccessorToFind(t *testing.T) {
 	requireOnly(t, errs[0], writer.ErrOutcomeUnknown)
 	require.NoError(t, result.Err)
 	require.False(t, result.WasLive)
+}
+
+func TestResumptionIsNotRefusedForAReleaseThatIsOnlyPending(t *testing.T) {
+	c, predecessor := startWriter(t)
+	require.NoError(t, c.run(predecessor, "put k a").Err)
+	successor := c.openWriter("zone", writer.Options{})
+	// One voter holds the release, and dies before a phase 1 that would save it.
+	c.intercept = func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+		prepare, isPrepare := message.(*wire.Prepare)
+		if !isPrepare || prepare.NeedsSaved {
+			return false
+		}
+		reply := node.applyPrepare(prepare)
+		reply.Newest.Owner = record.Writer{}
+		reply.Newest.Version.Counter++
+		connection.Send(reply)
+		return true
+	}
+	resumed := c.run(successor, "resume k")
+	require.NoError(t, resumed.Err)
+	require.Equal(t, "a", string(resumed.Acquired.Value))
 }

@@ -10,13 +10,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
-// takeByForce has otherWriter take key with its value.
-func (c *scriptedCluster) takeByForce(key string) {
-	state := c.getRegister(key)
-	state.promise = max(state.promise, state.newest.Version.Generation+record.DisplacementGap-1)
-	c.overwrite(key, c.getValue(key), otherWriter)
-}
-
 func (c *scriptedCluster) runOperation(w *writer.Writer, operation *writer.Operation) writer.Result {
 	c.t.Helper()
 	var result *writer.Result
@@ -62,7 +55,7 @@ func TestRepeatedForceLeavesALaterOwner(t *testing.T) {
 			}
 			c.loseNextReply(isApplied, func() {
 				if isApplied {
-					c.takeByForce(keys[0])
+					c.overwrite(keys[0], "theirs", otherWriter)
 				} else {
 					c.overwrite(keys[0], "renewed", otherWriter)
 				}

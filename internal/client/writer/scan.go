@@ -113,7 +113,7 @@ func (w *Writer) listSelection(selection keySelection, timeout time.Duration, do
 			return
 		}
 		var keys []string
-		w.dispatcher.runClaimCopy(keyCount, func() {
+		w.dispatcher.runSort(keyCount, func() {
 			keys, pages = slices.Concat(pages...), nil
 			slices.Sort(keys)
 			// A range that has merged since may reach beyond the selection.
@@ -370,4 +370,17 @@ func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wi
 	if len(l.ranges) == 0 {
 		l.finish(nil)
 	}
+}
+
+// maxKeysSortedOnLoop takes a few milliseconds. A longer sort would delay the renewals of leases.
+const maxKeysSortedOnLoop = 4096
+
+// runSort calls work, which sorts keyCount keys, and then done. It calls both before it returns if they are few.
+func (d *Dispatcher) runSort(keyCount int, work, done func()) {
+	if keyCount > maxKeysSortedOnLoop {
+		d.loop.RunBlocking(work, done)
+		return
+	}
+	work()
+	done()
 }

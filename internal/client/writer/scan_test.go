@@ -17,7 +17,7 @@ func TestResumptionOfAKeyThatIsDeletedMeanwhileIsRefused(t *testing.T) {
 	c, predecessor := startWriter(t)
 	require.NoError(t, c.run(predecessor, "put k a").Err)
 	successor := c.openWriter("zone", writer.Options{})
-	c.loseNextReply(true, func() { c.deleteAndPurge("k") })
+	c.loseNextReply(true, func() { c.takeAndDelete("k") })
 	requireOnly(t, c.run(successor, "resume k").Err, writer.ErrNotOwner)
 }
 

@@ -29,7 +29,6 @@ func (c *scriptedCluster) cancelUnsavedCreate(w *writer.Writer) {
 func TestUnsavedCreateIsWritableAfterAPurgeInItsSlot(t *testing.T) {
 	c, w := startWriter(t)
 	c.cancelUnsavedCreate(w)
-	const floor = 6
-	*c.getRegister("k") = register{promise: floor, floor: floor}
+	c.purgeKey("k")
 	require.NoError(t, c.run(w, "put k b").Err)
 }

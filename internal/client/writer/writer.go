@@ -28,10 +28,6 @@ type Options struct {
 	SharesCachedKeys bool
 	// CancelsAsyncWrites says that the caller cancels any operation without IsNeverCancelled, which so supersedes none.
 	CancelsAsyncWrites bool
-	// OnClose, if set, is called on the loop when an opened writer closes, or later if it has many claims.
-	// Its argument can be the InheritedClaims of the name's next open.
-	OnClose         func(*ClaimSnapshot)
-	InheritedClaims *ClaimSnapshot
 	// Epoch, if set, is one that the controller has issued, and OpenWriter asks for none.
 	Epoch uint64
 	// Adoptions came with Epoch.
@@ -80,9 +76,7 @@ type Writer struct {
 	cancelRenewal func(cause error)
 	keys          map[string]*keyState
 	// idleKeys holds the keys with no operation, least recently used first.
-	idleKeys    list[keyState]
-	evictedKeys *evictedKeys
-	checks      expiryChecks
+	idleKeys list[keyState]
 
 	activeQueues list[keyQueue]
 	// overheadBytes is the memory of futures and queues. It counts with pendingBytes, unless hasDefaultLimit.
@@ -98,16 +92,6 @@ type Writer struct {
 	allVotersDeadline time.Duration
 	// isOpened is set once OpenWriter has returned the writer.
 	isOpened bool
-	// hasSuccessor is set once a later writer has inherited the claims.
-	hasSuccessor bool
-	// frozen is set by freezeClaims, until the close.
-	frozen *frozenClaims
-	// onCloseDone is nil unless the close calls Options.OnClose, and is closed after that call.
-	onCloseDone chan struct{}
-	// inheritance is the progress of inheritClaims.
-	inheritance *inheritance
-	// epochRun contains the writer's epoch. It is nil for a tool.
-	epochRun *epochRun
 	// stopCause fails all operations once the writer is fenced or closed.
 	stopCause error
 	// stopped is closed once stopCause is set, and never before.
@@ -119,12 +103,10 @@ func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) 
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 256<<20)
 	options.MaxCachedKeys = cmp.Or(options.MaxCachedKeys, 1<<20)
 	options.SharedPendingBytes = cmp.Or(options.SharedPendingBytes, new(atomic.Int64))
-	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}, evictedKeys: newEvictedKeys()}
-	writer.stopped, writer.checks = make(chan struct{}), newExpiryChecks()
+	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}}
+	writer.stopped = make(chan struct{})
 	writer.hasDefaultLimit = hasDefaultLimit
 	writer.extendAllVotersDeadline()
-	writer.restoreClaims(options.InheritedClaims, options.ExpectedEpoch)
-	writer.options.InheritedClaims = nil
 	dispatcher.writers = append(dispatcher.writers, writer)
 	dispatcher.scheduleEpochChecks()
 	return writer
@@ -253,7 +235,6 @@ func (w *Writer) Close() {
 	for w.activeQueues.length > 0 {
 		w.activeQueues.getFirst().advance()
 	}
-	w.storeClaims()
 	for _, node := range d.session.GetRing().Nodes {
 		d.session.SendAfterEarlier(node.ID, &wire.CloseWriter{Writer: w.identity})
 	}

@@ -111,17 +111,6 @@ func computeRemainingTTL(state *index.State, expiry record.Expiry, uptime time.D
 	return min(max(1, state.Deadline-uptime), expiry.TTL)
 }
 
-// FindSavedByHash returns the saved record of the key whose xxh3 hash is hash, with what remains of its TTL, or the zero header.
-func (s *Store) FindSavedByHash(hash uint64) record.Header {
-	var lookup index.Lookup
-	if key := s.index.FindKeyByHash(hash); key != "" {
-		s.index.FindKey(key, &lookup)
-	}
-	saved := lookup.State.Saved
-	saved.Expiry.TTL = computeRemainingTTL(&lookup.State, saved.Expiry, s.getUptime())
-	return saved
-}
-
 // GetTimerStart returns the loop's time from which the TTL of key counts. The saved record of key must have one.
 func (s *Store) GetTimerStart(key string) time.Duration {
 	var lookup index.Lookup

@@ -136,9 +136,7 @@ func (s *Store) Repair(intact record.Record) {
 // Purge removes all state of key and raises its slot's floor above the key's promise.
 func (s *Store) Purge(key string) {
 	if state, isPresent := s.Get(key); isPresent {
-		slot, floor := ring.HashKey(key), max(state.Promise, state.Promise+1)
-		s.keyFloors.addPurge(key, slot, s.GetFloor(slot), floor)
-		s.logOperation(&wal.Operation{Kind: wal.OperationRemove, Name: key, Number: floor})
+		s.logOperation(&wal.Operation{Kind: wal.OperationRemove, Name: key, Number: max(state.Promise, state.Promise+1)})
 		s.startSweep()
 	}
 }
@@ -169,7 +167,6 @@ func (s *Store) AdvancePosition() {
 
 // RaiseFloor raises the promise that the absent keys of slot inherit.
 func (s *Store) RaiseFloor(slot ring.Slot, floor uint64) {
-	s.keyFloors.addCopiedFloor(slot, floor)
 	if floor > s.GetFloor(slot) {
 		s.logOperation(&wal.Operation{Kind: wal.OperationFloor, Span: ring.Span{First: slot}, Number: floor})
 	}

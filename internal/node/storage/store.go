@@ -36,7 +36,6 @@ type Store struct {
 	space    *segment.Space
 	reader   *segment.Reader
 
-	keyFloors    keyFloors
 	checkpoints  checkpointer
 	cleaner      cleaner
 	retention    logRetention

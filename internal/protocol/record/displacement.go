@@ -1,6 +1,5 @@
 package record
 
-// DisplacementGap is the least distance between the generation of a forced acquisition and that of the
-// record that it takes from another name. Every later record of the key is above that generation, and
-// so is the slot's floor after a purge. An expiry takes only the next generation. See journal/decisions/ownership.md.
+// DisplacementGap is the least distance between the generation of a forced acquisition and that of the record that it takes
+// from another name. A writer of format version 4 knows no former owners, and tells a loss from an expiry by this gap.
 const DisplacementGap = 10_000

@@ -61,23 +61,8 @@ func (h *Header) GetEnding() Ending {
 }
 
 // NewExpiryTombstone returns the record that ends, in generation, one that was written in endedGeneration. Its counter is the
-// distance between the two.
+// distance between the two, from which a client of format version 4 tells an expiry from a loss.
 func NewExpiryTombstone(generation, endedGeneration uint64, ending Ending) Header {
 	version := Version{Generation: generation, Counter: min(generation-endedGeneration, MaxGroupedCounter)}
 	return Header{Version: version, Deleted: true, Expiry: Expiry{ID: ending.ExpiryID}, Lineage: Lineage{FormerOwners: ending.FormerOwners}}
-}
-
-// GetOwnedGeneration returns a generation above which no writer's record precedes h or is h.
-func (h Header) GetOwnedGeneration() uint64 {
-	generation := h.GetOriginalGeneration()
-	switch {
-	case !h.IsExpiry():
-		return generation
-	case h.Grouped:
-		return generation - h.Version.GetOriginal().Counter
-	case h.Version.Counter > recoveredCounterBase:
-		return generation - 1
-	default:
-		return generation - h.Version.Counter
-	}
 }

@@ -119,6 +119,10 @@ const (
 	AcquireExplicit
 	// AcquireForce also takes a key of another name.
 	AcquireForce
+	// AcquireExisting takes only a value of the same name. It needs format version 5.
+	AcquireExisting
+	// AcquireAbsent takes only a key without a value, unless another name owns it. It needs format version 5.
+	AcquireAbsent
 )
 
 // IsFencedBy reports whether other is a later process of the same name as w.
@@ -126,6 +130,9 @@ func (w Writer) IsFencedBy(other Writer) bool { return other.Name == w.Name && o
 
 // CanAcquire reports whether w may take, in mode, a key whose newest record is newest.
 func (w Writer) CanAcquire(newest Header, mode AcquireMode) bool {
+	if mode == AcquireExisting && (!newest.IsLive() || newest.Owner.Name == "") || mode == AcquireAbsent && newest.IsLive() {
+		return false
+	}
 	switch newest.Owner.Name {
 	case w.Name:
 		return !w.IsFencedBy(newest.Owner)

@@ -15,7 +15,7 @@ type Prepare struct {
 	NeedsSaved bool
 	// HasBacklog is as in Write.
 	HasBacklog bool
-	// NeedsGap asks for a record.DisplacementGap above a newest record that has an owner. An earlier build ignores it.
+	// NeedsGap, which only a tool of format version 4 sets, asks for a record.DisplacementGap above a newest record that has an owner. An earlier build ignores it.
 	NeedsGap bool
 	// IsReadOnly asks for no promise, but for StatusNotOwner with the origin's saved record and floor after a barrier. An earlier build ignores it.
 	IsReadOnly bool
@@ -42,7 +42,7 @@ type PrepareReply struct {
 	RequestID  uint64
 	Status     Status
 	Generation uint64
-	// Floor is the higher of the two voters' generation floors for the key, which are at most those of its slot.
+	// Floor is the higher of the two voters' generation floors for the key's slot.
 	// A record of the key that they have purged has a lower generation.
 	Floor uint64
 	// Newest is the newest record, saved or pending. StatusNotOwner sets it too.

@@ -181,7 +181,10 @@ func (cl *client) finishWrite(write *history.Write, result writer.Result) {
 
 // getRefusal returns what err, the error of write or of its commit, says about the key of write.
 func getRefusal(write *history.Write, err error) history.Refusal {
-	if refusal, isRefusal := errors.AsType[*writer.NotOwnerError](err); isRefusal && (refusal.Key == "" || refusal.Key == write.Key) {
+	if member, isMember := errors.AsType[*writer.MemberError](err); isMember && member.Key != write.Key {
+		return ""
+	}
+	if _, isRefusal := errors.AsType[*writer.NotOwnerError](err); isRefusal {
 		return history.NotOwner
 	}
 	return ""

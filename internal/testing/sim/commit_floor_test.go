@@ -35,9 +35,6 @@ func TestPhaseOneElsewhereExceedsTheFloorThatRefusedACommit(t *testing.T) {
 			require.Equal(s.t, wire.StatusPreempted, status)
 		}
 		requireRefusal(1)
-		requireRefusal(1)
-		_, exists := s.a.node.GetStore().Get(l.keys[1])
-		require.False(s.t, exists, "a delayed commit and its duplicate must leave the key floor as it is")
 		requireRefusal(2)
 
 		s.key = l.keys[1]

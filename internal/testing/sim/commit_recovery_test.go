@@ -295,3 +295,19 @@ func TestVoterHoldsNoIntentWithoutItsPreviousVersion(t *testing.T) {
 		require.NoError(s.t, l.violation)
 	})
 }
+
+func TestAbortedCommitKeepsTheFormerOwnersOfADeletedKey(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		l, _ := s.startInterruptedLedger()
+		next, rival := s.startTeller(l, "next"), s.startTeller(l, "rival")
+		s.forceKeys(next, l.keys...)
+		s.saveBalances(next, 0, 0, 0)
+		s.awaitSettlement()
+		s.strandCommit(next)
+		s.forceKeys(rival, l.keys[1])
+		s.Heal()
+		s.requireBalances(l, []int{0, 0, 0})
+		restored := s.getState(s.a).Saved
+		require.True(s.t, restored.IsRetained() && restored.HasFormerOwner("owner"), "%+v", restored)
+	})
+}

@@ -281,18 +281,11 @@ func TestRefusedPutsOfAPurgedKeyTakeNoPromise(t *testing.T) {
 		require.NoError(c.t, c.runCall(former, writer.Operation{Timer: writer.Timer{TTL: time.Hour}}, keys))
 		require.NoError(c.t, c.runCall(buyer, forceTemplate, keys))
 		require.NoError(c.t, c.runCall(buyer, deleteTemplate, keys))
-		for _, m := range c.machines {
-			c.waitUntil("the purge", func() bool { return m.node.GetStore().GetFloor(ring.HashKey(keys[0])) > 0 })
-		}
+		c.endRetention(c.t, keys[0])
+		require.ErrorIs(c.t, c.runCall(former, putTemplate, keys), writer.ErrNotOwner)
+		c.advanceTime(100 * millisecond)
 		savedCount := c.repeatCall(former, putTemplate, keys, 20*millisecond)
-		// A voter that remembers an expiry may have missed the first query.
-		isQueried := false
-		c.OnSend = func(_, _ string, message wire.Message) {
-			_, isQuery := message.(*wire.ReadExpiries)
-			isQueried = isQueried || isQuery
-		}
 		c.requireNoPromises(keys)
-		require.True(c.t, isQueried)
 		require.Zero(c.t, *savedCount)
 	})
 }

@@ -119,7 +119,7 @@ func TestRetriedCreateRevivesNoKey(t *testing.T) {
 		creator.process.Pause()
 		s.saveThroughClient(deleter, history.Force, s.key)
 		s.saveThroughClient(deleter, history.Delete, s.key)
-		s.awaitPurge(s.a, s.b, s.c)
+		s.awaitRetention()
 		creator.process.Resume()
 		s.loseReplies(creator)
 		require.Equal(s.t, history.Unknown, s.awaitOutcome(create))

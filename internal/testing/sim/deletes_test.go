@@ -85,12 +85,7 @@ func (s *scenario) startWriterBesideASoldKey() *client {
 	s.saveThroughClient(owner, history.Put, s.key)
 	s.saveThroughClient(owner, history.Put, soldKey)
 	s.forceAndDelete(s.startWriter("buyer"), soldKey)
-	s.requireThat("the purge of the sold key", func() bool {
-		ownKey := s.key
-		defer func() { s.key = ownKey }()
-		s.key = soldKey
-		return s.getState(s.a).Saved.Version.IsZero() && s.getState(s.b).Saved.Version.IsZero() && s.getState(s.c).Saved.Version.IsZero()
-	})
+	s.endRetention(s.t, soldKey)
 	s.saveThroughClient(owner, history.Put, s.key)
 	return owner
 }

@@ -72,7 +72,7 @@ func TestOnlyWriterKeepsAKeyThatExpiredBeforeItsReplyArrived(t *testing.T) {
 	})
 }
 
-// The seller is paused from before the sale until its TTL has passed and the tombstone is purged.
+// The seller is paused from before the sale until its TTL and the purge delay have passed.
 func TestLostKeyWithATTLIsNotCreatedAgain(t *testing.T) {
 	const shortTTL = 500 * millisecond
 	for _, ttl := range []time.Duration{lastingTTL, shortTTL} {
@@ -88,7 +88,7 @@ func TestLostKeyWithATTLIsNotCreatedAgain(t *testing.T) {
 					seller.process.Pause()
 					s.saveThroughClient(buyer, history.Force, s.key)
 					s.saveThroughClient(buyer, history.Delete, s.key)
-					s.awaitPurge(s.a, s.b, s.c)
+					s.awaitRetention()
 					s.advanceTime(2 * shortTTL)
 					seller.process.Resume()
 					require.NotEqual(s.t, history.Saved, s.awaitOutcome(seller.submitWrite(history.Put, s.key, 0)))

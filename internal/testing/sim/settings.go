@@ -171,7 +171,6 @@ func (s *settings) drawClientTuning(random *rand.Rand) {
 		MinHedgeDelay: pickElement(random, 500*microsecond, 5*millisecond), MaxHedgeDelay: 100 * millisecond,
 		MaxRetryDelay: 30 * millisecond, RequestTimeout: pickElement(random, 100*millisecond, time.Second),
 		FenceTimeout: pickElement(random, 10*millisecond, 100*millisecond), MaxWindow: pickElement(random, 1, 1<<20, 1<<20),
-		ExpiryCheckDelay: max(4*millisecond, s.node.Replica.PurgeDelay/3),
 	}
 	s.view = view.Config{
 		ReadTimeout: 200 * millisecond, MinHedgeDelay: pickElement(random, millisecond, 10*millisecond),

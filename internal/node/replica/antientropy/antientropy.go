@@ -25,8 +25,6 @@ import (
 
 // WritePath is what an Engine needs of paxos.Voter.
 type WritePath interface {
-	// RememberDelete precedes the purge of key.
-	RememberDelete(key string)
 	Subscribe(pulled *role.Range, neighbor *peer.Peer)
 	SendPosition(neighbor *peer.Peer)
 	ListHeldRuns(current *role.Range) []wire.ProposalRun

@@ -128,7 +128,6 @@ func (e *Engine) purgeTombstones(now time.Duration) {
 	e.SaveProgress()
 	e.store.PrefetchKeysForChange(len(keys), func(index int) string { return keys[index] })
 	for _, key := range keys {
-		e.config.WritePath.RememberDelete(key)
 		e.store.Purge(key)
 		e.rememberUnsentKey(key)
 	}

@@ -3,8 +3,6 @@ package paxos
 import (
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/helmsgate/ringkv/internal/node/replica/role"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -22,11 +20,7 @@ type commitState struct {
 	pausedCommits []func()
 	// recoveries holds the recovery that works on each key.
 	recoveries map[string]*commitRecovery
-	// refusedGenerations has, by the hash of the key, the generation of recent members that were below their slot's floor.
-	refusedGenerations map[uint64]uint64
 }
-
-const maxRefusedGenerations = 4096
 
 // isValidGroupedWrite checks the links of a write whose first record is grouped, and the other members of a commit.
 func isValidGroupedWrite(request *wire.Write) bool {
@@ -119,22 +113,13 @@ func (v *Voter) checkCommit(state *rangeState, request *wire.Write) (status wire
 
 // publishFloors logs a promise for each member of a refused commit that is below its slot's floor here. Phase 1 of such a key may
 // run at another origin, which holds a lower promise. No pull would tell it of the floor, so every repetition would be refused too.
-// It waits for such a repetition: after a commit that was only delayed, the promise would needlessly raise the key floor.
 func (v *Voter) publishFloors(state *rangeState, request *wire.Write) {
 	for member := range request.ListRecords {
 		held, exists := v.store.Get(member.Key)
-		if exists || member.Version.Generation >= held.Promise {
-			continue
-		}
-		if len(v.commits.refusedGenerations)%maxRefusedGenerations == 0 {
-			v.commits.refusedGenerations = map[uint64]uint64{}
-		}
-		hash := xxh3.HashString(member.Key)
-		if previous := v.commits.refusedGenerations[hash]; 0 < previous && previous < member.Version.Generation && state.CanAdmit(member.Key, 0) {
+		if !exists && member.Version.Generation < held.Promise && state.CanAdmit(member.Key, 0) {
 			v.store.AppendPromise(member.Key, held.Promise+1)
 			v.node.MarkActive()
 		}
-		v.commits.refusedGenerations[hash] = member.Version.Generation
 	}
 }
 

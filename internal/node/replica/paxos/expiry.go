@@ -60,9 +60,6 @@ type expirer struct {
 	nextTakeover  time.Duration
 	// requestTimeout is that of the start of the pass.
 	requestTimeout time.Duration
-	history        expiryHistory
-	// purgedDeletes is history for the tombstones that writers have saved.
-	purgedDeletes expiryHistory
 }
 
 // expireKeys takes one step of a pass, and starts a batch of expiries.
@@ -235,10 +232,9 @@ func (v *Voter) collectExpiries(claimed *deque.Deque[storage.Handle], count int)
 // expireKey runs both phases for one key, and leaves a failure to the next pass.
 func (v *Voter) expireKey(state *rangeState, key string, handle storage.Handle) {
 	v.expirer.openCount++
-	var tombstone record.Header
 	onEnd := func(status wire.Status) {
 		if status == wire.StatusOK {
-			v.rememberExpiry(key, tombstone)
+			v.stats.Expiries++
 		}
 		v.expirer.openCount--
 		v.store.ReleaseClaim(handle)
@@ -248,7 +244,7 @@ func (v *Voter) expireKey(state *rangeState, key string, handle storage.Handle) 
 			onEnd(wire.StatusPreempted)
 			return
 		}
-		tombstone = record.NewExpiryTombstone(result.generation, result.newest.GetOriginalGeneration(), result.newest.GetEnding())
+		tombstone := record.NewExpiryTombstone(result.generation, result.newest.GetOriginalGeneration(), result.newest.GetEnding())
 		tombstone.Grouped = result.newest.Grouped
 		v.proposeOwnRecord(state, record.Record{Key: key, Header: tombstone}, nil, onEnd)
 	})

@@ -93,7 +93,7 @@ func (v *Voter) proposeTombstones(state *rangeState, batch expiryBatch) {
 			if v.store.ReleaseClaim(handle); status == wire.StatusOK {
 				v.markSaved(p.state, &appended[index])
 				v.stats.WritesSaved++
-				v.rememberExpiry(batch.keys[index].Key, newBatchTombstone(&batch.keys[index]))
+				v.stats.Expiries++
 			}
 		}
 	}

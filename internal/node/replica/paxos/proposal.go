@@ -115,7 +115,7 @@ func (v *Voter) proposePromise(state *rangeState, key string, proposer record.Wr
 	p.onEnd = func(status wire.Status) {
 		_, held := v.store.FindAt(handle, key)
 		result := prepareResult{generation: generation, newest: record.Record{Key: key, Header: held.GetNewest()}}
-		result.floor = max(p.acceptorFloor, v.store.GetKeyFloor(key))
+		result.floor = max(p.acceptorFloor, v.store.GetFloor(p.slot))
 		switch {
 		case status == wire.StatusUnknown:
 			result = prepareResult{status: wire.StatusUnavailable}

@@ -6,6 +6,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/replica/role"
 	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -136,7 +137,7 @@ func (v *Voter) voteOnPromise(vote unsyncedVote, state *rangeState, received *wi
 	}
 	newest := record.Record{Key: key, Header: held.GetNewest()}
 	if newest.Version.Compare(received.Record.Version) <= 0 {
-		vote.IsAccepted, vote.GenerationFloor = true, v.store.GetKeyFloor(key)
+		vote.IsAccepted, vote.GenerationFloor = true, v.store.GetFloor(ring.HashKey(key))
 		v.queueVote(vote)
 		return
 	}

@@ -241,7 +241,7 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 		case request.Writer.IsFencedBy(reply.Newest.Owner):
 			reply.Status = wire.StatusFenced
 		case request.IsReadOnly:
-			reply.Status, reply.Floor = wire.StatusNotOwner, v.store.GetKeyFloor(request.Key)
+			reply.Status, reply.Floor = wire.StatusNotOwner, v.store.GetFloor(slot)
 		default:
 			reply.Status = wire.StatusNotOwner
 		}

@@ -1,7 +1,5 @@
 package index
 
-import "github.com/zeebo/xxh3"
-
 const (
 	shardBits       = 8
 	minShardBuckets = 4
@@ -78,20 +76,6 @@ func (t *hashTable) findCell(cells *arena, key string, hash uint64) CellID {
 			return current.id
 		}
 	}
-}
-
-// FindKeyByHash returns a key, which may be hidden, whose xxh3 hash is hash, or the empty string.
-func (x *Index) FindKeyByHash(hash uint64) string {
-	shard := x.byHash.getShard(hash)
-	if shard.usedCount == 0 {
-		return ""
-	}
-	for position := shard.getHome(uint32(hash)); shard.buckets[position].id != 0; position = shard.getNext(position) {
-		if current := shard.buckets[position]; current.hash == uint32(hash) && xxh3.Hash(x.cells.getCell(current.id).getKey()) == hash {
-			return x.GetKey(current.id)
-		}
-	}
-	return ""
 }
 
 func (t *hashTable) insertCell(id CellID, hash uint64) {

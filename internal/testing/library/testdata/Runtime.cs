@@ -89,6 +89,26 @@ static class Program
         RequireNotOwner(unobserved.Dispose);
     }
 
+    static void CheckConditions(Writer writer, string order, string refund)
+    {
+        PutOptions ifExists = new PutOptions { Condition = Condition.IfExists }, ifAbsent = new PutOptions { Condition = Condition.IfAbsent };
+        Batch cancellation = new Batch().DeleteIfExists(order).Put(refund, new byte[1], ifAbsent);
+        RequireStatus(Status.NotFound, writer.PutWithFuture(order, new byte[1], ifExists));
+        RequireStatus(Status.NotFound, writer.Commit(cancellation));
+        RequireStatus(Status.Ok, writer.PutWithFuture(order, new byte[1], ifAbsent));
+        RequireStatus(Status.Exists, writer.PutWithFuture(order, new byte[1], ifAbsent));
+        RequireStatus(Status.Ok, writer.Commit(cancellation));
+        RequireStatus(Status.NotFound, writer.DeleteIfExists(order));
+        RequireStatus(Status.NotFound, writer.Commit(new Batch().Put(order, new byte[1], ifExists)));
+    }
+
+    static void RequireStatus(Status expected, Future write)
+    {
+        Status actual = Status.Ok;
+        try { write.WaitAndDispose(); } catch (RingKVException failure) { actual = failure.Status; }
+        Require(actual == expected, $"{expected}, not {actual}");
+    }
+
     static void RequireNotOwner(Action call)
     {
         try { call(); } catch (RingKVException error) when (error.Status == Status.NotOwner) { return; }
@@ -162,6 +182,7 @@ static class Program
         {
             CheckTakeover(client, writer, name + " leased");
             CheckReusedBuffer(client, writer, name + " batch");
+            CheckConditions(writer, "{" + name + "}order", "{" + name + "}refund");
             CheckHandledErrors(client, writer, name + " refused");
             view.WatchPrefix(name).WaitAndDispose();
             CheckLifetimes(client, writer, view, name + "/lifetime");

@@ -329,6 +329,20 @@ static void test_done(const char *addresses) {
     CHECK(ringkv_close(other) == RINGKV_OK && ringkv_get_writer_error(NULL) == RINGKV_INVALID);
 }
 
+static void test_conditions(void) {
+    const ringkv_bytes key = to_bytes("c/prefix/{if}a"), other_key = to_bytes("c/prefix/{if}b"), first = to_bytes("1"), second = to_bytes("2");
+    const ringkv_put_options none = {0, 0};
+    CHECK(ringkv_put_if(writer, key, first, none, 3, NULL) == RINGKV_INVALID);
+    CHECK(RUN(ringkv_put_if, writer, key, first, none, RINGKV_IF_EXISTS) == RINGKV_NOT_FOUND && RUN(ringkv_delete_if_exists, writer, key) == RINGKV_NOT_FOUND);
+    CHECK(RUN(ringkv_put_if, writer, key, first, none, RINGKV_IF_ABSENT) == RINGKV_OK && RUN(ringkv_put_if, writer, key, second, none, RINGKV_IF_ABSENT) == RINGKV_EXISTS);
+    ringkv_write writes[] = {{.kind = RINGKV_PUT_IF_EXISTS, .key = key, .value = second}, {.kind = RINGKV_DELETE_IF_EXISTS, .key = other_key}};
+    CHECK(RUN(ringkv_commit, writer, writes, 2) == RINGKV_NOT_FOUND && has_value("c/prefix/{if}a", "1"));
+    writes[1] = (ringkv_write){.kind = RINGKV_PUT_IF_ABSENT, .key = other_key, .value = first};
+    CHECK(RUN(ringkv_commit, writer, writes, 2) == RINGKV_OK && has_value("c/prefix/{if}a", "2") && has_value("c/prefix/{if}b", "1"));
+    CHECK(RUN(ringkv_commit, writer, writes, 2) == RINGKV_EXISTS && RUN(ringkv_delete_if_exists, writer, key) == RINGKV_OK);
+    CHECK(RUN(ringkv_commit, writer, writes, 1) == RINGKV_NOT_FOUND && RUN(ringkv_flush, writer) == RINGKV_OK);
+}
+
 static void test_commits(void) {
     const ringkv_bytes keys[] = {to_bytes("c/prefix/{t}a"), to_bytes("c/prefix/{t}b"), to_bytes("c/prefix/{t}c")};
     ringkv_write writes[] = {{.key = keys[0], .value = to_bytes("1")}, {.key = keys[1], .value = to_bytes("2")}, {.key = to_bytes("c/prefix/untagged")}};
@@ -337,7 +351,7 @@ static void test_commits(void) {
     CHECK(RUN(ringkv_commit, writer, writes, 3) == RINGKV_OK && has_value("c/prefix/{t}b", "2") && has_value("c/prefix/{t}c", ""));
     writes[0].kind = RINGKV_DELETE;
     writes[1].kind = RINGKV_RELEASE_KEEP_VALUE;
-    writes[2].kind = 4;
+    writes[2].kind = 7;
     CHECK(ringkv_commit(writer, writes, 3, NULL) == RINGKV_INVALID);
     writes[2] = (ringkv_write){.kind = RINGKV_RELEASE, .key = keys[2], .value = to_bytes("3")};
     CHECK(RUN(ringkv_commit, writer, writes, 3) == RINGKV_OK && has_value("c/prefix/{t}b", "2") && item.owner.length == 0);
@@ -429,6 +443,7 @@ int main(int argument_count, char **arguments) {
     test_release_deadline();
     test_done(arguments[1]);
     test_commits();
+    test_conditions();
 #ifndef _WIN32
     test_system_calls();
     test_signals_and_fork();

@@ -37,7 +37,6 @@ func checkEvictedExpiries(t *testing.T, isReopened bool, awaitPurges func(s *sce
 			return opened
 		}
 		options := writer.Options{MaxCachedKeys: 1}
-		options.OnClose = func(snapshot *writer.ClaimSnapshot) { options.InheritedClaims = snapshot }
 		seller, buyer := openWriter("seller", "seller", options), openWriter("buyer", "buyer", writer.Options{})
 		for index := range keyCount {
 			require.NoError(s.t, runOperation(seller, index, &writer.Operation{Timer: writer.Timer{TTL: 2 * time.Second}}))
@@ -66,15 +65,15 @@ func restartAfterPurges(s *scenario) {
 	s.restartAllNodes()
 }
 
-func TestWriterSeesTheExpiriesOfEvictedKeys(t *testing.T) {
+func TestWriterIsRefusedOnlyItsLostEvictedKeys(t *testing.T) {
 	checkEvictedExpiries(t, false, restartAfterPurges)
 }
 
-func TestSuccessorSeesTheExpiriesOfEvictedKeys(t *testing.T) {
+func TestSuccessorIsRefusedOnlyTheLostKeysOfItsName(t *testing.T) {
 	checkEvictedExpiries(t, true, restartAfterPurges)
 }
 
-func TestWriterThatMissedTheTombstonesOfEvictedKeysAsksForTheirExpiries(t *testing.T) {
+func TestWriterThatMissedTheTombstonesIsRefusedOnlyItsLostEvictedKeys(t *testing.T) {
 	checkEvictedExpiries(t, false, func(s *scenario) {
 		s.Partition([]string{"seller"}, s.listAddresses())
 		s.advanceTime(5 * time.Second)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,12 +9,33 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 )
 
-func useLongPurgeDelay(drawn *settings) {
-	drawn.node.Replica.PurgeDelay, drawn.writer.ExpiryCheckDelay = 500*millisecond, 200*millisecond
+func useLongPurgeDelay(drawn *settings) { drawn.node.Replica.PurgeDelay = 500 * millisecond }
+
+// shortRetention outlasts the restarts of a scenario.
+const shortRetention = 20 * time.Second
+
+func useRetention(retention time.Duration) func(*settings) {
+	return func(drawn *settings) {
+		useLongPurgeDelay(drawn)
+		drawn.node.Storage.TombstoneRetention, drawn.writer.MaxCreateAge = retention, retention/2
+	}
+}
+
+// awaitRetention waits until every voter has a retained tombstone of the key, and any other would have been purged.
+func (s *scenario) awaitRetention() {
+	s.t.Helper()
+	isRetained := func() bool {
+		return !slices.ContainsFunc(s.listVoters(s.key), func(m *machine) bool { saved := s.getState(m).Saved; return !saved.IsRetained() })
+	}
+	s.requireThat("three retained tombstones", isRetained)
+	s.advanceTime(4*s.settings.node.Replica.PurgeDelay + time.Second)
+	require.True(s.t, isRetained(), "a retained tombstone was purged")
 }
 
 func (s *scenario) forceAndDelete(buyer *client, key string) {
@@ -27,11 +49,11 @@ func (s *scenario) awaitExpiry() {
 	s.requireThat("the expiry", func() bool { return s.countLiveCopies() == 0 })
 }
 
-// requireLostKey requires that no put of former creates the key, before or after the purge, until former acquires it.
+// requireLostKey requires that no put of former creates the key, before or after the purge delay, until former acquires it.
 func (s *scenario) requireLostKey(former *client) {
 	s.t.Helper()
 	require.NotEqual(s.t, history.Saved, s.awaitOutcome(former.submitWrite(history.Put, s.key, 0)))
-	s.awaitPurge(s.a, s.b, s.c)
+	s.awaitRetention()
 	require.Equal(s.t, history.Refused, s.awaitOutcome(former.submitWrite(history.Put, s.key, 0)))
 	s.saveThroughClient(former, history.Acquire, s.key)
 	s.saveThroughClient(former, history.Put, s.key)
@@ -81,7 +103,7 @@ func TestReleasedKeyIsFreeAfterItsValueExpired(t *testing.T) {
 	})
 }
 
-// The seller misses the tombstone of its expiry, and the sale of another key raises the floor of the slot.
+// The seller misses the tombstone of its expiry.
 func TestPausedWriterKeepsAnExpiredKeyBesideASoldOne(t *testing.T) {
 	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
 		seller, buyer, soldKey := s.startWriter("seller"), s.startWriter("buyer"), s.settings.keys[1]
@@ -161,7 +183,6 @@ func TestWriteIsSavedIfItExpiredBeforeItsReplyWasLost(t *testing.T) {
 	})
 }
 
-// restartAllNodes makes every voter forget its expiries.
 func (s *scenario) restartAllNodes() {
 	for _, m := range s.machines {
 		s.stopNode(m, killProcess)
@@ -170,7 +191,7 @@ func (s *scenario) restartAllNodes() {
 	s.waitUntilHealthy()
 }
 
-func TestWriterThatSawItsExpiryNeedsNoVoterToRememberIt(t *testing.T) {
+func TestExpiredKeyIsWritableAfterAllVotersRestarted(t *testing.T) {
 	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
 		seller, buyer, soldKey := s.startWriter("seller"), s.startWriter("buyer"), s.settings.keys[1]
 		s.saveThroughClient(seller, history.Put, soldKey)
@@ -184,9 +205,7 @@ func TestWriterThatSawItsExpiryNeedsNoVoterToRememberIt(t *testing.T) {
 }
 
 func TestTombstoneAloneTellsAnExpiryFromAFailedAcquisition(t *testing.T) {
-	keepTombstone := func(drawn *settings) {
-		drawn.node.Replica.PurgeDelay, drawn.writer.ExpiryCheckDelay = 5*time.Second, time.Minute
-	}
+	keepTombstone := func(drawn *settings) { drawn.node.Replica.PurgeDelay = 5 * time.Second }
 	runAdjusted(t, keepTombstone, func(s *scenario) {
 		owner := s.startWriter("first")
 		s.putExpiring(owner, 100*millisecond)
@@ -208,4 +227,58 @@ func TestCreateIsNotRepeatedOverItsBuyersTombstone(t *testing.T) {
 		require.Equal(s.t, history.Unknown, s.awaitOutcome(put))
 		s.requireLostKey(seller)
 	})
+}
+
+// The new process of the former owner has no cache, so only the record refuses it.
+func TestRetainedTombstoneSurvivesRestartsAndCopiesAndThenEnds(t *testing.T) {
+	for name, endValue := range map[string]func(*scenario, *client){
+		"delete": func(s *scenario, next *client) { s.saveThroughClient(next, history.Delete, s.key) },
+		"expiry": func(s *scenario, next *client) { s.putExpiring(next, 50*millisecond) },
+		"expiry of a grouped key": func(s *scenario, next *client) {
+			_, write := s.startExpiringWrite(next, s.settings.keys[:2], 50*millisecond)
+			require.Equal(s.t, history.Saved, s.awaitOutcome(write))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runAdjusted(t, useRetention(shortRetention), func(s *scenario) {
+				former, next := s.startWriter("former"), s.startWriter("next")
+				s.saveThroughClient(former, history.Put, s.key)
+				s.saveThroughClient(next, history.Force, s.key)
+				startTime := s.Now()
+				endValue(s, next)
+				s.awaitRetention()
+				s.restartAllNodes()
+				s.replaceAllDisks()
+				require.Equal(s.t, history.Refused, s.awaitOutcome(s.startWriter("former").submitWrite(history.Put, s.key, 0)))
+				s.advanceTime(startTime + shortRetention - 100*millisecond - s.Now())
+				require.True(s.t, s.getState(s.a).Saved.Deleted && s.getState(s.a).Saved.Lineage != record.Lineage{})
+				s.advanceTime(shortRetention)
+				s.awaitPurge(s.a, s.b, s.c)
+				s.saveThroughClient(s.startWriter("former"), history.Put, s.key)
+			})
+		})
+	}
+}
+
+// replaceAllDisks has each voter in turn copy its ranges to an empty disk.
+func (s *scenario) replaceAllDisks() {
+	for _, m := range s.machines {
+		s.replaceDisk(m, vfs.NewMemory())
+		s.startNode(m)
+		s.advanceTime(time.Second)
+		s.waitUntilHealthy()
+	}
+}
+
+// endRetention waits until every voter has a retained tombstone of key, and purges it as the end of its retention would.
+func (c *cluster) endRetention(t *testing.T, key string) {
+	isRetained := func(m *machine) bool { held, _ := m.node.GetStore().Get(key); return held.Saved.IsRetained() }
+	require.True(t, c.RunUntil(time.Second, func() bool {
+		return !slices.ContainsFunc(c.listVoters(key), func(m *machine) bool { return !isRetained(m) })
+	}))
+	// Pulls that list the tombstone must end first.
+	c.RunFor(time.Second)
+	for _, m := range c.listVoters(key) {
+		m.node.GetStore().Purge(key)
+	}
 }

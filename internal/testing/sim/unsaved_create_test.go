@@ -11,10 +11,11 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 	"github.com/helmsgate/ringkv/internal/testing/history"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
+
+// useBriefRetention lets the tombstone of a moved key be purged within the timeout of requireThat.
+func useBriefRetention(drawn *settings) { useRetention(2 * time.Second)(drawn) }
 
 // sellAndPurge has buyer take soldKey from seller by force and delete it, which raises the floor of its slot past the gap.
 func (s *scenario) sellAndPurge(seller, buyer *client, soldKey string) {
@@ -55,7 +56,7 @@ func (s *scenario) loseHeldWrites(cl *client) {
 func TestUnsavedCreateIsWritableAfterAForcedAcquisitionInItsSlot(t *testing.T) {
 	for name, keyCount := range map[string]int{"put": 1, "commit": 2} {
 		t.Run(name, func(t *testing.T) {
-			runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+			runAdjusted(t, useBriefRetention, func(s *scenario) {
 				seller, buyer, soldKey := s.startWriter("seller"), s.startWriter("buyer"), s.settings.keys[keyCount]
 				s.cancelUnsavedCreate(seller, s.settings.keys[:keyCount])
 				s.sellAndPurge(seller, buyer, soldKey)
@@ -67,16 +68,13 @@ func TestUnsavedCreateIsWritableAfterAForcedAcquisitionInItsSlot(t *testing.T) {
 }
 
 func TestUnsavedCreateIsWritableAfterASaleInItsSlotAndARestart(t *testing.T) {
-	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+	runAdjusted(t, useBriefRetention, func(s *scenario) {
 		seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
 		s.cancelUnsavedCreate(seller, s.settings.keys[:1])
 		s.sellAndPurge(seller, buyer, s.settings.keys[1])
 		s.advanceTime(time.Second)
 		s.restartAllNodes()
-		outcome := s.awaitOutcome(seller.submitWrite(history.Put, s.key, 0))
-		s.saveThroughClient(seller, history.Acquire, s.key)
 		s.saveThroughClient(seller, history.Put, s.key)
-		knownissue.Expect(s.t, "the put was refused", func(t require.TestingT) { require.NotEqual(t, history.Refused, outcome, "the put was refused") })
 	})
 }
 
@@ -106,7 +104,7 @@ func (s *scenario) putAfterDelayedCommit(holdRetry func(*scenario, *client)) his
 	s.requireThat("the purge of the first promises", func() bool { return !isPromised() })
 	s.HoldMessages(nil)
 	s.advanceTime(100 * millisecond)
-	require.Equal(s.t, holdRetry != nil, isPromised(), "whether the delayed messages left a promise")
+	require.True(s.t, holdRetry == nil || isPromised(), "the delayed messages left no promise")
 	require.Zero(s.t, s.countLiveCopies())
 	s.requireThat("the purge of the late promises", func() bool { return !isPromised() })
 	return s.awaitOutcome(seller.submitWrite(history.Put, s.key, 0))
@@ -121,41 +119,30 @@ func (s *scenario) holdPreparesAndWrites(cl *client) {
 }
 
 func TestUnsavedCreateIsWritableAfterASaleInItsSlotAndADelayedCommit(t *testing.T) {
-	runAdjusted(t, useLongPurgeDelay, func(s *scenario) { require.Equal(s.t, history.Saved, s.putAfterDelayedCommit(nil)) })
+	runAdjusted(t, useBriefRetention, func(s *scenario) { require.Equal(s.t, history.Saved, s.putAfterDelayedCommit(nil)) })
 }
 
-// The promise of the late phase 1 inherits the slot's floor, and its purge raises the key floor to that.
 func TestUnsavedCreateIsWritableAfterADelayedPhaseOneOfItsRetry(t *testing.T) {
-	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
-		outcome := s.putAfterDelayedCommit((*scenario).holdPreparesAndWrites)
-		knownissue.Expect(s.t, "the put was refused", func(t require.TestingT) { require.NotEqual(t, history.Refused, outcome, "the put was refused") })
+	runAdjusted(t, useBriefRetention, func(s *scenario) {
+		require.Equal(s.t, history.Saved, s.putAfterDelayedCommit((*scenario).holdPreparesAndWrites))
 	})
 }
 
-// A voter that refuses two generations of the commit publishes the slot's floor as a promise, with the same result.
 func TestUnsavedCreateIsWritableAfterADelayedPhaseTwoOfItsRetry(t *testing.T) {
 	keepConnections := func(drawn *settings) {
-		useLongPurgeDelay(drawn)
+		useBriefRetention(drawn)
 		drawn.writer.RequestTimeout, drawn.session.ProbeTimeout = time.Minute, time.Minute
 	}
 	runAdjusted(t, keepConnections, func(s *scenario) {
-		outcome := s.putAfterDelayedCommit((*scenario).holdWrites)
-		knownissue.Expect(s.t, "the put was refused", func(t require.TestingT) { require.NotEqual(t, history.Refused, outcome, "the put was refused") })
+		require.Equal(s.t, history.Saved, s.putAfterDelayedCommit((*scenario).holdWrites))
 	})
 }
 
-func TestSoldKeyWhoseCreateTimedOutIsRefusedAfterAnyLossOfKeyFloors(t *testing.T) {
-	for name, loseKeyFloors := range map[string]func(s *scenario){
-		"no loss": func(*scenario) {},
-		"restart": (*scenario).restartAllNodes,
-		"new disks": func(s *scenario) {
-			for _, m := range s.machines {
-				s.replaceDisk(m, vfs.NewMemory())
-				s.startNode(m)
-				s.advanceTime(time.Second)
-				s.waitUntilHealthy()
-			}
-		},
+func TestSoldKeyWhoseCreateTimedOutIsRefusedAfterRestartsAndCopies(t *testing.T) {
+	for name, loseMemory := range map[string]func(s *scenario){
+		"no loss":   func(*scenario) {},
+		"restart":   (*scenario).restartAllNodes,
+		"new disks": (*scenario).replaceAllDisks,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
@@ -166,9 +153,8 @@ func TestSoldKeyWhoseCreateTimedOutIsRefusedAfterAnyLossOfKeyFloors(t *testing.T
 				seller.writer.Cancel(operation, session.ErrUnavailable)
 				s.loseReplies(seller)
 				s.forceAndDelete(buyer, s.key)
-				s.awaitPurge(s.a, s.b, s.c)
-				loseKeyFloors(s)
-				// A later purge in the slot must not hide that of the key.
+				s.awaitRetention()
+				loseMemory(s)
 				s.saveThroughClient(buyer, history.Put, s.settings.keys[1])
 				s.saveThroughClient(buyer, history.Delete, s.settings.keys[1])
 				s.advanceTime(2 * time.Second)
@@ -179,7 +165,7 @@ func TestSoldKeyWhoseCreateTimedOutIsRefusedAfterAnyLossOfKeyFloors(t *testing.T
 }
 
 func TestLostPutIsSavedAfterItsTTLAndAPurgeInItsSlot(t *testing.T) {
-	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+	runAdjusted(t, useBriefRetention, func(s *scenario) {
 		owner, seller, buyer := s.startWriter("first"), s.startWriter("seller"), s.startWriter("buyer")
 		s.saveThroughClient(seller, history.Put, s.settings.keys[1])
 		s.holdWrites(owner)

@@ -1,0 +1,56 @@
+package ringkv_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/ringkvtest"
+)
+
+func TestSellerCannotCancelAnOrderThatItHasLost(t *testing.T) {
+	config, ctx := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}, t.Context()
+	client, seller := startWriter(t, config, "seller")
+	_, buyer := startWriter(t, config, "buyer")
+	requirePut(t, seller, "{a}order", "sword")
+	_, err := buyer.Acquire(ctx, "{a}order", ringkv.Force())
+	require.NoError(t, err)
+
+	var plain, conditional ringkv.Batch
+	plain.Put("{a}refund", nil)
+	plain.Delete("{a}order")
+	err = seller.Commit(ctx, &plain)
+	refusal, _ := errors.AsType[*ringkv.NotOwnerError](err)
+	require.Equal(t, &ringkv.NotOwnerError{Key: "{a}order", Owner: "buyer", Found: true}, refusal)
+	require.ErrorContains(t, err, `commit "{a}order"`)
+
+	_, err = buyer.Delete(ctx, "{a}order", ringkv.IfExists())
+	require.NoError(t, err)
+	_, seller = startWriter(t, config, "seller")
+	require.ErrorIs(t, seller.Commit(ctx, &plain), ringkv.ErrNotOwner)
+	conditional.Put("{a}refund", nil)
+	conditional.Put("{a}order", nil, ringkv.IfExists())
+	conditional.Delete("{a}order")
+	err = seller.Commit(ctx, &conditional)
+	require.ErrorIs(t, err, ringkv.ErrNotFound)
+	require.ErrorContains(t, err, `commit "{a}order"`)
+	refund, err := client.Get(ctx, "{a}refund")
+	require.NoError(t, err)
+	require.False(t, refund.Found)
+
+	_, err = seller.Put(ctx, "{a}order", nil, ringkv.IfAbsent())
+	require.NoError(t, err)
+	_, err = buyer.Put(ctx, "{a}order", nil, ringkv.IfAbsent())
+	require.ErrorIs(t, err, ringkv.ErrExists)
+	require.NoError(t, seller.Commit(ctx, &conditional))
+}
+
+func TestContradictoryOptionsAreInvalid(t *testing.T) {
+	_, writer := startWriter(t, ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}, "zone")
+	_, err := writer.Put(t.Context(), "key", nil, ringkv.IfExists(), ringkv.IfAbsent())
+	require.ErrorIs(t, err, ringkv.ErrInvalid)
+	_, err = writer.Delete(t.Context(), "key", ringkv.TTL(1))
+	require.ErrorIs(t, err, ringkv.ErrInvalid)
+}
