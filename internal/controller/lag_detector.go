@@ -11,7 +11,8 @@ import (
 )
 
 // A voter that cannot keep up is worse than a dead one: its ranges seem to have three voters, so no spare copies them.
-// A node's delay in a range is its lag there plus the time of its syncs, and it lags while that exceeds placement.MaxHealthyLag.
+// A node's delay in a range is its lag there plus the time of its syncs, and it lags while that exceeds
+// placement.MaxHealthyLag, or exceeds minRelativeLag and is delayRatio times the other voters'.
 // The leader demotes a voter that has lagged for Config.DemoteAfter, or whose connections to another voter keep stalling, if
 //
 //   - it alone is the cause: no other node has lagged in that time, and every stalling link ends at it;
@@ -26,8 +27,10 @@ const (
 	minHoldMultiple = 10
 	// Each further demotion doubles that time, up to maxHoldDoublings times, unless the node has voted for twice the longest one.
 	maxHoldDoublings = 4
-	// The other voters' delays must be under 1/delayRatio of the lagging one's, or half of placement.MaxHealthyLag.
+	// For a demotion, the other voters' delays must be under 1/delayRatio of the lagging one's, or under minRelativeLag.
 	delayRatio = 4
+	// minRelativeLag is twice the lag of an idle voter, which pulls 5 times a second.
+	minRelativeLag = 400 * time.Millisecond
 )
 
 // lagHistory is what a leader has seen of one node's lag.
@@ -46,7 +49,7 @@ type lagDetector struct {
 	// findReport returns the recent report of a node with its admitted disk, or nil.
 	findReport func(ring.NodeID) *Report
 	nodes      map[ring.NodeID]*lagHistory
-	// degradedSince has, by epoch, the start of the present lag in each range with two usable voters.
+	// degradedSince has, by epoch, the start of the present lag or overload in each range with two usable voters.
 	degradedSince map[uint64]time.Duration
 	findings      placement.LagFindings
 }
@@ -73,7 +76,15 @@ func (d *lagDetector) findDelay(current *placement.Placement, id ring.NodeID, sh
 	return progress.Lag + report.SyncTime, isKnown
 }
 
-// measureDelays returns the highest delay of each node that is judged, and updates degradedSince.
+// isLag reports whether delay, which node id has in a range, counts as lag.
+func (d *lagDetector) isLag(current *placement.Placement, id ring.NodeID, shared *ring.Range, delay time.Duration) bool {
+	return delay > placement.MaxHealthyLag || delay > minRelativeLag && !slices.ContainsFunc(shared.Voters, func(other ring.NodeID) bool {
+		otherDelay, _ := d.findDelay(current, other, shared)
+		return other != id && otherDelay > delay/delayRatio
+	})
+}
+
+// measureDelays returns, for each node that is judged, the highest delay with which it lags, or zero. It updates degradedSince.
 // A voter is judged where it can pull two others: of two voters both lag, whichever is slow.
 func (d *lagDetector) measureDelays(current *placement.Placement) map[ring.NodeID]time.Duration {
 	delays, degradedSince := map[ring.NodeID]time.Duration{}, map[uint64]time.Duration{}
@@ -88,8 +99,11 @@ func (d *lagDetector) measureDelays(current *placement.Placement) map[ring.NodeI
 				delays[id] = max(delays[id], d.config.DemoteAfter+placement.MaxHealthyLag)
 			case !isKnown || id == incoming || len(voters) < ring.QuorumSize && !current.Members[id].IsLagging:
 			case current.Members[id].IsLagging || current.Members[id].IsImpaired || shared.HasVoter(id) && len(voters) == ring.ReplicaCount:
+				if !d.isLag(current, id, shared, delay) {
+					delay = 0
+				}
 				delays[id] = max(delays[id], delay)
-			case shared.HasVoter(id) && delay > placement.MaxHealthyLag:
+			case shared.HasVoter(id) && (delay > placement.MaxHealthyLag || d.findReport(id).IsOverloaded):
 				degradedSince[shared.Epoch] = cmp.Or(d.degradedSince[shared.Epoch], d.config.Loop.Now())
 			}
 		}
@@ -109,7 +123,7 @@ func (d *lagDetector) ensureHistory(id ring.NodeID) *lagHistory {
 func (d *lagDetector) updateHistories(current *placement.Placement) {
 	now, minHold := d.config.Loop.Now(), minHoldMultiple*d.config.DemoteAfter
 	for id, delay := range d.measureDelays(current) {
-		if delay > placement.MaxHealthyLag {
+		if delay > 0 {
 			history := d.ensureHistory(id)
 			if history.lastAt, history.lastDelay = now, delay; history.since == 0 {
 				history.since = now
@@ -208,7 +222,7 @@ func (d *lagDetector) findLaggingVoter(current *placement.Placement, candidates 
 
 // canOthersReplace reports whether each range that needs the vote of id has two other voters that are clearly faster, and can take its clients.
 func (d *lagDetector) canOthersReplace(current *placement.Placement, id ring.NodeID) bool {
-	maxDelay := placement.MaxHealthyLag / 2
+	maxDelay := minRelativeLag
 	if history := d.nodes[id]; history != nil && history.since != 0 {
 		maxDelay = max(maxDelay, history.lastDelay/delayRatio)
 	}

@@ -113,6 +113,35 @@ func TestInterruptedLagDemotesNoNode(t *testing.T) {
 	}
 }
 
+func TestVoterFarBehindItsNeighborsIsDemotedBelowOneSecond(t *testing.T) {
+	c := startLagCluster(t)
+	c.slow.lag = minRelativeLag
+	c.requireUnchangedRing(10 * time.Second)
+	c.slow.lag = 500 * time.Millisecond
+	require.True(t, c.isDemotedWithin(c.slow, 5*time.Second))
+	require.False(t, c.world.RunUntil(time.Minute, func() bool { return c.countVotingSlots(c.slow) > 0 }))
+}
+
+func TestOverloadedRangeOfTwoVotersGetsASpareUnlessAllAreOverloaded(t *testing.T) {
+	c := startLagCluster(t)
+	for _, node := range c.nodes {
+		node.isOverloaded = true
+	}
+	c.slow.crash()
+	c.world.RunFor(10 * time.Second)
+	c.requireUnchangedRing(10 * time.Second)
+	countDegradedRanges := func() int {
+		return len(slices.DeleteFunc(slices.Clone(c.neighbor.disk.ring.Ranges), func(shared ring.Range) bool {
+			return len(shared.Voters) == ring.ReplicaCount || !shared.HasVoter(getNodeID(c.neighbor))
+		}))
+	}
+	require.Positive(t, countDegradedRanges())
+	for _, node := range c.nodes {
+		node.isOverloaded = node == c.neighbor
+	}
+	require.True(t, c.world.RunUntil(10*time.Second, func() bool { return countDegradedRanges() == 0 }))
+}
+
 func TestOnlyOneNodeIsDemotedForLag(t *testing.T) {
 	c := startLagCluster(t)
 	c.slow.lag = testLag

@@ -14,7 +14,7 @@ import (
 type LagFindings struct {
 	// Node, unless zero, is to be demoted, or to stay so.
 	Node ring.NodeID
-	// DegradedEpochs has the ranges of two voters in which one keeps lagging. They get a spare.
+	// DegradedEpochs has the ranges of two voters in which one keeps lagging, or stays overloaded. They get a spare that is not overloaded.
 	DegradedEpochs []uint64
 }
 

@@ -52,7 +52,11 @@ func (d *draft) startRescueCopy(current *ring.Range, budget *copyBudget) {
 		!lacksQuorum && (hasRackQuorum || d.awaitsOtherRack(current, current.Voters)) {
 		spares = spread
 	}
-	spares = FilterIDs(spares, func(id ring.NodeID) bool { return budget.receiving[id] < d.inputs.MaxCopiesPerNode })
+	spares = FilterIDs(spares, func(id ring.NodeID) bool {
+		// If the whole cluster is overloaded, a copy only adds to that.
+		isBusy := !lacksQuorum && d.needsSpareForLag(current) && d.getObservation(id).Report.IsOverloaded
+		return budget.receiving[id] < d.inputs.MaxCopiesPerNode && !isBusy
+	})
 	if isKnown && len(spares) > 0 {
 		spare := slices.MinFunc(spares, func(a, b ring.NodeID) int {
 			return cmp.Or(cmp.Compare(budget.receiving[a], budget.receiving[b]), cmp.Compare(budget.held[a].valueBytes, budget.held[b].valueBytes))

@@ -23,6 +23,11 @@ var slowHardware = map[string]simnet.Hardware{
 	"disk":  {DiskBytesPerSecond: 1 << 20},
 	"flush": {SyncTime: 1200 * millisecond},
 	"cpu":   {MessageTime: 300 * microsecond, KibibyteTime: 600 * microsecond},
+	// This one catches up between its pauses, and so rarely lags by a second.
+	"pauses": {
+		MessageTime: microsecond, StallTime: simnet.Delay{Minimum: 450 * millisecond, Maximum: 450 * millisecond},
+		StallInterval: simnet.Delay{Minimum: 20 * millisecond, Maximum: 20 * millisecond},
+	},
 }
 
 // slowNodeRun is a cluster with the production timeouts under a steady load, with a view of one writer's keys.
