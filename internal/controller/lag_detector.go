@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -51,6 +52,7 @@ type lagDetector struct {
 	nodes      map[ring.NodeID]*lagHistory
 	// degradedSince has, by epoch, the start of the present lag or overload in each range with two usable voters.
 	degradedSince map[uint64]time.Duration
+	copies        map[ring.NodeID]*copyProgress
 	findings      placement.LagFindings
 }
 
@@ -180,7 +182,8 @@ func (d *lagDetector) updateFindings(current *placement.Placement) (hasChanged b
 			next.DegradedEpochs = append(next.DegradedEpochs, epoch)
 		}
 	}
-	hasChanged = next.Node != d.findings.Node || !slices.Equal(next.DegradedEpochs, d.findings.DegradedEpochs)
+	next.SlowLearners, next.StalledLearner = d.findSlowLearners(current)
+	hasChanged = !reflect.DeepEqual(next, d.findings)
 	d.findings = next
 	return hasChanged
 }
@@ -242,13 +245,13 @@ func (l *leader) findAdmittedReport(id ring.NodeID) *Report {
 	return nil
 }
 
-// GetLaggingAddress returns, on the leader, the address of the node that is demoted for lag. Otherwise it returns "".
+// GetLaggingAddress returns, on the leader, the address of the node that is demoted for lag, or else of a learner that does not catch up. Otherwise it returns "".
 func (c *Controller) GetLaggingAddress() string {
 	if c.replica == nil || c.replica.leader == nil {
 		return ""
 	}
 	current := c.replica.leader.getPlacement()
-	if node := current.Ring.FindNode(current.FindLaggingNode()); node != nil {
+	if node := current.Ring.FindNode(cmp.Or(current.FindLaggingNode(), c.replica.leader.lag.findings.StalledLearner)); node != nil {
 		return node.Address
 	}
 	return ""

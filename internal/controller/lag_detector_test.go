@@ -142,6 +142,52 @@ func TestOverloadedRangeOfTwoVotersGetsASpareUnlessAllAreOverloaded(t *testing.T
 	require.True(t, c.world.RunUntil(10*time.Second, func() bool { return countDegradedRanges() == 0 }))
 }
 
+// returnAsLearner lets slow lose its votes for silence, and return with a copy that never ends.
+func (c *lagCluster) returnAsLearner(copyBytesPerSecond int64) {
+	c.slow.process.Pause()
+	require.True(c.t, c.isDemotedWithin(c.slow, 5*time.Second))
+	c.world.RunFor(time.Second)
+	c.slow.lag, c.slow.isCopyStalled = testLag, true
+	c.world.OnSend = func(from, _ string, message wire.Message) {
+		if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat && from == c.slow.address {
+			for index := range heartbeat.Report.Ranges {
+				heartbeat.Report.Ranges[index].CopiedBytes = int64(c.world.Now().Seconds() * float64(copyBytesPerSecond))
+			}
+		}
+	}
+	c.slow.process.Resume()
+	require.True(c.t, c.world.RunUntil(time.Second, func() bool { return c.getState(c.slow) == ring.NodeUp }))
+}
+
+func (c *lagCluster) hasSpare() bool {
+	return slices.ContainsFunc(c.getLeader().disk.ring.Ranges, func(shared ring.Range) bool {
+		return slices.ContainsFunc(slices.Concat(shared.Voters, shared.Learners), func(id ring.NodeID) bool { return !slices.Contains(shared.Target, id) })
+	})
+}
+
+func TestOnlyALearnerThatCopiesSlowlyGetsASpare(t *testing.T) {
+	c := startLagCluster(t)
+	c.returnAsLearner(4 << 20)
+	require.False(t, c.world.RunUntil(30*time.Second, c.hasSpare))
+	require.Empty(t, c.getLeader().controller.GetLaggingAddress())
+
+	c = startLagCluster(t)
+	c.returnAsLearner(400 << 10)
+	require.True(t, c.world.RunUntil(5*time.Second, c.hasSpare))
+	c.world.RunFor(10 * time.Second)
+	require.Equal(t, c.slow.address, c.getLeader().controller.GetLaggingAddress())
+	c.slow.lag, c.slow.isCopyStalled = 0, false
+	c.waitUntilHealthy(5 * time.Second)
+}
+
+func TestRangeWithoutAQuorumDoesNotWaitForASlowLearner(t *testing.T) {
+	c := startLagCluster(t)
+	c.returnAsLearner(400 << 10)
+	c.world.RunFor(500 * time.Millisecond)
+	c.neighbor.crash()
+	require.True(t, c.world.RunUntil(500*time.Millisecond, c.hasSpare))
+}
+
 func TestOnlyOneNodeIsDemotedForLag(t *testing.T) {
 	c := startLagCluster(t)
 	c.slow.lag = testLag

@@ -16,6 +16,10 @@ type LagFindings struct {
 	Node ring.NodeID
 	// DegradedEpochs has the ranges of two voters in which one keeps lagging, or stays overloaded. They get a spare that is not overloaded.
 	DegradedEpochs []uint64
+	// SlowLearners has the planned voters that copy too slowly to take the place of a spare. StalledLearner, unless
+	// zero, is the only one, and has been for a while. Its ranges get a spare as if it were demoted.
+	SlowLearners   []ring.NodeID
+	StalledLearner ring.NodeID
 }
 
 // FindLaggingNode returns the member that IsLagging, or zero.
@@ -61,5 +65,5 @@ func (d *draft) hasSparesFor(id ring.NodeID) bool {
 // needsSpareForLag reports whether current, which has fewer than three voters, lacks a vote because of lag, or relies on one that lags.
 func (d *draft) needsSpareForLag(current *ring.Range) bool {
 	return slices.Contains(d.inputs.Lag.DegradedEpochs, current.Epoch) ||
-		slices.ContainsFunc(ListInvolvedNodes(current), func(id ring.NodeID) bool { return d.Members[id].IsLagging })
+		slices.ContainsFunc(ListInvolvedNodes(current), func(id ring.NodeID) bool { return d.Members[id].IsLagging || id == d.inputs.Lag.StalledLearner })
 }

@@ -37,7 +37,7 @@ func (d *draft) startRescueCopy(current *ring.Range, budget *copyBudget) {
 		return
 	}
 	learners := FilterIDs(current.Learners, func(id ring.NodeID) bool {
-		return d.getHealth(id) == healthGood || lacksQuorum && d.getHealth(id) == healthMaintenance
+		return (d.getHealth(id) == healthGood || lacksQuorum && d.getHealth(id) == healthMaintenance) && !slices.Contains(d.inputs.Lag.SlowLearners, id)
 	})
 	if len(d.listInOtherRacks(learners, liveVoters)) > 0 {
 		return

@@ -186,7 +186,9 @@ func (d *draft) startAddition(current *ring.Range) {
 		return d.canJoin(id, current) && (!d.mustYieldToOtherRack(id, current) || d.canExchange(id, current))
 	})
 	// A removed voter returns only if its successor cannot join.
-	targeted := FilterIDs(candidates, func(id ring.NodeID) bool { return slices.Contains(current.Target, id) })
+	targeted := FilterIDs(candidates, func(id ring.NodeID) bool {
+		return slices.Contains(current.Target, id) && !slices.Contains(d.inputs.Lag.SlowLearners, id)
+	})
 	if len(candidates) > 0 && len(d.listLiveNodes(current.Voters)) >= ring.QuorumSize {
 		if len(targeted) > 0 {
 			candidates = targeted

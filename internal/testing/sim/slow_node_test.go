@@ -123,6 +123,19 @@ func TestNeighborOfASlowNodeCanDie(t *testing.T) {
 	}
 }
 
+// It has lost its votes for silence, and is then a learner that never catches up.
+func TestNeighborOfASlowNodeThatWasSilentCanDie(t *testing.T) {
+	runSlowNodeScenario(t, 6, 0, func(r *slowNodeRun) {
+		r.slow.process.Pause()
+		r.advanceTime(5 * time.Second)
+		r.slow.process.Hardware = slowHardware["link"]
+		r.slow.process.Resume()
+		r.advanceTime(5 * time.Second)
+		r.stopNode(r.neighbor, losePower)
+		r.requireFastWrites(8*time.Second, time.Second)
+	})
+}
+
 // The range then has two voters, which both lag, so neither can be demoted before a spare votes.
 func TestNodeThatSlowsDownBesideADeadOneGetsASpare(t *testing.T) {
 	runSlowNodeScenario(t, 6, 0, func(r *slowNodeRun) {

@@ -1,0 +1,77 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+)
+
+// A very slow node may lose its votes for silence, before it has reported any lag. It then returns as a learner that never catches up,
+// and for which its ranges would wait instead of taking a spare. Every copy lags, so a learner is judged by its rate.
+
+// minCopiedBytes is what a learner that is behind must copy within Config.DemoteAfter: 4 MiB/s by default.
+const minCopiedBytes = 12 << 20
+
+// copyProgress describes a planned voter that is behind in a range that it copies.
+type copyProgress struct {
+	// The present measurement began at startTime, with startBytes copied.
+	startTime  time.Duration
+	startBytes int64
+	// slowSince is the start of the present run of slow measurements, or zero. A copy counts as slow until one is fast.
+	slowSince time.Duration
+}
+
+func (p *copyProgress) addSample(copiedBytes int64, now, window time.Duration) {
+	switch {
+	case copiedBytes-p.startBytes >= minCopiedBytes:
+		p.slowSince = 0
+	case now-p.startTime >= window:
+		p.slowSince = cmp.Or(p.slowSince, now)
+	case copiedBytes >= p.startBytes:
+		// The count starts again in each range epoch.
+		return
+	}
+	p.startTime, p.startBytes = now, copiedBytes
+}
+
+// findSlowLearners returns the planned voters that are behind as learners, and copy slowly.
+// It also returns the one that has done so for Config.DemoteAfter, if there is no other, or else zero.
+func (d *lagDetector) findSlowLearners(current *placement.Placement) (slow []ring.NodeID, stalled ring.NodeID) {
+	now, copiedBytes, copies := d.config.Loop.Now(), map[ring.NodeID]int64{}, map[ring.NodeID]*copyProgress{}
+	for index := range current.Ring.Ranges {
+		shared := &current.Ring.Ranges[index]
+		for _, id := range shared.Learners {
+			report := d.findUsableReport(current, id)
+			if report == nil || !slices.Contains(shared.Target, id) {
+				continue
+			}
+			progress, _ := placement.FindRangeReport(report, shared.Epoch)
+			if copiedBytes[id] += progress.CopiedBytes; progress.Lag > placement.MaxHealthyLag {
+				copies[id] = d.copies[id]
+			}
+		}
+	}
+	for id, progress := range copies {
+		if progress == nil {
+			progress = &copyProgress{startTime: now, startBytes: copiedBytes[id], slowSince: now}
+		}
+		if progress.addSample(copiedBytes[id], now, d.config.DemoteAfter); progress.slowSince != 0 {
+			slow = append(slow, id)
+		}
+		copies[id] = progress
+	}
+	// A late heartbeat does not interrupt a measurement.
+	for id, progress := range d.copies {
+		if d.findReport(id) == nil && now-progress.startTime < 2*d.config.DemoteAfter {
+			copies[id] = progress
+		}
+	}
+	d.copies = copies
+	if slices.Sort(slow); len(slow) == 1 && now-copies[slow[0]].slowSince >= d.config.DemoteAfter {
+		stalled = slow[0]
+	}
+	return slow, stalled
+}
