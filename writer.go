@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -426,6 +428,7 @@ func (w *WriterWatch) Poll(ctx context.Context) ([]WriterEvent, error) {
 	if err != nil {
 		return nil, fmt.Errorf("watch writers %.64q: %w", w.prefix, err)
 	}
+	slices.SortFunc(events, func(a, b wire.WriterEvent) int { return strings.Compare(a.Name, b.Name) })
 	converted := make([]WriterEvent, len(events))
 	for index, event := range events {
 		converted[index] = WriterEvent{Name: event.Name, Epoch: event.Epoch, IsAlive: event.IsAlive, State: WriterState(event.State)}

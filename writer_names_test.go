@@ -61,7 +61,7 @@ func TestEvictedNameCanBeRetired(t *testing.T) {
 	client, zone := startWriter(t, config, "zone", ringkv.WithLease(ringkv.MaxLease))
 	putKeys(t, zone, "player/", 1)
 	require.NoError(t, zone.Close())
-	cycleLongNames(t, client, 2800, func(*ringkv.Writer) error { return nil })
+	cycleLongNames(t, client, 11200, func(*ringkv.Writer) error { return nil })
 	events, err := client.NewWriterWatch("zone").Poll(t.Context())
 	require.NoError(t, err)
 	require.Empty(t, events)

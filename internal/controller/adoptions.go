@@ -60,7 +60,9 @@ func (s *state) applyAdoption(change *adoptionChange) wire.CommandReply {
 		if !s.addAdoption(target, adopter.Name) {
 			return wire.NewFailure(wire.StatusOverloaded, "%s", fullAdoptionsAdvice)
 		}
-		s.Writers[target.Name] = s.markAdopted(current, adopter.Epoch)
+		s.setWriter(target.Name, s.markAdopted(current, adopter.Epoch))
+		// The keys must not go to a name that returns to closed if its writer crashes.
+		s.applyConfirmedOpen(adopter)
 	}
 	return wire.CommandReply{IsDone: true, Adoptions: s.listAdoptions(adopter.Name)}
 }

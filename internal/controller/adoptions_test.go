@@ -17,7 +17,7 @@ func TestAdoptionNeedsEveryInheritedName(t *testing.T) {
 	before := table.clone()
 	reply := table.applyAdoption(&adoptionChange{Adopter: rescuer, Target: heir, WriterPatterns: [][]string{{"*"}, {"zone-*"}}})
 	require.Equal(t, wire.StatusDenied, reply.Status)
-	require.Equal(t, before, table.state)
+	require.Equal(t, before, table.clone())
 	require.Equal(t, wire.StatusOK, table.applyAdoption(&adoptionChange{Adopter: rescuer, Target: heir, WriterPatterns: [][]string{{"market", "zone-*"}}}).Status)
 }
 
@@ -33,6 +33,7 @@ func TestRefusalOfAnEndedWinnerIsNotDefinite(t *testing.T) {
 
 func TestWithdrawalPrecedesOrUndoesItsOpen(t *testing.T) {
 	table := newTestTable()
+	table.FormatVersion = wire.FormatVersion4
 	running := table.startWriter("zone")
 	open := func(openID uint64) wire.CommandReply {
 		return table.applyWriterOpen(&writerChange{Name: "zone", OpenID: openID, Guard: &wire.OpenGuard{SeenEpoch: table.Writers["zone"].Epoch}})
@@ -43,7 +44,7 @@ func TestWithdrawalPrecedesOrUndoesItsOpen(t *testing.T) {
 
 	require.Equal(t, wire.StatusOK, open(2).Status)
 	table.applyWithdrawal(&writerChange{Name: "zone", OpenID: 2})
-	require.Zero(t, table.Writers["zone"].getFence(), "a running writer without a lease is not fenced")
+	require.Zero(t, table.Writers["zone"].getFence(), "replicas of 0.4 fence no running writer without a lease")
 }
 
 func TestFullTableOfAdoptionsDropsNoEntry(t *testing.T) {
@@ -55,7 +56,7 @@ func TestFullTableOfAdoptionsDropsNoEntry(t *testing.T) {
 	target := table.startWriter("target")
 	before := table.clone()
 	require.Equal(t, wire.StatusOverloaded, table.applyAdoption(&adoptionChange{Adopter: rescuer, Target: target}).Status)
-	require.Equal(t, before, table.state)
+	require.Equal(t, before, table.clone())
 	require.Equal(t, []string{fullAdoptionsAdvice}, table.listWriterWarnings())
 }
 

@@ -66,6 +66,8 @@ func (c *Controller) runCommand(command wire.Command, done replyFunc) {
 	case command.Lease < 0 || command.Action == wire.ActionAdopt && (command.ExpectedEpoch == nil || command.Writer.Name == "" ||
 		len(command.Writer.Name) > record.MaxWriterNameBytes || command.Writer.Name == command.Name):
 		done(wire.NewFailure(wire.StatusInvalid, "a lease must not be negative, and an adoption needs an epoch and two different names"))
+	case command.Action == wire.ActionWatchWriters:
+		c.watchWriters(command, done)
 	default:
 		c.commands.forwardCommand(command, done)
 	}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -33,11 +34,13 @@ type Controller struct {
 	diskID, invalidDiskID uint64
 	// replicaID is the Raft ID of replica or, if that is nil, the one it would get.
 	// An ID is never used again without its state, so an empty replica cannot vote.
-	replicaID     uint64
-	replica       *raftReplica
-	client        leaderClient
-	commands      commandQueue
-	fenceQueries  fenceQueries
+	replicaID    uint64
+	replica      *raftReplica
+	client       leaderClient
+	commands     commandQueue
+	fenceQueries fenceQueries
+	// writerMirror is nil before the first watch of writers.
+	writerMirror  *writers.Mirror
 	addresses     addressBook
 	impairments   impairmentDetector
 	reconnections reconnections
@@ -246,7 +249,9 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 
 func (c *Controller) handleOpenWriter(connection eventloop.Connection, request *wire.OpenWriter) {
 	c.runCommand(request.GetCommand(), func(reply wire.CommandReply) {
-		connection.Send(&wire.OpenWriterReply{RequestID: request.RequestID, Status: reply.Status, Epoch: reply.Epoch, Adoptions: reply.Adoptions})
+		connection.Send(&wire.OpenWriterReply{
+			RequestID: request.RequestID, Status: reply.Status, Epoch: reply.Epoch, Adoptions: reply.Adoptions, NeedsConfirmation: reply.NeedsConfirmation,
+		})
 	})
 }
 

@@ -1,9 +1,10 @@
 package controller
 
 import (
-	"cmp"
-	"maps"
 	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -22,8 +23,9 @@ const (
 // once a quorum of every range has stored it. A new leader sends the unconfirmed ones again.
 type fenceTracker struct {
 	leader *leader
-	// pending is ordered by sequence, and has at most one element for each name.
-	pending                  []pendingFence
+	// pending is keyed by sequence. sequences has the key of each name, which has at most one.
+	pending                  btree.Map[uint64, *pendingFence]
+	sequences                map[string]uint64
 	lastSequence             uint64
 	isScheduled, isProposing bool
 	// nextForgettingEpoch is the state.LastWriterEpoch from which forgetEndedNames acts again.
@@ -31,21 +33,33 @@ type fenceTracker struct {
 }
 
 type pendingFence struct {
-	sequence uint64
-	fence    record.Writer
-	waiters  []func()
+	fence   record.Writer
+	waiters []func()
 }
 
 func newFenceTracker(l *leader) *fenceTracker {
-	t := &fenceTracker{leader: l}
-	names := slices.Sorted(maps.Keys(l.replica.state.Writers))
+	(&adoptionSweep{leader: l, window: newRequestWindow(l.config)}).scheduleQuery()
+	return &fenceTracker{leader: l, sequences: map[string]uint64{}}
+}
+
+// loadWriters starts the leases and the fences of the names that have last changed after cursor, for a new leader. It takes one page at a time, since the loop also serves data.
+func (l *leader) loadWriters(cursor uint64) {
+	var names []string
+	next := l.replica.state.getWriterIndex().changes.VisitPage(cursor, func(_ uint64, event wire.WriterEvent) { names = append(names, event.Name) })
 	// A replica that has restarted or got a snapshot has not applied every entry itself.
 	l.replica.fenceWriters(names)
 	for _, name := range names {
-		t.appendFence(name, nil)
+		// The nodes, which forward the renewals, need up to a heartbeat interval to follow an announcement.
+		l.leases.restartLease(name, l.config.getHeartbeatInterval())
+		l.fences.updateFence(name)
 	}
-	(&adoptionSweep{leader: l, window: newRequestWindow(l.config)}).scheduleQuery()
-	return t
+	if l.hasLoadedWriters = next == 0; !l.hasLoadedWriters {
+		l.config.Loop.After(time.Millisecond, func() {
+			if !l.isStopped {
+				l.loadWriters(next)
+			}
+		})
+	}
 }
 
 // fenceWriters passes the fences of names to this node, from which they spread between neighbors. Every replica does so.
@@ -61,8 +75,10 @@ func (r *raftReplica) fenceWriters(names []string) {
 	}
 }
 
-func (t *fenceTracker) findFence(name string) int {
-	return slices.IndexFunc(t.pending, func(pending pendingFence) bool { return pending.fence.Name == name })
+// findFence returns the pending fence of name, or nil.
+func (t *fenceTracker) findFence(name string) *pendingFence {
+	found, _ := t.pending.Get(t.sequences[name])
+	return found
 }
 
 // appendFence queues the fence of name, or calls waiters if that is confirmed.
@@ -75,27 +91,29 @@ func (t *fenceTracker) appendFence(name string, waiters []func()) {
 		return
 	}
 	t.lastSequence++
-	t.pending = append(t.pending, pendingFence{sequence: t.lastSequence, fence: record.Writer{Name: name, Epoch: current.getFence()}, waiters: waiters})
+	t.sequences[name] = t.lastSequence
+	t.pending.Set(t.lastSequence, &pendingFence{fence: record.Writer{Name: name, Epoch: current.getFence()}, waiters: waiters})
 	t.scheduleStep()
 }
 
 // updateFence follows an entry that may have changed name.
 func (t *fenceTracker) updateFence(name string) {
 	var waiters []func()
-	if index := t.findFence(name); index >= 0 {
-		if current := t.leader.replica.state.Writers[name]; current.UnfencedEpoch != 0 && current.getFence() == t.pending[index].fence.Epoch {
+	if pending := t.findFence(name); pending != nil {
+		if current := t.leader.replica.state.Writers[name]; current.UnfencedEpoch != 0 && current.getFence() == pending.fence.Epoch {
 			return
 		}
-		waiters = t.pending[index].waiters
-		t.pending = slices.Delete(t.pending, index, index+1)
+		waiters = pending.waiters
+		t.pending.Delete(t.sequences[name])
+		delete(t.sequences, name)
 	}
 	t.appendFence(name, waiters)
 }
 
 // waitForFence calls done once the fence of name is confirmed, or at once if too many wait for it.
 func (t *fenceTracker) waitForFence(name string, done func()) {
-	if index := t.findFence(name); index >= 0 && len(t.pending[index].waiters) < maxFenceWaiters {
-		t.pending[index].waiters = append(t.pending[index].waiters, done)
+	if pending := t.findFence(name); pending != nil && len(pending.waiters) < maxFenceWaiters {
+		pending.waiters = append(pending.waiters, done)
 	} else {
 		done()
 	}
@@ -104,7 +122,7 @@ func (t *fenceTracker) waitForFence(name string, done func()) {
 // scheduleStep follows any event that may let a fence be sent or confirmed. The delay grows with
 // the node count, so that a step's cost is a constant share of the leader's time.
 func (t *fenceTracker) scheduleStep() {
-	if l := t.leader; !t.isScheduled && len(t.pending) > 0 {
+	if l := t.leader; !t.isScheduled && t.pending.Len() > 0 {
 		t.isScheduled = true
 		l.config.Loop.After(l.getVersionInterval(), func() {
 			if t.isScheduled = false; !l.isStopped {
@@ -117,12 +135,12 @@ func (t *fenceTracker) scheduleStep() {
 
 // listFences returns up to maxWritersPerEntry of the fences after sequence first, up to last, and the sequence that they cover.
 func (t *fenceTracker) listFences(first, last uint64) (fences []record.Writer, covered uint64) {
-	start, _ := slices.BinarySearchFunc(t.pending, first+1, func(pending pendingFence, sequence uint64) int { return cmp.Compare(pending.sequence, sequence) })
-	for _, pending := range t.pending[start:min(len(t.pending), start+maxWritersPerEntry)] {
-		if pending.sequence <= last {
-			fences, covered = append(fences, pending.fence), pending.sequence
+	t.pending.Ascend(first+1, func(sequence uint64, pending *pendingFence) bool {
+		if sequence <= last {
+			fences, covered = append(fences, pending.fence), sequence
 		}
-	}
+		return sequence < last && len(fences) < maxWritersPerEntry
+	})
 	return fences, covered
 }
 

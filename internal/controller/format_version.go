@@ -46,7 +46,7 @@ func (l *leader) raiseFormatVersion() {
 		return
 	}
 	// applyFormatVersion leaves version 2, in which release 0.2 has stored its state, at a log position at which every fence is confirmed.
-	if applied.FormatVersion < wire.FormatVersion3 && len(l.proposals)+len(l.fences.pending) > 0 {
+	if applied.FormatVersion < wire.FormatVersion3 && (len(l.proposals)+l.fences.pending.Len() > 0 || !l.hasLoadedWriters) {
 		return
 	}
 	version := uint8(wire.FormatVersion)
@@ -74,6 +74,9 @@ func (s *state) applyFormatVersion(version uint8) {
 			current.UnfencedEpoch = 0
 			s.Writers[name] = current
 		}
+	}
+	if s.FormatVersion < wire.FormatVersion5 {
+		s.resetChangeNumbers()
 	}
 	s.FormatVersion = version
 }

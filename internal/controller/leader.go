@@ -33,6 +33,8 @@ type leader struct {
 	startedAt                    time.Duration
 	requiredNodeProbedAt         time.Duration
 	requiredNodeProbeCount       int
+	// hasLoadedWriters means that loadWriters has ended.
+	hasLoadedWriters bool
 	// hasAllFences means that this node's table of writers has every confirmed fence.
 	hasAllFences bool
 	// isQueryingSuccessor is set during querySuccessor.
@@ -96,6 +98,7 @@ func newLeader(replica *raftReplica) *leader {
 	l.detector = newFailureDetector(l.config, replica.isAfterFullRestart())
 	l.lag = newLagDetector(l.config, l.findAdmittedReport)
 	l.leases, l.watches, l.fences = newLeaseTable(l), newWriterWatches(l), newFenceTracker(l)
+	l.loadWriters(0)
 	l.uncheckedWriters = l.replica.state.listRecoveredWriters()
 	for _, node := range l.getRing().Nodes {
 		record := l.ensureRecord(nodeKey{id: node.ID})
@@ -143,12 +146,12 @@ func (l *leader) handleApplied(change *entry, previous *placement.Placement, rep
 		l.handleRingChange(previous.Ring, &change.Placement.Delta)
 	}
 	if reply.Status == wire.StatusOK {
-		for _, name := range change.listWriterNames() {
-			delete(l.leases.deadlines, name)
-			l.leases.restartLease(name, 0)
-			l.watches.handleChange(name)
+		names := change.listWriterNames()
+		for _, name := range names {
+			l.leases.handleChange(name)
 			l.fences.updateFence(name)
 		}
+		l.watches.handleChange(names)
 	}
 	if done := l.proposals[change.ID]; done != nil {
 		delete(l.proposals, change.ID)
@@ -212,7 +215,6 @@ func (l *leader) handleTick() {
 	now := l.config.Loop.Now()
 	if !l.hasAnnouncedToAll {
 		l.detector.extendGrace(2 * l.config.DemoteAfter)
-		l.leases.restartAllLeases()
 	}
 	l.updateOutages()
 	hasChanged := l.detector.updateLiveness(l.getPlacement(), l.nodes)

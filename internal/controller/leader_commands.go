@@ -22,7 +22,7 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 	case wire.ActionOpenWriter, wire.ActionRetireWriter:
 		l.checkLostEpochs(command, l.openWriter, done)
 	case wire.ActionRenewLease:
-		done(l.leases.renewLease(storedWriter(command.Writer), command.Lease))
+		l.renewLease(command, done)
 	case wire.ActionCloseWriter:
 		l.closeWriter(command, done)
 	case wire.ActionCheckFences:
@@ -30,12 +30,7 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 	case wire.ActionAdopt:
 		l.checkLostEpochs(command, l.adoptWriter, done)
 	case wire.ActionWatchWriters:
-		l.watches.watchWriters(command.Name, command.Cursor, func(reply wire.CommandReply) {
-			if command.NeedsAdoptions {
-				reply.Adoptions = l.replica.state.listAdoptions(command.Name)
-			}
-			done(reply)
-		})
+		l.watchWriters(command, done)
 	case wire.ActionInit, wire.ActionListWriters, wire.ActionListAdoptions:
 		l.propose(entry{}, func(reply wire.CommandReply) {
 			if reply.Status == wire.StatusOK {
@@ -58,7 +53,7 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 func (l *leader) addProgress(command *wire.Command, reply *wire.CommandReply) {
 	switch node := l.getRing().FindNodeByAddress(command.Address); {
 	case command.Action == wire.ActionListWriters:
-		reply.Writers, reply.IsNameKnown = l.replica.state.listWriters(), command.Name != "" && l.mayHaveOpened(command.Name)
+		l.listWriters(command, reply)
 	case command.Action == wire.ActionListAdoptions:
 		reply.Adoptions = l.replica.state.Adoptions
 	case command.Action == wire.ActionInit:

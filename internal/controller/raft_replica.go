@@ -44,6 +44,11 @@ type raftReplica struct {
 	state                     *state
 	appliedIndex, appliedTerm uint64
 	logBytes                  int
+	// membershipIndex is at least the index of the last applied change to the Raft group.
+	membershipIndex uint64
+	// followerSnapshot, unless nil, awaits the next call of getSnapshotForFollower.
+	followerSnapshot      *raftpb.Snapshot
+	isEncodingForFollower bool
 	// leader is set while this replica leads and has applied an entry of its term.
 	leader *leader
 	// proposedQueuedNodes has the queued members of that leader's last placement.Change, which may not be applied yet.
@@ -67,11 +72,13 @@ func newRaftReplica(controller *Controller, storage *raftStorage, snapshot *raft
 		controller: controller, config: &controller.config, id: storage.header.ReplicaID,
 		storage: storage, isRestarted: isRestarted,
 	}
-	storage.buildSnapshot = func() *raftpb.Snapshot { return buildSnapshot(r.state, r.appliedIndex, r.appliedTerm) }
+	storage.buildSnapshot = r.getSnapshotForFollower
 	if snapshot != nil {
-		if err := r.restoreState(snapshot); err != nil {
+		restored, err := decodeSnapshot(snapshot)
+		if err != nil {
 			return nil, err
 		}
+		r.restoreState(snapshot, restored)
 	}
 	var err error
 	r.node, err = raft.NewRawNode(&raft.Config{
@@ -102,16 +109,9 @@ func buildSnapshot(applied *state, index, term uint64) *raftpb.Snapshot {
 	return &raftpb.Snapshot{Data: encodeState(applied), Metadata: &raftpb.SnapshotMetadata{ConfState: members, Index: &index, Term: &term}}
 }
 
-func (r *raftReplica) restoreState(snapshot *raftpb.Snapshot) error {
-	restored := newState(&placement.Placement{})
-	if err := decodeState(snapshot.GetData(), restored); err != nil {
-		return fmt.Errorf("decode controller snapshot %d: %w", snapshot.GetMetadata().GetIndex(), err)
-	}
-	if err := restored.Placement.Ring.Validate(); err != nil {
-		return fmt.Errorf("controller snapshot %d: %w", snapshot.GetMetadata().GetIndex(), err)
-	}
+func (r *raftReplica) restoreState(snapshot *raftpb.Snapshot, restored *state) {
 	r.state, r.appliedIndex, r.appliedTerm = restored, snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetTerm()
-	return nil
+	r.logBytes, r.membershipIndex = 0, r.appliedIndex
 }
 
 func (r *raftReplica) stop() {
@@ -284,10 +284,28 @@ func (r *raftReplica) persistReady() {
 	ready := r.node.Ready()
 	r.isPersisting = true
 	if r.storage.saveReady(&ready) {
-		r.config.Store.Sync(func() { r.finishReady(&ready) })
+		r.config.Store.Sync(func() { r.restoreReadySnapshot(&ready) })
 	} else {
 		r.finishReady(&ready)
 	}
+}
+
+// restoreReadySnapshot decodes the snapshot of ready, if it has one, off the loop. It then calls finishReady.
+func (r *raftReplica) restoreReadySnapshot(ready *raft.Ready) {
+	if raft.IsEmptySnap(ready.Snapshot) {
+		r.finishReady(ready)
+		return
+	}
+	var restored *state
+	var err error
+	r.config.Loop.RunBlocking(func() { restored, err = decodeSnapshot(ready.Snapshot) }, func() {
+		if err == nil {
+			r.restoreState(ready.Snapshot, restored)
+			r.finishReady(ready)
+		} else if !r.isStopped {
+			r.controller.fail(err)
+		}
+	})
 }
 
 func (r *raftReplica) finishReady(ready *raft.Ready) {
@@ -319,8 +337,11 @@ func (r *raftReplica) finishReady(ready *raft.Ready) {
 
 // compactLogIfDue encodes a snapshot off the loop, which also serves data. A full writer table has megabytes.
 func (r *raftReplica) compactLogIfDue() {
+	if r.state == nil {
+		return
+	}
 	hasManyEntries := r.appliedIndex >= r.storage.snapshotIndex+uint64(r.config.SnapshotEntryCount)
-	isWorthwhile := r.logBytes*maxSnapshotAmplification >= len(r.config.Store.GetMetadata(raftSnapshotName))
+	isWorthwhile := r.logBytes*maxSnapshotAmplification >= max(len(r.config.Store.GetMetadata(raftSnapshotName)), r.state.WriterBytes)
 	if isDue := hasManyEntries && isWorthwhile || r.logBytes > maxLogBytes; !isDue || r.isCompacting {
 		return
 	}
@@ -337,12 +358,6 @@ func (r *raftReplica) compactLogIfDue() {
 }
 
 func (r *raftReplica) applyReady(ready *raft.Ready) error {
-	if !raft.IsEmptySnap(ready.Snapshot) {
-		if err := r.restoreState(ready.Snapshot); err != nil {
-			return err
-		}
-		r.logBytes = 0
-	}
 	for _, committed := range ready.CommittedEntries {
 		r.appliedIndex, r.appliedTerm = committed.GetIndex(), committed.GetTerm()
 		r.logBytes += len(committed.GetData())
@@ -387,6 +402,7 @@ func (r *raftReplica) applyMembershipChange(data []byte) error {
 	if change.GetType() != raftpb.ConfChangeRemoveNode {
 		r.state.Replicas = append(r.state.Replicas, replica)
 	}
+	r.membershipIndex = r.appliedIndex
 	r.node.ApplyConfChange(&change)
 	r.peers.forgetRemovedPeers()
 	if r.leader != nil {

@@ -2,28 +2,55 @@ package controller
 
 import (
 	"bytes"
+	"encoding/gob"
 	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/helmsgate/ringkv/internal/node/storage"
+	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 const (
-	// maxPlainSnapshotBytes is the size above which a state is compressed, so that it fits in one metadata value and
-	// in one message. It leaves room for Raft's metadata. Earlier releases read no compressed state, but stop at that size anyway.
-	maxPlainSnapshotBytes = storage.MaxMetadataBytes - 1<<10
+	// maxPlainSnapshotBytes is the size above which a state is compressed. Before format version 5, one metadata value had at most 8 MiB, with Raft's metadata.
+	maxPlainSnapshotBytes = 8<<20 - 1<<10
 	// maxDecodedSnapshotBytes limits the memory that damaged data can claim.
 	maxDecodedSnapshotBytes = 256 << 20
+	// maxLoopSnapshotNames is the size of the writer table above which a snapshot is compressed, and is not encoded on the loop, which also serves data.
+	maxLoopSnapshotNames = 1024
 )
 
-// encodeState returns the data of a Raft snapshot: JSON, or a Zstandard frame of it.
+// namedWriterEntry is an element of the writer table in a snapshot of format version 5.
+type namedWriterEntry struct {
+	Name  string
+	Entry writerEntry
+}
+
+// encodeState returns the data of a Raft snapshot, which is JSON. From format version 5, the writer table follows that as a gob, which
+// is a third of its size. A large snapshot is in a Zstandard frame, so that it fits in one metadata value and in one message.
 func encodeState(applied *state) []byte {
-	data := encodeJSON(applied)
-	if len(data) <= maxPlainSnapshotBytes {
+	var data []byte
+	if applied.FormatVersion < wire.FormatVersion5 {
+		data = encodeJSON(applied)
+	} else {
+		withoutWriters, entries := *applied, make([]namedWriterEntry, 0, len(applied.Writers))
+		for _, name := range slices.Sorted(maps.Keys(applied.Writers)) {
+			entries = append(entries, namedWriterEntry{name, applied.Writers[name]})
+		}
+		withoutWriters.Writers = map[string]writerEntry{}
+		buffer := bytes.NewBuffer(encodeJSON(&withoutWriters))
+		checkInvariant(gob.NewEncoder(buffer).Encode(entries))
+		data = buffer.Bytes()
+	}
+	if len(data) <= maxPlainSnapshotBytes && (applied.FormatVersion < wire.FormatVersion5 || len(applied.Writers) <= maxLoopSnapshotNames) {
 		return data
 	}
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithAllLitEntropyCompression(true))
 	checkInvariant(err)
 	return encoder.EncodeAll(data, nil)
 }
@@ -37,5 +64,49 @@ func decodeState(data []byte, decoded *state) error {
 			return err
 		}
 	}
-	return json.Unmarshal(data, decoded)
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	if err := decoder.Decode(decoded); err != nil || decoded.FormatVersion < wire.FormatVersion5 {
+		return err
+	}
+	var entries []namedWriterEntry
+	if err := gob.NewDecoder(bytes.NewReader(data[decoder.InputOffset():])).Decode(&entries); err != nil {
+		return fmt.Errorf("writer table: %w", err)
+	}
+	for _, named := range entries {
+		decoded.Writers[named.Name] = named.Entry
+	}
+	return nil
+}
+
+// decodeSnapshot returns the state of snapshot, with its index built. It may run on any goroutine.
+func decodeSnapshot(snapshot *raftpb.Snapshot) (*state, error) {
+	restored := newState(&placement.Placement{})
+	if err := decodeState(snapshot.GetData(), restored); err != nil {
+		return nil, fmt.Errorf("decode controller snapshot %d: %w", snapshot.GetMetadata().GetIndex(), err)
+	}
+	if err := restored.Placement.Ring.Validate(); err != nil {
+		return nil, fmt.Errorf("controller snapshot %d: %w", snapshot.GetMetadata().GetIndex(), err)
+	}
+	restored.getWriterIndex()
+	return restored, nil
+}
+
+// getSnapshotForFollower returns a snapshot that lists the present replicas. While a large one is
+// encoded off the loop, it returns raft.ErrSnapshotTemporarilyUnavailable, and Raft asks again after the next heartbeat.
+func (r *raftReplica) getSnapshotForFollower() (*raftpb.Snapshot, error) {
+	if len(r.state.Writers) <= maxLoopSnapshotNames {
+		return buildSnapshot(r.state, r.appliedIndex, r.appliedTerm), nil
+	}
+	firstIndex, _ := r.storage.FirstIndex()
+	if built := r.followerSnapshot; built != nil && built.GetMetadata().GetIndex()+1 >= max(firstIndex, r.membershipIndex+1) {
+		r.followerSnapshot = nil
+		return built, nil
+	}
+	if !r.isEncodingForFollower {
+		r.isEncodingForFollower = true
+		applied, index, term := r.state.clone(), r.appliedIndex, r.appliedTerm
+		var built *raftpb.Snapshot
+		r.config.Loop.RunBlocking(func() { built = buildSnapshot(applied, index, term) }, func() { r.followerSnapshot, r.isEncodingForFollower = built, false })
+	}
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
 }

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"testing"
 	"testing/quick"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,9 +13,11 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// Every field has random bits, which gives the longest JSON and the worst compression.
+// Every field has random bits, which gives the longest encoding and the worst compression. An entry is either open or adopted, and the epochs of one
+// recovery differ in their low 40 bits.
 func TestSnapshotOfFullTablesFitsInOneMetadataValue(t *testing.T) {
 	random := rand.New(rand.NewSource(1))
 	drawName := func(byteCount int) string {
@@ -28,13 +31,19 @@ func TestSnapshotOfFullTablesFitsInOneMetadataValue(t *testing.T) {
 	for index := range nodes {
 		nodes[index] = ring.Node{Address: drawName(maxNameBytes), DiskID: random.Uint64()}
 	}
-	for _, nameBytes := range []int{3, 64, record.MaxWriterNameBytes} {
+	for _, nameBytes := range []int{4, 64, record.MaxWriterNameBytes} {
 		full := newState(placement.NewInitial(1, nodes))
+		full.FormatVersion = wire.FormatVersion
 		for full.WriterBytes < maxWriterBytes {
 			name := drawName(nameBytes)
 			if _, exists := full.Writers[name]; !exists {
 				drawn, _ := quick.Value(reflect.TypeFor[writerEntry](), random)
-				full.Writers[name] = drawn.Interface().(writerEntry)
+				added := drawn.Interface().(writerEntry)
+				for _, epoch := range []*uint64{&added.Epoch, &added.UnfencedEpoch, &added.ResumableEpoch, &added.ChangeNumber} {
+					*epoch = *epoch>>24 | 1
+				}
+				added.AdoptionFence, added.AdopterEpoch, added.LeaseMilliseconds = 0, 0, random.Int63n((24 * time.Hour).Milliseconds())
+				full.Writers[name] = added
 				full.WriterBytes += getWriterEntryBytes(name)
 			}
 		}
@@ -48,8 +57,8 @@ func TestSnapshotOfFullTablesFitsInOneMetadataValue(t *testing.T) {
 		}
 		snapshot := buildSnapshot(full, 1, 1)
 		require.LessOrEqual(t, len(encodeProto(snapshot)), storage.MaxMetadataBytes, "names of %d bytes", nameBytes)
-		restored := &raftReplica{}
-		require.NoError(t, restored.restoreState(snapshot))
-		require.True(t, reflect.DeepEqual(full.Writers, restored.state.Writers))
+		restored, err := decodeSnapshot(snapshot)
+		require.NoError(t, err)
+		require.True(t, reflect.DeepEqual(full.Writers, restored.Writers))
 	}
 }

@@ -47,7 +47,7 @@ type raftStorage struct {
 	header        raftHeader
 	snapshotIndex uint64
 	// buildSnapshot returns the applied state.
-	buildSnapshot func() *raftpb.Snapshot
+	buildSnapshot func() (*raftpb.Snapshot, error)
 }
 
 func newRaftStorage(store Store, header raftHeader) *raftStorage {
@@ -56,7 +56,7 @@ func newRaftStorage(store Store, header raftHeader) *raftStorage {
 
 // Snapshot implements raft.Storage. A stored snapshot would not do for a new
 // member, which accepts only one that lists it.
-func (s *raftStorage) Snapshot() (*raftpb.Snapshot, error) { return s.buildSnapshot(), nil }
+func (s *raftStorage) Snapshot() (*raftpb.Snapshot, error) { return s.buildSnapshot() }
 
 func getEntryName(index uint64) string { return fmt.Sprintf("%s%016x", raftEntryPrefix, index) }
 

@@ -22,7 +22,6 @@ func TestRaftStorageSurvivesCrashAtEveryWrite(t *testing.T) {
 	node := newTestCluster(t, 1, 0).addNode()
 	node.process, node.disk = node.cluster.operator, node.durableDisk.clone()
 	stored := newRaftStorage(node, raftHeader{ReplicaID: 1})
-	stored.buildSnapshot = func() *raftpb.Snapshot { return buildSnapshot(&state{}, 3, 1) }
 	saveStep := func(term, commit uint64, snapshot *raftpb.Snapshot, entries []*raftpb.Entry) func() {
 		return func() {
 			stored.saveReady(&raft.Ready{HardState: &raftpb.HardState{Term: &term, Commit: &commit}, Snapshot: snapshot, Entries: entries, MustSync: true})
@@ -36,7 +35,7 @@ func TestRaftStorageSurvivesCrashAtEveryWrite(t *testing.T) {
 	}{
 		{saveStep(1, 3, buildSnapshot(&state{}, 1, 1), newEntries(1, 2, 6)), [][]uint64{nil, {1, 1, 1, 1, 1, 1}}},
 		{func() {
-			snapshot := stored.buildSnapshot()
+			snapshot := buildSnapshot(&state{}, 3, 1)
 			stored.compactLog(snapshot.GetMetadata().GetIndex(), encodeProto(snapshot))
 		}, [][]uint64{{1, 1, 1, 1, 1, 1}, {1, 1, 1, 1}}},
 		{saveStep(2, 3, nil, newEntries(2, 5, 8)), [][]uint64{{1, 1}, {1, 1, 2, 2, 2, 2}}},
@@ -70,7 +69,7 @@ func FuzzLoadRaftStorage(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, header, snapshot, stored []byte) {
 		store := &testNode{disk: testDisk{metadata: map[string][]byte{raftHeaderName: header, raftSnapshotName: snapshot, getEntryName(2): stored}}}
 		if _, loaded, err := loadRaftStorage(store); err == nil && loaded != nil {
-			_ = new(raftReplica).restoreState(loaded)
+			_, _ = decodeSnapshot(loaded)
 		}
 	})
 }

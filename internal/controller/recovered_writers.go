@@ -91,7 +91,7 @@ func (s *state) restoreWriterOutcome(outcome writerOutcome) {
 			// If the table of adoptions is full, the epoch still counts as adopted, so it has no second winner.
 			s.addAdoption(storedWriter{Name: name, Epoch: restored.Epoch}, outcome.Adopter)
 		}
-		s.Writers[name] = restored
+		s.setWriter(name, restored)
 	}
 }
 

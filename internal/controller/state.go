@@ -33,6 +33,9 @@ type state struct {
 	// Writers is for listing, retirement and conditional opens. New epochs do not depend on it.
 	Writers     map[string]writerEntry `json:"Writers"`
 	WriterBytes int                    `json:"WriterBytes"`
+	// WriterChangeCount is the last writerEntry.ChangeNumber. writerIndex is nil before getWriterIndex.
+	WriterChangeCount uint64 `json:"WriterChangeCount,omitempty"`
+	writerIndex       *writerIndex
 	// RecentOpens holds the last opens that got an epoch, oldest first.
 	RecentOpens []writerOpen     `json:"RecentOpens,omitempty"`
 	Adoptions   record.Adoptions `json:"Adoptions,omitempty"`
@@ -55,6 +58,8 @@ type entry struct {
 	// EndedWriters were closed if they have no lease. Otherwise the lease has lapsed or, from format version 3, EndCause decides.
 	EndedWriters []storedWriter `json:"EndedWriters,omitempty"`
 	EndCause     epochEnd       `json:"EndCause,omitempty"`
+	// ConfirmedOpen is an epoch whose OpenWriter is certain to succeed.
+	ConfirmedOpen *storedWriter `json:"ConfirmedOpen,omitempty"`
 	// ConfirmedFences are stored by a quorum of every range.
 	ConfirmedFences []storedWriter    `json:"ConfirmedFences,omitempty"`
 	Restoration     *leaseRestoration `json:"Restoration,omitempty"`
@@ -76,6 +81,9 @@ func (e *entry) listWriterNames() (names []string) {
 	if e.Adoption != nil {
 		names = append(names, e.Adoption.Target.Name)
 	}
+	if e.ConfirmedOpen != nil {
+		names = append(names, e.ConfirmedOpen.Name)
+	}
 	if e.Restoration != nil {
 		names = append(names, e.Restoration.Writer.Name)
 	}
@@ -96,7 +104,7 @@ func newState(initial *placement.Placement) *state {
 func (s *state) clone() *state {
 	copied := *s
 	copied.Positions, copied.Outages, copied.Writers = maps.Clone(s.Positions), maps.Clone(s.Outages), maps.Clone(s.Writers)
-	copied.Capacities = maps.Clone(s.Capacities)
+	copied.Capacities, copied.writerIndex = maps.Clone(s.Capacities), nil
 	return &copied
 }
 
@@ -135,14 +143,14 @@ func (s *state) applyEntry(change *entry) (wire.CommandReply, error) {
 	s.applyOutages(change.Outages)
 	s.applyCapacities(change.Capacities)
 	for _, writer := range change.EndedWriters {
-		if s.applyPredecessorEnd(writer); change.EndCause == endByFailedOpen {
-			s.markWithdrawn(writer)
-		}
 		if s.FormatVersion >= wire.FormatVersion3 {
 			s.applyEpochEnd(writer, change.EndCause)
 		} else {
 			s.applyEpochEnd(writer, endByLapse)
 		}
+	}
+	if change.ConfirmedOpen != nil {
+		s.applyConfirmedOpen(*change.ConfirmedOpen)
 	}
 	for _, fence := range change.ConfirmedFences {
 		s.applyConfirmedFence(fence)

@@ -16,7 +16,7 @@ func TestWriterTableOfFormatVersion2IsBounded(t *testing.T) {
 		reply := applied.applyWriterOpen(&writerChange{Name: fmt.Sprintf("%0200d", index)})
 		require.EqualValues(t, index+2, reply.Epoch)
 	}
-	require.LessOrEqual(t, len(encodeJSON(applied.Writers)), maxWriterBytes)
+	require.LessOrEqual(t, len(encodeJSON(applied.Writers)), maxFormat4WriterBytes)
 	require.Equal(t, wire.StatusFenced, applied.applyWriterOpen(&writerChange{Name: "retired"}).Status)
 }
 

@@ -12,15 +12,32 @@ import (
 
 const (
 	// maxWriterBytes limits the sum of getWriterEntryBytes over the writer table, which is part of each snapshot.
-	maxWriterBytes           = 4 << 20
+	maxWriterBytes = 16 << 20
+	// maxFormat4WriterBytes is the limit before format version 5.
+	maxFormat4WriterBytes    = 4 << 20
 	writerEntryOverheadBytes = 52
 	// writerWarningPercent is the share of maxWriterBytes that cannot be evicted at which status warns.
 	writerWarningPercent = 75
+	// writerPressurePercent is the share at which the leader closes silent writers that have no lease.
+	writerPressurePercent = 90
 	// epochsPerForgetting separates two passes over the table of the nodes. A pass drops more names than that.
 	epochsPerForgetting = 1024
 )
 
 func getWriterEntryBytes(name string) int { return len(encodeJSON(name)) + writerEntryOverheadBytes }
+
+func (s *state) getMaxWriterBytes() int {
+	if s.FormatVersion < wire.FormatVersion5 {
+		return maxFormat4WriterBytes
+	}
+	return maxWriterBytes
+}
+
+// getPinnedPercent returns the share of the table's limit that cannot be evicted.
+func (s *state) getPinnedPercent() int {
+	limit := s.getMaxWriterBytes()
+	return (100*(s.WriterBytes-s.getWriterIndex().evictableBytes) + limit/2) / limit
+}
 
 // reserveWriterEntry counts a new name against maxWriterBytes, and reports whether the table can hold its entry.
 func (s *state) reserveWriterEntry(name string, added writerEntry) bool {
@@ -28,28 +45,44 @@ func (s *state) reserveWriterEntry(name string, added writerEntry) bool {
 		return true
 	}
 	entryBytes := getWriterEntryBytes(name)
-	isFull := func() bool { return s.WriterBytes+entryBytes > maxWriterBytes }
+	if s.FormatVersion < wire.FormatVersion5 {
+		if !s.evictInHalves(entryBytes, added) {
+			return false
+		}
+	} else if index := s.getWriterIndex(); s.WriterBytes-index.evictableBytes+entryBytes > maxWriterBytes {
+		return false
+	}
+	for s.WriterBytes+entryBytes > maxWriterBytes {
+		first, _ := s.getWriterIndex().evictable.Min()
+		s.evictWriter(first.name)
+	}
+	s.WriterBytes += entryBytes
+	return true
+}
+
+// evictInHalves makes room for entryBytes as the replicas of earlier format versions do, and reports whether the table can hold added.
+func (s *state) evictInHalves(entryBytes int, added writerEntry) bool {
+	isFull := func() bool { return s.WriterBytes+entryBytes > maxFormat4WriterBytes }
 	if s.FormatVersion < wire.FormatVersion3 {
 		// Replicas of format version 2 evict once, also open names, and never refuse a name that they could evict.
 		isEvictable := func(e writerEntry) bool { return !e.IsRetired && e.LeaseMilliseconds == 0 }
 		if isFull() {
 			s.evictOlderHalf(isEvictable)
 		}
-		if isFull() && !isEvictable(added) {
+		return !isFull() || isEvictable(added)
+	}
+	for isFull() {
+		if !s.evictOlderHalf(func(e writerEntry) bool { return e.isEvictable() && !e.isKeptLonger() }) && !s.evictOlderHalf(writerEntry.isEvictable) {
 			return false
 		}
 	}
-	// A lapsed name may yet be adopted, and the nodes' tables do not hold a ResumableEpoch. One with a RetryID is likely to be reopened with a condition.
-	isPreferred := func(e writerEntry) bool {
-		return e.isEvictable() && e.State != wire.WriterLeaseLapsed && e.ResumableEpoch == 0 && e.RetryID == 0
-	}
-	for s.FormatVersion >= wire.FormatVersion3 && isFull() {
-		if !s.evictOlderHalf(isPreferred) && !s.evictOlderHalf(writerEntry.isEvictable) {
-			return false
-		}
-	}
-	s.WriterBytes += entryBytes
 	return true
+}
+
+// isKeptLonger reports whether the name is evicted only after all others. A lapsed name may yet be adopted, and the
+// nodes' tables do not hold a ResumableEpoch. One with a RetryID is likely to be reopened with a condition.
+func (e writerEntry) isKeptLonger() bool {
+	return e.State == wire.WriterLeaseLapsed || e.ResumableEpoch != 0 || e.RetryID != 0
 }
 
 // isEvictable reports whether the name has ended, and a quorum of every range holds its fence.
@@ -65,8 +98,7 @@ func (s *state) evictOlderHalf(isCandidate func(writerEntry) bool) bool {
 	}
 	slices.SortFunc(candidates, func(a, b storedWriter) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Name, b.Name)) })
 	for _, evicted := range candidates[:(len(candidates)+1)/2] {
-		delete(s.Writers, evicted.Name)
-		s.WriterBytes -= getWriterEntryBytes(evicted.Name)
+		s.evictWriter(evicted.Name)
 	}
 	return len(candidates) > 0
 }
@@ -110,18 +142,9 @@ func (s *state) listWriterWarnings() []string {
 }
 
 func (s *state) listNameWarnings() []string {
-	if 100*s.WriterBytes < writerWarningPercent*maxWriterBytes {
-		return nil
-	}
-	nameCount, byteCount := 0, 0
-	for name, current := range s.Writers {
-		if !current.isEvictable() {
-			nameCount, byteCount = nameCount+1, byteCount+len(name)+len(`""`)+writerEntryOverheadBytes
-		}
-	}
-	if percent := (100*byteCount + maxWriterBytes/2) / maxWriterBytes; percent >= writerWarningPercent {
+	if percent := s.getPinnedPercent(); percent >= writerWarningPercent {
 		return []string{fmt.Sprintf("%d open or retired writer names fill %d%% of the controller's table, which refuses new names when full: "+
-			"close those of crashed processes with ringkv writer close", nameCount, percent)}
+			"close those of crashed processes with ringkv writer close", len(s.Writers)-s.getWriterIndex().evictable.Len(), percent)}
 	}
 	return nil
 }

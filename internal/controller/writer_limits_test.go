@@ -1,13 +1,15 @@
 package controller
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 func TestOversizedCommandIsNotForwarded(t *testing.T) {
@@ -22,11 +24,109 @@ func TestOversizedCommandIsNotForwarded(t *testing.T) {
 	}
 }
 
-func TestCrashedWritersWithoutALeaseLeaveRoomForNewNames(t *testing.T) {
-	table := newTestTable()
-	for range maxWriterBytes / 250 {
-		table.openOtherName()
+// startClusterWithNames returns a cluster of three replicas and one other node, whose table has nameCount open names of nameBytes without a lease, under a new leader.
+func startClusterWithNames(t *testing.T, nameCount, nameBytes int) *testCluster {
+	c := startHealthyCluster(t, 1, 4)
+	for _, node := range c.listNodes(func(node *testNode) bool { return node.controller.replica != nil }) {
+		for index := range nameCount {
+			node.controller.replica.state.applyWriterOpen(&writerChange{Name: fmt.Sprintf("%0*d", nameBytes, index), Guard: &wire.OpenGuard{CanConfirm: true}})
+		}
 	}
-	_, status := table.openOtherName()
-	knownissue.Expect(t, "the table is full", func(t require.TestingT) { require.Equal(t, wire.StatusOK, status, "the table is full") })
+	c.changeLeader()
+	return c
+}
+
+func (c *testCluster) changeLeader() {
+	successor := c.listFollowers()[0]
+	c.getLeader().controller.replica.transferLeadership(successor.controller.replicaID)
+	require.True(c.t, c.world.RunUntil(5*time.Second, func() bool { return successor.controller.getLeader() != nil }))
+	c.waitUntilHealthy(5 * time.Second)
+}
+
+func TestTableHolds200000OpenNames(t *testing.T) {
+	table := newTestTable()
+	for index := range 200_000 {
+		require.NotZero(t, table.startWriter(fmt.Sprintf("%029d", index)).Epoch)
+	}
+}
+
+func TestCrashedWritersWithoutALeaseLeaveRoomForNewNames(t *testing.T) {
+	const nameBytes = 250
+	c := startClusterWithNames(t, maxWriterBytes/getWriterEntryBytes(strings.Repeat("0", nameBytes)), nameBytes)
+	open := wire.Command{Action: wire.ActionOpenWriter, Name: strings.Repeat("n", nameBytes), Guard: &wire.OpenGuard{}}
+	require.Equal(t, wire.StatusNoSpace, c.runCommand(open).Status)
+
+	renewal := wire.Command{Action: wire.ActionRenewLease, Writer: record.Writer{Name: strings.Repeat("0", nameBytes), Epoch: 1}}
+	for range maxWriterSilence/wire.UnleasedRenewalInterval + 1 {
+		c.world.RunFor(wire.UnleasedRenewalInterval)
+		require.Equal(t, wire.StatusOK, c.runCommand(renewal).Status, "the oldest writer still runs")
+	}
+	require.Equal(t, wire.StatusOK, c.runCommand(open).Status)
+	applied := c.getLeader().controller.replica.state
+	require.InDelta(t, writerPressurePercent, applied.getPinnedPercent(), 2, "the other silent writers stay open")
+	for name, current := range applied.Writers {
+		require.NotEqual(t, wire.WriterLeaseLapsed, current.State, name)
+	}
+}
+
+func TestReplicaWithAnEmptyDiskGetsALargeTable(t *testing.T) {
+	c := startClusterWithNames(t, 4*maxLoopSnapshotNames, 16)
+	wiped := c.listFollowers()[0]
+	wiped.crash()
+	wiped.wipeDisk()
+	wiped.start()
+	c.world.RunFor(10 * time.Second)
+	c.waitUntilHealthy(30 * time.Second)
+	require.Len(t, c.listFollowers(), 2)
+	for _, follower := range c.listFollowers() {
+		require.Equal(t, c.getLeader().controller.replica.state.Writers, follower.controller.replica.state.Writers)
+	}
+}
+
+func TestLeaderSendsEachNameOnceToEachNodeWhateverItsWatchers(t *testing.T) {
+	const nameCount, watcherCount = 5000, 60
+	c := startClusterWithNames(t, nameCount, 16)
+	forwardedCount := 0
+	c.world.OnSend = func(_, _ string, message wire.Message) {
+		if forwarded, isForwarded := message.(*wire.ForwardedReply); isForwarded && forwarded.Reply.Page != nil {
+			forwardedCount += len(forwarded.Reply.Page.Events)
+		}
+	}
+	// readEvents asks another node for each page.
+	readEvents := func(cursor *wire.WriterCursor) (eventCount int) {
+		for isLast := false; !isLast; {
+			reply := c.runCommand(wire.Command{Action: wire.ActionWatchWriters, IsPaged: true, NeedsPresentState: true, Cursor: *cursor})
+			require.Equal(t, wire.StatusOK, reply.Status, reply.Message)
+			*cursor, isLast, eventCount = reply.Cursor, reply.Page.IsLast, eventCount+len(reply.Page.Events)
+		}
+		return eventCount
+	}
+	cursors := make([]wire.WriterCursor, watcherCount)
+	for index := range cursors {
+		require.Equal(t, nameCount, readEvents(&cursors[index]))
+	}
+	c.changeLeader()
+	c.openWriter("zone")
+	for index := range cursors {
+		require.Equal(t, 1, readEvents(&cursors[index]), "a cursor outlasts the leader")
+	}
+	require.Positive(t, forwardedCount)
+	require.LessOrEqual(t, forwardedCount, len(c.nodes)*(nameCount+1))
+	require.Len(t, c.runCommand(wire.Command{Action: wire.ActionWatchWriters}).Events, nameCount+1, "a client of 0.4 gets one reply")
+}
+
+func TestNoLeaseLapsesWhileMostNodesCannotReachTheLeader(t *testing.T) {
+	c := startHealthyCluster(t, 1, 5)
+	c.runCommand(wire.Command{Action: wire.ActionOpenWriter, Name: "zone", Lease: 2 * time.Second})
+	c.world.HoldMessages(func(_, _ string, message wire.Message) bool {
+		_, isHeartbeat := message.(*wire.Heartbeat)
+		return isHeartbeat
+	})
+	c.getLeader().crash()
+	c.world.RunFor(20 * time.Second)
+	getState := func() wire.WriterState { return c.getLeader().controller.replica.state.Writers["zone"].State }
+	require.Equal(t, wire.WriterAlive, getState())
+	c.world.HoldMessages(nil)
+	c.world.RunFor(10 * time.Second)
+	require.Equal(t, wire.WriterLeaseLapsed, getState())
 }

@@ -16,8 +16,6 @@ type writerChange struct {
 	Name         string `json:"Name"`
 	IsRetirement bool   `json:"IsRetirement"`
 	IsWithdrawal bool   `json:"IsWithdrawal,omitempty"`
-	// IsEndUnreported marks a withdrawal during which watches did not report the end of the name's last epoch.
-	IsEndUnreported bool `json:"Unreported,omitempty"`
 	// OpenID, ExpectedEpoch and Guard are those of wire.Command.
 	OpenID            uint64          `json:"OpenID,omitempty"`
 	ExpectedEpoch     *uint64         `json:"ExpectedEpoch,omitempty"`
@@ -31,16 +29,6 @@ type writerChange struct {
 type writerOpen struct {
 	OpenID uint64 `json:"OpenID"`
 	Epoch  uint64 `json:"Epoch"`
-	// PreviousEpoch is the name's epoch before the open, or zero if that was adopted.
-	PreviousEpoch uint64 `json:"Previous,omitempty"`
-	// These are those of the epoch's writerEntry. The close of PreviousEpoch clears WasOpen.
-	IsTool       bool `json:"Tool,omitempty"`
-	WasAbandoned bool `json:"Abandoned,omitempty"`
-	WasOpen      bool `json:"WasOpen,omitempty"`
-	// HasOpenPredecessor means that PreviousEpoch had not ended before the open, and has not been closed since. It decides only when watches report an end.
-	HasOpenPredecessor bool `json:"OpenPredecessor,omitempty"`
-	// IsWithdrawn means that the open returned no writer.
-	IsWithdrawn bool `json:"Withdrawn,omitempty"`
 }
 
 func roundUpToMilliseconds(lease time.Duration) int64 {
@@ -127,7 +115,7 @@ func (s *state) checkWriterOpen(change *writerChange) (reply wire.CommandReply, 
 	current, guard, issuedEpoch := s.Writers[change.Name], change.Guard, s.findRecentOpen(change.OpenID)
 	switch {
 	case issuedEpoch != 0 && issuedEpoch == current.Epoch && current.State != wire.WriterAdopted && (guard == nil || current.isOpen()):
-		return wire.CommandReply{IsDone: true, Epoch: issuedEpoch, Adoptions: s.listAdoptions(change.Name)}, true
+		return s.describeOpen(change.Name), true
 	case issuedEpoch != 0 && guard == nil || change.ExpectedEpoch != nil && !s.isUnchanged(change):
 		reply = wire.NewFailure(wire.StatusFenced, "writer name %q is at epoch %d", change.Name, current.Epoch)
 	case guard != nil && (issuedEpoch != 0 || guard.SeenEpoch != current.Epoch):
@@ -171,34 +159,32 @@ func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
 	next.WasAbandoned = change.Guard != nil && current.isAbandoned()
 	if guard := change.Guard; guard != nil && guard.IsTool {
 		next.IsTool, next.ResumableEpoch, next.RetryID = true, s.findResumableEpoch(change), current.RetryID
-		if current.hasRestoredState() {
-			next.RestoredState = current.RestoredState
-		}
 	} else if guard != nil {
 		next.RetryID = guard.RetryID
+		next.IsUnconfirmed = guard.CanConfirm && s.FormatVersion >= wire.FormatVersion5
+		next.IsRenewed = next.IsUnconfirmed
 	}
 	if s.FormatVersion >= wire.FormatVersion4 {
-		next.WasOpen = current.Epoch != 0 && current.isPersistent() && next.isPersistent()
+		next.WasOpen = s.FormatVersion == wire.FormatVersion4 && current.Epoch != 0 && current.isPersistent() && next.isPersistent()
 		next.AreEndedStopped = s.areAllEpochsStopped(change)
 	}
 	if !s.reserveWriterEntry(change.Name, next) {
-		reply := wire.NewFailure(wire.StatusInvalid, "open and retired writer names exceed the limit of %d bytes", maxWriterBytes)
+		reply := wire.NewFailure(wire.StatusInvalid, "open and retired writer names exceed the limit of %d bytes", s.getMaxWriterBytes())
 		if change.Guard != nil {
 			reply.Status = wire.StatusNoSpace
 		}
 		return reply
 	}
-	s.LastWriterEpoch, s.Writers[change.Name] = next.Epoch, next
+	s.LastWriterEpoch = next.Epoch
+	s.setWriter(change.Name, next)
 	if change.OpenID != 0 {
-		open := writerOpen{OpenID: change.OpenID, Epoch: next.Epoch}
-		if s.FormatVersion >= wire.FormatVersion4 && current.State != wire.WriterAdopted {
-			open.PreviousEpoch, open.IsTool, open.WasAbandoned, open.WasOpen = current.Epoch, next.IsTool, next.WasAbandoned, next.WasOpen
-			open.HasOpenPredecessor = current.Epoch != 0 && current.isOpen()
-			if current.hasRestoredState() {
-				open.WasAbandoned = current.RestoredState == wire.WriterLeaseLapsed
-			}
-		}
-		s.addRecentOpen(open)
+		s.addRecentOpen(writerOpen{OpenID: change.OpenID, Epoch: next.Epoch})
 	}
-	return wire.CommandReply{IsDone: true, Epoch: next.Epoch, Adoptions: s.listAdoptions(change.Name)}
+	return s.describeOpen(change.Name)
+}
+
+// describeOpen returns the reply to the open that got the last epoch of name.
+func (s *state) describeOpen(name string) wire.CommandReply {
+	current := s.Writers[name]
+	return wire.CommandReply{IsDone: true, Epoch: current.Epoch, NeedsConfirmation: current.IsRenewed, Adoptions: s.listAdoptions(name)}
 }

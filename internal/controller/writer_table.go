@@ -31,42 +31,42 @@ type writerEntry struct {
 	// RetryID is that of the last conditional open. ResumableEpoch is the last epoch before a run of opens by tools.
 	RetryID        uint64 `json:"RetryID,omitempty"`
 	ResumableEpoch uint64 `json:"Resumable,omitempty"`
-	// IsTool marks an open epoch of a tool. WasAbandoned is the result of isAbandoned when the epoch was opened.
-	IsTool       bool `json:"Tool,omitempty"`
-	WasAbandoned bool `json:"Abandoned,omitempty"`
-	// WasOpen means that both this epoch and its predecessor satisfy isPersistent, so that a withdrawal of the open has nothing to restore.
+	// IsTool marks an open epoch of a tool, and IsUnconfirmed one whose OpenWriter may still fail. WasAbandoned is the result of isAbandoned when the epoch was opened.
+	IsTool        bool `json:"Tool,omitempty"`
+	IsUnconfirmed bool `json:"Unconfirmed,omitempty"`
+	WasAbandoned  bool `json:"Abandoned,omitempty"`
+	// IsRenewed means that the writer renews the epoch even without a lease, so that its silence shows a crash.
+	IsRenewed bool `json:"Renewed,omitempty"`
+	// WasOpen, only under format version 4, means that this epoch and its predecessor satisfy isPersistent. A withdrawal then leaves the epoch open.
 	WasOpen bool `json:"WasOpen,omitempty"`
 	// AreEndedStopped means that each ended epoch of the name has stopped by itself, or is fenced in every range. It needs format version 4.
 	AreEndedStopped bool `json:"Stopped,omitempty"`
 	// MayHaveSuccessor means that a lost Raft group may have given Epoch+1 to this name. The result of no Raft entry depends on it.
 	MayHaveSuccessor bool `json:"MayHaveSuccessor,omitempty"`
-	// RestoredState, unless zero, is what watches report for the end of an unused epoch: the state before a run of failed opens.
-	// A replica of an earlier build lacks it, so neither another field nor an eviction may depend on it.
-	RestoredState wire.WriterState `json:"Restored,omitempty"`
-}
-
-func (e writerEntry) hasRestoredState() bool {
-	return e.RestoredState != 0 && e.State != wire.WriterAdopted
+	// ChangeNumber is the key of the name's event in writerIndex.changes.
+	ChangeNumber uint64 `json:"-"`
 }
 
 // getReportedState returns the state that watches report.
 func (e writerEntry) getReportedState() wire.WriterState {
-	switch {
-	case e.IsRetired:
+	if e.IsRetired {
 		return wire.WriterClosed
-	case e.State != wire.WriterAlive && e.hasRestoredState():
-		return e.RestoredState
-	default:
-		return e.State
 	}
+	return e.State
 }
 
 // isPersistent reports whether the epoch is an application's, and stays open until it is closed.
 func (e writerEntry) isPersistent() bool { return e.isOpen() && e.LeaseMilliseconds == 0 && !e.IsTool }
 
+// isProvisional reports whether no application has used the open epoch. The name then returns to its earlier state when the epoch ends.
+//
+// For example, a closed name is opened with a lease, and the client is cut off before it has the reply. The lease
+// lapses, but the open was never confirmed, so the name is closed again, and no takeover loop adopts it.
+func (e writerEntry) isProvisional() bool { return e.IsTool || e.IsUnconfirmed }
+
 // isAbandoned reports whether the last application that used the name had a lease, and has not closed it.
 func (e writerEntry) isAbandoned() bool {
-	if e.IsTool {
+	if e.isProvisional() {
 		return e.WasAbandoned
 	}
 	return e.State == wire.WriterLeaseLapsed || e.LeaseMilliseconds > 0
@@ -128,10 +128,12 @@ func (s *state) applyEpochEnd(writer storedWriter, cause epochEnd) {
 		return
 	}
 	isLapsed := current.LeaseMilliseconds > 0 && cause == endByLapse
-	if current.IsTool || cause == endByFailedOpen {
+	// A writer that closes itself had been returned by OpenWriter.
+	if current.IsTool || current.IsUnconfirmed && cause != endByStop || cause == endByFailedOpen {
 		isLapsed = current.WasAbandoned
 	}
-	if current.State, current.IsTool, current.WasAbandoned = wire.WriterClosed, false, false; isLapsed {
+	current.IsTool, current.IsUnconfirmed, current.WasAbandoned, current.IsRenewed = false, false, false, false
+	if current.State = wire.WriterClosed; isLapsed {
 		current.State = wire.WriterLeaseLapsed
 	}
 	if cause != endByFailedOpen {
@@ -139,7 +141,15 @@ func (s *state) applyEpochEnd(writer storedWriter, cause epochEnd) {
 		current.AreEndedStopped = cause == endByStop && s.FormatVersion >= wire.FormatVersion4
 	}
 	current.LeaseMilliseconds, current.UnfencedEpoch = 0, cmp.Or(current.UnfencedEpoch, current.Epoch)
-	s.Writers[writer.Name] = current
+	s.setWriter(writer.Name, current)
+}
+
+// applyConfirmedOpen makes writer its name's last application, unless its epoch has ended.
+func (s *state) applyConfirmedOpen(writer storedWriter) {
+	if current := s.Writers[writer.Name]; current.Epoch == writer.Epoch && current.IsUnconfirmed {
+		current.IsUnconfirmed = false
+		s.setWriter(writer.Name, current)
+	}
 }
 
 // applyConfirmedFence records that a quorum of every range refuses the epochs below that of fence.
@@ -151,21 +161,24 @@ func (s *state) applyConfirmedFence(fence storedWriter) {
 	if current.UnfencedEpoch = max(current.UnfencedEpoch, fence.Epoch); current.UnfencedEpoch >= current.getFence() {
 		current.UnfencedEpoch, current.AreEndedStopped = 0, s.FormatVersion >= wire.FormatVersion4
 	}
-	s.Writers[fence.Name] = current
+	s.setWriter(fence.Name, current)
 }
 
 // applyLeaseRestoration enters an epoch that a recovery has lost, or corrects its lease.
 func (s *state) applyLeaseRestoration(lost *leaseRestoration) {
 	restored := writerEntry{Epoch: lost.Writer.Epoch, LeaseMilliseconds: lost.LeaseMilliseconds, MayHaveSuccessor: true}
 	if !s.hasEnded(lost.Writer) && s.reserveWriterEntry(lost.Writer.Name, restored) {
-		s.Writers[lost.Writer.Name] = restored
+		s.setWriter(lost.Writer.Name, restored)
 	}
+}
+
+func (e writerEntry) describeStatus(name string) wire.WriterStatus {
+	return wire.WriterStatus{Name: name, Epoch: e.Epoch, IsRetired: e.IsRetired, NeedsClose: e.isOpen() && e.LeaseMilliseconds == 0}
 }
 
 func (s *state) listWriters() (writers []wire.WriterStatus) {
 	for _, name := range slices.Sorted(maps.Keys(s.Writers)) {
-		current := s.Writers[name]
-		writers = append(writers, wire.WriterStatus{Name: name, Epoch: current.Epoch, IsRetired: current.IsRetired, NeedsClose: current.isOpen() && current.LeaseMilliseconds == 0})
+		writers = append(writers, s.Writers[name].describeStatus(name))
 	}
 	return writers
 }

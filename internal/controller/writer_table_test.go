@@ -59,14 +59,21 @@ func (t *testTable) openOtherName() (storedWriter, wire.Status) {
 
 // cycleOtherNames opens and closes more names than the table holds.
 func (t *testTable) cycleOtherNames() {
-	for range 2 * maxWriterBytes / 250 {
+	for range 2 * t.getMaxWriterBytes() / 250 {
 		other, _ := t.openOtherName()
 		t.closeWriter(other)
 	}
 }
 
 func TestFullTableEvictsClosedNamesFirstAndThenRefuses(t *testing.T) {
-	table := newTestTable()
+	for _, formatVersion := range []uint8{wire.FormatVersion4, wire.FormatVersion5} {
+		table := newTestTable()
+		table.FormatVersion = formatVersion
+		checkFullTable(t, table)
+	}
+}
+
+func checkFullTable(t *testing.T, table *testTable) {
 	table.startWriter("open")
 	table.applyEpochEnd(table.startWriter("unconfirmed"), endByClose)
 	table.applyWriterOpen(&writerChange{Name: "retired", IsRetirement: true})
@@ -79,12 +86,13 @@ func TestFullTableEvictsClosedNamesFirstAndThenRefuses(t *testing.T) {
 	require.Empty(t, table.listWriterWarnings())
 
 	status := wire.StatusOK
-	for range maxWriterBytes / 250 {
+	for range table.getMaxWriterBytes() / 250 {
 		_, status = table.openOtherName()
 	}
 	require.Equal(t, wire.StatusNoSpace, status)
 	require.Regexp(t, `fill 100% .* ringkv writer close`, table.listWriterWarnings())
-	require.LessOrEqual(t, len(encodeJSON(table.Writers)), maxWriterBytes)
+	require.LessOrEqual(t, len(encodeJSON(table.Writers)), table.getMaxWriterBytes())
+	require.Equal(t, len(table.Writers), table.getWriterIndex().changes.GetNameCount())
 	for _, name := range []string{"open", "unconfirmed", "retired"} {
 		require.Contains(t, table.Writers, name)
 	}
@@ -212,6 +220,7 @@ func TestReplicasAgreeOnceTheFormatVersionIsRaised(t *testing.T) {
 	for _, replica := range []*state{early, late} {
 		_, err := replica.applyEntry(&entry{FormatVersion: wire.FormatVersion})
 		require.NoError(t, err)
+		replica.getWriterIndex()
 	}
 	require.Equal(t, early.Writers, late.Writers)
 }

@@ -20,7 +20,7 @@ type commandCall struct {
 	command    wire.Command
 	hedgeDelay time.Duration
 	timer      eventloop.Timer
-	// node got the last attempt.
+	// node got the last attempt, or has answered. If it is set before the first, that goes to it unless it is suspected.
 	node ring.NodeID
 	done func(*wire.CommandReply, error)
 	// writer, unless nil, ends the call when it closes.
@@ -97,10 +97,12 @@ func (w *Writer) cancelCommands() {
 
 func (c *commandCall) sendAttempt() {
 	if d := c.dispatcher; !d.isClosed {
-		if c.node != 0 {
+		if c.timer != nil {
 			d.session.Probe(c.node)
 		}
-		c.node = d.chooseNode()
+		if c.timer != nil || !d.session.IsConnected(c.node) || d.session.IsSuspected(c.node) {
+			c.node = d.chooseNode()
+		}
 		d.session.Send(c.node, &c.command)
 		c.timer = d.loop.After(c.hedgeDelay, c.sendAttempt)
 	}
@@ -129,6 +131,7 @@ func (d *Dispatcher) handleCommandReply(id ring.NodeID, reply *wire.CommandReply
 	switch call := d.commands[reply.RequestID]; {
 	case call == nil:
 	case reply.Status == wire.StatusOK:
+		call.node = id
 		call.finish(reply, nil)
 	case reply.Status == wire.StatusFenced:
 		call.finish(reply, fmt.Errorf("%w: %s", ErrFenced, reply.Message))

@@ -3,6 +3,7 @@ package writer
 import (
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -13,46 +14,88 @@ const watchHedgeDelay = 1500 * time.Millisecond
 type WriterWatch struct {
 	dispatcher *Dispatcher
 	command    wire.Command
-	// reported holds the last event of each name, since a new leader lists every name again.
-	reported map[string]wire.WriterEvent
+	// node has answered the last request. It gets the next too, since each node that is asked keeps a copy of all names.
+	node ring.NodeID
+	// states holds the last state of each name, since an event may arrive again, or after a later one.
+	states map[string]watchedState
+	// unreported has the events for the next Poll. isListed is set once one has returned the present state.
+	unreported []wire.WriterEvent
+	isListed   bool
+}
+
+// watchedState is a wire.WriterEvent without its name.
+type watchedState struct {
+	epoch   uint64
+	state   wire.WriterState
+	isAlive bool
+	// unreportedCount is the length of WriterWatch.unreported after the name's last event was appended.
+	unreportedCount int32
 }
 
 // NewWriterWatch returns a watch of the names that start with prefix.
 func (d *Dispatcher) NewWriterWatch(prefix string) *WriterWatch {
-	return &WriterWatch{dispatcher: d, command: wire.Command{Action: wire.ActionWatchWriters, Name: prefix}, reported: map[string]wire.WriterEvent{}}
+	return &WriterWatch{dispatcher: d, command: wire.Command{Action: wire.ActionWatchWriters, Name: prefix, IsPaged: true}, states: map[string]watchedState{}}
 }
 
-// Poll calls done with the present state of every name the first time, and later with the changes
-// since, which may be none. The events of one name never go back. Only one Poll may be open.
+// Poll calls done with the present state of every name the first time, and later with the changes since, which may be none.
+// The events of one name never go back, and one call has at most one of them. A failure loses no progress. Only one Poll may be open.
 func (w *WriterWatch) Poll(done func([]wire.WriterEvent, error)) (cancel func(cause error)) {
-	return w.dispatcher.runCommand(w.command, watchHedgeDelay, func(reply *wire.CommandReply, err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		w.command.Cursor = reply.Cursor
-		var events []wire.WriterEvent
-		for _, event := range reply.Events {
-			if merged := mergeEvents(w.reported[event.Name], event); merged != w.reported[event.Name] {
-				w.reported[event.Name], events = merged, append(events, merged)
+	var cancelRequest func(error)
+	var requestPage func()
+	requestPage = func() {
+		w.command.NeedsPresentState = !w.isListed
+		call := &commandCall{command: w.command, hedgeDelay: watchHedgeDelay, node: w.node}
+		call.done = func(reply *wire.CommandReply, err error) {
+			if err != nil {
+				done(nil, err)
+				return
 			}
+			w.node, w.command.Cursor = call.node, reply.Cursor
+			if isLast := w.mergeReply(reply); !isLast && (!w.isListed || len(w.unreported) == 0) {
+				requestPage()
+				return
+			}
+			events := w.unreported
+			w.unreported, w.isListed = nil, true
+			done(events, nil)
 		}
-		done(events, nil)
-	})
+		cancelRequest = w.dispatcher.startCommand(call)
+	}
+	requestPage()
+	return func(cause error) { cancelRequest(cause) }
 }
 
-// mergeEvents returns the latest state that two events of one name prove. received may be the older one.
-func mergeEvents(last, received wire.WriterEvent) wire.WriterEvent {
-	// The withdrawal of an earlier open turns the close of an unused epoch into a lapse.
-	isLateLapse := last.State == wire.WriterClosed && received.State == wire.WriterLeaseLapsed
-	switch {
-	case received.Epoch > last.Epoch:
-		return received
-	case received.Epoch == last.Epoch:
-		if last.State == wire.WriterAlive || received.State == wire.WriterAdopted || isLateLapse {
-			last.State = received.State
-		}
-		last.IsAlive = last.IsAlive && received.IsAlive
+// mergeReply reports whether reply has the last page. A node of format version 4 sends all events at once.
+func (w *WriterWatch) mergeReply(reply *wire.CommandReply) (isLast bool) {
+	for _, event := range reply.Events {
+		w.mergeEvent(event)
 	}
-	return last
+	if reply.Page == nil {
+		return true
+	}
+	for _, event := range reply.Page.Events {
+		w.mergeEvent(event.WriterEvent)
+	}
+	return reply.Page.IsLast
+}
+
+// mergeEvent reports the latest state that received and the earlier events of its name prove, unless it has been reported.
+func (w *WriterWatch) mergeEvent(received wire.WriterEvent) {
+	last := w.states[received.Name]
+	if received.Epoch == last.epoch {
+		if last.state != wire.WriterAlive && received.State != wire.WriterAdopted {
+			received.State = last.state
+		}
+		received.IsAlive = received.IsAlive && last.isAlive
+	}
+	if received.Epoch < last.epoch || received.Epoch == last.epoch && received.State == last.state && received.IsAlive == last.isAlive {
+		return
+	}
+	count := int(last.unreportedCount)
+	if count == 0 || count > len(w.unreported) || w.unreported[count-1].Name != received.Name {
+		w.unreported = append(w.unreported, received)
+		count = len(w.unreported)
+	}
+	w.unreported[count-1] = received
+	w.states[received.Name] = watchedState{epoch: received.Epoch, state: received.State, isAlive: received.IsAlive, unreportedCount: int32(count)}
 }

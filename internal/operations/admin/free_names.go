@@ -184,7 +184,7 @@ func (c *Client) checkName(ctx context.Context, check *writerCheck) (epoch uint6
 
 // readEpoch returns the controller's epoch of check.onlyName, or zero, and sets check.openEpochs.
 func (c *Client) readEpoch(ctx context.Context, check *writerCheck) (epoch uint64, err error) {
-	reply, err := c.RunCommand(ctx, wire.Command{Action: wire.ActionWatchWriters, Name: check.onlyName}, nil)
+	reply, err := c.RunCommand(ctx, wire.Command{Action: wire.ActionWatchWriters, Name: check.onlyName, NeedsAdoptions: true}, nil)
 	if err != nil {
 		return 0, fmt.Errorf("get its epoch from the controller: %w", err)
 	}

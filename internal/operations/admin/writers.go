@@ -24,9 +24,26 @@ type WriterState struct {
 	IsConnected bool `json:"connected"`
 }
 
+// ListWriterNames returns the controller's writer table, by name.
+func (c *Client) ListWriterNames(ctx context.Context) (map[string]wire.WriterStatus, error) {
+	names := map[string]wire.WriterStatus{}
+	for command := (wire.Command{Action: wire.ActionListWriters, IsPaged: true}); ; {
+		reply, err := c.RunCommand(ctx, command, nil)
+		if err != nil {
+			return nil, err
+		}
+		for _, status := range reply.Writers {
+			names[status.Name] = status
+		}
+		if command.Cursor = reply.Cursor; reply.Cursor == (wire.WriterCursor{}) {
+			return names, nil
+		}
+	}
+}
+
 // ListWriters returns the writer names that the controller holds and, with an epoch of zero, the other connected ones.
 func (c *Client) ListWriters(ctx context.Context) ([]WriterState, error) {
-	reply, err := c.RunCommand(ctx, wire.Command{Action: wire.ActionListWriters}, nil)
+	names, err := c.ListWriterNames(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -38,16 +55,16 @@ func (c *Client) ListWriters(ctx context.Context) ([]WriterState, error) {
 	defer cancel()
 	connected := check.connected
 	states := []WriterState{}
-	for _, status := range reply.Writers {
+	for _, status := range names {
 		states = append(states, WriterState{WriterStatus: status, IsConnected: connected[status.Name] && !status.IsRetired})
 		delete(connected, status.Name)
 	}
 	// Only connected names take their row from the second read: CloseWriters needs an epoch from before the check.
 	if len(connected) > 0 {
-		if reply, err = c.RunCommand(ctx, wire.Command{Action: wire.ActionListWriters}, nil); err != nil {
+		if names, err = c.ListWriterNames(ctx); err != nil {
 			return nil, err
 		}
-		for _, status := range reply.Writers {
+		for _, status := range names {
 			if connected[status.Name] {
 				states = append(states, WriterState{WriterStatus: status, IsConnected: !status.IsRetired})
 				delete(connected, status.Name)

@@ -247,11 +247,11 @@ func (d *clusterDestination) checkCapacity(status *wire.ClusterStatus) error {
 func (d *clusterDestination) findRetiredNames(ctx context.Context) error {
 	if d.Identity.CanOperate() {
 		return runWithTimeout(ctx, d.Timeout, func(ctx context.Context) error {
-			reply, err := d.Admin.RunCommand(ctx, wire.Command{Action: wire.ActionListWriters}, nil)
+			names, err := d.Admin.ListWriterNames(ctx)
 			if err != nil {
 				return err
 			}
-			for _, listed := range reply.Writers {
+			for _, listed := range names {
 				if listed.IsRetired && (d.checkedNames[listed.Name] || listed.Name == d.releasingName) {
 					d.retiredNames[listed.Name] = true
 				}

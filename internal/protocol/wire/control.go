@@ -32,7 +32,7 @@ func (m *OpenWriter) Transcode(c *Codec) {
 	Integer(c, &m.Lease)
 	Integer(c, &m.Guard.SeenEpoch)
 	Integer(c, &m.Guard.RetryID)
-	c.Flags(&m.Guard.IsTool)
+	c.Flags(&m.Guard.IsTool, &m.Guard.CanConfirm)
 }
 
 // GetCommand returns the equivalent Command.
@@ -54,6 +54,8 @@ type OpenGuard struct {
 	RetryID uint64 `json:"RetryID,omitempty"`
 	// IsTool marks the open of a tool, whose epoch counts against no later condition.
 	IsTool bool `json:"IsTool,omitempty"`
+	// CanConfirm means that the sender understands OpenWriterReply.NeedsConfirmation.
+	CanConfirm bool `json:"CanConfirm,omitempty"`
 }
 
 // OpenWriterReply answers OpenWriter. StatusUnavailable and StatusOverloaded ask
@@ -68,7 +70,13 @@ type OpenWriterReply struct {
 	Epoch uint64
 	// Adoptions has those from and to the name.
 	Adoptions []record.Adoption
+	// NeedsConfirmation means that the epoch does not change its name's state before an ActionRenewLease with IsConfirmation,
+	// and that the writer renews it every UnleasedRenewalInterval if it has no lease.
+	NeedsConfirmation bool
 }
+
+// UnleasedRenewalInterval is the time between the renewals of a writer without a lease.
+const UnleasedRenewalInterval = time.Minute
 
 // Transcode implements Message.
 func (m *OpenWriterReply) Transcode(c *Codec) {
@@ -76,6 +84,9 @@ func (m *OpenWriterReply) Transcode(c *Codec) {
 	Integer(c, &m.Status)
 	Integer(c, &m.Epoch)
 	List(c, &m.Adoptions, transcodeAdoption)
+	if c.HasOptionalFields() {
+		c.Flags(&m.NeedsConfirmation)
+	}
 }
 
 // Action selects what a Command does.
@@ -100,7 +111,7 @@ const (
 	ActionRecover Action = "recover"
 	// ActionOpenWriter does what OpenWriter does, and sets CommandReply.Epoch.
 	ActionOpenWriter Action = "open-writer"
-	// ActionListWriters sets CommandReply.Writers.
+	// ActionListWriters sets CommandReply.Writers, to only Name unless that is empty. A page that is not the last also sets Cursor.
 	ActionListWriters Action = "list-writers"
 	// ActionListAdoptions sets CommandReply.Adoptions to those of all names.
 	ActionListAdoptions Action = "list-adoptions"
@@ -132,6 +143,8 @@ type Command struct {
 	Guard         *OpenGuard `json:",omitempty"`
 	// Lease is that of OpenWriter, also in ActionRenewLease.
 	Lease time.Duration `json:",omitempty"`
+	// IsConfirmation says in ActionRenewLease that the OpenWriter of Writer succeeds. The reply follows the commit of that.
+	IsConfirmation bool `json:",omitempty"`
 	// IsLapse makes ActionCloseWriter report a leased Writer as WriterLeaseLapsed.
 	IsLapse bool `json:",omitempty"`
 	// IsStopped says that ActionCloseWriter comes from Writer itself, which sends no more writes. The reply then waits for the fence only if Lease is set.
@@ -141,8 +154,12 @@ type Command struct {
 	IsUnused bool `json:",omitempty"`
 	// WriterPatterns makes ActionAdopt fail with StatusDenied unless each list matches every name that Name has adopted.
 	WriterPatterns [][]string `json:",omitempty"`
-	// NeedsAdoptions makes an ActionWatchWriters without a Cursor also set CommandReply.Adoptions, to those from and to Name.
+	// NeedsAdoptions makes ActionWatchWriters a query of the one name Name. It sets CommandReply.Events, and Adoptions to those from and to Name.
 	NeedsAdoptions bool `json:",omitempty"`
+	// IsPaged makes ActionWatchWriters and ActionListWriters return one page of the names that have changed after Cursor.
+	IsPaged bool `json:",omitempty"`
+	// NeedsPresentState makes the last page of ActionWatchWriters include every change before the request, and not wait for a later one.
+	NeedsPresentState bool `json:",omitempty"`
 	// Writers is the subject of ActionCheckFences.
 	Writers []record.Writer `json:",omitempty"`
 	// Writer is the sender of a takeover action.
@@ -203,6 +220,8 @@ type CommandReply struct {
 	Recovered      []RecoveredRange `json:",omitempty"`
 	// ArePredecessorsStopped means, for ActionRenewLease, that every earlier epoch of the name has stopped or is fenced in every range.
 	ArePredecessorsStopped bool `json:",omitempty"`
+	// NeedsConfirmation is, for ActionOpenWriter, OpenWriterReply.NeedsConfirmation.
+	NeedsConfirmation bool `json:",omitempty"`
 	// IsNameKnown means that the Name of ActionListWriters may have been opened, even if Writers lacks it.
 	IsNameKnown bool `json:",omitempty"`
 	// MayBeApplied means that a duplicate of a refused ActionAdopt may have won, before the adopter's epoch ended.
@@ -212,10 +231,15 @@ type CommandReply struct {
 	Events        []WriterEvent    `json:",omitempty"`
 	Cursor        WriterCursor     `json:",omitzero"`
 	FencedWriters []record.Writer  `json:",omitempty"`
+	// Page follows the JSON.
+	Page *WriterPage `json:"-"`
 }
 
 // Transcode implements Message.
-func (m *CommandReply) Transcode(c *Codec) { c.JSON(m) }
+func (m *CommandReply) Transcode(c *Codec) {
+	c.JSON(m)
+	c.writerPage(&m.Page)
+}
 
 // ClusterStatus is the output of `ringkv status --json`. Nodes appear by address.
 type ClusterStatus struct {

@@ -280,7 +280,10 @@ type ForwardedReply struct {
 }
 
 // Transcode implements Message.
-func (m *ForwardedReply) Transcode(c *Codec) { c.JSON(m) }
+func (m *ForwardedReply) Transcode(c *Codec) {
+	c.JSON(m)
+	c.writerPage(&m.Reply.Page)
+}
 
 // WriteCounter says how many Raft writes a controller replica has made durable.
 type WriteCounter struct {

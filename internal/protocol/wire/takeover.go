@@ -11,8 +11,8 @@ const (
 	// ActionAdopt fences Name, if it is at ExpectedEpoch, and gives its keys to the name of Writer.
 	// It sets CommandReply.Adoptions. StatusFenced means that they are another's.
 	ActionAdopt Action = "adopt"
-	// ActionWatchWriters sets CommandReply.Events and Cursor, for the names that start with Name. If the
-	// leader knows Cursor, it waits up to a heartbeat interval for later changes. Otherwise it lists every name.
+	// ActionWatchWriters gets the last event of each name that starts with Name and has changed after Cursor, or of each such name if the
+	// receiver does not know Cursor. It sets CommandReply.Cursor, and Page if IsPaged, or else Events. It waits up to a heartbeat interval for an event.
 	ActionWatchWriters Action = "watch-writers"
 )
 
@@ -59,14 +59,53 @@ const (
 type WriterEvent struct {
 	Name    string
 	Epoch   uint64
-	IsAlive bool `json:",omitempty"`
-	// State is WriterAlive in every event that a node of format version 2 has sent or forwarded.
-	State WriterState `json:",omitempty"`
+	IsAlive bool        `json:",omitempty"`
+	State   WriterState `json:",omitempty"`
 }
 
-// WriterCursor counts the changes of writer names in the term of one leader. The zero cursor is unknown to all.
+// WriterCursor is a position in the controller's changes of writer names. The zero cursor is unknown to all.
 type WriterCursor struct {
+	// LeaderID identifies the numbering of ChangeCount. It lasts for one leader's term under format version 4, and until a recovery under 5.
 	LeaderID, ChangeCount uint64
+}
+
+// NumberedWriterEvent is an event with the WriterCursor.ChangeCount of its change.
+type NumberedWriterEvent struct {
+	WriterEvent
+	Number uint64
+}
+
+// WriterPage has events in the order of their changes. It needs format version 5.
+type WriterPage struct {
+	Events []NumberedWriterEvent
+	// IsLast means that the sender has no later change.
+	IsLast bool
+	// NameCount is the number of names that the sender holds, under any prefix.
+	NameCount int
+}
+
+// writerPage transcodes a page, which may be nil, as the last field of a message. Its JSON would take ten times as long.
+func (c *Codec) writerPage(pointer **WriterPage) {
+	isPresent := *pointer != nil
+	if !c.HasOptionalFields() {
+		return
+	}
+	if c.Flags(&isPresent); !isPresent {
+		return
+	}
+	if c.isDecoding {
+		*pointer = &WriterPage{}
+	}
+	page := *pointer
+	List(c, &page.Events, func(c *Codec, event *NumberedWriterEvent) {
+		c.String(&event.Name)
+		Integer(c, &event.Epoch)
+		Integer(c, &event.State)
+		c.Flags(&event.IsAlive)
+		Integer(c, &event.Number)
+	})
+	c.Flags(&page.IsLast)
+	Integer(c, &page.NameCount)
 }
 
 // IsTakeover reports whether a is one of the actions above.

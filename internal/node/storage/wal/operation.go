@@ -17,7 +17,7 @@ import (
 
 const (
 	// MaxMetadataBytes limits one metadata value.
-	MaxMetadataBytes = 8 << 20
+	MaxMetadataBytes = 16 << 20
 	// MaxStoredValueBytes leaves room for a value that compression enlarged.
 	MaxStoredValueBytes = 2 * record.MaxValueBytes
 )
