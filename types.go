@@ -128,6 +128,8 @@ func (c *Client) GetTTL(ctx context.Context, key string) (Item, time.Duration, e
 
 func (c *Client) getManyWithTTL(ctx context.Context, keys []string) ([]Item, []time.Duration, error) {
 	ttls := make([]time.Duration, len(keys))
-	items, err := callLoop(ctx, c, func(done func([]view.Item, error)) func(error) { return c.reader.GetWithTTL(keys, ttls, done) })
+	items, err := callLoop(ctx, c, func(done func([]view.Item, error)) func(error) {
+		return c.reader.GetWithTimeout(keys, ttls, c.getReadTimeout(ctx), done)
+	})
 	return convertItemSlice(items), ttls, err
 }

@@ -85,6 +85,22 @@ func TestLoadLeavesACongestedSourceThatFails(t *testing.T) {
 	require.Len(t, formatItems(v.Scan("k/")), len(keys))
 }
 
+func TestLoadThatEveryVoterRefusesMidwayTimesOut(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	c.Repartition(1, 0)
+	// Only the last key needs the disk.
+	c.putKeys("k/", 5000, nil)
+	c.Put("k/last", []byte("value"))
+	c.DiskReadShare = 1
+	for _, node := range c.Nodes {
+		node.IsDiskFailing = true
+	}
+	c.World.RunFor(100 * time.Millisecond)
+	v := c.reader.NewView(Options{})
+	require.ErrorIs(t, c.waitForResult(func(done func(error)) { v.WatchPrefixWithTimeout("k/", stallTimeout, done) }), session.ErrUnavailable)
+	require.Greater(t, c.GetStats().SentRecords, uint64(10_000), "the listing was repeated")
+}
+
 func TestSlowClientHasLittleOfALoadInFlight(t *testing.T) {
 	c, _ := startCongestedClient(t, 2<<10)
 	v := c.reader.NewView(Options{})
@@ -94,4 +110,13 @@ func TestSlowClientHasLittleOfALoadInFlight(t *testing.T) {
 		inFlightBytes := int(c.GetStats().SentBytes - c.reader.session.GetProgress(c.reader.routes[0].source).ReceivedBytes)
 		require.Less(t, inFlightBytes, c.process.Hardware.LinkBytesPerSecond/2)
 	}
+}
+
+func TestLoadLeavesASourceThatBecomesFarSlowerThanItWas(t *testing.T) {
+	c, _ := startCongestedClient(t, 2<<10)
+	v := c.reader.NewView(Options{})
+	c.World.After(2*time.Second, func() {
+		c.Nodes[v.partitions[0].source.id-1].Process.Hardware.LinkBytesPerSecond = c.process.Hardware.LinkBytesPerSecond / 10
+	})
+	require.NoError(t, c.watchPrefix(v, "k/"))
 }

@@ -90,7 +90,7 @@ func (r *Reader) checkRoute(current *route, index int, now time.Duration) (isWat
 			current.minTimeout, current.minTimeoutTime = current.minTimeout/2, now
 		}
 		streaming.isSuspected = streaming.isSuspected || serving.barrierTime != 0 || r.session.IsSuspected(serving.id)
-		if !r.isDeliveringLoad(current, now) && !r.checkHeartbeat(current, serving, streaming, now) {
+		if !r.leaveSlowSource(current, streaming, now) && !r.isDeliveringLoad(current, now) && !r.checkHeartbeat(current, serving, streaming, now) {
 			r.checkBarrier(current, serving, streaming, now)
 		}
 	}

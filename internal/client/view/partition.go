@@ -43,6 +43,9 @@ type stream struct {
 	startedRequest uint64
 	// loadedRecordCount counts the records that have arrived while the stream was loading.
 	loadedRecordCount int
+	// rateSample is valid while the stream is loading. isSourceSlow is the result of the last one.
+	rateSample   rateSample
+	isSourceSlow bool
 	// barrierClock is the reader's clock when the stream last asked for a barrier.
 	barrierClock uint64
 	// verificationCount counts the requests that readable keys wait for. Each limits the view's watermark.
@@ -225,6 +228,10 @@ func (p *partition) advanceStream(remainingKeys *int) {
 		if next.mayHaveUnwatchedKeys && !p.view.removeUnwatchedKeys(next) {
 			return
 		}
+		if !p.isLoading() {
+			p.isSourceSlow = false
+			p.startRateSample(reader.loop.Now())
+		}
 		next.StreamID, next.sentClock = p.streamID, reader.advanceClock()
 		if !next.Operation.IsRemoval() {
 			next.Barrier = p.route.selectBarrier(p.source.id, p.barrierClock, next.ownWriteClock)
@@ -286,7 +293,9 @@ func (p *partition) handleUpdate(update *wire.StreamUpdate) error {
 	if p.getWatermark() == noWatermark {
 		p.setWatermark(int64(update.Watermark))
 	}
-	p.startedRequest = update.StartedRequest
+	if p.startedRequest = update.StartedRequest; p.sentCount > 0 {
+		p.sampleLoadRate(v.reader.GetChangeTime())
+	}
 	if err := p.applyRecords(update.Records); err != nil {
 		return err
 	}

@@ -110,6 +110,8 @@ type Reader struct {
 	rebalanceTime             time.Duration
 	// typicalDelay is a long moving average over all sources, as of sampleTime.
 	typicalDelay, sampleTime time.Duration
+	// bestLoadRate is the highest sample of any load, in bytes per second, less what leaveSlowSource has taken.
+	bestLoadRate float64
 	// backgroundValueCount counts the values that are being decoded off the loop.
 	backgroundValueCount int
 	// batchTime is the arrival of the batch that is being applied, or zero. group is scratch space for its records.

@@ -1,24 +1,44 @@
 package feed
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
-	// minLoadWindowBytes is where each load starts. It holds the keys of a typical player.
-	minLoadWindowBytes = 32 << 10
+	// A load starts with initialLoadWindowBytes, which hold the keys of a typical player.
+	initialLoadWindowBytes, minLoadWindowBytes, maxLoadWindowBytes = 16 << 10, 2 << 10, 1 << 20
 	// targetLoadDelay is how long the loads of a client may queue in the socket and the network.
 	targetLoadDelay = 250 * time.Millisecond
+	// lossyLoadDelay replaces it for lossRetention after repeated losses, to keep the queue within a switch's buffer.
+	// It would otherwise throttle the loads of a node or a client that is only short of CPU.
+	lossyLoadDelay, lossRetention = 25 * time.Millisecond, 10 * time.Second
 )
 
 // loadWindow limits the load bytes in flight to what a client takes in targetLoadDelay. It doubles with each prompt round trip.
-// For example, 400 clients on one link of 1 Gbit/s get about 40 KB each. With the whole credit, most of their packets
+// For example, 400 clients on one link of 1 Gbit/s get a few KB each. With the whole credit, most of their packets
 // would be dropped, and a view that left its source would get 512 KiB twice. See journal/decisions/load-progress.md.
 type loadWindow struct {
-	// sizeBytes, as of updatedAt, counts if it exceeds minLoadWindowBytes.
+	// sizeBytes is as of updatedAt. It is zero while no load has lately run.
 	sizeBytes, unconfirmedBytes int
 	updatedAt                   time.Duration
+	// retransmissionCount is the connection's last, which it has had since retransmittedAt.
+	retransmissionCount         uint32
+	retransmittedAt, lossyUntil time.Duration
 }
 
-func (w *loadWindow) getSize() int { return max(w.sizeBytes, minLoadWindowBytes) }
+// observeRetransmissions ignores a single one, which a late acknowledgement can cause.
+func (w *loadWindow) observeRetransmissions(count uint32, now time.Duration) {
+	if count == w.retransmissionCount {
+		return
+	}
+	if count-w.retransmissionCount > 1 || w.retransmissionCount > 0 && now-w.retransmittedAt < lossRetention {
+		w.sizeBytes, w.lossyUntil = max(w.getSize()/4, minLoadWindowBytes), now+lossRetention
+	}
+	w.retransmissionCount, w.retransmittedAt = count, now
+}
+
+func (w *loadWindow) getSize() int { return cmp.Or(w.sizeBytes, initialLoadWindowBytes) }
 
 // getRemaining returns the bytes that loads may send.
 func (w *loadWindow) getRemaining() int { return w.getSize() - w.unconfirmedBytes }
@@ -30,14 +50,23 @@ func (w *loadWindow) needsConfirmation(unrequestedBytes int) bool {
 
 func (w *loadWindow) addSentBytes(byteCount int, now time.Duration) {
 	if w.unconfirmedBytes == 0 {
-		w.confirmBytes(0, 0, now)
+		w.updatedAt = now
 	}
 	w.unconfirmedBytes += byteCount
 }
 
 // confirmBytes follows a pull that returns byteCount of the client's credit, of loads or of changes.
 func (w *loadWindow) confirmBytes(byteCount int, roundTrip, now time.Duration) {
+	if w.unconfirmedBytes == 0 {
+		if now-w.updatedAt > targetLoadDelay && now >= w.lossyUntil {
+			w.sizeBytes = 0
+		}
+		return
+	}
 	target := targetLoadDelay + 2*roundTrip
-	w.sizeBytes = int(float64(w.getSize()+byteCount) * float64(target) / float64(target+now-w.updatedAt))
-	w.unconfirmedBytes, w.updatedAt = max(w.unconfirmedBytes-byteCount, 0), now
+	if now < w.lossyUntil {
+		target = lossyLoadDelay + 2*roundTrip
+	}
+	size := float64(min(w.getSize()+byteCount, maxLoadWindowBytes)) * float64(target) / float64(target+now-w.updatedAt)
+	w.sizeBytes, w.unconfirmedBytes, w.updatedAt = max(int(size), minLoadWindowBytes), max(w.unconfirmedBytes-byteCount, 0), now
 }

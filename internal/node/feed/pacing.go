@@ -39,8 +39,10 @@ func (c *client) computeQueueDelay(roundTrip time.Duration) time.Duration {
 
 // addRoundTrip moves the median by a fixed step, so that a few stalled clients do not raise it.
 func (f *Feed) addRoundTrip(c *client, sample time.Duration) {
-	if meter, isMeter := c.connection.(eventloop.RoundTripMeter); isMeter {
-		c.shortestRoundTrip = meter.GetShortestRoundTrip()
+	if meter, isMeter := c.connection.(eventloop.PathMeter); isMeter {
+		path := meter.GetPath()
+		c.shortestRoundTrip = path.ShortestRoundTrip
+		c.loadWindow.observeRetransmissions(path.RetransmissionCount, f.loop.Now())
 	}
 	if batcher := f.config.Batcher; batcher != nil {
 		// The node's own batching has delayed the client's last message by half an interval, and the batch by a quarter.

@@ -91,10 +91,18 @@ type Connection interface {
 	Close()
 }
 
-// RoundTripMeter is implemented by a Connection that knows the distance of its peer.
-type RoundTripMeter interface {
-	// GetShortestRoundTrip returns the network's round trip without queues, or zero if that is unknown. It may cost a system call.
-	GetShortestRoundTrip() time.Duration
+// PathMeter is implemented by a Connection that knows the path to its peer.
+type PathMeter interface {
+	// GetPath may cost a system call.
+	GetPath() Path
+}
+
+// Path is what the kernel has measured on a connection. An unknown field is zero.
+type Path struct {
+	// ShortestRoundTrip is the network's round trip without queues.
+	ShortestRoundTrip time.Duration
+	// RetransmissionCount counts the segments that this side has sent again.
+	RetransmissionCount uint32
 }
 
 // Handler receives the events of a connection, on the loop.

@@ -81,12 +81,12 @@ func (c *Connection) GetPeerCertificate() *x509.Certificate {
 // GetFormatVersion implements eventloop.Connection.
 func (c *Connection) GetFormatVersion() uint8 { return max(c.formatVersion, wire.MinFormatVersion) }
 
-// GetShortestRoundTrip implements [eventloop.RoundTripMeter].
-func (c *Connection) GetShortestRoundTrip() time.Duration {
+// GetPath implements [eventloop.PathMeter].
+func (c *Connection) GetPath() eventloop.Path {
 	if c.socket == nil {
-		return 0
+		return eventloop.Path{}
 	}
-	return c.socket.getShortestRoundTrip()
+	return c.socket.getPath()
 }
 
 // GetQueuedBytes implements [eventloop.Connection].

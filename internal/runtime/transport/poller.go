@@ -3,6 +3,8 @@ package transport
 import (
 	"net"
 	"time"
+
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 // readBufferBytes is the most that a client's connection delivers in one batch. The rest
@@ -29,8 +31,8 @@ type socket interface {
 	write(data []byte) (int, error)
 	// pace makes the socket's events wait for the loop's batch interval, where the platform can.
 	pace()
-	// getShortestRoundTrip returns zero where the platform does not report it.
-	getShortestRoundTrip() time.Duration
+	// getPath returns zero where the platform does not report it.
+	getPath() eventloop.Path
 	// closeWrite ends the stream after the bytes taken so far.
 	closeWrite()
 	close()

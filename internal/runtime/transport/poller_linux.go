@@ -13,6 +13,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 // epollPoller serves every socket of a loop from one goroutine, so that one
@@ -349,12 +351,12 @@ func (s *epollSocket) sendBytes(data []byte) (int, error) {
 	return 0, os.NewSyscallError("write", errno)
 }
 
-func (s *epollSocket) getShortestRoundTrip() time.Duration {
+func (s *epollSocket) getPath() eventloop.Path {
 	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil || info.Min_rtt == math.MaxUint32 {
-		return 0
+		return eventloop.Path{}
 	}
-	return time.Duration(info.Min_rtt) * time.Microsecond
+	return eventloop.Path{ShortestRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, RetransmissionCount: info.Total_retrans}
 }
 
 func (s *epollSocket) closeWrite() {

@@ -9,6 +9,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 // portablePoller uses Go's network poller, with one reading goroutine for each
@@ -128,6 +130,6 @@ func (s *portableSocket) closeWrite() {
 
 func (*portableSocket) pace() {}
 
-func (*portableSocket) getShortestRoundTrip() time.Duration { return 0 }
+func (*portableSocket) getPath() eventloop.Path { return eventloop.Path{} }
 
 func (s *portableSocket) close() { _ = s.stream.Close() }

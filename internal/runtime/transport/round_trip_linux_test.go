@@ -14,7 +14,7 @@ func TestAcceptedConnectionReportsItsShortestRoundTrip(t *testing.T) {
 	loop, server, roundTrips := NewLoop(), newRecordingHandler(), make(chan time.Duration, 1)
 	t.Cleanup(loop.Close)
 	server.onMessage = func(connection eventloop.Connection, _ wire.Message) {
-		roundTrips <- connection.(*Connection).GetShortestRoundTrip()
+		roundTrips <- connection.(*Connection).GetPath().ShortestRoundTrip
 	}
 	network, start := NewNetwork(loop, Config{}), time.Now()
 	dialAndSend(network, startListener(t, network, server), newRecordingHandler(), &wire.Hello{})

@@ -209,9 +209,9 @@ func (e *endpoint) drawDelay() time.Duration {
 	return delay
 }
 
-// GetShortestRoundTrip implements eventloop.RoundTripMeter.
-func (e *endpoint) GetShortestRoundTrip() time.Duration {
-	return e.shortestDelay + e.peer.shortestDelay
+// GetPath implements eventloop.PathMeter.
+func (e *endpoint) GetPath() eventloop.Path {
+	return eventloop.Path{ShortestRoundTrip: e.shortestDelay + e.peer.shortestDelay}
 }
 
 func (e *endpoint) scheduleDelivery() {
