@@ -3,6 +3,7 @@ package vfs
 import (
 	"errors"
 	"io/fs"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -47,4 +48,17 @@ func (f *osFile) dropCleanPages() {
 // size, which is larger on virtiofs and other FUSE file systems.
 func getAvailableBytes(status *unix.Statfs_t) int64 {
 	return int64(status.Bavail * uint64(status.Frsize))
+}
+
+// GetFileID implements [FS].
+func (OS) GetFileID(path string) (FileID, error) {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_SYNC_AS_STAT, unix.STATX_INO|unix.STATX_BTIME, &status); err != nil {
+		return FileID{}, &fs.PathError{Op: "statx", Path: path, Err: err}
+	}
+	id := FileID{device: unix.Mkdev(status.Dev_major, status.Dev_minor), inode: status.Ino}
+	if status.Mask&unix.STATX_BTIME != 0 {
+		id.birthNanoseconds = time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
+	}
+	return id, nil
 }

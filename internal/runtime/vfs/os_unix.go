@@ -39,16 +39,6 @@ func (OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newP
 // Remove implements [FS].
 func (OS) Remove(path string) error { return os.Remove(path) }
 
-// GetFileID implements [FS].
-func (OS) GetFileID(path string) (FileID, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return FileID{}, err
-	}
-	status, _ := info.Sys().(*syscall.Stat_t)
-	return FileID{device: uint64(status.Dev), inode: status.Ino}, nil //nolint:unconvert // The type of Dev depends on the platform.
-}
-
 // GetFreeBytes implements [FS].
 func (OS) GetFreeBytes(directory string) (int64, error) {
 	var status unix.Statfs_t

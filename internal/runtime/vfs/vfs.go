@@ -42,8 +42,12 @@ type FS interface {
 	GetFreeBytes(directory string) (int64, error)
 }
 
-// FileID tells apart the files that exist at one time.
-type FileID struct{ device, inode uint64 }
+// FileID tells files apart. A file system gives the inode number of a deleted file to a later one,
+// so on Linux it has the time of creation too, if the file system records that.
+type FileID struct {
+	device, inode    uint64
+	birthNanoseconds int64
+}
 
 // File is an open file. Buffers come from [NewBuffer].
 type File interface {
