@@ -37,9 +37,6 @@ type lossTracker struct {
 
 // checkFormerOwners checks that a former owner never writes the key, that only a former owner is refused an absent key, and that conditions hold.
 func (k *keyHistory) checkFormerOwners(retention time.Duration) error {
-	if retention == 0 {
-		return nil
-	}
 	t := &lossTracker{keyHistory: k, retention: retention, certain: map[string]*loss{}, possible: map[string]bool{}, absentSince: Never}
 	unexplained := slices.DeleteFunc(slices.Clone(k.writes), func(write *Write) bool { return write.Refusal == "" })
 	for _, p := range k.splitIntoPeriods() {

@@ -110,8 +110,10 @@ var operationKinds = map[history.Kind]writer.Kind{
 	history.Acquire: writer.KindAcquire, history.Force: writer.KindAcquire, history.Resume: writer.KindResume, history.Disown: writer.KindDisown,
 }
 
+var conditions = map[history.Condition]writer.Condition{history.IfExists: writer.IfExists, history.IfAbsent: writer.IfAbsent}
+
 func newOperation(write *history.Write) writer.Operation {
-	operation := writer.Operation{Key: write.Key, Kind: operationKinds[write.Kind], Value: []byte(write.Content.Value)}
+	operation := writer.Operation{Key: write.Key, Kind: operationKinds[write.Kind], Value: []byte(write.Content.Value), Condition: conditions[write.Condition]}
 	if write.Kind == history.Force {
 		operation.Mode = record.AcquireForce
 	}
@@ -130,6 +132,18 @@ func (c *cluster) recordWrite(address string, identity record.Writer, kind histo
 	return write
 }
 
+// drawCondition returns a condition that kind allows, or more often none.
+func (c *cluster) drawCondition(kind history.Kind) history.Condition {
+	switch kind {
+	case history.Put:
+		return pickElement(c.random, "", "", "", "", history.IfExists, history.IfAbsent)
+	case history.Delete:
+		return pickElement(c.random, "", "", "", history.IfExists)
+	default:
+		return ""
+	}
+}
+
 // submitWrite starts an operation, and cancels it after timeout unless that is zero.
 func (cl *client) submitWrite(kind history.Kind, key string, timeout time.Duration) *history.Write {
 	return cl.submitTimedWrite(kind, key, writer.Timer{}, timeout)
@@ -138,6 +152,9 @@ func (cl *client) submitWrite(kind history.Kind, key string, timeout time.Durati
 func (cl *client) submitTimedWrite(kind history.Kind, key string, timer writer.Timer, timeout time.Duration) *history.Write {
 	c, owner := cl.cluster, cl.writer
 	write := c.recordWrite(cl.address, owner.GetIdentity(), kind, key)
+	if c.settings.drawsConditions {
+		write.Condition = c.drawCondition(kind)
+	}
 	operation := new(newOperation(write))
 	operation.Timer, operation.IsAsync = timer, c.random.IntN(2) == 0
 	operation.Handler = writer.HandlerFunc(func(result writer.Result) { cl.finishWrite(write, result) })
@@ -184,10 +201,16 @@ func getRefusal(write *history.Write, err error) history.Refusal {
 	if member, isMember := errors.AsType[*writer.MemberError](err); isMember && member.Key != write.Key {
 		return ""
 	}
-	if _, isRefusal := errors.AsType[*writer.NotOwnerError](err); isRefusal {
+	switch _, isNotOwner := errors.AsType[*writer.NotOwnerError](err); {
+	case isNotOwner:
 		return history.NotOwner
+	case errors.Is(err, writer.ErrNotFound):
+		return history.NotFound
+	case errors.Is(err, writer.ErrExists):
+		return history.Exists
+	default:
+		return ""
 	}
-	return ""
 }
 
 // listKeys runs the listing of Writer.Scan, and passes a successful result to done.

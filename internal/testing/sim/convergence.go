@@ -75,7 +75,7 @@ func (c *cluster) findKeyDivergence(key string) string {
 			return fmt.Sprintf("%s holds %+v, and %s has saved %+v", voter.address, state, voters[0].address, expected)
 		case c.isAwaitingExpiry(expected):
 			return fmt.Sprintf("%s has not expired %+v", voter.address, state)
-		case exists && expected.IsPurgeable():
+		case exists && (expected.IsPurgeable() || expected.IsRetained() && c.settings.hasShortRetention()):
 			return fmt.Sprintf("%s has not purged %+v", voter.address, state)
 		}
 	}

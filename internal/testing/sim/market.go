@@ -202,7 +202,7 @@ func (m *market) submitCall(t *trader, kind history.Kind, keys []string, next fu
 	writes, members := make([]*history.Write, len(keys)), make([]writer.Operation, len(keys))
 	for index, key := range keys {
 		write := c.recordWrite(cl.address, owner.GetIdentity(), kind, key)
-		write.IsCached = t.isCached
+		write.IsCached, write.Condition = t.isCached, c.drawCondition(kind)
 		writes[index], members[index] = write, newOperation(write)
 		shortTTL := drawDuration(c.random, millisecond, c.settings.faultDuration)
 		if ttl := pickElement(c.random, 0, 0, lastingTTL, shortTTL, shortTTL); ttl > 0 && write.Content.Found {

@@ -3,10 +3,13 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"runtime/debug"
+	"time"
 
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
@@ -30,7 +33,13 @@ type Result struct {
 // Run forms a cluster, applies the load and faults of seed, heals the cluster and
 // checks the result. It is safe to call concurrently.
 func Run(seed uint64, options Options) Result {
-	return runScenario(drawSettings(seed), options, func(c *cluster) {
+	drawn := drawSettings(seed)
+	// Three of four markets have a short retention, and one of four other seeds.
+	if (seed%3 == 1) == (seed/30%4 != 0) {
+		drawn.shortenRetention(drawn.faultDuration * time.Duration(1+seed/120%6))
+	}
+	return runScenario(drawn, options, func(c *cluster) {
+		c.settings.drawsConditions = c.random.IntN(2) == 0
 		load := startWorkload(c)
 		faults := startFaults(c, load)
 		var accounts *ledger
@@ -46,7 +55,7 @@ func Run(seed uint64, options Options) Result {
 			backups = startExporter(c)
 		}
 		c.advanceTime(c.settings.duration)
-		if load.isStopped = true; trades != nil {
+		if load.isStopped, c.settings.drawsConditions = true, false; trades != nil {
 			// Its calls mostly wait for each other, so it needs more time.
 			c.advanceTime(3 * c.settings.duration)
 			trades.isStopped = true
@@ -80,6 +89,8 @@ func Run(seed uint64, options Options) Result {
 // runScenario passes a healthy cluster to scenario.
 func runScenario(drawn settings, options Options, scenario func(*cluster)) (result Result) {
 	c := newCluster(drawn, options)
+	// A node's clock may be fast.
+	c.history.Retention = cmp.Or(drawn.node.Storage.TombstoneRetention, record.MinTombstoneRetention) * 99 / 100
 	defer func() {
 		if cause := recover(); cause != nil {
 			c.err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())

@@ -37,6 +37,8 @@ type settings struct {
 	keys                              []string
 	writerNames                       []string
 	maxPaddingBytes                   int
+	// drawsConditions gives a condition to some writes of the random workload.
+	drawsConditions bool
 	// duration is the time under load and faults.
 	duration time.Duration
 	// operationInterval and faultInterval are mean gaps.
@@ -115,6 +117,13 @@ func (s *settings) drawScale(random *rand.Rand, seed uint64) {
 	s.node.Controller.DemoteAfter = demoteAfter
 	s.node.Controller.ReplaceAfter = demoteAfter * pickElement[time.Duration](random, 2, 2, 6)
 }
+
+// shortenRetention lets the retention of tombstones end within a run.
+func (s *settings) shortenRetention(retention time.Duration) {
+	s.node.Storage.TombstoneRetention, s.writer.MaxCreateAge = retention, retention/2
+}
+
+func (s *settings) hasShortRetention() bool { return s.node.Storage.TombstoneRetention != 0 }
 
 func (s *settings) allowsVoterChanges() bool { return s.faultDuration >= s.node.Controller.DemoteAfter }
 

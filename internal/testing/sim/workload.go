@@ -71,6 +71,9 @@ func commitKeys(cl *client, key string) {
 	for index, member := range keys {
 		kind := pickElement(c.random, kinds...)
 		writes[index] = c.recordWrite(cl.address, owner.GetIdentity(), kind, member)
+		if c.settings.drawsConditions {
+			writes[index].Condition = c.drawCondition(kind)
+		}
 		members[index] = newOperation(writes[index])
 		if (writes[index].Content.Found || kind == history.Disown) && c.random.IntN(2) == 0 {
 			members[index].Timer = cl.drawTimer(kind)
