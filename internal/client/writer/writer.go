@@ -181,8 +181,10 @@ func (w *Writer) enqueueOperation(operation *Operation) *keyQueue {
 		key = w.addKey(operation.Key)
 	}
 	if key.queue != nil {
-		key.queue.pushOperation(operation)
-		if key.queue.isExtensible() {
+		if key.queue.pushOperation(operation); key.queue.head == operation {
+			// A handler has submitted it before the empty queue was freed. It may need a phase 1 that its predecessor has spared.
+			key.queue.startNextBatch(true)
+		} else if key.queue.isExtensible() {
 			key.queue.scheduleAttempt()
 		}
 		return nil
