@@ -4,21 +4,19 @@ import (
 	"context"
 	"iter"
 	"slices"
-	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
 // Scan is Writer.Scan for a caller whose identity, unless nil, restricts it beyond the client's credential.
-// While it waits only for a last voter, it yields writer.ErrAwaitingVoter after each pollInterval.
-func (a writerAccess) Scan(ctx context.Context, prefix string, caller *security.Identity, pollInterval time.Duration) iter.Seq2[Item, error] {
-	return a.writer.scanKeys(ctx, prefix, caller, pollInterval)
+func (a writerAccess) Scan(ctx context.Context, prefix string, caller *security.Identity) iter.Seq2[Item, error] {
+	return a.writer.scanKeys(ctx, prefix, caller)
 }
 
 // Adopt is Writer.Adopt for a caller as in Scan.
-func (a writerAccess) Adopt(ctx context.Context, name string, epoch uint64, caller *security.Identity, pollInterval time.Duration) iter.Seq2[Item, error] {
-	return a.writer.adoptKeys(ctx, name, epoch, caller, pollInterval)
+func (a writerAccess) Adopt(ctx context.Context, name string, epoch uint64, caller *security.Identity) iter.Seq2[Item, error] {
+	return a.writer.adoptKeys(ctx, name, epoch, caller)
 }
 
 // getPermissions returns what both the client's credential and caller, which may be nil, permit.

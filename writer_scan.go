@@ -1,7 +1,6 @@
 package ringkv
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,18 +19,17 @@ import (
 const maxRangeDelay = time.Second
 
 // Scan acquires the keys under prefix that this name owns, and yields those that have a value. A restarted process
-// loads its state with it. It misses no key of a write that a predecessor was told is saved.
+// loads its state with it. A key that it omits never becomes the name's by a predecessor's write.
 //
 // The keys come in key order, except that those of a range that is over a second late come last. If a range has no
 // quorum for Config.Timeout, the sequence ends with an ErrUnavailable that names it. Any other error ends it at once.
-// For 8 s after OpenWriter or an adoption, its end also waits until a silent replica answers or is removed.
 func (w *Writer) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error] {
-	return w.scanKeys(ctx, prefix, nil, 0)
+	return w.scanKeys(ctx, prefix, nil)
 }
 
-func (w *Writer) scanKeys(ctx context.Context, prefix string, caller *security.Identity, pollInterval time.Duration) iter.Seq2[Item, error] {
+func (w *Writer) scanKeys(ctx context.Context, prefix string, caller *security.Identity) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
-		scan := keyScan{writer: w, yield: yield, permissions: w.getPermissions(caller), pollInterval: pollInterval}
+		scan := keyScan{writer: w, yield: yield, permissions: w.getPermissions(caller)}
 		err := scan.yieldKeys(ctx, func(timeout time.Duration) ([]string, error) {
 			if len(prefix) > MaxKeyBytes {
 				return nil, newTooLargeError("prefix", len(prefix), MaxKeyBytes)
@@ -54,14 +52,14 @@ func (w *Writer) scanKeys(ctx context.Context, prefix string, caller *security.I
 // An error that does not match ErrOutcomeUnknown means that the call has no effect. After one that does, the next Adopt
 // or Scan, or a write to a key of another name, completes the decision.
 func (w *Writer) Adopt(ctx context.Context, name string, epoch uint64) iter.Seq2[Item, error] {
-	return w.adoptKeys(ctx, name, epoch, nil, 0)
+	return w.adoptKeys(ctx, name, epoch, nil)
 }
 
-func (w *Writer) adoptKeys(ctx context.Context, name string, epoch uint64, caller *security.Identity, pollInterval time.Duration) iter.Seq2[Item, error] {
+func (w *Writer) adoptKeys(ctx context.Context, name string, epoch uint64, caller *security.Identity) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		// A key that was acquired and not yielded names w, so the next listing would miss it.
 		target := record.Writer{Name: name, Epoch: epoch}
-		scan := keyScan{writer: w, yield: yield, permissions: w.getPermissions(caller), pollInterval: pollInterval, isInherited: true}
+		scan := keyScan{writer: w, yield: yield, permissions: w.getPermissions(caller), isInherited: true}
 		scan.keys, scan.cancelled = w.takeUnyieldedKeys(target)
 		defer func() { w.addUnyieldedKeys(target, append(scan.keys, scan.skippedKeys...), scan.cancelled) }()
 		mayBeApplied := false
@@ -137,8 +135,6 @@ type keyScan struct {
 	yield       func(Item, error) bool
 	permissions writer.Permissions
 	isInherited bool
-	// pollInterval, unless zero, is the wait for a last voter before each yield of writer.ErrAwaitingVoter.
-	pollInterval time.Duration
 	// timeout is how long a range may make no progress.
 	timeout time.Duration
 	// keys holds those that remain, and window the acquisitions of the first of them.
@@ -163,20 +159,12 @@ func (s *keyScan) yieldKeys(ctx context.Context, list func(timeout time.Duration
 		}
 	}()
 	s.timeout = client.getReadTimeout(ctx)
-	keys, err := list(min(maxRangeDelay, s.timeout, cmp.Or(s.pollInterval, maxRangeDelay)))
+	keys, err := list(min(maxRangeDelay, s.timeout))
 	late, err := s.resumeListedKeys(ctx, keys, err)
-	var earlierKeys []string
-	// A listing with no missing span waits only for a last voter, and that wait has a deadline of its own.
-	for isFirst := true; late != nil && err == nil && ctx.Err() == nil && (isFirst || len(late.Spans) == 0); isFirst = false {
-		if s.pollInterval > 0 && len(late.Spans)+len(s.missing.Spans) == 0 && !s.yield(Item{}, writer.ErrAwaitingVoter) {
-			return nil
-		}
-		earlierKeys = append(earlierKeys, keys...)
-		slices.Sort(earlierKeys)
+	if late != nil && err == nil && ctx.Err() == nil {
 		keys, err = callLoop(ctx, client, func(done func([]string, error)) func(error) {
-			return s.writer.core.ListMissingKeys(late, s.timeout, s.pollInterval, done)
+			return s.writer.core.ListMissingKeys(late, s.timeout, done)
 		})
-		keys = slices.DeleteFunc(keys, func(key string) bool { _, wasListed := slices.BinarySearch(earlierKeys, key); return wasListed })
 		late, err = s.resumeListedKeys(ctx, keys, err)
 	}
 	if late != nil {
@@ -185,8 +173,6 @@ func (s *keyScan) yieldKeys(ctx context.Context, list func(timeout time.Duration
 	switch {
 	case errors.Is(err, errScanStopped):
 		return nil
-	case err == nil && len(s.missing.Spans) == 0 && late != nil:
-		return fmt.Errorf("%w: %s", writer.InterruptedError{Cause: ctx.Err()}, writer.ErrAwaitingVoter.Error())
 	case err != nil || len(s.missing.Spans) == 0:
 		return err
 	case ctx.Err() != nil:

@@ -302,29 +302,3 @@ func TestUnavailableRangeHoldsUpOnlyItsOwnKeys(t *testing.T) {
 	require.ElementsMatch(t, keys[:keyCount], append(adopted, remaining...))
 }
 
-func TestScanFailsIfItsContextEndsBeforeTheRemovalOfAStoppedVoter(t *testing.T) {
-	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
-	startTime := time.Now()
-	_, zone := startWriter(t, ringkv.Config{Addresses: cluster.GetAddresses()}, "zone")
-	putKeys(t, zone, "player/", 1)
-	require.NoError(t, cluster.StopNode(0))
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	var lastError error
-	for _, lastError = range zone.Scan(ctx, "") {
-		cancel()
-	}
-	// On a loaded machine the wait can end before the first key.
-	hasWaitEnded := time.Since(startTime) >= 8*time.Second
-	for _, address := range cluster.GetAddresses()[1:] {
-		operator := admin.NewClient([]string{address}, nil)
-		current, err := operator.GetRing(t.Context())
-		operator.Close()
-		require.NoError(t, err)
-		hasWaitEnded = hasWaitEnded || len(current.Ranges[0].Voters) < ring.ReplicaCount
-	}
-	if !hasWaitEnded {
-		require.ErrorIs(t, lastError, ringkv.ErrUnavailable)
-		require.ErrorIs(t, lastError, context.Canceled)
-	}
-}

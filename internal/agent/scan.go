@@ -22,8 +22,6 @@ import (
 const (
 	defaultScanCount = 10
 	maxScanCount     = 10_000
-	// voterPollInterval is how long one RKV.OWNED or RKV.ADOPT PARTIAL waits for a range's last voter.
-	voterPollInterval = 500 * time.Millisecond
 	// maxCursors bounds the unfinished scans. The least recently used one is dropped.
 	maxCursors = 64
 	// cursorBufferDivisor gives the pages of all cursors together an eighth of Config.MaxBytes.
@@ -59,7 +57,7 @@ func (s *server) newCursor(source scanSource, caller *security.Identity) *cursor
 	ctx, cancel := context.WithCancel(client.WithStallTimeout(context.Background(), s.config.WriteTimeout))
 	items := client.GetTarget(s.client).ScanKeys(ctx, source.prefix, int(s.config.MaxBytes/cursorBufferDivisor))
 	if source.writer != nil {
-		items = client.GetTarget(source.writer).Scan(ctx, source.prefix, caller, min(voterPollInterval, s.config.WriteTimeout/2))
+		items = client.GetTarget(source.writer).Scan(ctx, source.prefix, caller)
 	}
 	next, stop := iter.Pull2(items)
 	return &cursor{source: source, next: next, cancel: cancel, stop: stop}
@@ -253,16 +251,14 @@ func (c *connection) scanKeys(arguments [][]byte, writer *ringkv.Writer) error {
 }
 
 // readKeys examines options.count keys, and returns those that match. An error after some of those is
-// left to the next call, so that an unavailable range holds up only its own keys. A wait for a last voter ends the page, which may be empty.
+// left to the next call, so that an unavailable range holds up only its own keys.
 func (c *cursor) readKeys(options scanOptions) (keys []string, hasMore bool, err error) {
 	if options.isOtherType || c.err != nil {
 		return nil, false, c.err
 	}
 	for range min(options.count, maxScanCount) {
 		item, err, isValid := c.next()
-		if errors.Is(err, writer.ErrAwaitingVoter) {
-			break
-		} else if err != nil && len(keys) > 0 {
+		if err != nil && len(keys) > 0 {
 			c.err = err
 			break
 		} else if !isValid || err != nil {

@@ -8,15 +8,10 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/client/writer"
 )
 
 // maxWriterPollDuration exceeds the second for which the controller holds a poll.
 const maxWriterPollDuration = 3 * time.Second
-
-// maxAdoptionWait ends the wait of RKV.ADOPT without PARTIAL for a last voter. It is below the 3 s after which
-// common clients give up on a reply, since a repeated command would omit the keys of that reply.
-const maxAdoptionWait = 2 * time.Second
 
 // writerStateNames has the last element of an event under WITHSTATE.
 var writerStateNames = map[ringkv.WriterState]string{
@@ -127,18 +122,9 @@ func (c *connection) runAdopt(arguments [][]byte) error {
 		partialError error
 	)
 	c.runBlockingCall(func() {
-		deadline := time.Now().Add(maxAdoptionWait)
-		for item, itemError := range client.GetTarget(adopter).Adopt(c.ctx, name, epoch, c.identity, voterPollInterval) {
-			switch {
-			case itemError == nil:
+		for item, itemError := range client.GetTarget(adopter).Adopt(c.ctx, name, epoch, c.identity) {
+			if partialError = itemError; itemError == nil {
 				keys = append(keys, item.Key)
-			case !errors.Is(itemError, writer.ErrAwaitingVoter):
-				partialError = itemError
-			case allowsPartial:
-				partialError = writer.MarkUnknown(itemError)
-				return
-			case time.Now().After(deadline):
-				return
 			}
 		}
 	})

@@ -12,7 +12,6 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
-	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -179,7 +178,7 @@ func TestPartialAdoptionReturnsEachKeyOnce(t *testing.T) {
 	require.ElementsMatch(t, expected, adopted)
 }
 
-func TestListingsEndOnlyAfterTheRemovalOfAStoppedVoter(t *testing.T) {
+func TestListingsAreCompleteWithAStoppedVoter(t *testing.T) {
 	t.Parallel()
 	for _, command := range []string{"RKV.OWNED", "RKV.ADOPT"} {
 		t.Run(command, func(t *testing.T) {
@@ -212,21 +211,6 @@ func TestListingsEndOnlyAfterTheRemovalOfAStoppedVoter(t *testing.T) {
 				isComplete = cursor == nil || cursor == "0"
 			}
 			require.Equal(t, []any{"key"}, keys)
-			if time.Since(startTime) < 8*time.Second {
-				require.Equal(t, 2, min(countVoters(t, config.Client.Addresses[1]), countVoters(t, config.Client.Addresses[2])))
-			}
 		})
 	}
-}
-
-// countVoters returns the most voters that a range has in the ring of the node at address.
-func countVoters(t *testing.T, address string) (voterCount int) {
-	operator := admin.NewClient([]string{address}, nil)
-	defer operator.Close()
-	current, err := operator.GetRing(t.Context())
-	require.NoError(t, err)
-	for _, placement := range current.Ranges {
-		voterCount = max(voterCount, len(placement.Voters))
-	}
-	return voterCount
 }

@@ -42,7 +42,7 @@ func (w *Writer) Adopt(target record.Writer, permissions Permissions, timeout ti
 			done(nil, MarkUnknown(err))
 			return
 		}
-		selection := keySelection{owners: owners, spans: allSlots, allVotersDeadline: w.allVotersDeadline}
+		selection := keySelection{owners: owners, spans: allSlots}
 		cancelStep = w.listSelection(selection, timeout, func(keys []string, err error) { done(keys, MarkUnknown(err)) })
 	})
 	return func(cause error) { cancelStep(cause) }
@@ -85,13 +85,9 @@ func (w *Writer) mergeAdoptions(received record.Adoptions) {
 	for _, adoption := range received {
 		isReceived[adoption] = true
 	}
-	previousCount := len(w.listOwnAdoptedOwners())
 	w.adoptions = append(slices.DeleteFunc(slices.Clone(w.adoptions), func(known record.Adoption) bool {
 		return known.Owner != w.identity.Name || isReceived[known]
 	}), received...)
-	if len(w.listOwnAdoptedOwners()) > previousCount {
-		w.extendAllVotersDeadline()
-	}
 }
 
 // listOwnAdoptedOwners is listAdoptedOwners for all that the writer's name has adopted.

@@ -20,10 +20,6 @@ var (
 	ErrInvalid        = errors.New("invalid argument")
 )
 
-// ErrAwaitingVoter is no failure. A scan or an adoption with a poll interval yields it while it has the keys of
-// every range's quorum and waits for a last voter, and then continues.
-var ErrAwaitingVoter = errors.New("a replica that may hold further keys has not answered, and is not removed yet")
-
 // NotOwnerError is an ErrNotOwner for which phase 1 has read the key's newest record.
 type NotOwnerError struct {
 	// Owner is the name that owns the key, or empty.

@@ -15,9 +15,6 @@ import (
 // maxFollowingOwners bounds wire.ListOwned.Following.
 const maxFollowingOwners = 1024
 
-// removalWaitMultiple times Config.FenceTimeout exceeds the time in which the controller removes a silent voter.
-const removalWaitMultiple = 8
-
 // allSlots is the whole ring.
 var allSlots = []ring.Span{{Last: ring.SlotCount - 1}}
 
@@ -32,11 +29,6 @@ type keySelection struct {
 	lacksAdoptedOwners bool
 	// unfenced, unless zero, is the last of owners, and the listing must not fence it.
 	unfenced record.Writer
-	// allVotersDeadline ends the time in which a range needs the list of every voter. One that does not answer may hold
-	// a predecessor's unsaved create, which a recovery would save after the scan, and which the voter's removal discards.
-	allVotersDeadline time.Duration
-	// voterTimeout is that of ListMissingKeys.
-	voterTimeout time.Duration
 }
 
 // listing collects a selection from a quorum of every range. The ranges proceed independently.
@@ -54,15 +46,12 @@ type listing struct {
 	ranges []*rangeListing
 }
 
-// rangeListing reads the lists of all voters of one range epoch for one owner, and needs any two, or all before allVotersDeadline.
+// rangeListing reads the lists of all voters of one range epoch for one owner, and needs any two.
 type rangeListing struct {
 	ring.Range
 	ownerIndex    int
 	cursors       []listCursor
 	completeCount int
-	// needsRepetition is set once the range has passed an owner without a late voter's list. It then
-	// completes all owners with a quorum, and lists them again with isRepeated, which waits for every voter.
-	needsRepetition, isRepeated bool
 }
 
 // listCursor is the progress of one voter's list.
@@ -77,27 +66,18 @@ type listCursor struct {
 }
 
 // ListKeys calls done, never before it returns, with the sorted keys under prefix
-// that the writer's name may own. No key of an acknowledged write is missing. Submit
+// that the writer's name may own. No key that a predecessor has written, or will turn out to have written, is missing. Submit
 // a KindResume for each to learn whether the name still owns it.
 //
 // If no page arrives for timeout, or cancel is called first with an ErrUnavailable, done
-// gets the keys of the ranges that are complete, and a *MissingRangesError for the others. A range that
-// lacks only the last voter's list gives its keys and is not in Spans, but ListMissingKeys lists it again.
+// gets the keys of the ranges that are complete, and a *MissingRangesError for the others.
 func (w *Writer) ListKeys(prefix string, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
-	return w.listSelection(keySelection{owners: []record.Writer{{}}, prefix: prefix, spans: allSlots, lacksAdoptedOwners: true, allVotersDeadline: w.allVotersDeadline}, timeout, done)
-}
-
-// extendAllVotersDeadline follows each event that gives the writer the keys of another: its open, and an adoption.
-func (w *Writer) extendAllVotersDeadline() {
-	w.allVotersDeadline = w.dispatcher.loop.Now() + removalWaitMultiple*w.dispatcher.config.FenceTimeout
+	return w.listSelection(keySelection{owners: []record.Writer{{}}, prefix: prefix, spans: allSlots, lacksAdoptedOwners: true}, timeout, done)
 }
 
 // ListMissingKeys repeats, for the missing ranges only, the ListKeys or Adopt that ended with missing.
-// voterTimeout, unless zero, also ends it once every range has the lists of a quorum.
-func (w *Writer) ListMissingKeys(missing *MissingRangesError, timeout, voterTimeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
-	selection := missing.selection
-	selection.voterTimeout = voterTimeout
-	return w.listSelection(selection, timeout, done)
+func (w *Writer) ListMissingKeys(missing *MissingRangesError, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
+	return w.listSelection(missing.selection, timeout, done)
 }
 
 func (w *Writer) listSelection(selection keySelection, timeout time.Duration, done func([]string, error)) (cancel func(cause error)) {
@@ -165,18 +145,14 @@ func (l *listing) finish(err error) {
 	}
 	if l.done = nil; errors.Is(err, session.ErrUnavailable) && len(l.ranges) > 0 {
 		missing := &MissingRangesError{Cause: err, selection: l.keySelection}
-		missing.selection.spans, err = nil, missing
 		for _, listed := range l.ranges {
 			for _, span := range l.spans {
-				if !span.Overlaps(listed.Span) {
-					continue
-				}
-				overlap := ring.Span{First: max(span.First, listed.First), Last: min(span.Last, listed.Last)}
-				if missing.selection.spans = append(missing.selection.spans, overlap); l.lacksQuorum(listed) {
-					missing.Spans = append(missing.Spans, overlap)
+				if span.Overlaps(listed.Span) {
+					missing.Spans = append(missing.Spans, ring.Span{First: max(span.First, listed.First), Last: min(span.Last, listed.Last)})
 				}
 			}
 		}
+		missing.selection.spans, err = missing.Spans, missing
 	}
 	done(err)
 }
@@ -186,7 +162,6 @@ func (l *listing) finish(err error) {
 func (l *listing) requestMissingPages() {
 	d := l.writer.dispatcher
 	if l.done != nil && l.writer.stopCause == nil {
-		l.skipLateVoters()
 		l.progressAt = max(l.progressAt, l.getBacklogTime())
 	}
 	switch {
@@ -201,8 +176,7 @@ func (l *listing) requestMissingPages() {
 	case d.loop.Now()-l.progressAt > l.timeout && l.lacksAdoptedOwners:
 		l.finish(fmt.Errorf("%w: the controller has not decided an earlier Adopt within %v", session.ErrUnavailable, l.timeout))
 		return
-	case d.loop.Now()-l.progressAt > l.timeout,
-		l.voterTimeout > 0 && d.loop.Now()-l.progressAt > l.voterTimeout && !slices.ContainsFunc(l.ranges, l.lacksQuorum):
+	case d.loop.Now()-l.progressAt > l.timeout:
 		l.finish(d.session.Explain(fmt.Errorf("%w: no quorum within %v", session.ErrUnavailable, l.timeout)))
 		return
 	}
@@ -282,46 +256,11 @@ func (l *listing) listFollowingOwners(listed *rangeListing) []record.Writer {
 	return following
 }
 
-// hasEnoughLists reports whether listed is complete.
-func (l *listing) hasEnoughLists(listed *rangeListing) bool {
-	if listed.needsRepetition || !l.awaitsAllVoters() {
-		return listed.completeCount >= ring.QuorumSize || listed.isRepeated
-	}
-	return listed.completeCount >= ring.QuorumSize && !slices.ContainsFunc(listed.cursors, func(cursor listCursor) bool {
-		return !cursor.isComplete && cursor.node != listed.Joining
-	})
-}
-
-// lacksQuorum reports whether the range of listed lacks the lists of a quorum for any owner.
-func (l *listing) lacksQuorum(listed *rangeListing) bool {
-	return !listed.isRepeated && (listed.completeCount < ring.QuorumSize || listed.getNextOwnerIndex() < len(l.owners))
-}
-
-func (l *listing) awaitsAllVoters() bool { return l.writer.dispatcher.loop.Now() < l.allVotersDeadline }
-
-// skipLateVoters advances the ranges whose wait for a last voter has ended, or would delay the keys of further owners.
-func (l *listing) skipLateVoters() {
-	for _, listed := range slices.Clone(l.ranges) {
-		if listed.completeCount >= ring.QuorumSize && l.lacksQuorum(listed) {
-			listed.needsRepetition = true
-		}
-		if l.hasEnoughLists(listed) {
-			l.advanceRange(listed)
-		}
-	}
-}
-
 // advanceRange replaces listed, which is complete, by the listing of its range's next owner, if there is one.
 func (l *listing) advanceRange(listed *rangeListing) {
 	l.removeRange(listed)
-	ownerIndex, isRepeated := listed.getNextOwnerIndex(), listed.isRepeated
-	if ownerIndex >= len(l.owners) && listed.needsRepetition {
-		ownerIndex, isRepeated = 0, true
-	}
-	if ownerIndex < len(l.owners) && (!isRepeated || l.awaitsAllVoters()) {
-		next := l.addRange(listed.Range, ownerIndex)
-		next.needsRepetition, next.isRepeated = listed.needsRepetition && !isRepeated, isRepeated
-		l.requestRangePages(next)
+	if ownerIndex := listed.getNextOwnerIndex(); ownerIndex < len(l.owners) {
+		l.requestRangePages(l.addRange(listed.Range, ownerIndex))
 	}
 }
 
@@ -364,7 +303,7 @@ func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wi
 		return
 	}
 	cursor.isComplete = true
-	if listed.completeCount++; l.hasEnoughLists(listed) {
+	if listed.completeCount++; listed.completeCount == ring.QuorumSize {
 		l.advanceRange(listed)
 	}
 	if len(l.ranges) == 0 {

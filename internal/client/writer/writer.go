@@ -88,8 +88,6 @@ type Writer struct {
 	lastSequence uint64
 	pendingCount int
 	flushes      []*Flush
-	// allVotersDeadline is keySelection.allVotersDeadline for ListKeys and Adopt.
-	allVotersDeadline time.Duration
 	// isOpened is set once OpenWriter has returned the writer.
 	isOpened bool
 	// stopCause fails all operations once the writer is fenced or closed.
@@ -106,7 +104,6 @@ func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) 
 	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}}
 	writer.stopped = make(chan struct{})
 	writer.hasDefaultLimit = hasDefaultLimit
-	writer.extendAllVotersDeadline()
 	dispatcher.writers = append(dispatcher.writers, writer)
 	dispatcher.scheduleEpochChecks()
 	return writer

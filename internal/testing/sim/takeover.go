@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"errors"
-	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/writer"
@@ -48,17 +46,7 @@ func (cl *client) adoptAs(adopter *writer.Writer, target record.Writer, done fun
 	call := &history.Adoption{Adopter: adopter.GetIdentity(), Target: target, Start: c.Now(), End: history.Never}
 	c.history.Adoptions = append(c.history.Adoptions, call)
 	cl.openCount++
-	timeout := c.settings.writer.RequestTimeout
-	var (
-		keys          []string
-		handleListing func(listed []string, err error)
-	)
-	handleListing = func(listed []string, err error) {
-		keys = slices.Compact(slices.Sorted(slices.Values(append(keys, listed...))))
-		if missing, isMissing := errors.AsType[*writer.MissingRangesError](err); isMissing && len(missing.Spans) == 0 {
-			adopter.ListMissingKeys(missing, timeout, 0, handleListing)
-			return
-		}
+	adopter.Adopt(target, writer.Permissions{}, c.settings.writer.RequestTimeout, func(keys []string, err error) {
 		cl.openCount--
 		call.End, call.IsWon, call.Keys = c.Now(), err == nil, keys
 		c.logf("%s adopted %v of %v as %v: %v", cl.address, keys, target, call.Adopter, err)
@@ -66,7 +54,6 @@ func (cl *client) adoptAs(adopter *writer.Writer, target record.Writer, done fun
 			c.counts[Adoptions]++
 			done(keys)
 		}
-	}
-	adopter.Adopt(target, writer.Permissions{}, timeout, handleListing)
+	})
 	return call
 }
