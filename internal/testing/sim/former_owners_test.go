@@ -15,7 +15,11 @@ import (
 	"github.com/helmsgate/ringkv/internal/testing/history"
 )
 
-func useLongPurgeDelay(drawn *settings) { drawn.node.Replica.PurgeDelay = 500 * millisecond }
+// useLongPurgeDelay keeps comparisons rarer than purges, as in production. Each copies a tombstone back to a voter that has purged it first.
+func useLongPurgeDelay(drawn *settings) {
+	tuning := &drawn.node.Replica
+	tuning.PurgeDelay, tuning.ComparisonInterval = 500*millisecond, max(tuning.ComparisonInterval, 5*time.Second)
+}
 
 // shortRetention outlasts the restarts of a scenario.
 const shortRetention = 20 * time.Second
