@@ -301,4 +301,3 @@ func TestUnavailableRangeHoldsUpOnlyItsOwnKeys(t *testing.T) {
 	require.NoError(t, err)
 	require.ElementsMatch(t, keys[:keyCount], append(adopted, remaining...))
 }
-
