@@ -58,3 +58,11 @@ Both showed only when a prototype ran the manual's recipes on real processes.
 An unanswered put is repeated over an absent key that does not list its name. That proof does not hold for an import's name or beside four listed names, where the outcome stays unknown.
 
 In `MULTI`, Valkey skips a `SET NX` that is not met and applies the rest. A commit cannot, so the agent refuses it there, and `RKV.SET` fails the whole commit.
+
+## Measurements
+
+- **Code.** The change of the writer removed 2,366 lines of the product and added 727, with the conditions. The format and the nodes added 575 and removed 122.
+- **A key that never changed owners** takes the same bytes on the wire, on disk and in the index. A header in memory grew from 80 to 120 bytes.
+  `BenchmarkVoterWrites` took a median of 1.69 µs of the event loop for a write before (1.18 to 2.55), and 1.79 after (1.37 to 2.83), in 14 alternating runs on a busy machine.
+  It allocates about 50 bytes more. The store's change of a key had 17% of both CPU profiles. So a cost of a few percent is possible; a pointer to an interned lineage would return 32 of the 40 bytes.
+- **An upgrade from 0.4** on real processes, with one rollback of a node: 49,518 calls through agents of both releases, and no error.

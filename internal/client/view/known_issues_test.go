@@ -10,20 +10,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
-func TestVersionOfADeletedKeyNeverGoesBack(t *testing.T) {
-	c := startDefaultClient(t, feed.Config{})
-	c.Put("key", []byte("value"))
-	c.Delete("key", "")
-	deleted := c.getItem("key")
-	c.waitUntil("the purge", func() bool { return c.Purge("key") })
-	c.World.RunFor(time.Second)
-	purged := c.getItem("key")
-	require.False(t, purged.Found)
-	knownissue.Expect(t, "went back", func(t require.TestingT) {
-		require.GreaterOrEqual(t, purged.Version.Compare(deleted.Version), 0, "the version went back")
-	})
-}
-
 func TestWritesKeepAViewWithinMaxBytes(t *testing.T) {
 	const maxBytes = 50_000
 	c := startDefaultClient(t, feed.Config{})

@@ -1,4 +1,6 @@
-# An agent misjudged its claims after a clean restart (partly open)
+# An agent misjudged its claims after a clean restart
+
+This describes releases up to 0.4. [Former owners](../../decisions/former-owners.md) replaced the mechanism, its remaining cases and their tests.
 
 **Found by** the tester of claims and delayed writes, a model, in the [fix for sold keys](../writer/sold-key-returns.md).
 

@@ -1,4 +1,6 @@
-# A sold key was created again after a recovery (partly open)
+# A sold key was created again after a recovery
+
+This describes releases up to 0.4. [Former owners](../../decisions/former-owners.md) replaced the mechanism, its remaining cases and their tests.
 
 **Found by** the simulator, with seed 5041867 at `be945fd`.
 

@@ -1,4 +1,4 @@
-# The version of a deleted key goes back to 0.0 (open)
+# The version of a deleted key goes back to 0.0
 
 **Found by** the project itself, which documented it, and shown by a tester of the known answers, a model.
 
@@ -25,4 +25,6 @@ So a fix must give up either bounded storage or the released meaning of 0.0, "th
 It now remembers the hashes of at least its last 16,384 expired tombstones, or one for each KiB of `MaxBytes`, and ignores those. That costs up to 2 MiB. In the tester's run each of three readers now goes back once.
 A `Watch` of the key itself, or a plain read that moves to a replica that has yet to purge, can still show the tombstone again.
 
-**Tests.** `TestViewDoesNotShowAnExpiredTombstoneAgain`. `TestVersionOfADeletedKeyNeverGoesBack` is expected to fail.
+**The contract since 0.5.** `0.0` means "no version", and only the other versions of a key are ordered. The behavior is unchanged.
+
+**Tests.** `TestViewDoesNotShowAnExpiredTombstoneAgain` and `TestNonzeroVersionsRiseAcrossAPurgeAndARecreation`.

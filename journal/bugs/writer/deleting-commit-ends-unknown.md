@@ -1,4 +1,6 @@
-# A saved commit of deletes ended with an unknown outcome (partly open)
+# A saved commit of deletes ended with an unknown outcome
+
+This describes releases up to 0.4. [Former owners](../../decisions/former-owners.md) replaced the mechanism, its remaining cases and their tests.
 
 **Found by** the tester of histories, a model, on real processes.
 

@@ -1,4 +1,6 @@
-# A writer kept every key with a TTL (partly open)
+# A writer kept every key with a TTL
+
+This describes releases up to 0.4. [Former owners](../../decisions/former-owners.md) replaced the mechanism, its remaining cases and their tests.
 
 **Found by** the clients tester, a model.
 

@@ -1,4 +1,6 @@
-# A generation that a recovery lost hid a later sale (partly open)
+# A generation that a recovery lost hid a later sale
+
+This describes releases up to 0.4. [Former owners](../../decisions/former-owners.md) replaced the mechanism, its remaining cases and their tests.
 
 **Found by** the tester of reopenings and recoveries, a model, on real processes. `544aa63` has it too.
 

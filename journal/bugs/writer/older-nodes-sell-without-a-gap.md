@@ -1,4 +1,6 @@
-# A key that nodes of `544aa63` sold was created again (partly open)
+# A key that nodes of `544aa63` sold was created again
+
+This describes releases up to 0.4. [Former owners](../../decisions/former-owners.md) replaced the mechanism, its remaining cases and their tests.
 
 **Found by** a model, and shown on real processes by the developer of the fix, also a model.
 

@@ -1,4 +1,6 @@
-# A writer took its own delete for a sale (partly open)
+# A writer took its own delete for a sale
+
+This describes releases up to 0.4. [Former owners](../../decisions/former-owners.md) replaced the mechanism, its remaining cases and their tests.
 
 **Found by** the tester of histories, a model. It came with the [fix for undecided deletes](undecided-delete.md).
 

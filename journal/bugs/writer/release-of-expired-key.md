@@ -1,4 +1,6 @@
-# The only writer's release of an expired key was dropped (partly open)
+# The only writer's release of an expired key was dropped
+
+This describes releases up to 0.4. [Former owners](../../decisions/former-owners.md) replaced the mechanism, its remaining cases and their tests.
 
 **Found by** the clients' tester, a model, from a lead of the tester of histories.
 

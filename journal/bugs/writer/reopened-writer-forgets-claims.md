@@ -1,4 +1,6 @@
-# A reconnected client created a sold key again (partly open)
+# A reconnected client created a sold key again
+
+This describes releases up to 0.4. [Former owners](../../decisions/former-owners.md) replaced the mechanism, its remaining cases and their tests.
 
 **Found by** the project, which had recorded it as [open](sold-key-returns.md#what-stays-open).
 

@@ -1,4 +1,6 @@
-# A former owner created a sold key again (partly open)
+# A former owner created a sold key again
+
+This describes releases up to 0.4. [Former owners](../../decisions/former-owners.md) replaced the mechanism, its remaining cases and their tests.
 
 Found by the writer tester, the clients tester and the tester of known wrong answers, all models.
 

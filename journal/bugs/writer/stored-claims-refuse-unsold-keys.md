@@ -1,4 +1,6 @@
-# Stored claims refused keys that were never sold (open)
+# Stored claims refused keys that were never sold
+
+This describes releases up to 0.4. [Former owners](../../decisions/former-owners.md) replaced the mechanism, its remaining cases and their tests.
 
 **Found by** the tester of discards and sold keys, a model, on real processes. These are regressions of the fixes for [restarts](../agent/clean-restart-misjudges-claims.md) and [recoveries](lost-generation-hides-a-sale.md).
 

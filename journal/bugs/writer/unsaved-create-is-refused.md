@@ -1,4 +1,6 @@
-# A key was refused after a create that was not saved (partly open)
+# A key was refused after a create that was not saved
+
+This describes releases up to 0.4. [Former owners](../../decisions/former-owners.md) replaced the mechanism, its remaining cases and their tests.
 
 Found by the simulator, with seed 11006269 at `d76d9db`.
 
@@ -30,7 +32,7 @@ Promises still inherit the slot's floor. No format changes, and clients of earli
 **What remains.** The slot's floor applies if a voter of the quorum is not upgraded, or since the other key's purge has restarted, copied the range or purged 65,536 further keys.
 It also applies once a later phase 1 of the key has been abandoned and purged, since that promise inherited it.
 
-**A delayed retry (open).** The tester of the last fixes, a model, got this refusal on real processes without a restart. An `MSET` and its retry timed out in a proxy, which delivered both after the other key's purge.
+**A delayed retry.** The tester of the last fixes, a model, got this refusal on real processes without a restart. An `MSET` and its retry timed out in a proxy, which delivered both after the other key's purge.
 The simulator shows two causes, and a traced build showed the first in that run. A late phase 1 of the retry leaves a promise above the slot's floor. Or a voter refuses the late commits of both attempts, and [publishes that floor](commit-repeats-below-a-floor.md) as a promise.
 The purge of either promise raises the key floor. A build that publishes no floor has only the first cause, and a delayed commit without a retry has neither. No fix was tried: the last row above objects to the obvious one.
 `TestUnsavedCreateIsWritableAfterADelayedPhaseOneOfItsRetry` and `TestUnsavedCreateIsWritableAfterADelayedPhaseTwoOfItsRetry` are expected to fail.
