@@ -54,6 +54,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [compression.md](decisions/compression.md) | Compressing values in the client | |
 | [overload.md](decisions/overload.md) | Admission and windows | Its probes and slow-disk modes, by its own "Measuring the disk instead of guessing" |
 | [slow-parts.md](decisions/slow-parts.md) | Slow disks, slow links and large values | The rule of the bulk window, by [lag.md](decisions/lag.md#the-bulk-window) |
+| [cleaner-pace.md](decisions/cleaner-pace.md) | The cleaner's pace, the scrub's period, and work on the loop that grew with the data | |
 
 ## Storage
 
@@ -82,6 +83,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [drain.md](decisions/drain.md) | A graceful shutdown | |
 | [catch-up.md](decisions/catch-up.md) | Transfers and their pacing | |
 | [secondary-paths.md](decisions/secondary-paths.md) | Restart, cleaning and the first range copy | Its range copy and pacing, by [catch-up.md](decisions/catch-up.md) |
+| [lagging-voters.md](decisions/lagging-voters.md) | Demoting a voter that cannot keep up | |
 | [scale.md](decisions/scale.md) | What 60 and 1,000 nodes broke | |
 | [thousand-machines.md](decisions/thousand-machines.md) | Formation, mass joins and a change of leader on 1,000 small machines | |
 

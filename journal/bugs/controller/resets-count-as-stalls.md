@@ -14,3 +14,5 @@ The leader ignores that report until both ends have reported for `DemoteAfter`, 
 **Cost.** Such a path is detected six probes later, which is 3 s on a fast link.
 
 **Tests.** `TestTwoResetsOfLongProbesDemoteNoNode` and `TestLinkThatResetsEveryLongProbeCountsAsCut`.
+
+**Since 0.5** the long probe and these tests are [replaced](../../decisions/lagging-voters.md). `TestOccasionalSilenceOrResetsDemoteNoNode` covers resets.

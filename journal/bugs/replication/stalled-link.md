@@ -1,4 +1,4 @@
-# A link that stalled only established connections was not detected (partly open)
+# A link that stalled only established connections was not detected
 
 **Found by** the author of the probes, a model. A developer, also a model, repeated it on eight real processes under load.
 
@@ -14,7 +14,7 @@ In both runs the voter was then demoted after 5 s and replaced. The later kill f
 
 **Test.** `TestVoterWhoseLargePacketsAreLostIsReplaced`.
 
-## Connections that stall later (partly open)
+## Connections that stall later
 
 With stalls after 100,000 bytes the voter passed every probe, kept up in bursts and stayed. After the kill, 3 writes timed out in 15 s, and lag reached 2.3 s.
 
@@ -24,7 +24,6 @@ On eight real processes the voter was demoted within 15 s and replaced, and it r
 
 **Cost.** 2.3 MB for such a neighbor, at most once a minute while the probe passes.
 
-**Tests.** `stall_probes_test.go`.
+**Left open then.** A connection that stalled after over 1.1 MB, or only at messages that no probe has, still passed. Counting the neighbor's timeouts or lag would also have demoted overloaded nodes, and a replaced node would have taken back its arc at once.
 
-**Open.** A connection that stalls after over 1.1 MB, or only at messages that no probe has, still passes. `TestVoterWhoseConnectionsStallLateIsReplaced` is the expected failure.
-Counting the neighbor's timeouts or lag would also demote overloaded nodes. It would not last either: a replaced node has no such connection, so it would take back its arc at once.
+**Since 0.5** the long probe is gone, and [the progress of the pulls](../../decisions/lagging-voters.md) decides. `TestVoterWhoseConnectionsStallLateLosesItsVotes` covers all three kinds.

@@ -1,0 +1,34 @@
+# Demoting a voter that cannot keep up
+
+## Problem
+
+A stress test by a model limited one of 6 nodes to 10 Mbit/s, under 10,000 writes/s. At `0b590d3` it lagged by 12 s and stayed a voter. When its neighbor was killed, writes waited for over 30 s, against 0.7 s
+if the first node was dead instead. A node that ran 4% of the time gave 6.6, 26 and 32 s. The controller knew silence, a hung disk and cut links, but not lag, and started a spare only for a missing voter.
+Its probes also missed [connections that stall late](../bugs/replication/stalled-link.md).
+
+## The rule
+
+[Architecture](../../docs/architecture.md#slow-nodes) states it. The leader needs almost nothing new: each node already reported its lag in each range. Heartbeats gained the time of a sync, since a node
+with slow flushes pulls into memory without lag, a flag for overload, and the neighbors whose connections stall. The long probes, their four counters and their 2.3 MB for each try are deleted.
+
+| option | why not |
+|---|---|
+| Demote any voter that lags, and let it rejoin once it has caught up | A review of the design found three faults. The node counts as a healthy learner, which blocks the spare (run in the placement model). It flaps. And a dip on a remote rack's link, or an overload, demotes many nodes and moves their clients onto the rest (reasoning) |
+| Count it as down, like a hung disk | Then it can never rejoin a range that has lost its quorum, and `--replace-after` gives away its arc for lag alone. It has a state of its own instead, which joins only for a quorum |
+| Start the spare only when a second voter fails, as for a dead node | Lag never ends in a replacement, so its ranges would keep two voters for good. The second failure then costs the whole copy: 5 to 7 s in `helmsgate-small`. The price of starting at once is a paced copy that may be dropped |
+| Demote without a spare, as in a cluster of 3 | A slow voter saves writes at once when another fails, and a learner must first catch up. So it keeps its vote |
+| Judge each link by its last full pull | Under saturation one stream of a healthy voter can stay behind while the other is current (from the code). Links are judged by their share of silence instead |
+| Demote during an upgrade | A controller replica of 0.4 drops the new flag. Until the last node is upgraded, `status` only names the lag, as before |
+
+The holds and their doubling are the leader's own. A new leader keeps the demotion, and starts again at 30 s.
+
+## Wrong guesses
+
+- **A limit of 1 s was too high.** The node that runs 20 ms of every 470 catches up in each turn, so its lag stayed near 470 ms. After its neighbor's death the slowest write took 21.6 s, because admission then limits the range to that round trip.
+  So a voter also lags at 0.4 s, twice an idle voter's lag, if both others are four times faster. And two voters whose writers keep waiting get a spare.
+- **Other voters that are current do not exclude an overload.** In the simulator, with disks of 12 MiB/s and one of 4 under a closed loop, the slow node was demoted while its neighbors' lag was 0.1 s. Nodes now report whether most writes wait for admission.
+- **A spare for any two voters that lag made an overload worse**: the copies took every node's lag past 10 s in the simulator. It now needs a spare that is not overloaded, and at most one lagging node.
+- **A very slow node never reports its lag.** In the benchmark, its heartbeats queue behind its data. It was demoted for silence, returned as a healthy learner that never caught up, and blocked the spare: 9.8 s.
+  A disk of 1 MiB/s likewise counted as hung first. So such a disk is judged too, and a returning learner by its rate of copying.
+- **Silence between two pulls is no stall.** With the simulator's short timeouts, every link counted as stalling. A neighbor is now silent only while an answer is overdue.
+
