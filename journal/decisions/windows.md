@@ -42,8 +42,8 @@ MinGW's thread library still adds one vectored handler, which takes only the exc
 
 ## Files
 
-Production needs a durable directory and direct I/O, and the port has neither. It opens files with `FILE_SHARE_DELETE`, and renames and removes
-them through `os.Root`, which asks for POSIX semantics. Each file gets its access list in `CreateFile`, so it is never open to others.
+Production needs a durable directory and direct I/O, and the port has neither. It opens files with `FILE_SHARE_DELETE`, and renames
+them through `os.Root`, which asks for POSIX semantics. Its `Remove` did not free the name of a locked file under Wine, so `export` closes a foreign partial file before it creates its own. Each file gets its access list in `CreateFile`, so it is never open to others.
 One `vfs.ReplaceFile` replaced `renameio`, which has no Windows build, and the copy of it in package `security`.
 
 `syscall.ECONNREFUSED` and its like compile on Windows and never match. Package `oserror` has both sets, and the linter refuses the others.
@@ -77,3 +77,12 @@ registered, which would put a lock on every write: one that the game never dispo
 - It targets the SDK's own framework. `netstandard2.0` needs a reference package from NuGet, which the build does without. A package of source would force unsafe code on its users.
 - Mono's compiler refuses `#nullable` even in a skipped section, so the binding disables those warnings by number.
 - The manual of an archive links to 30 files outside it. Shipping them would bring the whole journal, so those links become paths.
+
+## Checks
+
+Each test failed with its mechanism removed: the error mode without the runtime's patch, the file modes without the access list, and the unload without
+its hook (on .NET the writer stayed alive, and on Mono the test hung).
+
+Once, outside CI, larger suites ran under Wine. The client's passed. Of the agent's, transport's and backup's, those failed that need Unix sockets, symbolic links,
+file modes or the removal of a file that the test holds open. So did `TestConnectionLimit`: Wine reports the reset of a refused connection before its reason.
+`dev --listen 0.0.0.0` served the command, a Redis client and its status page through a port forwarder between two network namespaces. Docker was not available.

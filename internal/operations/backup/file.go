@@ -23,8 +23,8 @@ func openPartialFile(path string) (*os.File, error) {
 	if isPrivate {
 		return file, nil
 	}
-	defer func() { _ = file.Close() }() // Nothing was written.
-	if err = errors.Join(err, vfs.OS{}.Remove(path)); err != nil {
+	// The lock covers the removal. On Windows the name may stay taken until the file is closed.
+	if err = errors.Join(err, os.Remove(path), file.Close()); err != nil {
 		return nil, err
 	}
 	return openLockedFile(path, true)

@@ -69,7 +69,8 @@ func (f fixture) testWindowsCommand(t *testing.T) {
 	require.True(t, agent.Get(t.Context(), "agent/key").Val() == largeValue)
 	runCommand("put", "--writer", "zone", "player/1", "é 1")
 	waitForValue("player/1", "é 1")
-	// The second export replaces the first.
+	// The first export replaces a partial file that others can read, and the second replaces the first.
+	f.run(t, "install", "--mode=644", "/dev/null", "backup.partial")
 	for range 2 {
 		runCommand("export", "backup")
 	}
