@@ -17,7 +17,7 @@ cp "$source_directory/RingKV.cs" "$nuget"
 install -D -m 644 -t "$nuget/runtimes/win-x64/native" "$windows_library"
 install -D -m 644 -t "$nuget/runtimes/linux-x64/native" "$linux_library"
 [ -z "${5:-}" ] || install -D -m 644 -t "$nuget/runtimes/linux-arm64/native" "$5/lib/libringkv.so"
-export DOTNET_NOLOGO=1 DOTNET_CLI_TELEMETRY_OPTOUT=1 DOTNET_GENERATE_ASPNET_CERTIFICATE=false
+export DOTNET_NOLOGO=1 DOTNET_CLI_TELEMETRY_OPTOUT=1 DOTNET_CLI_WORKLOAD_UPDATE_NOTIFY_DISABLE=1 DOTNET_GENERATE_ASPNET_CERTIFICATE=false
 dotnet pack "$nuget" --verbosity quiet --disable-build-servers --source "$nuget" \
   -p:Version="$version" --output "$output_directory"
 

@@ -83,7 +83,8 @@ func (f fixture) newCommand(t *testing.T, arguments ...string) *exec.Cmd {
 	t.Cleanup(cancel)
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Dir = f.directory
-	command.Env = append(os.Environ(), "WINEPREFIX="+f.getPath("wine"), "NUGET_PACKAGES="+f.getPath("nuget-cache"), "DOTNET_CLI_TELEMETRY_OPTOUT=1")
+	command.Env = append(os.Environ(), "WINEPREFIX="+f.getPath("wine"), "NUGET_PACKAGES="+f.getPath("nuget-cache"),
+		"DOTNET_CLI_TELEMETRY_OPTOUT=1", "DOTNET_CLI_WORKLOAD_UPDATE_NOTIFY_DISABLE=1", "DOTNET_GENERATE_ASPNET_CERTIFICATE=false")
 	return command
 }
 
