@@ -217,7 +217,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c.loop.Call(func() {
 		core := client.New(client.Config{
 			Session: session.Config{
-				Loop: c.loop, Network: c.network, Addresses: config.Addresses, ClusterID: config.ClusterID,
+				Loop: c.loop, Network: c.network, Addresses: config.Addresses, ClusterID: config.ClusterID, IsTool: client.IsToolContext(ctx),
 				Logger: newLoopLogger(config.Logger, c.callbacks), OnDiscoveryError: watcher.handleError,
 			},
 			View: view.Config{ReadTimeout: config.Timeout},

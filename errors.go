@@ -35,6 +35,10 @@ var (
 	ErrOutcomeUnknown = writer.ErrOutcomeUnknown
 )
 
+// ErrRecovered is the ErrFenced with which "ringkv recover --accept-data-loss" ends every writer, so test for it first.
+// Saved writes may be lost. Open the name again with [IfEpoch], and take its state from [Writer.Scan].
+var ErrRecovered = writer.ErrRecovered
+
 // ErrDenied means that the client's credential does not allow the call. A write that
 // fails with it also matches ErrNotOwner, so test for ErrDenied first.
 var ErrDenied = session.ErrDenied

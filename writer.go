@@ -364,6 +364,8 @@ const (
 	WriterLeaseLapsed = WriterState(wire.WriterLeaseLapsed)
 	// WriterAdopted means that another name has adopted its keys.
 	WriterAdopted = WriterState(wire.WriterAdopted)
+	// WriterRecovered means that a recovery has ended the Writer. Its process may be running, and about to reopen the name.
+	WriterRecovered = WriterState(wire.WriterRecovered)
 )
 
 // WriterEvent is the state of a writer name.

@@ -168,7 +168,7 @@ func TestStatusAdvisesNoLossForNodesThatWaitOnNewAddresses(t *testing.T) {
 	c.nodes[2].waitForLog("waiting for witnesses")
 	problems := strings.Join(c.getStatus().Problems, "\n")
 	require.Contains(t, problems, "has restarted, and waits for")
-	require.NotContains(t, problems, "--skip-disk-verification")
+	require.NotContains(t, problems, "--disks-not-restored")
 	require.NotContains(t, problems, "--accept-data-loss")
 }
 
@@ -187,7 +187,7 @@ func TestCommandsAndProbesNameANodeThatWaitsOnANewAddress(t *testing.T) {
 	c.addresses[0] = moved.address
 	require.Contains(t, c.getStatus().Problems[0], advice)
 	c.run("recover").requireFailure(advice)
-	c.run("recover", "--accept-data-loss").requireFailure(advice)
+	c.run("recover", "--accept-data-loss", "--save-to", t.TempDir()).requireFailure(advice)
 
 	statusCode, _ := fetchURL(t, http.DefaultClient, "http://"+moved.httpAddress+"/health")
 	require.Equal(t, http.StatusOK, statusCode)
@@ -204,7 +204,7 @@ func TestCommandsAndProbesNameANodeThatWaitsOnANewAddress(t *testing.T) {
 	c.startNode(moved)
 	requireWait(t, moved, c.nodes[0].address)
 	require.Contains(t, c.getStatus().Problems[0], advice)
-	c.run("recover", "--accept-data-loss").requireFailure(advice)
+	c.run("recover", "--accept-data-loss", "--save-to", t.TempDir()).requireFailure(advice)
 }
 
 func TestNodesMoveTogetherWithoutAFlag(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/helmsgate/ringkv"
+	clientcore "github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
@@ -143,7 +144,7 @@ func (f *clusterFlags) runClient(ctx context.Context, run func(*ringkv.Client) e
 	}
 	ctx, cancel := f.withTimeout(ctx)
 	defer cancel()
-	client, err := ringkv.Connect(ctx, config)
+	client, err := ringkv.Connect(clientcore.MarkToolContext(ctx), config)
 	if err != nil {
 		return err
 	}

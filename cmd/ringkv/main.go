@@ -52,7 +52,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Data", newPutCommand(), newDeleteCommand(), newReleaseCommand(), newGetCommand(), newScanCommand(), newWatchCommand(),
 		newExportCommand(), newImportCommand())
 	addGroup(root, "Operations", newInitCommand(), newStatusCommand(), newTopCommand(), newClientsCommand(), newVerifyCommand(), newLeaveCommand(),
-		newMaintenanceCommand(), newWriterCommand(), newRecoverCommand(), newCredentialsCommand())
+		newMaintenanceCommand(), newWriterCommand(), newRecoverCommand(), newResumeCommand(), newCredentialsCommand())
 	root.AddCommand(newVersionCommand())
 	return root
 }

@@ -59,8 +59,6 @@ node and stop it.`,
 	flags.Var(newByteCountValue(&config.MemoryBytes), "memory-bytes", "memory limit of the node, at least 256MiB (default: that of its cgroup, or the machine's memory)")
 	flags.DurationVar(&batchInterval, "batch-interval", 0,
 		"time for which client requests collect into one batch, which saves CPU and adds half of it to latency (default: 0 to 3ms, by load)")
-	flags.BoolVar(&config.IsDiskTrusted, "skip-disk-verification", false,
-		"start without waiting for absent nodes to confirm --data-dir or to return its writes; an outdated copy or snapshot then loses saved writes")
 	flags.StringVar(&config.FormerAddress, "moved-from", "",
 		"former `HOST:PORT` of a node that has moved together with others, or \"any\"; confirms that no other copy of --data-dir ever starts")
 	addCredentialsFlag(flags, &credentialsPath)

@@ -117,27 +117,6 @@ func TestTimedOutMaintenanceSaysThatItIsNotCanceled(t *testing.T) {
 	cluster.run("maintenance", "start", "--timeout", "3s", cluster.addresses[1]).requireFailure("not canceled")
 }
 
-func TestRecoverRestartsRangesFromTheLastReplica(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, 3, "")
-	cluster.writeKeys("zone", 100)
-	cluster.requireConvergence()
-	expected := cluster.readAll()
-	require.Equal(t, "no range needs recovery\n", cluster.run("recover").requireSuccess())
-	for _, lost := range cluster.nodes[1:] {
-		lost.kill()
-	}
-	for _, lost := range cluster.nodes[1:] {
-		require.NoError(t, os.RemoveAll(lost.directory))
-		cluster.startNode(lost)
-	}
-	cluster.run("recover").requireFailure("--accept-data-loss")
-	require.Contains(t, cluster.run("recover", "--accept-data-loss").requireSuccess(), "restarted from "+cluster.nodes[0].address)
-	cluster.requireConvergence()
-	require.Equal(t, expected, cluster.readAll())
-	cluster.run("put", "--writer", "zone", "data/1", "after recovery").requireSuccess()
-}
-
 func TestRecoverDeletesAndNamesAKeyWithNoReadableCopy(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 3, "")
@@ -162,13 +141,14 @@ func TestRecoverDeletesAndNamesAKeyWithNoReadableCopy(t *testing.T) {
 		}
 		cluster.startNode(stopped)
 	}
-	cluster.run("recover").requireFailure("--accept-data-loss")
+	arguments := cluster.waitForAdvisedCommand()
 	// On a slow machine, the copy reaches the value only after the first run has ended.
 	var output string
 	waitUntil(t, "the key is deleted", func() bool {
-		output += cluster.run("recover", "--accept-data-loss").requireSuccess()
+		output += cluster.run(arguments...).requireSuccess()
 		return strings.Contains(output, `key "data/0" was deleted`)
 	})
+	cluster.run("resume").requireSuccess()
 	cluster.requireConvergence()
 	require.Len(t, cluster.readAll(), len(expected)-1)
 	require.Equal(t, exitNegative, cluster.run("get", "data/0").waitForExit())

@@ -12,6 +12,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/operations/printable"
+	"github.com/helmsgate/ringkv/internal/operations/recovery"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -40,7 +41,7 @@ voter and controller replica answered after this request began, intact and caugh
 			if err != nil {
 				return err
 			}
-			if *isJSON {
+			if recovery.AddAdvice(ctx, client, status); *isJSON {
 				return printJSON(status)
 			}
 			return printStatus(status, *showsAllRanges)

@@ -40,6 +40,9 @@ func (s *state) findDeniedName(change *adoptionChange) string {
 func (s *state) applyAdoption(change *adoptionChange) wire.CommandReply {
 	adopter, target := change.Adopter, change.Target
 	current := s.Writers[target.Name]
+	if current.Epoch != 0 && current.State != wire.WriterAdopted && s.mayBeLastEpoch(target.Epoch, current.Epoch) {
+		current.Epoch = target.Epoch
+	}
 	index := slices.IndexFunc(s.Adoptions, func(adoption record.Adoption) bool {
 		return adoption.Name == target.Name && adoption.LastEpoch == target.Epoch
 	})
@@ -49,6 +52,8 @@ func (s *state) applyAdoption(change *adoptionChange) wire.CommandReply {
 		reply := wire.NewFailure(wire.StatusFenced, "epoch %d of the adopting name %q has ended", adopter.Epoch, adopter.Name)
 		reply.MayBeApplied = isWinner || index >= 0 && (s.Adoptions[index].Owner == adopter.Name || s.Adoptions[index].DecisionEpoch != target.Epoch)
 		return reply
+	case s.getRecovery().RefusesEpoch(target.Epoch):
+		return newUncertainEpochRefusal(target.Name, target.Epoch)
 	case index >= 0 && (s.Adoptions[index].Owner != adopter.Name || s.Adoptions[index].DecisionEpoch != target.Epoch):
 		return wire.NewFailure(wire.StatusFenced, "its keys were adopted, and now belong to %q", s.Adoptions[index].Owner)
 	case index >= 0 || isWinner:
@@ -88,6 +93,10 @@ func (s *state) markAdopted(current writerEntry, adopterEpoch uint64) writerEntr
 func (s *state) addAdoption(target storedWriter, owner string) bool {
 	adoptions := slices.Clone(s.Adoptions)
 	added := record.Adoption{Name: target.Name, LastEpoch: target.Epoch, Owner: owner, DecisionEpoch: target.Epoch}
+	if firstCertain := s.getRecovery().FirstCertainEpoch; target.Epoch < firstCertain {
+		// Keys may name later epochs that a recovery has lost.
+		added.LastEpoch = firstCertain - 1
+	}
 	for index := range adoptions {
 		earlier := &adoptions[index]
 		if earlier.Name == target.Name {

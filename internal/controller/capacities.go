@@ -20,7 +20,7 @@ func (l *leader) saveCapacities() {
 		if !l.isIntact(node) {
 			continue
 		}
-		report := l.detector.observeNode(node, false).Report
+		report := l.detector.observeNode(node).Report
 		current, saved := placement.GetCapacity(&report), l.replica.state.Capacities[member.ID]
 		if current.IndexBytes != saved.IndexBytes || max(current.DiskBytes-saved.DiskBytes, saved.DiskBytes-current.DiskBytes) > saved.DiskBytes/diskToleranceDivisor {
 			changed[member.ID] = current

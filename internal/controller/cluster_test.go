@@ -61,9 +61,6 @@ type testNode struct {
 	// lag is that of each of its ranges.
 	lag          time.Duration
 	isOverloaded bool
-	// fences is set only by tests. lacksFences means that the node has not pulled them yet.
-	fences      map[string]wire.WriterFence
-	lacksFences bool
 
 	// stalledSyncs has the callbacks of the syncs that wait while isDiskStalled.
 	stalledSyncs  []func()
@@ -78,15 +75,13 @@ type testNode struct {
 	syncedCount       int
 	epochSeenAt       map[uint64]time.Duration
 	isConfirmed       bool
-	isDiskTrusted     bool
-	isDiskFull        bool
-	isIndexFull       bool
-	isCopyStalled     bool
-	invalidationCount int
-	clientRefusal     string
-	failure           error
-	// earlierUsedEpochs has, by name, an epoch below the fence that has sent a request.
-	earlierUsedEpochs map[string]uint64
+	// isDiskTrusted is set by TrustDisk. startsTrusted gives the controller of each start the same statement of the operator.
+	isDiskTrusted, startsTrusted bool
+	isDiskFull                   bool
+	isIndexFull                  bool
+	isCopyStalled                bool
+	invalidationCount            int
+	failure                      error
 }
 
 func (n *testNode) mutateDisk(mutation func(*testDisk)) {
@@ -206,21 +201,9 @@ func (*testNode) FenceWriters([]record.Writer) {}
 
 func (*testNode) ForgetWriters(func(record.Writer) bool, func() []record.Writer) bool { return false }
 
-func (n *testNode) GetWriterFence(name string) (uint64, time.Duration) {
-	if n.lacksFences {
-		return 0, 0
-	}
-	return n.fences[name].Epoch, n.process.Now()
-}
+func (n *testNode) GetWriterFence(string) (uint64, time.Duration) { return 0, n.process.Now() }
 
-func (n *testNode) IsFenceAnnounced(name string) bool { return n.fences[name].IsAnnounced }
-
-func (n *testNode) GetAnnouncedEpoch(name string) uint64 {
-	if fence := n.fences[name]; fence.IsUsed {
-		return fence.Epoch
-	}
-	return n.earlierUsedEpochs[name]
-}
+func (*testNode) GetAnnouncedEpoch(string) uint64 { return 0 }
 
 func (*testNode) HasForgottenWriters() bool { return false }
 
@@ -241,7 +224,9 @@ func (n *testNode) InvalidateDisk(error) {
 	n.controller.ReportNow()
 }
 
-func (n *testNode) SetClientRefusal(reason string) { n.clientRefusal = reason }
+func (n *testNode) TrustDisk() { n.isDiskTrusted = true }
+
+func (*testNode) HandleStop() {}
 
 func (n *testNode) Fail(cause error) {
 	n.failure = cause
@@ -263,17 +248,18 @@ func (n *testNode) start() {
 	n.process.Hardware = n.cluster.hardware
 	n.isDiskStalled, n.stalledSyncs = false, nil
 	n.disk, n.unsynced, n.isConfirmed, n.failure = n.durableDisk.clone(), nil, false, nil
-	n.epochSeenAt, n.clientRefusal = map[uint64]time.Duration{}, ""
+	n.epochSeenAt, n.isDiskTrusted = map[uint64]time.Duration{}, false
 	n.appendEntries(n.process.Random().Uint64(), 0)
 	config := Config{
 		Loop: n.process, Network: n.process, Store: n, Host: n, Address: cmp.Or(n.advertisedAddress, n.address),
-		JoinAddresses: n.joinAddresses, ReplaceAfter: testReplaceAfter, SnapshotEntryCount: 8, IsDiskTrusted: n.isDiskTrusted,
+		JoinAddresses: n.joinAddresses, ReplaceAfter: testReplaceAfter, SnapshotEntryCount: 8,
 		ClusterID: n.expectedClusterID, Rack: n.rack,
 	}
 	if os.Getenv("RINGKV_TEST_LOG") != "" {
 		config.Logger = slog.New(slog.NewTextHandler(n, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
 	n.controller = New(config)
+	n.controller.isDiskTrusted = n.startsTrusted
 	n.router = eventloop.Router{}
 	n.controller.AddRoutes(&n.router)
 	n.process.Listen(n)
@@ -433,7 +419,7 @@ func (c *testCluster) sendAttempt(node *testNode, command wire.Command) wire.Com
 }
 
 func (c *testCluster) chooseRunningNode() *testNode {
-	running := c.listNodes(func(node *testNode) bool { return node.isRunning() && !node.process.IsPaused() })
+	running := c.listNodes(func(node *testNode) bool { return node.isServing() && !node.process.IsPaused() })
 	return running[c.world.Random().IntN(len(running))]
 }
 

@@ -53,8 +53,10 @@ func (c *Controller) runCommand(command wire.Command, done replyFunc) {
 		})
 	case command.Action == wire.ActionInit:
 		c.runInit(command, false, done)
-	case command.Action == wire.ActionRecover && c.client.getLeaderAddress() == "":
-		c.recoverGroup(command, false, done)
+	case command.Action.IsRecovery() && (command.Recovery == nil || command.Recovery.ID == 0):
+		done(wire.NewFailure(wire.StatusInvalid, "%s needs a recovery with an ID other than 0", command.Action))
+	case command.Action == wire.ActionRecover:
+		c.runRecovery(command, done)
 	case command.Action == wire.ActionStatus && c.getClusterID() == 0 && c.getExpectedClusterID() != 0:
 		done(wire.NewFailure(wire.StatusUnavailable, "node %s has an empty data directory, and has not joined cluster %d: "+
 			"if its volume is not mounted, mount it and restart the node", c.config.Address, c.getExpectedClusterID()))
@@ -84,7 +86,7 @@ func (c *Controller) handleForwardedCommand(connection eventloop.Connection, mes
 	case message.FormationAddress != "" && message.Command.Action == wire.ActionInit:
 		c.runInit(message.Command, true, done)
 	case message.FormationAddress != "" && message.Command.Action == wire.ActionRecover:
-		c.recoverGroup(message.Command, true, done)
+		c.runCommand(message.Command, done)
 	case current != nil:
 		current.runCommand(message.Command, done)
 	default:
@@ -110,14 +112,16 @@ func (q *commandQueue) forwardCommand(command wire.Command, done replyFunc) {
 			reply := wire.NewFailure(wire.StatusUnavailable, "node %s got no answer from a controller leader within %v", config.Address, timeout)
 			if current := config.Host.GetRing(); command.Action == wire.ActionStatus && current != nil {
 				reply = wire.CommandReply{IsDone: true, Cluster: describeRing(current)}
-				reply.Cluster.Problems = []string{"no controller leader answered: start the stopped nodes; " +
-					"if most controller replicas are lost permanently, run ringkv recover --accept-data-loss"}
-				reply.Cluster.Problems = append(slices.Sorted(slices.Values(q.pending[command.RequestID].waits)), reply.Cluster.Problems...)
+				reply.Cluster.Problems = []string{"no controller leader answered: start the stopped nodes; " + recoveryAdvice}
+				reply.Cluster.Problems = append(slices.Compact(slices.Sorted(slices.Values(q.pending[command.RequestID].waits))), reply.Cluster.Problems...)
 			}
 			q.finishCommand(command.RequestID, reply)
 		}),
 	}
 	if pending := q.pending[command.RequestID]; command.Action == wire.ActionStatus && q.controller.client.getLeaderAddress() == "" {
+		if stop := q.controller.DescribeStop(); stop != "" {
+			pending.waits = []string{stop}
+		}
 		q.controller.collectWaits(func(problem string) { pending.waits = append(pending.waits, problem) })
 	}
 	q.sendCommand(command.RequestID)

@@ -92,25 +92,30 @@ func TestDelayedRecoverDiscardsNoDataInLaterOutage(t *testing.T) {
 				return stopped
 			}
 			stopped := stopNodes()
-			attempts, reply := c.recordAttempts(wire.Command{Action: wire.ActionRecover})
-			require.True(t, losesController || len(reply.Recovered) > 0)
-			require.Equal(t, reply, c.runCommand(attempts[len(attempts)-1]), "a caller that lost the reply must learn what was lost")
+			command, receiver := c.planRecovery(true), c.chooseRunningNode()
+			require.True(t, losesController || len(command.Recovery.Sources) > 0)
+			attempts := []wire.Command{command, command}
+			attempts[1].Token = c.sendAttempt(receiver, command).Token
+			reply := c.requireDone(receiver, attempts[1])
+			require.Equal(t, reply, c.runCommand(attempts[1]), "a caller that lost the reply must learn the result")
+			c.requireDone(receiver, newResumeCommand(receiver))
 			for _, node := range stopped {
 				node.start()
 			}
 			c.world.RunFor(10 * time.Second)
-			c.replaceSeparatedDisks()
+			c.replaceRetiredDisks()
 			c.world.RunFor(10 * time.Second)
 			incarnation := c.waitUntilHealthy(20 * time.Second).Incarnation
 
 			stopNodes()
 			c.replayAttempts(attempts)
+			require.Equal(t, c.listNodes((*testNode).isRunning), c.listNodes((*testNode).isServing))
 			require.Equal(t, incarnation, c.newest.Incarnation)
 		})
 	}
 }
 
-// The second attempt may inspect the first member after it has formed the group, and before it leads.
+// The second attempt may seal the nodes before or after the first has formed the group.
 func TestOverlappingRecoverAttemptsFormOneGroup(t *testing.T) {
 	for delay := range 40 {
 		c := startHealthyCluster(t, 1, 6)
@@ -118,10 +123,13 @@ func TestOverlappingRecoverAttemptsFormOneGroup(t *testing.T) {
 			node.process.Kill()
 		}
 		c.world.RunFor(10 * time.Second)
-		command := wire.Command{Action: wire.ActionRecover}
-		command.Token = c.sendAttempt(c.chooseRunningNode(), command).Token
-		c.startCommand(c.chooseRunningNode(), command, func(wire.CommandReply) {})
-		c.world.After(time.Duration(delay)*200*time.Microsecond, func() { c.startCommand(c.chooseRunningNode(), command, func(wire.CommandReply) {}) })
+		command := c.planRecovery(true)
+		attempts, receivers := []wire.Command{command, command}, []*testNode{c.chooseRunningNode(), c.chooseRunningNode()}
+		for index, receiver := range receivers {
+			attempts[index].Token = c.sendAttempt(receiver, command).Token
+		}
+		c.startCommand(receivers[0], attempts[0], func(wire.CommandReply) {})
+		c.world.After(time.Duration(delay)*200*time.Microsecond, func() { c.startCommand(receivers[1], attempts[1], func(wire.CommandReply) {}) })
 		formedIDs := map[uint64]bool{}
 		c.world.RunUntil(10*time.Second, func() bool {
 			for _, node := range c.listNodes((*testNode).isRunning) {
@@ -132,6 +140,8 @@ func TestOverlappingRecoverAttemptsFormOneGroup(t *testing.T) {
 			return false
 		})
 		require.Len(t, formedIDs, 1, "second attempt after %d steps", delay)
+		c.requireDone(receivers[0], command)
+		require.Equal(t, c.listNodes((*testNode).isRunning), c.listNodes((*testNode).isServing), "second attempt after %d steps", delay)
 	}
 }
 

@@ -25,8 +25,6 @@ var (
 	// ErrRefused means that the cluster does not accept the node, for example
 	// because its data directory belongs to another cluster.
 	ErrRefused = errors.New("cluster refused the node")
-	// ErrSeparated means that a recovery has split the cluster, and that this node's side must stop.
-	ErrSeparated = errors.New("node is separated from the cluster")
 )
 
 // Report is the state of a node's disk and ranges.
@@ -65,8 +63,6 @@ type Host interface {
 	// GetWriterFence returns the lowest epoch of name that this node accepts, or zero if it has no entry. The node knows every fence
 	// that a quorum of every range had stored before the loop time completeAt.
 	GetWriterFence(name string) (epoch uint64, completeAt time.Duration)
-	// IsFenceAnnounced reports whether a writer may have sent this node the fence of name as its own epoch.
-	IsFenceAnnounced(name string) bool
 	// GetAnnouncedEpoch returns the highest epoch of name that a writer has sent to this process, or zero if it remembers none.
 	GetAnnouncedEpoch(name string) uint64
 	// HasForgottenWriters reports whether this node may have dropped the fence of a name.
@@ -80,8 +76,10 @@ type Host interface {
 	// InvalidateDisk reports evidence of a rollback. The node durably takes a new
 	// disk ID, and then calls [Controller.ReportNow].
 	InvalidateDisk(cause error)
-	// SetClientRefusal closes the connections of clients, and refuses new ones with reason. An empty reason accepts them again.
-	SetClientRefusal(reason string)
+	// TrustDisk ends the waits of this process for absent holders of its writes, and for space to fetch them.
+	TrustDisk()
+	// HandleStop follows the start of a stop, which [Controller.DescribeStop] reports until the adoption of a later incarnation's ring.
+	HandleStop()
 	// Fail stops the process. The controller has closed itself.
 	Fail(cause error)
 }
@@ -100,8 +98,6 @@ type Config struct {
 	JoinAddresses []string
 	// ClusterID, unless zero, is the existing cluster that the node must be in. It then takes part in no init.
 	ClusterID uint64
-	// IsDiskTrusted lets a restarted Raft replica take part although witnesses of its disk are absent.
-	IsDiskTrusted bool
 
 	// DemoteAfter is how long a voter may be silent. The heartbeat interval and
 	// the election timeout are a third of it. The default is 3 s.

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,7 +16,11 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
-const identityName = "controller/identity"
+const (
+	identityName = "controller/identity"
+	// legacyHistoryPrefix has the changes of writer names that release 0.4 stored on every node.
+	legacyHistoryPrefix = "controller/writer-history/"
+)
 
 // identity is the last admission of this data directory to a cluster.
 type identity struct {
@@ -28,8 +33,8 @@ type identity struct {
 type Controller struct {
 	config   Config
 	identity identity
-	// identityError is the failure to decode identity, which the start reports.
-	identityError error
+	// loadError is the failure to decode identity or seal, which the start reports.
+	loadError error
 	// diskID is the host's, as of the last report. invalidDiskID is one that the host is replacing.
 	diskID, invalidDiskID uint64
 	// replicaID is the Raft ID of replica or, if that is nil, the one it would get.
@@ -44,16 +49,18 @@ type Controller struct {
 	addresses     addressBook
 	impairments   impairmentDetector
 	reconnections reconnections
-	history       writerHistory
-	// isPullingHistory is set during a request of pullWriterHistory.
-	isPullingHistory bool
+	seal          seal
+	// processID is random, and zero before getProcessTime. isDiskTrusted means that the operator has told this process that its disk was not restored from a copy.
+	processID     uint64
+	isDiskTrusted bool
+	// isSealingSurvivors is set while a recovery waits for the answers to its seals.
+	isSealingSurvivors bool
 	// initSurvey is the last one that is incomplete, or nil.
 	initSurvey *initSurvey
 	// hasWaitedForInit means that a survey has lacked answers. surveyedToken is then the result of the last complete one.
 	hasWaitedForInit bool
 	surveyedToken    wire.CommandToken
 	sighting         clusterSighting
-	restartToken     restartToken
 	// referralCount counts the redirects since the last call of handleTimer.
 	referralCount int
 
@@ -76,12 +83,19 @@ func New(config Config) *Controller {
 	c.fenceQueries = fenceQueries{fencedEpochs: map[string]uint64{}, queued: map[record.Writer]struct{}{}}
 	c.addresses, c.impairments = newAddressBook(c), newImpairmentDetector(c)
 	c.reconnections = newReconnections(config.Host.GetRing(), c.startedAt)
-	c.history = loadWriterHistory(config.Store)
-	if data := config.Store.GetMetadata(identityName); data != nil {
-		c.identityError = json.Unmarshal(data, &c.identity)
-	}
+	c.loadError = errors.Join(loadJSON(config.Store, identityName, &c.identity), c.loadSeal())
 	config.Loop.Defer(func() { c.ensureStarted() })
 	return c
+}
+
+// loadJSON leaves value unchanged if store has no metadata with name.
+func loadJSON(store Store, name string, value any) error {
+	if data := store.GetMetadata(name); data != nil {
+		if err := json.Unmarshal(data, value); err != nil {
+			return fmt.Errorf("decode %s: %w", name, err)
+		}
+	}
+	return nil
 }
 
 // ensureStarted loads the stored state once, and reports whether the controller is running.
@@ -110,18 +124,13 @@ func (c *Controller) handleTimer() {
 }
 
 func (c *Controller) loadState() error {
-	if c.identityError != nil {
-		return fmt.Errorf("decode %s: %w", identityName, c.identityError)
+	if c.loadError != nil {
+		return c.loadError
 	}
 	if expected, actual := c.config.ClusterID, c.getClusterID(); expected != 0 && actual != 0 && actual != expected {
 		return fmt.Errorf("%w: the data directory belongs to cluster %d, but --cluster-id is %d", ErrRefused, actual, expected)
 	}
-	if c.config.IsDiskTrusted {
-		c.config.Store.DeleteMetadata(conflictName)
-	}
-	if err := c.loadConflict(); err != nil {
-		return err
-	}
+	deleteMetadata(c.config.Store, legacyHistoryPrefix, func(string) bool { return true })
 	c.diskID = c.config.Host.GetReport().DiskID
 	stored, snapshot, err := loadRaftStorage(c.config.Store)
 	if stored != nil && stored.header.DiskID == c.diskID {
@@ -135,6 +144,10 @@ func (c *Controller) loadState() error {
 	}
 	if current := c.config.Host.GetRing(); current != nil {
 		c.followRing(current)
+	}
+	if c.isSealed() {
+		c.config.Logger.Warn("not serving", "cause", c.DescribeStop())
+		c.freezeReplica()
 	}
 	return nil
 }
@@ -191,7 +204,7 @@ func (c *Controller) getRingVersion() uint64 {
 // AddRoutes makes router pass the control plane's messages to the controller.
 func (c *Controller) AddRoutes(router *eventloop.Router) {
 	router.AddRouteForAll(c.handleMessage, new(wire.Heartbeat), new(wire.NodeUsage), new(wire.DiskWaits), new(wire.RaftEnvelope),
-		new(wire.ExtendedRaftEnvelope), new(wire.Inspect), new(wire.InspectReply), new(wire.Locate),
+		new(wire.ExtendedRaftEnvelope), new(wire.Inspect), new(wire.Locate),
 		new(wire.ForwardedCommand), new(wire.Command), new(wire.OpenWriter), new(wire.FenceBatchReply))
 }
 
@@ -211,10 +224,6 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 	case *wire.FenceBatchReply:
 		if current := c.getLeader(); current != nil {
 			current.fences.handleReply(connection, message)
-		}
-	case *wire.InspectReply:
-		if current := c.getLeader(); current != nil && current.sessions[connection] != nil {
-			current.sessions[connection].handleInspectReply(message)
 		}
 	case *wire.NodeUsage:
 		if current := c.getLeader(); current != nil && current.sessions[connection] != nil {
@@ -356,9 +365,8 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 	reply := &wire.InspectReply{
 		Address: c.config.Address, Rack: c.config.Rack, ClusterID: c.getClusterID(), DiskID: report.DiskID, Node: c.identity.Node,
 		ReplicaID: c.replicaID, RingVersion: c.getRingVersion(),
-		FormatVersion: connection.GetFormatVersion(), IsNewDisk: c.identity.DiskID != report.DiskID, RemainingGrace: c.client.getRemainingGrace(),
-		// A new group counts before its election, or a second recover would form another.
-		HasLeader: c.client.getLeaderAddress() != "" || c.hasNewGroup(),
+		FormatVersion: connection.GetFormatVersion(), IsNewDisk: c.identity.DiskID != report.DiskID,
+		HasLeader: c.client.getLeaderAddress() != "",
 		Padding:   probePadding[:min(len(request.Padding), paddingBytes)],
 	}
 	if reply.ClusterID == 0 {
@@ -367,27 +375,27 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 	if c.replica != nil && c.replica.isVoter() {
 		reply.AppliedIndex = c.replica.appliedIndex
 	}
-	if c.replica != nil {
+	if reply.Wait = c.DescribeStop(); reply.Wait == "" && c.replica != nil {
 		reply.Wait = c.replica.witnesses.describeWait()
-		reply.LastTerm, reply.LastIndex = c.replica.storage.getLastEntry()
 	}
-	reply.Fences = c.listFences(request.WriterNames)
-	if request.WriterChangesAfter != nil {
-		reply.WriterChanges = c.history.listChanges(*request.WriterChangesAfter, historyPageBytes)
-	}
-	if request.NeedsRing {
-		reply.StoredBytes, reply.Ranges, reply.LastWriterChange = report.StoredBytes, report.Ranges, c.history.getLastPosition()
-		reply.Position, reply.IsDiskFull, reply.IsIndexFull = report.Position, report.IsDiskFull, report.IsIndexFull
-		reply.DiskWaits, reply.StartPositions, reply.PulledLogs = report.DiskWaits, report.Usage.StartPositions, report.Usage.PulledLogs
-		reply.CopyBounds = report.Usage.CopyBounds
-		if c.getRingVersion() > request.RingVersion {
-			reply.Ring = c.config.Host.GetRing()
+	if current := c.config.Host.GetRing(); current != nil {
+		if request.NeedsRing && current.Version > request.RingVersion {
+			reply.Ring = current
+		}
+		if request.LeaderAddress != "" && placement.GetGroup(request.RingVersion) < placement.GetGroup(current.Version) && !current.Recovery.IsHeld {
+			reply.LaterLeaderAddress = c.client.getLeaderAddress()
 		}
 	}
+	if request.Recovery != nil {
+		reply.IsDiskFull, reply.IsIndexFull = report.IsDiskFull, report.IsIndexFull
+		c.runRecoveryStep(request, func(result *wire.RecoveryReport) {
+			reply.Recovery = result
+			connection.Send(reply)
+		})
+		return
+	}
 	connection.Send(reply)
-	if request.Conflict != "" {
-		c.handleStopRequest(request)
-	} else if request.LeaderAddress != "" {
+	if request.LeaderAddress != "" {
 		c.client.handleAnnouncement(request)
 	}
 }
@@ -402,7 +410,7 @@ func (c *Controller) handleEnvelope(connection eventloop.Connection, envelope *w
 		connection.Close()
 		return
 	}
-	if c.isDowngraded(connection) {
+	if c.isDowngraded(connection) || c.isSealed() && !c.hasNewGroup() {
 		return
 	}
 	if c.replica == nil {

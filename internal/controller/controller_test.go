@@ -350,7 +350,7 @@ func TestControllerRecoversFromUnnoticedRollback(t *testing.T) {
 			node.process.PowerOff()
 		}
 		leader.process.ResetConnections("")
-		rolledBack.durableDisk, rolledBack.isDiskTrusted, other.isDiskTrusted = backup, true, true
+		rolledBack.durableDisk, rolledBack.startsTrusted, other.startsTrusted = backup, true, true
 		rolledBack.start()
 		other.start()
 		require.True(t, c.world.RunUntil(10*time.Second, func() bool { return other.controller.GetStats().IsLeader || rolledBack.controller.GetStats().IsLeader }))
@@ -358,7 +358,7 @@ func TestControllerRecoversFromUnnoticedRollback(t *testing.T) {
 		c.world.Heal()
 		require.True(t, c.world.RunUntil(2*time.Second, func() bool { return leader.controller.replicaID != replicaID || rolledBack.invalidationCount > 0 }))
 		c.world.RunFor(10 * time.Second)
-		c.repeatUntilDone(wire.Command{Action: wire.ActionRecover})
+		c.recoverThrough(c.chooseRunningNode())
 		c.waitUntilHealthy(15 * time.Second)
 	})
 }
@@ -508,7 +508,7 @@ func TestRecoverRestartsLostController(t *testing.T) {
 		}
 		c.world.RunFor(5 * time.Second)
 		require.Contains(t, c.runCommand(statusCommand).Cluster.Problems[0], "recover")
-		c.repeatUntilDone(wire.Command{Action: wire.ActionRecover})
+		c.recoverThrough(c.chooseRunningNode())
 		require.Greater(t, c.openWriter("zone"), epoch)
 		require.Greater(t, c.newest.Incarnation, incarnation)
 		for _, current := range c.newest.Ranges {
@@ -519,9 +519,9 @@ func TestRecoverRestartsLostController(t *testing.T) {
 			node.start()
 		}
 		c.world.RunFor(10 * time.Second)
-		c.requireSeparated(lost, 0)
-		require.Len(t, c.listNodes((*testNode).isRunning), len(c.nodes)-len(lost))
-		c.replaceSeparatedDisks()
+		c.requireRetired(lost, incarnation)
+		require.Len(t, c.listNodes((*testNode).isServing), len(c.nodes)-len(lost))
+		c.replaceRetiredDisks()
 		c.world.RunFor(10 * time.Second)
 		require.Greater(t, c.waitUntilHealthy(10*time.Second).Incarnation, incarnation)
 	})

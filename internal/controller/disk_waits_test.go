@@ -30,15 +30,5 @@ func TestNodeDescribesItsDiskWaitWithoutTheLeader(t *testing.T) {
 	waiting.controller.config.Host = waitingHost{Host: waiting, absentNode: c.newest.FindNodeByAddress(absent.address).ID}
 	message := c.sendCommand(waiting, command).Message
 	require.Contains(t, message, "waits for "+absent.address)
-	require.Contains(t, message, "restart "+waiting.address+" once with --skip-disk-verification")
-}
-
-func TestWaitForSpaceInAMergeNamesTheUpgrade(t *testing.T) {
-	voters := []ring.NodeID{1, 2}
-	current := &ring.Ring{
-		Nodes:  []ring.Node{{ID: 1, Address: "first"}, {ID: 2, Address: "second"}},
-		Ranges: []ring.Range{{Epoch: 1, Voters: voters}, {Epoch: 2, Voters: voters, Previous: voters}},
-	}
-	require.NotContains(t, describeDiskWaits(current, "second", []wire.DiskWait{{Epoch: 1, NeedsSpace: true}}), "upgrade")
-	require.Contains(t, describeDiskWaits(current, "second", []wire.DiskWait{{Epoch: 2, NeedsSpace: true}}), "if first or second runs an earlier release, upgrade it")
+	require.Contains(t, message, recoveryAdvice)
 }

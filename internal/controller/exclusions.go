@@ -19,7 +19,7 @@ import (
 //
 // Invariant: A ends its exclusion only after a partner has durably withdrawn, or a committed entry has changed the group.
 // So while every partner keeps the exclusion that A finds on its own disk, no later state of A has worked with an excluded replica.
-// Neither Config.IsDiskTrusted nor an empty node at a partner's address ends it, since the partner may run behind a partition.
+// Neither Controller.isDiskTrusted nor an empty node at a partner's address ends it, since the partner may run behind a partition.
 //
 // A partner whose disk is stalled cannot withdraw. So in a group of 3, A also ends its exclusion once the partner has echoed A's durable withdrawal.
 // Every later envelope of that process carries the echo, and so attests to nothing. A later process publishes its exclusion
@@ -281,7 +281,7 @@ func (e *exclusions) shouldPropose(next storedExclusion) bool {
 	return !slices.ContainsFunc(next.listExcluded(), func(id uint64) bool { return !e.seemsDead(id, offeredAt) })
 }
 
-// seemsDead reports whether the override has skipped id, or else this replica leads, and id has refused its connections, lost its
+// seemsDead reports whether the operator has skipped id, or else this replica leads, and id has refused its connections, lost its
 // ranges or been silent for twice Config.DemoteAfter. The silence counts until offeredAt.
 func (e *exclusions) seemsDead(id uint64, offeredAt time.Duration) bool {
 	r := e.replica
@@ -327,6 +327,6 @@ func (e *exclusions) describeWait() string {
 		return ""
 	}
 	return fmt.Sprintf("node %[1]s has worked without %[2]s, and waits for %[3]s to confirm that %[2]s may return: "+
-		"start or reconnect %[3]s with its intact data directory; if that is impossible, run ringkv recover",
+		"start or reconnect %[3]s with its intact data directory; "+recoveryAdvice,
 		r.config.Address, strings.Join(r.peers.listAddresses(own.listExcluded()), " and "), strings.Join(r.peers.listAddresses(own.listPartners()), " or "))
 }

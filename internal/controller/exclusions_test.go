@@ -27,15 +27,15 @@ func (c *testCluster) requireProblem(expected string) {
 
 func (n *testNode) restartWithOverride() {
 	n.crash()
-	n.isDiskTrusted = true
+	n.startsTrusted = true
 	n.start()
 }
 
 // startOnceWithOverride leaves later starts without the override.
 func (n *testNode) startOnceWithOverride() {
-	n.isDiskTrusted = true
+	n.startsTrusted = true
 	n.start()
-	n.isDiskTrusted = false
+	n.startsTrusted = false
 }
 
 // hasLostPartners reports whether the replica of node keeps an exclusion that each partner accepted on a disk which no node has any more.
@@ -51,29 +51,25 @@ func (c *testCluster) hasLostPartners(node *testNode) bool {
 }
 
 // waitUntilHealthyAfterDiskLoss runs recover only if status advises it and hasLostPartners holds.
-// Both the dry run and the recovery must keep every range, node and writer, and give up exactly one lost disk.
+// The recovery must keep every range, node and writer, and give up exactly one lost disk.
 func (c *testCluster) waitUntilHealthyAfterDiskLoss(timeout time.Duration) {
 	c.t.Helper()
 	deadline := c.world.Now() + timeout
 	status := c.repeatCommand(statusCommand, timeout, func(reply wire.CommandReply) bool {
 		return reply.Cluster.IsHealthy ||
-			strings.Contains(fmt.Sprint(reply.Cluster.Problems), "if that is impossible, run ringkv recover") && slices.ContainsFunc(c.nodes, c.hasLostPartners)
+			strings.Contains(fmt.Sprint(reply.Cluster.Problems), "if that is impossible, see ringkv recover") && slices.ContainsFunc(c.nodes, c.hasLostPartners)
 	})
 	if status.Cluster.IsHealthy {
 		return
 	}
 	waiting := c.listNodes(c.hasLostPartners)[0]
 	partner := waiting.controller.replica.state.findReplica(getExclusions(waiting).getOwn().PartnerID)
-	partnerAddress := c.newest.FindNode(partner.Node).Address
-	plan := c.repeatCommand(wire.Command{Action: wire.ActionRecover, IsDryRun: true}, deadline-c.world.Now(), func(reply wire.CommandReply) bool { return reply.IsDone })
 	require.False(c.t, c.hasLeader(), "a leader could assign epochs before the recovery")
-	for _, reply := range []wire.CommandReply{plan, c.recoverThrough(waiting)} {
-		require.NotContains(c.t, []string{"", partnerAddress}, reply.RestartAddress)
-		require.Equal(c.t, []string{partnerAddress}, reply.ReplacedDiskAddresses)
-		require.Empty(c.t, reply.Recovered)
-		require.Empty(c.t, reply.AbandonedAddresses)
-		require.False(c.t, reply.LosesWriters)
-	}
+	request := c.recoverThrough(waiting)
+	require.Len(c.t, request.Lost, 1)
+	require.Equal(c.t, partner.Node, request.Lost[0].Node)
+	require.Empty(c.t, request.Sources)
+	require.True(c.t, c.newest.Recovery.IsWriterTableExact())
 	c.waitUntilHealthy(deadline - c.world.Now())
 }
 
@@ -186,7 +182,7 @@ func TestExcludedReplicaFormsNoMajorityUntilBothOthersKnow(t *testing.T) {
 		default:
 			running.restartWithOverride()
 			c.requireNoLeader()
-			require.Equal(t, []string{partner.address}, c.recoverThrough(running).AbandonedAddresses)
+			require.Len(t, c.recoverThrough(running).Lost, 1)
 		}
 		require.Greater(t, c.openWriter("zone"), epoch)
 	})

@@ -134,9 +134,8 @@ func (d *failureDetector) updateLiveness(current *placement.Placement, nodes map
 	return hasChanged
 }
 
-// observeNode returns the input for a placement decision. An operator's recovery
-// skips the grace period.
-func (d *failureDetector) observeNode(node *nodeRecord, skipsGrace bool) placement.Observation {
+// observeNode returns the input for a placement decision.
+func (d *failureDetector) observeNode(node *nodeRecord) placement.Observation {
 	if d.isReporting(node) {
 		heartbeat := *node.session.heartbeat
 		heartbeat.Report.Usage = node.session.usage
@@ -150,6 +149,6 @@ func (d *failureDetector) observeNode(node *nodeRecord, skipsGrace bool) placeme
 	hasTimedOut := d.hasTimedOut(node)
 	return placement.Observation{
 		IsSuspected: d.isSuspected(node) && !d.isInGrace(node),
-		IsSilent:    hasTimedOut && (node.liveness.isSilent || skipsGrace), IsExpired: hasTimedOut && node.liveness.isExpired,
+		IsSilent:    hasTimedOut && node.liveness.isSilent, IsExpired: hasTimedOut && node.liveness.isExpired,
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -26,10 +25,13 @@ type fenceQueries struct {
 }
 
 // IsFullyFenced reports whether the node has learned that no range can save a write of owner. If it has not, and
-// owner isFenced at this node or may be unknown to the leader after a recovery, it asks the leader for a later call.
+// owner isFenced at this node, it asks the leader for a later call.
 func (c *Controller) IsFullyFenced(owner record.Writer, isFenced bool) bool {
 	q := &c.fenceQueries
-	if !isFenced && placement.GetGroup(owner.Epoch) >= placement.GetGroup(c.getRingVersion()) {
+	if current := c.config.Host.GetRing(); current != nil && owner.Epoch < current.Recovery.FirstWriterEpoch {
+		return true
+	}
+	if !isFenced {
 		return false
 	}
 	if owner.Epoch <= q.fencedEpochs[owner.Name] {
@@ -76,8 +78,6 @@ func (l *leader) checkFences(owners []record.Writer) wire.CommandReply {
 	for _, owner := range owners {
 		if l.replica.state.isFullyFenced(storedWriter(owner)) {
 			reply.FencedWriters = append(reply.FencedWriters, owner)
-		} else {
-			l.leases.restoreLease(storedWriter(owner), 0)
 		}
 	}
 	return reply

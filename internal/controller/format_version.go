@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
@@ -51,7 +52,9 @@ func (l *leader) raiseFormatVersion() {
 	}
 	version := uint8(wire.FormatVersion)
 	for _, node := range l.getRing().Nodes {
-		version = min(version, max(l.getReportedFormatVersion(node.ID), wire.MinFormatVersion))
+		if node.DiskID != placement.RetiredDiskID {
+			version = min(version, max(l.getReportedFormatVersion(node.ID), wire.MinFormatVersion))
+		}
 	}
 	if version <= applied.FormatVersion {
 		return

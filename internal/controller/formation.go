@@ -27,12 +27,17 @@ type inspection struct {
 
 // inspectNodes asks all of addresses at once.
 func (c *Controller) inspectNodes(addresses []string, request *wire.Inspect, done func([]inspection)) {
+	c.inspectEach(addresses, func(int) *wire.Inspect { return request }, done)
+}
+
+// inspectEach is inspectNodes with a request for each index of addresses.
+func (c *Controller) inspectEach(addresses []string, buildRequest func(index int) *wire.Inspect, done func([]inspection)) {
 	if len(addresses) == 0 {
 		done(nil)
 	}
 	results, remainingCount := make([]inspection, len(addresses)), len(addresses)
 	for index, address := range addresses {
-		callNode(c, address, request, 2*c.config.getHeartbeatInterval(), func(reply *wire.InspectReply, err error) {
+		callNode(c, address, buildRequest(index), 2*c.config.getHeartbeatInterval(), func(reply *wire.InspectReply, err error) {
 			results[index] = inspection{address: address, reply: reply, err: err}
 			if remainingCount--; remainingCount == 0 {
 				done(results)

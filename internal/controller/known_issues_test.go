@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
@@ -23,7 +22,7 @@ func TestControllerKeepsALeaderWhenTheWitnessOfAnUndetectedRollbackReturns(t *te
 	rolledBack.process.PowerOff()
 	stale.process.PowerOff()
 	witness.process.ResetConnections("")
-	rolledBack.durableDisk, rolledBack.isDiskTrusted, stale.isDiskTrusted = backup, true, true
+	rolledBack.durableDisk, rolledBack.startsTrusted, stale.startsTrusted = backup, true, true
 	rolledBack.start()
 	stale.start()
 	c.world.RunFor(10 * time.Second)
@@ -132,7 +131,7 @@ func TestPartnerThatARecoveryGaveUpHidesNoRollback(t *testing.T) {
 	c.world.Partition([]string{partner.address}, []string{excluded.address, rolledBack.address})
 	backup := rolledBack.disk.clone()
 	excluded.start()
-	require.Equal(t, []string{partner.address}, c.recoverThrough(rolledBack).AbandonedAddresses)
+	require.Len(t, c.recoverThrough(rolledBack, partner).Lost, 1)
 	epoch := c.tryOpenWriter(rolledBack)
 	require.Positive(t, epoch)
 	c.killNodes(excluded, rolledBack)
@@ -146,47 +145,6 @@ func TestPartnerThatARecoveryGaveUpHidesNoRollback(t *testing.T) {
 	})
 }
 
-// recoverWithoutCommand confirms command while one node is off, and then recovers from that node alone.
-func (c *testCluster) recoverWithoutCommand(command wire.Command) {
-	c.t.Helper()
-	survivor := c.listFollowers()[0]
-	survivor.process.PowerOff()
-	c.repeatUntilDone(command)
-	c.killNodes(c.listNodes((*testNode).isRunning)...)
-	survivor.start()
-	c.recoverThrough(survivor)
-}
-
-func TestRetirementThatNoSurvivorReceivedOutlastsARecovery(t *testing.T) {
-	c := startClusterWithZone(t)
-	c.recoverWithoutCommand(wire.Command{Action: wire.ActionRetireWriter, Name: "zone"})
-	reply := c.runCommand(wire.Command{Action: wire.ActionOpenWriter, Name: "zone"})
-	knownissue.Expect(t, "was opened", func(t require.TestingT) { require.False(t, reply.IsDone, "the retired name was opened") })
-}
-
-func TestAdoptionThatNoSurvivorReceivedOutlastsARecovery(t *testing.T) {
-	c := startClusterWithZone(t)
-	c.recoverWithoutCommand(newZoneAdoption(zoneEpoch))
-	reply := c.runCommand(newConditionalOpen(zoneEpoch))
-	knownissue.Expect(t, "was resumed", func(t require.TestingT) { require.False(t, reply.IsDone, "the adopted epoch was resumed") })
-}
-
-func TestOpenThatNoSurvivorReceivedOutlastsARecovery(t *testing.T) {
-	c := startClusterWithZone(t)
-	c.recoverWithoutCommand(wire.Command{Action: wire.ActionOpenWriter, Name: "zone"})
-	reply := c.runCommand(newConditionalOpen(zoneEpoch))
-	knownissue.Expect(t, "was resumed", func(t require.TestingT) { require.False(t, reply.IsDone, "the outdated epoch was resumed") })
-}
-
-func TestCloseThatNoSurvivorReceivedOutlastsARecovery(t *testing.T) {
-	c := startClusterWithZone(t)
-	c.recoverWithoutCommand(wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: "zone", Epoch: zoneEpoch}, IsStopped: true})
-	c.world.RunFor(10 * time.Second)
-	listed := c.repeatUntilDone(wire.Command{Action: wire.ActionListWriters}).Writers[1]
-	require.Equal(t, "zone", listed.Name)
-	knownissue.Expect(t, "listed as open", func(t require.TestingT) { require.False(t, listed.NeedsClose, "the closed name is listed as open") })
-}
-
 func TestExcludedReplicasOfFiveReturnBesideTwoStalledDisks(t *testing.T) {
 	c, excluded, majority := startClusterOfFive(t, 1)
 	c.killNodes(excluded...)
@@ -196,15 +154,4 @@ func TestExcludedReplicasOfFiveReturnBesideTwoStalledDisks(t *testing.T) {
 	majority[0].resumeDisk()
 	require.Positive(t, c.tryOpenWriter(majority[2]))
 	knownissue.Expect(t, "commits nothing", func(t require.TestingT) { require.Positive(t, epoch, "the controller commits nothing") })
-}
-
-func TestCloseOfALostEpochOutlastsARecovery(t *testing.T) {
-	c := startClusterWithZone(t)
-	for _, node := range c.nodes {
-		node.setZoneFence(zoneEpoch+2, false)
-	}
-	leader := c.recoverFromFollower()
-	c.world.RunFor(10 * time.Second)
-	isOpen := leader.controller.replica.state.Writers["zone"].isOpen()
-	knownissue.Expect(t, "listed as open", func(t require.TestingT) { require.False(t, isOpen, "the closed name is listed as open") })
 }

@@ -22,8 +22,7 @@ type leader struct {
 	lastSession uint64
 	// Two windows, so that the transfers of a mass join do not keep a node from finding the leader.
 	announcements, ringTransfers *requestWindow
-	formerNodes                  map[string]*formerNode
-	formerNodeProbes             *requestWindow
+	retiredDiskProbes            retiredDiskProbes
 	addressProbes                *requestWindow
 	detector                     failureDetector
 	lag                          *lagDetector
@@ -37,10 +36,6 @@ type leader struct {
 	hasLoadedWriters bool
 	// hasAllFences means that this node's table of writers has every confirmed fence.
 	hasAllFences bool
-	// isQueryingSuccessor is set during querySuccessor.
-	isQueryingSuccessor bool
-	// uncheckedWriters has the epochs from before a recovery that restoreLostCloses has yet to compare with their fences.
-	uncheckedWriters []storedWriter
 	// hasAnnouncedToAll means that the first announcement to each node has started.
 	hasAnnouncedToAll bool
 
@@ -54,8 +49,6 @@ type leader struct {
 	nodesWithoutRoom []ring.NodeID
 	// commands wait for the next decision.
 	commands []queuedCommand
-	// recoveryTokenTimes has the time at which each valid token of a recover command was issued.
-	recoveryTokenTimes map[uint64]time.Duration
 	// removalStartedAt is keyed by range epoch.
 	removalStartedAt map[uint64]time.Duration
 	membership       membershipPhase
@@ -89,17 +82,15 @@ func newLeader(replica *raftReplica) *leader {
 	l := &leader{
 		replica: replica, config: replica.config, startedAt: replica.config.Loop.Now(),
 		nodes: map[nodeKey]*nodeRecord{}, sessions: map[eventloop.Connection]*session{}, proposals: map[uint64]replyFunc{},
-		recoveryTokenTimes: map[uint64]time.Duration{},
 	}
 	l.config.Logger.Info("became the controller leader", "term", replica.appliedTerm, "ring_version", l.getRing().Version)
 	l.announcements, l.ringTransfers = newRequestWindow(l.config), newRequestWindow(l.config)
-	l.formerNodes, l.formerNodeProbes = map[string]*formerNode{}, newRequestWindow(l.config)
+	l.retiredDiskProbes.window = newRequestWindow(l.config)
 	l.addressProbes = newRequestWindow(l.config)
 	l.detector = newFailureDetector(l.config, replica.isAfterFullRestart())
 	l.lag = newLagDetector(l.config, l.findAdmittedReport)
 	l.leases, l.watches, l.fences = newLeaseTable(l), newWriterWatches(l), newFenceTracker(l)
 	l.loadWriters(0)
-	l.uncheckedWriters = l.replica.state.listRecoveredWriters()
 	for _, node := range l.getRing().Nodes {
 		record := l.ensureRecord(nodeKey{id: node.ID})
 		record.position = replica.state.Positions[node.ID]
@@ -191,10 +182,14 @@ func (l *leader) handleRingChange(previous *ring.Ring, delta *ring.Delta) {
 	slices.Sort(concerned)
 	for _, node := range l.getRing().Nodes {
 		_, isConcerned := slices.BinarySearch(concerned, node.ID)
-		if open := l.getRecord(node.ID).session; open != nil && (isConcerned || delta.Incarnation != previous.Incarnation) {
+		if open := l.getRecord(node.ID).session; open != nil && (isConcerned || delta.Recovery != previous.Recovery) {
 			l.recordPosition(open)
 			l.sendReply(open, false)
 		}
+	}
+	if previous.Recovery.IsHeld && !delta.Recovery.IsHeld {
+		// The leases of the recovered names start now.
+		l.loadWriters(0)
 	}
 	l.scheduleDecision()
 }
@@ -224,15 +219,13 @@ func (l *leader) handleTick() {
 			l.announceTo(record)
 		}
 	}
-	l.probeFormerNodes()
+	l.probeRetiredDisks()
 	l.probeRequiredNode()
 	l.savePositions()
 	l.saveOutages()
 	l.saveCapacities()
 	l.fences.scheduleStep()
 	l.fences.forgetEndedNames()
-	l.restoreLostCloses()
-	l.sendWriterHistory()
 	// The periodic decision covers what no event announces, such as freed disk space.
 	if hasChanged || now-l.decidedAt >= l.config.DemoteAfter {
 		l.scheduleDecision()
@@ -302,9 +295,6 @@ func (l *leader) finishDecision(commands []queuedCommand, replies []wire.Command
 		} else if replies[index].IsDone {
 			l.addProgress(&queued.command, &replies[index])
 		}
-		if queued.command.Action == wire.ActionRecover {
-			l.finishRecovery(&replies[index])
-		}
 		queued.done(replies[index])
 	}
 	if l.isDeciding = false; l.needsDecision {
@@ -319,16 +309,11 @@ func (l *leader) collectInputs() *placement.Inputs {
 		FormatVersion:        l.replica.state.getRingFormatVersion(),
 		IsChangingMembership: l.membership != membershipSettled, Capacities: maps.Clone(l.replica.state.Capacities),
 	}
-	isRecovering := false
 	for _, queued := range l.commands {
-		if queued.command.Action == wire.ActionRecover {
-			isRecovering = true
-			l.expireRecoveryToken(&queued.command)
-		}
 		inputs.Commands = append(inputs.Commands, queued.command)
 	}
 	for key, record := range l.nodes {
-		if observed := l.detector.observeNode(record, isRecovering); key.id != 0 {
+		if observed := l.detector.observeNode(record); key.id != 0 {
 			if observed.IsReporting {
 				observed.IsUnreachable, observed.IsReachabilityExpired = l.observeReachability(record)
 			}
@@ -392,7 +377,7 @@ func (l *leader) observeReplicas() (replicas []placement.ReplicaObservation) {
 		isLeader, isReporting := replica.ID == l.replica.id, l.detector.isReporting(record)
 		hasReplica := isReporting && record.session.heartbeat.ReplicaID == replica.ID
 		// Until the ring admits the reported disk, the one with the replica may return.
-		isLost := !isLeader && isReporting && !hasReplica && l.isAdmitted(record.session)
+		isLost := !isLeader && (isReporting && !hasReplica && l.isAdmitted(record.session) || l.getRing().IsAdmitted(replica.Node, placement.RetiredDiskID))
 		replicas = append(replicas, placement.ReplicaObservation{
 			Replica: replica, IsLeader: isLeader, IsLive: isLeader || hasReplica && !record.session.heartbeat.Report.IsDiskStalled, IsLost: isLost,
 			IsCaughtUp: matchIndex > 0 && matchIndex+maxReplicaBacklog >= l.replica.appliedIndex,

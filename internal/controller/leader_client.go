@@ -45,13 +45,6 @@ type leaderClient struct {
 	leaderHeardAt     time.Duration
 	confirmedDiskID   uint64
 	isReportScheduled bool
-	// graceEndsAt is one grace period after the last reply of an established leader to this node or to a replica that it asked, or zero.
-	graceEndsAt time.Duration
-	// leaderHeardSince is the first reply after the last time without a leader.
-	leaderHeardSince time.Duration
-	isAskingForGrace bool
-	// suspensionTimer is set while the node refuses clients because of a recovery.
-	suspensionTimer eventloop.Timer
 }
 
 // leaderLink is a connection to a node that may be the leader.
@@ -60,9 +53,7 @@ type leaderLink struct {
 	connection eventloop.Connection
 	heardAt    time.Duration
 	// session is zero until a leader has answered.
-	session, probe uint64
-	// ringVersion is that of the leader's last reply.
-	ringVersion     uint64
+	session, probe  uint64
 	checkedPosition record.Position
 	lastSent        *wire.Heartbeat
 	lastUsage       wire.NodeUsage
@@ -84,7 +75,6 @@ func (l *leaderClient) start() {
 	// Nodes that start together divide themselves among the join addresses.
 	l.attemptCount = l.config.Loop.Random().IntN(max(1, len(l.config.JoinAddresses)))
 	l.connect(l.chooseCandidate())
-	l.borrowGrace()
 }
 
 func (l *leaderClient) stop() {
@@ -282,8 +272,6 @@ func (l *leaderClient) handleMessage(message wire.Message) {
 		connection := l.link.connection
 		l.config.Host.FenceWriters(message.Fences)
 		l.config.Store.Sync(func() { connection.Send(&wire.FenceBatchReply{Sequence: message.Sequence}) })
-	case *wire.Inspect:
-		l.handleInspect(message)
 	case *wire.ForwardedReply:
 		l.controller.commands.finishCommand(message.Reply.RequestID, message.Reply)
 	}
@@ -295,11 +283,8 @@ func (l *leaderClient) handleAnnouncement(announcement *wire.Inspect) {
 	// check its cluster in any other way takes that as a sign of a wrong data directory.
 	clusterID := l.controller.getClusterID()
 	knowsCluster := l.confirmedDiskID != 0 || clusterID != 0 && len(l.controller.listOtherJoinAddresses()) > 0
-	if clusterID == announcement.ClusterID && placement.GetGroup(announcement.RingVersion) < placement.GetGroup(l.controller.getRingVersion()) {
-		l.reportEarlierLeader(*announcement)
-	}
 	if clusterID != announcement.ClusterID && knowsCluster ||
-		clusterID == announcement.ClusterID && (announcement.RingVersion < l.controller.getRingVersion() || l.followsOtherGroup(announcement.RingVersion)) ||
+		clusterID == announcement.ClusterID && announcement.RingVersion < max(l.controller.getRingVersion(), l.controller.seal.Version) ||
 		l.link != nil && l.link.address == announcement.LeaderAddress && l.config.Loop.Now()-l.link.heardAt < l.config.getHeartbeatInterval() {
 		return
 	}
@@ -314,8 +299,12 @@ func (l *leaderClient) handleRedirect(redirect *wire.Redirect) {
 	}
 	l.skippedCount = 0
 	switch {
-	case redirect.Conflict != "":
-		l.handleConflict(redirect)
+	case redirect.Conflict != "" && redirect.RingVersion >= l.controller.getRingVersion():
+		l.retryLater(leaderCandidate{}, nil)
+		l.controller.stopAsRetired(redirect.RingVersion)
+	case l.controller.isSealed() && redirect.RingVersion != 0:
+		// A stopped node stays available to the operator, although it has left the cluster.
+		l.retryLater(leaderCandidate{}, nil)
 	case redirect.IsRemoved && redirect.RingVersion >= l.controller.getRingVersion():
 		l.controller.fail(fmt.Errorf("%w: %s left in ring version %d or before; it can join again with an empty data directory",
 			ErrRemoved, l.config.Address, redirect.RingVersion))
@@ -349,21 +338,17 @@ func (l *leaderClient) handleReply(reply *wire.HeartbeatReply) {
 		l.retryLater(link.leaderCandidate, nil)
 		return
 	}
-	if err := l.findRollback(reply); err != nil && reply.DiskID == placement.AbandonedDiskID {
-		// A paused node gets the result of a recovery on its old session. No disk has succeeded its own.
-		l.handleConflict(&wire.Redirect{Conflict: abandonedConflict, RingVersion: reply.RingVersion})
+	// A paused node gets the result of a recovery on its old session. No disk has succeeded its own, so it asks again.
+	if reply.RingVersion < c.seal.Version || reply.DiskID == placement.RetiredDiskID && c.isAdmitted() {
+		l.retryLater(leaderCandidate{}, nil)
 		return
-	} else if err != nil {
+	}
+	if err := l.findRollback(reply); err != nil {
 		l.retryLater(link.leaderCandidate, nil)
 		c.invalidateDisk(err)
 		return
 	}
-	if c.hasNewGroup() && placement.GetGroup(reply.RingVersion) < c.replica.storage.header.Group {
-		l.config.Logger.Warn("canceled the restart of the controller, because the earlier one has a leader", "leader", link.address)
-		c.discardReplica()
-	}
-	link.session, link.probe, link.checkedPosition, link.ringVersion = reply.Session, reply.Probe, reply.Position, reply.RingVersion
-	l.renewGrace()
+	link.session, link.probe, link.checkedPosition = reply.Session, reply.Probe, reply.Position
 	link.heardAt, l.leaderHeardAt = l.config.Loop.Now(), l.config.Loop.Now()
 	if reply.HeartbeatDelay > 0 {
 		l.timer.Stop()

@@ -18,9 +18,13 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 		done(wire.NewFailure(wire.StatusOverloaded, "the controller leader has %d queued commands", maxQueuedCommands))
 		return
 	}
+	if command.Action.IsRecovery() && command.Recovery == nil {
+		done(wire.NewFailure(wire.StatusInvalid, "a node of an earlier release has forwarded %s without its arguments: upgrade that node", command.Action))
+		return
+	}
 	switch command.Action {
 	case wire.ActionOpenWriter, wire.ActionRetireWriter:
-		l.checkLostEpochs(command, l.openWriter, done)
+		l.openWriter(command, done)
 	case wire.ActionRenewLease:
 		l.renewLease(command, done)
 	case wire.ActionCloseWriter:
@@ -28,7 +32,7 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 	case wire.ActionCheckFences:
 		done(l.checkFences(command.Writers))
 	case wire.ActionAdopt:
-		l.checkLostEpochs(command, l.adoptWriter, done)
+		l.adoptWriter(command, done)
 	case wire.ActionWatchWriters:
 		l.watchWriters(command, done)
 	case wire.ActionInit, wire.ActionListWriters, wire.ActionListAdoptions:
@@ -41,12 +45,25 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 	case wire.ActionStatus:
 		l.status.waiting = append(l.status.waiting, done)
 		l.startStatusRound()
-	case wire.ActionLeave, wire.ActionStartMaintenance, wire.ActionStopMaintenance, wire.ActionRecover:
-		l.commands = append(l.commands, queuedCommand{command: command, done: done})
-		l.scheduleDecision()
+	case wire.ActionLeave, wire.ActionStartMaintenance, wire.ActionStopMaintenance, wire.ActionConfirmWithheldDeletes:
+		l.queueCommand(command, done)
+	case wire.ActionRecover:
+		if command.Recovery.AcceptsDataLoss {
+			done(l.confirmIncarnation(command.Recovery))
+		} else {
+			l.queueCommand(command, done)
+		}
+	case wire.ActionResume:
+		l.resumeCluster(command, done)
 	default:
 		done(wire.NewFailure(wire.StatusInvalid, "unknown action %q", command.Action))
 	}
+}
+
+// queueCommand passes command to the next placement decision.
+func (l *leader) queueCommand(command wire.Command, done replyFunc) {
+	l.commands = append(l.commands, queuedCommand{command: command, done: done})
+	l.scheduleDecision()
 }
 
 // addProgress completes the reply to an accepted command from the applied state.
@@ -88,7 +105,7 @@ func (l *leader) describeBlockedTarget(id ring.NodeID) string {
 		return "is down"
 	case member.IsInMaintenance:
 		return "is in maintenance"
-	case l.detector.observeNode(node, false).Report.IsFull() || slices.Contains(l.nodesWithoutRoom, id):
+	case l.detector.observeNode(node).Report.IsFull() || slices.Contains(l.nodesWithoutRoom, id):
 		return "is full"
 	default:
 		return ""

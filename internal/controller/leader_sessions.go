@@ -43,19 +43,13 @@ type nodeRecord struct {
 	// reportingSince is the time of the first heartbeat after a silence or a new session.
 	reportingSince time.Duration
 	// upAt and usableAt are the starts of the two durations of an outage.
-	upAt, usableAt time.Duration
-	// isSeparated is that of its outage.
-	isSeparated bool
-	// conflictSince is the first of the consecutive announcements at which it followed an earlier Raft group, or zero.
-	conflictSince      time.Duration
+	upAt, usableAt     time.Duration
 	liveness           liveness
 	position           diskPosition
 	nextAnnouncementAt time.Duration
 	isAnnouncing       bool
 	// hasMissedAnnouncement means that the last one got no reply.
 	hasMissedAnnouncement bool
-	// hasUnansweredHistory means that the last page of the writer history got no reply, in any session.
-	hasUnansweredHistory bool
 }
 
 // session is one connection from a node.
@@ -83,10 +77,6 @@ type session struct {
 	repliedAt        time.Duration
 	// The node has durably stored the pending fences up to storedFenceSequence.
 	sentFenceSequence, storedFenceSequence uint64
-	history                                historyTransfer
-	// inspections has the callbacks of sendInspection, by request ID.
-	inspections      map[uint64]func(*wire.InspectReply)
-	lastInspectionID uint64
 	reachability
 	// unreachableSince is the first of the consecutive decisions at which others could not connect to the node, or zero.
 	unreachableSince time.Duration
@@ -140,9 +130,9 @@ func (l *leader) announceTo(node *nodeRecord) {
 		}
 		c := l.replica.controller
 		callNode(c, c.addresses.resolveAddress(l.getRing(), node.id), l.newAnnouncement(), l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
-			l.checkForEarlierGroup(&node.conflictSince, reply)
-			if err == nil && reply.ClusterID == l.getRing().ClusterID && reply.Node == node.id {
-				node.isSeparated = placement.GetGroup(reply.RingVersion) > placement.GetGroup(l.getRing().Version)
+			if err == nil && reply.LaterLeaderAddress != "" && reply.ClusterID == l.getRing().ClusterID {
+				// That leader may not know the address of this node, which it has given up.
+				c.client.handleAnnouncement(&wire.Inspect{LeaderAddress: reply.LaterLeaderAddress, ClusterID: reply.ClusterID, RingVersion: reply.RingVersion})
 			}
 			delay := l.config.getHeartbeatInterval()
 			if err == nil || node.liveness.isExpired {
@@ -160,10 +150,10 @@ func (l *leader) checkSender(heartbeat *wire.Heartbeat) *wire.Redirect {
 	switch {
 	case heartbeat.ClusterID != 0 && heartbeat.ClusterID != current.ClusterID:
 		return &wire.Redirect{Refusal: describeOtherCluster(heartbeat.ClusterID, l.config.Address, current.ClusterID)}
-	case l.findConflict(heartbeat) != "":
-		return &wire.Redirect{Conflict: l.findConflict(heartbeat), RingVersion: current.Version, IsFinal: l.prevailsOver(heartbeat.RingVersion)}
-	case heartbeat.RingVersion > current.Version:
+	case heartbeat.RingVersion > current.Version, l.isRetiredSender(heartbeat) && current.Recovery.IsHeld:
 		return &wire.Redirect{}
+	case l.isRetiredSender(heartbeat):
+		return &wire.Redirect{Conflict: retiredReason, IsFinal: true, RingVersion: current.Version}
 	case heartbeat.Node != 0 && current.FindNode(heartbeat.Node) == nil:
 		return &wire.Redirect{IsRemoved: true, RingVersion: current.Version}
 	case heartbeat.Address == "" || max(len(heartbeat.Address), len(heartbeat.Rack)) > maxNameBytes || heartbeat.Report.DiskID == 0:

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/writers"
@@ -14,11 +13,9 @@ const (
 	leaseChecksPerHeartbeat = 20
 	// maxWriterSilence is how long a writer without a lease may miss its renewals, while the table is nearly full.
 	maxWriterSilence = 5 * wire.UnleasedRenewalInterval
-	// restoredLeaseMultiple times Config.DemoteAfter is the lease of a lost epoch whose writer has not named its own yet.
-	restoredLeaseMultiple = 5
 )
 
-// leaseRestoration enters a leased epoch that a recovery of the controller has lost.
+// leaseRestoration is part of an entry that only release 0.4 writes.
 type leaseRestoration struct {
 	Writer            storedWriter `json:"Writer"`
 	LeaseMilliseconds int64        `json:"Lease"`
@@ -68,9 +65,9 @@ func (t *leaseTable) handleChange(name string) {
 
 // restartLease lets the epoch of name last for its lease and margin from now.
 func (t *leaseTable) restartLease(name string, margin time.Duration) {
-	if current := t.leader.replica.state.Writers[name]; current.LeaseMilliseconds > 0 {
-		t.leased.ExtendDeadline(name, t.getLeaseTime()+time.Duration(current.LeaseMilliseconds)*time.Millisecond+margin)
-	} else if current.IsRenewed {
+	if lease := t.leader.replica.state.getLease(name); lease > 0 {
+		t.leased.ExtendDeadline(name, t.getLeaseTime()+lease+margin)
+	} else if t.leader.replica.state.Writers[name].IsRenewed {
 		t.unleased.ExtendDeadline(name, t.getLeaseTime()+maxWriterSilence)
 	}
 	t.scheduleCheck()
@@ -79,7 +76,6 @@ func (t *leaseTable) restartLease(name string, margin time.Duration) {
 // renewLease runs wire.ActionRenewLease. Only a confirmation needs a commit: a deposed leader knows less, and so reports an end only if there was one.
 func (l *leader) renewLease(command wire.Command, done replyFunc) {
 	writer := storedWriter(command.Writer)
-	l.leases.restoreLease(writer, command.Lease)
 	switch current := l.replica.state.Writers[writer.Name]; {
 	case l.replica.state.hasEnded(writer):
 		done(wire.NewFailure(wire.StatusFenced, "epoch %d of writer name %q has ended", writer.Epoch, writer.Name))
@@ -97,18 +93,6 @@ func (l *leader) renewLease(command wire.Command, done replyFunc) {
 	default:
 		l.leases.restartLease(writer.Name, 0)
 		done(wire.CommandReply{IsDone: true, ArePredecessorsStopped: current.AreEndedStopped})
-	}
-}
-
-// restoreLease lets an epoch whose entry a recovery has lost be renewed, and lapse, again. lease is zero if it is unknown.
-func (t *leaseTable) restoreLease(writer storedWriter, lease time.Duration) {
-	applied := t.leader.replica.state
-	if applied.FormatVersion < wire.FormatVersion3 || !applied.isBeforeRecovery(writer.Epoch) || applied.hasEnded(writer) || writer.Name == "" {
-		return
-	}
-	if current := applied.Writers[writer.Name]; current.Epoch != writer.Epoch || lease != 0 && current.LeaseMilliseconds != roundUpToMilliseconds(lease) {
-		lease = cmp.Or(lease, restoredLeaseMultiple*t.leader.config.DemoteAfter)
-		t.leader.propose(entry{Restoration: &leaseRestoration{Writer: writer, LeaseMilliseconds: roundUpToMilliseconds(lease)}}, func(wire.CommandReply) {})
 	}
 }
 

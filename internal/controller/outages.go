@@ -13,13 +13,11 @@ type outage struct {
 	Down time.Duration `json:"Down,omitempty"`
 	// Unusable is the time since it also had free disk space, and no range lacked its vote.
 	Unusable time.Duration `json:"Unusable,omitempty"`
-	// IsSeparated means that it has followed a later Raft group, and so cannot return with its disk.
-	IsSeparated bool `json:"IsSeparated,omitempty"`
 }
 
 // resumeOutage continues the timers of an earlier leader. The time without a leader does not count.
 func (n *nodeRecord) resumeOutage(earlier outage, now time.Duration) {
-	n.upAt, n.usableAt, n.isSeparated = now-earlier.Down, now-earlier.Unusable, earlier.IsSeparated
+	n.upAt, n.usableAt = now-earlier.Down, now-earlier.Unusable
 }
 
 // updateOutages restarts the timers of the members that can vote.
@@ -36,7 +34,7 @@ func (l *leader) updateOutages() {
 	for _, member := range l.getRing().Nodes {
 		node := l.getRecord(member.ID)
 		if l.detector.isReporting(node) && l.isAdmitted(node.session) && !l.getPlacement().Members[member.ID].IsImpaired {
-			if node.upAt, node.isSeparated = node.heardAt, false; !node.session.heartbeat.Report.IsDiskFull && !isAwaited[member.ID] {
+			if node.upAt = node.heardAt; !node.session.heartbeat.Report.IsDiskFull && !isAwaited[member.ID] {
 				node.usableAt = node.heardAt
 			}
 		}
@@ -57,7 +55,7 @@ func (l *leader) saveOutages() {
 	changed := map[ring.NodeID]outage{}
 	for _, member := range l.getRing().Nodes {
 		node := l.getRecord(member.ID)
-		current := outage{Down: getElapsed(node.upAt), Unusable: getElapsed(node.usableAt), IsSeparated: node.isSeparated}
+		current := outage{Down: getElapsed(node.upAt), Unusable: getElapsed(node.usableAt)}
 		if current != l.replica.state.Outages[member.ID] {
 			changed[member.ID] = current
 		}

@@ -143,9 +143,9 @@ func (r *raftReplica) getLeaderTimeout() time.Duration {
 
 // isAfterFullRestart reports whether this replica may have restarted together with
 // all other nodes, which may still be starting: it has not yet seen a leader for long.
-// With Config.IsDiskTrusted, the operator has given up waiting for them.
+// With Controller.isDiskTrusted, the operator has given up waiting for them.
 func (r *raftReplica) isAfterFullRestart() bool {
-	return r.isRestarted && !r.config.IsDiskTrusted && r.config.Loop.Now()-r.firstLeaderAt < r.config.DemoteAfter
+	return r.isRestarted && !r.controller.isDiskTrusted && r.config.Loop.Now()-r.firstLeaderAt < r.config.DemoteAfter
 }
 
 // getLeaderAddress returns the address of a leader heard recently, or "".
@@ -379,9 +379,8 @@ func (r *raftReplica) applyEntry(data []byte) error {
 	if err := json.Unmarshal(data, &change); err != nil {
 		return err
 	}
-	previous, previousWriters := r.state.Placement, r.state.collectWriterEntries(&change)
+	previous := r.state.Placement
 	reply, err := r.state.applyEntry(&change)
-	r.recordWriterChange(&change, previousWriters)
 	r.fenceWriters(change.listWriterNames())
 	if err == nil && r.leader != nil {
 		r.leader.handleApplied(&change, previous, reply)
@@ -389,21 +388,30 @@ func (r *raftReplica) applyEntry(data []byte) error {
 	return err
 }
 
-func (r *raftReplica) applyMembershipChange(data []byte) error {
+// applyMembershipChange applies the data of a raftpb.EntryConfChange to Replicas, and returns it for the RawNode.
+func (s *state) applyMembershipChange(data []byte) (*raftpb.ConfChange, error) {
 	var change raftpb.ConfChange
 	var replica placement.Replica
 	if err := proto.Unmarshal(data, &change); err != nil {
-		return err
+		return nil, err
 	}
 	if err := json.Unmarshal(change.GetContext(), &replica); err != nil {
+		return nil, err
+	}
+	s.Replicas = slices.DeleteFunc(slices.Clone(s.Replicas), func(other placement.Replica) bool { return other.ID == replica.ID })
+	if change.GetType() != raftpb.ConfChangeRemoveNode {
+		s.Replicas = append(s.Replicas, replica)
+	}
+	return &change, nil
+}
+
+func (r *raftReplica) applyMembershipChange(data []byte) error {
+	change, err := r.state.applyMembershipChange(data)
+	if err != nil {
 		return err
 	}
-	r.state.Replicas = slices.DeleteFunc(slices.Clone(r.state.Replicas), func(other placement.Replica) bool { return other.ID == replica.ID })
-	if change.GetType() != raftpb.ConfChangeRemoveNode {
-		r.state.Replicas = append(r.state.Replicas, replica)
-	}
 	r.membershipIndex = r.appliedIndex
-	r.node.ApplyConfChange(&change)
+	r.node.ApplyConfChange(change)
 	r.peers.forgetRemovedPeers()
 	if r.leader != nil {
 		r.leader.handleMembershipApplied()

@@ -43,6 +43,8 @@ func TestSnapshotOfFullTablesFitsInOneMetadataValue(t *testing.T) {
 					*epoch = *epoch>>24 | 1
 				}
 				added.AdoptionFence, added.AdopterEpoch, added.LeaseMilliseconds = 0, 0, random.Int63n((24 * time.Hour).Milliseconds())
+				// A recovery only moves the lease to this field.
+				added.RecoveredLeaseMilliseconds = 0
 				full.Writers[name] = added
 				full.WriterBytes += getWriterEntryBytes(name)
 			}

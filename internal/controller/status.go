@@ -92,6 +92,11 @@ func (l *leader) finishStatusRound() {
 	cluster.Leader, cluster.FormatVersion = l.config.Address, l.replica.state.getFormatVersion()
 	cluster.Warnings = append(l.replica.state.listWriterWarnings(), l.listFormatWarnings()...)
 	cluster.Problems = slices.Concat(l.describeNodes(cluster, l.markWritableRanges(cluster)), l.describeRanges(cluster), l.listReplicaProblems())
+	if cluster.Recovery != nil {
+		if cluster.Recovery.LostAddresses = l.getPlacement().ListLostAddresses(); cluster.Recovery.IsHeld {
+			cluster.Problems = slices.Insert(cluster.Problems, 0, "the cluster has been recovered, and serves only the operator's commands: run ringkv resume")
+		}
+	}
 	if cluster.IsHealthy = len(cluster.Problems) == 0; cluster.IsHealthy {
 		cluster.Problems = []string{}
 	}
@@ -112,12 +117,16 @@ func describeRing(current *ring.Ring) *wire.ClusterStatus {
 		return addresses
 	}
 	cluster := &wire.ClusterStatus{ClusterID: current.ClusterID, RingVersion: current.Version, Incarnation: current.Incarnation}
+	if recovery := current.Recovery; recovery.ID != 0 {
+		cluster.Recovery = &wire.RecoveryStatus{ID: recovery.ID, IsHeld: recovery.IsHeld, HasWithheldKeys: recovery.HasWithheldKeys}
+	}
 	slotCounts := map[ring.NodeID]int{}
 	for index := range current.Ranges {
 		described := &current.Ranges[index]
 		cluster.Ranges = append(cluster.Ranges, wire.RangeStatus{
 			FirstSlot: described.First, LastSlot: described.Last, Epoch: described.Epoch, IsChanging: described.IsChanging(),
-			Voters: listAddresses(described.Voters), Learners: listAddresses(described.Learners), Target: listAddresses(described.Target),
+			Voters: listAddresses(described.Voters), PreviousVoters: listAddresses(described.Previous),
+			Learners: listAddresses(described.Learners), Target: listAddresses(described.Target),
 		})
 		for _, id := range described.Voters {
 			slotCounts[id] += described.CountSlots()
@@ -175,7 +184,7 @@ func (l *leader) describeNodes(cluster *wire.ClusterStatus, neededNodes map[ring
 			}
 		}
 		node.IsLagging = l.getPlacement().Members[node.ID].IsLagging
-		node.IsSeparated = l.getRecord(node.ID).isSeparated || l.getRing().IsAdmitted(node.ID, placement.AbandonedDiskID)
+		node.IsSeparated = l.getRing().IsAdmitted(node.ID, placement.RetiredDiskID)
 		if problem := l.findNodeProblem(node, neededNodes[node.ID], slices.Contains(keptForRack, node.ID)); problem != "" {
 			problems = append(problems, "node "+node.Address+" "+problem)
 		}
@@ -205,9 +214,6 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded, isKeptForRack 
 		return "is moving to " + record.session.heartbeat.Address
 	case l.getPlacement().Members[node.ID].IsImpaired && l.detector.isReporting(record):
 		return l.describeImpairment(record)
-	case record.isSeparated && (isNeeded || node.State == ring.NodeDown):
-		return "has followed a ringkv recover on the other side of a partition, and cannot return with its data directory: " +
-			"keep that, and start the node with an empty one, or run ringkv leave " + node.Address
 	case l.getPlacement().Members[node.ID].IsReplaced && node.State != ring.NodeLeaving && l.detector.isReporting(record):
 		return cmp.Or(l.findUnreachableProblem(record), "is taking back its arc")
 	case node.State == ring.NodeReplaced:
@@ -216,7 +222,7 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded, isKeptForRack 
 		return "is leaving"
 	case node.State == ring.NodeMaintenance:
 		return "is in maintenance: when it runs again, run ringkv maintenance stop " + node.Address
-	case l.getRing().IsAdmitted(node.ID, placement.AbandonedDiskID):
+	case l.getRing().IsAdmitted(node.ID, placement.RetiredDiskID):
 		return "was given up by ringkv recover: start it with an empty data directory, or run ringkv leave " + node.Address
 	case node.State == ring.NodeDown && isNeeded:
 		return "is down, and holds a range that cannot save writes: start it with its data directory"
@@ -260,7 +266,7 @@ func (l *leader) listNodesKeptForRack() []ring.NodeID {
 	}
 	var expired, abandoned []ring.NodeID
 	for _, node := range l.getRing().Nodes {
-		if node.DiskID == placement.AbandonedDiskID {
+		if node.DiskID == placement.RetiredDiskID {
 			abandoned = append(abandoned, node.ID)
 		} else if node.State == ring.NodeDown && l.getRecord(node.ID).liveness.isExpired {
 			expired = append(expired, node.ID)
@@ -324,7 +330,7 @@ func (l *leader) describeRanges(cluster *wire.ClusterStatus) (problems []string)
 			problems = append(problems, fmt.Sprintf("%d of %d ranges %s", count, len(ranges), description))
 		}
 	}
-	addProblem(lostQuorumCount, "have lost their quorum and refuse writes: start their nodes; if those are lost permanently, run ringkv recover --accept-data-loss")
+	addProblem(lostQuorumCount, "have lost their quorum and refuse writes: start their nodes; "+recoveryAdvice)
 	addProblem(degradedCount, fmt.Sprintf("have fewer than %d voters", ring.ReplicaCount))
 	addProblem(rackQuorumCount, "have two voters in one rack, whose loss would lose saved writes, until a node of another rack can vote")
 	addProblem(movingCount, "are being moved")

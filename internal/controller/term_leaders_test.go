@@ -64,7 +64,7 @@ func TestReplicaFollowsNoLeaderWhoseLogReusesItsTerm(t *testing.T) {
 		if c.hasLostPartners(original) {
 			c.requireNoLeader()
 			require.Equal(t, lastIndex, original.controller.replica.storage.header.LastIndex, "seed %d", seed)
-			require.Equal(t, []string{other.address}, c.recoverThrough(original).ReplacedDiskAddresses)
+			require.Len(t, c.recoverThrough(original).Lost, 1)
 			c.openWriter("zone")
 		}
 		require.True(t, original.controller.replicaID != replicaID || stale.controller.replica == nil, "seed %d: replicas of both histories remain in one group", seed)

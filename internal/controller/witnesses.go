@@ -55,7 +55,7 @@ type witnesses struct {
 type witnessState struct {
 	// hasAttested means that it has sent its write counters, or has lost them with its disk, or was excluded.
 	hasAttested bool
-	// isSkipped means that Config.IsDiskTrusted ended the wait for it, and that it has been silent since.
+	// isSkipped means that Controller.isDiskTrusted ended the wait for it, and that it has been silent since.
 	isSkipped bool
 	// accountedAt is the last time at which it sent its write counters. A refused connection does not
 	// account for it: the replica may run behind a firewall, or at another address.
@@ -263,7 +263,7 @@ func (w *witnesses) verifyOwnState() bool {
 	hasState := w.replica.state != nil
 	hasWaited := w.replica.config.Loop.Now()-w.startedAt >= w.replica.getElectionTimeout()
 	hasEnough := w.hasUpToDateAttestation || hasState && w.countMissingWitnesses() <= 0
-	w.isVerified = hasState && len(w.listAwaitedVoters()) == 0 || hasWaited && (hasEnough || w.replica.config.IsDiskTrusted)
+	w.isVerified = hasState && len(w.listAwaitedVoters()) == 0 || hasWaited && (hasEnough || w.replica.controller.isDiskTrusted)
 	w.verifiedAt = w.replica.config.Loop.Now()
 	if w.isVerified && !hasEnough {
 		for _, id := range w.listAwaitedVoters() {
@@ -302,7 +302,7 @@ func (w *witnesses) describeWait() string {
 		awaited = fmt.Sprintf("%d of %s", missingCount, strings.Join(addresses, ", "))
 	}
 	return fmt.Sprintf("node %[1]s has restarted, and waits for %[2]s to confirm that its disk is not outdated: start %[2]s; %[3]s",
-		r.config.Address, awaited, describeOverride(r.config.Address))
+		r.config.Address, awaited, recoveryAdvice)
 }
 
 // collectWaits passes report the wait or the loss of each controller replica, as its answer arrives.

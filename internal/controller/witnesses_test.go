@@ -36,7 +36,7 @@ func TestThreeReplicasWaitForTheAbsentOneAfterATotalStop(t *testing.T) {
 		problems := fmt.Sprint(c.runCommand(wire.Command{Action: wire.ActionStatus}).Cluster.Problems)
 		for _, node := range survivors {
 			require.Contains(t, problems, "node "+node.address+" has restarted, and waits for "+dead.address+" to confirm")
-			require.Contains(t, problems, "restart "+node.address+" once with --skip-disk-verification")
+			require.Contains(t, problems, recoveryAdvice)
 		}
 
 		if seed%2 == 0 {
@@ -47,7 +47,7 @@ func TestThreeReplicasWaitForTheAbsentOneAfterATotalStop(t *testing.T) {
 		}
 		for _, node := range survivors {
 			node.crash()
-			node.isDiskTrusted = true
+			node.startsTrusted = true
 			node.start()
 		}
 		c.openWriter("zone")
@@ -221,7 +221,7 @@ func TestAbsentNodeIsDemotedPromptlyAfterAnOverride(t *testing.T) {
 		dead := c.getLeader()
 		for _, node := range c.nodes {
 			node.crash()
-			if node.isDiskTrusted = true; node != dead {
+			if node.startsTrusted = true; node != dead {
 				node.start()
 			}
 		}

@@ -86,7 +86,7 @@ func (s *state) findResumableEpoch(change *writerChange) uint64 {
 	switch current, exists := s.Writers[change.Name]; {
 	case exists && current.State != wire.WriterAdopted:
 		return cmp.Or(current.ResumableEpoch, current.Epoch)
-	case exists || change.NodeFence == 0 || s.isBeforeRecovery(change.NodeFence):
+	case exists || change.NodeFence == 0 || s.mayLackEntry(change.NodeFence):
 		return 0
 	default:
 		// The name was evicted, so the nodes hold the fence of its end.
@@ -99,6 +99,10 @@ func (s *state) isUnchanged(change *writerChange) bool {
 	expected := *change.ExpectedEpoch
 	current, exists := s.Writers[change.Name]
 	switch {
+	case s.getRecovery().RefusesEpoch(expected):
+		return false
+	case s.mayBeLastEpoch(expected, cmp.Or(current.ResumableEpoch, max(current.Epoch+1, current.AdoptionFence)-1, change.NodeFence)):
+		return true
 	case current.State == wire.WriterAdopted:
 		return false
 	case expected == current.Epoch && exists || expected == change.NodeFence && !exists:
@@ -129,11 +133,11 @@ func (s *state) checkWriterOpen(change *writerChange) (reply wire.CommandReply, 
 
 // areAllEpochsStopped reports whether each epoch of the name of change has stopped by itself, or is fenced in every range.
 func (s *state) areAllEpochsStopped(change *writerChange) bool {
-	// A recovery may have lost later epochs of a name, and format version 2 evicted open names.
+	// A recovery by release 0.4 may have lost later epochs of a name, and format version 2 evicted open names.
 	if current, exists := s.Writers[change.Name]; exists {
-		return current.State != wire.WriterAlive && (current.AreEndedStopped || current.UnfencedEpoch == 0) && !s.isBeforeRecovery(current.Epoch)
+		return current.State != wire.WriterAlive && (current.AreEndedStopped || current.UnfencedEpoch == 0) && !s.mayLackEntry(current.Epoch)
 	}
-	return change.NodeFence == 0 || change.NodeFence > s.LastUntrackedEpoch && !s.isBeforeRecovery(change.NodeFence)
+	return change.NodeFence == 0 || change.NodeFence > s.LastUntrackedEpoch && !s.mayLackEntry(change.NodeFence)
 }
 
 // applyWriterOpen issues at most one epoch for each OpenID.
@@ -151,6 +155,7 @@ func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
 	}
 	next := writerEntry{
 		Epoch: s.LastWriterEpoch + 1, IsRetired: change.IsRetirement, LeaseMilliseconds: change.LeaseMilliseconds, UnfencedEpoch: current.UnfencedEpoch,
+		IsRecovered: current.IsRecovered, RecoveredLeaseMilliseconds: current.RecoveredLeaseMilliseconds,
 	}
 	// Any other predecessor is fenced by the client, and so not by an open that has failed.
 	if current.LeaseMilliseconds > 0 || change.IsRetirement && current.isOpen() {

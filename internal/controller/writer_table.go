@@ -41,18 +41,23 @@ type writerEntry struct {
 	WasOpen bool `json:"WasOpen,omitempty"`
 	// AreEndedStopped means that each ended epoch of the name has stopped by itself, or is fenced in every range. It needs format version 4.
 	AreEndedStopped bool `json:"Stopped,omitempty"`
-	// MayHaveSuccessor means that a lost Raft group may have given Epoch+1 to this name. The result of no Raft entry depends on it.
-	MayHaveSuccessor bool `json:"MayHaveSuccessor,omitempty"`
+	// IsRecovered marks a name that a recovery has ended, also through provisional epochs. RecoveredLeaseMilliseconds is zero if it must never lapse.
+	IsRecovered                bool  `json:"Recovered,omitempty"`
+	RecoveredLeaseMilliseconds int64 `json:"RecoveredLease,omitempty"`
 	// ChangeNumber is the key of the name's event in writerIndex.changes.
 	ChangeNumber uint64 `json:"-"`
 }
 
 // getReportedState returns the state that watches report.
 func (e writerEntry) getReportedState() wire.WriterState {
-	if e.IsRetired {
+	switch {
+	case e.IsRetired:
 		return wire.WriterClosed
+	case e.IsRecovered && !e.isOpen():
+		return wire.WriterRecovered
+	default:
+		return e.State
 	}
-	return e.State
 }
 
 // isPersistent reports whether the epoch is an application's, and stays open until it is closed.
@@ -91,10 +96,13 @@ func (e writerEntry) getEndFence() uint64 { return max(e.Epoch+1, e.AdoptionFenc
 
 // hasEnded reports whether the table proves that writer's epoch is over.
 func (s *state) hasEnded(writer storedWriter) bool {
+	if writer.Epoch < s.getRecovery().FirstWriterEpoch {
+		return true
+	}
 	current, exists := s.Writers[writer.Name]
 	if !exists {
 		// Only names that have ended are evicted.
-		return s.FormatVersion >= wire.FormatVersion3 && writer.Epoch <= s.LastWriterEpoch && !s.isBeforeRecovery(writer.Epoch)
+		return s.FormatVersion >= wire.FormatVersion3 && writer.Epoch <= s.LastWriterEpoch && !s.mayLackEntry(writer.Epoch)
 	}
 	return current.Epoch > writer.Epoch || current.Epoch == writer.Epoch && !current.isOpen()
 }
@@ -105,9 +113,9 @@ func (s *state) isFullyFenced(writer storedWriter) bool {
 	return s.hasEnded(writer) && (unfencedEpoch == 0 || writer.Epoch < unfencedEpoch)
 }
 
-// isBeforeRecovery reports whether an earlier Raft group issued epoch. The table may have lost its entry.
-func (s *state) isBeforeRecovery(epoch uint64) bool {
-	return placement.GetGroup(epoch) < placement.GetGroup(s.LastWriterEpoch)
+// mayLackEntry reports whether epoch has outlived a recovery by release 0.4, which may have lost its entry and did not end it.
+func (s *state) mayLackEntry(epoch uint64) bool {
+	return placement.GetGroup(epoch) < placement.GetGroup(s.LastWriterEpoch) && epoch >= s.getRecovery().FirstWriterEpoch
 }
 
 // epochEnd says why an epoch ends.
@@ -124,13 +132,22 @@ const (
 // applyEpochEnd ends writer, unless the name has moved on. An epoch that no application has used leaves a name closed or lapsed as it was.
 func (s *state) applyEpochEnd(writer storedWriter, cause epochEnd) {
 	current := s.Writers[writer.Name]
-	if current.Epoch == 0 || current.Epoch != writer.Epoch || !current.isOpen() {
+	if current.Epoch == 0 || current.Epoch != writer.Epoch {
+		return
+	}
+	if !current.isOpen() {
+		if cause == endByLapse && current.RecoveredLeaseMilliseconds > 0 {
+			current.IsRecovered, current.RecoveredLeaseMilliseconds = false, 0
+			s.setWriter(writer.Name, current)
+		}
 		return
 	}
 	isLapsed := current.LeaseMilliseconds > 0 && cause == endByLapse
 	// A writer that closes itself had been returned by OpenWriter.
 	if current.IsTool || current.IsUnconfirmed && cause != endByStop || cause == endByFailedOpen {
 		isLapsed = current.WasAbandoned
+	} else {
+		current.IsRecovered, current.RecoveredLeaseMilliseconds = false, 0
 	}
 	current.IsTool, current.IsUnconfirmed, current.WasAbandoned, current.IsRenewed = false, false, false, false
 	if current.State = wire.WriterClosed; isLapsed {
@@ -164,9 +181,9 @@ func (s *state) applyConfirmedFence(fence storedWriter) {
 	s.setWriter(fence.Name, current)
 }
 
-// applyLeaseRestoration enters an epoch that a recovery has lost, or corrects its lease.
+// applyLeaseRestoration replays an entry of release 0.4, which enters an epoch that its recovery has lost.
 func (s *state) applyLeaseRestoration(lost *leaseRestoration) {
-	restored := writerEntry{Epoch: lost.Writer.Epoch, LeaseMilliseconds: lost.LeaseMilliseconds, MayHaveSuccessor: true}
+	restored := writerEntry{Epoch: lost.Writer.Epoch, LeaseMilliseconds: lost.LeaseMilliseconds}
 	if !s.hasEnded(lost.Writer) && s.reserveWriterEntry(lost.Writer.Name, restored) {
 		s.setWriter(lost.Writer.Name, restored)
 	}

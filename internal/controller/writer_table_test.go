@@ -238,7 +238,7 @@ func TestDowngradedReplicaCannotLead(t *testing.T) {
 	c.world.RunFor(5 * time.Second)
 	// Of these two, only the downgraded replica has a log that can win an election.
 	leader.crash()
-	behind.isDiskTrusted = true
+	behind.startsTrusted = true
 	behind.start()
 	c.world.RunFor(10 * time.Second)
 	require.False(t, downgraded.controller.GetStats().IsLeader)

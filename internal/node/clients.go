@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
@@ -19,8 +20,6 @@ type clientSet struct {
 	// ids holds the Hello.ClientID of the connections that have one.
 	ids          map[eventloop.Connection]uint64
 	refusedCount uint64
-	// refusalReason, unless empty, is why the node accepts only operator commands.
-	refusalReason string
 }
 
 func (s *clientSet) add(connection eventloop.Connection, id uint64) {
@@ -60,12 +59,28 @@ func (n *Node) GetClientID(connection eventloop.Connection) uint64 { return n.cl
 // GetRefusedClientCount returns the number of connections that Config.MaxClients has refused.
 func (n *Node) GetRefusedClientCount() uint64 { return n.clients.refusedCount }
 
-func (n *Node) setClientRefusal(reason string) {
-	if n.clients.refusalReason = reason; reason == "" {
-		return
+// findClientRefusal returns why a recovery keeps the node from serving the sender of hello, or "".
+func (n *Node) findClientRefusal(connection eventloop.Connection, hello *wire.Hello) string {
+	switch stop := n.controller.DescribeStop(); {
+	case n.ring != nil && n.ring.Recovery.ID != 0 && connection.GetFormatVersion() < wire.FormatVersion5:
+		return "the cluster has been recovered, and serves only clients of release 0.5 or later"
+	case hello.ClientID == 0:
+		return ""
+	case stop != "" || n.ring == nil:
+		return stop
+	case placement.GetGroup(hello.RingVersion) > placement.GetGroup(n.ring.Version):
+		return "node " + n.config.Address + " has not joined the incarnation that ringkv recover has started"
+	case n.ring.Recovery.IsHeld && !hello.IsTool:
+		return "the cluster has been recovered, and serves clients after ringkv resume"
+	default:
+		return ""
 	}
+}
+
+// closeRefusedClients follows a stop, or the first ring. It also closes the connections of tools that are to be served, which reconnect.
+func (n *Node) closeRefusedClients() {
 	for _, connection := range slices.Clone(n.clients.connections) {
-		if n.clients.ids[connection] != 0 {
+		if reason := n.findClientRefusal(connection, &wire.Hello{ClientID: n.clients.ids[connection]}); reason != "" {
 			n.refuse(connection, &wire.Refusal{Reason: reason})
 		}
 	}
@@ -83,8 +98,8 @@ func (n *Node) handleHello(connection eventloop.Connection, hello *wire.Hello) {
 	if hello.IsCheckOnly {
 		return
 	}
-	if n.clients.refusalReason != "" && hello.ClientID != 0 {
-		n.refuse(connection, &wire.Refusal{Reason: n.clients.refusalReason})
+	if reason := n.findClientRefusal(connection, hello); reason != "" {
+		n.refuse(connection, &wire.Refusal{Reason: reason})
 		return
 	}
 	if limit := n.config.MaxClients; limit > 0 && len(n.clients.ids) >= limit && hello.ClientID != 0 && n.clients.ids[connection] == 0 {

@@ -20,7 +20,7 @@ func (i *inspector) addCopyRoutes(router *eventloop.Router) {
 }
 
 func (i *inspector) describeDisk(connection eventloop.Connection, request *wire.InspectDisk) {
-	reply := &wire.InspectDiskReply{DiskID: i.node.identity.DiskID}
+	reply := &wire.InspectDiskReply{DiskID: i.node.identity.DiskID, IsStopped: i.node.controller.DescribeStop() != ""}
 	if current := i.node.ring; current != nil {
 		if reply.ClusterID, reply.Incarnation = current.ClusterID, current.Incarnation; current.Version > request.RingVersion {
 			reply.Ring = current

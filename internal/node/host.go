@@ -14,7 +14,7 @@ import (
 type host struct{ *Node }
 
 func (h host) AdoptRing(next *ring.Ring) {
-	if h.isStopped || h.ring != nil && (next.ClusterID != h.ring.ClusterID || next.Version <= h.ring.Version || !h.controller.CheckRing(next)) {
+	if h.isStopped || h.ring != nil && (next.ClusterID != h.ring.ClusterID || next.Version <= h.ring.Version) || !h.controller.CheckRing(next) {
 		return
 	}
 	if err := next.Validate(); err != nil {
@@ -25,6 +25,9 @@ func (h host) AdoptRing(next *ring.Ring) {
 	h.ring = next
 	h.store.PutMetadata(ringMetadataName, next.EncodeStored())
 	h.applyRing()
+	if previous == nil {
+		h.closeRefusedClients()
+	}
 	h.announceRing(previous)
 	h.controller.HandleRing(next)
 }
@@ -54,8 +57,6 @@ func (h host) GetWriterFence(name string) (uint64, time.Duration) {
 	return h.replica.GetWriterFence(name)
 }
 
-func (h host) IsFenceAnnounced(name string) bool { return h.replica.IsFenceAnnounced(name) }
-
 func (h host) GetAnnouncedEpoch(name string) uint64 { return h.writers.highestEpochs[name] }
 
 func (h host) HasForgottenWriters() bool { return h.replica.HasForgottenWriters() }
@@ -70,7 +71,12 @@ func (h host) IsFullyFenced(owner record.Writer, isFenced bool) bool {
 
 func (h host) ConfirmDisk() { h.replica.ConfirmDisk() }
 
-func (h host) SetClientRefusal(reason string) { h.setClientRefusal(reason) }
+func (h host) TrustDisk() { h.replica.TrustDisk() }
+
+func (h host) HandleStop() {
+	h.applyRing()
+	h.closeRefusedClients()
+}
 
 func (h host) Fail(cause error) {
 	if !h.isStopped {

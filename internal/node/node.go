@@ -39,8 +39,6 @@ type Config struct {
 	JoinAddresses []string
 	// ClusterID, unless zero, is the existing cluster that the node must be in.
 	ClusterID uint64
-	// IsDiskTrusted lets the node start without waiting for absent witnesses of its disk, or absent holders of its writes.
-	IsDiskTrusted bool
 	// MaxClients, unless zero, limits the connections of clients, which leaves room for those of nodes and operators.
 	MaxClients int
 	Logger     *slog.Logger
@@ -123,7 +121,7 @@ func New(config Config) (*Node, error) {
 	replicaConfig := config.Replica
 	replicaConfig.Loop, replicaConfig.Network, replicaConfig.Logger = config.Loop, n.cut.WrapNetwork(config.Network), config.Logger
 	replicaConfig.Store, replicaConfig.Host = n.store, callbacks
-	replicaConfig.Address, replicaConfig.IsDiskTrusted = config.Address, config.IsDiskTrusted
+	replicaConfig.Address = config.Address
 	replicaConfig.OnReply = func(connection eventloop.Connection) { n.feed.HandleReply(connection) }
 	n.replica = replica.New(replicaConfig)
 
@@ -143,7 +141,7 @@ func New(config Config) (*Node, error) {
 	controllerConfig.Loop, controllerConfig.Network, controllerConfig.Logger = config.Loop, config.Network, config.Logger
 	controllerConfig.Store, controllerConfig.Host = n.store, callbacks
 	controllerConfig.Address, controllerConfig.Rack, controllerConfig.JoinAddresses = config.Address, config.Rack, config.JoinAddresses
-	controllerConfig.ClusterID, controllerConfig.IsDiskTrusted = config.ClusterID, config.IsDiskTrusted
+	controllerConfig.ClusterID = config.ClusterID
 	n.controller = controller.New(controllerConfig)
 	n.addRoutes()
 	n.applyRing()
@@ -205,7 +203,12 @@ func (n *Node) applyRing() {
 		n.store.UpgradeFormat()
 	}
 	n.id = n.controller.FindSelf(n.ring, n.identity.DiskID)
-	n.replica.SetRing(n.ring, n.id, n.identity.DiskID)
+	diskID := n.identity.DiskID
+	if n.controller.DescribeStop() != "" {
+		// No ring admits this ID, so the node has no role, and drops no slot.
+		diskID = 0
+	}
+	n.replica.SetRing(n.ring, n.id, diskID)
 	n.feed.HandleRing()
 }
 
@@ -326,7 +329,7 @@ func (n *Node) GetReport() controller.Report {
 // IsReady reports whether the node is admitted and not down, has no copy to finish, and serves
 // all its ranges with a small lag.
 func (n *Node) IsReady() bool {
-	if n.ring == nil || n.isStopped {
+	if n.ring == nil || n.isStopped || n.controller.DescribeStop() != "" {
 		return false
 	}
 	member := n.ring.FindNode(n.id)

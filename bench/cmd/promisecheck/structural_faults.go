@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -203,7 +204,7 @@ func (f *injector) corruptFile(random *rand.Rand, directory string) {
 func (f *injector) waitUntilHealthy(lost *process) bool {
 	f.gate.Lock()
 	defer f.gate.Unlock()
-	err := f.runCommand(context.Background(), "status", "--wait", "--timeout", formatTimeout(f.overrideWaits(lost)))
+	err := f.runCommand(context.Background(), "status", "--wait", "--timeout", formatTimeout(f.recoverLostDisk(lost)))
 	// The first verify may find a corrupt value, and start its repair.
 	if deadline := time.Now().Add(convergenceTimeout); err == nil && f.hasCorruption {
 		for err = f.runCommand(context.Background(), "verify"); err != nil && time.Now().Before(deadline); {
@@ -255,7 +256,7 @@ func (f *injector) runWithoutFaults(departed *process, arguments ...string) erro
 	if departed != nil && !departed.isStopped.Load() {
 		departed = nil
 	}
-	deadline := f.overrideWaits(departed)
+	deadline := f.recoverLostDisk(departed)
 	f.recordFault(arguments[0] + "-retry")
 	// A restarted node needs a moment to listen, and a command fails at once if none does.
 	time.Sleep(time.Second)
@@ -266,73 +267,45 @@ func formatTimeout(deadline time.Time) string {
 	return max(time.Until(deadline), time.Millisecond).String()
 }
 
-// overrideWaits does what the manual asks of an operator when restarted nodes wait for lost, which is dead or has lost its disk.
-// It restarts only the nodes for which status names lost and advises the override. The caller holds gate. lost may be nil.
-// deadline is convergenceTimeout after the call, or after its last override.
-func (f *injector) overrideWaits(lost *process) (deadline time.Time) {
+// recoverLostDisk runs the command that status prints when restarted nodes wait for lost, which is dead or has lost its disk.
+// The caller holds gate. lost may be nil. deadline is convergenceTimeout after the call, or after the command.
+func (f *injector) recoverLostDisk(lost *process) (deadline time.Time) {
 	deadline = time.Now().Add(convergenceTimeout)
-	const flag = "--skip-disk-verification"
-	// The waits of ranges show only once the controller has a leader.
-	for roundCount := 0; lost != nil && roundCount < 2; roundCount++ {
-		// Nodes that have just restarted wait briefly for each other.
-		time.Sleep(4 * time.Second)
-		output, _ := exec.Command(f.binary, "status", "--cluster", strings.Join(f.getAddresses(), ",")).CombinedOutput()
-		f.history.addEvent("status: %s", output)
-		members := slices.DeleteFunc(f.getMembers(), func(node *process) bool { return !node.hasJoined })
-		// Only recover replaces the withdrawal of a lost partner. A replica of 5 has two, so its wait does not match.
-		if slices.ContainsFunc(strings.Split(string(output), "\n"), func(line string) bool {
-			return strings.Contains(line, " has worked without ") && strings.Contains(line, "waits for "+lost.address+" to confirm")
-		}) {
-			if !f.recoverWithoutPartner(lost) {
-				break
-			}
-			deadline = time.Now().Add(convergenceTimeout)
-			continue
-		}
-		// A controller of 5 replicas needs no override.
-		mayControllerWait := len(members) <= 3 && lost.isStopped.Load()
-		// A node that status names has joined, whatever hasJoined says.
-		waiting := slices.DeleteFunc(f.getMembers(), func(node *process) bool {
-			return !slices.ContainsFunc(strings.Split(string(output), "\n"), func(line string) bool {
-				return strings.Contains(line, "restart "+node.address+" once with "+flag) && strings.Contains(line, lost.address) &&
-					(mayControllerWait || strings.Contains(line, "to return any saved writes"))
-			})
+	if lost == nil {
+		return deadline
+	}
+	// Nodes that have just restarted wait briefly for each other.
+	time.Sleep(4 * time.Second)
+	output, _ := exec.Command(f.binary, "status", "--cluster", strings.Join(f.getAddresses(), ",")).CombinedOutput()
+	f.history.addEvent("status: %s", output)
+	hasLine := func(parts ...string) bool {
+		return slices.ContainsFunc(strings.Split(string(output), "\n"), func(line string) bool {
+			return !slices.ContainsFunc(parts, func(part string) bool { return !strings.Contains(line, part) })
 		})
-		if len(waiting) == 0 {
-			break
-		}
-		f.recordFault("trust-directory", waiting...)
-		for _, node := range waiting {
-			f.stopNode(node, syscall.SIGTERM)
-			f.startNode(node, flag)
-		}
-		deadline = time.Now().Add(convergenceTimeout)
 	}
-	return deadline
-}
-
-// recoverWithoutPartner runs a dry run and then recover. Each must restart the controller, give up the directory of lost, and do nothing else.
-// Otherwise it records a violation and returns false.
-func (f *injector) recoverWithoutPartner(lost *process) bool {
-	for _, flag := range []string{"--accept-data-loss=false", "--accept-data-loss"} {
-		output, err := exec.Command(f.binary, "recover", flag, "--cluster", strings.Join(f.getAddresses(), ",")).Output()
-		f.history.addEvent("recover %s: %s", flag, output)
-		lines := strings.Split(strings.TrimSpace(string(output)), "\n")
-		isExpected := len(lines) == 2 && strings.HasPrefix(lines[0], "controller: ") &&
-			strings.Contains(lines[1], " "+lost.address+" ") && strings.Contains(lines[1], " given up")
-		// A dry run that lists a change exits with an error.
-		if isExpected && (err == nil || flag != "--accept-data-loss") {
-			continue
+	// A controller of 5 replicas must need no command.
+	mayControllerWait := len(slices.DeleteFunc(f.getMembers(), func(node *process) bool { return !node.hasJoined })) <= 3 && lost.isStopped.Load()
+	var err error
+	switch {
+	// Only a new incarnation replaces the withdrawal of a lost partner. A replica of 5 has two, so its wait does not match.
+	case hasLine(" has worked without ", "waits for "+lost.address+" to confirm"):
+		f.recordFault("recover", lost)
+		err = f.runCommand(context.Background(), "recover", "--lost", lost.address, "--accept-data-loss", "--save-to", lost.Directory+fmt.Sprint(".recovery-", time.Now().UnixNano()))
+		if err == nil {
+			err = f.runCommand(context.Background(), "resume")
 		}
-		check := "recover-reply"
-		// On a slow machine the command can time out, or the wait that status reported can end before it.
-		if isExpected || err != nil && len(output) == 0 || string(output) == "no range needs recovery\n" {
-			check = "recovery"
+	case hasLine("waits for", lost.address, "to return any saved writes") || mayControllerWait && hasLine("waits for", lost.address):
+		if !hasLine("ringkv recover --lost ", lost.address, " --disks-not-restored") {
+			f.history.addViolation("recover-reply", "", "nodes wait for %s alone, but status advises no lossless recovery: %s", lost.address, output)
 		}
-		f.history.addViolation(check, "", "recover %s must give up only the directory of %s, but printed %q with error %v", flag, lost.address, output, err)
-		return false
+		f.recordFault("recover-lossless", lost)
+		err = f.runCommand(context.Background(), "recover", "--lost", lost.address, "--disks-not-restored")
+	default:
+		return deadline
 	}
-	return true
+	// The wait may have ended before the command, which then finds the node running. The caller checks the cluster's health.
+	f.history.addEvent("recovery of %s: %v", lost.address, err)
+	return time.Now().Add(convergenceTimeout)
 }
 
 // removeNode runs leave during faults, which may fail it. It must then succeed once they have healed.

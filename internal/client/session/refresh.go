@@ -11,7 +11,7 @@ import (
 
 // newHello returns the Hello that only node id accepts, or any node of the cluster if id is zero.
 func (s *Session) newHello(id ring.NodeID) *wire.Hello {
-	hello := &wire.Hello{ClusterID: s.config.ClusterID, Node: id, ClientID: s.clientID}
+	hello := &wire.Hello{ClusterID: s.config.ClusterID, Node: id, ClientID: s.clientID, IsTool: s.config.IsTool}
 	if s.ring != nil {
 		hello.RingVersion = s.ring.Version
 	}
@@ -75,6 +75,9 @@ func (s *Session) adoptRing(current *ring.Ring) {
 			s.removePeer(target)
 		case target.connection != nil && target.address != node.Address && (target.isSilent || !target.isEstablished):
 			target.disconnect(fmt.Errorf("node %d has moved to %s", node.ID, node.Address))
+		case target.isEstablished && previous.Incarnation != current.Incarnation && target.announcedVersion < current.Incarnation:
+			// It may be a lost node that still follows the old controller.
+			target.disconnect(fmt.Errorf("node %d has not joined incarnation %d", node.ID, current.Incarnation))
 		case target.isSilent:
 			target.redial()
 		}

@@ -23,6 +23,8 @@ type Config struct {
 	Addresses []string
 	// ClusterID, unless zero, is the only cluster whose ring is accepted. Otherwise the first ring decides.
 	ClusterID uint64
+	// IsTool is that of wire.Hello.
+	IsTool bool
 	// Logger, if set, receives the failures of connections.
 	Logger *slog.Logger
 	// OnDiscoveryError, if set, receives each failure to get a ring from an address.

@@ -320,9 +320,7 @@ func redirectWaitingKeys(target *origin) {
 func (d *Dispatcher) HandleRing(previous, current *ring.Ring) {
 	d.pruneOrigins(current)
 	for _, writer := range d.writers {
-		if previous != nil && previous.Incarnation != current.Incarnation {
-			writer.forgetGenerations()
-		}
+		writer.stopIfRecovered()
 		for _, queue := range writer.activeQueues.listElements() {
 			switch slot := queue.key.slot; {
 			case queue.attemptCount == 0:

@@ -58,18 +58,6 @@ func (w *Writer) applySaved(key *keyState, saved *record.Record, operation *Oper
 	return !operation.Kind.clearsOwner()
 }
 
-// forgetGenerations makes every key run phase 1 again, after versions may have gone back.
-func (w *Writer) forgetGenerations() {
-	for w.idleKeys.length > 0 {
-		w.removeKey(w.idleKeys.getFirst())
-	}
-	for _, queue := range w.activeQueues.listElements() {
-		key := queue.key
-		key.version, key.updateOnlyUntil = record.Version{}, 0
-		queue.startRound()
-	}
-}
-
 func (w *Writer) addKey(name string) *keyState {
 	// The copy keeps the cache from holding a larger string that contains the key.
 	key := &keyState{name: strings.Clone(name), slot: ring.HashKey(name)}

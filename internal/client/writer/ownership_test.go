@@ -168,15 +168,18 @@ func TestOpenWriterDoesNotWaitForAPausedNode(t *testing.T) {
 	require.NoError(t, c.run(c.openWriter("zone", writer.Options{}), "put k a").Err)
 }
 
-func TestNewIncarnationForgetsGenerations(t *testing.T) {
+func TestNewIncarnationEndsTheWriter(t *testing.T) {
 	c, w := startWriter(t)
 	require.NoError(t, c.run(w, "put lost a").Err)
-	require.NoError(t, c.run(w, "put taken a").Err)
 	clear(c.registers)
-	c.overwrite("taken", "theirs", otherWriter)
-	c.publishRing(func(changed *ring.Ring) { changed.Incarnation++ })
-	require.NoError(t, c.run(w, "put lost b").Err)
-	requireOnly(t, c.run(w, "put taken b").Err, writer.ErrNotOwner)
+	c.publishRing(func(changed *ring.Ring) {
+		changed.Incarnation++
+		changed.Recovery = ring.Recovery{ID: 1, FirstWriterEpoch: w.GetIdentity().Epoch + 1}
+	})
+	err := c.run(w, "put lost b").Err
+	require.ErrorIs(t, err, writer.ErrRecovered)
+	requireOnly(t, err, writer.ErrFenced)
+	require.Empty(t, c.registers)
 }
 
 func TestEvictedKeyRunsPhaseOneAgain(t *testing.T) {

@@ -21,6 +21,8 @@ type WriterWatch struct {
 	// unreported has the events for the next Poll. isListed is set once one has returned the present state.
 	unreported []wire.WriterEvent
 	isListed   bool
+	// firstEpoch is the ring.Recovery.FirstWriterEpoch of the last reply.
+	firstEpoch uint64
 }
 
 // watchedState is a wire.WriterEvent without its name.
@@ -51,6 +53,7 @@ func (w *WriterWatch) Poll(done func([]wire.WriterEvent, error)) (cancel func(ca
 				return
 			}
 			w.node, w.command.Cursor = call.node, reply.Cursor
+			w.endRecoveredEpochs()
 			if isLast := w.mergeReply(reply); !isLast && (!w.isListed || len(w.unreported) == 0) {
 				requestPage()
 				return
@@ -81,9 +84,9 @@ func (w *WriterWatch) mergeReply(reply *wire.CommandReply) (isLast bool) {
 
 // mergeEvent reports the latest state that received and the earlier events of its name prove, unless it has been reported.
 func (w *WriterWatch) mergeEvent(received wire.WriterEvent) {
-	last := w.states[received.Name]
+	last, received := w.states[received.Name], w.correctEarlierEvent(received)
 	if received.Epoch == last.epoch {
-		if last.state != wire.WriterAlive && received.State != wire.WriterAdopted {
+		if last.state != wire.WriterAlive && last.state != wire.WriterRecovered && received.State != wire.WriterAdopted {
 			received.State = last.state
 		}
 		received.IsAlive = received.IsAlive && last.isAlive

@@ -11,16 +11,14 @@ import (
 // Any attempt may be a delayed duplicate, which [wire.CommandToken] detects.
 func (d *draft) applyCommand(command *wire.Command) wire.CommandReply {
 	switch token := command.Token; {
-	case command.Action == wire.ActionRecover && d.LastRecovery.HasUsedToken(token):
-		return d.LastRecovery.BuildReply()
-	case command.Action == wire.ActionRecover && command.IsDryRun:
-		return d.applyRecovery(command)
+	case command.Action == wire.ActionRecover:
+		return d.applyRetirement(command.Recovery)
+	case command.Action.IsRecovery():
+		return d.applyHoldCommand(command)
 	// A restart of the Raft group may lose the record of the tokens that were used.
-	case token.IsLeaderless || token.RingVersion == 0 || GetGroup(token.RingVersion) != GetGroup(d.Ring.Version):
+	case token.RingVersion == 0 || GetGroup(token.RingVersion) != GetGroup(d.Ring.Version):
 		d.hasIssuedToken = true
 		return wire.CommandReply{Token: wire.CommandToken{RingVersion: d.Ring.Version}}
-	case command.Action == wire.ActionRecover:
-		return d.applyRecovery(command)
 	default:
 		return d.applyNodeCommand(command)
 	}

@@ -86,6 +86,8 @@ type draft struct {
 	cutNodes map[ring.NodeID][]ring.NodeID
 	// hasIssuedToken forces a new ring version, so that a later token is higher.
 	hasIssuedToken bool
+	// retiredDisks has those that this step adds.
+	retiredDisks []RetiredDisk
 	// nodesWithoutRoom has the targets that canReceive refused.
 	nodesWithoutRoom []ring.NodeID
 }
@@ -100,7 +102,7 @@ func Decide(current *Placement, inputs *Inputs) (change *Change, replies []wire.
 	for index := range d.Ring.Nodes {
 		d.updateNode(&d.Ring.Nodes[index])
 	}
-	d.admitDisks(false)
+	d.admitDisks()
 	d.cancelDeferredLeaves()
 	replies = make([]wire.CommandReply, len(inputs.Commands))
 	for index := range inputs.Commands {
@@ -134,7 +136,7 @@ func newDraft(current *Placement, inputs *Inputs) *draft {
 }
 
 func (d *draft) computeChange() *Change {
-	change := &Change{Members: map[ring.NodeID]Member{}, LastNodeID: d.LastNodeID, LastRangeEpoch: d.LastRangeEpoch}
+	change := &Change{Members: map[ring.NodeID]Member{}, LastNodeID: d.LastNodeID, LastRangeEpoch: d.LastRangeEpoch, RetiredDisks: d.retiredDisks}
 	for index := range d.Ring.Nodes {
 		node := &d.Ring.Nodes[index]
 		node.State = d.Members[node.ID].getNodeState()
@@ -142,12 +144,9 @@ func (d *draft) computeChange() *Change {
 			change.Members[node.ID] = d.Members[node.ID]
 		}
 	}
-	if d.LastRecovery.TokenVersion != d.base.LastRecovery.TokenVersion {
-		change.Recovery = &d.LastRecovery
-	}
 	change.Delta = ring.ComputeDelta(d.base.Ring, d.Ring)
-	if len(change.Members)+len(change.Delta.Nodes)+len(change.Delta.RemovedNodes)+len(change.Delta.Ranges) == 0 && d.Ring.FormatVersion == d.base.Ring.FormatVersion &&
-		!d.hasIssuedToken && change.Recovery == nil && d.Ring.Incarnation == d.base.Ring.Incarnation && slices.Equal(d.Ring.Controllers, d.base.Ring.Controllers) {
+	if len(change.Members)+len(change.RetiredDisks)+len(change.Delta.Nodes)+len(change.Delta.RemovedNodes)+len(change.Delta.Ranges) == 0 && d.Ring.FormatVersion == d.base.Ring.FormatVersion &&
+		!d.hasIssuedToken && d.Ring.Recovery == d.base.Ring.Recovery && slices.Equal(d.Ring.Controllers, d.base.Ring.Controllers) {
 		return nil
 	}
 	return change
@@ -306,8 +305,8 @@ func (d *draft) replaceExpiredNodes() {
 		if flags.IsReplaced {
 			continue
 		}
-		if node.DiskID == AbandonedDiskID {
-			if flags.isPlanned() {
+		if node.DiskID == RetiredDiskID {
+			if flags.isPlanned() && !d.hasOtherDisk(&node) {
 				abandoned = append(abandoned, node.ID)
 			}
 			continue

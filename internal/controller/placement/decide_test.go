@@ -186,15 +186,11 @@ func (m *placementModel) runStep(progressProbability float64, commands ...wire.C
 		next, err := m.current.ApplyChange(change)
 		require.NoError(m.t, err)
 		require.Equal(m.t, before, encodeJSON(m.current), "a decision must not modify its input")
-		if next.Ring.Incarnation == m.current.Ring.Incarnation {
-			require.NoError(m.t, CheckTransition(m.current.Ring, next.Ring))
-			for _, old := range m.current.Ring.Ranges {
-				if old.Joining != 0 && next.Ring.FindRange(old.First).HasVoter(old.Joining) {
-					require.True(m.t, m.getNode(old.Joining).caughtUpEpochs[old.Epoch], "promotion before the full pull of range %+v", old)
-				}
+		require.NoError(m.t, CheckTransition(m.current.Ring, next.Ring))
+		for _, old := range m.current.Ring.Ranges {
+			if old.Joining != 0 && next.Ring.FindRange(old.First).HasVoter(old.Joining) {
+				require.True(m.t, m.getNode(old.Joining).caughtUpEpochs[old.Epoch], "promotion before the full pull of range %+v", old)
 			}
-		} else {
-			m.saved = [sampleCount]big.Int{}
 		}
 		m.current = next
 	}
@@ -299,8 +295,10 @@ func TestPlacementKeepsSavedWritesAndConverges(t *testing.T) {
 				}
 			}
 			m.settle()
-			_, replies := m.runStep(1, wire.Command{Action: wire.ActionRecover})
-			recoveryCount += min(1, len(replies[0].Recovered))
+			if request := m.planRecovery(true); len(request.Lost) > 0 {
+				m.startIncarnation(request)
+				recoveryCount += min(1, len(request.Sources))
+			}
 			m.settle()
 			m.requireHealthy()
 			for id, flags := range m.current.Members {
@@ -343,13 +341,12 @@ func TestUnpulledSurvivorWaitsForRecovery(t *testing.T) {
 	require.Equal(t, []ring.NodeID{1, 2, 3}, m.current.Ring.Ranges[0].Previous)
 	require.False(t, m.isIntact(1) || m.isIntact(2), "the ring must keep the IDs of the old disks")
 
-	hasChanged, replies := m.runStep(1, wire.Command{Action: wire.ActionRecover, IsDryRun: true})
-	require.False(t, hasChanged)
-	require.Equal(t, "node2", replies[0].Recovered[0].Source)
-	m.runStep(1, wire.Command{Action: wire.ActionRecover})
+	_, replies := m.runStep(1, wire.Command{Action: wire.ActionRecover, Recovery: m.planRecovery(false)})
+	require.Equal(t, wire.RecoveryNeedsDataLoss, replies[0].RecoveryRefusal)
+	m.startIncarnation(m.planRecovery(true))
 	m.settle()
 	m.requireHealthy()
-	require.EqualValues(t, 2, m.current.Ring.Incarnation)
+	require.Greater(t, m.current.Ring.Incarnation, uint64(1))
 }
 
 func TestStalledRemovalReturnsToThreeVoters(t *testing.T) {

@@ -47,7 +47,7 @@ func (p *Placement) FindExchangeCandidate(id ring.NodeID, isReporting func(ring.
 // A range that lacks a quorum needs the new disk at once.
 func (d *draft) mayReturnElsewhere(node *ring.Node) bool {
 	observed := d.getObservation(node.ID)
-	return observed.IsIdentifiedByAddress && !observed.IsExpired && node.DiskID != AbandonedDiskID &&
+	return observed.IsIdentifiedByAddress && !observed.IsExpired && node.DiskID != RetiredDiskID &&
 		d.FindExchangeCandidate(node.ID, func(id ring.NodeID) bool { return d.getObservation(id).IsReporting }) != nil &&
 		!slices.ContainsFunc(d.Ring.Ranges, func(current ring.Range) bool {
 			isRunning := func(id ring.NodeID) bool { return !d.Members[id].IsDown && !d.getObservation(id).IsSuspected }
@@ -55,12 +55,12 @@ func (d *draft) mayReturnElsewhere(node *ring.Node) bool {
 		})
 }
 
-// admitDisks gives the ring the new disk IDs whose predecessors no range needs or, with isForced, all of them.
-func (d *draft) admitDisks(isForced bool) {
+// admitDisks gives the ring the new disk IDs whose predecessors no range needs.
+func (d *draft) admitDisks() {
 	for index := range d.Ring.Nodes {
 		node := &d.Ring.Nodes[index]
-		if !d.hasOtherDisk(node) || !isForced && (d.mayReturnElsewhere(node) ||
-			slices.ContainsFunc(d.Ring.Ranges, func(current ring.Range) bool { return d.needsDisk(&current, node.ID) })) {
+		if !d.hasOtherDisk(node) || d.mayReturnElsewhere(node) ||
+			slices.ContainsFunc(d.Ring.Ranges, func(current ring.Range) bool { return d.needsDisk(&current, node.ID) }) {
 			continue
 		}
 		node.DiskID = d.getObservation(node.ID).Report.DiskID

@@ -4,7 +4,6 @@
 package placement
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -14,10 +13,8 @@ import (
 const (
 	// maxRemovedAddresses limits how many removed nodes a repeated leave still finds.
 	maxRemovedAddresses = 256
-	// MaxAbandonedAddresses limits Placement.AbandonedAddresses.
-	MaxAbandonedAddresses = 1024
 	// groupShift splits every counter in two. The high bits rise whenever
-	// the Raft group is lost and formed again, so that no value repeats.
+	// a recovery forms a new Raft group, so that no value repeats.
 	groupShift = 32
 )
 
@@ -29,11 +26,10 @@ type Placement struct {
 	LastNodeID       ring.NodeID            `json:"LastNodeID"`
 	LastRangeEpoch   uint64                 `json:"LastRangeEpoch"`
 	RemovedAddresses []string               `json:"RemovedAddresses"`
-	LastRecovery     Recovery               `json:"LastRecovery"`
 	// IncarnationVersion is the first ring version of the present incarnation, or zero before any recovery.
 	IncarnationVersion uint64 `json:"IncarnationVersion,omitempty"`
-	// AbandonedAddresses has those of every recovery, oldest first, also of nodes that have left since.
-	AbandonedAddresses []string `json:"AbandonedAddresses,omitempty"`
+	// RetiredDisks has those of the last recoveries, oldest first, also of nodes that have left since.
+	RetiredDisks []RetiredDisk `json:"RetiredDisks,omitempty"`
 }
 
 // Member holds the independent flags that ring.NodeState summarizes.
@@ -62,7 +58,7 @@ type Change struct {
 	Members        map[ring.NodeID]Member `json:"Members,omitempty"`
 	LastNodeID     ring.NodeID            `json:"LastNodeID"`
 	LastRangeEpoch uint64                 `json:"LastRangeEpoch"`
-	Recovery       *Recovery              `json:"Recovery,omitempty"`
+	RetiredDisks   []RetiredDisk          `json:"RetiredDisks,omitempty"`
 }
 
 // NewInitial returns the first placement of nodes, whose IDs it assigns.
@@ -96,11 +92,10 @@ func (p *Placement) ApplyChange(change *Change) (*Placement, error) {
 	next := &Placement{
 		Ring: nextRing, Members: map[ring.NodeID]Member{}, RemovedAddresses: slices.Clone(p.RemovedAddresses),
 		LastNodeID: change.LastNodeID, LastRangeEpoch: change.LastRangeEpoch,
-		LastRecovery: *cmp.Or(change.Recovery, &p.LastRecovery), IncarnationVersion: p.IncarnationVersion, AbandonedAddresses: p.AbandonedAddresses,
+		IncarnationVersion: p.IncarnationVersion, RetiredDisks: p.RetiredDisks,
 	}
-	if change.Recovery != nil {
-		all := slices.Concat(p.AbandonedAddresses, change.Recovery.AbandonedAddresses)
-		next.AbandonedAddresses = all[max(0, len(all)-MaxAbandonedAddresses):]
+	if all := slices.Concat(p.RetiredDisks, change.RetiredDisks); len(change.RetiredDisks) > 0 {
+		next.RetiredDisks = all[max(0, len(all)-maxRetiredDisks):]
 	}
 	if nextRing.Incarnation != p.Ring.Incarnation {
 		next.IncarnationVersion = nextRing.Version
@@ -184,31 +179,4 @@ func (p *Placement) CountPlannedNodes() (count int) {
 		}
 	}
 	return count
-}
-
-// restartGroup returns p with the newest ring that any node has, and the counters of a new Raft group on node first.
-// They are past all that the lost group could have issued, and differ from those of a group that starts on another node.
-func (p *Placement) restartGroup(newest *ring.Ring, first ring.NodeID) *Placement {
-	next := *p
-	if newest.Version >= next.Ring.Version {
-		next.Ring, next.Members = newest, deriveMembers(newest, next.Members)
-	}
-	restarted := *next.Ring
-	counterBase := (GetGroup(restarted.Version) + uint64(first)) << groupShift
-	restarted.Version, restarted.Incarnation, next.IncarnationVersion = counterBase, counterBase, counterBase
-	next.Ring, next.LastRangeEpoch, next.LastNodeID = &restarted, counterBase, max(next.LastNodeID, restarted.Nodes[len(restarted.Nodes)-1].ID)
-	return &next
-}
-
-// deriveMembers returns the flags that the node states of current imply. No node is queued, since the lost group may have called it safe to stop.
-func deriveMembers(current *ring.Ring, older map[ring.NodeID]Member) map[ring.NodeID]Member {
-	members := map[ring.NodeID]Member{}
-	for _, node := range current.Nodes {
-		members[node.ID] = Member{
-			IsDown:    !node.State.IsRunning(),
-			IsLeaving: node.State == ring.NodeLeaving, IsReplaced: node.State == ring.NodeReplaced,
-			IsInMaintenance: node.State == ring.NodeMaintenance, PreviousArc: older[node.ID].PreviousArc,
-		}
-	}
-	return members
 }

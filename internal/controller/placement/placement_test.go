@@ -12,5 +12,5 @@ func TestRestartOfTheGroupEmptiesTheMaintenanceQueue(t *testing.T) {
 	current := NewInitial(1, []ring.Node{{Address: "a:1"}, {Address: "b:1"}, {Address: "c:1"}})
 	current.Ring.Nodes[1].State = ring.NodeMaintenance
 	current.Members = map[ring.NodeID]Member{2: {IsInMaintenance: true, IsQueued: true}}
-	require.True(t, current.restartGroup(current.Ring, 1).Members[2].IsStopping())
+	require.True(t, deriveMembers(current.Ring, current.Members)[2].IsStopping())
 }

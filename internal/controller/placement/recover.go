@@ -7,37 +7,34 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// Recovery is a recover command that took effect. A duplicate gets the same reply.
-type Recovery struct {
-	TokenVersion uint64 `json:"TokenVersion"`
-	// TokenNonce is that of the leaderless token with which the Raft group was restarted from the node at RestartAddress, or zero.
-	TokenNonce         uint64                `json:"TokenNonce,omitempty"`
-	RestartAddress     string                `json:"RestartAddress,omitempty"`
-	Ranges             []wire.RecoveredRange `json:"Ranges"`
-	AbandonedAddresses []string              `json:"AbandonedAddresses,omitempty"`
-	LosesWriters       bool                  `json:"LosesWriters,omitempty"`
-	// ReplacedDiskAddresses is as in wire.CommandReply.
-	ReplacedDiskAddresses []string `json:"ReplacedDiskAddresses,omitempty"`
+// RetiredDiskID is what the ring has for a node whose disk a recovery has given up. The ID of a disk is odd.
+const RetiredDiskID uint64 = 2
+
+// maxRetiredDisks limits Placement.RetiredDisks.
+const maxRetiredDisks = ring.MaxNodeCount
+
+// RetiredDisk is a disk that the operator has declared lost, and the last address of its node.
+type RetiredDisk struct {
+	DiskID  uint64 `json:"DiskID"`
+	Address string `json:"Address"`
+	// RecoveryID is that of the request that named it.
+	RecoveryID uint64 `json:"RecoveryID"`
 }
 
-// HasUsedToken reports whether r is the result of the command with token.
-func (r *Recovery) HasUsedToken(token wire.CommandToken) bool {
-	if token.IsLeaderless {
-		return token.Nonce != 0 && token.Nonce == r.TokenNonce
+// IsRetired reports whether a recovery has given up the disk with diskID.
+func (p *Placement) IsRetired(diskID uint64) bool {
+	return slices.ContainsFunc(p.RetiredDisks, func(retired RetiredDisk) bool { return retired.DiskID == diskID })
+}
+
+// ListLostAddresses returns those of the disks that the recovery of the present incarnation has retired.
+func (p *Placement) ListLostAddresses() (addresses []string) {
+	for _, retired := range p.RetiredDisks {
+		if retired.RecoveryID == p.Ring.Recovery.ID {
+			addresses = append(addresses, retired.Address)
+		}
 	}
-	return token.RingVersion != 0 && token.RingVersion == r.TokenVersion
+	return addresses
 }
-
-// BuildReply returns the reply that reports r.
-func (r *Recovery) BuildReply() wire.CommandReply {
-	return wire.CommandReply{
-		IsDone: true, IsApplied: r.TokenVersion != 0, Recovered: r.Ranges, RestartAddress: r.RestartAddress, AbandonedAddresses: r.AbandonedAddresses,
-		LosesWriters: r.LosesWriters, ReplacedDiskAddresses: r.ReplacedDiskAddresses,
-	}
-}
-
-// AbandonedDiskID is what the ring has for a node whose disk a recovery has abandoned. The ID of a disk is odd.
-const AbandonedDiskID uint64 = 2
 
 // HasLostQuorum reports whether current cannot regain a quorum with the nodes that isUsable accepts.
 func HasLostQuorum(current *ring.Range, isUsable func(ring.NodeID) bool) bool {
@@ -53,197 +50,169 @@ func HasLostQuorum(current *ring.Range, isUsable func(ring.NodeID) bool) bool {
 	}
 }
 
-// DecideRestart returns the first placement of a new Raft group on node first, and the reply to command. The placement
-// is nil after a failure. newest is the newest ring that any node has, and observations holds the members that answer.
-// It abandons the disks of all others, since they may have gone on under a leader of their own.
-func DecideRestart(current *Placement, newest *ring.Ring, first ring.NodeID, observations map[ring.NodeID]Observation, command *wire.Command) (*Placement, wire.CommandReply) {
-	restarted := current.restartGroup(newest, first)
-	inputs := &Inputs{Nodes: map[ring.NodeID]Observation{}}
-	var silentNodes []ring.NodeID
-	for _, node := range restarted.Ring.Nodes {
-		if inputs.Nodes[node.ID] = observations[node.ID]; !observations[node.ID].IsReporting {
-			inputs.Nodes[node.ID], silentNodes = Observation{IsSilent: true}, append(silentNodes, node.ID)
-		}
-	}
-	if !inputs.Nodes[first].IsReporting {
-		return nil, wire.NewFailure(wire.StatusUnavailable, "node %d, which has the newest controller replica, is not in the newest ring: stop it, and run the command again", first)
-	}
-	d := newDraft(restarted, inputs)
-	for index := range d.Ring.Nodes {
-		d.updateNode(&d.Ring.Nodes[index])
-	}
-	recovery, failure := d.recoverRanges(silentNodes, command.RunningNodes)
-	if failure != nil {
-		return nil, *failure
-	}
-	recovery.ReplacedDiskAddresses = d.listReplacedDisks(restarted.Ring)
-	if recovery.RestartAddress = d.Ring.FindNode(first).Address; command.IsDryRun {
-		return nil, recovery.BuildReply()
-	}
-	recovery.TokenVersion, recovery.TokenNonce = restarted.Ring.Version, command.Token.Nonce
-	d.LastRecovery = recovery
-	next, err := restarted.ApplyChange(d.computeChange())
-	if err != nil {
-		return nil, wire.NewFailure(wire.StatusUnavailable, "invalid ring change: %v", err)
-	}
-	return next, recovery.BuildReply()
+// IsLost reports whether the disk that current admits for node id is retired, or is one of lost.
+func IsLost(current *ring.Ring, lost []wire.LostDisk, id ring.NodeID) bool {
+	diskID := current.FindNode(id).DiskID
+	return diskID == RetiredDiskID || slices.Contains(lost, wire.LostDisk{Node: id, DiskID: diskID})
 }
 
-// applyRecovery tries the recovery on a copy of d first, so that a refusal changes nothing.
-func (d *draft) applyRecovery(command *wire.Command) wire.CommandReply {
-	if !command.IsDryRun && command.Token.RingVersion < d.LastRecovery.TokenVersion {
-		return wire.NewFailure(wire.StatusInvalid, "a later recover command has superseded this one; see ringkv status")
-	}
-	recovery, failure := newDraft(&d.Placement, d.inputs).recoverRanges(nil, command.RunningNodes)
-	if failure != nil {
-		return *failure
-	}
-	if !command.IsDryRun {
-		recovery, _ = d.recoverRanges(nil, command.RunningNodes)
-		recovery.TokenVersion = command.Token.RingVersion
-		d.LastRecovery = recovery
-	}
-	return recovery.BuildReply()
-}
-
-// recoverRanges restarts each range without a quorum from its live nodes, and replaces the down nodes of every range that has no quorum with space.
-// It abandons the disks of abandoned, and of the down nodes that hold a restarted range. It fails, with d undefined, if one is in runningNodes.
-func (d *draft) recoverRanges(abandoned, runningNodes []ring.NodeID) (recovery Recovery, failure *wire.CommandReply) {
-	for _, node := range d.Ring.Nodes {
-		if d.getHealth(node.ID) == healthUnknown {
-			return recovery, new(wire.NewFailure(wire.StatusUnavailable, "waiting to see whether node %s is down", node.Address))
+// CheckQuorums returns the refusal of request if it leaves a range of current with neither a quorum nor a source, or nil.
+func CheckQuorums(current *ring.Ring, request *wire.RecoveryRequest) *wire.CommandReply {
+	for index := range current.Ranges {
+		checked := &current.Ranges[index]
+		switch {
+		case !HasLostQuorum(checked, func(id ring.NodeID) bool { return !IsLost(current, request.Lost, id) }):
+		case !request.AcceptsDataLoss:
+			return wire.NewRecoveryRefusal(wire.RecoveryNeedsDataLoss, "slots %d-%d may have saved writes that only the lost disks had", checked.First, checked.Last)
+		case findSource(request, checked) == nil:
+			return wire.NewRecoveryRefusal(wire.RecoveryPlanOutdated, "the plan has no source for slots %d-%d in epoch %d", checked.First, checked.Last, checked.Epoch)
 		}
 	}
-	before := &ring.Ring{Nodes: slices.Clone(d.Ring.Nodes), Ranges: slices.Clone(d.Ring.Ranges)}
-	d.admitDisks(true)
+	return nil
+}
+
+func findSource(request *wire.RecoveryRequest, current *ring.Range) *wire.RangeSource {
+	if index := slices.IndexFunc(request.Sources, func(source wire.RangeSource) bool { return source.Epoch == current.Epoch }); index >= 0 {
+		return &request.Sources[index]
+	}
+	return nil
+}
+
+// applyRetirement runs a request without AcceptsDataLoss. The ordinary decisions then remove the lost nodes from their ranges.
+func (d *draft) applyRetirement(request *wire.RecoveryRequest) wire.CommandReply {
+	if request.Incarnation != d.Ring.Incarnation {
+		return *wire.NewRecoveryRefusal(wire.RecoveryPlanOutdated, "the plan is for incarnation %d, but the cluster is in %d", request.Incarnation, d.Ring.Incarnation)
+	}
+	for _, lost := range request.Lost {
+		if observed := d.getObservation(lost.Node); observed.IsReporting && observed.Report.DiskID == lost.DiskID {
+			return wire.NewFailure(wire.StatusUnavailable, "node %s still reports to the controller with its data directory", observed.Address)
+		}
+	}
+	if refusal := CheckQuorums(d.Ring, request); refusal != nil {
+		return *refusal
+	}
+	d.retireDisks(request)
+	return wire.CommandReply{IsDone: true}
+}
+
+// retireDisks also records a disk that an ordinary decision has replaced meanwhile, which would otherwise be erased on its return.
+func (d *draft) retireDisks(request *wire.RecoveryRequest) {
+	for _, lost := range request.Lost {
+		node := d.Ring.FindNode(lost.Node)
+		if node == nil || lost.DiskID == RetiredDiskID || d.IsRetired(lost.DiskID) {
+			continue
+		}
+		d.retiredDisks = append(d.retiredDisks, RetiredDisk{DiskID: lost.DiskID, Address: node.Address, RecoveryID: request.ID})
+		if node.DiskID == lost.DiskID {
+			node.DiskID = RetiredDiskID
+			d.updateMember(node.ID, func(flags *Member) { flags.IsDown, flags.IsImpaired = true, false })
+		}
+	}
+}
+
+// applyHoldCommand runs wire.ActionConfirmWithheldDeletes or wire.ActionResume.
+func (d *draft) applyHoldCommand(command *wire.Command) wire.CommandReply {
+	switch recovery := &d.Ring.Recovery; {
+	case recovery.ID == 0 || command.Recovery.ID != recovery.ID:
+		return wire.NewFailure(wire.StatusInvalid, "recovery %d is not the cluster's last one: see ringkv status", command.Recovery.ID)
+	case command.Action == wire.ActionConfirmWithheldDeletes:
+		recovery.HasWithheldKeys = false
+	case recovery.HasWithheldKeys:
+		return wire.NewFailure(wire.StatusInvalid, "ringkv recover has not deleted the withheld keys yet: repeat that command with the same --save-to")
+	default:
+		recovery.IsHeld, recovery.AcceptsAnyEpoch = false, recovery.AcceptsAnyEpoch || command.AcceptsAnyEpoch
+	}
+	return wire.CommandReply{IsDone: true}
+}
+
+// GetNextGroupVersion returns the first ring version of the Raft group that is stepCount after the one that issued ringVersion.
+func GetNextGroupVersion(ringVersion, stepCount uint64) uint64 {
+	return (GetGroup(ringVersion) + stepCount) << groupShift
+}
+
+// Incarnation holds what a new incarnation starts from.
+type Incarnation struct {
+	// Ring is the newest that a survivor has adopted. CheckQuorums has accepted Request for it.
+	Ring    *ring.Ring
+	Request *wire.RecoveryRequest
+	// Survivors has the members that answer with their admitted disk, a new disk, or a source's disk.
+	Survivors map[ring.NodeID]Observation
+	// FirstVersion is a result of GetNextGroupVersion. It becomes the number of the incarnation, and the base of every counter.
+	FirstVersion       uint64
+	IsWriterTableExact bool
+}
+
+// StartIncarnation returns the first placement of next. p is that of the longest surviving log.
+func (p *Placement) StartIncarnation(next Incarnation) (*Placement, error) {
+	base, first := *p, *next.Ring
+	first.Version, first.Incarnation, first.FormatVersion = next.FirstVersion, next.FirstVersion, wire.FormatVersion
+	base.Ring, base.Members, base.IncarnationVersion = &first, deriveMembers(next.Ring, p.Members), next.FirstVersion
+	base.LastRangeEpoch, base.LastNodeID = next.FirstVersion, max(p.LastNodeID, first.Nodes[len(first.Nodes)-1].ID)
+	// A source may be a disk that an earlier recovery has retired.
+	base.RetiredDisks = slices.DeleteFunc(slices.Clone(p.RetiredDisks), func(retired RetiredDisk) bool {
+		return slices.ContainsFunc(next.Request.Sources, func(source wire.RangeSource) bool { return source.DiskID == retired.DiskID })
+	})
+	d := newDraft(&base, &Inputs{Nodes: next.Survivors})
+	recovery := &d.Ring.Recovery
+	recovery.ID, recovery.FirstWriterEpoch, recovery.IsHeld = next.Request.ID, next.FirstVersion+1, true
+	// Keys that an unfinished recovery has withheld are still in the sources.
+	recovery.HasWithheldKeys = recovery.HasWithheldKeys || next.Request.HasWithheldKeys
+	if !next.IsWriterTableExact {
+		recovery.FirstCertainEpoch, recovery.AcceptsAnyEpoch = recovery.FirstWriterEpoch, false
+	}
+	d.retireDisks(next.Request)
 	var liveNodes []ring.NodeID
-	for _, node := range d.Ring.Nodes {
-		if d.getHealth(node.ID).isLive() {
-			liveNodes = append(liveNodes, node.ID)
+	for index := range d.Ring.Nodes {
+		if node := &d.Ring.Nodes[index]; d.getObservation(node.ID).IsReporting {
+			node.DiskID, liveNodes = d.getObservation(node.ID).Report.DiskID, append(liveNodes, node.ID)
+			d.updateNode(node)
 		}
 	}
-	if len(liveNodes) == 0 {
-		return recovery, new(wire.NewFailure(wire.StatusUnavailable, "no node reports to the controller"))
-	}
-	var lostNodes []ring.NodeID
+	var replaced []ring.NodeID
 	for index := range d.Ring.Ranges {
 		current := &d.Ring.Ranges[index]
-		old := &before.Ranges[index]
-		isRestarted := d.needsRestart(current, old, before, abandoned)
-		if isRestarted {
-			recovered, hasIntactSource := d.restartRange(current, old, before, liveNodes)
-			recovery.Ranges = append(recovery.Ranges, recovered)
-			for _, node := range d.Ring.Nodes {
-				// Without an intact source, a node that gave up the range long ago may have its best copy.
-				if !d.mayBeRunning(node.ID) && (!hasIntactSource || slices.Contains(ListInvolvedNodes(old), node.ID)) {
-					abandoned = addID(abandoned, node.ID)
-				}
-			}
-		}
-		liveVoters := d.listLiveNodes(slices.Concat(current.Voters, current.Previous))
-		hasFullSource := isRestarted && slices.ContainsFunc(liveVoters, func(id ring.NodeID) bool { return d.getHealth(id) == healthFull })
-		for _, id := range current.Target {
-			if (len(liveVoters) < ring.QuorumSize || hasFullSource) && d.getHealth(id) == healthDown && d.Members[id].isPlanned() {
-				lostNodes = addID(lostNodes, id)
+		d.restartRange(current, next, liveNodes)
+		// Such a range cannot wait until a replacement fits the capacity of every node.
+		if len(FilterIDs(current.Voters, func(id ring.NodeID) bool { return d.getHealth(id) != healthFull })) < ring.QuorumSize {
+			for _, id := range FilterIDs(current.Target, func(id ring.NodeID) bool { return d.Members[id].IsDown && d.Members[id].isPlanned() }) {
+				replaced = addID(replaced, id)
 			}
 		}
 	}
-	for _, id := range abandoned {
-		node := d.Ring.FindNode(id)
-		if slices.Contains(runningNodes, id) {
-			return recovery, new(wire.NewFailure(wire.StatusInvalid, "node %s is not lost: it runs with its data directory and answers this command, "+
-				"but not the node that would recover without it; repair the network between the nodes", node.Address))
-		}
-		node.DiskID, recovery.AbandonedAddresses = AbandonedDiskID, append(recovery.AbandonedAddresses, node.Address)
-	}
-	d.replaceNodes(lostNodes)
-	if len(recovery.Ranges) > 0 {
-		d.Ring.Incarnation++
-		recovery.ReplacedDiskAddresses = d.listReplacedDisks(before)
-	}
-	return recovery, nil
+	d.replaceNodes(replaced)
+	return base.ApplyChange(d.computeChange())
 }
 
-// needsRestart reports whether a recovery must restart current, which was old in the ring before until the recovery admitted new disks.
-func (d *draft) needsRestart(current, old *ring.Range, before *ring.Ring, abandoned []ring.NodeID) bool {
-	isIntact := func(id ring.NodeID) bool { return d.mayBeRunning(id) && !d.isRolledBack(id, old, before) }
-	if HasLostQuorum(current, isIntact) || d.isBlockedByUnreadableKey(current) {
-		return true
+// restartRange gives current to its source, or else to those of its holders that have survived. Each of these is
+// stopped, and so pulls the others before it votes again. For example, a swap from A, B and C to A, B and D becomes A, C and D without B.
+func (d *draft) restartRange(current *ring.Range, next Incarnation, liveNodes []ring.NodeID) {
+	isIntact := func(id ring.NodeID) bool { return !IsLost(next.Ring, next.Request.Lost, id) }
+	holders := slices.Compact(slices.Sorted(slices.Values(slices.Concat(current.Voters, current.Previous))))
+	switch source, intact := findSource(next.Request, current), FilterIDs(holders, isIntact); {
+	case source != nil && source.Node != 0:
+		current.Voters, current.Previous = []ring.NodeID{source.Node}, nil
+	case source != nil:
+		current.Voters, current.Previous = slices.Concat(d.listLiveNodes(current.Target), liveNodes)[:1:1], nil
+	case len(intact) == len(holders):
+	case len(intact) == ring.QuorumSize:
+		// Each may hold a write that the other lacks, as after a removal.
+		current.Voters, current.Previous = intact, intact
+	default:
+		current.Voters, current.Previous = intact, nil
 	}
-	// One of two voters has every write unless it was restored from a copy, which only the disk of the other could rule out.
-	intact := FilterIDs(current.Voters, isIntact)
-	return len(old.Previous) == 0 && len(intact) == 1 && d.isDiskUnverified(intact[0], old) && slices.ContainsFunc(old.Voters, func(id ring.NodeID) bool {
-		return slices.Contains(abandoned, id) || !current.HasVoter(id)
-	})
-}
-
-// listReplacedDisks returns the addresses of the nodes that run without their disk of before. It cannot return to a new incarnation.
-func (d *draft) listReplacedDisks(before *ring.Ring) (addresses []string) {
-	for _, node := range before.Nodes {
-		if d.hasOtherDisk(&node) {
-			addresses = append(addresses, node.Address)
-		}
-	}
-	return addresses
-}
-
-func (d *draft) mayBeRunning(id ring.NodeID) bool { return d.Members[id].MayBeRunning() }
-
-// isBlockedByUnreadableKey reports whether one of the two voters of current is down, and the other reports
-// a value that it cannot give to a learner. Only a sole voter may delete that key.
-func (d *draft) isBlockedByUnreadableKey(current *ring.Range) bool {
-	running := FilterIDs(current.Voters, d.mayBeRunning)
-	return len(current.Voters) == ring.QuorumSize && !current.IsChanging() && len(running) == 1 &&
-		d.getObservation(running[0]).Report.Usage.UnreadableKeyCount > 0
-}
-
-// restartRange gives current to the running nodes with the best copies. It was old, in the ring before, until the recovery admitted new disks.
-func (d *draft) restartRange(current, old *ring.Range, before *ring.Ring, liveNodes []ring.NodeID) (recovered wire.RecoveredRange, hasIntactSource bool) {
-	incoming, _ := old.FindSwap()
-	var voters []ring.NodeID
-	for _, id := range slices.Concat(removeID(old.Voters, incoming), old.Previous, old.Voters) {
-		if d.mayBeRunning(id) && before.IsAdmitted(id, d.Ring.FindNode(id).DiskID) && !d.isRolledBack(id, old, before) && len(voters) < ring.QuorumSize {
-			voters = addID(voters, id)
-		}
-	}
-	loss := "the last writes, if only the lost voters had saved them"
-	if hasIntactSource = len(voters) > 0; !hasIntactSource {
-		var omitted []ring.NodeID
-		voters, omitted = d.chooseIncompleteCopies(old, before)
-		loss = "every write that this incomplete or outdated copy lacks; deleted keys may reappear"
-		for _, id := range omitted {
-			loss += "; the copy on " + d.Ring.FindNode(id).Address + " is discarded, although it may have some of those writes"
-		}
-	} else if !slices.ContainsFunc(voters, func(id ring.NodeID) bool { return !d.isDiskUnverified(id, old) }) {
-		loss += "; this data directory is unverified, so if it was restored from a copy, also every write and delete since that copy"
-	}
-	if len(voters) == 0 {
-		voters, loss = slices.Concat(d.listLiveNodes(slices.Concat(old.Learners, old.Voters, old.Previous, old.Target)), liveNodes)[:1:1], "every key: no live node holds the range"
-	}
-	current.Voters, current.Previous, current.Joining = voters, nil, 0
-	current.Learners = FilterIDs(current.Learners, func(id ring.NodeID) bool { return !current.HasVoter(id) })
-	recovered = wire.RecoveredRange{FirstSlot: current.First, LastSlot: current.Last, Source: d.Ring.FindNode(voters[0]).Address, Loss: loss}
-	if len(voters) == ring.QuorumSize {
-		// Each may hold a write that the other lacks, so they pull each other as after a removal.
-		current.Previous = voters
-		recovered.Source += " and " + d.Ring.FindNode(voters[1]).Address
-	}
+	current.Joining, current.Learners = 0, FilterIDs(current.Learners, func(id ring.NodeID) bool { return isIntact(id) && !current.HasVoter(id) })
 	d.renewEpoch(current)
-	return recovered, hasIntactSource
 }
 
-// estimateCopyBytes returns the size of node id's copy of old, which is a range of before that involves it.
-func (d *draft) estimateCopyBytes(id ring.NodeID, old *ring.Range, before *ring.Ring) float64 {
-	report := d.getObservation(id).Report
-	if exact, exists := FindRangeReport(&report, old.Epoch); exists {
-		return float64(exact.StoredBytes)
-	}
-	// A node with another disk or ring reports only its whole store.
-	slotCount := 0
-	for index := range before.Ranges {
-		if slices.Contains(ListInvolvedNodes(&before.Ranges[index]), id) {
-			slotCount += before.Ranges[index].CountSlots()
+// deriveMembers returns the flags that the node states of current imply. No node is queued, since the lost group may have called it safe to stop.
+func deriveMembers(current *ring.Ring, older map[ring.NodeID]Member) map[ring.NodeID]Member {
+	members := map[ring.NodeID]Member{}
+	for _, node := range current.Nodes {
+		members[node.ID] = Member{
+			IsDown:    !node.State.IsRunning(),
+			IsLeaving: node.State == ring.NodeLeaving, IsReplaced: node.State == ring.NodeReplaced,
+			IsInMaintenance: node.State == ring.NodeMaintenance, PreviousArc: older[node.ID].PreviousArc,
 		}
 	}
-	return float64(report.StoredBytes) * float64(old.CountSlots()) / float64(slotCount)
+	return members
 }

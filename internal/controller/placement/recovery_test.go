@@ -1,6 +1,9 @@
 package placement
 
 import (
+	"fmt"
+	"math/big"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,126 +12,129 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// recoverOneRange recovers a ring of five nodes whose only range is lost. A node without a report in reports is silent.
-func recoverOneRange(t *testing.T, lost ring.Range, reports map[ring.NodeID]wire.NodeReport) *Placement {
-	lost.Span, lost.Epoch = ring.Span{Last: ring.SlotCount - 1}, 1
-	current := &Placement{Ring: &ring.Ring{ClusterID: 1, Version: 1, Incarnation: 1, Ranges: []ring.Range{lost}}, LastNodeID: 5, LastRangeEpoch: 1}
-	inputs := &Inputs{Nodes: map[ring.NodeID]Observation{}, Commands: []wire.Command{{Action: wire.ActionRecover, Token: wire.CommandToken{RingVersion: 1}}}}
-	for id := ring.NodeID(1); id <= 5; id++ {
-		node := ring.Node{ID: id, Address: string(rune('0' + id)), State: ring.NodeUp, DiskID: 10*uint64(id) + 1}
-		current.Ring.Nodes = append(current.Ring.Nodes, node)
-		report, isReporting := reports[id]
-		report.DiskID += node.DiskID
-		inputs.Nodes[id] = Observation{IsReporting: isReporting, IsSilent: !isReporting, Address: node.Address, Report: report}
+// planRecovery returns the request that gives up every disk that does not report.
+func (m *placementModel) planRecovery(acceptsDataLoss bool) *wire.RecoveryRequest {
+	current := m.current.Ring
+	request := &wire.RecoveryRequest{ID: m.random.Uint64() | 1, Incarnation: current.Incarnation, AcceptsDataLoss: acceptsDataLoss}
+	for _, node := range current.Nodes {
+		if len(m.listRunning([]ring.NodeID{node.ID})) == 0 {
+			request.Lost = append(request.Lost, wire.LostDisk{Node: node.ID, DiskID: node.DiskID})
+		}
 	}
-	change, _, _ := Decide(current, inputs)
-	next, err := current.ApplyChange(change)
-	require.NoError(t, err)
-	return next
+	for _, lost := range current.Ranges {
+		if source := (wire.RangeSource{Epoch: lost.Epoch}); acceptsDataLoss && HasLostQuorum(&lost, func(id ring.NodeID) bool { return !IsLost(current, request.Lost, id) }) {
+			if running := m.listRunning(lost.Voters); len(running) > 0 {
+				source.Node = running[0]
+			}
+			request.Sources = append(request.Sources, source)
+		}
+	}
+	return request
 }
 
-func TestRecoveryChoosesTheBestCopies(t *testing.T) {
-	const otherDisk = 1000
-	firstThree := []ring.NodeID{1, 2, 3}
-	copyOf := func(byteCount int64) wire.NodeReport {
-		return wire.NodeReport{Ranges: []wire.RangeReport{{Epoch: 1, StoredBytes: byteCount}}}
+// startIncarnation runs request. Only the ranges with a source may lose a saved write.
+func (m *placementModel) startIncarnation(request *wire.RecoveryRequest) {
+	before := m.current.Ring
+	require.Nil(m.t, CheckQuorums(before, request))
+	next := Incarnation{Ring: before, Request: request, Survivors: map[ring.NodeID]Observation{}, FirstVersion: GetNextGroupVersion(before.Version, 1)}
+	for _, node := range before.Nodes {
+		if m.getNode(node.ID).IsReporting {
+			next.Survivors[node.ID] = m.getNode(node.ID).Observation
+		}
 	}
-	for name, test := range map[string]struct {
-		lost     ring.Range
-		reports  map[ring.NodeID]wire.NodeReport
-		expected []ring.NodeID
-	}{
-		"both remaining holders of a swap": {
-			ring.Range{Voters: []ring.NodeID{1, 2, 4}, Previous: firstThree}, map[ring.NodeID]wire.NodeReport{1: {}, 3: {}, 5: {}}, []ring.NodeID{1, 3},
-		},
-		"a holder with a stalled disk": {
-			ring.Range{Voters: firstThree}, map[ring.NodeID]wire.NodeReport{3: {IsDiskStalled: true}, 4: {}, 5: {}}, []ring.NodeID{3},
-		},
-		"a damaged disk beside an empty one": {
-			ring.Range{Voters: firstThree}, map[ring.NodeID]wire.NodeReport{1: {DiskID: otherDisk}, 2: {DiskID: otherDisk, StoredBytes: 9}}, []ring.NodeID{2},
-		},
-		"the larger copy of two learners": {
-			ring.Range{Voters: []ring.NodeID{1}, Learners: []ring.NodeID{2, 3}},
-			map[ring.NodeID]wire.NodeReport{1: {DiskID: otherDisk}, 2: copyOf(0), 3: copyOf(9)}, []ring.NodeID{3},
-		},
-		"a learner beside a target that holds only other ranges": {
-			ring.Range{Voters: []ring.NodeID{4, 5}, Learners: []ring.NodeID{3}},
-			map[ring.NodeID]wire.NodeReport{1: {StoredBytes: 27}, 2: {StoredBytes: 27}, 3: copyOf(9)}, []ring.NodeID{3},
-		},
-		"a learner merges with a smaller damaged disk": {
-			ring.Range{Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{3}},
-			map[ring.NodeID]wire.NodeReport{1: {DiskID: otherDisk, StoredBytes: 1}, 3: copyOf(9)}, []ring.NodeID{1, 3},
-		},
-		"a learner merges with a larger restored disk": {
-			ring.Range{Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{3}},
-			map[ring.NodeID]wire.NodeReport{1: {DiskID: otherDisk, StoredBytes: 99}, 3: copyOf(9)}, []ring.NodeID{1, 3},
-		},
-		"a full learner merges": {
-			ring.Range{Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{3}},
-			map[ring.NodeID]wire.NodeReport{1: {DiskID: otherDisk, StoredBytes: 99}, 3: {IsDiskFull: true, Ranges: copyOf(9).Ranges}}, []ring.NodeID{1, 3},
-		},
-		"a full damaged disk merges": {
-			ring.Range{Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{3}},
-			map[ring.NodeID]wire.NodeReport{1: {DiskID: otherDisk, IsIndexFull: true, StoredBytes: 1}, 3: copyOf(9)}, []ring.NodeID{1, 3},
-		},
-		"a damaged disk beside two larger learners": {
-			ring.Range{Voters: []ring.NodeID{1, 5}, Learners: []ring.NodeID{2, 3}},
-			map[ring.NodeID]wire.NodeReport{1: {DiskID: otherDisk, StoredBytes: 1}, 2: copyOf(8), 3: copyOf(9)}, []ring.NodeID{1, 3},
-		},
-		"a learner that has yet to report the epoch": {
-			ring.Range{Voters: []ring.NodeID{4, 5}, Learners: []ring.NodeID{2, 3}},
-			map[ring.NodeID]wire.NodeReport{2: copyOf(1), 3: {StoredBytes: 9}}, []ring.NodeID{2, 3},
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			test.lost.Target = firstThree
-			for _, recovered := range recoverOneRange(t, test.lost, test.reports).Ring.Ranges {
-				require.Equal(t, test.expected, recovered.Voters)
+	var err error
+	m.current, err = m.current.StartIncarnation(next)
+	require.NoError(m.t, err)
+	for sample := range sampleCount {
+		if findSource(request, before.FindRange(getSampleSlot(sample))) != nil {
+			m.saved[sample] = big.Int{}
+		}
+		// A sealed voter pulls every holder before it votes again.
+		current := m.current.Ring.FindRange(getSampleSlot(sample))
+		for _, id := range current.Voters {
+			for _, holder := range ListHolders(current) {
+				m.getNode(id).writes[sample].Or(&m.getNode(id).writes[sample], &m.getNode(holder).writes[sample])
 			}
+		}
+	}
+	m.requireSavedWrites()
+}
+
+func TestRecoveryInAnyStateLosesOnlyTheRangesWithASource(t *testing.T) {
+	losslessCount, sourceCount := 0, 0
+	for seed := range uint64(250) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			m := newPlacementModel(t, seed, 4+int(seed%6), 0)
+			for range 1 + m.random.IntN(30) {
+				if m.random.IntN(3) == 0 {
+					m.injectFault()
+				}
+				m.runStep(0.6)
+			}
+			for _, node := range m.current.Ring.Nodes {
+				if m.getNode(node.ID).start(); m.random.IntN(4) == 0 && node.ID != m.current.Ring.Nodes[0].ID {
+					m.stopNode(node.ID, false)
+				}
+			}
+			request := m.planRecovery(false)
+			if seed%2 == 0 && CheckQuorums(m.current.Ring, request) == nil {
+				_, replies := m.runStep(0, wire.Command{Action: wire.ActionRecover, Recovery: request})
+				require.True(t, replies[0].IsDone, replies[0].Message)
+				losslessCount++
+			} else {
+				request = m.planRecovery(true)
+				m.startIncarnation(request)
+				sourceCount += len(request.Sources)
+			}
+			for _, lost := range request.Lost {
+				require.False(t, m.current.Ring.IsAdmitted(lost.Node, lost.DiskID))
+			}
+			for _, node := range m.nodes {
+				if !node.IsReporting {
+					m.wipeNode(node)
+				}
+				node.start()
+				node.Report.IsDiskFull = false
+			}
+			for _, node := range m.current.Ring.Nodes {
+				if m.current.Ring.FindNode(node.ID) != nil {
+					m.runCommand(wire.ActionStopMaintenance, node.ID)
+				}
+			}
+			m.settle()
+			m.requireHealthy()
 		})
 	}
+	require.Positive(t, min(losslessCount, sourceCount))
 }
 
-func TestRecoveryKeepsADamagedDiskBesideALargerSnapshot(t *testing.T) {
-	const snapshot, damaged = 1, 2
-	firstThree := []ring.NodeID{1, 2, 3}
-	next := recoverOneRange(t, ring.Range{Voters: firstThree, Target: firstThree},
-		map[ring.NodeID]wire.NodeReport{snapshot: {DiskID: 1000, StoredBytes: 99}, damaged: {DiskID: 1000, StoredBytes: 9}})
-	require.Contains(t, next.Ring.Ranges[0].Voters, ring.NodeID(damaged), "the damaged disk is no source")
-}
-
-func TestRecoveryAbandonsOnlyTheSilentHolders(t *testing.T) {
-	firstThree := []ring.NodeID{1, 2, 3}
-	next := recoverOneRange(t, ring.Range{Voters: firstThree, Target: firstThree}, map[ring.NodeID]wire.NodeReport{1: {}, 4: {}})
-	require.Equal(t, []string{"2", "3"}, next.LastRecovery.AbandonedAddresses)
-	for _, node := range next.Ring.Nodes {
-		require.Equal(t, node.ID == 2 || node.ID == 3, node.DiskID == AbandonedDiskID, "node %d", node.ID)
+// An unfinished swap keeps two voters, but the incoming one may lack what the lost two had saved.
+func TestLosslessRecoveryRefusesAnUnfinishedSwap(t *testing.T) {
+	m := newPlacementModel(t, 1, 4, 0)
+	m.runCommand(wire.ActionLeave, 1)
+	index := -1
+	for ; index < 0; index = slices.IndexFunc(m.current.Ring.Ranges, func(current ring.Range) bool { return current.IsSwapping() }) {
+		m.runStep(1)
 	}
+	swap := m.current.Ring.Ranges[index]
+	m.stopNode(1, false)
+	m.stopNode(removeID(swap.Previous, 1)[0], false)
+	require.Len(t, m.listRunning(swap.Voters), ring.QuorumSize)
+	require.Equal(t, wire.RecoveryNeedsDataLoss, CheckQuorums(&ring.Ring{Nodes: m.current.Ring.Nodes, Ranges: []ring.Range{swap}}, m.planRecovery(false)).RecoveryRefusal)
+	_, replies := m.runStep(0, wire.Command{Action: wire.ActionRecover, Recovery: m.planRecovery(false)})
+	require.Equal(t, wire.RecoveryNeedsDataLoss, replies[0].RecoveryRefusal)
+	require.Empty(t, m.current.RetiredDisks)
 }
 
-func TestRecoveryAbandonsTheDownVoterOfTwoOnlyForAnUnreadableKey(t *testing.T) {
-	blocked := wire.NodeReport{Usage: wire.NodeUsage{UnreadableKeyCount: 1}}
-	for name, test := range map[string]struct {
-		reports           map[ring.NodeID]wire.NodeReport
-		expectedVoters    []ring.NodeID
-		expectedAddresses []string
-	}{
-		"unreadable key":      {map[ring.NodeID]wire.NodeReport{1: blocked, 3: {}, 4: {}}, []ring.NodeID{1}, []string{"2"}},
-		"readable keys":       {map[ring.NodeID]wire.NodeReport{1: {}, 3: {}, 4: {}}, []ring.NodeID{1, 2}, nil},
-		"both voters running": {map[ring.NodeID]wire.NodeReport{1: blocked, 2: {}, 3: {}, 4: {}}, []ring.NodeID{1, 2}, nil},
-	} {
-		t.Run(name, func(t *testing.T) {
-			next := recoverOneRange(t, ring.Range{Voters: []ring.NodeID{1, 2}, Target: []ring.NodeID{1, 2, 3}}, test.reports)
-			require.Equal(t, test.expectedAddresses, next.LastRecovery.AbandonedAddresses)
-			for _, recovered := range next.Ring.Ranges {
-				require.Equal(t, test.expectedVoters, recovered.Voters)
-			}
-		})
-	}
-}
-
-func TestRecoveryOfARangeListsReplacedDisks(t *testing.T) {
-	firstThree := []ring.NodeID{1, 2, 3}
-	next := recoverOneRange(t, ring.Range{Voters: firstThree, Target: firstThree}, map[ring.NodeID]wire.NodeReport{1: {}, 2: {DiskID: 999}, 4: {}})
-	require.Equal(t, []string{"2"}, next.LastRecovery.BuildReply().ReplacedDiskAddresses)
+func TestSourceMayBeADamagedDisk(t *testing.T) {
+	m := newPlacementModel(t, 1, 3, 0)
+	m.stopNode(1, false)
+	m.stopNode(2, false)
+	m.getNode(3).Report.DiskID++
+	request := m.planRecovery(true)
+	request.Sources[0].Node = 3
+	m.startIncarnation(request)
+	require.Equal(t, []ring.NodeID{3}, m.current.Ring.Ranges[0].Voters)
+	require.True(t, m.isIntact(3))
+	require.Len(t, m.current.ListLostAddresses(), 3)
 }

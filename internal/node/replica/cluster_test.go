@@ -24,14 +24,16 @@ var testWriter = record.Writer{Name: "zone", Epoch: 1}
 
 // testCluster runs replicas of one range, and lets the test act as controller and client.
 type testCluster struct {
-	t       *testing.T
-	world   *simnet.World
-	config  Config
-	ring    *ring.Ring
-	nodes   [testNodeCount + 1]*testNode
-	client  *simnet.Process
-	replies map[uint64]wire.Message
-	lastID  uint64
+	t      *testing.T
+	world  *simnet.World
+	config Config
+	// trustsDisks makes each start call Replica.TrustDisk.
+	trustsDisks bool
+	ring        *ring.Ring
+	nodes       [testNodeCount + 1]*testNode
+	client      *simnet.Process
+	replies     map[uint64]wire.Message
+	lastID      uint64
 	// peerBytes counts the encoded bytes sent between nodes.
 	peerBytes int
 	// memoryBytes limits the stores that start from now on, unless it is zero.
@@ -139,7 +141,9 @@ func (c *testCluster) startNodeAt(id ring.NodeID, address string, disk *vfs.Memo
 	eventloop.AddRoute(&n.router, n.replica.HandlePrepare)
 	eventloop.AddRoute(&n.router, n.replica.HandleFence)
 	n.process.Listen(n)
-	n.AdoptRing(c.ring)
+	if n.AdoptRing(c.ring); c.trustsDisks {
+		n.replica.TrustDisk()
+	}
 	c.nodes[id] = n
 }
 
@@ -153,7 +157,7 @@ func (c *testCluster) cutPower(id ring.NodeID) *vfs.Memory {
 func (c *testCluster) restartBesideDeadVoter() {
 	c.cutPower(1)
 	for _, isDiskTrusted := range []bool{false, true} {
-		c.config.IsDiskTrusted = isDiskTrusted
+		c.trustsDisks = isDiskTrusted
 		for _, id := range []ring.NodeID{2, 3} {
 			c.startNode(id, c.cutPower(id))
 			c.nodes[id].replica.ConfirmDisk()

@@ -273,7 +273,8 @@ func TestIsolatedVoterKeepsServingItsTTLs(t *testing.T) {
 }
 
 func TestFirstTTLAfterARestartNeedsNoAbsentVoter(t *testing.T) {
-	c := &deadlineCluster{testCluster: startCluster(t, Config{IsDiskTrusted: true}), deadlines: map[string]time.Duration{}}
+	c := &deadlineCluster{testCluster: startCluster(t, Config{}), deadlines: map[string]time.Duration{}}
+	c.trustsDisks = true
 	c.cutPower(3)
 	c.startNode(1, c.cutPower(1))
 	c.nodes[1].replica.ConfirmDisk()

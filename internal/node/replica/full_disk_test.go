@@ -59,7 +59,7 @@ func TestRestartedNodeWithoutHeadroomVotesOnlyWithSpaceOrTheOverride(t *testing.
 		require.False(t, c.canVote(1))
 		require.Equal(t, []wire.DiskWait{{Epoch: 1, NeedsSpace: true}}, c.nodes[1].replica.ListDiskWaits())
 		if hasOverride {
-			c.config.IsDiskTrusted = true
+			c.trustsDisks = true
 			c.startNode(1, c.cutPower(1))
 			c.nodes[1].replica.ConfirmDisk()
 		} else {

@@ -59,8 +59,6 @@ type Config struct {
 	OnReply func(eventloop.Connection)
 	// Address is the advertised address.
 	Address string
-	// IsDiskTrusted lets the node vote without pulling the holders of its writes that are absent, or for which it has no space.
-	IsDiskTrusted bool
 
 	// TickInterval is the resolution of all timeouts while the log changes.
 	TickInterval time.Duration

@@ -32,6 +32,8 @@ type verification struct {
 	confirmedAt             time.Duration
 	nextRelay               time.Duration
 	isWaitLogged            bool
+	// isDiskTrusted is set by TrustDisk.
+	isDiskTrusted bool
 	// lastOwnEpoch is the last range epoch that the disk had stored before it lacked the controller's confirmation.
 	// In a later epoch, the node may have been removed and promoted again, and only the controller has its position from then.
 	lastOwnEpoch uint64
@@ -58,6 +60,14 @@ func (r *Replica) loadLastOwnEpoch() {
 func (r *Replica) ConfirmDisk() {
 	r.verification.isConfirmedByController, r.verification.confirmedAt = true, r.node.Loop.Now()
 	r.node.Store.DeleteMetadata(lastOwnEpochMetadataName)
+	r.markActive()
+	r.checkVerification()
+}
+
+// TrustDisk records the operator's statement that the disk was not restored from a copy. The process then
+// votes without pulling the holders of its writes that are absent, or for which it has no space.
+func (r *Replica) TrustDisk() {
+	r.verification.isDiskTrusted = true
 	r.markActive()
 	r.checkVerification()
 }
@@ -156,7 +166,7 @@ func (r *Replica) maySkipAbsentWitnesses() bool {
 }
 
 func (r *Replica) isWaitOverridden() bool {
-	return r.config.IsDiskTrusted && r.maySkipAbsentWitnesses()
+	return r.verification.isDiskTrusted && r.maySkipAbsentWitnesses()
 }
 
 func (r *Replica) hasEnoughWitnesses(state *role.Range) bool {
@@ -185,10 +195,10 @@ func (r *Replica) hasRestoredWrites(state *role.Range) bool {
 	return isRestored
 }
 
-// hasLostDisk reports whether a recovery has abandoned the disk of node id. That the node has given up its disk does not count:
+// hasLostDisk reports whether a recovery has retired the disk of node id. That the node has given up its disk does not count:
 // a corrupt directory may still hold the only other copy of a write, and an outdated one may be a copy of an intact one.
 func (r *Replica) hasLostDisk(id ring.NodeID) bool {
-	return r.node.Ring.IsAdmitted(id, placement.AbandonedDiskID) && r.maySkipAbsentWitnesses()
+	return r.node.Ring.IsAdmitted(id, placement.RetiredDiskID) && r.maySkipAbsentWitnesses()
 }
 
 // isAbsent also holds for a holder that sends a hello with each dial, and receives nothing.
@@ -231,7 +241,7 @@ func (r *Replica) logDiskWait() {
 		if !r.verification.isWaitLogged && (len(wait.AbsentNodes) > 0 || wait.NeedsSpace) {
 			r.verification.isWaitLogged = true
 			r.config.Logger.Warn("waiting to fetch the writes that the data directory may lack: start the absent nodes, or free space; "+
-				"if that is impossible and this disk was not restored from a copy or snapshot, restart this node once with --skip-disk-verification",
+				"if that is impossible, see ringkv status",
 				"absent_nodes", wait.AbsentNodes, "needs_space", wait.NeedsSpace)
 		}
 	}

@@ -68,7 +68,7 @@ func TestRestartedNodeDoesNotWaitForAHolderThatARecoveryHasAbandoned(t *testing.
 	require.False(t, c.canVote(1))
 	recovered := *c.ring
 	recovered.Nodes = slices.Clone(recovered.Nodes)
-	recovered.FindNode(3).DiskID = placement.AbandonedDiskID
+	recovered.FindNode(3).DiskID = placement.RetiredDiskID
 	c.ring = &recovered
 	c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1, 2}, Previous: []ring.NodeID{1, 2, 3}})
 	c.waitUntilCaughtUp(1, 2)
@@ -136,7 +136,7 @@ func TestNodeRestoredWithItsMemoryServesNoOldValue(t *testing.T) {
 	restored.process.Pause()
 	c.cutLink(1, 2)
 	c.world.Partition([]string{getAddress(3)}, []string{getAddress(1), getAddress(2), "continuation:1"})
-	c.config.IsDiskTrusted = true
+	c.trustsDisks = true
 	disk := restored.disk.Clone()
 	disk.Crash(0)
 	c.startNodeAt(1, "continuation:1", disk)

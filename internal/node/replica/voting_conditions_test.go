@@ -17,7 +17,7 @@ func TestOverrideSkipsNoWitnessUntilTheControllerConfirmsTheDisk(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.put(1, "key", testValue)
 	c.cutPower(3)
-	c.config.IsDiskTrusted = true
+	c.trustsDisks = true
 	restartedIDs := []ring.NodeID{1, 2}
 	for _, id := range restartedIDs {
 		c.startNode(id, c.cutPower(id))

@@ -64,13 +64,3 @@ func TestEntryThatOutlastsItsFloorIsRemovedByANeighbor(t *testing.T) {
 	require.Equal(t, wire.StatusFenced, c.prepare(3, "key", paused, record.AcquireForce).Status)
 	require.Equal(t, wire.StatusOK, c.prepare(3, "key", testWriter, record.AcquireForce).Status)
 }
-
-func TestRaisedFloorKeepsTheAnnouncementOfAKeptFence(t *testing.T) {
-	c := startCluster(t, Config{})
-	c.nodes[1].replica.FenceWriters([]record.Writer{testWriter})
-	require.False(t, c.nodes[1].replica.IsFenceAnnounced(testWriter.Name))
-	c.nodes[1].store.PutMetadata("replica/writer/"+testWriter.Name, binary.BigEndian.AppendUint64(nil, testWriter.Epoch))
-	c.fillWriterTable()
-	c.forgetWriters()
-	require.True(t, c.nodes[1].replica.IsFenceAnnounced(testWriter.Name))
-}

@@ -5,9 +5,6 @@ import "github.com/helmsgate/ringkv/internal/protocol/record"
 // HasForgottenWriters is [paxos.Voter.HasForgottenWriters].
 func (r *Replica) HasForgottenWriters() bool { return r.voter.HasForgottenWriters() }
 
-// IsFenceAnnounced is [paxos.Voter.IsFenceAnnounced].
-func (r *Replica) IsFenceAnnounced(name string) bool { return r.voter.IsFenceAnnounced(name) }
-
 // FindAdoptedRecords is [paxos.Voter.FindAdoptedRecords].
 func (r *Replica) FindAdoptedRecords(adoptions record.Adoptions, done func(held record.Adoptions)) {
 	r.voter.FindAdoptedRecords(adoptions, done)

@@ -45,8 +45,6 @@ type Config struct {
 	Rack          string
 	// ClusterID, unless zero, is the existing cluster that the node must be in.
 	ClusterID uint64
-	// IsDiskTrusted lets the node start without waiting for absent witnesses of its disk.
-	IsDiskTrusted bool
 	// FormerAddress confirms that DataDirectory was moved from the node at that address, or at AnyFormerAddress, and that its source never starts again.
 	FormerAddress string
 
@@ -133,7 +131,6 @@ func (s *Server) openNode(ctx context.Context) error {
 		Rack:                s.config.Rack,
 		JoinAddresses:       s.config.JoinAddresses,
 		ClusterID:           s.config.ClusterID,
-		IsDiskTrusted:       s.config.IsDiskTrusted,
 		Logger:              s.config.Logger,
 		MaxClients:          s.descriptors.clientCount,
 		Feed:                feed.Config{Batcher: s.loop, OnDelivery: recorder.deliveries.AddRecord, OnRead: recorder.reads.AddRecord, Limits: s.memory.feed},

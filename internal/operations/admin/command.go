@@ -87,17 +87,26 @@ func (c *Client) sendCommand(ctx context.Context, command wire.Command) (*wire.C
 
 func (c *Client) sendCommandTo(ctx context.Context, address string, command wire.Command) (*wire.CommandReply, error) {
 	reply, err := callWithTimeout[*wire.CommandReply](ctx, c, address, &command)
-	switch {
-	case err != nil:
+	if err == nil {
+		err = checkCommandReply(address, string(command.Action), reply)
+	}
+	if err != nil {
 		return nil, err
+	}
+	return reply, nil
+}
+
+// checkCommandReply returns the failure in the reply of the node at address to commandName, or nil.
+func checkCommandReply(address, commandName string, reply *wire.CommandReply) error {
+	switch {
 	case reply.Status == wire.StatusOK:
-		return reply, nil
+		return nil
 	case reply.Status == wire.StatusInvalid:
-		return nil, fmt.Errorf("%s %w: %s", command.Action, ErrRefused, reply.Message)
+		return fmt.Errorf("%s %w: %s", commandName, ErrRefused, reply.Message)
 	case reply.Message != "":
-		return nil, fmt.Errorf("node %s: %s", address, reply.Message)
+		return fmt.Errorf("node %s: %s", address, reply.Message)
 	default:
-		return nil, checkStatus(address, reply.Status)
+		return checkStatus(address, reply.Status)
 	}
 }
 

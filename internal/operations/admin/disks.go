@@ -41,6 +41,14 @@ func (s *DiskSurvey) FindDisk(diskID uint64) *Disk {
 	return nil
 }
 
+// HasStoppedMember reports whether a recovery has stopped a node whose disk the ring admits, and has not finished.
+func (s *DiskSurvey) HasStoppedMember() bool {
+	return slices.ContainsFunc(s.Ring.Nodes, func(member ring.Node) bool {
+		disk := s.FindDisk(member.DiskID)
+		return disk != nil && disk.IsStopped
+	})
+}
+
 // InspectDisk returns the disk of the node at address, with its ring if that is newer than ringVersion.
 func (c *Client) InspectDisk(ctx context.Context, address string, ringVersion uint64) (*Disk, error) {
 	reply, err := callWithTimeout[*wire.InspectDiskReply](ctx, c, address, &wire.InspectDisk{RingVersion: ringVersion})

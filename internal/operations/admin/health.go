@@ -146,7 +146,7 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 	for index := range status.Ranges {
 		if current := &status.Ranges[index]; !current.IsWritable {
 			unproven = append(unproven, current)
-			for _, address := range slices.Concat(current.Voters, current.Learners) {
+			for _, address := range slices.Concat(current.Voters, current.PreviousVoters, current.Learners) {
 				addresses[nodesByAddress[address].ID] = address
 			}
 		}
@@ -175,7 +175,8 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 			voters = append(voters, nodesByAddress[address].ID)
 		}
 		current.IsWritable = reports.IsWritable(ring.Span{First: current.FirstSlot, Last: current.LastSlot}, voters)
-		for _, address := range current.Voters {
+		// A restarted voter also waits for the one that is being removed.
+		for _, address := range slices.Concat(current.Voters, current.PreviousVoters) {
 			switch {
 			case current.IsWritable || !silentNodes[address]:
 			case slices.Contains(answers.otherDiskAddresses, address) || nodesByAddress[address].IsSeparated:
@@ -186,12 +187,6 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 		}
 		return current.IsWritable
 	})
-	formerAddresses, absentNodes := listFormerAddresses(answers.moveWaits), maps.Clone(silentNodes)
-	for _, address := range formerAddresses {
-		delete(absentNodes, address)
-	}
-	replaceOverridesForMoves(status.Problems, formerAddresses)
-	removeNeedlessAdvice(status, absentNodes)
 	if status.Leader == "" && len(answers.otherDiskAddresses) > 0 {
 		addOtherDiskProblems(status, answers.otherDiskAddresses, len(reports)+len(refusals))
 	}
@@ -207,29 +202,6 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 	status.Problems = slices.Insert(status.Problems, 0, answers.moveWaits...)
 }
 
-// listFormerAddresses returns the addresses that the ring records for the nodes of moveWaits.
-func listFormerAddresses(moveWaits []string) (addresses []string) {
-	for _, wait := range moveWaits {
-		if _, address, hasAddress := strings.Cut(wait, " with --moved-from "); hasAddress {
-			addresses = append(addresses, address)
-		}
-	}
-	return addresses
-}
-
-// replaceOverridesForMoves replaces the advice of each of problems that waits for one of formerAddresses, whose data directory is not lost.
-func replaceOverridesForMoves(problems, formerAddresses []string) {
-	for index, problem := range problems {
-		finding, advice, _ := strings.Cut(problem, ": ")
-		_, awaited, _ := strings.Cut(finding, " waits for ")
-		for word := range strings.FieldsSeq(strings.ReplaceAll(awaited, ",", "")) {
-			if slices.Contains(formerAddresses, word) && strings.Contains(advice, " once with --") {
-				problems[index] = finding + ": " + word + " waits on a new address, so follow its line first"
-			}
-		}
-	}
-}
-
 // addOtherDiskProblems says of the nodes at addresses what a leader would. runningCount is the number of other nodes that run.
 func addOtherDiskProblems(status *wire.ClusterStatus, addresses []string, runningCount int) {
 	if runningCount+len(addresses) == len(status.Nodes) {
@@ -242,42 +214,6 @@ func addOtherDiskProblems(status *wire.ClusterStatus, addresses []string, runnin
 		problems = append(problems, "node "+address+" runs with an empty, outdated or foreign data directory: if its volume is not mounted, mount it and restart the node")
 	}
 	status.Problems = append(problems, status.Problems...)
-}
-
-// removeNeedlessAdvice removes each override that can lose data from the problems of status, unless the nodes that it would give
-// up are in silentNodes. The node that wrote a problem may only be cut off from them, or have another wire format.
-func removeNeedlessAdvice(status *wire.ClusterStatus, silentNodes map[string]bool) {
-	countSilent := func(addresses []string) int {
-		return len(slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return !silentNodes[address] }))
-	}
-	var controllers []string
-	lostReplicaCount := 0
-	for _, member := range status.Nodes {
-		if member.IsController {
-			controllers = append(controllers, member.Address)
-			if silentNodes[member.Address] || slices.Contains(status.Problems, health.DescribeLostReplica(member.Address)) {
-				lostReplicaCount++
-			}
-		}
-	}
-	mayNeedRecovery := 2*lostReplicaCount >= len(controllers)
-	if status.Leader != "" {
-		mayNeedRecovery = slices.ContainsFunc(status.Ranges, func(current wire.RangeStatus) bool {
-			// A change also needs a quorum of the previous voters, which a status does not list.
-			silentCount := countSilent(current.Voters)
-			return !current.IsWritable && (silentCount >= ring.QuorumSize || silentCount > 0 && current.IsChanging)
-		})
-	}
-	for index, problem := range status.Problems {
-		if strings.HasSuffix(problem, "--accept-data-loss") && !mayNeedRecovery {
-			finding, _, _ := strings.Cut(problem, ": ")
-			status.Problems[index] = finding + ", although enough nodes run: unless another line names the cause, check the network between them"
-		} else if strings.Contains(problem, " once with --") && !strings.Contains(problem, " writes that its disk lacks: ") && countSilent(controllers) == 0 {
-			// A wait for missing writes does not depend on the controller's replicas, and keeps its advice.
-			finding, _, _ := strings.Cut(problem, ": ")
-			status.Problems[index] = finding + ": they run, so check the network between them"
-		}
-	}
 }
 
 func adviseOnUnwritableRanges(unwritable []*wire.RangeStatus, silentVoters []string, lacksDirectory bool) string {

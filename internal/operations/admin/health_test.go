@@ -8,38 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
-	"github.com/helmsgate/ringkv/internal/operations/health"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
-
-func TestLossIsAdvisedOnlyIfTheNeededNodesAreSilent(t *testing.T) {
-	const recovery, override = "no quorum: if they are lost, run ringkv recover --accept-data-loss", "a waits: restart a once with --skip-disk-verification"
-	for _, testCase := range []struct {
-		leader, problem, silentNodes string
-		isChanging, isAdvised        bool
-	}{
-		{problem: recovery, silentNodes: "b"},
-		{problem: recovery, silentNodes: "b c", isAdvised: true},
-		{problem: override},
-		{problem: override, silentNodes: "c", isAdvised: true},
-		{leader: "a", problem: recovery, silentNodes: "d"},
-		{leader: "a", problem: recovery, silentNodes: "d", isChanging: true, isAdvised: true},
-		{leader: "a", problem: recovery, silentNodes: "c d", isAdvised: true},
-	} {
-		status := &wire.ClusterStatus{
-			Leader: testCase.leader, Problems: []string{testCase.problem},
-			Nodes:  []wire.NodeStatus{{Address: "a", IsController: true}, {Address: "b", IsController: true}, {Address: "c", IsController: true}, {Address: "d"}},
-			Ranges: []wire.RangeStatus{{Voters: []string{"b", "c", "d"}, IsChanging: testCase.isChanging}},
-		}
-		silentNodes := map[string]bool{}
-		for address := range strings.FieldsSeq(testCase.silentNodes) {
-			silentNodes[address] = true
-		}
-		removeNeedlessAdvice(status, silentNodes)
-		require.Equal(t, testCase.isAdvised, strings.Contains(status.Problems[0], "--"), "%+v", testCase)
-	}
-}
 
 func TestNodesOfLargeRingProbeFewRangesAndTogetherAll(t *testing.T) {
 	nodes := make([]ring.Node, 1000)
@@ -98,34 +69,20 @@ func TestStatusDoesNotAdviseStartingSeparatedNodes(t *testing.T) {
 	require.Contains(t, status.Problems[0], "lack a usable data directory")
 }
 
-func TestRecoveryIsAdvisedIfMostRunningNodesHaveLostTheirReplicas(t *testing.T) {
-	for lostCount := 1; lostCount <= 2; lostCount++ {
-		status := &wire.ClusterStatus{
-			Problems: []string{"no leader: if they are lost, run ringkv recover --accept-data-loss"},
-			Nodes:    []wire.NodeStatus{{Address: "a", IsController: true}, {Address: "b", IsController: true}, {Address: "c", IsController: true}},
-		}
-		for _, node := range status.Nodes[:lostCount] {
-			status.Problems = append(status.Problems, health.DescribeLostReplica(node.Address))
-		}
-		removeNeedlessAdvice(status, map[string]bool{})
-		require.Equal(t, lostCount == 2, strings.Contains(status.Problems[0], "ringkv recover"))
+// The second of two neighbors has failed during the removal of the first, and has returned.
+func TestStatusNamesTheOutgoingVoterOfAnUnwritableRange(t *testing.T) {
+	stopped, stoppedLoop := startScriptedNodes(t, &scriptedNode{})
+	running, _ := startScriptedNodes(t,
+		&scriptedNode{health: wire.InspectHealthReply{ClusterID: 1, Node: 1}}, &scriptedNode{health: wire.InspectHealthReply{ClusterID: 1, Node: 2}})
+	stoppedLoop.Close()
+	status := &wire.ClusterStatus{
+		ClusterID: 1, Leader: running[0], Nodes: []wire.NodeStatus{{ID: 1, Address: running[0]}, {ID: 2, Address: running[1]}, {ID: 3, Address: stopped[0]}},
+		Ranges: []wire.RangeStatus{{Voters: running, PreviousVoters: append(stopped, running...), IsChanging: true}},
 	}
-}
-
-func TestOverrideIsReplacedOnlyIfAnAwaitedNodeHasMoved(t *testing.T) {
-	const override = ": start them; restart a:1 once with --skip-disk-verification"
-	formerAddresses := listFormerAddresses([]string{"it is still asking", "restart this node with --moved-from b:1"})
-	for problem, isReplaced := range map[string]bool{
-		"node a:1 has restarted, and waits for 2 of b:1, c:1, d:1 to confirm" + override:  true,
-		"node a:1 has restarted, and waits for b:1 to return any saved writes" + override: true,
-		"node a:1 has restarted, and waits for b:10 to confirm" + override:                false,
-		"node b:1 has restarted, and waits for c:1 to confirm" + override:                 false,
-		"the upgrade waits for b:1 to restart: upgrade it":                                false,
-	} {
-		problems := []string{problem}
-		replaceOverridesForMoves(problems, formerAddresses)
-		require.Equal(t, isReplaced, problems[0] != problem, problem)
-	}
+	client := NewClient(running, nil)
+	defer client.Close()
+	client.completeStatus(t.Context(), status)
+	require.Contains(t, status.Problems[0], "start or reconnect "+stopped[0]+";")
 }
 
 func TestStatusWarnsOfAReplacedMember(t *testing.T) {

@@ -5,110 +5,128 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// Recover restarts the ranges, and the controller, that have lost their quorum. It returns each distinct result,
-// also with an error, and no request of it is valid once it has returned. So it may outlast ctx by the
-// lifetime of a token. onProgress must not be nil.
-func (c *Client) Recover(ctx context.Context, isDryRun bool, onProgress ProgressFunc) ([]*wire.CommandReply, error) {
-	r := recovery{client: c, command: wire.Command{Action: wire.ActionRecover, IsDryRun: isDryRun}}
-	err := retryUntilDone(ctx, func() error {
-		err := r.runAttempt(ctx)
-		if err != nil && !isPermanent(err) {
+// recoveryRequestTimeout allows for the receiver's two rounds of requests to all nodes, and for the election of a leader.
+const recoveryRequestTimeout = 3 * requestTimeout
+
+// These refusals of [Client.Recover] also match ErrRefused.
+var (
+	// ErrNeedsDataLoss refuses a request without AcceptsDataLoss: a range or the controller has lost its quorum.
+	ErrNeedsDataLoss = errors.New("saved writes may be lost")
+	// ErrPlanOutdated asks for a request that is made from the present ring. The nodes may have stopped until then.
+	ErrPlanOutdated = errors.New("the cluster has changed since the plan was made")
+)
+
+// Recover repeats request until it is done. onProgress may be nil.
+func (c *Client) Recover(ctx context.Context, request wire.RecoveryRequest, onProgress ProgressFunc) (result wire.RecoveryResult, err error) {
+	command, address, isSent := wire.Command{Action: wire.ActionRecover, Recovery: &request}, "", false
+	runAttempt := func() (err error) {
+		if address == "" {
+			if address, err = c.chooseRecoveryReceiver(ctx, request.Lost); err != nil {
+				return err
+			}
+		}
+		reply, err := c.sendRecovery(ctx, address, command)
+		if err == nil && reply.Token != (wire.CommandToken{}) {
+			command.Token, isSent = reply.Token, true
+			reply, err = c.sendRecovery(ctx, address, command)
+		}
+		if err != nil {
+			address = ""
+			return err
+		}
+		// Only the node that has restarted the controller knows whether it had a log.
+		reply.Recovery.LosesWriterTable = reply.Recovery.LosesWriterTable || result.LosesWriterTable
+		if result = reply.Recovery; !reply.IsDone {
+			return errors.New(reply.Message)
+		}
+		return nil
+	}
+	err = retryUntilDone(ctx, func() error {
+		err := runAttempt()
+		if err != nil && onProgress != nil && !isPermanent(err) {
 			onProgress(0, err.Error())
 		}
 		return err
 	})
-	if err == nil || r.command.Token == (wire.CommandToken{}) {
-		return r.results, err
+	if err != nil && isSent && !isPermanent(err) {
+		err = fmt.Errorf("%w; the outcome is unknown: see ringkv status, and repeat the command", err)
 	}
-	onProgress(0, "waiting until no request that was sent can take effect")
-	time.Sleep(time.Until(r.tokenExpiry))
-	r.command.IsDryRun = true
-	switch reply, queryErr := c.sendCommandTo(context.WithoutCancel(ctx), r.address, r.command); {
-	case queryErr == nil && reply.IsApplied:
-		r.addResult(reply)
-		return r.results, nil
-	case len(r.results) > 0 || queryErr != nil && !errors.Is(err, ErrRefused):
-		return r.results, fmt.Errorf("%w; the outcome is unknown: see ringkv status", err)
+	return result, err
+}
+
+func (c *Client) sendRecovery(ctx context.Context, address string, command wire.Command) (*wire.CommandReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryRequestTimeout)
+	defer cancel()
+	reply, err := callNode[*wire.CommandReply](ctx, c, address, &command)
+	switch {
+	case err != nil:
+		return nil, err
+	case reply.RecoveryRefusal == wire.RecoveryNeedsDataLoss:
+		return nil, fmt.Errorf("recover %w: %w: %s", ErrRefused, ErrNeedsDataLoss, reply.Message)
+	case reply.RecoveryRefusal == wire.RecoveryPlanOutdated:
+		return nil, fmt.Errorf("recover %w: %w: %s", ErrRefused, ErrPlanOutdated, reply.Message)
 	default:
-		return nil, fmt.Errorf("%w; nothing was changed", err)
+		return reply, checkCommandReply(address, "recover", reply)
 	}
 }
 
-// recovery is the state of one call of [Client.Recover].
-type recovery struct {
-	client  *Client
-	command wire.Command
-	// address is the node that got the last request.
-	address     string
-	tokenExpiry time.Time
-	results     []*wire.CommandReply
-}
-
-// runAttempt returns nil once the recovery is done.
-func (r *recovery) runAttempt(ctx context.Context) error {
-	if err := r.chooseReceiver(ctx); err != nil {
-		return err
-	}
-	for {
-		reply, err := r.client.sendCommandTo(ctx, r.address, r.command)
-		switch {
-		case err != nil:
-			return err
-		case reply.Token != (wire.CommandToken{}):
-			r.command.Token, r.tokenExpiry = reply.Token, time.Now().Add(reply.TokenLifetime)
-		case reply.IsDone:
-			r.addResult(reply)
-			return nil
-		default:
-			r.addResult(reply)
-			return errors.New(reply.Message)
-		}
-	}
-}
-
-// addResult replaces a restart of the controller with its confirmation.
-func (r *recovery) addResult(reply *wire.CommandReply) {
-	if last := len(r.results) - 1; last >= 0 && r.results[last].RestartAddress == reply.RestartAddress {
-		r.results = r.results[:last]
-	}
-	r.results = append(r.results, reply)
-}
-
-// chooseReceiver asks the client's addresses, and then all other members, for a controller leader. It chooses
-// a node that has one, or else the first one with the newest ring. It also notes which members run with their data.
-func (r *recovery) chooseReceiver(ctx context.Context) error {
-	address, status, err := r.client.findNewestStatus(ctx, r.client.addresses)
+// chooseRecoveryReceiver returns the first of the client's addresses with the newest ring. It refuses
+// if one of lost answers this client, since the receiver may only be cut off from that node.
+func (c *Client) chooseRecoveryReceiver(ctx context.Context, lost []wire.LostDisk) (string, error) {
+	address, status, err := c.findNewestStatus(ctx, c.addresses)
 	if status == nil {
-		return err
+		return "", err
 	}
 	members := map[ring.NodeID]string{}
 	for _, member := range status.Nodes {
-		members[member.ID] = member.Address
-	}
-	answers := r.client.probeNodes(ctx, status.ClusterID, members, nil, r.client.addresses...)
-	if len(answers.moveWaits) > 0 {
-		return fmt.Errorf("recover %w: %s, or stop it to recover without it", ErrRefused, answers.moveWaits[0])
-	}
-	r.address, r.command.RunningNodes = address, nil
-	var others []string
-	for _, member := range status.Nodes {
-		if _, isRunning := answers.reports[member.ID]; isRunning {
-			r.command.RunningNodes = append(r.command.RunningNodes, member.ID)
-			if status.Leader == "" && !slices.Contains(r.client.addresses, member.Address) {
-				others = append(others, member.Address)
-			}
+		if slices.ContainsFunc(lost, func(disk wire.LostDisk) bool { return disk.Node == member.ID && disk.DiskID != placement.RetiredDiskID }) {
+			members[member.ID] = member.Address
 		}
 	}
-	if address, other, _ := r.client.findNewestStatus(ctx, others); other != nil && other.Leader != "" && other.ClusterID == status.ClusterID {
-		r.address = address
+	answers := c.probeNodes(ctx, status.ClusterID, members, nil, c.addresses...)
+	if len(answers.moveWaits) > 0 {
+		return "", fmt.Errorf("recover %w: %s, or stop it to recover without it", ErrRefused, answers.moveWaits[0])
 	}
-	return nil
+	for _, disk := range lost {
+		if _, isRunning := answers.reports[disk.Node]; isRunning && c.isAdmitted(ctx, members[disk.Node], disk) {
+			return "", fmt.Errorf("recover %w: node %s is not lost: it answers with its data directory; repair the network between the nodes, or stop it",
+				ErrRefused, members[disk.Node])
+		}
+	}
+	return address, nil
+}
+
+// isAdmitted reports whether the ring of the node at address still has disk. After a recovery, the node may be a member with another one.
+func (c *Client) isAdmitted(ctx context.Context, address string, disk wire.LostDisk) bool {
+	own, err := c.getRingFrom(ctx, address)
+	return err == nil && own.IsAdmitted(disk.Node, disk.DiskID)
+}
+
+// ConfirmWithheldDeletes lets [Client.Resume] end the hold of the recovery with recoveryID.
+func (c *Client) ConfirmWithheldDeletes(ctx context.Context, recoveryID uint64) error {
+	_, err := c.RunCommand(ctx, wire.Command{Action: wire.ActionConfirmWithheldDeletes, Recovery: &wire.RecoveryRequest{ID: recoveryID}}, nil)
+	return err
+}
+
+// Resume admits clients after a recovery. With acceptsAnyEpoch, they may reopen and adopt the epochs whose
+// successors the recovery may have lost. A repeated call succeeds, and may add that. onProgress may be nil.
+func (c *Client) Resume(ctx context.Context, acceptsAnyEpoch bool, onProgress ProgressFunc) error {
+	current, err := c.GetRing(ctx)
+	if err != nil {
+		return err
+	}
+	if current.Recovery.ID == 0 {
+		return fmt.Errorf("resume %w: no ringkv recover --accept-data-loss has started a new incarnation of the cluster", ErrRefused)
+	}
+	command := wire.Command{Action: wire.ActionResume, Recovery: &wire.RecoveryRequest{ID: current.Recovery.ID}, AcceptsAnyEpoch: acceptsAnyEpoch}
+	_, err = c.RunCommand(ctx, command, onProgress)
+	return err
 }
 
 // findNewestStatus returns the status with the newest ring, of those with a leader if there is one, and the first of addresses that has it.

@@ -2,9 +2,7 @@ package admin
 
 import (
 	"context"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,38 +57,46 @@ func TestRecoverGoesToTheNodeWithALeader(t *testing.T) {
 	addresses, loop := startScriptedNodes(t, newNode(""), newNode(""), newNode("leader"))
 	client := NewClient(addresses, nil)
 	defer client.Close()
-	_, err := client.Recover(t.Context(), false, func(int, string) {})
+	_, err := client.Recover(t.Context(), wire.RecoveryRequest{ID: 1}, nil)
 	require.NoError(t, err)
 	loop.Call(func() {})
 	require.Equal(t, []string{"leader"}, receivers)
 }
 
-// The request with the token takes effect late, and its caller has given up by then.
-func TestInterruptedRecoverReportsWhatItsTokenDid(t *testing.T) {
-	const lifetime = 50 * time.Millisecond
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	var issuedAt atomic.Pointer[time.Time]
+// startRecoveringNode returns a client of a node that answers each recovery with answer, once it has a token.
+func startRecoveringNode(t *testing.T, answer func() wire.CommandReply) *Client {
 	addresses, _ := startScriptedNodes(t, &scriptedNode{answerCommand: func(command *wire.Command) wire.CommandReply {
 		switch {
 		case command.Action == wire.ActionStatus:
 			return wire.CommandReply{IsDone: true, Cluster: &wire.ClusterStatus{}}
-		case command.Token.RingVersion == 0:
-			issuedAt.Store(new(time.Now()))
-			return wire.CommandReply{Token: wire.CommandToken{RingVersion: 1}, TokenLifetime: lifetime}
-		case command.IsDryRun && time.Since(*issuedAt.Load()) >= lifetime:
-			return wire.CommandReply{IsDone: true, IsApplied: true, AbandonedAddresses: []string{"lost"}}
+		case command.Token == wire.CommandToken{}:
+			return wire.CommandReply{Token: wire.CommandToken{IssuedAt: wire.ProcessTime{ProcessID: 1}}}
 		default:
-			cancel()
-			return wire.NewFailure(wire.StatusUnavailable, "no answer from a leader")
+			return answer()
 		}
 	}})
 	client := NewClient(addresses, nil)
-	defer client.Close()
-	results, err := client.Recover(ctx, false, func(int, string) {})
-	require.NoError(t, err)
-	require.Len(t, results, 1)
-	require.Equal(t, []string{"lost"}, results[0].AbandonedAddresses)
+	t.Cleanup(client.Close)
+	return client
+}
+
+func TestInterruptedRecoverReportsAnUnknownOutcome(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := startRecoveringNode(t, func() wire.CommandReply {
+		cancel()
+		return wire.NewFailure(wire.StatusUnavailable, "no answer from a leader")
+	}).Recover(ctx, wire.RecoveryRequest{ID: 1}, nil)
+	require.ErrorContains(t, err, "the outcome is unknown")
+}
+
+func TestRecoverTellsItsRefusalsApart(t *testing.T) {
+	for refusal, expected := range map[wire.RecoveryRefusal]error{wire.RecoveryNeedsDataLoss: ErrNeedsDataLoss, wire.RecoveryPlanOutdated: ErrPlanOutdated} {
+		client := startRecoveringNode(t, func() wire.CommandReply { return *wire.NewRecoveryRefusal(refusal, "cause") })
+		_, err := client.Recover(t.Context(), wire.RecoveryRequest{ID: 1}, nil)
+		require.ErrorIs(t, err, expected)
+		require.ErrorIs(t, err, ErrRefused)
+	}
 }
 
 func TestProbeIgnoresTheReplyOfAnExtraAddress(t *testing.T) {

@@ -106,9 +106,6 @@ const (
 	ActionStartMaintenance Action = "start-maintenance"
 	// ActionStopMaintenance lets the node at Address vote, and be replaced, again.
 	ActionStopMaintenance Action = "stop-maintenance"
-	// ActionRecover restarts the ranges, and the controller, that lost a quorum.
-	// It sets CommandReply.Recovered.
-	ActionRecover Action = "recover"
 	// ActionOpenWriter does what OpenWriter does, and sets CommandReply.Epoch.
 	ActionOpenWriter Action = "open-writer"
 	// ActionListWriters sets CommandReply.Writers, to only Name unless that is empty. A page that is not the last also sets Cursor.
@@ -165,9 +162,10 @@ type Command struct {
 	// Writer is the sender of a takeover action.
 	Writer record.Writer `json:",omitzero"`
 	Cursor WriterCursor  `json:",omitzero"`
-	// IsDryRun makes ActionRecover list the ranges and change nothing. With a Token that was used, it gets the result of that.
-	IsDryRun bool `json:",omitempty"`
-	// RunningNodes lists the members that answer the sender of ActionRecover with their data. It is refused if it would abandon one.
+	// Recovery is the subject of the actions that satisfy Action.IsRecovery. AcceptsAnyEpoch makes ActionResume set that of ring.Recovery.
+	Recovery        *RecoveryRequest `json:",omitempty"`
+	AcceptsAnyEpoch bool             `json:",omitempty"`
+	// RunningNodes has the receiver of ActionFindAdoptedRecords.
 	RunningNodes []ring.NodeID `json:",omitempty"`
 	// Token repeats the last CommandReply.Token that was not zero.
 	Token CommandToken `json:",omitzero"`
@@ -177,12 +175,12 @@ type Command struct {
 // recover. An attempt without a valid token changes nothing and gets one. A command takes
 // effect at most once for its token, and never after a conflicting one with a later token.
 type CommandToken struct {
-	// Nonce is the sum of the IDs of the empty disks on which ActionInit may form a cluster. In a leaderless token it is random.
+	// Nonce is the sum of the IDs of the empty disks on which ActionInit may form a cluster.
 	Nonce uint64 `json:"DiskIDSum,omitempty"`
 	// RingVersion is the version that the leader created to issue the token.
 	RingVersion uint64
-	// IsLeaderless marks a token that only allows ActionRecover to restart the controller.
-	IsLeaderless bool `json:",omitempty"`
+	// IssuedAt is the token of ActionRecover, which only the process that has issued it accepts.
+	IssuedAt ProcessTime `json:",omitzero"`
 }
 
 // Transcode implements Message.
@@ -197,27 +195,18 @@ type CommandReply struct {
 	IsDone  bool
 	// Token, unless zero, asks the caller to repeat the command with it at once.
 	Token CommandToken `json:",omitzero"`
-	// TokenLifetime, unless zero, is the time after which an unused Token is invalid.
-	TokenLifetime time.Duration `json:",omitempty"`
-	// IsApplied means that the result of ActionRecover has taken effect. RestartAddress is the node from
-	// which the controller restarts, if it does. AbandonedAddresses lists the nodes that may return only with an empty disk.
-	IsApplied          bool     `json:",omitempty"`
-	RestartAddress     string   `json:",omitempty"`
-	AbandonedAddresses []string `json:",omitempty"`
-	// ReplacedDiskAddresses lists the nodes that run on another disk than the ring's. The recovery abandons the ring's.
-	ReplacedDiskAddresses []string `json:",omitempty"`
-	// LosesWriters means that no controller replica is left, so the table of writer names and the adoptions start empty.
-	LosesWriters bool `json:",omitempty"`
+	// Recovery and RecoveryRefusal answer ActionRecover.
+	Recovery        RecoveryResult  `json:",omitzero"`
+	RecoveryRefusal RecoveryRefusal `json:",omitempty"`
 	// ReconnectionWait is, for ActionDescribeDiskWait, for how much longer the receiver's InspectWritersReply may lack a running writer.
 	ReconnectionWait time.Duration `json:",omitempty"`
 	// AnnouncedEpoch is, for ActionDescribeDiskWait, the highest epoch of its Name that a writer has sent to the receiver's process, or zero.
 	AnnouncedEpoch uint64 `json:",omitempty"`
 	// RemainingSlots counts the slots that a leaving node still has a role in.
-	RemainingSlots int              `json:",omitempty"`
-	Epoch          uint64           `json:",omitempty"`
-	Cluster        *ClusterStatus   `json:",omitempty"`
-	Writers        []WriterStatus   `json:",omitempty"`
-	Recovered      []RecoveredRange `json:",omitempty"`
+	RemainingSlots int            `json:",omitempty"`
+	Epoch          uint64         `json:",omitempty"`
+	Cluster        *ClusterStatus `json:",omitempty"`
+	Writers        []WriterStatus `json:",omitempty"`
 	// ArePredecessorsStopped means, for ActionRenewLease, that every earlier epoch of the name has stopped or is fenced in every range.
 	ArePredecessorsStopped bool `json:",omitempty"`
 	// NeedsConfirmation is, for ActionOpenWriter, OpenWriterReply.NeedsConfirmation.
@@ -254,6 +243,8 @@ type ClusterStatus struct {
 	ClusterID   uint64   `json:"cluster_id,string"`
 	RingVersion uint64   `json:"ring_version"`
 	Incarnation uint64   `json:"incarnation"`
+	// Recovery is nil unless a recovery has started an incarnation.
+	Recovery *RecoveryStatus `json:"recovery,omitempty"`
 	// Leader is empty if no controller leader answered. The rest then comes from one node's ring.
 	Leader string `json:"controller_leader"`
 	// FormatVersion is the wire format whose rules the controller follows, or zero if no leader reported one.
@@ -300,8 +291,10 @@ type RangeStatus struct {
 	LastSlot  ring.Slot `json:"last_slot"`
 	Epoch     uint64    `json:"epoch"`
 	Voters    []string  `json:"voters"`
-	Learners  []string  `json:"learners"`
-	Target    []string  `json:"target"`
+	// PreviousVoters is empty unless a removal or a swap is under way, which also needs a quorum of them.
+	PreviousVoters []string `json:"previous_voters,omitempty"`
+	Learners       []string `json:"learners"`
+	Target         []string `json:"target"`
 	// IsWritable means that a write to the range can be saved now, as package health defines it.
 	IsWritable bool `json:"writable"`
 	// IsChanging means that a voter is being added or removed.
@@ -324,13 +317,4 @@ type WriterStatus struct {
 	IsRetired bool   `json:"retired"`
 	// NeedsClose means that the epoch is open and has no lease, so a crash does not end it.
 	NeedsClose bool `json:"needs_close"`
-}
-
-// RecoveredRange is a range that ActionRecover restarted without its quorum.
-type RecoveredRange struct {
-	FirstSlot ring.Slot `json:"first_slot"`
-	LastSlot  ring.Slot `json:"last_slot"`
-	Source    string    `json:"source"`
-	// Loss says what may be lost.
-	Loss string `json:"loss"`
 }

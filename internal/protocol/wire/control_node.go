@@ -152,12 +152,10 @@ type Redirect struct {
 	Refusal string
 	// OriginalAddress, unless empty, is where another process runs with the receiver's node ID and disk ID.
 	OriginalAddress string
-	// Conflict, unless empty, says how a recovery has separated the receiver from the sender, which has RingVersion.
-	// IsGroupStopping means that the sender is the receiver's own leader, and stops its side in favor of an earlier Raft group.
-	Conflict        string `json:",omitempty"`
-	IsGroupStopping bool   `json:",omitempty"`
-	// IsFinal means that the sender's side goes on, whether or not the receiver's has a leader.
-	IsFinal bool `json:",omitempty"`
+	// Conflict, unless empty, says that a recovery has given up the receiver's disk in or before RingVersion.
+	// IsFinal accompanies it, and makes a receiver of format version 4 stop too.
+	Conflict string `json:",omitempty"`
+	IsFinal  bool   `json:",omitempty"`
 	// IsRemoved means that the receiver left the cluster in or before RingVersion.
 	IsRemoved   bool
 	RingVersion uint64
@@ -171,21 +169,12 @@ type Inspect struct {
 	// LeaderAddress is set only by a leader.
 	LeaderAddress          string
 	ClusterID, RingVersion uint64
-	// NeedsRing asks for the receiver's ring, if it is newer than RingVersion, and for the sizes of its ranges.
+	// NeedsRing asks for the receiver's ring, if it is newer than RingVersion.
 	NeedsRing bool
-	// Conflict, unless empty, is why a receiver that follows an earlier Raft group than that of RingVersion must stop.
-	Conflict string `json:",omitempty"`
-	// IsForwarded means that another node has received this announcement of an earlier Raft group.
-	IsForwarded bool `json:",omitempty"`
+	// Recovery, unless nil, sets that of the reply. It needs format version 5.
+	Recovery *RecoveryStep `json:",omitempty"`
 	// ProbedNode, unless zero, asks the receiver to connect to that member, and to set only ProbedDiskID in its reply.
 	ProbedNode ring.NodeID `json:",omitempty"`
-	// WriterNames asks for the receiver's fences of these names.
-	WriterNames []string `json:",omitempty"`
-	// WriterChangesAfter asks for the first of the receiver's changes of writer names after that position.
-	WriterChangesAfter *RaftPosition `json:",omitempty"`
-	// RequestID and WriterChanges are set only by the leader, in the receiver's session. The receiver stores the changes.
-	RequestID     uint64         `json:",omitempty"`
-	WriterChanges []WriterChange `json:",omitempty"`
 	// Padding makes a probe large. A receiver of format version 4 returns it, and an older one ignores it.
 	Padding string `json:",omitempty"`
 }
@@ -193,29 +182,8 @@ type Inspect struct {
 // Transcode implements Message.
 func (m *Inspect) Transcode(c *Codec) { c.JSON(m) }
 
-// WriterFence is the lowest epoch of a name that a node accepts, or zero.
-type WriterFence struct {
-	record.Writer
-	// IsAnnounced means that a writer may have sent Epoch to the node as its own.
-	IsAnnounced bool `json:",omitempty"`
-	// IsUsed means that a writer has sent Epoch as its own since the node's process started.
-	IsUsed bool `json:",omitempty"`
-}
-
-// RaftPosition identifies a committed entry of the controller. Each recovery of the controller starts a higher Group.
-type RaftPosition struct {
-	Group, Index uint64
-}
-
-// WriterChange is the effect of one committed entry on the writer names. Only the controller decodes Data.
-type WriterChange struct {
-	Position RaftPosition
-	Data     []byte
-}
-
-// InspectReply answers Inspect. In a session with the leader, it has only RequestID, DiskID, Fences and LastWriterChange.
+// InspectReply answers Inspect.
 type InspectReply struct {
-	RequestID         uint64 `json:",omitempty"`
 	Address, Rack     string
 	ClusterID, DiskID uint64
 	// Node is the ID under which the sender was last admitted, or zero.
@@ -225,19 +193,11 @@ type InspectReply struct {
 	ReplicaID, RingVersion uint64
 	// AppliedIndex is zero unless the sender runs a voting controller replica.
 	AppliedIndex uint64
-	// LastTerm and LastIndex identify the last entry of the sender's replica, voting or not. An earlier release sets neither, nor Fences.
-	LastTerm, LastIndex uint64 `json:",omitempty"`
 	// ProbedDiskID is that of the node that answered for Inspect.ProbedNode, or zero. An earlier release does not set it.
 	ProbedDiskID uint64 `json:",omitempty"`
-	// Fences has one element for each of Inspect.WriterNames.
-	Fences []WriterFence `json:",omitempty"`
-	// LastWriterChange is that of the sender's last stored change, in a session or for Inspect.NeedsRing. An earlier release stores none.
-	LastWriterChange RaftPosition `json:",omitzero"`
-	// WriterChanges answers Inspect.WriterChangesAfter.
-	WriterChanges []WriterChange `json:",omitempty"`
-	Ring          *ring.Ring
-	// RemainingGrace is for how much longer the sender's side may be without a leader, and still prevail over a recovery by a minority.
-	RemainingGrace time.Duration `json:",omitempty"`
+	Ring         *ring.Ring
+	// LaterLeaderAddress answers the announcement of an incarnation that the sender's has replaced.
+	LaterLeaderAddress string `json:",omitempty"`
 	// FormatVersion is the connection's format version.
 	FormatVersion uint8 `json:",omitempty"`
 	// A sender without a cluster sets its Uptime, and the cluster that its configuration or a running member expects it in, if any.
@@ -245,17 +205,10 @@ type InspectReply struct {
 	ExpectedClusterID uint64        `json:",omitempty"`
 	// IsNewDisk means that no ring has admitted DiskID, as far as the sender knows.
 	IsNewDisk bool `json:",omitempty"`
-	// StoredBytes and Ranges are those of a NodeReport.
-	StoredBytes int64         `json:",omitempty"`
-	Ranges      []RangeReport `json:",omitempty"`
-	// So are these, up to PulledLogs, which a recovery needs to choose its sources.
-	Position                record.Position   `json:",omitzero"`
-	IsDiskFull, IsIndexFull bool              `json:",omitempty"`
-	DiskWaits               []DiskWait        `json:",omitempty"`
-	StartPositions          []record.Position `json:",omitempty"`
-	CopyBounds              []PulledLog       `json:",omitempty"`
-	PulledLogs              []PulledLog       `json:",omitempty"`
-	// Wait says for which witnesses the sender's controller replica waits, and is otherwise empty.
+	// Recovery answers that of the request, and comes with these two fields of a NodeReport.
+	Recovery                *RecoveryReport `json:",omitempty"`
+	IsDiskFull, IsIndexFull bool            `json:",omitempty"`
+	// Wait says why the sender is stopped, or for which witnesses its controller replica waits, and is otherwise empty.
 	Wait    string
 	Padding string `json:",omitempty"`
 }

@@ -26,6 +26,8 @@ type InspectDiskReply struct {
 	Ring *ring.Ring
 	// VerifiedEpochs lists the range epochs in which the node votes, and has verified that its disk is no old copy.
 	VerifiedEpochs []uint64
+	// IsStopped means that a recovery has stopped the node.
+	IsStopped bool
 }
 
 // Transcode implements Message.
@@ -35,6 +37,7 @@ func (m *InspectDiskReply) Transcode(c *Codec) {
 	Integer(c, &m.Incarnation)
 	c.Ring(&m.Ring)
 	List(c, &m.VerifiedEpochs, Integer[uint64])
+	c.Flags(&m.IsStopped)
 }
 
 // ListCopy asks for one page of the headers on the disk DiskID, from Start through LastSlot. Another disk answers StatusWrongNode.

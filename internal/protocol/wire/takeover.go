@@ -47,12 +47,14 @@ func (m *FenceBatchReply) Transcode(c *Codec) { Integer(c, &m.Sequence) }
 // WriterState is the controller's decision about an epoch. The values are stored.
 type WriterState uint8
 
-// An epoch leaves WriterAlive once. From any other state it can only pass to WriterAdopted.
+// An epoch leaves WriterAlive once. From any other state it can only pass to WriterAdopted, and from WriterRecovered also to WriterLeaseLapsed.
 const (
 	WriterAlive WriterState = iota
 	WriterClosed
 	WriterLeaseLapsed
 	WriterAdopted
+	// WriterRecovered is only reported: a recovery has ended the epoch, whose process may reopen the name.
+	WriterRecovered
 )
 
 // WriterEvent is the state of a writer name.

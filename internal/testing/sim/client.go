@@ -83,7 +83,7 @@ func (cl *client) stop(mode stopMode) {
 
 // openWriter replaces the client's writer. The old one keeps its incomplete operations.
 func (cl *client) openWriter(name string, options writer.Options, onOpen func()) (cancel func(cause error)) {
-	call := &writerOpen{client: cl, name: name, start: cl.cluster.Now(), end: history.Never}
+	call := &writerOpen{client: cl, name: name, start: cl.cluster.Now(), end: history.Never, isTool: options.IsTool}
 	cl.isOpening, cl.cluster.opens = true, append(cl.cluster.opens, call)
 	var cancelCause error
 	cancelOpen := cl.dispatcher.OpenWriter(name, options, func(opened *writer.Writer, err error) {

@@ -42,11 +42,9 @@ type cluster struct {
 	err error
 	// isFaultFree is set in a random run until its first fault.
 	isFaultFree bool
-	// hasAcceptedLoss means that a recovery has restarted the controller or recoveredSpans.
-	hasAcceptedLoss bool
-	recoveredSpans  []ring.Span
-	// hasRecoveredExclusion means that recoverWithoutPartners has run recover, which must lose no write.
-	hasRecoveredExclusion bool
+	// recoveredSpans has the ranges that the operator has given a source, and lostDiskIDs the disks that it has declared lost.
+	recoveredSpans []ring.Span
+	lostDiskIDs    []uint64
 	// ignoredMachine, unless nil, is one whose rings and replies the checks do not follow.
 	ignoredMachine *machine
 
@@ -86,9 +84,7 @@ type machine struct {
 	isRetired bool
 	// hasLostData is set from a disk loss until the next start.
 	hasLostData bool
-	// isDiskTrusted is the operator's override for a start.
-	isDiskTrusted bool
-	startedAt     time.Duration
+	startedAt   time.Duration
 	// lastStore is the store of the last process, as that left it in memory.
 	lastStore *storage.Store
 }
@@ -242,7 +238,6 @@ func (c *cluster) startNode(m *machine) {
 	config := c.settings.node
 	config.Loop, config.Network, config.FS, config.Logger = process, process, m.disk, c.newLogger(m.address)
 	config.Directory, config.Address, config.Rack, config.JoinAddresses = dataDirectory, m.advertisedAddress, m.rack, c.listAdvertisedAddresses()
-	config.IsDiskTrusted = m.isDiskTrusted
 	config.OnFailure = func(err error) { c.handleNodeFailure(m, err) }
 	m.process, m.disk.process, m.startedAt = process, process, c.Now()
 	started, err := node.New(config)
@@ -267,8 +262,6 @@ func (c *cluster) handleNodeFailure(m *machine, err error) {
 	switch {
 	case errors.Is(err, controller.ErrRemoved):
 		m.isRetired = true
-	case errors.Is(err, controller.ErrSeparated) && (c.hasAcceptedLoss || m == c.ignoredMachine):
-		c.replaceSeparatedDisk(m)
 	case !m.isRunning() && m.disk.hasExhaustedReserve(err, c.settings.node.Storage.SegmentBytes):
 		// A start needs one commit, so the node waits for space.
 		c.counts[DelayedStarts]++

@@ -47,7 +47,7 @@ const (
 	DelayedStarts
 	AvailabilityChecks
 	FailuresDuringMoves
-	OverriddenWaits
+	LosslessRecoveries
 	AcceptedLosses
 	Backups
 	ResumedBackups
@@ -65,7 +65,7 @@ var counterNames = [counterCount]string{
 	"saved writes", "unknown writes", "refused writes", "reads", "takeovers", "adoptions", "recovered records", "expired keys", "purges", "resyncs",
 	"bulk transfers", "keys dropped by resync", "translated cursors", "handoffs", "demotions", "splits", "merges", "replacements",
 	"joins", "leaves", "address changes", "faults", "crashes", "disk losses", "second disk losses", "rollbacks during an outage", "starts on unmounted volumes",
-	"corrupt values", "starts delayed by a full disk", "availability checks", "failures during planned moves", "overridden waits for witnesses",
+	"corrupt values", "starts delayed by a full disk", "availability checks", "failures during planned moves", "lossless recoveries",
 	"recoveries with data loss", "backups", "resumed backups", "commits", "commits completed by a recovery", "commits aborted by a recovery", "reads of a whole group",
 	"refusals of an absent key", "events", "simulated ms",
 }

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
+	"github.com/helmsgate/ringkv/internal/testing/history"
 )
 
 // Some runs end with one of these steps. Each starts from whatever state the
@@ -54,8 +56,8 @@ func (f *injector) checkAvailability() {
 	f.startNode(target)
 }
 
-// loseQuorum wipes more disks than P2 covers, and recovers with --accept-data-loss.
-// The replicas and views must still converge, and take writes.
+// loseQuorum loses more disks than P2 covers, and recovers with --accept-data-loss. The replicas and views
+// must still converge, and take writes. Some of the lost nodes are wiped, and the others return with their disks afterwards.
 func (f *injector) loseQuorum() {
 	machines := f.listMachines((*machine).isRunning)
 	if f.losses.count > 0 || f.losses.hasCorruption || f.commandCount > 0 || len(machines) != len(f.ring.Nodes) {
@@ -66,30 +68,51 @@ func (f *injector) loseQuorum() {
 	if machines[len(machines)-1].node.GetRing() == nil {
 		return
 	}
+	lost := machines[:2+f.random.IntN(len(machines)-2)]
+	if f.random.IntN(2) == 0 {
+		f.reopenNamesAmong(lost)
+	}
 	f.counts[AcceptedLosses]++
 	if err := f.checkHistory(); err != nil {
 		f.fail(err)
 	}
-	for _, target := range machines[:2+f.random.IntN(len(machines)-2)] {
-		f.replaceDisk(target, vfs.NewMemory())
-		f.startNode(target)
-	}
-	// An operator repeats the command if status still asks for it.
-	isHealthy := false
-	f.operator.awaitHealth(func() { isHealthy = true })
-	var runRecover func()
-	runRecover = func() {
-		if !isHealthy {
-			f.commandCount++
-			f.operator.runCommand(wire.Command{Action: wire.ActionRecover}, func(*wire.CommandReply) {
-				f.commandCount--
-				f.repeatLostMaintenanceStop()
-				f.After(8*f.settings.faultDuration, runRecover)
-			})
+	var silent []*machine
+	for _, target := range lost {
+		if f.random.IntN(3) == 0 {
+			f.stopNode(target, losePower)
+			target.isRetired, silent = true, append(silent, target)
+		} else {
+			f.replaceDisk(target, vfs.NewMemory())
+			f.startNode(target)
 		}
 	}
-	f.After(f.settings.faultDuration, runRecover)
-	f.waitUntil("a healthy status after recover", func() bool { return isHealthy })
+	f.HoldMessages(nil)
+	earlier, incarnation := slices.Clone(f.opens), f.ring.Incarnation
+	for deadline := f.Now() + history.MaxConvergenceTime; f.err == nil && (f.ring.Incarnation == incarnation || f.ring.Recovery.IsHeld); {
+		if f.Now() > deadline {
+			f.fail(fmt.Errorf("%w: no new incarnation; last status: %s", ErrLiveness, f.operator.lastProblem))
+		}
+		f.advanceTime(f.settings.faultDuration)
+		f.recoverAbsentDisks(true)
+		f.waitUntil("the end of recover", func() bool { return !f.isRecovering })
+	}
+	for _, target := range silent {
+		target.isRetired = false
+		f.startNode(target)
+	}
+	f.waitUntilHealthy()
+	f.checkEarlierEpochs(earlier)
+}
+
+// reopenNamesAmong opens each writer name again while only the controller replicas of lost hear of it.
+func (f *injector) reopenNamesAmong(lost []*machine) {
+	f.HoldMessages(func(_, to string, message wire.Message) bool {
+		return message.Kind().IsRaft() && !slices.Contains(lost, f.findMachine(to))
+	})
+	for index, cl := range f.listClients() {
+		restartOwner(cl, f.settings.writerNames[index%len(f.settings.writerNames)])
+	}
+	f.advanceTime(f.settings.node.Controller.DemoteAfter / 4)
 }
 
 // repeatLostMaintenanceStop follows a restart of the controller, which sets the high bits of

@@ -73,6 +73,8 @@ type injector struct {
 	losses lossBudget
 	// commandCount is the number of operator commands under way.
 	commandCount int
+	// isRecovering is set while the operator runs recover, and until it has resumed the cluster.
+	isRecovering bool
 	// isMoving is set from a change of addresses until the cluster is healthy.
 	isMoving bool
 	// brokenMachine has the lasting fault of checkAvailability, or is nil.
@@ -110,7 +112,7 @@ func (f *injector) stop() {
 	for _, m := range f.machines {
 		f.startNode(m)
 	}
-	f.overrideWitnessWaits()
+	f.followStatusAdvice()
 	f.stallsEndAt = max(f.stallsEndAt, f.Now()+f.Config.NetworkDelay.Maximum+f.Config.NetworkDelay.Tail)
 }
 

@@ -34,11 +34,13 @@ func (s *scenario) listWaitingNodes(holder *machine) (waiting []*machine) {
 	return waiting
 }
 
-// overrideWaits follows the advice of status for each node that waits for the writes of holder.
+// overrideWaits gives up the disk of holder, if status says that a node waits for its writes.
 func (s *scenario) overrideWaits(holder *machine) {
 	s.t.Helper()
-	for _, m := range s.listWaitingNodes(holder) {
-		s.restartWithOverride(m)
+	if len(s.listWaitingNodes(holder)) > 0 {
+		if s.recoverWithout(false, holder); !holder.isRunning() {
+			s.replaceDisk(holder, vfs.NewMemory())
+		}
 	}
 }
 

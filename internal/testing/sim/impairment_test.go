@@ -37,8 +37,7 @@ func checkImpairedVoterIsReplaced(t *testing.T, impair func(s *scenario)) {
 // cutFromPeers stops every message between m and others, except for those of the controller's sessions and Raft group.
 func (s *scenario) cutFromPeers(m *machine, others ...string) {
 	s.HoldMessages(func(from, to string, message wire.Message) bool {
-		reply, isInspectReply := message.(*wire.InspectReply)
-		isProbeReply := isInspectReply && reply.RequestID == 0
+		_, isProbeReply := message.(*wire.InspectReply)
 		return (from == m.address && slices.Contains(others, to) || to == m.address && slices.Contains(others, from)) &&
 			(isProbeReply || message.Kind().IsReplication())
 	})

@@ -23,7 +23,8 @@ type writerOpen struct {
 	// end is history.Never until the call has returned or its process has stopped.
 	start, end time.Duration
 	// epoch is zero unless the call succeeded.
-	epoch uint64
+	epoch  uint64
+	isTool bool
 }
 
 func closeWriter(cl *client, _ string) {
@@ -85,6 +86,7 @@ func (c *cluster) findAcceptingRange(identity record.Writer) *ring.Range {
 				continue
 			}
 			fence, _ := m.node.GetReplica().GetWriterFence(identity.Name)
+			fence = max(fence, m.node.GetRing().Recovery.FirstWriterEpoch)
 			if _, isServing := m.node.GetReplica().GetBarrierStart(current.First); isServing && fence <= identity.Epoch {
 				acceptingCount++
 			}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -8,7 +9,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/writer"
-	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
@@ -154,7 +154,7 @@ func TestIdleWriterLearnsOfItsFence(t *testing.T) {
 }
 
 // All five controller replicas lose their disks, and with them the leases.
-func TestLeasesSurviveTheLossOfTheController(t *testing.T) {
+func TestEphemeralKeysExpireAfterTheLossOfTheController(t *testing.T) {
 	runDirected(t, 7, func(s *scenario) {
 		var survivor *machine
 		for _, member := range s.ring.Nodes {
@@ -174,25 +174,20 @@ func TestLeasesSurviveTheLossOfTheController(t *testing.T) {
 		}
 		s.advanceTime(50 * millisecond)
 		dead.stop(losePower)
+		var lost []*machine
 		for _, id := range s.ring.Controllers {
+			lost = append(lost, s.findMachineByID(id))
 			s.replaceDisk(s.findMachineByID(id), vfs.NewMemory())
 			s.startNode(s.findMachineByID(id))
 		}
-		isRecovered := false
-		s.operator.runCommand(wire.Command{Action: wire.ActionRecover}, func(*wire.CommandReply) { isRecovered = true })
-		s.requireThat("the recovery", func() bool { return isRecovered })
-
-		getSaved := func(index int) record.Header {
-			state, _ := survivor.node.GetStore().Get(s.settings.keys[index])
-			return state.Saved
-		}
-		s.requireThat("the expiry of the dead zone's key", func() bool { return !getSaved(0).IsEphemeral })
-		require.True(s.t, getSaved(1).IsEphemeral)
-		require.NoError(s.t, live.writer.Err())
-		last := s.followWriter("live")
-		live.stop(losePower)
-		s.advanceTime(2 * testLease)
-		require.Equal(s.t, wire.WriterLeaseLapsed, last.State, "the zone has its own lease again")
+		s.resumeAfter(s.recoverWithout(true, lost...), false)
+		s.requireThat("the expiry of both keys", func() bool {
+			return !slices.ContainsFunc(s.settings.keys, func(key string) bool {
+				state, _ := survivor.node.GetStore().Get(key)
+				return state.Saved.IsEphemeral
+			})
+		})
+		s.requireThat("the end of the running writer", func() bool { return errors.Is(live.writer.Err(), writer.ErrRecovered) })
 	})
 }
 

@@ -46,7 +46,6 @@ func (c *cluster) observeSend(from, to string, message wire.Message) {
 		delete(c.openWrites, key)
 	}
 	if sender := c.findMachine(from); sender != nil && sender.isRunning() && sender != c.ignoredMachine {
-		c.observeRecovery(message)
 		c.exclusions.observeMessage(message, c.Now())
 		c.observeRing(sender.node.GetRing())
 		// An empty node takes the ID that the ring has for its address, which after a rotation may be another than before.

@@ -142,14 +142,10 @@ func (s *scenario) recoverWithoutPartner(waiting, partner *machine) {
 	})
 	s.requireThat("the advice to recover, and none to override", func() bool { return match != nil })
 	require.Equal(s.t, []string{waiting.address, partner.address}, match[1:])
-	for _, isDryRun := range []bool{true, false} {
-		var result *wire.CommandReply
-		s.operator.runCommand(wire.Command{Action: wire.ActionRecover, IsDryRun: isDryRun}, func(reply *wire.CommandReply) { result = reply })
-		s.requireThat("the reply of recover", func() bool { return result != nil })
-		require.Equal(s.t, []string{partner.address}, result.ReplacedDiskAddresses)
-		require.Empty(s.t, result.Recovered)
-		require.Empty(s.t, result.AbandonedAddresses)
-	}
+	request := s.recoverWithout(true, partner)
+	require.Len(s.t, request.Lost, 1)
+	require.Empty(s.t, request.Sources)
+	s.resumeAfter(request, false)
 }
 
 func runMissedGroupChange(t *testing.T, hasExclusion bool) {

@@ -39,18 +39,26 @@ func (o *operator) chooseReceiver() string {
 
 // repeatCommand sends command to random nodes until isFinal accepts a reply.
 func (o *operator) repeatCommand(command wire.Command, isFinal func(*wire.CommandReply) bool) {
+	o.repeatCommandFrom(o.chooseReceiver, command, isFinal)
+}
+
+// repeatCommandFrom takes the receiver of the next attempt from chooseReceiver.
+func (o *operator) repeatCommandFrom(chooseReceiver func() string, command wire.Command, isFinal func(*wire.CommandReply) bool) {
 	c := o.cluster
 	if command.Action != wire.ActionStatus && c.random.IntN(4) == 0 {
 		// A paused node, or a hedged attempt, delivers a duplicate whose reply nobody reads.
 		o.process.After(drawDuration(c.random, 0, 8*c.settings.faultDuration), func() {
-			o.sendRequest(o.chooseReceiver(), &command, func(wire.Message) {})
+			o.sendRequest(chooseReceiver(), &command, func(wire.Message) {})
 		})
 	}
-	o.sendRequest(o.chooseReceiver(), &command, func(message wire.Message) {
+	address := chooseReceiver()
+	o.sendRequest(address, &command, func(message wire.Message) {
 		if reply, isReply := message.(*wire.CommandReply); isReply && reply.Token != (wire.CommandToken{}) {
-			repeated := command
-			repeated.Token = reply.Token
-			o.repeatCommand(repeated, isFinal)
+			repeated, chooseNext := command, o.chooseReceiver
+			if repeated.Token = reply.Token; command.Action == wire.ActionRecover {
+				chooseNext = func() string { return address }
+			}
+			o.repeatCommandFrom(chooseNext, repeated, isFinal)
 		} else if !isReply || !isFinal(reply) {
 			o.process.After(commandRetryDelay, func() { o.repeatCommand(command, isFinal) })
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
@@ -90,6 +91,12 @@ func (f *injector) failDuringMove(target *machine, prober *client, key string) {
 // saveProbe runs both phases for key. An open operation of another client may take the key back between the two writes.
 func (c *cluster) saveProbe(prober *client, key, situation string) {
 	for isSaved := false; !isSaved && c.err == nil; {
+		// A recovery ends the prober's writer.
+		if prober.writer == nil {
+			prober.openWriter("prober", writer.Options{Lease: probeLease}, func() {})
+			c.waitUntil("a new writer "+situation, func() bool { return !prober.isOpening })
+			continue
+		}
 		prober.submitWrite(history.Force, key, 0)
 		write := prober.submitWrite(history.Put, key, 0)
 		c.waitUntil(fmt.Sprintf("a write of key %q %s", key, situation), func() bool { return prober.openCount == 0 })

@@ -11,15 +11,15 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// These match the advice of a status to override a wait, and capture the waiting node. holderWaitPattern also captures the awaited ones.
+// These match the description of a wait in a status, and capture the waiting node. holderWaitPattern also captures the awaited ones.
 var (
-	witnessWaitPattern = regexp.MustCompile(`^node (\S+) has .*, and waits for .* to confirm that .* once with --skip-disk-verification`)
+	witnessWaitPattern = regexp.MustCompile(`^node (\S+) has .*, and waits for .* to confirm that its disk .* see ringkv recover`)
 	unreplacedPattern  = regexp.MustCompile(`^node (\S+) is down and is not replaced, because fewer than \d+ racks .* run ringkv leave`)
-	holderWaitPattern  = regexp.MustCompile(`^node (\S+) has restarted, and waits for (.*) to return any saved writes .* once with --skip-disk-verification`)
+	holderWaitPattern  = regexp.MustCompile(`^node (\S+) has restarted, and waits for (.*) to return any saved writes .* see ringkv recover`)
 )
 
 // partnerWaitPattern matches the advice of a status to run recover for an exclusion, and captures the waiting node and the awaited partners.
-var partnerWaitPattern = regexp.MustCompile(`^node (\S+) has worked without .*, and waits for (.*) to confirm that .* run ringkv recover`)
+var partnerWaitPattern = regexp.MustCompile(`^node (\S+) has worked without .*, and waits for (.*) to confirm that .* see ringkv recover`)
 
 // largeControllerCount is the size of a controller that must restart by itself with one replica absent.
 const largeControllerCount = 5
@@ -46,21 +46,24 @@ func (f *injector) hasAbsentDisk(address string) bool {
 		m.isRunning() && (m.node.GetID() == 0 || m.node.GetReport().DiskID != member.DiskID)
 }
 
-// overrideWitnessWaits follows the advice of status until the run ends, but only while a node or its disk is absent. A wait
+// followStatusAdvice runs the commands that status names until the run ends, but only while a node or its disk is absent. A wait
 // with every disk present is therefore a lack of progress.
-func (f *injector) overrideWitnessWaits() {
+func (f *injector) followStatusAdvice() {
 	f.After(f.settings.node.Controller.DemoteAfter, func() {
-		if f.countAbsentMembers() == 0 && !slices.ContainsFunc(f.listAdvertisedAddresses(), f.hasAbsentDisk) {
-			f.overrideWitnessWaits()
+		if !f.isRecovering {
+			f.replaceRetiredDisks()
+		}
+		if f.isRecovering || f.countAbsentMembers() == 0 && !slices.ContainsFunc(f.listAdvertisedAddresses(), f.hasAbsentDisk) {
+			f.followStatusAdvice()
 			return
 		}
 		f.operator.sendRequest(pickElement(f.random, f.listAddresses()...), &wire.Command{Action: wire.ActionStatus}, func(message wire.Message) {
 			if reply, isReply := message.(*wire.CommandReply); isReply && reply.Cluster != nil {
 				for _, problem := range reply.Cluster.Problems {
 					if match := witnessWaitPattern.FindStringSubmatch(problem); match != nil {
-						f.overrideWitnessWait(f.findAdvertiser(match[1]))
+						f.endWitnessWait(f.findAdvertiser(match[1]))
 					} else if match := holderWaitPattern.FindStringSubmatch(problem); match != nil {
-						f.overrideHolderWait(f.findAdvertiser(match[1]), strings.Split(match[2], " and "))
+						f.endHolderWait(f.findAdvertiser(match[1]), strings.Split(match[2], " and "))
 					} else if match := unreplacedPattern.FindStringSubmatch(problem); match != nil {
 						f.removeLastNodeOfRack(match[1])
 					} else if match := partnerWaitPattern.FindStringSubmatch(problem); match != nil {
@@ -68,18 +71,63 @@ func (f *injector) overrideWitnessWaits() {
 					}
 				}
 			}
-			f.overrideWitnessWaits()
+			f.followStatusAdvice()
 		})
 	})
 }
 
-func (f *injector) overrideWitnessWait(target *machine) {
+// recoverAbsentDisks runs recover for the disks that an operator cannot bring back, and then resume if it acceptsDataLoss.
+// It does nothing while another recovery is under way. A refusal leaves the waits in place, which status then names again.
+func (f *injector) recoverAbsentDisks(acceptsDataLoss bool) {
+	if f.isRecovering {
+		return
+	}
+	var lostAddresses []string
+	for _, member := range f.ring.Nodes {
+		if f.hasAbsentDisk(member.Address) {
+			lostAddresses = append(lostAddresses, member.Address)
+		}
+	}
+	// The command refuses to give up a node that still answers, so the operator stops that node first.
+	if broken := f.brokenMachine; broken != nil && slices.Contains(lostAddresses, broken.advertisedAddress) {
+		f.stopNode(broken, killProcess)
+	}
+	request := f.planRecovery(lostAddresses, acceptsDataLoss)
+	if request == nil {
+		return
+	}
+	if len(request.Sources) > 0 && f.counts[AcceptedLosses] == 0 {
+		f.fail(fmt.Errorf("%w: the loss of %v, which P2 covers, has cost range epoch %d its quorum", ErrLiveness, lostAddresses, request.Sources[0].Epoch))
+	}
+	finish := func(*wire.CommandReply) { f.commandCount, f.isRecovering = f.commandCount-1, false }
+	f.commandCount, f.isRecovering = f.commandCount+1, true
+	f.operator.runRecovery(request, func(reply *wire.CommandReply) {
+		switch {
+		case !reply.IsDone:
+			finish(reply)
+			// The nodes may be sealed, and status then names no wait.
+			if acceptsDataLoss && reply.RecoveryRefusal == wire.RecoveryPlanOutdated {
+				f.recoverAbsentDisks(true)
+			}
+		case acceptsDataLoss:
+			f.operator.resumeCluster(request, false, func(reply *wire.CommandReply) {
+				finish(reply)
+				f.repeatLostMaintenanceStop()
+			})
+		default:
+			f.counts[LosslessRecoveries]++
+			finish(reply)
+		}
+	})
+}
+
+func (f *injector) endWitnessWait(target *machine) {
 	switch absentCount := f.countAbsentMembers(); {
 	case absentCount == 0 || target == nil || target == f.brokenMachine:
 	case absentCount == 1 && len(f.ring.Controllers) == largeControllerCount && f.losses.total == 0:
 		f.fail(fmt.Errorf("%w: %s waits for witnesses, although only one of %d controller replicas is absent", ErrLiveness, target.address, largeControllerCount))
 	default:
-		f.restartWithOverride(target)
+		f.recoverAbsentDisks(false)
 	}
 }
 
@@ -125,48 +173,23 @@ func (c *cluster) hasAgreed(waitingAddress, partnerAddress string) bool {
 		partner.offeredAt > max(0, waiting.offeredAt-c.settings.node.Controller.DemoteAfter))
 }
 
-// recoverWithoutPartners runs recover if all partners agreed to the exclusion, and their disks are absent. It leaves the wait in place
-// if the dry run would give up another node, or restart a range other than from an intact but unverified disk. It fails the run
-// if the recovery does, so the checks of every key still apply.
+// recoverWithoutPartners starts a new incarnation if all partners agreed to the exclusion, and their disks are absent.
+// No range may need a source, so the checks of every key still apply.
 func (f *injector) recoverWithoutPartners(waitingAddress string, partners []string) {
-	hasDisk := func(address string) bool { return !f.hasAbsentDisk(address) }
-	if slices.ContainsFunc(partners, func(address string) bool { return hasDisk(address) || !f.hasAgreed(waitingAddress, address) }) {
-		return
+	if !slices.ContainsFunc(partners, func(address string) bool { return !f.hasAbsentDisk(address) || !f.hasAgreed(waitingAddress, address) }) {
+		f.recoverAbsentDisks(true)
 	}
-	mayLoseWrites := func(recovered wire.RecoveredRange) bool {
-		return slices.ContainsFunc(strings.Split(recovered.Source, " and "), f.hasAbsentDisk) || !strings.Contains(recovered.Loss, "is unverified")
-	}
-	f.operator.sendRequest(f.operator.chooseReceiver(), &wire.Command{Action: wire.ActionRecover, IsDryRun: true}, func(message wire.Message) {
-		plan, isReply := message.(*wire.CommandReply)
-		if !isReply || plan.RestartAddress == "" || slices.ContainsFunc(plan.Recovered, mayLoseWrites) || slices.ContainsFunc(plan.AbandonedAddresses, hasDisk) {
-			return
-		}
-		// The command line refuses to give up a node that still answers it, so the operator stops that node first.
-		if broken := f.brokenMachine; broken != nil && broken.isRunning() && slices.Contains(plan.AbandonedAddresses, broken.advertisedAddress) {
-			f.stopNode(broken, killProcess)
-		}
-		f.commandCount++
-		f.hasRecoveredExclusion = true
-		f.operator.runCommand(wire.Command{Action: wire.ActionRecover}, func(reply *wire.CommandReply) {
-			f.commandCount--
-			isUnplanned := func(address string) bool { return !slices.Contains(plan.AbandonedAddresses, address) }
-			if slices.ContainsFunc(reply.Recovered, mayLoseWrites) || reply.LosesWriters || slices.ContainsFunc(reply.AbandonedAddresses, isUnplanned) {
-				f.fail(fmt.Errorf("%w: recover without %v returned %+v, but its dry run %+v", ErrLiveness, partners, *reply, *plan))
-			}
-			f.repeatLostMaintenanceStop()
-		})
-	})
 }
 
-// overrideHolderWait leaves a wait for a node that holds no range in place, which fails the run as a lack of progress.
-func (f *injector) overrideHolderWait(target *machine, awaited []string) {
+// endHolderWait leaves a wait for a node that holds no range in place, which fails the run as a lack of progress.
+func (f *injector) endHolderWait(target *machine, awaited []string) {
 	isAbsentHolder := func(address string) bool {
 		return f.hasAbsentDisk(address) && slices.ContainsFunc(f.ring.Ranges, func(current ring.Range) bool {
 			return slices.Contains(slices.Concat(current.Voters, current.Previous), f.ring.FindNodeByAddress(address).ID)
 		})
 	}
 	if target != nil && target != f.brokenMachine && slices.ContainsFunc(awaited, isAbsentHolder) {
-		f.restartWithOverride(target)
+		f.recoverAbsentDisks(false)
 	}
 }
 
@@ -178,12 +201,4 @@ func (f *injector) removeLastNodeOfRack(address string) {
 	}) {
 		f.operator.runCommand(wire.Command{Action: wire.ActionLeave, Address: address}, func(*wire.CommandReply) {})
 	}
-}
-
-func (c *cluster) restartWithOverride(target *machine) {
-	c.counts[OverriddenWaits]++
-	c.stopNode(target, killProcess)
-	target.isDiskTrusted = true
-	c.startNode(target)
-	target.isDiskTrusted = false
 }

@@ -28,7 +28,7 @@ func (v *Voter) admitWriter(writer record.Writer) wire.Status {
 	switch known := v.writers.getFence(writer.Name); {
 	case writer.Name == "" || writer.Epoch == 0:
 		return wire.StatusInvalid
-	case writer.Epoch < known:
+	case writer.Epoch < known, v.node.Ring != nil && writer.Epoch < v.node.Ring.Recovery.FirstWriterEpoch:
 		return wire.StatusFenced
 	case !v.writers.hasSpaceFor(writer.Name):
 		return wire.StatusNoSpace
@@ -41,9 +41,6 @@ func (v *Voter) admitWriter(writer record.Writer) wire.Status {
 // HandleFence answers once the epoch of the request is durable.
 func (v *Voter) HandleFence(connection eventloop.Connection, request *wire.Fence) {
 	reply := &wire.FenceReply{RequestID: request.RequestID, Status: v.admitWriter(request.Writer)}
-	if reply.Status == wire.StatusOK {
-		v.recordAnnouncement(request.Writer)
-	}
 	v.store.Sync(func() { connection.Send(reply) })
 }
 

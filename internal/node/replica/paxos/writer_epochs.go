@@ -128,25 +128,11 @@ func (v *Voter) loadWriterEpochs() {
 	}
 }
 
-// storeFence appends a byte to a changed fence, which recordAnnouncement removes.
 func (v *Voter) storeFence(name string, fence uint64) {
 	if v.writers.fences[name] != fence {
 		v.writers.setFence(name, fence)
-		v.store.PutMetadata(writerMetadataPrefix+name, append(binary.BigEndian.AppendUint64(nil, fence), 0))
+		v.store.PutMetadata(writerMetadataPrefix+name, binary.BigEndian.AppendUint64(nil, fence))
 	}
-}
-
-// recordAnnouncement notes that the fence of writer's name is the epoch of a writer, if it equals that of writer.
-func (v *Voter) recordAnnouncement(writer record.Writer) {
-	if v.writers.fences[writer.Name] == writer.Epoch && !v.IsFenceAnnounced(writer.Name) {
-		v.store.PutMetadata(writerMetadataPrefix+writer.Name, binary.BigEndian.AppendUint64(nil, writer.Epoch))
-	}
-}
-
-// IsFenceAnnounced reports whether a writer has sent this node the fence of name as its own epoch. The end of
-// the epoch before leaves the same fence. The result is also true if a release that did not record this stored the fence.
-func (v *Voter) IsFenceAnnounced(name string) bool {
-	return len(v.store.GetMetadata(writerMetadataPrefix+name)) == binary.Size(uint64(0))
 }
 
 func (v *Voter) sendWriterEpochs(neighbor *peer.Peer) {

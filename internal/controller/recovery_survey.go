@@ -1,0 +1,173 @@
+package controller
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+// recoverySurvey is what the nodes have answered in one round of a recovery. It does no I/O.
+type recoverySurvey struct {
+	request *wire.RecoveryRequest
+	// ring is the newest that a node has adopted. No survivor has acted on a later one.
+	ring *ring.Ring
+	// ringAddress is that node's, or empty if no answer had a newer ring.
+	ringAddress string
+	// survivors has the members that answer with their admitted disk, a new disk, or a source's disk.
+	survivors map[ring.NodeID]inspection
+}
+
+// newRecoverySurvey returns the refusal of request unless results agree with it. own is the ring of the node that has asked.
+func newRecoverySurvey(request *wire.RecoveryRequest, own *ring.Ring, results []inspection) (*recoverySurvey, *wire.CommandReply) {
+	s := &recoverySurvey{request: request, ring: own, survivors: map[ring.NodeID]inspection{}}
+	results = slices.DeleteFunc(slices.Clone(results), func(result inspection) bool {
+		return !result.isComplete() || result.reply.ClusterID != 0 && result.reply.ClusterID != own.ClusterID
+	})
+	for _, result := range results {
+		switch reply := result.reply; {
+		case slices.ContainsFunc(request.Lost, func(lost wire.LostDisk) bool { return lost.DiskID == reply.DiskID }):
+			return nil, wire.NewRecoveryRefusal(0, "node %s is not lost: it answers with its data directory; repair the network between the nodes, or stop it", reply.Address)
+		case reply.Recovery == nil:
+			return nil, wire.NewRecoveryRefusal(0, "node %s runs an earlier release: restart it with this one, on its data directory", reply.Address)
+		case reply.Ring.Validate() == nil && reply.Ring.Version > s.ring.Version:
+			s.ring, s.ringAddress = reply.Ring, reply.Address
+		}
+	}
+	for _, result := range results {
+		if member := s.ring.FindNodeByDisk(result.reply.DiskID); member != nil {
+			s.survivors[member.ID] = result
+		}
+	}
+	for _, result := range results {
+		isSource := slices.ContainsFunc(request.Sources, func(source wire.RangeSource) bool { return source.DiskID == result.reply.DiskID })
+		if member := s.ring.FindNodeByAddress(result.reply.Address); member != nil && s.survivors[member.ID].reply == nil &&
+			(result.reply.IsNewDisk || isSource) && s.ring.FindNodeByDisk(result.reply.DiskID) == nil {
+			s.survivors[member.ID] = result
+		}
+	}
+	return s, nil
+}
+
+// checkPlan returns why the request does not fit the ring and the survivors, or nil.
+func (s *recoverySurvey) checkPlan() *wire.CommandReply {
+	if s.request.Incarnation != s.ring.Incarnation {
+		return wire.NewRecoveryRefusal(wire.RecoveryPlanOutdated, "the plan is for incarnation %d, but a node that answers is in %d", s.request.Incarnation, s.ring.Incarnation)
+	}
+	var silent []string
+	for _, node := range s.ring.Nodes {
+		survivor := s.survivors[node.ID].reply
+		if (survivor == nil || survivor.DiskID != node.DiskID) && !placement.IsLost(s.ring, s.request.Lost, node.ID) {
+			silent = append(silent, node.Address)
+		}
+	}
+	if len(silent) > 0 {
+		return wire.NewRecoveryRefusal(0, "the data directory of %s does not answer: start each such node with it, or list the node in --lost", formatAddresses(silent))
+	}
+	for _, source := range s.request.Sources {
+		survivor := s.survivors[source.Node].reply
+		if source.Node != 0 && (survivor == nil || survivor.DiskID != source.DiskID) ||
+			!slices.ContainsFunc(s.ring.Ranges, func(current ring.Range) bool { return current.Epoch == source.Epoch }) {
+			return wire.NewRecoveryRefusal(wire.RecoveryPlanOutdated, "range epoch %d, or the disk of its source, node %d, has changed", source.Epoch, source.Node)
+		}
+	}
+	if refusal := placement.CheckQuorums(s.ring, s.request); refusal != nil || s.request.AcceptsDataLoss {
+		return refusal
+	}
+	return s.checkController()
+}
+
+// checkController returns the refusal of a request without AcceptsDataLoss if the survivors cannot elect a leader, or nil.
+func (s *recoverySurvey) checkController() *wire.CommandReply {
+	for _, survivor := range s.listSurvivors() {
+		if survivor.reply.Recovery.IsStopped {
+			return wire.NewRecoveryRefusal(wire.RecoveryNeedsDataLoss, "an earlier ringkv recover has stopped node %s", survivor.reply.Address)
+		}
+	}
+	replicas, longest := s.collectReplicas()
+	// The others may have worked with a lost partner of an exclusion, which alone could rule that out.
+	isFree := func(id uint64) bool {
+		return replicas[id] != nil && (len(replicas[id].PartnerIDs) == 0 ||
+			slices.ContainsFunc(replicas[id].PartnerIDs, func(partnerID uint64) bool { return replicas[partnerID] != nil }))
+	}
+	if longest == nil || !slices.ContainsFunc(longest.VoterSets, func(voters []uint64) bool { return 2*countIDs(voters, isFree) > len(voters) }) {
+		return wire.NewRecoveryRefusal(wire.RecoveryNeedsDataLoss, "the surviving controller replicas cannot elect a leader: too few are left, or one has excluded the others")
+	}
+	return nil
+}
+
+func countIDs(ids []uint64, isCounted func(uint64) bool) (count int) {
+	for _, id := range ids {
+		if isCounted(id) {
+			count++
+		}
+	}
+	return count
+}
+
+// listSurvivors returns the survivors in the order of their IDs.
+func (s *recoverySurvey) listSurvivors() (survivors []inspection) {
+	for _, id := range slices.Sorted(maps.Keys(s.survivors)) {
+		survivors = append(survivors, s.survivors[id])
+	}
+	return survivors
+}
+
+// collectReplicas returns the survivors' replicas by ID, and the one that a Raft election of the newest group would prefer, or nil.
+func (s *recoverySurvey) collectReplicas() (replicas map[uint64]*wire.ReplicaReport, longest *wire.ReplicaReport) {
+	replicas = map[uint64]*wire.ReplicaReport{}
+	for _, survivor := range s.listSurvivors() {
+		if replica := survivor.reply.Recovery.Replica; replica != nil {
+			replicas[replica.ID] = replica
+			if longest == nil || cmp.Or(cmp.Compare(replica.Group, longest.Group), cmp.Compare(replica.LastTerm, longest.LastTerm), cmp.Compare(replica.LastIndex, longest.LastIndex)) > 0 {
+				longest = replica
+			}
+		}
+	}
+	return replicas, longest
+}
+
+// getResult calls the writer table exact if every majority has a survivor, so that the longest log has every committed entry.
+func (s *recoverySurvey) getResult() wire.RecoveryResult {
+	replicas, longest := s.collectReplicas()
+	if longest == nil {
+		return wire.RecoveryResult{LosesWriterTable: true}
+	}
+	hasLostMajority := func(voters []uint64) bool {
+		return 2*countIDs(voters, func(id uint64) bool { return replicas[id] == nil }) > len(voters)
+	}
+	return wire.RecoveryResult{IsWriterTableExact: longest.Group == placement.GetGroup(s.ring.Version) && !slices.ContainsFunc(longest.VoterSets, hasLostMajority)}
+}
+
+// buildState returns the first state of the incarnation firstVersion. The survey must be that of the seals.
+func (s *recoverySurvey) buildState(firstVersion uint64) (*state, error) {
+	recovered := newState(&placement.Placement{})
+	if _, longest := s.collectReplicas(); longest != nil {
+		if err := decodeState(longest.State, recovered); err != nil {
+			return nil, err
+		}
+	}
+	next := placement.Incarnation{
+		Ring: s.ring, Request: s.request, Survivors: map[ring.NodeID]placement.Observation{},
+		FirstVersion: firstVersion, IsWriterTableExact: s.getResult().IsWriterTableExact,
+	}
+	for id, survivor := range s.survivors {
+		reply := survivor.reply
+		next.Survivors[id] = placement.Observation{
+			IsReporting: true, Address: reply.Address, Rack: reply.Rack,
+			Report: Report{DiskID: reply.DiskID, IsDiskFull: reply.IsDiskFull, IsIndexFull: reply.IsIndexFull},
+		}
+	}
+	var err error
+	if recovered.Placement, err = recovered.Placement.StartIncarnation(next); err != nil {
+		return nil, err
+	}
+	if version := recovered.Placement.Ring.FormatVersion; recovered.FormatVersion < version {
+		recovered.applyFormatVersion(version)
+	}
+	recovered.endEarlierWriters()
+	return recovered, nil
+}

@@ -1,0 +1,92 @@
+package controller
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+// isRetiredSender reports whether heartbeat comes from a disk that a recovery has retired, or that only an earlier incarnation has admitted.
+func (l *leader) isRetiredSender(heartbeat *wire.Heartbeat) bool {
+	current, diskID := l.getPlacement(), heartbeat.Report.DiskID
+	return heartbeat.AdmittedDiskID == diskID && !current.Ring.IsAdmitted(heartbeat.Node, diskID) &&
+		(heartbeat.RingVersion < current.IncarnationVersion || current.IsRetired(diskID))
+}
+
+// retiredDiskProbes looks for retired disks at the addresses that have left the ring. Their nodes may
+// have a leader and quorums of their own, and then never ask this leader. Members get announcements anyway.
+type retiredDiskProbes struct {
+	window *requestWindow
+	// openCount counts the probes of the last round that have not ended.
+	openCount   int
+	nextRoundAt time.Duration
+}
+
+func (l *leader) probeRetiredDisks() {
+	c, probes := l.replica.controller, &l.retiredDiskProbes
+	if probes.openCount > 0 || l.config.Loop.Now() < probes.nextRoundAt || l.getRing().Recovery.IsHeld {
+		return
+	}
+	probes.nextRoundAt = l.config.Loop.Now() + l.config.DemoteAfter
+	for _, retired := range l.getPlacement().RetiredDisks {
+		if l.getRing().FindNodeByAddress(retired.Address) != nil {
+			continue
+		}
+		probes.openCount++
+		probes.window.addRequest(func(finish func()) {
+			// An announcement would make any other node at that address join.
+			callNode(c, retired.Address, &wire.Inspect{}, l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
+				if probes.openCount--; err == nil && reply.DiskID == retired.DiskID && !l.isStopped {
+					callNode(c, retired.Address, l.newAnnouncement(), l.config.DemoteAfter, func(*wire.InspectReply, error) {})
+				}
+				finish()
+			})
+		})
+	}
+}
+
+// resumeCluster runs wire.ActionResume, unless a lost node runs: it would stop, although its side may be the better one.
+func (l *leader) resumeCluster(command wire.Command, done replyFunc) {
+	var addresses []string
+	if l.getRing().Recovery.IsHeld {
+		addresses = l.getPlacement().ListLostAddresses()
+	}
+	l.replica.controller.inspectNodes(addresses, &wire.Inspect{Recovery: &wire.RecoveryStep{}}, func(results []inspection) {
+		var running []string
+		for _, result := range results {
+			if result.err == nil && l.getPlacement().IsRetired(result.reply.DiskID) && (result.reply.Recovery == nil || !result.reply.Recovery.IsStopped) {
+				running = append(running, result.address)
+			}
+		}
+		if len(running) > 0 {
+			done(wire.NewFailure(wire.StatusInvalid, "ringkv recover gave up %s, which runs with its data directory and may have later writes: "+
+				"stop it first", strings.Join(running, " and ")))
+		} else if !l.isStopped {
+			l.queueCommand(command, done)
+		}
+	})
+}
+
+// confirmIncarnation answers a wire.ActionRecover that has formed this leader's group, once the group has more than one disk to rely on.
+func (l *leader) confirmIncarnation(request *wire.RecoveryRequest) wire.CommandReply {
+	current := l.getRing()
+	if request.ID != current.Recovery.ID {
+		return wire.NewFailure(wire.StatusUnavailable, "the controller leader at %s has not started recovery %d", l.config.Address, request.ID)
+	}
+	reply := wire.CommandReply{Recovery: wire.RecoveryResult{IsWriterTableExact: current.Recovery.IsWriterTableExact()}}
+	for _, node := range current.Nodes {
+		if node.State.IsRunning() && !l.getPlacement().Members[node.ID].IsDown && !l.isIntact(l.getRecord(node.ID)) {
+			reply.Message = "waiting for node " + node.Address + " to join the new incarnation"
+			return reply
+		}
+	}
+	hasLearner := slices.ContainsFunc(l.replica.state.Replicas, func(replica placement.Replica) bool { return replica.IsLearner })
+	if hasLearner || len(l.listSpares()) > 0 {
+		reply.Message = l.findGroupProblem()
+	}
+	reply.IsDone = reply.Message == ""
+	return reply
+}
