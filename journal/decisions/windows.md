@@ -86,3 +86,6 @@ its hook (on .NET the writer stayed alive, and on Mono the test hung).
 Once, outside CI, larger suites ran under Wine. The client's passed. Of the agent's, transport's and backup's, those failed that need Unix sockets, symbolic links,
 file modes or the removal of a file that the test holds open. So did `TestConnectionLimit`: Wine reports the reset of a refused connection before its reason.
 `dev --listen 0.0.0.0` served the command, a Redis client and its status page through a port forwarder between two network namespaces. Docker was not available.
+
+`TestRelease` took 63 s on 32 shared cores with most packages compiled. On 2 of them it took 75 s with a warm build cache, and 271 s with a cold one beside a load average of up to 190.
+Wine and MinGW install in about 30 s. The vet for macOS took 38 s, which were 224 s of CPU.
