@@ -30,14 +30,6 @@ func (t *metadataTable) items(yield func(string, metadataItem) bool) {
 	t.values.Scan(func(name string, value []byte) bool { return yield(name, metadataItem{name, value}) })
 }
 
-// findFirst returns the first item whose name is at least start.
-func (t *metadataTable) findFirst(start string) (item metadataItem, isFound bool) {
-	t.values.Ascend(start, func(name string, value []byte) bool {
-		item, isFound = metadataItem{name, value}, true
-		return false
-	})
-	return item, isFound
-}
 
 func (t *metadataTable) putValue(name string, value []byte) {
 	if previous, isReplaced := t.values.Set(strings.Clone(name), value); isReplaced {
@@ -77,10 +69,8 @@ func (s *Store) GetMetadata(name string) []byte {
 }
 
 // ScanMetadata visits the names that start with prefix, in order, until visit
-// returns false. visit may mutate the store.
+// returns false. visit may mutate the store, and does not see those mutations.
 func (s *Store) ScanMetadata(prefix string, visit func(name string, value []byte) bool) {
-	item, isFound := s.metadata.findFirst(prefix)
-	for isFound && strings.HasPrefix(item.name, prefix) && visit(item.name, item.value) {
-		item, isFound = s.metadata.findFirst(item.name + "\x00")
-	}
+	// The copy takes constant time, and shares the tree until a mutation.
+	s.metadata.values.Copy().Ascend(prefix, func(name string, value []byte) bool { return strings.HasPrefix(name, prefix) && visit(name, value) })
 }
