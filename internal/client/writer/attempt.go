@@ -65,6 +65,10 @@ func (q *keyQueue) advance() {
 		return
 	}
 	now := d.loop.Now()
+	if w.isUnconfirmed {
+		d.schedule.setDeadline(q, now+controlRetryDelay)
+		return
+	}
 	if now >= q.extendAt && q.isExtensible() {
 		q.extendBatch(now)
 	}

@@ -13,12 +13,14 @@ const (
 	maxRenewalIntervalMultiple = 3
 )
 
-// scheduleRenewal keeps the lease until the writer is closed or fenced.
+// scheduleRenewal keeps the lease until the writer is closed or fenced. Without a lease, it shows the controller that the process runs.
 func (w *Writer) scheduleRenewal() {
 	d := w.dispatcher
 	interval := w.options.Lease / renewalsPerLease
-	// An import holds thousands of names, whose renewals at this bound would saturate a slow link.
-	if !w.options.IsTool {
+	if interval == 0 {
+		interval = wire.UnleasedRenewalInterval
+	} else if !w.options.IsTool {
+		// An import holds thousands of names, whose renewals at this bound would saturate a slow link.
 		interval = min(interval, maxRenewalIntervalMultiple*d.config.FenceTimeout)
 	}
 	timer := d.loop.After(interval, func() {
@@ -34,6 +36,22 @@ func (w *Writer) scheduleRenewal() {
 			})
 	})
 	w.cancelRenewal = func(error) { timer.Stop() }
+}
+
+// confirmOpen tells the controller that OpenWriter succeeds, and calls done once that has committed or the writer has stopped. Until then the
+// writer sends no write, since the end of an unconfirmed epoch returns its name to the earlier state, in which nobody may adopt its keys.
+func (w *Writer) confirmOpen(done func()) {
+	command := w.newRenewalCommand()
+	command.IsConfirmation, w.isUnconfirmed = true, true
+	w.runCommand(command, func(_ *wire.CommandReply, err error) {
+		if errors.Is(err, ErrFenced) {
+			w.markFenced()
+		} else if err != nil {
+			w.stop(err)
+		}
+		w.isUnconfirmed = false
+		done()
+	})
 }
 
 // HasLease reports whether the writer was opened with one that lets it own ephemeral keys.

@@ -45,9 +45,11 @@ type opening struct {
 	// isSent is set once a request has been sent.
 	isSent bool
 
-	writer        *Writer
-	fenceDeadline time.Duration
-	fenceStates   map[ring.NodeID]fenceState
+	writer *Writer
+	// needsConfirmation is wire.OpenWriterReply.NeedsConfirmation.
+	needsConfirmation bool
+	fenceDeadline     time.Duration
+	fenceStates       map[ring.NodeID]fenceState
 	// outstandingCount is the number of nodes in fenceOutstanding.
 	outstandingCount int
 	// arePredecessorsStopped is the controller's answer, for which the next query starts at nextQueryAt.
@@ -66,8 +68,8 @@ const (
 )
 
 // OpenWriter gets a new epoch for name and fences its predecessors. It retries until
-// it calls done, never before it returns. cancel fails it with cause, unless it has
-// completed. After a request has been sent, that error matches ErrOutcomeUnknown, and the
+// it calls done, never before it returns. cancel fails it with cause, unless it only
+// awaits its confirmation: it then succeeds at once. After a request has been sent, that error matches ErrOutcomeUnknown, and the
 // Dispatcher withdraws the open. The Session must have a ring.
 func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer, error)) (cancel func(cause error)) {
 	o := &opening{dispatcher: d, request: d.newOpenRequest(name, options), options: options, done: done}
@@ -106,7 +108,7 @@ func (d *Dispatcher) newOpenRequest(name string, options Options) wire.OpenWrite
 	}
 	request := wire.OpenWriter{
 		Name: name, OpenID: d.drawID(), Lease: options.Lease, IsConditional: options.IsConditional, ExpectedEpoch: options.ExpectedEpoch,
-		Guard: wire.OpenGuard{SeenEpoch: options.ExpectedEpoch, IsTool: options.IsTool},
+		Guard: wire.OpenGuard{SeenEpoch: options.ExpectedEpoch, IsTool: options.IsTool, CanConfirm: true},
 	}
 	if options.IsConditional {
 		request.Guard.RetryID = cmp.Or(options.RetryID, request.OpenID)
@@ -119,6 +121,11 @@ func (d *Dispatcher) drawID() uint64 { return d.loop.Random().Uint64() | 1 }
 func (o *opening) cancel(cause error) {
 	d := o.dispatcher
 	if o.done == nil {
+		return
+	}
+	if o.writer != nil && o.writer.isOpened {
+		// The confirmation may have committed, so the open must not fail any more.
+		o.finish(o.writer, nil)
 		return
 	}
 	// A retry gets another OpenID, so that it has neither the epoch that is withdrawn, nor the withdrawal's fence.
@@ -203,7 +210,7 @@ func (o *opening) handleEpoch(message wire.Message) {
 	case wire.StatusOK:
 		o.writer = newWriter(d, record.Writer{Name: o.request.Name, Epoch: reply.Epoch}, o.options)
 		o.writer.adoptions = reply.Adoptions
-		if o.options.Lease > 0 {
+		if o.needsConfirmation = reply.NeedsConfirmation; o.options.Lease > 0 || o.needsConfirmation {
 			o.writer.scheduleRenewal()
 		}
 		o.fenceDeadline = d.loop.Now() + d.config.FenceTimeout
@@ -211,7 +218,8 @@ func (o *opening) handleEpoch(message wire.Message) {
 		o.fenceStates = map[ring.NodeID]fenceState{}
 		o.sendFences()
 	case wire.StatusPreempted:
-		if o.options.CheckedEpoch != nil {
+		// A name that the controller has evicted has no live process.
+		if o.options.CheckedEpoch != nil && reply.Epoch != 0 {
 			o.finish(nil, PreemptedError{Epoch: reply.Epoch})
 			return
 		}
@@ -256,7 +264,7 @@ func (o *opening) sendFences() {
 	}
 	o.checkFences()
 	switch {
-	case o.done != nil:
+	case o.done != nil && !o.writer.isOpened:
 		o.queryPredecessors()
 		o.setTimer(controlRetryDelay, o.sendFences)
 	case o.writer.stopCause == nil && o.findUnfencedRange() != nil:
@@ -295,15 +303,18 @@ func (o *opening) sendFence(id ring.NodeID) {
 
 // checkFences ends OpenWriter once no predecessor can save a write. Until fenceDeadline it also waits for the other reachable nodes.
 func (o *opening) checkFences() {
-	if o.done == nil {
+	if o.done == nil || o.writer.isOpened {
 		return
 	}
 	if cause := o.writer.stopCause; cause != nil {
 		o.writer.Close()
 		o.finish(nil, MarkUnknown(cause))
 	} else if o.arePredecessorsStopped || (o.dispatcher.loop.Now() >= o.fenceDeadline || !o.awaitsReachableNode()) && o.findUnfencedRange() == nil {
-		o.writer.isOpened = true
-		o.finish(o.writer, nil)
+		if o.writer.isOpened = true; o.needsConfirmation {
+			o.writer.confirmOpen(func() { o.finish(o.writer, nil) })
+		} else {
+			o.finish(o.writer, nil)
+		}
 	}
 }
 

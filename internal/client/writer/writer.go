@@ -90,6 +90,8 @@ type Writer struct {
 	flushes      []*Flush
 	// isOpened is set once OpenWriter has returned the writer.
 	isOpened bool
+	// isUnconfirmed is set during confirmOpen.
+	isUnconfirmed bool
 	// stopCause fails all operations once the writer is fenced or closed.
 	stopCause error
 	// stopped is closed once stopCause is set, and never before.
