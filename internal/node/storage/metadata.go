@@ -30,7 +30,6 @@ func (t *metadataTable) items(yield func(string, metadataItem) bool) {
 	t.values.Scan(func(name string, value []byte) bool { return yield(name, metadataItem{name, value}) })
 }
 
-
 func (t *metadataTable) putValue(name string, value []byte) {
 	if previous, isReplaced := t.values.Set(strings.Clone(name), value); isReplaced {
 		t.totalBytes -= metadataItem{name, previous}.getMaxBytes()
