@@ -1,0 +1,54 @@
+# Loads end only without progress
+
+## Problem
+
+400 clients watched one prefix of 20,000 keys over a shared 1 Gbit/s. All reached `Config.Timeout` together, dropped their keys and began again: after 90 s and 10.7 GB, none had loaded.
+One agent never loaded 16 MB over 10 Mbit/s with a `--write-timeout` of 2 s, by `RKV.WATCH` or by `SCAN`. With a long deadline, 100 clients on 500 Mbit/s received 1.74 times the prefix, since each late source was left with 512 KiB in flight.
+
+## The rules
+
+| rule | code |
+|---|---|
+| A watch fails once none of the ranges that it needs has advanced for its timeout. Records, completed requests and a backlog of the connection all count | `view/load_progress.go` |
+| After a source has refused a stream, only a stream that gets further counts. Otherwise one unreadable value would be progress forever | the same |
+| A connection is **backlogged** if its reads have ended inside a message for 100 ms. That restarts the timeouts of a read, a listing and a scan's acquisition, and holds the hedge of a page | `eventloop/progress.go` |
+| A loading stream stays with a congested source until that is silent for 2 s, or 0.5 s if the range has loaded keys | `isDeliveringLoad` |
+| It leaves a source that is six times slower than the client's best sample | `view/load_rate.go` |
+| A node keeps 250 ms of a client's loads in flight, and 25 ms after repeated retransmissions | `feed/load_window.go` |
+
+The agent passes `--write-timeout` to these rules, in place of a deadline.
+
+## Steps
+
+6 nodes and all clients on one machine whose load average was 20 to 75, with BBR, a queue of 4 MB and packets of 9,000 bytes. One run in each cell: the time until the last client had loaded, and the bytes received
+over those of the keys and values. The protocol alone makes that 1.06, so the transfer times are 10.6 and 21.3 s.
+
+| step | 100 clients, 500 Mbit/s | 400 clients, 1 Gbit/s |
+|---|---|---|
+| 0.4 | 18 s, 1.74, with a long deadline | Never |
+| Timeouts by progress, and a backlogged source stays | 37 s, 1.43 | |
+| A source inside a message stays too | 19 to 64 s, 1.22 to 1.26, in 5 runs | |
+| A window of 250 ms and at least 32 KiB | 12.2 s, 1.18 | |
+| Any first load that has records stays | 11.5 s, 1.12 | 58 s, 1.34 |
+| Leave a crawling source | | 33.5 s, 1.47 |
+| A window of 50 ms and at least 4 KiB | | 27.2 s, 1.29 |
+| 25 ms and 2 KiB, and a silence of 4 s | | 23.3 s, 1.09 |
+| 25 ms only after a retransmission, and 2 s | | 24.7 and 25.2 s, 1.20 and 1.22 |
+| A loss also quarters the window, which starts at 16 KiB | | 23.3 s, 1.13 |
+| The same with a silence of 3 s | | 28.6 s, 1.23 |
+FINAL_ROW
+
+The agent now loads its 16 MB in 15.0 s, and scans them in 13.9 s.
+
+## What failed
+
+- **Keeping every source that delivers bytes made the storm slower.** `ss -ti` showed why: after a burst of losses BBR took the link for a policer, and held a few connections at 50 to 140 kbit/s on an idle link. Leaving them too early had been hiding that.
+- **The waste was not mainly the bytes in flight.** Each move lists the range's versions again, a tenth of its size here, and most moves followed TCP's backoff under a loss of 40%. So the cure was less loss. Resuming a listing at its last key would remove that cost too, but needs a cursor for the keys before it.
+- **A window of 25 ms at all times** was the best here. It would give 2 KiB for each round trip to the reconcile of a node that is only short of CPU, so it needs the evidence of loss.
+- A silence of 4 s failed 2 and 3 watches of 400: two silences and a reconnect pass 10 s.
+- Keeping a partial load for the retry was not built. A load that fails now has made no progress for a whole timeout.
+
+## Limits
+
+The read of one key is hedged even while its large value arrives. An `Adopt` whose first listing takes over `Config.Timeout` repeats the unfinished ranges once.
+A client that has seen no faster source stays with a slow one.
