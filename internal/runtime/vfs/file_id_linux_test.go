@@ -8,11 +8,16 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
-// ext4 gives the second file the inode number of the first.
 func TestRecreatedFileHasAnotherID(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
+	var status unix.Statx_t
+	require.NoError(t, unix.Statx(unix.AT_FDCWD, filepath.Dir(path), 0, unix.STATX_BTIME, &status))
+	if status.Mask&unix.STATX_BTIME == 0 {
+		t.Skip("the file system records no birth time")
+	}
 	var ids [2]FileID
 	for index := range ids {
 		require.NoError(t, os.WriteFile(path, nil, 0o600))
@@ -23,6 +28,8 @@ func TestRecreatedFileHasAnotherID(t *testing.T) {
 		// File times advance with the kernel's tick.
 		time.Sleep(20 * time.Millisecond)
 	}
+	// ext4 may give the second file the inode number of the first.
+	ids[1].inode = ids[0].inode
 	require.NotEqual(t, ids[0], ids[1])
 	_, err := OS{}.GetFileID(path)
 	require.ErrorIs(t, err, fs.ErrNotExist)
