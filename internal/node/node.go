@@ -47,6 +47,8 @@ type Config struct {
 	CheckStoredNode func(stored *ring.Ring, diskID uint64) error
 	// OnFailure is called once if the node cannot go on. The caller must then close it.
 	OnFailure func(error)
+	// OnRing, unless nil, gets each ring that the node applies, and its ID there.
+	OnRing func(current *ring.Ring, self ring.NodeID)
 	// GetCredentialExpiry, if set, gives the time that status shows. It must not block.
 	GetCredentialExpiry func() time.Time
 	// OnWrite, if set, observes each record that a client asks to write.
@@ -210,6 +212,9 @@ func (n *Node) applyRing() {
 	}
 	n.replica.SetRing(n.ring, n.id, diskID)
 	n.feed.HandleRing()
+	if n.config.OnRing != nil {
+		n.config.OnRing(n.ring, n.id)
+	}
 }
 
 // addRoutes fills the one table by which the node dispatches the messages of accepted connections.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller"
@@ -137,6 +138,7 @@ func (s *Server) openNode(ctx context.Context) error {
 		Replica:             replica.Config{Admission: s.memory.admission},
 		CheckStoredNode:     func(stored *ring.Ring, diskID uint64) error { return s.checkMove(ctx, stored, diskID) },
 		OnFailure:           s.reportFailure,
+		OnRing:              s.resolveRing,
 		OnWrite:             recorder.writes.AddRecord,
 		GetCredentialExpiry: s.config.Credentials.GetLoadedExpiry,
 		OnSaved:             recorder.savedCounts.AddEvent,
@@ -156,6 +158,18 @@ func (s *Server) openNode(ctx context.Context) error {
 	}
 	s.node = opened
 	return nil
+}
+
+// maxResolvedRingNodes is the size up to which every node looks up every other. The lookups grow with its square.
+const maxResolvedRingNodes = 128
+
+// resolveRing looks up the nodes that self may have to dial after a failure: any, for a leader, and otherwise the next leader.
+func (s *Server) resolveRing(current *ring.Ring, self ring.NodeID) {
+	nodes := current.Nodes
+	if len(nodes) > maxResolvedRingNodes && !slices.Contains(current.Controllers, self) {
+		nodes = slices.DeleteFunc(slices.Clone(nodes), func(member ring.Node) bool { return !slices.Contains(current.Controllers, member.ID) })
+	}
+	s.network.ResolveAhead(nodes)
 }
 
 func (s *Server) reportFailure(cause error) {
