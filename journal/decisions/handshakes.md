@@ -27,7 +27,15 @@ A slow handshake counts as a [backlog](load-progress.md), so it restarts the tim
 
 Each client connects, opens a writer and watches 100 keys, with the default timeout. Nodes and clients share the cores with other work.
 
-RESULTS
+| nodes and clients | cores | 0.4: dials for a connection, slowest client | now |
+|---|---|---|---|
+| 4 and 20 | 6 | 1.85, 0.2 s | 1.02, 0.2 s |
+| 12 and 600, alternately | 4 | 2.55, 2.68, 2.54; 8.2, 7.9, 8.2 s | 1.03, 1.03, 1.03; 8.8, 10.7, 8.1 s |
+| 30 and 300 | 6 | 1.57, 8.7 s | 1.02, 9.1 s |
+| 30 and 600, at a load average over 100 | 4 | 103,000 dials, unfinished at 90 s | 24,700 dials, unfinished, with failed watches |
+
+No open or watch failed in the first three rows, in either version. The slowest client is no faster. In the last row, the heartbeats alone need about 5 cores, by estimate.
+The clients that are cut off now have at most 160 sockets: those that linger for 5 s after their close, and one dial for each node. They reconnect in 1.2 s, and did so in 1.1 s.
 
 ## What failed
 

@@ -38,4 +38,4 @@ Those statements come from Kubernetes' source and issues. Neither the changed ma
 
 ## Results
 
-RESULTS
+With a mock name server, a silent first server now lets a command and a restarted node connect. With lookups of 2 s, a restart of the leader leaves all 5 nodes ready, and fences no zone.
