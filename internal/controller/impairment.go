@@ -98,7 +98,7 @@ func (d *impairmentDetector) probeNode(current *ring.Ring, id ring.NodeID) {
 	})
 }
 
-// addFindings sets IsDiskStalled, UnreachableNodes and StallingNodes of report.
+// addFindings sets IsDiskStalled, UnreachableNodes, StallingNodes and HeardNodes of report.
 func (d *impairmentDetector) addFindings(report *Report) {
 	now := d.config.Loop.Now()
 	// A full disk has its own rules, and its commits may wait for the cleaner.
@@ -115,6 +115,13 @@ func (d *impairmentDetector) addFindings(report *Report) {
 		if stallTime >= d.config.DemoteAfter {
 			report.StallingNodes = append(report.StallingNodes, id)
 		}
+	}
+	if current := d.config.Host.GetRing(); current != nil {
+		answering, _ := d.config.Host.ListNeighbors(d.config.getHeartbeatInterval())
+		report.HeardNodes = slices.DeleteFunc(answering, func(id ring.NodeID) bool {
+			node := current.FindNode(id)
+			return node == nil || node.State != ring.NodeDown
+		})
 	}
 	slices.Sort(report.UnreachableNodes)
 	slices.Sort(report.StallingNodes)

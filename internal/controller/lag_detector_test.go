@@ -176,6 +176,7 @@ func TestOnlyALearnerThatCopiesSlowlyGetsASpare(t *testing.T) {
 	require.True(t, c.world.RunUntil(5*time.Second, c.hasSpare))
 	c.world.RunFor(10 * time.Second)
 	require.Equal(t, c.slow.address, c.getLeader().controller.GetLaggingAddress())
+	require.Contains(t, fmt.Sprint(c.runCommand(wire.Command{Action: wire.ActionStatus}).Cluster.Problems), "node "+c.slow.address+" cannot keep up")
 	c.slow.lag, c.slow.isCopyStalled = 0, false
 	c.waitUntilHealthy(5 * time.Second)
 }

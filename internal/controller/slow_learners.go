@@ -11,6 +11,7 @@ import (
 
 // A very slow node may lose its votes for silence, before it has reported any lag. It then returns as a learner that never catches up,
 // and for which its ranges would wait instead of taking a spare. Every copy lags, so a learner is judged by its rate.
+// One that stays silent to the leader, while a neighbor hears it, is known to be slow and not dead, and needs no measurement.
 
 // minCopiedBytes is what a learner that is behind must copy within Config.DemoteAfter: 4 MiB/s by default.
 const minCopiedBytes = 12 << 20
@@ -37,6 +38,13 @@ func (p *copyProgress) addSample(copiedBytes int64, now, window time.Duration) {
 	p.startTime, p.startBytes = now, copiedBytes
 }
 
+func (d *lagDetector) isHeardByVoter(id ring.NodeID, shared *ring.Range) bool {
+	return slices.ContainsFunc(shared.Voters, func(voter ring.NodeID) bool {
+		report := d.findReport(voter)
+		return report != nil && slices.Contains(report.HeardNodes, id)
+	})
+}
+
 // findSlowLearners returns the planned voters that are behind as learners, and copy slowly.
 // It also returns the one that has done so for Config.DemoteAfter, if there is no other, or else zero.
 func (d *lagDetector) findSlowLearners(current *placement.Placement) (slow []ring.NodeID, stalled ring.NodeID) {
@@ -44,13 +52,16 @@ func (d *lagDetector) findSlowLearners(current *placement.Placement) (slow []rin
 	for index := range current.Ring.Ranges {
 		shared := &current.Ring.Ranges[index]
 		for _, id := range shared.Learners {
-			report := d.findUsableReport(current, id)
-			if report == nil || !slices.Contains(shared.Target, id) {
-				continue
-			}
-			progress, _ := placement.FindRangeReport(report, shared.Epoch)
-			if copiedBytes[id] += progress.CopiedBytes; progress.Lag > placement.MaxHealthyLag {
-				copies[id] = d.copies[id]
+			switch report := d.findUsableReport(current, id); {
+			case !slices.Contains(shared.Target, id):
+			case report != nil:
+				progress, _ := placement.FindRangeReport(report, shared.Epoch)
+				if copiedBytes[id] += progress.CopiedBytes; progress.Lag > placement.MaxHealthyLag {
+					copies[id] = d.copies[id]
+				}
+			case d.findReport(id) == nil && d.isHeardByVoter(id, shared):
+				// A second report must confirm it, since a node that starts reaches its neighbors and the leader in any order.
+				copies[id] = cmp.Or(d.copies[id], &copyProgress{startTime: now, slowSince: now - d.config.DemoteAfter + d.config.getHeartbeatInterval()*5/4})
 			}
 		}
 	}

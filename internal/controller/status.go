@@ -183,7 +183,7 @@ func (l *leader) describeNodes(cluster *wire.ClusterStatus, neededNodes map[ring
 				}
 			}
 		}
-		node.IsLagging = l.getPlacement().Members[node.ID].IsLagging
+		node.IsLagging = l.getPlacement().Members[node.ID].IsLagging || node.ID == l.lag.findings.StalledLearner
 		node.IsSeparated = l.getRing().IsAdmitted(node.ID, placement.RetiredDiskID)
 		if problem := l.findNodeProblem(node, neededNodes[node.ID], slices.Contains(keptForRack, node.ID)); problem != "" {
 			problems = append(problems, "node "+node.Address+" "+problem)
@@ -224,6 +224,8 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded, isKeptForRack 
 		return "is in maintenance: when it runs again, run ringkv maintenance stop " + node.Address
 	case l.getRing().IsAdmitted(node.ID, placement.RetiredDiskID):
 		return "was given up by ringkv recover: start it with an empty data directory, or run ringkv leave " + node.Address
+	case node.State == ring.NodeDown && node.ID == l.lag.findings.StalledLearner:
+		return "counts as down, because only its neighbors hear it: repair its link or CPU, or its path to the controller leader"
 	case node.State == ring.NodeDown && isNeeded:
 		return "is down, and holds a range that cannot save writes: start it with its data directory"
 	case node.State == ring.NodeDown && record.liveness.isExpired && l.detector.getDowntime(record) > l.config.ReplaceAfter+l.config.DemoteAfter:

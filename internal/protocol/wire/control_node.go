@@ -22,10 +22,10 @@ type NodeReport struct {
 	UnreachableNodes []ring.NodeID
 	// StallingNodes lists the neighbors that answer probes, but whose connections are silent for over a third of the time.
 	// SyncTime is the duration of the longest recent sync. IsOverloaded means that most recent writes had to wait for admission.
-	// These three need format version 5.
-	StallingNodes []ring.NodeID
-	SyncTime      time.Duration
-	IsOverloaded  bool
+	// HeardNodes lists the neighbors that count as down, and were heard within a heartbeat interval. These four need format version 5.
+	StallingNodes, HeardNodes []ring.NodeID
+	SyncTime                  time.Duration
+	IsOverloaded              bool
 	// FreeBytes is zero or negative if unknown.
 	StoredBytes, FreeBytes int64
 	// Ranges has one element for each range in which the node is a voter or a learner.
@@ -102,6 +102,7 @@ func (m *Heartbeat) Transcode(c *Codec) {
 		List(c, &m.Report.StallingNodes, Integer)
 		Integer(c, &m.Report.SyncTime)
 		c.Flags(&m.Report.IsOverloaded)
+		List(c, &m.Report.HeardNodes, Integer)
 	}
 }
 

@@ -136,6 +136,20 @@ func TestNeighborOfASlowNodeThatWasSilentCanDie(t *testing.T) {
 	})
 }
 
+// Its heartbeats wait behind its data, so only its neighbors know that it runs.
+func TestNeighborOfASlowNodeThatStaysSilentCanDie(t *testing.T) {
+	runSlowNodeScenario(t, 6, 0, func(r *slowNodeRun) {
+		r.slow.process.Hardware = slowHardware["link"]
+		r.HoldMessages(func(from, _ string, message wire.Message) bool {
+			_, isHeartbeat := message.(*wire.Heartbeat)
+			return isHeartbeat && from == r.slow.address
+		})
+		r.advanceTime(10 * time.Second)
+		r.stopNode(r.neighbor, losePower)
+		r.requireFastWrites(8*time.Second, time.Second)
+	})
+}
+
 // The range then has two voters, which both lag, so neither can be demoted before a spare votes.
 func TestNodeThatSlowsDownBesideADeadOneGetsASpare(t *testing.T) {
 	runSlowNodeScenario(t, 6, 0, func(r *slowNodeRun) {
