@@ -465,7 +465,7 @@ namespace RingKV
         }
     }
 
-    public enum WriterState { Alive, Closed, LeaseLapsed, Adopted }
+    public enum WriterState { Alive, Closed, LeaseLapsed, Adopted, Recovered }
 
     /// <summary>The state of a writer name.</summary>
     public struct WriterEvent
@@ -658,6 +658,9 @@ namespace RingKV
         /// <summary>The future fails with Status.Closed or Status.Fenced once the writer is that, also if it is idle.</summary>
         public Future Done() => Start((handle, list, future) => Native.ringkv_get_done_future(handle, future));
 
+        /// <summary>Whether Err is Status.Fenced because the cluster was recovered. Saved writes may then be lost: reopen the name at Epoch, and load its keys.</summary>
+        public bool IsRecovered { get { using (Reference self = AddReference()) return Native.ringkv_is_writer_recovered(self.Pointer) != 0; } }
+
         /// <summary>Returns null until the future of Done has failed, and then its error.</summary>
         public RingKVException Err()
         {
@@ -846,6 +849,7 @@ namespace RingKV
         [DllImport(Library)] public static extern Status ringkv_close_writer(IntPtr writer);
         [DllImport(Library)] public static extern Status ringkv_get_done_future(IntPtr writer, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_get_writer_error(IntPtr writer);
+        [DllImport(Library)] public static extern int ringkv_is_writer_recovered(IntPtr writer);
         [DllImport(Library)] public static extern Status ringkv_put_if(IntPtr writer, Bytes key, Bytes value, PutOptions options, Condition condition, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_delete(IntPtr writer, Bytes key, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_delete_if_exists(IntPtr writer, Bytes key, IntPtr* future);

@@ -72,6 +72,8 @@ typedef struct bridge_table bridge_table;
 void bridge_set_opened(ringkv_future *future, uintptr_t handle, uint64_t epoch, bridge_table *table);
 /* Adds the future of ringkv_get_done_future to the outcome of an open. bridge_complete must get it exactly once. */
 ringkv_future *bridge_add_done_future(ringkv_future *future);
+/* Sets the result of ringkv_is_writer_recovered in that future, which must be incomplete. */
+void bridge_set_recovered(ringkv_future *future);
 /* Orders the items so far by key. */
 void bridge_sort_result(ringkv_future *future);
 /* Adds a reference, for ringkv_free_future. */

@@ -140,6 +140,10 @@ ringkv_status ringkv_get_writer_error(ringkv_writer *writer) {
     return writer->done->status == RINGKV_PENDING ? RINGKV_OK : ringkv_wait(writer->done, 0);
 }
 
+int ringkv_is_writer_recovered(ringkv_writer *writer) {
+    return writer != nullptr && writer->done->status != RINGKV_PENDING && writer->done->is_recovered;
+}
+
 ringkv_status ringkv_put(ringkv_writer *writer, ringkv_bytes key, ringkv_bytes value, ringkv_future **future) {
     return ringkv_put_with_options(writer, key, value, {}, future);
 }

@@ -99,6 +99,8 @@ void bridge_set_opened(ringkv_future *future, uintptr_t handle, uint64_t epoch, 
 
 ringkv_future *bridge_add_done_future(ringkv_future *future) { return future->done = new ringkv_future; }
 
+void bridge_set_recovered(ringkv_future *future) { future->is_recovered = true; }
+
 void bridge_retain_future(ringkv_future *future) { future->reference_count++; }
 
 int bridge_is_shared(ringkv_future *future) { return future->reference_count > 1; }

@@ -45,6 +45,8 @@ struct ringkv_future {
     // Holds the bytes of items and writer_events.
     std::deque<std::string> buffers;
     int64_t ttl_nanoseconds = 0;
+    // Set in the done future of a writer that a recovery has ended.
+    bool is_recovered = false;
     // The outcome of an open.
     uintptr_t handle = 0;
     uint64_t epoch = 0;

@@ -184,6 +184,9 @@ ringkv_status ringkv_close_writer(ringkv_writer *writer);
 ringkv_status ringkv_get_done_future(ringkv_writer *writer, ringkv_future **future);
 /* Returns RINGKV_OK until that future completes, and then its status. It never blocks. */
 ringkv_status ringkv_get_writer_error(ringkv_writer *writer);
+/* Returns 1 if that status is RINGKV_FENCED because the cluster was recovered, and otherwise 0. Saved writes may then
+ * be lost: open the name again with if_epoch, and take its state from ringkv_load_own_keys. It never blocks. */
+int ringkv_is_writer_recovered(ringkv_writer *writer);
 /* Each is retried until it is saved or ownership is lost. The result is one item, with key and version. */
 ringkv_status ringkv_put(ringkv_writer *writer, ringkv_bytes key, ringkv_bytes value, ringkv_future **future);
 ringkv_status ringkv_delete(ringkv_writer *writer, ringkv_bytes key, ringkv_future **future);
@@ -253,7 +256,8 @@ typedef enum ringkv_writer_state {
     RINGKV_WRITER_ALIVE = 0,        /* Also a writer without a lease whose process has died. */
     RINGKV_WRITER_CLOSED = 1,       /* It was closed, or its name was retired. */
     RINGKV_WRITER_LEASE_LAPSED = 2, /* Its keys await ringkv_adopt or a restart. */
-    RINGKV_WRITER_ADOPTED = 3
+    RINGKV_WRITER_ADOPTED = 3,
+    RINGKV_WRITER_RECOVERED = 4     /* A recovery of the cluster ended it. Its process may be alive, and reopen the name. */
 } ringkv_writer_state;
 
 typedef struct ringkv_writer_event {

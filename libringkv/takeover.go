@@ -19,6 +19,7 @@ var writerStates = map[ringkv.WriterState]C.int{
 	ringkv.WriterClosed:      C.RINGKV_WRITER_CLOSED,
 	ringkv.WriterLeaseLapsed: C.RINGKV_WRITER_LEASE_LAPSED,
 	ringkv.WriterAdopted:     C.RINGKV_WRITER_ADOPTED,
+	ringkv.WriterRecovered:   C.RINGKV_WRITER_RECOVERED,
 }
 
 // writerWatch is the target of a ringkv_writer_watch.

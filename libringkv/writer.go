@@ -44,7 +44,12 @@ func (c client) openWriter(name string, expectedEpoch uint64, lease time.Duratio
 		return
 	}
 	done := future{C.bridge_add_done_future(result.native)}
-	completeDone := sync.OnceFunc(func() { done.complete(opened.Err()) })
+	completeDone := sync.OnceFunc(func() {
+		if errors.Is(opened.Err(), ringkv.ErrRecovered) {
+			C.bridge_set_recovered(done.native)
+		}
+		done.complete(opened.Err())
+	})
 	result.completeOpen(&writer{Writer: opened, client: c, completions: &sync.WaitGroup{}, completeDone: completeDone}, opened.Epoch(), nil)
 	<-opened.Done()
 	completeDone()

@@ -83,7 +83,7 @@ type Config struct {
 type server struct {
 	config Config
 	client *ringkv.Client
-	// writer is nil without Config.WriterName, and if the agent started fenced.
+	// writer is nil without Config.WriterName, and if the agent started fenced. It changes only while no connection is served.
 	writer *ringkv.Writer
 	// failures is the log of writer, and epochFile its file.
 	failures    writerFailures
@@ -117,7 +117,8 @@ type server struct {
 	startedAt   time.Time
 	connections connlimit.Limiter
 	// maxSocketCount limits the open and the draining connections together, so that they leave descriptors for the cluster.
-	maxSocketCount int
+	maxSocketCount  int
+	connectionGroup connectionGroup
 	// connectionCancels has the context.CancelFunc of each connection, by its ID.
 	connectionCancels sync.Map
 	// writeScanners has the *writeScanner of each connection under --writer, by its ID.
@@ -265,6 +266,8 @@ func (s *server) acceptConnections(ctx context.Context, listener *listener) {
 	var group sync.WaitGroup
 	group.Go(func() { s.runMaintenance(ctx) })
 	group.Go(func() { s.runProbes(ctx) })
+	s.connectionGroup.resetContext(ctx)
+	group.Go(func() { s.superviseSharedWriter(ctx) })
 	for id := int64(backlogID + 1); ctx.Err() == nil; id++ {
 		var socket net.Conn
 		err := listener.waitForConnection()
@@ -294,7 +297,7 @@ func (s *server) acceptConnections(ctx context.Context, listener *listener) {
 		group.Go(func() {
 			defer slot.Release()
 			defer s.writeOrder.removeConnection(id)
-			s.serveConnection(ctx, socket, id, slot)
+			s.connectionGroup.runConnection(func(ctx context.Context) { s.serveConnection(ctx, socket, id, slot) })
 		})
 	}
 	group.Wait()

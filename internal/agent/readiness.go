@@ -2,11 +2,9 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
-	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
 )
 
@@ -29,15 +27,8 @@ func (s *server) checkReady() error {
 	return nil
 }
 
-// runProbes lets an idle agent notice that it is fenced or cut off, until ctx ends.
+// runProbes lets an idle agent notice that it is cut off, until ctx ends.
 func (s *server) runProbes(ctx context.Context) {
-	if s.writer != nil {
-		go func() {
-			if <-s.writer.Done(); errors.Is(s.writer.Err(), ringkv.ErrFenced) {
-				s.markFenced()
-			}
-		}()
-	}
 	failureCount := 0
 	runPeriodically(ctx, probeInterval, func() {
 		err := s.probeCluster(ctx)

@@ -14,12 +14,12 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
+const unwritableFormat = "--writer needs a writable --state-dir, got %q: %w"
+
 var errPreviousRun = fmt.Errorf("%w: the agent has restarted, and an RKV.SETASYNC before that may not be saved", ringkv.ErrOutcomeUnknown)
 
-// openSharedWriter opens Config.WriterName, and stores its epoch before any write uses it.
-// If the name has moved past the stored epoch, it leaves server.writer nil.
+// openSharedWriter opens Config.WriterName. If the name has moved past the stored epoch, it leaves server.writer nil.
 func (s *server) openSharedWriter(ctx context.Context, credentials *security.Credentials) error {
-	const unwritableFormat = "--writer needs a writable --state-dir, got %q: %w"
 	file, err := newEpochFile(s.config, s.client.ClusterID())
 	if err != nil {
 		return fmt.Errorf(unwritableFormat, s.config.StateDirectory, err)
@@ -29,18 +29,12 @@ func (s *server) openSharedWriter(ctx context.Context, credentials *security.Cre
 	} else if err != nil {
 		return err
 	}
-	open := func(options ...ringkv.WriterOption) (err error) {
-		// With the stored ID, a later start can tell the epoch of this open from that of a successor.
-		if err := file.storeEpoch(file.Epoch, cmp.Or(file.RetryID, rand.Uint64()|1)); err != nil {
-			return fmt.Errorf(unwritableFormat, s.config.StateDirectory, err)
-		}
-		s.writer, err = s.openStoredName(ctx, file, options)
-		return err
-	}
+	s.epochFile = file
+	mayHaveLostWrites := file.MayHaveLostWrites
 	if file.Epoch == 0 && !s.config.ShouldTakeOver {
-		err = s.openFreeName(ctx, credentials, open)
+		err = s.openFreeName(ctx, credentials)
 	} else {
-		err = open()
+		err = s.openAndStoreEpoch(ctx)
 	}
 	if errors.Is(err, ringkv.ErrFenced) && file.Epoch != 0 {
 		s.config.Logger.Warn("the stored epoch is not the name's", "epoch", file.Epoch, "error", err)
@@ -49,14 +43,29 @@ func (s *server) openSharedWriter(ctx context.Context, credentials *security.Cre
 	} else if err != nil {
 		return err
 	}
-	if file.MayHaveLostWrites {
+	if mayHaveLostWrites {
 		s.config.Logger.Warn("the previous run may have lost writes, so RKV.FLUSH fails until a client acknowledges that")
 		s.failures.AddWrite(client.NoSource, errPreviousRun)
 	}
-	s.epochFile, file.MayHaveLostWrites = file, true
-	if err := file.storeEpoch(s.writer.Epoch(), 0); err != nil {
-		return fmt.Errorf("store the epoch of writer %q: %w", s.config.WriterName, err)
+	return nil
+}
+
+// openAndStoreEpoch sets server.writer to the next epoch of Config.WriterName, once that epoch is stored.
+func (s *server) openAndStoreEpoch(ctx context.Context, options ...ringkv.WriterOption) error {
+	file := s.epochFile
+	// With the stored ID, a later start can tell the epoch of this open from that of a successor.
+	if err := file.storeEpoch(file.Epoch, cmp.Or(file.RetryID, rand.Uint64()|1)); err != nil {
+		return fmt.Errorf(unwritableFormat, s.config.StateDirectory, err)
 	}
+	opened, err := s.openStoredName(ctx, file, options)
+	if err != nil {
+		return err
+	}
+	file.MayHaveLostWrites = true
+	if err := file.storeEpoch(opened.Epoch(), 0); err != nil {
+		return errors.Join(fmt.Errorf("store the epoch of writer %q: %w", s.config.WriterName, err), opened.Close())
+	}
+	s.writer = opened
 	return nil
 }
 
@@ -67,7 +76,7 @@ func (s *server) closeSharedWriter() error {
 	}
 	err := s.writer.Close()
 	for _, failure := range s.failures.ListUnsettled() {
-		if !failure.IsReported && !errors.Is(failure.Err, errPreviousRun) {
+		if !failure.IsReported && !errors.Is(failure.Err, errPreviousRun) && !errors.Is(failure.Err, errRecoveredWrites) {
 			err = cmp.Or(err, failure.Err)
 		}
 	}
@@ -80,13 +89,13 @@ func (s *server) closeSharedWriter() error {
 	return err
 }
 
-// openFreeName calls open, unless a live process holds Config.WriterName. open has a timeout of its own.
-func (s *server) openFreeName(ctx context.Context, credentials *security.Credentials, open func(...ringkv.WriterOption) error) error {
+// openFreeName opens Config.WriterName, unless a live process holds it. The open has a timeout of its own.
+func (s *server) openFreeName(ctx context.Context, credentials *security.Credentials) error {
 	operator := admin.NewClient(s.config.Client.Addresses, credentials)
 	defer operator.Close()
 	operator.PinCluster(s.client.ClusterID())
 	deadline := time.Now().Add(cmp.Or(s.config.Client.Timeout, s.config.WriteTimeout))
-	err := operator.OpenFreeName(ctx, s.config.WriterName, deadline, func(_ context.Context, guard admin.WriterOption) error { return open(guard) })
+	err := operator.OpenFreeName(ctx, s.config.WriterName, deadline, func(_ context.Context, guard admin.WriterOption) error { return s.openAndStoreEpoch(ctx, guard) })
 	if errors.Is(err, admin.ErrNameHeld) {
 		return fmt.Errorf("%w, and --state-dir has no epoch of it for this --listen; --take-over fences that process", err)
 	}

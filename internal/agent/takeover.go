@@ -16,6 +16,7 @@ const maxWriterPollDuration = 3 * time.Second
 // writerStateNames has the last element of an event under WITHSTATE.
 var writerStateNames = map[ringkv.WriterState]string{
 	ringkv.WriterAlive: "alive", ringkv.WriterClosed: "closed", ringkv.WriterLeaseLapsed: "lapsed", ringkv.WriterAdopted: "adopted",
+	ringkv.WriterRecovered: "recovered",
 }
 
 // runWriters implements RKV.WRITERS prefix [BLOCK milliseconds] [WITHSTATE].

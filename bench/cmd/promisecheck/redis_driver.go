@@ -39,6 +39,7 @@ var errorsByFirstWord = map[string]error{
 
 var statesByName = map[string]ringkv.WriterState{
 	"alive": ringkv.WriterAlive, "closed": ringkv.WriterClosed, "lapsed": ringkv.WriterLeaseLapsed, "adopted": ringkv.WriterAdopted,
+	"recovered": ringkv.WriterRecovered,
 }
 
 // classifyError wraps err in the Go client's error of the same meaning.

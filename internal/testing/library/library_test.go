@@ -46,6 +46,7 @@ func TestLibrary(t *testing.T) {
 		"calls":      f.testCalls,
 		"guarantees": f.testGuarantees,
 		"outage":     f.testOutage,
+		"recovery":   f.testRecovery,
 		"host":       f.testHost,
 		"CMake":      f.testCMake,
 		"pkg-config": f.testPkgConfig,
@@ -193,6 +194,20 @@ func (f fixture) testOutage(t *testing.T) {
 	sendSignal(syscall.SIGCONT)
 	zone.waitForLine(t, "loaded")
 	sendSignal(syscall.SIGKILL)
+	zone.finish(t)
+}
+
+func (f fixture) testRecovery(t *testing.T) {
+	path := f.compileNative(t, "cc", "-std=c99", "testdata/recovery.c")
+	addresses, processIDs := f.startCluster(t)
+	zone := f.start(t, path, addresses)
+	zone.waitForLine(t, "opened")
+	for _, processID := range processIDs[:2] {
+		require.NoError(t, syscall.Kill(processID, syscall.SIGKILL))
+	}
+	lostList := strings.Join(strings.Split(addresses, ",")[:2], ",")
+	f.run(t, f.getPath("ringkv"), "recover", "--cluster", addresses, "--lost", lostList, "--accept-data-loss", "--save-to", t.TempDir())
+	f.run(t, f.getPath("ringkv"), "resume", "--cluster", addresses, "--any-epoch")
 	zone.finish(t)
 }
 

@@ -126,7 +126,7 @@ struct Connection {
         const ringkv_writer_event *events = ringkv_get_writer_events(future.get(), &count);
         std::string reply = format_number('*', count);
         for (const ringkv_writer_event *event = events; event < events + count; event++) {
-            const char *state_names[] = {"alive", "closed", "lapsed", "adopted"};
+            const char *state_names[] = {"alive", "closed", "lapsed", "adopted", "recovered"};
             reply += "*4\r\n" + format_bytes(event->name) + format_number(':', event->epoch) + format_number(':', event->is_alive != 0);
             reply += format_bytes(get_bytes(state_names[event->state]));
         }

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// recoverFromFirstNode loses the other nodes of a cluster of three, and replaces them after the recovery.
+func (c *testCluster) recoverFromFirstNode(resumeFlags ...string) {
+	c.requireConvergence()
+	for _, lost := range c.nodes[1:] {
+		lost.kill()
+	}
+	c.run(c.waitForAdvisedCommand()...).requireSuccess()
+	for _, lost := range c.nodes[1:] {
+		c.startOnEmptyDisk(lost)
+	}
+	c.run(append([]string{"resume"}, resumeFlags...)...).requireSuccess()
+}
+
+func TestAgentReopensItsWriterAfterEachRecovery(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, 3, ""), t.Context()
+	_, client := c.connectAgent("--writer", "zone")
+	c.openSetupWriter("other")
+	for _, value := range []string{"first", "second"} {
+		require.NoError(t, client.Set(ctx, "key", value, 0).Err())
+		connectionID := client.ClientID(ctx).Val()
+		c.recoverFromFirstNode("--any-epoch")
+		waitUntil(t, "the agent has closed the connection", func() bool {
+			currentID, err := client.ClientID(ctx).Result()
+			return err == nil && currentID != connectionID
+		})
+		err := client.Do(ctx, "RKV.FLUSH").Err()
+		require.ErrorContains(t, err, "the cluster was recovered")
+		_, number, _ := strings.Cut(err.Error(), "RKV.FLUSH ACK ")
+		require.NoError(t, client.Do(ctx, "RKV.FLUSH", "ACK", number).Err())
+		require.Equal(t, value, client.Get(ctx, "key").Val())
+	}
+	require.NoError(t, client.Set(ctx, "key", "last", 0).Err())
+	require.Contains(t, client.Do(ctx, "RKV.WRITERS", "other", "WITHSTATE").String(), "recovered")
+}
+
+func TestAgentStaysFencedIfItsEpochIsUncertain(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, 3, ""), t.Context()
+	agent, client := c.connectAgent("--writer", "zone")
+	require.NoError(t, client.Set(ctx, "key", "value", 0).Err())
+	c.recoverFromFirstNode()
+	agent.waitForLog("the agent serves only reads")
+	waitUntil(t, "the agent serves the key", func() bool { return client.Get(ctx, "key").Val() == "value" })
+	require.ErrorContains(t, client.Set(ctx, "key", "later", 0).Err(), "--take-over")
+}
