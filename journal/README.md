@@ -21,6 +21,8 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [hedging.md](decisions/hedging.md) | The first hedging of writes | Its health levels, budget and failover accounting, by [origins.md](decisions/origins.md) |
 | [hot-keys.md](decisions/hot-keys.md) | Overlapping records of a hot key | |
 | [atomic-commits.md](decisions/atomic-commits.md) | Commits of several keys, with their safety argument | |
+| [forced-acquisition.md](decisions/forced-acquisition.md) | An origin runs both phases of a contended forced acquisition | |
+| [ownership-check.md](decisions/ownership-check.md) | How the ownership contract is checked, and what the checks found | |
 | [open-promises.md](decisions/open-promises.md) | A listing settles the open promises, so no create appears after it | |
 | [expiry.md](decisions/expiry.md) | Deadlines, expiry in batches, and purges | Its window of 16 expiries, by its own "Expiry in batches" |
 | [takeover.md](decisions/takeover.md) | Leases and adoption | The spread of fences, by [writer-lifecycle.md](decisions/writer-lifecycle.md). The owners in a backup, by [consistent-backup.md](decisions/consistent-backup.md#adoptions) |

@@ -55,6 +55,13 @@ func (n *Node) addWriterRoutes() {
 		n.writers.add(connection, request.Writer)
 		n.replica.HandlePrepare(connection, request)
 	})
+	eventloop.AddRoute(&n.router, func(connection eventloop.Connection, request *wire.ForceAcquire) {
+		if n.isDraining {
+			connection.Send(&wire.ForceAcquireReply{RequestID: request.RequestID, Status: wire.StatusUnavailable})
+			return
+		}
+		n.replica.HandleForceAcquire(connection, request)
+	})
 	eventloop.AddRoute(&n.router, func(connection eventloop.Connection, request *wire.Fence) {
 		n.writers.add(connection, request.Writer)
 		n.replica.HandleFence(connection, request)

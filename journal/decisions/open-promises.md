@@ -35,4 +35,4 @@ Two further rules keep the promise where a listing finds it:
 In a healthy cluster a listing waits for the first writes that are under way, about one tick of 5 ms. With an abandoned promise it waits 3 recovery delays, 300 ms, or up to 600 ms at a range's last voter. These follow from the constants.
 The index keeps a set of the open promises, which a steady write does not touch. If a disk is too full to rewrite such a key, listings of its range fail with `ErrUnavailable` until it has space.
 
-The randomized model of ownership had 46 late creates in 20,000 seeds without the wait, and none in 300,000 with it.
+The [randomized model](ownership-check.md) had 61 late creates in 20,000 seeds without the wait, and none in 300,000 with it.

@@ -221,7 +221,9 @@ func (q *keyQueue) handleRefusal(answered *request, status wire.Status) {
 		}
 		q.getContention().addPreemption(q.writer.dispatcher.loop, answered.sentAt)
 		q.key.version = record.Version{}
-		q.startRound()
+		if q.startRound(); answered.batchID != 0 && q.forceAtOrigin(answered.sentAt) {
+			return
+		}
 		if answered.batchID != 0 && q.key.isGrouped && !q.head.Kind.rewritesNewest() {
 			q.writer.dispatcher.schedule.setDeadline(q, q.writer.dispatcher.drawYieldDeadline())
 			return

@@ -274,6 +274,8 @@ func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
 		requestID = message.RequestID
 	case *wire.FenceReply:
 		requestID = message.RequestID
+	case *wire.ForceAcquireReply:
+		requestID = message.RequestID
 	case *wire.ReadHeadersReply:
 		requestID = message.RequestID
 	case *wire.ListOwnedReply:

@@ -205,6 +205,11 @@ func (r *Replica) HandlePrepare(connection eventloop.Connection, request *wire.P
 	r.admission.HandlePrepare(connection, request)
 }
 
+// HandleForceAcquire runs both phases for a writer. The voter bounds such requests itself, so they bypass admission.
+func (r *Replica) HandleForceAcquire(connection eventloop.Connection, request *wire.ForceAcquire) {
+	r.voter.HandleForceAcquire(connection, request)
+}
+
 // HandleFence makes the node refuse the lower epochs of a writer's name.
 func (r *Replica) HandleFence(connection eventloop.Connection, request *wire.Fence) {
 	r.voter.HandleFence(connection, request)

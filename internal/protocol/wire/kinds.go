@@ -59,6 +59,8 @@ func (*OpenWriterReply) Kind() Kind        { return 31 }
 func (*OpenWriter) Kind() Kind             { return 32 }
 func (*ListOwned) Kind() Kind              { return 33 }
 func (*ExtendedListOwnedReply) Kind() Kind { return 34 }
+func (*ForceAcquire) Kind() Kind           { return 35 }
+func (*ForceAcquireReply) Kind() Kind      { return 36 }
 func (*WatchLimit) Kind() Kind             { return 38 }
 func (*CloseWriter) Kind() Kind            { return 39 }
 func (*PeerHello) Kind() Kind              { return 40 }
@@ -165,6 +167,8 @@ var constructors = [256]func() Message{
 	32:  newMessage[OpenWriter],
 	33:  newMessage[ListOwned],
 	34:  newMessage[ExtendedListOwnedReply],
+	35:  newMessage[ForceAcquire],
+	36:  newMessage[ForceAcquireReply],
 	38:  newMessage[WatchLimit],
 	39:  newMessage[CloseWriter],
 	40:  newMessage[PeerHello],

@@ -117,6 +117,9 @@ func (i *Identity) canSend(message wire.Message) bool {
 		return i.CanUseWriter(message.Writer.Name)
 	case *wire.Prepare:
 		return i.CanUseWriter(message.Writer.Name) && i.CanWriteKey(message.Key)
+	case *wire.ForceAcquire:
+		return i.CanUseWriter(message.Writer.Name) &&
+			!slices.ContainsFunc(message.Members, func(member wire.KeyGeneration) bool { return !i.CanWriteKey(member.Key) })
 	case *wire.OpenWriter:
 		return i.CanUseWriter(message.Name)
 	case *wire.Fence:
@@ -188,6 +191,8 @@ func newDeniedReply(request wire.Message) wire.Message {
 	switch request := request.(type) {
 	case *wire.Write:
 		return &wire.WriteReply{RequestID: request.RequestID, Status: wire.StatusDenied}
+	case *wire.ForceAcquire:
+		return &wire.ForceAcquireReply{RequestID: request.RequestID, Status: wire.StatusDenied}
 	case *wire.Prepare:
 		return &wire.PrepareReply{RequestID: request.RequestID, Status: wire.StatusDenied}
 	case *wire.OpenWriter:

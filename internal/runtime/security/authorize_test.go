@@ -182,6 +182,8 @@ func TestWriterIsLimitedToItsNamesAndPrefixes(t *testing.T) {
 		{&wire.Command{RequestID: 9, Action: wire.ActionAdopt, Writer: foreign, Name: own.Name}, deniedCommand},
 		{&wire.Command{RequestID: 9, Action: wire.ActionRenewLease, Writer: foreign}, deniedCommand},
 		{&wire.Command{RequestID: 9, Action: wire.ActionCloseWriter, Writer: foreign}, deniedCommand},
+		{&wire.ForceAcquire{Writer: foreign, Members: []wire.KeyGeneration{{Key: "player/1"}}}, &wire.ForceAcquireReply{Status: wire.StatusDenied}},
+		{&wire.ForceAcquire{Writer: own, Members: []wire.KeyGeneration{{Key: "player/1"}, {Key: "guild/1"}}}, &wire.ForceAcquireReply{Status: wire.StatusDenied}},
 	} {
 		require.Equal(t, denied[1], sendMessages(t, credentials, address, denied[0]).receiveEvent(t))
 	}
@@ -191,6 +193,7 @@ func TestWriterIsLimitedToItsNamesAndPrefixes(t *testing.T) {
 		newWrite("zone-1", "zone-1", "player/1"), newWrite("market", "", "player/"), &wire.Prepare{Writer: own, Key: "player/1"},
 		&wire.OpenWriter{Name: "market"}, &wire.Fence{Writer: own}, &wire.ListOwned{Writer: own}, &wire.CloseWriter{Writer: own},
 		&wire.OpenWriter{Name: "market"}, &wire.ListOwned{Writer: own, Following: []record.Writer{own}},
+		&wire.ForceAcquire{Writer: own, Members: []wire.KeyGeneration{{Key: "player/1"}}},
 		&wire.InspectWriters{Name: own.Name}, &wire.Command{Action: wire.ActionAdopt, Writer: own, Name: "zone-2"},
 		&wire.Command{Action: wire.ActionRenewLease, Writer: own}, &wire.Command{Action: wire.ActionCloseWriter, Writer: own},
 	}

@@ -142,7 +142,7 @@ func (k *keyHistory) mayFollow(write *Write, earlier *savedVersion, deadline tim
 		order := write.Version.Compare(earlier.version)
 		return order > 0 || order == 0 && earlier.write != nil && earlier.write.Outcome == Unknown
 	default:
-		return write.End >= k.getEarliestTime(earlier)
+		return write.MayApplyLate || write.End >= k.getEarliestTime(earlier)
 	}
 }
 

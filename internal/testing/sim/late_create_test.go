@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 )
 
@@ -105,5 +106,19 @@ func TestListingLeavesAWriterTimeForItsSecondPhase(t *testing.T) {
 		s.saveWrite(s.a, firstWriter, history.Put, version)
 		s.requireThat("the listing", func() bool { return isListed })
 		require.Equal(s.t, record.State{Promise: version.Generation, Saved: s.getState(s.a).Saved}, s.getState(s.a))
+	})
+}
+
+// A voter that copies from c would otherwise list its keys without the promise.
+func TestVoterStoresAPulledPromiseBelowItsFloor(t *testing.T) {
+	runAdjusted(t, keepVoters, func(s *scenario) {
+		s.c.node.GetStore().RaiseFloor(ring.HashKey(s.key), 100)
+		s.blockOutput(s.a, s.c)
+		s.acquireVersion(s.a, firstWriter)
+		s.requireThat("the open promise at c", func() bool {
+			held, exists := s.c.node.GetStore().Get(s.key)
+			require.Zero(s.t, held.Saved.Version, "the promise was settled before c held it")
+			return exists
+		})
 	})
 }

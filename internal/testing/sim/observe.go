@@ -36,6 +36,7 @@ func (c *cluster) observeDelivery(from, to string, message wire.Message) {
 }
 
 func (c *cluster) observeSend(from, to string, message wire.Message) {
+	c.observeForceAcquire(message)
 	if reply, isReply := message.(*wire.WriteReply); isReply {
 		key := requestKey{to, from, reply.RequestID}
 		if write := c.openWrites[key]; write != nil && reply.Status == wire.StatusOK {

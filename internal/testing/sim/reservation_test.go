@@ -10,7 +10,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // busyOwner repeats a call 20 ms after the previous one, until one fails with err.
@@ -42,6 +41,10 @@ func (c contention) startReservingAcquisition(acquirer *client, keys []string) *
 	acquirer.process.Hardware.LinkDelay = newJitteredDelay(80 * millisecond)
 	hasPriority := false
 	c.OnSend = func(from, _ string, message wire.Message) {
+		if request, isForce := message.(*wire.ForceAcquire); isForce {
+			// As if the owner changed its generation at each write, which leaves the acquirer only a reservation.
+			request.Members[0].Generation = 0
+		}
 		prepare, isPrepare := message.(*wire.Prepare)
 		hasPriority = hasPriority || isPrepare && prepare.HasPriority && from == acquirer.address
 		if write, isWrite := message.(*wire.Write); isWrite && from == acquirer.address && !hasPriority {
@@ -101,17 +104,18 @@ func TestForcedAcquisitionPrevailsOverADistantBusyOwner(t *testing.T) {
 	}
 }
 
+// No reservation serves both: the acquirer's round trip is most of the owner's TTL.
 func TestForcedAcquisitionThatOutlastsItsReservationPrevails(t *testing.T) {
-	var isDone bool
-	runContentionSeed(t, 1, func(c contention) {
-		acquirer, keys := c.startWriter("acquirer"), listGroupKeys(1)
-		acquirer.process.Hardware.LinkDelay = newJitteredDelay(700 * millisecond)
-		c.startBusyOwner(writer.Operation{Timer: writer.Timer{TTL: time.Second}}, keys, 0)
-		call := c.startCall(acquirer, forceTemplate, keys)
-		isDone = c.RunUntil(callTimeout, func() bool { return call.isDone })
-		require.NoError(t, call.err)
-	})
-	knownissue.Expect(t, "the acquisition is incomplete", func(t require.TestingT) { require.True(t, isDone, "the acquisition is incomplete") })
+	for _, keys := range [][]string{listGroupKeys(1), listGroupKeys(3)} {
+		runContention(t, fmt.Sprint(len(keys), " keys"), func(c contention) {
+			acquirer := c.startWriter("acquirer")
+			acquirer.process.Hardware.LinkDelay = newJitteredDelay(700 * millisecond)
+			owner := c.startBusyOwner(writer.Operation{Timer: writer.Timer{TTL: time.Second}}, keys, 0)
+			require.NoError(c.t, c.runCall(acquirer, forceTemplate, keys))
+			require.Error(c.t, owner.err)
+			require.Less(c.t, owner.longestInterval, 400*millisecond)
+		})
+	}
 }
 
 func TestPreemptedCommitKeepsItsReservations(t *testing.T) {
@@ -121,8 +125,11 @@ func TestPreemptedCommitKeepsItsReservations(t *testing.T) {
 		call, reservedAt := c.startReservingAcquisition(acquirer, keys), c.Now()
 		request := &wire.Prepare{RequestID: 1, Incarnation: c.ring.Incarnation, Key: keys[0], Writer: acquirer.writer.GetIdentity(), Mode: forceTemplate.Mode, HasPriority: true}
 		c.operator.sendRequest(c.machines[0].address, request, func(wire.Message) {})
-		c.RunUntil(900*millisecond, func() bool { return call.isDone })
+		// The reservation began 20 ms ago, and lasts 200 ms.
+		c.RunUntil(170*millisecond, func() bool { return call.isDone })
 		require.Less(c.t, owner.lastSaveTime, reservedAt+50*millisecond)
+		require.True(c.t, c.RunUntil(callTimeout, func() bool { return call.isDone }))
+		require.NoError(c.t, call.err)
 	})
 }
 

@@ -1,4 +1,6 @@
-# A busy owner starved a forced acquisition (partly open)
+# A busy owner starved a forced acquisition
+
+Version 0.5 closed the open part, by [an origin that runs both phases](../../decisions/forced-acquisition.md).
 
 **Found by** the history tester, a model, on real processes with no fault. `544aa63` has it too.
 

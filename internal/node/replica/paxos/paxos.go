@@ -87,10 +87,11 @@ type Voter struct {
 	reply                wire.WriteReply
 	recoveringKeys       map[string]bool
 	reservations         reservations
-	lastTagScan          tagScan
-	commits              commitState
-	expirer              expirer
-	stages               stageQueue
+	// forcedBytes is the cost of the forcedAcquisitions under way.
+	forcedBytes int
+	commits     commitState
+	expirer     expirer
+	stages      stageQueue
 
 	inboxes []*inbox
 	// unsyncedVotes is in order of creation. No Sync covers the last newVoteCount yet.

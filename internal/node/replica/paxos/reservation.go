@@ -2,12 +2,9 @@ package paxos
 
 import (
 	"maps"
-	"math"
-	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
-	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -18,9 +15,6 @@ const (
 	// remainingTTLDivisor limits a reservation to a part of the key's remaining TTL, which leaves the owner time for a renewal.
 	remainingTTLDivisor = 3
 	maxReservationCount = 4096
-	// maxTagScanCount bounds the keys of a slot that one tagScan visits. The members of a group share a scan for tagScanLifetime.
-	maxTagScanCount = 4096
-	tagScanLifetime = 10 * time.Millisecond
 )
 
 // reservation keeps an origin from preempting the phase 1 with priority of holder.
@@ -44,11 +38,15 @@ func (r reservations) findReservation(key string, held record.State) (reservatio
 	return reserved, exists && !hasNewOwner && newest.Version.Generation <= reserved.previousPromise
 }
 
-// reserveKey follows a phase 1 with priority of holder. held is a result of applyTagTTL.
-func (r reservations) reserveKey(key string, holder record.Writer, held record.State, now time.Duration) {
+// reserveKey follows a phase 1 with priority of holder. held has what remains of its TTL.
+// The owner of a grouped key waits for groupDelayLimit at most, since its commits may renew other keys with shorter TTLs.
+func (r reservations) reserveKey(key string, holder record.Writer, held record.State, now, groupDelayLimit time.Duration) {
 	reserved, isCurrent := r.findReservation(key, held)
 	if !isCurrent {
 		reserved = reservation{previousPromise: held.Promise, previousOwner: held.GetNewest().Owner.Name, until: now + reservationDuration}
+		if owner := held.Saved.Owner.Name; held.Saved.Grouped && owner != "" && owner != holder.Name {
+			reserved.until = min(reserved.until, now+groupDelayLimit)
+		}
 		if held.Saved.Owner.Name != holder.Name && held.Saved.Expiry.TTL > 0 {
 			reserved.until = min(reserved.until, now+held.Saved.Expiry.TTL/remainingTTLDivisor)
 		}
@@ -56,15 +54,6 @@ func (r reservations) reserveKey(key string, holder record.Writer, held record.S
 	if reserved.holder = holder; len(r) < maxReservationCount {
 		r[key] = reserved
 	}
-}
-
-// admitPrepare reports whether phase 1 may start for a key of which this origin holds held, and reserves the key if request has priority.
-func (r reservations) admitPrepare(request *wire.Prepare, held record.State, now time.Duration) bool {
-	if request.HasPriority {
-		r.reserveKey(request.Key, request.Writer, held, now)
-		return true
-	}
-	return !r.isReserved(request.Key, held, now)
 }
 
 func (r reservations) isReserved(key string, held record.State, now time.Duration) bool {
@@ -93,49 +82,13 @@ func (v *Voter) getStateWithRemainingTTL(key string) record.State {
 	return held
 }
 
-// ttlSource is the part of the store that a tagScan reads.
-type ttlSource interface {
-	ScanSlot(slot ring.Slot, startKey string, visit func(key string, state record.State) bool)
-	GetRemainingTTL(key string, expiry record.Expiry) time.Duration
-}
+// getGroupDelayLimit returns the longest reservation against the owner of a grouped key. It covers both phases at an origin.
+func (v *Voter) getGroupDelayLimit() time.Duration { return 2 * v.getRecoveryDelay(v.loop.Now()) }
 
-// tagScan caches the shortest remaining TTL of the keys that one name owns under one tag.
-type tagScan struct {
-	tag, ownerName string
-	minTTL, until  time.Duration
-	visitedCount   int
-}
-
-// applyTagTTL returns held, the state of key, with the shortest remaining TTL of its owner's keys under its tag.
-// A reservation of key delays each commit that includes key, and such a commit may renew any of them.
-func (s *tagScan) applyTagTTL(store ttlSource, key string, held record.State, now time.Duration) record.State {
-	tag, ownerName := ring.GetTag(key), held.Saved.Owner.Name
-	if tag == "" || ownerName == "" {
-		return held
-	}
-	if s.tag != tag || s.ownerName != ownerName || now >= s.until {
-		*s = tagScan{tag: strings.Clone(tag), ownerName: ownerName, minTTL: math.MaxInt64, until: now + tagScanLifetime}
-		store.ScanSlot(ring.HashKey(key), "", func(otherKey string, other record.State) bool {
-			if saved := other.Saved; saved.IsLive() && saved.Expiry.TTL > 0 && saved.Owner.Name == ownerName && ring.GetTag(otherKey) == tag {
-				s.minTTL = min(s.minTTL, store.GetRemainingTTL(otherKey, saved.Expiry))
-			}
-			s.visitedCount++
-			return s.visitedCount <= maxTagScanCount
-		})
-	}
-	if s.visitedCount > maxTagScanCount && held.Saved.Grouped {
-		// A member of the key's commits that the scan has not reached may be about to expire.
-		held.Saved.Expiry.TTL = time.Nanosecond
-	} else if held.Saved.Expiry.TTL == 0 || s.minTTL < held.Saved.Expiry.TTL {
-		held.Saved.Expiry.TTL = s.minTTL
-	}
-	return held
-}
-
-// admitPrepare is reservations.admitPrepare with the TTLs of the key's tag.
+// admitPrepare reports whether phase 1 may start for a key of which this origin holds held, and reserves the key if request has priority.
 func (v *Voter) admitPrepare(request *wire.Prepare, held record.State) bool {
 	if request.HasPriority {
-		held = v.lastTagScan.applyTagTTL(v.store, request.Key, held, v.loop.Now())
+		v.reservations.reserveKey(request.Key, request.Writer, held, v.loop.Now(), v.getGroupDelayLimit())
 	}
-	return v.reservations.admitPrepare(request, held, v.loop.Now())
+	return request.HasPriority || !v.reservations.isReserved(request.Key, held, v.loop.Now())
 }

@@ -125,8 +125,7 @@ func (v *Voter) voteOnPromise(vote unsyncedVote, state *rangeState, received *wi
 		return
 	}
 	if received.HasPriority() {
-		limited := v.lastTagScan.applyTagTTL(v.store, key, v.getStateWithRemainingTTL(key), v.loop.Now())
-		v.reservations.reserveKey(strings.Clone(key), received.Proposer, limited, v.loop.Now())
+		v.reservations.reserveKey(strings.Clone(key), received.Proposer, v.getStateWithRemainingTTL(key), v.loop.Now(), v.getGroupDelayLimit())
 	}
 	if v.store.AppendPromiseAt(handle, key, received.Promise); received.PreviousID != 0 {
 		v.findOrCreateInbox(state, vote.channel.peer.ID, originLogEpoch).extendRun(received.PreviousID, received.ID, v.lastTick)

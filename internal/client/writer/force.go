@@ -1,0 +1,118 @@
+package writer
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+// originTimeoutFactor times the duration of a preempted write covers a read and an acquisition at the origin.
+const originTimeoutFactor = 4
+
+// listForcedQueues returns the queue of each key of the batch or commit that q sends, if that takes a key from another name by force.
+func (q *keyQueue) listForcedQueues() (queues []*keyQueue) {
+	if c := q.head.commit; c == nil {
+		queues = append(queues, q)
+	} else {
+		for index := range c.members {
+			queues = append(queues, c.getQueue(q.writer, index))
+		}
+	}
+	for _, queue := range queues {
+		if name := queue.replacedHolder.name; queue.head.getMode() == record.AcquireForce && name != "" && name != q.writer.identity.Name {
+			return queues
+		}
+	}
+	return nil
+}
+
+// forceAtOrigin follows the preemption of a write of q that was sent at sentAt. If that is a forced acquisition, the owner would
+// preempt its repetition too, so a voter runs both phases instead.
+// It reports whether q waits for that voter. After a refusal or a timeout, q continues with phase 1.
+func (q *keyQueue) forceAtOrigin(sentAt time.Duration) bool {
+	if q.head.Kind != KindAcquire && (q.head.commit == nil || q.head.commit.members[0].Kind != KindAcquire) {
+		return false
+	}
+	w, d, queues := q.writer, q.writer.dispatcher, q.listForcedQueues()
+	if queues == nil {
+		return false
+	}
+	keys, round, isRead := make([]string, len(queues)), q.round, false
+	for index, queue := range queues {
+		keys[index] = queue.key.name
+	}
+	for _, id := range d.listHeaderSources(d.session.GetRing().FindRange(q.key.slot)) {
+		d.readHeaders(id, keys, func(headers []record.Header) {
+			if !isRead && q.isWaitingIn(round) {
+				isRead = true
+				q.sendForceAcquire(id, queues, w.newForceAcquire(queues, headers))
+			}
+		})
+	}
+	now := d.loop.Now()
+	d.schedule.setDeadline(q, now+originTimeoutFactor*(now-sentAt)+d.config.MaxRetryDelay)
+	return true
+}
+
+// isWaitingIn reports whether q has neither ended round nor sent an attempt in it.
+func (q *keyQueue) isWaitingIn(round uint64) bool {
+	return !q.isRetired && q.round == round && q.attemptCount == 0 && q.writer.stopCause == nil
+}
+
+// newForceAcquire returns the request for the keys of queues, which have headers. It returns nil if one has changed
+// hands since phase 1, because an attempt that may have been saved must not be repeated against a later owner.
+func (w *Writer) newForceAcquire(queues []*keyQueue, headers []record.Header) *wire.ForceAcquire {
+	request := &wire.ForceAcquire{Incarnation: w.dispatcher.session.GetRing().Incarnation, Writer: w.identity, HasLease: w.HasLease()}
+	for index, queue := range queues {
+		if getHolder(&headers[index]) != queue.replacedHolder || w.isOrphan(headers[index]) {
+			return nil
+		}
+		request.Members = append(request.Members, wire.KeyGeneration{Key: queue.key.name, Generation: headers[index].GetOriginalGeneration()})
+	}
+	return request
+}
+
+// sendForceAcquire sends request, unless it is nil, as an attempt of the batch, and then advances q.
+func (q *keyQueue) sendForceAcquire(id ring.NodeID, queues []*keyQueue, request *wire.ForceAcquire) {
+	if request == nil {
+		q.advance()
+		return
+	}
+	round, batchID, sentAt := q.round, q.batchID, q.writer.dispatcher.loop.Now()
+	q.uncertainCount++
+	q.writer.dispatcher.sendRequest(id, func(requestID uint64) wire.Message {
+		request.RequestID = requestID
+		return request
+	}, func(message wire.Message) {
+		reply, isReply := message.(*wire.ForceAcquireReply)
+		if isReply && reply.Status != wire.StatusOK && reply.Status != wire.StatusUnknown && q.batchID == batchID {
+			q.uncertainCount--
+		}
+		if !q.isWaitingIn(round) {
+			return
+		}
+		if isReply && reply.Status == wire.StatusOK && len(reply.Records) == len(queues) {
+			q.completeForcedBatch(queues, reply.Records, sentAt)
+		}
+		q.advance()
+	})
+}
+
+// completeForcedBatch completes the batch with saved, which a voter has written for the keys of queues after sentAt.
+func (q *keyQueue) completeForcedBatch(queues []*keyQueue, saved []record.Record, sentAt time.Duration) {
+	results := make([]Result, len(saved))
+	for index, queue := range queues {
+		acquired := &saved[index]
+		queue.key.version, queue.key.isGrouped = acquired.Version, acquired.Grouped
+		queue.key.setFormerOwners(acquired.Lineage.FormerOwners)
+		results[index] = Result{Version: acquired.Version, Acquired: acquired}
+	}
+	if c := q.head.commit; c != nil {
+		c.complete(q.writer, commitProposal{records: saved, results: results, startTime: sentAt}, true)
+		return
+	}
+	q.record, q.versionAssignedAt = saved[0], sentAt
+	q.completeBatch()
+}
