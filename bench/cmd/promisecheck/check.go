@@ -129,6 +129,9 @@ func checkHistory(h *history) {
 		c.checkUnversionedWrites()
 		c.checkOwners()
 		c.checkSoleOwner()
+		c.checkFormerOwners()
+		c.checkRefusals()
+		c.checkConditions()
 		c.checkEphemeralReleases()
 		c.checkTakeover()
 		c.checkLateExpiry()
@@ -147,7 +150,7 @@ func (c *keyChecker) hasLaterWrite(previous state, deadline time.Duration, isMat
 		previousStart = w.Start
 	}
 	return c.findLastWrite(deadline, func(w *write) bool {
-		return w.End >= previousStart && (w.Version.IsZero() || w.Version.Compare(previous.version) > 0) && isMatch(w)
+		return (w.End >= previousStart || c.canApplyLate(w, previous.version)) && (w.Version.IsZero() || w.Version.Compare(previous.version) > 0) && isMatch(w)
 	}) != nil
 }
 
@@ -205,7 +208,7 @@ func (c *keyChecker) canTransfer(previous, next *write) bool {
 	canInherit := func(w *write) bool { return c.history.writers.canInherit(w.Session, next.Session.Name, next.End) }
 	return c.hasLaterWrite(getState(previous), next.End, func(w *write) bool {
 		// An expiry ends with the write that it deletes, which can precede an acquisition.
-		return w != next && (w.End >= previous.Start || w.IsExpiry) &&
+		return w != next && (w.End >= previous.Start || w.IsExpiry || c.canApplyLate(w, previous.Version)) &&
 			(w.Kind == kindDelete || w.isRelease() || w.Kind == kindForce && (w.Session.Name == next.Session.Name || canInherit(w)))
 	}) || canInherit(previous)
 }

@@ -111,6 +111,12 @@ func (w *write) getPutOptions() (options []ringkv.PutOption) {
 	if w.IsEphemeral {
 		options = append(options, ringkv.Ephemeral())
 	}
+	switch w.Condition {
+	case ifExists:
+		options = append(options, ringkv.IfExists())
+	case ifAbsent:
+		options = append(options, ringkv.IfAbsent())
+	}
 	return options
 }
 

@@ -28,6 +28,14 @@ const (
 	kindForce   writeKind = "force"
 )
 
+// condition restricts a put. The zero condition is none.
+type condition string
+
+const (
+	ifExists condition = "if exists"
+	ifAbsent condition = "if absent"
+)
+
 type outcome string
 
 const (
@@ -49,6 +57,7 @@ type session struct {
 type write struct {
 	Key        string
 	Kind       writeKind
+	Condition  condition
 	Client     string
 	Session    session
 	Start, End time.Duration

@@ -106,7 +106,10 @@ func (o *owner) finishWrite(w *write, version ringkv.Version, err error) {
 	} else {
 		w.Error, w.Outcome, w.IsNotOwner = err.Error(), outcomeUnknown, errors.Is(err, ringkv.ErrNotOwner)
 		matchCount := 0
-		for _, refusal := range []error{ringkv.ErrUnavailable, ringkv.ErrNotOwner, ringkv.ErrFenced, ringkv.ErrOverloaded, ringkv.ErrTooLarge, ringkv.ErrInvalid, ringkv.ErrClosed} {
+		for _, refusal := range []error{
+			ringkv.ErrUnavailable, ringkv.ErrNotOwner, ringkv.ErrFenced, ringkv.ErrOverloaded, ringkv.ErrTooLarge, ringkv.ErrInvalid, ringkv.ErrClosed,
+			ringkv.ErrNotFound, ringkv.ErrExists,
+		} {
 			if errors.Is(err, refusal) {
 				matchCount++
 				w.Outcome = outcomeRefused
@@ -132,14 +135,18 @@ func pickTimeout(random *rand.Rand) time.Duration {
 // runWrite makes one blocking call, sometimes with a timeout that interrupts it, and reports whether it was saved.
 func (o *owner) runWrite(random *rand.Rand, kind writeKind, key string, size int) bool {
 	timeout := pickTimeout(random)
-	w, value := o.beginWrite(kind, key, size)
+	template := write{Key: key, Kind: kind}
+	if kind == kindPut {
+		template.Condition = []condition{"", "", "", "", ifExists, ifAbsent}[random.IntN(6)]
+	}
+	w, value := o.beginWriteFrom(template, size)
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	var item ringkv.Item
 	var err error
 	switch kind {
 	case kindPut:
-		item.Version, err = o.writer.Put(ctx, key, value)
+		item.Version, err = o.writer.Put(ctx, key, value, w.getPutOptions()...)
 	case kindDelete:
 		item.Version, err = o.writer.Delete(ctx, key)
 	case kindRelease:
