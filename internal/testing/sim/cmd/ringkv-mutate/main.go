@@ -52,7 +52,7 @@ func (r *runner) runMutations(pattern string) (err error) {
 	defer func() { err = errors.Join(err, os.RemoveAll(r.directory)) }()
 
 	caughtCount, totalCount := 0, 0
-	for _, bug := range slices.Concat(mutations, commitMutations) {
+	for _, bug := range slices.Concat(mutations, commitMutations, ownershipMutations) {
 		if !filter.MatchString(bug.name) || ctx.Err() != nil {
 			continue
 		}
@@ -112,7 +112,7 @@ func (r *runner) findFailingTest(ctx context.Context) (string, error) {
 }
 
 func runDirectedTests(ctx context.Context, flags ...string) (string, error) {
-	packages := []string{"./internal/testing/sim", "./internal/runtime/clock", "./internal/client/view", "./internal/client/writer", "./internal/controller/...", "./internal/node/replica/..."}
+	packages := []string{"./internal/testing/sim", "./internal/runtime/clock", "./internal/protocol/record", "./internal/client/view", "./internal/client/writer", "./internal/controller/...", "./internal/node/replica/..."}
 	return runCommand(ctx, "go", slices.Concat([]string{"test"}, flags, packages)...)
 }
 

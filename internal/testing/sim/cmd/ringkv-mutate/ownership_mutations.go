@@ -1,0 +1,47 @@
+package main
+
+const (
+	lineageFile       = "protocol/record/lineage.go"
+	ownershipRuleFile = "client/writer/ownership.go"
+	prepareFile       = "client/writer/prepare.go"
+	forceFile         = "node/replica/paxos/forced_acquisition.go"
+)
+
+// ownershipMutations each break one clause of the ownership contract.
+var ownershipMutations = []mutation{
+	// The former owners in the record.
+	newMutation("former-owner-is-never-refused", lineageFile, "return hash != 0 && slices.Contains(", "return false && hash != 0 && slices.Contains("),
+	newMutation("tombstone-has-no-retention", "node/storage/expiry.go", "s.getUptime() + s.config.TombstoneRetention", "s.getUptime() + 1"),
+	newMutation("expiry-drops-former-owners", "protocol/record/expiry.go", "Ending{h.GetExpiryID(), h.Lineage.FormerOwners}", "Ending{ExpiryID: h.GetExpiryID()}"),
+	newMutation("create-drops-former-owners", lineageFile, "former != taker && former != holder", "!h.IsVacant() && former != taker && former != holder"),
+	newMutation("former-owner-replaces-the-others", lineageFile, "former != taker && former != holder", "(holder == 0 || holder == taker) && former != taker && former != holder"),
+	newMutation("record-keeps-three-former-owners", lineageFile, "count < len(next)", "count < len(next)-1"),
+	newMutation("full-list-drops-the-newest", lineageFile, "if holder != 0 && holder != taker {", "if holder != 0 && holder != taker && !h.Lineage.FormerOwners.IsFull() {"),
+	newMutation("acquisition-keeps-its-name-listed", lineageFile, "former != taker && former != holder", "former != holder"),
+	disableCondition("import-is-a-former-owner", lineageFile, "strings.HasPrefix(name, ImportWriterPrefix)"),
+	skipStatement("release-names-no-author", "client/writer/queue.go", "q.record.Lineage.Author = record.HashName(q.writer.identity.Name)"),
+	newMutation("adoption-is-no-loss", prepareFile, "newest.GetNextFormerOwners(name)", "new(q.writer.resolveOwner(newest)).GetNextFormerOwners(name)"),
+	newMutation("aborted-commit-drops-former-owners", prepareFile, "newest.Version, newest.IsPurgeable()", "newest.Version, newest.IsVacant()"),
+	// The writer's rule.
+	disableCondition("old-call-creates-a-key", ownershipRuleFile, "q.head.Condition != IfAbsent && q.isTooOld(q.head)"),
+	newMutation("write-is-repeated-after-its-ttl", ownershipRuleFile, "now < computeEarliestExpiry(q.findBatchTail().submittedAt, sent.Expiry.TTL)", "now >= 0"),
+	newMutation("write-is-repeated-over-an-adopted-record", ownershipRuleFile, "reply.Newest.Owner.Name == w.identity.Name ||", "true ||"),
+	disableCondition("cache-proves-no-loss", ownershipRuleFile, "q.writer.dispatcher.loop.Now() < q.getUpdateOnlyUntil()"),
+	skipStatement("refusal-is-not-cached", "client/writer/refusal.go", "key.updateOnlyUntil = forever"),
+	newMutation("expired-key-is-refused", ownershipRuleFile, "return computeEarliestExpiry(operation.submittedAt, operation.Timer.TTL)", "return forever"),
+	disableCondition("cached-generation-skips-a-condition", prepareFile, "!q.head.Condition.isMet(q.key.isLive)"),
+	skipStatement("handler-skips-a-condition", "client/writer/writer.go", "key.queue.startNextBatch(true)"),
+	// Listings.
+	disableCondition("listing-ignores-open-promises", "node/replica/paxos/fence.go", `request.StartKey == ""`),
+	disableCondition("open-promise-is-purged", "node/storage/index/purge.go", "state.HasOpenPromise()"),
+	newMutation("floor-hides-a-pulled-promise", "node/replica/antientropy/merge.go", "max(source.Promise, held.Promise+1)", "source.Promise"),
+	// Forced acquisitions at an origin.
+	{"origin-takes-a-key-in-any-generation", []replacement{
+		{forceFile, "held.Saved.GetOriginalGeneration() > member.Generation", "false"},
+		{forceFile, "newest.GetOriginalGeneration() != member.Generation", "false"},
+	}},
+	disableCondition("origin-checks-only-its-saved-generation", forceFile, "newest.GetOriginalGeneration() != member.Generation"),
+	disableCondition("origin-ignores-the-lease", forceFile, "newest.IsEphemeral && !a.request.HasLease"),
+	newMutation("origin-lists-no-former-owner", forceFile, "newest.GetNextFormerOwners(a.request.Writer.Name)", "newest.Lineage.FormerOwners"),
+	skipStatement("acquisition-at-origin-is-never-unknown", "client/writer/force.go", "q.uncertainCount++"),
+}
