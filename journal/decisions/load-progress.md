@@ -36,7 +36,7 @@ over those of the keys and values. The protocol alone makes that 1.06, so the tr
 | 25 ms only after a retransmission, and 2 s | | 24.7 and 25.2 s, 1.20 and 1.22 |
 | A loss also quarters the window, which starts at 16 KiB | | 23.3 s, 1.13 |
 | The same with a silence of 3 s | | 28.6 s, 1.23 |
-| **Only repeated retransmissions count** | 11.7 s, 1.13 | 23.8 and 24.0 s, 1.15 and 1.16. Once 38 s, with 5 failed watches |
+| **Only repeated retransmissions count** | 11.7 s, 1.13 | 23.8 to 26.5 s, 1.15 to 1.26, in 6 runs at a load average of 100. Once 38 s |
 
 The agent now loads its 16 MB in 15.0 s, and scans them in 13.9 s.
 
@@ -46,6 +46,7 @@ The agent now loads its 16 MB in 15.0 s, and scans them in 13.9 s.
 - **The waste was not mainly the bytes in flight.** Each move lists the range's versions again, a tenth of its size here, and most moves followed TCP's backoff under a loss of 40%. So the cure was less loss. Resuming a listing at its last key would remove that cost too, but needs a cursor for the keys before it.
 - **A window of 25 ms at all times** was the best here. It would give 2 KiB for each round trip to the reconcile of a node that is only short of CPU, so it needs the evidence of loss.
 - A silence of 4 s failed 2 and 3 watches of 400: two silences and a reconnect pass 10 s.
+- Up to 5 watches of 400 then failed just as they completed. A starved process got the last records and its timer in one batch, and found no unfinished range whose progress could count.
 - Keeping a partial load for the retry was not built. A load that fails now has made no progress for a whole timeout.
 
 ## Limits

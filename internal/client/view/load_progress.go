@@ -56,7 +56,12 @@ func (v *View) limitStall(waiting *waiter, timeout time.Duration, listPartitions
 		return
 	}
 	waiting.stallTimer = eventloop.AfterStall(v.loop, timeout, func() (latest time.Duration) {
-		for _, p := range listPartitions() {
+		partitions := listPartitions()
+		if len(partitions) == 0 {
+			// The last records arrived in this batch of events, and checkWaiters has yet to run.
+			return v.loop.Now()
+		}
+		for _, p := range partitions {
 			latest = max(latest, p.getLoadProgressTime())
 		}
 		return latest

@@ -101,6 +101,20 @@ func TestLoadThatEveryVoterRefusesMidwayTimesOut(t *testing.T) {
 	require.Greater(t, c.GetStats().SentRecords, uint64(10_000), "the listing was repeated")
 }
 
+func TestWatchWhoseLastRecordsArriveWithItsTimeoutSucceeds(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	v, isReady := c.startView("key"), false
+	require.NoError(t, c.waitForResult(func(done func(error)) {
+		waiting := &waiter{isReady: func() bool { return isReady }, done: done}
+		v.limitStall(waiting, stallTimeout, func() []*partition {
+			isReady = true
+			v.sendTask.Defer()
+			return nil
+		})
+		v.addWaiter(waiting)
+	}))
+}
+
 func TestSlowClientHasLittleOfALoadInFlight(t *testing.T) {
 	c, _ := startCongestedClient(t, 2<<10)
 	v := c.reader.NewView(Options{})
