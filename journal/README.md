@@ -79,6 +79,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [controller.md](decisions/controller.md) | A deterministic Raft group | Its check of a rolled-back replica, by [old-disks.md](decisions/old-disks.md) |
 | [placement.md](decisions/placement.md) | Arcs, racks and balance | Its steps of a planned move, by [planned-moves.md](decisions/planned-moves.md) |
 | [planned-moves.md](decisions/planned-moves.md) | Swaps that keep a quorum | |
+| [incarnations.md](decisions/incarnations.md) | A recovery ends every writer, and the operator names the lost disks | |
 | [recovery-sources.md](decisions/recovery-sources.md) | One source for each recovered range, and the keys that it withholds | |
 | [old-disks.md](decisions/old-disks.md) | Witnesses of a rolled-back disk | Its substitutes for an absent node, by [old-disk-votes.md](bugs/replication/old-disk-votes.md) and [refused-connection.md](bugs/controller/refused-connection.md) |
 | [identity.md](decisions/identity.md) | Node IDs and changing addresses | |
