@@ -3,7 +3,6 @@ package controller
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -116,9 +115,10 @@ func (l *leader) mayHaveOpened(name string) bool {
 	return fence != 0 || l.config.Host.HasForgottenWriters()
 }
 
+// listOpenWriters returns the open and retired names, in any order.
 func (s *state) listOpenWriters() (open []record.Writer) {
-	for _, name := range slices.Sorted(maps.Keys(s.Writers)) {
-		if current := s.Writers[name]; current.State == wire.WriterAlive {
+	for name, current := range s.Writers {
+		if current.State == wire.WriterAlive {
 			open = append(open, record.Writer{Name: name, Epoch: current.Epoch})
 		}
 	}

@@ -64,3 +64,20 @@ func TestEntryThatOutlastsItsFloorIsRemovedByANeighbor(t *testing.T) {
 	require.Equal(t, wire.StatusFenced, c.prepare(3, "key", paused, record.AcquireForce).Status)
 	require.Equal(t, wire.StatusOK, c.prepare(3, "key", testWriter, record.AcquireForce).Status)
 }
+
+func TestForgettingSendsNoOpenName(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.fillWriterTable()
+	droppedCount := 0
+	c.world.OnSend = func(_, _ string, message wire.Message) {
+		if floor, isFloor := message.(*wire.WriterFloor); isFloor {
+			require.Empty(t, floor.Kept)
+			droppedCount += len(floor.Dropped)
+		}
+	}
+	c.forgetWriters()
+	require.Positive(t, droppedCount)
+	for id := ring.NodeID(1); id <= ring.ReplicaCount; id++ {
+		require.Equal(t, testWriter.Epoch, c.getWriterFence(id, testWriter.Name), "node %d", id)
+	}
+}

@@ -56,12 +56,17 @@ func (m *WriterEpochs) Transcode(c *Codec) { List(c, &m.Writers, (*Codec).Writer
 type WriterFloor struct {
 	Floor uint64
 	Kept  []record.Writer
+	// Dropped, unless empty, replaces Kept: the receiver keeps its other entries, since the link has carried all of the sender's. It needs format version 5.
+	Dropped []record.Writer
 }
 
 // Transcode implements Message.
 func (m *WriterFloor) Transcode(c *Codec) {
 	Integer(c, &m.Floor)
 	List(c, &m.Kept, (*Codec).Writer)
+	if c.HasRequiredFields(len(m.Dropped) > 0) {
+		List(c, &m.Dropped, (*Codec).Writer)
+	}
 }
 
 // Proposal is a log entry that the sender originated.

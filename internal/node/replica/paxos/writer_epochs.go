@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -81,23 +82,23 @@ func (t *writerTable) listFences(maxFence uint64) (fences []record.Writer) {
 	return fences
 }
 
-// findNextFloor returns the highest of the MaxForgottenNames lowest fences that isForgettable accepts, or zero if it accepts none.
-func (t *writerTable) findNextFloor(isForgettable func(fence record.Writer) bool) uint64 {
-	var lowest []uint64
+// listOldestForgettable returns the MaxForgottenNames lowest fences that isForgettable accepts, lowest first.
+func (t *writerTable) listOldestForgettable(isForgettable func(fence record.Writer) bool) (lowest []record.Writer) {
 	limit := uint64(math.MaxUint64)
-	for name, fence := range t.fences {
-		if fence < limit && isForgettable(record.Writer{Name: name, Epoch: fence}) {
+	for name, epoch := range t.fences {
+		if fence := (record.Writer{Name: name, Epoch: epoch}); epoch <= limit && isForgettable(fence) {
 			if lowest = append(lowest, fence); len(lowest) == 2*MaxForgottenNames {
-				slices.Sort(lowest)
-				lowest, limit = lowest[:MaxForgottenNames], lowest[MaxForgottenNames-1]
+				slices.SortFunc(lowest, compareFences)
+				lowest, limit = lowest[:MaxForgottenNames], lowest[MaxForgottenNames-1].Epoch
 			}
 		}
 	}
-	if len(lowest) == 0 {
-		return 0
-	}
-	slices.Sort(lowest)
-	return lowest[min(len(lowest), MaxForgottenNames)-1]
+	slices.SortFunc(lowest, compareFences)
+	return lowest[:min(len(lowest), MaxForgottenNames)]
+}
+
+func compareFences(a, b record.Writer) int {
+	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), strings.Compare(a.Name, b.Name))
 }
 
 // GetWriterDigest returns the digest of the table of writer epochs, for a wire.PeerHello.
@@ -179,7 +180,9 @@ func (v *Voter) RaiseWriterEpochs(writers ...record.Writer) {
 // HandleWriterFloor applies the floor of a neighbor, once all of its parts have arrived.
 func (v *Voter) HandleWriterFloor(neighbor *peer.Peer, message *wire.WriterFloor) {
 	link := neighbor.Link
-	if link.KeptWriters = append(link.KeptWriters, message.Kept...); message.Floor != 0 {
+	if len(message.Dropped) > 0 {
+		v.dropFences(message.Floor, message.Dropped)
+	} else if link.KeptWriters = append(link.KeptWriters, message.Kept...); message.Floor != 0 {
 		kept := link.KeptWriters
 		link.KeptWriters = nil
 		v.mergeWriterFloor(message.Floor, kept)
@@ -196,8 +199,7 @@ func (v *Voter) mergeWriterFloor(floor uint64, kept []record.Writer) {
 		for _, fence := range kept {
 			v.storeFence(fence.Name, max(fence.Epoch, v.writers.getFence(fence.Name)))
 		}
-		v.writers.floor = floor
-		v.store.PutMetadata(writerFloorName, binary.BigEndian.AppendUint64(nil, floor))
+		v.storeFloor(floor)
 	}
 	v.RaiseWriterEpochs(kept...)
 	isKept := make(map[string]bool, len(kept))
@@ -213,13 +215,46 @@ func (v *Voter) mergeWriterFloor(floor uint64, kept []record.Writer) {
 			v.RaiseWriterEpochs(record.Writer{Name: fence.Name, Epoch: floor})
 		default:
 			hasChanged = true
-			v.writers.setFence(fence.Name, 0)
-			v.store.DeleteMetadata(writerMetadataPrefix + fence.Name)
+			v.deleteFence(fence.Name)
 		}
 	}
 	for _, neighbor := range v.node.Peers.List() {
 		if hasChanged && neighbor.IsOpen() {
 			v.sendWriterFloor(neighbor.Link, remaining)
+		}
+	}
+}
+
+func (v *Voter) storeFloor(floor uint64) {
+	v.writers.floor = floor
+	v.store.PutMetadata(writerFloorName, binary.BigEndian.AppendUint64(nil, floor))
+}
+
+func (v *Voter) deleteFence(name string) {
+	v.writers.setFence(name, 0)
+	v.store.DeleteMetadata(writerMetadataPrefix + name)
+}
+
+// dropFences raises the floor, removes the entries of dropped that it covers, and tells the neighbors. Unlike mergeWriterFloor, it does not
+// visit the open names below the floor, of which there may be 200,000. Their entries precede the floor in the log and on each link.
+func (v *Voter) dropFences(floor uint64, dropped []record.Writer) {
+	hasChanged := floor > v.writers.floor
+	if hasChanged {
+		v.storeFloor(floor)
+	}
+	for _, fence := range dropped {
+		if held := v.writers.fences[fence.Name]; held != 0 && held <= floor {
+			hasChanged = true
+			v.deleteFence(fence.Name)
+		}
+	}
+	for _, neighbor := range v.node.Peers.List() {
+		switch {
+		case !hasChanged || !neighbor.IsOpen():
+		case neighbor.Link.GetFormatVersion() >= wire.FormatVersion5:
+			neighbor.Link.Send(&wire.WriterFloor{Floor: floor, Dropped: dropped})
+		default:
+			v.sendWriterFloor(neighbor.Link, v.listStoredFences())
 		}
 	}
 }
@@ -230,10 +265,12 @@ func (v *Voter) ForgetWriters(isForgettable func(fence record.Writer) bool, list
 	if v.writers.byteCount < ForgettingTableBytes {
 		return false
 	}
-	if floor := v.writers.findNextFloor(isForgettable); floor != 0 {
-		floor = max(floor, v.writers.floor)
+	if dropped := v.writers.listOldestForgettable(isForgettable); len(dropped) > 0 {
+		floor := max(dropped[len(dropped)-1].Epoch, v.writers.floor)
 		unknown := slices.DeleteFunc(listOpen(), func(open record.Writer) bool { return open.Epoch > floor || v.writers.fences[open.Name] != 0 })
-		v.mergeWriterFloor(floor, append(slices.DeleteFunc(v.writers.listFences(floor), isForgettable), unknown...))
+		slices.SortFunc(unknown, compareFences)
+		v.RaiseWriterEpochs(unknown...)
+		v.dropFences(floor, dropped)
 	}
 	return true
 }
