@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
@@ -14,7 +15,7 @@ import (
 const maxPendingCommands = 8192
 
 // maxCommandBytes limits an encoded command, which a node holds and forwards. maxListCommandBytes is for those that list nodes or adoptions.
-const maxCommandBytes, maxListCommandBytes = 64 << 10, 2 * maxAdoptionBytes
+const maxCommandBytes, maxListCommandBytes = 64 << 10, 2 * writers.MaxAdoptionBytes
 
 // replyFunc receives the one reply to a command.
 type replyFunc func(wire.CommandReply)

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -46,6 +47,7 @@ type Store interface {
 
 // Host is the node that a Controller runs in. New calls none of its methods.
 type Host interface {
+	writers.Host
 	// GetRing returns the newest adopted ring, or nil before the node has joined.
 	GetRing() *ring.Ring
 	// AdoptRing persists a ring and passes it on. It ignores old versions, and what [Controller.CheckRing] refuses.
@@ -56,17 +58,8 @@ type Host interface {
 	GetDiskStallTime() time.Duration
 	// ListNeighbors returns the neighbors that were heard within maxSilence, and the others that the node depends on.
 	ListNeighbors(maxSilence time.Duration) (answering, silent []ring.NodeID)
-	// FenceWriters makes the nodes refuse the epochs below those of fences.
-	FenceWriters(fences []record.Writer)
-	// ForgetWriters reports whether the nodes are short of space, and then lets them drop fences that isForgettable accepts. listOpen returns the open epochs.
-	ForgetWriters(isForgettable func(fence record.Writer) bool, listOpen func() []record.Writer) bool
-	// GetWriterFence returns the lowest epoch of name that this node accepts, or zero if it has no entry. The node knows every fence
-	// that a quorum of every range had stored before the loop time completeAt.
-	GetWriterFence(name string) (epoch uint64, completeAt time.Duration)
 	// GetAnnouncedEpoch returns the highest epoch of name that a writer has sent to this process, or zero if it remembers none.
 	GetAnnouncedEpoch(name string) uint64
-	// HasForgottenWriters reports whether this node may have dropped the fence of a name.
-	HasForgottenWriters() bool
 	// FindAdoptedRecords fences adoptions, and calls done with those that cover a record of this node. A later call ends an earlier one.
 	FindAdoptedRecords(adoptions record.Adoptions, done func(held record.Adoptions))
 	// ConfirmDisk says that the leader's ring has the current disk ID, and that

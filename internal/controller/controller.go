@@ -222,8 +222,8 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 			c.sendRedirect(connection)
 		}
 	case *wire.FenceBatchReply:
-		if current := c.getLeader(); current != nil {
-			current.fences.handleReply(connection, message)
+		if current := c.getLeader(); current != nil && current.sessions[connection] != nil {
+			current.writers.HandleFenceReply(&current.sessions[connection].fences, message)
 		}
 	case *wire.NodeUsage:
 		if current := c.getLeader(); current != nil && current.sessions[connection] != nil {

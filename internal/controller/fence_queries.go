@@ -71,14 +71,3 @@ func (c *Controller) queryFences() {
 		}
 	})
 }
-
-// checkFences needs no commit: a deposed leader knows less, and a fence is never withdrawn.
-func (l *leader) checkFences(owners []record.Writer) wire.CommandReply {
-	reply := wire.CommandReply{IsDone: true}
-	for _, owner := range owners {
-		if l.replica.state.isFullyFenced(storedWriter(owner)) {
-			reply.FencedWriters = append(reply.FencedWriters, owner)
-		}
-	}
-	return reply
-}

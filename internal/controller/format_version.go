@@ -47,7 +47,7 @@ func (l *leader) raiseFormatVersion() {
 		return
 	}
 	// applyFormatVersion leaves version 2, in which release 0.2 has stored its state, at a log position at which every fence is confirmed.
-	if applied.FormatVersion < wire.FormatVersion3 && (len(l.proposals)+l.fences.pending.Len() > 0 || !l.hasLoadedWriters) {
+	if applied.FormatVersion < wire.FormatVersion3 && (len(l.proposals) > 0 || l.writers.HasPendingFences()) {
 		return
 	}
 	version := uint8(wire.FormatVersion)
@@ -66,22 +66,6 @@ func (l *leader) raiseFormatVersion() {
 			l.scheduleDecision()
 		}
 	})
-}
-
-// applyFormatVersion makes the replicas' tables equal when they leave format version 2. A snapshot of that
-// version drops UnfencedEpoch, on which eviction depends from version 3 on.
-func (s *state) applyFormatVersion(version uint8) {
-	if s.FormatVersion < wire.FormatVersion3 {
-		s.LastUntrackedEpoch = s.LastWriterEpoch
-		for name, current := range s.Writers {
-			current.UnfencedEpoch = 0
-			s.Writers[name] = current
-		}
-	}
-	if s.FormatVersion < wire.FormatVersion5 {
-		s.resetChangeNumbers()
-	}
-	s.FormatVersion = version
 }
 
 // listFormatWarnings names the members that keep the format version from rising, and those that run an older one.
@@ -118,4 +102,10 @@ func formatAddresses(addresses []string) string {
 // isDowngraded reports whether the peer of connection lacks the rules by which this replica applies entries.
 func (c *Controller) isDowngraded(connection eventloop.Connection) bool {
 	return c.replica != nil && c.replica.state != nil && connection.GetFormatVersion() < c.replica.state.FormatVersion
+}
+
+func (s *state) applyFormatVersion(version uint8) {
+	s.RaiseFormatVersion(s.FormatVersion, version)
+	s.FormatVersion = version
+	s.configureWriters()
 }

@@ -56,12 +56,26 @@ func TestFormatVersionRisesOnceLostMemberHasLeft(t *testing.T) {
 	require.EqualValues(t, wire.FormatVersion, c.waitUntilHealthy(5*time.Second).FormatVersion)
 }
 
-func TestRaiseFromFormatVersion3KeepsUnconfirmedFences(t *testing.T) {
-	table := newState(nil)
-	table.applyFormatVersion(wire.FormatVersion3)
-	closed := storedWriter{Name: "zone", Epoch: table.applyWriterOpen(&writerChange{Name: "zone"}).Epoch}
-	table.applyEpochEnd(closed, endByClose)
-	table.applyFormatVersion(wire.FormatVersion4)
-	require.False(t, table.isFullyFenced(closed))
-	require.Zero(t, table.LastUntrackedEpoch)
+func TestDowngradedReplicaCannotLead(t *testing.T) {
+	c := startHealthyCluster(t, 1, 3)
+	followers := c.listFollowers()
+	downgraded, behind := followers[0], followers[1]
+	behind.crash()
+	c.openWriter("zone")
+	leader := c.getLeader()
+	downgraded.crash()
+	downgraded.start()
+	downgraded.process.FormatVersion = wire.MinFormatVersion
+	c.world.RunFor(5 * time.Second)
+	// Of these two, only the downgraded replica has a log that can win an election.
+	leader.crash()
+	behind.startsTrusted = true
+	behind.start()
+	c.world.RunFor(10 * time.Second)
+	require.False(t, downgraded.controller.GetStats().IsLeader)
+
+	downgraded.crash()
+	downgraded.start()
+	leader.start()
+	c.waitUntilHealthy(30 * time.Second)
 }

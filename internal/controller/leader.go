@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
@@ -26,16 +27,10 @@ type leader struct {
 	addressProbes                *requestWindow
 	detector                     failureDetector
 	lag                          *lagDetector
-	leases                       *leaseTable
-	watches                      *writerWatches
-	fences                       *fenceTracker
+	writers                      *writers.Registry
 	startedAt                    time.Duration
 	requiredNodeProbedAt         time.Duration
 	requiredNodeProbeCount       int
-	// hasLoadedWriters means that loadWriters has ended.
-	hasLoadedWriters bool
-	// hasAllFences means that this node's table of writers has every confirmed fence.
-	hasAllFences bool
 	// hasAnnouncedToAll means that the first announcement to each node has started.
 	hasAnnouncedToAll bool
 
@@ -89,8 +84,7 @@ func newLeader(replica *raftReplica) *leader {
 	l.addressProbes = newRequestWindow(l.config)
 	l.detector = newFailureDetector(l.config, replica.isAfterFullRestart())
 	l.lag = newLagDetector(l.config, l.findAdmittedReport)
-	l.leases, l.watches, l.fences = newLeaseTable(l), newWriterWatches(l), newFenceTracker(l)
-	l.loadWriters(0)
+	l.writers = newWriterRegistry(l)
 	for _, node := range l.getRing().Nodes {
 		record := l.ensureRecord(nodeKey{id: node.ID})
 		record.position = replica.state.Positions[node.ID]
@@ -107,6 +101,7 @@ func newLeader(replica *raftReplica) *leader {
 // stop ends the sessions. The nodes then send their commands to the next leader.
 func (l *leader) stop() {
 	l.isStopped = true
+	l.writers.Stop()
 	for _, open := range slices.SortedFunc(maps.Values(l.sessions), compareSessions) {
 		open.connection.Send(&wire.Redirect{})
 	}
@@ -137,12 +132,7 @@ func (l *leader) handleApplied(change *entry, previous *placement.Placement, rep
 		l.handleRingChange(previous.Ring, &change.Placement.Delta)
 	}
 	if reply.Status == wire.StatusOK {
-		names := change.listWriterNames()
-		for _, name := range names {
-			l.leases.handleChange(name)
-			l.fences.updateFence(name)
-		}
-		l.watches.handleChange(names)
+		l.writers.HandleChange(&change.Change)
 	}
 	if done := l.proposals[change.ID]; done != nil {
 		delete(l.proposals, change.ID)
@@ -189,7 +179,7 @@ func (l *leader) handleRingChange(previous *ring.Ring, delta *ring.Delta) {
 	}
 	if previous.Recovery.IsHeld && !delta.Recovery.IsHeld {
 		// The leases of the recovered names start now.
-		l.loadWriters(0)
+		l.writers.LoadNames()
 	}
 	l.scheduleDecision()
 }
@@ -224,8 +214,7 @@ func (l *leader) handleTick() {
 	l.savePositions()
 	l.saveOutages()
 	l.saveCapacities()
-	l.fences.scheduleStep()
-	l.fences.forgetEndedNames()
+	l.writers.HandleTick()
 	// The periodic decision covers what no event announces, such as freed disk space.
 	if hasChanged || now-l.decidedAt >= l.config.DemoteAfter {
 		l.scheduleDecision()

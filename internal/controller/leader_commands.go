@@ -23,19 +23,7 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 		return
 	}
 	switch command.Action {
-	case wire.ActionOpenWriter, wire.ActionRetireWriter:
-		l.openWriter(command, done)
-	case wire.ActionRenewLease:
-		l.renewLease(command, done)
-	case wire.ActionCloseWriter:
-		l.closeWriter(command, done)
-	case wire.ActionCheckFences:
-		done(l.checkFences(command.Writers))
-	case wire.ActionAdopt:
-		l.adoptWriter(command, done)
-	case wire.ActionWatchWriters:
-		l.watchWriters(command, done)
-	case wire.ActionInit, wire.ActionListWriters, wire.ActionListAdoptions:
+	case wire.ActionInit:
 		l.propose(entry{}, func(reply wire.CommandReply) {
 			if reply.Status == wire.StatusOK {
 				l.addProgress(&command, &reply)
@@ -56,7 +44,7 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 	case wire.ActionResume:
 		l.resumeCluster(command, done)
 	default:
-		done(wire.NewFailure(wire.StatusInvalid, "unknown action %q", command.Action))
+		l.writers.RunCommand(command, done)
 	}
 }
 
@@ -69,10 +57,6 @@ func (l *leader) queueCommand(command wire.Command, done replyFunc) {
 // addProgress completes the reply to an accepted command from the applied state.
 func (l *leader) addProgress(command *wire.Command, reply *wire.CommandReply) {
 	switch node := l.getRing().FindNodeByAddress(command.Address); {
-	case command.Action == wire.ActionListWriters:
-		l.listWriters(command, reply)
-	case command.Action == wire.ActionListAdoptions:
-		reply.Adoptions = l.replica.state.Adoptions
 	case command.Action == wire.ActionInit:
 		reply.Message = l.findInitBlocker()
 	case command.Action == wire.ActionStartMaintenance && node != nil:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -75,8 +76,7 @@ type session struct {
 	finishTransfer   func()
 	isConfirmed      bool
 	repliedAt        time.Duration
-	// The node has durably stored the pending fences up to storedFenceSequence.
-	sentFenceSequence, storedFenceSequence uint64
+	fences           writers.FenceProgress
 	reachability
 	// unreachableSince is the first of the consecutive decisions at which others could not connect to the node, or zero.
 	unreachableSince time.Duration

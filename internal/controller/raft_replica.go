@@ -381,7 +381,7 @@ func (r *raftReplica) applyEntry(data []byte) error {
 	}
 	previous := r.state.Placement
 	reply, err := r.state.applyEntry(&change)
-	r.fenceWriters(change.listWriterNames())
+	r.state.FenceNames(r.config.Host, change.ListNames())
 	if err == nil && r.leader != nil {
 		r.leader.handleApplied(&change, previous, reply)
 	}

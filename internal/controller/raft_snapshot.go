@@ -2,17 +2,15 @@ package controller
 
 import (
 	"bytes"
-	"encoding/gob"
 	"encoding/json"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/klauspost/compress/zstd"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -25,26 +23,17 @@ const (
 	maxLoopSnapshotNames = 1024
 )
 
-// namedWriterEntry is an element of the writer table in a snapshot of format version 5.
-type namedWriterEntry struct {
-	Name  string
-	Entry writerEntry
-}
-
-// encodeState returns the data of a Raft snapshot, which is JSON. From format version 5, the writer table follows that as a gob, which
-// is a third of its size. A large snapshot is in a Zstandard frame, so that it fits in one metadata value and in one message.
+// encodeState returns the data of a Raft snapshot, which is JSON. From format version 5, the writer table follows that in binary.
+// A large snapshot is in a Zstandard frame, so that it fits in one metadata value and in one message.
 func encodeState(applied *state) []byte {
 	var data []byte
 	if applied.FormatVersion < wire.FormatVersion5 {
 		data = encodeJSON(applied)
 	} else {
-		withoutWriters, entries := *applied, make([]namedWriterEntry, 0, len(applied.Writers))
-		for _, name := range slices.Sorted(maps.Keys(applied.Writers)) {
-			entries = append(entries, namedWriterEntry{name, applied.Writers[name]})
-		}
-		withoutWriters.Writers = map[string]writerEntry{}
+		withoutWriters := *applied
+		withoutWriters.Writers = writers.NewTable().Writers
 		buffer := bytes.NewBuffer(encodeJSON(&withoutWriters))
-		checkInvariant(gob.NewEncoder(buffer).Encode(entries))
+		checkInvariant(applied.EncodeEntries(buffer))
 		data = buffer.Bytes()
 	}
 	if len(data) <= maxPlainSnapshotBytes && (applied.FormatVersion < wire.FormatVersion5 || len(applied.Writers) <= maxLoopSnapshotNames) {
@@ -65,17 +54,13 @@ func decodeState(data []byte, decoded *state) error {
 		}
 	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
-	if err := decoder.Decode(decoded); err != nil || decoded.FormatVersion < wire.FormatVersion5 {
+	if err := decoder.Decode(decoded); err != nil {
 		return err
 	}
-	var entries []namedWriterEntry
-	if err := gob.NewDecoder(bytes.NewReader(data[decoder.InputOffset():])).Decode(&entries); err != nil {
-		return fmt.Errorf("writer table: %w", err)
+	if decoded.configureWriters(); decoded.FormatVersion < wire.FormatVersion5 {
+		return nil
 	}
-	for _, named := range entries {
-		decoded.Writers[named.Name] = named.Entry
-	}
-	return nil
+	return decoded.DecodeEntries(bytes.NewReader(data[decoder.InputOffset():]))
 }
 
 // decodeSnapshot returns the state of snapshot, with its index built. It may run on any goroutine.
@@ -87,7 +72,7 @@ func decodeSnapshot(snapshot *raftpb.Snapshot) (*state, error) {
 	if err := restored.Placement.Ring.Validate(); err != nil {
 		return nil, fmt.Errorf("controller snapshot %d: %w", snapshot.GetMetadata().GetIndex(), err)
 	}
-	restored.getWriterIndex()
+	restored.BuildIndex()
 	return restored, nil
 }
 

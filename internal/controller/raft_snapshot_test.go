@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -34,11 +35,11 @@ func TestSnapshotOfFullTablesFitsInOneMetadataValue(t *testing.T) {
 	for _, nameBytes := range []int{4, 64, record.MaxWriterNameBytes} {
 		full := newState(placement.NewInitial(1, nodes))
 		full.FormatVersion = wire.FormatVersion
-		for full.WriterBytes < maxWriterBytes {
+		for full.WriterBytes < writers.MaxTableBytes {
 			name := drawName(nameBytes)
 			if _, exists := full.Writers[name]; !exists {
-				drawn, _ := quick.Value(reflect.TypeFor[writerEntry](), random)
-				added := drawn.Interface().(writerEntry)
+				drawn, _ := quick.Value(reflect.TypeFor[writers.Entry](), random)
+				added := drawn.Interface().(writers.Entry)
 				for _, epoch := range []*uint64{&added.Epoch, &added.UnfencedEpoch, &added.ResumableEpoch, &added.ChangeNumber} {
 					*epoch = *epoch>>24 | 1
 				}
@@ -46,16 +47,16 @@ func TestSnapshotOfFullTablesFitsInOneMetadataValue(t *testing.T) {
 				// A recovery only moves the lease to this field.
 				added.RecoveredLeaseMilliseconds = 0
 				full.Writers[name] = added
-				full.WriterBytes += getWriterEntryBytes(name)
+				full.WriterBytes += writers.GetEntryBytes(name)
 			}
 		}
-		for byteCount := 0; byteCount < maxAdoptionBytes; {
+		for byteCount := 0; byteCount < writers.MaxAdoptionBytes; {
 			added := record.Adoption{Name: drawName(record.MaxWriterNameBytes), Owner: drawName(record.MaxWriterNameBytes), LastEpoch: random.Uint64()}
 			full.Adoptions, byteCount = append(full.Adoptions, added), byteCount+len(encodeJSON(added))
 		}
-		for range maxRecentOpens {
-			drawn, _ := quick.Value(reflect.TypeFor[writerOpen](), random)
-			full.addRecentOpen(drawn.Interface().(writerOpen))
+		for range writers.MaxRecentOpens {
+			drawn, _ := quick.Value(reflect.TypeFor[writers.RecentOpen](), random)
+			full.RecentOpens = append(full.RecentOpens, drawn.Interface().(writers.RecentOpen))
 		}
 		snapshot := buildSnapshot(full, 1, 1)
 		require.LessOrEqual(t, len(encodeProto(snapshot)), storage.MaxMetadataBytes, "names of %d bytes", nameBytes)

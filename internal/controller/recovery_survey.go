@@ -168,6 +168,7 @@ func (s *recoverySurvey) buildState(firstVersion uint64) (*state, error) {
 	if version := recovered.Placement.Ring.FormatVersion; recovered.FormatVersion < version {
 		recovered.applyFormatVersion(version)
 	}
-	recovered.endEarlierWriters()
+	recovered.configureWriters()
+	recovered.EndEarlierWriters()
 	return recovered, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -123,7 +124,7 @@ func checkChangeOfLeader(t *testing.T, c *testCluster, hardware simnet.Hardware,
 	}
 	leader, term, firstVersion := c.getLeader(), c.getHighestTerm(), c.newest.Version
 	const lease = 3 * time.Second
-	writer := storedWriter{Name: "zone", Epoch: c.repeatUntilDone(wire.Command{Action: wire.ActionOpenWriter, Name: "zone", Lease: lease}).Epoch}
+	writer := writers.Identity{Name: "zone", Epoch: c.repeatUntilDone(wire.Command{Action: wire.ActionOpenWriter, Name: "zone", Lease: lease}).Epoch}
 	// The last node is the last to learn of the new leader.
 	var renewLease func()
 	renewLease = func() {
@@ -135,7 +136,7 @@ func checkChangeOfLeader(t *testing.T, c *testCluster, hardware simnet.Hardware,
 	c.world.RunFor(10 * time.Second)
 	c.waitUntilConnected(time.Minute, *slowNodeCount-1)
 	require.Equal(t, term+1, c.getHighestTerm())
-	require.False(t, c.getLeader().controller.replica.state.hasEnded(writer), "a renewed lease has lapsed")
+	require.False(t, c.getLeader().controller.replica.state.HasEnded(writer), "a renewed lease has lapsed")
 	for version, current := range c.rings {
 		for _, node := range current.Nodes {
 			require.False(t, version > firstVersion && node.State != ring.NodeUp && node.Address != leader.address, "ring %d demotes %s", version, node.Address)

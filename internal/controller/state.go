@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -24,21 +25,8 @@ type state struct {
 	// Capacities holds the last that each member reported.
 	Capacities map[ring.NodeID]placement.Capacity `json:"Capacities,omitempty"`
 	// Outages omits the members that can vote.
-	Outages         map[ring.NodeID]outage `json:"Outages,omitempty"`
-	LastWriterEpoch uint64                 `json:"LastWriterEpoch"`
-	// LastUntrackedEpoch is the last one issued before FormatVersion was set. Until then Writers also evicted open names.
-	LastUntrackedEpoch uint64 `json:"LastUntrackedEpoch,omitempty"`
-	// AreSuccessorsMarked means that every recovery has set writerEntry.MayHaveSuccessor. An earlier release neither sets nor keeps both.
-	AreSuccessorsMarked bool `json:"SuccessorsMarked,omitempty"`
-	// Writers is for listing, retirement and conditional opens. New epochs do not depend on it.
-	Writers     map[string]writerEntry `json:"Writers"`
-	WriterBytes int                    `json:"WriterBytes"`
-	// WriterChangeCount is the last writerEntry.ChangeNumber. writerIndex is nil before getWriterIndex.
-	WriterChangeCount uint64 `json:"WriterChangeCount,omitempty"`
-	writerIndex       *writerIndex
-	// RecentOpens holds the last opens that got an epoch, oldest first.
-	RecentOpens []writerOpen     `json:"RecentOpens,omitempty"`
-	Adoptions   record.Adoptions `json:"Adoptions,omitempty"`
+	Outages map[ring.NodeID]outage `json:"Outages,omitempty"`
+	writers.Table
 }
 
 type diskPosition struct {
@@ -53,19 +41,8 @@ type entry struct {
 	Placement *placement.Change            `json:"Placement,omitempty"`
 	Positions map[ring.NodeID]diskPosition `json:"Positions,omitempty"`
 	Outages   map[ring.NodeID]outage       `json:"Outages,omitempty"`
-	Writer    *writerChange                `json:"Writer,omitempty"`
-	Adoption  *adoptionChange              `json:"Adoption,omitempty"`
-	// EndedWriters were closed if they have no lease. Otherwise the lease has lapsed or, from format version 3, EndCause decides.
-	EndedWriters []storedWriter `json:"EndedWriters,omitempty"`
-	EndCause     epochEnd       `json:"EndCause,omitempty"`
-	// ConfirmedOpen is an epoch whose OpenWriter is certain to succeed.
-	ConfirmedOpen *storedWriter `json:"ConfirmedOpen,omitempty"`
-	// ConfirmedFences are stored by a quorum of every range.
-	ConfirmedFences []storedWriter    `json:"ConfirmedFences,omitempty"`
-	Restoration     *leaseRestoration `json:"Restoration,omitempty"`
-	FormatVersion   uint8             `json:"FormatVersion,omitempty"`
-	// UnusedAdoptions has the name and last epoch of adoptions that cover no record of any voter.
-	UnusedAdoptions []storedWriter `json:"UnusedAdoptions,omitempty"`
+	writers.Change
+	FormatVersion uint8 `json:"FormatVersion,omitempty"`
 	// Capacities has those that have changed.
 	Capacities map[ring.NodeID]placement.Capacity `json:"Capacities,omitempty"`
 	// QueuedNodes includes every node that is queued for the proposer. Any other leaves the queue, since the proposer may call
@@ -73,29 +50,9 @@ type entry struct {
 	QueuedNodes []ring.NodeID `json:"QueuedNodes,omitempty"`
 }
 
-// listWriterNames returns the names whose entries e may alter.
-func (e *entry) listWriterNames() (names []string) {
-	if e.Writer != nil {
-		names = append(names, e.Writer.Name)
-	}
-	if e.Adoption != nil {
-		names = append(names, e.Adoption.Target.Name)
-	}
-	if e.ConfirmedOpen != nil {
-		names = append(names, e.ConfirmedOpen.Name)
-	}
-	if e.Restoration != nil {
-		names = append(names, e.Restoration.Writer.Name)
-	}
-	for _, writer := range slices.Concat(e.EndedWriters, e.ConfirmedFences) {
-		names = append(names, writer.Name)
-	}
-	return names
-}
-
 func newState(initial *placement.Placement) *state {
 	return &state{
-		Placement: initial, Positions: map[ring.NodeID]diskPosition{}, Outages: map[ring.NodeID]outage{}, Writers: map[string]writerEntry{},
+		Placement: initial, Positions: map[ring.NodeID]diskPosition{}, Outages: map[ring.NodeID]outage{}, Table: writers.NewTable(),
 		Capacities: map[ring.NodeID]placement.Capacity{},
 	}
 }
@@ -103,8 +60,8 @@ func newState(initial *placement.Placement) *state {
 // clone returns a copy that later entries do not change. No entry modifies the elements of a slice.
 func (s *state) clone() *state {
 	copied := *s
-	copied.Positions, copied.Outages, copied.Writers = maps.Clone(s.Positions), maps.Clone(s.Outages), maps.Clone(s.Writers)
-	copied.Capacities, copied.writerIndex = maps.Clone(s.Capacities), nil
+	copied.Positions, copied.Outages, copied.Table = maps.Clone(s.Positions), maps.Clone(s.Outages), s.Clone()
+	copied.Capacities = maps.Clone(s.Capacities)
 	return &copied
 }
 
@@ -142,35 +99,20 @@ func (s *state) applyEntry(change *entry) (wire.CommandReply, error) {
 	}
 	s.applyOutages(change.Outages)
 	s.applyCapacities(change.Capacities)
-	for _, writer := range change.EndedWriters {
-		if s.FormatVersion >= wire.FormatVersion3 {
-			s.applyEpochEnd(writer, change.EndCause)
-		} else {
-			s.applyEpochEnd(writer, endByLapse)
-		}
-	}
-	if change.ConfirmedOpen != nil {
-		s.applyConfirmedOpen(*change.ConfirmedOpen)
-	}
-	for _, fence := range change.ConfirmedFences {
-		s.applyConfirmedFence(fence)
-	}
-	if len(change.UnusedAdoptions) > 0 {
-		s.removeAdoptions(change.UnusedAdoptions)
-	}
-	if change.Restoration != nil {
-		s.applyLeaseRestoration(change.Restoration)
-	}
 	if change.FormatVersion > s.FormatVersion {
 		s.applyFormatVersion(change.FormatVersion)
 	}
-	if change.Adoption != nil {
-		return s.applyAdoption(change.Adoption), nil
+	s.configureWriters()
+	return s.ApplyChange(&change.Change), nil
+}
+
+// configureWriters passes the table the parts of s that its rules depend on.
+func (s *state) configureWriters() {
+	var recovery ring.Recovery
+	if s.Placement != nil && s.Placement.Ring != nil {
+		recovery = s.Placement.Ring.Recovery
 	}
-	if change.Writer != nil {
-		return s.applyWriterOpen(change.Writer), nil
-	}
-	return wire.CommandReply{IsDone: true}, nil
+	s.Configure(s.FormatVersion, recovery)
 }
 
 func (s *state) findReplica(id uint64) *placement.Replica {

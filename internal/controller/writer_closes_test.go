@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -85,45 +84,4 @@ func runOpenSteps(t *testing.T, steps string) wire.WriterState {
 		}
 	}
 	return runCommand(wire.Command{Action: wire.ActionWatchWriters, Name: "zone"}).Events[0].State
-}
-
-// The expected state follows from the confirmed epochs alone, whatever the order of the other opens, withdrawals and lapses.
-func TestRandomOpensLeaveTheStateOfTheLastConfirmedWriter(t *testing.T) {
-	for seed := range uint64(2000) {
-		random, table := rand.New(rand.NewPCG(seed, 0)), newTestTable()
-		var lastConfirmedEpoch uint64
-		isAbandoned := false
-		for range 20 {
-			current := table.Writers["zone"]
-			writer := storedWriter{Name: "zone", Epoch: current.Epoch - random.Uint64N(min(max(current.Epoch, 1), 3))}
-			isOpen := writer.Epoch == current.Epoch && current.isOpen()
-			switch action := random.IntN(5); {
-			case action == 0 || current.Epoch == 0:
-				guard := &wire.OpenGuard{SeenEpoch: current.Epoch, IsTool: random.IntN(4) == 0, CanConfirm: true}
-				table.applyWriterOpen(&writerChange{Name: "zone", OpenID: current.Epoch + 1, Guard: guard, LeaseMilliseconds: random.Int64N(2)})
-			case action == 1:
-				if table.applyConfirmedOpen(writer); isOpen && !current.IsTool {
-					lastConfirmedEpoch, isAbandoned = writer.Epoch, current.LeaseMilliseconds > 0
-				}
-			case action == 2:
-				table.applyEpochEnd(writer, endByLapse)
-			case writer.Epoch != lastConfirmedEpoch:
-				table.applyWithdrawal(&writerChange{Name: "zone", OpenID: writer.Epoch})
-			default:
-				table.applyEpochEnd(writer, endByStop)
-				isAbandoned = isAbandoned && !isOpen
-			}
-			if state := table.Writers["zone"].State; state != wire.WriterAlive {
-				require.Equal(t, isAbandoned, state == wire.WriterLeaseLapsed, "seed %d", seed)
-			}
-		}
-	}
-}
-
-func TestAdoptionConfirmsItsAdopter(t *testing.T) {
-	table := newTestTable()
-	adopter := storedWriter{Name: "adopter", Epoch: table.applyWriterOpen(&writerChange{Name: "adopter", LeaseMilliseconds: 1, Guard: &wire.OpenGuard{CanConfirm: true}}).Epoch}
-	require.Equal(t, wire.StatusOK, table.applyAdoption(&adoptionChange{Adopter: adopter, Target: table.startWriter("zone")}).Status)
-	table.applyEpochEnd(adopter, endByLapse)
-	require.Equal(t, wire.WriterLeaseLapsed, table.Writers["adopter"].State)
 }

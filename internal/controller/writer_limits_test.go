@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -29,7 +30,7 @@ func startClusterWithNames(t *testing.T, nameCount, nameBytes int) *testCluster 
 	c := startHealthyCluster(t, 1, 4)
 	for _, node := range c.listNodes(func(node *testNode) bool { return node.controller.replica != nil }) {
 		for index := range nameCount {
-			node.controller.replica.state.applyWriterOpen(&writerChange{Name: fmt.Sprintf("%0*d", nameBytes, index), Guard: &wire.OpenGuard{CanConfirm: true}})
+			node.controller.replica.state.ApplyChange(&writers.Change{Writer: &writers.OpenChange{Name: fmt.Sprintf("%0*d", nameBytes, index), Guard: &wire.OpenGuard{CanConfirm: true}}})
 		}
 	}
 	c.changeLeader()
@@ -43,27 +44,20 @@ func (c *testCluster) changeLeader() {
 	c.waitUntilHealthy(5 * time.Second)
 }
 
-func TestTableHolds200000OpenNames(t *testing.T) {
-	table := newTestTable()
-	for index := range 200_000 {
-		require.NotZero(t, table.startWriter(fmt.Sprintf("%029d", index)).Epoch)
-	}
-}
-
 func TestCrashedWritersWithoutALeaseLeaveRoomForNewNames(t *testing.T) {
 	const nameBytes = 250
-	c := startClusterWithNames(t, maxWriterBytes/getWriterEntryBytes(strings.Repeat("0", nameBytes)), nameBytes)
+	c := startClusterWithNames(t, writers.MaxTableBytes/writers.GetEntryBytes(strings.Repeat("0", nameBytes)), nameBytes)
 	open := wire.Command{Action: wire.ActionOpenWriter, Name: strings.Repeat("n", nameBytes), Guard: &wire.OpenGuard{}}
 	require.Equal(t, wire.StatusNoSpace, c.runCommand(open).Status)
 
 	renewal := wire.Command{Action: wire.ActionRenewLease, Writer: record.Writer{Name: strings.Repeat("0", nameBytes), Epoch: 1}}
-	for range maxWriterSilence/wire.UnleasedRenewalInterval + 1 {
+	for range writers.MaxWriterSilence/wire.UnleasedRenewalInterval + 1 {
 		c.world.RunFor(wire.UnleasedRenewalInterval)
 		require.Equal(t, wire.StatusOK, c.runCommand(renewal).Status, "the oldest writer still runs")
 	}
 	require.Equal(t, wire.StatusOK, c.runCommand(open).Status)
 	applied := c.getLeader().controller.replica.state
-	require.InDelta(t, writerPressurePercent, applied.getPinnedPercent(), 2, "the other silent writers stay open")
+	require.InDelta(t, 90, applied.GetPinnedPercent(), 2, "the other silent writers stay open")
 	for name, current := range applied.Writers {
 		require.NotEqual(t, wire.WriterLeaseLapsed, current.State, name)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -71,7 +72,7 @@ func TestRecoveryKeepsEveryWriterCommandThatAFollowerOnlyLogged(t *testing.T) {
 				follower.process.PowerOff()
 				startNodes(follower, stale)
 				c.world.RunFor(8 * time.Second)
-				require.NotEqual(t, expected.listWriters(), follower.controller.replica.state.listWriters())
+				require.NotEqual(t, expected.Writers["zone"].Describe("zone"), follower.controller.replica.state.Writers["zone"].Describe("zone"))
 
 				c.recoverThrough(stale)
 				require.True(t, c.newest.Recovery.IsWriterTableExact())
@@ -106,7 +107,7 @@ func TestNoEarlierEpochIsReopenedOrAdoptedWhicheverCommandWasLost(t *testing.T) 
 				c.requireFenced(newZoneAdoption(epoch, adopterEpoch))
 				c.requireFenced(wire.Command{Action: wire.ActionRenewLease, Writer: record.Writer{Name: "zone", Epoch: epoch}})
 			}
-			c.world.RunFor(2 * recoveredLeaseDelay)
+			c.world.RunFor(2 * writers.RecoveredLeaseDelay)
 			require.Equal(t, wire.WriterEvent{Name: "zone", Epoch: zoneEpoch, State: wire.WriterRecovered}, c.describeZone())
 			require.False(t, c.repeatUntilDone(wire.Command{Action: wire.ActionListWriters}).Writers[1].NeedsClose)
 
@@ -181,14 +182,14 @@ func TestRecoveredLeaseRestartsFiveMinutesAfterResume(t *testing.T) {
 	c := startClusterWithZone(t, 3)
 	epoch := c.repeatUntilDone(wire.Command{Action: wire.ActionOpenWriter, Name: "zone", Lease: lease}).Epoch
 	c.requireDone(c.nodes[0], c.planRecovery(true))
-	c.world.RunFor(2 * recoveredLeaseDelay)
+	c.world.RunFor(2 * writers.RecoveredLeaseDelay)
 
 	// Neither an import nor the close of the ended writer changes the state.
 	c.repeatUntilDone(wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: "zone", Epoch: epoch}, IsStopped: true})
 	toolEpoch := c.repeatUntilDone(wire.Command{Action: wire.ActionOpenWriter, Name: "zone", Guard: &wire.OpenGuard{SeenEpoch: epoch, IsTool: true}}).Epoch
 	c.repeatUntilDone(wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: "zone", Epoch: toolEpoch}})
 	c.requireDone(c.nodes[0], newResumeCommand(c.nodes[0]))
-	c.world.RunFor(recoveredLeaseDelay + lease - time.Second)
+	c.world.RunFor(writers.RecoveredLeaseDelay + lease - time.Second)
 	require.Equal(t, wire.WriterEvent{Name: "zone", Epoch: toolEpoch, State: wire.WriterRecovered}, c.describeZone())
 	c.world.RunFor(3 * time.Second)
 	require.Equal(t, wire.WriterEvent{Name: "zone", Epoch: toolEpoch, State: wire.WriterLeaseLapsed}, c.describeZone())

@@ -1,5 +1,5 @@
-// Package writers has the mechanisms by which the controller serves many writer names to many clients:
-// a log of the names' changes, the watches of that log, its mirror on each node, and the timers of leases.
+// Package writers is the controller's registry of writer names: their epochs, leases, fences and adoptions.
+// [Table] is the replicated state, [Registry] runs on the leader, and a [Mirror] on each node answers the watches of its clients.
 package writers
 
 import (

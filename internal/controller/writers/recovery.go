@@ -1,37 +1,29 @@
-package controller
+package writers
 
 import (
 	"maps"
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // A recovery ends every writer at once. If their leases lapsed as usual, the first zone to reopen its name would adopt all others.
 // So watches report such a name as wire.WriterRecovered until an application's epoch of it ends, or its restarted lease lapses.
 
-// recoveredLeaseDelay is the time from the end of the hold until the lease of a recovered name restarts.
-const recoveredLeaseDelay = 5 * time.Minute
+// RecoveredLeaseDelay is the time from the end of the hold until the lease of a recovered name restarts.
+const RecoveredLeaseDelay = 5 * time.Minute
 
-func (s *state) getRecovery() ring.Recovery {
-	if s.Placement == nil {
-		return ring.Recovery{}
-	}
-	return s.Placement.Ring.Recovery
-}
-
-// endEarlierWriters follows the first ring of an incarnation, which fences every epoch in the table.
-func (s *state) endEarlierWriters() {
-	recovery := s.getRecovery()
-	s.LastWriterEpoch = recovery.FirstWriterEpoch - 1
-	for _, name := range slices.Sorted(maps.Keys(s.Writers)) {
-		before := s.Writers[name]
+// EndEarlierWriters follows the first ring of an incarnation, which fences every epoch in the table.
+func (t *Table) EndEarlierWriters() {
+	recovery := t.recovery
+	t.LastWriterEpoch = recovery.FirstWriterEpoch - 1
+	for _, name := range slices.Sorted(maps.Keys(t.Writers)) {
+		before := t.Writers[name]
 		if before.isOpen() {
-			s.applyEpochEnd(storedWriter{Name: name, Epoch: before.Epoch}, endByLapse)
+			t.applyEpochEnd(Identity{Name: name, Epoch: before.Epoch}, endByLapse)
 		}
-		ended := s.Writers[name]
+		ended := t.Writers[name]
 		switch {
 		case before.IsRetired || before.State == wire.WriterAdopted:
 		case !recovery.IsWriterTableExact():
@@ -41,22 +33,22 @@ func (s *state) endEarlierWriters() {
 			ended.IsRecovered, ended.RecoveredLeaseMilliseconds = true, before.LeaseMilliseconds
 		}
 		ended.UnfencedEpoch, ended.AreEndedStopped = 0, true
-		s.setWriter(name, ended)
+		t.setWriter(name, ended)
 	}
 }
 
 // getLease returns the time after which name lapses without a renewal, or zero.
-func (s *state) getLease(name string) time.Duration {
-	current := s.Writers[name]
-	if current.isOpen() || current.RecoveredLeaseMilliseconds == 0 || s.getRecovery().IsHeld {
+func (t *Table) getLease(name string) time.Duration {
+	current := t.Writers[name]
+	if current.isOpen() || current.RecoveredLeaseMilliseconds == 0 || t.recovery.IsHeld {
 		return time.Duration(current.LeaseMilliseconds) * time.Millisecond
 	}
-	return recoveredLeaseDelay + time.Duration(current.RecoveredLeaseMilliseconds)*time.Millisecond
+	return RecoveredLeaseDelay + time.Duration(current.RecoveredLeaseMilliseconds)*time.Millisecond
 }
 
 // mayBeLastEpoch reports whether the operator accepts epoch as the last of its name, although the table only knows knownEpoch.
-func (s *state) mayBeLastEpoch(epoch, knownEpoch uint64) bool {
-	recovery := s.getRecovery()
+func (t *Table) mayBeLastEpoch(epoch, knownEpoch uint64) bool {
+	recovery := t.recovery
 	return recovery.AcceptsAnyEpoch && knownEpoch < epoch && epoch < recovery.FirstCertainEpoch
 }
 

@@ -1,4 +1,4 @@
-package controller
+package writers
 
 import (
 	"cmp"
@@ -8,11 +8,11 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// maxRecentOpens limits state.RecentOpens. A duplicate of an older open counts as a new one.
-const maxRecentOpens = 4096
+// MaxRecentOpens limits Table.RecentOpens. A duplicate of an older open counts as a new one.
+const MaxRecentOpens = 4096
 
-// writerChange opens or retires a name, or withdraws the open with OpenID.
-type writerChange struct {
+// OpenChange opens or retires a name, or withdraws the open with OpenID.
+type OpenChange struct {
 	Name         string `json:"Name"`
 	IsRetirement bool   `json:"IsRetirement"`
 	IsWithdrawal bool   `json:"IsWithdrawal,omitempty"`
@@ -25,8 +25,8 @@ type writerChange struct {
 	NodeFence uint64 `json:"NodeFence,omitempty"`
 }
 
-// writerOpen is the epoch that one wire.OpenWriter.OpenID received.
-type writerOpen struct {
+// RecentOpen is the epoch that one wire.OpenWriter.OpenID received.
+type RecentOpen struct {
 	OpenID uint64 `json:"OpenID"`
 	Epoch  uint64 `json:"Epoch"`
 }
@@ -36,24 +36,24 @@ func roundUpToMilliseconds(lease time.Duration) int64 {
 }
 
 // checkNodeFences reports whether the table of this node has every confirmed fence.
-func (l *leader) checkNodeFences() bool {
-	_, completeAt := l.config.Host.GetWriterFence("")
+func (r *Registry) checkNodeFences() bool {
+	_, completeAt := r.Host.GetWriterFence("")
 	// This leader passes every later fence to its node itself.
-	l.hasAllFences = l.hasAllFences || completeAt > l.startedAt
-	return l.hasAllFences
+	r.hasAllFences = r.hasAllFences || completeAt > r.startedAt
+	return r.hasAllFences
 }
 
 // openWriter runs wire.ActionOpenWriter or wire.ActionRetireWriter.
-func (l *leader) openWriter(command wire.Command, done replyFunc) {
-	applied := l.replica.state
-	change := &writerChange{
+func (r *Registry) openWriter(command wire.Command, done replyFunc) {
+	applied := r.Table
+	change := &OpenChange{
 		Name: command.Name, IsRetirement: command.Action == wire.ActionRetireWriter, OpenID: command.OpenID, ExpectedEpoch: command.ExpectedEpoch,
 		LeaseMilliseconds: roundUpToMilliseconds(command.Lease),
 	}
-	if applied.FormatVersion >= wire.FormatVersion3 {
+	if applied.formatVersion >= wire.FormatVersion3 {
 		change.Guard = command.Guard
-		change.NodeFence, _ = l.config.Host.GetWriterFence(command.Name)
-		if _, exists := applied.Writers[command.Name]; !exists && command.ExpectedEpoch != nil && !l.checkNodeFences() {
+		change.NodeFence, _ = r.Host.GetWriterFence(command.Name)
+		if _, exists := applied.Writers[command.Name]; !exists && command.ExpectedEpoch != nil && !r.checkNodeFences() {
 			done(wire.NewFailure(wire.StatusUnavailable, "the controller leader has yet to pull the writer epochs of its neighbors"))
 			return
 		}
@@ -66,27 +66,27 @@ func (l *leader) openWriter(command wire.Command, done replyFunc) {
 		// Under format version 2, the end of any leased epoch counts as a lapse.
 		change.LeaseMilliseconds = 0
 	}
-	l.propose(entry{Writer: change}, done)
+	r.Leader.ProposeChange(Change{Writer: change}, done)
 }
 
 // findRecentOpen returns the epoch that openID received, or zero.
-func (s *state) findRecentOpen(openID uint64) uint64 {
-	if index := slices.IndexFunc(s.RecentOpens, func(open writerOpen) bool { return open.OpenID == openID }); index >= 0 {
-		return s.RecentOpens[index].Epoch
+func (t *Table) findRecentOpen(openID uint64) uint64 {
+	if index := slices.IndexFunc(t.RecentOpens, func(open RecentOpen) bool { return open.OpenID == openID }); index >= 0 {
+		return t.RecentOpens[index].Epoch
 	}
 	return 0
 }
 
-func (s *state) addRecentOpen(open writerOpen) {
-	s.RecentOpens = append(s.RecentOpens[max(0, len(s.RecentOpens)+1-maxRecentOpens):], open)
+func (t *Table) addRecentOpen(open RecentOpen) {
+	t.RecentOpens = append(t.RecentOpens[max(0, len(t.RecentOpens)+1-MaxRecentOpens):], open)
 }
 
 // findResumableEpoch returns the epoch after which nobody but a tool has opened or adopted the name of change, or zero.
-func (s *state) findResumableEpoch(change *writerChange) uint64 {
-	switch current, exists := s.Writers[change.Name]; {
+func (t *Table) findResumableEpoch(change *OpenChange) uint64 {
+	switch current, exists := t.Writers[change.Name]; {
 	case exists && current.State != wire.WriterAdopted:
 		return cmp.Or(current.ResumableEpoch, current.Epoch)
-	case exists || change.NodeFence == 0 || s.mayLackEntry(change.NodeFence):
+	case exists || change.NodeFence == 0 || t.mayLackEntry(change.NodeFence):
 		return 0
 	default:
 		// The name was evicted, so the nodes hold the fence of its end.
@@ -95,13 +95,13 @@ func (s *state) findResumableEpoch(change *writerChange) uint64 {
 }
 
 // isUnchanged reports whether the name of change meets its ExpectedEpoch.
-func (s *state) isUnchanged(change *writerChange) bool {
+func (t *Table) isUnchanged(change *OpenChange) bool {
 	expected := *change.ExpectedEpoch
-	current, exists := s.Writers[change.Name]
+	current, exists := t.Writers[change.Name]
 	switch {
-	case s.getRecovery().RefusesEpoch(expected):
+	case t.recovery.RefusesEpoch(expected):
 		return false
-	case s.mayBeLastEpoch(expected, cmp.Or(current.ResumableEpoch, max(current.Epoch+1, current.AdoptionFence)-1, change.NodeFence)):
+	case t.mayBeLastEpoch(expected, cmp.Or(current.ResumableEpoch, max(current.Epoch+1, current.AdoptionFence)-1, change.NodeFence)):
 		return true
 	case current.State == wire.WriterAdopted:
 		return false
@@ -110,17 +110,17 @@ func (s *state) isUnchanged(change *writerChange) bool {
 	case change.Guard != nil && change.Guard.RetryID != 0 && change.Guard.RetryID == current.RetryID:
 		return true
 	default:
-		return s.FormatVersion >= wire.FormatVersion3 && expected != 0 && expected == s.findResumableEpoch(change)
+		return t.formatVersion >= wire.FormatVersion3 && expected != 0 && expected == t.findResumableEpoch(change)
 	}
 }
 
 // checkWriterOpen returns the reply to an open that gets no new epoch: a duplicate, or one whose condition or guard fails.
-func (s *state) checkWriterOpen(change *writerChange) (reply wire.CommandReply, isDecided bool) {
-	current, guard, issuedEpoch := s.Writers[change.Name], change.Guard, s.findRecentOpen(change.OpenID)
+func (t *Table) checkWriterOpen(change *OpenChange) (reply wire.CommandReply, isDecided bool) {
+	current, guard, issuedEpoch := t.Writers[change.Name], change.Guard, t.findRecentOpen(change.OpenID)
 	switch {
 	case issuedEpoch != 0 && issuedEpoch == current.Epoch && current.State != wire.WriterAdopted && (guard == nil || current.isOpen()):
-		return s.describeOpen(change.Name), true
-	case issuedEpoch != 0 && guard == nil || change.ExpectedEpoch != nil && !s.isUnchanged(change):
+		return t.describeOpen(change.Name), true
+	case issuedEpoch != 0 && guard == nil || change.ExpectedEpoch != nil && !t.isUnchanged(change):
 		reply = wire.NewFailure(wire.StatusFenced, "writer name %q is at epoch %d", change.Name, current.Epoch)
 	case guard != nil && (issuedEpoch != 0 || guard.SeenEpoch != current.Epoch):
 		reply = wire.NewFailure(wire.StatusPreempted, "writer name %q is at epoch %d", change.Name, current.Epoch)
@@ -132,29 +132,29 @@ func (s *state) checkWriterOpen(change *writerChange) (reply wire.CommandReply, 
 }
 
 // areAllEpochsStopped reports whether each epoch of the name of change has stopped by itself, or is fenced in every range.
-func (s *state) areAllEpochsStopped(change *writerChange) bool {
+func (t *Table) areAllEpochsStopped(change *OpenChange) bool {
 	// A recovery by release 0.4 may have lost later epochs of a name, and format version 2 evicted open names.
-	if current, exists := s.Writers[change.Name]; exists {
-		return current.State != wire.WriterAlive && (current.AreEndedStopped || current.UnfencedEpoch == 0) && !s.mayLackEntry(current.Epoch)
+	if current, exists := t.Writers[change.Name]; exists {
+		return current.State != wire.WriterAlive && (current.AreEndedStopped || current.UnfencedEpoch == 0) && !t.mayLackEntry(current.Epoch)
 	}
-	return change.NodeFence == 0 || change.NodeFence > s.LastUntrackedEpoch && !s.mayLackEntry(change.NodeFence)
+	return change.NodeFence == 0 || change.NodeFence > t.LastUntrackedEpoch && !t.mayLackEntry(change.NodeFence)
 }
 
 // applyWriterOpen issues at most one epoch for each OpenID.
-func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
+func (t *Table) applyWriterOpen(change *OpenChange) wire.CommandReply {
 	if change.IsWithdrawal {
-		s.applyWithdrawal(change)
+		t.applyWithdrawal(change)
 		return wire.CommandReply{IsDone: true}
 	}
-	if reply, isDecided := s.checkWriterOpen(change); isDecided {
+	if reply, isDecided := t.checkWriterOpen(change); isDecided {
 		return reply
 	}
-	current := s.Writers[change.Name]
+	current := t.Writers[change.Name]
 	if current.IsRetired && !change.IsRetirement {
 		return wire.NewFailure(wire.StatusFenced, "writer name %q is retired", change.Name)
 	}
-	next := writerEntry{
-		Epoch: s.LastWriterEpoch + 1, IsRetired: change.IsRetirement, LeaseMilliseconds: change.LeaseMilliseconds, UnfencedEpoch: current.UnfencedEpoch,
+	next := Entry{
+		Epoch: t.LastWriterEpoch + 1, IsRetired: change.IsRetirement, LeaseMilliseconds: change.LeaseMilliseconds, UnfencedEpoch: current.UnfencedEpoch,
 		IsRecovered: current.IsRecovered, RecoveredLeaseMilliseconds: current.RecoveredLeaseMilliseconds,
 	}
 	// Any other predecessor is fenced by the client, and so not by an open that has failed.
@@ -163,33 +163,33 @@ func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
 	}
 	next.WasAbandoned = change.Guard != nil && current.isAbandoned()
 	if guard := change.Guard; guard != nil && guard.IsTool {
-		next.IsTool, next.ResumableEpoch, next.RetryID = true, s.findResumableEpoch(change), current.RetryID
+		next.IsTool, next.ResumableEpoch, next.RetryID = true, t.findResumableEpoch(change), current.RetryID
 	} else if guard != nil {
 		next.RetryID = guard.RetryID
-		next.IsUnconfirmed = guard.CanConfirm && s.FormatVersion >= wire.FormatVersion5
+		next.IsUnconfirmed = guard.CanConfirm && t.formatVersion >= wire.FormatVersion5
 		next.IsRenewed = next.IsUnconfirmed
 	}
-	if s.FormatVersion >= wire.FormatVersion4 {
-		next.WasOpen = s.FormatVersion == wire.FormatVersion4 && current.Epoch != 0 && current.isPersistent() && next.isPersistent()
-		next.AreEndedStopped = s.areAllEpochsStopped(change)
+	if t.formatVersion >= wire.FormatVersion4 {
+		next.WasOpen = t.formatVersion == wire.FormatVersion4 && current.Epoch != 0 && current.isPersistent() && next.isPersistent()
+		next.AreEndedStopped = t.areAllEpochsStopped(change)
 	}
-	if !s.reserveWriterEntry(change.Name, next) {
-		reply := wire.NewFailure(wire.StatusInvalid, "open and retired writer names exceed the limit of %d bytes", s.getMaxWriterBytes())
+	if !t.reserveWriterEntry(change.Name, next) {
+		reply := wire.NewFailure(wire.StatusInvalid, "open and retired writer names exceed the limit of %d bytes", t.getMaxWriterBytes())
 		if change.Guard != nil {
 			reply.Status = wire.StatusNoSpace
 		}
 		return reply
 	}
-	s.LastWriterEpoch = next.Epoch
-	s.setWriter(change.Name, next)
+	t.LastWriterEpoch = next.Epoch
+	t.setWriter(change.Name, next)
 	if change.OpenID != 0 {
-		s.addRecentOpen(writerOpen{OpenID: change.OpenID, Epoch: next.Epoch})
+		t.addRecentOpen(RecentOpen{OpenID: change.OpenID, Epoch: next.Epoch})
 	}
-	return s.describeOpen(change.Name)
+	return t.describeOpen(change.Name)
 }
 
 // describeOpen returns the reply to the open that got the last epoch of name.
-func (s *state) describeOpen(name string) wire.CommandReply {
-	current := s.Writers[name]
-	return wire.CommandReply{IsDone: true, Epoch: current.Epoch, NeedsConfirmation: current.IsRenewed, Adoptions: s.listAdoptions(name)}
+func (t *Table) describeOpen(name string) wire.CommandReply {
+	current := t.Writers[name]
+	return wire.CommandReply{IsDone: true, Epoch: current.Epoch, NeedsConfirmation: current.IsRenewed, Adoptions: t.listAdoptions(name)}
 }

@@ -1,12 +1,10 @@
-package controller
+package writers
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"regexp"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,45 +14,45 @@ import (
 
 // testTable is a state with the table of writer epochs that the nodes keep.
 type testTable struct {
-	*state
+	Table
 	nodeFences     map[string]uint64
 	otherNameCount int
 }
 
 func newTestTable() *testTable {
-	table := &testTable{state: newState(nil), nodeFences: map[string]uint64{}}
-	table.FormatVersion = wire.FormatVersion
+	table := &testTable{Table: NewTable(), nodeFences: map[string]uint64{}}
+	table.formatVersion = wire.FormatVersion
 	return table
 }
 
 func (t *testTable) openName(name string, expectedEpoch *uint64, guard wire.OpenGuard) wire.CommandReply {
 	guard.SeenEpoch = t.Writers[name].Epoch
-	reply := t.applyWriterOpen(&writerChange{Name: name, ExpectedEpoch: expectedEpoch, Guard: &guard, NodeFence: t.nodeFences[name]})
+	reply := t.applyWriterOpen(&OpenChange{Name: name, ExpectedEpoch: expectedEpoch, Guard: &guard, NodeFence: t.nodeFences[name]})
 	if reply.Status == wire.StatusOK {
 		t.nodeFences[name] = reply.Epoch
 	}
 	return reply
 }
 
-func (t *testTable) startWriter(name string) storedWriter {
-	return storedWriter{Name: name, Epoch: t.openName(name, nil, wire.OpenGuard{}).Epoch}
+func (t *testTable) startWriter(name string) Identity {
+	return Identity{Name: name, Epoch: t.openName(name, nil, wire.OpenGuard{}).Epoch}
 }
 
 func (t *testTable) confirmFence(name string) {
 	t.nodeFences[name] = t.Writers[name].getFence()
-	t.applyConfirmedFence(storedWriter{Name: name, Epoch: t.nodeFences[name]})
+	t.applyConfirmedFence(Identity{Name: name, Epoch: t.nodeFences[name]})
 }
 
-func (t *testTable) closeWriter(writer storedWriter) {
+func (t *testTable) closeWriter(writer Identity) {
 	t.applyEpochEnd(writer, endByClose)
 	t.confirmFence(writer.Name)
 }
 
-func (t *testTable) openOtherName() (storedWriter, wire.Status) {
+func (t *testTable) openOtherName() (Identity, wire.Status) {
 	t.otherNameCount++
 	name := fmt.Sprintf("%0250d", t.otherNameCount)
 	reply := t.openName(name, nil, wire.OpenGuard{})
-	return storedWriter{Name: name, Epoch: reply.Epoch}, reply.Status
+	return Identity{Name: name, Epoch: reply.Epoch}, reply.Status
 }
 
 // cycleOtherNames opens and closes more names than the table holds.
@@ -68,7 +66,7 @@ func (t *testTable) cycleOtherNames() {
 func TestFullTableEvictsClosedNamesFirstAndThenRefuses(t *testing.T) {
 	for _, formatVersion := range []uint8{wire.FormatVersion4, wire.FormatVersion5} {
 		table := newTestTable()
-		table.FormatVersion = formatVersion
+		table.formatVersion = formatVersion
 		checkFullTable(t, table)
 	}
 }
@@ -76,22 +74,22 @@ func TestFullTableEvictsClosedNamesFirstAndThenRefuses(t *testing.T) {
 func checkFullTable(t *testing.T, table *testTable) {
 	table.startWriter("open")
 	table.applyEpochEnd(table.startWriter("unconfirmed"), endByClose)
-	table.applyWriterOpen(&writerChange{Name: "retired", IsRetirement: true})
-	table.applyEpochEnd(storedWriter{Name: "lapsed", Epoch: table.applyWriterOpen(&writerChange{Name: "lapsed", LeaseMilliseconds: 1}).Epoch}, endByLapse)
+	table.applyWriterOpen(&OpenChange{Name: "retired", IsRetirement: true})
+	table.applyEpochEnd(Identity{Name: "lapsed", Epoch: table.applyWriterOpen(&OpenChange{Name: "lapsed", LeaseMilliseconds: 1}).Epoch}, endByLapse)
 	table.confirmFence("lapsed")
 	table.closeWriter(table.startWriter("closed"))
 	table.cycleOtherNames()
 	require.NotContains(t, table.Writers, "closed")
 	require.Contains(t, table.Writers, "lapsed")
-	require.Empty(t, table.listWriterWarnings())
+	require.Empty(t, table.ListWarnings())
 
 	status := wire.StatusOK
 	for range table.getMaxWriterBytes() / 250 {
 		_, status = table.openOtherName()
 	}
 	require.Equal(t, wire.StatusNoSpace, status)
-	require.Regexp(t, `fill 100% .* ringkv writer close`, table.listWriterWarnings())
-	require.LessOrEqual(t, len(encodeJSON(table.Writers)), table.getMaxWriterBytes())
+	require.Regexp(t, `fill 100% .* ringkv writer close`, table.ListWarnings())
+	require.LessOrEqual(t, countJSONBytes(table.Writers), table.getMaxWriterBytes())
 	require.Equal(t, len(table.Writers), table.getWriterIndex().changes.GetNameCount())
 	for _, name := range []string{"open", "unconfirmed", "retired"} {
 		require.Contains(t, table.Writers, name)
@@ -105,17 +103,17 @@ func TestEvictedNameIsUnchangedOnlyAtItsLastEpoch(t *testing.T) {
 	table.closeWriter(successor)
 	adopted := table.startWriter("adopted")
 	table.closeWriter(adopted)
-	require.Equal(t, wire.StatusOK, table.applyAdoption(&adoptionChange{Adopter: rescuer, Target: adopted}).Status)
+	require.Equal(t, wire.StatusOK, table.applyAdoption(&AdoptionChange{Adopter: rescuer, Target: adopted}).Status)
 	table.confirmFence(adopted.Name)
 	table.cycleOtherNames()
 	require.NotContains(t, table.Writers, "zone")
 	require.NotContains(t, table.Writers, "adopted")
 
-	for _, refused := range []storedWriter{{Name: "zone"}, superseded, adopted} {
+	for _, refused := range []Identity{{Name: "zone"}, superseded, adopted} {
 		require.Equal(t, wire.StatusFenced, table.openName(refused.Name, &refused.Epoch, wire.OpenGuard{}).Status, "%v", refused)
 		require.True(t, table.isFullyFenced(refused))
 	}
-	for _, accepted := range []storedWriter{successor, {Name: "new"}} {
+	for _, accepted := range []Identity{successor, {Name: "new"}} {
 		require.Equal(t, wire.StatusOK, table.openName(accepted.Name, &accepted.Epoch, wire.OpenGuard{}).Status, "%v", accepted)
 	}
 }
@@ -126,7 +124,7 @@ func TestToolIsNoSuccessor(t *testing.T) {
 	table.closeWriter(zone)
 	for range 2 {
 		table.cycleOtherNames()
-		table.closeWriter(storedWriter{Name: "zone", Epoch: table.openName("zone", nil, wire.OpenGuard{IsTool: true}).Epoch})
+		table.closeWriter(Identity{Name: "zone", Epoch: table.openName("zone", nil, wire.OpenGuard{IsTool: true}).Epoch})
 	}
 	require.Equal(t, wire.StatusFenced, table.openName("zone", &superseded.Epoch, wire.OpenGuard{}).Status)
 	require.Equal(t, wire.StatusOK, table.openName("zone", &zone.Epoch, wire.OpenGuard{}).Status)
@@ -136,19 +134,19 @@ func TestToolIsNoSuccessor(t *testing.T) {
 func TestEpochThatNoApplicationUsedKeepsTheStateOfItsName(t *testing.T) {
 	for name, test := range map[string]struct {
 		lease    int64
-		ends     []epochEnd
+		ends     []EpochEnd
 		expected wire.WriterState
 	}{
-		"lapsed":             {1, []epochEnd{endByLapse}, wire.WriterLeaseLapsed},
+		"lapsed":             {1, []EpochEnd{endByLapse}, wire.WriterLeaseLapsed},
 		"about to lapse":     {1, nil, wire.WriterLeaseLapsed},
-		"closed":             {1, []epochEnd{endByClose}, wire.WriterClosed},
+		"closed":             {1, []EpochEnd{endByClose}, wire.WriterClosed},
 		"open with no lease": {0, nil, wire.WriterClosed},
 	} {
-		for _, cause := range []epochEnd{endByClose, endByLapse, endByFailedOpen} {
+		for _, cause := range []EpochEnd{endByClose, endByLapse, endByFailedOpen} {
 			table := newTestTable()
-			openZone := func(lease int64, isTool bool) storedWriter {
+			openZone := func(lease int64, isTool bool) Identity {
 				guard := &wire.OpenGuard{SeenEpoch: table.Writers["zone"].Epoch, IsTool: isTool}
-				return storedWriter{Name: "zone", Epoch: table.applyWriterOpen(&writerChange{Name: "zone", LeaseMilliseconds: lease, Guard: guard}).Epoch}
+				return Identity{Name: "zone", Epoch: table.applyWriterOpen(&OpenChange{Name: "zone", LeaseMilliseconds: lease, Guard: guard}).Epoch}
 			}
 			zone := openZone(test.lease, false)
 			for _, end := range test.ends {
@@ -169,12 +167,12 @@ func TestOnlyEvictedNamesAreForgottenAndNeverCountAsUnchanged(t *testing.T) {
 	table := newTestTable()
 	untracked := table.startWriter("untracked")
 	delete(table.Writers, untracked.Name) // Format version 2 evicts open names.
-	table.FormatVersion = 0
-	table.applyFormatVersion(wire.FormatVersion)
+	table.formatVersion = 0
+	table.RaiseFormatVersion(table.formatVersion, wire.FormatVersion)
 	closed := table.startWriter("closed")
 	table.closeWriter(closed)
 	table.startWriter("open")
-	table.closeWriter(storedWriter{Name: "agent", Epoch: table.openName("agent", new(uint64), wire.OpenGuard{RetryID: 7}).Epoch})
+	table.closeWriter(Identity{Name: "agent", Epoch: table.openName("agent", new(uint64), wire.OpenGuard{RetryID: 7}).Epoch})
 	table.cycleOtherNames()
 	for name, expected := range map[string]bool{"untracked": false, "closed": true, "open": false, "agent": false} {
 		require.Equal(t, expected, table.isForgettable(record.Writer{Name: name, Epoch: table.nodeFences[name]}), name)
@@ -199,52 +197,56 @@ func TestRetryIDOutlastsOnlyItsOwnEpochs(t *testing.T) {
 func dropNewFields[T any](t *testing.T, value *T) *T {
 	newFields := regexp.MustCompile(`,"(EndCause|Unfenced)":\w+`)
 	var decoded T
-	require.NoError(t, json.Unmarshal(newFields.ReplaceAll(encodeJSON(value), nil), &decoded))
+	data, err := json.Marshal(value)
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(newFields.ReplaceAll(data, nil), &decoded))
 	return &decoded
 }
 
 // The last replica to be upgraded starts from a snapshot of the old release. A table that differed would evict other names, and then issue other epochs.
 func TestReplicasAgreeOnceTheFormatVersionIsRaised(t *testing.T) {
-	early, late := newState(nil), newState(nil)
-	for _, change := range []*entry{
-		{Writer: &writerChange{Name: "leased", LeaseMilliseconds: 1}},
-		{EndedWriters: []storedWriter{{Name: "leased", Epoch: 1}}, EndCause: endByClose},
-		{Writer: &writerChange{Name: "unleased"}},
-		{EndedWriters: []storedWriter{{Name: "unleased", Epoch: 2}}, EndCause: endByClose},
+	early, late := new(NewTable()), new(NewTable())
+	for _, change := range []*Change{
+		{Writer: &OpenChange{Name: "leased", LeaseMilliseconds: 1}},
+		{EndedWriters: []Identity{{Name: "leased", Epoch: 1}}, EndCause: endByClose},
+		{Writer: &OpenChange{Name: "unleased"}},
+		{EndedWriters: []Identity{{Name: "unleased", Epoch: 2}}, EndCause: endByClose},
 	} {
-		_, earlyError := early.applyEntry(change)
-		_, lateError := late.applyEntry(dropNewFields(t, change))
-		require.NoError(t, errors.Join(earlyError, lateError))
+		early.ApplyChange(change)
+		late.ApplyChange(dropNewFields(t, change))
 	}
 	late = dropNewFields(t, late)
-	for _, replica := range []*state{early, late} {
-		_, err := replica.applyEntry(&entry{FormatVersion: wire.FormatVersion})
-		require.NoError(t, err)
+	for _, replica := range []*Table{early, late} {
+		replica.RaiseFormatVersion(0, wire.FormatVersion)
 		replica.getWriterIndex()
 	}
 	require.Equal(t, early.Writers, late.Writers)
 }
 
-func TestDowngradedReplicaCannotLead(t *testing.T) {
-	c := startHealthyCluster(t, 1, 3)
-	followers := c.listFollowers()
-	downgraded, behind := followers[0], followers[1]
-	behind.crash()
-	c.openWriter("zone")
-	leader := c.getLeader()
-	downgraded.crash()
-	downgraded.start()
-	downgraded.process.FormatVersion = wire.MinFormatVersion
-	c.world.RunFor(5 * time.Second)
-	// Of these two, only the downgraded replica has a log that can win an election.
-	leader.crash()
-	behind.startsTrusted = true
-	behind.start()
-	c.world.RunFor(10 * time.Second)
-	require.False(t, downgraded.controller.GetStats().IsLeader)
+func TestWriterTableOfFormatVersion2IsBounded(t *testing.T) {
+	applied := NewTable()
+	applied.applyWriterOpen(&OpenChange{Name: "retired", IsRetirement: true})
+	for index := range 40000 {
+		reply := applied.applyWriterOpen(&OpenChange{Name: fmt.Sprintf("%0200d", index)})
+		require.EqualValues(t, index+2, reply.Epoch)
+	}
+	require.LessOrEqual(t, countJSONBytes(applied.Writers), maxFormat4WriterBytes)
+	require.Equal(t, wire.StatusFenced, applied.applyWriterOpen(&OpenChange{Name: "retired"}).Status)
+}
 
-	downgraded.crash()
-	downgraded.start()
-	leader.start()
-	c.waitUntilHealthy(30 * time.Second)
+func TestRaiseFromFormatVersion3KeepsUnconfirmedFences(t *testing.T) {
+	table := NewTable()
+	table.RaiseFormatVersion(table.formatVersion, wire.FormatVersion3)
+	closed := Identity{Name: "zone", Epoch: table.applyWriterOpen(&OpenChange{Name: "zone"}).Epoch}
+	table.applyEpochEnd(closed, endByClose)
+	table.RaiseFormatVersion(table.formatVersion, wire.FormatVersion4)
+	require.False(t, table.isFullyFenced(closed))
+	require.Zero(t, table.LastUntrackedEpoch)
+}
+
+func TestTableHolds200000OpenNames(t *testing.T) {
+	table := newTestTable()
+	for index := range 200_000 {
+		require.NotZero(t, table.startWriter(fmt.Sprintf("%029d", index)).Epoch)
+	}
 }

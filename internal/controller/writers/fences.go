@@ -1,15 +1,13 @@
-package controller
+package writers
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tidwall/btree"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 const (
@@ -22,14 +20,20 @@ const (
 // fenceTracker sends the fence of each epoch that ends to every node, and commits its confirmation
 // once a quorum of every range has stored it. A new leader sends the unconfirmed ones again.
 type fenceTracker struct {
-	leader *leader
+	registry *Registry
 	// pending is keyed by sequence. sequences has the key of each name, which has at most one.
 	pending                  btree.Map[uint64, *pendingFence]
 	sequences                map[string]uint64
 	lastSequence             uint64
 	isScheduled, isProposing bool
-	// nextForgettingEpoch is the state.LastWriterEpoch from which forgetEndedNames acts again.
+	// nextForgettingEpoch is the Table.LastWriterEpoch from which forgetEndedNames acts again.
 	nextForgettingEpoch uint64
+}
+
+// FenceProgress is the progress of one session of a node with the leader. The zero value suits a new session.
+type FenceProgress struct {
+	// The node has durably stored the pending fences up to storedSequence.
+	sentSequence, storedSequence uint64
 }
 
 type pendingFence struct {
@@ -37,41 +41,16 @@ type pendingFence struct {
 	waiters []func()
 }
 
-func newFenceTracker(l *leader) *fenceTracker {
-	(&adoptionSweep{leader: l, window: newRequestWindow(l.config)}).scheduleQuery()
-	return &fenceTracker{leader: l, sequences: map[string]uint64{}}
-}
-
-// loadWriters starts the leases and the fences of the names that have last changed after cursor, for a new leader. It takes one page at a time, since the loop also serves data.
-func (l *leader) loadWriters(cursor uint64) {
-	var names []string
-	next := l.replica.state.getWriterIndex().changes.VisitPage(cursor, func(_ uint64, event wire.WriterEvent) { names = append(names, event.Name) })
-	// A replica that has restarted or got a snapshot has not applied every entry itself.
-	l.replica.fenceWriters(names)
-	for _, name := range names {
-		// The nodes, which forward the renewals, need up to a heartbeat interval to follow an announcement.
-		l.leases.restartLease(name, l.config.getHeartbeatInterval())
-		l.fences.updateFence(name)
-	}
-	if l.hasLoadedWriters = next == 0; !l.hasLoadedWriters {
-		l.config.Loop.After(time.Millisecond, func() {
-			if !l.isStopped {
-				l.loadWriters(next)
-			}
-		})
-	}
-}
-
-// fenceWriters passes the fences of names to this node, from which they spread between neighbors. Every replica does so.
-func (r *raftReplica) fenceWriters(names []string) {
+// FenceNames passes the fences of names to this node, from which they spread between neighbors. Every replica does so.
+func (t *Table) FenceNames(host Host, names []string) {
 	var fences []record.Writer
 	for _, name := range names {
-		if epoch := r.state.Writers[name].getFence(); epoch != 0 {
+		if epoch := t.Writers[name].getFence(); epoch != 0 {
 			fences = append(fences, record.Writer{Name: name, Epoch: epoch})
 		}
 	}
 	if len(fences) > 0 {
-		r.config.Host.FenceWriters(fences)
+		host.FenceWriters(fences)
 	}
 }
 
@@ -83,7 +62,7 @@ func (t *fenceTracker) findFence(name string) *pendingFence {
 
 // appendFence queues the fence of name, or calls waiters if that is confirmed.
 func (t *fenceTracker) appendFence(name string, waiters []func()) {
-	current := t.leader.replica.state.Writers[name]
+	current := t.registry.Table.Writers[name]
 	if current.UnfencedEpoch == 0 {
 		for _, waiter := range waiters {
 			waiter()
@@ -100,7 +79,7 @@ func (t *fenceTracker) appendFence(name string, waiters []func()) {
 func (t *fenceTracker) updateFence(name string) {
 	var waiters []func()
 	if pending := t.findFence(name); pending != nil {
-		if current := t.leader.replica.state.Writers[name]; current.UnfencedEpoch != 0 && current.getFence() == pending.fence.Epoch {
+		if current := t.registry.Table.Writers[name]; current.UnfencedEpoch != 0 && current.getFence() == pending.fence.Epoch {
 			return
 		}
 		waiters = pending.waiters
@@ -122,10 +101,10 @@ func (t *fenceTracker) waitForFence(name string, done func()) {
 // scheduleStep follows any event that may let a fence be sent or confirmed. The delay grows with
 // the node count, so that a step's cost is a constant share of the leader's time.
 func (t *fenceTracker) scheduleStep() {
-	if l := t.leader; !t.isScheduled && t.pending.Len() > 0 {
+	if r := t.registry; !t.isScheduled && t.pending.Len() > 0 {
 		t.isScheduled = true
-		l.config.Loop.After(l.getVersionInterval(), func() {
-			if t.isScheduled = false; !l.isStopped {
+		r.Loop.After(r.Leader.GetStepInterval(), func() {
+			if t.isScheduled = false; !r.isStopped {
 				t.sendFences()
 				t.confirmFences()
 			}
@@ -146,22 +125,23 @@ func (t *fenceTracker) listFences(first, last uint64) (fences []record.Writer, c
 
 // sendFences keeps one batch outstanding in each session.
 func (t *fenceTracker) sendFences() {
-	for _, node := range t.leader.getRing().Nodes {
-		open := t.leader.getRecord(node.ID).session
-		if open == nil || open.storedFenceSequence < open.sentFenceSequence {
+	for _, node := range t.registry.Leader.GetRing().Nodes {
+		connection, progress, _ := t.registry.Leader.FindSession(node.ID)
+		if connection == nil || progress.storedSequence < progress.sentSequence {
 			continue
 		}
-		if fences, covered := t.listFences(open.sentFenceSequence, t.lastSequence); len(fences) > 0 {
-			open.sentFenceSequence = covered
-			open.connection.Send(&wire.FenceBatch{Sequence: covered, Fences: fences})
+		if fences, covered := t.listFences(progress.sentSequence, t.lastSequence); len(fences) > 0 {
+			progress.sentSequence = covered
+			connection.Send(&wire.FenceBatch{Sequence: covered, Fences: fences})
 		}
 	}
 }
 
-func (t *fenceTracker) handleReply(connection eventloop.Connection, reply *wire.FenceBatchReply) {
-	if open := t.leader.sessions[connection]; open != nil && reply.Sequence == open.sentFenceSequence {
-		open.storedFenceSequence = reply.Sequence
-		t.scheduleStep()
+// HandleFenceReply handles the reply in the session with progress.
+func (r *Registry) HandleFenceReply(progress *FenceProgress, reply *wire.FenceBatchReply) {
+	if reply.Sequence == progress.sentSequence {
+		progress.storedSequence = reply.Sequence
+		r.fences.scheduleStep()
 	}
 }
 
@@ -169,8 +149,8 @@ func (t *fenceTracker) handleReply(connection eventloop.Connection, reply *wire.
 func (t *fenceTracker) getStoredSequence(voters []ring.NodeID) uint64 {
 	sequences := make([]uint64, max(len(voters), ring.QuorumSize))
 	for index, id := range voters {
-		if node := t.leader.getRecord(id); node != nil && node.session != nil && t.leader.isAdmitted(node.session) {
-			sequences[index] = node.session.storedFenceSequence
+		if _, progress, isAdmitted := t.registry.Leader.FindSession(id); isAdmitted {
+			sequences[index] = progress.storedSequence
 		}
 	}
 	slices.Sort(sequences)
@@ -181,23 +161,34 @@ func (t *fenceTracker) confirmFences() {
 	if t.isProposing {
 		return
 	}
-	stored, ranges := t.lastSequence, t.leader.getRing().Ranges
+	stored, ranges := t.lastSequence, t.registry.Leader.GetRing().Ranges
 	for index := range ranges {
 		if stored = min(stored, t.getStoredSequence(ranges[index].Voters)); ranges[index].IsSwapping() {
 			stored = min(stored, t.getStoredSequence(ranges[index].Previous))
 		}
 	}
-	var confirmed []storedWriter
+	var confirmed []Identity
 	fences, _ := t.listFences(0, stored)
 	for _, fence := range fences {
-		confirmed = append(confirmed, storedWriter(fence))
+		confirmed = append(confirmed, Identity(fence))
 	}
 	if t.isProposing = len(confirmed) > 0; t.isProposing {
-		t.leader.propose(entry{ConfirmedFences: confirmed}, func(reply wire.CommandReply) {
+		t.registry.Leader.ProposeChange(Change{ConfirmedFences: confirmed}, func(reply wire.CommandReply) {
 			// After a failure, the next tick tries again.
 			if t.isProposing = false; reply.Status == wire.StatusOK {
 				t.scheduleStep()
 			}
 		})
 	}
+}
+
+// checkFences needs no commit: a deposed leader knows less, and a fence is never withdrawn.
+func (r *Registry) checkFences(owners []record.Writer) wire.CommandReply {
+	reply := wire.CommandReply{IsDone: true}
+	for _, owner := range owners {
+		if r.Table.isFullyFenced(Identity(owner)) {
+			reply.FencedWriters = append(reply.FencedWriters, owner)
+		}
+	}
+	return reply
 }

@@ -1,4 +1,4 @@
-package controller
+package writers
 
 import (
 	"cmp"
@@ -9,14 +9,14 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// storedWriter is the stored form of a record.Writer.
-type storedWriter struct {
+// Identity is the stored form of a record.Writer.
+type Identity struct {
 	Name  string `json:"Name"`
 	Epoch uint64 `json:"Epoch"`
 }
 
-// writerEntry describes the last epoch of a name.
-type writerEntry struct {
+// Entry describes the last epoch of a name.
+type Entry struct {
 	Epoch     uint64           `json:"Epoch"`
 	IsRetired bool             `json:"IsRetired"`
 	State     wire.WriterState `json:"State,omitempty"`
@@ -49,7 +49,7 @@ type writerEntry struct {
 }
 
 // getReportedState returns the state that watches report.
-func (e writerEntry) getReportedState() wire.WriterState {
+func (e Entry) getReportedState() wire.WriterState {
 	switch {
 	case e.IsRetired:
 		return wire.WriterClosed
@@ -61,26 +61,26 @@ func (e writerEntry) getReportedState() wire.WriterState {
 }
 
 // isPersistent reports whether the epoch is an application's, and stays open until it is closed.
-func (e writerEntry) isPersistent() bool { return e.isOpen() && e.LeaseMilliseconds == 0 && !e.IsTool }
+func (e Entry) isPersistent() bool { return e.isOpen() && e.LeaseMilliseconds == 0 && !e.IsTool }
 
 // isProvisional reports whether no application has used the open epoch. The name then returns to its earlier state when the epoch ends.
 //
 // For example, a closed name is opened with a lease, and the client is cut off before it has the reply. The lease
 // lapses, but the open was never confirmed, so the name is closed again, and no takeover loop adopts it.
-func (e writerEntry) isProvisional() bool { return e.IsTool || e.IsUnconfirmed }
+func (e Entry) isProvisional() bool { return e.IsTool || e.IsUnconfirmed }
 
 // isAbandoned reports whether the last application that used the name had a lease, and has not closed it.
-func (e writerEntry) isAbandoned() bool {
+func (e Entry) isAbandoned() bool {
 	if e.isProvisional() {
 		return e.WasAbandoned
 	}
 	return e.State == wire.WriterLeaseLapsed || e.LeaseMilliseconds > 0
 }
 
-func (e writerEntry) isOpen() bool { return e.State == wire.WriterAlive && !e.IsRetired }
+func (e Entry) isOpen() bool { return e.State == wire.WriterAlive && !e.IsRetired }
 
 // getFence returns the lowest epoch that nodes may still accept, or zero if the controller has nothing to fence.
-func (e writerEntry) getFence() uint64 {
+func (e Entry) getFence() uint64 {
 	switch {
 	case e.State != wire.WriterAlive:
 		return e.getEndFence()
@@ -92,37 +92,37 @@ func (e writerEntry) getFence() uint64 {
 }
 
 // getEndFence returns the fence that the nodes get when the epoch ends.
-func (e writerEntry) getEndFence() uint64 { return max(e.Epoch+1, e.AdoptionFence) }
+func (e Entry) getEndFence() uint64 { return max(e.Epoch+1, e.AdoptionFence) }
 
-// hasEnded reports whether the table proves that writer's epoch is over.
-func (s *state) hasEnded(writer storedWriter) bool {
-	if writer.Epoch < s.getRecovery().FirstWriterEpoch {
+// HasEnded reports whether the table proves that writer's epoch is over.
+func (t *Table) HasEnded(writer Identity) bool {
+	if writer.Epoch < t.recovery.FirstWriterEpoch {
 		return true
 	}
-	current, exists := s.Writers[writer.Name]
+	current, exists := t.Writers[writer.Name]
 	if !exists {
 		// Only names that have ended are evicted.
-		return s.FormatVersion >= wire.FormatVersion3 && writer.Epoch <= s.LastWriterEpoch && !s.mayLackEntry(writer.Epoch)
+		return t.formatVersion >= wire.FormatVersion3 && writer.Epoch <= t.LastWriterEpoch && !t.mayLackEntry(writer.Epoch)
 	}
 	return current.Epoch > writer.Epoch || current.Epoch == writer.Epoch && !current.isOpen()
 }
 
 // isFullyFenced reports whether writer has ended, and no range can save its writes.
-func (s *state) isFullyFenced(writer storedWriter) bool {
-	unfencedEpoch := s.Writers[writer.Name].UnfencedEpoch
-	return s.hasEnded(writer) && (unfencedEpoch == 0 || writer.Epoch < unfencedEpoch)
+func (t *Table) isFullyFenced(writer Identity) bool {
+	unfencedEpoch := t.Writers[writer.Name].UnfencedEpoch
+	return t.HasEnded(writer) && (unfencedEpoch == 0 || writer.Epoch < unfencedEpoch)
 }
 
 // mayLackEntry reports whether epoch has outlived a recovery by release 0.4, which may have lost its entry and did not end it.
-func (s *state) mayLackEntry(epoch uint64) bool {
-	return placement.GetGroup(epoch) < placement.GetGroup(s.LastWriterEpoch) && epoch >= s.getRecovery().FirstWriterEpoch
+func (t *Table) mayLackEntry(epoch uint64) bool {
+	return placement.GetGroup(epoch) < placement.GetGroup(t.LastWriterEpoch) && epoch >= t.recovery.FirstWriterEpoch
 }
 
-// epochEnd says why an epoch ends.
-type epochEnd uint8
+// EpochEnd says why an epoch ends.
+type EpochEnd uint8
 
 const (
-	endByLapse epochEnd = iota
+	endByLapse EpochEnd = iota
 	endByClose
 	endByFailedOpen
 	// endByStop is a close by the writer itself. A replica of format version 3 applies it as endByClose.
@@ -130,15 +130,15 @@ const (
 )
 
 // applyEpochEnd ends writer, unless the name has moved on. An epoch that no application has used leaves a name closed or lapsed as it was.
-func (s *state) applyEpochEnd(writer storedWriter, cause epochEnd) {
-	current := s.Writers[writer.Name]
+func (t *Table) applyEpochEnd(writer Identity, cause EpochEnd) {
+	current := t.Writers[writer.Name]
 	if current.Epoch == 0 || current.Epoch != writer.Epoch {
 		return
 	}
 	if !current.isOpen() {
 		if cause == endByLapse && current.RecoveredLeaseMilliseconds > 0 {
 			current.IsRecovered, current.RecoveredLeaseMilliseconds = false, 0
-			s.setWriter(writer.Name, current)
+			t.setWriter(writer.Name, current)
 		}
 		return
 	}
@@ -155,47 +155,47 @@ func (s *state) applyEpochEnd(writer storedWriter, cause epochEnd) {
 	}
 	if cause != endByFailedOpen {
 		// The open of a writer that has stopped by itself had succeeded, and so had fenced the earlier epochs.
-		current.AreEndedStopped = cause == endByStop && s.FormatVersion >= wire.FormatVersion4
+		current.AreEndedStopped = cause == endByStop && t.formatVersion >= wire.FormatVersion4
 	}
 	current.LeaseMilliseconds, current.UnfencedEpoch = 0, cmp.Or(current.UnfencedEpoch, current.Epoch)
-	s.setWriter(writer.Name, current)
+	t.setWriter(writer.Name, current)
 }
 
 // applyConfirmedOpen makes writer its name's last application, unless its epoch has ended.
-func (s *state) applyConfirmedOpen(writer storedWriter) {
-	if current := s.Writers[writer.Name]; current.Epoch == writer.Epoch && current.IsUnconfirmed {
+func (t *Table) applyConfirmedOpen(writer Identity) {
+	if current := t.Writers[writer.Name]; current.Epoch == writer.Epoch && current.IsUnconfirmed {
 		current.IsUnconfirmed = false
-		s.setWriter(writer.Name, current)
+		t.setWriter(writer.Name, current)
 	}
 }
 
 // applyConfirmedFence records that a quorum of every range refuses the epochs below that of fence.
-func (s *state) applyConfirmedFence(fence storedWriter) {
-	current := s.Writers[fence.Name]
+func (t *Table) applyConfirmedFence(fence Identity) {
+	current := t.Writers[fence.Name]
 	if current.UnfencedEpoch == 0 {
 		return
 	}
 	if current.UnfencedEpoch = max(current.UnfencedEpoch, fence.Epoch); current.UnfencedEpoch >= current.getFence() {
-		current.UnfencedEpoch, current.AreEndedStopped = 0, s.FormatVersion >= wire.FormatVersion4
+		current.UnfencedEpoch, current.AreEndedStopped = 0, t.formatVersion >= wire.FormatVersion4
 	}
-	s.setWriter(fence.Name, current)
+	t.setWriter(fence.Name, current)
 }
 
 // applyLeaseRestoration replays an entry of release 0.4, which enters an epoch that its recovery has lost.
-func (s *state) applyLeaseRestoration(lost *leaseRestoration) {
-	restored := writerEntry{Epoch: lost.Writer.Epoch, LeaseMilliseconds: lost.LeaseMilliseconds}
-	if !s.hasEnded(lost.Writer) && s.reserveWriterEntry(lost.Writer.Name, restored) {
-		s.setWriter(lost.Writer.Name, restored)
+func (t *Table) applyLeaseRestoration(lost *LeaseRestoration) {
+	restored := Entry{Epoch: lost.Writer.Epoch, LeaseMilliseconds: lost.LeaseMilliseconds}
+	if !t.HasEnded(lost.Writer) && t.reserveWriterEntry(lost.Writer.Name, restored) {
+		t.setWriter(lost.Writer.Name, restored)
 	}
 }
 
-func (e writerEntry) describeStatus(name string) wire.WriterStatus {
+func (e Entry) describeStatus(name string) wire.WriterStatus {
 	return wire.WriterStatus{Name: name, Epoch: e.Epoch, IsRetired: e.IsRetired, NeedsClose: e.isOpen() && e.LeaseMilliseconds == 0}
 }
 
-func (s *state) listWriters() (writers []wire.WriterStatus) {
-	for _, name := range slices.Sorted(maps.Keys(s.Writers)) {
-		writers = append(writers, s.Writers[name].describeStatus(name))
+func (t *Table) listWriters() (writers []wire.WriterStatus) {
+	for _, name := range slices.Sorted(maps.Keys(t.Writers)) {
+		writers = append(writers, t.Writers[name].describeStatus(name))
 	}
 	return writers
 }
