@@ -82,19 +82,25 @@ func (t *writerTable) listFences(maxFence uint64) (fences []record.Writer) {
 	return fences
 }
 
-// listOldestForgettable returns the MaxForgottenNames lowest fences that isForgettable accepts, lowest first.
+// listOldestForgettable returns the MaxForgottenNames lowest fences that isForgettable accepts and those equal to the last, lowest first.
 func (t *writerTable) listOldestForgettable(isForgettable func(fence record.Writer) bool) (lowest []record.Writer) {
-	limit := uint64(math.MaxUint64)
+	limit, trimCount := uint64(math.MaxUint64), 2*MaxForgottenNames
+	trimFences := func() {
+		if slices.SortFunc(lowest, compareFences); len(lowest) >= MaxForgottenNames {
+			limit = lowest[MaxForgottenNames-1].Epoch
+			lowest = slices.DeleteFunc(lowest, func(fence record.Writer) bool { return fence.Epoch > limit })
+			trimCount = 2 * len(lowest)
+		}
+	}
 	for name, epoch := range t.fences {
 		if fence := (record.Writer{Name: name, Epoch: epoch}); epoch <= limit && isForgettable(fence) {
-			if lowest = append(lowest, fence); len(lowest) == 2*MaxForgottenNames {
-				slices.SortFunc(lowest, compareFences)
-				lowest, limit = lowest[:MaxForgottenNames], lowest[MaxForgottenNames-1].Epoch
+			if lowest = append(lowest, fence); len(lowest) == trimCount {
+				trimFences()
 			}
 		}
 	}
-	slices.SortFunc(lowest, compareFences)
-	return lowest[:min(len(lowest), MaxForgottenNames)]
+	trimFences()
+	return lowest
 }
 
 func compareFences(a, b record.Writer) int {
@@ -270,7 +276,9 @@ func (v *Voter) ForgetWriters(isForgettable func(fence record.Writer) bool, list
 		unknown := slices.DeleteFunc(listOpen(), func(open record.Writer) bool { return open.Epoch > floor || v.writers.fences[open.Name] != 0 })
 		slices.SortFunc(unknown, compareFences)
 		v.RaiseWriterEpochs(unknown...)
-		v.dropFences(floor, dropped)
+		for fences := range slices.Chunk(dropped, writersPerMessage) {
+			v.dropFences(floor, fences)
+		}
 	}
 	return true
 }
