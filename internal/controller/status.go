@@ -90,7 +90,7 @@ func (l *leader) finishStatusRound() {
 	}
 	cluster := describeRing(l.getRing())
 	cluster.Leader, cluster.FormatVersion = l.config.Address, l.replica.state.getFormatVersion()
-	cluster.Warnings = append(l.replica.state.listWriterWarnings(), l.listFormatWarnings()...)
+	cluster.Warnings = append(l.replica.state.ListWarnings(), l.listFormatWarnings()...)
 	cluster.Problems = slices.Concat(l.describeNodes(cluster, l.markWritableRanges(cluster)), l.describeRanges(cluster), l.listReplicaProblems())
 	if cluster.Recovery != nil {
 		if cluster.Recovery.LostAddresses = l.getPlacement().ListLostAddresses(); cluster.Recovery.IsHeld {

@@ -94,5 +94,3 @@ func (c *Controller) findAdoptedRecords(command wire.Command, done replyFunc) {
 	}
 	c.config.Host.FindAdoptedRecords(adoptions, func(held record.Adoptions) { done(wire.CommandReply{IsDone: true, Adoptions: held}) })
 }
-
-func (s *state) listWriterWarnings() []string { return s.ListWarnings() }
