@@ -6,7 +6,7 @@ and [Architecture](../docs/architecture.md) describes today's. The last column m
 ## Bugs
 
 Each bug found since `544aa63` has a file in the directory of its component, named for its symptom: who found it, how it showed, its cause, the attempts, the fix with its cost, and its test.
-Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/known-issues.md), and says so if it was not reproduced.
+Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/known-issues.md), in "(a limit)" or "(partly a limit)" if [no system avoids it](decisions/limits.md), and says so if it was not reproduced.
 
 [agent](bugs/agent), [backup](bugs/backup), [c-library](bugs/c-library), [controller](bugs/controller), [operations](bugs/operations), [recovery](bugs/recovery), [replication](bugs/replication), [storage](bugs/storage), [testing](bugs/testing), [view](bugs/view), [writer](bugs/writer)
 
@@ -109,6 +109,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 
 | file | subject | superseded |
 |---|---|---|
+| [limits.md](decisions/limits.md) | Which known issues no system can avoid, and the proof of each | |
 | [simulator.md](decisions/simulator.md) | The simulator's design and first findings | |
 | [long-simulation.md](measurements/long-simulation.md) | Runs of up to a million seeds | |
 | [promise-check.md](measurements/promise-check.md) | Independent checks of the promises on real processes | |

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -8,8 +9,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // copyNodes returns stopped nodes on new addresses, each with a copy of the directory of one of originals.
@@ -207,19 +206,35 @@ func TestCommandsAndProbesNameANodeThatWaitsOnANewAddress(t *testing.T) {
 	c.run("recover", "--accept-data-loss", "--save-to", t.TempDir()).requireFailure(advice)
 }
 
-func TestNodesMoveTogetherWithoutAFlag(t *testing.T) {
+func TestNodesThatMoveTogetherWaitForMovedFrom(t *testing.T) {
 	t.Parallel()
-	const waitMessage = "--moved-from"
 	c := createStoppedCluster(t)
+	formerAddresses := c.addresses
 	c.addresses = allocateAddresses(len(c.nodes))
 	for index, node := range c.nodes {
 		node.address = c.addresses[index]
 		c.startNode(node)
-		waitUntil(t, "the node waits or starts", func() bool {
-			return strings.Contains(node.stderr.String(), waitMessage) || strings.Contains(node.stderr.String(), "node started")
-		})
+		requireWait(t, node, formerAddresses[index])
 	}
-	knownissue.Expect(t, "waits although all nodes run", func(t require.TestingT) {
-		require.NotContains(t, c.nodes[2].stderr.String(), waitMessage, "the last node waits although all nodes run")
-	})
+	c.stopNodes(c.nodes...)
+	for index, node := range c.nodes {
+		c.startNode(node, "--moved-from", formerAddresses[index])
+	}
+	c.requireConvergence()
+	require.Equal(t, "value\n", c.run("get", "key").requireSuccess())
+}
+
+func TestInitOnEmptyDirectoriesSaysThatTheClusterIsNew(t *testing.T) {
+	t.Parallel()
+	const notice = "the cluster is new and empty"
+	c := createStoppedCluster(t)
+	for _, node := range c.nodes {
+		node.directory = t.TempDir()
+	}
+	c.startNodes(c.nodes...)
+	output := c.run("init").requireSuccess()
+	require.Contains(t, output, notice)
+	require.Contains(t, output, fmt.Sprint("--cluster-id ", c.getStatus().ClusterID))
+	require.Empty(t, c.readAll())
+	require.NotContains(t, c.run("init").requireSuccess(), notice)
 }

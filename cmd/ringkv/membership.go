@@ -15,19 +15,26 @@ import (
 // initMinUptime covers two of the requests with which a member without a leader looks for the others.
 const initMinUptime = time.Second
 
+// newClusterOutput takes the cluster ID and the node count. Nodes whose volumes are not mounted look like new ones, so it warns of that case.
+const newClusterOutput = `formed cluster %[1]d with %[2]d nodes
+the cluster is new and empty: if these nodes had data, stop them and mount their volumes
+add --cluster-id %[1]d to each node's flags, so that no later init takes them for new nodes
+`
+
 func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Form a cluster, once, from the nodes in --cluster",
 		Long: `Form a cluster from the nodes in --cluster, which are their advertised addresses.
 It waits for them to listen, and returns when the cluster is healthy. Later nodes
-join by starting. If the nodes are one cluster already, it changes nothing.`,
+join by starting. If the nodes are one cluster already, it changes nothing.
+Nodes with empty data directories form a new, empty cluster, unless one has --cluster-id.`,
 		Args: requireArguments(0, 0),
 	}
 	cluster := newClusterFlags(command, 2*time.Minute, "the command")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
-			outcome := "formed cluster %d with %d nodes\n"
+			outcome := newClusterOutput
 			// A repetition succeeds, so that no retry loop is left running until the volumes are unmounted.
 			if err := client.InitCluster(ctx, initMinUptime, newCommandProgress("init").report); errors.Is(err, admin.ErrRefused) && client.IsFormed(ctx) {
 				outcome = "cluster %d is already formed, with %d nodes\n"

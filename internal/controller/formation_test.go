@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // unmountVolumes restarts nodes together, on empty disks.
@@ -85,11 +84,11 @@ func TestNodeWithClusterIDIsInNoOtherCluster(t *testing.T) {
 	require.Contains(t, c.runSecondInit(c.nodes).Message, "expects it in cluster 7")
 }
 
-func TestNewInitIsRefusedWhileEveryVolumeIsUnmounted(t *testing.T) {
+func TestInitFormsANewClusterWhileEveryVolumeIsUnmounted(t *testing.T) {
 	c := startHealthyCluster(t, 1, 3)
 	unmountVolumes(c.nodes)
-	reply := c.runSecondInit(c.nodes)
-	knownissue.Expect(t, "formed a second cluster", func(t require.TestingT) { require.False(t, reply.IsDone, "init formed a second cluster") })
+	require.True(t, c.runSecondInit(c.nodes).IsDone)
+	require.EqualValues(t, testClusterID+1, c.nodes[0].controller.getClusterID())
 }
 
 // With two of five replicas dead, every envelope is a wire.ExtendedRaftEnvelope.

@@ -73,12 +73,12 @@ func TestEntryOfAnEarlierReleaseEmptiesTheMaintenanceQueue(t *testing.T) {
 	}
 }
 
-func TestMaintenanceCommandsTakeTurnsAfterALeaderOfAnEarlierRelease(t *testing.T) {
+func TestMaintenanceCommandsTakeTurnsAfterARecovery(t *testing.T) {
 	c := startHealthyCluster(t, 1, 3)
 	c.repeatUntilDone(c.newMaintenanceCommand(1, true))
 	waiting := []ring.NodeID{2, 3}
 	require.Zero(t, c.findSafeNode(waiting, 5*time.Second))
-	c.commitEntryOfEarlierRelease()
+	c.recoverThrough(c.getLeader())
 	c.repeatUntilDone(c.newMaintenanceCommand(1, false))
 	safe := c.findSafeNode(waiting, time.Minute)
 	c.repeatUntilDone(c.newMaintenanceCommand(2, false))

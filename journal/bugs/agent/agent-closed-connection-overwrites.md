@@ -1,4 +1,6 @@
-# A write of a closed connection overwrote a later one (partly open)
+# A write of a closed connection overwrote a later one (partly a limit)
+
+What this file calls open is now a stated limit. [limits.md](../../decisions/limits.md) has the proof and today's tests.
 
 **Found by** the connectors' tester and the tester of known issues, both models.
 

@@ -1,4 +1,6 @@
-# Three reads of the connectors miss the promises for local reads (open)
+# Three reads of the connectors miss the promises for local reads (a limit)
+
+What this file calls open is now a stated limit. [limits.md](../../decisions/limits.md) has the proof and today's tests.
 
 **Found by** the review of tests, a model, by reading the manual. The tests below show each.
 

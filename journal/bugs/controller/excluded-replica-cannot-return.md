@@ -1,4 +1,6 @@
-# The first of two dead nodes does not repair a cluster of three (open)
+# The first of two dead nodes does not repair a cluster of three (a limit)
+
+What this file calls open is now a stated limit. [limits.md](../../decisions/limits.md) has the proof and today's tests.
 
 **Found by** the tester of restarts, a model, on real processes.
 

@@ -52,7 +52,7 @@ It now counts as both (`TestQueuedNodeIsASpareForAControllerReplica`, `TestQueue
 ## What remains
 
 A leader of an earlier release, or a restart of the controller by `recover`, [empties the queue](two-voters-safe-to-stop.md), and the commands then wait for each other until `maintenance stop` of all but one.
-Such a leader records nothing when it calls a node safe, so no later one can let any of them vote again. `TestMaintenanceCommandsTakeTurnsAfterALeaderOfAnEarlierRelease` is expected to fail.
+Such a leader records nothing when it calls a node safe, so no later one can let any of them vote again. `TestMaintenanceCommandsTakeTurnsAfterARecovery` is expected to fail.
 
 The same tester found two more, on real processes. `maintenance stop` of one node ends each wait. Both earlier releases have them.
 

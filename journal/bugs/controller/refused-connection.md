@@ -1,4 +1,6 @@
-# A refused connection counted as a stopped replica (partly open)
+# A refused connection counted as a stopped replica (partly a limit)
+
+What this file calls open is now a stated limit. [limits.md](../../decisions/limits.md) has the proof and today's tests.
 
 **Found by** the tester of known losses, a model.
 

@@ -1,4 +1,6 @@
-# A partner that kept running attested to a restored disk (partly open)
+# A partner that kept running attested to a restored disk (partly a limit)
+
+What this file calls open is now a stated limit. [limits.md](../../decisions/limits.md) has the proof and today's tests.
 
 **Found by** the tester of attestations, a model, on real processes. `544aa63` has no exclusions, and passes this case.
 

@@ -1,4 +1,6 @@
-# `init` formed a second cluster on unmounted volumes (partly open)
+# `init` formed a second cluster on unmounted volumes (partly a limit)
+
+What this file calls open is now a stated limit. [limits.md](../../decisions/limits.md) has the proof and today's tests.
 
 **Found by** the known-losses tester, a model, on real processes.
 

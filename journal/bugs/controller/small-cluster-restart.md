@@ -1,4 +1,6 @@
-# After a full stop, a cluster of 3 or 4 waits for a dead node (open)
+# After a full stop, a cluster of 3 or 4 waits for a dead node (a limit)
+
+What this file calls open is now a stated limit. [limits.md](../../decisions/limits.md) has the proof and today's tests.
 
 **Found by** the replication tester, a model. The manual had it as an exception.
 

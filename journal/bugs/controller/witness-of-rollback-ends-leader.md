@@ -1,4 +1,6 @@
-# The witness of an undetected rollback costs the controller its leader (open)
+# The witness of an undetected rollback costs the controller its leader (a limit)
+
+What this file calls open is now a stated limit. [limits.md](../../decisions/limits.md) has the proof and today's tests.
 
 **Found by** the tester of known losses, a model, on real processes.
 

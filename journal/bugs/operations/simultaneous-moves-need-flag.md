@@ -1,4 +1,6 @@
-# Nodes that change their addresses together need `--moved-from` (open)
+# Nodes that change their addresses together need `--moved-from` (a limit)
+
+What this file calls open is now a stated limit. [limits.md](../../decisions/limits.md) has the proof and today's tests.
 
 **Found by** the author of [the fix of which it is the cost](snapshots-form-second-cluster.md), a model.
 

@@ -1,4 +1,6 @@
-# Snapshots on other addresses formed a second cluster (partly open)
+# Snapshots on other addresses formed a second cluster (partly a limit)
+
+What this file calls open is now a stated limit. [limits.md](../../decisions/limits.md) has the proof and today's tests.
 
 **Found by** the author of [an earlier fix](copy-starts-with-original.md), a model, and with Btrfs by the tester of moves, a model.
 

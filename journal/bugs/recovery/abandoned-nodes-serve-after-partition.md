@@ -1,4 +1,6 @@
-# Abandoned nodes serve for some seconds after a partition (open)
+# Abandoned nodes serve for some seconds after a partition (a limit)
+
+What this file calls open is now a stated limit. [limits.md](../../decisions/limits.md) has the proof and today's tests.
 
 **Found by** the author of [an earlier fix](abandoned-nodes-serve-after-leave.md), a model, which left it.
 

@@ -1,4 +1,6 @@
-# A recovery without any controller replica refuses a stopped zone (open)
+# A recovery without any controller replica refuses a stopped zone (a limit)
+
+What this file calls open is now a stated limit. [limits.md](../../decisions/limits.md) has the proof and today's tests.
 
 **Found by** the second operator-tools tester, a model, on real processes.
 

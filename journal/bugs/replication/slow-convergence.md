@@ -1,4 +1,6 @@
-# Replicas take over 30 s to converge after a large backlog (open)
+# Replicas take over 30 s to converge after a large backlog (a limit)
+
+What this file calls open is now a stated limit. [limits.md](../../decisions/limits.md) has the proof and today's tests.
 
 **Found by** the review of tests, a model: the manual had narrowed P6 to values of 3 KB and "a fast network".
 

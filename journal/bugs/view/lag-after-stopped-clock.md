@@ -1,4 +1,6 @@
-# Lag is understated after a hypervisor stops the client's clock (open)
+# Lag is understated after a hypervisor stops the client's clock (a limit)
+
+What this file calls open is now a stated limit. [limits.md](../../decisions/limits.md) has the proof and today's tests.
 
 **Found by** the review of assumptions, a model, by reading. It was a caveat in the manual.
 

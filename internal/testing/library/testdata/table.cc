@@ -243,24 +243,6 @@ void test_fork_in_group() {
     bridge_close_table(table);
 }
 
-// Reads 100 versions of a value in one tick, and prints the error of the first read that fails.
-void print_endless_tick_error() {
-    constexpr size_t value_length = 1 << 20;
-    bridge_table *table = bridge_create_table(value_length);
-    ringkv_view view{0, table->self};
-    ringkv_reader *reader;
-    CHECK(ringkv_open_reader(&view, &reader) == RINGKV_OK);
-    ringkv_item item;
-    for (uint64_t counter = 1; counter <= 100; counter++) {
-        set_item(table, "key", counter, value_length);
-        publish_watermarks(table);
-        if (ringkv_get(reader, to_bytes("key"), &item) != RINGKV_OK) {
-            puts(ringkv_get_last_error());
-            return;
-        }
-    }
-}
-
 // A paused reader keeps one version. A reader that never ends its tick is refused at the limit.
 void test_memory_limit() {
     constexpr size_t value_length = 1 << 20;
@@ -276,6 +258,7 @@ void test_memory_limit() {
         if (counter == 1) CHECK(ringkv_get(paused, to_bytes("key"), &first) == RINGKV_OK);
         CHECK(counter < 100);
     } while (ringkv_get(forgetful, to_bytes("key"), &item) == RINGKV_OK);
+    CHECK(ringkv_get(forgetful, to_bytes("key"), &item) == RINGKV_OVERLOADED);
     CHECK(counter > 64 && strstr(ringkv_get_last_error(), "ringkv_end_tick") != nullptr);
     ringkv_end_tick(forgetful);
     CHECK(ringkv_get(forgetful, to_bytes("key"), &item) == RINGKV_OK && item.counter == counter);
@@ -415,7 +398,7 @@ int main(int argument_count, char **arguments) {
         return 0;
     }
     if (argument_count > 1) {
-        print_endless_tick_error();
+        test_memory_limit();
         return 0;
     }
     test_concurrent_readers();

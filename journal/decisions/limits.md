@@ -1,0 +1,64 @@
+# Which known issues no system can avoid
+
+## Problem
+
+A triage of the 79 known issues of `0b590d3` called 15 of them limits, each with a proof of one line. Two more were to become limits by decision, and one was to be merged into a limit.
+Calling a bug a limit is the cheapest way to shorten the list, so a reviewer that wrote none of the code, a model, asked three questions of each:
+
+1. Does the proof hold under the requirements?
+2. Does it cover the whole trigger?
+3. Does the product do the best that the proof leaves?
+
+Most proofs name two histories that a node cannot tell apart, and that require different answers. They are arguments on paper. Each limit's test now asserts the stated behavior and, where there is one, its end.
+
+## Result
+
+All 17 are limits. Five proofs needed a further premise, the merge was refused, and the third question found [one bug](#the-bug-behind-two-limits).
+
+### Clients
+
+| case | verdict and reason | test |
+|---|---|---|
+| A deleted key's version returns to `0.0` | Limit, as O7. Telling "deleted" from "never existed" for ever takes storage for every deleted key. That does not cover a view that still watches the key, which could keep the tombstone. But the key may be created, deleted and purged while the view is away, so the kept version would understate its lag | `TestNonzeroVersionsRiseAcrossAPurgeAndARecreation`, `TestPurgedKeyDoesNotReadAsAnEarlierTombstone` |
+| A delayed write on a TCP connection to the agent | Limit. Until the close arrives, the command has the bytes and times of one that was sent last. That covers all three triggers: a late close, a close behind more input than the agent can hold, and a client's timeout under 10 ms. Every write first asks the kernel for closes, so none that has arrived is missed. A longer wait only moves the threshold. `CLIENT KILL ID` would let a pool settle a timeout, but no stock client sends it, and it was not built | `TestWriteThatArrivesLastOnAnOpenConnectionIsApplied`, `TestOpenFencesTheDelayedWriteOfAnEarlierConnection` |
+| Lag after a hypervisor has stopped the clock | Limit. The first read sees the memory and clocks of a read without a stop, and may not wait. The first messages end it | `TestLagOmitsAStopOfTheClockUntilTheFirstMessages` |
+| `GET` reports no lag | Limit. The proof named RESP2, while the test used RESP3, which has attributes. [One stock client drops them, and one rejects them](../bugs/agent/local-reads-of-connectors.md), so they would need an opt-in, which `RKV.GET` already is | `TestLagIsInTheReplyOfRKVGetAndNotInThoseOfRedisCommands` |
+| An evicted key in an outage | Limit. The value is neither in memory nor reachable, and a cache on disk is bounded too. The answer is an error, never nil. Keys that are dropped although there is room stay known issues | `TestEvictedKeyIsUnavailableWithoutTheCluster` |
+| A C reader that never ends its tick | Limit, with a further premise. Memory alone proves nothing: a frozen snapshot could serve that reader for ever. But its lag would pass 1 s in a healthy cluster, so valid items, bounded memory and fresh reads exclude each other. The error names the missing call, which ends it | `TestReaderThatNeverEndsItsTickIsRefusedUntilItDoes` |
+| Convergence after a large backlog | Limit. The backlog has no bound, and a link has a rate. The test used to accept half of the link and now requires 90%: 40 MB over 10 Mbit/s take 33 s, of which the link needs 32 (simulated). With small values the CPU sets the rate, at [about 700,000 keys a second](../../docs/performance-paths.md#catch-up), so over 20 million missed keys would pass 30 s on any link (extrapolated) | `TestLargeBacklogConvergesAtTheRateOfTheLink` |
+
+### Identity
+
+| case | verdict and reason | test |
+|---|---|---|
+| `init` on unmounted volumes | Limit by decision, not by proof. A `format` command would close it, but adds a step to every deployment, and a script that runs both has the same fault. `--cluster-id` closes it for those who set it. `init` now says that the cluster is new and empty, and prints that flag | `TestInitFormsANewClusterWhileEveryVolumeIsUnmounted`, `TestInitOnEmptyDirectoriesSaysThatTheClusterIsNew` |
+| Nodes that move together wait | Limit, with a further premise. "Snapshots whose originals start later" covers only a move of all nodes, since restarted originals would wait for an unmoved witness. For two voters, most replicas, or one beside a dead voter, take originals that keep running behind a partition: they have a quorum, and the copies would form another | `TestNodesThatMoveTogetherWaitForMovedFrom` |
+| Directories that a move left behind | Limit, with a further premise. They see a full stop only because the moved cluster sends them nothing. It could probe its former addresses, as it does those of lost nodes. That would shorten a split, but prevent none: the probe may be late or cut off, and a start after a full stop cannot wait for a message that never comes. So it would change no promise, and was not built | `TestDirectoriesLeftBehindByAMoveFormASecondCluster` |
+
+### Rollbacks and recoveries
+
+| case | verdict and reason | test |
+|---|---|---|
+| A virtual machine restored with its memory | Limit by decision. Node and neighbor see a pause beside a dead node. A hypervisor's generation counter would expose it where one exists, but could not be tested. The witness's return exposes it | `TestNodeRestoredWithItsMemoryLooksPausedUntilAWitnessReturns` |
+| Lost nodes serve behind a partition | Limit until the first message, since a side with quorums must serve in a partition. After that message it was a bug | `TestLostNodesStopAtTheFirstProbeAfterAPartition` |
+| A lost node vouches for a restored disk | Limit while the two meet no node of the recovery: neither has a record of it. After that it was the same bug | `TestLostNodeThatKeepsRunningHidesARollbackUntilItMeetsTheRecovery` |
+| A stopped zone is refused after the loss of the controller | Limit. A lost later open and no open leave the same survivors. `resume --any-epoch` decides once for all names | `TestStoppedWriterReopensAfterRecoveryWithoutReplicaOnlyWithAnyEpoch` |
+| No leader after an undetected rollback | Limit. Each history has had a leader and commands that the other lacks, so any automatic choice loses some silently. The rollback itself, of every disk that saw a write, was in no list, and is now a stated limit too | `TestControllerWaitsForRecoverWhenTheWitnessOfAnUndetectedRollbackReturns`, `TestControllerWaitsForRecoverWhenAnOriginalDirectoryReturnsAfterTwoRollbacks` |
+| An excluded replica cannot replace a second failed one | Limit, as one of two waits: [either this one, or every restart beside a dead replica](../bugs/controller/running-partner-hides-rollback.md#why-that-cost-is-necessary). This one takes two failures, and the other one failure and a restart | `TestExcludedReplicaWaitsForASecondOneThatHasDied`, `TestExcludedReplicaWaitsForRecoverAfterASecondOneHasLostItsDisk`, `TestTwoExcludedReplicasFormNoMajorityUntilAPartnerKnows` |
+| Two of three restart beside a dead one | Limit, with a further premise. Two intact disks equal two restored ones. With at most one restored disk the pair could go on, but P7 has no such bound, and snapshots are usually restored together | `TestTwoReplicasOfThreeThatRestartTogetherWaitForTheThirdOrForRecover` |
+| Two excluded replicas of 5 return beside two hung disks | **Stays a bug.** The proof for a second failed replica needs partners that hear nothing. These run and answer, and a group of 3 [uses such an answer](../bugs/controller/exclusion-beside-stalled-disk.md). That its rule fails for 5 does not show that every rule does | `TestExcludedReplicasOfFiveReturnBesideTwoStalledDisks` |
+
+## The bug behind two limits
+
+Both proofs end when a lost node meets a node of the recovery. The new test of the restored disk went one step further, and started such a node. 100 simulated seconds later, the lost node still served.
+
+A lost node learned of a recovery from the new leader, or from a neighbor's ring. Any other node only named its leader. So while the new incarnation had no leader,
+and the lost side had replaced its nodes, the two sides exchanged messages and the lost one went on.
+
+## The remaining rows
+
+Every remaining test was run, and its failure compared with its row.
+
+- Two rows in which a view stops were `resource limit`, and are now `availability`. None hides a loss or a wrong answer: a stopped view reports its growing lag.
+- The maintenance row named a leader of an earlier release, which cannot occur since only 0.4 joins an upgrade. Its test now uses the trigger that remains, a recovery, which no test had.
+- Two rows gave the share of failing seeds of an earlier simulator, which was not measured again and is dropped.
