@@ -1,4 +1,4 @@
-# `recover` compares a cursor with a log that has diverged (partly open)
+# `recover` compares a cursor with a log that has diverged
 
 **Found by** the tester of recoveries, a model, on real processes. [The comparison of copies](recover-revives-keys-beside-learner.md) caused it.
 
@@ -20,3 +20,5 @@ and 50 unrelated bytes let it catch up. The fixtures now stay full. One failure 
 **Rejected.** Keeping only the cursor's epoch cannot tell a snapshot that precedes a restart from a log that has diverged. Dating the epochs needs wall clocks.
 
 **Tests.** `TestRecoveryKeepsWritesThatFollowedAnUndetectedRollback`, `TestPulledLogsListTheLogEpochsThatTheirCursorHasPassed` and `TestStartPositionsOutlastRestartsAndDamage`.
+
+**Closed in 0.5,** which [merges no incomplete copies](../../decisions/recovery-sources.md), and has deleted the mechanisms above with their tests.

@@ -1,4 +1,4 @@
-# A merge with a full node waits for an upgrade (open)
+# A merge with a full node waits for an upgrade
 
 **Found by** the tester of merges, a model, on real processes.
 
@@ -10,3 +10,5 @@
 
 **Open.** The range still waits. Omitting the full node would lose the writes that only it has. A refusal would need the same upgrade, and a heartbeat does not identify the release.
 `TestRecoveryStartsNoMergeThatAnEarlierReleaseCannotEnd` is expected to fail.
+
+**Closed in 0.5,** which [merges no incomplete copies](../../decisions/recovery-sources.md), and has deleted the mechanisms above with their tests.

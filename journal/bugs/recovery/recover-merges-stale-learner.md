@@ -1,4 +1,4 @@
-# `recover` merged a stale learner, and revived its deleted keys (partly open)
+# `recover` merged a stale learner, and revived its deleted keys
 
 **Found by** the tester of merges, a model, on real processes. [Merging full nodes and second learners](recover-omits-full-node.md) had caused the first two rows.
 
@@ -26,3 +26,5 @@ A bound for it needs the source's position in every reply. `TestRecoveryBesideAC
 
 **Tests.** `TestRecoveryOmitsALearnerWhoseBoundAnotherCopyHasPassed`, `TestIncompleteLearnerHasNoBoundInTheLogOfOneOfThreeVoters`, the rest of `internal/replica/copy_bounds_test.go` and `internal/storage/damage_test.go`.
 The same tester's mutations showed that no test covered five conditions that void the cursors before a gap, and that a larger fixture had weakened `TestFullVoterAppliesTheDeletesThatItMissed`. Each of those mutations now fails a test.
+
+**Closed in 0.5,** which [merges no incomplete copies](../../decisions/recovery-sources.md), and has deleted the mechanisms above with their tests.

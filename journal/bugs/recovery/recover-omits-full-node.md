@@ -1,4 +1,4 @@
-# `recover` omitted a full node, or a second learner (partly open)
+# `recover` omitted a full node, or a second learner
 
 **Found by** the tester of recoveries, a model, and by a developer's review of [the choice of sources](recover-revives-keys-beside-learner.md).
 
@@ -23,3 +23,5 @@ A merge has at most two sources. The loss is not fixed, but the listing of `reco
 (`TestRecoveryNamesEachCopyThatItOmits`, and three damaged directories on real processes). Such a copy need not have any further write.
 
 **Tests.** `TestRecoveryKeepsWhatOnlyAFullNodeHas`, `TestMergeEndsAlthoughOneVoterFills` and `internal/replica/merge_test.go`.
+
+**Closed in 0.5,** which [merges no incomplete copies](../../decisions/recovery-sources.md), and has deleted the mechanisms above with their tests.

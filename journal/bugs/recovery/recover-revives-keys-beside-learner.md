@@ -1,4 +1,4 @@
-# `recover` could not tell which copy was later (partly open)
+# `recover` could not tell which copy was later
 
 **Found by** the testers of disks and of recoveries, both models, on real processes.
 
@@ -40,3 +40,5 @@ A missing file, a damaged checkpoint or a learner's drop after the gap voids tho
 
 **Tests.** `TestRecoveryBesideACompleteLearnerRevivesNoKey`, `TestGapInTheLogKeepsEarlierCursorsAndLaterTombstones`, `TestRecoveryKeepsADamagedDiskBesideALargerSnapshot`, `recovery_sources_test.go` and `pulled_logs_test.go`.
 `TestRecoveryBesideALaterDamagedDiskRevivesNoKey` is expected to fail.
+
+**Closed in 0.5,** which [merges no incomplete copies](../../decisions/recovery-sources.md), and has deleted the mechanisms above with their tests.
