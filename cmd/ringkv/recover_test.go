@@ -122,6 +122,11 @@ func TestPowerLossThatOneNodeDoesNotSurviveNeedsOneCommand(t *testing.T) {
 				c.startNode(lost)
 				lost.waitForLog("stopped serving")
 				require.NotContains(t, c.run("export", "--node", lost.address, filepath.Join(t.TempDir(), "backup")).requireSuccess(), "exported 0 keys")
+			}
+			if testCase.nodeCount > 3 {
+				c.run("leave", "--timeout", "2m", lost.address).requireSuccess()
+				lost.kill()
+			} else if !testCase.hasEmptyDisk {
 				c.startOnEmptyDisk(lost)
 			}
 			c.requireConvergence()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 	"time"
 
@@ -223,10 +222,9 @@ func isSameProgress(a, b *wire.Heartbeat) bool {
 		})
 }
 
-// isSimilarUsage reports whether two usages have the same LeaderProbeError, PulledLogs, CopyBounds and ranges, whose index bytes differ by at most 1/1024 of the limit.
+// isSimilarUsage reports whether two usages have the same LeaderProbeError and ranges, whose index bytes differ by at most 1/1024 of the limit.
 func isSimilarUsage(a, b *wire.NodeUsage) bool {
-	return a.IndexLimitBytes == b.IndexLimitBytes && a.LeaderProbeError == b.LeaderProbeError && reflect.DeepEqual(a.PulledLogs, b.PulledLogs) &&
-		reflect.DeepEqual(a.CopyBounds, b.CopyBounds) &&
+	return a.IndexLimitBytes == b.IndexLimitBytes && a.LeaderProbeError == b.LeaderProbeError &&
 		maps.EqualFunc(a.RangeIndexBytes, b.RangeIndexBytes, func(x, y int64) bool {
 			return max(x-y, y-x) <= b.IndexLimitBytes/1024
 		})

@@ -314,8 +314,6 @@ func (n *Node) GetReport() controller.Report {
 		Usage: wire.NodeUsage{
 			IndexBytes: stats.IndexBytes, IndexLimitBytes: stats.IndexLimitBytes, RangeIndexBytes: map[uint64]int64{},
 			OverdueKeyCount: n.replica.GetStats().OverdueKeys, UnreadableKeyCount: len(n.replica.ListUnreadableKeys()),
-			PulledLogs: n.replica.ListStalledPulls(), StartPositions: n.replica.ListStartPositions(),
-			CopyBounds: n.replica.ListCopyBounds(),
 		},
 	}
 	if n.config.GetCredentialExpiry != nil {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"github.com/helmsgate/ringkv/internal/node/replica/role"
-	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -31,12 +30,3 @@ func (r *Replica) ListVotedSpans() (spans []ring.Span) {
 	}
 	return spans
 }
-
-// ListStalledPulls is [antientropy.Engine.ListStalledPulls].
-func (r *Replica) ListStalledPulls() []wire.PulledLog { return r.engine.ListStalledPulls() }
-
-// ListCopyBounds is [antientropy.Engine.ListCopyBounds].
-func (r *Replica) ListCopyBounds() []wire.PulledLog { return r.engine.ListCopyBounds() }
-
-// ListStartPositions is [antientropy.Engine.ListStartPositions].
-func (r *Replica) ListStartPositions() []record.Position { return r.engine.ListStartPositions() }

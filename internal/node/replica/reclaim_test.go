@@ -55,6 +55,20 @@ func TestFullLearnerFreesTheSpaceOfDeletedAndShrunkValues(t *testing.T) {
 	}
 }
 
+// Without a tombstone or a floor, a recovery could not tell that this copy has deleted the key.
+func TestFullLearnerRaisesTheFloorOfEachDeletedKeyThatItDrops(t *testing.T) {
+	c := startCluster(t, Config{PurgeDelay: time.Hour})
+	generations := c.fillWithOwnData()[:20]
+	c.demoteThirdVoter()
+	c.world.RunFor(5 * time.Second)
+	c.rewriteKeys("key/", generations, nil)
+	for number, generation := range generations {
+		key, store := fmt.Sprint("key/", number), c.nodes[3].store
+		c.waitUntil("node 3 drops the key", func() bool { _, exists := store.Get(key); return !exists })
+		require.Greater(t, store.GetFloor(ring.HashKey(key)), generation)
+	}
+}
+
 func TestFullLearnerLeavesASilentSource(t *testing.T) {
 	for _, stopped := range []ring.NodeID{1, 2} {
 		c := startCluster(t, Config{})

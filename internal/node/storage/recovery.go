@@ -60,7 +60,6 @@ func (s *Store) recoverState() error {
 }
 
 func (r *recovery) reportDamage(format string, arguments ...any) {
-	r.store.metadataBeforeGap = nil
 	if !r.isDamageFound {
 		r.isDamageFound = true
 		r.store.config.Logger.Error("data directory is damaged; keeping what is readable",
@@ -170,11 +169,7 @@ func (r *recovery) applyOperations(operations []byte, source *segment.Segment) {
 	if err := wal.DecodeOperations(operations, r.batchBuffer, func(changes []wal.Operation) {
 		r.store.PrefetchKeysForChange(len(changes), func(position int) string { return changes[position].Name })
 		for position := range changes {
-			if change := &changes[position]; r.isDamageFound && source != nil {
-				r.applyAfterDamage(change, source)
-			} else {
-				r.store.applyOperation(change, source)
-			}
+			r.store.applyOperation(&changes[position], source)
 		}
 	}); err != nil {
 		r.reportDamage("%v", err)
@@ -248,7 +243,7 @@ func (r *recovery) loadRetainedEntries(source *segment.Segment) error {
 func (r *recovery) replaySegment(source *segment.Segment) error {
 	isFound, err := readFooter(&r.scanner, source.ID, source.File, func(description wal.Root, operations []byte) {
 		if description.FirstSequence != r.nextSequence {
-			r.reportGap("%s starts with frame %d, expected %d", source.ID.GetName(), description.FirstSequence, r.nextSequence)
+			r.reportDamage("%s starts with frame %d, expected %d", source.ID.GetName(), description.FirstSequence, r.nextSequence)
 		}
 		r.applyOperations(operations, source)
 		r.nextSequence, r.tail = description.NextSequence, logTail{segment: source, isSealed: true}
@@ -270,7 +265,7 @@ func (r *recovery) replayFrame(source *segment.Segment, frame *wal.ScannedFrame)
 	}
 	r.tail.offset = frame.EndOffset
 	if frame.Sequence-uint64(frame.UndurableCount) > r.nextSequence {
-		r.reportGap("%s continues with frame %d at offset %d, expected %d", source.ID.GetName(), frame.Sequence, frame.Offset, r.nextSequence)
+		r.reportDamage("%s continues with frame %d at offset %d, expected %d", source.ID.GetName(), frame.Sequence, frame.Offset, r.nextSequence)
 		r.nextSequence = frame.Sequence
 	}
 	if frame.IsIntact && frame.Sequence == r.nextSequence {

@@ -49,9 +49,6 @@ type Store struct {
 	// maxIndexBytes is the end of the index's headroom.
 	maxIndexBytes int64
 
-	// metadataBeforeGap is nil unless GetMetadataBeforeGap has results.
-	metadataBeforeGap *metadataTable
-
 	cacheMissCount                                int64
 	isMaintenanceScheduled, isSweeping, isDamaged bool
 }

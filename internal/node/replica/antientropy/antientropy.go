@@ -87,14 +87,6 @@ type Engine struct {
 	// savedProgress is the encoding last stored by SaveProgress.
 	savedProgress           []byte
 	nextPull, nextSlowCheck time.Duration
-	// pulledLogs has at most one element for each slot and node. See pulled_logs.go.
-	pulledLogs []wire.PulledLog
-	// copyBounds has at most one element for each slot, and was valid at boundsCheckedAt in this node's log. See copy_bounds.go.
-	copyBounds      []wire.PulledLog
-	boundsCheckedAt record.Position
-	// See log_epochs.go.
-	logEpochs      logEpochs
-	startPositions []record.Position
 
 	// listedKeys and listedStates are the memory of the last PullReply.
 	listedKeys   map[string]bool
@@ -112,7 +104,6 @@ type Engine struct {
 // rangeState is the state of anti-entropy for one range epoch.
 type rangeState struct {
 	*role.Range
-	createdAt time.Duration
 	// streams has one element for each other voter or, on a learner, for its source.
 	// The incoming voter of a swap also has one for the outgoing voter, as has any other voter until EndRestoration, or after StartRelay.
 	streams []*stream
@@ -124,8 +115,6 @@ type rangeState struct {
 	copiedBytes int64
 	// translatedCursors holds a learner's source's cursors, as of its last full pull.
 	translatedCursors []wire.Cursor
-	// lastBoundCheck is the end of a learner's log when requestCopyBounds last found no bound.
-	lastBoundCheck record.Position
 	// pullPages holds the last page sent to each neighbor that has not fully pulled this node's log.
 	pullPages map[ring.NodeID]pullPage
 	// backlogDeadline ends the wait of CheckPullBacklog for the neighbors.
@@ -158,10 +147,7 @@ func New(config Config) *Engine {
 	e := &Engine{config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store, listedKeys: map[string]bool{}}
 	e.repairs.versions = map[string]record.Version{}
 	e.pacer = pacer{loop: e.loop, onReady: e.advanceTransfers, rate: initialRate, typicalCost: pacedChunkBytes}
-	e.loadLogEpochs()
-	if e.store.IsDamaged() {
-		e.recordDamage()
-	}
+	e.store.DeleteMetadata(legacyLogEpochsName)
 	return e
 }
 
@@ -225,7 +211,6 @@ func (e *Engine) HandleRanges() {
 	stored, previous := progress{}, e.ranges
 	if !e.hasRing {
 		stored = e.loadProgress()
-		e.pulledLogs, e.copyBounds, e.boundsCheckedAt = stored.PulledLogs, stored.CopyBounds, record.Position(stored.BoundsCheckedAt)
 	} else if e.incarnation == e.node.Ring.Incarnation {
 		stored = describeProgress(previous, nil)
 	}
@@ -241,8 +226,6 @@ func (e *Engine) HandleRanges() {
 		}
 	}
 	e.hasRing, e.incarnation = true, e.node.Ring.Incarnation
-	e.pulledLogs = trimPulledLogs(e.pulledLogs, e.node.Ring, e.node.ID)
-	e.copyBounds = trimPulledLogs(e.copyBounds, e.node.Ring, e.node.ID)
 	role.UpdateStates(&e.ranges, e.node.Ranges, func(current *role.Range) *rangeState { return e.createRange(current, stored, previous) })
 	for _, state := range e.ranges {
 		// A removal ends within its epoch.
@@ -274,7 +257,6 @@ func (e *Engine) rememberUnsentKey(key string) {
 
 func (e *Engine) createRange(current *role.Range, stored progress, previousRanges []*rangeState) *rangeState {
 	state := &rangeState{Range: current, pullPages: map[ring.NodeID]pullPage{}, scans: map[ring.NodeID]*sourceScan{}, unreadable: map[string][]ring.NodeID{}}
-	state.createdAt = e.loop.Now()
 	state.nextComparison = e.loop.Now() + eventloop.DrawDuration(e.loop, e.config.ComparisonInterval/2, e.config.ComparisonInterval)
 	if !current.IsVoter && !current.IsOutgoing && len(current.Voters) > 0 {
 		state.streams = []*stream{e.createStream(state, e.chooseSource(current.Range, previousRanges), record.Position{})}
@@ -361,7 +343,6 @@ func (e *Engine) HandleTick(now, pullInterval time.Duration) {
 	if now >= e.nextSlowCheck {
 		e.nextSlowCheck = now + e.config.IdlePullInterval - e.config.TickInterval/2
 		e.SaveProgress()
-		e.requestCopyBounds()
 		e.repairValues()
 		e.startDueComparisons(now)
 		e.stopIdleScans(now)

@@ -33,15 +33,6 @@ func TestRequestOutsideRangeIsDetected(t *testing.T) {
 	}
 }
 
-func TestPulledLogsAreSplitAtRangesAndEndWithTheirDisk(t *testing.T) {
-	holders := []ring.NodeID{1, 2}
-	current := &ring.Ring{Nodes: []ring.Node{{ID: 1, DiskID: 11}, {ID: 2, DiskID: 21}}, Ranges: []ring.Range{
-		{Span: ring.Span{Last: 9}, Voters: holders}, {Span: ring.Span{First: 10, Last: ring.SlotCount - 1}, Target: holders},
-	}}
-	require.Equal(t, []wire.PulledLog{{First: 5, Last: 9, Node: 2, DiskID: 21}, {First: 10, Last: 15, Node: 2, DiskID: 21}},
-		trimPulledLogs([]wire.PulledLog{{First: 5, Last: 15, Node: 2, DiskID: 21}, {Last: 4, Node: 2, DiskID: 23}}, current, 1))
-}
-
 func TestLearnerServesOnlyTheFetchOfARepair(t *testing.T) {
 	canServe := func(state role.Range, voterCount int, request wire.PeerRequestMessage) bool {
 		state.Range = &ring.Range{Voters: make([]ring.NodeID, voterCount)}

@@ -14,7 +14,6 @@ func (e *Engine) mergeState(state *rangeState, source *wire.KeyState) bool {
 	key := source.Key
 	held, exists := e.store.Get(key)
 	if !state.IsVoter && exists && divergesFrom(held, source) {
-		e.prepareDrop(state)
 		e.store.Drop(key)
 		e.stats.DroppedKeys++
 		held, exists = record.State{}, false

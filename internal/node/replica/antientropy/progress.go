@@ -8,21 +8,19 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/replica/peer"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
-	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-const progressMetadataName = "replica/progress"
+const (
+	progressMetadataName = "replica/progress"
+	// legacyLogEpochsName holds the log epochs by which release 0.4 ordered the copies of a range.
+	legacyLogEpochsName = "replica/log-epochs"
+)
 
 // progress is what a node remembers of its neighbors' logs. It is logged after
 // the entries that it covers, so a crash can make it old but never too new.
 type progress struct {
 	Cursors   []spanCursor  `json:"Cursors"`
 	Witnesses []nodeWitness `json:"Witnesses"`
-	// PulledLogs is erased by an earlier release, which would not keep it true.
-	PulledLogs []wire.PulledLog `json:"PulledLogs,omitempty"`
-	// So is CopyBounds, which was valid at BoundsCheckedAt in this node's log.
-	CopyBounds      []wire.PulledLog `json:"CopyBounds,omitempty"`
-	BoundsCheckedAt storedPosition   `json:"BoundsCheckedAt,omitzero"`
 }
 
 // storedPosition is the stored form of a record.Position.
@@ -97,13 +95,9 @@ func (p progress) findCursor(span ring.Span, node ring.NodeID) (position record.
 }
 
 func (e *Engine) loadProgress() progress {
-	e.savedProgress = e.store.GetMetadata(progressMetadataName)
-	return decodeProgress(e.savedProgress)
-}
-
-func decodeProgress(encoded []byte) (stored progress) {
-	if encoded != nil {
-		if err := json.Unmarshal(encoded, &stored); err != nil {
+	var stored progress
+	if e.savedProgress = e.store.GetMetadata(progressMetadataName); e.savedProgress != nil {
+		if err := json.Unmarshal(e.savedProgress, &stored); err != nil {
 			panic(fmt.Sprintf("decode metadata %q, which has a valid checksum: %v", progressMetadataName, err))
 		}
 	}
@@ -137,13 +131,7 @@ func (e *Engine) SaveProgress() {
 			}
 		}
 	}
-	e.updatePulledLogs()
-	current := describeProgress(voterRanges, e.node.Peers.List())
-	current.PulledLogs = e.pulledLogs
-	if e.dropOutdatedBounds(); len(e.copyBounds) > 0 {
-		current.CopyBounds, current.BoundsCheckedAt = e.copyBounds, storedPosition(e.boundsCheckedAt)
-	}
-	e.storeProgress(current)
+	e.storeProgress(describeProgress(voterRanges, e.node.Peers.List()))
 	for _, update := range updates {
 		e.store.Sync(update)
 	}

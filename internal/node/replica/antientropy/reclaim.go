@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/node/replica/antientropy/resync"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -95,7 +96,10 @@ func (e *Engine) reclaimKey(state *rangeState, source *wire.KeyState) {
 		e.mergeState(state, source)
 	case !isSuperseded:
 	case mayDrop && (isDeleted || e.store.IsDiskFull() && source.Saved.ValueLength < held.Saved.ValueLength):
-		e.prepareDrop(state)
+		if source.Saved.Deleted {
+			// As after a purge, the floor shows a recovery that this copy may have deleted the key.
+			e.store.RaiseFloor(ring.HashKey(source.Key), source.Saved.Version.Generation+1)
+		}
 		e.store.Drop(source.Key)
 		e.stats.DroppedKeys++
 	case isDeleted:

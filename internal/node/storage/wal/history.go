@@ -50,9 +50,7 @@ func (p *entryPage) getKey(entry *retainedEntry) string {
 
 // History holds the log epochs, and the keys of the entries from truncated+1 to head.
 type History struct {
-	epochs []LogEpoch
-	// forgottenEpochs has those that ForgetEpochs has removed in this process.
-	forgottenEpochs []LogEpoch
+	epochs          []LogEpoch
 	head, truncated uint64
 	// pages starts with the entry after pageBase.
 	pages         []entryPage
@@ -86,20 +84,7 @@ func (h *History) GetMemoryBytes() int64 { return h.memoryBytes }
 func (h *History) GetEpochs() []LogEpoch { return h.epochs }
 
 // ForgetEpochs makes every earlier position unknown.
-func (h *History) ForgetEpochs() {
-	h.forgottenEpochs, h.epochs = append(h.forgottenEpochs, h.epochs...), nil
-}
-
-// ListStartPositions returns the start of the last log epoch as a position in each earlier one that ended there, oldest first.
-func (h *History) ListStartPositions() (positions []record.Position) {
-	epochs := slices.Concat(h.forgottenEpochs, h.epochs)
-	start := epochs[len(epochs)-1].StartHead
-	for index := len(epochs) - 1; index > 0 && epochs[index].StartHead == start; index-- {
-		positions = append(positions, record.Position{LogEpoch: epochs[index-1].ID, Entry: start})
-	}
-	slices.Reverse(positions)
-	return positions
-}
+func (h *History) ForgetEpochs() { h.epochs = nil }
 
 // AddEpoch appends epoch, unless it is known.
 func (h *History) AddEpoch(epoch LogEpoch) {
