@@ -12,6 +12,8 @@ After its first preempted write, the acquirer reads the keys' generations and se
 ordinary handlers, so fences, space checks, staging and commits need no second implementation. It takes the keys only in those generations. A delayed copy then takes nothing from a later owner.
 
 In the simulator, with production timeouts, that acquirer now takes one key or a group of three in 2.8 s, which is four round trips. The owner's longest interval between saves stays under 400 ms.
+On real processes, an owner put 240 KiB with a TTL of 1 s every 50 ms, as one key or as a commit of three, and the acquirer had a link of 4 Mbit/s. With 0.4 all four acquisitions failed after 10 s,
+and delayed a write of the owner by up to 503 ms. Now each took 2.1 s, and the owner waited for at most 16 ms with one key and 153 ms with three.
 
 ## Options
 

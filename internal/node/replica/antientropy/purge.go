@@ -10,7 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// An unowned tombstone or an abandoned promise is purged when all of these hold. The slot's floor then refuses a delayed write.
+// A purgeable tombstone with no open promise is purged when all of these hold. The slot's floor then refuses a delayed write.
 //
 //   - It is PurgeDelay old.
 //   - A barrier that started after it has completed. A tombstone may be the only proof of a commit, whose other members are then saved here.
