@@ -129,7 +129,7 @@ func (c *Client) Close() error {
 		err = errors.Join(writerErrors...)
 		ctx, cancel := context.WithTimeout(context.Background(), closeReportTimeout)
 		defer cancel()
-		_ = c.runOperation(ctx, c.dispatcher.WaitForWithdrawals)
+		_ = c.runOperation(ctx, c.dispatcher.Control.WaitForWithdrawals)
 
 		close(c.closed)
 		c.loop.Call(func() {

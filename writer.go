@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/client/control"
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -406,12 +407,12 @@ type WriterWatch struct {
 	prefix string
 	// turn has an element during a poll.
 	turn chan struct{}
-	core *writer.WriterWatch
+	core *control.WriterWatch
 }
 
 // NewWriterWatch returns a watch of the writer names that start with prefix.
 func (c *Client) NewWriterWatch(prefix string) *WriterWatch {
-	return &WriterWatch{client: c, prefix: prefix, turn: make(chan struct{}, 1), core: c.dispatcher.NewWriterWatch(prefix)}
+	return &WriterWatch{client: c, prefix: prefix, turn: make(chan struct{}, 1), core: c.dispatcher.Control.NewWriterWatch(prefix)}
 }
 
 // Poll returns the present state of every name the first time. Later it returns the changes since, or none

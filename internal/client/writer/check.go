@@ -16,7 +16,7 @@ func (d *Dispatcher) scheduleEpochChecks() {
 	d.hasEpochCheckTimer = true
 	d.loop.After(d.config.FenceTimeout, func() {
 		d.hasEpochCheckTimer = false
-		d.repeatFences(d.chooseNode())
+		d.repeatFences(d.Control.ChooseNode())
 		d.scheduleEpochChecks()
 	})
 }
@@ -56,7 +56,7 @@ func (w *Writer) CheckEpoch(done func(error)) (cancel func(cause error)) {
 		finish(w.stopCause)
 		return finish
 	}
-	id := w.dispatcher.chooseNode()
+	id := w.dispatcher.Control.ChooseNode()
 	w.sendFence(id, func(reply *wire.FenceReply) {
 		if reply == nil {
 			finish(fmt.Errorf("%w: node %d disconnected", session.ErrUnavailable, id))

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/control"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -73,13 +74,15 @@ type Stats struct {
 // Dispatcher sends the requests of all Writers of one Session. They share its
 // knowledge of the nodes and its limits.
 type Dispatcher struct {
+	// Control sends the commands of the writers, and watches their names.
+	Control *control.Client
+
 	config   Config
 	loop     eventloop.Loop
 	session  *session.Session
 	writers  []*Writer
 	origins  map[ring.NodeID]*origin
 	requests map[uint64]*request
-	commands map[uint64]*commandCall
 	schedule schedule
 	latency  clusterLatency
 	rate     requestRate
@@ -99,10 +102,8 @@ type Dispatcher struct {
 	unannouncedNodes []ring.NodeID
 	// interruptedOpens holds the most recent conditional opens that were cancelled, oldest first.
 	interruptedOpens []wire.OpenWriter
-	// withdrawals holds those of closed writers and failed opens, oldest first.
-	withdrawals []*withdrawal
-	stats       Stats
-	isClosed    bool
+	stats            Stats
+	isClosed         bool
 
 	// These save allocations on the write path.
 	freeRequests        bufferpool.FreeList[request]
@@ -159,7 +160,7 @@ func NewDispatcher(config Config) *Dispatcher {
 		origins:  map[ring.NodeID]*origin{},
 		routes:   map[*ring.Range]*route{},
 		requests: map[uint64]*request{},
-		commands: map[uint64]*commandCall{},
+		Control:  control.NewClient(config.Loop, config.Session),
 		schedule: schedule{loop: config.Loop},
 		latency:  newClusterLatency(config.MinHedgeDelay, config.MaxHedgeDelay),
 	}
@@ -181,6 +182,7 @@ func (d *Dispatcher) GetStats() Stats {
 // Close closes every Writer.
 func (d *Dispatcher) Close() {
 	d.isClosed = true
+	d.Control.Close()
 	for len(d.writers) > 0 {
 		d.writers[0].Close()
 	}
@@ -285,7 +287,7 @@ func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
 	case *wire.OpenWriterReply:
 		requestID = message.RequestID
 	case *wire.CommandReply:
-		d.handleCommandReply(id, message)
+		d.Control.HandleReply(id, message)
 		return true
 	default:
 		return false
@@ -300,7 +302,7 @@ func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
 // HandleDisconnect implements session.Listener.
 func (d *Dispatcher) HandleDisconnect(id ring.NodeID) {
 	d.scheduleAnnouncement(id)
-	d.retryCommands(id)
+	d.Control.RetryCommands(id)
 	if target := d.origins[id]; target != nil {
 		for _, lost := range target.listRequests() {
 			d.finishRequest(lost, nil)
@@ -310,7 +312,7 @@ func (d *Dispatcher) HandleDisconnect(id ring.NodeID) {
 }
 
 // HandleSuspicion implements session.Listener.
-func (d *Dispatcher) HandleSuspicion(id ring.NodeID) { d.retryCommands(id) }
+func (d *Dispatcher) HandleSuspicion(id ring.NodeID) { d.Control.RetryCommands(id) }
 
 func redirectWaitingKeys(target *origin) {
 	for _, affected := range target.routes {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/helmsgate/ringkv/internal/client/control"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -15,7 +16,7 @@ import (
 // Errors of the write side. The root package documents and exports them.
 var (
 	ErrNotOwner       = errors.New("writer does not own the key")
-	ErrFenced         = errors.New("writer is fenced")
+	ErrFenced         = control.ErrFenced
 	ErrOutcomeUnknown = errors.New("write outcome unknown")
 	ErrInvalid        = errors.New("invalid argument")
 )

@@ -27,7 +27,7 @@ func (w *Writer) scheduleRenewal() {
 		if w.stopCause != nil {
 			return
 		}
-		w.cancelRenewal = d.runCommand(w.newRenewalCommand(), interval/attemptsPerRenewal,
+		w.cancelRenewal = d.Control.RunCommand(w.newRenewalCommand(), interval/attemptsPerRenewal,
 			func(_ *wire.CommandReply, err error) {
 				if errors.Is(err, ErrFenced) {
 					w.markFenced()
@@ -74,5 +74,14 @@ func (w *Writer) newCloseCommand() wire.Command {
 func (w *Writer) ConfirmClose(done func(error)) (cancel func(cause error)) {
 	command := w.newCloseCommand()
 	command.Lease = w.options.Lease
-	return w.dispatcher.runCommand(command, openHedgeDelay, func(_ *wire.CommandReply, err error) { done(err) })
+	return w.dispatcher.Control.RunCommand(command, openHedgeDelay, func(_ *wire.CommandReply, err error) { done(err) })
+}
+
+// runCommand sends command to the controller, and also fails when w closes. If w is stopped, it sends nothing, and calls done before it returns.
+func (w *Writer) runCommand(command wire.Command, done func(*wire.CommandReply, error)) (cancel func(cause error)) {
+	if w.stopCause != nil {
+		done(nil, w.stopCause)
+		return func(error) {}
+	}
+	return w.dispatcher.Control.RunCommandFor(w, command, done)
 }

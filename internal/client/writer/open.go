@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/control"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -16,13 +17,13 @@ import (
 
 const (
 	// openHedgeDelay is the wait for an epoch before another node is asked too.
-	openHedgeDelay = 250 * time.Millisecond
+	openHedgeDelay = control.HedgeDelay
 	// minConnectDelay is the first wait for a connection to any node.
 	minConnectDelay = 500 * time.Microsecond
-	// maxInterruptedOpens bounds Dispatcher.interruptedOpens and the withdrawals of opens without an epoch.
+	// maxInterruptedOpens bounds Dispatcher.interruptedOpens.
 	maxInterruptedOpens = 256
 	// controlRetryDelay is the wait before a refused OpenWriter, Fence or ListOwned is repeated.
-	controlRetryDelay = 50 * time.Millisecond
+	controlRetryDelay = control.RetryDelay
 )
 
 // PreemptedError is the failure of an open whose name is at Epoch instead of Options.CheckedEpoch.
@@ -136,7 +137,7 @@ func (o *opening) cancel(cause error) {
 		o.writer.Close()
 		o.request.OpenID = d.drawID()
 	} else if o.isSent {
-		d.withdrawOpen(wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: o.request.Name}, OpenID: o.request.OpenID, IsUnused: true})
+		d.Control.WithdrawOpen(wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: o.request.Name}, OpenID: o.request.OpenID, IsUnused: true})
 		o.request.OpenID = d.drawID()
 	} else if d.isUpgradeUnfinished() {
 		cause = fmt.Errorf("a client of this release writes only once every node runs it, and ringkv status names those that do not: %w", cause)
@@ -177,10 +178,10 @@ func (o *opening) requestEpoch() {
 	}
 	d := o.dispatcher
 	// A request waits for a connection, so that a cancellation before that has a known outcome.
-	d.session.Connect(d.chooseNode())
-	id := d.chooseNodeAmong(d.session.IsConnected)
+	d.session.Connect(d.Control.ChooseNode())
+	id := d.Control.ChooseNodeAmong(d.session.IsConnected)
 	// The open follows the withdrawal of an earlier one, since it records the state that a withdrawal of its own restores.
-	if id == 0 || d.isWithdrawing(o.request.Name) {
+	if id == 0 || d.Control.IsWithdrawing(o.request.Name) {
 		o.connectDelay = min(controlRetryDelay, 2*o.connectDelay+minConnectDelay)
 		o.setTimer(o.connectDelay, o.requestEpoch)
 		return

@@ -231,8 +231,8 @@ func (w *Writer) Close() {
 	if w.cancelRenewal != nil {
 		w.cancelRenewal(w.stopCause)
 	}
-	w.cancelCommands()
-	d.withdrawOpen(w.newCloseCommand())
+	d.Control.CancelCommands(w, w.stopCause)
+	d.Control.WithdrawOpen(w.newCloseCommand())
 	for w.activeQueues.length > 0 {
 		w.activeQueues.getFirst().advance()
 	}

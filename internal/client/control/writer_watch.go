@@ -1,6 +1,8 @@
-package writer
+package control
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -12,8 +14,8 @@ const watchHedgeDelay = 1500 * time.Millisecond
 
 // WriterWatch follows the writer names under a prefix.
 type WriterWatch struct {
-	dispatcher *Dispatcher
-	command    wire.Command
+	client  *Client
+	command wire.Command
 	// node has answered the last request. It gets the next too, since each node that is asked keeps a copy of all names.
 	node ring.NodeID
 	// states holds the last state of each name, since an event may arrive again, or after a later one.
@@ -35,8 +37,8 @@ type watchedState struct {
 }
 
 // NewWriterWatch returns a watch of the names that start with prefix.
-func (d *Dispatcher) NewWriterWatch(prefix string) *WriterWatch {
-	return &WriterWatch{dispatcher: d, command: wire.Command{Action: wire.ActionWatchWriters, Name: prefix, IsPaged: true}, states: map[string]watchedState{}}
+func (c *Client) NewWriterWatch(prefix string) *WriterWatch {
+	return &WriterWatch{client: c, command: wire.Command{Action: wire.ActionWatchWriters, Name: prefix, IsPaged: true}, states: map[string]watchedState{}}
 }
 
 // Poll calls done with the present state of every name the first time, and later with the changes since, which may be none.
@@ -62,7 +64,7 @@ func (w *WriterWatch) Poll(done func([]wire.WriterEvent, error)) (cancel func(ca
 			w.unreported, w.isListed = nil, true
 			done(events, nil)
 		}
-		cancelRequest = w.dispatcher.startCommand(call)
+		cancelRequest = w.client.startCommand(call)
 	}
 	requestPage()
 	return func(cause error) { cancelRequest(cause) }
@@ -101,4 +103,29 @@ func (w *WriterWatch) mergeEvent(received wire.WriterEvent) {
 	}
 	w.unreported[count-1] = received
 	w.states[received.Name] = watchedState{epoch: received.Epoch, state: received.State, isAlive: received.IsAlive, unreportedCount: int32(count)}
+}
+
+// endRecoveredEpochs reports the end of each epoch from before the last recovery that is still alive for this watch.
+// The controller cannot, if the recovery has lost the open.
+func (w *WriterWatch) endRecoveredEpochs() {
+	firstEpoch := w.client.session.GetRing().Recovery.FirstWriterEpoch
+	if firstEpoch == w.firstEpoch {
+		return
+	}
+	w.firstEpoch = firstEpoch
+	for _, name := range slices.Sorted(maps.Keys(w.states)) {
+		if last := w.states[name]; last.isAlive {
+			w.mergeEvent(wire.WriterEvent{Name: name, Epoch: last.epoch, IsAlive: true, State: last.state})
+		}
+	}
+}
+
+// correctEarlierEvent returns event as of the last recovery that the watch has seen, which has ended every earlier epoch.
+func (w *WriterWatch) correctEarlierEvent(event wire.WriterEvent) wire.WriterEvent {
+	if event.Epoch < w.firstEpoch && event.IsAlive {
+		if event.IsAlive = false; event.State == wire.WriterAlive {
+			event.State = wire.WriterRecovered
+		}
+	}
+	return event
 }

@@ -1,4 +1,4 @@
-package writer
+package control
 
 import (
 	"testing"
@@ -16,7 +16,7 @@ func TestWatchReportsEachNameOnceAndNeverGoesBack(t *testing.T) {
 	adopted := wire.WriterEvent{Name: "zone", Epoch: 2, State: wire.WriterAdopted}
 	earlier, other := wire.WriterEvent{Name: "zone", Epoch: 1}, wire.WriterEvent{Name: "other", Epoch: 3, IsAlive: true}
 
-	watch := (&Dispatcher{}).NewWriterWatch("")
+	watch := (&Client{}).NewWriterWatch("")
 	for _, poll := range []struct{ received, expected []wire.WriterEvent }{
 		{[]wire.WriterEvent{earlier, other, alive}, []wire.WriterEvent{alive, other}},
 		{[]wire.WriterEvent{earlier, alive, other}, nil},

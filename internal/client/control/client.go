@@ -1,0 +1,186 @@
+// Package control is a client's link to the controller: its commands, the closes that it must report, and its watches of writer names.
+package control
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+)
+
+const (
+	// HedgeDelay is the wait for the controller's answer before another node is asked too.
+	HedgeDelay = 250 * time.Millisecond
+	// RetryDelay is the wait before a refused request is repeated.
+	RetryDelay = 50 * time.Millisecond
+)
+
+// ErrFenced means that the epoch of a command's writer has ended.
+var ErrFenced = errors.New("writer is fenced")
+
+// Client holds the open commands of one Session. Its owner passes it that Session's replies and failures.
+type Client struct {
+	loop    eventloop.Loop
+	session *session.Session
+	// commands is keyed by request ID.
+	commands map[uint64]*commandCall
+	// withdrawals holds the unanswered closes of writers and of failed opens, oldest first.
+	withdrawals []*withdrawal
+	isClosed    bool
+}
+
+// NewClient returns a Client that sends through connections.
+func NewClient(loop eventloop.Loop, connections *session.Session) *Client {
+	return &Client{loop: loop, session: connections, commands: map[uint64]*commandCall{}}
+}
+
+// Close ends all further attempts.
+func (c *Client) Close() { c.isClosed = true }
+
+// commandCall sends a command to the controller through random nodes until it gets a final reply.
+// It bypasses the origins, whose health would suffer from a request that waits for a leader.
+type commandCall struct {
+	client     *Client
+	command    wire.Command
+	hedgeDelay time.Duration
+	timer      eventloop.Timer
+	// node got the last attempt, or has answered. If it is set before the first, that goes to it unless it is suspected.
+	node ring.NodeID
+	done func(*wire.CommandReply, error)
+	// owner is the argument of RunCommandFor, or nil.
+	owner any
+	// overload is the message of the last StatusOverloaded.
+	overload string
+}
+
+// ChooseNode returns a random node that is probably running.
+func (c *Client) ChooseNode() ring.NodeID {
+	return c.ChooseNodeAmong(func(ring.NodeID) bool { return true })
+}
+
+// ChooseNodeAmong is ChooseNode for the nodes that isAllowed accepts. It returns zero if there is none.
+func (c *Client) ChooseNodeAmong(isAllowed func(ring.NodeID) bool) ring.NodeID {
+	var allowed, running []ring.NodeID
+	for _, node := range c.session.GetRing().Nodes {
+		if !isAllowed(node.ID) {
+			continue
+		}
+		if allowed = append(allowed, node.ID); node.State.IsRunning() && !c.session.IsSuspected(node.ID) {
+			running = append(running, node.ID)
+		}
+	}
+	if len(running) == 0 {
+		running = allowed
+	}
+	if len(running) == 0 {
+		return 0
+	}
+	return running[c.loop.Random().IntN(len(running))]
+}
+
+// RunCommand calls done once, never before it returns. It repeats command after each hedgeDelay. cancel fails it with cause.
+// A final refusal comes with its reply.
+func (c *Client) RunCommand(command wire.Command, hedgeDelay time.Duration, done func(*wire.CommandReply, error)) (cancel func(cause error)) {
+	return c.startCommand(&commandCall{command: command, hedgeDelay: hedgeDelay, done: done})
+}
+
+// RunCommandFor is RunCommand, and CancelCommands of owner also fails it. owner must be comparable.
+func (c *Client) RunCommandFor(owner any, command wire.Command, done func(*wire.CommandReply, error)) (cancel func(cause error)) {
+	return c.startCommand(&commandCall{command: command, hedgeDelay: HedgeDelay, done: done, owner: owner})
+}
+
+// CancelCommands fails the calls of RunCommandFor owner with cause.
+func (c *Client) CancelCommands(owner any, cause error) {
+	for _, call := range c.listCalls(func(call *commandCall) bool { return call.owner == owner }) {
+		call.finish(nil, cause)
+	}
+}
+
+// listCalls returns the open calls that isSelected accepts, oldest first.
+func (c *Client) listCalls(isSelected func(*commandCall) bool) (calls []*commandCall) {
+	for _, call := range c.commands {
+		if isSelected(call) {
+			calls = append(calls, call)
+		}
+	}
+	slices.SortFunc(calls, func(a, b *commandCall) int { return cmp.Compare(a.command.RequestID, b.command.RequestID) })
+	return calls
+}
+
+func (c *Client) startCommand(call *commandCall) (cancel func(cause error)) {
+	call.client, call.command.RequestID = c, c.session.NewRequestID()
+	c.commands[call.command.RequestID] = call
+	call.sendAttempt()
+	return func(cause error) {
+		if call.overload != "" {
+			cause = fmt.Errorf("%w: %s", cause, call.overload)
+		}
+		call.finish(nil, cause)
+	}
+}
+
+func (call *commandCall) sendAttempt() {
+	if c := call.client; !c.isClosed {
+		if call.timer != nil {
+			c.session.Probe(call.node)
+		}
+		if call.timer != nil || !c.session.IsConnected(call.node) || c.session.IsSuspected(call.node) {
+			call.node = c.ChooseNode()
+		}
+		c.session.Send(call.node, &call.command)
+		call.timer = c.loop.After(call.hedgeDelay, call.sendAttempt)
+	}
+}
+
+func (call *commandCall) retrySoon() {
+	call.stopTimer()
+	call.timer = call.client.loop.After(min(RetryDelay, call.hedgeDelay), call.sendAttempt)
+}
+
+func (call *commandCall) stopTimer() {
+	if call.timer != nil {
+		call.timer.Stop()
+	}
+}
+
+func (call *commandCall) finish(reply *wire.CommandReply, err error) {
+	if call.client.commands[call.command.RequestID] == call {
+		delete(call.client.commands, call.command.RequestID)
+		call.stopTimer()
+		call.done(reply, err)
+	}
+}
+
+// HandleReply handles a reply from node id.
+func (c *Client) HandleReply(id ring.NodeID, reply *wire.CommandReply) {
+	switch call := c.commands[reply.RequestID]; {
+	case call == nil:
+	case reply.Status == wire.StatusOK:
+		call.node = id
+		call.finish(reply, nil)
+	case reply.Status == wire.StatusFenced:
+		call.finish(reply, fmt.Errorf("%w: %s", ErrFenced, reply.Message))
+	case reply.Status == wire.StatusDenied:
+		call.finish(reply, fmt.Errorf("%w: %s", session.ErrDenied, cmp.Or(reply.Message, "the credential does not cover the writer names of this call")))
+	case reply.Status == wire.StatusInvalid:
+		call.finish(reply, fmt.Errorf("the controller rejected the request: %s", reply.Message))
+	case id == call.node:
+		if reply.Status == wire.StatusOverloaded {
+			call.overload = reply.Message
+		}
+		call.retrySoon()
+	}
+}
+
+// RetryCommands repeats the commands whose last attempt went to node id, which has failed.
+func (c *Client) RetryCommands(id ring.NodeID) {
+	for _, call := range c.listCalls(func(call *commandCall) bool { return call.node == id }) {
+		call.retrySoon()
+	}
+}
