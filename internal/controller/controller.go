@@ -216,10 +216,12 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 	switch message := message.(type) {
 	case *wire.Heartbeat:
 		c.recordSighting(message.ClusterID)
-		if current := c.getLeader(); current != nil {
-			current.handleHeartbeat(connection, message)
-		} else {
+		if current := c.getLeader(); current == nil {
 			c.sendRedirect(connection)
+		} else if c.isDowngraded(connection) {
+			current.refuseDowngradedNode(connection)
+		} else {
+			current.handleHeartbeat(connection, message)
 		}
 	case *wire.FenceBatchReply:
 		if current := c.getLeader(); current != nil && current.sessions[connection] != nil {

@@ -68,27 +68,31 @@ func (l *leader) raiseFormatVersion() {
 	})
 }
 
-// listFormatWarnings names the members that keep the format version from rising, and those that run an older one.
-func (l *leader) listFormatWarnings() (warnings []string) {
+// listFormatWarnings names the members that keep the format version from rising.
+func (l *leader) listFormatWarnings() []string {
 	current := l.replica.state.getFormatVersion()
-	var awaited, downgraded []string
+	var awaited []string
 	for _, node := range l.getRing().Nodes {
-		switch version := l.getReportedFormatVersion(node.ID); {
-		case version != 0 && version < current:
-			downgraded = append(downgraded, node.Address)
-		case version < wire.FormatVersion && current < wire.FormatVersion:
+		if current < wire.FormatVersion && l.getReportedFormatVersion(node.ID) < wire.FormatVersion {
 			awaited = append(awaited, node.Address)
 		}
 	}
-	if len(awaited) > 0 {
-		warnings = append(warnings, fmt.Sprintf("the upgrade is unfinished, and the controller keeps the rules of wire format %d until every member runs format %d: "+
-			"start the new release on %s; ringkv leave removes a node that is lost", current, wire.FormatVersion, formatAddresses(awaited)))
+	if len(awaited) == 0 {
+		return nil
 	}
-	if len(downgraded) > 0 {
-		warnings = append(warnings, fmt.Sprintf("the controller uses wire format %d, and accepts no replica on an older release: upgrade %s",
-			current, formatAddresses(downgraded)))
+	return []string{fmt.Sprintf("the upgrade is unfinished, and the controller keeps the rules of wire format %d until every member runs format %d: "+
+		"start the new release on %s; ringkv leave removes a node that is lost", current, wire.FormatVersion, formatAddresses(awaited))}
+}
+
+// refuseDowngradedNode answers the heartbeat of a node that isDowngraded. As a voter it would drop the fields of records that it does not know.
+func (l *leader) refuseDowngradedNode(connection eventloop.Connection) {
+	refusal := &wire.Redirect{Refusal: fmt.Sprintf("the cluster uses wire format %d, and this node's release has format %d: upgrade it",
+		l.replica.state.FormatVersion, connection.GetFormatVersion())}
+	if open := l.sessions[connection]; open != nil {
+		l.rejectSession(open, refusal)
+	} else {
+		connection.Send(refusal)
 	}
-	return warnings
 }
 
 // formatAddresses lists at most maxNamedNodes of addresses, and counts the others.

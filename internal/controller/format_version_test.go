@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -41,12 +40,17 @@ func TestFormatVersionWaitsForStoppedMember(t *testing.T) {
 	for _, node := range c.nodes {
 		require.EqualValues(t, wire.FormatVersion, node.controller.config.Host.GetRing().FormatVersion, node.address)
 	}
+}
 
-	outdated.crash()
+func TestNodeOfThePreviousReleaseCannotJoinAfterTheUpgrade(t *testing.T) {
+	c := startHealthyCluster(t, 1, 3)
+	outdated := c.addNode()
 	outdated.start()
-	outdated.process.FormatVersion = formatVersion
-	c.world.RunFor(5 * time.Second)
-	require.Contains(t, fmt.Sprint(c.waitUntilHealthy(time.Second).Warnings), "upgrade "+outdated.address)
+	outdated.process.FormatVersion = wire.MinFormatVersion
+	c.world.RunFor(10 * time.Second)
+	require.ErrorIs(t, outdated.failure, ErrRefused)
+	require.ErrorContains(t, outdated.failure, "the cluster uses wire format 5, and this node's release has format 4")
+	require.Len(t, c.waitUntilHealthy(time.Second).Nodes, 3)
 }
 
 func TestFormatVersionRisesOnceLostMemberHasLeft(t *testing.T) {

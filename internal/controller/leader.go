@@ -379,8 +379,7 @@ func (l *leader) observeReplicas() (replicas []placement.ReplicaObservation) {
 func (l *leader) listSpares() (spares []placement.Replica) {
 	for _, node := range l.getRing().Nodes {
 		record := l.getRecord(node.ID)
-		if flags := l.getPlacement().Members[node.ID]; node.State != ring.NodeUp && !flags.IsQueued || flags.IsReplaced || !l.isIntact(record) || record.session.heartbeat.Report.IsFull() ||
-			record.session.connection.GetFormatVersion() < l.replica.state.FormatVersion {
+		if flags := l.getPlacement().Members[node.ID]; node.State != ring.NodeUp && !flags.IsQueued || flags.IsReplaced || !l.isIntact(record) || record.session.heartbeat.Report.IsFull() {
 			continue
 		}
 		spare := placement.Replica{ID: record.session.heartbeat.ReplicaID, Node: node.ID}
