@@ -69,6 +69,8 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [exhaustion.md](decisions/exhaustion.md) | A full disk, a full index and too few file descriptors | |
 | [memory-limit.md](decisions/memory-limit.md) | One memory limit for a node | |
 | [format-conversion.md](decisions/format-conversion.md) | When a data directory is converted | |
+| [confirmed-opens.md](decisions/confirmed-opens.md) | Why a failed open cannot change the state of its name | |
+| [writer-watches.md](decisions/writer-watches.md) | Watches, leases and snapshots of 200,000 writer names | |
 | [previous-release-only.md](decisions/previous-release-only.md) | Which releases a live cluster upgrades from | |
 
 ## Membership and recovery
