@@ -44,6 +44,8 @@ type leaderClient struct {
 	leaderHeardAt     time.Duration
 	confirmedDiskID   uint64
 	isReportScheduled bool
+	// hasBeenReached is the result of Controller.HasBeenReached.
+	hasBeenReached bool
 }
 
 // leaderLink is a connection to a node that may be the leader.
@@ -347,6 +349,7 @@ func (l *leaderClient) handleReply(reply *wire.HeartbeatReply) {
 		return
 	}
 	link.session, link.probe, link.checkedPosition = reply.Session, reply.Probe, reply.Position
+	l.hasBeenReached = l.hasBeenReached || !reply.IsUnreachable
 	link.heardAt, l.leaderHeardAt = l.config.Loop.Now(), l.config.Loop.Now()
 	if reply.HeartbeatDelay > 0 {
 		l.timer.Stop()

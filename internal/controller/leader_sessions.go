@@ -78,6 +78,8 @@ type session struct {
 	repliedAt        time.Duration
 	fences           writers.FenceProgress
 	reachability
+	// awaitsReachability means that the last reply lacked only a successful probe for the node to be ready.
+	awaitsReachability bool
 	// unreachableSince is the first of the consecutive decisions at which others could not connect to the node, or zero.
 	unreachableSince time.Duration
 }
@@ -235,7 +237,7 @@ func (l *leader) isSuperseded(open *session, key nodeKey) bool {
 // listOthersAt returns the node other than key that has a session from address, if there is one.
 func (l *leader) listOthersAt(address string, key nodeKey) (others []*nodeRecord) {
 	for _, node := range l.nodes {
-		if node.nodeKey != key && node.session != nil && node.session.heartbeat.Address == address {
+		if node.nodeKey != key && node.session != nil && ring.IsSameAddress(node.session.heartbeat.Address, address) {
 			others = append(others, node)
 		}
 	}
@@ -410,8 +412,10 @@ func (l *leader) sendReplyWithUpdate(open *session, needsReport bool, update *wi
 		AppliedIndex: l.replica.appliedIndex, RingVersion: current.Version, HeartbeatDelay: l.getHeartbeatDelay(open),
 		Ring: update.Ring, Deltas: update.Deltas,
 		// A confirmation follows the adoption of the ring.
-		IsConfirmed: open.isConfirmed && l.isAdmitted(open) && open.ringVersion == current.Version,
+		IsConfirmed:   open.isConfirmed && l.isAdmitted(open) && open.ringVersion == current.Version,
+		IsUnreachable: !open.isReachable,
 	}
 	reply.DiskID, reply.Position = l.getKnownDisk(l.identifySender(open.heartbeat))
+	open.awaitsReachability = reply.IsConfirmed && reply.IsUnreachable
 	open.connection.Send(reply)
 }

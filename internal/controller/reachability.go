@@ -58,8 +58,14 @@ func (l *leader) recordProbeResult(open *session, err error) {
 	} else if err != nil && open.probeErr == nil && l.detector.isReporting(open.record) {
 		l.config.Logger.Warn("cannot connect to the advertised address of a running node", "address", open.heartbeat.Address, "error", err)
 	}
-	open.updateReachability(err)
+	if open.updateReachability(err); open.isReachable && open.awaitsReachability && l.sessions[open.connection] == open {
+		l.sendReply(open, false)
+	}
 }
+
+// HasBeenReached reports whether a leader has connected to this node's advertised address since the node started.
+// For example, it is false while the leader's name server still has the IP address of the node's previous pod.
+func (c *Controller) HasBeenReached() bool { return c.client.hasBeenReached }
 
 func (r *reachability) updateReachability(err error) {
 	r.isReachable, r.probeErr = err == nil || r.isReachable && r.probeErr == nil, err

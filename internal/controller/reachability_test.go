@@ -53,6 +53,18 @@ func TestNodeJoinsOnlyOnceItsAddressAcceptsConnections(t *testing.T) {
 	}
 }
 
+func TestRestartedNodeLearnsWhenTheLeaderHasReachedIt(t *testing.T) {
+	c := startHealthyCluster(t, 1, 4)
+	node := c.listNodes(func(node *testNode) bool { return !node.controller.GetStats().IsReplica })[0]
+	require.True(t, node.controller.HasBeenReached())
+	c.redirectDials(node, c.getLeader().address)
+	node.crash()
+	node.start()
+	require.False(t, c.world.RunUntil(30*time.Second, node.controller.HasBeenReached))
+	c.world.ResolveAddress = nil
+	require.True(t, c.world.RunUntil(1100*time.Millisecond, node.controller.HasBeenReached))
+}
+
 func TestMemberThatAcceptsNoConnectionIsAProblemAndBlocksMaintenance(t *testing.T) {
 	for _, role := range []string{"no replica", "leader"} {
 		t.Run(role, func(t *testing.T) {

@@ -329,10 +329,10 @@ func (n *Node) GetReport() controller.Report {
 	return report
 }
 
-// IsReady reports whether the node is admitted and not down, has no copy to finish, and serves
-// all its ranges with a small lag.
+// IsReady reports whether the node is admitted and not down, has been reached at its advertised address,
+// has no copy to finish, and serves all its ranges with a small lag.
 func (n *Node) IsReady() bool {
-	if n.ring == nil || n.isStopped || n.controller.DescribeStop() != "" {
+	if n.ring == nil || n.isStopped || n.controller.DescribeStop() != "" || !n.controller.HasBeenReached() {
 		return false
 	}
 	member := n.ring.FindNode(n.id)

@@ -121,6 +121,9 @@ type HeartbeatReply struct {
 	NeedsReport bool
 	// IsConfirmed means that a controller majority has recorded the receiver's position.
 	IsConfirmed bool
+	// IsUnreachable means that the leader has yet to connect to the receiver's advertised address, or no longer can.
+	// Release 0.4 neither sets nor reads its bit.
+	IsUnreachable bool `json:",omitempty"`
 	// IsReplica is false if the Raft group at AppliedIndex no longer needs the receiver's ReplicaID.
 	IsReplica    bool
 	AppliedIndex uint64
@@ -137,7 +140,7 @@ func (m *HeartbeatReply) Transcode(c *Codec) {
 	c.Position(&m.Position)
 	Integer(c, &m.Probe)
 	Integer(c, &m.HeartbeatDelay)
-	c.Flags(&m.NeedsReport, &m.IsConfirmed, &m.IsReplica)
+	c.Flags(&m.NeedsReport, &m.IsConfirmed, &m.IsReplica, &m.IsUnreachable)
 	Integer(c, &m.AppliedIndex)
 	Integer(c, &m.RingVersion)
 	c.ringAndDeltas(&m.Ring, &m.Deltas)
