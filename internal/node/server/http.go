@@ -79,7 +79,7 @@ func (s *Server) findReadinessProblem() error {
 		return errors.New("the node is in maintenance")
 	}
 	if !s.node.IsReady() {
-		return errors.New("the node is catching up or cannot reach its neighbors")
+		return errors.New("the node is catching up, cannot reach its neighbors, or has yet to be reached by the leader at its advertised address")
 	}
 	return nil
 }
