@@ -216,7 +216,9 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 	switch message := message.(type) {
 	case *wire.Heartbeat:
 		c.recordSighting(message.ClusterID)
-		if current := c.getLeader(); current == nil {
+		if current, known := c.getLeader(), c.config.Host.GetRing(); current == nil && known != nil && isOmittedSender(known, message) {
+			connection.Send(newRetiredRedirect(known))
+		} else if current == nil {
 			c.sendRedirect(connection)
 		} else if c.isDowngraded(connection) {
 			current.refuseDowngradedNode(connection)
@@ -381,11 +383,8 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 		reply.Wait = c.replica.witnesses.describeWait()
 	}
 	if current := c.config.Host.GetRing(); current != nil {
-		if request.NeedsRing && current.Version > request.RingVersion {
+		if request.NeedsRing && current.Version > request.RingVersion || request.LeaderAddress != "" && hasReplaced(current, request.RingVersion) {
 			reply.Ring = current
-		}
-		if request.LeaderAddress != "" && placement.GetGroup(request.RingVersion) < placement.GetGroup(current.Version) && !current.Recovery.IsHeld {
-			reply.LaterLeaderAddress = c.client.getLeaderAddress()
 		}
 	}
 	if request.Recovery != nil {

@@ -132,9 +132,9 @@ func (l *leader) announceTo(node *nodeRecord) {
 		}
 		c := l.replica.controller
 		callNode(c, c.addresses.resolveAddress(l.getRing(), node.id), l.newAnnouncement(), l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
-			if err == nil && reply.LaterLeaderAddress != "" && reply.ClusterID == l.getRing().ClusterID {
-				// That leader may not know the address of this node, which it has given up.
-				c.client.handleAnnouncement(&wire.Inspect{LeaderAddress: reply.LaterLeaderAddress, ClusterID: reply.ClusterID, RingVersion: reply.RingVersion})
+			if err == nil && reply.Ring != nil && reply.ClusterID == l.getRing().ClusterID {
+				// The ring is of a later incarnation, which may have no leader, or none that knows this node's address.
+				l.config.Host.AdoptRing(reply.Ring)
 			}
 			delay := l.config.getHeartbeatInterval()
 			if err == nil || node.liveness.isExpired {
@@ -155,7 +155,7 @@ func (l *leader) checkSender(heartbeat *wire.Heartbeat) *wire.Redirect {
 	case heartbeat.RingVersion > current.Version, l.isRetiredSender(heartbeat) && current.Recovery.IsHeld:
 		return &wire.Redirect{}
 	case l.isRetiredSender(heartbeat):
-		return &wire.Redirect{Conflict: retiredReason, IsFinal: true, RingVersion: current.Version}
+		return newRetiredRedirect(current)
 	case heartbeat.Node != 0 && current.FindNode(heartbeat.Node) == nil:
 		return &wire.Redirect{IsRemoved: true, RingVersion: current.Version}
 	case heartbeat.Address == "" || max(len(heartbeat.Address), len(heartbeat.Rack)) > maxNameBytes || heartbeat.Report.DiskID == 0:

@@ -80,6 +80,11 @@ func TestLostNodeThatKeepsRunningHidesARollbackUntilItMeetsTheRecovery(t *testin
 	nextEpoch := c.tryOpenWriter(rolledBack)
 	require.Positive(t, nextEpoch)
 	require.LessOrEqual(t, nextEpoch, epoch)
+
+	excluded.start()
+	require.True(t, c.world.RunUntil(10*time.Second, func() bool { return !partner.isServing() }), "the partner must stop at a node that has the recovery")
+	nextEpoch = c.tryOpenWriter(rolledBack)
+	require.True(t, nextEpoch == 0 || nextEpoch > epoch, "epoch %d follows epoch %d", nextEpoch, epoch)
 }
 
 func TestExcludedReplicaWaitsForASecondOneThatHasDied(t *testing.T) {

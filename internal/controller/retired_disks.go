@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -14,6 +15,23 @@ func (l *leader) isRetiredSender(heartbeat *wire.Heartbeat) bool {
 	current, diskID := l.getPlacement(), heartbeat.Report.DiskID
 	return heartbeat.AdmittedDiskID == diskID && !current.Ring.IsAdmitted(heartbeat.Node, diskID) &&
 		(heartbeat.RingVersion < current.IncarnationVersion || current.IsRetired(diskID))
+}
+
+// hasReplaced reports whether current belongs to a later incarnation than ringVersion, and is no longer held.
+func hasReplaced(current *ring.Ring, ringVersion uint64) bool {
+	return placement.GetGroup(ringVersion) < placement.GetGroup(current.Version) && !current.Recovery.IsHeld
+}
+
+// isOmittedSender reports whether heartbeat comes from a disk of an incarnation that current has replaced without it.
+// It needs only the ring, so a lost node stops at any node of the new incarnation, also while that has no leader.
+func isOmittedSender(current *ring.Ring, heartbeat *wire.Heartbeat) bool {
+	diskID := heartbeat.Report.DiskID
+	return heartbeat.ClusterID == current.ClusterID && heartbeat.AdmittedDiskID == diskID &&
+		hasReplaced(current, heartbeat.RingVersion) && current.FindNodeByDisk(diskID) == nil
+}
+
+func newRetiredRedirect(current *ring.Ring) *wire.Redirect {
+	return &wire.Redirect{Conflict: retiredReason, IsFinal: true, RingVersion: current.Version}
 }
 
 // retiredDiskProbes looks for retired disks at the addresses that have left the ring. Their nodes may

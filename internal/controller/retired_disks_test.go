@@ -225,3 +225,21 @@ func TestLostNodesStopAtTheFirstProbeAfterAPartition(t *testing.T) {
 		}
 	}
 }
+
+// The harness has no links between neighbors, as when the lost side has replaced the recovered nodes.
+func TestLostNodesStopAtAnIncarnationThatHasNoLeader(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 8)
+		recovered := c.listNodes(func(node *testNode) bool { return node.controller.replica == nil })
+		lost := c.listNodes(func(node *testNode) bool { return node.controller.replica != nil })
+		c.world.Partition(listAddresses(lost), listAddresses(recovered))
+		c.world.RunFor(20 * time.Second)
+		c.recoverThrough(recovered[0], lost...)
+		c.world.RunFor(5 * time.Second)
+		c.killNodes(recovered[1:]...)
+		require.Nil(t, recovered[0].controller.getLeader())
+		c.world.Heal()
+		require.True(t, c.world.RunUntil(time.Minute, func() bool { return !slices.ContainsFunc(lost, (*testNode).isServing) }))
+		c.requireRetired(lost, 1)
+	})
+}

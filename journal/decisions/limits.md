@@ -13,7 +13,7 @@ Most proofs name two histories that a node cannot tell apart, and that require d
 
 ## Result
 
-All 17 are limits. Five proofs needed a further premise, the merge was refused, and the third question found [one bug](#the-bug-behind-two-limits).
+All 17 are limits. Six proofs needed a further premise, the merge was refused, and the third question found [one bug](#the-bug-behind-two-limits), which is fixed.
 
 ### Clients
 
@@ -40,7 +40,7 @@ All 17 are limits. Five proofs needed a further premise, the merge was refused, 
 | case | verdict and reason | test |
 |---|---|---|
 | A virtual machine restored with its memory | Limit by decision. Node and neighbor see a pause beside a dead node. A hypervisor's generation counter would expose it where one exists, but could not be tested. The witness's return exposes it | `TestNodeRestoredWithItsMemoryLooksPausedUntilAWitnessReturns` |
-| Lost nodes serve behind a partition | Limit until the first message, since a side with quorums must serve in a partition. After that message it was a bug | `TestLostNodesStopAtTheFirstProbeAfterAPartition` |
+| Lost nodes serve behind a partition | Limit until the first message, since a side with quorums must serve in a partition. After that message it was a bug | `TestLostNodesStopAtTheFirstProbeAfterAPartition`, `TestLostNodesStopAtAnIncarnationThatHasNoLeader` |
 | A lost node vouches for a restored disk | Limit while the two meet no node of the recovery: neither has a record of it. After that it was the same bug | `TestLostNodeThatKeepsRunningHidesARollbackUntilItMeetsTheRecovery` |
 | A stopped zone is refused after the loss of the controller | Limit. A lost later open and no open leave the same survivors. `resume --any-epoch` decides once for all names | `TestStoppedWriterReopensAfterRecoveryWithoutReplicaOnlyWithAnyEpoch` |
 | No leader after an undetected rollback | Limit. Each history has had a leader and commands that the other lacks, so any automatic choice loses some silently. The rollback itself, of every disk that saw a write, was in no list, and is now a stated limit too | `TestControllerWaitsForRecoverWhenTheWitnessOfAnUndetectedRollbackReturns`, `TestControllerWaitsForRecoverWhenAnOriginalDirectoryReturnsAfterTwoRollbacks` |
@@ -54,6 +54,13 @@ Both proofs end when a lost node meets a node of the recovery. The new test of t
 
 A lost node learned of a recovery from the new leader, or from a neighbor's ring. Any other node only named its leader. So while the new incarnation had no leader,
 and the lost side had replaced its nodes, the two sides exchanged messages and the lost one went on.
+
+The rule is now that **any node of a resumed incarnation stops a lost one.** It answers an earlier leader's announcement with its ring, instead of its leader's address, and it refuses the heartbeat of a disk that this ring omits.
+Both are needed: a leader sends no heartbeat to other nodes, and the lost nodes that remain after their last leader has stopped send no announcement.
+
+Eight real processes showed it, in one run of each build. Five were paused and declared lost, three recovered, two of those were killed, and the five resumed.
+Before the fix, none of the five had stopped after 40 s, and they acknowledged three puts of three. With it, all had stopped at the first check, after 5 s, and refused the puts.
+Removing either half of the rule fails a test. No format changes, except that one field of a reply is gone.
 
 ## The remaining rows
 

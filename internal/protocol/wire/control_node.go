@@ -199,9 +199,8 @@ type InspectReply struct {
 	AppliedIndex uint64
 	// ProbedDiskID is that of the node that answered for Inspect.ProbedNode, or zero. An earlier release does not set it.
 	ProbedDiskID uint64 `json:",omitempty"`
-	Ring         *ring.Ring
-	// LaterLeaderAddress answers the announcement of an incarnation that the sender's has replaced.
-	LaterLeaderAddress string `json:",omitempty"`
+	// Ring answers Inspect.NeedsRing, and the announcement of an incarnation that the sender's has replaced.
+	Ring *ring.Ring
 	// FormatVersion is the connection's format version.
 	FormatVersion uint8 `json:",omitempty"`
 	// A sender without a cluster sets its Uptime, and the cluster that its configuration or a running member expects it in, if any.
