@@ -32,3 +32,35 @@ The holds and their doubling are the leader's own. A new leader keeps the demoti
   A disk of 1 MiB/s likewise counted as hung first. So such a disk is judged too, and a returning learner by its rate of copying.
 - **Silence between two pulls is no stall.** With the simulator's short timeouts, every link counted as stalling. A neighbor is now silent only while an answer is overdue.
 
+- **It may also stay silent.** On a saturated link the leader then takes it for dead, and a dead node gets no spare. Its neighbors now report that they hear it.
+- **A spare that had caught up did not join**, because the rule for planned moves preferred the slow learner. It now ignores one that copies slowly.
+
+## Measurements
+
+All runs shared 32 cores with other work, at the load average shown. They are single runs.
+
+**The stress test**: 6 nodes, 10,000 writes/s, small ranges, and the neighbor killed after 12 s. The figure is the slowest write after the kill, in seconds.
+
+| first node | `0b590d3`, from the finding | first version (load 50) | final version (load 100 to 170) |
+|---|---|---|---|
+| 10 Mbit/s | over 30 | 0.12 | 0.27 |
+| Runs 4% of the time | 6.6 to 32 | 21.6; 0.04 with the limit of 0.4 s | 0.32 |
+| Dead, as a control | 0.7 | 0.66 | 1.03 |
+
+The same test on a cluster that had just been upgraded from 0.4, one node at a time under 0.4's clients, gave 0.10 s. No write failed in the upgrade, during which a node of each release was slowed for 8 s.
+
+**The simulator**: 6 nodes, and the neighbor loses power after 10 s. With a slow link, disk, flush or CPU, no write then takes 10 ms, and each test fails without the rule. 1,210 further fault seeds passed on the final version, and 4,000 on the first.
+
+**`peak-slow-*-then-neighbor`**, with all data, at load factor 1. The figure is the worst second's visible p99, in seconds. The goal is 1 s at load factor 3 on an idle machine, and **is not shown**: the machine could not carry that load.
+
+| fault | earlier versions, load 35 to 80 | final version, load 95 to 145 |
+|---|---|---|
+| Link | 0.03, 4.7 and 6.0 where it was demoted for lag; 7.0 and 9.8 where it fell silent | 1.3, 3.3, 5.6 |
+| CPU | 5.1 | 1.2, 14.0 |
+| Disk | 0.49 | 2.6 |
+| Killed, as a control | | 1.7 (load 85) |
+
+In the three traced runs of the final version, the spares started 5 to 7 s after the slowdown. Their paced copies had not ended at the kill, so writes waited for the rest. The later runs were saturated, with a p50 of 50 to 90 ms.
+There a lowest rate of 128 MiB/s for copies gave 16.9 and 2.9 s, which decides nothing. In the run of 4.7 s all spares voted before the kill, and every node's lag rose at once, probably from the shared disk. The run of 6.0 s has no trace.
+
+Doubling, halving and a rolling restart under the same load demoted no node. In 2 of 55 further overload seeds, the one node that had far slower hardware than the others was demoted before the spike, which that check now allows.
