@@ -31,7 +31,6 @@ The holds and their doubling are the leader's own. A new leader keeps the demoti
 - **A very slow node never reports its lag.** In the benchmark, its heartbeats queue behind its data. It was demoted for silence, returned as a healthy learner that never caught up, and blocked the spare: 9.8 s.
   A disk of 1 MiB/s likewise counted as hung first. So such a disk is judged too, and a returning learner by its rate of copying.
 - **Silence between two pulls is no stall.** With the simulator's short timeouts, every link counted as stalling. A neighbor is now silent only while an answer is overdue.
-
 - **It may also stay silent.** On a saturated link the leader then takes it for dead, and a dead node gets no spare. Its neighbors now report that they hear it.
 - **A spare that had caught up did not join**, because the rule for planned moves preferred the slow learner. It now ignores one that copies slowly.
 

@@ -78,6 +78,16 @@ type overloadRun struct {
 	watching *view.View
 	// roundTrip is the longest latency of a write to an otherwise idle cluster. Each time limit grows with it.
 	roundTrip time.Duration
+	// hasDemotedSlowNode says that the first node, whose hardware differs from the others', has been demoted for lag.
+	hasDemotedSlowNode bool
+}
+
+// watchSlowNode sets hasDemotedSlowNode. A demotion outlasts its interval.
+func (r *overloadRun) watchSlowNode() {
+	for _, m := range r.machines {
+		r.hasDemotedSlowNode = r.hasDemotedSlowNode || m.node.GetController().GetLaggingAddress() == r.machines[0].address
+	}
+	r.After(time.Second, r.watchSlowNode)
 }
 
 func runOverload(drawn settings, load overloadSettings, options Options) Result {
@@ -97,6 +107,9 @@ func runOverload(drawn settings, load overloadSettings, options Options) Result 
 		if c.err == nil {
 			for index, m := range c.machines {
 				m.process.Hardware = load.hardware[index]
+			}
+			if load.hardware[0] != load.hardware[1] {
+				r.watchSlowNode()
 			}
 			r.checkSpike(writers, load)
 		}
@@ -193,7 +206,7 @@ func (r *overloadRun) checkSpike(writers []*loadWriter, load overloadSettings) {
 	r.require(rate >= minSpikeShare*capacity, "the spike saved %.0f records/s, and the capacity is %.0f", rate, capacity)
 	limit := maxQuietLatency + 4*r.roundTrip
 	r.require(0 < quietLatency && quietLatency < limit, "the quiet writer's latency in the spike was %v, expected under %v", quietLatency, limit)
-	r.require(r.machines[0].node.GetRing().Version == ringVersion, "the ring changed, although no node failed")
+	r.require(r.machines[0].node.GetRing().Version == ringVersion || r.hasDemotedSlowNode, "the ring changed, although no node failed")
 
 	r.loud.writesPerSecond = 0
 	for _, w := range writers {
