@@ -37,6 +37,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [view-failover.md](decisions/view-failover.md) | A failover whose cost follows the changed keys | When to leave a source, by [sources.md](decisions/sources.md) |
 | [sources.md](decisions/sources.md) | Sources by measured delay, and overlapping streams | Its backoff, by [failover.md](decisions/failover.md) |
 | [failover.md](decisions/failover.md) | Broadcasts, timeouts and recoveries after a failure | |
+| [load-progress.md](decisions/load-progress.md) | Timeouts by progress, and loads on a congested link | |
 | [delivery.md](decisions/delivery.md) | The work and the messages for each delivery | Its choice of sources, by [sources.md](decisions/sources.md) |
 | [pacing.md](decisions/pacing.md) | Fewer packets on a slow network | |
 | [lag.md](decisions/lag.md) | What a barrier waits for, and the bulk window | |
@@ -97,6 +98,8 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 
 | file | subject | superseded |
 |---|---|---|
+| [handshakes.md](decisions/handshakes.md) | Mass starts with TLS, and the dials of a client that is cut off | |
+| [host-names.md](decisions/host-names.md) | Lookups beside dials, readiness and the Kubernetes manifest | |
 | [health.md](decisions/health.md) | Whether a range can save a write | |
 | [activity.md](decisions/activity.md) | Top keys, clients and the status page | |
 | [backup-and-verify.md](decisions/backup-and-verify.md) | Verification, import and the first export | Its export, by [consistent-backup.md](decisions/consistent-backup.md) |
