@@ -21,7 +21,7 @@ var ownershipMutations = []mutation{
 	disableCondition("import-is-a-former-owner", lineageFile, "strings.HasPrefix(name, ImportWriterPrefix)"),
 	skipStatement("release-names-no-author", "client/writer/queue.go", "q.record.Lineage.Author = record.HashName(q.writer.identity.Name)"),
 	newMutation("adoption-is-no-loss", prepareFile, "newest.GetNextFormerOwners(name)", "new(q.writer.resolveOwner(newest)).GetNextFormerOwners(name)"),
-	newMutation("aborted-commit-drops-former-owners", prepareFile, "newest.Version, newest.IsPurgeable()", "newest.Version, newest.IsVacant()"),
+	newMutation("aborted-commit-drops-former-owners", "node/replica/paxos/commit_recovery.go", "isBehind || saved.Version.IsZero()", "isBehind || saved.IsVacant()"),
 	// The writer's rule.
 	disableCondition("old-call-creates-a-key", ownershipRuleFile, "q.head.Condition != IfAbsent && q.isTooOld(q.head)"),
 	newMutation("write-is-repeated-after-its-ttl", ownershipRuleFile, "now < computeEarliestExpiry(q.findBatchTail().submittedAt, sent.Expiry.TTL)", "now >= 0"),
