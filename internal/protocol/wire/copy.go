@@ -35,9 +35,9 @@ func (m *InspectDiskReply) Transcode(c *Codec) {
 	Integer(c, &m.DiskID)
 	Integer(c, &m.ClusterID)
 	Integer(c, &m.Incarnation)
-	c.Ring(&m.Ring)
 	List(c, &m.VerifiedEpochs, Integer[uint64])
 	c.Flags(&m.IsStopped)
+	c.ringAndDeltas(&m.Ring, new([]ring.Delta))
 }
 
 // ListCopy asks for one page of the headers on the disk DiskID, from Start through LastSlot. Another disk answers StatusWrongNode.

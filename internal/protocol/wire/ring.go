@@ -8,7 +8,7 @@ import (
 
 // ringAndDeltas transcodes the last fields of a message: a ring, its deltas, and then the fields of format version 5 of each.
 func (c *Codec) ringAndDeltas(current **ring.Ring, deltas *[]ring.Delta) {
-	c.Ring(current)
+	c.ringOfFormat4(current)
 	List(c, deltas, transcodeDelta)
 	isRecovered := *current != nil && (*current).Recovery.ID != 0 || slices.ContainsFunc(*deltas, func(delta ring.Delta) bool { return delta.Recovery.ID != 0 })
 	if !c.HasRequiredFields(isRecovered || c.CanEncode(FormatVersion5)) {
@@ -24,8 +24,8 @@ func (c *Codec) ringAndDeltas(current **ring.Ring, deltas *[]ring.Delta) {
 	}
 }
 
-// Ring transcodes a ring, which may be nil. The receiver must validate it.
-func (c *Codec) Ring(pointer **ring.Ring) {
+// ringOfFormat4 transcodes a ring, which may be nil, without its later fields. The receiver must validate it.
+func (c *Codec) ringOfFormat4(pointer **ring.Ring) {
 	isPresent := *pointer != nil
 	if c.Flags(&isPresent); !isPresent {
 		return
