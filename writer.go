@@ -386,7 +386,7 @@ type WriterEvent struct {
 func (c *Client) WatchWriters(ctx context.Context, prefix string) iter.Seq2[WriterEvent, error] {
 	return func(yield func(WriterEvent, error) bool) {
 		for watch := c.NewWriterWatch(prefix); ; {
-			events, err := watch.Poll(ctx)
+			events, err := watch.pollUnsorted(ctx)
 			if err != nil {
 				yield(WriterEvent{}, err)
 				return
@@ -418,6 +418,12 @@ func (c *Client) NewWriterWatch(prefix string) *WriterWatch {
 // Poll returns the present state of every name the first time. Later it returns the changes since, or none
 // after about a second. It waits while the controller has no leader, until ctx ends. A failure loses no event.
 func (w *WriterWatch) Poll(ctx context.Context) ([]WriterEvent, error) {
+	events, err := w.pollUnsorted(ctx)
+	slices.SortFunc(events, func(a, b WriterEvent) int { return strings.Compare(a.Name, b.Name) })
+	return events, err
+}
+
+func (w *WriterWatch) pollUnsorted(ctx context.Context) ([]WriterEvent, error) {
 	if len(w.prefix) > MaxWriterNameBytes {
 		return nil, fmt.Errorf("watch writers %.64q: %w", w.prefix, newTooLargeError("prefix", len(w.prefix), MaxWriterNameBytes))
 	}
@@ -431,7 +437,6 @@ func (w *WriterWatch) Poll(ctx context.Context) ([]WriterEvent, error) {
 	if err != nil {
 		return nil, fmt.Errorf("watch writers %.64q: %w", w.prefix, err)
 	}
-	slices.SortFunc(events, func(a, b wire.WriterEvent) int { return strings.Compare(a.Name, b.Name) })
 	converted := make([]WriterEvent, len(events))
 	for index, event := range events {
 		converted[index] = WriterEvent{Name: event.Name, Epoch: event.Epoch, IsAlive: event.IsAlive, State: WriterState(event.State)}

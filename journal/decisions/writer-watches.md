@@ -16,7 +16,7 @@ The table held 60,000 names, the target is 100,000 with room for churn, and cras
 | **A replicated number for each change, pages, and a mirror on each node** | Chosen |
 
 The log keeps only each name's last change, so the first list and the later changes are one read, and a cursor never expires. Only the last page of a first list needs a commit, which a node shares among its watchers.
-A node answers in steps of about 1 ms, and drops requests that have expired. A client keeps to one node, since each that it asks loads a mirror. Pages are binary, because the JSON of 12 million events would occupy the clients for seconds.
+A node answers in steps of about 1 ms, in a tenth of its time, and drops requests that have expired. A client keeps to one node, since each that it asks loads a mirror. Pages are binary, because the JSON of 12 million events would occupy the clients for seconds.
 
 ## The table
 
@@ -45,11 +45,21 @@ Three processes on a shared machine of 32 cores with a load average of 30 to 150
 
 | run | result |
 |---|---|
-| 400 zones watch 30,000 closed names | 400 lists, no failed write, no further election, lag up to 1.3 s (0.2 s if the names have another prefix) |
+| 400 zones watch 30,000 closed names | 400 lists, no failed write, no further election, lag up to 0.3 s, or 0.9 s with everything on 4 cores (0.2 s if the names have another prefix) |
+| The same, while nodes gave lists half of their time and each client sorted its list | One run passed with a lag of 1.3 s. In the next, 83 leases lapsed, probably because the one process of all 400 clients was saturated |
 | 100 clients open 200,000 names | 57 to 132 s. A node has 410 to 490 MB, and 200 MB after a restart |
 | 10 clients list them at once | 2.5 s |
 | The leader is killed and restarted, and a replica's disk is wiped | Healthy 2 to 3 s after each start. A lease of 2 s survives |
 | Names are opened and closed while the nodes forget | Slowest put 8.2 s and two elections before the change of forgetting, and 0.25 s and none after it |
 
-**Still linear in the names:** each open writer repeats its fence once a second, which took about 40% of a core on each of the three nodes. The leader scans its node's table for each step of forgetting,
-and a compaction copies the table on the loop.
+**Still linear in the names:** each open writer repeats its fence once a second, which took about 40% of a core on each of the three nodes. An instrumented build measured these stalls of the event loop, in CPU time,
+with 200,000 open and 200,000 ended names:
+
+| stall | time | when |
+|---|---|---|
+| The leader scans its node's table to forget names | 200 to 310 ms | Every 4,096 new names, once the nodes hold 12 MiB |
+| A compaction copies the controller's table | 85 to 145 ms | Every 4 MiB of entries, on each replica |
+| A checkpoint encodes the node's metadata | 75 to 170 ms | Every checkpoint |
+| An empty or restarted node takes the fences | up to 300 ms | At its start |
+
+A B-tree for the controller's entries would make the copy free, and one for the fences would let the scan resume.

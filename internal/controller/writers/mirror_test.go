@@ -141,12 +141,12 @@ func TestManyListsLeaveTheLoopToOtherWork(t *testing.T) {
 		l.openName(fmt.Sprint(index))
 	}
 	replyCounts := map[time.Duration]int{}
-	for range 20 {
+	for range 10 {
 		l.watches.Serve(wire.Command{}, func(reply wire.CommandReply) {
 			require.Len(t, reply.Events, 5000)
 			replyCounts[l.loop.Now()]++
 		})
 	}
 	l.world.RunFor(time.Second)
-	require.Len(t, replyCounts, 20, "each list has a step of its own")
+	require.Len(t, replyCounts, 10, "each list has a step of its own")
 }

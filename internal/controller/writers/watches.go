@@ -16,9 +16,10 @@ const (
 	maxUnpagedBytes, unpagedEventBytes = 12 << 20, 64
 
 	// The costs estimate the time for which a request, an event in a page and an event in JSON occupy the event loop.
-	requestCost, pagedEventCost, unpagedEventCost = 5 * time.Microsecond, 100 * time.Nanosecond, time.Microsecond
-	// maxStepCost ends a step of answers. The next starts after as long again, so the data that the loop also serves keeps half of it.
-	maxStepCost = time.Millisecond
+	requestCost, pagedEventCost, unpagedEventCost = 5 * time.Microsecond, 250 * time.Nanosecond, time.Microsecond
+	// maxStepCost ends a step of answers. The next starts after pauseMultiple times its cost, so a storm of lists takes
+	// about a tenth of the loop, which also serves data, and does not flood a machine that has many clients.
+	maxStepCost, pauseMultiple = time.Millisecond, 9
 )
 
 // Source is the owner of a ChangeLog: the controller's leader, or a Mirror.
@@ -117,8 +118,8 @@ func (w *Watches) runStep() {
 			cost += requestCost + w.advanceRequest(next)
 		}
 	}
-	if w.isStepScheduled = cost >= maxStepCost; w.isStepScheduled {
-		w.loop.After(cost, w.runStep)
+	if w.isStepScheduled = cost > 0; w.isStepScheduled {
+		w.loop.After(pauseMultiple*cost, w.runStep)
 	}
 	w.confirmRequests()
 }
