@@ -285,27 +285,61 @@ func (f *injector) recoverLostDisk(lost *process) (deadline time.Time) {
 	}
 	// A controller of 5 replicas must need no command.
 	mayControllerWait := len(slices.DeleteFunc(f.getMembers(), func(node *process) bool { return !node.hasJoined })) <= 3 && lost.isStopped.Load()
-	var err error
 	switch {
 	// Only a new incarnation replaces the withdrawal of a lost partner. A replica of 5 has two, so its wait does not match.
 	case hasLine(" has worked without ", "waits for "+lost.address+" to confirm"):
-		f.recordFault("recover", lost)
-		err = f.runCommand(context.Background(), "recover", "--lost", lost.address, "--accept-data-loss", "--save-to", lost.Directory+fmt.Sprint(".recovery-", time.Now().UnixNano()))
-		if err == nil {
-			err = f.runCommand(context.Background(), "resume")
-		}
+		f.recoverWithoutPartner(lost)
 	case hasLine("waits for", lost.address, "to return any saved writes") || mayControllerWait && hasLine("waits for", lost.address):
 		if !hasLine("ringkv recover --lost ", lost.address, " --disks-not-restored") {
 			f.history.addViolation("recover-reply", "", "nodes wait for %s alone, but status advises no lossless recovery: %s", lost.address, output)
 		}
 		f.recordFault("recover-lossless", lost)
-		err = f.runCommand(context.Background(), "recover", "--lost", lost.address, "--disks-not-restored")
+		err := f.runCommand(context.Background(), "recover", "--lost", lost.address, "--disks-not-restored")
+		// The wait may have ended before the command, which then finds the node running. The caller checks the cluster's health.
+		f.history.addEvent("recovery of %s: %v", lost.address, err)
 	default:
 		return deadline
 	}
-	// The wait may have ended before the command, which then finds the node running. The caller checks the cluster's health.
-	f.history.addEvent("recovery of %s: %v", lost.address, err)
 	return time.Now().Add(convergenceTimeout)
+}
+
+// recoverWithoutPartner runs a dry run, recover and resume, and records a violation if one fails or reports a loss beyond the directory of lost.
+func (f *injector) recoverWithoutPartner(lost *process) {
+	f.recordFault("recover", lost)
+	dryRun := []string{"recover", "--lost", lost.address, "--cluster", strings.Join(f.getAddresses(), ",")}
+	outputDirectory := filepath.Join(f.directory, fmt.Sprint("recovery-", time.Now().UnixNano()))
+	for index, arguments := range [][]string{dryRun, append(dryRun, "--accept-data-loss", "--disks-not-restored", "--save-to", outputDirectory)} {
+		output, err := exec.Command(f.binary, arguments...).Output()
+		f.history.addEvent("%q: %s", arguments, output)
+		isDryRun := index == 0
+		isExpected := losesOnlyDirectory(string(output), lost.address, isDryRun)
+		// A dry run that lists a change exits with an error.
+		if isExpected && (err == nil || isDryRun) {
+			continue
+		}
+		check := "recover-reply"
+		// On a slow machine the command can time out, or the wait that status reported can end before it.
+		if isExpected || err != nil && len(output) == 0 || string(output) == "no range needs recovery\n" {
+			check = "recovery"
+		}
+		f.history.addViolation(check, "", "%q must give up only the directory of %s, but printed %q with error %v", arguments, lost.address, output, err)
+		return
+	}
+	if err := f.runCommand(context.Background(), "resume"); err != nil {
+		f.history.addViolation("recovery", "", "resume after the loss of %s: %v", lost.address, err)
+	}
+}
+
+// losesOnlyDirectory reports whether the output of recover gives up the directory of address, keeps the writer table, and restarts
+// ranges only from voters. Except in a dry run, which has no verified voters, it must also withhold no key.
+func losesOnlyDirectory(output, address string, isDryRun bool) bool {
+	for line := range strings.Lines(output) {
+		isRangeKept := strings.Contains(line, " voter): ") && (isDryRun || strings.Contains(line, ": 0 keys withheld") || strings.Contains(line, ": the only copy"))
+		if strings.HasPrefix(line, "slots ") && !isRangeKept || strings.Contains(line, "resume --help") {
+			return false
+		}
+	}
+	return strings.Count(output, " given up") == 1 && strings.Contains(output, "the data directory of "+address+" ")
 }
 
 // removeNode runs leave during faults, which may fail it. It must then succeed once they have healed.

@@ -176,6 +176,8 @@ func TestLostNodesStopAndKeepTheirData(t *testing.T) {
 			s.Unblock(isolated.address, m.address)
 		}
 		s.requireThat("the stop of the other side", func() bool { return len(s.listMachines((*machine).isStopped)) == len(others) })
+		// The stop is durable after one sync.
+		s.advanceTime(1000 * millisecond)
 		for _, m := range others {
 			require.False(s.t, s.isServed(m, &wire.Hello{ClientID: 1, IsTool: true}))
 			require.True(s.t, s.isServed(m, &wire.Hello{}))
