@@ -37,6 +37,7 @@ over those of the keys and values. The protocol alone makes that 1.06, so the tr
 | A loss also quarters the window, which starts at 16 KiB | | 23.3 s, 1.13 |
 | The same with a silence of 3 s | | 28.6 s, 1.23 |
 | **Only repeated retransmissions count** | 11.7 s, 1.13 | 23.8 to 26.5 s, 1.14 to 1.26, in 8 runs at a load average of 100. Once 38 s |
+| A watch that has all its records does not time out | | 24, 24 and 29 s, with no failed watch |
 
 The agent now loads its 16 MB in 15.0 s, and scans them in 13.9 s.
 
