@@ -52,14 +52,14 @@ The same test on a cluster that had just been upgraded from 0.4, one node at a t
 
 **`peak-slow-*-then-neighbor`**, with all data, at load factor 1. The figure is the worst second's visible p99, in seconds. The goal is 1 s at load factor 3 on an idle machine, and **is not shown**: the machine could not carry that load.
 
-| fault | earlier versions, load 35 to 80 | final version, load 95 to 145 |
+| fault | earlier versions, load 35 to 80 | final version, load 80 to 145 |
 |---|---|---|
-| Link | 0.03, 4.7 and 6.0 where it was demoted for lag; 7.0 and 9.8 where it fell silent | 1.3, 3.3, 5.6 |
-| CPU | 5.1 | 1.2, 14.0 |
-| Disk | 0.49 | 2.6 |
+| Link | 0.03, 4.7 and 6.0 where it was demoted for lag; 7.0 and 9.8 where it fell silent | 1.3, 3.3, 4.5, 5.6 |
+| CPU | 5.1 | 0.05, 1.2, 14.0 |
+| Disk | 0.49 | 2.6, 6.6 |
 | Killed, as a control | | 1.7 (load 85) |
 
-In the three traced runs of the final version, the spares started 5 to 7 s after the slowdown. Their paced copies had not ended at the kill, so writes waited for the rest. The later runs were saturated, with a p50 of 50 to 90 ms.
+In the three traced runs of the final version, the spares started 5 to 7 s after the slowdown. Their paced copies had not ended at the kill, so writes waited for the rest. Most later runs were saturated, with a p50 of 40 to 550 ms.
 There a lowest rate of 128 MiB/s for copies gave 16.9 and 2.9 s, which decides nothing. In the run of 4.7 s all spares voted before the kill, and every node's lag rose at once, probably from the shared disk. The run of 6.0 s has no trace.
 
 Doubling, halving and a rolling restart under the same load demoted no node. In 2 of 55 further overload seeds, the one node that had far slower hardware than the others was demoted before the spike, which that check now allows.
