@@ -26,6 +26,7 @@ type peer struct {
 	probeTimer, backoffTimer eventloop.Timer
 	failureCount             int
 	hasDroppedMessage        bool
+	roundTrip                roundTrip
 
 	// isSilent is set by a disconnect or an overdue probe, until the next message.
 	isSilent bool
@@ -75,6 +76,7 @@ func (p *peer) probe() {
 	}
 	s := p.session
 	p.connection.Send(s.newHello(p.id))
+	p.roundTrip.recordHello(s.loop.Now())
 	p.probeTimer = s.loop.After(s.config.SuspectAfter, func() {
 		p.announceSuspicion()
 		p.isSilent = true
@@ -149,6 +151,7 @@ func (p *peer) handleRingUpdate(update *wire.RingUpdate) {
 		p.disconnect(err)
 		return
 	}
+	p.roundTrip.recordAnswer(s.loop.Now())
 	p.isEstablished, p.failureCount, p.announcedVersion = true, 0, update.Version
 	p.failure.cause, p.failure.isRefusal = nil, false
 	s.discovery.stop()
@@ -168,7 +171,7 @@ func (p *peer) close() {
 	if p.connection != nil {
 		p.connection.Close()
 	}
-	p.connection, p.isEstablished, p.announcedVersion = nil, false, 0
+	p.connection, p.isEstablished, p.announcedVersion, p.roundTrip = nil, false, 0, roundTrip{}
 	stopTimer(&p.probeTimer)
 	stopTimer(&p.backoffTimer)
 }

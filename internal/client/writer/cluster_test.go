@@ -45,6 +45,7 @@ type scriptedCluster struct {
 	// intercept, if it returns true, handles a message in place of the node.
 	intercept func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool
 
+	client     *simnet.Process
 	session    *session.Session
 	dispatcher *writer.Dispatcher
 }
@@ -91,6 +92,7 @@ func newScriptedCluster(t *testing.T, config writer.Config) *scriptedCluster {
 // startClient replaces session and dispatcher by those of a new process.
 func (c *scriptedCluster) startClient(address string, config writer.Config) {
 	client := c.world.StartProcess(address)
+	c.client = client
 	c.session = session.New(session.Config{Loop: client, Network: client, Addresses: []string{"node1:7000"}})
 	config.Loop, config.Session = client, c.session
 	c.dispatcher = writer.NewDispatcher(config)

@@ -24,6 +24,12 @@ const (
 	prepareHedgeFactor = 2
 	// maxHedgeBackoff bounds the growth of the delay between the hedges of one round.
 	maxHedgeBackoff = time.Second
+	// minLinkSilence exceeds the time between two acknowledgements of a large value's bytes at 10 Mbit/s.
+	minLinkSilence = 16 * time.Millisecond
+	// hedgeTimePerByte is the cost of a large value's duplicate at 1 Gbit/s. A shorter silence is cheaper to wait for.
+	hedgeTimePerByte = 8 * time.Nanosecond
+	// Two checks of a large value's link are at least 1/linkCheckDivisor of its age apart.
+	linkCheckDivisor = 8
 )
 
 // clusterLatency describes the successful requests to all nodes, except those with a large value.
@@ -70,24 +76,45 @@ func (l *clusterLatency) addSample(sentAt, now time.Duration) {
 }
 
 // shouldHedge reports whether every node that has an attempt of q is measured to be clearly slower than target.
-// Only an attempt at a suspected node is hedged past the window of target, or with a large value,
-// which on a slow link waits for seconds at a healthy node.
+// An attempt at a node that is not suspected also needs room in the window of target, and with a large value, a failed link.
 func (q *keyQueue) shouldHedge(target choice, requestLane lane, now time.Duration) bool {
 	d := q.writer.dispatcher
-	needsSuspicion := target.origin.isFull(requestLane) || requestLane == laneLargeValue
 	// An overloaded target has old requests before their replies say so.
 	targetLatency := d.measureLatency(target.origin, now)
 	if oldest := target.origin.requests.getFirst(); oldest != nil {
 		targetLatency = max(targetLatency, now-oldest.sentAt)
 	}
 	for _, id := range q.attempts[:q.attemptCount] {
+		if !d.session.IsSuspected(id) && (requestLane == laneLargeValue && !q.checkLinkFailure(id, target.origin.id, now) || target.origin.isFull(requestLane)) {
+			return false
+		}
 		// Half of this request's own wait counts, for a node that answers all others.
-		current := max(d.measureLatency(d.getOrigin(id), now), (now-q.sentAt)/2)
-		if needsSuspicion && !d.session.IsSuspected(id) || !latency.IsClearlySlower(current, targetLatency) {
+		if !latency.IsClearlySlower(max(d.measureLatency(d.getOrigin(id), now), (now-q.sentAt)/2), targetLatency) {
 			return false
 		}
 	}
 	return true
+}
+
+// checkLinkFailure reports whether node id sends no byte although it has a large value and a probe, while node otherID has answered
+// a probe. The age of a large value says nothing: on a slow link it waits for seconds at a healthy node, which acknowledges its bytes.
+// It advances hedgeAt to the next check. For example, 70,000 bytes sent at 0 ms cause both probes at 8.3 ms, and a hedge at 16.6 ms.
+func (q *keyQueue) checkLinkFailure(id, otherID ring.NodeID, now time.Duration) bool {
+	d := q.writer.dispatcher
+	silentSince, minSilence := q.sentAt, minLinkSilence+time.Duration(q.getValueBytes())*hedgeTimePerByte
+	if oldest := d.getOrigin(id).largeRequests.getFirst(); oldest != nil {
+		silentSince = oldest.sentAt
+	}
+	silentSince = max(silentSince, d.session.GetProgress(id).ReceivedAt)
+	silence := now - silentSince
+	if silence < minSilence/2 {
+		q.hedgeAt = min(q.hedgeAt, max(silentSince+minSilence/2, now+(now-q.sentAt)/linkCheckDivisor))
+		return false
+	}
+	q.hedgeAt = min(q.hedgeAt, max(silentSince+minSilence, now+(now-q.sentAt)/linkCheckDivisor))
+	wait, isAnswered := d.session.MeasureRoundTrip(id, silentSince)
+	otherRoundTrip, hasOtherAnswered := d.session.MeasureRoundTrip(otherID, silentSince)
+	return silence >= minSilence && !isAnswered && hasOtherAnswered && latency.IsClearlySlower(wait, otherRoundTrip)
 }
 
 func (q *keyQueue) getHedgeDelay() time.Duration {

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/client/writer"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // saveProbe submits puts beside a latencyRun, and records the time to save each.
@@ -58,10 +57,6 @@ func TestFailedNodeDelaysNoSaveForLong(t *testing.T) {
 				{name: "create", valueBytes: 100, isCreate: true, maxLatency: 20 * millisecond},
 				{name: "large", valueBytes: 70_000, maxLatency: 50 * millisecond},
 			}
-			if name == "cut from clients" {
-				// Whether a large value goes to that node depends on the seed. TestNodeCutOffFromClientsDelaysNoLargeValue has its wait.
-				probes[2].maxLatency = 450 * millisecond
-			}
 			const putCount = 500
 			runProbes := func() {
 				for index := range putCount {
@@ -109,7 +104,5 @@ func TestNodeCutOffFromClientsDelaysNoLargeValue(t *testing.T) {
 	r.Partition([]string{r.machines[2].address}, r.addresses)
 	submitPuts()
 	r.finish()
-	knownissue.Expect(t, "waits for the suspicion", func(t require.TestingT) {
-		require.Less(t, slices.Max(probe.latencies), 50*millisecond, "a put waits for the suspicion of its node")
-	})
+	require.Less(t, slices.Max(probe.latencies), 50*millisecond, "a put waits for the suspicion of its node")
 }

@@ -36,10 +36,18 @@ func (e *endpoint) enqueueBulk(next packet) {
 func (e *endpoint) handleFragmentArrival(delivered packet) {
 	e.progress.BulkDeliveredBytes += uint64(delivered.byteCount)
 	e.peer.progress.BulkReceivedBytes += uint64(delivered.byteCount)
-	e.progress.ReceivedBytes++ // The acknowledgement.
+	e.receiveAcknowledgement()
 	e.bulk.isInFlight = len(e.bulk.unsent) > 0
 	if e.bulk.isInFlight {
 		e.sendFragment()
+	}
+}
+
+// receiveAcknowledgement follows the arrival of a fragment of e, or of a segment of one.
+func (e *endpoint) receiveAcknowledgement() {
+	if !e.world.IsBlocked(e.remoteAddress, e.peer.remoteAddress) {
+		e.progress.ReceivedBytes++
+		e.recordArrival(e.progress.HasPartialMessage())
 	}
 }
 

@@ -123,7 +123,9 @@ func (e *endpoint) transmitSegment(next *packet) bool {
 	// Part of a message is progress too.
 	if next.transmittedBytes > 0 {
 		e.peer.progress.ReceivedBytes++
-		e.peer.recordArrival(true)
+		if e.peer.recordArrival(true); next.isFragment {
+			e.receiveAcknowledgement()
+		}
 	}
 	byteCount := min(next.byteCount-next.transmittedBytes, segmentBytes)
 	if byteCount == 0 {
