@@ -129,8 +129,16 @@ func (p *partition) queueKey(operation wire.StreamOperation, key string) *reques
 
 // queueWatch subscribes to key, and loads it unless it is at version held. It returns the request's ID, or zero.
 func (p *partition) queueWatch(key string, held record.Version) (requestID uint64) {
+	return p.queueLoad(wire.WatchKeys, key, held)
+}
+
+// loadSubscribedKeys is the operation of a queued request for the first load of keys that the stream has subscribed. It is sent as
+// wire.LoadKeys, since a node would count the keys of a wire.WatchKeys again. Until then it keeps verifications out of that request.
+const loadSubscribedKeys = wire.SubscribeKeys
+
+func (p *partition) queueLoad(operation wire.StreamOperation, key string, held record.Version) (requestID uint64) {
 	p.closeOutgoing()
-	target := p.queueKey(wire.WatchKeys, key)
+	target := p.queueKey(operation, key)
 	if target == nil {
 		return 0
 	}
@@ -231,6 +239,9 @@ func (p *partition) advanceStream(remainingKeys *int) {
 		if !p.isLoading() {
 			p.isSourceSlow = false
 			p.startRateSample(reader.loop.Now())
+		}
+		if next.Operation == loadSubscribedKeys {
+			next.Operation = wire.LoadKeys
 		}
 		next.StreamID, next.sentClock = p.streamID, reader.advanceClock()
 		if !next.Operation.IsRemoval() {

@@ -92,7 +92,7 @@ func (p *partition) finishPhase(isHistoryLost bool) {
 func (p *partition) queueDeferredKeys() {
 	for _, key := range p.deferredKeys {
 		if found := p.view.table.lookUp(key); found.entry != nil && !found.entry.isVisible() && found.getState().referenceCount > 0 {
-			p.queueWatch(key, record.Version{})
+			p.queueLoad(loadSubscribedKeys, key, record.Version{})
 		}
 	}
 	p.deferredKeys = nil
@@ -185,7 +185,8 @@ func (p *partition) subscribeToShard() int {
 			continue
 		}
 		key := found.entry.getKey()
-		if state.referenceCount > 0 {
+		// A key that was first watched after the stream opened has its own wire.WatchKeys.
+		if isWatchQueued := !found.entry.isVisible() && found.entry.version.IsZero() && state.minRequestID >= p.firstRequestID; state.referenceCount > 0 && !isWatchQueued {
 			names = append(names, wire.KeyVersion{Key: key})
 		}
 		switch {
@@ -193,7 +194,7 @@ func (p *partition) subscribeToShard() int {
 		case found.entry.version.IsZero() && p.hasReadableKeys:
 			p.deferredKeys = append(p.deferredKeys, key)
 		case found.entry.version.IsZero():
-			p.queueWatch(key, record.Version{})
+			p.queueLoad(loadSubscribedKeys, key, record.Version{})
 		default:
 			state.minRequestID = p.queueRefresh(key)
 		}

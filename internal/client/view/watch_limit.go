@@ -119,7 +119,7 @@ func (r *Reader) handleWatchLimit(id ring.NodeID, limit *wire.WatchLimit) {
 func (v *View) withdrawUnsentWatches() {
 	for _, p := range v.partitions {
 		for _, unsent := range p.requests[p.sentCount:] {
-			unsent.mayHaveUnwatchedKeys = unsent.Operation == wire.WatchKeys
+			unsent.mayHaveUnwatchedKeys = unsent.Operation == wire.WatchKeys || unsent.Operation == loadSubscribedKeys
 		}
 	}
 }

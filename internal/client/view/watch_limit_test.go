@@ -139,9 +139,20 @@ func TestViewsOfRepeatedFailoversFitInTheOtherVoters(t *testing.T) {
 }
 
 func TestFirstWatchOfARangeMayUseTheWholeLimit(t *testing.T) {
-	c := startDefaultClient(t, feed.Config{Limits: feed.Limits{MaxSubscriptions: 6400}})
-	c.Repartition(1, 0)
-	c.World.RunFor(100 * time.Millisecond)
-	err := c.watchKeys(c.startView(), listAbsentKeys(2000)...)
-	knownissue.Expect(t, "limit of 3000 watched keys", func(t require.TestingT) { require.NoError(t, err) })
+	for _, stepKeys := range []int{100, 10_000} {
+		for _, followsFailover := range []bool{false, true} {
+			for keyCount, expected := range map[int]error{2999: nil, 3001: ErrWatchLimit} {
+				c := startDefaultClient(t, feed.Config{Limits: feed.Limits{MaxSubscriptions: 6400}})
+				c.Repartition(1, 0)
+				c.World.RunFor(100 * time.Millisecond)
+				c.reader.config.StepKeys = stepKeys
+				v := c.startView()
+				if followsFailover {
+					require.NoError(t, c.watchKeys(v, "clock"))
+					c.reader.failStream(v.partitions[0])
+				}
+				require.ErrorIs(t, c.watchKeys(v, listAbsentKeys(keyCount)...), expected, "%d keys, StepKeys %d, followsFailover %v", keyCount, stepKeys, followsFailover)
+			}
+		}
+	}
 }
