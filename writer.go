@@ -276,7 +276,7 @@ func WithErrorHandler(handler func(key string, err error)) WriterOption {
 
 // WithMaxPendingBytes limits the memory of incomplete writes; further writes fail with
 // ErrOverloaded. Each write counts about 450 bytes beyond its key and the buffer of its value, and each key with writes about 800 more.
-// Without this option the limit is 256 MiB, and only 256 of those bytes count, so a million small writes can take over 1 GiB.
+// The default is 1.25 GiB, which a million small writes reach, of which keys and values may take 320 MiB.
 // Values that later writes have replaced may take a sixteenth more.
 func WithMaxPendingBytes(byteCount int64) WriterOption {
 	return func(options *writerOptions) { options.MaxPendingBytes = byteCount }

@@ -22,13 +22,13 @@ func (q *keyQueue) supersedePrevious(successor *Operation) {
 	if operation == nil || !successor.canReplace(operation) || q.isInBatch(operation) || operation.isSuperseded || len(operation.Value) == 0 {
 		return
 	}
-	w.releaseBytes(operation, int32(operation.countValueBytes(w)))
+	w.releaseBytes(operation, int32(operation.countValueBytes()))
 	operation.isSuperseded = true
-	d.supersededBytes += int64(operation.countValueBytes(w))
+	d.supersededBytes += int64(operation.countValueBytes())
 	excessBytes, firstFreed := d.supersededBytes-w.options.MaxPendingBytes/supersededBytesDivisor, operation
 	for excessBytes > 0 && q.canFreeValue(firstFreed.previous) {
 		firstFreed = firstFreed.previous
-		excessBytes -= int64(firstFreed.countValueBytes(w))
+		excessBytes -= int64(firstFreed.countValueBytes())
 	}
 	if excessBytes > 0 {
 		w.freeSupersededValue(operation)
@@ -44,7 +44,7 @@ func (q *keyQueue) canFreeValue(operation *Operation) bool {
 }
 
 func (w *Writer) freeSupersededValue(operation *Operation) {
-	w.dispatcher.supersededBytes -= int64(operation.countValueBytes(w))
+	w.dispatcher.supersededBytes -= int64(operation.countValueBytes())
 	operation.freeValue()
 	operation.isValueFreed = true
 }

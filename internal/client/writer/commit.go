@@ -88,9 +88,9 @@ func (o *Operation) FindMemberResult(key string) (Result, bool) {
 }
 
 // countBytes returns the memory of the members of c, which may be nil.
-func (c *commit) countBytes(w *Writer) (total int) {
+func (c *commit) countBytes() (total int) {
 	for index := 0; c != nil && index < len(c.members); index++ {
-		total += OperationOverheadBytes + len(c.members[index].Key) + c.members[index].countValueBytes(w)
+		total += OperationOverheadBytes + len(c.members[index].Key) + c.members[index].countValueBytes()
 	}
 	return total
 }

@@ -97,7 +97,7 @@ func (q *keyQueue) removeOperation(operation *Operation) {
 	}
 	q.writer.releaseBytes(operation, operation.reservedBytes)
 	if operation.isSuperseded {
-		q.writer.dispatcher.supersededBytes -= int64(operation.countValueBytes(q.writer))
+		q.writer.dispatcher.supersededBytes -= int64(operation.countValueBytes())
 	}
 	operation.previous, operation.next, operation.Value, operation.buffer = nil, nil, nil, nil
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 func TestWritesCoalesceButNotAcrossAcquireOrRelease(t *testing.T) {
@@ -196,15 +195,22 @@ func TestReserveAdmitsAnyOperationOnceTheLastIsComplete(t *testing.T) {
 }
 
 func TestDefaultLimitCoversAllMemoryOfSmallWrites(t *testing.T) {
-	c := newScriptedCluster(t, writer.Config{})
-	w, writeCount := c.openWriter("zone", writer.Options{}), 0
-	operation := writer.Operation{Key: "key", Value: []byte("1")}
-	operation.CopyValue(false)
-	for w.Reserve(&operation) == nil {
-		writeCount++
+	for name, test := range map[string]struct {
+		valueBytes, minWriteCount int
+		callerBytes, maxBytes     int64
+	}{
+		"small values":          {valueBytes: 1, minWriteCount: 1_000_000, maxBytes: 1280 << 20},
+		"records of the caller": {valueBytes: 1, callerBytes: 1000, minWriteCount: 500_000, maxBytes: 1280 << 20},
+		"large values":          {valueBytes: 1 << 20, minWriteCount: 255, maxBytes: 321 << 20},
+	} {
+		c := newScriptedCluster(t, writer.Config{})
+		w, writeCount := c.openWriter("zone", writer.Options{CallerBytes: test.callerBytes}), 0
+		operation := writer.Operation{Key: "key", Value: make([]byte, test.valueBytes)}
+		operation.CopyValue(false)
+		for w.Reserve(&operation) == nil {
+			writeCount++
+		}
+		require.Greater(t, writeCount, test.minWriteCount, name)
+		require.LessOrEqual(t, c.dispatcher.GetStats().PendingBytes, test.maxBytes, name)
 	}
-	require.Greater(t, writeCount, 1_000_000, "programs of 544aa63 may queue this many writes before a Flush")
-	knownissue.Expect(t, "pending bytes", func(t require.TestingT) {
-		require.LessOrEqual(t, c.dispatcher.GetStats().PendingBytes, int64(256<<20), "pending bytes")
-	})
 }

@@ -59,9 +59,9 @@ func (o *Operation) CopyValue(mayCompress bool) {
 	}
 }
 
-// countValueBytes returns what o.Value counts against the limit of w.
-func (o *Operation) countValueBytes(w *Writer) int {
-	if o.buffer != nil && !w.hasDefaultLimit {
+// countValueBytes returns what o.Value counts against Options.MaxPendingBytes.
+func (o *Operation) countValueBytes() int {
+	if o.buffer != nil {
 		return len(o.buffer.data)
 	}
 	return len(o.Value)

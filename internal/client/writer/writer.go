@@ -15,7 +15,8 @@ import (
 
 // Options configures one Writer. A zero limit selects its default.
 type Options struct {
-	// MaxPendingBytes bounds the operations that Reserve admits. The default is 256 MiB without their futures and queues.
+	// MaxPendingBytes bounds all memory of the operations that Reserve admits. The default is
+	// defaultMaxPendingBytes, of which defaultMaxOperationBytes may be the operations with their keys and values.
 	MaxPendingBytes int64
 	// SharedPendingBytes, if set, counts all pending memory of several writers.
 	SharedPendingBytes *atomic.Int64
@@ -56,6 +57,8 @@ const (
 	futureBytes = 192
 	// queueOverheadBytes is the memory of a key that has operations: its keyQueue, keyState and map entry.
 	queueOverheadBytes = 768
+	// defaultMaxPendingBytes admits a million small writes to distinct keys. Large values stop at defaultMaxOperationBytes.
+	defaultMaxPendingBytes, defaultMaxOperationBytes = 1280 << 20, 320 << 20
 )
 
 func computeQueueBytes(key string) int64 { return int64(queueOverheadBytes + len(key)) }
@@ -79,9 +82,9 @@ type Writer struct {
 	idleKeys list[keyState]
 
 	activeQueues list[keyQueue]
-	// overheadBytes is the memory of futures and queues. It counts with pendingBytes, unless hasDefaultLimit.
+	// overheadBytes is the memory of futures and queues. Its sum with pendingBytes stays within maxTotalBytes.
 	pendingBytes, overheadBytes atomic.Int64
-	hasDefaultLimit             bool
+	maxTotalBytes               int64
 	// largestListedBytes is the stored length of the largest value that a listing may have named.
 	largestListedBytes atomic.Uint32
 	// lastSequence numbers operations, rounds and batches.
@@ -99,13 +102,13 @@ type Writer struct {
 }
 
 func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) *Writer {
-	hasDefaultLimit := options.MaxPendingBytes == 0
-	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 256<<20)
+	maxTotalBytes := cmp.Or(options.MaxPendingBytes, defaultMaxPendingBytes)
+	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, defaultMaxOperationBytes)
 	options.MaxCachedKeys = cmp.Or(options.MaxCachedKeys, 1<<20)
 	options.SharedPendingBytes = cmp.Or(options.SharedPendingBytes, new(atomic.Int64))
 	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}}
 	writer.stopped = make(chan struct{})
-	writer.hasDefaultLimit = hasDefaultLimit
+	writer.maxTotalBytes = maxTotalBytes
 	dispatcher.writers = append(dispatcher.writers, writer)
 	dispatcher.scheduleEpochChecks()
 	return writer
@@ -117,15 +120,16 @@ func (w *Writer) GetIdentity() record.Writer { return w.identity }
 // Reserve counts operation against MaxPendingBytes until it completes, or returns
 // ErrOverloaded. It may be called from any goroutine, and Submit must follow.
 func (w *Writer) Reserve(operation *Operation) error {
-	byteCount := int64(OperationOverheadBytes + len(operation.Key) + operation.countValueBytes(w) + operation.commit.countBytes(w))
+	byteCount := int64(OperationOverheadBytes + len(operation.Key) + operation.countValueBytes() + operation.commit.countBytes())
 	overheadBytes, total := w.getFutureBytes()+operation.estimateQueueBytes(), w.pendingBytes.Add(byteCount)
 	isSoleOperation := total == byteCount
-	if !w.hasDefaultLimit {
-		total += w.overheadBytes.Load() + overheadBytes
+	limit := w.options.MaxPendingBytes
+	if total <= limit {
+		total, limit = total+w.overheadBytes.Load()+overheadBytes, w.maxTotalBytes
 	}
-	if total > w.options.MaxPendingBytes && !isSoleOperation {
+	if total > limit && !isSoleOperation {
 		w.pendingBytes.Add(-byteCount)
-		return fmt.Errorf("%w: %d pending bytes would exceed the limit of %d", session.ErrOverloaded, total, w.options.MaxPendingBytes)
+		return fmt.Errorf("%w: %d pending bytes would exceed the limit of %d", session.ErrOverloaded, total, limit)
 	}
 	operation.reservedBytes = int32(byteCount)
 	w.options.SharedPendingBytes.Add(byteCount)
