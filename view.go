@@ -22,9 +22,8 @@ var ErrViewFull = view.ErrFull
 
 // ViewConfig configures a View.
 type ViewConfig struct {
-	// MaxBytes is the memory past which Watch and WatchPrefix fail. A view never
-	// evicts, so later writes to watched keys can take it further. The default is
-	// DefaultViewMaxBytes.
+	// MaxBytes is the memory past which Watch and WatchPrefix fail. If writes take the view past twice
+	// that size, it evicts its largest watches: see [View.ListEvictedWatches]. The default is DefaultViewMaxBytes.
 	MaxBytes int64
 	// OnChange, if set, is called after each change becomes readable, the first load of
 	// an existing key included. It runs on the client's callback goroutine, and may block
@@ -168,7 +167,15 @@ func (v *View) SetTick(tickTime time.Time, interval time.Duration) {
 	v.client.loop.Call(func() { v.core.SetTick(loopTime, max(interval, 0)) })
 }
 
-// Lag returns the highest lag of any watched key, or zero if there is none.
+// ListEvictedWatches returns the keys and prefixes that the view has stopped watching, since writes took it past twice
+// ViewConfig.MaxBytes. Their keys have left the view as after an unwatch, with no change in Changes or OnChange.
+// Each stays in the result until Unwatch or UnwatchPrefix has removed the references that it had. It may then be watched again.
+func (v *View) ListEvictedWatches() (keys, prefixes []string) {
+	v.client.loop.Call(func() { keys, prefixes = v.core.ListEvictedWatches() })
+	return keys, prefixes
+}
+
+// Lag returns the highest lag of any watched key, or zero if there is none. It is [UnwatchedLag] while ListEvictedWatches has any.
 func (v *View) Lag() time.Duration { return v.core.GetLag() }
 
 // GetBytes returns the memory that counts against ViewConfig.MaxBytes.

@@ -39,6 +39,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [failover.md](decisions/failover.md) | Broadcasts, timeouts and recoveries after a failure | |
 | [load-progress.md](decisions/load-progress.md) | Timeouts by progress, and loads on a congested link | |
 | [delivery.md](decisions/delivery.md) | The work and the messages for each delivery | Its choice of sources, by [sources.md](decisions/sources.md) |
+| [view-eviction.md](decisions/view-eviction.md) | What a view does when writes outgrow its memory | |
 | [pacing.md](decisions/pacing.md) | Fewer packets on a slow network | |
 | [lag.md](decisions/lag.md) | What a barrier waits for, and the bulk window | |
 | [clock.md](decisions/clock.md) | The clock behind lag | |

@@ -57,6 +57,7 @@ func openMirror(client *ringkv.Client, maxBytes int64) (*mirror, error) {
 	m.loop.Call(func() {
 		m.publishTask = eventloop.NewTask(m.loop, m.publishChanges)
 		m.core.AddObserver(m)
+		m.core.SetOnUnwatch(m.handleUnwatch)
 	})
 	return m, nil
 }
@@ -73,6 +74,23 @@ func (m *mirror) HandleWatermark() { m.publishTask.Defer() }
 // HandleViewClose implements view.Observer. The table is closed before the view.
 func (*mirror) HandleViewClose() {}
 
+// handleUnwatch keeps the keys of an evicted prefix from reading as absent once they have left the table.
+func (m *mirror) handleUnwatch(name string, isPrefix bool) {
+	if !isPrefix {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.publishPrefix(name, 0)
+}
+
+// publishPrefix requires mutex.
+func (m *mirror) publishPrefix(prefix string, isLoaded C.int) {
+	if m.table != nil {
+		C.bridge_set_prefix(m.table, getStringData(prefix), C.size_t(len(prefix)), isLoaded)
+	}
+}
+
 // publishChanges keeps each watermark of the table true for its keys at every step.
 func (m *mirror) publishChanges() {
 	m.mutex.Lock()
@@ -81,6 +99,11 @@ func (m *mirror) publishChanges() {
 		return
 	}
 	m.computeWatermarks()
+	var hasEvictedWatches C.int
+	if m.core.HasEvictedWatches() {
+		hasEvictedWatches = 1
+	}
+	C.bridge_set_eviction(m.table, hasEvictedWatches)
 	if len(m.changedKeys) > 0 {
 		C.bridge_lower_watermarks(m.table, &m.watermarks[0])
 		m.publishEntries()
@@ -151,13 +174,12 @@ func (m *mirror) publishEntry(key string, bucket C.uint32_t) {
 func (m *mirror) countPrefixReference(prefix string, delta int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	previousCount := m.prefixReferences[prefix]
-	count := max(previousCount+delta, 0)
-	if m.prefixReferences[prefix] = count; count == 0 {
+	if m.prefixReferences[prefix] += delta; m.prefixReferences[prefix] <= 0 {
 		delete(m.prefixReferences, prefix)
-	}
-	if m.table != nil && (previousCount == 0) != (count == 0) {
-		C.bridge_set_prefix(m.table, getStringData(prefix), C.size_t(len(prefix)), C.int(count))
+		m.publishPrefix(prefix, 0)
+	} else if delta > 0 && m.core.HasLoadedPrefix(prefix) {
+		// The view may have evicted prefix since the watch completed.
+		m.publishPrefix(prefix, 1)
 	}
 }
 

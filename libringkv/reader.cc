@@ -313,4 +313,7 @@ void ringkv_end_tick(ringkv_reader *reader) {
     if (reader != nullptr) reader->reservation.release();
 }
 
-int64_t ringkv_get_lag(ringkv_view *view) { return view == nullptr ? INT64_MAX : std::max<int64_t>(bridge_read_clock() - view->table->oldest_watermark, 0); }
+int64_t ringkv_get_lag(ringkv_view *view) {
+    if (view == nullptr || view->table->has_evicted_watches) return INT64_MAX;
+    return std::max<int64_t>(bridge_read_clock() - view->table->oldest_watermark, 0);
+}

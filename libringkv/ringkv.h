@@ -123,7 +123,9 @@ int64_t ringkv_get_ttl(ringkv_future *future);
 
 /* Views. The watches and unwatches of one key, or of one prefix, apply in call order. */
 
-/* Past max_bytes of keys and values, watches fail with RINGKV_OVERLOADED. 0 selects 1 GiB. */
+/* Past max_bytes of keys and values, watches fail with RINGKV_OVERLOADED. 0 selects 1 GiB.
+ * If writes take the view past twice max_bytes, it evicts its largest watches: reads of their keys get RINGKV_NOT_WATCHED,
+ * and ringkv_get_lag returns INT64_MAX until the program has unwatched them. It may then watch them again. */
 ringkv_status ringkv_open_view(ringkv_client *client, int64_t max_bytes, ringkv_view **view);
 /* Unwatches everything. Readers must still be closed, before or after. */
 void ringkv_close_view(ringkv_view *view);
@@ -137,7 +139,7 @@ ringkv_status ringkv_unwatch_prefix(ringkv_view *view, ringkv_bytes prefix, ring
 /* Trades latency between ticks for fewer messages: the nodes send their changes just before each tick,
  * of which the next is in delay_nanoseconds. An interval of 0, the default, asks for each change at once. */
 ringkv_status ringkv_set_tick(ringkv_view *view, int64_t delay_nanoseconds, int64_t interval_nanoseconds);
-/* Returns the highest lag of any watched key in nanoseconds, 0 if there is none, or INT64_MAX if view is NULL. */
+/* Returns the highest lag of any watched key in nanoseconds, 0 if there is none, or INT64_MAX if view is NULL or has evicted a watch. */
 int64_t ringkv_get_lag(ringkv_view *view);
 
 /* Readers. Open one for each thread that reads a view.

@@ -238,6 +238,8 @@ void bridge_set_watermarks(bridge_table *table, const int64_t *watermarks) {
     table->reclaimer.collect_blocks(bridge_read_clock());
 }
 
+void bridge_set_eviction(bridge_table *table, int has_evicted_watches) { table->has_evicted_watches.store(has_evicted_watches != 0, std::memory_order_release); }
+
 void bridge_set_item(bridge_table *table, uint32_t bucket, ringkv_item header, const char *key, const char *value, const char *owner) {
     Record *record = create_record(table->reclaimer, header, key, value, owner);
     submit_change(*table, {table->hash_key(record->get_key()) | bucket, record, {}});

@@ -109,6 +109,7 @@ struct bridge_table {
     // A bucket's keys reflect every write that was saved before its watermark.
     alignas(ringkv::kCacheLineBytes) std::atomic<int64_t> watermarks[BRIDGE_BUCKET_COUNT];
     std::atomic<int64_t> oldest_watermark{ringkv::kNoWatermark};
+    std::atomic<bool> has_evicted_watches{false};
     // A sequence lock for groups, which is odd during one. A bucket's stamp is the sequence at the end
     // of its last group, and is set before that changes any key. kUnknownBucket's follows insertions and removals.
     alignas(ringkv::kCacheLineBytes) std::atomic<uint64_t> group_sequence{0};

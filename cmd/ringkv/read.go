@@ -202,7 +202,9 @@ func printChanges(ctx context.Context, view *ringkv.View, isJSON bool) error {
 		if err := output.Flush(); err != nil {
 			return err
 		}
-		if lag := view.Lag(); (lag > maxHealthyLag) != isStale {
+		if lag := view.Lag(); lag == ringkv.UnwatchedLag {
+			return fmt.Errorf("%w: writes took the prefix past twice --max-bytes", ringkv.ErrViewFull)
+		} else if (lag > maxHealthyLag) != isStale {
 			isStale = !isStale
 			fmt.Fprintln(stderr, "lag", lag.Round(time.Millisecond))
 		}

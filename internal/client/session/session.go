@@ -95,6 +95,9 @@ func (s *Session) AddListener(listener Listener) { s.listeners = append(s.listen
 // GetRing returns the newest ring, or nil before the first has arrived.
 func (s *Session) GetRing() *ring.Ring { return s.ring }
 
+// GetLogger returns Config.Logger, which is never nil.
+func (s *Session) GetLogger() *slog.Logger { return s.config.Logger }
+
 // NewRequestID returns a positive ID that no other request of this Session has.
 func (s *Session) NewRequestID() uint64 {
 	s.lastRequestID++

@@ -255,9 +255,10 @@ func (v *View) queueTombstone(key string, version record.Version) {
 }
 
 // expireTombstones forgets the deleted keys that only a prefix covers, so that
-// endless creation and deletion needs bounded memory.
+// endless creation and deletion needs bounded memory. Half way to an eviction, it no longer waits for their retention.
 func (v *View) expireTombstones(now time.Duration) {
-	for len(v.tombstones) > 0 && now-v.tombstones[0].arrivalTime > v.reader.config.TombstoneRetention {
+	for len(v.tombstones) > 0 && now > v.tombstones[0].arrivalTime &&
+		(now-v.tombstones[0].arrivalTime > v.reader.config.TombstoneRetention || v.GetBytes() > v.eviction.maxBytes/2) {
 		oldest := v.tombstones[0]
 		v.tombstones = v.tombstones[1:]
 		found := v.table.lookUp(oldest.key)

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"math"
 	"strings"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -16,7 +17,7 @@ const (
 // expansionLimit bounds the growth that Options.OnChange reports too late: one update can hold gigabytes
 // of highly compressed values, and the records of commits are reported only once all are published.
 type expansionLimit struct {
-	// maxBytes is zero until SetExpansionLimit.
+	// maxBytes is zero in a view without a limit.
 	maxBytes  int64
 	onRefusal func(stagedBytes map[string]int64)
 	// decodingBytes is the size of the values that are being decoded off the loop.
@@ -26,8 +27,9 @@ type expansionLimit struct {
 
 // SetExpansionLimit makes a stream fail, and start again later, instead of adding such values to a view that holds
 // over maxBytes. onRefusal then gets the sizes of the stream's unpublished records, and must have some keys unwatched.
+// The view no longer evicts watches by itself.
 func (v *View) SetExpansionLimit(maxBytes int64, onRefusal func(stagedBytes map[string]int64)) {
-	v.expansion.maxBytes, v.expansion.onRefusal = maxBytes, onRefusal
+	v.expansion.maxBytes, v.expansion.onRefusal, v.eviction.maxBytes = maxBytes, onRefusal, math.MaxInt64
 }
 
 func isHighlyCompressed(saved *record.Record) bool {

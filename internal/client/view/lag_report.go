@@ -38,7 +38,7 @@ func (l *lagReporter) sendReports() {
 	}
 	report := &wire.LagReport{Receivers: l.receivers}
 	for _, v := range l.reader.views {
-		report.Lag = max(report.Lag, v.GetLag())
+		report.Lag = max(report.Lag, v.getLoadedLag())
 	}
 	for _, id := range l.receivers {
 		connections.Send(id, report)

@@ -188,6 +188,9 @@ func (v *View) WatchPrefixWithTimeout(prefix string, timeout time.Duration, done
 // UnwatchPrefix releases one reference to prefix, if it has any. The keys of a large prefix
 // leave in several steps, and stay current until then.
 func (v *View) UnwatchPrefix(prefix string) {
+	if v.releaseEvictedReference(watchTarget{name: prefix, isPrefix: true}) {
+		return
+	}
 	if watch := v.prefixes.watchesByPrefix[prefix]; watch != nil {
 		v.waiters.revokeIfPending(watchTarget{name: prefix, isPrefix: true}, &watch.references)
 		v.releasePrefix(watch)
@@ -246,6 +249,11 @@ func (v *View) releaseMembers(limit int) {
 		}
 		set.watchesByID[watch.id], set.freeIDs = nil, append(set.freeIDs, watch.id)
 	}
+}
+
+// HasLoadedPrefix reports whether exactly prefix is watched and loaded. It is safe on any goroutine.
+func (v *View) HasLoadedPrefix(prefix string) bool {
+	return v.loadedPrefixes.lookUp(prefix).entry != nil
 }
 
 // publishPrefix makes the missing keys under the prefix of watch read as absent.

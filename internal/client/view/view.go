@@ -28,7 +28,7 @@ type Item struct {
 
 // Options configures a View.
 type Options struct {
-	// MaxBytes is the size past which a watch fails. Zero means no limit.
+	// MaxBytes is the size past which a watch fails. Past twice that size, the view evicts watches. Zero means no limit.
 	MaxBytes int64
 	// OnChange, if set, runs on the loop right after a change becomes readable. Of
 	// the View's methods it may call only those that are safe on any goroutine, except ReadItems and Changes.
@@ -71,6 +71,7 @@ type View struct {
 	// tickTime and tickInterval are those of the last SetTick.
 	tickTime, tickInterval time.Duration
 	expansion              expansionLimit
+	eviction               eviction
 	// refusedBytes is the size at which a stream failed for that limit, until checkWaiters has seen it.
 	refusedBytes int64
 	// commitWaiterCount counts the waiters of awaitCommit.
@@ -85,6 +86,9 @@ func (r *Reader) NewView(options Options) *View {
 	v := &View{loop: r.loop, reader: r, options: options, isClosed: r.isClosed}
 	v.sendTask, v.waiters.blocked = eventloop.NewTask(r.loop, v.sendRequests), map[watchTarget][]*waiter{}
 	v.waiters.revocations = map[watchTarget][]revocation{}
+	if v.eviction.maxBytes = math.MaxInt64; options.MaxBytes > 0 {
+		v.enableEviction()
+	}
 	v.reset()
 	if !v.isClosed {
 		r.views = append(r.views, v)
@@ -101,6 +105,8 @@ func (v *View) reset() {
 	v.expired = expiredTombstones{}
 	v.table.clear()
 	v.totalBytes.Store(0)
+	v.eviction.referenceCounts = nil
+	v.eviction.hasReferences.Store(false)
 	for index, current := range v.reader.routes {
 		v.partitions = append(v.partitions, newPartition(v, current, index))
 	}
@@ -253,8 +259,15 @@ func (v *View) listKeys(isIncluded func(*entry) bool) []string {
 	return slices.Compact(keys)
 }
 
-// GetLag returns the highest lag of any loaded key, or zero if there is none.
+// GetLag returns the highest lag of any loaded key, or zero if there is none. It is UnwatchedLag while the view HasEvictedWatches.
 func (v *View) GetLag() time.Duration {
+	if v.HasEvictedWatches() {
+		return UnwatchedLag
+	}
+	return v.getLoadedLag()
+}
+
+func (v *View) getLoadedLag() time.Duration {
 	now, oldest := v.loop.Now(), int64(noWatermark)
 	watermarks := v.layout.Load().watermarks
 	for index := range watermarks {
@@ -272,7 +285,7 @@ func (v *View) GetBytes() int64 { return v.totalBytes.Load() }
 // insertEntry adds an entry whose key the view lacks.
 func (v *View) insertEntry(p *partition, keyTag tag, added *entry, state keyState) lookup {
 	p.entryCount++
-	v.totalBytes.Add(added.getBytes())
+	v.addBytes(added.getBytes())
 	v.changes.recordInsertion(added.getKey())
 	inserted := v.table.insert(keyTag, added, state)
 	if state.referenceCount == 0 {
@@ -284,7 +297,7 @@ func (v *View) insertEntry(p *partition, keyTag tag, added *entry, state keyStat
 
 func (v *View) replaceEntry(found *lookup, replacement *entry) {
 	if difference := replacement.getBytes() - found.entry.getBytes(); difference != 0 {
-		v.totalBytes.Add(difference)
+		v.addBytes(difference)
 	}
 	found.entry = replacement
 	found.shard.cells[found.index].entry.Store(replacement)

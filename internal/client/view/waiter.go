@@ -2,7 +2,6 @@ package view
 
 import (
 	"container/list"
-	"fmt"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
@@ -161,10 +160,11 @@ func (v *View) checkWaiters() {
 	for element := v.waiters.all.Back(); element != nil && v.staysOverLimit(); {
 		waiting := element.Value.(*waiter)
 		if element = element.Prev(); waiting.canOverflow {
-			v.completeWaiter(waiting, fmt.Errorf("%w: %d bytes exceed MaxBytes of %d", ErrFull, v.getProjectedBytes(), v.options.MaxBytes))
+			v.completeWaiter(waiting, v.newFullError())
 			v.discardStagedRecords()
 		}
 	}
+	v.enforceEvictionLimit()
 	v.refusedBytes = 0
 	polled, awaitsRelease := v.waiters.polled, v.isReleasing() && v.isOverLimit()
 	v.waiters.polled = nil

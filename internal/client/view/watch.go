@@ -117,6 +117,9 @@ func (v *View) watchKey(found *lookup, key string) (needsLoad bool) {
 // Unwatch releases one reference to each key. It ignores a key that has none.
 func (v *View) Unwatch(keys []string) {
 	for _, key := range keys {
+		if v.releaseEvictedReference(watchTarget{name: key}) {
+			continue
+		}
 		if found := v.table.lookUp(key); found.entry != nil && found.getState().referenceCount > 0 {
 			v.waiters.revokeIfPending(watchTarget{name: key}, &found.getState().references)
 			v.releaseKey(&found, key)

@@ -17,6 +17,6 @@ Here it did not, because the cluster had never saved a write. A restart or 65,53
 **Cost.** The lag of loaded keys includes those loads, which matters only if their values are large.
 
 **What stays,** as in `544aa63`. Every load waits until the keys are subscribed again. And a record of a key with a tag may follow a commit
-whose other keys the view has yet to compare, so it is published only after the comparison. Comparing its slot first would shorten that, and was not tried.
+whose other keys the view has yet to compare, so it is published only after the comparison. Comparing its slot first would shorten that only in a view without prefixes: a commit may have created a key under one, and no request lists a prefix in one slot. It was not built.
 
 **Tests.** `TestOnlySmallFirstLoadPrecedesComparison`, and `TestFirstLoadOfATaggedKeyPrecedesComparison` for the known issue.

@@ -1,8 +1,8 @@
-# Writes take a view past `MaxBytes` (open)
+# Writes took a view past `MaxBytes` without a bound
 
 **Found by** the project itself, which documented it, and shown by a tester of the known answers, a model.
 
-**How it shows.** A view with a `MaxBytes` of 4 MiB held 102 MB after writes under its prefix. The agent has its own bound. [Uncollected changes](uncollected-changes-have-no-bound.md) are fixed separately.
+**How it showed.** A view with a `MaxBytes` of 4 MiB held 102 MB after writes under its prefix. The agent has its own bound. [Uncollected changes](uncollected-changes-have-no-bound.md) are fixed separately.
 
 **Cause.** Only a watch checks the limit, since only a watch can return an error.
 
@@ -21,4 +21,6 @@
 Random values do not compress, so a view that keeps those promises holds every byte that is written under its prefix. The reader cannot refuse another process's writes.
 Any bound therefore withholds a write from a program that followed that manual. Refusing only new keys does too: the tester's program expects one at 2.3 times `MaxBytes`, and the test below allows twice `MaxBytes`.
 
-**Test.** `TestWritesKeepAViewWithinMaxBytes`, which is expected to fail.
+**Fix,** with an upgrade step. Past twice `MaxBytes`, a view [evicts its largest watches](../../decisions/view-eviction.md) and reports that. The 4 MiB view holds nothing after the same writes.
+
+**Tests.** `TestWritesKeepAViewWithinTwiceMaxBytes` and the others of its file, `TestWatchExitsOnceWritesPassTwiceMaxBytes`, and `test_eviction` in C.

@@ -408,6 +408,25 @@ static void test_signals_and_fork(void) {
 }
 #endif
 
+static void test_eviction(void) {
+    static char value[50000];
+    const ringkv_bytes large_value = {value, sizeof value}, prefix = to_bytes("c/evicted/"), key = to_bytes("c/evicted/key");
+    ringkv_view *limited;
+    ringkv_reader *limited_reader;
+    ringkv_item read;
+    CHECK(ringkv_open_view(client, 10000, &limited) == RINGKV_OK && ringkv_open_reader(limited, &limited_reader) == RINGKV_OK);
+    CHECK(RUN(ringkv_watch_prefix, limited, prefix) == RINGKV_OK && RUN(ringkv_put, writer, key, large_value) == RINGKV_OK);
+    for (ringkv_status status; (status = ringkv_get(limited_reader, key, &read)) != RINGKV_NOT_WATCHED; ringkv_end_tick(limited_reader)) CHECK(status == RINGKV_OK && read.is_found);
+    CHECK(ringkv_get(limited_reader, to_bytes("c/evicted/absent"), &read) == RINGKV_NOT_WATCHED);
+    while (ringkv_get_lag(limited) != INT64_MAX) usleep(1000);
+    CHECK(RUN(ringkv_put, writer, key, to_bytes("small")) == RINGKV_OK && RUN(ringkv_watch_prefix, limited, prefix) == RINGKV_OK);
+    CHECK(ringkv_get_lag(limited) == INT64_MAX && RUN(ringkv_unwatch_prefix, limited, prefix) == RINGKV_OK && ringkv_get_lag(limited) < INT64_MAX);
+    CHECK(ringkv_get(limited_reader, key, &read) == RINGKV_OK && is_equal(read.value, "small"));
+    CHECK(ringkv_get(limited_reader, to_bytes("c/evicted/absent"), &read) == RINGKV_OK && !read.is_found);
+    ringkv_close_reader(limited_reader);
+    ringkv_close_view(limited);
+}
+
 static void test_close(void) {
     CHECK(ringkv_put(writer, to_bytes("c/prefix/new"), to_bytes("flushed by close"), NULL) == RINGKV_OK && ringkv_close(client) == RINGKV_OK);
     CHECK(has_value("c/prefix/new", "flushed by close"));
@@ -444,6 +463,7 @@ int main(int argument_count, char **arguments) {
     test_done(arguments[1]);
     test_commits();
     test_conditions();
+    test_eviction();
 #ifndef _WIN32
     test_system_calls();
     test_signals_and_fork();
