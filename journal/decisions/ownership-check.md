@@ -57,6 +57,16 @@ Wrong refusals are rare there because 0.4 needs a lost piece of evidence for one
 - **In the checks:** an acquisition can share its version with the unknown write whose value it shows first. On real processes, the error of an `AcquireGroup` concerns one key, and an adoption can win without its caller learning so.
 - **In a test's settings:** with a comparison every 400 ms and a purge delay of 500 ms, voters copied a tombstone back to each other for ever. Production has 10 minutes and 10 s.
 
+With the new rule, the open promises and the origin's acquisition, 10,000 new seeds passed. They had 6,154 refusals of an absent key in the market, 7,233 adoptions and 1,198 acquisitions at an origin.
+Two runs of `promisecheck` with its new checks, of 50 s and 426,000 saved writes in all, had no violation.
+
+## Mutations
+
+`ringkv-mutate` has 28 mutations of this contract, among them each defect of the model that applies to the code. Random seeds caught 15, the rarest of them, a list of three names, at seed 688.
+Directed simulator tests catch 12, and a test of `record` catches the import's name, which no seed uses.
+Three of the model's rarest defects survived 400 market seeds and got a directed test: a call that outlasts the retention, and a repetition after its TTL or over an adopted record.
+A first mutation for aborted commits, which marked a retained tombstone as possibly purged, survived too. It was replaced by one that makes the abort drop the list.
+
 ## Memory
 
 Three nodes on one busy machine, built with a retention of 60 s, moved and deleted 5,000 new keys of 30 bytes a second for five retentions: 1.5 million keys, and no failed call. All 15,000 sampled puts of the seller were refused.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
@@ -75,6 +76,24 @@ func TestForceAcquireGivesNoEphemeralKeyToAWriterWithoutALease(t *testing.T) {
 		s.advanceTime(50 * millisecond)
 		require.Equal(s.t, wire.StatusPreempted, s.sendForceAcquire(s.a, s.newForceAcquire([]string{s.key})).Status)
 	})
+}
+
+func TestCancelAfterAForceAcquireHasAnUnknownOutcome(t *testing.T) {
+	for _, keys := range [][]string{listGroupKeys(1), listGroupKeys(3)} {
+		runContention(t, fmt.Sprint(len(keys), " keys"), func(c contention) {
+			acquirer, isSent := c.startWriter("acquirer"), false
+			acquirer.process.Hardware.LinkDelay = newJitteredDelay(700 * millisecond)
+			owner := c.startBusyOwner(putTemplate, keys, 0)
+			c.OnSend = func(_, _ string, message wire.Message) {
+				isSent = isSent || message.Kind() == new(wire.ForceAcquire).Kind()
+			}
+			call := c.startCall(acquirer, forceTemplate, keys)
+			require.True(c.t, c.RunUntil(callTimeout, func() bool { return isSent }))
+			acquirer.writer.Cancel(call.operation, session.ErrUnavailable)
+			require.ErrorIs(c.t, call.err, writer.ErrOutcomeUnknown)
+			require.True(c.t, c.RunUntil(callTimeout, func() bool { return owner.err != nil }), "the cancelled acquisition takes the keys")
+		})
+	}
 }
 
 func TestForcedAcquisitionOfALargeValuePrevailsOverABusyOwner(t *testing.T) {
