@@ -1,7 +1,7 @@
 // Command upgrade is the client of run.sh. It uses only calls that the previous release has, so that it builds with either.
 // It writes and reads until SIGTERM, and exits with 1 if a call has failed or an answer was wrong.
 //
-// Usage: upgrade NAME ADDRESSES SOCKET_PATH...
+// Usage: upgrade NAME ADDRESSES AGENT_SOCKET_PATH [SOCKET_PATH...]
 package main
 
 import (
@@ -146,10 +146,46 @@ func (l *load) checkPresence(ctx context.Context, _ int) error {
 	return err
 }
 
-// connectHost returns a step that writes and reads through the agent or library_host at socketPath.
-func connectHost(name, socketPath string) func(context.Context, int) error {
+// openHostWriter opens name on a connection to the agent or library_host at socketPath.
+func openHostWriter(name, socketPath string) *redis.Client {
 	host := redis.NewClient(&redis.Options{Network: "unix", Addr: socketPath, Protocol: 2, DisableIdentity: true, MaxRetries: -1, ReadTimeout: -1, PoolSize: 1})
 	requireNoError(host.Do(context.Background(), "RKV.OPEN", name, "LEASE", lease.Milliseconds()).Err())
+	return host
+}
+
+// newTransferStep returns a step that releases a key to a name of the agent at socketPath, takes it back by force, and deletes it.
+func (l *load) newTransferStep(socketPath string) func(context.Context, int) error {
+	agent := openHostWriter(l.name+"-receiver", socketPath)
+	return func(ctx context.Context, number int) error {
+		key := fmt.Sprint(l.name, "/transfer/", number%keyCount)
+		if _, err := l.writer.Release(ctx, key, encodeNumber(number)); err != nil {
+			return err
+		}
+		reply, err := agent.Do(ctx, "RKV.ACQUIRE", key).Slice()
+		if err != nil {
+			return err
+		}
+		value, _ := reply[0].(string)
+		if err := checkValue(ringkv.Item{Key: key, Value: []byte(value)}, number); err != nil {
+			return err
+		}
+		if err := agent.Do(ctx, "SET", key, encodeNumber(number+1)).Err(); err != nil {
+			return err
+		}
+		item, err := l.writer.Acquire(ctx, key, ringkv.Force())
+		if err != nil {
+			return err
+		}
+		if _, err := l.writer.Delete(ctx, key); err != nil {
+			return err
+		}
+		return checkValue(item, number+1)
+	}
+}
+
+// connectHost returns a step that writes and reads through the agent or library_host at socketPath.
+func connectHost(name, socketPath string) func(context.Context, int) error {
+	host := openHostWriter(name, socketPath)
 	return func(ctx context.Context, number int) error {
 		key := fmt.Sprint(name, "/", number%keyCount)
 		if err := host.Do(ctx, "SET", key, encodeNumber(number)).Err(); err != nil {
@@ -181,6 +217,7 @@ func main() {
 
 	l.repeatStep(ctx, "puts", 0, l.putKeys)
 	l.repeatStep(ctx, "commits", time.Millisecond, l.movePlayer)
+	l.repeatStep(ctx, "transfers", time.Millisecond, l.newTransferStep(os.Args[3]))
 	l.repeatStep(ctx, "adoptions", 100*time.Millisecond, l.adoptWriter)
 	l.repeatStep(ctx, "presence", 20*time.Millisecond, l.checkPresence)
 	for index, socketPath := range os.Args[3:] {

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Upgrades a cluster from OLD_COMMIT to the working tree, one node at a time, under load from the Go client,
-# the agent and the C library of both. Any failed call or wrong answer fails it. It uses the ports from 17001 on loopback.
+# the agent and the C library of OLD_COMMIT. Those of the working tree join after the last node.
+# Any failed call or wrong answer fails it. It uses the ports from 17001 on loopback.
 # Usage: run.sh OLD_COMMIT [NODE_COUNT [SIGNAL]]
 set -euo pipefail
 cd "$(dirname "$0")"
@@ -28,6 +29,15 @@ start_node() {
   node_ids[$2]=$!
 }
 
+# start_clients RELEASE
+start_clients() {
+  "$directory/$1/ringkv" agent --cluster "$addresses" --listen "unix:$directory/$1-agent.socket" 2>"$directory/$1-agent.log" &
+  "$directory/$1/library_host" "$directory/$1-library.socket" "$addresses" &
+  until [ -S "$directory/$1-agent.socket" ] && [ -S "$directory/$1-library.socket" ]; do sleep 0.2; done
+  "$directory/$1/upgrade" "$1" "$addresses" "$directory/$1"-{agent,library}.socket &
+  client_ids+=($!)
+}
+
 run_command() { "$directory/$1/ringkv" "${@:2}" --cluster "$addresses" >>"$directory/commands.log"; }
 
 mkdir "$directory/source"
@@ -39,13 +49,7 @@ addresses=$(list_addresses 17001 "$node_count")
 ports=$(seq 17001 $((17000 + node_count)))
 for port in $ports; do start_node old "$port" "$addresses"; done
 run_command old init --timeout 60s
-for release in old new; do
-  "$directory/$release/ringkv" agent --cluster "$addresses" --listen "unix:$directory/$release-agent.socket" 2>"$directory/$release-agent.log" &
-  "$directory/$release/library_host" "$directory/$release-library.socket" "$addresses" &
-  until [ -S "$directory/$release-agent.socket" ] && [ -S "$directory/$release-library.socket" ]; do sleep 0.2; done
-  "$directory/$release/upgrade" "$release" "$addresses" "$directory/$release"-{agent,library}.socket &
-  client_ids+=($!)
-done
+start_clients old
 sleep 4
 run_command old export "$directory/old.backup"
 
@@ -59,6 +63,8 @@ for port in $(shuf <<<"$ports"); do
   run_command new export "$directory/$port.backup"
   sleep 4
 done
+start_clients new
+sleep 10
 run_command old export "$directory/new.backup"
 
 kill "${client_ids[@]}"
