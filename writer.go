@@ -64,8 +64,8 @@ func (w *Writer) Done() <-chan struct{} { return w.core.Done() }
 func (w *Writer) Err() error { return w.core.Err() }
 
 // Acquire takes ownership of key and returns its newest value, which reflects every
-// write that a previous owner is ever told is saved. The key may be absent, released
-// or owned by this name; otherwise Acquire fails with ErrNotOwner, unless given [Force].
+// write that a previous owner is ever told is saved. It fails with ErrNotOwner if another name
+// owns the key, unless given [Force]. An absent key stays absent, but other names can no longer create it.
 func (w *Writer) Acquire(ctx context.Context, key string, options ...AcquireOption) (Item, error) {
 	return newAcquiredItem(w.write(ctx, newAcquisition(key, options)))
 }
@@ -83,9 +83,9 @@ func newAcquisition(key string, options []AcquireOption) writer.Operation {
 	return writer.Operation{Kind: writer.KindAcquire, Key: key, Mode: mode}
 }
 
-// Put writes value and returns once it is saved. It acquires a key that this name owns or that is absent. Any other key needs
-// Acquire first. So does one that this name has lost to another, until the key has been absent for the nodes' --tombstone-retention.
-// The options are [TTL], [Ephemeral], [IfExists] and [IfAbsent].
+// Put writes value and returns once it is saved. It acquires a key that this name owns, or an absent one without an owner.
+// Any other key needs Acquire first. So does one that this name has lost to another, until the key has been absent
+// for the nodes' --tombstone-retention. The options are [TTL], [Ephemeral], [IfExists] and [IfAbsent].
 func (w *Writer) Put(ctx context.Context, key string, value []byte, options ...PutOption) (Version, error) {
 	result := w.write(ctx, newOperation(writer.KindPut, key, value, options))
 	return Version(result.Version), result.Err

@@ -47,6 +47,26 @@ func TestSellerCannotCancelAnOrderThatItHasLost(t *testing.T) {
 	require.NoError(t, seller.Commit(ctx, &conditional))
 }
 
+func TestAcquiredAbsentKeyRefusesOtherNamesUntilItIsReleased(t *testing.T) {
+	config, ctx := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}, t.Context()
+	_, owner := startWriter(t, config, "owner")
+	_, other := startWriter(t, config, "other")
+	item, err := owner.Acquire(ctx, "key")
+	require.NoError(t, err)
+	require.False(t, item.Found)
+
+	_, err = other.Put(ctx, "key", nil)
+	require.ErrorIs(t, err, ringkv.ErrNotOwner)
+	_, err = other.Put(ctx, "key", nil, ringkv.IfAbsent())
+	require.ErrorIs(t, err, ringkv.ErrNotOwner)
+	_, err = other.Acquire(ctx, "key")
+	require.ErrorIs(t, err, ringkv.ErrNotOwner)
+
+	_, err = owner.Release(ctx, "key", nil)
+	require.NoError(t, err)
+	requirePut(t, other, "key", "value")
+}
+
 func TestContradictoryOptionsAreInvalid(t *testing.T) {
 	_, writer := startWriter(t, ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}, "zone")
 	_, err := writer.Put(t.Context(), "key", nil, ringkv.IfExists(), ringkv.IfAbsent())
