@@ -287,7 +287,9 @@ func (f *injector) recoverLostDisk(lost *process) (deadline time.Time) {
 	mayControllerWait := len(slices.DeleteFunc(f.getMembers(), func(node *process) bool { return !node.hasJoined })) <= 3 && lost.isStopped.Load()
 	switch {
 	// Only a new incarnation replaces the withdrawal of a lost partner. A replica of 5 has two, so its wait does not match.
-	case hasLine(" has worked without ", "waits for "+lost.address+" to confirm"):
+	case hasLine(" has worked without ", "waits for "+lost.address+" to confirm"),
+		// A survivor that has restarted names no exclusion.
+		mayControllerWait && hasLine("ringkv recover --lost "+lost.address+" --accept-data-loss") && lost.hasExcludedReplica():
 		f.recoverWithoutPartner(lost)
 	case hasLine("waits for", lost.address, "to return any saved writes") || mayControllerWait && hasLine("waits for", lost.address):
 		if !hasLine("ringkv recover --lost ", lost.address, " --disks-not-restored") {
@@ -301,6 +303,12 @@ func (f *injector) recoverLostDisk(lost *process) (deadline time.Time) {
 		return deadline
 	}
 	return time.Now().Add(convergenceTimeout)
+}
+
+// hasExcludedReplica reports whether the node's log has an exclusion of a controller replica.
+func (p *process) hasExcludedReplica() bool {
+	log, _ := os.ReadFile(p.Directory + ".log")
+	return bytes.Contains(log, []byte("excluding absent controller replicas"))
 }
 
 // recoverWithoutPartner runs a dry run, recover and resume, and records a violation if one fails or reports a loss beyond the directory of lost.
