@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/node/replica/peer"
 	"github.com/helmsgate/ringkv/internal/node/replica/role"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -111,5 +112,9 @@ func (r *Replica) handleRingUpdate(neighbor *peer.Peer, update *wire.RingUpdate)
 	default:
 		neighbor.OfferRing(update.Version)
 		r.engine.RestartPulls()
+	}
+	// A ring precedes its incarnation's fences on a link. A lost node refuses that ring, and would end its clients' writers without the cause.
+	if placement.GetGroup(update.Version) > placement.GetGroup(r.node.Ring.Version) {
+		r.node.Peers.Disconnect(neighbor)
 	}
 }
