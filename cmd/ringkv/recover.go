@@ -129,9 +129,8 @@ func (f *recoverFlags) acceptDataLoss(ctx context.Context, operator *recovery.Op
 	plan := outcome.Plan
 	if outcome.IsRepeated {
 		fmt.Fprintln(stdout, "an earlier run has started this recovery; another --save-to would start a new one")
-	} else {
-		printWriterTable(outcome.Result)
 	}
+	printWriterTable(outcome.Result)
 	printLostNodes(plan.LostAddresses, "was")
 	printRanges(plan.Ranges, "restarted")
 	paths, err := plan.ListBackups()

@@ -129,7 +129,9 @@ func TestPowerLossThatOneNodeDoesNotSurviveNeedsOneCommand(t *testing.T) {
 			} else if !testCase.hasEmptyDisk {
 				c.startOnEmptyDisk(lost)
 			}
-			c.requireConvergence()
+			if c.requireConvergence(); testCase.nodeCount == 3 {
+				c.run("recover", "--lost", lost.address, "--disks-not-restored").requireFailure("If it has rejoined after an earlier ringkv recover")
+			}
 		})
 	}
 }
@@ -198,7 +200,9 @@ func TestRecoverRestartsRangesFromTheLastReplica(t *testing.T) {
 	c.run(append(arguments, "--source", c.nodes[1].address)...).requireFailure("--source has " + c.nodes[1].address)
 	c.run("recover", "--lost", lostList, "--accept-data-loss", "--save-to", filepath.Join(c.getCredentials("node"), "saved")).requireFailure("nothing was changed")
 	require.Nil(t, c.getStatus().Recovery)
-	require.Contains(t, c.run(arguments...).requireSuccess(), "restarted from "+c.nodes[0].address)
+	firstOutput := c.run(arguments...).requireSuccess()
+	require.Contains(t, firstOutput, "restarted from "+c.nodes[0].address)
+	require.Contains(t, firstOutput, "may be lost: see ringkv resume --help")
 
 	c.startNode(c.nodes[1])
 	c.nodes[1].waitForLog("node started")
@@ -220,7 +224,10 @@ func TestRecoverRestartsRangesFromTheLastReplica(t *testing.T) {
 	c.run("resume").requireSuccess()
 	c.requireConvergence()
 	incarnation := c.getStatus().Incarnation
-	require.Contains(t, c.run(arguments...).requireSuccess(), "an earlier run has started this recovery")
+	repetition := c.run(arguments...).requireSuccess()
+	require.Contains(t, repetition, "an earlier run has started this recovery")
+	// The first command may have died before it printed anything.
+	require.Subset(t, strings.Split(repetition, "\n"), strings.Split(firstOutput, "\n"))
 	require.Equal(t, incarnation, c.getStatus("--wait").Incarnation)
 	expected["held"] = [2]string{"tool", "value"}
 	require.Equal(t, expected, c.readAll())

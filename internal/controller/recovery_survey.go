@@ -30,7 +30,7 @@ func newRecoverySurvey(request *wire.RecoveryRequest, own *ring.Ring, results []
 	for _, result := range results {
 		switch reply := result.reply; {
 		case slices.ContainsFunc(request.Lost, func(lost wire.LostDisk) bool { return lost.DiskID == reply.DiskID }):
-			return nil, wire.NewRecoveryRefusal(0, "node %s is not lost: it answers with its data directory; repair the network between the nodes, or stop it", reply.Address)
+			return nil, wire.NewRecoveryRefusal(0, "%s", wire.DescribeRunningDisk(reply.Address))
 		case reply.Recovery == nil:
 			return nil, wire.NewRecoveryRefusal(0, "node %s runs an earlier release: restart it with this one, on its data directory", reply.Address)
 		case reply.Ring.Validate() == nil && reply.Ring.Version > s.ring.Version:

@@ -95,8 +95,7 @@ func (c *Client) chooseRecoveryReceiver(ctx context.Context, lost []wire.LostDis
 	}
 	for _, disk := range lost {
 		if _, isRunning := answers.reports[disk.Node]; isRunning && c.isAdmitted(ctx, members[disk.Node], disk) {
-			return "", fmt.Errorf("recover %w: node %s is not lost: it answers with its data directory; repair the network between the nodes, or stop it",
-				ErrRefused, members[disk.Node])
+			return "", fmt.Errorf("recover %w: %s", ErrRefused, wire.DescribeRunningDisk(members[disk.Node]))
 		}
 	}
 	return address, nil

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"io"
+	"net"
 	"os"
 	"strings"
 	"testing"
@@ -50,7 +52,8 @@ func (n *scriptedNode) HandleMessage(connection eventloop.Connection, message wi
 }
 
 // startScriptedCluster returns a client of the first of three nodes, and the address of the last, which refuses with lastRefusal unless that is empty.
-func startScriptedCluster(t *testing.T, recoveryReply wire.CommandReply, lastRefusal string) (client *admin.Client, lastAddress string) {
+// The ring also has a member at each of furtherAddresses.
+func startScriptedCluster(t *testing.T, recoveryReply wire.CommandReply, lastRefusal string, furtherAddresses ...string) (client *admin.Client, lastAddress string) {
 	loop := transport.NewLoop()
 	t.Cleanup(loop.Close)
 	network := transport.NewNetwork(loop, transport.Config{})
@@ -62,6 +65,9 @@ func startScriptedCluster(t *testing.T, recoveryReply wire.CommandReply, lastRef
 		members = append(members, ring.Node{Address: listener.GetAddress(), DiskID: node.diskID})
 	}
 	firstAddress, lastAddress := members[0].Address, members[2].Address
+	for index, address := range furtherAddresses {
+		members = append(members, ring.Node{Address: address, DiskID: uint64(17 + 2*index)})
+	}
 	loop.Call(func() {
 		current := placement.NewInitial(1, members).Ring
 		for _, node := range nodes {
@@ -115,4 +121,25 @@ func TestRecoveryNeedsEveryCopyThatTheClusterWouldErase(t *testing.T) {
 	entries, err := os.ReadDir(saveDirectory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
+}
+
+func TestStatusAdvisesNoRecoveryBesideANodeOfAnotherRelease(t *testing.T) {
+	t.Parallel()
+	for preamble, expectsAdvice := range map[string]bool{"ringkv\x03\x10": false, "HTTP/1.1": true} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, listener.Close()) })
+		go func() {
+			for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+				// The client closes the connection once it has read the preamble.
+				_, _ = io.WriteString(connection, preamble)
+				_, _ = io.Copy(io.Discard, connection)
+				_ = connection.Close()
+			}
+		}()
+		client, _ := startScriptedCluster(t, *wire.NewRecoveryRefusal(wire.RecoveryNeedsDataLoss, "no quorum"), "", listener.Addr().String())
+		status := &wire.ClusterStatus{Problems: []string{"no controller leader answered: see ringkv recover"}}
+		AddAdvice(t.Context(), client, status)
+		require.Equal(t, expectsAdvice, strings.Contains(strings.Join(status.Problems, "\n"), "--accept-data-loss"), "%q", preamble)
+	}
 }

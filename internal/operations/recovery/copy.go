@@ -45,7 +45,7 @@ type Copy struct {
 	Node       ring.NodeID `json:"node"`
 	Address    string      `json:"address"`
 	DiskID     uint64      `json:"disk_id,string"`
-	Kind       CopyKind    `json:"-"`
+	Kind       CopyKind    `json:"kind"`
 }
 
 // slotCursor reads the slots of one copy in order.

@@ -13,6 +13,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/operations/backup"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/transport"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
 
@@ -49,7 +50,8 @@ func (o *Operator) sendRequest(ctx context.Context, request wire.RecoveryRequest
 func (o *Operator) buildRequest(survey *admin.DiskSurvey) (wire.RecoveryRequest, error) {
 	request := wire.RecoveryRequest{ID: rand.Uint64() | 1, Incarnation: survey.Ring.Incarnation}
 	for _, err := range survey.Errors {
-		if strings.Contains(err.Error(), admin.MoveWaitPurpose) {
+		// Such a node has its data directory, and the nodes of another release may have a quorum.
+		if strings.Contains(err.Error(), admin.MoveWaitPurpose) || errors.Is(err, transport.ErrOtherRelease) {
 			return request, fmt.Errorf("%w, or stop it to recover without it", err)
 		}
 	}
@@ -165,7 +167,7 @@ func listSurvivors(survey *admin.DiskSurvey, preferredSources []string) (survivo
 // Outcome is a recovery that has started an incarnation.
 type Outcome struct {
 	Plan *Plan
-	// IsRepeated means that an earlier command has started it. Result is then zero.
+	// IsRepeated means that an earlier command has started it. Result then lacks LosesWriterTable.
 	IsRepeated bool
 	Result     wire.RecoveryResult
 }
@@ -194,7 +196,7 @@ func (o *Operator) attemptIncarnation(ctx context.Context, saveDirectory string)
 	lastPlan, err := loadPlan(saveDirectory, last.ID)
 	switch {
 	case err == nil && slices.Equal(lastPlan.LostAddresses, o.LostAddresses) && len(ListSilentMembers(survey)) == 0 && !survey.HasStoppedMember():
-		return Outcome{Plan: lastPlan, IsRepeated: true}, nil
+		return Outcome{Plan: lastPlan, IsRepeated: true, Result: wire.RecoveryResult{IsWriterTableExact: last.IsWriterTableExact()}}, nil
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return Outcome{}, err
 	case err != nil && last.HasWithheldKeys:

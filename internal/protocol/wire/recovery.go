@@ -71,6 +71,12 @@ const (
 	RecoveryPlanOutdated
 )
 
+// DescribeRunningDisk returns why the node at address cannot be declared lost. Only the leader knows which of its disks were given up before.
+func DescribeRunningDisk(address string) string {
+	return "node " + address + " is not lost: it answers with the data directory that the cluster has admitted. If it has rejoined after an earlier " +
+		"ringkv recover, that is complete: see ringkv status. Otherwise repair the network between the nodes, or stop it"
+}
+
 // NewRecoveryRefusal returns a final failure of ActionRecover.
 func NewRecoveryRefusal(refusal RecoveryRefusal, format string, arguments ...any) *CommandReply {
 	reply := NewFailure(StatusInvalid, format, arguments...)

@@ -51,7 +51,7 @@ func (r versionRange) negotiateVersion(peer versionRange) (uint8, error) {
 	if peer.newest < r.newest {
 		outdated = "the peer"
 	}
-	return 0, fmt.Errorf("%w: the peer uses wire format %v, this process uses %v; upgrade %s as CHANGELOG.md describes", ErrIncompatible, peer, r, outdated)
+	return 0, fmt.Errorf("%w: the peer uses wire format %v, this process uses %v; upgrade %s as CHANGELOG.md describes", ErrOtherRelease, peer, r, outdated)
 }
 
 type handshakeResult struct {

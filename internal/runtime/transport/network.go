@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 var (
 	// ErrIncompatible reports a peer with another protocol or format version.
 	ErrIncompatible = errors.New("incompatible peer")
+	// ErrOtherRelease is the ErrIncompatible of a ringkv process with no common format version.
+	ErrOtherRelease = fmt.Errorf("%w", ErrIncompatible)
 	// ErrCredentials reports a credential, of either side, that is missing or not accepted.
 	ErrCredentials = errors.New("authentication failed")
 	// ErrRefused reports that the peer ended the connection and gave a reason.
