@@ -114,7 +114,7 @@ func TestTunnelDeliversOnlyAPrefixOfADial(t *testing.T) {
 	require.False(t, dialer.IsOpen())
 }
 
-// A node of 36fdf8d has format version 4, offers no tunnel, and closes a connection on which it gets a TunnelFrame.
+// A build between 0.3 and 0.4 has format version 4, offers no tunnel, and closes a connection on which it gets a TunnelFrame.
 func TestEarlierBuildGetsNoTunnelFrame(t *testing.T) {
 	holder, learners := []string{getAddress(2)}, []string{getAddress(3), getAddress(4)}
 	for _, earlierAddresses := range [][]string{holder, learners} {

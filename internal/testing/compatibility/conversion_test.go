@@ -42,7 +42,7 @@ func TestDirectoryOfAnEarlierReleaseMovesAloneOnlyWithAConfirmation(t *testing.T
 	require.NoError(t, startAndClose(nodeAddresses[2], server.AnyFormerAddress))
 }
 
-// A build after 544aa63 stored its address in node/location, which 544aa63 did not update when it moved the node during a rollback.
+// A build after 0.3 stored its address in node/location, which 0.3 did not update when it moved the node during a rollback.
 func TestUpgradeStartsAtTheAddressOfAMoveDuringARollback(t *testing.T) {
 	lockAddresses(t)
 	directory := getDataDirectory(extractNodes(t, "testdata/0.2"), 0)

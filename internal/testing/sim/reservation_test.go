@@ -158,7 +158,7 @@ func TestAbandonedReservationLetsNoOtherMemberOfACommitExpire(t *testing.T) {
 	})
 }
 
-// A client of 36fdf8d reserves keys, and never sends EndsPriority.
+// A client between 0.3 and 0.4 reserves keys, and never sends EndsPriority.
 func TestReservationsThatNoClientEndsLetNoRenewedKeyExpire(t *testing.T) {
 	for _, ttl := range []time.Duration{500 * millisecond, time.Hour} {
 		for _, keys := range [][]string{listGroupKeys(1), listGroupKeys(3)} {
