@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sort"
+	"strings"
 	"sync"
 	"time"
 
@@ -145,6 +146,8 @@ type timeline struct {
 	healthy []interval
 	// closeTime is when this process began to close its clients.
 	closeTime time.Duration
+	// recoveryTime is the start of the first recover that ends every writer, or zero.
+	recoveryTime time.Duration
 	// fullScans holds the template of each scan of all keys. A key without a read by its Reader was absent.
 	fullScans []read
 	// writers, lastSavedStarts and backupCut are derived by summarizeKeys and indexCalls.
@@ -241,4 +244,24 @@ func decodeValue(value []byte) (id uint64, isIntact bool) {
 		return math.MaxUint64, false
 	}
 	return binary.LittleEndian.Uint64(value[4:]), binary.LittleEndian.Uint32(value) == crc32.ChecksumIEEE(value[4:])
+}
+
+// recordRecovery precedes a recover that ends every writer.
+func (h *history) recordRecovery() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.recoveryTime == 0 {
+		h.recoveryTime = h.getTime()
+	}
+}
+
+// isCausedByRecovery reports whether errorText, which a call returned at end, names a recovery, and one had begun by then.
+func (h *history) isCausedByRecovery(errorText string, end time.Duration) bool {
+	return strings.Contains(errorText, ringkv.ErrRecovered.Error()) && h.hasRecoveryBegun(end)
+}
+
+func (h *history) hasRecoveryBegun(end time.Duration) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.recoveryTime != 0 && h.recoveryTime < end
 }

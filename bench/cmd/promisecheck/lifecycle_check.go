@@ -64,6 +64,8 @@ func checkEventState(h *history, event call) {
 		isLegal = !isKnown || h.writers.hasCall(callInterrupt, event.Target, event.End) || canHostHaveClosed(h, open, event.End)
 	case ringkv.WriterLeaseLapsed:
 		isLegal = !isKnown || open.Lease != 0
+	case ringkv.WriterRecovered:
+		isLegal = h.hasRecoveryBegun(event.End)
 	case ringkv.WriterAdopted:
 		isLegal = h.writers.hasCall(callAdopt, event.Target, event.End)
 	}
@@ -77,7 +79,7 @@ func checkDone(h *history, open call) {
 	done, isDone := h.writers.doneCalls[open.Target]
 	hasCause := h.writers.hasCall(callInterrupt, open.Target, done.End) || h.closeTime != 0 && h.closeTime < done.End
 	if done.IsFenced {
-		hasCause = open.Lease != 0 || h.writers.canBeFenced(open.Target, done.End)
+		hasCause = open.Lease != 0 || h.writers.canBeFenced(open.Target, done.End) || h.isCausedByRecovery(done.Error, done.End)
 	}
 	if isDone && !hasCause {
 		h.addViolation("early-done", "", "%+v has no cause; the open was %+v", done, open)

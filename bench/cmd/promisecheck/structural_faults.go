@@ -302,6 +302,8 @@ func (f *injector) recoverLostDisk(lost *process) (deadline time.Time) {
 	default:
 		return deadline
 	}
+	// The new leader needs a moment to admit the nodes that have waited to join.
+	time.Sleep(4 * time.Second)
 	return time.Now().Add(convergenceTimeout)
 }
 
@@ -314,6 +316,7 @@ func (p *process) hasExcludedReplica() bool {
 // recoverWithoutPartner runs a dry run, recover and resume, and records a violation if one fails or reports a loss beyond the directory of lost.
 func (f *injector) recoverWithoutPartner(lost *process) {
 	f.recordFault("recover", lost)
+	f.history.recordRecovery()
 	dryRun := []string{"recover", "--lost", lost.address, "--cluster", strings.Join(f.getAddresses(), ",")}
 	outputDirectory := filepath.Join(f.directory, fmt.Sprint("recovery-", time.Now().UnixNano()))
 	for index, arguments := range [][]string{dryRun, append(dryRun, "--accept-data-loss", "--disks-not-restored", "--save-to", outputDirectory)} {

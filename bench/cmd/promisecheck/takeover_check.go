@@ -283,8 +283,9 @@ type agentRestart struct {
 }
 
 func (h *history) checkAgentRestart(restart agentRestart) {
-	if restart.HasRival && (restart.AgentError == nil || errors.Is(restart.RivalError, ringkv.ErrFenced)) ||
-		!restart.HasRival && restart.IsFirstStart && restart.AgentError != nil {
+	isRecovered := func(err error) bool { return err != nil && h.isCausedByRecovery(err.Error(), h.getTime()) }
+	if restart.HasRival && (restart.AgentError == nil || errors.Is(restart.RivalError, ringkv.ErrFenced) && !isRecovered(restart.RivalError)) ||
+		!restart.HasRival && restart.IsFirstStart && restart.AgentError != nil && !isRecovered(restart.AgentError) {
 		h.addViolation("stored-epoch", "", "at %v: %+v", h.getTime(), restart)
 	}
 }
