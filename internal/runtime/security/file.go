@@ -41,6 +41,10 @@ func ReadPrivateFile(path string) ([]byte, error) {
 		return nil, fmt.Errorf("mode %04o lets every user access the secret: run chmod 600 on the file", mode)
 	}
 	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes))
+	// Windows PowerShell's ">" writes UTF-16, whose bytes no client would send as a password.
+	if bytes.HasPrefix(content, []byte{0xff, 0xfe}) || bytes.HasPrefix(content, []byte{0xfe, 0xff}) {
+		return nil, errors.New("it is encoded as UTF-16: save it as UTF-8")
+	}
 	// An appended authority certificate may have its own mark.
 	return bytes.ReplaceAll(content, []byte(byteOrderMark), nil), err
 }
