@@ -22,6 +22,7 @@ import (
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/localcluster"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 const (
@@ -35,8 +36,8 @@ const (
 type fixture struct{ directory string }
 
 func TestLibrary(t *testing.T) {
-	requirePrograms(t, "cc", "c++")
-	trackSources(t)
+	testutil.RequirePrograms(t, "cc", "c++")
+	testutil.TrackSources(t, rootDirectory)
 	f := fixture{t.TempDir()}
 	f.run(t, rootDirectory+"scripts/build-library.sh", f.getPath("staging"), "v1.2.3")
 	// Every test then uses an installation that has been moved.
@@ -67,22 +68,6 @@ func TestLibrary(t *testing.T) {
 	}
 }
 
-func requirePrograms(t *testing.T, names ...string) {
-	for _, name := range names {
-		if _, err := exec.LookPath(name); err != nil {
-			t.Skipf("%s is not installed; .ci/run installs it", name)
-		}
-	}
-}
-
-// trackSources makes the cached result of this test depend on files that only its child processes read.
-func trackSources(t *testing.T) {
-	for _, directory := range []string{sourceDirectory, sourceDirectory + "packaging", rootDirectory + "scripts", "testdata", "testdata/package"} {
-		_, err := os.ReadDir(directory)
-		require.NoError(t, err)
-	}
-}
-
 func (f fixture) getPath(name string) string { return filepath.Join(f.directory, name) }
 
 func (f fixture) newCommand(t *testing.T, arguments ...string) *exec.Cmd {
@@ -107,7 +92,7 @@ func (f fixture) compileNative(t *testing.T, compiler ...string) string {
 }
 
 func (f fixture) compileManaged(t *testing.T, source string) string {
-	requirePrograms(t, "mcs")
+	testutil.RequirePrograms(t, "mcs")
 	path := filepath.Join(t.TempDir(), "program.exe")
 	f.run(t, "mcs", "-unsafe", "-warnaserror", "-out:"+path, f.getPath("prefix/share/ringkv/RingKV.cs"), source)
 	return path
@@ -225,7 +210,7 @@ func (f fixture) testHost(t *testing.T) {
 }
 
 func (f fixture) testCMake(t *testing.T) {
-	requirePrograms(t, "cmake", "make")
+	testutil.RequirePrograms(t, "cmake", "make")
 	directory := t.TempDir()
 	f.run(t, "cmake", "-S", "testdata/package", "-B", directory, "-DCMAKE_PREFIX_PATH="+f.getPath("prefix"))
 	f.run(t, "cmake", "--build", directory)
@@ -236,7 +221,7 @@ func (f fixture) testCMake(t *testing.T) {
 }
 
 func (f fixture) testPkgConfig(t *testing.T) {
-	requirePrograms(t, "pkg-config")
+	testutil.RequirePrograms(t, "pkg-config")
 	require.Equal(t, "1.2.3\n", f.run(t, "pkg-config", "--modversion", "ringkv"))
 	path := filepath.Join(t.TempDir(), "zone")
 	for linkFlag, queryFlag := range map[string]string{"-pthread": "--libs", "-static": "--static"} {
@@ -258,16 +243,16 @@ func (f fixture) compileTable(t *testing.T, flags ...string) string {
 }
 
 func TestReaderThatNeverEndsItsTickIsRefusedUntilItDoes(t *testing.T) {
-	requirePrograms(t, "c++")
-	trackSources(t)
+	testutil.RequirePrograms(t, "c++")
+	testutil.TrackSources(t, rootDirectory)
 	f := fixture{t.TempDir()}
 	f.run(t, f.compileTable(t), "endless-tick")
 }
 
 func TestLargeTableGrowsAndIsListedInSteps(t *testing.T) {
 	const maxStepKeys = 16_384
-	requirePrograms(t, "c++")
-	trackSources(t)
+	testutil.RequirePrograms(t, "c++")
+	testutil.TrackSources(t, rootDirectory)
 	f := fixture{t.TempDir()}
 	var movedCount, listedCount int
 	_, err := fmt.Sscan(f.run(t, f.compileTable(t), "largest-steps"), &movedCount, &listedCount)

@@ -12,11 +12,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // createProject returns the directory of a new console project whose program is testdata/Program.cs.
 func (f fixture) createProject(t *testing.T) string {
-	requireProgram(t, "dotnet")
+	testutil.RequirePrograms(t, "dotnet")
 	directory := filepath.Join(t.TempDir(), "Zone")
 	f.run(t, "dotnet", "new", "console", "--no-restore", "--no-update-check", "--output", directory)
 	f.run(t, "cp", getTestdataPath("Program.cs"), directory)
@@ -40,9 +42,7 @@ func (f fixture) testNuGet(t *testing.T) {
 
 	t.Run("Wine", func(t *testing.T) {
 		windowsDotnet := filepath.Join(rootDirectory, "bin/dotnet-windows/dotnet/dotnet.exe")
-		if matches, _ := filepath.Glob(windowsDotnet); matches == nil {
-			t.Skipf("%s is not installed; .ci/run installs it", windowsDotnet)
-		}
+		testutil.RequirePrograms(t, windowsDotnet)
 		require.Equal(t, "passed\r\n", f.run(t, wineScript, windowsDotnet, program, addresses))
 	})
 }
@@ -56,7 +56,7 @@ func (f fixture) testBindingSource(t *testing.T) {
 
 // testUnity checks the package's files, and runs them on Mono with a stub of the editor.
 func (f fixture) testUnity(t *testing.T) {
-	requireProgram(t, "dotnet")
+	testutil.RequirePrograms(t, "dotnet")
 	directory := f.getPath("package")
 	var manifest struct{ Version, Description string }
 	require.NoError(t, json.Unmarshal([]byte(readFile(t, filepath.Join(directory, "package.json"))), &manifest))

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/localcluster"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 const (
@@ -35,9 +36,8 @@ var rootDirectory, _ = filepath.Abs("../../..")
 type fixture struct{ directory string }
 
 func TestRelease(t *testing.T) {
-	for _, name := range []string{"x86_64-w64-mingw32-g++-posix", "bwrap", "cmake", "make", "mcs", "zip", "unzip", filepath.Join(rootDirectory, "bin/wine/usr/lib/wine/wine64")} {
-		requireProgram(t, name)
-	}
+	testutil.RequirePrograms(t, "x86_64-w64-mingw32-g++-posix", "bwrap", "cmake", "make", "mcs", "zip", "unzip", filepath.Join(rootDirectory, "bin/wine/usr/lib/wine/wine64"))
+	testutil.TrackSources(t, rootDirectory)
 	f := fixture{t.TempDir()}
 	f.run(t, "env", "PLATFORMS=linux-amd64 windows-amd64", filepath.Join(rootDirectory, "scripts/release.sh"), version, f.getPath("dist"))
 	f.run(t, "sh", "-ec", `cd dist; sha256sum --check *.sha256; for name in *gz; do tar -xzf "$name" -C ..; done; unzip -q '*.zip' -d ..`)
@@ -55,12 +55,6 @@ func TestRelease(t *testing.T) {
 			t.Parallel()
 			test(t)
 		})
-	}
-}
-
-func requireProgram(t *testing.T, name string) {
-	if _, err := exec.LookPath(name); err != nil {
-		t.Skipf("%s is not installed; .ci/run installs it", name)
 	}
 }
 

@@ -83,12 +83,15 @@ func (f fixture) testWindowsCommand(t *testing.T) {
 	localcluster.Stop(syscall.SIGKILL, cluster.Process)
 	require.Eventually(t, func() bool { return server.CheckAddressesFree(cluster.ports...) == nil }, waitTimeout, pollInterval)
 	cluster = f.startCluster(t, directory, wineScript, executable)
-	require.Equal(t, "é 1\n", runCommand("get", "player/1"))
+	// The output also has a line about the lag, if that is over 1 s.
+	require.Contains(t, strings.Split(runCommand("get", "player/1"), "\n"), "é 1")
 	runCommand("put", "--writer", "zone", "player/1", "replaced")
 	waitForValue("player/1", "replaced")
 	runCommand("import", "--force", "--prefix", "player/", "backup")
 	waitForValue("player/1", "é 1")
 	runCommand("delete", "--writer", "zone", "player/1")
+	// "verify" fails while a slow replica is not a voter.
+	runCommand("status", "--wait")
 	runCommand("verify")
 }
 
