@@ -87,6 +87,7 @@ func FuzzDecode(f *testing.F) {
 // A prefix of a message is valid only if it ends where trailing fields begin.
 func TestTruncatedMessagesAreMalformedAndUnknownFieldsAreIgnored(t *testing.T) {
 	var codec Codec
+	format4Codec := Codec{ReceiverVersion: FormatVersion4}
 	for _, encoded := range generateEncodings() {
 		expected, err := codec.Decode(encoded)
 		if err != nil {
@@ -94,8 +95,9 @@ func TestTruncatedMessagesAreMalformedAndUnknownFieldsAreIgnored(t *testing.T) {
 		}
 		var validLengths []int
 		for length := range encoded {
-			if _, err := codec.Decode(encoded[:length]); err == nil {
+			if prefix, err := codec.Decode(encoded[:length]); err == nil {
 				validLengths = append(validLengths, length)
+				require.Equal(t, encoded[:length], format4Codec.Encode(nil, prefix), "kind %d: the first %d bytes are no message of format version 4", encoded[0], length)
 			} else {
 				require.ErrorIs(t, err, ErrMalformed, "kind %d, first %d bytes", encoded[0], length)
 			}

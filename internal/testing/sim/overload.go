@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/view"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 )
@@ -78,16 +79,23 @@ type overloadRun struct {
 	watching *view.View
 	// roundTrip is the longest latency of a write to an otherwise idle cluster. Each time limit grows with it.
 	roundTrip time.Duration
-	// hasDemotedSlowNode says that the first node, whose hardware differs from the others', has been demoted for lag.
-	hasDemotedSlowNode bool
 }
 
-// watchSlowNode sets hasDemotedSlowNode. A demotion outlasts its interval.
-func (r *overloadRun) watchSlowNode() {
+// watchVoters requires, ten times a second, that every voter of initial but the first node keeps its votes.
+func (r *overloadRun) watchVoters(initial *ring.Ring) {
 	for _, m := range r.machines {
-		r.hasDemotedSlowNode = r.hasDemotedSlowNode || m.node.GetController().GetLaggingAddress() == r.machines[0].address
+		for _, placed := range initial.Ranges {
+			for _, id := range placed.Voters {
+				isKept := id == r.machines[0].node.GetID() || m.node.GetRing().FindRange(placed.First).HasVoter(id)
+				r.require(isKept, "node %d lost its vote in slot %d, although no node failed", id, placed.First)
+			}
+		}
 	}
-	r.After(time.Second, r.watchSlowNode)
+	r.After(100*millisecond, func() { r.watchVoters(initial) })
+}
+
+func (r *overloadRun) isFirstNodeDemotedForLag() bool {
+	return slices.ContainsFunc(r.machines, func(m *machine) bool { return m.node.GetController().GetLaggingAddress() == r.machines[0].address })
 }
 
 func runOverload(drawn settings, load overloadSettings, options Options) Result {
@@ -108,9 +116,7 @@ func runOverload(drawn settings, load overloadSettings, options Options) Result 
 			for index, m := range c.machines {
 				m.process.Hardware = load.hardware[index]
 			}
-			if load.hardware[0] != load.hardware[1] {
-				r.watchSlowNode()
-			}
+			r.watchVoters(c.machines[0].node.GetRing())
 			r.checkSpike(writers, load)
 		}
 	})
@@ -191,6 +197,8 @@ func (r *overloadRun) checkSpike(writers []*loadWriter, load overloadSettings) {
 	r.loud.runTick()
 	r.measureRate("base load", phaseTime)
 
+	// A node with other hardware may not keep up even without the spike. The spike itself must demote no node.
+	mayRingChange := load.hardware[0] != load.hardware[1] && r.isFirstNodeDemotedForLag()
 	r.loud.writesPerSecond = spikeLoadFactor * capacity
 	rate := r.measureRate("spike", 3*time.Second+phaseTime)
 	quietLatency := r.quiet.maxLatency
@@ -206,7 +214,7 @@ func (r *overloadRun) checkSpike(writers []*loadWriter, load overloadSettings) {
 	r.require(rate >= minSpikeShare*capacity, "the spike saved %.0f records/s, and the capacity is %.0f", rate, capacity)
 	limit := maxQuietLatency + 4*r.roundTrip
 	r.require(0 < quietLatency && quietLatency < limit, "the quiet writer's latency in the spike was %v, expected under %v", quietLatency, limit)
-	r.require(r.machines[0].node.GetRing().Version == ringVersion || r.hasDemotedSlowNode, "the ring changed, although no node failed")
+	r.require(r.machines[0].node.GetRing().Version == ringVersion || mayRingChange, "the ring changed, although no node failed")
 
 	r.loud.writesPerSecond = 0
 	for _, w := range writers {

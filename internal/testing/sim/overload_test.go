@@ -12,7 +12,7 @@ import (
 func TestOverloadOnFiniteHardwareEndsWithItsCause(t *testing.T) {
 	t.Parallel()
 	// The seeds past the contiguous range once showed a window, a limit, a demotion or a message size that did not fit slow hardware.
-	seeds := []uint64{22, 48, 68, 132, 192, 199, 361, 419, 446, 462}
+	seeds := []uint64{22, 48, 68, 132, 192, 199, 361, 419, 446, 462, 1040, 1045}
 	for seed := range uint64(20) {
 		seeds = append(seeds, seed+1)
 	}

@@ -197,6 +197,30 @@ func TestLostNodesStopAndKeepTheirData(t *testing.T) {
 	})
 }
 
+// A client that connected before the node learned of the recovery must not go on reading its outdated data.
+func TestLostNodeRefusesItsOpenConnectionsWhenItStops(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		for _, m := range []*machine{s.a, s.b} {
+			s.stopNode(m, losePower)
+		}
+		s.resumeAfter(s.recoverWithout(true, s.a, s.b), false)
+		s.Partition([]string{s.a.address}, []string{s.c.address})
+		s.startNode(s.a)
+		var replies []wire.Message
+		s.operator.process.Dial(s.a.address, &eventloop.HandlerFuncs{
+			OnMessage: func(message wire.Message) { replies = append(replies, message) }, OnClose: func(error) {},
+		}).Send(&wire.Hello{ClientID: 1})
+		s.requireThat("the ring of the lost node", func() bool { return slices.ContainsFunc(replies, eventloop.IsType[*wire.RingUpdate]) })
+		s.Heal()
+		s.requireThat("the stop of the lost node", s.a.isStopped)
+		s.advanceTime(100 * millisecond)
+		require.IsType(s.t, &wire.Refusal{}, replies[len(replies)-1])
+		s.replaceRetiredDisks()
+		s.replaceDisk(s.b, vfs.NewMemory())
+		s.startNode(s.b)
+	})
+}
+
 // recoverWithoutRaftEntries runs change while one follower receives no Raft message, and then recovers from that node alone.
 func (s *scenario) recoverWithoutRaftEntries(change func()) *wire.RecoveryRequest {
 	s.advanceTime(s.settings.node.Controller.DemoteAfter)
