@@ -302,9 +302,10 @@ func (f *injector) recoverLostDisk(lost *process) (deadline time.Time) {
 	default:
 		return deadline
 	}
+	deadline = time.Now().Add(convergenceTimeout)
 	// The new leader needs a moment to admit the nodes that have waited to join.
 	time.Sleep(4 * time.Second)
-	return time.Now().Add(convergenceTimeout)
+	return deadline
 }
 
 // hasExcludedReplica reports whether the node's log has an exclusion of a controller replica.

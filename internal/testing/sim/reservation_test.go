@@ -10,6 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/history"
 )
 
 // busyOwner repeats a call 20 ms after the previous one, until one fails with err.
@@ -125,11 +126,20 @@ func TestPreemptedCommitKeepsItsReservations(t *testing.T) {
 		call, reservedAt := c.startReservingAcquisition(acquirer, keys), c.Now()
 		request := &wire.Prepare{RequestID: 1, Incarnation: c.ring.Incarnation, Key: keys[0], Writer: acquirer.writer.GetIdentity(), Mode: forceTemplate.Mode, HasPriority: true}
 		c.operator.sendRequest(c.machines[0].address, request, func(wire.Message) {})
+		// The reservation ends before a message of the acquirer could end it, so only the messages show that it is kept.
+		observeSend, endTime := c.OnSend, history.Never
+		c.OnSend = func(from, to string, message wire.Message) {
+			observeSend(from, to, message)
+			if prepare, isPrepare := message.(*wire.Prepare); isPrepare && prepare.EndsPriority {
+				endTime = min(endTime, c.Now())
+			}
+		}
 		// The reservation began 20 ms ago, and lasts 200 ms.
 		c.RunUntil(170*millisecond, func() bool { return call.isDone })
 		require.Less(c.t, owner.lastSaveTime, reservedAt+50*millisecond)
 		require.True(c.t, c.RunUntil(callTimeout, func() bool { return call.isDone }))
 		require.NoError(c.t, call.err)
+		require.GreaterOrEqual(c.t, endTime, c.Now(), "the acquirer ended a reservation before its call was done")
 	})
 }
 
