@@ -1,0 +1,41 @@
+# Review of the tests that changed in 0.5
+
+A model that wrote none of the code read every test and check that changed since `0b590d3`, from the diff and not from the authors' lists. 273 test names went and 241 came.
+Where it doubted a test, it planted a defect and ran the test, on both releases if both had it.
+
+## Wrongly weaker or lost, and restored
+
+| test | what was lost | now |
+|---|---|---|
+| `TestPreemptedCommitKeepsItsReservations` | Its window fell from 900 to 170 ms. A client that ends its reservations at a preemption failed it in 0.4, and passed in 0.5 | It checks the messages, and that defect fails it again |
+| The overload check | Any demotion of the first node, even in the spike, waived the check of the whole ring | Only a demotion before the spike does, and every other node must keep its votes throughout. Seeds 1040 and 1045 are in the test |
+| Equal writer tables on replicas of two releases | Its tests went with the earlier builds, although 0.4 and 0.5 share a log during an upgrade | A digest of 16,000 random changes and of an overflowing table. 0.4's code gives the same digest |
+| A lost node refuses its open connections | Deleted with the exit of such nodes. Only the seal of a survivor still tested it | `TestLostNodeRefusesItsOpenConnectionsWhenItStops` |
+| Truncated messages | Any one prefix could be valid | That prefix must be the message's encoding in format 4 |
+| promisecheck's 30 s after a recovery | A pause had made them 34 s | The pause counts |
+
+The new recovery had tests of its contract, but six planted defects passed the controller's tests of it: a log chosen without its term, or without its incarnation, a log of an earlier incarnation
+called exact, a seal reported before its sync, and a seal or a trust that arrives after its lifetime. Each now fails a test in `recovery_steps_test.go`. No restored or added test found a bug.
+
+## Weaker by a stated contract
+
+| change | where it is stated | remark |
+|---|---|---|
+| A `Force` of unknown outcome may follow later writes | What an error means | The simulator allows it only if a `ForceAcquire` was sent. The changelog lacked it |
+| A reservation against a grouped key's owner lasts 200 ms | The client's manual | A regression for distant clients of 0.4, which then time out. The changelog lacked it |
+| The default of `WithMaxPendingBytes` is 1.25 GiB, not 256 MiB | The client's manual | The known issue ended by a true figure, not by less memory |
+| A put that outlasts its TTL is unknown; version 0.0; a lossy recovery ends writers and leases, and its surviving record decides | Ownership, Recovery | |
+| A failed open may fence a writer without a lease; `RKV.FLUSH ACK`; a stalling node is demoted, not replaced; new clients join after the last node | Takeover, the changelog | |
+| The tests of known issues that became limits | Limits | The same scenarios assert the stated behavior |
+| promisecheck lets `recover` restart a range from a voter, and end writers | Recovery | Every check of saved writes still applies |
+
+## As strict
+
+- The variants of the witness tests for format 3 are gone. Of four planted defects, the same three fail in 0.4 and in 0.5. The fourth, an unnoticed pause, passes those tests in both.
+- An acquisition may share its version with an unknown write (seed 292). Only the new checks see such writes, so no check of 0.4 changed.
+- Comparisons at least 5 s apart in the directed ownership tests: their purge delay exceeded the comparison interval, which production never has. Random seeds keep short intervals.
+- The snapshot test draws only states that can occur. Every field at 53 random bits would take 22 MB of 16, but an adopted entry has fewer fields than the test's.
+- The market, the simulator's operator, the listings and the waits of the merge and stop tests check what they did, or more.
+
+Of the 96 tests in 0.4's known issues, 26 are still listed, and 9 pass under their names. The other 61 have a passing successor, a stated limit or an upgrade step, or need a release before 0.4.
+Each new test was read, and none asserts nothing.
