@@ -115,7 +115,7 @@ func printPreview(ctx context.Context, operator *recovery.Operator) error {
 	fmt.Fprintf(stdout, "  %s\nwould end every writer, and serve clients only after ringkv resume\n", recovery.FormatCommand(operator.LostAddresses, true))
 	printRanges(preview.Ranges, "would restart")
 	printWriterTable(preview.Result)
-	if err := operator.Admin.DeleteUnreadableKeys(ctx, true, func(key string) { printUnreadableKey(key, "would be") }); err != nil {
+	if err := operator.Admin.DeleteUnreadableKeys(ctx, nil, func(key string) { printUnreadableKey(key, "would be") }); err != nil {
 		return err
 	}
 	return errors.New("nothing was changed: recovery requires --disks-not-restored or --accept-data-loss")
@@ -133,16 +133,13 @@ func (f *recoverFlags) acceptDataLoss(ctx context.Context, operator *recovery.Op
 	printWriterTable(outcome.Result)
 	printLostNodes(plan.LostAddresses, "was")
 	printRanges(plan.Ranges, "restarted")
-	paths, err := plan.ListBackups()
-	if err != nil {
-		return err
-	}
 	fmt.Fprintf(stdout, "%s lists the differences in %s\n", plan.Directory, recovery.KeyListName)
+	err = operator.DeleteWithheldKeys(ctx, plan, func(path string) error { return f.importDeletes(ctx, path) }, func(key string) { printUnreadableKey(key, "was") })
+	paths, listErr := plan.ListBackups()
 	for _, path := range paths {
 		fmt.Fprintln(stdout, "saved", path)
 	}
-	err = operator.DeleteWithheldKeys(ctx, plan, func(path string) error { return f.importDeletes(ctx, path) }, func(key string) { printUnreadableKey(key, "was") })
-	if err == nil {
+	if err = errors.Join(err, listErr); err == nil {
 		fmt.Fprintln(stdout, "import what you need, and then run ringkv resume")
 	}
 	return err

@@ -18,9 +18,9 @@ const (
 
 // DeleteUnreadableKeys deletes the keys whose only replica cannot read them, and passes each to onKey. Copies come
 // upon such keys one after another, so it goes on until no range has a sole voter or a merge, or none turns up for a while.
-// A dry run only lists those known now.
-func (c *Client) DeleteUnreadableKeys(ctx context.Context, isDryRun bool, onKey func(key string)) error {
-	maxVoterCount := 1
+// It first passes them to saveCopies, with that replica's address. Without saveCopies it is a dry run, which only lists those known now.
+func (c *Client) DeleteUnreadableKeys(ctx context.Context, saveCopies func(address string, keys []string) error, onKey func(key string)) error {
+	isDryRun, maxVoterCount := saveCopies == nil, 1
 	if isDryRun {
 		// One of two voters lists the keys that it would delete once the recovery has abandoned the other.
 		maxVoterCount = ring.QuorumSize
@@ -36,7 +36,10 @@ func (c *Client) DeleteUnreadableKeys(ctx context.Context, isDryRun bool, onKey 
 				continue
 			}
 			if !isDryRun {
-				var err error
+				err := saveCopies(addresses[index], reply.Keys)
+				if err != nil {
+					return fmt.Errorf("save other nodes' copies of the unreadable keys: %w", err)
+				}
 				if reply, err = callWithTimeout[*wire.UnreadableKeysReply](ctx, c, addresses[index], &wire.UnreadableKeys{KeysToDelete: reply.Keys}); err != nil {
 					return fmt.Errorf("delete the unreadable keys: %w; the outcome is unknown, and the node logs each key that it deletes", err)
 				}

@@ -24,6 +24,8 @@ type scriptedNode struct {
 	recoveryReply wire.CommandReply
 	// refusal, unless empty, answers every message.
 	refusal string
+	// handleRequest, unless nil, has the first choice of answering a message.
+	handleRequest func(wire.Message) wire.Message
 }
 
 func (*scriptedNode) HandleClose(eventloop.Connection, error) {}
@@ -32,6 +34,12 @@ func (n *scriptedNode) HandleMessage(connection eventloop.Connection, message wi
 	if n.refusal != "" {
 		connection.Send(&wire.Refusal{Reason: n.refusal})
 		return
+	}
+	if n.handleRequest != nil {
+		if reply := n.handleRequest(message); reply != nil {
+			connection.Send(reply)
+			return
+		}
 	}
 	switch request := message.(type) {
 	case *wire.Hello:
@@ -54,10 +62,15 @@ func (n *scriptedNode) HandleMessage(connection eventloop.Connection, message wi
 // startScriptedCluster returns a client of the first of three nodes, and the address of the last, which refuses with lastRefusal unless that is empty.
 // The ring also has a member at each of furtherAddresses.
 func startScriptedCluster(t *testing.T, recoveryReply wire.CommandReply, lastRefusal string, furtherAddresses ...string) (client *admin.Client, lastAddress string) {
+	nodes := []*scriptedNode{{diskID: 11, recoveryReply: recoveryReply}, {diskID: 13}, {diskID: 15, refusal: lastRefusal}}
+	return startScriptedNodes(t, nodes, furtherAddresses, func(*ring.Ring) {})
+}
+
+// startScriptedNodes gives nodes a first ring, which changeRing may modify.
+func startScriptedNodes(t *testing.T, nodes []*scriptedNode, furtherAddresses []string, changeRing func(*ring.Ring)) (client *admin.Client, lastAddress string) {
 	loop := transport.NewLoop()
 	t.Cleanup(loop.Close)
 	network := transport.NewNetwork(loop, transport.Config{})
-	nodes := []*scriptedNode{{diskID: 11}, {diskID: 13}, {diskID: 15, refusal: lastRefusal}}
 	var members []ring.Node
 	for _, node := range nodes {
 		listener, err := network.Listen("127.0.0.1:0", node)
@@ -70,8 +83,9 @@ func startScriptedCluster(t *testing.T, recoveryReply wire.CommandReply, lastRef
 	}
 	loop.Call(func() {
 		current := placement.NewInitial(1, members).Ring
+		changeRing(current)
 		for _, node := range nodes {
-			node.ring, node.recoveryReply = current, recoveryReply
+			node.ring = current
 		}
 	})
 	client = admin.NewClient([]string{firstAddress}, nil)

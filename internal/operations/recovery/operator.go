@@ -223,9 +223,12 @@ func (o *Operator) attemptIncarnation(ctx context.Context, saveDirectory string)
 }
 
 // DeleteWithheldKeys lets ringkv resume succeed after plan. It passes each backup of deletes that is due to importDeletes, once every range saves writes.
-// Meanwhile it deletes the keys whose only copy is unreadable, which keep a range from that, and passes each to onUnreadableKey.
+// Meanwhile it deletes the keys that no replica can read, which keep a range from that, and passes each to onUnreadableKey.
 func (o *Operator) DeleteWithheldKeys(ctx context.Context, plan *Plan, importDeletes func(path string) error, onUnreadableKey func(key string)) error {
-	deleteUnreadableKeys := func(ctx context.Context) error { return o.Admin.DeleteUnreadableKeys(ctx, false, onUnreadableKey) }
+	deleteUnreadableKeys := func(ctx context.Context) error {
+		saveCopies := func(address string, keys []string) error { return o.saveIntactCopies(ctx, plan, address, keys) }
+		return o.Admin.DeleteUnreadableKeys(ctx, saveCopies, onUnreadableKey)
+	}
 	survey, err := o.Admin.SurveyDisks(ctx)
 	if err != nil {
 		return err
