@@ -114,6 +114,11 @@ func printPreview(ctx context.Context, operator *recovery.Operator) error {
 	}
 	fmt.Fprintf(stdout, "  %s\nwould end every writer, and serve clients only after ringkv resume\n", recovery.FormatCommand(operator.LostAddresses, true))
 	printRanges(preview.Ranges, "would restart")
+	if slices.ContainsFunc(preview.Ranges, func(planned recovery.RangePlan) bool {
+		return planned.CountWithheldKeys() > 0 && planned.Copies[0].Kind == recovery.UnverifiedVoter
+	}) {
+		fmt.Fprintln(stdout, "if no running node's disk was restored from a copy, add --disks-not-restored, which withholds no key that another copy merely lacks")
+	}
 	printWriterTable(preview.Result)
 	if err := operator.Admin.DeleteUnreadableKeys(ctx, nil, func(key string) { printUnreadableKey(key, "would be") }); err != nil {
 		return err

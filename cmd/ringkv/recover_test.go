@@ -297,6 +297,7 @@ func TestRecoveryFromASnapshotRevivesNoKeyAndSavesTheLaterWrites(t *testing.T) {
 	plan, saveDirectory := c.run(arguments[:3]...), arguments[5]
 	plan.requireFailure("nothing was changed")
 	require.Contains(t, plan.stdout.String(), "would restart from "+c.nodes[0].address+" (an unverified voter): 2 keys withheld")
+	require.Contains(t, plan.stdout.String(), "add --disks-not-restored")
 
 	// This command dies once the ring has changed.
 	operator := recovery.Operator{Admin: admin.NewClient(c.addresses, nil), LostAddresses: splitList(arguments[2]), StepTimeout: waitTimeout, OnProgress: func(int, string) {}}

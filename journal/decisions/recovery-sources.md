@@ -50,6 +50,8 @@ With those fixed, 5,000 seeds pass, and each of eight planted defects in the rul
 
 Reading the code found a third. A full node drops a deleted key without storing its tombstone, and raised no floor, so rule 4 would have served that key. It now raises the floor.
 
+A [check on real processes](../measurements/recovery-check.md#an-intact-value-on-a-former-voter-was-lost) found a fourth: a corrupt value of the source that was not withheld.
+
 ## Smaller decisions
 
 - **A subdirectory for each attempt.** With fixed file names, a repeated command could replace the files of a request that was still in flight. Waiting for that request to expire would let a timer decide safety.
