@@ -43,6 +43,7 @@ These runs had both fixes. Each recorded between 29,000 and 443,000 events, and 
 | The lost nodes were only cut off, and kept their clients | 3, 5T | `--accept-data-loss` |
 
 A dead zone with a lease of 2 s stayed `recovered` for 303 s after `resume`, then lapsed, and was adopted with its key.
+In C# under Mono, `IsRecovered` was true for the ended writer, and false for its reopened name and for a writer that another had fenced.
 
 The manual's procedures worked as written: the changes of a cluster and of its addresses under this load, the old disks, the lost replicas with both imports of a saved file,
 a mistaken recovery, an interrupted one, the copy from Valkey, and the restores of everything and of one player, with `--exact`, `--merge`, `--force` and `--dry-run`.
@@ -84,6 +85,7 @@ Two runs then saved 1 and 7 keys in `unreadable-*.backup`, and lost none. `TestU
 
 - On 3 nodes, with one down for 10 s before the power loss, the command that `status` prints withheld 2,169 of 2,728 keys, since the returning learner lacked them. The plan now points to `--disks-not-restored`.
 - Beside nodes whose packets are dropped, the plan took 21 s and the recovery 32 s.
+- By the code, the writer table counts as exact even if a surviving controller replica was rolled back. No survivor can expose that, so the contract now states it.
 - If both remaining voters of a range have the same value corrupt, it keeps two voters. In one run `status` blamed the learner as too slow. This was not investigated.
 
 ## Mistakes of the check
