@@ -61,10 +61,10 @@ on the host's 127.0.0.1. Anyone who can reach the ports can read and write.`,
 	return command
 }
 
-func (d *devCluster) formatAddresses(host string, firstOffset, count int) []string {
+func (d *devCluster) formatAddresses(host string, count int) []string {
 	addresses := make([]string, count)
 	for index := range addresses {
-		addresses[index] = net.JoinHostPort(host, strconv.Itoa(d.basePort+firstOffset+index))
+		addresses[index] = net.JoinHostPort(host, strconv.Itoa(d.basePort+index))
 	}
 	return addresses
 }
@@ -88,7 +88,7 @@ func (d *devCluster) run(ctx context.Context) (err error) {
 	if _, err := netip.ParseAddr(d.listenHost); d.listenHost == "" || err != nil && strings.ContainsAny(d.listenHost, ":[], ") {
 		return fmt.Errorf("--listen is %q, expected one host name or IP address without a port: --base-port sets the ports", d.listenHost)
 	}
-	if err := server.CheckAddressesFree(d.formatAddresses(d.listenHost, 0, 2*d.nodeCount+1)...); errors.Is(err, oserror.AddressInUse) {
+	if err := server.CheckAddressesFree(d.formatAddresses(d.listenHost, 2*d.nodeCount+1)...); errors.Is(err, oserror.AddressInUse) {
 		return fmt.Errorf("%w; choose another --base-port", err)
 	} else if err != nil {
 		return fmt.Errorf("%w; check --listen and --base-port", err)
@@ -117,7 +117,7 @@ func (d *devCluster) run(ctx context.Context) (err error) {
 }
 
 func (d *devCluster) start(ctx context.Context, children *processGroup) error {
-	bound, advertised := d.formatAddresses(d.listenHost, 0, 2*d.nodeCount+1), d.formatAddresses(d.getAdvertisedHost(), 0, 2*d.nodeCount+1)
+	bound, advertised := d.formatAddresses(d.listenHost, 2*d.nodeCount+1), d.formatAddresses(d.getAdvertisedHost(), 2*d.nodeCount+1)
 	nodes, agent, statusPage := advertised[:d.nodeCount], advertised[d.nodeCount], advertised[d.nodeCount+1]
 	cluster := strings.Join(nodes, ",")
 	for index, address := range nodes {

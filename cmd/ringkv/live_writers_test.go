@@ -51,8 +51,8 @@ func TestOpenDuringTheCheckOfANameIsNotFenced(t *testing.T) {
 					}
 				}
 				require.Eventually(t, func() bool {
-					isConnected, err := operator.IsWriterConnected(ctx, name)
-					return err == nil && !isConnected
+					connectedNames, err := operator.FilterConnectedWritersByName(ctx, map[string]bool{name: true}, 0)
+					return err == nil && len(connectedNames) == 0
 				}, waitTimeout, 10*time.Millisecond)
 			}
 			var rival *ringkv.Writer

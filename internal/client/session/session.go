@@ -151,14 +151,6 @@ func (s *Session) IsConnected(id ring.NodeID) bool {
 	return target != nil && target.isEstablished
 }
 
-// GetFormatVersion returns the version of the wire format that the connection to node id may carry, or zero unless it IsConnected.
-func (s *Session) GetFormatVersion(id ring.NodeID) uint8 {
-	if !s.IsConnected(id) {
-		return 0
-	}
-	return s.peers[id].connection.GetFormatVersion()
-}
-
 // IsSuspected reports whether node id is better avoided: it has been silent since
 // a disconnect or a probe, or it or a neighbor has just reported it.
 func (s *Session) IsSuspected(id ring.NodeID) bool {

@@ -112,12 +112,8 @@ func (r *Reader) Get(keys []string, done func([]Item, error)) (cancel func(cause
 	return r.startKeyRead(&keyRead{keys: keys}, 0, done)
 }
 
-// GetWithTTL is Get. Before done, it sets each element of ttls to its key's remaining time to live, or zero.
-func (r *Reader) GetWithTTL(keys []string, ttls []time.Duration, done func([]Item, error)) (cancel func(cause error)) {
-	return r.GetWithTimeout(keys, ttls, 0, done)
-}
-
-// GetWithTimeout is GetWithTTL, or Get if ttls is nil. timeout, unless zero, replaces Config.ReadTimeout.
+// GetWithTimeout is Get with options. timeout, unless zero, replaces Config.ReadTimeout.
+// Before done, it sets each element of ttls, unless that is nil, to its key's remaining time to live, or zero.
 func (r *Reader) GetWithTimeout(keys []string, ttls []time.Duration, timeout time.Duration, done func([]Item, error)) (cancel func(cause error)) {
 	return r.startKeyRead(&keyRead{keys: keys, ttls: ttls}, timeout, done)
 }

@@ -190,7 +190,7 @@ func (n *realStore) offerWrites(writeCount, writesPerSecond int, drawWrite func(
 			n.store.AppendPending(pending)
 			n.store.Sync(func() {
 				addLatency(n.loop.Now() - dueTime)
-				n.store.MarkSaved(pending.Key, pending.Version)
+				n.store.MarkSavedAt(0, pending.Key, pending.Version)
 				group.Done()
 			})
 		}
@@ -324,7 +324,7 @@ func BenchmarkLargeIndex(b *testing.B) {
 	runOnLoop("AppendPendingAndMark", func(key string) {
 		pending := source.makeRecord(key)
 		node.store.AppendPending(pending)
-		node.store.MarkSaved(key, pending.Version)
+		node.store.MarkSavedAt(0, key, pending.Version)
 	})
 	b.Run("RestartAfterUpdates", measureRestart)
 }

@@ -16,12 +16,6 @@ import (
 )
 
 var (
-	// ErrLocked reports a data directory that another process has open.
-	ErrLocked = vfs.ErrLocked
-	// ErrFormat reports a data directory that this version cannot read.
-	ErrFormat = datadir.ErrFormat
-	// ErrTruncated reports that the entries after a position are not all retained.
-	ErrTruncated = wal.ErrTruncated
 	// ErrUnknownPosition reports a position that this log never reached.
 	ErrUnknownPosition = wal.ErrUnknownPosition
 	// ErrNotHeld reports a read of a version that the store does not hold.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"github.com/helmsgate/ringkv/internal/node/storage/datadir"
 	"github.com/helmsgate/ringkv/internal/node/storage/index"
 	"github.com/helmsgate/ringkv/internal/node/storage/wal"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -175,7 +176,7 @@ func TestOpenRefusesUnknownFormat(t *testing.T) {
 		h.closeStore()
 		edit(h)
 		err := h.openStore()
-		require.ErrorIs(t, err, ErrFormat)
+		require.ErrorIs(t, err, datadir.ErrFormat)
 		require.ErrorContains(t, err, message)
 	}
 }

@@ -15,7 +15,7 @@ func (h *harness) saveExpiring(key string, counter uint64, expiry record.Expiry)
 	saved := h.makeRecord(key, record.Version{Generation: 1, Counter: counter}, 100)
 	saved.Expiry = expiry
 	h.store.AppendPending(saved)
-	h.store.MarkSaved(key, saved.Version)
+	h.store.MarkSavedAt(0, key, saved.Version)
 }
 
 // runWithUptime lets duration pass as it does on a node.
@@ -115,7 +115,7 @@ func TestRetainedTombstoneIsHiddenAndThenDueAcrossARestart(t *testing.T) {
 		tombstone := record.Header{Version: version, Deleted: true, Lineage: record.Lineage{FormerOwners: record.FormerOwners{7, 8}}}
 		for number := range keyCount {
 			h.store.AppendPending(record.Record{Key: fmt.Sprint("key/", number), Header: tombstone})
-			h.store.MarkSaved(fmt.Sprint("key/", number), version)
+			h.store.MarkSavedAt(0, fmt.Sprint("key/", number), version)
 		}
 		visible, _ := h.store.PeekSaved(0, "key/0")
 		require.Equal(t, tombstone, visible.Header)

@@ -101,12 +101,7 @@ func (s *Store) appendSavedRecords(records []record.Record, onAppended func(posi
 	}
 }
 
-// MarkSaved makes a pending record the saved one, and reports whether version was pending.
-func (s *Store) MarkSaved(key string, version record.Version) bool {
-	return s.MarkSavedAt(0, key, version)
-}
-
-// MarkSavedAt is [Store.MarkSaved] with a handle of key.
+// MarkSavedAt makes a pending record the saved one, and reports whether version was pending. handle is a handle of key, or zero.
 func (s *Store) MarkSavedAt(handle Handle, key string, version record.Version) bool {
 	var lookup index.Lookup
 	s.index.FindKeyAt(handle, key, &lookup)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/node/storage/wal"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
@@ -34,8 +35,8 @@ func TestCheckPositionDetectsTruncationAndRollback(t *testing.T) {
 	require.NotEqual(t, durable.LogEpoch, h.store.GetHead().LogEpoch)
 	require.NoError(t, h.store.CheckPosition(durable))
 	require.NoError(t, h.store.CheckPosition(record.Position{LogEpoch: durable.LogEpoch, Entry: 60}))
-	require.ErrorIs(t, h.store.CheckPosition(record.Position{LogEpoch: durable.LogEpoch, Entry: 59}), ErrTruncated)
-	require.ErrorIs(t, h.store.CheckPosition(record.Position{}), ErrTruncated)
+	require.ErrorIs(t, h.store.CheckPosition(record.Position{LogEpoch: durable.LogEpoch, Entry: 59}), wal.ErrTruncated)
+	require.ErrorIs(t, h.store.CheckPosition(record.Position{}), wal.ErrTruncated)
 	require.ErrorIs(t, h.store.CheckPosition(lost), ErrUnknownPosition)
 	require.ErrorIs(t, h.store.CheckPosition(record.Position{LogEpoch: 2, Entry: 1}), ErrUnknownPosition)
 }
@@ -272,7 +273,7 @@ func TestRealDiskKeepsLargestValuesAndIsLocked(t *testing.T) {
 		node.store.PutMetadata("large", metadata)
 		_, lockErr = Open(Config{Loop: node.loop, FS: vfs.OS{}, Directory: node.config.Directory})
 	})
-	require.ErrorIs(t, lockErr, ErrLocked)
+	require.ErrorIs(t, lockErr, vfs.ErrLocked)
 	node.closeStore()
 	node.openStore()
 

@@ -85,15 +85,8 @@ func (c *Client) FilterConnectedWriters(ctx context.Context, names map[string]bo
 	return slices.DeleteFunc(sorted, func(name string) bool { return !check.connected[name] }), err
 }
 
-// IsWriterConnected is FilterConnectedWriters for one name, whose epoch it gets from the controller.
-func (c *Client) IsWriterConnected(ctx context.Context, name string) (bool, error) {
-	check := &writerCheck{onlyName: name}
-	_, err := c.checkName(ctx, check)
-	return check.connected[name], err
-}
-
-// FilterConnectedWritersByName is IsWriterConnected for each of names, for a credential that may not list them.
-// Their waits overlap. timeout, unless zero, applies to each name. The connected names are sorted, and valid beside an error.
+// FilterConnectedWritersByName is FilterConnectedWriters for a credential that may not list names: it gets each epoch from the controller.
+// The names' waits overlap. timeout, unless zero, applies to each name. The connected names are sorted, and valid beside an error.
 func (c *Client) FilterConnectedWritersByName(ctx context.Context, names map[string]bool, timeout time.Duration) (connectedNames []string, err error) {
 	var checks []*writerCheck
 	for _, name := range slices.Sorted(maps.Keys(names)) {

@@ -87,23 +87,30 @@ func connectToRestartedNodes(t *testing.T, restartedCount int, openNames ...stri
 	return client
 }
 
+// isWriterConnected reports whether checkName finds a connected writer of name.
+func (c *Client) isWriterConnected(ctx context.Context, name string) (bool, error) {
+	check := &writerCheck{onlyName: name}
+	_, err := c.checkName(ctx, check)
+	return check.connected[name], err
+}
+
 func TestEachWriterCheckWaitsFromItsOwnStart(t *testing.T) {
 	t.Parallel()
 	client, startedAt := connectToRestartedNodes(t, 2), time.Now()
-	isConnected, err := client.IsWriterConnected(t.Context(), "free")
+	isConnected, err := client.isWriterConnected(t.Context(), "free")
 	require.NoError(t, err)
 	require.False(t, isConnected)
 	require.GreaterOrEqual(t, time.Since(startedAt), 3*time.Second)
 }
 
 func TestWriterCheckAsksOnceAfterTheRestartOfAMinority(t *testing.T) {
-	isConnected, err := connectToRestartedNodes(t, 1).IsWriterConnected(t.Context(), "zone")
+	isConnected, err := connectToRestartedNodes(t, 1).isWriterConnected(t.Context(), "zone")
 	require.NoError(t, err)
 	require.False(t, isConnected, "the check was repeated")
 }
 
 func TestWriterThatOnlyARestartedMinorityKnewCountsAsConnected(t *testing.T) {
-	isConnected, err := connectToRestartedNodes(t, 1, "zone").IsWriterConnected(t.Context(), "zone")
+	isConnected, err := connectToRestartedNodes(t, 1, "zone").isWriterConnected(t.Context(), "zone")
 	require.NoError(t, err)
 	require.True(t, isConnected, "the running writer counts as idle")
 	listed, err := connectToRestartedNodes(t, 1, "zone").ListWriters(t.Context())
@@ -112,7 +119,7 @@ func TestWriterThatOnlyARestartedMinorityKnewCountsAsConnected(t *testing.T) {
 }
 
 func TestWriterCheckWaitsForAnOpenThatHasReachedNoNode(t *testing.T) {
-	isConnected, err := connectToRestartedNodes(t, 0, "zone").IsWriterConnected(t.Context(), "zone")
+	isConnected, err := connectToRestartedNodes(t, 0, "zone").isWriterConnected(t.Context(), "zone")
 	require.NoError(t, err)
 	require.True(t, isConnected)
 	names, err := connectToRestartedNodes(t, 0).FilterConnectedWriters(t.Context(), map[string]bool{"free": true, "zone": true}, map[string]uint64{"zone": 1})
@@ -150,7 +157,7 @@ func TestWriterCheckAfterARestartSucceedsWithAShortTimeout(t *testing.T) {
 	client := connectToRestartedNodes(t, 3)
 	ctx, cancel := context.WithTimeout(t.Context(), reconnectionTimeout/2)
 	defer cancel()
-	_, err := client.IsWriterConnected(ctx, "free")
+	_, err := client.isWriterConnected(ctx, "free")
 	require.NoError(t, err, "the check has timed out")
 }
 

@@ -197,7 +197,7 @@ type InspectReply struct {
 	ReplicaID, RingVersion uint64
 	// AppliedIndex is zero unless the sender runs a voting controller replica.
 	AppliedIndex uint64
-	// ProbedDiskID is that of the node that answered for Inspect.ProbedNode, or zero. An earlier release does not set it.
+	// ProbedDiskID is that of the node that answered for Inspect.ProbedNode, or zero.
 	ProbedDiskID uint64 `json:",omitempty"`
 	// Ring answers Inspect.NeedsRing, and the announcement of an incarnation that the sender's has replaced.
 	Ring *ring.Ring

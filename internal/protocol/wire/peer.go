@@ -72,8 +72,7 @@ func (m *WriterFloor) Transcode(c *Codec) {
 // Proposal is a log entry that the sender originated.
 type Proposal struct {
 	ID uint64
-	// PreviousID is the ID of the origin's last earlier record or promise in the range epoch, or zero. A query has
-	// none. An origin of format version 2 counts only records.
+	// PreviousID is the ID of the origin's last earlier record or promise in the range epoch, or zero. A query has none.
 	PreviousID uint64
 	RangeEpoch uint64
 	// Proposer is zero for a voter's own recovery.
@@ -90,7 +89,7 @@ type Proposal struct {
 }
 
 // SetPriority marks a phase 1 proposal whose Proposer has reserved the key. The mark is a value
-// of one byte, which an earlier build ignores, whereas it would refuse another field.
+// of one byte, since format version 4 has no field for it.
 func (p *Proposal) SetPriority() { p.Record.Value = []byte{1} }
 
 // HasPriority reports whether a phase 1 proposal has the mark of SetPriority.

@@ -33,7 +33,7 @@ type Read struct {
 	Keys    []string
 	// IsAtomic asks for no part of a commit among Keys, in which the tagged keys of a slot are adjacent.
 	IsAtomic bool
-	// IgnoresTTL accepts a remaining TTL of Keys that may be too long, in place of StatusUnavailable. Earlier versions neither set nor read it.
+	// IgnoresTTL accepts a remaining TTL of Keys that may be too long, in place of StatusUnavailable.
 	IgnoresTTL bool
 
 	IsScan           bool

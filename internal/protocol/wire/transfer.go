@@ -43,7 +43,7 @@ type Transfer struct {
 	ChangedAfter record.Position
 	// OmitsValues asks only for keys and headers.
 	OmitsValues bool
-	// MaxValueBytes counts keys and owner names too, except at a source of an earlier release.
+	// MaxValueBytes counts keys and owner names too.
 	MaxKeyCount, MaxValueBytes int
 }
 

@@ -15,13 +15,13 @@ type Prepare struct {
 	NeedsSaved bool
 	// HasBacklog is as in Write.
 	HasBacklog bool
-	// NeedsGap, which only a tool of format version 4 sets, asks for a record.DisplacementGap above a newest record that has an owner. An earlier build ignores it.
+	// NeedsGap, which only a tool of format version 4 sets, asks for a record.DisplacementGap above a newest record that has an owner.
 	NeedsGap bool
-	// IsReadOnly asks for no promise, but for StatusNotOwner with the origin's saved record and floor after a barrier. An earlier build ignores it.
+	// IsReadOnly asks for no promise, but for StatusNotOwner with the origin's saved record and floor after a barrier.
 	IsReadOnly bool
-	// HasPriority says that other writers have preempted this one repeatedly. An earlier build ignores it.
+	// HasPriority says that other writers have preempted this one repeatedly.
 	HasPriority bool
-	// EndsPriority only ends the writer's reservation of the key. It needs IsReadOnly, since an earlier build ignores it.
+	// EndsPriority only ends the writer's reservation of the key. Writers set IsReadOnly with it.
 	EndsPriority bool
 }
 
@@ -37,7 +37,7 @@ func (m *Prepare) Transcode(c *Codec) {
 
 // PrepareReply answers Prepare. With StatusOK, Generation belongs to this
 // request alone, and the client must still check Newest with CanAcquire.
-// With StatusPreempted, it is the origin's last promise if that followed the request's own. An earlier build leaves it zero.
+// With StatusPreempted, it is the origin's last promise if that followed the request's own.
 type PrepareReply struct {
 	RequestID  uint64
 	Status     Status

@@ -76,7 +76,7 @@ func TestNoReadOrCutHasATTLThatIncludesDowntime(t *testing.T) {
 		}
 		readKey := func(key string, ttls []time.Duration) error {
 			return await(func(done func(error)) {
-				owner.reader.GetWithTTL([]string{key}, ttls, func(_ []view.Item, err error) { done(err) })
+				owner.reader.GetWithTimeout([]string{key}, ttls, 0, func(_ []view.Item, err error) { done(err) })
 			})
 		}
 		takeCut := func() error {

@@ -14,7 +14,6 @@ const (
 	PrefetchCount = 32
 	// prefetchDistance is the number of cells by which a loop prefetches ahead.
 	prefetchDistance = 8
-	cacheLineBytes   = 64
 	typicalKeyBytes  = 24
 )
 
