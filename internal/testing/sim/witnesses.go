@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -103,6 +104,14 @@ func (f *injector) recoverAbsentDisks(acceptsDataLoss bool) {
 	f.commandCount, f.isRecovering = f.commandCount+1, true
 	f.operator.runRecovery(request, func(reply *wire.CommandReply) {
 		switch {
+		case reply.RecoveryRefusal == wire.RecoveryNeedsDataLoss && !acceptsDataLoss:
+			// ringkv status prints the command with --accept-data-loss after this refusal of its dry run.
+			f.collectPartners(func(partners map[string][]string) {
+				finish(reply)
+				for _, address := range slices.Sorted(maps.Keys(partners)) {
+					f.recoverWithoutPartners(address, partners[address])
+				}
+			})
 		case !reply.IsDone:
 			finish(reply)
 			// The nodes may be sealed, and status then names no wait.
@@ -138,6 +147,8 @@ type exclusionRecord map[ring.NodeID]observedExclusion
 type observedExclusion struct {
 	number, excludedID uint64
 	offeredAt          time.Duration
+	// replicaID is the ID with which the node's replica last sent an envelope.
+	replicaID uint64
 }
 
 func (r *exclusionRecord) observeMessage(message wire.Message, now time.Duration) {
@@ -149,6 +160,7 @@ func (r *exclusionRecord) observeMessage(message wire.Message, now time.Duration
 		*r = exclusionRecord{}
 	}
 	observed := (*r)[envelope.Sender.Node]
+	observed.replicaID = envelope.From
 	for _, sent := range envelope.Exclusions {
 		switch {
 		case sent.ReplicaID != envelope.From || sent.ExcludedID == 0:
@@ -171,6 +183,32 @@ func (c *cluster) hasAgreed(waitingAddress, partnerAddress string) bool {
 	waiting, partner := c.exclusions[waitingNode.ID], c.exclusions[partnerNode.ID]
 	return waiting.number != 0 && (partner.number == waiting.number && partner.excludedID == waiting.excludedID ||
 		partner.offeredAt > max(0, waiting.offeredAt-c.settings.node.Controller.DemoteAfter))
+}
+
+// collectPartners passes done the addresses of the partners of each member that has an exclusion on its disk, by that member's address.
+// The wait of a restarted replica names its witnesses instead. A member with a partner whose address is unknown is omitted.
+func (f *injector) collectPartners(done func(partners map[string][]string)) {
+	members, partners := f.ring.Nodes, map[string][]string{}
+	openCount := len(members)
+	for _, member := range members {
+		f.operator.sendRequest(member.Address, &wire.Inspect{Recovery: &wire.RecoveryStep{}}, func(message wire.Message) {
+			if reply, isReply := message.(*wire.InspectReply); isReply && reply.DiskID == member.DiskID && reply.Recovery != nil && reply.Recovery.Replica != nil {
+				partnerIDs := reply.Recovery.Replica.PartnerIDs
+				var addresses []string
+				for _, other := range members {
+					if slices.Contains(partnerIDs, f.exclusions[other.ID].replicaID) {
+						addresses = append(addresses, other.Address)
+					}
+				}
+				if len(partnerIDs) > 0 && len(addresses) == len(partnerIDs) {
+					partners[member.Address] = addresses
+				}
+			}
+			if openCount--; openCount == 0 {
+				done(partners)
+			}
+		})
+	}
 }
 
 // recoverWithoutPartners starts a new incarnation if all partners agreed to the exclusion, and their disks are absent.
