@@ -13,9 +13,10 @@ const (
 	// entryCostBytes is about the value bytes that take as much of a loop as one key.
 	entryCostBytes = 1000
 	// A transfer runs at no less than minRate plus writeRateFactor times the incoming writes, so each round is shorter than the last.
-	minRate         = 16 << 20
-	writeRateFactor = 2
-	initialRate     = 256 << 20
+	// minRepairRate replaces minRate while a range lacks a voter, or a voter is behind. journal/decisions/repair-floor.md has its cost.
+	minRate, minRepairRate = 16 << 20, 128 << 20
+	writeRateFactor        = 2
+	initialRate            = 256 << 20
 	// Each interval with slow client writes multiplies the rate by rateDecrease, and each other one by rateIncrease.
 	rateDecrease, rateIncrease = 0.75, 1.1
 	// Below preferredRate, clients may be twice as slow. A range has less redundancy until its copy ends, and stalls
@@ -100,19 +101,35 @@ func (p *pacer) adjustRate(floor float64, slowdown int) {
 	p.rate, p.adjustedAt, p.spentCost = max(p.rate, floor), now, 0
 }
 
+// computeRateFloor returns the lowest rate for the sum of the transfers into ranges.
+func computeRateFloor(ranges []*rangeState) float64 {
+	floor, writeRate := float64(minRate), 0.0
+	for _, state := range ranges {
+		for _, s := range state.streams {
+			if s.transfer == nil {
+				continue
+			}
+			if writeRate += s.transfer.writeRate; state.IsVoter || len(state.Voters) < ring.ReplicaCount {
+				floor = minRepairRate
+			}
+		}
+	}
+	return floor + writeRateFactor*writeRate
+}
+
 // adjustPacing measures the latency of this node's client writes, and sets the rate of its transfers.
 func (e *Engine) adjustPacing() {
-	floor, slowdown, hasCopy := float64(minRate), 0, false
+	slowdown, hasCopy := 0, false
 	for _, state := range e.ranges {
 		hasCopy = hasCopy || len(state.scans) > 0 ||
 			slices.ContainsFunc(state.Learners, func(id ring.NodeID) bool { return e.node.Ring.FindNode(id).State == ring.NodeUp })
 		for _, s := range state.streams {
 			if s.transfer != nil {
 				s.transfer.recentBytes = 0
-				floor, slowdown, hasCopy = floor+writeRateFactor*s.transfer.writeRate, max(slowdown, s.writeSlowdown), true
+				slowdown, hasCopy = max(slowdown, s.writeSlowdown), true
 			}
 		}
 	}
 	e.writeSlowdown = e.baseline.CompareInterval(e.config.WritePath.GetSaveLatency(), hasCopy)
-	e.pacer.adjustRate(floor, max(slowdown, e.writeSlowdown))
+	e.pacer.adjustRate(computeRateFloor(e.ranges), max(slowdown, e.writeSlowdown))
 }
