@@ -86,7 +86,7 @@ Two runs then saved 1 and 7 keys in `unreadable-*.backup`, and lost none. `TestU
 - On 3 nodes, with one down for 10 s before the power loss, the command that `status` prints withheld 2,169 of 2,728 keys, since the returning learner lacked them. The plan now points to `--disks-not-restored`.
 - Beside nodes whose packets are dropped, the plan took 21 s and the recovery 32 s.
 - By the code, the writer table counts as exact even if a surviving controller replica was rolled back. No survivor can expose that, so the contract now states it.
-- If both remaining voters of a range have the same value corrupt, it keeps two voters. In one run `status` blamed the learner as too slow. This was not investigated.
+- If both remaining voters of a range have the same value corrupt, it keeps two voters. In one run `status` blamed the learner as too slow. It is now a [known issue](../bugs/replication/value-corrupt-on-both-voters.md).
 
 ## Mistakes of the check
 
