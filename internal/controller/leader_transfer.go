@@ -12,21 +12,28 @@ import (
 // A voter that is cut off from the leader looks dead. If a range cannot be repaired
 // without it, the leader passes its role to a replica that reaches that voter.
 
-// listRequiredSilentNodes returns the voters of ranges without a quorum that this leader cannot connect to.
+// listRequiredSilentNodes returns the voters that this leader cannot connect to, of ranges without a quorum or with a blocked restoration.
 func (l *leader) listRequiredSilentNodes() (required []ring.NodeID) {
 	mayBeRunning := func(id ring.NodeID) bool { return l.getPlacement().Members[id].MayBeRunning() }
 	for index := range l.getRing().Ranges {
 		current := &l.getRing().Ranges[index]
-		if !placement.HasLostQuorum(current, mayBeRunning) {
-			continue
-		}
+		hasLostQuorum := placement.HasLostQuorum(current, mayBeRunning)
 		for _, id := range slices.Concat(current.Voters, current.Previous) {
-			if node := l.getRecord(id); node.hasMissedAnnouncement && !l.detector.isReporting(node) {
+			if node := l.getRecord(id); node.hasMissedAnnouncement && !l.detector.isReporting(node) && (hasLostQuorum || l.mayBlockRestoration(id, current)) {
 				required = append(required, id)
 			}
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(required)))
+}
+
+// mayBlockRestoration reports whether a voter of current has yet to pull its holders, and a voter hears the silent node id.
+// For example, A and B have restarted, and A awaits a pull of B, which serves none until a leader has confirmed its disk.
+func (l *leader) mayBlockRestoration(id ring.NodeID, current *ring.Range) bool {
+	return l.lag.isHeardByVoter(id, current) && slices.ContainsFunc(current.Voters, func(voter ring.NodeID) bool {
+		report := l.lag.findReport(voter)
+		return report != nil && slices.ContainsFunc(report.DiskWaits, func(wait wire.DiskWait) bool { return wait.Epoch == current.Epoch })
+	})
 }
 
 // probeRequiredNode asks the other replicas to probe the next of listRequiredSilentNodes, and transfers the leadership to the first that reaches it.

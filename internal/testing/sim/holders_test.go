@@ -197,6 +197,29 @@ func TestRangeResumesAfterRestartsWhileALinkToTheLeaderIsDown(t *testing.T) {
 	})
 }
 
+// Both followers stop before they learn of a promotion. The promoted one then has no cursor in the log of the other,
+// which needs a leader to confirm its disk in the new epoch, and does not reach the present one.
+func TestRangeResumesIfARestartedHolderOfANewEpochIsCutOffFromTheLeader(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		s.createKey()
+		leader := s.findLeader()
+		followers := s.listMachines(func(m *machine) bool { return m != leader })
+		readded, holder := followers[0], followers[1]
+		s.stopNode(readded, killProcess)
+		s.awaitRemoval(readded)
+		s.startNode(readded)
+		s.requireThat("the start of the addition", func() bool { return holder.node.GetRing().FindRange(s.getRange().First).Joining != 0 })
+		s.requireThat("the promotion", func() bool { return s.getRange().HasVoter(s.getID(readded)) })
+		for _, m := range followers {
+			s.stopNode(m, killProcess)
+		}
+		s.Heal()
+		s.Partition([]string{holder.address}, []string{leader.address})
+		s.startNodesExcept(nil)
+		s.saveThroughClient(s.startWriter("second"), history.Force, s.key)
+	})
+}
+
 // The other two cannot rule out that one of them has lost a write of which the corrupt directory has the only other copy.
 func TestRangesResumeAfterAFullStopThatCorruptsOneDirectory(t *testing.T) {
 	t.Parallel()
