@@ -15,7 +15,17 @@ Where it doubted a test, it planted a defect and ran the test, on both releases 
 | promisecheck's 30 s after a recovery | A pause had made them 34 s | The pause counts |
 
 The new recovery had tests of its contract, but six planted defects passed the controller's tests of it: a log chosen without its term, or without its incarnation, a log of an earlier incarnation
-called exact, a seal reported before its sync, and a seal or a trust that arrives after its lifetime. Each now fails a test in `recovery_steps_test.go`. No restored or added test found a bug.
+called exact, a seal reported before its sync, and a seal or a trust that arrives after its lifetime. Each now fails a test in `recovery_steps_test.go`.
+
+## A regression that further overload seeds found
+
+Of 545 overload seeds from 1000, 9 fail, and each of them passes on 0.4. The other seeds were not run on 0.4, and the causes are not traced.
+
+| seeds | failure | under the looser check |
+|---|---|---|
+| 1335, 1413, 1415, 1453, 1484 | One of four equal nodes with saturated links loses its votes. This is now a known issue | Fail |
+| 1209, 1305 | The node with other hardware is demoted in the spike | Pass |
+| 1099, 1282 | The spike saves 47% and 74.6% of the capacity, instead of 75% | Fail |
 
 ## Weaker by a stated contract
 
