@@ -91,8 +91,18 @@ func (c *cluster) replaceRetiredDisks() {
 			c.startNode(m)
 		case m.node.GetRing() != nil && m.node.GetRing().FindNodeByDisk(diskID) != nil:
 			c.fail(fmt.Errorf("%w: %s", errNeedlessStop, m.node.GetController().DescribeStop()))
+		case c.hasOutdatedDiskOfLostMember(m):
+			c.replaceDisk(m, vfs.NewMemory())
+			c.startNode(m)
 		}
 	}
+}
+
+// hasOutdatedDiskOfLostMember reports whether a recovery has given up the member at the address of m, and m has a ring of an earlier incarnation.
+// For example, m was restored to a directory whose disk ID the ring had already replaced, so that the recovery named another.
+func (c *cluster) hasOutdatedDiskOfLostMember(m *machine) bool {
+	member, own := c.ring.FindNodeByAddress(m.advertisedAddress), m.node.GetRing()
+	return member != nil && member.DiskID == placement.RetiredDiskID && own != nil && own.Incarnation < c.ring.Incarnation
 }
 
 // checkEarlierEpochs follows the end of a hold without --any-epoch. No writer of earlier may write or look alive, and none that

@@ -1,4 +1,4 @@
-# Three causes of stalls in the simulator's run from seed 60,000,000
+# Four causes of stalls in the simulator's run from seed 60,000,000
 
 **Found by** the simulator at `18c7afe2`. None lost a write or gave a wrong answer.
 
@@ -13,6 +13,13 @@ Seeds 60002749, 60004339 and 60005949. Two controller replicas of 3 exclude the 
 Escalating every refusal was rejected, since that would hide a needless one.
 
 **Test.** `TestOperatorStartsAnIncarnationIfAReplicaRestartsWithoutItsPartner`.
+
+## The simulated operator left an outdated directory in place
+
+Seed 60027088. A node was restored to a directory whose disk ID the ring had already replaced, and a recovery gave it up before any leader had told it so. It stopped, and `status` asked for an empty directory.
+The operator replaced only disks whose IDs a recovery had named. It now also replaces the one of a lost member that has stopped in an earlier incarnation.
+
+**Test.** `TestOperatorReplacesTheOutdatedDiskOfALostMember`.
 
 ## A range waited for a node that could not reach the leader
 
