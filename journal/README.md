@@ -136,6 +136,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [final-comparison.md](measurements/final-comparison.md) | The second release beside the first and Valkey | |
 | [cost-of-gains.md](measurements/cost-of-gains.md) | The second release with TLS, slow disks and other options | |
 | [cost-of-fixes.md](measurements/cost-of-fixes.md) | The main job before and after the fixes since `544aa63` | |
+| [cost-of-contracts.md](measurements/cost-of-contracts.md) | The main job before and after the new ownership and recovery rules | |
 | [secondary-runs.md](measurements/secondary-runs.md) | Reads, copies, cleaning and restarts up to `64074c6`, with their targets | |
 | [test-review.md](measurements/test-review.md) | Whether each test that changed in 0.5 is as strict as before | |
 | [ownership-check.md](measurements/ownership-check.md) | The ownership contract of 0.5, its recipes and the upgrade, on real processes | |
