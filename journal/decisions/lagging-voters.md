@@ -62,4 +62,6 @@ The same test on a cluster that had just been upgraded from 0.4, one node at a t
 In the three traced runs of the final version, the spares started 5 to 7 s after the slowdown. Their paced copies had not ended at the kill, so writes waited for the rest. Most later runs were saturated, with a p50 of 40 to 550 ms.
 There a lowest rate of 128 MiB/s for copies gave 16.9 and 2.9 s, which decides nothing. In the run of 4.7 s all spares voted before the kill, and every node's lag rose at once, probably from the shared disk. The run of 6.0 s has no trace.
 
+[repair-floor.md](repair-floor.md) has later runs at load factor 3 on an idle machine.
+
 Doubling, halving and a rolling restart under the same load demoted no node. In 2 of 55 further overload seeds, the one node that had far slower hardware than the others was demoted before the spike, which that check now allows.
