@@ -37,8 +37,8 @@ A fault's figure covers its node's keys that have a quorum, for the first fault 
   No floor changes that for a large range. Only a learner that votes while it copies would, which [planned-moves.md](planned-moves.md#a-second-failure-during-a-repair) rejects.
 - **Detection takes longer than the copy**: 4.4 to 9.4 s against about 2. It includes an election of 1 to 2.7 s, after which the new leader observes for 3 s. So the run without the floor missed mostly by its late demotion, and does not isolate the floor's gain.
 - **The floor is reached where the storage keeps up**: 290 MiB took 1.3 to 2.3 s in the four undisturbed runs with a slow link or CPU. Without it the pacer had fallen to 57 to 79 MiB/s. Sources with a saturated CPU were not measured.
-- **Its cost** in those four runs was a p99 of 14 to 47 ms during the copy, against 7 to 17 ms before it.
-- **Where the storage does not keep up, a copy costs seconds.** In five runs it took 5 to 10 s although the pacer allowed 160 MiB/s or more, and the p99 was 1.3 to 11 s meanwhile. The nodes' p99 for a disk commit was 27 to 99 ms in those runs, against 2 to 16 in the others.
+- **Its cost** in those four runs was a p99 of 14 to 47 ms during the copy, against 7 to 18 ms before it.
+- **Where the storage does not keep up, a copy costs seconds.** In four runs it took 5 to 10 s although the pacer allowed 160 MiB/s or more, and the p99 was 1.3 to 11 s meanwhile. The nodes' p99 for a disk commit was 27 to 99 ms in those runs, against 2 to 16 in the others.
   Three copies and six logs share one disk here, and `slow_disk` also puts every node behind FUSE. The floor forbids the pacer to yield to that. No such run was repeated without the floor, so its share of this cost is unknown.
   The 479 and 3,916 ms under "run" lay outside the faults, probably in the catch-up of the two returning nodes, which has the floor too.
 
