@@ -46,6 +46,7 @@ Of 545 overload seeds from 1000, 9 fail, and each of them passes on 0.4. The oth
 - Comparisons at least 5 s apart in the directed ownership tests: their purge delay exceeded the comparison interval, which production never has. Random seeds keep short intervals.
 - The snapshot test draws only states that can occur. Every field at 53 random bits would take 22 MB of 16, but an adopted entry has fewer fields than the test's.
 - The market, the simulator's operator, the listings and the waits of the merge and stop tests check what they did, or more.
+- Two later changes of that operator follow what `status` says: a new incarnation after a refused lossless recovery, which may still give no range a source, and an empty disk for a lost member's outdated one.
 
 Of the 96 tests in 0.4's known issues, 26 are still listed, and 9 pass under their names. The other 61 have a passing successor, a stated limit or an upgrade step, or need a release before 0.4.
 Each new test was read, and none asserts nothing.
