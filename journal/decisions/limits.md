@@ -2,7 +2,7 @@
 
 ## Problem
 
-A triage of the 79 known issues of `0b590d3` called 15 of them limits, each with a proof of one line. Two more were to become limits by decision, and one was to be merged into a limit.
+A ranking of the 79 known issues of `0b590d3` called 15 of them limits, each with a proof of one line. Two more were to become limits by decision, and one was to be merged into a limit.
 Calling a bug a limit is the cheapest way to shorten the list, so a reviewer that wrote none of the code, a model, asked three questions of each:
 
 1. Does the proof hold under the requirements?
