@@ -44,6 +44,8 @@ A fault's figure covers its node's keys that have a quorum, for the first fault 
 
 ## An early spare for a dead node: built, and not kept
 
+Commit `0f4516b9` has its code.
+
 The rule gave a range a spare once its third node had been down, outside maintenance, for as long as the copy takes at 256 MiB/s. So 300 MB get one with the demotion, and 33 GB after 2 minutes, which a reboot does not reach.
 A spare at every demotion was rejected on paper: each reboot of a large node would start three copies, and discard them.
 

@@ -7,9 +7,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
-// typicalCopyRate is the bytes that a spare copies in a second, beside clients.
-const typicalCopyRate = 256 << 20
-
 // startRescueCopies gives a learner outside Target to each range that has lost the second of two
 // voters. Its writes would otherwise wait until a failed node returns or is replaced. So does a range whose two voters share a rack,
 // and one whose third node stays full: that node keeps its arc, since it would take it back as soon as it had dropped the data.
@@ -25,10 +22,7 @@ func (d *draft) startRescueCopies(budget *copyBudget) {
 
 func (d *draft) startRescueCopy(current *ring.Range, budget *copyBudget) {
 	isMissing := func(id ring.NodeID) bool { return d.Members[id].IsDown || d.getObservation(id).IsSuspected }
-	size, isKnown := d.estimateSize(current.Span)
-	needsSpare := func(id ring.NodeID) bool {
-		return !current.HasVoter(id) && (d.getObservation(id).NeedsSpare || d.hasOutlastedCopy(id, size))
-	}
+	needsSpare := func(id ring.NodeID) bool { return d.getObservation(id).NeedsSpare && !current.HasVoter(id) }
 	canGetCopy := func(id ring.NodeID) bool { return d.canGetCopy(id, current) }
 	lacksQuorum := slices.ContainsFunc(current.Voters, isMissing) ||
 		len(current.Voters) < ring.QuorumSize && !slices.ContainsFunc(d.listAwaitedNodes(current, current.Voters), canGetCopy)
@@ -51,6 +45,7 @@ func (d *draft) startRescueCopy(current *ring.Range, budget *copyBudget) {
 	if budget.planned == nil {
 		budget.planned = d.sumSizesByNode(listHoldersAndTarget)
 	}
+	size, isKnown := d.estimateSize(current.Span)
 	// The rack is chosen before MaxCopiesPerNode applies, since that limit only delays a copy.
 	spares := d.listSpares(current, size, budget.held, budget.planned)
 	if spread := d.listInOtherRacks(spares, liveVoters); len(spread) > 0 || len(learners) > 0 ||
@@ -59,7 +54,7 @@ func (d *draft) startRescueCopy(current *ring.Range, budget *copyBudget) {
 	}
 	spares = FilterIDs(spares, func(id ring.NodeID) bool {
 		// If the whole cluster is overloaded, a copy only adds to that.
-		isBusy := !lacksQuorum && !hasRackQuorum && d.getObservation(id).Report.IsOverloaded
+		isBusy := !lacksQuorum && d.needsSpareForLag(current) && d.getObservation(id).Report.IsOverloaded
 		return budget.receiving[id] < d.inputs.MaxCopiesPerNode && !isBusy
 	})
 	if isKnown && len(spares) > 0 {
@@ -73,13 +68,6 @@ func (d *draft) startRescueCopy(current *ring.Range, budget *copyBudget) {
 			budget.planned[spare] = budget.planned[spare].add(size)
 		}
 	}
-}
-
-// hasOutlastedCopy reports whether node id has been down, outside maintenance, for as long as a copy of size takes. So a restart
-// causes no copy that would end after it: a range of 500 MB gets a spare with the demotion, and one of 33 GB after 2 minutes.
-func (d *draft) hasOutlastedCopy(id ring.NodeID, size dataSize) bool {
-	flags := d.Members[id]
-	return flags.IsDown && !flags.IsInMaintenance && d.getObservation(id).Downtime.Seconds()*typicalCopyRate > float64(size.valueBytes)
 }
 
 func listHoldersAndTarget(current *ring.Range) []ring.NodeID {
