@@ -52,10 +52,10 @@ file for its next connection.`,
 	var identity security.Identity
 	options, flags := addIssueFlags(command), command.Flags()
 	authorityPath := flags.String("authority", "", "the cluster's "+security.AuthorityFileName+" `FILE`")
-	roleName := flags.String("role", "", "`ROLE`: node, operator, writer or read-only")
+	roleName := flags.String("role", "", "`ROLE`: node, operator, relay, writer or read-only")
 	flags.StringVar(&identity.Name, "name", "", "`NAME` of the holder, for logs")
-	flags.StringArrayVar(&identity.WriterNames, "writer", nil, "writer `NAME` that the writer role may open; a trailing * matches any suffix; repeatable")
-	flags.StringArrayVar(&identity.KeyPrefixes, "prefix", nil, "key `PREFIX` that the writer role may write; '' matches every key; repeatable")
+	flags.StringArrayVar(&identity.WriterNames, "writer", nil, "writer `NAME` that the writer or relay role may open; a trailing * matches any suffix; repeatable")
+	flags.StringArrayVar(&identity.KeyPrefixes, "prefix", nil, "key `PREFIX` that the writer or relay role may write; '' matches every key; repeatable")
 	markRequired(command, "authority", "role", "name")
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
 		if identity.Role, err = security.ParseRole(*roleName); err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/channel"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
@@ -48,7 +49,12 @@ func (b *broadcaster) start(subject ring.NodeID, message wire.Message) {
 	}
 	first := b.loop.Random().IntN(len(connections))
 	b.broadcasts = slices.DeleteFunc(b.broadcasts, func(other broadcast) bool { return other.subject == subject })
-	b.broadcasts = append(b.broadcasts, broadcast{subject, message, slices.Concat(connections[first:], connections[:first])})
+	recipients := slices.Concat(connections[first:], connections[:first])
+	if subject == 0 {
+		// A relay announces each ring to its clients once, instead of once for each node.
+		recipients = slices.DeleteFunc(recipients, channel.IsChannel)
+	}
+	b.broadcasts = append(b.broadcasts, broadcast{subject, message, recipients})
 	b.task.Defer()
 }
 

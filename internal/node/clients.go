@@ -10,6 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/channel"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
@@ -18,7 +19,9 @@ type clientSet struct {
 	connections []eventloop.Connection
 	indexes     map[eventloop.Connection]int
 	// ids holds the Hello.ClientID of the connections that have one.
-	ids          map[eventloop.Connection]uint64
+	ids map[eventloop.Connection]uint64
+	// socketCount counts those of ids that are no channel of a relay.
+	socketCount  int
 	refusedCount uint64
 }
 
@@ -30,7 +33,9 @@ func (s *clientSet) add(connection eventloop.Connection, id uint64) {
 		s.indexes, s.ids = map[eventloop.Connection]int{}, map[eventloop.Connection]uint64{}
 	}
 	if id != 0 {
-		s.ids[connection] = id
+		if s.ids[connection] = id; !channel.IsChannel(connection) {
+			s.socketCount++
+		}
 	}
 	s.indexes[connection] = len(s.connections)
 	s.connections = append(s.connections, connection)
@@ -47,6 +52,9 @@ func (s *clientSet) remove(connection eventloop.Connection) {
 	s.connections[lastIndex] = nil
 	s.connections = s.connections[:lastIndex]
 	delete(s.indexes, connection)
+	if s.ids[connection] != 0 && !channel.IsChannel(connection) {
+		s.socketCount--
+	}
 	delete(s.ids, connection)
 }
 
@@ -102,7 +110,7 @@ func (n *Node) handleHello(connection eventloop.Connection, hello *wire.Hello) {
 		n.refuse(connection, &wire.Refusal{Reason: reason})
 		return
 	}
-	if limit := n.config.MaxClients; limit > 0 && len(n.clients.ids) >= limit && hello.ClientID != 0 && n.clients.ids[connection] == 0 {
+	if limit := n.config.MaxClients; limit > 0 && n.clients.socketCount >= limit && hello.ClientID != 0 && n.clients.ids[connection] == 0 && !channel.IsChannel(connection) {
 		n.refuse(connection, &wire.Refusal{Reason: fmt.Sprintf(
 			"node %s has its limit of %d clients; raise its limit on open files (ulimit -n)", n.config.Address, limit)})
 		n.clients.refusedCount++

@@ -16,6 +16,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/channel"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
@@ -45,6 +46,8 @@ type Config struct {
 	// CheckStoredNode, if set, gets the stored ring, or nil, and the disk ID before the node sends anything.
 	// It may block, and its error fails New.
 	CheckStoredNode func(stored *ring.Ring, diskID uint64) error
+	// AuthorizeChannels, if set, returns the handler that checks the messages in the channels of relays before the node gets them.
+	AuthorizeChannels func(eventloop.Handler) eventloop.Handler
 	// OnFailure is called once if the node cannot go on. The caller must then close it.
 	OnFailure func(error)
 	// OnRing, unless nil, gets each ring that the node applies, and its ID there.
@@ -87,6 +90,7 @@ type Node struct {
 	id          ring.NodeID
 	clients     clientSet
 	broadcaster *broadcaster
+	channels    *channel.Acceptor
 	readers     map[uint64]Reader
 	writers     connectedWriters
 	// announcementTimer is set while the clients have not been told of the newest ring.
@@ -100,6 +104,11 @@ func New(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	n := &Node{config: config, readers: map[uint64]Reader{}, writers: newConnectedWriters()}
 	n.broadcaster = newBroadcaster(config.Loop, &n.clients)
+	var channelHandler eventloop.Handler = n
+	if config.AuthorizeChannels != nil {
+		channelHandler = config.AuthorizeChannels(n)
+	}
+	n.channels = channel.NewAcceptor(config.Loop, channelHandler)
 	callbacks := host{n}
 
 	storageConfig := config.Storage
@@ -221,6 +230,7 @@ func (n *Node) applyRing() {
 func (n *Node) addRoutes() {
 	eventloop.AddRoute(&n.router, n.handleHello)
 	eventloop.AddRoute(&n.router, n.handleLagReport)
+	n.router.AddRoutes(wire.Kind.IsChannel, n.channels.HandleMessage)
 	n.addWriterRoutes()
 	(&inspector{node: n}).addRoutes(&n.router)
 	n.replica.AddRoutes(&n.router)
@@ -248,6 +258,7 @@ func (n *Node) HandleClose(connection eventloop.Connection, cause error) {
 	if n.isStopped || n.cut.HoldClose(n, connection, cause) {
 		return
 	}
+	n.channels.HandleClose(connection, cause)
 	n.removeReader(connection, cause)
 	n.clients.remove(connection)
 	n.writers.removeConnection(connection)

@@ -11,6 +11,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/channel"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/latency"
 )
@@ -119,17 +120,10 @@ func (r *activityRecorder) getReaderLags() (lags map[uint64]time.Duration, silen
 		if silence := r.loop.Now() - reader.ReportTime; silence <= maxReportSilence {
 			lags[id] = reader.Lag
 		} else {
-			silent = append(silent, activity.SilentReader{ID: id, Address: getRemoteAddress(reader.Connection), Lag: reader.Lag + silence, Silence: silence, Receivers: reader.Receivers})
+			silent = append(silent, activity.SilentReader{ID: id, Address: channel.GetRemoteAddress(reader.Connection), Lag: reader.Lag + silence, Silence: silence, Receivers: reader.Receivers})
 		}
 	}
 	return lags, activity.SelectSilentReaders(silent)
-}
-
-func getRemoteAddress(connection eventloop.Connection) string {
-	if socket, isSocket := connection.(interface{ GetRemoteAddress() string }); isSocket {
-		return socket.GetRemoteAddress()
-	}
-	return ""
 }
 
 func (r *activityRecorder) newReport() activity.Report {
@@ -139,7 +133,7 @@ func (r *activityRecorder) newReport() activity.Report {
 	for connection, id := range r.node.Clients() {
 		stats := r.node.GetFeed().GetClientStats(connection)
 		report.Clients = append(report.Clients, activity.Client{
-			ID: id, Address: getRemoteAddress(connection), Writers: r.node.ListWriterNames(connection, activity.MaxWriterNames), Lag: lags[id],
+			ID: id, Address: channel.GetRemoteAddress(connection), Writers: r.node.ListWriterNames(connection, activity.MaxWriterNames), Lag: lags[id],
 			WatchedKeyCount: stats.WatchedKeyCount, WatchedPrefixCount: stats.WatchedPrefixCount, BacklogKeyCount: stats.BacklogKeyCount,
 		})
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/operations/monitor"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 	"github.com/helmsgate/ringkv/internal/runtime/transport"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
@@ -137,6 +138,7 @@ func (s *Server) openNode(ctx context.Context) error {
 		Feed:                feed.Config{Batcher: s.loop, OnDelivery: recorder.deliveries.AddRecord, OnRead: recorder.reads.AddRecord, Limits: s.memory.feed},
 		Replica:             replica.Config{Admission: s.memory.admission},
 		CheckStoredNode:     func(stored *ring.Ring, diskID uint64) error { return s.checkMove(ctx, stored, diskID) },
+		AuthorizeChannels:   s.authorize,
 		OnFailure:           s.reportFailure,
 		OnRing:              s.resolveRing,
 		OnWrite:             recorder.writes.AddRecord,
@@ -153,11 +155,15 @@ func (s *Server) openNode(ctx context.Context) error {
 		return err
 	}
 	recorder.start(opened)
-	if _, err := s.network.Listen(s.config.ListenAddress, s.config.Credentials.Authorize(opened, s.config.Logger)); err != nil {
+	if _, err := s.network.Listen(s.config.ListenAddress, s.authorize(opened)); err != nil {
 		return errors.Join(err, opened.Close())
 	}
 	s.node = opened
 	return nil
+}
+
+func (s *Server) authorize(handler eventloop.Handler) eventloop.Handler {
+	return s.config.Credentials.Authorize(handler, s.config.Logger)
 }
 
 // maxResolvedRingNodes is the size up to which every node looks up every other. The lookups grow with its square.

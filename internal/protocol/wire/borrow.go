@@ -17,10 +17,11 @@ const keySlabBytes = 512
 
 // borrowedMessages is the memory that [Codec.DecodeBorrowed] reuses.
 type borrowedMessages struct {
-	write    Write
-	exchange Exchange
-	staged   StagedValue
-	transfer TransferReply
+	write     Write
+	exchange  Exchange
+	staged    StagedValue
+	transfer  TransferReply
+	forwarded Forwarded
 	// valueLengths has an element for each of the Records of transfer.
 	valueLengths []uint32
 	// keySlab is the unused end of the allocation that the last keys share.
@@ -45,6 +46,8 @@ func (c *Codec) DecodeBorrowed(data []byte) (Message, error) {
 	case len(data) > 0 && Kind(data[0]) == b.transfer.Kind():
 		clear(b.transfer.Records)
 		b.transfer, message = TransferReply{Records: b.transfer.Records[:0]}, &b.transfer
+	case len(data) > 0 && Kind(data[0]) == b.forwarded.Kind():
+		b.forwarded, message = Forwarded{}, &b.forwarded
 	default:
 		return c.Decode(data)
 	}
@@ -64,6 +67,8 @@ func Retain[M Message](message M) M {
 		for index := range clone.Proposals {
 			clone.Proposals[index].Record.Value = bytes.Clone(clone.Proposals[index].Record.Value)
 		}
+	case *Forwarded:
+		retained = &Forwarded{Channel: borrowed.Channel, IsBulk: borrowed.IsBulk, Message: Retain(borrowed.Message)}
 	case *StagedValue:
 		retained = &StagedValue{StageID: borrowed.StageID, Value: bytes.Clone(borrowed.Value)}
 	case *TransferReply:

@@ -44,6 +44,9 @@ func generateEncodings() (encodings [][]byte) {
 			continue
 		}
 		message := newMessage()
+		if forwarded, isForwarded := message.(*Forwarded); isForwarded {
+			forwarded.Message = &Suspicion{Node: 1}
+		}
 		encodings = append(encodings, codec.Encode(nil, message))
 		for range 3 {
 			fillValue(reflect.ValueOf(message).Elem(), random)
@@ -59,6 +62,7 @@ func FuzzDecode(f *testing.F) {
 	for _, encoded := range generateEncodings() {
 		f.Add(encoded)
 	}
+	f.Add(new(Codec).Encode(nil, &Forwarded{Channel: 1, Message: &Write{Record: record.Record{Key: "key", Value: []byte("value")}}}))
 	f.Add([]byte("\x02\x01\x2a" + `{"Version":1,"Nodes":[{}],"Ranges":[{},{}]}`))
 	// It is shared, so that each input meets the memory of the last one.
 	var borrowing Codec
@@ -73,7 +77,7 @@ func FuzzDecode(f *testing.F) {
 			return
 		}
 		encoded, retained := codec.Encode(nil, message), Retain(borrowed)
-		if _, isBorrowed := message.(*FeedBatch); !isBorrowed {
+		if _, isBorrowed := Unwrap(message).(*FeedBatch); !isBorrowed {
 			clear(input)
 		}
 		require.Equal(t, encoded, codec.Encode(nil, message))

@@ -1,7 +1,7 @@
 package wire
 
 // Kind is the first byte of a message. Its block says who may send it:
-// 1-39 clients and replies to them, 40-79 and 120-159 nodes, 80-119 operators and replies to them.
+// 1-39 clients and replies to them, 40-79 and 120-159 nodes, 80-119 operators and replies to them, 160-169 relays and their clients.
 type Kind uint8
 
 // IsRead reports whether k belongs to plain reads and view streams.
@@ -25,6 +25,9 @@ func (k Kind) IsRaft() bool {
 
 // IsOperator reports whether k is in the block of operators.
 func (k Kind) IsOperator() bool { return 80 <= k && k <= 119 }
+
+// IsChannel reports whether k opens, closes or carries a message of a channel.
+func (k Kind) IsChannel() bool { return 160 <= k && k <= 162 }
 
 // The kind of each message. A released kind keeps its number and its fields.
 
@@ -133,6 +136,11 @@ func (*RelayReply) Kind() Kind             { return 131 }
 func (*TunnelFrame) Kind() Kind            { return 132 }
 func (*ExtendedRaftEnvelope) Kind() Kind   { return 148 }
 func (*DiskWaits) Kind() Kind              { return 149 }
+func (*OpenChannel) Kind() Kind            { return 160 }
+func (*CloseChannel) Kind() Kind           { return 161 }
+func (*Forwarded) Kind() Kind              { return 162 }
+func (*RelayProbe) Kind() Kind             { return 163 }
+func (*RelayStatus) Kind() Kind            { return 164 }
 
 // constructors holds, by kind, a function that returns an empty message.
 var constructors = [256]func() Message{
@@ -241,6 +249,11 @@ var constructors = [256]func() Message{
 	132: newMessage[TunnelFrame],
 	148: newMessage[ExtendedRaftEnvelope],
 	149: newMessage[DiskWaits],
+	160: newMessage[OpenChannel],
+	161: newMessage[CloseChannel],
+	162: newMessage[Forwarded],
+	163: newMessage[RelayProbe],
+	164: newMessage[RelayStatus],
 }
 
 func newMessage[T any, P interface {

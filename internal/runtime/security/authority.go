@@ -53,7 +53,7 @@ type Authority struct {
 }
 
 // GenerateCluster creates directory and writes to it a new authority, its public
-// certificate, and ROLE.pem for each role. The writer credential covers every
+// certificate, and ROLE.pem for each role. The writer and relay credentials cover every
 // name and key. It returns the paths, and overwrites no file.
 func GenerateCluster(directory string, options IssueOptions) ([]string, error) {
 	paths := []string{filepath.Join(directory, AuthorityFileName), filepath.Join(directory, AuthorityCertificateFileName)}
@@ -102,7 +102,7 @@ func writeClusterFiles(authorityPath, certificatePath string, rolePaths []string
 	}
 	for index, role := range allRoles {
 		identity := Identity{Role: role}
-		if role == RoleWriter {
+		if role.hasWriteLimits() {
 			identity.WriterNames, identity.KeyPrefixes = []string{"*"}, []string{""}
 		}
 		if err := authority.Issue(rolePaths[index], identity, options); err != nil {

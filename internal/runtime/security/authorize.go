@@ -106,6 +106,9 @@ func (i *Identity) canSend(message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.Hello, *wire.Refusal, *wire.InspectHealth, *wire.InspectActivity:
 		return true
+	case *wire.OpenChannel, *wire.CloseChannel, *wire.Forwarded:
+		// The messages in a channel are checked again, by the authorizer of channels.
+		return i.Role == RoleRelay
 	case *wire.Command:
 		return i.CanOperate() || i.canSendCommand(message)
 	case *wire.Write:

@@ -211,14 +211,15 @@ func TestRolesAllowOnlyTheirKinds(t *testing.T) {
 	address, server := startEchoServer(t, cluster.loadCredentials("node"))
 	for _, testCase := range []struct {
 		message wire.Message
-		// allowedRoles is a prefix of allRoles, which is in descending order of access.
+		// allowedRoles is mostly a prefix of allRoles, which is in descending order of access.
 		allowedRoles []Role
 	}{
 		{&wire.RingUpdate{}, allRoles[:1]}, {&wire.Suspicion{}, allRoles[:1]}, {&wire.RaftEnvelope{}, allRoles[:1]},
 		{&wire.Command{Action: wire.ActionStatus}, allRoles}, {&wire.InspectHealth{}, allRoles}, {&wire.SnapshotCommand{}, allRoles[:2]},
 		{&wire.Command{Action: wire.ActionWatchWriters}, allRoles}, {&wire.Command{Action: wire.ActionDescribeDiskWait}, allRoles},
 		{&wire.Command{Action: wire.ActionLeave}, allRoles[:2]}, {&wire.Command{}, allRoles[:2]}, {&wire.Scrub{}, allRoles[:2]}, {&wire.InspectWriters{}, allRoles[:2]},
-		{&wire.CloseWriter{Writer: record.Writer{Name: "zone"}}, allRoles[:3]},
+		{&wire.CloseWriter{Writer: record.Writer{Name: "zone"}}, allRoles[:4]},
+		{&wire.OpenChannel{}, []Role{RoleNode, RoleRelay}}, {&wire.CloseChannel{}, []Role{RoleNode, RoleRelay}},
 		{&wire.Hello{}, allRoles}, {&wire.Read{}, allRoles}, {&wire.FeedPull{}, allRoles},
 	} {
 		for _, role := range allRoles {

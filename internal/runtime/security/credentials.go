@@ -128,25 +128,30 @@ func (c *Credentials) RequireRole(roles ...Role) error {
 
 // GetClientTLS returns the configuration for dialing nodes, or nil without
 // credentials. It accepts any node of the cluster, whatever its address.
-func (c *Credentials) GetClientTLS() *tls.Config {
+func (c *Credentials) GetClientTLS() *tls.Config { return c.newClientTLS(RoleNode) }
+
+// GetRelayClientTLS is GetClientTLS for dialing relays.
+func (c *Credentials) GetRelayClientTLS() *tls.Config { return c.newClientTLS(RoleRelay) }
+
+func (c *Credentials) newClientTLS(serverRole Role) *tls.Config {
 	if c == nil {
 		return nil
 	}
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		DynamicRecordSizingDisabled: true,
-		InsecureSkipVerify:          true, //nolint:gosec // verifyNode checks the chain, and the role in place of the host name.
-		VerifyConnection:            c.verifyNode,
+		InsecureSkipVerify:          true, //nolint:gosec // verifyServer checks the chain, and the role in place of the host name.
+		VerifyConnection:            func(state tls.ConnectionState) error { return c.verifyServer(state, serverRole) },
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return &c.reloadFile().keyPair, nil
 		},
 	}
 }
 
-func (c *Credentials) verifyNode(state tls.ConnectionState) error {
+func (c *Credentials) verifyServer(state tls.ConnectionState, expected Role) error {
 	identity, err := c.reloadFile().verifyCertificate(state.PeerCertificates[0])
-	if err == nil && identity.Role != RoleNode {
-		err = fmt.Errorf("certificate %q has role %q, expected %q", identity.Name, identity.Role, RoleNode)
+	if err == nil && identity.Role != expected {
+		err = fmt.Errorf("certificate %q has role %q, expected %q", identity.Name, identity.Role, expected)
 	}
 	if err != nil {
 		return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
@@ -154,7 +159,7 @@ func (c *Credentials) verifyNode(state tls.ConnectionState) error {
 	return nil
 }
 
-// GetServerTLS returns the configuration for a node's or an agent's listener, or
+// GetServerTLS returns the configuration for the listener of a node, a relay or an agent, or
 // nil without credentials. It requires a credential of the cluster from every client.
 func (c *Credentials) GetServerTLS() *tls.Config {
 	return c.newServerTLS(tls.RequireAndVerifyClientCert)

@@ -19,17 +19,22 @@ import (
 type Role string
 
 const (
-	// RoleNode may send every message. Only this role can accept cluster connections.
+	// RoleNode may send every message. Only this role can accept the connections of nodes.
 	RoleNode Role = "node"
 	// RoleOperator may read and write every key and run every operator command.
 	RoleOperator Role = "operator"
+	// RoleRelay is a RoleWriter that may also accept the clients of a relay, and forward their messages.
+	RoleRelay Role = "relay"
 	// RoleWriter may read every key, and write its KeyPrefixes under its WriterNames.
 	RoleWriter Role = "writer"
 	// RoleReadOnly may read every key.
 	RoleReadOnly Role = "read-only"
 )
 
-var allRoles = []Role{RoleNode, RoleOperator, RoleWriter, RoleReadOnly}
+var allRoles = []Role{RoleNode, RoleOperator, RoleRelay, RoleWriter, RoleReadOnly}
+
+// hasWriteLimits reports whether r writes within Identity.WriterNames and Identity.KeyPrefixes.
+func (r Role) hasWriteLimits() bool { return r == RoleWriter || r == RoleRelay }
 
 // ParseRole returns the role called name.
 func ParseRole(name string) (Role, error) {
@@ -44,9 +49,9 @@ type Identity struct {
 	// Name identifies the credential in logs.
 	Name string
 	Role Role
-	// WriterNames holds the writer names of a RoleWriter. A trailing "*" matches any suffix.
+	// WriterNames holds the writer names of a RoleWriter or a RoleRelay. A trailing "*" matches any suffix.
 	WriterNames []string
-	// KeyPrefixes holds the prefixes that a RoleWriter may write. "" matches every key.
+	// KeyPrefixes holds the prefixes that those roles may write. "" matches every key.
 	KeyPrefixes []string
 }
 
@@ -55,12 +60,12 @@ func (i Identity) CanOperate() bool { return i.Role == RoleOperator || i.Role ==
 
 // CanUseWriter reports whether i may open, and write as, the writer called name.
 func (i Identity) CanUseWriter(name string) bool {
-	return i.CanOperate() || i.Role == RoleWriter && record.MatchWriterName(i.WriterNames, name)
+	return i.CanOperate() || i.Role.hasWriteLimits() && record.MatchWriterName(i.WriterNames, name)
 }
 
 // CanUseAllWriters reports whether i restricts no writer name.
 func (i Identity) CanUseAllWriters() bool {
-	return i.CanOperate() || i.Role == RoleWriter && slices.Contains(i.WriterNames, "*")
+	return i.CanOperate() || i.Role.hasWriteLimits() && slices.Contains(i.WriterNames, "*")
 }
 
 // CheckWriterName returns an ErrDenied unless i may use the writer called name.
@@ -81,7 +86,7 @@ func (i Identity) CheckKey(key string) error {
 
 // CanWriteKey reports whether i may acquire, write and delete key.
 func (i Identity) CanWriteKey(key string) bool {
-	return i.CanOperate() || i.Role == RoleWriter && slices.ContainsFunc(i.KeyPrefixes, func(prefix string) bool {
+	return i.CanOperate() || i.Role.hasWriteLimits() && slices.ContainsFunc(i.KeyPrefixes, func(prefix string) bool {
 		return strings.HasPrefix(key, prefix)
 	})
 }
@@ -90,11 +95,11 @@ func (i Identity) validate() error {
 	if _, err := ParseRole(string(i.Role)); err != nil {
 		return err
 	}
-	if i.Role == RoleWriter && (len(i.WriterNames) == 0 || len(i.KeyPrefixes) == 0) {
-		return errors.New(`role "writer" needs at least one writer name ("*" for any) and one key prefix ("" for any)`)
+	if i.Role.hasWriteLimits() && (len(i.WriterNames) == 0 || len(i.KeyPrefixes) == 0) {
+		return fmt.Errorf(`role %q needs at least one writer name ("*" for any) and one key prefix ("" for any)`, i.Role)
 	}
-	if i.Role != RoleWriter && len(i.WriterNames)+len(i.KeyPrefixes) > 0 {
-		return fmt.Errorf(`writer names and key prefixes apply only to role "writer", not %q`, i.Role)
+	if !i.Role.hasWriteLimits() && len(i.WriterNames)+len(i.KeyPrefixes) > 0 {
+		return fmt.Errorf(`writer names and key prefixes apply only to the roles "writer" and "relay", not %q`, i.Role)
 	}
 	return nil
 }

@@ -110,9 +110,10 @@ func (c *Connection) deliverMessage(encoded []byte) {
 		return
 	}
 	c.network.stats.ReceivedMessages++
-	switch m := message.(type) {
-	case *wire.Refusal:
-		c.refusal = fmt.Errorf("%w: %s", ErrRefused, m.Reason)
+	if refusal, isRefusal := message.(*wire.Refusal); isRefusal {
+		c.refusal = fmt.Errorf("%w: %s", ErrRefused, refusal.Reason)
+	}
+	switch m := wire.Unwrap(message).(type) {
 	case *wire.Write:
 		c.loop.pacer.recordCount++
 	case *wire.Exchange:

@@ -7,7 +7,7 @@ import (
 
 // overwriteBorrowed destroys the parts of a handled message that a real connection would reuse.
 func overwriteBorrowed(message wire.Message) {
-	switch handled := message.(type) {
+	switch handled := wire.Unwrap(message).(type) {
 	case *wire.Write:
 		invariant.Overwrite(handled.Record.Value)
 		*handled = wire.Write{}

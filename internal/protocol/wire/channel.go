@@ -1,0 +1,117 @@
+package wire
+
+import "time"
+
+// A channel is a virtual connection that shares a real one with others. A client has one through its relay to each node that it
+// uses, and one to the relay itself. All kinds of this file are of format version 5.
+
+// RelayAddress is the OpenChannel.Address of the relay itself. It has no port, so no node has it.
+const RelayAddress = "relay"
+
+// maxChannelTextBytes limits each string of an OpenChannel.
+const maxChannelTextBytes = 512
+
+// OpenChannel starts a channel. Only the side that has dialed the connection sends it. It has no reply but a CloseChannel.
+type OpenChannel struct {
+	// Channel is never reused on a connection.
+	Channel uint64
+	// Address is, from a client, the address that the ring has for a node, or RelayAddress. From a relay it is the client's.
+	Address string
+}
+
+// Transcode implements Message.
+func (m *OpenChannel) Transcode(c *Codec) {
+	Integer(c, &m.Channel)
+	if c.String(&m.Address); c.isDecoding && len(m.Address) > maxChannelTextBytes {
+		c.Fail("channel address of %d bytes exceeds the limit of %d", len(m.Address), maxChannelTextBytes)
+	}
+}
+
+// CloseChannel ends a channel in both directions. A receiver ignores the messages of a channel that it has closed.
+type CloseChannel struct {
+	Channel uint64
+	// Reason is empty unless the channel has failed.
+	Reason string
+}
+
+// Transcode implements Message.
+func (m *CloseChannel) Transcode(c *Codec) {
+	Integer(c, &m.Channel)
+	c.String(&m.Reason)
+}
+
+// Forwarded carries one message of a channel. It is borrowed if that message is.
+type Forwarded struct {
+	Channel uint64
+	// IsBulk says that the sender used SendBulk, which a relay then uses too.
+	IsBulk bool
+	// Message has any kind but those of channels. It takes all remaining bytes.
+	Message Message
+}
+
+// Transcode implements Message.
+func (m *Forwarded) Transcode(c *Codec) {
+	Integer(c, &m.Channel)
+	c.Flags(&m.IsBulk)
+	if !c.isDecoding {
+		// Whoever accepts a channel speaks version 5, although the handshake may not have shown that yet.
+		receiverVersion := c.ReceiverVersion
+		if !c.CanEncode(FormatVersion5) {
+			c.ReceiverVersion = FormatVersion5
+		}
+		c.buffer = append(c.buffer, byte(m.Message.Kind()))
+		m.Message.Transcode(c)
+		c.ReceiverVersion = receiverVersion
+		return
+	}
+	var err error
+	switch {
+	case c.err != nil:
+	case len(c.buffer) > 0 && Kind(c.buffer[0]).IsChannel():
+		c.Fail("a channel carries kind %d, which belongs to channels", c.buffer[0])
+	case c.isBorrowing:
+		m.Message, err = c.DecodeBorrowed(c.buffer)
+	default:
+		m.Message, err = c.Decode(c.buffer)
+	}
+	if err != nil {
+		c.Fail("%w", err)
+	}
+}
+
+// Unwrap returns the message that message carries if it is a Forwarded, and otherwise message.
+func Unwrap(message Message) Message {
+	if forwarded, isForwarded := message.(*Forwarded); isForwarded {
+		return forwarded.Message
+	}
+	return message
+}
+
+// RelayProbe asks a relay for its RelayStatus. A relay of another cluster sends a Refusal.
+type RelayProbe struct {
+	// ClusterID is zero if the client accepts any cluster.
+	ClusterID uint64
+}
+
+// Transcode implements Message.
+func (m *RelayProbe) Transcode(c *Codec) { Integer(c, &m.ClusterID) }
+
+// RelayStatus answers RelayProbe with what a client needs to compare two relays.
+type RelayStatus struct {
+	// RelayID is random for each process. Two addresses may lead to one relay.
+	RelayID uint64
+	// NodeSilence is the time since the relay last heard from any node.
+	NodeSilence time.Duration
+	// StaleRangeCount counts the ranges whose lag at the relay is high.
+	StaleRangeCount int
+	// IsReady is false until the relay has a ring, and once it is shutting down.
+	IsReady bool
+}
+
+// Transcode implements Message.
+func (m *RelayStatus) Transcode(c *Codec) {
+	Integer(c, &m.RelayID)
+	Integer(c, &m.NodeSilence)
+	Integer(c, &m.StaleRangeCount)
+	c.Flags(&m.IsReady)
+}
