@@ -1,0 +1,231 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/archive/bucket"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+const (
+	// maxPrefetchedCuts is the number of manifests that a consumer which is behind reads for each catalog.
+	maxPrefetchedCuts = 256
+	// A current consumer asks for the next cut every pollInterval. After pollsPerCatalog it reads the catalog, in case that cut is missing.
+	pollInterval    = 50 * time.Millisecond
+	pollsPerCatalog = 40
+)
+
+// RecoveredError reports that the cluster has started a new incarnation, in which keys may be older than before or absent.
+type RecoveredError struct {
+	Incarnation uint64
+}
+
+// ErrRecovered matches a RecoveredError.
+var ErrRecovered = errors.New("the cluster was recovered with a loss of data")
+
+func (e *RecoveredError) Error() string {
+	return fmt.Sprintf("%v, and is in incarnation %d", ErrRecovered, e.Incarnation)
+}
+
+func (e *RecoveredError) Unwrap() error { return ErrRecovered }
+
+// ChangesConfig configures ReadChanges.
+type ChangesConfig struct {
+	// After is a cursor. Without one, the first batch has all keys at StartTime, or at the newest cut if that is zero.
+	After     string
+	StartTime time.Time
+	Selection Selection
+	// Follows waits for new cuts, instead of ending at the one that was the newest at the start.
+	Follows bool
+	// Incarnation is one that the consumer accepts after a RecoveredError.
+	Incarnation uint64
+}
+
+// Batch is the difference between two cuts, or all keys at one.
+type Batch struct {
+	ownerTable
+	IsSnapshot bool
+	runs       runSet
+	selection  Selection
+	start      cursor
+}
+
+// GetCut returns the cut at which b ends.
+func (b *Batch) GetCut() Cut { return b.runs.getCut() }
+
+// Scan yields the newest entry of each key of b, in the order by slot, then key.
+func (b *Batch) Scan(ctx context.Context) iter.Seq2[Entry, error] {
+	selection := b.selection
+	if b.start.partial == b.GetCut().getReference() {
+		// The position after lastKey is no key's, and so need not match its slot.
+		next := wire.GetScanPosition(b.start.lastKey)
+		if next.Key += "\x00"; next.Compare(selection.Interval.Start) > 0 {
+			selection.Interval.Start = next
+		}
+	}
+	return b.runs.scan(ctx, selection, b.IsSnapshot)
+}
+
+func (b *Batch) getEnd() cursor {
+	return cursor{archiveID: b.start.archiveID, incarnation: b.GetCut().Incarnation, complete: b.GetCut().getReference()}
+}
+
+// GetCursor returns the position after all of b.
+func (b *Batch) GetCursor() string { return b.getEnd().String() }
+
+// GetCursorAfter returns the position after key in b.
+func (b *Batch) GetCursorAfter(key string) string {
+	position := b.getEnd()
+	position.complete, position.partial, position.lastKey = b.start.complete, position.complete, key
+	return position.String()
+}
+
+// changeReader finds the batches after position.
+type changeReader struct {
+	archive  *Archive
+	config   ChangesConfig
+	position cursor
+	owners   ownerTable
+	// newest is the last cut that is known to exist, and isNewestKnown whether a catalog was read.
+	newest        uint64
+	isNewestKnown bool
+}
+
+// ReadChanges yields consecutive batches, empty ones too. An error is the last element.
+func (a *Archive) ReadChanges(ctx context.Context, config ChangesConfig) iter.Seq2[*Batch, error] {
+	return func(yield func(*Batch, error) bool) {
+		position, err := a.parseCursor(config.After)
+		reader := changeReader{archive: a, config: config, position: position}
+		for err == nil && (config.Follows || !reader.isNewestKnown || reader.position.complete.sequence < reader.newest) {
+			var next []runSet
+			next, err = reader.readNextRuns(ctx)
+			for index := 0; err == nil && index < len(next); index++ {
+				var batch *Batch
+				if batch, err = reader.startBatch(ctx, next[index]); err == nil && !yield(batch, nil) {
+					return
+				}
+			}
+		}
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+// startBatch moves the position to the end of runs.
+func (r *changeReader) startBatch(ctx context.Context, runs runSet) (batch *Batch, err error) {
+	cut, previous := runs.getCut(), r.position.complete
+	if cut.Sequence == previous.sequence+1 && cut.PreviousID != previous.id {
+		return nil, fmt.Errorf("%w: the archive has another cut %d than the cursor", ErrCursorInvalid, previous.sequence)
+	}
+	if previous.sequence > 0 && cut.Incarnation != r.position.incarnation && cut.Incarnation != r.config.Incarnation {
+		return nil, &RecoveredError{cut.Incarnation}
+	}
+	if r.owners, err = r.archive.readOwners(ctx, cut, r.owners); err != nil {
+		return nil, err
+	}
+	batch = &Batch{ownerTable: r.owners, IsSnapshot: previous.sequence == 0, runs: runs, selection: r.config.Selection, start: r.position}
+	r.position = batch.getEnd()
+	return batch, nil
+}
+
+// readNextRuns returns the runs of the next batches, or none after a short wait.
+func (r *changeReader) readNextRuns(ctx context.Context) (next []runSet, err error) {
+	after := r.position.complete.sequence
+	if r.isNewestKnown && after >= r.newest {
+		run, isFound, err := r.pollCut(ctx, after+1)
+		if err != nil {
+			return nil, err
+		}
+		if isFound && after > 0 {
+			return []runSet{{r.archive, []manifest{run}}}, nil
+		}
+	}
+	err = r.archive.useCatalog(ctx, func(current *catalog) (uint64, error) {
+		if r.config.Follows || !r.isNewestKnown {
+			r.newest, r.isNewestKnown = current.newest, true
+		}
+		planRuns := r.planChanges
+		if after == 0 {
+			planRuns = r.planSnapshot
+		}
+		var ids []runID
+		if ids, next, err = planRuns(ctx, current); err != nil {
+			return 0, err
+		}
+		return getOldestCut(ids), nil
+	})
+	return next, err
+}
+
+// pollCut waits a short time for the cut with sequence.
+func (r *changeReader) pollCut(ctx context.Context, sequence uint64) (run manifest, isFound bool, err error) {
+	for range pollsPerCatalog {
+		if run, err = r.archive.readManifest(ctx, runID{cutLevel, sequence}); err == nil {
+			isFound, err = r.archive.isCutTrusted(ctx, sequence)
+			return run, isFound, err
+		}
+		if errors.Is(err, bucket.ErrNotFound) {
+			err = sleep(ctx, pollInterval)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return manifest{}, false, err
+}
+
+// planSnapshot reads the runs of the first batch. One that was begun must continue at the same cut: a later one could lack a key that the consumer has.
+func (r *changeReader) planSnapshot(ctx context.Context, current *catalog) (ids []runID, next []runSet, err error) {
+	begun, sequence := r.position.partial, current.newest
+	switch {
+	case begun.sequence > 0:
+		sequence = begun.sequence
+	case sequence == 0:
+		return nil, nil, nil
+	case !r.config.StartTime.IsZero():
+		if sequence, err = current.findCutAt(ctx, r.config.StartTime); err != nil {
+			return nil, nil, err
+		}
+	}
+	if ids, err = current.planState(sequence); errors.Is(err, ErrNoRestorePoint) {
+		return nil, nil, fmt.Errorf("%w: the archive no longer has cut %d, at which it began to list all keys", ErrCursorExpired, sequence)
+	} else if err != nil {
+		return nil, nil, err
+	}
+	runs, err := r.archive.readRuns(ctx, ids, 0)
+	if err == nil && begun.sequence > 0 && runs.getCut().ID != begun.id {
+		err = fmt.Errorf("%w: the archive has another cut %d than the cursor", ErrCursorInvalid, sequence)
+	}
+	return ids, []runSet{runs}, err
+}
+
+// planChanges reads the shortest runs that follow the position.
+func (r *changeReader) planChanges(ctx context.Context, current *catalog) (ids []runID, next []runSet, err error) {
+	after := r.position.complete.sequence
+	switch {
+	case after < current.expired:
+		return nil, nil, fmt.Errorf("%w: it is at cut %d, and the archive starts at cut %d", ErrCursorExpired, after, current.expired)
+	case after > current.newest:
+		return nil, nil, fmt.Errorf("%w: it is at cut %d, and the archive ends at cut %d", ErrCursorInvalid, after, current.newest)
+	case after >= current.getLastObsoleteCut():
+		for sequence := min(r.newest, after+maxPrefetchedCuts); sequence > after; sequence-- {
+			ids = append(ids, runID{cutLevel, sequence})
+		}
+	default:
+		id := r.archive.getCoveringRun(cutLevel+1, after+1)
+		if !current.hasRun(id) {
+			id = r.archive.getCoveringRun(topLevel, after+1)
+		}
+		ids = []runID{id}
+	}
+	runs, err := r.archive.readRuns(ctx, ids, after)
+	for index := len(runs.runs) - 1; index >= 0; index-- {
+		next = append(next, runSet{r.archive, runs.runs[index : index+1]})
+	}
+	return ids, next, err
+}

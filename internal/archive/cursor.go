@@ -1,0 +1,71 @@
+package archive
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/helmsgate/ringkv/internal/archive/datafile"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+)
+
+var (
+	// ErrCursorExpired reports a cursor whose following changes the archive no longer has.
+	ErrCursorExpired = errors.New("the cursor has expired")
+	// ErrCursorInvalid reports a cursor that is malformed, or belongs to another archive or history.
+	ErrCursorInvalid = errors.New("the cursor is invalid")
+)
+
+// cutReference identifies a cut. Its zero value is the empty state before the first.
+type cutReference struct{ sequence, id uint64 }
+
+func (c Cut) getReference() cutReference { return cutReference{c.Sequence, c.ID} }
+
+// cursor is a position in the changes of an archive.
+type cursor struct {
+	archiveID, incarnation uint64
+	// complete is the last cut whose changes the consumer has.
+	complete cutReference
+	// It also has those of the batch that ends at partial, through lastKey.
+	partial cutReference
+	lastKey string
+}
+
+// cursorPrefix is a version. It also keeps a cursor from looking like a flag.
+const cursorPrefix = "c1"
+
+func (c *cursor) listIntegers() []*uint64 {
+	return []*uint64{&c.archiveID, &c.incarnation, &c.complete.sequence, &c.complete.id, &c.partial.sequence, &c.partial.id}
+}
+
+func (c cursor) String() string {
+	var data []byte
+	for _, field := range c.listIntegers() {
+		data = binary.AppendUvarint(data, *field)
+	}
+	data = append(data, c.lastKey...)
+	return cursorPrefix + base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint32(data, record.ComputeChecksum(data)))
+}
+
+// parseCursor accepts the empty text as the position before all keys.
+func (a *Archive) parseCursor(text string) (parsed cursor, err error) {
+	if text == "" {
+		return cursor{archiveID: a.descriptor.ID}, nil
+	}
+	encoded, hasPrefix := strings.CutPrefix(text, cursorPrefix)
+	data, err := base64.RawURLEncoding.DecodeString(encoded)
+	bodyLength := len(data) - 4
+	if !hasPrefix || err != nil || bodyLength < 0 || record.ComputeChecksum(data[:bodyLength]) != binary.LittleEndian.Uint32(data[bodyLength:]) {
+		return cursor{}, fmt.Errorf("%w: %.40q is malformed", ErrCursorInvalid, text)
+	}
+	decoder := datafile.FieldDecoder{Data: data[:bodyLength]}
+	for _, field := range parsed.listIntegers() {
+		*field = decoder.ReadInteger(1<<64 - 1)
+	}
+	if parsed.lastKey = string(decoder.Data); decoder.IsInvalid || parsed.archiveID != a.descriptor.ID {
+		return cursor{}, fmt.Errorf("%w: it belongs to another archive", ErrCursorInvalid)
+	}
+	return parsed, nil
+}

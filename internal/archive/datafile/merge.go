@@ -1,0 +1,180 @@
+package datafile
+
+import (
+	"cmp"
+	"container/heap"
+	"context"
+	"iter"
+	"sort"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/helmsgate/ringkv/internal/archive/bucket"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+const (
+	// readAheadBytes is shared by the inputs of one merge, each of which gets at most maxReadBytes.
+	readAheadBytes     = 64 << 20
+	maxReadBytes       = 8 << 20
+	maxConcurrentOpens = 64
+)
+
+// Input is a list of files with ascending entries.
+type Input struct {
+	Files []File
+	// Age is subtracted from each TTL.
+	Age time.Duration
+}
+
+// Selection limits a merge. Its zero value selects everything.
+type Selection struct {
+	// Interval is the whole ring if its End is zero.
+	Interval wire.ScanInterval
+	Prefix   string
+	// OmitsValues leaves every Value nil, and reads none.
+	OmitsValues bool
+}
+
+// getInterval narrows Interval to the slot of a prefix with a whole tag, since all of its keys have that tag.
+func (s Selection) getInterval() wire.ScanInterval {
+	interval := s.Interval
+	interval.End = cmp.Or(interval.End, wire.ScanPosition{Slot: ring.SlotCount})
+	if !ring.HasTag(s.Prefix) {
+		return interval
+	}
+	start := wire.GetScanPosition(s.Prefix)
+	if start.Compare(interval.Start) > 0 {
+		interval.Start = start
+	}
+	// The prefix has a brace, which can be incremented.
+	endKey := []byte(s.Prefix)
+	for endKey[len(endKey)-1] == 0xff {
+		endKey = endKey[:len(endKey)-1]
+	}
+	endKey[len(endKey)-1]++
+	if end := (wire.ScanPosition{Slot: start.Slot, Key: string(endKey)}); end.Compare(interval.End) < 0 {
+		interval.End = end
+	}
+	return interval
+}
+
+// inputCursor is at one entry of an Input.
+type inputCursor struct {
+	// Input has the files after that of reader.
+	Input
+	rank     int
+	template fileReader
+	reader   *fileReader
+	entry    Entry
+	position wire.ScanPosition
+}
+
+// advance moves to the next entry in interval that has prefix.
+func (c *inputCursor) advance(ctx context.Context, interval wire.ScanInterval, prefix string) (isFound bool, err error) {
+	for {
+		if c.reader == nil {
+			if len(c.Files) == 0 || c.Files[0].GetFirstPosition().Compare(interval.End) >= 0 {
+				return false, nil
+			}
+			c.reader = new(c.template)
+			c.reader.file, c.Files = c.Files[0], c.Files[1:]
+			if err := c.reader.open(ctx, interval); err != nil {
+				return false, err
+			}
+		}
+		if c.entry, isFound, err = c.reader.readEntry(ctx); err != nil {
+			return false, err
+		} else if !isFound {
+			c.reader = nil
+		} else if strings.HasPrefix(c.entry.Key, prefix) {
+			if c.position = wire.GetScanPosition(c.entry.Key); c.position.Compare(interval.Start) >= 0 {
+				return c.position.Compare(interval.End) < 0, nil
+			}
+		}
+	}
+}
+
+// cursorHeap has the lowest position first, and among equal ones the lowest rank.
+type cursorHeap []*inputCursor
+
+func (h cursorHeap) Len() int      { return len(h) }
+func (h cursorHeap) Swap(a, b int) { h[a], h[b] = h[b], h[a] }
+func (h cursorHeap) Less(a, b int) bool {
+	return cmp.Or(h[a].position.Compare(h[b].position), h[a].rank-h[b].rank) < 0
+}
+func (h *cursorHeap) Push(cursor any) { *h = append(*h, cursor.(*inputCursor)) }
+func (h *cursorHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// openCursors returns those of inputs that have a selected entry.
+func openCursors(ctx context.Context, source bucket.Bucket, inputs []Input, interval wire.ScanInterval, prefix string) (cursors cursorHeap, err error) {
+	template := fileReader{bucket: source, maxReadBytes: min(maxReadBytes, readAheadBytes/int64(max(len(inputs), 1)))}
+	opened := make([]*inputCursor, len(inputs))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentOpens)
+	for rank, input := range inputs {
+		files := input.Files
+		input.Files = files[sort.Search(len(files), func(index int) bool { return files[index].GetLastPosition().Compare(interval.Start) >= 0 }):]
+		group.Go(func() error {
+			cursor := &inputCursor{Input: input, rank: rank, template: template}
+			isFound, err := cursor.advance(ctx, interval, prefix)
+			if isFound {
+				opened[rank] = cursor
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for _, cursor := range opened {
+		if cursor != nil {
+			heap.Push(&cursors, cursor)
+		}
+	}
+	return cursors, nil
+}
+
+// Merge yields each selected key once, in the order by slot, then key, with the entry of the first of inputs that has it.
+// It compares no versions, which can go back after a recovery. The caller may keep a Value, but must not modify it.
+func Merge(ctx context.Context, source bucket.Bucket, inputs []Input, selection Selection) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		interval := selection.getInterval()
+		if interval.Start.Compare(interval.End) >= 0 {
+			return
+		}
+		cursors, err := openCursors(ctx, source, inputs, interval, selection.Prefix)
+		for lastKey := ""; err == nil && len(cursors) > 0; {
+			cursor := cursors[0]
+			if entry := cursor.entry; entry.Key != lastKey {
+				if lastKey = entry.Key; entry.TTL > 0 {
+					entry.TTL = max(entry.TTL-cursor.Age, time.Nanosecond)
+				}
+				if !selection.OmitsValues && !entry.IsDeleted {
+					if entry.Value, err = cursor.reader.readValue(ctx); err != nil {
+						break
+					}
+				}
+				if !yield(entry, nil) {
+					return
+				}
+			}
+			var isFound bool
+			if isFound, err = cursor.advance(ctx, interval, selection.Prefix); isFound {
+				heap.Fix(&cursors, 0)
+			} else {
+				heap.Pop(&cursors)
+			}
+		}
+		if err != nil {
+			yield(Entry{}, err)
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package archive
+
+import (
+	"context"
+	"errors"
+
+	"github.com/helmsgate/ringkv/internal/archive/bucket"
+)
+
+const (
+	horizonDirectory = "horizons"
+	thinnedSuffix    = "-thinned"
+	expiredSuffix    = "-expired"
+)
+
+// horizons say which objects are obsolete. They only rise, and are stored before any deletion.
+//
+// A paused coordinator can create a cut again after it was deleted, with other content. So a reader trusts the manifest
+// of a cut only if the horizons that it reads afterwards are still below that cut.
+type horizons struct {
+	// thinned is the last cut whose own run is obsolete.
+	thinned uint64
+	// expired is the oldest base. Every earlier one is obsolete, and so is every other run up to it.
+	expired uint64
+}
+
+// getLastObsoleteCut returns the cut after which every cut has its own run.
+func (h horizons) getLastObsoleteCut() uint64 { return max(h.thinned, h.expired) }
+
+func (a *Archive) readHorizons(ctx context.Context) (read horizons, err error) {
+	for object, err := range a.bucket.List(ctx, horizonDirectory) {
+		if err != nil {
+			return horizons{}, err
+		}
+		switch sequence, suffix, _ := parseSequence(object.Name); suffix {
+		case thinnedSuffix:
+			read.thinned = max(read.thinned, sequence)
+		case expiredSuffix:
+			read.expired = max(read.expired, sequence)
+		}
+	}
+	return read, nil
+}
+
+// isCutTrusted reports whether the manifests of sequence and later cuts, as read or created before this call, are genuine. Zero names no cut.
+func (a *Archive) isCutTrusted(ctx context.Context, sequence uint64) (bool, error) {
+	if sequence == 0 {
+		return true, nil
+	}
+	current, err := a.readHorizons(ctx)
+	return err == nil && sequence > current.getLastObsoleteCut(), err
+}
+
+// raiseHorizon stores sequence under suffix, if it is above previous. The new object sorts
+// after the old one and is created before that is deleted, so a listing has at least one of them.
+func (a *Archive) raiseHorizon(ctx context.Context, suffix string, previous, sequence uint64) error {
+	if sequence <= previous {
+		return nil
+	}
+	getName := func(sequence uint64) string { return horizonDirectory + "/" + formatSequence(sequence) + suffix }
+	if err := a.bucket.Create(ctx, getName(sequence), []byte{0}); err != nil && !errors.Is(err, bucket.ErrExists) {
+		return err
+	}
+	return a.bucket.Delete(ctx, getName(previous))
+}

@@ -1,0 +1,67 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+)
+
+// The interval between passes is a share of the shorter duration of a MaintenanceConfig, within these limits.
+const (
+	minPassInterval = 200 * time.Millisecond
+	maxPassInterval = 15 * time.Second
+)
+
+// MaintenanceConfig configures RunMaintenance.
+type MaintenanceConfig struct {
+	// Retention is the age up to which restore points stay, and ThinAfter that up to which every cut is one. Both are positive.
+	Retention, ThinAfter time.Duration
+	// GetShare returns the position of this worker among the running ones, or a workerCount of zero for no work.
+	// It is called concurrently. Workers that disagree only repeat or delay work.
+	GetShare func() (workerIndex, workerCount int)
+	Logger   *slog.Logger
+}
+
+// RunMaintenance compacts, thins and expires the archive until ctx ends. It logs failures and tries again.
+// The workers take turns to merge, and the first also makes the bases and deletes.
+func (a *Archive) RunMaintenance(ctx context.Context, config MaintenanceConfig) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	interval := min(max(min(config.Retention, config.ThinAfter)/basesPerRetention, minPassInterval), maxPassInterval)
+	repeat := func(runPass func(workerIndex, workerCount int) error) {
+		for ctx.Err() == nil {
+			if workerIndex, workerCount := config.GetShare(); workerCount > 0 {
+				if err := runPass(workerIndex, workerCount); err != nil && ctx.Err() == nil && !errors.Is(err, ErrNoRestorePoint) {
+					config.Logger.Warn("archive maintenance failed, and will be repeated", "error", err)
+				}
+			}
+			_ = sleep(ctx, interval) // The loop checks ctx.
+		}
+	}
+	// Each level has its own goroutine, so that a merge of hours does not hold back those of seconds.
+	for runLevel := cutLevel + 1; runLevel <= topLevel; runLevel++ {
+		group.Go(func() {
+			repeat(func(workerIndex, workerCount int) error {
+				return a.compactLevel(ctx, runLevel, workerIndex, workerCount)
+			})
+		})
+	}
+	retention := retainer{archive: a, retention: config.Retention, thinAfter: config.ThinAfter}
+	repeat(func(workerIndex, _ int) error {
+		if workerIndex > 0 {
+			return nil
+		}
+		return retention.runPass(ctx)
+	})
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}

@@ -1,0 +1,152 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// basesPerRetention makes an archive outlive its retention by at most a twentieth, for 21 copies of the data.
+const basesPerRetention = 20
+
+// retainer makes the bases of an archive, and thins and expires it.
+type retainer struct {
+	archive              *Archive
+	retention, thinAfter time.Duration
+	// baseCuts caches the cuts of the bases, whose manifests are large.
+	baseCuts map[uint64]Cut
+}
+
+// runPass deletes what earlier passes have made obsolete, which gave readers time to finish, and then raises the horizons.
+func (r *retainer) runPass(ctx context.Context) error {
+	current, err := r.archive.readCatalog(ctx)
+	if err != nil || current.newest == 0 {
+		return err
+	}
+	newest, err := current.readCut(ctx, current.newest)
+	if err == nil {
+		err = r.loadBaseCuts(ctx, current)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(r.deleteObsoleteObjects(ctx, current), r.thin(ctx, current, newest), r.expire(ctx, current, newest), r.writeBase(ctx, current, newest))
+}
+
+func (r *retainer) loadBaseCuts(ctx context.Context, current *catalog) (err error) {
+	cuts := map[uint64]Cut{}
+	for _, sequence := range current.sequences[baseLevel] {
+		if sequence < current.expired {
+			continue
+		}
+		cut, isCached := r.baseCuts[sequence]
+		if !isCached {
+			run, err := r.archive.readManifest(ctx, runID{baseLevel, sequence})
+			if err != nil {
+				return err
+			}
+			cut = run.Cut
+		}
+		cuts[sequence] = cut
+	}
+	r.baseCuts = cuts
+	return nil
+}
+
+// thin gives up the cuts that are older than thinAfter, as far as runs of level 1 cover them. The newest cut always stays.
+func (r *retainer) thin(ctx context.Context, current *catalog, newest Cut) error {
+	thinned, cutCount := current.thinned, r.archive.getCutCount(cutLevel+1)
+	for next := (current.getLastObsoleteCut()/cutCount + 1) * cutCount; next < newest.Sequence && current.hasRun(runID{cutLevel + 1, next}); next += cutCount {
+		run, err := r.archive.readManifest(ctx, runID{cutLevel + 1, next})
+		if err != nil {
+			return err
+		}
+		if newest.Age-run.Cut.Age < r.thinAfter {
+			break
+		}
+		thinned = next
+	}
+	return r.archive.raiseHorizon(ctx, thinnedSuffix, current.thinned, thinned)
+}
+
+// expire gives up everything before the newest base that is older than the retention.
+func (r *retainer) expire(ctx context.Context, current *catalog, newest Cut) error {
+	var expired uint64
+	for sequence, cut := range r.baseCuts {
+		if sequence < newest.Sequence && newest.Age-cut.Age >= r.retention {
+			expired = max(expired, sequence)
+		}
+	}
+	return r.archive.raiseHorizon(ctx, expiredSuffix, current.expired, expired)
+}
+
+// writeBase stores the state at newest, if the last base is old enough.
+func (r *retainer) writeBase(ctx context.Context, current *catalog, newest Cut) error {
+	var last Cut
+	if bases := current.sequences[baseLevel]; len(bases) > 0 {
+		last = r.baseCuts[bases[len(bases)-1]]
+	}
+	if newest.Age-last.Age < r.retention/basesPerRetention || newest.Sequence-last.Sequence < r.archive.getCutCount(cutLevel+1) {
+		return nil
+	}
+	state, err := r.archive.OpenState(ctx, newest.Sequence)
+	if err != nil {
+		return err
+	}
+	return r.archive.writeRun(ctx, manifest{Level: baseLevel, Cut: state.GetCut()}, state.runs)
+}
+
+// deleteObsoleteObjects also deletes the files that failed rounds and merges have left under the names of obsolete runs.
+func (r *retainer) deleteObsoleteObjects(ctx context.Context, current *catalog) error {
+	limit := current.getLastObsoleteCut()
+	if limit == 0 {
+		return nil
+	}
+	deletion := deleter{archive: r.archive}
+	deletion.group.SetLimit(maxConcurrentRequests)
+	var errs []error
+	for runLevel := range baseLevel + 1 {
+		errs = append(errs, deletion.deleteListed(ctx, getRunDirectory(runLevel), func(inverted uint64) (isObsolete, isLast bool) {
+			return current.isObsolete(runID{runLevel, ^inverted}), false
+		}), deletion.deleteListed(ctx, getDataDirectory(runLevel), func(sequence uint64) (isObsolete, isLast bool) {
+			return current.isObsolete(runID{runLevel, sequence}), sequence > limit
+		}))
+	}
+	if oldest, isKnown := r.baseCuts[current.expired]; isKnown {
+		firstNeeded, _, _ := parseSequence(strings.TrimPrefix(oldest.WritersName, writersDirectory+"/"))
+		errs = append(errs, deletion.deleteListed(ctx, writersDirectory, func(sequence uint64) (isObsolete, isLast bool) {
+			return sequence < firstNeeded, sequence >= firstNeeded
+		}))
+	}
+	return errors.Join(append(errs, deletion.group.Wait())...)
+}
+
+// deleter deletes objects concurrently.
+type deleter struct {
+	archive *Archive
+	group   errgroup.Group
+}
+
+// deleteListed starts to delete the objects of directory that judge calls obsolete, by the number that starts their name.
+func (d *deleter) deleteListed(ctx context.Context, directory string, judge func(number uint64) (isObsolete, isLast bool)) error {
+	for object, err := range d.archive.bucket.List(ctx, directory) {
+		if err != nil {
+			return err
+		}
+		number, _, isValid := parseSequence(object.Name)
+		if !isValid {
+			continue
+		}
+		isObsolete, isLast := judge(number)
+		if isLast {
+			break
+		}
+		if isObsolete {
+			d.group.Go(func() error { return d.archive.bucket.Delete(ctx, directory+"/"+object.Name) })
+		}
+	}
+	return nil
+}

@@ -1,0 +1,190 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/helmsgate/ringkv/internal/archive/bucket"
+	"github.com/helmsgate/ringkv/internal/archive/datafile"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+)
+
+// Cut describes one consistent cut. The zero Cut is the empty state before the first.
+type Cut struct {
+	Sequence uint64 `json:"sequence"`
+	// ID is random. With PreviousID it shows that two cuts belong to one history.
+	ID          uint64 `json:"id,string"`
+	PreviousID  uint64 `json:"previous_id,string"`
+	Incarnation uint64 `json:"incarnation,string"`
+	// Number is the cut number that the nodes know it by.
+	Number [2]uint64 `json:"number"`
+	// Time is the coordinator's wall clock. It only selects a cut, which has no write that began later.
+	Time time.Time `json:"time"`
+	// ClockStart is the first of the consecutive cuts, up to this one, whose Time does not go back.
+	ClockStart uint64 `json:"clock_start"`
+	// Age sums the monotonic time for which coordinators have run. It alone decides thinning and expiry.
+	Age time.Duration `json:"age"`
+	// WritersName is the object with the adoptions, or empty if there are none.
+	WritersName string `json:"writers,omitempty"`
+}
+
+// level says how many cuts a run covers.
+type level int
+
+const (
+	cutLevel level = 0
+	// topLevel is the highest that has only changes.
+	topLevel  level = 2
+	baseLevel level = 3
+)
+
+func (l level) String() string {
+	if l == baseLevel {
+		return "base"
+	}
+	return strconv.Itoa(int(l))
+}
+
+// getCutCount returns the length of the aligned intervals of cuts that the runs of runLevel cover.
+func (a *Archive) getCutCount(runLevel level) uint64 {
+	count := uint64(1)
+	for range runLevel {
+		count *= a.descriptor.FanIn
+	}
+	return count
+}
+
+// runID names a run by its last cut.
+type runID struct {
+	level    level
+	sequence uint64
+}
+
+// getCoveringRun returns the run of runLevel whose interval has the cut with sequence.
+func (a *Archive) getCoveringRun(runLevel level, sequence uint64) runID {
+	cutCount := a.getCutCount(runLevel)
+	return runID{runLevel, (sequence + cutCount - 1) / cutCount * cutCount}
+}
+
+const (
+	writersDirectory = "writers"
+	sequenceLength   = 16
+)
+
+func getRunDirectory(runLevel level) string  { return "runs/" + runLevel.String() }
+func getDataDirectory(runLevel level) string { return "data/" + runLevel.String() }
+
+func formatSequence(sequence uint64) string { return fmt.Sprintf("%0*x", sequenceLength, sequence) }
+
+// parseSequence returns the number that starts name, and the rest.
+func parseSequence(name string) (sequence uint64, suffix string, isValid bool) {
+	if len(name) < sequenceLength {
+		return 0, "", false
+	}
+	sequence, err := strconv.ParseUint(name[:sequenceLength], 16, 64)
+	return sequence, name[sequenceLength:], err == nil
+}
+
+// getManifestName inverts the sequence number, so that a listing starts with the newest run.
+func (r runID) getManifestName() string {
+	return getRunDirectory(r.level) + "/" + formatSequence(^r.sequence)
+}
+
+func (r runID) getFilePrefix() string {
+	return getDataDirectory(r.level) + "/" + formatSequence(r.sequence) + "-"
+}
+
+// manifest describes a run.
+type manifest struct {
+	ArchiveID uint64 `json:"archive_id,string"`
+	Level     level  `json:"level"`
+	// After is the cut before the first that the run covers. A base has zero.
+	After uint64 `json:"after"`
+	Cut   Cut    `json:"cut"`
+	Files []File `json:"files"`
+}
+
+// checkFiles returns an error unless files have ascending entries.
+func checkFiles(files []File) error {
+	for index := range files {
+		file := &files[index]
+		if file.IndexBytes <= 0 || file.IndexBytes >= file.Bytes {
+			return fmt.Errorf("file %s has an index of %d bytes, and %d bytes in all", file.Name, file.IndexBytes, file.Bytes)
+		}
+		if index > 0 && files[index-1].GetLastPosition().Compare(file.GetFirstPosition()) >= 0 {
+			return fmt.Errorf("the keys of the files %s and %s overlap", files[index-1].Name, file.Name)
+		}
+	}
+	return nil
+}
+
+// createManifest publishes run, or fails with bucket.ErrExists if another process has done so.
+func (a *Archive) createManifest(ctx context.Context, run manifest) error {
+	run.ArchiveID = a.descriptor.ID
+	run.Files = slices.SortedFunc(slices.Values(run.Files), func(first, second File) int {
+		return first.GetFirstPosition().Compare(second.GetFirstPosition())
+	})
+	if err := checkFiles(run.Files); err != nil {
+		return err
+	}
+	id := runID{run.Level, run.Cut.Sequence}
+	createError := createObject(ctx, a.bucket, id.getManifestName(), run)
+	if !errors.Is(createError, bucket.ErrExists) {
+		return createError
+	}
+	// A retried request finds its own manifest.
+	existing, err := a.readManifest(ctx, id)
+	if err == nil && (existing.Cut.ID != run.Cut.ID || !slices.EqualFunc(existing.Files, run.Files, func(first, second File) bool { return first.Name == second.Name })) {
+		return createError
+	}
+	return err
+}
+
+// readManifest reports a missing manifest as both ErrDamaged and bucket.ErrNotFound.
+func (a *Archive) readManifest(ctx context.Context, id runID) (run manifest, err error) {
+	name := id.getManifestName()
+	if err = a.readObject(ctx, name, &run); errors.Is(err, bucket.ErrNotFound) {
+		return manifest{}, fmt.Errorf("%w: cut %d: %w", ErrDamaged, id.sequence, err)
+	} else if err != nil {
+		return manifest{}, err
+	}
+	if run.ArchiveID != a.descriptor.ID || (runID{run.Level, run.Cut.Sequence}) != id || checkFiles(run.Files) != nil {
+		return manifest{}, fmt.Errorf("%w: object %s is the manifest of another run or archive", ErrDamaged, name)
+	}
+	return run, nil
+}
+
+func (a *Archive) readManifests(ctx context.Context, ids []runID) ([]manifest, error) {
+	runs := make([]manifest, len(ids))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRequests)
+	for index, id := range ids {
+		group.Go(func() (err error) {
+			runs[index], err = a.readManifest(ctx, id)
+			return err
+		})
+	}
+	return runs, group.Wait()
+}
+
+// readAdoptions returns the adoptions at cut, in the controller's order.
+func (a *Archive) readAdoptions(ctx context.Context, cut Cut) (adoptions record.Adoptions, err error) {
+	if cut.WritersName == "" {
+		return nil, nil
+	}
+	if err = a.readObject(ctx, cut.WritersName, &adoptions); errors.Is(err, bucket.ErrNotFound) {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return adoptions, err
+}
+
+// NewFileWriter returns a writer of files for the cut with sequence. The files of one cut must cover disjoint intervals of the ring.
+func (a *Archive) NewFileWriter(sequence uint64) *FileWriter {
+	return datafile.NewWriter(a.bucket, runID{cutLevel, sequence}.getFilePrefix(), a.limits)
+}
