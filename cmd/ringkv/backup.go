@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/helmsgate/ringkv/internal/archive/bucket"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/operations/backup"
 	"github.com/helmsgate/ringkv/internal/operations/recovery"
@@ -17,6 +21,7 @@ import (
 )
 
 const (
+	standardStream      = "-"
 	defaultPageTimeout  = time.Minute
 	defaultMaxResumeAge = 15 * time.Minute
 )
@@ -25,14 +30,14 @@ func addResumeFlag(command *cobra.Command) *time.Duration {
 	return command.Flags().Duration("resume-within", defaultMaxResumeAge, "continue a run that was interrupted less than this long ago, and otherwise start over")
 }
 
-// requireBackupFile accepts one path. It refuses "-", which by convention names the standard stream streamName.
-func requireBackupFile(streamName string) cobra.PositionalArgs {
+// requireBackupFile accepts one path. Unless acceptsStream, it refuses "-", which by convention names a standard stream.
+func requireBackupFile(acceptsStream bool) cobra.PositionalArgs {
 	return cobra.MatchAll(requireArguments(1, 1), func(_ *cobra.Command, arguments []string) error {
 		if arguments[0] == "" {
 			return errors.New("the argument FILE is empty")
 		}
-		if arguments[0] == "-" {
-			return fmt.Errorf("FILE must be a regular file, not standard %s", streamName)
+		if arguments[0] == standardStream && !acceptsStream {
+			return errors.New("FILE must be a regular file, not standard input, since it is checked whole before the first write")
 		}
 		return nil
 	})
@@ -59,13 +64,14 @@ func printSummary(verb, path string, summary backup.Summary) {
 
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "export FILE",
+		Use:   "export FILE | s3://BUCKET/KEY | -",
 		Short: "Back up every key, with its owner, while the cluster runs",
 		Long: `Back up every key, with its owner, while the cluster runs. The file is the state of
 the cluster at one instant just after the export began. An interrupted export leaves
 FILE` + backup.PartialSuffix + `, and the same command resumes it if the nodes still have that state.
-An existing FILE is replaced only if it is empty or a backup of the same cluster.`,
-		Args: requireBackupFile("output"),
+An existing FILE is replaced only if it is empty or a backup of the same cluster.
+An export to a bucket or to standard output ("-") is not resumed.`,
+		Args: requireBackupFile(true),
 	}
 	cluster := newClusterFlags(command, defaultPageTimeout, "taking the cut, and for reading one page of keys")
 	maxResumeAge := addResumeFlag(command)
@@ -73,14 +79,21 @@ An existing FILE is replaced only if it is empty or a backup of the same cluster
 		"export without a controller leader; a key that its adopter has not yet acquired keeps its old owner")
 	nodeAddress := command.Flags().String("node", "", "export only the data directory of the node at `ADDRESS`, which needs no quorum and is no consistent cut")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		path := arguments[0]
+		if path == standardStream && isTerminal(os.Stdout) {
+			return errors.New("standard output is a terminal: redirect it, or name a file")
+		}
 		if command.Flags().Changed("node") {
-			return exportNode(command.Context(), cluster, *nodeAddress, arguments[0])
+			if path == standardStream || bucket.IsURL(path) {
+				return errors.New("with --node, FILE must be a regular file")
+			}
+			return exportNode(command.Context(), cluster, *nodeAddress, path)
 		}
 		return cluster.runWithRing(command.Context(), func(_ context.Context, client *admin.Client, current *ring.Ring) error {
 			bar, source := newProgressBar("export"), client.NewCutReader(current, *maxResumeAge, cluster.timeout)
 			source.IgnoresAdoptions = *ignoresAdoptions
-			summary, err := backup.Export(command.Context(), backup.ExportConfig{
-				Path:         arguments[0],
+			summary, err := exportCluster(command.Context(), backup.ExportConfig{
+				Path:         path,
 				Header:       getBackupHeader(current),
 				Source:       source,
 				MaxResumeAge: *maxResumeAge,
@@ -88,13 +101,28 @@ An existing FILE is replaced only if it is empty or a backup of the same cluster
 				OnProgress:   func(slotCount int64) { bar.update(slotCount, ring.SlotCount) },
 			})
 			bar.clear()
-			if err == nil {
-				printSummary("exported", arguments[0], summary)
+			if err == nil && path == standardStream {
+				fmt.Fprintf(stderr, "exported %d keys (%s)\n", summary.KeyCount, formatBytes(summary.FileBytes))
+			} else if err == nil {
+				printSummary("exported", path, summary)
 			}
 			return err
 		})
 	}
 	return command
+}
+
+func exportCluster(ctx context.Context, config backup.ExportConfig) (backup.Summary, error) {
+	switch {
+	case config.Path == standardStream:
+		// A reader that ends early must cause an error and not a signal, so that the nodes' snapshots are discarded.
+		signal.Ignore(syscall.SIGPIPE)
+		return backup.ExportToStream(ctx, config, os.Stdout)
+	case bucket.IsURL(config.Path):
+		return backup.ExportToBucket(ctx, config)
+	default:
+		return backup.Export(ctx, config)
+	}
 }
 
 // exportNode writes what the node at address holds to path.

@@ -32,6 +32,7 @@ type importFlags struct {
 	cluster                               *clusterFlags
 	maxResumeAge                          *time.Duration
 	isForced, isReleased, skipsOtherTypes bool
+	takesIdleKeys                         bool
 	isExact, isMerge, isDryRun            bool
 	prefix, sourceURL, writerName         string
 }
@@ -39,7 +40,7 @@ type importFlags struct {
 func newImportCommand() *cobra.Command {
 	var options importFlags
 	command := &cobra.Command{
-		Use:   "import FILE | --from redis://HOST:PORT --writer NAME|--released",
+		Use:   "import FILE | s3://BUCKET/KEY | --from redis://HOST:PORT --writer NAME|--released",
 		Short: "Write the keys of a backup, or of Redis or Valkey, to a cluster of any size",
 		Long: `Check the whole source against the cluster, then write its keys under their owners' names.
 Existing keys that the source has are overwritten, and others are kept. The same command
@@ -55,7 +56,7 @@ resumes an interrupted import of a file. To restore one player while the zones r
 			if (options.isExact || options.isMerge) && (!options.isReleased || options.prefix == "") {
 				return errors.New("--exact and --merge require --released and a --prefix that is not empty")
 			}
-			return requireBackupFile("input")(command, arguments)
+			return requireBackupFile(false)(command, arguments)
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) == 0 {
@@ -92,7 +93,7 @@ func (f *importFlags) runImport(ctx context.Context, run func(backup.Destination
 	return f.cluster.runWithRing(ctx, func(_ context.Context, adminClient *admin.Client, current *ring.Ring) error {
 		return f.cluster.runClient(ctx, func(client *ringkv.Client) error {
 			return run(backup.NewClusterDestination(backup.DestinationConfig{
-				Client: client, Admin: adminClient, Identity: credentials.GetIdentity(), IsForced: f.isForced, IsReleased: f.isReleased,
+				Client: client, Admin: adminClient, Identity: credentials.GetIdentity(), IsForced: f.isForced, TakesIdleKeys: f.isReleased || f.takesIdleKeys,
 				IsDryRun: f.isDryRun, Timeout: f.cluster.timeout,
 			}), current)
 		})
@@ -111,17 +112,23 @@ func (f *importFlags) getSurplusPolicy() backup.SurplusPolicy {
 	}
 }
 
+func (f *importFlags) getImportConfig(destination backup.Destination, current *ring.Ring, bar progressBar) backup.ImportConfig {
+	config := backup.ImportConfig{
+		Cluster: getBackupHeader(current), Destination: destination, Prefix: f.prefix, IsReleased: f.isReleased,
+		PageTimeout: f.cluster.timeout, Logger: newWarningLogger(), OnProgress: bar.update,
+	}
+	if f.isDryRun {
+		config.OnProgress = func(int64, int64) {}
+		config.OnChange = func(change backup.Change) { fmt.Fprintln(stdout, change.Kind, printable.Quote(change.Key)) }
+	}
+	return config
+}
+
 func (f *importFlags) importFile(ctx context.Context, path string) error {
 	return f.runImport(ctx, func(destination backup.Destination, current *ring.Ring) error {
 		bar := newProgressBar("import")
-		config := backup.ImportConfig{
-			Path: path, Cluster: getBackupHeader(current), Destination: destination, Prefix: f.prefix, IsReleased: f.isReleased, Surplus: f.getSurplusPolicy(),
-			MaxResumeAge: *f.maxResumeAge, PageTimeout: f.cluster.timeout, Logger: newWarningLogger(), OnProgress: bar.update,
-		}
-		if f.isDryRun {
-			config.OnProgress = func(int64, int64) {}
-			config.OnChange = func(change backup.Change) { fmt.Fprintln(stdout, change.Kind, printable.Quote(change.Key)) }
-		}
+		config := f.getImportConfig(destination, current, bar)
+		config.Path, config.Surplus, config.MaxResumeAge = path, f.getSurplusPolicy(), *f.maxResumeAge
 		summary, err := backup.Import(ctx, config)
 		bar.clear()
 		if err == nil && !f.isDryRun {

@@ -24,7 +24,7 @@ func (c *testCluster) newImportConfig(path string, isReleased bool) (backup.Impo
 	require.NoError(c.t, err)
 	return backup.ImportConfig{
 		Path: path, Cluster: getBackupHeader(current), IsReleased: isReleased, MaxResumeAge: time.Hour, Logger: slog.New(slog.DiscardHandler),
-		Destination: backup.NewClusterDestination(backup.DestinationConfig{Client: client, Admin: adminClient, IsReleased: isReleased}),
+		Destination: backup.NewClusterDestination(backup.DestinationConfig{Client: client, Admin: adminClient, TakesIdleKeys: isReleased}),
 		OnProgress:  func(int64, int64) {},
 	}, client
 }

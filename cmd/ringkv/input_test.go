@@ -29,7 +29,6 @@ func TestInvalidArguments(t *testing.T) {
 		`"host" is not HOST:PORT`:   {"status", "--cluster", "host"},
 		"connection refused":        {"leave", unused},
 		"FILE is empty":             {"export", ""},
-		"not standard output":       {"export", "-"},
 		"not standard input":        {"import", "-"},
 		"expected at least 3":       {"dev", "--nodes", "2"},
 		"outside 1 to 65535":        {"dev", "--base-port", "65530"},

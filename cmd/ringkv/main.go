@@ -51,6 +51,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Processes", newDevCommand(), newNodeCommand(), newAgentCommand())
 	addGroup(root, "Data", newPutCommand(), newDeleteCommand(), newReleaseCommand(), newGetCommand(), newScanCommand(), newWatchCommand(),
 		newExportCommand(), newImportCommand())
+	addGroup(root, "History", newArchiveCommand(), newChangesCommand(), newRestoreCommand())
 	addGroup(root, "Operations", newInitCommand(), newStatusCommand(), newTopCommand(), newClientsCommand(), newVerifyCommand(), newLeaveCommand(),
 		newMaintenanceCommand(), newWriterCommand(), newRecoverCommand(), newResumeCommand(), newCredentialsCommand())
 	root.AddCommand(newVersionCommand())

@@ -43,16 +43,20 @@ func splitByEncoding(data string) (text *string, binary []byte) {
 	return nil, []byte(data)
 }
 
+func newItemJSON(item ringkv.Item) itemJSON {
+	encoded := itemJSON{Found: item.Found, Version: item.Version.String(), Owner: item.Owner, LagMilliseconds: float64(item.Lag.Microseconds()) / 1000}
+	encoded.Key, encoded.KeyBase64 = splitByEncoding(item.Key)
+	if item.Found {
+		encoded.Value, encoded.ValueBase64 = splitByEncoding(string(item.Value))
+	}
+	return encoded
+}
+
 // writeItem writes one line: JSON, or the key, a tab and the value. A deleted key has no tab.
 func writeItem(output io.Writer, item ringkv.Item, isJSON bool) (err error) {
 	switch {
 	case isJSON:
-		encoded := itemJSON{Found: item.Found, Version: item.Version.String(), Owner: item.Owner, LagMilliseconds: float64(item.Lag.Microseconds()) / 1000}
-		encoded.Key, encoded.KeyBase64 = splitByEncoding(item.Key)
-		if item.Found {
-			encoded.Value, encoded.ValueBase64 = splitByEncoding(string(item.Value))
-		}
-		err = json.NewEncoder(printable.NewWriter(output)).Encode(encoded)
+		err = json.NewEncoder(printable.NewWriter(output)).Encode(newItemJSON(item))
 	case item.Found:
 		_, err = fmt.Fprintf(output, "%s\t%s\n", printable.Quote(item.Key), printable.Quote(string(item.Value)))
 	default:

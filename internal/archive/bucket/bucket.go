@@ -40,6 +40,9 @@ type Bucket interface {
 	Delete(ctx context.Context, name string) error
 }
 
+// IsURL reports whether location names a bucket, and no file.
+func IsURL(location string) bool { return strings.Contains(location, "://") }
+
 // Open returns the bucket at url, which is s3://BUCKET/PREFIX or the path of a directory. It makes no request.
 func Open(url string) (Bucket, error) {
 	switch scheme, location, hasScheme := strings.Cut(url, "://"); {

@@ -1,6 +1,7 @@
 package datafile
 
 import (
+	"bytes"
 	"cmp"
 	"container/heap"
 	"context"
@@ -143,7 +144,7 @@ func openCursors(ctx context.Context, source bucket.Bucket, inputs []Input, inte
 }
 
 // Merge yields each selected key once, in the order by slot, then key, with the entry of the first of inputs that has it.
-// It compares no versions, which can go back after a recovery. The caller may keep a Value, but must not modify it.
+// It compares no versions, which can go back after a recovery. Each Value belongs to the caller.
 func Merge(ctx context.Context, source bucket.Bucket, inputs []Input, selection Selection) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		interval := selection.getInterval()
@@ -161,6 +162,8 @@ func Merge(ctx context.Context, source bucket.Bucket, inputs []Input, selection 
 					if entry.Value, err = cursor.reader.readValue(ctx); err != nil {
 						break
 					}
+					// A caller that keeps one small value must not keep its page.
+					entry.Value = bytes.Clone(entry.Value)
 				}
 				if !yield(entry, nil) {
 					return

@@ -45,9 +45,8 @@ type DestinationConfig struct {
 	// IsForced fences the live processes that hold an owner's name, takes keys from owners
 	// that the entries do not name, and writes a retired owner's keys as released.
 	IsForced bool
-	// IsReleased means that no entry has an owner. The import then fences nobody, even if IsForced,
-	// and takes the keys of every name that no live process holds.
-	IsReleased bool
+	// TakesIdleKeys takes the keys of every name that no live process holds, also without IsForced.
+	TakesIdleKeys bool
 	// IsDryRun omits the one check that opens writers.
 	IsDryRun bool
 }

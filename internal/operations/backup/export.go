@@ -145,12 +145,18 @@ func exportCut(ctx context.Context, config ExportConfig, file *os.File, state ex
 	if err := file.Truncate(state.offset); err != nil {
 		return summary, err
 	}
-	output, err := newEncoder(&syncingWriter{output: io.NewOffsetWriter(file, state.offset), syncFile: file.Sync}, state.fileState)
+	summary.KeyCount, summary.FileBytes, err = writeCut(ctx, config, &syncingWriter{output: io.NewOffsetWriter(file, state.offset), syncFile: file.Sync}, state)
+	return summary, err
+}
+
+// writeCut writes what follows state to file, and returns the totals of the backup, also after an error.
+func writeCut(ctx context.Context, config ExportConfig, file io.Writer, state exportState) (keyCount uint64, fileBytes int64, err error) {
+	output, err := newEncoder(file, state.fileState)
 	if err == nil && state.offset == 0 {
 		err = output.writeHeader(config.Header, state.cutID)
 	}
 	if err != nil {
-		return summary, err
+		return state.entryCount, state.offset, err
 	}
 	missing, slotCount := cut.ListMissingIntervals(state.intervals), int64(ring.SlotCount)
 	for _, interval := range missing {
@@ -168,8 +174,7 @@ func exportCut(ctx context.Context, config ExportConfig, file *os.File, state ex
 	if err == nil {
 		err = output.writeTrailer()
 	}
-	summary.KeyCount, summary.FileBytes = output.entryCount, output.offset
-	return summary, err
+	return output.entryCount, output.offset, err
 }
 
 // writeCutPage splits read into pages of bounded decompressed size.

@@ -83,6 +83,10 @@ func checkReplaceable(path string, clusterID uint64) error {
 		return err
 	}
 	defer func() { _ = file.Close() }() // The file is only read.
+	return checkBackupOfCluster(file, path, clusterID)
+}
+
+func checkBackupOfCluster(file io.Reader, path string, clusterID uint64) error {
 	existing, err := newDecoder(file)
 	if err != nil {
 		return fmt.Errorf("%s exists, and is not a backup of this cluster (%w): delete it, or choose another name", path, err)

@@ -20,8 +20,8 @@ import (
 	"hash/crc32"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/archive/datafile"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
-	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -108,54 +108,23 @@ func appendPage(buffer []byte, source page) []byte {
 	return buffer
 }
 
-// fieldDecoder reads fields until the first invalid one, and zero values after it.
-type fieldDecoder struct {
-	data      []byte
-	isInvalid bool
-}
-
-func (d *fieldDecoder) readInteger(limit uint64) uint64 {
-	value, length := binary.Uvarint(d.data)
-	if length <= 0 || value > limit {
-		d.data, d.isInvalid = nil, true
-		return 0
-	}
-	d.data = d.data[length:]
-	return value
-}
-
-func (d *fieldDecoder) readField(maxBytes uint64) []byte {
-	length := d.readInteger(maxBytes)
-	if length > uint64(len(d.data)) {
-		d.data, d.isInvalid = nil, true
-		return nil
-	}
-	field := d.data[:length:length]
-	d.data = d.data[length:]
-	return field
-}
-
-func (d *fieldDecoder) readPosition() wire.ScanPosition {
-	return wire.ScanPosition{Slot: uint32(d.readInteger(ring.SlotCount)), Key: string(d.readField(record.MaxKeyBytes))}
-}
-
 // decodePage parses data, of format version. The values of the result share its memory.
 func decodePage(data []byte, version uint16) (result page, isValid bool) {
-	decoder := fieldDecoder{data: data}
+	decoder := datafile.FieldDecoder{Data: data}
 	if version > oldestFormatVersion {
-		result.interval.Start = decoder.readPosition()
+		result.interval.Start = decoder.ReadPosition()
 	}
-	result.interval.End = decoder.readPosition()
-	for len(decoder.data) > 0 && len(result.entries) < maxPageEntries {
-		flags := decoder.readInteger(flagExpiring)
+	result.interval.End = decoder.ReadPosition()
+	for len(decoder.Data) > 0 && len(result.entries) < maxPageEntries {
+		flags := decoder.ReadInteger(flagExpiring)
 		entry := Entry{IsAbsent: flags == flagAbsent}
 		if flags == flagExpiring {
-			entry.TTL = time.Duration(decoder.readInteger(uint64(record.MaxTTL)))
+			entry.TTL = time.Duration(decoder.ReadInteger(uint64(record.MaxTTL)))
 		}
-		entry.Key = string(decoder.readField(record.MaxKeyBytes))
-		entry.Owner = string(decoder.readField(record.MaxWriterNameBytes))
-		entry.Value = decoder.readField(record.MaxValueBytes)
+		entry.Key = string(decoder.ReadField(record.MaxKeyBytes))
+		entry.Owner = string(decoder.ReadField(record.MaxWriterNameBytes))
+		entry.Value = decoder.ReadField(record.MaxValueBytes)
 		result.entries = append(result.entries, entry)
 	}
-	return result, !decoder.isInvalid && len(decoder.data) == 0
+	return result, !decoder.IsInvalid && len(decoder.Data) == 0
 }

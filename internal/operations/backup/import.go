@@ -1,24 +1,14 @@
 package backup
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"log/slog"
-	"os"
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
-
-// ProgressSuffix ends the name of the file in which an import records its progress.
-const ProgressSuffix = ".progress"
 
 // Destination stores the entries of an import.
 type Destination interface {
@@ -40,6 +30,7 @@ type Destination interface {
 
 // ImportConfig configures Import.
 type ImportConfig struct {
+	// Path is that of a file, or the URL of an object in a bucket.
 	Path string
 	// Cluster identifies the destination. An import resumes only into the same one.
 	Cluster     Header
@@ -56,87 +47,82 @@ type ImportConfig struct {
 	// PageTimeout bounds the time to check or write one page, unless it is zero.
 	PageTimeout time.Duration
 	Logger      *slog.Logger
-	// OnProgress is called with the bytes read so far, in two passes over the file.
-	OnProgress func(readBytes, totalBytes int64)
+	// OnProgress is called with how much of two passes over the source is done.
+	OnProgress func(done, total int64)
 }
 
-// importProgress says how much of which file is saved in which cluster.
-type importProgress struct {
-	Cluster      Header
-	FileChecksum uint32
-	Prefix       []byte
-	IsReleased   bool
-	Offset       int64
-	// StartTime is that of the first run.
-	StartTime time.Time
+// pageSource is what an import reads, twice.
+type pageSource struct {
+	// name starts the errors of the checks.
+	name string
+	// visitPages passes pages of entries to visit, each with how much of size is read after it.
+	visitPages func(ctx context.Context, visit func(entries []Entry, offset int64) error) error
+	size       int64
+	// mayBeSaved reports whether the destination may have the page that ends at offset, with TTLs that have run for up to maxAge.
+	mayBeSaved func(offset int64) (isPossible bool, maxAge time.Duration)
+	// onSaved follows the write of the page that ends at offset.
+	onSaved func(offset int64) error
+	// isEmptinessMeant says that a prefix without a key in the source is no mistake, so that its surplus keys are deleted.
+	isEmptinessMeant bool
 }
 
-// Import checks the whole file at config.Path, and all its entries against the destination, and only then writes its entries.
-// It records its progress beside the file. If it is run again soon, it writes the entries before that point only where the destination differs.
-func Import(ctx context.Context, config ImportConfig) (Summary, error) {
-	if err := checkRegularFile(config.Path); err != nil {
-		return Summary{}, err
-	}
-	file, err := os.Open(config.Path)
-	if err != nil {
-		return Summary{}, err
-	}
-	defer func() { _ = file.Close() }() // The file is only read.
-	info, err := file.Stat()
-	if err != nil {
-		return Summary{}, err
-	}
-	summary := Summary{FileBytes: info.Size()}
-	progress := progressFile{
-		importProgress: importProgress{Cluster: config.Cluster, Prefix: []byte(config.Prefix), IsReleased: config.IsReleased, StartTime: time.Now()},
-		path:           config.Path + ProgressSuffix, logger: config.Logger,
-	}
-	// The check reports a file that is damaged.
-	if isRecent(progress.path, config.MaxResumeAge) {
-		if read, err := visitPages(ctx, config, file, info.Size(), func(context.Context, []Entry, fileState) error { return nil }); err == nil {
-			progress.FileChecksum = read.checksum
-			progress.load()
+// visitSelectedEntries passes the selected entries of each page to visit, and those of them that the destination lacks.
+func (s pageSource) visitSelectedEntries(
+	ctx context.Context, config ImportConfig, visit func(ctx context.Context, entries, unsaved []Entry, offset int64) error,
+) error {
+	return s.visitPages(ctx, func(entries []Entry, offset int64) error {
+		entries = slices.DeleteFunc(entries, func(entry Entry) bool { return !strings.HasPrefix(entry.Key, config.Prefix) })
+		for index := 0; config.IsReleased && index < len(entries); index++ {
+			entries[index].Owner = ""
 		}
-	}
-	// The keys before the interruption may have been written since. Those that were not need no space.
-	filterUnsaved := func(ctx context.Context, entries []Entry, state fileState) ([]Entry, error) {
-		if state.offset > progress.Offset {
-			return entries, nil
-		}
-		return config.Destination.FilterUnsavedEntries(ctx, entries, time.Since(progress.StartTime))
-	}
-	checkEntries := func(ctx context.Context, entries []Entry) error {
-		if config.OnChange != nil {
-			changes, err := config.Destination.ListChanges(ctx, entries)
-			if err != nil {
-				return err
+		return runWithTimeout(ctx, config.PageTimeout, func(ctx context.Context) (err error) {
+			unsaved := entries
+			if isPossible, maxAge := s.mayBeSaved(offset); isPossible {
+				if unsaved, err = config.Destination.FilterUnsavedEntries(ctx, entries, maxAge); err != nil {
+					return err
+				}
 			}
-			for _, change := range changes {
-				config.OnChange(change)
-			}
-		}
-		return config.Destination.CheckEntries(ctx, entries)
-	}
-	surplus := surplusFinder{config: config}
-	checked, err := visitPages(ctx, config, file, info.Size(), func(ctx context.Context, entries []Entry, state fileState) error {
-		defer config.OnProgress(state.offset, 2*info.Size())
-		summary.KeyCount += uint64(len(entries))
-		surplus.addBackupEntries(entries)
-		unsaved, err := filterUnsaved(ctx, entries, state)
+			return visit(ctx, entries, unsaved, offset)
+		})
+	})
+}
+
+// checkEntries also reports the changes of a dry run.
+func (c ImportConfig) checkEntries(ctx context.Context, entries []Entry) error {
+	if c.OnChange != nil {
+		changes, err := c.Destination.ListChanges(ctx, entries)
 		if err != nil {
 			return err
 		}
-		return checkEntries(ctx, unsaved)
+		for _, change := range changes {
+			c.OnChange(change)
+		}
+	}
+	return c.Destination.CheckEntries(ctx, entries)
+}
+
+// importPages checks all entries of source against the destination, and only then writes them.
+func importPages(ctx context.Context, config ImportConfig, source pageSource) (summary Summary, err error) {
+	surplus := surplusFinder{config: config}
+	err = source.visitSelectedEntries(ctx, config, func(ctx context.Context, entries, unsaved []Entry, offset int64) error {
+		defer config.OnProgress(offset, 2*source.size)
+		summary.KeyCount += uint64(len(entries))
+		surplus.addBackupEntries(entries)
+		return config.checkEntries(ctx, unsaved)
 	})
-	// A prefix without a key in the backup is refused below, so that a wrong file or prefix deletes nothing.
-	if err == nil && summary.KeyCount > 0 {
-		err = surplus.checkSurplus(ctx, checkEntries)
+	// Otherwise a prefix without a key is refused below, so that a wrong file or prefix deletes nothing.
+	var surplusCount uint64
+	if err == nil && (summary.KeyCount > 0 || source.isEmptinessMeant) {
+		err = surplus.checkSurplus(ctx, func(ctx context.Context, deletes []Entry) error {
+			surplusCount += uint64(len(deletes))
+			return config.checkEntries(ctx, deletes)
+		})
 	}
 	if err == nil {
-		err = checkBeforeWrites(ctx, config.Destination, config.Prefix, summary.KeyCount)
+		err = checkBeforeWrites(ctx, config.Destination, config.Prefix, summary.KeyCount+surplusCount)
 	}
 	if err != nil {
-		return Summary{}, fmt.Errorf("%s: %w; nothing was imported", config.Path, err)
+		return Summary{}, fmt.Errorf("%s: %w; nothing was imported", source.name, err)
 	}
 	if config.OnChange != nil {
 		return summary, nil
@@ -145,22 +131,20 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 	if summary.DeletedKeyCount, err = surplus.deleteSurplus(ctx); err != nil {
 		return Summary{}, err
 	}
-	progress.FileChecksum = checked.checksum
-	_, err = visitPages(ctx, config, file, info.Size(), func(ctx context.Context, entries []Entry, state fileState) error {
-		defer config.OnProgress(info.Size()+state.offset, 2*info.Size())
-		unsaved, err := filterUnsaved(ctx, entries, state)
-		if summary.ResumedKeyCount += uint64(len(entries) - len(unsaved)); err != nil || len(unsaved) == 0 {
-			return err
+	err = source.visitSelectedEntries(ctx, config, func(ctx context.Context, entries, unsaved []Entry, offset int64) error {
+		defer config.OnProgress(source.size+offset, 2*source.size)
+		if summary.ResumedKeyCount += uint64(len(entries) - len(unsaved)); len(unsaved) == 0 {
+			return nil
 		}
 		if err := config.Destination.WriteEntries(ctx, unsaved); err != nil {
 			return err
 		}
-		return progress.save(state.offset)
+		return source.onSaved(offset)
 	})
 	if err != nil {
 		return Summary{}, err
 	}
-	return summary, errors.Join(surplus.verifyResult(ctx), progress.remove())
+	return summary, surplus.verifyResult(ctx)
 }
 
 // checkBeforeWrites makes the last checks, once destination has checked the keyCount keys under prefix.
@@ -179,73 +163,4 @@ func runWithTimeout(ctx context.Context, timeout time.Duration, run func(context
 		defer cancel()
 	}
 	return run(ctx)
-}
-
-// visitPages calls visit with the selected entries of each page and the state after it, and returns the last state.
-func visitPages(
-	ctx context.Context, config ImportConfig, file io.ReaderAt, fileBytes int64, visit func(context.Context, []Entry, fileState) error,
-) (fileState, error) {
-	input, err := newDecoder(io.NewSectionReader(file, 0, fileBytes))
-	if err != nil {
-		return fileState{}, err
-	}
-	for ctx.Err() == nil {
-		current, err := input.readPage()
-		if errors.Is(err, io.EOF) {
-			return input.fileState, nil
-		}
-		if err == nil {
-			selected := slices.DeleteFunc(current.entries, func(entry Entry) bool { return !strings.HasPrefix(entry.Key, config.Prefix) })
-			for index := 0; config.IsReleased && index < len(selected); index++ {
-				selected[index].Owner = ""
-			}
-			err = runWithTimeout(ctx, config.PageTimeout, func(ctx context.Context) error { return visit(ctx, selected, input.fileState) })
-		}
-		if err != nil {
-			return fileState{}, err
-		}
-	}
-	return fileState{}, ctx.Err()
-}
-
-// progressFile persists an importProgress if its directory is writable.
-type progressFile struct {
-	importProgress
-	path       string
-	logger     *slog.Logger
-	isDisabled bool
-}
-
-// load starts from the stored offset if the stored file, cluster and options match those of p.
-func (p *progressFile) load() {
-	stored := importProgress{StartTime: p.StartTime}
-	if data, err := os.ReadFile(p.path); err != nil || json.Unmarshal(data, &stored) != nil {
-		return
-	}
-	if stored.Cluster == p.Cluster && stored.FileChecksum == p.FileChecksum && bytes.Equal(stored.Prefix, p.Prefix) && stored.IsReleased == p.IsReleased {
-		p.Offset, p.StartTime = stored.Offset, stored.StartTime
-	}
-}
-
-func (p *progressFile) save(offset int64) error {
-	if p.isDisabled {
-		return nil
-	}
-	p.Offset = max(p.Offset, offset)
-	data, err := json.Marshal(p.importProgress)
-	if err != nil {
-		return err
-	}
-	if err := vfs.ReplaceFile(p.path, data); err != nil {
-		p.isDisabled = true
-		p.logger.Warn("cannot record progress; an interrupted import repeats its writes", "error", err)
-	}
-	return nil
-}
-
-func (p *progressFile) remove() error {
-	if err := os.Remove(p.path); err != nil && !errors.Is(err, os.ErrNotExist) && !p.isDisabled {
-		return err
-	}
-	return nil
 }

@@ -71,7 +71,7 @@ func (d *clusterDestination) CheckEntries(ctx context.Context, entries []Entry) 
 	return d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, _ time.Duration) error {
 		isDisplacing := existing.Owner != "" && existing.Owner != d.getWriterName(entry)
 		// An interrupted import may not have released the key.
-		if isDisplacing && !d.IsForced && !d.IsReleased && !strings.HasPrefix(existing.Owner, releasingWriterName) {
+		if isDisplacing && !d.IsForced && !d.TakesIdleKeys && !strings.HasPrefix(existing.Owner, releasingWriterName) {
 			return newOwnedError(entry.Key, existing.Owner)
 		}
 		added := estimateGrowth(entry, d.getWriterName(entry), existing)

@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/helmsgate/ringkv/internal/archive"
 )
 
 // maxNamedKeys limits the keys that an error names.
@@ -48,7 +51,7 @@ func (f *surplusFinder) visitSurplus(ctx context.Context, visit func(context.Con
 		return runWithTimeout(ctx, f.config.PageTimeout, func(ctx context.Context) error { return visit(ctx, deletes) })
 	}
 	for key, err := range f.config.Destination.ScanKeys(ctx, f.config.Prefix) {
-		if _, isInBackup := slices.BinarySearch(f.keyHashes, xxh3.HashString(key)); err == nil && !isInBackup {
+		if _, isInBackup := slices.BinarySearch(f.keyHashes, xxh3.HashString(key)); err == nil && !isInBackup && !strings.HasPrefix(key, archive.ReservedPrefix) {
 			if deletes = append(deletes, Entry{Key: key, IsAbsent: true}); len(deletes) == maxPageEntries {
 				err = visitPage()
 			}
@@ -113,5 +116,5 @@ func (f *surplusFinder) verifyResult(ctx context.Context) error {
 	if f.config.Surplus == KeepSurplus {
 		return nil
 	}
-	return f.requireNoSurplus(ctx, "a writer has created them during the import; stop it, and import again with --exact")
+	return f.requireNoSurplus(ctx, "a writer has created them during the import; stop it, and then restore again, or import again with --exact")
 }
