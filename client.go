@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/client/relays"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/client/writer"
@@ -34,6 +35,9 @@ var errClientClosed = fmt.Errorf("client is %w", ErrClosed)
 type Config struct {
 	// Addresses lists HOST:PORT of one or more nodes. The client learns the others.
 	Addresses []string
+	// Relays, in place of Addresses, lists HOST:PORT of one or more processes of "ringkv relay". The client then dials
+	// no node. It uses one relay for everything, and changes to another if that one fails or falls behind.
+	Relays []string
 	// ClusterID, unless zero, is the only cluster that the client may join. "ringkv status --json"
 	// shows it. Otherwise the first node that answers decides. A client never changes its cluster.
 	ClusterID uint64
@@ -81,10 +85,12 @@ type Client struct {
 	credentials *security.Credentials
 	loop        *transport.Loop
 	network     *transport.Network
-	session     *session.Session
-	reader      *view.Reader
-	dispatcher  *writer.Dispatcher
-	callbacks   *callbackQueue
+	// relays is nil without Config.Relays.
+	relays     *relays.Selector
+	session    *session.Session
+	reader     *view.Reader
+	dispatcher *writer.Dispatcher
+	callbacks  *callbackQueue
 	// closed is closed when Close has flushed the writers.
 	closed    chan struct{}
 	closeOnce sync.Once
@@ -136,6 +142,9 @@ func (c *Client) Close() error {
 			c.dispatcher.Close()
 			c.reader.Close()
 			c.session.Close()
+			if c.relays != nil {
+				c.relays.Close()
+			}
 		})
 		c.loop.Close()
 	})
@@ -207,22 +216,25 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("connect: %w", err)
 	}
-	config.Addresses = slices.Compact(slices.Sorted(slices.Values(config.Addresses)))
+	addresses, clientTLS := slices.Compact(slices.Sorted(slices.Values(slices.Concat(config.Addresses, config.Relays)))), credentials.GetClientTLS()
+	if len(config.Relays) > 0 {
+		clientTLS = credentials.GetRelayClientTLS()
+	}
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	c := &Client{config: config, credentials: credentials, closed: make(chan struct{}), writers: map[*Writer]struct{}{}}
 	c.loop, c.callbacks = startLoop()
 	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.scanKeys, c.scanSavedKeys, c.probeRange, c.getManyWithTTL, &c.refusedWriteCount})
-	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: credentials.GetClientTLS(), LocalAddress: config.LocalAddress})
-	watcher := &connectWatcher{client: c, addresses: config.Addresses, causes: map[string]error{}, result: make(chan error, 1)}
+	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: clientTLS, LocalAddress: config.LocalAddress})
+	watcher := &connectWatcher{client: c, addresses: addresses, causes: map[string]error{}, result: make(chan error, 1)}
 	c.loop.Call(func() {
 		core := client.New(client.Config{
 			Session: session.Config{
-				Loop: c.loop, Network: c.network, Addresses: config.Addresses, ClusterID: config.ClusterID, IsTool: client.IsToolContext(ctx),
+				Loop: c.loop, Network: c.network, Addresses: addresses, UsesRelay: len(config.Relays) > 0, ClusterID: config.ClusterID, IsTool: client.IsToolContext(ctx),
 				Logger: newLoopLogger(config.Logger, c.callbacks), OnDiscoveryError: watcher.handleError,
 			},
 			View: view.Config{ReadTimeout: config.Timeout},
 		})
-		c.session, c.reader, c.dispatcher = core.Session, core.Reader, core.Dispatcher
+		c.relays, c.session, c.reader, c.dispatcher = core.Relays, core.Session, core.Reader, core.Dispatcher
 		c.session.AddListener(watcher)
 		if timeout := c.getTimeout(ctx); timeout != 0 {
 			watcher.timer = c.session.AfterTimeout(timeout, func() { watcher.finish(watcher.newTimeoutError(context.DeadlineExceeded)) })
@@ -240,12 +252,18 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 }
 
 func (c Config) validate() error {
-	if len(c.Addresses) == 0 {
+	field, addresses := "Config.Addresses", c.Addresses
+	switch {
+	case len(c.Relays) > 0 && len(c.Addresses) > 0:
+		return errors.New("Config.Addresses and Config.Relays are both set, expected one of them")
+	case len(c.Relays) > 0:
+		field, addresses = "Config.Relays", c.Relays
+	case len(c.Addresses) == 0:
 		return errors.New("Config.Addresses is empty")
 	}
-	for _, address := range c.Addresses {
+	for _, address := range addresses {
 		if _, _, err := net.SplitHostPort(address); err != nil {
-			return fmt.Errorf("Config.Addresses has %q, expected HOST:PORT: %w", address, err)
+			return fmt.Errorf("%s has %q, expected HOST:PORT: %w", field, address, err)
 		}
 	}
 	if c.LocalAddress != "" && net.ParseIP(c.LocalAddress) == nil {
@@ -300,16 +318,21 @@ func (w *connectWatcher) newTimeoutError(cause error) error {
 }
 
 func (w *connectWatcher) joinCauses() error {
-	causes := make([]error, len(w.addresses))
+	causes, describe := make([]error, len(w.addresses)), w.client.session.DescribeDiscovery
+	if w.client.relays != nil {
+		describe = w.client.relays.Describe
+	}
 	for index, address := range w.addresses {
-		cause := cmp.Or(w.causes[address], errors.New("no ring yet: "+w.client.session.DescribeDiscovery(address)))
+		cause := cmp.Or(w.causes[address], errors.New("no ring yet: "+describe(address)))
 		causes[index] = fmt.Errorf("%s: %w", address, cause)
 	}
 	return errors.Join(causes...)
 }
 
 func (w *connectWatcher) HandleRing(_, current *ring.Ring) {
-	w.client.network.ResolveAhead(current.Nodes)
+	if w.client.relays == nil {
+		w.client.network.ResolveAhead(current.Nodes)
+	}
 	w.finish(nil)
 }
 

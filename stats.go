@@ -26,6 +26,9 @@ type Stats struct {
 	RingVersion                    uint64
 	ConnectedNodes, SuspectedNodes int
 	Disconnects                    uint64
+	// Relay is the address of the relay in use, or "". RelayChanges counts the times that the client has left or lost one.
+	Relay        string
+	RelayChanges uint64
 	// SentBytes and ReceivedBytes include frame and TLS overhead.
 	SentBytes, ReceivedBytes uint64
 
@@ -78,6 +81,10 @@ func (c *Client) Stats() Stats {
 			OutstandingRequests: writes.OutstandingRequests,
 			PendingBytes:        writes.PendingBytes,
 			HedgeDelay:          writes.HedgeDelay,
+		}
+		if c.relays != nil {
+			selection := c.relays.GetStats()
+			stats.Relay, stats.RelayChanges = selection.Address, selection.ChangeCount
 		}
 	})
 	return stats

@@ -5,16 +5,20 @@ package client
 import (
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/relays"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // Config configures a Core.
 type Config struct {
+	// If Session.UsesRelay, its Addresses, Network and OnDiscoveryError are those of relays.
 	Session session.Config
 	// Only the tuning fields of these are read.
+	Relays relays.Config
 	View   view.Config
 	Writer writer.Config
 	// OnSaved, if set, observes each record that the client has saved.
@@ -33,6 +37,8 @@ type WriterOptions struct {
 
 // Core is the protocol state of one client. Use it only on the loop.
 type Core struct {
+	// Relays is nil for a client that dials the nodes.
+	Relays     *relays.Selector
 	Session    *session.Session
 	Reader     *view.Reader
 	Dispatcher *writer.Dispatcher
@@ -41,7 +47,7 @@ type Core struct {
 // New returns a Core that has started to look for the ring. A write completes only once
 // the client's reads reflect it.
 func New(config Config) Core {
-	connections := session.New(config.Session)
+	connections, selector := newSession(config.Session, config.Relays)
 	config.View.Loop, config.View.Session = config.Session.Loop, connections
 	reader := view.NewReader(config.View)
 	config.Writer.Loop, config.Writer.Session, config.Writer.OnSaved = config.Session.Loop, connections, reader.HandleOwnWrite
@@ -58,5 +64,17 @@ func New(config Config) Core {
 			reader.HandleOwnWrite(saved, startTime, done)
 		}
 	}
-	return Core{Session: connections, Reader: reader, Dispatcher: writer.NewDispatcher(config.Writer)}
+	return Core{Relays: selector, Session: connections, Reader: reader, Dispatcher: writer.NewDispatcher(config.Writer)}
+}
+
+func newSession(config session.Config, tuning relays.Config) (connections *session.Session, selector *relays.Selector) {
+	if config.UsesRelay {
+		tuning.Loop, tuning.Network, tuning.Addresses = config.Loop, config.Network, config.Addresses
+		tuning.Logger, tuning.OnError = config.Logger, config.OnDiscoveryError
+		tuning.NewProbe = func() *wire.RelayProbe { return connections.NewRelayProbe() }
+		tuning.OnActivate = func() { connections.EndBackoffs() }
+		selector = relays.New(tuning)
+		config.Network, config.Addresses, config.OnDiscoveryError = selector, []string{wire.RelayAddress}, nil
+	}
+	return session.New(config), selector
 }

@@ -50,6 +50,9 @@ func (p *peer) findNode() *ring.Node {
 	if p.session.ring == nil {
 		return nil
 	}
+	if p.id == RelayID {
+		return &relayNode
+	}
 	return p.session.ring.FindNode(p.id)
 }
 
@@ -152,6 +155,9 @@ func (p *peer) handleRingUpdate(update *wire.RingUpdate) {
 		return
 	}
 	p.roundTrip.recordAnswer(s.loop.Now())
+	if p.id == RelayID && !p.isEstablished && s.onRelayConnected != nil {
+		s.loop.Defer(s.onRelayConnected)
+	}
 	p.isEstablished, p.failureCount, p.announcedVersion = true, 0, update.Version
 	p.failure.cause, p.failure.isRefusal = nil, false
 	s.discovery.stop()
@@ -196,12 +202,16 @@ func (p *peer) announceDisconnect() {
 func (p *peer) startBackoff() {
 	p.backoffTimer = p.session.loop.After(p.session.drawBackoff(p.failureCount), func() {
 		p.backoffTimer = nil
-		p.redial()
-		if p.hasDroppedMessage {
-			p.announceDisconnect()
-		}
+		p.endBackoff()
 	})
 	p.failureCount++
+}
+
+func (p *peer) endBackoff() {
+	p.redial()
+	if p.hasDroppedMessage {
+		p.announceDisconnect()
+	}
 }
 
 // redial reconnects without waiting for a Send, which a suspected node would not get.

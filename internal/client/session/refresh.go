@@ -66,6 +66,9 @@ func (s *Session) adoptRing(current *ring.Ring) {
 	}
 	s.ring, s.config.ClusterID = current, current.ClusterID
 	stopTimer(&s.refreshTimer)
+	if previous == nil && s.config.UsesRelay {
+		s.Connect(RelayID)
+	}
 	for _, listener := range s.listeners {
 		listener.HandleRing(previous, current)
 	}

@@ -23,6 +23,8 @@ type Config struct {
 	Addresses []string
 	// ClusterID, unless zero, is the only cluster whose ring is accepted. Otherwise the first ring decides.
 	ClusterID uint64
+	// UsesRelay says that Network leads through a relay, which is then the peer RelayID.
+	UsesRelay bool
 	// IsTool is that of wire.Hello.
 	IsTool bool
 	// Logger, if set, receives the failures of connections.
@@ -73,6 +75,8 @@ type Session struct {
 	lastRequestID   uint64
 	disconnectCount uint64
 	isClosed        bool
+	// onRelayConnected may be nil.
+	onRelayConnected func()
 }
 
 // New returns a Session that has started to look for the ring.

@@ -110,7 +110,7 @@ func (p *partition) applyRecord(saved *record.Record, keyTag tag, decoded *entry
 			p.queueVerification(strings.Clone(saved.Key), record.Version{})
 			return nil
 		}
-		if decoded, err = newRecordEntry(saved, 0); err != nil {
+		if decoded, err = newRecordEntry(saved, p.view.recordFlags); err != nil {
 			return err
 		}
 	}
@@ -210,7 +210,7 @@ func (v *View) applyOverlay(saved *record.Record, startTime time.Duration) bool 
 	if !found.entry.isVisible() && !p.isListed(saved.Key, listingSent) {
 		flags = entryHidden
 	}
-	replacement, err := newRecordEntry(saved, flags)
+	replacement, err := newRecordEntry(saved, flags|v.recordFlags)
 	if err != nil {
 		return false
 	}

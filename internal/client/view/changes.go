@@ -159,6 +159,10 @@ func (s *changeSet) finishPass(passIDs []uint64) {
 
 // announceChange reports that changed has become readable.
 func (v *View) announceChange(p *partition, changed *entry) {
+	if v.mirror != nil {
+		v.mirror.reportChange(changed)
+		return
+	}
 	isListed, onChange := v.changes.isEnabled.Load(), v.options.OnChange
 	if !isListed && onChange == nil {
 		return

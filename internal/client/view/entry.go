@@ -26,6 +26,10 @@ const (
 	entryFound entryFlags = 1 << iota
 	// entryHidden marks a key that has not been loaded, and that reads ignore.
 	entryHidden
+	// entryStored marks an entry of a Mirror, whose value is the stored one. Only then do entryCompressed and entryGrouped repeat the record's flags.
+	entryStored
+	entryCompressed
+	entryGrouped
 )
 
 const entryHeaderBytes = int(unsafe.Sizeof(entry{}))
@@ -57,6 +61,9 @@ func newEntry(key string, version record.Version, owner string, value []byte, fl
 
 // newRecordEntry returns the entry for saved, whose value it decompresses in place if need be.
 func newRecordEntry(saved *record.Record, flags entryFlags) (*entry, error) {
+	if flags&entryStored != 0 {
+		return newStoredEntry(saved, flags), nil
+	}
 	length, err := record.GetValueLength(saved.Header, saved.Value)
 	if err != nil {
 		return nil, fmt.Errorf("key %q: %w", saved.Key, err)

@@ -107,7 +107,7 @@ func (p *partition) stageRecord(saved *record.Record, decoded *entry, startedReq
 		return ErrFull
 	}
 	if decoded == nil && !saved.Version.IsZero() {
-		if decoded, err = newRecordEntry(saved, 0); err != nil {
+		if decoded, err = newRecordEntry(saved, p.view.recordFlags); err != nil {
 			return err
 		}
 	}

@@ -82,7 +82,7 @@ func (r *Reader) checkRoute(current *route, index int, now time.Duration) (isWat
 		return false
 	}
 	switch serving := current.findVoter(current.source); {
-	case streaming == nil:
+	case streaming == nil || r.session.UsesRelay():
 	case serving == nil || serving.isDown && r.hasHealthyVoter(current, now):
 		r.selectSource(current)
 	default:

@@ -46,6 +46,7 @@ func (p *partition) closeOutgoing() {
 // handleOutgoingUpdate applies all of update, or ends its stream.
 func (p *partition) handleOutgoingUpdate(update *wire.StreamUpdate) {
 	v := p.view
+	p.reportProgress()
 	records, isUsable := p.parseOverlays(update.Records)
 	if update.Status != wire.StatusOK || !isUsable {
 		p.closeOutgoing()

@@ -27,6 +27,7 @@ type partition struct {
 	hasOverflowed bool
 	subscribers   subscriptionQueue
 	load          loadProgress
+	mirrored      mirroredPartition
 
 	stream
 	outgoing outgoingStream
@@ -93,7 +94,10 @@ func (p *partition) advanceWatermark(watermark time.Duration) {
 	}
 }
 
-func (p *partition) isEmpty() bool { return p.entryCount == 0 && p.prefixCount == 0 }
+// isEmpty reports whether the partition needs no stream.
+func (p *partition) isEmpty() bool {
+	return p.entryCount == 0 && p.prefixCount == 0 && p.view.mirror == nil
+}
 
 // isVerified reports whether the stream's watermark holds for everything readable.
 func (p *partition) isVerified() bool { return p.phase == phaseFollowing && p.verificationCount == 0 }
@@ -301,6 +305,7 @@ func (p *partition) handleUpdate(update *wire.StreamUpdate) error {
 	v := p.view
 	invariant.Check(p.source.id == p.route.source, "stream %d is from node %d, and its range's source is %d", p.streamID, p.source.id, p.route.source)
 	p.route.recordObservation(p.source.id, v.reader.advanceClock())
+	p.reportProgress()
 	if p.getWatermark() == noWatermark {
 		p.setWatermark(int64(update.Watermark))
 	}

@@ -106,7 +106,7 @@ func (p *partition) decodeInBackground(pending *pendingValue, done func()) {
 	p.view.expansion.decodingBytes += int64(length)
 	var decoded *entry
 	// After an error, applyRecord repeats the attempt and reports it.
-	reader.loop.RunBlocking(func() { decoded, _ = newRecordEntry(&saved, 0) }, func() {
+	reader.loop.RunBlocking(func() { decoded, _ = newRecordEntry(&saved, p.view.recordFlags) }, func() {
 		reader.backgroundValueCount--
 		p.view.expansion.decodingBytes -= int64(length)
 		done()
@@ -117,6 +117,7 @@ func (p *partition) decodeInBackground(pending *pendingValue, done func()) {
 }
 
 func (p *partition) applyPendingValue(pending *pendingValue, decoded *entry) {
+	p.reportProgress()
 	var err error
 	switch {
 	case pending.isSuperseded:

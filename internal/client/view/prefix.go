@@ -150,18 +150,7 @@ func (v *View) WatchPrefixWithTimeout(prefix string, timeout time.Duration, done
 	if v.rejectWatch([]string{prefix}, done) {
 		return func(error) {}
 	}
-	watch := v.prefixes.watchesByPrefix[prefix]
-	if watch == nil {
-		for _, other := range v.prefixes.closing {
-			other.hasSuccessor = other.hasSuccessor || other.prefix == prefix
-		}
-		watch = v.prefixes.add(prefix)
-		for _, p := range v.listPartitions(watch.span) {
-			p.prefixCount++
-			watch.listingCount++
-			p.queueListing(wire.WatchPrefixes, watch)
-		}
-	}
+	watch := v.findOrAddPrefix(prefix)
 	watch.addPending()
 	waiting := &waiter{canOverflow: watch.listingCount > 0, done: done}
 	waiting.checkLimit = func(refusing *source) error { return v.checkLoadingPrefix(watch, refusing) }
@@ -183,6 +172,23 @@ func (v *View) WatchPrefixWithTimeout(prefix string, timeout time.Duration, done
 	}
 	v.limitStall(waiting, timeout, func() []*partition { return v.listListingPartitions(watch) })
 	return v.addWaiter(waiting)
+}
+
+// findOrAddPrefix returns the watch of prefix, to which the caller must add a reference.
+func (v *View) findOrAddPrefix(prefix string) *prefixWatch {
+	watch := v.prefixes.watchesByPrefix[prefix]
+	if watch == nil {
+		for _, other := range v.prefixes.closing {
+			other.hasSuccessor = other.hasSuccessor || other.prefix == prefix
+		}
+		watch = v.prefixes.add(prefix)
+		for _, p := range v.listPartitions(watch.span) {
+			p.prefixCount++
+			watch.listingCount++
+			p.queueListing(wire.WatchPrefixes, watch)
+		}
+	}
+	return watch
 }
 
 // UnwatchPrefix releases one reference to prefix, if it has any. The keys of a large prefix

@@ -146,6 +146,7 @@ func NewReader(config Config) *Reader {
 	r.monitorTask, r.deadlineTask = eventloop.NewTask(r.loop, r.monitorSources), eventloop.NewTask(r.loop, r.checkDeadlines)
 	r.lagReporter = newLagReporter(r)
 	r.session.AddListener(r)
+	r.session.SetOnRelayConnected(r.monitorTask.Defer)
 	if current := r.session.GetRing(); current != nil {
 		r.HandleRing(nil, current)
 	}

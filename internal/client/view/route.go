@@ -33,6 +33,8 @@ type route struct {
 	minTimeout, minTimeoutTime time.Duration
 	// failureCount counts the failures since the last success.
 	failureCount int
+	// relayRetryTime is when a relay may next be asked for a stream.
+	relayRetryTime time.Duration
 	// isReplaced is set when a split or merge has ended the route.
 	isReplaced bool
 

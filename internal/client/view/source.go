@@ -45,6 +45,9 @@ func (s *source) removePartition(p *partition) {
 // selectSource returns the node for a new stream of target, or zero if the monitor
 // will try again later. A source that has not failed stays, whatever its neighbors suspect.
 func (r *Reader) selectSource(target *route) ring.NodeID {
+	if r.session.UsesRelay() {
+		return r.selectRelay(target)
+	}
 	id, now := target.source, r.loop.Now()
 	if serving := target.findVoter(id); serving == nil || serving.isDown || r.computePenalty(serving, now) >= penaltyFailed {
 		var readyTime time.Duration
@@ -126,6 +129,9 @@ func (r *Reader) leaveSource(lost *source) {
 
 func (r *Reader) failStream(p *partition) {
 	r.markFailed(p.route, p.source.id)
+	if r.session.UsesRelay() && !p.source.isDisconnected {
+		r.delayRelayRetry(p.route)
+	}
 	p.closeStream()
 	p.view.sendTask.Defer()
 }

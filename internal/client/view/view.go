@@ -58,6 +58,9 @@ type View struct {
 	reader    *Reader
 	options   Options
 	observers []Observer
+	// mirror is nil except in the view of a Mirror. recordFlags are added to each entry of a record.
+	mirror      *Mirror
+	recordFlags entryFlags
 	// partitions is parallel to reader.routes.
 	partitions []*partition
 	prefixes   prefixSet
@@ -285,6 +288,7 @@ func (v *View) GetBytes() int64 { return v.totalBytes.Load() }
 // insertEntry adds an entry whose key the view lacks.
 func (v *View) insertEntry(p *partition, keyTag tag, added *entry, state keyState) lookup {
 	p.entryCount++
+	p.mirrored.addKey(added.getKey())
 	v.addBytes(added.getBytes())
 	v.changes.recordInsertion(added.getKey())
 	inserted := v.table.insert(keyTag, added, state)
@@ -311,6 +315,7 @@ func (v *View) removeEntry(found *lookup) {
 	p := v.findPartition(found.tag)
 	invariant.Check(p.entryCount > 0, "key %q leaves a partition that counts no entry", found.entry.getKey())
 	p.entryCount--
+	p.mirrored.removeKey(found.entry.getKey())
 	for _, dropped := range v.changes.recordRemoval(found.entry.getKey(), v.options.MaxBytes/removedBytesDivisor) {
 		v.reportUnwatch(dropped, false)
 	}

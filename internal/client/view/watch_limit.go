@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -23,6 +24,9 @@ type unansweredKey struct {
 }
 
 func (s *source) newLimitError() error {
+	if s.id == session.RelayID {
+		return fmt.Errorf("%w: the relay, or a node behind it, has no memory for further watches: %w", ErrFull, ErrWatchLimit)
+	}
 	return fmt.Errorf("%w: node %d has its limit of %d watched keys: %w", ErrFull, s.id, s.watchLimit.MaxKeys, ErrWatchLimit)
 }
 

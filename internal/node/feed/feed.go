@@ -60,6 +60,8 @@ type Config struct {
 	Loop    eventloop.Loop
 	Store   Store
 	Replica Replica
+	// ScanSpan, unless nil, replaces Store.ScanKeys. It may omit the keys outside span.
+	ScanSpan func(span ring.Span, startKey string, visit func(key string, slot ring.Slot, state record.State) bool)
 	// Batcher may be nil.
 	Batcher Batcher
 	// OnDelivery and OnRead, unless nil, see each record that is being sent to a view, and in answer to a plain read.

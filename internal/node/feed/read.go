@@ -119,7 +119,13 @@ type scanResult struct {
 // scanPage visits the saved records of span under prefix, without their values, from
 // startKey, until visit returns false or maxKeyCount keys have been examined.
 func (f *Feed) scanPage(span ring.Span, prefix, startKey string, maxKeyCount int, visit func(record.Record) bool) (page scanResult) {
-	f.store.ScanKeys(max(prefix, startKey), func(key string, slot ring.Slot, state record.State) bool {
+	scanKeys := f.store.ScanKeys
+	if scanSpan := f.config.ScanSpan; scanSpan != nil {
+		scanKeys = func(startKey string, visit func(string, ring.Slot, record.State) bool) {
+			scanSpan(span, startKey, visit)
+		}
+	}
+	scanKeys(max(prefix, startKey), func(key string, slot ring.Slot, state record.State) bool {
 		if !strings.HasPrefix(key, prefix) {
 			return false
 		}

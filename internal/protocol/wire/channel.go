@@ -89,12 +89,15 @@ func Unwrap(message Message) Message {
 
 // RelayProbe asks a relay for its RelayStatus. A relay of another cluster sends a Refusal.
 type RelayProbe struct {
-	// ClusterID is zero if the client accepts any cluster.
-	ClusterID uint64
+	// ClusterID is zero if the client accepts any cluster, and Incarnation if it has no ring.
+	ClusterID, Incarnation uint64
 }
 
 // Transcode implements Message.
-func (m *RelayProbe) Transcode(c *Codec) { Integer(c, &m.ClusterID) }
+func (m *RelayProbe) Transcode(c *Codec) {
+	Integer(c, &m.ClusterID)
+	Integer(c, &m.Incarnation)
+}
 
 // RelayStatus answers RelayProbe with what a client needs to compare two relays.
 type RelayStatus struct {
@@ -104,8 +107,8 @@ type RelayStatus struct {
 	NodeSilence time.Duration
 	// StaleRangeCount counts the ranges whose lag at the relay is high.
 	StaleRangeCount int
-	// IsReady is false until the relay has a ring, and once it is shutting down.
-	IsReady bool
+	// Problem, unless empty, says why the relay should get no client: for example, it has no ring yet, or is shutting down.
+	Problem string
 }
 
 // Transcode implements Message.
@@ -113,5 +116,5 @@ func (m *RelayStatus) Transcode(c *Codec) {
 	Integer(c, &m.RelayID)
 	Integer(c, &m.NodeSilence)
 	Integer(c, &m.StaleRangeCount)
-	c.Flags(&m.IsReady)
+	c.String(&m.Problem)
 }

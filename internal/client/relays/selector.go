@@ -1,0 +1,351 @@
+// Package relays is a client's side of relays. Its Selector is the client's network: it keeps connections to two
+// relays, uses one for everything, and changes to the other when that is clearly better.
+//
+// It is a deterministic state machine: call every method on the loop.
+package relays
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+)
+
+const (
+	// healthyLinkCount relays stay connected. Further ones are dialed while fewer are healthy, up to maxLinkCount connections.
+	healthyLinkCount, maxLinkCount = 2, 4
+	// maxExplainedRelays is the number of failures that an error names.
+	maxExplainedRelays = 3
+)
+
+// Config configures a Selector. A zero duration selects its default.
+type Config struct {
+	Loop    eventloop.Loop
+	Network eventloop.Network
+	// Addresses lists at least one relay. An only address is dialed twice, since it may be a load balancer's.
+	Addresses []string
+	// Logger, if set, receives the changes of relay.
+	Logger *slog.Logger
+	// NewProbe returns the probe to send now.
+	NewProbe func() *wire.RelayProbe
+	// OnActivate follows the choice of a relay, and the end of the connections through the previous one.
+	OnActivate func()
+	// OnError, if set, receives each failure of an address.
+	OnError func(address string, cause error)
+
+	// ProbeInterval (40 ms) is the time between two probes of the relay in use. The other intervals are multiples of it.
+	ProbeInterval time.Duration
+	// MinTimeout (60 ms) is the silence of a relay, or of all nodes towards it, after which the client prefers another.
+	MinTimeout time.Duration
+	// ReturnDelay (30 s) is the least time for which a relay must be healthy before a client that prefers it returns.
+	ReturnDelay time.Duration
+}
+
+// The intervals of a Selector, in multiples of Config.ProbeInterval.
+const (
+	// A standby is probed every second, or every 200 ms while the relay in use has a problem.
+	standbyProbeFactor, urgentProbeFactor = 25, 5
+	// A dial delays the next one by 200 ms, and a link that is silent for 5 s ends.
+	dialDelayFactor, silenceFactor = 5, 125
+	// An address is dialed again within 500 ms, or within 5 s while another relay is in use.
+	urgentBackoffFactor, maxBackoffFactor = 12, 125
+)
+
+// Stats is a snapshot of a Selector.
+type Stats struct {
+	// Address is that of the relay in use, or "".
+	Address     string
+	ChangeCount uint64
+}
+
+// Selector implements eventloop.Network with channels through the relay in use.
+type Selector struct {
+	config Config
+	loop   eventloop.Loop
+	// relays is in the client's order of preference, which is random so that clients spread evenly.
+	relays []*relay
+	// active is the link in use, or nil.
+	active      *link
+	timeout     timeout
+	returnDelay time.Duration
+	task        *eventloop.Task
+	changeCount uint64
+	isClosed    bool
+}
+
+// relay is one element of Config.Addresses.
+type relay struct {
+	address string
+	// link is nil while there is no connection.
+	link         *link
+	failure      error
+	failureCount int
+	failureTime  time.Duration
+	// duplicateTime is when the address last led to the relay in use, or zero.
+	duplicateTime time.Duration
+	// backoff is the random part, from 0.5 to 1, of the delay after failureTime.
+	backoff float64
+}
+
+// New returns a Selector that starts to dial once the running callback has ended.
+func New(config Config) *Selector {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.ProbeInterval = cmp.Or(config.ProbeInterval, 40*time.Millisecond)
+	config.MinTimeout = cmp.Or(config.MinTimeout, 60*time.Millisecond)
+	config.ReturnDelay = cmp.Or(config.ReturnDelay, 30*time.Second)
+	s := &Selector{config: config, loop: config.Loop, timeout: timeout{minimum: config.MinTimeout}}
+	for index := range max(len(config.Addresses), healthyLinkCount) {
+		s.relays = append(s.relays, &relay{address: config.Addresses[index%len(config.Addresses)]})
+	}
+	s.loop.Random().Shuffle(len(s.relays), func(left, right int) { s.relays[left], s.relays[right] = s.relays[right], s.relays[left] })
+	s.returnDelay = eventloop.DrawDuration(s.loop, config.ReturnDelay, 2*config.ReturnDelay)
+	s.task = eventloop.NewTask(s.loop, s.checkLinks)
+	s.task.Defer()
+	return s
+}
+
+// Close ends all connections.
+func (s *Selector) Close() {
+	s.isClosed, s.active = true, nil
+	s.task.Stop()
+	for _, target := range s.relays {
+		target.closeLink()
+	}
+}
+
+// GetStats returns the current state.
+func (s *Selector) GetStats() Stats {
+	stats := Stats{ChangeCount: s.changeCount}
+	if s.active != nil {
+		stats.Address = s.active.relay.address
+	}
+	return stats
+}
+
+// Dial implements eventloop.Network. address is that of a node in the ring, or wire.RelayAddress.
+func (s *Selector) Dial(address string, handler eventloop.Handler) eventloop.Connection {
+	if s.active == nil {
+		return newFailedConnection(s.loop, handler, s.newUnavailableError())
+	}
+	return s.active.channels.Open(address, handler)
+}
+
+// DialBulk implements eventloop.Network.
+func (s *Selector) DialBulk(address string, handler eventloop.Handler) eventloop.Connection {
+	return s.Dial(address, handler)
+}
+
+func (s *Selector) newUnavailableError() error {
+	var reasons []string
+	for _, target := range s.relays {
+		if reason := target.address + ": " + s.Describe(target.address); len(reasons) < maxExplainedRelays && !slices.Contains(reasons, reason) {
+			reasons = append(reasons, reason)
+		}
+	}
+	return fmt.Errorf("no relay is available (%s)", strings.Join(reasons, "; "))
+}
+
+// Describe says why the relay at address is not in use.
+func (s *Selector) Describe(address string) string {
+	switch target := s.relays[slices.IndexFunc(s.relays, func(other *relay) bool { return other.address == address })]; {
+	case target.failure != nil:
+		return target.failure.Error()
+	case target.link != nil:
+		return "the relay has not answered"
+	default:
+		return "not dialed"
+	}
+}
+
+func (s *Selector) scaleInterval(factor time.Duration) time.Duration {
+	return factor * s.config.ProbeInterval
+}
+
+// checkLinks runs at every probe interval, and after each event of a link.
+func (s *Selector) checkLinks() {
+	now := s.loop.Now()
+	if better, reason := s.findBetterLink(now); better != nil {
+		s.activateLink(better, reason)
+	}
+	if s.isClosed {
+		return
+	}
+	s.adjustLinks(now)
+	isUrgent, nextTime := s.active == nil || s.active.findProblem(now) != problemNone, now+s.config.ProbeInterval
+	for _, target := range s.relays {
+		switch probed := target.link; {
+		case probed == nil:
+		case probed == s.active:
+			probed.probeAfter(s.config.ProbeInterval, now)
+			if dueTime := probed.getDueTime(now); dueTime > now {
+				nextTime = min(nextTime, dueTime)
+			}
+		case isUrgent && s.active != nil && probed.probeTime < s.active.problemTime:
+			probed.probeAfter(0, now)
+		case isUrgent:
+			probed.probeAfter(s.scaleInterval(urgentProbeFactor), now)
+		default:
+			probed.probeAfter(s.scaleInterval(standbyProbeFactor), now)
+		}
+	}
+	s.task.RunAt(nextTime)
+}
+
+// findBetterLink returns the link to change to, or nil. It leaves a relay only for one that has shown, since the problem began, that it
+// lacks that problem. So a client that has itself stalled stays, as do all clients while the nodes or all relays are in trouble.
+func (s *Selector) findBetterLink(now time.Duration) (better *link, reason string) {
+	current := problemDisconnected
+	if s.active != nil {
+		current = s.active.updateProblem(now)
+	}
+	for _, target := range s.relays {
+		candidate := target.link
+		if candidate == s.active && candidate != nil && current == problemNone {
+			break
+		}
+		if candidate == nil || candidate == s.active || !candidate.isAnswering(now) {
+			continue
+		}
+		if s.active == nil && (better == nil || candidate.findProblem(now) < better.findProblem(now)) ||
+			s.active != nil && better == nil && s.isBetter(candidate, current, now) {
+			better = candidate
+		}
+	}
+	return better, current.String()
+}
+
+// isBetter compares candidate, which answers, with the link in use, which has current as its worst problem.
+func (s *Selector) isBetter(candidate *link, current problem, now time.Duration) bool {
+	active := s.active
+	if current == problemNone {
+		return candidate.findProblem(now) == problemNone && now-candidate.healthySince >= s.returnDelay
+	}
+	if candidate.answeredProbeTime < active.problemTime {
+		return false
+	}
+	switch current {
+	case problemStaleRanges:
+		// A range without a quorum becomes stale at every relay, but not at the same instant.
+		return candidate.findProblem(now) <= current && candidate.status.StaleRangeCount < active.status.StaleRangeCount &&
+			candidate.answeredProbeTime-active.problemTime >= s.scaleInterval(standbyProbeFactor)
+	case problemCutOff:
+		return candidate.status.NodeSilence < min(active.status.NodeSilence/2, s.timeout.get(now))
+	default:
+		return true
+	}
+}
+
+func (s *Selector) activateLink(next *link, reason string) {
+	previous := s.active
+	if s.active = next; previous != nil || s.changeCount > 0 {
+		s.config.Logger.Warn("changing to another relay", "address", next.relay.address, "reason", reason)
+	}
+	if previous != nil {
+		s.changeCount++
+		previous.wasLeft = true
+		previous.channels.Fail(errors.New("the client has changed to another relay"))
+	}
+	next.wasLeft, next.problem = false, problemNone
+	s.config.OnActivate()
+}
+
+// adjustLinks keeps the link in use, and those of the first healthy relays. A dial counts as healthy for a moment.
+func (s *Selector) adjustLinks(now time.Duration) {
+	healthyCount, linkCount := 0, 0
+	for _, target := range s.relays {
+		if target.link != nil {
+			linkCount++
+		}
+	}
+	for _, target := range s.relays {
+		if healthyCount >= healthyLinkCount {
+			if target.link != s.active {
+				target.closeLink()
+			}
+			continue
+		}
+		if target.link == nil && linkCount < maxLinkCount && now >= s.getRetryTime(target) {
+			target.link = newLink(s, target)
+			linkCount++
+		}
+		switch current := target.link; {
+		case current == nil:
+		case current.isSilent(now):
+			s.failLink(current, fmt.Errorf("no answer within %v", s.scaleInterval(silenceFactor)))
+		case current.answeredProbeTime == 0 && now-current.probeTime < s.scaleInterval(dialDelayFactor):
+			// The first choice gets a head start, or half of all clients would later return to it.
+			if healthyCount++; s.active == nil {
+				return
+			}
+		case current.findProblem(now) <= problemStaleRanges:
+			healthyCount++
+		}
+	}
+}
+
+func (s *Selector) getRetryTime(target *relay) time.Duration {
+	limit, duplicateDelay := s.scaleInterval(maxBackoffFactor), s.returnDelay
+	if s.active == nil || s.active.problem > problemStaleRanges {
+		limit, duplicateDelay = s.scaleInterval(urgentBackoffFactor), s.scaleInterval(urgentBackoffFactor)
+	}
+	if target.duplicateTime > target.failureTime {
+		return target.duplicateTime + duplicateDelay
+	}
+	if target.failureCount == 0 {
+		return 0
+	}
+	return target.failureTime + time.Duration(target.backoff*float64(min(s.config.ProbeInterval<<min(target.failureCount-1, 16), limit)))
+}
+
+// failLink closes failed, and has its address dialed again later.
+func (s *Selector) failLink(failed *link, cause error) {
+	target := failed.relay
+	target.closeLink()
+	target.failureCount, target.failureTime, target.backoff = target.failureCount+1, s.loop.Now(), (1+s.loop.Random().Float64())/2
+	s.reportFailure(target, cause)
+	s.task.Defer()
+	if failed == s.active {
+		s.active = nil
+		s.changeCount++
+		failed.channels.Fail(fmt.Errorf("relay %s: %w", target.address, cause))
+	}
+}
+
+func (s *Selector) reportFailure(target *relay, cause error) {
+	if target.failure = cause; s.config.OnError != nil {
+		s.config.OnError(target.address, cause)
+	}
+}
+
+func (r *relay) closeLink() {
+	if r.link != nil {
+		r.link.connection.Close()
+		r.link = nil
+	}
+}
+
+// failedConnection is the result of a Dial with no relay in use.
+type failedConnection struct{ isClosed bool }
+
+func newFailedConnection(loop eventloop.Loop, handler eventloop.Handler, cause error) *failedConnection {
+	failed := &failedConnection{}
+	loop.Defer(func() {
+		if !failed.isClosed {
+			handler.HandleClose(failed, cause)
+		}
+	})
+	return failed
+}
+
+func (*failedConnection) Send(wire.Message)               {}
+func (*failedConnection) SendBulk(wire.Message)           {}
+func (*failedConnection) GetProgress() eventloop.Progress { return eventloop.Progress{} }
+func (*failedConnection) GetQueuedBytes() int             { return 0 }
+func (*failedConnection) GetFormatVersion() uint8         { return wire.FormatVersion }
+func (c *failedConnection) Close()                        { c.isClosed = true }

@@ -1,0 +1,35 @@
+package relays
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A silence of up to maxFalseAlarmFactor times the timeout was a false alarm. A longer one was a fault, and says nothing about the next.
+	maxFalseAlarmFactor = 16
+	// The timeout is at most maxTimeoutFactor times its minimum, and halves in each halfLifeFactor times that minimum: 3.8 s and 9.6 s by default.
+	maxTimeoutFactor, halfLifeFactor = 64, 160
+)
+
+// timeout is the silence after which a client leaves a relay. A change costs the next relay a load of all the client's keys, so clients that
+// left every relay that is short of CPU would keep all of them so. For example, one that answers after 300 ms raises the timeout to 600 ms.
+type timeout struct {
+	minimum time.Duration
+	// raised is the value as of raisedAt.
+	raised, raisedAt time.Duration
+}
+
+func (t *timeout) get(now time.Duration) time.Duration {
+	if t.raised <= t.minimum {
+		return t.minimum
+	}
+	return max(t.minimum, time.Duration(float64(t.raised)*math.Exp2(-float64(now-t.raisedAt)/float64(halfLifeFactor*t.minimum))))
+}
+
+// recordFalseAlarm follows the end of a silence for which the client has left a relay.
+func (t *timeout) recordFalseAlarm(silence, now time.Duration) {
+	if current := t.get(now); silence <= maxFalseAlarmFactor*current {
+		t.raised, t.raisedAt = min(2*max(silence, current), maxTimeoutFactor*t.minimum), now
+	}
+}
