@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/s2"
+
+	"github.com/helmsgate/ringkv/internal/protocol/delta"
 )
 
 const (
@@ -40,11 +42,15 @@ func CompressValueWith(value []byte, copyBytes func([]byte) []byte) (stored []by
 }
 
 // GetValueLength returns the length, at most MaxValueBytes, of the value that stored holds under header.
-func GetValueLength(header Header, stored []byte) (int, error) {
-	if !header.Compressed {
+func GetValueLength(header Header, stored []byte) (length int, err error) {
+	switch {
+	case header.IsDelta():
+		length, err = delta.GetValueLength(header.GetDelta(stored))
+	case header.Compressed:
+		length, err = s2.DecodedLen(stored)
+	default:
 		return len(stored), nil
 	}
-	length, err := s2.DecodedLen(stored)
 	if err != nil {
 		return 0, fmt.Errorf("decompress version %v: %w", header.Version, err)
 	}
@@ -55,28 +61,51 @@ func GetValueLength(header Header, stored []byte) (int, error) {
 }
 
 // CopyValue fills value, whose length is that of GetValueLength, with the value that stored holds under header.
-func CopyValue(value []byte, header Header, stored []byte) error {
-	if !header.Compressed {
+func CopyValue(value []byte, header Header, stored []byte) (err error) {
+	switch {
+	case header.IsDelta():
+		err = header.WithAnchor(stored, func(anchor []byte) error { return delta.Apply(value, anchor, header.GetDelta(stored)) })
+	case header.Compressed:
+		_, err = s2.Decode(value, stored)
+	default:
 		copy(value, stored)
-		return nil
 	}
-	if _, err := s2.Decode(value, stored); err != nil {
+	if err != nil {
 		return fmt.Errorf("decompress version %v: %w", header.Version, err)
 	}
 	return nil
 }
 
-// DecompressValue returns the value that stored holds under header. For an
-// uncompressed record that is stored itself. It allocates at most MaxValueBytes.
+// DecompressValue returns the value that stored holds under header. Unless the record is compressed
+// or a delta, that is stored itself. It allocates at most MaxValueBytes.
 func DecompressValue(header Header, stored []byte) ([]byte, error) {
-	if !header.Compressed {
+	return decodeValue(header, stored, new([]byte))
+}
+
+// WithValue calls use with the result of DecompressValue, which is valid until use returns.
+func WithValue(header Header, stored []byte, use func(value []byte) error) error {
+	buffer := compressionBuffers.Get().(*[]byte)
+	defer compressionBuffers.Put(buffer)
+	value, err := decodeValue(header, stored, buffer)
+	if err != nil {
+		return err
+	}
+	return use(value)
+}
+
+// decodeValue is DecompressValue that decodes into buffer, which it grows.
+func decodeValue(header Header, stored []byte, buffer *[]byte) ([]byte, error) {
+	if !header.Compressed && !header.IsDelta() {
 		return stored, nil
 	}
 	length, err := GetValueLength(header, stored)
 	if err != nil {
 		return nil, err
 	}
-	value := make([]byte, length)
+	if cap(*buffer) < length {
+		*buffer = make([]byte, length)
+	}
+	value := (*buffer)[:length]
 	if err := CopyValue(value, header, stored); err != nil {
 		return nil, err
 	}

@@ -12,6 +12,9 @@ const (
 // IsDecodable reports whether DecompressValue accepts stored under h. Its time follows the length of stored:
 // a decoder would spend a node's loop on up to MaxValueBytes for each few bytes received.
 func (h *Header) IsDecodable(stored []byte) bool {
+	if h.IsDelta() {
+		return h.isDeltaWellFormed(stored)
+	}
 	if !h.Compressed {
 		return true
 	}

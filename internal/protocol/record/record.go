@@ -59,6 +59,7 @@ type Header struct {
 	// ValueLength and Checksum describe the stored bytes.
 	ValueLength uint32
 	Checksum    uint32
+	Anchor      Anchor
 	Expiry      Expiry
 	Lineage     Lineage
 	// Link is set only while a grouped record is pending.

@@ -319,6 +319,9 @@ func (c *Codec) Header(header *record.Header) {
 	if !c.isDecoding && !header.Lineage.IsZero() {
 		checksumField |= extensionLineage
 	}
+	if !c.isDecoding && header.IsDelta() {
+		checksumField |= extensionAnchor
+	}
 	Integer(c, &checksumField)
 	if c.isDecoding {
 		header.Checksum = uint32(checksumField)

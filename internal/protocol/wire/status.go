@@ -27,4 +27,6 @@ const (
 	StatusDenied
 	// StatusNoSpace means that the node's disk or index is full. It may still take other changes.
 	StatusNoSpace
+	// StatusAnchorMissing means that the node lacks the anchor that a Write omits. It needs format version 5.
+	StatusAnchorMissing
 )

@@ -58,8 +58,7 @@ func (m *PrepareReply) Transcode(c *Codec) {
 	Integer(c, &m.Status)
 	Integer(c, &m.Generation)
 	Integer(c, &m.Floor)
-	c.ClientHeader(&m.Newest)
-	c.Bytes(&m.Value)
+	c.transcodeClientValue(&m.Newest, &m.Value)
 	Integer(c, &m.Window)
 }
 

@@ -1,0 +1,107 @@
+package record
+
+import (
+	"fmt"
+	"hash/crc32"
+
+	"github.com/helmsgate/ringkv/internal/protocol/delta"
+)
+
+// Anchor describes the first part of the stored bytes of a delta record: the stored bytes of an earlier value of the key,
+// to which Header.Compressed applies. The rest is the delta from that value. So the record can be decoded by itself.
+//
+// The anchor's bytes may be omitted for a receiver that has them. For example, version 3.1 has a value of 1,000 bytes.
+// Version 3.2 has a ValueLength of 1,020 and Anchor{3.1, 1000}, and a voter that holds 3.1 gets 20 bytes.
+// journal/decisions/deltas.md has the reasons.
+type Anchor struct {
+	// Version is that of the record with which the writer first sent the anchor: as its whole value, or as its Anchor.
+	Version Version
+	// Length is zero in a record that is no delta.
+	Length, Checksum uint32
+}
+
+// IsDelta reports whether the stored bytes of h are an anchor and a delta.
+func (h *Header) IsDelta() bool { return h.Anchor.Length != 0 }
+
+// HasValidAnchor reports whether the Anchor of a delta record leaves a delta, and does not follow the record.
+func (h *Header) HasValidAnchor() bool {
+	return h.Anchor.Length > 0 && h.Anchor.Length < h.ValueLength && !h.Anchor.Version.IsZero() && h.Anchor.Version.Compare(h.Version) <= 0
+}
+
+// GetOfferedAnchor returns the Anchor whose bytes a holder of h has: that of a delta record, or else the value itself.
+func (h *Header) GetOfferedAnchor() Anchor {
+	if h.IsDelta() {
+		return h.Anchor
+	}
+	return Anchor{h.Version, h.ValueLength, h.Checksum}
+}
+
+// FollowsAnchor reports whether h is a delta record whose anchor was sent with an earlier record.
+func (h *Header) FollowsAnchor() bool { return h.IsDelta() && h.Anchor.Version != h.Version }
+
+// OmitsAnchor reports whether stored is only the delta of h.
+func (h *Header) OmitsAnchor(stored []byte) bool {
+	return h.IsDelta() && len(stored) == int(h.ValueLength-h.Anchor.Length)
+}
+
+// GetDelta returns the delta in stored, which may omit the anchor, or nil if there is none.
+func (h *Header) GetDelta(stored []byte) []byte {
+	switch {
+	case h.OmitsAnchor(stored):
+		return stored
+	case h.IsDelta() && h.Describes(stored):
+		return stored[h.Anchor.Length:]
+	}
+	return nil
+}
+
+// ExtendChecksum returns the Header.Checksum of the bytes that have checksum, followed by data.
+func ExtendChecksum(checksum uint32, data []byte) uint32 {
+	return crc32.Update(checksum, castagnoliTable, data)
+}
+
+// IsIntact reports whether stored, which may omit the anchor, has the lengths and checksums in h.
+func (h *Header) IsIntact(stored []byte) bool {
+	if h.OmitsAnchor(stored) {
+		return ExtendChecksum(h.Anchor.Checksum, stored) == h.Checksum
+	}
+	return h.Describes(stored) && ComputeChecksum(stored[:h.Anchor.Length]) == h.Anchor.Checksum &&
+		ExtendChecksum(h.Anchor.Checksum, stored[h.Anchor.Length:]) == h.Checksum
+}
+
+// isDeltaWellFormed is IsDecodable for a delta record. Only decoding can check the delta against a compressed
+// anchor that stored omits, or verify the checksum of the value.
+func (h *Header) isDeltaWellFormed(stored []byte) bool {
+	anchorHeader, anchorLength := Header{Compressed: h.Compressed}, MaxValueBytes
+	if h.Describes(stored) {
+		if !anchorHeader.IsDecodable(stored[:h.Anchor.Length]) {
+			return false
+		}
+		anchorLength, _ = GetValueLength(anchorHeader, stored[:h.Anchor.Length])
+	} else if !h.Compressed {
+		anchorLength = int(h.Anchor.Length)
+	}
+	_, err := GetValueLength(*h, stored)
+	return err == nil && delta.IsWellFormed(h.GetDelta(stored), anchorLength)
+}
+
+// WithAnchor calls use with the value that the anchor of the delta record h holds, which is valid until use returns.
+func (h *Header) WithAnchor(stored []byte, use func(anchor []byte) error) error {
+	if !h.Describes(stored) {
+		return fmt.Errorf("decode version %v: got %d of its %d bytes", h.Version, len(stored), h.ValueLength)
+	}
+	return WithValue(Header{Version: h.Version, Compressed: h.Compressed}, stored[:h.Anchor.Length], use)
+}
+
+// ResolveDelta replaces the stored bytes of a delta record, and their description, by the result of CompressValue
+// for its value. It leaves any other record as it is.
+func (r *Record) ResolveDelta() error {
+	if !r.IsDelta() {
+		return nil
+	}
+	return WithValue(r.Header, r.Value, func(value []byte) error {
+		r.Value, r.Compressed = CompressValue(value)
+		r.Anchor, r.ValueLength, r.Checksum = Anchor{}, uint32(len(r.Value)), ComputeChecksum(r.Value)
+		return nil
+	})
+}
