@@ -13,8 +13,6 @@ type Acceptor struct {
 	loop    eventloop.Loop
 	handler eventloop.Handler
 	sets    map[eventloop.Connection]*Set
-	// OnOpen, unless nil, sees each new channel before its first message.
-	OnOpen func(opened *Channel, carrier eventloop.Connection)
 }
 
 // NewAcceptor returns an Acceptor with no carrier.
@@ -36,11 +34,9 @@ func (a *Acceptor) HandleMessage(carrier eventloop.Connection, message wire.Mess
 		set = NewSet(a.loop, carrier)
 		a.sets[carrier] = set
 	}
-	if opened, err := set.Accept(request, MaxChannels, a.handler); err != nil {
+	if err := set.Accept(request, MaxChannels, a.handler); err != nil {
 		carrier.Send(&wire.CloseChannel{Channel: request.Channel, Reason: err.Error()})
 		set.HandleMessage(&wire.CloseChannel{Channel: request.Channel, Reason: err.Error()})
-	} else if a.OnOpen != nil {
-		a.OnOpen(opened, carrier)
 	}
 }
 

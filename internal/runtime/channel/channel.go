@@ -26,17 +26,12 @@ type Set struct {
 	channels map[uint64]*Channel
 	// lastID is the highest ID that has been opened.
 	lastID uint64
-	// OnEmpty, unless nil, runs when a Close at either end has ended the last channel.
-	OnEmpty func()
 }
 
 // NewSet returns a Set with no channel. The handler of carrier must call HandleMessage, and Fail when carrier ends.
 func NewSet(loop eventloop.Loop, carrier eventloop.Connection) *Set {
 	return &Set{loop: loop, carrier: carrier, channels: map[uint64]*Channel{}}
 }
-
-// GetCount returns the number of open channels.
-func (s *Set) GetCount() int { return len(s.channels) }
 
 // Open starts a channel, with address as its wire.OpenChannel.Address.
 func (s *Set) Open(address string, handler eventloop.Handler) *Channel {
@@ -46,14 +41,15 @@ func (s *Set) Open(address string, handler eventloop.Handler) *Channel {
 }
 
 // Accept adds the channel of request, or fails if its ID has been used or the Set has maxCount channels.
-func (s *Set) Accept(request *wire.OpenChannel, maxCount int, handler eventloop.Handler) (*Channel, error) {
+func (s *Set) Accept(request *wire.OpenChannel, maxCount int, handler eventloop.Handler) error {
 	if request.Channel <= s.lastID {
-		return nil, fmt.Errorf("%w: channel %d was opened after channel %d", wire.ErrMalformed, request.Channel, s.lastID)
+		return fmt.Errorf("%w: channel %d was opened after channel %d", wire.ErrMalformed, request.Channel, s.lastID)
 	}
 	if len(s.channels) >= maxCount {
-		return nil, fmt.Errorf("the connection has its limit of %d channels", maxCount)
+		return fmt.Errorf("the connection has its limit of %d channels", maxCount)
 	}
-	return s.addChannel(request.Channel, request.Address, handler), nil
+	s.addChannel(request.Channel, request.Address, handler)
+	return nil
 }
 
 func (s *Set) addChannel(id uint64, address string, handler eventloop.Handler) *Channel {
@@ -90,9 +86,7 @@ func (s *Set) Fail(cause error) {
 	for _, id := range slices.Sorted(maps.Keys(s.channels)) {
 		// An earlier handler may have closed it.
 		if failed := s.channels[id]; failed != nil {
-			delete(s.channels, id)
-			failed.isClosed = true
-			s.carrier.Send(&wire.CloseChannel{Channel: id})
+			failed.Close()
 			failed.handler.HandleClose(failed, cause)
 		}
 	}
@@ -114,9 +108,6 @@ type Channel struct {
 }
 
 var _ eventloop.PathMeter = (*Channel)(nil)
-
-// SetHandler replaces the handler.
-func (c *Channel) SetHandler(handler eventloop.Handler) { c.handler = handler }
 
 // Send implements eventloop.Connection.
 func (c *Channel) Send(message wire.Message) {
@@ -169,9 +160,7 @@ func (c *Channel) CloseWithReason(reason string) {
 
 func (c *Channel) remove() {
 	c.isClosed = true
-	if delete(c.set.channels, c.id); len(c.set.channels) == 0 && c.set.OnEmpty != nil {
-		c.set.OnEmpty()
-	}
+	delete(c.set.channels, c.id)
 }
 
 // GetPath implements eventloop.PathMeter, for the carrier.
@@ -192,6 +181,9 @@ func (c *Channel) GetPeerCertificate() *x509.Certificate {
 
 // GetAddress returns its wire.OpenChannel.Address.
 func (c *Channel) GetAddress() string { return c.address }
+
+// GetCarrier returns the connection that the channel shares.
+func (c *Channel) GetCarrier() eventloop.Connection { return c.set.carrier }
 
 // GetRemoteAddress names the other end of the channel, and that of the carrier.
 func (c *Channel) GetRemoteAddress() string {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	clientcore "github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/client/relays"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/client/writer"
@@ -17,9 +18,11 @@ import (
 // client is one application process. Its
 // methods record their calls in the history.
 type client struct {
-	cluster    *cluster
-	address    string
-	process    *simnet.Process
+	cluster *cluster
+	address string
+	process *simnet.Process
+	// relays is nil in a client that dials the nodes.
+	relays     *relays.Selector
 	session    *session.Session
 	reader     *view.Reader
 	dispatcher *writer.Dispatcher
@@ -48,11 +51,14 @@ func (c *cluster) startClient() *client {
 	started := &client{cluster: c, address: address, process: process, savedVersions: map[keyVersion]bool{}, ownedKeys: map[string]bool{}}
 	sessionConfig := c.settings.session
 	sessionConfig.Loop, sessionConfig.Network, sessionConfig.Addresses = process, process, c.listAddresses()
+	if c.drawsRelays() {
+		sessionConfig.UsesRelay, sessionConfig.Addresses = true, c.listRelayAddresses()
+	}
 	core := clientcore.New(clientcore.Config{
-		Session: sessionConfig, View: c.settings.view, Writer: c.settings.writer,
+		Session: sessionConfig, Relays: c.settings.relaySelector, View: c.settings.view, Writer: c.settings.writer,
 		OnSaved: func(saved record.Record) { started.savedVersions[keyVersion{saved.Key, saved.Version}] = true },
 	})
-	started.session, started.reader, started.dispatcher = core.Session, core.Reader, core.Dispatcher
+	started.relays, started.session, started.reader, started.dispatcher = core.Relays, core.Session, core.Reader, core.Dispatcher
 	for range pickElement(c.random, 1, 1, 2) {
 		started.addView()
 	}

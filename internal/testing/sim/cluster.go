@@ -33,6 +33,7 @@ type cluster struct {
 	options  Options
 	machines []*machine
 	clients  []*client
+	relays   []*relayMachine
 	operator *operator
 	history  history.History
 	counts   Counts

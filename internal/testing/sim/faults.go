@@ -90,6 +90,7 @@ func startFaults(c *cluster, load *workload) *injector {
 	if c.settings.allowsVoterChanges() {
 		f.mix = append(f.mix, drawMix(c.random, membershipFaults)...)
 	}
+	f.mix = append(f.mix, c.drawRelayFaults()...)
 	f.losses.controllerCount = len(c.ring.Controllers)
 	c.onMessage = f.handleMessage
 	if c.random.IntN(3) > 0 {

@@ -26,7 +26,7 @@ func (f *injector) addHold(name string, duration time.Duration, filter messageFi
 }
 
 func (f *injector) isHeld(from, to string, message wire.Message) bool {
-	return slices.ContainsFunc(f.holds, func(filter *messageFilter) bool { return (*filter)(from, to, message) })
+	return slices.ContainsFunc(f.holds, func(filter *messageFilter) bool { return (*filter)(from, to, wire.Unwrap(message)) })
 }
 
 // holdMessageKind delays one step of the protocol at target, while the others go on.

@@ -20,13 +20,23 @@ type requestKey struct {
 	requestID    uint64
 }
 
+// nameEndpoint returns address, with the channel of message if it has one. Request IDs are unique only in that.
+func nameEndpoint(address string, message wire.Message) string {
+	if forwarded, isForwarded := message.(*wire.Forwarded); isForwarded {
+		return fmt.Sprint(address, "#", forwarded.Channel)
+	}
+	return address
+}
+
 func (c *cluster) observeDelivery(from, to string, message wire.Message) {
+	sender := nameEndpoint(from, message)
+	message = wire.Unwrap(message)
 	if c.options.Log != nil && c.options.LogsMessages {
 		encoded, _ := json.Marshal(message)
-		c.logf("  %s > %s %s %.1500s", from, to, strings.TrimPrefix(fmt.Sprintf("%T", message), "*wire."), encoded)
+		c.logf("  %s > %s %s %.1500s", sender, to, strings.TrimPrefix(fmt.Sprintf("%T", message), "*wire."), encoded)
 	}
-	if write, isWrite := message.(*wire.Write); isWrite {
-		c.openWrites[requestKey{from, to, write.RequestID}] = write
+	if write, isWrite := message.(*wire.Write); isWrite && c.findMachine(to) != nil {
+		c.openWrites[requestKey{sender, to, write.RequestID}] = write
 		generation := keyVersion{write.Record.Key, record.Version{Generation: write.Record.Version.Generation}}
 		c.generationWrites[generation] = append(c.generationWrites[generation], write)
 	}
@@ -36,9 +46,11 @@ func (c *cluster) observeDelivery(from, to string, message wire.Message) {
 }
 
 func (c *cluster) observeSend(from, to string, message wire.Message) {
+	receiver := nameEndpoint(to, message)
+	message = wire.Unwrap(message)
 	c.observeForceAcquire(message)
 	if reply, isReply := message.(*wire.WriteReply); isReply {
-		key := requestKey{to, from, reply.RequestID}
+		key := requestKey{receiver, from, reply.RequestID}
 		if write := c.openWrites[key]; write != nil && reply.Status == wire.StatusOK {
 			for saved := range write.ListRecords {
 				c.recordAcknowledgement(*saved)

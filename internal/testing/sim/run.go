@@ -32,8 +32,10 @@ type Result struct {
 
 // Run forms a cluster, applies the load and faults of seed, heals the cluster and
 // checks the result. It is safe to call concurrently.
-func Run(seed uint64, options Options) Result {
-	drawn := drawSettings(seed)
+func Run(seed uint64, options Options) Result { return runRandomScenario(drawSettings(seed), options) }
+
+func runRandomScenario(drawn settings, options Options) Result {
+	seed := drawn.world.Seed
 	// Three of four markets have a short retention, and one of four other seeds.
 	if (seed%3 == 1) == (seed/30%4 != 0) {
 		drawn.shortenRetention(drawn.faultDuration * time.Duration(1+seed/120%6))
@@ -100,12 +102,18 @@ func runScenario(drawn settings, options Options, scenario func(*cluster)) (resu
 				c.counts.addNode(m.node)
 			}
 		}
+		for _, cl := range c.clients {
+			if cl.relays != nil {
+				c.counts[RelayChanges] += cl.relays.GetStats().ChangeCount
+			}
+		}
 		c.counts.addHistory(&c.history)
 		c.counts[Events], c.counts[SimulatedMilliseconds] = c.GetEventCount(), uint64(c.Now().Milliseconds())
 		result = Result{Err: c.err, Counts: c.counts, TraceHash: c.GetTraceHash()}
 	}()
 	c.logf("settings: %+v", drawn)
 	if c.form(); c.err == nil {
+		c.addRelays()
 		scenario(c)
 	}
 	return result

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/relays"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/client/writer"
@@ -15,6 +16,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/replica/admission"
 	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/relay"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 )
 
@@ -27,11 +29,16 @@ const (
 // times shorter than in production, so that one simulated second has several voter
 // changes and purges. Only tuning fields of the product's configurations are set.
 type settings struct {
-	world   simnet.Config
-	node    node.Config
-	session session.Config
-	writer  writer.Config
-	view    view.Config
+	world         simnet.Config
+	node          node.Config
+	session       session.Config
+	writer        writer.Config
+	view          view.Config
+	relay         relay.Config
+	relaySelector relays.Config
+	// Of the clients of a cluster with relays, directClientShare dial the nodes.
+	relayCount        int
+	directClientShare float64
 
 	nodeCount, rackCount, clientCount int
 	keys                              []string

@@ -24,12 +24,12 @@ import (
 const heapBytesPerWorker = 32 << 20
 
 type campaign struct {
-	checksOverload         bool
-	firstSeed, seedStep    uint64
-	seedCount, maxFailures uint64
-	timeLimit              time.Duration
-	workerCount            int
-	profilePath            string
+	checksOverload, hasRelays bool
+	firstSeed, seedStep       uint64
+	seedCount, maxFailures    uint64
+	timeLimit                 time.Duration
+	workerCount               int
+	profilePath               string
 
 	startedCount, failureCount atomic.Uint64
 	mutex                      sync.Mutex
@@ -49,6 +49,7 @@ func main() {
 	replaySeed := flag.Uint64("replay", 0, "run only this seed, and log its faults, rings and calls")
 	logsMessages := flag.Bool("messages", false, "with -replay, log every message too")
 	flag.BoolVar(&c.checksOverload, "overload", false, "run load spikes on finite hardware, instead of faults")
+	flag.BoolVar(&c.hasRelays, "relays", false, "connect most clients through relays, and add their faults")
 	flag.Parse()
 
 	var err error
@@ -68,6 +69,9 @@ func main() {
 func (c *campaign) simulate(seed uint64, options sim.Options) sim.Result {
 	if c.checksOverload {
 		return sim.RunOverload(seed, options)
+	}
+	if c.hasRelays {
+		return sim.RunWithRelays(seed, options)
 	}
 	return sim.Run(seed, options)
 }

@@ -1,0 +1,144 @@
+package relay
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/channel"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+)
+
+const (
+	// maxQueuedBytes is the backlog to a node from which a client that adds to it loses its channel. At twice that, all would lose the connection.
+	maxQueuedBytes = 32 << 20
+	// connectInterval is the time between two dials of a running node that no client asks for.
+	connectInterval = time.Second
+)
+
+// forwarder joins each channel of a client with one to the node that it names. It stays connected to every running node, so that the clients
+// of a failed relay wait for no handshake. These are not the cache's connections, so a load delays no reply to a write.
+type forwarder struct {
+	loop    eventloop.Loop
+	network eventloop.Network
+	ring    *ring.Ring
+	// carriers has the open connections.
+	carriers map[ring.NodeID]*carrier
+	// outbound has the channel to a node for each channel of a client.
+	outbound     map[*channel.Channel]*channel.Channel
+	connectTime  time.Duration
+	messageCount uint64
+}
+
+// carrier is the connection to one node.
+type carrier struct {
+	forwarder  *forwarder
+	node       ring.NodeID
+	address    string
+	connection eventloop.Connection
+	channels   *channel.Set
+}
+
+// replyHandler passes what a node sends in one channel to the client's.
+type replyHandler struct {
+	forwarder *forwarder
+	inbound   *channel.Channel
+}
+
+func newForwarder(loop eventloop.Loop, network eventloop.Network) *forwarder {
+	return &forwarder{loop: loop, network: network, carriers: map[ring.NodeID]*carrier{}, outbound: map[*channel.Channel]*channel.Channel{}}
+}
+
+func (f *forwarder) handleRing(current *ring.Ring) {
+	f.ring = current
+	for _, id := range slices.Sorted(maps.Keys(f.carriers)) {
+		if open, member := f.carriers[id], current.FindNode(id); member == nil || member.Address != open.address {
+			open.fail(fmt.Errorf("node %d is no longer at %s", id, open.address))
+		}
+	}
+}
+
+func (f *forwarder) connectToNodes(now time.Duration) {
+	if now < f.connectTime {
+		return
+	}
+	f.connectTime = now + connectInterval
+	for index := range f.ring.Nodes {
+		if member := &f.ring.Nodes[index]; member.State.IsRunning() {
+			f.findOrDialCarrier(member)
+		}
+	}
+}
+
+func (f *forwarder) findOrDialCarrier(member *ring.Node) *carrier {
+	if f.carriers[member.ID] == nil {
+		added := &carrier{forwarder: f, node: member.ID, address: member.Address}
+		added.connection = f.network.Dial(member.Address, added)
+		added.connection.Send(&wire.Hello{ClusterID: f.ring.ClusterID, Node: member.ID, IsCheckOnly: true})
+		added.channels, f.carriers[member.ID] = channel.NewSet(f.loop, added.connection), added
+	}
+	return f.carriers[member.ID]
+}
+
+// forwardToNode dials only the addresses of the ring, whatever a client names.
+func (f *forwarder) forwardToNode(inbound *channel.Channel, message wire.Message) {
+	outbound := f.outbound[inbound]
+	if outbound == nil {
+		member := f.ring.FindNodeByAddress(inbound.GetAddress())
+		if member == nil {
+			inbound.CloseWithReason(fmt.Sprintf("version %d of the ring, which the relay has, has no node at that address", f.ring.Version))
+			return
+		}
+		outbound = f.findOrDialCarrier(member).channels.Open(channel.GetRemoteAddress(inbound.GetCarrier()), &replyHandler{f, inbound})
+		f.outbound[inbound] = outbound
+	}
+	if queuedBytes := outbound.GetQueuedBytes(); queuedBytes > maxQueuedBytes {
+		inbound.CloseWithReason(fmt.Sprintf("the relay has %d bytes queued for that node, limit %d", queuedBytes, maxQueuedBytes))
+		f.handleClose(inbound)
+		return
+	}
+	f.passMessage(inbound, outbound, message)
+}
+
+func (f *forwarder) passMessage(source, target *channel.Channel, message wire.Message) {
+	if f.messageCount++; source.IsReceivingBulk() {
+		target.SendBulk(message)
+	} else {
+		target.Send(message)
+	}
+}
+
+func (f *forwarder) handleClose(inbound *channel.Channel) {
+	if outbound := f.outbound[inbound]; outbound != nil {
+		outbound.Close()
+		delete(f.outbound, inbound)
+	}
+}
+
+func (h *replyHandler) HandleMessage(outbound eventloop.Connection, message wire.Message) {
+	h.forwarder.passMessage(outbound.(*channel.Channel), h.inbound, message)
+}
+
+func (h *replyHandler) HandleClose(_ eventloop.Connection, cause error) {
+	h.inbound.CloseWithReason("at the relay: " + cause.Error())
+	delete(h.forwarder.outbound, h.inbound)
+}
+
+func (c *carrier) HandleMessage(_ eventloop.Connection, message wire.Message) {
+	if refusal, isRefusal := message.(*wire.Refusal); isRefusal {
+		c.fail(refusal.ToError())
+	} else {
+		c.channels.HandleMessage(message)
+	}
+}
+
+func (c *carrier) HandleClose(_ eventloop.Connection, cause error) { c.fail(cause) }
+
+func (c *carrier) fail(cause error) {
+	c.connection.Close()
+	delete(c.forwarder.carriers, c.node)
+	c.channels.Fail(cause)
+}

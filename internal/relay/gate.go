@@ -1,0 +1,164 @@
+package relay
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/client/view"
+	"github.com/helmsgate/ringkv/internal/node/feed"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/channel"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+)
+
+// heartbeatInterval is the time between two watermarks of an unchanged stream. A client judges a relay by its probes, not by these.
+const heartbeatInterval = 100 * time.Millisecond
+
+// gate stands between the clients and the feed. It has the cache load what a stream subscribes to, and passes the
+// stream's messages on in order, each once the cache can answer it (stream.go). Many clients thus share one load, and one barrier.
+type gate struct {
+	config *Config
+	loop   eventloop.Loop
+	reader *view.Reader
+	cache  cache
+	feed   *feed.Feed
+	router eventloop.Router
+
+	clientsByChannel map[*channel.Channel]*client
+	// clients holds the same clients, oldest first.
+	clients []*client
+	// ranges is parallel to the ranges of cache.ring. dueRanges are those that releaseTask is to check.
+	ranges      []rangeQueue
+	dueRanges   []int
+	releaseTask *eventloop.Task
+
+	// streamBytes is the memory of the streams, with their subscriptions and held messages.
+	streamBytes int64
+	// evictionTime is the earliest time of the next evictStreams.
+	evictionTime time.Duration
+	stats        Stats
+}
+
+// client is one channel to the relay itself.
+type client struct {
+	channel *channel.Channel
+	streams map[uint64]*stream
+}
+
+func (c *client) listStreams() []*stream {
+	return slices.SortedFunc(maps.Values(c.streams), func(left, right *stream) int { return cmp.Compare(left.id, right.id) })
+}
+
+func newGate(config *Config, reader *view.Reader) *gate {
+	g := &gate{config: config, loop: config.Loop, reader: reader, cache: cache{config: config, loop: config.Loop}, clientsByChannel: map[*channel.Channel]*client{}}
+	tuning := config.Feed
+	tuning.Loop, tuning.Store, tuning.Replica, tuning.ScanSpan = config.Loop, &g.cache, &g.cache, g.cache.scanSpan
+	tuning.MinHeartbeat, tuning.MaxHeartbeat = cmp.Or(tuning.MinHeartbeat, heartbeatInterval), cmp.Or(tuning.MaxHeartbeat, heartbeatInterval)
+	// Config.MaxBytes limits the subscriptions.
+	tuning.StaleAfter, tuning.MaxSubscriptions = config.StaleAfter, math.MaxInt
+	g.feed = feed.New(tuning)
+	g.feed.AddRoutes(&g.router)
+	g.releaseTask = eventloop.NewTask(g.loop, g.releaseMessages)
+	return g
+}
+
+func (g *gate) getStats() Stats {
+	stats := g.stats
+	stats.Feed, stats.ClientCount = g.feed.GetStats(), len(g.clients)
+	stats.CachedWatchCount, stats.UsedBytes = len(g.cache.watches), g.getUsedBytes()
+	return stats
+}
+
+func (g *gate) handleMessage(inbound *channel.Channel, message wire.Message) {
+	sender := g.clientsByChannel[inbound]
+	if sender == nil {
+		sender = &client{channel: inbound, streams: map[uint64]*stream{}}
+		g.clientsByChannel[inbound], g.clients = sender, append(g.clients, sender)
+	}
+	switch message := message.(type) {
+	case *wire.Hello:
+		inbound.Send(wire.NewRingUpdate(g.cache.ring, message.RingVersion))
+	case *wire.OpenStream:
+		g.openStream(sender, message)
+	case *wire.StreamRequest:
+		if target := sender.streams[message.StreamID]; target != nil {
+			g.handleRequest(target, message)
+		}
+	case *wire.SetTick:
+		if target := sender.streams[message.StreamID]; target != nil {
+			g.holdMessage(target, message)
+		}
+	case *wire.CloseStream:
+		if target := sender.streams[message.StreamID]; target != nil {
+			g.closeStream(target)
+		}
+	default:
+		if eventloop.IsType[*wire.Read](message) || !g.router.Dispatch(inbound, message) {
+			inbound.Send(&wire.Refusal{Reason: fmt.Sprintf("a relay does not itself answer a message of kind %d", message.Kind())})
+			inbound.Close()
+			g.handleClose(inbound)
+		}
+	}
+}
+
+func (g *gate) handleClose(inbound *channel.Channel) {
+	closed := g.clientsByChannel[inbound]
+	if closed == nil {
+		return
+	}
+	g.feed.HandleClose(inbound)
+	for _, open := range closed.listStreams() {
+		g.closeStream(open)
+	}
+	delete(g.clientsByChannel, inbound)
+	g.clients = slices.DeleteFunc(g.clients, func(other *client) bool { return other == closed })
+}
+
+// handleRing ends the open streams that no longer lie within one range, and all streams of an earlier incarnation.
+func (g *gate) handleRing(current *ring.Ring) {
+	previous := g.cache.ring
+	g.cache.ring = current
+	isNewIncarnation := previous == nil || previous.Incarnation != current.Incarnation
+	hasSameSpans := !isNewIncarnation && slices.EqualFunc(previous.Ranges, current.Ranges, func(left, right ring.Range) bool { return left.Span == right.Span })
+	if !hasSameSpans {
+		g.ranges, g.dueRanges = make([]rangeQueue, len(current.Ranges)), nil
+	}
+	for _, told := range g.clients {
+		told.channel.Send(&wire.RingUpdate{Version: current.Version})
+		if hasSameSpans {
+			continue
+		}
+		for _, open := range told.listStreams() {
+			if open.isWaiting = false; isNewIncarnation || open.isOpenInFeed && !g.canServe(open) {
+				g.failStream(open, wire.StatusWrongNode)
+			} else if open.held.Len() > 0 {
+				g.awaitRange(open)
+			}
+		}
+	}
+	if isNewIncarnation {
+		g.cache.reset(g.reader.NewMirror(g, g.config.DeliveryInterval))
+	}
+}
+
+// HandleChange implements view.MirrorObserver.
+func (g *gate) HandleChange(slot ring.Slot, key string, isGrouped bool) {
+	if g.stats.ReceivedRecords++; isGrouped {
+		g.feed.HandleGroupedSaved(slot, key)
+	} else {
+		g.feed.HandleSaved(slot, key, 0)
+	}
+}
+
+// checkState runs at every Config.CheckInterval.
+func (g *gate) checkState(now time.Duration) {
+	for index := range g.ranges {
+		g.HandleProgress(index)
+	}
+	g.enforceLimits(now)
+}

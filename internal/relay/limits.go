@@ -1,0 +1,69 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+// A relay cannot know the size of a watch before it has loaded it. So past half of Config.MaxBytes it tells the clients that add or
+// await a watch to withdraw their incomplete ones, as a node does. Past Config.MaxBytes it ends streams, whose lag then grows.
+
+// evictionIntervalFactor times Config.CheckInterval lets the cache free what the last eviction has released.
+const evictionIntervalFactor = 10
+
+func (g *gate) getUsedBytes() int64 { return g.cache.getBytes() + g.streamBytes }
+
+// isOverWatchLimit frees the unused watches first.
+func (g *gate) isOverWatchLimit() bool {
+	if g.getUsedBytes() > g.config.MaxBytes/2 {
+		g.cache.removeUnused(0)
+	}
+	return g.getUsedBytes() > g.config.MaxBytes/2
+}
+
+// refuseWatches fails the incomplete watches of target. It lifts the limit at once, so that each later watch gets an answer of its own.
+func (g *gate) refuseWatches(target *client) {
+	g.stats.RefusedWatches++
+	target.channel.Send(&wire.WatchLimit{RefusesKeys: true, RefusesPrefixes: true})
+	target.channel.Send(&wire.WatchLimit{})
+}
+
+func (g *gate) enforceLimits(now time.Duration) {
+	g.cache.removeUnused(g.config.Retention)
+	if !g.isOverWatchLimit() {
+		return
+	}
+	var loading []*stream
+	refused := map[*client]bool{}
+	for index := range g.ranges {
+		for _, waiting := range g.ranges[index].streams {
+			if waiting.isLoading() {
+				if loading = append(loading, waiting); !refused[waiting.client] {
+					refused[waiting.client] = true
+					g.refuseWatches(waiting.client)
+				}
+			}
+		}
+	}
+	if g.getUsedBytes() > g.config.MaxBytes && now >= g.evictionTime {
+		g.evictionTime = now + evictionIntervalFactor*g.config.CheckInterval
+		g.evictStreams(loading)
+	}
+}
+
+// evictStreams ends the streams of loading, or else those of the newest client that has any.
+func (g *gate) evictStreams(loading []*stream) {
+	evicted := loading
+	for _, newest := range slices.Backward(g.clients) {
+		if len(evicted) == 0 {
+			evicted = newest.listStreams()
+		}
+	}
+	g.config.Logger.Error("the relay is out of memory, and ends streams of its clients; raise --memory-bytes, or add relays",
+		"used_bytes", g.getUsedBytes(), "max_bytes", g.config.MaxBytes, "stream_count", len(evicted))
+	for _, open := range evicted {
+		g.failStream(open, wire.StatusOverloaded)
+	}
+}
