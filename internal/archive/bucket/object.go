@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/minio/minio-go/v7"
+	"golang.org/x/sync/errgroup"
 )
 
 // uploadPartBytes is held in memory. An object has at most 10,000 parts, so 1.3 TB.
@@ -49,20 +51,19 @@ func UploadObject(ctx context.Context, url string, write func(io.Writer) error) 
 		return err
 	}
 	input, output := io.Pipe()
-	uploadErrors := make(chan error, 1)
-	go func() {
+	var upload errgroup.Group
+	upload.Go(func() error {
 		// The library aborts a failed upload with this context, so it must outlast a cancellation. The pipe passes that on.
 		_, err := parent.client.Client.PutObject(context.WithoutCancel(ctx), parent.name, parent.getKey(name), input, -1,
 			minio.PutObjectOptions{PartSize: uploadPartBytes, DisableContentSha256: true, SendContentMd5: true})
 		err = parent.convertError(name, err)
 		input.CloseWithError(err)
-		uploadErrors <- err
-	}()
+		return err
+	})
 	if err := write(output); err != nil {
 		// The library would take a bare io.ErrUnexpectedEOF for the end of the data.
 		output.CloseWithError(fmt.Errorf("write: %w", err))
-		<-uploadErrors
-		return err
+		return cmp.Or(err, upload.Wait())
 	}
-	return errors.Join(output.Close(), <-uploadErrors)
+	return errors.Join(output.Close(), upload.Wait())
 }

@@ -117,6 +117,10 @@ func (h *cursorHeap) Pop() any {
 // openCursors returns those of inputs that have a selected entry.
 func openCursors(ctx context.Context, source bucket.Bucket, inputs []Input, interval wire.ScanInterval, prefix string) (cursors cursorHeap, err error) {
 	template := fileReader{bucket: source, maxReadBytes: min(maxReadBytes, readAheadBytes/int64(max(len(inputs), 1)))}
+	// Without a prefix nearly every block is needed.
+	if template.firstReadBytes = template.maxReadBytes; prefix != "" {
+		template.firstReadBytes = minReadBytes
+	}
 	opened := make([]*inputCursor, len(inputs))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentOpens)

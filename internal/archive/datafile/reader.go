@@ -35,9 +35,10 @@ type section struct {
 
 // fileReader iterates over the entries that one file has in an interval.
 type fileReader struct {
-	bucket       bucket.Bucket
-	file         File
-	maxReadBytes int64
+	bucket bucket.Bucket
+	file   File
+	// A read that does not continue the previous one has firstReadBytes.
+	firstReadBytes, maxReadBytes int64
 
 	// pages starts with the present one.
 	pages           []page
@@ -110,7 +111,7 @@ func (r *fileReader) decodeIndex(block []byte) (pages []page, err error) {
 
 func (r *fileReader) readBlock(ctx context.Context, source *section, block extent) (data []byte, err error) {
 	if block.start < source.buffered.start || block.end > source.buffered.end {
-		readBytes := int64(minReadBytes)
+		readBytes := r.firstReadBytes
 		if source.buffered.start <= block.start && block.start <= source.buffered.end {
 			readBytes = min(4*int64(len(source.buffer)), r.maxReadBytes)
 		}
