@@ -12,12 +12,13 @@ import (
 )
 
 // A voter that cannot keep up is worse than a dead one: its ranges seem to have three voters, so no spare copies them.
-// A node's delay in a range is its lag there plus the time of its syncs, and it lags while that exceeds
+// A node's delay in a range is its lag there plus its longest recent sync or pause, and it lags while that exceeds
 // placement.MaxHealthyLag, or exceeds minRelativeLag and is delayRatio times the other voters'.
 // The leader demotes a voter that has lagged for Config.DemoteAfter, or whose connections to another voter keep stalling, if
 //
 //   - it alone is the cause: no other node has lagged in that time, and every stalling link ends at it;
 //   - each of its ranges has two other voters that are current, and not overloaded;
+//   - it is slower than they are: it stalls for longer, or logs fewer entries. At the cluster's capacity one of equal nodes lags too;
 //   - no other node is demoted for lag.
 //
 // For example, a node on a link of 10 Mbit/s loses its votes about 5 s after its first lag. If the link of a whole
@@ -30,6 +31,9 @@ const (
 	maxHoldDoublings = 4
 	// For a demotion, the other voters' delays must be under 1/delayRatio of the lagging one's, or under minRelativeLag.
 	delayRatio = 4
+	// A voter that logs at most 1/entryRateRatio of another's entries is slower. At equal speed it may log only half,
+	// since a fetched record takes one entry, and a proposed one takes two.
+	entryRateRatio = 3
 	// minRelativeLag is twice the lag of an idle voter, which pulls 5 times a second.
 	minRelativeLag = 400 * time.Millisecond
 )
@@ -38,10 +42,10 @@ const (
 type lagHistory struct {
 	// since is the start of the present lag, or zero. lastAt is the last time at which the node lagged, and lastDelay its delay then.
 	since, lastAt, lastDelay time.Duration
-	// holdEndsAt is the earliest end of the last demotion, and demotedUntil the last time at which the node was demoted.
-	holdEndsAt, demotedUntil time.Duration
-	demotionCount            int
-	isDemoted                bool
+	// The last demotion began at demotedAt, has lasted until demotedUntil, and ends no earlier than holdEndsAt.
+	demotedAt, demotedUntil, holdEndsAt time.Duration
+	demotionCount                       int
+	isDemoted                           bool
 }
 
 // lagDetector turns the nodes' reports into placement.Inputs.Lag.
@@ -75,7 +79,7 @@ func (d *lagDetector) findDelay(current *placement.Placement, id ring.NodeID, sh
 		return 0, false
 	}
 	progress, isKnown := placement.FindRangeReport(report, shared.Epoch)
-	return progress.Lag + report.SyncTime, isKnown
+	return progress.Lag + report.StallTime, isKnown
 }
 
 // isLag reports whether delay, which node id has in a range, counts as lag.
@@ -121,6 +125,23 @@ func (d *lagDetector) ensureHistory(id ring.NodeID) *lagHistory {
 	return d.nodes[id]
 }
 
+// resumeDemotion continues the demotion of node id, which has lasted for elapsed under earlier leaders, with the shortest hold.
+func (d *lagDetector) resumeDemotion(id ring.NodeID, elapsed time.Duration) {
+	now := d.config.Loop.Now()
+	d.nodes[id] = &lagHistory{
+		demotedAt: now - elapsed, demotedUntil: now, holdEndsAt: now - elapsed + minHoldMultiple*d.config.DemoteAfter,
+		lastAt: now, demotionCount: 1, isDemoted: true,
+	}
+}
+
+// getDemotedTime returns for how long node id has been demoted for lag, up to the shortest hold, or zero.
+func (d *lagDetector) getDemotedTime(id ring.NodeID) time.Duration {
+	if history := d.nodes[id]; history != nil && history.isDemoted {
+		return min(d.config.Loop.Now()-history.demotedAt, minHoldMultiple*d.config.DemoteAfter)
+	}
+	return 0
+}
+
 // updateHistories records the present delays, and the start and the end of a demotion.
 func (d *lagDetector) updateHistories(current *placement.Placement) {
 	now, minHold := d.config.Loop.Now(), minHoldMultiple*d.config.DemoteAfter
@@ -139,7 +160,7 @@ func (d *lagDetector) updateHistories(current *placement.Placement) {
 		if !history.isDemoted {
 			hold := minHold << min(history.demotionCount, maxHoldDoublings)
 			d.config.Logger.Warn("node lags behind its neighbors, and gives up its votes", "address", current.Ring.FindNode(id).Address, "min_duration", hold)
-			history.holdEndsAt = now + hold
+			history.demotedAt, history.holdEndsAt = now, now+hold
 			history.demotionCount++
 		}
 		history.demotedUntil = now
@@ -215,7 +236,7 @@ func (d *lagDetector) findLaggingVoter(current *placement.Placement, candidates 
 		candidates = links[0]
 	}
 	for _, id := range candidates {
-		if (len(links) > 0 || d.keepsLagging(id)) && d.canOthersReplace(current, id) &&
+		if (len(links) > 0 || d.keepsLagging(id) && d.isSlowerThanOthers(current, id)) && d.canOthersReplace(current, id) &&
 			!slices.ContainsFunc(links, func(ends []ring.NodeID) bool { return !slices.Contains(ends, id) }) {
 			return id
 		}
@@ -223,7 +244,23 @@ func (d *lagDetector) findLaggingVoter(current *placement.Placement, candidates 
 	return 0
 }
 
-// canOthersReplace reports whether each range that needs the vote of id has two other voters that are clearly faster, and can take its clients.
+// isSlowerThanOthers reports whether node id is slower than both other voters of a range in which it lags.
+func (d *lagDetector) isSlowerThanOthers(current *placement.Placement, id ring.NodeID) bool {
+	report := d.findReport(id)
+	return report != nil && slices.ContainsFunc(current.Ring.Ranges, func(shared ring.Range) bool {
+		delay, isKnown := d.findDelay(current, id, &shared)
+		return isKnown && d.isLag(current, id, &shared, delay) && !slices.ContainsFunc(shared.Voters, func(other ring.NodeID) bool {
+			otherReport := d.findUsableReport(current, other)
+			return other != id && otherReport != nil && !isSlower(report, otherReport)
+		})
+	})
+}
+
+func isSlower(report, other *Report) bool {
+	return report.StallTime > max(minRelativeLag, delayRatio*other.StallTime) || entryRateRatio*report.EntryRate <= other.EntryRate
+}
+
+// canOthersReplace reports whether each range that needs the vote of id has two other voters that are current, and can take its clients.
 func (d *lagDetector) canOthersReplace(current *placement.Placement, id ring.NodeID) bool {
 	maxDelay := minRelativeLag
 	if history := d.nodes[id]; history != nil && history.since != 0 {

@@ -227,6 +227,16 @@ func TestDemotionForLagSurvivesANewLeaderAndARestart(t *testing.T) {
 	}
 }
 
+func TestNewLeaderContinuesTheHoldOfADemotedNode(t *testing.T) {
+	c := startLagCluster(t)
+	c.slow.lag = testLag
+	require.True(t, c.isDemotedWithin(c.slow, 5*time.Second))
+	c.slow.lag = 0
+	c.world.RunFor(20 * time.Second)
+	c.getLeader().crash()
+	require.InDelta(t, 12, c.measureTimeUntilVote(c.slow).Seconds(), 2)
+}
+
 func TestLaggingNodeCanLeaveOrBeMaintained(t *testing.T) {
 	for _, action := range []wire.Action{wire.ActionLeave, wire.ActionStartMaintenance} {
 		c := startLagCluster(t)

@@ -84,6 +84,9 @@ func newLeader(replica *raftReplica) *leader {
 	l.addressProbes = newRequestWindow(l.config)
 	l.detector = newFailureDetector(l.config, replica.isAfterFullRestart())
 	l.lag = newLagDetector(l.config, l.findAdmittedReport)
+	if id := l.getPlacement().FindLaggingNode(); id != 0 {
+		l.lag.resumeDemotion(id, replica.state.Outages[id].Demoted)
+	}
 	l.writers = newWriterRegistry(l)
 	for _, node := range l.getRing().Nodes {
 		record := l.ensureRecord(nodeKey{id: node.ID})

@@ -13,6 +13,8 @@ type outage struct {
 	Down time.Duration `json:"Down,omitempty"`
 	// Unusable is the time since it also had free disk space, and no range lacked its vote.
 	Unusable time.Duration `json:"Unusable,omitempty"`
+	// Demoted is the time since its demotion for lag.
+	Demoted time.Duration `json:"Demoted,omitempty"`
 }
 
 // resumeOutage continues the timers of an earlier leader. The time without a leader does not count.
@@ -56,6 +58,7 @@ func (l *leader) saveOutages() {
 	for _, member := range l.getRing().Nodes {
 		node := l.getRecord(member.ID)
 		current := outage{Down: getElapsed(node.upAt), Unusable: getElapsed(node.usableAt)}
+		current.Demoted = l.lag.getDemotedTime(member.ID).Truncate(l.config.getHeartbeatInterval())
 		if current != l.replica.state.Outages[member.ID] {
 			changed[member.ID] = current
 		}

@@ -29,6 +29,9 @@ type ticker struct {
 	// lastHead is the end of the log at the last tick.
 	lastHead     record.Position
 	nextDiskHint time.Duration
+	speed        speedMeter
+	// isOverloaded is the result of IsOverloaded at the last tick.
+	isOverloaded bool
 }
 
 func (r *Replica) getTickInterval() time.Duration {
@@ -65,6 +68,7 @@ func (r *Replica) handleTick() {
 	if head := node.Store.GetHead(); head != t.lastHead {
 		t.lastHead, t.activeUntil = head, now+2*r.config.IdlePullInterval
 	}
+	t.speed.addTick(now, lateness, t.lastHead.Entry)
 	t.rate = tickIdle
 	pullInterval := r.config.IdlePullInterval
 	if now < t.activeUntil {
@@ -81,6 +85,7 @@ func (r *Replica) handleTick() {
 		node.Peers.ReportSuspects(now, r.config.Host.HandleSuspicion)
 	}
 	r.checkDisk(now)
+	r.reportOverload()
 	r.announceSpace()
 	r.checkVerification()
 	r.requestRelays(now)
@@ -90,6 +95,14 @@ func (r *Replica) handleTick() {
 		state.Barriers.CompleteBarriers()
 	}
 	r.voter.HandleTick(now, wasPaused)
+}
+
+// reportOverload tells the controller of an overload at once, since it may be about to demote a neighbor.
+func (r *Replica) reportOverload() {
+	wasOverloaded := r.ticker.isOverloaded
+	if r.ticker.isOverloaded = r.IsOverloaded(); r.ticker.isOverloaded && !wasOverloaded {
+		r.config.Host.HandleProgress()
+	}
 }
 
 // checkDisk reports this node to its clients while a sync is overdue. Such a node soon

@@ -3,7 +3,7 @@ package admission
 import "time"
 
 // Requests are counted over overloadWindow. An overload lasts for overloadMemory after such a window, since its queues come and go.
-const overloadWindow, overloadMemory = time.Second, 3 * time.Second
+const overloadWindow, overloadMemory = 250 * time.Millisecond, 3 * time.Second
 
 // overloadMeter says whether most recent requests had to wait, at this node or in their client.
 type overloadMeter struct {
@@ -23,5 +23,5 @@ func (m *overloadMeter) countRequest(now time.Duration, hasWaited bool) {
 	}
 }
 
-// IsOverloaded reports whether most requests of a recent second had to wait.
+// IsOverloaded reports whether most requests of a recent overloadWindow had to wait.
 func (c *Controller) IsOverloaded() bool { return c.loop.Now() < c.overload.overloadEnd }

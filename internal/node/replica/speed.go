@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/helmsgate/ringkv/internal/runtime/latency"
+)
+
+const (
+	// entryRateWindow is as long as a voter must lag before its demotion, by default.
+	entryRateWindow = 3 * time.Second
+	// pauseWindow limits a sample of lateness, so that one long pause is forgotten before it can cause a demotion.
+	pauseWindow = time.Second
+)
+
+// speedMeter measures what tells a slow node from one that is as fast as its neighbors, and lags only because of the load.
+type speedMeter struct {
+	// samples has the end of the log at each tick of the last entryRateWindow, and at one before it.
+	samples  deque.Deque[logSample]
+	lateness latency.Peak
+}
+
+type logSample struct {
+	time  time.Duration
+	entry uint64
+}
+
+// addTick records a tick that ran lateness after its time, when the log ended at entry.
+func (m *speedMeter) addTick(now, lateness time.Duration, entry uint64) {
+	m.lateness.Window = pauseWindow
+	m.lateness.Add(now, min(lateness, pauseWindow))
+	m.samples.PushBack(logSample{now, entry})
+	for m.samples.Len() > 1 && now-m.samples.At(1).time >= entryRateWindow {
+		m.samples.PopFront()
+	}
+}
+
+// GetEntryRate returns the log entries that the node has recently appended in a second.
+func (r *Replica) GetEntryRate() uint64 {
+	samples := &r.ticker.speed.samples
+	if samples.Len() == 0 {
+		return 0
+	}
+	first, last := samples.Front(), samples.Back()
+	return uint64(float64(last.entry-min(first.entry, last.entry)) / max(last.time-first.time, time.Second).Seconds())
+}
+
+// GetStallTime returns the longest recent time for which the node waited for a sync, or did not run.
+func (r *Replica) GetStallTime() time.Duration {
+	return max(r.GetSyncTime(), r.ticker.speed.lateness.Get(r.node.Loop.Now()))
+}
