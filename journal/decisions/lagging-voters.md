@@ -20,7 +20,24 @@ with slow flushes pulls into memory without lag, a flag for overload, and the ne
 | Judge each link by its last full pull | Under saturation one stream of a healthy voter can stay behind while the other is current (from the code). Links are judged by their share of silence instead |
 | Demote during an upgrade | A controller replica of 0.4 drops the new flag. Until the last node is upgraded, `status` only names the lag, as before |
 
-The holds and their doubling are the leader's own. A new leader keeps the demotion, and starts again at 30 s.
+The doubling of the holds is the leader's own. The time since a demotion is replicated beside the other outages: when a new leader started the 30 s again, seed 60022999 was healthy only 30.4 s after its last fault.
+
+## Lag does not show which node is slow
+
+The first rule took "both others are current" for "both others are faster". Seven of 500 overload seeds then demoted a node that had not failed, and two more saved under 75% of capacity. All pass on 0.4.
+With four equal, saturated links, writes go at the speed of the two voters that are ahead. The third gets the same records, never gains on its backlog, and lags by up to 9 s while the others show 20 ms.
+A closed loop of 48 writes saturates the links without waiting for admission, so no node called that an overload.
+
+| evidence that the node is slower | result for the nine seeds |
+|---|---|
+| It logs under 2/3 of the others' entries, or stalls longer | 3 fail. A fetched record is one entry and a proposed one two, so an equal node logs half |
+| Under 1/2, and an overload is measured over 250 ms instead of 1 s | 2 fail. The leader had decided in the first second of a spike, from reports that were up to 2 s old |
+| **Under 1/3, and a node reports the start of an overload at once** | Only 1099 fails |
+| It lags at a rate that it has carried before | Rejected on paper: equal nodes carry the saturating rate for a second or two, and a node may be slow from its start |
+| The others' queueing delay | Rejected from the traces: it was 15 ms there, and is 5 to 10 ms in a real cluster at peak with room to spare |
+
+The cost: a node that carries over about two thirds of its load keeps its votes however it lags, as does one whose link only has a long delay. If its neighbor then dies, the range runs at that node's speed until the spare for two lagging voters has joined.
+In seed 1099 the demotion is right, since that node's flushes take 400 ms. The three others are limited by their CPUs, so 75% is the most that they can save, and they saved 74% beside the copies.
 
 ## Wrong guesses
 
