@@ -48,8 +48,10 @@ func (p *checkpointPart) addOperations(changes []wal.Operation) {
 		change := &changes[position]
 		if change.Kind != wal.OperationState || !p.keys.AddKey(change.Name, slots[position], &change.State, change.Number) {
 			p.deferred = change.AppendTo(p.deferred)
-		} else if target := change.State.SavedValue.Location; target != 0 {
-			p.segments.RetainValues(target.GetSegmentID(), int64(change.State.Saved.ValueLength))
+			continue
 		}
+		change.State.ScanExtents(nil, func(extent index.Extent) {
+			p.segments.RetainValues(extent.Location.GetSegmentID(), int64(extent.Length))
+		})
 	}
 }

@@ -52,6 +52,9 @@ func TestConcurrentRecoveryRestoresIndexDeterministically(t *testing.T) {
 		for index := first; index < end; index++ {
 			written := h.makeRecord(formatKey(index), record.Version{Generation: 1, Counter: counter}, 8)
 			written.Owner = record.Writer{Name: fmt.Sprint("writer-", index%37), Epoch: counter}
+			if index%7 == int(counter) {
+				written.Anchor = record.Anchor{Version: written.Version, Length: 5, Checksum: record.ComputeChecksum(written.Value[:5])}
+			}
 			switch h.random.IntN(20) {
 			case 0:
 				h.store.AppendPending(written)

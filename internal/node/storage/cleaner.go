@@ -108,6 +108,7 @@ func (c *cleaner) findMoves(victims *segment.Victims, start index.CellID, scanne
 	s.executor.RunWork(func() error {
 		moves = slices.Concat(scanned...)
 		slices.SortFunc(moves, func(a, b move) int { return cmp.Compare(a.source, b.source) })
+		moves = slices.Compact(moves)
 		return nil
 	}, func(error) {
 		c.phase, c.moves = cleanerMoving, moves
@@ -123,11 +124,11 @@ func (c *cleaner) resolveMove(pending move) (segment.Read, bool) {
 	}
 	var state index.State
 	s.index.LoadState(pending.id, &state)
-	recordIndex := state.FindLocation(pending.source)
-	if recordIndex < 0 {
+	extent, isHeld := state.FindExtent(pending.source)
+	if !isHeld {
 		return segment.Read{}, false
 	}
-	return segment.Read{Key: s.index.GetKey(pending.id), Header: *state.GetHeader(recordIndex), Location: pending.source}, true
+	return segment.Read{Key: s.index.GetKey(pending.id), Extent: extent.Extent}, true
 }
 
 // startSteps starts as many steps as the backlog allows, or ends the batch. A large value counts as several steps.
@@ -155,7 +156,7 @@ func (c *cleaner) startStep() {
 			s.index.PrefetchCells(min(index.PrefetchCount, len(c.moves)), func(position int) index.CellID { return c.moves[position].id }, &s.cache)
 		}
 		if read, isLive := c.resolveMove(c.moves[0]); isLive {
-			valueBytes := step.valueBytes + int64(read.Header.ValueLength)
+			valueBytes := step.valueBytes + int64(read.Length)
 			if c.target == nil || (c.target.offset+valueBytes > s.config.SegmentBytes && (c.target.offset > 0 || len(step.reads) > 0)) {
 				if len(step.reads) > 0 {
 					break
@@ -251,9 +252,8 @@ func (p *cleaningStep) relocateValues() {
 	for position := range count {
 		read := &p.reads[position]
 		s.index.FindKey(read.Key, &lookup)
-		if recordIndex := lookup.State.FindLocation(read.Location); recordIndex >= 0 {
-			change := wal.Operation{Kind: wal.OperationState, State: lookup.State}
-			change.State.SetValue(recordIndex, index.ValueReference{Location: segment.NewLocation(p.destination.ID, p.offset)})
+		change := wal.Operation{Kind: wal.OperationState, State: lookup.State}
+		if change.State.MoveExtent(read.Extent, segment.NewLocation(p.destination.ID, p.offset)) {
 			s.changeKey(&lookup, &change, appendedValue{})
 		}
 		p.offset += int64(len(read.Value))

@@ -282,8 +282,9 @@ func TestSegmentWithUnreadableValueIsNotReused(t *testing.T) {
 		h.putValue("key", 300)
 		h.waitUntilDurable()
 	}
-	var read segment.Read
-	h.store.lookUpValue(intact.Key, intact.Version, &read)
+	var held heldValue
+	h.store.lookUpValue(intact.Key, intact.Version, &held)
+	read := held.reference
 	file := h.store.segments.FindSegment(read.Location.GetSegmentID()).File
 	h.disk.AddBadBlock("data/"+file.GetName(), h.store.directory.AlignUp(read.Location.GetOffset()))
 	require.Equal(t, []string{intact.Key}, h.runScrub().CorruptKeys)

@@ -94,11 +94,9 @@ func (c *FileScan) serveRequest(request ChunkRequest) {
 		}
 		saved := record.Record{Key: s.index.CopyKey(&keys, id), Header: state.Saved}
 		chunkBytes += len(saved.Key) + len(saved.Owner.Name)
-		if source := state.SavedValue.Location; source != 0 && !request.OmitsValues {
+		if !request.OmitsValues {
 			chunkBytes += int(saved.ValueLength)
-			if saved.Value = s.findValue(state.SavedValue, &saved.Header); saved.Value == nil {
-				reads = append(reads, segment.Read{Key: saved.Key, Header: saved.Header, Location: source, RecordIndex: len(chunk.Records)})
-			}
+			reads = s.startValue(&saved, len(chunk.Records), &heldValue{state.Saved, state.SavedValue}, reads)
 		}
 		if state.Promise > saved.Version.Generation {
 			chunk.PromisedKeys = append(chunk.PromisedKeys, strings.Clone(saved.Key))
@@ -111,9 +109,7 @@ func (c *FileScan) serveRequest(request ChunkRequest) {
 	values := segment.AssignBuffer(reads, memory.values)
 	s.readInFileOrder(reads, func() {
 		for position := range reads {
-			if read := &reads[position]; read.Err == nil {
-				chunk.Records[read.RecordIndex].Value = read.Value
-			}
+			finishValue(chunk.Records, &reads[position])
 		}
 		s.reportCorruptValues(reads)
 		if !c.order.isStopped {

@@ -38,6 +38,7 @@ func (s *Store) GetKeyAt(handle Handle) string {
 }
 
 // PeekSaved returns the saved record of key, and whether it includes its value, which it does if that needs no I/O.
+// Of a delta record it includes at most the delta, and reports false.
 // The value is valid only until the next mutation or the end of the running callback.
 // It serves readers, so a retained tombstone counts as purged after Config.PurgeDelay.
 func (s *Store) PeekSaved(handle Handle, key string) (saved record.Record, hasValue bool) {
@@ -46,8 +47,8 @@ func (s *Store) PeekSaved(handle Handle, key string) (saved record.Record, hasVa
 	if lookup.State.Saved.Deleted && s.isHiddenTombstone(&lookup.State) {
 		return record.Record{Key: key}, true
 	}
-	saved = record.Record{Key: key, Header: lookup.State.Saved, Value: s.borrowValue(lookup.State.SavedValue, &lookup.State.Saved)}
-	return saved, saved.Value != nil || saved.ValueLength == 0
+	saved = record.Record{Key: key, Header: lookup.State.Saved, Value: s.borrowValue(lookup.State.SavedValue.GetRemainder(&lookup.State.Saved))}
+	return saved, saved.Describes(saved.Value)
 }
 
 // PrefetchCount is the number of keys to prefetch at a time. More would evict each other before their use.

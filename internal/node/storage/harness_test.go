@@ -13,6 +13,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/storage/index"
 	"github.com/helmsgate/ringkv/internal/node/storage/wal"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/record/recordtest"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
@@ -36,6 +37,8 @@ type harness struct {
 	areReadErrorsExpected bool
 	// handles holds the last handle of each key, which later mutations may have made stale.
 	handles map[string]Handle
+	// hasDeltas makes most random values deltas.
+	hasDeltas bool
 }
 
 func newHarness(t testing.TB, seed uint64, config Config) *harness {
@@ -142,6 +145,9 @@ func (h *harness) drawRecord(key string, state record.State) record.Record {
 	}
 	if drawn.IsLive() && drawn.Owner.Name == "" && version.Counter%2 == 0 {
 		drawn.Lineage.Author = record.HashName(key)
+	}
+	if h.hasDeltas && valueBytes > 0 && h.random.IntN(5) > 0 {
+		return h.addAnchor(drawn, []record.Header{state.Saved, state.GetNewest()}[h.random.IntN(2)])
 	}
 	return drawn
 }
@@ -356,6 +362,9 @@ func (h *harness) closeStore() {
 func appendPending(store *Store, pending record.Record) (Handle, Location, bool) {
 	var lookup Lookup
 	store.LookUp(0, pending.Key, &lookup)
+	if pending.IsDelta() && store.CanAppend(&lookup, new(recordtest.OmitAnchor(pending))) {
+		pending = recordtest.OmitAnchor(pending)
+	}
 	location, isAppended := store.AppendPendingAt(&lookup, &pending)
 	return lookup.ID, location, isAppended
 }

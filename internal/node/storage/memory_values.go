@@ -7,7 +7,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/storage/index"
 	"github.com/helmsgate/ringkv/internal/node/storage/segment"
 	"github.com/helmsgate/ringkv/internal/node/storage/wal"
-	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
 // A value is in memory if it is in the end of the log, or if a read from the disk has cached it.
@@ -38,20 +37,20 @@ func (s *Store) divideCache(capacityBytes int64) {
 	s.log.SetTailCapacity(capacityBytes - s.cache.GetUsedBytes())
 }
 
-// borrowValue returns the value of header if it is in memory. It is valid until the next mutation or the end of the running callback.
-func (s *Store) borrowValue(value index.ValueReference, header *record.Header) []byte {
-	if cached := s.cache.FindValue(value, header.Checksum); cached != nil {
+// borrowValue returns the bytes of value if they are in memory. They are valid until the next mutation or the end of the running callback.
+func (s *Store) borrowValue(value index.Extent) []byte {
+	if cached := s.cache.FindValue(value); cached != nil {
 		return cached
 	}
-	return s.log.BorrowValue(value.Location, header.ValueLength)
+	return s.log.BorrowValue(value.Location, value.Length)
 }
 
 // findValue is borrowValue with an immutable result.
-func (s *Store) findValue(value index.ValueReference, header *record.Header) []byte {
-	if cached := s.cache.FindValue(value, header.Checksum); cached != nil {
+func (s *Store) findValue(value index.Extent) []byte {
+	if cached := s.cache.FindValue(value); cached != nil {
 		return cached
 	}
-	return bytes.Clone(s.log.BorrowValue(value.Location, header.ValueLength))
+	return bytes.Clone(s.log.BorrowValue(value.Location, value.Length))
 }
 
 // PinValue returns the store's copy of a value of length bytes, which the running callback has appended at location.

@@ -40,21 +40,36 @@ func (s *Store) AppendPending(pending record.Record) bool {
 	return isAppended
 }
 
-// AppendPendingAt is [Store.AppendPending] with a lookup of the key, whose ID it keeps current. It returns where the value is.
+// AppendPendingAt is [Store.AppendPending] with a lookup of the key, whose ID it keeps current. It returns where pending.Value is.
+// That may omit its anchor if [Store.CanAppend] allows it.
 func (s *Store) AppendPendingAt(lookup *Lookup, pending *record.Record) (Location, bool) {
 	if invariant.IsEnabled {
 		_, held := s.Find(pending.Key)
 		invariant.Check(HashState(pending.Key, held) == HashState(lookup.Key, lookup.State.State), "a key has changed since its lookup")
 	}
-	if pending.Version.Compare(lookup.State.Saved.Version) <= 0 || lookup.State.FindVersion(pending.Version) >= 0 {
+	if isRedundant(&lookup.State, pending.Version) {
 		return 0, false
 	}
-	checkRecord(pending)
+	checkRecord(pending, s.CanAppend(lookup, pending))
 	change := wal.Operation{Kind: wal.OperationEntry, State: lookup.State}
 	s.ensureFormat(&pending.Header)
 	recordIndex := s.pending.AddPending(&change.State, &pending.Header)
-	s.changeKey(lookup, &change, appendedValue{bytes: pending.Value, recordIndex: recordIndex})
-	return change.State.GetLocation(recordIndex), true
+	return s.changeKey(lookup, &change, appendedValue{bytes: pending.Value, recordIndex: recordIndex}), true
+}
+
+// CanAppend reports whether [Store.AppendPendingAt] needs no more bytes than pending has. lookup is that of its key.
+// An anchor in a segment in which a read has failed counts as missing, so that no new record depends on it.
+func (s *Store) CanAppend(lookup *Lookup, pending *record.Record) bool {
+	if !pending.OmitsAnchor(pending.Value) {
+		return pending.Describes(pending.Value)
+	}
+	anchor, isHeld := lookup.State.FindAnchor(&pending.Header)
+	return isHeld && !s.segments.FindSegment(anchor.Location.GetSegmentID()).HasUnreadableValue || isRedundant(&lookup.State, pending.Version)
+}
+
+// isRedundant reports whether state holds version, or a saved record that supersedes it.
+func isRedundant(state *index.State, version record.Version) bool {
+	return version.Compare(state.Saved.Version) <= 0 || state.FindVersion(version) >= 0
 }
 
 // AppendSaved sets the saved record if it is newer, drops the pending records
@@ -67,7 +82,7 @@ func (s *Store) AppendSaved(saved record.Record) bool {
 		return false
 	}
 	if !s.promotePending(&lookup, saved.Version) {
-		checkRecord(&saved)
+		checkRecord(&saved, saved.Describes(saved.Value))
 		s.ensureFormat(&saved.Header)
 		if lookup.ID == 0 {
 			lookup.State.Promise = 0
@@ -123,7 +138,10 @@ func (s *Store) Repair(intact record.Record) {
 	var lookup index.Lookup
 	s.index.FindKey(intact.Key, &lookup)
 	recordIndex := lookup.State.FindVersion(intact.Version)
-	if recordIndex >= 0 && len(intact.Value) > 0 && segment.IsValueIntact(lookup.State.GetHeader(recordIndex), intact.Value) {
+	if recordIndex < 0 || len(intact.Value) == 0 {
+		return
+	}
+	if held := lookup.State.GetHeader(recordIndex); held.Describes(intact.Value) && held.IsIntact(intact.Value) {
 		s.changeKey(&lookup, &wal.Operation{Kind: wal.OperationState, State: lookup.State}, appendedValue{bytes: intact.Value, recordIndex: recordIndex})
 	}
 }
@@ -169,13 +187,13 @@ func (s *Store) RaiseFloor(slot ring.Slot, floor uint64) {
 
 // ensureFormat precedes the append of header, which a writer may send before this node has learned that the upgrade is in effect.
 func (s *Store) ensureFormat(header *record.Header) {
-	if !header.Lineage.IsZero() {
+	if !header.Lineage.IsZero() || header.IsDelta() {
 		s.UpgradeFormat()
 	}
 }
 
-func checkRecord(checked *record.Record) {
-	if len(checked.Value) != int(checked.ValueLength) || len(checked.Value) > wal.MaxStoredValueBytes ||
+func checkRecord(checked *record.Record, hasAllBytes bool) {
+	if !hasAllBytes || checked.ValueLength > wal.MaxStoredValueBytes ||
 		len(checked.Owner.Name) > record.MaxWriterNameBytes {
 		panic(fmt.Sprintf("storage: invalid record for key %q: %d value bytes, ValueLength %d, owner name of %d bytes",
 			checked.Key, len(checked.Value), checked.ValueLength, len(checked.Owner.Name)))
@@ -188,8 +206,8 @@ type appendedValue struct {
 	recordIndex int
 }
 
-// changeKey logs and applies change.State as the state of the key of lookup, and appends value.
-func (s *Store) changeKey(lookup *index.Lookup, change *wal.Operation, value appendedValue) {
+// changeKey logs and applies change.State as the state of the key of lookup, and appends value. It returns where value is.
+func (s *Store) changeKey(lookup *index.Lookup, change *wal.Operation, value appendedValue) Location {
 	if len(lookup.Key) > record.MaxKeyBytes {
 		panic(fmt.Sprintf("storage: key of %d bytes exceeds the limit of %d", len(lookup.Key), record.MaxKeyBytes))
 	}
@@ -206,10 +224,11 @@ func (s *Store) changeKey(lookup *index.Lookup, change *wal.Operation, value app
 	}
 	target := s.log.Reserve(change.GetMaxBytes(), value.bytes)
 	if len(value.bytes) > 0 {
-		change.State.SetValue(value.recordIndex, index.ValueReference{Location: target})
+		change.State.LocateValue(value.recordIndex, target, len(value.bytes))
 	}
 	s.log.Append(change)
 	s.applyState(lookup, change, s.log.GetActive())
+	return target
 }
 
 // logOperation logs and applies an operation that has no value.
@@ -287,11 +306,9 @@ func (s *Store) applyState(lookup *index.Lookup, change *wal.Operation, source *
 		s.checkpoints.replayCost += insertReplayCost
 		s.removeCell(lookup.DroppedID)
 	}
-	for position := range change.State.GetRecordCount() {
-		if change.State.HasValueNotIn(position, &lookup.State) {
-			s.segments.RetainValues(change.State.GetLocation(position).GetSegmentID(), int64(change.State.GetHeader(position).ValueLength))
-		}
-	}
+	change.State.ScanExtents(&lookup.State, func(added index.Extent) {
+		s.segments.RetainValues(added.Location.GetSegmentID(), int64(added.Length))
+	})
 	s.releaseValuesNotIn(&lookup.State, &change.State)
 	s.index.StoreState(lookup, &change.State, change.Number)
 	s.appendEntry(change, lookup.Slot, source)
@@ -306,13 +323,10 @@ func (s *Store) appendEntry(change *wal.Operation, slot ring.Slot, source *segme
 }
 
 func (s *Store) releaseValuesNotIn(state, kept *index.State) {
-	for position := range state.GetRecordCount() {
-		if state.HasValueNotIn(position, kept) {
-			value, header := state.GetValue(position), state.GetHeader(position)
-			s.cache.RemoveValue(value, header.Checksum)
-			s.segments.ReleaseValue(value.Location.GetSegmentID(), int64(header.ValueLength), s.log.GetLastSequence())
-		}
-	}
+	state.ScanExtents(kept, func(released index.Extent) {
+		s.cache.RemoveValue(released)
+		s.segments.ReleaseValue(released.Location.GetSegmentID(), int64(released.Length), s.log.GetLastSequence())
+	})
 }
 
 // removeCell frees the cell with id, if id is not zero, and releases its values.
@@ -322,6 +336,6 @@ func (s *Store) removeCell(id index.CellID) {
 	}
 	var state index.State
 	s.index.LoadState(id, &state)
-	s.releaseValuesNotIn(&state, &index.State{})
+	s.releaseValuesNotIn(&state, nil)
 	s.index.RemoveCell(id, &state)
 }

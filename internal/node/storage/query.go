@@ -131,7 +131,7 @@ func (s *Store) ScanSlotDigests(slot ring.Slot, startKey string, visit func(KeyD
 	var state index.State
 	s.index.ScanSlot(slot, startKey, func(id index.CellID) bool {
 		s.index.LoadState(id, &state)
-		digest := KeyDigest{Key: s.index.BorrowKey(id), Handle: id, Location: uint64(state.GetLocation(len(state.Pending)))}
+		digest := KeyDigest{Key: s.index.BorrowKey(id), Handle: id, Location: uint64(state.GetValue(len(state.Pending)).GetFirstLocation())}
 		digest.KeyHash, digest.StateHash = state.ComputeHashes(digest.Key)
 		return visit(digest)
 	})

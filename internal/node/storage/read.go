@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/helmsgate/ringkv/internal/node/storage/index"
 	"github.com/helmsgate/ringkv/internal/node/storage/segment"
@@ -9,18 +11,52 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
 
-// lookUpValue reports whether version is held. It describes its value in read,
-// and includes the value, which is immutable, if it is in memory.
-func (s *Store) lookUpValue(key string, version record.Version, read *segment.Read) bool {
+// heldValue describes the stored bytes of one record.
+type heldValue struct {
+	header    record.Header
+	reference index.ValueReference
+}
+
+// lookUpValue reports whether version is held, and then sets held.
+func (s *Store) lookUpValue(key string, version record.Version, held *heldValue) bool {
 	var lookup index.Lookup
 	s.index.FindKey(key, &lookup)
 	recordIndex := lookup.State.FindVersion(version)
 	if recordIndex < 0 {
 		return false
 	}
-	read.Key, read.Header, read.Location = key, *lookup.State.GetHeader(recordIndex), lookup.State.GetLocation(recordIndex)
-	read.Value = s.findValue(lookup.State.GetValue(recordIndex), &read.Header)
+	*held = heldValue{*lookup.State.GetHeader(recordIndex), lookup.State.GetValue(recordIndex)}
 	return true
+}
+
+// startValue sets target.Value to the immutable bytes of held, as far as they are in memory, and appends to reads
+// what remains. Those reads get recordIndex, and must be passed to finishValue.
+func (s *Store) startValue(target *record.Record, recordIndex int, held *heldValue, reads []segment.Read) []segment.Read {
+	remainder := held.reference.GetRemainder(&held.header)
+	if !held.header.IsDelta() {
+		if target.Value = s.findValue(remainder); target.Value == nil && remainder.Location != 0 {
+			reads = append(reads, segment.Read{Key: target.Key, Extent: remainder.Extent, RecordIndex: recordIndex})
+		}
+		return reads
+	}
+	target.Value = make([]byte, held.header.ValueLength)
+	unfilled := target.Value
+	for _, extent := range [...]index.Extent{held.reference.GetAnchor(&held.header), remainder} {
+		if copy(unfilled, s.borrowValue(extent)) == 0 {
+			reads = append(reads, segment.Read{Key: target.Key, Extent: extent.Extent, RecordIndex: recordIndex, Value: unfilled[:0:extent.Length], IsPart: true})
+		}
+		unfilled = unfilled[extent.Length:]
+	}
+	return reads
+}
+
+// finishValue applies a completed read of startValue to its element of records.
+func finishValue(records []record.Record, read *segment.Read) {
+	if read.Err != nil {
+		records[read.RecordIndex].Value = nil
+	} else if !read.IsPart {
+		records[read.RecordIndex].Value = read.Value
+	}
 }
 
 // ReadValues sets the Value of each record to the immutable value held for its Key
@@ -37,7 +73,7 @@ func (s *Store) BorrowValues(records []record.Record, done func(errors []error))
 	s.readValues(records, true, s.lookUpValue, done)
 }
 
-func (s *Store) readValues(records []record.Record, isBorrowed bool, lookUpValue func(string, record.Version, *segment.Read) bool, done func(errors []error)) {
+func (s *Store) readValues(records []record.Record, isBorrowed bool, lookUpValue func(string, record.Version, *heldValue) bool, done func(errors []error)) {
 	var failures []error
 	setError := func(position int, err error) {
 		if failures == nil {
@@ -46,17 +82,13 @@ func (s *Store) readValues(records []record.Record, isBorrowed bool, lookUpValue
 		failures[position] = fmt.Errorf("read key %q version %v: %w", records[position].Key, records[position].Version, err)
 	}
 	var reads []segment.Read
-	var read segment.Read
+	var held heldValue
 	s.PrefetchKeys(len(records), func(position int) string { return records[position].Key })
 	for position := range records {
-		read = segment.Read{RecordIndex: position}
-		if !lookUpValue(records[position].Key, records[position].Version, &read) {
+		if !lookUpValue(records[position].Key, records[position].Version, &held) {
 			setError(position, ErrNotHeld)
-		} else if records[position].Value = read.Value; read.Value == nil && read.Location != 0 {
-			if reads == nil {
-				reads = make([]segment.Read, 0, len(records)-position)
-			}
-			reads = append(reads, read)
+		} else if reads = s.startValue(&records[position], position, &held, reads); len(reads) == 1 {
+			reads = slices.Grow(reads, len(records)-position-1)
 		}
 	}
 	var buffer []byte
@@ -67,8 +99,7 @@ func (s *Store) readValues(records []record.Record, isBorrowed bool, lookUpValue
 	s.reader.ReadValues(reads, segment.MaxReadsPerCall, func() {
 		for position := range reads {
 			read := &reads[position]
-			if records[read.RecordIndex].Value = read.Value; read.Err != nil {
-				records[read.RecordIndex].Value = nil
+			if finishValue(records, read); read.Err != nil {
 				setError(read.RecordIndex, read.Err)
 			} else if !isBorrowed {
 				s.cacheValue(read)
@@ -88,16 +119,21 @@ func (s *Store) readValues(records []record.Record, isBorrowed bool, lookUpValue
 func (s *Store) cacheValue(read *segment.Read) {
 	var lookup index.Lookup
 	s.index.FindKey(read.Key, &lookup)
-	recordIndex := lookup.State.FindLocation(read.Location)
-	if recordIndex >= 0 && s.cache.FindValue(lookup.State.GetValue(recordIndex), read.Header.Checksum) == nil {
-		s.index.SetCacheIndex(lookup.ID, recordIndex, s.cache.InsertValue(read.Location, read.Header.Checksum, read.Value))
+	if held, isHeld := lookup.State.FindExtent(read.Location); !isHeld || s.cache.FindValue(held) != nil {
+		return
 	}
+	value := read.Value
+	if read.IsPart {
+		value = bytes.Clone(value)
+	}
+	s.index.SetCacheIndex(lookup.ID, read.Location, s.cache.InsertValue(read.Location, read.Checksum, value))
 }
 
 func (s *Store) isStillHeld(read *segment.Read) bool {
 	var lookup index.Lookup
 	s.index.FindKey(read.Key, &lookup)
-	return lookup.State.FindLocation(read.Location) >= 0
+	_, isHeld := lookup.State.FindExtent(read.Location)
+	return isHeld
 }
 
 // reportCorruptValues reports and returns the keys of the failed reads whose values are still held.
@@ -105,7 +141,7 @@ func (s *Store) reportCorruptValues(reads []segment.Read) (keys []string) {
 	for position := range reads {
 		if read := &reads[position]; read.Err != nil && !vfs.IsOutOfDescriptors(read.Err) && s.isStillHeld(read) {
 			keys = append(keys, read.Key)
-			s.config.Logger.Error("value is unreadable", "key", read.Key, "version", read.Header.Version, "error", read.Err)
+			s.config.Logger.Error("value is unreadable", "key", read.Key, "error", read.Err)
 			read.Segment.HasBadBlock = read.Segment.HasBadBlock || isBadBlock(read.Err)
 			// A replay would reject the whole frame around the value, even after its repair.
 			if read.Segment.HasUnreadableValue = true; read.Segment.ID.IsLog() {

@@ -284,12 +284,15 @@ func (r *recovery) removeKeysWithoutFiles() {
 	var state index.State
 	s.index.ScanCells(func(id index.CellID) {
 		s.index.LoadState(id, &state)
-		for position := range state.GetRecordCount() {
-			if target := state.GetLocation(position); target != 0 && s.segments.FindSegment(target.GetSegmentID()).File == nil {
-				r.reportDamage("%s is missing", target.GetSegmentID().GetName())
-				s.removeCell(id)
-				return
+		var missingID segment.ID
+		state.ScanExtents(nil, func(extent index.Extent) {
+			if s.segments.FindSegment(extent.Location.GetSegmentID()).File == nil {
+				missingID = extent.Location.GetSegmentID()
 			}
+		})
+		if missingID != 0 {
+			r.reportDamage("%s is missing", missingID.GetName())
+			s.removeCell(id)
 		}
 	})
 }

@@ -170,13 +170,12 @@ func (c *scrubber) collectReads(sizeFactor int) []segment.Read {
 	reads := make([]segment.Read, 0, min(c.order.cellCount, sizeFactor*maxScrubStepKeys))
 	remainingKeys, remainingBytes := sizeFactor*maxScrubStepKeys, int64(sizeFactor)*s.segments.GetStepBytes()
 	c.order.takeCells(func(id index.CellID, state *index.State) bool {
-		for position := range state.GetRecordCount() {
-			header, source := state.GetHeader(position), state.GetLocation(position)
-			if source != 0 && s.log.IsDurable(source) && (c.isCanceled == nil || s.segments.FindSegment(source.GetSegmentID()).HasUnreadableValue) {
-				reads = append(reads, segment.Read{Key: s.index.GetKey(id), Header: *header, Location: source})
-				remainingBytes -= int64(header.ValueLength)
+		state.ScanExtents(nil, func(extent index.Extent) {
+			if s.log.IsDurable(extent.Location) && (c.isCanceled == nil || s.segments.FindSegment(extent.Location.GetSegmentID()).HasUnreadableValue) {
+				reads = append(reads, segment.Read{Key: s.index.GetKey(id), Extent: extent.Extent})
+				remainingBytes -= int64(extent.Length)
 			}
-		}
+		})
 		remainingKeys--
 		return remainingKeys > 0 && remainingBytes > 0
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/tidwall/btree"
 
@@ -19,7 +20,7 @@ const (
 	// larger store may keep as many as the store had.
 	minPreimageLimit = 1 << 20
 	// preimageBytes is the size of a preimage beside its key.
-	preimageBytes = 128
+	preimageBytes = int(unsafe.Sizeof(preimage{}))
 	// A snapshot that keeps segments from reuse fails once the free space is below this many segments.
 	snapshotFreeSegmentCount = 8
 )
@@ -28,10 +29,9 @@ var errSnapshotClosed = errors.New("its snapshot was closed")
 
 // preimage is the newest record that a key had when a snapshot was opened. Its header is zero if there was none.
 type preimage struct {
-	slot     ring.Slot
-	key      string
-	header   record.Header
-	location segment.Location
+	slot ring.Slot
+	key  string
+	heldValue
 	// remainingTTL is what remained of the TTL of header when the snapshot was opened.
 	remainingTTL time.Duration
 }
@@ -77,7 +77,7 @@ func (s *Store) preserveKey(key string, slot ring.Slot, current *index.State) {
 	for _, snapshot := range slices.Backward(s.snapshots) {
 		if snapshot.findPreimage(slot, key) == nil && !snapshot.hasDropped(ring.Span{First: slot, Last: slot}) {
 			newest := current.GetNewest()
-			snapshot.addPreimage(&preimage{slot, key, newest, current.GetLocation(len(current.Pending)), computeRemainingTTL(current, newest.Expiry, snapshot.uptime)})
+			snapshot.addPreimage(&preimage{slot, key, heldValue{newest, current.GetValue(len(current.Pending))}, computeRemainingTTL(current, newest.Expiry, snapshot.uptime)})
 		}
 	}
 }
@@ -102,10 +102,12 @@ func (p *Snapshot) findPreimage(slot ring.Slot, key string) *preimage {
 func (p *Snapshot) addPreimage(added *preimage) {
 	p.preimages.Set(added)
 	p.memoryBytes += int64(preimageBytes + len(added.key))
-	if id := added.location.GetSegmentID(); added.location != 0 && !p.isPinned[id] {
-		pinned := p.store.segments.FindSegment(id)
-		p.store.segments.BeginUse(pinned)
-		p.pinnedSegments, p.isPinned[id] = append(p.pinnedSegments, pinned), true
+	for _, location := range [...]segment.Location{added.reference.Location, added.reference.AnchorLocation} {
+		if id := location.GetSegmentID(); location != 0 && !p.isPinned[id] {
+			pinned := p.store.segments.FindSegment(id)
+			p.store.segments.BeginUse(pinned)
+			p.pinnedSegments, p.isPinned[id] = append(p.pinnedSegments, pinned), true
+		}
 	}
 	p.EnforceLimits()
 }
@@ -188,12 +190,12 @@ func (p *Snapshot) GetRemainingTTL(key string, expiry record.Expiry) time.Durati
 
 // BorrowValues is [Store.BorrowValues] for records that [Snapshot.ScanSlot] has listed.
 func (p *Snapshot) BorrowValues(records []record.Record, done func(errors []error)) {
-	p.store.readValues(records, true, func(key string, version record.Version, read *segment.Read) bool {
+	p.store.readValues(records, true, func(key string, version record.Version, held *heldValue) bool {
 		preserved := p.findPreimage(ring.HashKey(key), key)
 		if preserved == nil {
-			return p.store.lookUpValue(key, version, read)
+			return p.store.lookUpValue(key, version, held)
 		}
-		read.Key, read.Header, read.Location = key, preserved.header, preserved.location
+		*held = preserved.heldValue
 		return preserved.header.Version == version
 	}, done)
 }

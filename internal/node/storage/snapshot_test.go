@@ -45,8 +45,9 @@ func (h *harness) readSnapshot(snapshot *Snapshot, slot ring.Slot) map[string]re
 
 func TestSnapshotIsUnchangedByMutationsAndCleaning(t *testing.T) {
 	checkedCount := 0
-	for seed := range uint64(20) {
+	for seed := range uint64(40) {
 		h := startHarness(t, seed, getSmallConfig(seed))
+		h.hasDeltas = seed >= 20
 		for range 100 {
 			h.mutateRandomly()
 		}

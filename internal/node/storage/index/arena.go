@@ -20,7 +20,7 @@ const (
 	cellPromise    = 0
 	cellGeneration = 8
 	cellCounter    = 16
-	cellLocation   = 24
+	cellLocation   = 24 // the saved value's, unless it has deltaTag
 	cellChecksum   = 32
 	cellLength     = 36 // value length in the low 24 bits, flags above
 	cellOwner      = 40 // the position in Index.lineages with cellLineage, and otherwise the result of getOwnerReference

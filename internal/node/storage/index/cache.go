@@ -51,8 +51,8 @@ func (c *Cache) SetCapacity(capacityBytes int64) {
 func (c *Cache) GetUsedBytes() int64 { return c.usedBytes }
 
 // FindValue returns the immutable bytes of value, or nil, and delays their eviction.
-func (c *Cache) FindValue(value ValueReference, checksum uint32) []byte {
-	item := c.findItem(value, checksum)
+func (c *Cache) FindValue(value Extent) []byte {
+	item := c.findItem(value)
 	if item == nil {
 		return nil
 	}
@@ -60,13 +60,13 @@ func (c *Cache) FindValue(value ValueReference, checksum uint32) []byte {
 	return item.value
 }
 
-// findItem returns the item of value, or nil. It compares checksum because two
+// findItem returns the item of value, or nil. It compares the checksum because two
 // records of a salvaged store may claim one location.
-func (c *Cache) findItem(value ValueReference, checksum uint32) *cacheItem {
+func (c *Cache) findItem(value Extent) *cacheItem {
 	if value.CacheIndex == 0 {
 		return nil
 	}
-	if item := &c.items[value.CacheIndex]; item.location == value.Location && item.checksum == checksum {
+	if item := &c.items[value.CacheIndex]; item.location == value.Location && item.checksum == value.Checksum {
 		return item
 	}
 	return nil
@@ -88,8 +88,8 @@ func (c *Cache) InsertValue(source segment.Location, checksum uint32, value []by
 }
 
 // RemoveValue frees value if it is cached.
-func (c *Cache) RemoveValue(value ValueReference, checksum uint32) {
-	if c.findItem(value, checksum) != nil {
+func (c *Cache) RemoveValue(value Extent) {
+	if c.findItem(value) != nil {
 		c.removeItem(value.CacheIndex)
 	}
 }

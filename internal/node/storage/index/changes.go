@@ -7,12 +7,12 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
-// ScanChanges visits the cells of span whose last entry is at least firstEntry, with the location of their saved value,
+// ScanChanges visits the cells of span whose last entry is at least firstEntry, with the first location of their saved value,
 // among maxCount cells from start in memory order. It returns the cell at which to continue, or zero at the end.
 func (x *Index) ScanChanges(start CellID, maxCount int, span ring.Span, firstEntry, head uint64, visit func(CellID, segment.Location)) CellID {
 	return x.cells.scanCells(start, maxCount, func(id CellID, current cell) {
 		if span.Contains(current.getSlot()) && (firstEntry == 0 || x.GetLastEntry(id, head) >= firstEntry) {
-			visit(id, segment.Location(current.get64(cellLocation)))
+			visit(id, x.getSavedValue(current).GetFirstLocation())
 		}
 	})
 }

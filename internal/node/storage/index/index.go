@@ -26,9 +26,11 @@ type Index struct {
 	slots   slotTable
 	owners  ownerTable
 
-	queue    setChangeQueue
-	timers   timerTable
-	lineages lineageTable
+	queue  setChangeQueue
+	timers timerTable
+	// lineages has an element for each cell with cellLineage, and deltas for each with deltaTag.
+	lineages denseTable[storedLineage]
+	deltas   denseTable[storedDelta]
 	// purgeCandidates holds every purgeable key, and some that no longer are, or that were removed.
 	purgeCandidates deque.Deque[CellID]
 	// openPromises holds the cells with record.State.HasOpenPromise.
@@ -127,10 +129,14 @@ func (x *Index) LoadState(id CellID, state *State) {
 		Checksum:    source.get32(cellChecksum),
 	}
 	link := source.get32(cellLink)
-	state.SavedValue = ValueReference{segment.Location(source.get64(cellLocation)), CacheIndex(link)}
+	state.SavedValue = ValueReference{Location: segment.Location(source.get64(cellLocation)), CacheIndex: CacheIndex(link)}
+	if stored := x.findDelta(source); stored != nil {
+		state.Saved.Anchor = stored.anchor
+		state.SavedValue = ValueReference{stored.location, stored.anchorLocation, CacheIndex(link), stored.anchorCacheIndex}
+	}
 	state.Pending, state.PendingValues, state.Deadline = nil, nil, 0
 	if source.hasFlag(cellLineage) {
-		state.Saved.Lineage = x.lineages.getLineage(source.get32(cellOwner)).lineage
+		state.Saved.Lineage = x.lineages.getElement(source.get32(cellOwner)).lineage
 	}
 	if source.hasFlag(cellTimed) {
 		x.loadTimer(source, state)
@@ -138,18 +144,6 @@ func (x *Index) LoadState(id CellID, state *State) {
 	if source.hasFlag(cellUnsettled) {
 		pending := &x.unsettled[link]
 		state.SavedValue.CacheIndex, state.Pending, state.PendingValues = pending.savedCacheIndex, pending.headers, pending.values
-	}
-}
-
-// SetCacheIndex records where the value of a record of the cell with id is cached.
-func (x *Index) SetCacheIndex(id CellID, recordIndex int, cached CacheIndex) {
-	switch target := x.cells.getCell(id); {
-	case !target.hasFlag(cellUnsettled):
-		target.set32(cellLink, uint32(cached))
-	case recordIndex == 0:
-		x.unsettled[target.get32(cellLink)].savedCacheIndex = cached
-	default:
-		x.unsettled[target.get32(cellLink)].values[recordIndex-1].CacheIndex = cached
 	}
 }
 
@@ -219,7 +213,7 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 	target.set64(cellPromise, next.Promise)
 	target.set64(cellGeneration, saved.Version.Generation)
 	target.set64(cellCounter, saved.Version.Counter)
-	target.set64(cellLocation, uint64(next.SavedValue.Location))
+	x.storeSavedValue(id, &saved.Anchor, &next.SavedValue)
 	target.set32(cellChecksum, saved.Checksum)
 	target.set32(cellLength, length)
 	target.set32(cellLastEntry, uint32(lastEntry))
@@ -310,6 +304,7 @@ func (x *Index) RemoveCell(id CellID, state *State) {
 		x.removeTimer(target)
 	}
 	x.storeLineage(id, &record.Lineage{})
+	x.storeSavedValue(id, &record.Anchor{}, &ValueReference{})
 	if x.queue.hasRemovedCell = true; x.cells.isAloneInChunk(id) {
 		x.applySetChanges()
 	}

@@ -83,6 +83,7 @@ func (x *Index) MergeParts(parts []*Part, runner TaskRunner) {
 		})
 		x.adoptTimers(part)
 		x.adoptLineages(part)
+		x.adoptDeltas(part)
 		for id := range part.keys.purgeCandidates.Iter() {
 			x.purgeCandidates.PushBack(part.translateCell(id))
 		}

@@ -85,9 +85,12 @@ func guessSlot(keyHash uint64) ring.Slot { return ring.Slot(keyHash >> 48) }
 
 func (x *Index) prefetchLinkedState(source cell, cache *Cache) {
 	if source.hasFlag(cellLineage) {
-		prefetch.LoadBytes(unsafe.Pointer(x.lineages.getLineage(source.get32(cellOwner))), uintptr(lineageBytes))
+		prefetch.LoadBytes(unsafe.Pointer(x.lineages.getElement(source.get32(cellOwner))), uintptr(lineageBytes))
 	} else if source.hasFlag(cellTimed) {
 		prefetchLine(unsafe.Pointer(x.timers.getTimer(x.getOwnerReference(source))))
+	}
+	if stored := x.findDelta(source); stored != nil {
+		prefetch.LoadValue(stored)
 	}
 	link := source.get32(cellLink)
 	if source.hasFlag(cellUnsettled) {

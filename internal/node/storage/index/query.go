@@ -24,7 +24,7 @@ func EstimateEncodedBytes(keyLength, ownerLength int, hasTimer bool) int64 {
 
 // GetEncodedBytes estimates the size of all keys in a checkpoint.
 func (x *Index) GetEncodedBytes() int64 {
-	return x.encodedBytes + int64(x.timers.count)*encodedTimerBytes + int64(x.lineages.count)*encodedLineageBytes
+	return x.encodedBytes + int64(x.timers.count)*encodedTimerBytes + int64(x.lineages.count)*encodedLineageBytes + int64(x.deltas.count)*encodedAnchorBytes
 }
 
 // GetFloorCount returns the number of slots with a floor.
@@ -110,18 +110,21 @@ func (x *Index) ScanCells(visit func(CellID)) {
 	x.cells.scanCells(firstCellID, math.MaxInt, func(id CellID, _ cell) { visit(id) })
 }
 
-// ScanValues visits the values in the segments that isSelected accepts, among maxCount cells
+// ScanValues visits the extents, a shared one repeatedly, in the segments that isSelected accepts, among maxCount cells
 // from start in memory order. It returns the cell at which to continue, or zero at the end.
 func (x *Index) ScanValues(start CellID, maxCount int, isSelected func(segment.ID) bool, visit func(CellID, segment.Location)) CellID {
-	return x.cells.scanCells(start, maxCount, func(id CellID, current cell) {
-		if source := segment.Location(current.get64(cellLocation)); source != 0 && isSelected(source.GetSegmentID()) {
-			visit(id, source)
+	visitValue := func(id CellID, value ValueReference) {
+		for _, source := range [...]segment.Location{value.Location, value.AnchorLocation} {
+			if source != 0 && isSelected(source.GetSegmentID()) {
+				visit(id, source)
+			}
 		}
+	}
+	return x.cells.scanCells(start, maxCount, func(id CellID, current cell) {
+		visitValue(id, x.getSavedValue(current))
 		if current.hasFlag(cellUnsettled) {
 			for _, value := range x.unsettled[current.get32(cellLink)].values {
-				if value.Location != 0 && isSelected(value.Location.GetSegmentID()) {
-					visit(id, value.Location)
-				}
+				visitValue(id, value)
 			}
 		}
 	})

@@ -2,20 +2,12 @@ package index
 
 import (
 	"math/bits"
-	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/helmsgate/ringkv/internal/node/storage/segment"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
-
-// ValueReference says where a value is on the disk and where it was last cached.
-type ValueReference struct {
-	Location   segment.Location
-	CacheIndex CacheIndex
-}
 
 // State is a key's state with the references to its values. Its slices are immutable,
 // except for the cache indexes. Record index 0 is Saved, and index n is Pending[n-1].
@@ -36,25 +28,13 @@ func (k *State) GetHeader(index int) *record.Header {
 	return &k.Pending[index-1]
 }
 
-func (k *State) GetValue(index int) ValueReference {
-	if index == 0 {
-		return k.SavedValue
-	}
-	return k.PendingValues[index-1]
-}
+func (k *State) GetValue(index int) ValueReference { return *k.getReference(index) }
 
-func (k *State) GetLocation(index int) segment.Location { return k.GetValue(index).Location }
-
-func (k *State) SetValue(index int, value ValueReference) {
+func (k *State) getReference(index int) *ValueReference {
 	if index == 0 {
-		k.SavedValue = value
-		return
+		return &k.SavedValue
 	}
-	// A reference with no location is that of a record just added, whose slice no other state shares.
-	if k.PendingValues[index-1].Location != 0 {
-		k.PendingValues = slices.Clone(k.PendingValues)
-	}
-	k.PendingValues[index-1] = value
+	return &k.PendingValues[index-1]
 }
 
 // FindVersion returns the record index of version, or -1.
@@ -65,26 +45,6 @@ func (k *State) FindVersion(version record.Version) int {
 		}
 	}
 	return -1
-}
-
-// FindLocation returns the record index of the value at target, or -1.
-func (k *State) FindLocation(target segment.Location) int {
-	for index := range k.GetRecordCount() {
-		if k.GetLocation(index) == target {
-			return index
-		}
-	}
-	return -1
-}
-
-// HasValueNotIn reports whether the record at index has value bytes that other does not refer to.
-func (k *State) HasValueNotIn(index int, other *State) bool {
-	target := k.GetLocation(index)
-	if target == 0 {
-		return false
-	}
-	match := other.FindLocation(target)
-	return match < 0 || other.GetHeader(match).ValueLength != k.GetHeader(index).ValueLength
 }
 
 // countPendingThrough returns the number of pending records that are not newer than version.

@@ -19,20 +19,27 @@ const (
 	maxReadBytes    = 512 << 10
 )
 
-// Read is one value to read from the disk, and the result.
+// Extent is Length consecutive bytes of a segment, which extend InitialChecksum to Checksum.
+type Extent struct {
+	Location                          Location
+	Length, InitialChecksum, Checksum uint32
+}
+
+// Read is one extent to read from the disk, and the result.
 type Read struct {
-	Key      string
-	Header   record.Header
-	Location Location
+	Key string
+	Extent
 	// RecordIndex is the caller's index for this read.
 	RecordIndex int
 	Segment     *Segment
 	// Value is the result. If it is not nil before the read, it receives the bytes.
 	Value []byte
-	Err   error
+	// IsPart says that Value lies in the caller's buffer for a value of several extents.
+	IsPart bool
+	Err    error
 }
 
-func (r *Read) getEndOffset() int64 { return r.Location.GetOffset() + int64(r.Header.ValueLength) }
+func (r *Read) getEndOffset() int64 { return r.Location.GetOffset() + int64(r.Length) }
 
 // Reader bounds the reads in flight. Callers bound the waiting ones.
 type Reader struct {
@@ -50,17 +57,12 @@ type readJob struct {
 	done  func()
 }
 
-// IsValueIntact reports whether value has the length and the checksum in header.
-func IsValueIntact(header *record.Header, value []byte) bool {
-	return len(value) == int(header.ValueLength) && record.ComputeChecksum(value) == header.Checksum
-}
-
 // NewReader returns a reader of the segments in table.
 func NewReader(executor *datadir.Executor, table *Table) *Reader {
 	return &Reader{executor: executor, table: table}
 }
 
-// AssignBuffer gives each of reads a part of one buffer for its value, and returns that buffer.
+// AssignBuffer gives each of reads without IsPart a slice of one buffer for its value, and returns that buffer.
 func (r *Reader) AssignBuffer(reads []Read) (buffer []byte) {
 	if last := len(r.spareBuffers) - 1; last >= 0 {
 		buffer, r.spareBuffers = r.spareBuffers[last], slices.Delete(r.spareBuffers, last, last+1)
@@ -73,15 +75,18 @@ func (r *Reader) AssignBuffer(reads []Read) (buffer []byte) {
 func AssignBuffer(reads []Read, buffer []byte) []byte {
 	totalBytes := 0
 	for index := range reads {
-		totalBytes += int(reads[index].Header.ValueLength)
+		if !reads[index].IsPart {
+			totalBytes += int(reads[index].Length)
+		}
 	}
 	if len(buffer) < totalBytes {
 		buffer = make([]byte, totalBytes+totalBytes/8)
 	}
 	remaining := buffer
 	for index := range reads {
-		length := reads[index].Header.ValueLength
-		reads[index].Value, remaining = remaining[:0:length], remaining[length:]
+		if read := &reads[index]; !read.IsPart {
+			read.Value, remaining = remaining[:0:read.Length], remaining[read.Length:]
+		}
 	}
 	return buffer
 }
@@ -185,7 +190,7 @@ func planRead(d *datadir.Directory, reads []Read) (count int, start, size int64)
 func extractValues(reads []Read, buffer []byte, start int64) {
 	for index := range reads {
 		read := &reads[index]
-		if value := buffer[read.Location.GetOffset()-start : read.getEndOffset()-start]; IsValueIntact(&read.Header, value) {
+		if value := buffer[read.Location.GetOffset()-start : read.getEndOffset()-start]; record.ExtendChecksum(read.InitialChecksum, value) == read.Checksum {
 			read.Value = append(read.Value, value...)
 		} else {
 			read.Err = fmt.Errorf("%w: %d bytes at offset %d of %s fail their checksum",

@@ -54,8 +54,9 @@ const (
 	headerEphemeral
 	headerGrouped
 	headerLinked
-	// headerLineage needs format version 3. It reserves the next two bits, for the anchor of a delta and the suffix of conditional writes.
+	// The following flags need format version 3. The next bit is reserved for the suffix of conditional writes.
 	headerLineage
+	headerDelta
 	// knownHeaderFlags is the sum of the flags above.
 	knownHeaderFlags = 1<<iota - 1
 )
@@ -69,6 +70,8 @@ const (
 	maxExpiryBytes = 30
 	// maxLineageBytes bounds what a Lineage adds: a byte of flags, a count, the hashes, and the deadline of a retained tombstone.
 	maxLineageBytes = 2 + 8*(1+record.MaxFormerOwners) + binary.MaxVarintLen64
+	// maxAnchorBytes bounds what an Anchor adds: a byte of flags, a version, a length, a checksum and a location.
+	maxAnchorBytes = 1 + 2*binary.MaxVarintLen64 + binary.MaxVarintLen32 + 4 + 8
 )
 
 // Operation is one change in the log or one item of a checkpoint.
@@ -101,6 +104,9 @@ func (o *Operation) GetMaxBytes() int {
 			if !header.Lineage.IsZero() {
 				size += maxLineageBytes
 			}
+			if header.IsDelta() {
+				size += maxAnchorBytes
+			}
 		}
 	}
 	return size
@@ -112,7 +118,7 @@ func (o *Operation) AppendTo(buffer []byte) []byte {
 	case OperationEntry, OperationState:
 		buffer = appendNumbers(appendString(buffer, o.Name), o.Number, o.Extra, o.State.Promise, uint64(len(o.State.Pending)))
 		for position := range o.State.GetRecordCount() {
-			buffer = appendHeader(buffer, o.State.GetHeader(position), o.State.GetLocation(position))
+			buffer = appendHeader(buffer, o.State.GetHeader(position), o.State.GetValue(position))
 		}
 		if o.State.Saved.HasDeadline() {
 			buffer = appendNumbers(buffer, uint64(o.State.Deadline))
@@ -146,7 +152,7 @@ func appendString(buffer []byte, text string) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(text))), text...)
 }
 
-func appendHeader(buffer []byte, header *record.Header, target segment.Location) []byte {
+func appendHeader(buffer []byte, header *record.Header, value index.ValueReference) []byte {
 	if header.Version.IsZero() {
 		return append(buffer, 0)
 	}
@@ -172,11 +178,14 @@ func appendHeader(buffer []byte, header *record.Header, target segment.Location)
 	if !header.Lineage.IsZero() {
 		flags |= headerLineage
 	}
+	if header.IsDelta() {
+		flags |= headerDelta
+	}
 	buffer = appendNumbers(buffer, flags, header.Version.Generation, header.Version.Counter, header.Owner.Epoch,
 		uint64(header.ValueLength))
 	buffer = binary.LittleEndian.AppendUint32(appendString(buffer, header.Owner.Name), header.Checksum)
 	if header.ValueLength > 0 {
-		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(target))
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(value.Location))
 	}
 	if header.Expiry.ID != 0 {
 		buffer = appendNumbers(buffer, header.Expiry.ID, uint64(header.Expiry.TTL))
@@ -186,6 +195,10 @@ func appendHeader(buffer []byte, header *record.Header, target segment.Location)
 	}
 	if flags&headerLineage != 0 {
 		buffer = header.Lineage.AppendTo(buffer)
+	}
+	if anchor := &header.Anchor; header.IsDelta() {
+		buffer = appendNumbers(buffer, anchor.Version.Generation, anchor.Version.Counter, uint64(anchor.Length))
+		buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(buffer, anchor.Checksum), uint64(value.AnchorLocation))
 	}
 	return buffer
 }
@@ -225,6 +238,10 @@ func (d *decoder) readFixed32() uint32 {
 	return binary.LittleEndian.Uint32(d.data[d.offset-4:])
 }
 
+func (d *decoder) readLocation() segment.Location {
+	return segment.Location(d.readFixed32()) | segment.Location(d.readFixed32())<<32
+}
+
 func (d *decoder) readString(maxBytes uint64) string {
 	length := int(d.readNumber(maxBytes))
 	if length == 0 || length > len(d.data)-d.offset {
@@ -235,17 +252,17 @@ func (d *decoder) readString(maxBytes uint64) string {
 	return unsafe.String(&d.data[d.offset-length], length)
 }
 
-func (d *decoder) readHeader() (header record.Header, target segment.Location) {
+func (d *decoder) readHeader() (header record.Header, value index.ValueReference) {
 	flags := d.readNumber(knownHeaderFlags)
 	if flags == 0 {
-		return header, 0
+		return header, value
 	}
 	header.Deleted, header.Compressed = flags&headerDeleted != 0, flags&headerCompressed != 0
 	header.Version.Generation, header.Version.Counter = d.readUint64(), d.readUint64()
 	header.Owner.Epoch, header.ValueLength = d.readUint64(), uint32(d.readNumber(MaxStoredValueBytes))
 	header.Owner.Name, header.Checksum = d.readString(record.MaxWriterNameBytes), d.readFixed32()
 	if header.ValueLength > 0 {
-		target = segment.Location(d.readFixed32()) | segment.Location(d.readFixed32())<<32
+		value.Location = d.readLocation()
 	}
 	if header.IsEphemeral = flags&headerEphemeral != 0; flags&headerExpiring != 0 {
 		header.Expiry = record.Expiry{ID: d.readUint64(), TTL: time.Duration(d.readNumber(uint64(record.MaxTTL)))}
@@ -257,8 +274,14 @@ func (d *decoder) readHeader() (header record.Header, target segment.Location) {
 		length := header.Lineage.Parse(d.data[d.offset:])
 		d.offset, d.isInvalid = d.offset+length, d.isInvalid || length == 0
 	}
-	d.isInvalid = d.isInvalid || header.Version.IsZero() || (header.ValueLength > 0 && target == 0)
-	return header, target
+	if flags&headerDelta != 0 {
+		header.Anchor.Version = record.Version{Generation: d.readUint64(), Counter: d.readUint64()}
+		header.Anchor.Length, header.Anchor.Checksum = uint32(d.readNumber(MaxStoredValueBytes)), d.readFixed32()
+		value.AnchorLocation = d.readLocation()
+		d.isInvalid = d.isInvalid || !header.HasValidAnchor() || value.AnchorLocation == 0
+	}
+	d.isInvalid = d.isInvalid || header.Version.IsZero() || (header.ValueLength > 0 && value.Location == 0) || value.Location.GetOffset() >= 2*segment.MaxBytes
+	return header, value
 }
 
 func (d *decoder) readOperation(o *Operation) {
@@ -268,12 +291,12 @@ func (d *decoder) readOperation(o *Operation) {
 		o.Name, o.Number, o.Extra = d.readString(record.MaxKeyBytes), d.readUint64(), d.readNumber(MaxStoredValueBytes)
 		o.State.Promise = d.readUint64()
 		pendingCount := d.readNumber(uint64(len(d.data)))
-		o.State.Saved, o.State.SavedValue.Location = d.readHeader()
+		o.State.Saved, o.State.SavedValue = d.readHeader()
 		for ; pendingCount > 0 && !d.isInvalid; pendingCount-- {
-			header, target := d.readHeader()
+			header, value := d.readHeader()
 			header.Owner.Name = strings.Clone(header.Owner.Name)
 			o.State.Pending = append(o.State.Pending, header)
-			o.State.PendingValues = append(o.State.PendingValues, index.ValueReference{Location: target})
+			o.State.PendingValues = append(o.State.PendingValues, value)
 		}
 		if o.State.Saved.HasDeadline() {
 			o.State.Deadline = time.Duration(d.readNumber(math.MaxInt64))
