@@ -410,7 +410,14 @@ namespace RingKV
         internal override void Close(IntPtr closed) => Native.Check(Native.ringkv_close(closed));
         internal override bool CanCloseFail => true;
 
-        public static Client Connect(string addresses, string credentialsFile = "", ulong clusterID = 0, long timeoutMilliseconds = 0, bool disableCompression = false)
+        public static Client Connect(string addresses, string credentialsFile = "", ulong clusterID = 0, long timeoutMilliseconds = 0, bool disableCompression = false) =>
+            Open(addresses, false, credentialsFile, clusterID, timeoutMilliseconds, disableCompression);
+
+        /// <summary>Is Connect through processes of "ringkv relay". The client then dials no node.</summary>
+        public static Client ConnectToRelays(string relays, string credentialsFile = "", ulong clusterID = 0, long timeoutMilliseconds = 0, bool disableCompression = false) =>
+            Open(relays, true, credentialsFile, clusterID, timeoutMilliseconds, disableCompression);
+
+        static Client Open(string addresses, bool usesRelays, string credentialsFile, ulong clusterID, long timeoutMilliseconds, bool disableCompression)
         {
             fixed (byte* addressText = Native.EncodeText(addresses), credentialsText = Native.EncodeText(credentialsFile))
             {
@@ -419,7 +426,8 @@ namespace RingKV
                     Addresses = addressText, CredentialsFile = credentialsText, ClusterID = clusterID,
                     TimeoutMilliseconds = timeoutMilliseconds, DisableCompression = disableCompression ? 1 : 0,
                 };
-                Native.Check(Native.ringkv_connect(&config, out IntPtr client));
+                IntPtr client;
+                Native.Check(usesRelays ? Native.ringkv_connect_to_relays(&config, out client) : Native.ringkv_connect(&config, out client));
                 return OpenHandles.Add(new Client(client));
             }
         }
@@ -427,6 +435,10 @@ namespace RingKV
         /// <summary>Is Connect on a thread of the pool.</summary>
         public static Task<Client> ConnectAsync(string addresses, string credentialsFile = "", ulong clusterID = 0, long timeoutMilliseconds = 0, bool disableCompression = false) =>
             Task.Run(() => Connect(addresses, credentialsFile, clusterID, timeoutMilliseconds, disableCompression));
+
+        /// <summary>Is ConnectToRelays on a thread of the pool.</summary>
+        public static Task<Client> ConnectToRelaysAsync(string relays, string credentialsFile = "", ulong clusterID = 0, long timeoutMilliseconds = 0, bool disableCompression = false) =>
+            Task.Run(() => ConnectToRelays(relays, credentialsFile, clusterID, timeoutMilliseconds, disableCompression));
 
         /// <summary>
         /// Disposes every client of this domain, with its writers, views and watches, and returns the errors of their final flushes.
@@ -826,6 +838,7 @@ namespace RingKV
         [DllImport(Library)] public static extern Status ringkv_notify_on_completion(IntPtr future, IntPtr queue);
         [DllImport(Library)] public static extern Status ringkv_take_completion(IntPtr queue, long timeoutMilliseconds, out IntPtr future);
         [DllImport(Library)] public static extern Status ringkv_connect(Config* config, out IntPtr client);
+        [DllImport(Library)] public static extern Status ringkv_connect_to_relays(Config* config, out IntPtr client);
         [DllImport(Library)] public static extern Status ringkv_close(IntPtr client);
         [DllImport(Library)] public static extern Status ringkv_fetch(IntPtr client, Bytes* keys, UIntPtr count, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_fetch_ttl(IntPtr client, Bytes key, IntPtr* future);

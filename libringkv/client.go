@@ -18,9 +18,14 @@ import (
 // client is the target of a ringkv_client.
 type client struct{ *ringkv.Client }
 
+func splitAddresses(list string) []string {
+	return strings.FieldsFunc(list, func(letter rune) bool { return letter == ',' || unicode.IsSpace(letter) })
+}
+
 func startConnect(next request) {
 	config := ringkv.Config{
-		Addresses:          strings.FieldsFunc(next.copyString(0), func(letter rune) bool { return letter == ',' || unicode.IsSpace(letter) }),
+		Addresses:          splitAddresses(next.copyString(0)),
+		Relays:             splitAddresses(next.copyString(2)),
 		CredentialsFile:    next.copyString(1),
 		ClusterID:          uint64(next.numbers[0]),
 		Timeout:            next.getDuration(1),

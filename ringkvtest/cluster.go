@@ -20,6 +20,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/server"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	relayserver "github.com/helmsgate/ringkv/internal/relay/server"
 	"github.com/helmsgate/ringkv/internal/runtime/oserror"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
@@ -56,6 +57,8 @@ type Cluster struct {
 	servers []*server.Server
 	// reservations has a UDP socket on each of addresses, which keeps other clusters from taking that of a stopped node.
 	reservations []io.Closer
+	// relays has the running relays, by address.
+	relays map[string]*relayserver.Server
 }
 
 // Start returns a healthy cluster that ends with the test.
@@ -86,7 +89,7 @@ func NewCluster(ctx context.Context, config Config) (*Cluster, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	cluster := &Cluster{config: config}
+	cluster := &Cluster{config: config, relays: map[string]*relayserver.Server{}}
 	var err error
 	if config.CredentialsDirectory != "" {
 		if cluster.credentials, err = security.Load(filepath.Join(config.CredentialsDirectory, "node.pem"), config.Logger); err != nil {
@@ -194,9 +197,12 @@ func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
 	return err
 }
 
-// Close stops every node and deletes the data.
+// Close stops every relay and node, and deletes the data.
 func (c *Cluster) Close() error {
 	var errs []error
+	for address := range c.relays {
+		errs = append(errs, c.StopRelay(address))
+	}
 	for index, running := range c.servers {
 		if running != nil {
 			errs = append(errs, c.StopNode(index))

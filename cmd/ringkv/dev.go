@@ -30,9 +30,9 @@ const (
 	maxPort         = 65535
 )
 
-// devCluster uses the ports from basePort up: the nodes, the agent, and the nodes' HTTP ports.
+// devCluster uses the ports from basePort up: the nodes, the agent, the nodes' HTTP ports, the relays, and the relays' HTTP ports.
 type devCluster struct {
-	nodeCount, basePort int
+	nodeCount, relayCount, basePort int
 	// listenHost is the host that every process binds.
 	listenHost  string
 	directory   string
@@ -55,7 +55,8 @@ on the host's 127.0.0.1. Anyone who can reach the ports can read and write.`,
 	}
 	flags := command.Flags()
 	flags.IntVar(&cluster.nodeCount, "nodes", 6, "number of storage nodes")
-	flags.IntVar(&cluster.basePort, "base-port", 7000, "first port: the nodes, then the agent, then the nodes' HTTP ports")
+	flags.IntVar(&cluster.relayCount, "relays", 0, "number of relays, which the agent then uses")
+	flags.IntVar(&cluster.basePort, "base-port", 7000, "first port: the nodes, the agent, the nodes' HTTP ports, the relays, the relays' HTTP ports")
 	flags.StringVar(&cluster.listenHost, "listen", loopbackHost, "`HOST` to bind, which clients dial; with 0.0.0.0 or :: they dial "+loopbackHost)
 	flags.StringVar(&cluster.directory, "data-dir", "", "`DIR` for data and logs, kept for the next run (default: a temporary directory, deleted at exit)")
 	return command
@@ -68,6 +69,8 @@ func (d *devCluster) formatAddresses(host string, count int) []string {
 	}
 	return addresses
 }
+
+func (d *devCluster) getPortCount() int { return 2*(d.nodeCount+d.relayCount) + 1 }
 
 // getAdvertisedHost returns the host that clients dial. Loopback reaches a wildcard address both from
 // inside a container and, through its published ports, from the container's host.
@@ -82,13 +85,16 @@ func (d *devCluster) run(ctx context.Context) (err error) {
 	if d.nodeCount < ring.ReplicaCount || d.nodeCount > maxPort {
 		return fmt.Errorf("--nodes is %d, expected at least %d, and two ports for each", d.nodeCount, ring.ReplicaCount)
 	}
-	if lastPort := d.basePort + 2*d.nodeCount; d.basePort < 1 || lastPort > maxPort {
+	if d.relayCount < 0 || d.relayCount > maxPort {
+		return fmt.Errorf("--relays is %d, expected 0 or more, and two ports for each", d.relayCount)
+	}
+	if lastPort := d.basePort + d.getPortCount() - 1; d.basePort < 1 || lastPort > maxPort {
 		return fmt.Errorf("--base-port %d needs the ports %d to %d, outside 1 to %d", d.basePort, d.basePort, lastPort, maxPort)
 	}
 	if _, err := netip.ParseAddr(d.listenHost); d.listenHost == "" || err != nil && strings.ContainsAny(d.listenHost, ":[], ") {
 		return fmt.Errorf("--listen is %q, expected one host name or IP address without a port: --base-port sets the ports", d.listenHost)
 	}
-	if err := server.CheckAddressesFree(d.formatAddresses(d.listenHost, 2*d.nodeCount+1)...); errors.Is(err, oserror.AddressInUse) {
+	if err := server.CheckAddressesFree(d.formatAddresses(d.listenHost, d.getPortCount())...); errors.Is(err, oserror.AddressInUse) {
 		return fmt.Errorf("%w; choose another --base-port", err)
 	} else if err != nil {
 		return fmt.Errorf("%w; check --listen and --base-port", err)
@@ -101,7 +107,7 @@ func (d *devCluster) run(ctx context.Context) (err error) {
 	} else if err := os.MkdirAll(d.directory, 0o700); err != nil {
 		return err
 	}
-	children := newProcessGroup(d.directory, d.nodeCount+1)
+	children := newProcessGroup(d.directory, d.nodeCount+d.relayCount+1)
 	defer children.stop()
 	if err := d.start(ctx, children); err != nil && ctx.Err() == nil {
 		return err
@@ -117,7 +123,7 @@ func (d *devCluster) run(ctx context.Context) (err error) {
 }
 
 func (d *devCluster) start(ctx context.Context, children *processGroup) error {
-	bound, advertised := d.formatAddresses(d.listenHost, 2*d.nodeCount+1), d.formatAddresses(d.getAdvertisedHost(), 2*d.nodeCount+1)
+	bound, advertised := d.formatAddresses(d.listenHost, d.getPortCount()), d.formatAddresses(d.getAdvertisedHost(), d.getPortCount())
 	nodes, agent, statusPage := advertised[:d.nodeCount], advertised[d.nodeCount], advertised[d.nodeCount+1]
 	cluster := strings.Join(nodes, ",")
 	for index, address := range nodes {
@@ -132,7 +138,20 @@ func (d *devCluster) start(ctx context.Context, children *processGroup) error {
 	if err := children.runWhileAlive(ctx, func(ctx context.Context) error { return formCluster(ctx, nodes) }); err != nil {
 		return err
 	}
-	if err := children.start("agent", agent, "agent", "--listen", bound[d.nodeCount], "--insecure", "--cluster", cluster,
+	agentTarget, relayDescription := "--cluster="+cluster, ""
+	if first := 2*d.nodeCount + 1; d.relayCount > 0 {
+		relays := advertised[first:][:d.relayCount]
+		for index, address := range relays {
+			if err := children.start("relay-"+strconv.Itoa(index), address, "relay", "--listen", bound[first+index], "--http", bound[first+d.relayCount+index], "--insecure", "--cluster", cluster); err != nil {
+				return err
+			}
+			if err := children.runWhileAlive(ctx, func(ctx context.Context) error { return waitUntilListening(ctx, address) }); err != nil {
+				return err
+			}
+		}
+		agentTarget, relayDescription = "--relays="+strings.Join(relays, ","), ", relays "+strings.Join(relays, ",")
+	}
+	if err := children.start("agent", agent, "agent", "--listen", bound[d.nodeCount], "--insecure", agentTarget,
 		"--writer", devWriterName, "--take-over", "--state-dir", filepath.Join(d.directory, "agent")); err != nil {
 		return err
 	}
@@ -146,7 +165,7 @@ func (d *devCluster) start(ctx context.Context, children *processGroup) error {
 	if d.isTemporary {
 		location += " (deleted at exit; --data-dir keeps them)"
 	}
-	fmt.Fprintf(stdout, "ready: cluster %s, agent %s, status page http://%s/, data and logs in %s\n", cluster, agent, statusPage, location)
+	fmt.Fprintf(stdout, "ready: cluster %s%s, agent %s, status page http://%s/, data and logs in %s\n", cluster, relayDescription, agent, statusPage, location)
 	return nil
 }
 

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -36,7 +35,9 @@ const (
 
 // clusterFlags holds the flags of a command that talks to a cluster.
 type clusterFlags struct {
-	addressList     string
+	addressList string
+	// relayList is nil in a command without --relays.
+	relayList       *pflag.Flag
 	clusterID       uint64
 	credentialsPath string
 	timeout         time.Duration
@@ -44,29 +45,47 @@ type clusterFlags struct {
 
 // newClusterFlags adds the flags to command. timeoutUsage says what --timeout limits.
 func newClusterFlags(command *cobra.Command, defaultTimeout time.Duration, timeoutUsage string) *clusterFlags {
+	cluster := newConnectionFlags(command)
+	command.Flags().DurationVar(&cluster.timeout, "timeout", defaultTimeout, "time limit for "+timeoutUsage+"; 0 for none")
+	return cluster
+}
+
+// newConnectionFlags is newClusterFlags without --timeout.
+func newConnectionFlags(command *cobra.Command) *clusterFlags {
 	cluster, flags := new(clusterFlags), command.Flags()
 	flags.StringVar(&cluster.addressList, "cluster", cmp.Or(os.Getenv(clusterVariable), defaultClusterAddress),
 		"`HOST:PORT[,...]` of nodes of the cluster, or $"+clusterVariable)
 	flags.Uint64Var(&cluster.clusterID, "cluster-id", 0, "use only nodes of the cluster with this `ID`, which \"ringkv status --json\" shows")
 	addCredentialsFlag(flags, &cluster.credentialsPath)
-	flags.DurationVar(&cluster.timeout, "timeout", defaultTimeout, "time limit for "+timeoutUsage+"; 0 for none")
 	return cluster
 }
 
-// getAddresses checks the flags and returns the addresses of --cluster.
+// addRelaysFlag makes getClientConfig use --relays if that is given, and then ignore $RINGKV_CLUSTER.
+func (f *clusterFlags) addRelaysFlag(command *cobra.Command) {
+	command.Flags().String("relays", "", "`HOST:PORT[,...]` of relays, in place of --cluster; no node is then dialed")
+	command.MarkFlagsMutuallyExclusive("cluster", "relays")
+	f.relayList = command.Flags().Lookup("relays")
+}
+
+// getAddresses checks the flags and returns the addresses of --cluster or --relays.
 func (f *clusterFlags) getAddresses() ([]string, error) {
 	if f.timeout < 0 {
 		return nil, fmt.Errorf("--timeout is %v, expected 0 or more", f.timeout)
 	}
-	addresses := splitList(f.addressList)
+	name, addresses := "--cluster", splitList(f.addressList)
+	if f.hasRelays() {
+		name, addresses = "--relays", splitList(f.relayList.Value.String())
+	}
 	if len(addresses) == 0 {
-		return nil, errors.New("--cluster is empty, expected HOST:PORT[,...]")
+		return nil, fmt.Errorf("%s is empty, expected HOST:PORT[,...]", name)
 	}
 	if err := admin.CheckAddresses(addresses); err != nil {
-		return nil, fmt.Errorf("--cluster: %w", err)
+		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	return addresses, nil
 }
+
+func (f *clusterFlags) hasRelays() bool { return f.relayList != nil && f.relayList.Changed }
 
 // isPadding matches what an editor may leave around a value that a script reads from a
 // file: white space, line breaks and the byte order mark.
@@ -131,9 +150,13 @@ func (f *clusterFlags) runWithRing(ctx context.Context, run func(context.Context
 
 func (f *clusterFlags) getClientConfig() (ringkv.Config, error) {
 	addresses, err := f.getAddresses()
-	return ringkv.Config{
+	config := ringkv.Config{
 		Addresses: addresses, ClusterID: f.clusterID, CredentialsFile: f.credentialsPath, Timeout: cmp.Or(f.timeout, unlimitedTimeout),
-	}, err
+	}
+	if f.hasRelays() {
+		config.Addresses, config.Relays = nil, addresses
+	}
+	return config, err
 }
 
 // runClient connects within --timeout, and calls run with the client.

@@ -1,4 +1,4 @@
-// Command ringkv runs the nodes and agents of a ringkv cluster, and operates it.
+// Command ringkv runs the nodes, relays and agents of a ringkv cluster, and operates it.
 package main
 
 import (
@@ -48,7 +48,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.SetFlagErrorFunc(addUsageLine)
-	addGroup(root, "Processes", newDevCommand(), newNodeCommand(), newAgentCommand())
+	addGroup(root, "Processes", newDevCommand(), newNodeCommand(), newRelayCommand(), newAgentCommand())
 	addGroup(root, "Data", newPutCommand(), newDeleteCommand(), newReleaseCommand(), newGetCommand(), newScanCommand(), newWatchCommand(),
 		newExportCommand(), newImportCommand())
 	addGroup(root, "History", newArchiveCommand(), newChangesCommand(), newRestoreCommand())

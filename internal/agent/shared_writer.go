@@ -91,11 +91,15 @@ func (s *server) closeSharedWriter() error {
 
 // openFreeName opens Config.WriterName, unless a live process holds it. The open has a timeout of its own.
 func (s *server) openFreeName(ctx context.Context, credentials *security.Credentials) error {
-	operator := admin.NewClient(s.config.Client.Addresses, credentials)
-	defer operator.Close()
-	operator.PinCluster(s.client.ClusterID())
 	deadline := time.Now().Add(cmp.Or(s.config.Client.Timeout, s.config.WriteTimeout))
-	err := operator.OpenFreeName(ctx, s.config.WriterName, deadline, func(_ context.Context, guard admin.WriterOption) error { return s.openAndStoreEpoch(ctx, guard) })
+	connectContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	operator, err := admin.NewPinnedClient(connectContext, s.config.Client.Addresses, s.config.Client.Relays, s.client.ClusterID(), credentials)
+	if err != nil {
+		return err
+	}
+	defer operator.Close()
+	err = operator.OpenFreeName(ctx, s.config.WriterName, deadline, func(_ context.Context, guard admin.WriterOption) error { return s.openAndStoreEpoch(ctx, guard) })
 	if errors.Is(err, admin.ErrNameHeld) {
 		return fmt.Errorf("%w, and --state-dir has no epoch of it for this --listen; --take-over fences that process", err)
 	}

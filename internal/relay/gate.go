@@ -70,7 +70,7 @@ func newGate(config *Config, reader *view.Reader) *gate {
 func (g *gate) getStats() Stats {
 	stats := g.stats
 	stats.Feed, stats.ClientCount = g.feed.GetStats(), len(g.clients)
-	stats.CachedWatchCount, stats.UsedBytes = len(g.cache.watches), g.getUsedBytes()
+	stats.CachedWatchCount, stats.UsedBytes, stats.MaxBytes = len(g.cache.watches), g.getUsedBytes(), g.config.MaxBytes
 	return stats
 }
 

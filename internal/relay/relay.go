@@ -60,8 +60,8 @@ type Stats struct {
 	// ClientCount counts the clients that use the relay, and not those that keep it as their standby.
 	ClientCount int
 	// CachedWatchCount counts distinct keys and prefixes. UsedBytes is what Config.MaxBytes limits.
-	CachedWatchCount int
-	UsedBytes        int64
+	CachedWatchCount    int
+	UsedBytes, MaxBytes int64
 	// HeldRequestCount counts the requests of streams that wait for the nodes.
 	HeldRequestCount int
 	// Lag is that of the range that is furthest behind.

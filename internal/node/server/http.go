@@ -11,6 +11,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/operations/monitor"
 	"github.com/helmsgate/ringkv/internal/operations/statuspage"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/transport"
 )
 
 func (s *Server) startHTTP() (err error) {
@@ -47,7 +48,7 @@ func (s *Server) getPageURL() string {
 }
 
 func (s *Server) getActivity(ctx context.Context, maxClientCount int) (activity.Summary, error) {
-	current, err := readNode(ctx, s, s.node.GetRing)
+	current, err := transport.ReadOnLoop(ctx, s.loop, s.node.GetRing)
 	if current == nil {
 		return activity.Summary{}, err
 	}
@@ -56,12 +57,12 @@ func (s *Server) getActivity(ctx context.Context, maxClientCount int) (activity.
 
 // checkHealth succeeds while the event loop responds.
 func (s *Server) checkHealth(ctx context.Context) error {
-	_, err := readNode(ctx, s, func() bool { return true })
+	_, err := transport.ReadOnLoop(ctx, s.loop, func() bool { return true })
 	return err
 }
 
 func (s *Server) checkReady(ctx context.Context) error {
-	cause, err := readNode(ctx, s, s.findReadinessProblem)
+	cause, err := transport.ReadOnLoop(ctx, s.loop, s.findReadinessProblem)
 	return errors.Join(cause, err)
 }
 

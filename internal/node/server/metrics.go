@@ -44,7 +44,7 @@ type collector = metrics.Collector[snapshot]
 func (s *Server) newCollector() prometheus.Collector {
 	c := metrics.NewCollector("ringkv_", func() (snapshot, error) {
 		requestTime := s.loop.Now()
-		current, err := readNode(context.Background(), s, func() snapshot { return s.takeSnapshot(requestTime) })
+		current, err := transport.ReadOnLoop(context.Background(), s.loop, func() snapshot { return s.takeSnapshot(requestTime) })
 		if current.ring != nil {
 			current.unavailableRangeCount = s.adminClient.CountUnwritableRanges(context.Background(), current.ring, current.nodeID)
 		}

@@ -29,8 +29,6 @@ import (
 const (
 	// drainPeriod lets appended writes finish, and exceeds the 200 ms between an idle view's pulls.
 	drainPeriod = 300 * time.Millisecond
-	// loopTimeout is how long an HTTP request waits for the event loop.
-	loopTimeout = 5 * time.Second
 	// maxBatchInterval is well under the silence after which clients leave a node.
 	maxBatchInterval = 20 * time.Millisecond
 )
@@ -212,25 +210,6 @@ func (s *Server) Close() error {
 		s.node = nil
 	}
 	return errors.Join(httpErr, nodeErr)
-}
-
-// readNode returns the result of read, which runs on the loop.
-func readNode[T any](ctx context.Context, s *Server, read func() T) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, loopTimeout)
-	defer cancel()
-	results := make(chan T, 1)
-	s.loop.Post(func() {
-		if ctx.Err() == nil {
-			results <- read()
-		}
-	})
-	select {
-	case result := <-results:
-		return result, nil
-	case <-ctx.Done():
-		var none T
-		return none, fmt.Errorf("the event loop did not respond within %v", loopTimeout)
-	}
 }
 
 // CheckAddressesFree returns an error if a non-empty address cannot be bound now.

@@ -27,7 +27,7 @@ func (c *Client) takeCaller(address string) *eventloop.Caller {
 		c.idleCallers[address] = idle[:len(idle)-1]
 		return idle[len(idle)-1]
 	}
-	return &eventloop.Caller{Loop: c.loop, Dial: c.network.Dial, Address: address, ConvertRefusal: (*wire.Refusal).ToError}
+	return &eventloop.Caller{Loop: c.loop, Dial: c.dialNode, Address: address, ConvertRefusal: (*wire.Refusal).ToError}
 }
 
 // releaseCaller keeps the connection of a call that got reply, which is nil after a failure. It runs on the loop.
@@ -103,7 +103,9 @@ func callNode[Reply wire.Message](ctx context.Context, client *Client, address s
 
 // callWithTimeout is callNode with requestTimeout, which starts once the IP address is known.
 func callWithTimeout[Reply wire.Message](ctx context.Context, client *Client, address string, request wire.Message) (Reply, error) {
-	client.network.WaitForLookup(ctx, address)
+	if client.relays == nil {
+		client.network.WaitForLookup(ctx, address)
+	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	return callNode[Reply](ctx, client, address, request)

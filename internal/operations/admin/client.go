@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/relays"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
@@ -40,6 +41,8 @@ type Client struct {
 	preferredIndex atomic.Int64
 	loop           *transport.Loop
 	network        *transport.Network
+	// relays is nil unless the calls go through relays, in place of network.
+	relays *relays.Selector
 	// idleCallers belongs to the loop.
 	idleCallers map[string][]*eventloop.Caller
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/localcluster"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
+	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
 const (
@@ -49,6 +50,7 @@ func TestLibrary(t *testing.T) {
 		"outage":     f.testOutage,
 		"recovery":   f.testRecovery,
 		"host":       f.testHost,
+		"relays":     f.testRelays,
 		"CMake":      f.testCMake,
 		"pkg-config": f.testPkgConfig,
 		"C++ zones": func(t *testing.T) {
@@ -160,6 +162,15 @@ func (f fixture) testCalls(t *testing.T) {
 	path := f.compileNative(t, "cc", "-std=c99", "testdata/calls.c")
 	addresses, _ := f.startCluster(t)
 	f.run(t, path, addresses)
+}
+
+func (f fixture) testRelays(t *testing.T) {
+	cluster := ringkvtest.Start(t, ringkvtest.Config{})
+	relay, err := cluster.AddRelay()
+	require.NoError(t, err)
+	f.run(t, f.compileNative(t, "cc", "-std=c99", "testdata/relay.c"), relay)
+	require.Equal(t, "from C\n", f.run(t, f.getPath("ringkv"), "get", "--cluster", cluster.GetAddresses()[0], "key"))
+	require.Equal(t, "watched\n", f.run(t, "mono", f.compileManaged(t, "testdata/Relay.cs"), relay))
 }
 
 func (f fixture) testOutage(t *testing.T) {
