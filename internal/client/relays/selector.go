@@ -141,6 +141,9 @@ func (s *Selector) DialBulk(address string, handler eventloop.Handler) eventloop
 	return s.Dial(address, handler)
 }
 
+// GetCutClock implements eventloop.Network. The connection to the relay carries the markers of all its channels.
+func (s *Selector) GetCutClock() *eventloop.CutClock { return s.config.Network.GetCutClock() }
+
 func (s *Selector) newUnavailableError() error {
 	var reasons []string
 	for _, target := range s.relays {

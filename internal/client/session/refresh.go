@@ -65,6 +65,7 @@ func (s *Session) adoptRing(current *ring.Ring) {
 		return
 	}
 	s.ring, s.config.ClusterID = current, current.ClusterID
+	s.config.Network.GetCutClock().SetCluster(current.ClusterID)
 	stopTimer(&s.refreshTimer)
 	if previous == nil && s.config.UsesRelay {
 		s.Connect(RelayID)

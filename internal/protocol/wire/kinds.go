@@ -1,7 +1,7 @@
 package wire
 
 // Kind is the first byte of a message. Its block says who may send it:
-// 1-39 clients and replies to them, 40-79 and 120-159 nodes, 80-119 operators and replies to them, 160-169 relays and their clients.
+// 1-39 clients and replies to them, 40-79 and 120-159 nodes, 80-119 operators and replies to them, 160-169 relays and their clients, 170 any process.
 type Kind uint8
 
 // IsRead reports whether k belongs to plain reads and view streams.
@@ -141,6 +141,7 @@ func (*CloseChannel) Kind() Kind           { return 161 }
 func (*Forwarded) Kind() Kind              { return 162 }
 func (*RelayProbe) Kind() Kind             { return 163 }
 func (*RelayStatus) Kind() Kind            { return 164 }
+func (*Marker) Kind() Kind                 { return 170 }
 
 // constructors holds, by kind, a function that returns an empty message.
 var constructors = [256]func() Message{
@@ -254,6 +255,7 @@ var constructors = [256]func() Message{
 	162: newMessage[Forwarded],
 	163: newMessage[RelayProbe],
 	164: newMessage[RelayStatus],
+	170: newMessage[Marker],
 }
 
 func newMessage[T any, P interface {

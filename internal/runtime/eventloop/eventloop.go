@@ -66,6 +66,8 @@ type Network interface {
 	// DialBulk is Dial for a node that is to send large messages, and to get only small
 	// ones. Neither loop does the connection's I/O. Its Close discards what is queued, at both ends.
 	DialBulk(address string, handler Handler) Connection
+	// GetCutClock returns the clock whose number all connections pass on, dialed and accepted ones.
+	GetCutClock() *CutClock
 }
 
 // Connection delivers a prefix of the sent messages, in order and once each.

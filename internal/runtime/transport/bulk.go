@@ -33,7 +33,7 @@ func (c *Connection) getBulkStream() *bulkStream {
 
 // SendBulk implements [eventloop.Connection].
 func (c *Connection) SendBulk(message wire.Message) {
-	if c.isClosed {
+	if c.sendMarker(); c.isClosed {
 		return
 	}
 	bulk, frame := c.getBulkStream(), c.network.appendMessage(c.loop.buffers.TakeBuffer(smallFrameBytes), message, c.GetFormatVersion())

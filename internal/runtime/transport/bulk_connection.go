@@ -30,6 +30,8 @@ type bulkConnection struct {
 	handler       eventloop.Handler
 	certificate   *x509.Certificate
 	formatVersion uint8
+	isDialed      bool
+	markers       eventloop.MarkerCursor
 	ctx           context.Context
 	// fail ends ctx with a cause. It is safe on any goroutine.
 	fail        context.CancelCauseFunc
@@ -65,6 +67,7 @@ func (n *Network) newBulkConnection(remoteAddress string, handler eventloop.Hand
 // DialBulk implements [eventloop.Network].
 func (n *Network) DialBulk(address string, handler eventloop.Handler) eventloop.Connection {
 	c := n.newBulkConnection(address, handler)
+	c.isDialed = true
 	n.loop.goroutines.Go(func() {
 		if result, err := n.connect(c.ctx, address, true, func(eventloop.Phase) {}); err != nil {
 			c.fail(err)
@@ -87,8 +90,12 @@ func (c *bulkConnection) serve(result handshakeResult, maxFrameBytes int) {
 		_ = stream.SetDeadline(certificate.NotAfter) // It fails only on a closed stream, which the next read reports.
 	}
 	loop, received := c.network.loop, make(chan *bulkFrame)
-	loop.Call(func() { c.certificate, c.formatVersion = certificate, result.formatVersion })
-	loop.goroutines.Go(func() { c.fail(c.writeFrames(stream)) })
+	var markerFrame []byte // It precedes the messages that were queued during the handshake.
+	loop.Call(func() {
+		c.certificate, c.formatVersion = certificate, result.formatVersion
+		markerFrame = c.network.appendMarker(nil, &c.markers, c.formatVersion)
+	})
+	loop.goroutines.Go(func() { c.fail(c.writeFrames(stream, markerFrame)) })
 	loop.goroutines.Go(func() { c.fail(c.readFrames(stream, maxFrameBytes, received)) })
 	for {
 		select {
@@ -101,7 +108,10 @@ func (c *bulkConnection) serve(result handshakeResult, maxFrameBytes int) {
 	}
 }
 
-func (c *bulkConnection) writeFrames(stream io.Writer) error {
+func (c *bulkConnection) writeFrames(stream io.Writer, firstFrame []byte) error {
+	if _, err := stream.Write(firstFrame); err != nil {
+		return err
+	}
 	for sentBytes := int64(0); sentBytes <= MaxEncryptedBytes; {
 		select {
 		case frame := <-c.unsent:
@@ -149,7 +159,16 @@ func (c *bulkConnection) deliverFrame(frame *bulkFrame) {
 	frameBytes, stats := uint64(frameHeaderBytes+len(frame.data)), &c.network.stats
 	stats.ReceivedMessages++
 	stats.ReceivedBytes, c.progress.ReceivedBytes = stats.ReceivedBytes+frameBytes, c.progress.ReceivedBytes+frameBytes
-	if c.handler != nil {
+	if marker, isMarker := frame.message.(*wire.Marker); isMarker {
+		dialer := c.certificate
+		if c.isDialed {
+			dialer = nil
+		}
+		if err := c.network.acceptMarker(marker, dialer); err != nil {
+			c.fail(err)
+			c.reportClose()
+		}
+	} else if c.handler != nil {
 		c.handler.HandleMessage(c, frame.message)
 	}
 }
@@ -167,7 +186,7 @@ func (c *bulkConnection) Send(message wire.Message) {
 		return
 	}
 	frame := bulkFrames.Get().(*bulkFrame)
-	frame.data = c.network.appendMessage(frame.data[:0], message, c.GetFormatVersion())
+	frame.data = c.network.appendMessage(c.network.appendMarker(frame.data[:0], &c.markers, c.formatVersion), message, c.GetFormatVersion())
 	c.network.stats.SentBytes += uint64(len(frame.data))
 	if queuedBytes := c.queuedBytes.Add(int64(len(frame.data))); queuedBytes > int64(c.network.config.MaxQueuedBytes) || len(c.unsent) == maxQueuedFrames {
 		c.fail(fmt.Errorf("%w: %d messages of %d bytes", ErrQueueFull, len(c.unsent)+1, queuedBytes))

@@ -40,6 +40,7 @@ type Connection struct {
 	cipher *cipherStream
 	// formatVersion is zero before the handshake ends.
 	formatVersion uint8
+	markers       eventloop.MarkerCursor
 	// timer ends the connection when the peer's certificate expires, or its linger.
 	timer eventloop.Timer
 
@@ -94,6 +95,11 @@ func (c *Connection) GetQueuedBytes() int { return c.queuedBytes + c.bulk.getUns
 
 // Send implements [eventloop.Connection].
 func (c *Connection) Send(message wire.Message) {
+	c.sendMarker()
+	c.queueMessage(message)
+}
+
+func (c *Connection) queueMessage(message wire.Message) {
 	if c.isClosed {
 		return
 	}
@@ -241,6 +247,7 @@ func (c *Connection) establish(result handshakeResult) {
 	c.socket, c.cipher, c.formatVersion = attached, result.cipher, result.formatVersion
 	c.progress.EnterPhase(eventloop.PhaseEstablished, readClock())
 	c.network.stats.ConnectionCount++
+	c.prependMarker()
 	c.scheduleFlush()
 	if certificate := c.GetPeerCertificate(); certificate != nil {
 		c.setTimer(time.Until(certificate.NotAfter), func() {

@@ -110,8 +110,12 @@ func (c *Connection) deliverMessage(encoded []byte) {
 		return
 	}
 	c.network.stats.ReceivedMessages++
-	if refusal, isRefusal := message.(*wire.Refusal); isRefusal {
-		c.refusal = fmt.Errorf("%w: %s", ErrRefused, refusal.Reason)
+	switch m := message.(type) {
+	case *wire.Marker:
+		c.handleMarker(m)
+		return
+	case *wire.Refusal:
+		c.refusal = fmt.Errorf("%w: %s", ErrRefused, m.Reason)
 	}
 	switch m := wire.Unwrap(message).(type) {
 	case *wire.Write:

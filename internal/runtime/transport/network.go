@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -31,6 +32,8 @@ var (
 type Config struct {
 	// ClientTLS secures dialed connections, and ServerTLS accepted ones.
 	ClientTLS, ServerTLS *tls.Config
+	// IsTrustedDialer reports whether the peer of an accepted connection may raise the cut number by any amount. Default: none may, under TLS.
+	IsTrustedDialer func(*x509.Certificate) bool
 	// LocalAddress is the source IP address of dialed connections. Default: chosen by the system.
 	LocalAddress string
 	// MaxQueuedBytes limits the send queue of one connection. Default 64 MiB.
@@ -70,6 +73,7 @@ type Network struct {
 	stats      Stats
 	resolver   *resolver
 	handshakes *handshakeQueue
+	cutClock   *eventloop.CutClock
 	// aheadAddresses holds the addresses of the last ResolveAhead.
 	aheadAddresses map[string]bool
 	// addedBytes counts what connections have buffered since their total was last computed.
@@ -88,7 +92,7 @@ func NewNetwork(loop *Loop, config Config) *Network {
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 5*time.Second)
 	config.PeerTimeout = cmp.Or(config.PeerTimeout, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	return &Network{loop: loop, config: config, resolver: newResolver(loop), handshakes: processHandshakes}
+	return &Network{loop: loop, config: config, resolver: newResolver(loop), handshakes: processHandshakes, cutClock: eventloop.NewCutClock(true)}
 }
 
 // GetStats returns the totals. It may be called only on the loop.

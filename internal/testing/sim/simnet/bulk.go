@@ -57,7 +57,7 @@ func (e *endpoint) sendFragment() {
 	first.byteCount -= fragment.byteCount
 	e.bulk.unsentBytes -= fragment.byteCount
 	if first.byteCount == 0 {
-		fragment.message, e.bulk.unsent = first.message, e.bulk.unsent[1:]
+		fragment.message, fragment.marker, e.bulk.unsent = first.message, first.marker, e.bulk.unsent[1:]
 	}
 	e.enqueue(fragment)
 }

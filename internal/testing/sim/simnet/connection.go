@@ -32,6 +32,8 @@ type packet struct {
 	message    wire.Message
 	byteCount  int
 	closeCause error
+	// marker is the sender's at the time of Send, or nil. It travels with the message, which a test may hold back.
+	marker *wire.Marker
 	// isFragment marks a part of a bulk message.
 	isFragment bool
 	// transmittedBytes is the part of byteCount that has had its turn on a finite link.
@@ -116,7 +118,7 @@ func (e *endpoint) sendMessage(message wire.Message, enqueue func(packet)) {
 	}
 	world.addToTrace(uint64(crc32.Checksum(world.buffer, castagnoliTable)))
 	wasWithinLimit := e.queuedBytes+e.bulk.unsentBytes <= world.Config.MaxQueuedBytes
-	enqueue(packet{message: decoded, byteCount: len(world.buffer)})
+	enqueue(packet{message: decoded, byteCount: len(world.buffer), marker: e.process.cutClock.GetMarker()})
 	if wasWithinLimit && e.queuedBytes+e.bulk.unsentBytes > world.Config.MaxQueuedBytes {
 		e.failAfter(0, ErrQueueFull)
 	}
@@ -330,6 +332,9 @@ func (e *endpoint) receivePacket(next packet) {
 		e.markClosed()
 		e.handler.HandleClose(e, next.closeCause)
 	case next.message != nil:
+		if next.marker != nil && e.GetFormatVersion() >= wire.FormatVersion5 {
+			e.process.cutClock.Raise(next.marker)
+		}
 		if e.world.OnDeliver != nil {
 			e.world.OnDeliver(e.remoteAddress, e.localAddress, next.message)
 		}

@@ -27,6 +27,7 @@ type Process struct {
 	clockOffset time.Duration
 	// driftingClock is nil unless Config.HasClockDrift.
 	driftingClock    *clock.Clock
+	cutClock         *eventloop.CutClock
 	listener         eventloop.Handler
 	endpoints        []*endpoint
 	deferred         []func()
@@ -48,6 +49,7 @@ func (w *World) StartProcess(address string) *Process {
 		FormatVersion: wire.FormatVersion,
 		world:         w,
 		address:       address,
+		cutClock:      eventloop.NewCutClock(false),
 		random:        rand.New(rand.NewPCG(w.random.Uint64(), w.random.Uint64())),
 		clockOffset:   1 + time.Duration(w.random.Int64N(1<<(20+w.random.IntN(28)))) - w.now,
 	}
@@ -64,6 +66,9 @@ func (p *Process) isRunning() bool { return p != nil && !p.isCrashed }
 
 // GetAddress returns the address given to StartProcess.
 func (p *Process) GetAddress() string { return p.address }
+
+// GetCutClock implements eventloop.Network.
+func (p *Process) GetCutClock() *eventloop.CutClock { return p.cutClock }
 
 // Listen gives handler the connections that others dial to the process's address.
 func (p *Process) Listen(handler eventloop.Handler) { p.listener = handler }
