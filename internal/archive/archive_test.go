@@ -253,39 +253,88 @@ func TestOpenRefusesUnfitBuckets(t *testing.T) {
 	require.ErrorIs(t, err, ErrDamaged)
 }
 
+// Cuts 1 to 8 are thinned, and cuts 1 to 4 are created again, just before each reader's first request for one.
 func TestPausedCoordinatorCannotForkTheHistory(t *testing.T) {
+	for name, read := range map[string]func(*history){
+		"follower": func(h *history) {
+			_, isFound, err := (&changeReader{archive: h.archive}).pollCut(h.t.Context(), 3)
+			require.NoError(h.t, err)
+			require.False(h.t, isFound)
+		},
+		"restore": func(h *history) {
+			_, err := h.archive.OpenState(h.t.Context(), 3)
+			require.ErrorIs(h.t, err, ErrNoRestorePoint)
+		},
+		"compaction": func(h *history) {
+			require.NoError(h.t, h.archive.compactLevel(h.t.Context(), cutLevel+1, 0, 1))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := newMemoryBucket()
+			h := newHistory(t, store, 1)
+			h.publishRandomCuts(11)
+			publishStaleCuts := func() {
+				for sequence := range uint64(4) {
+					stale := Publisher{archive: h.archive, last: Cut{Sequence: sequence}}
+					_, err := stale.Publish(t.Context(), h.prepareDraft(sequence+1, []Entry{{Key: "stale", Value: []byte("x")}}))
+					require.ErrorIs(t, err, ErrSuperseded)
+				}
+			}
+			publishStaleCuts()
+			// The reader has a bucket of its own, whose requests for cuts wait for the fork.
+			forkHistory := sync.OnceFunc(func() {
+				maintainArchive(t, openTestArchive(t, store), unlimitedAge, 3*testCutInterval)
+				publishStaleCuts()
+			})
+			reader, readerArchive := *h, *h.archive
+			reader.archive, readerArchive.bucket = &readerArchive, forkedBucket{store, t, forkHistory}
+			read(&reader)
+			require.Contains(t, store.objects, runID{cutLevel, 3}.getManifestName())
+			for _, sequence := range h.listRestorePoints() {
+				h.requireState(sequence)
+			}
+		})
+	}
+}
+
+// forkedBucket calls forkHistory before it reads a cut, and refuses any merge, which could only be of the false cuts.
+type forkedBucket struct {
+	bucket.Bucket
+	t           *testing.T
+	forkHistory func()
+}
+
+func (b forkedBucket) Read(ctx context.Context, name string) ([]byte, error) {
+	if strings.HasPrefix(name, getRunDirectory(cutLevel)) {
+		b.forkHistory()
+	}
+	return b.Bucket.Read(ctx, name)
+}
+
+func (b forkedBucket) Create(_ context.Context, name string, _ []byte) error {
+	b.t.Errorf("%s is created", name)
+	return errInjected
+}
+
+func TestValidObjectInTheWrongPlaceIsDamage(t *testing.T) {
 	store := newMemoryBucket()
 	h := newHistory(t, store, 1)
+	for _, key := range []string{"{t}a", "{t}b"} {
+		h.publishCut(Entry{Key: key, Value: []byte("x")})
+	}
 	h.publishRandomCuts(2)
-	reader := consumer{}
-	require.NoError(t, reader.consumeChanges(h, math.MaxInt))
-	paused := *h.publisher
-	publishStaleCut := func() {
-		stale := paused
-		_, err := stale.Publish(t.Context(), h.prepareDraft(3, []Entry{{Key: "stale", Value: []byte("x")}}))
-		require.ErrorIs(t, err, ErrSuperseded)
-	}
-	h.publishRandomCuts(1)
-	publishStaleCut()
-
-	// Cut 3 is thinned and created again just before the consumer reads it.
-	h.publishRandomCuts(8)
-	var hasPublished atomic.Bool
-	store.beforeRequest = func(operation, name string) error {
-		if operation == "read" && name == (runID{cutLevel, 3}).getManifestName() && !hasPublished.Swap(true) {
-			maintainArchive(t, h.archive, unlimitedAge, 3*testCutInterval)
-			publishStaleCut()
-			require.NotNil(t, store.objects[name])
-		}
-		return nil
-	}
-	follower := changeReader{archive: h.archive}
-	_, isFound, err := follower.pollCut(t.Context(), 3)
+	maintainArchive(t, h.archive, unlimitedAge, unlimitedAge)
+	merged, err := h.archive.readManifest(t.Context(), runID{cutLevel + 1, 4})
 	require.NoError(t, err)
-	require.False(t, isFound)
-	require.NoError(t, reader.consumeChanges(h, math.MaxInt))
-	_, err = h.archive.OpenState(t.Context(), 3)
-	require.ErrorIs(t, err, ErrNoRestorePoint)
+	delete(store.objects, runID{cutLevel + 1, 4}.getManifestName())
+	merged.After = 2
+	require.NoError(t, h.archive.createManifest(t.Context(), merged))
+	_, err = h.archive.OpenState(t.Context(), 4)
+	require.ErrorContains(t, err, "no run has cut 2")
+
+	store.objects[runID{cutLevel, 2}.getManifestName()] = store.objects[runID{cutLevel, 1}.getManifestName()]
+	_, err = h.archive.OpenState(t.Context(), 2)
+	require.ErrorContains(t, err, "the manifest of another run")
 }
 
 // repeatingBucket sends each Create twice, as a client does that has lost the first response.
