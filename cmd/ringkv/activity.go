@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -125,10 +126,11 @@ that wait on the nodes for it to read. Its lag is the highest of its views.`,
 		if *isJSON {
 			return printJSON(map[string]any{"clients": summary.Clients, "silent_nodes": summary.SilentNodes})
 		}
-		rows := []string{"CLIENT\tKEYS\tPREFIXES\tBACKLOG\tLAG\tWRITES/S\tREADS/S\tDELIVERIES/S\tWRITERS"}
+		rows := []string{"CLIENT\tKEYS\tPREFIXES\tBACKLOG\tLAG\tWRITES/S\tREADS/S\tDELIVERIES/S\tPROCESS\tWRITERS"}
 		for _, client := range summary.Clients {
-			rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%s", client.Address, client.WatchedKeyCount, client.WatchedPrefixCount, client.BacklogKeyCount,
-				client.FormatLag(), activity.FormatRate(client.Writes), activity.FormatRate(client.Reads), activity.FormatRate(client.Deliveries), client.FormatWriters()))
+			rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s", client.Address, client.WatchedKeyCount, client.WatchedPrefixCount, client.BacklogKeyCount,
+				client.FormatLag(), activity.FormatRate(client.Writes), activity.FormatRate(client.Reads), activity.FormatRate(client.Deliveries),
+				printable.Quote(cmp.Or(client.Process, "-")), client.FormatWriters()))
 		}
 		return printTable(rows)
 	}

@@ -95,6 +95,8 @@ func formatNodeRow(member wire.NodeStatus, leader string) string {
 	report := "-\t-\t-"
 	if member.HasAnswered && leader != "" {
 		report = fmt.Sprintf("%s\t%s\t%v", formatBytes(member.StoredBytes), formatBytes(member.FreeBytes), member.Lag.Round(time.Millisecond))
+	} else if member.FreeBytes > 0 {
+		report = fmt.Sprintf("%s\t%s\t-", formatBytes(member.StoredBytes), formatBytes(member.FreeBytes))
 	}
 	return fmt.Sprintf("%s\t%s\t%s\t%.1f%%\t%s\t%s", printable.Quote(member.Address), admin.DescribeNodeState(member), printable.Quote(member.Rack),
 		100*float64(member.SlotCount)/ring.SlotCount, report, admin.DescribeControllerRole(member, leader))

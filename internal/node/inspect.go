@@ -40,7 +40,8 @@ func (i *inspector) addRoutes(router *eventloop.Router) {
 }
 
 func (i *inspector) reportHealth(connection eventloop.Connection, _ *wire.InspectHealth) {
-	reply := &wire.InspectHealthReply{Accepting: i.node.replica.ListAcceptingRanges()}
+	stats := i.node.store.GetStats()
+	reply := &wire.InspectHealthReply{Accepting: i.node.replica.ListAcceptingRanges(), StoredBytes: stats.LiveBytes, FreeBytes: stats.FreeBytes}
 	if i.node.ring != nil {
 		reply.ClusterID = i.node.ring.ClusterID
 		if member := i.node.ring.FindNodeByDisk(i.node.identity.DiskID); member != nil {

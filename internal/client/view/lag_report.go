@@ -36,7 +36,7 @@ func (l *lagReporter) sendReports() {
 		l.delay = min(2*l.delay, wire.LagReportInterval)
 		l.scheduleReport()
 	}
-	report := &wire.LagReport{Receivers: l.receivers}
+	report := &wire.LagReport{Receivers: l.receivers, Process: l.reader.config.Process}
 	for _, v := range l.reader.views {
 		report.Lag = max(report.Lag, v.getLoadedLag())
 	}

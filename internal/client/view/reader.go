@@ -36,6 +36,8 @@ const DefaultStepKeys = 2048
 type Config struct {
 	Loop    eventloop.Loop
 	Session *session.Session
+	// Process is wire.LagReport.Process.
+	Process string
 
 	// ReadTimeout (5 s) ends a request of a plain read that no voter answers, unless its reply may be in a backlog.
 	ReadTimeout time.Duration

@@ -2,6 +2,7 @@ package server
 
 import (
 	"encoding/json"
+	"maps"
 	"slices"
 	"time"
 
@@ -120,7 +121,7 @@ func (r *activityRecorder) getReaderLags() (lags map[uint64]time.Duration, silen
 		if silence := r.loop.Now() - reader.ReportTime; silence <= maxReportSilence {
 			lags[id] = reader.Lag
 		} else {
-			silent = append(silent, activity.SilentReader{ID: id, Address: channel.GetRemoteAddress(reader.Connection), Lag: reader.Lag + silence, Silence: silence, Receivers: reader.Receivers})
+			silent = append(silent, activity.SilentReader{ID: id, Address: channel.GetRemoteAddress(reader.Connection), Process: reader.Process, Lag: reader.Lag + silence, Silence: silence, Receivers: reader.Receivers})
 		}
 	}
 	return lags, activity.SelectSilentReaders(silent)
@@ -130,10 +131,11 @@ func (r *activityRecorder) newReport() activity.Report {
 	report := activity.Report{Node: r.node.GetID(), PageURL: r.pageURL, Time: r.loop.Now(), StartTime: r.startTime, History: slices.Clone(r.history)}
 	var lags map[uint64]time.Duration
 	lags, report.SilentReaders = r.getReaderLags()
+	readers := maps.Collect(r.node.Readers())
 	for connection, id := range r.node.Clients() {
 		stats := r.node.GetFeed().GetClientStats(connection)
 		report.Clients = append(report.Clients, activity.Client{
-			ID: id, Address: channel.GetRemoteAddress(connection), Writers: r.node.ListWriterNames(connection, activity.MaxWriterNames), Lag: lags[id],
+			ID: id, Address: channel.GetRemoteAddress(connection), Writers: r.node.ListWriterNames(connection, activity.MaxWriterNames), Lag: lags[id], Process: readers[id].Process,
 			WatchedKeyCount: stats.WatchedKeyCount, WatchedPrefixCount: stats.WatchedPrefixCount, BacklogKeyCount: stats.BacklogKeyCount,
 		})
 	}

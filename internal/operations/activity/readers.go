@@ -16,6 +16,7 @@ const maxSilentReaders = 8
 type SilentReader struct {
 	ID      uint64
 	Address string
+	Process string `json:",omitempty"`
 	// Silence is the time since its last report, and Lag the lag in that report plus Silence.
 	Lag, Silence time.Duration
 	// Receivers are the nodes to which it sent its last report.

@@ -15,7 +15,9 @@ const MaxWriterNames = 16
 type Client struct {
 	ID uint64 `json:"id,string"`
 	// Address is the remote address of one of its connections.
-	Address            string        `json:"address"`
+	Address string `json:"address"`
+	// Process is the program, host and process ID of a client that has a view.
+	Process            string        `json:"process"`
 	Writers            []string      `json:"writers"`
 	WatchedKeyCount    int           `json:"watched_keys"`
 	WatchedPrefixCount int           `json:"watched_prefixes"`
@@ -119,7 +121,7 @@ func MergeReports(reports []*Report, requestTime time.Time) Summary {
 		}
 	}
 	for _, reader := range confirmSilentReaders(receivers) {
-		addClient(Client{ID: reader.ID, Address: reader.Address, Lag: reader.Lag, IsSilent: true})
+		addClient(Client{ID: reader.ID, Address: reader.Address, Process: reader.Process, Lag: reader.Lag, IsSilent: true})
 	}
 	summary.Keys, summary.Prefixes = keys.listUsages(), prefixes.listUsages()
 	sortByLag(summary.Clients)
@@ -131,6 +133,7 @@ func (c *Client) merge(other Client) {
 	slices.Sort(c.Writers)
 	c.Writers = slices.Compact(c.Writers)
 	c.Writers = c.Writers[:min(len(c.Writers), MaxWriterNames)]
+	c.Process = cmp.Or(c.Process, other.Process)
 	c.WatchedKeyCount += other.WatchedKeyCount
 	c.WatchedPrefixCount = max(c.WatchedPrefixCount, other.WatchedPrefixCount)
 	c.BacklogKeyCount += other.BacklogKeyCount

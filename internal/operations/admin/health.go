@@ -56,6 +56,7 @@ func (c *Client) startProbes(ctx context.Context, addresses []string) <-chan pro
 // probeAnswers is what the probed nodes answered.
 type probeAnswers struct {
 	reports health.Reports
+	replies map[ring.NodeID]*wire.InspectHealthReply
 	// refusals has the error of each node that runs, but does not talk to this process, for example in its wire format.
 	refusals map[string]error
 	// otherDiskAddresses lists the nodes that run with a data directory that is no member's.
@@ -67,7 +68,7 @@ type probeAnswers struct {
 // probeNodes asks the nodes at addresses. It returns early if isSufficient, which may be nil, accepts the reports.
 // extraAddresses count only for moveWaits.
 func (c *Client) probeNodes(ctx context.Context, clusterID uint64, addresses map[ring.NodeID]string, isSufficient func(health.Reports) bool, extraAddresses ...string) probeAnswers {
-	answers := probeAnswers{reports: health.Reports{}, refusals: map[string]error{}}
+	answers := probeAnswers{reports: health.Reports{}, replies: map[ring.NodeID]*wire.InspectHealthReply{}, refusals: map[string]error{}}
 	memberAddresses := slices.Collect(maps.Values(addresses))
 	extraAddresses = slices.DeleteFunc(slices.Clone(extraAddresses), func(address string) bool { return slices.Contains(memberAddresses, address) })
 	probes := c.startProbes(ctx, slices.Concat(memberAddresses, extraAddresses))
@@ -83,7 +84,7 @@ func (c *Client) probeNodes(ctx context.Context, clusterID uint64, addresses map
 		case probe.reply.ClusterID != clusterID || probe.reply.Node == 0:
 			answers.otherDiskAddresses = append(answers.otherDiskAddresses, probe.address)
 		default:
-			answers.reports[probe.reply.Node] = probe.reply.Accepting
+			answers.reports[probe.reply.Node], answers.replies[probe.reply.Node] = probe.reply.Accepting, probe.reply
 			if len(probes) == 0 && isSufficient != nil && isSufficient(answers.reports) {
 				return answers
 			}
@@ -159,7 +160,10 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 	reports, refusals := answers.reports, answers.refusals
 	if status.Leader == "" {
 		for _, member := range nodesByAddress {
-			_, member.HasAnswered = reports[member.ID]
+			reply := answers.replies[member.ID]
+			if member.HasAnswered = reply != nil; member.HasAnswered {
+				member.StoredBytes, member.FreeBytes = reply.StoredBytes, reply.FreeBytes
+			}
 		}
 	}
 	silentNodes := map[string]bool{}

@@ -82,10 +82,11 @@ func newSummary(nodeCount int) activity.Summary {
 		rates := activity.Rates{Writes: 9000 / float64(index+1), WrittenBytes: 3e7 / float64(index+1), Reads: 1200, Deliveries: 72_000 / float64(index+1)}
 		summary.Keys = append(summary.Keys, activity.Usage{Name: fmt.Appendf(nil, "player/{%d}/position", 1000+index), Rates: rates})
 		summary.Clients = append(summary.Clients, activity.Client{
-			ID: uint64(index), Address: fmt.Sprintf("10.0.1.%d:51234", index), Writers: []string{fmt.Sprint("zone-", index)}, Rates: rates, Lag: 24 * time.Millisecond,
+			ID: uint64(index), Address: fmt.Sprintf("10.0.1.%d:51234", index), Process: "zone@game-server-17:4242", Writers: []string{fmt.Sprint("zone-", index)}, Rates: rates, Lag: 24 * time.Millisecond,
 		})
 	}
 	summary.Keys[1].Name, summary.Keys[2].Name = []byte(markup), make([]byte, 1024)
+	summary.Clients[1].Process = markup
 	summary.Clients[0].Writers, summary.Clients[0].Lag = []string{markup}, 4*time.Second
 	for index := range activity.PointCount {
 		load := activity.Load{SavedWritesPerSecond: float64(140_000 + index%7*2000), SaveP99: time.Duration(2+index%3) * time.Millisecond, ReaderLag: 24 * time.Millisecond}
@@ -96,7 +97,7 @@ func newSummary(nodeCount int) activity.Summary {
 
 func TestPageInABrowser(t *testing.T) {
 	const nodeCount = 60
-	for _, width := range []int64{390, 1280} {
+	for _, width := range []int64{320, 390, 1280} {
 		t.Run(fmt.Sprint(width, " px"), func(t *testing.T) {
 			t.Parallel()
 			var status atomic.Pointer[wire.ClusterStatus]
@@ -167,6 +168,22 @@ func TestPageInABrowser(t *testing.T) {
 			b.saveScreenshot(fmt.Sprint("stale-", width))
 		})
 	}
+}
+
+func TestHealthyPageIsMarkedBeforeASlowStatusArrives(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int32
+	server := httptest.NewServer(NewHandler(Config{
+		GetStatus: func(context.Context) (*wire.ClusterStatus, error) {
+			if requestCount.Add(1) > 1 {
+				<-t.Context().Done()
+			}
+			return newStatus(4), nil
+		},
+		GetActivity: func(context.Context, int) (activity.Summary, error) { return newSummary(4), nil },
+	}))
+	t.Cleanup(server.Close)
+	openPage(t, server.URL, 1280).waitForCondition(`document.body.innerText.includes("is slow to answer")`)
 }
 
 func TestBrowserKeepsAnOutageInTheGraphsAfterNodesRestart(t *testing.T) {

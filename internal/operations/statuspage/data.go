@@ -13,8 +13,8 @@ import (
 
 const (
 	maxTableRows = 10
-	// maxOpenProblems are always visible, and the others behind a disclosure.
-	maxOpenProblems = 3
+	// maxOpenProblems are always visible, or maxOpenOutageProblems while writes fail, and the others behind a disclosure.
+	maxOpenProblems, maxOpenOutageProblems = 3, 12
 	// maxOtherPages is the number of nodes that a stale page links to.
 	maxOtherPages = 6
 	// slowLag is the lag that a healthy cluster stays under.
@@ -32,6 +32,7 @@ type pageData struct {
 	Status                 *wire.ClusterStatus
 	Verdict                verdict
 	Problems, MoreProblems []string
+	UnwritableRanges       []wire.RangeStatus
 	Graphs                 []graph
 	// Handoff is nil unless data is moving.
 	Handoff           *handoff
@@ -39,7 +40,9 @@ type pageData struct {
 	Drawing           drawing
 	Keys              []activity.Usage
 	Clients           []clientRow
-	SilentNodeCount   int
+	// SlowClientCount is a lower bound, since each node reports only its slowest clients.
+	SlowClientCount int
+	SilentNodeCount int
 }
 
 type nodeRow struct {
@@ -55,14 +58,23 @@ type clientRow struct {
 
 func (h *handler) newPageData(status *wire.ClusterStatus, summary activity.Summary) pageData {
 	problems := slices.Concat(status.Problems, status.Warnings)
+	unwritable := slices.DeleteFunc(slices.Clone(status.Ranges), func(current wire.RangeStatus) bool { return current.IsWritable })
 	openCount := min(len(problems), maxOpenProblems)
+	if len(unwritable) > 0 {
+		openCount = min(len(problems), maxOpenOutageProblems)
+	}
 	h.history = activity.ExtendHistory(h.history, summary.History)
 	data := pageData{
 		Address: h.config.Address, Status: status, Verdict: getVerdict(status),
-		Problems: problems[:openCount], MoreProblems: problems[openCount:],
+		Problems: problems[:openCount], MoreProblems: problems[openCount:], UnwritableRanges: unwritable,
 		Graphs: drawGraphs(h.history, summary.Clients), Handoff: h.handoffs.update(status, time.Now()), Drawing: drawRing(status),
 		Keys:    activity.SelectBusiest(summary.Keys, activity.ByLargestShare, summary.Total, maxTableRows),
 		Clients: selectClients(summary), SilentNodeCount: len(summary.SilentNodes),
+	}
+	for _, client := range summary.Clients {
+		if client.Lag > slowLag {
+			data.SlowClientCount++
+		}
 	}
 	maps.Copy(h.pageURLs, summary.PageURLs)
 	for _, member := range status.Nodes {

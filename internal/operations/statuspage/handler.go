@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"html/template"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -40,10 +41,20 @@ var (
 
 func formatBytes(count float64) string { return humanize.IBytes(uint64(max(count, 0))) }
 
+// quoteList names the first maxTableRows of names.
+func quoteList(names []string) string {
+	text := printable.Quote(strings.Join(names[:min(len(names), maxTableRows)], ", "))
+	if len(names) > maxTableRows {
+		text += fmt.Sprintf(" and %d more", len(names)-maxTableRows)
+	}
+	return text
+}
+
 var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
 	"getStyle":               func() template.CSS { return template.CSS(styleSource) },
 	"getScript":              func() template.HTML { return template.HTML("<script>" + scriptSource + "</script>") },
 	"quote":                  printable.Quote,
+	"quoteList":              quoteList,
 	"quoteBytes":             func(text []byte) string { return printable.Quote(string(text)) },
 	"formatBytes":            func(count int64) string { return formatBytes(float64(count)) },
 	"formatByteRate":         formatBytes,

@@ -1,7 +1,6 @@
 package statuspage
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -17,7 +16,9 @@ const (
 
 // handoff is the sum of all copies that are under way or planned.
 type handoff struct {
-	CopyCount                   int
+	CopyCount int
+	// Receivers has the addresses of the nodes that get them.
+	Receivers                   []string
 	CopiedBytes, RemainingBytes int64
 	// RemainingTime is an estimate, or zero if there is none.
 	RemainingTime time.Duration
@@ -29,59 +30,72 @@ func (h *handoff) GetTotalBytes() int64 { return max(h.CopiedBytes+h.RemainingBy
 // GetPercent returns the finished part.
 func (h *handoff) GetPercent() int64 { return 100 * h.CopiedBytes / h.GetTotalBytes() }
 
-// listReceivers returns the addresses of the nodes that can take a copy now. A failed node, or one in maintenance, stays a target and gets none.
-func listReceivers(status *wire.ClusterStatus) map[string]bool {
-	receivers := map[string]bool{}
-	for _, member := range status.Nodes {
-		if getNodeClass(member) == nodeUp {
-			receivers[member.Address] = true
-		}
-	}
-	return receivers
-}
-
-// sumCopies returns the copies to receivers that status shows. A spare is a learner and no target.
-func sumCopies(status *wire.ClusterStatus, receivers map[string]bool) (sum handoff) {
+// sumCopies returns the unfinished copies that status shows, by receiver. A spare is a learner and no target.
+func sumCopies(status *wire.ClusterStatus) map[string]handoff {
+	sums := map[string]handoff{}
 	for _, current := range status.Ranges {
 		for _, address := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(current.Target, current.Learners)))) {
-			if slices.Contains(current.Voters, address) || !receivers[address] {
+			if slices.Contains(current.Voters, address) {
 				continue
 			}
 			progress := wire.CopyStatus{RemainingBytes: current.StoredBytes}
 			if index := slices.IndexFunc(current.Copies, func(copied wire.CopyStatus) bool { return copied.Address == address }); index >= 0 {
 				progress = current.Copies[index]
 			}
+			sum := sums[address]
 			sum.CopyCount++
 			sum.CopiedBytes += progress.CopiedBytes
 			sum.RemainingBytes += progress.RemainingBytes
+			sums[address] = sum
 		}
 	}
-	return sum
+	return sums
 }
 
 // handoffTracker adds the copies that have finished since it first saw a handoff, which a
 // status no longer shows, and estimates the remaining time from the mean rate since then.
 type handoffTracker struct {
-	// totalBytes is the highest sum so far. The times are zero while there is no handoff.
-	totalBytes, firstCopiedBytes int64
-	firstTime, lastTime          time.Time
-	receivers                    map[string]bool
+	// totalBytes has the highest sum so far of each receiver, which outlasts its restart.
+	totalBytes map[string]int64
+	// lastTime is that of the last status with a copy that could proceed.
+	lastTime time.Time
+	// The rate is measured from firstTime, since when the same nodes have been up.
+	firstTime        time.Time
+	firstCopiedBytes int64
+	upNodes          []string
 }
 
-// update returns the handoff of status, or nil if there is none.
+// update returns the handoff of status, or nil if there is none. A failed node, or one in maintenance, stays a target and gets no copy.
 func (t *handoffTracker) update(status *wire.ClusterStatus, now time.Time) *handoff {
-	receivers := listReceivers(status)
-	current := sumCopies(status, receivers)
-	if current.CopyCount == 0 || status.Leader == "" {
-		*t = handoffTracker{}
+	if status.Leader == "" {
 		return nil
 	}
-	// The copies of a receiver that has failed vanish from the sum too, and are not finished.
-	if now.Sub(t.lastTime) > maxSampleGap || !maps.Equal(receivers, t.receivers) {
-		*t = handoffTracker{firstCopiedBytes: current.CopiedBytes, firstTime: now, receivers: receivers}
+	sums := sumCopies(status)
+	if len(sums) == 0 || now.Sub(t.lastTime) > maxSampleGap {
+		*t = handoffTracker{totalBytes: map[string]int64{}}
 	}
-	t.totalBytes, t.lastTime = max(t.totalBytes, current.CopiedBytes+current.RemainingBytes), now
-	current.CopiedBytes = t.totalBytes - current.RemainingBytes
+	var current handoff
+	var upNodes []string
+	for _, member := range status.Nodes {
+		if getNodeClass(member) != nodeUp {
+			continue
+		}
+		sum := sums[member.Address]
+		t.totalBytes[member.Address] = max(t.totalBytes[member.Address], sum.CopiedBytes+sum.RemainingBytes)
+		current.CopyCount += sum.CopyCount
+		current.CopiedBytes += t.totalBytes[member.Address] - sum.RemainingBytes
+		current.RemainingBytes += sum.RemainingBytes
+		if upNodes = append(upNodes, member.Address); sum.CopyCount > 0 {
+			current.Receivers = append(current.Receivers, member.Address)
+		}
+	}
+	if !slices.Equal(upNodes, t.upNodes) {
+		t.firstTime, t.firstCopiedBytes, t.upNodes = now, current.CopiedBytes, upNodes
+	}
+	if current.CopyCount == 0 {
+		return nil
+	}
+	t.lastTime = now
 	if movedBytes := current.CopiedBytes - t.firstCopiedBytes; movedBytes > 0 {
 		seconds := now.Sub(t.firstTime).Seconds() * float64(current.RemainingBytes) / float64(movedBytes)
 		current.RemainingTime = time.Duration(min(seconds, maxEstimateSeconds)+1) * time.Second

@@ -3,6 +3,9 @@
 const refreshIntervalMs = 2000;
 // A node needs up to about 3 s for a page while other nodes hang.
 const requestTimeoutMs = 5000;
+// A page that says "healthy" is marked as stale once a response takes this long, and twice as long as the last one.
+const minSlowResponseMs = 1000;
+let lastResponseMs = 0;
 
 let updateTime = new Date();
 
@@ -79,6 +82,8 @@ function showStale(reason) {
 }
 
 async function refreshPage() {
+  const startMs = performance.now();
+  const slowTimer = setTimeout(() => document.querySelector("main h1.settled") && showStale("is slow to answer."), Math.max(minSlowResponseMs, 2 * lastResponseMs));
   try {
     const response = await fetch(location.pathname, { signal: AbortSignal.timeout(requestTimeoutMs) });
     const page = new DOMParser().parseFromString(await response.text(), "text/html");
@@ -91,6 +96,8 @@ async function refreshPage() {
   } catch {
     showStale("does not answer.");
   }
+  clearTimeout(slowTimer);
+  lastResponseMs = performance.now() - startMs;
   setTimeout(refreshPage, refreshIntervalMs);
 }
 

@@ -66,9 +66,15 @@ func TestHandoffHasOneProgressForAllItsCopies(t *testing.T) {
 	require.Nil(t, tracker.update(status, start))
 	status.Ranges[0].Target[0], status.Ranges[1].Target[0] = formatAddress(3), formatAddress(0)
 	status.Ranges[0].Copies = []wire.CopyStatus{{Address: formatAddress(3), CopiedBytes: 200, RemainingBytes: 800}}
-	require.Equal(t, &handoff{CopyCount: 2, CopiedBytes: 200, RemainingBytes: 1800}, tracker.update(status, start))
+	require.Equal(t, &handoff{CopyCount: 2, Receivers: []string{formatAddress(0), formatAddress(3)}, CopiedBytes: 200, RemainingBytes: 1800}, tracker.update(status, start))
 	status.Ranges[0].Voters, status.Ranges[0].Copies = status.Ranges[0].Target, nil
-	require.Equal(t, &handoff{1, 1000, 1000, 13 * time.Second}, tracker.update(status, start.Add(10*time.Second)))
+	require.Equal(t, &handoff{1, []string{formatAddress(0)}, 1000, 1000, 13 * time.Second}, tracker.update(status, start.Add(10*time.Second)))
+
+	// The finished part outlasts a restart of the remaining receiver.
+	status.Nodes[0].HasAnswered = false
+	require.Nil(t, tracker.update(status, start.Add(12*time.Second)))
+	status.Nodes[0].HasAnswered = true
+	require.EqualValues(t, 50, tracker.update(status, start.Add(14*time.Second)).GetPercent())
 }
 
 func TestHandoffCountsOnlyCopiesThatCanProceed(t *testing.T) {
@@ -78,9 +84,25 @@ func TestHandoffCountsOnlyCopiesThatCanProceed(t *testing.T) {
 	require.Nil(t, tracker.update(status, start))
 
 	status.Ranges[0].Learners, status.Ranges[3].Target[1] = []string{formatAddress(3)}, formatAddress(2)
-	require.Equal(t, &handoff{CopyCount: 2, RemainingBytes: 2000}, tracker.update(status, start))
+	require.Equal(t, &handoff{CopyCount: 2, Receivers: []string{formatAddress(2), formatAddress(3)}, RemainingBytes: 2000}, tracker.update(status, start))
 	status.Nodes[2].HasAnswered = false
-	require.Equal(t, &handoff{CopyCount: 1, RemainingBytes: 1000}, tracker.update(status, start.Add(time.Second)))
+	require.Equal(t, &handoff{CopyCount: 1, Receivers: []string{formatAddress(3)}, RemainingBytes: 1000}, tracker.update(status, start.Add(time.Second)))
+}
+
+func TestPageOfAnOutageWithoutALeaderHasItsFactsInText(t *testing.T) {
+	status, summary := newStatus(20), newSummary(20)
+	status.Leader, status.Ranges[1].IsWritable, status.Problems = "", false, []string{"1", "2", "3", "4", "run ringkv recover"}
+	for index := range 17 {
+		summary.Clients[index].Lag = 2 * time.Second
+	}
+	response := httptest.NewRecorder()
+	NewHandler(Config{
+		GetStatus:   func(context.Context) (*wire.ClusterStatus, error) { return status, nil },
+		GetActivity: func(context.Context, int) (activity.Summary, error) { return summary, nil },
+	}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
+	for _, expected := range []string{"slots 3276-6552, with the voters ringkv-1.example:7000, ", "run ringkv recover</li></ul>\n<details id=\"unwritable\"", "at least 17", "150 GiB"} {
+		require.Contains(t, response.Body.String(), expected)
+	}
 }
 
 func TestPageReportsMissingStatus(t *testing.T) {

@@ -26,6 +26,8 @@ type InspectHealthReply struct {
 	ClusterID uint64
 	Node      ring.NodeID
 	Accepting []AcceptingRange
+	// StoredBytes and FreeBytes are zero from a node of format version 4.
+	StoredBytes, FreeBytes int64
 }
 
 // Transcode implements Message.
@@ -33,4 +35,8 @@ func (m *InspectHealthReply) Transcode(c *Codec) {
 	Integer(c, &m.ClusterID)
 	Integer(c, &m.Node)
 	List(c, &m.Accepting, transcodeAcceptingRange)
+	if c.HasOptionalFields() {
+		Integer(c, &m.StoredBytes)
+		Integer(c, &m.FreeBytes)
+	}
 }

@@ -148,6 +148,8 @@ type LagReport struct {
 	Lag time.Duration
 	// Receivers lists all nodes that get this report. It is empty in the last report to a node.
 	Receivers []ring.NodeID
+	// Process names the client for operators, as in "zone@host-7:4242". It has the length limit of a key.
+	Process string
 }
 
 // Transcode implements Message.
@@ -155,6 +157,9 @@ func (m *LagReport) Transcode(c *Codec) {
 	Integer(c, &m.Lag)
 	if List(c, &m.Receivers, Integer[ring.NodeID]); c.isDecoding && len(m.Receivers) > MaxLagReceivers {
 		c.Fail("lag report with %d receivers, limit %d", len(m.Receivers), MaxLagReceivers)
+	}
+	if c.HasOptionalFields() {
+		c.Key(&m.Process)
 	}
 }
 
