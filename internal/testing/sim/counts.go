@@ -57,6 +57,7 @@ const (
 	GroupReads
 	RefusedFormerOwners
 	AcquisitionsAtOrigin
+	CheckedAcknowledgements
 	RelayFaults
 	RelayChanges
 	Events
@@ -70,7 +71,7 @@ var counterNames = [counterCount]string{
 	"joins", "leaves", "address changes", "faults", "crashes", "disk losses", "second disk losses", "rollbacks during an outage", "starts on unmounted volumes",
 	"corrupt values", "starts delayed by a full disk", "availability checks", "failures during planned moves", "lossless recoveries",
 	"recoveries with data loss", "backups", "resumed backups", "commits", "commits completed by a recovery", "commits aborted by a recovery", "reads of a whole group",
-	"refusals of an absent key", "forced acquisitions at an origin", "relay faults", "changes of relay", "events", "simulated ms",
+	"refusals of an absent key", "forced acquisitions at an origin", "acknowledgements checked against the disks", "relay faults", "changes of relay", "events", "simulated ms",
 }
 
 // String returns the name of the counter in a report.

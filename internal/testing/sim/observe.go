@@ -35,7 +35,10 @@ func (c *cluster) observeDelivery(from, to string, message wire.Message) {
 		encoded, _ := json.Marshal(message)
 		c.logf("  %s > %s %s %.1500s", sender, to, strings.TrimPrefix(fmt.Sprintf("%T", message), "*wire."), encoded)
 	}
-	if write, isWrite := message.(*wire.Write); isWrite && c.findMachine(to) != nil {
+	if borrowed, isWrite := message.(*wire.Write); isWrite && c.findMachine(to) != nil {
+		// The network overwrites a delivered Write and its value.
+		write := new(*borrowed)
+		write.Record.Value = slices.Clone(write.Record.Value)
 		c.openWrites[requestKey{sender, to, write.RequestID}] = write
 		generation := keyVersion{write.Record.Key, record.Version{Generation: write.Record.Version.Generation}}
 		c.generationWrites[generation] = append(c.generationWrites[generation], write)
@@ -85,6 +88,7 @@ func (c *cluster) recordAcknowledgement(saved record.Record) {
 				acknowledgement.DurableCopies++
 			}
 		}
+		c.counts[CheckedAcknowledgements]++
 		c.history.Acknowledgements = append(c.history.Acknowledgements, acknowledgement)
 	}
 }
