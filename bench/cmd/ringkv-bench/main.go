@@ -108,6 +108,7 @@ func newCommand(name, description string, b *benchmark) *cobra.Command {
 	flags.BoolVar(&b.skipsFaults, "no-faults", false, "skip the workload's faults")
 	flags.IntVar(&b.storageNodeCount, "storage-nodes", 0, "scale the workload to `N` storage nodes")
 	flags.IntVar(&b.rackCount, "racks", 0, "replace the workload's rack_count by `N`")
+	flags.IntVar(&b.RelayCount, "relays", 0, "connect the clients through `N` relays")
 	flags.Float64Var(&b.dataShare, "data-share", 1, "scale the inactive keys by this `SHARE` in (0, 1]")
 	flags.Float64Var(&b.durationSeconds, "duration", 0, "scale the workload to `SECONDS`")
 	flags.Float64Var(&b.warmupSeconds, "warmup", 0, "run the load for `SECONDS` more before the measurement")

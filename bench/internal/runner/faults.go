@@ -34,6 +34,7 @@ type fault struct {
 	// faultRunner.mutex guards the target and isActive while the run lasts.
 	nodeIndexes []int
 	application *application
+	relays      []*server.Process
 	isActive    bool
 	// placement is the one from just before the fault, or from the end of a join.
 	placement *target.Placement
@@ -196,6 +197,9 @@ func (f *faultRunner) applyFault(ctx context.Context, fault *fault) (end func() 
 	if fault.application != nil {
 		return f.applyApplicationFault(ctx, fault, ruleName)
 	}
+	if fault.relays != nil {
+		return f.applyRelayFault(fault, ruleName)
+	}
 	nodes := f.getNodes(fault)
 	visitNodes := func(visit func(*server.Process) error) error { return visitConcurrently(nodes, visit) }
 	restart := func() error { return visitNodes((*server.Process).Start) }
@@ -243,12 +247,7 @@ func (f *faultRunner) applyFault(ctx context.Context, fault *fault) (end func() 
 	case workload.ActionSlowCPU:
 		return server.LimitCPU(ctx, nodes, fault.CPUPercent/100), nil
 	case workload.ActionPause:
-		return func() error {
-			for _, node := range nodes {
-				node.Resume()
-			}
-			return nil
-		}, visitNodes((*server.Process).Pause)
+		return pauseProcesses(nodes)
 	case workload.ActionPartition:
 		fromServers, fromClients := fault.IsolateFrom != workload.IsolateApplication, fault.IsolateFrom != workload.IsolateStorage
 		return f.firewall.IsolateNodes(ruleName, nodes, fromServers, fromClients)
@@ -260,6 +259,15 @@ func (f *faultRunner) applyFault(ctx context.Context, fault *fault) (end func() 
 	default:
 		return f.startHandoff(ctx, fault)
 	}
+}
+
+func pauseProcesses(processes []*server.Process) (resume func() error, err error) {
+	return func() error {
+		for _, process := range processes {
+			process.Resume()
+		}
+		return nil
+	}, visitConcurrently(processes, (*server.Process).Pause)
 }
 
 // waitUntilReady returns an error if one of nodes is not ready by the end of the run.
@@ -357,6 +365,12 @@ func (f *faultRunner) applyApplicationFault(ctx context.Context, fault *fault, r
 func (f *fault) String() string {
 	if f.application != nil {
 		return fmt.Sprintf("%s of application node %d", f.Action, f.application.index)
+	}
+	if len(f.relays) == 1 {
+		return fmt.Sprintf("%s of relay %d", f.Action, f.relays[0].Index)
+	}
+	if f.relays != nil {
+		return f.Action + " of all relays"
 	}
 	return fmt.Sprintf("%s of storage nodes %v", f.Action, f.nodeIndexes)
 }

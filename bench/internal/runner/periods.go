@@ -57,7 +57,7 @@ func (f *faultRunner) isStopped(nodeIndex int, isInEffect func(*fault) bool) boo
 type faultWindow struct{ faultIndex, second int }
 
 // listWindows returns the windows that a write to key at time at belongs to: those
-// of the faults on a replica of key, if key has a quorum.
+// of the faults on a relay or on a replica of key, if key has a quorum.
 func (f *faultRunner) listWindows(key string, at time.Duration) (windows []faultWindow) {
 	isInEffect := func(other *fault) bool { return other.outer.affects(at) }
 	for _, current := range f.list {
@@ -69,7 +69,7 @@ func (f *faultRunner) listWindows(key string, at time.Duration) (windows []fault
 		if !f.hasQuorum(voters, isInEffect) {
 			return nil
 		}
-		if containsAny(voters, current.nodeIndexes) {
+		if current.relays != nil || containsAny(voters, current.nodeIndexes) {
 			// A last, partial second belongs to the window before it.
 			start := current.outer.start - inFlightMargin
 			lastSecond := max(0, (min(current.outer.end, f.Workload.GetDuration())-start)/time.Second-1)

@@ -22,24 +22,34 @@ type profiles struct {
 	client, nodes []cpuprofile.Sample
 }
 
-// startProfiles profiles this process and, if the run asks for profiles, each storage node that survives it.
+// startProfiles profiles this process and, if the run asks for profiles, each storage node and relay that survives it.
 func (r *runner) startProfiles(ctx context.Context, group *errgroup.Group) {
 	group.Go(func() error { return r.profileClient(ctx) })
 	profiler, canProfile := r.cluster.(target.Profiler)
 	if !canProfile || r.ProfileDirectory == "" && r.TopFunctionCount == 0 {
 		return
 	}
-	for _, node := range r.servers.GetNodes() {
+	startProfile := func(name string, destination *[]cpuprofile.Sample, fetch func(ctx context.Context, seconds int) ([]byte, error)) {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, r.Workload.GetDuration()+requestTimeout)
 			defer cancel()
 			r.clock.sleepUntil(ctx, r.getWarmup())
-			data, err := profiler.FetchProfile(ctx, node.Index, max(1, int(r.Workload.DurationSeconds-r.Workload.WarmupSeconds)))
+			data, err := fetch(ctx, max(1, int(r.Workload.DurationSeconds-r.Workload.WarmupSeconds)))
 			if err != nil {
-				r.Logger.Printf("no CPU profile of node %d: %v", node.Index, err)
+				r.Logger.Printf("no CPU profile of %s: %v", name, err)
 				return nil
 			}
-			return r.storeProfile(fmt.Sprintf("node%d.pprof", node.Index), data, &r.profiles.nodes)
+			return r.storeProfile(name+".pprof", data, destination)
+		})
+	}
+	for _, node := range r.servers.GetNodes() {
+		startProfile(fmt.Sprint("node", node.Index), &r.profiles.nodes, func(ctx context.Context, seconds int) ([]byte, error) {
+			return profiler.FetchProfile(ctx, node.Index, seconds)
+		})
+	}
+	for _, relay := range r.servers.GetRelays() {
+		startProfile(fmt.Sprint("relay", relay.Index), new([]cpuprofile.Sample), func(ctx context.Context, seconds int) ([]byte, error) {
+			return r.cluster.(target.RelayHost).FetchRelayProfile(ctx, relay, seconds)
 		})
 	}
 }

@@ -24,6 +24,10 @@ type resources struct {
 	clientCPUTime   time.Duration
 	collectionCount uint32
 	machine         procfs.CPUStat
+	relays          []relaySample
+	// segmentCount counts the TCP segments that the network namespace had sent at time.
+	segmentCount float64
+	time         time.Time
 }
 
 // sumBusySeconds includes the time for which a virtual CPU waited for the host.
@@ -40,6 +44,12 @@ func (r *runner) sampleResources(ctx context.Context) (sample resources) {
 		stat, _ := files.Stat() // An error leaves the steal time at zero.
 		sample.machine = stat.CPUTotal
 	}
+	if self, err := procfs.Self(); err == nil {
+		if counts, err := self.Snmp(); err == nil && counts.OutSegs != nil {
+			sample.segmentCount = *counts.OutSegs
+		}
+	}
+	sample.time, sample.relays = time.Now(), r.sampleRelays(ctx)
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	sample.collectionCount = memory.NumGC

@@ -43,16 +43,19 @@ type Result struct {
 	ClientCollectionCount   uint32  `json:"client_gc_count"`
 	IdleCPUPercent          float64 `json:"idle_cpu_percent,omitempty"`
 	ServerMaxResidentBytes  int64   `json:"server_max_rss_bytes"`
+	SegmentsPerSecond       float64 `json:"tcp_segments_per_s"`
 	StoredBytes             []int64 `json:"stored_bytes"`
 	DiskBytesPerByte        float64 `json:"disk_bytes_per_byte"`
 	PeerNetworkBytesPerByte float64 `json:"peer_network_bytes_per_byte"`
 
-	InitialWriteSeconds float64 `json:"initial_write_s"`
-	InitialWatchSeconds float64 `json:"initial_watch_s"`
-	ConvergenceSeconds  float64 `json:"convergence_s"`
-	Violations          int     `json:"violations"`
+	InitialConnectSeconds float64 `json:"initial_connect_s"`
+	InitialWriteSeconds   float64 `json:"initial_write_s"`
+	InitialWatchSeconds   float64 `json:"initial_watch_s"`
+	ConvergenceSeconds    float64 `json:"convergence_s"`
+	Violations            int     `json:"violations"`
 
 	Classes        []ClassResult      `json:"classes"`
+	Relays         *RelayResult       `json:"relays,omitempty"`
 	Faults         []FaultResult      `json:"faults,omitempty"`
 	ServerCounters map[string]float64 `json:"server_counters,omitempty"`
 	// ServerLatencies holds the servers' own histograms during the measured time, by name.
@@ -137,6 +140,8 @@ func (r *runner) fillResult(result *Result, before, after, final resources) {
 	r.fillProfileResults(result, statistics.savedCount)
 	result.ServerMessagesPerWrite = divideRounded(after.counters[target.SentMessages]-before.counters[target.SentMessages], savedCount)
 	result.HostStealPercent = divideRounded(100*(after.machine.Steal-before.machine.Steal), sumBusySeconds(after.machine)-sumBusySeconds(before.machine))
+	result.SegmentsPerSecond = divideRounded(after.segmentCount-before.segmentCount, after.time.Sub(before.time).Seconds())
+	result.Relays = summarizeRelays(before.relays, after.relays, after.time.Sub(before.time))
 	result.ClientCollectionCount = after.collectionCount - before.collectionCount
 	result.ServerMaxResidentBytes = final.servers.MaxResidentBytes
 	result.DiskBytesPerByte = divideRounded(float64(after.servers.DiskWrittenBytes-before.servers.DiskWrittenBytes), savedBytes)

@@ -51,6 +51,8 @@ type Config struct {
 	FsyncTime time.Duration
 	// RoundTrip is added to that of every connection.
 	RoundTrip time.Duration
+	// RelayCount, unless zero, is the number of relays through which all clients connect.
+	RelayCount int
 	// Directory is the parent of the run's temporary directory.
 	Directory string
 	// ProfileDirectory receives CPU profiles, unless it is empty.
@@ -71,7 +73,7 @@ func (c *Config) NeedsNamespace() bool {
 			return true
 		}
 	}
-	return c.RoundTrip > 0 || c.hasSlowVolumes() ||
+	return c.RoundTrip > 0 || w.RelayRoundTripMilliseconds > 0 || c.hasSlowVolumes() ||
 		w.HasAction(workload.ActionPartition, workload.ActionPowerLoss, workload.ActionSilentKill, workload.ActionSlowLink)
 }
 
@@ -181,11 +183,15 @@ func (r *runner) prepare() (err error) {
 }
 
 func (r *runner) prepareNetwork() (err error) {
-	if r.firewall, err = server.NewFirewall(); err != nil || r.RoundTrip == 0 {
+	hasRemoteRelays := r.Workload.RelayRoundTripMilliseconds > 0
+	if r.firewall, err = server.NewFirewall(); err != nil || r.RoundTrip == 0 && !hasRemoteRelays {
 		return err
 	}
-	if r.Workload.HasAction(workload.ActionSlowLink) {
-		return errors.New("slow_link cannot be combined with an added round trip")
+	if r.Workload.HasAction(workload.ActionSlowLink) || r.RoundTrip != 0 && hasRemoteRelays {
+		return errors.New("slow_link, --round-trip and relay_round_trip_ms cannot be combined")
+	}
+	if hasRemoteRelays {
+		return r.firewall.PrepareLinkDelay()
 	}
 	return r.firewall.AddRoundTrip(r.RoundTrip)
 }
@@ -200,6 +206,9 @@ func (r *runner) runCluster(ctx context.Context) (*Result, error) {
 	}
 	defer r.cluster.Close()
 	defer r.closeApplications()
+	if err := r.startRelays(startContext); err != nil {
+		return nil, err
+	}
 	r.counters = &counterTotals{cluster: r.cluster, latest: map[processRun]map[string]float64{}}
 	if r.faults, err = newFaultRunner(r); err != nil {
 		return nil, err
@@ -234,10 +243,11 @@ func (r *runner) runCluster(ctx context.Context) (*Result, error) {
 
 func (r *runner) loadInitialState(ctx context.Context, result *Result) error {
 	r.Logger.Printf("%s is ready; loading the initial keys", r.TargetName)
+	start := time.Now()
 	if err := r.visitApplications(ctx, (*application).connect); err != nil {
 		return err
 	}
-	start := time.Now()
+	result.InitialConnectSeconds, start = roundNumber(time.Since(start).Seconds()), time.Now()
 	if err := r.writeInitialKeys(ctx, r.classes); err != nil {
 		return fmt.Errorf("write initial keys: %w", err)
 	}
@@ -263,7 +273,9 @@ func (r *runner) visitApplications(ctx context.Context, visit func(*application,
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(16)
+	if !r.Workload.StartsAtOnce {
+		group.SetLimit(16)
+	}
 	for _, node := range r.applications {
 		if !r.isLocal(node) {
 			continue

@@ -46,12 +46,14 @@ func (f *faultRunner) trySelection(ctx context.Context, fault *fault) error {
 	case "":
 	case workload.TargetPrevious:
 		previous := f.list[fault.index-1]
-		fault.nodeIndexes, fault.application = previous.nodeIndexes, previous.application
+		fault.nodeIndexes, fault.application, fault.relays = previous.nodeIndexes, previous.application, previous.relays
 	case workload.TargetAll:
 		fault.nodeIndexes = slices.DeleteFunc(f.listNodeIndexes(), func(index int) bool { return slices.Contains(f.removedIndexes, index) })
 	case workload.TargetRack:
 		rack := random.IntN(f.Workload.RackCount)
 		fault.nodeIndexes = slices.DeleteFunc(f.listNodeIndexes(), func(index int) bool { return f.Workload.GetRack(index) != rack || !f.isEligible(index) })
+	case workload.TargetRelay, workload.TargetAllRelays:
+		fault.relays = f.selectRelays(fault, random)
 	case workload.TargetApplication:
 		candidates := slices.DeleteFunc(slices.Clone(f.applications), f.hasApplicationFault)
 		if len(candidates) == 0 {

@@ -22,6 +22,9 @@ func (r *Result) FormatSummary() string {
 	}
 	fmt.Fprintf(&text, " server_us=%.0f library_us=%.0f runtime_us=%.0f generator_us=%.0f",
 		r.ServerCPUPerWrite, r.LibraryCPUPerWrite, r.RuntimeCPUPerWrite, r.GeneratorCPUPerWrite)
+	if r.Relays != nil {
+		fmt.Fprintf(&text, " relay_cores=%.2f", r.Relays.MaxCores)
+	}
 	if r.ServerMessagesPerWrite > 0 {
 		fmt.Fprintf(&text, " messages=%.2f", r.ServerMessagesPerWrite)
 	}

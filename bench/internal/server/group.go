@@ -40,6 +40,7 @@ type Group struct {
 
 	mutex     sync.Mutex
 	nodes     []*Process
+	relays    []*Process
 	auxiliary []*Process
 }
 
@@ -66,6 +67,16 @@ func (g *Group) AddNode(addressCount int) (*Process, error) {
 	return g.addProcess(&g.nodes, "node", addressCount, g.config.HasVolumes || g.config.HasSlowVolumes)
 }
 
+// AddRelay creates a process with two addresses, which stores no data.
+func (g *Group) AddRelay() (*Process, error) { return g.addProcess(&g.relays, "relay", 2, false) }
+
+// GetRelays returns the relays by index.
+func (g *Group) GetRelays() []*Process {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.Clone(g.relays)
+}
+
 // AddAuxiliary creates a process that stores no data and is not a fault target.
 func (g *Group) AddAuxiliary(name string) (*Process, error) {
 	return g.addProcess(&g.auxiliary, name, 1, false)
@@ -78,7 +89,7 @@ func (g *Group) addProcess(list *[]*Process, name string, addressCount int, hasV
 	process.Directory = filepath.Join(g.config.Directory, name+strconv.Itoa(process.Index))
 	process.DataDirectory = filepath.Join(process.Directory, "data")
 	if g.config.IsIdentified {
-		process.groupID = firstGroupID + uint32(len(g.nodes)+len(g.auxiliary))
+		process.groupID = firstGroupID + uint32(len(g.nodes)+len(g.relays)+len(g.auxiliary))
 	}
 	var err error
 	if list == &g.nodes {
@@ -111,11 +122,11 @@ func (g *Group) GetNodes() []*Process {
 	return slices.Clone(g.nodes)
 }
 
-// GetProcesses returns the storage nodes and the auxiliary processes.
+// GetProcesses returns the storage nodes, the relays and the auxiliary processes.
 func (g *Group) GetProcesses() []*Process {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return slices.Concat(g.nodes, g.auxiliary)
+	return slices.Concat(g.nodes, g.relays, g.auxiliary)
 }
 
 // FindNodeIndex returns the index of the storage node that listens on address, or -1.

@@ -41,7 +41,13 @@ func (f *Firewall) PrepareLinkDelay() error {
 	return f.redirectLoopback(slowLinkFilter)
 }
 
-// SetLinkDelay sets the delay of each packet of SlowLinks. It needs PrepareLinkDelay.
+// DelayConnections adds the link delay, in both directions, to the connections that meet condition. It needs PrepareLinkDelay.
+func (f *Firewall) DelayConnections(name string, condition Condition) error {
+	_, err := addRules(name, "postrouting", []string{formatRule("ip dscp set 1", condition)})
+	return err
+}
+
+// SetLinkDelay sets the delay of each packet of SlowLinks and DelayConnections. It needs PrepareLinkDelay.
 func (f *Firewall) SetLinkDelay(delay time.Duration) { f.delay.Store(int64(delay)) }
 
 // redirectLoopback delays the packets that a tc filter selects.

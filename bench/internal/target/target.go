@@ -99,6 +99,14 @@ type Exporter interface {
 	ExportBackup(ctx context.Context, path string) error
 }
 
+// RelayHost is a Cluster whose clients can connect through relays.
+type RelayHost interface {
+	// StartRelays adds count relays to Config.Servers, which every later Connect uses.
+	StartRelays(ctx context.Context, count int) error
+	GetRelayCounters(ctx context.Context, relay *server.Process) (map[string]float64, error)
+	FetchRelayProfile(ctx context.Context, relay *server.Process, seconds int) ([]byte, error)
+}
+
 // Profiler is a Cluster whose nodes can record a CPU profile.
 type Profiler interface {
 	FetchProfile(ctx context.Context, nodeIndex, seconds int) ([]byte, error)

@@ -28,6 +28,7 @@ func (w *Workload) validate() error {
 		"rack_count is %d, expected 0, or 3 to storage_node_count %d", w.RackCount, w.StorageNodeCount)
 	p.require(w.ApplicationNodeCount >= 1, "application_node_count is %d, expected at least 1", w.ApplicationNodeCount)
 	p.require(w.TickHertz > 0, "tick_hz is %v, expected a positive number", w.TickHertz)
+	p.require(w.RelayRoundTripMilliseconds >= 0, "relay_round_trip_ms is %v, expected at least 0", w.RelayRoundTripMilliseconds)
 	p.require(len(w.Classes) > 0, "classes is empty")
 	for index := range w.Classes {
 		p.path = fmt.Sprintf("classes[%d].", index)
@@ -105,7 +106,7 @@ func (w *Workload) validateFault(p *problems, index int) {
 	}, applicationActions...)
 	targets := []string{
 		TargetRandom, TargetHottest, TargetNeighbor, TargetPrevious, TargetNext, TargetAll, TargetRack, TargetApplication,
-		TargetCopySource, TargetCopyReceiver, TargetControllerLeader,
+		TargetCopySource, TargetCopyReceiver, TargetControllerLeader, TargetRelay, TargetAllRelays,
 	}
 	p.require(slices.Contains(actions, fault.Action), "action is %q, expected one of %v", fault.Action, actions)
 	p.require(fault.AtSeconds >= 0 && fault.AtSeconds < w.DurationSeconds,
@@ -124,10 +125,13 @@ func (w *Workload) validateFault(p *problems, index int) {
 	}
 	p.require(fault.Target != TargetRack || w.RackCount > 0, "target %q needs a rack_count", fault.Target)
 	p.require(fault.NodeCount >= 0, "node_count is %d, expected at least 0", fault.NodeCount)
-	p.require(fault.NodeCount == 0 || !slices.Contains([]string{TargetAll, TargetRack, TargetPrevious, TargetApplication}, fault.Target),
+	p.require(fault.NodeCount == 0 || !slices.Contains([]string{TargetAll, TargetRack, TargetPrevious, TargetApplication, TargetRelay, TargetAllRelays}, fault.Target),
 		"node_count is %d, expected none for the target %q", fault.NodeCount, fault.Target)
 	if w.TargetsApplication(index) {
 		p.require(slices.Contains(applicationActions, fault.Action), "action %q does not apply to an application node", fault.Action)
+	}
+	if isRelayTarget(w.resolveTarget(index)) {
+		p.require(slices.Contains([]string{ActionKill, ActionRestart, ActionPause, ActionPartition}, fault.Action), "action %q does not apply to a relay", fault.Action)
 	}
 	p.require(!fault.EndsByItself() || fault.DurationSeconds == 0, "duration_s is %v, expected none for a %s", fault.DurationSeconds, fault.Action)
 	switch fault.Action {
@@ -155,8 +159,20 @@ func (w *Workload) validateFault(p *problems, index int) {
 
 // TargetsApplication reports whether the fault at index applies to an application node.
 func (w *Workload) TargetsApplication(index int) bool {
+	return w.resolveTarget(index) == TargetApplication
+}
+
+func isRelayTarget(target string) bool { return target == TargetRelay || target == TargetAllRelays }
+
+// HasRelayFault reports whether any fault applies to a relay.
+func (w *Workload) HasRelayFault() bool {
+	return slices.ContainsFunc(w.Faults, func(fault Fault) bool { return isRelayTarget(fault.Target) })
+}
+
+// resolveTarget returns the target of the fault at index, or the one that its TargetPrevious refers to.
+func (w *Workload) resolveTarget(index int) string {
 	for index > 0 && w.Faults[index].Target == TargetPrevious {
 		index--
 	}
-	return w.Faults[index].Target == TargetApplication
+	return w.Faults[index].Target
 }

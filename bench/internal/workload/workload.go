@@ -22,9 +22,13 @@ type Workload struct {
 	TickHertz            float64 `json:"tick_hz"`
 	ReplaceAfterSeconds  float64 `json:"replace_after_s"`
 	LogRetentionBytes    int64   `json:"log_retention_bytes"`
-	Classes              []Class `json:"classes"`
-	Bursts               []Burst `json:"bursts"`
-	Faults               []Fault `json:"faults"`
+	// StartsAtOnce makes all application nodes connect, and load their working sets, at the same time.
+	StartsAtOnce bool `json:"starts_at_once"`
+	// RelayRoundTripMilliseconds is added between the relays and the storage nodes.
+	RelayRoundTripMilliseconds float64 `json:"relay_round_trip_ms"`
+	Classes                    []Class `json:"classes"`
+	Bursts                     []Burst `json:"bursts"`
+	Faults                     []Fault `json:"faults"`
 	// WarmupSeconds is the start of the run that the figures leave out. AddWarmup sets it.
 	WarmupSeconds float64 `json:"-"`
 }
@@ -141,6 +145,8 @@ const (
 	TargetAll              = "all"
 	TargetRack             = "rack"
 	TargetApplication      = "application"
+	TargetRelay            = "relay"
+	TargetAllRelays        = "all_relays"
 	TargetCopySource       = "copy_source"
 	TargetCopyReceiver     = "copy_receiver"
 	TargetControllerLeader = "controller_leader"

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/helmsgate/ringkv/bench/internal/target"
 )
@@ -19,6 +20,10 @@ func Attach(ctx context.Context, config target.Config, addresses []string) (targ
 	options := c.newOptions()
 	options.StringVar(&c.credentialsDirectory, "credentials", "", "directory with operator.pem and writer.pem")
 	options.BoolVar(&c.skipsValueVerification, "quick-verify", false, "compare the replicas without reading every stored value")
+	options.Func("relays", "addresses of running relays for the clients, separated by spaces", func(list string) error {
+		c.relayAddresses = strings.Fields(list)
+		return nil
+	})
 	if err := config.Options.Apply(options); err != nil {
 		return nil, err
 	}

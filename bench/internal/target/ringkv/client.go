@@ -27,7 +27,11 @@ func convertItem(item *ringkv.Item) target.Item {
 
 // GetClientConfig returns the configuration of an application's client.
 func (c *Cluster) GetClientConfig() ringkv.Config {
-	return ringkv.Config{Addresses: c.listAddresses(), CredentialsFile: c.getCredentialsPath("writer"), DisableCompression: !c.isCompressed}
+	config := ringkv.Config{Relays: c.relayAddresses, CredentialsFile: c.getCredentialsPath("writer"), DisableCompression: !c.isCompressed}
+	if len(config.Relays) == 0 {
+		config.Addresses = c.listAddresses()
+	}
+	return config
 }
 
 func (c *Cluster) Connect(ctx context.Context, config target.ClientConfig) (target.Client, error) {
@@ -75,7 +79,7 @@ func (c *client) GetCounters() map[string]float64 {
 	stats := c.connection.Stats()
 	return map[string]float64{
 		"coalesced_writes": float64(stats.CoalescedWrites), "hedged_writes": float64(stats.Hedges), "retries": float64(stats.Retries),
-		"hedged_reads": float64(stats.HedgedReads), "source_changes": float64(stats.SourceChanges),
+		"hedged_reads": float64(stats.HedgedReads), "source_changes": float64(stats.SourceChanges), "relay_changes": float64(stats.RelayChanges),
 	}
 }
 

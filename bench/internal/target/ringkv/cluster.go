@@ -70,6 +70,9 @@ type Cluster struct {
 	operatorCredentials  *security.Credentials
 	httpClient           *http.Client
 	httpScheme           string
+	// relayAddresses is empty if the clients dial the nodes.
+	relayAddresses  []string
+	relayHTTPClient *http.Client
 	// attachedAddresses and attachedVoters are set by Attach, in place of Servers.
 	attachedAddresses, attachedVoters []string
 	skipsValueVerification            bool
@@ -90,7 +93,7 @@ func Start(ctx context.Context, config target.Config) (target.Cluster, error) {
 
 // StartCluster is Start with a concrete result. It also uses the nodes that config.Servers already has.
 func StartCluster(ctx context.Context, config target.Config) (*Cluster, error) {
-	c := &Cluster{Config: config, httpClient: http.DefaultClient, httpScheme: "http"}
+	c := &Cluster{Config: config, httpClient: http.DefaultClient, relayHTTPClient: http.DefaultClient, httpScheme: "http"}
 	options := c.newOptions()
 	usesTLS := options.Bool("tls", false, "use mutual TLS on every connection")
 	if err := config.Options.Apply(options); err != nil {
@@ -132,6 +135,7 @@ func (c *Cluster) generateCredentials(ctx context.Context) error {
 		return err
 	}
 	c.operatorCredentials = credentials
+	c.relayHTTPClient = &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.GetRelayClientTLS()}}
 	c.httpClient, c.httpScheme = &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.GetClientTLS()}}, "https"
 	return nil
 }
