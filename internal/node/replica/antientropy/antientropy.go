@@ -96,6 +96,7 @@ type Engine struct {
 	unsentKeys  resync.UnsentKeys
 	resumeHints resumeHints
 	pacer       pacer
+	window      syncWindow
 	// baseline is the usual latency of the writes that this node originates. writeSlowdown is its last result.
 	baseline      latency.Baseline
 	writeSlowdown int

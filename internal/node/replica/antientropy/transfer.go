@@ -138,7 +138,7 @@ func (e *Engine) advanceTransfer(s *stream) {
 		t.state = scanClosed
 	}
 	for t.busyCount < maxTransferChunks && t.chunks.Len() < maxUnansweredChunks && !s.isRefused && !s.state.IsFull() && (t.missing.Len() > 0 || t.state <= scanOpen) {
-		if s.isResyncPaced && !e.pacer.admitRequest() {
+		if s.isResyncPaced && !e.admitPacedRequest(t) {
 			return
 		}
 		keyCount, valueBytes := 4*e.config.BatchKeyCount, fullChunkBytes
@@ -229,9 +229,11 @@ func sendTransferRequest[Reply wire.PeerReplyMessage](e *Engine, s *stream, requ
 			e.recordAnswer(s, header)
 		}
 		e.pacer.chargeReply(isPaced, estimate, store(reply))
+		storedAt, busyCount := e.loop.Now(), e.countBusyChunks()
 		e.store.Sync(func() {
 			t.busyCount--
-			e.advanceStream(s)
+			e.window.addSync(busyCount, e.loop.Now()-storedAt, e.store.GetDiskLatency())
+			e.advanceTransfers()
 		})
 		e.advanceStream(s)
 	})
