@@ -46,8 +46,10 @@ func (d testDisk) clone() testDisk {
 // testNode implements Store, Host and eventloop.Handler. Its data path is a timer:
 // it catches up in each range epoch after testCopyTime.
 type testNode struct {
-	cluster *testCluster
-	address string
+	// rangeBytes is the reported size of each range, unless indexLimitBytes is set.
+	rangeBytes int64
+	cluster    *testCluster
+	address    string
 	// advertisedAddress is empty if it is address.
 	advertisedAddress string
 	joinAddresses     []string
@@ -170,7 +172,7 @@ func (n *testNode) GetReport() Report {
 				n.epochSeenAt[current.Epoch] = n.process.Now()
 			}
 			isCaughtUp := !n.isCopyStalled && n.process.Now()-n.epochSeenAt[current.Epoch] >= testCopyTime
-			report.Ranges = append(report.Ranges, RangeReport{Epoch: current.Epoch, IsCaughtUp: isCaughtUp, Lag: n.lag})
+			report.Ranges = append(report.Ranges, RangeReport{Epoch: current.Epoch, IsCaughtUp: isCaughtUp, Lag: n.lag, StoredBytes: n.rangeBytes})
 			if n.isAccepting && current.HasVoter(self.ID) {
 				others := slices.DeleteFunc(slices.Clone(current.Voters), func(id ring.NodeID) bool { return id == self.ID })
 				report.Accepting = append(report.Accepting, wire.AcceptingRange{Span: current.Span, ReachedVoters: others})

@@ -140,7 +140,7 @@ func (d *failureDetector) observeNode(node *nodeRecord) placement.Observation {
 		heartbeat := *node.session.heartbeat
 		heartbeat.Report.Usage = node.session.usage
 		return placement.Observation{
-			IsReporting: true, IsSteady: d.isSteady(node), IsExpired: node.liveness.isExpired,
+			IsReporting: true, IsSteady: d.isSteady(node), IsExpired: node.liveness.isExpired, Downtime: d.getDowntime(node),
 			NeedsSpare:            heartbeat.Report.IsDiskFull && d.config.Loop.Now()-node.usableAt > d.config.ReplaceAfter,
 			IsIdentifiedByAddress: heartbeat.Node != node.id,
 			Address:               heartbeat.Address, Rack: heartbeat.Rack, Report: heartbeat.Report,
@@ -149,6 +149,6 @@ func (d *failureDetector) observeNode(node *nodeRecord) placement.Observation {
 	hasTimedOut := d.hasTimedOut(node)
 	return placement.Observation{
 		IsSuspected: d.isSuspected(node) && !d.isInGrace(node),
-		IsSilent:    hasTimedOut && node.liveness.isSilent, IsExpired: hasTimedOut && node.liveness.isExpired,
+		IsSilent:    hasTimedOut && node.liveness.isSilent, IsExpired: hasTimedOut && node.liveness.isExpired, Downtime: d.getDowntime(node),
 	}
 }

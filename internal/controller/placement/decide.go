@@ -30,6 +30,8 @@ type Observation struct {
 	// IsSilent means that the node is to be demoted, and IsExpired that it has been
 	// down for too long: silent, impaired or without its disk. A node that is neither reporting nor silent keeps its roles.
 	IsSilent, IsExpired bool
+	// Downtime is the time since the node last reported without being down.
+	Downtime time.Duration
 	// IsUnreachable means that it is not known to accept connections, and IsReachabilityExpired that this has lasted as long as a node may be down.
 	IsUnreachable, IsReachabilityExpired bool
 	// NeedsSpare means that its disk is full, and that it has not voted for as long as a node may be down.

@@ -7,10 +7,18 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
+const (
+	// typicalCopyRate is the bytes that a spare copies in a second, beside clients.
+	typicalCopyRate = 256 << 20
+	// A range of under minEarlySpareBytes is copied soon enough after a second failure.
+	minEarlySpareBytes = typicalCopyRate / 4
+)
+
 // startRescueCopies gives a learner outside Target to each range that has lost the second of two
 // voters. Its writes would otherwise wait until a failed node returns or is replaced. So does a range whose two voters share a rack,
 // and one whose third node stays full: that node keeps its arc, since it would take it back as soon as it had dropped the data.
-// So does one with a voter in maintenance, if its third node stays down and is not replaced, and one with a node that lags.
+// So does one with a voter in maintenance, if its third node stays down and is not replaced, one with a node that lags,
+// and one whose third node has been down for as long as the copy takes.
 // The learner joins as any other, and is swapped out when the target's nodes are back.
 func (d *draft) startRescueCopies(budget *copyBudget) {
 	for index := range d.Ring.Ranges {
@@ -28,12 +36,17 @@ func (d *draft) startRescueCopy(current *ring.Range, budget *copyBudget) {
 		len(current.Voters) < ring.QuorumSize && !slices.ContainsFunc(d.listAwaitedNodes(current, current.Voters), canGetCopy)
 	hasRackQuorum := d.HasUnplannedRackQuorum(current)
 	isExpired := func(id ring.NodeID) bool { return d.getObservation(id).IsExpired && !d.Members[id].IsInMaintenance }
+	size, isKnown := d.estimateSize(current.Span)
+	isPrecaution := !lacksQuorum && d.needsSpareForLag(current)
 	liveVoters := d.listLiveNodes(current.Voters)
 	switch staying := FilterIDs(liveVoters, func(id ring.NodeID) bool { return !d.Members[id].IsStopping() }); {
-	case lacksQuorum, hasRackQuorum, d.needsSpareForLag(current):
+	case lacksQuorum, hasRackQuorum, isPrecaution:
 	case len(staying) < len(liveVoters) && slices.ContainsFunc(current.Target, isExpired):
 		liveVoters = staying
-	case !slices.ContainsFunc(current.Target, needsSpare):
+	case slices.ContainsFunc(current.Target, needsSpare):
+	case slices.ContainsFunc(current.Target, func(id ring.NodeID) bool { return d.hasOutlastedCopy(id, size) }):
+		isPrecaution = true
+	default:
 		return
 	}
 	learners := FilterIDs(current.Learners, func(id ring.NodeID) bool {
@@ -45,7 +58,6 @@ func (d *draft) startRescueCopy(current *ring.Range, budget *copyBudget) {
 	if budget.planned == nil {
 		budget.planned = d.sumSizesByNode(listHoldersAndTarget)
 	}
-	size, isKnown := d.estimateSize(current.Span)
 	// The rack is chosen before MaxCopiesPerNode applies, since that limit only delays a copy.
 	spares := d.listSpares(current, size, budget.held, budget.planned)
 	if spread := d.listInOtherRacks(spares, liveVoters); len(spread) > 0 || len(learners) > 0 ||
@@ -54,7 +66,7 @@ func (d *draft) startRescueCopy(current *ring.Range, budget *copyBudget) {
 	}
 	spares = FilterIDs(spares, func(id ring.NodeID) bool {
 		// If the whole cluster is overloaded, a copy only adds to that.
-		isBusy := !lacksQuorum && d.needsSpareForLag(current) && d.getObservation(id).Report.IsOverloaded
+		isBusy := isPrecaution && d.getObservation(id).Report.IsOverloaded
 		return budget.receiving[id] < d.inputs.MaxCopiesPerNode && !isBusy
 	})
 	if isKnown && len(spares) > 0 {
@@ -68,6 +80,14 @@ func (d *draft) startRescueCopy(current *ring.Range, budget *copyBudget) {
 			budget.planned[spare] = budget.planned[spare].add(size)
 		}
 	}
+}
+
+// hasOutlastedCopy reports whether node id has been down, outside maintenance, for as long as a copy of size takes, which is also how long
+// a second failure would stop the range. For example, 500 MB get a spare with the demotion, and 33 GB after 2 minutes, which a reboot does not reach.
+func (d *draft) hasOutlastedCopy(id ring.NodeID, size dataSize) bool {
+	flags := d.Members[id]
+	return flags.IsDown && !flags.IsInMaintenance && size.valueBytes >= minEarlySpareBytes &&
+		d.getObservation(id).Downtime.Seconds()*typicalCopyRate > float64(size.valueBytes)
 }
 
 func listHoldersAndTarget(current *ring.Range) []ring.NodeID {
