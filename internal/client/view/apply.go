@@ -59,6 +59,9 @@ func (p *partition) applyRecords(data []byte) (err error) {
 
 // receiveRecord applies saved, which is borrowed memory, now or later.
 func (p *partition) receiveRecord(saved *record.Record, presence wire.ValuePresence, keyTag tag) error {
+	if presence == wire.AnchorOmitted {
+		return p.receiveDelta(saved, keyTag)
+	}
 	p.supersedePendingValues(saved)
 	switch {
 	case presence == wire.ValueOmitted:
@@ -143,7 +146,7 @@ func (p *partition) storeEntry(found *lookup, replacement *entry) *keyState {
 // revealEntry makes readable a hidden overlay that is no older than the source's record.
 func (p *partition) revealEntry(found *lookup) {
 	if hidden := found.entry; !hidden.isVisible() {
-		p.view.replaceEntry(found, newEntry(hidden.getKey(), hidden.version, hidden.getOwner(), hidden.getValue(), hidden.flags&^entryHidden))
+		p.view.replaceEntry(found, newEntry(hidden.getKey(), hidden.version, hidden.getOwner(), hidden.getValue(), hidden.getTrailer(), hidden.flags&^entryHidden))
 		p.view.announceChange(p, found.entry)
 	}
 }

@@ -125,7 +125,7 @@ func TestPassThatOverlapsACommitYieldsEachOfItsKeysOnce(t *testing.T) {
 			v.groupLock.runPublication(func() {
 				for _, key := range []string{keys[round%100], keys[round%100+100]} {
 					found := v.table.lookUp(key)
-					v.replaceEntry(&found, newEntry(key, record.Version{Generation: uint64(round + 1000)}, "", []byte(fmt.Sprint(round)), entryFound))
+					v.replaceEntry(&found, newEntry(key, record.Version{Generation: uint64(round + 1000)}, "", []byte(fmt.Sprint(round)), nil, entryFound))
 					v.announceChange(v.findPartition(found.tag), found.entry)
 				}
 			})

@@ -8,7 +8,7 @@ import (
 )
 
 // entry is one immutable state of a key. It is the head of a single allocation,
-// which continues with the key, the owner's name and the value. The allocation
+// which continues with the key, the owner's name, the value and any trailer. The allocation
 // has no pointers, so the garbage collector never scans it.
 type entry struct {
 	// version is zero for an absent key.
@@ -30,6 +30,8 @@ const (
 	entryStored
 	entryCompressed
 	entryGrouped
+	// entryDelta marks an entry with a trailer (deltas.go).
+	entryDelta
 )
 
 const entryHeaderBytes = int(unsafe.Sizeof(entry{}))
@@ -38,9 +40,9 @@ const entryHeaderBytes = int(unsafe.Sizeof(entry{}))
 const entryOverheadBytes = 128
 
 // allocateEntry returns an entry, and its value for the caller to fill in.
-func allocateEntry(key string, version record.Version, owner string, valueLength int, flags entryFlags) (created *entry, value []byte) {
+func allocateEntry(key string, version record.Version, owner string, valueLength int, trailer []byte, flags entryFlags) (created *entry, value []byte) {
 	// The extra byte keeps a pointer to an empty last field inside the allocation.
-	size := entryHeaderBytes + len(key) + len(owner) + valueLength + 1
+	size := entryHeaderBytes + len(key) + len(owner) + valueLength + len(trailer) + 1
 	words := make([]uint64, (size+7)/8)
 	created = (*entry)(unsafe.Pointer(unsafe.SliceData(words)))
 	*created = entry{
@@ -50,11 +52,12 @@ func allocateEntry(key string, version record.Version, owner string, valueLength
 	data := unsafe.Slice(created.getData(0), size-entryHeaderBytes)
 	data = data[copy(data, key):]
 	data = data[copy(data, owner):]
+	copy(data[valueLength:], trailer)
 	return created, data[:valueLength:valueLength]
 }
 
-func newEntry(key string, version record.Version, owner string, value []byte, flags entryFlags) *entry {
-	created, copied := allocateEntry(key, version, owner, len(value), flags)
+func newEntry(key string, version record.Version, owner string, value, trailer []byte, flags entryFlags) *entry {
+	created, copied := allocateEntry(key, version, owner, len(value), trailer, flags)
 	copy(copied, value)
 	return created
 }
@@ -71,15 +74,22 @@ func newRecordEntry(saved *record.Record, flags entryFlags) (*entry, error) {
 	if saved.IsLive() {
 		flags |= entryFound
 	}
-	created, value := allocateEntry(saved.Key, saved.Version, saved.Owner.Name, length, flags)
-	if err := record.CopyValue(value, saved.Header, saved.Value); err != nil {
+	var created *entry
+	if saved.IsDelta() {
+		created, err = newDeltaEntry(saved, length, flags)
+	} else {
+		var value []byte
+		created, value = allocateEntry(saved.Key, saved.Version, saved.Owner.Name, length, nil, flags)
+		err = record.CopyValue(value, saved.Header, saved.Value)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("key %q: %w", saved.Key, err)
 	}
 	return created, nil
 }
 
 func newAbsentEntry(key string, flags entryFlags) *entry {
-	return newEntry(key, record.Version{}, "", nil, flags)
+	return newEntry(key, record.Version{}, "", nil, nil, flags)
 }
 
 func (e *entry) getData(offset int) *byte {
@@ -107,5 +117,5 @@ func (e *entry) isPurgeable() bool { return !e.isFound() && e.ownerLength == 0 &
 
 // getBytes returns the memory that e counts for.
 func (e *entry) getBytes() int64 {
-	return int64(entryOverheadBytes+entryHeaderBytes) + int64(e.keyLength) + int64(e.ownerLength) + int64(e.valueLength)
+	return int64(entryOverheadBytes+entryHeaderBytes) + int64(e.keyLength) + int64(e.ownerLength) + int64(e.valueLength) + int64(len(e.getTrailer()))
 }

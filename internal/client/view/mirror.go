@@ -172,13 +172,21 @@ func newStoredEntry(saved *record.Record, flags entryFlags) *entry {
 	if saved.Grouped {
 		flags |= entryGrouped
 	}
-	return newEntry(saved.Key, saved.Version, saved.Owner.Name, saved.Value, flags)
+	var trailer []byte
+	if saved.IsDelta() {
+		trailer, flags = appendTrailerHeader(make([]byte, 0, trailerHeaderBytes), saved.Anchor.Version, int(saved.Anchor.Length)), flags|entryDelta
+	}
+	return newEntry(saved.Key, saved.Version, saved.Owner.Name, saved.Value, trailer, flags)
 }
 
 // getStoredRecord undoes newStoredEntry, for the fields that a stream carries.
 func (e *entry) getStoredRecord(key string, isGrouped bool) record.Record {
+	var anchor record.Anchor
+	if e.flags&entryDelta != 0 {
+		anchor.Version, anchor.Length = e.getTrailerHeader()
+	}
 	return record.Record{Key: key, Value: e.getValue(), Header: record.Header{
-		Version: e.version, Owner: record.Writer{Name: e.getOwner()}, ValueLength: e.valueLength,
+		Anchor: anchor, Version: e.version, Owner: record.Writer{Name: e.getOwner()}, ValueLength: e.valueLength,
 		Deleted: !e.isFound() && !e.version.IsZero(), Compressed: e.flags&entryCompressed != 0, Grouped: isGrouped,
 	}}
 }

@@ -100,9 +100,9 @@ func (q *keyQueue) getValueBytes() int {
 	case q.key.version.IsZero():
 		return 0
 	case q.batchTail != nil || q.head.Kind.rewritesNewest():
-		return len(q.record.Value) + wire.CountRecordBytes(q.members)
+		return len(q.getSentValue()) + wire.CountRecordBytes(q.members)
 	default:
-		return len(q.findBatchTail().Value)
+		return q.estimateSentBytes(q.findBatchTail())
 	}
 }
 
@@ -111,6 +111,7 @@ func (q *keyQueue) retry(target *origin, status wire.Status) {
 	d := q.writer.dispatcher
 	d.stats.Retries++
 	q.failureCount++
+	q.mustSendAnchor = q.mustSendAnchor || status == wire.StatusAnchorMissing || status == wire.StatusUnknown
 	if status == wire.StatusPreempted {
 		// The preferred origin is the likeliest to hold the batch's record.
 		clear(q.refusers[:])
@@ -153,6 +154,8 @@ func (q *keyQueue) sendAttempt(target choice, now time.Duration) {
 	sent.batchID = q.batchID
 	q.uncertainCount++
 	d.write = wire.Write{RequestID: sent.id, Incarnation: incarnation, Writer: w.identity, Record: q.record, Members: q.members, HasBacklog: hasBacklog}
+	d.write.Record.Value = q.getSentValue()
+	d.stats.SentValueBytes += uint64(sent.valueBytes)
 	if sent.lane == laneLargeValue {
 		d.session.SendBulk(id, &d.write)
 	} else {

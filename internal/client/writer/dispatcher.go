@@ -65,7 +65,9 @@ type Stats struct {
 	// Hedges counts requests sent while an earlier attempt was outstanding.
 	Hedges uint64
 	// Retries counts attempts that were refused or lost.
-	Retries             uint64
+	Retries uint64
+	// SentValueBytes counts the values in all attempts: compressed, without omitted anchors, and with the keys of a commit's further members.
+	SentValueBytes      uint64
 	OutstandingRequests int
 	PendingBytes        int64
 	HedgeDelay          time.Duration
@@ -92,6 +94,8 @@ type Dispatcher struct {
 	routeRing *ring.Ring
 	// supersededBytes is the size of the values that superseded operations keep.
 	supersededBytes int64
+	// sharedAnchors serves the writers with Options.SharesCachedKeys.
+	sharedAnchors anchorCache
 	// idledKeyCount counts the keys that have become idle since the last limitSharedKeys.
 	idledKeyCount int
 	// checkTimer is set while any request is outstanding.

@@ -80,7 +80,7 @@ func (q *keyQueue) extendBatch(now time.Duration) {
 		prefix.uncertainCount -= earlier.uncertainCount
 	}
 	q.batchTail, q.batchID = last, q.writer.newSequence()
-	q.setRecord(last.Value, false, last.IsCompressed)
+	q.setOperationRecord(last)
 	q.assignVersions(prefix.tail, now)
 	prefix.nextVersion, prefix.tail.mayHaveOwnRecord = q.record.Version, true
 	q.prefixes = append(q.prefixes, prefix)

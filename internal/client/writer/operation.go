@@ -89,6 +89,9 @@ type Operation struct {
 	commit *commit
 	// buffer holds Value after CopyValue.
 	buffer *valueBuffer
+	// anchor is set if Value is an anchor, or starts with one of anchorLength bytes.
+	anchor       *anchorState
+	anchorLength uint32
 	// isSuperseded marks an operation whose Value counts in Dispatcher.supersededBytes, or is freed if isValueFreed.
 	isSuperseded, isValueFreed bool
 	// mayHaveOwnRecord marks the tail of a batchPrefix, unless the last phase 1 has shown that its record was not saved.

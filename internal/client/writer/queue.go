@@ -42,6 +42,8 @@ type keyQueue struct {
 	uncertainCount int
 	// isConfirmingRefusal is set while phase 1 is repeated before a refusal.
 	isConfirmingRefusal bool
+	// mustSendAnchor is set once the origin or its voters may have lacked the anchor of a record of the batch.
+	mustSendAnchor bool
 
 	// round identifies the current run of phase 1 or 2, whose attempts are identical.
 	round uint64
@@ -119,7 +121,7 @@ func (q *keyQueue) formBatch(now time.Duration) {
 	last := q.findBatchTail()
 	q.batchTail, q.batchID = last, q.writer.newSequence()
 	if !last.Kind.rewritesNewest() {
-		q.setRecord(last.Value, last.Kind == KindDelete, last.IsCompressed)
+		q.setOperationRecord(last)
 		q.record.Expiry, q.record.IsEphemeral = q.writer.drawExpiry(last.Timer), last.Timer.IsEphemeral
 	}
 	q.assignVersions(nil, now)
@@ -150,6 +152,7 @@ func (q *keyQueue) assignVersions(kept *Operation, now time.Duration) {
 		}
 	}
 	q.record.Version, q.versionAssignedAt = q.key.version, now
+	q.assignAnchorVersion()
 	if q.record.Lineage = q.key.getLineage(); !q.batchTail.Kind.clearsOwner() {
 		q.record.Owner = q.writer.identity
 	} else {
@@ -163,7 +166,7 @@ func (q *keyQueue) assignVersions(kept *Operation, now time.Duration) {
 
 func (q *keyQueue) clearBatch() {
 	q.batchTail, q.batchID, q.uncertainCount, q.record = nil, 0, 0, record.Record{}
-	q.prefixes, q.releaseGenerations, q.isConfirmingRefusal = nil, nil, false
+	q.prefixes, q.releaseGenerations, q.isConfirmingRefusal, q.mustSendAnchor = nil, nil, false, false
 }
 
 // startNextBatch starts on the operations that remain. A generation is kept only after a

@@ -42,6 +42,10 @@ func (q *keyQueue) setRewrittenRecord(newest record.Header, value []byte) {
 		return
 	}
 	q.setRecord(value, false, newest.Compressed)
+	if q.record.Anchor = newest.Anchor; q.head.commit != nil {
+		// The bytes of a delta record may exceed its value, and so a commit's limit. One that does not decode stays as it is.
+		_ = q.record.ResolveDelta()
+	}
 	q.record.Expiry, q.record.IsEphemeral = newest.Expiry, newest.IsEphemeral
 	if q.head.Timer.TTL > 0 {
 		q.record.Expiry = q.writer.drawExpiry(q.head.Timer)

@@ -17,6 +17,7 @@ import (
 type Options struct {
 	// MaxPendingBytes bounds all memory of the operations that Reserve admits. The default is
 	// defaultMaxPendingBytes, of which defaultMaxOperationBytes may be the operations with their keys and values.
+	// Anchors use what the operations leave, up to a quarter of the latter.
 	MaxPendingBytes int64
 	// SharedPendingBytes, if set, counts all pending memory of several writers.
 	SharedPendingBytes *atomic.Int64
@@ -26,6 +27,7 @@ type Options struct {
 	// A write to any other key runs phase 1 first.
 	MaxCachedKeys int
 	// SharesCachedKeys makes MaxCachedKeys also the limit for all writers of the Dispatcher that set it, together.
+	// They also share the memory for anchors.
 	SharesCachedKeys bool
 	// CancelsAsyncWrites says that the caller cancels any operation without IsNeverCancelled, which so supersedes none.
 	CancelsAsyncWrites bool
@@ -80,6 +82,7 @@ type Writer struct {
 	keys          map[string]*keyState
 	// idleKeys holds the keys with no operation, least recently used first.
 	idleKeys list[keyState]
+	anchors  *anchorCache
 
 	activeQueues list[keyQueue]
 	// overheadBytes is the memory of futures and queues. Its sum with pendingBytes stays within maxTotalBytes.
@@ -109,6 +112,9 @@ func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) 
 	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}}
 	writer.stopped = make(chan struct{})
 	writer.maxTotalBytes = maxTotalBytes
+	if writer.anchors = &dispatcher.sharedAnchors; !options.SharesCachedKeys {
+		writer.anchors = new(anchorCache)
+	}
 	dispatcher.writers = append(dispatcher.writers, writer)
 	dispatcher.scheduleEpochChecks()
 	return writer
@@ -234,6 +240,9 @@ func (w *Writer) Close() {
 	w.stop(fmt.Errorf("writer %q is %w", w.identity.Name, session.ErrClosed))
 	if w.cancelRenewal != nil {
 		w.cancelRenewal(w.stopCause)
+	}
+	if !w.options.SharesCachedKeys {
+		w.anchors.clearAnchors()
 	}
 	d.Control.CancelCommands(w, w.stopCause)
 	d.Control.WithdrawOpen(w.newCloseCommand())

@@ -18,6 +18,8 @@ type change struct {
 	// sequence is the change's number in the history.
 	sequence uint64
 	handle   storage.Handle
+	// anchorTag is that of the record that the change saved.
+	anchorTag anchorTag
 }
 
 // round holds what the subscribers of a change share. A round begins with each callback that
@@ -37,6 +39,7 @@ type round struct {
 type encoding struct {
 	roundID, sequence       uint64
 	start, end, creditBytes int32
+	omitsAnchor             bool
 }
 
 func (f *Feed) startRound() {
@@ -57,8 +60,12 @@ func (f *Feed) HandleSaved(slot ring.Slot, key string, handle storage.Handle) {
 		return
 	}
 	queued.roundID, queued.key = f.round.id, key
+	isTagged := false
 	for subscriber := range f.subscriptions.listStreams(key) {
 		if subscriber.span.Contains(slot) {
+			if !isTagged {
+				changed.anchorTag, isTagged = f.findAnchorTag(&changed), true
+			}
 			f.markChanged(subscriber, changed)
 		}
 	}
@@ -169,17 +176,22 @@ func (f *Feed) addChanges(s *stream, creditBytes int, needsProgress bool) int {
 // selectChange reads and encodes the record of next once in a round, however many streams send it.
 func (f *Feed) selectChange(selected *selection, next *change) {
 	shared := &f.round.encodings[next.sequence%uint64(len(f.round.encodings))]
-	if shared.roundID != f.round.id || shared.sequence != next.sequence || selected.stream.groups.isHoldingSlot(next.key) {
+	if shared.roundID != f.round.id || shared.sequence != next.sequence || selected.stream.groups.isHoldingSlot(next.key) ||
+		shared.omitsAnchor && !selected.stream.takesDeltas(next.key) {
 		saved, hasValue := f.store.PeekSaved(next.handle, next.key)
-		if !hasValue || f.isLarge(&saved) || selected.stream.isGrouped(&saved) {
+		presence, creditBytes := wire.ValueIncluded, computeRecordBytes(saved.Key, saved.ValueLength)
+		if f.canOmitAnchor(next, &saved) && selected.stream.takesDeltas(next.key) {
+			presence, creditBytes = wire.AnchorOmitted, creditBytes-getOmittedCredit(&saved)
+		}
+		if presence == wire.ValueIncluded && (!hasValue || saved.IsDelta() || f.isLarge(&saved)) || selected.stream.isGrouped(&saved) {
 			f.selectRecord(selected, &saved, hasValue)
 			return
 		}
 		start := len(f.round.buffer)
-		f.round.buffer = wire.AppendFeedRecord(f.round.buffer, &saved, wire.ValueIncluded)
+		f.round.buffer = wire.AppendFeedRecord(f.round.buffer, &saved, presence)
 		*shared = encoding{
 			roundID: f.round.id, sequence: next.sequence, start: int32(start), end: int32(len(f.round.buffer)),
-			creditBytes: int32(computeRecordBytes(saved.Key, saved.ValueLength)),
+			creditBytes: int32(creditBytes), omitsAnchor: presence == wire.AnchorOmitted,
 		}
 	}
 	f.records = append(f.records, f.round.buffer[shared.start:shared.end]...)

@@ -135,6 +135,8 @@ const (
 	ValueOmitted
 	// ValueFollows announces a FeedValue.
 	ValueFollows
+	// AnchorOmitted says that only the delta of a delta record is included. It needs format version 5.
+	AnchorOmitted
 )
 
 // The first byte of a record in a StreamUpdate holds its ValuePresence and these flags.
@@ -143,9 +145,11 @@ const (
 	feedFlagDeleted    = 4
 	feedFlagCompressed = 8
 	feedFlagGrouped    = 16
+	// feedFlagDelta needs format version 5.
+	feedFlagDelta = 32
 )
 
-// AppendFeedRecord appends what a view needs of saved, which excludes its checksum and its owner's epoch.
+// AppendFeedRecord appends what a view needs of saved, which excludes its checksums and its owner's epoch.
 // A node encodes a change once, and copies the result to every subscriber.
 func AppendFeedRecord(buffer []byte, saved *record.Record, presence ValuePresence) []byte {
 	if saved.ValueLength == 0 {
@@ -161,12 +165,23 @@ func AppendFeedRecord(buffer []byte, saved *record.Record, presence ValuePresenc
 	if saved.Compressed {
 		flags |= feedFlagCompressed
 	}
+	if saved.IsDelta() && presence != ValueOmitted {
+		flags |= feedFlagDelta
+	}
 	buffer = append(binary.AppendUvarint(append(buffer, flags), uint64(len(saved.Key))), saved.Key...)
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, saved.Version.Generation), saved.Version.Counter)
 	buffer = append(binary.AppendUvarint(buffer, uint64(len(saved.Owner.Name))), saved.Owner.Name...)
 	buffer = binary.AppendUvarint(buffer, uint64(saved.ValueLength))
-	if presence == ValueIncluded {
+	if flags&feedFlagDelta != 0 {
+		c := Codec{buffer: buffer}
+		c.transcodeAnchor(&saved.Header)
+		buffer = c.buffer
+	}
+	switch presence {
+	case ValueIncluded:
 		buffer = append(buffer, saved.Value...)
+	case AnchorOmitted:
+		buffer = append(buffer, saved.GetDelta(saved.Value)...)
 	}
 	return buffer
 }
@@ -185,10 +200,16 @@ func ParseFeedRecord(data []byte, saved *record.Record) (presence ValuePresence,
 	saved.Deleted, saved.Compressed = flags&feedFlagDeleted != 0, flags&feedFlagCompressed != 0
 	saved.Grouped = flags&feedFlagGrouped != 0
 	Integer(&c, &saved.ValueLength)
-	if presence = ValuePresence(flags & feedPresenceMask); presence == ValueIncluded {
-		saved.Value = c.takeBytes(uint64(saved.ValueLength))
+	if flags&feedFlagDelta != 0 {
+		c.transcodeAnchor(&saved.Header)
 	}
-	if presence > ValueFollows || len(key) > record.MaxKeyBytes || len(owner) > record.MaxWriterNameBytes || saved.ValueLength > record.MaxValueBytes {
+	switch presence = ValuePresence(flags & feedPresenceMask); presence {
+	case ValueIncluded:
+		saved.Value = c.takeBytes(uint64(saved.ValueLength))
+	case AnchorOmitted:
+		saved.Value = c.takeBytes(uint64(saved.ValueLength - saved.Anchor.Length))
+	}
+	if presence == AnchorOmitted && !saved.IsDelta() || len(key) > record.MaxKeyBytes || len(owner) > record.MaxWriterNameBytes || saved.ValueLength > record.MaxValueBytes {
 		c.Fail("flags %#x, or a key, owner or value of %d, %d or %d bytes, exceed their limits", flags, len(key), len(owner), saved.ValueLength)
 	}
 	if c.err != nil {

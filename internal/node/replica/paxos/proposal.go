@@ -95,7 +95,7 @@ func (v *Voter) proposeRecord(state *rangeState, lookup *storage.Lookup, p *prop
 	p.appended, location = v.appendPending(state, lookup, &p.Record, proposalSource{logEpoch: state.proposed.LogEpoch, id: p.ID})
 	// The proposal outlives the buffer in which its value arrived.
 	if p.appended.state != nil {
-		p.Record.Value, p.pin = v.store.PinValue(location, p.Record.ValueLength)
+		p.Record.Value, p.pin = v.store.PinValue(location, uint32(len(p.Record.Value)))
 	} else {
 		p.Record.Value = bytes.Clone(p.Record.Value)
 	}

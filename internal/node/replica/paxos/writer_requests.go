@@ -57,8 +57,14 @@ func isValidWrite(request *wire.Write) bool {
 	written := &request.Record
 	return written.Version.IsValidForWriter() && written.HasValidTimer() && written.HasValidLineage() &&
 		(written.Owner == record.Writer{} || written.Owner == request.Writer) &&
-		len(written.Value) <= record.MaxValueBytes && (!written.Deleted || len(written.Value) == 0) &&
-		written.Describes(written.Value) && written.Checksum == record.ComputeChecksum(written.Value) && written.IsDecodable(written.Value)
+		written.ValueLength <= record.MaxValueBytes && (!written.Deleted || written.ValueLength == 0) &&
+		(!written.Grouped || written.Describes(written.Value)) && written.IsIntact(written.Value) && written.IsDecodable(written.Value)
+}
+
+// canAppend reports whether this node has all bytes of proposed. lookup is that of its key. A grouped record
+// never omits its anchor, since its append first marks its predecessor saved, which may drop the anchor.
+func (v *Voter) canAppend(lookup *storage.Lookup, proposed *record.Record) bool {
+	return proposed.Describes(proposed.Value) || !proposed.Grouped && v.store.CanAppend(lookup, proposed)
 }
 
 // HandleWrite runs phase 2 for a writer.
@@ -86,6 +92,8 @@ func (v *Voter) proposeWrite(connection eventloop.Connection, request *wire.Writ
 	if isSaved := state.canVote() && held.Saved.Version == written.Version; !isSaved {
 		switch status = v.checkWrite(state, request, held); {
 		case status != wire.StatusOK:
+		case !v.canAppend(&lookup, written):
+			status = wire.StatusAnchorMissing
 		case staged != nil && len(staged.holders) == 0:
 			status = wire.StatusUnavailable
 		case staged != nil || !v.needsStaging(written.Value):

@@ -1,0 +1,102 @@
+package view
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"github.com/helmsgate/ringkv/internal/protocol/delta"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+// A change may omit the anchor of a delta record, which the view then takes from the key's entry. An entry of a plain record
+// is itself an anchor. One of a delta record has entryDelta, and a trailer after its value: the anchor's version, a length,
+// and that many bytes of the inverse delta, which yields the anchor from the value. So an anchor takes about the memory of
+// a delta, and counts as part of its entry. In a Mirror, whose value starts with the anchor, the length is the anchor's instead.
+
+// trailerHeaderBytes is the size of the version and the length.
+const trailerHeaderBytes = 20
+
+var deltaBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func appendTrailerHeader(buffer []byte, version record.Version, length int) []byte {
+	buffer = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer, version.Generation), version.Counter)
+	return binary.LittleEndian.AppendUint32(buffer, uint32(length))
+}
+
+// getTrailerHeader returns the version and the length in the trailer of an entry with entryDelta.
+func (e *entry) getTrailerHeader() (version record.Version, length uint32) {
+	header := unsafe.Slice(e.getTrailerStart(), trailerHeaderBytes)
+	return record.Version{Generation: binary.LittleEndian.Uint64(header), Counter: binary.LittleEndian.Uint64(header[8:])}, binary.LittleEndian.Uint32(header[16:])
+}
+
+func (e *entry) getTrailerStart() *byte {
+	return e.getData(int(e.keyLength) + int(e.ownerLength) + int(e.valueLength))
+}
+
+// getTrailer returns the bytes of e after its value.
+func (e *entry) getTrailer() []byte {
+	if e.flags&entryDelta == 0 {
+		return nil
+	}
+	_, length := e.getTrailerHeader()
+	if e.flags&entryStored != 0 {
+		length = 0
+	}
+	return unsafe.Slice(e.getTrailerStart(), trailerHeaderBytes+length)
+}
+
+// newDeltaEntry is newRecordEntry for a delta record whose value has valueLength bytes.
+func newDeltaEntry(saved *record.Record, valueLength int, flags entryFlags) (created *entry, err error) {
+	buffer := deltaBuffers.Get().(*[]byte)
+	defer deltaBuffers.Put(buffer)
+	err = saved.WithAnchor(saved.Value, func(anchor []byte) error {
+		encoded := saved.GetDelta(saved.Value)
+		*buffer = delta.AppendInverse(slices.Grow((*buffer)[:0], trailerHeaderBytes)[:trailerHeaderBytes], anchor, encoded)
+		appendTrailerHeader((*buffer)[:0], saved.Anchor.Version, len(*buffer)-trailerHeaderBytes)
+		var value []byte
+		created, value = allocateEntry(saved.Key, saved.Version, saved.Owner.Name, valueLength, *buffer, flags|entryDelta)
+		return delta.Apply(value, anchor, encoded)
+	})
+	return created, err
+}
+
+// appendAnchor appends the anchor with version that e, which has a value, holds. It reports false if e holds another.
+// The anchor is in its stored form in a Mirror, and otherwise decompressed.
+func (e *entry) appendAnchor(buffer []byte, version record.Version) ([]byte, bool) {
+	if e.flags&entryDelta == 0 {
+		return append(buffer, e.getValue()...), e.version == version
+	}
+	heldVersion, length := e.getTrailerHeader()
+	if heldVersion != version {
+		return buffer, false
+	}
+	if e.flags&entryStored != 0 {
+		return append(buffer, e.getValue()[:length]...), true
+	}
+	inverse := e.getTrailer()[trailerHeaderBytes:]
+	anchorLength, _ := delta.GetValueLength(inverse)
+	buffer = slices.Grow(buffer, anchorLength)[:len(buffer)+anchorLength]
+	return buffer, delta.Apply(buffer[len(buffer)-anchorLength:], e.getValue(), inverse) == nil
+}
+
+// receiveDelta is receiveRecord for a record without its anchor. If the view lacks that, or has the version already,
+// the record counts as one without a value, which makes the view load the key if it needs to.
+func (p *partition) receiveDelta(saved *record.Record, keyTag tag) error {
+	buffer := deltaBuffers.Get().(*[]byte)
+	defer deltaBuffers.Put(buffer)
+	found, hasAnchor := p.view.table.lookUpTag(keyTag, saved.Key), false
+	if held := found.entry; held != nil && held.isFound() && !found.getState().isObsolete && held.version.Compare(saved.Version) < 0 {
+		*buffer, hasAnchor = held.appendAnchor((*buffer)[:0], saved.Anchor.Version)
+	}
+	if !hasAnchor {
+		saved.Value = nil
+		return p.receiveRecord(saved, wire.ValueOmitted, keyTag)
+	}
+	saved.Anchor.Length, saved.Compressed = uint32(len(*buffer)), found.entry.flags&entryCompressed != 0
+	*buffer = append(*buffer, saved.Value...)
+	saved.Value, saved.ValueLength = *buffer, uint32(len(*buffer))
+	return p.receiveRecord(saved, wire.ValueIncluded, keyTag)
+}

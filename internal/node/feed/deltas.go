@@ -1,0 +1,57 @@
+package feed
+
+import (
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+// A change omits the anchor of a delta record if the view probably has it. The feed keeps no state for that: a view
+// has the record that preceded the first unsent change of a key, and so the anchor that this change follows. For example,
+// version 5 is a new anchor and 6 is a delta. If 5 was sent, 6 omits the anchor. If 5 still waited, 6 is sent whole.
+// A view that lacks an anchor loads the key again, so a wrong guess costs only time.
+
+// omittedAnchorDivisor charges a share of an omitted anchor to the credit, which so still bounds the work that waits in a client.
+const omittedAnchorDivisor = 16
+
+// anchorTag abbreviates the anchor that a record follows. It is zero if the record follows none.
+type anchorTag uint32
+
+func computeAnchorTag(header *record.Header) anchorTag {
+	if !header.FollowsAnchor() {
+		return 0
+	}
+	return anchorTag(header.Anchor.Version.Generation<<20+header.Anchor.Version.Counter)<<1 | 1
+}
+
+// findAnchorTag returns the tag of the saved record of changed.
+func (f *Feed) findAnchorTag(changed *change) anchorTag {
+	saved, _ := f.store.PeekSaved(changed.handle, changed.key)
+	return computeAnchorTag(&saved.Header)
+}
+
+// takesDeltas reports whether the view of s understands delta records, and awaits no earlier record of key.
+func (s *stream) takesDeltas(key string) bool {
+	return s.client.connection.GetFormatVersion() >= wire.FormatVersion5 && s.openRequestCount == 0 && !s.largeChanges[key]
+}
+
+// canOmitAnchor reports whether saved, the current record of next, follows the anchor of next, and has a small delta in memory.
+func (f *Feed) canOmitAnchor(next *change, saved *record.Record) bool {
+	if next.anchorTag == 0 || next.anchorTag != computeAnchorTag(&saved.Header) {
+		return false
+	}
+	deltaBytes := len(saved.GetDelta(saved.Value))
+	return deltaBytes > 0 && deltaBytes <= f.config.LargeValueBytes
+}
+
+// getOmittedCredit returns the credit that omitting the anchor of saved spares.
+func getOmittedCredit(saved *record.Record) int {
+	return int(saved.Anchor.Length - saved.Anchor.Length/omittedAnchorDivisor)
+}
+
+// resolveForPreviousFormat resolves a delta record for a client of format version 4. If that fails, the record is cut to no
+// bytes, as a compressed one. The client then ends its stream, as any client does for a record that it cannot decode.
+func resolveForPreviousFormat(s *stream, saved *record.Record) {
+	if saved.IsDelta() && s.client.connection.GetFormatVersion() < wire.FormatVersion5 && saved.ResolveDelta() != nil {
+		saved.Anchor, saved.Compressed, saved.Value, saved.ValueLength = record.Anchor{}, true, nil, 0
+	}
+}
