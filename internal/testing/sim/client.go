@@ -131,6 +131,9 @@ func (c *cluster) recordWrite(address string, identity record.Writer, kind histo
 	write := &history.Write{Client: address, Writer: identity, Kind: kind, Key: key, Start: c.Now(), End: history.Never}
 	if kind == history.Put || kind == history.Release {
 		write.Content = history.Content{Found: true, Value: formatValue(len(c.valueWrites), c.random.IntN(c.settings.maxPaddingBytes))}
+		if c.settings.hasDeltas {
+			write.Content.Value = c.drawEditedValue(len(c.valueWrites), key)
+		}
 		c.valueWrites = append(c.valueWrites, write)
 		c.valuesByChecksum[record.ComputeChecksum([]byte(write.Content.Value))] = write.Content.Value
 	}
@@ -168,6 +171,9 @@ func (cl *client) submitTimedWrite(kind history.Kind, key string, timer writer.T
 	if c.options.Log != nil {
 		c.logf("%s starts %s of %s %v", cl.address, kind, key, write.Content)
 	}
+	if c.settings.hasDeltas {
+		c.encodeValue(owner, operation)
+	}
 	if err := owner.Reserve(operation); err != nil {
 		c.fail(err)
 	}
@@ -187,7 +193,7 @@ func (cl *client) finishWrite(write *history.Write, result writer.Result) {
 		write.Outcome, write.Version = history.Saved, result.Version
 		write.IsCoalesced = !cl.savedVersions[keyVersion{write.Key, result.Version}]
 		if acquired := result.Acquired; acquired != nil {
-			write.Content = history.Content{Found: acquired.IsLive(), Value: string(acquired.Value)}
+			write.Content = c.decodeContent(acquired)
 		}
 		cl.ownedKeys[write.Key] = write.Kind != history.Release && write.Kind != history.Delete && write.Kind != history.Disown
 	case !errors.Is(result.Err, writer.ErrOutcomeUnknown):

@@ -52,6 +52,8 @@ type cluster struct {
 	// valueWrites holds the write of each value ID, and valuesByChecksum its value.
 	valueWrites      []*history.Write
 	valuesByChecksum map[uint32]string
+	// bodies holds what the next value of each key edits.
+	bodies map[string][]byte
 	// openWrites holds the Write messages that nodes have received and not answered.
 	openWrites map[requestKey]*wire.Write
 	// generationWrites holds every delivered Write, by its key and the generation of its version.
@@ -94,7 +96,7 @@ func newCluster(drawn settings, options Options) *cluster {
 	c := &cluster{
 		World: simnet.NewWorld(drawn.world), settings: drawn, options: options,
 		random:           rand.New(rand.NewPCG(drawn.world.Seed, 2)),
-		valuesByChecksum: map[uint32]string{}, generationWrites: map[keyVersion][]*wire.Write{},
+		valuesByChecksum: map[uint32]string{}, bodies: map[string][]byte{}, generationWrites: map[keyVersion][]*wire.Write{},
 		openWrites: map[requestKey]*wire.Write{}, staleLookups: map[lookup]*machine{},
 	}
 	c.OnSend, c.OnDeliver, c.ResolveAddress = c.observeSend, c.observeDelivery, c.resolveAddress

@@ -60,6 +60,9 @@ const (
 	CheckedAcknowledgements
 	RelayFaults
 	RelayChanges
+	DeltaWrites
+	DeltaChanges
+	MissingAnchors
 	Events
 	SimulatedMilliseconds
 	counterCount
@@ -71,7 +74,8 @@ var counterNames = [counterCount]string{
 	"joins", "leaves", "address changes", "faults", "crashes", "disk losses", "second disk losses", "rollbacks during an outage", "starts on unmounted volumes",
 	"corrupt values", "starts delayed by a full disk", "availability checks", "failures during planned moves", "lossless recoveries",
 	"recoveries with data loss", "backups", "resumed backups", "commits", "commits completed by a recovery", "commits aborted by a recovery", "reads of a whole group",
-	"refusals of an absent key", "forced acquisitions at an origin", "acknowledgements checked against the disks", "relay faults", "changes of relay", "events", "simulated ms",
+	"refusals of an absent key", "forced acquisitions at an origin", "acknowledgements checked against the disks", "relay faults", "changes of relay",
+	"writes without their anchor", "changes without their anchor", "anchors missing at an origin", "events", "simulated ms",
 }
 
 // String returns the name of the counter in a report.

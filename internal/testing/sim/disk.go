@@ -25,8 +25,12 @@ func formatValue(id, paddingBytes int) string {
 
 // appendValueIDs appends the ID of every value in data to ids.
 func appendValueIDs(ids []int, data []byte) []int {
+	return appendMarkedIDs(appendMarkedIDs(ids, data, valueMarker), data, editMarker)
+}
+
+func appendMarkedIDs(ids []int, data []byte, marker string) []int {
 	for {
-		_, rest, isFound := bytes.Cut(data, []byte(valueMarker))
+		_, rest, isFound := bytes.Cut(data, []byte(marker))
 		if !isFound {
 			return ids
 		}

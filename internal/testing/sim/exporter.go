@@ -103,7 +103,7 @@ func (e *exporter) addPage(page cut.Page) {
 		if _, isRepeated := e.current.Records[read.Key]; isRepeated || position.Compare(page.Interval.Start) < 0 || position.Compare(page.Interval.End) >= 0 {
 			e.cluster.fail(fmt.Errorf("%w: key %q is repeated, or outside its page %v", history.ErrInconsistentCut, read.Key, page.Interval))
 		}
-		e.current.Records[read.Key] = history.CutRecord{Content: history.Content{Found: read.IsLive(), Value: string(read.Value)}, Version: read.Version}
+		e.current.Records[read.Key] = history.CutRecord{Content: e.cluster.decodeContent(&read), Version: read.Version}
 	}
 }
 

@@ -182,7 +182,7 @@ func (f *injector) corruptValue(target *machine) {
 	f.losses.hasCorruption = true
 	f.counts[CorruptValues]++
 	// A failing disk may refuse the change, or leave it unsynced.
-	err := target.disk.corruptValue(f.getContent(state.Saved).Value)
+	err := target.disk.corruptValue(f.drawStoredPart(state.Saved))
 	f.addFault(fmt.Sprintf("corrupt value of %s at %s (error: %v)", key, target.address, err), 0, func() {})
 }
 

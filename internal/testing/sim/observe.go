@@ -43,6 +43,9 @@ func (c *cluster) observeDelivery(from, to string, message wire.Message) {
 		generation := keyVersion{write.Record.Key, record.Version{Generation: write.Record.Version.Generation}}
 		c.generationWrites[generation] = append(c.generationWrites[generation], write)
 	}
+	if c.settings.hasDeltas {
+		c.countDeltas(message)
+	}
 	if c.onDelivery != nil {
 		c.onDelivery(from, to, message)
 	}

@@ -44,6 +44,8 @@ type settings struct {
 	keys                              []string
 	writerNames                       []string
 	maxPaddingBytes                   int
+	// hasDeltas makes each value an edit of the last one of its key, and has single writes compressed or encoded as deltas.
+	hasDeltas bool
 	// drawsConditions gives a condition to some writes of the random workload.
 	drawsConditions bool
 	// duration is the time under load and faults.

@@ -165,6 +165,9 @@ func startWorkload(c *cluster) *workload {
 	w.idleUntil, w.deletesAtFaults = map[string]time.Duration{}, c.random.IntN(2) == 0
 	w.hasHotKeys = c.random.IntN(2) == 0
 	w.writes = append(w.writes, writeActions[0].choice, writeActions[0].choice, writeActions[1].choice)
+	if c.settings.hasDeltas {
+		w.writes = append(w.writes, slices.Repeat([]clientAction{w.editKey}, len(w.writes)/pickElement(c.random, 1, 3))...)
+	}
 	for range c.settings.clientCount {
 		c.startClient()
 	}

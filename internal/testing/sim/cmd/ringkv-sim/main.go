@@ -25,6 +25,7 @@ const heapBytesPerWorker = 32 << 20
 
 type campaign struct {
 	checksOverload, hasRelays bool
+	hasDeltas                 bool
 	firstSeed, seedStep       uint64
 	seedCount, maxFailures    uint64
 	timeLimit                 time.Duration
@@ -50,6 +51,7 @@ func main() {
 	logsMessages := flag.Bool("messages", false, "with -replay, log every message too")
 	flag.BoolVar(&c.checksOverload, "overload", false, "run load spikes on finite hardware, instead of faults")
 	flag.BoolVar(&c.hasRelays, "relays", false, "connect most clients through relays, and add their faults")
+	flag.BoolVar(&c.hasDeltas, "deltas", false, "write edits of earlier values, which become delta records")
 	flag.Parse()
 
 	var err error
@@ -69,6 +71,9 @@ func main() {
 func (c *campaign) simulate(seed uint64, options sim.Options) sim.Result {
 	if c.checksOverload {
 		return sim.RunOverload(seed, options)
+	}
+	if c.hasDeltas {
+		return sim.RunWithDeltas(seed, options)
 	}
 	if c.hasRelays {
 		return sim.RunWithRelays(seed, options)
