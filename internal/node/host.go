@@ -87,7 +87,7 @@ func (h host) Fail(cause error) {
 
 func (h host) HandleSaved(slot ring.Slot, key string, handle storage.Handle) {
 	h.countSaved(slot)
-	h.feed.HandleSaved(slot, key, handle)
+	h.feed.HandleSavedDelta(slot, key, handle, h.store.GetFollowedAnchor(handle, key))
 }
 
 func (h host) HandleGroupedSaved(slot ring.Slot, key string) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/node/feed"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/channel"
@@ -147,11 +148,11 @@ func (g *gate) handleRing(current *ring.Ring) {
 }
 
 // HandleChange implements view.MirrorObserver.
-func (g *gate) HandleChange(slot ring.Slot, key string, isGrouped bool) {
+func (g *gate) HandleChange(slot ring.Slot, key string, isGrouped bool, keptAnchor record.Version) {
 	if g.stats.ReceivedRecords++; isGrouped {
 		g.feed.HandleGroupedSaved(slot, key)
 	} else {
-		g.feed.HandleSaved(slot, key, 0)
+		g.feed.HandleSavedDelta(slot, key, 0, keptAnchor)
 	}
 }
 

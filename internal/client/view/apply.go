@@ -133,6 +133,7 @@ func (p *partition) storeEntry(found *lookup, replacement *entry) *keyState {
 		if !found.entry.isFound() {
 			p.view.updateMembership(found)
 		}
+		replacement.markKeptAnchor(found.entry)
 		p.view.replaceEntry(found, replacement)
 	}
 	state := found.getState()

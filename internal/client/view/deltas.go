@@ -63,17 +63,29 @@ func newDeltaEntry(saved *record.Record, valueLength int, flags entryFlags) (cre
 	return created, err
 }
 
-// appendAnchor appends the anchor with version that e, which has a value, holds. It reports false if e holds another.
-// The anchor is in its stored form in a Mirror, and otherwise decompressed.
-func (e *entry) appendAnchor(buffer []byte, version record.Version) ([]byte, bool) {
+// getAnchorVersion returns the version of the anchor that e holds, or zero.
+func (e *entry) getAnchorVersion() (version record.Version) {
+	if e.flags&entryDelta != 0 {
+		version, _ = e.getTrailerHeader()
+	} else if e.isFound() {
+		version = e.version
+	}
+	return version
+}
+
+// markKeptAnchor precedes the publication of e as the successor of previous.
+func (e *entry) markKeptAnchor(previous *entry) {
+	if e.flags&entryStored != 0 && e.flags&entryDelta != 0 && e.getAnchorVersion() == previous.getAnchorVersion() {
+		e.flags |= entryKeepsAnchor
+	}
+}
+
+// appendAnchor appends the anchor that e holds: in its stored form in a Mirror, and otherwise decompressed.
+func (e *entry) appendAnchor(buffer []byte) (_ []byte, isIntact bool) {
 	if e.flags&entryDelta == 0 {
-		return append(buffer, e.getValue()...), e.version == version
+		return append(buffer, e.getValue()...), true
 	}
-	heldVersion, length := e.getTrailerHeader()
-	if heldVersion != version {
-		return buffer, false
-	}
-	if e.flags&entryStored != 0 {
+	if _, length := e.getTrailerHeader(); e.flags&entryStored != 0 {
 		return append(buffer, e.getValue()[:length]...), true
 	}
 	inverse := e.getTrailer()[trailerHeaderBytes:]
@@ -88,8 +100,8 @@ func (p *partition) receiveDelta(saved *record.Record, keyTag tag) error {
 	buffer := deltaBuffers.Get().(*[]byte)
 	defer deltaBuffers.Put(buffer)
 	found, hasAnchor := p.view.table.lookUpTag(keyTag, saved.Key), false
-	if held := found.entry; held != nil && held.isFound() && !found.getState().isObsolete && held.version.Compare(saved.Version) < 0 {
-		*buffer, hasAnchor = held.appendAnchor((*buffer)[:0], saved.Anchor.Version)
+	if held := found.entry; held != nil && held.getAnchorVersion() == saved.Anchor.Version && !found.getState().isObsolete && held.version.Compare(saved.Version) < 0 {
+		*buffer, hasAnchor = held.appendAnchor((*buffer)[:0])
 	}
 	if !hasAnchor {
 		saved.Value = nil

@@ -32,6 +32,8 @@ const (
 	entryGrouped
 	// entryDelta marks an entry with a trailer (deltas.go).
 	entryDelta
+	// entryKeepsAnchor marks such an entry in a Mirror, if the entry that it replaced held its anchor.
+	entryKeepsAnchor
 )
 
 const entryHeaderBytes = int(unsafe.Sizeof(entry{}))

@@ -25,7 +25,8 @@ type Mirror struct {
 // MirrorObserver runs in the middle of a change, so it may only read the Mirror, or defer its work.
 type MirrorObserver interface {
 	// HandleChange precedes any watermark that covers the change. isGrouped says that the key must be sent with the other changed keys of its slot.
-	HandleChange(slot ring.Slot, key string, isGrouped bool)
+	// keptAnchor, unless zero, is the version of an anchor that the new record and the one before it share.
+	HandleChange(slot ring.Slot, key string, isGrouped bool, keptAnchor record.Version)
 	// HandleProgress reports that the range at rangeIndex of the ring may have loaded keys, listed a prefix or advanced its watermark.
 	HandleProgress(rangeIndex int)
 }
@@ -153,7 +154,11 @@ func (m *Mirror) reportChange(changed *entry) {
 	if found.entry != nil {
 		found.getState().wasGrouped = isGrouped
 	}
-	m.observer.HandleChange(found.tag.getSlot(), key, isGrouped)
+	var keptAnchor record.Version
+	if changed.flags&entryKeepsAnchor != 0 {
+		keptAnchor = changed.getAnchorVersion()
+	}
+	m.observer.HandleChange(found.tag.getSlot(), key, isGrouped, keptAnchor)
 }
 
 func (p *partition) reportProgress() {

@@ -38,7 +38,7 @@ func (q *keyQueue) assignAnchorVersion() {
 
 // getSentValue returns the stored bytes that the next attempt of the batch's record carries.
 func (q *keyQueue) getSentValue() []byte {
-	if q.record.FollowsAnchor() && !q.record.Grouped && !q.mustSendAnchor {
+	if !q.record.GetFollowedAnchor().IsZero() && !q.record.Grouped && !q.mustSendAnchor {
 		return q.record.GetDelta(q.record.Value)
 	}
 	return q.record.Value

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/node/storage"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -50,7 +51,12 @@ func (f *Feed) startRound() {
 // HandleSaved reports that the saved record of key has changed. The node must call it
 // before it completes a barrier that covers the change. The Feed retains key. handle may be zero.
 func (f *Feed) HandleSaved(slot ring.Slot, key string, handle storage.Handle) {
-	changed := change{key: key, handle: handle}
+	f.HandleSavedDelta(slot, key, handle, record.Version{})
+}
+
+// HandleSavedDelta is HandleSaved with the record.Header.GetFollowedAnchor of the saved record.
+func (f *Feed) HandleSavedDelta(slot ring.Slot, key string, handle storage.Handle, anchorVersion record.Version) {
+	changed := change{key: key, handle: handle, anchorTag: computeAnchorTag(anchorVersion)}
 	changed.sequence = f.history.add(recentChange{key: key, slot: slot, time: f.loop.GetTimeUpperBound(), logEntry: f.store.GetHead().Entry})
 	if f.subscriptions.count == 0 {
 		return
@@ -60,12 +66,8 @@ func (f *Feed) HandleSaved(slot ring.Slot, key string, handle storage.Handle) {
 		return
 	}
 	queued.roundID, queued.key = f.round.id, key
-	isTagged := false
 	for subscriber := range f.subscriptions.listStreams(key) {
 		if subscriber.span.Contains(slot) {
-			if !isTagged {
-				changed.anchorTag, isTagged = f.findAnchorTag(&changed), true
-			}
 			f.markChanged(subscriber, changed)
 		}
 	}

@@ -16,17 +16,11 @@ const omittedAnchorDivisor = 16
 // anchorTag abbreviates the anchor that a record follows. It is zero if the record follows none.
 type anchorTag uint32
 
-func computeAnchorTag(header *record.Header) anchorTag {
-	if !header.FollowsAnchor() {
+func computeAnchorTag(anchorVersion record.Version) anchorTag {
+	if anchorVersion.IsZero() {
 		return 0
 	}
-	return anchorTag(header.Anchor.Version.Generation<<20+header.Anchor.Version.Counter)<<1 | 1
-}
-
-// findAnchorTag returns the tag of the saved record of changed.
-func (f *Feed) findAnchorTag(changed *change) anchorTag {
-	saved, _ := f.store.PeekSaved(changed.handle, changed.key)
-	return computeAnchorTag(&saved.Header)
+	return anchorTag(anchorVersion.Generation<<20+anchorVersion.Counter)<<1 | 1
 }
 
 // takesDeltas reports whether the view of s understands delta records, and awaits no earlier record of key.
@@ -36,7 +30,7 @@ func (s *stream) takesDeltas(key string) bool {
 
 // canOmitAnchor reports whether saved, the current record of next, follows the anchor of next, and has a small delta in memory.
 func (f *Feed) canOmitAnchor(next *change, saved *record.Record) bool {
-	if next.anchorTag == 0 || next.anchorTag != computeAnchorTag(&saved.Header) {
+	if next.anchorTag == 0 || next.anchorTag != computeAnchorTag(saved.GetFollowedAnchor()) {
 		return false
 	}
 	deltaBytes := len(saved.GetDelta(saved.Value))

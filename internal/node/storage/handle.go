@@ -51,6 +51,16 @@ func (s *Store) PeekSaved(handle Handle, key string) (saved record.Record, hasVa
 	return saved, saved.Describes(saved.Value)
 }
 
+// GetFollowedAnchor returns the record.Header.GetFollowedAnchor of the saved record of key. With a stale handle it may return zero.
+func (s *Store) GetFollowedAnchor(handle Handle, key string) record.Version {
+	if !s.index.MayHoldDelta(handle) {
+		return record.Version{}
+	}
+	var lookup index.Lookup
+	s.index.FindKeyAt(handle, key, &lookup)
+	return lookup.State.Saved.GetFollowedAnchor()
+}
+
 // PrefetchCount is the number of keys to prefetch at a time. More would evict each other before their use.
 const PrefetchCount = index.PrefetchCount
 

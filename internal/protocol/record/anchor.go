@@ -36,8 +36,13 @@ func (h *Header) GetOfferedAnchor() Anchor {
 	return Anchor{h.Version, h.ValueLength, h.Checksum}
 }
 
-// FollowsAnchor reports whether h is a delta record whose anchor was sent with an earlier record.
-func (h *Header) FollowsAnchor() bool { return h.IsDelta() && h.Anchor.Version != h.Version }
+// GetFollowedAnchor returns the version of the anchor of h if that was sent with an earlier record, and otherwise zero.
+func (h *Header) GetFollowedAnchor() Version {
+	if h.Anchor.Version == h.Version {
+		return Version{}
+	}
+	return h.Anchor.Version
+}
 
 // OmitsAnchor reports whether stored is only the delta of h.
 func (h *Header) OmitsAnchor(stored []byte) bool {

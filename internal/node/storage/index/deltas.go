@@ -30,6 +30,11 @@ func (x *Index) findDelta(source cell) *storedDelta {
 	return nil
 }
 
+// MayHoldDelta reports false if the cell with id, or for a zero or stale id every cell, has a saved record that is no delta.
+func (x *Index) MayHoldDelta(id CellID) bool {
+	return x.deltas.count > 0 && (id == 0 || !x.cells.isUsed(id) || x.findDelta(x.cells.getCell(id)) != nil)
+}
+
 // getSavedValue returns the locations of the saved value of source.
 func (x *Index) getSavedValue(source cell) ValueReference {
 	if stored := x.findDelta(source); stored != nil {
