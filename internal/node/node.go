@@ -59,6 +59,8 @@ type Config struct {
 	// OnSaved, if set, sees the slot of each record that becomes saved where the node votes.
 	OnSaved func(ring.Slot)
 
+	// ChangeSetBytes, unless zero, replaces the store's limit on the keys that have changed since the archive's last cut.
+	ChangeSetBytes int64
 	// Only the tuning fields of these are read.
 	Storage    storage.Config
 	Replica    replica.Config
@@ -123,12 +125,14 @@ func New(config Config) (*Node, error) {
 	if err = n.loadMetadata(); err == nil && config.CheckStoredNode != nil {
 		err = config.CheckStoredNode(n.ring, n.identity.DiskID)
 	}
+	if err == nil {
+		err = n.startCuts()
+	}
 	if err != nil {
 		_ = n.store.Close() // Nothing was written, and err has the cause.
 		return nil, fmt.Errorf("open data directory %s: %w", config.Directory, err)
 	}
 
-	n.cut = cut.NewParticipant(config.Loop, cutHost{n})
 	replicaConfig := config.Replica
 	replicaConfig.Loop, replicaConfig.Network, replicaConfig.Logger = config.Loop, n.cut.WrapNetwork(config.Network), config.Logger
 	replicaConfig.Store, replicaConfig.Host = n.store, callbacks
@@ -219,7 +223,9 @@ func (n *Node) applyRing() {
 		// No ring admits this ID, so the node has no role, and drops no slot.
 		diskID = 0
 	}
+	n.config.Network.GetCutClock().SetCluster(n.ring.ClusterID)
 	n.replica.SetRing(n.ring, n.id, diskID)
+	n.cut.HandleRing(n.ring.IsAdmitted(n.id, diskID))
 	n.feed.HandleRing()
 	if n.config.OnRing != nil {
 		n.config.OnRing(n.ring, n.id)

@@ -27,7 +27,7 @@ type Config struct {
 	// HoldMargin (40 ms) is what the limit of a hold adds to four measured round trips.
 	// A hold lasts one round trip unless a node or the coordinator fails.
 	HoldMargin time.Duration
-	// RequestTimeout (5 s) bounds one request to one node.
+	// RequestTimeout (5 s) bounds one request to one node. A node waits for the pending records of its snapshot for a quarter of that.
 	RequestTimeout time.Duration
 	// PageKeyCount (2,048) limits the keys of a page.
 	PageKeyCount int
@@ -40,9 +40,10 @@ type Coordinator struct {
 	config Config
 	id     uint64
 	links  []*link
-	// ranges is set once the cut exists. It covers every slot with the voters that have a snapshot.
-	ranges   []*rangeVoters
-	isClosed bool
+	// parts is set once the cut exists. It covers every slot.
+	parts        []Part
+	renewalTimer eventloop.Timer
+	isClosed     bool
 }
 
 // NewCoordinator returns a coordinator with no cut.
@@ -57,6 +58,16 @@ func NewCoordinator(config Config) *Coordinator {
 		c.links = append(c.links, newLink(c, member))
 	}
 	return c
+}
+
+// findLinks returns the links to those of ids that are in Config.Ring.
+func (c *Coordinator) findLinks(ids []ring.NodeID) (found []*link) {
+	for _, id := range ids {
+		if index := slices.IndexFunc(c.links, func(candidate *link) bool { return candidate.node == id }); index >= 0 {
+			found = append(found, c.links[index])
+		}
+	}
+	return found
 }
 
 // GetID returns the ID with which another coordinator can resume the cut.
@@ -76,7 +87,7 @@ func (c *Coordinator) ExplainTimeout(err error) error {
 // newRound returns a round outside a hold, which can afford to wait for a slow node.
 func (c *Coordinator) newRound(action wire.SnapshotAction, done func(*round, error)) *round {
 	return &round{
-		action: action, duration: c.config.Retention,
+		command: wire.SnapshotCommand{Action: action, Duration: c.config.Retention, SettleTimeout: c.config.RequestTimeout / 4},
 		timeout: c.config.RequestTimeout, gracePeriod: c.config.RequestTimeout / 10, done: done,
 	}
 }
@@ -97,19 +108,16 @@ func (c *Coordinator) TakeCut(done func(error)) {
 				return
 			}
 			holdLimit := min(4*(c.config.Loop.Now()-start)+c.config.HoldMargin, MaxHoldDuration)
-			c.awaitDecisions(probed.responders, func() {
-				c.pauseCommits(probed.responders, pauseRoundCount, func() { c.holdAndCapture(probed.responders, holdLimit, done) }, done)
-			}, done)
+			c.holdAndCapture(probed.responders, holdLimit, done)
 		})
-		probe.duration, probe.gracePeriod = 0, c.config.HoldMargin/4
+		probe.gracePeriod = c.config.HoldMargin / 4
 		c.startRound(connected.responders, probe)
 	})
-	connect.duration = 0
 	c.startRound(c.links, connect)
 }
 
 func (c *Coordinator) holdAndCapture(links []*link, holdLimit time.Duration, done func(error)) {
-	hold := &round{action: wire.SnapshotHold, duration: holdLimit, timeout: holdLimit, gracePeriod: holdLimit / 4}
+	hold := &round{command: wire.SnapshotCommand{Action: wire.SnapshotHold, Duration: holdLimit}, timeout: holdLimit, gracePeriod: holdLimit / 4}
 	hold.done = func(held *round, err error) {
 		if err != nil {
 			c.discardOn(links)
@@ -121,7 +129,7 @@ func (c *Coordinator) holdAndCapture(links []*link, holdLimit time.Duration, don
 			if err != nil {
 				c.discardOn(held.responders)
 			}
-			c.adoptRanges(captured, err, done)
+			c.adoptParts(captured, err, done)
 		}))
 		c.discardOn(excludeLinks(links, held.responders))
 	}
@@ -135,12 +143,12 @@ func excludeLinks(links, excluded []*link) []*link {
 // ResumeCut finds the snapshots of the cut with id. It fails if a range has fewer than two.
 func (c *Coordinator) ResumeCut(id uint64, done func(error)) {
 	c.id = id
-	c.startRound(c.links, c.newRound(wire.SnapshotRenew, func(renewed *round, err error) { c.adoptRanges(renewed, err, done) }))
+	c.startRound(c.links, c.newRound(wire.SnapshotRenew, func(renewed *round, err error) { c.adoptParts(renewed, err, done) }))
 }
 
-func (c *Coordinator) adoptRanges(ended *round, err error, done func(error)) {
+func (c *Coordinator) adoptParts(ended *round, err error, done func(error)) {
 	if err == nil {
-		c.ranges = ended.ranges
+		c.parts = ended.parts
 		c.scheduleRenewal(ended.responders)
 	}
 	done(err)
@@ -148,17 +156,24 @@ func (c *Coordinator) adoptRanges(ended *round, err error, done func(error)) {
 
 // scheduleRenewal keeps the snapshots that no read uses, and notices that a failed node is back.
 func (c *Coordinator) scheduleRenewal(links []*link) {
-	c.runAfter(c.config.RequestTimeout, func() {
+	c.stopRenewal()
+	c.renewalTimer = c.runAfter(c.config.RequestTimeout, func() {
 		for _, target := range links {
-			target.sendCommand(wire.SnapshotRenew, 0, c.config.RequestTimeout, func(*wire.SnapshotReply, error) {})
+			target.sendCommand(wire.SnapshotCommand{Action: wire.SnapshotRenew}, c.config.RequestTimeout, func(*wire.SnapshotReply, error) {})
 		}
 		c.scheduleRenewal(links)
 	})
 }
 
+func (c *Coordinator) stopRenewal() {
+	if c.renewalTimer != nil {
+		c.renewalTimer.Stop()
+	}
+}
+
 func (c *Coordinator) discardOn(links []*link) {
 	for _, target := range links {
-		target.sendCommand(wire.SnapshotDiscard, 0, c.config.RequestTimeout, func(*wire.SnapshotReply, error) {})
+		target.sendCommand(wire.SnapshotCommand{Action: wire.SnapshotDiscard}, c.config.RequestTimeout, func(*wire.SnapshotReply, error) {})
 	}
 }
 

@@ -1,17 +1,19 @@
-// Package cut takes and reads a consistent cut of a running cluster: if the cut has
-// a write, it has every write that was saved before that one was issued, or a newer
-// write to that key.
+// Package cut takes and reads consistent cuts of a running cluster, for backups and for the archive.
 //
-// A [Coordinator] asks the [Participant] of every node to hold its input. Let T be
-// the time at which it stops waiting for their answers. It then asks the nodes that
-// have answered to capture a copy-on-write snapshot and resume. A node does so only
-// if its hold has lasted until then. So each snapshot was taken after T, and has only
-// records that arrived before T.
+// The [Participant] of each node opens a copy-on-write snapshot, such that no message that was sent after one
+// snapshot arrives before another. The snapshots together are then a state that the cluster could have had.
+// A [Coordinator] achieves that in one of two ways:
 //
-// The cut has, for each key, the newest record, saved or pending, in the snapshots
-// of any two voters of one epoch. That is what phase 1 would have returned at T. It
-// was issued before T, and is no older than any write saved before T, because two
-// quorums meet. No clock is involved, and the other nodes may do anything.
+//   - For a backup it asks every node to hold its input. Let T be the time at which it stops waiting for their
+//     answers. Each node whose hold has lasted until then opens its snapshot and resumes. So the cut has
+//     every write that was saved before one of its own was issued, by any client.
+//   - For the archive it chooses a new cut number. Every process passes its highest number on ahead of its messages,
+//     and a node opens its snapshot when its number rises. No node waits. So with a write, the cut has what
+//     the client of that write had read or saved before.
+//
+// The cut has, for each key, the newest record, saved or pending, in the snapshots of any two voters of one epoch
+// that are valid for its slot. That is no older than any write saved before the cut began, because two quorums meet.
+// Type capture decides validity. No clock is involved, and the other nodes may do anything.
 //
 // Both sides are deterministic state machines: call every method on the loop.
 package cut

@@ -33,9 +33,6 @@ func (p *Participant) HoldMessage(handler eventloop.Handler, connection eventloo
 
 // HoldClose is HoldMessage for the end of a connection, which must follow its messages.
 func (p *Participant) HoldClose(handler eventloop.Handler, connection eventloop.Connection, cause error) bool {
-	if p.pause != nil && p.pause.connection == connection {
-		p.endPause()
-	}
 	return p.hold != nil && p.queueEvent(heldEvent{handler: handler, connection: connection, cause: cause})
 }
 

@@ -42,9 +42,10 @@ func (l *link) getTarget() wire.SnapshotTarget {
 	return wire.SnapshotTarget{ClusterID: current.ClusterID, Incarnation: current.Incarnation, Node: l.node, CutID: l.coordinator.id}
 }
 
-func (l *link) sendCommand(action wire.SnapshotAction, duration, timeout time.Duration, done func(*wire.SnapshotReply, error)) {
+func (l *link) sendCommand(command wire.SnapshotCommand, timeout time.Duration, done func(*wire.SnapshotReply, error)) {
 	l.lastRequestID++
-	l.sendRequest(&wire.SnapshotCommand{RequestID: l.lastRequestID, Target: l.getTarget(), Action: action, Duration: duration}, l.lastRequestID, timeout, done)
+	command.RequestID, command.Target = l.lastRequestID, l.getTarget()
+	l.sendRequest(&command, command.RequestID, timeout, done)
 }
 
 func (l *link) sendRead(request *wire.ReadSnapshot, done func(*wire.SnapshotReply, error)) {

@@ -32,12 +32,12 @@ func (p *Participant) handleRead(connection eventloop.Connection, request *wire.
 	span, isValid := getSpan(request.Interval)
 	source := p.useCapture(request.Target)
 	switch {
-	case !isValid || request.MaxKeyCount < 1:
+	case !isValid || request.MaxKeyCount < 1 || request.Selection > wire.SelectKnown:
 		reply.Status = wire.StatusInvalid
-	case source == nil || !slices.ContainsFunc(source.ranges, func(captured wire.SnapshotRange) bool {
-		return captured.Contains(span.First) && captured.Contains(span.Last)
-	}):
+	case source == nil || !source.isDurable || !source.hasSpan(span):
 		reply.Status, reply.Reason = wire.StatusWrongNode, missingSnapshotReason
+	case request.Selection == wire.SelectChanged && (source != p.archive.capture || !p.archive.changes.hasChanges(span, request.Since)):
+		reply.Status, reply.Reason = wire.StatusWrongNode, "it has dropped its set of changed keys"
 	case p.openReadCount == maxOpenReads:
 		reply.Status = wire.StatusOverloaded
 	default:
@@ -49,7 +49,18 @@ func (p *Participant) handleRead(connection eventloop.Connection, request *wire.
 		connection.Send(reply)
 		return
 	}
-	reply.Records, reply.Next = listPage(source.snapshot, request)
+	switch request.Selection {
+	case wire.SelectAll:
+		reply.Records, reply.Next = listPage(source.snapshot, request)
+	case wire.SelectChanged:
+		reply.Records, reply.Next = lookUpPage(source.snapshot, request, p.archive.listChangeTrees())
+	case wire.SelectKnown:
+		reply.Records, reply.Next = lookUpPage(source.snapshot, request, nil)
+	}
+	if request.OmitsValues {
+		connection.SendBulk(reply)
+		return
+	}
 	for index := range reply.Records {
 		if listed := &reply.Records[index]; listed.Expiry.TTL > 0 {
 			listed.Expiry.TTL = source.snapshot.GetRemainingTTL(listed.Key, listed.Expiry)
@@ -89,10 +100,80 @@ func listPage(snapshot Snapshot, request *wire.ReadSnapshot) (records []record.R
 			remainingKeys--
 			if header.Version.Compare(knownVersions[key]) > 0 {
 				records = append(records, record.Record{Key: key, Header: header})
-				remainingBytes -= len(key) + len(header.Owner.Name) + int(header.ValueLength)
+				remainingBytes -= getRecordBytes(request, key, &header)
 			}
 			return true
 		})
 	}
 	return records, end
+}
+
+func getRecordBytes(request *wire.ReadSnapshot, key string, header *record.Header) int {
+	if request.OmitsValues {
+		return len(key) + len(header.Owner.Name)
+	}
+	return len(key) + len(header.Owner.Name) + int(header.ValueLength)
+}
+
+// candidate is a key that a page may list. If isKnown, the reader has knownVersion of it.
+type candidate struct {
+	wire.ScanPosition
+	knownVersion record.Version
+	isKnown      bool
+}
+
+func compareCandidates(a, b candidate) int { return a.Compare(b.ScanPosition) }
+
+// lookUpPage is listPage for the keys of trees and of request.Known. It also lists an absent key, unless that is known.
+func lookUpPage(snapshot Snapshot, request *wire.ReadSnapshot, trees []*changeTree) (records []record.Record, next wire.ScanPosition) {
+	interval, maxCount := request.Interval, min(request.MaxKeyCount, maxPageKeys)
+	candidates := make([]candidate, 0, len(request.Known))
+	for _, known := range request.Known {
+		if position := wire.GetScanPosition(known.Key); position.Compare(interval.Start) >= 0 {
+			candidates = append(candidates, candidate{position, known.Version, true})
+		}
+	}
+	slices.SortFunc(candidates, compareCandidates)
+	for _, tree := range trees {
+		var changed []candidate
+		changed, interval.End = tree.listKeys(interval, request.Since, maxCount)
+		candidates = mergeSorted(candidates, changed, compareCandidates)
+	}
+	remainingBytes := maxPageBytes
+	for index, next := range candidates {
+		if next.Compare(interval.End) >= 0 {
+			break
+		}
+		if index == maxCount || remainingBytes <= 0 {
+			return records, next.ScanPosition
+		}
+		if header := snapshot.FindRecord(ring.Slot(next.Slot), next.Key); !next.isKnown || header.Version.Compare(next.knownVersion) > 0 {
+			records = append(records, record.Record{Key: next.Key, Header: header})
+			remainingBytes -= getRecordBytes(request, next.Key, &header)
+		}
+	}
+	return records, interval.End
+}
+
+// mergeSorted returns the union of two sorted lists. Of two equal elements it keeps the one of preferred.
+func mergeSorted[T any](preferred, other []T, compare func(a, b T) int) []T {
+	if len(other) == 0 {
+		return preferred
+	}
+	if len(preferred) == 0 {
+		return other
+	}
+	merged := make([]T, 0, max(len(preferred), len(other)))
+	for len(preferred) > 0 && len(other) > 0 {
+		order := compare(preferred[0], other[0])
+		if order > 0 {
+			merged = append(merged, other[0])
+		} else {
+			merged, preferred = append(merged, preferred[0]), preferred[1:]
+		}
+		if order >= 0 {
+			other = other[1:]
+		}
+	}
+	return append(append(merged, preferred...), other...)
 }

@@ -21,6 +21,8 @@ const (
 	maxRenewalInterval = 10 * time.Second
 	// expiryCheckInterval is the longest time for which a failed or expired snapshot stays open.
 	expiryCheckInterval = time.Second
+	// defaultSettleTimeout is that of a coordinator of release 0.4, which names none.
+	defaultSettleTimeout = time.Second
 )
 
 // Snapshot is the newest record of each key of a store, at one time.
@@ -29,6 +31,8 @@ type Snapshot interface {
 	Check(span ring.Span) error
 	// ScanSlot visits the keys of slot from startKey, in order, until visit returns false.
 	ScanSlot(slot ring.Slot, startKey string, visit func(key string, header record.Header) bool)
+	// FindRecord returns the header of key, which is in slot. It is zero for an absent key.
+	FindRecord(slot ring.Slot, key string) record.Header
 	// GetRemainingTTL returns an upper bound on what remained of expiry, which the record of key has, when the snapshot was taken.
 	GetRemainingTTL(key string, expiry record.Expiry) time.Duration
 	// BorrowValues fills in the values of records, which are valid until done returns.
@@ -47,21 +51,10 @@ type Host interface {
 	GetID() ring.NodeID
 	// IsVoting reports whether the node's records of slot, with their remaining TTLs, count toward a quorum.
 	IsVoting(slot ring.Slot) bool
-	// SetCommitsPaused makes the commits that writers send to the node wait, or lets them go on.
-	SetCommitsPaused(isPaused bool)
-	// ListIntents returns the keys whose newest record is an intent, with its version.
-	ListIntents() []wire.KeyVersion
+	// ScanUnsettled visits the keys that have a pending record.
+	ScanUnsettled(visit func(key string))
 	// OpenSnapshot takes a snapshot now, and calls onReadable later.
 	OpenSnapshot(onReadable func()) Snapshot
-}
-
-// capture is a node's part of one cut.
-type capture struct {
-	target   wire.SnapshotTarget
-	snapshot Snapshot
-	// ranges is empty until the snapshot is readable.
-	ranges             []wire.SnapshotRange
-	retention, lastUse time.Duration
 }
 
 // Participant is a node's side of the protocol.
@@ -69,37 +62,42 @@ type Participant struct {
 	loop eventloop.Loop
 	host Host
 	// hold is nil unless the node is queueing its input.
-	hold     *hold
-	captures []*capture
-	// pause is nil unless commits are waiting.
-	pause *pause
-	// intentTimes holds the intents of the last poll, with the time of the first poll that saw each.
-	intentTimes map[wire.KeyVersion]time.Duration
-	// expiryTimer is set while there are captures.
+	hold *hold
+	// captures holds those of backups.
+	captures          []*capture
+	archive           archiveState
+	maxChangeSetBytes int64
+	overflowCount     uint64
+	// expiryTimer is set while there is a capture or a change set.
 	expiryTimer   eventloop.Timer
 	openReadCount int
 	isClosed      bool
 }
 
-// NewParticipant returns a participant with no snapshot.
-func NewParticipant(loop eventloop.Loop, host Host) *Participant {
-	return &Participant{loop: loop, host: host}
+// NewParticipant returns a participant with no snapshot, which drops its change set when that passes maxChangeSetBytes.
+func NewParticipant(loop eventloop.Loop, host Host, maxChangeSetBytes int64) *Participant {
+	return &Participant{loop: loop, host: host, maxChangeSetBytes: maxChangeSetBytes}
 }
 
 // Close ends all activity, and drops the held input.
 func (p *Participant) Close() {
 	p.isClosed = true
-	if p.pause != nil {
-		p.pause.timer.Stop()
-		p.pause = nil
-	}
 	p.discardCaptures(func(*capture) bool { return true })
+	p.archive = archiveState{}
+	if p.expiryTimer != nil {
+		p.expiryTimer.Stop()
+	}
 }
 
 // GetSnapshotCount returns the number of open snapshots.
-func (p *Participant) GetSnapshotCount() int { return len(p.captures) }
+func (p *Participant) GetSnapshotCount() int {
+	if p.archive.capture != nil {
+		return len(p.captures) + 1
+	}
+	return len(p.captures)
+}
 
-// AddRoutes makes router pass an export's requests to the participant.
+// AddRoutes makes router pass the requests of coordinators to the participant.
 func (p *Participant) AddRoutes(router *eventloop.Router) {
 	eventloop.AddRoute(router, p.handleCommand)
 	eventloop.AddRoute(router, p.handleRead)
@@ -114,20 +112,15 @@ func (p *Participant) isTarget(target wire.SnapshotTarget) bool {
 func (p *Participant) handleCommand(connection eventloop.Connection, command *wire.SnapshotCommand) {
 	reply := &wire.SnapshotReply{RequestID: command.RequestID}
 	isHeld := p.hold != nil && p.hold.cutID == command.Target.CutID
-	p.endPauseOf(command)
 	switch action := command.Action; {
 	case !p.isTarget(command.Target):
 		reply.Status = wire.StatusInvalid
 	case (action == wire.SnapshotProbe || action == wire.SnapshotHold) && p.areAllSnapshotsInUse():
 		reply.Status, reply.Reason = wire.StatusOverloaded, fmt.Sprintf("busy with %d other exports, which is its limit", maxSnapshots)
-	case action == wire.SnapshotProbe && 0 < command.Duration && command.Duration <= maxPauseDuration:
-		arrivalTime := p.loop.Now()
-		p.awaitIntents(connection, command, arrivalTime, func(seenAt time.Duration) bool { return seenAt <= arrivalTime })
-		return
-	case action == wire.SnapshotProbe:
+	case action == wire.SnapshotProbe || action == wire.SnapshotPause:
 		reply.Ranges = p.listVotedRanges()
-	case action == wire.SnapshotPause:
-		p.handlePause(connection, command)
+	case action == wire.SnapshotClaim:
+		p.handleClaim(connection, command)
 		return
 	case action == wire.SnapshotHold && p.hold != nil:
 		reply.Status = wire.StatusOverloaded
@@ -143,7 +136,7 @@ func (p *Participant) handleCommand(connection eventloop.Connection, command *wi
 		return
 	case action == wire.SnapshotRenew:
 		if renewed := p.useCapture(command.Target); renewed != nil {
-			reply.Ranges = renewed.listIntactRanges()
+			renewed.describeValidity(reply, connection.GetFormatVersion())
 		} else {
 			reply.Status, reply.Reason = wire.StatusWrongNode, missingSnapshotReason
 		}
@@ -180,26 +173,20 @@ func (p *Participant) captureSnapshot(connection eventloop.Connection, command *
 		oldest := slices.MinFunc(p.captures, func(a, b *capture) int { return cmp.Compare(a.lastUse, b.lastUse) })
 		p.discardCaptures(func(candidate *capture) bool { return candidate == oldest })
 	}
-	added := &capture{target: command.Target, retention: command.Duration, lastUse: p.loop.Now()}
-	ranges := omitRanges(p.listVotedRanges(), p.host.ListIntents())
-	added.snapshot = p.host.OpenSnapshot(func() {
-		added.ranges = ranges
-		connection.Send(&wire.SnapshotReply{RequestID: command.RequestID, Ranges: ranges})
-	})
+	added := p.openCapture(command.Target, command.Duration)
 	p.captures = append(p.captures, added)
-	if p.expiryTimer == nil {
-		p.expiryTimer = p.loop.After(expiryCheckInterval, p.expireCaptures)
-	}
-}
-
-func (c *capture) listIntactRanges() []wire.SnapshotRange {
-	return slices.DeleteFunc(slices.Clone(c.ranges), func(captured wire.SnapshotRange) bool { return c.snapshot.Check(captured.Span) != nil })
+	p.scheduleExpiry()
+	added.awaitSettlement(cmp.Or(command.SettleTimeout, defaultSettleTimeout), func() {
+		reply := &wire.SnapshotReply{RequestID: command.RequestID}
+		added.describeValidity(reply, connection.GetFormatVersion())
+		connection.Send(reply)
+	})
 }
 
 // useCapture returns the capture of target and postpones its expiry, or returns nil.
 func (p *Participant) useCapture(target wire.SnapshotTarget) *capture {
-	for _, candidate := range p.captures {
-		if candidate.target == target {
+	for _, candidate := range append(slices.Clip(p.captures), p.archive.capture) {
+		if candidate != nil && candidate.target == target {
 			candidate.lastUse = p.loop.Now()
 			return candidate
 		}
@@ -207,12 +194,16 @@ func (p *Participant) useCapture(target wire.SnapshotTarget) *capture {
 	return nil
 }
 
-func (p *Participant) expireCaptures() {
-	p.expiryTimer = p.loop.After(expiryCheckInterval, p.expireCaptures)
-	p.discardCaptures(func(candidate *capture) bool {
-		// The capture of a failed snapshot stays, so that a read is told the reason.
-		candidate.snapshot.EnforceLimits()
-		return p.loop.Now()-candidate.lastUse > candidate.retention
+func (p *Participant) scheduleExpiry() {
+	if p.expiryTimer != nil {
+		return
+	}
+	p.expiryTimer = p.loop.After(expiryCheckInterval, func() {
+		p.expiryTimer = nil
+		p.discardCaptures((*capture).isExpired)
+		if p.expireChanges() || len(p.captures) > 0 {
+			p.scheduleExpiry()
+		}
 	})
 }
 
@@ -221,11 +212,10 @@ func (p *Participant) discardCaptures(isDiscarded func(*capture) bool) {
 		if !isDiscarded(candidate) {
 			return false
 		}
-		candidate.snapshot.Close()
+		candidate.close()
 		return true
 	})
-	if len(p.captures) == 0 && p.expiryTimer != nil {
-		p.expiryTimer.Stop()
-		p.expiryTimer = nil
+	if p.archive.capture != nil && isDiscarded(p.archive.capture) {
+		p.discardArchiveCapture()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,52 +13,54 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
-// ErrNoQuorum reports a range of which fewer than two voters of one epoch answered.
+// ErrNoQuorum reports a slot for which fewer than two voters of one epoch answered, with a valid snapshot if one was asked for.
 var ErrNoQuorum = errors.New("no quorum")
 
 // maxReportedFailures limits the nodes that an error names.
 const maxReportedFailures = 3
 
-// rangeVoters is a range with the voters that answered for it.
-type rangeVoters struct {
-	wire.SnapshotRange
-	voters []*link
-}
-
 // round is one command to many nodes. It ends when all have answered or failed, or
 // gracePeriod after every slot has a quorum, so that a dead node delays it little.
 type round struct {
-	action                         wire.SnapshotAction
-	duration, timeout, gracePeriod time.Duration
-	done                           func(ended *round, err error)
+	command              wire.SnapshotCommand
+	timeout, gracePeriod time.Duration
+	done                 func(ended *round, err error)
 
-	// responders holds the nodes that answered before the end, and ranges what they vote in.
+	// responders holds the nodes that answered before the end, and parts what they vote in.
 	responders []*link
-	ranges     []*rangeVoters
+	parts      []Part
 
-	rangesByEpoch    map[uint64]*rangeVoters
-	quorumSlotCount  int
-	outstandingCount int
-	failures         []error
-	graceTimer       eventloop.Timer
-	isEnded          bool
+	answersByEpoch                    map[uint64]*rangeAnswers
+	quorumSlotCount, trackedSlotCount int
+	outstandingCount                  int
+	failures                          []error
+	graceTimer                        eventloop.Timer
+	isEnded                           bool
 }
 
 func (c *Coordinator) startRound(links []*link, r *round) {
-	r.rangesByEpoch, r.outstandingCount = map[uint64]*rangeVoters{}, len(links)
+	r.answersByEpoch, r.outstandingCount = map[uint64]*rangeAnswers{}, len(links)
 	for _, target := range links {
-		target.sendCommand(r.action, r.duration, r.timeout, func(reply *wire.SnapshotReply, err error) {
+		target.sendCommand(r.command, r.timeout, func(reply *wire.SnapshotReply, err error) {
 			if r.isEnded {
 				return
 			}
 			r.addResult(target, reply, err)
 			if r.outstandingCount == 0 {
 				r.endRound()
-			} else if r.quorumSlotCount >= ring.SlotCount && r.graceTimer == nil {
+			} else if r.hasEnoughAnswers() && r.graceTimer == nil {
 				r.graceTimer = c.runAfter(r.gracePeriod, r.endRound)
 			}
 		})
 	}
+}
+
+// hasEnoughAnswers is false while a further answer may spare a range its resync, which takes longer than the round's timeout.
+func (r *round) hasEnoughAnswers() bool {
+	if r.command.Since != (wire.CutNumber{}) {
+		return r.trackedSlotCount >= ring.SlotCount
+	}
+	return r.quorumSlotCount >= ring.SlotCount
 }
 
 func (r *round) addResult(responder *link, reply *wire.SnapshotReply, err error) {
@@ -68,16 +71,16 @@ func (r *round) addResult(responder *link, reply *wire.SnapshotReply, err error)
 	}
 	r.responders = append(r.responders, responder)
 	for _, voted := range reply.Ranges {
-		group := r.rangesByEpoch[voted.Epoch]
+		group := r.answersByEpoch[voted.Epoch]
 		if group == nil {
-			group = &rangeVoters{SnapshotRange: voted}
-			r.rangesByEpoch[voted.Epoch] = group
+			group = &rangeAnswers{span: voted.Span}
+			r.answersByEpoch[voted.Epoch] = group
 		}
-		group.voters = append(group.voters, responder)
-		if len(group.voters) == ring.QuorumSize {
-			r.ranges = append(r.ranges, group)
-			r.quorumSlotCount += voted.CountSlots()
-		}
+		quorumBefore, trackedBefore := group.countSlots()
+		group.addAnswer(responder.node, voted.Epoch, reply)
+		quorumCount, trackedCount := group.countSlots()
+		r.quorumSlotCount += quorumCount - quorumBefore
+		r.trackedSlotCount += trackedCount - trackedBefore
 	}
 }
 
@@ -86,9 +89,12 @@ func (r *round) endRound() {
 	if r.graceTimer != nil {
 		r.graceTimer.Stop()
 	}
-	slices.SortStableFunc(r.ranges, func(a, b *rangeVoters) int { return cmp.Compare(a.First, b.First) })
+	for _, epoch := range slices.Sorted(maps.Keys(r.answersByEpoch)) {
+		r.parts = append(r.parts, r.answersByEpoch[epoch].parts...)
+	}
+	slices.SortStableFunc(r.parts, func(a, b Part) int { return cmp.Compare(a.First, b.First) })
 	nextSlot := 0
-	for _, covered := range r.ranges {
+	for _, covered := range r.parts {
 		if int(covered.First) == nextSlot {
 			nextSlot = int(covered.Last) + 1
 		}
@@ -98,5 +104,10 @@ func (r *round) endRound() {
 		return
 	}
 	err := fmt.Errorf("%w: fewer than %d voters of one epoch answered for slot %d", ErrNoQuorum, ring.QuorumSize, nextSlot)
+	for _, group := range r.answersByEpoch {
+		if len(group.answers) >= ring.QuorumSize && nextSlot < ring.SlotCount && group.span.Contains(ring.Slot(nextSlot)) {
+			err = fmt.Errorf("%w: slot %d had a write that was preempted, or not saved in time", ErrNoQuorum, nextSlot)
+		}
+	}
 	r.done(r, errors.Join(append([]error{err}, r.failures[:min(len(r.failures), maxReportedFailures)]...)...))
 }

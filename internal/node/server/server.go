@@ -104,6 +104,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	s.network = transport.NewNetwork(s.loop, transport.Config{
 		ClientTLS:        config.Credentials.GetClientTLS(),
 		ServerTLS:        config.Credentials.GetServerTLS(),
+		IsTrustedDialer:  security.IsTrustedWithCutNumbers,
 		Logger:           config.Logger,
 		MaxConnections:   s.descriptors.acceptedCount,
 		MaxBufferedBytes: s.memory.connectionBytes,

@@ -8,11 +8,13 @@ import (
 
 // The shares of Config.MemoryBytes. The cache gets what the others leave.
 const (
-	historyMemoryDivisor  = 16
-	bufferMemoryDivisor   = 32
-	unsyncedMemoryDivisor = 8
-	maxUnsyncedBytes      = 64 << 20
-	maxIdleBufferBytes    = 32 << 20
+	historyMemoryDivisor   = 16
+	bufferMemoryDivisor    = 32
+	unsyncedMemoryDivisor  = 8
+	changeSetMemoryDivisor = 16
+	maxChangeSetBytes      = 256 << 20
+	maxUnsyncedBytes       = 64 << 20
+	maxIdleBufferBytes     = 32 << 20
 	// minCacheDivisor keeps the values that views are about to read, however full the index is.
 	minCacheDivisor = 32
 	// A client's new key is refused once the index has admittedIndexSixteenths of the memory. A copy
@@ -84,7 +86,15 @@ func (s *Store) getMemoryUse() MemoryUse {
 	for _, snapshot := range s.snapshots {
 		use.SnapshotBytes += snapshot.memoryBytes
 	}
+	if s.observer != nil {
+		use.SnapshotBytes += s.observer.GetChangeSetBytes()
+	}
 	return use
+}
+
+// GetChangeSetLimitBytes returns the memory that the [SaveObserver] may take.
+func (s *Store) GetChangeSetLimitBytes() int64 {
+	return min(maxChangeSetBytes, s.config.MemoryBytes/changeSetMemoryDivisor)
 }
 
 // fitCache shrinks or grows the cache to the memory that the other parts leave.

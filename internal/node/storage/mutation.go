@@ -218,6 +218,9 @@ func (s *Store) changeKey(lookup *index.Lookup, change *wal.Operation, value app
 	if len(s.snapshots) > 0 && change.State.GetNewest().Version != lookup.State.GetNewest().Version {
 		s.preserveKey(lookup.Key, lookup.Slot, &lookup.State)
 	}
+	if s.observer != nil && change.State.Saved.Version != lookup.State.Saved.Version {
+		s.observer.HandleSaved(lookup.Slot, lookup.Key, change.State.Saved.Version)
+	}
 	change.Name, change.Number, change.Extra = lookup.Key, s.history.GetHead()+1, uint64(len(value.bytes))
 	if change.Kind == wal.OperationState {
 		change.Number = s.index.GetLastEntry(lookup.ID, s.history.GetHead())

@@ -59,6 +59,17 @@ type Snapshot struct {
 	searchKey preimage
 }
 
+// SaveObserver follows the saved records of a [Store].
+type SaveObserver interface {
+	// HandleSaved precedes each change of the saved record of key to version. It must not call the store.
+	HandleSaved(slot ring.Slot, key string, version record.Version)
+	// GetChangeSetBytes returns the observer's memory, which the cache yields.
+	GetChangeSetBytes() int64
+}
+
+// SetSaveObserver makes observer the only one.
+func (s *Store) SetSaveObserver(observer SaveObserver) { s.observer = observer }
+
 // OpenSnapshot takes a snapshot in constant time. It calls onReadable, never inside
 // the call, once all its values are on the disk. The caller must close the snapshot.
 func (s *Store) OpenSnapshot(onReadable func()) *Snapshot {
@@ -178,7 +189,17 @@ func (p *Snapshot) ScanSlot(slot ring.Slot, startKey string, visit func(key stri
 	}
 }
 
-// GetRemainingTTL is [Store.GetRemainingTTL] as of the snapshot, for a record that [Snapshot.ScanSlot] has listed.
+// FindRecord returns the header of key, which is in slot. It is zero for an absent key.
+func (p *Snapshot) FindRecord(slot ring.Slot, key string) record.Header {
+	if preserved := p.findPreimage(slot, key); preserved != nil {
+		return preserved.header
+	}
+	var lookup index.Lookup
+	p.store.index.FindKey(key, &lookup)
+	return lookup.State.GetNewest()
+}
+
+// GetRemainingTTL is [Store.GetRemainingTTL] as of the snapshot, for a record of the snapshot.
 func (p *Snapshot) GetRemainingTTL(key string, expiry record.Expiry) time.Duration {
 	if preserved := p.findPreimage(ring.HashKey(key), key); preserved != nil {
 		return preserved.remainingTTL
@@ -188,9 +209,13 @@ func (p *Snapshot) GetRemainingTTL(key string, expiry record.Expiry) time.Durati
 	return computeRemainingTTL(&lookup.State, expiry, p.uptime)
 }
 
-// BorrowValues is [Store.BorrowValues] for records that [Snapshot.ScanSlot] has listed.
+// BorrowValues is [Store.BorrowValues] for records of the snapshot, and for absent keys.
 func (p *Snapshot) BorrowValues(records []record.Record, done func(errors []error)) {
 	p.store.readValues(records, true, func(key string, version record.Version, held *heldValue) bool {
+		if version.IsZero() {
+			*held = heldValue{}
+			return true
+		}
 		preserved := p.findPreimage(ring.HashKey(key), key)
 		if preserved == nil {
 			return p.store.lookUpValue(key, version, held)

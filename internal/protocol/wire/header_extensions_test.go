@@ -33,7 +33,7 @@ func TestLineageIsOmittedOnlyForAClientOfFormatVersion4(t *testing.T) {
 	header := record.Header{Version: record.Version{Generation: 1, Counter: 1}, Checksum: math.MaxUint32}
 	plainEncodings := map[string]bool{}
 	for message := range listRecordMessages(header) {
-		plainEncodings[string(new(Codec).Encode(nil, message))] = true
+		plainEncodings[string((&Codec{ReceiverVersion: FormatVersion4}).Encode(nil, message))] = true
 	}
 	header.Lineage = record.Lineage{Author: 1, FormerOwners: record.FormerOwners{2, 3, math.MaxUint64}}
 	for message, isForClient := range listRecordMessages(header) {

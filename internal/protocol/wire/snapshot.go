@@ -27,8 +27,7 @@ type ScanInterval struct {
 type SnapshotAction uint8
 
 const (
-	// SnapshotProbe changes nothing. With a Duration of up to 2 s, the node answers once its present commits are decided,
-	// and omits each range in which one has been undecided for that long.
+	// SnapshotProbe changes nothing.
 	SnapshotProbe SnapshotAction = iota
 	// SnapshotHold makes the node queue its input, for at most Duration.
 	SnapshotHold
@@ -38,8 +37,11 @@ const (
 	SnapshotRenew
 	// SnapshotDiscard ends the hold, or frees the snapshot.
 	SnapshotDiscard
-	// SnapshotPause makes commits wait until the capture, for at most Duration. The node answers as for SnapshotProbe, once it has no undecided commit.
+	// SnapshotPause comes only from a coordinator of release 0.4, and counts as SnapshotProbe.
 	SnapshotPause
+	// SnapshotClaim asks for the snapshot that a Marker has opened, whose CutID is the nonce of its number.
+	// That then expires after Duration without a request. It is of format version 5.
+	SnapshotClaim
 )
 
 // SnapshotTarget names one node's snapshot for one cut. Another node answers StatusInvalid.
@@ -62,6 +64,10 @@ type SnapshotCommand struct {
 	Target    SnapshotTarget
 	Action    SnapshotAction
 	Duration  time.Duration
+	// SettleTimeout limits the wait of SnapshotCapture and SnapshotClaim for the pending records of the snapshot.
+	SettleTimeout time.Duration
+	// Since is, in SnapshotClaim, the number of the last published cut, or zero.
+	Since CutNumber
 }
 
 // Transcode implements Message.
@@ -70,7 +76,24 @@ func (m *SnapshotCommand) Transcode(c *Codec) {
 	m.Target.transcode(c)
 	Integer(c, &m.Action)
 	Integer(c, &m.Duration)
+	if c.HasRequiredFields(m.Action == SnapshotClaim || c.CanEncode(FormatVersion5)) {
+		Integer(c, &m.SettleTimeout)
+		m.Since.transcode(c)
+	}
 }
+
+// SnapshotSelection says which keys a ReadSnapshot examines. All but SelectAll are of format version 5.
+type SnapshotSelection uint8
+
+const (
+	// SelectAll examines every key that has a record.
+	SelectAll SnapshotSelection = iota
+	// SelectChanged examines the keys of Known, those that are pending, and those that have changed since the cut with number Since.
+	// An absent key that is not in Known is listed with the zero header.
+	SelectChanged
+	// SelectKnown examines only the keys of Known.
+	SelectKnown
+)
 
 // ReadSnapshot asks for the first page of the records of Interval in a snapshot,
 // tombstones included. The reply omits the records that are no newer than those in Known.
@@ -81,6 +104,9 @@ type ReadSnapshot struct {
 	// MaxKeyCount limits the keys that the node examines.
 	MaxKeyCount int
 	Known       []KeyVersion
+	Selection   SnapshotSelection
+	Since       CutNumber
+	OmitsValues bool
 }
 
 // Transcode implements Message.
@@ -94,6 +120,11 @@ func (m *ReadSnapshot) Transcode(c *Codec) {
 		c.Key(&known.Key)
 		c.Version(&known.Version)
 	})
+	if c.HasRequiredFields(m.Selection != SelectAll || m.OmitsValues) {
+		Integer(c, &m.Selection)
+		m.Since.transcode(c)
+		c.Flags(&m.OmitsValues)
+	}
 }
 
 // SnapshotRange is a range in which a node votes.
@@ -114,6 +145,10 @@ type SnapshotReply struct {
 	// Records and Next answer a read. Next is the end of the page.
 	Records []record.Record
 	Next    ScanPosition
+	// InvalidSlots lists, in order, the slots of Ranges for which the snapshot must not be read. A receiver of format version 4 gets no range that has one.
+	InvalidSlots []ring.Slot
+	// TrackedEpochs answers SnapshotClaim with those of Ranges that can serve SelectChanged.
+	TrackedEpochs []uint64
 }
 
 // Transcode implements Message.
@@ -127,4 +162,8 @@ func (m *SnapshotReply) Transcode(c *Codec) {
 	})
 	List(c, &m.Records, (*Codec).ClientRecord)
 	m.Next.transcode(c)
+	if c.HasOptionalFields() {
+		List(c, &m.InvalidSlots, Integer)
+		List(c, &m.TrackedEpochs, Integer)
+	}
 }

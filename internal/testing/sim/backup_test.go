@@ -57,7 +57,7 @@ func TestBackupHasWriteThatOnlyItsDeadOriginKnewToBeSaved(t *testing.T) {
 
 // TestCutIsLostWithItsOnlyCopyOfAValue makes an export start over instead of retrying for ever.
 func TestCutIsLostWithItsOnlyCopyOfAValue(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
+	runAdjusted(t, func(drawn *settings) { drawn.node.Storage.CacheBytes, drawn.node.Storage.SegmentBytes = 1, 4<<10 }, func(s *scenario) {
 		version := s.acquireVersion(s.a, firstWriter)
 		putValue := func() manualWrite {
 			write := s.startWrite(s.a, firstWriter, history.Put, version)
@@ -76,7 +76,9 @@ func TestCutIsLostWithItsOnlyCopyOfAValue(t *testing.T) {
 		s.requireThat("the cut", func() bool { return len(results) == 1 })
 		require.NoError(s.t, results[0])
 
-		putValue()
+		for range 32 {
+			putValue() // The end of the log, which is in memory, moves past the value.
+		}
 		require.NoError(s.t, s.a.disk.corruptValue(overwritten.Content.Value))
 		coordinator.ReadCut([]wire.ScanInterval{cut.AllKeys}, func(_ cut.Page, done func()) { done() }, addResult)
 		s.stopNode(s.b, killProcess)
@@ -114,8 +116,7 @@ type openCall struct{ hasReply bool }
 func (c *openCall) HandleMessage(eventloop.Connection, wire.Message) { c.hasReply = true }
 func (*openCall) HandleClose(eventloop.Connection, error)            {}
 
-// A pause stops the commits of every range, and no cut can follow it while one range cannot decide a commit.
-func TestExportPausesNoCommitWhileARangeIsStuck(t *testing.T) {
+func TestExportWaitsForACommitThatItsRangeCannotDecide(t *testing.T) {
 	runDirected(t, 3, func(s *scenario) {
 		l := s.newLedger()
 		owner := s.startTeller(l, "owner")
@@ -133,16 +134,10 @@ func TestExportPausesNoCommitWhileARangeIsStuck(t *testing.T) {
 				return !newest.IsIntent() || newest.Version != s.getState(s.a).GetNewest().Version
 			})
 		})
-		pauseCount := 0
-		s.onDelivery = func(_, _ string, message wire.Message) {
-			if command, isCommand := message.(*wire.SnapshotCommand); isCommand && command.Action == wire.SnapshotPause {
-				pauseCount++
-			}
-		}
 		backups := startExporter(s.cluster)
 		s.advanceTime(700 * millisecond)
 		require.Equal(s.t, history.Never, stuck.End)
-		require.Zero(s.t, pauseCount)
+		require.Empty(s.t, backups.cuts)
 		s.Heal()
 		backups.finishBackups()
 		l.checkCuts(backups.cuts)

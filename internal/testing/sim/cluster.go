@@ -69,6 +69,8 @@ type cluster struct {
 
 	// These let faults follow protocol events.
 	onRingChange func(previous, current *ring.Ring)
+	// archive is nil in a run without one.
+	archive *archive
 	// ledger is nil in a run without commits.
 	ledger                *ledger
 	onMessage, onDelivery func(from, to string, message wire.Message)
@@ -242,6 +244,7 @@ func (c *cluster) startNode(m *machine) {
 	config.Loop, config.Network, config.FS, config.Logger = process, process, m.disk, c.newLogger(m.address)
 	config.Directory, config.Address, config.Rack, config.JoinAddresses = dataDirectory, m.advertisedAddress, m.rack, c.listAdvertisedAddresses()
 	config.OnFailure = func(err error) { c.handleNodeFailure(m, err) }
+	config.OnSaved = func(slot ring.Slot) { c.archive.observeSaved(m, slot) }
 	m.process, m.disk.process, m.startedAt = process, process, c.Now()
 	started, err := node.New(config)
 	if err != nil {

@@ -51,6 +51,9 @@ const (
 	AcceptedLosses
 	Backups
 	ResumedBackups
+	ArchivedCuts
+	ArchiveResyncs
+	RepeatedRounds
 	Commits
 	CompletedCommits
 	AbortedCommits
@@ -73,7 +76,8 @@ var counterNames = [counterCount]string{
 	"bulk transfers", "keys dropped by resync", "translated cursors", "handoffs", "demotions", "splits", "merges", "replacements",
 	"joins", "leaves", "address changes", "faults", "crashes", "disk losses", "second disk losses", "rollbacks during an outage", "starts on unmounted volumes",
 	"corrupt values", "starts delayed by a full disk", "availability checks", "failures during planned moves", "lossless recoveries",
-	"recoveries with data loss", "backups", "resumed backups", "commits", "commits completed by a recovery", "commits aborted by a recovery", "reads of a whole group",
+	"recoveries with data loss", "backups", "resumed backups", "archived cuts", "archived cuts with a resync", "repeated rounds of the archive",
+	"commits", "commits completed by a recovery", "commits aborted by a recovery", "reads of a whole group",
 	"refusals of an absent key", "forced acquisitions at an origin", "acknowledgements checked against the disks", "relay faults", "changes of relay",
 	"writes without their anchor", "changes without their anchor", "anchors missing at an origin", "events", "simulated ms",
 }

@@ -40,6 +40,11 @@ func runRandomScenario(drawn settings, options Options) Result {
 	if (seed%3 == 1) == (seed/30%4 != 0) {
 		drawn.shortenRetention(drawn.faultDuration * time.Duration(1+seed/120%6))
 	}
+	// Two of seven seeds have an archive, and in some of those the change sets overflow.
+	hasArchive := seed%7 < 2
+	if seed%49 < 14 {
+		drawn.node.ChangeSetBytes = 300
+	}
 	return runScenario(drawn, options, func(c *cluster) {
 		c.settings.drawsConditions = c.random.IntN(2) == 0
 		load := startWorkload(c)
@@ -56,6 +61,9 @@ func runRandomScenario(drawn settings, options Options) Result {
 		if c.random.IntN(4) == 0 {
 			backups = startExporter(c)
 		}
+		if hasArchive {
+			startArchive(c)
+		}
 		c.advanceTime(c.settings.duration)
 		if load.isStopped, c.settings.drawsConditions = true, false; trades != nil {
 			// Its calls mostly wait for each other, so it needs more time.
@@ -67,6 +75,11 @@ func runRandomScenario(drawn settings, options Options) Result {
 			backups.finishBackups()
 			if accounts != nil {
 				accounts.checkCuts(backups.cuts)
+			}
+		}
+		if hasArchive {
+			if c.archive.checkCuts(); accounts != nil {
+				accounts.checkCuts(c.archive.cuts)
 			}
 		}
 		switch choice := c.random.IntN(32); {
@@ -84,6 +97,9 @@ func runRandomScenario(drawn settings, options Options) Result {
 			accounts.checkConvergence(faults.hasEnded)
 		} else {
 			c.checkConvergence(faults.hasEnded)
+		}
+		if hasArchive {
+			c.archive.checkFinalState()
 		}
 	})
 }

@@ -15,9 +15,6 @@ import (
 
 // commitState is a Voter's state for commits.
 type commitState struct {
-	isPaused bool
-	// pausedCommits continue when the pause ends. Admission bounds them.
-	pausedCommits []func()
 	// recoveries holds the recovery that works on each key.
 	recoveries map[string]*commitRecovery
 }
@@ -51,23 +48,9 @@ func (v *Voter) handleGroupedWrite(connection eventloop.Connection, request *wir
 	}
 }
 
-// SetCommitsPaused makes the commits of writers wait, or lets them go on.
-func (v *Voter) SetCommitsPaused(isPaused bool) {
-	if v.commits.isPaused = isPaused; !isPaused {
-		for _, resume := range v.commits.pausedCommits {
-			v.loop.Defer(resume)
-		}
-		v.commits.pausedCommits = nil
-	}
-}
-
 // handleCommit proposes a valid commit. If mayCatchUp, it first runs a barrier for a previous version that it lacks.
 // A large one passes again with its finished stage.
 func (v *Voter) handleCommit(connection eventloop.Connection, request *wire.Write, mayCatchUp bool, staged *stage) {
-	if v.commits.isPaused {
-		v.commits.pausedCommits = append(v.commits.pausedCommits, func() { v.handleCommit(connection, request, mayCatchUp, staged) })
-		return
-	}
 	slot := ring.HashKey(request.Record.Key)
 	state := v.findWriterRange(slot, request.Incarnation)
 	proposed := wire.Proposal{Proposer: request.Writer, Record: request.Record, Members: request.Members}

@@ -27,6 +27,4 @@ var commitMutations = []mutation{
 	newMutation("commit-published-during-reconcile", "client/view/groups.go", "return p.phase == phaseFollowing && !slices", "return true || !slices"),
 	newMutation("commit-overlaid-without-previous", "client/view/groups.go", "held == saved.Link.Previous ||", "true ||"),
 	newMutation("commit-overlaid-by-plain-read", "client/view/get.go", " && !v.mayFollowCommit(saved)", ""),
-	newMutation("commit-pause-waits-for-a-stuck-range", "node/cut/pause.go", "c.startRound(links, decided)", "next()"),
-	newMutation("commit-intent-is-exported", "node/cut/participant.go", "omitRanges(p.listVotedRanges(), p.host.ListIntents())", "p.listVotedRanges()"),
 }

@@ -149,7 +149,7 @@ var mutations = []mutation{
 	// Backups.
 	newMutation("cut-holds-no-input", "node/cut/gate.go", "; isCommand {", "; isCommand || true {"),
 	newMutation("cut-ignores-dialed-connections", "node/cut/gate.go", "return gatedNetwork{network, p}", "return network"),
-	newMutation("cut-reads-one-voter", "node/cut/reader.go", "voters[1].sendRead(", "voters[0].sendRead("),
+	newMutation("cut-reads-one-voter", "node/cut/pair.go", "askVoter(voters[1], ", "askVoter(voters[0], "),
 	newMutation("snapshot-omits-pending-records", "node/storage/snapshot.go", "visitRecord(key, state.GetNewest())", "visitRecord(key, state.Saved)"),
 	skipStatement("snapshot-keeps-no-preimage", "node/storage/snapshot.go", "p.preimages.Set(added)"),
 }

@@ -1,0 +1,244 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/node/cut"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+)
+
+// errWrongArchive reports an archive that breaks a promise which the history cannot show.
+var errWrongArchive = errors.New("the archive is wrong")
+
+// archive stands for the bucket: the result of applying every published difference in order.
+type archive struct {
+	cluster *cluster
+	random  *rand.Rand
+	// records keeps tombstones, and the zero header for an absent key.
+	records     map[string]record.Record
+	number      wire.CutNumber
+	incarnation uint64
+	cuts        []history.Cut
+	// savedCounters has, for each key and generation, the highest counter that any voter has saved.
+	savedCounters map[keyVersion]uint64
+	archivers     []*archiver
+}
+
+// archiver is a worker of ringkv archive run that takes itself for the coordinator.
+type archiver struct {
+	*archive
+	process     *simnet.Process
+	coordinator *cut.Coordinator
+	// requestTimeout is that of the next round, and interval the longest pause before it.
+	requestTimeout, interval time.Duration
+	// isDisturbed makes it stall its connections, fail rounds and restart. isStopped ends its rounds.
+	isDisturbed, isStopped bool
+}
+
+// newArchive returns an empty archive with no archiver.
+func newArchive(c *cluster) *archive {
+	c.archive = &archive{
+		cluster: c, random: rand.New(rand.NewPCG(c.settings.world.Seed, 3)),
+		records: map[string]record.Record{}, savedCounters: map[keyVersion]uint64{},
+	}
+	for _, m := range c.listMachines((*machine).isRunning) {
+		for _, key := range c.settings.keys {
+			c.archive.observeSaved(m, ring.HashKey(key))
+		}
+	}
+	return c.archive
+}
+
+// startArchive starts one archiver, or sometimes two that compete.
+func startArchive(c *cluster) *archive {
+	a := newArchive(c)
+	for range pickElement(a.random, 1, 1, 1, 2) {
+		added := a.addArchiver()
+		added.isDisturbed, added.interval = true, c.settings.operationInterval*pickElement[time.Duration](a.random, 1, 4, 16)
+		added.runRounds()
+	}
+	return a
+}
+
+func (a *archive) addArchiver() *archiver {
+	added := &archiver{
+		archive: a, process: a.cluster.StartProcess(fmt.Sprint("archiver", len(a.archivers)+1)),
+		requestTimeout: a.cluster.settings.node.Replica.RequestTimeout,
+	}
+	a.archivers = append(a.archivers, added)
+	return added
+}
+
+// observeSaved follows each record that m saves in slot. a may be nil.
+func (a *archive) observeSaved(m *machine, slot ring.Slot) {
+	if a == nil || !m.isRunning() {
+		return
+	}
+	m.node.GetStore().ScanSlot(slot, "", func(key string, state record.State) bool {
+		generation := keyVersion{key, record.Version{Generation: state.Saved.Version.Generation}}
+		a.savedCounters[generation] = max(a.savedCounters[generation], state.Saved.Version.Counter)
+		return true
+	})
+}
+
+func (w *archiver) runRounds() {
+	w.runRound(func(error) {
+		delay := drawDuration(w.random, 0, w.interval)
+		if w.isDisturbed && w.random.IntN(32) == 0 {
+			// It forgets its cut number, and the nodes may purge tombstones meanwhile.
+			w.process.Kill()
+			w.process, w.coordinator = w.cluster.StartProcess(w.process.GetAddress()), nil
+			delay = drawDuration(w.random, 0, 4*w.cluster.settings.faultDuration)
+		}
+		w.process.After(delay, func() {
+			if !w.isStopped {
+				w.runRounds()
+			}
+		})
+	})
+}
+
+// draft is one round. It implements cut.Consumer.
+type draft struct {
+	*archiver
+	// base is the archive's records at the start, and records those with the changes so far.
+	base, records map[string]record.Record
+	// position follows the last key that it has got.
+	position wire.ScanPosition
+}
+
+// runRound makes one attempt to publish a cut.
+func (w *archiver) runRound(done func(error)) {
+	c, current := w.cluster, w.cluster.ring
+	if w.coordinator == nil || !w.coordinator.HasNodesOf(current) {
+		w.closeCoordinator()
+		w.coordinator = cut.NewCoordinator(cut.Config{
+			Loop: w.process, Network: w.process, Ring: current, RequestTimeout: w.requestTimeout, StallTimeout: 2 * w.requestTimeout,
+			PageKeyCount: pickElement(w.random, 1, 2, 64), MaxOpenPages: pickElement(w.random, 1, 32),
+		})
+	}
+	for w.isDisturbed && w.random.IntN(2) == 0 {
+		w.process.StallRandomConnection(drawDuration(w.random, 0, 4*c.settings.operationInterval))
+	}
+	next := &draft{archiver: w, base: w.archive.records, records: maps.Clone(w.archive.records)}
+	taken, cutCount := history.Cut{Start: c.Now()}, len(w.cuts)
+	endRound := func(err error) {
+		c.logf("%s ends its round: %v", w.process.GetAddress(), err)
+		if err != nil {
+			c.counts[RepeatedRounds]++
+		}
+		done(err)
+	}
+	w.coordinator.MarkCut(w.number, w.incarnation != current.Incarnation, func(plan cut.Plan, err error) {
+		c.logf("%s marked %+v: %v", w.process.GetAddress(), plan, err)
+		if taken.End = c.Now(); err != nil {
+			endRound(err)
+			return
+		}
+		w.coordinator.ReadDifference(plan, cut.AllKeys, next, func(err error) {
+			w.coordinator.ReleaseCut()
+			switch {
+			case err != nil:
+				w.closeCoordinator()
+			case cutCount != len(w.cuts):
+				err = errors.New("another archiver has published this cut")
+			case w.isDisturbed && w.random.IntN(8) == 0:
+				err = errors.New("the bucket has failed")
+			default:
+				w.publishCut(plan, current, next.records, taken)
+			}
+			endRound(err)
+		})
+	})
+}
+
+func (w *archiver) closeCoordinator() {
+	if w.coordinator != nil {
+		w.coordinator.Close()
+		w.coordinator = nil
+	}
+}
+
+// ListArchived implements cut.Consumer.
+func (d *draft) ListArchived(interval wire.ScanInterval, done func(cut.Page)) {
+	page := cut.Page{Interval: interval}
+	for _, archived := range d.base {
+		if position := wire.GetScanPosition(archived.Key); !cut.IsAbsent(&archived.Header) && position.Compare(interval.Start) >= 0 && position.Compare(interval.End) < 0 {
+			page.Records = append(page.Records, archived)
+		}
+	}
+	slices.SortFunc(page.Records, func(a, b record.Record) int { return wire.GetScanPosition(a.Key).Compare(wire.GetScanPosition(b.Key)) })
+	if len(page.Records) > 1 && d.random.IntN(2) == 0 {
+		page.Interval.End, page.Records = wire.GetScanPosition(page.Records[1].Key), page.Records[:1]
+	}
+	done(page)
+}
+
+// WriteChanges implements cut.Consumer. It is slow, so that faults and writes fall within a round.
+func (d *draft) WriteChanges(records []record.Record, done func()) {
+	for _, changed := range records {
+		position := wire.GetScanPosition(changed.Key)
+		if position.Compare(d.position) < 0 {
+			d.cluster.fail(fmt.Errorf("%w: key %q is repeated, or out of order", errWrongArchive, changed.Key))
+		}
+		d.records[changed.Key], d.position = changed, wire.ScanPosition{Slot: position.Slot, Key: position.Key + "\x00"}
+	}
+	d.process.After(drawDuration(d.random, 0, d.interval/4), done)
+}
+
+func (a *archive) publishCut(plan cut.Plan, source *ring.Ring, records map[string]record.Record, taken history.Cut) {
+	c := a.cluster
+	taken.Records = map[string]history.CutRecord{}
+	for _, key := range slices.Sorted(maps.Keys(records)) {
+		archived := records[key]
+		value, err := record.DecompressValue(archived.Header, archived.Value)
+		if err != nil {
+			c.fail(fmt.Errorf("%w: key %q: %w", errWrongArchive, key, err))
+		}
+		if a.savedCounters[keyVersion{key, record.Version{Generation: archived.Version.Generation}}] < archived.Version.Counter {
+			c.fail(fmt.Errorf("%w: no voter has saved version %v of key %q, or a later one of its generation", errWrongArchive, archived.Version, key))
+		}
+		taken.Records[key] = history.CutRecord{Content: history.Content{Found: archived.IsLive(), Value: string(value)}, Version: archived.Version}
+	}
+	if c.ring.Incarnation == source.Incarnation && c.ring.Recovery.IsHeld {
+		c.fail(fmt.Errorf("%w: it has a cut of a recovered cluster before its resume", errWrongArchive))
+	}
+	c.logf("published cut %v: %v", plan.Number, taken.Records)
+	if c.counts[ArchivedCuts]++; len(a.cuts) > 0 && len(plan.ListResyncParts()) > 0 {
+		c.counts[ArchiveResyncs]++
+	}
+	a.records, a.number, a.incarnation, a.cuts = records, plan.Number, source.Incarnation, append(a.cuts, taken)
+}
+
+// checkCuts waits for one more cut, which must succeed once the faults have ended, and checks all so far. One archiver goes on.
+func (a *archive) checkCuts() {
+	for index, w := range a.archivers {
+		w.isDisturbed, w.isStopped = false, index > 0
+	}
+	cutCount := len(a.cuts)
+	a.cluster.waitUntil("a cut of the archive", func() bool { return len(a.cuts) > cutCount })
+	if err := a.cluster.history.CheckArchivedCuts(a.cuts); err != nil {
+		a.cluster.fail(err)
+	}
+}
+
+// checkFinalState requires a later cut to equal the voters, which have converged. That holds after a loss of data too.
+func (a *archive) checkFinalState() {
+	c := a.cluster
+	isDifferent := func(key string) bool {
+		state, _ := c.listVoters(key)[0].node.GetStore().Get(key)
+		archived := a.records[key]
+		return cut.IsAbsent(&state.Saved) != cut.IsAbsent(&archived.Header) ||
+			!cut.IsAbsent(&state.Saved) && (state.Saved.Version != archived.Version || state.Saved.Checksum != archived.Checksum)
+	}
+	c.waitUntil("the archive to equal the voters", func() bool { return !slices.ContainsFunc(c.settings.keys, isDifferent) })
+}
