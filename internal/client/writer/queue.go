@@ -44,6 +44,8 @@ type keyQueue struct {
 	isConfirmingRefusal bool
 	// mustSendAnchor is set once the origin or its voters may have lacked the anchor of a record of the batch.
 	mustSendAnchor bool
+	// hasReservation is set from a Prepare with priority until endReservation.
+	hasReservation bool
 
 	// round identifies the current run of phase 1 or 2, whose attempts are identical.
 	round uint64
@@ -57,8 +59,6 @@ type keyQueue struct {
 	// failureCount and hedgeCount set the next backoff and hedge delay.
 	failureCount, hedgeCount int
 	contention               contention
-	// hasReservation is set from a Prepare with priority until endReservation.
-	hasReservation bool
 	// basePromise is the first promise that a reply has reported, or the last that was another proposer's.
 	// prepareCount is the number of Prepares that can have raised it since.
 	basePromise, prepareCount uint64
