@@ -149,7 +149,7 @@ func (w *Writer) submitGroup(members []writer.Operation, isAsync bool) *Future {
 		err = future.operation.SetMembers(members)
 	}
 	for index := 0; index < len(members) && err == nil; index++ {
-		err = w.prepareOperation(&members[index])
+		err = w.prepareOperation(&members[index], true)
 	}
 	if err == nil {
 		err = w.enqueueFuture(future)

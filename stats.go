@@ -38,6 +38,8 @@ type Stats struct {
 	CoalescedWrites uint64
 	// SaveLatency holds the time that SavedWrites took, with their queueing and retries.
 	SaveLatency LatencyHistogram
+	// SentValueBytes counts the values in all attempts of writes, after compression or as deltas.
+	SentValueBytes uint64
 	// Prepares counts the requests for a key's ownership, which precede its first write.
 	Prepares uint64
 	// Hedges counts the requests sent to a second replica because the first was slow.
@@ -75,6 +77,7 @@ func (c *Client) Stats() Stats {
 			FailedWrites:        writes.FailedWrites + c.refusedWriteCount.Load(),
 			CoalescedWrites:     writes.CoalescedWrites,
 			SaveLatency:         LatencyHistogram(writes.SaveLatency),
+			SentValueBytes:      writes.SentValueBytes,
 			Prepares:            writes.Prepares,
 			Hedges:              writes.Hedges,
 			Retries:             writes.Retries,

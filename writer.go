@@ -171,7 +171,7 @@ func (w *Writer) submitAsync(operation writer.Operation) *Future {
 func (w *Writer) submit(operation writer.Operation) *Future {
 	future := &Future{operation: operation, writer: w}
 	future.operation.Handler = (*futureHandler)(future)
-	err := w.prepareOperation(&future.operation)
+	err := w.prepareOperation(&future.operation, false)
 	if err == nil {
 		err = w.enqueueFuture(future)
 	}
@@ -183,8 +183,8 @@ func (w *Writer) submit(operation writer.Operation) *Future {
 	return future
 }
 
-// prepareOperation validates operation and copies its value, on the caller's goroutine.
-func (w *Writer) prepareOperation(operation *writer.Operation) error {
+// prepareOperation validates operation and copies its value, on the caller's goroutine. isMember marks a member of a commit.
+func (w *Writer) prepareOperation(operation *writer.Operation, isMember bool) error {
 	switch {
 	case len(operation.Key) > MaxKeyBytes:
 		return newTooLargeError("key", len(operation.Key), MaxKeyBytes)
@@ -194,7 +194,11 @@ func (w *Writer) prepareOperation(operation *writer.Operation) error {
 	if err := w.checkOptions(operation); err != nil {
 		return err
 	}
-	operation.CopyValue(!w.client.config.DisableCompression)
+	if w.client.config.DisableCompression {
+		operation.CopyValue(false)
+	} else {
+		w.core.EncodeValue(operation, isMember)
+	}
 	return nil
 }
 

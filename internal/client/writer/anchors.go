@@ -68,11 +68,13 @@ type deltaEncoder struct {
 
 var deltaEncoders = sync.Pool{New: func() any { return new(deltaEncoder) }}
 
-// EncodeValue is Operation.CopyValue with compression, which makes a put a delta if that pays.
-func (w *Writer) EncodeValue(operation *Operation) {
+// EncodeValue is Operation.CopyValue with compression, which makes a put a delta if that pays, unless it is a member of a commit.
+// It may be called from any goroutine.
+func (w *Writer) EncodeValue(operation *Operation, isMember bool) {
+	defer w.limitAnchors()
 	valueLength := len(operation.Value)
-	if operation.Kind != KindPut || valueLength < minDeltaValueBytes || valueLength > maxDeltaValueBytes {
-		w.DropAnchor(operation.Key)
+	if operation.Kind != KindPut || isMember || valueLength < minDeltaValueBytes || valueLength > maxDeltaValueBytes {
+		w.anchors.dropAnchor(operation.Key)
 		operation.CopyValue(true)
 		return
 	}
@@ -82,24 +84,13 @@ func (w *Writer) EncodeValue(operation *Operation) {
 		return
 	}
 	if operation.CopyValue(true); !isSkipped {
-		w.anchors.replaceAnchor(operation, valueLength, w.getAnchorCapacity())
+		w.anchors.replaceAnchor(operation, valueLength)
 	}
 }
 
-// DropAnchor precedes an operation on key that bypasses EncodeValue. It may be called from any goroutine.
-func (w *Writer) DropAnchor(key string) {
-	c := w.anchors
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if cached := c.byKey[key]; cached != nil {
-		c.removeKey(cached)
-	}
-	c.evictAnchors(w.getAnchorCapacity())
-}
-
-// getAnchorCapacity returns the memory that anchors may have. They yield to pending operations, so they make none fail.
-func (w *Writer) getAnchorCapacity() int64 {
-	return max(0, min(w.options.MaxPendingBytes/anchorShareDivisor, w.maxTotalBytes-w.pendingBytes.Load()-w.overheadBytes.Load()))
+// limitAnchors evicts anchors until they fit their share, and the memory that pending operations leave. So they make no operation fail.
+func (w *Writer) limitAnchors() {
+	w.anchors.evictAnchors(max(0, min(w.options.MaxPendingBytes/anchorShareDivisor, w.maxTotalBytes-w.pendingBytes.Load()-w.overheadBytes.Load())))
 }
 
 // getMaxDeltaBytes returns the size above which a new anchor lowers the mean cost of a put. For example, after an
@@ -151,6 +142,14 @@ func (c *anchorCache) findAnchor(key string) (found anchor, isSkipped bool) {
 	return cached.anchor, isSkipped
 }
 
+func (c *anchorCache) dropAnchor(key string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if cached := c.byKey[key]; cached != nil {
+		c.removeKey(cached)
+	}
+}
+
 func (c *anchorCache) countDelta(key string, deltaBytes int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -160,7 +159,7 @@ func (c *anchorCache) countDelta(key string, deltaBytes int) {
 }
 
 // replaceAnchor makes the stored bytes of operation the anchor of its key, unless the last one has served no delta.
-func (c *anchorCache) replaceAnchor(operation *Operation, valueLength int, capacityBytes int64) {
+func (c *anchorCache) replaceAnchor(operation *Operation, valueLength int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	cached := c.byKey[operation.Key]
@@ -182,10 +181,11 @@ func (c *anchorCache) replaceAnchor(operation *Operation, valueLength int, capac
 		cached.anchor = anchor{operation.anchor, bytes.Clone(operation.Value), operation.IsCompressed, valueLength, len(operation.Value), 1}
 	}
 	c.usedBytes += cached.getBytes()
-	c.evictAnchors(capacityBytes)
 }
 
 func (c *anchorCache) evictAnchors(capacityBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for c.usedBytes > capacityBytes {
 		c.removeKey(c.recent.getFirst())
 	}

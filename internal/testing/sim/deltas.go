@@ -49,7 +49,7 @@ func (c *cluster) drawEditedValue(id int, key string) string {
 func (c *cluster) encodeValue(owner *writer.Writer, operation *writer.Operation) {
 	value := operation.Value
 	compressed, _ := record.CompressValue(value)
-	owner.EncodeValue(operation)
+	owner.EncodeValue(operation, false)
 	c.valuesByChecksum[record.ComputeChecksum(compressed)] = string(value)
 	c.valuesByChecksum[record.ComputeChecksum(operation.Value)] = string(value)
 }
@@ -100,13 +100,21 @@ func (c *cluster) countDeltas(message wire.Message) {
 			c.counts[MissingAnchors]++
 		}
 	case *wire.FeedBatch:
-		for _, update := range message.Updates {
-			for data := update.Records; len(data) > 0; {
-				var presence wire.ValuePresence
-				if presence, data, _ = wire.ParseFeedRecord(data, new(record.Record)); presence == wire.AnchorOmitted {
-					c.counts[DeltaChanges]++
-				}
+		_, omittedCount := parseFeedRecords(message)
+		c.counts[DeltaChanges] += omittedCount
+	}
+}
+
+// parseFeedRecords returns the records of batch, and the number of those that omit their anchor.
+func parseFeedRecords(batch *wire.FeedBatch) (records []record.Record, omittedCount uint64) {
+	for _, update := range batch.Updates {
+		for data := update.Records; len(data) > 0; {
+			var presence wire.ValuePresence
+			records = append(records, record.Record{})
+			if presence, data, _ = wire.ParseFeedRecord(data, &records[len(records)-1]); presence == wire.AnchorOmitted {
+				omittedCount++
 			}
 		}
 	}
+	return records, omittedCount
 }

@@ -79,7 +79,8 @@ func (c *client) GetCounters() map[string]float64 {
 	stats := c.connection.Stats()
 	return map[string]float64{
 		"coalesced_writes": float64(stats.CoalescedWrites), "hedged_writes": float64(stats.Hedges), "retries": float64(stats.Retries),
-		"hedged_reads": float64(stats.HedgedReads), "source_changes": float64(stats.SourceChanges), "relay_changes": float64(stats.RelayChanges),
+		"sent_value_bytes": float64(stats.SentValueBytes),
+		"hedged_reads":     float64(stats.HedgedReads), "source_changes": float64(stats.SourceChanges), "relay_changes": float64(stats.RelayChanges),
 	}
 }
 

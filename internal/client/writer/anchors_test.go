@@ -1,0 +1,171 @@
+package writer_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+)
+
+const editedValueBytes = 4000
+
+// editor puts incompressible values through Writer.EncodeValue.
+type editor struct {
+	*scriptedCluster
+	writer *writer.Writer
+	random *rand.ChaCha8
+	value  []byte
+}
+
+func startEditor(t *testing.T, options writer.Options) *editor {
+	c := newScriptedCluster(t, writer.Config{})
+	e := &editor{scriptedCluster: c, writer: c.openWriter("zone", options), random: rand.NewChaCha8([32]byte{}), value: make([]byte, editedValueBytes)}
+	e.changeBytes(editedValueBytes)
+	return e
+}
+
+// changeBytes replaces byteCount bytes of the value, at a random offset.
+func (e *editor) changeBytes(byteCount int) {
+	offset := rand.New(e.random).IntN(len(e.value) - byteCount + 1)
+	_, _ = e.random.Read(e.value[offset : offset+byteCount])
+}
+
+func (e *editor) startPut(key string, changedBytes int) *call {
+	e.changeBytes(changedBytes)
+	started := &call{operation: writer.Operation{Key: key, Value: e.value}}
+	started.operation.Handler = writer.HandlerFunc(func(result writer.Result) {
+		require.NoError(e.t, result.Err)
+		started.isDone = true
+	})
+	e.writer.EncodeValue(&started.operation, false)
+	require.NoError(e.t, e.writer.Reserve(&started.operation))
+	e.writer.Submit(&started.operation)
+	return started
+}
+
+// put returns the record of the put's last attempt.
+func (e *editor) put(key string, changedBytes int) record.Record {
+	e.waitFor(e.startPut(key, changedBytes))
+	return e.writes[len(e.writes)-1].Record
+}
+
+func (e *editor) requireWholeValue(sent record.Record) {
+	decoded, err := record.DecompressValue(sent.Header, sent.Value)
+	require.NoError(e.t, err)
+	require.True(e.t, sent.IsIntact(sent.Value) && bytes.Equal(e.value, decoded))
+}
+
+func TestEditsSendOnlyDeltasAndRenewTheirAnchor(t *testing.T) {
+	const putCount = 300
+	e := startEditor(t, writer.Options{})
+	anchor, anchorCount := e.put("key", 0), 1
+	for range putCount {
+		sent := e.put("key", 10)
+		if sent.IsDelta() {
+			require.Equal(t, anchor.GetOfferedAnchor(), sent.Anchor)
+			require.True(t, sent.OmitsAnchor(sent.Value))
+			sent.Value = append(bytes.Clone(anchor.Value), sent.Value...)
+		} else {
+			anchor, anchorCount = sent, anchorCount+1
+		}
+		e.requireWholeValue(sent)
+	}
+	// Deltas that grow by 14 bytes cost least with an anchor in every 24 puts, which gives a mean of 335 bytes.
+	require.InDelta(t, putCount/24, anchorCount, 3)
+	require.Less(t, e.dispatcher.GetStats().SentValueBytes/putCount, uint64(370))
+}
+
+func TestFirstRecordCarriesAnAnchorThatWasCoalesced(t *testing.T) {
+	e := startEditor(t, writer.Options{})
+	e.waitFor(e.startPut("key", 0), e.startPut("key", 10))
+	require.Len(t, e.writes, 1)
+	carrier := e.writes[0].Record
+	require.Equal(t, carrier.Version, carrier.Anchor.Version)
+	e.requireWholeValue(carrier)
+
+	next := e.put("key", 10)
+	require.Equal(t, carrier.Anchor, next.Anchor)
+	require.True(t, next.OmitsAnchor(next.Value))
+}
+
+func TestRetrySendsTheAnchorOnlyIfThatMayBeMissing(t *testing.T) {
+	for status, sendsAnchor := range map[wire.Status]bool{wire.StatusAnchorMissing: true, wire.StatusUnknown: true, wire.StatusOverloaded: false} {
+		e := startEditor(t, writer.Options{})
+		e.put("key", 0)
+		e.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+			write, isWrite := message.(*wire.Write)
+			if isWrite {
+				e.intercept = nil
+				connection.Send(&wire.WriteReply{RequestID: write.RequestID, Status: status})
+			}
+			return isWrite
+		}
+		retried := e.put("key", 10)
+		require.Equal(t, e.writes[1].Header, retried.Header)
+		require.Equal(t, sendsAnchor, retried.Describes(retried.Value), "status %d", status)
+		next := e.put("key", 10)
+		require.True(t, next.OmitsAnchor(next.Value))
+	}
+}
+
+func TestNoDeltaIsSentDuringAnUpgrade(t *testing.T) {
+	e := startEditor(t, writer.Options{})
+	e.publishRing(func(changed *ring.Ring) { changed.FormatVersion = 0 })
+	// The second put is encoded before the loop has seen the first.
+	e.waitFor(e.startPut("key", 0), e.startPut("key", 10))
+	for range 20 {
+		e.requireWholeValue(e.put("key", 10))
+	}
+	for _, sent := range e.writes {
+		require.False(t, sent.IsDelta())
+	}
+	e.publishRing(func(changed *ring.Ring) { changed.FormatVersion = wire.FormatVersion })
+	e.requireDeltaWithin(260)
+}
+
+func (e *editor) requireDeltaWithin(putCount int) (neededCount int) {
+	for neededCount = 1; neededCount <= putCount; neededCount++ {
+		if sent := e.put("key", 10); sent.IsDelta() {
+			return neededCount
+		}
+	}
+	require.Fail(e.t, "no put was a delta")
+	return 0
+}
+
+func TestUnrelatedValuesAreSentUnchangedAndRarelyCompared(t *testing.T) {
+	e := startEditor(t, writer.Options{})
+	for range 100 {
+		require.Equal(t, e.value, e.put("key", editedValueBytes).Value)
+	}
+	require.Greater(t, e.requireDeltaWithin(260), 100, "the key has no anchor meanwhile")
+	e.put("key", editedValueBytes)
+	require.Equal(t, 1, e.requireDeltaWithin(1), "one unrelated value among edits becomes an anchor")
+}
+
+func TestShrunkValueDropsItsAnchor(t *testing.T) {
+	e := startEditor(t, writer.Options{})
+	e.put("key", 0)
+	e.value = e.value[:editedValueBytes/2]
+	require.Equal(t, e.value, e.put("key", 0).Value)
+}
+
+func TestAnchorsKeepToAQuarterOfMaxPendingBytes(t *testing.T) {
+	const keyCount, anchorCount = 40, 10
+	e := startEditor(t, writer.Options{MaxPendingBytes: 4 * anchorCount * (editedValueBytes + 400)})
+	for index := range keyCount {
+		e.put(fmt.Sprint("key", index), 0)
+	}
+	for index := keyCount - 1; index >= keyCount-anchorCount-1; index-- {
+		sent := e.put(fmt.Sprint("key", index), 1)
+		require.Equal(t, index >= keyCount-anchorCount, sent.IsDelta(), "key %d", index)
+	}
+}
