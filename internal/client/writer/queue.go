@@ -27,6 +27,12 @@ type keyQueue struct {
 	// members follows record in the sender of a commit, and isRetired marks a sender whose commit is complete.
 	members   []record.Record
 	isRetired bool
+	// isConfirmingRefusal is set while phase 1 is repeated before a refusal.
+	isConfirmingRefusal bool
+	// mustSendAnchor is set once the origin or its voters may have lacked the anchor of a record of the batch.
+	mustSendAnchor bool
+	// hasReservation is set from a Prepare with priority until endReservation.
+	hasReservation bool
 	// prepared and wasPreparedAbsent describe the newest record at the last phase 1, as a record.Link does.
 	wasPreparedAbsent bool
 	prepared          record.Version
@@ -40,12 +46,6 @@ type keyQueue struct {
 	// uncertainCount is the number of Writes of the batch that no node has refused.
 	// While it is positive the batch may have been appended.
 	uncertainCount int
-	// isConfirmingRefusal is set while phase 1 is repeated before a refusal.
-	isConfirmingRefusal bool
-	// mustSendAnchor is set once the origin or its voters may have lacked the anchor of a record of the batch.
-	mustSendAnchor bool
-	// hasReservation is set from a Prepare with priority until endReservation.
-	hasReservation bool
 
 	// round identifies the current run of phase 1 or 2, whose attempts are identical.
 	round uint64
