@@ -110,7 +110,9 @@ func (p *partition) applyRecord(saved *record.Record, keyTag tag, decoded *entry
 	}
 	if decoded == nil {
 		if len(saved.Value) != int(saved.ValueLength) {
-			p.queueVerification(strings.Clone(saved.Key), record.Version{})
+			if reload := p.queueVerification(strings.Clone(saved.Key), record.Version{}); p.hasUnappliedRecord(saved.Key) {
+				p.markVerification(reload)
+			}
 			return nil
 		}
 		if decoded, err = newRecordEntry(saved, p.view.recordFlags); err != nil {

@@ -94,21 +94,30 @@ func (e *entry) appendAnchor(buffer []byte) (_ []byte, isIntact bool) {
 	return buffer, delta.Apply(buffer[len(buffer)-anchorLength:], e.getValue(), inverse) == nil
 }
 
+// attachAnchor gives saved, a delta record without its anchor, the one in the entry of found. It reports false if that has another.
+// The value of saved is then in buffer.
+func attachAnchor(saved *record.Record, found *lookup, buffer *[]byte) (isAttached bool) {
+	held := found.entry
+	if held == nil || held.getAnchorVersion() != saved.Anchor.Version || found.getState().isObsolete {
+		return false
+	}
+	if *buffer, isAttached = held.appendAnchor((*buffer)[:0]); isAttached {
+		saved.Anchor.Length, saved.Compressed = uint32(len(*buffer)), held.flags&entryCompressed != 0
+		*buffer = append(*buffer, saved.Value...)
+		saved.Value, saved.ValueLength = *buffer, uint32(len(*buffer))
+	}
+	return isAttached
+}
+
 // receiveDelta is receiveRecord for a record without its anchor. If the view lacks that, or has the version already,
 // the record counts as one without a value, which makes the view load the key if it needs to.
 func (p *partition) receiveDelta(saved *record.Record, keyTag tag) error {
 	buffer := deltaBuffers.Get().(*[]byte)
 	defer deltaBuffers.Put(buffer)
-	found, hasAnchor := p.view.table.lookUpTag(keyTag, saved.Key), false
-	if held := found.entry; held != nil && held.getAnchorVersion() == saved.Anchor.Version && !found.getState().isObsolete && held.version.Compare(saved.Version) < 0 {
-		*buffer, hasAnchor = held.appendAnchor((*buffer)[:0])
+	found := p.view.table.lookUpTag(keyTag, saved.Key)
+	if saved.Version.Compare(getHeldVersion(&found)) > 0 && attachAnchor(saved, &found, buffer) {
+		return p.receiveRecord(saved, wire.ValueIncluded, keyTag)
 	}
-	if !hasAnchor {
-		saved.Value = nil
-		return p.receiveRecord(saved, wire.ValueOmitted, keyTag)
-	}
-	saved.Anchor.Length, saved.Compressed = uint32(len(*buffer)), found.entry.flags&entryCompressed != 0
-	*buffer = append(*buffer, saved.Value...)
-	saved.Value, saved.ValueLength = *buffer, uint32(len(*buffer))
-	return p.receiveRecord(saved, wire.ValueIncluded, keyTag)
+	saved.Value = nil
+	return p.receiveRecord(saved, wire.ValueOmitted, keyTag)
 }
