@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/session"
@@ -87,10 +88,10 @@ type Relay struct {
 	// heardAt is when a node last sent anything, as of the last call of updateHeardAt.
 	heardAt time.Duration
 	// probedIndex is the last node of the ring to be probed.
-	probedIndex     int
-	lag             time.Duration
-	staleRangeCount int
-	isDraining      bool
+	probedIndex                            int
+	lag                                    time.Duration
+	staleRangeCount, unreachableRangeCount int
+	isDraining                             bool
 }
 
 // New returns a Relay that has started to look for the ring.
@@ -176,7 +177,8 @@ func (r *Relay) handleProbe(connection eventloop.Connection, probe *wire.RelayPr
 	if now-r.heardAt > r.config.CheckInterval {
 		r.updateHeardAt()
 	}
-	status := &wire.RelayStatus{RelayID: r.id, NodeSilence: max(now-r.heardAt, 0), StaleRangeCount: r.staleRangeCount}
+	status := &wire.RelayStatus{RelayID: r.id, NodeSilence: max(now-r.heardAt, 0), UnreachableRangeCount: r.unreachableRangeCount}
+	status.IsBusy = r.gate.stats.HeldRequestCount >= busyRequestCount
 	if err := r.FindProblem(); err != nil {
 		status.Problem = err.Error()
 	} else if probe.Incarnation > current.Incarnation {
@@ -199,8 +201,25 @@ func (r *Relay) checkState() {
 	r.checkTask.RunAt(now + r.config.CheckInterval)
 	r.probeNextNode()
 	r.lag, r.staleRangeCount = r.gate.cache.measureLag(now)
+	r.unreachableRangeCount = r.countUnreachableRanges(now)
 	r.gate.checkState(now)
 	r.forwarder.connectToNodes(now)
+}
+
+// countUnreachableRanges omits a range that lags although a voter answers. Its nodes are overloaded or lack a quorum, which no other relay helps.
+func (r *Relay) countUnreachableRanges(now time.Duration) (count int) {
+	if r.staleRangeCount == 0 {
+		return 0
+	}
+	isHeard := func(id ring.NodeID) bool {
+		return r.session.IsConnected(id) && now-r.session.GetProgress(id).ReceivedAt <= r.config.StaleAfter
+	}
+	for _, current := range r.session.GetRing().Ranges {
+		if !slices.ContainsFunc(current.Voters, isHeard) {
+			count++
+		}
+	}
+	return min(count, r.staleRangeCount)
 }
 
 // probeNextNode keeps the silence of the nodes short unless the relay is cut off. Their heartbeats are too rare for that.

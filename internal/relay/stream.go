@@ -21,6 +21,11 @@ const (
 	subscriptionCopies = 3
 	// barrierMargin exceeds the error by which a node converts the start of a barrier that follows a reading of the relay's clock.
 	barrierMargin = 500 * time.Microsecond
+	// A barrier costs two nodes a pull, and the watermark advances without it too. So the barriers of a range are this far apart, for each
+	// range of the ring: a relay starts at most 4,000 a second after a failover, and 500 for the first loads of new clients.
+	requiredBarrierGap, optionalBarrierGap = 250 * time.Microsecond, 2 * time.Millisecond
+	// busyRequestCount held requests make a relay busy.
+	busyRequestCount = 256
 )
 
 // stream is the gate's part of a stream.
@@ -50,6 +55,8 @@ type rangeQueue struct {
 	isDue   bool
 	// Requests that arrived from firstArrival to lastArrival need a barrier that has not been started. Both are zero if there is none.
 	firstArrival, lastArrival time.Duration
+	// barrierTime is when the last barrier was started, and gap is the shortest that one of those requests allows.
+	barrierTime, gap time.Duration
 }
 
 // isLoading reports whether the stream waits for the cache to load what it has subscribed to.
@@ -112,7 +119,7 @@ func (g *gate) handleRequest(s *stream, request *wire.StreamRequest) {
 		}
 	}
 	if request.Barrier != wire.BarrierNone {
-		g.requestBarrier(s)
+		g.requestBarrier(s, request.Barrier)
 	}
 	g.holdMessage(s, request)
 }
@@ -222,9 +229,15 @@ func (g *gate) awaitRange(s *stream) {
 }
 
 // requestBarrier has the watermark of the range of s pass the present time sooner than it would by itself.
-func (g *gate) requestBarrier(s *stream) {
-	index, now := g.findRangeIndex(s), g.loop.Now()
+func (g *gate) requestBarrier(s *stream, mode wire.BarrierMode) {
+	index, now, gap := g.findRangeIndex(s), g.loop.Now(), requiredBarrierGap
+	if mode == wire.BarrierOptional {
+		gap = optionalBarrierGap
+	}
 	queue := &g.ranges[index]
+	if gap *= time.Duration(len(g.ranges)); queue.lastArrival == 0 || gap < queue.gap {
+		queue.gap = gap
+	}
 	queue.firstArrival, queue.lastArrival = cmp.Or(queue.firstArrival, now), now
 	g.markRangeDue(index)
 	g.releaseTask.RunAt(now + barrierMargin)
@@ -263,18 +276,21 @@ func (g *gate) releaseMessages() {
 func (g *gate) startBarrier(index int) {
 	queue, slot, now := &g.ranges[index], g.cache.ring.Ranges[index].First, g.loop.Now()
 	watermark, hasWatermark := g.cache.mirror.GetWatermark(slot)
-	switch {
+	switch startTime := max(queue.firstArrival+barrierMargin, queue.barrierTime+queue.gap); {
 	case queue.lastArrival == 0 || !hasWatermark || g.isStale(watermark):
 	case watermark > queue.lastArrival:
 		queue.firstArrival, queue.lastArrival = 0, 0
-	case now < queue.firstArrival+barrierMargin:
-		g.markRangeDue(index)
-		g.releaseTask.RunAt(queue.firstArrival + barrierMargin)
+	case now < startTime:
+		// checkState covers a longer wait.
+		if startTime-now < g.config.CheckInterval {
+			g.markRangeDue(index)
+			g.releaseTask.RunAt(startTime)
+		}
 	case !g.cache.mirror.StartBarrier(slot):
 	case now < queue.lastArrival+barrierMargin:
-		queue.firstArrival = queue.lastArrival
+		queue.firstArrival, queue.barrierTime = queue.lastArrival, now
 	default:
-		queue.firstArrival, queue.lastArrival = 0, 0
+		queue.firstArrival, queue.lastArrival, queue.barrierTime = 0, 0, now
 	}
 }
 

@@ -17,7 +17,7 @@ type problem uint8
 
 const (
 	problemNone problem = iota
-	problemStaleRanges
+	problemUnreachableRanges
 	problemCutOff
 	problemNotReady
 	problemOverdue
@@ -26,16 +26,16 @@ const (
 
 func (p problem) String() string {
 	return [...]string{
-		problemNone:         "the client prefers it",
-		problemStaleRanges:  "the previous relay lags in some ranges",
-		problemCutOff:       "the previous relay hears from no node",
-		problemNotReady:     "the previous relay is not ready",
-		problemOverdue:      "the previous relay does not answer",
-		problemDisconnected: "the connection to the previous relay has ended",
+		problemNone:              "the client prefers it",
+		problemUnreachableRanges: "the previous relay does not reach some ranges",
+		problemCutOff:            "the previous relay hears from no node",
+		problemNotReady:          "the previous relay is not ready",
+		problemOverdue:           "the previous relay does not answer",
+		problemDisconnected:      "the connection to the previous relay has ended",
 	}[p]
 }
 
-// backlogFactor multiplies the timeout of a probe while other bytes arrive, behind which its answer may wait.
+// backlogFactor multiplies the timeout of a probe while its answer may wait behind other bytes, or behind the loads of a busy relay.
 const backlogFactor = 16
 
 // link is one connection to a relay. It has at most one unanswered probe.
@@ -54,8 +54,6 @@ type link struct {
 	// problem is the last result of updateProblem, which has had that value since problemTime.
 	problem     problem
 	problemTime time.Duration
-	// wasLeft is set from a change to another relay until this one has lost the problem that caused it.
-	wasLeft bool
 }
 
 func newLink(s *Selector, target *relay) *link {
@@ -64,6 +62,14 @@ func newLink(s *Selector, target *relay) *link {
 	l.channels = channel.NewSet(s.loop, l.connection)
 	l.probeAfter(0, s.loop.Now())
 	return l
+}
+
+// getTimeout is long for a busy relay. Its clients would only repeat their loads at the next one.
+func (l *link) getTimeout(now time.Duration) time.Duration {
+	if l.status.IsBusy {
+		return max(l.selector.timeout.get(now), backlogFactor*l.selector.config.MinTimeout)
+	}
+	return l.selector.timeout.get(now)
 }
 
 func (l *link) isProbing() bool { return l.probeTime != l.answeredProbeTime }
@@ -81,7 +87,7 @@ func (l *link) getDueTime(now time.Duration) time.Duration {
 	if !l.isProbing() {
 		return l.probeTime + l.selector.config.ProbeInterval
 	}
-	timeout := l.selector.timeout.get(now) + 2*l.shortestRoundTrip
+	timeout := l.getTimeout(now) + 2*l.shortestRoundTrip
 	return min(max(l.probeTime, l.connection.GetProgress().ReceivedAt)+timeout, l.probeTime+backlogFactor*timeout)
 }
 
@@ -99,10 +105,10 @@ func (l *link) findProblem(now time.Duration) problem {
 		return problemOverdue
 	case l.status.Problem != "":
 		return problemNotReady
-	case l.status.NodeSilence > l.selector.timeout.get(now):
+	case l.status.NodeSilence > l.getTimeout(now):
 		return problemCutOff
-	case l.status.StaleRangeCount > 0:
-		return problemStaleRanges
+	case l.status.UnreachableRangeCount > 0:
+		return problemUnreachableRanges
 	default:
 		return problemNone
 	}
@@ -144,14 +150,8 @@ func (l *link) handleStatus(status *wire.RelayStatus) {
 	if !wasHealthy || roundTrip > s.timeout.get(now)+2*l.shortestRoundTrip {
 		l.healthySince = now
 	}
-	switch {
-	case !l.wasLeft:
-	case l.problem == problemOverdue:
-		s.timeout.recordFalseAlarm(roundTrip, now)
-		l.wasLeft = false
-	case l.problem == problemCutOff && status.NodeSilence < previousSilence:
-		s.timeout.recordFalseAlarm(previousSilence, now)
-		l.wasLeft = false
+	if s.timeout.recordDelay(roundTrip-l.shortestRoundTrip, now); status.NodeSilence < previousSilence && previousSilence > s.config.MinTimeout {
+		s.timeout.recordDelay(previousSilence, now)
 	}
 	if status.Problem != "" {
 		s.reportFailure(l.relay, errors.New(status.Problem))

@@ -233,9 +233,9 @@ func (s *Selector) isBetter(candidate *link, current problem, now time.Duration)
 		return false
 	}
 	switch current {
-	case problemStaleRanges:
-		// A range without a quorum becomes stale at every relay, but not at the same instant.
-		return candidate.findProblem(now) <= current && candidate.status.StaleRangeCount < active.status.StaleRangeCount &&
+	case problemUnreachableRanges:
+		// A range whose voters have all failed is lost to every relay, but not at the same instant.
+		return candidate.findProblem(now) <= current && candidate.status.UnreachableRangeCount <= active.status.UnreachableRangeCount/2 &&
 			candidate.answeredProbeTime-active.problemTime >= s.scaleInterval(standbyProbeFactor)
 	case problemCutOff:
 		return candidate.status.NodeSilence < min(active.status.NodeSilence/2, s.timeout.get(now))
@@ -251,10 +251,9 @@ func (s *Selector) activateLink(next *link, reason string) {
 	}
 	if previous != nil {
 		s.changeCount++
-		previous.wasLeft = true
 		previous.channels.Fail(errors.New("the client has changed to another relay"))
 	}
-	next.wasLeft, next.problem = false, problemNone
+	next.problem = problemNone
 	s.config.OnActivate()
 }
 
@@ -286,7 +285,7 @@ func (s *Selector) adjustLinks(now time.Duration) {
 			if healthyCount++; s.active == nil {
 				return
 			}
-		case current.findProblem(now) <= problemStaleRanges:
+		case current.findProblem(now) <= problemUnreachableRanges:
 			healthyCount++
 		}
 	}
@@ -294,7 +293,7 @@ func (s *Selector) adjustLinks(now time.Duration) {
 
 func (s *Selector) getRetryTime(target *relay) time.Duration {
 	limit, duplicateDelay := s.scaleInterval(maxBackoffFactor), s.returnDelay
-	if s.active == nil || s.active.problem > problemStaleRanges {
+	if s.active == nil || s.active.problem > problemUnreachableRanges {
 		limit, duplicateDelay = s.scaleInterval(urgentBackoffFactor), s.scaleInterval(urgentBackoffFactor)
 	}
 	if target.duplicateTime > target.failureTime {

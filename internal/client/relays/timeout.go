@@ -6,10 +6,10 @@ import (
 )
 
 const (
-	// A silence of up to maxFalseAlarmFactor times the timeout was a false alarm. A longer one was a fault, and says nothing about the next.
-	maxFalseAlarmFactor = 16
-	// The timeout is at most maxTimeoutFactor times its minimum, and halves in each halfLifeFactor times that minimum: 3.8 s and 9.6 s by default.
-	maxTimeoutFactor, halfLifeFactor = 64, 160
+	// A delay of over maxDelayFactor times the timeout was a fault, and says nothing about the next answer.
+	maxDelayFactor = 16
+	// The timeout is at most maxTimeoutFactor times its minimum, and halves in each halfLifeFactor times that minimum: 3.8 s and 3 s by default.
+	maxTimeoutFactor, halfLifeFactor = 64, 50
 )
 
 // timeout is the silence after which a client leaves a relay. A change costs the next relay a load of all the client's keys, so clients that
@@ -27,9 +27,9 @@ func (t *timeout) get(now time.Duration) time.Duration {
 	return max(t.minimum, time.Duration(float64(t.raised)*math.Exp2(-float64(now-t.raisedAt)/float64(halfLifeFactor*t.minimum))))
 }
 
-// recordFalseAlarm follows the end of a silence for which the client has left a relay.
-func (t *timeout) recordFalseAlarm(silence, now time.Duration) {
-	if current := t.get(now); silence <= maxFalseAlarmFactor*current {
-		t.raised, t.raisedAt = min(2*max(silence, current), maxTimeoutFactor*t.minimum), now
+// recordDelay follows each answer of any relay, and the end of each long silence of the nodes.
+func (t *timeout) recordDelay(delay, now time.Duration) {
+	if current := t.get(now); 2*delay > current && delay <= maxDelayFactor*current {
+		t.raised, t.raisedAt = min(2*delay, maxTimeoutFactor*t.minimum), now
 	}
 }

@@ -105,8 +105,10 @@ type RelayStatus struct {
 	RelayID uint64
 	// NodeSilence is the time since the relay last heard from any node.
 	NodeSilence time.Duration
-	// StaleRangeCount counts the ranges whose lag at the relay is high.
-	StaleRangeCount int
+	// UnreachableRangeCount counts the ranges that lag at the relay, and of which no voter has lately sent it anything.
+	UnreachableRangeCount int
+	// IsBusy says that the relay is loading for many streams, and so may be slow to answer.
+	IsBusy bool
 	// Problem, unless empty, says why the relay should get no client: for example, it has no ring yet, or is shutting down.
 	Problem string
 }
@@ -115,6 +117,7 @@ type RelayStatus struct {
 func (m *RelayStatus) Transcode(c *Codec) {
 	Integer(c, &m.RelayID)
 	Integer(c, &m.NodeSilence)
-	Integer(c, &m.StaleRangeCount)
+	Integer(c, &m.UnreachableRangeCount)
+	c.Flags(&m.IsBusy)
 	c.String(&m.Problem)
 }
