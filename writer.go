@@ -281,7 +281,7 @@ func WithErrorHandler(handler func(key string, err error)) WriterOption {
 // WithMaxPendingBytes limits the memory of incomplete writes; further writes fail with
 // ErrOverloaded. Each write counts about 450 bytes beyond its key and the buffer of its value, and each key with writes about 800 more.
 // The default is 1.25 GiB, which a million small writes reach, of which keys and values may take 320 MiB.
-// Values that later writes have replaced may take a sixteenth more.
+// Values that later writes have replaced may take a sixteenth more. The anchors of deltas use what writes leave, up to a quarter, or by default 80 MiB.
 func WithMaxPendingBytes(byteCount int64) WriterOption {
 	return func(options *writerOptions) { options.MaxPendingBytes = byteCount }
 }
