@@ -52,7 +52,7 @@ func (r *runner) runMutations(pattern string) (err error) {
 	defer func() { err = errors.Join(err, os.RemoveAll(r.directory)) }()
 
 	caughtCount, totalCount := 0, 0
-	for _, bug := range slices.Concat(mutations, commitMutations, ownershipMutations, archiveMutations) {
+	for _, bug := range slices.Concat(mutations, commitMutations, ownershipMutations, archiveMutations, deltaMutations) {
 		if !filter.MatchString(bug.name) || ctx.Err() != nil {
 			continue
 		}
@@ -77,7 +77,8 @@ func (r *runner) findFailure(ctx context.Context, bug mutation) (string, error) 
 	if err != nil {
 		return "", err
 	}
-	output, err := runCommand(ctx, mutant, "-max-failures=1", fmt.Sprint("-seeds=", r.seedCount), fmt.Sprint("-workers=", r.workerCount))
+	deltasFlag := fmt.Sprint("-deltas=", slices.ContainsFunc(deltaMutations, func(listed mutation) bool { return listed.name == bug.name }))
+	output, err := runCommand(ctx, mutant, deltasFlag, "-max-failures=1", fmt.Sprint("-seeds=", r.seedCount), fmt.Sprint("-workers=", r.workerCount))
 	match := regexp.MustCompile(`(?m)^FAIL (seed (\d+): .*)$`).FindStringSubmatch(output)
 	if match == nil {
 		if err != nil {
@@ -89,7 +90,7 @@ func (r *runner) findFailure(ctx context.Context, bug mutation) (string, error) 
 	if err != nil {
 		return "", err
 	}
-	if _, err := runCommand(ctx, original, "-seeds=1", "-first="+match[2]); err != nil {
+	if _, err := runCommand(ctx, original, deltasFlag, "-seeds=1", "-first="+match[2]); err != nil {
 		return "", fmt.Errorf("seed %s fails without the bug too", match[2])
 	}
 	return match[1], nil
@@ -112,7 +113,7 @@ func (r *runner) findFailingTest(ctx context.Context) (string, error) {
 }
 
 func runDirectedTests(ctx context.Context, flags ...string) (string, error) {
-	packages := []string{"./internal/testing/sim", "./internal/runtime/clock", "./internal/protocol/record", "./internal/client/view", "./internal/client/writer", "./internal/controller/...", "./internal/node/replica/..."}
+	packages := []string{"./internal/testing/sim", "./internal/runtime/clock", "./internal/protocol/record", "./internal/client/view", "./internal/client/writer", "./internal/controller/...", "./internal/node/replica/...", "./internal/node/storage"}
 	return runCommand(ctx, "go", slices.Concat([]string{"test"}, flags, packages)...)
 }
 

@@ -1,0 +1,32 @@
+package main
+
+const (
+	extentsFile    = "node/storage/index/extents.go"
+	viewDeltasFile = "client/view/deltas.go"
+)
+
+// deltaMutations each break one rule of delta records. Their seeds run with -deltas.
+var deltaMutations = []mutation{
+	// Storage.
+	newMutation("delta-store-takes-any-anchor", extentsFile, "held.GetOfferedAnchor() == header.Anchor && held.Compressed == header.Compressed", "held != nil"),
+	newMutation("delta-store-frees-a-shared-anchor", extentsFile, "value.AnchorLocation == target.Location && header.Anchor.Length == target.Length", "false"),
+	disableCondition("delta-cleaner-leaves-references-to-an-anchor", extentsFile, "value.GetAnchor(header).Extent == source"),
+	newMutation("delta-log-omits-the-anchor", "node/storage/wal/operation.go", "uint64(value.AnchorLocation))", "uint64(value.Location))"),
+	newMutation("delta-snapshot-pins-no-anchor", "node/storage/snapshot.go", "added.reference.Location, added.reference.AnchorLocation", "added.reference.Location"),
+	newMutation("delta-read-omits-the-anchor", "node/storage/read.go", "if !held.header.IsDelta() {", "if true {"),
+	// Voters and writers.
+	disableCondition("delta-origin-assumes-the-anchor", "node/replica/paxos/writer_requests.go", "!v.canAppend(&lookup, written)"),
+	newMutation("delta-voter-accepts-without-the-anchor", "node/replica/paxos/vote.go", "if !v.canAppend(&lookup, proposed) {",
+		"if !v.canAppend(&lookup, proposed) {\nv.acceptRecord(vote, state, received, originLogEpoch, appendedRecord{key: proposed.Key, isGrouped: true})"),
+	newMutation("delta-retry-omits-the-anchor", "client/writer/delta_records.go", " && !q.mustSendAnchor", ""),
+	newMutation("delta-acquisition-drops-the-anchor", "client/writer/timers.go", "q.record.Anchor = newest.Anchor", "q.record.Anchor = record.Anchor{}"),
+	newMutation("delta-writer-sends-deltas-during-an-upgrade", "client/writer/delta_records.go", " || q.writer.dispatcher.isUpgradeUnfinished()", ""),
+	// Views.
+	newMutation("delta-view-ignores-a-missing-anchor", viewDeltasFile, "return p.receiveRecord(saved, wire.ValueOmitted, keyTag)", "return nil"),
+	{"delta-view-applies-a-delta-to-any-value", []replacement{
+		{viewDeltasFile, "held.getAnchorVersion() != saved.Anchor.Version", "!held.isFound()"},
+		{"protocol/delta/delta.go", "checksum != p.checksum {", "checksum != p.checksum && false {"},
+	}},
+	newMutation("delta-mirror-drops-the-anchor", "client/view/mirror.go", "anchor.Version, anchor.Length = e.getTrailerHeader()", "anchor.Version, _ = e.getTrailerHeader()"),
+	newMutation("delta-previous-format-gets-a-delta", "node/feed/batch.go", "resolveForPreviousFormat(selected.stream, saved)", ""),
+}
