@@ -15,7 +15,7 @@ import (
 const latestTime = "latest"
 
 func newArchiveCommand() *cobra.Command {
-	return newParentCommand("archive", "Keep the history of a cluster in a bucket or a directory", newArchiveStatusCommand())
+	return newParentCommand("archive", "Keep the history of a cluster in a bucket or a directory", newArchiveRunCommand(), newArchiveStatusCommand())
 }
 
 // parsePointTime returns the zero time for latestTime.

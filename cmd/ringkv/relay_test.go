@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -63,12 +62,7 @@ func waitForValue(t *testing.T, view *ringkv.View, key string, expected []byte) 
 
 func (r *testRelay) getMetric(t *testing.T, name string) float64 {
 	t.Helper()
-	_, body := fetchURL(t, http.DefaultClient, "http://"+r.httpAddress+"/metrics")
-	_, rest, hasMetric := strings.Cut(body, "\nringkv_relay_"+name+" ")
-	require.True(t, hasMetric, body)
-	value, err := strconv.ParseFloat(strings.Fields(rest)[0], 64)
-	require.NoError(t, err)
-	return value
+	return getMetric(t, r.httpAddress, "ringkv_relay_"+name)
 }
 
 func TestARelayFetchesEachRecordOnceForAllItsClients(t *testing.T) {

@@ -158,6 +158,9 @@ func checkConditionalWrites(ctx context.Context, target bucket.Bucket) error {
 	return errors.Join(err, target.Delete(ctx, name))
 }
 
+// GetID returns a random number that is the same under every URL of the archive.
+func (a *Archive) GetID() uint64 { return a.descriptor.ID }
+
 // GetClusterID returns the cluster whose history this is.
 func (a *Archive) GetClusterID() uint64 { return a.descriptor.ClusterID }
 

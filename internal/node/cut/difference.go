@@ -35,14 +35,15 @@ type differenceReader struct {
 }
 
 // ReadDifference passes consumer every key of interval in which the cut of plan differs from the archive, and then calls done.
-// It may pass an unchanged key too. Calls for several intervals of one plan may overlap.
-func (c *Coordinator) ReadDifference(plan Plan, interval wire.ScanInterval, consumer Consumer, done func(error)) {
+// It may pass an unchanged key too. Calls for several intervals of one plan may overlap. After cancel there is no further call.
+func (c *Coordinator) ReadDifference(plan Plan, interval wire.ScanInterval, consumer Consumer, done func(error)) (cancel func()) {
 	c.id, c.parts = plan.Number.Nonce, plan.Parts
 	r := &differenceReader{pairReader: pairReader{Coordinator: c, done: done}, since: plan.Since, consumer: consumer}
 	for _, unread := range c.splitParts(interval) {
 		r.cursors = append(r.cursors, &bufferedCursor{cursor: unread})
 	}
 	c.runAfter(0, r.advance)
+	return func() { r.isEnded = true }
 }
 
 func (r *differenceReader) advance() {

@@ -27,11 +27,13 @@ type snapshot struct {
 	isReady, isDiskFull, isIndexFull bool
 	loopDelay, lag, batchInterval    time.Duration
 	// ring is nil before the node has joined.
-	ring               *ring.Ring
-	nodeID             ring.NodeID
-	ringVersion        uint64
-	copiedBytes        int64
-	refusedClientCount uint64
+	ring                   *ring.Ring
+	nodeID                 ring.NodeID
+	ringVersion            uint64
+	copiedBytes            int64
+	refusedClientCount     uint64
+	changeSetBytes         int64
+	changeSetOverflowCount uint64
 	// laggingAddress is empty unless this node leads the controller.
 	laggingAddress string
 	// The first two counts are of this node's ranges, and the others of the whole ring.
@@ -59,19 +61,21 @@ func (s *Server) newCollector() prometheus.Collector {
 
 func (s *Server) takeSnapshot(requestTime time.Duration) snapshot {
 	current := snapshot{
-		loopDelay:          s.loop.Now() - requestTime,
-		batchInterval:      s.loop.GetBatchInterval(),
-		batchTime:          s.loop.GetBatchTime(),
-		replica:            s.node.GetReplica().GetStats(),
-		storage:            s.node.GetStore().GetStats(),
-		feed:               s.node.GetFeed().GetStats(),
-		network:            s.network.GetStats(),
-		refusedClientCount: s.node.GetRefusedClientCount(),
-		laggingAddress:     s.node.GetController().GetLaggingAddress(),
-		nodeID:             s.node.GetID(),
-		isReady:            s.findReadinessProblem() == nil,
-		isDiskFull:         s.node.GetStore().IsDiskFull(),
-		isIndexFull:        s.node.GetStore().IsIndexFull(),
+		loopDelay:              s.loop.Now() - requestTime,
+		batchInterval:          s.loop.GetBatchInterval(),
+		batchTime:              s.loop.GetBatchTime(),
+		replica:                s.node.GetReplica().GetStats(),
+		storage:                s.node.GetStore().GetStats(),
+		feed:                   s.node.GetFeed().GetStats(),
+		network:                s.network.GetStats(),
+		refusedClientCount:     s.node.GetRefusedClientCount(),
+		changeSetBytes:         s.node.GetCutParticipant().GetChangeSetBytes(),
+		changeSetOverflowCount: s.node.GetCutParticipant().GetOverflowCount(),
+		laggingAddress:         s.node.GetController().GetLaggingAddress(),
+		nodeID:                 s.node.GetID(),
+		isReady:                s.findReadinessProblem() == nil,
+		isDiskFull:             s.node.GetStore().IsDiskFull(),
+		isIndexFull:            s.node.GetStore().IsIndexFull(),
 	}
 	for _, status := range s.node.GetReplica().GetRangeStatuses() {
 		if status.IsVoter {
@@ -169,6 +173,8 @@ func addStorageMetrics(c *collector) {
 	c.AddCounter("commits", "Syncs of the log.", func(s *snapshot) float64 { return float64(s.storage.SyncCount) })
 	c.AddHistogram("commit_seconds", "Duration of those syncs.", func(s *snapshot) *latency.Histogram { return &s.storage.SyncLatency })
 	c.AddCounter("cache_misses", "Values read from the disk for a request.", func(s *snapshot) float64 { return float64(s.storage.CacheMissCount) })
+	c.AddGauge("change_set_bytes", "Memory of the keys that have changed since the archive's last cut.", func(s *snapshot) float64 { return float64(s.changeSetBytes) })
+	c.AddCounter("change_set_overflows", "Times that those keys passed their limit, and were dropped.", func(s *snapshot) float64 { return float64(s.changeSetOverflowCount) })
 	c.AddGauge("live_bytes", "Bytes of the live records.", func(s *snapshot) float64 { return float64(s.storage.LiveBytes) })
 }
 

@@ -1,0 +1,215 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/archive"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+)
+
+const (
+	// The timeout of a request to a node starts low, so that a node that stops costs little of the recovery point.
+	// It doubles after every failuresPerTimeout rounds that fail in a row, and halves after successesPerTimeout that do not.
+	minRequestTimeout, maxRequestTimeout    = time.Second, 8 * time.Second
+	failuresPerTimeout, successesPerTimeout = 3, 64
+	// The delay after a failed round doubles from minRetryDelay.
+	minRetryDelay, maxRetryDelay = 10 * time.Millisecond, time.Second
+	// A coordinator lets another worker try after that many failures in a row, and after that time, since only its own path may be broken.
+	resignFailureCount, resignDelay = 8, 10 * time.Second
+	// minShareWait is how much later than its own share the coordinator awaits another, beside the time that its own took.
+	minShareWait = 250 * time.Millisecond
+)
+
+var errResigned = errors.New("its rounds keep failing, so another worker becomes the coordinator")
+
+// coordinator runs the rounds.
+type coordinator struct {
+	*Worker
+	joined *member
+	// publisher is nil before the first round and after a failed publication.
+	publisher      *archive.Publisher
+	requestTimeout time.Duration
+	// failureCount and successCount are those of the latest rounds with one outcome.
+	failureCount, successCount int
+}
+
+// runRounds returns when ctx ends, or another worker should be the coordinator.
+func (c *coordinator) runRounds(ctx context.Context) error {
+	c.requestTimeout = minRequestTimeout
+	for lastSuccess := time.Now(); ctx.Err() == nil; {
+		names, index := c.joined.listWorkers()
+		if index != 0 {
+			return errors.New("another worker has joined at the same time, and is the coordinator")
+		}
+		if c.failureCount >= resignFailureCount && time.Since(lastSuccess) >= resignDelay && len(names) > 1 {
+			return errResigned
+		}
+		startTime := time.Now()
+		err := c.runRound(ctx, startTime, names)
+		switch {
+		case ctx.Err() != nil:
+		case err == nil:
+			c.recordSuccess()
+			lastSuccess = time.Now()
+			sleep(ctx, c.config.Interval-time.Since(startTime))
+		default:
+			c.recordFailure(err)
+			sleep(ctx, min(minRetryDelay<<min(c.failureCount-1, 16), maxRetryDelay))
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (c *coordinator) recordSuccess() {
+	if c.failureCount >= failuresPerTimeout {
+		c.config.Logger.Info("cuts are published again", "failed_rounds", c.failureCount)
+	}
+	if c.failureCount, c.successCount = 0, c.successCount+1; c.successCount%successesPerTimeout == 0 {
+		c.requestTimeout = max(c.requestTimeout/2, minRequestTimeout)
+	}
+}
+
+// recordFailure warns only of repeated failures: contention on a key, or the crash of a node, fails single rounds.
+func (c *coordinator) recordFailure(cause error) {
+	c.stats.repeatedRoundCount.Add(1)
+	if c.failureCount, c.successCount = c.failureCount+1, 0; c.failureCount%failuresPerTimeout != 0 {
+		c.config.Logger.Debug("repeating a round", "error", cause)
+		return
+	}
+	c.requestTimeout = min(2*c.requestTimeout, maxRequestTimeout)
+	c.config.Logger.Warn("no cut is being published", "failed_rounds", c.failureCount, "error", cause)
+}
+
+// runRound makes one attempt to publish a cut, with a share for each of names.
+func (c *coordinator) runRound(ctx context.Context, startTime time.Time, names []string) (err error) {
+	if c.publisher == nil {
+		if c.publisher, err = c.archive.NewPublisher(ctx); err != nil {
+			c.publisher = nil
+			return fmt.Errorf("find the last cut: %w", err)
+		}
+		if last := c.publisher.GetLastCut(); last.Sequence > c.stats.getSequence() {
+			c.stats.recordCut(last.Sequence, getCutAge(last))
+		}
+	}
+	draft, own, err := c.writeCut(ctx, names)
+	if err == nil {
+		_, err = c.publisher.Publish(ctx, draft)
+		if err == nil {
+			c.stats.recordRound(c.publisher.GetLastCut().Sequence, time.Since(startTime))
+			return nil
+		}
+		if c.publisher = nil; !errors.Is(err, archive.ErrSuperseded) {
+			return err // The cut may exist.
+		}
+	}
+	own.discard(ctx)
+	return err
+}
+
+// writeCut takes a cut and has its files written. It also returns those that this worker wrote, even after an error.
+func (c *coordinator) writeCut(ctx context.Context, names []string) (draft archive.Draft, own writtenShare, err error) {
+	// The controller drops an adoption once no record needs it, while a snapshot may still have such a record.
+	earlierAdoptions, err := c.cluster.listAdoptions(ctx, c.requestTimeout)
+	if err != nil {
+		return draft, own, err
+	}
+	last := c.publisher.GetLastCut()
+	defer c.cluster.releaseCut()
+	marked, err := c.cluster.markCut(ctx, last, c.requestTimeout)
+	if err != nil {
+		return draft, own, fmt.Errorf("take a cut: %w", err)
+	}
+	draft = archive.Draft{Incarnation: marked.incarnation, Number: [2]uint64{marked.Number.Counter, marked.Number.Nonce}, Time: time.Now()}
+	if draft.Adoptions, err = c.cluster.listAdoptions(ctx, c.requestTimeout); err != nil {
+		return draft, own, err
+	}
+	draft.Adoptions = mergeAdoptions(earlierAdoptions, draft.Adoptions)
+	if parts := marked.ListResyncParts(); len(parts) > 0 && last.Sequence > 0 {
+		c.stats.resyncCount.Add(1)
+		c.config.Logger.Info("comparing ranges with the archive, since fewer than two of their voters know what has changed", "range_count", len(parts))
+	}
+	assigned := &assignment{Plan: marked.Plan, BaseSequence: last.Sequence, BaseAge: c.stats.getCutAge(), Workers: names, RequestTimeout: c.requestTimeout}
+	draft.Files, own, err = c.collectShares(ctx, assigned)
+	return draft, own, err
+}
+
+// mergeAdoptions returns later, followed by those of earlier that have ended since.
+func mergeAdoptions(earlier, later record.Adoptions) record.Adoptions {
+	type epochs struct {
+		name        string
+		after, last uint64
+	}
+	isListed := make(map[epochs]bool, len(later))
+	for _, adoption := range later {
+		isListed[epochs{adoption.Name, adoption.AfterEpoch, adoption.LastEpoch}] = true
+	}
+	return slices.Concat(later, slices.DeleteFunc(earlier, func(adoption record.Adoption) bool {
+		return isListed[epochs{adoption.Name, adoption.AfterEpoch, adoption.LastEpoch}]
+	}))
+}
+
+// collectShares writes the first share, and any other whose worker fails, leaves or is late. It returns the files of all, and those that it wrote.
+func (c *coordinator) collectShares(ctx context.Context, assigned *assignment) (files []archive.File, own writtenShare, err error) {
+	startTime := time.Now()
+	if len(assigned.Workers) > 1 {
+		c.joined.putValueAsync(assignmentsPrefix, assigned)
+	}
+	if own, err = c.writeShare(ctx, assigned, 0); err != nil {
+		return nil, own, err
+	}
+	files = own.files
+	lateTime := time.Now().Add(time.Since(startTime) + minShareWait)
+	for index := 1; index < len(assigned.Workers); index++ {
+		share, err := c.awaitShare(ctx, assigned, index, lateTime)
+		if err != nil {
+			return nil, own, err
+		}
+		files, own.writers = append(files, share.files...), append(own.writers, share.writers...)
+	}
+	return files, own, nil
+}
+
+// awaitShare returns the share with index from its worker or, if that is first, from a hedge that starts at lateTime.
+func (c *coordinator) awaitShare(ctx context.Context, assigned *assignment, index int, lateTime time.Time) (writtenShare, error) {
+	var hedged writtenShare
+	var hedgeErrors chan error
+	hedgeContext, cancelHedge := context.WithCancel(ctx)
+	defer cancelHedge()
+	for name := assigned.Workers[index]; ; {
+		var answer result
+		isAnswered := c.joined.readValue(resultsPrefix, name, &answer) && answer.Number == assigned.Plan.Number
+		if isAnswered && answer.Error == "" {
+			if cancelHedge(); hedgeErrors != nil && <-hedgeErrors == nil {
+				hedged.discard(ctx)
+			}
+			return writtenShare{files: answer.Files}, nil
+		}
+		var lateTimer <-chan time.Time
+		if names, _ := c.joined.listWorkers(); hedgeErrors == nil && (isAnswered || !slices.Contains(names, name) || !time.Now().Before(lateTime)) {
+			hedgeErrors = make(chan error, 1)
+			c.stats.hedgedShareCount.Add(1)
+			go func() {
+				var err error
+				hedged, err = c.writeShare(hedgeContext, assigned, index)
+				hedgeErrors <- err
+			}()
+		} else if hedgeErrors == nil {
+			lateTimer = time.After(time.Until(lateTime))
+		}
+		select {
+		case err := <-hedgeErrors:
+			return hedged, err
+		case <-c.joined.changes:
+		case <-lateTimer:
+		case <-ctx.Done():
+			if hedgeErrors != nil {
+				<-hedgeErrors
+			}
+			return writtenShare{}, context.Cause(ctx)
+		}
+	}
+}

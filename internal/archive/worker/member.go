@@ -1,0 +1,187 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/archive"
+	"github.com/helmsgate/ringkv/internal/node/cut"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+const (
+	// Each worker has an ephemeral key under each prefix, which ends with its writer name.
+	membersPrefix     = archive.ReservedPrefix + "members/"
+	assignmentsPrefix = archive.ReservedPrefix + "assignments/"
+	resultsPrefix     = archive.ReservedPrefix + "results/"
+	writerNamePrefix  = "ringkv-archive-"
+
+	// lease is the time after which the others replace a worker that has died or is paused.
+	lease = 2 * time.Second
+	// otherArchiveTimeout outlasts the keys of the workers of another archive that were killed just before this one started.
+	otherArchiveTimeout = 5 * lease
+)
+
+var errOtherArchive = errors.New("other workers write this cluster to another archive, and a cluster has only one: stop them, or pass their URL")
+
+// membership is the value of a key under membersPrefix.
+type membership struct {
+	ArchiveID uint64
+	// Rank exceeds those of the workers that this one found at its start.
+	Rank uint64
+}
+
+// assignment is the value of a key under assignmentsPrefix: the coordinator's present round.
+type assignment struct {
+	Plan cut.Plan
+	// BaseSequence is that of the last published cut, and BaseAge its age.
+	BaseSequence uint64
+	BaseAge      time.Duration
+	// Workers has the name of the worker of each share.
+	Workers        []string
+	RequestTimeout time.Duration
+}
+
+func (a *assignment) findWorker(name string) int { return slices.Index(a.Workers, name) }
+
+// result is the value of a key under resultsPrefix: a worker's last share.
+type result struct {
+	Number wire.CutNumber
+	Files  []archive.File
+	Error  string
+}
+
+// member is one worker's writer and view of the reserved keys. It ends with its writer's lease.
+type member struct {
+	name      string
+	archiveID uint64
+	writer    *ringkv.Writer
+	view      *ringkv.View
+	// changes has an element after any change of the view.
+	changes chan struct{}
+}
+
+// joinWorkers returns a member that follows all present ones. The caller must call leave.
+func joinWorkers(ctx context.Context, client *ringkv.Client, archiveID uint64) (_ *member, err error) {
+	m := &member{name: writerNamePrefix + strings.ToLower(rand.Text()[:12]), archiveID: archiveID, changes: make(chan struct{}, 1)}
+	m.view, err = client.NewView(ringkv.ViewConfig{OnChange: func(ringkv.Item) {
+		select {
+		case m.changes <- struct{}{}:
+		default:
+		}
+	}})
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			m.leave()
+		}
+	}()
+	if err = m.view.WatchPrefix(ctx, archive.ReservedPrefix); err != nil {
+		return nil, err
+	}
+	own := membership{ArchiveID: archiveID}
+	for deadline := time.Now().Add(otherArchiveTimeout); slices.ContainsFunc(m.listMembers(), m.isForeign) && ctx.Err() == nil; sleep(ctx, rejoinDelay) {
+		if time.Now().After(deadline) {
+			return nil, errOtherArchive
+		}
+	}
+	for _, other := range m.listMembers() {
+		own.Rank = max(own.Rank, other.Rank+1)
+	}
+	// As a tool's, its name is never reported to the application's takeover loops.
+	if m.writer, err = client.OpenWriter(ctx, m.name, ringkv.WithLease(lease), admin.MarkAsTool); err != nil {
+		return nil, err
+	}
+	return m, m.putValue(ctx, membersPrefix, own)
+}
+
+// leave hands the worker's role to the others at once, if the cluster answers. Otherwise the lease does that.
+func (m *member) leave() {
+	m.view.Close()
+	if m.writer == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), lease)
+	defer cancel()
+	_, _ = m.writer.Delete(ctx, membersPrefix+m.name)
+	_ = m.writer.Close()
+}
+
+// limitContext returns a context that also ends with the writer.
+func (m *member) limitContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		select {
+		case <-m.writer.Done():
+			cancel(fmt.Errorf("its lease of %v has ended: %w", lease, m.writer.Err()))
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+func (m *member) putValue(ctx context.Context, prefix string, value any) error {
+	encoded, err := json.Marshal(value)
+	if err == nil {
+		_, err = m.writer.Put(ctx, prefix+m.name, encoded, ringkv.Ephemeral())
+	}
+	return err
+}
+
+// putValueAsync ignores a failure, which leaves the others without the value.
+func (m *member) putValueAsync(prefix string, value any) {
+	if encoded, err := json.Marshal(value); err == nil {
+		m.writer.PutAsync(prefix+m.name, encoded, ringkv.Ephemeral())
+	}
+}
+
+// readValue reports whether the worker with name has a key under prefix, and decodes it into value.
+// It ignores a key that an application has written there.
+func (m *member) readValue(prefix, name string, value any) bool {
+	item, _ := m.view.Get(prefix + name)
+	return item.Found && item.Owner == name && strings.HasPrefix(name, writerNamePrefix) && json.Unmarshal(item.Value, value) == nil
+}
+
+type namedMembership struct {
+	name string
+	membership
+}
+
+func (m *member) isForeign(other namedMembership) bool { return other.ArchiveID != m.archiveID }
+
+// listMembers returns the workers of any archive, oldest first.
+func (m *member) listMembers() (members []namedMembership) {
+	for item := range m.view.Scan(membersPrefix) {
+		if found := (namedMembership{name: item.Key[len(membersPrefix):]}); m.readValue(membersPrefix, found.name, &found.membership) {
+			members = append(members, found)
+		}
+	}
+	slices.SortFunc(members, func(a, b namedMembership) int {
+		return cmp.Or(cmp.Compare(a.Rank, b.Rank), cmp.Compare(a.name, b.name))
+	})
+	return members
+}
+
+// listWorkers returns the names of the workers of this archive, of which the first is the coordinator, and the index of m or -1.
+// If workers of two archives have joined at the same time, those of the later one have no index.
+func (m *member) listWorkers() (names []string, ownIndex int) {
+	members := m.listMembers()
+	if len(members) > 0 && m.isForeign(members[0]) {
+		return nil, -1
+	}
+	for _, other := range slices.DeleteFunc(members, m.isForeign) {
+		names = append(names, other.name)
+	}
+	return names, slices.Index(names, m.name)
+}
