@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -26,7 +25,7 @@ func (l *workload) startAgent(ctx context.Context, random *rand.Rand) *process {
 	requireNoError(err)
 	agent := &process{Process: created, address: filepath.Join(l.directory, "agent.socket")}
 	agent.Command = []string{l.binary, "agent", "--listen", "unix:" + agent.address, "--writer", "agent", "--write-timeout", "1s", "--max-bytes", "1MiB",
-		"--state-dir", agent.DataDirectory, "--http", agent.Addresses[0], "--cluster", strings.Join(l.getAddresses(), ",")}
+		"--state-dir", agent.DataDirectory, "--http", agent.Addresses[0], formatAgentTarget(l.getAddresses(), 0)}
 	requireNoError(agent.Start())
 	time.Sleep(500 * time.Millisecond)
 	for index := range 2 {

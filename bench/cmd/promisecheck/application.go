@@ -45,9 +45,9 @@ type applicationReport struct {
 	BegunWrite *write
 }
 
-func connectUntilSuccess(addresses []string) *ringkv.Client {
+func connectUntilSuccess(addresses []string, clientNumber int) *ringkv.Client {
 	for {
-		if client, err := ringkv.Connect(context.Background(), getClientConfig(addresses)); err == nil {
+		if client, err := ringkv.Connect(context.Background(), getNumberedClientConfig(addresses, clientNumber)); err == nil {
 			return client
 		}
 	}
@@ -85,7 +85,7 @@ func runApplication() {
 		l.onBeginCall(call{Kind: callExit, Client: fmt.Sprintf("%s-%d", config.Server.Interface, config.Epoch), Start: h.getTime()})
 		os.Exit(0)
 	}
-	client := connectUntilSuccess(config.Addresses)
+	client := connectUntilSuccess(config.Addresses, config.Epoch)
 	o := l.openOwner(ctx, client, session{applicationName, config.Epoch})
 	o.clientName = fmt.Sprintf("%s-%d", applicationName, config.Epoch)
 	sendReport(applicationReport{OpenTime: h.openTimes[o.session]})

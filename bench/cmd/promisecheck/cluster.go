@@ -24,7 +24,7 @@ const (
 	credentialsVariable = "RINGKV_CREDENTIALS"
 )
 
-// process is a node or the agent. A fault holds mutex while it acts on it.
+// process is a node, a relay or the agent. A fault holds mutex while it acts on it.
 type process struct {
 	*harness.Process
 	mutex   sync.Mutex
@@ -49,6 +49,7 @@ type cluster struct {
 	firewall *harness.Firewall
 	mutex    sync.Mutex
 	nodes    []*process
+	relays   []*process
 	// runningCount counts node processes, paused ones included.
 	runningCount atomic.Int32
 }

@@ -57,6 +57,10 @@ func (f *injector) injectFaults(ctx context.Context, agent *process, load *workl
 		repeatFault(4, f.faultGap/4, f.injectNetworkFault)
 		repeatFault(7, 2*f.faultGap, f.injectPartition)
 	}
+	if f.relayCount > 0 {
+		repeatFault(12, f.faultGap, f.injectRelayFault)
+		repeatFault(13, f.faultGap, f.injectRelayFault)
+	}
 	if f.hasSlowLinks {
 		repeatFault(9, 2*f.faultGap, f.injectSlowLinks)
 	}

@@ -26,7 +26,7 @@ type options struct {
 	profileName                      string
 	binary, logRetentionBytes        string
 	seed                             uint64
-	nodeCount                        int
+	nodeCount, relayCount            int
 	duration, replaceAfter, faultGap time.Duration
 	hasNetworkFaults, hasCorruption  bool
 	hasFullDisks, hasTLS             bool
@@ -64,6 +64,7 @@ func main() {
 	flag.StringVar(&c.binary, "binary", "ringkv", "path of the ringkv binary")
 	flag.Uint64Var(&c.seed, "seed", 1, "seed of the faults and the workload")
 	flag.IntVar(&c.nodeCount, "nodes", 6, "initial number of nodes")
+	flag.IntVar(&c.relayCount, "relays", 0, "number of relays, which have faults too, and through which most clients connect")
 	flag.DurationVar(&c.duration, "duration", time.Minute, "time during which faults begin")
 	flag.DurationVar(&c.replaceAfter, "replace-after", 6*time.Second, "the nodes' --replace-after")
 	flag.StringVar(&c.logRetentionBytes, "log-retention-bytes", "1MiB", "the nodes' --log-retention-bytes")
@@ -172,6 +173,7 @@ func getAbsolutePath(path string) string {
 func runScenario(c *cluster) string {
 	h := c.history
 	c.startNodes()
+	c.startRelays()
 	random := rand.New(rand.NewPCG(c.seed, 3))
 	load := &workload{cluster: c}
 	writeContext, stopWriters := context.WithCancel(context.Background())

@@ -79,7 +79,7 @@ func (l *workload) startHost(config applicationConfig) string {
 	addresses := strings.Join(config.Addresses, ",")
 	arguments := []string{path + ".socket", addresses}
 	if config.Server.Interface == interfaceAgent {
-		arguments = []string{"agent", "--listen", "unix:" + path + ".socket", "--write-timeout", "1s", "--cluster", addresses}
+		arguments = []string{"agent", "--listen", "unix:" + path + ".socket", "--write-timeout", "1s", formatAgentTarget(config.Addresses, config.Epoch)}
 	}
 	logFile, err := os.Create(path + ".log")
 	requireNoError(err)
@@ -109,7 +109,7 @@ func (l *workload) runServer(config applicationConfig, random *rand.Rand) {
 	s := &server{owner: &owner{workload: l, clientName: fmt.Sprintf("%s-%d", config.Server.Interface, config.Epoch)}}
 	s.hasSteadyKeyCount = config.Server.HasSteadyKeyCount
 	if config.Server.Interface == interfaceGo {
-		s.driver = newGoDriver(connectUntilSuccess(config.Addresses))
+		s.driver = newGoDriver(connectUntilSuccess(config.Addresses, config.Epoch))
 	} else {
 		socketPath := l.startHost(config)
 		s.driver = &redisDriver{socketPath, connectRedis(socketPath)}

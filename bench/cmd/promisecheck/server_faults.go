@@ -143,7 +143,7 @@ func (f *injector) runHealthyTakeover(load *workload) {
 
 // injectAgentRestarts restarts an agent that stores its epoch. Between two runs, a rival sometimes opens its name.
 func (f *injector) injectAgentRestarts(ctx context.Context, random *rand.Rand) {
-	client := connectUntilSuccess(f.getAddresses())
+	client := connectUntilSuccess(f.getAddresses(), 0)
 	defer client.Close()
 	load := &workload{cluster: &cluster{history: newHistory()}}
 	for isTakeOver := true; ctx.Err() == nil; {
@@ -176,7 +176,7 @@ func (f *injector) runRestartedAgent(ctx context.Context, isTakeOver bool) (resu
 	path := filepath.Join(f.directory, restartedAgentName)
 	for isFirstStart = true; ctx.Err() == nil; isFirstStart = false {
 		command := exec.Command(f.binary, "agent", "--listen", "unix:"+path+".socket", "--writer", restartedAgentName, "--state-dir", path,
-			"--write-timeout", "1s", fmt.Sprintf("--take-over=%t", isTakeOver), "--cluster", strings.Join(f.getAddresses(), ","))
+			"--write-timeout", "1s", fmt.Sprintf("--take-over=%t", isTakeOver), formatAgentTarget(f.getAddresses(), 0))
 		agent, err := localcluster.StartWithLog(command, path+".log")
 		requireNoError(err)
 		agentContext, cancel := context.WithCancel(ctx)

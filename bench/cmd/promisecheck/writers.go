@@ -59,7 +59,7 @@ func (l *workload) createKeys(prefix string, count int) []string {
 func forkRandom(random *rand.Rand) *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }
 
 func (l *workload) connectClient() *ringkv.Client {
-	client, err := ringkv.Connect(context.Background(), getClientConfig(l.getAddresses()))
+	client, err := ringkv.Connect(context.Background(), getNumberedClientConfig(l.getAddresses(), len(l.clients)))
 	requireNoError(err)
 	l.clients = append(l.clients, client)
 	return client
