@@ -232,7 +232,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 				Loop: c.loop, Network: c.network, Addresses: addresses, UsesRelay: len(config.Relays) > 0, ClusterID: config.ClusterID, IsTool: client.IsToolContext(ctx),
 				Logger: newLoopLogger(config.Logger, c.callbacks), OnDiscoveryError: watcher.handleError,
 			},
-			View: view.Config{ReadTimeout: config.Timeout},
+			View: view.Config{Process: getProcessName(), ReadTimeout: config.Timeout},
 		})
 		c.relays, c.session, c.reader, c.dispatcher = core.Relays, core.Session, core.Reader, core.Dispatcher
 		c.session.AddListener(watcher)

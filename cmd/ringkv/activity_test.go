@@ -64,13 +64,14 @@ func TestTopNamesAHotKeyAndClientsASlowReader(t *testing.T) {
 		return clients[0].Lag > 2*time.Second
 	})
 	require.Equal(t, 1, clients[0].WatchedPrefixCount)
+	require.Regexp(t, `^ringkv\.test@.+:`+strconv.Itoa(reader.GetID())+"$", clients[0].Process)
 	require.Len(t, slices.DeleteFunc(slices.Clone(clients), func(client activity.Client) bool { return !slices.Contains(client.Writers, "market") }), 1)
 	require.Contains(t, cluster.run("clients").requireSuccess(), clients[0].Address)
 
 	waitUntil(t, "the page shows the keys, the hot key, the reader and another node's page", func() bool {
 		writeHotKey()
 		_, page := fetchURL(t, http.DefaultClient, "http://"+cluster.nodes[0].httpAddress+"/")
-		return !slices.ContainsFunc([]string{"<b>21</b>", "market/iron", clients[0].Address, "http://" + cluster.nodes[1].httpAddress + "/"},
+		return !slices.ContainsFunc([]string{"<b>21</b>", "market/iron", clients[0].Address, clients[0].Process, "http://" + cluster.nodes[1].httpAddress + "/"},
 			func(text string) bool { return !strings.Contains(page, text) })
 	})
 	cluster.nodes[1].sendSignal(syscall.SIGSTOP)
