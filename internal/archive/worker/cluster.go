@@ -20,8 +20,8 @@ import (
 const (
 	// ringProbeInterval is the time between two checks of the connection on which new rings are announced.
 	ringProbeInterval = 500 * time.Millisecond
-	// maxPagesPerLane bounds the pages, of about 1 MiB, that one lane reads ahead.
-	maxPagesPerLane = 8
+	// maxPagesPerLane bounds the pages that one lane reads ahead. Each has up to pageKeyCount keys, and usually 256 KiB.
+	maxPagesPerLane, pageKeyCount = 8, 512
 )
 
 var errNoRing = errors.New("no node has sent the ring")
@@ -97,7 +97,8 @@ func (c *cluster) prepareCoordinator(reused *reusedCoordinator, requestTimeout t
 		reused.Close()
 	}
 	*reused = reusedCoordinator{cut.NewCoordinator(cut.Config{
-		Loop: c.loop, Network: c.network, Ring: current, RequestTimeout: requestTimeout, StallTimeout: 2 * requestTimeout, MaxOpenPages: maxPagesPerLane,
+		Loop: c.loop, Network: c.network, Ring: current, RequestTimeout: requestTimeout, StallTimeout: 2 * requestTimeout,
+		MaxOpenPages: maxPagesPerLane, PageKeyCount: pageKeyCount,
 	}), requestTimeout}
 }
 

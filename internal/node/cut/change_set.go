@@ -15,6 +15,8 @@ const (
 	changedKeyBytes = 72
 	// maxChangeTrees covers the interval being written, the one being archived, and the one whose publication the node has yet to learn.
 	maxChangeTrees = 3
+	// insertBatchCount keys enter a tree together, in order. One at a time, each would find the tree evicted from the CPU's cache.
+	insertBatchCount = 512
 )
 
 // changedKey is a key with the cut counter that the node had at its last change.
@@ -24,13 +26,22 @@ type changedKey struct {
 	slot    ring.Slot
 }
 
+func compareChangedKeys(a, b changedKey) int {
+	if a.slot != b.slot {
+		return int(a.slot) - int(b.slot)
+	}
+	return strings.Compare(a.key, b.key)
+}
+
 func isChangedKeyLess(a, b changedKey) bool {
 	return a.slot < b.slot || a.slot == b.slot && a.key < b.key
 }
 
 // changeTree holds the keys that changed while the node had a cut number from first to last. Dropping it takes constant time.
 type changeTree struct {
-	keys        *btree.BTreeG[changedKey]
+	keys *btree.BTreeG[changedKey]
+	// batch holds the keys that have yet to enter keys. They count toward memoryBytes even if they are repeated.
+	batch       []changedKey
 	first, last wire.CutNumber
 	memoryBytes int64
 }
@@ -39,18 +50,28 @@ func newChangeTree(number wire.CutNumber) *changeTree {
 	return &changeTree{keys: btree.NewBTreeGOptions(isChangedKeyLess, btree.Options{NoLocks: true}), first: number, last: number}
 }
 
-// addKey returns the memory that it has added.
-func (t *changeTree) addKey(slot ring.Slot, key string) (addedBytes int64) {
+func (t *changeTree) addKey(slot ring.Slot, key string) {
 	// The clone keeps a key from retaining the message that it came in.
-	if _, isRepeated := t.keys.Set(changedKey{strings.Clone(key), t.last.Counter, slot}); !isRepeated {
-		addedBytes = int64(changedKeyBytes + len(key))
+	t.batch = append(t.batch, changedKey{strings.Clone(key), t.last.Counter, slot})
+	if t.memoryBytes += int64(changedKeyBytes + len(key)); len(t.batch) == insertBatchCount {
+		t.insertBatch()
 	}
-	t.memoryBytes += addedBytes
-	return addedBytes
+}
+
+func (t *changeTree) insertBatch() {
+	slices.SortFunc(t.batch, compareChangedKeys)
+	var hint btree.PathHint
+	for _, added := range t.batch {
+		if _, isRepeated := t.keys.SetHint(added, &hint); isRepeated {
+			t.memoryBytes -= int64(changedKeyBytes + len(added.key))
+		}
+	}
+	t.batch = t.batch[:0]
 }
 
 // listKeys returns up to maxCount keys of interval that changed at since or later, in order, and the end of what it has examined.
 func (t *changeTree) listKeys(interval wire.ScanInterval, since wire.CutNumber, maxCount int) (keys []candidate, end wire.ScanPosition) {
+	t.insertBatch()
 	end = interval.End
 	t.keys.Ascend(changedKey{key: interval.Start.Key, slot: ring.Slot(interval.Start.Slot)}, func(changed changedKey) bool {
 		position := wire.ScanPosition{Slot: uint32(changed.slot), Key: changed.key}
@@ -86,8 +107,14 @@ type changeSet struct {
 	// spans is in slot order.
 	spans []trackedSpan
 	// published is the highest number that a coordinator has named as its last cut. Earlier changes may have been dropped.
-	published   wire.CutNumber
-	memoryBytes int64
+	published wire.CutNumber
+}
+
+func (s *changeSet) getMemoryBytes() (memoryBytes int64) {
+	for _, tree := range s.trees {
+		memoryBytes += tree.memoryBytes
+	}
+	return memoryBytes
 }
 
 // startInterval follows a rise of the cut number. From now on the set also tracks voted.
@@ -96,6 +123,7 @@ func (s *changeSet) startInterval(number wire.CutNumber, voted []wire.SnapshotRa
 		s.trees = append(s.trees, newChangeTree(number))
 	} else {
 		// Rounds keep failing. The next cut then also lists keys that changed after it, which is harmless.
+		s.trees[len(s.trees)-1].insertBatch()
 		s.trees[len(s.trees)-1].last = number
 	}
 	for _, added := range voted {
@@ -138,7 +166,7 @@ func (s *changeSet) hasChanges(span ring.Span, since wire.CutNumber) bool {
 func (s *changeSet) addKey(slot ring.Slot, key string) {
 	for index := range s.spans {
 		if s.spans[index].Contains(slot) {
-			s.memoryBytes += s.trees[len(s.trees)-1].addKey(slot, key)
+			s.trees[len(s.trees)-1].addKey(slot, key)
 			return
 		}
 	}
@@ -150,7 +178,6 @@ func (s *changeSet) dropPublished(published wire.CutNumber) {
 		s.published = published
 	}
 	for len(s.trees) > 1 && s.trees[0].last.Compare(s.published) < 0 {
-		s.memoryBytes -= s.trees[0].memoryBytes
 		s.trees = slices.Delete(s.trees, 0, 1)
 	}
 }

@@ -81,14 +81,14 @@ func (p *Participant) HandleSaved(slot ring.Slot, key string, saved record.Versi
 	if a.capture != nil {
 		a.capture.handleSaved(slot, key, saved)
 	}
-	if a.changes.addKey(slot, key); a.changes.memoryBytes > p.maxChangeSetBytes {
+	if a.changes.addKey(slot, key); a.changes.getMemoryBytes() > p.maxChangeSetBytes {
 		a.changes = changeSet{}
 		p.overflowCount++
 	}
 }
 
 // GetChangeSetBytes returns the memory of the keys that have changed since the archive's last cut.
-func (p *Participant) GetChangeSetBytes() int64 { return p.archive.changes.memoryBytes }
+func (p *Participant) GetChangeSetBytes() int64 { return p.archive.changes.getMemoryBytes() }
 
 // GetOverflowCount returns how often those keys have passed their limit, and were dropped.
 func (p *Participant) GetOverflowCount() uint64 { return p.overflowCount }

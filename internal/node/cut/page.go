@@ -10,11 +10,15 @@ import (
 )
 
 const (
-	maxOpenReads = 32
+	maxOpenReads = 64
 	// A page ends at the first of these limits, which keep one step of the loop near 1 ms.
 	maxPageKeys  = 4096
 	maxPageSlots = 4096
 	maxPageBytes = 1 << 20
+	// The archive reads twice a second at any load, so its pages are smaller, and a request of a client waits for one at most.
+	maxArchivePageBytes = 256 << 10
+	// prefetchCount keys fit the CPU's cache until their lookup.
+	prefetchCount = 64
 )
 
 // getSpan returns the slots that interval touches, and whether it is a valid interval with any.
@@ -28,6 +32,27 @@ func getSpan(interval wire.ScanInterval) (span ring.Span, isValid bool) {
 }
 
 func (p *Participant) handleRead(connection eventloop.Connection, request *wire.ReadSnapshot) {
+	if request.Selection == wire.SelectAll && !request.OmitsValues || p.openReadCount >= maxOpenReads {
+		p.serveRead(connection, request)
+		return
+	}
+	p.openReadCount++
+	if p.queuedReads.PushBack(func() { p.serveRead(connection, request) }); p.queuedReads.Len() == 1 {
+		p.loop.After(0, p.serveQueuedRead)
+	}
+}
+
+func (p *Participant) serveQueuedRead() {
+	if p.isClosed {
+		return
+	}
+	p.openReadCount--
+	if p.queuedReads.PopFront()(); p.queuedReads.Len() > 0 {
+		p.loop.After(0, p.serveQueuedRead)
+	}
+}
+
+func (p *Participant) serveRead(connection eventloop.Connection, request *wire.ReadSnapshot) {
 	reply := &wire.SnapshotReply{RequestID: request.RequestID}
 	span, isValid := getSpan(request.Interval)
 	source := p.useCapture(request.Target)
@@ -38,7 +63,7 @@ func (p *Participant) handleRead(connection eventloop.Connection, request *wire.
 		reply.Status, reply.Reason = wire.StatusWrongNode, missingSnapshotReason
 	case request.Selection == wire.SelectChanged && (source != p.archive.capture || !p.archive.changes.hasChanges(span, request.Since)):
 		reply.Status, reply.Reason = wire.StatusWrongNode, "it has dropped its set of changed keys"
-	case p.openReadCount == maxOpenReads:
+	case p.openReadCount >= maxOpenReads:
 		reply.Status = wire.StatusOverloaded
 	default:
 		if err := source.snapshot.Check(span); err != nil {
@@ -139,13 +164,16 @@ func lookUpPage(snapshot Snapshot, request *wire.ReadSnapshot, trees []*changeTr
 		changed, interval.End = tree.listKeys(interval, request.Since, maxCount)
 		candidates = mergeSorted(candidates, changed, compareCandidates)
 	}
-	remainingBytes := maxPageBytes
+	remainingBytes := maxArchivePageBytes
 	for index, next := range candidates {
 		if next.Compare(interval.End) >= 0 {
 			break
 		}
 		if index == maxCount || remainingBytes <= 0 {
 			return records, next.ScanPosition
+		}
+		if index%prefetchCount == 0 {
+			snapshot.PrefetchKeys(min(prefetchCount, len(candidates)-index), func(offset int) string { return candidates[index+offset].Key })
 		}
 		if header := snapshot.FindRecord(ring.Slot(next.Slot), next.Key); !next.isKnown || header.Version.Compare(next.knownVersion) > 0 {
 			records = append(records, record.Record{Key: next.Key, Header: header})

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gammazero/deque"
+
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -33,6 +35,8 @@ type Snapshot interface {
 	ScanSlot(slot ring.Slot, startKey string, visit func(key string, header record.Header) bool)
 	// FindRecord returns the header of key, which is in slot. It is zero for an absent key.
 	FindRecord(slot ring.Slot, key string) record.Header
+	// PrefetchKeys loads into the CPU cache what FindRecord will read for count keys.
+	PrefetchKeys(count int, getKey func(index int) string)
 	// GetRemainingTTL returns an upper bound on what remained of expiry, which the record of key has, when the snapshot was taken.
 	GetRemainingTTL(key string, expiry record.Expiry) time.Duration
 	// BorrowValues fills in the values of records, which are valid until done returns.
@@ -69,7 +73,9 @@ type Participant struct {
 	maxChangeSetBytes int64
 	overflowCount     uint64
 	// expiryTimer is set while there is a capture or a change set.
-	expiryTimer   eventloop.Timer
+	expiryTimer eventloop.Timer
+	// queuedReads holds the reads of the archive, which take turns with all other work. Each counts in openReadCount.
+	queuedReads   deque.Deque[func()]
 	openReadCount int
 	isClosed      bool
 }

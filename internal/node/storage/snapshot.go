@@ -189,6 +189,11 @@ func (p *Snapshot) ScanSlot(slot ring.Slot, startKey string, visit func(key stri
 	}
 }
 
+// PrefetchKeys is [Store.PrefetchKeys].
+func (p *Snapshot) PrefetchKeys(count int, getKey func(position int) string) {
+	p.store.PrefetchKeys(count, getKey)
+}
+
 // FindRecord returns the header of key, which is in slot. It is zero for an absent key.
 func (p *Snapshot) FindRecord(slot ring.Slot, key string) record.Header {
 	if preserved := p.findPreimage(slot, key); preserved != nil {

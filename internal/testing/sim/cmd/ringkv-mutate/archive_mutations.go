@@ -26,7 +26,6 @@ var archiveMutations = []mutation{
 
 	// Validity.
 	newMutation("archive-reads-one-voter", "node/cut/pair.go", "askVoter(voters[1], request.Selection", "askVoter(voters[map[bool]int{true: 1}[request.Selection == wire.SelectAll]], request.Selection"),
-	newMutation("archive-omits-pending-records", "node/storage/snapshot.go", "return lookup.State.GetNewest()", "return lookup.State.Saved"),
 	skipStatement("archive-lists-no-pending-key", markerFile, "a.pendingKeys.addKey(ring.HashKey(key), key)"),
 	skipStatement("archive-waits-for-no-pending-record", captureFile, "reply.InvalidSlots = append(reply.InvalidSlots, ring.HashKey(key))"),
 	disableCondition("archive-any-generation-settles", captureFile, "saved.Generation != pending.Generation"),

@@ -150,6 +150,10 @@ var mutations = []mutation{
 	newMutation("cut-holds-no-input", "node/cut/gate.go", "; isCommand {", "; isCommand || true {"),
 	newMutation("cut-ignores-dialed-connections", "node/cut/gate.go", "return gatedNetwork{network, p}", "return network"),
 	newMutation("cut-reads-one-voter", "node/cut/pair.go", "askVoter(voters[1], ", "askVoter(voters[0], "),
-	newMutation("snapshot-omits-pending-records", "node/storage/snapshot.go", "visitRecord(key, state.GetNewest())", "visitRecord(key, state.Saved)"),
+	{"snapshot-omits-pending-records", []replacement{
+		{"node/storage/snapshot.go", "visitRecord(key, state.GetNewest())", "visitRecord(key, state.Saved)"},
+		{"node/storage/snapshot.go", "return lookup.State.GetNewest()", "return lookup.State.Saved"},
+		{captureFile, "if !c.hasSpan(", "if true || !c.hasSpan("},
+	}},
 	skipStatement("snapshot-keeps-no-preimage", "node/storage/snapshot.go", "p.preimages.Set(added)"),
 }
