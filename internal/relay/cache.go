@@ -149,6 +149,9 @@ func (c *cache) PeekSaved(_ storage.Handle, key string) (saved record.Record, ha
 	return saved, hasValue
 }
 
+// AttachAnchor implements feed.Store. A mirror has only whole values.
+func (*cache) AttachAnchor(*record.Record) bool { return false }
+
 // ReadValues implements feed.Store.
 func (c *cache) ReadValues(records []record.Record, done func(errors []error)) {
 	c.loop.Defer(func() { done(slices.Repeat([]error{errNotCached}, len(records))) })

@@ -62,7 +62,7 @@ func (f *Feed) selectRecord(selected *selection, saved *record.Record, hasValue 
 		if selected.load != nil {
 			selected.remainingBytes -= int(saved.ValueLength)
 		}
-	case hasValue:
+	case hasValue || f.store.AttachAnchor(saved):
 		f.addRecord(selected, saved, wire.ValueIncluded)
 	default:
 		selected.missing = append(selected.missing, *saved)

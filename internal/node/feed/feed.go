@@ -27,6 +27,8 @@ import (
 type Store interface {
 	// PeekSaved returns the saved record of key, with its value if that is in memory. The value is valid only in the running callback.
 	PeekSaved(handle storage.Handle, key string) (saved record.Record, hasValue bool)
+	// AttachAnchor gives a result of PeekSaved, whose value may be only a delta, its whole value if that is in memory. It reports whether it did.
+	AttachAnchor(saved *record.Record) bool
 	// GetRemainingTTL returns an upper bound on what remains of expiry, which a record of key has.
 	GetRemainingTTL(key string, expiry record.Expiry) time.Duration
 	// GetHead returns the end of the node's change log.

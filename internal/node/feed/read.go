@@ -180,7 +180,7 @@ func (f *Feed) sendWithValues(connection eventloop.Connection, reply *wire.ReadR
 		if !hasValue {
 			*saved, hasValue = f.store.PeekSaved(0, saved.Key)
 		}
-		if !hasValue {
+		if !hasValue && !f.store.AttachAnchor(saved) {
 			missing, missingIndexes = append(missing, *saved), append(missingIndexes, index)
 		}
 	}

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"slices"
+
 	"github.com/helmsgate/ringkv/internal/node/storage/index"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
@@ -49,6 +51,20 @@ func (s *Store) PeekSaved(handle Handle, key string) (saved record.Record, hasVa
 	}
 	saved = record.Record{Key: key, Header: lookup.State.Saved, Value: s.borrowValue(lookup.State.SavedValue.GetRemainder(&lookup.State.Saved))}
 	return saved, saved.Describes(saved.Value)
+}
+
+// AttachAnchor gives saved, a result of [Store.PeekSaved] that is still valid, its whole value if that is a delta record
+// whose two parts are in memory. It reports whether it did.
+func (s *Store) AttachAnchor(saved *record.Record) bool {
+	var held heldValue
+	if !saved.OmitsAnchor(saved.Value) || !s.lookUpValue(saved.Key, saved.Version, &held) {
+		return false
+	}
+	anchor := s.borrowValue(held.reference.GetAnchor(&held.header))
+	if anchor != nil {
+		saved.Value = slices.Concat(anchor, saved.Value)
+	}
+	return anchor != nil
 }
 
 // GetFollowedAnchor returns the record.Header.GetFollowedAnchor of the saved record of key. With a stale handle it may return zero.

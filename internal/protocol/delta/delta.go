@@ -78,6 +78,11 @@ func newParser(delta []byte) parser {
 }
 
 func (p *parser) readInteger(limit int) int {
+	if len(p.remaining) > 0 && int(p.remaining[0]) <= min(limit, 0x7f) {
+		number := p.remaining[0]
+		p.remaining = p.remaining[1:]
+		return int(number)
+	}
 	number, size := binary.Uvarint(p.remaining)
 	if size <= 0 || number > uint64(limit) {
 		p.isMalformed = true

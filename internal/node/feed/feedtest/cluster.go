@@ -12,6 +12,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/record/recordtest"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 )
@@ -110,6 +111,15 @@ func (c *Cluster) Put(key string, value []byte) record.Record {
 	stored, isCompressed := record.CompressValue(value)
 	header := record.Header{Owner: record.Writer{Name: "owner", Epoch: 1}, Compressed: isCompressed, ValueLength: uint32(len(stored))}
 	return c.save(record.Record{Key: key, Header: header, Value: stored})
+}
+
+// PutDelta is Put as a delta record, if the key's last record has a value that can be its anchor.
+func (c *Cluster) PutDelta(key string, value []byte) record.Record {
+	writes := c.History[key]
+	if len(writes) == 0 || writes[len(writes)-1].ValueLength == 0 {
+		return c.Put(key, value)
+	}
+	return c.save(recordtest.NewDelta(writes[len(writes)-1].Record, record.Version{}, value))
 }
 
 // Delete saves a tombstone, which is owned if owner is not empty.

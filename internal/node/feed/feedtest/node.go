@@ -111,7 +111,7 @@ func (n *Node) expose(key string, writeCount int) {
 	case n.cluster.History[key][writeCount-1].Grouped:
 		n.Feed.HandleGroupedSaved(slot, key)
 	default:
-		n.Feed.HandleSaved(slot, key, 0)
+		n.Feed.HandleSavedDelta(slot, key, 0, n.cluster.History[key][writeCount-1].GetFollowedAnchor())
 	}
 }
 
@@ -206,7 +206,19 @@ func (n *Node) PeekSaved(_ storage.Handle, key string) (saved record.Record, has
 			n.lentValues = append(n.lentValues, saved.Value)
 		}
 	}
+	if saved.IsDelta() {
+		saved.Value = saved.GetDelta(saved.Value)
+	}
 	return saved, len(saved.Value) == int(saved.ValueLength)
+}
+
+// AttachAnchor implements feed.Store.
+func (n *Node) AttachAnchor(saved *record.Record) bool {
+	if !saved.OmitsAnchor(saved.Value) || n.cluster.World.Random().Float64() < n.cluster.DiskReadShare {
+		return false
+	}
+	saved.Value = n.getValue(saved.Key)
+	return true
 }
 
 // ReadValues implements feed.Store.
