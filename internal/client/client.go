@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/relays"
+	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/client/writer"
@@ -17,6 +18,7 @@ import (
 type Config struct {
 	// If Session.UsesRelay, its Addresses, Network and OnDiscoveryError are those of relays.
 	Session session.Config
+	Router  router.Config
 	// Only the tuning fields of these are read.
 	Relays relays.Config
 	View   view.Config
@@ -40,6 +42,7 @@ type Core struct {
 	// Relays is nil for a client that dials the nodes.
 	Relays     *relays.Selector
 	Session    *session.Session
+	Router     *router.Router
 	Reader     *view.Reader
 	Dispatcher *writer.Dispatcher
 }
@@ -48,10 +51,11 @@ type Core struct {
 // the client's reads reflect it.
 func New(config Config) Core {
 	connections, selector := newSession(config.Session, config.Relays)
-	config.View.Loop, config.View.Session = config.Session.Loop, connections
+	routes := router.New(config.Session.Loop, connections, config.Router)
+	config.View.Loop, config.View.Session, config.View.Router = config.Session.Loop, connections, routes
 	reader := view.NewReader(config.View)
 	config.Writer.Loop, config.Writer.Session, config.Writer.OnSaved = config.Session.Loop, connections, reader.HandleOwnWrite
-	config.Writer.OnCommitted, config.Writer.GetSource = reader.HandleOwnCommit, reader.GetSource
+	config.Writer.OnCommitted, config.Writer.Router = reader.HandleOwnCommit, routes
 	if observe := config.OnSaved; observe != nil {
 		config.Writer.OnCommitted = func(records []record.Record, startTime time.Duration, done func()) {
 			for _, saved := range records {
@@ -64,7 +68,7 @@ func New(config Config) Core {
 			reader.HandleOwnWrite(saved, startTime, done)
 		}
 	}
-	return Core{Relays: selector, Session: connections, Reader: reader, Dispatcher: writer.NewDispatcher(config.Writer)}
+	return Core{Relays: selector, Session: connections, Router: routes, Reader: reader, Dispatcher: writer.NewDispatcher(config.Writer)}
 }
 
 func newSession(config session.Config, tuning relays.Config) (connections *session.Session, selector *relays.Selector) {

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/node/feed"
@@ -50,6 +51,7 @@ type Config struct {
 
 	// Only the tuning fields of these are read.
 	Session session.Config
+	Router  router.Config
 	View    view.Config
 	Feed    feed.Config
 }
@@ -107,7 +109,7 @@ func New(config Config) *Relay {
 	config.Session.Loop, config.Session.Network, config.Session.Logger = config.Loop, config.Network, config.Logger
 	config.Session.Addresses, config.Session.ClusterID = config.Addresses, config.ClusterID
 	r.session = session.New(config.Session)
-	config.View.Loop, config.View.Session = config.Loop, r.session
+	config.View.Loop, config.View.Session, config.View.Router = config.Loop, r.session, router.New(config.Loop, r.session, config.Router)
 	r.reader = view.NewReader(config.View)
 	r.session.AddListener(ringListener{r})
 

@@ -14,11 +14,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
-const (
-	maxHedgeDelay = 500 * time.Millisecond
-	// maxOpenCalls limits the requests of plain reads that are in progress.
-	maxOpenCalls = 1 << 16
-)
+// maxOpenCalls limits the requests of plain reads that are in progress.
+const maxOpenCalls = 1 << 16
 
 var errDisconnected = errors.New("disconnected")
 
@@ -57,16 +54,6 @@ type attempt struct {
 	barrier   wire.BarrierMode
 	sentClock uint64
 	sentTime  time.Duration
-}
-
-// latencyEstimate is a smoothed mean and deviation, as in TCP's retransmission timer.
-type latencyEstimate struct {
-	mean, deviation time.Duration
-}
-
-func (e *latencyEstimate) addSample(latency time.Duration) {
-	e.deviation += ((latency - e.mean).Abs() - e.deviation) / 4
-	e.mean += (latency - e.mean) / 8
 }
 
 func (r *Reader) startCall(started *call) {
@@ -108,11 +95,11 @@ func (c *call) sendAttempt() {
 		c.fail(r.session.Explain(err))
 		return
 	}
-	if c.isReceivingPage(now) {
-		c.task.RunAt(min(now+r.getHedgeDelay(), c.deadline))
+	if c.isReceivingPage() {
+		c.task.RunAt(min(now+r.router.GetReadHedgeDelay(c.request.Barrier), c.deadline))
 		return
 	}
-	id, readyTime := r.selectVoter(c.route, func(id ring.NodeID) bool {
+	id, readyTime := r.router.ChooseReader(c.route.Range, func(id ring.NodeID) bool {
 		return c.onlyNode != 0 && id != c.onlyNode ||
 			slices.ContainsFunc(c.attempts, func(open *attempt) bool { return open.node == id })
 	})
@@ -133,11 +120,14 @@ func (c *call) sendAttempt() {
 	c.attempts, r.attempts[sent.requestID] = append(c.attempts, sent), sent
 	c.request.RequestID, c.request.Barrier = sent.requestID, sent.barrier
 	r.session.Send(id, &c.request)
-	c.task.RunAt(min(now+r.getHedgeDelay()*time.Duration(len(c.attempts)), c.deadline))
+	c.task.RunAt(min(now+r.router.GetReadHedgeDelay(c.request.Barrier)*time.Duration(len(c.attempts)), c.deadline))
 }
 
-func (r *Reader) getHedgeDelay() time.Duration {
-	return min(max(2*r.readLatency.mean+4*r.readLatency.deviation, r.config.MinHedgeDelay), maxHedgeDelay)
+// isReceivingPage reports whether c asks for several records, and their reply is probably arriving.
+// The read of one key is hedged anyway, since that matters more for its latency.
+func (c *call) isReceivingPage() bool {
+	return (c.request.IsScan || len(c.request.Keys) > 1) &&
+		slices.ContainsFunc(c.attempts, func(open *attempt) bool { return c.reader.router.IsReceivingPage(open.node) })
 }
 
 // getBacklogTime returns when the reply to an open attempt last advanced behind other bytes, or zero.
@@ -194,21 +184,21 @@ func (r *Reader) handleReadReply(id ring.NodeID, reply *wire.ReadReply) {
 			c.fail(err)
 			return
 		}
-		r.markFailed(c.route, id)
+		r.router.RecordReadFailure(c.route.Range, id)
 		c.handleFailure(answered, err)
 		return
 	}
 	c.stop()
-	c.route.failureCount = 0
-	r.markAnswered(c.route, id, reply.IsStale)
+	c.route.RecordCompletion()
+	r.router.RecordAnswer(c.route.Range, id, reply.IsStale)
 	if answered.barrier != wire.BarrierNone {
 		c.route.recordBarrier(id, answered.sentClock)
 	}
 	if c.onlyNode == 0 {
 		c.route.recordObservation(id, r.advanceClock())
-		r.readLatency.addSample(r.loop.Now() - answered.sentTime)
+		r.router.RecordReadLatency(answered.barrier, answered.sentTime)
 	}
-	if overtaken := c.attempts[0].node; overtaken != id && overtaken != c.route.source {
+	if overtaken := c.attempts[0].node; overtaken != id && overtaken != c.route.GetSource() {
 		// Without a stream there are no heartbeats, so this is the only sign of silence.
 		r.session.Probe(overtaken)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/node/feed/feedtest"
@@ -69,9 +70,14 @@ func (l *advancingLoop) Now() time.Duration {
 }
 
 func startClient(t testing.TB, cluster *feedtest.Cluster, address string, config Config) *testClient {
+	return startTunedClient(t, cluster, address, config, router.Config{})
+}
+
+func startTunedClient(t testing.TB, cluster *feedtest.Cluster, address string, config Config, tuning router.Config) *testClient {
 	process := cluster.World.StartProcess(address)
 	config.Loop = &advancingLoop{Process: process}
 	config.Session = session.New(session.Config{Loop: process, Network: process, Addresses: cluster.GetAddresses()})
+	config.Router = router.New(config.Loop, config.Session, tuning)
 	values := &valueGate{}
 	config.Session.AddListener(values)
 	values.reader = NewReader(config)
@@ -80,7 +86,7 @@ func startClient(t testing.TB, cluster *feedtest.Cluster, address string, config
 
 // startDefaultClient returns a client of 3 nodes that have completed a barrier.
 func startDefaultClient(t testing.TB, feedConfig feed.Config) *testClient {
-	client := startClient(t, feedtest.NewCluster(1, 3, feedConfig), clientAddress, Config{StaleAfter: feedConfig.StaleAfter})
+	client := startTunedClient(t, feedtest.NewCluster(1, 3, feedConfig), clientAddress, Config{}, router.Config{StaleAfter: feedConfig.StaleAfter})
 	client.World.RunFor(10 * time.Millisecond)
 	return client
 }
@@ -134,7 +140,7 @@ func (c *testClient) waitForValue(v *View, key, expected string) {
 
 // findSourceNode returns the node that a read of key would go to.
 func (c *testClient) findSourceNode(key string) *feedtest.Node {
-	id, _ := c.reader.selectVoter(c.reader.findRoute(ring.HashKey(key)), nil)
+	id, _ := c.reader.router.ChooseReader(c.reader.router.FindRange(ring.HashKey(key)), nil)
 	return c.Nodes[id-1]
 }
 

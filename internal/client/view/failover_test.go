@@ -183,7 +183,7 @@ func TestViewsSpreadEvenlyAndReturnToARestartedNode(t *testing.T) {
 		require.NoError(t, c.watchPrefix(c.reader.NewView(Options{}), ""))
 		sources := map[ring.NodeID]bool{}
 		for _, current := range c.reader.routes {
-			sources[current.source] = true
+			sources[current.GetSource()] = true
 		}
 		require.Len(t, sources, nodeCount/ring.ReplicaCount)
 	}

@@ -60,7 +60,7 @@ func (l *lagReporter) chooseReceivers() []ring.NodeID {
 	var trusted, suspected []ring.NodeID
 	var unconnected ring.NodeID
 	for offset := 0; offset < len(current.Nodes) && len(trusted) < wire.MaxLagReceivers; offset++ {
-		switch member := &current.Nodes[(l.reader.placementSeed+uint64(offset))%uint64(len(current.Nodes))]; {
+		switch member := &current.Nodes[(l.reader.router.GetSeed()+uint64(offset))%uint64(len(current.Nodes))]; {
 		case !connections.IsConnected(member.ID):
 			if member.State.IsRunning() && !connections.IsSuspected(member.ID) {
 				unconnected = member.ID

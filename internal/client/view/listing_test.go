@@ -36,8 +36,9 @@ func TestRangeKeepsItsSourceWhileAnEmptiedStreamIsOpen(t *testing.T) {
 	v := c.startView("key")
 	current, p := c.reader.findRoute(ring.HashKey("key")), v.findPartition(computeTag("key"))
 	v.Unwatch([]string{"key"})
-	c.reader.monitorSources()
-	require.Equal(t, p.source.id, current.source)
-	c.waitUntil("the range has no source", func() bool { return current.source == 0 })
+	isWatched, hasOpenStream := routedStreams{c.reader}.ReopenStreams(current.Range)
+	require.True(t, isWatched && hasOpenStream)
+	require.Equal(t, p.source.id, current.GetSource())
+	c.waitUntil("the range has no source", func() bool { return current.GetSource() == 0 })
 	require.Nil(t, p.source)
 }

@@ -10,12 +10,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
-// A load takes as long as its data needs, so only a time without progress ends it or moves it. If 400 clients share a link
-// and each gave up after 10 s, or left a late source, all would start again. See journal/decisions/load-progress.md.
-
-// These are the silences for which a loading stream stays with a congested source. TCP repeats a segment that a
-// congested link has dropped after 200 ms, 600 ms and 1.4 s. The shorter one keeps the lag of loaded keys under 1 s.
-const loadSilenceTimeout, loadedSilenceTimeout = 2 * time.Second, 500 * time.Millisecond
+// A load takes as long as its data needs, so only a time without progress ends it. If 400 clients share a link
+// and each gave up after 10 s, all would start again. See journal/decisions/load-progress.md.
 
 // loadProgress is how a partition's requests have advanced, over all of its streams.
 type loadProgress struct {
@@ -85,43 +81,5 @@ func (v *View) listListingPartitions(watch *prefixWatch) []*partition {
 	return slices.DeleteFunc(slices.Clone(v.listPartitions(watch.span)), func(p *partition) bool {
 		_, isOpen := p.listings[watch]
 		return !isOpen
-	})
-}
-
-// isDeliveringLoad reports whether current has a load on its source, which still delivers current data but may be congested.
-// A move would have the bytes in flight sent again. If it returns true, the range is checked again in time.
-func (r *Reader) isDeliveringLoad(current *route, now time.Duration) bool {
-	streaming, serving := r.sourcesByID[current.source], current.findVoter(current.source)
-	if streaming == nil || serving == nil || r.isStale(serving, now) {
-		return false
-	}
-	isLoading, isLargeFirstLoad, timeout := false, false, loadSilenceTimeout
-	for _, p := range streaming.partitions {
-		if p.route == current {
-			if isLoading = isLoading || p.isLoading(); p.load.hasCompleted {
-				timeout = loadedSilenceTimeout
-			} else if p.loadedRecordCount > 0 {
-				isLargeFirstLoad = true
-			}
-		}
-	}
-	if !isLoading {
-		return false
-	}
-	progress := r.session.GetProgress(streaming.id)
-	return (isLargeFirstLoad || isCongested(progress, now)) && !r.hasPassed(progress.ReceivedAt+timeout, now)
-}
-
-func isCongested(progress eventloop.Progress, now time.Duration) bool {
-	backlogTime := progress.GetBacklogTime(now)
-	return progress.HasPartialMessage() || backlogTime != 0 && now-backlogTime < loadSilenceTimeout
-}
-
-// isReceivingPage reports whether c asks for several records, and their reply is probably arriving over a congested link.
-// A hedge would send them again. The read of one key is hedged anyway, since that matters more for its latency.
-func (c *call) isReceivingPage(now time.Duration) bool {
-	return (c.request.IsScan || len(c.request.Keys) > 1) && slices.ContainsFunc(c.attempts, func(open *attempt) bool {
-		progress := c.reader.session.GetProgress(open.node)
-		return isCongested(progress, now) && now-progress.ReceivedAt < loadedSilenceTimeout
 	})
 }

@@ -81,7 +81,7 @@ func TestLoadLeavesACongestedSourceThatFails(t *testing.T) {
 		failed = c.Nodes[v.partitions[0].source.id-1]
 		c.World.Partition([]string{clientAddress}, []string{failed.Address})
 	})
-	require.NoError(t, c.waitForResult(func(done func(error)) { v.WatchPrefixWithTimeout("k/", 2*loadSilenceTimeout, done) }))
+	require.NoError(t, c.waitForResult(func(done func(error)) { v.WatchPrefixWithTimeout("k/", 4*time.Second, done) }))
 	require.Len(t, formatItems(v.Scan("k/")), len(keys))
 }
 
@@ -121,7 +121,7 @@ func TestSlowClientHasLittleOfALoadInFlight(t *testing.T) {
 	v.WatchPrefix("k/", func(error) {})
 	for range 8 {
 		c.World.RunFor(time.Second)
-		inFlightBytes := int(c.GetStats().SentBytes - c.reader.session.GetProgress(c.reader.routes[0].source).ReceivedBytes)
+		inFlightBytes := int(c.GetStats().SentBytes - c.reader.session.GetProgress(c.reader.routes[0].GetSource()).ReceivedBytes)
 		require.Less(t, inFlightBytes, c.process.Hardware.LinkBytesPerSecond/2)
 	}
 }

@@ -173,7 +173,7 @@ func TestNodeThatHasTakenOverManyKeysStillTakesPrefixes(t *testing.T) {
 	keys := c.putKeys("k/", 1400, nil)
 	first := c.startView(keys[0])
 	require.NoError(t, c.watchKeys(first, keys...))
-	c.reader.config.RebalanceInterval = time.Hour
+	c.reader.router.GetConfig().RebalanceInterval = time.Hour
 	source := first.partitions[0].source.id
 	// A failover subscribes in this way.
 	for page := range slices.Chunk(c.putKeys("other/", 1400, nil), wire.MaxKeysPerRequest) {
@@ -196,7 +196,7 @@ func TestNodeThatHasTakenOverManyKeysStillTakesPrefixes(t *testing.T) {
 // It reports whether the watch completed before the new stream had compared the loaded keys.
 func loadAcrossComparison(t *testing.T, loadedCount int, isCursorOutdated bool, newKeys ...string) (isEarly bool) {
 	c := startSlowClient(t)
-	c.reader.config.RebalanceInterval = time.Hour
+	c.reader.router.GetConfig().RebalanceInterval = time.Hour
 	for _, key := range newKeys {
 		c.Put(key, []byte("new"))
 	}

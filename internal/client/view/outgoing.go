@@ -29,7 +29,7 @@ func (p *partition) moveStream(id ring.NodeID) {
 		p.sendTick()
 	case p.isVerified() && len(p.requests)+len(p.listings)+len(p.pendingValues)+len(p.stagedRecords) == 0:
 		invariant.Check(p.outgoing.source == nil, "stream %d has reconciled beside an outgoing one", p.streamID)
-		p.source.removePartition(p)
+		p.view.reader.removePartition(p)
 		p.stream, p.outgoing = stream{}, outgoingStream{p.stream, p.view.loop.Now()}
 	default:
 		p.closeStream()

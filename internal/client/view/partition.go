@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
@@ -44,9 +45,8 @@ type stream struct {
 	startedRequest uint64
 	// loadedRecordCount counts the records that have arrived while the stream was loading.
 	loadedRecordCount int
-	// rateSample is valid while the stream is loading. isSourceSlow is the result of the last one.
-	rateSample   rateSample
-	isSourceSlow bool
+	// loadMeter is valid while the stream is loading.
+	loadMeter router.LoadMeter
 	// barrierClock is the reader's clock when the stream last asked for a barrier.
 	barrierClock uint64
 	// verificationCount counts the requests that readable keys wait for. Each limits the view's watermark.
@@ -241,8 +241,7 @@ func (p *partition) advanceStream(remainingKeys *int) {
 			return
 		}
 		if !p.isLoading() {
-			p.isSourceSlow = false
-			p.startRateSample(reader.loop.Now())
+			p.loadMeter = reader.router.StartLoadMeter(p.source.id)
 		}
 		if next.Operation == loadSubscribedKeys {
 			next.Operation = wire.LoadKeys
@@ -262,7 +261,7 @@ func (p *partition) advanceStream(remainingKeys *int) {
 // openStream reports false if no voter may be tried now.
 func (p *partition) openStream() bool {
 	reader := p.view.reader
-	id := reader.selectSource(p.route)
+	id := reader.router.SelectSource(p.route.Range)
 	if id == 0 {
 		return false
 	}
@@ -289,7 +288,7 @@ func (p *partition) sendTick() {
 func (p *partition) closeStream() {
 	if p.source != nil {
 		p.view.reader.endStream(&p.stream)
-		p.source.removePartition(p)
+		p.view.reader.removePartition(p)
 		p.stream = stream{}
 	}
 }
@@ -303,14 +302,14 @@ func (p *partition) closeStreams() {
 // handleUpdate applies a successful update of the partition's stream.
 func (p *partition) handleUpdate(update *wire.StreamUpdate) error {
 	v := p.view
-	invariant.Check(p.source.id == p.route.source, "stream %d is from node %d, and its range's source is %d", p.streamID, p.source.id, p.route.source)
+	invariant.Check(p.source.id == p.route.GetSource(), "stream %d is from node %d, and its range's source is %d", p.streamID, p.source.id, p.route.GetSource())
 	p.route.recordObservation(p.source.id, v.reader.advanceClock())
 	p.reportProgress()
 	if p.getWatermark() == noWatermark {
 		p.setWatermark(int64(update.Watermark))
 	}
 	if p.startedRequest = update.StartedRequest; p.sentCount > 0 {
-		p.sampleLoadRate(v.reader.GetChangeTime())
+		v.reader.router.SampleLoadRate(&p.loadMeter, p.source.id, v.reader.GetChangeTime())
 	}
 	if err := p.applyRecords(update.Records); err != nil {
 		return err
@@ -362,7 +361,7 @@ func (p *partition) applyProgress(progress *wire.StreamProgress) {
 }
 
 func (p *partition) completeRequest(completed *request, isHistoryLost bool) {
-	p.route.failureCount = 0
+	p.route.RecordCompletion()
 	if completed.Barrier != wire.BarrierNone {
 		p.route.recordBarrier(p.source.id, completed.sentClock)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/node/feed/feedtest"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -98,10 +99,11 @@ func runScenario(t *testing.T, seed uint64) *scenario {
 	cluster.BarrierInterval = pick(random, 5*time.Millisecond, 50*time.Millisecond)
 	cluster.World.Config.BlockingDelay = drawDelay()
 	cluster.World.Config.NetworkDelay = simnet.Delay{Maximum: pick(random, 200*time.Microsecond, 4*time.Millisecond)}
-	s := &scenario{random: random, seen: positions{}, testClient: startClient(t, cluster, clientAddress, Config{
-		TombstoneRetention: pick(random, time.Millisecond, 0), RebalanceInterval: 100 * time.Millisecond,
-		AvoidDuration: pick(random, 50*time.Millisecond, 0), MinHedgeDelay: pick(random, time.Millisecond, 0),
+	s := &scenario{random: random, seen: positions{}, testClient: startTunedClient(t, cluster, clientAddress, Config{
+		TombstoneRetention:   pick(random, time.Millisecond, 0),
 		BackgroundValueBytes: pick(random, 1, 100, 0), StepKeys: pick(random, 1, 0),
+	}, router.Config{
+		RebalanceInterval: 100 * time.Millisecond, AvoidDuration: pick(random, 50*time.Millisecond, 0), MinReadHedgeDelay: pick(random, time.Millisecond, 0),
 	})}
 	if *isTracing {
 		cluster.World.OnDeliver = func(from, to string, message wire.Message) {
@@ -358,9 +360,9 @@ func (s *scenario) injectFault() {
 
 // moveRange changes a source that has not failed, so that both streams deliver for a while.
 func (s *scenario) moveRange() {
-	if moved := s.reader.findRoute(ring.HashKey(pick(s.random, s.keys...))); moved.source != 0 {
-		if id := pick(s.random, moved.voters...).id; id != moved.source {
-			s.reader.moveRoute(moved, id)
+	if moved := s.reader.findRoute(ring.HashKey(pick(s.random, s.keys...))); moved.GetSource() != 0 {
+		if id := pick(s.random, s.reader.session.GetRing().FindRange(moved.span.First).Voters...); id != moved.GetSource() {
+			s.reader.router.MoveRange(moved.Range, id)
 		}
 	}
 }

@@ -83,6 +83,6 @@ func (v *View) hasReached(observed *observedReply) bool {
 	return len(observed.versions) == 0 && (observed.scannedSpan == nil || !slices.ContainsFunc(v.partitions, func(p *partition) bool {
 		watermark := p.getWatermark()
 		return p.route.span.Overlaps(*observed.scannedSpan) && !p.isEmpty() && watermark != noWatermark &&
-			watermark < int64(observed.watermark-v.reader.config.StaleAfter)
+			watermark < int64(observed.watermark-v.reader.router.GetConfig().StaleAfter)
 	}))
 }

@@ -1,7 +1,7 @@
 // Package view is a client's side of the read path: plain reads, and in-memory
 // views that nodes keep up to date.
 //
-// A client reads each range from one voter, its source. Whenever a node may be
+// A client reads each range from one voter, its source, which package router chooses. Whenever a node may be
 // behind something that the client has seen, the request asks for a barrier first.
 // Reads therefore never go back, although the client keeps no state for keys that
 // it does not watch.
@@ -22,6 +22,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -36,21 +37,12 @@ const DefaultStepKeys = 2048
 type Config struct {
 	Loop    eventloop.Loop
 	Session *session.Session
+	Router  *router.Router
 	// Process is wire.LagReport.Process.
 	Process string
 
 	// ReadTimeout (5 s) ends a request of a plain read that no voter answers, unless its reply may be in a backlog.
 	ReadTimeout time.Duration
-	// MinHedgeDelay (5 ms) is the least time before a read is also sent to another voter.
-	MinHedgeDelay time.Duration
-	// SilenceMargin (15 ms) is how late a source's heartbeat may be, besides the delay of the next voter, before views leave it.
-	SilenceMargin time.Duration
-	// StaleAfter (400 ms) is the lag of an arriving update past which the other voters are probed.
-	StaleAfter time.Duration
-	// AvoidDuration (1 s) is how long a voter that failed ranks below the others.
-	AvoidDuration time.Duration
-	// RebalanceInterval (200 ms) is the mean time between two moves away from a source that is not overdue.
-	RebalanceInterval time.Duration
 	// TombstoneRetention (10 s) is how long a view keeps the version of a deleted
 	// key that only a prefix covers.
 	TombstoneRetention time.Duration
@@ -62,15 +54,12 @@ type Config struct {
 
 // Stats is a snapshot of a Reader's counters.
 type Stats struct {
-	// SourceChanges counts the times that a range with views changed source.
-	SourceChanges uint64
+	router.Stats
 	// Reconciles counts the streams that were opened for keys already loaded.
 	Reconciles uint64
 	// Comparisons counts those that had to compare every key, for want of a cursor in the source's history.
 	Comparisons uint64
-	// Timeouts counts the source changes for an overdue source, and Probes the barriers that a suspected one was asked for.
-	Timeouts, Probes uint64
-	HedgedReads      uint64
+	HedgedReads uint64
 	// Refreshes counts the own writes that waited for a barrier.
 	Refreshes uint64
 }
@@ -84,6 +73,7 @@ type Reader struct {
 	config  Config
 	loop    eventloop.Loop
 	session *session.Session
+	router  *router.Router
 	stats   Stats
 
 	// routes is sorted, and covers every slot. Before the first ring it has one route with no voter.
@@ -91,8 +81,6 @@ type Reader struct {
 	incarnation uint64
 	// incarnationTime is when the incarnation last changed, or zero.
 	incarnationTime time.Duration
-	// placementSeed spreads clients over the nodes.
-	placementSeed uint64
 
 	// clock orders what the client has sent and seen. It is a counter, not a time.
 	clock uint64
@@ -103,52 +91,37 @@ type Reader struct {
 	// orderedView is set by View.OrderPlainReads.
 	orderedView        *View
 	partitionsByStream map[uint64]*partition
-	sources            []*source
 	sourcesByID        map[ring.NodeID]*source
-	// monitorTask checks all routes, and deadlineTask only those whose source may be overdue.
-	monitorTask, deadlineTask *eventloop.Task
-	delaySum                  delaySum
-	lagReporter               *lagReporter
-	rebalanceTime             time.Duration
-	// typicalDelay is a long moving average over all sources, as of sampleTime.
-	typicalDelay, sampleTime time.Duration
-	// bestLoadRate is the highest sample of any load, in bytes per second, less what leaveSlowSource has taken.
-	bestLoadRate float64
+	lagReporter        *lagReporter
 	// backgroundValueCount counts the values that are being decoded off the loop.
 	backgroundValueCount int
 	// batchTime is the arrival of the batch that is being applied, or zero. group is scratch space for its records.
 	batchTime time.Duration
 	group     recordGroup
 
-	calls       map[uint64]*call
-	attempts    map[uint64]*attempt
-	readLatency latencyEstimate
-	isClosed    bool
+	calls    map[uint64]*call
+	attempts map[uint64]*attempt
+	isClosed bool
 }
 
 // NewReader returns a Reader that listens to config.Session.
 func NewReader(config Config) *Reader {
 	config.ReadTimeout = cmp.Or(config.ReadTimeout, 5*time.Second)
-	config.MinHedgeDelay = cmp.Or(config.MinHedgeDelay, 5*time.Millisecond)
-	config.SilenceMargin = cmp.Or(config.SilenceMargin, 15*time.Millisecond)
-	config.StaleAfter = cmp.Or(config.StaleAfter, 400*time.Millisecond)
-	config.AvoidDuration = cmp.Or(config.AvoidDuration, time.Second)
-	config.RebalanceInterval = cmp.Or(config.RebalanceInterval, 200*time.Millisecond)
 	config.TombstoneRetention = cmp.Or(config.TombstoneRetention, 10*time.Second)
 	config.BackgroundValueBytes = cmp.Or(config.BackgroundValueBytes, 256<<10)
 	config.StepKeys = cmp.Or(config.StepKeys, DefaultStepKeys)
 	r := &Reader{
-		config: config, loop: config.Loop, session: config.Session,
-		routes:             []*route{{span: allSlots}},
-		placementSeed:      config.Loop.Random().Uint64(),
+		config: config, loop: config.Loop, session: config.Session, router: config.Router,
 		partitionsByStream: map[uint64]*partition{},
 		sourcesByID:        map[ring.NodeID]*source{},
 		calls:              map[uint64]*call{}, attempts: map[uint64]*attempt{},
 	}
-	r.monitorTask, r.deadlineTask = eventloop.NewTask(r.loop, r.monitorSources), eventloop.NewTask(r.loop, r.checkDeadlines)
+	for _, placement := range r.router.ListRanges() {
+		r.routes = append(r.routes, newRoute(placement))
+	}
 	r.lagReporter = newLagReporter(r)
 	r.session.AddListener(r)
-	r.session.SetOnRelayConnected(r.monitorTask.Defer)
+	r.router.SetStreams(routedStreams{r})
 	if current := r.session.GetRing(); current != nil {
 		r.HandleRing(nil, current)
 	}
@@ -164,7 +137,11 @@ func (r *Reader) GetChangeTime() time.Duration {
 }
 
 // GetStats returns the current counters.
-func (r *Reader) GetStats() Stats { return r.stats }
+func (r *Reader) GetStats() Stats {
+	stats := r.stats
+	stats.Stats = r.router.GetStats()
+	return stats
+}
 
 var errReaderClosed = fmt.Errorf("client is %w", session.ErrClosed)
 
@@ -177,8 +154,7 @@ func (r *Reader) Close() {
 	for _, open := range listInOrder(r.calls) {
 		open.fail(errReaderClosed)
 	}
-	r.monitorTask.Stop()
-	r.deadlineTask.Stop()
+	r.router.SetStreams(nil)
 	r.lagReporter.task.Stop()
 }
 
@@ -259,7 +235,6 @@ func (r *Reader) HandleMessage(id ring.NodeID, message wire.Message) bool {
 func (r *Reader) HandleDisconnect(id ring.NodeID) {
 	for _, current := range r.routes {
 		current.forgetConnection(id)
-		r.markFailed(current, id)
 	}
 	if lost := r.sourcesByID[id]; lost != nil {
 		r.leaveSource(lost)
@@ -273,8 +248,6 @@ func (r *Reader) HandleDisconnect(id ring.NodeID) {
 
 // HandleSuspicion implements session.Listener.
 func (r *Reader) HandleSuspicion(id ring.NodeID) {
-	r.probeSuspect(id)
-	r.monitorTask.Defer()
 	for _, open := range listInOrder(r.attempts) {
 		if open.node == id {
 			open.call.task.Defer()
@@ -286,7 +259,7 @@ func (r *Reader) HandleSuspicion(id ring.NodeID) {
 func (r *Reader) HandleRing(previous, current *ring.Ring) {
 	isNewIncarnation := previous != nil && current.Incarnation != r.incarnation
 	r.incarnation = current.Incarnation
-	if r.updateRoutes(current) {
+	if r.updateRoutes() {
 		for _, v := range r.views {
 			v.repartition()
 		}
@@ -301,11 +274,10 @@ func (r *Reader) HandleRing(previous, current *ring.Ring) {
 		}
 	}
 	for _, open := range listInOrder(r.calls) {
-		if open.route.isReplaced || isNewIncarnation {
+		if open.route.IsReplaced() || isNewIncarnation {
 			open.restart()
 		}
 	}
-	r.monitorTask.Defer()
 }
 
 // listInOrder returns the values of a map in key order.

@@ -30,7 +30,7 @@ func (v *View) repartition() {
 	v.layout.Store(changed)
 	v.reportWatermarks()
 	for _, p := range previous {
-		if p.route.isReplaced {
+		if p.route.IsReplaced() {
 			p.closeStreams()
 			p.unblockSubscribers()
 			for watch := range p.listings {

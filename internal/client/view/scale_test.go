@@ -113,7 +113,7 @@ func TestNewWatchDoesNotPollThoseThatAwaitSubscriptions(t *testing.T) {
 	const watchCount = 400
 	for name, disturb := range map[string]func(*testClient){
 		"no fault":    func(*testClient) {},
-		"split":       func(c *testClient) { c.reader.HandleRing(c.Ring, splitFirstRange(c.Ring)) },
+		"split":       (*testClient).splitFirstRange,
 		"dead source": func(c *testClient) { c.findSourceNode("k/399").Process.Kill() },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -148,12 +148,19 @@ func TestEndedWatchesLeaveTheSubscriptionQueue(t *testing.T) {
 func TestSplitNeedsNoComparison(t *testing.T) {
 	c := startDefaultClient(t, feed.Config{})
 	v := c.watchPlayers(10, 5)
-	v.reader.HandleRing(c.Ring, splitFirstRange(c.Ring))
+	c.splitFirstRange()
 	c.Put("player/00001/0", []byte("new"))
 	c.waitForValue(v, "player/00001/0", "new")
 	c.World.RunFor(100 * time.Millisecond)
 	require.EqualValues(t, 2, c.reader.GetStats().Reconciles)
 	require.Zero(t, c.reader.GetStats().Comparisons)
+}
+
+// splitFirstRange changes the ring of the client alone.
+func (c *testClient) splitFirstRange() {
+	split := splitFirstRange(c.Ring)
+	c.reader.router.HandleRing(c.Ring, split)
+	c.reader.HandleRing(c.Ring, split)
 }
 
 func splitFirstRange(current *ring.Ring) *ring.Ring {

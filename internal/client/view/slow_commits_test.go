@@ -207,27 +207,11 @@ func TestSlowViewLeavesItsSourceOnlyOnceNoBytesArrive(t *testing.T) {
 	require.NoError(t, c.watchPrefix(v, "hot/"))
 	c.commitForever("hot/{0}/%d", 3000, 300)
 	c.World.RunFor(5 * time.Second)
-	timeoutCount := c.reader.stats.Timeouts
+	timeoutCount := c.reader.GetStats().Timeouts
 	c.World.RunFor(20 * time.Second)
-	require.Equal(t, timeoutCount, c.reader.stats.Timeouts)
-	id := c.reader.routes[0].source
-	c.reader.routes[0].minTimeout = 0
+	require.Equal(t, timeoutCount, c.reader.GetStats().Timeouts)
+	id := c.reader.routes[0].GetSource()
 	c.World.Partition([]string{clientAddress}, []string{c.Nodes[id-1].Address})
-	c.World.RunFor(maxMinTimeout / 2)
-	require.NotEqual(t, id, c.reader.routes[0].source)
-}
-
-func TestBytesCountAsAHeartbeatForOneMonitorInterval(t *testing.T) {
-	c := startSlowClient(t)
-	v := c.startView(goldKey)
-	require.NoError(t, c.watchPrefix(v, "hot/"))
-	c.commitForever("hot/{0}/%d", 3000, 300)
-	c.World.RunFor(5 * time.Second)
-	current := c.reader.routes[0]
-	streaming, now := c.reader.sourcesByID[current.source], c.reader.session.GetProgress(current.source).ReceivedAt
-	require.Less(t, c.reader.loop.Now()-now, monitorInterval/2)
-	streaming.deadline = now
-	require.True(t, c.reader.isReceiving(current, streaming, now))
-	require.True(t, c.reader.isReceiving(current, streaming, now+monitorInterval-1))
-	require.False(t, c.reader.isReceiving(current, streaming, now+monitorInterval), "no byte has arrived for monitorInterval")
+	c.World.RunFor(2 * time.Second)
+	require.NotEqual(t, id, c.reader.routes[0].GetSource())
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/node/feed/feedtest"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 )
@@ -30,9 +31,9 @@ func TestWatermarkAdvancesWhileANewSourceReconciles(t *testing.T) {
 	previous := c.findSourceNode("key")
 	next := c.Nodes[int(previous.ID)%len(c.Nodes)]
 	next.ExtraBarrierDelay = 500 * time.Millisecond
-	c.reader.config.RebalanceInterval = time.Hour
+	c.reader.router.GetConfig().RebalanceInterval = time.Hour
 	c.writeFor(time.Second, 5*time.Millisecond, v, "key")
-	c.reader.moveRoute(v.findPartition(computeTag("key")).route, next.ID)
+	c.reader.router.MoveRange(v.findPartition(computeTag("key")).route.Range, next.ID)
 	require.Less(t, c.writeFor(450*time.Millisecond, 5*time.Millisecond, v, "key"), 50*time.Millisecond)
 	require.Equal(t, 2, c.GetStats().Streams)
 	c.World.RunFor(100 * time.Millisecond)
@@ -103,7 +104,7 @@ func TestOverlappingStreamsNeverTakeAKeyBack(t *testing.T) {
 			p := v.findPartition(computeTag("key"))
 			previous, previousID, previousRequest := p.source.id, p.streamID, p.startedRequest
 			next := previous%3 + 1
-			c.reader.moveRoute(p.route, next)
+			c.reader.router.MoveRange(p.route.Range, next)
 			v.sendRequests()
 			for _, current := range test.steps {
 				saved := record.Record{Key: "key"}
@@ -115,7 +116,7 @@ func TestOverlappingStreamsNeverTakeAKeyBack(t *testing.T) {
 					sender, update = previous, wire.StreamUpdate{StreamID: previousID, StartedRequest: previousRequest}
 				}
 				if current.isOutgoing && returns && current == test.steps[1] {
-					c.reader.moveRoute(p.route, previous)
+					c.reader.router.MoveRange(p.route.Range, previous)
 				}
 				update.Records = wire.AppendFeedRecord(nil, &saved, wire.ValueIncluded)
 				c.reader.handleBatch(sender, &wire.FeedBatch{Updates: []wire.StreamUpdate{update}})
@@ -173,8 +174,25 @@ func TestFalseAlarmCountsAlthoughAWatchHasEndedTheOldStream(t *testing.T) {
 	c.writeFor(50*time.Millisecond, 5*time.Millisecond, v, "{tag}key")
 	second := c.findSourceNode("{tag}key")
 	require.NotEqual(t, first.ID, second.ID)
-	require.Less(t, c.reader.computePenalty(v.findPartition(computeTag("{tag}key")).route.findVoter(first.ID), c.reader.loop.Now()), penaltyFailed)
+	_, retryAt := c.reader.router.ChooseReader(v.findPartition(computeTag("{tag}key")).route.Range, func(id ring.NodeID) bool { return id != first.ID })
+	require.Zero(t, retryAt, "the first source must not count as failed")
 
 	delayBatches(second)
 	require.EqualValues(t, 1, c.reader.GetStats().Timeouts, "the same delay must not restart the reconcile")
+}
+
+func TestRangeThatLosesItsSourceMovesToAVoterWhoseLogItHasACursorIn(t *testing.T) {
+	for seed := range uint64(20) {
+		c := startClient(t, feedtest.NewCluster(seed, 4, feed.Config{}), clientAddress, Config{})
+		c.World.RunFor(10 * time.Millisecond)
+		v := c.startView("key")
+		c.writeFor(2*time.Second, 5*time.Millisecond, v, "key")
+		moved, previousVoters := v.findPartition(computeTag("key")).route, c.Ring.FindRange(ring.HashKey("key")).Voters
+		previousSource := moved.GetSource()
+		for rotation := 1; c.Ring.FindRange(ring.HashKey("key")).HasVoter(previousSource); rotation++ {
+			c.Repartition(4, rotation)
+		}
+		c.waitUntil("the range has moved", func() bool { return moved.GetSource() != previousSource })
+		require.Contains(t, previousVoters, moved.GetSource(), "seed %d", seed)
+	}
 }

@@ -28,7 +28,7 @@ func (s *awaitedSubscription) leaveQueue() {
 func (p *partition) unblockSubscribers() {
 	for len(p.subscribers) > 0 {
 		first := p.subscribers[0]
-		if !p.route.isReplaced && !p.hasAnsweredSubscriptions(first.subscription.requestID) {
+		if !p.route.IsReplaced() && !p.hasAnsweredSubscriptions(first.subscription.requestID) {
 			return
 		}
 		first.subscription.leaveQueue()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
@@ -124,7 +125,7 @@ func TestViewsOfRepeatedFailoversFitInTheOtherVoters(t *testing.T) {
 		}
 		address := fmt.Sprint(clientAddress, index)
 		world.Partition([]string{address}, first.GetAddresses()[1:])
-		c := startClient(t, first.Cluster, address, Config{RebalanceInterval: time.Hour})
+		c := startTunedClient(t, first.Cluster, address, Config{}, router.Config{RebalanceInterval: time.Hour})
 		views = append(views, c.startView("clock"))
 		require.NoError(t, c.watchKeys(views[index], listAbsentKeys(290)...))
 		world.Heal()

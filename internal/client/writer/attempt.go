@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -17,21 +18,9 @@ func (q *keyQueue) startRound() {
 	q.round, q.attemptCount, q.hedgeCount = q.writer.newSequence(), 0, 0
 }
 
-func (q *keyQueue) findAttempt(id ring.NodeID) int {
-	return slices.Index(q.attempts[:q.attemptCount], id)
-}
-
 func (q *keyQueue) addRefuser(id ring.NodeID) {
 	copy(q.refusers[1:], q.refusers[:])
 	q.refusers[0] = id
-}
-
-// countRefusals weighs the recent refusals by id, so that retries visit the voters in turn.
-func (q *keyQueue) countRefusals(id ring.NodeID) int {
-	if index := slices.Index(q.refusers[:], id); index >= 0 {
-		return len(q.refusers) - index
-	}
-	return 0
 }
 
 // awaitsLastReplies reports whether the writer is fenced but not closed, and has recent attempts
@@ -72,25 +61,25 @@ func (q *keyQueue) advance() {
 	if now >= q.extendAt && q.isExtensible() {
 		q.extendBatch(now)
 	}
-	way, requestLane := d.getRoute(q.key.slot), chooseLane(q.getValueBytes())
-	target := way.chooseOrigin(q, requestLane, now)
+	requestLane := router.ChooseLane(q.getValueBytes())
+	target := q.chooseOrigin(requestLane, now)
 	switch {
 	case q.attemptCount > 0:
 		if now >= q.hedgeAt {
 			q.hedgeCount++
 			q.hedgeAt = now + q.getHedgeDelay()
-			if target.origin != nil && q.attemptCount < len(q.attempts) && q.shouldHedge(target, requestLane, now) {
+			if target.ID != 0 && q.attemptCount < len(q.attempts) && q.shouldHedge(target.ID, requestLane, now) {
 				d.stats.Hedges++
 				q.sendAttempt(target, now)
 			}
 		}
 		q.scheduleAttempt()
-	case target.canSend(requestLane):
+	case target.HasRoom:
 		q.sendAttempt(target, now)
 		q.scheduleAttempt()
 	default:
 		d.schedule.clearDeadline(q)
-		way.addWaitingKey(q, requestLane, now)
+		d.getRoute(q.key.slot).addWaitingKey(q, requestLane, now)
 	}
 }
 
@@ -125,8 +114,8 @@ func (q *keyQueue) retry(target *origin, status wire.Status) {
 	}
 }
 
-func (q *keyQueue) sendAttempt(target choice, now time.Duration) {
-	w, d, id := q.writer, q.writer.dispatcher, target.origin.id
+func (q *keyQueue) sendAttempt(target router.Origin, now time.Duration) {
+	w, d, id := q.writer, q.writer.dispatcher, target.ID
 	isPrepare := q.key.version.IsZero()
 	if !isPrepare && q.batchTail == nil {
 		q.formBatch(now)
@@ -134,13 +123,11 @@ func (q *keyQueue) sendAttempt(target choice, now time.Duration) {
 	q.attempts[q.attemptCount] = id
 	q.attemptCount++
 	q.sentAt, q.hedgeAt, q.extendAt = now, now+q.getHedgeDelay(), now+d.getExtensionInterval()
-	sent := d.addRequest(target.origin, q.getValueBytes(), now)
-	sent.key, sent.round, sent.breaker = q.key, q.round, target.breaker
-	if target.breaker.probeAt != 0 {
-		d.delayProbe(target.breaker, sent.valueBytes, now)
-	}
+	sent := d.addRequest(d.getOrigin(id), q.getValueBytes(), now)
+	sent.key, sent.round, sent.breaker = q.key, q.round, target.Breaker
+	d.router.RecordSend(target.Breaker, sent.valueBytes, now)
 	// A window that this request fills will make the next one wait.
-	incarnation, hasBacklog := d.session.GetRing().Incarnation, target.origin.isFull(sent.lane)
+	incarnation, hasBacklog := d.session.GetRing().Incarnation, sent.origin.isFull(sent.lane)
 	if isPrepare {
 		d.stats.Prepares++
 		q.prepareCount++
@@ -156,7 +143,7 @@ func (q *keyQueue) sendAttempt(target choice, now time.Duration) {
 	d.write = wire.Write{RequestID: sent.id, Incarnation: incarnation, Writer: w.identity, Record: q.record, Members: q.members, HasBacklog: hasBacklog}
 	d.write.Record.Value = q.getSentValue()
 	d.stats.SentValueBytes += uint64(sent.valueBytes)
-	if sent.lane == laneLargeValue {
+	if sent.lane == router.LaneLargeValue {
 		d.session.SendBulk(id, &d.write)
 	} else {
 		d.session.Send(id, &d.write)
@@ -183,9 +170,8 @@ func (q *keyQueue) handleReply(answered *request, reply wire.Message) {
 	if answered.round != q.round {
 		return
 	}
-	if status == wire.StatusOK && answered.lane != laneLargeValue {
-		// A reply that another has overtaken, as from a node that was paused, says nothing of the cluster.
-		q.writer.dispatcher.latency.addSample(answered.sentAt, answered.origin.lastReplyAt)
+	if status == wire.StatusOK && answered.lane != router.LaneLargeValue {
+		q.writer.dispatcher.router.RecordWriteLatency(answered.sentAt, answered.origin.lastReplyAt)
 	}
 	q.attemptCount--
 	q.attempts[slices.Index(q.attempts[:], answered.origin.id)] = q.attempts[q.attemptCount]

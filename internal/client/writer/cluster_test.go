@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -47,6 +48,7 @@ type scriptedCluster struct {
 
 	client     *simnet.Process
 	session    *session.Session
+	router     *router.Router
 	dispatcher *writer.Dispatcher
 }
 
@@ -94,7 +96,8 @@ func (c *scriptedCluster) startClient(address string, config writer.Config) {
 	client := c.world.StartProcess(address)
 	c.client = client
 	c.session = session.New(session.Config{Loop: client, Network: client, Addresses: []string{"node1:7000"}})
-	config.Loop, config.Session = client, c.session
+	c.router = router.New(client, c.session, router.Config{})
+	config.Loop, config.Session, config.Router = client, c.session, c.router
 	c.dispatcher = writer.NewDispatcher(config)
 	c.runUntil(func() bool { return c.session.GetRing() != nil })
 }

@@ -171,7 +171,7 @@ func (c *commit) restart(w *Writer) {
 // drawYieldDeadline returns when a preempted write of grouped keys may run phase 1. Without the
 // wait, a busy owner would preempt every acquisition, whose phase 1 takes several round trips.
 func (d *Dispatcher) drawYieldDeadline() time.Duration {
-	delay := min(yieldFactor*d.latency.getUsualLimit(), d.config.MaxRetryDelay)
+	delay := min(yieldFactor*d.router.GetUsualWriteLimit(), d.router.GetConfig().MaxRetryDelay)
 	return d.loop.Now() + eventloop.DrawDuration(d.loop, delay, 2*delay)
 }
 

@@ -16,7 +16,7 @@ const (
 )
 
 // contention is the backoff of a batch or a commit that other writers preempt. Where an acquisition takes about as long as
-// Config.MaxRetryDelay, writers that retry within that would all preempt each other. See journal/bugs/writer/concurrent-acquisitions-livelock.md.
+// router.Config.MaxRetryDelay, writers that retry within that would all preempt each other. See journal/bugs/writer/concurrent-acquisitions-livelock.md.
 type contention struct {
 	// lastDuration is that of the preempted request for which retryAt was drawn, with a delay of up to maxDelay.
 	lastDuration, maxDelay, retryAt time.Duration

@@ -2,7 +2,7 @@
 // retries and hedging.
 //
 // An Operation enters at [Writer.Submit] and joins its key's queue (queue.go). The
-// queue sends it (attempt.go) to a chosen voter (route.go) once that node's window has
+// queue sends it (attempt.go) to the voter that package router chooses, once that node's window has
 // room (origin.go), after phase 1 if the key has no generation (ownership.go). The reply
 // completes it (acknowledgement.go).
 //
@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/control"
+	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -30,18 +31,13 @@ import (
 type Config struct {
 	Loop    eventloop.Loop
 	Session *session.Session
+	Router  *router.Router
 	// OnSaved, if set, receives each saved record and the time at which its version
 	// was first sent. The operations complete when it calls done. It must not retain the value.
 	OnSaved func(saved record.Record, startTime time.Duration, done func())
 	// OnCommitted takes its place for the records of a commit.
 	OnCommitted func(records []record.Record, startTime time.Duration, done func())
-	// GetSource, if set, returns the node that feeds the client's views of slot, or zero.
-	GetSource func(slot ring.Slot) ring.NodeID
 
-	// MinHedgeDelay (2 ms) and MaxHedgeDelay (5 s) bound the wait for an origin, which follows the measured latency.
-	MinHedgeDelay, MaxHedgeDelay time.Duration
-	// MaxRetryDelay (200 ms) bounds the backoff after refusals.
-	MaxRetryDelay time.Duration
 	// RequestTimeout (10 s) is the least age at which a request that a live node ignores counts as lost.
 	RequestTimeout time.Duration
 	// FenceTimeout (1 s) bounds the wait of OpenWriter for the nodes that it does not need, and separates two checks of a writer's epoch.
@@ -82,15 +78,13 @@ type Dispatcher struct {
 	config   Config
 	loop     eventloop.Loop
 	session  *session.Session
+	router   *router.Router
 	writers  []*Writer
 	origins  map[ring.NodeID]*origin
 	requests map[uint64]*request
 	schedule schedule
-	latency  clusterLatency
-	rate     requestRate
-	// routes holds the ranges of routeRing that have been written to, and arcs its planned arcs.
+	// routes holds the ranges of routeRing for which a key has waited.
 	routes    map[*ring.Range]*route
-	arcs      map[ring.NodeID]ring.Arc
 	routeRing *ring.Ring
 	// supersededBytes is the size of the values that superseded operations keep.
 	supersededBytes int64
@@ -133,15 +127,15 @@ type request struct {
 	id         uint64
 	origin     *origin
 	sentAt     time.Duration
-	lane       lane
+	lane       router.Lane
 	valueBytes int
-	// transferBytes is the cost that the node had outstanding in laneLargeValue, with this request.
+	// transferBytes is the cost that the node had outstanding in router.LaneLargeValue, with this request.
 	transferBytes int
 	// done receives the reply to a request that is not for a key, or nil if it was lost.
 	done func(reply wire.Message)
 
 	key     *keyState
-	breaker *circuitBreaker
+	breaker *router.Breaker
 	// round is the keyQueue.round that the request belongs to.
 	round uint64
 	// batchID is the keyQueue.batchID of a Write, and zero for a Prepare.
@@ -150,9 +144,6 @@ type request struct {
 
 // NewDispatcher returns a Dispatcher that listens to config.Session.
 func NewDispatcher(config Config) *Dispatcher {
-	config.MinHedgeDelay = cmp.Or(config.MinHedgeDelay, 2*time.Millisecond)
-	config.MaxHedgeDelay = cmp.Or(config.MaxHedgeDelay, 5*time.Second)
-	config.MaxRetryDelay = cmp.Or(config.MaxRetryDelay, 200*time.Millisecond)
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, 10*time.Second)
 	config.FenceTimeout = cmp.Or(config.FenceTimeout, time.Second)
 	config.MaxCreateAge = cmp.Or(config.MaxCreateAge, record.MinTombstoneRetention/2)
@@ -166,9 +157,10 @@ func NewDispatcher(config Config) *Dispatcher {
 		requests: map[uint64]*request{},
 		Control:  control.NewClient(config.Loop, config.Session),
 		schedule: schedule{loop: config.Loop},
-		latency:  newClusterLatency(config.MinHedgeDelay, config.MaxHedgeDelay),
+		router:   config.Router,
 	}
 	d.schedule.onTimer = d.schedule.runDueQueues
+	d.router.SetOrigins(d)
 	d.session.AddListener(d)
 	return d
 }
@@ -176,7 +168,7 @@ func NewDispatcher(config Config) *Dispatcher {
 // GetStats returns the current counters.
 func (d *Dispatcher) GetStats() Stats {
 	stats := d.stats
-	stats.OutstandingRequests, stats.HedgeDelay = len(d.requests), d.latency.getHedgeDelay()
+	stats.OutstandingRequests, stats.HedgeDelay = len(d.requests), d.router.GetWriteHedgeDelay()
 	for _, writer := range d.writers {
 		stats.PendingBytes += writer.pendingBytes.Load() + writer.overheadBytes.Load()
 	}
@@ -196,13 +188,12 @@ func (d *Dispatcher) Close() {
 func (d *Dispatcher) addRequest(target *origin, valueBytes int, now time.Duration) *request {
 	added := d.freeRequests.TakeObject()
 	added.id, added.origin, added.sentAt = d.session.NewRequestID(), target, now
-	added.lane, added.valueBytes = chooseLane(valueBytes), valueBytes
+	added.lane, added.valueBytes = router.ChooseLane(valueBytes), valueBytes
 	d.requests[added.id] = added
-	d.rate.addRequest(now)
 	target.getRequestList(added.lane).pushBack(&added.link, added)
 	target.outstandingCosts[added.lane] += wire.GetRequestCost(valueBytes)
-	if added.lane == laneLargeValue {
-		added.transferBytes = target.outstandingCosts[laneLargeValue]
+	if added.lane == router.LaneLargeValue {
+		added.transferBytes = target.outstandingCosts[router.LaneLargeValue]
 	}
 	if d.checkTimer == nil {
 		d.checkTimer = d.loop.After(checkInterval, d.checkOrigins)
@@ -253,20 +244,18 @@ func (d *Dispatcher) applyFlowControl(answered *request, reply wire.Message) {
 	}
 	switch status {
 	case wire.StatusUnavailable, wire.StatusWrongNode, wire.StatusOverloaded:
-		if answered.breaker.probeAt == 0 {
-			d.delayProbe(answered.breaker, answered.valueBytes, now)
-		}
+		d.router.RecordRefusal(answered.breaker, answered.valueBytes)
 	case wire.StatusNoSpace:
 		// A node with a full index still takes changes of the keys that it has.
-		if answered.batchID != 0 && answered.breaker.probeAt == 0 && answered.valueBytes > 0 {
-			d.delayProbe(answered.breaker, answered.valueBytes, now)
+		if answered.batchID != 0 && answered.valueBytes > 0 {
+			d.router.RecordRefusal(answered.breaker, answered.valueBytes)
 		}
 	case wire.StatusUnknown:
 	default:
-		*answered.breaker = circuitBreaker{}
+		answered.breaker.RecordAcceptance()
 	}
-	if status == wire.StatusOK && answered.lane != laneLargeValue {
-		target.latency.Add(now, now-answered.sentAt, d.latency.typical)
+	if status == wire.StatusOK && answered.lane != router.LaneLargeValue {
+		d.router.RecordOriginLatency(target.id, answered.sentAt, now)
 	}
 }
 
@@ -365,5 +354,5 @@ func (d *Dispatcher) checkOrigins() {
 
 // getTimeout returns the age at which outstanding counts as lost.
 func (d *Dispatcher) getTimeout(outstanding *request) time.Duration {
-	return max(d.config.RequestTimeout, timeoutFactor*d.latency.getUsualLimit()) + time.Duration(outstanding.transferBytes)*maxTransferTimePerByte
+	return max(d.config.RequestTimeout, timeoutFactor*d.router.GetUsualWriteLimit()) + time.Duration(outstanding.transferBytes)*maxTransferTimePerByte
 }

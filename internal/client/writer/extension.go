@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
@@ -46,7 +47,7 @@ func (q *keyQueue) isExtensible() bool {
 }
 
 func (d *Dispatcher) getExtensionInterval() time.Duration {
-	return max(minExtensionInterval, d.latency.tail/extensionsPerSave)
+	return max(minExtensionInterval, d.router.GetWriteTail()/extensionsPerSave)
 }
 
 // scheduleAttempt sets the deadline of a queue that has an attempt outstanding.
@@ -65,7 +66,7 @@ func (q *keyQueue) scheduleAttempt() {
 func (q *keyQueue) extendBatch(now time.Duration) {
 	d, last := q.writer.dispatcher, q.batchTail
 	q.extendAt = now + d.getExtensionInterval()
-	if d.getOrigin(q.attempts[0]).isFull(laneSmallValue) {
+	if d.getOrigin(q.attempts[0]).isFull(router.LaneSmallValue) {
 		return
 	}
 	addedCount := uint64(0)
@@ -96,7 +97,7 @@ func (q *keyQueue) handlePrefixReply(answered *request, status wire.Status) {
 		q.prefixes[index].uncertainCount--
 		q.uncertainCount--
 	case q.prefixes[index].tail.version == q.prefixes[index].record.Version:
-		q.writer.dispatcher.latency.addSample(answered.sentAt, answered.origin.lastReplyAt)
+		q.writer.dispatcher.router.RecordWriteLatency(answered.sentAt, answered.origin.lastReplyAt)
 		saved := &q.prefixes[index]
 		q.acknowledgeThrough(saved.tail, &saved.record, saved.assignedAt)
 		for _, completed := range q.prefixes[:index+1] {

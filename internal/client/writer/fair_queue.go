@@ -1,5 +1,7 @@
 package writer
 
+import "cmp"
+
 // fairQueue holds waiting keys. The writers take turns, so that a writer with few keys
 // does not wait behind another's backlog. A key leaves by unlinking its waitingLink.
 type fairQueue struct {
@@ -11,7 +13,9 @@ type fairQueue struct {
 type writerKeys struct {
 	link   link[writerKeys]
 	writer *Writer
-	queues list[keyQueue]
+	// retries holds the keys whose write has already waited once and then failed. They precede queues, so that a write
+	// that meets three refusals in a change of the ring does not wait four times behind the whole backlog.
+	retries, queues list[keyQueue]
 }
 
 func (f *fairQueue) add(queue *keyQueue) {
@@ -24,13 +28,17 @@ func (f *fairQueue) add(queue *keyQueue) {
 		f.byWriter[queue.writer] = keys
 		f.turns.pushBack(&keys.link, keys)
 	}
-	keys.queues.pushBack(&queue.waitingLink, queue)
+	if queue.failureCount > 0 {
+		keys.retries.pushBack(&queue.waitingLink, queue)
+	} else {
+		keys.queues.pushBack(&queue.waitingLink, queue)
+	}
 }
 
 // getFirst returns the oldest key of the writer whose turn it is, or nil.
 func (f *fairQueue) getFirst() *keyQueue {
 	for keys := f.turns.getFirst(); keys != nil; keys = f.turns.getFirst() {
-		if first := keys.queues.getFirst(); first != nil {
+		if first := cmp.Or(keys.retries.getFirst(), keys.queues.getFirst()); first != nil {
 			return first
 		}
 		keys.link.unlink()

@@ -87,3 +87,23 @@ func TestDelaysFollowSlowCommitsAndLinks(t *testing.T) {
 	require.NoError(t, c.run(w, "put k "+strings.Repeat("v", 4<<20)).Err)
 	require.Equal(t, hedgeCount, c.dispatcher.GetStats().Hedges)
 }
+
+func TestRetryDoesNotWaitBehindTheBacklogAgain(t *testing.T) {
+	c, w := startWriter(t)
+	c.window = wire.GetRequestCost(0)
+	c.runLoad(w, 3000, time.Millisecond)
+	refusalCount := 0
+	c.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+		write, isWrite := message.(*wire.Write)
+		if !isWrite || write.Record.Key != "key0" || refusalCount == 2 {
+			return false
+		}
+		refusalCount++
+		connection.Send(&wire.WriteReply{RequestID: write.RequestID, Status: wire.StatusUnknown})
+		return true
+	}
+	calls := c.submitPuts(w, 3000, "new")
+	c.waitFor(calls...)
+	require.Equal(t, 2, refusalCount)
+	require.Less(t, calls[0].latency, calls[len(calls)-1].latency/10, "simulated time")
+}

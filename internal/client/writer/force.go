@@ -52,7 +52,7 @@ func (q *keyQueue) forceAtOrigin(sentAt time.Duration) bool {
 		})
 	}
 	now := d.loop.Now()
-	d.schedule.setDeadline(q, now+originTimeoutFactor*(now-sentAt)+d.config.MaxRetryDelay)
+	d.schedule.setDeadline(q, now+originTimeoutFactor*(now-sentAt)+d.router.GetConfig().MaxRetryDelay)
 	return true
 }
 

@@ -51,7 +51,7 @@ func (c *commit) checkOwners(w *Writer) {
 		d.readHeaders(id, keys, endCheck)
 	}
 	if c.isChecking {
-		d.loop.After(d.config.MaxRetryDelay, func() { endCheck(nil) })
+		d.loop.After(d.router.GetConfig().MaxRetryDelay, func() { endCheck(nil) })
 	}
 }
 

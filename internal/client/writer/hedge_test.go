@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -53,9 +54,21 @@ func TestOriginsShareTheLoad(t *testing.T) {
 	}
 }
 
+// idleStreams makes each range keep its source.
+type idleStreams struct{ router.Streams }
+
+func (idleStreams) ReopenStreams(*router.Range) (isWatched, hasOpenStream bool) { return true, false }
+func (idleStreams) MoveStreams(*router.Range)                                   {}
+func (idleStreams) IsSettled(*router.Range) bool                                { return false }
+func (idleStreams) RunMaintenance(time.Duration)                                {}
+
 func TestOnlyAModeratelyBusyClientWritesToItsSource(t *testing.T) {
 	for interval, expectedShare := range map[time.Duration]float64{10 * time.Millisecond: 1.0 / 3, time.Millisecond: 1, 100 * time.Microsecond: 1.0 / 3} {
-		c := newScriptedCluster(t, writer.Config{GetSource: func(ring.Slot) ring.NodeID { return 2 }})
+		c := newScriptedCluster(t, writer.Config{})
+		c.router.SetStreams(idleStreams{})
+		for _, watched := range c.router.ListRanges() {
+			c.router.MoveRange(watched, 2)
+		}
 		w := c.openWriter("zone", writer.Options{})
 		c.runLoad(w, 2000, interval)
 		c.writes = nil

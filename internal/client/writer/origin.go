@@ -4,50 +4,25 @@ import (
 	"maps"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
-	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/runtime/latency"
 )
 
 // initialWindow applies to a node until its first reply.
 const initialWindow = 256 << 10
 
-// lane is a class of requests with its own windows, waiting keys and backoff. A node with a
-// full disk refuses only values, and a large value must not delay a small one.
-type lane uint8
-
-const (
-	laneNoValue lane = iota
-	laneSmallValue
-	laneLargeValue
-	laneCount
-)
-
-func chooseLane(valueBytes int) lane {
-	switch {
-	case valueBytes == 0:
-		return laneNoValue
-	case valueBytes <= wire.BulkValueBytes:
-		return laneSmallValue
-	default:
-		return laneLargeValue
-	}
-}
-
-// origin is what the Dispatcher knows of one node.
+// origin is the flow control of one node.
 type origin struct {
 	id ring.NodeID
 	// requests and largeRequests hold the outstanding requests, oldest first. The age of a
-	// request of laneLargeValue says nothing of the node's latency.
+	// request of router.LaneLargeValue says nothing of the node's latency.
 	requests, largeRequests list[request]
 	// outstandingCosts should stay below windows, which the node sets. See wire.GetRequestCost.
-	outstandingCosts, windows [laneCount]int
+	outstandingCosts, windows [router.LaneCount]int
 	// routes holds the routes of the current ring in which the node votes.
 	routes         []*route
 	nextRouteIndex int
 	lastReplyAt    time.Duration
-	// latency is that of the successful requests without a large value.
-	latency latency.Estimate
 }
 
 func (d *Dispatcher) getOrigin(id ring.NodeID) *origin {
@@ -69,12 +44,12 @@ func (d *Dispatcher) pruneOrigins(current *ring.Ring) {
 	})
 }
 
-func (o *origin) isFull(requestLane lane) bool {
+func (o *origin) isFull(requestLane router.Lane) bool {
 	return o.outstandingCosts[requestLane] >= o.windows[requestLane]
 }
 
-func (o *origin) getRequestList(requestLane lane) *list[request] {
-	if requestLane == laneLargeValue {
+func (o *origin) getRequestList(requestLane router.Lane) *list[request] {
+	if requestLane == router.LaneLargeValue {
 		return &o.largeRequests
 	}
 	return &o.requests
@@ -94,8 +69,15 @@ func (o *origin) getSilence(requests *list[request], now time.Duration) time.Dur
 	return now - max(oldest.sentAt, o.lastReplyAt)
 }
 
-// measureLatency returns how long a new request to target is expected to take. It decides
-// which voter gets a request, and whether a second one does.
-func (d *Dispatcher) measureLatency(target *origin, now time.Duration) time.Duration {
-	return max(target.latency.Get(now, d.latency.typical), target.getSilence(&target.requests, now))
+// GetOutstanding implements router.Origins.
+func (d *Dispatcher) GetOutstanding(id ring.NodeID, requestLane router.Lane) router.Outstanding {
+	target := d.getOrigin(id)
+	outstanding := router.Outstanding{IsFull: target.isFull(requestLane), LastReplyAt: target.lastReplyAt}
+	if oldest := target.requests.getFirst(); oldest != nil {
+		outstanding.OldestSentAt = oldest.sentAt
+	}
+	if oldest := target.largeRequests.getFirst(); oldest != nil {
+		outstanding.OldestLargeSentAt = oldest.sentAt
+	}
+	return outstanding
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -84,7 +85,8 @@ func (c *Client) openRetiredWriter(ctx context.Context, connections *session.Ses
 		return nil, err
 	}
 	return awaitOnLoop(ctx, c, func(done func(*writer.Writer, error)) {
-		writer.NewDispatcher(writer.Config{Loop: c.loop, Session: connections}).OpenWriter(name, writer.Options{Epoch: retirement.Epoch, Adoptions: retirement.Adoptions}, done)
+		config := writer.Config{Loop: c.loop, Session: connections, Router: router.New(c.loop, connections, router.Config{})}
+		writer.NewDispatcher(config).OpenWriter(name, writer.Options{Epoch: retirement.Epoch, Adoptions: retirement.Adoptions}, done)
 	})
 }
 

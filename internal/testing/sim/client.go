@@ -55,7 +55,7 @@ func (c *cluster) startClient() *client {
 		sessionConfig.UsesRelay, sessionConfig.Addresses = true, c.listRelayAddresses()
 	}
 	core := clientcore.New(clientcore.Config{
-		Session: sessionConfig, Relays: c.settings.relaySelector, View: c.settings.view, Writer: c.settings.writer,
+		Session: sessionConfig, Relays: c.settings.relaySelector, Router: c.settings.router, View: c.settings.view, Writer: c.settings.writer,
 		OnSaved: func(saved record.Record) { started.savedVersions[keyVersion{saved.Key, saved.Version}] = true },
 	})
 	started.relays, started.session, started.reader, started.dispatcher = core.Relays, core.Session, core.Reader, core.Dispatcher

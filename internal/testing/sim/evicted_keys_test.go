@@ -27,7 +27,7 @@ func checkEvictedExpiries(t *testing.T, isReopened bool, awaitPurges func(s *sce
 		}
 		openWriter := func(address, name string, options writer.Options) (opened *writer.Writer) {
 			process := s.StartProcess(address)
-			core := clientcore.New(clientcore.Config{Session: session.Config{Loop: process, Network: process, Addresses: s.listAddresses()}, Writer: s.settings.writer})
+			core := clientcore.New(clientcore.Config{Session: session.Config{Loop: process, Network: process, Addresses: s.listAddresses()}, Router: s.settings.router, Writer: s.settings.writer})
 			s.requireThat("the ring", func() bool { return core.Session.GetRing() != nil })
 			core.Dispatcher.OpenWriter(name, options, func(result *writer.Writer, err error) {
 				require.NoError(s.t, err)

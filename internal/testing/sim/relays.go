@@ -30,7 +30,7 @@ func RunWithRelays(seed uint64, options Options) Result {
 
 func (s *settings) drawRelayTuning(random *rand.Rand) {
 	s.relayCount, s.directClientShare = pickElement(random, 1, 2, 2, 2, 3), pickElement(random, 0, 0.3)
-	s.relay = relay.Config{Session: s.session, View: s.view}
+	s.relay = relay.Config{Session: s.session, Router: s.router, View: s.view}
 	if s.node.Feed.MinHeartbeat == 0 {
 		return // The seed has the timeouts of production.
 	}

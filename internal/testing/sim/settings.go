@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/relays"
+	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/client/writer"
@@ -32,6 +33,7 @@ type settings struct {
 	world         simnet.Config
 	node          node.Config
 	session       session.Config
+	router        router.Config
 	writer        writer.Config
 	view          view.Config
 	relay         relay.Config
@@ -145,7 +147,7 @@ func (s *settings) useProductionTimeouts() {
 	s.node.Controller = controller.Config{DemoteAfter: 3 * time.Second, ReplaceAfter: 6 * time.Second}
 	s.node.Replica = replica.Config{ActivePullInterval: 20 * millisecond, RequestTimeout: time.Second, PurgeDelay: time.Second}
 	s.node.Feed, s.node.Storage.RetryDelay = feed.Config{}, 0
-	s.session, s.view, s.writer = session.Config{}, view.Config{}, writer.Config{RequestTimeout: 10 * time.Second}
+	s.session, s.router, s.view, s.writer = session.Config{}, router.Config{}, view.Config{}, writer.Config{RequestTimeout: 10 * time.Second}
 }
 
 func (s *settings) drawNodeTuning(random *rand.Rand) {
@@ -185,15 +187,18 @@ func (s *settings) drawClientTuning(random *rand.Rand) {
 		MinBackoff: 5 * millisecond, MaxBackoff: 50 * millisecond, SuspectAfter: 30 * millisecond,
 		ProbeTimeout: pickElement(random, 100*millisecond, time.Second), SuspicionDuration: 45 * millisecond,
 	}
-	s.writer = writer.Config{
-		MinHedgeDelay: pickElement(random, 500*microsecond, 5*millisecond), MaxHedgeDelay: 100 * millisecond,
-		MaxRetryDelay: 30 * millisecond, RequestTimeout: pickElement(random, 100*millisecond, time.Second),
-		FenceTimeout: pickElement(random, 10*millisecond, 100*millisecond), MaxWindow: pickElement(random, 1, 1<<20, 1<<20),
+	s.router = router.Config{
+		MinWriteHedgeDelay: pickElement(random, 500*microsecond, 5*millisecond), MaxWriteHedgeDelay: 100 * millisecond, MaxRetryDelay: 30 * millisecond,
+		RebalanceInterval: 100 * millisecond,
 	}
+	s.writer = writer.Config{
+		RequestTimeout: pickElement(random, 100*millisecond, time.Second),
+		FenceTimeout:   pickElement(random, 10*millisecond, 100*millisecond), MaxWindow: pickElement(random, 1, 1<<20, 1<<20),
+	}
+	s.router.MinReadHedgeDelay = pickElement(random, millisecond, 10*millisecond)
+	s.router.SilenceMargin, s.router.AvoidDuration = pickElement(random, millisecond, 15*millisecond), pickElement(random, 20*millisecond, 200*millisecond)
 	s.view = view.Config{
-		ReadTimeout: 200 * millisecond, MinHedgeDelay: pickElement(random, millisecond, 10*millisecond),
-		SilenceMargin: pickElement(random, millisecond, 15*millisecond), AvoidDuration: pickElement(random, 20*millisecond, 200*millisecond),
-		BackgroundValueBytes: pickElement(random, 50, 1<<16), StepKeys: pickElement(random, 1, 64),
-		RebalanceInterval: 100 * millisecond, TombstoneRetention: pickElement(random, millisecond, 100*millisecond),
+		ReadTimeout: 200 * millisecond, BackgroundValueBytes: pickElement(random, 50, 1<<16), StepKeys: pickElement(random, 1, 64),
+		TombstoneRetention: pickElement(random, millisecond, 100*millisecond),
 	}
 }

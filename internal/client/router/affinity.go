@@ -1,11 +1,6 @@
-package writer
+package router
 
-import (
-	"slices"
-	"time"
-
-	"github.com/helmsgate/ringkv/internal/protocol/ring"
-)
+import "time"
 
 // A busy node sends a packet to each of its views in every cycle. A client that writes to its views' source gets its replies in those
 // packets, and the other voters send it none. That costs each origin exchanges with four neighbors instead of two, which pays only in a
@@ -31,13 +26,7 @@ func (r *requestRate) addRequest(now time.Duration) {
 	r.count++
 }
 
-// findPreferredVoter returns the index in r.voters of the first choice for the origin of queue.
-func (r *route) findPreferredVoter(queue *keyQueue) int {
-	d := r.dispatcher
-	if rate := d.rate.perSecond; d.config.GetSource != nil && !queue.isGrouped() && minAffinityRatePerNode*len(d.routeRing.Nodes) <= rate && rate <= maxAffinityRate {
-		if index := slices.Index(r.placement.Voters, d.config.GetSource(queue.key.slot)); index >= 0 {
-			return index
-		}
-	}
-	return ring.FindCentralArc(r.arcs, queue.key.slot)
+// favorsSource reports whether a client of a ring with nodeCount nodes should write to its views' source.
+func (r *requestRate) favorsSource(nodeCount int) bool {
+	return minAffinityRatePerNode*nodeCount <= r.perSecond && r.perSecond <= maxAffinityRate
 }

@@ -1,0 +1,198 @@
+package router
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/latency"
+)
+
+// A range leaves a source that is late with a heartbeat or a barrier at once. See journal/decisions/sources.md.
+const (
+	// monitorInterval is the longest time between two checks while there are views.
+	monitorInterval = 200 * time.Millisecond
+	// confirmationDelay lets the loop read its connections once more, in case the client was the one that stalled.
+	confirmationDelay = 2 * time.Millisecond
+	// A false alarm raises a range's minTimeout to falseAlarmFactor times the source's lateness.
+	// While the range is reconciled, that halves in each timeoutHalfLife.
+	falseAlarmFactor = 4
+	timeoutHalfLife  = 3 * time.Second
+	maxMinTimeout    = 4 * time.Second
+	// backlogRetention is the shortest time between two moves of a slow client's range to the same voter.
+	backlogRetention = 30 * time.Second
+)
+
+// monitorSources leaves the sources that are overdue, or worse than another voter.
+func (r *Router) monitorSources() {
+	if r.streams == nil {
+		return
+	}
+	now, isAnyWatched := r.loop.Now(), false
+	r.sampleDelays(now)
+	for _, current := range r.ranges {
+		isAnyWatched = r.checkRange(current, now) || isAnyWatched
+	}
+	if r.streams.RunMaintenance(now); isAnyWatched {
+		r.rebalance(now)
+		r.monitorTask.RunAt(now + monitorInterval)
+	}
+}
+
+// checkDeadlines skips the ranges of punctual sources. In a large ring, some deadline is always near.
+func (r *Router) checkDeadlines() {
+	now := r.loop.Now()
+	r.sampleDelays(now)
+	for _, serving := range r.nodes {
+		if serving.servedCount > 0 && (serving.needsCheck || r.hasPassed(serving.deadline+r.config.SilenceMargin, now)) {
+			serving.needsCheck = false
+			for _, current := range serving.ranges {
+				if current.source == serving.id {
+					r.checkRange(current, now)
+				}
+			}
+		}
+	}
+	r.rebalance(now)
+}
+
+// hasPassed reports whether deadline has passed, and otherwise has checkDeadlines run then.
+func (r *Router) hasPassed(deadline, now time.Duration) bool {
+	if now < deadline {
+		r.deadlineTask.RunAt(deadline)
+	}
+	return now >= deadline
+}
+
+// checkRange reports whether any view watches current.
+func (r *Router) checkRange(current *Range, now time.Duration) bool {
+	isWatched, hasOpenStream := r.streams.ReopenStreams(current)
+	switch serving := current.findVoter(current.source); {
+	case !isWatched:
+		current.source = 0
+	case !hasOpenStream || r.session.UsesRelay():
+	case serving == nil || serving.isDown && r.chooseSource(current, 0, now).penalty < penaltySuspected:
+		r.SelectSource(current)
+	default:
+		if now-current.minTimeoutTime >= timeoutHalfLife && r.streams.IsFollowing(current) {
+			current.minTimeout, current.minTimeoutTime = current.minTimeout/2, now
+		}
+		serving.needsCheck = serving.needsCheck || serving.barrierTime != 0 || r.session.IsSuspected(serving.id)
+		if !r.leaveSlowSource(current, now) && !r.isDeliveringLoad(current, now) && !r.checkHeartbeat(current, serving, now) {
+			r.checkBarrier(current, serving, now)
+		}
+	}
+	return isWatched
+}
+
+// checkHeartbeat moves current away from serving, and reports that, once its next batch is clearly later than the delay of the next voter.
+func (r *Router) checkHeartbeat(current *Range, serving *voter, now time.Duration) (hasMoved bool) {
+	confirmationTime := current.confirmationTime
+	current.confirmationTime = 0
+	deadline := serving.deadline
+	if !r.session.IsSuspected(serving.id) {
+		// Without a neighbor's hint, the node may only have been late to send.
+		deadline += r.config.SilenceMargin
+	}
+	if !r.hasPassed(deadline, now) || r.isReceiving(current, serving, now) {
+		return false
+	}
+	next := r.chooseSource(current, serving.id, now)
+	if next.voter == nil || !r.hasPassed(max(deadline+r.getTimeout(serving.node, next.node, now), serving.deadline+current.minTimeout), now) {
+		return false
+	}
+	if current.confirmationTime = confirmationTime; confirmationTime == 0 {
+		current.confirmationTime = now + confirmationDelay
+		r.session.Probe(serving.id)
+	}
+	if !r.hasPassed(max(current.confirmationTime, next.retryAt), now) {
+		return false
+	}
+	r.RecordReadFailure(current, serving.id)
+	serving.wasLeftOverdue, serving.isOverdue = true, true
+	r.stats.Timeouts++
+	if !r.streams.IsFollowing(current) {
+		current.raiseTimeout(serving.node, now)
+	}
+	r.MoveRange(current, next.id)
+	return true
+}
+
+// isReceiving reports whether the overdue batch of serving is probably a large one that is still arriving. That is
+// assumed only in a range that has lately had a backlog, since it delays a failover, and for up to maxMinTimeout.
+func (r *Router) isReceiving(current *Range, serving *voter, now time.Duration) bool {
+	hadBacklog := func(other *voter) bool { return other.backlogTime != 0 && now-other.backlogTime < backlogRetention }
+	return now-serving.deadline < maxMinTimeout && slices.ContainsFunc(current.voters, hadBacklog) &&
+		!r.hasPassed(r.session.GetProgress(serving.id).ReceivedAt+monitorInterval, now)
+}
+
+// raiseTimeout follows a move away from late that gained nothing. For example, a batch that came 50 ms late makes the range wait 200 ms for the next ones.
+func (t *Range) raiseTimeout(late *node, now time.Duration) {
+	t.minTimeout, t.minTimeoutTime = min(max(t.minTimeout, falseAlarmFactor*(now-late.deadline)), maxMinTimeout), now
+}
+
+// checkBarrier asks the other voters for a barrier while serving is late with one, or with a batch. It is left only for
+// a voter that is clearly faster, since in an overloaded range all are late, and a move would only restart the reconcile.
+func (r *Router) checkBarrier(current *Range, serving *voter, now time.Duration) {
+	getDueTime := func() time.Duration {
+		return min(cmp.Or(serving.barrierTime, math.MaxInt64), serving.deadline+r.config.SilenceMargin)
+	}
+	if !r.hasPassed(getDueTime(), now) {
+		return
+	}
+	for _, next := range current.readOrder {
+		if next == serving || r.hasFailed(next, now) || serving.hasBacklog && r.hadBacklog(current, next, now) {
+			continue
+		}
+		if timeout := r.getTimeout(serving.node, next.node, now); r.hasPassed(getDueTime()+timeout, now) {
+			r.moveAfterProbe(current, next, func(lag, probeTime time.Duration) bool {
+				isBetter := latency.IsClearlySlower(lag, probeTime) ||
+					r.session.HasReportedItself(serving.id) && !latency.IsClearlySlower(probeTime, r.config.StaleAfter)
+				return isBetter && r.loop.Now()-timeout >= getDueTime()
+			})
+		}
+	}
+}
+
+// hadBacklog reports whether judged has lately had a backlog for current. If its source has one too, the client is what is slow.
+func (r *Router) hadBacklog(current *Range, judged *voter, now time.Duration) bool {
+	return judged.backlogTime != 0 && (now-judged.backlogTime < backlogRetention || !r.streams.IsSettled(current))
+}
+
+// probeSuspect asks a source that has become suspected for a barrier in each of its ranges. A suspicion moves no
+// view by itself: most are false, and every client gets the same one.
+func (r *Router) probeSuspect(suspect *node) {
+	for _, current := range suspect.ranges {
+		if serving := current.findVoter(suspect.id); r.streams != nil && current.source == suspect.id && !serving.isProbed {
+			serving.barrierTime = cmp.Or(serving.barrierTime, r.loop.Now())
+			r.stats.Probes++
+			r.probeVoter(current, serving, func(*wire.ReadReply) { serving.barrierTime = 0 })
+		}
+	}
+}
+
+// moveAfterProbe makes next the source of current, if it answers a read after a recent barrier while the range
+// has the same source, and isStillNeeded holds then, for the lag of current and the time that the read took.
+func (r *Router) moveAfterProbe(current *Range, next *voter, isStillNeeded func(lag, probeTime time.Duration) bool) {
+	previous, startTime := current.source, r.loop.Now()
+	r.probeVoter(current, next, func(reply *wire.ReadReply) {
+		if now := r.loop.Now(); !reply.IsStale && current.source == previous && current.HasVoter(next.id) &&
+			!r.isDeliveringLoad(current, now) && isStillNeeded(now-r.streams.GetWatermark(current), now-startTime) {
+			r.MoveRange(current, next.id)
+		}
+	})
+}
+
+// probeVoter does nothing while an earlier probe of probed is outstanding.
+func (r *Router) probeVoter(current *Range, probed *voter, onReply func(*wire.ReadReply)) {
+	if !probed.isProbed {
+		probed.isProbed = true
+		r.streams.ProbeVoter(current, probed.id, func(reply *wire.ReadReply) {
+			if probed.isProbed = false; reply != nil {
+				onReply(reply)
+			}
+		})
+	}
+}

@@ -1,0 +1,56 @@
+package router
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/runtime/latency"
+)
+
+// A voter that the client prefers gets its range back at returnPercent of the source's delay, plus returnMargin.
+const returnPercent, returnMargin = 120, 500 * time.Microsecond
+
+// rebalance makes at most one optional move, away from a source that answers. It adds no
+// reconcile to one that is unfinished in that range, and restarts no listing.
+func (r *Router) rebalance(now time.Duration) {
+	if now < r.rebalanceTime {
+		return
+	}
+	r.rebalanceTime = now + time.Duration(r.loop.Random().Int64N(int64(2*r.config.RebalanceInterval)))
+	var moved *Range
+	var target *voter
+	firstIndex := r.loop.Random().IntN(len(r.ranges))
+	for offset := range r.ranges {
+		current := r.ranges[(firstIndex+offset)%len(r.ranges)]
+		serving := current.findVoter(current.source)
+		if serving == nil || !r.streams.IsSettled(current) {
+			continue
+		}
+		if better, isReturn := r.findBetterVoter(current, serving, now); better != nil {
+			if moved, target = current, better; !isReturn {
+				break
+			}
+		}
+	}
+	if moved != nil {
+		r.moveAfterProbe(moved, target, func(lag, probeTime time.Duration) bool {
+			return r.streams.IsSettled(moved) && (probeTime < lag || r.session.HasReportedItself(moved.source))
+		})
+	}
+}
+
+// findBetterVoter returns a voter to which current should move although serving answers, or nil.
+// isReturn says that the voter is only preferred.
+func (r *Router) findBetterVoter(current *Range, serving *voter, now time.Duration) (better *voter, isReturn bool) {
+	servingDelay := r.getDelay(serving.node, now)
+	switch next := r.chooseSource(current, serving.id, now); {
+	case next.voter == nil || next.penalty >= penaltySuspected:
+	case r.session.HasReportedItself(serving.id):
+		return next.voter, false
+	case next.penalty > 0 || r.hadBacklog(current, next.voter, now) && r.hadBacklog(current, serving, now):
+	case latency.IsClearlySlower(servingDelay, next.latency):
+		return next.voter, false
+	case next.voter == current.readOrder[0] && current.minTimeout < r.config.SilenceMargin && next.latency <= servingDelay*returnPercent/100+returnMargin:
+		return next.voter, true
+	}
+	return nil, false
+}
