@@ -9,7 +9,9 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +31,9 @@ import (
 // DefaultTimeout is the default of Config.Timeout.
 const DefaultTimeout = 10 * time.Second
 
+// RackVariable is the environment variable that holds the default of Config.Rack.
+const RackVariable = "RINGKV_RACK"
+
 var errClientClosed = fmt.Errorf("client is %w", ErrClosed)
 
 // Config configures a Client.
@@ -38,6 +43,9 @@ type Config struct {
 	// Relays, in place of Addresses, lists HOST:PORT of one or more processes of "ringkv relay". The client then dials
 	// no node. It uses one relay for everything, and changes to another if that one fails or falls behind.
 	Relays []string
+	// Rack is the --rack of the nodes that the client prefers, such as its availability zone. Its writes, reads and views then use
+	// another rack only for a hedge, or while the local voter fails or is much slower. The default is $RINGKV_RACK.
+	Rack string
 	// ClusterID, unless zero, is the only cluster that the client may join. "ringkv status --json"
 	// shows it. Otherwise the first node that answers decides. A client never changes its cluster.
 	ClusterID uint64
@@ -220,7 +228,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if len(config.Relays) > 0 {
 		clientTLS = credentials.GetRelayClientTLS()
 	}
-	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	config.Timeout, config.Rack = cmp.Or(config.Timeout, DefaultTimeout), strings.TrimSpace(cmp.Or(config.Rack, os.Getenv(RackVariable)))
 	c := &Client{config: config, credentials: credentials, closed: make(chan struct{}), writers: map[*Writer]struct{}{}}
 	c.loop, c.callbacks = startLoop()
 	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.scanKeys, c.scanSavedKeys, c.probeRange, c.getManyWithTTL, &c.refusedWriteCount})
@@ -230,7 +238,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		core := client.New(client.Config{
 			Session: session.Config{
 				Loop: c.loop, Network: c.network, Addresses: addresses, UsesRelay: len(config.Relays) > 0, ClusterID: config.ClusterID, IsTool: client.IsToolContext(ctx),
-				Logger: newLoopLogger(config.Logger, c.callbacks), OnDiscoveryError: watcher.handleError,
+				Rack: config.Rack, Logger: newLoopLogger(config.Logger, c.callbacks), OnDiscoveryError: watcher.handleError,
 			},
 			View: view.Config{Process: getProcessName(), ReadTimeout: config.Timeout},
 		})

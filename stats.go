@@ -31,6 +31,8 @@ type Stats struct {
 	RelayChanges uint64
 	// SentBytes and ReceivedBytes include frame and TLS overhead.
 	SentBytes, ReceivedBytes uint64
+	// CrossRackBytes is the part of both that was exchanged with nodes outside Config.Rack. It is zero without a rack, and with relays.
+	CrossRackBytes uint64
 
 	// SavedWrites and FailedWrites count the calls that passed validation, Acquire included.
 	SavedWrites, FailedWrites uint64
@@ -73,6 +75,7 @@ func (c *Client) Stats() Stats {
 			Disconnects:         nodes.Disconnects,
 			SentBytes:           traffic.SentBytes,
 			ReceivedBytes:       traffic.ReceivedBytes,
+			CrossRackBytes:      nodes.CrossRackBytes,
 			SavedWrites:         writes.SavedWrites,
 			FailedWrites:        writes.FailedWrites + c.refusedWriteCount.Load(),
 			CoalescedWrites:     writes.CoalescedWrites,

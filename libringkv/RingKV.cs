@@ -410,16 +410,17 @@ namespace RingKV
         internal override void Close(IntPtr closed) => Native.Check(Native.ringkv_close(closed));
         internal override bool CanCloseFail => true;
 
-        public static Client Connect(string addresses, string credentialsFile = "", ulong clusterID = 0, long timeoutMilliseconds = 0, bool disableCompression = false) =>
-            Open(addresses, false, credentialsFile, clusterID, timeoutMilliseconds, disableCompression);
+        /// <summary>The client prefers the nodes of rack, whose default is $RINGKV_RACK.</summary>
+        public static Client Connect(string addresses, string credentialsFile = "", ulong clusterID = 0, long timeoutMilliseconds = 0, bool disableCompression = false, string rack = "") =>
+            Open(addresses, false, credentialsFile, clusterID, timeoutMilliseconds, disableCompression, rack);
 
         /// <summary>Is Connect through processes of "ringkv relay". The client then dials no node.</summary>
-        public static Client ConnectToRelays(string relays, string credentialsFile = "", ulong clusterID = 0, long timeoutMilliseconds = 0, bool disableCompression = false) =>
-            Open(relays, true, credentialsFile, clusterID, timeoutMilliseconds, disableCompression);
+        public static Client ConnectToRelays(string relays, string credentialsFile = "", ulong clusterID = 0, long timeoutMilliseconds = 0, bool disableCompression = false, string rack = "") =>
+            Open(relays, true, credentialsFile, clusterID, timeoutMilliseconds, disableCompression, rack);
 
-        static Client Open(string addresses, bool usesRelays, string credentialsFile, ulong clusterID, long timeoutMilliseconds, bool disableCompression)
+        static Client Open(string addresses, bool usesRelays, string credentialsFile, ulong clusterID, long timeoutMilliseconds, bool disableCompression, string rack)
         {
-            fixed (byte* addressText = Native.EncodeText(addresses), credentialsText = Native.EncodeText(credentialsFile))
+            fixed (byte* addressText = Native.EncodeText(addresses), credentialsText = Native.EncodeText(credentialsFile), rackText = Native.EncodeText(rack))
             {
                 var config = new Native.Config
                 {
@@ -427,18 +428,18 @@ namespace RingKV
                     TimeoutMilliseconds = timeoutMilliseconds, DisableCompression = disableCompression ? 1 : 0,
                 };
                 IntPtr client;
-                Native.Check(usesRelays ? Native.ringkv_connect_to_relays(&config, out client) : Native.ringkv_connect(&config, out client));
+                Native.Check(usesRelays ? Native.ringkv_connect_to_relays(&config, rackText, out client) : Native.ringkv_connect_in_rack(&config, rackText, out client));
                 return OpenHandles.Add(new Client(client));
             }
         }
 
         /// <summary>Is Connect on a thread of the pool.</summary>
-        public static Task<Client> ConnectAsync(string addresses, string credentialsFile = "", ulong clusterID = 0, long timeoutMilliseconds = 0, bool disableCompression = false) =>
-            Task.Run(() => Connect(addresses, credentialsFile, clusterID, timeoutMilliseconds, disableCompression));
+        public static Task<Client> ConnectAsync(string addresses, string credentialsFile = "", ulong clusterID = 0, long timeoutMilliseconds = 0, bool disableCompression = false, string rack = "") =>
+            Task.Run(() => Connect(addresses, credentialsFile, clusterID, timeoutMilliseconds, disableCompression, rack));
 
         /// <summary>Is ConnectToRelays on a thread of the pool.</summary>
-        public static Task<Client> ConnectToRelaysAsync(string relays, string credentialsFile = "", ulong clusterID = 0, long timeoutMilliseconds = 0, bool disableCompression = false) =>
-            Task.Run(() => ConnectToRelays(relays, credentialsFile, clusterID, timeoutMilliseconds, disableCompression));
+        public static Task<Client> ConnectToRelaysAsync(string relays, string credentialsFile = "", ulong clusterID = 0, long timeoutMilliseconds = 0, bool disableCompression = false, string rack = "") =>
+            Task.Run(() => ConnectToRelays(relays, credentialsFile, clusterID, timeoutMilliseconds, disableCompression, rack));
 
         /// <summary>
         /// Disposes every client of this domain, with its writers, views and watches, and returns the errors of their final flushes.
@@ -837,8 +838,8 @@ namespace RingKV
         [DllImport(Library)] public static extern void ringkv_close_completion_queue(IntPtr queue);
         [DllImport(Library)] public static extern Status ringkv_notify_on_completion(IntPtr future, IntPtr queue);
         [DllImport(Library)] public static extern Status ringkv_take_completion(IntPtr queue, long timeoutMilliseconds, out IntPtr future);
-        [DllImport(Library)] public static extern Status ringkv_connect(Config* config, out IntPtr client);
-        [DllImport(Library)] public static extern Status ringkv_connect_to_relays(Config* config, out IntPtr client);
+        [DllImport(Library)] public static extern Status ringkv_connect_in_rack(Config* config, byte* rack, out IntPtr client);
+        [DllImport(Library)] public static extern Status ringkv_connect_to_relays(Config* config, byte* rack, out IntPtr client);
         [DllImport(Library)] public static extern Status ringkv_close(IntPtr client);
         [DllImport(Library)] public static extern Status ringkv_fetch(IntPtr client, Bytes* keys, UIntPtr count, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_fetch_ttl(IntPtr client, Bytes key, IntPtr* future);

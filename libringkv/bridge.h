@@ -17,7 +17,7 @@ enum {
 };
 
 typedef enum bridge_operation {
-    BRIDGE_CONNECT,     /* arguments: addresses, credentials file, relays; numbers: cluster ID, timeout, disable_compression */
+    BRIDGE_CONNECT,     /* arguments: addresses, credentials file, relays, rack; numbers: cluster ID, timeout, disable_compression */
     BRIDGE_CLOSE,
     BRIDGE_FETCH,       /* arguments: keys */
     BRIDGE_FETCH_TTL,   /* arguments: key */

@@ -68,19 +68,21 @@ ringkv_status close_handle(bridge_operation operation, Handle *closed) {
 
 ringkv_bytes convert_text(const char *text) { return to_bytes(text == nullptr ? "" : text); }
 
-ringkv_status connect_client(const ringkv_config *config, bool uses_relays, ringkv_client **client) {
+ringkv_status connect_client(const ringkv_config *config, bool uses_relays, const char *rack, ringkv_client **client) {
     const ringkv_config settings = config == nullptr ? ringkv_config{} : *config;
     const ringkv_bytes arguments[] = {convert_text(uses_relays ? nullptr : settings.addresses), convert_text(settings.credentials_file),
-                                      convert_text(uses_relays ? settings.addresses : nullptr)};
-    bridge_request request{BRIDGE_CONNECT, 0, {static_cast<int64_t>(settings.cluster_id), settings.timeout_milliseconds, settings.disable_compression}, arguments, 3, nullptr};
+                                      convert_text(uses_relays ? settings.addresses : nullptr), convert_text(rack)};
+    bridge_request request{BRIDGE_CONNECT, 0, {static_cast<int64_t>(settings.cluster_id), settings.timeout_milliseconds, settings.disable_compression}, arguments, 4, nullptr};
     return open_handle(request, client, [](const ringkv_future &future) { return new ringkv_client{future.handle}; });
 }
 
 }  // namespace
 
-ringkv_status ringkv_connect(const ringkv_config *config, ringkv_client **client) { return connect_client(config, false, client); }
+ringkv_status ringkv_connect(const ringkv_config *config, ringkv_client **client) { return connect_client(config, false, nullptr, client); }
 
-ringkv_status ringkv_connect_to_relays(const ringkv_config *config, ringkv_client **client) { return connect_client(config, true, client); }
+ringkv_status ringkv_connect_in_rack(const ringkv_config *config, const char *rack, ringkv_client **client) { return connect_client(config, false, rack, client); }
+
+ringkv_status ringkv_connect_to_relays(const ringkv_config *config, const char *rack, ringkv_client **client) { return connect_client(config, true, rack, client); }
 
 ringkv_status ringkv_close(ringkv_client *client) { return close_handle(BRIDGE_CLOSE, client); }
 

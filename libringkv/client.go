@@ -26,6 +26,7 @@ func startConnect(next request) {
 	config := ringkv.Config{
 		Addresses:          splitAddresses(next.copyString(0)),
 		Relays:             splitAddresses(next.copyString(2)),
+		Rack:               next.copyString(3),
 		CredentialsFile:    next.copyString(1),
 		ClusterID:          uint64(next.numbers[0]),
 		Timeout:            next.getDuration(1),

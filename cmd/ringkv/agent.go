@@ -28,6 +28,7 @@ func newAgentCommand() *cobra.Command {
 	}
 	cluster, flags := newClusterFlags(command, defaultRequestTimeout, "waiting for an unavailable cluster, at the start and in reads"), command.Flags()
 	cluster.addRelaysFlag(command)
+	cluster.addRackFlag(command)
 	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:6379", "`HOST:PORT` or unix:PATH for Redis clients")
 	flags.StringVar(&config.WriterName, "writer", "", "writer `NAME` of every connection")
 	flags.StringVar(&config.StateDirectory, "state-dir", getDefaultStateDirectory(), "`DIRECTORY` that keeps the epoch of --writer across restarts")

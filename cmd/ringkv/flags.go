@@ -39,6 +39,7 @@ type clusterFlags struct {
 	// relayList is nil in a command without --relays.
 	relayList       *pflag.Flag
 	clusterID       uint64
+	rack            string
 	credentialsPath string
 	timeout         time.Duration
 }
@@ -66,6 +67,13 @@ func (f *clusterFlags) addRelaysFlag(command *cobra.Command) {
 	command.MarkFlagsMutuallyExclusive("cluster", "relays")
 	f.relayList = command.Flags().Lookup("relays")
 }
+
+// addRackFlag lets --rack replace the variable that every client reads.
+func (f *clusterFlags) addRackFlag(command *cobra.Command) {
+	command.Flags().StringVar(&f.rack, "rack", os.Getenv(ringkv.RackVariable), "prefer the nodes of the rack `NAME`, or $"+ringkv.RackVariable)
+}
+
+func (f *clusterFlags) getRack() string { return strings.TrimFunc(f.rack, isPadding) }
 
 // getAddresses checks the flags and returns the addresses of --cluster or --relays.
 func (f *clusterFlags) getAddresses() ([]string, error) {
@@ -151,7 +159,7 @@ func (f *clusterFlags) runWithRing(ctx context.Context, run func(context.Context
 func (f *clusterFlags) getClientConfig() (ringkv.Config, error) {
 	addresses, err := f.getAddresses()
 	config := ringkv.Config{
-		Addresses: addresses, ClusterID: f.clusterID, CredentialsFile: f.credentialsPath, Timeout: cmp.Or(f.timeout, unlimitedTimeout),
+		Addresses: addresses, Rack: f.getRack(), ClusterID: f.clusterID, CredentialsFile: f.credentialsPath, Timeout: cmp.Or(f.timeout, unlimitedTimeout),
 	}
 	if f.hasRelays() {
 		config.Addresses, config.Relays = nil, addresses

@@ -1,10 +1,15 @@
 package main
 
 import (
+	"crypto/rand"
 	"fmt"
+	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
 )
 
 // Three machines run two nodes each, and each machine is a rack.
@@ -24,4 +29,82 @@ func TestTwoNodesOnAMachineSurviveItsLoss(t *testing.T) {
 	// A range with two voters on the lost machine would have no quorum.
 	c.writeKeys("zone", 400)
 	require.Len(t, c.readAll(), 400)
+}
+
+// startRacks starts a node in each of the racks a, b and c.
+func startRacks(t *testing.T) *testCluster {
+	c := &testCluster{t: t, addresses: allocateAddresses(3)}
+	initialization := c.run("init")
+	for index, address := range c.addresses {
+		c.addNode(address, "--rack", string(rune('a'+index)))
+	}
+	initialization.requireSuccess()
+	c.getStatus("--wait")
+	return c
+}
+
+func TestClientReturnsToItsRackAfterAFault(t *testing.T) {
+	t.Parallel()
+	c := startRacks(t)
+	client, err := ringkv.Connect(t.Context(), ringkv.Config{Addresses: c.addresses, Rack: "b", Timeout: waitTimeout})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, client.Close()) }()
+	writer, err := client.OpenWriter(t.Context(), "zone")
+	require.NoError(t, err)
+	watchPrefix(t, client, "")
+	measureCrossRackShare := func() float64 {
+		before := client.Stats()
+		for range 50 {
+			_, err := writer.Put(t.Context(), "key", drawValue(10_000))
+			require.NoError(t, err)
+			_, err = client.Get(t.Context(), "key")
+			require.NoError(t, err)
+		}
+		after := client.Stats()
+		return float64(after.CrossRackBytes-before.CrossRackBytes) / float64(after.SentBytes+after.ReceivedBytes-before.SentBytes-before.ReceivedBytes)
+	}
+	isLocal := func() bool { return measureCrossRackShare() < 0.05 }
+	waitUntil(t, "the traffic stays in the rack", isLocal)
+	c.nodes[1].sendSignal(syscall.SIGSTOP)
+	require.Greater(t, measureCrossRackShare(), 0.5)
+	c.nodes[1].sendSignal(syscall.SIGCONT)
+	waitUntil(t, "the traffic returns to the rack", isLocal)
+}
+
+func drawValue(byteCount int) []byte {
+	value := make([]byte, byteCount)
+	_, _ = rand.Read(value) // never returns an error
+	return value
+}
+
+func TestAgentAndRelayTakeTheirRackFromTheFlagOrTheVariable(t *testing.T) {
+	t.Parallel()
+	c := startRacks(t)
+	for _, command := range []string{"agent", "relay"} {
+		environment := []string{clusterVariable + "=" + c.addresses[0], ringkv.RackVariable + "=from-variable"}
+		for rack, flags := range map[string][]string{"from-variable": nil, "from-flag": {"--rack", "from-flag"}} {
+			started := startProcess(t, environment, slices.Concat([]string{command, "--listen", allocateAddresses(1)[0]}, flags)...)
+			started.waitForLog("no node is in the client's rack")
+			started.waitForLog(rack)
+		}
+	}
+}
+
+func TestRackInAnotherRegionRestoresTheDataAfterTheLossOfBothOthers(t *testing.T) {
+	t.Parallel()
+	c := startRacks(t)
+	c.writeKeys("zone", 200)
+	c.requireConvergence()
+	expected := c.readAll()
+	c.nodes[0].kill()
+	c.nodes[1].kill()
+	arguments := c.waitForAdvisedCommand()
+	require.Contains(t, arguments, "--accept-data-loss")
+	c.run(arguments...).requireSuccess()
+	for _, rack := range []string{"d", "e"} {
+		c.addNode(allocateAddresses(1)[0], "--rack", rack)
+	}
+	c.run("resume").requireSuccess()
+	c.getStatus("--wait")
+	require.Equal(t, expected, c.readAll())
 }

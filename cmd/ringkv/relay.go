@@ -21,6 +21,7 @@ SIGTERM and SIGINT send its clients to another relay, and stop it.`,
 		Args: requireArguments(0, 0),
 	}
 	cluster, flags := newConnectionFlags(command), command.Flags()
+	cluster.addRackFlag(command)
 	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:7100", "`HOST:PORT` for clients")
 	flags.StringVar(&config.HTTPAddress, "http", "", "`HOST:PORT` for /metrics, /health, /ready and /debug/pprof/")
 	flags.StringVar(&config.LocalAddress, "local-address", "", "source `IP` address of the connections to nodes (default: chosen by the system)")
@@ -38,7 +39,7 @@ SIGTERM and SIGINT send its clients to another relay, and stop it.`,
 		if config.Credentials, err = security.Load(cluster.credentialsPath, config.Logger); err != nil {
 			return err
 		}
-		config.ClusterID = cluster.clusterID
+		config.ClusterID, config.Rack = cluster.clusterID, cluster.getRack()
 		return runRelay(command.Context(), config)
 	}
 	return command

@@ -3,6 +3,8 @@ package runner
 import (
 	"fmt"
 	"strings"
+
+	"github.com/helmsgate/ringkv/bench/internal/target"
 )
 
 // FormatSummary returns the top functions, if there are any, and then the main figures on one line.
@@ -24,6 +26,9 @@ func (r *Result) FormatSummary() string {
 		r.ServerCPUPerWrite, r.LibraryCPUPerWrite, r.RuntimeCPUPerWrite, r.GeneratorCPUPerWrite)
 	if r.Relays != nil {
 		fmt.Fprintf(&text, " relay_cores=%.2f", r.Relays.MaxCores)
+	}
+	if crossRackBytes := r.ClientCounters[target.CrossRackBytes]; crossRackBytes > 0 {
+		fmt.Fprintf(&text, " cross_rack=%.2f%%", 100*crossRackBytes/r.ClientCounters[target.ClientBytes])
 	}
 	if r.ServerMessagesPerWrite > 0 {
 		fmt.Fprintf(&text, " messages=%.2f", r.ServerMessagesPerWrite)

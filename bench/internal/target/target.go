@@ -73,6 +73,8 @@ const (
 	SentMessages = "sent_messages"
 	// ResyncedBytes and FetchedBytes are the values received to catch up.
 	ResyncedBytes, FetchedBytes = "resynced_bytes", "fetched_bytes"
+	// ClientBytes is the bytes that a client has sent and received, and CrossRackBytes the part that has left its rack.
+	ClientBytes, CrossRackBytes = "client_bytes", "cross_rack_bytes"
 )
 
 // Resizer is a Cluster whose membership can change.

@@ -9,6 +9,18 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/latency"
 )
 
+// rackMargin is added to the latency of a voter in another rack, where it competes with one in the client's rack. Noise and short
+// queues then cross no racks: beside a remote voter at 2 ms, the local one is left only above 1.5 * (2 + 20) + 1 = 34 ms.
+const rackMargin = 20 * time.Millisecond
+
+// getRackMargin returns what to add to the latency of judged, in a comparison with other.
+func getRackMargin(judged, other *voter) time.Duration {
+	if other.isLocal && !judged.isLocal {
+		return rackMargin
+	}
+	return 0
+}
+
 // candidate is a voter as one request sees it. The zero candidate is none.
 type candidate struct {
 	*voter
@@ -32,7 +44,11 @@ func chooseVoter(order []*voter, now, usualLatency time.Duration, describe func(
 	candidates, minPenalty := make([]candidate, 0, ring.ReplicaCount), math.MaxInt
 	var earliest candidate
 	for _, next := range order {
-		switch current := describe(next); {
+		current := describe(next)
+		if len(candidates) > 0 && candidates[0].penalty == current.penalty {
+			current.latency += getRackMargin(next, candidates[0].voter)
+		}
+		switch {
 		case current.voter == nil || current.penalty > minPenalty:
 		case current.retryAt > now:
 			if earliest.voter == nil || current.retryAt < earliest.retryAt {

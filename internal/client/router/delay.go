@@ -36,7 +36,11 @@ func (r *Router) getDelay(measured *node, now time.Duration) time.Duration {
 }
 
 // getTimeout returns the delay past which serving is clearly slower than next, and than the client's other sources.
-func (r *Router) getTimeout(serving, next *node, now time.Duration) time.Duration {
+// In the client's own rack they say nothing, since they fail together.
+func (r *Router) getTimeout(serving, next *voter, now time.Duration) time.Duration {
+	if serving.isLocal {
+		return latency.GetClearlySlower(r.getDelay(next.node, now))
+	}
 	if r.delays.summedCount == 0 {
 		r.sumDelays(now)
 	}
@@ -44,7 +48,7 @@ func (r *Router) getTimeout(serving, next *node, now time.Duration) time.Duratio
 	if serving.isSummed {
 		total, count = total-serving.summedDelay, count-1
 	}
-	return latency.GetClearlySlower(max(r.getDelay(next, now), total/max(count, 1)))
+	return latency.GetClearlySlower(max(r.getDelay(next.node, now), total/max(count, 1)))
 }
 
 func (r *Router) sumDelays(now time.Duration) {

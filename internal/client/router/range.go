@@ -34,8 +34,9 @@ type Range struct {
 // voter is the state of one node in one Range.
 type voter struct {
 	*node
-	isDown        bool
-	writeBreakers [LaneCount]Breaker
+	// isLocal says that it is in the client's rack.
+	isDown, isLocal bool
+	writeBreakers   [LaneCount]Breaker
 	// readBreaker covers plain reads and streams.
 	readBreaker Breaker
 	// staleTime is when it last reported a high lag, or zero.
@@ -111,6 +112,7 @@ func (r *Router) updateVoters(target *Range, current *ring.Ring, ids []ring.Node
 	for index, id := range ids {
 		updated, member := cmp.Or(target.findVoter(id), &voter{node: r.getNode(id)}), current.FindNode(id)
 		updated.isDown = member == nil || !member.State.IsRunning()
+		updated.isLocal = r.session.IsLocal(member)
 		// Most refusals of writes end with a change of the ring.
 		updated.writeBreakers = [LaneCount]Breaker{}
 		voters[index], target.arcs[index], updated.ranges = updated, arcs[id], append(updated.ranges, target)
@@ -118,7 +120,8 @@ func (r *Router) updateVoters(target *Range, current *ring.Ring, ids []ring.Node
 	target.voters = voters
 }
 
-// orderVoters puts preferred first, and the others in an order that differs among clients, so that a failed source's load spreads.
+// orderVoters puts the voters of the client's rack first, then preferred, and the others in an order
+// that differs among clients, so that a failed source's load spreads.
 func (r *Router) orderVoters(target *Range, preferred ring.NodeID) {
 	computeRank := func(candidate *voter) uint64 {
 		if candidate.id == preferred {
@@ -127,8 +130,20 @@ func (r *Router) orderVoters(target *Range, preferred ring.NodeID) {
 		return hashNode(candidate.id, r.seed)
 	}
 	target.readOrder = slices.SortedFunc(slices.Values(target.voters), func(left, right *voter) int {
-		return cmp.Compare(computeRank(left), computeRank(right))
+		return cmp.Or(compareLocality(left, right), cmp.Compare(computeRank(left), computeRank(right)))
 	})
+}
+
+// compareLocality sorts the voters of the client's rack first.
+func compareLocality(left, right *voter) int {
+	switch {
+	case left.isLocal == right.isLocal:
+		return 0
+	case left.isLocal:
+		return -1
+	default:
+		return 1
+	}
 }
 
 // planSources covers the ring with few nodes, so that one message carries the changes of

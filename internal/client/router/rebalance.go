@@ -32,8 +32,9 @@ func (r *Router) rebalance(now time.Duration) {
 		}
 	}
 	if moved != nil {
+		margin := getRackMargin(moved.findVoter(moved.source), target)
 		r.moveAfterProbe(moved, target, func(lag, probeTime time.Duration) bool {
-			return r.streams.IsSettled(moved) && (probeTime < lag || r.session.HasReportedItself(moved.source))
+			return r.streams.IsSettled(moved) && (probeTime < lag+margin || r.session.HasReportedItself(moved.source))
 		})
 	}
 }
@@ -41,15 +42,19 @@ func (r *Router) rebalance(now time.Duration) {
 // findBetterVoter returns a voter to which current should move although serving answers, or nil.
 // isReturn says that the voter is only preferred.
 func (r *Router) findBetterVoter(current *Range, serving *voter, now time.Duration) (better *voter, isReturn bool) {
-	servingDelay := r.getDelay(serving.node, now)
-	switch next := r.chooseSource(current, serving.id, now); {
-	case next.voter == nil || next.penalty >= penaltySuspected:
+	next := r.chooseSource(current, serving.id, now)
+	if next.voter == nil || next.penalty >= penaltySuspected {
+		return nil, false
+	}
+	servingDelay := r.getDelay(serving.node, now) + getRackMargin(serving, next.voter)
+	nextDelay := r.getDelay(next.node, now) + getRackMargin(next.voter, serving)
+	switch {
 	case r.session.HasReportedItself(serving.id):
 		return next.voter, false
 	case next.penalty > 0 || r.hadBacklog(current, next.voter, now) && r.hadBacklog(current, serving, now):
-	case latency.IsClearlySlower(servingDelay, next.latency):
+	case latency.IsClearlySlower(servingDelay, nextDelay):
 		return next.voter, false
-	case next.voter == current.readOrder[0] && current.minTimeout < r.config.SilenceMargin && next.latency <= servingDelay*returnPercent/100+returnMargin:
+	case next.voter == current.readOrder[0] && current.minTimeout < r.config.SilenceMargin && nextDelay <= servingDelay*returnPercent/100+returnMargin:
 		return next.voter, true
 	}
 	return nil, false

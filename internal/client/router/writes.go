@@ -129,8 +129,8 @@ func (r *Router) measureLatency(origin *node, outstanding Outstanding, now time.
 	return max(expected, now-max(outstanding.OldestSentAt, outstanding.LastReplyAt))
 }
 
-// appendWriteOrder appends the voters of target in their order of preference for write. The first has the slot in the middle of its arc,
-// and so has exchanges with the fewest neighbors.
+// appendWriteOrder appends the voters of target in their order of preference for write. After those of the client's rack comes the one
+// that has the slot in the middle of its arc, and so has exchanges with the fewest neighbors.
 func (r *Router) appendWriteOrder(order []*voter, target *Range, write *Write) []*voter {
 	first := -1
 	if !write.IsGrouped && r.writeRate.favorsSource(len(r.session.GetRing().Nodes)) {
@@ -147,6 +147,7 @@ func (r *Router) appendWriteOrder(order []*voter, target *Range, write *Write) [
 	for offset := range target.voters {
 		order = append(order, target.voters[(first+offset*step)%len(target.voters)])
 	}
+	slices.SortStableFunc(order, compareLocality)
 	return order
 }
 

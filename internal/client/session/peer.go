@@ -16,6 +16,8 @@ type peer struct {
 	connection eventloop.Connection
 	// address is the one dialed last.
 	address string
+	// isLocal says that the node was in Config.Rack then.
+	isLocal bool
 	// failure is set from a disconnect until the next connection is established.
 	failure connectionFailure
 	// isEstablished is set once the node has answered the connection's Hello.
@@ -65,7 +67,7 @@ func (p *peer) connect() {
 		p.startBackoff()
 		return
 	}
-	p.address = node.Address
+	p.address, p.isLocal = node.Address, p.session.IsLocal(node)
 	if p.connection = p.session.discovery.takeConnection(p); p.connection == nil {
 		p.connection = p.session.config.Network.Dial(node.Address, p)
 	}
@@ -169,12 +171,14 @@ func (p *peer) handleRingUpdate(update *wire.RingUpdate) {
 
 // HandleClose implements eventloop.Handler.
 func (p *peer) HandleClose(_ eventloop.Connection, cause error) {
+	p.session.crossRackBytes += p.countCrossRackBytes()
 	p.connection = nil
 	p.disconnect(cause)
 }
 
 func (p *peer) close() {
 	if p.connection != nil {
+		p.session.crossRackBytes += p.countCrossRackBytes()
 		p.connection.Close()
 	}
 	p.connection, p.isEstablished, p.announcedVersion, p.roundTrip = nil, false, 0, roundTrip{}

@@ -67,6 +67,9 @@ func (s *Session) adoptRing(current *ring.Ring) {
 	s.ring, s.config.ClusterID = current, current.ClusterID
 	s.config.Network.GetCutClock().SetCluster(current.ClusterID)
 	stopTimer(&s.refreshTimer)
+	if previous == nil {
+		s.checkRack()
+	}
 	if previous == nil && s.config.UsesRelay {
 		s.Connect(RelayID)
 	}

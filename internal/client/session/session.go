@@ -23,6 +23,8 @@ type Config struct {
 	Addresses []string
 	// ClusterID, unless zero, is the only cluster whose ring is accepted. Otherwise the first ring decides.
 	ClusterID uint64
+	// Rack, if set, is the rack of the nodes that the client prefers.
+	Rack string
 	// UsesRelay says that Network leads through a relay, which is then the peer RelayID.
 	UsesRelay bool
 	// IsTool is that of wire.Hello.
@@ -59,6 +61,8 @@ type Stats struct {
 	RingVersion                    uint64
 	ConnectedNodes, SuspectedNodes int
 	Disconnects                    uint64
+	// CrossRackBytes counts the bytes sent to and received from the nodes outside Config.Rack.
+	CrossRackBytes uint64
 }
 
 // Session is one client's link to a cluster.
@@ -74,7 +78,9 @@ type Session struct {
 	refreshTimer    eventloop.Timer
 	lastRequestID   uint64
 	disconnectCount uint64
-	isClosed        bool
+	// crossRackBytes covers the connections that have ended.
+	crossRackBytes uint64
+	isClosed       bool
 	// onRelayConnected may be nil.
 	onRelayConnected func()
 }
@@ -175,11 +181,12 @@ func (s *Session) Probe(id ring.NodeID) { s.getPeer(id).probe() }
 
 // GetStats returns the current counters.
 func (s *Session) GetStats() Stats {
-	stats := Stats{Disconnects: s.disconnectCount}
+	stats := Stats{Disconnects: s.disconnectCount, CrossRackBytes: s.crossRackBytes}
 	if s.ring != nil {
 		stats.RingVersion = s.ring.Version
 	}
 	for _, target := range s.peers {
+		stats.CrossRackBytes += target.countCrossRackBytes()
 		if target.isEstablished {
 			stats.ConnectedNodes++
 		}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/operations/monitor"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -41,6 +42,8 @@ type Config struct {
 	// Addresses and ClusterID are those of relay.Config.
 	Addresses []string
 	ClusterID uint64
+	// Rack, if set, is the rack of the nodes that the relay prefers as sources.
+	Rack string
 	// LocalAddress, if set, is the source IP address of the connections to nodes.
 	LocalAddress string
 	// MemoryBytes is what the relay must fit in. Zero gives each part its own default.
@@ -86,6 +89,7 @@ func Start(config Config) (*Server, error) {
 		s.loop.SetBatchInterval(nil)
 		s.relay = relay.New(relay.Config{
 			Loop: s.loop, Network: s.network, Addresses: config.Addresses, ClusterID: config.ClusterID, Logger: config.Logger,
+			Session: session.Config{Rack: config.Rack},
 			Authorize: func(handler eventloop.Handler) eventloop.Handler {
 				return config.Credentials.Authorize(handler, config.Logger)
 			},

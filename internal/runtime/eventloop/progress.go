@@ -32,8 +32,8 @@ const backlogDuration = 100 * time.Millisecond
 // Progress is the state of a connection, which tells a slow link from a dead one. Bytes count from its start.
 type Progress struct {
 	Phase Phase
-	// ReceivedBytes includes parts of messages, and acknowledgements of bulk bytes.
-	ReceivedBytes uint64
+	// SentBytes and ReceivedBytes include parts of messages, and acknowledgements of bulk bytes. Only a socket counts SentBytes.
+	SentBytes, ReceivedBytes uint64
 	// BulkQueuedBytes were passed to SendBulk, and BulkDeliveredBytes of them have reached the peer.
 	BulkQueuedBytes, BulkDeliveredBytes uint64
 	// BulkReceivedBytes is the part of ReceivedBytes that the peer passed to SendBulk.

@@ -300,6 +300,7 @@ func (c *Connection) flush() {
 		if length > 0 {
 			c.network.stats.WriteCalls++
 			c.network.stats.SentBytes += uint64(length)
+			c.progress.SentBytes += uint64(length)
 		}
 		c.queuedBytes -= length
 		if c.writeOffset += length; c.writeOffset < len(c.writeBuffer) {

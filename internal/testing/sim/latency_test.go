@@ -42,6 +42,9 @@ type latencySettings struct {
 	keysPerClient, valueBytes, writesPerSecond int
 	networkDelay                               simnet.Delay
 	replaceAfter                               time.Duration
+	// prefersRacks gives the clients the racks of the nodes, in turn.
+	prefersRacks bool
+	getDistance  func(from, to string) time.Duration
 }
 
 type latencyKey struct {
@@ -54,13 +57,14 @@ type latencyKey struct {
 
 type latencySample struct {
 	key                *latencyKey
+	subscriber         int
 	writeTime, latency time.Duration
 }
 
 func startLatencyRun(t *testing.T, chosen latencySettings) *latencyRun {
 	t.Helper()
 	drawn := settings{
-		world: simnet.Config{Seed: chosen.seed, NetworkDelay: chosen.networkDelay}, nodeCount: chosen.nodeCount, rackCount: chosen.rackCount,
+		world: simnet.Config{Seed: chosen.seed, NetworkDelay: chosen.networkDelay, GetDistance: chosen.getDistance}, nodeCount: chosen.nodeCount, rackCount: chosen.rackCount,
 	}
 	drawn.node.Controller.DemoteAfter, drawn.node.Controller.ReplaceAfter = 3*time.Second, chosen.replaceAfter
 	drawn.node.Storage.SegmentBytes = int64(max(64<<10, 64*chosen.valueBytes))
@@ -92,7 +96,11 @@ func startLatencyRun(t *testing.T, chosen latencySettings) *latencyRun {
 func (r *latencyRun) addClient(index int, chosen latencySettings) {
 	address := fmt.Sprint("c", index)
 	process := r.StartProcess(address)
-	core := clientcore.New(clientcore.Config{Session: session.Config{Loop: process, Network: process, Addresses: r.listAddresses()}})
+	config := session.Config{Loop: process, Network: process, Addresses: r.listAddresses()}
+	if chosen.prefersRacks {
+		config.Rack = fmt.Sprint("rack-", index%chosen.rackCount)
+	}
+	core := clientcore.New(clientcore.Config{Session: config})
 	shared, reader, dispatcher := core.Session, core.Reader, core.Dispatcher
 	r.addresses, r.readers, r.dispatchers = append(r.addresses, address), append(r.readers, reader), append(r.dispatchers, dispatcher)
 
@@ -138,7 +146,7 @@ func (r *latencyRun) submitPut(key *latencyKey, valueBytes int) {
 func (r *latencyRun) recordVisible(key *latencyKey, subscriber, writeCount int) {
 	for ; key.visibleCounts[subscriber] < writeCount; key.visibleCounts[subscriber]++ {
 		writeTime := key.writeTimes[key.visibleCounts[subscriber]]
-		r.samples = append(r.samples, latencySample{key, writeTime, r.Now() - writeTime})
+		r.samples = append(r.samples, latencySample{key, subscriber, writeTime, r.Now() - writeTime})
 	}
 }
 

@@ -36,7 +36,7 @@ func (c *Cluster) GetClientConfig() ringkv.Config {
 
 func (c *Cluster) Connect(ctx context.Context, config target.ClientConfig) (target.Client, error) {
 	clientConfig := c.GetClientConfig()
-	clientConfig.LocalAddress = config.LocalAddress
+	clientConfig.LocalAddress, clientConfig.Rack = config.LocalAddress, c.getPreferredRack(config.NodeIndex)
 	connection, err := ringkv.Connect(ctx, clientConfig)
 	if err != nil {
 		return nil, err
@@ -78,6 +78,7 @@ func (c *client) GetRemote(ctx context.Context, keys ...string) ([]target.Item, 
 func (c *client) GetCounters() map[string]float64 {
 	stats := c.connection.Stats()
 	return map[string]float64{
+		target.ClientBytes: float64(stats.SentBytes + stats.ReceivedBytes), target.CrossRackBytes: float64(stats.CrossRackBytes),
 		"coalesced_writes": float64(stats.CoalescedWrites), "hedged_writes": float64(stats.Hedges), "retries": float64(stats.Retries),
 		"sent_value_bytes": float64(stats.SentValueBytes),
 		"hedged_reads":     float64(stats.HedgedReads), "source_changes": float64(stats.SourceChanges), "relay_changes": float64(stats.RelayChanges),

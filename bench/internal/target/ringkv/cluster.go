@@ -63,6 +63,8 @@ func BuildBinary(ctx context.Context, directory string, hasShiftableClock bool) 
 type Cluster struct {
 	target.Config
 	isCompressed bool
+	// prefersRack gives clients and relays the racks of the nodes, in turn.
+	prefersRack bool
 	// tickInterval, unless zero, is passed to View.SetTick.
 	tickInterval time.Duration
 	// credentialsDirectory is empty without TLS.
@@ -82,6 +84,7 @@ type Cluster struct {
 func (c *Cluster) newOptions() *flag.FlagSet {
 	options := flag.NewFlagSet("ringkv", flag.ContinueOnError)
 	options.BoolVar(&c.isCompressed, "compression", true, "compress values in the client")
+	options.BoolVar(&c.prefersRack, "prefer-rack", true, "give clients and relays a rack, if the nodes have racks")
 	options.DurationVar(&c.tickInterval, "tick", 0, "ask for deliveries once in this interval, aligned with the first tick")
 	return options
 }
@@ -158,13 +161,25 @@ func (c *Cluster) StartNode(node *server.Process) error {
 		node.Command = append(node.Command, "--replace-after", workload.ToDuration(seconds).String())
 	}
 	if c.Workload.RackCount != 0 {
-		node.Command = append(node.Command, "--rack", "rack-"+strconv.Itoa(c.Workload.GetRack(node.Index)))
+		node.Command = append(node.Command, "--rack", c.formatRack(node.Index))
 	}
 	if byteCount := c.Workload.LogRetentionBytes; byteCount != 0 {
 		node.Command = append(node.Command, "--log-retention-bytes", strconv.FormatInt(byteCount, 10))
 	}
 	node.Command = append(node.Command, c.ServerFlags...)
 	return node.Start()
+}
+
+func (c *Cluster) formatRack(index int) string {
+	return "rack-" + strconv.Itoa(c.Workload.GetRack(index))
+}
+
+// getPreferredRack returns the rack of the client or relay with index, or "".
+func (c *Cluster) getPreferredRack(index int) string {
+	if !c.prefersRack || c.Workload.RackCount == 0 {
+		return ""
+	}
+	return c.formatRack(index)
 }
 
 // listAddresses omits the nodes that are stopped or paused.

@@ -13,14 +13,14 @@ import (
 // StartRelays implements target.RelayHost.
 func (c *Cluster) StartRelays(ctx context.Context, count int) error {
 	seeds := c.listAddresses()
-	for range count {
+	for index := range count {
 		relay, err := c.Servers.AddRelay()
 		if err != nil {
 			return err
 		}
 		relay.Command = []string{
 			c.Binary, "relay", "--listen", relay.Addresses[0], "--http", relay.Addresses[1], "--credentials", c.getCredentialsPath("relay"),
-			"--cluster", strings.Join(seeds[:min(len(seeds), maxJoinAddressCount)], ","),
+			"--cluster", strings.Join(seeds[:min(len(seeds), maxJoinAddressCount)], ","), "--rack", c.getPreferredRack(index),
 		}
 		if err := relay.Start(); err != nil {
 			return err

@@ -10,7 +10,7 @@ int main(int count, char **arguments) {
     ringkv_put_options options = {0};
     config.addresses = arguments[1];
     config.timeout_milliseconds = 60000;
-    CHECK(ringkv_connect_to_relays(&config, &client) == RINGKV_OK);
+    CHECK(ringkv_connect_to_relays(&config, NULL, &client) == RINGKV_OK);
     CHECK(ringkv_open_writer(client, "c", NULL, &writer) == RINGKV_OK);
     CHECK(finish_operation(ringkv_put_if(writer, to_bytes("key"), to_bytes("from C"), options, RINGKV_IF_ABSENT, &future), &future) == RINGKV_OK);
     CHECK(ringkv_close_writer(writer) == RINGKV_OK && ringkv_close(client) == RINGKV_OK);

@@ -207,6 +207,9 @@ func (e *endpoint) drawDelay() time.Duration {
 			delay += end.Hardware.LinkDelay.Draw(world.random)
 		}
 	}
+	if world.Config.GetDistance != nil {
+		delay += world.Config.GetDistance(e.localAddress, e.remoteAddress)
+	}
 	e.shortestDelay = min(cmp.Or(e.shortestDelay, delay), delay)
 	return delay
 }

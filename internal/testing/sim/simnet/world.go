@@ -48,6 +48,8 @@ type Config struct {
 	// LinkJitter adds to NetworkDelay. Each direction of a connection draws it anew after each JitterInterval.
 	LinkJitter     Delay
 	JitterInterval time.Duration
+	// GetDistance, if set, returns what the way between two addresses adds to NetworkDelay.
+	GetDistance func(from, to string) time.Duration
 	// FirstDialDelay adds to the first connection between two addresses, as the setup of a tunnel does.
 	FirstDialDelay Delay
 	// BlockingDelay is drawn twice for each RunBlocking call: until work runs,
