@@ -95,7 +95,9 @@ func (s *Set) CheckPeers(now, lateness, diskAllowance time.Duration) {
 		if silence > 2*s.config.RequestTimeout {
 			s.Disconnect(neighbor)
 		}
-		if !state.isSuspected && (neighbor.Link == nil || silence > s.config.SuspicionTimeout+4*state.typicalWait) {
+		// Under load answers overlap, so typicalWait can be far below the round trip: a neighbor
+		// in another region sends a message every 2 ms, and after a pause in the writes none for 80 ms.
+		if !state.isSuspected && (neighbor.Link == nil || silence > s.config.SuspicionTimeout+4*state.typicalWait+neighbor.Link.ShortestRoundTrip) {
 			state.isSuspected = true
 			s.suspicionCount++
 		}
