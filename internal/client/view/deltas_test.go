@@ -29,6 +29,7 @@ func TestDeltasCostAViewLittleTrafficAndMemory(t *testing.T) {
 }
 
 func TestLagCoversADeltaThatOvertakesTheFirstLoadOfItsAnchor(t *testing.T) {
+	const delay = 300 * time.Millisecond
 	c, value := startDefaultClient(t, feed.Config{LargeValueBytes: 100}), newRandomValue(1000)
 	anchor := c.Put("k/1", bytes.Clone(value))
 	c.World.RunFor(time.Second)
@@ -36,17 +37,17 @@ func TestLagCoversADeltaThatOvertakesTheFirstLoadOfItsAnchor(t *testing.T) {
 	v := c.reader.NewView(Options{})
 	v.WatchPrefix("k/", func(error) {})
 	c.waitUntil("the anchor is in transit", func() bool { return len(c.values.held) == 1 })
+	// Watermarks keep arriving, while the view's request for the key does not.
+	c.World.Block(clientAddress, c.findSourceNode("k/1").Address)
 	value[0]++
 	c.PutDelta("k/1", value)
-	c.World.RunFor(time.Second)
+	c.World.RunFor(delay)
 
-	// The value of the key's second load stays in transit.
-	c.values.held[0]()
+	c.values.open()
 	item, isLoaded := v.Get("k/1")
 	require.True(t, isLoaded)
 	require.Equal(t, anchor.Version, item.Version)
-	require.GreaterOrEqual(t, item.Lag, time.Second)
-	c.values.held = c.values.held[1:]
-	c.values.open()
+	require.GreaterOrEqual(t, item.Lag, delay)
+	c.World.Heal()
 	c.waitForValue(v, "k/1", string(value))
 }
