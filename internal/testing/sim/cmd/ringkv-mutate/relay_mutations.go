@@ -1,0 +1,25 @@
+package main
+
+const (
+	relayCacheFile  = "relay/cache.go"
+	relayGateFile   = "relay/gate.go"
+	relayStreamFile = "relay/stream.go"
+	mirrorFile      = "client/view/mirror.go"
+)
+
+// relayMutations each break one rule of relays. Their seeds run with -relays.
+var relayMutations = []mutation{
+	// Lag.
+	newMutation("relay-reports-its-own-clock", relayCacheFile, "return c.mirror.GetWatermark(slot)", "return c.loop.Now(), true"),
+	newMutation("relay-doubles-the-time-of-a-held-open", relayStreamFile, "message.ClientTime += max(", "message.ClientTime += heldTime + max("),
+	newMutation("relay-skips-barriers", relayStreamFile, "isBehind := watermark <= next.arrivalTime &&", "isBehind := false &&"),
+	// Loads.
+	newMutation("relay-serves-an-incomplete-prefix", mirrorFile, "return !isOpen", "return !isOpen || true"),
+	newMutation("relay-takes-an-unloaded-key-for-absent", mirrorFile, "m.view.findPartition(found.tag).isListed(key, listingComplete)", "true"),
+	newMutation("relay-evicts-a-watched-key", relayCacheFile, "case watch.streamCount > 0:", "case false:"),
+	// Changes.
+	newMutation("relay-splits-commits", relayGateFile, "g.feed.HandleGroupedSaved(slot, key)", "g.feed.HandleSavedDelta(slot, key, 0, keptAnchor)"),
+	newMutation("relay-drops-the-flag-of-a-commit", mirrorFile, "found.getState().wasGrouped = isGrouped", "found.getState().wasGrouped = false"),
+	newMutation("relay-serves-an-earlier-incarnation", relayGateFile, "if isNewIncarnation {", "if previous == nil {"),
+	newMutation("relay-serves-a-stream-across-a-split", relayStreamFile, " && s.span.Last <= g.cache.ring.FindRange(s.span.First).Last", ""),
+}
