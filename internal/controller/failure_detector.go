@@ -141,7 +141,7 @@ func (d *failureDetector) observeNode(node *nodeRecord) placement.Observation {
 		heartbeat.Report.Usage = node.session.usage
 		return placement.Observation{
 			IsReporting: true, IsSteady: d.isSteady(node), IsExpired: node.liveness.isExpired, Downtime: d.getDowntime(node),
-			NeedsSpare:            heartbeat.Report.IsDiskFull && d.config.Loop.Now()-node.usableAt > d.config.ReplaceAfter,
+			NeedsSpare:            heartbeat.Report.IsFull() && d.config.Loop.Now()-node.usableAt > d.config.ReplaceAfter,
 			IsIdentifiedByAddress: heartbeat.Node != node.id,
 			Address:               heartbeat.Address, Rack: heartbeat.Rack, Report: heartbeat.Report,
 		}

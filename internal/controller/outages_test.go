@@ -10,7 +10,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // restartLeaders restarts the leader at every third of testReplaceAfter, for duration.
@@ -73,11 +72,35 @@ func TestSparesVoteForNodeWhoseIndexStaysFull(t *testing.T) {
 	c.nodes[1].isIndexFull = true
 	c.world.RunFor(2 * testReplaceAfter)
 	require.Zero(t, c.countVotingSlots(c.nodes[1]))
-	knownissue.Expect(t, "a range lacks a voter", func(t require.TestingT) {
-		for _, current := range c.newest.Ranges {
-			require.Len(t, current.Voters, ring.ReplicaCount, "a range lacks a voter")
+	for _, current := range c.newest.Ranges {
+		require.Len(t, current.Voters, ring.ReplicaCount, "a range lacks a voter")
+	}
+}
+
+// Each of 6 nodes holds half of the slots, at one byte of its index for each, and a spare holds two thirds.
+func TestSpareForAFullIndexDeletesItsCopyBeforeItFills(t *testing.T) {
+	c := startHealthyCluster(t, 1, 6)
+	countDegradedRanges := func(ownPercent int64, duration time.Duration) (count int) {
+		for _, node := range c.nodes {
+			node.indexLimitBytes = ring.SlotCount / 2 * 100 / ownPercent
 		}
-	})
+		c.world.RunFor(duration)
+		for _, current := range c.newest.Ranges {
+			if len(current.Voters) < ring.ReplicaCount {
+				require.Subset(t, current.Target, current.Learners, "a spare keeps a copy")
+				count++
+			}
+		}
+		return count
+	}
+	c.nodes[1].isIndexFull = true
+	require.Equal(t, 3, countDegradedRanges(70, 2*testReplaceAfter), "a copy would take a spare to 93%")
+	require.Zero(t, countDegradedRanges(55, 10*time.Second))
+	require.Zero(t, countDegradedRanges(70, 10*time.Second))
+	require.Equal(t, 3, countDegradedRanges(73, 10*time.Second))
+	c.requireUnchangedRing(2 * testReplaceAfter)
+	c.nodes[1].isIndexFull = false
+	c.waitUntilHealthy(10 * time.Second)
 }
 
 // findUnrelatedNode returns a node that shares no range with node.

@@ -34,7 +34,7 @@ type Observation struct {
 	Downtime time.Duration
 	// IsUnreachable means that it is not known to accept connections, and IsReachabilityExpired that this has lasted as long as a node may be down.
 	IsUnreachable, IsReachabilityExpired bool
-	// NeedsSpare means that its disk is full, and that it has not voted for as long as a node may be down.
+	// NeedsSpare means that its disk or index is full, and that it has not voted for as long as a node may be down.
 	NeedsSpare bool
 	// IsIdentifiedByAddress means that its data directory has never been this member's.
 	IsIdentifiedByAddress bool

@@ -67,7 +67,8 @@ func (d *draft) startRescueCopy(current *ring.Range, budget *copyBudget) {
 	spares = FilterIDs(spares, func(id ring.NodeID) bool {
 		// If the whole cluster is overloaded, a copy only adds to that.
 		isBusy := isPrecaution && d.getObservation(id).Report.IsOverloaded
-		return budget.receiving[id] < d.inputs.MaxCopiesPerNode && !isBusy
+		isFilling := !lacksQuorum && !hasRackQuorum && d.lacksVoterForFullIndex(current) && !d.fitsIndex(id, budget.planned[id].add(size), spareStartPercent)
+		return budget.receiving[id] < d.inputs.MaxCopiesPerNode && !isBusy && !isFilling
 	})
 	if isKnown && len(spares) > 0 {
 		spare := slices.MinFunc(spares, func(a, b ring.NodeID) int {

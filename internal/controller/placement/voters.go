@@ -36,6 +36,8 @@ func (d *draft) advanceRange(current *ring.Range) {
 		d.startRemoval(current)
 	case len(current.Voters) == ring.ReplicaCount && d.findSurplusVoter(current) != 0:
 		d.removeVoter(current, d.findSurplusVoter(current))
+	case len(current.Voters) == ring.ReplicaCount && d.findFillingSpare(current) != 0:
+		d.removeVoter(current, d.findFillingSpare(current))
 	case len(current.Voters) == ring.ReplicaCount:
 		d.prepareSwap(current)
 	case len(current.Voters) > 0:
@@ -43,7 +45,7 @@ func (d *draft) advanceRange(current *ring.Range) {
 	}
 	current.Learners = FilterIDs(current.Learners, func(id ring.NodeID) bool {
 		return id == current.Joining || slices.Contains(current.Target, id) ||
-			len(current.Voters) < ring.ReplicaCount && d.getHealth(id) != healthDown && !d.isSurplusLearner(id, current)
+			len(current.Voters) < ring.ReplicaCount && d.getHealth(id) != healthDown && !d.isSurplusLearner(id, current) && !d.mustFreeIndex(id, current)
 	})
 }
 
@@ -183,7 +185,7 @@ func (d *draft) canJoin(id ring.NodeID, current *ring.Range) bool {
 
 func (d *draft) startAddition(current *ring.Range) {
 	candidates := FilterIDs(current.Learners, func(id ring.NodeID) bool {
-		return d.canJoin(id, current) && (!d.mustYieldToOtherRack(id, current) || d.canExchange(id, current))
+		return d.canJoin(id, current) && !d.mustFreeIndex(id, current) && (!d.mustYieldToOtherRack(id, current) || d.canExchange(id, current))
 	})
 	// A removed voter returns only if its successor cannot join.
 	targeted := FilterIDs(candidates, func(id ring.NodeID) bool {
