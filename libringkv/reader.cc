@@ -3,6 +3,8 @@
 
 #include <algorithm>
 #include <bitset>
+#include <chrono>
+#include <thread>
 #include <utility>
 
 #include "table.hh"
@@ -44,7 +46,8 @@ struct Lookup {
 // Makes one attempt at find_record. It fails if the table has changed in a way that the result could miss.
 inline bool try_find_record(ringkv_reader &reader, uint64_t tag, std::string_view key, Lookup &result) {
     bridge_table &table = *reader.table;
-    CellArray *cells = table.cells;
+    const auto &shard = table.shards[get_shard_index(tag)];
+    CellArray *cells = shard;
     if (!table.reclaimer.validate(reader.reservation)) return false;
     for (size_t index = tag >> kTagHashShift;; index++) {
         Cell &cell = cells->get_cell(index);
@@ -59,7 +62,7 @@ inline bool try_find_record(ringkv_reader &reader, uint64_t tag, std::string_vie
         int64_t earlier_watermark = watermark;
         const Record *record = cell.record;
         // The watermarks advance past a replaced array.
-        if (!table.reclaimer.validate(reader.reservation) || table.cells != cells) return false;
+        if (!table.reclaimer.validate(reader.reservation) || shard != cells) return false;
         if (record != nullptr && record->get_key() == key) {
             result = {record, std::min(earlier_watermark, watermark.load()), static_cast<uint32_t>(cell_tag & kTagBucketMask)};
             return true;
@@ -128,16 +131,18 @@ ringkv_status report_unwatched() { return report_error(RINGKV_NOT_WATCHED, "a ke
 
 // Computes the tags of keys, and loads their cells and then their records, so that the cache misses overlap.
 void prefetch_records(ringkv_reader &reader, const ringkv_bytes *keys, size_t count, uint64_t *tags) {
-    CellArray *cells;
-    do {
-        cells = reader.table->cells;
-    } while (!reader.table->reclaimer.validate(reader.reservation));
+    Cell *first_cells[kPrefetchCount];
     for (size_t index = 0; index < count; index++) {
         tags[index] = reader.table->hash_key(to_string_view(keys[index]));
-        __builtin_prefetch(&cells->get_cell(tags[index] >> kTagHashShift));
+        CellArray *cells;
+        do {
+            cells = reader.table->shards[get_shard_index(tags[index])];
+        } while (!reader.table->reclaimer.validate(reader.reservation));
+        first_cells[index] = &cells->get_cell(tags[index] >> kTagHashShift);
+        __builtin_prefetch(first_cells[index]);
     }
     for (size_t index = 0; index < count; index++) {
-        auto address = reinterpret_cast<uintptr_t>(cells->get_cell(tags[index] >> kTagHashShift).record.load(std::memory_order_relaxed));
+        auto address = reinterpret_cast<uintptr_t>(first_cells[index]->record.load(std::memory_order_relaxed));
         __builtin_prefetch(reinterpret_cast<const void *>(address));
         __builtin_prefetch(reinterpret_cast<const void *>(address + kCacheLineBytes));
     }
@@ -234,13 +239,13 @@ void collect_changes(ringkv_reader &reader, int64_t now, GroupCheck &check) {
 
 // Marks every key with a version as changed, unless that has been done.
 void start_tracking_changes(bridge_table &table) {
-    std::lock_guard lock(table.write_mutex);
-    if (table.is_tracking_changes.exchange(true)) return;
-    CellArray *cells = table.cells;
-    for (size_t index = 0; index <= cells->mask; index++) {
-        __builtin_prefetch(cells->get_cell(index + 2 * kPrefetchCount).record.load(std::memory_order_relaxed));
-        Record *record = cells->get_cell(index).record;
-        if (record != nullptr && record->has_version()) table.track_change(record->get_key(), nullptr, record, true, table.finished_take_count);
+    constexpr size_t kMinKeysBeforeSleep = 1000;
+    while (table.tracked_shard_count < kShardCount) {
+        std::unique_lock lock(table.write_mutex);
+        const size_t listed_count = table.track_next_shard();
+        lock.unlock();
+        // The mutex is not fair: this thread would take it again before the writer has woken.
+        if (listed_count >= kMinKeysBeforeSleep) std::this_thread::sleep_for(std::chrono::microseconds(50));
     }
 }
 
@@ -291,7 +296,7 @@ ringkv_status ringkv_take_changes(ringkv_reader *reader, const ringkv_item **ite
     *count = 0;
     if (is_refused(reader)) return report_refusal(reader);
     bridge_table &table = *reader->table;
-    if (!table.is_tracking_changes) start_tracking_changes(table);
+    start_tracking_changes(table);
     reader->batches.clear();
     reader->changes.clear();
     std::vector<ringkv_item> &changes = reader->changes;

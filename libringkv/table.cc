@@ -12,7 +12,7 @@ using namespace ringkv;
 
 namespace {
 
-constexpr size_t kMinCellCount = 16;
+constexpr size_t kMinCellCount = 4;
 // What a reader may keep beyond the size of its view.
 constexpr size_t kReservationMarginBytes = 64 << 20;
 
@@ -82,7 +82,7 @@ void submit_change(bridge_table &table, StagedChange change) {
 
 bridge_table::bridge_table(size_t max_reserved_bytes) : hash_seed(draw_seed()), reclaimer(max_reserved_bytes) {
     for (auto &watermark : watermarks) watermark = kNoWatermark;
-    resize_cells();
+    for (size_t index = 0; index < kShardCount; index++) resize_shard(index);
     std::lock_guard lock(registry.mutex);
     registry.tables.insert(this);
 }
@@ -92,14 +92,16 @@ bridge_table::~bridge_table() {
         std::lock_guard lock(registry.mutex);
         registry.tables.erase(this);
     }
-    CellArray *current = cells;
-    for (size_t index = 0; index <= current->mask; index++) operator delete(current->get_cell(index).record);
-    operator delete(current);
+    for (CellArray *cells : shards) {
+        for (size_t index = 0; index <= cells->mask; index++) operator delete(cells->get_cell(index).record);
+        operator delete(cells);
+    }
 }
 
 Cell *bridge_table::find_cell(uint64_t tag, std::string_view key) {
+    CellArray *cells = shards[get_shard_index(tag)];
     for (size_t index = tag >> kTagHashShift;; index++) {
-        Cell &cell = cells.load()->get_cell(index);
+        Cell &cell = cells->get_cell(index);
         if (cell.tag == 0) return nullptr;
         const Record *record = cell.record;
         if ((cell.tag ^ tag) <= kTagBucketMask && record != nullptr && record->get_key() == key) return &cell;
@@ -107,29 +109,32 @@ Cell *bridge_table::find_cell(uint64_t tag, std::string_view key) {
 }
 
 // A replaced array never changes again, so a reader that still probes it gets an earlier state.
-void bridge_table::resize_cells() {
+void bridge_table::resize_shard(size_t shard_index) {
+    ShardUsage &usage = usages[shard_index];
     size_t cell_count = kMinCellCount;
-    while (cell_count < 3 * (record_count + 1)) cell_count *= 2;
+    while (cell_count < 3 * (usage.record_count + 1)) cell_count *= 2;
     CellArray fields{{}, cell_count - 1};
     Block *block = reclaimer.allocate_block(fields.get_byte_count());
     fields.birth_era = block->birth_era;
-    CellArray *resized = new (block) CellArray(fields), *previous = cells;
+    CellArray *resized = new (block) CellArray(fields), *previous = shards[shard_index];
     std::uninitialized_value_construct_n(&resized->get_cell(0), cell_count);
     for (size_t index = 0; previous != nullptr && index <= previous->mask; index++) {
         Cell &cell = previous->get_cell(index);
         if (cell.record != nullptr) insert_record(*resized, cell.tag, cell.record);
     }
-    used_count = record_count;
-    cells = resized;
+    usage.used_count = usage.record_count;
+    shards[shard_index] = resized;
     if (previous != nullptr) reclaimer.retire_block(previous, previous->get_byte_count());
 }
 
 const Record *bridge_table::replace_record(uint64_t tag, std::string_view key, Record *record) {
     Cell *cell = find_cell(tag, key);
+    const size_t shard_index = get_shard_index(tag);
+    ShardUsage &usage = usages[shard_index];
     if (group_sequence % 2 == 1 && (cell == nullptr || record == nullptr)) group_stamps[kUnknownBucket] = group_sequence + 1;
     if (cell != nullptr) {
         Record *previous = cell->record.exchange(record);
-        record_count -= record == nullptr;
+        usage.record_count -= record == nullptr;
         reclaimer.retire_block(previous, previous->get_byte_count());
         return previous;
     }
@@ -137,13 +142,13 @@ const Record *bridge_table::replace_record(uint64_t tag, std::string_view key, R
         // A key that may have a tag is inserted in a group. A reader that has missed it must not go on to see a
         // later commit that includes it, and one that finds it must see the commits that were published before.
         const bool needs_group = group_sequence % 2 == 0 && key.find('{') != key.npos;
-        if (2 * (used_count + 1) > cells.load()->mask) resize_cells();
+        if (2 * (usage.used_count + 1) > shards[shard_index].load()->mask) resize_shard(shard_index);
         if (needs_group) {
             begin_publication(tag & kTagBucketMask);
             group_stamps[kUnknownBucket] = group_sequence + 1;
         }
-        used_count += insert_record(*cells, tag, record);
-        record_count++;
+        usage.used_count += insert_record(*shards[shard_index], tag, record);
+        usage.record_count++;
         if (needs_group) end_publication();
     }
     return nullptr;
@@ -154,12 +159,28 @@ void bridge_table::apply_change(const StagedChange &change) {
     const std::string_view key = record == nullptr ? change.removed_key : record->get_key();
     const uint64_t earlier_take_count = finished_take_count;
     const Record *previous = replace_record(change.tag, key, change.record);
-    if (!is_tracking_changes) return;
+    if (get_shard_index(change.tag) >= tracked_shard_count) return;
     // A value that becomes absent is a change, and a tombstone whose version is forgotten is none.
     // ringkv_take_changes skips a removed key, unless it is under a loaded prefix.
     bool is_changed = previous != nullptr && previous->is_found;
     if (record != nullptr && record->has_version()) is_changed = previous == nullptr || previous->generation != record->generation || previous->counter != record->counter;
     track_change(key, previous, change.record, is_changed, earlier_take_count);
+}
+
+size_t bridge_table::track_next_shard() {
+    constexpr size_t kPrefetchDistance = 32;
+    if (tracked_shard_count == kShardCount) return 0;
+    CellArray *cells = shards[tracked_shard_count];
+    size_t listed_count = 0;
+    for (size_t index = 0; index <= cells->mask; index++) {
+        __builtin_prefetch(cells->get_cell(index + kPrefetchDistance).record.load(std::memory_order_relaxed));
+        Record *record = cells->get_cell(index).record;
+        if (record == nullptr || !record->has_version()) continue;
+        track_change(record->get_key(), nullptr, record, true, finished_take_count);
+        listed_count++;
+    }
+    tracked_shard_count++;
+    return listed_count;
 }
 
 void bridge_table::track_change(std::string_view key, const Record *previous, Record *record, bool is_changed, uint64_t earlier_take_count) {

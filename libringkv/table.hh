@@ -73,6 +73,18 @@ struct CellArray : Block {
     size_t get_byte_count() const { return sizeof(CellArray) + (mask + 1) * sizeof(Cell); }
 };
 
+// A table is split by the top bits of the hash, so that no resize or listing holds write_mutex for more than one shard:
+// 12,000 records of 3 million.
+constexpr int kShardBits = 8;
+constexpr size_t kShardCount = size_t{1} << kShardBits;
+
+inline size_t get_shard_index(uint64_t tag) { return tag >> (64 - kShardBits); }
+
+// used_count includes the cells of removed keys; record_count does not.
+struct ShardUsage {
+    size_t used_count = 0, record_count = 0;
+};
+
 // A change that waits for the end of its group. record is NULL for a removal.
 struct StagedChange {
     uint64_t tag;
@@ -96,12 +108,14 @@ struct bridge_table {
     void apply_change(const ringkv::StagedChange &change);
     void begin_publication(uint32_t bucket) { group_stamps[bucket] = ++group_sequence + 1; }
     void end_publication() { ++group_sequence; }
-    void resize_cells();
+    void resize_shard(size_t shard_index);
+    // Starts to track the changes of one more shard, if any is left, and marks its keys that have a version as changed. It returns their number.
+    size_t track_next_shard();
     // Lists key in the open batch if is_changed. Either record may be NULL. earlier_take_count is finished_take_count from before record was readable.
     void track_change(std::string_view key, const ringkv::Record *previous, ringkv::Record *record, bool is_changed, uint64_t earlier_take_count);
 
     // Readers load the fields of this group.
-    std::atomic<ringkv::CellArray *> cells{nullptr};
+    std::atomic<ringkv::CellArray *> shards[ringkv::kShardCount] = {};
     const uint64_t hash_seed;
     std::atomic<bool> is_closed{false};
     // Bit n is set while a prefix of n bytes is loaded.
@@ -122,11 +136,10 @@ struct bridge_table {
 
     // Readers see a consistent table whenever this is free, so a fork waits for it.
     std::mutex write_mutex;
-    // used_count includes the cells of removed keys; record_count does not.
-    size_t used_count = 0, record_count = 0;
+    ringkv::ShardUsage usages[ringkv::kShardCount];
     uint32_t prefix_counts[BRIDGE_MAX_KEY_BYTES + 1] = {};
-    // Set, under write_mutex, by the first ringkv_take_changes.
-    std::atomic<bool> is_tracking_changes{false};
+    // The first ringkv_take_changes raises this to kShardCount, under write_mutex.
+    std::atomic<size_t> tracked_shard_count{0};
     std::mutex changes_mutex;
     ringkv::ChangeBatch batch;
     uint64_t batch_number = 1;

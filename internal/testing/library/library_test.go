@@ -21,7 +21,6 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/localcluster"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
@@ -268,12 +267,8 @@ func TestLargeTableGrowsAndIsListedInSteps(t *testing.T) {
 	var movedCount, listedCount int
 	_, err := fmt.Sscan(f.run(t, f.compileTable(t), "largest-steps"), &movedCount, &listedCount)
 	require.NoError(t, err)
-	knownissue.Expect(t, "one insertion moved", func(t require.TestingT) {
-		require.LessOrEqual(t, movedCount, maxStepKeys, "one insertion moved %d records", movedCount)
-	})
-	knownissue.Expect(t, "under one lock", func(t require.TestingT) {
-		require.LessOrEqual(t, listedCount, maxStepKeys, "the first take listed %d keys under one lock", listedCount)
-	})
+	require.LessOrEqual(t, movedCount, maxStepKeys, "one insertion moved %d records", movedCount)
+	require.LessOrEqual(t, listedCount, maxStepKeys, "the first take listed %d keys under one lock", listedCount)
 }
 
 func (f fixture) testTable(t *testing.T, sanitizers string) {

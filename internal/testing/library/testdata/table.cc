@@ -5,6 +5,7 @@
 #include <random>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include "check.h"
 #include "table.hh"
@@ -91,7 +92,9 @@ void test_concurrent_readers() {
     }
     is_stopped = true;
     for (std::thread &reader : readers) reader.join();
-    CHECK(table->cells.load()->mask < 8 * kKeyCount);
+    size_t cell_count = 0;
+    for (ringkv::CellArray *cells : table->shards) cell_count += cells->mask + 1;
+    CHECK(cell_count <= 8 * (kKeyCount + ringkv::kShardCount));
     bridge_close_table(table);
 }
 
@@ -347,44 +350,48 @@ void test_removed_keys_are_dropped_in_steps() {
     }
 }
 
-// Prints the most records that one insertion moves to a new array, and the most keys that the first take lists while it holds write_mutex.
+size_t count_listed_records(bridge_table *table) {
+    size_t listed_count = 0;
+    for (ringkv::CellArray *cells : table->shards) {
+        for (size_t index = 0; index <= cells->mask; index++) {
+            const ringkv::Record *record = cells->get_cell(index).record;
+            listed_count += record != nullptr && record->batch_number != 0;
+        }
+    }
+    return listed_count;
+}
+
+// Prints the most records that one insertion moves to new arrays, and the most keys that one step of the first take lists.
+// It then checks that a take returns each key once, although all have changed in the middle of those steps.
 void print_largest_steps() {
+    constexpr size_t kLargeKeyCount = 100'000;
     bridge_table *table = bridge_create_table(1 << 30);
     ringkv_view view{0, table->self};
     size_t max_moved_count = 0, max_listed_count = 0;
-    for (size_t index = 0; index < 100'000; index++) {
-        const size_t previous_mask = table->cells.load()->mask;
+    std::vector<ringkv::CellArray *> previous(std::begin(table->shards), std::end(table->shards));
+    for (size_t index = 0; index < kLargeKeyCount; index++) {
         set_item(table, get_key(index), 1, 1);
-        ringkv::CellArray &cells = *table->cells;
-        if (cells.mask == previous_mask) continue;
         size_t moved_count = 0;
-        for (size_t cell_index = 0; cell_index <= cells.mask; cell_index++) moved_count += cells.get_cell(cell_index).record != nullptr;
+        for (size_t shard_index = 0; shard_index < ringkv::kShardCount; shard_index++) {
+            ringkv::CellArray *cells = table->shards[shard_index];
+            if (std::exchange(previous[shard_index], cells) == cells) continue;
+            for (size_t cell_index = 0; cell_index <= cells->mask; cell_index++) moved_count += cells->get_cell(cell_index).record != nullptr;
+        }
         max_moved_count = std::max(max_moved_count, moved_count);
     }
+    for (size_t previous_count = 0; previous_count < kLargeKeyCount / 4;) {
+        table->track_next_shard();
+        const size_t listed_count = count_listed_records(table);
+        max_listed_count = std::max(max_listed_count, listed_count - std::exchange(previous_count, listed_count));
+    }
+    for (size_t index = 0; index < kLargeKeyCount; index++) set_item(table, get_key(index), 2, 1);
     publish_watermarks(table);
     ringkv_reader *reader;
     CHECK(ringkv_open_reader(&view, &reader) == RINGKV_OK);
-    std::atomic<bool> is_taken{false};
-    std::thread taker([&] {
-        const ringkv_item *changes;
-        size_t count;
-        CHECK(ringkv_take_changes(reader, &changes, &count) == RINGKV_OK);
-        is_taken = true;
-    });
-    size_t previous_count = 0;
-    for (bool is_last = false; !is_last; std::this_thread::sleep_for(std::chrono::microseconds(10))) {
-        is_last = is_taken;
-        std::lock_guard lock(table->write_mutex);
-        ringkv::CellArray &cells = *table->cells;
-        size_t listed_count = 0;
-        for (size_t index = 0; index <= cells.mask; index++) {
-            const ringkv::Record *record = cells.get_cell(index).record;
-            listed_count += record != nullptr && record->batch_number != 0;
-        }
-        max_listed_count = std::max(max_listed_count, listed_count - previous_count);
-        previous_count = listed_count;
-    }
-    taker.join();
+    const ringkv_item *changes;
+    size_t count;
+    CHECK(ringkv_take_changes(reader, &changes, &count) == RINGKV_OK);
+    CHECK(count == kLargeKeyCount && count_listed_records(table) == kLargeKeyCount);
     ringkv_close_reader(reader);
     bridge_close_table(table);
     printf("%zu %zu\n", max_moved_count, max_listed_count);
