@@ -91,10 +91,17 @@ func TestLargeBacklogConvergesAtTheRateOfTheLink(t *testing.T) {
 	require.Less(t, duration, transferTime*11/10, "the copy must use over 90% of the link")
 }
 
+// The manual promises 1 s, and another for each 100,000 keys of a range.
 func TestManyKeysWithOneDeadlineExpireInTime(t *testing.T) {
 	t.Parallel()
-	const tagCount, keysPerTag = 1000, 300
-	var delay time.Duration
+	require.LessOrEqual(t, measureMassExpiry(t, 100_000), 2*time.Second)
+	require.LessOrEqual(t, measureMassExpiry(t, 300_000), 4*time.Second)
+}
+
+// measureMassExpiry returns the delay of the last of keyCount expiries with one deadline.
+func measureMassExpiry(t *testing.T, keyCount int) (delay time.Duration) {
+	const tagCount = 1000
+	keysPerTag := keyCount / tagCount
 	runSlowDiskScenario(t, 3, func(c *cluster) {
 		c.setSyncTime(2 * millisecond)
 		for tag := range tagCount {
@@ -107,7 +114,7 @@ func TestManyKeysWithOneDeadlineExpireInTime(t *testing.T) {
 		}
 		delay = c.Now() - deadline
 	})
-	knownissue.Expect(t, "delay of the last expiry", func(t require.TestingT) { require.LessOrEqual(t, delay, 2*time.Second, "delay of the last expiry") })
+	return delay
 }
 
 // runUnevenOverload runs a spike on three nodes, of which the first differs from the others.
