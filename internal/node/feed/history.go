@@ -25,10 +25,17 @@ type changeHistory struct {
 	limit   int
 	// nextSequence is the number of the next change.
 	nextSequence uint64
-	// firstCompleteEntry is the lowest log entry from which the history has every change of spans.
+	// firstCompleteEntry is the lowest log entry from which no change has been evicted.
 	firstCompleteEntry uint64
-	spans              []ring.Span
-	incarnation        uint64
+	// spans holds the slots in which the node votes, in order.
+	spans       []votedSpan
+	incarnation uint64
+}
+
+// votedSpan is a run of slots whose changes the history has had since the log reached firstEntry.
+type votedSpan struct {
+	ring.Span
+	firstEntry uint64
 }
 
 // add returns the sequence number of change.
@@ -51,11 +58,30 @@ func (h *changeHistory) get(sequence uint64) *recentChange {
 
 func (h *changeHistory) getFirstSequence() uint64 { return h.nextSequence - uint64(len(h.changes)) }
 
-// setVotedSpans restarts the complete part of the history if the node's slots have changed.
-// A node that does not vote in a slot changes its records without calling HandleSaved.
+// setVotedSpans starts the history of the slots that the node has gained. A node that does not vote in a slot changes its records
+// without calling HandleSaved. For example, if its slots change from 0-99 to 50-149, then 50-99 keep their history.
 func (h *changeHistory) setVotedSpans(spans []ring.Span, incarnation, headEntry uint64) {
-	if !slices.Equal(spans, h.spans) || incarnation != h.incarnation {
-		h.spans, h.incarnation, h.firstCompleteEntry = spans, incarnation, headEntry+1
+	previous := h.spans
+	if incarnation != h.incarnation {
+		previous = nil
+	}
+	h.spans, h.incarnation = nil, incarnation
+	addSlots := func(first, last int, firstEntry uint64) {
+		if first <= last {
+			h.spans = append(h.spans, votedSpan{ring.Span{First: ring.Slot(first), Last: ring.Slot(last)}, firstEntry})
+		}
+	}
+	for _, span := range spans {
+		next := int(span.First)
+		for _, kept := range previous {
+			if kept.Overlaps(span) {
+				first, last := int(max(kept.First, span.First)), int(min(kept.Last, span.Last))
+				addSlots(next, first-1, headEntry+1)
+				addSlots(first, last, kept.firstEntry)
+				next = last + 1
+			}
+		}
+		addSlots(next, int(span.Last), headEntry+1)
 	}
 }
 
@@ -66,9 +92,10 @@ func (h *changeHistory) findSequence(isIncluded func(*recentChange) bool) uint64
 }
 
 // findPosition returns the first change since the log, which now ends at head, reached
-// since. It reports false if the history may lack one of those changes.
-func (h *changeHistory) findPosition(since, head record.Position) (sequence uint64, isComplete bool) {
-	if since.LogEpoch != head.LogEpoch || since.Entry < h.firstCompleteEntry {
+// since. It reports false if the history may lack one of those changes in span, where the node votes.
+func (h *changeHistory) findPosition(span ring.Span, since, head record.Position) (sequence uint64, isComplete bool) {
+	isNewer := func(voted votedSpan) bool { return voted.Overlaps(span) && since.Entry < voted.firstEntry }
+	if since.LogEpoch != head.LogEpoch || since.Entry < h.firstCompleteEntry || slices.ContainsFunc(h.spans, isNewer) {
 		return 0, false
 	}
 	return h.findSequence(func(change *recentChange) bool { return change.logEntry >= since.Entry }), true
