@@ -1,4 +1,4 @@
-# Work on millions of keys stalled a client, and fenced its leased writers (partly open)
+# Work on millions of keys stalled a client, and fenced its leased writers
 
 **Found by** the tester of clients, a model, on real processes. The developer who fixed it found the cases of `Watch`, of a repeated `WatchPrefix` and of `Changes`.
 
@@ -24,7 +24,15 @@ No watch may fail for memory that is being released, or succeed in a view past `
 **Cost.** During a release, other watches that are loading can take a view to about twice `MaxBytes`.
 
 **Left on the loop.** One cheap pass over a view's keys after a `recover`, over a range's keys when a listing ends in an overflow, and over the keys of a `Watch` whose first key loads last.
-With 3 million keys, loading a C view and its first `ringkv_take_changes` still stall the client for up to 0.5 s.
-That is open: `resize_cells` moves every record in one insertion, and `start_tracking_changes` lists every key under `write_mutex`. `TestLargeTableGrowsAndIsListedInSteps` counts both, and is expected to fail.
 
-**Tests.** `internal/view/release_test.go`, `TestPassThatOverlapsACommitYieldsEachOfItsKeysOnce`, `TestViewCloseFreesDecodedValues` and `TestLargeListingIsSortedOutsideTheLoop`.
+**The C table.** One insertion moved every record to a larger array, and the first `ringkv_take_changes` listed every key under the writer's lock. The table now has 256 shards, each of which grows and is listed by itself.
+Moving records in steps was rejected on paper: readers take no lock, and would have to probe two arrays.
+
+| 3 alternating runs of a C++ driver | before | after |
+|---|---|---|
+| Longest insertion, 3 million keys | 89 to 113 ms | 0.9 to 1.8 ms |
+| Longest wait of the writer during the first take; what remains is probably the growth of the list | 234 to 277 ms | 21 to 26 ms |
+| A key of `ringkv_get_many` and a `ringkv_get`, 4,000 keys | 13 to 15 and 43 to 45 ns | 15 and 46 to 48 ns |
+| The same, 3 million keys | 32 to 34 and 131 ns | 37 to 40 and 140 to 159 ns |
+
+**Tests.** `TestLargeTableGrowsAndIsListedInSteps`, `internal/view/release_test.go`, `TestPassThatOverlapsACommitYieldsEachOfItsKeysOnce`, `TestViewCloseFreesDecodedValues` and `TestLargeListingIsSortedOutsideTheLoop`.

@@ -1,4 +1,4 @@
-# Ranges kept two voters long after `--replace-after` (partly open)
+# Ranges kept two voters long after `--replace-after`
 
 **Found by** the controller's author, a model. A developer, also a model, repeated both cases on real processes.
 
@@ -16,10 +16,11 @@ The full node keeps its arc. Replaced, it would either keep its data and miss th
 
 My first timer restarted whenever the node had space. A real node's cleaner frees a little every second, so the timer now runs until the node votes.
 
-A node with a full index gets no spare (`TestSparesVoteForNodeWhoseIndexStaysFull`, expected to fail). Giving it one was undone: the tester of placement, a model, showed that the copies took
-three healthy nodes from 70% to 93%, and that 60% of creates failed after 7.5% more keys. A spare would have to give up its copy when it fills.
+The first spare for a node with a full index was undone: the tester of placement, a model, showed that the copies took
+three healthy nodes from 70% to 93%, and that 60% of creates failed after 7.5% more keys. Such a spare now starts only if its index stays under 80%, and deletes its copy past 95%.
+The range then has two voters again, and waits another `--replace-after`. So a cluster whose nodes are all nearly full keeps two copies, and still takes creates. This ran only against the controller's model of nodes.
 The grace period of 15 s after a mass failure is deliberate.
 
 **Cost.** One small Raft entry a second during an outage. The state and its entries have a new field, `Outages`.
 
-**Tests.** `TestNewLeaderContinuesTheReplacementTimer`, `TestSparesVoteForNodeWhoseDiskStaysFull`.
+**Tests.** `TestNewLeaderContinuesTheReplacementTimer`, `TestSparesVoteForNodeWhoseDiskStaysFull`, `TestSparesVoteForNodeWhoseIndexStaysFull`, `TestSpareForAFullIndexDeletesItsCopyBeforeItFills`.

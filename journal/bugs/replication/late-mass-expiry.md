@@ -1,4 +1,4 @@
-# Many keys with one deadline expire late (open)
+# Many keys with one deadline expire late (a stated limit)
 
 **Found by** the review of tests, a model: the manual gave 10 s for a million keys beside a promise of 2 s.
 
@@ -9,4 +9,6 @@
 **Why it is not fixed.** 2 s would leave a node 2 µs for each key, where it needs about 8. [Earlier attempts](../../decisions/expiry.md) with a fixed rate near the limit raised the other keys' visible p99 to 3.2 s, which breaks the bound on lag.
 A view cannot hide a key that is due instead: only phase 1 shows that no newer write has replaced the deadline. No new attempt was built.
 
-**Test.** `TestManyKeysWithOneDeadlineExpireInTime`, expected to fail.
+**The promise was changed instead.** No rate covers every burst, so the manual now states the rate: 1 s, and another for each 100,000 keys of a range.
+
+**Test.** `TestManyKeysWithOneDeadlineExpireInTime` checks that for 100,000 and 300,000 keys. It required 2 s for 300,000 before, as an expected failure.

@@ -190,9 +190,12 @@ func (e *Engine) sendFetch(s *stream, values []resync.MissingValue) {
 			// The source refused, or cannot read a value until it has repaired it.
 			current.fetchTime = e.loop.Now() + e.config.IdlePullInterval
 		}
-		if e.store.GetUnsyncedBytes() > maxUnsyncedBytes {
+		switch unsyncedBytes := e.store.GetUnsyncedBytes(); {
+		case s.isResyncPaced && !s.state.IsVoter && unsyncedBytes >= e.window.getLimit()*pacedChunkBytes:
+			e.syncChunks(unsyncedBytes/pacedChunkBytes, resume)
+		case unsyncedBytes > maxUnsyncedBytes:
 			e.store.Sync(resume)
-		} else {
+		default:
 			resume()
 		}
 	})

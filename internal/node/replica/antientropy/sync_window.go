@@ -8,7 +8,8 @@ const diskLatencyFactor, maxQueueDelay = 2, 10 * time.Millisecond
 
 // syncWindow limits the chunks that a node's paced transfers have requested and not yet made durable, to those that its disk
 // syncs within a short time. Votes share the log with them, and so wait for all of them. For example, a disk that has
-// 50 MB/s to spare gets 3 chunks at a time, whatever rate the pacer allows. The zero syncWindow is ready to use.
+// 50 MB/s to spare gets 3 chunks at a time, whatever rate the pacer allows.
+// A learner's fetches wait for a sync once as many bytes are not durable. The zero syncWindow is ready to use.
 type syncWindow struct {
 	extraChunkCount int
 }
@@ -20,6 +21,15 @@ func (w *syncWindow) getLimit() int { return 1 + w.extraChunkCount }
 func (w *syncWindow) addSync(busyCount int, duration, diskLatency time.Duration) {
 	target := diskLatencyFactor*diskLatency + maxQueueDelay
 	w.extraChunkCount = min(w.extraChunkCount+1, int(time.Duration(busyCount)*target/max(duration, 1)), maxTransferChunks)
+}
+
+// syncChunks calls done once the log is durable, and adjusts the window, in which busyCount chunks are now.
+func (e *Engine) syncChunks(busyCount int, done func()) {
+	startTime := e.loop.Now()
+	e.store.Sync(func() {
+		e.window.addSync(busyCount, e.loop.Now()-startTime, e.store.GetDiskLatency())
+		done()
+	})
 }
 
 // countBusyChunks returns the sum of transfer.busyCount.

@@ -229,10 +229,8 @@ func sendTransferRequest[Reply wire.PeerReplyMessage](e *Engine, s *stream, requ
 			e.recordAnswer(s, header)
 		}
 		e.pacer.chargeReply(isPaced, estimate, store(reply))
-		storedAt, busyCount := e.loop.Now(), e.countBusyChunks()
-		e.store.Sync(func() {
+		e.syncChunks(e.countBusyChunks(), func() {
 			t.busyCount--
-			e.window.addSync(busyCount, e.loop.Now()-storedAt, e.store.GetDiskLatency())
 			e.advanceTransfers()
 		})
 		e.advanceStream(s)
