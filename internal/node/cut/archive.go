@@ -15,6 +15,8 @@ type Plan struct {
 	Number wire.CutNumber
 	// Since is the number of the cut that the archive has, or zero if the nodes know no such cut.
 	Since wire.CutNumber
+	// IsFirst says that the archive is empty, so the difference is every key.
+	IsFirst bool
 	// Parts covers every slot, in order.
 	Parts []Part
 }
@@ -25,7 +27,7 @@ func (c *Coordinator) MarkCut(last wire.CutNumber, isResync bool, done func(Plan
 	clock := c.config.Network.GetCutClock()
 	clock.SetCluster(c.config.Ring.ClusterID)
 	plan := Plan{Number: wire.CutNumber{Counter: max(last.Counter, clock.GetNumber().Counter) + 1, Nonce: c.config.Loop.Random().Uint64()}}
-	if !isResync {
+	if plan.IsFirst = last == (wire.CutNumber{}); !isResync {
 		plan.Since = last
 	}
 	// The marker precedes each command. A node that has a higher number answers with that, so the next attempt passes it.
@@ -37,7 +39,10 @@ func (c *Coordinator) MarkCut(last wire.CutNumber, isResync bool, done func(Plan
 			done(plan, err)
 		})
 	})
-	claim.command.Since, claim.gracePeriod = plan.Since, c.config.RequestTimeout/claimGraceDivisor
+	if !isResync {
+		// A resync of everything keeps the longer grace period: it may take minutes, and survives a failure only with a third voter.
+		claim.command.Since, claim.gracePeriod = plan.Since, c.config.RequestTimeout/claimGraceDivisor
+	}
 	c.startRound(c.links, claim)
 }
 

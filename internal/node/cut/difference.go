@@ -27,7 +27,7 @@ type bufferedCursor struct {
 // differenceReader is one call of Coordinator.ReadDifference.
 type differenceReader struct {
 	pairReader
-	since    wire.CutNumber
+	plan     Plan
 	consumer Consumer
 	// cursors is in order, and the first feeds the consumer.
 	cursors     []*bufferedCursor
@@ -38,7 +38,7 @@ type differenceReader struct {
 // It may pass an unchanged key too. Calls for several intervals of one plan may overlap. After cancel there is no further call.
 func (c *Coordinator) ReadDifference(plan Plan, interval wire.ScanInterval, consumer Consumer, done func(error)) (cancel func()) {
 	c.id, c.parts = plan.Number.Nonce, plan.Parts
-	r := &differenceReader{pairReader: pairReader{Coordinator: c, done: done}, since: plan.Since, consumer: consumer}
+	r := &differenceReader{pairReader: pairReader{Coordinator: c, done: done}, plan: plan, consumer: consumer}
 	for _, unread := range c.splitParts(interval) {
 		r.cursors = append(r.cursors, &bufferedCursor{cursor: unread})
 	}
@@ -68,7 +68,7 @@ func (r *differenceReader) advance() {
 			first.pages, r.isConsuming = first.pages[1:], false
 			r.runAfter(0, r.advance)
 		}
-		if first.hasChanges {
+		if first.hasChanges || r.plan.IsFirst {
 			r.writeChanges(first.pages[0], onConsumed)
 		} else {
 			r.resyncPage(first.cursor, first.pages[0], onConsumed)
@@ -77,13 +77,16 @@ func (r *differenceReader) advance() {
 }
 
 func (r *differenceReader) readAhead(source *bufferedCursor) {
-	request := wire.ReadSnapshot{Interval: source.ScanInterval, OmitsValues: true}
+	request := wire.ReadSnapshot{Interval: source.ScanInterval, OmitsValues: !r.plan.IsFirst}
 	if source.hasChanges {
-		request = wire.ReadSnapshot{Interval: source.ScanInterval, Selection: wire.SelectChanged, Since: r.since}
+		request = wire.ReadSnapshot{Interval: source.ScanInterval, Selection: wire.SelectChanged, Since: r.plan.Since}
 	}
 	source.isReading = true
 	r.readPage(source.cursor, request, func(page Page) {
 		source.Start, source.isReading = page.Interval.End, false
+		if !source.hasChanges {
+			page.removeAbsentKeys()
+		}
 		if len(page.Records) > 0 || !source.hasChanges {
 			source.pages = append(source.pages, page)
 		}
@@ -103,7 +106,6 @@ func (r *differenceReader) resyncPage(source *cursor, headers Page, done func())
 		done()
 		return
 	}
-	headers.removeAbsentKeys()
 	r.consumer.ListArchived(headers.Interval, func(archived Page) {
 		rest := headers.truncateAt(archived.Interval.End)
 		differing := Page{archived.Interval, listDifferingKeys(headers.Records, archived.Records)}
