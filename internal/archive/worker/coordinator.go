@@ -206,8 +206,8 @@ func (c *coordinator) awaitShare(ctx context.Context, assigned *assignment, inde
 		case <-c.joined.changes:
 		case <-lateTimer:
 		case <-ctx.Done():
-			if hedgeErrors != nil {
-				<-hedgeErrors
+			if hedgeErrors != nil && <-hedgeErrors == nil {
+				hedged.discard(ctx)
 			}
 			return writtenShare{}, context.Cause(ctx)
 		}

@@ -129,7 +129,7 @@ func (w *archiver) runRound(done func(error)) {
 	for w.isDisturbed && w.random.IntN(2) == 0 {
 		w.process.StallRandomConnection(drawDuration(w.random, 0, 4*c.settings.operationInterval))
 	}
-	next := &draft{archiver: w, base: w.archive.records, records: maps.Clone(w.archive.records)}
+	next := &draft{archiver: w, base: w.records, records: maps.Clone(w.records)}
 	taken, cutCount := history.Cut{Start: c.Now()}, len(w.cuts)
 	endRound := func(err error) {
 		c.logf("%s ends its round: %v", w.process.GetAddress(), err)
