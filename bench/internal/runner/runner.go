@@ -301,6 +301,7 @@ func (r *runner) closeApplications() {
 // generateLoad runs the schedule and its faults, and waits for the last writes. It
 // returns the resources used before the measured part of the run.
 func (r *runner) generateLoad(ctx context.Context) (before resources, err error) {
+	r.addLaneProcessors()
 	before = r.sampleResources(ctx)
 	r.Logger.Printf("running for %v at load factor %g", r.Workload.GetDuration(), r.LoadFactor)
 	r.clock.scheduleStart(startDelay)

@@ -178,6 +178,7 @@ func (r *shareRunner) generateShareLoad(ctx context.Context) error {
 		group.Go(func() error { return r.recordRemoteIssues(groupContext, class) })
 	}
 	group.Go(func() error { return r.sampleRoundTrips(groupContext) })
+	r.addLaneProcessors()
 	r.startApplications(groupContext, group)
 	if err := r.waitForLoad(ctx, groupContext, group); err != nil {
 		return err

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -41,6 +42,19 @@ func (c *class) countLanes(duration time.Duration) int {
 		writeCost += bucket[0] * (bucket[1] + bucket[2]) / 2 / laneBytesPerWrite
 	}
 	return 1 + int(float64(len(c.Writes))*writeCost/duration.Seconds()/laneCostPerSecond)
+}
+
+// defaultProcessorCount is GOMAXPROCS at the start of the process.
+var defaultProcessorCount = runtime.GOMAXPROCS(0)
+
+// addLaneProcessors gives each lane a Go processor of its own. A lane keeps its processor while it waits in a system call,
+// so 19 lanes would leave all clients one of 20, and their messages would wait for it. See journal/measurements/last-hop.md.
+func (r *runner) addLaneProcessors() {
+	laneCount := 0
+	for _, class := range r.classes {
+		laneCount += class.countLanes(r.Workload.GetDuration())
+	}
+	runtime.GOMAXPROCS(defaultProcessorCount + laneCount)
 }
 
 // issueWrites issues, at their scheduled times, the writes whose key index is congruent to lane.
