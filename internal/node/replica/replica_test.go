@@ -152,7 +152,7 @@ func TestPurgeWaitsUntilEveryVoterHasTheTombstoneSaved(t *testing.T) {
 	c.world.RunFor(time.Second)
 	c.world.OnSend = func(_, to string, message wire.Message) {
 		if exchange, isExchange := message.(*wire.Exchange); isExchange && to == getAddress(3) {
-			exchange.DurableID = 0
+			exchange.DurableID, exchange.DurableRuns = 0, nil
 		} else if reply, isReply := message.(*wire.PullReply); isReply && to == getAddress(3) {
 			reply.DurableRuns, reply.States = nil, nil
 		}

@@ -40,7 +40,7 @@ func (c *Codec) DecodeBorrowed(data []byte) (Message, error) {
 	case len(data) > 0 && Kind(data[0]) == b.exchange.Kind():
 		clear(b.exchange.Proposals)
 		clear(b.exchange.Votes)
-		b.exchange, message = Exchange{Proposals: b.exchange.Proposals[:0], Votes: b.exchange.Votes[:0]}, &b.exchange
+		b.exchange, message = Exchange{Proposals: b.exchange.Proposals[:0], Votes: b.exchange.Votes[:0], DurableRuns: b.exchange.DurableRuns[:0]}, &b.exchange
 	case len(data) > 0 && Kind(data[0]) == b.staged.Kind():
 		b.staged, message = StagedValue{}, &b.staged
 	case len(data) > 0 && Kind(data[0]) == b.transfer.Kind():
@@ -64,6 +64,7 @@ func Retain[M Message](message M) M {
 	case *Exchange:
 		clone := *borrowed
 		clone.Proposals, clone.Votes, retained = slices.Clone(clone.Proposals), slices.Clone(clone.Votes), &clone
+		clone.DurableRuns = slices.Clone(clone.DurableRuns)
 		for index := range clone.Proposals {
 			clone.Proposals[index].Record.Value = bytes.Clone(clone.Proposals[index].Record.Value)
 		}

@@ -121,6 +121,12 @@ func transcodeProposalRun(c *Codec, run *ProposalRun) {
 	Integer(c, &run.LastID)
 }
 
+// RangeRun is a ProposalRun with its range epoch.
+type RangeRun struct {
+	RangeEpoch uint64
+	ProposalRun
+}
+
 // Vote answers a Proposal. An acceptance is sent only once it is durable.
 type Vote struct {
 	ID         uint64
@@ -149,11 +155,14 @@ type Exchange struct {
 	SyncTime time.Duration
 	// HeldStageIDs confirm the receiver's staged values. ReleasedStageIDs name those of the sender that no proposal will take.
 	HeldStageIDs, ReleasedStageIDs []uint64
+	// DurableRuns are what the sender has newly synced of a third voter's proposals. A receiver of format version 4 gets none.
+	DurableRuns []RangeRun
 }
 
 // IsEmpty reports whether m has only the fields that every Exchange repeats.
 func (m *Exchange) IsEmpty() bool {
-	return len(m.Proposals) == 0 && len(m.Votes) == 0 && m.CreditBytes == 0 && len(m.HeldStageIDs) == 0 && len(m.ReleasedStageIDs) == 0
+	return len(m.Proposals) == 0 && len(m.Votes) == 0 && m.CreditBytes == 0 && len(m.HeldStageIDs) == 0 && len(m.ReleasedStageIDs) == 0 &&
+		len(m.DurableRuns) == 0
 }
 
 // Transcode implements Message.
@@ -179,6 +188,12 @@ func (m *Exchange) Transcode(c *Codec) {
 	Integer(c, &m.SyncTime)
 	List(c, &m.HeldStageIDs, Integer)
 	List(c, &m.ReleasedStageIDs, Integer)
+	if c.HasOptionalFields() {
+		List(c, &m.DurableRuns, func(c *Codec, run *RangeRun) {
+			Integer(c, &run.RangeEpoch)
+			transcodeProposalRun(c, &run.ProposalRun)
+		})
+	}
 }
 
 func transcodeVote(c *Codec, vote *Vote) {

@@ -41,6 +41,9 @@ func (v *Voter) HandleExchange(neighbor *peer.Peer, exchange *wire.Exchange) {
 	c.syncTime = exchange.SyncTime
 	v.handleProposals(c, exchange)
 	v.handleOriginDurable(exchange.Durable.LogEpoch, exchange.DurableID)
+	for _, run := range exchange.DurableRuns {
+		v.handleDurableRun(run)
+	}
 	v.handleVotes(c, exchange)
 	v.handleStageUpdates(c, exchange)
 }
@@ -149,6 +152,6 @@ func (v *Voter) sendExchange(c *channel) {
 	c.link.Send(outgoing)
 	clear(outgoing.Proposals)
 	clear(outgoing.Votes)
-	*outgoing = wire.Exchange{Proposals: outgoing.Proposals[:0], Votes: outgoing.Votes[:0]}
+	*outgoing = wire.Exchange{Proposals: outgoing.Proposals[:0], Votes: outgoing.Votes[:0], DurableRuns: outgoing.DurableRuns[:0]}
 	c.outgoingBytes, c.sentDurableID = 0, v.durableID
 }

@@ -2,6 +2,7 @@ package paxos
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -24,6 +25,11 @@ type inbox struct {
 	endedRuns []endedRun
 	// originDurableID is the last Exchange.DurableID of the origin.
 	originDurableID uint64
+	// otherDurable is the last run that the range's other acceptor has synced. Its records up to otherSavedID are marked saved.
+	otherDurable wire.ProposalRun
+	otherSavedID uint64
+	// announcedID is the durable.LastID that the other acceptor was last sent.
+	announcedID uint64
 	// records is in the order of proposal IDs.
 	records deque.Deque[acceptedRecord]
 	// retirementTime is set once the range has closed or the origin has restarted.
@@ -91,20 +97,30 @@ func (v *Voter) handleOriginDurable(logEpoch, durableID uint64) {
 	}
 }
 
-// markDurableSaved exposes the records that are durable both here and at their origin.
+// markDurableSaved exposes the records that are durable at any two of this node, their origin and the other acceptor.
+// For example, with durable IDs of 5 here, 9 at the origin and 7 at the other acceptor, the records up to 7 are saved.
 func (v *Voter) markDurableSaved(received *inbox) {
 	v.markRunSaved(received, 0, min(received.originDurableID, received.durable.LastID))
+	lastID := min(received.otherDurable.LastID, max(received.durable.LastID, received.originDurableID), received.accepted.LastID)
+	if lastID > received.otherSavedID {
+		v.markRunSaved(received, max(received.otherDurable.FirstID, received.otherSavedID+1), lastID)
+		received.otherSavedID = lastID
+	}
+}
+
+// countRecordsBefore returns the number of records with a proposal ID below id.
+func (received *inbox) countRecordsBefore(id uint64) int {
+	return sort.Search(received.records.Len(), func(index int) bool { return received.records.At(index).proposalID >= id })
 }
 
 // markRunSaved exposes the records from firstID to lastID, which two voters hold durably.
 func (v *Voter) markRunSaved(received *inbox, firstID, lastID uint64) {
-	records, start, end := &received.records, 0, 0
-	for ; end < records.Len() && records.At(end).proposalID <= lastID; end++ {
-		if records.At(end).proposalID < firstID {
-			start = end + 1
-		}
+	records := &received.records
+	if records.Len() == 0 || records.Front().proposalID > lastID {
+		return
 	}
-	if start == end {
+	start, end := received.countRecordsBefore(firstID), received.countRecordsBefore(lastID+1)
+	if start >= end {
 		return
 	}
 	for index := start; index < end; index++ {

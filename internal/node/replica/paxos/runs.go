@@ -87,15 +87,37 @@ func (v *Voter) ListDurableRuns(current *role.Range) (runs []wire.ProposalRun) {
 	return runs
 }
 
-// HandleDurableRuns takes the result of ListDurableRuns on another voter. What both have accepted durably
-// is saved, whatever became of its origin. So the failure of an origin leaves few records to recover. What that voter
-// and the origin hold durably is saved too, so neither views nor barriers wait for this node's disk.
+// HandleDurableRuns takes the result of ListDurableRuns on another voter. It repeats what a closed link has lost,
+// and is all that a voter of format version 4 reports.
 func (v *Voter) HandleDurableRuns(current *role.Range, runs []wire.ProposalRun) {
+	for _, run := range runs {
+		v.handleDurableRun(wire.RangeRun{RangeEpoch: current.Epoch, ProposalRun: run})
+	}
+}
+
+// handleDurableRun takes a run that the other acceptor of its range has synced. So neither views nor barriers
+// wait for one slow disk, be it this node's or the origin's, and the failure of an origin leaves few records to recover.
+func (v *Voter) handleDurableRun(run wire.RangeRun) {
 	for _, received := range v.inboxes {
-		for _, run := range runs {
-			if received.state.Range == current && run.LogEpoch == received.accepted.LogEpoch {
-				v.markRunSaved(received, run.FirstID, min(run.LastID, max(received.durable.LastID, received.originDurableID)))
-			}
+		if received.state.Epoch != run.RangeEpoch || received.state.IsClosed || received.accepted.LogEpoch != run.LogEpoch {
+			continue
+		}
+		if run.LastID > received.otherDurable.LastID {
+			received.otherDurable = run.ProposalRun
+			v.markDurableSaved(received)
+		}
+	}
+}
+
+// announceDurableRun adds the durable run of received, if it has grown, to the next Exchange for the range's other acceptor.
+func (v *Voter) announceDurableRun(received *inbox) {
+	if received.durable.LastID == received.announcedID {
+		return
+	}
+	received.announcedID = received.durable.LastID
+	for _, c := range v.channels {
+		if c.peer.ID != received.originID && received.state.HasVoter(c.peer.ID) && c.link.GetFormatVersion() >= wire.FormatVersion5 {
+			c.outgoing.DurableRuns = append(c.outgoing.DurableRuns, wire.RangeRun{RangeEpoch: received.state.Epoch, ProposalRun: received.durable})
 		}
 	}
 }

@@ -177,5 +177,6 @@ func (v *Voter) sendVotes(voteCount int) {
 	}
 	for _, received := range v.inboxes {
 		v.markDurableSaved(received)
+		v.announceDurableRun(received)
 	}
 }

@@ -45,7 +45,10 @@ var mutations = []mutation{
 	disableCondition("scan-omits-pending-records", "node/replica/paxos/fence.go", "slices.ContainsFunc(held.Pending, isListed)"),
 	newMutation("voter-exposes-before-origin-sync", "node/replica/paxos/inbox.go", "min(received.originDurableID, received.durable.LastID)", "received.durable.LastID"),
 	newMutation("voter-exposes-before-own-sync", "node/replica/paxos/inbox.go", "min(received.originDurableID, received.durable.LastID)", "received.originDurableID"),
-	newMutation("voter-exposes-on-one-remote-sync", "node/replica/paxos/runs.go", "min(run.LastID, max(received.durable.LastID, received.originDurableID))", "run.LastID"),
+	newMutation("voter-exposes-on-one-remote-sync", "node/replica/paxos/inbox.go", "max(received.durable.LastID, received.originDurableID), ", ""),
+	newMutation("voter-exposes-before-run-start", "node/replica/paxos/inbox.go", "max(received.otherDurable.FirstID, received.otherSavedID+1)", "received.otherSavedID+1"),
+	newMutation("voter-announces-unsynced-records", "node/replica/paxos/runs.go", "ProposalRun: received.durable}", "ProposalRun: received.accepted}"),
+	disableCondition("voter-takes-run-of-another-range", "node/replica/paxos/runs.go", "received.state.Epoch != run.RangeEpoch"),
 	disableCondition("run-continues-over-gap", "protocol/wire/peer.go", "previousID != r.LastID"),
 	newMutation("durable-run-includes-unsynced-records", "node/replica/paxos/runs.go", "append(runs, received.durable)", "append(runs, received.accepted)"),
 
