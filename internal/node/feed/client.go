@@ -51,8 +51,7 @@ type client struct {
 	heartbeatInterval, heartbeatDeadline time.Duration
 	// progressTime is when a batch last had an update for every stream.
 	progressTime time.Duration
-	// isFlushScheduled is set while the client is in Feed.changedClients.
-	isFlushScheduled bool
+	send         sendState
 
 	// alignedCount counts the streams that hold their changes for a tick. isPaced says that another waits
 	// for the delivery gap. deliveryTask ends either wait. deliveryTime is when changes were last sent.
@@ -161,15 +160,20 @@ func (f *Feed) getMinHeartbeat(c *client) time.Duration {
 }
 
 // sendHeartbeats serves every client whose deadline is near, so that one timer
-// expiry covers many.
+// expiry covers many. It yields the loop after broadcastSliceClients of them.
 func (f *Feed) sendHeartbeats() {
 	now := f.loop.Now()
 	f.startRound()
+	sentCount := 0
 	for _, c := range f.clients {
 		if len(c.streams) == 0 {
 			continue
 		}
 		if now >= c.heartbeatDeadline || !c.isPaced && now >= c.heartbeatDeadline-c.heartbeatInterval/4 {
+			if sentCount++; sentCount > broadcastSliceClients {
+				f.heartbeatTask.Yield()
+				return
+			}
 			c.heartbeatInterval = min(2*c.heartbeatInterval, f.config.MaxHeartbeat)
 			c.heartbeatDeadline = now + c.heartbeatInterval
 			progress := c.connection.GetProgress()

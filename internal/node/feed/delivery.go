@@ -21,6 +21,8 @@ type change struct {
 	handle   storage.Handle
 	// anchorTag is that of the record that the change saved.
 	anchorTag anchorTag
+	// isBroadcast is described at maxDirectStreamCount.
+	isBroadcast bool
 }
 
 // round holds what the subscribers of a change share. A round begins with each callback that
@@ -66,40 +68,47 @@ func (f *Feed) HandleSavedDelta(slot ring.Slot, key string, handle storage.Handl
 		return
 	}
 	queued.roundID, queued.key = f.round.id, key
-	for subscriber := range f.subscriptions.listStreams(key) {
-		if subscriber.span.Contains(slot) {
-			f.markChanged(subscriber, changed)
+	for subscribers := range f.subscriptions.listStreamSets(key) {
+		changed.isBroadcast = len(subscribers) > maxDirectStreamCount
+		for _, subscriber := range subscribers {
+			if subscriber.span.Contains(slot) {
+				f.markChanged(subscriber, changed)
+			}
 		}
 	}
 }
 
 func (f *Feed) scheduleFlush(c *client) {
-	if c.isFlushScheduled || c.credit.getRemaining(f.config.CreditBytes) <= 0 {
+	if c.send.isDirect || c.credit.getRemaining(f.config.CreditBytes) <= 0 {
 		return
 	}
-	c.isFlushScheduled = true
-	if f.changedClients.PushBack(c); f.changedClients.Len() == 1 {
+	// A task that has work left is already scheduled for the next batch.
+	if f.sendQueue.isEmpty() {
 		f.flushTask.Defer()
 	}
+	f.sendQueue.addClient(c)
 }
 
-// flushChanges sends one batch to each client that has changes, oldest first,
+// flushChanges sends one batch to each client that has changes, in the order of the sendQueue,
 // until it has done a slice of work. It never waits for more: changes come in the
 // batches in which the node took its writes, which grow with the load. See journal/decisions/delivery.md.
 func (f *Feed) flushChanges() {
-	startTime, sentBytes := f.loop.Now(), f.stats.SentBytes
+	startTime, byteLimit := f.loop.Now(), f.stats.SentBytes+uint64(f.config.CreditBytes)
 	f.startRound()
-	for remainingKeys := 8 * f.config.SliceKeys; f.changedClients.Len() > 0; {
-		if remainingKeys <= 0 || f.stats.SentBytes-sentBytes >= uint64(f.config.CreditBytes) {
-			f.flushTask.RunAt(startTime)
-			return
+	f.sendQueue.startSlice()
+	for remainingKeys := 8 * f.config.SliceKeys; remainingKeys > 0 && f.stats.SentBytes < byteLimit; {
+		c := f.sendQueue.takeClient()
+		if c == nil {
+			break
 		}
-		c := f.changedClients.PopFront()
 		keyCount, hasMore := f.flushClient(c, startTime)
 		remainingKeys -= keyCount
-		if c.isFlushScheduled = hasMore && c.credit.getRemaining(f.config.CreditBytes) > 0; c.isFlushScheduled {
-			f.changedClients.PushBack(c)
+		if hasMore && c.credit.getRemaining(f.config.CreditBytes) > 0 {
+			f.sendQueue.addClient(c)
 		}
+	}
+	if !f.sendQueue.isEmpty() {
+		f.flushTask.Yield()
 	}
 }
 
@@ -125,6 +134,7 @@ func (f *Feed) flushClient(c *client, now time.Duration) (keyCount int, hasMore 
 		keyCount += f.addChanges(s, min(streamCredit, c.credit.getRemaining(f.config.CreditBytes)), needsProgress)
 		hasMore = hasMore || len(s.changes) > 0
 	}
+	c.send.hasDirectChange = c.send.hasDirectChange && hasMore
 	if hasMore {
 		// The stream that found no credit left goes earlier next time.
 		first := c.streams[0]

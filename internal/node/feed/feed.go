@@ -127,8 +127,8 @@ type Feed struct {
 	subscriptions  subscriptionIndex
 	history        changeHistory
 
-	// changedClients have changes to send, largeValueStreams large values, and loadingStreams have loads to run.
-	changedClients                    deque.Deque[*client]
+	sendQueue sendQueue
+	// largeValueStreams have large values to send, and loadingStreams have loads to run.
 	largeValueStreams, loadingStreams deque.Deque[*stream]
 	// groupStreams have groups that groupTask is to send.
 	groupStreams deque.Deque[*stream]

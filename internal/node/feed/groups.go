@@ -72,14 +72,16 @@ func (q *groupQueue) isHoldingSlot(key string) bool {
 // HandleGroupedSaved is HandleSaved for a grouped record.
 func (f *Feed) HandleGroupedSaved(slot ring.Slot, key string) {
 	f.history.add(recentChange{key: key, slot: slot, time: f.loop.Now(), logEntry: f.store.GetHead().Entry})
-	for s := range f.subscriptions.listStreams(key) {
-		switch {
-		case s.isClosed || !s.span.Contains(slot):
-		case len(s.groups.queuedKeys) >= f.config.MaxChangedKeys+record.MaxCommitKeys:
-			f.stats.Overflows++
-			f.failStream(s, wire.StatusOverloaded)
-		default:
-			f.queueGrouped(s, key, purpose{barrierStart: s.barrierStart})
+	for subscribers := range f.subscriptions.listStreamSets(key) {
+		for _, s := range subscribers {
+			switch {
+			case s.isClosed || !s.span.Contains(slot):
+			case len(s.groups.queuedKeys) >= f.config.MaxChangedKeys+record.MaxCommitKeys:
+				f.stats.Overflows++
+				f.failStream(s, wire.StatusOverloaded)
+			default:
+				f.queueGrouped(s, key, purpose{barrierStart: s.barrierStart})
+			}
 		}
 	}
 }
@@ -154,9 +156,12 @@ func (f *Feed) scheduleGroups(s *stream) {
 	}
 }
 
-// sendGroups gives each waiting stream one turn.
+// sendGroups gives each waiting stream one turn, and yields the loop after directSliceClients of them.
 func (f *Feed) sendGroups() {
-	for range f.groupStreams.Len() {
+	if f.groupStreams.Len() > directSliceClients {
+		f.groupTask.Yield()
+	}
+	for range min(f.groupStreams.Len(), directSliceClients) {
 		s := f.groupStreams.PopFront()
 		// This must not schedule s again, since it may be reading at that turn.
 		f.advanceLoadsAhead(s)

@@ -185,8 +185,14 @@ func (f *Feed) markChanged(s *stream, changed change) {
 	if s.isClosed {
 		return
 	}
-	queuedCount := len(s.changes)
-	if queuedCount > 0 && (s.isIndexed || !s.client.isFlushScheduled || queuedCount >= f.config.SliceKeys) && !s.indexChange(changed.key) {
+	c, queuedCount := s.client, len(s.changes)
+	if !changed.isBroadcast && !c.send.hasDirectChange {
+		if c.send.hasDirectChange = true; c.send.isDue {
+			f.sendQueue.addClient(c)
+		}
+	}
+	if queuedCount > 0 && (s.changes[queuedCount-1].key == changed.key ||
+		(s.isIndexed || !c.send.isDirect || queuedCount >= f.config.SliceKeys) && !s.indexChange(changed.key)) {
 		return
 	}
 	if queuedCount+s.largeValues.Len() >= f.config.MaxChangedKeys ||

@@ -18,19 +18,15 @@ func newSubscriptionIndex() subscriptionIndex {
 	return subscriptionIndex{streamsByKey: map[string][]*stream{}, streamsByPrefix: map[string][]*stream{}}
 }
 
-// listStreams yields the stream of each subscription that covers key, whatever its span.
-func (x *subscriptionIndex) listStreams(key string) iter.Seq[*stream] {
-	return func(yield func(*stream) bool) {
-		for _, subscriber := range x.streamsByKey[key] {
-			if !yield(subscriber) {
-				return
-			}
+// listStreamSets yields the streams that watch key, and then those of each prefix of it, whatever their spans.
+func (x *subscriptionIndex) listStreamSets(key string) iter.Seq[[]*stream] {
+	return func(yield func([]*stream) bool) {
+		if !yield(x.streamsByKey[key]) {
+			return
 		}
 		for prefix := range x.prefixLengths.GetList().ListCandidates(key) {
-			for _, subscriber := range x.streamsByPrefix[prefix] {
-				if !yield(subscriber) {
-					return
-				}
+			if !yield(x.streamsByPrefix[prefix]) {
+				return
 			}
 		}
 	}
