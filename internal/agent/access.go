@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -12,14 +13,18 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent/resp"
+	"github.com/helmsgate/ringkv/internal/agent/socket"
+	"github.com/helmsgate/ringkv/internal/runtime/connlimit"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
+	"github.com/helmsgate/ringkv/internal/runtime/transport"
 )
 
 const handshakeTimeout = 5 * time.Second
 
 var (
-	errNoAuth        = codedError("NOAUTH authentication required")
-	errWrongPassword = codedError("WRONGPASS invalid username or password")
+	errNoAuth        = resp.CodedError("NOAUTH authentication required")
+	errWrongPassword = resp.CodedError("WRONGPASS invalid username or password")
 	errNoWriter      = errors.New("this connection has no writer: send RKV.OPEN NAME, or start the agent with --writer")
 )
 
@@ -40,35 +45,75 @@ func loadPasswordHash(path string) ([]byte, error) {
 	return hash[:], nil
 }
 
-// secureSocket runs the TLS handshake, if the listener has TLS. Otherwise the counter and the identity are nil.
-func (s *server) secureSocket(ctx context.Context, socket net.Conn) (net.Conn, *countingSocket, *security.Identity, error) {
+// access is a connection's socket, with what its client may do.
+type access struct {
+	server *server
+	socket net.Conn
+	// slot is pinned once the connection is authenticated.
+	slot *connlimit.Slot
+	// counted and identity are nil without TLS.
+	counted         *socket.Counting
+	identity        *security.Identity
+	isAuthenticated bool
+}
+
+// secureSocket runs the TLS handshake, if the listener has TLS.
+func (s *server) secureSocket(ctx context.Context, accepted net.Conn, slot *connlimit.Slot) (access, error) {
 	if s.tlsConfig == nil {
-		return socket, nil, nil, nil
+		return access{server: s, socket: accepted, slot: slot}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	counted := &countingSocket{Conn: socket}
+	counted := &socket.Counting{Conn: accepted}
 	secured := tls.Server(counted, s.tlsConfig)
 	if err := secured.HandshakeContext(ctx); err != nil {
-		return nil, nil, nil, err
+		return access{}, err
 	}
 	identity, err := security.GetPeerIdentity(secured.ConnectionState())
-	return secured, counted, &identity, err
+	return access{server: s, socket: secured, slot: slot, counted: counted, identity: &identity}, err
 }
 
-// cancelAtExpiry calls cancel when the certificate of socket's TLS client expires, unless stop is called first.
+// cancelAtExpiry calls cancel when the certificate of a TLS client expires, unless stop is called first.
 // The first call of stop reports whether it has expired.
-func (s *server) cancelAtExpiry(socket net.Conn, cancel context.CancelFunc) (stop func() (hasExpired bool)) {
-	secured, isTLS := socket.(*tls.Conn)
+func (a *access) cancelAtExpiry(cancel context.CancelFunc) (stop func() (hasExpired bool)) {
+	secured, isTLS := a.socket.(*tls.Conn)
 	if !isTLS {
 		return func() bool { return false }
 	}
 	certificate := secured.ConnectionState().PeerCertificates[0]
 	timer := time.AfterFunc(time.Until(certificate.NotAfter), func() {
-		s.config.Logger.Warn("closing a connection whose credential has expired", "client", socket.RemoteAddr(), "credential", certificate.Subject.CommonName)
+		a.server.config.Logger.Warn("closing a connection whose credential has expired", "client", secured.RemoteAddr(), "credential", certificate.Subject.CommonName)
 		cancel()
 	})
 	return func() bool { return !timer.Stop() }
+}
+
+// isKeyExhausted reports whether the connection must end, because its TLS keys have reached their usage limit.
+func (a *access) isKeyExhausted() bool {
+	return a.counted != nil && a.counted.ByteCount.Load() >= transport.MaxEncryptedBytes-a.server.config.initialEncryptedBytes
+}
+
+// logIfDenied logs the error of a command if it is about access.
+func (a *access) logIfDenied(err error) {
+	if errors.Is(err, ringkv.ErrDenied) || errors.Is(err, errWrongPassword) || errors.Is(err, errNoAuth) {
+		a.server.denials.LogDenial(a.server.config.Logger, "request denied", a.socket.RemoteAddr(), err)
+	}
+}
+
+func (a *access) checkWriterName(name string) error {
+	if a.identity != nil && !a.identity.CanUseWriter(name) {
+		return fmt.Errorf("%w: credential %q does not cover the writer name %.64q", ringkv.ErrDenied, a.identity.Name, name)
+	}
+	return nil
+}
+
+func (a *access) checkKeys(keys ...string) error {
+	for _, key := range keys {
+		if a.identity != nil && !a.identity.CanWriteKey(key) {
+			return fmt.Errorf("%w: credential %q does not cover the key %.64q", ringkv.ErrDenied, a.identity.Name, key)
+		}
+	}
+	return nil
 }
 
 // authenticate accepts any password if the agent has none, as Redis's default user does.
@@ -82,37 +127,19 @@ func (c *connection) authenticate(username, password string) error {
 }
 
 func (c *connection) markAuthenticated() {
-	c.isAuthenticated = true
-	c.slot.Pin()
-	c.input.raiseLimit()
-}
-
-// logIfDenied logs the error of a command if it is about access.
-func (c *connection) logIfDenied(err error) {
-	if errors.Is(err, ringkv.ErrDenied) || errors.Is(err, errWrongPassword) || errors.Is(err, errNoAuth) {
-		c.server.denials.LogDenial(c.server.config.Logger, "request denied", c.socket.RemoteAddr(), err)
-	}
-}
-
-func (c *connection) checkWriterName(name string) error {
-	if c.identity != nil && !c.identity.CanUseWriter(name) {
-		return fmt.Errorf("%w: credential %q does not cover the writer name %.64q", ringkv.ErrDenied, c.identity.Name, name)
-	}
-	return nil
+	c.access.isAuthenticated = true
+	c.access.slot.Pin()
+	c.input.RaiseLimit()
 }
 
 // getWriter returns the connection's writer, if the connection may write keys with it.
 func (c *connection) getWriter(keys ...string) (*ringkv.Writer, error) {
-	if c.server.isFenced.Load() {
-		return nil, c.server.newFencedError()
+	if err := c.server.sharedWriter.CheckFenced(); err != nil {
+		return nil, err
 	}
-	if c.writer == nil {
+	writer := c.session.GetWriter()
+	if writer == nil {
 		return nil, errNoWriter
 	}
-	for _, key := range keys {
-		if c.identity != nil && !c.identity.CanWriteKey(key) {
-			return nil, fmt.Errorf("%w: credential %q does not cover the key %.64q", ringkv.ErrDenied, c.identity.Name, key)
-		}
-	}
-	return c.writer, c.checkWriterName(c.writer.Name())
+	return writer, cmp.Or(c.access.checkKeys(keys...), c.access.checkWriterName(writer.Name()))
 }

@@ -1,5 +1,8 @@
 // Package agent serves a view and writers to local processes over RESP2 and RESP3,
 // so that any language's Redis client can use ringkv.
+//
+// This package has the server and the commands. Four state machines make their decisions, and each is tested by seeded simulation:
+// order for writes, cache for the view's contents, notify for changes and invalidations, and budget for memory.
 package agent
 
 import (
@@ -10,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +21,12 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent/budget"
+	"github.com/helmsgate/ringkv/internal/agent/cache"
+	"github.com/helmsgate/ringkv/internal/agent/notify"
+	"github.com/helmsgate/ringkv/internal/agent/order"
+	"github.com/helmsgate/ringkv/internal/agent/socket"
+	"github.com/helmsgate/ringkv/internal/agent/writers"
 	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/runtime/connlimit"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
@@ -75,29 +85,23 @@ type Config struct {
 
 	// initialEncryptedBytes counts toward the usage limit of every TLS connection. Only tests set it.
 	initialEncryptedBytes int64
-	// supersededTargetLimit is writeOrder.targetLimit. Only tests set it.
+	// supersededTargetLimit is order.Config.MaxSupersededTargets. Only tests set it.
 	supersededTargetLimit int
 }
 
 // server is the state that all connections share.
 type server struct {
-	config Config
-	client *ringkv.Client
-	// writer is nil without Config.WriterName, and if the agent started fenced. It changes only while no connection is served.
-	writer *ringkv.Writer
-	// failures is the log of writer, and epochFile its file.
-	failures    writerFailures
-	epochFile   *epochFile
-	writerNames writerNames
-	writeOrder  writeOrder
-	keyLocks    keyLocks
-	// writeStamps is nil except on TCP.
-	writeStamps *writeStamps
-	cache       *cache
-	budget      *budget
-	changes     *changeFeed
-	cursors     cursorTable
-	ownedScans  scanLimiter
+	config       Config
+	client       *ringkv.Client
+	view         *ringkv.View
+	budget       *budget.Budget
+	cache        *cache.Cache
+	feed         *notify.Feed
+	writeOrder   writeOrder
+	sharedWriter *writers.Shared
+	writerNames  *writers.Names
+	cursors      cursorTable
+	ownedScans   scanLimiter
 	// overflowed wakes runMaintenance when a change has taken the view past the limit.
 	overflowed chan struct{}
 	// refusedRecords gives it the sizes, by key, of unpublished records that did not fit.
@@ -105,25 +109,17 @@ type server struct {
 	// tlsConfig is nil for a listener without TLS, and passwordHash without a password.
 	tlsConfig    *tls.Config
 	passwordHash []byte
-
-	isFenced atomic.Bool
-	// hasFailedProbe is set from a failed probe until one succeeds.
-	hasFailedProbe atomic.Bool
-	// stalledLoadCount counts the loads that have exceeded loadStallTimeout.
-	stalledLoadCount atomic.Int64
 	// cutOffCause is nil while the probes reach the cluster.
 	cutOffCause atomic.Pointer[error]
 
 	startedAt   time.Time
 	connections connlimit.Limiter
-	// maxSocketCount limits the open and the draining connections together, so that they leave descriptors for the cluster.
+	// maxSocketCount limits the open and the closed connections together, so that they leave descriptors for the cluster.
 	maxSocketCount  int
 	connectionGroup connectionGroup
 	// connectionCancels has the context.CancelFunc of each connection, by its ID.
 	connectionCancels sync.Map
-	// writeScanners has the *writeScanner of each connection under --writer, by its ID.
-	writeScanners sync.Map
-	denials       security.DenialLog
+	denials           security.DenialLog
 }
 
 // Run serves until ctx ends, and then flushes the writers. It returns an error if the
@@ -159,23 +155,25 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer stopWatch()
 	go credentials.WatchExpiry(watchContext)
 	// Listening comes first, so that an agent that cannot start fences no running one.
-	listener, address, err := openListener(config.ListenAddress)
+	listener, address, err := socket.OpenListener(config.ListenAddress)
 	if err != nil {
 		return err
 	}
 	closeListener := sync.OnceFunc(func() { _ = listener.Close() })
 	defer closeListener()
-	if s.writeOrder.hangups, err = newHangupPoller(listener.file); err != nil {
+	hangups, err := socket.NewHangupPoller(listener)
+	if err != nil {
 		return err
 	}
-	defer s.writeOrder.hangups.close()
-	s.writeOrder.active, s.writerNames.entries = map[int64]struct{}{}, map[string]*writerName{}
-	s.writeOrder.hasSharedWriter, s.writeOrder.targetLimit = config.WriterName != "", config.supersededTargetLimit
-	if listener.Addr().Network() == "tcp" {
-		s.tlsConfig, s.writeStamps = credentials.GetServerTLS(), &writeStamps{}
+	defer hangups.Close()
+	isTCP := listener.Addr().Network() == "tcp"
+	if isTCP {
+		s.tlsConfig = credentials.GetServerTLS()
 	}
+	s.writeOrder = writeOrder{hangups: hangups, startedAt: s.startedAt, timeout: config.WriteTimeout, table: order.New(order.Config{
+		HasDelayedCloses: isTCP, StallTimeout: config.WriteTimeout, MaxSupersededTargets: config.supersededTargetLimit,
+	})}
 
-	config.Client.Logger = config.Logger
 	if s.client, err = ringkv.Connect(ctx, config.Client); err != nil {
 		return err
 	}
@@ -189,10 +187,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	context.AfterFunc(ctx, closeListener)
 	s.acceptConnections(ctx, listener)
-	return s.closeSharedWriter()
+	return s.sharedWriter.Close()
 }
 
 func (s *server) openViewAndWriter(ctx context.Context, credentials *security.Credentials) error {
+	config := &s.config
 	view, err := s.client.NewView(ringkv.ViewConfig{MaxBytes: s.config.MaxBytes, OnChange: s.handleChange})
 	if err != nil {
 		return err
@@ -201,24 +200,24 @@ func (s *server) openViewAndWriter(ctx context.Context, credentials *security.Cr
 		client.GetTarget(view).SetExpansionLimit(s.config.MaxBytes+max(s.config.MaxBytes/8, minOverflowBytes), s.handleRefusal)
 		client.GetTarget(view).OrderPlainReads()
 	})
-	s.budget = newBudget(view, s.config.MaxBytes)
-	s.changes = newChangeFeed(view, &s.budget.keySets)
-	s.cache = newCache(s.budget, s.changes)
-	if s.config.OnConnect != nil {
-		s.config.OnConnect(s.client, view)
+	s.view, s.budget = view, budget.New(config.MaxBytes, config.WriteTimeout, func() int64 { return s.cache.GetUsedBytes() })
+	s.feed = notify.New(view, s.budget.GetShare(budget.KeySets))
+	s.cache = cache.New(view, s.budget, s.feed)
+	client.GetTarget(view).SetOnUnwatch(s.feed.RecordUnwatch)
+	if config.OnConnect != nil {
+		config.OnConnect(s.client, view)
 	}
-	if s.config.WriterName == "" {
-		return nil
-	}
-	return s.openSharedWriter(ctx, credentials)
+	s.writerNames, s.sharedWriter = writers.NewNames(), writers.NewShared(s.client, writers.SharedConfig{
+		Name: config.WriterName, StateDirectory: config.StateDirectory, ListenAddress: config.ListenAddress, Lease: config.Lease, ShouldTakeOver: config.ShouldTakeOver,
+		Addresses: config.Client.Addresses, Relays: config.Client.Relays, Credentials: credentials, OpenTimeout: cmp.Or(config.Client.Timeout, config.WriteTimeout),
+		Option: s.configureWriter, Logger: config.Logger,
+	})
+	return s.sharedWriter.Open(ctx)
 }
 
-// handleChange is the view's OnChange.
-func (s *server) handleChange(item ringkv.Item) {
-	if !item.Found && s.cache.isUsed(item.Key) {
-		s.cache.recordAbsentKey(item.Key)
-	}
-	if s.changes.handleChange(); s.cache.view.GetBytes() > s.config.MaxBytes {
+// handleChange is the view's OnChange. That only signals: View.Changes has the keys, and has them before a write is acknowledged.
+func (s *server) handleChange(ringkv.Item) {
+	if s.feed.HandleChange(); s.view.GetBytes() > s.config.MaxBytes {
 		select {
 		case s.overflowed <- struct{}{}:
 		default:
@@ -244,35 +243,38 @@ func (s *server) runMaintenance(ctx context.Context) {
 		select {
 		case stagedBytes = <-s.refusedRecords:
 		case <-ticker.C:
-			s.changes.runMaintenance()
-			s.keyLocks.runMaintenance()
-			s.writeOrder.runMaintenance()
+			s.feed.RunMaintenance()
 		case <-s.overflowed:
 		case <-ctx.Done():
 		}
-		targetBytes := s.cache.getTargetBytes()
+		targetBytes := s.cache.GetTargetBytes()
 		for _, byteCount := range stagedBytes {
 			targetBytes -= byteCount
 		}
-		s.cache.evictEntries(targetBytes)
-		for prefix, isDropped := s.cache.dropExcessPrefix(stagedBytes); isDropped; prefix, isDropped = s.cache.dropExcessPrefix(stagedBytes) {
+		s.cache.EvictTo(targetBytes)
+		for prefix, isDropped := s.cache.DropExcessPrefix(stagedBytes); isDropped; prefix, isDropped = s.cache.DropExcessPrefix(stagedBytes) {
 			s.config.Logger.Warn("dropped a watched prefix that outgrew --max-bytes", "prefix", prefix)
 		}
 	}
 }
 
 // acceptConnections returns when ctx has ended and so has every connection.
-func (s *server) acceptConnections(ctx context.Context, listener *listener) {
+func (s *server) acceptConnections(ctx context.Context, listener *socket.Listener) {
 	var group sync.WaitGroup
 	group.Go(func() { s.runMaintenance(ctx) })
 	group.Go(func() { s.runProbes(ctx) })
 	s.connectionGroup.resetContext(ctx)
-	group.Go(func() { s.superviseSharedWriter(ctx) })
-	for id := int64(backlogID + 1); ctx.Err() == nil; id++ {
-		var socket net.Conn
-		err := listener.waitForConnection()
+	group.Go(func() {
+		s.sharedWriter.Supervise(ctx, func(task func()) { s.connectionGroup.runExclusively(ctx, task) })
+	})
+	for id := int64(order.BacklogID + 1); ctx.Err() == nil; id++ {
+		var (
+			accepted net.Conn
+			gate     *writeGate
+		)
+		err := listener.WaitForConnection()
 		if err == nil {
-			socket, err = s.writeOrder.acceptConnection(id, listener.acceptWaiting)
+			accepted, gate, err = s.writeOrder.acceptConnection(listener, id)
 		}
 		if err != nil {
 			if ctx.Err() == nil {
@@ -281,14 +283,14 @@ func (s *server) acceptConnections(ctx context.Context, listener *listener) {
 			}
 			continue
 		}
-		slot := s.connections.AcquireSlot(min(s.config.MaxConnections+s.limitDrainingConnections(id), s.maxSocketCount), func() { _ = socket.Close() })
+		slot := s.connections.AcquireSlot(min(s.config.MaxConnections+s.limitClosedConnections(id), s.maxSocketCount), func() { _ = accepted.Close() })
 		if slot == nil {
 			cause := fmt.Errorf("the agent has its limit of %d connections", s.config.MaxConnections)
-			s.denials.LogDenial(s.config.Logger, "connection refused", socket.RemoteAddr(), cause)
-			_ = socket.SetDeadline(time.Now().Add(refusalTimeout))
-			_, _ = socket.Write(redcon.AppendError(nil, "OVERLOADED "+cause.Error()))
-			_ = socket.Close()
-			s.writeOrder.removeConnection(id)
+			s.denials.LogDenial(s.config.Logger, "connection refused", accepted.RemoteAddr(), cause)
+			_ = accepted.SetDeadline(time.Now().Add(refusalTimeout))
+			_, _ = accepted.Write(redcon.AppendError(nil, "OVERLOADED "+cause.Error()))
+			_ = accepted.Close()
+			gate.close()
 			continue
 		}
 		if s.tlsConfig == nil && s.passwordHash == nil {
@@ -296,10 +298,22 @@ func (s *server) acceptConnections(ctx context.Context, listener *listener) {
 		}
 		group.Go(func() {
 			defer slot.Release()
-			defer s.writeOrder.removeConnection(id)
-			s.connectionGroup.runConnection(func(ctx context.Context) { s.serveConnection(ctx, socket, id, slot) })
+			defer gate.close()
+			s.connectionGroup.runConnection(func(ctx context.Context) { s.serveConnection(ctx, accepted, gate, slot) })
 		})
 	}
 	group.Wait()
 	s.cursors.closeAll()
+}
+
+// limitClosedConnections ends the oldest closed connections past Config.MaxConnections. It returns how many slots those
+// before newID hold, which count beside that limit: in an outage, clients that time out and reconnect would otherwise fill it.
+func (s *server) limitClosedConnections(newID int64) (slotCount int) {
+	ids := slices.DeleteFunc(s.writeOrder.listClosedIDs(), func(id int64) bool { return id == newID })
+	for _, id := range ids[:max(len(ids)-s.config.MaxConnections, 0)] {
+		if cancel, isServed := s.connectionCancels.Load(id); isServed {
+			cancel.(context.CancelFunc)()
+		}
+	}
+	return min(len(ids), 2*s.config.MaxConnections)
 }

@@ -1,47 +1,37 @@
 package agent
 
 import (
-	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent/cache"
+	"github.com/helmsgate/ringkv/internal/agent/pipeline"
+	"github.com/helmsgate/ringkv/internal/agent/resp"
 )
 
-const (
-	// maxChangesPerReply and maxChangeReplyBytes end a reply to RKV.CHANGES.
-	maxChangesPerReply  = 1 << 16
-	maxChangeReplyBytes = 32 << 20
-	// maxPrefixes bounds the prefixes of one connection.
-	maxPrefixes = 1 << 16
-)
+// maxChangeReplyBytes ends a reply to RKV.CHANGES.
+const maxChangeReplyBytes = 32 << 20
 
 var errNoWatch = errors.New("this connection has sent no RKV.WATCH: a new or reconnected one must send it before RKV.CHANGES")
 
 // runWatch loads its prefix concurrently with other commands, and subscribes when its turn comes.
 func (c *connection) runWatch(arguments [][]byte) error {
-	prefix, cache := string(arguments[0]), c.server.cache
-	var held *cacheEntry
-	release := func() { cache.releasePrefix(held, true) }
+	var held *cache.Prefix
+	prefix := string(arguments[0])
 	subscribe := func() error {
 		if c.subscription == nil {
-			c.subscription = &subscription{prefixes: map[string]*cacheEntry{}, wake: c.input.signalReady}
+			c.subscription = c.server.feed.NewSubscription(c.input.SignalReady)
 		}
-		if previous := c.subscription.prefixes[prefix]; previous != nil && previous != held {
-			c.unwatchPrefix(prefix, true)
+		if err := c.subscription.AddPrefix(prefix, held); err != nil {
+			return err
 		}
-		if c.subscription.prefixes[prefix] != nil {
-			release()
-		} else if len(c.subscription.prefixes) == maxPrefixes {
-			release()
-			return fmt.Errorf("%w: the connection has its limit of %d prefixes", ringkv.ErrOverloaded, maxPrefixes)
-		}
-		c.server.changes.addPrefix(c.subscription, held)
-		return c.outputOK()
+		return c.stream.OutputOK()
 	}
-	c.startCall(&pendingReply{output: subscribe, undo: release}, func(ctx context.Context) (err error) {
-		held, err = cache.holdPrefix(ctx, prefix)
+	c.stream.StartCall(&pipeline.Pending{Output: subscribe, Undo: func() { held.Release(true) }}, func() (err error) {
+		held, err = c.server.cache.HoldPrefix(c.reader.ctx, prefix)
 		return err
 	})
 	return nil
@@ -49,36 +39,19 @@ func (c *connection) runWatch(arguments [][]byte) error {
 
 func (c *connection) runUnwatch(arguments [][]byte) error {
 	if c.subscription != nil {
-		c.unwatchPrefix(string(arguments[0]), false)
+		c.subscription.RemovePrefix(string(arguments[0]), false)
 	}
-	c.reply.writeOK()
+	c.reply.WriteOK()
 	return nil
-}
-
-func (c *connection) unwatchPrefix(prefix string, keepsWatching bool) {
-	if held := c.subscription.prefixes[prefix]; held != nil {
-		c.server.changes.removePrefix(c.subscription, prefix)
-		c.server.cache.releasePrefix(held, keepsWatching)
-	}
-}
-
-func (c *connection) closeSubscription() {
-	if c.subscription == nil {
-		return
-	}
-	for prefix := range c.subscription.prefixes {
-		c.unwatchPrefix(prefix, true)
-	}
-	c.server.changes.removeSubscription(c.subscription)
 }
 
 // parseChangesOptions parses [BLOCK milliseconds] [WITHOWNER].
 func parseChangesOptions(arguments [][]byte) (timeout time.Duration, format readFormat, err error) {
-	format = readFormat{isArray: true, writeItem: (*replyBuffer).writeChange}
+	format = readFormat{isArray: true, writeItem: (*resp.Buffer).WriteChange}
 	for len(arguments) > 0 {
 		switch option := parseKeyword(arguments[0]); {
 		case option == "WITHOWNER":
-			format.writeItem, arguments = (*replyBuffer).writeOwnedChange, arguments[1:]
+			format.writeItem, arguments = (*resp.Buffer).WriteOwnedChange, arguments[1:]
 		case option == "BLOCK" && len(arguments) >= 2:
 			if timeout, err = parseBlockTimeout(arguments[1]); err != nil {
 				return 0, format, err
@@ -105,41 +78,66 @@ func (c *connection) runChanges(arguments [][]byte) error {
 		return err
 	}
 	// The changes of one tag may exceed what a reply can reserve. Their values are the view's, which counts them too.
-	defer c.releaseReply()
-	if err := c.reserveReply(min(countReplyBytes(items, format), c.server.budget.getAvailableReplyBytes())); err != nil {
-		c.server.changes.restoreChanges(c.subscription, items)
+	defer c.memory.releaseReply()
+	if err := c.memory.reserveReply(min(countReplyBytes(items, format), c.server.budget.GetAvailableReplyBytes())); err != nil {
+		c.subscription.RestoreChanges(items)
 		return err
 	}
-	c.outputInvalidations()
-	writeItems(&c.output, items, format, c.flushFullOutput)
+	c.stream.OutputInvalidations()
+	writeItems(c.output, items, format, c.stream.FlushIfFull)
 	return nil
 }
 
 // waitForChanges returns no items after timeout, or once the connection's input has ended.
 func (c *connection) waitForChanges(timeout time.Duration) ([]ringkv.Item, error) {
-	feed := c.server.changes
 	// The last item may pass maxBytes.
-	maxBytes := min(maxChangeReplyBytes, c.server.budget.getAvailableReplyBytes()-ringkv.MaxValueBytes)
+	maxBytes := min(maxChangeReplyBytes, c.server.budget.GetAvailableReplyBytes()-ringkv.MaxValueBytes)
 	if timeout == 0 {
-		return feed.takeChanges(c.subscription, maxBytes)
+		return c.subscription.TakeChanges(maxBytes)
 	}
-	feed.listenerCount.Add(1)
-	defer feed.listenerCount.Add(-1)
+	defer c.subscription.Listen()()
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	for {
-		items, err := feed.takeChanges(c.subscription, maxBytes)
-		if len(items) > 0 || err != nil || c.input.hasEnded() {
+		items, err := c.subscription.TakeChanges(maxBytes)
+		if len(items) > 0 || err != nil || c.input.HasEnded() {
 			return items, err
 		}
-		c.outputInvalidations()
-		c.prepareToBlock()
+		c.stream.OutputInvalidations()
+		c.stream.PrepareToBlock()
 		select {
-		case <-c.input.ready:
+		case <-c.input.Ready:
 		case <-timer.C:
 			return nil, nil
 		case <-c.ctx.Done():
 			return nil, nil
 		}
 	}
+}
+
+// runTracking implements CLIENT TRACKING ON|OFF. With OPTIN, OPTOUT and NOLOOP it still
+// tracks every read, which only sends invalidations that the client does not need.
+func (c *connection) runTracking(arguments [][]byte) error {
+	for _, option := range arguments[1:] {
+		if !slices.Contains([]string{"OPTIN", "OPTOUT", "NOLOOP"}, parseKeyword(option)) {
+			return fmt.Errorf("CLIENT TRACKING option %.16q is not supported: use the default mode, or RKV.WATCH for a prefix", option)
+		}
+	}
+	c.stream.FinishPending()
+	switch parseKeyword(arguments[0]) {
+	case "OFF":
+		c.stream.Tracker.Close()
+		c.stream.Tracker = nil
+	case "ON":
+		if !c.reply.IsRESP3 {
+			return errors.New("CLIENT TRACKING needs RESP3: send HELLO 3")
+		}
+		if c.stream.Tracker == nil {
+			c.stream.Tracker = c.server.feed.NewTracker(c.input.SignalReady)
+		}
+	default:
+		return fmt.Errorf("%w, expected CLIENT TRACKING ON or OFF", errSyntax)
+	}
+	c.reply.WriteOK()
+	return nil
 }

@@ -9,8 +9,10 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unsafe"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent/resp"
 )
 
 // unlimited is the maxArguments or keyCount of a variadic command.
@@ -108,31 +110,52 @@ func listCommands() map[string]*command {
 	}
 }
 
+// readsKeys is false for a nil command.
+func (c *command) readsKeys() bool { return c != nil && c.flags&flagRead != 0 && c.keyCount > 0 }
+
+// listKeys returns those of arguments that are keys.
+func (c *command) listKeys(arguments [][]byte) [][]byte {
+	return arguments[:min(c.keyCount, len(arguments))]
+}
+
+func isWriteCommand(name []byte) bool {
+	found := commands[string(name)]
+	return found != nil && found.flags&(flagAsync|flagOwnership) != 0
+}
+
+// borrowKey returns argument without a copy.
+func borrowKey(argument []byte) string {
+	return unsafe.String(unsafe.SliceData(argument), len(argument))
+}
+
 var errSyntax = errors.New("syntax error")
 
-func (c *connection) dispatchCommand(next request) error {
-	if next.err != nil {
-		return next.err
+func (c *connection) dispatchCommand(next resp.Request) error {
+	if next.Err != nil {
+		return next.Err
 	}
-	name, arguments := convertToUpper(next.arguments[0]), next.arguments[1:]
+	name, arguments := resp.ConvertToUpper(next.Arguments[0]), next.Arguments[1:]
 	found, isKnown := commands[string(name)]
 	switch {
-	case !c.isAuthenticated && (!isKnown || found.flags&flagPublic == 0):
+	case !c.access.isAuthenticated && (!isKnown || found.flags&flagPublic == 0):
 		return errNoAuth
 	case !isKnown:
 		return fmt.Errorf("unknown command %.64q: the ringkv agent does not support it", name)
 	case len(arguments) < found.minArguments || len(arguments) > found.maxArguments:
 		return fmt.Errorf("wrong number of arguments for '%s' command", strings.ToLower(string(name)))
 	}
-	if err := c.waitForAsyncWrites(found, arguments); err != nil {
-		return err
+	// The reads of a transaction have waited before they were queued.
+	if c.session.HasUnconfirmedWrites() && found.flags&(flagRead|flagScan) != 0 && !c.stream.IsInsideReply {
+		if err := c.waitForAsyncWrites(found, arguments); err != nil {
+			return err
+		}
 	}
 	if c.transaction.isOpen() && found.flags&flagImmediate == 0 {
-		return c.queueRequest(next, found.flags)
+		return c.queueRequest(next, found)
 	}
 	c.resetKeys()
 	c.keys = slices.Grow(c.keys, min(found.keyCount, len(arguments)))
-	for _, key := range arguments[:min(found.keyCount, len(arguments))] {
+	for _, key := range found.listKeys(arguments) {
 		if len(key) > ringkv.MaxKeyBytes {
 			return fmt.Errorf("%w: key of %d bytes exceeds the limit of %d", ringkv.ErrTooLarge, len(key), ringkv.MaxKeyBytes)
 		}
@@ -143,9 +166,9 @@ func (c *connection) dispatchCommand(next request) error {
 		}
 	}
 	if found.flags&flagBarrier != 0 {
-		c.finishPendingReplies()
+		c.stream.FinishPending()
 	}
-	c.waitForKeys(c.keys, found.flags&flagAsync != 0)
+	c.stream.WaitForKeys(c.keys, found.flags&flagAsync != 0)
 	if c.ctx.Err() != nil {
 		return nil
 	}
@@ -154,19 +177,9 @@ func (c *connection) dispatchCommand(next request) error {
 
 func (c *connection) resetKeys() {
 	clear(c.keys)
-	if c.keys = c.keys[:0]; cap(c.keys) > maxScratchItems {
+	if c.keys = c.keys[:0]; cap(c.keys) > resp.MaxScratchItems {
 		c.keys = nil
 	}
-}
-
-// convertToUpper changes the ASCII letters of word in place.
-func convertToUpper(word []byte) []byte {
-	for index, letter := range word {
-		if 'a' <= letter && letter <= 'z' {
-			word[index] = letter - 'a' + 'A'
-		}
-	}
-	return word
 }
 
 // parseDuration parses the value of option, a count of unit.
@@ -185,4 +198,4 @@ func parseBlockTimeout(argument []byte) (time.Duration, error) {
 }
 
 // parseKeyword returns word in upper case.
-func parseKeyword(word []byte) string { return string(convertToUpper(word)) }
+func parseKeyword(word []byte) string { return string(resp.ConvertToUpper(word)) }

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent/pipeline"
+	"github.com/helmsgate/ringkv/internal/agent/resp"
 )
 
 const plainPipelineAdvice = "use a plain pipeline, such as redis-py's pipeline(transaction=False)"
@@ -128,16 +130,16 @@ func (s *stagedWrites) stageRelease(arguments [][]byte) error {
 // submitCommit starts writes, after the connection's earlier calls on their keys.
 func (c *connection) submitCommit(writes *stagedWrites) (future *ringkv.Future, err error) {
 	c.keys = append(c.keys[:0], writes.keys...)
-	if c.waitForKeys(c.keys, true); c.ctx.Err() != nil {
+	if c.stream.WaitForKeys(c.keys, true); c.ctx.Err() != nil {
 		return nil, c.ctx.Err()
 	}
-	if err := c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
+	if _, err := c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
 		future = writer.CommitAsync(&writes.batch)
 		return []*ringkv.Future{future}
-	}); err != nil {
+	}, nil); err != nil {
 		return nil, err
 	}
-	if isClosed(future.Done()) {
+	if pipeline.IsClosed(future.Done()) {
 		if _, err := future.Wait(c.ctx); errors.Is(err, ringkv.ErrMixedTags) {
 			return nil, fmt.Errorf("%w: nothing was written, because only keys with one {tag} can be written atomically; otherwise %s", err, plainPipelineAdvice)
 		}
@@ -153,15 +155,15 @@ func (c *connection) startCommit(writes *stagedWrites, hasHeader bool) error {
 		return err
 	}
 	replies := writes.replies
-	c.startWrites(writes.byteCount, []*ringkv.Future{future}, func() error {
+	c.stream.StartWrites(&pipeline.Pending{Keys: slices.Clone(c.keys), ByteCount: writes.byteCount, Output: func() error {
 		if hasHeader {
-			c.output.writeArray(len(replies))
+			c.output.WriteArray(len(replies))
 		}
 		for _, reply := range replies {
-			reply.writeTo(&c.output, future)
+			reply.writeTo(c.output, future)
 		}
 		return nil
-	})
+	}}, []*ringkv.Future{future})
 	return nil
 }
 
@@ -174,17 +176,15 @@ func (c *connection) runCommit(writes *stagedWrites) (*ringkv.Future, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.prepareToBlock()
-	ctx, cancel := c.newCallContext()
-	defer cancel()
-	defer context.AfterFunc(ctx, future.Cancel)()
+	c.stream.PrepareToBlock()
+	c.waitOrCancel(future)
 	_, err = future.Wait(context.Background())
 	return future, err
 }
 
-func (r stagedReply) writeTo(output *replyBuffer, commit *ringkv.Future) {
+func (r stagedReply) writeTo(output *resp.Buffer, commit *ringkv.Future) {
 	if !r.isCount {
-		output.writeOK()
+		output.WriteOK()
 		return
 	}
 	count := r.stagedCount
@@ -193,7 +193,7 @@ func (r stagedReply) writeTo(output *replyBuffer, commit *ringkv.Future) {
 			count++
 		}
 	}
-	output.writeInteger(count)
+	output.WriteInteger(count)
 }
 
 // newCommitCommand returns a command that is a commit by itself, of the writes that stage adds.

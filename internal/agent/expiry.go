@@ -1,12 +1,13 @@
 package agent
 
 import (
-	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent/pipeline"
 )
 
 // The replies of TTL and PTTL for a key that has no time to live.
@@ -55,31 +56,41 @@ func convertToSet(option string, arguments [][]byte) [][]byte {
 // newTTLCommand returns TTL or PTTL. They read the cluster, since a view has no deadlines.
 func newTTLCommand(unit time.Duration) func(*connection, [][]byte) error {
 	return func(c *connection, _ [][]byte) error {
-		if c.transaction.state == transactionExecuting {
-			return c.outputTTLFromSnapshot(unit)
+		if c.stream.IsInsideReply {
+			return c.transaction.snapshot.outputTTL(c.stream, unit)
 		}
-		keys, isTracked := []string{strings.Clone(c.keys[0])}, c.tracker != nil
-		result, valueBytes, version := int64(ttlAbsent), 0, ringkv.Version{}
-		output := func() error {
-			if isTracked {
-				c.trackClusterRead(keys[0], version)
-			}
-			c.pipeline.observeValue(valueBytes)
-			c.output.writeInteger(result)
-			return nil
-		}
-		c.startCall(&pendingReply{keys: keys, byteCount: c.pipeline.expectedValueBytes, output: output}, func(ctx context.Context) error {
-			if isTracked {
-				if err := c.server.cache.loadKeys(ctx, keys); err != nil {
-					return err
-				}
-			}
-			item, ttl, err := c.server.client.GetTTL(ctx, keys[0])
-			result, valueBytes, version = convertTTL(item, ttl, unit), len(item.Value), item.Version
-			return err
-		})
+		c.reader.startTTLRead(strings.Clone(c.keys[0]), unit)
 		return nil
 	}
+}
+
+func (r *reader) startTTLRead(key string, unit time.Duration) {
+	var (
+		read       ringkv.Item
+		ttl        time.Duration
+		valueBytes int
+	)
+	keys, isTracked := []string{key}, r.stream.Tracker != nil
+	output := func() error {
+		if isTracked {
+			r.stream.Tracker.Track(keys)
+			r.stream.Tracker.HandleClusterRead(slices.Values([]ringkv.Item{read}))
+			r.stream.OutputInvalidations(key)
+		}
+		r.stream.ObserveValue(valueBytes)
+		r.stream.Output.WriteInteger(convertTTL(read, ttl, unit))
+		return nil
+	}
+	r.stream.StartCall(&pipeline.Pending{Keys: keys, ByteCount: r.stream.GetExpectedValueBytes(), Output: output}, func() (err error) {
+		if isTracked && !r.cache.MarkCached(keys) {
+			if err := r.cache.Load(r.ctx, keys); err != nil {
+				return err
+			}
+		}
+		read, ttl, err = r.client.GetTTL(r.ctx, key)
+		valueBytes, read.Value = len(read.Value), nil
+		return err
+	})
 }
 
 // convertTTL returns the reply of TTL or PTTL for item, which has ttl left.

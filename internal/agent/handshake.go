@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/helmsgate/ringkv/internal/agent/resp"
 )
 
 // redisVersion is the version reported to clients, which choose commands by it. It has
@@ -33,17 +35,17 @@ func (c *connection) runAuth(arguments [][]byte) error {
 	if err := c.authenticate(username, string(arguments[len(arguments)-1])); err != nil {
 		return err
 	}
-	c.reply.writeOK()
+	c.reply.WriteOK()
 	return nil
 }
 
 // runHello implements HELLO [protocol [AUTH username password] [SETNAME name]].
 func (c *connection) runHello(arguments [][]byte) error {
-	isRESP3, name := c.reply.isRESP3, c.name
+	isRESP3, name := c.reply.IsRESP3, c.name
 	if len(arguments) > 0 {
 		protocol := string(arguments[0])
 		if protocol != "2" && protocol != "3" {
-			return codedError("NOPROTO unsupported protocol version, expected 2 or 3")
+			return resp.CodedError("NOPROTO unsupported protocol version, expected 2 or 3")
 		}
 		isRESP3, arguments = protocol == "3", arguments[1:]
 	}
@@ -60,45 +62,45 @@ func (c *connection) runHello(arguments [][]byte) error {
 			return fmt.Errorf("%w in HELLO, expected AUTH username password or SETNAME name", errSyntax)
 		}
 	}
-	if !c.isAuthenticated {
+	if !c.access.isAuthenticated {
 		return errNoAuth
 	}
-	if !isRESP3 && c.tracker != nil {
+	if !isRESP3 && c.stream.Tracker != nil {
 		return errors.New("CLIENT TRACKING is on, and needs RESP3")
 	}
-	c.reply.isRESP3, c.output.isRESP3, c.name = isRESP3, isRESP3, name
+	c.reply.IsRESP3, c.output.IsRESP3, c.name = isRESP3, isRESP3, name
 	c.writeHelloReply()
 	return nil
 }
 
 func (c *connection) writeHelloReply() {
 	protocol := int64(2)
-	if c.reply.isRESP3 {
+	if c.reply.IsRESP3 {
 		protocol = 3
 	}
-	c.reply.writeMap(7)
+	c.reply.WriteMap(7)
 	for _, text := range []string{"server", "ringkv", "version", redisVersion, "proto"} {
-		c.reply.writeString(text)
+		c.reply.WriteString(text)
 	}
-	c.reply.writeInteger(protocol)
-	c.reply.writeString("id")
-	c.reply.writeInteger(c.id)
+	c.reply.WriteInteger(protocol)
+	c.reply.WriteString("id")
+	c.reply.WriteInteger(c.id)
 	for _, text := range []string{"mode", "standalone", "role", "master", "modules"} {
-		c.reply.writeString(text)
+		c.reply.WriteString(text)
 	}
-	c.reply.writeArray(0)
+	c.reply.WriteArray(0)
 }
 
 func (c *connection) runPing(arguments [][]byte) error {
 	switch {
 	case len(arguments) == 0:
-		c.reply.writeStatus("PONG")
-	case c.pipeline.encodedBytes+len(arguments[0]) > maxEncodedBytes:
-		c.finishPendingReplies()
-		c.output.writeBytes(arguments[0])
-		c.flushFullOutput()
+		c.reply.WriteStatus("PONG")
+	case !c.stream.CanEncode(len(arguments[0])):
+		c.stream.FinishPending()
+		c.output.WriteBytes(arguments[0])
+		c.stream.FlushIfFull()
 	default:
-		c.reply.writeBytes(arguments[0])
+		c.reply.WriteBytes(arguments[0])
 	}
 	return nil
 }
@@ -107,25 +109,25 @@ func (c *connection) runSelect(arguments [][]byte) error {
 	if string(arguments[0]) != "0" {
 		return errors.New("DB index is out of range: ringkv has only database 0")
 	}
-	c.reply.writeOK()
+	c.reply.WriteOK()
 	return nil
 }
 
 func (c *connection) runClient(arguments [][]byte) error {
 	switch subcommand := parseKeyword(arguments[0]); {
 	case subcommand == "ID":
-		c.reply.writeInteger(c.id)
+		c.reply.WriteInteger(c.id)
 	case subcommand == "SETNAME" && len(arguments) == 2:
 		c.name = string(arguments[1])
-		c.reply.writeOK()
+		c.reply.WriteOK()
 	case subcommand == "GETNAME" && c.name == "":
-		c.reply.writeNull()
+		c.reply.WriteNull()
 	case subcommand == "GETNAME":
-		c.reply.writeString(c.name)
+		c.reply.WriteString(c.name)
 	case subcommand == "TRACKING" && len(arguments) >= 2:
 		return c.runTracking(arguments[1:])
 	case subcommand == "SETINFO" && len(arguments) == 3, subcommand == "CACHING" && len(arguments) == 2:
-		c.reply.writeOK()
+		c.reply.WriteOK()
 	default:
 		return fmt.Errorf("unknown subcommand or wrong number of arguments for CLIENT %.32q", subcommand)
 	}
@@ -137,7 +139,7 @@ func (c *connection) runCommand(arguments [][]byte) error {
 	if len(arguments) > 0 {
 		return fmt.Errorf("unknown subcommand COMMAND %.32q", arguments[0])
 	}
-	c.reply.writeArray(0)
+	c.reply.WriteArray(0)
 	return nil
 }
 
@@ -148,10 +150,10 @@ func (c *connection) runConfig(arguments [][]byte) error {
 	matching := slices.DeleteFunc(slices.Clone(settings), func(setting [2]string) bool {
 		return !slices.ContainsFunc(arguments[1:], func(pattern []byte) bool { return matchPattern(setting[0], strings.ToLower(string(pattern))) })
 	})
-	c.reply.writeMap(len(matching))
+	c.reply.WriteMap(len(matching))
 	for _, setting := range matching {
-		c.reply.writeString(setting[0])
-		c.reply.writeString(setting[1])
+		c.reply.WriteString(setting[0])
+		c.reply.WriteString(setting[1])
 	}
 	return nil
 }
@@ -171,7 +173,7 @@ func (c *connection) runInfo(arguments [][]byte) error {
 		}
 		text.WriteString("\r\n")
 	}
-	c.reply.writeString(text.String())
+	c.reply.WriteString(text.String())
 	return nil
 }
 
@@ -187,6 +189,7 @@ type infoField struct {
 
 func (s *server) listInfoSections() []infoSection {
 	stats := s.client.Stats()
+	missCount, evictionCount := s.cache.GetCounts()
 	return []infoSection{
 		{"Server", []infoField{
 			{"redis_version", redisVersion},
@@ -196,13 +199,13 @@ func (s *server) listInfoSections() []infoSection {
 			{"uptime_in_seconds", int64(time.Since(s.startedAt).Seconds())},
 		}},
 		{"Clients", []infoField{{"connected_clients", s.connections.GetCount()}, {"maxclients", s.config.MaxConnections}}},
-		{"Memory", []infoField{{"used_memory", s.cache.view.GetBytes() + s.budget.prefixBytes.Load() + s.budget.getBufferBytes()}, {"maxmemory", s.config.MaxBytes}}},
+		{"Memory", []infoField{{"used_memory", s.cache.GetUsedBytes() + s.budget.GetBufferBytes()}, {"maxmemory", s.config.MaxBytes}}},
 		{"Persistence", []infoField{{"loading", 0}}},
-		{"Stats", []infoField{{"keyspace_misses", s.cache.missCount.Load()}, {"evicted_keys", s.cache.evictionCount.Load()}}},
+		{"Stats", []infoField{{"keyspace_misses", missCount}, {"evicted_keys", evictionCount}}},
 		{"Replication", []infoField{{"role", "master"}, {"connected_slaves", 0}}},
 		{"Cluster", []infoField{{"cluster_enabled", 0}}},
 		{"Ringkv", []infoField{
-			{"lag_microseconds", s.cache.view.Lag().Microseconds()},
+			{"lag_microseconds", s.view.Lag().Microseconds()},
 			{"ring_version", stats.RingVersion},
 			{"connected_nodes", stats.ConnectedNodes},
 			{"suspected_nodes", stats.SuspectedNodes},

@@ -2,95 +2,43 @@ package agent
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"math"
 	"strconv"
 	"time"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/agent/socket"
 )
 
-// runOpen implements RKV.OPEN name [IFEPOCH epoch] [LEASE milliseconds]. It first waits for the writes of the
-// connection's previous writer, and of the name's in this agent. The next flush reports any that are not saved.
+// runOpen implements RKV.OPEN name [IFEPOCH epoch] [LEASE milliseconds].
 func (c *connection) runOpen(arguments [][]byte) error {
 	if shared := c.server.config.WriterName; shared != "" {
 		return fmt.Errorf("RKV.OPEN is not allowed under --writer %q, because a reconnected client would silently write under that name", shared)
 	}
 	options, err := parseOpenOptions(arguments[1:])
-	if err != nil {
-		return err
-	}
 	name := string(arguments[0])
-	if err := c.checkWriterName(name); err != nil {
+	if err := cmp.Or(err, c.access.checkWriterName(name)); err != nil {
 		return err
 	}
-	if c.writer != nil {
-		if err := c.waitForWriter(c.writer); err != nil && c.writer.Err() == nil {
-			return fmt.Errorf("%w: the connection keeps its writer: %s", ringkv.ErrUnavailable, err.Error())
-		}
-	}
-	names := &c.server.writerNames
-	entry := names.addReference(name)
-	if predecessor, _ := names.getWriter(entry); predecessor != nil {
-		// A write to an unavailable range must not keep a restarted zone from its other keys.
-		_ = c.waitForWriter(predecessor)
-	}
-	var (
-		opened   *ringkv.Writer
-		failures *writerFailures
-	)
-	if c.runBlockingCall(func() { opened, failures, err = c.openWriter(entry, options) }); err != nil {
-		names.removeReference(entry)
+	if err := c.session.Open(name, options, func(open func() error) error { return c.gate.runOpen(name, open) }); err != nil {
 		return err
 	}
-	c.closeWriter()
-	c.setWriter(opened, failures)
-	var settings client.WriterOptions
-	for _, option := range options {
-		option(&settings)
-	}
-	c.writerName, c.lease = entry, settings.Lease
-	if socket := c.delayedInput.socket; socket != nil {
-		if err := setSilenceTimeout(socket, c.lease); err != nil && c.ctx.Err() == nil {
+	if c.gate.tcpSocket != nil {
+		if err := socket.SetSilenceTimeout(c.gate.tcpSocket, c.session.GetLease()); err != nil && c.ctx.Err() == nil {
 			c.server.config.Logger.Warn("the lease may outlast a silent client", "writer", name, "error", err)
 		}
 	}
-	c.reply.writeOK()
+	c.reply.WriteOK()
 	return nil
 }
 
-func (c *connection) waitForWriter(writer *ringkv.Writer) (err error) {
-	ctx, cancel := c.newCallContext()
-	defer cancel()
-	c.runBlockingCall(func() { err = waitForWrites(ctx, writer) })
-	return err
-}
-
-// openWriter opens the name of entry, after the agent's earlier opens of it. It returns the writer and its log.
-func (c *connection) openWriter(entry *writerName, options []ringkv.WriterOption) (*ringkv.Writer, *writerFailures, error) {
-	ctx, cancel := c.newCallContext()
-	defer cancel()
-	select {
-	case entry.turn <- struct{}{}:
-		defer func() { <-entry.turn }()
-	case <-ctx.Done():
-		return nil, nil, fmt.Errorf("%w: another connection is still opening the writer %.64q", ringkv.ErrUnavailable, entry.name)
+// waitBeforeAcquiringScan precedes RKV.OWNED and RKV.ADOPT. Without --writer, closed connections have other writers, which own none of the keys or are fenced.
+func (c *connection) waitBeforeAcquiringScan() error {
+	if c.server.config.WriterName == "" {
+		return nil
 	}
-	options = append(options, c.server.budget.limitWriter, disableTracking, func(options *client.WriterOptions) {
-		options.HasCrashed, options.ShouldKeepLease = c.hasEndedWithoutQuit.Load, c.shouldKeepLease.Load
-	})
-	var opened *ringkv.Writer
-	if err := c.runOrderedCall(targetWriterName, entry.name, func() (err error) {
-		opened, err = c.server.client.OpenWriter(ctx, entry.name, options...)
-		return err
-	}); err != nil {
-		return nil, nil, err
-	}
-	failures := inheritFailure(cmp.Or(findUnsettledFailure(c.writer, c.async.failures), findUnsettledFailure(c.server.writerNames.getWriter(entry))))
-	c.server.writerNames.setWriter(entry, opened, failures)
-	return opened, failures, nil
+	return c.gate.waitForClosedWrites()
 }
 
 func parseOpenOptions(arguments [][]byte) (options []ringkv.WriterOption, err error) {
@@ -129,35 +77,8 @@ func (c *connection) runWriter([][]byte) error {
 	if err != nil {
 		return err
 	}
-	c.reply.writeArray(2)
-	c.reply.writeString(writer.Name())
-	c.reply.writeInteger(int64(min(writer.Epoch(), math.MaxInt64)))
+	c.reply.WriteArray(2)
+	c.reply.WriteString(writer.Name())
+	c.reply.WriteInteger(int64(min(writer.Epoch(), math.MaxInt64)))
 	return nil
-}
-
-// drainWriter waits for the writes of the writer that RKV.OPEN opened, if any, after the connection has ended.
-// If its client may have crashed, the wait ends with its lease, so that another zone can adopt the keys.
-func (c *connection) drainWriter(ctx context.Context) {
-	if c.writerName == nil {
-		return
-	}
-	timeout := maxDuration
-	if c.lease != 0 && !c.hasQuit {
-		timeout = c.lease
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	_ = waitForWrites(ctx, c.writer) // closeWriter reports the writes that remain.
-}
-
-// closeWriter closes the writer that RKV.OPEN opened, if any.
-func (c *connection) closeWriter() {
-	if c.writerName == nil {
-		return
-	}
-	closeError := c.writer.Close()
-	if err := cmp.Or(findUnsettledFailure(c.writer, c.async.failures), closeError); err != nil {
-		c.server.config.Logger.Warn("an asynchronous write failed", "writer", c.writer.Name(), "error", err)
-	}
-	c.server.writerNames.removeReference(c.writerName)
 }

@@ -18,8 +18,8 @@ const (
 
 // checkReady returns why the agent should get no traffic, or nil.
 func (s *server) checkReady() error {
-	if s.isFenced.Load() {
-		return s.newFencedError()
+	if err := s.sharedWriter.CheckFenced(); err != nil {
+		return err
 	}
 	if cause := s.cutOffCause.Load(); cause != nil {
 		return *cause
@@ -32,14 +32,14 @@ func (s *server) runProbes(ctx context.Context) {
 	failureCount := 0
 	runPeriodically(ctx, probeInterval, func() {
 		err := s.probeCluster(ctx)
-		if s.hasFailedProbe.Store(err != nil); err == nil {
+		if err == nil {
 			failureCount = 0
 			if s.cutOffCause.Swap(nil) != nil {
 				s.config.Logger.Info("the agent reaches the cluster again")
 			}
 			// During an outage, a client that reconnects could not load them again.
-			for now, hasMore := time.Now(), true; hasMore && time.Since(now) < probeInterval; {
-				hasMore = s.cache.expireReleasedPrefixes(now)
+			expiryContext := client.WithStallTimeout(ctx, DefaultWriteTimeout)
+			for now := time.Now(); time.Since(now) < probeInterval && s.cache.ExpirePrefixes(expiryContext, now); {
 			}
 		} else if failureCount++; failureCount >= maxFailedProbes && ctx.Err() == nil {
 			cause := fmt.Errorf("the agent is cut off from the cluster: %w", err)

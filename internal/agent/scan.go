@@ -204,19 +204,19 @@ func (c *connection) scanKeys(arguments [][]byte, writer *ringkv.Writer) error {
 	}
 	var scan *cursor
 	source := scanSource{prefix: prefix, writer: writer}
-	if writer != nil && c.identity != nil && !c.identity.CanWriteKey("") {
-		source.keyPrefixes = fmt.Sprintf("%q", c.identity.KeyPrefixes)
+	if writer != nil && c.access.identity != nil && !c.access.identity.CanWriteKey("") {
+		source.keyPrefixes = fmt.Sprintf("%q", c.access.identity.KeyPrefixes)
 	}
 	if options.cursorID == 0 {
-		scan = c.server.newCursor(source, c.identity)
+		scan = c.server.newCursor(source, c.access.identity)
 	} else if scan, err = c.server.cursors.takeCursor(options.cursorID, source); err != nil {
 		return err
 	}
 	var hasSucceeded bool
 	// The cursor has left the table, which could drop it during this wait.
-	if limiter := &c.server.ownedScans; writer != nil && writer == c.server.writer {
+	if limiter := &c.server.ownedScans; writer != nil && c.server.config.WriterName != "" {
 		var hasSlot bool
-		if c.runBlockingCall(func() { hasSlot = limiter.acquireSlot(c.ctx, c.server.config.WriteTimeout/2) }); hasSlot {
+		if c.stream.RunBlockingCall(func() { hasSlot = limiter.acquireSlot(c.ctx, c.server.config.WriteTimeout/2) }); hasSlot {
 			defer func() { limiter.releaseSlot(hasSucceeded) }()
 		}
 	}
@@ -225,11 +225,11 @@ func (c *connection) scanKeys(arguments [][]byte, writer *ringkv.Writer) error {
 		keys    []string
 		hasMore bool
 	)
-	c.runBlockingCall(func() { keys, hasMore, err = scan.readKeys(options) })
+	c.stream.RunBlockingCall(func() { keys, hasMore, err = scan.readKeys(options) })
 	hasSucceeded = err == nil && scan.err == nil
 	// A cursor's page may be older than this connection's last reply, which the view is not.
 	keys = slices.DeleteFunc(keys, func(key string) bool {
-		item, isWatched := c.server.cache.view.Get(key)
+		item, isWatched := c.server.view.Get(key)
 		return isWatched && !item.Found
 	})
 	var nextID uint64
@@ -241,11 +241,11 @@ func (c *connection) scanKeys(arguments [][]byte, writer *ringkv.Writer) error {
 	if err != nil {
 		return err
 	}
-	c.reply.writeArray(2)
-	c.reply.writeString(strconv.FormatUint(nextID, 10))
-	c.reply.writeArray(len(keys))
+	c.reply.WriteArray(2)
+	c.reply.WriteString(strconv.FormatUint(nextID, 10))
+	c.reply.WriteArray(len(keys))
 	for _, key := range keys {
-		c.reply.writeString(key)
+		c.reply.WriteString(key)
 	}
 	return nil
 }
@@ -272,4 +272,17 @@ func (c *cursor) readKeys(options scanOptions) (keys []string, hasMore bool, err
 		}
 	}
 	return keys, true, nil
+}
+
+// newProgressContext returns a context that ends after a period of timeout without a change of counter.
+func newProgressContext(parent context.Context, counter *atomic.Int64, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	count := counter.Load()
+	go runPeriodically(ctx, timeout, func() {
+		previousCount := count
+		if count = counter.Load(); count == previousCount {
+			cancel()
+		}
+	})
+	return ctx, cancel
 }

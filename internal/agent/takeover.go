@@ -19,6 +19,14 @@ var writerStateNames = map[ringkv.WriterState]string{
 	ringkv.WriterRecovered: "recovered",
 }
 
+// writerWatch is the state of a connection's RKV.WRITERS with BLOCK.
+type writerWatch struct {
+	*ringkv.WriterWatch
+	prefix string
+	// sentEvents has the last event of each name that the connection has sent.
+	sentEvents map[string]ringkv.WriterEvent
+}
+
 // runWriters implements RKV.WRITERS prefix [BLOCK milliseconds] [WITHSTATE].
 func (c *connection) runWriters(arguments [][]byte) (err error) {
 	var timeout time.Duration
@@ -35,16 +43,16 @@ func (c *connection) runWriters(arguments [][]byte) (err error) {
 		}
 	}
 	var events []ringkv.WriterEvent
-	if prefix := string(arguments[0]); timeout != 0 && c.writerWatch != nil && c.writerPrefix == prefix {
-		c.runBlockingCall(func() { events, err = c.waitForWriterEvents(timeout, hasState) })
+	if prefix := string(arguments[0]); timeout != 0 && c.writerWatch != nil && c.writerWatch.prefix == prefix {
+		c.stream.RunBlockingCall(func() { events, err = c.waitForWriterEvents(timeout, hasState) })
 	} else {
 		ctx, cancel := c.newCallContext()
 		defer cancel()
 		watch := c.server.client.NewWriterWatch(prefix)
-		c.runBlockingCall(func() { events, err = watch.Poll(ctx) })
+		c.stream.RunBlockingCall(func() { events, err = watch.Poll(ctx) })
 		if err == nil && timeout != 0 {
-			c.writerWatch, c.writerPrefix, c.sentWriterEvents = watch, prefix, map[string]ringkv.WriterEvent{}
-			events = c.selectNewEvents(events, hasState)
+			c.writerWatch = &writerWatch{watch, prefix, map[string]ringkv.WriterEvent{}}
+			events = c.writerWatch.selectNewEvents(events, hasState)
 		}
 	}
 	if err != nil {
@@ -54,18 +62,18 @@ func (c *connection) runWriters(arguments [][]byte) (err error) {
 	if hasState {
 		fieldCount++
 	}
-	c.reply.writeArray(len(events))
+	c.reply.WriteArray(len(events))
 	for _, event := range events {
 		var isAlive int64
 		if event.IsAlive {
 			isAlive = 1
 		}
-		c.reply.writeArray(fieldCount)
-		c.reply.writeString(event.Name)
-		c.reply.writeInteger(int64(event.Epoch))
-		c.reply.writeInteger(isAlive)
+		c.reply.WriteArray(fieldCount)
+		c.reply.WriteString(event.Name)
+		c.reply.WriteInteger(int64(event.Epoch))
+		c.reply.WriteInteger(isAlive)
 		if hasState {
-			c.reply.writeString(writerStateNames[event.State])
+			c.reply.WriteString(writerStateNames[event.State])
 		}
 	}
 	return nil
@@ -74,11 +82,11 @@ func (c *connection) runWriters(arguments [][]byte) (err error) {
 // waitForWriterEvents returns none after timeout, or once the connection's input has ended.
 func (c *connection) waitForWriterEvents(timeout time.Duration, hasState bool) ([]ringkv.WriterEvent, error) {
 	// Each poll is bounded, so that a client that has gone is noticed while the controller has no leader.
-	for deadline := time.Now().Add(timeout); time.Now().Before(deadline) && !c.input.hasEnded() && c.ctx.Err() == nil; {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline) && !c.input.HasEnded() && c.ctx.Err() == nil; {
 		ctx, cancel := context.WithTimeout(c.ctx, min(time.Until(deadline), maxWriterPollDuration))
 		events, err := c.writerWatch.Poll(ctx)
 		cancel()
-		if events = c.selectNewEvents(events, hasState); len(events) > 0 || err != nil && !errors.Is(err, ringkv.ErrUnavailable) {
+		if events = c.writerWatch.selectNewEvents(events, hasState); len(events) > 0 || err != nil && !errors.Is(err, ringkv.ErrUnavailable) {
 			return events, err
 		}
 	}
@@ -86,13 +94,13 @@ func (c *connection) waitForWriterEvents(timeout time.Duration, hasState bool) (
 }
 
 // selectNewEvents drops the events that change only State, unless the reply has that.
-func (c *connection) selectNewEvents(events []ringkv.WriterEvent, hasState bool) (selected []ringkv.WriterEvent) {
+func (w *writerWatch) selectNewEvents(events []ringkv.WriterEvent, hasState bool) (selected []ringkv.WriterEvent) {
 	for _, event := range events {
 		if !hasState {
 			event.State = ringkv.WriterAlive
 		}
-		if c.sentWriterEvents[event.Name] != event {
-			c.sentWriterEvents[event.Name], selected = event, append(selected, event)
+		if w.sentEvents[event.Name] != event {
+			w.sentEvents[event.Name], selected = event, append(selected, event)
 		}
 	}
 	return selected
@@ -110,7 +118,7 @@ func (c *connection) runAdopt(arguments [][]byte) error {
 	}
 	adopter, err := c.getWriter()
 	if err == nil {
-		err = c.checkWriterName(name)
+		err = c.access.checkWriterName(name)
 	}
 	if err == nil {
 		err = c.waitBeforeAcquiringScan()
@@ -122,8 +130,8 @@ func (c *connection) runAdopt(arguments [][]byte) error {
 		keys         []string
 		partialError error
 	)
-	c.runBlockingCall(func() {
-		for item, itemError := range client.GetTarget(adopter).Adopt(c.ctx, name, epoch, c.identity) {
+	c.stream.RunBlockingCall(func() {
+		for item, itemError := range client.GetTarget(adopter).Adopt(c.ctx, name, epoch, c.access.identity) {
 			if partialError = itemError; itemError == nil {
 				keys = append(keys, item.Key)
 			}
@@ -133,18 +141,18 @@ func (c *connection) runAdopt(arguments [][]byte) error {
 	if partialError != nil && (!isPartial || !allowsPartial) {
 		return partialError
 	}
-	c.outputInvalidations()
+	c.stream.OutputInvalidations()
 	if allowsPartial {
-		if c.output.writeArray(2); partialError == nil {
-			c.output.writeNull()
+		if c.output.WriteArray(2); partialError == nil {
+			c.output.WriteNull()
 		} else {
-			c.output.writeString(partialError.Error())
+			c.output.WriteString(partialError.Error())
 		}
 	}
-	c.output.writeArray(len(keys))
+	c.output.WriteArray(len(keys))
 	for _, key := range keys {
-		c.output.writeString(key)
-		c.flushFullOutput()
+		c.output.WriteString(key)
+		c.stream.FlushIfFull()
 	}
 	return nil
 }

@@ -107,7 +107,6 @@ func testInvalidationDuringCommand(t *testing.T, command string, otherCommands .
 		OnConnect: func(_ *ringkv.Client, opened *ringkv.View) { view = opened },
 	})
 	connection, observer := connectTracker(t, address), connectRedis(t, redis.Options{Addr: address})
-	require.NoError(t, view.WatchPrefix(t.Context(), "tracked"))
 	connection.send("GET tracked\r\n")
 	connection.requireLines("_")
 	stopNodes(t, cluster)
@@ -120,7 +119,7 @@ func testInvalidationDuringCommand(t *testing.T, command string, otherCommands .
 	connection.requireLines("+PONG")
 	// A command that fits in the read buffer has started before that reply.
 	require.Eventually(t, func() bool { return len(command) < 16<<10 || getUsedBytes(t, observer) > usedBytes+1<<20 }, testTimeout, pollInterval, "the command has started")
-	view.UnwatchPrefix("tracked")
+	view.Unwatch("tracked")
 	connection.requireInvalidation("tracked")
 	startNodes(t, cluster)
 }
@@ -194,7 +193,10 @@ func TestCachedWideReadOvertakesLargeCommands(t *testing.T) {
 	}
 	_, err := transaction.Exec(t.Context())
 	require.NoError(t, err)
-	require.Regexp(t, "^OVERLOADED ", client.Exists(t.Context(), append(slices.Repeat([]string{"key"}, 3000), "uncached")...).Err())
+	requireErrorCode(t, client, "OVERLOADED", "ECHO", strings.Repeat("x", 1<<20))
+	require.Eventually(t, func() bool {
+		return client.Exists(t.Context(), append(slices.Repeat([]string{"key"}, 3000), "uncached")...).Err() == nil
+	}, testTimeout, pollInterval)
 	requireReply(t, holder, "OK", "DISCARD")
 	require.Eventually(t, func() bool { return getUsedBytes(t, client) < 10_000 }, testTimeout, pollInterval, "every reservation is released")
 }

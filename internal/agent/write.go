@@ -2,33 +2,39 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent/budget"
+	"github.com/helmsgate/ringkv/internal/agent/pipeline"
 	"github.com/helmsgate/ringkv/internal/client"
 )
 
-// bytesPerBatchedDelete of the pool for writes allow one command one incomplete delete, which takes a fifth to a half of that.
+// bytesPerBatchedDelete of the share for writes allow one command one incomplete delete, which takes a fifth to a half of that.
 const bytesPerBatchedDelete = 8 << 10
 
-// submitWrite calls submit, which must not block, if the connection may write its keys.
-// submit returns one future for all of them, or one for each.
-func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future) error {
+// submitWrite is writeGate.submitWrite for connection.keys, if the connection may write them.
+func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future, onDone func(*ringkv.Future)) (futures []*ringkv.Future, _ error) {
 	writer, err := c.getWriter(c.keys...)
 	if err == nil {
-		err = c.waitForWriteMemory()
+		err = c.memory.waitForWriteCapacity()
 	}
-	switch {
-	case err != nil:
-	case writer == c.server.writer:
-		err = c.submitSharedWrite(func() []*ringkv.Future { return submit(writer) })
-	default:
-		err = c.submitNamedWrite(func() []*ringkv.Future { return submit(writer) })
+	if err == nil {
+		futures, err = c.gate.submitWrite(writer, c.keys, func() []*ringkv.Future { return submit(writer) }, onDone)
 	}
 	if err != nil && c.ctx.Err() == nil {
 		client.GetTarget(c.server.client).RefusedWriteCount.Add(1)
+	}
+	return futures, err
+}
+
+// startWrite is submitWrite for one future, whose outcome pending then waits for.
+func (c *connection) startWrite(pending *pipeline.Pending, submit func(*ringkv.Writer) *ringkv.Future) error {
+	futures, err := c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future { return []*ringkv.Future{submit(writer)} }, nil)
+	if err == nil {
+		pending.Keys = slices.Clone(c.keys)
+		c.stream.StartWrites(pending, futures)
 	}
 	return err
 }
@@ -39,33 +45,34 @@ func (c *connection) runSet(arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	return c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
-		futures := []*ringkv.Future{writer.PutAsync(c.keys[0], arguments[1], options...)}
-		c.startWrites(len(arguments[1]), futures, c.outputOK).isNullIfUnmet = true
-		return futures
+	pending := &pipeline.Pending{ByteCount: len(arguments[1]), Output: c.stream.OutputOK, IsNullIfUnmet: true}
+	return c.startWrite(pending, func(writer *ringkv.Writer) *ringkv.Future {
+		return writer.PutAsync(c.keys[0], arguments[1], options...)
 	})
 }
 
 func (c *connection) runDelete([][]byte) error {
-	if batchSize := max(int(c.server.budget.writes.maxBytes/bytesPerBatchedDelete), maxPendingReplies); len(c.keys) > batchSize {
+	if batchSize := max(int(c.server.budget.GetShare(budget.Writes).GetMaxBytes()/bytesPerBatchedDelete), pipeline.MaxPendingReplies); len(c.keys) > batchSize {
 		return c.runWideDelete(batchSize)
 	}
-	return c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
-		futures, byteCount := submitDeletes(writer, c.keys), 0
-		for _, key := range c.keys {
-			byteCount += len(key)
-		}
-		c.startWrites(byteCount, futures, func() error {
-			c.output.writeInteger(countDeletedKeys(futures))
-			return nil
-		})
-		return futures
-	})
+	futures, err := c.submitWrite(c.submitDeletes, nil)
+	if err != nil {
+		return err
+	}
+	pending := &pipeline.Pending{Keys: slices.Clone(c.keys), Output: func() error {
+		c.output.WriteInteger(countDeletedKeys(futures))
+		return nil
+	}}
+	for _, key := range c.keys {
+		pending.ByteCount += len(key)
+	}
+	c.stream.StartWrites(pending, futures)
+	return nil
 }
 
-func submitDeletes(writer *ringkv.Writer, keys []string) []*ringkv.Future {
-	futures := make([]*ringkv.Future, len(keys))
-	for index, key := range keys {
+func (c *connection) submitDeletes(writer *ringkv.Writer) []*ringkv.Future {
+	futures := make([]*ringkv.Future, len(c.keys))
+	for index, key := range c.keys {
 		futures[index] = writer.DeleteAsync(key)
 	}
 	return futures
@@ -77,52 +84,43 @@ func (c *connection) runWideDelete(batchSize int) error {
 		client.GetTarget(c.server.client).RefusedWriteCount.Add(1)
 		return err
 	}
-	c.finishPendingReplies()
+	c.stream.FinishPending()
 	var (
 		keys         = c.keys
-		outcome      writeOutcome
+		outcome      pipeline.WriteOutcome
 		deletedCount int64
 	)
 	defer func() { c.keys = keys }()
 	for c.keys = range slices.Chunk(keys, batchSize) {
-		var futures []*ringkv.Future
-		if err := c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
-			futures = submitDeletes(writer, c.keys)
-			return futures
-		}); err != nil {
-			outcome.addResult(err)
+		futures, err := c.submitWrite(c.submitDeletes, nil)
+		if err != nil {
+			outcome.AddResult(err)
 			break
 		}
-		isInTime := c.waitForWrites(futures)
-		outcome.addFutures(futures)
-		if deletedCount += countDeletedKeys(futures); !isInTime && outcome.firstError != nil {
+		var isInTime bool
+		c.stream.RunBlockingCall(func() { isInTime = c.waitOrCancel(futures...) })
+		outcome.AddFutures(futures)
+		if deletedCount += countDeletedKeys(futures); !isInTime && outcome.GetError(len(keys)) != nil {
 			break
 		}
 	}
-	if err := outcome.getError(len(keys)); err != nil {
-		return err
-	}
-	c.reply.writeInteger(deletedCount)
-	return nil
+	c.reply.WriteInteger(deletedCount)
+	return outcome.GetError(len(keys))
 }
 
-// waitForWrites cancels futures and returns false after Config.WriteTimeout, or when the connection ends.
-func (c *connection) waitForWrites(futures []*ringkv.Future) (isInTime bool) {
-	c.runBlockingCall(func() {
-		ctx, cancel := c.newCallContext()
-		defer cancel()
-		pending := pendingReply{futures: futures}
-		for done := pending.getWaitChannel(); done != nil; done = pending.getWaitChannel() {
-			select {
-			case <-done:
-			case <-ctx.Done():
-				pending.cancelWrites()
-				return
-			}
+// waitOrCancel returns once futures are complete. It cancels them after Config.WriteTimeout, or when the connection ends, and then returns false.
+func (c *connection) waitOrCancel(futures ...*ringkv.Future) (isInTime bool) {
+	ctx, cancel := c.newCallContext()
+	defer cancel()
+	stop := context.AfterFunc(ctx, func() {
+		for _, future := range futures {
+			future.Cancel()
 		}
-		isInTime = true
 	})
-	return isInTime
+	for _, future := range futures {
+		<-future.Done()
+	}
+	return stop()
 }
 
 func countDeletedKeys(futures []*ringkv.Future) (deletedCount int64) {
@@ -132,42 +130,6 @@ func countDeletedKeys(futures []*ringkv.Future) (deletedCount int64) {
 		}
 	}
 	return deletedCount
-}
-
-// writeOutcome joins the results of the writes of one command.
-type writeOutcome struct {
-	firstError   error
-	mayBeApplied bool
-}
-
-func (o *writeOutcome) addResult(err error) {
-	o.mayBeApplied = o.mayBeApplied || err == nil || errors.Is(err, ringkv.ErrOutcomeUnknown)
-	if o.firstError == nil {
-		o.firstError = err
-	}
-}
-
-// addFutures waits for each of futures.
-func (o *writeOutcome) addFutures(futures []*ringkv.Future) {
-	for _, future := range futures {
-		_, err := future.Wait(context.Background())
-		o.addResult(err)
-	}
-}
-
-// getError returns a definite error only if none of the command's writeCount writes can have been applied.
-func (o *writeOutcome) getError(writeCount int) error {
-	if o.firstError != nil && o.mayBeApplied && writeCount > 1 {
-		return fmt.Errorf("%w: some of the %d keys may be deleted: %w", ringkv.ErrOutcomeUnknown, writeCount, o.firstError)
-	}
-	return o.firstError
-}
-
-// joinWriteErrors waits for the writes of one command, and returns its error.
-func joinWriteErrors(futures []*ringkv.Future) error {
-	var outcome writeOutcome
-	outcome.addFutures(futures)
-	return outcome.getError(len(futures))
 }
 
 func (c *connection) runAcquire(arguments [][]byte) error {
@@ -184,28 +146,29 @@ func (c *connection) runAcquire(arguments [][]byte) error {
 // startAcquire makes the current command's reply wait for the acquisition of its keys.
 func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOption) error {
 	var items []ringkv.Item
-	keys := slices.Clone(c.keys)
+	keys, stream := slices.Clone(c.keys), c.stream
 	// An estimate that does not fit would evict the cache. The connection may always hold one acquired reply outside the budget.
-	byteCount := len(keys) * c.pipeline.expectedValueBytes
-	c.waitWhile(func() bool { return len(c.pipeline.replies) > 0 && !c.pipeline.pool.hasCapacity(int64(byteCount)) })
+	byteCount, share := len(keys)*stream.GetExpectedValueBytes(), c.server.budget.GetShare(budget.Pipelines)
+	stream.WaitWhile(func() bool { return stream.HasPending() && !share.HasCapacity(int64(byteCount)) })
+	futures, err := c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
+		return []*ringkv.Future{writer.AcquireGroupAsync(keys, options...)}
+	}, nil)
+	if err != nil {
+		return err
+	}
 	output := func() error {
 		for index := range items {
-			c.pipeline.observeValue(len(items[index].Value))
+			stream.ObserveValue(len(items[index].Value))
 		}
-		writeItems(&c.output, items, format, c.flushFullOutput)
+		writeItems(c.output, items, format, stream.FlushIfFull)
 		return nil
 	}
-	return c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
-		future := writer.AcquireGroupAsync(keys, options...)
-		c.startCall(&pendingReply{keys: keys, byteCount: byteCount, holdsValues: len(c.pipeline.replies) > 0, output: output}, func(context.Context) (err error) {
-			ctx, cancel := c.newCallContext()
-			defer cancel()
-			defer context.AfterFunc(ctx, future.Cancel)()
-			items, err = future.WaitItems(context.Background(), keys...)
-			return err
-		})
-		return []*ringkv.Future{future}
+	stream.StartCall(&pipeline.Pending{Keys: keys, ByteCount: byteCount, HoldsValues: stream.HasPending(), Output: output}, func() (err error) {
+		c.waitOrCancel(futures...)
+		items, err = futures[0].WaitItems(context.Background(), keys...)
+		return err
 	})
+	return nil
 }
 
 // parseRelease parses key [value] [EX seconds | PX milliseconds]. It returns a copy of the value, or nil if there is none.
@@ -226,9 +189,6 @@ func (c *connection) runRelease(arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	return c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
-		futures := []*ringkv.Future{writer.ReleaseAsync(c.keys[0], value, options...)}
-		c.startWrites(len(value), futures, c.outputOK)
-		return futures
-	})
+	pending := &pipeline.Pending{ByteCount: len(value), Output: c.stream.OutputOK}
+	return c.startWrite(pending, func(writer *ringkv.Writer) *ringkv.Future { return writer.ReleaseAsync(c.keys[0], value, options...) })
 }

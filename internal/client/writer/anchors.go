@@ -2,6 +2,7 @@ package writer
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -90,7 +91,7 @@ func (w *Writer) EncodeValue(operation *Operation, isMember bool) {
 
 // limitAnchors evicts anchors until they fit their share, and the memory that pending operations leave. So they make no operation fail.
 func (w *Writer) limitAnchors() {
-	w.anchors.evictAnchors(max(0, min(w.options.MaxPendingBytes/anchorShareDivisor, w.maxTotalBytes-w.pendingBytes.Load()-w.overheadBytes.Load())))
+	w.anchors.evictAnchors(max(0, min(cmp.Or(w.options.MaxAnchorBytes, w.options.MaxPendingBytes/anchorShareDivisor), w.maxTotalBytes-w.pendingBytes.Load()-w.overheadBytes.Load())))
 }
 
 // getMaxDeltaBytes returns the size above which a new anchor lowers the mean cost of a put. For example, after an

@@ -19,6 +19,8 @@ type Options struct {
 	// defaultMaxPendingBytes, of which defaultMaxOperationBytes may be the operations with their keys and values.
 	// Anchors use what the operations leave, up to a quarter of the latter.
 	MaxPendingBytes int64
+	// MaxAnchorBytes, unless zero, replaces that quarter.
+	MaxAnchorBytes int64
 	// SharedPendingBytes, if set, counts all pending memory of several writers.
 	SharedPendingBytes *atomic.Int64
 	// CallerBytes is the memory of the caller's own records of each incomplete operation, which counts as pending too.

@@ -1,4 +1,4 @@
-# A wide read of cached keys evicted them (partly open)
+# A wide read of cached keys evicted them
 
 **Found by** the agent's tester, a model. It was a regression of `e8011f8`.
 
@@ -56,3 +56,5 @@ The same `MGET` now evicts no key in either case, and the reads beside a stalled
 Twelve clients took an agent of 128 MiB to between 151 and 167 MiB, and their commands still evict keys.
 
 **Tests.** `TestCachedReadDoesNotLowerTheEvictionTarget` and `TestStalledCachedReadDelaysOthersOnceAndEvictsNoKey`.
+
+**Since fixed** by [the new core](../../decisions/agent-core.md), which replaced the mechanisms and some of the tests above.

@@ -1,4 +1,4 @@
-# A failing load dropped keys that other clients had read (open)
+# A failing load dropped keys that other clients had read
 
 **Found by** the views' tester, a model, on real processes. `544aa63` has it too.
 
@@ -20,3 +20,5 @@ The attempt is undone. A patched build that adopted only below the eviction targ
 A fix needs an exact record of the keys that a reply has served.
 
 **Tests.** `TestFailingReadsOfTheSameKeysAddNoEntry` fails with the attempt. `TestKeyThatIsReadDuringAFailingLoadStaysCached` and `TestKeyThatIsReadDuringAFailingPrefixWatchStaysCached` are expected to fail.
+
+**Since fixed** by [the new core](../../decisions/agent-core.md), which replaced the mechanisms and some of the tests above.

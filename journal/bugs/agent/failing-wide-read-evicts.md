@@ -1,4 +1,4 @@
-# A wide read with one uncached key evicted much of the cache (partly open)
+# A wide read with one uncached key evicted much of the cache
 
 **Found by** the views' tester, a model, on real processes. It was a regression since `544aa63`.
 
@@ -11,3 +11,5 @@
 **Open.** A `MULTI` that writes still reserves first, since its commit may have to run whatever its reads return. So does the rest of a read whose first part has succeeded.
 
 **Tests.** `TestFailingWideReadEvictsNoKey` and `TestWideReadOfOneUncachedKeyEvictsNoKey`. `TestWideTransactionThatWritesEvictsNoKeyInAnOutage` is expected to fail.
+
+**Since fixed** by [the new core](../../decisions/agent-core.md), which replaced the mechanisms and some of the tests above.

@@ -1,4 +1,4 @@
-# A `MULTI` fails its read of an available key beside an unavailable one (open)
+# A `MULTI` fails its read of an available key beside an unavailable one
 
 **Found by** the cache's tester, a model, on real processes.
 
@@ -10,3 +10,5 @@ At `fd438b5`, the first key of a wide transaction won this race in 3 of 6 runs. 
 **Open.** No fix was built. Undoing that part of `dbda6e34` would restore only the race, and [failing reads would evict again](failing-wide-read-evicts.md). The `GET` succeeds outside the transaction.
 
 **Test.** `TestTransactionAnswersAnAvailableKeyBesideAnUnavailableOne` is expected to fail.
+
+**Since fixed** by [the new core](../../decisions/agent-core.md), which replaced the mechanisms and some of the tests above.

@@ -1,4 +1,4 @@
-# An unwatched prefix evicted read keys, or stayed subscribed (partly open)
+# An unwatched prefix evicted read keys, or stayed subscribed
 
 **Found by** the testers of views and of the agent, both models, on real processes. These were regressions of `445e235`.
 
@@ -16,3 +16,5 @@
 
 **Later.** A prefix now goes on recording absent keys past 1,024, so it keeps them after `RKV.UNWATCH`. Once all prefixes have 1/32 of `--max-bytes`, the one with the most loses its record.
 That case stays open, since the record needs a bound: `TestUnwatchedPrefixKeepsAbsentKeysPastTheirShareOfMemory` is expected to fail. Neither case was staged on real processes again.
+
+**Since fixed** by [the new core](../../decisions/agent-core.md), which replaced the mechanisms and some of the tests above.
