@@ -45,6 +45,7 @@ func NewCollector(client *ringkv.Client, views ...*ringkv.View) prometheus.Colle
 	c.AddCounter("hedges", "Requests sent to a second replica because the first was slow.", func(s *snapshot) float64 { return float64(s.Hedges) })
 	c.AddCounter("retries", "Requests that were refused or lost.", func(s *snapshot) float64 { return float64(s.Retries) })
 	c.AddCounter("disconnects", "Connections to nodes that failed.", func(s *snapshot) float64 { return float64(s.Disconnects) })
+	c.AddCounter("relay_changes", "Times that the client has left or lost its relay.", func(s *snapshot) float64 { return float64(s.RelayChanges) })
 	c.AddCounter("sent_bytes", "Bytes sent to nodes.", func(s *snapshot) float64 { return float64(s.SentBytes) })
 	c.AddCounter("received_bytes", "Bytes received from nodes.", func(s *snapshot) float64 { return float64(s.ReceivedBytes) })
 	return c

@@ -1,10 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/operations/printable"
 	relayserver "github.com/helmsgate/ringkv/internal/relay/server"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
@@ -60,4 +66,35 @@ func runRelay(ctx context.Context, config relayserver.Config) error {
 	config.Logger.Info("draining")
 	running.Drain()
 	return running.Close()
+}
+
+// showRelays is "ringkv status --relays".
+func showRelays(ctx context.Context, cluster *clusterFlags, waitsUntilHealthy, isJSON bool) error {
+	addresses, err := cluster.getAddresses()
+	if err != nil {
+		return err
+	}
+	credentials, err := security.Load(cluster.credentialsPath, nil)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := cluster.withTimeout(ctx)
+	defer cancel()
+	reports, err := admin.GetRelayReports(ctx, addresses, cluster.clusterID, credentials, waitsUntilHealthy)
+	if err != nil {
+		return err
+	}
+	if isJSON {
+		hasProblem := slices.ContainsFunc(reports, func(report admin.RelayReport) bool { return report.Problem != "" })
+		return printJSON(map[string]any{"healthy": !hasProblem, "relays": reports})
+	}
+	rows := []string{"RELAY\tCLIENTS\tLAG\tUSED\tLIMIT\tSTATE"}
+	for _, report := range reports {
+		figures := "-\t-\t-\t-"
+		if report.HasAnswered {
+			figures = fmt.Sprintf("%d\t%v\t%s\t%s", report.ClientCount, report.Lag.Round(time.Millisecond), formatBytes(report.UsedBytes), formatBytes(report.MaxBytes))
+		}
+		rows = append(rows, printable.Quote(report.Address)+"\t"+figures+"\t"+printable.Quote(cmp.Or(report.Problem, "healthy")))
+	}
+	return printTable(rows)
 }

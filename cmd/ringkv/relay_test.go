@@ -17,6 +17,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client/relays"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+	"github.com/helmsgate/ringkv/internal/runtime/security"
+	"github.com/helmsgate/ringkv/internal/runtime/transport"
 )
 
 type testRelay struct {
@@ -160,6 +165,10 @@ func TestACutOffRelayServesItsCacheWithAGrowingLag(t *testing.T) {
 		require.Equal(t, "before", string(item.Value))
 		require.GreaterOrEqual(t, item.Lag, minLag)
 	}
+	waitUntil(t, "status names the cause", func() bool {
+		return strings.Contains(cluster.run("status", "--relays", addresses[0]).requireSuccess(), "no node has answered for")
+	})
+	cluster.run("status", "--relays", addresses[0], "--wait", "--timeout", "1s").requireFailure("relay " + addresses[0])
 	for _, node := range cluster.nodes {
 		node.sendSignal(syscall.SIGCONT)
 	}
@@ -167,6 +176,9 @@ func TestACutOffRelayServesItsCacheWithAGrowingLag(t *testing.T) {
 	require.NoError(t, err)
 	waitForValue(t, later, "key", []byte("after"))
 	waitUntil(t, "the view is current", func() bool { return earlier.Lag() < time.Second })
+	require.Regexp(t, `(?s)"healthy": ?true.*"clients": ?2`, cluster.run("status", "--relays", addresses[0], "--wait", "--json").requireSuccess())
+	require.Contains(t, cluster.run("status", "--relays", allocateAddresses(1)[0]).requireSuccess(), "refused")
+	waitUntil(t, "clients lists the relay", func() bool { return strings.Contains(cluster.run("clients").requireSuccess(), " relay@") })
 }
 
 func TestALeaseThroughARelayLastsUntilTheRelayIsGone(t *testing.T) {
@@ -184,6 +196,30 @@ func TestALeaseThroughARelayLastsUntilTheRelayIsGone(t *testing.T) {
 	waitForValue(t, view, "presence", []byte("here"))
 	relays[0].kill()
 	waitForValue(t, view, "presence", nil)
+}
+
+// sendOpenThroughRelay returns the status of a request to open the writer "zone-3", with the credential of role.
+func (c *testCluster) sendOpenThroughRelay(addresses []string, role string) wire.Status {
+	credentials, err := security.Load(c.getCredentials(role), nil)
+	require.NoError(c.t, err)
+	loop, statuses := transport.NewLoop(), make(chan wire.Status, 1)
+	defer loop.Close()
+	var selector *relays.Selector
+	sendOpen := func() {
+		selector.Dial(c.addresses[0], &eventloop.HandlerFuncs{OnClose: func(error) {}, OnMessage: func(message wire.Message) {
+			if reply, isReply := message.(*wire.OpenWriterReply); isReply && len(statuses) == 0 {
+				statuses <- reply.Status
+			}
+		}}).Send(&wire.OpenWriter{RequestID: 1, Name: "zone-3", OpenID: 1})
+	}
+	loop.Call(func() {
+		selector = relays.New(relays.Config{
+			Loop: loop, Network: transport.NewNetwork(loop, transport.Config{ClientTLS: credentials.GetRelayClientTLS()}), Addresses: addresses,
+			NewProbe: func() *wire.RelayProbe { return &wire.RelayProbe{} }, OnActivate: sendOpen,
+		})
+	})
+	waitUntil(c.t, "the open has a reply", func() bool { return len(statuses) > 0 })
+	return <-statuses
 }
 
 func TestTheCredentialsOfAClientAndOfItsRelayBothApply(t *testing.T) {
@@ -215,6 +251,10 @@ func TestTheCredentialsOfAClientAndOfItsRelayBothApply(t *testing.T) {
 	require.ErrorIs(t, err, ringkv.ErrDenied)
 	_, err = cluster.connectToRelays(addresses, cluster.getCredentials("operator")).OpenWriter(t.Context(), "market")
 	require.ErrorIs(t, err, ringkv.ErrDenied)
+	// A client checks its own credential first, so only a bare request shows that the relay checks it too.
+	require.Equal(t, wire.StatusDenied, cluster.sendOpenThroughRelay(addresses, "read-only"))
+	require.NotEqual(t, wire.StatusDenied, cluster.sendOpenThroughRelay(addresses, "writer"))
+	require.Contains(t, cluster.run("status", "--relays", addresses[0], "--wait", "--credentials", cluster.getCredentials("read-only")).requireSuccess(), "healthy")
 
 	for _, config := range []ringkv.Config{{Addresses: addresses}, {Relays: cluster.addresses}} {
 		config.CredentialsFile = cluster.getCredentials("writer")

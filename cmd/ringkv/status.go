@@ -25,13 +25,19 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the nodes and ranges, and what is wrong",
 		Long: `Show the nodes, the ranges that are not in their final state, and what is wrong.
 Healthy means that every range has 3 voters, no change is under way, and every
-voter and controller replica answered after this request began, intact and caught up.`,
+voter and controller replica answered after this request began, intact and caught up.
+With --relays, show those relays instead.`,
 		Args: requireArguments(0, 0),
 	}
 	cluster, isJSON := newClusterFlags(command, 30*time.Second, "the command"), addJSONFlag(command)
 	showsAllRanges := command.Flags().Bool("ranges", false, "list every range")
 	waitsUntilHealthy := command.Flags().Bool("wait", false, "wait until the cluster is healthy, and fail at --timeout")
+	cluster.addRelaysFlag(command)
+	command.MarkFlagsMutuallyExclusive("ranges", "relays")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if cluster.hasRelays() {
+			return showRelays(command.Context(), cluster, *waitsUntilHealthy, *isJSON)
+		}
 		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
 			getStatus := client.GetStatus
 			if *waitsUntilHealthy {

@@ -179,8 +179,10 @@ func (r *Relay) handleProbe(connection eventloop.Connection, probe *wire.RelayPr
 	if now-r.heardAt > r.config.CheckInterval {
 		r.updateHeardAt()
 	}
-	status := &wire.RelayStatus{RelayID: r.id, NodeSilence: max(now-r.heardAt, 0), UnreachableRangeCount: r.unreachableRangeCount}
-	status.IsBusy = r.gate.stats.HeldRequestCount >= busyRequestCount
+	status := &wire.RelayStatus{
+		RelayID: r.id, NodeSilence: max(now-r.heardAt, 0), UnreachableRangeCount: r.unreachableRangeCount, IsBusy: r.gate.stats.HeldRequestCount >= busyRequestCount,
+		Lag: r.lag, ClientCount: len(r.gate.clients), UsedBytes: r.gate.getUsedBytes(), MaxBytes: r.config.MaxBytes,
+	}
 	if err := r.FindProblem(); err != nil {
 		status.Problem = err.Error()
 	} else if probe.Incarnation > current.Incarnation {

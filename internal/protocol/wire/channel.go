@@ -99,7 +99,7 @@ func (m *RelayProbe) Transcode(c *Codec) {
 	Integer(c, &m.Incarnation)
 }
 
-// RelayStatus answers RelayProbe with what a client needs to compare two relays.
+// RelayStatus answers RelayProbe with what a client needs to compare two relays, and what an operator sees of one.
 type RelayStatus struct {
 	// RelayID is random for each process. Two addresses may lead to one relay.
 	RelayID uint64
@@ -111,6 +111,10 @@ type RelayStatus struct {
 	IsBusy bool
 	// Problem, unless empty, says why the relay should get no client: for example, it has no ring yet, or is shutting down.
 	Problem string
+	// Lag is the highest of any range in the cache. The relay refuses new watches once UsedBytes is half of MaxBytes.
+	Lag                 time.Duration
+	ClientCount         int
+	UsedBytes, MaxBytes int64
 }
 
 // Transcode implements Message.
@@ -120,4 +124,8 @@ func (m *RelayStatus) Transcode(c *Codec) {
 	Integer(c, &m.UnreachableRangeCount)
 	c.Flags(&m.IsBusy)
 	c.String(&m.Problem)
+	Integer(c, &m.Lag)
+	Integer(c, &m.ClientCount)
+	Integer(c, &m.UsedBytes)
+	Integer(c, &m.MaxBytes)
 }

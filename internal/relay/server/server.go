@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/operations/monitor"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -84,12 +86,13 @@ func Start(config Config) (*Server, error) {
 		ClientTLS: config.Credentials.GetClientTLS(), ServerTLS: config.Credentials.GetServerTLS(), LocalAddress: config.LocalAddress, Logger: config.Logger,
 		MaxConnections: min(connlimit.GetDescriptorLimit()/2, maxClients), MaxBufferedBytes: int(config.MemoryBytes / connectionDivisor),
 	})
+	host, _ := os.Hostname() // It only labels the relay for operators.
 	var err error
 	s.loop.Call(func() {
 		s.loop.SetBatchInterval(nil)
 		s.relay = relay.New(relay.Config{
 			Loop: s.loop, Network: s.network, Addresses: config.Addresses, ClusterID: config.ClusterID, Logger: config.Logger,
-			Session: session.Config{Rack: config.Rack},
+			Session: session.Config{Rack: config.Rack}, View: view.Config{Process: fmt.Sprintf("relay@%.64s:%d", host, os.Getpid())},
 			Authorize: func(handler eventloop.Handler) eventloop.Handler {
 				return config.Credentials.Authorize(handler, config.Logger)
 			},

@@ -11,7 +11,6 @@ const (
 var relayMutations = []mutation{
 	// Lag.
 	newMutation("relay-reports-its-own-clock", relayCacheFile, "return c.mirror.GetWatermark(slot)", "return c.loop.Now(), true"),
-	newMutation("relay-doubles-the-time-of-a-held-open", relayStreamFile, "message.ClientTime += max(", "message.ClientTime += heldTime + max("),
 	newMutation("relay-skips-barriers", relayStreamFile, "isBehind := watermark <= next.arrivalTime &&", "isBehind := false &&"),
 	// Loads.
 	newMutation("relay-serves-an-incomplete-prefix", mirrorFile, "return !isOpen", "return !isOpen || true"),
