@@ -1,0 +1,63 @@
+# Relays
+
+## The problem
+
+Every client has a connection to every node, and an idle pair costs 18 to 25 TCP segments a second (measured from 30 to 240 nodes, with 25 to 200 clients).
+Extrapolated to 1,000 nodes and 10,000 clients, that is 10 million connections, and a voter sends 3,333 copies of a write that all watch. A site 80 ms away fetches each record once for each of its clients.
+
+## Options
+
+Prototypes ran with 30 nodes and 300 idle clients. The last column is at 700 writes/s.
+
+| option | connections | segments/s | cores: nodes, clients, middle | highest lag, ms | visible p50/p99, ms |
+|---|---|---|---|---|---|
+| Direct | 8,937 | 63,000 | 1.47, 1.34 | 571 | 1.3/8 |
+| Heartbeats every 600 ms | 8,693 | 37,200 | 1.14, 0.77 | 1,405 | 1.1/7 |
+| 3 proxies that only forward | 529 | 28,000 | 0.42, 0.92, 0.34 | 432 | 3.9/24 |
+| **3 caching relays** | 1,089 | 9,900 | 0.30, 0.38, 0.13 | 702 | 4.4/25 |
+
+Rejected without a prototype, or after a short one:
+
+- **One freshness service for all nodes** removes only heartbeats, at most 40% of a loaded node's packets, and they are the failure detector.
+- **Storage nodes as gateways** have too few records for each pair to batch, and would cache on the loop that votes.
+- **A relay for reads only** leaves all connections, since every game server writes.
+- **One stream for the whole ring** loaded quickly at 90 nodes, but one range without a quorum then raises the lag of every key.
+
+## The design
+
+A relay is the client's `view` joined to the node's `feed`, with a gate between them. Streams stay per range, so routes, barriers and reconciles keep their rules.
+
+- **Channels instead of a list of forwarded kinds.** The client's network is replaced by virtual connections, each to one node. The relay checks a message against the credential and passes it on.
+  The markers of cuts, which were added to the transport at the same time, passed through with no list to extend.
+- **A barrier is the cache's watermark passing the request's arrival.** The prototype ran one upstream barrier for each request. Now any number of requests share one, or none if the watermark gets there by itself.
+  A relay hastens at most 4,000 a second after a failover, and 500 for first loads.
+- **The cache has a stream for every range, even without a key.** Otherwise a watermark would not cover the keys that are loaded later.
+- **Forwarding has its own connection to each node,** so a write never waits behind a load. It is dialed ahead, since a standby's first write would otherwise wait for a handshake.
+- **Channels have no credit of their own.** A client that stops reading fills its connection's queue of 32 MiB, and is then disconnected. The relay never stops reading from a node.
+
+## The mass load
+
+240 nodes, 400 clients with 1,000 keys each, and 8 relays start at once, on one machine. The prototype took 9 to 45 s with 100 clients. Its clients judged a relay range by range: a slow range moved to the other relay,
+which cost a barrier there, which slowed further ranges.
+
+| step | load, on CPUs that all processes share |
+|---|---|
+| A client judges its relay as a whole, by a probe every 40 ms | 1.5 to 1.75 s on 12 otherwise idle CPUs. With other work on them 9 to 21 s, and on 7 CPUs 60 s with about 3,700 changes of relay |
+| The probe's timeout follows the slowest recent answer, a loading relay says so, and barriers are paced | Still collapsed on 7 CPUs |
+| **Relays are compared by the ranges that they cannot reach, not by those that lag** | 8.6 s on 7 CPUs, with 9 changes, and each record fetched once for each relay |
+
+These are single runs. The wrong guess was that timeouts caused the changes. Most came from comparing counts of stale ranges: a relay that loads has many, its standby has fewer until the clients arrive, and then they return.
+A range that lags although one of its voters answers is no fault of the relay, so it no longer counts. The rules of the second step stay, for a relay whose own loop is slow. Their gain by themselves was not measured.
+`TestAMassLoadStaysOnRelaysThatAreShortOfCPU` keeps the case.
+
+## Not built
+
+**One watermark for all unchanged streams of a batch** cut idle bytes 26-fold in the prototype. Without it, a relay lists each of a client's streams in each heartbeat. With 240 ranges, 400 idle clients receive 15 MB/s in all,
+and spend about 2.7 cores on it. The number of packets is the same. It is the next step before 1,000 nodes, where a client would decode 10,000 updates a second.
+
+A client does not prefer a relay of its own rack.
+
+## Checks
+
+The simulator's `-relays` kills, pauses, drains and cuts off relays beside its other faults, with ring changes, commits, purges, leases and recoveries. `ringkv-mutate -run ^relay-` has the planted defects.
+One more was not caught in 400 seeds, and is not listed: counting twice the time for which the gate has held an `OpenStream`. It would affect only the first watermark of a stream that had to wait.
