@@ -160,10 +160,10 @@ func (c *Client) Close() error {
 	return err
 }
 
-// callLoop runs start on the loop, and returns what it passes to done. If ctx ends
+// waitForLoop runs start on the loop by call, and returns what it passes to done. If ctx ends
 // first, it cancels the operation, which may still report success: a watch must either
 // hold its references or fail.
-func callLoop[T any](ctx context.Context, client *Client, start func(done func(T, error)) (cancel func(cause error))) (T, error) {
+func waitForLoop[T any](ctx context.Context, client *Client, call func(func()) bool, start func(done func(T, error)) (cancel func(cause error))) (T, error) {
 	type outcome struct {
 		value T
 		err   error
@@ -174,7 +174,7 @@ func callLoop[T any](ctx context.Context, client *Client, start func(done func(T
 	}
 	outcomes := make(chan outcome, 1)
 	var cancel func(cause error)
-	client.loop.Call(func() { cancel = start(func(value T, err error) { outcomes <- outcome{value, err} }) })
+	call(func() { cancel = start(func(value T, err error) { outcomes <- outcome{value, err} }) })
 	for expired := ctx.Done(); ; {
 		select {
 		case result := <-outcomes:
@@ -237,7 +237,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c.loop.Call(func() {
 		core := client.New(client.Config{
 			Session: session.Config{
-				Loop: c.loop, Network: c.network, Addresses: addresses, UsesRelay: len(config.Relays) > 0, ClusterID: config.ClusterID, IsTool: client.IsToolContext(ctx),
+				Loop: c.loop, Tick: c.loop.GetTickSchedule(), Network: c.network, Addresses: addresses, UsesRelay: len(config.Relays) > 0, ClusterID: config.ClusterID, IsTool: client.IsToolContext(ctx),
 				Rack: config.Rack, Logger: newLoopLogger(config.Logger, c.callbacks), OnDiscoveryError: watcher.handleError,
 			},
 			View: view.Config{Process: getProcessName(), ReadTimeout: config.Timeout},
@@ -387,7 +387,7 @@ func convertItemSlice(items []view.Item) []Item {
 }
 
 func (c *Client) getItems(ctx context.Context, keys []string) ([]view.Item, error) {
-	return callLoop(ctx, c, func(done func([]view.Item, error)) func(error) {
+	return readOnLoop(ctx, c, func(done func([]view.Item, error)) func(error) {
 		return c.reader.GetWithTimeout(keys, nil, c.getReadTimeout(ctx), done)
 	})
 }

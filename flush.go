@@ -92,6 +92,8 @@ func (w *Writer) waitForFlush(ctx context.Context, flush *writer.Flush, flushed 
 	_, hasDeadline := ctx.Deadline()
 	ticker := time.NewTicker(w.client.config.Timeout)
 	defer ticker.Stop()
+	w.client.loop.AddWaiter()
+	defer w.client.loop.RemoveWaiter()
 	for {
 		select {
 		case <-flushed:

@@ -54,6 +54,8 @@ func (f *Future) Done() <-chan struct{} {
 // returns ErrOutcomeUnknown and the write goes on.
 func (f *Future) Wait(ctx context.Context) (Version, error) {
 	if !f.isDone.Load() {
+		f.writer.client.loop.AddWaiter()
+		defer f.writer.client.loop.RemoveWaiter()
 		select {
 		case <-f.Done():
 		case <-ctx.Done():
@@ -111,6 +113,8 @@ func (f *Future) cancel(cause error) {
 func (f *Future) waitOrCancel(ctx context.Context) writer.Result {
 	timer := time.NewTimer(f.writer.client.config.Timeout)
 	defer timer.Stop()
+	f.writer.client.loop.AddWaiter()
+	defer f.writer.client.loop.RemoveWaiter()
 	for done := f.Done(); ; {
 		select {
 		case <-done:

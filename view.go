@@ -90,7 +90,7 @@ func (v *View) WatchPrefix(ctx context.Context, prefix string) error {
 // its last reference, unless a watched prefix covers it. Unwatch never waits for the network.
 func (v *View) Unwatch(keys ...string) {
 	for step := range slices.Chunk(keys, view.DefaultStepKeys) {
-		v.client.loop.Call(func() { v.core.Unwatch(step) })
+		v.client.loop.CallAhead(func() { v.core.Unwatch(step) })
 	}
 }
 

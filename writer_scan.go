@@ -219,6 +219,8 @@ func (s *keyScan) awaitFirstKey(ctx context.Context) bool {
 	first, timeout := s.window[0], time.After(s.timeout)
 	ticker := time.NewTicker(maxRangeDelay)
 	defer ticker.Stop()
+	first.writer.client.loop.AddWaiter()
+	defer first.writer.client.loop.RemoveWaiter()
 	var stalledKeys []string
 	for isOvertaken := false; ; {
 		select {

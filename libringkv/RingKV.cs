@@ -447,6 +447,12 @@ namespace RingKV
         /// </summary>
         public static RingKVException[] DisposeAll() => OpenHandles.DisposeAllButReaders();
 
+        /// <summary>Is ringkv_poll: exchanges one tick's messages, and expects the next call after nextPollDelay.</summary>
+        public void Poll(TimeSpan nextPollDelay)
+        {
+            using (Reference self = AddReference()) Native.Check(Native.ringkv_poll(self.Pointer, nextPollDelay.Ticks * 100));
+        }
+
         public Future Fetch(params string[] keys) => Start((handle, list, future) => Native.ringkv_fetch(handle, list, (UIntPtr)keys.Length, future), keys);
 
         public Future FetchTTL(string key) => Start((handle, list, future) => Native.ringkv_fetch_ttl(handle, list[0], future), key);
@@ -841,6 +847,7 @@ namespace RingKV
         [DllImport(Library)] public static extern Status ringkv_connect_in_rack(Config* config, byte* rack, out IntPtr client);
         [DllImport(Library)] public static extern Status ringkv_connect_to_relays(Config* config, byte* rack, out IntPtr client);
         [DllImport(Library)] public static extern Status ringkv_close(IntPtr client);
+        [DllImport(Library)] public static extern Status ringkv_poll(IntPtr client, long nextPollNanoseconds);
         [DllImport(Library)] public static extern Status ringkv_fetch(IntPtr client, Bytes* keys, UIntPtr count, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_fetch_ttl(IntPtr client, Bytes key, IntPtr* future);
         [DllImport(Library)] public static extern long ringkv_get_ttl(IntPtr future);

@@ -19,6 +19,7 @@ enum {
 typedef enum bridge_operation {
     BRIDGE_CONNECT,     /* arguments: addresses, credentials file, relays, rack; numbers: cluster ID, timeout, disable_compression */
     BRIDGE_CLOSE,
+    BRIDGE_POLL,        /* numbers: the delay of the next poll */
     BRIDGE_FETCH,       /* arguments: keys */
     BRIDGE_FETCH_TTL,   /* arguments: key */
     BRIDGE_OPEN_VIEW,   /* numbers: max_bytes */

@@ -86,6 +86,11 @@ ringkv_status ringkv_connect_to_relays(const ringkv_config *config, const char *
 
 ringkv_status ringkv_close(ringkv_client *client) { return close_handle(BRIDGE_CLOSE, client); }
 
+ringkv_status ringkv_poll(ringkv_client *client, int64_t next_poll_nanoseconds) {
+    if (next_poll_nanoseconds < 0) return report_error(RINGKV_INVALID, "next_poll_nanoseconds is negative");
+    return run_request(make_request(BRIDGE_POLL, client, nullptr, 0, next_poll_nanoseconds), [](const ringkv_future &) {});
+}
+
 ringkv_status ringkv_fetch(ringkv_client *client, const ringkv_bytes *keys, size_t count, ringkv_future **future) {
     return submit_request(make_request(BRIDGE_FETCH, client, keys, count), future);
 }

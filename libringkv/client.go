@@ -8,6 +8,7 @@ import "C"
 import (
 	"context"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/helmsgate/ringkv"
@@ -42,6 +43,12 @@ func startConnect(next request) {
 }
 
 func (c client) startOperation(operation C.bridge_operation, next request) {
+	if operation == C.BRIDGE_POLL {
+		// The mirrors publish at the end of this batch.
+		c.Poll(time.Duration(next.numbers[0]))
+		next.future.complete(nil)
+		return
+	}
 	arguments := next.copyStrings()
 	go func() {
 		switch operation {
@@ -68,5 +75,5 @@ func (c client) startOperation(operation C.bridge_operation, next request) {
 }
 
 // waitForMirrors returns once the tables have what the client's views had at the call.
-// A mirror publishes at the end of the loop's batch, which a call on the loop waits for.
-func (c client) waitForMirrors() { internalclient.GetTarget(c.Client).Call(func() {}) }
+// A mirror publishes at the end of the loop's batch.
+func (c client) waitForMirrors() { internalclient.GetTarget(c.Client).WaitForBatch() }

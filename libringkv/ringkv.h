@@ -117,6 +117,10 @@ ringkv_status ringkv_connect_to_relays(const ringkv_config *config, const char *
 /* Blocks until the writers are flushed, and returns their first error. Views keep their
  * contents, with growing lag. Views and writers must still be closed, before or after. */
 ringkv_status ringkv_close(ringkv_client *client);
+/* Exchanges one tick's messages: sends the writes so far, and returns once the views have what has arrived. It does not wait for the network.
+ * The client then sends and receives only in the next ringkv_poll, which is expected in next_poll_nanoseconds, and while a fetch, watch, flush
+ * or open is incomplete. If that call is late, the client runs as usual until it comes, so a stalled program keeps its leases. */
+ringkv_status ringkv_poll(ringkv_client *client, int64_t next_poll_nanoseconds);
 /* Reads keys from the cluster, and watches nothing. The result has an item for each key, in order. */
 ringkv_status ringkv_fetch(ringkv_client *client, const ringkv_bytes *keys, size_t count, ringkv_future **future);
 

@@ -27,6 +27,7 @@ func (r *requestRate) addRequest(now time.Duration) {
 }
 
 // favorsSource reports whether a client of a ring with nodeCount nodes should write to its views' source.
-func (r *requestRate) favorsSource(nodeCount int) bool {
-	return minAffinityRatePerNode*nodeCount <= r.perSecond && r.perSecond <= maxAffinityRate
+// A client that is polled does so at any low rate, since it then sends a third of the packets in a tick.
+func (r *requestRate) favorsSource(nodeCount int, isPolled bool) bool {
+	return (isPolled || minAffinityRatePerNode*nodeCount <= r.perSecond) && r.perSecond <= maxAffinityRate
 }

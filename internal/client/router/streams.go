@@ -43,6 +43,8 @@ type source struct {
 	// deadline is when its next batch is due.
 	deadline time.Duration
 	delay    latency.Estimate
+	// transitTime is the round trip of its last batch that did not wait for a poll.
+	transitTime time.Duration
 	// peakDelay is the highest since the last sample.
 	peakDelay time.Duration
 	// summedDelay is its part of sourceDelays.total, if isSummed.
@@ -135,9 +137,14 @@ func (r *Router) SetStreamCounts(id ring.NodeID, streamCount, servedCount int) {
 	serving.streamCount, serving.servedCount = streamCount, servedCount
 }
 
-// RecordBatch follows a batch of node id that arrived at arrivalTime, and whose updates have been applied by now.
-func (r *Router) RecordBatch(id ring.NodeID, batch *wire.FeedBatch, arrivalTime, now time.Duration) {
-	sender := r.getNode(id)
+// RecordBatch follows a batch of node id that was read at readTime, and whose updates have been applied by now. It returns the batch's round trip.
+// That omits the wait for a poll: the node would otherwise send ever earlier, to be in time for the tick.
+func (r *Router) RecordBatch(id ring.NodeID, batch *wire.FeedBatch, readTime, now time.Duration) (transitTime time.Duration) {
+	sender, tick := r.getNode(id), r.session.GetTickSchedule()
+	arrivalTime := tick.EstimateArrival(readTime, batch.SentTime+sender.transitTime)
+	if batch.SentTime != 0 && !tick.IsParked() {
+		sender.transitTime = arrivalTime - batch.SentTime
+	}
 	// A batch that only ends a stream has no time.
 	if batch.SentTime != 0 && sender.streamCount > 0 {
 		sender.peakDelay = max(sender.peakDelay, arrivalTime-batch.SentTime, arrivalTime-sender.deadline, 1)
@@ -145,6 +152,7 @@ func (r *Router) RecordBatch(id ring.NodeID, batch *wire.FeedBatch, arrivalTime,
 	if sender.deadline = now + batch.NextBatchDelay; sender.servedCount > 0 {
 		r.deadlineTask.RunAt(sender.deadline + r.config.SilenceMargin)
 	}
+	return max(arrivalTime-batch.SentTime+now-readTime, 1)
 }
 
 // RecordUpdate follows an update of target that its source has sent after a barrier, or with IsStale.

@@ -133,7 +133,7 @@ func (r *Router) measureLatency(origin *node, outstanding Outstanding, now time.
 // that has the slot in the middle of its arc, and so has exchanges with the fewest neighbors.
 func (r *Router) appendWriteOrder(order []*voter, target *Range, write *Write) []*voter {
 	first := -1
-	if !write.IsGrouped && r.writeRate.favorsSource(len(r.session.GetRing().Nodes)) {
+	if !write.IsGrouped && r.writeRate.favorsSource(len(r.session.GetRing().Nodes), r.session.GetTickSchedule().IsUsed()) {
 		first = slices.IndexFunc(target.voters, func(next *voter) bool { return next.id == target.source })
 	}
 	if first < 0 {

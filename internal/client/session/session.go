@@ -19,6 +19,8 @@ import (
 type Config struct {
 	Loop    eventloop.Loop
 	Network eventloop.Network
+	// Tick, if set, says when Loop is parked.
+	Tick *eventloop.TickSchedule
 	// Addresses lists at least one node to get the first ring from.
 	Addresses []string
 	// ClusterID, unless zero, is the only cluster whose ring is accepted. Otherwise the first ring decides.
@@ -88,6 +90,7 @@ type Session struct {
 // New returns a Session that has started to look for the ring.
 func New(config Config) *Session {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Tick = cmp.Or(config.Tick, new(eventloop.TickSchedule))
 	config.MinBackoff = cmp.Or(config.MinBackoff, 20*time.Millisecond)
 	config.MaxBackoff = cmp.Or(config.MaxBackoff, 500*time.Millisecond)
 	config.SuspectAfter = cmp.Or(config.SuspectAfter, 200*time.Millisecond)
@@ -104,6 +107,9 @@ func (s *Session) AddListener(listener Listener) { s.listeners = append(s.listen
 
 // GetRing returns the newest ring, or nil before the first has arrived.
 func (s *Session) GetRing() *ring.Ring { return s.ring }
+
+// GetTickSchedule returns Config.Tick, which is never nil.
+func (s *Session) GetTickSchedule() *eventloop.TickSchedule { return s.config.Tick }
 
 // GetLogger returns Config.Logger, which is never nil.
 func (s *Session) GetLogger() *slog.Logger { return s.config.Logger }

@@ -108,11 +108,11 @@ func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
 			}
 		}
 	}
-	arrivalTime := now
+	readTime := now
 	now, r.batchTime = r.loop.Now(), 0
-	r.router.RecordBatch(id, batch, arrivalTime, now)
+	transitTime := r.router.RecordBatch(id, batch, readTime, now)
 	if batch.NeedsPull {
-		r.session.Send(id, &wire.FeedPull{ReceivedBytes: batch.SentBytes, ClientTime: now, TransitTime: max(now-batch.SentTime, 1)})
+		r.session.Send(id, &wire.FeedPull{ReceivedBytes: batch.SentBytes, ClientTime: now, TransitTime: transitTime})
 	}
 }
 

@@ -9,6 +9,9 @@ import (
 const (
 	// renewalsPerLease is how often a lease is renewed, and attemptsPerRenewal how often an unanswered renewal is repeated meanwhile.
 	renewalsPerLease, attemptsPerRenewal = 4, 4
+	// A parked loop delays both the timer of a renewal and the reply to the last one, each by at most 1/parksPerLease of the lease.
+	// Two renewals are then at most half of the lease and a round trip apart.
+	parksPerLease = 8
 	// maxRenewalIntervalMultiple times Config.FenceTimeout bounds the time between renewals, from which a recovered controller learns the lease again.
 	maxRenewalIntervalMultiple = 3
 )
@@ -22,6 +25,9 @@ func (w *Writer) scheduleRenewal() {
 	} else if !w.options.IsTool {
 		// An import holds thousands of names, whose renewals at this bound would saturate a slow link.
 		interval = min(interval, maxRenewalIntervalMultiple*d.config.FenceTimeout)
+	}
+	if w.options.Lease > 0 {
+		d.session.GetTickSchedule().LimitParkTime(d.loop.Now(), w.options.Lease/parksPerLease)
 	}
 	timer := d.loop.After(interval, func() {
 		if w.stopCause != nil {

@@ -100,10 +100,13 @@ func (l *Loop) PostQuietly(callback func()) (needsRun bool) {
 }
 
 // RunPosted runs the posted callbacks on the calling goroutine if the loop is free and no caller
-// has just done so. Otherwise it wakes the loop. It never waits.
+// has just done so. Otherwise it wakes the loop. It never waits. If a Poll is expected, it leaves them to that.
 func (l *Loop) RunPosted() {
+	if l.expectsPoll() {
+		return
+	}
 	if l.GetTimeUpperBound() >= time.Duration(l.nextCallerBatchTime.Load()) && l.mutex.TryLock() {
-		l.runBatchAndUnlock(func() {})
+		l.runBatchAndUnlock(func() {}, true)
 		l.nextCallerBatchTime.Store(int64(readClock() + minCallerBatchInterval + MaxClockOvershoot/2))
 		return
 	}

@@ -41,7 +41,9 @@ type Loop struct {
 	postMutex sync.Mutex
 	posted    []func()
 	hasPosted atomic.Bool
-	isClosed  atomic.Bool // written with both mutexes held
+	// hasUrgentPost says that posted has a callback of Post, which does not wait for a Poll.
+	hasUrgentPost atomic.Bool
+	isClosed      atomic.Bool // written with both mutexes held
 
 	// mutex is held during a batch, and guards the fields below.
 	mutex       sync.Mutex
@@ -55,6 +57,9 @@ type Loop struct {
 	connections map[*Connection]struct{}
 	unflushed   []*Connection
 	pacer       pacer
+	tick        eventloop.TickSchedule
+	// resumeTimer is nil before the first Poll.
+	resumeTimer eventloop.Timer
 	// plaintext receives decrypted bytes, for every connection in turn.
 	plaintext []byte
 }
@@ -97,7 +102,7 @@ func (l *Loop) Defer(callback func()) { l.deferred = append(l.deferred, callback
 func (l *Loop) Post(callback func()) {
 	l.postMutex.Lock()
 	defer l.postMutex.Unlock()
-	if l.appendPosted(callback) {
+	if l.appendPosted(callback); !l.isClosed.Load() && !l.hasUrgentPost.Swap(true) {
 		l.poller.wake()
 	}
 }
@@ -117,10 +122,10 @@ func (l *Loop) appendPosted(callback func()) (isFirst bool) {
 // that they take. Calling it from a callback deadlocks.
 func (l *Loop) Call(callback func()) bool {
 	l.mutex.Lock()
-	return l.runBatchAndUnlock(callback)
+	return l.runBatchAndUnlock(callback, true)
 }
 
-func (l *Loop) runBatchAndUnlock(callback func()) bool {
+func (l *Loop) runBatchAndUnlock(callback func(), runsPosted bool) bool {
 	defer l.mutex.Unlock()
 	if l.isClosed.Load() {
 		return false
@@ -128,7 +133,12 @@ func (l *Loop) runBatchAndUnlock(callback func()) bool {
 	if l.pacer.isEnabled {
 		l.pacer.batchStart = readClock()
 	}
-	l.runPosted()
+	if l.tick.IsParked() {
+		l.catchUp()
+	}
+	if runsPosted {
+		l.runPosted()
+	}
 	callback()
 	l.finishBatch()
 	if l.pacer.isEnabled {
@@ -170,6 +180,7 @@ func (l *Loop) runPosted() {
 	callbacks := l.posted
 	l.posted = l.sparePosted
 	l.hasPosted.Store(false)
+	l.hasUrgentPost.Store(false)
 	l.postMutex.Unlock()
 	for _, callback := range callbacks {
 		callback()
@@ -193,5 +204,7 @@ func (l *Loop) finishBatch() {
 			break
 		}
 	}
-	l.armTimer()
+	if !l.tick.IsUsed() || !l.updateParking() {
+		l.armTimer()
+	}
 }

@@ -36,8 +36,8 @@ func (s *epollSocket) pace() {
 	}
 }
 
-// servePacedSockets handles the ready sockets, and starts a batch interval if there were any.
-func (p *epollPoller) servePacedSockets() {
+// handlePacedEvents handles the ready sockets, and returns their count.
+func (p *epollPoller) handlePacedEvents() int {
 	paced := p.paced
 	events := paced.events[:max(pollEpoll(paced.descriptor, paced.events[:]), 0)]
 	paced.hasBacklog = len(events) == len(paced.events)
@@ -46,13 +46,23 @@ func (p *epollPoller) servePacedSockets() {
 			paced.hasBacklog = ready.handleEvent(event.Events) || paced.hasBacklog
 		}
 	}
+	return len(events)
+}
+
+// servePacedSockets handles the ready sockets, and starts a batch interval if there were any.
+func (p *epollPoller) servePacedSockets() {
+	paced, eventCount := p.paced, p.handlePacedEvents()
 	interval := p.loop.GetBatchInterval()
-	isWatched := len(events) == 0 || interval == 0 || paced.hasBacklog
+	isWatched := eventCount == 0 || interval == 0 || paced.hasBacklog
 	if !isWatched {
 		// The timer runs in the cycle that is nearest to the end of the interval.
 		p.loop.runAfterBatchStart(interval-p.loop.getCycle()/2, paced.onTimer)
 	}
-	if isWatched != paced.isWatched {
+	p.watchPacedSockets(isWatched)
+}
+
+func (p *epollPoller) watchPacedSockets(isWatched bool) {
+	if paced := p.paced; isWatched != paced.isWatched {
 		paced.isWatched = isWatched
 		var watchedEvents uint32
 		if isWatched {

@@ -60,7 +60,7 @@ func (l *Loop) runWorker(current job) {
 	for {
 		current.work()
 		if l.mutex.TryLock() {
-			l.runBatchAndUnlock(finishJob)
+			l.runBatchAndUnlock(finishJob, true)
 		} else {
 			l.Post(finishJob)
 		}

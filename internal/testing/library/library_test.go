@@ -50,6 +50,7 @@ func TestLibrary(t *testing.T) {
 		"recovery":   f.testRecovery,
 		"host":       f.testHost,
 		"relays":     f.testRelays,
+		"ticks":      f.testTicks,
 		"CMake":      f.testCMake,
 		"pkg-config": f.testPkgConfig,
 		"C++ zones": func(t *testing.T) {
@@ -170,6 +171,12 @@ func (f fixture) testRelays(t *testing.T) {
 	f.run(t, f.compileNative(t, "cc", "-std=c99", "testdata/relay.c"), relay)
 	require.Equal(t, "from C\n", f.run(t, f.getPath("ringkv"), "get", "--cluster", cluster.GetAddresses()[0], "key"))
 	require.Equal(t, "watched\n", f.run(t, "mono", f.compileManaged(t, "testdata/Relay.cs"), relay))
+}
+
+func (f fixture) testTicks(t *testing.T) {
+	addresses, _ := f.startCluster(t)
+	f.run(t, f.compileNative(t, "cc", "-std=gnu99", "testdata/tick.c"), addresses)
+	require.Equal(t, "from C#\n", f.run(t, "mono", f.compileManaged(t, "testdata/Tick.cs"), addresses))
 }
 
 func (f fixture) testOutage(t *testing.T) {

@@ -51,6 +51,10 @@ func (c *cluster) startClient() *client {
 	started := &client{cluster: c, address: address, process: process, savedVersions: map[keyVersion]bool{}, ownedKeys: map[string]bool{}}
 	sessionConfig := c.settings.session
 	sessionConfig.Loop, sessionConfig.Network, sessionConfig.Addresses = process, process, c.listAddresses()
+	if c.settings.rackCount > 0 {
+		// One rack in four has no node.
+		sessionConfig.Rack = fmt.Sprint("rack-", len(c.clients)%(c.settings.rackCount+1))
+	}
 	if c.drawsRelays() {
 		sessionConfig.UsesRelay, sessionConfig.Addresses = true, c.listRelayAddresses()
 	}
@@ -61,6 +65,9 @@ func (c *cluster) startClient() *client {
 	started.relays, started.session, started.reader, started.dispatcher = core.Relays, core.Session, core.Reader, core.Dispatcher
 	for range pickElement(c.random, 1, 1, 2) {
 		started.addView()
+	}
+	if c.settings.tickInterval > 0 {
+		c.startGameLoop(process, core.Session.GetTickSchedule(), c.settings.tickInterval).stallShare = 0.05
 	}
 	c.clients = append(c.clients, started)
 	return started

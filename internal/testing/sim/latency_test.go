@@ -28,6 +28,7 @@ type latencyRun struct {
 	views       []*view.View
 	readers     []*view.Reader
 	dispatchers []*writer.Dispatcher
+	sessions    []*session.Session
 	addresses   []string
 	keys        []*latencyKey
 	keysByName  map[string]*latencyKey
@@ -109,7 +110,7 @@ func (r *latencyRun) addClient(index int, chosen latencySettings) {
 	watching := reader.NewView(view.Options{OnChange: func(item view.Item) {
 		r.recordVisible(r.keysByName[item.Key], index, int(binary.BigEndian.Uint32(item.Value)))
 	}})
-	r.processes, r.views = append(r.processes, process), append(r.views, watching)
+	r.processes, r.views, r.sessions = append(r.processes, process), append(r.views, watching), append(r.sessions, shared)
 	for offset := range chosen.watchedClientCount {
 		watching.WatchPrefix(fmt.Sprintf("c%d/", (index+1+offset)%chosen.clientCount), func(err error) {
 			require.NoError(r.t, err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/helmsgate/ringkv"
@@ -19,6 +20,8 @@ type client struct {
 	localItems []ringkv.Item
 	// tickInterval is zero once the view knows the phase of the ticks.
 	tickInterval time.Duration
+	// stopPolling is nil without the option poll.
+	stopPolling func()
 }
 
 func convertItem(item *ringkv.Item) target.Item {
@@ -35,6 +38,9 @@ func (c *Cluster) GetClientConfig() ringkv.Config {
 }
 
 func (c *Cluster) Connect(ctx context.Context, config target.ClientConfig) (target.Client, error) {
+	if c.isPolled && c.tickInterval <= 0 {
+		return nil, errors.New("the option poll needs the option tick")
+	}
 	clientConfig := c.GetClientConfig()
 	clientConfig.LocalAddress, clientConfig.Rack = config.LocalAddress, c.getPreferredRack(config.NodeIndex)
 	connection, err := ringkv.Connect(ctx, clientConfig)
@@ -49,7 +55,27 @@ func (c *Cluster) Connect(ctx context.Context, config target.ClientConfig) (targ
 		return nil, errors.Join(err, connection.Close())
 	}
 	view.SetTick(time.Now(), c.tickInterval)
+	if c.isPolled {
+		return &client{View: view, connection: connection, stopPolling: startPolling(connection, c.tickInterval)}, nil
+	}
 	return &client{View: view, connection: connection, tickInterval: c.tickInterval}, nil
+}
+
+// startPolling stands for a game loop, whose own wake-ups thus count as the library's.
+func startPolling(connection *ringkv.Client, interval time.Duration) (stop func()) {
+	ticker, stopped := time.NewTicker(interval), make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-ticker.C:
+				connection.Poll(interval)
+			case <-stopped:
+				ticker.Stop()
+				return
+			}
+		}
+	}()
+	return sync.OnceFunc(func() { close(stopped) })
 }
 
 func (c *client) Unwatch(key string) { c.View.Unwatch(key) }
@@ -86,7 +112,12 @@ func (c *client) GetCounters() map[string]float64 {
 }
 
 // Close ignores the error, which repeats those of the writes.
-func (c *client) Close() { _ = c.connection.Close() }
+func (c *client) Close() {
+	if c.stopPolling != nil {
+		c.stopPolling()
+	}
+	_ = c.connection.Close()
+}
 
 type writer struct{ *ringkv.Writer }
 

@@ -67,6 +67,8 @@ type Cluster struct {
 	prefersRack bool
 	// tickInterval, unless zero, is passed to View.SetTick.
 	tickInterval time.Duration
+	// isPolled has each client call Client.Poll once in tickInterval.
+	isPolled bool
 	// credentialsDirectory is empty without TLS.
 	credentialsDirectory string
 	operatorCredentials  *security.Credentials
@@ -86,6 +88,7 @@ func (c *Cluster) newOptions() *flag.FlagSet {
 	options.BoolVar(&c.isCompressed, "compression", true, "compress values in the client")
 	options.BoolVar(&c.prefersRack, "prefer-rack", true, "give clients and relays a rack, if the nodes have racks")
 	options.DurationVar(&c.tickInterval, "tick", 0, "ask for deliveries once in this interval, aligned with the first tick")
+	options.BoolVar(&c.isPolled, "poll", false, "send and receive only once in the interval of the option tick")
 	return options
 }
 

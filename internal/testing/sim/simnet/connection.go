@@ -295,7 +295,7 @@ func (e *endpoint) canDeliver(message wire.Message) bool {
 	if world.ShouldStall != nil && world.ShouldStall(e.localAddress, e.remoteAddress, e.peer.progress.ReceivedBytes) {
 		return false
 	}
-	return !receiver.isPaused && (message == nil || world.shouldHold == nil || !world.shouldHold(e.localAddress, e.remoteAddress, message))
+	return !receiver.isPaused && !receiver.isParked && (message == nil || world.shouldHold == nil || !world.shouldHold(e.localAddress, e.remoteAddress, message))
 }
 
 func (e *endpoint) startDeadPeerTimer() {

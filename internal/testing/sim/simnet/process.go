@@ -38,6 +38,8 @@ type Process struct {
 	// backlog holds the events that fell due while the process was paused.
 	backlog             []*event
 	isPaused, isCrashed bool
+	// isParked stops the callbacks as isPaused does, between two polls of an application.
+	isParked bool
 }
 
 // StartProcess starts a process at address. It panics if one is running there.
@@ -147,8 +149,20 @@ func (p *Process) Pause() { p.isPaused = true }
 // Resume ends a pause. Overdue timers run in order, and race with queued messages.
 func (p *Process) Resume() {
 	p.isPaused = false
+	p.releaseBacklog(p.world.Config.NetworkDelay.Minimum)
+}
+
+// SetParked stops or continues the callbacks of a client loop with an eventloop.TickSchedule. Overdue timers follow most queued messages.
+func (p *Process) SetParked(isParked bool) {
+	wasParked := p.isParked
+	if p.isParked = isParked; wasParked && !isParked {
+		p.releaseBacklog(p.world.Config.NetworkDelay.Maximum)
+	}
+}
+
+func (p *Process) releaseBacklog(delay time.Duration) {
 	for _, overdue := range p.backlog {
-		p.world.schedule(p.world.Config.NetworkDelay.Minimum, overdue)
+		p.world.schedule(delay, overdue)
 	}
 	p.backlog = nil
 	p.world.retryStalled()

@@ -165,7 +165,7 @@ func (w *World) runEvent(next *event) {
 		if process.isCrashed {
 			return
 		}
-		if process.isPaused {
+		if process.isPaused || process.isParked {
 			process.backlog = append(process.backlog, next)
 			return
 		}

@@ -25,7 +25,7 @@ const heapBytesPerWorker = 32 << 20
 
 type campaign struct {
 	checksOverload, hasRelays bool
-	hasDeltas                 bool
+	hasDeltas, hasTicks       bool
 	firstSeed, seedStep       uint64
 	seedCount, maxFailures    uint64
 	timeLimit                 time.Duration
@@ -52,6 +52,7 @@ func main() {
 	flag.BoolVar(&c.checksOverload, "overload", false, "run load spikes on finite hardware, instead of faults")
 	flag.BoolVar(&c.hasRelays, "relays", false, "connect most clients through relays, and add their faults")
 	flag.BoolVar(&c.hasDeltas, "deltas", false, "write edits of earlier values, which become delta records")
+	flag.BoolVar(&c.hasTicks, "ticks", false, "poll the clients from game loops that stall")
 	flag.Parse()
 
 	var err error
@@ -71,6 +72,9 @@ func main() {
 func (c *campaign) simulate(seed uint64, options sim.Options) sim.Result {
 	if c.checksOverload {
 		return sim.RunOverload(seed, options)
+	}
+	if c.hasTicks {
+		return sim.RunWithTicks(seed, options)
 	}
 	if c.hasDeltas {
 		return sim.RunWithDeltas(seed, options)

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+func TestSeedsWithGameLoopsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 40; seed++ {
+		require.NoError(t, RunWithTicks(seed, Options{}).Err, "go run ./internal/testing/sim/cmd/ringkv-sim -ticks -replay %d", seed)
+	}
+}
+
+func startTickRun(t *testing.T, interval time.Duration) (*latencyRun, []*gameLoop) {
+	r := startLatencyRun(t, latencySettings{nodeCount: 6, clientCount: 3, watchedClientCount: 2, keysPerClient: 20, valueBytes: 20, writesPerSecond: 300})
+	var loops []*gameLoop
+	for index, process := range r.processes {
+		r.views[index].SetTick(process.Now(), interval)
+		loops = append(loops, r.startGameLoop(process, r.sessions[index].GetTickSchedule(), interval))
+	}
+	return r, loops
+}
+
+// requireHonestLag runs for duration, and returns the highest lag of the first client. A write is saved within maxSaveTime of its
+// submission, so a view that lacks an older one must report that.
+func (r *latencyRun) requireHonestLag(duration, maxSaveTime time.Duration) (highestLag time.Duration) {
+	for end := r.Now() + duration; r.Now() < end; r.advanceTime(millisecond) {
+		for _, key := range r.keys {
+			if visibleCount, isWatched := key.visibleCounts[0]; isWatched && visibleCount < len(key.writeTimes) {
+				item, _ := r.views[0].Get(key.name)
+				require.GreaterOrEqual(r.t, item.Lag, r.Now()-key.writeTimes[visibleCount]-maxSaveTime, "key %s", key.name)
+			}
+		}
+		highestLag = max(highestLag, r.views[0].GetLag())
+	}
+	return highestLag
+}
+
+func TestStalledGameLoopKeepsItsLeaseAndNeverUnderstatesLag(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ interval, lease time.Duration }{
+		{33 * millisecond, 100 * millisecond}, {33 * millisecond, 2 * time.Second}, {time.Second, 100 * millisecond}, {time.Second, 2 * time.Second},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			r, loops := startTickRun(t, test.interval)
+			// The other clients are not polled, so that their writes are saved at once.
+			loops[1].stalledUntil, loops[2].stalledUntil = r.Now()+time.Hour, r.Now()+time.Hour
+			var leased *writer.Writer
+			r.sessions[0].GetTickSchedule().AddWaiter()
+			r.dispatchers[0].OpenWriter("leased", writer.Options{Lease: test.lease}, func(opened *writer.Writer, err error) {
+				require.NoError(t, err)
+				r.sessions[0].GetTickSchedule().RemoveWaiter()
+				leased = opened
+			})
+			r.waitUntil("the leased writer", func() bool { return leased != nil })
+			r.requireHonestLag(3*time.Second, 5*millisecond)
+			loops[0].stalledUntil = r.Now() + 6*time.Second
+			require.Less(t, r.requireHonestLag(9*time.Second, 5*millisecond), time.Second)
+			r.finish()
+			select {
+			case <-leased.Done():
+				t.Fatal("the writer has lost its lease")
+			default:
+			}
+		})
+	}
+}
+
+func TestPolledClientsLeaveOnlyAFailedNode(t *testing.T) {
+	t.Parallel()
+	r, _ := startTickRun(t, 33*millisecond)
+	r.advanceTime(2 * time.Second)
+	r.OnSend = func(_, _ string, message wire.Message) {
+		if pull, isPull := message.(*wire.FeedPull); isPull {
+			require.Less(t, pull.TransitTime, 3*millisecond, "the wait for a poll must not count as transit")
+		}
+	}
+	r.advanceTime(20 * time.Second)
+	r.OnSend = nil
+	for index, reader := range r.readers {
+		writes := r.dispatchers[index].GetStats()
+		require.Zero(t, reader.GetStats().SourceChanges)
+		require.Less(t, writes.Hedges, writes.SavedWrites/100)
+	}
+	r.requireLowLatency(3, r.machines[1].process.PowerOff)
+}
