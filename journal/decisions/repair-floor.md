@@ -1,4 +1,6 @@
-# A floor for repair, and no early spare for a dead node
+# A floor for repair
+
+[changes-at-peak.md](changes-at-peak.md) has the cause of the slow runs below, and brings the early spare back.
 
 ## Problem
 

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // In each seed one of four nodes lags for seconds while the load is at the cluster's capacity. In the last two it has other hardware.
@@ -16,4 +18,18 @@ func TestSaturatedLinksOfEqualNodesDemoteNoNode(t *testing.T) {
 			require.NoError(t, RunOverload(seed, Options{}).Err)
 		})
 	}
+}
+
+// The first of four nodes has flushes of 400 ms, and rightly loses its votes just before the spike.
+func TestSpikeBesideTheSparesOfASlowNodeKeepsItsRate(t *testing.T) {
+	t.Parallel()
+	const maxSeedCount = 20
+	_, load := drawOverloadSettings(1099)
+	var err error
+	for seed := uint64(1099); seed < 1099+maxSeedCount && err == nil; seed++ {
+		drawn, _ := drawOverloadSettings(seed)
+		drawn.nodeCount = len(load.hardware)
+		err = runOverload(drawn, load, Options{}).Err
+	}
+	knownissue.Expect(t, "the spike saved", func(t require.TestingT) { require.NoError(t, err) })
 }

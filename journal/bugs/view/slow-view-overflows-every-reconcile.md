@@ -15,7 +15,7 @@ So a dropped change is like one that waits. The view replaces such a stream once
 
 | option, none built | obstacle |
 |---|---|
-| Mark the changed slots in a bitmap, and send each whole | A node hides a tombstone from readers after 10 s, so it cannot name every key that a commit has deleted. The view would have to take an omitted key as absent, which needs a new message |
+| Mark the changed slots in a bitmap, and send each whole | A node hides a tombstone from readers after 10 s, so it cannot name every key that a commit has deleted. The view would have to take an omitted key as absent, which needs a new message. A second look found two more: a view can list a slot only by scanning its whole shard, and a relay cannot list one at all |
 | Use the node's budget of unsent changes instead of the limit for each stream | A few lines, and 2 million keys for one slow view. It only moves the limit |
 | Reconcile a part of the range at a time, and halve it after each overflow | Complete, but a partition's stream, watermark and listings all assume one span |
 

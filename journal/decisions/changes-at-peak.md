@@ -1,0 +1,59 @@
+# Resizes and second failures at peak
+
+## Problem
+
+A resize, a rolling restart and an export at peak had never run on an idle machine. Their goal for the worst second's visible p99 is 200 ms.
+The first runs gave 8.8 s for doubling and 8.3 s for halving, with the nodes on one disk. A slow disk had [cost up to 11 s](repair-floor.md#measurements), and a dead node's neighbor 2.7 s.
+In a stress test, 100 views of 40,000 keys on 1 Gbit/s lagged by 1 to 2.8 s while 6 nodes became 12.
+
+## A copy's queue in the log
+
+The simulator repeated the halving, with disks of 14 to 22 MiB/s. A write then took 1.5 s at its origin, and each retry waited as long again.
+A transfer kept 32 chunks of 256 KiB that were not durable, and a node receives three. **Votes wait in the same log, behind those 24 MiB.** The pacer limits a rate, starts at 256 MiB/s,
+reacts after 200 ms and has a floor, so it could not bound that queue. The slow disk's 11 s have the same signature: they began with the spares' copies, and with commits of up to 99 ms.
+
+The rule: a node's paced copies keep only as many chunks in flight as its disk syncs in twice its idle latency plus 10 ms. The limit follows from each chunk's sync by Little's law, and grows by at most one for each.
+
+| simulated; 6,300 writes/s, 3 of 6 nodes leave; worst second's p99 of saves, ms | 22 MiB/s | 14 MiB/s, until the load exceeds three disks | joining, 11 MiB/s |
+|---|---|---|---|
+| Before | 1,143 | 8,390 | 254 |
+| A window for transfers | 266 | 531 | 205 |
+| **And for a learner's fetches** | 153 | Not run | 94 |
+
+At 18 MiB/s the last step made it worse, from 200 to 352 ms, in the one seed that ran. `TestCopiesThatSaturateTheDisksDelayNoWriteForLong` has small ranges, which are fetched without a transfer: its slowest write took 1,141, 841 and 181 ms.
+
+| option | why not |
+|---|---|
+| A lower first rate, or a lower floor | No rate suits every disk, and the floor is what repairs 100 GB in 13 minutes |
+| Fewer copies at once | One transfer's 8 MiB is already 160 ms of a disk with 50 MB/s to spare |
+| Measure from the request, so that the source's queues count too | A source with a saturated CPU would hold a repair at one chunk for each round trip. The pacer already covers the source |
+| A second log for copies | Both would still share the device's queue |
+
+All four were rejected on paper. **The cost:** the [floor for repair](repair-floor.md) now holds only as far as the receiver's disk keeps up. A range without a quorum is still copied at full speed.
+
+## Views compared all keys at each step
+
+A view that moves asks its new source for the changes since its cursor. A node discarded that history for all of its slots whenever it gained or lost any, which a doubling does some 70 times.
+It now restarts the history only in the slots that it gains. A view also preferred the voter that had just joined, in whose log it had no cursor, and now takes one that it has a cursor for.
+
+| 100 views of 40,000 keys; one run each on a busy machine | 6 to 12 nodes: highest lag, MiB to clients | 12 to 6 |
+|---|---|---|
+| Before | 1,019 ms, 158 | 1,593 ms, 204 |
+| History by slots | 223 ms, 59 | 998 ms, 130 |
+| And the choice by cursor, at a load average of 85 | 500 ms, 65 | 858 ms, 108 |
+
+The remaining comparisons follow from ranges so small that all three voters change before the view gets a new cursor (simulated). A split or merge also restarts a view's streams, instead of keeping them until the new ones have reconciled.
+That is the probable cause of a doubling's worst second, which is its first, with a lag of 500 ms. Neither was changed.
+
+## An early spare for a dead node
+
+It was [built and removed](repair-floor.md#an-early-spare-for-a-dead-node-built-and-not-kept), because its copies cost the first fault up to 1.5 s. That cost was the queue above, so it is back, with two limits.
+A range of under 64 MiB gets none, since a second failure stops it for only a quarter of a second. That also left the eight tests that had failed with it unchanged. And an overloaded node is no spare.
+
+It helps where a copy is short. A range of 35 GB gets its spare after 140 s, and a second failure before the end of that copy still waits for the rest.
+The price is three copies, and their swaps back, for every outage of over 3 s in a cluster with little data.
+
+## Wrong guesses
+
+- I took the falling staircase in the timeline, 8, 7, 6 s and so on, for one hot key that starved. It was many keys: each retry went to the back of its client's queue. A retry now keeps its position.
+- Five of the first eight runs lost 21 to 54% of their CPU time to the host, and no later one did, once 40 GB of the machine's fresh memory had been written first. So the 8 s above overstate what the window gains. The measurements have a fair comparison.
