@@ -34,6 +34,8 @@ const (
 	// A voter that logs at most 1/entryRateRatio of another's entries is slower. At equal speed it may log only half,
 	// since a fetched record takes one entry, and a proposed one takes two.
 	entryRateRatio = 3
+	// A voter that lags, and stalls for over minSlowStall and delayRatio times as long as another, is slower. A CPU quota stalls for up to 100 ms.
+	minSlowStall = 50 * time.Millisecond
 	// minRelativeLag is twice the lag of an idle voter, which pulls 5 times a second.
 	minRelativeLag = 400 * time.Millisecond
 )
@@ -54,6 +56,9 @@ type lagDetector struct {
 	// findReport returns the recent report of a node with its admitted disk, or nil.
 	findReport func(ring.NodeID) *Report
 	nodes      map[ring.NodeID]*lagHistory
+	// judgedNodes holds the nodes whose delay the leader has learned since startedAt.
+	judgedNodes map[ring.NodeID]bool
+	startedAt   time.Duration
 	// degradedSince has, by epoch, the start of the present lag or overload in each range with two usable voters.
 	degradedSince map[uint64]time.Duration
 	copies        map[ring.NodeID]*copyProgress
@@ -61,7 +66,9 @@ type lagDetector struct {
 }
 
 func newLagDetector(config *Config, findReport func(ring.NodeID) *Report) *lagDetector {
-	return &lagDetector{config: config, findReport: findReport, nodes: map[ring.NodeID]*lagHistory{}}
+	return &lagDetector{
+		config: config, findReport: findReport, nodes: map[ring.NodeID]*lagHistory{}, judgedNodes: map[ring.NodeID]bool{}, startedAt: config.Loop.Now(),
+	}
 }
 
 // findUsableReport is findReport for a node whose lag no other rule explains. A stalled disk may only be a very slow one.
@@ -151,9 +158,14 @@ func (d *lagDetector) updateHistories(current *placement.Placement) {
 			if history.lastAt, history.lastDelay = now, delay; history.since == 0 {
 				history.since = now
 			}
+			if !d.judgedNodes[id] {
+				// A slow node needs seconds to find a new leader, and its first report shows for how long it has lagged.
+				history.since = max(d.startedAt, now-max(delay-placement.MaxHealthyLag, 0))
+			}
 		} else if history := d.nodes[id]; history != nil {
 			history.since = 0
 		}
+		d.judgedNodes[id] = true
 	}
 	if id := current.FindLaggingNode(); id != 0 {
 		history := d.ensureHistory(id)
@@ -257,7 +269,7 @@ func (d *lagDetector) isSlowerThanOthers(current *placement.Placement, id ring.N
 }
 
 func isSlower(report, other *Report) bool {
-	return report.StallTime > max(minRelativeLag, delayRatio*other.StallTime) || entryRateRatio*report.EntryRate <= other.EntryRate
+	return report.StallTime > max(minSlowStall, delayRatio*other.StallTime) || entryRateRatio*report.EntryRate <= other.EntryRate
 }
 
 // canOthersReplace reports whether each range that needs the vote of id has two other voters that are current, and can take its clients.

@@ -237,6 +237,19 @@ func TestNewLeaderContinuesTheHoldOfADemotedNode(t *testing.T) {
 	require.InDelta(t, 12, c.measureTimeUntilVote(c.slow).Seconds(), 2)
 }
 
+func TestNewLeaderCountsTheLagBeforeTheFirstReportOfANode(t *testing.T) {
+	c := startLagCluster(t)
+	previous := c.getLeader()
+	c.slow.lag = testLag
+	c.slow.process.Pause()
+	previous.crash()
+	require.True(t, c.world.RunUntil(5*time.Second, func() bool { return c.getLeader() != nil }))
+	previous.start()
+	c.world.RunFor(2 * time.Second)
+	c.slow.process.Resume()
+	require.True(t, c.world.RunUntil(1800*time.Millisecond, func() bool { return c.getLeader().controller.GetLaggingAddress() == c.slow.address }))
+}
+
 func TestLaggingNodeCanLeaveOrBeMaintained(t *testing.T) {
 	for _, action := range []wire.Action{wire.ActionLeave, wire.ActionStartMaintenance} {
 		c := startLagCluster(t)
