@@ -94,7 +94,8 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [catch-up.md](decisions/catch-up.md) | Transfers and their pacing | |
 | [secondary-paths.md](decisions/secondary-paths.md) | Restart, cleaning and the first range copy | Its range copy and pacing, by [catch-up.md](decisions/catch-up.md) |
 | [lagging-voters.md](decisions/lagging-voters.md) | Demoting a voter that cannot keep up | |
-| [repair-floor.md](decisions/repair-floor.md) | A floor for repair, and no early spare for a dead node | |
+| [repair-floor.md](decisions/repair-floor.md) | A floor for repair | |
+| [changes-at-peak.md](decisions/changes-at-peak.md) | Resizes and second failures at peak: the queue of a copy, the history for views, an early spare | |
 | [scale.md](decisions/scale.md) | What 60 and 1,000 nodes broke | |
 | [thousand-machines.md](decisions/thousand-machines.md) | Formation, mass joins and a change of leader on 1,000 small machines | |
 

@@ -37,7 +37,11 @@ A closed loop of 48 writes saturates the links without waiting for admission, so
 | The others' queueing delay | Rejected from the traces: it was 15 ms there, and is 5 to 10 ms in a real cluster at peak with room to spare |
 
 The cost: a node that carries over about two thirds of its load keeps its votes however it lags, as does one whose link only has a long delay. If its neighbor then dies, the range runs at that node's speed until the spare for two lagging voters has joined.
-In seed 1099 the demotion is right, since that node's flushes take 400 ms. The three others are limited by their CPUs, so 75% is the most that they can save, and they saved 74% beside the copies.
+In seed 1099 the demotion is right, since that node's flushes take 400 ms. The three others are limited by their CPUs, so 75% is the most that they can save, and they saved 66 to 74% beside the copies, which is a known issue.
+
+**A slow leader took 10.6 s** in a traced run with 4% of a CPU. It lost its role after 4 s, needed 3 s to report to its successor, and was then observed for 3 s more, so the demotion came after the fault had ended.
+A new leader now counts the lag that a node's first report shows, back to its own start. That node also logged three quarters as many entries as the others, with a lag of 8 s, and only its pauses of 300 to 700 ms showed it to be slower. So their limit fell from 400 to 50 ms.
+A node that is demoted as its fault ends keeps `status` unhealthy for the 30 s of its hold, although its ranges have three voters. The benchmark counts that as a `convergence_timeout`.
 
 ## Wrong guesses
 
