@@ -310,3 +310,36 @@ func TestARelayDialsOnlyTheMembersOfTheRing(t *testing.T) {
 		require.ErrorContains(t, cause, "has no node at that address")
 	})
 }
+
+// A client cannot tell a lost record from one of the new incarnation, so it would keep it over the recovered one, whose version is lower.
+func TestARelayServesNoRecordThatARecoveryHasLost(t *testing.T) {
+	runWithRelays(t, 1, relay.Config{}, func(r *relayRun) {
+		s, keys := &scenario{cluster: r.cluster, t: t}, []string{"key/0"}
+		voters := r.listVoters(keys[0])
+		r.saveKeys(keys, []byte("recovered"))
+		_, earlier := r.startReader("key/")
+		r.advanceTime(time.Second)
+		r.stopNode(voters[2], killProcess)
+		r.saveKeys(keys, []byte("lost"))
+		r.requireWithin(time.Second, "the last write", func() bool { return hasValues(earlier, keys, []byte("lost")) })
+		s.destroyMachine(voters[0])
+		s.destroyMachine(voters[1])
+		r.startNode(voters[2])
+		r.advanceTime(5 * time.Second)
+		request := s.recoverWithout(true, voters[0], voters[1])
+		r.requireWithin(time.Minute, "three voters", func() bool { return len(r.listVoters(keys[0])) == ring.ReplicaCount })
+		// The relay gets the new ring, but cannot reload the key.
+		r.Partition(r.listRelayAddresses(), r.listVoterAddresses(keys[0]))
+		s.resumeAfter(request, true)
+		r.advanceTime(5 * time.Second)
+
+		later := r.startClient().reader.NewView(view.Options{})
+		later.Watch(keys, func(error) {})
+		r.advanceTime(3 * time.Second)
+		require.False(t, hasValues(later, keys, []byte("lost")))
+		r.Heal()
+		for _, watching := range []*view.View{earlier, later} {
+			r.requireWithin(20*time.Second, "the recovered value", func() bool { return hasValues(watching, keys, []byte("recovered")) })
+		}
+	})
+}
