@@ -112,6 +112,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} repaired corrupt values."
           description: "Run ringkv verify, and check or replace its disk."
+      # The second term covers a job whose workers have all stopped within a day.
+      - alert: RingkvArchiveIsBehind
+        expr: min by (job) (ringkv_archive_cut_age_seconds) > 60 or (count by (job) (last_over_time(ringkv_archive_cut_age_seconds[1d])) unless on (job) ringkv_archive_cut_age_seconds)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive of {{ $labels.job }} gets no cuts, so the latest writes are only in the cluster."
+          description: "Start the workers, or read the coordinator's log, which names the cause."
       - alert: RingkvCredentialExpires
         expr: ringkv_credential_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h

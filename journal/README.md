@@ -109,6 +109,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [activity.md](decisions/activity.md) | Top keys, clients and the status page | |
 | [backup-and-verify.md](decisions/backup-and-verify.md) | Verification, import and the first export | Its export, by [consistent-backup.md](decisions/consistent-backup.md) |
 | [consistent-backup.md](decisions/consistent-backup.md) | Backups as a consistent cut | |
+| [archive-cuts.md](decisions/archive-cuts.md) | Cuts by markers, change sets, and the archive's workers | |
 | [archive-storage.md](decisions/archive-storage.md) | The archive's objects, their merging and deletion, and restores | |
 | [agent.md](decisions/agent.md) | The agent's RESP server | |
 | [agent-replies.md](decisions/agent-replies.md) | The agent's memory, speed and client-side caching | |

@@ -76,7 +76,7 @@ intent to a client. An abort follows a chosen witness, after which no quorum can
 - **A view** publishes an update's grouped records under a sequence lock, which `AppendItems` and `Changes` check. While it reconciles with a new source it keeps them back.
   An own commit, or own write of a grouped key, is published at once if the view has each member's previous version, and otherwise the call waits for the stream. A plain read never updates a grouped key in a view.
 - **A backup** first pauses commits, and a snapshot in which some key's newest record is an intent is invalid. Any two valid snapshots then have every
-  committed member and no other, so an export may change its voters within a slot.
+  committed member and no other, so an export may change its voters within a slot. [archive-cuts.md](archive-cuts.md) has since replaced the pause.
 
 ### After a purge
 

@@ -40,3 +40,17 @@ tests:
       - expr: ALERTS
         eval_time: 3m
         exp_samples: [{labels: 'ALERTS{alertname="RingkvNodeCannotKeepUp", alertstate="firing", job="ringkv", node="c:7000", severity="warning"}', value: 1}]
+  - name: one current worker suffices for an archive, and none does not
+    interval: 1m
+    input_series:
+      - {series: 'ringkv_ready{job="ringkv", instance="a"}', values: 1x10}
+      - {series: 'ringkv_archive_cut_age_seconds{job="ringkv-archive", instance="b"}', values: 1 1 1 1 stale}
+      - {series: 'ringkv_archive_cut_age_seconds{job="ringkv-archive", instance="c"}', values: 100+60x5 stale}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 3m}
+      - expr: ALERTS
+        eval_time: 5m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvArchiveIsBehind", alertstate="firing", job="ringkv-archive", severity="critical"}', value: 1}]
+      - expr: ALERTS
+        eval_time: 9m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvArchiveIsBehind", alertstate="firing", job="ringkv-archive", severity="critical"}', value: 1}]

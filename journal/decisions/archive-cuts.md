@@ -1,0 +1,78 @@
+# The archive's cuts
+
+[archive-storage.md](archive-storage.md) covers the bucket. This page covers how twice a second the workers get the difference between two consistent cuts.
+
+## The problem
+
+A restore to a point in time and a change stream both need states with whole commits, and with no write whose cause is missing: a payee's credit without the payer's debit
+creates gold. `export` had such a cut, but paid for it by pausing commits and holding every node's input. The main job must not wait for the archive, and must not fill up without it.
+
+## Options
+
+The first row was measured on an instrumented 0.4, and the others were compared on paper.
+
+| option | why not |
+|---|---|
+| `export`'s cut, twice a second | Every node waits for the slowest. The hold took 3 ms on 6 nodes and 31 ms on 30 starved ones. One node that stalled raised the p99 of commits from 39 to 141 ms |
+| An epoch in each record, as in Silo or in resolved timestamps | A pull can skip the last version of an epoch, so it needs several versions of a key, and a rule for closing an epoch |
+| A view with a durable cursor | It has no order between keys, and misses a delete that was purged |
+| Shipping the nodes' logs | There are three, with records that were never saved, and 256 MiB last 5 s at a million writes a second |
+| A table of changes in the cluster | It doubles the writes, and an outage of the bucket fills the cluster |
+| Lai and Yang's marker on every connection | Chosen. No record, log entry or Paxos message changes, and nothing waits |
+
+## The rules
+
+1. **Marker.** Each process has a cut number. The transport sends it before a connection's next message whenever it has risen, and adopts a higher one before it delivers the next.
+   A node then logs the number and opens a snapshot. So no message that was sent after one snapshot arrives before another.
+2. **Validity.** A snapshot is valid for a slot once it is durable, and each pending record of the slot, or a later one of its generation, is saved there. An intent also needs its next member.
+3. **Cut.** For each key, the newer record in the valid snapshots of two voters of one epoch.
+4. **Difference.** The keys that either voter has saved since the last published cut, or has pending, are read from both. If fewer than two have voted and kept that set since, the range's headers are compared with the archive's.
+5. **Publication.** One conditional write. Each round has a number that was never used.
+
+A model of these rules, with 3 ranges, had no violation in 50,000 seeds. It had no changes of voters, no real recovery of commits and one coordinator.
+
+## What changed on the way
+
+| first plan | what was built, and why |
+|---|---|
+| The number is the coordinator's writer epoch and a counter. A node that meets an unknown epoch from a client holds that connection, and asks the controller | A counter and a random nonce. A cut needs only that its number is new, and the nonce gives that even with two coordinators. No announcement, held input or controller call remains. A false number costs one round, since the coordinator continues above it. Only exhausting the counter would be fatal, so a credential of a client may raise it by 2^24 at a time |
+| Validity for a whole range | For each slot. With two writers that fought over 20 keys of a 0.4 cluster, two or more nodes were invalid at 5 of 115 instants. 60 such ranges would fail nine rounds in ten (computed). Now two voters must be invalid in the same slot |
+| One set of changed keys, as a Go map | Up to three B-trees, one for each interval. A page of a map of a million keys, after an outage, needs a sort that stalls the loop. A published interval is dropped in constant time. While rounds fail, the last tree goes on, so a key is held at most three times |
+| A key is listed when it is appended or marked saved | Only when its saved record changes, which halves the inserts. The pending keys come from the snapshot |
+| Every change in the store is listed | Only in slots where the node votes. A learner's copy would otherwise fill the set, and upload the range again |
+| One worker holds a fenced name | The oldest ephemeral key is the coordinator. Nothing depends on there being only one |
+| Fixed shards | Equal shares of the ring, for whichever workers run. The coordinator writes a share itself if its worker is late |
+
+A lossy `recover` leaves ranges empty or stale, and a cut would turn that into deletes in the best remaining copy. So a held cluster opens no snapshot for a marker, and a new incarnation compares every range.
+
+**`export`** keeps its hold, which also orders writes that only an outside channel relates. Rule 2 replaced its pause of commits, and also keeps out a write that never took effect.
+That costs one case: an export now waits for a pending record that its range cannot settle. Nodes of 0.4 omit a range that has an intent, so without the pause they are exported only between commits.
+
+## Wrong guesses
+
+- I meant to find a key's first change in an interval from the 32 low bits of its last log entry, which the index has already. They wrap within a day, and would have hidden about one write to an old key in 170,000.
+- I expected an insert into a tree of 25,000 keys to take 0.2 µs. It took 1.4 µs, 2.2% of a node's CPU, since the tree had left the cache between two writes. Sorted batches of 512 brought it below 0.5%.
+- The planted defect "a snapshot omits pending records" survived 300 seeds and every directed test once rule 2 existed: by the time of a read they are saved. It now also skips the wait.
+
+## Checks
+
+| check | result |
+|---|---|
+| The simulator, with one or two coordinators that stall, fail rounds and restart, under all its faults | 1,500 seeds with 37,544 cuts and 1,672 resyncs, no failure. After each run, a lossy recovery included, the archive equals the voters |
+| 19 planted defects, and 5 that backups share. They include each of the model's 13 variants | All are caught: 12 by the first 300 seeds, and 12 by directed tests. 300 seeds did not catch a missing marker, which needs two ranges that only a client connects |
+| `TestEveryCutUnderFaultsConservesGold -archive-cuts 10000`: 6 to 8 nodes, 3 agents, a relay and 3 workers, as processes | 10,038 cuts with changes through 253 kills, pauses and joins, with 37 resyncs. Each had whole commits, and no credit without its debit. It has no partitions |
+| A cluster of 0.4 with 1.5 million keys, upgraded one node at a time beside a worker and an agent of 0.4 | Both releases' `export` worked in the mixed cluster, which was idle. The worker waited for the last node, and the old agent's writes were archived |
+
+## Cost
+
+On a busy 32-core virtual machine, one run each:
+
+| | result |
+|---|---|
+| Profile of 6 nodes at 15,000 writes/s of `helmsgate-small`, archive off | 0.2% of their CPU is the checks for a marker and for a change set |
+| The same, archive on | Pages 1.4%, copies of overwritten headers 0.6%, the change set under 0.5%, beside the system calls that send the pages |
+| The worker in that run | 14.6 s of CPU for 306,000 changes and 877 MB of files. Three quarters of it is zstd |
+| Age of the last cut, with 100 ms added to each round trip to MinIO; 2 workers, 13,000 changes/s of 1 KB, 859 samples | 0.60 s at the median and 0.88 s at most. A round took 0.35 s |
+| A killed coordinator | The age reached 2.7 s at the last sample before the next cut |
+| The first cut of 1.5 million keys of 100 bytes, from the disk | 14 s, and `export` 11 s. As a resync against an empty archive it took over 20 s, since it fetched one page of values at a time |
+| A resync of those keys after all nodes were killed | Under 3 s, and it stored nothing |
