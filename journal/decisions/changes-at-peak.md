@@ -53,7 +53,27 @@ A range of under 64 MiB gets none, since a second failure stops it for only a qu
 It helps where a copy is short. A range of 35 GB gets its spare after 140 s, and a second failure before the end of that copy still waits for the rest.
 The price is three copies, and their swaps back, for every outage of over 3 s in a cluster with little data.
 
+## Measurements
+
+`--load-factor 3` on an idle 32-vCPU virtual machine, with all nodes on one disk or in a tmpfs. Each row is **one run**, of 18 to 35 s, and the figure is the worst second's visible p99 over all keys.
+No run had a failed read or write, or a violation. "Window" has the window for transfers and the early spare, but not the later changes.
+
+| workload | data | before: ms, steal | window: ms, steal |
+|---|---|---|---|
+| `peak-double` | disk | 8,847, 27% | 111, 2% |
+| | tmpfs | 4,653, 45% | 80, 0% |
+| `peak-double-many-keys` | tmpfs | 635, 47% | 101, 0% |
+| `peak-halve` | disk | 8,290, 54% | 67, 0% |
+| `peak-rolling-restart` | disk | 44, 0% | |
+| `peak-backup` | disk | 249, 21% | |
+| `peak-rack-loss` | tmpfs | 243 in the first second, and then at most 27; 2% | |
+| `peak-slow-disk` | tmpfs | 88, 0% | |
+| `peak-slow-disk-then-neighbor` | tmpfs | | 90, 216 after the kill, and 1,049 while both nodes returned; 0% |
+| `peak-kill-then-neighbor` | disk | | 28, and 34 after the kill; 0% |
+
+With a slow disk, every node's writes pass through a loop device and FUSE, in the benchmark's process. The 1,049 ms came with nine copies at once, and were not traced.
+
 ## Wrong guesses
 
 - I took the falling staircase in the timeline, 8, 7, 6 s and so on, for one hot key that starved. It was many keys: each retry went to the back of its client's queue. A retry now keeps its position.
-- Five of the first eight runs lost 21 to 54% of their CPU time to the host, and no later one did, once 40 GB of the machine's fresh memory had been written first. So the 8 s above overstate what the window gains. The measurements have a fair comparison.
+- Five of the first eight runs lost 21 to 54% of their CPU time to the host, and no later one did, once 40 GB of the machine's fresh memory had been written first. So the 8 s above may overstate what the window gains.
