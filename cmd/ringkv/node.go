@@ -17,7 +17,6 @@ func newNodeCommand() *cobra.Command {
 	var config server.Config
 	var logging logFlags
 	var credentialsPath string
-	var batchInterval time.Duration
 	command := &cobra.Command{
 		Use:   "node --data-dir DIR --listen HOST:PORT --join HOST:PORT,...",
 		Short: "Run a storage node",
@@ -30,9 +29,6 @@ node and stop it.`,
 			trimPadding(&config.ListenAddress, &config.AdvertiseAddress, &config.FormerAddress, &config.HTTPAddress, &config.Rack)
 			if config.ReplaceAfter == 0 {
 				return errors.New("--replace-after is 0, expected a positive duration")
-			}
-			if command.Flags().Changed("batch-interval") {
-				config.BatchInterval = &batchInterval
 			}
 			if config.Logger, err = logging.newLogger(); err != nil {
 				return err
@@ -57,8 +53,9 @@ node and stop it.`,
 	flags.Var(newByteCountValue(&config.LogRetentionBytes), "log-retention-bytes", "size of the log from which a lagging replica can catch up (default 256MiB)")
 	flags.Var(newByteCountValue(&config.CacheBytes), "cache-bytes", "size of the value cache (default 128MiB)")
 	flags.Var(newByteCountValue(&config.MemoryBytes), "memory-bytes", "memory limit of the node, at least 256MiB (default: that of its cgroup, or the machine's memory)")
-	flags.DurationVar(&batchInterval, "batch-interval", 0,
-		"time for which client requests collect into one batch, which saves CPU and adds half of it to latency (default: 0 to 3ms, by load)")
+	// A node that is upgraded with its flags of 0.4 must still start.
+	flags.Duration("batch-interval", 0, "")
+	_ = flags.MarkDeprecated("batch-interval", "it has no effect, since a node batches only as much as its load requires") // fails only for an unknown flag
 	flags.StringVar(&config.FormerAddress, "moved-from", "",
 		"former `HOST:PORT` of a node that has moved together with others, or \"any\"; confirms that no other copy of --data-dir ever starts")
 	addCredentialsFlag(flags, &credentialsPath)

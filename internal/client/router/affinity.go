@@ -2,11 +2,11 @@ package router
 
 import "time"
 
-// A busy node sends a packet to each of its views in every cycle. A client that writes to its views' source gets its replies in those
+// A busy node sends a packet to each of its views in every batch. A client that writes to its views' source gets its replies in those
 // packets, and the other voters send it none. That costs each origin exchanges with four neighbors instead of two, which pays only in a
 // small, busy cluster. See journal/decisions/saturation.md.
 const (
-	// minAffinityRatePerNode is the requests a second, for each node of the ring, from which the nodes probably run in cycles.
+	// minAffinityRatePerNode is the requests a second, for each node of the ring, from which the nodes probably have a batch interval.
 	minAffinityRatePerNode = 150
 	// A client with more than maxAffinityRate requests a second fills a packet to every voter, and would overload one.
 	maxAffinityRate = 6000

@@ -64,8 +64,8 @@ type Config struct {
 	Replica Replica
 	// ScanSpan, unless nil, replaces Store.ScanKeys. It may omit the keys outside span.
 	ScanSpan func(span ring.Span, startKey string, visit func(key string, slot ring.Slot, state record.State) bool)
-	// Batcher may be nil.
-	Batcher Batcher
+	// GetBatchInterval, unless nil, returns the time between two reads of the clients' connections.
+	GetBatchInterval func() time.Duration
 	// OnDelivery and OnRead, unless nil, see each record that is being sent to a view, and in answer to a plain read.
 	OnDelivery, OnRead func(connection eventloop.Connection, key string, byteCount int)
 

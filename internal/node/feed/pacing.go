@@ -18,18 +18,9 @@ const (
 	maxDeliveryGap    = 17 * time.Millisecond
 	// A change after idleGapCount gaps without one leaves at once.
 	idleGapCount = 2
-	// batchesPerGap is the ratio of the gap to the node's batch interval, which saves packets between nodes.
-	batchesPerGap = 5
 	// medianStep is the most by which one sample moves Feed.medianQueueDelay, which stays within maxQueueDelay of zero.
 	medianStep, maxQueueDelay = 100 * time.Microsecond, 4 * time.Millisecond
 )
-
-// Batcher is the part of a node's loop that collects the requests of clients.
-type Batcher interface {
-	GetBatchInterval() time.Duration
-	// SetNetworkInterval sets a lower limit on an automatic interval, for a few seconds.
-	SetNetworkInterval(interval time.Duration)
-}
 
 // computeQueueDelay returns the part of roundTrip that the distance of c does not explain. It is negative on a fast network.
 func (c *client) computeQueueDelay(roundTrip time.Duration) time.Duration {
@@ -44,10 +35,9 @@ func (f *Feed) addRoundTrip(c *client, sample time.Duration) {
 		c.shortestRoundTrip = path.ShortestRoundTrip
 		c.loadWindow.observeRetransmissions(path.RetransmissionCount, f.loop.Now())
 	}
-	if batcher := f.config.Batcher; batcher != nil {
-		// The node's own batching has delayed the client's last message by half an interval, and the batch by a quarter.
-		sample -= batcher.GetBatchInterval() * 3 / 4
-		batcher.SetNetworkInterval(f.computeDeliveryGap(f.medianQueueDelay) / batchesPerGap)
+	if f.config.GetBatchInterval != nil {
+		// The node's own batching has delayed the client's last message by half an interval.
+		sample -= f.config.GetBatchInterval() / 2
 	}
 	delay := min(max(c.computeQueueDelay(sample), -maxQueueDelay), maxQueueDelay)
 	f.medianQueueDelay += min(max(delay-f.medianQueueDelay, -medianStep), medianStep)

@@ -29,8 +29,6 @@ import (
 const (
 	// drainPeriod lets appended writes finish, and exceeds the 200 ms between an idle view's pulls.
 	drainPeriod = 300 * time.Millisecond
-	// maxBatchInterval is well under the silence after which clients leave a node.
-	maxBatchInterval = 20 * time.Millisecond
 )
 
 // Config configures a Server. Zero tuning fields select the defaults of the node.
@@ -55,8 +53,6 @@ type Config struct {
 	TombstoneRetention time.Duration
 	// MemoryBytes is what the queues, caches and index of the node must fit in. Zero gives each its own default.
 	MemoryBytes int64
-	// BatchInterval is the time between two reads of the clients' sockets. If nil, the node chooses it from its load.
-	BatchInterval *time.Duration
 	// SegmentBytes has no flag. It keeps the data directories of test fixtures small.
 	SegmentBytes int64
 
@@ -121,7 +117,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 }
 
 func (s *Server) openNode(ctx context.Context) error {
-	s.loop.SetBatchInterval(s.config.BatchInterval)
+	s.loop.EnablePacing()
 	recorder := newActivityRecorder(s.loop, s.getPageURL())
 	opened, err := node.New(node.Config{
 		Loop:                s.loop,
@@ -134,7 +130,7 @@ func (s *Server) openNode(ctx context.Context) error {
 		ClusterID:           s.config.ClusterID,
 		Logger:              s.config.Logger,
 		MaxClients:          s.descriptors.clientCount,
-		Feed:                feed.Config{Batcher: s.loop, OnDelivery: recorder.deliveries.AddRecord, OnRead: recorder.reads.AddRecord, Limits: s.memory.feed},
+		Feed:                feed.Config{GetBatchInterval: s.loop.GetBatchInterval, OnDelivery: recorder.deliveries.AddRecord, OnRead: recorder.reads.AddRecord, Limits: s.memory.feed},
 		Replica:             replica.Config{Admission: s.memory.admission},
 		CheckStoredNode:     func(stored *ring.Ring, diskID uint64) error { return s.checkMove(ctx, stored, diskID) },
 		AuthorizeChannels:   s.authorize,
@@ -252,9 +248,6 @@ func (c *Config) validate() error {
 	}
 	if c.MemoryBytes != 0 && c.MemoryBytes < MinMemoryBytes {
 		return fmt.Errorf("--memory-bytes is %d, expected at least %d MiB", c.MemoryBytes, MinMemoryBytes>>20)
-	}
-	if c.BatchInterval != nil && (*c.BatchInterval < 0 || *c.BatchInterval > maxBatchInterval) {
-		return fmt.Errorf("--batch-interval is %v, expected 0 to %v", *c.BatchInterval, maxBatchInterval)
 	}
 	if c.HTTPAddress != "" {
 		if err := c.Credentials.CheckListenAddress(c.HTTPAddress, c.IsInsecure); err != nil {

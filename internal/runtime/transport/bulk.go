@@ -100,7 +100,7 @@ func (c *Connection) handleAcknowledgement(byteCount int) {
 	if byteCount == 0 {
 		return
 	}
-	bulk.cycle = c.loop.getCycle()
+	bulk.batchInterval = c.loop.GetBatchInterval()
 	bulk.handleAcknowledgement(byteCount, readClock(), bulk.getUnsentBytes() > 0)
 	c.scheduleFlush()
 }

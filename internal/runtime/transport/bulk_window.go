@@ -31,8 +31,8 @@ type bulkWindow struct {
 	inFlight                  deque.Deque[burst]
 	windowBytes               int
 	shortestRoundTrip         time.Duration
-	// cycle is that of the loop, which adds to every round trip.
-	cycle time.Duration
+	// batchInterval is the loop's, whose saturation adds to every round trip.
+	batchInterval time.Duration
 	// The path has recently taken burstTime for burstBytes, in the mean over bursts.
 	burstTime  time.Duration
 	burstBytes int64
@@ -78,7 +78,7 @@ func (w *bulkWindow) handleAcknowledgement(byteCount int, now time.Duration, has
 	if isWindowQueued && roundTrip > w.shortestRoundTrip+bulkDelayTarget {
 		w.windowBytes = max(w.windowBytes-byteCount/2, minBulkWindowBytes)
 	} else if hasBacklog && w.burstBytes > 0 {
-		limit := min(baseBulkWindowBytes*(1+int64((w.shortestRoundTrip+w.cycle)/bulkWindowStep)), maxBulkWindowBytes)
+		limit := min(baseBulkWindowBytes*(1+int64((w.shortestRoundTrip+w.batchInterval)/bulkWindowStep)), maxBulkWindowBytes)
 		w.windowBytes = min(w.windowBytes+byteCount, int(limit))
 	}
 }

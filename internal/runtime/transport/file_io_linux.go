@@ -24,8 +24,6 @@ type fileQueue struct {
 	// ring is created for the first request. It stays nil if isRefused.
 	ring      *uring.Ring
 	isRefused bool
-	// descriptor is one more than that of ring, or zero. The poller reads it between batches.
-	descriptor atomic.Int32
 	// requests is indexed by ID, and keeps the buffers that the kernel uses reachable.
 	requests []eventloop.FileRequest
 	freeIDs  []uint64
@@ -67,7 +65,6 @@ func (p *epollPoller) openFileQueue() bool {
 		return false
 	}
 	q.ring, q.requests = ring, make([]eventloop.FileRequest, maxFileRequests)
-	q.descriptor.Store(int32(ring.GetDescriptor()) + 1)
 	for id := range uint64(maxFileRequests) {
 		q.freeIDs = append(q.freeIDs, id)
 	}

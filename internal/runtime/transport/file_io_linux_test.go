@@ -2,7 +2,6 @@ package transport
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -67,25 +66,6 @@ func TestFileIOCompletesOnTheLoop(t *testing.T) {
 	}
 	require.ErrorIs(t, runRequest(false, read, 3*blockBytes), eventloop.ErrIncomplete, "read past the end")
 	require.ErrorIs(t, runRequest(true, written, -blockBytes), unix.EINVAL)
-}
-
-func TestFileIOCompletesBetweenCycles(t *testing.T) {
-	file, loop, results := openDirectFile(t), startLoopWithFileIO(), make(chan error, 1)
-	defer loop.Close()
-	poller, startRequest := loop.poller.(*epollPoller), func() {
-		loop.StartFileIO(eventloop.FileRequest{File: file, IsDurableWrite: true, Buffer: vfs.NewBuffer(4096, 4096), Done: func(err error) { results <- err }})
-	}
-	// The first request creates the ring. The poller then stops watching it, so that only sleepUntil can end the second.
-	loop.Call(startRequest)
-	require.NoError(t, <-results)
-	loop.Call(func() {
-		_ = unix.EpollCtl(poller.epollDescriptor, unix.EPOLL_CTL_DEL, poller.files.ring.GetDescriptor(), nil)
-		startRequest()
-	})
-	for len(results) == 0 {
-		poller.sleepUntil(readClock() + time.Millisecond)
-	}
-	require.NoError(t, <-results)
 }
 
 func TestWaitForFileIOEndsEveryRequest(t *testing.T) {

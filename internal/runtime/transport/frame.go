@@ -117,12 +117,7 @@ func (c *Connection) deliverMessage(encoded []byte) {
 	case *wire.Refusal:
 		c.refusal = fmt.Errorf("%w: %s", ErrRefused, m.Reason)
 	}
-	switch m := wire.Unwrap(message).(type) {
-	case *wire.Write:
-		c.loop.pacer.recordCount++
-	case *wire.Exchange:
-		c.loop.pacer.recordCount += len(m.Proposals)
-	case *wire.Hello:
+	if _, isHello := wire.Unwrap(message).(*wire.Hello); isHello {
 		c.markClient()
 	}
 	c.handler.HandleMessage(c, message)

@@ -55,8 +55,7 @@ func (p *epollPoller) servePacedSockets() {
 	interval := p.loop.GetBatchInterval()
 	isWatched := eventCount == 0 || interval == 0 || paced.hasBacklog
 	if !isWatched {
-		// The timer runs in the cycle that is nearest to the end of the interval.
-		p.loop.runAfterBatchStart(interval-p.loop.getCycle()/2, paced.onTimer)
+		p.loop.After(p.loop.pacer.batchStart+interval-readClock(), paced.onTimer)
 	}
 	p.watchPacedSockets(isWatched)
 }

@@ -7,44 +7,45 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-func TestIntervalAndCycleFollowTheWriteRate(t *testing.T) {
-	loop, now := &Loop{pacer: pacer{isAutomatic: true}}, time.Duration(0)
-	runForOneSecond := func(writesPerMillisecond int) []time.Duration {
-		for end := now + time.Second; now < end; now += time.Millisecond {
-			loop.pacer.recordCount += ring.ReplicaCount * writesPerMillisecond
-			loop.pacer.recordBatch(now)
+func TestBatchIntervalIsTheShortestThatAvoidsSaturation(t *testing.T) {
+	loop, now := &Loop{}, time.Duration(0)
+	// A batch takes fixedCost, and workShare of the time since the last one began.
+	const fixedCost = 200 * time.Microsecond
+	runFor := func(duration time.Duration, workShare float64, arrivalGap time.Duration) time.Duration {
+		for end := now + duration; now < end; {
+			period := max(arrivalGap, loop.GetBatchInterval(), time.Duration(float64(fixedCost)/(1-workShare)))
+			loop.pacer.batchStart = now
+			loop.pacer.recordBatch(now + fixedCost + time.Duration(workShare*float64(period)))
+			now += period
 		}
-		return []time.Duration{loop.GetBatchInterval().Round(time.Millisecond), loop.getCycle().Round(time.Millisecond)}
+		return loop.GetBatchInterval()
 	}
-	require.Equal(t, []time.Duration{0, 0}, runForOneSecond(3))
-	require.Equal(t, []time.Duration{2 * time.Millisecond, 2 * time.Millisecond}, runForOneSecond(13))
-	require.Equal(t, []time.Duration{maxAutomaticInterval, maxAutomaticInterval}, runForOneSecond(100))
-	require.Equal(t, []time.Duration{0, 0}, runForOneSecond(1))
+	require.Zero(t, runFor(time.Second, 0.3, time.Millisecond), "a loop that is half idle")
+	require.InEpsilon(t, float64(fixedCost)/(targetUtilization-0.5), float64(runFor(time.Second, 0.5, 0)), 0.05)
+	require.Equal(t, maxBatchInterval, runFor(time.Second, 0.9, 0))
+	require.Zero(t, runFor(200*time.Millisecond, 0, 100*time.Millisecond), "an idle loop")
 
-	loop.SetNetworkInterval(3 * time.Millisecond)
-	require.Equal(t, []time.Duration{3 * time.Millisecond, 0}, runForOneSecond(1))
-	now += networkIntervalLifetime
-	require.Equal(t, []time.Duration{0, 0}, runForOneSecond(1))
-
-	loop.pacer.isAutomatic, loop.pacer.interval = false, 20*time.Millisecond
-	require.Equal(t, []time.Duration{20 * time.Millisecond, 0}, runForOneSecond(1))
-	require.Equal(t, []time.Duration{20 * time.Millisecond, maxAutomaticInterval}, runForOneSecond(100))
-	loop.pacer.interval = 0
-	require.Equal(t, []time.Duration{0, 0}, runForOneSecond(100))
+	loop.pacer.batchStart = now
+	loop.pacer.recordBatch(now + time.Minute)
+	require.Less(t, loop.GetBatchInterval(), maxBatchInterval/4, "after one pause")
 }
 
-func TestIntervalDelaysOnlyClients(t *testing.T) {
+func TestIntervalDelaysOnlyTheRequestsOfClients(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only the epoll poller paces sockets")
 	}
 	serverLoop, clientLoop, server := NewLoop(), NewLoop(), newRecordingHandler()
 	defer serverLoop.Close()
 	defer clientLoop.Close()
-	serverLoop.Call(func() { serverLoop.SetBatchInterval(new(time.Hour)) })
+	serverLoop.Call(func() {
+		serverLoop.EnablePacing()
+		// The first window never ends, so the interval stays.
+		serverLoop.pacer.interval.Store(int64(time.Hour))
+		serverLoop.pacer.windowStart += time.Hour
+	})
 	serverNetwork, replies := NewNetwork(serverLoop, Config{}), newRecordingHandler()
 	address, network := startListener(t, serverNetwork, server), NewNetwork(clientLoop, Config{})
 	client := dialAndSend(network, address, replies, &wire.Hello{})
@@ -53,16 +54,13 @@ func TestIntervalDelaysOnlyClients(t *testing.T) {
 	clientLoop.Call(func() { client.Send(&wire.Fence{RequestID: 1}) })
 	expectMessages(t, server, []wire.Message{&wire.Fence{RequestID: 1}})
 
-	// The same holds for output.
-	sendToClient := func(requestID uint64) uint64 {
-		serverLoop.Call(func() {
-			for connection := range serverLoop.connections {
-				connection.Send(&wire.FenceReply{RequestID: requestID})
-			}
-		})
-		return getStats(serverNetwork).WriteCalls
-	}
-	require.Equal(t, sendToClient(1), sendToClient(2))
+	// Output does not wait.
+	serverLoop.Call(func() {
+		for connection := range serverLoop.connections {
+			connection.Send(&wire.FenceReply{RequestID: 1})
+		}
+	})
+	expectMessages(t, replies, []wire.Message{&wire.FenceReply{RequestID: 1}})
 
 	clientLoop.Call(func() { client.Send(&wire.Fence{RequestID: 2}) })
 	dialAndSend(network, address, newRecordingHandler(), &wire.Witness{DiskID: 1})
@@ -76,5 +74,4 @@ func TestIntervalDelaysOnlyClients(t *testing.T) {
 		serverLoop.runExpiredTimers()
 	})
 	expectMessages(t, server, []wire.Message{&wire.Fence{RequestID: 2}})
-	expectMessages(t, replies, []wire.Message{&wire.FenceReply{RequestID: 1}, &wire.FenceReply{RequestID: 2}})
 }

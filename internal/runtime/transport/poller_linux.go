@@ -36,8 +36,6 @@ type epollPoller struct {
 	readBuffer []byte
 	// paced is nil until the first socket is paced.
 	paced *pacedSockets
-	// isCycling says that every batch of the poller runs the expired timers, which therefore need no timer of the system.
-	isCycling bool
 	// hasBacklog says that the running batch leaves input or output that is ready.
 	hasBacklog bool
 	files      fileQueue
@@ -137,17 +135,11 @@ func (p *epollPoller) run() {
 		}
 	}
 	for isOpen := true; isOpen; isOpen = p.loop.Call(handleEvents) {
-		if p.loop.getCycle() > 0 {
-			if setBusy(true); !p.runCycles() {
-				break
-			}
-			waitCount, windowEnd = busyWaitCount, readClock()
-		}
 		p.eventCount = 0
 		now := readClock()
 		if waitCount++; now >= windowEnd {
-			// Long batches leave a busy loop few waits, but then it has a cycle.
-			setBusy(!p.isNested && waitCount >= busyWaitCount && now < windowEnd+activityWindow)
+			// Long batches leave a busy loop few waits, but then it has a batch interval.
+			setBusy(p.loop.GetBatchInterval() > 0 || !p.isNested && waitCount >= busyWaitCount && now < windowEnd+activityWindow)
 			waitCount, windowEnd = 0, now+activityWindow
 		}
 		if isBlocking && now > nextYieldTime {
@@ -191,7 +183,7 @@ func pollEpoll(epollDescriptor int, events []unix.EpollEvent) int {
 
 // handleEvents runs timers last, so that a reply that has arrived beats its timeout.
 func (p *epollPoller) handleEvents() {
-	hasTimerExpired, hasPacedEvent := p.isCycling, false
+	hasTimerExpired, hasPacedEvent := false, false
 	for _, event := range p.events[:p.eventCount] {
 		if event.Fd == timerEventID {
 			hasTimerExpired = true
@@ -216,9 +208,6 @@ func (p *epollPoller) wake() {
 }
 
 func (p *epollPoller) setTimer(delay time.Duration) {
-	if p.isCycling {
-		return
-	}
 	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
 	// A raw call does not wake Go's monitor thread. It fails only for invalid arguments.
 	_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timerDescriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)

@@ -32,7 +32,7 @@ type timerQueue struct {
 	nextSequence uint64
 	// armedDeadline is the expiry of the operating system timer, or zero.
 	armedDeadline time.Duration
-	// hasYielded is set by a timer without a delay, whose work must not wait for the next cycle.
+	// hasYielded is set by a timer without a delay, whose work must not wait for the next Poll.
 	hasYielded bool
 }
 
