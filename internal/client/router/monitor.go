@@ -100,7 +100,7 @@ func (r *Router) checkHeartbeat(current *Range, serving *voter, now time.Duratio
 		return false
 	}
 	next := r.chooseSource(current, serving.id, now)
-	if next.voter == nil || !r.hasPassed(max(deadline+r.getTimeout(serving, next.voter, now), serving.deadline+current.minTimeout), now) {
+	if next.voter == nil || !r.hasPassed(max(deadline+r.getTimeout(next.voter, now), serving.deadline+current.minTimeout), now) {
 		return false
 	}
 	if current.confirmationTime = confirmationTime; confirmationTime == 0 {
@@ -146,7 +146,7 @@ func (r *Router) checkBarrier(current *Range, serving *voter, now time.Duration)
 		if next == serving || r.hasFailed(next, now) || serving.hasBacklog && r.hadBacklog(current, next, now) {
 			continue
 		}
-		if timeout := r.getTimeout(serving, next, now); r.hasPassed(getDueTime()+timeout, now) {
+		if timeout := r.getTimeout(next, now); r.hasPassed(getDueTime()+timeout, now) {
 			r.moveAfterProbe(current, next, func(lag, probeTime time.Duration) bool {
 				isBetter := latency.IsClearlySlower(lag, probeTime) ||
 					r.session.HasReportedItself(serving.id) && !latency.IsClearlySlower(probeTime, r.config.StaleAfter)

@@ -41,7 +41,7 @@ func (r *Router) chooseReader(target *Range, now time.Duration, getPenalty func(
 			order = append(order, next)
 		}
 	}
-	return chooseVoter(order, now, r.delays.typical, func(next *voter) candidate {
+	return chooseVoter(order, now, r.typicalDelay, func(next *voter) candidate {
 		penalty, isAllowed := getPenalty(next)
 		if !isAllowed {
 			return candidate{}

@@ -71,7 +71,8 @@ type Router struct {
 	// monitorTask checks all ranges, and deadlineTask only those whose source may be overdue.
 	monitorTask, deadlineTask *eventloop.Task
 	rebalanceTime             time.Duration
-	delays                    sourceDelays
+	// typicalDelay is a long moving average over all sources, as of sampleTime.
+	typicalDelay, sampleTime time.Duration
 	// bestLoadRate is the highest sample of any load, in bytes per second, less what leaveSlowSource has taken.
 	bestLoadRate float64
 }

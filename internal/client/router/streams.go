@@ -47,9 +47,6 @@ type source struct {
 	transitTime time.Duration
 	// peakDelay is the highest since the last sample.
 	peakDelay time.Duration
-	// summedDelay is its part of sourceDelays.total, if isSummed.
-	summedDelay time.Duration
-	isSummed    bool
 	// needsCheck means that one of its ranges may need a move before its deadline has passed.
 	needsCheck bool
 	// isOverdue means that a range has left it for its silence since the last RecordLateUpdate.

@@ -215,3 +215,12 @@ func TestSlowViewLeavesItsSourceOnlyOnceNoBytesArrive(t *testing.T) {
 	c.World.RunFor(2 * time.Second)
 	require.NotEqual(t, id, c.reader.routes[0].GetSource())
 }
+
+// Every voter has a backlog for a client whose own link is slow, so a move gains nothing.
+func TestSlowViewVisitsEachVoterOnlyOnceInHalfAMinute(t *testing.T) {
+	c := startSlowClient(t)
+	require.NoError(t, c.watchPrefix(c.startView(goldKey), "hot/"))
+	c.commitForever("hot/{0}/%d", 3000, 300)
+	c.World.RunFor(time.Minute)
+	require.LessOrEqual(t, c.reader.GetStats().SourceChanges, uint64(7))
+}

@@ -78,6 +78,21 @@ func TestClientsLeaveTheirRackOnlyDuringAFault(t *testing.T) {
 	}
 }
 
+// With 6 nodes in 3 racks, all sources of a client are in one rack, even if it prefers none.
+func TestViewsLeaveASilentRackAsFastAsASilentNode(t *testing.T) {
+	t.Parallel()
+	for _, prefersRacks := range []bool{false, true} {
+		r := startLatencyRun(t, latencySettings{
+			nodeCount: 6, rackCount: 3, clientCount: 9, watchedClientCount: 3, keysPerClient: 50, valueBytes: 100, writesPerSecond: 600, prefersRacks: prefersRacks,
+		})
+		placement, start := r.machines[0].node.GetRing(), r.Now()
+		r.isolateRack("rack-1")
+		r.advanceTime(time.Second)
+		r.finish()
+		require.Less(t, r.computeWorstP99(placement, start), 80*millisecond, "prefersRacks: %v", prefersRacks)
+	}
+}
+
 // computeP99 returns the p99 of the time until a write from start on is visible, for the keys that isIncluded accepts.
 func (r *latencyRun) computeP99(start time.Duration, isIncluded func(key string, subscriber int) bool) time.Duration {
 	var latencies []time.Duration
