@@ -60,4 +60,6 @@ A client does not prefer a relay of its own rack.
 ## Checks
 
 The simulator's `-relays` kills, pauses, drains and cuts off relays beside its other faults, with ring changes, commits, purges, leases and recoveries. `ringkv-mutate -run ^relay-` has the planted defects.
-One more was not caught in 400 seeds, and is not listed: counting twice the time for which the gate has held an `OpenStream`. It would affect only the first watermark of a stream that had to wait.
+Seven of the eight fail within 135 seeds. A cache that survives a recovery passed 400 seeds, and needed a directed test: the relay must have the new ring, and be unable to reload.
+Two more are not listed. Passing on a stream that spans two ranges is harmless, since the feed refuses it. Counting twice the time for which the gate has held an `OpenStream`
+was not caught in 400 seeds. It would affect only the first watermarks of a stream that had to wait.

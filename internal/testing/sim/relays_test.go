@@ -343,3 +343,24 @@ func TestARelayServesNoRecordThatARecoveryHasLost(t *testing.T) {
 		}
 	})
 }
+
+// A client whose ring is older than a split asks for such a span. No one watermark of the relay holds for it.
+func TestARelayServesNoStreamThatSpansTwoRanges(t *testing.T) {
+	runWithRelays(t, 1, relay.Config{}, func(r *relayRun) {
+		reader, _ := r.startReader("key/")
+		servedStreams := map[uint64]bool{}
+		connection := reader.relays.Dial(wire.RelayAddress, &eventloop.HandlerFuncs{OnClose: func(error) {}, OnMessage: func(message wire.Message) {
+			if batch, isBatch := message.(*wire.FeedBatch); isBatch {
+				for _, update := range batch.Updates {
+					servedStreams[update.StreamID] = update.Status == wire.StatusOK
+				}
+			}
+		}})
+		for index, last := range r.ring.Ranges[:2] {
+			connection.Send(&wire.OpenStream{StreamID: uint64(index + 1), Incarnation: r.ring.Incarnation, Span: ring.Span{Last: last.Last}})
+		}
+		r.advanceTime(time.Second)
+		require.True(t, servedStreams[1])
+		require.False(t, servedStreams[2])
+	})
+}

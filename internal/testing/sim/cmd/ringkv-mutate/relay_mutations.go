@@ -20,5 +20,4 @@ var relayMutations = []mutation{
 	newMutation("relay-splits-commits", relayGateFile, "g.feed.HandleGroupedSaved(slot, key)", "g.feed.HandleSavedDelta(slot, key, 0, keptAnchor)"),
 	newMutation("relay-drops-the-flag-of-a-commit", mirrorFile, "found.getState().wasGrouped = isGrouped", "found.getState().wasGrouped = false"),
 	newMutation("relay-serves-an-earlier-incarnation", relayGateFile, "if isNewIncarnation {", "if previous == nil {"),
-	newMutation("relay-serves-a-stream-across-a-split", relayStreamFile, " && s.span.Last <= g.cache.ring.FindRange(s.span.First).Last", ""),
 }
