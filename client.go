@@ -397,53 +397,6 @@ func (c *Client) probeRange(ctx context.Context) error {
 	return err
 }
 
-// scanPage is one result of view.Scanner, whose lags are as of arrivalTime.
-type scanPage struct {
-	items       []view.Item
-	hasMore     bool
-	arrivalTime time.Duration
-}
-
-// Scan yields the keys under prefix that have a value, in key order, with the
-// guarantees of Get for each. It is not a snapshot: a key that is written during
-// the scan may appear in either state. An error ends the iteration.
-func (c *Client) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error] {
-	return c.runScan(ctx, prefix, c.reader.NewScanner)
-}
-
-func (c *Client) scanKeys(ctx context.Context, prefix string, bufferBytes int) iter.Seq2[Item, error] {
-	return c.runScan(ctx, prefix, func(prefix string) *view.Scanner { return c.reader.NewKeyScanner(prefix, bufferBytes) })
-}
-
-func (c *Client) scanSavedKeys(ctx context.Context, prefix string) iter.Seq2[Item, error] {
-	return c.runScan(ctx, prefix, c.reader.NewSavedKeyScanner)
-}
-
-func (c *Client) runScan(ctx context.Context, prefix string, newScanner func(prefix string) *view.Scanner) iter.Seq2[Item, error] {
-	return func(yield func(Item, error) bool) {
-		scanner := newScanner(prefix)
-		scanner.Timeout = c.getReadTimeout(ctx)
-		for hasMore := true; hasMore; {
-			page, err := callLoop(ctx, c, func(done func(scanPage, error)) func(error) {
-				return scanner.Next(func(items []view.Item, hasMore bool, err error) {
-					done(scanPage{items, hasMore, c.loop.Now()}, err)
-				})
-			})
-			if err != nil {
-				yield(Item{}, fmt.Errorf("scan %.64q: %w", prefix, err))
-				return
-			}
-			hasMore = page.hasMore
-			for _, item := range page.items {
-				item.Lag += c.loop.Now() - page.arrivalTime
-				if !yield(convertItem(item), nil) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // callbackCloseTimeout bounds the wait of Client.Close for the queued callbacks, one of
 // which may be its caller.
 const callbackCloseTimeout = time.Second

@@ -77,11 +77,14 @@ func (v *View) Watch(ctx context.Context, keys ...string) error {
 	return nil
 }
 
-// WatchPrefix is Watch for every present and future key under prefix.
-func (v *View) WatchPrefix(ctx context.Context, prefix string) error {
+// WatchPrefix is Watch for every present and future key under prefix. Its option is [Ordered].
+func (v *View) WatchPrefix(ctx context.Context, prefix string, options ...WatchOption) error {
 	timeout := v.client.getTimeout(ctx)
 	if err := v.client.runOperation(ctx, func(done func(error)) func(error) { return v.core.WatchPrefixWithTimeout(prefix, timeout, done) }); err != nil {
 		return fmt.Errorf("watch prefix %.64q: %w", prefix, err)
+	}
+	if slices.Contains(options, Ordered()) {
+		v.core.OrderPrefix(prefix, v.client.loop.Call)
 	}
 	return nil
 }
@@ -123,21 +126,6 @@ func (v *View) AppendItems(items []Item, keys ...string) []Item {
 	items = slices.Grow(items, len(keys))[:firstIndex+len(keys)]
 	v.core.ReadItems(keys, now, func(index int) *view.Item { return getViewItem(&items[firstIndex+index]) })
 	return items
-}
-
-// Scan yields the watched keys under prefix that have a value, in key order. It is not a
-// snapshot. It examines only the keys of a watched prefix that covers prefix and has up to
-// about 2,000 of them, and otherwise every key of the view.
-func (v *View) Scan(prefix string) iter.Seq[Item] {
-	return convertItems(func(yield func(view.Item) bool) {
-		var keys []string
-		isListed := false
-		if v.client.loop.Call(func() { keys, isListed = v.core.ListKeys(prefix) }); isListed {
-			v.core.ScanKeys(keys)(yield)
-		} else {
-			v.core.Scan(prefix)(yield)
-		}
-	})
 }
 
 // Changes yields the current state of each watched key that has changed since the

@@ -67,10 +67,10 @@ func (t *TypedView[T]) newDecoding(value []byte) *decoding[T] {
 	return &decoding[T]{data: unsafe.SliceData(value), getResult: sync.OnceValues(func() (T, error) { return t.decode(value) })}
 }
 
-// Scan is [View.Scan] with the decoded values. A value that cannot be decoded comes with its Err.
-func (t *TypedView[T]) Scan(prefix string) iter.Seq[TypedItem[T]] {
+// Scan is [View.Scan] with the decoded values. A value that cannot be decoded comes with its Err. It ignores [KeysOnly].
+func (t *TypedView[T]) Scan(prefix string, options ...ScanOption) iter.Seq[TypedItem[T]] {
 	return func(yield func(TypedItem[T]) bool) {
-		for listed := range t.view.Scan(prefix) {
+		for listed := range t.view.Scan(prefix, options...) {
 			if item, _ := t.Get(listed.Key); item.Found && !yield(item) {
 				return
 			}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"time"
 	"unicode/utf8"
@@ -125,18 +126,27 @@ func newScanCommand() *cobra.Command {
 		Args:  requireArguments(1, 1),
 	}
 	cluster, isJSON := newClusterFlags(command, defaultRequestTimeout, "connecting"), addJSONFlag(command)
+	flags := command.Flags()
+	after, limit := flags.String("after", "", "start after `KEY`"), flags.Uint32("limit", 0, "print at most `COUNT` keys; 0 for all")
+	isReverse, omitsValues := flags.Bool("reverse", false, "print in descending order"), flags.Bool("keys-only", false, "print every value as empty")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		options := []ringkv.ScanOption{ringkv.After(*after)}
+		for option, isSet := range map[ringkv.ScanOption]bool{ringkv.Limit(int(*limit)): *limit > 0, ringkv.Reverse(): *isReverse, ringkv.KeysOnly(): *omitsValues} {
+			if isSet {
+				options = append(options, option)
+			}
+		}
 		return cluster.runClient(command.Context(), func(client *ringkv.Client) error {
-			return printPrefix(command.Context(), client, arguments[0], *isJSON)
+			return printItems(client.Scan(command.Context(), arguments[0], options...), *isJSON)
 		})
 	}
 	return command
 }
 
-func printPrefix(ctx context.Context, client *ringkv.Client, prefix string, isJSON bool) error {
+func printItems(items iter.Seq2[ringkv.Item, error], isJSON bool) error {
 	output := bufio.NewWriter(os.Stdout)
 	var highestLag time.Duration
-	for item, err := range client.Scan(ctx, prefix) {
+	for item, err := range items {
 		if err == nil {
 			err = writeItem(output, item, isJSON)
 		}

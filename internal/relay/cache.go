@@ -188,3 +188,6 @@ func (*cache) RunBarrier(ring.Slot, func(bool))                    { panic("rela
 func (*cache) ScanKeys(string, func(string, ring.Slot, record.State) bool) {
 	panic("relay: a scan of all ranges")
 }
+func (*cache) ScanKeysBefore(string, func(string, ring.Slot, record.State) bool) {
+	panic("relay: a plain read")
+}

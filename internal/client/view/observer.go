@@ -44,6 +44,9 @@ func (v *View) ListWatermarks() iter.Seq2[ring.Span, time.Duration] {
 
 func (v *View) reportEntry(key string) {
 	v.waiters.unblockWaiters(watchTarget{name: key})
+	if v.ordered.isUsed {
+		v.updateOrderedKey(key)
+	}
 	for _, observer := range v.observers {
 		observer.HandleEntry(key)
 	}

@@ -28,6 +28,7 @@ type prefixWatch struct {
 	members []tag
 	// hasSuccessor marks a closing watch whose subscription a later watch of the same prefix has taken over.
 	hasSuccessor bool
+	order        orderState
 }
 
 // prefixSet holds the watched prefixes of a view.

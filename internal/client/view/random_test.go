@@ -162,7 +162,7 @@ func (s *scenario) checkViews() {
 // checkListing requires that ListKeys, unless it declines, has exactly the keys with a value.
 func (s *scenario) checkListing(v *checkedView, prefix string) {
 	listed, isListed := v.ListKeys(prefix)
-	if isListed && prefix == "a/b/" && !slices.Equal(formatItems(v.Scan(prefix)), formatItems(v.ScanKeys(listed))) {
+	if isListed && prefix == "a/b/" && !slices.Equal(formatItems(v.Scan(prefix)), formatItems(v.ScanRange(prefix, ScanOptions{}, callDirectly))) {
 		s.t.Fatalf("%v: prefix %s lists %q, and Scan yields %q", s.World.Now(), prefix, listed, formatItems(v.Scan(prefix)))
 	}
 	for _, key := range s.keys {

@@ -1,11 +1,13 @@
 package view
 
 import (
+	"fmt"
 	"slices"
-	"strings"
+	"sort"
 	"time"
 	"unsafe"
 
+	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -15,6 +17,8 @@ import (
 const (
 	scanBufferBytes  = 8 << 20
 	minScanPageBytes = 16 << 10
+	// A range's page of a limited scan has its share of the limit, a quarter more and spareScanKeys, so that a second page is rare.
+	spareScanKeys = 8
 )
 
 // Scanner merges the pages of every range into key order. It is not a snapshot.
@@ -28,37 +32,45 @@ type Scanner struct {
 	// merged holds the unreturned records that precede every cursor's next page, in key order.
 	merged      []scannedRecord
 	bufferBytes int
-	omitsValues bool
-	barrier     wire.BarrierMode
+	options     ScanOptions
+	// itemCount is the number of items returned.
+	itemCount int
+	barrier   wire.BarrierMode
 }
 
 // scannedRecord is a key with a value, which stays compressed until it is returned.
 type scannedRecord struct {
-	key string
-	// saved is nil if the scan omits values.
-	saved     *record.Record
+	*record.Record
 	watermark time.Duration
 }
 
 // scanCursor is the progress of a scan in one span.
 type scanCursor struct {
 	span ring.Span
-	// records holds the unmerged records before nextKey.
+	// records holds the unmerged records of the earlier pages.
 	records []scannedRecord
+	// nextKey is the wire.Read.StartKey of the next page.
 	nextKey string
 	hasMore bool
+	// pageKeyCount is the number of records that the last page added.
+	pageKeyCount int
 }
 
 // NewScanner returns a Scanner of the keys under prefix that have a value.
 func (r *Reader) NewScanner(prefix string) *Scanner {
-	whole := &scanCursor{span: ring.Span{Last: ring.SlotCount - 1}, hasMore: true}
-	return &Scanner{reader: r, prefix: prefix, cursors: []*scanCursor{whole}, bufferBytes: scanBufferBytes}
+	return r.NewRangeScanner(prefix, ScanOptions{})
 }
 
-// NewKeyScanner returns a Scanner whose items have only Key and Lag. It asks for pages of about bufferBytes in all.
+// NewRangeScanner is NewScanner with options.
+func (r *Reader) NewRangeScanner(prefix string, options ScanOptions) *Scanner {
+	whole := &scanCursor{span: findPrefixSpan(prefix), nextKey: options.After, hasMore: true}
+	return &Scanner{reader: r, prefix: prefix, options: options, cursors: []*scanCursor{whole}, bufferBytes: scanBufferBytes}
+}
+
+// NewKeyScanner returns a Scanner whose items have no Value. It asks for pages of about bufferBytes in all.
 func (r *Reader) NewKeyScanner(prefix string, bufferBytes int) *Scanner {
-	scanner := r.NewScanner(prefix)
-	scanner.bufferBytes, scanner.omitsValues = min(bufferBytes, scanBufferBytes), true
+	scanner := r.NewRangeScanner(prefix, ScanOptions{OmitsValues: true})
+	scanner.bufferBytes = min(bufferBytes, scanBufferBytes)
 	return scanner
 }
 
@@ -80,9 +92,13 @@ func (s *Scanner) Next(done func(items []Item, hasMore bool, err error)) (cancel
 		done(s.takeItems())
 	})
 	read.timeout = s.Timeout
-	err := checkKeys(s.prefix)
+	err := checkKeys(s.prefix, s.options.After)
+	if s.options.IsReverse && s.reader.session.GetRing().FormatVersion < wire.FormatVersion5 {
+		err = fmt.Errorf("%w: a reverse scan needs every node to run 0.5 or later", session.ErrUnavailable)
+	}
 	for _, cursor := range slices.Clone(s.cursors) {
-		if err == nil && len(s.merged) == 0 && cursor.hasMore && len(cursor.records) == 0 {
+		// Pages end at different keys, so each merge empties only one cursor. Refilling only that one would read the ranges in turn.
+		if err == nil && len(s.merged) == 0 && cursor.hasMore && 2*len(cursor.records) <= cursor.pageKeyCount {
 			s.readPage(read, cursor)
 		}
 	}
@@ -92,7 +108,7 @@ func (s *Scanner) Next(done func(items []Item, hasMore bool, err error)) (cancel
 	return read.end
 }
 
-// readPage refills an empty cursor. One that spans several ranges is divided first.
+// readPage refills a cursor. One that spans several ranges is divided first.
 func (s *Scanner) readPage(read *operation, cursor *scanCursor) {
 	target := s.reader.findRoute(cursor.span.First)
 	if target.span.Last < cursor.span.Last {
@@ -103,34 +119,44 @@ func (s *Scanner) readPage(read *operation, cursor *scanCursor) {
 	}
 	request := wire.Read{
 		IsScan: true, Prefix: s.prefix, StartKey: cursor.nextKey, Barrier: s.barrier,
-		MaxBytes: uint32(min(max(s.bufferBytes/len(s.reader.routes), minScanPageBytes), maxPageBytes)),
+		IsReverse: s.options.IsReverse, OmitsValues: s.options.OmitsValues, MaxKeyCount: s.computePageKeyCount(),
+		MaxBytes: uint32(min(max(s.bufferBytes/len(s.cursors), minScanPageBytes), maxPageBytes)),
 	}
 	read.startCall(target, request, func(reply *wire.ReadReply, watermark time.Duration) error {
+		previousCount := len(cursor.records)
 		for index := range reply.Records {
 			saved := &reply.Records[index]
 			// After a merge the range is wider than the cursor.
 			if !cursor.span.Contains(ring.HashKey(saved.Key)) {
 				continue
 			}
-			read.updateViews(saved)
-			switch {
-			case !saved.IsLive():
-			case s.omitsValues:
-				cursor.records = append(cursor.records, scannedRecord{key: strings.Clone(saved.Key), watermark: watermark})
-			default:
-				cursor.records = append(cursor.records, scannedRecord{saved.Key, saved, watermark})
+			if !s.options.OmitsValues || !saved.IsLive() {
+				read.updateViews(saved)
+			}
+			if saved.IsLive() && s.options.isAfterStart(saved.Key) {
+				cursor.records = append(cursor.records, scannedRecord{saved, watermark})
 			}
 		}
-		cursor.nextKey, cursor.hasMore = reply.NextKey, reply.HasMore
+		cursor.nextKey, cursor.hasMore, cursor.pageKeyCount = reply.NextKey, reply.HasMore, len(cursor.records)-previousCount
 		return nil
 	}, func() { s.readPage(read, cursor) })
+}
+
+// computePageKeyCount returns the wire.Read.MaxKeyCount of one cursor.
+func (s *Scanner) computePageKeyCount() uint32 {
+	if s.options.Limit == 0 {
+		return 0
+	}
+	remainingCount := min(s.options.Limit-s.itemCount, maxPageBytes)
+	// A page may start with ScanOptions.After.
+	return uint32(min(remainingCount+1, remainingCount*5/4/len(s.cursors)+spareScanKeys))
 }
 
 // mergeRecords moves the records that precede every cursor's next page to merged, and reports whether there are such pages.
 func (s *Scanner) mergeRecords() (hasMore bool) {
 	var endKey string
 	for _, cursor := range s.cursors {
-		if cursor.hasMore && (!hasMore || cursor.nextKey < endKey) {
+		if cursor.hasMore && (!hasMore || s.options.compareKeys(cursor.nextKey, endKey) < 0) {
 			endKey, hasMore = cursor.nextKey, true
 		}
 	}
@@ -140,11 +166,11 @@ func (s *Scanner) mergeRecords() (hasMore bool) {
 	for _, cursor := range s.cursors {
 		count := len(cursor.records)
 		if hasMore {
-			count, _ = slices.BinarySearchFunc(cursor.records, endKey, func(scanned scannedRecord, key string) int { return strings.Compare(scanned.key, key) })
+			count = sort.Search(count, func(index int) bool { return cursor.records[index].Key >= endKey != s.options.IsReverse })
 		}
 		s.merged, cursor.records = append(s.merged, cursor.records[:count]...), cursor.records[count:]
 	}
-	slices.SortFunc(s.merged, func(left, right scannedRecord) int { return strings.Compare(left.key, right.key) })
+	slices.SortFunc(s.merged, func(left, right scannedRecord) int { return s.options.compareKeys(left.Key, right.Key) })
 	return hasMore
 }
 
@@ -152,13 +178,17 @@ func (s *Scanner) takeItems() (items []Item, hasMore bool, err error) {
 	hasMore = s.mergeRecords()
 	for byteCount := 0; len(s.merged) > 0 && byteCount < s.bufferBytes; s.merged = s.merged[1:] {
 		next := s.merged[0]
-		item := Item{Key: next.key, Lag: next.watermark}
-		if next.saved != nil {
-			if item, err = decodeItem(next.saved, next.watermark); err != nil {
+		item := Item{Key: next.Key, Found: true, Version: next.Version, Owner: next.Owner.Name, Lag: next.watermark}
+		if !s.options.OmitsValues {
+			if item, err = decodeItem(next.Record, next.watermark); err != nil {
 				return nil, false, err
 			}
 		}
 		items, byteCount = append(items, item), byteCount+int(unsafe.Sizeof(item))+len(item.Key)+len(item.Value)
+		if s.itemCount++; s.itemCount == s.options.Limit {
+			s.cursors, s.merged, hasMore = nil, nil, false
+			break
+		}
 	}
 	s.reader.setLags(items)
 	return items, hasMore || len(s.merged) > 0, nil

@@ -37,7 +37,7 @@ type Options struct {
 
 // View is an in-memory copy of the watched keys.
 //
-// Get, ReadItem, ReadItems, Scan, ScanKeys, Changes, GetLag and GetBytes are safe on any
+// Get, ReadItem, ReadItems, Scan, Changes, GetLag and GetBytes are safe on any
 // goroutine, provided that the loop's Now is. The other methods may be called
 // only on the loop.
 type View struct {
@@ -64,6 +64,7 @@ type View struct {
 	// partitions is parallel to reader.routes.
 	partitions []*partition
 	prefixes   prefixSet
+	ordered    orderedKeys
 	waiters    waiterSet
 	// tombstones queues the purgeable tombstones of keys that only a prefix covers, oldest first.
 	tombstones    []tombstone
@@ -105,7 +106,7 @@ func (v *View) reset() {
 	v.loadedPrefixLengths.Store(new(prefixes.List))
 	v.layout.Store(newLayout(v.reader.routes))
 	v.loadedPrefixes.clear()
-	v.expired = expiredTombstones{}
+	v.expired, v.ordered = expiredTombstones{}, orderedKeys{}
 	v.table.clear()
 	v.totalBytes.Store(0)
 	v.eviction.referenceCounts = nil
@@ -228,26 +229,10 @@ func (v *View) isPrefixLoaded(key string) bool {
 	return false
 }
 
-// Scan yields the watched keys under prefix that have a value, in key order. It
-// reads each key when it yields it, so it is not a snapshot.
+// Scan yields the watched keys under prefix that have a value, in key order. It examines
+// every key of the view. It reads each key when it yields it, so it is not a snapshot.
 func (v *View) Scan(prefix string) iter.Seq[Item] {
-	return func(yield func(Item) bool) {
-		v.ScanKeys(v.listKeys(func(current *entry) bool {
-			return current.isFound() && strings.HasPrefix(current.getKey(), prefix)
-		}))(yield)
-	}
-}
-
-// ScanKeys is Scan of the given keys, which it sorts.
-func (v *View) ScanKeys(keys []string) iter.Seq[Item] {
-	slices.Sort(keys)
-	return func(yield func(Item) bool) {
-		for _, key := range keys {
-			if item, _ := v.Get(key); item.Found && !yield(item) {
-				return
-			}
-		}
-	}
+	return v.ScanRange(prefix, ScanOptions{}, func(func()) bool { return false })
 }
 
 func (v *View) listKeys(isIncluded func(*entry) bool) []string {

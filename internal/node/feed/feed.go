@@ -37,6 +37,8 @@ type Store interface {
 	ReadValues(records []record.Record, done func(errors []error))
 	// ScanKeys visits keys in order, from startKey, until visit returns false.
 	ScanKeys(startKey string, visit func(key string, slot ring.Slot, state record.State) bool)
+	// ScanKeysBefore is ScanKeys in descending order, for the keys below endKey, or for all if that is empty.
+	ScanKeysBefore(endKey string, visit func(key string, slot ring.Slot, state record.State) bool)
 }
 
 // Replica tells a Feed which slots the node serves, and how fresh they are.

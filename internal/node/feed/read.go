@@ -3,7 +3,6 @@ package feed
 import (
 	"bytes"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -85,17 +84,13 @@ func (f *Feed) serveRead(connection eventloop.Connection, request *wire.Read, ar
 		IsStale:   f.loop.Now()-barrierStart > f.config.StaleAfter,
 	}
 	remainingBytes := min(max(int(request.MaxBytes), 1), maxReplyBytes)
-	addRecord := func(saved record.Record) bool {
-		reply.Records = append(reply.Records, saved)
-		remainingBytes -= computeRecordBytes(saved.Key, saved.ValueLength)
-		return remainingBytes > 0
-	}
 	if request.IsScan {
-		page := f.scanPage(request.Span, request.Prefix, request.StartKey, f.config.SliceKeys, addRecord)
-		reply.NextKey, reply.HasMore = page.nextKey, page.hasMore
+		f.addScannedRecords(reply, request, remainingBytes)
 	} else {
 		for index, key := range request.Keys {
-			if saved, _ := f.store.PeekSaved(0, key); !addRecord(saved) && !continuesGroup(request, index, -remainingBytes) {
+			saved, _ := f.store.PeekSaved(0, key)
+			reply.Records = append(reply.Records, saved)
+			if remainingBytes -= computeRecordBytes(key, saved.ValueLength); remainingBytes <= 0 && !continuesGroup(request, index, -remainingBytes) {
 				break
 			}
 		}
@@ -106,48 +101,11 @@ func (f *Feed) serveRead(connection eventloop.Connection, request *wire.Read, ar
 		refuseRead(connection, request, wire.StatusUnavailable)
 		return
 	}
-	f.sendWithValues(connection, reply)
-}
-
-// scanResult says where a scan continues, if hasMore.
-type scanResult struct {
-	nextKey       string
-	hasMore       bool
-	examinedCount int
-}
-
-// scanPage visits the saved records of span under prefix, without their values, from
-// startKey, until visit returns false or maxKeyCount keys have been examined.
-func (f *Feed) scanPage(span ring.Span, prefix, startKey string, maxKeyCount int, visit func(record.Record) bool) (page scanResult) {
-	scanKeys := f.store.ScanKeys
-	if scanSpan := f.config.ScanSpan; scanSpan != nil {
-		scanKeys = func(startKey string, visit func(string, ring.Slot, record.State) bool) {
-			scanSpan(span, startKey, visit)
-		}
+	if request.IsScan && request.OmitsValues {
+		f.sendReply(connection, reply, 0)
+	} else {
+		f.sendWithValues(connection, reply)
 	}
-	scanKeys(max(prefix, startKey), func(key string, slot ring.Slot, state record.State) bool {
-		if !strings.HasPrefix(key, prefix) {
-			return false
-		}
-		if page.examinedCount >= maxKeyCount {
-			page.nextKey, page.hasMore = key, true
-			return false
-		}
-		page.examinedCount++
-		if !span.Contains(slot) {
-			return true
-		}
-		saved := record.Record{Key: key, Header: state.Saved}
-		if saved.Deleted {
-			// The store hides an old retained tombstone.
-			saved, _ = f.store.PeekSaved(0, key)
-		}
-		if !saved.Version.IsZero() && !visit(saved) {
-			maxKeyCount = 0
-		}
-		return true
-	})
-	return page
 }
 
 // sendReply lets other messages overtake a reply with a large value.

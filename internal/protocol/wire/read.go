@@ -36,8 +36,13 @@ type Read struct {
 	// IgnoresTTL accepts a remaining TTL of Keys that may be too long, in place of StatusUnavailable.
 	IgnoresTTL bool
 
-	IsScan           bool
+	IsScan bool
+	// A page starts at StartKey. If IsReverse, it descends from the key before StartKey, or from the last one if that is empty.
 	Prefix, StartKey string
+	IsReverse        bool
+	// OmitsValues and MaxKeyCount, which unless zero limits the keys with a value, only shorten a page. Format version 4 ignores them.
+	OmitsValues bool
+	MaxKeyCount uint32
 	// MaxBytes is a soft limit on the page: a reply ends with the record that passes it.
 	MaxBytes uint32
 }
@@ -52,10 +57,14 @@ func (m *Read) Transcode(c *Codec) {
 	c.Span(&m.Span)
 	Integer(c, &m.Barrier)
 	List(c, &m.Keys, (*Codec).Key)
-	c.Flags(&m.IsScan, &m.IsAtomic, &m.IgnoresTTL)
+	c.Flags(&m.IsScan, &m.IsAtomic, &m.IgnoresTTL, &m.OmitsValues)
 	c.Key(&m.Prefix)
 	c.Key(&m.StartKey)
 	Integer(c, &m.MaxBytes)
+	if c.HasRequiredFields(m.IsReverse || m.MaxKeyCount > 0 && c.CanEncode(FormatVersion5)) {
+		Integer(c, &m.MaxKeyCount)
+		c.Flags(&m.IsReverse)
+	}
 }
 
 // ReadReply answers Read.
@@ -67,7 +76,7 @@ type ReadReply struct {
 	// IsStale reports that the replica has completed no recent barrier.
 	IsStale bool
 	// Records answers the first len(Records) keys, with a zero version for an
-	// absent key. For a scan it is in key order, and includes tombstones.
+	// absent key. For a scan it is in the order of the scan, and includes tombstones.
 	Records []record.Record
 	// NextKey is the StartKey of the next page, if HasMore.
 	NextKey string

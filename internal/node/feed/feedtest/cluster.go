@@ -14,6 +14,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/record/recordtest"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 )
 
@@ -52,7 +53,7 @@ func NewCluster(seed uint64, nodeCount int, feedConfig feed.Config) *Cluster {
 		World: simnet.NewWorld(simnet.Config{Seed: seed, DeadPeerTimeout: time.Second}), History: map[string][]Write{},
 		ReplicationDelay: simnet.Delay{Maximum: time.Millisecond}, DiskDelay: simnet.Delay{Maximum: time.Millisecond},
 		BarrierInterval: 20 * time.Millisecond, feedConfig: feedConfig,
-		Ring: &ring.Ring{ClusterID: 1},
+		Ring: &ring.Ring{ClusterID: 1, FormatVersion: wire.FormatVersion5},
 	}
 	for index := range nodeCount {
 		added := &Node{cluster: c, ID: ring.NodeID(index + 1), Address: fmt.Sprintf("node%d:1", index+1), positions: map[string]position{}}

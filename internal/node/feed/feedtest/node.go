@@ -250,5 +250,14 @@ func (n *Node) ScanKeys(startKey string, visit func(key string, slot ring.Slot, 
 	}
 }
 
+// ScanKeysBefore implements feed.Store.
+func (n *Node) ScanKeysBefore(endKey string, visit func(key string, slot ring.Slot, state record.State) bool) {
+	for _, key := range slices.Backward(n.cluster.keys) {
+		if state, isHeld := n.getState(key); isHeld && (endKey == "" || key < endKey) && !visit(key, ring.HashKey(key), state) {
+			return
+		}
+	}
+}
+
 // GetRemainingTTL implements feed.Store. No time passes for a TTL.
 func (*Node) GetRemainingTTL(_ string, expiry record.Expiry) time.Duration { return expiry.TTL }

@@ -60,6 +60,12 @@ func TestOrderedSetsMatchAModelWhileTheyGrowAndShrink(t *testing.T) {
 		}
 		for _, start := range []string{"", drawKey(), drawKey()} {
 			slot := ring.HashKey("{tag}")
+			checkScan("", func(key string) bool { return start == "" || key < start }, func(visit func(CellID) bool) bool {
+				var ids []CellID
+				x.ScanKeysBefore(start, func(id CellID) bool { ids = append(ids, id); return true })
+				slices.Reverse(ids)
+				return !slices.ContainsFunc(ids, func(id CellID) bool { return !visit(id) })
+			})
 			checkScan(start, func(string) bool { return true }, func(visit func(CellID) bool) bool { return x.ScanKeys(start, visit) })
 			checkScan(start, func(key string) bool { return owners[key] == "zone-1" }, func(visit func(CellID) bool) bool { return x.ScanOwner("zone-1", start, visit) })
 			checkScan(start, func(key string) bool { return ring.HashKey(key) == slot }, func(visit func(CellID) bool) bool { return x.ScanSlot(slot, start, visit) })
