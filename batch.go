@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/helmsgate/ringkv/internal/client/inbox"
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -27,6 +28,7 @@ type Batch struct {
 	operations []writer.Operation
 	indexes    map[string]int
 	values     []byte
+	mail       inbox.Mail
 }
 
 // Put adds a [Writer.Put].
@@ -61,13 +63,13 @@ func (b *Batch) Release(key string, finalValue []byte, options ...PutOption) {
 	}
 }
 
-// Len returns the number of keys in the batch.
-func (b *Batch) Len() int { return len(b.operations) }
+// Len returns the number of keys in the batch, of which each Ack and each Send is one.
+func (b *Batch) Len() int { return len(b.operations) + b.mail.GetCount() }
 
 // Reset empties the batch, and keeps its memory.
 func (b *Batch) Reset() {
 	clear(b.indexes)
-	b.operations, b.values = b.operations[:0], b.values[:0]
+	b.operations, b.values, b.mail = b.operations[:0], b.values[:0], inbox.Mail{}
 }
 
 func (b *Batch) addOperation(operation writer.Operation) {
@@ -89,6 +91,13 @@ func (b *Batch) addOperation(operation writer.Operation) {
 // ownership rules of its write. One [View.AppendItems], [Client.GetMany] or completed pass over [View.Changes] never
 // shows part of a commit. The batch is unchanged, and may be reused once Commit returns.
 func (w *Writer) Commit(ctx context.Context, batch *Batch) error {
+	if batch.mail.GetCount() > 0 {
+		var cause error
+		if ctx.Err() != nil {
+			cause = writer.InterruptedError{Cause: ctx.Err()}
+		}
+		return w.submitMail(batch, false, cause).waitOrCancel(ctx).Err
+	}
 	_, result := w.writeGroup(ctx, slices.Clone(batch.operations))
 	return result.Err
 }
@@ -96,6 +105,9 @@ func (w *Writer) Commit(ctx context.Context, batch *Batch) error {
 // CommitAsync starts a Commit and never blocks. It copies batch, and retries as PutAsync does.
 // Commits are never coalesced. [Future.Wait] returns the version of the batch's first key.
 func (w *Writer) CommitAsync(batch *Batch) *Future {
+	if batch.mail.GetCount() > 0 {
+		return w.submitMail(batch, true, nil)
+	}
 	return w.submitGroup(slices.Clone(batch.operations), true)
 }
 
@@ -137,20 +149,12 @@ func (w *Writer) submitGroup(members []writer.Operation, isAsync bool) *Future {
 		members[0].IsAsync = isAsync
 		return w.submit(members[0])
 	}
-	future := &Future{operation: writer.Operation{Kind: writer.KindCommit, IsAsync: isAsync}, writer: w}
-	future.operation.Handler = (*futureHandler)(future)
+	future := w.newCommitFuture(isAsync)
 	if len(members) == 0 {
 		future.complete(writer.Result{})
 		return future
 	}
-	future.operation.Key = members[0].Key
-	err := checkTags(members)
-	if err == nil {
-		err = future.operation.SetMembers(members)
-	}
-	for index := 0; index < len(members) && err == nil; index++ {
-		err = w.prepareOperation(&members[index], true)
-	}
+	err := w.prepareMembers(future, members)
 	if err == nil {
 		err = w.enqueueFuture(future)
 	}
@@ -160,6 +164,25 @@ func (w *Writer) submitGroup(members []writer.Operation, isAsync bool) *Future {
 	}
 	w.trackWrite(future, isAsync)
 	return future
+}
+
+func (w *Writer) newCommitFuture(isAsync bool) *Future {
+	future := &Future{operation: writer.Operation{Kind: writer.KindCommit, IsAsync: isAsync}, writer: w}
+	future.operation.Handler = (*futureHandler)(future)
+	return future
+}
+
+// prepareMembers is prepareOperation for a commit.
+func (w *Writer) prepareMembers(future *Future, members []writer.Operation) error {
+	future.operation.Key = members[0].Key
+	err := checkTags(members)
+	if err == nil {
+		err = future.operation.SetMembers(members)
+	}
+	for index := 0; index < len(members) && err == nil; index++ {
+		err = w.prepareOperation(&members[index], true)
+	}
+	return err
 }
 
 func checkTags(members []writer.Operation) error {

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/client/conditional"
+	"github.com/helmsgate/ringkv/internal/client/inbox"
 	"github.com/helmsgate/ringkv/internal/client/relays"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/view"
@@ -94,11 +96,13 @@ type Client struct {
 	loop        *transport.Loop
 	network     *transport.Network
 	// relays is nil without Config.Relays.
-	relays     *relays.Selector
-	session    *session.Session
-	reader     *view.Reader
-	dispatcher *writer.Dispatcher
-	callbacks  *callbackQueue
+	relays      *relays.Selector
+	session     *session.Session
+	reader      *view.Reader
+	dispatcher  *writer.Dispatcher
+	conditional *conditional.Client
+	sender      *inbox.Sender
+	callbacks   *callbackQueue
 	// closed is closed when Close has flushed the writers.
 	closed    chan struct{}
 	closeOnce sync.Once
@@ -243,6 +247,8 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 			View: view.Config{Process: getProcessName(), ReadTimeout: config.Timeout},
 		})
 		c.relays, c.session, c.reader, c.dispatcher = core.Relays, core.Session, core.Reader, core.Dispatcher
+		c.conditional = conditional.NewClient(conditional.Config{Loop: c.loop, Session: c.session, Dispatcher: c.dispatcher, DisableCompression: config.DisableCompression})
+		c.sender = &inbox.Sender{Loop: c.loop, Conditional: c.conditional, Reader: c.reader}
 		c.session.AddListener(watcher)
 		if timeout := c.getTimeout(ctx); timeout != 0 {
 			watcher.timer = c.session.AfterTimeout(timeout, func() { watcher.finish(watcher.newTimeoutError(context.DeadlineExceeded)) })

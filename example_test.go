@@ -2,10 +2,10 @@ package ringkv_test
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/ringkvtest"
@@ -115,66 +115,83 @@ func Example_zoneRestart() {
 	// predecessor is fenced: true
 }
 
-type account struct {
-	Gold int
-	// Intent is the account's last payment. It is open until the payee has applied it.
-	Intent payment
-	// Applied holds each payer's last applied payment.
-	Applied map[string]payment
-}
-
-type payment struct {
-	// Number orders the payments of one payer. A restore can make it go back, so only the random ID identifies a payment.
-	Number, Gold int
-	ID, Payee    string
-}
-
-// Two owners move gold with no transaction. Each step is one write to one key, and
-// may be repeated after a crash.
-func Example_trade() {
+// Of any number of calls for one name, in any processes, exactly one succeeds.
+func ExampleClient_Create() {
 	ctx := context.Background()
 	client, stop := connectToNewCluster(ctx)
 	defer stop()
-	payerZone, payeeZone := requireValue(client.OpenWriter(ctx, "zone-1")), requireValue(client.OpenWriter(ctx, "zone-2"))
-	saveAccount := func(owner *ringkv.Writer, key string, state account) {
-		requireValue(owner.Put(ctx, key, requireValue(json.Marshal(state))))
-	}
-	view := requireValue(client.NewView(ringkv.ViewConfig{}))
-	requireSuccess(view.Watch(ctx, "player/alice", "player/bob"))
-	readAccount := func(key string) (state account) {
-		if item, _ := view.Get(key); item.Found {
-			requireSuccess(json.Unmarshal(item.Value, &state))
+	for _, player := range []string{"alice", "bob"} {
+		_, err := client.Create(ctx, "name/Dragonslayer", []byte(player))
+		if exists, isTaken := errors.AsType[*ringkv.ExistsError](err); isTaken {
+			fmt.Printf("%s is refused: the name is %s's\n", player, exists.Item.Value)
+		} else {
+			requireSuccess(err)
 		}
-		return state
 	}
-	alice, bob := account{Gold: 100}, account{Applied: map[string]payment{}}
-
-	payBob := func(gold int) {
-		// 1. The payer's owner takes the gold and records the intent, in one write.
-		alice.Gold, alice.Intent = alice.Gold-gold, payment{Number: alice.Intent.Number + 1, ID: rand.Text(), Gold: gold, Payee: "player/bob"}
-		saveAccount(payerZone, "player/alice", alice)
-		for {
-			// 2. On each tick, the payee's owner applies an intent whose number is above the last applied one.
-			if intent := readAccount("player/alice").Intent; intent.Payee == "player/bob" && intent.Number > bob.Applied["player/alice"].Number {
-				bob.Gold, bob.Applied["player/alice"] = bob.Gold+intent.Gold, intent
-				saveAccount(payeeZone, "player/bob", bob)
-			}
-			// 3. On each tick, the payer's owner looks for its ID. It renumbers the intent if another payment has used the number.
-			if applied := readAccount("player/bob").Applied["player/alice"]; applied.ID == alice.Intent.ID {
-				break
-			} else if applied.Number >= alice.Intent.Number {
-				alice.Intent.Number = applied.Number + 1
-				saveAccount(payerZone, "player/alice", alice)
-			}
-		}
-		fmt.Println(readAccount("player/alice").Gold, readAccount("player/bob").Gold)
-	}
-	backup := alice
-	payBob(30)
-	// A restore of Alice refunds that payment, which Bob keeps. Her next payment still reaches him.
-	alice = backup
-	payBob(50)
 	// Output:
-	// 70 30
-	// 50 80
+	// bob is refused: the name is alice's
+}
+
+type player struct {
+	Gold  int
+	Items []string
+}
+
+// trade is an offer if it has a Buyer, and otherwise a gift.
+type trade struct {
+	Buyer, Item string
+	Gold        int
+}
+
+// Alice, in zone 1, buys a sword from Bob, in zone 2. Each commit pays and sends, or receives and answers, atomically.
+func Example_trade() {
+	const aliceKey, bobKey = "player/{alice}", "player/{bob}"
+	ctx := context.Background()
+	client, stop := connectToNewCluster(ctx)
+	defer stop()
+	players := map[string]*player{aliceKey: {Gold: 100}, bobKey: {Items: []string{"sword"}}}
+	logIn := func(zoneName, key string) *ringkv.Writer {
+		zone := requireValue(client.OpenWriter(ctx, zoneName))
+		requireValue(zone.Acquire(ctx, key))
+		requireSuccess(zone.Subscribe(ctx, key))
+		return zone
+	}
+	aliceZone, bobZone := logIn("zone-1", aliceKey), logIn("zone-2", bobKey)
+	applyMessages := func(zone *ringkv.Writer) {
+		for _, message := range requireValue(zone.Receive(ctx)) {
+			var received trade
+			var batch ringkv.Batch
+			requireSuccess(json.Unmarshal(message.Body, &received))
+			switch owner := players[message.Address]; {
+			case received.Buyer == "":
+				if owner.Gold += received.Gold; received.Item != "" {
+					owner.Items = append(owner.Items, received.Item)
+				}
+			case slices.Contains(owner.Items, received.Item):
+				index := slices.Index(owner.Items, received.Item)
+				owner.Gold, owner.Items = owner.Gold+received.Gold, slices.Delete(owner.Items, index, index+1)
+				batch.Send(received.Buyer, requireValue(json.Marshal(trade{Item: received.Item})))
+			default:
+				batch.Send(received.Buyer, requireValue(json.Marshal(trade{Gold: received.Gold})))
+			}
+			batch.Put(message.Address, requireValue(json.Marshal(players[message.Address])))
+			batch.Ack(message, nil)
+			requireSuccess(zone.Commit(ctx, &batch))
+		}
+	}
+
+	// Bob has one sword, so the second offer is refunded.
+	for range 2 {
+		var batch ringkv.Batch
+		players[aliceKey].Gold -= 30
+		batch.Put(aliceKey, requireValue(json.Marshal(players[aliceKey])))
+		batch.Send(bobKey, requireValue(json.Marshal(trade{Buyer: aliceKey, Item: "sword", Gold: 30})))
+		requireSuccess(aliceZone.Commit(ctx, &batch))
+		applyMessages(bobZone)
+		applyMessages(aliceZone)
+		fmt.Println(*players[aliceKey], *players[bobKey])
+	}
+	// Output:
+	// {70 [sword]} {30 []}
+	// {70 [sword]} {30 []}
 }

@@ -2,6 +2,8 @@ package ringkv
 
 import (
 	"iter"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/runtime/latency"
@@ -54,6 +56,10 @@ type Stats struct {
 	// HedgeDelay is the current wait before a hedge: 1.25 times the 90th percentile of write latency.
 	HedgeDelay time.Duration
 
+	// OutboxEntries counts the messages of [Batch.Send] that the open writers have yet to finish. OldestOutboxAge is the longest that one has waited in this client.
+	OutboxEntries   int
+	OldestOutboxAge time.Duration
+
 	// SourceChanges counts the times that the views moved a range to another replica.
 	SourceChanges uint64
 	// HedgedReads counts the plain reads sent to a second replica because the first was slow.
@@ -63,6 +69,9 @@ type Stats struct {
 // Stats returns a snapshot. After Close it returns the zero Stats.
 func (c *Client) Stats() Stats {
 	var stats Stats
+	c.mutex.Lock()
+	writers := slices.Collect(maps.Keys(c.writers))
+	c.mutex.Unlock()
 	c.loop.Call(func() {
 		nodes, traffic, writes := c.session.GetStats(), c.network.GetStats(), c.dispatcher.GetStats()
 		reads := c.reader.GetStats()
@@ -87,6 +96,10 @@ func (c *Client) Stats() Stats {
 			OutstandingRequests: writes.OutstandingRequests,
 			PendingBytes:        writes.PendingBytes,
 			HedgeDelay:          writes.HedgeDelay,
+		}
+		for _, open := range writers {
+			entryCount, oldestAge := open.mailbox.Outbox.GetBacklog()
+			stats.OutboxEntries, stats.OldestOutboxAge = stats.OutboxEntries+entryCount, max(stats.OldestOutboxAge, oldestAge)
 		}
 		if c.relays != nil {
 			selection := c.relays.GetStats()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/client/control"
+	"github.com/helmsgate/ringkv/internal/client/inbox"
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -23,8 +24,10 @@ var errWriterClosed = fmt.Errorf("the writer is %w", ErrClosed)
 // Writer writes the keys that its name owns. Writes to one key apply in call order.
 type Writer struct {
 	writerHandle
-	client *Client
-	core   *writer.Writer
+	client  *Client
+	core    *writer.Writer
+	mailbox *inbox.Mailbox
+	isTool  bool
 	// failures has those of the asynchronous writes, unless isUntracked is set.
 	failures    client.FailureLog
 	isUntracked bool
@@ -134,7 +137,7 @@ func (w *Writer) DeleteAsync(key string, options ...PutOption) *Future {
 
 // Close refuses new writes, flushes as Flush does with no deadline, and fails the writes
 // that remain. Every call returns the error of that flush, for which a fence alone is none.
-// The name keeps its keys.
+// It waits up to a second for the outbox. The name keeps its keys.
 func (w *Writer) Close() error {
 	w.closeOnce.Do(func() {
 		w.mutex.Lock()
@@ -143,7 +146,11 @@ func (w *Writer) Close() error {
 		cursor := w.failures.NewCursor(callerSource)
 		w.closeError = w.startCursorFlush(cursor)(context.Background())
 		cursor.SettleReports()
-		w.client.loop.Call(w.core.Close)
+		w.drainOutbox()
+		w.client.loop.Call(func() {
+			w.core.Close()
+			w.mailbox.Close()
+		})
 		if w.core.HasLease() {
 			w.confirmClose()
 		}
@@ -229,7 +236,7 @@ func (w *Writer) takeSubmitted() {
 	w.submitted = w.spare
 	w.mutex.Unlock()
 	for _, future := range futures {
-		w.core.Submit(&future.operation)
+		w.mailbox.Submit(&future.operation)
 	}
 	clear(futures)
 	w.spare = futures[:0]
@@ -335,6 +342,9 @@ func (c *Client) openWriter(ctx context.Context, name string, options []WriterOp
 	opened := &Writer{client: c, core: core, unyieldedKeys: map[record.Writer]unyieldedKeys{}, isUntracked: settings.IsUntracked}
 	opened.writerHandle, opened.errorQueue.handler = client.NewHandle(writerAccess{opened}), settings.ErrorHandler
 	opened.onSubmitted = opened.takeSubmitted
+	if !c.loop.Call(func() { opened.openMailbox(settings.IsTool) }) {
+		return nil, errClientClosed
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.writers == nil {

@@ -68,7 +68,12 @@ func (w *Writer) adoptKeys(ctx context.Context, name string, epoch uint64, calle
 				return nil, err
 			}
 			keys, err := callWithTimeout(ctx, w.client, func(done func([]string, error)) func(error) {
-				return w.core.Adopt(target, scan.permissions, timeout, done)
+				return w.core.Adopt(target, scan.permissions, timeout, func(keys []string, err error) {
+					if err == nil || errors.Is(err, ErrOutcomeUnknown) {
+						w.client.loop.Defer(w.resumeOutbox)
+					}
+					done(keys, err)
+				})
 			})
 			mayBeApplied = err == nil || errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, errClientClosed)
 			return keys, err
@@ -190,7 +195,7 @@ func (s *keyScan) resumeListedKeys(ctx context.Context, keys []string, listError
 	// The keys that an earlier Adopt left wait for their range's list too.
 	keys, s.keys = slices.Compact(slices.Sorted(slices.Values(slices.Concat(keys, s.keys, s.skippedKeys)))), nil
 	s.skippedKeys = nil
-	for _, key := range keys {
+	for _, key := range slices.DeleteFunc(keys, s.writer.isOutboxKey) {
 		if isPartial && writer.ContainsKey(late.Spans, key) || writer.ContainsKey(s.missing.Spans, key) {
 			s.skippedKeys = append(s.skippedKeys, key)
 		} else {

@@ -81,7 +81,7 @@ func (w *connectedWriters) handleCloseWriter(connection eventloop.Connection, re
 }
 
 func (w *connectedWriters) add(connection eventloop.Connection, writer record.Writer) {
-	if connection == w.lastConnection && writer == w.lastWriter {
+	if connection == w.lastConnection && writer == w.lastWriter || writer == record.NamelessWriter {
 		return
 	}
 	w.lastConnection, w.lastWriter = connection, writer

@@ -45,6 +45,13 @@ func (q *keyQueue) advance() {
 	for w.stopCause != nil && q.head != nil {
 		q.failBatch(w.stopCause)
 	}
+	for q.head != nil && q.head.isBlocked {
+		q.failBatch(ErrBlocked)
+	}
+	if p := q.getProposal(); p != nil && p.isWaiting {
+		d.schedule.clearDeadline(q)
+		return
+	}
 	if q.isRetired || q.head != nil && q.head.commit != nil && q.advanceCommit() {
 		return
 	}

@@ -44,6 +44,8 @@ type commit struct {
 	isChecking  bool
 	firstMember *Operation
 	contention  contention
+	// blocksKeys is set by Operation.BlockKeysOnFailure.
+	blocksKeys bool
 }
 
 // commitProposal is the members of a commit under one set of versions.
@@ -321,6 +323,9 @@ func (c *commit) fail(w *Writer, cause error) {
 			queue := c.getQueue(w, index)
 			queue.key.updateOnlyUntil = queue.getUpdateOnlyUntil()
 		}
+	}
+	if c.blocksKeys {
+		w.blockKeys(c.members, c.members[len(c.members)-1].sequence)
 	}
 	for _, queue := range c.removeMembers(w) {
 		queue.startNextBatch(false)

@@ -12,6 +12,7 @@ package writer
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -75,11 +76,13 @@ type Dispatcher struct {
 	// Control sends the commands of the writers, and watches their names.
 	Control *control.Client
 
-	config   Config
-	loop     eventloop.Loop
-	session  *session.Session
-	router   *router.Router
-	writers  []*Writer
+	config  Config
+	loop    eventloop.Loop
+	session *session.Session
+	router  *router.Router
+	writers []*Writer
+	// nameless runs each Proposal. It has no epoch to check or announce, and is not in writers.
+	nameless *Writer
 	origins  map[ring.NodeID]*origin
 	requests map[uint64]*request
 	schedule schedule
@@ -161,6 +164,7 @@ func NewDispatcher(config Config) *Dispatcher {
 	}
 	d.schedule.onTimer = d.schedule.runDueQueues
 	d.router.SetOrigins(d)
+	d.nameless = newUnlistedWriter(d, record.NamelessWriter, Options{})
 	d.session.AddListener(d)
 	return d
 }
@@ -181,6 +185,10 @@ func (d *Dispatcher) Close() {
 	d.Control.Close()
 	for len(d.writers) > 0 {
 		d.writers[0].Close()
+	}
+	d.nameless.stop(fmt.Errorf("client is %w", session.ErrClosed))
+	for d.nameless.activeQueues.length > 0 {
+		d.nameless.activeQueues.getFirst().advance()
 	}
 }
 
@@ -318,6 +326,8 @@ func (d *Dispatcher) HandleRing(previous, current *ring.Ring) {
 	d.pruneOrigins(current)
 	for _, writer := range d.writers {
 		writer.stopIfRecovered()
+	}
+	for _, writer := range append(slices.Clip(d.writers), d.nameless) {
 		for _, queue := range writer.activeQueues.listElements() {
 			switch slot := queue.key.slot; {
 			case queue.attemptCount == 0:

@@ -93,6 +93,9 @@ func newUnknownError(cause error) error {
 	return fmt.Errorf("%w, after it was sent: %s", ErrOutcomeUnknown, cause.Error())
 }
 
+// NewUnknownError is newUnknownError for other packages.
+func NewUnknownError(cause error) error { return newUnknownError(cause) }
+
 // MarkUnknown returns cause as the error of an open or an adoption that may have taken effect. Such a call can be repeated,
 // so the result still matches cause, unless that is ErrDenied, which promises that nothing has changed.
 func MarkUnknown(cause error) error {

@@ -55,6 +55,7 @@ func (w *Writer) applySaved(key *keyState, saved *record.Record, operation *Oper
 	invariant.Check(!saved.IsEphemeral || saved.Owner == w.identity && w.HasLease(), "ephemeral key %q was saved without a leased owner", key.name)
 	key.isLive, key.isEphemeral, key.expiryID = !saved.Deleted, saved.IsEphemeral, saved.GetExpiryID()
 	key.updateOnlyUntil = computeUpdateOnlyUntil(&saved.Header, operation)
+	w.unblockKey(operation)
 	return !operation.Kind.clearsOwner()
 }
 

@@ -24,15 +24,19 @@ const (
 	KindDisown
 	// KindCommit is set by Operation.SetMembers.
 	KindCommit
+	// KindProposal is the operation of a Proposal.
+	KindProposal
 )
 
 // String returns the name of the operation in error messages.
 func (k Kind) String() string {
-	return [...]string{"put", "delete", "release", "acquire", "resume", "release", "commit"}[k]
+	return [...]string{"put", "delete", "release", "acquire", "resume", "release", "commit", "update"}[k]
 }
 
 func (k Kind) rewritesNewest() bool { return k == KindAcquire || k == KindResume || k == KindDisown }
-func (k Kind) clearsOwner() bool    { return k == KindDelete || k == KindRelease || k == KindDisown }
+func (k Kind) clearsOwner() bool {
+	return k == KindDelete || k == KindRelease || k == KindDisown || k == KindProposal
+}
 
 // Result is the outcome of an Operation.
 type Result struct {
@@ -84,6 +88,8 @@ type Operation struct {
 	IsAsync bool
 	// IsNeverCancelled is the exception to Options.CancelsAsyncWrites.
 	IsNeverCancelled bool
+	// IsInternal marks a write that the application has not made, for which no Flush waits.
+	IsInternal bool
 
 	// commit is set in an operation with members, and in each of them.
 	commit *commit
@@ -99,6 +105,8 @@ type Operation struct {
 	// isSaved marks an operation that has left its queue and awaits Config.OnSaved.
 	isSaved bool
 	isDone  bool
+	// isBlocked marks an operation that fails with ErrBlocked once it leads its queue.
+	isBlocked bool
 	// reservedBytes is this operation's share of Writer.pendingBytes.
 	reservedBytes int32
 	sequence      uint64
@@ -118,7 +126,7 @@ func (o *Operation) isCoalescible() bool {
 
 // canReplace reports whether the record of o, which may be nil, can also stand for previous.
 func (o *Operation) canReplace(previous *Operation) bool {
-	return o != nil && o.isCoalescible() && previous.isCoalescible() && o.Condition == previous.Condition
+	return o != nil && o.isCoalescible() && previous.isCoalescible() && o.Condition == previous.Condition && o.isBlocked == previous.isBlocked
 }
 
 func (o *Operation) getMode() record.AcquireMode {

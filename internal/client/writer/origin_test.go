@@ -11,7 +11,7 @@ import (
 )
 
 func TestNewRingPrunesIdleOriginsOfRemovedNodes(t *testing.T) {
-	d, outstanding := &Dispatcher{origins: map[ring.NodeID]*origin{}}, &request{}
+	d, outstanding := &Dispatcher{origins: map[ring.NodeID]*origin{}, nameless: &Writer{}}, &request{}
 	d.getOrigin(1)
 	d.getOrigin(2)
 	d.getOrigin(3).requests.pushBack(&outstanding.link, outstanding)

@@ -35,6 +35,8 @@ func (q *keyQueue) checkNewest(reply *wire.PrepareReply) error {
 	w, newest := q.writer, q.writer.resolveOwner(reply.Newest)
 	isOwnName, isAllowed := newest.Owner.Name == w.identity.Name, false
 	switch {
+	case q.head.IsOverwrite():
+		return q.checkOverwrite(reply)
 	case q.head.Kind == KindAcquire:
 		isAllowed = w.identity.CanAcquire(newest, q.getAcquireMode(&reply.Newest))
 	case q.head.Kind == KindResume:
@@ -45,6 +47,8 @@ func (q *keyQueue) checkNewest(reply *wire.PrepareReply) error {
 		return ErrNotFound
 	case q.head.Condition == IfAbsent && newest.IsLive():
 		return ErrExists
+	case !newest.IsVacant() && q.head.Condition != IfAbsent && newest.HasFormerOwner(w.identity.Name):
+		// An adoption may have brought a lost key back. The writer has yet to see what its other owners have saved.
 	case !newest.IsVacant():
 		// An uncertain batch may have been saved before an adoption brought the key back to the name.
 		isAllowed = isOwnName && (q.uncertainCount == 0 || reply.Newest.Owner.Name == w.identity.Name || q.isBatchUnsaved(reply))
@@ -179,7 +183,7 @@ func (q *keyQueue) isBatchUnsaved(reply *wire.PrepareReply) bool {
 // removed only by its TTL, or by another name, which lists this one as a former owner for at least Config.MaxCreateAge.
 func (q *keyQueue) lacksTrace(newest *record.Header, sent *record.Record) bool {
 	name, now := q.writer.identity.Name, q.writer.dispatcher.loop.Now()
-	wouldBeListed := record.HashName(name) != 0 && !newest.Lineage.FormerOwners.IsFull() && !q.isTooOld(q.head)
+	wouldBeListed := record.HashName(name) != 0 && !newest.Lineage.FormerOwners.IsFull() && !q.isTooOld(q.head) && !q.head.IsOverwrite()
 	return !sent.Deleted && !q.head.Kind.rewritesNewest() && newest.IsVacant() && wouldBeListed && !newest.HasFormerOwner(name) &&
 		now < computeEarliestExpiry(q.findBatchTail().submittedAt, sent.Expiry.TTL)
 }

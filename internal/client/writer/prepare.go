@@ -10,22 +10,28 @@ import (
 )
 
 func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
-	return &wire.Prepare{
+	prepare := &wire.Prepare{
 		RequestID:   requestID,
 		Incarnation: incarnation,
 		Key:         q.key.name,
 		Writer:      q.writer.identity,
 		Mode:        q.getPrepareMode(),
-		NeedsValue:  q.head.Kind.rewritesNewest(),
+		NeedsValue:  q.head.Kind.rewritesNewest() || q.head.IsOverwrite(),
 		NeedsSaved:  q.head.commit != nil || q.isConfirmingRefusal,
 		IsReadOnly:  q.key.isRefused,
 		HasPriority: q.getContention().hasPriority(),
 	}
+	if p := q.getProposal(); p != nil {
+		p.fillPrepare(prepare)
+	}
+	return prepare
 }
 
 // getPrepareMode returns the keys for which a node may run phase 1. It refuses any other without a promise, which would preempt its owner.
 func (q *keyQueue) getPrepareMode() record.AcquireMode {
 	switch head := q.head; {
+	case head.IsOverwrite():
+		return record.AcquireExplicit
 	case head.IsInherited:
 		return record.AcquireForce
 	case q.uncertainCount > 0 && (head.Kind == KindRelease || head.Kind == KindDisown || head.Condition != 0):
@@ -42,11 +48,16 @@ func (q *keyQueue) getPrepareMode() record.AcquireMode {
 
 // needsNewest reports whether the leading operation must run phase 1 even if the key has a generation.
 func (q *keyQueue) needsNewest() bool {
-	return q.head.Kind.rewritesNewest() || q.head.Kind == KindRelease && q.key.isEphemeral || !q.head.Condition.isMet(q.key.isLive)
+	return q.head.Kind.rewritesNewest() || q.head.Kind == KindRelease && q.key.isEphemeral || !q.head.Condition.isMet(q.key.isLive) ||
+		q.head.isBlocked || q.head.IsOverwrite()
 }
 
 // handlePrepared starts phase 2 under the generation of reply, or fails the batch.
 func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) prepareOutcome {
+	if p := q.getProposal(); p != nil {
+		p.handleNewest(q, *reply)
+		return outcomeAdvance
+	}
 	newest := reply.Newest
 	if c := q.head.commit; c != nil && c.inspectNewest(q, reply) {
 		return outcomeAdvance

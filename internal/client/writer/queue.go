@@ -156,7 +156,7 @@ func (q *keyQueue) assignVersions(kept *Operation, now time.Duration) {
 	if q.record.Lineage = q.key.getLineage(); !q.batchTail.Kind.clearsOwner() {
 		q.record.Owner = q.writer.identity
 	} else {
-		if !q.record.Deleted {
+		if !q.record.Deleted && !q.batchTail.IsOverwrite() {
 			q.record.Lineage.Author = record.HashName(q.writer.identity.Name)
 		}
 		// A generation that was dropped here makes the outcome unknown if its record is found.

@@ -82,6 +82,7 @@ type Writer struct {
 	// cancelRenewal is nil without a lease.
 	cancelRenewal func(cause error)
 	keys          map[string]*keyState
+	blocked       blockedKeys
 	// idleKeys holds the keys with no operation, least recently used first.
 	idleKeys list[keyState]
 	anchors  *anchorCache
@@ -107,6 +108,13 @@ type Writer struct {
 }
 
 func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) *Writer {
+	writer := newUnlistedWriter(dispatcher, identity, options)
+	dispatcher.writers = append(dispatcher.writers, writer)
+	dispatcher.scheduleEpochChecks()
+	return writer
+}
+
+func newUnlistedWriter(dispatcher *Dispatcher, identity record.Writer, options Options) *Writer {
 	maxTotalBytes := cmp.Or(options.MaxPendingBytes, defaultMaxPendingBytes)
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, defaultMaxOperationBytes)
 	options.MaxCachedKeys = cmp.Or(options.MaxCachedKeys, 1<<20)
@@ -117,8 +125,6 @@ func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) 
 	if writer.anchors = &dispatcher.sharedAnchors; !options.SharesCachedKeys {
 		writer.anchors = new(anchorCache)
 	}
-	dispatcher.writers = append(dispatcher.writers, writer)
-	dispatcher.scheduleEpochChecks()
 	return writer
 }
 
@@ -172,7 +178,9 @@ func (w *Writer) addOverheadBytes(byteCount int64) {
 // it is saved, is cancelled, or can no longer be saved.
 func (w *Writer) Submit(operation *Operation) {
 	operation.sequence, operation.submittedAt = w.newSequence(), w.dispatcher.loop.Now()
-	w.pendingCount++
+	if !operation.IsInternal {
+		w.pendingCount++
+	}
 	if operation.reservedBytes > 0 {
 		w.addOverheadBytes(-operation.estimateQueueBytes())
 	} else {
@@ -187,6 +195,7 @@ func (w *Writer) Submit(operation *Operation) {
 
 // enqueueOperation returns the queue of the key of operation if it had none. The caller must advance it.
 func (w *Writer) enqueueOperation(operation *Operation) *keyQueue {
+	operation.isBlocked = !operation.Kind.acquires() && w.IsBlocked(operation.Key)
 	key := w.keys[operation.Key]
 	if key == nil {
 		key = w.addKey(operation.Key)
@@ -306,7 +315,9 @@ func (w *Writer) completeOperation(operation *Operation, result Result) {
 		return
 	}
 	operation.isDone = true
-	w.pendingCount--
+	if !operation.IsInternal {
+		w.pendingCount--
+	}
 	w.addOverheadBytes(-w.getFutureBytes())
 	invariant.Check(w.pendingCount >= 0 && (result.Err != nil || !result.Version.IsZero()), "the %v of key %q completes unsubmitted, or is saved without a version", operation.Kind, operation.Key)
 	if result.Err == nil {
@@ -316,5 +327,7 @@ func (w *Writer) completeOperation(operation *Operation, result Result) {
 		w.dispatcher.stats.FailedWrites++
 	}
 	operation.Handler.HandleResult(result)
-	w.advanceFlushes(operation.sequence)
+	if !operation.IsInternal {
+		w.advanceFlushes(operation.sequence)
+	}
 }

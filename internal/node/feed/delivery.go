@@ -195,7 +195,7 @@ func (f *Feed) selectChange(selected *selection, next *change) {
 		if f.canOmitAnchor(next, &saved) && selected.stream.takesDeltas(next.key) {
 			presence, creditBytes = wire.AnchorOmitted, creditBytes-getOmittedCredit(&saved)
 		}
-		if presence == wire.ValueIncluded && (!hasValue || saved.IsDelta() || f.isLarge(&saved)) || selected.stream.isGrouped(&saved) {
+		if presence == wire.ValueIncluded && (!hasValue || needsResolution(&saved) || f.isLarge(&saved)) || selected.stream.isGrouped(&saved) {
 			f.selectRecord(selected, &saved, hasValue)
 			return
 		}

@@ -42,10 +42,16 @@ func getOmittedCredit(saved *record.Record) int {
 	return int(saved.Anchor.Length - saved.Anchor.Length/omittedAnchorDivisor)
 }
 
-// resolveForPreviousFormat resolves a delta record for a client of format version 4. If that fails, the record is cut to no
+// resolveForPreviousFormat removes a suffix, and resolves a delta record, for a client of format version 4. If that fails, the record is cut to no
 // bytes, as a compressed one. The client then ends its stream, as any client does for a record that it cannot decode.
 func resolveForPreviousFormat(s *stream, saved *record.Record) {
-	if saved.IsDelta() && s.client.connection.GetFormatVersion() < wire.FormatVersion5 && saved.ResolveDelta() != nil {
+	if !needsResolution(saved) || s.client.connection.GetFormatVersion() >= wire.FormatVersion5 {
+		return
+	}
+	if saved.RemoveSuffix(); saved.ResolveDelta() != nil {
 		saved.Anchor, saved.Compressed, saved.Value, saved.ValueLength = record.Anchor{}, true, nil, 0
 	}
 }
+
+// needsResolution reports whether the encoding of saved depends on the client's format version.
+func needsResolution(saved *record.Record) bool { return saved.IsDelta() || saved.GetSuffix() != nil }

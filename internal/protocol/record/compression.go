@@ -43,7 +43,7 @@ func CompressValueWith(value []byte, copyBytes func([]byte) []byte) (stored []by
 
 // GetValueLength returns the length, at most MaxValueBytes, of the value that stored holds under header.
 func GetValueLength(header Header, stored []byte) (length int, err error) {
-	switch {
+	switch stored, _ = header.cutSuffix(stored); {
 	case header.IsDelta():
 		length, err = delta.GetValueLength(header.GetDelta(stored))
 	case header.Compressed:
@@ -62,7 +62,7 @@ func GetValueLength(header Header, stored []byte) (length int, err error) {
 
 // CopyValue fills value, whose length is that of GetValueLength, with the value that stored holds under header.
 func CopyValue(value []byte, header Header, stored []byte) (err error) {
-	switch {
+	switch stored, _ = header.cutSuffix(stored); {
 	case header.IsDelta():
 		err = header.WithAnchor(stored, func(anchor []byte) error { return delta.Apply(value, anchor, header.GetDelta(stored)) })
 	case header.Compressed:
@@ -76,8 +76,8 @@ func CopyValue(value []byte, header Header, stored []byte) (err error) {
 	return nil
 }
 
-// DecompressValue returns the value that stored holds under header. Unless the record is compressed
-// or a delta, that is stored itself. It allocates at most MaxValueBytes.
+// DecompressValue returns the value that stored holds under header, without any suffix. Unless it
+// is compressed or a delta, the result shares the memory of stored. It allocates at most MaxValueBytes.
 func DecompressValue(header Header, stored []byte) ([]byte, error) {
 	return decodeValue(header, stored, new([]byte))
 }
@@ -95,7 +95,7 @@ func WithValue(header Header, stored []byte, use func(value []byte) error) error
 
 // decodeValue is DecompressValue that decodes into buffer, which it grows.
 func decodeValue(header Header, stored []byte, buffer *[]byte) ([]byte, error) {
-	if !header.Compressed && !header.IsDelta() {
+	if stored, _ = header.cutSuffix(stored); !header.Compressed && !header.IsDelta() {
 		return stored, nil
 	}
 	length, err := GetValueLength(header, stored)

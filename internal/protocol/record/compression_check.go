@@ -18,7 +18,11 @@ func (h *Header) IsDecodable(stored []byte) bool {
 	if !h.Compressed {
 		return true
 	}
-	expectedLength, err := GetValueLength(*h, stored)
+	inner := Header{Compressed: true}
+	if stored, _ = inner.cutSuffix(stored); !inner.Compressed {
+		return true
+	}
+	expectedLength, err := GetValueLength(inner, stored)
 	if err != nil {
 		return false
 	}

@@ -4,8 +4,6 @@ import "github.com/helmsgate/ringkv/internal/protocol/record"
 
 // The bits above a header's 32-bit checksum announce its extensions, which follow it in the order of their bits. A header without
 // extensions has no byte for them. A receiver of format version 4 refuses one with extensions, so it can neither drop nor misread them.
-//
-// Bit 34 is reserved for the suffix of conditional writes.
 const (
 	extensionLineage = 1 << (32 + iota)
 	extensionAnchor
@@ -64,16 +62,16 @@ func (c *Codec) ClientRecord(value *record.Record) {
 	c.transcodeClientValue(&value.Header, &value.Value)
 }
 
-// transcodeClientValue transcodes a [Codec.ClientHeader] and its stored bytes. A client of format version 4 gets a delta record
+// transcodeClientValue transcodes a [Codec.ClientHeader] and its stored bytes. A client of format version 4 gets no suffix, and a delta record
 // resolved. If that fails, the header keeps its Anchor, so that the client refuses the message instead of misreading it.
 func (c *Codec) transcodeClientValue(header *record.Header, stored *[]byte) {
-	if c.isDecoding || c.CanEncode(FormatVersion5) || !header.IsDelta() || len(*stored) == 0 {
+	if c.isDecoding || c.CanEncode(FormatVersion5) || !header.IsDelta() && !header.Compressed || len(*stored) == 0 {
 		c.ClientHeader(header)
 		c.Bytes(stored)
 		return
 	}
 	resolved := record.Record{Header: *header, Value: *stored}
-	if resolved.ResolveDelta() == nil {
+	if resolved.RemoveSuffix(); resolved.ResolveDelta() == nil {
 		c.ClientHeader(&resolved.Header)
 	} else {
 		c.Header(&resolved.Header)

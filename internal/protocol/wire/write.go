@@ -50,6 +50,8 @@ type PrepareReply struct {
 	Value  []byte
 	// Window is as in WriteReply.
 	Window int
+	// IsSaved, with StatusOK, says that the origin knows Newest to be saved.
+	IsSaved bool
 }
 
 // Transcode implements Message.
@@ -60,6 +62,9 @@ func (m *PrepareReply) Transcode(c *Codec) {
 	Integer(c, &m.Floor)
 	c.transcodeClientValue(&m.Newest, &m.Value)
 	Integer(c, &m.Window)
+	if c.HasOptionalFields() {
+		c.Flags(&m.IsSaved)
+	}
 }
 
 // Write asks a voter to run phase 2 for a record. Repeating it is harmless.

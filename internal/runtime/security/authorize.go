@@ -117,9 +117,9 @@ func (i *Identity) canSend(message wire.Message) bool {
 				return false
 			}
 		}
-		return i.CanUseWriter(message.Writer.Name)
+		return message.Writer == record.NamelessWriter || i.CanUseWriter(message.Writer.Name)
 	case *wire.Prepare:
-		return i.CanUseWriter(message.Writer.Name) && i.CanWriteKey(message.Key)
+		return (message.Writer == record.NamelessWriter || i.CanUseWriter(message.Writer.Name)) && i.CanWriteKey(message.Key)
 	case *wire.ForceAcquire:
 		return i.CanUseWriter(message.Writer.Name) &&
 			!slices.ContainsFunc(message.Members, func(member wire.KeyGeneration) bool { return !i.CanWriteKey(member.Key) })

@@ -25,7 +25,7 @@ const (
 	RoleOperator Role = "operator"
 	// RoleRelay is a RoleWriter that may also accept the clients of a relay, and forward their messages.
 	RoleRelay Role = "relay"
-	// RoleWriter may read every key, and write its KeyPrefixes under its WriterNames.
+	// RoleWriter may read every key, and write its KeyPrefixes: under its WriterNames, and by conditional writes.
 	RoleWriter Role = "writer"
 	// RoleReadOnly may read every key.
 	RoleReadOnly Role = "read-only"
@@ -95,8 +95,8 @@ func (i Identity) validate() error {
 	if _, err := ParseRole(string(i.Role)); err != nil {
 		return err
 	}
-	if i.Role.hasWriteLimits() && (len(i.WriterNames) == 0 || len(i.KeyPrefixes) == 0) {
-		return fmt.Errorf(`role %q needs at least one writer name ("*" for any) and one key prefix ("" for any)`, i.Role)
+	if i.Role.hasWriteLimits() && len(i.KeyPrefixes) == 0 {
+		return fmt.Errorf(`role %q needs at least one key prefix ("" for any)`, i.Role)
 	}
 	if !i.Role.hasWriteLimits() && len(i.WriterNames)+len(i.KeyPrefixes) > 0 {
 		return fmt.Errorf(`writer names and key prefixes apply only to the roles "writer" and "relay", not %q`, i.Role)

@@ -66,6 +66,8 @@ const (
 	DeltaWrites
 	DeltaChanges
 	MissingAnchors
+	ConditionalWrites
+	AcknowledgedMessages
 	Events
 	SimulatedMilliseconds
 	counterCount
@@ -79,7 +81,7 @@ var counterNames = [counterCount]string{
 	"recoveries with data loss", "backups", "resumed backups", "archived cuts", "archived cuts with a resync", "repeated rounds of the archive",
 	"commits", "commits completed by a recovery", "commits aborted by a recovery", "reads of a whole group",
 	"refusals of an absent key", "forced acquisitions at an origin", "acknowledgements checked against the disks", "relay faults", "changes of relay",
-	"writes without their anchor", "changes without their anchor", "anchors missing at an origin", "events", "simulated ms",
+	"writes without their anchor", "changes without their anchor", "anchors missing at an origin", "conditional writes", "acknowledged messages", "events", "simulated ms",
 }
 
 // String returns the name of the counter in a report.

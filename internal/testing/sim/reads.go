@@ -31,6 +31,9 @@ func getItemContent(item view.Item) history.Content {
 
 func (cl *client) recordRead(observer string, item view.Item, start time.Duration) {
 	c := cl.cluster
+	if hasOwnChecker(item.Key) {
+		return
+	}
 	c.history.Reads = append(c.history.Reads, history.Read{
 		Observer: observer, Client: cl.address, Key: item.Key, Content: getItemContent(item), Version: item.Version,
 		Start: start, End: c.Now(), Lag: item.Lag, IsHealthy: c.isFaultFree && start == c.Now(),

@@ -51,11 +51,16 @@ func runRandomScenario(drawn settings, options Options) Result {
 		faults := startFaults(c, load)
 		var accounts *ledger
 		var trades *market
+		var updates *updateChain
+		var messages *messageExchange
 		switch seed % 3 {
 		case 0:
 			accounts = startLedger(faults)
 		case 1:
 			trades = startMarket(c)
+		case 2:
+			messages = startMessageExchange(c)
+			updates = startUpdateChain(messages)
 		}
 		var backups *exporter
 		if c.random.IntN(4) == 0 {
@@ -69,6 +74,9 @@ func runRandomScenario(drawn settings, options Options) Result {
 			// Its calls mostly wait for each other, so it needs more time.
 			c.advanceTime(3 * c.settings.duration)
 			trades.isStopped = true
+		}
+		if updates != nil {
+			updates.isStopped, messages.isStopped = true, true
 		}
 		faults.stop()
 		if backups != nil {
@@ -97,6 +105,16 @@ func runRandomScenario(drawn settings, options Options) Result {
 			accounts.checkConvergence(faults.hasEnded)
 		} else {
 			c.checkConvergence(faults.hasEnded)
+		}
+		if updates != nil {
+			if backups != nil {
+				messages.checkCuts(backups.cuts)
+			}
+			if hasArchive {
+				messages.checkCuts(c.archive.cuts)
+			}
+			updates.checkFinalValue()
+			messages.checkDelivery()
 		}
 		if hasArchive {
 			c.archive.checkFinalState()

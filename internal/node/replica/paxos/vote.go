@@ -131,7 +131,7 @@ func (v *Voter) voteOnPromise(vote unsyncedVote, state *rangeState, received *wi
 		v.findOrCreateInbox(state, vote.channel.peer.ID, originLogEpoch).extendRun(received.PreviousID, received.ID, v.lastTick)
 		v.sources.setSource(v.store.GetHead().Entry, proposalSource{logEpoch: originLogEpoch, id: received.ID})
 	}
-	if now := v.loop.Now(); received.Proposer.Name == "" && (isUnsettled(held) || received.Record.Version.Compare(held.Saved.Version) > 0) {
+	if now := v.loop.Now(); received.Proposer == (record.Writer{}) && (isUnsettled(held) || received.Record.Version.Compare(held.Saved.Version) > 0) {
 		state.yieldRecovery(key, now, 2*v.getRecoveryDelay(now))
 	}
 	newest := record.Record{Key: key, Header: held.GetNewest()}

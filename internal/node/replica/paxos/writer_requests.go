@@ -57,6 +57,7 @@ func isValidWrite(request *wire.Write) bool {
 	written := &request.Record
 	return written.Version.IsValidForWriter() && written.HasValidTimer() && written.HasValidLineage() &&
 		(written.Owner == record.Writer{} || written.Owner == request.Writer) &&
+		(request.Writer != record.NamelessWriter || isValidNamelessWrite(request)) &&
 		written.ValueLength <= record.MaxValueBytes && (!written.Deleted || written.ValueLength == 0) &&
 		(!written.Grouped || written.Describes(written.Value)) && written.IsIntact(written.Value) && written.IsDecodable(written.Value)
 }
@@ -114,7 +115,7 @@ func (v *Voter) proposeWrite(connection eventloop.Connection, request *wire.Writ
 
 // checkWrite returns StatusOK if this node, which holds held for the key, may append request in state.
 func (v *Voter) checkWrite(state *rangeState, request *wire.Write, held record.State) wire.Status {
-	if status := v.admitWriter(request.Writer); status != wire.StatusOK {
+	if status := v.admitRequest(request.Writer); status != wire.StatusOK {
 		return status
 	}
 	if status := v.checkChange(state, request.Record.Key, len(request.Record.Value)); status != wire.StatusOK {
@@ -144,7 +145,7 @@ func isSuperseded(held record.State, version record.Version) bool {
 func canPrepare(request *wire.Prepare, held record.State, isAfterBarrier bool) bool {
 	newest := held.GetNewest()
 	canTakeNewest := request.Writer.CanAcquire(newest, request.Mode)
-	return canTakeNewest && newest.Owner.Name == request.Writer.Name ||
+	return canTakeNewest && newest.Owner.Name == request.Writer.Name && newest.Owner.Name != "" ||
 		request.Writer.CanAcquire(held.Saved, request.Mode) && (canTakeNewest || isAfterBarrier)
 }
 
@@ -182,6 +183,11 @@ func (v *Voter) HandleReadHeaders(connection eventloop.Connection, request *wire
 func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Prepare) {
 	slot := ring.HashKey(request.Key)
 	reply := &wire.PrepareReply{RequestID: request.RequestID}
+	if !isValidPrepare(request) {
+		reply.Status = wire.StatusInvalid
+		connection.Send(reply)
+		return
+	}
 	if request.EndsPriority {
 		v.reservations.endReservation(request.Key, request.Writer, v.loop.Now())
 		reply.Status = wire.StatusPreempted
@@ -191,7 +197,7 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 	// prepare runs phase 1, or reports that it would disturb another owner.
 	prepare := func(isAfterBarrier bool) (isRefused bool) {
 		state := v.findWriterRange(slot, request.Incarnation)
-		if reply.Status = v.admitWriter(request.Writer); reply.Status == wire.StatusOK {
+		if reply.Status = v.admitRequest(request.Writer); reply.Status == wire.StatusOK {
 			reply.Status = v.checkChange(state, request.Key, 0)
 		}
 		held := v.getStateWithRemainingTTL(request.Key)
@@ -228,11 +234,11 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 			}
 			reply.Status, reply.Generation, reply.Floor = result.status, result.generation, result.floor
 			reply.Newest, reply.Value = result.newest.Header, result.newest.Value
-			if v.needsStaging(reply.Value) {
-				connection.SendBulk(reply)
-			} else {
-				connection.Send(reply)
+			if request.Writer == record.NamelessWriter {
+				held, _ := v.store.Get(request.Key)
+				reply.IsSaved = held.Saved.Version == reply.Newest.Version
 			}
+			v.sendPrepareReply(connection, reply)
 		})
 		return false
 	}
@@ -253,6 +259,6 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 		default:
 			reply.Status = wire.StatusNotOwner
 		}
-		connection.Send(reply)
+		v.sendRefusal(connection, request, reply)
 	})
 }

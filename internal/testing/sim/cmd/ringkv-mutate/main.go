@@ -52,7 +52,7 @@ func (r *runner) runMutations(pattern string) (err error) {
 	defer func() { err = errors.Join(err, os.RemoveAll(r.directory)) }()
 
 	caughtCount, totalCount := 0, 0
-	for _, bug := range slices.Concat(mutations, commitMutations, ownershipMutations, archiveMutations, deltaMutations, relayMutations) {
+	for _, bug := range slices.Concat(mutations, commitMutations, ownershipMutations, archiveMutations, deltaMutations, relayMutations, messageMutations) {
 		if !filter.MatchString(bug.name) || ctx.Err() != nil {
 			continue
 		}

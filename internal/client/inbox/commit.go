@@ -1,0 +1,122 @@
+package inbox
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+)
+
+// Mail is the acknowledgements and sends of a batch. It is used on the caller's goroutine.
+type Mail struct {
+	acks []writer.Operation
+	// addresses has the address of each acknowledgement.
+	addresses []string
+	sends     []Message
+	// err is that of the first invalid acknowledgement.
+	err error
+}
+
+// Ack adds the acknowledgement of message, and copies reply.
+func (m *Mail) Ack(message Message, reply []byte) {
+	ack, err := NewAck(message, reply)
+	if err == nil && slices.ContainsFunc(m.acks, func(earlier writer.Operation) bool { return earlier.Key == ack.Key }) {
+		err = fmt.Errorf("%w: the batch acknowledges message %.64q twice", writer.ErrInvalid, message.ID)
+	}
+	m.acks, m.addresses, m.err = append(m.acks, ack), append(m.addresses, message.Address), cmp.Or(m.err, err)
+}
+
+// Send adds a message, and copies body.
+func (m *Mail) Send(address string, body []byte) {
+	m.sends = append(m.sends, Message{Address: address, Body: slices.Clone(body)})
+}
+
+// GetCount returns the number of keys that m adds to a commit.
+func (m *Mail) GetCount() int { return len(m.acks) + len(m.sends) }
+
+// Commit is a commit with mail.
+type Commit struct {
+	// Writes are the application's, without their values. A failure blocks their keys.
+	Writes  []writer.Operation
+	entries []writer.Operation
+	handler writer.Handler
+	mailbox *Mailbox
+}
+
+// NewCommit returns the members of a commit of writes and m. newID returns a unique ID without a slash. checkKey, unless nil, tests
+// whether the writer may write a key. The Commit is valid after an error too.
+func (m *Mail) NewCommit(writes []writer.Operation, newID func() string, checkKey func(string) error) (*Commit, []writer.Operation, error) {
+	created, members := &Commit{Writes: make([]writer.Operation, len(writes))}, slices.Concat(writes, m.acks)
+	isWritten := make(map[string]bool, len(writes))
+	for index := range writes {
+		created.Writes[index].Key, isWritten[writes[index].Key] = writes[index].Key, true
+	}
+	if m.err != nil {
+		return created, nil, m.err
+	}
+	for index, address := range m.addresses {
+		if !isWritten[address] || isWritten[m.acks[index].Key] {
+			return created, nil, fmt.Errorf("%w: a batch with an Ack must write the address %.64q, and not the message's key", writer.ErrInvalid, address)
+		}
+	}
+	if len(writes) == 0 {
+		return created, nil, fmt.Errorf("%w: a batch with a Send must also write a key", writer.ErrInvalid)
+	}
+	for _, sent := range m.sends {
+		id := newID()
+		entry, err := NewEntry(ring.GetTag(writes[0].Key), id, sent.Address, sent.Body)
+		if err == nil && checkKey != nil {
+			// The entry would never leave the outbox.
+			err = cmp.Or(checkKey(GetKey(sent.Address, id)), checkKey(formatOutboxKey(markerPrefix, ring.GetTag(sent.Address), id)))
+		}
+		if err != nil {
+			return created, nil, err
+		}
+		created.entries, members = append(created.entries, entry), append(members, entry)
+	}
+	return created, members, nil
+}
+
+// SetOperation wraps the Handler of operation, whose members are those of NewCommit. Pass operation to Mailbox.Submit.
+func (c *Commit) SetOperation(operation *writer.Operation) {
+	c.handler, operation.Handler = operation.Handler, c
+	operation.BlockKeysOnFailure()
+}
+
+// HandleResult implements writer.Handler.
+func (c *Commit) HandleResult(result writer.Result) {
+	if result.Err != nil {
+		c.mailbox.unsubscribeWrites(c)
+	}
+	c.mailbox.Outbox.startEntries(c.entries, result.Err)
+	c.entries, c.Writes = nil, nil
+	c.handler.HandleResult(result)
+}
+
+// Submit is writer.Writer.Submit for any operation. A release or a delete ends the subscription of its key.
+func (m *Mailbox) Submit(operation *writer.Operation) {
+	if len(m.subscriptions) > 0 {
+		for key := range operation.ListDisownedKeys {
+			m.Unsubscribe(key)
+		}
+	}
+	if commit, hasMail := operation.Handler.(*Commit); hasMail {
+		commit.mailbox = m
+		m.Outbox.addEntries(commit.entries)
+	}
+	m.config.Writer.Submit(operation)
+}
+
+// RefuseCommit takes the place of the submission of a commit that has failed before.
+func (m *Mailbox) RefuseCommit(refused *Commit) {
+	m.config.Writer.BlockKeys(refused.Writes)
+	m.unsubscribeWrites(refused)
+}
+
+func (m *Mailbox) unsubscribeWrites(failed *Commit) {
+	for index := range failed.Writes {
+		m.endSubscription(failed.Writes[index].Key, writer.ErrBlocked)
+	}
+}

@@ -1,0 +1,195 @@
+// Package inbox delivers messages to whoever owns a key, exactly once. It is client code over ordinary keys:
+//
+//	inbox/ADDRESS/ID                  a message, and after its acknowledgement a receipt; neither has an owner
+//	outbox/ringkv/entry/{TAG}/ID      a message that a commit of TAG has sent, until it is in its inbox
+//	outbox/ringkv/marker/{TAG}/ID     the proof that it is there, in the inbox's TAG, until the entry is deleted
+//
+// It is a deterministic state machine. Call every method on the loop, unless it says otherwise.
+// journal/decisions/inbox.md has the safety argument.
+package inbox
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+)
+
+// Limits, in bytes. A key holds an address and an escaped ID.
+const (
+	MaxAddressBytes = 512
+	MaxIDBytes      = 160
+	MaxBodyBytes    = 64 << 10
+)
+
+// DefaultDeduplication is how long a receipt lasts.
+const DefaultDeduplication = 24 * time.Hour
+
+const (
+	// MessagePrefix starts the key of each message and receipt.
+	MessagePrefix = "inbox/"
+	// OutboxPrefix starts the keys that a writer's outbox owns.
+	OutboxPrefix = "outbox/ringkv/"
+	entryPrefix  = OutboxPrefix + "entry/"
+	markerPrefix = OutboxPrefix + "marker/"
+)
+
+// kind is the first byte of a value under MessagePrefix. No UTF-8 text starts with one.
+// The varint of a receipt's lifetime in milliseconds follows, and then the body or the reply.
+type kind byte
+
+const (
+	// kindMessage is replaced by a receipt, and so is kindExpiringMessage, which has a TTL.
+	kindMessage kind = 0xf8 + iota
+	kindExpiringMessage
+	// kindTransfer comes from an outbox, which never repeats it. Its acknowledgement deletes it.
+	kindTransfer
+	kindReceipt
+)
+
+// Message is one delivery.
+type Message struct {
+	Address, ID string
+	// Body is read-only.
+	Body []byte
+
+	kind          kind
+	deduplication time.Duration
+}
+
+var (
+	idEscaper   = strings.NewReplacer("%", "%25", "/", "%2F")
+	idUnescaper = strings.NewReplacer("%25", "%", "%2F", "/")
+)
+
+// GetPrefix returns the prefix of the messages of address. It also covers those of a longer address that continues with a slash.
+func GetPrefix(address string) string { return MessagePrefix + address + "/" }
+
+// GetKey returns the key of a message. It has the tag of address.
+func GetKey(address, id string) string { return GetPrefix(address) + idEscaper.Replace(id) }
+
+func parseKey(key string) (address, id string, ok bool) {
+	name, hasPrefix := strings.CutPrefix(key, MessagePrefix)
+	slash := strings.LastIndexByte(name, '/')
+	if !hasPrefix || slash < 0 {
+		return "", "", false
+	}
+	return name[:slash], idUnescaper.Replace(name[slash+1:]), true
+}
+
+func (m *Message) encode() []byte {
+	encoded := append(make([]byte, 0, 1+binary.MaxVarintLen64+len(m.Body)), byte(m.kind))
+	return append(binary.AppendUvarint(encoded, uint64((m.deduplication+time.Millisecond-1)/time.Millisecond)), m.Body...)
+}
+
+// parseValue returns a Message without Address and ID, whose kind is zero unless value is a message or a receipt.
+func parseValue(value []byte) Message {
+	if len(value) == 0 || kind(value[0]) < kindMessage || kind(value[0]) > kindReceipt {
+		return Message{}
+	}
+	milliseconds, length := binary.Uvarint(value[1:])
+	if length <= 0 {
+		return Message{}
+	}
+	deduplication := time.Duration(min(max(milliseconds, 1), uint64(record.MaxTTL.Milliseconds()))) * time.Millisecond
+	return Message{Body: value[1+length:], kind: kind(value[0]), deduplication: deduplication}
+}
+
+func (m *Message) isPending() bool { return m.kind != 0 && m.kind != kindReceipt }
+
+// CheckAddress returns an error unless address can have an inbox.
+func CheckAddress(address string) error {
+	if err := checkLength("address", len(address), MaxAddressBytes); err != nil || ring.HasTag(address) {
+		return err
+	}
+	return fmt.Errorf("%w: address %.64q has no {tag}", writer.ErrInvalid, address)
+}
+
+func checkID(id string) error {
+	if id == "" {
+		return fmt.Errorf("%w: the ID of a message is empty", writer.ErrInvalid)
+	}
+	return checkLength("ID", len(id), MaxIDBytes)
+}
+
+func checkLength(field string, byteCount, limit int) error {
+	if byteCount > limit {
+		return fmt.Errorf("%w: %s of %d bytes exceeds the limit of %d", session.ErrTooLarge, field, byteCount, limit)
+	}
+	return nil
+}
+
+// ErrAcknowledged is the error of a commit that acknowledges a message a second time.
+var ErrAcknowledged = fmt.Errorf("%w: the message has been acknowledged or deleted", writer.ErrNotFound)
+
+// NewAck returns the member of a commit that acknowledges message. Its phase 1 must find the message, so only one such commit is saved,
+// whatever any view has shown. A message that has expired since its delivery can still be acknowledged.
+func NewAck(message Message, reply []byte) (writer.Operation, error) {
+	if !message.isPending() {
+		return writer.Operation{}, fmt.Errorf("%w: Ack needs a message that the writer has received", writer.ErrInvalid)
+	}
+	if err := checkLength("reply", len(reply), MaxBodyBytes); err != nil {
+		return writer.Operation{}, err
+	}
+	key, check := GetKey(message.Address, message.ID), writer.Precondition(requirePending)
+	if message.kind == kindTransfer {
+		return writer.NewOverwrite(key, nil, writer.Timer{}, check), nil
+	}
+	if message.kind == kindExpiringMessage {
+		check = requirePendingOrAbsent
+	}
+	receipt := Message{kind: kindReceipt, Body: reply}
+	return writer.NewOverwrite(key, receipt.encode(), writer.Timer{TTL: message.deduplication}, check), nil
+}
+
+func requirePending(newest record.Record) error {
+	return record.WithValue(newest.Header, newest.Value, func(value []byte) error {
+		if stored := parseValue(value); !stored.isPending() {
+			return ErrAcknowledged
+		}
+		return nil
+	})
+}
+
+func requirePendingOrAbsent(newest record.Record) error {
+	if !newest.IsLive() {
+		return nil
+	}
+	return requirePending(newest)
+}
+
+func requireAbsent(newest record.Record) error {
+	if newest.IsLive() {
+		return writer.ErrExists
+	}
+	return nil
+}
+
+// NewEntry returns the member of a commit of tag that sends body to address. id must be unique, and have no slash.
+func NewEntry(tag, id, address string, body []byte) (writer.Operation, error) {
+	err := cmp.Or(CheckAddress(address), checkLength("body", len(body), MaxBodyBytes), checkLength("tag", len(tag), MaxAddressBytes))
+	value := append(append(binary.AppendUvarint(nil, uint64(len(address))), address...), body...)
+	return writer.Operation{Kind: writer.KindPut, Key: formatOutboxKey(entryPrefix, tag, id), Value: value, IsInternal: true}, err
+}
+
+var errMalformedEntry = errors.New("the value is no outbox entry")
+
+func parseEntry(value []byte) (address string, body []byte, err error) {
+	addressLength, length := binary.Uvarint(value)
+	if length <= 0 || addressLength > uint64(len(value)-length) {
+		return "", nil, errMalformedEntry
+	}
+	address, body = string(value[length:][:addressLength]), value[length:][addressLength:]
+	return address, body, CheckAddress(address)
+}
+
+func formatOutboxKey(prefix, tag, id string) string { return prefix + "{" + tag + "}/" + id }
+
+func getOutboxID(key string) string { return key[strings.LastIndexByte(key, '/')+1:] }

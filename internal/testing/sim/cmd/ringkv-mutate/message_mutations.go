@@ -1,0 +1,28 @@
+package main
+
+const (
+	updaterFile = "client/conditional/updater.go"
+	callLogFile = "client/conditional/call_log.go"
+	outboxFile  = "client/inbox/outbox.go"
+)
+
+// messageMutations each break one rule of conditional writes, or of messages.
+var messageMutations = []mutation{
+	disableCondition("update-ignores-the-log", "client/conditional/attempt.go", "log.lists(logEntry{clientID, a.generation})"),
+	disableCondition("update-is-always-repeated", updaterFile, "found == verdictApplied"),
+	newMutation("update-is-repeated-after-a-delete", callLogFile, "newest.GetOriginalGeneration() + 1", "0"),
+	newMutation("update-is-repeated-after-a-purge", callLogFile, "callLog{completeSince: floor}", "callLog{}"),
+	newMutation("update-trusts-a-pending-record", updaterFile, "!hasPromise || reply.IsSaved ||", "true ||"),
+	newMutation("update-leaves-an-attempt-alive", updaterFile, "decided.writeCount > 0 || len(u.uncertain) > 0", "decided.writeCount > 0"),
+	newMutation("update-forgets-a-cancelled-attempt", "client/writer/proposal.go", "p.mayBeAppended = p.mayBeAppended || q.uncertainCount > 0\n", "\n"),
+	disableCondition("update-replaces-an-owned-record", "client/conditional/attempt.go", `a.item.Owner != ""`),
+
+	newMutation("ack-leaves-no-receipt", "client/inbox/format.go", "message.kind == kindTransfer {", "true {"),
+	newMutation("failed-commit-blocks-no-key", "client/writer/commit.go", "if c.blocksKeys {", "if false {"),
+	skipStatement("refused-commit-blocks-no-key", "client/inbox/commit.go", "m.config.Writer.BlockKeys(refused.Writes)"),
+	skipStatement("queued-write-is-not-blocked", "client/writer/blocked_keys.go", "w.markBlocked(member.Key, sequence)"),
+	newMutation("transfer-ignores-its-marker", outboxFile, ", Condition: writer.IfAbsent}", "}"),
+	newMutation("outbox-drops-an-uncertain-entry", outboxFile, "case errors.Is(err, writer.ErrOutcomeUnknown):", "case false:"),
+	newMutation("marker-is-deleted-first", outboxFile, "func (t *transfer) deleteEntry() {\n", "func (t *transfer) deleteEntry() {\nt.entryKey, t.markerKey = max(t.entryKey, t.markerKey), min(t.entryKey, t.markerKey)\n"),
+	disableCondition("adoption-ends-a-loss", ownershipRuleFile, "!newest.IsVacant() && q.head.Condition != IfAbsent && newest.HasFormerOwner(w.identity.Name)"),
+}

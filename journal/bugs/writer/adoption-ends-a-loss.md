@@ -1,0 +1,11 @@
+# A former owner saved its stale memory after an adoption
+
+**Found by** the simulator's check of messages in cuts, at 1 of 600 seeds: a transfer was pending that no player had sent.
+
+**Cause.** Zone 0 had commits of a player queued behind a fault. Zone 1 took the player by force, and saved a payment. Zone 0 then adopted zone 1, so the player was its own again,
+and its queued commits replaced zone 1's value. `checkNewest` allowed any write of a key that resolves to the writer's name, and never looked at the former owners of such a record.
+O1 forbids that write, but the history checker excuses whatever an adoption may explain.
+
+**Fix.** A former owner is refused a key that has a value or an owner, whoever that is, until it acquires the key. `Adopt` does so for every key that it yields. It costs nothing for other writes.
+
+**Test.** `TestAdoptionDoesNotLetAFormerOwnerSaveItsStaleMemory`, and the planted defect `adoption-ends-a-loss`.
