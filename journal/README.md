@@ -23,6 +23,8 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [atomic-commits.md](decisions/atomic-commits.md) | Commits of several keys, with their safety argument | |
 | [forced-acquisition.md](decisions/forced-acquisition.md) | An origin runs both phases of a contended forced acquisition | |
 | [ownership-check.md](decisions/ownership-check.md) | How the ownership contract is checked, and what the checks found | |
+| [conditional-writes.md](decisions/conditional-writes.md) | Writes without a name, and how one without a reply is resolved | |
+| [inbox.md](decisions/inbox.md) | Messages to an owner, applied exactly once | |
 | [open-promises.md](decisions/open-promises.md) | A listing settles the open promises, so no create appears after it | |
 | [expiry.md](decisions/expiry.md) | Deadlines, expiry in batches, and purges | Its window of 16 expiries, by its own "Expiry in batches" |
 | [takeover.md](decisions/takeover.md) | Leases and adoption | The spread of fences, by [writer-lifecycle.md](decisions/writer-lifecycle.md). The owners in a backup, by [consistent-backup.md](decisions/consistent-backup.md#adoptions) |
@@ -39,6 +41,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [failover.md](decisions/failover.md) | Broadcasts, timeouts and recoveries after a failure | |
 | [load-progress.md](decisions/load-progress.md) | Timeouts by progress, and loads on a congested link | |
 | [delivery.md](decisions/delivery.md) | The work and the messages for each delivery | Its choice of sources, by [sources.md](decisions/sources.md) |
+| [range-scans.md](decisions/range-scans.md) | Pages by key, ordered views, and why a whole scan was slow | |
 | [view-eviction.md](decisions/view-eviction.md) | What a view does when writes outgrow its memory | |
 | [pacing.md](decisions/pacing.md) | Fewer packets on a slow network | |
 | [lag.md](decisions/lag.md) | What a barrier waits for, and the bulk window | |

@@ -147,3 +147,7 @@ func classifyError(err error) error {
 	}
 	return err
 }
+
+func (c *client) WatchPrefix(ctx context.Context, prefix string) error {
+	return c.View.WatchPrefix(ctx, prefix)
+}
