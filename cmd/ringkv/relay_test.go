@@ -305,3 +305,32 @@ func TestDevGivesItsAgentItsRelays(t *testing.T) {
 	running.sendSignal(syscall.SIGINT)
 	running.requireSuccess()
 }
+
+func TestConditionalWritesMessagesAndScansPassThroughARelay(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(t.TempDir(), "credentials")
+	startProcess(t, nil, "credentials", "generate", directory).requireSuccess()
+	cluster := startCluster(t, 3, directory)
+	_, addresses := cluster.startRelays(1)
+	shop, zone := cluster.connectToRelays(addresses, cluster.getCredentials("writer")), cluster.connectToRelays(addresses, cluster.getCredentials("writer"))
+	version, err := shop.Create(t.Context(), "stock/sword", []byte("2"))
+	require.NoError(t, err)
+	_, err = zone.CompareAndSwap(t.Context(), "stock/sword", version, []byte("1"))
+	require.NoError(t, err)
+	var values []string
+	for item, err := range zone.Scan(t.Context(), "stock/") {
+		require.NoError(t, err)
+		values = append(values, string(item.Value))
+	}
+	require.Equal(t, []string{"1"}, values)
+
+	writer, err := zone.OpenWriter(t.Context(), "zone")
+	require.NoError(t, err)
+	_, err = writer.Put(t.Context(), "player/{bob}", []byte("state"))
+	require.NoError(t, err)
+	require.NoError(t, writer.Subscribe(t.Context(), "player/{bob}"))
+	require.NoError(t, shop.Send(t.Context(), "player/{bob}", "order-1", []byte("gift")))
+	var messages []ringkv.Message
+	waitUntil(t, "the owner has the message", func() bool { messages = writer.TakeMessages(); return len(messages) > 0 })
+	require.Equal(t, "gift", string(messages[0].Body))
+}
