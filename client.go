@@ -75,8 +75,8 @@ type clientHandle = client.Handle[clientAccess]
 
 type clientAccess struct {
 	*transport.Loop
-	// ScanKeys is Client.Scan with view.Reader.NewKeyScanner.
-	ScanKeys func(ctx context.Context, prefix string, bufferBytes int) iter.Seq2[Item, error]
+	// Swap is Client.Swap, and also reports whether the replaced value, which is read-only, had a deadline.
+	Swap func(ctx context.Context, key string, compute func(Item) (Change, error)) (previous Item, hadTTL bool, err error)
 	// ScanSavedKeys is Client.Scan with view.Reader.NewSavedKeyScanner.
 	ScanSavedKeys func(ctx context.Context, prefix string) iter.Seq2[Item, error]
 	// Probe is view.Reader.Probe.
@@ -235,7 +235,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	config.Timeout, config.Rack = cmp.Or(config.Timeout, DefaultTimeout), strings.TrimSpace(cmp.Or(config.Rack, os.Getenv(RackVariable)))
 	c := &Client{config: config, credentials: credentials, closed: make(chan struct{}), writers: map[*Writer]struct{}{}}
 	c.loop, c.callbacks = startLoop()
-	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.scanKeys, c.scanSavedKeys, c.probeRange, c.getManyWithTTL, &c.refusedWriteCount})
+	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.swapWithTTL, c.scanSavedKeys, c.probeRange, c.getManyWithTTL, &c.refusedWriteCount})
 	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: clientTLS, LocalAddress: config.LocalAddress})
 	watcher := &connectWatcher{client: c, addresses: addresses, causes: map[string]error{}, result: make(chan error, 1)}
 	c.loop.Call(func() {

@@ -133,11 +133,3 @@ func (f *Future) untrackFailure() {
 	f.position.RemoveFailure()
 	f.position = client.LogPosition{}
 }
-
-// PeekOutcome returns the error of future if it is complete. Unlike Future.Wait, it leaves a failure for a flush to report.
-func (writerAccess) PeekOutcome(future *Future) (isDone bool, err error) {
-	if !future.isDone.Load() {
-		return false, nil
-	}
-	return true, future.result.Err
-}

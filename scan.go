@@ -80,10 +80,6 @@ type scanPage struct {
 	arrivalTime time.Duration
 }
 
-func (c *Client) scanKeys(ctx context.Context, prefix string, bufferBytes int) iter.Seq2[Item, error] {
-	return c.runScan(ctx, prefix, func(prefix string) *view.Scanner { return c.reader.NewKeyScanner(prefix, bufferBytes) })
-}
-
 func (c *Client) scanSavedKeys(ctx context.Context, prefix string) iter.Seq2[Item, error] {
 	return c.runScan(ctx, prefix, c.reader.NewSavedKeyScanner)
 }

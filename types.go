@@ -95,6 +95,7 @@ func newOperation(kind writer.Kind, key string, value []byte, options []PutOptio
 	for _, option := range options {
 		timer := &operation.Timer
 		timer.TTL, timer.IsEphemeral = cmp.Or(option.timer.TTL, timer.TTL), timer.IsEphemeral || option.timer.IsEphemeral
+		timer.KeptExpiry = cmp.Or(option.timer.KeptExpiry, timer.KeptExpiry)
 		operation.Condition |= option.condition
 	}
 	return operation

@@ -117,6 +117,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [agent.md](decisions/agent.md) | The agent's RESP server | |
 | [agent-replies.md](decisions/agent-replies.md) | The agent's memory, speed and client-side caching | |
 | [agent-core.md](decisions/agent-core.md) | The agent's four state machines | |
+| [agent-commands.md](decisions/agent-commands.md) | The agent's cursors, updates and messages | |
 | [agent-ownership.md](decisions/agent-ownership.md) | The agent's stored epoch | The order of the open and the store, by [writer-lifecycle.md](decisions/writer-lifecycle.md#a-failed-open) |
 | [c-library.md](decisions/c-library.md) | The C library and its host process | |
 | [windows.md](decisions/windows.md) | Windows for development, tasks in C#, and packages | |

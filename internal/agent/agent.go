@@ -23,6 +23,7 @@ import (
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent/budget"
 	"github.com/helmsgate/ringkv/internal/agent/cache"
+	"github.com/helmsgate/ringkv/internal/agent/cursors"
 	"github.com/helmsgate/ringkv/internal/agent/notify"
 	"github.com/helmsgate/ringkv/internal/agent/order"
 	"github.com/helmsgate/ringkv/internal/agent/socket"
@@ -63,6 +64,8 @@ type Config struct {
 	// epoch, and a later start reopens the name only if no other process has opened it since.
 	WriterName     string
 	StateDirectory string
+	// UnownedPrefixes has those of the keys that are written conditionally, with no owner and no writer.
+	UnownedPrefixes []string
 	// Lease, unless zero, is the lease of WriterName, which the agent renews.
 	Lease time.Duration
 	// ShouldTakeOver opens WriterName whatever the stored epoch, and even if a live process holds it.
@@ -100,7 +103,9 @@ type server struct {
 	writeOrder   writeOrder
 	sharedWriter *writers.Shared
 	writerNames  *writers.Names
-	cursors      cursorTable
+	cursors      *cursors.Table
+	ownedCursors ownedCursorTable
+	keyCounter   keyCounter
 	ownedScans   scanLimiter
 	// overflowed wakes runMaintenance when a change has taken the view past the limit.
 	overflowed chan struct{}
@@ -140,6 +145,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		config.MaxConnections = maxSocketCount
 	}
 	s := &server{config: config, maxSocketCount: maxSocketCount, startedAt: time.Now(), overflowed: make(chan struct{}, 1), refusedRecords: make(chan map[string]int64, 1)}
+	s.cursors = cursors.NewTable(int(min(max(config.MaxBytes/cursorDivisor, minCursorBytes), maxCursorBytes)))
 	s.ownedScans.slots = make(chan struct{}, maxOwnedScans)
 	if s.passwordHash, err = loadPasswordHash(config.PasswordFile); err != nil {
 		return err
@@ -204,6 +210,8 @@ func (s *server) openViewAndWriter(ctx context.Context, credentials *security.Cr
 	s.feed = notify.New(view, s.budget.GetShare(budget.KeySets))
 	s.cache = cache.New(view, s.budget, s.feed)
 	client.GetTarget(view).SetOnUnwatch(s.feed.RecordUnwatch)
+	s.keyCounter.client, s.keyCounter.config, s.keyCounter.credentials = s.client, config.Client, credentials
+	s.keyCounter.lastCount.Store(-1)
 	if config.OnConnect != nil {
 		config.OnConnect(s.client, view)
 	}
@@ -303,7 +311,7 @@ func (s *server) acceptConnections(ctx context.Context, listener *socket.Listene
 		})
 	}
 	group.Wait()
-	s.cursors.closeAll()
+	s.ownedCursors.closeAll()
 }
 
 // limitClosedConnections ends the oldest closed connections past Config.MaxConnections. It returns how many slots those

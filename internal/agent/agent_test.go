@@ -221,8 +221,8 @@ func testUnsupportedCommands(t *testing.T, config agent.Config) {
 	connection := connectRaw(t, startAgent(t, config))
 	for _, command := range []string{
 		"MSET refused 1 other 1", "SET refused 1 EX 0", "SET refused 1 EX", "SET refused 1 EX 1 PX 1", "SET refused 1 PX -1", "SET refused 1 EX 99999999999999999",
-		"SET refused 1 EPHEMERAL", "RKV.SETASYNC refused 1 EPHEMERAL", "SET refused 1 KEEPTTL", "EXPIRE refused 1",
-		"SET refused 1 NX XX", "RKV.DEL refused NX", "RKV.RELEASE refused 1 NX XX", "SETEX refused 0 1", "INCR refused", "SET refused", "SELECT 1",
+		"SET refused 1 EPHEMERAL", "RKV.SETASYNC refused 1 EPHEMERAL", "SET refused 1 KEEPTTL EX 1", "EXPIREAT refused 1",
+		"SET refused 1 NX XX", "RKV.DEL refused NX", "RKV.RELEASE refused 1 NX XX", "SETEX refused 0 1", "INCRBYFLOAT refused 1", "SET refused", "SELECT 1",
 	} {
 		connection.send(command + "\r\n")
 		connection.requireLines("-ERR ")

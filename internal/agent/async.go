@@ -11,7 +11,7 @@ import (
 // runSetAsync replies once the write is queued. RKV.FLUSH reports a later failure.
 func (c *connection) runSetAsync(arguments [][]byte) error {
 	options, err := parsePutOptions(arguments[2:])
-	if err != nil {
+	if err := cmp.Or(err, c.server.checkOwnedKeys(c.keys)); err != nil {
 		return err
 	}
 	key, session := c.keys[0], c.session

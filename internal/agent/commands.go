@@ -49,8 +49,8 @@ const (
 	flagTTL
 	// flagScan marks a command that may read any key.
 	flagScan
-	// flagOwnership marks a command that changes the owner of a key. Every other write has flagAsync.
-	flagOwnership
+	// flagWrite marks a write that starts after the earlier ones of its keys are complete. Every other write has flagAsync.
+	flagWrite
 )
 
 // commands is set by init, because EXEC refers to it.
@@ -66,14 +66,39 @@ func listCommands() map[string]*command {
 		"RKV.GET":   {1, 2, 1, flagRead, (*connection).runGetItem},
 		"RKV.MGET":  {1, unlimited, unlimited, flagRead, newReadCommand(formatItems)},
 		"RKV.ITEMS": {1, unlimited, unlimited, flagRead, newReadCommand(formatOwnedItems)},
+		"TYPE":      {1, 1, 1, flagRead, newReadCommand(formatType)},
+		"STRLEN":    {1, 1, 1, flagRead, newReadCommand(formatLength)},
+		"GETRANGE":  {3, 3, 1, flagRead, (*connection).runGetRange},
+		"MEMORY":    {1, unlimited, 0, flagBarrier | flagScan, (*connection).runMemory},
 		"TTL":       {1, 1, 1, flagRead | flagTTL, newTTLCommand(time.Second)},
 		"PTTL":      {1, 1, 1, flagRead | flagTTL, newTTLCommand(time.Millisecond)},
 		"SCAN":      {1, unlimited, 0, flagBarrier | flagScan, (*connection).runScan},
+		"RKV.SCAN":  {1, unlimited, 0, flagBarrier | flagScan, (*connection).runScanPage},
+		"DBSIZE":    {0, 0, 0, flagBarrier | flagScan, (*connection).runKeyCount},
 		"RKV.OWNED": {1, unlimited, 0, flagBarrier | flagScan, (*connection).runScanOwned},
 
 		"MULTI":   {0, 0, 0, 0, (*connection).runMulti},
 		"EXEC":    {0, 0, 0, flagImmediate, (*connection).runExec},
 		"DISCARD": {0, 0, 0, flagImmediate, (*connection).runDiscard},
+
+		"INCR":    {1, 1, 1, flagWrite, newIncrementCommand(1)},
+		"INCRBY":  {2, 2, 1, flagWrite, newIncrementCommand(1)},
+		"DECR":    {1, 1, 1, flagWrite, newIncrementCommand(-1)},
+		"DECRBY":  {2, 2, 1, flagWrite, newIncrementCommand(-1)},
+		"GETDEL":  {1, 1, 1, flagWrite, (*connection).runGetAndDelete},
+		"DELIFEQ": {2, 2, 1, flagWrite, (*connection).runDeleteIfEqual},
+		"EXPIRE":  {2, 2, 1, flagWrite, newExpireCommand(time.Second)},
+		"PEXPIRE": {2, 2, 1, flagWrite, newExpireCommand(time.Millisecond)},
+		"PERSIST": {1, 1, 1, flagWrite, (*connection).runPersist},
+		"SETNX":   {2, 2, 1, flagAsync, (*connection).runSetIfAbsent},
+		"RKV.CAS": {2, 3, 1, flagWrite, (*connection).runCompareAndSwap},
+
+		"RKV.SEND":        {3, unlimited, 0, flagAsync, newSendCommand(false)},
+		"RKV.CALL":        {3, unlimited, 0, flagAsync, newSendCommand(true)},
+		"RKV.SUBSCRIBE":   {1, 1, 1, 0, (*connection).runSubscribe},
+		"RKV.UNSUBSCRIBE": {1, 1, 1, 0, (*connection).runUnsubscribe},
+		"RKV.RECEIVE":     {0, 2, 0, flagBarrier, (*connection).runReceive},
+		"RKV.ACK":         {2, 3, 0, flagAsync, (*connection).runAcknowledge},
 
 		"RKV.WATCH":   {1, 1, 0, 0, (*connection).runWatch},
 		"RKV.UNWATCH": {1, 1, 0, flagBarrier, (*connection).runUnwatch},
@@ -85,15 +110,15 @@ func listCommands() map[string]*command {
 		"SETEX":        {3, 3, 1, flagAsync, newSetExpiryCommand("EX")},
 		"PSETEX":       {3, 3, 1, flagAsync, newSetExpiryCommand("PX")},
 		"RKV.SETASYNC": {2, unlimited, 1, flagAsync, (*connection).runSetAsync},
-		"RKV.ACQUIRE":  {1, 2, 1, flagOwnership, (*connection).runAcquire},
+		"RKV.ACQUIRE":  {1, 2, 1, flagWrite, (*connection).runAcquire},
 		"MSET":         {2, unlimited, 0, flagAsync, newCommitCommand((*stagedWrites).stagePairs)},
 		"RKV.SET":      {2, unlimited, 0, flagAsync, newCommitCommand((*stagedWrites).stageConditionalSet)},
 		"RKV.DEL":      {2, 2, 0, flagAsync, newCommitCommand((*stagedWrites).stageConditionalDelete)},
-		"RKV.MACQUIRE": {1, unlimited, unlimited, flagOwnership, (*connection).runAcquireGroup},
-		"RKV.RELEASE":  {1, 4, 1, flagOwnership, (*connection).runRelease},
+		"RKV.MACQUIRE": {1, unlimited, unlimited, flagWrite, (*connection).runAcquireGroup},
+		"RKV.RELEASE":  {1, 4, 1, flagWrite, (*connection).runRelease},
 		"RKV.WRITER":   {0, 0, 0, 0, (*connection).runWriter},
 		"RKV.WRITERS":  {1, 4, 0, flagBarrier, (*connection).runWriters},
-		"RKV.ADOPT":    {2, 3, 0, flagBarrier | flagOwnership, (*connection).runAdopt},
+		"RKV.ADOPT":    {2, 3, 0, flagBarrier | flagWrite, (*connection).runAdopt},
 		"RKV.OPEN":     {1, 5, 0, flagBarrier, (*connection).runOpen},
 		"RKV.FLUSH":    {0, 2, 0, flagBarrier, (*connection).runFlush},
 
@@ -106,6 +131,7 @@ func listCommands() map[string]*command {
 		"CLIENT":  {1, unlimited, 0, 0, (*connection).runClient},
 		"COMMAND": {0, unlimited, 0, 0, (*connection).runCommand},
 		"CONFIG":  {1, unlimited, 0, 0, (*connection).runConfig},
+		"MODULE":  {1, 1, 0, 0, (*connection).runModule},
 		"INFO":    {0, unlimited, 0, 0, (*connection).runInfo},
 	}
 }
@@ -120,7 +146,7 @@ func (c *command) listKeys(arguments [][]byte) [][]byte {
 
 func isWriteCommand(name []byte) bool {
 	found := commands[string(name)]
-	return found != nil && found.flags&(flagAsync|flagOwnership) != 0
+	return found != nil && found.flags&(flagAsync|flagWrite) != 0
 }
 
 // borrowKey returns argument without a copy.
@@ -180,6 +206,17 @@ func (c *connection) resetKeys() {
 	if c.keys = c.keys[:0]; cap(c.keys) > resp.MaxScratchItems {
 		c.keys = nil
 	}
+}
+
+var errNotInteger = errors.New("value is not an integer or out of range")
+
+// parseInteger takes only the shortest decimal form, as Redis does.
+func parseInteger(text []byte) (int64, error) {
+	number, err := strconv.ParseInt(borrowKey(text[:min(len(text), 21)]), 10, 64)
+	if err != nil || strconv.FormatInt(number, 10) != borrowKey(text) {
+		return 0, errNotInteger
+	}
+	return number, nil
 }
 
 // parseDuration parses the value of option, a count of unit.

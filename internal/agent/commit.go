@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,10 @@ type stagedWrites struct {
 	// isLive says, for each key that a command so far has set or deleted, whether it has a value.
 	isLive  map[string]bool
 	replies []stagedReply
+	// inboxKeys has the keys, or their prefixes, that its acknowledgements and messages write.
+	inboxKeys        []string
+	acknowledgements []stagedAcknowledgement
+	isSubmitted      bool
 }
 
 // stagedReply is OK, or for a DEL the number of its keys that had a value.
@@ -41,6 +46,8 @@ var stagingFunctions = map[string]func(*stagedWrites, [][]byte) error{
 	"UNLINK":      (*stagedWrites).stageDelete,
 	"RKV.RELEASE": (*stagedWrites).stageRelease,
 	"RKV.SET":     (*stagedWrites).stageConditionalSet,
+	"RKV.ACK":     (*stagedWrites).stageAcknowledgement,
+	"RKV.SEND":    (*stagedWrites).stageSend,
 	"RKV.DEL":     (*stagedWrites).stageConditionalDelete,
 }
 
@@ -133,8 +140,15 @@ func (c *connection) submitCommit(writes *stagedWrites) (future *ringkv.Future, 
 	if c.stream.WaitForKeys(c.keys, true); c.ctx.Err() != nil {
 		return nil, c.ctx.Err()
 	}
+	writer, err := c.getWriter(writes.inboxKeys...)
+	if err = cmp.Or(c.server.checkOwnedKeys(c.keys), err); err == nil {
+		err = writes.addAcknowledgements(writer)
+	}
+	if err != nil {
+		return nil, c.countRefusal(err)
+	}
 	if _, err := c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
-		future = writer.CommitAsync(&writes.batch)
+		future, writes.isSubmitted = writer.CommitAsync(&writes.batch), true
 		return []*ringkv.Future{future}
 	}, nil); err != nil {
 		return nil, err

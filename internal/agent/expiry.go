@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -19,27 +18,6 @@ const (
 var ttlUnits = map[string]time.Duration{"EX": time.Second, "PX": time.Millisecond}
 
 var conditionOptions = map[string]ringkv.PutOption{"NX": ringkv.IfAbsent(), "XX": ringkv.IfExists()}
-
-// parsePutOptions parses [NX | XX] [EX seconds | PX milliseconds] [EPHEMERAL].
-func parsePutOptions(arguments [][]byte) (options []ringkv.PutOption, err error) {
-	for hasTTL, condition := false, ""; len(arguments) > 0; {
-		switch option := parseKeyword(arguments[0]); {
-		case (option == "NX" || option == "XX") && (condition == "" || condition == option):
-			options, arguments, condition = append(options, conditionOptions[option]), arguments[1:], option
-		case option == "EPHEMERAL":
-			options, arguments = append(options, ringkv.Ephemeral()), arguments[1:]
-		case ttlUnits[option] != 0 && len(arguments) >= 2 && !hasTTL:
-			ttl, err := parseDuration(option, arguments[1], ttlUnits[option])
-			if err != nil {
-				return nil, err
-			}
-			options, arguments, hasTTL = append(options, ringkv.TTL(ttl)), arguments[2:], true
-		default:
-			return nil, fmt.Errorf("%w at the option %.16q: ringkv supports EPHEMERAL, one of NX and XX, and one of EX seconds and PX milliseconds", errSyntax, option)
-		}
-	}
-	return options, nil
-}
 
 // newSetExpiryCommand returns SETEX or PSETEX, which are SET with option.
 func newSetExpiryCommand(option string) func(*connection, [][]byte) error {

@@ -158,7 +158,22 @@ func (c *connection) runConfig(arguments [][]byte) error {
 	return nil
 }
 
+func (c *connection) runModule(arguments [][]byte) error {
+	if parseKeyword(arguments[0]) != "LIST" {
+		return errors.New("only MODULE LIST is supported")
+	}
+	c.reply.WriteArray(0)
+	return nil
+}
+
+// runInfo asks the cluster only if arguments name the section keyspace. Otherwise that has the last count of keys, if any.
 func (c *connection) runInfo(arguments [][]byte) error {
+	if slices.ContainsFunc(arguments, func(name []byte) bool { return parseKeyword(name) == "KEYSPACE" }) {
+		c.stream.FinishPending()
+		if _, err := c.countKeys(); err != nil {
+			return err
+		}
+	}
 	var text strings.Builder
 	for _, section := range c.server.listInfoSections() {
 		isSelected := len(arguments) == 0 || slices.ContainsFunc(arguments, func(name []byte) bool {
@@ -190,6 +205,10 @@ type infoField struct {
 func (s *server) listInfoSections() []infoSection {
 	stats := s.client.Stats()
 	missCount, evictionCount := s.cache.GetCounts()
+	var keyspace []infoField
+	if keyCount := s.keyCounter.lastCount.Load(); keyCount >= 0 {
+		keyspace = []infoField{{"db0", fmt.Sprintf("keys=%d,expires=0,avg_ttl=0", keyCount)}}
+	}
 	return []infoSection{
 		{"Server", []infoField{
 			{"redis_version", redisVersion},
@@ -204,6 +223,7 @@ func (s *server) listInfoSections() []infoSection {
 		{"Stats", []infoField{{"keyspace_misses", missCount}, {"evicted_keys", evictionCount}}},
 		{"Replication", []infoField{{"role", "master"}, {"connected_slaves", 0}}},
 		{"Cluster", []infoField{{"cluster_enabled", 0}}},
+		{"Keyspace", keyspace},
 		{"Ringkv", []infoField{
 			{"lag_microseconds", s.view.Lag().Microseconds()},
 			{"ring_version", stats.RingVersion},

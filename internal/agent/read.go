@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -21,6 +22,8 @@ const maxFetchKeys = 32
 // readFormat describes the reply to a read.
 type readFormat struct {
 	isArray bool
+	// omitsValues is set if the reply keeps no value in memory.
+	omitsValues bool
 	// writeItem writes one item. If it is nil, the reply is the number of items that are found.
 	writeItem func(*resp.Buffer, *ringkv.Item)
 }
@@ -32,7 +35,22 @@ var (
 	formatItems      = readFormat{writeItem: (*resp.Buffer).WriteItem, isArray: true}
 	formatOwnedItem  = readFormat{writeItem: (*resp.Buffer).WriteOwnedItem}
 	formatOwnedItems = readFormat{writeItem: (*resp.Buffer).WriteOwnedItem, isArray: true}
-	formatFoundCount = readFormat{}
+	formatFoundCount = readFormat{omitsValues: true}
+	formatLength     = readFormat{omitsValues: true, writeItem: func(reply *resp.Buffer, item *ringkv.Item) { reply.WriteInteger(int64(len(item.Value))) }}
+	formatType       = readFormat{omitsValues: true, writeItem: func(reply *resp.Buffer, item *ringkv.Item) {
+		if item.Found {
+			reply.WriteStatus("string")
+		} else {
+			reply.WriteStatus("none")
+		}
+	}}
+	formatMemoryUsage = readFormat{omitsValues: true, writeItem: func(reply *resp.Buffer, item *ringkv.Item) {
+		if item.Found {
+			reply.WriteInteger(int64(len(item.Key) + len(item.Value)))
+		} else {
+			reply.WriteNull()
+		}
+	}}
 )
 
 // newReadCommand returns a command that reads its keys and replies in format.
@@ -49,6 +67,37 @@ func (c *connection) runGetItem(arguments [][]byte) error {
 		return fmt.Errorf("%w: got %.16q, expected WITHOWNER", errSyntax, arguments[1])
 	}
 	return c.startRead(formatOwnedItem)
+}
+
+// runGetRange implements GETRANGE key start end. Both offsets are inclusive, and a negative one counts from the end.
+func (c *connection) runGetRange(arguments [][]byte) error {
+	start, startError := parseInteger(arguments[1])
+	end, endError := parseInteger(arguments[2])
+	if err := cmp.Or(startError, endError); err != nil {
+		return err
+	}
+	return c.startRead(readFormat{writeItem: func(reply *resp.Buffer, item *ringkv.Item) {
+		length := int64(len(item.Value))
+		resolve := func(offset int64) int64 {
+			if offset < 0 {
+				return max(offset+length, 0)
+			}
+			return offset
+		}
+		if first, last := resolve(start), min(resolve(end), length-1); first <= last && (start <= end || start >= 0 || end >= 0) {
+			reply.WriteBytes(item.Value[first : last+1])
+		} else {
+			reply.WriteString("")
+		}
+	}})
+}
+
+// runMemory implements MEMORY USAGE key [SAMPLES count], with the length of the key and its value.
+func (c *connection) runMemory(arguments [][]byte) error {
+	if parseKeyword(arguments[0]) != "USAGE" || len(arguments) != 2 && (len(arguments) != 4 || parseKeyword(arguments[2]) != "SAMPLES") {
+		return fmt.Errorf("%w, expected MEMORY USAGE key [SAMPLES count]", errSyntax)
+	}
+	return c.reader.startRead([]string{borrowKey(arguments[1])}, formatMemoryUsage)
 }
 
 // startRead answers a read of connection.keys.
@@ -276,7 +325,7 @@ func writeItems(reply *resp.Buffer, items []ringkv.Item, format readFormat, proc
 
 // countReplyBytes returns the bytes of the values that the reply keeps in memory while it is sent.
 func countReplyBytes(items []ringkv.Item, format readFormat) (byteCount int64) {
-	if format.writeItem == nil {
+	if format.omitsValues {
 		return 0
 	}
 	for index := range items {

@@ -1,153 +1,35 @@
 package agent
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"iter"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/client/writer"
-	"github.com/helmsgate/ringkv/internal/runtime/security"
+	"github.com/helmsgate/ringkv/internal/agent/resp"
 )
 
 const (
-	defaultScanCount = 10
-	maxScanCount     = 10_000
-	// maxCursors bounds the unfinished scans. The least recently used one is dropped.
-	maxCursors = 64
-	// cursorBufferDivisor gives the pages of all cursors together an eighth of Config.MaxBytes.
-	cursorBufferDivisor = 8 * maxCursors
-	// maxOwnedScans is the number of slots in server.ownedScans.
-	maxOwnedScans = 4
+	defaultScanCount, defaultPageLength = 10, 100
+	// maxScanCount bounds the COUNT of SCAN, and the LIMIT of RKV.SCAN.
+	maxScanCount = 10_000
+	// The cursors of SCAN get 1/64 of Config.MaxBytes, within these bounds.
+	cursorDivisor, minCursorBytes, maxCursorBytes = 64, 1 << 20, 16 << 20
+	// pageStepBytes is how much of a page RKV.SCAN reads between two reservations.
+	pageStepBytes = 1 << 20
 )
 
-var errInvalidCursor = errors.New("invalid cursor: it was used, has expired, or belongs to another MATCH pattern, writer or credential")
-
-// scanSource identifies what a cursor lists: the keys under prefix that writer owns, or all of them if it is nil.
-type scanSource struct {
-	prefix string
-	writer *ringkv.Writer
-	// keyPrefixes has those of the client's credential, to which the scan of a writer's keys is restricted.
-	keyPrefixes string
-}
-
-// cursor is an unfinished Client.Scan or Writer.Scan. Its ID is good for one command, on any connection.
-type cursor struct {
-	id     uint64
-	source scanSource
-	next   func() (ringkv.Item, error, bool)
-	cancel context.CancelFunc
-	stop   func()
-	// window follows that of a Writer.Scan, and so estimates the values that it holds.
-	window writer.ScanWindow
-	// err is the error that ended the scan after the keys of the last reply.
-	err error
-}
-
-func (s *server) newCursor(source scanSource, caller *security.Identity) *cursor {
-	ctx, cancel := context.WithCancel(client.WithStallTimeout(context.Background(), s.config.WriteTimeout))
-	items := client.GetTarget(s.client).ScanKeys(ctx, source.prefix, int(s.config.MaxBytes/cursorBufferDivisor))
-	if source.writer != nil {
-		items = client.GetTarget(source.writer).Scan(ctx, source.prefix, caller)
-	}
-	next, stop := iter.Pull2(items)
-	return &cursor{source: source, next: next, cancel: cancel, stop: stop}
-}
-
-func (c *cursor) close() {
-	c.cancel()
-	c.stop()
-}
-
-// cursorTable holds the cursors between commands, oldest first.
-type cursorTable struct {
-	mutex   sync.Mutex
-	cursors []*cursor
-}
-
-// putCursor stores idle under a new ID, which it returns. IDs are random so that one from
-// before a restart is invalid, and below 2^53 for clients that hold them as floats.
-// It drops the oldest cursors with values while those of all exceed maxValueBytes.
-func (t *cursorTable) putCursor(idle *cursor, maxValueBytes int64) uint64 {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	excessBytes := idle.window.EstimateBytes() - maxValueBytes
-	for _, other := range t.cursors {
-		excessBytes += other.window.EstimateBytes()
-	}
-	isFull := len(t.cursors) == maxCursors
-	t.cursors = slices.DeleteFunc(t.cursors, func(other *cursor) bool {
-		isDropped := isFull || excessBytes > 0 && other.window.EstimateBytes() > 0
-		if isDropped {
-			other.close()
-			isFull, excessBytes = false, excessBytes-other.window.EstimateBytes()
-		}
-		return isDropped
-	})
-	idle.id = 1 + rand.Uint64N(1<<53-1)
-	t.cursors = append(t.cursors, idle)
-	return idle.id
-}
-
-func (t *cursorTable) takeCursor(id uint64, source scanSource) (*cursor, error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	index := slices.IndexFunc(t.cursors, func(idle *cursor) bool { return idle.id == id && idle.source == source })
-	if index < 0 {
-		return nil, errInvalidCursor
-	}
-	taken := t.cursors[index]
-	t.cursors = slices.Delete(t.cursors, index, index+1)
-	return taken, nil
-}
-
-func (t *cursorTable) closeAll() {
-	for _, idle := range t.cursors {
-		idle.close()
-	}
-}
-
-// scanLimiter bounds the concurrent RKV.OWNED commands of the shared writer. They divide one event loop, so many at once would all time out.
-type scanLimiter struct {
-	slots chan struct{}
-	// releaseCount counts the commands that have left a slot without an error.
-	releaseCount atomic.Int64
-}
-
-// acquireSlot returns false when ctx ends, or after a stallTimeout in which no command succeeded. The caller
-// then runs without one, since the commands in the slots may wait for a range that it does not need.
-func (l *scanLimiter) acquireSlot(ctx context.Context, stallTimeout time.Duration) bool {
-	ctx, cancel := newProgressContext(ctx, &l.releaseCount, stallTimeout)
-	defer cancel()
-	select {
-	case l.slots <- struct{}{}:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-func (l *scanLimiter) releaseSlot(hasSucceeded bool) {
-	if hasSucceeded {
-		l.releaseCount.Add(1)
-	}
-	<-l.slots
-}
+var errInvalidCursor = errors.New("invalid cursor: this agent has not issued it since its start, or has dropped it for newer ones")
 
 // scanOptions holds the arguments of SCAN cursor [MATCH pattern] [COUNT count] [TYPE type].
 type scanOptions struct {
 	cursorID uint64
-	pattern  string
-	count    int
+	// prefix is the literal start of pattern.
+	pattern, prefix string
+	count           int
 	// isOtherType is set if TYPE names a type that no key has.
 	isOtherType bool
 }
@@ -175,114 +57,112 @@ func parseScanOptions(arguments [][]byte) (scanOptions, error) {
 	if len(arguments) > 0 {
 		return options, fmt.Errorf("%w: SCAN option %.32q has no value", errSyntax, arguments[0])
 	}
-	return options, nil
+	options.count = min(options.count, maxScanCount)
+	options.prefix, err = findLiteralPrefix(options.pattern)
+	return options, err
 }
 
 // runScan reads the cluster, not the view, and watches nothing.
-func (c *connection) runScan(arguments [][]byte) error { return c.scanKeys(arguments, nil) }
-
-// runScanOwned is SCAN over the keys that the connection's writer owns, which it acquires.
-func (c *connection) runScanOwned(arguments [][]byte) error {
-	writer, err := c.getWriter()
-	if err == nil {
-		err = c.waitBeforeAcquiringScan()
-	}
-	if err != nil {
-		return err
-	}
-	return c.scanKeys(arguments, writer)
-}
-
-func (c *connection) scanKeys(arguments [][]byte, writer *ringkv.Writer) error {
+func (c *connection) runScan(arguments [][]byte) error {
 	options, err := parseScanOptions(arguments)
 	if err != nil {
 		return err
 	}
-	prefix, err := findLiteralPrefix(options.pattern)
-	if err != nil {
-		return err
+	lastKey, isKnown := c.server.cursors.Resolve(options.cursorID)
+	if !isKnown && options.cursorID != 0 {
+		return errInvalidCursor
 	}
-	var scan *cursor
-	source := scanSource{prefix: prefix, writer: writer}
-	if writer != nil && c.access.identity != nil && !c.access.identity.CanWriteKey("") {
-		source.keyPrefixes = fmt.Sprintf("%q", c.access.identity.KeyPrefixes)
-	}
-	if options.cursorID == 0 {
-		scan = c.server.newCursor(source, c.access.identity)
-	} else if scan, err = c.server.cursors.takeCursor(options.cursorID, source); err != nil {
-		return err
-	}
-	var hasSucceeded bool
-	// The cursor has left the table, which could drop it during this wait.
-	if limiter := &c.server.ownedScans; writer != nil && c.server.config.WriterName != "" {
-		var hasSlot bool
-		if c.stream.RunBlockingCall(func() { hasSlot = limiter.acquireSlot(c.ctx, c.server.config.WriteTimeout/2) }); hasSlot {
-			defer func() { limiter.releaseSlot(hasSucceeded) }()
-		}
-	}
-	defer context.AfterFunc(c.ctx, scan.cancel)()
 	var (
-		keys    []string
-		hasMore bool
+		keys   []string
+		nextID uint64
 	)
-	c.stream.RunBlockingCall(func() { keys, hasMore, err = scan.readKeys(options) })
-	hasSucceeded = err == nil && scan.err == nil
-	// A cursor's page may be older than this connection's last reply, which the view is not.
+	c.stream.RunBlockingCall(func() {
+		if options.isOtherType {
+			return
+		}
+		examinedCount := 0
+		for item, itemError := range c.server.client.Scan(c.reader.ctx, options.prefix, ringkv.After(lastKey), ringkv.Limit(options.count+2), ringkv.KeysOnly()) {
+			// An empty key is no cursor, since After takes it for the start.
+			if err = itemError; err == nil && examinedCount >= options.count && lastKey != "" {
+				nextID = c.server.cursors.Issue(strings.Clone(lastKey))
+			}
+			if err != nil || nextID != 0 {
+				return
+			}
+			if lastKey, examinedCount = item.Key, examinedCount+1; matchPattern(item.Key, options.pattern) {
+				keys = append(keys, item.Key)
+			}
+		}
+	})
+	c.reader.writeScanReply(nextID, keys)
+	return err
+}
+
+// writeScanReply omits the keys that the view knows to be deleted. A page may be older than the connection's last reply, which the view is not.
+func (r *reader) writeScanReply(nextID uint64, keys []string) {
 	keys = slices.DeleteFunc(keys, func(key string) bool {
-		item, isWatched := c.server.view.Get(key)
+		item, isWatched := r.view.Get(key)
 		return isWatched && !item.Found
 	})
-	var nextID uint64
-	if hasMore {
-		nextID = c.server.cursors.putCursor(scan, c.server.config.MaxBytes/2)
-	} else {
-		scan.close()
-	}
-	if err != nil {
-		return err
-	}
-	c.reply.WriteArray(2)
-	c.reply.WriteString(strconv.FormatUint(nextID, 10))
-	c.reply.WriteArray(len(keys))
+	reply := &r.stream.Reply
+	reply.WriteArray(2)
+	reply.WriteString(strconv.FormatUint(nextID, 10))
+	reply.WriteArray(len(keys))
 	for _, key := range keys {
-		c.reply.WriteString(key)
+		reply.WriteString(key)
 	}
+}
+
+// runScanPage implements RKV.SCAN prefix [AFTER key] [LIMIT count] [REV] [KEYSONLY].
+func (c *connection) runScanPage(arguments [][]byte) (err error) {
+	prefix, limit, format := string(arguments[0]), defaultPageLength, readFormat{isArray: true, writeItem: (*resp.Buffer).WriteChange}
+	var options []ringkv.ScanOption
+	for arguments = arguments[1:]; len(arguments) > 0; arguments = arguments[1:] {
+		switch option := parseKeyword(arguments[0]); {
+		case option == "REV":
+			options = append(options, ringkv.Reverse())
+		case option == "KEYSONLY":
+			options, format.writeItem = append(options, ringkv.KeysOnly()), func(reply *resp.Buffer, item *ringkv.Item) { reply.WriteString(item.Key) }
+		case option == "AFTER" && len(arguments) >= 2:
+			options, arguments = append(options, ringkv.After(string(arguments[1]))), arguments[1:]
+		case option == "LIMIT" && len(arguments) >= 2:
+			if limit, err = strconv.Atoi(string(arguments[1])); err != nil || limit < 1 || limit > maxScanCount {
+				return fmt.Errorf("%w: LIMIT is %.32q, expected an integer from 1 to %d", errSyntax, arguments[1], maxScanCount)
+			}
+			arguments = arguments[1:]
+		default:
+			return fmt.Errorf("%w at %.32q, expected RKV.SCAN prefix [AFTER key] [LIMIT count] [REV] [KEYSONLY]", errSyntax, option)
+		}
+	}
+	return c.reader.outputPage(c.server.client.Scan(c.reader.ctx, prefix, append(options, ringkv.Limit(limit))...), format)
+}
+
+// outputPage sends all of page or an error. It reserves memory as the values arrive.
+func (r *reader) outputPage(page iter.Seq2[ringkv.Item, error], format readFormat) (err error) {
+	next, stop := iter.Pull2(page)
+	defer stop()
+	defer r.memory.releaseReply()
+	var (
+		items     []ringkv.Item
+		byteCount int64
+	)
+	for hasMore := true; hasMore; {
+		r.stream.RunBlockingCall(func() {
+			for stepEnd := byteCount + pageStepBytes; hasMore && err == nil && byteCount < stepEnd; {
+				var item ringkv.Item
+				if item, err, hasMore = next(); hasMore {
+					items, byteCount = append(items, item), byteCount+int64(itemBytes+len(item.Key)+len(item.Value))
+				}
+			}
+		})
+		if err == nil {
+			err = r.memory.reserveReply(byteCount)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	r.stream.OutputInvalidations()
+	writeItems(&r.stream.Output, items, format, r.stream.FlushIfFull)
 	return nil
-}
-
-// readKeys examines options.count keys, and returns those that match. An error after some of those is
-// left to the next call, so that an unavailable range holds up only its own keys.
-func (c *cursor) readKeys(options scanOptions) (keys []string, hasMore bool, err error) {
-	if options.isOtherType || c.err != nil {
-		return nil, false, c.err
-	}
-	for range min(options.count, maxScanCount) {
-		item, err, isValid := c.next()
-		if err != nil && len(keys) > 0 {
-			c.err = err
-			break
-		} else if !isValid || err != nil {
-			return keys, false, err
-		}
-		if c.source.writer != nil {
-			c.window.RecordValue(len(item.Value))
-		}
-		if matchPattern(item.Key, options.pattern) {
-			keys = append(keys, item.Key)
-		}
-	}
-	return keys, true, nil
-}
-
-// newProgressContext returns a context that ends after a period of timeout without a change of counter.
-func newProgressContext(parent context.Context, counter *atomic.Int64, timeout time.Duration) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(parent)
-	count := counter.Load()
-	go runPeriodically(ctx, timeout, func() {
-		previousCount := count
-		if count = counter.Load(); count == previousCount {
-			cancel()
-		}
-	})
-	return ctx, cancel
 }

@@ -64,14 +64,10 @@ func (c *connection) runWriters(arguments [][]byte) (err error) {
 	}
 	c.reply.WriteArray(len(events))
 	for _, event := range events {
-		var isAlive int64
-		if event.IsAlive {
-			isAlive = 1
-		}
 		c.reply.WriteArray(fieldCount)
 		c.reply.WriteString(event.Name)
 		c.reply.WriteInteger(int64(event.Epoch))
-		c.reply.WriteInteger(isAlive)
+		c.reply.WriteFlag(event.IsAlive)
 		if hasState {
 			c.reply.WriteString(writerStateNames[event.State])
 		}

@@ -12,6 +12,9 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
@@ -31,6 +34,10 @@ func TestDeniedTakeoverHasNoEffect(t *testing.T) {
 	roots := x509.NewCertPool()
 	require.True(t, roots.AppendCertsFromPEM(rootPEM))
 	full := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{CredentialsDirectory: directory}).GetAddresses(), CredentialsFile: fullPath}
+	credentials, err := security.Load(filepath.Join(directory, "operator.pem"), nil)
+	require.NoError(t, err)
+	operator := admin.NewClient(full.Addresses, credentials)
+	defer operator.Close()
 
 	for suffix, paths := range map[string][2]string{"agent": {restrictedPath, fullPath}, "client": {fullPath, restrictedPath}} {
 		t.Run("restricted "+suffix, func(t *testing.T) {
@@ -40,13 +47,13 @@ func TestDeniedTakeoverHasNoEffect(t *testing.T) {
 				Addr:      startAgent(t, agent.Config{Client: ringkv.Config{Addresses: full.Addresses, CredentialsFile: paths[0]}}),
 				TLSConfig: &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{certificate}},
 			})
-			createKey := func(name, key string) (*ringkv.Writer, ringkv.Version) {
+			createKey := func(name, key string) (*ringkv.Writer, record.Writer) {
 				owner := openWriter(t, full, name+suffix)
-				version, err := owner.Put(t.Context(), key+suffix, []byte("value"))
+				_, err := owner.Put(t.Context(), key+suffix, []byte("value"))
 				require.NoError(t, err)
-				return owner, version
+				return owner, record.Writer{Name: owner.Name(), Epoch: owner.Epoch()}
 			}
-			requireDenied := func(key string, version ringkv.Version, command ...any) {
+			requireDenied := func(key string, creator record.Writer, command ...any) {
 				require.Regexp(t, "^ERR .*permission denied", caller.Do(t.Context(), command...).Err(), command)
 				// Only the first read of a client has every earlier write of other clients.
 				reader, err := ringkv.Connect(t.Context(), full)
@@ -54,27 +61,30 @@ func TestDeniedTakeoverHasNoEffect(t *testing.T) {
 				defer reader.Close()
 				item, err := reader.Get(t.Context(), key+suffix)
 				require.NoError(t, err)
-				require.Equal(t, version, item.Version)
+				// A node's recovery of a pending record changes its version, but only an acquisition changes its writer.
+				owners, err := operator.ReadOwners(t.Context(), []wire.KeyVersion{{Key: item.Key, Version: record.Version(item.Version)}})
+				require.NoError(t, err)
+				require.Equal(t, creator, owners[item.Key])
 			}
-			_, ownVersion := createKey("zone-rescuer-", "market/own-")
+			_, ownCreator := createKey("zone-rescuer-", "market/own-")
 			requireReply(t, caller, "OK", "RKV.OPEN", "zone-rescuer-"+suffix)
-			requireDenied("market/own-", ownVersion, "RKV.OWNED", 0)
+			requireDenied("market/own-", ownCreator, "RKV.OWNED", 0)
 
-			live, liveVersion := createKey("zone-live-", "market/live-")
-			requireDenied("market/live-", liveVersion, "RKV.ADOPT", live.Name(), live.Epoch())
+			live, liveCreator := createKey("zone-live-", "market/live-")
+			requireDenied("market/live-", liveCreator, "RKV.ADOPT", live.Name(), live.Epoch())
 			_, err = live.Put(t.Context(), "player/live-"+suffix, []byte("value"))
 			require.NoError(t, err, "the target is not fenced")
 
-			closed, closedVersion := createKey("zone-closed-", "market/closed-")
+			closed, closedCreator := createKey("zone-closed-", "market/closed-")
 			require.NoError(t, closed.Close())
-			requireDenied("market/closed-", closedVersion, "RKV.ADOPT", closed.Name(), closed.Epoch())
+			requireDenied("market/closed-", closedCreator, "RKV.ADOPT", closed.Name(), closed.Epoch())
 
 			market := openWriter(t, full, "market-"+suffix)
-			heir, heirVersion := createKey("zone-heir-", "player/heir-")
+			heir, heirCreator := createKey("zone-heir-", "player/heir-")
 			for _, err := range heir.Adopt(t.Context(), market.Name(), market.Epoch()) {
 				require.NoError(t, err)
 			}
-			requireDenied("player/heir-", heirVersion, "RKV.ADOPT", heir.Name(), heir.Epoch())
+			requireDenied("player/heir-", heirCreator, "RKV.ADOPT", heir.Name(), heir.Epoch())
 
 			permitted := openWriter(t, full, "permitted-"+suffix)
 			for _, target := range []*ringkv.Writer{live, closed, heir} {

@@ -16,6 +16,7 @@ type transaction struct {
 	state                       transactionState
 	leadingReads, trailingReads readList
 	writes                      stagedWrites
+	mail                        mailKeys
 	size                        commandSize
 	// snapshot answers the read that is being executed.
 	snapshot snapshot
@@ -38,7 +39,7 @@ func (t *transaction) isOpen() bool {
 // abortIfOpen follows any error. It frees the queue.
 func (t *transaction) abortIfOpen() {
 	if t.isOpen() {
-		*t = transaction{state: transactionAborted}
+		*t = transaction{state: transactionAborted, mail: t.mail}
 	}
 }
 
@@ -63,7 +64,9 @@ func (c *connection) queueRequest(next resp.Request, found *command) error {
 	if stage == nil && found.flags&flagRead == 0 {
 		return fmt.Errorf("%s is not allowed in MULTI", next.Arguments[0])
 	}
-	c.reply.WriteStatus("QUEUED")
+	if c.reply.WriteStatus("QUEUED"); stage != nil {
+		open.mail.addCommand(found, string(next.Arguments[0]), next.Arguments[1:])
+	}
 	if open.state == transactionAborted {
 		return nil
 	}
@@ -95,6 +98,11 @@ func (c *connection) queueRequest(next resp.Request, found *command) error {
 func (c *connection) runExec([][]byte) error {
 	finished := c.transaction
 	c.transaction = transaction{}
+	defer func() {
+		if !finished.writes.isSubmitted {
+			c.refuseMail(&finished.mail)
+		}
+	}()
 	readCount, writeCount := len(finished.leadingReads)+len(finished.trailingReads), len(finished.writes.replies)
 	switch {
 	case finished.state == transactionNone:

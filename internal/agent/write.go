@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent/budget"
@@ -14,6 +15,9 @@ import (
 // bytesPerBatchedDelete of the share for writes allow one command one incomplete delete, which takes a fifth to a half of that.
 const bytesPerBatchedDelete = 8 << 10
 
+// maxUnownedDeletes is the batch size of a DEL with unowned keys, each of which may read a value.
+const maxUnownedDeletes = 16
+
 // submitWrite is writeGate.submitWrite for connection.keys, if the connection may write them.
 func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future, onDone func(*ringkv.Future)) (futures []*ringkv.Future, _ error) {
 	writer, err := c.getWriter(c.keys...)
@@ -23,10 +27,15 @@ func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future, o
 	if err == nil {
 		futures, err = c.gate.submitWrite(writer, c.keys, func() []*ringkv.Future { return submit(writer) }, onDone)
 	}
+	return futures, c.countRefusal(err)
+}
+
+// countRefusal returns err, which unless nil has kept a write from the cluster.
+func (c *connection) countRefusal(err error) error {
 	if err != nil && c.ctx.Err() == nil {
 		client.GetTarget(c.server.client).RefusedWriteCount.Add(1)
 	}
-	return futures, err
+	return err
 }
 
 // startWrite is submitWrite for one future, whose outcome pending then waits for.
@@ -39,20 +48,12 @@ func (c *connection) startWrite(pending *pipeline.Pending, submit func(*ringkv.W
 	return err
 }
 
-// runSet implements SET key value [NX | XX] [EX seconds | PX milliseconds] [EPHEMERAL].
-func (c *connection) runSet(arguments [][]byte) error {
-	options, err := parsePutOptions(arguments[2:])
-	if err != nil {
-		return err
-	}
-	pending := &pipeline.Pending{ByteCount: len(arguments[1]), Output: c.stream.OutputOK, IsNullIfUnmet: true}
-	return c.startWrite(pending, func(writer *ringkv.Writer) *ringkv.Future {
-		return writer.PutAsync(c.keys[0], arguments[1], options...)
-	})
-}
-
 func (c *connection) runDelete([][]byte) error {
-	if batchSize := max(int(c.server.budget.GetShare(budget.Writes).GetMaxBytes()/bytesPerBatchedDelete), pipeline.MaxPendingReplies); len(c.keys) > batchSize {
+	if len(c.keys) == 1 && c.server.isUnowned(c.keys[0]) {
+		return c.runUpdate(update{decide: changeIfFound(changeDelete, 0), writeReply: writeWhetherChanged})
+	}
+	batchSize := max(int(c.server.budget.GetShare(budget.Writes).GetMaxBytes()/bytesPerBatchedDelete), pipeline.MaxPendingReplies)
+	if len(c.keys) > batchSize || slices.ContainsFunc(c.keys, c.server.isUnowned) {
 		return c.runWideDelete(batchSize)
 	}
 	futures, err := c.submitWrite(c.submitDeletes, nil)
@@ -78,34 +79,85 @@ func (c *connection) submitDeletes(writer *ringkv.Writer) []*ringkv.Future {
 	return futures
 }
 
-// runWideDelete runs by itself, with at most batchSize incomplete deletes. A batch that is refused or times out is the last.
+// deletion is the progress of runWideDelete.
+type deletion struct {
+	pipeline.WriteOutcome
+	deletedCount int64
+	// hasStopped is set by a batch that is refused or times out.
+	hasStopped bool
+}
+
+// runWideDelete runs by itself, with at most batchSize incomplete deletes.
 func (c *connection) runWideDelete(batchSize int) error {
-	if _, err := c.getWriter(c.keys...); err != nil {
-		client.GetTarget(c.server.client).RefusedWriteCount.Add(1)
-		return err
+	keys := c.keys
+	defer func() { c.keys = keys }()
+	var owned, unowned []string
+	if owned = keys; slices.ContainsFunc(keys, c.server.isUnowned) {
+		owned = slices.DeleteFunc(slices.Clone(keys), c.server.isUnowned)
+		unowned = slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !c.server.isUnowned(key) })
+	}
+	err := c.access.checkKeys(unowned...)
+	if err == nil && len(owned) > 0 {
+		_, err = c.getWriter(owned...)
+	}
+	if err != nil {
+		return c.countRefusal(err)
 	}
 	c.stream.FinishPending()
-	var (
-		keys         = c.keys
-		outcome      pipeline.WriteOutcome
-		deletedCount int64
-	)
-	defer func() { c.keys = keys }()
-	for c.keys = range slices.Chunk(keys, batchSize) {
-		futures, err := c.submitWrite(c.submitDeletes, nil)
-		if err != nil {
-			outcome.AddResult(err)
-			break
-		}
-		var isInTime bool
-		c.stream.RunBlockingCall(func() { isInTime = c.waitOrCancel(futures...) })
-		outcome.AddFutures(futures)
-		if deletedCount += countDeletedKeys(futures); !isInTime && outcome.GetError(len(keys)) != nil {
-			break
+	var progress deletion
+	for c.keys = range slices.Chunk(owned, batchSize) {
+		if !progress.hasStopped {
+			c.deleteOwnedKeys(&progress)
 		}
 	}
-	c.reply.WriteInteger(deletedCount)
-	return outcome.GetError(len(keys))
+	for c.keys = range slices.Chunk(unowned, maxUnownedDeletes) {
+		if !progress.hasStopped {
+			c.deleteUnownedKeys(&progress)
+		}
+	}
+	c.reply.WriteInteger(progress.deletedCount)
+	return progress.GetError(len(keys))
+}
+
+func (c *connection) deleteOwnedKeys(progress *deletion) {
+	futures, err := c.submitWrite(c.submitDeletes, nil)
+	if progress.hasStopped = err != nil; err != nil {
+		progress.AddResult(err)
+		return
+	}
+	var isInTime bool
+	c.stream.RunBlockingCall(func() { isInTime = c.waitOrCancel(futures...) })
+	progress.AddFutures(futures)
+	progress.deletedCount += countDeletedKeys(futures)
+	progress.hasStopped = !isInTime && progress.GetError(1) != nil
+}
+
+func (c *connection) deleteUnownedKeys(progress *deletion) {
+	complete, err := c.admitNamelessWrite(c.keys)
+	if progress.hasStopped = err != nil; err != nil {
+		progress.AddResult(err)
+		return
+	}
+	ctx, cancel := c.newCallContext()
+	defer cancel()
+	found, errs := make([]keyState, len(c.keys)), make([]error, len(c.keys))
+	c.stream.RunBlockingCall(func() {
+		var group sync.WaitGroup
+		for index, key := range c.keys {
+			group.Go(func() {
+				found[index], errs[index] = c.server.updateUnownedKey(ctx, key, changeIfFound(changeDelete, 0))
+			})
+		}
+		group.Wait()
+		// Any of them may have been applied.
+		_ = complete(nil)
+	})
+	for index, err := range errs {
+		if progress.AddResult(err); err == nil && found[index].Found {
+			progress.deletedCount++
+		}
+	}
+	progress.hasStopped = ctx.Err() != nil && progress.GetError(1) != nil
 }
 
 // waitOrCancel returns once futures are complete. It cancels them after Config.WriteTimeout, or when the connection ends, and then returns false.
@@ -145,6 +197,9 @@ func (c *connection) runAcquire(arguments [][]byte) error {
 
 // startAcquire makes the current command's reply wait for the acquisition of its keys.
 func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOption) error {
+	if err := c.server.checkOwnedKeys(c.keys); err != nil {
+		return err
+	}
 	var items []ringkv.Item
 	keys, stream := slices.Clone(c.keys), c.stream
 	// An estimate that does not fit would evict the cache. The connection may always hold one acquired reply outside the budget.

@@ -148,6 +148,20 @@ func (o *writeOrder) completeWrite(write *order.Write, targets []order.Target, e
 	}
 }
 
+// startCall precedes a write of keys that has no future. The caller passes its outcome to complete, which returns it.
+func (g *writeGate) startCall(keys []string) (complete func(error) error, _ error) {
+	targets := hashKeys(keys)
+	// Such writes of two connections retry independently, as those of two writers do.
+	write, err := g.startWrite(g, targets, func() {})
+	if err != nil {
+		return nil, describeOrderError(err, "key", keys)
+	}
+	return func(err error) error {
+		g.order.completeWrite(write, targets, err)
+		return err
+	}, nil
+}
+
 // runOpen calls open, which opens the writer name, unless a later open supersedes it. The caller serializes the calls for one name.
 func (g *writeGate) runOpen(name string, open func() error) error {
 	targets := []order.Target{order.HashWriterName(name)}

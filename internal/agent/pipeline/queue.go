@@ -62,8 +62,8 @@ type Pending struct {
 	ByteCount int
 	// HoldsValues is set for a call that keeps ByteCount until its output. A write's bytes are in another share, and a read's in the view.
 	HoldsValues bool
-	// IsNullIfUnmet replies to the unmet condition of a write with a null, as Redis does.
-	IsNullIfUnmet bool
+	// OutputUnmet, if set, replies to the unmet condition of a write, in place of its error.
+	OutputUnmet func()
 	// Undo, if set, reverses a call that succeeded but whose connection ended before Output.
 	Undo func()
 
@@ -299,8 +299,8 @@ func (s *Stream) outputReply(complete *Pending) {
 	if err == nil {
 		err = complete.Output()
 	}
-	if complete.IsNullIfUnmet && (errors.Is(err, ringkv.ErrNotFound) || errors.Is(err, ringkv.ErrExists)) {
-		s.Output.WriteNull()
+	if complete.OutputUnmet != nil && !errors.Is(err, ringkv.ErrOutcomeUnknown) && (errors.Is(err, ringkv.ErrNotFound) || errors.Is(err, ringkv.ErrExists)) {
+		complete.OutputUnmet()
 	} else if err != nil {
 		s.Output.WriteError(err)
 	}

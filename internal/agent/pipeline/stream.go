@@ -111,6 +111,25 @@ func (s *Stream) RunBlockingCall(call func()) {
 		call()
 		return
 	}
+	s.runBeside(call, func() {})
+}
+
+// RunUntilHangup is RunBlockingCall with a context that ends after timeout, or with the connection's input.
+func (s *Stream) RunUntilHangup(timeout time.Duration, call func(context.Context)) {
+	ctx, cancel := context.WithTimeout(s.config.Context, timeout)
+	defer cancel()
+	checkInput := func() {
+		if s.config.Input.HasEnded() {
+			cancel()
+		}
+	}
+	s.PrepareToBlock()
+	checkInput()
+	s.runBeside(func() { call(ctx) }, checkInput)
+}
+
+// runBeside runs call on another goroutine, and calls onReady after each signal of the input until that has returned.
+func (s *Stream) runBeside(call, onReady func()) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -123,6 +142,7 @@ func (s *Stream) RunBlockingCall(call func()) {
 		case <-done:
 			return
 		case <-s.config.Input.Ready:
+			onReady()
 		}
 	}
 }

@@ -27,6 +27,8 @@ var errorCodes = []struct {
 	{ringkv.ErrNotOwner, "NOTOWNER"},
 	{ringkv.ErrNotFound, "NOTFOUND"},
 	{ringkv.ErrExists, "EXISTS"},
+	{ringkv.ErrConflict, "CONFLICT"},
+	{ringkv.ErrInboxFull, "OVERLOADED"},
 	{ringkv.ErrFenced, "FENCED"},
 	{ringkv.ErrOverloaded, "OVERLOADED"},
 	{ringkv.ErrViewFull, "OVERLOADED"},
@@ -62,6 +64,15 @@ func (r *Buffer) WriteBytes(value []byte) {
 	r.Bytes = fmt.Appendf(r.Bytes, "$%d\r\n", len(value))
 	r.WriteLargeValue(value)
 	r.Bytes = append(r.Bytes, "\r\n"...)
+}
+
+// WriteFlag writes the integer 1 or 0.
+func (r *Buffer) WriteFlag(isSet bool) {
+	if isSet {
+		r.WriteInteger(1)
+	} else {
+		r.WriteInteger(0)
+	}
 }
 
 func (r *Buffer) WriteMap(pairCount int) {

@@ -42,7 +42,7 @@ func (a *attempt) applyChange(call *Call, change Change, err error, expiryID uin
 	if err == nil {
 		err = change.validate()
 	}
-	added := outcome{call: call, Result: Result{Err: err, Previous: a.item}, isWrite: err == nil && (change.Value != nil || a.item.Found)}
+	added := outcome{call: call, Result: Result{Err: err, Previous: a.item, HadTTL: a.expiry.TTL > 0}, isWrite: err == nil && (change.Value != nil || a.item.Found)}
 	if added.isWrite {
 		a.writeCount++
 		a.item = view.Item{Key: call.Key, Value: change.Value, Found: change.Value != nil, Version: record.Version{Generation: a.generation, Counter: a.writeCount}}

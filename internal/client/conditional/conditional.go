@@ -50,6 +50,8 @@ type Result struct {
 	Err error
 	// Previous is the state that the call replaced or was refused by, and Current the one that it left. Their values are read-only.
 	Previous, Current view.Item
+	// HadTTL reports whether Previous had a deadline.
+	HadTTL bool
 }
 
 // Call is one conditional write.

@@ -30,9 +30,8 @@ type Scanner struct {
 	prefix  string
 	cursors []*scanCursor
 	// merged holds the unreturned records that precede every cursor's next page, in key order.
-	merged      []scannedRecord
-	bufferBytes int
-	options     ScanOptions
+	merged  []scannedRecord
+	options ScanOptions
 	// itemCount is the number of items returned.
 	itemCount int
 	barrier   wire.BarrierMode
@@ -64,19 +63,12 @@ func (r *Reader) NewScanner(prefix string) *Scanner {
 // NewRangeScanner is NewScanner with options.
 func (r *Reader) NewRangeScanner(prefix string, options ScanOptions) *Scanner {
 	whole := &scanCursor{span: findPrefixSpan(prefix), nextKey: options.After, hasMore: true}
-	return &Scanner{reader: r, prefix: prefix, options: options, cursors: []*scanCursor{whole}, bufferBytes: scanBufferBytes}
+	return &Scanner{reader: r, prefix: prefix, options: options, cursors: []*scanCursor{whole}}
 }
 
-// NewKeyScanner returns a Scanner whose items have no Value. It asks for pages of about bufferBytes in all.
-func (r *Reader) NewKeyScanner(prefix string, bufferBytes int) *Scanner {
-	scanner := r.NewRangeScanner(prefix, ScanOptions{OmitsValues: true})
-	scanner.bufferBytes = min(bufferBytes, scanBufferBytes)
-	return scanner
-}
-
-// NewSavedKeyScanner returns a key scanner that runs a barrier for each page, so it sees every write that was saved before the scan.
+// NewSavedKeyScanner returns a Scanner without values that runs a barrier for each page, so it sees every write that was saved before the scan.
 func (r *Reader) NewSavedKeyScanner(prefix string) *Scanner {
-	scanner := r.NewKeyScanner(prefix, scanBufferBytes)
+	scanner := r.NewRangeScanner(prefix, ScanOptions{OmitsValues: true})
 	scanner.barrier = wire.BarrierRequired
 	return scanner
 }
@@ -120,7 +112,7 @@ func (s *Scanner) readPage(read *operation, cursor *scanCursor) {
 	request := wire.Read{
 		IsScan: true, Prefix: s.prefix, StartKey: cursor.nextKey, Barrier: s.barrier,
 		IsReverse: s.options.IsReverse, OmitsValues: s.options.OmitsValues, MaxKeyCount: s.computePageKeyCount(),
-		MaxBytes: uint32(min(max(s.bufferBytes/len(s.cursors), minScanPageBytes), maxPageBytes)),
+		MaxBytes: uint32(min(max(scanBufferBytes/len(s.cursors), minScanPageBytes), maxPageBytes)),
 	}
 	read.startCall(target, request, func(reply *wire.ReadReply, watermark time.Duration) error {
 		previousCount := len(cursor.records)
@@ -176,7 +168,7 @@ func (s *Scanner) mergeRecords() (hasMore bool) {
 
 func (s *Scanner) takeItems() (items []Item, hasMore bool, err error) {
 	hasMore = s.mergeRecords()
-	for byteCount := 0; len(s.merged) > 0 && byteCount < s.bufferBytes; s.merged = s.merged[1:] {
+	for byteCount := 0; len(s.merged) > 0 && byteCount < scanBufferBytes; s.merged = s.merged[1:] {
 		next := s.merged[0]
 		item := Item{Key: next.Key, Found: true, Version: next.Version, Owner: next.Owner.Name, Lag: next.watermark}
 		if !s.options.OmitsValues {

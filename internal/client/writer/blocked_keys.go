@@ -47,9 +47,9 @@ func (k Kind) acquires() bool { return k == KindAcquire || k == KindResume }
 // IsBlocked reports whether a write of key would fail with ErrBlocked.
 func (w *Writer) IsBlocked(key string) bool { return len(w.blocked) > 0 && w.blocked[key] != 0 }
 
-// unblockKey follows the save of operation.
+// unblockKey follows the save of operation. Only an acquisition whose result the application gets ends a block.
 func (w *Writer) unblockKey(operation *Operation) {
-	if len(w.blocked) > 0 && operation.Kind.acquires() && operation.sequence > w.blocked[operation.Key] {
+	if len(w.blocked) > 0 && operation.Kind.acquires() && !operation.IsInternal && operation.sequence > w.blocked[operation.Key] {
 		delete(w.blocked, operation.Key)
 	}
 }

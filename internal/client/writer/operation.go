@@ -66,6 +66,8 @@ func (f HandlerFunc) HandleResult(result Result) { f(result) }
 type Timer struct {
 	TTL         time.Duration
 	IsEphemeral bool
+	// KeptExpiry, in place of a TTL, is the Expiry of the record that a put with IfExists replaces. Its deadline then stays.
+	KeptExpiry *record.Expiry
 }
 
 // Operation is one call on one key. The Writer owns its fields from Submit on.

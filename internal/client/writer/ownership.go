@@ -185,5 +185,5 @@ func (q *keyQueue) lacksTrace(newest *record.Header, sent *record.Record) bool {
 	name, now := q.writer.identity.Name, q.writer.dispatcher.loop.Now()
 	wouldBeListed := record.HashName(name) != 0 && !newest.Lineage.FormerOwners.IsFull() && !q.isTooOld(q.head) && !q.head.IsOverwrite()
 	return !sent.Deleted && !q.head.Kind.rewritesNewest() && newest.IsVacant() && wouldBeListed && !newest.HasFormerOwner(name) &&
-		now < computeEarliestExpiry(q.findBatchTail().submittedAt, sent.Expiry.TTL)
+		q.findBatchTail().Timer.KeptExpiry == nil && now < computeEarliestExpiry(q.findBatchTail().submittedAt, sent.Expiry.TTL)
 }

@@ -8,6 +8,9 @@ import (
 
 // drawExpiry returns the Expiry for a new value with timer.
 func (w *Writer) drawExpiry(timer Timer) record.Expiry {
+	if timer.KeptExpiry != nil {
+		return *timer.KeptExpiry
+	}
 	if timer.TTL == 0 {
 		return record.Expiry{}
 	}
