@@ -219,11 +219,15 @@ func (a *archive) publishCut(plan cut.Plan, source *ring.Ring, records map[strin
 	a.records, a.number, a.incarnation, a.cuts = records, plan.Number, source.Incarnation, append(a.cuts, taken)
 }
 
-// checkCuts waits for one more cut, which must succeed once the faults have ended, and checks all so far. One archiver goes on.
-func (a *archive) checkCuts() {
+// endFaults leaves one archiver, undisturbed. Two can end each other's rounds for ever, where real workers have a lease.
+func (a *archive) endFaults() {
 	for index, w := range a.archivers {
 		w.isDisturbed, w.isStopped = false, index > 0
 	}
+}
+
+// checkCuts waits for one more cut, which must succeed once the faults have ended, and checks all so far.
+func (a *archive) checkCuts() {
 	cutCount := len(a.cuts)
 	a.cluster.waitUntil("a cut of the archive", func() bool { return len(a.cuts) > cutCount })
 	if err := a.cluster.history.CheckArchivedCuts(a.cuts); err != nil {

@@ -78,7 +78,9 @@ func runRandomScenario(drawn settings, options Options) Result {
 		if updates != nil {
 			updates.isStopped, messages.isStopped = true, true
 		}
-		faults.stop()
+		if faults.stop(); hasArchive {
+			c.archive.endFaults()
+		}
 		if backups != nil {
 			backups.finishBackups()
 			if accounts != nil {
