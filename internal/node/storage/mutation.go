@@ -87,7 +87,9 @@ func (s *Store) AppendSaved(saved record.Record) bool {
 		if lookup.ID == 0 {
 			lookup.State.Promise = 0
 		}
-		s.changeKey(&lookup, &wal.Operation{Kind: wal.OperationEntry, State: lookup.State.WithSaved(saved.Header, index.ValueReference{})}, appendedValue{bytes: saved.Value})
+		change := wal.Operation{Kind: wal.OperationEntry}
+		lookup.State.ReplaceSaved(&saved.Header, index.ValueReference{}, &change.State)
+		s.changeKey(&lookup, &change, appendedValue{bytes: saved.Value})
 		s.log.CountCopiedBytes(len(saved.Value))
 	}
 	return true
@@ -128,7 +130,9 @@ func (s *Store) promotePending(lookup *index.Lookup, version record.Version) boo
 	if recordIndex <= 0 {
 		return false
 	}
-	s.changeKey(lookup, &wal.Operation{Kind: wal.OperationSaved, State: lookup.State.WithSavedPending(recordIndex)}, appendedValue{})
+	change := wal.Operation{Kind: wal.OperationSaved}
+	lookup.State.PromotePending(recordIndex, &change.State)
+	s.changeKey(lookup, &change, appendedValue{})
 	return true
 }
 
@@ -252,7 +256,7 @@ func (s *Store) applyOperation(change *wal.Operation, source *segment.Segment) {
 	case wal.OperationSaved:
 		s.index.FindKey(change.Name, &lookup)
 		if recordIndex := lookup.State.FindVersion(change.State.Saved.Version); recordIndex > 0 {
-			change.State = lookup.State.WithSavedPending(recordIndex)
+			lookup.State.PromotePending(recordIndex, &change.State)
 			s.applyState(&lookup, change, source)
 		} else {
 			// The checkpoint has a later state of the key.
@@ -309,9 +313,12 @@ func (s *Store) applyState(lookup *index.Lookup, change *wal.Operation, source *
 		s.checkpoints.replayCost += insertReplayCost
 		s.removeCell(lookup.DroppedID)
 	}
-	change.State.ScanExtents(&lookup.State, func(added index.Extent) {
-		s.segments.RetainValues(added.Location.GetSegmentID(), int64(added.Length))
-	})
+	// A saved mark only drops records.
+	if change.Kind != wal.OperationSaved {
+		change.State.ScanExtents(&lookup.State, func(added index.Extent) {
+			s.segments.RetainValues(added.Location.GetSegmentID(), int64(added.Length))
+		})
+	}
 	s.releaseValuesNotIn(&lookup.State, &change.State)
 	s.index.StoreState(lookup, &change.State, change.Number)
 	s.appendEntry(change, lookup.Slot, source)

@@ -83,7 +83,9 @@ func (x *Index) FindKey(key string, lookup *Lookup) { x.FindKeyAt(0, key, lookup
 
 // FindKeyAt is FindKey that skips the hash table if key is in the cell with id, which may be zero or stale.
 func (x *Index) FindKeyAt(id CellID, key string, lookup *Lookup) {
-	*lookup = Lookup{Key: key, hash: xxh3.HashString(key)}
+	// A literal with computed fields would be built on the stack and then copied, here and in LoadState.
+	*lookup = Lookup{}
+	lookup.Key, lookup.hash = key, xxh3.HashString(key)
 	if id == 0 || !x.cells.isUsed(id) || x.cells.borrowKey(id) != key {
 		id = x.byHash.findCell(&x.cells, key, lookup.hash)
 	}
@@ -119,15 +121,12 @@ func (x *Index) BorrowKey(id CellID) string { return x.cells.borrowKey(id) }
 func (x *Index) LoadState(id CellID, state *State) {
 	source := x.cells.getCell(id)
 	state.Promise = source.get64(cellPromise)
-	state.Saved = record.Header{
-		Version:     record.Version{Generation: source.get64(cellGeneration), Counter: source.get64(cellCounter)},
-		Owner:       x.owners.getOwner(x.getOwnerID(source)),
-		Deleted:     source.hasFlag(cellDeleted),
-		Compressed:  source.hasFlag(cellCompressed),
-		Grouped:     source.hasFlag(cellGrouped),
-		ValueLength: source.get32(cellLength) & cellLengthMask,
-		Checksum:    source.get32(cellChecksum),
-	}
+	saved := &state.Saved
+	*saved = record.Header{}
+	saved.Version = record.Version{Generation: source.get64(cellGeneration), Counter: source.get64(cellCounter)}
+	saved.Owner = x.owners.getOwner(x.getOwnerID(source))
+	saved.Deleted, saved.Compressed, saved.Grouped = source.hasFlag(cellDeleted), source.hasFlag(cellCompressed), source.hasFlag(cellGrouped)
+	saved.ValueLength, saved.Checksum = source.get32(cellLength)&cellLengthMask, source.get32(cellChecksum)
 	link := source.get32(cellLink)
 	state.SavedValue = ValueReference{Location: segment.Location(source.get64(cellLocation)), CacheIndex: CacheIndex(link)}
 	if stored := x.findDelta(source); stored != nil {

@@ -56,19 +56,16 @@ func (k *State) countPendingThrough(version record.Version) int {
 	return count
 }
 
-// WithSavedPending returns k with its pending record at index as the saved one.
-func (k *State) WithSavedPending(index int) State {
-	return k.WithSaved(*k.GetHeader(index), k.GetValue(index))
-}
+// PromotePending sets next to k with its pending record at index as the saved one. next must not be k.
+func (k *State) PromotePending(index int, next *State) { k.ReplaceSaved(k.GetHeader(index), k.GetValue(index), next) }
 
-// WithSaved returns k with header and value as its saved record.
-func (k *State) WithSaved(header record.Header, value ValueReference) State {
-	next := State{SavedValue: value}
-	next.Promise, next.Saved = max(k.Promise, header.Version.Generation), header.WithoutLink()
+// ReplaceSaved sets next to k with header and value as its saved record. It returns no State, since copies of one show in profiles.
+func (k *State) ReplaceSaved(header *record.Header, value ValueReference, next *State) {
+	next.Promise, next.Saved, next.SavedValue = max(k.Promise, header.Version.Generation), *header, value
+	next.Saved.Link, next.Pending, next.PendingValues, next.Deadline = nil, nil, nil, 0
 	if count := k.countPendingThrough(header.Version); count < len(k.Pending) {
 		next.Pending, next.PendingValues = k.Pending[count:], k.PendingValues[count:]
 	}
-	return next
 }
 
 // HashState returns the term that a key adds to [SlotSummary.StateDigest].
