@@ -27,68 +27,52 @@ func (h *Header) IsDecodable(stored []byte) bool {
 		return false
 	}
 	_, prefixBytes := binary.Uvarint(stored)
-	block := blockReader{remaining: stored[prefixBytes:]}
-	var decodedLength, offset uint64
-	for len(block.remaining) > 0 {
-		tag := block.readInteger(1)
-		if tag&3 == elementLiteral {
-			decodedLength += block.skipLiteral(tag >> 2)
-			continue
+	decodedLength, isValid := measureBlock(stored[prefixBytes:])
+	return isValid && decodedLength == uint64(expectedLength)
+}
+
+// measureBlock returns the length to which the elements of an S2 block decode. It reports false if the last
+// one is truncated, or a copy starts outside the bytes before it. One load holds an element, except for a literal's bytes.
+func measureBlock(block []byte) (decodedLength uint64, isValid bool) {
+	var position, offset uint64
+	for position < uint64(len(block)) {
+		var word uint64
+		if remaining := block[position:]; len(remaining) >= 8 {
+			word = binary.LittleEndian.Uint64(remaining)
+		} else {
+			var padded [8]byte
+			copy(padded[:], remaining)
+			word = binary.LittleEndian.Uint64(padded[:])
 		}
-		length := block.readCopy(tag, &offset)
+		lengthCode, operand := word>>2&63, word>>8
+		length := lengthCode + 1
+		switch word & 3 {
+		case elementLiteral:
+			// A lengthCode from 60 on says that the length follows, in 1 to 4 bytes.
+			if lengthCode >= 60 {
+				length, position = keepLowBytes(operand, lengthCode-59)+1, position+lengthCode-59
+			}
+			decodedLength, position = decodedLength+length, position+1+length
+			continue
+		case elementShortCopy:
+			// An offset of zero repeats the last one. Then a lengthCode from 5 on says that the length follows, in 1 to 3 bytes.
+			shortOffset, shortCode := lengthCode>>3<<8|operand&0xff, lengthCode&7
+			if length, position = shortCode+4, position+2; shortOffset != 0 {
+				offset = shortOffset
+			} else if shortCode > 4 {
+				length, position = keepLowBytes(operand>>8, shortCode-4)+[...]uint64{4, 1 << 8, 1 << 16}[shortCode-5]+4, position+shortCode-4
+			}
+		case elementCopy:
+			offset, position = keepLowBytes(operand, 2), position+3
+		default:
+			offset, position = keepLowBytes(operand, 4), position+5
+		}
 		if offset == 0 || offset > decodedLength {
-			return false
+			return 0, false
 		}
 		decodedLength += length
 	}
-	return !block.isTruncated && decodedLength == uint64(expectedLength)
+	return decodedLength, position == uint64(len(block))
 }
 
-// blockReader reads the elements of an S2 block.
-type blockReader struct {
-	remaining   []byte
-	isTruncated bool
-}
-
-func (r *blockReader) readBytes(byteCount uint64) (data []byte) {
-	if byteCount > uint64(len(r.remaining)) {
-		r.remaining, r.isTruncated = nil, true
-		return nil
-	}
-	data, r.remaining = r.remaining[:byteCount], r.remaining[byteCount:]
-	return data
-}
-
-func (r *blockReader) readInteger(byteCount uint64) (value uint64) {
-	for index, digit := range r.readBytes(byteCount) {
-		value |= uint64(digit) << (8 * index)
-	}
-	return value
-}
-
-// skipLiteral returns the length of a literal. A lengthCode from 60 on says that the length follows, in 1 to 4 bytes.
-func (r *blockReader) skipLiteral(lengthCode uint64) uint64 {
-	if lengthCode >= 60 {
-		lengthCode = r.readInteger(lengthCode - 59)
-	}
-	return uint64(len(r.readBytes(lengthCode + 1)))
-}
-
-// readCopy returns the length of the copy that starts with tag, and sets offset unless the copy repeats it.
-func (r *blockReader) readCopy(tag uint64, offset *uint64) uint64 {
-	switch tag & 3 {
-	case elementShortCopy:
-		lengthCode := tag >> 2 & 7
-		if shortOffset := tag>>5<<8 | r.readInteger(1); shortOffset != 0 {
-			*offset = shortOffset
-		} else if lengthCode > 4 {
-			return r.readInteger(lengthCode-4) + [...]uint64{4, 1 << 8, 1 << 16}[lengthCode-5] + 4
-		}
-		return lengthCode + 4
-	case elementCopy:
-		*offset = r.readInteger(2)
-	default:
-		*offset = r.readInteger(4)
-	}
-	return tag>>2 + 1
-}
+func keepLowBytes(word, byteCount uint64) uint64 { return word & (1<<(8*byteCount) - 1) }

@@ -57,7 +57,9 @@ func (k *State) countPendingThrough(version record.Version) int {
 }
 
 // PromotePending sets next to k with its pending record at index as the saved one. next must not be k.
-func (k *State) PromotePending(index int, next *State) { k.ReplaceSaved(k.GetHeader(index), k.GetValue(index), next) }
+func (k *State) PromotePending(index int, next *State) {
+	k.ReplaceSaved(k.GetHeader(index), k.GetValue(index), next)
+}
 
 // ReplaceSaved sets next to k with header and value as its saved record. It returns no State, since copies of one show in profiles.
 func (k *State) ReplaceSaved(header *record.Header, value ValueReference, next *State) {
