@@ -2,13 +2,38 @@ package view
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/node/feed"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
+
+const editedValueBytes = 400
+
+// editValue saves a value that differs in one byte from a fixed one, usually as a delta record. Half of the keys' values can be compressed.
+func (s *scenario) editValue(key string) record.Record {
+	value := newRandomValue(editedValueBytes)
+	if key[len(key)-1]%2 == 0 {
+		clear(value[editedValueBytes*3/5:])
+	}
+	if value[s.random.IntN(len(value))]++; s.random.IntN(6) == 0 {
+		return s.Put(key, value)
+	}
+	return s.PutDelta(key, value)
+}
+
+// The nodes skip records, so views often lack an anchor.
+func TestRandomHistoriesWithDeltas(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/2; seed++ {
+		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { runScenarioWithDeltas(t, seed, true) }) {
+			return
+		}
+	}
+}
 
 func TestDeltasCostAViewLittleTrafficAndMemory(t *testing.T) {
 	const valueBytes, editCount = 20_000, 20

@@ -82,10 +82,16 @@ func (p *partition) parseOverlays(data []byte) (records []record.Record, isUsabl
 	for len(data) > 0 {
 		var saved record.Record
 		presence, remainder, err := wire.ParseFeedRecord(data, &saved)
-		if err != nil || presence != wire.ValueIncluded || saved.Version.IsZero() || p.view.reader.isSlowToDecode(&saved) {
+		if err != nil || saved.Version.IsZero() || p.view.reader.isSlowToDecode(&saved) {
 			return nil, false
 		}
 		found := p.view.table.lookUp(saved.Key)
+		// applyOverlay needs no value for a version that the view has passed.
+		hasValue := presence == wire.ValueIncluded || presence == wire.AnchorOmitted &&
+			(saved.Version.Compare(getHeldVersion(&found)) <= 0 || attachAnchor(&saved, &found, new([]byte)))
+		if !hasValue {
+			return nil, false
+		}
 		if !p.route.span.Contains(found.tag.getSlot()) || p.findAbsenceTime(&found, saved.Key) >= p.outgoing.startTime {
 			return nil, false
 		}

@@ -54,6 +54,8 @@ type scenario struct {
 	seen      positions
 	openCalls int
 	purges    int
+	// hasDeltas makes most writes edits, as delta records.
+	hasDeltas bool
 }
 
 func TestRandomHistories(t *testing.T) {
@@ -85,10 +87,16 @@ func TestSeedReplaysExactly(t *testing.T) {
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
-func runScenario(t *testing.T, seed uint64) *scenario {
+func runScenario(t *testing.T, seed uint64) *scenario { return runScenarioWithDeltas(t, seed, false) }
+
+func runScenarioWithDeltas(t *testing.T, seed uint64, hasDeltas bool) *scenario {
 	random := rand.New(rand.NewPCG(seed, 0))
+	minLargeBytes := 2
+	if hasDeltas {
+		minLargeBytes = editedValueBytes / 2
+	}
 	cluster := feedtest.NewCluster(seed, 3+random.IntN(2), feed.Config{
-		CreditBytes: pick(random, 1, 200, 0), MaxChangedKeys: pick(random, 2, 0), ReplayLength: pick(random, 3, 30, 0), LargeValueBytes: pick(random, 2, 0),
+		CreditBytes: pick(random, 1, 200, 0), MaxChangedKeys: pick(random, 2, 0), ReplayLength: pick(random, 3, 30, 0), LargeValueBytes: pick(random, minLargeBytes, 0),
 		MaxHeartbeat: pick(random, 20*time.Millisecond, 0),
 		SliceKeys:    pick(random, 1, 3, 0), StaleAfter: pick(random, 100*time.Millisecond, 0),
 	})
@@ -99,7 +107,7 @@ func runScenario(t *testing.T, seed uint64) *scenario {
 	cluster.BarrierInterval = pick(random, 5*time.Millisecond, 50*time.Millisecond)
 	cluster.World.Config.BlockingDelay = drawDelay()
 	cluster.World.Config.NetworkDelay = simnet.Delay{Maximum: pick(random, 200*time.Microsecond, 4*time.Millisecond)}
-	s := &scenario{random: random, seen: positions{}, testClient: startTunedClient(t, cluster, clientAddress, Config{
+	s := &scenario{hasDeltas: hasDeltas, random: random, seen: positions{}, testClient: startTunedClient(t, cluster, clientAddress, Config{
 		TombstoneRetention:   pick(random, time.Millisecond, 0),
 		BackgroundValueBytes: pick(random, 1, 100, 0), StepKeys: pick(random, 1, 0),
 	}, router.Config{
@@ -214,7 +222,9 @@ func (s *scenario) checkItem(reader string, item Item, minPosition int) int {
 func (s *scenario) write() {
 	key, startTime := pick(s.random, s.keys...), s.process.Now()
 	var saved record.Record
-	if s.random.IntN(2) == 0 {
+	if s.hasDeltas && s.random.IntN(8) > 0 {
+		saved = s.editValue(key)
+	} else if s.random.IntN(2) == 0 {
 		saved = s.Delete(key, pick(s.random, "", "", "", "owner"))
 	} else {
 		saved = s.Put(key, bytes.Repeat([]byte{byte(s.random.Uint32())}, pick(s.random, 0, 5, 300)))

@@ -19,7 +19,7 @@ var deltaMutations = []mutation{
 	newMutation("delta-voter-accepts-without-the-anchor", "node/replica/paxos/vote.go", "if !v.canAppend(&lookup, proposed) {",
 		"if !v.canAppend(&lookup, proposed) {\nv.acceptRecord(vote, state, received, originLogEpoch, appendedRecord{key: proposed.Key, isGrouped: true})"),
 	newMutation("delta-retry-omits-the-anchor", "client/writer/delta_records.go", " && !q.mustSendAnchor", ""),
-	newMutation("delta-acquisition-drops-the-anchor", "client/writer/timers.go", "q.record.Anchor = newest.Anchor", "q.record.Anchor = record.Anchor{}"),
+	newMutation("delta-acquisition-drops-the-anchor", "client/writer/timers.go", "q.record.Anchor = newest.Anchor", "q.record.Anchor = (record.Anchor{})"),
 	newMutation("delta-writer-sends-deltas-during-an-upgrade", "client/writer/delta_records.go", " || q.writer.dispatcher.isUpgradeUnfinished()", ""),
 	// Views.
 	newMutation("delta-view-ignores-a-missing-anchor", viewDeltasFile, "return p.receiveRecord(saved, wire.ValueOmitted, keyTag)", "return nil"),
