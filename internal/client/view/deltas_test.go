@@ -10,6 +10,8 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/record/recordtest"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 const editedValueBytes = 400
@@ -51,6 +53,22 @@ func TestDeltasCostAViewLittleTrafficAndMemory(t *testing.T) {
 	require.InDelta(t, 150, v.GetBytes()-initialBytes, 100)
 	v.Unwatch([]string{"key"})
 	c.waitUntil("the key has left", func() bool { return v.GetBytes() == 0 })
+}
+
+func TestOutgoingStreamAppliesDeltas(t *testing.T) {
+	c, value := startDefaultClient(t, feed.Config{}), newRandomValue(1000)
+	c.Put("key", bytes.Clone(value))
+	v := c.startView("key")
+	c.World.RunFor(time.Second)
+	p := v.findPartition(computeTag("key"))
+	p.moveStream(0)
+	for index := range 3 {
+		value[index]++
+		saved := recordtest.OmitAnchor(c.PutDelta("key", value))
+		p.handleOutgoingUpdate(&wire.StreamUpdate{Records: wire.AppendFeedRecord(nil, &saved, wire.AnchorOmitted)})
+		require.Equal(t, string(value), readValue(v, "key"))
+		require.NotNil(t, p.outgoing.source)
+	}
 }
 
 func TestLagCoversADeltaThatOvertakesTheFirstLoadOfItsAnchor(t *testing.T) {

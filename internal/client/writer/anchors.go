@@ -16,7 +16,8 @@ import (
 // The caller's goroutine encodes it, as it compresses other values. journal/decisions/deltas.md has the reasons for these numbers.
 const (
 	// A smaller value is small beside its record's fixed costs. A larger one would take a view's loop too long.
-	minDeltaValueBytes, maxDeltaValueBytes = 256, 1 << 20
+	minDeltaValueBytes, maxDeltaValueBytes = 256, 1 << maxDeltaValueBits
+	maxDeltaValueBits                      = 20
 	// anchorShareDivisor gives the anchors their share of Options.MaxPendingBytes.
 	anchorShareDivisor = 4
 	// anchorOverheadBytes is the memory of a cachedAnchor beside its key and its stored bytes.
@@ -54,6 +55,8 @@ type cachedAnchor struct {
 // anchorCache holds the anchors of the most recently written keys. The zero anchorCache is empty. It is safe for concurrent use.
 // Concurrent puts of one key may choose their anchors in another order than that of their records, which only costs bytes.
 type anchorCache struct {
+	sampler anchorSampler
+
 	mutex sync.Mutex
 	byKey map[string]*cachedAnchor
 	// recent has the least recently used first.
@@ -79,8 +82,12 @@ func (w *Writer) EncodeValue(operation *Operation, isMember bool) {
 		operation.CopyValue(true)
 		return
 	}
-	previous, isSkipped := w.anchors.findAnchor(operation.Key)
+	previous, isSkipped := anchor{}, true
+	if w.anchors.sampler.isSampled(operation.Key, valueLength) {
+		previous, isSkipped = w.anchors.findAnchor(operation.Key)
+	}
 	if previous.state != nil && previous.encodeDelta(operation) {
+		w.anchors.sampler.countDelta(valueLength)
 		w.anchors.countDelta(operation.Key, len(operation.Value)-len(previous.stored))
 		return
 	}
@@ -175,6 +182,7 @@ func (c *anchorCache) replaceAnchor(operation *Operation, valueLength int) {
 		c.usedBytes -= cached.getBytes()
 	}
 	if cached.state != nil && cached.putCount == 1 {
+		c.sampler.countFailure(valueLength)
 		cached.failureCount = min(cached.failureCount+1, maxAnchorFailureCount)
 		cached.anchor, cached.remainingSkipCount = anchor{}, 1<<(2*cached.failureCount)-1
 	} else {

@@ -151,6 +151,26 @@ func TestUnrelatedValuesAreSentUnchangedAndRarelyCompared(t *testing.T) {
 	require.Equal(t, 1, e.requireDeltaWithin(1), "one unrelated value among edits becomes an anchor")
 }
 
+func TestWriterOfUnrelatedValuesTriesFewKeysUntilOneGetsADelta(t *testing.T) {
+	const keyCount = 100
+	e := startEditor(t, writer.Options{})
+	countDeltas := func(prefix string, changedBytes int) (deltaCount int) {
+		for index := range keyCount {
+			e.put(fmt.Sprint(prefix, index), changedBytes)
+			if sent := e.put(fmt.Sprint(prefix, index), changedBytes); sent.IsDelta() {
+				deltaCount++
+			} else {
+				require.Zero(t, deltaCount, "a put after the first delta is no delta")
+			}
+		}
+		return deltaCount
+	}
+	require.Zero(t, countDeltas("blob/", editedValueBytes))
+	deltaCount := countDeltas("player/", 10)
+	require.Greater(t, deltaCount, keyCount/2)
+	require.Less(t, deltaCount, keyCount)
+}
+
 func TestShrunkValueDropsItsAnchor(t *testing.T) {
 	e := startEditor(t, writer.Options{})
 	e.put("key", 0)
