@@ -37,7 +37,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 |---|---|---|
 | [views.md](decisions/views.md) | Ordering, failover and the read table | Its failover, by [view-failover.md](decisions/view-failover.md). Its batching and choice of sources, by [delivery.md](decisions/delivery.md) |
 | [view-failover.md](decisions/view-failover.md) | A failover whose cost follows the changed keys | When to leave a source, by [sources.md](decisions/sources.md) |
-| [sources.md](decisions/sources.md) | Sources by measured delay, and overlapping streams | Its backoff, by [failover.md](decisions/failover.md) |
+| [sources.md](decisions/sources.md) | Sources by measured delay, and overlapping streams | Its backoff, by [failover.md](decisions/failover.md); the silence of the other sources, by [router.md](decisions/router.md) |
 | [failover.md](decisions/failover.md) | Broadcasts, timeouts and recoveries after a failure | |
 | [load-progress.md](decisions/load-progress.md) | Timeouts by progress, and loads on a congested link | |
 | [delivery.md](decisions/delivery.md) | The work and the messages for each delivery | Its choice of sources, by [sources.md](decisions/sources.md) |
@@ -57,6 +57,9 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [cycles.md](decisions/cycles.md) | A busy loop in cycles, and what a write still costs | Its figures, by [saturation.md](decisions/saturation.md) |
 | [saturation.md](decisions/saturation.md) | The work for a write on a saturated core | |
 | [transport.md](decisions/transport.md) | Sockets and the event loop | |
+| [router.md](decisions/router.md) | One rule for the voter of a write, a read and a stream, and the client's feedback loops | |
+| [client-racks.md](decisions/client-racks.md) | Clients that prefer their rack, and a rack in another region | |
+| [tick-mode.md](decisions/tick-mode.md) | A client that sends and receives once in a tick | |
 | [client-wake-ups.md](decisions/client-wake-ups.md) | The client's CPU time | |
 | [deltas.md](decisions/deltas.md) | Deltas against an anchor, from the writer to the log and to views | |
 | [relays.md](decisions/relays.md) | Relays, and how a client chooses one during a mass load | |
