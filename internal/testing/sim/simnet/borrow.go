@@ -13,7 +13,10 @@ func overwriteBorrowed(message wire.Message) {
 		*handled = wire.Write{}
 	case *wire.Exchange:
 		for index := range handled.Proposals {
-			invariant.Overwrite(handled.Proposals[index].Record.Value)
+			// A staged proposal arrives without a value. Its handler lends it a buffer, which may have another user by now.
+			if proposal := &handled.Proposals[index]; proposal.StageID == 0 {
+				invariant.Overwrite(proposal.Record.Value)
+			}
 		}
 		clear(handled.Proposals)
 		clear(handled.Votes)
