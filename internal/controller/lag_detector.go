@@ -25,8 +25,9 @@ import (
 // rack slows down, or the load exceeds the cluster's capacity, none does. journal/decisions/lagging-voters.md has the reasons.
 
 const (
-	// A demoted node follows its ranges as a learner for at least minHoldMultiple times Config.DemoteAfter.
-	minHoldMultiple = 10
+	// A demoted node follows its ranges as a learner for at least minHoldMultiple times Config.DemoteAfter. A node may be demoted just as its
+	// fault ends, and the cluster must still be healthy within 30 s.
+	minHoldMultiple = 7
 	// Each further demotion doubles that time, up to maxHoldDoublings times, unless the node has voted for twice the longest one.
 	maxHoldDoublings = 4
 	// For a demotion, the other voters' delays must be under 1/delayRatio of the lagging one's, or under minRelativeLag.

@@ -194,7 +194,7 @@ func TestOnlyOneNodeIsDemotedForLag(t *testing.T) {
 	c.slow.lag = testLag
 	require.True(t, c.isDemotedWithin(c.slow, 5*time.Second))
 	c.slow.lag, c.distant.lag = 0, testLag
-	require.False(t, c.isDemotedWithin(c.distant, 29*time.Second))
+	require.False(t, c.isDemotedWithin(c.distant, 20*time.Second))
 	require.True(t, c.isDemotedWithin(c.distant, 5*time.Second))
 }
 
@@ -207,11 +207,11 @@ func TestEachDemotionForLagLastsTwiceAsLongUpToALimit(t *testing.T) {
 		require.InDelta(t, expectedSeconds, c.measureTimeUntilVote(c.slow).Seconds(), 2)
 		c.waitUntilHealthy(10 * time.Second)
 	}
-	for _, seconds := range []int{30, 60, 120, 240, 480, 480} {
+	for _, seconds := range []int{21, 42, 84, 168, 336, 336} {
 		runDemotion(seconds)
 	}
-	c.world.RunFor(17 * time.Minute)
-	runDemotion(30)
+	c.world.RunFor(12 * time.Minute)
+	runDemotion(21)
 }
 
 func TestDemotionForLagSurvivesANewLeaderAndARestart(t *testing.T) {
@@ -232,7 +232,7 @@ func TestNewLeaderContinuesTheHoldOfADemotedNode(t *testing.T) {
 	c.slow.lag = testLag
 	require.True(t, c.isDemotedWithin(c.slow, 5*time.Second))
 	c.slow.lag = 0
-	c.world.RunFor(20 * time.Second)
+	c.world.RunFor(11 * time.Second)
 	c.getLeader().crash()
 	require.InDelta(t, 12, c.measureTimeUntilVote(c.slow).Seconds(), 2)
 }
@@ -248,6 +248,15 @@ func TestNewLeaderCountsTheLagBeforeTheFirstReportOfANode(t *testing.T) {
 	c.world.RunFor(2 * time.Second)
 	c.slow.process.Resume()
 	require.True(t, c.world.RunUntil(1800*time.Millisecond, func() bool { return c.getLeader().controller.GetLaggingAddress() == c.slow.address }))
+}
+
+func TestClusterIsHealthyWithinThirtySecondsOfALagThatEndsJustBeforeItsDemotion(t *testing.T) {
+	c := startLagCluster(t)
+	c.slow.lag = testLag
+	require.True(t, c.isDemotedWithin(c.slow, 5*time.Second))
+	c.slow.lag = 0
+	// The evidence of a lag can outlast it by twice DemoteAfter.
+	c.waitUntilHealthy(24 * time.Second)
 }
 
 func TestLaggingNodeCanLeaveOrBeMaintained(t *testing.T) {
@@ -272,7 +281,7 @@ func TestNeighborThatIsSilentAndAnswersProbesLosesItsVotesUntilThatEnds(t *testi
 	c.neighbor.silentNeighbors = []ring.NodeID{getNodeID(c.slow)}
 	require.True(t, c.isDemotedWithin(c.slow, 15*time.Second))
 	c.neighbor.silentNeighbors = nil
-	require.InDelta(t, 30, c.measureTimeUntilVote(c.slow).Seconds(), 2)
+	require.InDelta(t, 21, c.measureTimeUntilVote(c.slow).Seconds(), 2)
 	c.waitUntilHealthy(10 * time.Second)
 }
 

@@ -41,7 +41,9 @@ In seed 1099 the demotion is right, since that node's flushes take 400 ms. The t
 
 **A slow leader took 10.6 s** in a traced run with 4% of a CPU. It lost its role after 4 s, needed 3 s to report to its successor, and was then observed for 3 s more, so the demotion came after the fault had ended.
 A new leader now counts the lag that a node's first report shows, back to its own start. That node also logged three quarters as many entries as the others, with a lag of 8 s, and only its pauses of 300 to 700 ms showed it to be slower. So their limit fell from 400 to 50 ms.
-A node that is demoted as its fault ends keeps `status` unhealthy for the 30 s of its hold, although its ranges have three voters. The benchmark counts that as a `convergence_timeout`.
+
+**A first hold of 30 s cannot keep the promise of health within 30 s.** In that run, and in seed 61999, a node was demoted just after the faults had ended. No rule can avoid that, since the leader decides from past reports.
+The first hold is now 21 s, so a node that lags only as a voter is tried somewhat more often. A second demotion within 11 minutes still holds it for 42 s or more.
 
 ## Wrong guesses
 

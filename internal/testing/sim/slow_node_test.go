@@ -187,7 +187,7 @@ func TestSlowNodeKeepsItsArcAndReturnsOnceItKeepsUp(t *testing.T) {
 		r.slow.process.Hardware = slowHardware["flush"]
 		r.waitFor("a second demotion", 15*time.Second, func() bool { return !r.isVoting(r.slow) })
 		r.slow.process.Hardware = simnet.Hardware{}
-		require.Greater(t, r.waitFor("a second return", 70*time.Second, func() bool { return r.isVoting(r.slow) }), 55*time.Second)
+		require.Greater(t, r.waitFor("a second return", 49*time.Second, func() bool { return r.isVoting(r.slow) }), 39*time.Second)
 		r.waitFor("the planned voters", 10*time.Second, func() bool {
 			return !slices.ContainsFunc(r.getRing().Ranges, func(current ring.Range) bool { return !slices.Equal(current.Voters, current.Target) })
 		})
