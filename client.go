@@ -79,6 +79,8 @@ type clientAccess struct {
 	Swap func(ctx context.Context, key string, compute func(Item) (Change, error)) (previous Item, hadTTL bool, err error)
 	// ScanSavedKeys is Client.Scan with view.Reader.NewSavedKeyScanner.
 	ScanSavedKeys func(ctx context.Context, prefix string) iter.Seq2[Item, error]
+	// VisitStoredSizes is Client.Scan with view.Scanner.OnStoredSize, which runs on the loop, and no values.
+	VisitStoredSizes func(ctx context.Context, prefix string, visit func(key string, valueBytes uint32)) error
 	// Probe is view.Reader.Probe.
 	Probe func(ctx context.Context) error
 	// GetManyWithTTL is Client.GetMany with the result of Client.GetTTL for each key.
@@ -235,7 +237,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	config.Timeout, config.Rack = cmp.Or(config.Timeout, DefaultTimeout), strings.TrimSpace(cmp.Or(config.Rack, os.Getenv(RackVariable)))
 	c := &Client{config: config, credentials: credentials, closed: make(chan struct{}), writers: map[*Writer]struct{}{}}
 	c.loop, c.callbacks = startLoop()
-	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.swapWithTTL, c.scanSavedKeys, c.probeRange, c.getManyWithTTL, &c.refusedWriteCount})
+	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.swapWithTTL, c.scanSavedKeys, c.visitStoredSizes, c.probeRange, c.getManyWithTTL, &c.refusedWriteCount})
 	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: clientTLS, LocalAddress: config.LocalAddress})
 	watcher := &connectWatcher{client: c, addresses: addresses, causes: map[string]error{}, result: make(chan error, 1)}
 	c.loop.Call(func() {

@@ -84,6 +84,20 @@ func (c *Client) scanSavedKeys(ctx context.Context, prefix string) iter.Seq2[Ite
 	return c.runScan(ctx, prefix, c.reader.NewSavedKeyScanner)
 }
 
+func (c *Client) visitStoredSizes(ctx context.Context, prefix string, visit func(key string, valueBytes uint32)) error {
+	newScanner := func(prefix string) *view.Scanner {
+		scanner := c.reader.NewRangeScanner(prefix, view.ScanOptions{OmitsValues: true})
+		scanner.OnStoredSize = visit
+		return scanner
+	}
+	for _, err := range c.runScan(ctx, prefix, newScanner) {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c *Client) runScan(ctx context.Context, prefix string, newScanner func(prefix string) *view.Scanner) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		scanner := newScanner(prefix)

@@ -34,6 +34,7 @@ type importFlags struct {
 	isForced, isReleased, skipsOtherTypes bool
 	takesIdleKeys                         bool
 	isExact, isMerge, isDryRun            bool
+	releasingName                         string
 	prefix, sourceURL, writerName         string
 }
 
@@ -94,7 +95,7 @@ func (f *importFlags) runImport(ctx context.Context, run func(backup.Destination
 		return f.cluster.runClient(ctx, func(client *ringkv.Client) error {
 			return run(backup.NewClusterDestination(backup.DestinationConfig{
 				Client: client, Admin: adminClient, Identity: credentials.GetIdentity(), IsForced: f.isForced, TakesIdleKeys: f.isReleased || f.takesIdleKeys,
-				IsDryRun: f.isDryRun, Timeout: f.cluster.timeout,
+				ReleasingName: f.releasingName, IsDryRun: f.isDryRun, Timeout: f.cluster.timeout,
 			}), current)
 		})
 	})

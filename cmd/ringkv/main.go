@@ -50,7 +50,7 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(addUsageLine)
 	addGroup(root, "Processes", newDevCommand(), newNodeCommand(), newRelayCommand(), newAgentCommand())
 	addGroup(root, "Data", newPutCommand(), newDeleteCommand(), newReleaseCommand(), newGetCommand(), newScanCommand(), newWatchCommand(),
-		newExportCommand(), newImportCommand())
+		newDiskUsageCommand(), newExportCommand(), newImportCommand())
 	addGroup(root, "History", newArchiveCommand(), newChangesCommand(), newRestoreCommand())
 	addGroup(root, "Operations", newInitCommand(), newStatusCommand(), newTopCommand(), newClientsCommand(), newVerifyCommand(), newLeaveCommand(),
 		newMaintenanceCommand(), newWriterCommand(), newRecoverCommand(), newResumeCommand(), newCredentialsCommand())

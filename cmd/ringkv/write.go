@@ -33,7 +33,6 @@ func newWriteFlags(command *cobra.Command) *writeFlags {
 	flags.StringVar(&write.writerName, "writer", "", "`NAME` of the writer that owns the key")
 	flags.BoolVar(&write.isForced, "force", false, "use the name even if a live process holds it, which fences that process")
 	flags.BoolVar(&write.takesOwnership, "take-ownership", false, "take the key even if it was released or another writer owns it")
-	markRequired(command, "writer")
 	return write
 }
 
@@ -94,6 +93,7 @@ func newPutCommand() *cobra.Command {
 		Args:  requireArguments(1, 2),
 	}
 	write := newWriteFlags(command)
+	markRequired(command, "writer")
 	valuePath := command.Flags().String("value-file", "", "read the value from `FILE` instead of VALUE; - is standard input")
 	isReleased := command.Flags().Bool("release", false, "give up ownership with the same write, so that any writer can acquire the key")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -134,21 +134,6 @@ func readValue(arguments []string, path string) ([]byte, error) {
 	return value, err
 }
 
-func newDeleteCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "delete --writer NAME KEY",
-		Short: "Delete a key and print the version of the deletion",
-		Args:  requireArguments(1, 1),
-	}
-	write := newWriteFlags(command)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return write.writeKey(command.Context(), arguments[0], func(ctx context.Context, writer *ringkv.Writer) (ringkv.Version, error) {
-			return writer.Delete(ctx, arguments[0])
-		})
-	}
-	return command
-}
-
 func newReleaseCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "release --writer NAME KEY",
@@ -156,6 +141,7 @@ func newReleaseCommand() *cobra.Command {
 		Args:  requireArguments(1, 1),
 	}
 	write := newWriteFlags(command)
+	markRequired(command, "writer")
 	write.keepsValue = true
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return write.writeKey(command.Context(), arguments[0], func(ctx context.Context, writer *ringkv.Writer) (ringkv.Version, error) {

@@ -25,6 +25,8 @@ const (
 type Scanner struct {
 	// Timeout, unless zero, replaces Config.ReadTimeout.
 	Timeout time.Duration
+	// OnStoredSize, unless nil, gets the stored length of each returned key's value.
+	OnStoredSize func(key string, valueBytes uint32)
 
 	reader  *Reader
 	prefix  string
@@ -175,6 +177,9 @@ func (s *Scanner) takeItems() (items []Item, hasMore bool, err error) {
 			if item, err = decodeItem(next.Record, next.watermark); err != nil {
 				return nil, false, err
 			}
+		}
+		if s.OnStoredSize != nil {
+			s.OnStoredSize(next.Key, next.ValueLength)
 		}
 		items, byteCount = append(items, item), byteCount+int(unsafe.Sizeof(item))+len(item.Key)+len(item.Value)
 		if s.itemCount++; s.itemCount == s.options.Limit {

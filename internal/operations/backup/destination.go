@@ -47,6 +47,8 @@ type DestinationConfig struct {
 	IsForced bool
 	// TakesIdleKeys takes the keys of every name that no live process holds, also without IsForced.
 	TakesIdleKeys bool
+	// ReleasingName, unless empty, writes the entries that have no owner.
+	ReleasingName string
 	// IsDryRun omits the one check that opens writers.
 	IsDryRun bool
 }
@@ -83,7 +85,7 @@ func NewClusterDestination(config DestinationConfig) Destination {
 		releasingName = releasingWriterName
 	}
 	created := &clusterDestination{
-		releasingName: releasingName, startTime: time.Now(), epochs: map[string]uint64{}, checkSlots: make(chan struct{}, admin.MaxConcurrentNameChecks),
+		releasingName: cmp.Or(config.ReleasingName, releasingName), startTime: time.Now(), epochs: map[string]uint64{}, checkSlots: make(chan struct{}, admin.MaxConcurrentNameChecks),
 		DestinationConfig: config, checkedNames: map[string]bool{}, retiredNames: map[string]bool{}, displacedOwners: map[string]string{},
 		slotGrowths: make([]growth, ring.SlotCount), writers: map[string]func() (*ringkv.Writer, error){},
 	}

@@ -172,9 +172,11 @@ func (d *clusterDestination) checkLiveWriters(ctx context.Context, names map[str
 	liveNames, err := d.listLiveWriters(ctx, names, openEpochs)
 	for _, name := range liveNames {
 		switch {
-		case name == d.releasingName && d.checkedNames[name]:
+		case name == d.releasingName && d.checkedNames[name] && d.ReleasingName == "":
 			return fmt.Errorf("another import is writing as %q: wait until it has ended", name)
 		case d.IsForced:
+		case name == d.ReleasingName:
+			return fmt.Errorf("a live process holds the writer name %q: --force fences it", name)
 		case d.checkedNames[name]:
 			return fmt.Errorf("a live process holds the writer name %q: --released restores the keys without an owner, and --force fences that process", name)
 		default:

@@ -26,6 +26,14 @@ func Restore(ctx context.Context, config ImportConfig, state *archive.State) (Su
 	})
 }
 
+// DeletePrefix deletes the keys under config.Prefix, with the checks of an import. It fails if there are none, or if a writer creates one meanwhile.
+func DeletePrefix(ctx context.Context, config ImportConfig) (Summary, error) {
+	config.Surplus = DeleteSurplus
+	return importPages(ctx, config, pageSource{
+		name: "delete", isEmptinessMeant: true, visitPages: func(context.Context, func([]Entry, int64) error) error { return nil },
+	})
+}
+
 // HasKeys reports whether destination has a key under prefix that a restore could overwrite or delete.
 func HasKeys(ctx context.Context, destination Destination, prefix string) (bool, error) {
 	for key, err := range destination.ScanKeys(ctx, prefix) {
