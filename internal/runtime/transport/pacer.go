@@ -12,9 +12,9 @@ import (
 // shortest that keeps the loop at targetUtilization. Neighbors, the disk and output never wait. See journal/decisions/utilization.md.
 const (
 	// targetUtilization is the share of its time that a loop spends in batches before it delays its clients.
-	targetUtilization = 0.72
+	targetUtilization = 0.85
 	// After each utilizationWindow, the interval changes by intervalGain times the excess over targetUtilization.
-	// For example, a window at 92% adds 0.3 ms, and one at 52% takes as much off.
+	// For example, a window at 95% adds 0.15 ms, and one at 65% takes 0.3 ms off.
 	utilizationWindow = 10 * time.Millisecond
 	intervalGain      = 1500 * time.Microsecond
 	// minBatchInterval is the interval below which a timer costs more than it saves.
