@@ -193,6 +193,8 @@ func (s *scenario) rollBackDuringRemoval() manualWrite {
 	saved := s.saveWrite(s.b, firstWriter, history.Put, next)
 	s.stopNode(s.a, losePower)
 	s.stopNode(s.b, losePower)
+	// A's report of its sync to C is lost. It names A's log position, so C would otherwise expose the rollback.
+	s.c.process.ResetConnections(s.a.address)
 	s.replaceDisk(s.a, backup.restoreContents())
 	// The removal cannot end while A and C do not reach each other.
 	s.holdReplication(s.a)
