@@ -176,19 +176,36 @@ func TestFrequentCancelledForcedAcquisitionsDoNotStarveTheOwner(t *testing.T) {
 	require.True(t, isDone, "the put is incomplete")
 }
 
+// An attempt that may have been saved is not repeated against a later owner. So the call that the other one
+// overtakes can end with ErrOutcomeUnknown, in under 1% of the crossings.
 func TestCrossedForcedAcquisitionsDoNotWaitForEachOther(t *testing.T) {
-	runContention(t, "2 keys", func(c contention) {
-		first, second, keys := c.startWriter("first"), c.startWriter("second"), listGroupKeys(2)
-		for range 10 {
-			require.NoError(c.t, c.runCall(first, forceTemplate, keys[:1]))
-			require.NoError(c.t, c.runCall(second, forceTemplate, keys[1:]))
-			c.advanceTime(500 * millisecond)
-			firstCall, secondCall := c.startCall(first, forceTemplate, keys), c.startCall(second, forceTemplate, keys)
-			require.True(c.t, c.RunUntil(3*time.Second, func() bool { return firstCall.isDone && secondCall.isDone }), "an acquisition is incomplete")
-			require.NoError(c.t, firstCall.err)
-			require.NoError(c.t, secondCall.err)
-		}
-	})
+	const seedCount, crossingsPerSeed = 60, 10
+	unknownCount := 0
+	for seed := uint64(1); seed <= seedCount; seed++ {
+		runContentionSeed(t, seed, func(c contention) {
+			first, second, keys := c.startWriter("first"), c.startWriter("second"), listGroupKeys(2)
+			for range crossingsPerSeed {
+				require.NoError(t, c.runCall(first, forceTemplate, keys[:1]))
+				require.NoError(t, c.runCall(second, forceTemplate, keys[1:]))
+				c.advanceTime(500 * millisecond)
+				firstCall, secondCall := c.startCall(first, forceTemplate, keys), c.startCall(second, forceTemplate, keys)
+				require.True(t, c.RunUntil(3*time.Second, func() bool { return firstCall.isDone && secondCall.isDone }), "seed %d: an acquisition is incomplete", seed)
+				err, winner, winnerName := firstCall.err, second, "second"
+				if err == nil {
+					err, winner, winnerName = secondCall.err, first, "first"
+				} else {
+					require.NoError(t, secondCall.err, "seed %d: both acquisitions have failed", seed)
+				}
+				if err != nil {
+					unknownCount++
+					require.ErrorIs(t, err, writer.ErrOutcomeUnknown, "seed %d", seed)
+					require.ErrorContains(t, err, fmt.Sprintf("its owner is %q", winnerName), "seed %d", seed)
+					require.NoError(t, c.runCall(winner, putTemplate, keys), "seed %d: the other writer must own both keys", seed)
+				}
+			}
+		})
+	}
+	require.LessOrEqual(t, unknownCount, seedCount*crossingsPerSeed/50)
 }
 
 func TestRepeatedDeletesDoNotStarveASlowerWriter(t *testing.T) {
