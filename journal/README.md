@@ -54,7 +54,9 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 |---|---|---|
 | [write-path.md](decisions/write-path.md) | Latency against CPU in the first release | Its batching, by [batching.md](decisions/batching.md) and [cycles.md](decisions/cycles.md) |
 | [batching.md](decisions/batching.md) | The first batch interval | Its rules for the interval and its sender threads, by [cycles.md](decisions/cycles.md) |
-| [cycles.md](decisions/cycles.md) | A busy loop in cycles, and what a write still costs | Its figures, by [saturation.md](decisions/saturation.md) |
+| [cycles.md](decisions/cycles.md) | A busy loop in cycles, and what a write still costs | Its figures, by [saturation.md](decisions/saturation.md). The cycles, by [utilization.md](decisions/utilization.md) |
+| [utilization.md](decisions/utilization.md) | One batch interval, from a loop's utilization; what limits the tail and a saturated core | |
+| [fan-out.md](decisions/fan-out.md) | A key with thousands of watchers yields to other keys | |
 | [saturation.md](decisions/saturation.md) | The work for a write on a saturated core | |
 | [transport.md](decisions/transport.md) | Sockets and the event loop | |
 | [router.md](decisions/router.md) | One rule for the voter of a write, a read and a stream, and the client's feedback loops | |
@@ -151,6 +153,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [cost-of-gains.md](measurements/cost-of-gains.md) | The second release with TLS, slow disks and other options | |
 | [cost-of-fixes.md](measurements/cost-of-fixes.md) | The main job before and after the fixes since `544aa63` | |
 | [cost-of-contracts.md](measurements/cost-of-contracts.md) | The main job before and after the new ownership and recovery rules | |
+| [last-hop.md](measurements/last-hop.md) | Why large values seemed to slow deliveries: the benchmark's generator | |
 | [secondary-runs.md](measurements/secondary-runs.md) | Reads, copies, cleaning and restarts up to `64074c6`, with their targets | |
 | [test-review.md](measurements/test-review.md) | Whether each test that changed in 0.5 is as strict as before | |
 | [ownership-check.md](measurements/ownership-check.md) | The ownership contract of 0.5, its recipes and the upgrade, on real processes | |

@@ -32,3 +32,18 @@ origin answers after two votes, even if its own commit is still running. Phase 1
 ## Not built
 
 Delaying the origin's "durable" message until it can travel with other traffic. It would save up to 2 messages for each batch, but most already travel with the votes of the same commit.
+
+## Reports after each sync
+
+An acceptor learned the other's durable runs only from pulls, several times a second. So a view on an acceptor waited for both that node's sync and the origin's, although any two of three suffice.
+Each acceptor now adds its durable run to the `Exchange` for the other one, after each sync. The rule for such a run is the one that pulls had, so the safety argument is the same. A node of 0.4 gets no such field, and still reports by pulls.
+
+| time from the second durable copy until the source knows, ms: mean of the deliveries near p50; near p99 | without | with |
+|---|---|---|
+| 76,600 writes/s, two alternating runs | 0.38; 2.6 and 0.44; 1.7 | 0.29; 0.89 and 0.30; 0.53 |
+| 15,300 writes/s, alternating each 0.5 s | 0.18; 0.58 | 0.14; 0.22 |
+
+The whole p99 gained less than the runs differ, because six nodes share one disk here and their syncs are slow together. The cost is 13% more packets between nodes and 2 to 3% of the CPU time at 15,300 writes/s,
+and up to 3% at 76,600, where most reports share a message. Sending them only with other traffic would save that, but not help an idle cluster with one slow disk.
+
+A report names its sender's log position, so a rolled-back disk has one more witness. One scenario lost its premise by that, and now drops the message.
