@@ -170,21 +170,17 @@ func (w *Writer) Unsubscribe(address string) {
 }
 
 // TakeMessages returns the messages of all subscribed addresses that have arrived since the last call, in no promised order.
-// It never blocks. A message is delivered again, to any later subscription, until a commit that acknowledges it is saved.
-func (w *Writer) TakeMessages() []Message {
-	messages, _ := w.takeMessages()
+// It never waits for the network. A message is delivered again, to any later subscription, until a commit that acknowledges it is saved.
+func (w *Writer) TakeMessages() (messages []Message) {
+	if w.mailbox.Queue.GetSignal() != nil {
+		return nil
+	}
+	// An earlier asynchronous release must have ended its subscription.
+	w.client.loop.Call(w.takeSubmitted)
+	for _, taken := range w.mailbox.Queue.TakeMessages() {
+		messages = append(messages, convertMessage(taken))
+	}
 	return messages
-}
-
-func (w *Writer) takeMessages() (messages []Message, ready <-chan struct{}) {
-	taken, ready := w.mailbox.Queue.TakeMessages()
-	if len(taken) > 0 {
-		messages = make([]Message, len(taken))
-	}
-	for index := range taken {
-		messages[index] = convertMessage(taken[index])
-	}
-	return messages, ready
 }
 
 // Receive is TakeMessages that waits for at least one message. It fails once ctx ends, with its error, or once the writer is closed
@@ -194,9 +190,12 @@ func (w *Writer) Receive(ctx context.Context) ([]Message, error) {
 		if err := cmp.Or(w.Err(), w.mailbox.TakeOverflow()); err != nil {
 			return nil, fmt.Errorf("receive: %w", err)
 		}
-		messages, ready := w.takeMessages()
-		if messages != nil {
+		if messages := w.TakeMessages(); messages != nil {
 			return messages, nil
+		}
+		ready := w.mailbox.Queue.GetSignal()
+		if ready == nil {
+			continue
 		}
 		select {
 		case <-ready:
@@ -212,6 +211,12 @@ func (w *Writer) FindMessage(address, id string) (Message, bool) {
 	found, isPending := w.mailbox.Queue.FindMessage(address, id)
 	return convertMessage(found), isPending
 }
+
+// GetToken returns what a program in another language must keep of message to acknowledge it.
+func (writerAccess) GetToken(message Message) string { return message.received.GetToken() }
+
+// ParseToken returns a Message without a Body. If token is no result of GetToken, its Ack is invalid.
+func (writerAccess) ParseToken(token string) Message { return convertMessage(inbox.ParseToken(token)) }
 
 // Ack adds the acknowledgement of message, with the reply for [Client.Call], which may be nil. The batch must also write
 // message.Address. At most one commit that acknowledges a message is ever saved: another fails with ErrNotFound.

@@ -14,7 +14,7 @@ using System.Threading.Tasks;
 
 namespace RingKV
 {
-    public enum Status { Ok, Pending, NotWatched, Unavailable, NotOwner, Fenced, Overloaded, TooLarge, OutcomeUnknown, Denied, Closed, Invalid, NotFound, Exists }
+    public enum Status { Ok, Pending, NotWatched, Unavailable, NotOwner, Fenced, Overloaded, TooLarge, OutcomeUnknown, Denied, Closed, Invalid, NotFound, Exists, Conflict, InboxFull }
 
     public sealed class RingKVException : Exception
     {
@@ -142,10 +142,13 @@ namespace RingKV
         internal unsafe delegate Status Operation(IntPtr handle, Native.Bytes* keys, IntPtr* future);
 
         /// <summary>Starts an operation whose outcome is a future.</summary>
-        internal unsafe Future Start(Operation operation, params string[] keys)
+        internal Future Start(Operation operation, params string[] keys) => Start(operation, new KeyList(keys));
+
+        /// <summary>It disposes list.</summary>
+        internal unsafe Future Start(Operation operation, KeyList list)
         {
             IntPtr future;
-            using (var list = new KeyList(keys))
+            using (list)
             using (Reference self = AddReference()) Native.Check(operation(self.Pointer, list.Keys, &future));
             return new Future(future);
         }
@@ -340,7 +343,7 @@ namespace RingKV
 
         public TaskAwaiter<Item[]> GetAwaiter() => AsTask().GetAwaiter();
 
-        /// <summary>Returns a copy of the result without blocking. A LoadOwnKeys or Adopt that has failed has the keys that it reached.</summary>
+        /// <summary>Returns a copy of the result without blocking. A failed Scan, LoadOwnKeys or Adopt has the keys that it reached, and a refused conditional write the newest item.</summary>
         public Item[] GetResult()
         {
             using (Reference self = AddReference()) return CopyItems(self.Pointer);
@@ -457,6 +460,44 @@ namespace RingKV
 
         public Future FetchTTL(string key) => Start((handle, list, future) => Native.ringkv_fetch_ttl(handle, list[0], future), key);
 
+        /// <summary>Reads the keys under prefix from the cluster. A page's last key is the next one's after. A limit of 0 means all.</summary>
+        public Future Scan(string prefix, string after = "", uint limit = 0, bool isReverse = false, bool omitsValues = false) => Start((handle, list, future) =>
+        {
+            var options = new Native.ScanOptions { After = list[1], Limit = limit, IsReverse = isReverse ? 1 : 0, OmitsValues = omitsValues ? 1 : 0 };
+            return Native.ringkv_scan(handle, list[0], &options, future);
+        }, prefix, after);
+
+        /// <summary>The ttlMilliseconds with which a conditional write keeps the deadline of its key.</summary>
+        public const long KeepTTL = -1;
+
+        /// <summary>Writes a key that has no value, with no writer. Otherwise it fails with Status.Exists, and Future.GetResult has the newest item.</summary>
+        public Future Create(string key, byte[] value, long ttlMilliseconds = 0) =>
+            Start((handle, list, future) => Native.ringkv_create(handle, list[0], list[1], ttlMilliseconds, future), new KeyList(new[] { Native.StrictUTF8.GetBytes(key), value }));
+
+        /// <summary>Is Create for a key without an owner that has this version. Otherwise it fails with Status.Conflict. Version 0.0 matches a key without a value.</summary>
+        public Future CompareAndSwap(string key, ulong generation, ulong counter, byte[] value, long ttlMilliseconds = 0) =>
+            Start((handle, list, future) => Native.ringkv_compare_and_swap(handle, list[0], generation, counter, list[1], ttlMilliseconds, future),
+                new KeyList(new[] { Native.StrictUTF8.GetBytes(key), value }));
+
+        public Future CompareAndDelete(string key, ulong generation, ulong counter) =>
+            Start((handle, list, future) => Native.ringkv_compare_and_delete(handle, list[0], generation, counter, future), key);
+
+        /// <summary>Atomically replaces the value of a key without an owner by the result of compute, and returns that. Null deletes the key. It repeats compute after each conflict.</summary>
+        public Task<byte[]> UpdateAsync(string key, Func<Item, byte[]> compute, long ttlMilliseconds = 0, CancellationToken cancellationToken = default(CancellationToken)) =>
+            Updater.UpdateAsync(this, key, compute, ttlMilliseconds, cancellationToken);
+
+        /// <summary>Saves a message for the owner of address. It is applied once for each id, so repeat it after any error.</summary>
+        public Future Send(string address, string id, byte[] body, SendOptions options = default(SendOptions)) => StartMessage(false, address, id, body, options);
+
+        /// <summary>Is Send that also waits for the acknowledgement. The result is one item, whose Value is the reply.</summary>
+        public Future Call(string address, string id, byte[] body, SendOptions options = default(SendOptions)) => StartMessage(true, address, id, body, options);
+
+        Future StartMessage(bool isCall, string address, string id, byte[] body, SendOptions options) => Start((handle, list, future) =>
+        {
+            SendOptions copy = options;
+            return isCall ? Native.ringkv_call(handle, list[0], list[1], list[2], &copy, future) : Native.ringkv_send(handle, list[0], list[1], list[2], &copy, future);
+        }, new KeyList(new[] { Native.StrictUTF8.GetBytes(address), Native.StrictUTF8.GetBytes(id), body }));
+
         public View OpenView(long maxBytes = 0)
         {
             IntPtr view;
@@ -482,6 +523,47 @@ namespace RingKV
             using (Reference self = AddReference()) Native.Check(Native.ringkv_open_writer_watch(self.Pointer, list.Keys[0], out watch));
             return OpenHandles.Add(new WriterWatch(watch));
         }
+    }
+
+    /// <summary>The loop of Client.UpdateAsync, which an unsafe class cannot contain.</summary>
+    static class Updater
+    {
+        internal static async Task<byte[]> UpdateAsync(Client client, string key, Func<Item, byte[]> compute, long ttlMilliseconds, CancellationToken cancellationToken)
+        {
+            byte[] value = null;
+            // No key has this version, so the first conflict reads the newest item.
+            for (Future write = client.CompareAndDelete(key, ulong.MaxValue, ulong.MaxValue); ;)
+            {
+                Item newest;
+                using (write)
+                {
+                    try
+                    {
+                        await write.WaitAsync(cancellationToken).ConfigureAwait(false);
+                        return value;
+                    }
+                    catch (RingKVException error) when (error.Status == Status.Conflict) { newest = write.GetResult()[0]; }
+                }
+                value = compute(newest);
+                write = value == null ? client.CompareAndDelete(key, newest.Generation, newest.Counter) : client.CompareAndSwap(key, newest.Generation, newest.Counter, value, ttlMilliseconds);
+            }
+        }
+    }
+
+    /// <summary>Is ringkv_send_options.</summary>
+    [StructLayout(LayoutKind.Sequential)]
+    public struct SendOptions
+    {
+        public long DeduplicationMilliseconds, TTLMilliseconds, MaxInboxKeys;
+    }
+
+    /// <summary>One delivery to the owner of Address. Acknowledge it with Batch.Ack.</summary>
+    public sealed class Message
+    {
+        public string Address { get; internal set; }
+        public string ID { get; internal set; }
+        public byte[] Body { get; internal set; }
+        internal byte[] Token;
     }
 
     public enum WriterState { Alive, Closed, LeaseLapsed, Adopted, Recovered }
@@ -644,7 +726,7 @@ namespace RingKV
     /// <summary>Writes to keys with one {tag}, for Writer.Commit. It copies their values.</summary>
     public sealed class Batch
     {
-        internal readonly List<string> Keys = new List<string>();
+        internal readonly List<byte[]> Keys = new List<byte[]>();
         internal readonly List<byte[]> Values = new List<byte[]>();
         internal readonly List<Native.Write> Writes = new List<Native.Write>();
 
@@ -656,7 +738,15 @@ namespace RingKV
         public Batch Release(string key, byte[] finalValue = null, PutOptions options = default(PutOptions)) =>
             Add(finalValue == null ? Native.WriteKind.ReleaseKeepValue : Native.WriteKind.Release, key, finalValue ?? new byte[0], options.CheckRelease());
 
-        Batch Add(Native.WriteKind kind, string key, byte[] value, PutOptions options = default(PutOptions))
+        /// <summary>The batch must also write message.Address. If its commit fails, later writes of its keys fail until they are acquired again.</summary>
+        public Batch Ack(Message message, byte[] reply = null) => Add(Native.WriteKind.Ack, message.Token, reply ?? new byte[0]);
+
+        /// <summary>The message is sent if and only if the commit is saved. A failure is as with Ack.</summary>
+        public Batch Send(string address, byte[] body) => Add(Native.WriteKind.Send, address, body);
+
+        Batch Add(Native.WriteKind kind, string key, byte[] value, PutOptions options = default(PutOptions)) => Add(kind, Native.StrictUTF8.GetBytes(key), value, options);
+
+        Batch Add(Native.WriteKind kind, byte[] key, byte[] value, PutOptions options = default(PutOptions))
         {
             Values.Add((byte[])(value ?? throw new ArgumentNullException(nameof(value))).Clone());
             Keys.Add(key);
@@ -737,7 +827,32 @@ namespace RingKV
                 }
                 fixed (Native.Write* first = writes) return Native.ringkv_commit(handle, first, (UIntPtr)writes.Length, future);
             }
-        }, batch.Keys.ToArray());
+        }, new KeyList(batch.Keys.ToArray()));
+
+        /// <summary>Delivers the messages of address to TakeMessages. Call it after each successful acquisition of address.</summary>
+        public Future Subscribe(string address) => Start((handle, list, future) => Native.ringkv_subscribe(handle, list[0], future), address);
+
+        public void Unsubscribe(string address)
+        {
+            using (var list = new KeyList(address))
+            using (Reference self = AddReference()) Native.Check(Native.ringkv_unsubscribe(self.Pointer, list.Keys[0]));
+        }
+
+        /// <summary>Returns the messages that have arrived since the last call.</summary>
+        public Message[] TakeMessages()
+        {
+            using (Future taken = Start((handle, list, future) => Native.ringkv_take_messages(handle, future)))
+            using (Reference result = taken.AddReference())
+            {
+                Native.Message* source = Native.ringkv_get_messages(result.Pointer, out UIntPtr count);
+                var messages = new Message[(int)count];
+                for (int index = 0; index < messages.Length; index++, source++)
+                {
+                    messages[index] = new Message { Address = source->Address.ToString(), ID = source->ID.ToString(), Body = source->Body.ToArray(), Token = source->Token.ToArray() };
+                }
+                return messages;
+            }
+        }
 
         Status StartPut(string key, byte[] value, PutOptions options, IntPtr* future)
         {
@@ -810,7 +925,21 @@ namespace RingKV
             public long LeaseMilliseconds;
         }
 
-        public enum WriteKind { Put, Delete, Release, ReleaseKeepValue, PutIfExists, PutIfAbsent, DeleteIfExists }
+        [StructLayout(LayoutKind.Sequential)]
+        public struct ScanOptions
+        {
+            public Bytes After;
+            public uint Limit;
+            public int IsReverse, OmitsValues;
+        }
+
+        [StructLayout(LayoutKind.Sequential)]
+        public struct Message
+        {
+            public Bytes Address, ID, Body, Token;
+        }
+
+        public enum WriteKind { Put, Delete, Release, ReleaseKeepValue, PutIfExists, PutIfAbsent, DeleteIfExists, Ack, Send }
 
         [StructLayout(LayoutKind.Sequential)]
         public struct Write
@@ -851,6 +980,16 @@ namespace RingKV
         [DllImport(Library)] public static extern Status ringkv_fetch(IntPtr client, Bytes* keys, UIntPtr count, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_fetch_ttl(IntPtr client, Bytes key, IntPtr* future);
         [DllImport(Library)] public static extern long ringkv_get_ttl(IntPtr future);
+        [DllImport(Library)] public static extern Status ringkv_scan(IntPtr client, Bytes prefix, ScanOptions* options, IntPtr* future);
+        [DllImport(Library)] public static extern Status ringkv_create(IntPtr client, Bytes key, Bytes value, long ttlMilliseconds, IntPtr* future);
+        [DllImport(Library)] public static extern Status ringkv_compare_and_swap(IntPtr client, Bytes key, ulong generation, ulong counter, Bytes value, long ttlMilliseconds, IntPtr* future);
+        [DllImport(Library)] public static extern Status ringkv_compare_and_delete(IntPtr client, Bytes key, ulong generation, ulong counter, IntPtr* future);
+        [DllImport(Library)] public static extern Status ringkv_send(IntPtr client, Bytes address, Bytes id, Bytes body, SendOptions* options, IntPtr* future);
+        [DllImport(Library)] public static extern Status ringkv_call(IntPtr client, Bytes address, Bytes id, Bytes body, SendOptions* options, IntPtr* future);
+        [DllImport(Library)] public static extern Status ringkv_subscribe(IntPtr writer, Bytes address, IntPtr* future);
+        [DllImport(Library)] public static extern Status ringkv_unsubscribe(IntPtr writer, Bytes address);
+        [DllImport(Library)] public static extern Status ringkv_take_messages(IntPtr writer, IntPtr* future);
+        [DllImport(Library)] public static extern Message* ringkv_get_messages(IntPtr future, out UIntPtr count);
         [DllImport(Library)] public static extern Status ringkv_open_view(IntPtr client, long maxBytes, out IntPtr view);
         [DllImport(Library)] public static extern void ringkv_close_view(IntPtr view);
         [DllImport(Library)] public static extern Status ringkv_watch(IntPtr view, Bytes* keys, UIntPtr count, IntPtr* future);

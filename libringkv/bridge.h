@@ -22,6 +22,11 @@ typedef enum bridge_operation {
     BRIDGE_POLL,        /* numbers: the delay of the next poll */
     BRIDGE_FETCH,       /* arguments: keys */
     BRIDGE_FETCH_TTL,   /* arguments: key */
+    BRIDGE_SCAN,        /* arguments: prefix, after; numbers: limit, is_reverse, omits_values */
+    BRIDGE_CREATE,      /* arguments: key, value; numbers: TTL */
+    BRIDGE_COMPARE_AND_SWAP, /* arguments: key, and unless it deletes the value; numbers: TTL, generation, counter */
+    BRIDGE_SEND,        /* arguments: address, body, ID; numbers: those of ringkv_send_options */
+    BRIDGE_CALL,        /* as BRIDGE_SEND */
     BRIDGE_OPEN_VIEW,   /* numbers: max_bytes */
     BRIDGE_CLOSE_VIEW,
     BRIDGE_WATCH,       /* arguments: keys, or one prefix; numbers: whether it is a prefix */
@@ -34,6 +39,10 @@ typedef enum bridge_operation {
     BRIDGE_RELEASE,     /* arguments: key, and optionally the value; numbers: as BRIDGE_PUT */
     BRIDGE_ACQUIRE,     /* arguments: keys; numbers: is_forced */
     BRIDGE_COMMIT,      /* arguments: for each write its key, its value and its bridge_write */
+    BRIDGE_REFUSE_COMMIT, /* arguments: the keys of a commit with an acknowledgement or a send that was not queued */
+    BRIDGE_SUBSCRIBE,   /* arguments: address */
+    BRIDGE_UNSUBSCRIBE, /* arguments: address */
+    BRIDGE_TAKE_MESSAGES,
     BRIDGE_LOAD_OWN,    /* arguments: prefix */
     BRIDGE_FLUSH,
     BRIDGE_ADOPT,       /* arguments: name; numbers: epoch */
@@ -67,6 +76,8 @@ const bridge_request *bridge_take_request(void);
 /* Copies an item into the result of an incomplete future. The pointers of header are ignored. */
 void bridge_add_result(ringkv_future *future, ringkv_item header, const char *key, const char *value, const char *owner);
 void bridge_add_writer_event(ringkv_future *future, const char *name, size_t length, uint64_t epoch, int is_alive, int state);
+/* fields holds the address, the ID, the token and the body. */
+void bridge_add_message(ringkv_future *future, const char *fields, size_t address_length, size_t id_length, size_t token_length, size_t body_length);
 void bridge_set_ttl(ringkv_future *future, int64_t nanoseconds);
 /* Sets the outcome of an open: the handle, and the writer's epoch or the view's table. */
 typedef struct bridge_table bridge_table;

@@ -1,4 +1,7 @@
 // The functions of ringkv.h that the Go half executes.
+#include <algorithm>
+#include <array>
+
 #include "future.hh"
 #include "queue.hh"
 #include "table.hh"
@@ -76,6 +79,36 @@ ringkv_status connect_client(const ringkv_config *config, bool uses_relays, cons
     return open_handle(request, client, [](const ringkv_future &future) { return new ringkv_client{future.handle}; });
 }
 
+ringkv_status submit_commit(ringkv_writer *writer, const ringkv_write *writes, size_t count, ringkv_future **future) {
+    std::vector<bridge_write> headers(count);
+    std::vector<ringkv_bytes> arguments;
+    for (size_t index = 0; index < count; index++) {
+        const ringkv_write &write = writes[index];
+        headers[index] = {write.kind, write.options.ttl_milliseconds, write.options.is_ephemeral};
+        if (headers[index].kind < RINGKV_PUT || headers[index].kind > RINGKV_SEND) return report_error(RINGKV_INVALID, "a write's kind is not a ringkv_write_kind");
+        const bool has_value = write.kind != RINGKV_DELETE && write.kind != RINGKV_DELETE_IF_EXISTS && write.kind != RINGKV_RELEASE_KEEP_VALUE;
+        arguments.insert(arguments.end(), {write.key, has_value ? write.value : ringkv_bytes{}, {reinterpret_cast<const char *>(&headers[index]), sizeof(bridge_write)}});
+    }
+    return submit_request(make_request(BRIDGE_COMMIT, writer, arguments.data(), arguments.size()), future);
+}
+
+bool is_mail(const ringkv_write &write) { return write.kind == RINGKV_ACK || write.kind == RINGKV_SEND; }
+
+// Blocks the keys of a commit that was not queued. It leaves the thread's last error as it is.
+void refuse_commit(ringkv_writer *writer, const ringkv_write *writes, size_t count) {
+    std::vector<ringkv_bytes> keys;
+    for (size_t index = 0; index < count; index++) {
+        const ringkv_bytes &key = writes[index].key;
+        if (!is_mail(writes[index]) && !has_null_data(key) && key.length <= BRIDGE_MAX_KEY_BYTES) keys.push_back(key);
+    }
+    submit_request(make_request(BRIDGE_REFUSE_COMMIT, writer, keys.data(), keys.size()), nullptr);
+}
+
+ringkv_status submit_message(bridge_operation operation, ringkv_client *client, std::array<ringkv_bytes, 3> arguments, const ringkv_send_options *options, ringkv_future **future) {
+    const ringkv_send_options settings = options == nullptr ? ringkv_send_options{} : *options;
+    return submit_request(make_request(operation, client, arguments.data(), arguments.size(), settings.deduplication_milliseconds, settings.ttl_milliseconds, settings.max_inbox_keys), future);
+}
+
 }  // namespace
 
 ringkv_status ringkv_connect(const ringkv_config *config, ringkv_client **client) { return connect_client(config, false, nullptr, client); }
@@ -97,6 +130,26 @@ ringkv_status ringkv_fetch(ringkv_client *client, const ringkv_bytes *keys, size
 
 ringkv_status ringkv_fetch_ttl(ringkv_client *client, ringkv_bytes key, ringkv_future **future) {
     return submit_request(make_request(BRIDGE_FETCH_TTL, client, &key, 1), future);
+}
+
+ringkv_status ringkv_scan(ringkv_client *client, ringkv_bytes prefix, const ringkv_scan_options *options, ringkv_future **future) {
+    const ringkv_scan_options settings = options == nullptr ? ringkv_scan_options{} : *options;
+    const ringkv_bytes arguments[] = {prefix, settings.after};
+    return submit_request(make_request(BRIDGE_SCAN, client, arguments, 2, settings.limit, settings.is_reverse, settings.omits_values), future);
+}
+
+ringkv_status ringkv_create(ringkv_client *client, ringkv_bytes key, ringkv_bytes value, int64_t ttl_milliseconds, ringkv_future **future) {
+    const ringkv_bytes arguments[] = {key, value};
+    return submit_request(make_request(BRIDGE_CREATE, client, arguments, 2, ttl_milliseconds), future);
+}
+
+ringkv_status ringkv_compare_and_swap(ringkv_client *client, ringkv_bytes key, uint64_t generation, uint64_t counter, ringkv_bytes value, int64_t ttl_milliseconds, ringkv_future **future) {
+    const ringkv_bytes arguments[] = {key, value};
+    return submit_request(make_request(BRIDGE_COMPARE_AND_SWAP, client, arguments, 2, ttl_milliseconds, static_cast<int64_t>(generation), static_cast<int64_t>(counter)), future);
+}
+
+ringkv_status ringkv_compare_and_delete(ringkv_client *client, ringkv_bytes key, uint64_t generation, uint64_t counter, ringkv_future **future) {
+    return submit_request(make_request(BRIDGE_COMPARE_AND_SWAP, client, &key, 1, 0, static_cast<int64_t>(generation), static_cast<int64_t>(counter)), future);
 }
 
 ringkv_status ringkv_open_view(ringkv_client *client, int64_t max_bytes, ringkv_view **view) {
@@ -200,16 +253,29 @@ ringkv_status ringkv_acquire_group(ringkv_writer *writer, const ringkv_bytes *ke
 ringkv_status ringkv_commit(ringkv_writer *writer, const ringkv_write *writes, size_t count, ringkv_future **future) {
     if (future != nullptr) *future = nullptr;
     if (writes == nullptr && count > 0) return report_error(RINGKV_INVALID, "writes is NULL, and count is not 0");
-    std::vector<bridge_write> headers(count);
-    std::vector<ringkv_bytes> arguments;
-    for (size_t index = 0; index < count; index++) {
-        const ringkv_write &write = writes[index];
-        headers[index] = {write.kind, write.options.ttl_milliseconds, write.options.is_ephemeral};
-        if (headers[index].kind < RINGKV_PUT || headers[index].kind > RINGKV_DELETE_IF_EXISTS) return report_error(RINGKV_INVALID, "a write's kind is not a ringkv_write_kind");
-        const bool has_value = write.kind != RINGKV_DELETE && write.kind != RINGKV_DELETE_IF_EXISTS && write.kind != RINGKV_RELEASE_KEEP_VALUE;
-        arguments.insert(arguments.end(), {write.key, has_value ? write.value : ringkv_bytes{}, {reinterpret_cast<const char *>(&headers[index]), sizeof(bridge_write)}});
-    }
-    return submit_request(make_request(BRIDGE_COMMIT, writer, arguments.data(), arguments.size()), future);
+    const ringkv_status status = submit_commit(writer, writes, count, future);
+    if (status != RINGKV_OK && writer != nullptr && std::any_of(writes, writes + count, is_mail)) refuse_commit(writer, writes, count);
+    return status;
+}
+
+ringkv_status ringkv_send(ringkv_client *client, ringkv_bytes address, ringkv_bytes id, ringkv_bytes body, const ringkv_send_options *options, ringkv_future **future) {
+    return submit_message(BRIDGE_SEND, client, {address, body, id}, options, future);
+}
+
+ringkv_status ringkv_call(ringkv_client *client, ringkv_bytes address, ringkv_bytes id, ringkv_bytes body, const ringkv_send_options *options, ringkv_future **future) {
+    return submit_message(BRIDGE_CALL, client, {address, body, id}, options, future);
+}
+
+ringkv_status ringkv_subscribe(ringkv_writer *writer, ringkv_bytes address, ringkv_future **future) {
+    return submit_request(make_request(BRIDGE_SUBSCRIBE, writer, &address, 1), future);
+}
+
+ringkv_status ringkv_unsubscribe(ringkv_writer *writer, ringkv_bytes address) { return submit_request(make_request(BRIDGE_UNSUBSCRIBE, writer, &address, 1), nullptr); }
+
+ringkv_status ringkv_take_messages(ringkv_writer *writer, ringkv_future **future) {
+    if (future == nullptr) return report_error(RINGKV_INVALID, "future is NULL, so the messages would be lost");
+    const ringkv_status status = submit_request(make_request(BRIDGE_TAKE_MESSAGES, writer), future);
+    return status == RINGKV_OK ? ringkv_wait(*future, -1) : status;
 }
 
 ringkv_status ringkv_load_own_keys(ringkv_writer *writer, ringkv_bytes prefix, ringkv_future **future) {

@@ -62,6 +62,12 @@ func (c client) startOperation(operation C.bridge_operation, next request) {
 			item, ttl, err := c.GetTTL(context.Background(), arguments[0])
 			C.bridge_set_ttl(next.future.native, C.int64_t(ttl))
 			next.future.complete(err, item)
+		case C.BRIDGE_SCAN:
+			c.scanPage(arguments, next)
+		case C.BRIDGE_CREATE, C.BRIDGE_COMPARE_AND_SWAP:
+			c.writeConditionally(operation == C.BRIDGE_CREATE, arguments, next)
+		case C.BRIDGE_SEND, C.BRIDGE_CALL:
+			c.sendMessage(operation == C.BRIDGE_CALL, arguments, next)
 		case C.BRIDGE_OPEN_VIEW:
 			c.openView(int64(next.numbers[0]), next.future)
 		case C.BRIDGE_OPEN_WRITER:

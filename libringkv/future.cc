@@ -63,6 +63,12 @@ const ringkv_writer_event *ringkv_get_writer_events(ringkv_future *future, size_
     return *count == 0 ? nullptr : future->writer_events.data();
 }
 
+const ringkv_message *ringkv_get_messages(ringkv_future *future, size_t *count) {
+    if (count == nullptr) return nullptr;
+    *count = future != nullptr && future->status == RINGKV_OK ? future->messages.size() : 0;
+    return *count == 0 ? nullptr : future->messages.data();
+}
+
 int64_t ringkv_get_ttl(ringkv_future *future) { return future != nullptr && future->status == RINGKV_OK ? future->ttl_nanoseconds : 0; }
 
 void ringkv_free_future(ringkv_future *future) {
@@ -85,6 +91,12 @@ void bridge_sort_result(ringkv_future *future) {
 
 void bridge_add_writer_event(ringkv_future *future, const char *name, size_t length, uint64_t epoch, int is_alive, int state) {
     future->writer_events.push_back({to_bytes(future->buffers.emplace_back(name, length)), epoch, is_alive, state});
+}
+
+void bridge_add_message(ringkv_future *future, const char *fields, size_t address_length, size_t id_length, size_t token_length, size_t body_length) {
+    const char *address = future->buffers.emplace_back(fields, address_length + id_length + token_length + body_length).data();
+    const char *id = address + address_length, *token = id + id_length, *body = token + token_length;
+    future->messages.push_back({{address, address_length}, {id, id_length}, {body, body_length}, {token, token_length}});
 }
 
 void bridge_set_ttl(ringkv_future *future, int64_t nanoseconds) {

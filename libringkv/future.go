@@ -24,6 +24,8 @@ var statuses = []struct {
 	{ringkv.ErrNotOwner, C.RINGKV_NOT_OWNER},
 	{ringkv.ErrNotFound, C.RINGKV_NOT_FOUND},
 	{ringkv.ErrExists, C.RINGKV_EXISTS},
+	{ringkv.ErrConflict, C.RINGKV_CONFLICT},
+	{ringkv.ErrInboxFull, C.RINGKV_INBOX_FULL},
 	{ringkv.ErrFenced, C.RINGKV_FENCED},
 	{ringkv.ErrOverloaded, C.RINGKV_OVERLOADED},
 	{ringkv.ErrViewFull, C.RINGKV_OVERLOADED},

@@ -42,7 +42,8 @@ struct ringkv_future {
     std::string message;
     std::vector<ringkv_item> items;
     std::vector<ringkv_writer_event> writer_events;
-    // Holds the bytes of items and writer_events.
+    std::vector<ringkv_message> messages;
+    // Holds the bytes of items, writer_events and messages.
     std::deque<std::string> buffers;
     int64_t ttl_nanoseconds = 0;
     // Set in the done future of a writer that a recovery has ended.

@@ -40,6 +40,12 @@ bool is_fork = false;
 [[maybe_unused]] const int fork_handler_error = pthread_atfork(nullptr, nullptr, [] { is_fork = true; });
 #endif
 
+// Reports whether the second of every three arguments is a value.
+bool has_values(bridge_operation operation) {
+    return operation == BRIDGE_PUT || operation == BRIDGE_RELEASE || operation == BRIDGE_COMMIT || operation == BRIDGE_CREATE ||
+           operation == BRIDGE_COMPARE_AND_SWAP || operation == BRIDGE_SEND || operation == BRIDGE_CALL;
+}
+
 std::unique_ptr<QueuedRequest> copy_request(const bridge_request &request, size_t argument_bytes) {
     auto copied = std::make_unique<QueuedRequest>();
     copied->arguments.assign(request.arguments, request.arguments + request.argument_count);
@@ -73,7 +79,7 @@ ringkv_status ringkv::submit_request(bridge_request request, ringkv_future **fut
     size_t argument_bytes = 0;
     for (size_t index = 0; index < request.argument_count; index++) {
         const ringkv_bytes &argument = request.arguments[index];
-        bool is_value = index % 3 == 1 && (request.operation == BRIDGE_PUT || request.operation == BRIDGE_RELEASE || request.operation == BRIDGE_COMMIT);
+        bool is_value = index % 3 == 1 && has_values(request.operation);
         size_t limit = is_value || request.operation == BRIDGE_CONNECT ? BRIDGE_MAX_VALUE_BYTES : BRIDGE_MAX_KEY_BYTES;
         if (has_null_data(argument)) return report_null_data();
         if (argument.length > limit) {
@@ -88,7 +94,8 @@ ringkv_status ringkv::submit_request(bridge_request request, ringkv_future **fut
     Queue &queue = get_queue();
     {
         std::lock_guard lock(queue.mutex);
-        if (queue.byte_count + copied->byte_count > kMaxQueuedBytes && !bridge_is_close(request.operation)) return report_error(RINGKV_OVERLOADED, overload_message);
+        const bool is_required = bridge_is_close(request.operation) || request.operation == BRIDGE_REFUSE_COMMIT;
+        if (queue.byte_count + copied->byte_count > kMaxQueuedBytes && !is_required) return report_error(RINGKV_OVERLOADED, overload_message);
         if (future != nullptr) *future = copied->request.future = new ringkv_future;
         queue.byte_count += copied->byte_count;
         queue.requests.push_back(std::move(copied));

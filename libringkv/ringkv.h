@@ -30,8 +30,10 @@ typedef enum ringkv_status {
     RINGKV_DENIED = 9,          /* The credential does not allow the call. */
     RINGKV_CLOSED = 10,         /* The client is closed, or this process is a fork. */
     RINGKV_INVALID = 11,        /* An argument or the configuration is wrong. */
-    RINGKV_NOT_FOUND = 12,      /* The key of a write with RINGKV_IF_EXISTS has no value. */
-    RINGKV_EXISTS = 13          /* The key of a put with RINGKV_IF_ABSENT has a value, whoever owns it. */
+    RINGKV_NOT_FOUND = 12,      /* The key of a write with RINGKV_IF_EXISTS has no value, or a message was acknowledged before. */
+    RINGKV_EXISTS = 13,         /* The key of ringkv_create, or of a put with RINGKV_IF_ABSENT, has a value, whoever owns it. */
+    RINGKV_CONFLICT = 14,       /* The key of a comparison has another version. */
+    RINGKV_INBOX_FULL = 15      /* The address of a message has max_inbox_keys. */
 } ringkv_status;
 
 typedef struct ringkv_client ringkv_client;
@@ -76,7 +78,7 @@ const char *ringkv_get_last_error(void);
 /* Returns the outcome, or RINGKV_PENDING after timeout_milliseconds. 0 polls; -1 has no timeout. */
 ringkv_status ringkv_wait(ringkv_future *future, int64_t timeout_milliseconds);
 /* Returns the items of a complete future, valid until it is freed. Before that *count is 0. After a failure
- * it is 0 too, except that ringkv_load_own_keys and ringkv_adopt have the keys of the ranges that they reached. */
+ * it is 0 too, except that a scan, ringkv_load_own_keys and ringkv_adopt have the keys that they reached, and a conditional write the newest item. */
 const ringkv_item *ringkv_get_result(ringkv_future *future, size_t *count);
 /* Does not cancel the operation. */
 void ringkv_free_future(ringkv_future *future);
@@ -128,6 +130,28 @@ ringkv_status ringkv_fetch(ringkv_client *client, const ringkv_bytes *keys, size
 ringkv_status ringkv_fetch_ttl(ringkv_client *client, ringkv_bytes key, ringkv_future **future);
 /* Returns the nanoseconds that the key of a successful ringkv_fetch_ttl had left, or 0 if it is absent or has no TTL. */
 int64_t ringkv_get_ttl(ringkv_future *future);
+
+/* Zero-initialize it. */
+typedef struct ringkv_scan_options {
+    /* Unless empty, the scan starts after this key, in its own order. So a page's last key is the cursor of the next. */
+    ringkv_bytes after;
+    /* Unless 0, the most items. */
+    uint32_t limit;
+    int32_t is_reverse, omits_values;
+} ringkv_scan_options;
+
+/* Reads the keys under prefix that have a value from the cluster, in key order. It is no snapshot. options may be NULL. */
+ringkv_status ringkv_scan(ringkv_client *client, ringkv_bytes prefix, const ringkv_scan_options *options, ringkv_future **future);
+
+/* Conditional writes of keys without an owner. They need no writer, and concurrent calls have no order. None is applied twice.
+ * The result is one item: with key and version, or after RINGKV_EXISTS or RINGKV_CONFLICT the newest one.
+ * ttl_milliseconds is a new time to live, 0 for none, or RINGKV_KEEP_TTL. The version 0.0 matches a key without a value. */
+
+enum { RINGKV_KEEP_TTL = -1 };
+
+ringkv_status ringkv_create(ringkv_client *client, ringkv_bytes key, ringkv_bytes value, int64_t ttl_milliseconds, ringkv_future **future);
+ringkv_status ringkv_compare_and_swap(ringkv_client *client, ringkv_bytes key, uint64_t generation, uint64_t counter, ringkv_bytes value, int64_t ttl_milliseconds, ringkv_future **future);
+ringkv_status ringkv_compare_and_delete(ringkv_client *client, ringkv_bytes key, uint64_t generation, uint64_t counter, ringkv_future **future);
 
 /* Views. The watches and unwatches of one key, or of one prefix, apply in call order. */
 
@@ -245,7 +269,10 @@ typedef enum ringkv_write_kind {
     /* These test their key as it is before the commit, and fail the whole commit. */
     RINGKV_PUT_IF_EXISTS = 4,
     RINGKV_PUT_IF_ABSENT = 5,
-    RINGKV_DELETE_IF_EXISTS = 6
+    RINGKV_DELETE_IF_EXISTS = 6,
+    /* If a commit with one of these fails, in any way, later writes of its keys fail with RINGKV_NOT_OWNER until they are acquired. */
+    RINGKV_ACK = 7, /* key is the token of a message whose address the commit writes, and value the reply. */
+    RINGKV_SEND = 8 /* key is an address, of any tag, and value the body. It is sent if and only if the commit is saved. */
 } ringkv_write_kind;
 
 typedef struct ringkv_write {
@@ -259,6 +286,37 @@ typedef struct ringkv_write {
 ringkv_status ringkv_commit(ringkv_writer *writer, const ringkv_write *writes, size_t count, ringkv_future **future);
 /* Is ringkv_acquire for all keys or none. The result has an item for each key, in order. */
 ringkv_status ringkv_acquire_group(ringkv_writer *writer, const ringkv_bytes *keys, size_t count, int32_t is_forced, ringkv_future **future);
+
+/* Messages to the owner of an address, which is a key with a {tag}. Each is applied exactly once. See docs/messages.md. */
+
+/* Zero-initialize it. */
+typedef struct ringkv_send_options {
+    /* How long after its acknowledgement the ID is still a duplicate. 0 selects 24 hours. */
+    int64_t deduplication_milliseconds;
+    /* Unless 0, the message expires if it is not acknowledged in this time. */
+    int64_t ttl_milliseconds;
+    /* Unless 0, the send fails with RINGKV_INBOX_FULL if the address has this many messages and receipts. */
+    int64_t max_inbox_keys;
+} ringkv_send_options;
+
+typedef struct ringkv_message {
+    ringkv_bytes address, id, body;
+    /* The key of its RINGKV_ACK. It may be copied. */
+    ringkv_bytes token;
+} ringkv_message;
+
+/* Succeeds once the message is saved, also for a duplicate of id. Repeat it after any error. options may be NULL. */
+ringkv_status ringkv_send(ringkv_client *client, ringkv_bytes address, ringkv_bytes id, ringkv_bytes body, const ringkv_send_options *options, ringkv_future **future);
+/* Is ringkv_send that also waits for the acknowledgement, for the client's timeout. The result is one item, whose value is the reply. */
+ringkv_status ringkv_call(ringkv_client *client, ringkv_bytes address, ringkv_bytes id, ringkv_bytes body, const ringkv_send_options *options, ringkv_future **future);
+/* Delivers the pending and later messages of address. Call it after each successful acquisition of address. A release,
+ * a delete, and a failed commit of address with RINGKV_ACK or RINGKV_SEND end the subscription. */
+ringkv_status ringkv_subscribe(ringkv_writer *writer, ringkv_bytes address, ringkv_future **future);
+ringkv_status ringkv_unsubscribe(ringkv_writer *writer, ringkv_bytes address);
+/* Takes the messages that have arrived since the last call. On RINGKV_OK, *future is complete. future must not be NULL. */
+ringkv_status ringkv_take_messages(ringkv_writer *writer, ringkv_future **future);
+/* Is ringkv_get_result for ringkv_take_messages. */
+const ringkv_message *ringkv_get_messages(ringkv_future *future, size_t *count);
 
 /* Takeover. */
 

@@ -82,7 +82,15 @@ func (w *writer) startOperation(operation C.bridge_operation, next request) {
 	case C.BRIDGE_ACQUIRE:
 		w.startAcquire(next.copyStrings(), next.numbers[0] != 0, next.future)
 	case C.BRIDGE_COMMIT:
-		w.forwardOutcome(w.CommitAsync(buildBatch(next)), next.future)
+		w.forwardOutcome(w.CommitAsync(w.buildBatch(next)), next.future)
+	case C.BRIDGE_REFUSE_COMMIT:
+		w.refuseCommit(next.copyStrings())
+	case C.BRIDGE_SUBSCRIBE:
+		go func() { w.completeOperation(next.future, w.Subscribe(context.Background(), key)) }()
+	case C.BRIDGE_UNSUBSCRIBE:
+		w.Unsubscribe(key)
+	case C.BRIDGE_TAKE_MESSAGES:
+		w.takeMessages(next.future)
 	case C.BRIDGE_LOAD_OWN:
 		go w.collectItems(w.Scan(context.Background(), key), next.future, func(err error) error { return err })
 	case C.BRIDGE_ADOPT:
@@ -113,7 +121,7 @@ func (w *writer) startOperation(operation C.bridge_operation, next request) {
 	}
 }
 
-func buildBatch(commit request) *ringkv.Batch {
+func (w *writer) buildBatch(commit request) *ringkv.Batch {
 	var batch ringkv.Batch
 	for index := 0; index < len(commit.arguments); index += 3 {
 		var header C.bridge_write
@@ -134,6 +142,10 @@ func buildBatch(commit request) *ringkv.Batch {
 			batch.Release(key, value, options...)
 		case C.RINGKV_RELEASE_KEEP_VALUE:
 			batch.Release(key, nil, options...)
+		case C.RINGKV_ACK:
+			batch.Ack(internalclient.GetTarget(w.Writer).ParseToken(key), value)
+		case C.RINGKV_SEND:
+			batch.Send(key, value)
 		}
 	}
 	return &batch

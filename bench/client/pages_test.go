@@ -51,8 +51,10 @@ func BenchmarkPage(b *testing.B) {
 			b.Run(fmt.Sprint("cluster/", prefix, page.name), func(b *testing.B) {
 				itemCount := 0
 				for b.Loop() {
-					for item := range client.Scan(b.Context(), prefix, options...) {
-						itemCount += len(item.Value) / 100
+					for _, err := range client.Scan(b.Context(), prefix, options...) {
+						if itemCount++; err != nil {
+							b.Fatal(err)
+						}
 					}
 				}
 				require.Equal(b, b.N*pageSize, itemCount)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -301,4 +302,46 @@ func TestConditionalWritesAreExactThroughNodeKills(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, strconv.FormatInt(incrementCount.Load(), 10), string(item.Value))
 	t.Logf("%s increments", item.Value)
+}
+
+func TestShopNeedsNoWriterNameAndItsKeysSurviveABackup(t *testing.T) {
+	directory, ctx := filepath.Join(t.TempDir(), "secrets"), t.Context()
+	startProcess(t, nil, "credentials", "generate", directory).requireSuccess()
+	c := startCluster(t, 3, directory)
+	connectWith := func(name string, flags ...string) *ringkv.Client {
+		c.run(append([]string{"credentials", "issue", "--authority", c.getCredentials("authority"), "--name", name, c.getCredentials(name)}, flags...)...).requireSuccess()
+		client, err := ringkv.Connect(ctx, ringkv.Config{Addresses: c.addresses, CredentialsFile: c.getCredentials(name), Timeout: waitTimeout})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, client.Close()) })
+		return client
+	}
+	shop := connectWith("shop", "--role", "writer", "--prefix", "inbox/player/", "--prefix", "name/")
+	require.NoError(t, shop.Send(ctx, "player/{bob}", "order", []byte("sword")))
+	_, err := shop.Create(ctx, "name/bob", []byte("taken"))
+	require.NoError(t, err)
+	require.ErrorIs(t, shop.Send(ctx, "guild/{wolves}", "order", nil), ringkv.ErrDenied)
+	_, err = shop.Create(ctx, "player/{bob}", nil)
+	require.ErrorIs(t, err, ringkv.ErrDenied)
+	_, err = shop.OpenWriter(ctx, "zone")
+	require.ErrorIs(t, err, ringkv.ErrDenied)
+	require.ErrorIs(t, connectWith("viewer", "--role", "read-only").Send(ctx, "player/{bob}", "other", nil), ringkv.ErrDenied)
+
+	zone, err := connectWith("zone", "--role", "writer", "--writer", "zone", "--prefix", "player/", "--prefix", "outbox/").OpenWriter(ctx, "zone")
+	require.NoError(t, err)
+	var batch ringkv.Batch
+	batch.Put("player/{alice}", nil)
+	batch.Send("player/{bob}", nil)
+	require.ErrorIs(t, zone.Commit(ctx, &batch), ringkv.ErrDenied, "the entry could never leave the outbox")
+
+	path, restored := filepath.Join(t.TempDir(), "backup"), startCluster(t, 3, "")
+	c.run("export", path).requireSuccess()
+	restored.run("import", path).requireSuccess()
+	owner := restored.openSetupWriter("zone")
+	name, err := owner.Acquire(ctx, "name/bob")
+	require.NoError(t, err)
+	require.Equal(t, "taken", string(name.Value))
+	_, err = owner.Acquire(ctx, "player/{bob}")
+	require.NoError(t, errors.Join(err, owner.Subscribe(ctx, "player/{bob}")))
+	messages := owner.TakeMessages()
+	require.True(t, len(messages) == 1 && string(messages[0].Body) == "sword", "%+v", messages)
 }

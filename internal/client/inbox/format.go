@@ -102,6 +102,21 @@ func parseValue(value []byte) Message {
 	return Message{Body: value[1+length:], kind: kind(value[0]), deduplication: deduplication}
 }
 
+// GetToken encodes all of m but its Body, in at most record.MaxKeyBytes.
+func (m *Message) GetToken() string {
+	return string((&Message{kind: m.kind, deduplication: m.deduplication, Body: []byte(GetKey(m.Address, m.ID))}).encode())
+}
+
+// ParseToken reverses GetToken, or returns the zero Message.
+func ParseToken(token string) Message {
+	parsed := parseValue([]byte(token))
+	address, id, isMessageKey := parseKey(string(parsed.Body))
+	if !isMessageKey {
+		return Message{}
+	}
+	return Message{Address: address, ID: id, kind: parsed.kind, deduplication: parsed.deduplication}
+}
+
 func (m *Message) isPending() bool { return m.kind != 0 && m.kind != kindReceipt }
 
 // CheckAddress returns an error unless address can have an inbox.

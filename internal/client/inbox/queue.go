@@ -13,7 +13,7 @@ type Queue struct {
 	pending map[string]map[string]*delivery
 	// untaken holds the *delivery of the others, oldest first.
 	untaken list.List
-	// ready is created on demand, and closed once untaken has an element.
+	// ready is created on demand, and closed and cleared once untaken has an element.
 	ready chan struct{}
 }
 
@@ -22,21 +22,24 @@ type delivery struct {
 	element *list.Element
 }
 
-// TakeMessages returns the messages that no earlier call has returned. If there are none, it returns a channel that is closed once there may be some.
-func (q *Queue) TakeMessages() (messages []Message, ready <-chan struct{}) {
+// GetSignal returns nil if TakeMessages has any, and otherwise a channel that is closed once it may.
+func (q *Queue) GetSignal() <-chan struct{} {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.untaken.Len() == 0 {
-		if q.ready == nil {
-			q.ready = make(chan struct{})
-		}
-		return nil, q.ready
+	if q.untaken.Len() == 0 && q.ready == nil {
+		q.ready = make(chan struct{})
 	}
-	messages = make([]Message, 0, q.untaken.Len())
+	return q.ready
+}
+
+// TakeMessages returns the messages that no earlier call has returned.
+func (q *Queue) TakeMessages() (messages []Message) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	for q.untaken.Len() > 0 {
 		messages = append(messages, q.untaken.Remove(q.untaken.Front()).(*delivery).Message)
 	}
-	return messages, nil
+	return messages
 }
 
 // FindMessage returns a pending message of a subscribed address, whether or not it has been taken.

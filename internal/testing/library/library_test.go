@@ -51,6 +51,7 @@ func TestLibrary(t *testing.T) {
 		"host":       f.testHost,
 		"relays":     f.testRelays,
 		"ticks":      f.testTicks,
+		"messages":   f.testMessages,
 		"CMake":      f.testCMake,
 		"pkg-config": f.testPkgConfig,
 		"C++ zones": func(t *testing.T) {
@@ -282,6 +283,12 @@ func (f fixture) testTable(t *testing.T, sanitizers string) {
 	path := f.compileTable(t, "-O1", "-g", "-fsanitize="+sanitizers, "-fno-sanitize-recover=all")
 	// These sanitizers need an address space that some kernels' randomization does not leave.
 	f.run(t, "setarch", "--addr-no-randomize", path)
+}
+
+func (f fixture) testMessages(t *testing.T) {
+	addresses := strings.Join(ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses(), ",")
+	f.run(t, f.compileNative(t, "cc", "testdata/messages.c"), addresses)
+	require.Equal(t, "8 order thanks gold\n", f.run(t, "mono", f.compileManaged(t, "testdata/Messages.cs"), addresses))
 }
 
 func (f fixture) testGuarantees(t *testing.T) {

@@ -232,8 +232,7 @@ func (z *zone) commitMail(player string, mail *inbox.Mail) {
 }
 
 func (z *zone) applyMessages(string) {
-	messages, _ := z.mailbox.Queue.TakeMessages()
-	for _, message := range messages {
+	for _, message := range z.mailbox.Queue.TakeMessages() {
 		if _, isOwned := z.values[message.Address]; isOwned {
 			var mail inbox.Mail
 			z.values[message.Address] += " +" + string(message.Body)
@@ -260,6 +259,11 @@ func (e *messageExchange) checkDelivery() {
 	c := e.cluster
 	if c.err != nil || slices.ContainsFunc(e.players, c.isRecovered) {
 		return
+	}
+	for _, z := range e.zones {
+		if z.owner != nil && !z.client.process.IsCrashed() {
+			e.checkOwnOutbox(z)
+		}
 	}
 	cl := c.startClient()
 	for index, z := range e.zones {
@@ -305,10 +309,22 @@ func (e *messageExchange) findImbalance(values map[string]string) string {
 			return fmt.Sprintf("gift g%d was applied %d times", number, counts[fmt.Sprint("+g", number)])
 		}
 	}
-	problem := ""
+	return e.findOutboxKey(func(record.Writer) bool { return true })
+}
+
+// checkOwnOutbox requires that z has finished its own entries, unless it is fenced.
+func (e *messageExchange) checkOwnOutbox(z *zone) {
+	c := e.cluster
+	c.waitUntil("the outbox of "+z.name, func() bool {
+		return z.owner.IsStopped() || e.findOutboxKey(func(owner record.Writer) bool { return owner == z.owner.GetIdentity() }) == ""
+	})
+}
+
+// findOutboxKey describes a key that remains in an outbox of an owner that isSelected accepts, or returns "".
+func (e *messageExchange) findOutboxKey(isSelected func(owner record.Writer) bool) (problem string) {
 	for _, player := range e.players {
 		e.cluster.listVoters(player)[0].node.GetStore().ScanKeys(inbox.OutboxPrefix, func(key string, slot ring.Slot, state record.State) bool {
-			if strings.HasPrefix(key, inbox.OutboxPrefix) && slot == ring.HashKey(player) && !state.Saved.IsVacant() {
+			if strings.HasPrefix(key, inbox.OutboxPrefix) && slot == ring.HashKey(player) && !state.Saved.IsVacant() && isSelected(state.Saved.Owner) {
 				problem = fmt.Sprintf("key %q remains in the outbox of %v", key, state.Saved.Owner)
 			}
 			return problem == ""

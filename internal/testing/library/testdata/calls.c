@@ -351,7 +351,7 @@ static void test_commits(void) {
     CHECK(RUN(ringkv_commit, writer, writes, 3) == RINGKV_OK && has_value("c/prefix/{t}b", "2") && has_value("c/prefix/{t}c", ""));
     writes[0].kind = RINGKV_DELETE;
     writes[1].kind = RINGKV_RELEASE_KEEP_VALUE;
-    writes[2].kind = 7;
+    writes[2].kind = 9;
     CHECK(ringkv_commit(writer, writes, 3, NULL) == RINGKV_INVALID);
     writes[2] = (ringkv_write){.kind = RINGKV_RELEASE, .key = keys[2], .value = to_bytes("3")};
     CHECK(RUN(ringkv_commit, writer, writes, 3) == RINGKV_OK && has_value("c/prefix/{t}b", "2") && item.owner.length == 0);

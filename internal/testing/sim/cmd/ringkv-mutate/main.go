@@ -114,7 +114,7 @@ func (r *runner) findFailingTest(ctx context.Context) (string, error) {
 }
 
 func runDirectedTests(ctx context.Context, flags ...string) (string, error) {
-	packages := []string{"./internal/testing/sim", "./internal/runtime/clock", "./internal/protocol/record", "./internal/client/view", "./internal/client/writer", "./internal/controller/...", "./internal/node/replica/...", "./internal/node/storage"}
+	packages := []string{"./internal/testing/sim", "./internal/runtime/clock", "./internal/protocol/record", "./internal/client/conditional", "./internal/client/view", "./internal/client/writer", "./internal/controller/...", "./internal/node/replica/...", "./internal/node/storage"}
 	return runCommand(ctx, "go", slices.Concat([]string{"test"}, flags, packages)...)
 }
 
