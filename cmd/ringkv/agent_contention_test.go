@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/assert"
@@ -127,4 +128,52 @@ func TestShopSellsItsStockOnceToRepeatedCalls(t *testing.T) {
 	}
 	require.Equal(t, map[any]int{"sold": stock, "sold out": contenderCount/2*20 - stock}, counts)
 	require.Equal(t, "0", zone.Get(t.Context(), address).Val())
+}
+
+func TestIncrementsCountOnceThroughNodeKills(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, "")
+	_, zone := cluster.connectAgent("--writer", "zone")
+	agents, keys := append(startAgentsWithoutWriters(cluster), zone), []string{"stock/counter", "stock/counter", "owned/counter"}
+	for index, key := range keys {
+		require.NoError(t, agents[index].Set(t.Context(), key, 0, time.Hour).Err())
+	}
+	var (
+		counts     [3]atomic.Int64
+		replies    sync.Map
+		isStopped  atomic.Bool
+		contenders sync.WaitGroup
+	)
+	contenders.Go(func() {
+		runContenders(t, agents, func(index int, client *redis.Client) {
+			for key := keys[index%len(keys)]; !isStopped.Load(); counts[index%len(keys)].Add(1) {
+				sum, err := client.Incr(t.Context(), key).Result()
+				if _, isRepeated := replies.LoadOrStore(fmt.Sprint(key, sum), true); !assert.NoError(t, err) || !assert.False(t, isRepeated, "%s is %d twice", key, sum) {
+					return
+				}
+			}
+		})
+	})
+	stop := func() {
+		isStopped.Store(true)
+		contenders.Wait()
+	}
+	defer stop()
+	waitForIncrements := func() {
+		for index := range counts {
+			target := counts[index].Load() + 50
+			waitUntil(t, "the increments go on", func() bool { return counts[index].Load() >= target })
+		}
+	}
+	for _, node := range cluster.nodes {
+		waitForIncrements()
+		node.process.kill()
+		waitForIncrements()
+		cluster.startNode(node)
+		cluster.getStatus("--wait")
+	}
+	stop()
+	require.Equal(t, counts[0].Load()+counts[1].Load(), agents[0].IncrBy(t.Context(), keys[0], 0).Val())
+	require.Equal(t, counts[2].Load(), zone.IncrBy(t.Context(), keys[2], 0).Val())
+	require.Positive(t, zone.TTL(t.Context(), keys[2]).Val())
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/internal/agent/order"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -257,4 +258,20 @@ func TestAbandonedWritesOfAFormerOwnerStallTheOwnerOnlyOnce(t *testing.T) {
 		require.Regexp(t, expected, reply)
 	}
 	startNodes(t, cluster)
+}
+
+func TestDelayedUpdatesAreRefused(t *testing.T) {
+	t.Parallel()
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses()}
+	address := startAgent(t, agent.Config{Client: cluster, WriterName: "zone", UnownedPrefixes: []string{"unowned/"}, WriteTimeout: testTimeout})
+	delayed, client := connectRaw(t, address), connectRedis(t, redis.Options{Addr: address})
+	delayed.requireReplyLine("PING", "+PONG")
+	requireReply(t, client, "OK", "SET", "gold", 1)
+	requireReply(t, client, "OK", "SET", "unowned/gold", 1)
+	time.Sleep(order.MinClientTimeout)
+	delayed.corkSocket()
+	delayed.send("INCR gold\r\nSET unowned/gold 0\r\nDEL unowned/gold unowned/other\r\nINCR unowned/own\r\n")
+	require.NoError(t, delayed.CloseWrite())
+	delayed.requireLines("-ERR another connection", "-ERR another connection", "-ERR another connection", ":1")
+	requireReply(t, client, []any{"1", "1"}, "MGET", "gold", "unowned/gold")
 }

@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"errors"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/internal/runtime/security"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -156,4 +158,35 @@ func testOneCallerTakesAValue(t *testing.T, config agent.Config) {
 		group.Wait()
 		require.EqualValues(t, 1, takenCount.Load(), key)
 	}
+}
+
+func TestCommandsWithoutAWriterAreLimitedByTheClientsCredential(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	_, err := security.GenerateCluster(directory, security.IssueOptions{})
+	require.NoError(t, err)
+	authority, err := security.LoadAuthority(filepath.Join(directory, security.AuthorityFileName))
+	require.NoError(t, err)
+	identity := security.Identity{Name: "zones", Role: security.RoleWriter, WriterNames: []string{"agent"}, KeyPrefixes: []string{"player/", "unowned/a", "inbox/player/"}}
+	require.NoError(t, authority.Issue(filepath.Join(directory, "zones.pem"), identity, security.IssueOptions{}))
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3, CredentialsDirectory: directory}).GetAddresses(), CredentialsFile: filepath.Join(directory, "writer.pem")}
+	address := startAgent(t, agent.Config{Client: cluster, WriterName: "agent", UnownedPrefixes: []string{"unowned/"}, WriteTimeout: testTimeout})
+	connectAs := func(name string) *redis.Client {
+		return connectRedis(t, redis.Options{Addr: address, TLSConfig: loadClientTLS(t, filepath.Join(directory, name))})
+	}
+	zone, reader := connectAs("zones.pem"), connectAs("read-only.pem")
+	permitted := [][]any{{"INCR", "unowned/a"}, {"INCR", "player/1"}, {"DEL", "unowned/a1", "unowned/a2"}, {"RKV.CAS", "player/2", "0.0", "1"}, {"RKV.SEND", "player/{3}", "1", ""}}
+	for _, command := range permitted {
+		require.ErrorContains(t, reader.Do(t.Context(), command...).Err(), "permission denied", command)
+		require.NoError(t, zone.Do(t.Context(), command...).Err(), command)
+	}
+	for _, command := range [][]any{
+		{"INCR", "unowned/b"}, {"INCR", "guild/1"}, {"DEL", "unowned/a", "unowned/b"}, {"RKV.CAS", "guild/2", "0.0", "1"}, {"RKV.CALL", "guild/{3}", "1", ""}, {"RKV.SUBSCRIBE", "guild/{3}"},
+	} {
+		require.ErrorContains(t, zone.Do(t.Context(), command...).Err(), "permission denied", command)
+	}
+	require.ErrorContains(t, reader.Do(t.Context(), "RKV.RECEIVE").Err(), "permission denied")
+	require.ErrorContains(t, runTransaction(t, zone, []any{"SET", "player/{4}", "1"}, []any{"RKV.SEND", "player/{3}", "*", ""}), "outbox/")
+	requireReply(t, reader, "1", "GET", "unowned/a")
+	requireReply(t, reader, 4, "DBSIZE")
 }

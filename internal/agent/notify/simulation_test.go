@@ -160,12 +160,15 @@ func (c *cachingClient) applyInvalidations(readKeys ...string) {
 }
 
 // readKey reads as the agent does, and returns the version of its reply.
-func (c *cachingClient) readKey(v *simulatedView, key string) uint64 {
+func (c *cachingClient) readKey(v *simulatedView, group int, key string) uint64 {
 	c.applyInvalidations()
 	c.tracker.Track([]string{key})
 	item, isWatched := v.Get(key)
 	if !isWatched {
+		// The cluster has a commit that reaches the view only after the reply.
 		item = v.readSaved(key)
+		item.Version.Counter++
+		defer v.commit(group)
 		c.tracker.HandleClusterRead(slices.Values([]ringkv.Item{item}))
 	}
 	v.commitSometimes()
@@ -194,7 +197,7 @@ func TestSimulatedTrackersInvalidateBeforeAReplyShowsACommit(t *testing.T) {
 			case 6:
 				c.tracker.discardKeys()
 			default:
-				version := c.readKey(v, key)
+				version := c.readKey(v, group, key)
 				for _, member := range listGroup(group) {
 					cached, isCached := c.cached[member]
 					require.True(t, !isCached || cached >= version, "seed %d: %q is cached from before the commit that %q shows", seed, member, key)
