@@ -34,3 +34,15 @@ So the agent follows a transaction's keys even after it is aborted, and blocks t
 ## `DBSIZE`
 
 The nodes' activity reports have a count, which is 2 to 4 s old. A GUI on a new development cluster would show 0 beside its keys, so the agent counts up to 1,000 keys by a scan first.
+
+## Measurements
+
+`INCR`s a second through one agent, on 3 nodes and a busy machine, in one run each. One client got 850 `SET`s.
+
+| | owned | under `--unowned-prefix` |
+|---|---|---|
+| 1 client | 217 | 467 |
+| 16 clients, one key | 223 | 2,149, since the client combines them |
+| 50 clients, 10,000 keys | 8,636 | not run |
+
+Redis Commander 0.9 with `--use-scan` listed keys and opened one, with its type and TTL.

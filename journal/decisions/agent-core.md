@@ -2,7 +2,7 @@
 
 ## The problem
 
-The agent was one package of 8,558 lines. `connection` had 152 methods, and reached through `c.server` into 13 mutexes. No simulation covered it.
+The agent was one package of 8,554 lines. `connection` had 152 methods, and reached through `c.server` into 13 mutexes. No simulation covered it.
 Five known issues were about its cache and its wide reads, and each earlier fix had added a mechanism: sets of absent keys, expiry phases with late keys,
 a second pool with a guess of an outage, a lock for oversized reads, and a first part of a load.
 
@@ -60,3 +60,30 @@ The review proposed to drop the order across closed TCP connections, for about 2
 | The first model of epoll reported the listener last, which is not its order of readiness. Seed 15,091 | The model |
 
 Two connections that both close in the backlog still count in the order of their connects, since the kernel tells no other. The manual says so.
+
+Of 13 defects that were planted by hand in the four packages, the simulations and their directed tests found 12. The model of the view never lagged the cluster, and so missed the last. It now does. `order` also passed 100,000 seeds once.
+
+## Measurements
+
+CPU of the agent in µs for each command, with valkey-benchmark 9.1 on a Unix socket and 100,000 cached keys of 1 KB. Nine alternating runs each, on a machine with a load average of about 25. The cells are the median and the range.
+
+| | before | after | median ratio |
+|---|---|---|---|
+| `GET`, 50 clients | 21.3 (18.1-23.6) | 20.8 (16.9-23.8) | 0.99 |
+| The same in pipelines of 16 | 2.92 (2.60-3.15) | 2.81 (2.64-3.20) | 1.00 |
+| `EXISTS` of 500 keys | 94 (67-99) | 93 (75-103) | 1.02 |
+| The same under a watched prefix | 115 (105-153) | 110 (96-122) | 0.93 |
+| `MGET` of 100 keys | 109 (93-123) | 105 (86-118) | 0.96 |
+
+A first version looked up one hash after another, and its wide reads took about 4% more in three noisy runs. It now loads the cells of 32 keys first.
+
+Twelve clients each sent five `MGET`s of 150,000 of 160,000 cached keys to an agent of 128 MiB, in one run each:
+
+| | before | after |
+|---|---|---|
+| Evicted keys | 8,606,376 | 0 |
+| Errors | 1 | 0 |
+| Duration | 85 s | 3.4 s |
+| Peak resident MiB, of which the manual allows 158 | 166 | 158 |
+
+**The agent did not get smaller.** Without comments and imports it had 6,441 lines, and 6,525 after this change. The deleted mechanisms paid for the interfaces between the packages, and no more. `connection` went from 152 methods to 58.
