@@ -167,7 +167,7 @@ func TestIncrementsCountOnceThroughNodeKills(t *testing.T) {
 	}
 	for _, node := range cluster.nodes {
 		waitForIncrements()
-		node.process.kill()
+		node.kill()
 		waitForIncrements()
 		cluster.startNode(node)
 		cluster.getStatus("--wait")

@@ -64,7 +64,7 @@ type Config struct {
 	// epoch, and a later start reopens the name only if no other process has opened it since.
 	WriterName     string
 	StateDirectory string
-	// UnownedPrefixes has those of the keys that are written conditionally, with no owner and no writer.
+	// UnownedPrefixes covers the keys that are written conditionally, with no owner and no writer.
 	UnownedPrefixes []string
 	// Lease, unless zero, is the lease of WriterName, which the agent renews.
 	Lease time.Duration

@@ -139,7 +139,7 @@ func listCommands() map[string]*command {
 // readsKeys is false for a nil command.
 func (c *command) readsKeys() bool { return c != nil && c.flags&flagRead != 0 && c.keyCount > 0 }
 
-// listKeys returns those of arguments that are keys.
+// listKeys returns the arguments that are keys.
 func (c *command) listKeys(arguments [][]byte) [][]byte {
 	return arguments[:min(c.keyCount, len(arguments))]
 }

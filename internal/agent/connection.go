@@ -41,7 +41,7 @@ type connection struct {
 	writerWatch  *writerWatch
 	hasQuit      bool
 
-	// keys has those of the current command. The keys of a read point into its request.
+	// keys has the keys of the current command. The keys of a read point into its request.
 	keys []string
 	// isReceivingRead is set while the arguments of a command that reads keys arrive.
 	isReceivingRead bool

@@ -26,7 +26,7 @@ func newSetExpiryCommand(option string) func(*connection, [][]byte) error {
 	}
 }
 
-// convertToSet returns the arguments of SET for those of SETEX or PSETEX.
+// convertToSet returns the arguments of SET for the arguments of SETEX or PSETEX.
 func convertToSet(option string, arguments [][]byte) [][]byte {
 	return [][]byte{arguments[0], arguments[2], []byte(option), arguments[1]}
 }

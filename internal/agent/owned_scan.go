@@ -30,7 +30,7 @@ var errInvalidOwnedCursor = errors.New("invalid cursor: it was used, has expired
 type scanSource struct {
 	prefix string
 	writer *ringkv.Writer
-	// keyPrefixes has those of the client's credential, to which the scan of a writer's keys is restricted.
+	// keyPrefixes has the prefixes of the client's credential, to which the scan of a writer's keys is restricted.
 	keyPrefixes string
 }
 
@@ -66,7 +66,7 @@ type ownedCursorTable struct {
 
 // putCursor stores idle under a new ID, which it returns. IDs are random so that one from
 // before a restart is invalid, and below 2^53 for clients that hold them as floats.
-// It drops the oldest cursors with values while those of all exceed maxValueBytes.
+// It drops the oldest cursors with values while the values of all exceed maxValueBytes.
 func (t *ownedCursorTable) putCursor(idle *ownedCursor, maxValueBytes int64) uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

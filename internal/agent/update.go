@@ -122,7 +122,7 @@ func (c *connection) startNamelessWrite(byteCount int, output func() error, writ
 	return nil
 }
 
-// admitNamelessWrite checks the credential, and orders the write among those of closed connections. The caller passes its outcome to complete.
+// admitNamelessWrite checks the credential, and orders the write among the writes of closed connections. The caller passes its outcome to complete.
 func (c *connection) admitNamelessWrite(keys []string) (complete func(error) error, err error) {
 	if err = c.access.checkKeys(keys...); err == nil {
 		complete, err = c.gate.startCall(keys)
@@ -162,7 +162,7 @@ func (s *server) updateUnownedKey(ctx context.Context, key string, decide func(*
 }
 
 // updateOwnedKey reads key through phase 1, and writes it under the rules of Put. The connection holds its lock, which excludes
-// the name's other writes, while ownership excludes those of other names. Only an expiry can come between, and then it starts again.
+// the name's other writes, while ownership excludes the writes of other names. Only an expiry can come between, and then it starts again.
 func (c *connection) updateOwnedKey(key string, command update) (found keyState, _ error) {
 	for {
 		read, err := c.runWrite(func(writer *ringkv.Writer) *ringkv.Future { return client.GetTarget(writer).ResumeAsync(key) })

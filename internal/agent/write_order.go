@@ -47,7 +47,7 @@ type writeGate struct {
 	ctx    context.Context
 	stream *pipeline.Stream
 	input  *socket.Input
-	// timedOutTargets has those of the last write that timed out behind a closed connection's. While that lasts, a blocked write fails at once.
+	// timedOutTargets has the targets of the last write that timed out behind a closed connection's. While that lasts, a blocked write fails at once.
 	timedOutTargets []order.Target
 }
 
@@ -81,7 +81,7 @@ func (o *writeOrder) acceptConnection(listener *socket.Listener, id int64) (net.
 	return accepted, gate, nil
 }
 
-// collectHangups records the clients that have hung up by now, and then those of endedIDs.
+// collectHangups records the clients that have hung up by now, and then the clients of endedIDs.
 func (o *writeOrder) collectHangups(endedIDs ...int64) {
 	if len(endedIDs) > 0 || o.hangups.HasEvents() {
 		o.submissions.Lock()
@@ -151,7 +151,7 @@ func (o *writeOrder) completeWrite(write *order.Write, targets []order.Target, e
 // startCall precedes a write of keys that has no future. The caller passes its outcome to complete, which returns it.
 func (g *writeGate) startCall(keys []string) (complete func(error) error, _ error) {
 	targets := hashKeys(keys)
-	// Such writes of two connections retry independently, as those of two writers do.
+	// Such writes of two connections retry independently, as two writers do.
 	write, err := g.startWrite(g, targets, func() {})
 	if err != nil {
 		return nil, describeOrderError(err, "key", keys)

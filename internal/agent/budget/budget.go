@@ -19,7 +19,7 @@ type Class uint8
 const (
 	// Reads has the large commands and transactions that only read keys, with their items.
 	Reads Class = iota
-	// Loads has those of them that wait for the cluster, so that an outage delays no read of cached keys.
+	// Loads has the reads that wait for the cluster, so that an outage delays no read of cached keys.
 	Loads
 	// Commands has the other large commands and transactions.
 	Commands
@@ -68,7 +68,7 @@ type Share struct {
 	waiterCount atomic.Int64
 	// overdraft is the one reservation that may exceed the limits, so that partly received commands cannot deadlock.
 	overdraft *Reservation
-	// progressAt is the time of the last RecordProgress, and busySince that of the first grant after it, or zero.
+	// progressAt is the time of the last RecordProgress, and busySince the time of the first grant after it, or zero.
 	progressAt, busySince time.Time
 }
 

@@ -117,7 +117,7 @@ func (c *Cache) addCoveredKeys(keys []string) (areCached bool) {
 	return true
 }
 
-// listMissingKeys returns those of keys that need a load. They share the memory of keys.
+// listMissingKeys returns the elements of keys that need a load. They share the memory of keys.
 func (c *Cache) listMissingKeys(keys []string) (missing []string) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()

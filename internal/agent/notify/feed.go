@@ -26,7 +26,7 @@ type Feed struct {
 	listenerCount atomic.Int64
 
 	mutex sync.Mutex
-	// prefixes has those of every subscription.
+	// prefixes has the prefixes of every subscription.
 	prefixes      map[string]*subscribedPrefix
 	prefixLengths prefixes.Lengths
 	trackers      trackerIndex

@@ -33,7 +33,7 @@ type Hold interface {
 type Subscription struct {
 	feed  *Feed
 	holds map[string]Hold
-	// droppedPrefixes are those of holds that the cache has dropped.
+	// droppedPrefixes are the prefixes in holds that the cache has dropped.
 	droppedPrefixes []string
 	// queue has the changed keys without a {tag}, and the first of each tag, oldest first. taggedKeys has all by their tag.
 	changedKeys   map[string]struct{}

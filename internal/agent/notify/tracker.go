@@ -179,7 +179,7 @@ func (t *Tracker) TakeInvalidations(readKeys []string) (keys []string, isFlushDu
 	return keys, isFlushDue
 }
 
-// intersectKeys returns those of keys that are among others.
+// intersectKeys returns the elements of keys that are among others.
 func intersectKeys(keys, others []string) []string {
 	if len(keys) == 0 || len(others) == 0 {
 		return nil

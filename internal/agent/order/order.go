@@ -54,7 +54,7 @@ type Connection struct {
 	id    int64
 	// wake asks the connection to repeat the call for which it waits.
 	wake func()
-	// Once isClosed is set, closeRank is the rank of its writes, and those of other connections above earliestRank supersede them.
+	// Once isClosed is set, closeRank is the rank of its writes, and the writes of other connections above earliestRank supersede them.
 	// The two differ if it is unknown whether the client hung up before or after a connection in the backlog.
 	isClosed                bool
 	closeRank, earliestRank rank
@@ -149,7 +149,7 @@ func (t *Table) HandleHangups(ids ...int64) {
 	}
 }
 
-// Remove follows the connection's last write. Its incomplete writes still count, as those of a closed connection.
+// Remove follows the connection's last write. Its incomplete writes still count, as writes of a closed connection.
 func (c *Connection) Remove() {
 	invariant.Check(c.lock == nil, "connection %d ends with a lock", c.id)
 	delete(c.table.open, c.id)

@@ -16,7 +16,7 @@ const (
 	// hangupMargin is what waitForHangup allows beyond two round trips, which count up to maxHangupWait.
 	hangupMargin  = 200 * time.Microsecond
 	maxHangupWait = 100 * time.Millisecond
-	// initialRetransmissionTimeout is that of a SYN-ACK, and doubles with each retransmission, of which Linux makes 5.
+	// initialRetransmissionTimeout applies to a SYN-ACK, and doubles with each retransmission, of which Linux makes 5.
 	initialRetransmissionTimeout = time.Second
 	maxHandshakeRetransmissions  = 5
 )

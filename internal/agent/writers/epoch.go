@@ -1,4 +1,4 @@
-// Package writers opens and closes the agent's writers: the shared one of --writer, and those of RKV.OPEN.
+// Package writers opens and closes the agent's writers: the shared one of --writer, and the writers of RKV.OPEN.
 // It keeps the failures of their asynchronous writes until a client has acknowledged them.
 package writers
 

@@ -34,7 +34,7 @@ type Session struct {
 	// hasCrashed makes that lease count as lapsed, and shouldKeepLease leaves it running.
 	hasCrashed, shouldKeepLease atomic.Bool
 
-	// failures belongs to writer, and so has those of every connection under --writer.
+	// failures belongs to writer, and so has the failures of every connection under --writer.
 	failures *writerFailures
 	cursor   *client.FlushCursor
 	// isUnconfirmed is set from an asynchronous write until a flush succeeds.

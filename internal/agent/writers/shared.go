@@ -22,7 +22,7 @@ var errPreviousRun = fmt.Errorf("%w: the agent has restarted, and an RKV.SETASYN
 
 var errRecoveredWrites = fmt.Errorf("%w: the cluster was recovered, and any write before that may be lost", ringkv.ErrOutcomeUnknown)
 
-// SharedConfig configures Shared. Its first five fields are those of the agent's flags.
+// SharedConfig configures Shared. Its first five fields come from the agent's flags.
 type SharedConfig struct {
 	Name, StateDirectory, ListenAddress string
 	Lease                               time.Duration
@@ -90,7 +90,7 @@ func (s *Shared) Open(ctx context.Context) error {
 // openAndStoreEpoch sets Shared.writer to the next epoch of SharedConfig.Name, once that epoch is stored.
 func (s *Shared) openAndStoreEpoch(ctx context.Context, options ...ringkv.WriterOption) error {
 	file := s.epochFile
-	// With the stored ID, a later start can tell the epoch of this open from that of a successor.
+	// With the stored ID, a later start can tell the epoch of this open from a successor's epoch.
 	if err := file.storeEpoch(file.Epoch, cmp.Or(file.RetryID, rand.Uint64()|1)); err != nil {
 		return fmt.Errorf(unwritableFormat, s.config.StateDirectory, err)
 	}
