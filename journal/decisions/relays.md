@@ -50,6 +50,29 @@ These are single runs. The wrong guess was that timeouts caused the changes. Mos
 A range that lags although one of its voters answers is no fault of the relay, so it no longer counts. The rules of the second step stay, for a relay whose own loop is slow. Their gain by themselves was not measured.
 `TestAMassLoadStaysOnRelaysThatAreShortOfCPU` keeps the case.
 
+## Results
+
+Three runs each, on 32 vCPUs that ran nothing else. Direct and relayed runs of `busy` alternated.
+
+| workload | target | runs | met |
+|---|---|---|---|
+| `idle`, load | 5 s | 1.63, 1.28, 1.22 s | yes |
+| `idle`, highest lag | 700 ms | 526, 501, 516 ms | yes |
+| `idle`, segments/s | A tenth of direct | 103,000, 77,000, 79,000, with the nodes' own | yes, against an extrapolated 1.7 million. One process cannot open the 96,000 sockets of a direct run |
+| `busy`, relay's CPU | 0.8 core | 0.75, 0.74, 0.75. About two thirds is system calls | yes |
+| `busy`, visible p99 | 25 ms above direct | 18.2, 15.3, 16.1 ms, against 4.6, 4.1, 4.4. The median is 8.3 against 1.6 | yes |
+| `hot-key`, visible p99 | 50 ms | 35.8, 28.5, 35.1 ms | yes |
+| `hot-key`, save p99 | 10 ms | 17.4, 9.2, 15.9 ms, with 23%, 1% and 20% steal | in one run |
+| `faults`, kill and restart | 200 ms | 54, 39, 62 and 56, 81, 75 ms | yes |
+| `faults`, a node joins | 200 ms | 150, 115, 200 ms | yes |
+| `faults`, pause | 200 ms | 369, 262, 291 ms | **no** |
+| `faults`, partition from the nodes | 200 ms | 137, 270, 303 ms | **no** |
+
+`site` ran once, on 12 shared CPUs. 50 clients 80 ms from the nodes got 2.2 million records, for which their relay fetched 81,000. Through a partition of 15 s their views served every read, with no understated lag.
+They were current again 5 s after its end. Why that takes so long was not investigated.
+
+A cluster without relays was not timed against the commit before them.
+
 ## Not built
 
 **One watermark for all unchanged streams of a batch** cut idle bytes 26-fold in the prototype. Without it, a relay lists each of a client's streams in each heartbeat. With 240 ranges, 400 idle clients receive 15 MB/s in all,
