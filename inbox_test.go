@@ -3,6 +3,7 @@ package ringkv_test
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,7 +38,7 @@ func TestInbox(t *testing.T) {
 	config := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses(), Timeout: time.Minute}
 	for name, run := range map[string]func(*testing.T, ringkv.Config){
 		"gift": testGiftFollowsItsAddress, "call": testCallReturnsTheReply, "failed commit": testFailedAckBlocksItsKeys,
-		"transfer": testTransferLeavesNoKey, "limits": testMessageLimits, "expiry": testExpiredMessage,
+		"transfer": testTransferLeavesNoKey, "limits": testMessageLimits, "expiry": testExpiredMessage, "stock": testCallsSellAStockOnce,
 	} {
 		t.Run(name, func(t *testing.T) { run(t, config) })
 	}
@@ -220,4 +221,36 @@ func TestAdoptionDoesNotLetAFormerOwnerSaveItsStaleMemory(t *testing.T) {
 	item, err := first.Acquire(ctx, "player")
 	require.NoError(t, err)
 	require.Equal(t, "gift", string(item.Value))
+}
+
+func testCallsSellAStockOnce(t *testing.T, config ringkv.Config) {
+	const address, stock, buyerCount = "stock/{sword}", 100, 155
+	_, market := startWriter(t, config, "stock")
+	requireSubscription(t, market, address)
+	var buyers errgroup.Group
+	var soldCount atomic.Int64
+	clients := []*ringkv.Client{connectClient(t, config), connectClient(t, config)}
+	for index := range buyerCount {
+		buyers.Go(func() error {
+			reply, err := clients[index%2].Call(t.Context(), address, fmt.Sprint(index), nil)
+			soldCount.Add(int64(len(reply)))
+			return err
+		})
+	}
+	for answeredCount := 0; answeredCount < buyerCount; {
+		messages, err := market.Receive(newSetupContext(t))
+		require.NoError(t, err)
+		var batch ringkv.Batch
+		for _, message := range messages {
+			if answeredCount++; answeredCount <= stock {
+				batch.Ack(message, []byte{1})
+			} else {
+				batch.Ack(message, nil)
+			}
+		}
+		batch.Put(address, fmt.Append(nil, max(stock-answeredCount, 0)))
+		require.NoError(t, market.Commit(t.Context(), &batch))
+	}
+	require.NoError(t, buyers.Wait())
+	require.EqualValues(t, stock, soldCount.Load())
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -16,8 +17,9 @@ import (
 )
 
 var (
-	messageRate = flag.Int("message-rate", 5000, "messages a second in BenchmarkOneAddress")
-	commitCount = flag.Int("open-commits", 2, "commits that the receiver of BenchmarkOneAddress keeps in flight")
+	messageRate     = flag.Int("message-rate", 5000, "messages a second in BenchmarkOneAddress")
+	receiptLifetime = flag.Duration("deduplicate-for", 30*time.Second, "lifetime of a receipt in BenchmarkOneAddress")
+	commitCount     = flag.Int("open-commits", 2, "commits that the receiver of BenchmarkOneAddress keeps in flight")
 )
 
 type latencies struct {
@@ -36,6 +38,7 @@ func (l *latencies) report(b *testing.B, name string) {
 	for _, percent := range []int{50, 99} {
 		b.ReportMetric(l.samples[len(l.samples)*percent/100].Seconds()*1000, fmt.Sprintf("%s-p%d-ms", name, percent))
 	}
+	l.samples = nil
 }
 
 // BenchmarkOneAddress sends b.N messages from four clients at a fixed rate. It compares the time from a message's
@@ -62,7 +65,7 @@ func BenchmarkOneAddress(b *testing.B) {
 			time.Sleep(time.Until(firstTime.Add(time.Duration(index) * time.Second / time.Duration(*messageRate))))
 			body := binary.BigEndian.AppendUint64(nil, uint64(time.Since(start)))
 			group.Go(func() {
-				assert.NoError(b, senders[index%len(senders)].Send(ctx, address, fmt.Sprint(index), append(body, make([]byte, 92)...), ringkv.DeduplicateFor(30*time.Second)))
+				assert.NoError(b, senders[index%len(senders)].Send(ctx, address, fmt.Sprint(index), append(body, make([]byte, 92)...), ringkv.DeduplicateFor(*receiptLifetime)))
 			})
 			if putTime := time.Now(); index%25 == 0 {
 				prober.PutAsync(fmt.Sprint(address, index), body, ringkv.TTL(30*time.Second)).OnDone(func(_ ringkv.Version, err error) {
@@ -109,4 +112,9 @@ func BenchmarkOneAddress(b *testing.B) {
 	puts.report(b, "put")
 	deliveries.report(b, "taken")
 	acks.report(b, "ack")
+	require.NoError(b, prober.Close())
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "live-heap-MB")
 }

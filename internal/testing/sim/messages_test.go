@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/client/inbox"
+	"github.com/helmsgate/ringkv/internal/client/view"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+func TestTransferIsAppliedOnceWhicheverWriteItsSenderDiesAt(t *testing.T) {
+	const payer, payee = "z/{payer}", "z/{payee}"
+	// The writes are the commit, the message with its marker, and the two deletes.
+	for lastWrite := 1; lastWrite <= 4; lastWrite++ {
+		t.Run(fmt.Sprint("write ", lastWrite), func(t *testing.T) {
+			runDirected(t, 3, func(s *scenario) {
+				e := &messageExchange{cluster: s.cluster, players: []string{payer, payee}, isStopped: true, transferCount: 1}
+				for _, player := range e.players {
+					z := e.openZone(s.startClient(), player)
+					s.requireThat("the open", func() bool { return z.owner != nil })
+					z.acquirePlayer(player)
+					s.requireThat("the subscription", func() bool { return len(z.isAcquiring) == 0 })
+					e.zones = append(e.zones, z)
+				}
+				sender, receiver, seen := e.zones[0], e.zones[1], map[keyVersion]bool{}
+				s.onDelivery = func(from, _ string, message wire.Message) {
+					if write, isWrite := message.(*wire.Write); isWrite && from == sender.client.address {
+						seen[keyVersion{write.Record.Key, write.Record.Version}] = true
+					}
+				}
+				var mail inbox.Mail
+				mail.Send(payee, []byte("t1"))
+				sender.values[payer] = "-t1"
+				sender.commitMail(payer, &mail)
+				s.requireThat("the last write", func() bool { return len(seen) == lastWrite })
+				sender.client.stop(killProcess)
+
+				// The payee takes what has arrived, and the tombstone of its message is purged.
+				s.advanceTime(200 * millisecond)
+				receiver.applyMessages("")
+				s.advanceTime(500 * millisecond)
+				require.Equal(s.t, lastWrite > 1, receiver.values[payee] != "")
+				e.checkDelivery()
+				require.Equal(s.t, " +t1", e.zones[0].values[payee])
+			})
+		})
+	}
+}
+
+func TestSubscriptionThatOutgrowsItsViewEndsWithAnError(t *testing.T) {
+	const address = "z/{full}"
+	runDirected(t, 3, func(s *scenario) {
+		e := &messageExchange{cluster: s.cluster, players: []string{address}, isStopped: true, senders: map[*client]*inbox.Sender{}}
+		z := e.openZone(s.startClient(), "zone")
+		s.requireThat("the open", func() bool { return z.owner != nil })
+		e.zones = append(e.zones, z)
+		z.mailbox = inbox.NewMailbox(inbox.Config{Loop: z.client.process, Reader: z.client.reader, Writer: z.owner, MaxViewBytes: 1000})
+		z.acquirePlayer(address)
+		s.requireThat("the subscription", func() bool { return len(z.isAcquiring) == 0 })
+		var overflow error
+		for overflow == nil && len(e.isGiftSaved) < 100 {
+			e.sendGift(z.client)
+			s.advanceTime(5 * millisecond)
+			overflow = z.mailbox.TakeOverflow()
+		}
+		require.ErrorIs(s.t, overflow, view.ErrFull)
+		require.Empty(s.t, z.mailbox.Queue.TakeMessages())
+		e.checkDelivery()
+	})
+}
