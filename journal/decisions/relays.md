@@ -68,6 +68,9 @@ Three runs each, on 32 vCPUs that ran nothing else. Direct and relayed runs of `
 | `faults`, pause | 200 ms | 369, 262, 291 ms | **no** |
 | `faults`, partition from the nodes | 200 ms | 137, 270, 303 ms | **no** |
 
+The guess that a raised timeout causes the two misses was wrong. In one traced run, on shared CPUs, clients left the paused relay 61 to 75 ms after their unanswered probe, and the partitioned one after 61 to 105 ms of silence.
+So the rest comes after the change, when about 20 clients compare and reload their keys on relays that have not cached them. It was not profiled. Loading a client's keys on its standby would shorten it, for twice the fetches.
+
 `site` ran once, on 12 shared CPUs. 50 clients 80 ms from the nodes got 2.2 million records, for which their relay fetched 81,000. Through a partition of 15 s their views served every read, with no understated lag.
 They were current again 5 s after its end. Why that takes so long was not investigated.
 
