@@ -59,8 +59,53 @@ It walks the anchor and the value in step. After an edit it tries 9 nearby offse
 
 A writer starts a new anchor when a delta would exceed the mean cost of the puts since the last one. That is the optimum if deltas grow steadily, and never renews an anchor whose deltas have stopped growing.
 After an anchor that served no delta, a key keeps none for 4, 16, 64 and then 256 puts. So values that never resemble each other cost one comparison in 256 puts, and a map lookup in the others.
+That lookup missed the CPU's cache, and with each key's first comparison it cost `helmsgate-small` about 4 µs of a client's 85 for a write. So 16 such anchors in a row suspend a writer's values of that size, except for a rotating sixteenth of the keys. About 1.7 µs remain (one profile each).
 The writer decodes each delta once before it sends it, since no node can, and a caller that changes its buffer during `Put` would otherwise save a value that nobody can read.
 The limits of 256 bytes, 1 MiB and half of the anchor are estimates, and were not tuned.
+
+## Measurements
+
+All runs have `--data-share 0.01 --duration 8 --warmup 3 --no-faults`, a harness whose pacing threads do not count against `GOMAXPROCS`, and no violation. A cell is the visible p50 / p99 in ms, the server's µs for a write, and the host's steal.
+
+### On a machine of its own
+
+The host was overloaded in five of six rounds, so **only the bytes and the CPU times mean much**. "Before" is `faf27e51`, and "after" is `3bcf2265`, which also has the archive's markers, but not the sampling of keys. `6badd62c` adds the router. All three still have cycles.
+
+| workload, writes/s, layout | build | run 1 | run 2 | run 3 |
+|---|---|---|---|---|
+| `edits`, 76,600, 6 nodes of 2 CPUs | before | 50 / 1,810, 62, 47% | 24 / 138, 64, 41% | 6.2 / 12.4, 50, 0% |
+| | after | 17 / 48, 49, 39% | 7.7 / 33, 49, 16% | 6.2 / 146, 48, 7% |
+| | `6badd62c` | 14 / 49, 49, 34% | 7.9 / 28, 49, 18% | 545 / 3,490, 61, 58% |
+| | 0.4 | 26 / 140, 55, 44% | 16 / 102, 55, 36% | 6.1 / 12.0, 49, 0% |
+| The same on shared CPUs | Valkey, 3 primaries | 39 / 1,606, 60, 36% | 22 / 1,012, 67, 28% | 37 / 758, 61, 40% |
+| `edits`, 138,000 offered and 133,000 saved, 3 cores | `6badd62c` | 1,458 / 4,784, 19.5, 21% | 1,606 / 3,555, 20.2, 9% | 2,048 / 5,243, 19.1, 32% |
+| `edits`, 84,000, 3 cores | 0.4 | 504 / 1,630, 30.7, 35% | 246 / 1,712, 30.4, 23% | 10 / 45, 27.6, 0% |
+| `edits`, 46,000, 3 cores | Valkey | 20 / 119, 55, 25% | 17 / 95, 56, 18% | 7.8 / 19, 55, 0% |
+| `helmsgate-small`, 76,600, 6 nodes of 2 CPUs | before | 21 / 187, 61, 46% | 14 / 32, 59, 39% | 9.2 / 34, 57, 28% |
+| | after | 12 / 27, 58, 35% | 14 / 40, 59, 39% | 6.5 / 13, 53, 1% |
+| `helmsgate-small`, 84,000, 3 cores | before | 533 / 1,483, 30.9, 36% | 39 / 975, 31.6, 23% | 225 / 1,516, 31.3, 4% |
+| | after | 1,671 / 5,767, 31.5, 35% | 1,131 / 5,308, 31.1, 22% | 10 / 37, 28.7, 0% |
+
+By themselves, deltas cut a write of `edits` at 76,600 writes/s from about 9,000 disk bytes to 2,900, and it sends 163 value bytes. A saturated node needs 19.5 µs for it instead of 30.
+The client's library needs 103 to 123 µs instead of 86 to 102: views decode, and a writer decompresses its anchor and checks its delta. `helmsgate-small` keeps its bytes, and its server CPU within the noise.
+
+### At half the size, on 12 CPUs of a shared machine
+
+`edits` at 38,300 writes/s on 3 nodes and 6 CPUs. `b20a5117` has no cycles, which explains its higher CPU time and part of its lower median.
+
+| build | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| `b20a5117` | 3.1 / 38.9, 62, 1% | 1.5 / 8.8, 62, 0% | 2.6 / 13.4, 61, 1% |
+| 0.4 | 5.7 / 13.2, 38, 2% | 5.4 / 11.9, 36, 1% | 5.6 / 14.7, 37, 0% |
+| Valkey, 3 primaries | 4.8 / 18.3, 82, 1% | 10.5 / 51.2, 67, 6% | 5.5 / 37.1, 77, 0% |
+
+| target | result |
+|---|---|
+| At most 450 value bytes a write | Met: 163. Each key's first write precedes the run, and an inventory gets only a few more, so its deltas are still small. With all inventories at their long-run mean of 1,376 bytes, it would be about 260 (an estimate) |
+| 138,000 writes/s on 3 cores, with a p99 under 50 ms | Not shown. 19.5 µs a write would be 90% of 3 cores, but no run had a quiet host |
+| A third of Valkey's p99 at 76,600 writes/s | Not shown. At half the size, the medians' ratio is 0.36, and the runs overlap |
+
+With a node killed for a third of a 20 s run at 15,300 writes/s, the p99 during the fault was 11 ms, as before it (one run, busy machine). TLS was not measured. An idle cluster does no new work.
 
 ## What went wrong
 
@@ -69,6 +114,9 @@ The limits of 256 bytes, 1 MiB and half of the anchor are estimates, and were no
 - **The feed looked each saved key up a second time,** for its anchor. An existing test counts lookups. The node now passes the anchor, which a flag in the key's cell usually answers.
 - **A relay's guess was wrong for hot keys.** Its source coalesces 10 ms of changes, so it often gets a delta whose anchor it never saw, and all its views would have loaded the key. It now compares with its previous record.
 - **24 more bytes in a header** moved a writer's queue to the next size class of the allocator, past what `WithMaxPendingBytes` counts. Reordering its flags undid that.
+- **The simulator corrupted a value itself.** After an exchange it overwrote each proposal's value, and that of a staged one was the voter's pool buffer, which already had a new user.
+
+15 planted defects are all caught: 12 by the simulator's seeds, and the others by directed tests.
 
 ## Costs
 
