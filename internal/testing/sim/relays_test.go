@@ -192,9 +192,13 @@ func TestAnUnreachableRangeDelaysNoOtherRangeOfAPrefix(t *testing.T) {
 func TestARemoteSiteFetchesOnceServesWhileCutOffAndCatchesUp(t *testing.T) {
 	runWithRelays(t, 1, relay.Config{}, func(r *relayRun) {
 		const outage = 30 * time.Second
-		// The nodes and their owner are 40 ms from everything else, and from each other.
-		for _, m := range r.machines {
-			m.process.Hardware.LinkDelay = simnet.Delay{Minimum: 40 * millisecond, Maximum: 40 * millisecond}
+		// The nodes and their owner are 40 ms from the relay and its clients, in each direction.
+		mainSite := append(r.listAddresses(), r.owner.address)
+		r.Config.GetDistance = func(from, to string) time.Duration {
+			if slices.Contains(mainSite, from) == slices.Contains(mainSite, to) {
+				return 0
+			}
+			return 40 * millisecond
 		}
 		keys := formatKeys("key/", 300)
 		r.saveKeys(keys, []byte("before"))
