@@ -51,14 +51,14 @@ That costs one case: an export now waits for a pending record that its range can
 ## Wrong guesses
 
 - I meant to find a key's first change in an interval from the 32 low bits of its last log entry, which the index has already. They wrap within a day, and would have hidden about one write to an old key in 170,000.
-- I expected an insert into a tree of 25,000 keys to take 0.2 µs. It took 1.4 µs, 2.2% of a node's CPU, since the tree had left the cache between two writes. Sorted batches of 512 brought it below 0.5%.
+- I expected an insert into a tree of 25,000 keys to take 0.2 µs. It took 1.4 µs, 2.2% of a node's CPU, since the tree had left the cache between two writes. Sorted batches of 512 brought it below 0.5% at that load, though not at five times the rate.
 - The planted defect "a snapshot omits pending records" survived 300 seeds and every directed test once rule 2 existed: by the time of a read they are saved. It now also skips the wait.
 
 ## Checks
 
 | check | result |
 |---|---|
-| The simulator, with one or two coordinators that stall, fail rounds and restart, under all its faults | 1,500 seeds with 37,544 cuts and 1,672 resyncs, no failure. After each run, a lossy recovery included, the archive equals the voters |
+| The simulator, with one or two coordinators that stall, fail rounds and restart, under all its faults | 3,150 seeds with 76,236 cuts and 3,980 resyncs, and no wrong cut. In 4, two coordinators ended each other's rounds for ever, so the second now stops with the faults; real workers have a lease. In 1, a node was demoted for lag after the faults. After each run, a lossy recovery included, the archive equals the voters |
 | 19 planted defects, and 5 that backups share. They include each of the model's 13 variants | All are caught: 12 by the first 300 seeds, and 12 by directed tests. 300 seeds did not catch a missing marker, which needs two ranges that only a client connects |
 | `TestEveryCutUnderFaultsConservesGold -archive-cuts 10000`: 6 to 8 nodes, 3 agents, a relay and 3 workers, as processes | 10,038 cuts with changes through 253 kills, pauses and joins, with 37 resyncs. Each had whole commits, and no credit without its debit. It has no partitions |
 | A cluster of 0.4 with 1.5 million keys, upgraded one node at a time beside a worker and an agent of 0.4 | Both releases' `export` worked in the mixed cluster, which was idle. The worker waited for the last node, and the old agent's writes were archived |
@@ -76,3 +76,19 @@ On a busy 32-core virtual machine, one run each:
 | A killed coordinator | The age reached 2.7 s at the last sample before the next cut |
 | The first cut of 1.5 million keys of 100 bytes, from the disk | 14 s, and `export` 11 s. As a resync against an empty archive it took over 20 s, since it fetched one page of values at a time |
 | A resync of those keys after all nodes were killed | Under 3 s, and it stored nothing |
+
+### The target of 10% is missed on busy nodes
+
+`helmsgate-small` for 10 s, data in memory, one core for each node, and two workers that write to a directory. Runs without and with the archive alternated.
+The machine was shared, with a load average of 25 to 75 and up to 17% steal, so only large differences count.
+
+| nodes, writes/s, use of their cores | p99 without, ms | p99 with | node CPU for each write without, µs | with |
+|---|---|---|---|---|
+| 6, 15,000, 68% | 11.7, 6.4, 8.3, 5.6 | 9.1, 5.3, 7.3, 16.3 | 254, 277, 262, 276 | 281, 275, 276, 269 |
+| 3, 38,000, 76% | 17.8, 10.2, 10.6 | 41.0, 30.2, 26.9 | 57, 60, 60 | 59, 60, 60 |
+
+At the first load no cost shows above the noise. At the second, the p99 is 2.3 to 3 times as high. The CPU for each write hides the cost, since larger batches pay for it.
+A profile of that load, on starved cores where rounds overran the interval, had 4.9% in pages, 4.5% in copies of overwritten headers and 4.4% in the change set, beside the sends and the garbage collector.
+
+Pausing after each page for ten times its duration, up to 3 ms, gave 29.7 and 23.7 ms, which is no clear gain, and was dropped. Not tried: a hash table for a snapshot's copies, freeing the snapshot
+before the upload, an unsorted change set for the usual interval, and sending values without their copy.
