@@ -46,6 +46,12 @@ var modelSteps = []func(m *chainModel, clientID uint64){
 			m.newest = record.Record{Header: record.Header{Version: m.newest.Version}}
 		}
 	},
+	// An expiry.
+	func(m *chainModel, _ uint64) {
+		if m.generation++; m.newest.IsLive() {
+			m.newest = record.Record{Header: record.NewExpiryTombstone(m.generation, m.newest.GetOriginalGeneration(), record.Ending{ExpiryID: 1})}
+		}
+	},
 	// A purge.
 	func(m *chainModel, _ uint64) {
 		if m.newest.Deleted {
@@ -81,6 +87,17 @@ func TestEveryHistoryGetsATrueVerdict(t *testing.T) {
 		}
 	}
 	explore(chainModel{isApplied: map[logEntry]bool{}}, 5)
+}
+
+func TestExpiryHidesNoAttemptOfALoneClient(t *testing.T) {
+	for _, isApplied := range []bool{false, true} {
+		m := chainModel{isApplied: map[logEntry]bool{}}
+		m.addAttempt(1, []byte("first"), true)
+		m.addAttempt(1, []byte("second"), isApplied)
+		modelSteps[5](&m, 0)
+		require.True(t, m.newest.IsExpiry())
+		require.Zero(t, m.checkVerdicts(t))
+	}
 }
 
 func TestOnlyMoreClientsThanALogHoldsHideAnUpdate(t *testing.T) {

@@ -29,7 +29,17 @@ func readLog(newest *record.Record, floor uint64) callLog {
 	if newest.Version.IsZero() {
 		return callLog{completeSince: floor}
 	}
-	return callLog{completeSince: newest.GetOriginalGeneration() + 1}
+	return callLog{completeSince: getLastWriteGeneration(&newest.Header) + 1}
+}
+
+// getLastWriteGeneration returns the highest generation in which a client can have written newest or one of its ancestors.
+// For example, an expiry in generation 9 of a value of generation 6 shows that a write of generation 7 was not applied.
+func getLastWriteGeneration(newest *record.Header) uint64 {
+	// The counter of an expiry is that distance, unless it has reached its limit or is a recovery's.
+	if newest.IsExpiry() && newest.Version.Counter < record.MaxGroupedCounter {
+		return newest.Version.Generation - newest.Version.Counter
+	}
+	return newest.GetOriginalGeneration()
 }
 
 // lists reports whether the record descends from the write of written.

@@ -22,7 +22,7 @@ type updateChain struct {
 	// The zones of exchange are the owners. One that isWriting takes the key no second time.
 	exchange  *messageExchange
 	isWriting map[*zone]bool
-	// One in deleteShare calls deletes the key, and one in ownerShare is an owner's.
+	// One in deleteShare calls deletes the key, as many give it a TTL, and one in ownerShare is an owner's.
 	deleteShare, ownerShare int
 	lastNumber              int
 	// Zero stands for an absent key, and so has any number of successors.
@@ -111,7 +111,10 @@ func (u *updateChain) startCall(cl *client) {
 	call := &conditional.Call{Key: u.key, Decide: func(current view.Item, respond func(conditional.Change, error)) {
 		change, err := conditional.Change{}, pickElement(c.random, nil, nil, nil, nil, errDeclined)
 		if !isDelete {
-			change.Value = formatLink(number, current.Value)
+			change.Value, change.KeepsTTL = formatLink(number, current.Value), true
+		}
+		if !isDelete && c.random.IntN(u.deleteShare) == 0 {
+			change.TTL, change.KeepsTTL = drawDuration(c.random, millisecond, c.settings.faultDuration), false
 		}
 		if c.random.IntN(2) == 0 {
 			respond(change, err)

@@ -10,7 +10,7 @@ const (
 var messageMutations = []mutation{
 	disableCondition("update-ignores-the-log", "client/conditional/attempt.go", "log.lists(logEntry{clientID, a.generation})"),
 	disableCondition("update-is-always-repeated", updaterFile, "found == verdictApplied"),
-	newMutation("update-is-repeated-after-a-delete", callLogFile, "newest.GetOriginalGeneration() + 1", "0"),
+	newMutation("update-is-repeated-after-a-delete", callLogFile, "getLastWriteGeneration(&newest.Header) + 1", "0"),
 	newMutation("update-is-repeated-after-a-purge", callLogFile, "callLog{completeSince: floor}", "callLog{}"),
 	newMutation("update-trusts-a-pending-record", updaterFile, "!hasPromise || reply.IsSaved ||", "true ||"),
 	newMutation("update-leaves-an-attempt-alive", updaterFile, "decided.writeCount > 0 || len(u.uncertain) > 0", "decided.writeCount > 0"),
