@@ -32,9 +32,10 @@ The nameless writer never does, or 5,000 messages/s would retain 18 million tomb
 ## Wrong guesses
 
 - The nameless writer was to be the zero `Writer`. Voters take that for a recovery, and make other proposers yield to it. It has epoch 1 instead.
+- An expiry was to count as any delete. A lone increment at its key's deadline then ended as unknown, with no fault, which the agent's test found. The tombstone's counter gives the generation of the value that it ended, and so the verdict.
 - A call ID beside the client ID was unnecessary: a generation belongs to one phase 1.
 
 ## Checks
 
-`TestEveryHistoryGetsATrueVerdict` runs the real suffix code on all 248,832 histories of five steps: writes, lost writes and deletes of two clients, recoveries, releases and purges.
+`TestEveryHistoryGetsATrueVerdict` runs the real suffix code on all 537,824 histories of five steps: writes, lost writes and deletes of two clients, recoveries, releases, expiries and purges.
 A third of the simulator's seeds run a chain of updates beside owners. The measurements and planted defects are in [inbox.md](inbox.md#checks).
