@@ -112,6 +112,12 @@ func testFailedAckBlocksItsKeys(t *testing.T, config ringkv.Config) {
 	for name, spoil := range map[string]func(*ringkv.Batch){
 		"refused by phase 1": func(batch *ringkv.Batch) { batch.Delete("{carol}/absent", ringkv.IfExists()) },
 		"refused at once":    func(batch *ringkv.Batch) { batch.Put("{other}", nil) },
+		"address not written": func(batch *ringkv.Batch) {
+			message, _ := zone.FindMessage(address, "gift")
+			batch.Reset()
+			batch.Put("{carol}/gold", nil)
+			batch.Ack(message, nil)
+		},
 	} {
 		requireSubscription(t, zone, address)
 		earlier := zone.PutAsync(address, []byte("before"))
@@ -184,6 +190,12 @@ func testMessageLimits(t *testing.T, config ringkv.Config) {
 		fill(&batch)
 		require.ErrorIs(t, zone.Commit(ctx, &batch), ringkv.ErrInvalid, name)
 	}
+	var untagged ringkv.Batch
+	untagged.Put("untagged", nil)
+	untagged.Send("{full}", nil)
+	err := zone.Commit(ctx, &untagged)
+	require.ErrorIs(t, err, ringkv.ErrInvalid)
+	require.ErrorContains(t, err, `"untagged" has no {tag}`)
 }
 
 func testExpiredMessage(t *testing.T, config ringkv.Config) {

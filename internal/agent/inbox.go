@@ -182,7 +182,9 @@ type mailKeys struct {
 func (m *mailKeys) addCommand(found *command, name string, arguments [][]byte) {
 	keys := arguments[:1]
 	switch {
-	case name == "RKV.ACK", name == "RKV.SEND":
+	case name == "RKV.ACK":
+		m.hasMail = true
+	case name == "RKV.SEND":
 		m.hasMail, keys = true, nil
 	case name == "MSET":
 		keys = nil

@@ -85,6 +85,8 @@ func testFailedAcknowledgementBlocksItsKeys(t *testing.T, config agent.Config) {
 		require.Equal(t, "0", zone.Do(t.Context(), "RKV.ACQUIRE", address).Val().([]any)[0])
 		requireReply(t, zone, "OK", "SET", address, "0")
 	}
+	require.Error(t, runTransaction(t, zone, []any{"SET", "{blocked}/gold", "1"}, []any{"RKV.ACK", address, "unknown"}))
+	requireErrorCode(t, zone, "NOTOWNER", "SET", address, "1")
 }
 
 func testClosedReceiverTakesNoMessage(t *testing.T, config agent.Config) {

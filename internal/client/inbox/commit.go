@@ -38,7 +38,7 @@ func (m *Mail) GetCount() int { return len(m.acks) + len(m.sends) }
 
 // Commit is a commit with mail.
 type Commit struct {
-	// Writes are the application's, without their values. A failure blocks their keys.
+	// Writes are the application's, without their values, and any acknowledged address that they omit. A failure blocks their keys.
 	Writes  []writer.Operation
 	entries []writer.Operation
 	handler writer.Handler
@@ -53,6 +53,11 @@ func (m *Mail) NewCommit(writes []writer.Operation, newID func() string, checkKe
 	for index := range writes {
 		created.Writes[index].Key, isWritten[writes[index].Key] = writes[index].Key, true
 	}
+	for _, address := range m.addresses {
+		if !isWritten[address] && ring.HasTag(address) {
+			created.Writes = append(created.Writes, writer.Operation{Key: address})
+		}
+	}
 	if m.err != nil {
 		return created, nil, m.err
 	}
@@ -63,6 +68,9 @@ func (m *Mail) NewCommit(writes []writer.Operation, newID func() string, checkKe
 	}
 	if len(writes) == 0 {
 		return created, nil, fmt.Errorf("%w: a batch with a Send must also write a key", writer.ErrInvalid)
+	}
+	if !ring.HasTag(writes[0].Key) {
+		return created, nil, fmt.Errorf("%w: key %.64q has no {tag}, which a batch with an Ack or a Send needs", writer.ErrInvalid, writes[0].Key)
 	}
 	for _, sent := range m.sends {
 		id := newID()
