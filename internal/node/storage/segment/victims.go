@@ -22,6 +22,9 @@ const (
 	maxCleaningSteps = 8
 	// One unit of backlog is 1/backlogDivisor of the live bytes, plus half a segment.
 	backlogDivisor = 256
+	// A further step takes 1/freeSpaceDivisor of the free space, up to maxSpareUnitSegments, if that is more than a unit.
+	// A busy node with little data would otherwise clean in bursts of all steps, which delay its syncs (journal/decisions/utilization.md).
+	freeSpaceDivisor, maxSpareUnitSegments = 128, 8
 	// The cleaner keeps headroomUnits of space available, whatever the share of garbage.
 	headroomUnits = 2 * maxCleaningSteps
 	// filterBytesPerVictim makes about that many tests of other segments take one search.
@@ -54,7 +57,8 @@ func (s *Space) GetCleaningStepCount() int64 {
 	if s.isFull {
 		return limit
 	}
-	return min(limit, 1+s.getBacklogBytes()/s.getBacklogUnitBytes())
+	unitBytes := max(s.getBacklogUnitBytes(), min(s.freeBytes/freeSpaceDivisor, maxSpareUnitSegments*s.table.segmentBytes))
+	return min(limit, 1+s.getBacklogBytes()/unitBytes)
 }
 
 // IsCleaningDue reports, in constant time, whether a call of SelectVictims is worth its scan of the index.
