@@ -20,3 +20,13 @@ that gets another key's change moves to the first queue, and takes its broadcast
 A client that waited for its turn had also queued a hot key once for each change, and was sent the same record as often. A key now waits once.
 
 In `TestKeyWithManyWatchersDelaysNoOtherKey`, the last of 1,000 watchers gets another key among the first 100 deliveries.
+
+## Measurement
+
+1,500 clients on 9 cores watch one key with 500 writes/s, and two each of 1,000 other keys with as many. Three nodes have one core each, on a busy machine. Two alternating runs, visible p50 / p99 in ms;
+the second row also has [the new batching](utilization.md). The clients' cores are nearly full, and the generator alone is 5 ms late at p99.
+
+| | the hot key | the other keys | save p99 |
+|---|---|---|---|
+| Before | 15.6 / 38; 15.7 / 36 | 14.7 / 38; 14.5 / 34 | 19; 18 |
+| After | 8.8 / 25; 8.6 / 25 | 4.3 / 21; 4.6 / 21 | 11; 12 |

@@ -59,6 +59,19 @@ A loop is already 71% busy at the lower rate, and still 79% at the higher one wi
 - On a slow network the old interval had saved a tenth of the packets, with the same p99 ([pacing.md](pacing.md#the-second-rule)). That was not measured again.
 - Any work that saturates a loop, such as a copy or plain reads, now makes its clients wait for up to 3 ms.
 
+## Overload
+
+`ringkv-overload -factor 3 -spike 3s` on three one-core nodes of a busy machine, two alternating runs. The simulator's 32 overload seeds pass, but it has no real loop.
+
+| | cycles | utilization |
+|---|---|---|
+| Capacity, records/s | 301,000; 220,000 | 327,000; 279,000 |
+| Saved in the spike | 261,000; 224,000 | 265,000; 219,000 |
+| A quiet writer in the spike, p50 / longest, ms | 47 / 143; 49 / 94 | 44 / 99; 53 / 118 |
+| Its p50 at a quarter of the capacity | 6.0; 6.6 | 0.9; 1.1 |
+
+With `-factor 10 -bytes 300` the spike saved 97,000 and 118,000 against 91,000 and 76,000. No write waited in a client there, so the generator was probably the limit.
+
 ## What limits the tail
 
 In the slowest 1% of deliveries at 76,600 writes/s, the two syncs take 3 to 5 ms, which is the largest step. Six nodes share one virtual disk, and write 560 MB/s to it. With the data in a tmpfs, the p99 was 8.1 ms instead of 13.8 (target 72%, one run each).
