@@ -30,6 +30,7 @@ type capture struct {
 	// unsettled has the version of each pending record of the snapshot, until its slot is valid or invalid.
 	unsettled    map[string]record.Version
 	invalidSlots []ring.Slot
+	intentSlots  []ring.Slot
 	// onSettled is set while a coordinator waits, and settleTimer until that wait has timed out.
 	onSettled   func()
 	settleTimer eventloop.Timer
@@ -50,12 +51,17 @@ func (p *Participant) openCapture(target wire.SnapshotTarget, retention time.Dur
 			return
 		}
 		pending := c.snapshot.FindRecord(slot, key)
+		if pending.IsIntent() {
+			c.intentSlots = append(c.intentSlots, slot)
+		}
 		if pending.IsIntent() && c.snapshot.FindRecord(slot, pending.Link.NextKey).Version.Compare(pending.Link.NextVersion) < 0 {
 			c.invalidSlots = append(c.invalidSlots, slot)
 		} else {
 			c.unsettled[key] = pending.Version
 		}
 	})
+	slices.Sort(c.intentSlots)
+	c.intentSlots = slices.Compact(c.intentSlots)
 	return c
 }
 
@@ -106,20 +112,20 @@ func (c *capture) endWait() {
 	}
 }
 
-// describeValidity sets the ranges of reply, and the slots for which the snapshot is not known to be valid.
+// describeValidity sets the ranges of reply, the slots for which the snapshot is not known to be valid, and those with an intent.
 // A coordinator of format version 4 knows no such slots, and so gets only the ranges that have none.
 func (c *capture) describeValidity(reply *wire.SnapshotReply, formatVersion uint8) {
 	if !c.isDurable {
 		return
 	}
-	reply.InvalidSlots = slices.Clone(c.invalidSlots)
+	reply.InvalidSlots, reply.IntentSlots = slices.Clone(c.invalidSlots), c.intentSlots
 	for key := range maps.Keys(c.unsettled) {
 		reply.InvalidSlots = append(reply.InvalidSlots, ring.HashKey(key))
 	}
 	slices.Sort(reply.InvalidSlots)
 	reply.InvalidSlots = slices.Compact(reply.InvalidSlots)
 	reply.Ranges = slices.DeleteFunc(slices.Clone(c.ranges), func(voted wire.SnapshotRange) bool {
-		return c.snapshot.Check(voted.Span) != nil || formatVersion < wire.FormatVersion5 && slices.ContainsFunc(reply.InvalidSlots, voted.Contains)
+		return c.snapshot.Check(voted.Span) != nil || formatVersion < wire.FormatVersion5 && slices.ContainsFunc(slices.Concat(reply.InvalidSlots, c.intentSlots), voted.Contains)
 	})
 }
 

@@ -27,6 +27,7 @@ type cursor struct {
 	// voters have the snapshot, in order of preference. The first sends values, and the second what is newer.
 	voters     []*link
 	hasChanges bool
+	pins       pinnedPairs
 	// stallStart is the time of the first failure since the last page, or zero.
 	stallStart time.Duration
 }
@@ -42,7 +43,7 @@ func (c *Coordinator) splitParts(interval wire.ScanInterval) (cursors []*cursor)
 			end := slices.MinFunc([]wire.ScanPosition{interval.End, getBoundary(index + 1)}, wire.ScanPosition.Compare)
 			if start.Compare(end) < 0 {
 				voters := c.findLinks(slices.Concat(part.Voters[index:], part.Voters[:index]))
-				cursors = append(cursors, &cursor{ScanInterval: wire.ScanInterval{Start: start, End: end}, voters: voters, hasChanges: part.HasChanges})
+				cursors = append(cursors, &cursor{ScanInterval: wire.ScanInterval{Start: start, End: end}, voters: voters, hasChanges: part.HasChanges, pins: pinnedPairs{intentSlots: part.IntentSlots}})
 			}
 		}
 	}
@@ -83,13 +84,17 @@ func (r *pairReader) readPage(source *cursor, request wire.ReadSnapshot, done fu
 	for _, known := range request.Known {
 		page.Records = append(page.Records, record.Record{Key: known.Key})
 	}
+	pinned, end := source.pins.findPair(request.Interval)
+	if page.truncateAt(end); pinned != nil {
+		voters = pinned
+	}
 	// askVoter merges into page what voter has beyond known.
 	askVoter := func(voter *link, selection wire.SnapshotSelection, known []record.Record, maxKeyCount int, next func(added []record.Record)) {
 		step := request
 		step.Interval, step.Selection, step.MaxKeyCount, step.Known = page.Interval, selection, maxKeyCount, listVersions(known)
 		voter.sendRead(&step, func(reply *wire.SnapshotReply, err error) {
 			if err != nil {
-				r.handleFailure(source, voter, err, func() { r.readPage(source, request, done) })
+				r.handleFailure(source, voter, pinned != nil, err, func() { r.readPage(source, request, done) })
 			} else if r.isActive() {
 				next(page.mergeReply(reply))
 			}
@@ -97,12 +102,13 @@ func (r *pairReader) readPage(source *cursor, request wire.ReadSnapshot, done fu
 	}
 	endPage := func([]record.Record) {
 		source.stallStart = 0
+		source.pins.pinPair(page.Interval, voters[:ring.QuorumSize])
 		done(page)
 	}
 	askVoter(voters[0], request.Selection, page.Records, r.config.PageKeyCount, func([]record.Record) {
 		firstEnd := page.Interval.End
 		askVoter(voters[1], request.Selection, page.Records, 2*r.config.PageKeyCount, func(added []record.Record) {
-			if page.Interval.End != firstEnd {
+			if page.Interval.End != firstEnd && pinned == nil {
 				// The first voter was far behind, so much of what it sent is wasted.
 				source.voters = append(excludeLinks(source.voters, voters[:1]), voters[0])
 			}
@@ -163,7 +169,7 @@ func (p *Page) removeAbsentKeys() {
 	p.Records = slices.DeleteFunc(p.Records, func(listed record.Record) bool { return IsAbsent(&listed.Header) })
 }
 
-func (r *pairReader) handleFailure(source *cursor, voter *link, cause error, retry func()) {
+func (r *pairReader) handleFailure(source *cursor, voter *link, isPinned bool, cause error, retry func()) {
 	now := r.config.Loop.Now()
 	source.stallStart = cmp.Or(source.stallStart, now)
 	// A node repairs a corrupt value only while it is current, and only if a neighbor has it.
@@ -172,7 +178,7 @@ func (r *pairReader) handleFailure(source *cursor, voter *link, cause error, ret
 		source.voters = excludeLinks(source.voters, []*link{voter})
 	}
 	switch {
-	case len(source.voters) < ring.QuorumSize:
+	case len(source.voters) < ring.QuorumSize, isPinned && (!slices.Contains(source.voters, voter) || now-source.stallStart >= r.config.RequestTimeout):
 		r.endRead(fmt.Errorf("%w in slot %d: %w", ErrLost, source.Start.Slot, cause))
 	case r.config.StallTimeout > 0 && now-source.stallStart >= r.config.StallTimeout:
 		r.endRead(fmt.Errorf("read slot %d: %w for %v: %w", source.Start.Slot, ErrNoQuorum, r.config.StallTimeout, cause))

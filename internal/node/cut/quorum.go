@@ -13,6 +13,8 @@ type Part struct {
 	Voters []ring.NodeID
 	// HasChanges says that Voters list the keys that have changed since the archive's last cut. Otherwise the part needs a resync.
 	HasChanges bool
+	// IntentSlots has the sorted slots in which a voter's snapshot has an intent. Each must be read from one pair of voters: see pinnedPairs.
+	IntentSlots []ring.Slot `json:",omitempty"`
 }
 
 // answer is what one voter has said about a range.
@@ -25,15 +27,20 @@ type answer struct {
 
 // rangeAnswers collects the answers for one epoch of a range.
 type rangeAnswers struct {
-	span    ring.Span
-	answers []answer
+	span        ring.Span
+	answers     []answer
+	intentSlots []ring.Slot
 	// parts holds the slots that have a quorum, in order.
 	parts []Part
 }
 
+func selectSlots(slots []ring.Slot, span ring.Span) []ring.Slot {
+	return slices.DeleteFunc(slices.Clone(slots), func(slot ring.Slot) bool { return !span.Contains(slot) })
+}
+
 // addAnswer takes the reply of node, which lists the range with epoch.
 func (r *rangeAnswers) addAnswer(node ring.NodeID, epoch uint64, reply *wire.SnapshotReply) {
-	invalidSlots := slices.DeleteFunc(slices.Clone(reply.InvalidSlots), func(slot ring.Slot) bool { return !r.span.Contains(slot) })
+	invalidSlots := selectSlots(reply.InvalidSlots, r.span)
 	slices.Sort(invalidSlots)
 	r.answers, r.parts = append(r.answers, answer{node, invalidSlots, slices.Contains(reply.TrackedEpochs, epoch)}), nil
 
@@ -52,6 +59,10 @@ func (r *rangeAnswers) addAnswer(node ring.NodeID, epoch uint64, reply *wire.Sna
 			part.Voters, part.HasChanges = r.listValidVoters(part.First, false), false
 		}
 		r.addPart(part)
+	}
+	r.intentSlots = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.intentSlots, selectSlots(reply.IntentSlots, r.span)))))
+	for index := range r.parts {
+		r.parts[index].IntentSlots = selectSlots(r.intentSlots, r.parts[index].Span)
 	}
 }
 

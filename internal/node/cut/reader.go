@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/gammazero/deque"
@@ -41,6 +42,12 @@ func (c *Coordinator) ReadCut(intervals []wire.ScanInterval, onPage func(page Pa
 	invariant.Check(c.parts != nil, "cut %x is read before it was taken", c.id)
 	r := &reader{pairReader: pairReader{Coordinator: c, done: done}, onPage: onPage}
 	for _, interval := range intervals {
+		if !c.canStartAt(interval.Start) {
+			c.runAfter(0, func() {
+				r.endRead(fmt.Errorf("%w: its reading stopped within slot %d, whose voters may differ by a commit", ErrLost, interval.Start.Slot))
+			})
+			return
+		}
 		for _, unread := range c.splitParts(interval) {
 			r.idleCursors.PushBack(unread)
 		}
@@ -60,6 +67,7 @@ func (r *reader) startPages() {
 }
 
 func (r *reader) deliverPage(source *cursor, page Page) {
+	page.endAtSlotBoundary()
 	source.Start = page.Interval.End
 	page.removeAbsentKeys()
 	r.onPage(page, func() {

@@ -147,6 +147,8 @@ type SnapshotReply struct {
 	Next    ScanPosition
 	// InvalidSlots lists, in order, the slots of Ranges for which the snapshot must not be read. A receiver of format version 4 gets no range that has one.
 	InvalidSlots []ring.Slot
+	// IntentSlots lists, in order, the slots in which the snapshot has an intent. Such a receiver gets no range with one either.
+	IntentSlots []ring.Slot
 	// TrackedEpochs answers SnapshotClaim with those of Ranges that can serve SelectChanged.
 	TrackedEpochs []uint64
 }
@@ -165,5 +167,6 @@ func (m *SnapshotReply) Transcode(c *Codec) {
 	if c.HasOptionalFields() {
 		List(c, &m.InvalidSlots, Integer)
 		List(c, &m.TrackedEpochs, Integer)
+		List(c, &m.IntentSlots, Integer)
 	}
 }
