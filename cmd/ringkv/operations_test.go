@@ -176,6 +176,12 @@ func TestHTTPEndpoints(t *testing.T) {
 	fetch(agentAddresses[1], "/ready")
 	exported := fetch(cluster.nodes[0].httpAddress, "/metrics") + fetch(agentAddresses[1], "/metrics")
 	require.Regexp(t, `\nringkv_peer_sent_bytes_total [1-9]`, exported)
+	worker := cluster.startWorker(t.TempDir())
+	waitUntil(t, "the worker reports the age of a cut", func() bool {
+		_, text := fetchURL(t, http.DefaultClient, "http://"+worker.httpAddress+"/metrics")
+		exported += text
+		return strings.Contains(text, "\nringkv_archive_cut_age_seconds ")
+	})
 	for _, path := range []string{"../../deploy/alerts.yaml", "../../deploy/dashboard.json"} {
 		text, err := os.ReadFile(path)
 		require.NoError(t, err)

@@ -54,6 +54,22 @@ That costs one case: an export now waits for a pending record that its range can
 - I expected an insert into a tree of 25,000 keys to take 0.2 µs. It took 1.4 µs, 2.2% of a node's CPU, since the tree had left the cache between two writes. Sorted batches of 512 brought it below 0.5% at that load, though not at five times the rate.
 - The planted defect "a snapshot omits pending records" survived 300 seeds and every directed test once rule 2 existed: by the time of a read they are saved. It now also skips the wait.
 
+## One pair of voters for a slot
+
+Rule 2 makes any two valid snapshots hold a commit whole or not at all. We took that for enough, and the model agreed, since it reads a range in one step. The real reader takes pages, and
+changes voters when one fails or is behind. One of 8,706 seeds (42992 with `-deltas`, at 09370851) had a commit in only one snapshot, and read its two keys from different pairs: half a commit in a backup.
+The pause of commits had hidden this in 0.4.
+
+| option | why not |
+|---|---|
+| A slot with an intent is invalid | Under steady commits no cut would exist |
+| Exactly two voters for every such slot | Any node's failure would restart an export |
+| One pair for every slot, once begun | At 2 TB a slot is 30 pages, so again any failure would restart it |
+| **One pair for each begun slot that has an intent in some snapshot** | Chosen. The cut is lost only if one of the two fails while such a slot is being read |
+
+A resumed export does not know the earlier pair. It continues within a slot only if all three voters say that they have no intent there, and pages end at a slot's boundary where that is cheap.
+Marking the unfinished pinned slots in the partial file would let a large export resume beside a dead node too. `export` of 0.4 pins nothing, so it gets no range that has an intent.
+
 ## Checks
 
 | check | result |
