@@ -51,10 +51,11 @@ func (p *Participant) openCapture(target wire.SnapshotTarget, retention time.Dur
 			return
 		}
 		pending := c.snapshot.FindRecord(slot, key)
-		if pending.IsIntent() {
+		isIntent := pending.IsIntent()
+		if isIntent {
 			c.intentSlots = append(c.intentSlots, slot)
 		}
-		if pending.IsIntent() && c.snapshot.FindRecord(slot, pending.Link.NextKey).Version.Compare(pending.Link.NextVersion) < 0 {
+		if isIntent && c.snapshot.FindRecord(slot, pending.Link.NextKey).Version.Compare(pending.Link.NextVersion) < 0 {
 			c.invalidSlots = append(c.invalidSlots, slot)
 		} else {
 			c.unsettled[key] = pending.Version
