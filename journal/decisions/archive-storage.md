@@ -69,6 +69,13 @@ Reads are synchronous within one goroutine of a merge, which is what limits the 
 A restore is an import with another source of pages, so it has the same checks. It compares each key first and writes only those that differ. That makes it
 resumable without a progress file, and lets it pass a running zone whose keys are unchanged.
 
+Restores into 3 empty nodes, on 12 cores of a shared machine, one run each:
+
+| archive | with batching cycles | after their removal, and with ranges scanned together |
+|---|---|---|
+| 1.2 million values of 50 bytes | 64 and 76 s: 33 s of writes, and 34 s for the last scan for surplus keys | 26 s |
+| 60,000 values of 10 KB | 4.8 and 5.2 s | 3.2 s, or 190 MB/s |
+
 With `--prefix`, keys are restored without an owner by default. With their owners, `--force` would fence a whole zone for one player.
 
 ## Rejected libraries
