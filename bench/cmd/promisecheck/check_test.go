@@ -145,6 +145,9 @@ func TestCheckHistory(t *testing.T) {
 			value[50]++
 			h.getValueID(ringkv.Item{Found: true, Value: value})
 		}},
+		{"edited value of another key", "checksum", func(h *history) {
+			h.getValueID(ringkv.Item{Key: "a", Found: true, Value: encodeEditedValue("b", 2)})
+		}},
 		{"scan out of order", "scan-order", func(h *history) {
 			h.recordScan(read{}, nil, func(yield func(ringkv.Item, error) bool) {
 				_ = yield(ringkv.Item{Key: "b"}, nil) && yield(ringkv.Item{Key: "a"}, nil)

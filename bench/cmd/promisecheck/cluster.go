@@ -22,6 +22,7 @@ import (
 const (
 	volumeBytes         = 4 << 30
 	credentialsVariable = "RINGKV_CREDENTIALS"
+	rackVariable        = "RINGKV_RACK"
 )
 
 // process is a node, a relay or the agent. A fault holds mutex while it acts on it.
@@ -70,6 +71,8 @@ func (c *cluster) generateCredentials() {
 	requireNoError(exec.Command(c.binary, "credentials", "generate", directory).Run())
 	requireNoError(os.Setenv(credentialsVariable, filepath.Join(directory, "node.pem")))
 }
+
+func formatRack(index int) string { return fmt.Sprint("rack-", index) }
 
 func getClientConfig(addresses []string) ringkv.Config {
 	return ringkv.Config{Addresses: addresses, LocalAddress: clientAddress, Timeout: 3 * time.Second, CredentialsFile: os.Getenv(credentialsVariable)}
@@ -150,6 +153,9 @@ func (c *cluster) startNode(node *process, extraFlags ...string) {
 		location.HTTPAddress = node.Addresses[1]
 	}
 	flags := []string{"--replace-after", c.replaceAfter.String(), "--log-retention-bytes", c.logRetentionBytes, "--cache-bytes", "4MiB"}
+	if c.rackCount > 0 {
+		flags = append(flags, "--rack", formatRack(node.Index%c.rackCount))
+	}
 	if c.hasOverload {
 		flags = append(flags, "--memory-bytes", "256MiB")
 	}

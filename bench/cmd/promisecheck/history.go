@@ -205,7 +205,7 @@ func (h *history) getValueID(item ringkv.Item) uint64 {
 		return 0
 	}
 	id, isIntact := decodeValue(item.Value)
-	if !isIntact {
+	if !isIntact || isMisreadEdit(item.Key, id, item.Value) {
 		h.addViolation("checksum", item.Key, "value of %d bytes at version %v is corrupt", len(item.Value), item.Version)
 	}
 	return id

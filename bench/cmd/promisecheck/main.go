@@ -26,7 +26,7 @@ type options struct {
 	profileName                      string
 	binary, logRetentionBytes        string
 	seed                             uint64
-	nodeCount, relayCount            int
+	nodeCount, relayCount, rackCount int
 	duration, replaceAfter, faultGap time.Duration
 	hasNetworkFaults, hasCorruption  bool
 	hasFullDisks, hasTLS             bool
@@ -65,6 +65,7 @@ func main() {
 	flag.Uint64Var(&c.seed, "seed", 1, "seed of the faults and the workload")
 	flag.IntVar(&c.nodeCount, "nodes", 6, "initial number of nodes")
 	flag.IntVar(&c.relayCount, "relays", 0, "number of relays, which have faults too, and through which most clients connect")
+	flag.IntVar(&c.rackCount, "racks", 0, "number of racks, over which the nodes and the clients are spread")
 	flag.DurationVar(&c.duration, "duration", time.Minute, "time during which faults begin")
 	flag.DurationVar(&c.replaceAfter, "replace-after", 6*time.Second, "the nodes' --replace-after")
 	flag.StringVar(&c.logRetentionBytes, "log-retention-bytes", "1MiB", "the nodes' --log-retention-bytes")
@@ -79,7 +80,7 @@ func main() {
 	flag.BoolVar(&c.hasTLS, "tls", false, "secure the cluster with credentials")
 	flag.BoolVar(&c.isSoak, "soak", false, "never restart 2 nodes, keep the node count, and check that resource use levels off")
 	flag.BoolVar(&c.isSafetyOnly, "safety-only", false, "print the violations that a slow machine can cause, but exit with 1 only for others")
-	flag.StringVar(&c.profileName, "profile", "mixed", "the load: mixed, deletes, large or hot")
+	flag.StringVar(&c.profileName, "profile", "mixed", "the load: mixed, deletes, large, hot or edits")
 	parentDirectory := flag.String("directory", "", "parent of the run's directory (default: the temporary directory)")
 	flag.Parse()
 	var exists bool
@@ -97,6 +98,9 @@ func main() {
 	c.history.eventLog, err = os.Create(filepath.Join(c.directory, "faults.txt"))
 	requireNoError(err)
 
+	if c.rackCount > 0 {
+		requireNoError(os.Setenv(rackVariable, formatRack(0)))
+	}
 	if c.hasTLS {
 		c.generateCredentials()
 	}
@@ -180,6 +184,9 @@ func runScenario(c *cluster) string {
 	readContext, stopReaders := context.WithCancel(context.Background())
 	load.startWriters(writeContext, random)
 	agent := load.startAgent(writeContext, random)
+	game, tickRandom, gameReaderRandom := load.openGameLoop(), rand.New(rand.NewPCG(c.seed, 14)), rand.New(rand.NewPCG(c.seed, 15))
+	load.writers.Go(func() { game.runTicks(writeContext, tickRandom) })
+	load.readers.Go(func() { game.readBetweenTicks(readContext, gameReaderRandom, load) })
 	load.startReaders(readContext, random)
 	load.startHotKeyReader(readContext)
 	h.waitInHealthyInterval(2 * time.Second)
@@ -202,7 +209,9 @@ func runScenario(c *cluster) string {
 	convergenceTime := time.Since(healTime)
 	export, exportError := waitForExport()
 	if isConverged {
+		waitForStall := startTask(func(context.Context) { game.checkHealthyStall() })
 		faults.runHealthyTakeover(load)
+		waitForStall()
 	}
 	stopReaders()
 	load.readers.Wait()
@@ -213,6 +222,7 @@ func runScenario(c *cluster) string {
 			h.addViolation("verify", "", "%v", err)
 		}
 	}
+	valueSummary := load.describeValueBytes()
 	c.close()
 	h.closeTime = h.getTime()
 	for _, client := range load.clients {
@@ -225,7 +235,7 @@ func runScenario(c *cluster) string {
 	} else {
 		load.checkBackup(random, export)
 	}
-	return fmt.Sprintf("faults=%v convergence=%.1fs", faults.counts, convergenceTime.Seconds())
+	return fmt.Sprintf("%s %s faults=%v convergence=%.1fs", valueSummary, game.describeStalls(), faults.counts, convergenceTime.Seconds())
 }
 
 // waitForConvergence waits until every write is complete, and the cluster is healthy with identical replicas. After timeout it reports check.

@@ -18,15 +18,18 @@ type profile struct {
 	batchSize int
 	// largeWriteGap is the longest wait between two writes of up to 4 MiB.
 	largeWriteGap time.Duration
+	// hasEditedValues replaces each value by one of encodeEditedValue, whose size depends on its key.
+	hasEditedValues bool
 }
 
 var mixedSizeLimits = []int{16, 200, 200, 2000, 10000}
 
 var profiles = map[string]profile{
-	"mixed":   {mixedSizeLimits, 4, 0, 1, 1500 * time.Millisecond},
-	"deletes": {[]int{16, 200}, 2, 0.5, 8, 5 * time.Second},
-	"large":   {[]int{200, 10000, 10000, 100000}, 4, 0, 1, 100 * time.Millisecond},
-	"hot":     {[]int{16, 300}, 30, 0, 1, 5 * time.Second},
+	"mixed":   {mixedSizeLimits, 4, 0, 1, 1500 * time.Millisecond, false},
+	"deletes": {[]int{16, 200}, 2, 0.5, 8, 5 * time.Second, false},
+	"large":   {[]int{200, 10000, 10000, 100000}, 4, 0, 1, 100 * time.Millisecond, false},
+	"hot":     {[]int{16, 300}, 30, 0, 1, 5 * time.Second, false},
+	"edits":   {mixedSizeLimits, 8, 0, 1, 100 * time.Millisecond, true},
 }
 
 // pickKey favors the first keys.

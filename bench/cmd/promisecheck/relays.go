@@ -51,6 +51,9 @@ func getRelays(clientNumber int) string {
 // getNumberedClientConfig is getClientConfig with the relays of getRelays.
 func getNumberedClientConfig(addresses []string, clientNumber int) ringkv.Config {
 	config := getClientConfig(addresses)
+	if os.Getenv(rackVariable) != "" {
+		config.Rack = formatRack(clientNumber % 3)
+	}
 	if relays := getRelays(clientNumber); relays != "" {
 		config.Addresses, config.Relays = nil, strings.Split(relays, ",")
 	}

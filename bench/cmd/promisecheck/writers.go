@@ -26,6 +26,7 @@ type workload struct {
 	*cluster
 	writers, readers  sync.WaitGroup
 	lastValueID       atomic.Uint64
+	valueBytes        atomic.Int64
 	transientKeyCount int
 	allKeys           []string
 	clients           []*ringkv.Client
@@ -88,7 +89,12 @@ func (o *owner) beginWriteFrom(template write, size int) (*write, []byte) {
 	var value []byte
 	if w.Kind == kindPut || w.Kind == kindRelease {
 		w.ValueID = o.lastValueID.Add(1)
-		value = encodeValue(w.ValueID, size)
+		if o.hasEditedValues {
+			value = encodeEditedValue(w.Key, w.ValueID)
+		} else {
+			value = encodeValue(w.ValueID, size)
+		}
+		o.valueBytes.Add(int64(len(value)))
 	}
 	w.Start = o.history.getTime()
 	if o.onBeginWrite != nil {

@@ -2,6 +2,8 @@
 // It writes and reads until SIGTERM, and exits with 1 if a call has failed or an answer was wrong.
 //
 // Usage: upgrade NAME ADDRESSES AGENT_SOCKET_PATH [SOCKET_PATH...]
+//
+// Without a socket path, it only checks the edited values that the cluster has.
 package main
 
 import (
@@ -205,8 +207,17 @@ func main() {
 	l := &load{name: os.Args[1]}
 	log.SetPrefix(l.name + " ")
 	var err error
-	l.client, err = ringkv.Connect(ctx, ringkv.Config{Addresses: strings.Split(os.Args[2], ",")})
+	config := ringkv.Config{Addresses: strings.Split(os.Args[2], ",")}
+	l.client, err = ringkv.Connect(ctx, config)
 	requireNoError(err)
+	if len(os.Args) == 3 {
+		reader := editReader{}
+		requireNoError(reader.checkScan(ctx, l.client))
+		if len(reader) < 2*editedKeyCount {
+			log.Fatalf("the cluster has %d edited keys, expected at least %d", len(reader), 2*editedKeyCount)
+		}
+		return
+	}
 	l.writer, err = l.client.OpenWriter(ctx, l.name, ringkv.WithLease(lease))
 	requireNoError(err)
 	_, err = l.writer.Put(ctx, l.name+"/presence", nil, ringkv.Ephemeral())
@@ -224,8 +235,10 @@ func main() {
 		hostName := "host-" + strconv.Itoa(index)
 		l.repeatStep(ctx, hostName, time.Millisecond, connectHost(l.name+"-"+hostName, socketPath))
 	}
+	finishEdits := l.startEdits(ctx, config, os.Args[3:])
 	l.steps.Wait()
 	stop()
+	requireNoError(finishEdits())
 	requireNoError(l.client.Close())
 	if count := l.failureCount.Load(); count > 0 {
 		log.Fatalf("%d steps failed", count)

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # Upgrades a cluster from OLD_COMMIT to the working tree, one node at a time, under load from the Go client,
-# the agent and the C library of OLD_COMMIT. Those of the working tree join after the last node.
+# the agent and the C library of OLD_COMMIT. Those of the working tree join after the last node, and each node restarts again.
 # Any failed call or wrong answer fails it. It uses the ports from 17001 on loopback.
 # Usage: run.sh OLD_COMMIT [NODE_COUNT [SIGNAL]]
 set -euo pipefail
 cd "$(dirname "$0")"
-client_source=$PWD/main.go
+client_sources=("$PWD"/*.go)
 cd ../../../..
 old_commit=$1 node_count=${2:-5} signal=${3:-TERM}
 directory=$(mktemp -d)
@@ -16,7 +16,7 @@ build_release() (
   cd "$1"
   output="$directory/$2"
   go build -trimpath -o "$output/" ./cmd/ringkv
-  go build -trimpath -o "$output/upgrade" "$client_source"
+  go build -trimpath -o "$output/upgrade" "${client_sources[@]}"
   go build -trimpath -buildmode=c-shared -o "$output/libringkv.so" ./libringkv
   c++ -std=c++17 -pthread -Ilibringkv -o "$output/library_host" "$(find . -path '*/library_host/host.cc' -print -quit)" -L"$output" -lringkv -Wl,-rpath,"$output"
 )
@@ -27,6 +27,15 @@ list_addresses() { seq -s, -f '127.0.0.1:%g' "$1" $(($1 + $2 - 1)); }
 start_node() {
   "$directory/$1/ringkv" node --data-dir "$directory/node-$2" --listen "127.0.0.1:$2" --join "$3" 2>>"$directory/node-$2.log" &
   node_ids[$2]=$!
+}
+
+# restart_node PORT replaces a node by one of the working tree.
+restart_node() {
+  echo "$(date +%T) restarting 127.0.0.1:$1"
+  kill -"$signal" "${node_ids[$1]}"
+  wait "${node_ids[$1]}" || [ "$signal" != TERM ]
+  start_node new "$1" "$addresses"
+  run_command new status --wait
 }
 
 # start_clients RELEASE
@@ -54,17 +63,14 @@ sleep 4
 run_command old export "$directory/old.backup"
 
 for port in $(shuf <<<"$ports"); do
-  echo "$(date +%T) upgrading 127.0.0.1:$port"
-  kill -"$signal" "${node_ids[$port]}"
-  wait "${node_ids[$port]}" || [ "$signal" != TERM ]
-  start_node new "$port" "$addresses"
-  run_command new status --wait
+  restart_node "$port"
   run_command old status
   run_command new export "$directory/$port.backup"
   sleep 4
 done
 start_clients new
 sleep 10
+for port in $ports; do restart_node "$port"; done
 run_command old export "$directory/new.backup"
 
 kill "${client_ids[@]}"
@@ -75,5 +81,10 @@ run_command new verify
 addresses=$(list_addresses 17101 3)
 for port in 17101 17102 17103; do start_node new "$port" "$addresses"; done
 run_command new init --timeout 60s
-for backup in "$directory"/*.backup; do run_command new import --force "$backup"; done
+for backup in "$directory"/*.backup; do
+  run_command new import --force "$backup"
+  # The scan must reflect the import, which another client wrote.
+  sleep 1
+  "$directory/new/upgrade" imported "$addresses"
+done
 echo "no call failed"
