@@ -14,7 +14,7 @@ it competes with a local one. A local voter is then left at about 34 ms, and the
 
 | option | why not |
 |---|---|
-| Only views prefer the rack | Writes and plain reads carry most of a zone server's bytes. Local origins do give a node exchanges with four neighbors instead of two, which is measured below |
+| Only views prefer the rack | The values of writes alone are 30% of a client's bytes in `helmsgate-small`. Local origins do give a node exchanges with four neighbors instead of two, which is measured below |
 | Never leave the rack | A slow voter would delay a third of the clients for as long as it is slow |
 | Find the rack by round trips | Zones are under 1 ms apart, which is less than the noise of a busy node |
 | A field in `ringkv_config` | It would change the C library's ABI, so there is `ringkv_connect_in_rack` |

@@ -63,7 +63,7 @@ A cell has the median and the highest of 9 seeds, for the visible p99 of the wor
 
 ## What failed
 
-- **The code did not shrink.** I expected 600 lines fewer, and the client has about 490 more. The shared rule saved about 100. Accessors, the two interfaces,
-  their adapters and the headers of 14 small files cost the rest, and every large part of the monitor turned out to be defended by a test.
-- One percentile for all reads hedged about a third of the reads in a rack 80 ms from the others. A read takes 0.3 ms there, or 80 with a barrier, and the
+- **The code did not shrink.** I expected 600 lines fewer, and the client has about 490 more. Accessors, the two interfaces, their adapters
+  and the headers of 14 small files cost more than the shared rule saved, and every large part of the monitor turned out to be defended by a test.
+- One percentile for all reads hedged most slow reads in a rack 80 ms from the others. A read takes 0.3 ms there, or 80 with a barrier, and the
   estimator falls fast after samples under a quarter of it. Reads with a barrier now have an estimate of their own: 21 hedges in 3,000 reads, against 1,894.

@@ -30,5 +30,5 @@ Lag needs no rule. It is computed from the clock when an item is read, and a wat
 
 - The wait for a poll counted as a batch's transit time, by which a node sends early. Simulated, it reported 20 ms on a link of 0.3 ms, and each report would have moved the
   delivery earlier. A parked batch now counts as arriving after the last transit that was really measured, but not before the previous poll.
-- In the first version every batch sent the queued writes. The workload has three cold reads in a tick, so a client still sent 0.8 packets for each write.
+- In the first version every batch sent the queued writes. The workload has three cold reads in a tick, so a client still sent four times in each.
   Reads now overtake those writes, and a polled client writes to its views' sources. Together, on a busy machine: 129 to 116 µs for the client, and 203 to 146 for the nodes.
