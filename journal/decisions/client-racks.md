@@ -19,6 +19,17 @@ it competes with a local one. A local voter is then left at about 34 ms, and the
 | Find the rack by round trips | Zones are under 1 ms apart, which is less than the noise of a busy node |
 | A field in `ringkv_config` | It would change the C library's ABI, so there is `ringkv_connect_in_rack` |
 
+## Results
+
+The runs of [router.md](router.md#the-tail-under-faults), with `--racks 3`. The targets were under 2% of the clients' bytes across racks, and a p99 within 10%. Each of three runs:
+
+| writes/s | bytes that cross, % | visible p99, ms | without racks | nodes' µs a write | without racks |
+|---|---|---|---|---|---|
+| 15,300 | 0.07, 0.09, **2.43** | 3.1, 3.3, 4.2 | 3.3, 3.3, 4.6 | 375 to 379 | 367 to 375 |
+| 76,600 | 0.13, 0.74, 0.87 | **10.9, 13.6, 17.8** | 10.0, 10.2, 10.5 | 49 to 50 | 46 to 49 |
+
+One run missed the share, and the p99 at the higher load missed by a third. Neither was traced. The likely cause of the second is the margin: a write stays with a local voter whose queue it would otherwise avoid.
+
 ## One rack in another region
 
 Simulated, with 6 nodes, of which 2 are 80 ms away, and a client beside each node. Visible p99 in ms:

@@ -61,8 +61,26 @@ A cell has the median and the highest of 9 seeds, for the visible p99 of the wor
 | A link that adds 30 ms | 12.5, 62.6 | 12.4, 15.9 | 12.4, 61.7 |
 | A silent rack | 262, 284 | 216, 258 | **13.4, 17.0** |
 
+On processes: `helmsgate-small` on an idle 32-core machine, 2 CPUs for each node, data in a tmpfs, three alternating runs of 4 s, or 16 s with the faults. The nodes still ran in cycles.
+A cell has the median and the range. The second build also has racks and `Poll`, both unused, and lacks the fix for long links below.
+
+| | three policies | one router |
+|---|---|---|
+| 15,300 writes/s: visible p99, ms | 3.6 (3.1 to 4.1) | 3.3 (3.3 to 4.6) |
+| µs a write: nodes; client | 368 (355 to 403); 452 (432 to 452) | 374 (367 to 375); 446 (423 to 449) |
+| 76,600 writes/s: visible p99 | 14.5 (13.0 to 16.8) | 10.2 (10.0 to 10.5) |
+| µs a write: nodes; client | 57 (50 to 61); 121 (120 to 130) | 49 (46 to 49); 118 (112 to 120) |
+| Worst second of a pause | 6.6 (5.8 to 7.4) | 7.1 (6.0 to 9.5) |
+| Of a kill | 4.6 (3.8 to 4.8) | 4.4 (3.4 to 4.9) |
+| Of a silent rack | 225 (210 to 247) | **9.7** (8.4 to 10.3) |
+
+I did not look for the cause of the gain at 76,600 writes/s.
+
 ## What failed
 
+- The common silence had also covered a client's first streams on long links. Without it, clients 80 ms from the nodes left every source before its first answer, and loaded some keys twice.
+  Until the first batch, a client with several sources now waits 300 ms. The trace also showed a range's lag being compared with one probe, although a healthy stream's lag peaks at two barriers.
+  With nodes 160 ms apart, 4 clients moved up to 62 times in 30 s, and now never. Starting the typical delay from the first batch instead failed the lag tests.
 - **The code did not shrink.** I expected 600 lines fewer, and the client has about 490 more. Accessors, the two interfaces, their adapters
   and the headers of 14 small files cost more than the shared rule saved, and every large part of the monitor turned out to be defended by a test.
 - One percentile for all reads hedged most slow reads in a rack 80 ms from the others. A read takes 0.3 ms there, or 80 with a barrier, and the

@@ -26,6 +26,21 @@ Lag needs no rule. It is computed from the clock when an item is read, and a wat
 | `Poll` calls `SetTick` | A loop that drifts would send a message to every source in every tick |
 | In C, a poll on the game's own thread | No thread of the host runs Go code ([c-library.md](c-library.md)), so `ringkv_poll` waits for the library's thread |
 
+## Results
+
+The runs of [router.md](router.md#the-tail-under-faults) at 15,300 writes/s, with a tick of 33 ms. Medians and ranges of three. The client's time is that of the library and the runtime, with the wake-ups of the game loop.
+
+| | client, µs a write | nodes, µs a write | visible p50 / p99, ms |
+|---|---|---|---|
+| No tick | 446 (423 to 449) | 374 | 1.0 / 3.3 |
+| `SetTick` | 217 (216 to 229) | 311 | 17 / 34 |
+| And `Poll` | **136** (125 to 138) | 157 | 40 / 68 |
+| The same with no cold read and no new watch | 78 (75 to 80) | 122 | 44 / 96 |
+
+**The target of 60 is missed.** The workload makes 0.4 blocking calls for each write, which cost 58 µs: each needs a send and two wake-ups of its own, and the floor has none.
+The rest is spread thinly. In a profile on a busy machine, encoding values, applying deliveries, handling replies and sending took 10 to 13 µs each.
+Without blocking calls a write waits for two polls, so its p99 is three ticks. The C library's CPU time was not measured.
+
 ## What failed
 
 - The wait for a poll counted as a batch's transit time, by which a node sends early. Simulated, it reported 20 ms on a link of 0.3 ms, and each report would have moved the

@@ -15,6 +15,8 @@ const (
 	delayHalfLife = 8 * time.Second
 	// A sample counts as at most maxSampleFactor times the average that it joins, so that one stall is soon forgotten.
 	maxSampleFactor = 4
+	// firstBatchTimeout applies while none of several sources has ever sent a batch, since the nodes may be far away.
+	firstBatchTimeout = 300 * time.Millisecond
 	// typicalSampleCount is the length, in intervals, of the moving average over all sources.
 	typicalSampleCount = 64
 )
@@ -27,7 +29,20 @@ func (r *Router) getDelay(measured *node, now time.Duration) time.Duration {
 // getTimeout returns the lateness past which a source is clearly slower than next. The silence of the
 // client's other sources excuses nothing, since they may all be in one rack that has failed.
 func (r *Router) getTimeout(next *voter, now time.Duration) time.Duration {
-	return latency.GetClearlySlower(r.getDelay(next.node, now))
+	timeout := latency.GetClearlySlower(r.getDelay(next.node, now))
+	if !r.hasReceivedBatch && r.countSources() > 1 {
+		return max(timeout, firstBatchTimeout)
+	}
+	return timeout
+}
+
+func (r *Router) countSources() (count int) {
+	for _, known := range r.nodes {
+		if known.streamCount > 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // sampleDelays ends the interval, if that is due.

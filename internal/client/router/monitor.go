@@ -148,7 +148,9 @@ func (r *Router) checkBarrier(current *Range, serving *voter, now time.Duration)
 		}
 		if timeout := r.getTimeout(next, now); r.hasPassed(getDueTime()+timeout, now) {
 			r.moveAfterProbe(current, next, func(lag, probeTime time.Duration) bool {
-				isBetter := latency.IsClearlySlower(lag, probeTime) ||
+				// A stream's lag peaks at up to two barriers: beside a probe of 240 ms, a healthy
+				// source reaches 480 ms. The allowance for that is bounded, to keep the lag under 1 s.
+				isBetter := latency.IsClearlySlower(lag, probeTime+min(probeTime, r.config.StaleAfter/2)) ||
 					r.session.HasReportedItself(serving.id) && !latency.IsClearlySlower(probeTime, r.config.StaleAfter)
 				return isBetter && r.loop.Now()-timeout >= getDueTime()
 			})

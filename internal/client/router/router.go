@@ -73,6 +73,7 @@ type Router struct {
 	rebalanceTime             time.Duration
 	// typicalDelay is a long moving average over all sources, as of sampleTime.
 	typicalDelay, sampleTime time.Duration
+	hasReceivedBatch         bool
 	// bestLoadRate is the highest sample of any load, in bytes per second, less what leaveSlowSource has taken.
 	bestLoadRate float64
 }

@@ -145,6 +145,7 @@ func (r *Router) RecordBatch(id ring.NodeID, batch *wire.FeedBatch, readTime, no
 	// A batch that only ends a stream has no time.
 	if batch.SentTime != 0 && sender.streamCount > 0 {
 		sender.peakDelay = max(sender.peakDelay, arrivalTime-batch.SentTime, arrivalTime-sender.deadline, 1)
+		r.hasReceivedBatch = true
 	}
 	if sender.deadline = now + batch.NextBatchDelay; sender.servedCount > 0 {
 		r.deadlineTask.RunAt(sender.deadline + r.config.SilenceMargin)

@@ -143,3 +143,25 @@ func TestRackInAnotherRegionDelaysOnlyItsOwnClientsUntilANearVoterFails(t *testi
 	require.InDelta(t, 2*roundTrip, affectedP99, float64(roundTrip))
 	require.Less(t, otherP99, 5*millisecond)
 }
+
+// The lag then often passes the limit from which other voters are probed, and is the same at all of them.
+func TestViewsKeepTheirSourcesWhenAllLinksAreLong(t *testing.T) {
+	t.Parallel()
+	for _, oneWay := range []time.Duration{40 * millisecond, 80 * millisecond} {
+		for _, writesPerSecond := range []int{1, 200} {
+			r := startLatencyRun(t, latencySettings{
+				nodeCount: 6, clientCount: 4, watchedClientCount: 2, keysPerClient: 20, valueBytes: 20, writesPerSecond: writesPerSecond,
+				getDistance: func(from, to string) time.Duration {
+					if from[0] == 'c' || to[0] == 'c' {
+						return oneWay
+					}
+					return 80 * millisecond
+				},
+			})
+			r.advanceTime(30 * time.Second)
+			for _, reader := range r.readers {
+				require.Zero(t, reader.GetStats().SourceChanges, "clients %v away, %d writes/s", oneWay, writesPerSecond)
+			}
+		}
+	}
+}

@@ -190,8 +190,7 @@ func TestAnUnreachableRangeDelaysNoOtherRangeOfAPrefix(t *testing.T) {
 }
 
 func TestARemoteSiteFetchesOnceServesWhileCutOffAndCatchesUp(t *testing.T) {
-	runWithRelays(t, 1, relay.Config{}, func(r *relayRun) {
-		const outage = 30 * time.Second
+	checkRemoteSite(t, func(r *relayRun) {
 		// The nodes and their owner are 40 ms from the relay and its clients, in each direction.
 		mainSite := append(r.listAddresses(), r.owner.address)
 		r.Config.GetDistance = func(from, to string) time.Duration {
@@ -200,6 +199,21 @@ func TestARemoteSiteFetchesOnceServesWhileCutOffAndCatchesUp(t *testing.T) {
 			}
 			return 40 * millisecond
 		}
+	})
+}
+
+func TestARemoteSiteFetchesOnceFromNodesThatAreFarFromEachOther(t *testing.T) {
+	checkRemoteSite(t, func(r *relayRun) {
+		for _, m := range r.machines {
+			m.process.Hardware.LinkDelay = simnet.Delay{Minimum: 40 * millisecond, Maximum: 40 * millisecond}
+		}
+	})
+}
+
+func checkRemoteSite(t *testing.T, setDistances func(*relayRun)) {
+	runWithRelays(t, 1, relay.Config{}, func(r *relayRun) {
+		const outage = 30 * time.Second
+		setDistances(r)
 		keys := formatKeys("key/", 300)
 		r.saveKeys(keys, []byte("before"))
 		r.advanceTime(5 * time.Second)
