@@ -98,3 +98,21 @@ The profile of three one-core nodes is flat: socket writes 14%, reads 5%, the st
 So the header explains at most a third of the 4% that [0.5 had added](../measurements/cost-of-contracts.md). The faster cleaner is the next suspect, and was not timed by itself.
 
 ## Against 0.4 and Valkey
+
+`helmsgate-small --data-share 0.01 --duration 5 --warmup 1 --no-faults`, each server on 2 CPUs of its own, three alternating rounds on an idle 32-vCPU machine, all with the generator's fix.
+Each cell has every run's visible p50 / p99 in ms, and then their server CPU for a write in µs. A star marks 10 to 12% of steal time. No run had a violation or a failed write.
+
+| writes/s | `0803e20e`'s node | `0b590d3` | Valkey, with 1 and 2 primaries |
+|---|---|---|---|
+| 15,300 | 1.8 / 6.1, 1.8 / 4.4, 1.7 / 4.5; 320, 327, 318 | 1.8 / 3.5, 2.0 / 6.7, 1.8 / 4.5; 292, 311, 299 | 4.0 / 7.3, 3.6 / 6.9, 3.4 / 7.0; 168, 164, 160 |
+| 76,600 | 4.5 / 10.8, 4.9 / 10.8, 4.1 / 8.8; 73, 75, 74 | 6.4 / 12.2, 7.3 / 13.7, 6.5 / 12.2; 51, 60, 50 | 10.8 / 23.4*, 7.6 / 13.9, 7.0 / 13.1; 75, 75, 73 |
+| The same with the cleaner's former bursts | 7.6 / 26.9*, 4.8 / 12.1, 4.2 / 10.6; 73, 75, 74 | | |
+| `peak-kill`, 50,000, one run: p99 in the fault; outside it; CPU | 17.8; 29.8; 107 | 15.4; 27.8; 91 | |
+| 3 nodes of one core, 92,000, one run: p99; CPU | 2,802; 32 | 1,278; 30 | |
+| The same, 100,000 | 1,012; 28 | | |
+| The same, `edits.json`, 138,000 | 3,097; 20, saving 135,000 | | |
+
+The cleaner used to start all eight steps at 70 MB of excess garbage. It now takes up to 128 MiB for each step while the disk has ample space, which gained 1.3 and 1.8 ms in the two quiet pairs. It may leave up to 1 GiB more garbage there.
+
+**The aims are missed.** The p99 is 0.64 and 0.78 of Valkey's in the median runs, not half, and three cores do not hold 100,000 writes/s. The CPU time at 76,600 writes/s equals Valkey's, and is 45% above that of 0.4.
+At 15,300 writes/s nothing improved, and a write costs 7% more than in 0.4. Half of the remaining tail is the shared disk. Shared CPUs were not measured.
