@@ -145,6 +145,23 @@ func TestRestoreOfEverythingEqualsThePoint(t *testing.T) {
 	cluster.waitForContents(expected)
 }
 
+// The restore opens both names itself, which must not count as a live process.
+func TestRestoreReturnsKeysThatMovedBetweenZones(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, "")
+	history := newScriptedArchive(t, cluster.getStatus().ClusterID)
+	history.publishCut(newArchiveEntry("alice", "zone-1", "old"), newArchiveEntry("bob", "zone-2", "old"), newArchiveEntry("carol", "zone-2", "old"))
+	for name, values := range map[string]map[string]string{"zone-1": {"bob": "new"}, "zone-2": {"alice": "new", "carol": "new"}} {
+		zone := cluster.openWriter(name)
+		putValues(t, zone, values)
+		require.NoError(t, zone.Close())
+	}
+	cluster.waitForContents(map[string][2]string{"alice": {"zone-2", "new"}, "bob": {"zone-1", "new"}, "carol": {"zone-2", "new"}})
+
+	cluster.run("restore", history.url, "--time", "latest").requireSuccess()
+	cluster.waitForContents(map[string][2]string{"alice": {"zone-1", "old"}, "bob": {"zone-2", "old"}, "carol": {"zone-2", "old"}})
+}
+
 func decodeChanges(t *testing.T, output string) (changes []changeJSON) {
 	for line := range strings.Lines(output) {
 		changes = append(changes, decodeJSON[changeJSON](t, line))

@@ -10,14 +10,19 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// ownerTimeout bounds a listing of the adoptions, and a read of the epochs of owners.
-const ownerTimeout = 30 * time.Second
+const (
+	// ownerTimeout bounds a listing of the adoptions, and a read of the epochs of owners.
+	ownerTimeout          = 30 * time.Second
+	epochCheckTimeout     = 3 * time.Second
+	maxEpochCheckAttempts = int(ownerTimeout / epochCheckTimeout)
+)
 
 // reloadAdoptions makes the next call of d.getAdoptions ask the controller.
 func (d *clusterDestination) reloadAdoptions() {
@@ -75,7 +80,7 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 	}
 	owners, states, err := d.findDisplacedOwners(ctx, entries)
 	if err == nil {
-		err = d.checkLiveWriters(ctx, owners, nil)
+		err = d.checkDisplacedOwners(ctx, owners)
 	}
 	if err != nil {
 		return err
@@ -102,7 +107,7 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 		return nil
 	})
 	if err == nil {
-		if err = errors.Join(d.checkLiveWriters(ctx, owners, nil), d.checkNewAdoptions(ctx, owners, adoptions)); err != nil {
+		if err = errors.Join(d.checkDisplacedOwners(ctx, owners), d.checkNewAdoptions(ctx, owners, adoptions)); err != nil {
 			err = fmt.Errorf("%w; it started during the import, and must acquire its keys again", err)
 		}
 	}
@@ -123,6 +128,42 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 		return nil
 	})
 	return errors.Join(err, finishError)
+}
+
+// checkDisplacedOwners returns an error if another process holds one of owners. The nodes also list the names that
+// this import has opened, such as zone-2 if it both loses and gets a key. Another process would have fenced such a writer.
+func (d *clusterDestination) checkDisplacedOwners(ctx context.Context, owners map[string]bool) error {
+	unopenedNames := map[string]bool{}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentWrites)
+	for name := range owners {
+		getWriter, isOpened := d.writers[name]
+		if !isOpened {
+			unopenedNames[name] = true
+			continue
+		}
+		group.Go(func() error {
+			writer, err := getWriter()
+			if err != nil {
+				return err
+			}
+			return checkEpoch(ctx, writer)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return d.checkLiveWriters(ctx, unopenedNames, nil)
+}
+
+// checkEpoch repeats Writer.CheckEpoch, which asks one random node, while that node does not answer.
+func checkEpoch(ctx context.Context, writer *ringkv.Writer) (err error) {
+	for range maxEpochCheckAttempts {
+		if err = runWithTimeout(ctx, epochCheckTimeout, writer.CheckEpoch); err == nil || errors.Is(err, ringkv.ErrFenced) {
+			break
+		}
+	}
+	return err
 }
 
 // displacedState is the generation of a key, and a digest of its value, when its owner was checked.
