@@ -161,4 +161,5 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [many-machines.md](measurements/many-machines.md) | A comparison with Valkey on separate machines | |
 | [full-size.md](measurements/full-size.md) | 200 million keys, and 1,000 machines | |
 | [recovery-check.md](measurements/recovery-check.md) | `recover`, `resume` and `import` under load, against their contract | |
+| [archive-check.md](measurements/archive-check.md) | Consumers, cuts under partitions, the runbooks and the loss of the primary, against the manual | |
 | [inbox-check.md](measurements/inbox-check.md) | Gifts, trades, names, counters and pages under faults, against the manual | |

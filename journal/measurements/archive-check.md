@@ -21,7 +21,7 @@ Each scenario had a network namespace of its own, on one shared machine with 32 
 
 - **"Undo a bad release" failed after its first writes** if a key had moved between zones. It is [fixed](../bugs/backup/restore-counts-itself-as-live-writer.md).
 - **A zone cannot create a key again with a plain put for an hour after a restore has deleted it.** An order number that was rolled back meets this at once. It follows the ownership contract, but the archive's manual was silent. It now says so.
-- A cursor with another `--prefix` is accepted, although the manual calls it invalid. The consumer then lacks the earlier keys of the new prefix. This is unchanged.
+- A cursor with another `--prefix` is accepted, and the consumer then lacks the earlier keys of the new prefix. The manual called it invalid, and now says that it is not refused.
 - A missing manifest of the newest cut cannot be told from an archive that ends one cut earlier. `restore` prints the point that it uses.
 
 ## Not checked
