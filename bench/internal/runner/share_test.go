@@ -23,7 +23,7 @@ import (
 func TestTwoLoadProcessesMergeIntoOneRun(t *testing.T) {
 	t.Parallel()
 	const processCount = 2
-	cluster, err := ringkv.Attach(t.Context(), target.Config{Binary: binaryPath}, ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses())
+	cluster, err := ringkv.Attach(t.Context(), target.Config{Binary: binaryPath, Workload: &workload.Workload{}}, ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses())
 	require.NoError(t, err)
 	server, err := coordinator.Listen("127.0.0.1:0", processCount)
 	require.NoError(t, err)
