@@ -9,7 +9,7 @@ Each scenario had a network namespace of its own, on one shared machine with 32 
 |---|---|---|
 | A consumer that resumes from its cursor misses nothing | For 5 minutes on each store: puts, deletes, TTLs of 20 ms to 3 s, releases and acquisitions. Five consumers (two whole, two partitions, one prefix) were killed at random, also inside batches, and stayed away for up to 14 s. A worker was killed every 40 s, and 3 of 4 nodes every 70 s | After 2,046 runs of `changes`, the values and owners of every table equaled an imported `export`. One consumer fell behind the retention twice, was told so, and started again |
 | The size is bounded | The same runs. The directory had `--interval 5ms --retention 60s --thin-after 5s`, and MinIO `--retention 20s --thin-after 5s` | After the first minute, 4.2 to 7.0 MB and 0.9 to 2.8 MB, with no trend |
-| A cut has whole commits, and all that their writers had read | 24 players pay each other in a ring, on 6 nodes with `--interval 10ms`. The zones are a Go client and an agent, each direct and through relays. nftables isolated 1 to 3 nodes, single links, one direction, a worker, or a relay and a client, for 0.3 to 4 s. Some partitions came with a restart | In 53 partitions, all 4,019 cuts with changes conserved gold and had whole commits, and the last equaled the cluster |
+| A cut has whole commits, and all that their writers had read | 24 players pay each other in a ring, on 6 nodes with `--interval 10ms`. The zones are a Go client and an agent, each direct and through relays. nftables isolated 1 to 3 nodes, single links, one direction, a worker, or a relay and a client, for 0.3 to 4 s. Some partitions came with a restart | In three runs, one of them on MinIO, there were 170 partitions, of which 164 dropped packets. All 14,044 cuts with changes conserved gold and had whole commits, and the last of each run equaled the cluster. The longest gap between two cuts was 7.2 s |
 | The loss of the primary costs 1 s at the median and 2 s at worst | A proxy added 100 ms to each round trip to MinIO. Three nodes and two workers were killed together, under about 1,000 writes a second at most | In 104 kills, the newest archived write was 0.15 to 0.71 s older than the kill, and 0.44 s at the median |
 | No write waits for the bucket | MinIO was paused for 8 s | None of 12,920 writes failed, and the archive then equaled the cluster |
 | The three runbooks work, and a restore equals its point | 5,000 keys, among them TTLs, an empty and a 4 MiB value, released and moved keys. Also `--dry-run`, a restore of a restore, and an interrupted one into a new cluster | One fault, below. With its fix, all were equal on both stores |
