@@ -252,7 +252,7 @@ func (f fixture) testPkgConfig(t *testing.T) {
 // compileTable returns the path of testdata/table.cc, built with the library's C++ part and flags.
 func (f fixture) compileTable(t *testing.T, flags ...string) string {
 	path := filepath.Join(t.TempDir(), "table")
-	arguments := append([]string{"c++", "-std=c++17", "-I" + sourceDirectory, "-o", path, "testdata/table.cc"}, flags...)
+	arguments := append([]string{"c++", "-std=c++17", "-I" + sourceDirectory, "-Wl,--wrap=pthread_mutex_unlock", "-o", path, "testdata/table.cc"}, flags...)
 	for _, name := range []string{"table.cc", "reader.cc", "reclaimer.cc", "future.cc", "queue.cc"} {
 		arguments = append(arguments, sourceDirectory+name)
 	}

@@ -2,6 +2,7 @@
 #include <sys/wait.h>
 
 #include <array>
+#include <functional>
 #include <random>
 #include <set>
 #include <thread>
@@ -361,10 +362,24 @@ size_t count_listed_records(bridge_table *table) {
     return listed_count;
 }
 
-// Prints the most records that one insertion moves to new arrays, and the most keys that one step of the first take lists.
-// It then checks that a take returns each key once, although all have changed in the middle of those steps.
+constexpr size_t kLargeKeyCount = 100'000;
+// after_unlock runs after each unlock of observed_mutex.
+pthread_mutex_t *observed_mutex = nullptr;
+std::function<void()> after_unlock;
+
+void take_all_changes(ringkv_view &view, size_t expected_count) {
+    publish_watermarks(view.table.get());
+    ringkv_reader *reader;
+    CHECK(ringkv_open_reader(&view, &reader) == RINGKV_OK);
+    const ringkv_item *changes;
+    size_t count;
+    CHECK(ringkv_take_changes(reader, &changes, &count) == RINGKV_OK);
+    CHECK(count == expected_count);
+    ringkv_close_reader(reader);
+}
+
+// Prints the most records that one insertion moves to new arrays, and the most keys that the first take lists while it holds write_mutex.
 void print_largest_steps() {
-    constexpr size_t kLargeKeyCount = 100'000;
     bridge_table *table = bridge_create_table(1 << 30);
     ringkv_view view{0, table->self};
     size_t max_moved_count = 0, max_listed_count = 0;
@@ -379,29 +394,45 @@ void print_largest_steps() {
         }
         max_moved_count = std::max(max_moved_count, moved_count);
     }
-    for (size_t previous_count = 0; previous_count < kLargeKeyCount / 4;) {
-        table->track_next_shard();
+    size_t previous_count = 0;
+    observed_mutex = table->write_mutex.native_handle();
+    after_unlock = [&] {
         const size_t listed_count = count_listed_records(table);
         max_listed_count = std::max(max_listed_count, listed_count - std::exchange(previous_count, listed_count));
-    }
-    for (size_t index = 0; index < kLargeKeyCount; index++) set_item(table, get_key(index), 2, 1);
-    publish_watermarks(table);
-    ringkv_reader *reader;
-    CHECK(ringkv_open_reader(&view, &reader) == RINGKV_OK);
-    const ringkv_item *changes;
-    size_t count;
-    CHECK(ringkv_take_changes(reader, &changes, &count) == RINGKV_OK);
-    CHECK(count == kLargeKeyCount && count_listed_records(table) == kLargeKeyCount);
-    ringkv_close_reader(reader);
+    };
+    take_all_changes(view, kLargeKeyCount);
+    observed_mutex = nullptr;
+    CHECK(previous_count == kLargeKeyCount);
     bridge_close_table(table);
     printf("%zu %zu\n", max_moved_count, max_listed_count);
 }
 
+// A take returns each key once, although all have changed between the steps that list them.
+void test_changes_between_listing_steps() {
+    bridge_table *table = bridge_create_table(1 << 30);
+    ringkv_view view{0, table->self};
+    for (size_t index = 0; index < kLargeKeyCount; index++) set_item(table, get_key(index), 1, 1);
+    for (size_t listed_count = 0; listed_count < kLargeKeyCount / 4;) listed_count += table->track_next_shard();
+    for (size_t index = 0; index < kLargeKeyCount; index++) set_item(table, get_key(index), 2, 1);
+    take_all_changes(view, kLargeKeyCount);
+    CHECK(count_listed_records(table) == kLargeKeyCount);
+    bridge_close_table(table);
+}
+
 }  // namespace
+
+// The linker's option --wrap=pthread_mutex_unlock defines these names.
+extern "C" int __real_pthread_mutex_unlock(pthread_mutex_t *mutex);
+extern "C" int __wrap_pthread_mutex_unlock(pthread_mutex_t *mutex) {
+    const int result = __real_pthread_mutex_unlock(mutex);
+    if (mutex == observed_mutex) after_unlock();
+    return result;
+}
 
 int main(int argument_count, char **arguments) {
     if (argument_count > 1 && std::string_view(arguments[1]) == "largest-steps") {
         print_largest_steps();
+        test_changes_between_listing_steps();
         return 0;
     }
     if (argument_count > 1) {
