@@ -50,3 +50,41 @@ Of 545 overload seeds from 1000, 9 fail, and each of them passes on 0.4. The oth
 
 Of the 96 tests in 0.4's known issues, 26 are still listed, and 9 pass under their names. The other 61 have a passing successor, a stated limit or an upgrade step, or need a release before 0.4.
 Each new test was read, and none asserts nothing.
+
+# Second review: the changes since `06ac14c5`
+
+Another model that wrote none of the code read the diff of every changed or deleted test, of the simulator's checks and of promisecheck, up to `daef9aeb`. Tests in new files were read only where they replace an old one.
+
+## Weaker, and restored
+
+| test | what was lost | now |
+|---|---|---|
+| `TestCrossedForcedAcquisitionsDoNotWaitForEachOther` | One of the two calls could end with `ErrOutcomeUnknown`. The manual's sentence that allows it is as new as that change. The old assertion fails in 0 of 200 seeds on 0.4, in 10 at `06ac14c5`, and in 18 now: a regression, which 5 seeds had missed | The old assertion is an expected failure, `TestCrossedForcedAcquisitionsBothSucceed`, and a known issue. The looser test stays as a bound. The cause is not traced |
+| `TestLargeTableGrowsAndIsListedInSteps` | It called one step itself, so it passed with a take that holds the lock across all steps: 431 keys | It counts at each real unlock, without a second thread. That defect gives 100,000 keys, and fails it |
+| `TestOnlyScansOfTheSharedWriterTakeASlot`, `TestScanThatFailsAfterSomeKeysIsNoSuccess` | Their successors tested the limiter and the cursor, but not the command that joins them | Both run `RKV.OWNED`. A slot for every writer fails the first, and a deferred error that counts as a success the second |
+| `TestFetchedItemIsInvalidatedUnlessTheViewHasItsVersion` | The simulation that replaced it fetches only unwatched keys, and passed without the comparison of versions | Restored, and that defect fails it |
+
+## Weaker by a stated contract
+
+| change | remark |
+|---|---|
+| 300,000 keys with one deadline expire in 4 s, not 2 s | The known issue ended by a stated rate, not by a fix. Simulated: 1.0, 1.9 and 2.8 s for 100,000, 200,000 and 300,000 keys |
+| The first hold of a demoted node is 21 s, not 30 s | Health within 30 s requires it. The tolerances are no wider |
+| The second archiver stops with the faults | Real workers exclude each other by a lease, and the simulator's have none. Both run during all faults, and every cut is checked. Progress beside a second coordinator is not promised |
+| An export waits for an undecided commit, and pauses none | The pause is deleted, and its two planted defects have successors. `archive-waits-for-no-pending-record` is caught at seed 63 |
+| No cycles in the event loop; `export -`; `KEEPTTL`, `EXPIRE` and `INCR` | The mechanism is deleted, or the refused input is now a feature |
+
+## As strict
+
+- `rollBackDuringRemoval` resets one connection, so that the rollback stays hidden. That keeps its premise, and its assertions are unchanged. The same holds for the purge test and `TestCutIsLostWithItsOnlyCopyOfAValue`.
+- The remote site's test runs in both topologies with the same assertions, and passes.
+- `TestDeniedTakeoverHasNoEffect` compares the name and epoch of the record's writer. Each refused command would have changed one of them.
+- `TestSaturatedLinksOfEqualNodesDemoteNoNode` runs 7 seeds instead of up to 100. All of those 100 pass every overload check. Seed 1099 remains as a known issue.
+- The agent's six former known issues and the spares of a full index pass with assertions as strict. `TestCachedWideReadOfAFullCacheStaysWithinTheLimit` now simulates the budget, and allows one minimal reply above the limit.
+- The agent's tests fail without the invalidations before a reply, and without those of an unwatched key.
+- `TestWriteOfClosedConnectionIsRefused` requires an earlier write to be no obstacle only on a Unix socket. By its author's account, which was not checked, its old TCP case ran without the history of TCP closes.
+- promisecheck has only additions.
+
+## Not covered
+
+The tests of package `agent` pass if a tracked `TTL` omits `HandleClusterRead`. About 40 deleted tests of the agent's replaced types were mapped to successors mostly by their names and their author's list, and only 6 defects were planted there.
