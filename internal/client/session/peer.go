@@ -211,6 +211,14 @@ func (p *peer) startBackoff() {
 	p.failureCount++
 }
 
+// resetBackoff discards the count of failures, and ends a backoff at once.
+func (p *peer) resetBackoff() {
+	if p.failureCount = 0; p.backoffTimer != nil {
+		stopTimer(&p.backoffTimer)
+		p.endBackoff()
+	}
+}
+
 func (p *peer) endBackoff() {
 	p.redial()
 	if p.hasDroppedMessage {

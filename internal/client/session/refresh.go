@@ -82,6 +82,10 @@ func (s *Session) adoptRing(current *ring.Ring) {
 			s.removePeer(target)
 		case target.connection != nil && target.address != node.Address && (target.isSilent || !target.isEstablished):
 			target.disconnect(fmt.Errorf("node %d has moved to %s", node.ID, node.Address))
+			target.resetBackoff()
+		case target.backoffTimer != nil && target.address != node.Address:
+			// Failures at the old address say nothing about the new one.
+			target.resetBackoff()
 		case target.isEstablished && previous.Incarnation != current.Incarnation && target.announcedVersion < current.Incarnation:
 			// It may be a lost node that still follows the old controller.
 			target.disconnect(fmt.Errorf("node %d has not joined incarnation %d", node.ID, current.Incarnation))

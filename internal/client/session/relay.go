@@ -31,10 +31,7 @@ func (s *Session) SetOnRelayConnected(callback func()) { s.onRelayConnected = ca
 // EndBackoffs reconnects at once. It follows a change of relay, after which earlier failures say nothing about the nodes.
 func (s *Session) EndBackoffs() {
 	for _, target := range s.listPeers() {
-		if target.failureCount = 0; target.backoffTimer != nil {
-			stopTimer(&target.backoffTimer)
-			target.endBackoff()
-		}
+		target.resetBackoff()
 	}
 	if s.ring == nil {
 		s.discovery.stop()

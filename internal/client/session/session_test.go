@@ -257,6 +257,29 @@ func TestSilentNodeIsDialedAtItsNewAddress(t *testing.T) {
 	require.True(t, f.world.RunUntil(100*time.Millisecond, func() bool { return moved.client != nil }))
 }
 
+func TestMovedNodeIsDialedWithoutTheBackoffOfItsOldAddress(t *testing.T) {
+	// At the old address, either another node refuses each dial, or a dial is open.
+	for _, isPaused := range []bool{false, true} {
+		t.Run(fmt.Sprint("isPaused=", isPaused), func(t *testing.T) {
+			f := newFixture(t, getAddress(1))
+			f.runUntil(func() bool { return f.IsConnected(1) })
+			f.nodes[2].id = 3
+			f.Connect(2)
+			f.runUntil(func() bool { return len(f.disconnects) >= 10 })
+			if isPaused {
+				f.nodes[2].Pause()
+				f.world.RunFor(600 * time.Millisecond)
+			}
+			moved := &fakeNode{Process: f.world.StartProcess("moved:7000"), fixture: f, id: 2}
+			moved.Listen(moved)
+			f.ring.Nodes[1].Address = moved.GetAddress()
+			f.ring.Version++
+			f.nodes[1].client.Send(&wire.RingUpdate{Version: f.ring.Version})
+			require.True(t, f.world.RunUntil(50*time.Millisecond, func() bool { return f.IsConnected(2) }))
+		})
+	}
+}
+
 // countingNetwork counts the connections that a session has dialed, and those that it has open.
 type countingNetwork struct {
 	eventloop.Network
