@@ -71,7 +71,7 @@ Another model that wrote none of the code read the diff of every changed or dele
 | 300,000 keys with one deadline expire in 4 s, not 2 s | The known issue ended by a stated rate, not by a fix. Simulated: 1.0, 1.9 and 2.8 s for 100,000, 200,000 and 300,000 keys |
 | The first hold of a demoted node is 21 s, not 30 s | Health within 30 s requires it. The tolerances are no wider |
 | The second archiver stops with the faults | Real workers exclude each other by a lease, and the simulator's have none. Both run during all faults, and every cut is checked. Progress beside a second coordinator is not promised |
-| An export waits for an undecided commit, and pauses none | The pause is deleted, and its two planted defects have successors. `archive-waits-for-no-pending-record` is caught at seed 63 |
+| An export waits for an undecided commit, and pauses none | The pause is deleted, and its two planted defects have successors. `archive-waits-for-no-pending-record` is caught at seed 63, and `archive-ignores-a-broken-cycle` by `TestCutLacksAnIntentWithoutItsNextMember` |
 | No cycles in the event loop; `export -`; `KEEPTTL`, `EXPIRE` and `INCR` | The mechanism is deleted, or the refused input is now a feature |
 
 ## As strict
