@@ -62,3 +62,22 @@ func TestOpenThatTimesOutInItsConfirmationSucceedsAndDelaysItsWrites(t *testing.
 		require.Equal(s.t, wire.WriterLeaseLapsed, event.State)
 	})
 }
+
+func TestClosedNameStaysClosedAfterASuccessfulOpenThatIsNeverConfirmed(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		zone, event := s.startClosedZone()
+		isConfirming := false
+		s.HoldMessages(func(from, _ string, message wire.Message) bool {
+			command, isCommand := message.(*wire.Command)
+			isConfirming = isConfirming || isCommand && command.IsConfirmation
+			return isConfirming && from == zone.address
+		})
+		cancel := zone.openWriter("zone", writer.Options{Lease: testLease}, func() {})
+		s.requireThat("the confirmation", func() bool { return isConfirming && event.IsAlive })
+		cancel(session.ErrUnavailable)
+		require.NotNil(s.t, zone.writer)
+		s.requireThat("the end of its lease", func() bool { return !event.IsAlive })
+		require.Equal(s.t, wire.WriterClosed, event.State)
+		zone.stop(losePower)
+	})
+}

@@ -17,8 +17,8 @@ func (c *cluster) checkConvergence(haveFaultsEnded func() bool) {
 	start := c.Now()
 	c.waitUntil("operator commands", haveFaultsEnded)
 	c.waitUntilHealthy()
-	problem := c.findDivergence()
-	for ; problem != "" && c.err == nil && c.Now()-start <= history.MaxConvergenceTime; problem = c.findDivergence() {
+	problem := c.findDivergenceOrStuckRequest(start)
+	for ; problem != "" && c.err == nil && c.Now()-start <= history.MaxConvergenceTime; problem = c.findDivergenceOrStuckRequest(start) {
 		c.advanceTime(c.settings.node.Replica.ActivePullInterval + (c.Now()-start)/8)
 		c.sampleReplicas(pickElement(c.random, c.settings.keys...))
 	}
@@ -37,11 +37,25 @@ func (c *cluster) checkConvergence(haveFaultsEnded func() bool) {
 	}
 }
 
+// findDivergenceOrStuckRequest is findDivergence, but each client must also reach zero outstanding requests within
+// MaxConvergenceTime of start. They need not do so at the same time, since each repeats the epoch checks of its idle writers.
+func (c *cluster) findDivergenceOrStuckRequest(start time.Duration) string {
+	if problem := c.findDivergence(); problem != "" {
+		return problem
+	}
+	for _, cl := range c.listClients() {
+		isIdle := func() bool { return c.err != nil || cl.dispatcher.GetStats().OutstandingRequests == 0 }
+		if !isIdle() && !c.RunUntil(max(0, start+history.MaxConvergenceTime-c.Now()), isIdle) {
+			return fmt.Sprintf("%s has %d outstanding requests", cl.address, cl.dispatcher.GetStats().OutstandingRequests)
+		}
+	}
+	return c.findDivergence()
+}
+
 // findDivergence describes something that is not yet in its final state, or returns "".
 func (c *cluster) findDivergence() string {
 	for _, cl := range c.listClients() {
-		stats := cl.dispatcher.GetStats()
-		if cl.openCount+cl.readCount > 0 || cl.isOpening || stats.PendingBytes > 0 || stats.OutstandingRequests > 0 {
+		if cl.openCount+cl.readCount > 0 || cl.isOpening || cl.dispatcher.GetStats().PendingBytes > 0 {
 			return fmt.Sprintf("%s has %d open writes or watches and %d open reads; opening a writer: %t", cl.address, cl.openCount, cl.readCount, cl.isOpening)
 		}
 	}
