@@ -249,6 +249,22 @@ func TestFeatureChecks(t *testing.T) {
 			addTestCall(h, callInterrupt, oldServer, oldServer, selectValue(isBroken, 2.0, 9.0))
 			addTestCall(h, callEvent, newServer, oldServer, 5).State = ringkv.WriterClosed
 		}},
+		{"closed state after an open that returned before its timeout", "event-state", func(h *history, isBroken bool) {
+			open := addTestCall(h, callOpen, newServer, newServer, 1)
+			open.Lease, open.Timeout = time.Second, selectValue(isBroken, time.Second/2, time.Second)
+			addTestCall(h, callEvent, oldServer, newServer, 5).State = ringkv.WriterClosed
+		}},
+		{"closed state after an open without a lease that reached its timeout", "event-state", func(h *history, isBroken bool) {
+			open := addTestCall(h, callOpen, newServer, newServer, 1)
+			open.Lease, open.Timeout = selectValue(isBroken, time.Second, 0), time.Second/2
+			addTestCall(h, callEvent, oldServer, newServer, 5).State = ringkv.WriterClosed
+		}},
+		{"closed state after an open that reached its timeout and saved a put", "event-state", func(h *history, isBroken bool) {
+			open := addTestCall(h, callOpen, newServer, newServer, 1)
+			open.Lease, open.Timeout = time.Second, time.Second/2
+			addKeyWrite(h, "asset/1", selectValue(isBroken, oldServer, newServer), kindPut, 2, 1, 1)
+			addTestCall(h, callEvent, oldServer, newServer, 5).State = ringkv.WriterClosed
+		}},
 		{"closed state of a server that still runs", "event-state", func(h *history, isBroken bool) {
 			hosted := session{Name: interfaceLibrary + "-1"}
 			addTestCall(h, callOpen, hosted, oldServer, 1)

@@ -53,6 +53,13 @@ func hasClientExited(h *history, clientName string, deadline time.Duration) bool
 	})
 }
 
+// canLapseUnconfirmed reports whether the lease of open can have ended before the controller had its confirmation.
+// Such an open has returned at its timeout, and its writer has saved no put.
+func canLapseUnconfirmed(h *history, open call) bool {
+	_, hasSaved := h.lastSavedStarts[open.Target]
+	return open.Lease != 0 && open.Timeout != 0 && open.End-open.Start >= open.Timeout && !hasSaved
+}
+
 // checkEventState checks that the State of event has a cause.
 func checkEventState(h *history, event call) {
 	open, isKnown := h.writers.opens[event.Target]
@@ -61,7 +68,7 @@ func checkEventState(h *history, event call) {
 	case ringkv.WriterAlive:
 		isLegal = event.IsAlive
 	case ringkv.WriterClosed:
-		isLegal = !isKnown || h.writers.hasCall(callInterrupt, event.Target, event.End) || canHostHaveClosed(h, open, event.End)
+		isLegal = !isKnown || h.writers.hasCall(callInterrupt, event.Target, event.End) || canHostHaveClosed(h, open, event.End) || canLapseUnconfirmed(h, open)
 	case ringkv.WriterLeaseLapsed:
 		isLegal = !isKnown || open.Lease != 0
 	case ringkv.WriterRecovered:

@@ -148,7 +148,7 @@ func (s *server) finishCall(c call, err error) {
 }
 
 func (s *server) openWriter(name string, lease time.Duration, ifEpoch int, timeout time.Duration) (driverWriter, error) {
-	c := s.beginCall(call{Kind: callOpen, Target: session{Name: name}, Lease: lease, IfEpoch: ifEpoch})
+	c := s.beginCall(call{Kind: callOpen, Target: session{Name: name}, Lease: lease, Timeout: timeout, IfEpoch: ifEpoch})
 	// library_host reports on the writer's connection, which only a leased writer uses for writes.
 	_, isGo := s.driver.(*goDriver)
 	c.ReportsDone = isGo || strings.HasPrefix(s.clientName, interfaceLibrary) && lease == 0

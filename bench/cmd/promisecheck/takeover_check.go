@@ -33,9 +33,9 @@ type call struct {
 	Start, End     time.Duration
 	Outcome        outcome
 	Error          string
-	// Lease and IfEpoch are the options of an open, or 0.
-	Lease   time.Duration
-	IfEpoch int
+	// Lease, Timeout and IfEpoch are the options of an open, or 0.
+	Lease, Timeout time.Duration
+	IfEpoch        int
 	// ReportsDone is set for an open whose interface reports callDone without delay.
 	ReportsDone bool
 	// KeyCount is the number of keys that an adoption yielded.
