@@ -10,7 +10,7 @@ In a stress test, 100 views of 40,000 keys on 1 Gbit/s lagged by 1 to 2.8 s whil
 
 The simulator repeated the halving, with disks of 14 to 22 MiB/s. A write then took 1.5 s at its origin, and each retry waited as long again.
 A transfer kept 32 chunks of 256 KiB that were not durable, and a node receives three. **Votes wait in the same log, behind those 24 MiB.** The pacer limits a rate, starts at 256 MiB/s,
-reacts after 200 ms and has a floor, so it could not bound that queue. The slow disk's 11 s have the same signature: they began with the spares' copies, and with commits of up to 99 ms.
+reacts after 200 ms and has a floor, so it could not bound that queue. The slow disk's 11 s may have the same cause: they began with the spares' copies, and with commits of up to 99 ms.
 
 The rule: a node's paced copies keep only as many chunks in flight as its disk syncs in twice its idle latency plus 10 ms. The limit follows from each chunk's sync by Little's law, and grows by at most one for each.
 
@@ -47,7 +47,7 @@ That is the probable cause of a doubling's worst second, which is its first, wit
 
 ## An early spare for a dead node
 
-It was [built and removed](repair-floor.md#an-early-spare-for-a-dead-node-built-and-not-kept), because its copies cost the first fault up to 1.5 s. That cost was the queue above, so it is back, with two limits.
+It was [built and removed](repair-floor.md#an-early-spare-for-a-dead-node-built-and-not-kept), because its copies cost the first fault up to 1.5 s. That cost was probably the queue above, so it is back, with two limits.
 A range of under 64 MiB gets none, since a second failure stops it for only a quarter of a second. That also left the eight tests that had failed with it unchanged. And an overloaded node is no spare.
 
 It helps where a copy is short. A range of 35 GB gets its spare after 140 s, and a second failure before the end of that copy still waits for the rest.
@@ -71,9 +71,25 @@ No run had a failed read or write, or a violation. "Window" has the window for t
 | `peak-slow-disk-then-neighbor` | tmpfs | | 90, 216 after the kill, and 1,049 while both nodes returned; 0% |
 | `peak-kill-then-neighbor` | disk | | 28, and 34 after the kill; 0% |
 
+Six more runs had all changes, and the new router and batching. They had no failure or violation either.
+
+| workload | data | ms, steal | |
+|---|---|---|---|
+| `peak-halve` | disk | 118, 2% | The moves took 9.6 s |
+| The same, **without the window** | disk | 99, 11% | 12.8 s |
+| `peak-double` | disk | 1,688, 21% | The nodes' p99 for a commit was 61 ms, against 9 in the run of 111 ms |
+| `peak-backup` | disk | 2,671, 0% | Commits took 58 ms at p99, and 200,000 requests waited for admission |
+| `peak-slow-cpu-then-neighbor` | disk | 475 as the spares' copies ended, and 63 after the kill; 10% | Demoted about 5 s after the fault, 3 s after a new leader's start |
+| `peak-repair --server-cpus 0-3` | tmpfs | 264, against 26 to 44 before; 3% | 953 MB in 4.2 s, with the nodes at 95% of their four cores |
+
+- **Real processes have not shown the window's gain.** The one fair pair has none, on a disk that kept up. The runs of 8 s also had 27 and 54% steal. Only the simulator isolates it.
+- **Doubling is not robust on one disk.** The load alone writes 400 MB/s there. Each node's window cannot go below one chunk for each transfer, so twelve nodes probably still saturate it.
+- **The export misses its goal.** It reads every node and writes its file on that same disk, and nothing paces it by the writes' latency. That cause is inferred from the counters. Whether the rewritten export made it worse than the 249 ms is unknown.
+- A slow link was not run again at this load. At a third of it, on a busy machine, it gave 162 ms, and 29 after the kill.
+
 With a slow disk, every node's writes pass through a loop device and FUSE, in the benchmark's process. The 1,049 ms came with nine copies at once, and were not traced.
 
 ## Wrong guesses
 
 - I took the falling staircase in the timeline, 8, 7, 6 s and so on, for one hot key that starved. It was many keys: each retry went to the back of its client's queue. A retry now keeps its position.
-- Five of the first eight runs lost 21 to 54% of their CPU time to the host, and no later one did, once 40 GB of the machine's fresh memory had been written first. So the 8 s above may overstate what the window gains.
+- Five of the first eight runs lost 21 to 54% of their CPU time to the host. I thought that writing 40 GB of its fresh memory first had cured that, but three of the last six runs lost 10 to 21% anyway.
