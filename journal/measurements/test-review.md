@@ -88,3 +88,12 @@ Another model that wrote none of the code read the diff of every changed or dele
 ## Not covered
 
 The tests of package `agent` pass if a tracked `TTL` omits `HandleClusterRead`. About 40 deleted tests of the agent's replaced types were mapped to successors mostly by their names and their author's list, and only 6 defects were planted there.
+
+## Two checkers that changed in the check of relays
+
+Read by a model that wrote neither change.
+
+| change | verdict |
+|---|---|
+| The simulator's convergence needs each client to reach zero outstanding requests, and no longer all at one instant | Accepted. A leaked request keeps its client above zero for ever, and a new test shows that this still fails. The limit of 30 s is the same |
+| promisecheck accepts `WriterClosed` for a leased open that returned at its timeout and saved no put | Accepted. It follows from the confirmation of opens: the controller never saw this one confirmed. Such a writer has no key that a takeover could miss. The contract gained a sentence |
