@@ -22,6 +22,9 @@ func startLoader(t *testing.T, address, firstCommand, prefix string, keyCount in
 		fmt.Fprintf(&commands, "SET %s/%d 1\r\n", prefix, index)
 	}
 	loader := connectRaw(t, address)
+	// The agent has accepted the connection before it closes. TestLoaderThatClosesInTheBacklogDelaysTheOthers has the other case.
+	loader.send("PING\r\n")
+	loader.requireLines("+PONG")
 	loader.send(commands.String())
 	require.NoError(t, loader.CloseWrite())
 	return loader

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 const sharedWriter = "shared"
@@ -66,6 +68,21 @@ func TestOnlyAWriteOfAnotherWriterWaitsForAClosedConnection(t *testing.T) {
 	require.False(t, table.FollowsClosedWrite(closed, []Target{1}))
 	write.Complete(1, true)
 	require.NoError(t, live.saveWrite(1))
+}
+
+// One loader hangs up before the agent accepts it, and an accepted one meanwhile. Their order is unknown, so each needs all keys of the other.
+func TestLoaderThatClosesInTheBacklogDelaysTheOthers(t *testing.T) {
+	const historySize, backlogLoaderID = 100, 2
+	table := New(Config{MaxSupersededTargets: historySize, StallTimeout: time.Minute})
+	accepted := addConnections(table, 1)[0]
+	table.HandleHangups(BacklogID, accepted.id)
+	late := table.AddConnection(backlogLoaderID, 0, []int64{backlogLoaderID}, func() {}, func() bool { return false })
+	for target := range 2 * historySize {
+		require.Zero(t, late.GetThrottleDelay(time.Second))
+		require.NoError(t, late.saveWrite(target))
+	}
+	late.Remove()
+	knownissue.Expect(t, "too many keys to remember", func(t require.TestingT) { require.NoError(t, accepted.saveWrite(-1)) })
 }
 
 func TestForgottenTargetsRefuseOnlyTheOldestHangups(t *testing.T) {
