@@ -15,6 +15,7 @@ import (
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/archive"
 	"github.com/helmsgate/ringkv/internal/archive/archivetest"
+	"github.com/helmsgate/ringkv/internal/operations/backup"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -160,6 +161,36 @@ func TestRestoreReturnsKeysThatMovedBetweenZones(t *testing.T) {
 
 	cluster.run("restore", history.url, "--time", "latest").requireSuccess()
 	cluster.waitForContents(map[string][2]string{"alice": {"zone-1", "old"}, "bob": {"zone-2", "old"}, "carol": {"zone-2", "old"}})
+}
+
+// The restore holds the name zone-2 if an earlier page had one of its keys.
+func TestRestoreTakesNoKeyFromAZoneThatStartsBetweenPages(t *testing.T) {
+	t.Parallel()
+	for firstPageOwner, expectedError := range map[string]string{"zone-1": `belongs to the live writer "zone-2"`, "zone-2": ringkv.ErrFenced.Error()} {
+		t.Run("first page of "+firstPageOwner, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, 3, "")
+			// The two remaining nodes both accept each write, so both know the epoch of its writer.
+			cluster.stopNodes(cluster.nodes[2])
+			stoppedZone := cluster.openWriter("zone-2")
+			putValues(t, stoppedZone, map[string]string{"alice": "new"})
+			require.NoError(t, stoppedZone.Close())
+			cluster.waitForContents(map[string][2]string{"alice": {"zone-2", "new"}})
+
+			config, _ := cluster.newImportConfig("", true)
+			firstPage := []backup.Entry{{Key: "bob", Owner: firstPageOwner, Value: []byte("old")}}
+			secondPage := []backup.Entry{{Key: "alice", Owner: "zone-1", Value: []byte("old")}}
+			require.NoError(t, config.Destination.CheckEntries(t.Context(), slices.Concat(firstPage, secondPage)))
+			require.NoError(t, config.Destination.CheckCluster(t.Context()))
+			require.NoError(t, config.Destination.WriteEntries(t.Context(), firstPage))
+
+			startedZone := cluster.openWriter("zone-2")
+			putValues(t, startedZone, map[string]string{"alice": "live"})
+			require.ErrorContains(t, config.Destination.WriteEntries(t.Context(), secondPage), expectedError)
+			cluster.waitForContents(map[string][2]string{"alice": {"zone-2", "live"}, "bob": {firstPageOwner, "old"}})
+			putValues(t, startedZone, map[string]string{"alice": "still owned"})
+		})
+	}
 }
 
 func decodeChanges(t *testing.T, output string) (changes []changeJSON) {

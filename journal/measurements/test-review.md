@@ -97,3 +97,13 @@ Read by a model that wrote neither change.
 |---|---|
 | The simulator's convergence needs each client to reach zero outstanding requests, and no longer all at one instant | Accepted. A leaked request keeps its client above zero for ever, and a new test shows that this still fails. The limit of 30 s is the same |
 | promisecheck accepts `WriterClosed` for a leased open that returned at its timeout and saved no put | Accepted. It follows from the confirmation of opens: the controller never saw this one confirmed. Such a writer has no key that a takeover could miss. The contract gained a sentence |
+
+## Three late changes
+
+Read by a model that wrote none of them.
+
+| change | verdict |
+|---|---|
+| The half-closed loaders of `TestHalfClosedConnectionsPastTheKeyLimitAreNotRefused` are accepted first, and the other case is a known issue | Accepted as the record of a defect, but less strict: no test now sends a bulk load that closes in the backlog through a real agent. The changed test still fails without the throttle, 3 of 3 times. The row's limit was wrong: in `order.Table`, two loads of 132,000 keys suffice, and either can be refused. The row is corrected |
+| One pair of voters for each slot with an intent | Accepted. Reading found no half commit and no unbounded wait: a resync reads values from the pair of its headers, shares and lanes end at slot boundaries, one worker's files serve a whole share, and a pinned voter that fails ends the read. The test fails without the pin, and without the check of a resumed export. No directed test covers the pins in an archive's difference or resync |
+| A restore checks its own epoch for a name that it has opened | Accepted with a gap. The new `TestRestoreTakesNoKeyFromAZoneThatStartsBetweenPages` fails without either branch of the check. But `CheckEpoch` asks one random node, so if both checks reach a node that has missed the zone's open, as in a partition, the restore takes that live zone's key without `--force`. This was read, not reproduced; the test has only nodes that know the epoch |

@@ -10,4 +10,4 @@
 
 **Rejected.** Skipping those names, which would miss a zone that starts during the restore.
 
-**Test.** `TestRestoreReturnsKeysThatMovedBetweenZones`.
+**Tests.** `TestRestoreReturnsKeysThatMovedBetweenZones` and `TestRestoreTakesNoKeyFromAZoneThatStartsBetweenPages`.
