@@ -58,7 +58,7 @@ type Options struct {
 
 const (
 	// futureBytes is the memory of an incomplete operation beyond OperationOverheadBytes: the rest of its future, and that future's channel.
-	futureBytes = 192
+	futureBytes = 224
 	// queueOverheadBytes is the memory of a key that has operations: its keyQueue, keyState and map entry.
 	queueOverheadBytes = 768
 	// defaultMaxPendingBytes admits a million small writes to distinct keys. Large values stop at defaultMaxOperationBytes.
