@@ -13,16 +13,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/archive"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-const (
-	// ownerTimeout bounds a listing of the adoptions, and a read of the epochs of owners.
-	ownerTimeout          = 30 * time.Second
-	epochCheckTimeout     = 3 * time.Second
-	maxEpochCheckAttempts = int(ownerTimeout / epochCheckTimeout)
-)
+// ownerTimeout bounds a listing of the adoptions, and a read of the epochs of owners.
+const ownerTimeout = 30 * time.Second
 
 // reloadAdoptions makes the next call of d.getAdoptions ask the controller.
 func (d *clusterDestination) reloadAdoptions() {
@@ -156,14 +153,17 @@ func (d *clusterDestination) checkDisplacedOwners(ctx context.Context, owners ma
 	return d.checkLiveWriters(ctx, unopenedNames, nil)
 }
 
-// checkEpoch repeats Writer.CheckEpoch, which asks one random node, while that node does not answer.
-func checkEpoch(ctx context.Context, writer *ringkv.Writer) (err error) {
-	for range maxEpochCheckAttempts {
-		if err = runWithTimeout(ctx, epochCheckTimeout, writer.CheckEpoch); err == nil || errors.Is(err, ringkv.ErrFenced) {
-			break
+// checkEpoch fails if writer is fenced. A listing asks a quorum, of which one node has any fence that an open has completed,
+// while Writer.CheckEpoch asks one node, which may be cut off. No key has this prefix.
+func checkEpoch(ctx context.Context, writer *ringkv.Writer) error {
+	ctx, cancel := context.WithTimeout(ctx, ownerTimeout)
+	defer cancel()
+	for _, err := range writer.Scan(ctx, archive.ReservedPrefix+"{absent}") {
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // displacedState is the generation of a key, and a digest of its value, when its owner was checked.
