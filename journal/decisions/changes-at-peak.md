@@ -84,12 +84,41 @@ Six more runs had all changes, and the new router and batching. They had no fail
 
 - **Real processes have not shown the window's gain.** The one fair pair has none, on a disk that kept up. The runs of 8 s also had 27 and 54% steal. Only the simulator isolates it.
 - **Doubling is not robust on one disk.** The load alone writes 400 MB/s there. Each node's window cannot go below one chunk for each transfer, so twelve nodes probably still saturate it.
-- **The export misses its goal.** It reads every node and writes its file on that same disk, and nothing paces it by the writes' latency. That cause is inferred from the counters. Whether the rewritten export made it worse than the 249 ms is unknown.
+- **The export misses its goal** in some runs. It was [measured again](#an-export-at-peak).
 - A slow link was not run again at this load. At a third of it, on a busy machine, it gave 162 ms, and 29 after the kill.
 
 With a slow disk, every node's writes pass through a loop device and FUSE, in the benchmark's process. The 1,049 ms came with nine copies at once, and were not traced.
+
+## An export at peak
+
+Were the 2,671 ms a regression? 06ac14c5 and 955e6296 ran alternately on one such machine, with `peak-backup --load-factor 3 --duration 16` instead of 25 s.
+A wrapper of the binary moved only the backup file, of 1.65 GB, to a tmpfs. The nodes' data was always on the disk. None of these nine runs had a failed write or a violation.
+
+| build | backup file | round | worst second, ms | steal | export, s | commit p99, ms | disk reads + writes, MiB/s |
+|---|---|---|---|---|---|---|---|
+| 06ac14c5 | disk | 1 | **1,843** | 8% | 15.0 | 69 | 420 to 520 |
+| | | 2 | 71 | 3% | 7.5 | 22 | 960 to 970 |
+| | | 3 | **430** | 3% | 8.2 | 26 | 880 to 960 |
+| 955e6296 | disk | 1 | 110 | 20% | 9.9 | 30 | 760 to 790 |
+| | | 2 | **2,163** | 4% | 12.9 | 64 | 490 to 540 |
+| | | 3 | 79 | 2% | 7.9 | 24 | 920 to 950 |
+| 06ac14c5 | tmpfs | 1 | **811** | 13% | 11.8 | 56 | 470 to 660 |
+| | | 2 | 135 | 7% | 9.9 | 40 | 520 to 710 |
+| | | 3 | 94 | 1% | 6.8 | 23 | 820 |
+
+The last column is from `vmstat`, and covers only the last 2 to 7 s in which the load and the export both ran.
+955e6296 has no run with the file in a tmpfs: the script's time limit ended the first, and left no time for the others.
+
+- **The runs show no regression.** Both builds range from under 100 ms to about 2 s. Three runs each cannot exclude a smaller difference, or a different frequency of slow runs.
+- **The file's location is not the whole cause.** One run missed the goal with the file in a tmpfs. Steal does not order the runs either: 20% gave 110 ms, and 4% gave 2,163.
+- **The probable cause is the shared disk.** The nodes read 3.7 to 3.8 GB from it in each run, and nothing paces an export by the writes' latency. In the three worst runs the disk transferred little more than half as much as in the best, and commits took over twice as long.
+  That is a correlation: the run of 135 ms had a similar throughput, and the 430 ms were one second that the samples do not cover. The disk's own latency was not recorded, and only 5 to 16% of the CPU time was idle.
+- Every export raised the p99, from about 10 ms to 40 or more, until it ended.
+
+Next, run it with the nodes' data in a tmpfs, and with a disk for each node. If those meet the goal, limit an export's reads by the commits' latency, as the window limits copies.
 
 ## Wrong guesses
 
 - I took the falling staircase in the timeline, 8, 7, 6 s and so on, for one hot key that starved. It was many keys: each retry went to the back of its client's queue. A retry now keeps its position.
 - Five of the first eight runs lost 21 to 54% of their CPU time to the host. I thought that writing 40 GB of its fresh memory first had cured that, but three of the last six runs lost 10 to 21% anyway.
+- I suspected the rewritten export, and its file on the nodes' disk, from one run of each build. Repeated runs of one build differ by a factor of 25.
