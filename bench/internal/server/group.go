@@ -82,6 +82,15 @@ func (g *Group) AddAuxiliary(name string) (*Process, error) {
 	return g.addProcess(&g.auxiliary, name, 1, false)
 }
 
+// AddUnconfined is AddAuxiliary for a process that runs on the CPUs of the clients.
+func (g *Group) AddUnconfined(name string) (*Process, error) {
+	process, err := g.AddAuxiliary(name)
+	if err == nil {
+		process.cpuList = ""
+	}
+	return process, err
+}
+
 func (g *Group) addProcess(list *[]*Process, name string, addressCount int, hasVolume bool) (*Process, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -77,6 +77,8 @@ type Cluster struct {
 	// relayAddresses is empty if the clients dial the nodes.
 	relayAddresses  []string
 	relayHTTPClient *http.Client
+	// archiveAddresses has the HTTP address of each archive worker.
+	archiveAddresses []string
 	// attachedAddresses and attachedVoters are set by Attach, in place of Servers.
 	attachedAddresses, attachedVoters []string
 	skipsValueVerification            bool
@@ -102,6 +104,8 @@ func StartCluster(ctx context.Context, config target.Config) (*Cluster, error) {
 	c := &Cluster{Config: config, httpClient: http.DefaultClient, relayHTTPClient: http.DefaultClient, httpScheme: "http"}
 	options := c.newOptions()
 	usesTLS := options.Bool("tls", false, "use mutual TLS on every connection")
+	archiveURL := options.String("archive", "", "archive to this empty directory or bucket")
+	archiveWorkerCount := options.Int("archive-workers", 2, "number of workers for the option archive")
 	if err := config.Options.Apply(options); err != nil {
 		return nil, err
 	}
@@ -123,7 +127,10 @@ func StartCluster(ctx context.Context, config target.Config) (*Cluster, error) {
 	if _, err := c.runClusterCommand(ctx, "init"); err != nil {
 		return nil, err
 	}
-	return c, c.WaitUntilHealthy(ctx)
+	if err := c.WaitUntilHealthy(ctx); err != nil || *archiveURL == "" {
+		return c, err
+	}
+	return c, c.startArchiveWorkers(ctx, *archiveURL, *archiveWorkerCount)
 }
 
 // WaitUntilHealthy returns the last problem if ctx ends first.
@@ -313,8 +320,13 @@ func (c *Cluster) formatURL(nodeIndex int, path string) string {
 	return c.httpScheme + "://" + c.Servers.GetNodes()[nodeIndex].Addresses[1] + path
 }
 
+// GetCounters reports the archive's counters with those of node 0.
 func (c *Cluster) GetCounters(ctx context.Context, nodeIndex int) (map[string]float64, error) {
-	return target.FetchCounters(ctx, c.httpClient, c.formatURL(nodeIndex, "/metrics"), "ringkv_")
+	counters, err := target.FetchCounters(ctx, c.httpClient, c.formatURL(nodeIndex, "/metrics"), "ringkv_")
+	if err == nil && nodeIndex == 0 {
+		err = c.addArchiveCounters(ctx, counters)
+	}
+	return counters, err
 }
 
 // GetMetrics returns all metrics of a node, gauges included.
