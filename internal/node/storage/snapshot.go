@@ -20,7 +20,7 @@ const (
 	// larger store may keep as many as the store had.
 	minPreimageLimit = 1 << 20
 	// preimageBytes is the size of a preimage beside its key.
-	preimageBytes = int(unsafe.Sizeof(preimage{}))
+	preimageBytes = int(unsafe.Sizeof(preimage{}) + unsafe.Sizeof(keyedPreimage{}))
 	// A snapshot that keeps segments from reuse fails once the free space is below this many segments.
 	snapshotFreeSegmentCount = 8
 )
@@ -29,14 +29,21 @@ var errSnapshotClosed = errors.New("its snapshot was closed")
 
 // preimage is the newest record that a key had when a snapshot was opened. Its header is zero if there was none.
 type preimage struct {
-	slot ring.Slot
-	key  string
 	heldValue
 	// remainingTTL is what remained of the TTL of header when the snapshot was opened.
 	remainingTTL time.Duration
 }
 
-func isPreimageLess(a, b *preimage) bool { return a.slot < b.slot || a.slot == b.slot && a.key < b.key }
+// keyedPreimage has the slot inline, so that a search follows no pointer outside that slot.
+type keyedPreimage struct {
+	slot ring.Slot
+	key  string
+	*preimage
+}
+
+func isPreimageLess(a, b keyedPreimage) bool {
+	return a.slot < b.slot || a.slot == b.slot && a.key < b.key
+}
 
 // Snapshot is the newest record, saved or pending, that each key had at [Store.OpenSnapshot].
 // It copies a key's header before its first change, and keeps the segment with the value
@@ -45,7 +52,7 @@ type Snapshot struct {
 	store *Store
 	// uptime is that of the store at OpenSnapshot.
 	uptime        time.Duration
-	preimages     *btree.BTreeG[*preimage]
+	preimages     *btree.BTreeG[keyedPreimage]
 	preimageLimit int
 	// memoryBytes estimates the size of preimages.
 	memoryBytes int64
@@ -55,8 +62,8 @@ type Snapshot struct {
 	droppedSpans   []ring.Span
 	// failure is set once the snapshot is closed or has failed.
 	failure error
-	// searchKey spares each search an allocation.
-	searchKey preimage
+	// lastPath spares an insertion the search that has just preceded it, and a page most of each search.
+	lastPath btree.PathHint
 }
 
 // SaveObserver follows the saved records of a [Store].
@@ -88,7 +95,7 @@ func (s *Store) preserveKey(key string, slot ring.Slot, current *index.State) {
 	for _, snapshot := range slices.Backward(s.snapshots) {
 		if snapshot.findPreimage(slot, key) == nil && !snapshot.hasDropped(ring.Span{First: slot, Last: slot}) {
 			newest := current.GetNewest()
-			snapshot.addPreimage(&preimage{slot, key, heldValue{newest, current.GetValue(len(current.Pending))}, computeRemainingTTL(current, newest.Expiry, snapshot.uptime)})
+			snapshot.addPreimage(keyedPreimage{slot, key, &preimage{heldValue{newest, current.GetValue(len(current.Pending))}, computeRemainingTTL(current, newest.Expiry, snapshot.uptime)}})
 		}
 	}
 }
@@ -105,13 +112,12 @@ func (p *Snapshot) hasDropped(span ring.Span) bool {
 }
 
 func (p *Snapshot) findPreimage(slot ring.Slot, key string) *preimage {
-	p.searchKey.slot, p.searchKey.key = slot, key
-	found, _ := p.preimages.Get(&p.searchKey)
-	return found
+	found, _ := p.preimages.GetHint(keyedPreimage{slot: slot, key: key}, &p.lastPath)
+	return found.preimage
 }
 
-func (p *Snapshot) addPreimage(added *preimage) {
-	p.preimages.Set(added)
+func (p *Snapshot) addPreimage(added keyedPreimage) {
+	p.preimages.SetHint(added, &p.lastPath)
 	p.memoryBytes += int64(preimageBytes + len(added.key))
 	for _, location := range [...]segment.Location{added.reference.Location, added.reference.AnchorLocation} {
 		if id := location.GetSegmentID(); location != 0 && !p.isPinned[id] {
@@ -166,7 +172,7 @@ func (p *Snapshot) Check(span ring.Span) error {
 func (p *Snapshot) ScanSlot(slot ring.Slot, startKey string, visit func(key string, header record.Header) bool) {
 	iterator := p.preimages.Iter()
 	defer iterator.Release()
-	hasPreimage, isOpen := iterator.Seek(&preimage{slot: slot, key: startKey}), true
+	hasPreimage, isOpen := iterator.Seek(keyedPreimage{slot: slot, key: startKey}), true
 	visitRecord := func(key string, header record.Header) { isOpen = header.Version.IsZero() || visit(key, header) }
 	isPreimageNext := func() bool { return isOpen && hasPreimage && iterator.Item().slot == slot }
 	visitPreimage := func() {

@@ -9,8 +9,8 @@ import (
 	"github.com/helmsgate/ringkv/bench/internal/target"
 )
 
-// startArchiveWorkers starts count workers that archive to url, and returns once they have published a cut.
-func (c *Cluster) startArchiveWorkers(ctx context.Context, url string, count int) error {
+// startArchiveWorkers starts count workers that archive to url on the CPUs in cpuList, and returns once they have published a cut.
+func (c *Cluster) startArchiveWorkers(ctx context.Context, url string, count int, cpuList string) error {
 	for range count {
 		worker, err := c.Servers.AddUnconfined("archive")
 		if err != nil {
@@ -19,6 +19,9 @@ func (c *Cluster) startArchiveWorkers(ctx context.Context, url string, count int
 		worker.Command = []string{
 			c.Binary, "archive", "run", url, "--http", worker.Addresses[0],
 			"--cluster", strings.Join(c.listAddresses(), ","), "--credentials", c.getCredentialsPath("operator"),
+		}
+		if cpuList != "" {
+			worker.Command = append([]string{"taskset", "--cpu-list", cpuList}, worker.Command...)
 		}
 		if err := worker.Start(); err != nil {
 			return err

@@ -106,6 +106,7 @@ func StartCluster(ctx context.Context, config target.Config) (*Cluster, error) {
 	usesTLS := options.Bool("tls", false, "use mutual TLS on every connection")
 	archiveURL := options.String("archive", "", "archive to this empty directory or bucket")
 	archiveWorkerCount := options.Int("archive-workers", 2, "number of workers for the option archive")
+	archiveCPUList := options.String("archive-cpus", "", "CPUs of those workers, by default those of the clients")
 	if err := config.Options.Apply(options); err != nil {
 		return nil, err
 	}
@@ -130,7 +131,7 @@ func StartCluster(ctx context.Context, config target.Config) (*Cluster, error) {
 	if err := c.WaitUntilHealthy(ctx); err != nil || *archiveURL == "" {
 		return c, err
 	}
-	return c, c.startArchiveWorkers(ctx, *archiveURL, *archiveWorkerCount)
+	return c, c.startArchiveWorkers(ctx, *archiveURL, *archiveWorkerCount, *archiveCPUList)
 }
 
 // WaitUntilHealthy returns the last problem if ctx ends first.
