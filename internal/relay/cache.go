@@ -8,6 +8,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/helmsgate/ringkv/internal/client/view"
+	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -136,6 +137,26 @@ func (c *cache) measureLag(now time.Duration) (highestLag time.Duration, staleRa
 		}
 	}
 	return highestLag, staleRangeCount
+}
+
+// findSharedBarrier returns the oldest watermark that is within half of Config.StaleAfter of the newest.
+// So a range without a quorum adds at most that to the lag of the others, and only for as long.
+func (c *cache) findSharedBarrier() (barrier feed.SharedBarrier) {
+	var newest time.Duration
+	for index := range c.ring.Ranges {
+		if watermark, exists := c.mirror.GetWatermark(c.ring.Ranges[index].First); exists {
+			newest = max(newest, watermark)
+		}
+	}
+	barrier.Start = newest
+	for index := range c.ring.Ranges {
+		if watermark, exists := c.mirror.GetWatermark(c.ring.Ranges[index].First); exists && newest-watermark <= c.config.StaleAfter/2 {
+			barrier.Start = min(barrier.Start, watermark)
+		} else {
+			barrier.HasExceptions = true
+		}
+	}
+	return barrier
 }
 
 var errNotCached = errors.New("the key is no longer cached")

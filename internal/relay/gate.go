@@ -145,6 +145,7 @@ func (g *gate) handleRing(current *ring.Ring) {
 	if isNewIncarnation {
 		g.cache.reset(g.reader.NewMirror(g, g.config.DeliveryInterval))
 	}
+	g.feed.SetSharedBarrier(g.cache.findSharedBarrier())
 }
 
 // HandleChange implements view.MirrorObserver.
@@ -161,5 +162,6 @@ func (g *gate) checkState(now time.Duration) {
 	for index := range g.ranges {
 		g.HandleProgress(index)
 	}
+	g.feed.SetSharedBarrier(g.cache.findSharedBarrier())
 	g.enforceLimits(now)
 }

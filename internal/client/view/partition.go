@@ -38,6 +38,8 @@ type partition struct {
 type stream struct {
 	source   *source
 	streamID uint64
+	// lastBatchNumber is the Reader's batchCount at the stream's last update, or zero.
+	lastBatchNumber uint64
 	reconcile
 	// requests holds the incomplete requests, of which the first sentCount are sent.
 	requests       []*request

@@ -98,6 +98,8 @@ type Reader struct {
 	// batchTime is the arrival of the batch that is being applied, or zero. group is scratch space for its records.
 	batchTime time.Duration
 	group     recordGroup
+	// batchCount includes that batch.
+	batchCount uint64
 
 	calls    map[uint64]*call
 	attempts map[uint64]*attempt

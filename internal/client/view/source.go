@@ -92,6 +92,7 @@ func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
 	// either oscillator is faulty. The error is then at most the batch's transit time.
 	extrapolationError := max(batch.SentTime-now, 0)
 	r.batchTime = now
+	r.batchCount++
 	for index := range batch.Updates {
 		update := &batch.Updates[index]
 		update.Watermark -= extrapolationError
@@ -101,6 +102,7 @@ func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
 				r.router.RecordLateUpdate(id, update.Watermark, now)
 			}
 		case p.source == sender && p.streamID == update.StreamID:
+			p.lastBatchNumber = r.batchCount
 			r.handleStreamUpdate(p, update)
 		case p.outgoing.source == sender && p.outgoing.streamID == update.StreamID:
 			if p.handleOutgoingUpdate(update); p.outgoing.source != nil {
@@ -108,11 +110,23 @@ func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
 			}
 		}
 	}
+	if batch.HasSharedWatermark {
+		r.applySharedWatermark(sender, batch.SharedWatermark-extrapolationError)
+	}
 	readTime := now
 	now, r.batchTime = r.loop.Now(), 0
 	transitTime := r.router.RecordBatch(id, batch, readTime, now)
 	if batch.NeedsPull {
 		r.session.Send(id, &wire.FeedPull{ReceivedBytes: batch.SentBytes, ClientTime: now, TransitTime: transitTime})
+	}
+}
+
+// applySharedWatermark omits a stream with no update yet, which sender may not have opened, and one whose records are being decoded.
+func (r *Reader) applySharedWatermark(sender *source, watermark time.Duration) {
+	for _, p := range sender.partitions {
+		if p.lastBatchNumber != 0 && p.lastBatchNumber != r.batchCount && len(p.pendingValues) == 0 {
+			p.applyProgress(&wire.StreamProgress{Watermark: watermark})
+		}
 	}
 }
 

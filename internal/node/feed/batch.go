@@ -160,7 +160,7 @@ func (f *Feed) addUpdate(selected *selection) {
 
 // sendBatch sends the updates added since the last call, if there are any.
 func (f *Feed) sendBatch(c *client) {
-	if len(f.batch.Updates) == 0 {
+	if len(f.batch.Updates) == 0 && !f.batch.HasSharedWatermark {
 		return
 	}
 	now := f.loop.Now()
@@ -183,4 +183,5 @@ func (f *Feed) sendBatch(c *client) {
 
 func (f *Feed) resetBatch() {
 	f.records, f.batch.Updates, f.largeValue.Value = f.records[:0], f.batch.Updates[:0], nil
+	f.batch.SharedWatermark, f.batch.HasSharedWatermark = 0, false
 }

@@ -28,6 +28,8 @@ type client struct {
 	connection  eventloop.Connection
 	streams     []*stream
 	streamsByID map[uint64]*stream
+	// activeStreams includes each of streams that has unsent changes.
+	activeStreams []*stream
 
 	// Large values have their own credit, so that they never hold up small ones.
 	credit, largeCredit credit
@@ -49,7 +51,7 @@ type client struct {
 	transitTime, shortestRoundTrip time.Duration
 
 	heartbeatInterval, heartbeatDeadline time.Duration
-	// progressTime is when a batch last had an update for every stream.
+	// progressTime is when a batch last had a watermark for every stream.
 	progressTime time.Duration
 	send         sendState
 

@@ -120,14 +120,14 @@ func (f *Feed) flushClient(c *client, now time.Duration) (keyCount int, hasMore 
 		c.progressTime = now
 	}
 	// refreshBarrier may remove the stream that it is given.
-	for _, s := range slices.Backward(c.streams) {
+	for _, s := range slices.Backward(f.listFlushedStreams(c, needsProgress)) {
 		if needsProgress || len(s.changes) > 0 {
 			f.refreshBarrier(s)
 		}
 	}
 	// Equal shares keep one busy stream from starving the others.
 	streamCredit := max(f.config.CreditBytes/max(len(c.streams), 1), 1)
-	for _, s := range c.streams {
+	for _, s := range f.listFlushedStreams(c, needsProgress) {
 		if !needsProgress && len(s.changes) == 0 {
 			continue
 		}
@@ -137,21 +137,28 @@ func (f *Feed) flushClient(c *client, now time.Duration) (keyCount int, hasMore 
 	c.send.hasDirectChange = c.send.hasDirectChange && hasMore
 	if hasMore {
 		// The stream that found no credit left goes earlier next time.
-		first := c.streams[0]
-		c.streams = append(slices.Delete(c.streams, 0, 1), first)
+		moveFirstToEnd(f.listFlushedStreams(c, needsProgress))
+	}
+	if c.deactivateStreams(); needsProgress {
+		f.addSharedWatermark(c)
 	}
 	if keyCount > 0 {
 		c.deliveryTime, c.isPaced = now, false
 		c.deliveryTask.Stop()
 	}
 	f.sendBatch(c)
-	for index := 0; index < len(c.streams) && c.alignedCount > 0; index++ {
-		if s := c.streams[index]; len(s.groups.waiting) > 0 {
+	for index := 0; index < len(c.activeStreams) && c.alignedCount > 0; index++ {
+		if s := c.activeStreams[index]; len(s.groups.waiting) > 0 {
 			s.groups.isDue = true
 			f.scheduleGroups(s)
 		}
 	}
 	return keyCount, hasMore
+}
+
+func moveFirstToEnd(streams []*stream) {
+	first := streams[0]
+	streams[copy(streams, streams[1:])] = first
 }
 
 // addChanges moves the oldest changes of s into the batch, and returns their count.
@@ -179,7 +186,7 @@ func (f *Feed) addChanges(s *stream, creditBytes int, needsProgress bool) int {
 		s.changes = s.changes[count:]
 	}
 	f.startDiskRead(&selected)
-	if selected.recordCount > 0 || needsProgress {
+	if selected.recordCount > 0 || needsProgress && !f.isShared(s) {
 		f.addUpdate(&selected)
 	}
 	return count

@@ -128,6 +128,7 @@ type Feed struct {
 	streamingCount int
 	subscriptions  subscriptionIndex
 	history        changeHistory
+	sharedBarrier  SharedBarrier
 
 	sendQueue sendQueue
 	// largeValueStreams have large values to send, and loadingStreams have loads to run.

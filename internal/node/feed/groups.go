@@ -87,6 +87,7 @@ func (f *Feed) HandleGroupedSaved(slot ring.Slot, key string) {
 }
 
 func (f *Feed) queueGrouped(s *stream, key string, reason purpose) {
+	s.activate()
 	q, slot := &s.groups, ring.HashKey(key)
 	if q.groupsBySlot == nil {
 		q.groupsBySlot, q.queuedKeys = map[ring.Slot]*group{}, map[string]bool{}

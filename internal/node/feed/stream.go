@@ -19,6 +19,8 @@ type stream struct {
 	client   *client
 	span     ring.Span
 	isClosed bool
+	// isActive is set while the stream is in client.activeStreams.
+	isActive bool
 	// changes queues the changed keys, oldest first. While isIndexed, changedKeys holds
 	// them too, and no key is added twice. A stream that keeps up needs no index.
 	isIndexed bool
@@ -174,6 +176,7 @@ func (f *Feed) closeStream(s *stream) {
 	if s.client.streams = removeElement(s.client.streams, s); len(s.client.streams) == 0 {
 		f.streamingCount--
 	}
+	s.client.activeStreams = removeElement(s.client.activeStreams, s)
 	delete(s.client.streamsByID, s.id)
 	f.stats.Streams--
 	f.closedStreams = append(f.closedStreams, s)
@@ -185,6 +188,7 @@ func (f *Feed) markChanged(s *stream, changed change) {
 	if s.isClosed {
 		return
 	}
+	s.activate()
 	c, queuedCount := s.client, len(s.changes)
 	if !changed.isBroadcast && !c.send.hasDirectChange {
 		if c.send.hasDirectChange = true; c.send.isDue {

@@ -80,15 +80,21 @@ type FeedBatch struct {
 	NextBatchDelay time.Duration
 	// SentTime is the node's lower bound on the client's clock, by which it computed the watermarks.
 	SentTime time.Duration
+	// SharedWatermark, if HasSharedWatermark, is the Watermark of each open stream that an earlier batch has
+	// listed and this one does not. Only a relay sends it.
+	SharedWatermark    time.Duration
+	HasSharedWatermark bool
 }
 
 // Transcode implements Message.
 func (m *FeedBatch) Transcode(c *Codec) {
 	List(c, &m.Updates, transcodeStreamUpdate)
 	Integer(c, &m.SentBytes)
-	c.Flags(&m.NeedsPull)
+	c.Flags(&m.NeedsPull, &m.HasSharedWatermark)
 	Integer(c, &m.NextBatchDelay)
-	Integer(c, &m.SentTime)
+	if Integer(c, &m.SentTime); m.HasSharedWatermark {
+		Integer(c, &m.SharedWatermark)
+	}
 }
 
 func transcodeStreamUpdate(c *Codec, update *StreamUpdate) {

@@ -382,3 +382,45 @@ func TestARelayServesNoStreamThatSpansTwoRanges(t *testing.T) {
 		require.False(t, servedStreams[2])
 	})
 }
+
+// recordHeartbeats returns the batches that reader gets in one second.
+func (r *relayRun) recordHeartbeats(reader *client) (batches []*wire.FeedBatch) {
+	r.HoldMessages(func(_, to string, message wire.Message) bool {
+		if batch, isBatch := wire.Unwrap(message).(*wire.FeedBatch); isBatch && to == reader.address {
+			batches = append(batches, &wire.FeedBatch{Updates: slices.Clone(batch.Updates)})
+		}
+		return false
+	})
+	defer r.HoldMessages(nil)
+	r.advanceTime(time.Second)
+	require.NotEmpty(r.t, batches)
+	return batches
+}
+
+func TestAHeartbeatOfARelayListsOnlyTheRangesThatLag(t *testing.T) {
+	runWithRelays(t, 1, relay.Config{}, func(r *relayRun) {
+		keys := formatKeys("key/", 50)
+		reader, watching := r.startReader("key/")
+		r.saveKeys(keys, []byte("value"))
+		r.advanceTime(2 * time.Second)
+		for _, batch := range r.recordHeartbeats(reader) {
+			require.Empty(t, batch.Updates)
+		}
+		require.Less(t, watching.GetLag(), 700*millisecond)
+
+		lost := r.ring.FindRange(ring.HashKey(keys[0])).Span
+		r.Partition(r.listRelayAddresses(), r.listVoterAddresses(keys[0]))
+		cutTime := r.Now()
+		r.advanceTime(3 * time.Second)
+		for _, batch := range r.recordHeartbeats(reader) {
+			require.LessOrEqual(t, len(batch.Updates), 1)
+		}
+		for _, key := range keys {
+			if item, _ := watching.Get(key); lost.Contains(ring.HashKey(key)) {
+				require.Greater(t, item.Lag, r.Now()-cutTime, key)
+			} else {
+				require.Less(t, item.Lag, 700*millisecond, key)
+			}
+		}
+	})
+}
