@@ -45,7 +45,7 @@ type Config struct {
 	// Relays, in place of Addresses, lists HOST:PORT of one or more processes of "ringkv relay". The client then dials
 	// no node. It uses one relay for everything, and changes to another if that one fails or falls behind.
 	Relays []string
-	// Rack is the --rack of the nodes that the client prefers, such as its availability zone. Its writes, reads and views then use
+	// Rack is the --rack of the nodes and relays that the client prefers, such as its availability zone. Its writes, reads and views then use
 	// another rack only for a hedge, or while the local voter fails or is much slower. The default is $RINGKV_RACK.
 	Rack string
 	// ClusterID, unless zero, is the only cluster that the client may join. "ringkv status --json"

@@ -33,7 +33,7 @@ type Stats struct {
 	RelayChanges uint64
 	// SentBytes and ReceivedBytes include frame and TLS overhead.
 	SentBytes, ReceivedBytes uint64
-	// CrossRackBytes is the part of both that was exchanged with nodes outside Config.Rack. It is zero without a rack, and with relays.
+	// CrossRackBytes is the part of both that was exchanged with nodes or relays outside Config.Rack. It is zero without a rack.
 	CrossRackBytes uint64
 
 	// SavedWrites and FailedWrites count the calls that passed validation, Acquire included.
@@ -103,7 +103,7 @@ func (c *Client) Stats() Stats {
 		}
 		if c.relays != nil {
 			selection := c.relays.GetStats()
-			stats.Relay, stats.RelayChanges = selection.Address, selection.ChangeCount
+			stats.Relay, stats.RelayChanges, stats.CrossRackBytes = selection.Address, selection.ChangeCount, selection.CrossRackBytes
 		}
 	})
 	return stats

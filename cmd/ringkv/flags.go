@@ -70,7 +70,7 @@ func (f *clusterFlags) addRelaysFlag(command *cobra.Command) {
 
 // addRackFlag lets --rack replace the variable that every client reads.
 func (f *clusterFlags) addRackFlag(command *cobra.Command) {
-	command.Flags().StringVar(&f.rack, "rack", os.Getenv(ringkv.RackVariable), "prefer the nodes of the rack `NAME`, or $"+ringkv.RackVariable)
+	command.Flags().StringVar(&f.rack, "rack", os.Getenv(ringkv.RackVariable), "prefer the nodes and relays of the rack `NAME`, or $"+ringkv.RackVariable)
 }
 
 func (f *clusterFlags) getRack() string { return strings.TrimFunc(f.rack, isPadding) }

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -107,4 +108,26 @@ func TestRackInAnotherRegionRestoresTheDataAfterTheLossOfBothOthers(t *testing.T
 	c.run("resume").requireSuccess()
 	c.getStatus("--wait")
 	require.Equal(t, expected, c.readAll())
+}
+
+func TestClientAndAgentUseTheRelayOfTheirRack(t *testing.T) {
+	t.Parallel()
+	c := startRacks(t)
+	relaysByRack := map[string]*testRelay{}
+	var addresses []string
+	for _, rack := range []string{"a", "b", "c"} {
+		started, _ := c.startRelays(1, "--rack", rack)
+		relaysByRack[rack], addresses = started[0], append(addresses, started[0].address)
+	}
+	require.Regexp(t, addresses[1]+` +b +0 `, c.run("status", "--wait", "--relays", strings.Join(addresses, ",")).requireSuccess())
+	for rack, expected := range relaysByRack {
+		client, err := ringkv.Connect(t.Context(), ringkv.Config{Relays: addresses, Rack: rack, Timeout: waitTimeout})
+		require.NoError(t, err)
+		waitUntil(t, "the client uses the relay of its rack", func() bool { return client.Stats().Relay == expected.address })
+		require.NoError(t, client.Close())
+	}
+	startProcess(t, nil, "agent", "--listen", allocateAddresses(1)[0], "--relays", strings.Join(addresses, ","), "--rack", "c").waitForLog("agent is ready")
+	waitUntil(t, "only the relay of the agent's rack has a client", func() bool {
+		return relaysByRack["a"].getMetric(t, "clients")+relaysByRack["b"].getMetric(t, "clients") == 0 && relaysByRack["c"].getMetric(t, "clients") == 1
+	})
 }

@@ -88,11 +88,11 @@ func showRelays(ctx context.Context, cluster *clusterFlags, waitsUntilHealthy, i
 		hasProblem := slices.ContainsFunc(reports, func(report admin.RelayReport) bool { return report.Problem != "" })
 		return printJSON(map[string]any{"healthy": !hasProblem, "relays": reports})
 	}
-	rows := []string{"RELAY\tCLIENTS\tLAG\tUSED\tLIMIT\tSTATE"}
+	rows := []string{"RELAY\tRACK\tCLIENTS\tLAG\tUSED\tLIMIT\tSTATE"}
 	for _, report := range reports {
-		figures := "-\t-\t-\t-"
+		figures := "-\t-\t-\t-\t-"
 		if report.HasAnswered {
-			figures = fmt.Sprintf("%d\t%v\t%s\t%s", report.ClientCount, report.Lag.Round(time.Millisecond), formatBytes(report.UsedBytes), formatBytes(report.MaxBytes))
+			figures = fmt.Sprintf("%s\t%d\t%v\t%s\t%s", printable.Quote(cmp.Or(report.Rack, "-")), report.ClientCount, report.Lag.Round(time.Millisecond), formatBytes(report.UsedBytes), formatBytes(report.MaxBytes))
 		}
 		rows = append(rows, printable.Quote(report.Address)+"\t"+figures+"\t"+printable.Quote(cmp.Or(report.Problem, "healthy")))
 	}

@@ -74,7 +74,7 @@ func New(config Config) Core {
 func newSession(config session.Config, tuning relays.Config) (connections *session.Session, selector *relays.Selector) {
 	if config.UsesRelay {
 		tuning.Loop, tuning.Network, tuning.Addresses = config.Loop, config.Network, config.Addresses
-		tuning.Logger, tuning.OnError = config.Logger, config.OnDiscoveryError
+		tuning.Rack, tuning.Logger, tuning.OnError = config.Rack, config.Logger, config.OnDiscoveryError
 		tuning.NewProbe = func() *wire.RelayProbe { return connections.NewRelayProbe() }
 		tuning.OnActivate = func() { connections.EndBackoffs() }
 		selector = relays.New(tuning)

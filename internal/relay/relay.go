@@ -49,7 +49,7 @@ type Config struct {
 	// Retention (30 s) is how long a key or prefix stays cached after its last client has gone, which may be restarting.
 	Retention time.Duration
 
-	// Only the tuning fields of these are read.
+	// Only Session.Rack and the tuning fields of these are read.
 	Session session.Config
 	Router  router.Config
 	View    view.Config
@@ -180,7 +180,7 @@ func (r *Relay) handleProbe(connection eventloop.Connection, probe *wire.RelayPr
 		r.updateHeardAt()
 	}
 	status := &wire.RelayStatus{
-		RelayID: r.id, NodeSilence: max(now-r.heardAt, 0), UnreachableRangeCount: r.unreachableRangeCount, IsBusy: r.gate.stats.HeldRequestCount >= busyRequestCount,
+		RelayID: r.id, Rack: r.config.Session.Rack, NodeSilence: max(now-r.heardAt, 0), UnreachableRangeCount: r.unreachableRangeCount, IsBusy: r.gate.stats.HeldRequestCount >= busyRequestCount,
 		Lag: r.lag, ClientCount: len(r.gate.clients), UsedBytes: r.gate.getUsedBytes(), MaxBytes: r.config.MaxBytes,
 	}
 	if err := r.FindProblem(); err != nil {

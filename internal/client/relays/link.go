@@ -158,6 +158,10 @@ func (l *link) handleStatus(status *wire.RelayStatus) {
 	} else {
 		l.relay.failure, l.relay.failureCount = nil, 0
 	}
+	if s.rankByRack(l) && s.active == nil && s.changeCount == 0 {
+		// A client's first relay loads all its keys, so the client first tries the addresses whose rack it does not know.
+		l.relay.closeLink()
+	}
 	// The usual answer needs no check before the next probe.
 	if l != s.active || l.findProblem(now) != l.problem {
 		s.task.Defer()

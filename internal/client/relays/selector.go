@@ -30,6 +30,8 @@ type Config struct {
 	Network eventloop.Network
 	// Addresses lists at least one relay. An only address is dialed twice, since it may be a load balancer's.
 	Addresses []string
+	// Rack, if set, is the rack of the relays that the client prefers.
+	Rack string
 	// Logger, if set, receives the changes of relay.
 	Logger *slog.Logger
 	// NewProbe returns the probe to send now.
@@ -62,13 +64,15 @@ type Stats struct {
 	// Address is that of the relay in use, or "".
 	Address     string
 	ChangeCount uint64
+	// CrossRackBytes counts the bytes sent to and received from the relays outside Config.Rack.
+	CrossRackBytes uint64
 }
 
 // Selector implements eventloop.Network with channels through the relay in use.
 type Selector struct {
 	config Config
 	loop   eventloop.Loop
-	// relays is in the client's order of preference, which is random so that clients spread evenly.
+	// relays is in the client's order of preference, which is random so that clients spread evenly. The remote ones are last.
 	relays []*relay
 	// active is the link in use, or nil.
 	active      *link
@@ -76,12 +80,16 @@ type Selector struct {
 	returnDelay time.Duration
 	task        *eventloop.Task
 	changeCount uint64
-	isClosed    bool
+	// crossRackBytes covers the links that have ended.
+	crossRackBytes uint64
+	isClosed       bool
 }
 
 // relay is one element of Config.Addresses.
 type relay struct {
 	address string
+	// isRemote is as of its last answer.
+	isRemote bool
 	// link is nil while there is no connection.
 	link         *link
 	failure      error
@@ -121,7 +129,10 @@ func (s *Selector) Close() {
 
 // GetStats returns the current state.
 func (s *Selector) GetStats() Stats {
-	stats := Stats{ChangeCount: s.changeCount}
+	stats := Stats{ChangeCount: s.changeCount, CrossRackBytes: s.crossRackBytes}
+	for _, target := range s.relays {
+		stats.CrossRackBytes += target.link.countCrossRackBytes()
+	}
 	if s.active != nil {
 		stats.Address = s.active.relay.address
 	}
@@ -207,14 +218,17 @@ func (s *Selector) findBetterLink(now time.Duration) (better *link, reason strin
 	if s.active != nil {
 		current = s.active.updateProblem(now)
 	}
+	// A relay that has just been dialed may answer before the standby does, which must not take the client out of its rack.
+	isAwaitingLocal := false
 	for _, target := range s.relays {
 		candidate := target.link
 		if candidate == s.active && candidate != nil && current == problemNone {
 			break
 		}
-		if candidate == nil || candidate == s.active || !candidate.isAnswering(now) {
+		if candidate == nil || candidate == s.active || !candidate.isAnswering(now) || target.isRemote && isAwaitingLocal {
 			continue
 		}
+		isAwaitingLocal = isAwaitingLocal || s.active != nil && !target.isRemote && candidate.isProbing()
 		if s.active == nil && (better == nil || candidate.findProblem(now) < better.findProblem(now)) ||
 			s.active != nil && better == nil && s.isBetter(candidate, current, now) {
 			better = candidate
@@ -327,6 +341,7 @@ func (s *Selector) reportFailure(target *relay, cause error) {
 
 func (r *relay) closeLink() {
 	if r.link != nil {
+		r.link.selector.crossRackBytes += r.link.countCrossRackBytes()
 		r.link.connection.Close()
 		r.link = nil
 	}

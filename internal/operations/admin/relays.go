@@ -43,6 +43,7 @@ func NewPinnedClient(ctx context.Context, addresses, relayAddresses []string, cl
 type RelayReport struct {
 	Address     string `json:"address"`
 	HasAnswered bool   `json:"answered"`
+	Rack        string `json:"rack"`
 	// Problem is empty exactly if the relay is healthy.
 	Problem     string        `json:"problem"`
 	ClientCount int           `json:"clients"`
@@ -65,7 +66,7 @@ func GetRelayReports(ctx context.Context, addresses []string, clusterID uint64, 
 			status, err := callWithTimeout[*wire.RelayStatus](ctx, c, address, &wire.RelayProbe{ClusterID: clusterID})
 			report := RelayReport{Address: address}
 			if err == nil {
-				report = RelayReport{address, true, "", status.ClientCount, status.Lag, status.UsedBytes, status.MaxBytes}
+				report = RelayReport{address, true, status.Rack, "", status.ClientCount, status.Lag, status.UsedBytes, status.MaxBytes}
 				err = findRelayProblem(status)
 			} else {
 				err = errors.Unwrap(err) // callNode calls its peer a node.

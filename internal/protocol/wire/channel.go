@@ -103,6 +103,8 @@ func (m *RelayProbe) Transcode(c *Codec) {
 type RelayStatus struct {
 	// RelayID is random for each process. Two addresses may lead to one relay.
 	RelayID uint64
+	// Rack is the relay's --rack, or "".
+	Rack string
 	// NodeSilence is the time since the relay last heard from any node.
 	NodeSilence time.Duration
 	// UnreachableRangeCount counts the ranges that lag at the relay, and of which no voter has lately sent it anything.
@@ -120,6 +122,7 @@ type RelayStatus struct {
 // Transcode implements Message.
 func (m *RelayStatus) Transcode(c *Codec) {
 	Integer(c, &m.RelayID)
+	c.String(&m.Rack)
 	Integer(c, &m.NodeSilence)
 	Integer(c, &m.UnreachableRangeCount)
 	c.Flags(&m.IsBusy)

@@ -44,7 +44,7 @@ type Config struct {
 	// Addresses and ClusterID are those of relay.Config.
 	Addresses []string
 	ClusterID uint64
-	// Rack, if set, is the rack of the nodes that the relay prefers as sources.
+	// Rack, if set, is the rack of the nodes that the relay prefers as sources, and of the clients that prefer it.
 	Rack string
 	// LocalAddress, if set, is the source IP address of the connections to nodes.
 	LocalAddress string

@@ -16,9 +16,9 @@ import (
 
 // relayMachine is the host of one relay. Its process and relay are nil while it is stopped.
 type relayMachine struct {
-	address string
-	process *simnet.Process
-	relay   *relay.Relay
+	address, rack string
+	process       *simnet.Process
+	relay         *relay.Relay
 }
 
 // RunWithRelays is Run with up to three relays, through which most clients connect, and with their faults.
@@ -50,6 +50,9 @@ func (s *settings) drawRelayTuning(random *rand.Rand) {
 func (c *cluster) addRelays() {
 	for index := range c.settings.relayCount {
 		c.relays = append(c.relays, &relayMachine{address: fmt.Sprintf("r%d:1", index+1)})
+		if c.settings.rackCount > 0 {
+			c.relays[index].rack = fmt.Sprint("rack-", index%c.settings.rackCount)
+		}
 		c.startRelay(c.relays[index])
 	}
 }
@@ -63,6 +66,7 @@ func (c *cluster) startRelay(m *relayMachine) {
 	m.process = c.StartProcess(m.address)
 	config := c.settings.relay
 	config.Loop, config.Network, config.Addresses, config.Logger = m.process, m.process, c.listAddresses(), c.newLogger(m.address)
+	config.Session.Rack = m.rack
 	m.relay = relay.New(config)
 	m.process.Listen(m.relay)
 }

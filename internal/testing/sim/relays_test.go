@@ -424,3 +424,59 @@ func TestAHeartbeatOfARelayListsOnlyTheRangesThatLag(t *testing.T) {
 		}
 	})
 }
+
+// assignRacks restarts the relays, with the racks "rack-0" to "rack-2" in turn.
+func (r *relayRun) assignRacks() {
+	for index, m := range r.relays {
+		r.stopRelay(m, killProcess)
+		m.rack = fmt.Sprint("rack-", index%3)
+		r.startRelay(m)
+	}
+	r.advanceTime(time.Second)
+}
+
+func TestAClientUsesARelayOfItsRackAndReturnsToIt(t *testing.T) {
+	runWithRelays(t, 6, relay.Config{}, func(r *relayRun) {
+		r.assignRacks()
+		r.settings.session.Rack = "rack-1"
+		var readers []*client
+		for range 20 {
+			reader, _ := r.startReader("key/")
+			readers = append(readers, reader)
+		}
+		r.advanceTime(time.Second)
+		countClients := func(m *relayMachine) int { return m.relay.GetStats().ClientCount }
+		first, second := r.relays[1], r.relays[4]
+		require.Equal(t, len(readers), countClients(first)+countClients(second))
+		require.Positive(t, min(countClients(first), countClients(second)))
+
+		r.stopRelay(first, losePower)
+		r.requireWithin(200*millisecond, "the other relay of the rack", func() bool { return countClients(second) == len(readers) })
+		r.advanceTime(2 * time.Second)
+		r.stopRelay(second, losePower)
+		r.requireWithin(200*millisecond, "a relay of another rack", func() bool {
+			return !slices.ContainsFunc(readers, func(reader *client) bool { return r.findRelay(reader).rack == "rack-1" })
+		})
+		r.startRelay(first)
+		r.requireWithin(70*time.Second, "the return", func() bool { return countClients(first) == len(readers) })
+		require.Positive(t, readers[0].relays.GetStats().CrossRackBytes)
+	})
+}
+
+func TestAClientWithoutARelayInItsRackEndsItsSearch(t *testing.T) {
+	runWithRelays(t, 50, relay.Config{}, func(r *relayRun) {
+		r.assignRacks()
+		r.settings.session.Rack = "mistyped"
+		probed := map[string]bool{}
+		r.HoldMessages(func(_, to string, message wire.Message) bool {
+			if eventloop.IsType[*wire.RelayProbe](message) {
+				probed[to] = true
+			}
+			return false
+		})
+		reader, _ := r.startReader("key/")
+		r.advanceTime(70 * time.Second)
+		require.Len(t, probed, 32+2)
+		require.Zero(t, reader.relays.GetStats().ChangeCount)
+	})
+}
