@@ -1,4 +1,4 @@
-# Prometheus alert rules. Scrape the nodes of each cluster as one job, whose name starts with "ringkv".
+# Prometheus alert rules. Scrape the nodes of each cluster as one job, whose name starts with "ringkv", and the relays of each site as another.
 groups:
   - name: ringkv
     rules:
@@ -30,7 +30,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
-          description: "Restart it before --replace-after to avoid a copy of its arc."
+          description: "Restart it. For a node, do so before --replace-after to avoid a copy of its arc."
       - alert: RingkvNodeCountsAsDown
         expr: max by (job) (ringkv_cluster_down_nodes) > 0
         for: 1m
@@ -120,6 +120,46 @@ groups:
         annotations:
           summary: "The archive of {{ $labels.job }} gets no cuts, so the latest writes are only in the cluster."
           description: "Start the workers, or read the coordinator's log, which names the cause."
+      - alert: RingkvRelayIsCutOff
+        expr: ringkv_relay_unreachable_ranges > 0 or ringkv_relay_ring_version == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The relay {{ $labels.instance }} reaches no voter of some ranges, or of any."
+          description: "Check its network and its log. Its clients have changed to another relay, if they have one that reaches the nodes."
+      - alert: RingkvRelayLag
+        expr: ringkv_relay_lag_seconds > 1 unless ringkv_relay_unreachable_ranges > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The relay {{ $labels.instance }} lags by more than 1 s, although the nodes answer it."
+          description: "Run ringkv status. If the cluster is healthy, check the relay's CPU and the bandwidth of its link."
+      - alert: RingkvRelayRefusesWatches
+        expr: increase(ringkv_relay_refused_watches_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The relay {{ $labels.instance }} refuses new watches."
+          description: "Raise --memory-bytes or add relays. If it has memory to spare, a node is at its limit of watched keys."
+      - alert: RingkvRelayNearMemoryLimit
+        expr: ringkv_relay_used_bytes > 0.4 * ringkv_relay_limit_bytes
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The relay {{ $labels.instance }} uses over 80% of its memory for watches."
+          description: "Raise --memory-bytes or add relays."
+      - alert: RingkvRelayIsBusy
+        expr: rate(ringkv_relay_loop_batch_seconds_sum[5m]) > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The relay {{ $labels.instance }} uses over 80% of its core, and cannot take the clients of another."
+          description: "Add relays, and give the clients their addresses."
+      - alert: RingkvClientChangesRelays
+        expr: increase(ringkv_client_relay_changes_total[10m]) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has changed relays over 10 times in 10 minutes."
+          description: "Its log names each cause. Check its network and the relays' CPUs."
       - alert: RingkvCredentialExpires
         expr: ringkv_credential_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h

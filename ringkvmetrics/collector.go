@@ -48,5 +48,6 @@ func NewCollector(client *ringkv.Client, views ...*ringkv.View) prometheus.Colle
 	c.AddCounter("relay_changes", "Times that the client has left or lost its relay.", func(s *snapshot) float64 { return float64(s.RelayChanges) })
 	c.AddCounter("sent_bytes", "Bytes sent to nodes.", func(s *snapshot) float64 { return float64(s.SentBytes) })
 	c.AddCounter("received_bytes", "Bytes received from nodes.", func(s *snapshot) float64 { return float64(s.ReceivedBytes) })
+	c.AddCounter("cross_rack_bytes", "The part of both that was exchanged with another rack.", func(s *snapshot) float64 { return float64(s.CrossRackBytes) })
 	return c
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,5 +36,22 @@ func TestNodesOfTheKubernetesManifestSurviveTheLossOfAZone(t *testing.T) {
 			cluster.startNode(node, fmt.Sprint("--rack=zone-", zone))
 		}
 		cluster.getStatus("--wait")
+	}
+}
+
+func TestRelaysStartWithTheArgumentsOfTheManifestAndOfTheUnit(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, "")
+	for path, pattern := range map[string]string{"relays.yaml": `(?s)args:\n(.*?)ports:`, "ringkv-relay.service": `ExecStart=\S+ (.*)`} {
+		text, err := os.ReadFile("../../deploy/" + path)
+		require.NoError(t, err)
+		ports := allocateAddresses(2)
+		arguments := strings.Fields(strings.NewReplacer(
+			" - ", " ", "/etc/ringkv/relay.pem", "", "--credentials ", "--credentials=", "$(ZONE)", "zone-1", ":7100", ports[0], ":7180", ports[1],
+			"${RINGKV_ADDRESS}", ports[0], "${RINGKV_HTTP}", ports[1], "ringkv-0.ringkv:7000", cluster.addresses[0],
+			"ringkv-1.ringkv:7000", cluster.addresses[1], "ringkv-2.ringkv:7000", cluster.addresses[2],
+		).Replace(string(regexp.MustCompile(pattern).FindSubmatch(text)[1])))
+		startProcess(t, []string{clusterVariable + "=" + cluster.addresses[0], "RINGKV_RACK=zone-1"}, arguments...).waitForLog("relay started")
+		require.Regexp(t, ports[0]+` +zone-1 .* healthy`, cluster.run("status", "--relays", ports[0], "--wait").requireSuccess(), path)
 	}
 }

@@ -176,6 +176,8 @@ func TestHTTPEndpoints(t *testing.T) {
 	fetch(agentAddresses[1], "/ready")
 	exported := fetch(cluster.nodes[0].httpAddress, "/metrics") + fetch(agentAddresses[1], "/metrics")
 	require.Regexp(t, `\nringkv_peer_sent_bytes_total [1-9]`, exported)
+	relays, _ := cluster.startRelays(1)
+	exported += fetch(relays[0].httpAddress, "/metrics")
 	worker := cluster.startWorker(t.TempDir())
 	waitUntil(t, "the worker reports the age of a cut", func() bool {
 		_, text := fetchURL(t, http.DefaultClient, "http://"+worker.httpAddress+"/metrics")

@@ -168,6 +168,7 @@ func TestACutOffRelayServesItsCacheWithAGrowingLag(t *testing.T) {
 	waitUntil(t, "status names the cause", func() bool {
 		return strings.Contains(cluster.run("status", "--relays", addresses[0]).requireSuccess(), "no node has answered for")
 	})
+	require.Positive(t, relays[0].getMetric(t, "unreachable_ranges"))
 	cluster.run("status", "--relays", addresses[0], "--wait", "--timeout", "1s").requireFailure("relay " + addresses[0])
 	for _, node := range cluster.nodes {
 		node.sendSignal(syscall.SIGCONT)

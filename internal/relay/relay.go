@@ -68,8 +68,9 @@ type Stats struct {
 	// HeldRequestCount counts the requests of streams that wait for the nodes.
 	HeldRequestCount int
 	// Lag is that of the range that is furthest behind.
-	Lag             time.Duration
-	StaleRangeCount int
+	Lag time.Duration
+	// UnreachableRangeCount is the part of StaleRangeCount of which no voter answers.
+	StaleRangeCount, UnreachableRangeCount int
 	// ReceivedRecords counts the changes and first loads that have reached the cache.
 	ReceivedRecords, ForwardedMessages, RefusedWatches uint64
 }
@@ -131,7 +132,7 @@ func (r *Relay) Drain() { r.isDraining = true }
 func (r *Relay) GetStats() Stats {
 	stats := r.gate.getStats()
 	stats.Session, stats.ForwardedMessages = r.session.GetStats(), r.forwarder.messageCount
-	stats.Lag, stats.StaleRangeCount = r.lag, r.staleRangeCount
+	stats.Lag, stats.StaleRangeCount, stats.UnreachableRangeCount = r.lag, r.staleRangeCount, r.unreachableRangeCount
 	return stats
 }
 

@@ -54,3 +54,58 @@ tests:
       - expr: ALERTS
         eval_time: 9m
         exp_samples: [{labels: 'ALERTS{alertname="RingkvArchiveIsBehind", alertstate="firing", job="ringkv-archive", severity="critical"}', value: 1}]
+  - name: a relay that is cut off has one alert, and one that only lags has another
+    interval: 1m
+    input_series:
+      - {series: 'ringkv_ready{job="ringkv", instance="a"}', values: 1x30}
+      - {series: 'ringkv_relay_ring_version{job="ringkv-relays", instance="r"}', values: 7 7 7 7 7 7 7 7 0 0}
+      - {series: 'ringkv_relay_unreachable_ranges{job="ringkv-relays", instance="r"}', values: 0 0 6 6 0x5}
+      - {series: 'ringkv_relay_lag_seconds{job="ringkv-relays", instance="r"}', values: 0.4 0.4 60 120 3 3 0.4 0.4 0 0}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 1m}
+      - expr: ALERTS
+        eval_time: 3m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvRelayIsCutOff", alertstate="firing", job="ringkv-relays", instance="r", severity="critical"}', value: 1}]
+      - expr: ALERTS
+        eval_time: 5m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvRelayLag", alertstate="firing", job="ringkv-relays", instance="r", severity="warning"}', value: 1}]
+      - {expr: ALERTS, eval_time: 7m}
+      - expr: ALERTS
+        eval_time: 9m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvRelayIsCutOff", alertstate="firing", job="ringkv-relays", instance="r", severity="critical"}', value: 1}]
+  - name: a relay warns before it refuses watches
+    interval: 1m
+    input_series:
+      - {series: 'ringkv_ready{job="ringkv", instance="a"}', values: 1x30}
+      - {series: 'ringkv_relay_limit_bytes{job="ringkv-relays", instance="r"}', values: 1000x30}
+      - {series: 'ringkv_relay_used_bytes{job="ringkv-relays", instance="r"}', values: 390 410x18 100x10}
+      - {series: 'ringkv_relay_refused_watches_total{job="ringkv-relays", instance="r"}', values: 0x22 3x5}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 0m}
+      - expr: ALERTS
+        eval_time: 17m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvRelayNearMemoryLimit", alertstate="firing", job="ringkv-relays", instance="r", severity="warning"}', value: 1}]
+      - {expr: ALERTS, eval_time: 21m}
+      - expr: ALERTS
+        eval_time: 24m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvRelayRefusesWatches", alertstate="firing", job="ringkv-relays", instance="r", severity="critical"}', value: 1}]
+  - name: only the busier of two relays has an alert
+    interval: 1m
+    input_series:
+      - {series: 'ringkv_ready{job="ringkv", instance="a"}', values: 1x30}
+      - {series: 'ringkv_relay_loop_batch_seconds_sum{job="ringkv-relays", instance="r"}', values: 0+54x20}
+      - {series: 'ringkv_relay_loop_batch_seconds_sum{job="ringkv-relays", instance="s"}', values: 0+42x20}
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 20m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvRelayIsBusy", alertstate="firing", job="ringkv-relays", instance="r", severity="warning"}', value: 1}]
+  - name: a failover and its return are no alert
+    interval: 1m
+    input_series:
+      - {series: 'ringkv_ready{job="ringkv", instance="a"}', values: 1x30}
+      - {series: 'ringkv_client_relay_changes_total{job="ringkv-agents", instance="c"}', values: 0 1 2x10}
+      - {series: 'ringkv_client_relay_changes_total{job="ringkv-agents", instance="d"}', values: 0+2x12}
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 10m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvClientChangesRelays", alertstate="firing", job="ringkv-agents", instance="d", severity="warning"}', value: 1}]
