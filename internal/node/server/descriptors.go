@@ -1,9 +1,13 @@
 package server
 
-import "github.com/helmsgate/ringkv/internal/runtime/connlimit"
-
-// maxAcceptedConnections is the limit of a process that has descriptors to spare.
-const maxAcceptedConnections = 16384
+const (
+	// maxAcceptedConnections is the limit of a process that has descriptors to spare.
+	maxAcceptedConnections = 16384
+	// maxOtherDescriptors is enough for HTTP, and for a controller's leader that dials each of 1,000 nodes twice.
+	maxOtherDescriptors = 2560
+	// maxReservedConnections is enough for two connections from each of those nodes.
+	maxReservedConnections = 2048
+)
 
 // descriptorBudget divides RLIMIT_NOFILE, so that no use of descriptors can starve another.
 // What it leaves is for HTTP, and for the connections that the node dials.
@@ -15,10 +19,9 @@ type descriptorBudget struct {
 	acceptedCount, clientCount int
 }
 
-func getDescriptorBudget() descriptorBudget {
-	total := connlimit.GetDescriptorLimit()
-	acceptedCount := min(total/2, maxAcceptedConnections)
+func computeDescriptorBudget(total int) descriptorBudget {
+	acceptedCount := min(total-total/4-min(total/4, maxOtherDescriptors), maxAcceptedConnections)
 	return descriptorBudget{
-		segmentFileCount: total / 4, acceptedCount: acceptedCount, clientCount: acceptedCount * 3 / 4,
+		segmentFileCount: total / 4, acceptedCount: acceptedCount, clientCount: acceptedCount - min(acceptedCount/4, maxReservedConnections),
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/operations/monitor"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/connlimit"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 	"github.com/helmsgate/ringkv/internal/runtime/transport"
@@ -94,7 +95,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		config: config, descriptors: getDescriptorBudget(), memory: getMemoryBudget(config.MemoryBytes),
+		config: config, descriptors: computeDescriptorBudget(connlimit.GetDescriptorLimit()), memory: getMemoryBudget(config.MemoryBytes),
 		loop: transport.NewLoop(), failures: make(chan error, 1),
 	}
 	s.network = transport.NewNetwork(s.loop, transport.Config{
