@@ -71,7 +71,7 @@ func main() {
 	root.AddCommand(
 		newCommand("run", "Start a cluster, run a workload with its faults, and check every answer", &benchmark{}),
 		newCommand("capacity", "Find the highest load factor with no failed write and visible and save p99 under 50 ms", &benchmark{findsCapacity: true}),
-		newLoadCommand(), newMergeCommand(), newTickCommand(),
+		newLoadCommand(), newEchoCommand(), newMergeCommand(), newTickCommand(),
 	)
 	for _, command := range root.Commands() {
 		command.PreRun = func(*cobra.Command, []string) {

@@ -8,6 +8,7 @@ import (
 	"log"
 	"os"
 	"runtime/pprof"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,6 +18,7 @@ import (
 	"github.com/helmsgate/ringkv/bench/internal/target"
 	"github.com/helmsgate/ringkv/bench/internal/target/ringkv"
 	"github.com/helmsgate/ringkv/bench/internal/target/valkey"
+	"github.com/helmsgate/ringkv/bench/internal/workload"
 )
 
 var attachableTargets = map[string]target.AttachFunc{"ringkv": ringkv.Attach, "valkey": valkey.Attach}
@@ -34,7 +36,7 @@ type loadProcess struct {
 }
 
 func newLoadCommand() *cobra.Command {
-	p := &loadProcess{benchmark: benchmark{skipsFaults: true}}
+	p := &loadProcess{}
 	command := &cobra.Command{
 		Use:   "load --workload FILE --cluster HOST:PORT,... --coordinator HOST:PORT --process I --processes N --output FILE",
 		Short: "Run a share of the application nodes against a running cluster",
@@ -42,7 +44,7 @@ func newLoadCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return p.runShare(command.Context()) },
 	}
 	flags := command.Flags()
-	flags.StringVar(&p.workloadPath, "workload", "", "workload `FILE`; its faults are skipped")
+	flags.StringVar(&p.workloadPath, "workload", "", "workload `FILE`; its faults are skipped, except overloads")
 	flags.StringSliceVar(&p.clusterAddresses, "cluster", nil, "`HOST:PORT,...` of some nodes of ringkv, or all of Valkey; they must hold none of the workload's keys")
 	flags.StringVar(&p.TargetName, "target", "ringkv", "`STORE`: ringkv or valkey")
 	flags.StringToStringVar((*map[string]string)(&p.Target.Options), "option", target.Options{}, "setting `NAME=VALUE` of the store, such as credentials=DIR; repeatable")
@@ -60,6 +62,8 @@ func newLoadCommand() *cobra.Command {
 	flags.Float64Var(&p.durationSeconds, "duration", 0, "scale the workload to `SECONDS`")
 	flags.DurationVar(&p.tickInterval, "tick", 0, "ask for deliveries once in this `INTERVAL`, aligned with the first tick")
 	flags.StringVar(&p.profilePath, "profile", "", "write this process's CPU profile to `FILE`")
+	flags.StringSliceVar(&p.share.EchoAddresses, "echo", nil, "`HOST:PORT,...` of echo commands, to which the round trip is measured (default: to process 0)")
+	flags.DurationVar(&p.share.RestartTime, "restart-clients", 0, "restart all clients at this `TIME` of the timeline")
 	flags.BoolVar(&p.onlyFills, "fill", false, "only save the keys of the classes without writes")
 	flags.BoolVar(&p.share.IsFilled, "filled", false, "--fill has saved those keys")
 	return command
@@ -75,6 +79,10 @@ func (p *loadProcess) runShare(ctx context.Context) (err error) {
 	}
 	if err := p.loadWorkload(); err != nil {
 		return err
+	}
+	p.Workload.Faults = slices.DeleteFunc(p.Workload.Faults, func(fault workload.Fault) bool { return fault.Action != workload.ActionOverload })
+	if p.share.RestartTime < 0 || p.share.RestartTime >= p.Workload.GetDuration() {
+		return fmt.Errorf("--restart-clients is %v, expected a time within the run of %v", p.share.RestartTime, p.Workload.GetDuration())
 	}
 	if p.tickInterval != 0 {
 		p.Target.Options["tick"] = p.tickInterval.String()
@@ -115,20 +123,41 @@ func (p *loadProcess) runShare(ctx context.Context) (err error) {
 	return result.Save(p.outputPath)
 }
 
+func newEchoCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "echo HOST:PORT", Short: "Answer the requests with which load processes measure the round trip to this machine", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, addresses []string) error {
+			server, err := coordinator.Listen(addresses[0], 1)
+			if err == nil {
+				<-command.Context().Done()
+				server.Close()
+			}
+			return err
+		},
+	}
+}
+
 func newMergeCommand() *cobra.Command {
-	var faultTexts []string
+	var faultTexts, periodTexts []string
 	command := &cobra.Command{
 		Use: "merge FILE...", Short: "Combine and check the results of all load processes of one run", Args: cobra.MinimumNArgs(1),
-		RunE: func(_ *cobra.Command, paths []string) error { return mergeFiles(paths, faultTexts) },
+		RunE: func(_ *cobra.Command, paths []string) error { return mergeFiles(paths, faultTexts, periodTexts) },
 	}
 	command.Flags().StringArrayVar(&faultTexts, "fault", nil, "`NODE:START-END`: the index of a storage node that had a fault, and its seconds of the timeline; repeatable")
+	command.Flags().StringArrayVar(&periodTexts, "period", nil, "`START-END`: seconds of the timeline to report by themselves; repeatable")
 	return command
 }
 
-func mergeFiles(paths, faultTexts []string) (err error) {
+func mergeFiles(paths, faultTexts, periodTexts []string) (err error) {
 	faults := make([]runner.ExternalFault, len(faultTexts))
 	for index, text := range faultTexts {
 		if faults[index], err = runner.ParseExternalFault(text); err != nil {
+			return err
+		}
+	}
+	periods := make([]runner.Period, len(periodTexts))
+	for index, text := range periodTexts {
+		if periods[index], err = runner.ParsePeriod(text); err != nil {
 			return err
 		}
 	}
@@ -142,7 +171,7 @@ func mergeFiles(paths, faultTexts []string) (err error) {
 			return err
 		}
 	}
-	result, err := merger.Finish(faults, log.New(os.Stderr, "", 0))
+	result, err := merger.Finish(faults, periods, log.New(os.Stderr, "", 0))
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -114,13 +115,23 @@ type Client struct {
 	ProcessIndex int
 }
 
+// fetchTime keeps its connection open. A dial would double the round trip, and shift an offset by half of one.
 func (c Client) fetchTime(ctx context.Context, path string) (time.Duration, error) {
-	body, err := target.FetchURL(ctx, http.DefaultClient, "http://"+c.Address+path)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+c.Address+path, http.NoBody)
+	if err != nil {
+		return 0, err
+	}
+	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return 0, fmt.Errorf("coordinator %s: %w", c.Address, err)
 	}
-	nanoseconds, err := strconv.ParseInt(string(body), 10, 64)
-	return time.Duration(nanoseconds), err
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	nanoseconds, parseError := strconv.ParseInt(string(body), 10, 64)
+	if err = cmp.Or(err, parseError); err != nil {
+		return 0, fmt.Errorf("coordinator %s answered %s: %w", c.Address, response.Status, err)
+	}
+	return time.Duration(nanoseconds), nil
 }
 
 // WaitForAll returns once every process has called it with name, and gives the time of the last call.

@@ -129,11 +129,14 @@ func (r *runner) handleChange(s *session, item *target.Item) {
 }
 
 // endSession stops all operations, and returns the function that closes the client.
-func (a *application) endSession() (closeClient func()) {
+func (a *application) endSession() (closeClient func()) { return a.endSessionAndPause(false) }
+
+// endSessionAndPause is endSession. With isPaused, later writes wait for resume instead of being skipped.
+func (a *application) endSessionAndPause(isPaused bool) (closeClient func()) {
 	a.writeMutex.Lock()
 	s := a.session.Swap(nil)
 	a.overdueWrites = nil
-	a.isPaused.Store(false)
+	a.isPaused.Store(isPaused)
 	a.writeMutex.Unlock()
 	if s == nil {
 		return func() {}
@@ -163,9 +166,14 @@ func (a *application) submitWrite(write scheduledWrite) {
 		return
 	}
 	a.writeMutex.RLock()
-	defer a.writeMutex.RUnlock()
-	if s := a.session.Load(); s != nil {
+	s := a.session.Load()
+	if s != nil {
 		a.runner.issueWrite(s, write)
+	}
+	a.writeMutex.RUnlock()
+	// A restart may have paused the node since the first check.
+	if s == nil && a.isPaused.Load() {
+		a.submitWrite(write)
 	}
 }
 

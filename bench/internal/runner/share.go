@@ -23,7 +23,7 @@ const (
 	// remoteIssueLead is how long before its scheduled time another process's write counts as issued.
 	remoteIssueLead = 10 * time.Second
 	// roundTripInterval is the time between two samples of the network's round trip.
-	roundTripInterval = 100 * time.Millisecond
+	roundTripInterval = 20 * time.Millisecond
 	// One in filledSampleStride of the keys that Fill saved is read after the run. It is a prime, so every writer has some.
 	filledSampleStride = 101
 )
@@ -39,6 +39,11 @@ type Share struct {
 	Cluster   target.Cluster
 	// IsFilled says that Fill has saved the keys of the classes without writes.
 	IsFilled bool
+	// EchoAddresses are further coordinator.Servers, on the storage machines, to which round trips are measured in turn.
+	// Without any, they are measured to process 0.
+	EchoAddresses []string
+	// RestartTime, unless it is zero, is the time of the run at which all clients restart.
+	RestartTime time.Duration
 }
 
 func (s *Share) checkIndex() error {
@@ -86,7 +91,7 @@ type shareRunner struct {
 }
 
 // RunShare runs one process's application nodes against a running cluster. It
-// starts no server and applies no fault. config.Workload must have no faults.
+// starts no server and applies no fault. config.Workload must have no faults but overloads.
 func RunShare(ctx context.Context, config Config, share Share) (*ShareResult, error) {
 	if err := share.checkIndex(); err != nil {
 		return nil, err
@@ -96,6 +101,7 @@ func RunShare(ctx context.Context, config Config, share Share) (*ShareResult, er
 		coordinator: coordinator.Client{Address: share.CoordinatorAddress, ProcessIndex: share.ProcessIndex},
 		result: &ShareResult{
 			Workload: config.Workload, TargetName: config.TargetName, LoadFactor: config.LoadFactor, ProcessIndex: share.ProcessIndex, ProcessCount: share.ProcessCount,
+			Seconds: make([]ShareSecond, int(config.Workload.DurationSeconds)+1),
 		},
 	}
 	defer r.closeApplications()
@@ -178,6 +184,9 @@ func (r *shareRunner) generateShareLoad(ctx context.Context) error {
 		group.Go(func() error { return r.recordRemoteIssues(groupContext, class) })
 	}
 	group.Go(func() error { return r.sampleRoundTrips(groupContext) })
+	if r.share.RestartTime != 0 {
+		group.Go(func() error { return r.restartApplications(groupContext) })
+	}
 	r.addLaneProcessors()
 	r.startApplications(groupContext, group)
 	if err := r.waitForLoad(ctx, groupContext, group); err != nil {
@@ -193,13 +202,18 @@ func (r *shareRunner) generateShareLoad(ctx context.Context) error {
 	return err
 }
 
-// sampleRoundTrips measures the network under the run's load, between this process and process 0.
+// sampleRoundTrips measures the network under the run's load, on connections that are open before it starts.
 func (r *shareRunner) sampleRoundTrips(ctx context.Context) error {
-	for at := time.Duration(0); r.share.ProcessIndex != 0 && at < r.Workload.GetDuration() && r.clock.sleepUntil(ctx, at); at = r.clock.getTime() + roundTripInterval {
-		roundTrip, err := r.coordinator.MeasureRoundTrip(ctx)
-		if r.errors.add("round trip", err); err == nil {
-			r.result.RoundTrip.Record(roundTrip)
+	addresses := r.share.EchoAddresses
+	if len(addresses) == 0 && r.share.ProcessIndex != 0 {
+		addresses = []string{r.share.CoordinatorAddress}
+	}
+	for index, at := 0, r.clock.getTime(); len(addresses) > 0 && at < r.Workload.GetDuration() && r.clock.sleepUntil(ctx, at); index++ {
+		roundTrip, err := coordinator.Client{Address: addresses[index%len(addresses)]}.MeasureRoundTrip(ctx)
+		if r.errors.add("round trip", err); err == nil && at >= 0 {
+			r.result.Seconds[at/time.Second].RoundTrip.Record(roundTrip)
 		}
+		at = r.clock.getTime() + roundTripInterval
 	}
 	return ctx.Err()
 }
@@ -240,7 +254,7 @@ func (r *shareRunner) checkShare(ctx context.Context) error {
 	}
 	deadline := time.Now().Add(convergenceLimit)
 	for _, node := range r.applications {
-		for _, session := range node.sessions {
+		if session := node.session.Load(); session != nil {
 			for _, subscriber := range session.subscribers {
 				for !subscriber.IsCaughtUp() && time.Now().Before(deadline) {
 					time.Sleep(50 * time.Millisecond)

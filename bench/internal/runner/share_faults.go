@@ -6,11 +6,9 @@ import (
 )
 
 // ExternalFault is a fault that the user applied to one storage node during a run on many machines.
-// It covers the seconds of the timeline from StartSecond to just before EndSecond.
 type ExternalFault struct {
-	NodeIndex   int `json:"node"`
-	StartSecond int `json:"start_s"`
-	EndSecond   int `json:"end_s"`
+	NodeIndex int `json:"node"`
+	Period
 }
 
 // ParseExternalFault parses NODE:START-END.
@@ -20,10 +18,6 @@ func ParseExternalFault(text string) (fault ExternalFault, err error) {
 		return fault, fmt.Errorf("fault is %q, expected NODE:START-END with a node index and whole seconds, such as 7:20-26", text)
 	}
 	return fault, nil
-}
-
-func (f ExternalFault) contains(second int) bool {
-	return f.StartSecond <= second && second < f.EndSecond
 }
 
 // MergedFault has the visible p99 of the keys of a fault's node, in its worst second of the fault
@@ -37,12 +31,12 @@ type MergedFault struct {
 	SecondVisibleP99s []float64 `json:"seconds_visible_p99_ms"`
 }
 
-// isHealthySecond reports whether second is after the warmup and outside faults.
-func (s *ShareResult) isHealthySecond(second int, faults []ExternalFault) bool {
-	return float64(second) >= s.Workload.WarmupSeconds && !slices.ContainsFunc(faults, func(fault ExternalFault) bool { return fault.contains(second) })
+// isHealthySecond reports whether second is after the warmup and outside excluded.
+func (s *ShareResult) isHealthySecond(second int, excluded []Period) bool {
+	return float64(second) >= s.Workload.WarmupSeconds && !slices.ContainsFunc(excluded, func(period Period) bool { return period.contains(second) })
 }
 
-func (s *ShareResult) addFaultResults(result *MergedResult, faults []ExternalFault) error {
+func (s *ShareResult) addFaultResults(result *MergedResult, faults []ExternalFault, excluded []Period) error {
 	for _, fault := range faults {
 		if fault.NodeIndex >= s.Workload.StorageNodeCount || fault.StartSecond >= len(s.Seconds) {
 			return fmt.Errorf("a fault is on node %d at %d s, expected one of %d nodes within %v s",
@@ -55,7 +49,7 @@ func (s *ShareResult) addFaultResults(result *MergedResult, faults []ExternalFau
 			if fault.contains(second) {
 				entry.VisibleP99, entry.MaxLag = max(entry.VisibleP99, visibleP99), max(entry.MaxLag, toMilliseconds(row.MaxLag))
 				entry.SecondVisibleP99s = append(entry.SecondVisibleP99s, visibleP99)
-			} else if s.isHealthySecond(second, faults) {
+			} else if s.isHealthySecond(second, excluded) {
 				entry.HealthyVisibleP99 = max(entry.HealthyVisibleP99, visibleP99)
 			}
 		}

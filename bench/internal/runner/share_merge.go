@@ -17,17 +17,19 @@ const maxMergedExampleCount = 20
 // MergedResult is the report of a run on many machines.
 type MergedResult struct {
 	Result
-	StartUnixSeconds      float64       `json:"start_unix_s"`
-	ClockError            float64       `json:"clock_error_ms"`
-	RoundTripP50          float64       `json:"round_trip_p50_ms"`
-	RoundTripP99          float64       `json:"round_trip_p99_ms"`
-	SameProcessVisibleP50 float64       `json:"same_process_visible_p50_ms"`
-	SameProcessVisibleP99 float64       `json:"same_process_visible_p99_ms"`
-	SavedBytesPerSecond   float64       `json:"saved_bytes_per_s"`
-	MaxLag                float64       `json:"max_lag_ms"`
-	ConnectSeconds        float64       `json:"connect_s"`
-	StoredKeyCount        int64         `json:"stored_key_count,omitempty"`
-	Faults                []MergedFault `json:"faults,omitempty"`
+	StartUnixSeconds      float64        `json:"start_unix_s"`
+	ClockError            float64        `json:"clock_error_ms"`
+	RoundTripP50          float64        `json:"round_trip_p50_ms"`
+	RoundTripP99          float64        `json:"round_trip_p99_ms"`
+	SameProcessVisibleP50 float64        `json:"same_process_visible_p50_ms"`
+	SameProcessVisibleP99 float64        `json:"same_process_visible_p99_ms"`
+	SavedBytesPerSecond   float64        `json:"saved_bytes_per_s"`
+	MaxLag                float64        `json:"max_lag_ms"`
+	ConnectSeconds        float64        `json:"connect_s"`
+	StoredKeyCount        int64          `json:"stored_key_count,omitempty"`
+	Faults                []MergedFault  `json:"faults,omitempty"`
+	Periods               []MergedPeriod `json:"periods,omitempty"`
+	Restart               *MergedRestart `json:"restart,omitempty"`
 }
 
 // Merger combines the results of all processes of one run. It holds only their sum and their evidence.
@@ -59,8 +61,8 @@ func (m *Merger) AddShare(share *ShareResult) error {
 }
 
 // Finish checks each process's reads against the others' writes, logs the timeline, and returns the
-// report. Its latencies leave out the seconds of faults. It must be called at most once.
-func (m *Merger) Finish(faults []ExternalFault, logger *log.Logger) (*MergedResult, error) {
+// report. Its latencies leave out the seconds of faults and of periods. It must be called at most once.
+func (m *Merger) Finish(faults []ExternalFault, periods []Period, logger *log.Logger) (*MergedResult, error) {
 	total := m.total
 	if total == nil {
 		return nil, errors.New("no load results")
@@ -87,8 +89,12 @@ func (m *Merger) Finish(faults []ExternalFault, logger *log.Logger) (*MergedResu
 	}
 	total.addViolations(violations.GetSummary())
 	total.printTimeline(logger)
-	result := total.summarizeRun(faults)
-	return result, total.addFaultResults(result, faults)
+	excluded := slices.Clone(periods)
+	for _, fault := range faults {
+		excluded = append(excluded, fault.Period)
+	}
+	result := total.summarizeRun(excluded)
+	return result, errors.Join(total.addFaultResults(result, faults, excluded), total.addPeriodResults(result, periods))
 }
 
 func (s *ShareResult) addShare(other *ShareResult) {
@@ -102,7 +108,8 @@ func (s *ShareResult) addShare(other *ShareResult) {
 	s.SavedBytes += other.SavedBytes
 	s.ReadCount += other.ReadCount
 	s.DeliveryCount += other.DeliveryCount
-	s.RoundTrip.Merge(&other.RoundTrip)
+	s.RestartCloseTime.Merge(&other.RestartCloseTime)
+	s.RestartTime.Merge(&other.RestartTime)
 	s.TickLatency.Merge(&other.TickLatency)
 	s.ColdReadLatency.Merge(&other.ColdReadLatency)
 	for index := range s.Seconds {
@@ -125,6 +132,7 @@ func (s *ShareResult) addViolations(counts map[check.Kind]int, examples []string
 func (s *ShareSecond) addSecond(other *ShareSecond) {
 	s.Save.Merge(&other.Save)
 	s.Lateness.Merge(&other.Lateness)
+	s.RoundTrip.Merge(&other.RoundTrip)
 	for classIndex, visible := range other.ClassVisible {
 		s.getClassVisible(classIndex).Merge(visible)
 	}
@@ -160,7 +168,7 @@ func (s *ShareSecond) findWorstNode() (worstIndex int, milliseconds float64) {
 
 // printTimeline logs one row for each second. Times are in milliseconds.
 func (s *ShareResult) printTimeline(logger *log.Logger) {
-	logger.Print("second   saved  failed late_p99 save_p50 save_p99 visible_p50 visible_p99 visible_max  lag_max worst_node its_p99")
+	logger.Print("second   saved  failed late_p99 save_p50 save_p99 visible_p50 visible_p99 visible_max  lag_max worst_node its_p99 round_trip_p99")
 	for second := range s.Seconds {
 		row := &s.Seconds[second]
 		if row.Save.GetCount() == 0 {
@@ -168,19 +176,19 @@ func (s *ShareResult) printTimeline(logger *log.Logger) {
 		}
 		visible := row.sumVisible()
 		worstIndex, worstP99 := row.findWorstNode()
-		logger.Printf("%6d %7d %7d %8.1f %8.1f %8.1f %11.1f %11.1f %11.0f %8d %10d %7.0f", second, row.AcknowledgedCount, row.FailedCount,
+		logger.Printf("%6d %7d %7d %8.1f %8.1f %8.1f %11.1f %11.1f %11.0f %8d %10d %7.0f %14.1f", second, row.AcknowledgedCount, row.FailedCount,
 			row.Lateness.GetQuantileMilliseconds(0.99), row.Save.GetQuantileMilliseconds(0.5), row.Save.GetQuantileMilliseconds(0.99),
 			visible.GetQuantileMilliseconds(0.5), visible.GetQuantileMilliseconds(0.99), visible.GetQuantileMilliseconds(1),
-			row.MaxLag.Milliseconds(), worstIndex, worstP99)
+			row.MaxLag.Milliseconds(), worstIndex, worstP99, row.RoundTrip.GetQuantileMilliseconds(0.99))
 	}
 }
 
-func (s *ShareResult) summarizeRun(faults []ExternalFault) *MergedResult {
+func (s *ShareResult) summarizeRun(excluded []Period) *MergedResult {
 	var all, healthy ShareSecond
 	var worstSecondP99 float64
 	for index := range s.Seconds {
 		all.addSecond(&s.Seconds[index])
-		if s.isHealthySecond(index, faults) {
+		if s.isHealthySecond(index, excluded) {
 			healthy.addSecond(&s.Seconds[index])
 		}
 		if float64(index) >= s.Workload.WarmupSeconds {
@@ -208,11 +216,12 @@ func (s *ShareResult) summarizeRun(faults []ExternalFault) *MergedResult {
 			ViolationCounts: s.ViolationCounts, ViolationExamples: s.ViolationExamples[:min(len(s.ViolationExamples), maxMergedExampleCount)],
 		},
 		StartUnixSeconds: roundNumber(s.StartTime.Seconds()), ClockError: toMilliseconds(s.ClockError),
-		RoundTripP50: s.RoundTrip.GetQuantileMilliseconds(0.5), RoundTripP99: s.RoundTrip.GetQuantileMilliseconds(0.99),
+		RoundTripP50: healthy.RoundTrip.GetQuantileMilliseconds(0.5), RoundTripP99: healthy.RoundTrip.GetQuantileMilliseconds(0.99),
 		SameProcessVisibleP50: healthy.SameProcessVisible.GetQuantileMilliseconds(0.5),
 		SameProcessVisibleP99: healthy.SameProcessVisible.GetQuantileMilliseconds(0.99),
 		SavedBytesPerSecond:   divideRounded(float64(s.SavedBytes), seconds),
 		MaxLag:                toMilliseconds(all.MaxLag), ConnectSeconds: roundNumber(s.ConnectTime.Seconds()), StoredKeyCount: s.StoredKeyCount,
+		Restart: s.summarizeRestart(),
 	}
 	for index := range s.Workload.Classes {
 		visible := healthy.getClassVisible(index)

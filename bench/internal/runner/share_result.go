@@ -32,8 +32,10 @@ type ShareResult struct {
 
 	ConnectTime, InitialWriteTime, InitialWatchTime, ConvergenceTime, CPUTime time.Duration
 	SavedBytes, ReadCount, DeliveryCount                                      int64
-	TickLatency, ColdReadLatency, RoundTrip                                   histogram.Histogram
+	TickLatency, ColdReadLatency                                              histogram.Histogram
 	Seconds                                                                   []ShareSecond
+	// RestartCloseTime and RestartTime run from a restart of the clients until each has closed, and until it is current again.
+	RestartCloseTime, RestartTime histogram.Histogram
 	// ExpectedKeyCount counts the process's own keys that must exist after the run. StoredKeyCount is the store's count of all keys.
 	ExpectedKeyCount, StoredKeyCount int64
 	HasStoredKeyCount                bool
@@ -48,7 +50,7 @@ type ShareResult struct {
 
 // ShareSecond describes the writes scheduled in one second.
 type ShareSecond struct {
-	Save, Lateness histogram.Histogram
+	Save, Lateness, RoundTrip histogram.Histogram
 	// ClassVisible has an entry for the index of each class with a sample.
 	ClassVisible map[int]*histogram.Histogram
 	// SameProcessVisible has the samples whose writer and subscriber share a clock.
@@ -111,7 +113,6 @@ func (s *ShareSecond) getClassVisible(classIndex int) *histogram.Histogram {
 
 func (r *shareRunner) fillShareResult() {
 	result := r.result
-	result.Seconds = make([]ShareSecond, int(r.Workload.DurationSeconds)+1)
 	for _, class := range r.classes {
 		r.addShareWrites(class)
 		r.addShareSamples(class)

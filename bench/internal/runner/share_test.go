@@ -59,10 +59,10 @@ func TestTwoLoadProcessesMergeIntoOneRun(t *testing.T) {
 	var merger Merger
 	require.NoError(t, merger.AddShare(shares[0]))
 	require.ErrorContains(t, merger.AddShare(shares[0]), "expected one of each of 2")
-	_, err = merger.Finish(nil, logger)
+	_, err = merger.Finish(nil, nil, logger)
 	require.ErrorContains(t, err, "expected one of each of 2")
 	require.NoError(t, merger.AddShare(shares[1]))
-	result, err := merger.Finish(nil, logger)
+	result, err := merger.Finish(nil, nil, logger)
 	require.NoError(t, err)
 	require.Empty(t, result.ViolationExamples)
 	require.InDelta(t, 300, result.OfferedWritesPerSecond, 0)
@@ -74,7 +74,7 @@ func TestTwoLoadProcessesMergeIntoOneRun(t *testing.T) {
 	shares[0].StoredKeyCount--
 	merger = Merger{}
 	require.NoError(t, errors.Join(merger.AddShare(shares[0]), merger.AddShare(shares[1])))
-	result, err = merger.Finish(nil, logger)
+	result, err = merger.Finish(nil, nil, logger)
 	require.NoError(t, err)
 	require.Equal(t, map[check.Kind]int{check.WrongKeyCount: 1}, result.ViolationCounts)
 }
@@ -93,15 +93,64 @@ func TestMergeSeparatesTheSecondsOfFaults(t *testing.T) {
 	fault, err := ParseExternalFault("1:2-3")
 	require.NoError(t, err)
 	faults := []ExternalFault{fault}
-	result := total.summarizeRun(faults)
-	require.NoError(t, total.addFaultResults(result, faults))
+	excluded := []Period{fault.Period}
+	result := total.summarizeRun(excluded)
+	require.NoError(t, total.addFaultResults(result, faults, excluded))
 	require.Equal(t, []MergedFault{{ExternalFault: fault, VisibleP99: 512, HealthyVisibleP99: 32, MaxLag: 1024, SecondVisibleP99s: []float64{512}}}, result.Faults)
 	require.InDelta(t, 64, result.MaxHealthyLag, 0)
 	require.InEpsilon(t, 32, result.VisibleP99, 0.01)
 
-	require.ErrorContains(t, total.addFaultResults(result, []ExternalFault{{3, 1, 2}}), "expected one of 3 nodes")
+	require.ErrorContains(t, total.addFaultResults(result, []ExternalFault{{3, Period{1, 2}}}, nil), "expected one of 3 nodes")
 	for _, text := range []string{"", "1:3-3", "-1:2-3", "1:2-3s"} {
 		_, err := ParseExternalFault(text)
 		require.ErrorContains(t, err, "expected NODE:START-END")
+	}
+}
+
+func TestRestartedClientsIssueEveryWriteAndLoadTheirViewsAgain(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig(t, workload.Fault{AtSeconds: 1, DurationSeconds: 1, Action: workload.ActionOverload, Target: workload.TargetAll, WriteFactor: 2})
+	config.Workload.DurationSeconds = 3
+	cluster, err := ringkv.Attach(t.Context(), target.Config{Binary: binaryPath, Workload: config.Workload}, ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses())
+	require.NoError(t, err)
+	server, err := coordinator.Listen("127.0.0.1:0", 1)
+	require.NoError(t, err)
+	defer server.Close()
+	share, err := RunShare(t.Context(), config, Share{
+		ProcessCount: 1, CoordinatorAddress: server.GetAddress(), EchoAddresses: []string{server.GetAddress()}, Cluster: cluster, RestartTime: time.Second,
+	})
+	require.NoError(t, err)
+
+	var merger Merger
+	require.NoError(t, merger.AddShare(share))
+	result, err := merger.Finish(nil, []Period{{1, 2}}, log.New(io.Discard, "", 0))
+	require.NoError(t, err)
+	require.Empty(t, result.ViolationExamples)
+	require.Zero(t, result.FailedWrites)
+	require.InDelta(t, 400, result.OfferedWritesPerSecond, 0)
+	require.EqualValues(t, 2, result.Restart.ClientCount)
+	require.Greater(t, result.Restart.MaxSeconds, result.Restart.CloseSeconds)
+	require.Positive(t, result.RoundTripP99)
+	require.Positive(t, result.Periods[0].SaveP99)
+}
+
+func TestMergeReportsAPeriodOverAllKeys(t *testing.T) {
+	total := &ShareResult{Workload: &workload.Workload{DurationSeconds: 3, Classes: make([]workload.Class, 2)}, Seconds: make([]ShareSecond, 4)}
+	for second, latency := range []time.Duration{time.Second, 20 * time.Millisecond, 10 * time.Millisecond} {
+		total.Seconds[second].AcknowledgedCount = int64(100 * second)
+		total.Seconds[second].getClassVisible(second % 2).Record(latency)
+	}
+	period, err := ParsePeriod("1-3")
+	require.NoError(t, err)
+	var result MergedResult
+	require.NoError(t, total.addPeriodResults(&result, []Period{period}))
+	require.InDelta(t, 150, result.Periods[0].SavedWritesPerSecond, 0)
+	require.InEpsilon(t, 20, result.Periods[0].WorstSecondVisibleP99, 0.01)
+	require.InEpsilonSlice(t, []float64{10, 20}, result.Periods[0].ClassVisibleP99s, 0.01)
+
+	require.ErrorContains(t, total.addPeriodResults(&result, []Period{{1, 4}}), "expected a time within the run of 3 s")
+	for _, text := range []string{"", "3-3", "-1-3", "2-3s"} {
+		_, err := ParsePeriod(text)
+		require.ErrorContains(t, err, "expected START-END")
 	}
 }
