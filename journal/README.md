@@ -160,6 +160,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [scale-runs.md](measurements/scale-runs.md) | The first release on 60 to 1,000 nodes | |
 | [many-machines.md](measurements/many-machines.md) | A comparison with Valkey on separate machines | |
 | [full-size.md](measurements/full-size.md) | 200 million keys, and 1,000 machines | |
+| [ten-thousand-clients.md](measurements/ten-thousand-clients.md) | Two slices of 240 nodes and 10,000 clients, with and without relays | |
 | [recovery-check.md](measurements/recovery-check.md) | `recover`, `resume` and `import` under load, against their contract | |
 | [archive-check.md](measurements/archive-check.md) | Consumers, cuts under partitions, the runbooks and the loss of the primary, against the manual | |
 | [relay-check.md](measurements/relay-check.md) | Relays under faults, a lossy recovery and credentials, against the manual | |
