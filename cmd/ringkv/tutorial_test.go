@@ -77,7 +77,7 @@ func TestTutorial(t *testing.T) {
 	require.GreaterOrEqual(t, startCount, seenCount)
 
 	killNode := func(name string) {
-		id, err := strconv.Atoi(regexp.MustCompile(name + ` on \S+, process (\d+)`).FindStringSubmatch(dev.stdout.String())[1])
+		id, err := strconv.Atoi(regexp.MustCompile(name + ` on \S+, process (\d+)`).FindStringSubmatch(dev.stderr.String())[1])
 		require.NoError(t, err)
 		require.NoError(t, syscall.Kill(id, syscall.SIGKILL))
 	}
