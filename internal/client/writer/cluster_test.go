@@ -273,7 +273,10 @@ func (n *scriptedNode) applyWrite(write *wire.Write) wire.Status {
 		return wire.StatusWrongNode
 	case write.Writer.Epoch < n.cluster.epochs[write.Writer.Name]:
 		return wire.StatusFenced
-	case write.Record.Version.Generation < state.promise:
+	case write.Record.Version.Generation < state.promise ||
+		slices.ContainsFunc(write.Members, func(member record.Record) bool {
+			return member.Version.Generation < n.cluster.getRegister(member.Key).promise
+		}):
 		return wire.StatusPreempted
 	case write.Record.Version.Compare(state.newest.Version) > 0:
 		for written := range write.ListRecords {

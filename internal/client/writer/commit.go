@@ -39,7 +39,9 @@ type commit struct {
 	isSending bool
 	// isUnapplied says that phase 1 has shown, since the last proposal, that none was applied.
 	isUnapplied bool
-	results     []Result
+	// laterOwner, unless nil, is a member of an acquisition that has passed to another name since the last proposal.
+	laterOwner *MemberError
+	results    []Result
 	// isChecking is set while checkOwners waits. firstMember, unless nil, is expected to be refused, and runs phase 1 before the others.
 	isChecking  bool
 	firstMember *Operation
@@ -161,7 +163,7 @@ func (c *commit) areMembersReady(w *Writer) bool {
 
 // restart follows a preempted proposal. Every member runs phase 1 again, after the preempting writer has had its turn.
 func (c *commit) restart(w *Writer) {
-	c.isSending, c.isUnapplied = false, false
+	c.isSending, c.isUnapplied, c.laterOwner = false, false, nil
 	deadline := w.dispatcher.drawYieldDeadline()
 	for index := range c.members {
 		queue := c.getQueue(w, index)
@@ -181,6 +183,9 @@ func (d *Dispatcher) drawYieldDeadline() time.Duration {
 func (c *commit) propose(w *Writer) {
 	mayBeApplied := c.isUncertain() && !c.isUnapplied
 	switch {
+	case mayBeApplied && c.laterOwner != nil:
+		c.fail(w, c.laterOwner)
+		return
 	case !c.isUncertain() || c.members[0].Kind == KindAcquire:
 		// Repeating an acquisition changes no value.
 		c.proposals, mayBeApplied = nil, false

@@ -125,11 +125,25 @@ type holder struct {
 func getHolder(newest *record.Header) holder { return holder{newest.Owner.Name, newest.Lineage} }
 
 // getAcquireMode returns the mode of the leading acquisition. Its repetition changes no value, but must not force a later owner.
+// observeHolder decides that for all members of a commit together.
 func (q *keyQueue) getAcquireMode(newest *record.Header) record.AcquireMode {
-	if q.isUncertain() && getHolder(newest) != q.replacedHolder {
+	if q.uncertainCount > 0 && getHolder(newest) != q.replacedHolder {
 		return record.AcquireExplicit
 	}
 	return q.head.getMode()
+}
+
+// observeHolder follows phase 1 of the member that leads q, in an uncertain acquisition. That takes all keys or none,
+// so one key that another name still has as before shows for every key that no proposal was applied.
+func (c *commit) observeHolder(q *keyQueue, newest *record.Header) {
+	w, resolved := q.writer, q.writer.resolveOwner(*newest)
+	switch isUnchanged := getHolder(newest) == q.replacedHolder; {
+	case isUnchanged:
+		c.isUnapplied = c.isUnapplied || newest.Owner.Name != w.identity.Name
+	case !w.identity.CanAcquire(resolved, record.AcquireExplicit):
+		c.laterOwner = &MemberError{Key: q.key.name, Cause: &NotOwnerError{Owner: resolved.Owner.Name, IsLive: resolved.IsLive()}}
+	}
+	q.replacedHolder = getHolder(newest)
 }
 
 // isOwnAttempt reports whether newest is a record of the batch, or a recovery's copy of one. A release or

@@ -117,6 +117,8 @@ func (q *keyQueue) observeNewest(reply *wire.PrepareReply) {
 	key, newest := q.key, &reply.Newest
 	if !q.isUncertain() {
 		q.replacedHolder = getHolder(newest)
+	} else if c := q.head.commit; c != nil && q.head.Kind == KindAcquire {
+		c.observeHolder(q, newest)
 	}
 	mayBeSaved := q.uncertainCount > 0 && !q.isBatchUnsaved(reply)
 	switch {

@@ -39,6 +39,28 @@ func TestRepeatedReleaseLeavesTheNextOwnersEqualValue(t *testing.T) {
 	}
 }
 
+func TestGroupIsForcedAgainOnlyIfAForeignKeyShowsThatItWasNotTaken(t *testing.T) {
+	for _, isApplied := range []bool{false, true} {
+		for _, takenKey := range []string{"{a}own", "{a}foreign"} {
+			c, w := startWriter(t)
+			require.NoError(t, c.run(w, "put {a}own mine").Err)
+			c.overwrite("{a}foreign", "theirs", otherWriter)
+			laterWriter, operation := record.Writer{Name: "later", Epoch: 1}, &writer.Operation{}
+			require.NoError(t, operation.SetMembers([]writer.Operation{
+				{Kind: writer.KindAcquire, Mode: record.AcquireForce, Key: "{a}own"}, {Kind: writer.KindAcquire, Mode: record.AcquireForce, Key: "{a}foreign"},
+			}))
+			c.loseNextReply(isApplied, func() { c.overwrite(takenKey, "later", laterWriter) })
+			if err := c.runOperation(w, operation).Err; isApplied || takenKey == "{a}foreign" {
+				require.Equal(t, laterWriter, c.getRegister(takenKey).newest.Owner)
+				requireOnly(t, err, writer.ErrOutcomeUnknown)
+			} else {
+				require.NoError(t, err)
+				require.Equal(t, w.GetIdentity(), c.getRegister(takenKey).newest.Owner)
+			}
+		}
+	}
+}
+
 func TestRepeatedForceLeavesALaterOwner(t *testing.T) {
 	for _, keys := range [][]string{{"{a}1"}, {"{a}1", "{a}2"}} {
 		for _, isApplied := range []bool{false, true} {

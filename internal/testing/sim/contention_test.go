@@ -13,7 +13,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 )
 
@@ -180,54 +179,22 @@ func TestFrequentCancelledForcedAcquisitionsDoNotStarveTheOwner(t *testing.T) {
 
 const crossingsPerSeed = 10
 
-// runCrossedAcquisitions makes two writers, which own one of two keys each, acquire both by force at once.
-// At most one call of a crossing may fail, with ErrOutcomeUnknown, and the other writer must then own both keys. It returns those errors.
-func runCrossedAcquisitions(t *testing.T, seed uint64) (unknownOutcomes []error) {
-	runContentionSeed(t, seed, func(c contention) {
-		first, second, keys := c.startWriter("first"), c.startWriter("second"), listGroupKeys(2)
-		for range crossingsPerSeed {
-			require.NoError(t, c.runCall(first, forceTemplate, keys[:1]))
-			require.NoError(t, c.runCall(second, forceTemplate, keys[1:]))
-			c.advanceTime(500 * millisecond)
-			firstCall, secondCall := c.startCall(first, forceTemplate, keys), c.startCall(second, forceTemplate, keys)
-			require.True(t, c.RunUntil(3*time.Second, func() bool { return firstCall.isDone && secondCall.isDone }), "seed %d: an acquisition is incomplete", seed)
-			err, winner, winnerName := firstCall.err, second, "second"
-			if err == nil {
-				err, winner, winnerName = secondCall.err, first, "first"
-			} else {
-				require.NoError(t, secondCall.err, "seed %d: both acquisitions have failed", seed)
-			}
-			if err != nil {
-				unknownOutcomes = append(unknownOutcomes, err)
-				require.ErrorIs(t, err, writer.ErrOutcomeUnknown, "seed %d", seed)
-				require.ErrorContains(t, err, fmt.Sprintf("its owner is %q", winnerName), "seed %d", seed)
-				require.NoError(t, c.runCall(winner, putTemplate, keys), "seed %d: the other writer must own both keys", seed)
-			}
-		}
-	})
-	return unknownOutcomes
-}
-
-// An attempt that may have been saved is not repeated against a later owner. So the call that the other one
-// overtakes can end with ErrOutcomeUnknown, in about 1% of the crossings.
-func TestCrossedForcedAcquisitionsDoNotWaitForEachOther(t *testing.T) {
-	const seedCount = 60
-	unknownCount := 0
-	for seed := uint64(1); seed <= seedCount; seed++ {
-		unknownCount += len(runCrossedAcquisitions(t, seed))
-	}
-	require.LessOrEqual(t, unknownCount, seedCount*crossingsPerSeed/50)
-}
-
-// Release 0.4 passes in all of these seeds.
+// Two writers, which own one of two keys each, acquire both by force at once.
 func TestCrossedForcedAcquisitionsBothSucceed(t *testing.T) {
 	t.Parallel()
-	const seedCount = 200
-	var unknownOutcomes []error
-	for seed := uint64(1); seed <= seedCount && len(unknownOutcomes) == 0; seed++ {
-		unknownOutcomes = runCrossedAcquisitions(t, seed)
+	for seed := uint64(1); seed <= 200; seed++ {
+		runContentionSeed(t, seed, func(c contention) {
+			first, second, keys := c.startWriter("first"), c.startWriter("second"), listGroupKeys(2)
+			for range crossingsPerSeed {
+				require.NoError(t, c.runCall(first, forceTemplate, keys[:1]))
+				require.NoError(t, c.runCall(second, forceTemplate, keys[1:]))
+				c.advanceTime(500 * millisecond)
+				firstCall, secondCall := c.startCall(first, forceTemplate, keys), c.startCall(second, forceTemplate, keys)
+				require.True(t, c.RunUntil(3*time.Second, func() bool { return firstCall.isDone && secondCall.isDone }), "seed %d: an acquisition is incomplete", seed)
+				require.NoError(t, errors.Join(firstCall.err, secondCall.err), "seed %d", seed)
+			}
+		})
 	}
-	knownissue.Expect(t, "outcome unknown", func(t require.TestingT) { require.NoError(t, errors.Join(unknownOutcomes...)) })
 }
 
 func TestRepeatedDeletesDoNotStarveASlowerWriter(t *testing.T) {
