@@ -83,7 +83,8 @@ func (s *recoverySurvey) checkPlan() *wire.CommandReply {
 // checkController returns the refusal of a request without AcceptsDataLoss if the survivors cannot elect a leader, or nil.
 func (s *recoverySurvey) checkController() *wire.CommandReply {
 	for _, survivor := range s.listSurvivors() {
-		if survivor.reply.Recovery.IsStopped {
+		// A seal that the newest ring has reached is of a finished recovery. Its node may get that ring only after this one.
+		if survivor.reply.Recovery.SealVersion > s.ring.Version {
 			return wire.NewRecoveryRefusal(wire.RecoveryNeedsDataLoss, "an earlier ringkv recover has stopped node %s", survivor.reply.Address)
 		}
 	}

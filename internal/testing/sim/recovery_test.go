@@ -147,6 +147,26 @@ func TestLosslessRecoveryEndsNoWriter(t *testing.T) {
 }
 
 // The operator is cut off together with a node that holds no copy of the key, recovers there, and then undoes that.
+// A survivor stays sealed until it gets a ring of the new incarnation, which the leader withholds from a disk that was rolled back.
+func TestLosslessRecoveryFollowsOneWhoseRingASurvivorLacks(t *testing.T) {
+	runDirected(t, 5, func(s *scenario) {
+		sealed, lost := s.machines[4], s.machines[2]
+		isSealed := func() bool { return sealed.node.GetController().DescribeStop() != "" }
+		s.HoldMessages(func(_, to string, message wire.Message) bool {
+			switch message.(type) {
+			case *wire.Inspect, *wire.InspectReply, *wire.Command, *wire.CommandReply:
+				return false
+			}
+			return to == sealed.address && isSealed()
+		})
+		s.resumeAfter(s.recoverWithout(true), false)
+		s.advanceTime(3 * s.settings.node.Controller.DemoteAfter)
+		require.True(s.t, isSealed())
+		s.destroyMachine(lost)
+		s.recoverWithout(false, lost)
+	})
+}
+
 func TestLostNodesStopAndKeepTheirData(t *testing.T) {
 	runDirected(t, 5, func(s *scenario) {
 		owner := s.startWriter("owner")
