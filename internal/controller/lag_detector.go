@@ -45,6 +45,8 @@ const (
 type lagHistory struct {
 	// since is the start of the present lag, or zero. lastAt is the last time at which the node lagged, and lastDelay its delay then.
 	since, lastAt, lastDelay time.Duration
+	// observedAt is when the cause of that delay was last present. A node reports a stall for seconds after its end.
+	observedAt time.Duration
 	// The last demotion began at demotedAt, has lasted until demotedUntil, and ends no earlier than holdEndsAt.
 	demotedAt, demotedUntil, holdEndsAt time.Duration
 	demotionCount                       int
@@ -159,6 +161,10 @@ func (d *lagDetector) updateHistories(current *placement.Placement) {
 			if history.lastAt, history.lastDelay = now, delay; history.since == 0 {
 				history.since = now
 			}
+			history.observedAt = now
+			if report := d.findReport(id); report != nil && 2*report.StallTime > delay {
+				history.observedAt -= report.StallAge
+			}
 			if !d.judgedNodes[id] {
 				// A slow node needs seconds to find a new leader, and its first report shows for how long it has lagged.
 				history.since = max(d.startedAt, now-max(delay-placement.MaxHealthyLag, 0))
@@ -198,7 +204,7 @@ func (d *lagDetector) hasLagged(history *lagHistory) bool {
 // keepsLagging reports whether node id has lagged in every report for Config.DemoteAfter.
 func (d *lagDetector) keepsLagging(id ring.NodeID) bool {
 	history := d.nodes[id]
-	return history != nil && history.since != 0 && history.lastAt-history.since >= d.config.DemoteAfter
+	return history != nil && history.since != 0 && history.observedAt-history.since >= d.config.DemoteAfter
 }
 
 // updateFindings runs at each tick and before each decision. It reports whether findings has changed.

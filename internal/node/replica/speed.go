@@ -11,7 +11,7 @@ import (
 const (
 	// entryRateWindow is as long as a voter must lag before its demotion, by default.
 	entryRateWindow = 3 * time.Second
-	// pauseWindow limits a sample of lateness, so that one long pause is forgotten before it can cause a demotion.
+	// pauseWindow limits a sample of lateness, and so the time for which one pause is reported.
 	pauseWindow = time.Second
 )
 
@@ -20,6 +20,8 @@ type speedMeter struct {
 	// samples has the end of the log at each tick of the last entryRateWindow, and at one before it.
 	samples  deque.Deque[logSample]
 	lateness latency.Peak
+	// stalledAt is the last tick at which the node was stalled for at least half of its GetStallTime.
+	stalledAt time.Duration
 }
 
 type logSample struct {
@@ -51,3 +53,13 @@ func (r *Replica) GetEntryRate() uint64 {
 func (r *Replica) GetStallTime() time.Duration {
 	return max(r.GetSyncTime(), r.ticker.speed.lateness.Get(r.node.Loop.Now()))
 }
+
+// observeStall follows addTick.
+func (r *Replica) observeStall(now, lateness time.Duration) {
+	if 2*max(lateness, r.node.Disk.GetOldestWait(now)) >= r.GetStallTime() {
+		r.ticker.speed.stalledAt = now
+	}
+}
+
+// GetStallAge returns the time since the node last had a stall like that of GetStallTime.
+func (r *Replica) GetStallAge() time.Duration { return r.node.Loop.Now() - r.ticker.speed.stalledAt }

@@ -69,6 +69,7 @@ func (r *Replica) handleTick() {
 		t.lastHead, t.activeUntil = head, now+2*r.config.IdlePullInterval
 	}
 	t.speed.addTick(now, lateness, t.lastHead.Entry)
+	r.observeStall(now, lateness)
 	t.rate = tickIdle
 	pullInterval := r.config.IdlePullInterval
 	if now < t.activeUntil {

@@ -21,11 +21,12 @@ type NodeReport struct {
 	// UnreachableNodes lists the present and former neighbors that have been silent for as long, and do not answer a probe.
 	UnreachableNodes []ring.NodeID
 	// StallingNodes lists the neighbors that answer probes, but whose connections are silent for over a third of the time.
-	// StallTime is the longest recent sync or pause of the process, and EntryRate the recent log entries in a second.
+	// StallTime is the longest recent sync or pause of the process, and StallAge the time since the last one like it.
+	// EntryRate is the recent log entries in a second.
 	// IsOverloaded means that most recent writes had to wait for admission.
-	// HeardNodes lists the neighbors that count as down, and were heard within a heartbeat interval. These five need format version 5.
+	// HeardNodes lists the neighbors that count as down, and were heard within a heartbeat interval. These six need format version 5.
 	StallingNodes, HeardNodes []ring.NodeID
-	StallTime                 time.Duration
+	StallTime, StallAge       time.Duration
 	EntryRate                 uint64
 	IsOverloaded              bool
 	// FreeBytes is zero or negative if unknown.
@@ -103,6 +104,7 @@ func (m *Heartbeat) Transcode(c *Codec) {
 	if c.HasOptionalFields() {
 		List(c, &m.Report.StallingNodes, Integer)
 		Integer(c, &m.Report.StallTime)
+		Integer(c, &m.Report.StallAge)
 		Integer(c, &m.Report.EntryRate)
 		c.Flags(&m.Report.IsOverloaded)
 		List(c, &m.Report.HeardNodes, Integer)

@@ -194,6 +194,15 @@ func TestSlowNodeKeepsItsArcAndReturnsOnceItKeepsUp(t *testing.T) {
 	})
 }
 
+func TestOneLongSyncDemotesNoNode(t *testing.T) {
+	runSlowNodeScenario(t, 6, 0, func(r *slowNodeRun) {
+		r.slow.process.Hardware.SyncTime = 1800 * millisecond
+		r.advanceTime(10 * millisecond)
+		r.slow.process.Hardware.SyncTime = 0
+		r.requireStableRing(7 * time.Second)
+	})
+}
+
 func TestSlowRackKeepsItsVotes(t *testing.T) {
 	runSlowNodeScenario(t, 6, 3, func(r *slowNodeRun) {
 		for _, m := range r.listMachines(func(m *machine) bool { return m.rack == r.slow.rack }) {

@@ -54,7 +54,7 @@ func (m *Monitor) LimitSample(duration time.Duration) time.Duration {
 
 // HandleTick excludes lateness, the time for which the process did not run, from the disk's wait. It reports whether that invalidates all recent samples.
 func (m *Monitor) HandleTick(now, lateness time.Duration) (wasPaused bool) {
-	if lateness > m.getOldestWait(now)/2 {
+	if lateness > m.GetOldestWait(now)/2 {
 		m.resumeTime = now
 	}
 	if wasPaused = lateness > m.config.RequestTimeout/4; wasPaused {
@@ -63,7 +63,8 @@ func (m *Monitor) HandleTick(now, lateness time.Duration) (wasPaused bool) {
 	return wasPaused
 }
 
-func (m *Monitor) getOldestWait(now time.Duration) time.Duration {
+// GetOldestWait returns for how long the oldest unfinished Sync has waited.
+func (m *Monitor) GetOldestWait(now time.Duration) time.Duration {
 	return min(m.config.Store.GetOldestWait(), max(now-m.resumeTime, 0))
 }
 
@@ -75,12 +76,12 @@ func (m *Monitor) GetFinishedSyncTime(now time.Duration) time.Duration { return 
 
 // GetSyncTime returns the longest recent Sync. One that is still running counts too, since a disk may have slowed down only now.
 func (m *Monitor) GetSyncTime(now time.Duration) time.Duration {
-	return max(m.syncTime.Get(now), m.LimitSample(m.getOldestWait(now)))
+	return max(m.syncTime.Get(now), m.LimitSample(m.GetOldestWait(now)))
 }
 
 // GetVoteTime returns how long a neighbor with a disk like this one may need for a vote: the sync in flight, and its own.
 func (m *Monitor) GetVoteTime(now time.Duration) time.Duration {
-	return 2 * min(max(m.GetLatency(), m.getOldestWait(now)), m.config.RequestTimeout)
+	return 2 * min(max(m.GetLatency(), m.GetOldestWait(now)), m.config.RequestTimeout)
 }
 
 // GetCreditFactor returns how many times the usual unacknowledged bytes a neighbor with a disk like this one needs.
@@ -90,13 +91,13 @@ func (m *Monitor) GetCreditFactor() int {
 
 // IsOverdue reports whether a sync has waited for much longer than neighborSyncTime, that of the fastest neighbor.
 func (m *Monitor) IsOverdue(now, neighborSyncTime time.Duration) bool {
-	return m.getOldestWait(now) >= max(m.config.MinOverdueWait, overdueFactor*neighborSyncTime)
+	return m.GetOldestWait(now) >= max(m.config.MinOverdueWait, overdueFactor*neighborSyncTime)
 }
 
 // GetStallTime returns for how long a sync has waited without any finishing. A backlog on a slow disk does not count.
 func (m *Monitor) GetStallTime() time.Duration {
 	now := m.config.Loop.Now()
-	return min(m.getOldestWait(now), now-m.config.Store.GetLastSyncTime())
+	return min(m.GetOldestWait(now), now-m.config.Store.GetLastSyncTime())
 }
 
 // IsStalled reports whether the disk is too slow for any write to wait for it.
