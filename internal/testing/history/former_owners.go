@@ -88,7 +88,7 @@ func (t *lossTracker) applyPossibleTakeover(p *period, taker *Write) {
 func (t *lossTracker) applyUncertainWrites(p *period) {
 	for _, write := range p.uncertain {
 		name := write.Writer.Name
-		if lost := t.certain[name]; lost != nil && (write.isExplicit() || t.mayInherit(p, write)) {
+		if lost := t.certain[name]; lost != nil && write.isExplicit() {
 			delete(t.certain, name)
 		} else if lost != nil {
 			lost.isProofCached = false
@@ -138,7 +138,7 @@ func (t *lossTracker) checkNextWrite(p *period) error {
 		return fmt.Errorf("%w: %v follows %v", ErrCondition, write, p.first)
 	}
 	lost := t.certain[write.Writer.Name]
-	if lost == nil || write.isExplicit() || t.mayInherit(p, write) || p.getEnd() >= lost.earliestEnd && !t.hasCachedProof(lost, p.next) {
+	if lost == nil || write.isExplicit() || p.getEnd() >= lost.earliestEnd && !t.hasCachedProof(lost, p.next) {
 		return nil
 	}
 	return fmt.Errorf("%w: %v, although %v had followed its name's %v", ErrLostKeyWritten, write, lost.taken, lost.last)

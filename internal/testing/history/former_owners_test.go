@@ -79,6 +79,11 @@ var formerOwnerCases = map[string]struct {
 		b.saveWrite(zoneB, Delete, "")
 		b.saveWrite(zoneARestarted, Put, "y")
 	}, ErrLostKeyWritten},
+	"former owner saves after it has adopted the next": {func(b *builder) {
+		b.saveWrite(zoneB, Force, "x")
+		b.Adoptions = []*Adoption{{Adopter: zoneA, Target: zoneB, Start: b.advanceTime(), End: b.advanceTime(), IsWon: true, Keys: []string{"k"}}}
+		b.saveWrite(zoneA, Put, "y")
+	}, ErrLostKeyWritten},
 	"expiry is no loss": {func(b *builder) {
 		b.addExpiry()
 		b.saveWrite(zoneB, Force, "")

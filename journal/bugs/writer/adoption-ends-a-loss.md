@@ -4,7 +4,7 @@
 
 **Cause.** Zone 0 had commits of a player queued behind a fault. Zone 1 took the player by force, and saved a payment. Zone 0 then adopted zone 1, so the player was its own again,
 and its queued commits replaced zone 1's value. `checkNewest` allowed any write of a key that resolves to the writer's name, and never looked at the former owners of such a record.
-O1 forbids that write, but the history checker excuses whatever an adoption may explain.
+O1 forbids that write, but the history checker excused whatever an adoption may explain. It no longer does.
 
 **Fix.** A former owner is refused a key that has a value or an owner, whoever that is, until it acquires the key. `Adopt` does so for every key that it yields. It costs nothing for other writes.
 
