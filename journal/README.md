@@ -43,6 +43,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [delivery.md](decisions/delivery.md) | The work and the messages for each delivery | Its choice of sources, by [sources.md](decisions/sources.md) |
 | [range-scans.md](decisions/range-scans.md) | Pages by key, ordered views, and why a whole scan was slow | |
 | [view-eviction.md](decisions/view-eviction.md) | What a view does when writes outgrow its memory | |
+| [unbounded-groups.md](decisions/unbounded-groups.md) | Commits for a view of any speed: updates in parts, and whole slots | |
 | [pacing.md](decisions/pacing.md) | Fewer packets on a slow network | |
 | [lag.md](decisions/lag.md) | What a barrier waits for, and the bulk window | |
 | [clock.md](decisions/clock.md) | The clock behind lag | |

@@ -178,6 +178,16 @@ func (c *cache) ReadValues(records []record.Record, done func(errors []error)) {
 	c.loop.Defer(func() { done(slices.Repeat([]error{errNotCached}, len(records))) })
 }
 
+// PinValues implements feed.Store. A mirror replaces a value, and never changes it.
+func (c *cache) PinValues(records []record.Record) storage.PinnedValues {
+	return feed.PinInMemory(c.loop, records)
+}
+
+// ListSlotKeys implements feed.Store. A mirror has no order by slot, so it returns all keys at once.
+func (c *cache) ListSlotKeys(slot ring.Slot, _ string, _ int) (keys []string, nextKey string) {
+	return c.mirror.ListSlotKeys(slot), ""
+}
+
 func (c *cache) scanSpan(span ring.Span, startKey string, visit func(key string, slot ring.Slot, state record.State) bool) {
 	c.mirror.ScanKeys(span.First, startKey, func(saved record.Record, slot ring.Slot) bool {
 		return visit(saved.Key, slot, record.State{Saved: saved.Header})

@@ -62,6 +62,7 @@ func newGate(config *Config, reader *view.Reader) *gate {
 	tuning.MinHeartbeat, tuning.MaxHeartbeat = cmp.Or(tuning.MinHeartbeat, heartbeatInterval), cmp.Or(tuning.MaxHeartbeat, heartbeatInterval)
 	// Config.MaxBytes limits the subscriptions.
 	tuning.StaleAfter, tuning.MaxSubscriptions = config.StaleAfter, math.MaxInt
+	tuning.MaxPinnedBytes = cmp.Or(tuning.MaxPinnedBytes, int(config.MaxBytes/8))
 	g.feed = feed.New(tuning)
 	g.feed.AddRoutes(&g.router)
 	g.releaseTask = eventloop.NewTask(g.loop, g.releaseMessages)

@@ -2,6 +2,7 @@ package view
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -45,7 +46,7 @@ func (v *View) findExcessBytes(addedBytes int64) int64 {
 	}
 	size := v.GetBytes() + addedBytes
 	for _, p := range v.partitions {
-		size += p.unpublishedBytes
+		size += p.getStagedSize().memoryBytes
 	}
 	if size <= v.expansion.maxBytes {
 		return 0
@@ -65,7 +66,7 @@ func (p *partition) refusesExpansion(saved *record.Record) bool {
 		return false
 	}
 	stagedBytes := map[string]int64{}
-	for _, staged := range p.stagedRecords {
+	for _, staged := range slices.Concat(p.stage.records, p.parts.records) {
 		if staged.decoded != nil {
 			stagedBytes[strings.Clone(staged.Key)] = staged.decoded.getBytes()
 		}

@@ -1,9 +1,7 @@
 package view
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,27 +44,6 @@ func (l *groupLock) runRead(read func()) uint64 {
 	return l.sequence.Load()
 }
 
-// stagedRecord is the last record of a key that a stream has sent and the view has not published.
-type stagedRecord struct {
-	record.Record
-	// decoded is nil for an absent key.
-	decoded        *entry
-	startedRequest uint64
-	isDiscarded    bool
-}
-
-// stage holds a stream's unpublished records, at most one for each key.
-type stage struct {
-	stagedRecords []stagedRecord
-	stagedIndexes map[string]int
-	// The records wait for the verifications up to lastBlockingID, whose keys may be behind them.
-	lastBlockingID uint64
-	// stagedBytes is about what the publication will add to a view that has Options.MaxBytes.
-	stagedBytes int64
-	// unpublishedBytes is the memory of the records until then, while the entries that they replace remain.
-	unpublishedBytes int64
-}
-
 // mayFollowCommit reports whether saved may be, or come after, a write of its key in a commit that is later than
 // the version held. A purge erases the flag of a grouped key, and the key's next record then has a new generation.
 func mayFollowCommit(saved *record.Record, held record.Version) bool {
@@ -84,64 +61,36 @@ func (v *View) mayFollowCommit(saved *record.Record) bool {
 // mustStage reports whether saved waits for publishGroups. A source sends no other record ahead of a commit
 // in its slot, but the view may lack commits from before the stream, or hold some back.
 func (p *partition) mustStage(saved *record.Record) bool {
-	if saved.Grouped || len(p.stagedRecords) == 0 && p.hasCompletedVerifications(p.lastBlockingID) {
+	if saved.Grouped || p.stage.isEmpty() && p.hasCompletedVerifications(p.lastBlockingID) {
 		return saved.Grouped
 	}
-	_, isKeyStaged := p.stagedIndexes[saved.Key]
-	return isKeyStaged || p.view.mayFollowCommit(saved)
+	return p.stage.findRecord(saved.Key) != nil || p.view.mayFollowCommit(saved)
 }
 
 // confirmStaged follows a version of key that came without its value. Only an absence could undo what that confirms.
 func (p *partition) confirmStaged(key string) {
-	if index, isStaged := p.stagedIndexes[key]; isStaged && p.stagedRecords[index].decoded == nil {
-		p.stagedRecords[index].isDiscarded = true
+	if staged := p.stage.findRecord(key); staged != nil && staged.decoded == nil {
+		staged.isDiscarded = true
 	}
 }
 
 // stageRecord keeps saved, which has its value and may be borrowed memory, for publishGroups. decoded, unless nil, is the entry for it.
-func (p *partition) stageRecord(saved *record.Record, decoded *entry, startedRequest uint64) (err error) {
-	if !p.route.span.Contains(ring.HashKey(saved.Key)) {
-		return fmt.Errorf("key %q is outside the slots %v of its stream", saved.Key, p.route.span)
+func (p *partition) stageRecord(saved *record.Record, decoded *entry, startedRequest uint64) error {
+	staged, err := p.newStagedRecord(saved, decoded, startedRequest)
+	if err == nil {
+		p.stage.addRecord(p.view, staged)
 	}
-	if p.refusesExpansion(saved) {
-		return ErrFull
-	}
-	if decoded == nil && !saved.Version.IsZero() {
-		if decoded, err = newRecordEntry(saved, p.view.recordFlags); err != nil {
-			return err
-		}
-	}
-	staged := stagedRecord{Record: record.Record{Header: saved.Header}, decoded: decoded, startedRequest: startedRequest}
-	if decoded == nil {
-		staged.Key = strings.Clone(saved.Key)
-	} else {
-		staged.Key, staged.Owner.Name = decoded.getKey(), decoded.getOwner()
-	}
-	index, isKeyStaged := p.stagedIndexes[saved.Key]
-	switch {
-	case !isKeyStaged:
-		if p.stagedIndexes == nil {
-			p.stagedIndexes = map[string]int{}
-		}
-		p.stagedIndexes[staged.Key], p.stagedRecords = len(p.stagedRecords), append(p.stagedRecords, staged)
-		p.countStagedBytes(decoded, 1)
-	case decoded == nil || startedRequest >= p.stagedRecords[index].startedRequest && saved.Version.Compare(p.stagedRecords[index].Version) >= 0:
-		// Otherwise a later record has overtaken this large one.
-		p.countStagedBytes(p.stagedRecords[index].decoded, -1)
-		p.countStagedBytes(decoded, 1)
-		p.stagedRecords[index] = staged
-	}
-	return nil
+	return err
 }
 
-func (p *partition) countStagedBytes(staged *entry, sign int64) {
-	if staged != nil && p.view.options.MaxBytes > 0 {
-		p.unpublishedBytes += sign * staged.getBytes()
-		p.stagedBytes += sign * staged.getBytes()
-		if replaced := p.view.table.lookUp(staged.getKey()).entry; replaced != nil {
-			p.stagedBytes -= sign * replaced.getBytes()
-		}
+// isInconclusive reports whether the view would go on showing an earlier state of the key after it has applied staged:
+// nothing orders an absence against a record from outside the stream, or against one that a later request verifies.
+func (p *partition) isInconclusive(staged *stagedRecord) bool {
+	if staged.isDiscarded || staged.decoded != nil {
+		return false
 	}
+	found := p.view.table.lookUp(staged.Key)
+	return found.entry.isVisible() && (found.getState().isOverlay || !hasStarted(staged.startedRequest, found.getState().minRequestID))
 }
 
 // publishGroups applies the staged records, unless a readable key may be behind them.
@@ -153,33 +102,25 @@ func (p *partition) publishGroups() {
 	if p.phase != phaseFollowing {
 		p.lastBlockingID = v.lastRequestID
 	}
-	if len(p.stagedRecords) == 0 || !p.hasCompletedVerifications(p.lastBlockingID) {
+	if p.stage.isEmpty() || !p.hasCompletedVerifications(p.lastBlockingID) {
 		return
 	}
-	// The absence of a key with an overlay is inconclusive. It starts a verification, for which the others wait.
-	for index := range p.stagedRecords {
-		if staged := &p.stagedRecords[index]; staged.decoded == nil && !staged.isDiscarded {
-			found := v.table.lookUp(staged.Key)
-			if found.entry.isVisible() && (found.getState().isOverlay || !hasStarted(staged.startedRequest, found.getState().minRequestID)) {
-				p.applyStaged(staged)
-				p.lastBlockingID = v.lastRequestID
-			}
+	// An inconclusive absence starts a verification, for which the others wait.
+	for index := range p.stage.records {
+		if staged := &p.stage.records[index]; p.isInconclusive(staged) {
+			p.applyStaged(staged)
+			p.lastBlockingID = v.lastRequestID
 		}
 	}
 	if !p.hasCompletedVerifications(p.lastBlockingID) {
 		return
 	}
 	v.groupLock.runPublication(func() {
-		for index := range p.stagedRecords {
-			p.applyStaged(&p.stagedRecords[index])
+		for index := range p.stage.records {
+			p.applyStaged(&p.stage.records[index])
 		}
 	})
-	clear(p.stagedRecords)
-	clear(p.stagedIndexes)
-	p.stagedBytes, p.unpublishedBytes = 0, 0
-	if p.stagedRecords = p.stagedRecords[:0]; cap(p.stagedRecords) > 2*record.MaxCommitKeys {
-		p.stagedRecords, p.stagedIndexes = nil, nil
-	}
+	p.stage.removeAll()
 }
 
 // hasCompletedVerifications ignores those after lastID, which on a slow cluster may always be open.

@@ -133,6 +133,16 @@ func (m *Mirror) ScanKeys(slot ring.Slot, startKey string, visit func(saved reco
 	})
 }
 
+// ListSlotKeys returns the loaded keys of slot, in no order.
+func (m *Mirror) ListSlotKeys(slot ring.Slot) (keys []string) {
+	for found := range m.view.table.listEntries(ring.Span{First: slot, Last: slot}) {
+		if found.entry.isVisible() && !found.entry.version.IsZero() {
+			keys = append(keys, found.entry.getKey())
+		}
+	}
+	return keys
+}
+
 func (p *mirroredPartition) addKey(key string) {
 	if p.orderedKeys != nil {
 		p.orderedKeys.Insert(strings.Clone(key))

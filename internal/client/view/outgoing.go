@@ -27,7 +27,7 @@ func (p *partition) moveStream(id ring.NodeID) {
 		p.stream, p.outgoing = p.outgoing.stream, outgoingStream{}
 		p.view.reader.addPartition(p.source, p)
 		p.sendTick()
-	case p.isVerified() && len(p.requests)+len(p.listings)+len(p.pendingValues)+len(p.stagedRecords) == 0:
+	case p.isVerified() && len(p.requests)+len(p.listings)+len(p.pendingValues)+len(p.parts.records) == 0 && p.stage.isEmpty():
 		invariant.Check(p.outgoing.source == nil, "stream %d has reconciled beside an outgoing one", p.streamID)
 		p.view.reader.removePartition(p)
 		p.stream, p.outgoing = stream{}, outgoingStream{p.stream, p.view.loop.Now()}
@@ -48,7 +48,7 @@ func (p *partition) handleOutgoingUpdate(update *wire.StreamUpdate) {
 	v := p.view
 	p.reportProgress()
 	records, isUsable := p.parseOverlays(update.Records)
-	if update.Status != wire.StatusOK || !isUsable {
+	if update.Status != wire.StatusOK || !isUsable || !update.IsOrdinary() {
 		p.closeOutgoing()
 		return
 	}

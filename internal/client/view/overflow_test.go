@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/node/feed"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // startOverflowingView returns a view of keys and of the prefix "hot/", whose keys change three times as fast as its link carries them.
@@ -67,9 +66,8 @@ func TestSlowViewGetsCommitsPastTheLimitOfCommittedKeys(t *testing.T) {
 		c.Commit(fmt.Sprintf("hot/{%d}/gold", index%1000), value, fmt.Sprintf("hot/{%d}/offer", index%1000))
 		c.World.RunFor(300 * time.Microsecond)
 	}
-	knownissue.Expect(t, "lacks the commit", func(t require.TestingT) {
-		require.Equal(t, "new", readValue(v, goldKey), "the view lacks the commit")
-	})
+	require.Equal(t, "new", readValue(v, goldKey), "the view lacks the commit")
+	require.Less(t, v.GetLag(), 3*time.Second)
 }
 
 func TestListingCoversAKeyWhoseDeleteWasDropped(t *testing.T) {

@@ -61,7 +61,10 @@ type stream struct {
 	pendingValues []*pendingValue
 	// hasDroppedChanges is that of the last wire.StreamProgress.
 	hasDroppedChanges bool
-	stage
+	stage             stage
+	// The staged records wait for the verifications up to lastBlockingID, whose keys may be behind them.
+	lastBlockingID uint64
+	parts          groupParts
 }
 
 type request struct {
@@ -148,6 +151,9 @@ func (p *partition) queueLoad(operation wire.StreamOperation, key string, held r
 	if target == nil {
 		return 0
 	}
+	if held.IsZero() {
+		p.requestEarlySlot(key)
+	}
 	target.Keys[len(target.Keys)-1].Version = held
 	target.ownWriteClock = max(target.ownWriteClock, p.view.reader.getOwnWriteClock(key))
 	return target.RequestID
@@ -194,7 +200,7 @@ func (p *partition) limitWatermark(target *request, maxWatermark time.Duration) 
 // isVerifiedThrough reports whether the stream has reconciled, and has completed the verifications up
 // to requestID. On a slow cluster later ones overlap, so that the stream is never verified as a whole.
 func (p *partition) isVerifiedThrough(requestID uint64) bool {
-	return p.isVerified() || p.phase == phaseFollowing && len(p.stagedRecords) == 0 && !slices.ContainsFunc(p.requests, func(open *request) bool {
+	return p.isVerified() || p.phase == phaseFollowing && p.stage.isEmpty() && !slices.ContainsFunc(p.requests, func(open *request) bool {
 		return open.isVerification && (open.RequestID <= requestID || open.maxWatermark == 0)
 	})
 }
@@ -313,7 +319,13 @@ func (p *partition) handleUpdate(update *wire.StreamUpdate) error {
 	if p.startedRequest = update.StartedRequest; p.sentCount > 0 {
 		v.reader.router.SampleLoadRate(&p.loadMeter, p.source.id, v.reader.GetChangeTime())
 	}
-	if err := p.applyRecords(update.Records); err != nil {
+	var err error
+	if update.IsOrdinary() {
+		err = p.applyRecords(update.Records)
+	} else {
+		err = p.applyGroupExtent(update)
+	}
+	if err != nil {
 		return err
 	}
 	p.publishGroups()
@@ -339,9 +351,9 @@ func (p *partition) applyProgress(progress *wire.StreamProgress) {
 		completed := p.requests[0]
 		p.requests[0] = nil
 		p.requests, p.sentCount = p.requests[1:], p.sentCount-1
-		p.completeRequest(completed, progress.IsHistoryLost)
+		p.completeRequest(completed, progress)
 	}
-	if p.publishGroups(); p.phase != phaseFollowing || len(p.stagedRecords) > 0 {
+	if p.publishGroups(); p.phase != phaseFollowing || !p.stage.isEmpty() {
 		return
 	}
 	if len(p.requests) == 0 {
@@ -362,12 +374,12 @@ func (p *partition) applyProgress(progress *wire.StreamProgress) {
 	p.completeListings()
 }
 
-func (p *partition) completeRequest(completed *request, isHistoryLost bool) {
+func (p *partition) completeRequest(completed *request, progress *wire.StreamProgress) {
 	p.route.RecordCompletion()
 	if completed.Barrier != wire.BarrierNone {
 		p.route.recordBarrier(p.source.id, completed.sentClock)
 	}
-	if p.hasDroppedChanges && len(completed.watches) > 0 {
+	if (p.hasDroppedChanges || progress.HasWholeSlots) && len(completed.watches) > 0 {
 		p.updateMemberships()
 	}
 	for _, watch := range completed.watches {
@@ -378,7 +390,7 @@ func (p *partition) completeRequest(completed *request, isHistoryLost bool) {
 		p.verificationCount--
 	}
 	if completed.RequestID == p.awaitedRequestID {
-		p.finishPhase(isHistoryLost)
+		p.finishPhase(progress.IsHistoryLost)
 	}
 	p.view.sendTask.Defer()
 }

@@ -44,8 +44,7 @@ func (v *pendingValue) holdProgress(progress *wire.StreamProgress) {
 
 // hasUnappliedRecord reports whether a pending or staged record may make key readable before the answer to a new request.
 func (p *partition) hasUnappliedRecord(key string) bool {
-	_, isStaged := p.stagedIndexes[key]
-	return isStaged || slices.ContainsFunc(p.pendingValues, func(pending *pendingValue) bool { return pending.Key == key })
+	return p.stage.findRecord(key) != nil || slices.ContainsFunc(p.pendingValues, func(pending *pendingValue) bool { return pending.Key == key })
 }
 
 // supersedePendingValues keeps the earlier values of a deleted key from being applied.

@@ -38,6 +38,8 @@ type reconcile struct {
 	phase reconcilePhase
 	// firstRequestID is the stream's first request, whose barrier follows all that the client knew.
 	firstRequestID uint64
+	// subscribedRequestID is the last request of phaseSubscribing. Once it has started, the source has a subscription for each readable key.
+	subscribedRequestID uint64
 	// hasReadableKeys says whether the partition had a watermark when the stream opened.
 	hasReadableKeys bool
 	// nextWatchID and nextShardIndex are where the phase continues.
@@ -48,6 +50,7 @@ type reconcile struct {
 	// minKeysPerEarlyLoad is the exception.
 	deferredWatches []*prefixWatch
 	deferredKeys    []string
+	earlySlots      earlySlots
 	// lastRequestID is the last request of the reconcile and of those loads. It is set in phaseFollowing.
 	lastRequestID uint64
 }
@@ -109,7 +112,7 @@ func (p *partition) queueDeferredWatches() {
 
 // advanceReconcile takes steps until the phase waits for the source, or remainingKeys is used up.
 func (p *partition) advanceReconcile(remainingKeys *int) {
-	for *remainingKeys > 0 && p.phase != phaseFollowing && p.awaitedRequestID == 0 {
+	for *remainingKeys > 0 && p.phase != phaseFollowing && (p.awaitedRequestID == 0 || p.hasEarlySlots()) {
 		hasWatches, hasShards := p.nextWatchID < len(p.view.prefixes.watchesByID), p.nextShardIndex <= getShardIndex(p.route.span.Last)
 		switch {
 		case p.phase == phaseSubscribing && hasWatches:
@@ -119,6 +122,8 @@ func (p *partition) advanceReconcile(remainingKeys *int) {
 			*remainingKeys -= p.subscribeToShard()
 		case p.phase == phaseSubscribing:
 			p.finishSubscribing()
+		case p.hasEarlySlots():
+			*remainingKeys -= p.loadEarlySlots()
 		case len(p.requests) >= wire.MaxOpenStreamRequests:
 			return
 		case p.phase == phaseListing && hasWatches:
@@ -204,6 +209,7 @@ func (p *partition) subscribeToShard() int {
 }
 
 func (p *partition) finishSubscribing() {
+	p.subscribedRequestID = p.requests[len(p.requests)-1].RequestID
 	if !p.hasReadableKeys {
 		p.startPhase(phaseFollowing)
 		return

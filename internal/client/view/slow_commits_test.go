@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // commitForever commits to keyCount keys of keyFormat in turn, 3,333 in a second, and returns them.
@@ -147,9 +146,7 @@ func TestSlowViewGetsCommitsPastTheSizeLimitOfOneTag(t *testing.T) {
 		c.Commit(key, value, key+"/offer")
 		c.World.RunFor(500 * time.Microsecond)
 	}
-	knownissue.Expect(t, "is frozen", func(t require.TestingT) {
-		require.Less(t, v.GetLag(), 7*time.Second, "the view is frozen")
-	})
+	require.Less(t, v.GetLag(), 7*time.Second, "the view is frozen")
 }
 
 func TestWatchDuringAFalseAlarmDoesNotFreezeALargeTag(t *testing.T) {

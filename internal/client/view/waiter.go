@@ -133,7 +133,7 @@ func (v *View) staysOverLimit() bool {
 func (v *View) getProjectedBytes() int64 {
 	size := v.GetBytes()
 	for _, p := range v.partitions {
-		size += p.stagedBytes
+		size += p.getStagedSize().addedBytes
 	}
 	return max(size, v.refusedBytes)
 }
@@ -146,7 +146,7 @@ func (v *View) isOverLimit() bool {
 func (v *View) discardStagedRecords() {
 	v.refusedBytes = 0
 	for _, p := range v.partitions {
-		if p.stagedBytes > 0 {
+		if p.getStagedSize().addedBytes > 0 {
 			p.closeStream()
 			v.sendTask.Defer()
 		}

@@ -15,6 +15,7 @@ type selection struct {
 	missing []record.Record
 	// remainingBytes is the credit left, and may end below zero.
 	remainingBytes int
+	extent         wire.GroupExtent
 }
 
 func (f *Feed) startSelection(s *stream, creditBytes int, reason purpose) selection {
@@ -127,7 +128,7 @@ func (f *Feed) sendSelection(selected *selection) {
 	for s.completeLoad() {
 		hasCompleted = true
 	}
-	if hasCompleted || selected.recordCount > 0 {
+	if hasCompleted || selected.recordCount > 0 || !selected.extent.IsOrdinary() {
 		f.addUpdate(selected)
 		f.sendBatch(s.client)
 	}
@@ -152,9 +153,11 @@ func (f *Feed) addUpdate(selected *selection) {
 		StreamProgress: wire.StreamProgress{
 			CompletedRequest: s.completedRequest, Watermark: c.convertTime(watermark),
 			Cursors: f.takeCursors(s, watermark), IsHistoryLost: s.isHistoryLost, HasDroppedChanges: s.hasDroppedChanges,
+			HasWholeSlots: s.groups.wholeCount > 0,
 		},
-		IsStale: c.progressTime-s.barrierStart > f.config.StaleAfter,
-		Records: f.records[selected.start:],
+		GroupExtent: selected.extent,
+		IsStale:     c.progressTime-s.barrierStart > f.config.StaleAfter,
+		Records:     f.records[selected.start:],
 	})
 }
 

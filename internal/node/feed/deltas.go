@@ -2,7 +2,6 @@ package feed
 
 import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
-	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // A change omits the anchor of a delta record if the view probably has it. The feed keeps no state for that: a view
@@ -25,7 +24,7 @@ func computeAnchorTag(anchorVersion record.Version) anchorTag {
 
 // takesDeltas reports whether the view of s understands delta records, and awaits no earlier record of key.
 func (s *stream) takesDeltas(key string) bool {
-	return s.client.connection.GetFormatVersion() >= wire.FormatVersion5 && s.openRequestCount == 0 && !s.largeChanges[key]
+	return s.takesFormatVersion5() && s.openRequestCount == 0 && !s.largeChanges[key]
 }
 
 // canOmitAnchor reports whether saved, the current record of next, follows the anchor of next, and has a small delta in memory.
@@ -45,7 +44,7 @@ func getOmittedCredit(saved *record.Record) int {
 // resolveForPreviousFormat removes a suffix, and resolves a delta record, for a client of format version 4. If that fails, the record is cut to no
 // bytes, as a compressed one. The client then ends its stream, as any client does for a record that it cannot decode.
 func resolveForPreviousFormat(s *stream, saved *record.Record) {
-	if !needsResolution(saved) || s.client.connection.GetFormatVersion() >= wire.FormatVersion5 {
+	if !needsResolution(saved) || s.takesFormatVersion5() {
 		return
 	}
 	if saved.RemoveSuffix(); saved.ResolveDelta() != nil {

@@ -35,6 +35,10 @@ type Store interface {
 	GetHead() record.Position
 	// ReadValues fills in the Value of each record, and then calls done on the loop.
 	ReadValues(records []record.Record, done func(errors []error))
+	// PinValues keeps the values of records, which are results of PeekSaved, readable after their keys have changed.
+	PinValues(records []record.Record) storage.PinnedValues
+	// ListSlotKeys returns about maxCount keys of slot from startKey on, which are valid only in the running callback. nextKey is the least of the others, or empty.
+	ListSlotKeys(slot ring.Slot, startKey string, maxCount int) (keys []string, nextKey string)
 	// ScanKeys visits keys in order, from startKey, until visit returns false.
 	ScanKeys(startKey string, visit func(key string, slot ring.Slot, state record.State) bool)
 	// ScanKeysBefore is ScanKeys in descending order, for the keys below endKey, or for all if that is empty.
@@ -79,7 +83,10 @@ type Config struct {
 	LargeValueBytes int
 	// MaxChangedKeys (65,536) limits the unsent changes of one stream. Past it the
 	// stream ends, or drops changes after wire.SurviveOverflow, and the view reconciles.
+	// It also limits the keys of commits that the stream names. Past that it sends their slots whole.
 	MaxChangedKeys int
+	// MaxUpdateBytes (12 MiB, and no more) is the size from which a stream sends its groups in parts.
+	MaxUpdateBytes int
 	// ReplayLength (65,536) is the number of recent changes kept for views that fail over.
 	ReplayLength int
 	// SliceKeys (256) limits the keys handled before the loop gets control back.
@@ -101,6 +108,8 @@ type Limits struct {
 	// MaxUnsentChanges (2 million) is the number of queued changes from which a stream with more than
 	// its share of them ends. The total then stays below twice that.
 	MaxUnsentChanges int
+	// MaxPinnedBytes (128 MiB) is the memory of the groups that are being sent in parts, from which further ones wait for their turn.
+	MaxPinnedBytes int
 }
 
 // Stats is a snapshot of a Feed's counters.
@@ -111,6 +120,8 @@ type Stats struct {
 	SentBatches            uint64
 	SentRecords, SentBytes uint64
 	DiskReads, Overflows   uint64
+	// SplitUpdates counts the updates that were sent in parts, and WholeSlots the slots that were sent whole.
+	SplitUpdates, WholeSlots uint64
 }
 
 // Feed serves the reads and views of one node.
@@ -136,6 +147,9 @@ type Feed struct {
 	// groupStreams have groups that groupTask is to send.
 	groupStreams deque.Deque[*stream]
 	groupTask    *eventloop.Task
+	// pinningStreams wait, oldest first, until pinnedBytes is below Limits.MaxPinnedBytes.
+	pinningStreams []*stream
+	pinnedBytes    int
 	// subscribingLoads are the requests whose subscriptions, subscribingKeyCount in all, are not yet applied.
 	subscribingLoads    deque.Deque[*load]
 	subscribingKeyCount int
@@ -169,6 +183,8 @@ func New(config Config) *Feed {
 	config.MaxOpenReadBytes = cmp.Or(config.MaxOpenReadBytes, 256<<20)
 	config.MaxSubscriptions = cmp.Or(config.MaxSubscriptions, 1<<24)
 	config.MaxUnsentChanges = cmp.Or(config.MaxUnsentChanges, 1<<21)
+	config.MaxPinnedBytes = cmp.Or(config.MaxPinnedBytes, 128<<20)
+	config.MaxUpdateBytes = cmp.Or(config.MaxUpdateBytes, maxGroupBytes)
 	config.CreditBytes = cmp.Or(config.CreditBytes, 1<<20)
 	config.MaxChangedKeys = cmp.Or(config.MaxChangedKeys, 1<<16)
 	config.ReplayLength = cmp.Or(config.ReplayLength, 1<<16)

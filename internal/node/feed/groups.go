@@ -12,9 +12,9 @@ import (
 )
 
 // A stream sends the keys that may have been in a commit by slot. It reads all that wait in a consistent slot at
-// one instant, and sends them in one update, whatever their size. See journal/decisions/atomic-commits.md.
+// one instant, and sends them in one update, which may have parts (parts.go). See journal/decisions/atomic-commits.md.
 const (
-	// maxGroupBytes keeps an update under wire.MaxMessageBytes. Past it the stream ends, and the view loads the keys in pages.
+	// maxGroupBytes keeps an update under wire.MaxMessageBytes. Past it a stream of format version 4 ends, and the view loads the keys in pages.
 	maxGroupBytes = 12 << 20
 	// maxReadBarriers bounds the barriers that a plain read runs to find its slots consistent.
 	maxReadBarriers = 8
@@ -30,6 +30,8 @@ type group struct {
 	barrierStart time.Duration
 	// loadBytes is the size of the records that loads have added.
 	loadBytes int
+	// isWhole says that keys may lack changed ones, until a slotListing has added all.
+	isWhole bool
 }
 
 // groupQueue holds the groups of one stream.
@@ -50,8 +52,20 @@ type groupQueue struct {
 	// If that update hasExhaustedCredit, the streams with a lower one go first.
 	turnBytes          uint64
 	hasExhaustedCredit bool
-	// exhaustingBytes is the size of that update if it hasExhaustedCredit, until advanceLoadsAhead has used it.
-	exhaustingBytes int
+	// loadAheadBytes is what advanceLoadsAhead may add to the next update, if the last one hasExhaustedCredit or had parts.
+	loadAheadBytes int
+
+	// wholeCount counts the whole groups in waiting and reading.
+	wholeCount int
+	listing    slotListing
+	// parts is nil unless the groups in reading are being sent in parts. awaitsPinning is set while the stream is in Feed.pinningStreams.
+	parts         *groupParts
+	awaitsPinning bool
+}
+
+// isHoldingLoads reports whether an update is under way that must not follow the start of a later request.
+func (q *groupQueue) isHoldingLoads() bool {
+	return q.parts != nil || q.listing.target != nil || q.wholeCount > 0 && slices.ContainsFunc(q.reading, func(read *group) bool { return read.isWhole })
 }
 
 // isGrouped reports whether saved goes with the group of its slot. A purge erases the flag, so
@@ -76,7 +90,7 @@ func (f *Feed) HandleGroupedSaved(slot ring.Slot, key string) {
 		for _, s := range subscribers {
 			switch {
 			case s.isClosed || !s.span.Contains(slot):
-			case len(s.groups.queuedKeys) >= f.config.MaxChangedKeys+record.MaxCommitKeys:
+			case len(s.groups.queuedKeys) >= f.config.MaxChangedKeys+record.MaxCommitKeys && !s.takesFormatVersion5():
 				f.stats.Overflows++
 				f.failStream(s, wire.StatusOverloaded)
 			default:
@@ -87,19 +101,43 @@ func (f *Feed) HandleGroupedSaved(slot ring.Slot, key string) {
 }
 
 func (f *Feed) queueGrouped(s *stream, key string, reason purpose) {
-	s.activate()
-	q, slot := &s.groups, ring.HashKey(key)
+	q := &s.groups
+	target := q.findOrAddGroup(ring.HashKey(key))
+	if !q.queuedKeys[key] && (reason.load != nil || f.mustNameChange(s, target, key)) {
+		q.addKey(target, key)
+	}
+	f.addPurpose(s, target, reason)
+}
+
+func (q *groupQueue) findOrAddGroup(slot ring.Slot) *group {
 	if q.groupsBySlot == nil {
 		q.groupsBySlot, q.queuedKeys = map[ring.Slot]*group{}, map[string]bool{}
 	}
-	target := q.groupsBySlot[slot]
-	if target == nil {
-		target = &group{slot: slot}
-		q.groupsBySlot[slot], q.waiting = target, append(q.waiting, target)
+	found := q.groupsBySlot[slot]
+	if found == nil {
+		found = &group{slot: slot}
+		q.groupsBySlot[slot], q.waiting = found, append(q.waiting, found)
 	}
-	if !q.queuedKeys[key] {
-		q.queuedKeys[key], target.keys = true, append(target.keys, key)
+	return found
+}
+
+func (q *groupQueue) addKey(target *group, key string) {
+	q.queuedKeys[key], target.keys = true, append(target.keys, key)
+}
+
+// isQueued reports whether a waiting group will have the record of key, which the stream watches.
+func (q *groupQueue) isQueued(key string) bool {
+	if q.queuedKeys[key] || q.wholeCount == 0 || !ring.HasTag(key) {
+		return q.queuedKeys[key]
 	}
+	found := q.groupsBySlot[ring.HashKey(key)]
+	return found != nil && found.isWhole
+}
+
+// addPurpose has the load of reason, or else the watermark, wait for target.
+func (f *Feed) addPurpose(s *stream, target *group, reason purpose) {
+	s.activate()
+	q := &s.groups
 	switch {
 	case reason.load == nil && (!target.hasChange || reason.barrierStart < target.barrierStart):
 		target.hasChange, target.barrierStart = true, reason.barrierStart
@@ -115,7 +153,7 @@ func (f *Feed) queueGrouped(s *stream, key string, reason purpose) {
 // selectGrouped is selectRecord for a record that goes with its group.
 func (f *Feed) selectGrouped(selected *selection, saved *record.Record) {
 	q := &selected.stream.groups
-	isQueued := q.queuedKeys[saved.Key]
+	isQueued := q.isQueued(saved.Key)
 	if f.queueGrouped(selected.stream, saved.Key, selected.purpose); selected.load != nil && !isQueued {
 		byteCount := computeRecordBytes(saved.Key, saved.ValueLength)
 		selected.remainingBytes -= byteCount
@@ -125,12 +163,12 @@ func (f *Feed) selectGrouped(selected *selection, saved *record.Record) {
 
 // loadQueuedKeys lets the waiting groups of s serve the keys that its started load has yet to send, which adds no bytes to them.
 func (f *Feed) loadQueuedKeys(s *stream) {
-	if len(s.loads) == 0 || !s.loads[0].isStarted || s.loads[0].Operation.HasPrefixes() {
+	if len(s.loads) == 0 || !s.loads[0].isStarted || s.loads[0].Operation.HasPrefixes() || s.loads[0].Operation == wire.LoadSlots {
 		return
 	}
 	current := s.loads[0]
 	current.Keys = slices.DeleteFunc(current.Keys, func(held wire.KeyVersion) bool {
-		isQueued := s.groups.queuedKeys[held.Key]
+		isQueued := s.groups.isQueued(held.Key)
 		if isQueued {
 			f.queueGrouped(s, held.Key, purpose{load: current})
 		}
@@ -144,11 +182,19 @@ func (q *groupQueue) addToSummary(added *group) {
 	}
 }
 
+// isReady reports whether the stream could use a turn.
+func (q *groupQueue) isReady() bool {
+	if q.parts != nil {
+		return !q.parts.isReading
+	}
+	return len(q.waiting) > 0 && q.reading == nil && !q.awaitsPinning
+}
+
 func (f *Feed) scheduleGroups(s *stream) {
 	q := &s.groups
 	switch {
-	case len(q.waiting) == 0 || q.isScheduled || q.reading != nil || s.client.credit.getRemaining(f.config.CreditBytes) <= 0:
-	case s.tickInterval > 0 && !q.isDue && len(q.queuedKeys) < f.config.SliceKeys:
+	case q.isScheduled || !q.isReady() || s.client.credit.getRemaining(f.config.CreditBytes) <= 0:
+	case s.tickInterval > 0 && !q.isDue && q.parts == nil && len(q.queuedKeys) < f.config.SliceKeys:
 		f.scheduleTick(s)
 	default:
 		q.isScheduled = true
@@ -169,6 +215,8 @@ func (f *Feed) sendGroups() {
 		f.loadQueuedKeys(s)
 		if s.groups.isScheduled = false; f.yieldCredit(s) {
 			f.scheduleGroups(s)
+		} else if s.groups.parts != nil {
+			f.readPart(s)
 		} else if f.refreshBarrier(s) {
 			f.readGroups(s)
 		}
@@ -194,6 +242,7 @@ func (f *Feed) yieldCredit(s *stream) bool {
 func (f *Feed) takeGroups(s *stream) (records []record.Record, totalBytes int, hasMore bool) {
 	q, creditBytes := &s.groups, s.client.credit.getRemaining(f.config.CreditBytes)
 	invariant.Check(q.reading == nil, "stream %d takes groups while it reads %d", s.id, len(q.reading))
+	remainingKeys := listingSliceCount * f.config.SliceKeys
 	takeGroup := func(next *group) bool {
 		if 2*totalBytes >= creditBytes || len(records) >= f.config.SliceKeys {
 			hasMore = true
@@ -203,11 +252,18 @@ func (f *Feed) takeGroups(s *stream) (records []record.Record, totalBytes int, h
 			f.awaitConsistency(s)
 			return false
 		}
+		if next.isWhole {
+			if !f.advanceListing(s, next, &remainingKeys) {
+				hasMore = hasMore || remainingKeys <= 0
+				return false
+			}
+			q.listing = slotListing{}
+		}
 		delete(q.groupsBySlot, next.slot)
 		for _, key := range next.keys {
 			delete(q.queuedKeys, key)
 			saved, _ := f.store.PeekSaved(0, key)
-			records, totalBytes = append(records, saved), totalBytes+computeRecordBytes(key, saved.ValueLength)+len(saved.Owner.Name)
+			records, totalBytes = append(records, saved), totalBytes+computeUpdateBytes(&saved)
 		}
 		q.reading = append(q.reading, next)
 		return true
@@ -234,15 +290,24 @@ func (f *Feed) awaitConsistency(s *stream) {
 
 func (f *Feed) readGroups(s *stream) {
 	records, totalBytes, hasMore := f.takeGroups(s)
+	if hasMore && s.groups.wholeCount > 0 {
+		// Listings use no credit, so only this ends their run.
+		f.groupTask.Yield()
+	}
 	missing := slices.DeleteFunc(slices.Clone(records), func(saved record.Record) bool { return saved.Describes(saved.Value) })
 	switch {
+	case totalBytes > f.config.MaxUpdateBytes && s.takesFormatVersion5():
+		f.startParts(s, records)
 	case totalBytes > maxGroupBytes:
 		f.stats.Overflows++
 		f.failStream(s, wire.StatusOverloaded)
 	case len(missing) > 0:
 		f.readGroupValues(s, records, missing, totalBytes)
-	case len(records) > 0:
-		if f.finishGroups(s, records); hasMore {
+	default:
+		if s.groups.reading != nil {
+			f.finishGroups(s, records, false)
+		}
+		if hasMore {
 			f.scheduleGroups(s)
 		}
 	}
@@ -269,19 +334,26 @@ func (f *Feed) readGroupValues(s *stream, records, missing []record.Record, tota
 					records[index], missing = missing[0], missing[1:]
 				}
 			}
-			f.finishGroups(s, records)
+			f.finishGroups(s, records, false)
 		}
 	})
 }
 
 func (f *Feed) requeueGroups(s *stream) {
 	for _, stale := range s.groups.takeReading() {
-		for _, key := range stale.keys {
-			if stale.hasChange {
-				f.queueGrouped(s, key, purpose{barrierStart: stale.barrierStart})
+		var reasons []purpose
+		if stale.hasChange {
+			reasons = append(reasons, purpose{barrierStart: stale.barrierStart})
+		}
+		for _, waiting := range stale.loads {
+			reasons = append(reasons, purpose{load: waiting})
+		}
+		for _, reason := range reasons {
+			if stale.isWhole {
+				f.queueWholeSlot(s, stale.slot, reason)
 			}
-			for _, waiting := range stale.loads {
-				f.queueGrouped(s, key, purpose{load: waiting})
+			for _, key := range stale.keys {
+				f.queueGrouped(s, key, reason)
 			}
 		}
 	}
@@ -292,6 +364,9 @@ func (q *groupQueue) takeReading() []*group {
 	taken := q.reading
 	q.reading, q.hasChange = nil, false
 	for _, finished := range taken {
+		if finished.isWhole {
+			q.wholeCount--
+		}
 		for _, waiting := range finished.loads {
 			waiting.deferredCount--
 		}
@@ -302,10 +377,21 @@ func (q *groupQueue) takeReading() []*group {
 	return taken
 }
 
-// finishGroups sends records, which are those of the groups in reading.
-func (f *Feed) finishGroups(s *stream, records []record.Record) {
+// finishGroups sends records, which are those of the groups in reading, or their last part.
+func (f *Feed) finishGroups(s *stream, records []record.Record, isLastPart bool) {
+	extent := wire.GroupExtent{IsLastPart: isLastPart, WholeSlots: s.groups.listWholeSlots()}
+	f.stats.WholeSlots += uint64(len(extent.WholeSlots))
 	s.groups.takeReading()
+	if sentBytes := f.sendGrouped(s, records, extent); s.groups.hasExhaustedCredit {
+		s.groups.loadAheadBytes = min(sentBytes, (maxGroupBytes-sentBytes)/4)
+	}
+	f.scheduleLoad(s)
+}
+
+// sendGrouped sends records in one update, which ends the turn of s, and returns their size.
+func (f *Feed) sendGrouped(s *stream, records []record.Record, extent wire.GroupExtent) (sentBytes int) {
 	selected := f.startSelection(s, 0, purpose{})
+	selected.extent = extent
 	for index := range records {
 		records[index].Grouped = true
 		f.addRecord(&selected, &records[index], wire.ValueIncluded)
@@ -313,9 +399,9 @@ func (f *Feed) finishGroups(s *stream, records []record.Record) {
 	f.sendSelection(&selected)
 	s.groups.turnBytes = s.client.credit.sentBytes + uint64(selected.creditBytes)
 	if s.groups.hasExhaustedCredit = s.client.credit.getRemaining(f.config.CreditBytes) <= 0; s.groups.hasExhaustedCredit {
-		s.client.changeShareBytes, s.groups.exhaustingBytes = selected.creditBytes, selected.creditBytes
+		s.client.changeShareBytes = selected.creditBytes
 	}
-	f.scheduleLoad(s)
+	return selected.creditBytes
 }
 
 // serveConsistentRead is serveRead, for an atomic request only once the slots of its tagged keys are consistent.

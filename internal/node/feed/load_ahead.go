@@ -7,14 +7,14 @@ package feed
 // the last update of groups had, so they get up to half of the link. A key that is queued already adds none.
 func (f *Feed) advanceLoadsAhead(s *stream) {
 	q := &s.groups
-	remainingBytes := min(q.exhaustingBytes, (maxGroupBytes-q.exhaustingBytes)/4)
-	if q.exhaustingBytes = 0; remainingBytes <= 0 || len(s.loads) == 0 || !f.refreshBarrier(s) {
+	remainingBytes := q.loadAheadBytes
+	if q.loadAheadBytes = 0; remainingBytes <= 0 || len(s.loads) == 0 || q.isHoldingLoads() || !f.refreshBarrier(s) {
 		return
 	}
 	for _, waiting := range q.waiting {
 		remainingBytes -= waiting.loadBytes
 	}
-	for remainingKeys := maxLoadSliceCount * f.config.SliceKeys; remainingKeys > 0 && remainingBytes > 0 && len(q.queuedKeys) < f.config.MaxChangedKeys/2; {
+	for remainingKeys := maxLoadSliceCount * f.config.SliceKeys; remainingKeys > 0 && remainingBytes > 0 && (s.takesFormatVersion5() || len(q.queuedKeys) < f.config.MaxChangedKeys/2); {
 		next := s.findLoadAhead()
 		if next == nil {
 			break

@@ -171,6 +171,10 @@ func (f *Feed) closeStream(s *stream) {
 	f.unsentChangeCount -= len(s.changes)
 	s.changes, s.changedKeys, s.largeChanges, s.loads = nil, nil, nil, nil
 	s.largeValues.Clear()
+	if s.groups.awaitsPinning {
+		f.pinningStreams = removeElement(f.pinningStreams, s)
+	}
+	f.releaseParts(s)
 	s.groups = groupQueue{}
 	f.setTick(s, 0, 0)
 	if s.client.streams = removeElement(s.client.streams, s); len(s.client.streams) == 0 {

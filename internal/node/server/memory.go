@@ -40,7 +40,7 @@ func getMemoryBudget(totalBytes int64) memoryBudget {
 		// Small and large requests each have a limit of open ones.
 		admission: admission.Limits{MinOpenCost: min(eighth/openCostFactor, 256<<10), MaxQueuedCost: min(eighth, 64<<20)},
 		feed: feed.Limits{
-			MaxOpenReadBytes: eighth, MaxUnsentChanges: eighth / trackedKeyBytes,
+			MaxOpenReadBytes: eighth, MaxPinnedBytes: eighth / 2, MaxUnsentChanges: eighth / trackedKeyBytes,
 			MaxSubscriptions: int(min(subscriptionBytes/trackedKeyBytes, 1<<24)),
 		},
 	}

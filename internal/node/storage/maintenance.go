@@ -68,6 +68,7 @@ func (s *Store) recycleEmptySegments() {
 		}
 		return isReclaimable
 	})
+	s.releaseBlockingPins()
 	s.segments.RemoveEmpty(s.log.GetDurableSequence(), s.space.RecycleFile)
 }
 

@@ -115,6 +115,20 @@ func (s *Store) ScanSlot(slot ring.Slot, startKey string, visit func(key string,
 	})
 }
 
+// ListSlotKeys returns up to maxCount keys of slot, in order from startKey, which are valid until the next mutation.
+// nextKey is the key after them, or empty.
+func (s *Store) ListSlotKeys(slot ring.Slot, startKey string, maxCount int) (keys []string, nextKey string) {
+	s.index.ScanSlot(slot, startKey, func(id index.CellID) bool {
+		if len(keys) == maxCount {
+			nextKey = s.index.GetKey(id)
+			return false
+		}
+		keys = append(keys, s.index.BorrowKey(id))
+		return true
+	})
+	return keys, nextKey
+}
+
 // KeyDigest is what a comparison of replicas needs of one key.
 type KeyDigest struct {
 	// Key is valid until the next mutation.

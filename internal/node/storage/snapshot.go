@@ -10,7 +10,6 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/helmsgate/ringkv/internal/node/storage/index"
-	"github.com/helmsgate/ringkv/internal/node/storage/segment"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
@@ -55,11 +54,9 @@ type Snapshot struct {
 	preimages     *btree.BTreeG[keyedPreimage]
 	preimageLimit int
 	// memoryBytes estimates the size of preimages.
-	memoryBytes int64
-	// pinnedSegments holds the segments of which the snapshot has one use, and isPinned the same set.
-	pinnedSegments []*segment.Segment
-	isPinned       map[segment.ID]bool
-	droppedSpans   []ring.Span
+	memoryBytes  int64
+	pins         segmentPins
+	droppedSpans []ring.Span
 	// failure is set once the snapshot is closed or has failed.
 	failure error
 	// lastPath spares an insertion the search that has just preceded it, and a page most of each search.
@@ -82,7 +79,7 @@ func (s *Store) SetSaveObserver(observer SaveObserver) { s.observer = observer }
 func (s *Store) OpenSnapshot(onReadable func()) *Snapshot {
 	opened := &Snapshot{
 		store: s, uptime: s.getUptime(), preimages: btree.NewBTreeGOptions(isPreimageLess, btree.Options{NoLocks: true}),
-		preimageLimit: max(minPreimageLimit, s.index.GetKeyCount()), isPinned: map[segment.ID]bool{},
+		preimageLimit: max(minPreimageLimit, s.index.GetKeyCount()),
 	}
 	s.snapshots = append(s.snapshots, opened)
 	s.Sync(onReadable)
@@ -119,13 +116,7 @@ func (p *Snapshot) findPreimage(slot ring.Slot, key string) *preimage {
 func (p *Snapshot) addPreimage(added keyedPreimage) {
 	p.preimages.SetHint(added, &p.lastPath)
 	p.memoryBytes += int64(preimageBytes + len(added.key))
-	for _, location := range [...]segment.Location{added.reference.Location, added.reference.AnchorLocation} {
-		if id := location.GetSegmentID(); location != 0 && !p.isPinned[id] {
-			pinned := p.store.segments.FindSegment(id)
-			p.store.segments.BeginUse(pinned)
-			p.pinnedSegments, p.isPinned[id] = append(p.pinnedSegments, pinned), true
-		}
-	}
+	p.pins.pinValue(p.store, added.reference)
 	p.EnforceLimits()
 }
 
@@ -138,7 +129,7 @@ func (p *Snapshot) EnforceLimits() {
 		p.release(fmt.Errorf("more than %d of its keys have changed since its snapshot", p.preimageLimit))
 	case p.memoryBytes > (s.config.MemoryBytes-indexBytes)/2/int64(len(s.snapshots)):
 		p.release(fmt.Errorf("its memory limit is too low for the %d keys that have changed since its snapshot", p.preimages.Len()))
-	case len(p.pinnedSegments) > 0 && (s.space.IsFull() || s.space.GetFreeBytes() < snapshotFreeSegmentCount*s.config.SegmentBytes):
+	case len(p.pins.segments) > 0 && s.needsPinnedSpace():
 		p.release(errors.New("its disk is too full to keep overwritten values for its snapshot"))
 	}
 }
@@ -153,9 +144,7 @@ func (p *Snapshot) Close() {
 func (p *Snapshot) release(cause error) {
 	s := p.store
 	s.snapshots = slices.DeleteFunc(s.snapshots, func(open *Snapshot) bool { return open == p })
-	for _, pinned := range p.pinnedSegments {
-		s.segments.EndUse(pinned)
-	}
+	p.pins.unpinAll(s)
 	*p = Snapshot{store: s, failure: cause}
 }
 

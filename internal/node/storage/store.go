@@ -43,6 +43,7 @@ type Store struct {
 	scrubTimer   eventloop.Timer
 	monitorTimer eventloop.Timer
 	snapshots    []*Snapshot
+	pinnedValues []*pinnedValues
 	observer     SaveObserver
 	// requestedScrubCount counts the calls of Scrub that have not ended.
 	requestedScrubCount int

@@ -52,6 +52,21 @@ type StreamProgress struct {
 	IsHistoryLost bool
 	// HasDroppedChanges reports that the stream has overflowed after SurviveOverflow. Its Watermark stays before those changes.
 	HasDroppedChanges bool
+	// HasWholeSlots reports that the stream has yet to send slots whose changed keys it cannot name. It needs format version 5.
+	HasWholeSlots bool
+}
+
+// GroupExtent describes an update that has only grouped records. Unless it is zero, it needs format version 5.
+type GroupExtent struct {
+	// HasMoreParts says that the Records belong to the stream's next update with IsLastPart. All have the same StartedRequest.
+	HasMoreParts, IsLastPart bool
+	// WholeSlots are the slots of which the update, with its earlier parts, has every watched key that has a tag. An omitted one is absent.
+	WholeSlots []ring.Slot
+}
+
+// IsOrdinary reports whether the update is complete by itself, and omits only unchanged keys.
+func (e *GroupExtent) IsOrdinary() bool {
+	return !e.HasMoreParts && !e.IsLastPart && len(e.WholeSlots) == 0
 }
 
 // StreamUpdate is one stream's part of a FeedBatch.
@@ -62,6 +77,7 @@ type StreamUpdate struct {
 	// StartedRequest is the last request whose barrier ended before Records were read.
 	StartedRequest uint64
 	StreamProgress
+	GroupExtent
 	// IsStale reports that the replica has completed no recent barrier.
 	IsStale bool
 	// Records is the output of AppendFeedRecord for each key's saved record at the moment
@@ -107,7 +123,11 @@ func transcodeStreamUpdate(c *Codec, update *StreamUpdate) {
 		Integer(c, &cursor.Node)
 		c.Position(&cursor.Position)
 	})
-	c.Flags(&update.IsStale, &update.IsHistoryLost, &update.HasDroppedChanges)
+	namesSlots := len(update.WholeSlots) > 0
+	c.Flags(&update.IsStale, &update.IsHistoryLost, &update.HasDroppedChanges, &update.HasWholeSlots, &update.HasMoreParts, &update.IsLastPart, &namesSlots)
+	if namesSlots {
+		List(c, &update.WholeSlots, Integer)
+	}
 	if !c.isDecoding {
 		c.Bytes(&update.Records)
 	} else if data := c.takeBytes(c.takeVarint()); len(data) > 0 {

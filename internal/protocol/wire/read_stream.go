@@ -56,10 +56,12 @@ const (
 	// SurviveOverflow makes a stream whose queue is full drop changes instead of ending, so that its requests complete.
 	// It has no RequestID either.
 	SurviveOverflow
+	// LoadSlots sends the slots of Keys as GroupExtent.WholeSlots. It needs format version 5.
+	LoadSlots
 )
 
 // IsValid reports whether o is one of the operations above.
-func (o StreamOperation) IsValid() bool { return o <= SurviveOverflow }
+func (o StreamOperation) IsValid() bool { return o <= LoadSlots }
 
 // HasPrefixes reports whether the Keys of a request with operation o are prefixes.
 func (o StreamOperation) HasPrefixes() bool {

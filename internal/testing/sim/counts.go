@@ -68,6 +68,8 @@ const (
 	MissingAnchors
 	ConditionalWrites
 	AcknowledgedMessages
+	SplitUpdates
+	WholeSlots
 	Events
 	SimulatedMilliseconds
 	counterCount
@@ -81,7 +83,8 @@ var counterNames = [counterCount]string{
 	"recoveries with data loss", "backups", "resumed backups", "archived cuts", "archived cuts with a resync", "repeated rounds of the archive",
 	"commits", "commits completed by a recovery", "commits aborted by a recovery", "reads of a whole group",
 	"refusals of an absent key", "forced acquisitions at an origin", "acknowledgements checked against the disks", "relay faults", "changes of relay",
-	"writes without their anchor", "changes without their anchor", "anchors missing at an origin", "conditional writes", "acknowledged messages", "events", "simulated ms",
+	"writes without their anchor", "changes without their anchor", "anchors missing at an origin", "conditional writes", "acknowledged messages",
+	"updates in parts", "whole slots", "events", "simulated ms",
 }
 
 // String returns the name of the counter in a report.
@@ -117,6 +120,8 @@ func (c *Counts) addNode(stopped *node.Node) {
 	c[Transfers] += stats.Transfers
 	c[DroppedKeys] += stats.DroppedKeys
 	c[TranslatedCursors] += stats.TranslatedCursors
+	c[SplitUpdates] += stopped.GetFeed().GetStats().SplitUpdates
+	c[WholeSlots] += stopped.GetFeed().GetStats().WholeSlots
 }
 
 func (c *Counts) addRingChange(previous, current *ring.Ring) {

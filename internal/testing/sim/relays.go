@@ -39,7 +39,7 @@ func (s *settings) drawRelayTuning(random *rand.Rand) {
 	s.relay.Feed = feed.Config{
 		CreditBytes: pickElement(random, 256, 1<<20), MaxChangedKeys: pickElement(random, 2, 64, 64), ReplayLength: pickElement(random, 2, 32),
 		LargeValueBytes: pickElement(random, 50, 1<<16), SliceKeys: pickElement(random, 1, 64),
-		MinHeartbeat: s.node.Feed.MinHeartbeat, MaxHeartbeat: s.node.Feed.MinHeartbeat,
+		MinHeartbeat: s.node.Feed.MinHeartbeat, MaxHeartbeat: s.node.Feed.MinHeartbeat, MaxUpdateBytes: s.node.Feed.MaxUpdateBytes,
 	}
 	s.relaySelector = relays.Config{
 		ProbeInterval: pickElement(random, 4*millisecond, 10*millisecond), MinTimeout: pickElement(random, 4*millisecond, 15*millisecond),

@@ -181,6 +181,7 @@ func (s *settings) drawNodeTuning(random *rand.Rand) {
 		CreditBytes: pickElement(random, 256, 1<<20), MaxChangedKeys: pickElement(random, 2, 64, 64),
 		ReplayLength: pickElement(random, 2, 32, 256), LargeValueBytes: pickElement(random, 50, 1<<16), SliceKeys: pickElement(random, 1, 64),
 		MinHeartbeat: pullInterval, MaxHeartbeat: 2 * pullInterval, StaleAfter: 8 * pullInterval,
+		MaxUpdateBytes: []int{0, 1, 200}[s.world.Seed/30%3], Limits: feed.Limits{MaxPinnedBytes: int(s.world.Seed / 90 % 2)},
 	}
 }
 

@@ -31,7 +31,7 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 	for _, counter := range []Counter{
 		SavedWrites, UnknownWrites, Takeovers, Recoveries, Purges, DroppedKeys, Handoffs, Replacements, DiskLosses, Backups, ResumedBackups,
 		Transfers, AddressChanges, OutageRollbacks, UnmountedStarts, AvailabilityChecks, FailuresDuringMoves, RefusedFormerOwners, AcquisitionsAtOrigin,
-		ArchivedCuts, ArchiveResyncs, CheckedAcknowledgements,
+		ArchivedCuts, ArchiveResyncs, CheckedAcknowledgements, SplitUpdates, WholeSlots,
 	} {
 		require.Positive(t, counts[counter], "no seed had any %s", counter)
 	}

@@ -1,4 +1,6 @@
-# A change of source blocked uncached reads for seconds (partly open)
+# A change of source blocked uncached reads for seconds
+
+Version 0.5 closed the open part by [whole slots](../../decisions/unbounded-groups.md). The rest of this page describes 0.4.
 
 **Found by** the clients' tester, a model. It was a regression from the [fix for large loads](load-stalls-loaded-keys.md).
 

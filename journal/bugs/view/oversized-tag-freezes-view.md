@@ -1,4 +1,6 @@
-# Over 12 MiB of waiting commits under one tag freeze a slow view (open)
+# Over 12 MiB of waiting commits under one tag freeze a slow view
+
+Version 0.5 closed it by [sending such an update in parts](../../decisions/unbounded-groups.md). The rest of this page describes 0.4.
 
 **Found by** the tester of histories, a model.
 

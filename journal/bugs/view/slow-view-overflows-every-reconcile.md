@@ -1,4 +1,6 @@
-# A slow view with over 65,536 waiting keys never got a commit (partly open)
+# A slow view with over 65,536 waiting keys never got a commit
+
+Version 0.5 closed the open part by [whole slots](../../decisions/unbounded-groups.md). The rest of this page describes 0.4.
 
 **Found by** the views' developer, a model, after [an earlier fix](slow-view-starves-loads.md).
 

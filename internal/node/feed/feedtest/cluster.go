@@ -7,6 +7,7 @@ package feedtest
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -45,6 +46,7 @@ type Cluster struct {
 	feedConfig feed.Config
 	// keys is sorted, and writeOrder names the key of each write.
 	keys, writeOrder []string
+	keysBySlot       map[ring.Slot][]string
 }
 
 // NewCluster starts nodeCount nodes, at least 3, on a ring of as many ranges.
@@ -53,7 +55,8 @@ func NewCluster(seed uint64, nodeCount int, feedConfig feed.Config) *Cluster {
 		World: simnet.NewWorld(simnet.Config{Seed: seed, DeadPeerTimeout: time.Second}), History: map[string][]Write{},
 		ReplicationDelay: simnet.Delay{Maximum: time.Millisecond}, DiskDelay: simnet.Delay{Maximum: time.Millisecond},
 		BarrierInterval: 20 * time.Millisecond, feedConfig: feedConfig,
-		Ring: &ring.Ring{ClusterID: 1, FormatVersion: wire.FormatVersion5},
+		keysBySlot: map[ring.Slot][]string{},
+		Ring:       &ring.Ring{ClusterID: 1, FormatVersion: wire.FormatVersion5},
 	}
 	for index := range nodeCount {
 		added := &Node{cluster: c, ID: ring.NodeID(index + 1), Address: fmt.Sprintf("node%d:1", index+1), positions: map[string]position{}}
@@ -137,6 +140,18 @@ func (c *Cluster) Commit(key string, value []byte, deletedKey string) {
 	c.ReplicationDelay = delay
 }
 
+// CommitAtOnce saves values, of which a nil one is a delete, as grouped records. Every running node exposes all of them in this call.
+func (c *Cluster) CommitAtOnce(values map[string][]byte) {
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		c.save(record.Record{Key: key, Header: record.Header{Grouped: true, Deleted: values[key] == nil, ValueLength: uint32(len(values[key]))}, Value: values[key]})
+		for _, replica := range c.Nodes {
+			if !replica.Process.IsCrashed() {
+				replica.expose(key, len(c.History[key]))
+			}
+		}
+	}
+}
+
 func (c *Cluster) save(saved record.Record) record.Record {
 	writes := c.History[saved.Key]
 	switch last := len(writes) - 1; {
@@ -144,6 +159,9 @@ func (c *Cluster) save(saved record.Record) record.Record {
 		saved.Version = record.Version{Generation: 1, Counter: 1}
 		index, _ := slices.BinarySearch(c.keys, saved.Key)
 		c.keys = slices.Insert(c.keys, index, saved.Key)
+		slot := ring.HashKey(saved.Key)
+		index, _ = slices.BinarySearch(c.keysBySlot[slot], saved.Key)
+		c.keysBySlot[slot] = slices.Insert(c.keysBySlot[slot], index, saved.Key)
 	case writes[last].IsPurgeable():
 		saved.Version = record.Version{Generation: writes[last].Version.Generation + 1, Counter: 1}
 	default:
@@ -201,6 +219,8 @@ func (c *Cluster) GetStats() (total feed.Stats) {
 			total.SentRecords += stats.SentRecords
 			total.DiskReads += stats.DiskReads
 			total.Overflows += stats.Overflows
+			total.SplitUpdates += stats.SplitUpdates
+			total.WholeSlots += stats.WholeSlots
 		}
 	}
 	return total

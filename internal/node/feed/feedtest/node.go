@@ -240,6 +240,29 @@ func (n *Node) ReadValues(records []record.Record, done func(errors []error)) {
 	})
 }
 
+// PinValues implements feed.Store.
+func (n *Node) PinValues(records []record.Record) storage.PinnedValues {
+	for index := range records {
+		if records[index].ValueLength > 0 {
+			records[index].Value = n.getValue(records[index].Key)
+		}
+	}
+	return feed.PinInMemory(n.Process, records)
+}
+
+// ListSlotKeys implements feed.Store.
+func (n *Node) ListSlotKeys(slot ring.Slot, startKey string, maxCount int) (keys []string, nextKey string) {
+	for _, key := range n.cluster.keysBySlot[slot] {
+		if _, isHeld := n.getState(key); isHeld && key >= startKey {
+			if len(keys) == maxCount {
+				return keys, key
+			}
+			keys = append(keys, key)
+		}
+	}
+	return keys, ""
+}
+
 // ScanKeys implements feed.Store.
 func (n *Node) ScanKeys(startKey string, visit func(key string, slot ring.Slot, state record.State) bool) {
 	firstIndex, _ := slices.BinarySearch(n.cluster.keys, startKey)

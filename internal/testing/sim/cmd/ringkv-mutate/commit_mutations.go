@@ -25,6 +25,9 @@ var commitMutations = []mutation{
 	newMutation("commit-read-from-inconsistent-slot", "node/feed/groups.go", "if !request.IsAtomic || !slices", "if true || !slices"),
 	disableCondition("commit-watermark-passes-group", "node/feed/stream.go", "s.groups.hasChange"),
 	newMutation("commit-published-during-reconcile", "client/view/groups.go", "return p.phase == phaseFollowing && !slices", "return true || !slices"),
+	skipStatement("commit-lacks-its-first-parts", "client/view/whole_slots.go", "p.stageParts()"),
+	skipStatement("commit-whole-slot-keeps-omitted-keys", "client/view/whole_slots.go", "p.stageAbsentSlot(slot)"),
+	skipStatement("commit-past-the-limit-is-dropped", "node/feed/whole_slots.go", "q.markWhole(target)"),
 	newMutation("commit-overlaid-without-previous", "client/view/groups.go", "held == saved.Link.Previous ||", "true ||"),
 	newMutation("commit-overlaid-by-plain-read", "client/view/get.go", " && !v.mayFollowCommit(saved)", ""),
 }
