@@ -12,7 +12,7 @@ var deltaMutations = []mutation{
 	newMutation("delta-store-frees-a-shared-anchor", extentsFile, "value.AnchorLocation == target.Location && header.Anchor.Length == target.Length", "false"),
 	disableCondition("delta-cleaner-leaves-references-to-an-anchor", extentsFile, "value.GetAnchor(header).Extent == source"),
 	newMutation("delta-log-omits-the-anchor", "node/storage/wal/operation.go", "uint64(value.AnchorLocation))", "uint64(value.Location))"),
-	newMutation("delta-snapshot-pins-no-anchor", "node/storage/snapshot.go", "added.reference.Location, added.reference.AnchorLocation", "added.reference.Location"),
+	newMutation("delta-snapshot-pins-no-anchor", "node/storage/pinned_values.go", "reference.Location, reference.AnchorLocation", "reference.Location"),
 	newMutation("delta-read-omits-the-anchor", "node/storage/read.go", "if !held.header.IsDelta() {", "if true {"),
 	// Voters and writers.
 	disableCondition("delta-origin-assumes-the-anchor", "node/replica/paxos/writer_requests.go", "!v.canAppend(&lookup, written)"),

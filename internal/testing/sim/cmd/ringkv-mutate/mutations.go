@@ -158,5 +158,5 @@ var mutations = []mutation{
 		{"node/storage/snapshot.go", "return lookup.State.GetNewest()", "return lookup.State.Saved"},
 		{captureFile, "if !c.hasSpan(", "if true || !c.hasSpan("},
 	}},
-	skipStatement("snapshot-keeps-no-preimage", "node/storage/snapshot.go", "p.preimages.Set(added)"),
+	skipStatement("snapshot-keeps-no-preimage", "node/storage/snapshot.go", "p.preimages.SetHint(added, &p.lastPath)"),
 }
