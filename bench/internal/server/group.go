@@ -3,7 +3,6 @@
 package server
 
 import (
-	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -30,6 +29,8 @@ type GroupConfig struct {
 	HasVolumes bool
 	// HasSlowVolumes does so too, on disks that SetFlushTime can delay.
 	HasSlowVolumes bool
+	// HasDirectVolumes makes the volumes of HasVolumes bypass the machine's page cache, so that every read reaches the disk. Their images are not sparse.
+	HasDirectVolumes bool
 	// VolumeBytes is the size of each sparse volume, or zero for 64 GiB.
 	VolumeBytes int64
 }
@@ -116,7 +117,7 @@ func (g *Group) addProcess(list *[]*Process, name string, addressCount int, hasV
 		return nil, err
 	}
 	if hasVolume {
-		if process.volume, err = createVolume(process.Directory, cmp.Or(g.config.VolumeBytes, 64<<30), g.config.HasSlowVolumes); err != nil {
+		if process.volume, err = createVolume(process.Directory, &g.config); err != nil {
 			return nil, err
 		}
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -23,19 +24,26 @@ const (
 type volume struct {
 	imagePath, mountPath string
 	byteCount            int64
+	isDirect             bool
 	// slowImage is nil if the loop device uses imagePath directly.
 	slowImage *slowImage
 }
 
-func createVolume(mountPath string, volumeBytes int64, isSlow bool) (v *volume, err error) {
-	v = &volume{imagePath: mountPath + ".image", mountPath: mountPath, byteCount: volumeBytes}
+func createVolume(mountPath string, config *GroupConfig) (v *volume, err error) {
+	volumeBytes := cmp.Or(config.VolumeBytes, 64<<30)
+	v = &volume{imagePath: mountPath + ".image", mountPath: mountPath, byteCount: volumeBytes, isDirect: config.HasDirectVolumes}
 	if err := errors.Join(os.WriteFile(v.imagePath, nil, 0o600), os.Truncate(v.imagePath, volumeBytes)); err != nil {
 		return nil, err
 	}
 	if err := runCommand("mkfs.ext4", "-q", "-E", "lazy_journal_init=1", v.imagePath); err != nil {
 		return nil, err
 	}
-	if isSlow {
+	if v.isDirect {
+		if err := runCommand("fallocate", "--length", fmt.Sprint(volumeBytes), v.imagePath); err != nil {
+			return nil, err
+		}
+	}
+	if config.HasSlowVolumes {
 		if v.slowImage, err = mountSlowImage(v.imagePath, volumeBytes); err != nil {
 			return nil, err
 		}
@@ -48,7 +56,14 @@ func (v *volume) mount() error {
 	if v.slowImage != nil {
 		source = v.slowImage.path
 	}
-	return runCommand("mount", "-t", "ext4", "-o", "loop,noinit_itable", source, v.mountPath)
+	if err := runCommand("mount", "-t", "ext4", "-o", "loop,noinit_itable", source, v.mountPath); err != nil || !v.isDirect {
+		return err
+	}
+	var mounted unix.Stat_t
+	if err := unix.Stat(v.mountPath, &mounted); err != nil {
+		return err
+	}
+	return runCommand("losetup", "--direct-io=on", fmt.Sprint("/dev/loop", unix.Minor(mounted.Dev)))
 }
 
 // discardUnsyncedWrites stops all I/O of the file system without writing back its data or journal.

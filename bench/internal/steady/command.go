@@ -1,5 +1,5 @@
 // Package steady overwrites a cluster's values at a fixed rate, on volumes of a limited size, until
-// cleaning is in a steady state. docs/performance-paths.md describes its output.
+// cleaning is in a steady state, and then restarts and replaces a node. docs/performance-paths.md describes its output.
 package steady
 
 import (
@@ -35,6 +35,7 @@ type options struct {
 	retentionBytes                         int64
 	overloadFactor                         float64
 	duration, interval                     time.Duration
+	skipsFaults                            bool
 }
 
 // computeVolumeBytes applies the sizing rule to the share of the keys that the node is planned for.
@@ -58,8 +59,9 @@ func NewCommand(newExitError func(code int) error) *cobra.Command {
 	flags.IntVar(&o.writeRate, "write-rate", 7500, "overwrites/s, of uniformly random keys")
 	flags.Int64Var(&o.retentionBytes, "log-retention-bytes", 32<<20, "that flag of each node")
 	flags.Float64Var(&o.overloadFactor, "overload-factor", 4.0/3, "ratio of the keys to those for which the volumes are sized")
-	flags.DurationVar(&o.duration, "duration", 2*time.Minute, "length of the overwrites")
+	flags.DurationVar(&o.duration, "duration", 2*time.Minute, "length of the overwrites on full nodes, of which the first half is a warm-up")
 	flags.DurationVar(&o.interval, "interval", 10*time.Second, "time between lines of output")
+	flags.BoolVar(&o.skipsFaults, "no-faults", false, "omit the restart and the replacement of a node")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		switch {
 		case o.keyCount < writerCount || o.writeRate < 1 || o.overloadFactor <= 0 || o.interval <= 0:
@@ -87,7 +89,7 @@ func runBenchmark(ctx context.Context, o *options) (err error) {
 	if err != nil {
 		return err
 	}
-	group := server.NewGroup(server.GroupConfig{Directory: directory, HasVolumes: true, VolumeBytes: o.computeVolumeBytes()})
+	group := server.NewGroup(server.GroupConfig{Directory: directory, HasVolumes: true, HasDirectVolumes: true, VolumeBytes: o.computeVolumeBytes()})
 	defer func() {
 		for _, node := range group.GetNodes() {
 			err = errors.Join(err, errors.Join(node.GetCrashes()...))
@@ -108,11 +110,12 @@ func runBenchmark(ctx context.Context, o *options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, l.client.Close()) }()
-	if err := l.fillKeys(ctx); err != nil {
-		return fmt.Errorf("write the keys: %w", err)
-	}
-	if err := reportOverwrites(ctx, l, cluster); err != nil {
+	nodes := group.GetNodes()
+	if err := (&reporter{load: l, cluster: cluster}).runPhases(ctx, nodes[len(nodes)-1]); err != nil {
 		return err
 	}
-	return l.checkValues(ctx)
+	for _, node := range nodes {
+		fmt.Printf("node=%d peak_MB=%d\n", node.Index, node.GetUsage().MaxResidentBytes/1e6)
+	}
+	return errors.Join(l.checkValues(ctx), cluster.CheckConvergence(ctx))
 }

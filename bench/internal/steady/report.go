@@ -11,86 +11,88 @@ import (
 
 const sampleInterval = 250 * time.Millisecond
 
-// period describes the cluster from start on.
+// period describes the writes and the running nodes from start on.
 type period struct {
 	saves
 	start time.Time
-	// first and last are the sums of the nodes' metrics.
-	first, last map[string]float64
+	// movedBytes, writtenBytes and readBytes are sums over the nodes.
+	movedBytes, writtenBytes, readBytes float64
 	// maxFileRatio is the highest ratio of a node's files to its live bytes. fullCount counts the samples of a node with a full disk.
 	maxFileRatio           float64
 	sampleCount, fullCount int
-}
-
-// takeSample returns a period that holds the nodes' present metrics, and the writes since the last sample.
-func takeSample(ctx context.Context, l *load, cluster *store.Cluster) (*period, error) {
-	sample := &period{saves: l.takeSaves(), last: map[string]float64{}, sampleCount: ring.ReplicaCount}
-	for index := range ring.ReplicaCount {
-		metrics, err := cluster.GetMetrics(ctx, index)
-		if err != nil {
-			return nil, err
-		}
-		for name, value := range metrics {
-			sample.last[name] += value
-		}
-		sample.maxFileRatio = max(sample.maxFileRatio, metrics["disk_used_bytes"]/metrics["live_bytes"])
-		sample.fullCount += int(metrics["disk_full"])
-	}
-	return sample, nil
 }
 
 func (p *period) addSample(sample *period) {
 	p.latencies.Merge(&sample.latencies)
 	p.savedBytes += sample.savedBytes
 	p.failureCount += sample.failureCount
+	p.movedBytes += sample.movedBytes
+	p.writtenBytes += sample.writtenBytes
+	p.readBytes += sample.readBytes
 	p.sampleCount += sample.sampleCount
 	p.fullCount += sample.fullCount
-	p.last, p.maxFileRatio = sample.last, max(p.maxFileRatio, sample.maxFileRatio)
+	p.maxFileRatio = max(p.maxFileRatio, sample.maxFileRatio)
 }
 
 func (p *period) printLine(label string) {
-	seconds := time.Since(p.start).Seconds()
-	getMean := func(name string) float64 { return (p.last[name] - p.first[name]) / ring.ReplicaCount }
-	fmt.Printf("%s saved/s=%.0f save_p50_ms=%.1f save_p99_ms=%.1f failed=%d full_%%=%.0f files/live=%.2f cleaner_MB/s=%.0f written/saved=%.2f\n",
-		label, float64(p.latencies.GetCount())/seconds, p.latencies.GetQuantileMilliseconds(0.5), p.latencies.GetQuantileMilliseconds(0.99), p.failureCount,
-		100*float64(p.fullCount)/float64(p.sampleCount), p.maxFileRatio, getMean("cleaner_moved_bytes_total")/seconds/1e6,
-		getMean("disk_written_bytes_total")/float64(p.savedBytes))
+	seconds, replicatedBytes := time.Since(p.start).Seconds(), float64(ring.ReplicaCount*p.savedBytes)
+	fmt.Printf("%s seconds=%.1f saved/s=%.0f save_p50_ms=%.1f save_p99_ms=%.1f failed=%d full_%%=%.0f files/live=%.2f cleaner_MB/s=%.0f written/saved=%.2f read/saved=%.2f\n",
+		label, seconds, float64(p.latencies.GetCount())/seconds, p.latencies.GetQuantileMilliseconds(0.5), p.latencies.GetQuantileMilliseconds(0.99), p.failureCount,
+		100*float64(p.fullCount)/float64(p.sampleCount), p.maxFileRatio, p.movedBytes/ring.ReplicaCount/seconds/1e6, p.writtenBytes/replicatedBytes, p.readBytes/replicatedBytes)
 }
 
-// reportOverwrites runs the overwrites. It prints a line for each interval, and one for their second half.
-func reportOverwrites(ctx context.Context, l *load, cluster *store.Cluster) error {
-	sample, err := takeSample(ctx, l, cluster)
-	if err != nil {
-		return err
+// reporter measures the phases of a run.
+type reporter struct {
+	load    *load
+	cluster *store.Cluster
+	// metrics holds the last answer of each node, or nil if it gave none.
+	metrics [ring.ReplicaCount]map[string]float64
+}
+
+// takeSample returns the period since the last sample.
+func (r *reporter) takeSample(ctx context.Context) *period {
+	sample := &period{saves: r.load.takeSaves()}
+	for index, last := range r.metrics {
+		// A node that is down or starting gives no answer.
+		metrics, _ := r.cluster.GetMetrics(ctx, index)
+		if r.metrics[index] = metrics; metrics == nil || last == nil {
+			continue
+		}
+		getIncrease := func(name string) float64 { return max(0, metrics[name]-last[name]) }
+		sample.movedBytes += getIncrease("cleaner_moved_bytes_total")
+		sample.writtenBytes += getIncrease("disk_written_bytes_total")
+		sample.readBytes += getIncrease("disk_read_bytes_total")
+		if liveBytes := metrics["live_bytes"]; liveBytes > 0 {
+			sample.maxFileRatio = max(sample.maxFileRatio, metrics["disk_used_bytes"]/liveBytes)
+		}
+		sample.sampleCount++
+		sample.fullCount += int(metrics["disk_full"])
 	}
-	fmt.Printf("live_GB=%.2f volume_GB=%.2f\n", sample.last["live_bytes"]/ring.ReplicaCount/1e9, float64(l.computeVolumeBytes())/1e9)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	start, ended := time.Now(), make(chan struct{})
-	go func() {
-		defer close(ended)
-		l.overwriteKeys(ctx)
-	}()
-	line, total := &period{start: start, first: sample.last}, &period{start: start, first: sample.last}
-	for isEnded := false; !isEnded; {
+	return sample
+}
+
+// measurePhase calls run, prints a line for each interval until it returns, and then one for the whole phase.
+func (r *reporter) measurePhase(ctx context.Context, name string, run func() error) error {
+	r.takeSample(ctx)
+	line, total, result := &period{start: time.Now()}, &period{start: time.Now()}, make(chan error, 1)
+	go func() { result <- run() }()
+	for {
 		select {
-		case <-ended:
-			isEnded = true
+		case err := <-result:
+			if err != nil {
+				return fmt.Errorf("phase %s: %w", name, err)
+			}
+			total.addSample(r.takeSample(ctx))
+			total.printLine(name)
+			return nil
 		case <-time.After(sampleInterval):
 		}
-		if sample, err = takeSample(ctx, l, cluster); err != nil {
-			return err
-		}
+		sample := r.takeSample(ctx)
 		line.addSample(sample)
 		total.addSample(sample)
-		if time.Since(line.start) >= l.interval {
-			line.printLine(fmt.Sprintf("%5.0f s", time.Since(start).Seconds()))
-			line = &period{start: time.Now(), first: sample.last}
-		}
-		if time.Since(start) < l.duration/2 {
-			total = &period{start: time.Now(), first: sample.last}
+		if time.Since(line.start) >= r.load.interval {
+			line.printLine(fmt.Sprintf("%5.0f s", time.Since(total.start).Seconds()))
+			line = &period{start: time.Now()}
 		}
 	}
-	total.printLine("steady")
-	return nil
 }
