@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"iter"
 	"log/slog"
 	"maps"
@@ -169,7 +170,7 @@ func (c *Client) Close() error {
 // waitForLoop runs start on the loop by call, and returns what it passes to done. If ctx ends
 // first, it cancels the operation, which may still report success: a watch must either
 // hold its references or fail.
-func waitForLoop[T any](ctx context.Context, client *Client, call func(func()) bool, start func(done func(T, error)) (cancel func(cause error))) (T, error) {
+func waitForLoop[T any](ctx context.Context, client *Client, call loopCall, start func(done func(T, error)) (cancel func(cause error))) (T, error) {
 	type outcome struct {
 		value T
 		err   error
@@ -178,9 +179,10 @@ func waitForLoop[T any](ctx context.Context, client *Client, call func(func()) b
 	if err := ctx.Err(); err != nil {
 		return zero, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
+	growStack(false)
 	outcomes := make(chan outcome, 1)
 	var cancel func(cause error)
-	call(func() { cancel = start(func(value T, err error) { outcomes <- outcome{value, err} }) })
+	call(func() { cancel = start(func(value T, err error) { outcomes <- outcome{value, err} }) }, func() bool { return len(outcomes) > 0 })
 	for expired := ctx.Done(); ; {
 		select {
 		case result := <-outcomes:
@@ -192,6 +194,21 @@ func waitForLoop[T any](ctx context.Context, client *Client, call func(func()) b
 			client.loop.Call(func() { cancel(client.session.Explain(fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err()))) })
 		}
 	}
+}
+
+// batchStackBytes makes a new goroutine's stack 16 KiB, which most batches fit in.
+const batchStackBytes = 10 << 10
+
+// growStack enlarges the caller's stack while it has few frames. In a batch, each of three doublings would copy
+// dozens of them. The result and isUsed, which is always false, keep the compiler from removing the frame.
+//
+//go:noinline
+func growStack(isUsed bool) uint32 {
+	if !isUsed {
+		return 0
+	}
+	var frame [batchStackBytes]byte
+	return uint32(maphash.Bytes(maphash.MakeSeed(), frame[:]))
 }
 
 // callWithTimeout is callLoop with getTimeout, for an operation whose duration does not grow with the data.

@@ -15,14 +15,28 @@ import (
 // the shortest lease that one of its writers has had. A stalled application thus keeps its leases, and its views stay current.
 func (c *Client) Poll(nextPollDelay time.Duration) { c.loop.Poll(nextPollDelay) }
 
-// callLoop is waitForLoop for a call that follows the earlier writes, and does not wait for the next Poll.
-func callLoop[T any](ctx context.Context, client *Client, start func(done func(T, error)) (cancel func(cause error))) (T, error) {
-	return waitForLoop(ctx, client, client.loop.Call, addWaiter(client, start))
+// maxServeTime bounds how long a read of a polled client blocks its thread, and thus how late it notices the end of its context.
+const maxServeTime = 5 * time.Millisecond
+
+// loopCall runs callback on the loop. It may go on to run the loop until isDone.
+type loopCall func(callback func(), isDone func() bool) bool
+
+// callOnce returns a loopCall that returns after callback.
+func callOnce(call func(func()) bool) loopCall {
+	return func(callback func(), _ func() bool) bool { return call(callback) }
 }
 
-// readOnLoop is callLoop for a plain read, which leaves the asynchronous writes to the next Poll.
+// callLoop is waitForLoop for a call that follows the earlier writes, and does not wait for the next Poll.
+func callLoop[T any](ctx context.Context, client *Client, start func(done func(T, error)) (cancel func(cause error))) (T, error) {
+	return waitForLoop(ctx, client, callOnce(client.loop.Call), addWaiter(client, start))
+}
+
+// readOnLoop is callLoop for a plain read or a watch of keys, which leaves the asynchronous writes to the next Poll.
 func readOnLoop[T any](ctx context.Context, client *Client, start func(done func(T, error)) (cancel func(cause error))) (T, error) {
-	return waitForLoop(ctx, client, client.loop.CallAhead, addWaiter(client, start))
+	callAndServe := func(callback func(), isDone func() bool) bool {
+		return client.loop.CallAndServe(callback, isDone, maxServeTime)
+	}
+	return waitForLoop(ctx, client, callAndServe, addWaiter(client, start))
 }
 
 // addWaiter returns start for an operation that keeps the loop from parking until it is done.

@@ -2,10 +2,12 @@ package ringkv_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv"
 	internalclient "github.com/helmsgate/ringkv/internal/client"
@@ -47,4 +49,29 @@ func TestBlockingCallsNeedNoPoll(t *testing.T) {
 	require.Equal(t, 3, ownedCount)
 	require.NoError(t, client.Close())
 	require.Zero(t, ctx.Err())
+}
+
+// Each read may wait for its reply on its own thread, while polls and other reads take that reply.
+func TestConcurrentReadsOfAPolledClientComplete(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	client, err := ringkv.Connect(ctx, ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()})
+	require.NoError(t, err)
+	defer client.Close()
+	_, err = client.Update(ctx, "key", func(ringkv.Item) ([]byte, error) { return []byte("value"), nil })
+	require.NoError(t, err)
+	var group errgroup.Group
+	for range 4 {
+		group.Go(func() error {
+			for range 300 {
+				client.Poll(time.Second)
+				if item, err := client.Get(ctx, "key"); err != nil || string(item.Value) != "value" {
+					return fmt.Errorf("got %q: %w", item.Value, err)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
 }

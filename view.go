@@ -71,7 +71,9 @@ func (c *Client) NewView(config ViewConfig) (*View, error) {
 func (v *View) Watch(ctx context.Context, keys ...string) error {
 	keys = slices.Clone(keys)
 	timeout := v.client.getTimeout(ctx)
-	if err := v.client.runOperation(ctx, func(done func(error)) func(error) { return v.core.WatchWithTimeout(keys, timeout, done) }); err != nil {
+	if _, err := readOnLoop(ctx, v.client, func(done func(struct{}, error)) func(error) {
+		return v.core.WatchWithTimeout(keys, timeout, func(err error) { done(struct{}{}, err) })
+	}); err != nil {
 		return fmt.Errorf("watch %d keys: %w", len(keys), err)
 	}
 	return nil

@@ -447,7 +447,7 @@ func (w *WriterWatch) pollUnsorted(ctx context.Context) ([]WriterEvent, error) {
 	case <-ctx.Done():
 		// callLoop fails at once.
 	}
-	events, err := waitForLoop(ctx, w.client, w.client.loop.CallAhead, func(done func([]wire.WriterEvent, error)) func(error) { return w.core.Poll(done) })
+	events, err := waitForLoop(ctx, w.client, callOnce(w.client.loop.CallAhead), func(done func([]wire.WriterEvent, error)) func(error) { return w.core.Poll(done) })
 	if err != nil {
 		return nil, fmt.Errorf("watch writers %.64q: %w", w.prefix, err)
 	}

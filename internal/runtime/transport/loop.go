@@ -60,6 +60,9 @@ type Loop struct {
 	tick        eventloop.TickSchedule
 	// resumeTimer is nil before the first Poll.
 	resumeTimer eventloop.Timer
+	serving     servingState
+	// hasHeldCallbacks is set from a polled loop's RequestCallbacks until its next batch that is a Poll, as isPolling says, or does not park it.
+	hasHeldCallbacks, isPolling bool
 	// plaintext receives decrypted bytes, for every connection in turn.
 	plaintext []byte
 }
@@ -133,6 +136,18 @@ func (l *Loop) runBatchAndUnlock(callback func(), runsPosted bool) bool {
 	if l.pacer.isEnabled {
 		l.pacer.batchStart = readClock()
 	}
+	if l.serving == servingWaiting {
+		l.interruptServing()
+	}
+	l.runBatch(callback, runsPosted)
+	l.scheduleNextBatch()
+	if l.pacer.isEnabled {
+		l.pacer.recordBatch(readClock())
+	}
+	return true
+}
+
+func (l *Loop) runBatch(callback func(), runsPosted bool) {
 	if l.tick.IsParked() {
 		l.catchUp()
 	}
@@ -141,10 +156,6 @@ func (l *Loop) runBatchAndUnlock(callback func(), runsPosted bool) bool {
 	}
 	callback()
 	l.finishBatch()
-	if l.pacer.isEnabled {
-		l.pacer.recordBatch(readClock())
-	}
-	return true
 }
 
 // Done returns a channel that is closed when the loop has run its last callback.
@@ -160,7 +171,9 @@ func (l *Loop) Close() {
 		l.isClosed.Store(true)
 		l.postMutex.Unlock()
 		l.runPosted()
-		l.finishBatch()
+		if l.finishBatch(); l.hasHeldCallbacks {
+			l.startCallbacks()
+		}
 		for connection := range l.connections {
 			connection.release()
 		}
@@ -201,9 +214,13 @@ func (l *Loop) finishBatch() {
 		l.dispatchJobs()
 		l.flushConnections()
 		if len(l.deferred) == 0 {
-			break
+			return
 		}
 	}
+}
+
+// scheduleNextBatch tells the poller which events to wait for.
+func (l *Loop) scheduleNextBatch() {
 	if !l.tick.IsUsed() || !l.updateParking() {
 		l.armTimer()
 	}

@@ -8,6 +8,9 @@ import (
 // the loop only while no batch interval is running. See pacer.go.
 type pacedSockets struct {
 	descriptor int
+	// interruptDescriptor is the eventfd of interruptInputWait, or -1. isInterrupted says that it is readable.
+	interruptDescriptor int
+	isInterrupted       bool
 	// isWatched says that the poller's instance reports this one.
 	isWatched bool
 	// hasBacklog says that a socket of the current batch has more to read, or is in a bulk transfer.
@@ -28,7 +31,7 @@ func (s *epollSocket) pace() {
 			closeDescriptors(descriptor)
 			return
 		}
-		p.paced = &pacedSockets{descriptor: descriptor, isWatched: true, onTimer: p.servePacedSockets}
+		p.paced = &pacedSockets{descriptor: descriptor, interruptDescriptor: -1, isWatched: true, onTimer: p.servePacedSockets}
 	}
 	if controlEpoll(p.paced.descriptor, unix.EPOLL_CTL_ADD, s.descriptor, s.getEvents(), s.id) == nil {
 		_ = s.control(unix.EPOLL_CTL_DEL) // fails only for a socket that is not registered

@@ -159,7 +159,7 @@ func (p *epollPoller) closeFiles() {
 	p.files.close()
 	closeDescriptors(p.epollDescriptor, p.wakeDescriptor, p.timerDescriptor)
 	if p.paced != nil {
-		closeDescriptors(p.paced.descriptor)
+		closeDescriptors(p.paced.descriptor, p.paced.interruptDescriptor)
 	}
 	_ = p.file.Close()
 	if !p.isNested {
@@ -202,10 +202,7 @@ func (p *epollPoller) handleEvents() {
 	}
 }
 
-func (p *epollPoller) wake() {
-	increment := uint64(1)
-	_, _, _ = syscall.RawSyscall(unix.SYS_WRITE, uintptr(p.wakeDescriptor), uintptr(unsafe.Pointer(&increment)), 8)
-}
+func (p *epollPoller) wake() { signalEvent(p.wakeDescriptor) }
 
 func (p *epollPoller) setTimer(delay time.Duration) {
 	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}

@@ -14,7 +14,22 @@ type parkingPoller interface {
 	takeBacklog() bool
 	// setParked decides whether a socket's events start a batch.
 	setParked(isParked bool)
+	// prepareInputWait reports whether waitForInput can be used, and ends the effect of any earlier interruptInputWait.
+	prepareInputWait() bool
+	// waitForInput blocks its thread until receiveInput has work, timeout has passed or interruptInputWait is called. It runs outside a batch.
+	waitForInput(timeout time.Duration)
+	interruptInputWait()
 }
+
+// servingState says whether a goroutine is between two batches of CallAndServe.
+type servingState uint8
+
+const (
+	servingNone servingState = iota
+	servingWaiting
+	// servingInterrupted follows a batch on another goroutine, which has given the loop back to the poller.
+	servingInterrupted
+)
 
 // GetTickSchedule returns the schedule that Poll follows.
 func (l *Loop) GetTickSchedule() *eventloop.TickSchedule { return &l.tick }
@@ -27,6 +42,7 @@ func (l *Loop) Poll(delay time.Duration) {
 			l.catchUp()
 		}
 		now := readClock()
+		l.isPolling = true
 		l.tick.RecordPoll(now, delay)
 		if l.resumeTimer != nil {
 			l.resumeTimer.Stop()
@@ -40,6 +56,46 @@ func (l *Loop) Poll(delay time.Duration) {
 func (l *Loop) CallAhead(callback func()) bool {
 	l.mutex.Lock()
 	return l.runBatchAndUnlock(callback, !l.expectsPoll() || l.hasUrgentPost.Load())
+}
+
+// CallAndServe is CallAhead for a callback that sends a request and adds a waiter. If the loop was parked, the caller then runs its batches until
+// isDone, for up to maxServeTime or until another goroutine runs one. The reply thus wakes only the caller's thread, and the poller's sockets and timer stay as they are.
+func (l *Loop) CallAndServe(callback func(), isDone func() bool, maxServeTime time.Duration) bool {
+	l.mutex.Lock()
+	runsPosted := !l.expectsPoll() || l.hasUrgentPost.Load()
+	parking, canPark := l.poller.(parkingPoller)
+	if !canPark || !l.tick.IsParked() || l.serving != servingNone || l.isClosed.Load() || !parking.prepareInputWait() {
+		return l.runBatchAndUnlock(callback, runsPosted)
+	}
+	defer l.mutex.Unlock()
+	l.runBatch(callback, runsPosted)
+	for deadline := readClock() + maxServeTime; !isDone(); l.runBatch(l.catchUp, false) {
+		now := readClock()
+		if now >= deadline {
+			break
+		}
+		// Input no longer waits for a poll, so its arrival time is known.
+		l.tick.EndBatch(now, true)
+		timeout := min(deadline, l.timers.getFirstDeadline()) - now
+		l.serving = servingWaiting
+		l.mutex.Unlock()
+		parking.waitForInput(max(timeout, 0))
+		l.mutex.Lock()
+		isInterrupted := l.serving == servingInterrupted
+		if l.serving = servingNone; isInterrupted || l.isClosed.Load() {
+			return true
+		}
+	}
+	l.scheduleNextBatch()
+	return true
+}
+
+// interruptServing precedes a batch on another goroutine than the one that waits in CallAndServe.
+func (l *Loop) interruptServing() {
+	if parking, canPark := l.poller.(parkingPoller); canPark {
+		l.serving = servingInterrupted
+		parking.interruptInputWait()
+	}
 }
 
 // expectsPoll reports whether a Poll is announced and not overdue. It is safe on any goroutine.
@@ -66,7 +122,7 @@ func (l *Loop) RemoveWaiter() { l.tick.RemoveWaiter() }
 // catchUp starts a batch of a parked loop. Input comes first, so that no timer and no new write takes a node for silent whose answer is waiting.
 func (l *Loop) catchUp() {
 	l.receiveInput()
-	l.runExpiredTimers()
+	l.runDueTimers()
 }
 
 func (l *Loop) receiveInput() {
@@ -84,7 +140,10 @@ func (l *Loop) updateParking() bool {
 	}
 	now := readClock()
 	isParked := l.tick.EndBatch(now, hasBacklog)
-	if l.timers.hasYielded = false; canPark {
+	if l.hasHeldCallbacks && (l.isPolling || !isParked) {
+		l.startCallbacks()
+	}
+	if l.timers.hasYielded, l.isPolling = false, false; canPark {
 		parking.setParked(isParked)
 	}
 	if resumeAt := l.tick.GetResumeTime(); isParked && l.timers.armedDeadline != resumeAt {

@@ -1,5 +1,13 @@
 package transport
 
+import (
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
 // A polled loop keeps its sockets in pacedSockets, so that one system call stops or starts watching them all.
 
 // receiveInput implements parkingPoller.
@@ -29,4 +37,44 @@ func (p *epollPoller) setParked(isParked bool) {
 	if p.paced != nil {
 		p.watchPacedSockets(!isParked)
 	}
+}
+
+// prepareInputWait implements parkingPoller.
+func (p *epollPoller) prepareInputWait() bool {
+	paced := p.paced
+	if paced == nil {
+		return false
+	}
+	if paced.interruptDescriptor < 0 {
+		descriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+		if err != nil {
+			return false
+		}
+		paced.interruptDescriptor = descriptor
+	}
+	if paced.isInterrupted {
+		var count [8]byte
+		_, _ = unix.Read(paced.interruptDescriptor, count[:]) // fails only if the count is zero
+		paced.isInterrupted = false
+	}
+	return true
+}
+
+// waitForInput implements parkingPoller. If Close overtakes it, it may watch reused descriptors until its timeout, which consumes nothing.
+func (p *epollPoller) waitForInput(timeout time.Duration) {
+	watched := []unix.PollFd{{Fd: int32(p.paced.descriptor), Events: unix.POLLIN}, {Fd: int32(p.paced.interruptDescriptor), Events: unix.POLLIN}}
+	limit := unix.NsecToTimespec(int64(timeout))
+	_, _ = unix.Ppoll(watched, &limit, nil) // After a failure, the caller's next batch finds no input.
+}
+
+// interruptInputWait implements parkingPoller.
+func (p *epollPoller) interruptInputWait() {
+	p.paced.isInterrupted = true
+	signalEvent(p.paced.interruptDescriptor)
+}
+
+// signalEvent makes an eventfd readable.
+func signalEvent(descriptor int) {
+	increment := uint64(1)
+	_, _, _ = syscall.RawSyscall(unix.SYS_WRITE, uintptr(descriptor), uintptr(unsafe.Pointer(&increment)), 8)
 }

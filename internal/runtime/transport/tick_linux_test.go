@@ -49,15 +49,79 @@ func TestPollHandlesInputAndPostedCallbacksOnItsCaller(t *testing.T) {
 	}
 }
 
-// The schedule is set far ahead, so that only the waiter or the Post can explain any progress.
-func TestWaiterAndPostNeedNoPoll(t *testing.T) {
-	loop, connection, handler := startPolledLoop(t)
-	messages, hasRun := generateWrites(1), make(chan struct{})
+// parkForAnHour follows a Poll, and leaves no overdue poll that could explain any progress.
+func parkForAnHour(loop *Loop) {
 	loop.Poll(time.Hour)
 	loop.Call(func() {
 		loop.resumeTimer.Stop()
 		loop.tick.RecordPoll(loop.Now()+time.Hour, 0)
 	})
+}
+
+func TestServingCallerHandlesInputAndTimersWithoutThePoller(t *testing.T) {
+	loop, connection, handler := startPolledLoop(t)
+	parkForAnHour(loop)
+	messages, poller := generateWrites(1), loop.poller.(*clientPoller)
+	hasTimerRun := false
+	require.True(t, loop.CallAndServe(func() {
+		loop.tick.AddWaiter()
+		connection.Send(messages[0])
+		loop.After(2*time.Millisecond, func() { hasTimerRun = true })
+	}, func() bool {
+		require.False(t, poller.paced.isWatched, "the poller must not wake for the reply")
+		require.Equal(t, loop.tick.GetResumeTime(), loop.timers.armedDeadline)
+		return hasTimerRun && len(handler.messages) > 0
+	}, time.Hour))
+	expectMessages(t, handler, messages)
+}
+
+func TestServingEndsAtItsLimitOrAtAnotherBatchAndLeavesTheRestToThePoller(t *testing.T) {
+	for name, maxServeTime := range map[string]time.Duration{"limit": time.Millisecond, "another batch": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			loop, connection, handler := startPolledLoop(t)
+			// The second round finds the interruption of the first.
+			for range 2 {
+				parkForAnHour(loop)
+				messages, started, returned, batchCount := generateWrites(1), make(chan struct{}), make(chan bool), 0
+				go func() {
+					returned <- loop.CallAndServe(func() {
+						loop.tick.AddWaiter()
+						close(started)
+					}, func() bool { batchCount++; return false }, maxServeTime)
+				}()
+				receiveValue(t, started)
+				if maxServeTime == time.Hour {
+					time.Sleep(10 * time.Millisecond) // A stale interruption would make the caller spin meanwhile.
+					loop.CallAhead(func() {})
+				}
+				require.True(t, receiveValue(t, returned))
+				require.Less(t, batchCount, 50)
+				loop.CallAhead(func() { connection.Send(messages[0]) })
+				expectMessages(t, handler, messages)
+				loop.RemoveWaiter()
+			}
+		})
+	}
+}
+
+func TestParkedLoopHoldsCallbacksUntilAPollAWaiterOrItsClose(t *testing.T) {
+	runs := make(chan struct{}, 1)
+	loop := NewClientLoop(func() { runs <- struct{}{} })
+	t.Cleanup(loop.Close)
+	for _, release := range []func(){func() { loop.Poll(time.Second) }, func() { loop.AddWaiter(); loop.RemoveWaiter() }, loop.Close} {
+		parkForAnHour(loop)
+		loop.CallAhead(loop.RequestCallbacks)
+		loop.CallAhead(func() { require.False(t, loop.callbacks.isRequested.Load() || len(runs) > 0) })
+		release()
+		receiveValue(t, runs)
+	}
+}
+
+// The schedule is set far ahead, so that only the waiter or the Post can explain any progress.
+func TestWaiterAndPostNeedNoPoll(t *testing.T) {
+	loop, connection, handler := startPolledLoop(t)
+	messages, hasRun := generateWrites(1), make(chan struct{})
+	parkForAnHour(loop)
 	loop.PostQuietly(func() {})
 	loop.Post(func() { close(hasRun) })
 	receiveValue(t, hasRun)

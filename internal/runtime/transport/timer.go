@@ -77,11 +77,15 @@ func (l *Loop) After(delay time.Duration, callback func()) eventloop.Timer {
 	return added
 }
 
-// runExpiredTimers handles an expiry of the operating system timer. Timers that
-// these callbacks start wait for the next batch, so they cannot starve I/O.
+// runExpiredTimers handles an expiry of the operating system timer.
 func (l *Loop) runExpiredTimers() {
+	l.timers.armedDeadline = 0
+	l.runDueTimers()
+}
+
+// runDueTimers leaves the timers that its callbacks start to the next batch, so they cannot starve I/O.
+func (l *Loop) runDueTimers() {
 	queue := &l.timers
-	queue.armedDeadline = 0
 	now, sequenceLimit := readClock(), queue.nextSequence
 	for len(queue.timers) > 0 {
 		first := queue.timers[0]
@@ -94,12 +98,16 @@ func (l *Loop) runExpiredTimers() {
 	}
 }
 
-func (l *Loop) armTimer() {
-	queue := &l.timers
-	deadline := time.Duration(math.MaxInt64)
-	if len(queue.timers) > 0 {
-		deadline = queue.timers[0].deadline
+// getFirstDeadline returns the largest duration if there is no timer.
+func (q *timerQueue) getFirstDeadline() time.Duration {
+	if len(q.timers) == 0 {
+		return math.MaxInt64
 	}
+	return q.timers[0].deadline
+}
+
+func (l *Loop) armTimer() {
+	queue, deadline := &l.timers, l.timers.getFirstDeadline()
 	isLate := len(queue.timers) > 0 && (queue.armedDeadline == 0 || deadline < queue.armedDeadline)
 	isStale := l.callbacks != nil && queue.armedDeadline != 0 && queue.armedDeadline < deadline-time.Millisecond &&
 		queue.armedDeadline < readClockUpperBound()+staleTimerHorizon
