@@ -107,7 +107,8 @@ void bridge_lower_watermarks(bridge_table *table, const int64_t *watermarks);
 void bridge_set_watermarks(bridge_table *table, const int64_t *watermarks);
 /* While has_evicted_watches, the lag of the view is INT64_MAX. */
 void bridge_set_eviction(bridge_table *table, int has_evicted_watches);
-void bridge_set_item(bridge_table *table, uint32_t bucket, ringkv_item header, const char *key, const char *value, const char *owner);
+/* Returns the table's copy of value, which is valid until the next change of key or bridge_close_table. */
+const char *bridge_set_item(bridge_table *table, uint32_t bucket, ringkv_item header, const char *key, const char *value, const char *owner);
 void bridge_remove_key(bridge_table *table, const char *key, size_t length);
 /* ringkv_get_many and ringkv_take_changes see the changes between these two calls all at once. Their keys must be in bucket. */
 void bridge_begin_group(bridge_table *table, uint32_t bucket);

@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/helmsgate/ringkv"
 	internalclient "github.com/helmsgate/ringkv/internal/client"
@@ -26,7 +27,7 @@ const (
 	maxRetainedKeys = 1 << 12
 )
 
-// mirror copies a view into a native table at the end of each batch of the client's loop.
+// mirror copies a view into a native table at the end of each batch of the client's loop. The view then refers to the table's values, and frees its own.
 // It decides nothing: which state a key has, and its lag, are the view's.
 type mirror struct {
 	source *ringkv.View
@@ -160,14 +161,16 @@ func (m *mirror) publishEntry(key string, bucket C.uint32_t) {
 	item, isReadable := m.source.Get(key)
 	hasEntry := m.core.HasEntry(key)
 	if isReadable && hasEntry {
-		C.bridge_set_item(m.table, bucket, getHeader(item), getStringData(key), getValueData(item), getStringData(item.Owner))
+		copied := C.bridge_set_item(m.table, bucket, getHeader(item), getStringData(key), getValueData(item), getStringData(item.Owner))
+		m.core.ShareValue(key, (*byte)(unsafe.Pointer(copied)))
 		return
 	}
-	C.bridge_remove_key(m.table, getStringData(key), C.size_t(len(key)))
 	if hasEntry {
+		m.core.UnshareValue(key)
 		// The key becomes readable with its partition's first watermark.
 		m.changedKeys[key] = struct{}{}
 	}
+	C.bridge_remove_key(m.table, getStringData(key), C.size_t(len(key)))
 }
 
 // countPrefixReference adds delta to the watches of prefix that the table has every key for.
@@ -183,10 +186,16 @@ func (m *mirror) countPrefixReference(prefix string, delta int) {
 	}
 }
 
+// close ends the table and the view in one batch, since the view's values are in the table.
 func (m *mirror) close() {
+	if !m.loop.Call(func() { m.closeTable(); m.core.Close() }) {
+		m.closeTable()
+	}
+}
+
+func (m *mirror) closeTable() {
 	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	C.bridge_close_table(m.table)
 	m.table = nil
-	m.mutex.Unlock()
-	m.source.Close()
 }

@@ -261,9 +261,10 @@ void bridge_set_watermarks(bridge_table *table, const int64_t *watermarks) {
 
 void bridge_set_eviction(bridge_table *table, int has_evicted_watches) { table->has_evicted_watches.store(has_evicted_watches != 0, std::memory_order_release); }
 
-void bridge_set_item(bridge_table *table, uint32_t bucket, ringkv_item header, const char *key, const char *value, const char *owner) {
+const char *bridge_set_item(bridge_table *table, uint32_t bucket, ringkv_item header, const char *key, const char *value, const char *owner) {
     Record *record = create_record(table->reclaimer, header, key, value, owner);
     submit_change(*table, {table->hash_key(record->get_key()) | bucket, record, {}});
+    return record->get_data() + record->key_length + record->owner_length;
 }
 
 void bridge_remove_key(bridge_table *table, const char *key, size_t length) { submit_change(*table, {table->hash_key({key, length}), nullptr, {key, length}}); }

@@ -33,7 +33,11 @@ func (e *entry) getTrailerHeader() (version record.Version, length uint32) {
 }
 
 func (e *entry) getTrailerStart() *byte {
-	return e.getData(int(e.keyLength) + int(e.ownerLength) + int(e.valueLength))
+	offset := int(e.keyLength) + int(e.ownerLength)
+	if e.flags&entryExternal == 0 {
+		offset += int(e.valueLength)
+	}
+	return e.getData(offset)
 }
 
 // getTrailer returns the bytes of e after its value.

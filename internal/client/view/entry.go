@@ -34,6 +34,8 @@ const (
 	entryDelta
 	// entryKeepsAnchor marks such an entry in a Mirror, if the entry that it replaced held its anchor.
 	entryKeepsAnchor
+	// entryExternal marks an entry whose value is in an Observer's memory. Its allocation starts with the value's address, and lacks the value.
+	entryExternal
 )
 
 const entryHeaderBytes = int(unsafe.Sizeof(entry{}))
@@ -43,10 +45,14 @@ const entryOverheadBytes = 128
 
 // allocateEntry returns an entry, and its value for the caller to fill in.
 func allocateEntry(key string, version record.Version, owner string, valueLength int, trailer []byte, flags entryFlags) (created *entry, value []byte) {
+	addressWords, heldLength := 0, valueLength
+	if flags&entryExternal != 0 {
+		addressWords, heldLength = 1, 0
+	}
 	// The extra byte keeps a pointer to an empty last field inside the allocation.
-	size := entryHeaderBytes + len(key) + len(owner) + valueLength + len(trailer) + 1
-	words := make([]uint64, (size+7)/8)
-	created = (*entry)(unsafe.Pointer(unsafe.SliceData(words)))
+	size := entryHeaderBytes + len(key) + len(owner) + heldLength + len(trailer) + 1
+	words := make([]uint64, addressWords+(size+7)/8)
+	created = (*entry)(unsafe.Pointer(&words[addressWords]))
 	*created = entry{
 		version: version, flags: flags,
 		valueLength: uint32(valueLength), keyLength: uint16(len(key)), ownerLength: uint8(len(owner)),
@@ -54,8 +60,8 @@ func allocateEntry(key string, version record.Version, owner string, valueLength
 	data := unsafe.Slice(created.getData(0), size-entryHeaderBytes)
 	data = data[copy(data, key):]
 	data = data[copy(data, owner):]
-	copy(data[valueLength:], trailer)
-	return created, data[:valueLength:valueLength]
+	copy(data[heldLength:], trailer)
+	return created, data[:heldLength:heldLength]
 }
 
 func newEntry(key string, version record.Version, owner string, value, trailer []byte, flags entryFlags) *entry {
@@ -106,8 +112,14 @@ func (e *entry) getValue() []byte {
 	if !e.isFound() {
 		return nil
 	}
+	if e.flags&entryExternal != 0 {
+		return unsafe.Slice(*e.getValueAddress(), e.valueLength)
+	}
 	return unsafe.Slice(e.getData(int(e.keyLength)+int(e.ownerLength)), e.valueLength)
 }
+
+// getValueAddress requires entryExternal.
+func (e *entry) getValueAddress() **byte { return (**byte)(unsafe.Add(unsafe.Pointer(e), -8)) }
 
 func (e *entry) isFound() bool { return e.flags&entryFound != 0 }
 

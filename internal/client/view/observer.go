@@ -31,6 +31,29 @@ func (v *View) RemoveObserver(observer Observer) {
 // HasEntry reports whether key has a loaded entry. A key that is absent under a prefix may have none.
 func (v *View) HasEntry(key string) bool { return v.table.lookUp(key).entry.isVisible() }
 
+// minExternalValueBytes is the size from which a value's memory is worth the allocation that frees it.
+const minExternalValueBytes = 128
+
+// ShareValue frees the view's copy of the value of key, for which HasEntry holds, and has it use the observer's copy at address instead.
+// That memory must stay unchanged until the entry is replaced or removed, or until the next ShareValue or UnshareValue of key.
+// The garbage collector does not see the reference. Only the loop may read the values of such a view, and it must not retain them.
+func (v *View) ShareValue(key string, address *byte) {
+	found := v.table.lookUp(key)
+	if held := found.entry; held.valueLength >= minExternalValueBytes {
+		shared, _ := allocateEntry(key, held.version, held.getOwner(), int(held.valueLength), held.getTrailer(), held.flags|entryExternal)
+		*shared.getValueAddress() = address
+		found.shard.cells[found.index].entry.Store(shared)
+	}
+}
+
+// UnshareValue undoes ShareValue.
+func (v *View) UnshareValue(key string) {
+	found := v.table.lookUp(key)
+	if held := found.entry; held.flags&entryExternal != 0 {
+		found.shard.cells[found.index].entry.Store(newEntry(key, held.version, held.getOwner(), held.getValue(), held.getTrailer(), held.flags&^entryExternal))
+	}
+}
+
 // ListWatermarks yields the span and the watermark of each partition whose keys are readable.
 func (v *View) ListWatermarks() iter.Seq2[ring.Span, time.Duration] {
 	return func(yield func(ring.Span, time.Duration) bool) {
