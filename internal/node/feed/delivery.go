@@ -203,7 +203,8 @@ func (f *Feed) selectChange(selected *selection, next *change) {
 			presence, creditBytes = wire.AnchorOmitted, creditBytes-getOmittedCredit(&saved)
 		}
 		if presence == wire.ValueIncluded && (!hasValue || needsResolution(&saved) || f.isLarge(&saved)) || selected.stream.isGrouped(&saved) {
-			f.selectRecord(selected, &saved, hasValue)
+			// The copy escapes, so that saved stays on the stack.
+			f.selectRecord(selected, new(saved), hasValue)
 			return
 		}
 		start := len(f.round.buffer)

@@ -61,7 +61,7 @@ func (h *harness) checkSalvage() (isDamaged bool) {
 	h.world.RunFor(time.Second)
 	salvaged := extractModel(h.store)
 	h.store.ScanEntries(0, 1<<62, index.AllSlots, func(entry uint64, key string) bool {
-		salvaged.entryKeys[entry-1] = key
+		salvaged.entryKeys[entry-1] = strings.Clone(key)
 		return true
 	})
 	h.snapshots = []*model{salvaged}

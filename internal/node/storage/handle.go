@@ -28,7 +28,7 @@ func (s *Store) Find(key string) (Handle, record.State) { return s.FindAt(0, key
 func (s *Store) FindAt(handle Handle, key string) (Handle, record.State) {
 	var lookup index.Lookup
 	s.index.FindKeyAt(handle, key, &lookup)
-	return lookup.ID, lookup.State.State
+	return lookup.ID, s.states.CopyState(&lookup.State)
 }
 
 // GetKeyAt returns the key that has handle now, or the empty string.

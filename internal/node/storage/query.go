@@ -103,7 +103,7 @@ func (s *Store) visitCell(id index.CellID, visit func(key string, slot ring.Slot
 	}
 	var state index.State
 	s.index.LoadState(id, &state)
-	return visit(s.index.GetKey(id), s.index.GetSlot(id), state.State)
+	return visit(s.index.GetKey(id), s.index.GetSlot(id), s.states.CopyState(&state))
 }
 
 // ScanSlot is [Store.ScanKeys] for the keys of one slot.
@@ -111,7 +111,7 @@ func (s *Store) ScanSlot(slot ring.Slot, startKey string, visit func(key string,
 	var state index.State
 	s.index.ScanSlot(slot, startKey, func(id index.CellID) bool {
 		s.index.LoadState(id, &state)
-		return visit(s.index.GetKey(id), state.State)
+		return visit(s.index.GetKey(id), s.states.CopyState(&state))
 	})
 }
 
@@ -182,7 +182,7 @@ func (s *Store) CheckPosition(position record.Position) error {
 }
 
 // ScanEntries visits the retained entries from after+1 to through whose keys are
-// in span, until visit returns false. A key may have changed or be absent by now.
+// in span, until visit returns false. A key may have changed or be absent by now. Its string is valid until the next mutation.
 func (s *Store) ScanEntries(after, through uint64, span ring.Span, visit func(entry uint64, key string) bool) {
 	s.history.ScanEntries(after, through, span, visit)
 }

@@ -28,7 +28,8 @@ type Store struct {
 
 	index    index.Index
 	cache    index.Cache
-	pending  index.PendingAllocator
+	pending  index.PendingBuffer
+	states   index.StateCopier
 	metadata metadataTable
 	history  wal.History
 	log      *wal.Writer

@@ -8,3 +8,10 @@ func LoadValue[T any](value *T) { LoadBytes(unsafe.Pointer(value), unsafe.Sizeof
 
 // LoadString is LoadValue for the bytes of text.
 func LoadString(text string) { LoadBytes(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text))) }
+
+// aheadBytes is a few elements of a sequence, and several cache lines.
+const aheadBytes = 256
+
+// LoadAhead starts to load the memory that follows element, for a sequence that is visited in order but
+// so slowly, and among so many others, that the processor does not predict it.
+func LoadAhead[T any](element *T) { loadLine(unsafe.Pointer(element), aheadBytes) }

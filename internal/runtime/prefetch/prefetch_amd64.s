@@ -13,3 +13,10 @@ next:
 	CMPQ       AX, BX
 	JCS        next
 	RET
+
+// func loadLine(address unsafe.Pointer, offsetBytes uintptr)
+TEXT ·loadLine(SB), NOSPLIT, $0-16
+	MOVQ       address+0(FP), AX
+	ADDQ       offsetBytes+8(FP), AX
+	PREFETCHT0 (AX)
+	RET

@@ -13,3 +13,11 @@ next:
 	CMP  R1, R0
 	BLO  next
 	RET
+
+// func loadLine(address unsafe.Pointer, offsetBytes uintptr)
+TEXT ·loadLine(SB), NOSPLIT, $0-16
+	MOVD address+0(FP), R0
+	MOVD offsetBytes+8(FP), R1
+	ADD  R1, R0
+	PRFM (R0), PLDL1KEEP
+	RET

@@ -8,3 +8,8 @@ import "unsafe"
 //
 //go:noescape
 func LoadBytes(address unsafe.Pointer, byteCount uintptr)
+
+// loadLine starts to load the cache line at offsetBytes after address, which may be outside its allocation.
+//
+//go:noescape
+func loadLine(address unsafe.Pointer, offsetBytes uintptr)

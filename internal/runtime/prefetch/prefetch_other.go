@@ -6,3 +6,5 @@ import "unsafe"
 
 // LoadBytes does nothing on this architecture.
 func LoadBytes(unsafe.Pointer, uintptr) {}
+
+func loadLine(unsafe.Pointer, uintptr) {}

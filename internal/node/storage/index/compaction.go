@@ -1,5 +1,7 @@
 package index
 
+import "slices"
+
 // A cell's ID is its address, so the gaps between cells cannot serve the index's other structures. When they are a large part of
 // the arena, the keys of the emptiest chunk are stored again, which releases that chunk.
 
@@ -34,6 +36,7 @@ func (x *Index) MoveCell(id CellID) {
 	var state State
 	var lookup Lookup
 	x.LoadState(id, &state)
+	state.Pending, state.PendingValues = slices.Clone(state.Pending), slices.Clone(state.PendingValues)
 	key, lastEntry := x.GetKey(id), x.cells.getCell(id).get32(cellLastEntry)
 	hasTimer, timerPosition := x.cells.getCell(id).hasFlag(cellTimed), x.getOwnerReference(x.cells.getCell(id))
 	x.RemoveCell(id, &state)

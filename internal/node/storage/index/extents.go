@@ -146,7 +146,7 @@ func (x *Index) SetCacheIndex(id CellID, location segment.Location, cached Cache
 		}
 		return
 	}
-	unsettled := &x.unsettled[target.get32(cellLink)]
+	unsettled := x.unsettled.keys[target.get32(cellLink)]
 	if saved.Location == location {
 		unsettled.savedCacheIndex = cached
 	}

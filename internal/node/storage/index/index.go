@@ -36,7 +36,7 @@ type Index struct {
 	// openPromises holds the cells with record.State.HasOpenPromise.
 	openPromises cellSet
 
-	unsettled []unsettledKey
+	unsettled unsettledTable
 	// droppedSlots has one element for each element of a slotState.dropped.
 	droppedSlots []ring.Slot
 
@@ -57,14 +57,6 @@ const (
 	phaseCheckpoint
 	phaseServing
 )
-
-// unsettledKey holds the pending records of one key.
-type unsettledKey struct {
-	id              CellID
-	savedCacheIndex CacheIndex
-	headers         []record.Header
-	values          []ValueReference
-}
 
 // Lookup is the result of [Index.FindKey]. It is valid until the next mutation.
 type Lookup struct {
@@ -141,7 +133,7 @@ func (x *Index) LoadState(id CellID, state *State) {
 		x.loadTimer(source, state)
 	}
 	if source.hasFlag(cellUnsettled) {
-		pending := &x.unsettled[link]
+		pending := x.unsettled.keys[link]
 		state.SavedValue.CacheIndex, state.Pending, state.PendingValues = pending.savedCacheIndex, pending.headers, pending.values
 	}
 }
@@ -152,6 +144,7 @@ func (x *Index) GetLastEntry(id CellID, head uint64) uint64 {
 }
 
 // StoreState sets the state of the key of lookup, which must have no hidden cell, and lookup.ID.
+// It copies the pending records of next, and may overwrite those of both states.
 func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 	if invariant.IsEnabled {
 		invariant.Check(x.phase == phaseCheckpoint || x.byHash.findCell(&x.cells, lookup.Key, lookup.hash) == lookup.ID,
@@ -202,9 +195,9 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 	case len(next.Pending) > 0:
 		length |= cellUnsettled
 		if link = target.get32(cellLink); !wasUnsettled {
-			link, x.unsettled = uint32(len(x.unsettled)), append(x.unsettled, unsettledKey{})
+			link = x.unsettled.addKey(id)
 		}
-		x.unsettled[link] = unsettledKey{id, next.SavedValue.CacheIndex, next.Pending, next.PendingValues}
+		x.unsettled.keys[link].setRecords(next)
 	case wasUnsettled:
 		x.removeUnsettled(target.get32(cellLink))
 	}
@@ -266,11 +259,7 @@ func (x *Index) insertKey(lookup *Lookup, slot *slotState) CellID {
 }
 
 func (x *Index) removeUnsettled(position uint32) {
-	last := len(x.unsettled) - 1
-	x.unsettled[position] = x.unsettled[last]
-	x.cells.getCell(x.unsettled[position].id).set32(cellLink, position)
-	x.unsettled[last] = unsettledKey{}
-	x.unsettled = x.unsettled[:last]
+	x.cells.getCell(x.unsettled.removeKey(position)).set32(cellLink, position)
 }
 
 // RemoveCell frees a visible or hidden cell whose state is state.

@@ -92,14 +92,9 @@ func (x *Index) prefetchLinkedState(source cell, cache *Cache) {
 	if stored := x.findDelta(source); stored != nil {
 		prefetch.LoadValue(stored)
 	}
-	link := source.get32(cellLink)
-	if source.hasFlag(cellUnsettled) {
-		pending := &x.unsettled[link]
-		prefetch.LoadValue(&pending.headers[0])
-		prefetchLine(unsafe.Pointer(&pending.values[0]))
-		link = uint32(pending.savedCacheIndex)
-	}
-	if link != 0 {
+	if link := source.get32(cellLink); source.hasFlag(cellUnsettled) {
+		prefetch.LoadValue(x.unsettled.keys[link])
+	} else if link != 0 {
 		prefetch.LoadValue(&cache.items[link])
 	}
 }

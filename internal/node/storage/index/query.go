@@ -45,10 +45,10 @@ func (x *Index) IsVisible(id CellID) bool {
 }
 
 // GetUnsettledCount returns the number of keys with pending records.
-func (x *Index) GetUnsettledCount() int { return len(x.unsettled) }
+func (x *Index) GetUnsettledCount() int { return len(x.unsettled.keys) }
 
 // GetUnsettledCell returns the cell of one key with pending records. Removing it moves the last such key to position.
-func (x *Index) GetUnsettledCell(position int) CellID { return x.unsettled[position].id }
+func (x *Index) GetUnsettledCell(position int) CellID { return x.unsettled.keys[position].id }
 
 // GetFloor returns the promise that the absent keys of slot inherit.
 func (x *Index) GetFloor(slot ring.Slot) uint64 { return x.slots.getFloor(slot) }
@@ -123,7 +123,7 @@ func (x *Index) ScanValues(start CellID, maxCount int, isSelected func(segment.I
 	return x.cells.scanCells(start, maxCount, func(id CellID, current cell) {
 		visitValue(id, x.getSavedValue(current))
 		if current.hasFlag(cellUnsettled) {
-			for _, value := range x.unsettled[current.get32(cellLink)].values {
+			for _, value := range x.unsettled.keys[current.get32(cellLink)].values {
 				visitValue(id, value)
 			}
 		}

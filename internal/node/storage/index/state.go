@@ -9,8 +9,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
-// State is a key's state with the references to its values. Its slices are immutable,
-// except for the cache indexes. Record index 0 is Saved, and index n is Pending[n-1].
+// State is a key's state with the references to its values. Its slices are valid until
+// the next mutation. Record index 0 is Saved, and index n is Pending[n-1].
 type State struct {
 	record.State
 	SavedValue    ValueReference

@@ -8,6 +8,8 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/invariant"
+	"github.com/helmsgate/ringkv/internal/runtime/prefetch"
 )
 
 const (
@@ -38,7 +40,7 @@ type retainedEntry struct {
 func (e *retainedEntry) getMemoryBytes() int64 { return int64(unsafe.Sizeof(*e)) + int64(e.keyLength) }
 
 // entryPage holds consecutive entries. It has no pointer for each key, which the
-// garbage collector would have to follow. The bytes of keys never change.
+// garbage collector would have to follow.
 type entryPage struct {
 	entries []retainedEntry
 	keys    []byte
@@ -53,8 +55,10 @@ type History struct {
 	epochs          []LogEpoch
 	head, truncated uint64
 	// pages starts with the entry after pageBase.
-	pages         []entryPage
-	pageBase      uint64
+	pages    []entryPage
+	pageBase uint64
+	// sparePage is the memory of the last page that was truncated.
+	sparePage     entryPage
 	retainedBytes int64
 	maxBytes      int64
 	maxCount      int
@@ -113,7 +117,7 @@ func (h *History) AppendEntry(change *Operation, slot ring.Slot) {
 	if last := len(h.pages) - 1; last < 0 {
 		h.pages = append(h.pages, entryPage{})
 	} else if full := h.pages[last]; len(full.entries) == entriesPerPage {
-		h.pages = append(h.pages, entryPage{make([]retainedEntry, 0, entriesPerPage), make([]byte, 0, len(full.keys)*17/16)})
+		h.pages = append(h.pages, h.takePage(len(full.keys)))
 	}
 	page := &h.pages[len(h.pages)-1]
 	entry := retainedEntry{
@@ -121,6 +125,8 @@ func (h *History) AppendEntry(change *Operation, slot ring.Slot) {
 		size: uint32(entryOverheadBytes+len(change.Name)) + uint32(change.Extra),
 	}
 	page.entries, page.keys = append(page.entries, entry), append(page.keys, change.Name...)
+	prefetch.LoadAhead(&page.entries[len(page.entries)-1])
+	prefetch.LoadAhead(unsafe.SliceData(page.keys[entry.keyOffset:]))
 	h.head++
 	h.retainedBytes += int64(entry.size)
 	h.memoryBytes += entry.getMemoryBytes()
@@ -129,13 +135,26 @@ func (h *History) AppendEntry(change *Operation, slot ring.Slot) {
 	}
 }
 
+// takePage returns an empty page for about keyBytes.
+func (h *History) takePage(keyBytes int) entryPage {
+	spare := h.sparePage
+	if h.sparePage = (entryPage{}); cap(spare.keys) < keyBytes || cap(spare.keys) > 2*keyBytes {
+		spare.keys = make([]byte, 0, keyBytes*17/16)
+	}
+	return entryPage{slices.Grow(spare.entries[:0], entriesPerPage), spare.keys[:0]}
+}
+
 func (h *History) TruncateThrough(number uint64) {
 	for h.truncated < min(number, h.head) {
 		h.truncated++
-		_, entry := h.getEntry(h.truncated)
+		page, entry := h.getEntry(h.truncated)
+		prefetch.LoadAhead(entry)
 		h.retainedBytes -= int64(entry.size)
 		h.memoryBytes -= entry.getMemoryBytes()
 		if h.truncated-h.pageBase == entriesPerPage {
+			if h.sparePage = *page; invariant.IsEnabled {
+				invariant.Overwrite(page.keys)
+			}
 			h.pages, h.pageBase = slices.Delete(h.pages, 0, 1), h.truncated
 		}
 	}
@@ -173,7 +192,7 @@ func (h *History) findEpochEnd(id uint64) (end uint64, isKnown bool) {
 }
 
 // ScanEntries visits the retained entries from after+1 to through whose keys are
-// in span, until visit returns false. A key may have changed or be absent by now.
+// in span, until visit returns false. A key may have changed or be absent by now. Its string is valid until the next mutation.
 func (h *History) ScanEntries(after, through uint64, span ring.Span, visit func(entry uint64, key string) bool) {
 	through = min(through, h.head)
 	for number := max(after, h.truncated); number < through; number = max(number+1, h.truncated) {
