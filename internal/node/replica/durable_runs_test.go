@@ -61,3 +61,32 @@ func TestDurableRunSavesNoRecordWithOneDurableCopy(t *testing.T) {
 		require.Len(t, held.Pending, 1)
 	})
 }
+
+// An origin numbers the proposals of all its ranges in one sequence, so the run of one range spans IDs of another.
+func TestDurableRunSavesNoRecordOfAnotherRange(t *testing.T) {
+	c := startClusterWithoutPulledRuns(t)
+	next, voters := *c.ring, []ring.NodeID{1, 2, 3}
+	const rejectedKey, acceptedKey = "rejected", "accepted"
+	boundary := min(ring.HashKey(rejectedKey), ring.HashKey(acceptedKey))
+	next.Version, next.Ranges = next.Version+1, []ring.Range{
+		{Span: ring.Span{Last: boundary}, Epoch: 2, Voters: voters},
+		{Span: ring.Span{First: boundary + 1, Last: allSlots.Last}, Epoch: 3, Voters: voters},
+	}
+	c.ring = &next
+	for _, n := range c.nodes[1:] {
+		n.AdoptRing(c.ring)
+	}
+	c.world.RunFor(time.Second)
+
+	// Only node 2 has a durable copy of rejectedKey, whose proposal lies between two of the other range.
+	c.nodes[1].process.ExtraBlockingDelay = time.Minute
+	c.nodes[3].store.AppendPromise(rejectedKey, 2)
+	origin := c.client.Dial(getAddress(1), c)
+	origin.Send(c.buildWrite(acceptedKey, 1, 1, testValue))
+	origin.Send(c.buildWrite(rejectedKey, 1, 1, testValue))
+	origin.Send(c.buildWrite(acceptedKey, 1, 2, testValue))
+	c.world.RunFor(30 * time.Millisecond)
+	require.EqualValues(t, 2, c.getSaved(2, acceptedKey).Version.Counter)
+	held, _ := c.nodes[2].store.Get(rejectedKey)
+	require.Len(t, held.Pending, 1)
+}
