@@ -32,6 +32,9 @@ const (
 	drainPeriod = 300 * time.Millisecond
 )
 
+// spareGarbageBytes is storage.Config.SpareGarbageBytes. It has no effect on cleaning above 1.6 GB of values.
+const spareGarbageBytes = 1 << 30
+
 // Config configures a Server. Zero tuning fields select the defaults of the node.
 type Config struct {
 	DataDirectory string
@@ -142,6 +145,7 @@ func (s *Server) openNode(ctx context.Context) error {
 		OnSaved:             recorder.savedCounts.AddEvent,
 		Storage: storage.Config{
 			LogRetentionBytes: s.config.LogRetentionBytes, CacheBytes: s.config.CacheBytes, SegmentBytes: s.config.SegmentBytes,
+			SpareGarbageBytes:  spareGarbageBytes,
 			TombstoneRetention: s.config.TombstoneRetention,
 			MaxOpenFiles:       s.descriptors.segmentFileCount, MemoryBytes: s.memory.storageBytes,
 		},

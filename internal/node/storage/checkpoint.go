@@ -187,9 +187,9 @@ func (c *checkpointer) isDue() bool {
 	s := c.store
 	segmentCount := int64(s.log.GetActive().ID-c.durable.FirstSegment) / segment.IDStep
 	// The log since a checkpoint cannot be cleaned. Keep it near a quarter of the
-	// live data, but the checkpoints between 1/32 and 1/4 of the bytes written.
+	// live data, but the checkpoints between 1/32 and 1/4 of the bytes written. Spare space makes them rarer still.
 	size := c.estimateBytes()
-	maxLogBytes := min(max(s.segments.GetLiveBytes()/4, 4*size), 32*size)
+	maxLogBytes := max(min(max(s.segments.GetLiveBytes()/4, 4*size), 32*size), s.space.GetSpareGarbageBytes()/4)
 	replayLimit := maxReplayCost
 	if c.bulkTimer != nil {
 		maxLogBytes, replayLimit = bulkReplayFactor*maxLogBytes, bulkReplayFactor*replayLimit

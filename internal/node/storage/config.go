@@ -34,6 +34,9 @@ type Config struct {
 	Directory string
 	// LogRetentionBytes bounds the keys and values of the retained entries. Default 256 MiB.
 	LogRetentionBytes int64
+	// SpareGarbageBytes is the garbage that any amount of data may have, if that is a small share of the free space.
+	// It spares a busy store with little data most of its cleaning and checkpoints. Default 0.
+	SpareGarbageBytes int64
 	// MaxRetainedEntries bounds the number of retained entries. Default 1,048,576.
 	MaxRetainedEntries int
 	// CacheBytes bounds the durable values held in memory: the end of the log, and what was read from the disk. Default 128 MiB.

@@ -275,3 +275,28 @@ func TestCommitsContinueWhenMetadataOutgrowsTheReserve(t *testing.T) {
 	h.disk.SetCapacity(0)
 	h.waitUntilDurable()
 }
+
+func TestSpareGarbageReducesCleaningAndCheckpointsOnlyOnAnAmpleDisk(t *testing.T) {
+	const keyCount, valueBytes, spareBytes = 1000, 2000, 8 << 20
+	overwriteKeys := func(spareGarbageBytes, capacityBytes int64) (stats Stats, maxUsedBytes int64) {
+		h := startHarness(t, 1, Config{SegmentBytes: 64 << 10, LogRetentionBytes: 128 << 10, SpareGarbageBytes: spareGarbageBytes})
+		h.disk.SetCapacity(capacityBytes)
+		for range 12 * keyCount {
+			h.overwriteValue(fmt.Sprint("key/", h.random.IntN(keyCount)), valueBytes)
+			h.store.Sync(nil)
+			h.world.RunFor(time.Millisecond)
+			maxUsedBytes = max(maxUsedBytes, h.disk.GetUsedBytes())
+		}
+		h.checkValues()
+		return h.store.GetStats(), maxUsedBytes
+	}
+	without, _ := overwriteKeys(0, 1<<30)
+	ample, ampleUsedBytes := overwriteKeys(spareBytes, 1<<30)
+	require.Less(t, ample.MovedBytes, without.MovedBytes/2)
+	require.Less(t, ample.CheckpointCount, without.CheckpointCount/2)
+	require.Less(t, ampleUsedBytes, ample.LiveBytes+spareBytes)
+
+	_, expectedUsedBytes := overwriteKeys(0, 16<<20)
+	_, usedBytes := overwriteKeys(spareBytes, 16<<20)
+	require.Equal(t, expectedUsedBytes, usedBytes)
+}

@@ -120,7 +120,7 @@ func (s *Store) openParts() (err error) {
 	s.checkpoints.store, s.cleaner.store = s, s
 	s.segments = segment.NewTable(s.config.SegmentBytes, s.directory.GetBlockBytes(), s.scheduleMaintenance)
 	s.reader = segment.NewReader(s.executor, s.segments)
-	if s.space, err = segment.OpenSpace(s.executor, s.segments, &s.checkpoints); err != nil {
+	if s.space, err = segment.OpenSpace(s.executor, s.segments, &s.checkpoints, s.config.SpareGarbageBytes); err != nil {
 		return err
 	}
 	s.log = wal.NewWriter(wal.Config{

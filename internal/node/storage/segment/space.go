@@ -56,6 +56,8 @@ type Space struct {
 	executor    *datadir.Executor
 	table       *Table
 	reservation Reservation
+	// spareGarbageBytes bounds the result of GetSpareGarbageBytes.
+	spareGarbageBytes int64
 
 	pool, discarded []*poolFile
 	requests        []fileRequest
@@ -77,8 +79,8 @@ type Space struct {
 }
 
 // OpenSpace opens the segment files of the directory, which it adds to table in name order, and the spare files.
-func OpenSpace(executor *datadir.Executor, table *Table, reservation Reservation) (*Space, error) {
-	s := &Space{executor: executor, table: table, reservation: reservation, lastAssignTime: executor.Loop.Now()}
+func OpenSpace(executor *datadir.Executor, table *Table, reservation Reservation, spareGarbageBytes int64) (*Space, error) {
+	s := &Space{executor: executor, table: table, reservation: reservation, spareGarbageBytes: spareGarbageBytes, lastAssignTime: executor.Loop.Now()}
 	s.checks.checkedFiles = map[*datadir.File]bool{}
 	for _, name := range executor.Directory.GetInitialNames() {
 		if err := s.openExistingFile(name); err != nil {

@@ -12,6 +12,8 @@ const (
 	// spareGarbagePercent applies instead while the free space exceeds the live
 	// bytes. Emptier segments cost fewer moved bytes (journal/decisions/secondary-paths.md).
 	spareGarbagePercent = 65
+	// Garbage of up to 1/spareSpaceDivisor of the free space may exceed either share. See journal/decisions/cpu-per-write.md.
+	spareSpaceDivisor = 32
 	// A segment whose live share is below 1/sparseDivisor is cleaned at any time:
 	// moving its values is cheap, and syncs to a recycled file are faster than to a new one.
 	sparseDivisor = 8
@@ -35,6 +37,11 @@ func (s *Space) getBacklogUnitBytes() int64 {
 	return s.table.liveBytes/backlogDivisor + s.table.segmentBytes/2
 }
 
+// GetSpareGarbageBytes returns the garbage that needs no cleaning, however little data the store has.
+func (s *Space) GetSpareGarbageBytes() int64 {
+	return min(s.spareGarbageBytes, s.freeBytes/spareSpaceDivisor)
+}
+
 // getBacklogBytes returns the garbage that must be reclaimed now: what exceeds the limit, or else what restores the headroom.
 func (s *Space) getBacklogBytes() int64 {
 	table, limitPercent := s.table, int64(garbagePercent)
@@ -46,7 +53,8 @@ func (s *Space) getBacklogBytes() int64 {
 	}
 	availableBytes := s.freeBytes + int64(len(s.pool)+len(s.discarded)-reserveFileCount)*table.segmentBytes
 	missingBytes := headroomUnits*s.getBacklogUnitBytes() - availableBytes
-	return max(0, table.garbageBytes-table.liveBytes*limitPercent/100-table.segmentBytes, min(table.garbageBytes, missingBytes))
+	limitBytes := max(table.liveBytes*limitPercent/100+table.segmentBytes, s.GetSpareGarbageBytes())
+	return max(0, table.garbageBytes-limitBytes, min(table.garbageBytes, missingBytes))
 }
 
 // GetCleaningStepCount returns how many steps the cleaner may have in flight: one, and one more for each unit of backlog.
