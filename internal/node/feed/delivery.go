@@ -68,7 +68,7 @@ func (f *Feed) HandleSavedDelta(slot ring.Slot, key string, handle storage.Handl
 		return
 	}
 	queued.roundID, queued.key = f.round.id, key
-	for subscribers := range f.subscriptions.listStreamSets(key) {
+	for subscribers := range f.subscriptions.listStreamSets(slot, key) {
 		changed.isBroadcast = len(subscribers) > maxDirectStreamCount
 		for _, subscriber := range subscribers {
 			if subscriber.span.Contains(slot) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/node/feed/feedtest"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
@@ -44,7 +45,7 @@ func TestKeyWithManyWatchersDelaysNoOtherKey(t *testing.T) {
 	require.True(t, cluster.World.RunUntil(time.Second, func() bool { return len(sentKeys) > 0 }))
 	require.Less(t, len(sentKeys), watcherCount/10, "the first slice")
 
-	cluster.Nodes[0].Feed.HandleSaved(0, "other", 0)
+	cluster.Nodes[0].Feed.HandleSaved(ring.HashKey("other"), "other", 0)
 	cluster.World.RunFor(time.Second)
 	require.Len(t, sentKeys, watcherCount+1)
 	require.Contains(t, sentKeys[:watcherCount/10], "other", "its index is %d", slices.Index(sentKeys, "other"))

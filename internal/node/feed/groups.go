@@ -86,7 +86,7 @@ func (q *groupQueue) isHoldingSlot(key string) bool {
 // HandleGroupedSaved is HandleSaved for a grouped record.
 func (f *Feed) HandleGroupedSaved(slot ring.Slot, key string) {
 	f.history.add(recentChange{key: key, slot: slot, time: f.loop.Now(), logEntry: f.store.GetHead().Entry})
-	for subscribers := range f.subscriptions.listStreamSets(key) {
+	for subscribers := range f.subscriptions.listStreamSets(slot, key) {
 		for _, s := range subscribers {
 			switch {
 			case s.isClosed || !s.span.Contains(slot):

@@ -7,6 +7,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/prefetch"
 )
 
 // recentChange is one call of HandleSaved.
@@ -46,6 +47,7 @@ func (h *changeHistory) add(change recentChange) uint64 {
 		evicted := h.get(h.nextSequence)
 		h.firstCompleteEntry = max(h.firstCompleteEntry, evicted.logEntry+1)
 		*evicted = change
+		prefetch.LoadAhead(evicted)
 	}
 	h.nextSequence++
 	return h.nextSequence - 1

@@ -4,14 +4,39 @@ import (
 	"iter"
 
 	"github.com/helmsgate/ringkv/internal/protocol/prefixes"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 // subscriptionIndex finds the streams that watch a key, directly or by prefix.
 type subscriptionIndex struct {
 	streamsByKey, streamsByPrefix map[string][]*stream
 	prefixLengths                 prefixes.Lengths
+	keySlots                      slotFilter
 	// count includes prefixCount.
 	count, prefixCount int
+}
+
+// slotFilter holds the slots of the keys in streamsByKey. Its bits stay in the CPU cache, where a search of the map misses it.
+type slotFilter struct {
+	bits [ring.SlotCount / 64]uint64
+	// keyCounts has a page for each word of bits that was ever set.
+	keyCounts [ring.SlotCount / 64]*[64]uint32
+}
+
+func (f *slotFilter) hasSlot(slot ring.Slot) bool { return f.bits[slot/64]>>(slot%64)&1 != 0 }
+
+func (f *slotFilter) addKey(slot ring.Slot) {
+	if f.keyCounts[slot/64] == nil {
+		f.keyCounts[slot/64] = new([64]uint32)
+	}
+	f.keyCounts[slot/64][slot%64]++
+	f.bits[slot/64] |= 1 << (slot % 64)
+}
+
+func (f *slotFilter) removeKey(slot ring.Slot) {
+	if f.keyCounts[slot/64][slot%64]--; f.keyCounts[slot/64][slot%64] == 0 {
+		f.bits[slot/64] &^= 1 << (slot % 64)
+	}
 }
 
 func newSubscriptionIndex() subscriptionIndex {
@@ -19,9 +44,9 @@ func newSubscriptionIndex() subscriptionIndex {
 }
 
 // listStreamSets yields the streams that watch key, and then those of each prefix of it, whatever their spans.
-func (x *subscriptionIndex) listStreamSets(key string) iter.Seq[[]*stream] {
+func (x *subscriptionIndex) listStreamSets(slot ring.Slot, key string) iter.Seq[[]*stream] {
 	return func(yield func([]*stream) bool) {
-		if !yield(x.streamsByKey[key]) {
+		if x.keySlots.hasSlot(slot) && !yield(x.streamsByKey[key]) {
 			return
 		}
 		for prefix := range x.prefixLengths.GetList().ListCandidates(key) {
@@ -33,21 +58,25 @@ func (x *subscriptionIndex) listStreamSets(key string) iter.Seq[[]*stream] {
 }
 
 // isWatching reports whether subscriber watches key, directly or by prefix.
-func (x *subscriptionIndex) isWatching(subscriber *stream, key string) bool {
+func (x *subscriptionIndex) isWatching(subscriber *stream, slot ring.Slot, key string) bool {
 	for prefix := range x.prefixLengths.GetList().ListCandidates(key) {
 		if subscriber.prefixes[prefix] {
 			return true
 		}
 	}
-	return subscriber.keys[key]
+	return x.keySlots.hasSlot(slot) && subscriber.keys[key]
 }
 
 func (x *subscriptionIndex) addKey(subscriber *stream, key string) {
-	x.add(x.streamsByKey, subscriber.keys, subscriber, key)
+	if x.add(x.streamsByKey, subscriber.keys, subscriber, key) {
+		x.keySlots.addKey(ring.HashKey(key))
+	}
 }
 
 func (x *subscriptionIndex) removeKey(subscriber *stream, key string) {
-	x.remove(x.streamsByKey, subscriber.keys, subscriber, key)
+	if x.remove(x.streamsByKey, subscriber.keys, subscriber, key) {
+		x.keySlots.removeKey(ring.HashKey(key))
+	}
 }
 
 func (x *subscriptionIndex) addPrefix(subscriber *stream, prefix string) {

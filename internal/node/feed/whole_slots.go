@@ -86,7 +86,7 @@ func (f *Feed) advanceListing(s *stream, target *group, remainingKeys *int) (isC
 		q.listing.isComplete = q.listing.nextKey == ""
 		*remainingKeys -= max(len(keys), f.config.SliceKeys)
 		for _, key := range keys {
-			if !q.queuedKeys[key] && ring.HasTag(key) && f.subscriptions.isWatching(s, key) {
+			if !q.queuedKeys[key] && ring.HasTag(key) && f.subscriptions.isWatching(s, target.slot, key) {
 				q.addKey(target, strings.Clone(key))
 			}
 		}

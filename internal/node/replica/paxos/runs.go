@@ -3,6 +3,7 @@ package paxos
 import (
 	"github.com/helmsgate/ringkv/internal/node/replica/role"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/prefetch"
 )
 
 // A voter describes what the write path gave it by runs: usually one wire.ProposalRun for each origin of a
@@ -37,6 +38,7 @@ func (t *sourceTable) setSource(entry uint64, source proposalSource) {
 		t.elements = append(t.elements, make([]entrySource, index+1-len(t.elements))...)
 	}
 	t.elements[index] = entrySource{entry, source}
+	prefetch.LoadAhead(&t.elements[index])
 }
 
 // FindCoveringRun returns the index of the one of runs that has the record or the promise of one of this node's log entries,
