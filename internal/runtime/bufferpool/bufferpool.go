@@ -42,16 +42,20 @@ func (p *Pool) ReturnBuffer(buffer []byte) {
 	if cap(buffer) < 1<<minClass || cap(buffer) > p.MaxBytes {
 		return
 	}
-	// The largest buffers make room, so that a burst of them does not shut out the usual sizes.
-	for class := len(p.stacks) - 1; p.idleBytes+cap(buffer) > p.MaxBytes; {
+	p.Trim(p.MaxBytes - cap(buffer))
+	class := bits.Len(uint(cap(buffer))) - 1
+	p.stacks[class], p.idleBytes = append(p.stacks[class], buffer[:0]), p.idleBytes+cap(buffer)
+}
+
+// Trim frees idle buffers until they have at most maxBytes. The largest go first, so that a burst of them does not shut out the usual sizes.
+func (p *Pool) Trim(maxBytes int) {
+	for class := len(p.stacks) - 1; p.idleBytes > maxBytes; {
 		if len(p.stacks[class]) == 0 {
 			class--
 		} else {
 			p.TakeBuffer(1 << class)
 		}
 	}
-	class := bits.Len(uint(cap(buffer))) - 1
-	p.stacks[class], p.idleBytes = append(p.stacks[class], buffer[:0]), p.idleBytes+cap(buffer)
 }
 
 // GrowBuffer returns the contents of buffer, with capacity for extraBytes more. It ends the caller's use of buffer.

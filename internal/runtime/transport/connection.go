@@ -17,8 +17,8 @@ const (
 	// lingerTimeout is how long a closed connection may take to send its queue.
 	lingerTimeout = 5 * time.Second
 	// chunkBytes is the size at which a send queue starts another buffer, so that
-	// a long queue is never copied to grow it.
-	chunkBytes = 256 << 10
+	// a long queue is never copied to grow it. A buffer of chunkCapacityBytes also takes the usual frame that passes that size.
+	chunkBytes, chunkCapacityBytes = 192 << 10, 256 << 10
 	// smallFrameBytes holds most frames without their values, and cipherOverheadDivisor is the inverse of the share that TLS adds to more.
 	smallFrameBytes, cipherOverheadDivisor = 256, 256
 )
@@ -113,7 +113,7 @@ func (c *Connection) queueMessage(message wire.Message) {
 // getOpenChunk returns lastChunk, with space for a further frame.
 func (c *Connection) getOpenChunk() []byte {
 	if len(c.lastChunk) >= chunkBytes {
-		c.fullChunks, c.lastChunk = append(c.fullChunks, c.lastChunk), nil
+		c.fullChunks, c.lastChunk = append(c.fullChunks, c.lastChunk), c.loop.buffers.TakeBuffer(chunkCapacityBytes)
 	}
 	if c.lastChunk == nil {
 		c.lastChunk = c.loop.buffers.TakeBuffer(c.usualChunkBytes)
@@ -323,7 +323,7 @@ func (c *Connection) fillWriteBuffer() error {
 	} else {
 		c.writeBuffer, c.lastChunk = c.lastChunk, nil
 	}
-	c.usualChunkBytes = min(max(len(c.writeBuffer), c.usualChunkBytes/4*3), 2*chunkBytes)
+	c.usualChunkBytes = min(max(len(c.writeBuffer), c.usualChunkBytes/4*3), chunkCapacityBytes)
 	if c.cipher == nil {
 		return nil
 	}

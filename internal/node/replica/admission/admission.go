@@ -21,8 +21,8 @@ const (
 	// A flow's peak cost is forgotten after peakLifetimeFactor target latencies, and no sooner than minPeakLifetime.
 	peakLifetimeFactor = 8
 	minPeakLifetime    = time.Second
-	// idleValueDivisor is the inverse of the share of Limits.MaxQueuedCost that stays allocated after an overload.
-	idleValueDivisor = 16
+	// The memory of queued values is reused while queues come and go, and freed once none has had a request for idleValueTime.
+	idleValueTime = time.Second
 )
 
 // Proposer runs admitted requests. It must send exactly one reply to each, on the given connection.
@@ -72,6 +72,9 @@ type Controller struct {
 	// freeWrites and values hold the memory of queued writes. Garbage would make each write more expensive when the node is overloaded.
 	freeWrites bufferpool.FreeList[wire.Write]
 	values     bufferpool.Pool
+	// trimTask empties values, unless lastQueueTime is recent.
+	trimTask      *eventloop.Task
+	lastQueueTime time.Duration
 	// dispatched is the ticket that the proposer is being called with.
 	dispatched *ticket
 	stats      Stats
@@ -111,8 +114,7 @@ func New(loop eventloop.Loop, proposer Proposer, limits Limits) *Controller {
 	limits.MaxQueuedCost = cmp.Or(limits.MaxQueuedCost, 64<<20)
 	c := &Controller{loop: loop, proposer: proposer, limits: limits, limiter: newLimiter(limits.MinOpenCost, proposer.GetDiskLatency)}
 	c.small.flows, c.large.flows = map[eventloop.Connection]*flow{}, map[eventloop.Connection]*flow{}
-	c.values.MaxBytes = limits.MaxQueuedCost / idleValueDivisor
-	c.admitTask = eventloop.NewTask(loop, c.admitWaiting)
+	c.admitTask, c.trimTask = eventloop.NewTask(loop, c.admitWaiting), eventloop.NewTask(loop, c.trimValues)
 	return c
 }
 
@@ -170,6 +172,8 @@ func (c *Controller) handleRequest(connection eventloop.Connection, message wire
 		c.dispatchRequest(source, message, cost, now)
 	case c.canQueue(source):
 		c.stats.RequestsQueued++
+		c.lastQueueTime = now
+		c.trimTask.RunAt(now + idleValueTime)
 		source.addCost(cost)
 		class.queuedCost += cost
 		if source.queue.PushBack(queuedRequest{c.retainRequest(message), cost, now}); source.queue.Len() == 1 {
@@ -262,8 +266,18 @@ func (c *Controller) retainRequest(message wire.Message) wire.Message {
 
 func (c *Controller) releaseRequest(message wire.Message) {
 	if retained, isWrite := message.(*wire.Write); isWrite {
+		// Idle and queued values share one bound.
+		c.values.MaxBytes = max(0, c.limits.MaxQueuedCost-c.small.queuedCost-c.large.queuedCost)
 		c.values.ReturnBuffer(retained.Record.Value)
 		c.freeWrites.ReturnObject(retained, maxFreeCount)
+	}
+}
+
+func (c *Controller) trimValues() {
+	if now := c.loop.Now(); now < c.lastQueueTime+idleValueTime || c.small.queuedCost+c.large.queuedCost > 0 {
+		c.trimTask.RunAt(now + idleValueTime)
+	} else {
+		c.values.Trim(0)
 	}
 }
 
