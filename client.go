@@ -268,6 +268,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		c.relays, c.session, c.reader, c.dispatcher = core.Relays, core.Session, core.Reader, core.Dispatcher
 		c.conditional = conditional.NewClient(conditional.Config{Loop: c.loop, Session: c.session, Dispatcher: c.dispatcher, DisableCompression: config.DisableCompression})
 		c.sender = &inbox.Sender{Loop: c.loop, Conditional: c.conditional, Reader: c.reader}
+		watcher.standbyLag = core.StandbyLag
 		c.session.AddListener(watcher)
 		if timeout := c.getTimeout(ctx); timeout != 0 {
 			watcher.timer = c.session.AfterTimeout(timeout, func() { watcher.finish(watcher.newTimeoutError(context.DeadlineExceeded)) })
@@ -310,7 +311,8 @@ func (c Config) validate() error {
 
 // connectWatcher waits for the first ring, and keeps each address's last error.
 type connectWatcher struct {
-	client *Client
+	client     *Client
+	standbyLag *client.StandbyLagPoller
 	// timer is nil if the context of Connect has a deadline.
 	timer     eventloop.Timer
 	addresses []string
@@ -366,7 +368,7 @@ func (w *connectWatcher) HandleRing(_, current *ring.Ring) {
 	if w.client.relays == nil {
 		w.client.network.ResolveAhead(current.Nodes)
 	}
-	w.finish(nil)
+	w.standbyLag.AwaitFirstResult(func() { w.finish(nil) })
 }
 
 func (*connectWatcher) HandleMessage(ring.NodeID, wire.Message) bool { return false }

@@ -39,6 +39,9 @@ var (
 // Saved writes may be lost. Open the name again with [IfEpoch], and take its state from [Writer.Scan].
 var ErrRecovered = writer.ErrRecovered
 
+// ErrStandby is the ErrUnavailable with which a standby refuses OpenWriter, a conditional write and a message, until "ringkv promote".
+var ErrStandby = session.ErrStandby
+
 // ErrDenied means that the client's credential does not allow the call. A write that
 // fails with it also matches ErrNotOwner, so test for ErrDenied first.
 var ErrDenied = session.ErrDenied

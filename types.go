@@ -46,7 +46,8 @@ type Item struct {
 	Version Version
 	// Owner is the name of the writer that owns the key, or empty.
 	Owner string
-	// Lag is an upper bound: the item reflects every write saved more than Lag ago.
+	// Lag is an upper bound: the item reflects every write saved more than Lag ago. In a standby those are
+	// the writes of its primary, and an unknown Lag exceeds 100 years.
 	Lag time.Duration
 }
 

@@ -27,7 +27,7 @@ var (
 	ErrDamaged = archive.ErrDamaged
 	// ErrCursorExpired reports a cursor that is past the retention. Start again without one.
 	ErrCursorExpired = archive.ErrCursorExpired
-	// ErrCursorInvalid reports a cursor that is malformed, or belongs to another archive.
+	// ErrCursorInvalid reports a cursor that is malformed, or belongs to another archive, Prefix or partition.
 	ErrCursorInvalid = archive.ErrCursorInvalid
 	// ErrNoRestorePoint reports a StartTime outside the archive, or a batch that was thinned while it was read. Continue such a batch from the last cursor.
 	ErrNoRestorePoint = archive.ErrNoRestorePoint

@@ -51,7 +51,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Processes", newDevCommand(), newNodeCommand(), newRelayCommand(), newAgentCommand())
 	addGroup(root, "Data", newPutCommand(), newDeleteCommand(), newReleaseCommand(), newGetCommand(), newScanCommand(), newWatchCommand(),
 		newDiskUsageCommand(), newExportCommand(), newImportCommand())
-	addGroup(root, "History", newArchiveCommand(), newChangesCommand(), newRestoreCommand())
+	addGroup(root, "History", newArchiveCommand(), newChangesCommand(), newRestoreCommand(), newPromoteCommand())
 	addGroup(root, "Operations", newInitCommand(), newStatusCommand(), newTopCommand(), newClientsCommand(), newVerifyCommand(), newLeaveCommand(),
 		newMaintenanceCommand(), newWriterCommand(), newRecoverCommand(), newResumeCommand(), newCredentialsCommand())
 	root.AddCommand(newVersionCommand())

@@ -32,11 +32,15 @@ Nodes with empty data directories form a new, empty cluster, unless one has --cl
 		Args: requireArguments(0, 0),
 	}
 	cluster := newClusterFlags(command, 2*time.Minute, "the command")
+	isStandby := command.Flags().Bool("standby", false, "form a standby, which takes only the writes of ringkv restore --follow until ringkv promote")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
-			outcome := newClusterOutput
+			outcome, initCluster := newClusterOutput, client.InitCluster
+			if *isStandby {
+				outcome, initCluster = "formed standby cluster %d, with %d nodes: feed it with ringkv restore URL --follow\n", client.InitStandby
+			}
 			// A repetition succeeds, so that no retry loop is left running until the volumes are unmounted.
-			if err := client.InitCluster(ctx, initMinUptime, newCommandProgress("init").report); errors.Is(err, admin.ErrRefused) && client.IsFormed(ctx) {
+			if err := initCluster(ctx, initMinUptime, newCommandProgress("init").report); errors.Is(err, admin.ErrRefused) && client.IsFormed(ctx) {
 				outcome = "cluster %d is already formed, with %d nodes\n"
 			} else if err != nil {
 				return err
@@ -44,6 +48,12 @@ Nodes with empty data directories form a new, empty cluster, unless one has --cl
 			status, err := client.GetHealthyStatus(ctx)
 			if err != nil {
 				return fmt.Errorf("the cluster is formed: %w", err)
+			}
+			if *isStandby && status.Standby == nil {
+				return fmt.Errorf("the nodes are cluster %d, which is no standby: a standby starts from empty data directories, on release 0.5 or later", status.ClusterID)
+			}
+			if !*isStandby && status.Standby != nil {
+				return fmt.Errorf("the nodes are cluster %d, which is a standby: see ringkv promote", status.ClusterID)
 			}
 			_, err = fmt.Fprintf(stdout, outcome, status.ClusterID, len(status.Nodes))
 			return err

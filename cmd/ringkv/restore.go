@@ -2,12 +2,15 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/helmsgate/ringkv/internal/archive"
+	"github.com/helmsgate/ringkv/internal/archive/standby"
 	"github.com/helmsgate/ringkv/internal/operations/backup"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
@@ -17,15 +20,21 @@ type restoreFlags struct {
 	sourceClusterID uint64
 }
 
+// pointRestoreFlags are those that --follow excludes.
+var pointRestoreFlags = []string{"time", "prefix", "force", "released", "dry-run", "from-cluster"}
+
 func newRestoreCommand() *cobra.Command {
 	options := restoreFlags{importFlags: importFlags{takesIdleKeys: true}}
 	command := &cobra.Command{
-		Use:   "restore URL --time TIME",
-		Short: "Return one player, or every key, to an earlier state from an archive",
+		Use:   "restore URL --time TIME | --follow",
+		Short: "Return one player, or every key, to an earlier state from an archive, or feed a standby",
 		Long: `Make the keys equal to those at the newest restore point up to TIME: keys that were created
 since are deleted. Everything is checked before the first write, and only keys that differ
 are written, so the same command continues an interrupted run. With --prefix the keys are
-restored without an owner, so that their zone can keep running.`,
+restored without an owner, so that their zone can keep running.
+
+With --follow, apply every cut to a standby until it is promoted. Start two: one waits
+while the other runs.`,
 		Args: requireArguments(1, 1),
 	}
 	options.cluster = newClusterFlags(command, defaultPageTimeout, "writing one page of keys")
@@ -36,8 +45,24 @@ restored without an owner, so that their zone can keep running.`,
 	flags.BoolVar(&options.isReleased, "released", false, "write the keys with no owner, and fence nobody (default true with --prefix)")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check the restore, list the keys that it would create, update or delete, and change nothing")
 	flags.Uint64Var(&options.sourceClusterID, "from-cluster", 0, "accept the archive of the other cluster with this `ID`, although there are keys to overwrite")
-	markRequired(command, "time")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
+	follows := flags.Bool("follow", false, "apply the archive and each new cut to a cluster from ringkv init --standby")
+	incarnation := flags.Uint64("incarnation", 0, "with --follow, continue past the recovery of the primary that started the incarnation `NUMBER`, which deletes the keys that it has lost")
+	var logging logFlags
+	logging.register(flags)
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if trimPadding(&arguments[0]); *follows {
+			if index := slices.IndexFunc(pointRestoreFlags, flags.Changed); index >= 0 {
+				return fmt.Errorf("--follow copies every key of every cut, and takes no --%s", pointRestoreFlags[index])
+			}
+			config := standby.Config{URL: arguments[0], AcceptedIncarnation: *incarnation}
+			if config.Logger, err = logging.newLogger(); err != nil {
+				return err
+			}
+			return followArchive(command.Context(), options.cluster, config)
+		}
+		if !flags.Changed("time") || flags.Changed("incarnation") {
+			return errors.New("expected either --time, or --follow with an optional --incarnation")
+		}
 		instant, err := parsePointTime("time", *timeText)
 		if err != nil {
 			return err
@@ -45,7 +70,6 @@ restored without an owner, so that their zone can keep running.`,
 		if !flags.Changed("released") {
 			options.isReleased = options.prefix != ""
 		}
-		trimPadding(&arguments[0])
 		return options.restoreKeys(command.Context(), arguments[0], instant)
 	}
 	return command

@@ -71,6 +71,9 @@ func printStatus(status *wire.ClusterStatus, showsAllRanges bool) error {
 		health = "healthy"
 	}
 	fmt.Fprintf(stdout, "%s: %s, %s, ring version %d\n", health, english.Plural(len(status.Nodes), "node", ""), english.Plural(len(status.Ranges), "range", ""), status.RingVersion)
+	if status.Standby != nil {
+		fmt.Fprintln(stdout, formatStandby(status.Standby))
+	}
 	for index, problem := range status.Problems {
 		if index == maxPrintedProblems {
 			fmt.Fprintf(stdout, "  and %d more; see --json\n", len(status.Problems)-index)

@@ -6,7 +6,7 @@
 //	archive                the format version and the cluster
 //	runs/LEVEL/SEQUENCE    the manifest of the run that ends at a cut
 //	data/LEVEL/SEQUENCE-*  its data files
-//	writers/SEQUENCE-*     the adoptions from that cut on
+//	writers/SEQUENCE-*     the adoptions and retirements from that cut on
 //	horizons/*             how far thinning and expiry have come
 //
 // A run of level 0 is one cut, one of level 1 merges 64 cuts, and one of level 2 merges 64 of those. A base has every key.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/archive/bucket"
@@ -43,15 +44,25 @@ type ChangesConfig struct {
 	Follows bool
 	// Incarnation is one that the consumer accepts after a RecoveredError.
 	Incarnation uint64
+	// ReadClock, if set, gives the times of the Observations.
+	ReadClock func() time.Duration
+}
+
+// Observation says that the archive had no cut after NewestSequence at Time.
+type Observation struct {
+	NewestSequence uint64
+	Time           time.Duration
 }
 
 // Batch is the difference between two cuts, or all keys at one.
 type Batch struct {
 	ownerTable
 	IsSnapshot bool
-	runs       runSet
-	selection  Selection
-	start      cursor
+	// Observation is the last one before the batch was found.
+	Observation Observation
+	runs        runSet
+	selection   Selection
+	start       cursor
 }
 
 // GetCut returns the cut at which b ends.
@@ -61,9 +72,7 @@ func (b *Batch) GetCut() Cut { return b.runs.getCut() }
 func (b *Batch) Scan(ctx context.Context) iter.Seq2[Entry, error] {
 	selection := b.selection
 	if b.start.partial == b.GetCut().getReference() {
-		// The position after lastKey is no key's, and so need not match its slot.
-		next := wire.GetScanPosition(b.start.lastKey)
-		if next.Key += "\x00"; next.Compare(selection.Interval.Start) > 0 {
+		if next := (wire.ScanPosition{Slot: uint32(b.start.nextSlot), Key: b.start.nextKey}); next.Compare(selection.Interval.Start) > 0 {
 			selection.Interval.Start = next
 		}
 	}
@@ -71,7 +80,7 @@ func (b *Batch) Scan(ctx context.Context) iter.Seq2[Entry, error] {
 }
 
 func (b *Batch) getEnd() cursor {
-	return cursor{archiveID: b.start.archiveID, incarnation: b.GetCut().Incarnation, complete: b.GetCut().getReference()}
+	return cursor{archiveID: b.start.archiveID, selectionHash: b.start.selectionHash, incarnation: b.GetCut().Incarnation, complete: b.GetCut().getReference()}
 }
 
 // GetCursor returns the position after all of b.
@@ -79,9 +88,32 @@ func (b *Batch) GetCursor() string { return b.getEnd().String() }
 
 // GetCursorAfter returns the position after key in b.
 func (b *Batch) GetCursorAfter(key string) string {
+	// The position after key is no key's, and so need not match its slot.
+	return b.getPartialCursor(uint64(wire.GetScanPosition(key).Slot), key+"\x00")
+}
+
+func (b *Batch) getPartialCursor(nextSlot uint64, nextKey string) string {
 	position := b.getEnd()
-	position.complete, position.partial, position.lastKey = b.start.complete, position.complete, key
+	position.complete, position.partial, position.nextSlot, position.nextKey = b.start.complete, position.complete, nextSlot, nextKey
 	return position.String()
+}
+
+// GetStartCursor returns the position before b. That of a snapshot continues at the same cut.
+func (b *Batch) GetStartCursor() string {
+	if b.IsSnapshot && b.start.partial.sequence == 0 {
+		return b.getPartialCursor(0, "")
+	}
+	return b.start.String()
+}
+
+// Append returns the batch that leads from the start of b, which may be nil and is no snapshot, to the end of next, which follows b.
+func (b *Batch) Append(next *Batch) *Batch {
+	if b == nil {
+		return next
+	}
+	merged := *next
+	merged.start, merged.runs.runs = b.start, slices.Concat(next.runs.runs, b.runs.runs)
+	return &merged
 }
 
 // changeReader finds the batches after position.
@@ -93,12 +125,16 @@ type changeReader struct {
 	// newest is the last cut that is known to exist, and isNewestKnown whether a catalog was read.
 	newest        uint64
 	isNewestKnown bool
+	observation   Observation
 }
 
 // ReadChanges yields consecutive batches, empty ones too. An error is the last element.
 func (a *Archive) ReadChanges(ctx context.Context, config ChangesConfig) iter.Seq2[*Batch, error] {
 	return func(yield func(*Batch, error) bool) {
-		position, err := a.parseCursor(config.After)
+		if config.ReadClock == nil {
+			config.ReadClock = func() time.Duration { return 0 }
+		}
+		position, err := a.parseCursor(config.After, config.Selection)
 		reader := changeReader{archive: a, config: config, position: position}
 		for err == nil && (config.Follows || !reader.isNewestKnown || reader.position.complete.sequence < reader.newest) {
 			var next []runSet
@@ -128,7 +164,7 @@ func (r *changeReader) startBatch(ctx context.Context, runs runSet) (batch *Batc
 	if r.owners, err = r.archive.readOwners(ctx, cut, r.owners); err != nil {
 		return nil, err
 	}
-	batch = &Batch{ownerTable: r.owners, IsSnapshot: previous.sequence == 0, runs: runs, selection: r.config.Selection, start: r.position}
+	batch = &Batch{ownerTable: r.owners, IsSnapshot: previous.sequence == 0, Observation: r.observation, runs: runs, selection: r.config.Selection, start: r.position}
 	r.position = batch.getEnd()
 	return batch, nil
 }
@@ -145,8 +181,9 @@ func (r *changeReader) readNextRuns(ctx context.Context) (next []runSet, err err
 			return []runSet{{r.archive, []manifest{run}}}, nil
 		}
 	}
+	startTime := r.config.ReadClock()
 	err = r.archive.useCatalog(ctx, func(current *catalog) (uint64, error) {
-		if r.config.Follows || !r.isNewestKnown {
+		if r.observation = (Observation{current.newest, startTime}); r.config.Follows || !r.isNewestKnown {
 			r.newest, r.isNewestKnown = current.newest, true
 		}
 		planRuns := r.planChanges
@@ -164,13 +201,18 @@ func (r *changeReader) readNextRuns(ctx context.Context) (next []runSet, err err
 
 // pollCut waits a short time for the cut with sequence.
 func (r *changeReader) pollCut(ctx context.Context, sequence uint64) (run manifest, isFound bool, err error) {
+	absence := r.observation
 	for range pollsPerCatalog {
+		startTime := r.config.ReadClock()
 		if run, err = r.archive.readManifest(ctx, runID{cutLevel, sequence}); err == nil {
-			isFound, err = r.archive.isCutTrusted(ctx, sequence)
+			// Only now is it certain that the manifest was not absent because of its age.
+			if isFound, err = r.archive.isCutTrusted(ctx, sequence); isFound {
+				r.observation = absence
+			}
 			return run, isFound, err
 		}
 		if errors.Is(err, bucket.ErrNotFound) {
-			err = sleep(ctx, pollInterval)
+			absence, err = Observation{sequence - 1, startTime}, sleep(ctx, pollInterval)
 		}
 		if err != nil {
 			break

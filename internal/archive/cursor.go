@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/helmsgate/ringkv/internal/archive/datafile"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
@@ -14,7 +16,7 @@ import (
 var (
 	// ErrCursorExpired reports a cursor whose following changes the archive no longer has.
 	ErrCursorExpired = errors.New("the cursor has expired")
-	// ErrCursorInvalid reports a cursor that is malformed, or belongs to another archive or history.
+	// ErrCursorInvalid reports a cursor that is malformed, or belongs to another archive, history or selection.
 	ErrCursorInvalid = errors.New("the cursor is invalid")
 )
 
@@ -26,18 +28,21 @@ func (c Cut) getReference() cutReference { return cutReference{c.Sequence, c.ID}
 // cursor is a position in the changes of an archive.
 type cursor struct {
 	archiveID, incarnation uint64
+	// selectionHash identifies the keys of which the consumer has the changes.
+	selectionHash uint64
 	// complete is the last cut whose changes the consumer has.
 	complete cutReference
-	// It also has those of the batch that ends at partial, through lastKey.
-	partial cutReference
-	lastKey string
+	// It also has those of the batch that ends at partial, before the key nextKey in the slot nextSlot.
+	partial  cutReference
+	nextSlot uint64
+	nextKey  string
 }
 
 // cursorPrefix is a version. It also keeps a cursor from looking like a flag.
 const cursorPrefix = "c1"
 
 func (c *cursor) listIntegers() []*uint64 {
-	return []*uint64{&c.archiveID, &c.incarnation, &c.complete.sequence, &c.complete.id, &c.partial.sequence, &c.partial.id}
+	return []*uint64{&c.archiveID, &c.incarnation, &c.selectionHash, &c.complete.sequence, &c.complete.id, &c.partial.sequence, &c.partial.id, &c.nextSlot}
 }
 
 func (c cursor) String() string {
@@ -45,14 +50,25 @@ func (c cursor) String() string {
 	for _, field := range c.listIntegers() {
 		data = binary.AppendUvarint(data, *field)
 	}
-	data = append(data, c.lastKey...)
+	data = append(data, c.nextKey...)
 	return cursorPrefix + base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint32(data, record.ComputeChecksum(data)))
 }
 
+func hashSelection(selection Selection) uint64 {
+	start, end := selection.Interval.Start, selection.Interval.End
+	return xxh3.HashString(fmt.Sprintf("%q %d %q %d %q", selection.Prefix, start.Slot, start.Key, end.Slot, end.Key))
+}
+
+// CheckCursor returns an ErrCursorInvalid unless text is empty, or a cursor of a for selection. It makes no request.
+func (a *Archive) CheckCursor(text string, selection Selection) error {
+	_, err := a.parseCursor(text, selection)
+	return err
+}
+
 // parseCursor accepts the empty text as the position before all keys.
-func (a *Archive) parseCursor(text string) (parsed cursor, err error) {
+func (a *Archive) parseCursor(text string, selection Selection) (parsed cursor, err error) {
 	if text == "" {
-		return cursor{archiveID: a.descriptor.ID}, nil
+		return cursor{archiveID: a.descriptor.ID, selectionHash: hashSelection(selection)}, nil
 	}
 	encoded, hasPrefix := strings.CutPrefix(text, cursorPrefix)
 	data, err := base64.RawURLEncoding.DecodeString(encoded)
@@ -64,8 +80,11 @@ func (a *Archive) parseCursor(text string) (parsed cursor, err error) {
 	for _, field := range parsed.listIntegers() {
 		*field = decoder.ReadInteger(1<<64 - 1)
 	}
-	if parsed.lastKey = string(decoder.Data); decoder.IsInvalid || parsed.archiveID != a.descriptor.ID {
+	if parsed.nextKey = string(decoder.Data); decoder.IsInvalid || parsed.archiveID != a.descriptor.ID {
 		return cursor{}, fmt.Errorf("%w: it belongs to another archive", ErrCursorInvalid)
+	}
+	if parsed.selectionHash != hashSelection(selection) {
+		return cursor{}, fmt.Errorf("%w: it was made for another prefix or partition, and would miss the earlier changes of these keys; start without a cursor", ErrCursorInvalid)
 	}
 	return parsed, nil
 }

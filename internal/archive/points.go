@@ -88,6 +88,15 @@ func (a *Archive) OpenStateAt(ctx context.Context, instant time.Time) (*State, e
 	})
 }
 
+// GetNewestSequence returns that of the newest cut, or zero.
+func (a *Archive) GetNewestSequence(ctx context.Context) (uint64, error) {
+	sequences, err := a.listRuns(ctx, cutLevel, 1)
+	if len(sequences) == 0 {
+		return 0, err
+	}
+	return sequences[0], nil
+}
+
 // Status describes an archive. Its cuts are zero if it has none.
 type Status struct {
 	Oldest, Newest Cut

@@ -23,16 +23,16 @@ type Draft struct {
 	Number      [2]uint64
 	// Time is a result of time.Now, from after all snapshots were opened.
 	Time time.Time
-	// Adoptions has the controller's order among those of one name.
-	Adoptions record.Adoptions
-	Files     []File
+	Writers
+	LastWriterEpoch, FirstGeneration uint64
+	Files                            []File
 }
 
 // Publisher appends cuts to an archive. It is not safe for concurrent use, and is invalid after an error.
 type Publisher struct {
-	archive   *Archive
-	last      Cut
-	adoptions record.Adoptions
+	archive *Archive
+	last    Cut
+	writers Writers
 	// ageTime is when the archive had the age of last.
 	ageTime time.Time
 }
@@ -45,7 +45,7 @@ func (a *Archive) NewPublisher(ctx context.Context) (*Publisher, error) {
 			publisher.last, err = current.readCut(ctx, current.newest)
 		}
 		if err == nil {
-			publisher.adoptions, err = a.readAdoptions(ctx, publisher.last)
+			publisher.writers, err = a.readWriters(ctx, publisher.last)
 		}
 		return current.newest, err
 	})
@@ -60,14 +60,16 @@ func (p *Publisher) Publish(ctx context.Context, draft Draft) (Cut, error) {
 	cut := Cut{
 		Sequence: p.last.Sequence + 1, ID: mathrand.Uint64(), PreviousID: p.last.ID, Incarnation: draft.Incarnation, Number: draft.Number,
 		Time: draft.Time.UTC(), ClockStart: p.last.ClockStart, Age: p.last.Age + max(0, draft.Time.Sub(p.ageTime)), WritersName: p.last.WritersName,
+		LastWriterEpoch: draft.LastWriterEpoch, FirstGeneration: draft.FirstGeneration,
 	}
 	if cut.Sequence == 1 || cut.Time.Before(p.last.Time) {
 		cut.ClockStart = cut.Sequence
 	}
-	adoptions := slices.SortedStableFunc(slices.Values(draft.Adoptions), func(first, second record.Adoption) int { return strings.Compare(first.Name, second.Name) })
-	if !slices.Equal(adoptions, p.adoptions) {
+	writers := draft.Writers
+	writers.Adoptions = slices.SortedStableFunc(slices.Values(draft.Adoptions), func(first, second record.Adoption) int { return strings.Compare(first.Name, second.Name) })
+	if !slices.Equal(writers.Adoptions, p.writers.Adoptions) || !slices.Equal(writers.RetiredNames, p.writers.RetiredNames) {
 		cut.WritersName = writersDirectory + "/" + formatSequence(cut.Sequence) + "-" + rand.Text()
-		if err := createObject(ctx, p.archive.bucket, cut.WritersName, adoptions); err != nil && !errors.Is(err, bucket.ErrExists) {
+		if err := createObject(ctx, p.archive.bucket, cut.WritersName, writers); err != nil && !errors.Is(err, bucket.ErrExists) {
 			return Cut{}, err
 		}
 	}
@@ -84,6 +86,6 @@ func (p *Publisher) Publish(ctx context.Context, draft Draft) (Cut, error) {
 	if err != nil {
 		return Cut{}, fmt.Errorf("publish cut %d: %w", cut.Sequence, err)
 	}
-	p.last, p.adoptions, p.ageTime = cut, adoptions, draft.Time
+	p.last, p.writers, p.ageTime = cut, writers, draft.Time
 	return cut, nil
 }

@@ -30,8 +30,18 @@ type Cut struct {
 	ClockStart uint64 `json:"clock_start"`
 	// Age sums the monotonic time for which coordinators have run. It alone decides thinning and expiry.
 	Age time.Duration `json:"age"`
-	// WritersName is the object with the adoptions, or empty if there are none.
+	// WritersName is the object with the Writers, or empty if those are.
 	WritersName string `json:"writers,omitempty"`
+	// LastWriterEpoch is at least that of every record. FirstGeneration is that of ring.Standby.
+	LastWriterEpoch uint64 `json:"last_writer_epoch,string"`
+	FirstGeneration uint64 `json:"first_generation,string,omitempty"`
+}
+
+// Writers is what the controller has decided about the writer names, as of a time after the cut's snapshots were opened.
+type Writers struct {
+	// Adoptions has the controller's order among those of one name.
+	Adoptions    record.Adoptions `json:"adoptions,omitempty"`
+	RetiredNames []string         `json:"retired_names,omitempty"`
 }
 
 // level says how many cuts a run covers.
@@ -173,15 +183,14 @@ func (a *Archive) readManifests(ctx context.Context, ids []runID) ([]manifest, e
 	return runs, group.Wait()
 }
 
-// readAdoptions returns the adoptions at cut, in the controller's order.
-func (a *Archive) readAdoptions(ctx context.Context, cut Cut) (adoptions record.Adoptions, err error) {
+func (a *Archive) readWriters(ctx context.Context, cut Cut) (writers Writers, err error) {
 	if cut.WritersName == "" {
-		return nil, nil
+		return Writers{}, nil
 	}
-	if err = a.readObject(ctx, cut.WritersName, &adoptions); errors.Is(err, bucket.ErrNotFound) {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	if err = a.readObject(ctx, cut.WritersName, &writers); errors.Is(err, bucket.ErrNotFound) {
+		return Writers{}, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	return adoptions, err
+	return writers, err
 }
 
 // NewFileWriter returns a writer of files for the cut with sequence. The files of one cut must cover disjoint intervals of the ring.

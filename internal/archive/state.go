@@ -84,6 +84,7 @@ func (s runSet) explainDamage(ctx context.Context, damage error) error {
 // ownerTable resolves the owners of entries by the adoptions at one cut.
 type ownerTable struct {
 	objectName string
+	writers    Writers
 	adoptions  map[string]record.Adoptions
 }
 
@@ -92,13 +93,16 @@ func (a *Archive) readOwners(ctx context.Context, cut Cut, previous ownerTable) 
 	if cut.WritersName == previous.objectName {
 		return previous, nil
 	}
-	adoptions, err := a.readAdoptions(ctx, cut)
-	table := ownerTable{cut.WritersName, map[string]record.Adoptions{}}
-	for _, adoption := range adoptions {
+	writers, err := a.readWriters(ctx, cut)
+	table := ownerTable{cut.WritersName, writers, map[string]record.Adoptions{}}
+	for _, adoption := range writers.Adoptions {
 		table.adoptions[adoption.Name] = append(table.adoptions[adoption.Name], adoption)
 	}
 	return table, err
 }
+
+// GetWriters returns those of the cut. They are read-only.
+func (t ownerTable) GetWriters() Writers { return t.writers }
 
 // ResolveOwner returns the name that owns the key of entry at the cut.
 func (t ownerTable) ResolveOwner(entry Entry) string {

@@ -45,6 +45,7 @@ type Core struct {
 	Router     *router.Router
 	Reader     *view.Reader
 	Dispatcher *writer.Dispatcher
+	StandbyLag *StandbyLagPoller
 }
 
 // New returns a Core that has started to look for the ring. A write completes only once
@@ -68,7 +69,10 @@ func New(config Config) Core {
 			reader.HandleOwnWrite(saved, startTime, done)
 		}
 	}
-	return Core{Relays: selector, Session: connections, Router: routes, Reader: reader, Dispatcher: writer.NewDispatcher(config.Writer)}
+	core := Core{Relays: selector, Session: connections, Router: routes, Reader: reader, Dispatcher: writer.NewDispatcher(config.Writer)}
+	core.StandbyLag = &StandbyLagPoller{core: core, loop: config.Session.Loop}
+	connections.AddListener(core.StandbyLag)
+	return core
 }
 
 func newSession(config session.Config, tuning relays.Config) (connections *session.Session, selector *relays.Selector) {

@@ -39,7 +39,7 @@ type pendingCommand struct {
 // runCommand answers a command from a client or an operator.
 func (c *Controller) runCommand(command wire.Command, done replyFunc) {
 	byteLimit := maxCommandBytes
-	if command.Action == wire.ActionInit || command.Action == wire.ActionRecover || command.Action == wire.ActionFindAdoptedRecords {
+	if command.Action == wire.ActionInit || command.Action == wire.ActionRecover || command.Action == wire.ActionFindAdoptedRecords || command.Action == wire.ActionSaveStandby {
 		byteLimit = maxListCommandBytes
 	}
 	switch byteCount := len(encodeJSON(command)); {
@@ -52,6 +52,8 @@ func (c *Controller) runCommand(command wire.Command, done replyFunc) {
 			IsDone: true, Message: describeDiskWaits(c.config.Host.GetRing(), c.config.Address, c.getReport().DiskWaits),
 			ReconnectionWait: c.reconnections.getRemainingWait(c.config.Loop.Now()), AnnouncedEpoch: c.config.Host.GetAnnouncedEpoch(command.Name),
 		})
+	case command.Action == wire.ActionGetStandbyLag || command.Action == wire.ActionReportStandbyLag:
+		done(c.exchangeStandbyLag(&command))
 	case command.Action == wire.ActionInit:
 		c.runInit(command, false, done)
 	case command.Action.IsRecovery() && (command.Recovery == nil || command.Recovery.ID == 0):

@@ -12,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/standbylag"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
@@ -50,6 +51,8 @@ type Controller struct {
 	impairments   impairmentDetector
 	reconnections reconnections
 	seal          seal
+	// standbyLag is what the followers of a standby have reported to this process.
+	standbyLag standbylag.History
 	// processID is random, and zero before getProcessTime. isDiskTrusted means that the operator has told this process that its disk was not restored from a copy.
 	processID     uint64
 	isDiskTrusted bool

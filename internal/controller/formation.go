@@ -199,10 +199,13 @@ func (c *Controller) finishInit(command wire.Command, isDelegated bool, results 
 	case command.Token != token:
 		done(wire.NewFailure(wire.StatusInvalid, "the nodes have other data directories than when this init began, so it may have formed "+
 			"the cluster on volumes that are not mounted now: mount them and restart the nodes, or else run init again"))
+	case command.IsStandby && findCommonFormatVersion(results) < wire.FormatVersion5:
+		done(wire.NewFailure(wire.StatusInvalid, "a standby needs every node to run 0.5 or later"))
 	default:
 		initial := newState(placement.NewInitial(command.ClusterID, nodes))
 		initial.FormatVersion = findCommonFormatVersion(results)
 		initial.Placement.Ring.FormatVersion = initial.getRingFormatVersion()
+		initial.Placement.Ring.Standby.IsFollowing = command.IsStandby
 		c.formGroup(initial)
 		c.commands.forwardCommand(command, done)
 	}

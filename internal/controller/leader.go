@@ -137,6 +137,9 @@ func (l *leader) handleApplied(change *entry, previous *placement.Placement, rep
 	if reply.Status == wire.StatusOK {
 		l.writers.HandleChange(&change.Change)
 	}
+	if standby := l.getRing().Standby; standby.Merge(l.replica.state.Standby.Decided) != standby {
+		l.scheduleDecision()
+	}
 	if done := l.proposals[change.ID]; done != nil {
 		delete(l.proposals, change.ID)
 		done(reply)
@@ -175,7 +178,7 @@ func (l *leader) handleRingChange(previous *ring.Ring, delta *ring.Delta) {
 	slices.Sort(concerned)
 	for _, node := range l.getRing().Nodes {
 		_, isConcerned := slices.BinarySearch(concerned, node.ID)
-		if open := l.getRecord(node.ID).session; open != nil && (isConcerned || delta.Recovery != previous.Recovery) {
+		if open := l.getRecord(node.ID).session; open != nil && (isConcerned || delta.Recovery != previous.Recovery || delta.Standby != previous.Standby) {
 			l.recordPosition(open)
 			l.sendReply(open, false)
 		}
@@ -299,6 +302,7 @@ func (l *leader) collectInputs() *placement.Inputs {
 		Nodes: make(map[ring.NodeID]placement.Observation, len(l.nodes)), Replicas: l.replica.state.Replicas,
 		StalledEpochs: map[uint64]bool{}, MaxCopiesPerNode: l.config.MaxCopiesPerNode,
 		FormatVersion:        l.replica.state.getRingFormatVersion(),
+		Standby:              l.replica.state.Standby.Decided,
 		IsChangingMembership: l.membership != membershipSettled, Capacities: maps.Clone(l.replica.state.Capacities),
 	}
 	for _, queued := range l.commands {

@@ -111,6 +111,7 @@ func (s *state) configureWriters() {
 	var recovery ring.Recovery
 	if s.Placement != nil && s.Placement.Ring != nil {
 		recovery = s.Placement.Ring.Recovery
+		s.ConfigureStandby(s.Placement.Ring.Standby)
 	}
 	s.Configure(s.FormatVersion, recovery)
 }

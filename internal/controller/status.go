@@ -92,6 +92,9 @@ func (l *leader) finishStatusRound() {
 	cluster.Leader, cluster.FormatVersion = l.config.Address, l.replica.state.getFormatVersion()
 	cluster.Warnings = append(l.replica.state.ListWarnings(), l.listFormatWarnings()...)
 	cluster.Problems = slices.Concat(l.describeNodes(cluster, l.markWritableRanges(cluster)), l.describeRanges(cluster), l.listReplicaProblems())
+	if cluster.Standby != nil {
+		l.describeStandby(cluster)
+	}
 	if cluster.Recovery != nil {
 		if cluster.Recovery.LostAddresses = l.getPlacement().ListLostAddresses(); cluster.Recovery.IsHeld {
 			cluster.Problems = slices.Insert(cluster.Problems, 0, "the cluster has been recovered, and serves only the operator's commands: run ringkv resume")
@@ -119,6 +122,9 @@ func describeRing(current *ring.Ring) *wire.ClusterStatus {
 	cluster := &wire.ClusterStatus{ClusterID: current.ClusterID, RingVersion: current.Version, Incarnation: current.Incarnation}
 	if recovery := current.Recovery; recovery.ID != 0 {
 		cluster.Recovery = &wire.RecoveryStatus{ID: recovery.ID, IsHeld: recovery.IsHeld, HasWithheldKeys: recovery.HasWithheldKeys}
+	}
+	if current.Standby.IsFollowing {
+		cluster.Standby = &wire.StandbyStatus{}
 	}
 	slotCounts := map[ring.NodeID]int{}
 	for index := range current.Ranges {

@@ -67,11 +67,13 @@ func (n *Node) GetClientID(connection eventloop.Connection) uint64 { return n.cl
 // GetRefusedClientCount returns the number of connections that Config.MaxClients has refused.
 func (n *Node) GetRefusedClientCount() uint64 { return n.clients.refusedCount }
 
-// findClientRefusal returns why a recovery keeps the node from serving the sender of hello, or "".
+// findClientRefusal returns why a recovery, or the role of a standby, keeps the node from serving the sender of hello, or "".
 func (n *Node) findClientRefusal(connection eventloop.Connection, hello *wire.Hello) string {
 	switch stop := n.controller.DescribeStop(); {
 	case n.ring != nil && n.ring.Recovery.ID != 0 && connection.GetFormatVersion() < wire.FormatVersion5:
 		return "the cluster has been recovered, and serves only clients of release 0.5 or later"
+	case n.ring != nil && n.ring.Standby.IsFollowing && connection.GetFormatVersion() < wire.FormatVersion5:
+		return "the cluster is a standby, and serves only clients of release 0.5 or later"
 	case hello.ClientID == 0:
 		return ""
 	case stop != "" || n.ring == nil:

@@ -10,7 +10,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/control"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/node/cut"
-	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
@@ -125,29 +124,30 @@ func runOnLoop[T any](ctx context.Context, c *cluster, start func(done func(T, e
 	}
 }
 
-func (c *cluster) listAdoptions(ctx context.Context, timeout time.Duration) (record.Adoptions, error) {
+// listAdoptions returns the reply to wire.ActionListAdoptions.
+func (c *cluster) listAdoptions(ctx context.Context, timeout time.Duration, needsRetiredNames bool) (*wire.CommandReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	reply, err := runOnLoop(ctx, c, func(done func(*wire.CommandReply, error)) func() {
-		cancelCommand := c.control.RunCommand(wire.Command{Action: wire.ActionListAdoptions}, control.HedgeDelay, done)
+		cancelCommand := c.control.RunCommand(wire.Command{Action: wire.ActionListAdoptions, NeedsRetiredNames: needsRetiredNames}, control.HedgeDelay, done)
 		return func() { cancelCommand(context.Canceled) }
 	})
 	if err != nil {
 		return nil, fmt.Errorf("list the adoptions at the controller's leader: %w", err)
 	}
-	return reply.Adoptions, nil
+	return reply, nil
 }
 
 // markedCut is the result of markCut.
 type markedCut struct {
 	cut.Plan
-	incarnation uint64
+	incarnation, firstGeneration uint64
 }
 
 // markCut takes the cut that is to follow last. The caller must call releaseCut.
 func (c *cluster) markCut(ctx context.Context, last archive.Cut, requestTimeout time.Duration) (markedCut, error) {
 	return runOnLoop(ctx, c, func(done func(markedCut, error)) func() {
-		incarnation := c.session.GetRing().Incarnation
+		incarnation, firstGeneration := c.session.GetRing().Incarnation, c.session.GetRing().Standby.FirstGeneration
 		if incarnation < last.Incarnation {
 			// The nodes that a recovery has given up must not overwrite the history of those that it has kept.
 			done(markedCut{}, fmt.Errorf("the archive continues in incarnation %d, and these nodes are in the earlier incarnation %d", last.Incarnation, incarnation))
@@ -155,7 +155,7 @@ func (c *cluster) markCut(ctx context.Context, last archive.Cut, requestTimeout 
 		}
 		c.prepareCoordinator(&c.marker, requestTimeout)
 		marker, lastNumber := c.marker.Coordinator, wire.CutNumber{Counter: last.Number[0], Nonce: last.Number[1]}
-		marker.MarkCut(lastNumber, incarnation != last.Incarnation, func(plan cut.Plan, err error) { done(markedCut{plan, incarnation}, err) })
+		marker.MarkCut(lastNumber, incarnation != last.Incarnation, func(plan cut.Plan, err error) { done(markedCut{plan, incarnation, firstGeneration}, err) })
 		return func() {
 			marker.Close()
 			c.marker = reusedCoordinator{}

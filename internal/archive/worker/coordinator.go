@@ -113,7 +113,7 @@ func (c *coordinator) runRound(ctx context.Context, startTime time.Time, names [
 // writeCut takes a cut and has its files written. It also returns those that this worker wrote, even after an error.
 func (c *coordinator) writeCut(ctx context.Context, names []string) (draft archive.Draft, own writtenShare, err error) {
 	// The controller drops an adoption once no record needs it, while a snapshot may still have such a record.
-	earlierAdoptions, err := c.cluster.listAdoptions(ctx, c.requestTimeout)
+	earlier, err := c.cluster.listAdoptions(ctx, c.requestTimeout, false)
 	if err != nil {
 		return draft, own, err
 	}
@@ -124,10 +124,12 @@ func (c *coordinator) writeCut(ctx context.Context, names []string) (draft archi
 		return draft, own, fmt.Errorf("take a cut: %w", err)
 	}
 	draft = archive.Draft{Incarnation: marked.incarnation, Number: [2]uint64{marked.Number.Counter, marked.Number.Nonce}, Time: time.Now()}
-	if draft.Adoptions, err = c.cluster.listAdoptions(ctx, c.requestTimeout); err != nil {
+	later, err := c.cluster.listAdoptions(ctx, c.requestTimeout, true)
+	if err != nil {
 		return draft, own, err
 	}
-	draft.Adoptions = mergeAdoptions(earlierAdoptions, draft.Adoptions)
+	draft.Writers = archive.Writers{Adoptions: mergeAdoptions(earlier.Adoptions, later.Adoptions), RetiredNames: later.RetiredNames}
+	draft.LastWriterEpoch, draft.FirstGeneration = later.Epoch, marked.firstGeneration
 	if parts := marked.ListResyncParts(); len(parts) > 0 && last.Sequence > 0 {
 		c.stats.resyncCount.Add(1)
 		c.config.Logger.Info("comparing ranges with the archive, since fewer than two of their voters know what has changed", "range_count", len(parts))

@@ -114,7 +114,7 @@ func (w *Worker) CheckReady(context.Context) error {
 	return nil
 }
 
-// Run works until ctx ends, through any outage of the cluster or the bucket. It fails only if other workers write another archive.
+// Run works until ctx ends, through any outage of the cluster or the bucket. It fails only in a standby, or if other workers write another archive.
 func (w *Worker) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var maintenance sync.WaitGroup
@@ -127,7 +127,7 @@ func (w *Worker) Run(ctx context.Context) error {
 	})
 	for ctx.Err() == nil {
 		switch err := w.runMembership(ctx); {
-		case errors.Is(err, errOtherArchive):
+		case errors.Is(err, errOtherArchive), errors.Is(err, ringkv.ErrStandby):
 			return err
 		case ctx.Err() == nil:
 			w.config.Logger.Warn("the worker will join again", "error", err)

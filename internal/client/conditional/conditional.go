@@ -118,6 +118,9 @@ func (c *Client) Submit(call *Call) {
 	case c.config.Session.GetRing().FormatVersion < wire.FormatVersion5:
 		c.completeCall(call, Result{Err: fmt.Errorf("%w: a conditional write needs every node to run 0.5 or later", session.ErrUnavailable)})
 		return
+	case c.config.Session.GetRing().Standby.IsFollowing:
+		c.completeCall(call, Result{Err: session.ErrStandby})
+		return
 	case c.id == 0:
 		c.id = c.config.Loop.Random().Uint64() | 1
 	}

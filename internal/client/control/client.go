@@ -52,7 +52,9 @@ type commandCall struct {
 	timer      eventloop.Timer
 	// node got the last attempt, or has answered. If it is set before the first, that goes to it unless it is suspected.
 	node ring.NodeID
-	done func(*wire.CommandReply, error)
+	// isPinned sends every attempt to node.
+	isPinned bool
+	done     func(*wire.CommandReply, error)
 	// owner is the argument of RunCommandFor, or nil.
 	owner any
 	// overload is the message of the last StatusOverloaded.
@@ -95,6 +97,19 @@ func (c *Client) RunCommandFor(owner any, command wire.Command, done func(*wire.
 	return c.startCommand(&commandCall{command: command, hedgeDelay: HedgeDelay, done: done, owner: owner})
 }
 
+// RunCommandAt is RunCommand for a command that node id answers itself. It fails after timeout. After Close, it may not call done.
+func (c *Client) RunCommandAt(id ring.NodeID, command wire.Command, timeout time.Duration, done func(*wire.CommandReply, error)) {
+	if c.isClosed {
+		return
+	}
+	var timer eventloop.Timer
+	cancel := c.startCommand(&commandCall{command: command, hedgeDelay: timeout / 2, node: id, isPinned: true, done: func(reply *wire.CommandReply, err error) {
+		timer.Stop()
+		done(reply, err)
+	}})
+	timer = c.loop.After(timeout, func() { cancel(session.ErrUnavailable) })
+}
+
 // CancelCommands fails the calls of RunCommandFor owner with cause.
 func (c *Client) CancelCommands(owner any, cause error) {
 	for _, call := range c.listCalls(func(call *commandCall) bool { return call.owner == owner }) {
@@ -130,7 +145,7 @@ func (call *commandCall) sendAttempt() {
 		if call.timer != nil {
 			c.session.Probe(call.node)
 		}
-		if call.timer != nil || !c.session.IsConnected(call.node) || c.session.IsSuspected(call.node) {
+		if !call.isPinned && (call.timer != nil || !c.session.IsConnected(call.node) || c.session.IsSuspected(call.node)) {
 			call.node = c.ChooseNode()
 		}
 		c.session.Send(call.node, &call.command)

@@ -1,6 +1,9 @@
 package session
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // Errors that the read and write sides share. The root package documents and exports them.
 var (
@@ -10,4 +13,5 @@ var (
 	ErrDenied       = errors.New("permission denied")
 	ErrWrongCluster = errors.New("wrong cluster")
 	ErrClosed       = errors.New("closed")
+	ErrStandby      = fmt.Errorf("%w: it is a standby, which refuses writes until ringkv promote", ErrUnavailable)
 )

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
 
 // Changes yields the current state of each watched key that has changed since the
@@ -175,7 +173,7 @@ func (v *View) announceChange(p *partition, changed *entry) {
 	if watermark := p.getWatermark(); onChange != nil && watermark != noWatermark {
 		onChange(Item{
 			Key: key, Value: changed.getValue(), Found: changed.isFound(), Version: changed.version, Owner: changed.getOwner(),
-			Lag: clock.ComputeAge(time.Duration(watermark), v.reader.GetChangeTime()),
+			Lag: v.reader.computeLag(time.Duration(watermark), v.reader.GetChangeTime()),
 		})
 	}
 }

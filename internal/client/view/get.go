@@ -7,7 +7,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
 
 // maxPageBytes is the reply size asked for.
@@ -101,7 +100,7 @@ func decodeItem(saved *record.Record, watermark time.Duration) (Item, error) {
 func (r *Reader) setLags(items []Item) {
 	now := r.loop.Now()
 	for index := range items {
-		items[index].Lag = clock.ComputeAge(items[index].Lag, now)
+		items[index].Lag = r.computeLag(items[index].Lag, now)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
@@ -38,7 +39,7 @@ func (l *lagReporter) sendReports() {
 	}
 	report := &wire.LagReport{Receivers: l.receivers, Process: l.reader.config.Process}
 	for _, v := range l.reader.views {
-		report.Lag = max(report.Lag, v.getLoadedLag())
+		report.Lag = max(report.Lag, v.getLoadedLag(clock.ComputeAge))
 	}
 	for _, id := range l.receivers {
 		connections.Send(id, report)

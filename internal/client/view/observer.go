@@ -54,11 +54,11 @@ func (v *View) UnshareValue(key string) {
 	}
 }
 
-// ListWatermarks yields the span and the watermark of each partition whose keys are readable.
+// ListWatermarks yields the span of each partition whose keys are readable, and the time from which their lag counts.
 func (v *View) ListWatermarks() iter.Seq2[ring.Span, time.Duration] {
 	return func(yield func(ring.Span, time.Duration) bool) {
 		for _, p := range v.partitions {
-			if watermark := p.getWatermark(); watermark != noWatermark && !yield(p.route.span, time.Duration(watermark)) {
+			if watermark := p.getWatermark(); watermark != noWatermark && !yield(p.route.span, v.reader.convertWatermark(time.Duration(watermark))) {
 				return
 			}
 		}

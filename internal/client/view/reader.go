@@ -20,12 +20,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/standbylag"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
@@ -75,6 +77,8 @@ type Reader struct {
 	session *session.Session
 	router  *router.Router
 	stats   Stats
+	// standbyLag is set by SetStandbyLag.
+	standbyLag atomic.Pointer[standbylag.History]
 
 	// routes is sorted, and covers every slot. Before the first ring it has one route with no voter.
 	routes      []*route

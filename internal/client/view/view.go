@@ -10,7 +10,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/prefixes"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
-	"github.com/helmsgate/ringkv/internal/runtime/clock"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
@@ -175,7 +174,7 @@ func (v *View) readItem(keyTag tag, key string, now time.Duration, item *Item) b
 	}
 	item.Key, item.Value, item.Found = key, found.getValue(), found.isFound()
 	item.Version, item.Owner = found.version, found.getOwner()
-	item.Lag = clock.ComputeAge(time.Duration(watermark), now)
+	item.Lag = v.reader.computeLag(time.Duration(watermark), now)
 	return true
 }
 
@@ -252,10 +251,10 @@ func (v *View) GetLag() time.Duration {
 	if v.HasEvictedWatches() {
 		return UnwatchedLag
 	}
-	return v.getLoadedLag()
+	return v.getLoadedLag(v.reader.computeLag)
 }
 
-func (v *View) getLoadedLag() time.Duration {
+func (v *View) getLoadedLag(computeLag func(watermark, now time.Duration) time.Duration) time.Duration {
 	now, oldest := v.loop.Now(), int64(noWatermark)
 	watermarks := v.layout.Load().watermarks
 	for index := range watermarks {
@@ -264,7 +263,7 @@ func (v *View) getLoadedLag() time.Duration {
 	if oldest == noWatermark {
 		return 0
 	}
-	return clock.ComputeAge(time.Duration(oldest), now)
+	return computeLag(time.Duration(oldest), now)
 }
 
 // GetBytes returns the memory that counts against Options.MaxBytes.

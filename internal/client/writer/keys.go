@@ -51,7 +51,7 @@ func (k *keyState) getLineage() (lineage record.Lineage) {
 
 // applySaved follows the save of a record for operation, and reports whether the writer keeps the key.
 func (w *Writer) applySaved(key *keyState, saved *record.Record, operation *Operation) (keepsKey bool) {
-	invariant.Check((saved.Owner == w.identity) != operation.Kind.clearsOwner(), "the %v of key %q saved the owner %v", operation.Kind, key.name, saved.Owner)
+	invariant.Check((saved.Owner == w.identity) != operation.Kind.clearsOwner() || w.identity.IsFollower(), "the %v of key %q saved the owner %v", operation.Kind, key.name, saved.Owner)
 	invariant.Check(!saved.IsEphemeral || saved.Owner == w.identity && w.HasLease(), "ephemeral key %q was saved without a leased owner", key.name)
 	key.isLive, key.isEphemeral, key.expiryID = !saved.Deleted, saved.IsEphemeral, saved.GetExpiryID()
 	key.updateOnlyUntil = computeUpdateOnlyUntil(&saved.Header, operation)

@@ -230,6 +230,8 @@ func (o *opening) handleEpoch(message wire.Message) {
 		o.finish(nil, fmt.Errorf("%w: the controller holds the maximum of open and retired writer names; close some, or use a name that it holds", session.ErrTooLarge))
 	case wire.StatusFenced:
 		o.finish(nil, o.newFencedError(reply.Epoch))
+	case wire.StatusStandby:
+		o.finish(nil, session.ErrStandby)
 	case wire.StatusDenied:
 		o.finish(nil, fmt.Errorf("%w: the credential does not cover this writer name", session.ErrDenied))
 	case wire.StatusInvalid:

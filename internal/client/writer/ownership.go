@@ -35,6 +35,8 @@ func (q *keyQueue) checkNewest(reply *wire.PrepareReply) error {
 	w, newest := q.writer, q.writer.resolveOwner(reply.Newest)
 	isOwnName, isAllowed := newest.Owner.Name == w.identity.Name, false
 	switch {
+	case w.identity.IsFollower():
+		isAllowed = true
 	case q.head.IsOverwrite():
 		return q.checkOverwrite(reply)
 	case q.head.Kind == KindAcquire:

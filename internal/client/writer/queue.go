@@ -162,6 +162,9 @@ func (q *keyQueue) assignVersions(kept *Operation, now time.Duration) {
 		// A generation that was dropped here makes the outcome unknown if its record is found.
 		q.releaseGenerations = append(q.releaseGenerations[max(len(q.releaseGenerations)-maxUncertainProposals, 0):], q.record.Version.Generation)
 	}
+	if copied, isCopy := q.batchTail.Handler.(copyHandler); isCopy {
+		q.record.Owner, q.record.Lineage = copied.owner, record.Lineage{}
+	}
 }
 
 func (q *keyQueue) clearBatch() {

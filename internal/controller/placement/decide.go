@@ -59,6 +59,8 @@ type Inputs struct {
 	MaxCopiesPerNode int
 	// FormatVersion is the next ring.Ring.FormatVersion, unless that is higher already.
 	FormatVersion uint8
+	// Standby is merged into that of the ring.
+	Standby ring.Standby
 }
 
 // health orders nodes from the best voter to the worst.
@@ -128,7 +130,7 @@ func newDraft(current *Placement, inputs *Inputs) *draft {
 	d := &draft{Placement: *current, base: current, inputs: inputs}
 	next := *current.Ring
 	next.Version++
-	next.FormatVersion = max(next.FormatVersion, inputs.FormatVersion)
+	next.FormatVersion, next.Standby = max(next.FormatVersion, inputs.FormatVersion), next.Standby.Merge(inputs.Standby)
 	next.Nodes, next.Ranges = slices.Clone(next.Nodes), slices.Clone(next.Ranges)
 	next.Controllers = ListVotingNodes(inputs.Replicas)
 	d.Ring, d.Members = &next, map[ring.NodeID]Member{}
@@ -148,7 +150,7 @@ func (d *draft) computeChange() *Change {
 	}
 	change.Delta = ring.ComputeDelta(d.base.Ring, d.Ring)
 	if len(change.Members)+len(change.RetiredDisks)+len(change.Delta.Nodes)+len(change.Delta.RemovedNodes)+len(change.Delta.Ranges) == 0 && d.Ring.FormatVersion == d.base.Ring.FormatVersion &&
-		!d.hasIssuedToken && d.Ring.Recovery == d.base.Ring.Recovery && slices.Equal(d.Ring.Controllers, d.base.Ring.Controllers) {
+		!d.hasIssuedToken && d.Ring.Recovery == d.base.Ring.Recovery && d.Ring.Standby == d.base.Ring.Standby && slices.Equal(d.Ring.Controllers, d.base.Ring.Controllers) {
 		return nil
 	}
 	return change

@@ -154,7 +154,7 @@ func (p *Placement) StartIncarnation(next Incarnation) (*Placement, error) {
 	})
 	d := newDraft(&base, &Inputs{Nodes: next.Survivors})
 	recovery := &d.Ring.Recovery
-	recovery.ID, recovery.FirstWriterEpoch, recovery.IsHeld = next.Request.ID, next.FirstVersion+1, true
+	recovery.ID, recovery.FirstWriterEpoch, recovery.IsHeld = next.Request.ID, d.Ring.Standby.EpochOffset+next.FirstVersion+1, true
 	// Keys that an unfinished recovery has withheld are still in the sources.
 	recovery.HasWithheldKeys = recovery.HasWithheldKeys || next.Request.HasWithheldKeys
 	if !next.IsWriterTableExact {

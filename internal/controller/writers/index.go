@@ -16,6 +16,7 @@ type writerIndex struct {
 	// evictable has the names that satisfy Entry.isEvictable, in the order of their eviction. evictableBytes is their part of Table.WriterBytes.
 	evictable      *btree.BTreeG[evictionKey]
 	evictableBytes int
+	retiredNames   btree.Set[string]
 }
 
 type evictionKey struct {
@@ -31,14 +32,20 @@ func (k evictionKey) isBefore(other evictionKey) bool {
 	return cmp.Or(cmp.Compare(k.epoch, other.epoch), cmp.Compare(k.name, other.name)) < 0
 }
 
-func (x *writerIndex) addEvictable(name string, added Entry) {
+func (x *writerIndex) addEntry(name string, added Entry) {
+	if added.IsRetired {
+		x.retiredNames.Insert(name)
+	}
 	if added.isEvictable() {
 		x.evictable.Set(evictionKey{added.isKeptLonger(), added.Epoch, name})
 		x.evictableBytes += GetEntryBytes(name)
 	}
 }
 
-func (x *writerIndex) removeEvictable(name string, removed Entry) {
+func (x *writerIndex) removeEntry(name string, removed Entry) {
+	if removed.IsRetired {
+		x.retiredNames.Delete(name)
+	}
 	if removed.isEvictable() {
 		x.evictable.Delete(evictionKey{removed.isKeptLonger(), removed.Epoch, name})
 		x.evictableBytes -= GetEntryBytes(name)
@@ -60,7 +67,7 @@ func (t *Table) getWriterIndex() *writerIndex {
 			t.Writers[name] = current
 		}
 		t.writerIndex.changes.PutEvent(0, current.ChangeNumber, current.Describe(name))
-		t.writerIndex.addEvictable(name, current)
+		t.writerIndex.addEntry(name, current)
 	}
 	return t.writerIndex
 }
@@ -86,15 +93,15 @@ func (t *Table) setWriter(name string, next Entry) {
 		next.ChangeNumber = t.WriterChangeCount
 		index.changes.PutEvent(previous.ChangeNumber, next.ChangeNumber, next.Describe(name))
 	}
-	index.removeEvictable(name, previous)
-	index.addEvictable(name, next)
+	index.removeEntry(name, previous)
+	index.addEntry(name, next)
 	t.Writers[name] = next
 }
 
 func (t *Table) evictWriter(name string) {
 	index := t.getWriterIndex()
 	index.changes.RemoveEvent(t.Writers[name].ChangeNumber)
-	index.removeEvictable(name, t.Writers[name])
+	index.removeEntry(name, t.Writers[name])
 	delete(t.Writers, name)
 	t.WriterBytes -= GetEntryBytes(name)
 }

@@ -146,6 +146,9 @@ func (t *Table) applyWriterOpen(change *OpenChange) wire.CommandReply {
 		t.applyWithdrawal(change)
 		return wire.CommandReply{IsDone: true}
 	}
+	if refusal := t.checkStandbyOpen(change); refusal != nil {
+		return *refusal
+	}
 	if reply, isDecided := t.checkWriterOpen(change); isDecided {
 		return reply
 	}

@@ -96,12 +96,16 @@ func (r *Registry) RunCommand(command wire.Command, done func(wire.CommandReply)
 		r.adoptWriter(command, done)
 	case wire.ActionWatchWriters:
 		r.watchWriters(command, done)
+	case wire.ActionGetStandby, wire.ActionSaveStandby, wire.ActionPromote:
+		r.runStandbyCommand(command, done)
 	case wire.ActionListWriters, wire.ActionListAdoptions:
 		r.Leader.ProposeChange(Change{}, func(reply wire.CommandReply) {
 			if reply.Status == wire.StatusOK && command.Action == wire.ActionListWriters {
 				r.listWriters(&command, &reply)
 			} else if reply.Status == wire.StatusOK {
-				reply.Adoptions = r.Table.Adoptions
+				if reply.Adoptions = r.Table.Adoptions; command.NeedsRetiredNames {
+					reply.RetiredNames, reply.Epoch = r.Table.getWriterIndex().retiredNames.Keys(), r.Table.LastWriterEpoch
+				}
 			}
 			done(reply)
 		})

@@ -27,10 +27,12 @@ type Table struct {
 	// RecentOpens holds the last opens that got an epoch, oldest first.
 	RecentOpens []RecentOpen     `json:"RecentOpens,omitempty"`
 	Adoptions   record.Adoptions `json:"Adoptions,omitempty"`
+	Standby     Standby          `json:"Standby,omitzero"`
 
-	// formatVersion and recovery are set by Configure.
+	// formatVersion, recovery and standby are set by Configure and ConfigureStandby.
 	formatVersion uint8
 	recovery      ring.Recovery
+	standby       ring.Standby
 }
 
 // Change is the part of a Raft entry that concerns the Table.
@@ -46,7 +48,8 @@ type Change struct {
 	ConfirmedFences []Identity        `json:"ConfirmedFences,omitempty"`
 	Restoration     *LeaseRestoration `json:"Restoration,omitempty"`
 	// UnusedAdoptions has the name and last epoch of adoptions that cover no record of any voter.
-	UnusedAdoptions []Identity `json:"UnusedAdoptions,omitempty"`
+	UnusedAdoptions []Identity     `json:"UnusedAdoptions,omitempty"`
+	Standby         *StandbyChange `json:"Standby,omitempty"`
 }
 
 // ListNames returns the names whose entries c may alter.
@@ -63,6 +66,11 @@ func (c *Change) ListNames() (names []string) {
 	if c.Restoration != nil {
 		names = append(names, c.Restoration.Writer.Name)
 	}
+	if c.Standby != nil && c.Standby.Update != nil {
+		names = slices.Concat(names, c.Standby.Update.OwnerNames, c.Standby.Update.RetiredNames)
+	} else if c.Standby != nil {
+		names = append(names, record.StandbyWriterName)
+	}
 	for _, writer := range slices.Concat(c.EndedWriters, c.ConfirmedFences) {
 		names = append(names, writer.Name)
 	}
@@ -76,6 +84,9 @@ func NewTable() Table { return Table{Writers: map[string]Entry{}} }
 func (t *Table) Configure(formatVersion uint8, recovery ring.Recovery) {
 	t.formatVersion, t.recovery = formatVersion, recovery
 }
+
+// ConfigureStandby sets that of the ring, on which the rules depend too.
+func (t *Table) ConfigureStandby(standby ring.Standby) { t.standby = standby }
 
 // Clone returns a copy that later changes do not alter. No change modifies the elements of a slice.
 func (t *Table) Clone() Table {
@@ -104,6 +115,9 @@ func (t *Table) ApplyChange(change *Change) wire.CommandReply {
 	}
 	if change.Restoration != nil {
 		t.applyLeaseRestoration(change.Restoration)
+	}
+	if change.Standby != nil {
+		return t.applyStandbyChange(change.Standby)
 	}
 	if change.Adoption != nil {
 		return t.applyAdoption(change.Adoption)

@@ -34,6 +34,8 @@ type snapshot struct {
 	refusedClientCount     uint64
 	changeSetBytes         int64
 	changeSetOverflowCount uint64
+	// standbyLag is zero unless the cluster is a standby.
+	standbyLag time.Duration
 	// laggingAddress is empty unless this node leads the controller.
 	laggingAddress string
 	// The first two counts are of this node's ranges, and the others of the whole ring.
@@ -87,7 +89,9 @@ func (s *Server) takeSnapshot(requestTime time.Duration) snapshot {
 		}
 	}
 	if currentRing := s.node.GetRing(); currentRing != nil {
-		current.addRing(currentRing)
+		if current.addRing(currentRing); currentRing.Standby.IsFollowing {
+			current.standbyLag = s.node.GetController().GetStandbyLag()
+		}
 	}
 	return current
 }
@@ -119,6 +123,7 @@ func (s *snapshot) getPeerSentBytes() float64 {
 func addStateMetrics(c *collector) {
 	c.AddFlag("ready", "Whether /ready succeeds.", func(s *snapshot) bool { return s.isReady })
 	c.AddGauge("lag_seconds", "Highest lag of the ranges in which the node votes.", func(s *snapshot) float64 { return s.lag.Seconds() })
+	c.AddGauge("standby_lag_seconds", "How far a standby may be behind its primary. It exceeds 100 years while that is unknown, and is 0 in any other cluster.", func(s *snapshot) float64 { return s.standbyLag.Seconds() })
 	c.AddGauge("loop_delay_seconds", "Time for which this scrape waited for the event loop.", func(s *snapshot) float64 { return s.loopDelay.Seconds() })
 	c.AddCounter("refused_clients", "Connections of clients that were refused at the limit that the limit on open files sets.", func(s *snapshot) float64 { return float64(s.refusedClientCount) })
 	c.AddGauge("ring_version", "Version of the node's ring.", func(s *snapshot) float64 { return float64(s.ringVersion) })

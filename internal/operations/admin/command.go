@@ -114,10 +114,19 @@ func checkCommandReply(address, commandName string, reply *wire.CommandReply) er
 // listen. It fails with ErrRefused after PinCluster, if one of them is in a cluster already, or if a cluster looks for
 // one during the first minUptime of its process. onProgress may be nil.
 func (c *Client) InitCluster(ctx context.Context, minUptime time.Duration, onProgress ProgressFunc) error {
+	return c.initCluster(ctx, wire.Command{MinUptime: minUptime}, onProgress)
+}
+
+// InitStandby is InitCluster for a standby.
+func (c *Client) InitStandby(ctx context.Context, minUptime time.Duration, onProgress ProgressFunc) error {
+	return c.initCluster(ctx, wire.Command{MinUptime: minUptime, IsStandby: true}, onProgress)
+}
+
+func (c *Client) initCluster(ctx context.Context, command wire.Command, onProgress ProgressFunc) error {
 	if c.pinnedClusterID != 0 {
 		return c.waitForPinnedCluster(ctx, onProgress)
 	}
-	command := wire.Command{Action: wire.ActionInit, Addresses: c.addresses, ClusterID: rand.Uint64() | 1, MinUptime: minUptime}
+	command.Action, command.Addresses, command.ClusterID = wire.ActionInit, c.addresses, rand.Uint64()|1
 	_, err := c.RunCommand(ctx, command, onProgress)
 	return err
 }

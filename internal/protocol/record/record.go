@@ -131,6 +131,9 @@ func (w Writer) IsFencedBy(other Writer) bool { return other.Name == w.Name && o
 
 // CanAcquire reports whether w may take, in mode, a key whose newest record is newest.
 func (w Writer) CanAcquire(newest Header, mode AcquireMode) bool {
+	if w.IsFollower() {
+		return true
+	}
 	if mode == AcquireExisting && (!newest.IsLive() || newest.Owner.Name == "") || mode == AcquireAbsent && newest.IsLive() {
 		return false
 	}

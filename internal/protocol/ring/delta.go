@@ -17,6 +17,7 @@ type Delta struct {
 	Incarnation   uint64   `json:"Incarnation"`
 	FormatVersion uint8    `json:"FormatVersion,omitempty"`
 	Recovery      Recovery `json:"Recovery,omitzero"`
+	Standby       Standby  `json:"Standby,omitzero"`
 	// Nodes holds the added and changed nodes.
 	Nodes        []Node   `json:"Nodes,omitempty"`
 	RemovedNodes []NodeID `json:"RemovedNodes,omitempty"`
@@ -36,7 +37,7 @@ func (r *Range) Equal(other *Range) bool {
 func ComputeDelta(base, next *Ring) Delta {
 	delta := Delta{
 		BaseVersion: base.Version, Version: next.Version,
-		Incarnation: next.Incarnation, FormatVersion: next.FormatVersion, Recovery: next.Recovery, Controllers: next.Controllers,
+		Incarnation: next.Incarnation, FormatVersion: next.FormatVersion, Recovery: next.Recovery, Standby: next.Standby, Controllers: next.Controllers,
 	}
 	for _, node := range next.Nodes {
 		if old := base.FindNode(node.ID); old == nil || *old != node {
@@ -70,7 +71,7 @@ func (r *Ring) ApplyDeltas(deltas ...Delta) (*Ring, error) {
 			return nil, fmt.Errorf("delta applies to ring version %d, not %d", delta.BaseVersion, next.Version)
 		}
 		next.Version, next.Incarnation, next.Controllers = delta.Version, delta.Incarnation, delta.Controllers
-		next.FormatVersion, next.Recovery = delta.FormatVersion, delta.Recovery
+		next.FormatVersion, next.Recovery, next.Standby = delta.FormatVersion, delta.Recovery, delta.Standby
 		next.applyNodes(&delta)
 		next.applyRanges(delta.Ranges)
 		next.recentDeltas = append(next.recentDeltas, delta)

@@ -137,6 +137,7 @@ type Ring struct {
 	// It is zero before format 5, whose predecessors cannot store the field, and it never decreases.
 	FormatVersion uint8    `json:"FormatVersion,omitempty"`
 	Recovery      Recovery `json:"Recovery,omitzero"`
+	Standby       Standby  `json:"Standby,omitzero"`
 	// Nodes is sorted by ID.
 	Nodes []Node `json:"Nodes"`
 	// Ranges is sorted by First and covers every slot once.

@@ -48,13 +48,18 @@ func (c *storedCodec) transcodeRing(r *Ring) {
 	transcodeList(c, &r.Ranges, (*storedCodec).transcodeRange)
 	transcodeList(c, &r.Controllers, transcodeInteger)
 	transcodeInteger(c, &r.FormatVersion)
-	if recovery := &r.Recovery; c.isDecoding && len(c.data) > 0 || recovery.ID != 0 {
+	if recovery := &r.Recovery; c.isDecoding && len(c.data) > 0 || recovery.ID != 0 || r.Standby != (Standby{}) {
 		transcodeInteger(c, &recovery.ID)
 		transcodeInteger(c, &recovery.FirstWriterEpoch)
 		transcodeInteger(c, &recovery.FirstCertainEpoch)
 		c.transcodeFlag(&recovery.AcceptsAnyEpoch)
 		c.transcodeFlag(&recovery.IsHeld)
 		c.transcodeFlag(&recovery.HasWithheldKeys)
+	}
+	if standby := &r.Standby; c.isDecoding && len(c.data) > 0 || *standby != (Standby{}) {
+		c.transcodeFlag(&standby.IsFollowing)
+		transcodeInteger(c, &standby.FirstGeneration)
+		transcodeInteger(c, &standby.EpochOffset)
 	}
 }
 

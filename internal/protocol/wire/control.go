@@ -132,6 +132,8 @@ type Command struct {
 	ClusterID uint64 `json:",omitempty"`
 	// MinUptime is how long each node of ActionInit must have run, so that the members of an existing cluster have found it.
 	MinUptime time.Duration `json:",omitempty"`
+	// IsStandby makes ActionInit form a standby.
+	IsStandby bool `json:",omitempty"`
 	// Name is the writer name to act on.
 	Name string `json:",omitempty"`
 	// OpenID and ExpectedEpoch are those of OpenWriter. ExpectedEpoch is nil unless IsConditional.
@@ -165,6 +167,11 @@ type Command struct {
 	// Recovery is the subject of the actions that satisfy Action.IsRecovery. AcceptsAnyEpoch makes ActionResume set that of ring.Recovery.
 	Recovery        *RecoveryRequest `json:",omitempty"`
 	AcceptsAnyEpoch bool             `json:",omitempty"`
+	// NeedsRetiredNames makes ActionListAdoptions also set CommandReply.RetiredNames, and CommandReply.Epoch to the last one issued.
+	NeedsRetiredNames bool `json:",omitempty"`
+	// StandbyUpdate and StandbyReport are the subjects of ActionSaveStandby and ActionReportStandbyLag.
+	StandbyUpdate *StandbyUpdate `json:",omitempty"`
+	StandbyReport *StandbyReport `json:",omitempty"`
 	// RunningNodes has the receiver of ActionFindAdoptedRecords.
 	RunningNodes []ring.NodeID `json:",omitempty"`
 	// Token repeats the last CommandReply.Token that was not zero.
@@ -220,6 +227,9 @@ type CommandReply struct {
 	Events        []WriterEvent    `json:",omitempty"`
 	Cursor        WriterCursor     `json:",omitzero"`
 	FencedWriters []record.Writer  `json:",omitempty"`
+	RetiredNames  []string         `json:",omitempty"`
+	Standby       *StandbyState    `json:",omitempty"`
+	StandbyLag    *StandbyLag      `json:",omitempty"`
 	// Page follows the JSON.
 	Page *WriterPage `json:"-"`
 }
@@ -245,6 +255,8 @@ type ClusterStatus struct {
 	Incarnation uint64   `json:"incarnation"`
 	// Recovery is nil unless a recovery has started an incarnation.
 	Recovery *RecoveryStatus `json:"recovery,omitempty"`
+	// Standby is nil unless the cluster is a standby that has not been promoted.
+	Standby *StandbyStatus `json:"standby,omitempty"`
 	// Leader is empty if no controller leader answered. The rest then comes from one node's ring.
 	Leader string `json:"controller_leader"`
 	// FormatVersion is the wire format whose rules the controller follows, or zero if no leader reported one.

@@ -10,17 +10,20 @@ import (
 func (c *Codec) ringAndDeltas(current **ring.Ring, deltas *[]ring.Delta) {
 	c.ringOfFormat4(current)
 	List(c, deltas, transcodeDelta)
-	isRecovered := *current != nil && (*current).Recovery.ID != 0 || slices.ContainsFunc(*deltas, func(delta ring.Delta) bool { return delta.Recovery.ID != 0 })
-	if !c.HasRequiredFields(isRecovered || c.CanEncode(FormatVersion5)) {
+	isRestricted := *current != nil && ((*current).Recovery.ID != 0 || (*current).Standby.IsFollowing) ||
+		slices.ContainsFunc(*deltas, func(delta ring.Delta) bool { return delta.Recovery.ID != 0 || delta.Standby.IsFollowing })
+	if !c.HasRequiredFields(isRestricted || c.CanEncode(FormatVersion5)) {
 		return
 	}
 	if *current != nil {
 		Integer(c, &(*current).FormatVersion)
 		transcodeRecovery(c, &(*current).Recovery)
+		transcodeStandby(c, &(*current).Standby)
 	}
 	for index := range *deltas {
 		Integer(c, &(*deltas)[index].FormatVersion)
 		transcodeRecovery(c, &(*deltas)[index].Recovery)
+		transcodeStandby(c, &(*deltas)[index].Standby)
 	}
 }
 
@@ -75,4 +78,10 @@ func transcodeRecovery(c *Codec, recovery *ring.Recovery) {
 	Integer(c, &recovery.FirstWriterEpoch)
 	Integer(c, &recovery.FirstCertainEpoch)
 	c.Flags(&recovery.AcceptsAnyEpoch, &recovery.IsHeld, &recovery.HasWithheldKeys)
+}
+
+func transcodeStandby(c *Codec, standby *ring.Standby) {
+	c.Flags(&standby.IsFollowing)
+	Integer(c, &standby.FirstGeneration)
+	Integer(c, &standby.EpochOffset)
 }

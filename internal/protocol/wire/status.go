@@ -29,4 +29,6 @@ const (
 	StatusNoSpace
 	// StatusAnchorMissing means that the node lacks the anchor that a Write omits. It needs format version 5.
 	StatusAnchorMissing
+	// StatusStandby refuses an OpenWriter in a standby. It needs format version 5.
+	StatusStandby
 )

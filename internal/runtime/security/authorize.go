@@ -153,7 +153,7 @@ func (i *Identity) restrictAdoption(message wire.Message) wire.Message {
 // canSendCommand decides for a credential that is not an operator's.
 func (i *Identity) canSendCommand(command *wire.Command) bool {
 	switch command.Action {
-	case wire.ActionStatus, wire.ActionDescribeDiskWait, wire.ActionWatchWriters, wire.ActionListAdoptions:
+	case wire.ActionStatus, wire.ActionDescribeDiskWait, wire.ActionWatchWriters, wire.ActionListAdoptions, wire.ActionGetStandbyLag:
 		return true
 	case wire.ActionRenewLease, wire.ActionCloseWriter:
 		return i.CanUseWriter(command.Writer.Name)

@@ -60,7 +60,7 @@ func (i Identity) CanOperate() bool { return i.Role == RoleOperator || i.Role ==
 
 // CanUseWriter reports whether i may open, and write as, the writer called name.
 func (i Identity) CanUseWriter(name string) bool {
-	return i.CanOperate() || i.Role.hasWriteLimits() && record.MatchWriterName(i.WriterNames, name)
+	return i.CanOperate() || i.Role.hasWriteLimits() && name != record.StandbyWriterName && record.MatchWriterName(i.WriterNames, name)
 }
 
 // CanUseAllWriters reports whether i restricts no writer name.

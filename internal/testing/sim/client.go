@@ -21,6 +21,7 @@ type client struct {
 	cluster *cluster
 	address string
 	process *simnet.Process
+	core    clientcore.Core
 	// relays is nil in a client that dials the nodes.
 	relays     *relays.Selector
 	session    *session.Session
@@ -63,6 +64,7 @@ func (c *cluster) startClient() *client {
 		OnSaved: func(saved record.Record) { started.savedVersions[keyVersion{saved.Key, saved.Version}] = true },
 	})
 	started.relays, started.session, started.reader, started.dispatcher = core.Relays, core.Session, core.Reader, core.Dispatcher
+	started.core = core
 	for range pickElement(c.random, 1, 1, 2) {
 		started.addView()
 	}

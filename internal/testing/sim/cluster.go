@@ -115,7 +115,7 @@ func (c *cluster) form() {
 		c.startNode(added)
 	}
 	isFormed := false
-	c.operator.runCommand(wire.Command{Action: wire.ActionInit, Addresses: c.listAddresses(), ClusterID: 1}, func(*wire.CommandReply) {
+	c.operator.runCommand(wire.Command{Action: wire.ActionInit, Addresses: c.listAddresses(), ClusterID: 1, IsStandby: c.settings.isStandby}, func(*wire.CommandReply) {
 		isFormed = true
 	})
 	c.waitUntil("init", func() bool { return isFormed })

@@ -54,6 +54,9 @@ const (
 	ArchivedCuts
 	ArchiveResyncs
 	RepeatedRounds
+	AppliedCuts
+	InterruptedCuts
+	StandbyLagChecks
 	Commits
 	CompletedCommits
 	AbortedCommits
@@ -81,6 +84,7 @@ var counterNames = [counterCount]string{
 	"joins", "leaves", "address changes", "faults", "crashes", "disk losses", "second disk losses", "rollbacks during an outage", "starts on unmounted volumes",
 	"corrupt values", "starts delayed by a full disk", "availability checks", "failures during planned moves", "lossless recoveries",
 	"recoveries with data loss", "backups", "resumed backups", "archived cuts", "archived cuts with a resync", "repeated rounds of the archive",
+	"cuts applied to a standby", "cuts continued by another follower", "reads of a standby with a known lag",
 	"commits", "commits completed by a recovery", "commits aborted by a recovery", "reads of a whole group",
 	"refusals of an absent key", "forced acquisitions at an origin", "acknowledgements checked against the disks", "relay faults", "changes of relay",
 	"writes without their anchor", "changes without their anchor", "anchors missing at an origin", "conditional writes", "acknowledged messages",

@@ -87,7 +87,9 @@ type injector struct {
 
 func startFaults(c *cluster, load *workload) *injector {
 	f := &injector{cluster: c, load: load, mix: drawMix(c.random, faults), quietSince: -time.Hour}
-	if c.settings.allowsVoterChanges() {
+	if c.settings.allowsVoterChanges() && c.settings.isStandby {
+		f.mix = append(f.mix, drawMix(c.random, standbyMembershipFaults)...)
+	} else if c.settings.allowsVoterChanges() {
 		f.mix = append(f.mix, drawMix(c.random, membershipFaults)...)
 	}
 	f.mix = append(f.mix, c.drawRelayFaults()...)

@@ -48,6 +48,8 @@ type settings struct {
 	maxPaddingBytes                   int
 	// hasDeltas makes each value an edit of the last one of its key, and has single writes compressed or encoded as deltas.
 	hasDeltas bool
+	// isStandby forms the cluster as a standby.
+	isStandby bool
 	// tickInterval, unless zero, gives every client a game loop that polls it, and that stalls now and then.
 	tickInterval time.Duration
 	// drawsConditions gives a condition to some writes of the random workload.

@@ -9,9 +9,15 @@ import (
 // A request of record.NamelessWriter needs no fence, and can write only an unowned record over an unowned one.
 // For example, its phase 1 of a key of zone-1 gets no promise, as that of any other name does, and it cannot force one.
 
-// admitRequest is admitWriter for a phase 1 or a phase 2.
+// admitRequest is admitWriter for a phase 1 or a phase 2. A standby takes only those of its follower, and no other cluster takes these.
 func (v *Voter) admitRequest(writer record.Writer) wire.Status {
-	if writer == record.NamelessWriter {
+	switch current := v.node.Ring; {
+	case current != nil && current.Standby.IsFollowing && (!writer.IsFollower() || current.Standby.FirstGeneration == 0):
+		// Clients refuse such writes themselves, so the sender has a later ring.
+		return wire.StatusUnavailable
+	case current != nil && !current.Standby.IsFollowing && writer.IsFollower():
+		return wire.StatusFenced
+	case writer == record.NamelessWriter:
 		return wire.StatusOK
 	}
 	return v.admitWriter(writer)

@@ -104,7 +104,7 @@ func (v *Voter) proposeRecord(state *rangeState, lookup *storage.Lookup, p *prop
 // proposePromise runs phase 1 for the next generation of key.
 func (v *Voter) proposePromise(state *rangeState, key string, proposer record.Writer, needsValue bool, done func(prepareResult)) {
 	handle, held := v.store.Find(key)
-	generation := held.Promise + 1
+	generation := max(held.Promise+1, v.node.Ring.Standby.FirstGeneration)
 	handle, _ = v.store.AppendPromiseAt(handle, key, generation)
 	p := v.newProposal()
 	p.Proposal = wire.Proposal{Proposer: proposer, Promise: generation, Record: record.Record{Key: key, Header: held.GetNewest()}}

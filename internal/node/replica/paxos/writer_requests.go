@@ -56,7 +56,7 @@ func (v *Voter) findWriterRange(slot ring.Slot, incarnation uint64) *rangeState 
 func isValidWrite(request *wire.Write) bool {
 	written := &request.Record
 	return written.Version.IsValidForWriter() && written.HasValidTimer() && written.HasValidLineage() &&
-		(written.Owner == record.Writer{} || written.Owner == request.Writer) &&
+		(written.Owner == record.Writer{} || written.Owner == request.Writer || request.Writer.IsFollower()) &&
 		(request.Writer != record.NamelessWriter || isValidNamelessWrite(request)) &&
 		written.ValueLength <= record.MaxValueBytes && (!written.Deleted || written.ValueLength == 0) &&
 		(!written.Grouped || written.Describes(written.Value)) && written.IsIntact(written.Value) && written.IsDecodable(written.Value)

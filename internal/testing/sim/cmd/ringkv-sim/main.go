@@ -26,6 +26,7 @@ const heapBytesPerWorker = 32 << 20
 type campaign struct {
 	checksOverload, hasRelays bool
 	hasDeltas, hasTicks       bool
+	isStandby                 bool
 	firstSeed, seedStep       uint64
 	seedCount, maxFailures    uint64
 	timeLimit                 time.Duration
@@ -53,6 +54,7 @@ func main() {
 	flag.BoolVar(&c.hasRelays, "relays", false, "connect most clients through relays, and add their faults")
 	flag.BoolVar(&c.hasDeltas, "deltas", false, "write edits of earlier values, which become delta records")
 	flag.BoolVar(&c.hasTicks, "ticks", false, "poll the clients from game loops that stall")
+	flag.BoolVar(&c.isStandby, "standby", false, "feed a standby from a modelled archive, and promote it")
 	flag.Parse()
 
 	var err error
@@ -72,6 +74,9 @@ func main() {
 func (c *campaign) simulate(seed uint64, options sim.Options) sim.Result {
 	if c.checksOverload {
 		return sim.RunOverload(seed, options)
+	}
+	if c.isStandby {
+		return sim.RunStandby(seed, options)
 	}
 	if c.hasTicks {
 		return sim.RunWithTicks(seed, options)

@@ -1,0 +1,77 @@
+package standby
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/archive"
+	"github.com/helmsgate/ringkv/internal/client/follower"
+)
+
+// PromotionConfig configures Promote.
+type PromotionConfig struct {
+	Config
+	// IsForced omits the check that the archive has stopped. SkipsArchive also omits the cuts that no follower has applied.
+	IsForced, SkipsArchive bool
+}
+
+const (
+	// quietDuration is the time without a new cut after which the primary counts as stopped. quietPollInterval is that between two checks.
+	quietDuration, quietPollInterval = 3 * time.Second, 250 * time.Millisecond
+)
+
+// Promote applies the rest of the archive, admits writers, and returns the cut that the cluster starts from. Repeating it is harmless.
+func Promote(ctx context.Context, config PromotionConfig) (sequence uint64, err error) {
+	state, err := config.getState(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if state.IsPromoted {
+		return state.Progress.AppliedSequence, nil
+	}
+	if config.URL = cmp.Or(config.URL, state.Progress.ArchiveURL); config.URL == "" {
+		return 0, errors.New("the standby has followed no archive yet: name one, as in ringkv promote URL")
+	}
+	var source *archive.Archive
+	if !config.SkipsArchive {
+		if source, err = config.openArchive(ctx, state.Progress); err == nil && !config.IsForced {
+			err = awaitLastCut(ctx, source)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	r := newRunner(config.Config)
+	defer r.close()
+	if err = r.runFollowers(ctx, source, true, follower.IsTransient); err != nil {
+		return 0, explainError(err)
+	}
+	return r.appliedSequence.Load(), nil
+}
+
+// awaitLastCut returns once source has had no new cut for quietDuration. It fails at a cut that appears later than that after the call.
+func awaitLastCut(ctx context.Context, source *archive.Archive) error {
+	var newest uint64
+	for startTime, changeTime := time.Now(), time.Now(); ; {
+		requestTime := time.Now()
+		sequence, err := source.GetNewestSequence(ctx)
+		switch {
+		case err != nil:
+			return err
+		case sequence == 0:
+			return errors.New("the archive has no cut yet")
+		case sequence != newest && newest != 0 && requestTime.Sub(startTime) > quietDuration:
+			return fmt.Errorf("the archive still advances, to cut %d, so its primary runs: stop that and its workers, or add --force", sequence)
+		case sequence != newest:
+			newest, changeTime = sequence, time.Now()
+		case requestTime.Sub(changeTime) >= quietDuration:
+			return nil
+		}
+		if err := sleep(ctx, quietPollInterval); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,17 @@
+package ring
+
+// Standby describes a cluster that was formed as a standby, also after its promotion. It is zero for any other.
+type Standby struct {
+	// IsFollowing means that only record.StandbyWriterName may write. The promotion clears it.
+	IsFollowing bool `json:"IsFollowing,omitempty"`
+	// FirstGeneration is the lowest generation of any record, and exceeds those of the primary. It is zero until a follower has started.
+	FirstGeneration uint64 `json:"FirstGeneration,omitempty"`
+	// EpochOffset is zero until the promotion. It is part of every later writer epoch, and exceeds those of the primary.
+	EpochOffset uint64 `json:"EpochOffset,omitempty"`
+}
+
+// Merge returns s with the later decisions in other. No field goes back.
+func (s Standby) Merge(other Standby) Standby {
+	epochOffset := max(s.EpochOffset, other.EpochOffset)
+	return Standby{IsFollowing: s.IsFollowing && epochOffset == 0, FirstGeneration: max(s.FirstGeneration, other.FirstGeneration), EpochOffset: epochOffset}
+}

@@ -1,0 +1,85 @@
+// Package standbylag converts a watermark of a standby into one of its primary. It compares no clocks: each process
+// keeps a History on its own clock, and passes it on as ages.
+package standbylag
+
+import (
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
+)
+
+const (
+	// Unknown is the least lag of a read of which no Point is known.
+	Unknown = 100 * 365 * 24 * time.Hour
+	// maxPointCount bounds a History.
+	maxPointCount = 16
+)
+
+// Point says that the standby had saved the cut Sequence by AppliedTime, and that this cut has every write that the primary saved before SourceTime.
+type Point struct {
+	Sequence                uint64
+	AppliedTime, SourceTime time.Duration
+}
+
+// History is immutable, and ascends in every field.
+type History []Point
+
+// AddPoint returns h with added, unless that is no news. A full History drops every second Point of its older half.
+func (h History) AddPoint(added Point) History {
+	if len(h) > 0 {
+		last := h[len(h)-1]
+		if added.Sequence <= last.Sequence || added.SourceTime <= last.SourceTime {
+			return h
+		}
+		added.AppliedTime = max(added.AppliedTime, last.AppliedTime)
+	}
+	next := make(History, 0, len(h)+1)
+	for index, point := range h {
+		if len(h) < maxPointCount || index >= maxPointCount/2 || index%2 == 0 {
+			next = append(next, point)
+		}
+	}
+	return append(next, added)
+}
+
+// ConvertWatermark returns a time before which a reader has every write of the primary, if it has every write that the standby saved before watermark.
+func (h History) ConvertWatermark(watermark time.Duration) time.Duration {
+	for index := range slices.Backward(h) {
+		if h[index].AppliedTime <= watermark {
+			return h[index].SourceTime
+		}
+	}
+	return -Unknown
+}
+
+// GetLag returns the lag, at the time now, of the state that the standby has saved.
+func (h History) GetLag(now time.Duration) time.Duration {
+	return clock.ComputeAge(h.ConvertWatermark(now), now)
+}
+
+// Age is a Point as another process gets it: with the time since each of its times.
+type Age struct {
+	Sequence              uint64
+	AppliedAge, SourceAge time.Duration
+}
+
+// ListAges returns h as of the time now.
+func (h History) ListAges(now time.Duration) (ages []Age) {
+	for _, point := range h {
+		ages = append(ages, Age{point.Sequence, now - point.AppliedTime, now - point.SourceTime})
+	}
+	return ages
+}
+
+// AddAges returns h with a result of ListAges that another process has computed between sentTime and arrivalTime.
+func (h History) AddAges(ages []Age, sentTime, arrivalTime time.Duration) History {
+	for _, age := range ages {
+		h = h.AddPoint(Point{
+			Sequence:    age.Sequence,
+			AppliedTime: arrivalTime - age.AppliedAge + clock.GetDurationError(age.AppliedAge),
+			SourceTime:  sentTime - age.SourceAge - clock.GetDurationError(age.SourceAge),
+		})
+	}
+	return h
+}
