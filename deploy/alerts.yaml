@@ -160,6 +160,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has changed relays over 10 times in 10 minutes."
           description: "Its log names each cause. Check its network and the relays' CPUs."
+      # A node that has restarted knows no lag until a follower reports to it, so the lowest counts.
+      - alert: RingkvStandbyIsBehind
+        expr: min by (job) (ringkv_standby_lag_seconds > 0) > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby {{ $labels.job }} is over a minute behind its primary, or has yet to complete its first copy."
+          description: "Run ringkv status and ringkv archive status, and read the follower's log."
       - alert: RingkvCredentialExpires
         expr: ringkv_credential_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h

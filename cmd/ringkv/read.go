@@ -16,6 +16,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/operations/printable"
+	"github.com/helmsgate/ringkv/internal/protocol/standbylag"
 )
 
 const (
@@ -68,7 +69,9 @@ func writeItem(output io.Writer, item ringkv.Item, isJSON bool) (err error) {
 
 // printLag prints lag on a terminal, and elsewhere only if the cluster is not healthy.
 func printLag(lag time.Duration) {
-	if isTerminal(os.Stdout) || lag > maxHealthyLag {
+	if lag >= standbylag.Unknown && lag != ringkv.UnwatchedLag {
+		fmt.Fprintln(stderr, "lag unknown: no follower has reported to this standby")
+	} else if isTerminal(os.Stdout) || lag > maxHealthyLag {
 		fmt.Fprintln(stderr, "lag", lag.Round(10*time.Microsecond))
 	}
 }

@@ -40,6 +40,17 @@ tests:
       - expr: ALERTS
         eval_time: 3m
         exp_samples: [{labels: 'ALERTS{alertname="RingkvNodeCannotKeepUp", alertstate="firing", job="ringkv", node="c:7000", severity="warning"}', value: 1}]
+  - name: a standby is behind once no node knows better, and another cluster never is
+    interval: 1m
+    input_series:
+      - {series: 'ringkv_standby_lag_seconds{job="primary", instance="a"}', values: 0x10}
+      - {series: 'ringkv_standby_lag_seconds{job="standby", instance="b"}', values: 1 1 1 1 61+60x6}
+      - {series: 'ringkv_standby_lag_seconds{job="standby", instance="c"}', values: 3200000000x10}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="RingkvStandbyIsBehind"}', eval_time: 3m}
+      - expr: ALERTS{alertname="RingkvStandbyIsBehind"}
+        eval_time: 6m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvStandbyIsBehind", alertstate="firing", job="standby", severity="critical"}', value: 1}]
   - name: one current worker suffices for an archive, and none does not
     interval: 1m
     input_series:

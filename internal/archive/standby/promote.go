@@ -9,6 +9,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/archive"
 	"github.com/helmsgate/ringkv/internal/client/follower"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // PromotionConfig configures Promote.
@@ -37,10 +38,10 @@ func Promote(ctx context.Context, config PromotionConfig) (sequence uint64, err 
 	}
 	var source *archive.Archive
 	if !config.SkipsArchive {
-		if source, err = config.openArchive(ctx, state.Progress); err == nil && !config.IsForced {
-			err = awaitLastCut(ctx, source)
+		if source, err = config.openArchive(ctx, state.Progress); err != nil {
+			return 0, suggestSkip(err, state)
 		}
-		if err != nil {
+		if err = awaitLastCut(ctx, source, config.IsForced); err != nil {
 			return 0, err
 		}
 	}
@@ -49,11 +50,22 @@ func Promote(ctx context.Context, config PromotionConfig) (sequence uint64, err 
 	if err = r.runFollowers(ctx, source, true, follower.IsTransient); err != nil {
 		return 0, explainError(err)
 	}
-	return r.appliedSequence.Load(), nil
+	if state, err = config.getState(ctx); err != nil {
+		return 0, err
+	}
+	return state.Progress.AppliedSequence, nil
 }
 
-// awaitLastCut returns once source has had no new cut for quietDuration. It fails at a cut that appears later than that after the call.
-func awaitLastCut(ctx context.Context, source *archive.Archive) error {
+// suggestSkip completes the failure to open an archive.
+func suggestSkip(err error, state *wire.StandbyState) error {
+	if state.Progress.IsAtCut() && !errors.Is(err, archive.ErrCursorInvalid) {
+		return fmt.Errorf("%w; --skip-archive promotes at cut %d, without any later one", err, state.Progress.AppliedSequence)
+	}
+	return err
+}
+
+// awaitLastCut returns once source has had no new cut for quietDuration, or has any if isForced. It fails at a cut that appears later than that after the call.
+func awaitLastCut(ctx context.Context, source *archive.Archive, isForced bool) error {
 	var newest uint64
 	for startTime, changeTime := time.Now(), time.Now(); ; {
 		requestTime := time.Now()
@@ -63,6 +75,8 @@ func awaitLastCut(ctx context.Context, source *archive.Archive) error {
 			return err
 		case sequence == 0:
 			return errors.New("the archive has no cut yet")
+		case isForced:
+			return nil
 		case sequence != newest && newest != 0 && requestTime.Sub(startTime) > quietDuration:
 			return fmt.Errorf("the archive still advances, to cut %d, so its primary runs: stop that and its workers, or add --force", sequence)
 		case sequence != newest:

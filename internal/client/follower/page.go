@@ -75,7 +75,7 @@ func (f *Follower) writeEntries(entries []Entry, done func(error)) {
 	handleResult("", nil)
 }
 
-// groupEntries divides entries by tag, and within the limits of a commit.
+// groupEntries divides entries by tag, and within the limits of a commit. A key without a tag is alone.
 func groupEntries(entries []Entry) (groups [][]*Entry) {
 	type openGroup struct{ index, byteCount int }
 	openGroups := make(map[string]openGroup, len(entries))
@@ -83,7 +83,7 @@ func groupEntries(entries []Entry) (groups [][]*Entry) {
 		entry := &entries[index]
 		tag, byteCount := ring.GetTag(entry.Key), len(entry.Key)+len(entry.Value)
 		open, exists := openGroups[tag]
-		if !exists || len(groups[open.index]) == record.MaxCommitKeys || open.byteCount+byteCount > record.MaxCommitBytes {
+		if tag == "" || !exists || len(groups[open.index]) == record.MaxCommitKeys || open.byteCount+byteCount > record.MaxCommitBytes {
 			open, groups = openGroup{index: len(groups)}, append(groups, nil)
 		}
 		groups[open.index], openGroups[tag] = append(groups[open.index], entry), openGroup{open.index, open.byteCount + byteCount}

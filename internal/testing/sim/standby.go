@@ -14,13 +14,14 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/standbylag"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/history"
 )
 
 // errWrongStandby reports a standby that breaks one of its promises.
 var errWrongStandby = errors.New("the standby is wrong")
 
 // standbyMembershipFaults never need a new incarnation, which a standby refuses.
-var standbyMembershipFaults = []weighted[fault]{{1, (*injector).corruptValue}, {1, (*injector).joinNode}, {1, (*injector).runMaintenance}}
+var standbyMembershipFaults = []weighted[fault]{{1, (*injector).leaveNode}, {1, (*injector).joinNode}, {1, (*injector).runMaintenance}}
 
 // standbyRole is what a client of a standby does.
 type standbyRole int
@@ -51,6 +52,7 @@ type standbyRun struct {
 func RunStandby(seed uint64, options Options) Result {
 	drawn := drawSettings(seed)
 	drawn.isStandby, drawn.duration = true, 3*drawn.duration
+	drawn.keys = append(drawn.keys, "untagged-1", "untagged-2")
 	if seed%4 == 0 {
 		drawn.drawRelayTuning(rand.New(rand.NewPCG(seed, 3)))
 	}
@@ -299,7 +301,8 @@ func (r *standbyRun) checkPromotedWriters() {
 func (r *standbyRun) checkResumption(cl *client, opened *writer.Writer, key string, isOwner bool) {
 	var result *writer.Result
 	cl.process.After(0, func() {
-		opened.ListKeys(key, r.settings.writer.RequestTimeout, func(keys []string, err error) {
+		// A listing waits for the open promises of the followers.
+		opened.ListKeys(key, history.MaxConvergenceTime, func(keys []string, err error) {
 			if err != nil || !slices.Contains(keys, key) {
 				result = &writer.Result{Err: errors.Join(writer.ErrNotOwner, err)}
 				return

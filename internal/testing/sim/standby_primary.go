@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -53,7 +54,8 @@ func startPrimaryModel(c *cluster) *primaryModel {
 	p := &primaryModel{cluster: c, writes: map[string][]primaryWrite{}, cuts: []primaryCut{{}}}
 	keysByTag := map[string][]string{}
 	for _, key := range c.settings.keys {
-		keysByTag[ring.GetTag(key)], p.writes[key] = append(keysByTag[ring.GetTag(key)], key), []primaryWrite{{Entry: follower.Entry{Key: key}}}
+		tag := cmp.Or(ring.GetTag(key), key)
+		keysByTag[tag], p.writes[key] = append(keysByTag[tag], key), []primaryWrite{{Entry: follower.Entry{Key: key}}}
 	}
 	for _, tag := range slices.Sorted(maps.Keys(keysByTag)) {
 		p.tags = append(p.tags, keysByTag[tag])
@@ -108,7 +110,7 @@ func (p *primaryModel) getEntry(sequence uint64, key string) follower.Entry {
 	return p.writes[key][p.cuts[sequence].indexes[key]].Entry
 }
 
-// modelStream implements follower.Stream. A page has one tag.
+// modelStream implements follower.Stream. A page has any number of whole tags.
 type modelStream struct {
 	*primaryModel
 	process *simnet.Process
@@ -165,13 +167,14 @@ func (s *modelStream) chooseTarget(newest uint64) {
 
 func (s *modelStream) takePage() *follower.Page {
 	page := &follower.Page{Cut: &s.cuts[s.target].Cut, StartCursor: fmt.Sprintf(modelCursorFormat, s.applied, s.target, s.tagCount)}
-	for _, key := range s.tags[s.tagCount] {
+	endIndex := s.tagCount + 1 + s.cluster.random.IntN(len(s.tags)-s.tagCount)
+	for _, key := range slices.Concat(s.tags[s.tagCount:endIndex]...) {
 		entry := s.getEntry(s.target, key)
 		if s.cuts[s.target].indexes[key] != s.cuts[s.applied].indexes[key] && (s.applied > 0 || entry.Value != nil || entry.Owner.Name != "") {
 			page.Entries = append(page.Entries, entry)
 		}
 	}
-	if s.tagCount++; s.tagCount == len(s.tags) {
+	if s.tagCount = endIndex; s.tagCount == len(s.tags) {
 		s.applied, s.tagCount, s.isInCut = s.target, 0, false
 		page.EndCursor = fmt.Sprintf(modelCursorFormat, s.applied, 0, 0)
 	}

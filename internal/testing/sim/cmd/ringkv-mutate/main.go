@@ -52,7 +52,7 @@ func (r *runner) runMutations(pattern string) (err error) {
 	defer func() { err = errors.Join(err, os.RemoveAll(r.directory)) }()
 
 	caughtCount, totalCount := 0, 0
-	for _, bug := range slices.Concat(mutations, commitMutations, ownershipMutations, archiveMutations, deltaMutations, relayMutations, messageMutations) {
+	for _, bug := range slices.Concat(mutations, commitMutations, ownershipMutations, archiveMutations, standbyMutations, deltaMutations, relayMutations, messageMutations) {
 		if !filter.MatchString(bug.name) || ctx.Err() != nil {
 			continue
 		}
@@ -79,7 +79,8 @@ func (r *runner) findFailure(ctx context.Context, bug mutation) (string, error) 
 	}
 	isBug := func(listed mutation) bool { return listed.name == bug.name }
 	deltasFlag, relaysFlag := fmt.Sprint("-deltas=", slices.ContainsFunc(deltaMutations, isBug)), fmt.Sprint("-relays=", slices.ContainsFunc(relayMutations, isBug))
-	output, err := runCommand(ctx, mutant, deltasFlag, relaysFlag, "-max-failures=1", fmt.Sprint("-seeds=", r.seedCount), fmt.Sprint("-workers=", r.workerCount))
+	standbyFlag := fmt.Sprint("-standby=", slices.ContainsFunc(standbyMutations, isBug))
+	output, err := runCommand(ctx, mutant, deltasFlag, relaysFlag, standbyFlag, "-max-failures=1", fmt.Sprint("-seeds=", r.seedCount), fmt.Sprint("-workers=", r.workerCount))
 	match := regexp.MustCompile(`(?m)^FAIL (seed (\d+): .*)$`).FindStringSubmatch(output)
 	if match == nil {
 		if err != nil {
@@ -91,7 +92,7 @@ func (r *runner) findFailure(ctx context.Context, bug mutation) (string, error) 
 	if err != nil {
 		return "", err
 	}
-	if _, err := runCommand(ctx, original, deltasFlag, relaysFlag, "-seeds=1", "-first="+match[2]); err != nil {
+	if _, err := runCommand(ctx, original, deltasFlag, relaysFlag, standbyFlag, "-seeds=1", "-first="+match[2]); err != nil {
 		return "", fmt.Errorf("seed %s fails without the bug too", match[2])
 	}
 	return match[1], nil
