@@ -120,6 +120,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [consistent-backup.md](decisions/consistent-backup.md) | Backups as a consistent cut | |
 | [archive-cuts.md](decisions/archive-cuts.md) | Cuts by markers, change sets, and the archive's workers | |
 | [archive-storage.md](decisions/archive-storage.md) | The archive's objects, their merging and deletion, and restores | |
+| [standby.md](decisions/standby.md) | The standby: its follower, its lag without tokens, and its promotion | |
 | [agent.md](decisions/agent.md) | The agent's RESP server | |
 | [agent-replies.md](decisions/agent-replies.md) | The agent's memory, speed and client-side caching | |
 | [agent-core.md](decisions/agent-core.md) | The agent's four state machines | |

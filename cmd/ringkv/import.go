@@ -92,6 +92,9 @@ func (f *importFlags) runImport(ctx context.Context, run func(backup.Destination
 		return err
 	}
 	return f.cluster.runWithRing(ctx, func(_ context.Context, adminClient *admin.Client, current *ring.Ring) error {
+		if current.Standby.IsFollowing && !f.isDryRun {
+			return ringkv.ErrStandby
+		}
 		return f.cluster.runClient(ctx, func(client *ringkv.Client) error {
 			return run(backup.NewClusterDestination(backup.DestinationConfig{
 				Client: client, Admin: adminClient, Identity: credentials.GetIdentity(), IsForced: f.isForced, TakesIdleKeys: f.isReleased || f.takesIdleKeys,

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,15 +17,23 @@ import (
 // runRunbook runs the first shell block after heading in docs/archive.md against the cluster.
 func (c *testCluster) runRunbook(heading, url string, instant time.Time) *process {
 	c.t.Helper()
-	page, err := os.ReadFile("../../docs/archive.md")
+	return c.runRunbookOf("archive.md", heading, url, instant)
+}
+
+// runRunbookOf is runRunbook for any page of the manual. The script's last command replaces the shell, so that signals reach it.
+func (c *testCluster) runRunbookOf(pageName, heading, url string, instant time.Time) *process {
+	c.t.Helper()
+	page, err := os.ReadFile("../../docs/" + pageName)
 	require.NoError(c.t, err)
 	script := string(page)
-	for _, start := range []string{"### " + heading + "\n", "```sh\n"} {
+	for _, start := range []string{"## " + heading + "\n", "```sh\n"} {
 		var isFound bool
 		_, script, isFound = strings.Cut(script, start)
 		require.True(c.t, isFound, start)
 	}
-	script, _, _ = strings.Cut(script, "```")
+	script, _, _ = strings.Cut(script, "\n```")
+	lastLineIndex := strings.LastIndexByte(script, '\n') + 1
+	script = script[:lastLineIndex] + "exec " + script[lastLineIndex:]
 	executable, err := os.Executable()
 	require.NoError(c.t, err)
 	binDirectory := c.t.TempDir()
@@ -92,7 +101,39 @@ func TestArchiveRunbooks(t *testing.T) {
 	for _, address := range secondary.addresses {
 		secondary.addNode(address)
 	}
-	secondary.runRunbook("Lose the region", url, time.Time{}).requireSuccess()
+	secondary.runRunbook("Restore into a new cluster", url, time.Time{}).requireSuccess()
 	secondary.waitForContents(rolledBack)
 	putValues(t, secondary.openWriter("zone"), map[string]string{"player/{bob}/gold": "8"})
+}
+
+func TestStandbyRunbooks(t *testing.T) {
+	t.Parallel()
+	primary, url := startCluster(t, 3, ""), t.TempDir()
+	worker := primary.startWorker(url)
+	putValues(t, primary.openWriter("zone"), map[string]string{"player/{alice}/gold": "100", "player/{bob}/gold": "5"})
+	secondary := &testCluster{t: t, addresses: allocateAddresses(4)}
+	for _, address := range secondary.addresses {
+		secondary.addNode(address)
+	}
+	follower := secondary.runRunbookOf("standby.md", "Start a standby", url, time.Time{})
+	follower.waitForLog(followerLog)
+	expected := map[string][2]string{"player/{alice}/gold": {"zone", "100"}, "player/{bob}/gold": {"zone", "5"}}
+	secondary.waitForContents(expected)
+
+	// The last cuts are in the archive alone.
+	follower.sendSignal(syscall.SIGSTOP)
+	putValues(t, primary.openWriter("zone"), map[string]string{"player/{bob}/gold": "6"})
+	expected["player/{bob}/gold"] = [2]string{"zone", "6"}
+	waitForArchive(t, url, expected)
+	primary.killAll(worker.process)
+	require.Contains(t, secondary.runRunbookOf("standby.md", "Lose the region", url, time.Time{}).requireSuccess(), "is promoted")
+	follower.sendSignal(syscall.SIGCONT)
+	follower.requireSuccess()
+	secondary.waitForContents(expected)
+	zone, newURL := secondary.openWriter("zone"), t.TempDir()
+	require.Len(t, scanOwnedKeys(t, zone), 2)
+	putValues(t, zone, map[string]string{"player/{bob}/gold": "7"})
+	expected["player/{bob}/gold"] = [2]string{"zone", "7"}
+	secondary.startWorker(newURL)
+	waitForArchive(t, newURL, expected)
 }

@@ -49,7 +49,9 @@ func TestNodesAdmitOnlyTheWritersOfTheirRole(t *testing.T) {
 			require.Equal(t, wire.StatusUnavailable, sendPrepare(follower), "no first generation is known yet")
 			run := &standbyRun{cluster: c, primary: startPrimaryModel(c), roles: []standbyRole{roleFollower}}
 			run.assignRoles()
-			c.waitUntil("a cut", func() bool { return run.appliedSequence > 0 && c.machines[0].node.GetRing().Standby.FirstGeneration > 0 })
+			c.waitUntil("a cut", func() bool {
+				return run.appliedSequence > 0 && c.machines[0].node.GetRing().Standby.FirstGeneration > 0
+			})
 			require.Equal(t, wire.StatusUnavailable, sendPrepare(record.NamelessWriter))
 			require.Equal(t, wire.StatusUnavailable, sendPrepare(record.Writer{Name: "zone", Epoch: 1}))
 			_, err := run.awaitOpen(run.holders[0], "zone", writer.Options{})
