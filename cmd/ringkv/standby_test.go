@@ -154,12 +154,15 @@ func TestStandbyCopiesEveryKindOfRecordFromABucketAndIsPromoted(t *testing.T) {
 	unchanged, err := client.Get(t.Context(), "last")
 	require.NoError(t, err)
 	require.Greater(t, unchanged.Version.Generation, lastVersion.Generation)
+	absent, err := client.Get(t.Context(), "absent")
+	require.NoError(t, err)
+	require.Equal(t, "zone", absent.Owner)
 	_, ttl, err := client.GetTTL(t.Context(), "timed")
 	require.NoError(t, err)
 	require.InDelta(t, time.Hour, ttl, float64(4*waitTimeout))
 
 	// The zone has its own keys and the adopted ones, and can adopt a zone that does not return.
-	resumed, ownedKeys := secondary.openSetupWriter("zone"), []string{"absent"}
+	resumed, ownedKeys := secondary.openSetupWriter("zone"), []string{}
 	require.Greater(t, resumed.Epoch(), dead.Epoch())
 	require.Empty(t, scanOwnedKeys(t, secondary.openWriter("first")))
 	for key, held := range expected {

@@ -131,9 +131,6 @@ type changeReader struct {
 // ReadChanges yields consecutive batches, empty ones too. An error is the last element.
 func (a *Archive) ReadChanges(ctx context.Context, config ChangesConfig) iter.Seq2[*Batch, error] {
 	return func(yield func(*Batch, error) bool) {
-		if config.ReadClock == nil {
-			config.ReadClock = func() time.Duration { return 0 }
-		}
 		position, err := a.parseCursor(config.After, config.Selection)
 		reader := changeReader{archive: a, config: config, position: position}
 		for err == nil && (config.Follows || !reader.isNewestKnown || reader.position.complete.sequence < reader.newest) {
@@ -150,6 +147,13 @@ func (a *Archive) ReadChanges(ctx context.Context, config ChangesConfig) iter.Se
 			yield(nil, err)
 		}
 	}
+}
+
+func (r *changeReader) readClock() time.Duration {
+	if r.config.ReadClock == nil {
+		return 0
+	}
+	return r.config.ReadClock()
 }
 
 // startBatch moves the position to the end of runs.
@@ -181,7 +185,7 @@ func (r *changeReader) readNextRuns(ctx context.Context) (next []runSet, err err
 			return []runSet{{r.archive, []manifest{run}}}, nil
 		}
 	}
-	startTime := r.config.ReadClock()
+	startTime := r.readClock()
 	err = r.archive.useCatalog(ctx, func(current *catalog) (uint64, error) {
 		if r.observation = (Observation{current.newest, startTime}); r.config.Follows || !r.isNewestKnown {
 			r.newest, r.isNewestKnown = current.newest, true
@@ -203,7 +207,7 @@ func (r *changeReader) readNextRuns(ctx context.Context) (next []runSet, err err
 func (r *changeReader) pollCut(ctx context.Context, sequence uint64) (run manifest, isFound bool, err error) {
 	absence := r.observation
 	for range pollsPerCatalog {
-		startTime := r.config.ReadClock()
+		startTime := r.readClock()
 		if run, err = r.archive.readManifest(ctx, runID{cutLevel, sequence}); err == nil {
 			// Only now is it certain that the manifest was not absent because of its age.
 			if isFound, err = r.archive.isCutTrusted(ctx, sequence); isFound {

@@ -13,6 +13,8 @@ const (
 	// standbyLagInterval is the pause between two queries. After standbyLagTimeout another node is asked.
 	standbyLagInterval = 200 * time.Millisecond
 	standbyLagTimeout  = time.Second
+	// maxFirstQueries is the number of queries that follow each other at once while no node has known the lag.
+	maxFirstQueries = 4
 )
 
 // StandbyLagPoller asks the nodes of a standby how far that is behind its primary, and passes the answers to the Reader. In any other cluster it sends nothing.
@@ -20,14 +22,14 @@ type StandbyLagPoller struct {
 	core    Core
 	loop    eventloop.Loop
 	history standbylag.History
-	// isAwaited is set from the first ring of a standby until the first query has ended. onFirstResult may be nil.
-	isAwaited     bool
-	onFirstResult func()
+	// firstQueryCount is the number of the first queries that remain. onFirstResult may be nil.
+	firstQueryCount int
+	onFirstResult   func()
 }
 
 // AwaitFirstResult calls done once reads can have a known lag. The Session must have a ring.
 func (p *StandbyLagPoller) AwaitFirstResult(done func()) {
-	if p.isAwaited {
+	if p.firstQueryCount > 0 {
 		p.onFirstResult = done
 	} else {
 		done()
@@ -37,7 +39,7 @@ func (p *StandbyLagPoller) AwaitFirstResult(done func()) {
 // HandleRing implements session.Listener.
 func (p *StandbyLagPoller) HandleRing(previous, current *ring.Ring) {
 	if previous == nil && current.Standby.IsFollowing {
-		p.isAwaited = true
+		p.firstQueryCount = maxFirstQueries
 		p.core.Reader.SetStandbyLag(new(standbylag.History))
 		p.loop.Defer(p.sendQuery)
 	} else if previous != nil && previous.Standby.IsFollowing && !current.Standby.IsFollowing {
@@ -48,21 +50,26 @@ func (p *StandbyLagPoller) HandleRing(previous, current *ring.Ring) {
 func (p *StandbyLagPoller) sendQuery() {
 	connections, commands, sentTime := p.core.Session, p.core.Dispatcher.Control, p.loop.Now()
 	id := commands.ChooseNodeAmong(func(id ring.NodeID) bool { return connections.IsConnected(id) && !connections.IsSuspected(id) })
-	if id == 0 {
+	if id == 0 || p.firstQueryCount > 0 && p.firstQueryCount < maxFirstQueries {
 		id = commands.ChooseNode()
 	}
 	commands.RunCommandAt(id, wire.Command{Action: wire.ActionGetStandbyLag}, standbyLagTimeout, func(reply *wire.CommandReply, err error) {
-		if connections.GetRing().Standby.IsFollowing {
-			if err == nil && reply.StandbyLag != nil {
-				p.history = p.history.AddAges(reply.StandbyLag.Ages, sentTime, p.loop.Now())
-				p.core.Reader.SetStandbyLag(new(p.history))
-			}
+		isFollowing := connections.GetRing().Standby.IsFollowing
+		if isFollowing && err == nil && reply.StandbyLag != nil {
+			p.history = p.history.AddAges(reply.StandbyLag.Ages, sentTime, p.loop.Now())
+			p.core.Reader.SetStandbyLag(new(p.history))
+		}
+		if p.firstQueryCount--; isFollowing && p.firstQueryCount > 0 && len(p.history) == 0 {
+			p.loop.Defer(p.sendQuery)
+			return
+		}
+		if p.firstQueryCount = 0; isFollowing {
 			p.loop.After(standbyLagInterval, p.sendQuery)
 		}
 		if done := p.onFirstResult; done != nil {
+			p.onFirstResult = nil
 			done()
 		}
-		p.isAwaited, p.onFirstResult = false, nil
 	})
 }
 

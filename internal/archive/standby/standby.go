@@ -130,8 +130,8 @@ func newRunner(config Config) *runner {
 }
 
 func (r *runner) close() {
-	reported := make(chan error, 1)
-	r.loop.Call(func() { r.core.Dispatcher.Control.WaitForWithdrawals(func(err error) { reported <- err }) })
+	reported := make(chan struct{})
+	r.loop.Call(func() { r.core.Dispatcher.Control.WaitForWithdrawals(func(error) { close(reported) }) })
 	select {
 	case <-reported:
 	case <-time.After(closeTimeout):

@@ -97,7 +97,7 @@ func (c *Client) RunCommandFor(owner any, command wire.Command, done func(*wire.
 	return c.startCommand(&commandCall{command: command, hedgeDelay: HedgeDelay, done: done, owner: owner})
 }
 
-// RunCommandAt is RunCommand for a command that node id answers itself. It fails after timeout. After Close, it may not call done.
+// RunCommandAt is RunCommand for a command that node id answers itself. It fails with that node, or after timeout. After Close, it may not call done.
 func (c *Client) RunCommandAt(id ring.NodeID, command wire.Command, timeout time.Duration, done func(*wire.CommandReply, error)) {
 	if c.isClosed {
 		return
@@ -196,6 +196,10 @@ func (c *Client) HandleReply(id ring.NodeID, reply *wire.CommandReply) {
 // RetryCommands repeats the commands whose last attempt went to node id, which has failed.
 func (c *Client) RetryCommands(id ring.NodeID) {
 	for _, call := range c.listCalls(func(call *commandCall) bool { return call.node == id }) {
-		call.retrySoon()
+		if call.isPinned {
+			call.finish(nil, session.ErrUnavailable)
+		} else {
+			call.retrySoon()
+		}
 	}
 }
