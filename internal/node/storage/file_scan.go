@@ -96,7 +96,7 @@ func (c *FileScan) serveRequest(request ChunkRequest) {
 		chunkBytes += len(saved.Key) + len(saved.Owner.Name)
 		if !request.OmitsValues {
 			chunkBytes += int(saved.ValueLength)
-			reads = s.startValue(&saved, len(chunk.Records), &heldValue{state.Saved, state.SavedValue}, reads)
+			reads = s.startValue(&saved, len(chunk.Records), &heldValue{state.Saved, state.SavedValue}, nil, reads)
 		}
 		if state.Promise > saved.Version.Generation {
 			chunk.PromisedKeys = append(chunk.PromisedKeys, strings.Clone(saved.Key))

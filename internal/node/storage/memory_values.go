@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"cmp"
 
 	"github.com/helmsgate/ringkv/internal/node/storage/index"
@@ -43,14 +42,6 @@ func (s *Store) borrowValue(value index.Extent) []byte {
 		return cached
 	}
 	return s.log.BorrowValue(value.Location, value.Length)
-}
-
-// findValue is borrowValue with an immutable result.
-func (s *Store) findValue(value index.Extent) []byte {
-	if cached := s.cache.FindValue(value); cached != nil {
-		return cached
-	}
-	return bytes.Clone(s.log.BorrowValue(value.Location, value.Length))
 }
 
 // PinValue returns the store's copy of a value of length bytes, which the running callback has appended at location.

@@ -29,17 +29,27 @@ func (s *Store) lookUpValue(key string, version record.Version, held *heldValue)
 	return true
 }
 
-// startValue sets target.Value to the immutable bytes of held, as far as they are in memory, and appends to reads
-// what remains. Those reads get recordIndex, and must be passed to finishValue.
-func (s *Store) startValue(target *record.Record, recordIndex int, held *heldValue, reads []segment.Read) []segment.Read {
+// maxIdleValueBytes bounds the memory that the store keeps for later borrowed values.
+const maxIdleValueBytes = 8 << 20
+
+// takeBuffer returns byteCount bytes, which the caller passes to s.buffers.ReturnBuffer.
+func (s *Store) takeBuffer(byteCount int) []byte { return s.buffers.TakeBuffer(byteCount)[:byteCount] }
+
+// startValue sets target.Value to the bytes of held, as far as they are in memory, and appends to reads what remains.
+// Those reads get recordIndex, and must be passed to finishValue. A copy goes to memory, which is nil or has held.header.ValueLength bytes.
+func (s *Store) startValue(target *record.Record, recordIndex int, held *heldValue, memory []byte, reads []segment.Read) []segment.Read {
 	remainder := held.reference.GetRemainder(&held.header)
 	if !held.header.IsDelta() {
-		if target.Value = s.findValue(remainder); target.Value == nil && remainder.Location != 0 {
-			reads = append(reads, segment.Read{Key: target.Key, Extent: remainder.Extent, RecordIndex: recordIndex})
+		if target.Value = s.cache.FindValue(remainder); target.Value != nil || remainder.Location == 0 {
+			return reads
 		}
-		return reads
+		if logged := s.log.BorrowValue(remainder.Location, remainder.Length); logged != nil {
+			target.Value = append(memory[:0], logged...)
+			return reads
+		}
+		return append(reads, segment.Read{Key: target.Key, Extent: remainder.Extent, RecordIndex: recordIndex, Value: memory[:0]})
 	}
-	target.Value = make([]byte, held.header.ValueLength)
+	target.Value = slices.Grow(memory[:0], int(held.header.ValueLength))[:held.header.ValueLength]
 	unfilled := target.Value
 	for _, extent := range [...]index.Extent{held.reference.GetAnchor(&held.header), remainder} {
 		if copy(unfilled, s.borrowValue(extent)) == 0 {
@@ -68,7 +78,7 @@ func (s *Store) ReadValues(records []record.Record, done func(errors []error)) {
 }
 
 // BorrowValues is [Store.ReadValues] for a bulk transfer. It leaves the cache
-// unchanged, and the values are valid only until done returns.
+// unchanged, and the values are valid only until done returns. Each record has its ValueLength.
 func (s *Store) BorrowValues(records []record.Record, done func(errors []error)) {
 	s.readValues(records, true, s.lookUpValue, done)
 }
@@ -83,17 +93,26 @@ func (s *Store) readValues(records []record.Record, isBorrowed bool, lookUpValue
 	}
 	var reads []segment.Read
 	var held heldValue
+	var buffer []byte
+	if isBorrowed {
+		totalBytes := 0
+		for position := range records {
+			totalBytes += int(records[position].ValueLength)
+		}
+		buffer = s.takeBuffer(totalBytes)
+	}
+	unassigned := buffer
 	s.PrefetchKeys(len(records), func(position int) string { return records[position].Key })
 	for position := range records {
+		var memory []byte
+		if length := records[position].ValueLength; isBorrowed {
+			memory, unassigned = unassigned[:length:length], unassigned[length:]
+		}
 		if !lookUpValue(records[position].Key, records[position].Version, &held) {
 			setError(position, ErrNotHeld)
-		} else if reads = s.startValue(&records[position], position, &held, reads); len(reads) == 1 {
+		} else if reads = s.startValue(&records[position], position, &held, memory, reads); len(reads) == 1 {
 			reads = slices.Grow(reads, len(records)-position-1)
 		}
-	}
-	var buffer []byte
-	if isBorrowed && len(reads) > 0 {
-		buffer = s.reader.AssignBuffer(reads)
 	}
 	s.cacheMissCount += int64(len(reads))
 	s.reader.ReadValues(reads, segment.MaxReadsPerCall, func() {
@@ -109,9 +128,8 @@ func (s *Store) readValues(records []record.Record, isBorrowed bool, lookUpValue
 			s.fitCache()
 		}
 		s.reportCorruptValues(reads)
-		if done(failures); buffer != nil {
-			s.reader.ReleaseBuffer(buffer)
-		}
+		done(failures)
+		s.buffers.ReturnBuffer(buffer)
 	})
 }
 

@@ -152,11 +152,11 @@ func (c *scrubber) startSteps() {
 func (c *scrubber) runStep(reads []segment.Read) {
 	s := c.store
 	c.stepCount++
-	buffer := s.reader.AssignBuffer(reads)
+	buffer := segment.AssignBuffer(reads, s.takeBuffer(segment.CountValueBytes(reads)))
 	c.readingBytes += int64(len(buffer))
 	s.readInFileOrder(reads, func() {
 		c.readingBytes -= int64(len(buffer))
-		s.reader.ReleaseBuffer(buffer)
+		s.buffers.ReturnBuffer(buffer)
 		c.result.CorruptKeys = append(c.result.CorruptKeys, s.reportCorruptValues(reads)...)
 		s.executor.RunAfter(c.countSteps(1), func() {
 			c.stepCount--

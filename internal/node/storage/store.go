@@ -16,6 +16,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/storage/index"
 	"github.com/helmsgate/ringkv/internal/node/storage/segment"
 	"github.com/helmsgate/ringkv/internal/node/storage/wal"
+	"github.com/helmsgate/ringkv/internal/runtime/bufferpool"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
@@ -36,6 +37,8 @@ type Store struct {
 	segments *segment.Table
 	space    *segment.Space
 	reader   *segment.Reader
+	// buffers holds the memory of borrowed and scrubbed values.
+	buffers bufferpool.Pool
 
 	checkpoints  checkpointer
 	cleaner      cleaner
@@ -119,7 +122,7 @@ func Open(config Config) (*Store, error) {
 func (s *Store) openParts() (err error) {
 	s.checkpoints.store, s.cleaner.store = s, s
 	s.segments = segment.NewTable(s.config.SegmentBytes, s.directory.GetBlockBytes(), s.scheduleMaintenance)
-	s.reader = segment.NewReader(s.executor, s.segments)
+	s.reader, s.buffers.MaxBytes = segment.NewReader(s.executor, s.segments), int(min(maxIdleValueBytes, s.config.MemoryBytes/bufferMemoryDivisor))
 	if s.space, err = segment.OpenSpace(s.executor, s.segments, &s.checkpoints, s.config.SpareGarbageBytes); err != nil {
 		return err
 	}

@@ -47,9 +47,6 @@ type Reader struct {
 	table        *Table
 	waiting      []readJob
 	runningCount int
-	// spareBuffers holds memory for borrowed values, and borrowedCount counts the buffers in use.
-	spareBuffers  [][]byte
-	borrowedCount int
 }
 
 type readJob struct {
@@ -62,24 +59,19 @@ func NewReader(executor *datadir.Executor, table *Table) *Reader {
 	return &Reader{executor: executor, table: table}
 }
 
-// AssignBuffer gives each of reads without IsPart a slice of one buffer for its value, and returns that buffer.
-func (r *Reader) AssignBuffer(reads []Read) (buffer []byte) {
-	if last := len(r.spareBuffers) - 1; last >= 0 {
-		buffer, r.spareBuffers = r.spareBuffers[last], slices.Delete(r.spareBuffers, last, last+1)
-	}
-	r.borrowedCount++
-	return AssignBuffer(reads, buffer)
-}
-
-// AssignBuffer is [Reader.AssignBuffer] with the caller's buffer, which it replaces if it is too small.
-func AssignBuffer(reads []Read, buffer []byte) []byte {
-	totalBytes := 0
+// CountValueBytes returns the size of the buffer that AssignBuffer needs for reads.
+func CountValueBytes(reads []Read) (totalBytes int) {
 	for index := range reads {
 		if !reads[index].IsPart {
 			totalBytes += int(reads[index].Length)
 		}
 	}
-	if len(buffer) < totalBytes {
+	return totalBytes
+}
+
+// AssignBuffer gives each of reads without IsPart a slice of buffer for its value. It returns buffer, which it replaces if it is too small.
+func AssignBuffer(reads []Read, buffer []byte) []byte {
+	if totalBytes := CountValueBytes(reads); len(buffer) < totalBytes {
 		buffer = make([]byte, totalBytes+totalBytes/8)
 	}
 	remaining := buffer
@@ -89,14 +81,6 @@ func AssignBuffer(reads []Read, buffer []byte) []byte {
 		}
 	}
 	return buffer
-}
-
-// ReleaseBuffer keeps buffer for reuse. An idle store keeps only that one.
-func (r *Reader) ReleaseBuffer(buffer []byte) {
-	if r.borrowedCount--; r.borrowedCount == 0 {
-		r.spareBuffers = nil
-	}
-	r.spareBuffers = append(r.spareBuffers, buffer)
 }
 
 // ReadValues sorts and completes reads, in up to jobCount parallel jobs, and then runs done.
