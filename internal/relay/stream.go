@@ -189,7 +189,10 @@ func (g *gate) prepareMessage(s *stream, next *heldMessage) (isReady bool) {
 		if !g.checkLoaded(s, message, &next.loadedCount) || isBehind {
 			return false
 		}
-		message.Barrier = wire.BarrierNone
+		if message.Barrier = wire.BarrierNone; message.ReplayAge > 0 {
+			// The feed counts the age from the present.
+			message.ReplayAge += g.loop.Now() - next.arrivalTime
+		}
 	}
 	return true
 }

@@ -480,3 +480,39 @@ func TestAClientWithoutARelayInItsRackEndsItsSearch(t *testing.T) {
 		require.Zero(t, reader.relays.GetStats().ChangeCount)
 	})
 }
+
+// The comparison of a large view takes hundreds of milliseconds, so the missed changes must precede it.
+func TestARelayReplaysMissedChangesAlthoughItHasHeldTheRequest(t *testing.T) {
+	runWithRelays(t, 2, relay.Config{}, func(r *relayRun) {
+		keys := []string{"key/0"}
+		r.saveKeys(keys, []byte("before"))
+		watchKeys := func(reader *client) *view.View {
+			watching := reader.reader.NewView(view.Options{})
+			watching.Watch(keys, func(error) {})
+			r.advanceTime(time.Second)
+			return watching
+		}
+		reader := r.startClient()
+		watching, failed := watchKeys(reader), r.findRelay(reader)
+		next := failed
+		for next == failed {
+			other := r.startClient()
+			watchKeys(other)
+			next = r.findRelay(other)
+		}
+		failed.process.Pause()
+		r.saveKeys(keys, []byte("after"))
+		r.advanceTime(20 * millisecond)
+		isComparison := func(from, _ string, message wire.Message) bool {
+			request, isRequest := wire.Unwrap(message).(*wire.StreamRequest)
+			return from == reader.address && isRequest && request.Operation == wire.LoadKeys && len(request.Keys) > 0
+		}
+		r.HoldMessages(func(from, to string, message wire.Message) bool {
+			return isComparison(from, to, message) || to == next.address && eventloop.IsType[*wire.FeedBatch](message)
+		})
+		r.advanceTime(800 * millisecond)
+		require.True(t, hasValues(watching, keys, []byte("before")))
+		r.HoldMessages(isComparison)
+		r.requireWithin(time.Second, "the replay", func() bool { return hasValues(watching, keys, []byte("after")) })
+	})
+}
