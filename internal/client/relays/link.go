@@ -67,9 +67,9 @@ func newLink(s *Selector, target *relay) *link {
 // getTimeout is long for a busy relay. Its clients would only repeat their loads at the next one.
 func (l *link) getTimeout(now time.Duration) time.Duration {
 	if l.status.IsBusy {
-		return max(l.selector.timeout.get(now), backlogFactor*l.selector.config.MinTimeout)
+		return max(l.relay.timeout.get(now), backlogFactor*l.selector.config.MinTimeout)
 	}
-	return l.selector.timeout.get(now)
+	return l.relay.timeout.get(now)
 }
 
 func (l *link) isProbing() bool { return l.probeTime != l.answeredProbeTime }
@@ -147,11 +147,11 @@ func (l *link) handleStatus(status *wire.RelayStatus) {
 	}
 	wasHealthy, previousSilence, roundTrip := l.answeredProbeTime != 0 && l.findProblem(l.probeTime) == problemNone, l.status.NodeSilence, now-l.probeTime
 	l.status, l.answeredProbeTime, l.shortestRoundTrip = *status, l.probeTime, min(l.shortestRoundTrip, roundTrip)
-	if !wasHealthy || roundTrip > s.timeout.get(now)+2*l.shortestRoundTrip {
+	if !wasHealthy || roundTrip > l.relay.timeout.get(now)+2*l.shortestRoundTrip {
 		l.healthySince = now
 	}
-	if s.timeout.recordDelay(roundTrip-l.shortestRoundTrip, now); status.NodeSilence < previousSilence && previousSilence > s.config.MinTimeout {
-		s.timeout.recordDelay(previousSilence, now)
+	if l.relay.timeout.recordDelay(roundTrip-l.shortestRoundTrip, now); status.NodeSilence < previousSilence && previousSilence > s.config.MinTimeout {
+		l.relay.timeout.recordDelay(previousSilence, now)
 	}
 	if status.Problem != "" {
 		s.reportFailure(l.relay, errors.New(status.Problem))

@@ -516,3 +516,21 @@ func TestARelayReplaysMissedChangesAlthoughItHasHeldTheRequest(t *testing.T) {
 		r.requireWithin(time.Second, "the replay", func() bool { return hasValues(watching, keys, []byte("after")) })
 	})
 }
+
+func TestAStallOfOneRelayDoesNotDelayTheFailoverOfAnother(t *testing.T) {
+	runWithRelays(t, 2, relay.Config{}, func(r *relayRun) {
+		reader, _ := r.startReader("key/")
+		r.advanceTime(2 * time.Second)
+		active := r.findRelay(reader)
+		standby := r.relays[1-slices.Index(r.relays, active)]
+		// A standby is probed every second, so one of these pauses delays an answer by at least 400 ms.
+		for range 3 {
+			standby.process.Pause()
+			r.advanceTime(800 * millisecond)
+			standby.process.Resume()
+			r.advanceTime(10 * millisecond)
+		}
+		active.process.Pause()
+		r.requireWithin(110*millisecond, "the change of relay", func() bool { return r.findRelay(reader) == standby })
+	})
+}
