@@ -54,6 +54,8 @@ type link struct {
 	// problem is the last result of updateProblem, which has had that value since problemTime.
 	problem     problem
 	problemTime time.Duration
+	// isSampled lets its delays raise the timeout. It is set from its activation until it has recovered as a standby.
+	isSampled bool
 }
 
 func newLink(s *Selector, target *relay) *link {
@@ -67,9 +69,9 @@ func newLink(s *Selector, target *relay) *link {
 // getTimeout is long for a busy relay. Its clients would only repeat their loads at the next one.
 func (l *link) getTimeout(now time.Duration) time.Duration {
 	if l.status.IsBusy {
-		return max(l.relay.timeout.get(now), backlogFactor*l.selector.config.MinTimeout)
+		return max(l.selector.timeout.get(now), backlogFactor*l.selector.config.MinTimeout)
 	}
-	return l.relay.timeout.get(now)
+	return l.selector.timeout.get(now)
 }
 
 func (l *link) isProbing() bool { return l.probeTime != l.answeredProbeTime }
@@ -147,11 +149,14 @@ func (l *link) handleStatus(status *wire.RelayStatus) {
 	}
 	wasHealthy, previousSilence, roundTrip := l.answeredProbeTime != 0 && l.findProblem(l.probeTime) == problemNone, l.status.NodeSilence, now-l.probeTime
 	l.status, l.answeredProbeTime, l.shortestRoundTrip = *status, l.probeTime, min(l.shortestRoundTrip, roundTrip)
-	if !wasHealthy || roundTrip > l.relay.timeout.get(now)+2*l.shortestRoundTrip {
+	if !wasHealthy || roundTrip > s.timeout.get(now)+2*l.shortestRoundTrip {
 		l.healthySince = now
 	}
-	if l.relay.timeout.recordDelay(roundTrip-l.shortestRoundTrip, now); status.NodeSilence < previousSilence && previousSilence > s.config.MinTimeout {
-		l.relay.timeout.recordDelay(previousSilence, now)
+	if l.isSampled {
+		if s.timeout.recordDelay(roundTrip-l.shortestRoundTrip, now); status.NodeSilence < previousSilence && previousSilence > s.config.MinTimeout {
+			s.timeout.recordDelay(previousSilence, now)
+		}
+		l.isSampled = l == s.active || status.NodeSilence > s.config.MinTimeout
 	}
 	if status.Problem != "" {
 		s.reportFailure(l.relay, errors.New(status.Problem))

@@ -76,6 +76,7 @@ type Selector struct {
 	relays []*relay
 	// active is the link in use, or nil.
 	active      *link
+	timeout     timeout
 	returnDelay time.Duration
 	task        *eventloop.Task
 	changeCount uint64
@@ -87,7 +88,6 @@ type Selector struct {
 // relay is one element of Config.Addresses.
 type relay struct {
 	address string
-	timeout timeout
 	// isRemote is as of its last answer.
 	isRemote bool
 	// link is nil while there is no connection.
@@ -107,9 +107,9 @@ func New(config Config) *Selector {
 	config.ProbeInterval = cmp.Or(config.ProbeInterval, 40*time.Millisecond)
 	config.MinTimeout = cmp.Or(config.MinTimeout, 60*time.Millisecond)
 	config.ReturnDelay = cmp.Or(config.ReturnDelay, 30*time.Second)
-	s := &Selector{config: config, loop: config.Loop}
+	s := &Selector{config: config, loop: config.Loop, timeout: timeout{minimum: config.MinTimeout}}
 	for index := range max(len(config.Addresses), healthyLinkCount) {
-		s.relays = append(s.relays, &relay{address: config.Addresses[index%len(config.Addresses)], timeout: timeout{minimum: config.MinTimeout}})
+		s.relays = append(s.relays, &relay{address: config.Addresses[index%len(config.Addresses)]})
 	}
 	s.loop.Random().Shuffle(len(s.relays), func(left, right int) { s.relays[left], s.relays[right] = s.relays[right], s.relays[left] })
 	s.returnDelay = eventloop.DrawDuration(s.loop, config.ReturnDelay, 2*config.ReturnDelay)
@@ -252,7 +252,7 @@ func (s *Selector) isBetter(candidate *link, current problem, now time.Duration)
 		return candidate.findProblem(now) <= current && candidate.status.UnreachableRangeCount <= active.status.UnreachableRangeCount/2 &&
 			candidate.answeredProbeTime-active.problemTime >= s.scaleInterval(standbyProbeFactor)
 	case problemCutOff:
-		return candidate.status.NodeSilence < min(active.status.NodeSilence/2, candidate.relay.timeout.get(now))
+		return candidate.status.NodeSilence < min(active.status.NodeSilence/2, s.timeout.get(now))
 	default:
 		return true
 	}
@@ -267,7 +267,7 @@ func (s *Selector) activateLink(next *link, reason string) {
 		s.changeCount++
 		previous.channels.Fail(errors.New("the client has changed to another relay"))
 	}
-	next.problem = problemNone
+	next.problem, next.isSampled = problemNone, true
 	s.config.OnActivate()
 }
 
