@@ -73,7 +73,7 @@ func (c *Config) NeedsNamespace() bool {
 			return true
 		}
 	}
-	return c.RoundTrip > 0 || w.RelayRoundTripMilliseconds > 0 || c.hasSlowVolumes() ||
+	return c.RoundTrip > 0 || w.RelayRoundTripMilliseconds+w.RemoteRackRoundTripMilliseconds > 0 || c.hasSlowVolumes() ||
 		w.HasAction(workload.ActionPartition, workload.ActionPowerLoss, workload.ActionSilentKill, workload.ActionSlowLink)
 }
 
@@ -183,14 +183,14 @@ func (r *runner) prepare() (err error) {
 }
 
 func (r *runner) prepareNetwork() (err error) {
-	hasRemoteRelays := r.Workload.RelayRoundTripMilliseconds > 0
-	if r.firewall, err = server.NewFirewall(); err != nil || r.RoundTrip == 0 && !hasRemoteRelays {
+	hasRemoteSite := r.Workload.RelayRoundTripMilliseconds+r.Workload.RemoteRackRoundTripMilliseconds > 0
+	if r.firewall, err = server.NewFirewall(); err != nil || r.RoundTrip == 0 && !hasRemoteSite {
 		return err
 	}
-	if r.Workload.HasAction(workload.ActionSlowLink) || r.RoundTrip != 0 && hasRemoteRelays {
-		return errors.New("slow_link, --round-trip and relay_round_trip_ms cannot be combined")
+	if r.Workload.HasAction(workload.ActionSlowLink) || r.RoundTrip != 0 && hasRemoteSite {
+		return errors.New("slow_link, --round-trip, relay_round_trip_ms and remote_rack_round_trip_ms cannot be combined")
 	}
-	if hasRemoteRelays {
+	if hasRemoteSite {
 		return r.firewall.PrepareLinkDelay()
 	}
 	return r.firewall.AddRoundTrip(r.RoundTrip)
@@ -206,7 +206,7 @@ func (r *runner) runCluster(ctx context.Context) (*Result, error) {
 	}
 	defer r.cluster.Close()
 	defer r.closeApplications()
-	if err := r.startRelays(startContext); err != nil {
+	if err := errors.Join(r.startRelays(startContext), r.delayRemoteRack()); err != nil {
 		return nil, err
 	}
 	r.counters = &counterTotals{cluster: r.cluster, latest: map[processRun]map[string]float64{}}

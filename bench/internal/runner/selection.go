@@ -51,6 +51,9 @@ func (f *faultRunner) trySelection(ctx context.Context, fault *fault) error {
 		fault.nodeIndexes = slices.DeleteFunc(f.listNodeIndexes(), func(index int) bool { return slices.Contains(f.removedIndexes, index) })
 	case workload.TargetRack:
 		rack := random.IntN(f.Workload.RackCount)
+		if fault.Rack != nil {
+			rack = *fault.Rack
+		}
 		fault.nodeIndexes = slices.DeleteFunc(f.listNodeIndexes(), func(index int) bool { return f.Workload.GetRack(index) != rack || !f.isEligible(index) })
 	case workload.TargetRelay, workload.TargetAllRelays:
 		fault.relays = f.selectRelays(fault, random)

@@ -111,9 +111,9 @@ func MatchAcceptors(nodes ...*Process) Condition {
 	return condition
 }
 
-// MatchClient selects the connections from the IP address of a client.
-func MatchClient(address string) Condition {
-	return Condition{field: "ct original ip saddr", values: []string{address}}
+// MatchClient selects the connections from one of the IP addresses of clients.
+func MatchClient(addresses ...string) Condition {
+	return Condition{field: "ct original ip saddr", values: addresses}
 }
 
 // Negate selects all other connections.

@@ -41,9 +41,9 @@ func (f *Firewall) PrepareLinkDelay() error {
 	return f.redirectLoopback(slowLinkFilter)
 }
 
-// DelayConnections adds the link delay, in both directions, to the connections that meet condition. It needs PrepareLinkDelay.
-func (f *Firewall) DelayConnections(name string, condition Condition) error {
-	_, err := addRules(name, "postrouting", []string{formatRule("ip dscp set 1", condition)})
+// DelayConnections adds the link delay, in both directions, to the connections that meet all of conditions. It needs PrepareLinkDelay.
+func (f *Firewall) DelayConnections(name string, conditions ...Condition) error {
+	_, err := addRules(name, "postrouting", []string{formatRule("ip dscp set 1", conditions...)})
 	return err
 }
 

@@ -29,6 +29,8 @@ func (w *Workload) validate() error {
 	p.require(w.ApplicationNodeCount >= 1, "application_node_count is %d, expected at least 1", w.ApplicationNodeCount)
 	p.require(w.TickHertz > 0, "tick_hz is %v, expected a positive number", w.TickHertz)
 	p.require(w.RelayRoundTripMilliseconds >= 0, "relay_round_trip_ms is %v, expected at least 0", w.RelayRoundTripMilliseconds)
+	p.require(w.RemoteRackRoundTripMilliseconds == 0 || w.RemoteRackRoundTripMilliseconds > 0 && w.RackCount > 0 && w.RelayRoundTripMilliseconds == 0,
+		"remote_rack_round_trip_ms is %v, expected 0, or a positive number with a rack_count and no relay_round_trip_ms", w.RemoteRackRoundTripMilliseconds)
 	p.require(len(w.Classes) > 0, "classes is empty")
 	for index := range w.Classes {
 		p.path = fmt.Sprintf("classes[%d].", index)
@@ -123,6 +125,7 @@ func (w *Workload) validateFault(p *problems, index int) {
 	} else {
 		p.require(slices.Contains(targets, fault.Target), "target is %q, expected one of %v", fault.Target, targets)
 	}
+	p.require(fault.Rack == nil || fault.Target == TargetRack && *fault.Rack >= 0 && *fault.Rack < w.RackCount, "rack needs the target %q, and must be from 0 to rack_count - 1", TargetRack)
 	p.require(fault.Target != TargetRack || w.RackCount > 0, "target %q needs a rack_count", fault.Target)
 	p.require(fault.NodeCount >= 0, "node_count is %d, expected at least 0", fault.NodeCount)
 	p.require(fault.NodeCount == 0 || !slices.Contains([]string{TargetAll, TargetRack, TargetPrevious, TargetApplication, TargetRelay, TargetAllRelays}, fault.Target),

@@ -26,9 +26,11 @@ type Workload struct {
 	StartsAtOnce bool `json:"starts_at_once"`
 	// RelayRoundTripMilliseconds is added between the relays and the storage nodes.
 	RelayRoundTripMilliseconds float64 `json:"relay_round_trip_ms"`
-	Classes                    []Class `json:"classes"`
-	Bursts                     []Burst `json:"bursts"`
-	Faults                     []Fault `json:"faults"`
+	// RemoteRackRoundTripMilliseconds is added between the last rack, with its application nodes, and all else.
+	RemoteRackRoundTripMilliseconds float64 `json:"remote_rack_round_trip_ms"`
+	Classes                         []Class `json:"classes"`
+	Bursts                          []Burst `json:"bursts"`
+	Faults                          []Fault `json:"faults"`
 	// WarmupSeconds is the start of the run that the figures leave out. AddWarmup sets it.
 	WarmupSeconds float64 `json:"-"`
 }
@@ -91,6 +93,8 @@ type Burst struct {
 
 // Fault is one action on a target. A DurationSeconds of zero means permanent.
 type Fault struct {
+	// Rack, unless nil, is the index of the rack for TargetRack.
+	Rack              *int    `json:"rack"`
 	AtSeconds         float64 `json:"at_s"`
 	Action            string  `json:"action"`
 	Target            string  `json:"target"`
