@@ -12,6 +12,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/relay"
@@ -532,5 +533,25 @@ func TestAStallOfOneRelayDoesNotDelayTheFailoverOfAnother(t *testing.T) {
 		}
 		active.process.Pause()
 		r.requireWithin(110*millisecond, "the change of relay", func() bool { return r.findRelay(reader) == standby })
+	})
+}
+
+func TestTheSharedWatermarkOmitsAStreamWithABacklog(t *testing.T) {
+	runWithRelays(t, 1, relay.Config{Feed: feed.Config{CreditBytes: 256}}, func(r *relayRun) {
+		keys := formatKeys("key/", 50)
+		reader, watching := r.startReader("key/")
+		r.HoldMessages(func(from, _ string, message wire.Message) bool {
+			return from == reader.address && eventloop.IsType[*wire.FeedPull](wire.Unwrap(message))
+		})
+		r.saveKeys(keys, bytes.Repeat([]byte("v"), 100))
+		saveTime, missingCount := r.Now(), 0
+		r.advanceTime(2 * time.Second)
+		for _, key := range keys {
+			if item, _ := watching.Get(key); !item.Found {
+				missingCount++
+				require.Greater(t, item.Lag, r.Now()-saveTime, key)
+			}
+		}
+		require.Positive(t, missingCount)
 	})
 }

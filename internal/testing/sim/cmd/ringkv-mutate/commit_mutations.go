@@ -15,7 +15,7 @@ var commitMutations = []mutation{
 	newMutation("commit-phase-one-skips-confirmation", "node/replica/paxos/confirm.go", "case !newest.Grouped:", "case true:"),
 	newMutation("commit-voter-awaits-purged-tombstone", "node/replica/paxos/confirm.go", "received.Record.Header, true,", "received.Record.Header, false,"),
 	newMutation("commit-phase-one-returns-intent", "node/replica/paxos/confirm.go", "!newest.Grouped && (!needsSaved || newest.Version.IsZero())", "!needsSaved || newest.Version.IsZero()"),
-	{"commit-proof-is-purged", []replacement{
+	{name: "commit-proof-is-purged", replacements: []replacement{
 		{"node/replica/antientropy/purge.go", "limit.barrierEntry != 0 && state.getConfirmedEntry() >= limit.barrierEntry", "true"},
 		{"node/replica/antientropy/stream.go", "Held: s.settledCursor", "Held: s.heldCursor"},
 	}},

@@ -23,7 +23,7 @@ var deltaMutations = []mutation{
 	newMutation("delta-writer-sends-deltas-during-an-upgrade", "client/writer/delta_records.go", " || q.writer.dispatcher.isUpgradeUnfinished()", ""),
 	// Views.
 	newMutation("delta-view-ignores-a-missing-anchor", viewDeltasFile, "return p.receiveRecord(saved, wire.ValueOmitted, keyTag)", "return nil"),
-	{"delta-view-applies-a-delta-to-any-value", []replacement{
+	{name: "delta-view-applies-a-delta-to-any-value", replacements: []replacement{
 		{viewDeltasFile, "held.getAnchorVersion() != saved.Anchor.Version", "!held.isFound()"},
 		{"protocol/delta/delta.go", "checksum != p.checksum {", "checksum != p.checksum && false {"},
 	}},

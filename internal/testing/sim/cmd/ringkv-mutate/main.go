@@ -52,7 +52,7 @@ func (r *runner) runMutations(pattern string) (err error) {
 	defer func() { err = errors.Join(err, os.RemoveAll(r.directory)) }()
 
 	caughtCount, totalCount := 0, 0
-	for _, bug := range slices.Concat(mutations, commitMutations, ownershipMutations, archiveMutations, standbyMutations, deltaMutations, relayMutations, messageMutations) {
+	for _, bug := range slices.Concat(mutations, commitMutations, ownershipMutations, archiveMutations, standbyMutations, deltaMutations, relayMutations, routerMutations, messageMutations) {
 		if !filter.MatchString(bug.name) || ctx.Err() != nil {
 			continue
 		}
@@ -77,6 +77,9 @@ func (r *runner) findFailure(ctx context.Context, bug mutation) (string, error) 
 	if err != nil {
 		return "", err
 	}
+	if bug.testPattern != "" {
+		return r.findFailingTest(ctx, "-run="+bug.testPattern)
+	}
 	isBug := func(listed mutation) bool { return listed.name == bug.name }
 	deltasFlag, relaysFlag := fmt.Sprint("-deltas=", slices.ContainsFunc(deltaMutations, isBug)), fmt.Sprint("-relays=", slices.ContainsFunc(relayMutations, isBug))
 	standbyFlag := fmt.Sprint("-standby=", slices.ContainsFunc(standbyMutations, isBug))
@@ -86,7 +89,7 @@ func (r *runner) findFailure(ctx context.Context, bug mutation) (string, error) 
 		if err != nil {
 			return "", err
 		}
-		return r.findFailingTest(ctx)
+		return r.findFailingTest(ctx, "-skip=^TestSeed")
 	}
 	original, err := r.buildSimulator(ctx, "original", nil)
 	if err != nil {
@@ -98,9 +101,9 @@ func (r *runner) findFailure(ctx context.Context, bug mutation) (string, error) 
 	return match[1], nil
 }
 
-// findFailingTest runs the directed tests with the overlay of the last build.
-func (r *runner) findFailingTest(ctx context.Context) (string, error) {
-	output, err := runDirectedTests(ctx, "-overlay", r.getOverlayPath(), "-skip=^TestSeed")
+// findFailingTest runs the directed tests that selectionFlag selects, with the overlay of the last build.
+func (r *runner) findFailingTest(ctx context.Context, selectionFlag string) (string, error) {
+	output, err := runDirectedTests(ctx, "-overlay", r.getOverlayPath(), selectionFlag)
 	match := regexp.MustCompile(`(?m)^--- FAIL: (\w+)`).FindStringSubmatch(output)
 	if match == nil {
 		if err != nil {

@@ -9,10 +9,17 @@ type replacement struct {
 type mutation struct {
 	name         string
 	replacements []replacement
+	// testPattern, if set, selects the directed tests that must catch the bug. No seed runs then.
+	testPattern string
+}
+
+func (m mutation) caughtBy(testPattern string) mutation {
+	m.testPattern = testPattern
+	return m
 }
 
 func newMutation(name, file, original, mutated string) mutation {
-	return mutation{name, []replacement{{file, original, mutated}}}
+	return mutation{name: name, replacements: []replacement{{file, original, mutated}}}
 }
 
 // disableCondition makes a boolean expression false, and keeps its variables in use.
@@ -67,7 +74,7 @@ var mutations = []mutation{
 		"s.phase, s.resync = phaseResyncing, e.createFollower(s)", "s.phase = phaseFollowing"),
 	newMutation("recent-keys-hide-a-difference", "node/replica/antientropy/resync/recent.go", "digest == reply.Digests[index]", "true || digest == reply.Digests[index]"),
 	skipStatement("copy-omits-promises", "node/replica/antientropy/merge.go", "e.store.AppendPromise(key, source.Promise)"),
-	{"rollback-is-not-detected", []replacement{
+	{name: "rollback-is-not-detected", replacements: []replacement{
 		{"node/replica/verification.go", "errors.Is(err, storage.ErrUnknownPosition)", "false && errors.Is(err, storage.ErrUnknownPosition)"},
 		{"controller/leader_client.go", "errors.Is(err, storage.ErrUnknownPosition)", "false && errors.Is(err, storage.ErrUnknownPosition)"},
 		{"controller/raft_peers.go", "counter.WriteCount > p.startWriteCount", "false"},
@@ -113,7 +120,7 @@ var mutations = []mutation{
 	disableCondition("earlier-ephemeral-key-stays", "controller/fence_queries.go", "owner.Epoch < current.Recovery.FirstWriterEpoch"),
 	disableCondition("recovery-keeps-the-waits", "controller/recovery_steps.go", "isTrusted && !c.isDiskTrusted"),
 	newMutation("lease-lapses-without-leader", "controller/writers/leases.go", "r.Leader.ProposeChange(Change{}, func(proof", "func(done replyFunc) { done(wire.CommandReply{}) }(func(proof"),
-	{"adoption-fences-nothing", []replacement{
+	{name: "adoption-fences-nothing", replacements: []replacement{
 		{"node/host.go", "h.replica.FenceWriters(fences)", ""},
 		{"node/replica/paxos/fence.go", "Epoch: adopted.Epoch + 1}", "Epoch: adopted.Epoch}"},
 	}},
@@ -153,7 +160,7 @@ var mutations = []mutation{
 	newMutation("cut-holds-no-input", "node/cut/gate.go", "; isCommand {", "; isCommand || true {"),
 	newMutation("cut-ignores-dialed-connections", "node/cut/gate.go", "return gatedNetwork{network, p}", "return network"),
 	newMutation("cut-reads-one-voter", "node/cut/pair.go", "askVoter(voters[1], ", "askVoter(voters[0], "),
-	{"snapshot-omits-pending-records", []replacement{
+	{name: "snapshot-omits-pending-records", replacements: []replacement{
 		{"node/storage/snapshot.go", "visitRecord(key, state.GetNewest())", "visitRecord(key, state.Saved)"},
 		{"node/storage/snapshot.go", "return lookup.State.GetNewest()", "return lookup.State.Saved"},
 		{captureFile, "if !c.hasSpan(", "if true || !c.hasSpan("},

@@ -36,7 +36,7 @@ var ownershipMutations = []mutation{
 	disableCondition("open-promise-is-purged", "node/storage/index/purge.go", "state.HasOpenPromise()"),
 	newMutation("floor-hides-a-pulled-promise", "node/replica/antientropy/merge.go", "max(source.Promise, held.Promise+1)", "source.Promise"),
 	// Forced acquisitions at an origin.
-	{"origin-takes-a-key-in-any-generation", []replacement{
+	{name: "origin-takes-a-key-in-any-generation", replacements: []replacement{
 		{forceFile, "held.Saved.GetOriginalGeneration() > member.Generation", "false"},
 		{forceFile, "newest.GetOriginalGeneration() != member.Generation", "false"},
 	}},

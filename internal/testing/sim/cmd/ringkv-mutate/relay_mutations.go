@@ -13,9 +13,12 @@ var relayMutations = []mutation{
 	newMutation("relay-reports-its-own-clock", relayCacheFile, "return c.mirror.GetWatermark(slot)", "return c.loop.Now(), true"),
 	newMutation("relay-skips-barriers", relayStreamFile, "isBehind := watermark <= next.arrivalTime &&", "isBehind := false &&"),
 	newMutation("relay-shares-the-newest-watermark", relayCacheFile, "barrier.Start = min(barrier.Start, watermark)", "barrier.Start = newest"),
-	newMutation("relay-shares-a-watermark-with-a-lagging-range", relayCacheFile, "barrier.HasExceptions = true", "barrier.HasExceptions = false"),
-	newMutation("relay-shares-a-watermark-with-a-backlog", "node/feed/shared_watermark.go", "s.getWatermark() >= f.sharedBarrier.Start", "s.barrierStart >= f.sharedBarrier.Start"),
-	newMutation("relay-client-shares-a-watermark-with-a-listed-stream", "client/view/source.go", "p.lastBatchNumber != r.batchCount && ", ""),
+	newMutation("relay-shares-a-watermark-with-a-lagging-range", relayCacheFile, "barrier.HasExceptions = true", "barrier.HasExceptions = false").
+		caughtBy("TestAHeartbeatOfARelayListsOnlyTheRangesThatLag"),
+	newMutation("relay-shares-a-watermark-with-a-backlog", "node/feed/shared_watermark.go", "s.getWatermark() >= f.sharedBarrier.Start", "s.barrierStart >= f.sharedBarrier.Start").
+		caughtBy("TestTheSharedWatermarkOmitsAStreamWithABacklog"),
+	newMutation("relay-client-shares-a-watermark-with-a-listed-stream", "client/view/source.go", "p.lastBatchNumber != r.batchCount && ", "").
+		caughtBy("TestTheSharedWatermarkOmitsAStreamWithABacklog"),
 	// Loads.
 	newMutation("relay-serves-an-incomplete-prefix", mirrorFile, "return !isOpen", "return !isOpen || true"),
 	newMutation("relay-takes-an-unloaded-key-for-absent", mirrorFile, "m.view.findPartition(found.tag).isListed(key, listingComplete)", "true"),
