@@ -184,15 +184,19 @@ func (g *gate) prepareMessage(s *stream, next *heldMessage) (isReady bool) {
 		heldTime := g.loop.Now() - next.arrivalTime
 		message.ClientTime += max(heldTime-clock.GetDurationError(heldTime), 0)
 	case *wire.StreamRequest:
+		if message.ReplayAge > 0 {
+			// As at a node, the replay precedes the barrier. The feed counts its age from the present.
+			g.router.Dispatch(s.client.channel, &wire.StreamRequest{
+				StreamID: s.id, Operation: wire.SubscribeKeys, ReplayAge: message.ReplayAge + g.loop.Now() - next.arrivalTime,
+			})
+			message.ReplayAge = 0
+		}
 		// A watermark past the arrival is a barrier: the cache has every write that was saved before the client sent the request.
 		isBehind := watermark <= next.arrivalTime && (message.Barrier >= wire.BarrierRequired || message.Barrier == wire.BarrierOptional && !g.isStale(watermark))
 		if !g.checkLoaded(s, message, &next.loadedCount) || isBehind {
 			return false
 		}
-		if message.Barrier = wire.BarrierNone; message.ReplayAge > 0 {
-			// The feed counts the age from the present.
-			message.ReplayAge += g.loop.Now() - next.arrivalTime
-		}
+		message.Barrier = wire.BarrierNone
 	}
 	return true
 }

@@ -483,39 +483,49 @@ func TestAClientWithoutARelayInItsRackEndsItsSearch(t *testing.T) {
 }
 
 // The comparison of a large view takes hundreds of milliseconds, so the missed changes must precede it.
-func TestARelayReplaysMissedChangesAlthoughItHasHeldTheRequest(t *testing.T) {
-	runWithRelays(t, 2, relay.Config{}, func(r *relayRun) {
-		keys := []string{"key/0"}
-		r.saveKeys(keys, []byte("before"))
-		watchKeys := func(reader *client) *view.View {
-			watching := reader.reader.NewView(view.Options{})
-			watching.Watch(keys, func(error) {})
-			r.advanceTime(time.Second)
-			return watching
-		}
-		reader := r.startClient()
-		watching, failed := watchKeys(reader), r.findRelay(reader)
-		next := failed
-		for next == failed {
-			other := r.startClient()
-			watchKeys(other)
-			next = r.findRelay(other)
-		}
-		failed.process.Pause()
-		r.saveKeys(keys, []byte("after"))
-		r.advanceTime(20 * millisecond)
-		isComparison := func(from, _ string, message wire.Message) bool {
-			request, isRequest := wire.Unwrap(message).(*wire.StreamRequest)
-			return from == reader.address && isRequest && request.Operation == wire.LoadKeys && len(request.Keys) > 0
-		}
-		r.HoldMessages(func(from, to string, message wire.Message) bool {
-			return isComparison(from, to, message) || to == next.address && eventloop.IsType[*wire.FeedBatch](message)
+func TestARelayReplaysMissedChangesBeforeItsBarrierAndAfterALoad(t *testing.T) {
+	for name, keyCount := range map[string]int{"barrier": 1, "load": 2} {
+		t.Run(name, func(t *testing.T) {
+			runWithRelays(t, 2, relay.Config{}, func(r *relayRun) {
+				keysOfOneRange := slices.DeleteFunc(formatKeys("key/", 100), func(key string) bool { return r.ring.FindRangeIndex(ring.HashKey(key)) != 0 })
+				checkReplay(r, keysOfOneRange[:keyCount])
+			})
 		})
-		r.advanceTime(800 * millisecond)
-		require.True(t, hasValues(watching, keys, []byte("before")))
-		r.HoldMessages(isComparison)
-		r.requireWithin(time.Second, "the replay", func() bool { return hasValues(watching, keys, []byte("after")) })
+	}
+}
+
+// checkReplay moves a client of watchedKeys to a relay that has only the first, and that gets nothing from the nodes for 800 ms.
+func checkReplay(r *relayRun, watchedKeys []string) {
+	cachedKeys := watchedKeys[:1]
+	r.saveKeys(watchedKeys, []byte("before"))
+	startWatcher := func(keys []string) (*client, *view.View) {
+		started := r.startClient()
+		watching := started.reader.NewView(view.Options{})
+		watching.Watch(keys, func(error) {})
+		r.advanceTime(time.Second)
+		return started, watching
+	}
+	reader, watching := startWatcher(watchedKeys)
+	failed := r.findRelay(reader)
+	next := failed
+	for next == failed {
+		other, _ := startWatcher(cachedKeys)
+		next = r.findRelay(other)
+	}
+	failed.process.Pause()
+	r.saveKeys(cachedKeys, []byte("after"))
+	r.advanceTime(20 * millisecond)
+	isComparison := func(from, _ string, message wire.Message) bool {
+		request, isRequest := wire.Unwrap(message).(*wire.StreamRequest)
+		return from == reader.address && isRequest && request.Operation == wire.LoadKeys && len(request.Keys) > 0
+	}
+	r.HoldMessages(func(from, to string, message wire.Message) bool {
+		return isComparison(from, to, message) || to == next.address && eventloop.IsType[*wire.FeedBatch](message)
 	})
+	r.advanceTime(800 * millisecond)
+	require.Equal(r.t, len(watchedKeys) == 1, hasValues(watching, cachedKeys, []byte("after")))
+	r.HoldMessages(isComparison)
+	r.requireWithin(time.Second, "the replay", func() bool { return hasValues(watching, cachedKeys, []byte("after")) })
 }
 
 func TestAStallOfOneRelayDoesNotDelayTheFailoverOfAnother(t *testing.T) {
