@@ -10,8 +10,8 @@ const (
 // the seeds pass. Directed tests catch each by a latency, or by a count of messages.
 var routerMutations = []mutation{
 	// The rule of every request.
-	disableCondition("router-ignores-backoff", choiceFile, "current.retryAt > now").caughtBy("TestFailingReadsVisitTheVotersInTurnAndBackOff"),
-	newMutation("router-keeps-a-slow-voter", choiceFile, "!isSlow && (", "(true || !isSlow) && (").caughtBy("TestWritesLeaveSlowerOriginAndReturn"),
+	disableCondition("router-ignores-backoff", choiceFile, "current.retryAt > now").caughtBy("TestChooseVoter"),
+	newMutation("router-keeps-a-slow-voter", choiceFile, "!isSlow && (", "(true || !isSlow) && (").caughtBy("TestChooseVoter"),
 	newMutation("router-ranks-failed-voters-equally", "client/router/reads.go", "other.readBreaker.failedAt <= judged.readBreaker.failedAt", "other == judged").
 		caughtBy("TestFailingReadsVisitTheVotersInTurnAndBackOff"),
 	// Writes.
