@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -76,4 +77,39 @@ func TestBytesCountAsAHeartbeatForOneMonitorInterval(t *testing.T) {
 	require.True(t, r.isReceiving(target, serving, now))
 	require.True(t, r.isReceiving(target, serving, now+monitorInterval-1))
 	require.False(t, r.isReceiving(target, serving, now+monitorInterval), "no byte has arrived for monitorInterval")
+}
+
+func TestALocalVoterLosesOnlyPastTheRackMargin(t *testing.T) {
+	local, remote := &voter{node: &node{id: 1}, isLocal: true}, &voter{node: &node{id: 2}}
+	for localLatency, expected := range map[time.Duration]*voter{33 * time.Millisecond: local, 35 * time.Millisecond: remote} {
+		latencies := map[*voter]time.Duration{local: localLatency, remote: 2 * time.Millisecond}
+		best := chooseVoter([]*voter{local, remote}, time.Hour, 2*time.Millisecond, func(next *voter) candidate { return candidate{voter: next, latency: latencies[next]} })
+		require.Same(t, expected, best.voter, "the local voter takes %v", localLatency)
+	}
+}
+
+func TestAReadGoesToTheVoterWhoseFailureIsOldest(t *testing.T) {
+	cluster, r, target := startRouter(t, Config{})
+	for _, failed := range slices.Backward(target.readOrder) {
+		r.RecordReadFailure(target, failed.id)
+		cluster.World.RunFor(100 * time.Millisecond)
+	}
+	id, _ := r.ChooseReader(target, nil)
+	require.Equal(t, target.readOrder[2].id, id)
+}
+
+// fixedOrigins implements Origins.
+type fixedOrigins map[ring.NodeID]Outstanding
+
+func (o fixedOrigins) GetOutstanding(id ring.NodeID, _ Lane) Outstanding { return o[id] }
+
+func TestAWriteIsHedgedOnlyToAClearlyFasterVoter(t *testing.T) {
+	_, r, target := startRouter(t, Config{})
+	origin, other, now := target.voters[0].id, target.voters[1].id, r.loop.Now()
+	waiting := Outstanding{OldestSentAt: now - 50*time.Millisecond}
+	hedge := &Hedge{Write: Write{Lane: LaneSmallValue, Attempts: []ring.NodeID{origin}}, Target: other, SentAt: waiting.OldestSentAt}
+	r.SetOrigins(fixedOrigins{origin: waiting})
+	require.True(t, r.ShouldHedge(hedge, now))
+	r.SetOrigins(fixedOrigins{origin: waiting, other: waiting})
+	require.False(t, r.ShouldHedge(hedge, now))
 }

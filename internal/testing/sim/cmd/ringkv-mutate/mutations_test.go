@@ -14,7 +14,7 @@ import (
 // The program takes too long to run with every change, so a rewrite of a mutated line would otherwise go unnoticed.
 func TestEachMutationMatchesItsSourceOnce(t *testing.T) {
 	const internalDirectory = "../../../.."
-	for _, bug := range slices.Concat(mutations, commitMutations, ownershipMutations, archiveMutations, deltaMutations, relayMutations, routerMutations, messageMutations) {
+	for _, bug := range slices.Concat(mutations, commitMutations, ownershipMutations, archiveMutations, standbyMutations, deltaMutations, relayMutations, routerMutations, messageMutations) {
 		for _, change := range bug.replacements {
 			source, err := os.ReadFile(filepath.Join(internalDirectory, change.file))
 			require.NoError(t, err)

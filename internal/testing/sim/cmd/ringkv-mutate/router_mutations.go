@@ -13,19 +13,19 @@ var routerMutations = []mutation{
 	disableCondition("router-ignores-backoff", choiceFile, "current.retryAt > now").caughtBy("TestChooseVoter"),
 	newMutation("router-keeps-a-slow-voter", choiceFile, "!isSlow && (", "(true || !isSlow) && (").caughtBy("TestChooseVoter"),
 	newMutation("router-ranks-failed-voters-equally", "client/router/reads.go", "other.readBreaker.failedAt <= judged.readBreaker.failedAt", "other == judged").
-		caughtBy("TestFailingReadsVisitTheVotersInTurnAndBackOff"),
+		caughtBy("TestAReadGoesToTheVoterWhoseFailureIsOldest"),
 	// Writes.
 	newMutation("router-hedges-to-an-equally-slow-voter", "client/router/hedge.go", "if !latency.IsClearlySlower(max(", "if false && !latency.IsClearlySlower(max(").
-		caughtBy("TestEquallyOverloadedVotersKeepTheirWrites"),
+		caughtBy("TestAWriteIsHedgedOnlyToAClearlyFasterVoter"),
 	disableCondition("router-ignores-a-node-that-reports-itself", "client/router/writes.go", "r.session.HasReportedItself(next.id)").caughtBy("TestOnlyTheNodeItselfCanAskToBeAvoided"),
 	// Streams.
 	newMutation("router-ignores-a-silent-source", monitorFile, "if !r.hasPassed(deadline, now) ||", "if true || !r.hasPassed(deadline, now) ||").
-		caughtBy("TestViewLeavesAFailedSource|TestViewsLeaveASilentRackAsFastAsASilentNode|TestBytesCountAsAHeartbeatForOneMonitorInterval"),
-	newMutation("router-leaves-a-source-for-one-as-stale", monitorFile, "return isBetter && ", "return (true || isBetter) && ").caughtBy("TestViewStaysWhileEveryVoterIsStale|TestViewsKeepTheirSourcesWhenAllLinksAreLong"),
+		caughtBy("TestSlowNetworkWidensTheSilenceMargin"),
+	newMutation("router-leaves-a-source-for-one-as-stale", monitorFile, "return isBetter && ", "return (true || isBetter) && ").caughtBy("TestViewsKeepTheirSourcesWhenAllLinksAreLong"),
 	disableCondition("router-ignores-cursors", "client/router/streams.go", "r.streams.LacksCursor(target, next.id)").caughtBy("TestRangeThatLosesItsSourceMovesToAVoterWhoseLogItHasACursorIn"),
 	// Racks.
 	skipStatement("router-writes-to-any-rack", "client/router/writes.go", "slices.SortStableFunc(order, compareLocality)").caughtBy("TestClientsLeaveTheirRackOnlyDuringAFault"),
-	disableCondition("router-has-no-rack-margin", choiceFile, "other.isLocal && !judged.isLocal").caughtBy("TestRackInAnotherRegion|TestClientsLeaveTheirRackOnlyDuringAFault"),
+	disableCondition("router-has-no-rack-margin", choiceFile, "other.isLocal && !judged.isLocal").caughtBy("TestALocalVoterLosesOnlyPastTheRackMargin"),
 	disableCondition("router-never-returns-to-its-source", "client/router/rebalance.go", "next.voter == current.readOrder[0]").caughtBy("TestViewsSpreadEvenlyAndReturnToARestartedNode"),
 	// Relays.
 	disableCondition("router-leaves-its-rack-for-a-relay-that-answers-first", selectorFile, "target.isRemote && isAwaitingLocal").caughtBy("TestAClientUsesARelayOfItsRackAndReturnsToIt"),
