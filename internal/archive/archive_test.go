@@ -420,6 +420,12 @@ func TestForeignCursorsAreRefused(t *testing.T) {
 	require.NoError(t, reader.consumeChanges(h, math.MaxInt))
 	valid := reader.config.After
 	require.ErrorContains(t, reader.consumeChanges(other, math.MaxInt), "another archive")
+	for _, selection := range []Selection{{Prefix: "other/"}, {Interval: GetPartition(1, 2)}} {
+		moved := consumer{config: ChangesConfig{After: valid, Selection: selection}}
+		err := moved.consumeChanges(h, math.MaxInt)
+		require.ErrorIs(t, err, ErrCursorInvalid)
+		require.ErrorContains(t, err, "another prefix or partition")
+	}
 	for _, reader.config.After = range []string{"c1", "17", valid[:len(valid)-1], valid + "A", strings.ToUpper(valid)} {
 		require.ErrorIs(t, reader.consumeChanges(h, math.MaxInt), ErrCursorInvalid)
 	}

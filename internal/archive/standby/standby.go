@@ -171,7 +171,9 @@ func (r *runner) runFollower(ctx context.Context, source *archive.Archive, promo
 			Loop: r.loop, Core: r.core, ArchiveURL: r.config.URL, AcceptedIncarnation: r.config.AcceptedIncarnation, Promotes: promotes,
 			OnProgress: func(progress wire.StandbyProgress) { r.appliedSequence.Store(progress.AppliedSequence) },
 			OpenStream: func(progress wire.StandbyProgress) follower.Stream {
-				r.config.Logger.Info("applying the archive", "applied_cut", progress.AppliedSequence)
+				if !promotes {
+					r.config.Logger.Info("applying the archive", "applied_cut", progress.AppliedSequence)
+				}
 				return openStream(ctx, r.loop, source, progress, !promotes, func(cause error) {
 					r.config.Logger.Warn("the promotion omits the cuts after a recovery of the primary", "cause", cause)
 				})

@@ -73,13 +73,17 @@ func (p *Participant) HandleRing(isAdmitted bool) {
 }
 
 // HandleSaved takes each record that the store saves. It runs inside the mutation.
-func (p *Participant) HandleSaved(slot ring.Slot, key string, saved record.Version) {
+func (p *Participant) HandleSaved(slot ring.Slot, key string, saved record.Version, isRepeatedDelete bool) {
 	for _, open := range p.captures {
 		open.handleSaved(slot, key, saved)
 	}
 	a := &p.archive
 	if a.capture != nil {
 		a.capture.handleSaved(slot, key, saved)
+	}
+	if isRepeatedDelete {
+		// The first delete is in the last cut, or in the change set.
+		return
 	}
 	if a.changes.addKey(slot, key); a.changes.getMemoryBytes() > p.maxChangeSetBytes {
 		a.changes = changeSet{}

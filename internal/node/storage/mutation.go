@@ -223,7 +223,7 @@ func (s *Store) changeKey(lookup *index.Lookup, change *wal.Operation, value app
 		s.preserveKey(lookup.Key, lookup.Slot, &lookup.State)
 	}
 	if s.observer != nil && change.State.Saved.Version != lookup.State.Saved.Version {
-		s.observer.HandleSaved(lookup.Slot, lookup.Key, change.State.Saved.Version)
+		s.observer.HandleSaved(lookup.Slot, lookup.Key, change.State.Saved.Version, change.State.Saved.EndsRetentionOf(&lookup.State.Saved))
 	}
 	change.Name, change.Number, change.Extra = lookup.Key, s.history.GetHead()+1, uint64(len(value.bytes))
 	if change.Kind == wal.OperationState {

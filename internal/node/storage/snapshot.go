@@ -66,7 +66,8 @@ type Snapshot struct {
 // SaveObserver follows the saved records of a [Store].
 type SaveObserver interface {
 	// HandleSaved precedes each change of the saved record of key to version. It must not call the store.
-	HandleSaved(slot ring.Slot, key string, version record.Version)
+	// isRepeatedDelete says that the record only ends the retention of the one that it replaces.
+	HandleSaved(slot ring.Slot, key string, version record.Version, isRepeatedDelete bool)
 	// GetChangeSetBytes returns the observer's memory, which the cache yields.
 	GetChangeSetBytes() int64
 }

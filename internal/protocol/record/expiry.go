@@ -43,6 +43,11 @@ const RetentionExpiryID = 1<<64 - 2
 // IsRetentionEnd reports whether h has replaced a retained tombstone.
 func (h *Header) IsRetentionEnd() bool { return h.Expiry.ID == RetentionExpiryID }
 
+// EndsRetentionOf reports whether h has replaced the retained tombstone previous, with no record between the two.
+func (h *Header) EndsRetentionOf(previous *Header) bool {
+	return h.IsRetentionEnd() && previous.IsRetained() && h.Version.Generation-h.Version.Counter == previous.GetOriginalGeneration()
+}
+
 // HasDeadline reports whether each replica keeps a deadline for h, once that is saved.
 func (h *Header) HasDeadline() bool { return h.Expiry.TTL > 0 || h.IsRetained() }
 
