@@ -201,7 +201,9 @@ func (n *testNode) ListNeighbors(time.Duration) (answering, silent []ring.NodeID
 
 func (*testNode) FenceWriters([]record.Writer) {}
 
-func (*testNode) ForgetWriters(func(record.Writer) bool, func() []record.Writer) bool { return false }
+func (*testNode) ForgetWriters(uint64, func(record.Writer) bool, func(_, _ uint64) []record.Writer) bool {
+	return false
+}
 
 func (n *testNode) GetWriterFence(string) (uint64, time.Duration) { return 0, n.process.Now() }
 

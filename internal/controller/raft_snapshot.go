@@ -36,7 +36,7 @@ func encodeState(applied *state) []byte {
 		checkInvariant(applied.EncodeEntries(buffer))
 		data = buffer.Bytes()
 	}
-	if len(data) <= maxPlainSnapshotBytes && (applied.FormatVersion < wire.FormatVersion5 || len(applied.Writers) <= maxLoopSnapshotNames) {
+	if len(data) <= maxPlainSnapshotBytes && (applied.FormatVersion < wire.FormatVersion5 || applied.Writers.Len() <= maxLoopSnapshotNames) {
 		return data
 	}
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithAllLitEntropyCompression(true))
@@ -79,7 +79,7 @@ func decodeSnapshot(snapshot *raftpb.Snapshot) (*state, error) {
 // getSnapshotForFollower returns a snapshot that lists the present replicas. While a large one is
 // encoded off the loop, it returns raft.ErrSnapshotTemporarilyUnavailable, and Raft asks again after the next heartbeat.
 func (r *raftReplica) getSnapshotForFollower() (*raftpb.Snapshot, error) {
-	if len(r.state.Writers) <= maxLoopSnapshotNames {
+	if r.state.Writers.Len() <= maxLoopSnapshotNames {
 		return buildSnapshot(r.state, r.appliedIndex, r.appliedTerm), nil
 	}
 	firstIndex, _ := r.storage.FirstIndex()

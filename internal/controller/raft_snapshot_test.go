@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"maps"
 	"math/rand"
 	"reflect"
 	"testing"
@@ -37,7 +38,7 @@ func TestSnapshotOfFullTablesFitsInOneMetadataValue(t *testing.T) {
 		full.FormatVersion = wire.FormatVersion
 		for full.WriterBytes < writers.MaxTableBytes {
 			name := drawName(nameBytes)
-			if _, exists := full.Writers[name]; !exists {
+			if _, exists := full.Writers.Find(name); !exists {
 				drawn, _ := quick.Value(reflect.TypeFor[writers.Entry](), random)
 				added := drawn.Interface().(writers.Entry)
 				for _, epoch := range []*uint64{&added.Epoch, &added.UnfencedEpoch, &added.ResumableEpoch, &added.ChangeNumber} {
@@ -46,7 +47,7 @@ func TestSnapshotOfFullTablesFitsInOneMetadataValue(t *testing.T) {
 				added.AdoptionFence, added.AdopterEpoch, added.LeaseMilliseconds = 0, 0, random.Int63n((24 * time.Hour).Milliseconds())
 				// A recovery only moves the lease to this field.
 				added.RecoveredLeaseMilliseconds = 0
-				full.Writers[name] = added
+				full.Writers.Set(name, added)
 				full.WriterBytes += writers.GetEntryBytes(name)
 			}
 		}
@@ -62,6 +63,6 @@ func TestSnapshotOfFullTablesFitsInOneMetadataValue(t *testing.T) {
 		require.LessOrEqual(t, len(encodeProto(snapshot)), storage.MaxMetadataBytes, "names of %d bytes", nameBytes)
 		restored, err := decodeSnapshot(snapshot)
 		require.NoError(t, err)
-		require.True(t, reflect.DeepEqual(full.Writers, restored.Writers))
+		require.True(t, reflect.DeepEqual(maps.Collect(full.Writers.All()), maps.Collect(restored.Writers.All())))
 	}
 }

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -58,7 +59,7 @@ func TestCrashedWritersWithoutALeaseLeaveRoomForNewNames(t *testing.T) {
 	require.Equal(t, wire.StatusOK, c.runCommand(open).Status)
 	applied := c.getLeader().controller.replica.state
 	require.InDelta(t, 90, applied.GetPinnedPercent(), 2, "the other silent writers stay open")
-	for name, current := range applied.Writers {
+	for name, current := range applied.Writers.All() {
 		require.NotEqual(t, wire.WriterLeaseLapsed, current.State, name)
 	}
 }
@@ -73,7 +74,7 @@ func TestReplicaWithAnEmptyDiskGetsALargeTable(t *testing.T) {
 	c.waitUntilHealthy(30 * time.Second)
 	require.Len(t, c.listFollowers(), 2)
 	for _, follower := range c.listFollowers() {
-		require.Equal(t, c.getLeader().controller.replica.state.Writers, follower.controller.replica.state.Writers)
+		require.Equal(t, maps.Collect(c.getLeader().controller.replica.state.Writers.All()), maps.Collect(follower.controller.replica.state.Writers.All()))
 	}
 }
 
@@ -118,7 +119,7 @@ func TestNoLeaseLapsesWhileMostNodesCannotReachTheLeader(t *testing.T) {
 	})
 	c.getLeader().crash()
 	c.world.RunFor(20 * time.Second)
-	getState := func() wire.WriterState { return c.getLeader().controller.replica.state.Writers["zone"].State }
+	getState := func() wire.WriterState { return c.getLeader().controller.replica.state.Writers.Get("zone").State }
 	require.Equal(t, wire.WriterAlive, getState())
 	c.world.HoldMessages(nil)
 	c.world.RunFor(10 * time.Second)

@@ -72,7 +72,7 @@ func TestRecoveryKeepsEveryWriterCommandThatAFollowerOnlyLogged(t *testing.T) {
 				follower.process.PowerOff()
 				startNodes(follower, stale)
 				c.world.RunFor(8 * time.Second)
-				require.NotEqual(t, expected.Writers["zone"].Describe("zone"), follower.controller.replica.state.Writers["zone"].Describe("zone"))
+				require.NotEqual(t, expected.Writers.Get("zone").Describe("zone"), follower.controller.replica.state.Writers.Get("zone").Describe("zone"))
 
 				c.recoverThrough(stale)
 				require.True(t, c.newest.Recovery.IsWriterTableExact())

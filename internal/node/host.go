@@ -49,8 +49,8 @@ func (h host) ListNeighbors(maxSilence time.Duration) (answering, silent []ring.
 
 func (h host) FenceWriters(fences []record.Writer) { h.replica.FenceWriters(fences) }
 
-func (h host) ForgetWriters(isForgettable func(record.Writer) bool, listOpen func() []record.Writer) bool {
-	return h.replica.ForgetWriters(isForgettable, listOpen)
+func (h host) ForgetWriters(maxEpoch uint64, isForgettable func(record.Writer) bool, listOpen func(firstEpoch, lastEpoch uint64) []record.Writer) bool {
+	return h.replica.ForgetWriters(maxEpoch, isForgettable, listOpen)
 }
 
 func (h host) GetWriterFence(name string) (uint64, time.Duration) {

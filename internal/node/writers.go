@@ -64,6 +64,9 @@ func (n *Node) addWriterRoutes() {
 	})
 	eventloop.AddRoute(&n.router, func(connection eventloop.Connection, request *wire.Fence) {
 		n.writers.add(connection, request.Writer)
+		for _, next := range request.Following {
+			n.writers.add(connection, next)
+		}
 		n.replica.HandleFence(connection, request)
 	})
 	eventloop.AddRoute(&n.router, n.writers.handleCloseWriter)

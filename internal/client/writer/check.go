@@ -2,6 +2,7 @@ package writer
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -23,21 +24,31 @@ func (d *Dispatcher) scheduleEpochChecks() {
 
 // repeatFences checks the epoch of each open writer at node id.
 func (d *Dispatcher) repeatFences(id ring.NodeID) {
-	for _, open := range d.writers {
-		if open.stopCause == nil {
-			open.sendFence(id, func(*wire.FenceReply) {})
-		}
+	open := slices.DeleteFunc(slices.Clone(d.writers), (*Writer).IsStopped)
+	for batch := range slices.Chunk(open, 1+wire.MaxFollowingFences) {
+		batch[0].sendFence(id, func(*wire.FenceReply) {}, batch[1:]...)
 	}
 }
 
-// sendFence sends the writer's fence to node id, which refuses it if it knows a higher epoch. done gets nil if the node disconnects.
-func (w *Writer) sendFence(id ring.NodeID, done func(*wire.FenceReply)) {
+// sendFence sends the fences of w and following to node id, which refuses each if it knows a higher epoch. done gets nil if the node disconnects.
+func (w *Writer) sendFence(id ring.NodeID, done func(*wire.FenceReply), following ...*Writer) {
 	w.dispatcher.sendRequest(id, func(requestID uint64) wire.Message {
-		return &wire.Fence{RequestID: requestID, Writer: w.identity}
+		request := &wire.Fence{RequestID: requestID, Writer: w.identity}
+		for _, next := range following {
+			request.Following = append(request.Following, next.identity)
+		}
+		return request
 	}, func(message wire.Message) {
 		reply, _ := message.(*wire.FenceReply)
-		if reply != nil && reply.Status == wire.StatusFenced {
-			w.markFenced()
+		if reply != nil {
+			if reply.Status == wire.StatusFenced {
+				w.markFenced()
+			}
+			for _, index := range reply.FencedIndexes {
+				if index < uint64(len(following)) {
+					following[index].markFenced()
+				}
+			}
 		}
 		done(reply)
 	})

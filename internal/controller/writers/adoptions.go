@@ -39,7 +39,7 @@ func (t *Table) findDeniedName(change *AdoptionChange) string {
 // applyAdoption decides who gets the keys of an epoch. Only the winner may repeat the call, and only until it is adopted in turn.
 func (t *Table) applyAdoption(change *AdoptionChange) wire.CommandReply {
 	adopter, target := change.Adopter, change.Target
-	current := t.Writers[target.Name]
+	current := t.Writers.Get(target.Name)
 	if current.Epoch != 0 && current.State != wire.WriterAdopted && t.mayBeLastEpoch(target.Epoch, current.Epoch) {
 		current.Epoch = target.Epoch
 	}

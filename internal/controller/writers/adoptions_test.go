@@ -36,15 +36,15 @@ func TestWithdrawalPrecedesOrUndoesItsOpen(t *testing.T) {
 	table.formatVersion = wire.FormatVersion4
 	running := table.startWriter("zone")
 	open := func(openID uint64) wire.CommandReply {
-		return table.applyWriterOpen(&OpenChange{Name: "zone", OpenID: openID, Guard: &wire.OpenGuard{SeenEpoch: table.Writers["zone"].Epoch}})
+		return table.applyWriterOpen(&OpenChange{Name: "zone", OpenID: openID, Guard: &wire.OpenGuard{SeenEpoch: table.Writers.Get("zone").Epoch}})
 	}
 	table.applyWithdrawal(&OpenChange{Name: "zone", OpenID: 1})
 	require.Equal(t, wire.StatusPreempted, open(1).Status)
-	require.Equal(t, running.Epoch, table.Writers["zone"].Epoch)
+	require.Equal(t, running.Epoch, table.Writers.Get("zone").Epoch)
 
 	require.Equal(t, wire.StatusOK, open(2).Status)
 	table.applyWithdrawal(&OpenChange{Name: "zone", OpenID: 2})
-	require.Zero(t, table.Writers["zone"].getFence(), "replicas of 0.4 fence no running writer without a lease")
+	require.Zero(t, table.Writers.Get("zone").getFence(), "replicas of 0.4 fence no running writer without a lease")
 }
 
 func TestFullTableOfAdoptionsDropsNoEntry(t *testing.T) {

@@ -35,7 +35,7 @@ func (r *Registry) closeWriter(command wire.Command, done replyFunc) {
 func (t *Table) applyWithdrawal(change *OpenChange) {
 	if epoch := t.findRecentOpen(change.OpenID); epoch == 0 {
 		t.addRecentOpen(RecentOpen{OpenID: change.OpenID, Epoch: withdrawnEpoch})
-	} else if !t.Writers[change.Name].WasOpen {
+	} else if !t.Writers.Get(change.Name).WasOpen {
 		t.applyEpochEnd(Identity{Name: change.Name, Epoch: epoch}, endByFailedOpen)
 	}
 }

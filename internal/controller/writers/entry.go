@@ -2,8 +2,6 @@ package writers
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -99,7 +97,7 @@ func (t *Table) HasEnded(writer Identity) bool {
 	if writer.Epoch < t.recovery.FirstWriterEpoch {
 		return true
 	}
-	current, exists := t.Writers[writer.Name]
+	current, exists := t.Writers.Find(writer.Name)
 	if !exists {
 		// Only names that have ended are evicted.
 		return t.formatVersion >= wire.FormatVersion3 && writer.Epoch <= t.LastWriterEpoch && !t.mayLackEntry(writer.Epoch)
@@ -109,7 +107,7 @@ func (t *Table) HasEnded(writer Identity) bool {
 
 // isFullyFenced reports whether writer has ended, and no range can save its writes.
 func (t *Table) isFullyFenced(writer Identity) bool {
-	unfencedEpoch := t.Writers[writer.Name].UnfencedEpoch
+	unfencedEpoch := t.Writers.Get(writer.Name).UnfencedEpoch
 	return t.HasEnded(writer) && (unfencedEpoch == 0 || writer.Epoch < unfencedEpoch)
 }
 
@@ -131,7 +129,7 @@ const (
 
 // applyEpochEnd ends writer, unless the name has moved on. An epoch that no application has used leaves a name closed or lapsed as it was.
 func (t *Table) applyEpochEnd(writer Identity, cause EpochEnd) {
-	current := t.Writers[writer.Name]
+	current := t.Writers.Get(writer.Name)
 	if current.Epoch == 0 || current.Epoch != writer.Epoch {
 		return
 	}
@@ -163,7 +161,7 @@ func (t *Table) applyEpochEnd(writer Identity, cause EpochEnd) {
 
 // applyConfirmedOpen makes writer its name's last application, unless its epoch has ended.
 func (t *Table) applyConfirmedOpen(writer Identity) {
-	if current := t.Writers[writer.Name]; current.Epoch == writer.Epoch && current.IsUnconfirmed {
+	if current := t.Writers.Get(writer.Name); current.Epoch == writer.Epoch && current.IsUnconfirmed {
 		current.IsUnconfirmed = false
 		t.setWriter(writer.Name, current)
 	}
@@ -171,7 +169,7 @@ func (t *Table) applyConfirmedOpen(writer Identity) {
 
 // applyConfirmedFence records that a quorum of every range refuses the epochs below that of fence.
 func (t *Table) applyConfirmedFence(fence Identity) {
-	current := t.Writers[fence.Name]
+	current := t.Writers.Get(fence.Name)
 	if current.UnfencedEpoch == 0 {
 		return
 	}
@@ -194,8 +192,8 @@ func (e Entry) describeStatus(name string) wire.WriterStatus {
 }
 
 func (t *Table) listWriters() (writers []wire.WriterStatus) {
-	for _, name := range slices.Sorted(maps.Keys(t.Writers)) {
-		writers = append(writers, t.Writers[name].describeStatus(name))
+	for name, current := range t.Writers.All() {
+		writers = append(writers, current.describeStatus(name))
 	}
 	return writers
 }

@@ -41,7 +41,7 @@ func (t *Table) GetPinnedPercent() int {
 
 // reserveWriterEntry counts a new name against MaxTableBytes, and reports whether the table can hold its entry.
 func (t *Table) reserveWriterEntry(name string, added Entry) bool {
-	if _, exists := t.Writers[name]; exists {
+	if _, exists := t.Writers.Find(name); exists {
 		return true
 	}
 	entryBytes := GetEntryBytes(name)
@@ -91,7 +91,7 @@ func (e Entry) isEvictable() bool { return e.State != wire.WriterAlive && e.Unfe
 // evictOlderHalf removes half of the entries that isCandidate accepts, and reports whether there was one.
 func (t *Table) evictOlderHalf(isCandidate func(Entry) bool) bool {
 	var candidates []Identity
-	for name, current := range t.Writers {
+	for name, current := range t.Writers.All() {
 		if isCandidate(current) {
 			candidates = append(candidates, Identity{Name: name, Epoch: current.Epoch})
 		}
@@ -105,7 +105,7 @@ func (t *Table) evictOlderHalf(isCandidate func(Entry) bool) bool {
 
 // isForgettable reports whether fence, from a node's table, is that of a name that has ended and was evicted.
 func (t *Table) isForgettable(fence record.Writer) bool {
-	_, exists := t.Writers[fence.Name]
+	_, exists := t.Writers.Find(fence.Name)
 	return !exists && fence.Epoch > t.LastUntrackedEpoch && t.HasEnded(Identity(fence))
 }
 
@@ -116,13 +116,14 @@ func (r *Registry) mayHaveOpened(name string) bool {
 	return fence != 0 || r.Host.HasForgottenWriters()
 }
 
-// listOpenWriters returns the open and retired names, in any order.
-func (t *Table) listOpenWriters() (open []record.Writer) {
-	for name, current := range t.Writers {
-		if current.State == wire.WriterAlive {
-			open = append(open, record.Writer{Name: name, Epoch: current.Epoch})
+// listOpenWriters returns the open and retired names whose epochs are from firstEpoch to lastEpoch, in that order.
+func (t *Table) listOpenWriters(firstEpoch, lastEpoch uint64) (open []record.Writer) {
+	t.getWriterIndex().open.Ascend(record.Writer{Epoch: firstEpoch}, func(next record.Writer) bool {
+		if next.Epoch <= lastEpoch {
+			open = append(open, next)
 		}
-	}
+		return next.Epoch <= lastEpoch
+	})
 	return open
 }
 
@@ -132,7 +133,7 @@ func (t *fenceTracker) forgetEndedNames() {
 	if applied.formatVersion < wire.FormatVersion3 || applied.LastWriterEpoch < t.nextForgettingEpoch {
 		return
 	}
-	if r.checkNodeFences() && r.Host.ForgetWriters(applied.isForgettable, applied.listOpenWriters) {
+	if r.checkNodeFences() && r.Host.ForgetWriters(applied.LastWriterEpoch, applied.isForgettable, applied.listOpenWriters) {
 		t.nextForgettingEpoch = applied.LastWriterEpoch + epochsPerForgetting
 	}
 }
@@ -145,7 +146,7 @@ func (t *Table) ListWarnings() []string {
 func (t *Table) listNameWarnings() []string {
 	if percent := t.GetPinnedPercent(); percent >= writerWarningPercent {
 		return []string{fmt.Sprintf("%d open or retired writer names fill %d%% of the controller's table, which refuses new names when full: "+
-			"close those of crashed processes with ringkv writer close", len(t.Writers)-t.getWriterIndex().evictable.Len(), percent)}
+			"close those of crashed processes with ringkv writer close", t.Writers.Len()-t.getWriterIndex().evictable.Len(), percent)}
 	}
 	return nil
 }

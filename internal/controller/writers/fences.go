@@ -45,7 +45,7 @@ type pendingFence struct {
 func (t *Table) FenceNames(host Host, names []string) {
 	var fences []record.Writer
 	for _, name := range names {
-		if epoch := t.Writers[name].getFence(); epoch != 0 {
+		if epoch := t.Writers.Get(name).getFence(); epoch != 0 {
 			fences = append(fences, record.Writer{Name: name, Epoch: epoch})
 		}
 	}
@@ -62,7 +62,7 @@ func (t *fenceTracker) findFence(name string) *pendingFence {
 
 // appendFence queues the fence of name, or calls waiters if that is confirmed.
 func (t *fenceTracker) appendFence(name string, waiters []func()) {
-	current := t.registry.Table.Writers[name]
+	current := t.registry.Table.Writers.Get(name)
 	if current.UnfencedEpoch == 0 {
 		for _, waiter := range waiters {
 			waiter()
@@ -79,7 +79,7 @@ func (t *fenceTracker) appendFence(name string, waiters []func()) {
 func (t *fenceTracker) updateFence(name string) {
 	var waiters []func()
 	if pending := t.findFence(name); pending != nil {
-		if current := t.registry.Table.Writers[name]; current.UnfencedEpoch != 0 && current.getFence() == pending.fence.Epoch {
+		if current := t.registry.Table.Writers.Get(name); current.UnfencedEpoch != 0 && current.getFence() == pending.fence.Epoch {
 			return
 		}
 		waiters = pending.waiters

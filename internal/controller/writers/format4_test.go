@@ -14,7 +14,7 @@ import (
 
 // drawFormat4Change returns a change of name that a leader of either release can propose during an upgrade.
 func drawFormat4Change(random *rand.Rand, table *Table, name string) *Change {
-	epoch := table.Writers[name].Epoch
+	epoch := table.Writers.Get(name).Epoch
 	target := Identity{Name: name, Epoch: epoch - min(epoch, random.Uint64N(4)/3)}
 	switch random.IntN(8) {
 	case 0, 1:
@@ -24,7 +24,7 @@ func drawFormat4Change(random *rand.Rand, table *Table, name string) *Change {
 	case 3:
 		return &Change{ConfirmedFences: []Identity{{Name: name, Epoch: epoch + random.Uint64N(3)}}}
 	case 4:
-		return &Change{Adoption: &AdoptionChange{Adopter: Identity{Name: "a", Epoch: table.Writers["a"].Epoch}, Target: target}}
+		return &Change{Adoption: &AdoptionChange{Adopter: Identity{Name: "a", Epoch: table.Writers.Get("a").Epoch}, Target: target}}
 	}
 	open := &OpenChange{Name: name, OpenID: table.LastWriterEpoch + 1 + random.Uint64N(8)/7, LeaseMilliseconds: random.Int64N(2), IsRetirement: random.IntN(50) == 0}
 	open.Guard = &wire.OpenGuard{SeenEpoch: epoch, IsTool: random.IntN(4) == 0, RetryID: random.Uint64N(3), CanConfirm: true}

@@ -2,11 +2,10 @@ package writers
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 
 	"github.com/tidwall/btree"
 
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -17,6 +16,8 @@ type writerIndex struct {
 	evictable      *btree.BTreeG[evictionKey]
 	evictableBytes int
 	retiredNames   btree.Set[string]
+	// open has the epochs of the open and retired names.
+	open *btree.BTreeG[record.Writer]
 }
 
 type evictionKey struct {
@@ -36,6 +37,9 @@ func (x *writerIndex) addEntry(name string, added Entry) {
 	if added.IsRetired {
 		x.retiredNames.Insert(name)
 	}
+	if added.State == wire.WriterAlive {
+		x.open.Set(record.Writer{Name: name, Epoch: added.Epoch})
+	}
 	if added.isEvictable() {
 		x.evictable.Set(evictionKey{added.isKeptLonger(), added.Epoch, name})
 		x.evictableBytes += GetEntryBytes(name)
@@ -46,6 +50,7 @@ func (x *writerIndex) removeEntry(name string, removed Entry) {
 	if removed.IsRetired {
 		x.retiredNames.Delete(name)
 	}
+	x.open.Delete(record.Writer{Name: name, Epoch: removed.Epoch})
 	if removed.isEvictable() {
 		x.evictable.Delete(evictionKey{removed.isKeptLonger(), removed.Epoch, name})
 		x.evictableBytes -= GetEntryBytes(name)
@@ -58,13 +63,12 @@ func (t *Table) getWriterIndex() *writerIndex {
 	if t.writerIndex != nil {
 		return t.writerIndex
 	}
-	t.writerIndex = &writerIndex{evictable: btree.NewBTreeGOptions(evictionKey.isBefore, btree.Options{NoLocks: true})}
-	for _, name := range slices.Sorted(maps.Keys(t.Writers)) {
-		current := t.Writers[name]
+	t.writerIndex = &writerIndex{evictable: btree.NewBTreeGOptions(evictionKey.isBefore, btree.Options{NoLocks: true}), open: record.NewWritersByEpoch()}
+	for name, current := range t.Writers.All() {
 		if current.ChangeNumber == 0 {
 			t.WriterChangeCount++
 			current.ChangeNumber = t.WriterChangeCount
-			t.Writers[name] = current
+			t.Writers.Set(name, current)
 		}
 		t.writerIndex.changes.PutEvent(0, current.ChangeNumber, current.Describe(name))
 		t.writerIndex.addEntry(name, current)
@@ -77,9 +81,9 @@ func (t *Table) BuildIndex() { t.getWriterIndex() }
 
 // resetChangeNumbers discards the numbers that a replica has assigned under an earlier format version, since they differ between replicas.
 func (t *Table) resetChangeNumbers() {
-	for name, current := range t.Writers {
+	for name, current := range t.Writers.All() {
 		current.ChangeNumber = 0
-		t.Writers[name] = current
+		t.Writers.Set(name, current)
 	}
 	t.WriterChangeCount, t.writerIndex = 0, nil
 }
@@ -87,7 +91,7 @@ func (t *Table) resetChangeNumbers() {
 // setWriter stores the entry of name. A new name needs reserveWriterEntry first.
 func (t *Table) setWriter(name string, next Entry) {
 	index := t.getWriterIndex()
-	previous := t.Writers[name]
+	previous := t.Writers.Get(name)
 	if next.ChangeNumber = previous.ChangeNumber; next.Describe(name) != previous.Describe(name) {
 		t.WriterChangeCount++
 		next.ChangeNumber = t.WriterChangeCount
@@ -95,14 +99,14 @@ func (t *Table) setWriter(name string, next Entry) {
 	}
 	index.removeEntry(name, previous)
 	index.addEntry(name, next)
-	t.Writers[name] = next
+	t.Writers.Set(name, next)
 }
 
 func (t *Table) evictWriter(name string) {
 	index := t.getWriterIndex()
-	index.changes.RemoveEvent(t.Writers[name].ChangeNumber)
-	index.removeEntry(name, t.Writers[name])
-	delete(t.Writers, name)
+	index.changes.RemoveEvent(t.Writers.Get(name).ChangeNumber)
+	index.removeEntry(name, t.Writers.Get(name))
+	t.Writers.Delete(name)
 	t.WriterBytes -= GetEntryBytes(name)
 }
 

@@ -51,7 +51,7 @@ func (t *leaseTable) handleChange(name string) {
 func (t *leaseTable) restartLease(name string, margin time.Duration) {
 	if lease := t.registry.Table.getLease(name); lease > 0 {
 		t.leased.ExtendDeadline(name, t.getLeaseTime()+lease+margin)
-	} else if t.registry.Table.Writers[name].IsRenewed {
+	} else if t.registry.Table.Writers.Get(name).IsRenewed {
 		t.unleased.ExtendDeadline(name, t.getLeaseTime()+MaxWriterSilence)
 	}
 	t.scheduleCheck()
@@ -60,7 +60,7 @@ func (t *leaseTable) restartLease(name string, margin time.Duration) {
 // renewLease runs wire.ActionRenewLease. Only a confirmation needs a commit: a deposed leader knows less, and so reports an end only if there was one.
 func (r *Registry) renewLease(command wire.Command, done replyFunc) {
 	writer := Identity(command.Writer)
-	switch current := r.Table.Writers[writer.Name]; {
+	switch current := r.Table.Writers.Get(writer.Name); {
 	case r.Table.HasEnded(writer):
 		done(wire.NewFailure(wire.StatusFenced, "epoch %d of writer name %q has ended", writer.Epoch, writer.Name))
 	case current.Epoch != writer.Epoch:
@@ -116,7 +116,7 @@ func (t *leaseTable) listLapsedWriters(at time.Duration) (lapsed []Identity) {
 		names = append(names, t.unleased.ListDueNames(at, maxWritersPerEntry-len(names))...)
 	}
 	for _, name := range names {
-		lapsed = append(lapsed, Identity{Name: name, Epoch: applied.Writers[name].Epoch})
+		lapsed = append(lapsed, Identity{Name: name, Epoch: applied.Writers.Get(name).Epoch})
 	}
 	return lapsed
 }

@@ -53,7 +53,7 @@ func (r *Registry) openWriter(command wire.Command, done replyFunc) {
 	if applied.formatVersion >= wire.FormatVersion3 {
 		change.Guard = command.Guard
 		change.NodeFence, _ = r.Host.GetWriterFence(command.Name)
-		if _, exists := applied.Writers[command.Name]; !exists && command.ExpectedEpoch != nil && !r.checkNodeFences() {
+		if _, exists := applied.Writers.Find(command.Name); !exists && command.ExpectedEpoch != nil && !r.checkNodeFences() {
 			done(wire.NewFailure(wire.StatusUnavailable, "the controller leader has yet to pull the writer epochs of its neighbors"))
 			return
 		}
@@ -83,7 +83,7 @@ func (t *Table) addRecentOpen(open RecentOpen) {
 
 // findResumableEpoch returns the epoch after which nobody but a tool has opened or adopted the name of change, or zero.
 func (t *Table) findResumableEpoch(change *OpenChange) uint64 {
-	switch current, exists := t.Writers[change.Name]; {
+	switch current, exists := t.Writers.Find(change.Name); {
 	case exists && current.State != wire.WriterAdopted:
 		return cmp.Or(current.ResumableEpoch, current.Epoch)
 	case exists || change.NodeFence == 0 || t.mayLackEntry(change.NodeFence):
@@ -97,7 +97,7 @@ func (t *Table) findResumableEpoch(change *OpenChange) uint64 {
 // isUnchanged reports whether the name of change meets its ExpectedEpoch.
 func (t *Table) isUnchanged(change *OpenChange) bool {
 	expected := *change.ExpectedEpoch
-	current, exists := t.Writers[change.Name]
+	current, exists := t.Writers.Find(change.Name)
 	switch {
 	case t.recovery.RefusesEpoch(expected):
 		return false
@@ -116,7 +116,7 @@ func (t *Table) isUnchanged(change *OpenChange) bool {
 
 // checkWriterOpen returns the reply to an open that gets no new epoch: a duplicate, or one whose condition or guard fails.
 func (t *Table) checkWriterOpen(change *OpenChange) (reply wire.CommandReply, isDecided bool) {
-	current, guard, issuedEpoch := t.Writers[change.Name], change.Guard, t.findRecentOpen(change.OpenID)
+	current, guard, issuedEpoch := t.Writers.Get(change.Name), change.Guard, t.findRecentOpen(change.OpenID)
 	switch {
 	case issuedEpoch != 0 && issuedEpoch == current.Epoch && current.State != wire.WriterAdopted && (guard == nil || current.isOpen()):
 		return t.describeOpen(change.Name), true
@@ -134,7 +134,7 @@ func (t *Table) checkWriterOpen(change *OpenChange) (reply wire.CommandReply, is
 // areAllEpochsStopped reports whether each epoch of the name of change has stopped by itself, or is fenced in every range.
 func (t *Table) areAllEpochsStopped(change *OpenChange) bool {
 	// A recovery by release 0.4 may have lost later epochs of a name, and format version 2 evicted open names.
-	if current, exists := t.Writers[change.Name]; exists {
+	if current, exists := t.Writers.Find(change.Name); exists {
 		return current.State != wire.WriterAlive && (current.AreEndedStopped || current.UnfencedEpoch == 0) && !t.mayLackEntry(current.Epoch)
 	}
 	return change.NodeFence == 0 || change.NodeFence > t.LastUntrackedEpoch && !t.mayLackEntry(change.NodeFence)
@@ -152,7 +152,7 @@ func (t *Table) applyWriterOpen(change *OpenChange) wire.CommandReply {
 	if reply, isDecided := t.checkWriterOpen(change); isDecided {
 		return reply
 	}
-	current := t.Writers[change.Name]
+	current := t.Writers.Get(change.Name)
 	if current.IsRetired && !change.IsRetirement {
 		return wire.NewFailure(wire.StatusFenced, "writer name %q is retired", change.Name)
 	}
@@ -193,6 +193,6 @@ func (t *Table) applyWriterOpen(change *OpenChange) wire.CommandReply {
 
 // describeOpen returns the reply to the open that got the last epoch of name.
 func (t *Table) describeOpen(name string) wire.CommandReply {
-	current := t.Writers[name]
+	current := t.Writers.Get(name)
 	return wire.CommandReply{IsDone: true, Epoch: current.Epoch, NeedsConfirmation: current.IsRenewed, Adoptions: t.listAdoptions(name)}
 }

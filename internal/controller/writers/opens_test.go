@@ -22,7 +22,7 @@ func TestDuplicateOpenNeverAdvancesTheName(t *testing.T) {
 
 	for _, refused := range []*OpenChange{first, {Name: "zone", OpenID: 3, ExpectedEpoch: &firstEpoch}} {
 		require.Equal(t, wire.StatusFenced, applied.applyWriterOpen(refused).Status)
-		require.Equal(t, reply.Epoch, applied.Writers["zone"].Epoch)
+		require.Equal(t, reply.Epoch, applied.Writers.Get("zone").Epoch)
 	}
 }
 
@@ -43,7 +43,7 @@ func TestRandomOpensLeaveTheStateOfTheLastConfirmedWriter(t *testing.T) {
 		var lastConfirmedEpoch uint64
 		isAbandoned := false
 		for range 20 {
-			current := table.Writers["zone"]
+			current := table.Writers.Get("zone")
 			writer := Identity{Name: "zone", Epoch: current.Epoch - random.Uint64N(min(max(current.Epoch, 1), 3))}
 			isOpen := writer.Epoch == current.Epoch && current.isOpen()
 			switch action := random.IntN(5); {
@@ -62,7 +62,7 @@ func TestRandomOpensLeaveTheStateOfTheLastConfirmedWriter(t *testing.T) {
 				table.applyEpochEnd(writer, endByStop)
 				isAbandoned = isAbandoned && !isOpen
 			}
-			if state := table.Writers["zone"].State; state != wire.WriterAlive {
+			if state := table.Writers.Get("zone").State; state != wire.WriterAlive {
 				require.Equal(t, isAbandoned, state == wire.WriterLeaseLapsed, "seed %d", seed)
 			}
 		}
@@ -74,5 +74,5 @@ func TestAdoptionConfirmsItsAdopter(t *testing.T) {
 	adopter := Identity{Name: "adopter", Epoch: table.applyWriterOpen(&OpenChange{Name: "adopter", LeaseMilliseconds: 1, Guard: &wire.OpenGuard{CanConfirm: true}}).Epoch}
 	require.Equal(t, wire.StatusOK, table.applyAdoption(&AdoptionChange{Adopter: adopter, Target: table.startWriter("zone")}).Status)
 	table.applyEpochEnd(adopter, endByLapse)
-	require.Equal(t, wire.WriterLeaseLapsed, table.Writers["adopter"].State)
+	require.Equal(t, wire.WriterLeaseLapsed, table.Writers.Get("adopter").State)
 }

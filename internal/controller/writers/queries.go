@@ -45,7 +45,7 @@ func (w *writerWatches) IsChangeLogFollowed() bool { return !w.registry.isStoppe
 func (w *writerWatches) handleChange(names []string) {
 	r := w.registry
 	for _, name := range names {
-		if event := r.Table.Writers[name].Describe(name); event.State == wire.WriterAlive || !event.IsAlive {
+		if event := r.Table.Writers.Get(name).Describe(name); event.State == wire.WriterAlive || !event.IsAlive {
 			w.HandleChange()
 			return
 		}
@@ -67,7 +67,7 @@ func (r *Registry) watchWriters(command wire.Command, done replyFunc) {
 		return
 	}
 	r.Leader.ProposeChange(Change{}, func(reply wire.CommandReply) {
-		if current, exists := r.Table.Writers[command.Name]; exists && reply.Status == wire.StatusOK {
+		if current, exists := r.Table.Writers.Find(command.Name); exists && reply.Status == wire.StatusOK {
 			reply.Events = []wire.WriterEvent{current.Describe(command.Name)}
 		}
 		reply.Adoptions = r.Table.listAdoptions(command.Name)
@@ -80,7 +80,7 @@ func (r *Registry) listWriters(command *wire.Command, reply *wire.CommandReply) 
 	applied := r.Table
 	log, end := r.watches.GetChangeLog()
 	addWriter := func(name string) {
-		if current, exists := applied.Writers[name]; exists {
+		if current, exists := applied.Writers.Find(name); exists {
 			reply.Writers = append(reply.Writers, current.describeStatus(name))
 		}
 	}
@@ -96,7 +96,7 @@ func (r *Registry) listWriters(command *wire.Command, reply *wire.CommandReply) 
 			reply.Cursor = end
 		}
 	case applied.WriterBytes > maxFormat4WriterBytes:
-		*reply = wire.NewFailure(wire.StatusInvalid, "a list of %d writer names needs the ringkv command of release 0.5", len(applied.Writers))
+		*reply = wire.NewFailure(wire.StatusInvalid, "a list of %d writer names needs the ringkv command of release 0.5", applied.Writers.Len())
 	default:
 		reply.Writers = applied.listWriters()
 	}

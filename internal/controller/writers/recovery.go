@@ -1,8 +1,6 @@
 package writers
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -18,12 +16,11 @@ const RecoveredLeaseDelay = 5 * time.Minute
 func (t *Table) EndEarlierWriters() {
 	recovery := t.recovery
 	t.LastWriterEpoch = recovery.FirstWriterEpoch - 1
-	for _, name := range slices.Sorted(maps.Keys(t.Writers)) {
-		before := t.Writers[name]
+	for name, before := range t.Writers.All() {
 		if before.isOpen() {
 			t.applyEpochEnd(Identity{Name: name, Epoch: before.Epoch}, endByLapse)
 		}
-		ended := t.Writers[name]
+		ended := t.Writers.Get(name)
 		switch {
 		case before.IsRetired || before.State == wire.WriterAdopted:
 		case !recovery.IsWriterTableExact():
@@ -39,7 +36,7 @@ func (t *Table) EndEarlierWriters() {
 
 // getLease returns the time after which name lapses without a renewal, or zero.
 func (t *Table) getLease(name string) time.Duration {
-	current := t.Writers[name]
+	current := t.Writers.Get(name)
 	if current.isOpen() || current.RecoveredLeaseMilliseconds == 0 || t.recovery.IsHeld {
 		return time.Duration(current.LeaseMilliseconds) * time.Millisecond
 	}

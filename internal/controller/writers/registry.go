@@ -14,8 +14,9 @@ import (
 type Host interface {
 	// FenceWriters makes the nodes refuse the epochs below those of fences.
 	FenceWriters(fences []record.Writer)
-	// ForgetWriters reports whether the nodes are short of space, and then lets them drop fences that isForgettable accepts. listOpen returns the open epochs.
-	ForgetWriters(isForgettable func(fence record.Writer) bool, listOpen func() []record.Writer) bool
+	// ForgetWriters takes one step of a pass that lets the nodes, if they are short of space, drop fences that isForgettable accepts.
+	// It reports whether that has ended the pass. listOpen returns the open epochs within its bounds.
+	ForgetWriters(maxEpoch uint64, isForgettable func(fence record.Writer) bool, listOpen func(firstEpoch, lastEpoch uint64) []record.Writer) bool
 	// GetWriterFence returns the lowest epoch of name that this node accepts, or zero if it has no entry. The node knows every fence
 	// that a quorum of every range had stored before the loop time completeAt.
 	GetWriterFence(name string) (epoch uint64, completeAt time.Duration)

@@ -2,7 +2,6 @@ package writers
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
@@ -40,7 +39,7 @@ type StandbyChange struct {
 
 // DescribeStandby returns the answer to wire.ActionGetStandby.
 func (t *Table) DescribeStandby() *wire.StandbyState {
-	follower, exists := t.Writers[record.StandbyWriterName]
+	follower, exists := t.Writers.Find(record.StandbyWriterName)
 	return &wire.StandbyState{Progress: t.Standby.Progress, HasFollower: exists && follower.isOpen(), IsPromoted: t.isPromoted()}
 }
 
@@ -65,7 +64,7 @@ func (r *Registry) runStandbyCommand(command wire.Command, done replyFunc) {
 		case r.Table.isPromoted() && r.Table.standby.IsFollowing:
 			reply = wire.NewFailure(wire.StatusUnavailable, "waiting for the ring that ends the standby")
 		default:
-			reply.Standby, reply.Epoch = r.Table.DescribeStandby(), r.Table.Writers[record.StandbyWriterName].Epoch
+			reply.Standby, reply.Epoch = r.Table.DescribeStandby(), r.Table.Writers.Get(record.StandbyWriterName).Epoch
 		}
 		done(reply)
 	})
@@ -85,7 +84,7 @@ func (t *Table) checkStandbyOpen(change *OpenChange) *wire.CommandReply {
 }
 
 func (t *Table) applyStandbyChange(change *StandbyChange) wire.CommandReply {
-	follower, update := t.Writers[record.StandbyWriterName], change.Update
+	follower, update := t.Writers.Get(record.StandbyWriterName), change.Update
 	switch {
 	case update == nil && t.isPromoted():
 	case change.Epoch == 0 || change.Epoch != follower.Epoch || !follower.isOpen():
@@ -114,7 +113,7 @@ func (t *Table) applyStandbyUpdate(epoch uint64, update *wire.StandbyUpdate) {
 		if index >= len(update.OwnerNames) {
 			added = Entry{Epoch: added.Epoch, IsRetired: true}
 		}
-		current, exists := t.Writers[name]
+		current, exists := t.Writers.Find(name)
 		if (!exists || added.IsRetired && !current.IsRetired) && name != record.StandbyWriterName && t.reserveWriterEntry(name, added) {
 			t.LastWriterEpoch = added.Epoch
 			t.setWriter(name, added)
@@ -129,8 +128,8 @@ func (t *Table) applyPromotion(followerEpoch uint64) {
 	// The rest of the group covers the epochs that the primary has issued after the cut.
 	standby.Decided.EpochOffset = placement.GetNextGroupVersion(standby.Progress.SourceEpoch, 1)
 	t.LastWriterEpoch += standby.Decided.EpochOffset
-	for _, name := range slices.Sorted(maps.Keys(t.Writers)) {
-		if current := t.Writers[name]; name != record.StandbyWriterName {
+	for name, current := range t.Writers.All() {
+		if current := current; name != record.StandbyWriterName {
 			t.LastWriterEpoch++
 			current.Epoch = t.LastWriterEpoch
 			t.setWriter(name, current)

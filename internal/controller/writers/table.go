@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -19,8 +18,8 @@ type Table struct {
 	// LastUntrackedEpoch is the last one issued before FormatVersion was set. Until then Writers also evicted open names.
 	LastUntrackedEpoch uint64 `json:"LastUntrackedEpoch,omitempty"`
 	// Writers is for listing, retirement and conditional opens. New epochs do not depend on it.
-	Writers     map[string]Entry `json:"Writers"`
-	WriterBytes int              `json:"WriterBytes"`
+	Writers     Entries `json:"Writers"`
+	WriterBytes int     `json:"WriterBytes"`
 	// WriterChangeCount is the last Entry.ChangeNumber. writerIndex is nil before getWriterIndex.
 	WriterChangeCount uint64 `json:"WriterChangeCount,omitempty"`
 	writerIndex       *writerIndex
@@ -78,7 +77,7 @@ func (c *Change) ListNames() (names []string) {
 }
 
 // NewTable returns an empty Table.
-func NewTable() Table { return Table{Writers: map[string]Entry{}} }
+func NewTable() Table { return Table{Writers: newEntries()} }
 
 // Configure sets the format in effect and the ring's last recovery, on which the rules depend.
 func (t *Table) Configure(formatVersion uint8, recovery ring.Recovery) {
@@ -91,7 +90,7 @@ func (t *Table) ConfigureStandby(standby ring.Standby) { t.standby = standby }
 // Clone returns a copy that later changes do not alter. No change modifies the elements of a slice.
 func (t *Table) Clone() Table {
 	copied := *t
-	copied.Writers, copied.writerIndex = maps.Clone(t.Writers), nil
+	copied.Writers, copied.writerIndex = t.Writers.clone(), nil
 	return copied
 }
 
@@ -133,9 +132,9 @@ func (t *Table) ApplyChange(change *Change) wire.CommandReply {
 func (t *Table) RaiseFormatVersion(previous, version uint8) {
 	if previous < wire.FormatVersion3 {
 		t.LastUntrackedEpoch = t.LastWriterEpoch
-		for name, current := range t.Writers {
+		for name, current := range t.Writers.All() {
 			current.UnfencedEpoch = 0
-			t.Writers[name] = current
+			t.Writers.Set(name, current)
 		}
 	}
 	if previous < wire.FormatVersion5 {
@@ -152,9 +151,9 @@ type namedEntry struct {
 
 // EncodeEntries writes Writers as a gob, which is a third of the size of its JSON.
 func (t *Table) EncodeEntries(output io.Writer) error {
-	entries := make([]namedEntry, 0, len(t.Writers))
-	for _, name := range slices.Sorted(maps.Keys(t.Writers)) {
-		entries = append(entries, namedEntry{name, t.Writers[name]})
+	entries := make([]namedEntry, 0, t.Writers.Len())
+	for name, current := range t.Writers.All() {
+		entries = append(entries, namedEntry{name, current})
 	}
 	return gob.NewEncoder(output).Encode(entries)
 }
@@ -165,9 +164,9 @@ func (t *Table) DecodeEntries(input io.Reader) error {
 	if err := gob.NewDecoder(input).Decode(&entries); err != nil {
 		return fmt.Errorf("decode the writer table: %w", err)
 	}
-	t.Writers = make(map[string]Entry, len(entries))
+	t.Writers = newEntries()
 	for _, named := range entries {
-		t.Writers[named.Name] = named.Entry
+		t.Writers.Set(named.Name, named.Entry)
 	}
 	return nil
 }

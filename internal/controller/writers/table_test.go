@@ -3,6 +3,7 @@ package writers
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"regexp"
 	"testing"
 
@@ -26,7 +27,7 @@ func newTestTable() *testTable {
 }
 
 func (t *testTable) openName(name string, expectedEpoch *uint64, guard wire.OpenGuard) wire.CommandReply {
-	guard.SeenEpoch = t.Writers[name].Epoch
+	guard.SeenEpoch = t.Writers.Get(name).Epoch
 	reply := t.applyWriterOpen(&OpenChange{Name: name, ExpectedEpoch: expectedEpoch, Guard: &guard, NodeFence: t.nodeFences[name]})
 	if reply.Status == wire.StatusOK {
 		t.nodeFences[name] = reply.Epoch
@@ -39,7 +40,7 @@ func (t *testTable) startWriter(name string) Identity {
 }
 
 func (t *testTable) confirmFence(name string) {
-	t.nodeFences[name] = t.Writers[name].getFence()
+	t.nodeFences[name] = t.Writers.Get(name).getFence()
 	t.applyConfirmedFence(Identity{Name: name, Epoch: t.nodeFences[name]})
 }
 
@@ -79,8 +80,8 @@ func checkFullTable(t *testing.T, table *testTable) {
 	table.confirmFence("lapsed")
 	table.closeWriter(table.startWriter("closed"))
 	table.cycleOtherNames()
-	require.NotContains(t, table.Writers, "closed")
-	require.Contains(t, table.Writers, "lapsed")
+	require.NotContains(t, maps.Collect(table.Writers.All()), "closed")
+	require.Contains(t, maps.Collect(table.Writers.All()), "lapsed")
 	require.Empty(t, table.ListWarnings())
 
 	status := wire.StatusOK
@@ -90,9 +91,9 @@ func checkFullTable(t *testing.T, table *testTable) {
 	require.Equal(t, wire.StatusNoSpace, status)
 	require.Regexp(t, `fill 100% .* ringkv writer close`, table.ListWarnings())
 	require.LessOrEqual(t, countJSONBytes(table.Writers), table.getMaxWriterBytes())
-	require.Equal(t, len(table.Writers), table.getWriterIndex().changes.GetNameCount())
+	require.Equal(t, table.Writers.Len(), table.getWriterIndex().changes.GetNameCount())
 	for _, name := range []string{"open", "unconfirmed", "retired"} {
-		require.Contains(t, table.Writers, name)
+		require.Contains(t, maps.Collect(table.Writers.All()), name)
 	}
 	require.NotZero(t, table.startWriter("open").Epoch)
 }
@@ -106,8 +107,8 @@ func TestEvictedNameIsUnchangedOnlyAtItsLastEpoch(t *testing.T) {
 	require.Equal(t, wire.StatusOK, table.applyAdoption(&AdoptionChange{Adopter: rescuer, Target: adopted}).Status)
 	table.confirmFence(adopted.Name)
 	table.cycleOtherNames()
-	require.NotContains(t, table.Writers, "zone")
-	require.NotContains(t, table.Writers, "adopted")
+	require.NotContains(t, maps.Collect(table.Writers.All()), "zone")
+	require.NotContains(t, maps.Collect(table.Writers.All()), "adopted")
 
 	for _, refused := range []Identity{{Name: "zone"}, superseded, adopted} {
 		require.Equal(t, wire.StatusFenced, table.openName(refused.Name, &refused.Epoch, wire.OpenGuard{}).Status, "%v", refused)
@@ -145,7 +146,7 @@ func TestEpochThatNoApplicationUsedKeepsTheStateOfItsName(t *testing.T) {
 		for _, cause := range []EpochEnd{endByClose, endByLapse, endByFailedOpen} {
 			table := newTestTable()
 			openZone := func(lease int64, isTool bool) Identity {
-				guard := &wire.OpenGuard{SeenEpoch: table.Writers["zone"].Epoch, IsTool: isTool}
+				guard := &wire.OpenGuard{SeenEpoch: table.Writers.Get("zone").Epoch, IsTool: isTool}
 				return Identity{Name: "zone", Epoch: table.applyWriterOpen(&OpenChange{Name: "zone", LeaseMilliseconds: lease, Guard: guard}).Epoch}
 			}
 			zone := openZone(test.lease, false)
@@ -155,10 +156,10 @@ func TestEpochThatNoApplicationUsedKeepsTheStateOfItsName(t *testing.T) {
 			openZone(1, true) // This tool crashes.
 			for range 2 {
 				table.applyEpochEnd(openZone(1, cause != endByFailedOpen), cause)
-				require.Equal(t, test.expected, table.Writers["zone"].State, "%s, cause %d", name, cause)
+				require.Equal(t, test.expected, table.Writers.Get("zone").State, "%s, cause %d", name, cause)
 			}
 			table.applyEpochEnd(openZone(1, false), endByClose)
-			require.Equal(t, wire.WriterClosed, table.Writers["zone"].State)
+			require.Equal(t, wire.WriterClosed, table.Writers.Get("zone").State)
 		}
 	}
 }
@@ -166,7 +167,7 @@ func TestEpochThatNoApplicationUsedKeepsTheStateOfItsName(t *testing.T) {
 func TestOnlyEvictedNamesAreForgottenAndNeverCountAsUnchanged(t *testing.T) {
 	table := newTestTable()
 	untracked := table.startWriter("untracked")
-	delete(table.Writers, untracked.Name) // Format version 2 evicts open names.
+	table.Writers.Delete(untracked.Name) // Format version 2 evicts open names.
 	table.formatVersion = 0
 	table.RaiseFormatVersion(table.formatVersion, wire.FormatVersion)
 	closed := table.startWriter("closed")
@@ -220,7 +221,7 @@ func TestReplicasAgreeOnceTheFormatVersionIsRaised(t *testing.T) {
 		replica.RaiseFormatVersion(0, wire.FormatVersion)
 		replica.getWriterIndex()
 	}
-	require.Equal(t, early.Writers, late.Writers)
+	require.Equal(t, maps.Collect(early.Writers.All()), maps.Collect(late.Writers.All()))
 }
 
 func TestWriterTableOfFormatVersion2IsBounded(t *testing.T) {

@@ -225,8 +225,8 @@ func (r *Replica) HandleClose(connection eventloop.Connection) {
 func (r *Replica) FenceWriters(fences []record.Writer) { r.voter.FenceWriters(fences) }
 
 // ForgetWriters is [paxos.Voter.ForgetWriters].
-func (r *Replica) ForgetWriters(isForgettable func(record.Writer) bool, listOpen func() []record.Writer) bool {
-	return r.voter.ForgetWriters(isForgettable, listOpen)
+func (r *Replica) ForgetWriters(maxEpoch uint64, isForgettable func(record.Writer) bool, listOpen func(firstEpoch, lastEpoch uint64) []record.Writer) bool {
+	return r.voter.ForgetWriters(maxEpoch, isForgettable, listOpen)
 }
 
 // GetWriterFence returns the lowest epoch of name that this node accepts, or zero if it has no entry, and the start of its last barrier.

@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -28,8 +29,8 @@ func (c *testCluster) fillWriterTable() (fences []record.Writer) {
 
 // forgetWriters has node 1 forget names other than that of testWriter, and waits for its neighbors.
 func (c *testCluster) forgetWriters() {
-	c.nodes[1].replica.ForgetWriters(func(fence record.Writer) bool { return fence.Name != testWriter.Name },
-		func() []record.Writer { return []record.Writer{testWriter} })
+	c.nodes[1].replica.ForgetWriters(math.MaxUint64, func(fence record.Writer) bool { return fence.Name != testWriter.Name },
+		func(_, _ uint64) []record.Writer { return []record.Writer{testWriter} })
 	c.world.RunFor(time.Second)
 }
 

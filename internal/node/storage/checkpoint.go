@@ -78,8 +78,10 @@ type checkpointWriter struct {
 	store       *Store
 	file        *datadir.File
 	description wal.Root
-	nextKey     string
-	buffer      []byte
+	// The metadata from nextName on precedes the keys from nextKey on.
+	nextName, nextKey string
+	hasAllMetadata    bool
+	buffer            []byte
 }
 
 func (c *checkpointer) estimateBytes() int64 {
@@ -219,9 +221,6 @@ func (c *checkpointer) startIfDue() {
 	for _, epoch := range s.history.GetEpochs() {
 		writer.buffer = (&wal.Operation{Kind: wal.OperationEpoch, Number: epoch.ID, Extra: epoch.StartHead}).AppendTo(writer.buffer)
 	}
-	for _, item := range s.metadata.items {
-		writer.buffer = (&wal.Operation{Kind: wal.OperationPutMetadata, Name: item.name, Value: item.value}).AppendTo(writer.buffer)
-	}
 	s.index.ScanSlotSummaries(index.AllSlots, func(slot ring.Slot, _ SlotSummary, floor uint64) bool {
 		if floor > 0 {
 			writer.buffer = (&wal.Operation{Kind: wal.OperationFloor, Span: ring.Span{First: slot}, Number: floor}).AppendTo(writer.buffer)
@@ -229,6 +228,23 @@ func (c *checkpointer) startIfDue() {
 		return true
 	})
 	writer.writeNextFrame()
+}
+
+// encodeMetadata fills the buffer up to maxBytes, and reports whether it has reached the last name.
+func (w *checkpointWriter) encodeMetadata(maxBytes int) bool {
+	if w.hasAllMetadata {
+		return true
+	}
+	w.hasAllMetadata = true
+	w.store.metadata.values.Ascend(w.nextName, func(name string, value []byte) bool {
+		if len(w.buffer) >= maxBytes {
+			w.nextName, w.hasAllMetadata = name, false
+		} else {
+			w.buffer = (&wal.Operation{Kind: wal.OperationPutMetadata, Name: name, Value: value}).AppendTo(w.buffer)
+		}
+		return w.hasAllMetadata
+	})
+	return w.hasAllMetadata
 }
 
 // encodeKeys fills the buffer up to maxBytes, and reports whether it reached the last key.
@@ -262,7 +278,7 @@ func (w *checkpointWriter) writeNextFrame() {
 	}
 	// The margin makes a frame with a typical last key end just before a block boundary.
 	frameEnd := int(stepBytes - min(stepBytes/2, 256))
-	isLast := w.encodeKeys(min(sliceEnd, frameEnd))
+	isLast := w.encodeMetadata(min(sliceEnd, frameEnd)) && w.encodeKeys(min(sliceEnd, frameEnd))
 	if !isLast && len(w.buffer) < frameEnd && len(w.buffer) >= sliceEnd {
 		s.executor.RunAfter(0, w.writeNextFrame)
 		return

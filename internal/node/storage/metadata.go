@@ -25,11 +25,6 @@ func (i metadataItem) getMaxBytes() int64 {
 	return int64(wal.MaxScalarBytes + len(i.name) + len(i.value))
 }
 
-// items yields every item, in order of name.
-func (t *metadataTable) items(yield func(string, metadataItem) bool) {
-	t.values.Scan(func(name string, value []byte) bool { return yield(name, metadataItem{name, value}) })
-}
-
 func (t *metadataTable) putValue(name string, value []byte) {
 	if previous, isReplaced := t.values.Set(strings.Clone(name), value); isReplaced {
 		t.totalBytes -= metadataItem{name, previous}.getMaxBytes()

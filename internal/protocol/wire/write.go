@@ -109,24 +109,37 @@ func (m *WriteReply) Transcode(c *Codec) {
 type Fence struct {
 	RequestID uint64
 	Writer    record.Writer
+	// Following has up to MaxFollowingFences further writers, whose fences the node stores and checks too. It needs format version 5.
+	Following []record.Writer
 }
+
+// MaxFollowingFences limits the time for which one Fence occupies a node.
+const MaxFollowingFences = 1023
 
 // Transcode implements Message.
 func (m *Fence) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
-	c.Writer(&m.Writer)
+	if c.Writer(&m.Writer); c.HasRequiredFields(len(m.Following) > 0) {
+		if List(c, &m.Following, (*Codec).Writer); len(m.Following) > MaxFollowingFences {
+			c.Fail("%d following fences exceed the limit of %d", len(m.Following), MaxFollowingFences)
+		}
+	}
 }
 
 // FenceReply answers Fence.
 type FenceReply struct {
 	RequestID uint64
 	Status    Status
+	// FencedIndexes has the indexes in Fence.Following of the writers that are fenced.
+	FencedIndexes []uint64
 }
 
 // Transcode implements Message.
 func (m *FenceReply) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
-	Integer(c, &m.Status)
+	if Integer(c, &m.Status); c.HasRequiredFields(len(m.FencedIndexes) > 0) {
+		List(c, &m.FencedIndexes, Integer)
+	}
 }
 
 // ListOwned fences as Fence does, then lists the keys under Prefix, from StartKey

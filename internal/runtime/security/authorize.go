@@ -126,7 +126,7 @@ func (i *Identity) canSend(message wire.Message) bool {
 	case *wire.OpenWriter:
 		return i.CanUseWriter(message.Name)
 	case *wire.Fence:
-		return i.CanUseWriter(message.Writer.Name)
+		return i.CanUseWriter(message.Writer.Name) && !slices.ContainsFunc(message.Following, func(next record.Writer) bool { return !i.CanUseWriter(next.Name) })
 	case *wire.ListOwned:
 		return i.CanUseWriter(message.Writer.Name) && (message.Adopted.Name == "" || i.CanUseWriter(message.Adopted.Name)) &&
 			!slices.ContainsFunc(message.Following, func(adopted record.Writer) bool { return !i.CanUseWriter(adopted.Name) })

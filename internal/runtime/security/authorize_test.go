@@ -173,6 +173,7 @@ func TestWriterIsLimitedToItsNamesAndPrefixes(t *testing.T) {
 		{&wire.Prepare{RequestID: 9, Writer: own, Key: "player"}, deniedPrepare},
 		{&wire.Prepare{RequestID: 9, Writer: foreign, Key: "player/1"}, deniedPrepare},
 		{&wire.OpenWriter{RequestID: 9, Name: "zone"}, &wire.OpenWriterReply{RequestID: 9, Status: wire.StatusDenied}},
+		{&wire.Fence{RequestID: 9, Writer: own, Following: []record.Writer{own, foreign}}, &wire.FenceReply{RequestID: 9, Status: wire.StatusDenied}},
 		{&wire.Fence{RequestID: 9, Writer: foreign}, &wire.FenceReply{RequestID: 9, Status: wire.StatusDenied}},
 		{&wire.OpenWriter{RequestID: 9, Name: foreign.Name}, &wire.OpenWriterReply{RequestID: 9, Status: wire.StatusDenied}},
 		{&wire.ListOwned{RequestID: 9, Writer: own, Following: []record.Writer{own, foreign}}, &wire.ListOwnedReply{RequestID: 9, Status: wire.StatusDenied}},

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -123,3 +124,29 @@ type discardingHandler struct{}
 
 func (discardingHandler) HandleMessage(eventloop.Connection, wire.Message) {}
 func (discardingHandler) HandleClose(eventloop.Connection, error)          {}
+
+func TestIdleWritersOfAClientShareOneCheck(t *testing.T) {
+	runContentionSeed(t, 1, func(c contention) {
+		var idle []*writer.Writer
+		holder := c.startWriter("idle-0")
+		for index := range 20 {
+			holder.dispatcher.OpenWriter(fmt.Sprint("idle-", index+1), writer.Options{}, func(opened *writer.Writer, err error) {
+				require.NoError(t, err)
+				idle = append(idle, opened)
+			})
+		}
+		c.advanceTime(3 * time.Second)
+		fenceCount := 0
+		c.OnDeliver = func(from, _ string, message wire.Message) {
+			if from == holder.address && eventloop.IsType[*wire.Fence](message) {
+				fenceCount++
+			}
+		}
+		c.startWriter(idle[7].GetIdentity().Name)
+		c.advanceTime(2 * time.Second)
+		require.LessOrEqual(t, fenceCount, 3)
+		for index, checked := range idle {
+			require.Equal(t, index == 7, checked.IsStopped(), "writer %d", index)
+		}
+	})
+}

@@ -41,6 +41,11 @@ func (v *Voter) admitWriter(writer record.Writer) wire.Status {
 // HandleFence answers once the epoch of the request is durable.
 func (v *Voter) HandleFence(connection eventloop.Connection, request *wire.Fence) {
 	reply := &wire.FenceReply{RequestID: request.RequestID, Status: v.admitWriter(request.Writer)}
+	for index, next := range request.Following {
+		if v.admitWriter(next) == wire.StatusFenced {
+			reply.FencedIndexes = append(reply.FencedIndexes, uint64(index))
+		}
+	}
 	v.store.Sync(func() { connection.Send(reply) })
 }
 

@@ -1,12 +1,11 @@
 package paxos
 
 import (
-	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 	"strings"
 
+	"github.com/tidwall/btree"
 	"github.com/zeebo/xxh3"
 
 	"github.com/helmsgate/ringkv/internal/node/replica/peer"
@@ -24,10 +23,6 @@ import (
 const (
 	// MaxWriterTableBytes limits a node's table of writer names, past which it refuses a new one. The table fits a neighbor's send queue.
 	MaxWriterTableBytes = 16 << 20
-	// ForgettingTableBytes is the size from which ForgetWriters acts.
-	ForgettingTableBytes = MaxWriterTableBytes / 4 * 3
-	// MaxForgottenNames limits one call of ForgetWriters, which occupies the loop of every node.
-	MaxForgottenNames = 4096
 	// writerEntryBytes is what an entry counts beside its name.
 	writerEntryBytes  = 16
 	writersPerMessage = 4096
@@ -38,9 +33,12 @@ const (
 
 // writerTable is the copy in memory of the stored fences.
 type writerTable struct {
-	fences    map[string]uint64
-	floor     uint64
-	byteCount int
+	fences map[string]uint64
+	// byEpoch has the same entries.
+	byEpoch    *btree.BTreeG[record.Writer]
+	forgetting forgettingPass
+	floor      uint64
+	byteCount  int
 	// digest is equal for equal fences, which then need not be sent.
 	digest uint64
 	// search is the running call of FindAdoptedRecords, or nil.
@@ -63,11 +61,13 @@ func (t *writerTable) hasSpaceFor(name string) bool {
 func (t *writerTable) setFence(name string, fence uint64) {
 	if previous := t.fences[name]; previous != 0 {
 		t.byteCount, t.digest = t.byteCount-len(name)-writerEntryBytes, t.digest-xxh3.HashStringSeed(name, previous)
+		t.byEpoch.Delete(record.Writer{Name: name, Epoch: previous})
 	}
 	if fence == 0 {
 		delete(t.fences, name)
 		return
 	}
+	t.byEpoch.Set(record.Writer{Name: name, Epoch: fence})
 	t.fences[name], t.byteCount, t.digest = fence, t.byteCount+len(name)+writerEntryBytes, t.digest+xxh3.HashStringSeed(name, fence)
 }
 
@@ -80,31 +80,6 @@ func (t *writerTable) listFences(maxFence uint64) (fences []record.Writer) {
 	}
 	slices.SortFunc(fences, func(a, b record.Writer) int { return strings.Compare(a.Name, b.Name) })
 	return fences
-}
-
-// listOldestForgettable returns the MaxForgottenNames lowest fences that isForgettable accepts and those equal to the last, lowest first.
-func (t *writerTable) listOldestForgettable(isForgettable func(fence record.Writer) bool) (lowest []record.Writer) {
-	limit, trimCount := uint64(math.MaxUint64), 2*MaxForgottenNames
-	trimFences := func() {
-		if slices.SortFunc(lowest, compareFences); len(lowest) >= MaxForgottenNames {
-			limit = lowest[MaxForgottenNames-1].Epoch
-			lowest = slices.DeleteFunc(lowest, func(fence record.Writer) bool { return fence.Epoch > limit })
-			trimCount = 2 * len(lowest)
-		}
-	}
-	for name, epoch := range t.fences {
-		if fence := (record.Writer{Name: name, Epoch: epoch}); epoch <= limit && isForgettable(fence) {
-			if lowest = append(lowest, fence); len(lowest) == trimCount {
-				trimFences()
-			}
-		}
-	}
-	trimFences()
-	return lowest
-}
-
-func compareFences(a, b record.Writer) int {
-	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), strings.Compare(a.Name, b.Name))
 }
 
 // GetWriterDigest returns the digest of the table of writer epochs, for a wire.PeerHello.
@@ -126,7 +101,7 @@ func (v *Voter) listStoredFences() []record.Writer {
 }
 
 func (v *Voter) loadWriterEpochs() {
-	v.writers = writerTable{fences: map[string]uint64{}}
+	v.writers = writerTable{fences: map[string]uint64{}, byEpoch: record.NewWritersByEpoch()}
 	if stored := v.store.GetMetadata(writerFloorName); stored != nil {
 		v.writers.floor = binary.BigEndian.Uint64(stored)
 	}
@@ -263,22 +238,4 @@ func (v *Voter) dropFences(floor uint64, dropped []record.Writer) {
 			v.sendWriterFloor(neighbor.Link, v.listStoredFences())
 		}
 	}
-}
-
-// ForgetWriters reports whether the table is nearly full. It then makes all nodes drop the oldest entries that isForgettable accepts.
-// listOpen returns the writers that may be running, of which this node may lack some.
-func (v *Voter) ForgetWriters(isForgettable func(fence record.Writer) bool, listOpen func() []record.Writer) (isNearlyFull bool) {
-	if v.writers.byteCount < ForgettingTableBytes {
-		return false
-	}
-	if dropped := v.writers.listOldestForgettable(isForgettable); len(dropped) > 0 {
-		floor := max(dropped[len(dropped)-1].Epoch, v.writers.floor)
-		unknown := slices.DeleteFunc(listOpen(), func(open record.Writer) bool { return open.Epoch > floor || v.writers.fences[open.Name] != 0 })
-		slices.SortFunc(unknown, compareFences)
-		v.RaiseWriterEpochs(unknown...)
-		for fences := range slices.Chunk(dropped, writersPerMessage) {
-			v.dropFences(floor, fences)
-		}
-	}
-	return true
 }
