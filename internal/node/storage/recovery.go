@@ -33,6 +33,8 @@ type logTail struct {
 	offset        int64
 	firstSequence uint64
 	operations    []byte
+	// held starts with a frame whose values are invalid, and has the frames that directly follow it.
+	held []wal.ScannedFrame
 }
 
 func (s *Store) recoverState() error {
@@ -259,20 +261,38 @@ func (r *recovery) replaySegment(source *segment.Segment) error {
 
 // replayFrame applies frame if it continues the log. A missing frame is a torn
 // tail unless a later frame was written after that frame became durable.
+// A frame that is then known to be durable costs only its corrupt values, which have checksums of their own.
 func (r *recovery) replayFrame(source *segment.Segment, frame *wal.ScannedFrame) {
 	if r.tail.segment != source {
 		r.tail = logTail{segment: source, firstSequence: r.nextSequence}
 	}
+	// After a torn tail, the next process repeats its sequence numbers.
+	if frame.Offset != r.tail.offset || frame.Sequence != r.nextSequence+uint64(len(r.tail.held)) {
+		r.tail.held = nil
+	}
 	r.tail.offset = frame.EndOffset
-	if frame.Sequence-uint64(frame.UndurableCount) > r.nextSequence {
+	durableEnd := frame.Sequence - uint64(frame.UndurableCount)
+	for ; len(r.tail.held) > 0 && (r.tail.held[0].IsIntact || r.nextSequence < durableEnd); r.tail.held = r.tail.held[1:] {
+		r.applyFrame(source, &r.tail.held[0])
+	}
+	if durableEnd > r.nextSequence {
 		r.reportDamage("%s continues with frame %d at offset %d, expected %d", source.ID.GetName(), frame.Sequence, frame.Offset, r.nextSequence)
 		r.nextSequence = frame.Sequence
 	}
-	if frame.IsIntact && frame.Sequence == r.nextSequence {
-		r.nextSequence++
-		r.tail.operations = append(r.tail.operations, frame.Operations...)
-		r.applyOperations(frame.Operations, source)
+	switch {
+	case frame.IsIntact && frame.Sequence == r.nextSequence:
+		r.applyFrame(source, frame)
+	case frame.HasIntactOperations() && frame.Sequence == r.nextSequence+uint64(len(r.tail.held)):
+		held := *frame
+		held.Operations = bytes.Clone(frame.Operations)
+		r.tail.held = append(r.tail.held, held)
 	}
+}
+
+func (r *recovery) applyFrame(source *segment.Segment, frame *wal.ScannedFrame) {
+	r.nextSequence++
+	r.tail.operations = append(r.tail.operations, frame.Operations...)
+	r.applyOperations(frame.Operations, source)
 }
 
 // removeKeysWithoutFiles removes the keys that have a value in a missing segment.

@@ -10,7 +10,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 	"github.com/helmsgate/ringkv/internal/testing/history"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // listWaitingNodes lets the cluster settle, and returns the nodes of which status says that they wait for the writes of holder.
@@ -220,26 +219,40 @@ func TestRangeResumesIfARestartedHolderOfANewEpochIsCutOffFromTheLeader(t *testi
 	})
 }
 
+// restartWithCorruption kills all nodes, corrupts the bytes that selectBytes returns at a, and starts them. It reports whether a has kept its disk.
+func (s *scenario) restartWithCorruption(selectBytes func(created manualWrite) string) (isDiskKept bool) {
+	created, _ := s.createKey()
+	s.advanceTime(s.settings.node.Controller.DemoteAfter)
+	// A later commit shows that the corrupt one was durable.
+	s.a.node.GetStore().PutMetadata("test/later", []byte{1})
+	s.a.node.GetStore().Sync(func() {})
+	s.advanceTime(s.settings.node.Controller.DemoteAfter)
+	diskID := s.a.node.GetReport().DiskID
+	for _, m := range s.machines {
+		s.stopNode(m, killProcess)
+	}
+	require.NoError(s.t, s.a.disk.corruptValue(selectBytes(created)))
+	s.startNodesExcept(nil)
+	return len(s.listWaitingNodes(s.a)) == 0 && diskID == s.a.node.GetReport().DiskID
+}
+
+func TestRangesResumeAfterAFullStopThatCorruptsOneValue(t *testing.T) {
+	runAdjusted(t, func(drawn *settings) { drawn.node.Storage.SegmentBytes = 1 << 20 }, func(s *scenario) {
+		require.True(s.t, s.restartWithCorruption(func(created manualWrite) string { return created.Content.Value }))
+		s.waitUntilHealthy()
+	})
+}
+
 // The other two cannot rule out that one of them has lost a write of which the corrupt directory has the only other copy.
-func TestRangesResumeAfterAFullStopThatCorruptsOneDirectory(t *testing.T) {
+func TestRangesWaitForOneCommandAfterAFullStopThatCorruptsAKey(t *testing.T) {
 	t.Parallel()
-	waitingCount := 0
 	require.NoError(t, runScenario(drawDirectedSettings(1, 3), Options{}, func(c *cluster) {
 		s := &scenario{cluster: c, t: t, key: c.settings.keys[0], a: c.machines[0], b: c.machines[1], c: c.machines[2]}
-		s.createKey()
-		s.advanceTime(s.settings.node.Controller.DemoteAfter)
-		diskID := s.a.node.GetReport().DiskID
-		for _, m := range s.machines {
-			s.stopNode(m, killProcess)
-		}
-		require.NoError(t, s.a.disk.corruptValue(s.key))
-		s.startNodesExcept(nil)
-		waitingCount = len(s.listWaitingNodes(s.a))
-		require.NotEqual(t, diskID, s.a.node.GetReport().DiskID)
+		require.False(t, s.restartWithCorruption(func(manualWrite) string { return s.key }))
+		require.Len(t, s.listWaitingNodes(s.a), 2)
 		s.overrideWaits(s.a)
 		s.waitUntilHealthy()
 	}).Err)
-	knownissue.Expect(t, "wait for the operator", func(t require.TestingT) { require.Zero(t, waitingCount, "nodes wait for the operator") })
 }
 
 // B's backup names its earlier address, so that B has no ID once it has given up that disk.

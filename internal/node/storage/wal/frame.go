@@ -44,6 +44,8 @@ type FrameHeader struct {
 	UndurableCount             uint8
 	valueBytes, operationBytes int64
 	bodyChecksum               uint64
+	// operationChecksum has 48 bits. It is zero in a frame without values, and in those of release 0.4.
+	operationChecksum uint64
 }
 
 func GetFrameBytes(d *datadir.Directory, bodyBytes int64) int64 {
@@ -73,9 +75,14 @@ func sealFrame(d *datadir.Directory, buffer []byte, header *FrameHeader, operati
 	binary.LittleEndian.PutUint32(buffer[28:], uint32(header.Offset))
 	binary.LittleEndian.PutUint32(buffer[32:], uint32(header.valueBytes))
 	binary.LittleEndian.PutUint32(buffer[36:], uint32(len(operations)))
-	binary.LittleEndian.PutUint64(buffer[40:], uint64(header.Kind)|uint64(header.UndurableCount)<<8)
+	if header.valueBytes > 0 {
+		header.operationChecksum = computeOperationChecksum(operations)
+	}
+	binary.LittleEndian.PutUint64(buffer[40:], uint64(header.Kind)|uint64(header.UndurableCount)<<8|header.operationChecksum<<16)
 	binary.LittleEndian.PutUint64(buffer, xxh3.HashSeed(buffer[8:frameHeaderBytes], d.GetSalt()))
 }
+
+func computeOperationChecksum(operations []byte) uint64 { return xxh3.Hash(operations)>>16 | 1 }
 
 // decodeFrameHeader decodes the block read at offset, and reports whether a frame starts there.
 func decodeFrameHeader(d *datadir.Directory, block []byte, offset int64) (FrameHeader, bool) {
@@ -84,7 +91,7 @@ func decodeFrameHeader(d *datadir.Directory, block []byte, offset int64) (FrameH
 		FileID: binary.LittleEndian.Uint32(block[24:]), Offset: offset,
 		valueBytes:     int64(binary.LittleEndian.Uint32(block[32:])),
 		operationBytes: int64(binary.LittleEndian.Uint32(block[36:])),
-		Kind:           FrameKind(block[40]), UndurableCount: block[41],
+		Kind:           FrameKind(block[40]), UndurableCount: block[41], operationChecksum: binary.LittleEndian.Uint64(block[40:]) >> 16,
 	}
 	return header, binary.LittleEndian.Uint32(block[28:]) == uint32(offset) &&
 		binary.LittleEndian.Uint64(block) == xxh3.HashSeed(block[8:frameHeaderBytes], d.GetSalt()) &&
@@ -97,6 +104,11 @@ type ScannedFrame struct {
 	Operations []byte
 	EndOffset  int64
 	IsIntact   bool
+}
+
+// HasIntactOperations reports whether at most the values of f are corrupt or torn.
+func (f *ScannedFrame) HasIntactOperations() bool {
+	return f.IsIntact || f.operationChecksum == computeOperationChecksum(f.Operations)
 }
 
 // FrameScanner reads the frames of one file at a time through a reused window.
