@@ -138,6 +138,7 @@ func New(config Config) (*Node, error) {
 	replicaConfig.Store, replicaConfig.Host = n.store, callbacks
 	replicaConfig.Address = config.Address
 	replicaConfig.OnReply = func(connection eventloop.Connection) { n.feed.HandleReply(connection) }
+	replicaConfig.ExchangeWatchRoom = func(neighborRoom int) int { return n.feed.ExchangeWatchRoom(neighborRoom) }
 	n.replica = replica.New(replicaConfig)
 
 	feedConfig := config.Feed

@@ -10,7 +10,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // startCoveringView returns a view of "clock" and the prefix "k/", whose nodes take 3,000 watched keys.
@@ -117,7 +116,7 @@ func TestViewsOfRepeatedFailoversFitInTheOtherVoters(t *testing.T) {
 	first.Repartition(1, 0)
 	world, failing := first.World, first.Nodes[0]
 	var views []*View
-	// One node admits each view, and is empty again after each restart.
+	// One node gets each view, and is empty again after each restart. It must refuse those that its neighbors could not take.
 	for index := range 5 {
 		if index > 0 {
 			failing.Start()
@@ -127,16 +126,24 @@ func TestViewsOfRepeatedFailoversFitInTheOtherVoters(t *testing.T) {
 		world.Partition([]string{address}, first.GetAddresses()[1:])
 		c := startTunedClient(t, first.Cluster, address, Config{}, router.Config{RebalanceInterval: time.Hour})
 		views = append(views, c.startView("clock"))
-		require.NoError(t, c.watchKeys(views[index], listAbsentKeys(290)...))
+		if err := c.watchKeys(views[index], listAbsentKeys(290)...); index < 2 {
+			require.NoError(t, err)
+		} else if err != nil {
+			require.ErrorIs(t, err, ErrWatchLimit)
+		}
 		world.Heal()
 		failing.Process.Kill()
 		world.RunFor(10 * time.Second)
 	}
-	knownissue.Expect(t, "is frozen", func(t require.TestingT) {
-		for index, v := range views {
-			require.Less(t, v.GetLag(), time.Second, "view %d is frozen", index)
-		}
-	})
+	for index, v := range views {
+		require.Less(t, v.GetLag(), time.Second, "view %d is frozen", index)
+	}
+	for _, v := range views[:len(views)-1] {
+		v.Close()
+	}
+	failing.Start()
+	world.RunFor(time.Second)
+	require.NoError(t, first.watchKeys(first.startView(), listAbsentKeys(290)...))
 }
 
 func TestFirstWatchOfARangeMayUseTheWholeLimit(t *testing.T) {

@@ -7,11 +7,26 @@ import (
 )
 
 // New watches may use half of MaxSubscriptions. The other half is for the views of a node that fails.
+// Nor may they exceed the room of a neighbor, which can still have the views of this node's earlier process.
 // The last sixteenth of the first half is for prefixes, which an agent cannot replace with plain reads. They have it however many keys a failover brings.
 func (f *Feed) getWatchLimit() wire.WatchLimit {
 	prefixLimit, count := f.config.MaxSubscriptions/2, f.subscriptions.count+f.subscribingKeyCount
 	keyLimit := prefixLimit - prefixLimit/16
-	return wire.WatchLimit{MaxKeys: keyLimit, RefusesKeys: count > keyLimit, RefusesPrefixes: count > prefixLimit && f.subscriptions.prefixCount > prefixLimit-keyLimit}
+	maxKeys := min(keyLimit, f.neighborRoom)
+	return wire.WatchLimit{MaxKeys: maxKeys, RefusesKeys: count > maxKeys, RefusesPrefixes: count > prefixLimit && f.subscriptions.prefixCount > prefixLimit-keyLimit}
+}
+
+// roomStepCount rounds down the room that neighbors are told of, so that it rarely changes.
+const roomStepCount = 64
+
+// ExchangeWatchRoom takes the fewest further subscriptions that another voter of the node's ranges could hold, and returns those of this node.
+func (f *Feed) ExchangeWatchRoom(neighborRoom int) (ownRoom int) {
+	if neighborRoom != f.neighborRoom {
+		f.neighborRoom = neighborRoom
+		f.liftWatchLimits()
+	}
+	ownRoom = max(f.config.MaxSubscriptions-f.subscriptions.count-f.subscribingKeyCount, 0)
+	return ownRoom - ownRoom%max(f.config.MaxSubscriptions/roomStepCount, 1)
 }
 
 // checkWatchLimit follows a request of c that adds subscriptions. Past the limit, its views withdraw their incomplete watches.

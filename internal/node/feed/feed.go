@@ -11,6 +11,7 @@ package feed
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -153,6 +154,8 @@ type Feed struct {
 	// subscribingLoads are the requests whose subscriptions, subscribingKeyCount in all, are not yet applied.
 	subscribingLoads    deque.Deque[*load]
 	subscribingKeyCount int
+	// neighborRoom is the last argument of ExchangeWatchRoom.
+	neighborRoom int
 	// limitedClients have been told to watch no more keys.
 	limitedClients []*client
 	// closedStreams still have entries in subscriptions.
@@ -195,6 +198,7 @@ func New(config Config) *Feed {
 	config.StaleAfter = cmp.Or(config.StaleAfter, 400*time.Millisecond)
 	f := &Feed{
 		config: config, loop: config.Loop, store: config.Store, replica: config.Replica,
+		neighborRoom:        math.MaxInt,
 		clientsByConnection: map[eventloop.Connection]*client{},
 		subscriptions:       newSubscriptionIndex(),
 		history:             changeHistory{limit: config.ReplayLength},

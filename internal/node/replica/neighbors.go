@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
@@ -85,12 +86,26 @@ func (r *Replica) getRelation(neighbor *peer.Peer) peer.Relation {
 // announceSpace tells the neighbors of a change in what this node refuses.
 func (r *Replica) announceSpace() {
 	space := wire.Space{IsDiskFull: r.node.Store.IsDiskFull(), IsIndexFull: r.node.Store.IsIndexFull(), IsDiskLow: r.node.Store.IsDiskLow()}
+	if r.config.ExchangeWatchRoom != nil {
+		space.WatchRoom = 1 + r.config.ExchangeWatchRoom(r.findLeastWatchRoom())
+	}
 	for _, neighbor := range r.node.Peers.List() {
 		if link := neighbor.Link; neighbor.IsOpen() && link.SentSpace != space {
 			link.SentSpace = space
 			link.Send(&link.SentSpace)
 		}
 	}
+}
+
+// findLeastWatchRoom returns the subscriptions that each connected voter of this node's ranges could take over.
+func (r *Replica) findLeastWatchRoom() int {
+	least := math.MaxInt
+	for _, neighbor := range r.node.Peers.List() {
+		if room := neighbor.GetSpace().WatchRoom - 1; room >= 0 && room < least && r.getRelation(neighbor) == peer.RelationVoter {
+			least = room
+		}
+	}
+	return least
 }
 
 // announceRing makes the neighbors fetch the ring if they lack it, and else retry their refused pulls.

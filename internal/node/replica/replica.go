@@ -57,6 +57,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// OnReply, unless nil, sees the connection of each reply to a writer.
 	OnReply func(eventloop.Connection)
+	// ExchangeWatchRoom, unless nil, is feed.Feed.ExchangeWatchRoom.
+	ExchangeWatchRoom func(neighborRoom int) (ownRoom int)
 	// Address is the advertised address.
 	Address string
 

@@ -9,10 +9,16 @@ type Space struct {
 	IsDiskFull, IsIndexFull bool
 	// IsDiskLow says that the values under way could fill the disk.
 	IsDiskLow bool
+	// WatchRoom is the number of further subscriptions that the sender could take over, plus one, or zero if unknown. It needs format version 5.
+	WatchRoom int
 }
 
 // Transcode implements Message.
-func (m *Space) Transcode(c *Codec) { c.Flags(&m.IsDiskFull, &m.IsIndexFull, &m.IsDiskLow) }
+func (m *Space) Transcode(c *Codec) {
+	if c.Flags(&m.IsDiskFull, &m.IsIndexFull, &m.IsDiskLow); c.HasOptionalFields() {
+		Integer(c, &m.WatchRoom)
+	}
+}
 
 // NodeUsage precedes the first Heartbeat of each round of status requests. From version 4,
 // it also precedes one whenever the index has changed much.

@@ -2,6 +2,7 @@ package feedtest
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -46,6 +47,7 @@ type Node struct {
 	exposedCount int
 	barrierStart time.Duration
 	head         record.Position
+	watchRoom    int
 }
 
 // position is how much of a key's history a node has exposed.
@@ -70,9 +72,20 @@ func (n *Node) Start() {
 	var repeatBarrier func()
 	repeatBarrier = func() {
 		n.RunBarrier(0, func(bool) {})
+		n.exchangeWatchRoom()
 		n.Process.After(n.cluster.BarrierInterval, repeatBarrier)
 	}
 	repeatBarrier()
+}
+
+func (n *Node) exchangeWatchRoom() {
+	least := math.MaxInt
+	for _, other := range n.cluster.Nodes {
+		if other != n && other.Process != nil && !other.Process.IsCrashed() {
+			least = min(least, other.watchRoom)
+		}
+	}
+	n.watchRoom = n.Feed.ExchangeWatchRoom(least)
 }
 
 // SendHint tells the node's clients that suspect is silent.
