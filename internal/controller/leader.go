@@ -307,6 +307,10 @@ func (l *leader) collectInputs() *placement.Inputs {
 	}
 	for _, queued := range l.commands {
 		inputs.Commands = append(inputs.Commands, queued.command)
+		if node := l.getRing().FindNodeByAddress(queued.command.Address); queued.command.Action == wire.ActionStartMaintenance && node != nil &&
+			l.getPlacement().Members[node.ID].MayBeRequeued && l.findStopBlocker(node.ID) == "" {
+			inputs.SafeNodes = append(inputs.SafeNodes, node.ID)
+		}
 	}
 	for key, record := range l.nodes {
 		if observed := l.detector.observeNode(record); key.id != 0 {
@@ -386,7 +390,7 @@ func (l *leader) observeReplicas() (replicas []placement.ReplicaObservation) {
 func (l *leader) listSpares() (spares []placement.Replica) {
 	for _, node := range l.getRing().Nodes {
 		record := l.getRecord(node.ID)
-		if flags := l.getPlacement().Members[node.ID]; node.State != ring.NodeUp && !flags.IsQueued || flags.IsReplaced || !l.isIntact(record) || record.session.heartbeat.Report.IsFull() {
+		if flags := l.getPlacement().Members[node.ID]; node.State != ring.NodeUp && (!flags.IsInMaintenance || flags.IsDown) || flags.IsReplaced || !l.isIntact(record) || record.session.heartbeat.Report.IsFull() {
 			continue
 		}
 		spare := placement.Replica{ID: record.session.heartbeat.ReplicaID, Node: node.ID}

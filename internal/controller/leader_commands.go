@@ -60,7 +60,9 @@ func (l *leader) addProgress(command *wire.Command, reply *wire.CommandReply) {
 	case command.Action == wire.ActionInit:
 		reply.Message = l.findInitBlocker()
 	case command.Action == wire.ActionStartMaintenance && node != nil:
-		reply.Message = l.findStopBlocker(node.ID)
+		if reply.Message = l.findStopBlocker(node.ID); reply.Message == "" && l.getPlacement().Members[node.ID].MayBeRequeued {
+			reply.Message = "waiting for the controller's next decision"
+		}
 	case command.Action == wire.ActionLeave && node != nil:
 		reply.Message = "moving the controller replica"
 		if reply.RemainingSlots = placement.CountInvolvedSlots(l.getRing(), node.ID); reply.RemainingSlots > 0 {
@@ -158,7 +160,7 @@ func (l *leader) findStopBlocker(id ring.NodeID) string {
 	}
 	// Its promotion may have been proposed already.
 	if slices.ContainsFunc(l.replica.state.Replicas, func(replica placement.Replica) bool { return replica.Node == id && replica.IsLearner }) {
-		return "waiting for the controller to remove the node's learner replica"
+		return "waiting for the controller to promote or remove the node's learner replica"
 	}
 	voters := placement.ListVotingNodes(l.replica.state.Replicas)
 	if slices.Contains(voters, id) && len(placement.FilterIDs(voters, isStaying)) <= len(voters)/2 {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 func (c *testCluster) getMemberID(node *testNode) ring.NodeID {
@@ -93,7 +92,7 @@ func TestMaintenanceCommandsTakeTurnsBesideAnUndetectedFailure(t *testing.T) {
 	safe := c.findSafeNode(waiting, 3*testReplaceAfter)
 	c.repeatUntilDone(c.newMaintenanceCommand(waiting[0], false))
 	c.requireTurns(waiting[1:])
-	knownissue.Expect(t, "no command is done", func(t require.TestingT) { require.NotZero(t, safe, "no command is done") })
+	require.NotZero(t, safe, "no command is done")
 }
 
 func TestMaintenanceCommandsOfADeadNodeAndItsNeighborTakeTurns(t *testing.T) {
@@ -108,7 +107,7 @@ func TestMaintenanceCommandsOfADeadNodeAndItsNeighborTakeTurns(t *testing.T) {
 			safe := c.findSafeNode(waiting, 3*testReplaceAfter)
 			c.repeatUntilDone(c.newMaintenanceCommand(waiting[stoppedIndex], false))
 			c.requireTurns([]ring.NodeID{waiting[1-stoppedIndex]})
-			knownissue.Expect(t, "no command is done", func(t require.TestingT) { require.NotZero(t, safe, "no command is done") })
+			require.NotZero(t, safe, "no command is done")
 		})
 	}
 }

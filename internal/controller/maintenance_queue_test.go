@@ -10,7 +10,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 func (c *testCluster) getLeaderPlacement() *placement.Placement {
@@ -83,7 +82,7 @@ func TestMaintenanceCommandsTakeTurnsAfterARecovery(t *testing.T) {
 	safe := c.findSafeNode(waiting, time.Minute)
 	c.repeatUntilDone(c.newMaintenanceCommand(2, false))
 	c.repeatUntilDone(c.newMaintenanceCommand(3, true))
-	knownissue.Expect(t, "no command is done", func(t require.TestingT) { require.NotZero(t, safe, "no command is done") })
+	require.NotZero(t, safe, "no command is done")
 }
 
 func TestMaintenanceCommandsOfControllerReplicasTakeTurns(t *testing.T) {

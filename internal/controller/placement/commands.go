@@ -50,18 +50,40 @@ func (d *draft) applyNodeCommand(command *wire.Command) wire.CommandReply {
 		// A node that is replaced already has no data to pass on.
 		d.startLeaves(node.ID)
 	default:
-		d.updateMember(node.ID, func(flags *Member) { flags.IsInMaintenance, flags.IsQueued, flags.LeavesWith = isStart, isStart, 0 })
+		d.updateMember(node.ID, func(flags *Member) {
+			flags.IsInMaintenance, flags.IsQueued, flags.MayBeRequeued, flags.LeavesWith = isStart, isStart, false, 0
+		})
 	}
 	return wire.CommandReply{IsDone: true}
 }
 
 // startQueuedMaintenance lets the queued nodes stop, one at a time where they share a range. Two that
-// gave up their votes together would each wait for the other to serve that range.
+// gave up their votes together would each wait for the other to serve that range. A later failure can bring that
+// about, so each decision assigns again the turns of all that were not called safe: first to down nodes, and then to those that had one.
 func (d *draft) startQueuedMaintenance() {
+	var down, stopping, queued []ring.NodeID
 	for _, node := range d.Ring.Nodes {
-		if d.Members[node.ID].IsQueued && d.FindStoppingNeighbor(node.ID) == nil &&
-			d.FindStoppingController(node.ID) == nil && d.FindBlockedPredecessor(node.ID) == nil {
-			d.updateMember(node.ID, func(flags *Member) { flags.IsQueued = false })
+		switch flags := d.Members[node.ID]; {
+		case flags.IsStopping() && slices.Contains(d.inputs.SafeNodes, node.ID):
+			d.updateMember(node.ID, func(flags *Member) { flags.MayBeRequeued = false })
+		case !flags.IsQueued && !flags.MayBeRequeued:
+		case flags.IsDown:
+			down = append(down, node.ID)
+		case flags.IsQueued:
+			queued = append(queued, node.ID)
+		default:
+			stopping = append(stopping, node.ID)
+		}
+	}
+	candidates := slices.Concat(down, stopping, queued)
+	for _, id := range candidates {
+		d.updateMember(id, func(flags *Member) {
+			flags.IsQueued, flags.MayBeRequeued = true, d.Ring.FormatVersion >= wire.FormatVersion5
+		})
+	}
+	for _, id := range candidates {
+		if d.FindStoppingNeighbor(id) == nil && d.FindStoppingController(id) == nil && d.FindBlockedPredecessor(id) == nil {
+			d.updateMember(id, func(flags *Member) { flags.IsQueued = false })
 		}
 	}
 }
@@ -162,7 +184,7 @@ func (d *draft) cancelDeferredLeaves() {
 func (d *draft) startLeaves(ids ...ring.NodeID) {
 	for _, id := range ids {
 		d.updateMember(id, func(flags *Member) {
-			flags.IsLeaving, flags.IsInMaintenance, flags.IsQueued, flags.LeavesWith = true, false, false, 0
+			flags.IsLeaving, flags.IsInMaintenance, flags.IsQueued, flags.MayBeRequeued, flags.LeavesWith = true, false, false, false, 0
 		})
 	}
 }

@@ -53,9 +53,11 @@ type Inputs struct {
 	// IsChangingMembership means that Replicas may lack one that is proposed and not yet applied.
 	IsChangingMembership bool
 	// StalledEpochs marks the removals whose full pull takes too long.
-	StalledEpochs    map[uint64]bool
-	Lag              LagFindings
-	Commands         []wire.Command
+	StalledEpochs map[uint64]bool
+	Lag           LagFindings
+	Commands      []wire.Command
+	// SafeNodes are in maintenance, and the leader is about to call them safe to stop.
+	SafeNodes        []ring.NodeID
 	MaxCopiesPerNode int
 	// FormatVersion is the next ring.Ring.FormatVersion, unless that is higher already.
 	FormatVersion uint8

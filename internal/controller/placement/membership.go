@@ -62,9 +62,16 @@ type MembershipStep struct {
 // nodes that could take a replica. It is a pure function.
 func DecideMembership(current *Placement, replicas []ReplicaObservation, spares []Replica) MembershipStep {
 	group := groupView{Placement: current}
+	// A node that is to stop is a last resort, and only for a vote that does not raise the majority.
+	stayingSpares := slices.DeleteFunc(slices.Clone(spares), func(spare Replica) bool { return current.Members[spare.Node].IsStopping() })
+	voterCount := len(slices.DeleteFunc(slices.Clone(replicas), func(replica ReplicaObservation) bool { return replica.IsLearner }))
+	takesStoppingNode := len(stayingSpares) == 0 && voterCount%2 == 0
+	if !takesStoppingNode {
+		spares = stayingSpares
+	}
 	for _, replica := range replicas {
 		switch flags := current.Members[replica.Node]; {
-		case replica.IsLost, replica.IsLearner && (group.isRetiring(replica) || flags.IsDown || flags.IsStopping()):
+		case replica.IsLost, replica.IsLearner && (group.isRetiring(replica) || flags.IsDown || flags.IsStopping() && !takesStoppingNode):
 			return MembershipStep{Replica: replica.Replica, IsRemoval: true}
 		case replica.IsLearner && replica.IsLive && replica.IsCaughtUp:
 			return MembershipStep{Replica: Replica{ID: replica.ID, Node: replica.Node}}

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 func TestDecideMembership(t *testing.T) {
@@ -116,5 +115,5 @@ func TestGroupOfThreeKeepsTheLearnerOfANodeInMaintenance(t *testing.T) {
 	current, group := buildGroup(3)
 	current.Members[3], group[2].IsLearner = Member{IsInMaintenance: true}, true
 	step := DecideMembership(current, group, nil)
-	knownissue.Expect(t, "two replicas remain", func(t require.TestingT) { require.False(t, step.IsRemoval, "two replicas remain") })
+	require.False(t, step.IsRemoval, "two replicas remain")
 }

@@ -44,6 +44,8 @@ type Member struct {
 	IsLagging bool `json:"IsLagging,omitempty"`
 	// IsQueued means that the node IsInMaintenance, but keeps its votes and is not safe to stop until a neighbor's maintenance ends.
 	IsQueued bool `json:"IsQueued,omitempty"`
+	// MayBeRequeued means that the node IsInMaintenance, and that no leader has called it safe to stop. It needs format version 5, whose leaders clear it first.
+	MayBeRequeued bool `json:"MayBeRequeued,omitempty"`
 	// LeavesWith is the node that this one's leave would have filled, or zero. While both stay down, that node's leave removes both.
 	LeavesWith ring.NodeID `json:"LeavesWith,omitempty"`
 	// PreviousArc is what a replaced node takes back if it returns.

@@ -146,7 +146,7 @@ type Incarnation struct {
 func (p *Placement) StartIncarnation(next Incarnation) (*Placement, error) {
 	base, first := *p, *next.Ring
 	first.Version, first.Incarnation, first.FormatVersion = next.FirstVersion, next.FirstVersion, wire.FormatVersion
-	base.Ring, base.Members, base.IncarnationVersion = &first, deriveMembers(next.Ring, p.Members), next.FirstVersion
+	base.Ring, base.Members, base.IncarnationVersion = &first, deriveMembers(next.Ring, p.Members, next.IsWriterTableExact), next.FirstVersion
 	base.LastRangeEpoch, base.LastNodeID = next.FirstVersion, max(p.LastNodeID, first.Nodes[len(first.Nodes)-1].ID)
 	// A source may be a disk that an earlier recovery has retired.
 	base.RetiredDisks = slices.DeleteFunc(slices.Clone(p.RetiredDisks), func(retired RetiredDisk) bool {
@@ -204,14 +204,16 @@ func (d *draft) restartRange(current *ring.Range, next Incarnation, liveNodes []
 	d.renewEpoch(current)
 }
 
-// deriveMembers returns the flags that the node states of current imply. No node is queued, since the lost group may have called it safe to stop.
-func deriveMembers(current *ring.Ring, older map[ring.NodeID]Member) map[ring.NodeID]Member {
+// deriveMembers returns the flags that the node states of current imply. Unless isOlderExact says that older has every
+// committed entry, no node may be queued again, since the lost group may have called it safe to stop.
+func deriveMembers(current *ring.Ring, older map[ring.NodeID]Member, isOlderExact bool) map[ring.NodeID]Member {
 	members := map[ring.NodeID]Member{}
 	for _, node := range current.Nodes {
 		members[node.ID] = Member{
 			IsDown:    !node.State.IsRunning(),
 			IsLeaving: node.State == ring.NodeLeaving, IsReplaced: node.State == ring.NodeReplaced,
 			IsInMaintenance: node.State == ring.NodeMaintenance, PreviousArc: older[node.ID].PreviousArc,
+			MayBeRequeued: node.State == ring.NodeMaintenance && isOlderExact && older[node.ID].MayBeRequeued,
 		}
 	}
 	return members
