@@ -1,6 +1,7 @@
 package writers
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 
@@ -10,14 +11,21 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
+// encodeTable returns every stored field of table.
+func encodeTable(t *testing.T, table *Table) string {
+	data, err := json.Marshal(table)
+	require.NoError(t, err)
+	return string(data)
+}
+
 func TestAdoptionNeedsEveryInheritedName(t *testing.T) {
 	table := newTestTable()
 	market, heir, rescuer := table.startWriter("market"), table.startWriter("zone-1"), table.startWriter("zone-2")
 	require.Equal(t, wire.StatusOK, table.applyAdoption(&AdoptionChange{Adopter: heir, Target: market}).Status)
-	before := table.Clone()
+	before := encodeTable(t, &table.Table)
 	reply := table.applyAdoption(&AdoptionChange{Adopter: rescuer, Target: heir, WriterPatterns: [][]string{{"*"}, {"zone-*"}}})
 	require.Equal(t, wire.StatusDenied, reply.Status)
-	require.Equal(t, before, table.Clone())
+	require.Equal(t, before, encodeTable(t, &table.Table))
 	require.Equal(t, wire.StatusOK, table.applyAdoption(&AdoptionChange{Adopter: rescuer, Target: heir, WriterPatterns: [][]string{{"market", "zone-*"}}}).Status)
 }
 
@@ -54,9 +62,9 @@ func TestFullTableOfAdoptionsDropsNoEntry(t *testing.T) {
 		table.Adoptions = append(table.Adoptions, record.Adoption{Name: fmt.Sprintf("%0200d", index), LastEpoch: 1, Owner: "rescuer", DecisionEpoch: 1})
 	}
 	target := table.startWriter("target")
-	before := table.Clone()
+	before := encodeTable(t, &table.Table)
 	require.Equal(t, wire.StatusOverloaded, table.applyAdoption(&AdoptionChange{Adopter: rescuer, Target: target}).Status)
-	require.Equal(t, before, table.Clone())
+	require.Equal(t, before, encodeTable(t, &table.Table))
 	require.Equal(t, []string{fullAdoptionsAdvice}, table.ListWarnings())
 }
 

@@ -3,6 +3,7 @@ package storage
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -34,6 +35,14 @@ func (h *harness) corruptValue(key string) {
 	h.store.index.FindKey(key, &lookup)
 	target := lookup.State.SavedValue.Location
 	h.editBlock(target.GetSegmentID().GetName(), target.GetOffset(), func(data []byte) { data[0] ^= 1 })
+}
+
+// corruptOperationsAfter requires that the value of key is the last of its commit.
+func (h *harness) corruptOperationsAfter(key string) {
+	var lookup index.Lookup
+	h.store.index.FindKey(key, &lookup)
+	target := lookup.State.SavedValue.Location
+	h.editBlock(target.GetSegmentID().GetName(), target.GetOffset()+int64(lookup.State.Saved.ValueLength), func(data []byte) { data[0] ^= 1 })
 }
 
 func (h *harness) runScrub() (result ScrubResult) {
@@ -105,6 +114,23 @@ func TestMissingFileIsDetectedOrHarmless(t *testing.T) {
 	}
 }
 
+func TestCorruptValueInTheLastSegmentCostsOneKeyUnlessItMayBeTorn(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 64 << 10})
+	for _, key := range []string{"before", "corrupt", "after", "torn"} {
+		h.putValue(key, 100)
+		h.waitUntilDurable()
+	}
+	h.corruptValue("corrupt")
+	h.corruptValue("torn")
+	for range 2 {
+		h.killProcess(false, 0)
+		require.NoError(t, h.openStore())
+		require.False(t, h.store.IsDamaged())
+		require.ElementsMatch(t, []string{"before", "corrupt", "after"}, slices.Collect(maps.Keys(extractModel(h.store).states)))
+	}
+	require.Equal(t, []string{"corrupt"}, h.scrubAll())
+}
+
 func TestDamageSurvivesRestartsUntilCleared(t *testing.T) {
 	h := startHarness(t, 1, Config{SegmentBytes: 8192})
 	for _, key := range []string{"before", "lost", "after"} {
@@ -112,7 +138,7 @@ func TestDamageSurvivesRestartsUntilCleared(t *testing.T) {
 		h.waitUntilDurable()
 	}
 	oldPosition := h.store.GetHead()
-	h.corruptValue("lost")
+	h.corruptOperationsAfter("lost")
 	for _, runTime := range []time.Duration{0, time.Second, time.Second} {
 		h.killProcess(false, 0)
 		require.NoError(t, h.openStore())

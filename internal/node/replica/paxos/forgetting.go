@@ -58,7 +58,8 @@ func (v *Voter) ForgetWriters(maxEpoch uint64, isForgettable func(fence record.W
 		v.dropFences(max(dropped[len(dropped)-1].Epoch, t.floor), dropped)
 	}
 	pass.examinedEpoch, pass.droppedCount = lastEpoch, pass.droppedCount+len(dropped)
-	if hasEnded = !hasMore || pass.droppedCount >= MaxForgottenNames && t.byteCount < ForgettingTableBytes; hasEnded {
+	// An entry that equals the floor says nothing, so the pass does not end before one.
+	if hasEnded = !hasMore || pass.droppedCount >= MaxForgottenNames && t.byteCount < ForgettingTableBytes && pass.next.Epoch > t.floor; hasEnded {
 		*pass = forgettingPass{}
 	}
 	return hasEnded
