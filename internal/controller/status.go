@@ -250,6 +250,9 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded, isKeptForRack 
 	case record.session.usage.UnreadableKeyCount > 0:
 		return "is the only running replica of keys whose values it cannot read, so no other node can copy their ranges: " +
 			"start any voter that is down; otherwise ringkv recover lists them, and --accept-data-loss deletes them"
+	case record.session.usage.UncopiedValueCount > 0:
+		return fmt.Sprintf("has %d corrupt values that no neighbor has replaced, and that keep a third replica from catching up: "+
+			"its log names their keys; if that lasts, put or delete each as its owner", record.session.usage.UncopiedValueCount)
 	case node.IsDiskFull:
 		return "has a full disk: free space, or add a node"
 	case node.IsIndexFull:

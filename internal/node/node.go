@@ -332,6 +332,7 @@ func (n *Node) GetReport() controller.Report {
 		Usage: wire.NodeUsage{
 			IndexBytes: stats.IndexBytes, IndexLimitBytes: stats.IndexLimitBytes, RangeIndexBytes: map[uint64]int64{},
 			OverdueKeyCount: n.replica.GetStats().OverdueKeys, UnreadableKeyCount: len(n.replica.ListUnreadableKeys()),
+			UncopiedValueCount: n.replica.CountUncopiedValues(),
 		},
 	}
 	if n.config.GetCredentialExpiry != nil {

@@ -48,6 +48,7 @@ func TestOwnersWriteOfACorruptKeyLetsTheLearnerCatchUp(t *testing.T) {
 	for name, value := range map[string][]byte{"put": testValue, "delete": nil} {
 		t.Run(name, func(t *testing.T) {
 			c := startClusterWithCorruptVoters(t)
+			require.Equal(t, 1, c.nodes[1].replica.CountUncopiedValues())
 			// A plain put or delete does not set NeedsValue.
 			c.lastID++
 			reply := c.call(1, &wire.Prepare{RequestID: c.lastID, Key: corruptKey, Writer: testWriter, Mode: record.AcquireImplicit}).(*wire.PrepareReply)
@@ -55,6 +56,8 @@ func TestOwnersWriteOfACorruptKeyLetsTheLearnerCatchUp(t *testing.T) {
 			require.Equal(t, wire.StatusOK, c.write(1, corruptKey, reply.Generation, 1, value))
 			c.waitUntilCaughtUp(4)
 			require.Equal(t, record.Version{Generation: reply.Generation, Counter: 1}, c.getSaved(4, corruptKey).Version)
+			c.world.RunFor(time.Second)
+			require.Zero(t, c.nodes[1].replica.CountUncopiedValues())
 		})
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // listWaitingNodes lets the cluster settle, and returns the nodes of which status says that they wait for the writes of holder.
@@ -244,15 +245,17 @@ func TestRangesResumeAfterAFullStopThatCorruptsOneValue(t *testing.T) {
 }
 
 // The other two cannot rule out that one of them has lost a write of which the corrupt directory has the only other copy.
-func TestRangesWaitForOneCommandAfterAFullStopThatCorruptsAKey(t *testing.T) {
+func TestRangesResumeAfterAFullStopThatCorruptsOneDirectory(t *testing.T) {
 	t.Parallel()
+	waitingCount := 0
 	require.NoError(t, runScenario(drawDirectedSettings(1, 3), Options{}, func(c *cluster) {
 		s := &scenario{cluster: c, t: t, key: c.settings.keys[0], a: c.machines[0], b: c.machines[1], c: c.machines[2]}
 		require.False(t, s.restartWithCorruption(func(manualWrite) string { return s.key }))
-		require.Len(t, s.listWaitingNodes(s.a), 2)
+		waitingCount = len(s.listWaitingNodes(s.a))
 		s.overrideWaits(s.a)
 		s.waitUntilHealthy()
 	}).Err)
+	knownissue.Expect(t, "wait for the operator", func(t require.TestingT) { require.Zero(t, waitingCount, "nodes wait for the operator") })
 }
 
 // B's backup names its earlier address, so that B has no ID once it has given up that disk.

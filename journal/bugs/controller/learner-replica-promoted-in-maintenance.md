@@ -1,4 +1,4 @@
-# A controller replica gets a vote after its node was called safe to stop (partly open)
+# A controller replica gets a vote after its node was called safe to stop
 
 **Found by** the tester of the maintenance queue, a model, by reading. A simulated test confirmed it. It was not staged on real processes.
 
@@ -10,7 +10,7 @@
 
 **Cost.** The group gets its missing replica from another node, or after the maintenance.
 
-**Open.** With 3 nodes there is no other. The tester of this change, a model, showed on real processes that a second failure then leaves no leader, although the node in maintenance still runs. The command must come while the replica is a learner, for 10 to 50 ms.
-The rule stays, since the same happens if the maintenance starts before the disk is replaced, and the node is meant to stop. `TestGroupOfThreeKeepsTheLearnerOfANodeInMaintenance` is expected to fail.
+**A second fix.** With 3 nodes there is no other. The tester of this change, a model, showed on real processes that a second failure then leaves no leader, although the node in maintenance still runs. The command must come while the replica is a learner, for 10 to 50 ms.
+The same happened if the maintenance started before the disk was replaced. A stopping node now gets a replica and a vote if there is no other spare and the voters are even in number, since that vote does not raise the majority (`TestGroupOfThreeKeepsTheLearnerOfANodeInMaintenance`).
 
 **Tests.** `TestLearnerReplicaOfAStoppingNodeIsNotPromoted`. `TestLearnerReplicaReturnsAfterTheMaintenanceOfItsNode` checks that the group fills again.

@@ -1,4 +1,4 @@
-# Two `maintenance start` commands wait for each other (partly open)
+# Two `maintenance start` commands wait for each other
 
 **Found by** the operator's tester, a model, on real processes.
 
@@ -49,15 +49,24 @@ Both rules only keep a node queued longer.
 The next tester, a model, found that this held only late in the outage. Earlier, the dead rack's controller replicas had yet to be replaced, and a queued node counted neither as a spare for one nor toward the majority after a removal.
 It now counts as both (`TestQueuedNodeIsASpareForAControllerReplica`, `TestQueuedReplicaCountsTowardTheMajorityAfterARemoval`).
 
-## What remains
+## What remained in 0.4
 
 A leader of an earlier release, or a restart of the controller by `recover`, [empties the queue](two-voters-safe-to-stop.md), and the commands then wait for each other until `maintenance stop` of all but one.
-Such a leader records nothing when it calls a node safe, so no later one can let any of them vote again. `TestMaintenanceCommandsTakeTurnsAfterARecovery` is expected to fail.
+Such a leader records nothing when it calls a node safe, so no later one can let any of them vote again. `TestMaintenanceCommandsTakeTurnsAfterARecovery` shows it.
 
 The same tester found two more, on real processes. `maintenance stop` of one node ends each wait. Both earlier releases have them.
 
 - **A failure just before the commands.** The nodes on both sides leave the queue before the dead one counts as down, and its replacement makes them neighbors.
   Failed attempt: treating a suspected node as down fixed the simulated case, but not the one on real processes, for a reason that was not found.
-  `TestMaintenanceCommandsTakeTurnsBesideAnUndetectedFailure` is expected to fail.
+  `TestMaintenanceCommandsTakeTurnsBesideAnUndetectedFailure` shows it.
 - **A command for the dead node.** Its neighbor waits for its replacement, but a node in maintenance is not replaced, and it is queued behind that neighbor.
-  No rule that keeps a node queued helps, and replacing a queued node was not tried. `TestMaintenanceCommandsOfADeadNodeAndItsNeighborTakeTurns` is expected to fail.
+  No rule that keeps a node queued helps, and replacing a queued node was not tried. `TestMaintenanceCommandsOfADeadNodeAndItsNeighborTakeTurns` shows it.
+
+## One rule for all of them
+
+Each fix above kept a node queued for longer, because none could be queued again: no replica knew whether a leader had called it safe. From format version 5, a leader commits that before it answers, by clearing `MayBeRequeued`.
+Every decision then assigns the turns of all other nodes again: first to those that are down, then to those that had one. A recovery keeps the flag if its log has every committed entry. All three tests pass.
+
+**Not chosen.** Granting or refusing each command at once would delete the queue, but breaks the scripts that rely on a command that waits.
+
+**What stays.** After a recovery that has lost most controller replicas, every node in maintenance counts as called safe, since the lost entries may say so. `maintenance stop` ends such a wait.

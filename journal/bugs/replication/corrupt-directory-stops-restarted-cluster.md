@@ -1,4 +1,4 @@
-# One corrupt file stops its ranges after a full stop (open)
+# One corrupt file stops its ranges after a full stop (partly open)
 
 **Found by** the tester of restarts, a model, on real processes.
 
@@ -18,5 +18,12 @@ Going on from A and C in 1 loses an acknowledged write silently in 2. Only B's d
 
 **Not built.** If only a value is damaged, B's keys and versions are whole, and would show that A and C lack nothing. That needs a store that proves the extent of its damage,
 and a node that answers for a disk that it has given up.
+
+**Fixed in 0.5: values.** A corrupt value in a sealed segment cost one key, but one in the active segment made its commit invalid, and so the directory damaged. A commit's operations now have a checksum of their own, in six spare bytes.
+The replay applies such a commit once the frames that directly follow it show that it was durable. Without "directly", a torn commit could stand in for its successor of the same number whose header is corrupt.
+`TestRangesResumeAfterAFullStopThatCorruptsOneValue` and `TestCorruptValueInTheLastSegmentCostsOneKeyUnlessItMayBeTorn` check it.
+
+**Why the rest is no limit.** The proof above covers only the end of the log. The likeliest damage is to a checkpoint, the largest file without a second copy. A parity frame would repair one bad frame of it,
+and a node could serve pulls from cursors past its damage before it gives up its disk. Neither was built: it takes bit rot since the last scrub and a full stop, and one lossless command ends the wait.
 
 **Test.** `TestRangesResumeAfterAFullStopThatCorruptsOneDirectory`, expected to fail.

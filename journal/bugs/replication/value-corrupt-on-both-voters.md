@@ -19,6 +19,8 @@ So the controller sees only a learner that copies nothing, which it takes for a 
 
 **Not tried.** A key without an owner, a key with a tag, and `recover`.
 
-**Possible fix.** Let two reachable voters list a key that neither can read, for `status`, and let `verify` scrub the voters of an incomplete range. Not built.
+**Since 0.5,** `status` names each voter that has unrepaired values in a range without a third voter, and the remedy. It prints no key, since any credential may read the status page.
+
+**Not built.** `verify` could scrub the voters of an incomplete range, and a learner could store the record without its value.
 
 **Tests.** `TestLearnerCatchesUpBesideAValueThatIsCorruptOnBothVoters` is expected to fail. `TestOwnersWriteOfACorruptKeyLetsTheLearnerCatchUp` covers the workaround.

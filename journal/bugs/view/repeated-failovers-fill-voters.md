@@ -1,4 +1,4 @@
-# Repeated failovers fill the other voters' subscriptions (open)
+# Repeated failovers fill the other voters' subscriptions
 
 **Found by** a tester, a model, as a suspicion. A developer, also a model, reproduced it in the model cluster. It was not staged on real processes.
 
@@ -7,8 +7,11 @@
 **Cause.** A node admits watches by its own count, and keeps room for one failed node. It does not know that its earlier views are still at its neighbors.
 No node passes `MaxSubscriptions` by more than one request: it ends the stream instead. Views return to a preferred voter within seconds, so the new watches must come before that.
 
-**No fix was built.** Admission would need the neighbors' counts, which no message carries. A lower limit only adds a round.
+**Fix.** Each node tells its neighbors how many further subscriptions it could hold, in steps of 1/64 of its limit. It admits keys only while all of its own would fit in each other voter of its ranges.
+A lower limit would only have added a round.
+
+**Cost.** That assumes the worst, that one neighbor gets all views. Equal nodes keep their limit, but a node beside one with under half of its memory has a lower one.
 
 **Also seen.** The first watch of a range [can be refused early](first-watch-counts-twice.md).
 
-**Test.** `TestViewsOfRepeatedFailoversFitInTheOtherVoters` is expected to fail.
+**Test.** `TestViewsOfRepeatedFailoversFitInTheOtherVoters` and `TestVotersLearnTheRoomOfTheirNeighborsForWatches`.
