@@ -13,6 +13,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/node/feed/feedtest"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 )
@@ -205,4 +206,108 @@ func TestPartsOfAnUpdateCountTowardTheEvictionLimit(t *testing.T) {
 	c.CommitAtOnce(values)
 	c.waitUntil("the eviction", v.HasEvictedWatches)
 	require.Less(t, c.GetStats().SentBytes, uint64(4<<20))
+}
+
+// reconcilingView is a view of goldKey and offerKey whose new stream has subscribed, and gets only the updates of sendSlot.
+type reconcilingView struct {
+	*testClient
+	*View
+	partition *partition
+}
+
+func startReconcilingView(t *testing.T) reconcilingView {
+	c := startDefaultClient(t, feed.Config{})
+	c.Repartition(1, 0)
+	c.CommitAtOnce(map[string][]byte{goldKey: []byte("old"), offerKey: []byte("old")})
+	c.World.RunFor(100 * time.Millisecond)
+	v := c.startView()
+	require.NoError(t, c.watchPrefix(v, "{player}"))
+	c.World.HoldMessages(func(_, to string, _ wire.Message) bool { return to == clientAddress })
+	p := v.partitions[0]
+	p.closeStreams()
+	v.sendTask.Defer()
+	c.waitUntil("the subscriptions", func() bool { return p.phase > phaseSubscribing })
+	return reconcilingView{c, v, p}
+}
+
+func encodeGrouped(key string, counter uint64, presence wire.ValuePresence) []byte {
+	header := record.Header{Version: record.Version{Generation: 1, Counter: counter}, Grouped: presence == wire.ValueIncluded, ValueLength: 3}
+	return wire.AppendFeedRecord(nil, &record.Record{Key: key, Header: header, Value: []byte("new")}, presence)
+}
+
+func (r reconcilingView) sendRecords(records []byte, wholeSlots ...ring.Slot) {
+	update := &wire.StreamUpdate{StartedRequest: r.partition.firstRequestID, Records: records, GroupExtent: wire.GroupExtent{WholeSlots: wholeSlots}}
+	require.NoError(r.t, r.partition.handleUpdate(update))
+}
+
+// sendSlot sends a whole slot that has only a new goldKey, and returns what the view then reads for goldKey and offerKey.
+func (r reconcilingView) sendSlot() string {
+	r.sendRecords(encodeGrouped(goldKey, 2, wire.ValueIncluded), ring.HashKey(goldKey))
+	return readValue(r.View, goldKey) + " " + readValue(r.View, offerKey)
+}
+
+func TestWholeSlotReplacesWhatItsStreamSentBefore(t *testing.T) {
+	r := startReconcilingView(t)
+	r.sendRecords(append(encodeGrouped("{player}staged", 1, wire.ValueIncluded), encodeGrouped("{player}large", 1, wire.ValueFollows)...))
+	require.Equal(t, "new <absent>", r.sendSlot())
+	r.testClient.reader.handleValue(r.partition.source.id, &wire.FeedValue{StreamID: r.partition.streamID, Value: []byte("new")})
+	require.Equal(t, "<absent>", readValue(r.View, "{player}staged"))
+	require.Nil(t, r.partition.stage.findRecord("{player}large"))
+}
+
+func TestWholeSlotWaitsForTheVerificationOfAnOmittedOwnWrite(t *testing.T) {
+	r := startReconcilingView(t)
+	own := r.Put(offerKey, []byte("own"))
+	require.True(t, r.applyOverlay(&own, r.process.Now()))
+	require.Equal(t, "old own", r.sendSlot())
+}
+
+func TestWholeSlotBeforeTheLastSubscriptionProvesNoAbsence(t *testing.T) {
+	r := startReconcilingView(t)
+	r.sendRecords(encodeGrouped(offerKey, 1, wire.ValueOmitted))
+	r.partition.subscribedRequestID++
+	require.Equal(t, "old old", r.sendSlot())
+	require.Nil(t, r.partition.stage.findRecord(offerKey))
+	found := r.table.lookUp(offerKey)
+	require.Zero(t, found.getState().confirmedRequestID, "the sweep would skip the key")
+}
+
+func TestWholeSlotHasAKeyThatIsCreatedBehindItsListing(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{MaxChangedKeys: 1, SliceKeys: 1})
+	tokens := &tokenRing{tag: "tag", tokenCount: 200}
+	tokens.commitNext(c)
+	v := c.startView()
+	require.NoError(t, c.watchPrefix(v, "token/"))
+	c.World.RunUntil(50*time.Millisecond, func() bool {
+		if tokens.checkView(c, v); len(tokens.commitTimes) < 2000 {
+			tokens.commitNext(c)
+		}
+		return false
+	})
+	c.waitUntil("the last commit", func() bool {
+		tokens.checkView(c, v)
+		return tokens.lastNumber == len(tokens.commitTimes)-1
+	})
+	require.Positive(t, c.GetStats().WholeSlots)
+}
+
+func TestListingCoversAKeyWhoseDeleteWaitsInAWholeSlot(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{CreditBytes: 1, MaxChangedKeys: 1})
+	c.Repartition(1, 0)
+	keys := []string{"{a}", "{b}", "k/{c}"}
+	c.Put(keys[2], []byte("old"))
+	v := c.startView(keys...)
+	c.World.HoldMessages(holdPulls)
+	c.CommitAtOnce(map[string][]byte{keys[0]: {1}})
+	c.World.RunFor(10 * time.Millisecond)
+	c.CommitAtOnce(map[string][]byte{keys[1]: {1}, keys[2]: nil})
+	require.True(t, c.Purge(keys[2]))
+	c.World.RunFor(10 * time.Millisecond)
+	v.WatchPrefix("k/", func(err error) { require.NoError(t, err) })
+	c.World.RunFor(10 * time.Millisecond)
+	c.World.Heal()
+	c.waitUntil("the listing", func() bool { return v.isPrefixLoaded("k/") })
+	require.Equal(t, "old", readValue(v, keys[2]))
+	listed, _ := v.ListKeys("k/")
+	require.Equal(t, keys[2:], listed)
 }
