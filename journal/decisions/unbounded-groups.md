@@ -56,4 +56,6 @@ Some state for each key is unavoidable: a node serves only a key's newest versio
 ## Checks
 
 `TestCommitsStayWholeInPartsAndWholeSlots` moves tokens between keys that are deleted, purged and created again, under faults and tiny limits, and checks the view after each message.
+Of 11 planted defects in these rules, it and the simulator's seeds caught few: 2 of the first 8, and 1,500 seeds missed a view that keeps omitted keys. They need a purge, or a particular phase. Directed tests now catch the other 9.
+On processes, agents with a relay, without one, and of 0.4 were paused while commits replaced 32 MB under one tag, 8 times. Each read only whole commits, and caught up.
 Two thirds of the simulator's seeds split updates, at nodes and at relays: 1,800 seeds had 31,000 split updates and 2,300 whole slots.

@@ -62,4 +62,4 @@ with 200,000 open and 200,000 ended names:
 | A checkpoint encodes the node's metadata | 75 to 170 ms | Every checkpoint |
 | An empty or restarted node takes the fences | up to 300 ms | At its start |
 
-A B-tree for the controller's entries would make the copy free, and one for the fences would let the scan resume.
+The first three [are fixed](../bugs/controller/many-names-stall-the-loop.md).
