@@ -27,10 +27,14 @@ type NotOwnerError struct {
 	Owner string
 	// IsLive reports whether the key has a value.
 	IsLive bool
+	// isAdopted says that Owner is the refused name itself, by an adoption.
+	isAdopted bool
 }
 
 func (e *NotOwnerError) Error() string {
 	switch {
+	case e.isAdopted:
+		return fmt.Sprintf("%v: %q lost it before an adoption returned it, and must acquire it first", ErrNotOwner, e.Owner)
 	case e.Owner != "":
 		return fmt.Sprintf("%v: its owner is %q", ErrNotOwner, e.Owner)
 	case e.IsLive:

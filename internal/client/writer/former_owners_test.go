@@ -194,3 +194,19 @@ func TestOpenWaitsUntilTheUpgradeIsInEffect(t *testing.T) {
 	c.runUntil(func() bool { return len(errs) == 2 })
 	require.NoError(t, errs[1])
 }
+
+// The retention has ended before the adopted name created the key again, so only the writer's cache shows the loss.
+func TestCachedLossOutlastsAnAdoptionOfTheKey(t *testing.T) {
+	for _, isRefusedEarly := range []bool{false, true} {
+		c := newScriptedCluster(t, writer.Config{})
+		w := c.openWriter("zone", writer.Options{Epoch: 1, Adoptions: record.Adoptions{{Name: otherWriter.Name, LastEpoch: otherWriter.Epoch, Owner: "zone"}}})
+		require.NoError(t, c.run(w, "put k mine").Err)
+		if c.takeAndDelete("k"); isRefusedEarly {
+			requireOnly(t, c.run(w, "put k stale").Err, writer.ErrNotOwner)
+		}
+		c.getRegister("k").newest.Lineage = record.Lineage{}
+		c.overwrite("k", "theirs", otherWriter)
+		require.ErrorContains(t, c.run(w, "put k stale").Err, "must acquire it first")
+		c.requireResults(w, "delete k", writer.ErrNotOwner, "acquire k", nil, "put k new", nil)
+	}
+}

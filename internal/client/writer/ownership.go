@@ -49,7 +49,7 @@ func (q *keyQueue) checkNewest(reply *wire.PrepareReply) error {
 		return ErrNotFound
 	case q.head.Condition == IfAbsent && newest.IsLive():
 		return ErrExists
-	case !newest.IsVacant() && q.head.Condition != IfAbsent && newest.HasFormerOwner(w.identity.Name):
+	case !newest.IsVacant() && q.head.Condition != IfAbsent && q.hasLostKey(&reply.Newest):
 		// An adoption may have brought a lost key back. The writer has yet to see what its other owners have saved.
 	case !newest.IsVacant():
 		// An uncertain batch may have been saved before an adoption brought the key back to the name.
@@ -64,14 +64,15 @@ func (q *keyQueue) checkNewest(reply *wire.PrepareReply) error {
 		return errNoTrace
 	}
 	if !isAllowed || q.isRefusedByNode(reply) {
-		return &NotOwnerError{Owner: newest.Owner.Name, IsLive: newest.IsLive()}
+		return &NotOwnerError{Owner: newest.Owner.Name, IsLive: newest.IsLive(), isAdopted: isOwnName && reply.Newest.Owner.Name != w.identity.Name}
 	}
 	return nil
 }
 
-// hasLostKey reports whether newest, which is not the name's own, or the cache proves that another name has taken the key.
+// hasLostKey reports whether newest, to which no adoption has been applied, or the cache proves that another name has taken the key.
 func (q *keyQueue) hasLostKey(newest *record.Header) bool {
-	return newest.HasFormerOwner(q.writer.identity.Name) || q.writer.dispatcher.loop.Now() < q.getUpdateOnlyUntil()
+	name := q.writer.identity.Name
+	return newest.Owner.Name != name && (newest.HasFormerOwner(name) || q.writer.dispatcher.loop.Now() < q.getUpdateOnlyUntil())
 }
 
 // isTooOld reports whether a loss of the key since the start of operation can have left no record.

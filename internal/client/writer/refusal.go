@@ -33,7 +33,7 @@ func (q *keyQueue) refuseBatch(reply *wire.PrepareReply, cause error) prepareOut
 		q.startRound()
 		return outcomeRetry
 	}
-	isLost := q.head.Kind != KindAcquire && newest.Owner.Name != w.identity.Name && q.hasLostKey(&newest)
+	isLost := q.head.Kind != KindAcquire && q.hasLostKey(&reply.Newest)
 	// The other members of a commit have run phase 1, unless checkOwners has prevented that.
 	key.isRefused = !q.isRefusedByNode(reply) || q.head.commit != nil && q.head.Kind != KindAcquire
 	if q.failBatch(cause); isLost {

@@ -24,5 +24,5 @@ var messageMutations = []mutation{
 	newMutation("transfer-ignores-its-marker", outboxFile, ", Condition: writer.IfAbsent}", "}"),
 	newMutation("outbox-drops-an-uncertain-entry", outboxFile, "case errors.Is(err, writer.ErrOutcomeUnknown):", "case false:"),
 	newMutation("marker-is-deleted-first", outboxFile, "func (t *transfer) deleteEntry() {\n", "func (t *transfer) deleteEntry() {\nt.entryKey, t.markerKey = max(t.entryKey, t.markerKey), min(t.entryKey, t.markerKey)\n"),
-	disableCondition("adoption-ends-a-loss", ownershipRuleFile, "!newest.IsVacant() && q.head.Condition != IfAbsent && newest.HasFormerOwner(w.identity.Name)"),
+	disableCondition("adoption-ends-a-loss", ownershipRuleFile, "!newest.IsVacant() && q.head.Condition != IfAbsent && q.hasLostKey(&reply.Newest)"),
 }
