@@ -30,6 +30,19 @@ func (g *gate) refuseWatches(target *client) {
 	target.channel.Send(&wire.WatchLimit{})
 }
 
+// refuseLoadingStreams returns those of streams that await a load. It refuses the watches of their clients, unless refused has them, and adds them to it.
+func (g *gate) refuseLoadingStreams(streams []*stream, refused map[*client]bool) (loading []*stream) {
+	for _, waiting := range streams {
+		if waiting.isLoading() {
+			if loading = append(loading, waiting); !refused[waiting.client] {
+				refused[waiting.client] = true
+				g.refuseWatches(waiting.client)
+			}
+		}
+	}
+	return loading
+}
+
 func (g *gate) enforceLimits(now time.Duration) {
 	g.cache.removeUnused(g.config.Retention)
 	if !g.isOverWatchLimit() {
@@ -38,14 +51,7 @@ func (g *gate) enforceLimits(now time.Duration) {
 	var loading []*stream
 	refused := map[*client]bool{}
 	for index := range g.ranges {
-		for _, waiting := range g.ranges[index].streams {
-			if waiting.isLoading() {
-				if loading = append(loading, waiting); !refused[waiting.client] {
-					refused[waiting.client] = true
-					g.refuseWatches(waiting.client)
-				}
-			}
-		}
+		loading = append(loading, g.refuseLoadingStreams(g.ranges[index].streams, refused)...)
 	}
 	if g.getUsedBytes() > g.config.MaxBytes && now >= g.evictionTime {
 		g.evictionTime = now + evictionIntervalFactor*g.config.CheckInterval

@@ -270,6 +270,10 @@ func (g *gate) releaseMessages() {
 	for _, index := range due {
 		queue := &g.ranges[index]
 		queue.isDue = false
+		// A load can pass the limit, and end, between two checks of the state.
+		if slices.ContainsFunc(queue.streams, (*stream).isLoading) && g.isOverWatchLimit() {
+			g.refuseLoadingStreams(queue.streams, map[*client]bool{})
+		}
 		queue.streams = slices.DeleteFunc(queue.streams, func(waiting *stream) bool {
 			waiting.isWaiting = !g.passReadyMessages(waiting)
 			return !waiting.isWaiting

@@ -154,6 +154,8 @@ func TestCutLacksAnIntentWithoutItsNextMember(t *testing.T) {
 		s.Block(w.process.GetAddress(), s.c.address)
 		awaitResult := s.startRound(w)
 		s.awaitMarker(w, s.a, s.b)
+		// Both snapshots are open. A held reply would also stall the commit's messages behind it.
+		s.HoldMessages(nil)
 		s.sendCommit(owner, intents)
 		s.requireThat("the commit", func() bool { return s.getState(s.a).Saved.Version == intents[0].Version })
 		s.advanceTime(20 * millisecond)

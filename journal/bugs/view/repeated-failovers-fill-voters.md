@@ -15,3 +15,5 @@ A lower limit would only have added a round.
 **Also seen.** The first watch of a range [can be refused early](first-watch-counts-twice.md).
 
 **Test.** `TestViewsOfRepeatedFailoversFitInTheOtherVoters` and `TestVotersLearnTheRoomOfTheirNeighborsForWatches`.
+
+**Also found.** The new message shifted the simulator's timing, and showed that a relay checked its memory only at intervals. A watch of 16 MB loaded between two checks of a relay with 1 MiB, and was not refused. The relay now also checks before it passes a loaded watch on.

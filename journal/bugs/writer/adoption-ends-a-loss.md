@@ -9,3 +9,9 @@ O1 forbids that write, but the history checker excused whatever an adoption may 
 **Fix.** A former owner is refused a key that has a value or an owner, whoever that is, until it acquires the key. `Adopt` does so for every key that it yields. It costs nothing for other writes.
 
 **Test.** `TestAdoptionDoesNotLetAFormerOwnerSaveItsStaleMemory`, and the planted defect `adoption-ends-a-loss`.
+
+## What the stricter checker found
+
+With the excuse removed, seeds catch that defect at the 16th, and 1,200 seeds with a market passed. Seed 75003448 of `-relays` then broke O4. A former owner had been refused, the retention had ended, and another name had created the key again.
+The former owner adopted that name, and its plain delete was saved: only an absent key was checked against the writer's cache. One rule now covers both, by the record's owner before any adoption. The error no longer tells a name that it is itself the owner.
+`TestCachedLossOutlastsAnAdoptionOfTheKey` checks it.
