@@ -69,8 +69,8 @@ func (t *changeTree) insertBatch() {
 	t.batch = t.batch[:0]
 }
 
-// listKeys returns up to maxCount keys of interval that changed at since or later, in order, and the end of what it has examined.
-func (t *changeTree) listKeys(interval wire.ScanInterval, since wire.CutNumber, maxCount int) (keys []candidate, end wire.ScanPosition) {
+// appendKeys appends up to maxCount keys of interval that changed at since or later, in order. It also returns the end of what it has examined.
+func (t *changeTree) appendKeys(keys []candidate, interval wire.ScanInterval, since wire.CutNumber, maxCount int) (_ []candidate, end wire.ScanPosition) {
 	t.insertBatch()
 	end = interval.End
 	t.keys.Ascend(changedKey{key: interval.Start.Key, slot: ring.Slot(interval.Start.Slot)}, func(changed changedKey) bool {

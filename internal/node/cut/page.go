@@ -1,8 +1,6 @@
 package cut
 
 import (
-	"slices"
-
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -15,10 +13,6 @@ const (
 	maxPageKeys  = 4096
 	maxPageSlots = 4096
 	maxPageBytes = 1 << 20
-	// The archive reads twice a second at any load, so its pages are smaller, and a request of a client waits for one at most.
-	maxArchivePageBytes = 256 << 10
-	// prefetchCount keys fit the CPU's cache until their lookup.
-	prefetchCount = 64
 )
 
 // getSpan returns the slots that interval touches, and whether it is a valid interval with any.
@@ -78,9 +72,9 @@ func (p *Participant) serveRead(connection eventloop.Connection, request *wire.R
 	case wire.SelectAll:
 		reply.Records, reply.Next = listPage(source.snapshot, request)
 	case wire.SelectChanged:
-		reply.Records, reply.Next = lookUpPage(source.snapshot, request, p.archive.listChangeTrees())
+		reply.Records, reply.Next = p.lookup.lookUpPage(source.snapshot, request, p.archive.listChangeTrees())
 	case wire.SelectKnown:
-		reply.Records, reply.Next = lookUpPage(source.snapshot, request, nil)
+		reply.Records, reply.Next = p.lookup.lookUpPage(source.snapshot, request, nil)
 	}
 	if request.OmitsValues {
 		connection.SendBulk(reply)
@@ -138,70 +132,4 @@ func getRecordBytes(request *wire.ReadSnapshot, key string, header *record.Heade
 		return len(key) + len(header.Owner.Name)
 	}
 	return len(key) + len(header.Owner.Name) + int(header.ValueLength)
-}
-
-// candidate is a key that a page may list. If isKnown, the reader has knownVersion of it.
-type candidate struct {
-	wire.ScanPosition
-	knownVersion record.Version
-	isKnown      bool
-}
-
-func compareCandidates(a, b candidate) int { return a.Compare(b.ScanPosition) }
-
-// lookUpPage is listPage for the keys of trees and of request.Known. It also lists an absent key, unless that is known.
-func lookUpPage(snapshot Snapshot, request *wire.ReadSnapshot, trees []*changeTree) (records []record.Record, next wire.ScanPosition) {
-	interval, maxCount := request.Interval, min(request.MaxKeyCount, maxPageKeys)
-	candidates := make([]candidate, 0, len(request.Known))
-	for _, known := range request.Known {
-		if position := wire.GetScanPosition(known.Key); position.Compare(interval.Start) >= 0 {
-			candidates = append(candidates, candidate{position, known.Version, true})
-		}
-	}
-	slices.SortFunc(candidates, compareCandidates)
-	for _, tree := range trees {
-		var changed []candidate
-		changed, interval.End = tree.listKeys(interval, request.Since, maxCount)
-		candidates = mergeSorted(candidates, changed, compareCandidates)
-	}
-	remainingBytes := maxArchivePageBytes
-	for index, next := range candidates {
-		if next.Compare(interval.End) >= 0 {
-			break
-		}
-		if index == maxCount || remainingBytes <= 0 {
-			return records, next.ScanPosition
-		}
-		if index%prefetchCount == 0 {
-			snapshot.PrefetchKeys(min(prefetchCount, len(candidates)-index), func(offset int) string { return candidates[index+offset].Key })
-		}
-		if header := snapshot.FindRecord(ring.Slot(next.Slot), next.Key); !next.isKnown || header.Version.Compare(next.knownVersion) > 0 {
-			records = append(records, record.Record{Key: next.Key, Header: header})
-			remainingBytes -= getRecordBytes(request, next.Key, &header)
-		}
-	}
-	return records, interval.End
-}
-
-// mergeSorted returns the union of two sorted lists. Of two equal elements it keeps the one of preferred.
-func mergeSorted[T any](preferred, other []T, compare func(a, b T) int) []T {
-	if len(other) == 0 {
-		return preferred
-	}
-	if len(preferred) == 0 {
-		return other
-	}
-	merged := make([]T, 0, max(len(preferred), len(other)))
-	for len(preferred) > 0 && len(other) > 0 {
-		order := compare(preferred[0], other[0])
-		if order > 0 {
-			merged = append(merged, other[0])
-		} else {
-			merged, preferred = append(merged, preferred[0]), preferred[1:]
-		}
-		if order >= 0 {
-			other = other[1:]
-		}
-	}
-	return append(append(merged, preferred...), other...)
 }

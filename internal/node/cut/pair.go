@@ -148,7 +148,9 @@ func (p *Page) mergeReply(reply *wire.SnapshotReply) (added []record.Record) {
 			added = append(added, newer)
 		}
 	}
-	p.Records = mergeSorted(p.Records, added, compareRecords)
+	if len(added) > 0 {
+		p.Records = appendUnion(make([]record.Record, 0, len(p.Records)+len(added)), p.Records, added, compareRecords)
+	}
 	return added
 }
 

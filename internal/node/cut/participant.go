@@ -70,6 +70,7 @@ type Participant struct {
 	// captures holds those of backups.
 	captures          []*capture
 	archive           archiveState
+	lookup            pageLookup
 	maxChangeSetBytes int64
 	overflowCount     uint64
 	// expiryTimer is set while there is a capture or a change set.

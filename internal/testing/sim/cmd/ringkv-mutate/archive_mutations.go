@@ -36,7 +36,7 @@ var archiveMutations = []mutation{
 	disableCondition("archive-skips-the-second-lookup", "node/cut/pair.go", "request.Selection == wire.SelectChanged && len(added) > 0"),
 	newMutation("archive-ignores-a-saved-mark", "node/storage/mutation.go",
 		"s.observer != nil && change", "s.observer != nil && (change.Kind != wal.OperationSaved || len(s.snapshots) > 0) && change"),
-	newMutation("archive-omits-a-purged-key", "node/cut/page.go", "!next.isKnown || header", "!next.isKnown && !header.Version.IsZero() || header"),
+	newMutation("archive-omits-a-purged-key", "node/cut/page_lookup.go", "!next.isKnown || header", "!next.isKnown && !header.Version.IsZero() || header"),
 	newMutation("archive-trusts-a-new-change-set", changeSetFile, "start.Compare(since) <= 0 && ", "(start.Compare(since) <= 0 || true) && "),
 	skipStatement("archive-trusts-a-returning-voter", "node/node.go", "n.cut.HandleRing(n.ring.IsAdmitted(n.id, diskID))"),
 	newMutation("archive-drops-unpublished-changes", markerFile, "a.changes.dropPublished(command.Since)", "a.changes.dropPublished(a.number); a.changes.published = command.Since"),
