@@ -52,6 +52,14 @@ func RunInNamespace(extraArguments ...string) (int, error) {
 	return command.ProcessState.ExitCode(), nil
 }
 
+// EnableLoopback brings up the loopback device in the namespace of RunInNamespace.
+func EnableLoopback() error {
+	if !IsInNamespace() {
+		return errors.New("the process needs a private network namespace")
+	}
+	return runCommand("ip", "link", "set", "lo", "up")
+}
+
 // Firewall drops the packets of selected connections. It marks each connection
 // with the group ID of the process that opened it, and identifies the other end by its port.
 type Firewall struct {
@@ -62,10 +70,7 @@ type Firewall struct {
 
 // NewFirewall prepares the namespace of RunInNamespace for identified processes.
 func NewFirewall() (*Firewall, error) {
-	if !IsInNamespace() {
-		return nil, errors.New("the packet filter needs a private network namespace")
-	}
-	if err := runCommand("ip", "link", "set", "lo", "up"); err != nil {
+	if err := EnableLoopback(); err != nil {
 		return nil, err
 	}
 	var marks []string

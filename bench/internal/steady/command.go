@@ -81,8 +81,7 @@ func NewCommand(newExitError func(code int) error) *cobra.Command {
 }
 
 func runBenchmark(ctx context.Context, o *options) (err error) {
-	// This brings up the loopback device of the namespace.
-	if _, err := server.NewFirewall(); err != nil {
+	if err := server.EnableLoopback(); err != nil {
 		return err
 	}
 	directory, err := os.MkdirTemp(o.directory, "ringkv-steady-")
