@@ -74,15 +74,8 @@ func (l *Loop) runCallbackGoroutine() {
 	}
 }
 
-// RequestCallbacks has a client loop call its runCallbacks soon, or with the next Poll if the batch parks the loop. It may be called only on the loop.
+// RequestCallbacks has a client loop call its runCallbacks soon. It may be called only on the loop.
 func (l *Loop) RequestCallbacks() {
-	if l.hasHeldCallbacks = l.tick.IsUsed() && !l.isClosed.Load(); !l.hasHeldCallbacks {
-		l.startCallbacks()
-	}
-}
-
-func (l *Loop) startCallbacks() {
-	l.hasHeldCallbacks = false
 	l.callbacks.isRequested.Store(true)
 	if shared, isShared := l.poller.(sharedPoller); !isShared || !shared.interruptWait() {
 		l.callbacks.wake()

@@ -61,8 +61,6 @@ type Loop struct {
 	// resumeTimer is nil before the first Poll.
 	resumeTimer eventloop.Timer
 	serving     servingState
-	// hasHeldCallbacks is set from a polled loop's RequestCallbacks until its next batch that is a Poll, as isPolling says, or does not park it.
-	hasHeldCallbacks, isPolling bool
 	// plaintext receives decrypted bytes, for every connection in turn.
 	plaintext []byte
 }
@@ -171,9 +169,7 @@ func (l *Loop) Close() {
 		l.isClosed.Store(true)
 		l.postMutex.Unlock()
 		l.runPosted()
-		if l.finishBatch(); l.hasHeldCallbacks {
-			l.startCallbacks()
-		}
+		l.finishBatch()
 		for connection := range l.connections {
 			connection.release()
 		}

@@ -42,7 +42,6 @@ func (l *Loop) Poll(delay time.Duration) {
 			l.catchUp()
 		}
 		now := readClock()
-		l.isPolling = true
 		l.tick.RecordPoll(now, delay)
 		if l.resumeTimer != nil {
 			l.resumeTimer.Stop()
@@ -140,10 +139,7 @@ func (l *Loop) updateParking() bool {
 	}
 	now := readClock()
 	isParked := l.tick.EndBatch(now, hasBacklog)
-	if l.hasHeldCallbacks && (l.isPolling || !isParked) {
-		l.startCallbacks()
-	}
-	if l.timers.hasYielded, l.isPolling = false, false; canPark {
+	if l.timers.hasYielded = false; canPark {
 		parking.setParked(isParked)
 	}
 	if resumeAt := l.tick.GetResumeTime(); isParked && l.timers.armedDeadline != resumeAt {

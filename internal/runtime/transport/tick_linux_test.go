@@ -104,19 +104,6 @@ func TestServingEndsAtItsLimitOrAtAnotherBatchAndLeavesTheRestToThePoller(t *tes
 	}
 }
 
-func TestParkedLoopHoldsCallbacksUntilAPollAWaiterOrItsClose(t *testing.T) {
-	runs := make(chan struct{}, 1)
-	loop := NewClientLoop(func() { runs <- struct{}{} })
-	t.Cleanup(loop.Close)
-	for _, release := range []func(){func() { loop.Poll(time.Second) }, func() { loop.AddWaiter(); loop.RemoveWaiter() }, loop.Close} {
-		parkForAnHour(loop)
-		loop.CallAhead(loop.RequestCallbacks)
-		loop.CallAhead(func() { require.False(t, loop.callbacks.isRequested.Load() || len(runs) > 0) })
-		release()
-		receiveValue(t, runs)
-	}
-}
-
 // The schedule is set far ahead, so that only the waiter or the Post can explain any progress.
 func TestWaiterAndPostNeedNoPoll(t *testing.T) {
 	loop, connection, handler := startPolledLoop(t)
