@@ -179,6 +179,7 @@ func (f *clusterFlags) runClient(ctx context.Context, run func(*ringkv.Client) e
 	if err != nil {
 		return err
 	}
+	defer reserveHeap()()
 	if err := run(client); err != nil {
 		_ = client.Close() // It would repeat the failure of run.
 		return err

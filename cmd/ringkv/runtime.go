@@ -37,6 +37,13 @@ func setAgentProcessorCount() {
 	}
 }
 
+// reserveHeap lets about heapHeadroomBytes more garbage accumulate until release is called. A command that streams keys has a live heap of
+// a few MiB, and would collect it many times a second. The garbage collector has no minimum for its target, so an untouched allocation raises it.
+func reserveHeap() (release func()) {
+	ballast := make([]byte, heapHeadroomBytes)
+	return func() { runtime.KeepAlive(ballast) }
+}
+
 // collectEagerly lowers the garbage collector's target until restore is called, because
 // a recovery builds a large index faster than limitHeapGrowth reacts. Setting GOGC turns this off.
 func collectEagerly() (restore func()) {

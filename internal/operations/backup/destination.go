@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,9 +26,10 @@ const (
 	// releasingWriterName starts the name that writes the keys that have no owner.
 	releasingWriterName = record.ImportWriterPrefix
 	maxConcurrentWrites = 512
-	// maxOpenWriters and maxCachedKeys bound the memory for a backup with many owners.
+	// maxOpenWriters bounds the memory for a backup with many owners.
 	maxOpenWriters = 4096
-	maxCachedKeys  = 2 * maxConcurrentWrites
+	// The writers share sharedCachedKeys, which keeps a page's keys from their acquisition to their write. Each has at least minCachedKeys.
+	sharedCachedKeys, minCachedKeys = 2 * maxPageEntries, 1024
 	// leasePerOpenWriter lengthens the lease of many names, so that their renewals, about 40 per second in all, do not saturate a slow link.
 	leasePerOpenWriter = 100 * time.Millisecond
 	// maxEntriesBeforeReopen bounds the evicted keys that the writers remember.
@@ -169,19 +171,19 @@ func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) 
 // no call that has started, which could leave its key with a name that nobody opens again.
 func (d *clusterDestination) visitEntries(ctx context.Context, entries []Entry, visit func(context.Context, *ringkv.Writer, Entry) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentWrites)
-	for _, entry := range entries {
-		if groupContext.Err() != nil {
-			break
-		}
-		getWriter := d.writers[d.getWriterName(entry)]
+	var takenCount atomic.Int64
+	callContext := context.WithoutCancel(ctx)
+	for range min(len(entries), maxConcurrentWrites) {
 		group.Go(func() error {
-			writer, err := getWriter()
-			if err == nil {
-				err = visit(context.WithoutCancel(ctx), writer, entry)
-			}
-			if err != nil {
-				return fmt.Errorf("import key %q: %w", entry.Key, err)
+			for index := takenCount.Add(1) - 1; index < int64(len(entries)) && groupContext.Err() == nil; index = takenCount.Add(1) - 1 {
+				entry := entries[index]
+				writer, err := d.writers[d.getWriterName(entry)]()
+				if err == nil {
+					err = visit(callContext, writer, entry)
+				}
+				if err != nil {
+					return fmt.Errorf("import key %q: %w", entry.Key, err)
+				}
 			}
 			return nil
 		})
@@ -198,6 +200,7 @@ func (d *clusterDestination) getLease() time.Duration {
 }
 
 func (d *clusterDestination) openWriter(ctx context.Context, name string) (*ringkv.Writer, error) {
+	maxCachedKeys := max(minCachedKeys, sharedCachedKeys/max(1, len(d.checkedNames)))
 	options := []ringkv.WriterOption{admin.MarkAsTool, admin.WithToolLease(d.getLease(), len(d.displacedOwners) > 0), ringkv.WithMaxCachedKeys(maxCachedKeys)}
 	if d.IsForced {
 		return d.Client.OpenWriter(ctx, name, options...)
