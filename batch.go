@@ -180,7 +180,7 @@ func (w *Writer) prepareMembers(future *Future, members []writer.Operation) erro
 		err = future.operation.SetMembers(members)
 	}
 	for index := 0; index < len(members) && err == nil; index++ {
-		err = w.prepareOperation(&members[index], true)
+		err = w.prepareOperation(&members[index])
 	}
 	return err
 }

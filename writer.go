@@ -178,7 +178,7 @@ func (w *Writer) submitAsync(operation writer.Operation) *Future {
 func (w *Writer) submit(operation writer.Operation) *Future {
 	future := &Future{operation: operation, writer: w}
 	future.operation.Handler = (*futureHandler)(future)
-	err := w.prepareOperation(&future.operation, false)
+	err := w.prepareOperation(&future.operation)
 	if err == nil {
 		err = w.enqueueFuture(future)
 	}
@@ -190,8 +190,8 @@ func (w *Writer) submit(operation writer.Operation) *Future {
 	return future
 }
 
-// prepareOperation validates operation and copies its value, on the caller's goroutine. isMember marks a member of a commit.
-func (w *Writer) prepareOperation(operation *writer.Operation, isMember bool) error {
+// prepareOperation validates operation and copies its value, on the caller's goroutine.
+func (w *Writer) prepareOperation(operation *writer.Operation) error {
 	switch {
 	case len(operation.Key) > MaxKeyBytes:
 		return newTooLargeError("key", len(operation.Key), MaxKeyBytes)
@@ -204,7 +204,7 @@ func (w *Writer) prepareOperation(operation *writer.Operation, isMember bool) er
 	if w.client.config.DisableCompression {
 		operation.CopyValue(false)
 	} else {
-		w.core.EncodeValue(operation, isMember)
+		w.core.EncodeValue(operation)
 	}
 	return nil
 }

@@ -169,3 +169,25 @@ One program for each of Go, C++, C# and the agent ran the same steps on 50,000 k
 | In C#, two strings with different unpaired surrogates named one key | `Encoding.UTF8` substitutes U+FFFD | They throw |
 
 One watch of 25,000 keys still takes two to three times Go's time from C, probably for the second copy of each entry.
+
+## One copy of each value
+
+A C process held each value in the table and in the Go view, and Go's collector let the garbage grow to the size of that view.
+
+| option | outcome |
+|---|---|
+| The Go view drops a value once the table has it | Not built. It needs the value as the anchor of the next delta, so every change would have cost a reload |
+| The table points into pinned Go memory | Not built, for the reasons above. The collector's share would stay |
+| The view decodes straight into the table's memory | Not built. It saves a copy too, but staged groups, hidden entries and background decodes would each need to free C memory |
+| **After each publication, the Go entry is replaced by one that points into the table** | Chosen. Only the loop reads such an entry, and only the loop frees a record, after the entry's replacement. The table and the view close in one batch |
+
+Resident MiB of a C++ process that watches a prefix, in three alternating runs on a busy machine:
+
+| keys | | before | after |
+|---|---|---|---|
+| 50,000 of 10 KB, 477 MiB | Loaded | 1,002, 1,004, 1,005 | 524, 522, 527 |
+| | Peak, after each is rewritten | 1,395, 1,489, 1,513 | 786, 762, 636 |
+| 200,000 of 300 B, 57 MiB | Loaded | 220, 218, 217 | 165, 179, 170 |
+| | Peak | 311, 302, 322 | 261, 220, 230 |
+
+The second allocation and lookup cost 3 to 18% more CPU time for the load and the rewrite. Values under 128 bytes stay in both, and that limit is an estimate.

@@ -47,3 +47,28 @@ Without blocking calls a write waits for two polls, so its p99 is three ticks. T
   delivery earlier. A parked batch now counts as arriving after the last transit that was really measured, but not before the previous poll.
 - In the first version every batch sent the queued writes. The workload has three cold reads in a tick, so a client still sent four times in each.
   Reads now overtake those writes, and a polled client writes to its views' sources. Together, on a busy machine: 129 to 116 µs for the client, and 203 to 146 for the nodes.
+
+## A second attempt at 60 µs
+
+**It is missed again: the changes save 5 to 10%.** The guess was that wake-ups and system calls still dominate. They do not: the kernel had 21% of the load process's CPU time. The rest is
+the library's own code on cold caches, since each of 40 clients runs for a few microseconds, 140 times a second.
+
+| change | by itself | kept |
+|---|---|---|
+| A blocking read waits in `ppoll` on its own thread, for up to 5 ms, and handles the reply there. Any other batch ends that wait, and the poller takes over as before | For each write, `epoll_pwait` fell from 2.43 to 1.08 calls and `epoll_ctl` from 0.57 to 0.02. Go's scheduler fell from 18 µs to 12. Context switches stayed at 2.2: the thread that Go's poller woke had run the caller too | Yes |
+| A parked batch no longer forgets that the timer is armed | With the row above, 0.6 fewer calls of `timerfd_settime` | Yes |
+| `Watch` leaves the queued writes to the poll, as `Get` does | 0.3 fewer messages for a write, and about 10 µs less on the nodes. The visible p50 rose from 36 to 39 ms to 38 to 46, since fewer writes leave early. The p99 is the same | Yes |
+| A blocking call grows its goroutine's stack once, before the batch. The workload starts a goroutine for each read | Copying stacks fell from 5.2 µs to 2.5, in one profile each | Yes |
+| Callbacks wait for the poll | Nothing above the noise, and `OnDone` came at 66 ms at p99 instead of 50 | No. `ba3fe27a` has it |
+
+The calls are counts of `perf stat` over 2 s, and include the generator's 1.05 calls of `timerfd_settime`. The times of single changes were measured on a machine whose host took up to a quarter of its CPU time, and are within its noise.
+
+| library and runtime, µs a write | before | after |
+|---|---|---|
+| An idle 32-vCPU machine, three alternating runs. "After" still held the callbacks | 130, 124, 116 | 125, 118, 104 |
+| Its nodes | 175, 172, 173 | 170, 156, 153 |
+| 14 reserved CPUs of a busy machine, two runs under `perf`. The first "after" still held the callbacks | 102, 98 | 95, 88 |
+
+What remains, of 68 µs in a profile on a busy machine: applying 4.5 deliveries 10, sending 5, the scheduler and the collector 7, encoding a value 5, submitting it 5, handling its reply 5, the reads' own code and waits 9,
+receiving and decoding messages 5, and the workload's local reads 3. The floor of 26 has no reads, no compression and no view. A client that decompressed a value only when it is read, and applied a tick's changes in one
+pass over all sockets, might save 5 µs (an estimate). Nothing that we found would save half.

@@ -72,12 +72,12 @@ type deltaEncoder struct {
 
 var deltaEncoders = sync.Pool{New: func() any { return new(deltaEncoder) }}
 
-// EncodeValue is Operation.CopyValue with compression, which makes a put a delta if that pays, unless it is a member of a commit.
+// EncodeValue is Operation.CopyValue with compression, which makes a put a delta if that pays.
 // It may be called from any goroutine.
-func (w *Writer) EncodeValue(operation *Operation, isMember bool) {
+func (w *Writer) EncodeValue(operation *Operation) {
 	defer w.limitAnchors()
 	valueLength := len(operation.Value)
-	if operation.Kind != KindPut || isMember || valueLength < minDeltaValueBytes || valueLength > maxDeltaValueBytes {
+	if operation.Kind != KindPut || valueLength < minDeltaValueBytes || valueLength > maxDeltaValueBytes {
 		w.anchors.dropAnchor(operation.Key)
 		operation.CopyValue(true)
 		return

@@ -45,7 +45,7 @@ func (e *editor) startPut(key string, changedBytes int) *call {
 		require.NoError(e.t, result.Err)
 		started.isDone = true
 	})
-	e.writer.EncodeValue(&started.operation, false)
+	e.writer.EncodeValue(&started.operation)
 	require.NoError(e.t, e.writer.Reserve(&started.operation))
 	e.writer.Submit(&started.operation)
 	return started

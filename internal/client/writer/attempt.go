@@ -96,7 +96,7 @@ func (q *keyQueue) getValueBytes() int {
 	case q.key.version.IsZero():
 		return 0
 	case q.batchTail != nil || q.head.Kind.rewritesNewest():
-		return len(q.getSentValue()) + wire.CountRecordBytes(q.members)
+		return len(q.getSentValue()) + wire.CountRecordBytes(q.listSentMembers())
 	default:
 		return q.estimateSentBytes(q.findBatchTail())
 	}
@@ -147,7 +147,7 @@ func (q *keyQueue) sendAttempt(target router.Origin, now time.Duration) {
 	}
 	sent.batchID = q.batchID
 	q.uncertainCount++
-	d.write = wire.Write{RequestID: sent.id, Incarnation: incarnation, Writer: w.identity, Record: q.record, Members: q.members, HasBacklog: hasBacklog}
+	d.write = wire.Write{RequestID: sent.id, Incarnation: incarnation, Writer: w.identity, Record: q.record, Members: q.listSentMembers(), HasBacklog: hasBacklog}
 	d.write.Record.Value = q.getSentValue()
 	d.stats.SentValueBytes += uint64(sent.valueBytes)
 	if sent.lane == router.LaneLargeValue {

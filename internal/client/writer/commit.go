@@ -216,7 +216,7 @@ func (c *commit) propose(w *Writer) {
 		link, following := next.records[index].Link, &next.records[(index+1)%count]
 		link.NextKey, link.NextVersion = following.Key, following.Version
 	}
-	if err := checkCommitSize(count, wire.CountRecordBytes(next.records)); err != nil {
+	if err := fitCommitSize(next.records); err != nil {
 		c.fail(w, err)
 		return
 	}

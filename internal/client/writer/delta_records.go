@@ -1,19 +1,22 @@
 package writer
 
 import (
+	"slices"
+
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
 
 // setOperationRecord makes the batch's record one with the value of last. A node of format version 4 cannot store
-// a delta record, and the voters of a grouped key would need its whole bytes, so those get it resolved.
+// a delta record, so it is resolved during an upgrade.
 func (q *keyQueue) setOperationRecord(last *Operation) {
 	q.setRecord(last.Value, last.Kind == KindDelete, last.IsCompressed)
 	if last.anchor == nil {
 		return
 	}
 	q.record.Anchor = record.Anchor{Length: last.anchorLength, Checksum: record.ComputeChecksum(last.Value[:last.anchorLength])}
-	if q.key.isGrouped || q.writer.dispatcher.isUpgradeUnfinished() {
+	if q.writer.dispatcher.isUpgradeUnfinished() {
 		last.anchor.isUnusable.Store(true)
 		err := q.record.ResolveDelta()
 		invariant.Check(err == nil, "the verified delta of key %q does not decode: %v", q.key.name, err)
@@ -38,10 +41,30 @@ func (q *keyQueue) assignAnchorVersion() {
 
 // getSentValue returns the stored bytes that the next attempt of the batch's record carries.
 func (q *keyQueue) getSentValue() []byte {
-	if !q.record.GetFollowedAnchor().IsZero() && !q.record.Grouped && !q.mustSendAnchor {
-		return q.record.GetDelta(q.record.Value)
+	if q.mustSendAnchor {
+		return q.record.Value
 	}
-	return q.record.Value
+	return q.record.Value[q.record.GetOmittableBytes():]
+}
+
+// listSentMembers returns the other records of a commit, with their values as getSentValue has that of the first.
+func (q *keyQueue) listSentMembers() []record.Record {
+	if q.mustSendAnchor || !slices.ContainsFunc(q.members, func(member record.Record) bool { return member.GetOmittableBytes() > 0 }) {
+		return q.members
+	}
+	sent := slices.Clone(q.members)
+	for index := range sent {
+		sent[index].Value = sent[index].Value[sent[index].GetOmittableBytes():]
+	}
+	return sent
+}
+
+// fitCommitSize returns an error if records exceed the limits of a commit. It first resolves their deltas if need be, whose stored bytes may exceed their values.
+func fitCommitSize(records []record.Record) error {
+	for index := 0; index < len(records) && wire.CountRecordBytes(records) > record.MaxCommitBytes; index++ {
+		_ = records[index].ResolveDelta() // A record that does not decode stays as it is.
+	}
+	return checkCommitSize(len(records), wire.CountRecordBytes(records))
 }
 
 // estimateSentBytes returns the length of getSentValue once last has a record.

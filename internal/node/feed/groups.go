@@ -262,7 +262,10 @@ func (f *Feed) takeGroups(s *stream) (records []record.Record, totalBytes int, h
 		delete(q.groupsBySlot, next.slot)
 		for _, key := range next.keys {
 			delete(q.queuedKeys, key)
-			saved, _ := f.store.PeekSaved(0, key)
+			saved, hasValue := f.store.PeekSaved(0, key)
+			if !hasValue {
+				f.store.AttachAnchor(&saved)
+			}
 			records, totalBytes = append(records, saved), totalBytes+computeUpdateBytes(&saved)
 		}
 		q.reading = append(q.reading, next)

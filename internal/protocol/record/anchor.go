@@ -44,6 +44,14 @@ func (h *Header) GetFollowedAnchor() Version {
 	return h.Anchor.Version
 }
 
+// GetOmittableBytes returns the length of the anchor of h if that was sent with an earlier record, and otherwise zero.
+func (h *Header) GetOmittableBytes() int {
+	if h.GetFollowedAnchor().IsZero() {
+		return 0
+	}
+	return int(h.Anchor.Length)
+}
+
 // OmitsAnchor reports whether stored is only the delta of h.
 func (h *Header) OmitsAnchor(stored []byte) bool {
 	return h.IsDelta() && len(stored) == int(h.ValueLength-h.Anchor.Length)

@@ -67,6 +67,7 @@ const (
 	RelayFaults
 	RelayChanges
 	DeltaWrites
+	DeltaCommits
 	DeltaChanges
 	MissingAnchors
 	ConditionalWrites
@@ -87,7 +88,7 @@ var counterNames = [counterCount]string{
 	"cuts applied to a standby", "cuts continued by another follower", "reads of a standby with a known lag",
 	"commits", "commits completed by a recovery", "commits aborted by a recovery", "reads of a whole group",
 	"refusals of an absent key", "forced acquisitions at an origin", "acknowledgements checked against the disks", "relay faults", "changes of relay",
-	"writes without their anchor", "changes without their anchor", "anchors missing at an origin", "conditional writes", "acknowledged messages",
+	"writes without their anchor", "commits without an anchor", "changes without their anchor", "anchors missing at an origin", "conditional writes", "acknowledged messages",
 	"updates in parts", "whole slots", "events", "simulated ms",
 }
 

@@ -49,7 +49,7 @@ func (c *cluster) drawEditedValue(id int, key string) string {
 func (c *cluster) encodeValue(owner *writer.Writer, operation *writer.Operation) {
 	value := operation.Value
 	compressed, _ := record.CompressValue(value)
-	owner.EncodeValue(operation, false)
+	owner.EncodeValue(operation)
 	c.valuesByChecksum[record.ComputeChecksum(compressed)] = string(value)
 	c.valuesByChecksum[record.ComputeChecksum(operation.Value)] = string(value)
 }
@@ -94,6 +94,9 @@ func (c *cluster) countDeltas(message wire.Message) {
 	case *wire.Write:
 		if message.Record.OmitsAnchor(message.Record.Value) {
 			c.counts[DeltaWrites]++
+		}
+		if slices.ContainsFunc(message.Members, func(member record.Record) bool { return member.OmitsAnchor(member.Value) }) {
+			c.counts[DeltaCommits]++
 		}
 	case *wire.WriteReply:
 		if message.Status == wire.StatusAnchorMissing {

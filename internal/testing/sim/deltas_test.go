@@ -32,7 +32,7 @@ func TestSeedsWithDeltasKeepEveryPromise(t *testing.T) {
 			})
 		}
 	})
-	for _, counter := range []Counter{DeltaWrites, DeltaChanges, MissingAnchors, Recoveries, Resyncs, Handoffs, Expiries, Backups, Commits, RelayFaults} {
+	for _, counter := range []Counter{DeltaWrites, DeltaCommits, DeltaChanges, MissingAnchors, Recoveries, Resyncs, Handoffs, Expiries, Backups, Commits, RelayFaults} {
 		require.Positive(t, counts[counter], "no seed had any %s", counter)
 	}
 }

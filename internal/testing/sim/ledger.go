@@ -273,6 +273,9 @@ func (c *cluster) submitMembers(owner *writer.Writer, members []writer.Operation
 			c.fail(err)
 		}
 	}
+	for index := 0; c.settings.hasDeltas && index < len(members); index++ {
+		c.encodeValue(owner, &members[index])
+	}
 	operation.Handler = writer.HandlerFunc(func(result writer.Result) {
 		results := slices.Repeat([]writer.Result{result}, len(members))
 		for index := 0; len(members) > 1 && result.Err == nil && index < len(members); index++ {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/node/replica/role"
+	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -23,6 +24,8 @@ type commitState struct {
 func isValidGroupedWrite(request *wire.Write) bool {
 	records := slices.Collect(request.ListRecords)
 	isCommit, tag, keys := len(records) > 1, ring.GetTag(request.Record.Key), map[string]bool{}
+	// splitValues needs the members to agree on omitting their anchors.
+	storedBytes, omitsAnchor, carriesAnchor := 0, false, false
 	for index, member := range records {
 		next, link := records[(index+1)%len(records)], member.Link
 		if link == nil || member.IsIntent() != isCommit || isCommit && (link.NextKey != next.Key || link.NextVersion != next.Version) ||
@@ -31,9 +34,14 @@ func isValidGroupedWrite(request *wire.Write) bool {
 			index > 0 && !isValidWrite(&wire.Write{Writer: request.Writer, Record: *member}) {
 			return false
 		}
-		keys[member.Key] = true
+		keys[member.Key], storedBytes = true, storedBytes+len(member.Key)+int(member.ValueLength)
+		if member.OmitsAnchor(member.Value) {
+			omitsAnchor = true
+		} else if member.GetOmittableBytes() > 0 {
+			carriesAnchor = true
+		}
 	}
-	return tag != "" && (!isCommit || len(records) <= record.MaxCommitKeys && len(request.Record.Key)+request.GetValueBytes() <= record.MaxCommitBytes)
+	return tag != "" && (!isCommit || len(records) <= record.MaxCommitKeys && storedBytes <= record.MaxCommitBytes && (!omitsAnchor || !carriesAnchor))
 }
 
 // handleGroupedWrite is HandleWrite for a commit, or a plain write of a key that has been in one.
@@ -64,6 +72,8 @@ func (v *Voter) handleCommit(connection eventloop.Connection, request *wire.Writ
 			v.config.RunBarrier(slot, func(bool) { v.handleCommit(connection, request, false, staged) })
 			return
 		}
+	case !v.canAppendIntents(state, &proposed):
+		status = wire.StatusAnchorMissing
 	case staged != nil && len(staged.holders) == 0:
 		status = wire.StatusUnavailable
 	case staged != nil || !v.needsCommitStaging(&proposed):
@@ -113,8 +123,21 @@ func (v *Voter) canAcceptIntents(state *rangeState, slot ring.Slot, proposed *wi
 		state.MarkSaved(slot, intent.Key, intent.Link.Previous)
 		held, _ := v.store.Get(intent.Key)
 		hasPrevious := held.Saved.Version.Compare(intent.Link.Previous) >= 0 || intent.Link.WasAbsent && held.Saved.Version.IsZero()
-		if !hasPrevious || intent.Version.Generation < held.Promise ||
-			!intent.Describes(intent.Value) || !state.CanAccept(intent.Key, len(intent.Value)) {
+		if !hasPrevious || intent.Version.Generation < held.Promise || !state.CanAccept(intent.Key, len(intent.Value)) {
+			return false
+		}
+	}
+	return true
+}
+
+// canAppendIntents is canAppend for every record of proposed. It follows canAcceptIntents, after which their append drops no anchor.
+func (v *Voter) canAppendIntents(state *rangeState, proposed *wire.Proposal) bool {
+	var lookup storage.Lookup
+	for intent := range proposed.ListRecords {
+		if intent.Describes(intent.Value) {
+			continue
+		}
+		if v.store.LookUp(0, intent.Key, &lookup); !v.canAppend(state, &lookup, intent) {
 			return false
 		}
 	}
@@ -155,7 +178,7 @@ func (v *Voter) appendGrouped(state *rangeState, slot ring.Slot, pending *record
 // voteOnIntents is voteOnRecord for a commit, or for the copy of one intent.
 func (v *Voter) voteOnIntents(vote *unsyncedVote, state *rangeState, received *wire.Proposal, originLogEpoch uint64) {
 	slot := ring.HashKey(received.Record.Key)
-	if v.canAcceptIntents(state, slot, received) {
+	if v.canAcceptIntents(state, slot, received) && v.canAppendIntents(state, received) {
 		v.acceptRecord(vote, state, received, originLogEpoch, v.appendIntents(state, slot, received))
 	}
 }

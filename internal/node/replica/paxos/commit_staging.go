@@ -7,11 +7,11 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// A large commit is staged as one value, which is those of its members in order.
+// A large commit is staged as one value, which is those of its members in order. Either all of them omit the anchors that they can, or none does.
 
 func countValueBytes(proposed *wire.Proposal) (total int) {
 	for member := range proposed.ListRecords {
-		total += int(member.ValueLength)
+		total += len(member.Value)
 	}
 	return total
 }
@@ -40,9 +40,21 @@ func omitValues(members []record.Record) []record.Record {
 func splitValues(received *wire.Proposal, staged []byte) {
 	if len(received.Members) == 0 {
 		received.Record.Value = staged
-	} else if len(staged) == countValueBytes(received) {
-		for member := range received.ListRecords {
-			member.Value, staged = staged[:member.ValueLength], staged[member.ValueLength:]
+		return
+	}
+	wholeBytes, omittableBytes := 0, 0
+	for member := range received.ListRecords {
+		wholeBytes, omittableBytes = wholeBytes+int(member.ValueLength), omittableBytes+member.GetOmittableBytes()
+	}
+	omitsAnchors := len(staged) != wholeBytes
+	if omitsAnchors && len(staged) != wholeBytes-omittableBytes {
+		return
+	}
+	for member := range received.ListRecords {
+		length := int(member.ValueLength)
+		if omitsAnchors {
+			length -= member.GetOmittableBytes()
 		}
+		member.Value, staged = staged[:length], staged[length:]
 	}
 }

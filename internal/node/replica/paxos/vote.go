@@ -100,7 +100,7 @@ func (v *Voter) voteOnRecord(vote *unsyncedVote, state *rangeState, received *wi
 		vote.PromisedGeneration = lookup.State.Promise
 		return
 	}
-	if !v.canAppend(&lookup, proposed) {
+	if !v.canAppend(state, &lookup, proposed) {
 		return
 	}
 	appended, _ := v.appendPending(state, &lookup, proposed, proposalSource{logEpoch: originLogEpoch, id: received.ID})

@@ -59,13 +59,20 @@ func isValidWrite(request *wire.Write) bool {
 		(written.Owner == record.Writer{} || written.Owner == request.Writer || request.Writer.IsFollower()) &&
 		(request.Writer != record.NamelessWriter || isValidNamelessWrite(request)) &&
 		written.ValueLength <= record.MaxValueBytes && (!written.Deleted || written.ValueLength == 0) &&
-		(!written.Grouped || written.Describes(written.Value)) && written.IsIntact(written.Value) && written.IsDecodable(written.Value)
+		written.IsIntact(written.Value) && written.IsDecodable(written.Value)
 }
 
-// canAppend reports whether this node has all bytes of proposed. lookup is that of its key. A grouped record
-// never omits its anchor, since its append first marks its predecessor saved, which may drop the anchor.
-func (v *Voter) canAppend(lookup *storage.Lookup, proposed *record.Record) bool {
-	return proposed.Describes(proposed.Value) || !proposed.Grouped && v.store.CanAppend(lookup, proposed)
+// canAppend reports whether this node has all bytes of proposed. lookup is that of its key, and stays current.
+func (v *Voter) canAppend(state *rangeState, lookup *storage.Lookup, proposed *record.Record) bool {
+	if proposed.Describes(proposed.Value) {
+		return true
+	}
+	// The append of a grouped record marks its predecessor saved, which may drop the anchor. So that precedes the check.
+	if proposed.Link != nil {
+		state.MarkSaved(lookup.Slot, proposed.Key, proposed.Link.Previous)
+		v.store.LookUp(0, proposed.Key, lookup)
+	}
+	return v.store.CanAppend(lookup, proposed)
 }
 
 // HandleWrite runs phase 2 for a writer.
@@ -93,7 +100,7 @@ func (v *Voter) proposeWrite(connection eventloop.Connection, request *wire.Writ
 	if isSaved := state.canVote() && held.Saved.Version == written.Version; !isSaved {
 		switch status = v.checkWrite(state, request, held); {
 		case status != wire.StatusOK:
-		case !v.canAppend(&lookup, written):
+		case !v.canAppend(state, &lookup, written):
 			status = wire.StatusAnchorMissing
 		case staged != nil && len(staged.holders) == 0:
 			status = wire.StatusUnavailable

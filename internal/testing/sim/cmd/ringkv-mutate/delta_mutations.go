@@ -15,12 +15,15 @@ var deltaMutations = []mutation{
 	newMutation("delta-snapshot-pins-no-anchor", "node/storage/pinned_values.go", "reference.Location, reference.AnchorLocation", "reference.Location"),
 	newMutation("delta-read-omits-the-anchor", "node/storage/read.go", "if !held.header.IsDelta() {", "if true {"),
 	// Voters and writers.
-	disableCondition("delta-origin-assumes-the-anchor", "node/replica/paxos/writer_requests.go", "!v.canAppend(&lookup, written)"),
-	newMutation("delta-voter-accepts-without-the-anchor", "node/replica/paxos/vote.go", "if !v.canAppend(&lookup, proposed) {",
-		"if !v.canAppend(&lookup, proposed) {\nv.acceptRecord(vote, state, received, originLogEpoch, appendedRecord{key: proposed.Key, isGrouped: true})"),
-	newMutation("delta-retry-omits-the-anchor", "client/writer/delta_records.go", " && !q.mustSendAnchor", ""),
+	disableCondition("delta-origin-assumes-the-anchor", "node/replica/paxos/writer_requests.go", "!v.canAppend(state, &lookup, written)"),
+	newMutation("delta-voter-accepts-without-the-anchor", "node/replica/paxos/vote.go", "if !v.canAppend(state, &lookup, proposed) {",
+		"if !v.canAppend(state, &lookup, proposed) {\nv.acceptRecord(vote, state, received, originLogEpoch, appendedRecord{key: proposed.Key, isGrouped: true})"),
+	disableCondition("delta-origin-assumes-a-commits-anchors", "node/replica/paxos/commit.go", "!v.canAppendIntents(state, &proposed)"),
+	newMutation("delta-voter-assumes-a-commits-anchors", "node/replica/paxos/commit.go", " && v.canAppendIntents(state, received)", ""),
+	disableCondition("delta-anchor-checked-before-the-predecessor", "node/replica/paxos/writer_requests.go", "proposed.Link != nil"),
+	newMutation("delta-retry-omits-the-anchor", "client/writer/attempt.go", "status == wire.StatusAnchorMissing || status == wire.StatusUnknown", "false"),
 	newMutation("delta-acquisition-drops-the-anchor", "client/writer/timers.go", "q.record.Anchor = newest.Anchor", "q.record.Anchor = (record.Anchor{})"),
-	newMutation("delta-writer-sends-deltas-during-an-upgrade", "client/writer/delta_records.go", " || q.writer.dispatcher.isUpgradeUnfinished()", ""),
+	disableCondition("delta-writer-sends-deltas-during-an-upgrade", "client/writer/delta_records.go", "q.writer.dispatcher.isUpgradeUnfinished()"),
 	// Views.
 	newMutation("delta-view-ignores-a-missing-anchor", viewDeltasFile, "return p.receiveRecord(saved, wire.ValueOmitted, keyTag)", "return nil"),
 	{name: "delta-view-applies-a-delta-to-any-value", replacements: []replacement{
