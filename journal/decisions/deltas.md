@@ -45,7 +45,7 @@ It lies in the entry's own allocation, so no limit, eviction or table had to lea
 The loop gives the anchor its version later, and the first record that has its bytes carries them, so a coalesced or cancelled put needs no special case.
 
 **Commits have no deltas.** The append of a grouped record first marks its predecessor saved, which may free the anchor between the check and the append, and a commit's limit counts stored bytes.
-A game that commits its inventories gains nothing. That is the first extension to try.
+A game that commits its inventories gains nothing. [A later change](#deltas-in-commits) lifts that.
 
 ## The encoder
 
@@ -124,3 +124,30 @@ With a node killed for a third of a 20 s run at 15,300 writes/s, the p99 during 
 - Two reads for a value on the disk. A transfer follows the order of the anchors, so each delta is a random read. That was not measured on a store larger than memory.
 - A voter that has not read its anchor since it went bad accepts deltas on it. That is the same exposure as a value that goes bad after its write, but an overwrite no longer heals it. A read or the daily scrub does.
 - Nodes cannot verify the decoded value, so a modified client can save one that does not decode. For S2, the check of the form was complete.
+
+## Deltas in commits
+
+One commit cost a key its deltas for good, since every later record of a grouped key is grouped. So an inventory that had ever been traded was sent whole.
+
+| obstacle | now |
+|---|---|
+| The append of a grouped record marks its predecessor saved, which may free the anchor | A voter marks it first, and then looks for the anchor. The writer knows that the predecessor is saved, so that is right even if the voter then refuses |
+| A commit's limit counts stored bytes, which for a delta may be twice its value | The writer resolves deltas until the commit fits. Deciding at the call was rejected: the sizes of the values that a commit keeps are known only after phase 1 |
+| A staged commit is one value, which voters split by the headers' lengths | All members omit the anchors that they can, or none does, and the staged length says which. A length for each member would have changed the message |
+
+Three nodes in a tmpfs, on 14 reserved CPUs of a busy machine. 32 players each commit, in a closed loop, a small value and an incompressible one of 30 KB, of which 88 bytes change. Three alternating runs:
+
+| for each commit | before | after | before, with a view | after, with a view |
+|---|---|---|---|---|
+| Commits/s | 18,800, 19,300, 17,500 | 26,000, 26,300, 26,800 | 16,000, 16,100, 14,700 | 19,300, 18,100, 19,700 |
+| p99, ms | 3.3, 3.5, 3.7 | 2.6, 2.7, 2.7 | 4.4, 4.1, 4.2 | 3.6, 3.8, 3.8 |
+| Value bytes sent | 30,050 | 2,270 | 30,100 | 2,290 |
+| Disk bytes, on 3 replicas | 93,600 | 23,800 | 97,000 | 23,600 |
+| Nodes, µs | 215, 203, 231 | 125, 127, 122 | 241, 241, 249 | 162, 164, 155 |
+| Client process, µs | 97, 91, 101 | 130, 133, 128 | 125, 127, 127 | 168, 170, 163 |
+
+**Views gain nothing.** A group is sent with its anchors, so a change is larger by its delta. Omitting them needs a rule for a group of which the view lacks one anchor, which was not built.
+Values over 1 MiB still get no deltas: a view would decode them on its loop, and near 4 MiB the anchor and the delta exceed the limit of a record.
+
+5,000 simulator seeds with `-deltas` had 2,630 commits without an anchor. Three failed, each on [a lost key that an adoption returned](../bugs/writer/adoption-ends-a-loss.md), and pass with that fix.
+1,500 seeds did not catch an origin that assumes a commit's anchors, since a voter that has the predecessor nearly always has its anchor. Directed tests catch that, and two other planted defects.
