@@ -271,7 +271,7 @@ func (r *changeReader) planChanges(ctx context.Context, current *catalog) (ids [
 	}
 	runs, err := r.archive.readRuns(ctx, ids, after)
 	for index := len(runs.runs) - 1; index >= 0; index-- {
-		next = append(next, runSet{r.archive, runs.runs[index : index+1]})
+		next = append(next, runSet{r.archive, []manifest{runs.runs[index]}})
 	}
 	return ids, next, err
 }

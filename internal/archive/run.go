@@ -118,6 +118,8 @@ type manifest struct {
 	After uint64 `json:"after"`
 	Cut   Cut    `json:"cut"`
 	Files []File `json:"files"`
+	// downloads is set by Batch.Prefetch.
+	downloads downloads
 }
 
 // checkFiles returns an error unless files have ascending entries.

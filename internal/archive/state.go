@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 
 	"github.com/helmsgate/ringkv/internal/archive/datafile"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -52,13 +53,14 @@ func (s runSet) getBytes() (byteCount int64) {
 // scan yields the newest entry of each selected key. A state omits the keys that have neither a value nor an owner.
 func (s runSet) scan(ctx context.Context, selection Selection, isState bool) iter.Seq2[Entry, error] {
 	var inputs []datafile.Input
+	source := prefetchedBucket{s.archive.bucket, downloads{}}
 	for _, run := range s.runs {
-		if len(run.Files) > 0 {
+		if maps.Copy(source.downloads, run.downloads); len(run.Files) > 0 {
 			inputs = append(inputs, datafile.Input{Files: run.Files, Age: s.getCut().Age - run.Cut.Age})
 		}
 	}
 	return func(yield func(Entry, error) bool) {
-		for entry, err := range datafile.Merge(ctx, s.archive.bucket, inputs, selection) {
+		for entry, err := range datafile.Merge(ctx, source, inputs, selection) {
 			if errors.Is(err, ErrDamaged) {
 				err = s.explainDamage(ctx, err)
 			}

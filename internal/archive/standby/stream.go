@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/helmsgate/ringkv/internal/archive"
 	"github.com/helmsgate/ringkv/internal/client/follower"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -17,6 +19,8 @@ import (
 const (
 	// maxMergedBatches bounds the cuts that a follower which is behind applies as one.
 	maxMergedBatches = 64
+	// maxPrefetchedBytes bounds the files that are read ahead. A larger batch is read as it is scanned.
+	maxPrefetchedBytes = 256 << 20
 	// A page ends with the slot in which it reaches targetPageBytes, or within a slot at maxPageBytes. An entry counts entryOverheadBytes beside its key and value.
 	targetPageBytes, maxPageBytes, entryOverheadBytes = 16 << 20, 128 << 20, 1 << 10
 )
@@ -29,18 +33,29 @@ type result[T any] struct {
 	err   error
 }
 
+// foundBatch holds prefetchedBytes of stream.prefetchBudget until it is read.
+type foundBatch struct {
+	*archive.Batch
+	prefetchedBytes int64
+}
+
 // stream implements follower.Stream. One goroutine finds the cuts, and another reads their pages, so that neither waits for the bucket's latency in turn with the writes.
 type stream struct {
-	ctx     context.Context
-	cancel  context.CancelFunc
-	loop    *transport.Loop
-	batches chan result[*archive.Batch]
-	pages   chan result[*follower.Page]
+	ctx             context.Context
+	cancel          context.CancelFunc
+	loop            *transport.Loop
+	startedSequence uint64
+	prefetchBudget  *semaphore.Weighted
+	batches         chan result[foundBatch]
+	pages           chan result[*follower.Page]
 }
 
 // openStream reads source, or ends at once if that is nil. Unless follows, the stream ends at the newest cut, or before a recovery.
 func openStream(ctx context.Context, loop *transport.Loop, source *archive.Archive, progress wire.StandbyProgress, follows bool, onRecovery func(error)) *stream {
-	s := &stream{loop: loop, batches: make(chan result[*archive.Batch], maxMergedBatches), pages: make(chan result[*follower.Page])}
+	s := &stream{
+		loop: loop, startedSequence: progress.StartedSequence, prefetchBudget: semaphore.NewWeighted(maxPrefetchedBytes),
+		batches: make(chan result[foundBatch], maxMergedBatches), pages: make(chan result[*follower.Page]),
+	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	config := archive.ChangesConfig{
 		After: progress.Cursor, Follows: follows, Incarnation: progress.AcceptedIncarnation, ReadClock: loop.Now, Selection: allKeys,
@@ -51,9 +66,9 @@ func openStream(ctx context.Context, loop *transport.Loop, source *archive.Archi
 			onRecovery(err)
 			err = io.EOF
 		}
-		sendResult(s.ctx, s.batches, nil, err)
+		sendResult(s.ctx, s.batches, foundBatch{}, err)
 	}()
-	go func() { sendResult(s.ctx, s.pages, nil, s.readBatches(progress.StartedSequence)) }()
+	go func() { sendResult(s.ctx, s.pages, nil, s.readBatches()) }()
 	return s
 }
 
@@ -89,34 +104,50 @@ func (s *stream) findBatches(source *archive.Archive, config archive.ChangesConf
 	if source == nil {
 		return io.EOF
 	}
+	isMerging := true
 	for batch, err := range source.ReadChanges(s.ctx, config) {
 		if err != nil {
 			return err
 		}
-		if sendResult(s.ctx, s.batches, batch, nil); s.ctx.Err() != nil {
+		if sendResult(s.ctx, s.batches, s.prefetchBatch(batch, isMerging), nil); s.ctx.Err() != nil {
 			return s.ctx.Err()
 		}
+		isMerging = batch.GetCut().Sequence < s.startedSequence
 	}
 	return io.EOF
 }
 
-// readBatches merges the batches that are waiting, and at least those up to the cut startedSequence. It returns why it has ended.
-func (s *stream) readBatches(startedSequence uint64) (err error) {
+// prefetchBatch waits for the budget, unless isMerging: readBatches may then be holding that while it waits for batch.
+func (s *stream) prefetchBatch(batch *archive.Batch, isMerging bool) foundBatch {
+	byteCount := batch.GetBytes()
+	canWait := !isMerging && byteCount <= maxPrefetchedBytes
+	if !s.prefetchBudget.TryAcquire(byteCount) && (!canWait || s.prefetchBudget.Acquire(s.ctx, byteCount) != nil) {
+		return foundBatch{Batch: batch}
+	}
+	batch.Prefetch(s.ctx)
+	return foundBatch{batch, byteCount}
+}
+
+// readBatches merges the batches that are waiting, and at least those up to the cut s.startedSequence. It returns why it has ended.
+func (s *stream) readBatches() (err error) {
 	for err == nil {
 		var merged *archive.Batch
 		var observations []follower.Observation
-		for count := 0; merged == nil || merged.GetCut().Sequence < startedSequence || !merged.IsSnapshot && len(s.batches) > 0 && count < maxMergedBatches; count++ {
-			var next *archive.Batch
+		var prefetchedBytes int64
+		for count := 0; merged == nil || merged.GetCut().Sequence < s.startedSequence || !merged.IsSnapshot && len(s.batches) > 0 && count < maxMergedBatches; count++ {
+			var next foundBatch
 			if next, err = receiveResult(s.ctx, s.batches); err != nil {
 				break
 			}
-			merged, observations = merged.Append(next), append(observations, follower.Observation(next.Observation))
+			merged, observations = merged.Append(next.Batch), append(observations, follower.Observation(next.Observation))
+			prefetchedBytes += next.prefetchedBytes
 		}
-		if merged != nil && merged.GetCut().Sequence >= startedSequence {
+		if merged != nil && merged.GetCut().Sequence >= s.startedSequence {
 			if readError := s.readPages(merged, observations); readError != nil {
 				return fmt.Errorf("read cut %d: %w", merged.GetCut().Sequence, readError)
 			}
 		}
+		s.prefetchBudget.Release(prefetchedBytes)
 	}
 	return err
 }

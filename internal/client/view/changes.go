@@ -173,7 +173,7 @@ func (v *View) announceChange(p *partition, changed *entry) {
 	if watermark := p.getWatermark(); onChange != nil && watermark != noWatermark {
 		onChange(Item{
 			Key: key, Value: changed.getValue(), Found: changed.isFound(), Version: changed.version, Owner: changed.getOwner(),
-			Lag: v.reader.computeLag(time.Duration(watermark), v.reader.GetChangeTime()),
+			Lag: v.computeLag(time.Duration(watermark), v.reader.GetChangeTime()),
 		})
 	}
 }

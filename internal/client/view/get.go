@@ -7,6 +7,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
 
 // maxPageBytes is the reply size asked for.
@@ -100,7 +101,7 @@ func decodeItem(saved *record.Record, watermark time.Duration) (Item, error) {
 func (r *Reader) setLags(items []Item) {
 	now := r.loop.Now()
 	for index := range items {
-		items[index].Lag = r.computeLag(items[index].Lag, now)
+		items[index].Lag = clock.ComputeAge(convertWatermark(r.standbyLag, items[index].Lag), now)
 	}
 }
 

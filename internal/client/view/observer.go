@@ -58,7 +58,7 @@ func (v *View) UnshareValue(key string) {
 func (v *View) ListWatermarks() iter.Seq2[ring.Span, time.Duration] {
 	return func(yield func(ring.Span, time.Duration) bool) {
 		for _, p := range v.partitions {
-			if watermark := p.getWatermark(); watermark != noWatermark && !yield(p.route.span, v.reader.convertWatermark(time.Duration(watermark))) {
+			if watermark := p.getWatermark(); watermark != noWatermark && !yield(p.route.span, convertWatermark(v.reader.standbyLag, time.Duration(watermark))) {
 				return
 			}
 		}

@@ -20,7 +20,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/router"
@@ -78,7 +77,7 @@ type Reader struct {
 	router  *router.Router
 	stats   Stats
 	// standbyLag is set by SetStandbyLag.
-	standbyLag atomic.Pointer[standbylag.History]
+	standbyLag *standbylag.History
 
 	// routes is sorted, and covers every slot. Before the first ring it has one route with no voter.
 	routes      []*route

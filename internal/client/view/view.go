@@ -10,6 +10,8 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/prefixes"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/standbylag"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
@@ -42,7 +44,9 @@ type Options struct {
 type View struct {
 	loop   eventloop.Loop
 	layout atomic.Pointer[layout]
-	table  table
+	// standbyLag is that of the Reader.
+	standbyLag atomic.Pointer[standbylag.History]
+	table      table
 	// loadedPrefixes has an entry for each prefix under which a missing key is known to be absent.
 	loadedPrefixes      table
 	loadedPrefixLengths atomic.Pointer[prefixes.List]
@@ -87,6 +91,7 @@ type View struct {
 // NewView returns a view that watches nothing.
 func (r *Reader) NewView(options Options) *View {
 	v := &View{loop: r.loop, reader: r, options: options, isClosed: r.isClosed}
+	v.standbyLag.Store(r.standbyLag)
 	v.sendTask, v.waiters.blocked = eventloop.NewTask(r.loop, v.sendRequests), map[watchTarget][]*waiter{}
 	v.waiters.revocations = map[watchTarget][]revocation{}
 	if v.eviction.maxBytes = math.MaxInt64; options.MaxBytes > 0 {
@@ -174,7 +179,8 @@ func (v *View) readItem(keyTag tag, key string, now time.Duration, item *Item) b
 	}
 	item.Key, item.Value, item.Found = key, found.getValue(), found.isFound()
 	item.Version, item.Owner = found.version, found.getOwner()
-	item.Lag = v.reader.computeLag(time.Duration(watermark), now)
+	// This is computeLag, which is too large to be inlined.
+	item.Lag = clock.ComputeAge(convertWatermark(v.standbyLag.Load(), time.Duration(watermark)), now)
 	return true
 }
 
@@ -251,7 +257,7 @@ func (v *View) GetLag() time.Duration {
 	if v.HasEvictedWatches() {
 		return UnwatchedLag
 	}
-	return v.getLoadedLag(v.reader.computeLag)
+	return v.getLoadedLag(v.computeLag)
 }
 
 func (v *View) getLoadedLag(computeLag func(watermark, now time.Duration) time.Duration) time.Duration {

@@ -3,7 +3,6 @@
 package standbylag
 
 import (
-	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/runtime/clock"
@@ -45,7 +44,7 @@ func (h History) AddPoint(added Point) History {
 
 // ConvertWatermark returns a time before which a reader has every write of the primary, if it has every write that the standby saved before watermark.
 func (h History) ConvertWatermark(watermark time.Duration) time.Duration {
-	for index := range slices.Backward(h) {
+	for index := len(h) - 1; index >= 0; index-- {
 		if h[index].AppliedTime <= watermark {
 			return h[index].SourceTime
 		}
