@@ -354,6 +354,30 @@ func TestLossyRecoveryOfThePrimaryErasesNoStandby(t *testing.T) {
 	accepting.waitForContents(map[string][2]string{"kept": {"zone", "2"}})
 }
 
+// The delete stands for a key that the recovery has lost. The archive gets it only with the new incarnation.
+func TestFollowerStopsAtARecoveryOfItsPrimary(t *testing.T) {
+	t.Parallel()
+	primary, secondary, url := startCluster(t, 3, ""), startStandby(t, 3, ""), t.TempDir()
+	primary.writeKeys("zone", 100)
+	primary.requireConvergence()
+	expected := primary.readAll()
+	primary.startWorker(url)
+	follower := secondary.startFollower(url)
+	secondary.waitForContents(expected)
+	for _, lost := range primary.nodes[1:] {
+		lost.kill()
+	}
+	primary.run(primary.waitForAdvisedCommand()...).requireSuccess()
+	for _, lost := range primary.nodes[1:] {
+		primary.startOnEmptyDisk(lost)
+	}
+	primary.run("delete", "--timeout", "1m", "--writer", "zone", "data/1").requireSuccess()
+	primary.run("resume").requireSuccess()
+	follower.requireFailure("the standby keeps the last cut before that")
+	secondary.run("promote", "--force").requireSuccess()
+	secondary.waitForContents(expected)
+}
+
 func TestInterruptedFirstCopyContinuesAtItsCut(t *testing.T) {
 	t.Parallel()
 	scripted, secondary, expected := newScriptedArchive(t, 7), startStandby(t, 3, ""), map[string][2]string{}

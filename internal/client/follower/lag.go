@@ -45,7 +45,12 @@ func startLagReporter(config Config) *lagReporter {
 func (r *lagReporter) stop() { r.timer.Stop() }
 
 func (r *lagReporter) addObservations(observations []Observation) {
-	r.observations = append(r.observations, observations...)
+	// While the follower is far behind, hundreds of cuts share one.
+	for _, added := range observations {
+		if count := len(r.observations); count == 0 || r.observations[count-1] != added {
+			r.observations = append(r.observations, added)
+		}
+	}
 }
 
 // handleAppliedCut follows the save of all records of the cut with sequence.
