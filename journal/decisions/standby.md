@@ -26,8 +26,8 @@ A progress key was rejected: it shows in scans, exports and the next archive, an
 4. The first copy omits absent keys, so it must continue at the same cut. Its cursor says so before the first write.
 5. `promote` is a follower that takes the name by force. The controller refuses it unless applied is at least started.
 
-A follower that is behind merges up to 64 cuts. A tag's changes are one commit. That marks the keys as grouped, which costs them their [deltas](deltas.md) after the promotion;
-a flag in the archive would avoid that for tags that were never in a commit, but is lost with a purged tombstone.
+A follower that is behind merges up to 64 cuts. A tag's changes are one commit. That marks the keys as grouped, also after the promotion.
+A flag in the archive would spare the tags that were never in a commit, but is lost with a purged tombstone.
 
 ## Lag
 
@@ -63,3 +63,27 @@ For the same reason an expired cursor needs a new standby.
 
 - I grouped a page by `GetTag`, which is empty for a key without a tag. 3,000 seeds passed, since all their keys had tags, and the first cluster of processes refused every such commit. The seeds now have untagged keys.
 - I first merged cuts where the catalog is read. A follower that was always a little behind would then never have seen an absent manifest, and so never have known its lag. Finding cuts and reading them are now two goroutines.
+- I expected the bucket's latency to add a few round trips to the lag. But a merge reads a cut's files one after another, with three requests each, and the follower fell behind with 0.19 cores busy. It now downloads each cut's files at once, up to 256 MiB ahead.
+
+## Checks
+
+| check | result |
+|---|---|
+| The simulator's `-standby`: two followers that crash and pause, a modelled archive whose cuts have only what is promised, readers through relays, and a promotion within a cut | 8,000 seeds and no violation. Its faults omit the loss or rollback of a disk, which may need the recovery that a standby refuses |
+| 12 planted defects | All are caught within 350 seeds |
+
+## Measurements
+
+Two clusters of 3 nodes, data in memory, and a MinIO behind a proxy that adds 100 ms to each round trip, as processes on one shared machine with a load average of 50 to 130. The interval is 500 ms.
+
+| | result | target |
+|---|---|---|
+| Writes lost in 100 kills of all of the primary's nodes and its worker, at 2,000 writes/s | 0.35 s at the median, 0.61 s at most | 1 s and 2 s |
+| A view's reported lag at 10,000 writes/s of 1 KB, p50 and p99, before the downloads were parallel; one run | 3.8 and 5.1 s. The true lag was 2.5 and 3.8 s | p99 under 3 s |
+| The same with them, two runs | 1.5 and 1.9 s, 1.4 and 1.9 s. The true lag was 0.8 and 1.1 to 1.2 s | |
+| The highest reported lag after the follower was killed | 5.3 and 5.6 s: the lease, the catalog, and two more cuts | |
+| Reads whose lag was understated, also while the follower was dead or the bucket was stopped | 0 of over 15,000 | None |
+| `promote`, of which 3 s wait for the archive to be quiet | 4.1 s twice, and 13 s for the follower that was behind. The zone had scanned its 200,000 keys 4 to 5 s later | Under 1 minute |
+| The first copy of 200,000 keys of 1 KB | 4.3 and 5.0 s, and 6.1 s before | |
+
+No clock was stepped: nothing in the lag reads a wall clock.
