@@ -378,6 +378,21 @@ func TestFollowerStopsAtARecoveryOfItsPrimary(t *testing.T) {
 	secondary.waitForContents(expected)
 }
 
+func TestStandbyContinuesAfterARecoveryThatLosesNothing(t *testing.T) {
+	t.Parallel()
+	scripted, secondary := newScriptedArchive(t, 7), startStandby(t, 3, "")
+	scripted.publishCut(newArchiveEntry("first", "zone", "1"))
+	secondary.startFollower(scripted.url)
+	secondary.waitForAppliedCut(1)
+	secondary.nodes[2].kill()
+	secondary.run("recover", "--lost", secondary.nodes[2].address, "--accept-data-loss", "--save-to", filepath.Join(t.TempDir(), "saved")).requireSuccess()
+	secondary.run("resume").requireSuccess()
+	scripted.publishCut(newArchiveEntry("second", "zone", "2"))
+	secondary.waitForContents(map[string][2]string{"first": {"zone", "1"}, "second": {"zone", "2"}})
+	secondary.run("promote", "--force").requireSuccess()
+	require.Len(t, scanOwnedKeys(t, secondary.openSetupWriter("zone")), 2)
+}
+
 func TestInterruptedFirstCopyContinuesAtItsCut(t *testing.T) {
 	t.Parallel()
 	scripted, secondary, expected := newScriptedArchive(t, 7), startStandby(t, 3, ""), map[string][2]string{}
@@ -465,8 +480,14 @@ func TestStandbyCommandsRefuseBadInput(t *testing.T) {
 	other.publishCut()
 	secondary.run("restore", other.url, "--follow").requireFailure("follows another archive")
 	secondary.run("promote", other.url, "--force").requireFailure("follows another archive")
-	secondary.nodes[2].kill()
-	secondary.run("recover", "--lost", secondary.nodes[2].address, "--accept-data-loss", "--save-to", filepath.Join(t.TempDir(), "saved")).requireFailure("form a new one")
+	for _, lost := range secondary.nodes[1:] {
+		lost.kill()
+	}
+	secondary.run("recover", "--lost", joinAddresses(secondary.nodes[1:]...), "--accept-data-loss", "--save-to", filepath.Join(t.TempDir(), "saved")).requireFailure("form a new one")
+	for _, lost := range secondary.nodes[1:] {
+		secondary.startNode(lost)
+	}
+	secondary.getStatus("--wait")
 
 	follower.sendSignal(syscall.SIGTERM)
 	follower.requireSuccess()

@@ -27,8 +27,6 @@ func (c *Controller) runRecovery(command wire.Command, done replyFunc) {
 	switch current, request := c.config.Host.GetRing(), command.Recovery; {
 	case current == nil:
 		done(wire.NewFailure(wire.StatusUnavailable, "node %s has not joined a cluster", c.config.Address))
-	case request.AcceptsDataLoss && current.Standby.IsFollowing:
-		done(wire.NewFailure(wire.StatusInvalid, "a standby would not notice which keys it has lost: form a new one, and let it follow the archive"))
 	case request.AcceptsDataLoss && (request.ID == current.Recovery.ID || c.hasNewGroup()):
 		c.commands.forwardCommand(command, done)
 	case !request.IsDryRun && !c.isRecent(command.Token.IssuedAt):

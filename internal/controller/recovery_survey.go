@@ -74,6 +74,9 @@ func (s *recoverySurvey) checkPlan() *wire.CommandReply {
 			return wire.NewRecoveryRefusal(wire.RecoveryPlanOutdated, "range epoch %d, or the disk of its source, node %d, has changed", source.Epoch, source.Node)
 		}
 	}
+	if s.request.AcceptsDataLoss && s.ring.Standby.IsFollowing && (len(s.request.Sources) > 0 || !s.getResult().IsWriterTableExact) {
+		return wire.NewRecoveryRefusal(0, "the standby has lost keys or its progress, which no follower would notice: form a new one, and let it follow the archive")
+	}
 	if refusal := placement.CheckQuorums(s.ring, s.request); refusal != nil || s.request.AcceptsDataLoss {
 		return refusal
 	}
@@ -151,8 +154,11 @@ func (s *recoverySurvey) buildState(firstVersion uint64) (*state, error) {
 			return nil, err
 		}
 	}
+	// The log may have a promotion that no ring has yet, above whose epochs the incarnation must start.
+	newest := *s.ring
+	newest.Standby = newest.Standby.Merge(recovered.Standby.Decided)
 	next := placement.Incarnation{
-		Ring: s.ring, Request: s.request, Survivors: map[ring.NodeID]placement.Observation{},
+		Ring: &newest, Request: s.request, Survivors: map[ring.NodeID]placement.Observation{},
 		FirstVersion: firstVersion, IsWriterTableExact: s.getResult().IsWriterTableExact,
 	}
 	for id, survivor := range s.survivors {

@@ -56,13 +56,14 @@ a replica that is 200 ms behind can lack a cut that ended an outage of an hour. 
 | Names | The follower enters each owner as a closed name, or a zone that does not return could not be adopted. The promotion renumbers them, so an old `IfEpoch` fails |
 | Another point in time | Not built. `restore --time` after the promotion does that |
 
-A standby refuses `recover --accept-data-loss`. Its progress would claim keys that it has lost, and a resync against the archive is a second mechanism for what a new standby does.
+A standby refuses a `recover --accept-data-loss` that restarts a range or may undo an entry of the controller. Its progress would claim keys that it has lost, and a resync against the archive is a second mechanism for what a new standby does.
 For the same reason an expired cursor needs a new standby.
 
 ## Wrong guesses
 
 - I grouped a page by `GetTag`, which is empty for a key without a tag. 3,000 seeds passed, since all their keys had tags, and the first cluster of processes refused every such commit. The seeds now have untagged keys.
 - I first merged cuts where the catalog is read. A follower that was always a little behind would then never have seen an absent manifest, and so never have known its lag. Finding cuts and reading them are now two goroutines.
+- I first refused every `recover --accept-data-loss`. With lost disks in the simulator, 10 of 1,409 seeds then had every key and no leader, mostly because a lost replica was the partner of an exclusion. That recovery loses nothing, and is now accepted.
 - I expected the bucket's latency to add a few round trips to the lag. But a merge reads a cut's files one after another, with three requests each, and the follower fell behind with 0.19 cores busy. It now downloads each cut's files at once, up to 256 MiB ahead.
 
 ## Checks

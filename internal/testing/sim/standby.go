@@ -20,8 +20,11 @@ import (
 // errWrongStandby reports a standby that breaks one of its promises.
 var errWrongStandby = errors.New("the standby is wrong")
 
-// standbyMembershipFaults never need a new incarnation, which a standby refuses.
-var standbyMembershipFaults = []weighted[fault]{{1, (*injector).leaveNode}, {1, (*injector).joinNode}, {1, (*injector).runMaintenance}}
+// standbyMembershipFaults omits those of membershipFaults that need the history of a workload.
+var standbyMembershipFaults = []weighted[fault]{
+	{2, (*injector).wipeDisk}, {1, (*injector).destroyNode}, {2, (*injector).restoreDisk}, {1, (*injector).corruptDisk},
+	{1, (*injector).leaveNode}, {1, (*injector).joinNode}, {1, (*injector).runMaintenance},
+}
 
 // standbyRole is what a client of a standby does.
 type standbyRole int
