@@ -32,9 +32,10 @@ const (
 	maxHoldDoublings = 4
 	// For a demotion, the other voters' delays must be under 1/delayRatio of the lagging one's, or under minRelativeLag.
 	delayRatio = 4
-	// A voter that logs at most 1/entryRateRatio of another's entries is slower. At equal speed it may log only half,
+	// A voter that logs at most slowEntryPercent of another's entries is slower. At equal speed it may log only half,
 	// since a fetched record takes one entry, and a proposed one takes two.
-	entryRateRatio = 3
+	// If the other has headroom, an equal voter would gain on its backlog, and so log over stagnantEntryPercent.
+	slowEntryPercent, stagnantEntryPercent = 33, 55
 	// A voter that lags, and stalls for over minSlowStall and delayRatio times as long as another, is slower. A CPU quota stalls for up to 100 ms.
 	minSlowStall = 50 * time.Millisecond
 	// minRelativeLag is twice the lag of an idle voter, which pulls 5 times a second.
@@ -276,7 +277,11 @@ func (d *lagDetector) isSlowerThanOthers(current *placement.Placement, id ring.N
 }
 
 func isSlower(report, other *Report) bool {
-	return report.StallTime > max(minSlowStall, delayRatio*other.StallTime) || entryRateRatio*report.EntryRate <= other.EntryRate
+	entryPercent := uint64(slowEntryPercent)
+	if other.HasHeadroom {
+		entryPercent = stagnantEntryPercent
+	}
+	return report.StallTime > max(minSlowStall, delayRatio*other.StallTime) || 100*report.EntryRate <= entryPercent*other.EntryRate
 }
 
 // canOthersReplace reports whether each range that needs the vote of id has two other voters that are current, and can take its clients.

@@ -328,7 +328,8 @@ func (n *Node) GetReport() controller.Report {
 	report := controller.Report{
 		DiskID: n.durableDiskID, Position: n.store.GetDurable(), IsDiskFull: n.store.IsDiskFull(), IsIndexFull: n.store.IsIndexExhausted(),
 		StoredBytes: stats.LiveBytes, FreeBytes: stats.FreeBytes, Accepting: n.replica.ListAcceptingRanges(), DiskWaits: n.replica.ListDiskWaits(),
-		StallTime: n.replica.GetStallTime(), StallAge: n.replica.GetStallAge(), EntryRate: n.replica.GetEntryRate(), IsOverloaded: n.replica.IsOverloaded(),
+		StallTime: n.replica.GetStallTime(), StallAge: n.replica.GetStallAge(), EntryRate: n.replica.GetEntryRate(),
+		IsOverloaded: n.replica.IsOverloaded(), HasHeadroom: n.replica.HasHeadroom(),
 		Usage: wire.NodeUsage{
 			IndexBytes: stats.IndexBytes, IndexLimitBytes: stats.IndexLimitBytes, RangeIndexBytes: map[uint64]int64{},
 			OverdueKeyCount: n.replica.GetStats().OverdueKeys, UnreadableKeyCount: len(n.replica.ListUnreadableKeys()),

@@ -13,6 +13,8 @@ const (
 	entryRateWindow = 3 * time.Second
 	// pauseWindow limits a sample of lateness, and so the time for which one pause is reported.
 	pauseWindow = time.Second
+	// Writes that meet no queue are saved within idleSyncCount syncs, the one in flight and their own, plus maxIdleDelay.
+	idleSyncCount, maxIdleDelay = 2, 4 * time.Millisecond
 )
 
 // speedMeter measures what tells a slow node from one that is as fast as its neighbors, and lags only because of the load.
@@ -27,13 +29,16 @@ type speedMeter struct {
 type logSample struct {
 	time  time.Duration
 	entry uint64
+	// saveCount writes of clients had been saved, with latencies that sum to saveTime.
+	saveCount uint64
+	saveTime  time.Duration
 }
 
 // addTick records a tick that ran lateness after its time, when the log ended at entry.
-func (m *speedMeter) addTick(now, lateness time.Duration, entry uint64) {
+func (m *speedMeter) addTick(now, lateness time.Duration, entry uint64, saves *latency.Histogram) {
 	m.lateness.Window = pauseWindow
 	m.lateness.Add(now, min(lateness, pauseWindow))
-	m.samples.PushBack(logSample{now, entry})
+	m.samples.PushBack(logSample{now, entry, saves.GetCount(), saves.GetSum()})
 	for m.samples.Len() > 1 && now-m.samples.At(1).time >= entryRateWindow {
 		m.samples.PopFront()
 	}
@@ -47,6 +52,16 @@ func (r *Replica) GetEntryRate() uint64 {
 	}
 	first, last := samples.Front(), samples.Back()
 	return uint64(float64(last.entry-min(first.entry, last.entry)) / max(last.time-first.time, time.Second).Seconds())
+}
+
+// HasHeadroom reports whether the node has recently saved writes of clients, and those met no queue at it or at one other voter.
+func (r *Replica) HasHeadroom() bool {
+	samples := &r.ticker.speed.samples
+	if samples.Len() == 0 {
+		return false
+	}
+	first, last := samples.Front(), samples.Back()
+	return last.saveTime-first.saveTime < time.Duration(last.saveCount-first.saveCount)*(idleSyncCount*r.node.Disk.GetLatency()+maxIdleDelay)
 }
 
 // GetStallTime returns the longest recent time for which the node waited for a sync, or did not run.

@@ -23,12 +23,12 @@ type NodeReport struct {
 	// StallingNodes lists the neighbors that answer probes, but whose connections are silent for over a third of the time.
 	// StallTime is the longest recent sync or pause of the process, and StallAge the time since the last one like it.
 	// EntryRate is the recent log entries in a second.
-	// IsOverloaded means that most recent writes had to wait for admission.
-	// HeardNodes lists the neighbors that count as down, and were heard within a heartbeat interval. These six need format version 5.
+	// IsOverloaded means that most recent writes had to wait for admission, and HasHeadroom that they met no queue.
+	// HeardNodes lists the neighbors that count as down, and were heard within a heartbeat interval. These seven need format version 5.
 	StallingNodes, HeardNodes []ring.NodeID
 	StallTime, StallAge       time.Duration
 	EntryRate                 uint64
-	IsOverloaded              bool
+	IsOverloaded, HasHeadroom bool
 	// FreeBytes is zero or negative if unknown.
 	StoredBytes, FreeBytes int64
 	// Ranges has one element for each range in which the node is a voter or a learner.
@@ -106,7 +106,7 @@ func (m *Heartbeat) Transcode(c *Codec) {
 		Integer(c, &m.Report.StallTime)
 		Integer(c, &m.Report.StallAge)
 		Integer(c, &m.Report.EntryRate)
-		c.Flags(&m.Report.IsOverloaded)
+		c.Flags(&m.Report.IsOverloaded, &m.Report.HasHeadroom)
 		List(c, &m.Report.HeardNodes, Integer)
 	}
 }

@@ -23,6 +23,8 @@ var slowHardware = map[string]simnet.Hardware{
 	"disk":  {DiskBytesPerSecond: 1 << 20},
 	"flush": {SyncTime: 1200 * millisecond},
 	"cpu":   {MessageTime: 300 * microsecond, KibibyteTime: 600 * microsecond},
+	// This one carries nearly all of it, and so logs as many entries as an equal node that has fallen behind.
+	"nearly sufficient link": {LinkBytesPerSecond: 2_800_000},
 	// This one catches up between its pauses, and so rarely lags by a second.
 	"pauses": {
 		MessageTime: microsecond, StallTime: simnet.Delay{Minimum: 450 * millisecond, Maximum: 450 * millisecond},
