@@ -44,6 +44,10 @@ func (h cutHost) IsVoting(slot ring.Slot) bool {
 
 func (h cutHost) ScanUnsettled(visit func(key string)) { h.store.ScanUnsettled(visit) }
 
+func (h cutHost) PaceExportRead(start func() (keyCount, valueBytes int)) {
+	h.replica.PaceExportRead(start)
+}
+
 func (h cutHost) OpenSnapshot(onReadable func()) cut.Snapshot {
 	return h.store.OpenSnapshot(onReadable)
 }

@@ -31,6 +31,7 @@ type outcome struct {
 	FailedCallCount    int    `json:"failed_calls"`
 	WrongValueCount    int    `json:"wrong_values"`
 	ReceivedBytes      uint64 `json:"received_bytes"`
+	SourceChangeCount  uint64 `json:"source_changes"`
 	FirstError         string `json:"first_error,omitempty"`
 	// EndedAt is when the last client became current or timed out.
 	EndedAt time.Time `json:"ended_at"`
@@ -42,6 +43,7 @@ func (o *outcome) add(other outcome) {
 	o.FailedCallCount += other.FailedCallCount
 	o.WrongValueCount += other.WrongValueCount
 	o.ReceivedBytes += other.ReceivedBytes
+	o.SourceChangeCount += other.SourceChangeCount
 	if o.FirstError = cmp.Or(o.FirstError, other.FirstError); other.EndedAt.After(o.EndedAt) {
 		o.EndedAt = other.EndedAt
 	}

@@ -33,7 +33,8 @@ func runZones(ctx context.Context, assigned *assignment, zones []zone) (total ou
 		current := &zones[index]
 		if current.client != nil {
 			stats := current.client.Stats()
-			partial.ConnectionCount, partial.ReceivedBytes, current.receivedBytes = stats.ConnectedNodes, stats.ReceivedBytes-current.receivedBytes, stats.ReceivedBytes
+			partial.ConnectionCount, partial.ReceivedBytes = stats.ConnectedNodes, stats.ReceivedBytes-current.lastStats.ReceivedBytes
+			partial.SourceChangeCount, current.lastStats = stats.SourceChanges-current.lastStats.SourceChanges, stats
 		}
 		if current.isLoaded {
 			partial.WrongValueCount = assigned.Keys.countWrongValues(current.view, assigned.ClientIndexes[index])
@@ -49,8 +50,8 @@ type zone struct {
 	writer   *ringkv.Writer
 	view     *ringkv.View
 	isLoaded bool
-	// receivedBytes is the client's counter at the end of the last phase.
-	receivedBytes uint64
+	// lastStats is the client's at the end of the last phase.
+	lastStats ringkv.Stats
 }
 
 // waitUntilCurrent starts z if necessary, and returns once its view is current and its writer has saved a write, or ctx has ended.

@@ -1,6 +1,8 @@
 package cut
 
 import (
+	"slices"
+
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -26,14 +28,34 @@ func getSpan(interval wire.ScanInterval) (span ring.Span, isValid bool) {
 }
 
 func (p *Participant) handleRead(connection eventloop.Connection, request *wire.ReadSnapshot) {
-	if request.Selection == wire.SelectAll && !request.OmitsValues || p.openReadCount >= maxOpenReads {
+	switch isCopy := request.Selection == wire.SelectAll && !request.OmitsValues; {
+	case p.openReadCount >= maxOpenReads:
 		p.serveRead(connection, request)
-		return
+	case !isCopy:
+		p.openReadCount++
+		if p.queuedReads.PushBack(func() { p.serveRead(connection, request) }); p.queuedReads.Len() == 1 {
+			p.loop.After(0, p.serveQueuedRead)
+		}
+	// The second voter of a page sends few values.
+	case len(request.Known) == 0 && slices.ContainsFunc(p.captures, func(backup *capture) bool { return backup.target == request.Target }):
+		p.paceRead(connection, request)
+	default:
+		p.serveRead(connection, request)
 	}
+}
+
+func (p *Participant) paceRead(connection eventloop.Connection, request *wire.ReadSnapshot) {
 	p.openReadCount++
-	if p.queuedReads.PushBack(func() { p.serveRead(connection, request) }); p.queuedReads.Len() == 1 {
-		p.loop.After(0, p.serveQueuedRead)
-	}
+	p.host.PaceExportRead(func() (keyCount, valueBytes int) {
+		if p.openReadCount--; p.isClosed {
+			return 0, 0
+		}
+		records := p.serveRead(connection, request)
+		for index := range records {
+			valueBytes += int(records[index].ValueLength)
+		}
+		return len(records), valueBytes
+	})
 }
 
 func (p *Participant) serveQueuedRead() {
@@ -46,7 +68,8 @@ func (p *Participant) serveQueuedRead() {
 	}
 }
 
-func (p *Participant) serveRead(connection eventloop.Connection, request *wire.ReadSnapshot) {
+// serveRead returns the records of its reply, whose values may follow later.
+func (p *Participant) serveRead(connection eventloop.Connection, request *wire.ReadSnapshot) []record.Record {
 	reply := &wire.SnapshotReply{RequestID: request.RequestID}
 	span, isValid := getSpan(request.Interval)
 	source := p.useCapture(request.Target)
@@ -66,7 +89,7 @@ func (p *Participant) serveRead(connection eventloop.Connection, request *wire.R
 	}
 	if reply.Status != wire.StatusOK {
 		connection.Send(reply)
-		return
+		return nil
 	}
 	switch request.Selection {
 	case wire.SelectAll:
@@ -78,7 +101,7 @@ func (p *Participant) serveRead(connection eventloop.Connection, request *wire.R
 	}
 	if request.OmitsValues {
 		connection.SendBulk(reply)
-		return
+		return reply.Records
 	}
 	for index := range reply.Records {
 		if listed := &reply.Records[index]; listed.Expiry.TTL > 0 {
@@ -93,6 +116,7 @@ func (p *Participant) serveRead(connection eventloop.Connection, request *wire.R
 		}
 		connection.SendBulk(reply)
 	})
+	return reply.Records
 }
 
 // listPage returns the records for request, without values, and the end of the page.

@@ -57,6 +57,8 @@ type Host interface {
 	IsVoting(slot ring.Slot) bool
 	// ScanUnsettled visits the keys that have a pending record.
 	ScanUnsettled(visit func(key string))
+	// PaceExportRead calls start, which returns the size of what it reads, once the clients' writes allow.
+	PaceExportRead(start func() (keyCount, valueBytes int))
 	// OpenSnapshot takes a snapshot now, and calls onReadable later.
 	OpenSnapshot(onReadable func()) Snapshot
 }

@@ -255,6 +255,11 @@ func (r *Replica) DeleteUnreadableKeys(keys []string) []string {
 	return r.engine.DeleteUnreadableKeys(keys)
 }
 
+// PaceExportRead is antientropy.Engine.PaceExportRead.
+func (r *Replica) PaceExportRead(start func() (keyCount, valueBytes int)) {
+	r.engine.PaceExportRead(start)
+}
+
 // StartRepair compares the ranges that overlap span with their other voters, and merges what differs.
 func (r *Replica) StartRepair(span ring.Span) { r.engine.StartRepair(span) }
 

@@ -40,10 +40,13 @@ type slowNodeRun struct {
 	slow, neighbor *machine
 }
 
-func runSlowNodeScenario(t *testing.T, nodeCount, rackCount int, run func(r *slowNodeRun)) {
+func runSlowNodeScenario(t *testing.T, nodeCount, rackCount int, run func(r *slowNodeRun), adjustments ...func(*settings)) {
 	t.Parallel()
 	drawn := settings{world: simnet.Config{Seed: 1}, nodeCount: nodeCount, rackCount: rackCount}
 	drawn.node.Controller.DemoteAfter, drawn.node.Controller.ReplaceAfter, drawn.node.Storage.SegmentBytes = 3*time.Second, 20*time.Second, 4<<20
+	for _, adjust := range adjustments {
+		adjust(&drawn)
+	}
 	require.NoError(t, runScenario(drawn, Options{}, func(c *cluster) {
 		c.OnSend, c.OnDeliver = nil, nil
 		r := &slowNodeRun{t: t, overloadRun: &overloadRun{cluster: c, loud: openLoop{cluster: c, random: c.random, writesPerSecond: slowNodeWritesPerSecond}}}

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/node/cut"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 )
@@ -23,4 +26,38 @@ func TestCopiesThatSaturateTheDisksDelayNoWriteForLong(t *testing.T) {
 			return slices.ContainsFunc(r.machines, func(m *machine) bool { return m.isRunning() && len(m.node.GetRing().Nodes) == 3 })
 		})
 	})
+}
+
+// Each node reads 30 MB for the export, from a disk that has 28 MB/s to spare.
+func TestExportDelaysNoWriteForLong(t *testing.T) {
+	runSlowNodeScenario(t, 6, 0, func(r *slowNodeRun) {
+		const coldKeyCount = 4000
+		r.startLoadWriter("cold", coldKeyCount, 36_000)
+		for _, m := range r.machines {
+			m.process.Hardware = simnet.Hardware{DiskBytesPerSecond: 32 << 20, SyncTime: millisecond}
+		}
+		r.advanceTime(4 * time.Second)
+		process, keyCount, isDone := r.StartProcess("exporter"), 0, false
+		coordinator := cut.NewCoordinator(cut.Config{Loop: process, Network: process, Ring: r.getRing()})
+		coordinator.TakeCut(func(err error) {
+			require.NoError(t, err)
+			coordinator.ReadCut([]wire.ScanInterval{cut.AllKeys}, func(page cut.Page, done func()) {
+				keyCount += len(page.Records)
+				done()
+			}, func(err error) {
+				require.NoError(t, err)
+				isDone = true
+			})
+		})
+		r.advanceTime(50 * millisecond)
+		for _, w := range r.loud.writers {
+			w.maxLatency = 0
+		}
+		r.waitFor("the end of the export", 5*time.Second, func() bool { return isDone })
+		require.Equal(t, coldKeyCount+len(r.loud.writers)*len(r.loud.writers[0].lastWrites), keyCount)
+		for _, w := range r.loud.writers {
+			t.Log(w.maxLatency)
+			require.Less(t, w.maxLatency, 100*millisecond, "simulated time")
+		}
+	}, func(drawn *settings) { drawn.node.Storage.CacheBytes = 4 << 20 })
 }

@@ -97,6 +97,7 @@ type Engine struct {
 	resumeHints resumeHints
 	pacer       pacer
 	window      syncWindow
+	exports     exportQueue
 	// baseline is the usual latency of the writes that this node originates. writeSlowdown is its last result.
 	baseline      latency.Baseline
 	writeSlowdown int
@@ -148,6 +149,7 @@ func New(config Config) *Engine {
 	e := &Engine{config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store, listedKeys: map[string]bool{}}
 	e.repairs.versions = map[string]record.Version{}
 	e.pacer = pacer{loop: e.loop, onReady: e.advanceTransfers, rate: initialRate, typicalCost: pacedChunkBytes}
+	e.exports.pacer = pacer{loop: e.loop, onReady: e.startExportReads}
 	e.store.DeleteMetadata(legacyLogEpochsName)
 	return e
 }

@@ -117,9 +117,9 @@ func computeRateFloor(ranges []*rangeState) float64 {
 	return floor + writeRateFactor*writeRate
 }
 
-// adjustPacing measures the latency of this node's client writes, and sets the rate of its transfers.
+// adjustPacing measures the latency of this node's client writes, and sets the rates of its transfers and exports.
 func (e *Engine) adjustPacing() {
-	slowdown, hasCopy := 0, false
+	slowdown, hasCopy := 0, e.loop.Now() < e.exports.activeUntil
 	for _, state := range e.ranges {
 		hasCopy = hasCopy || len(state.scans) > 0 ||
 			slices.ContainsFunc(state.Learners, func(id ring.NodeID) bool { return e.node.Ring.FindNode(id).State == ring.NodeUp })
@@ -132,4 +132,5 @@ func (e *Engine) adjustPacing() {
 	}
 	e.writeSlowdown = e.baseline.CompareInterval(e.config.WritePath.GetSaveLatency(), hasCopy)
 	e.pacer.adjustRate(computeRateFloor(e.ranges), max(slowdown, e.writeSlowdown))
+	e.adjustExportRate()
 }

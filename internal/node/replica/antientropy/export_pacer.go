@@ -1,0 +1,71 @@
+package antientropy
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gammazero/deque"
+)
+
+// An export copies a third of the node's data, and yields to clients by the rule of transfers. No range waits for it, so it starts
+// at the lowest rate. For example, it reaches 256 MiB/s after 6 s if writes stay fast. journal/decisions/changes-at-peak.md has the measurements.
+
+// maxExportWaitMultiple times Config.IdlePullInterval bounds the wait of a read, which must not reach the exporter's timeout.
+const maxExportWaitMultiple = 5
+
+// exportQueue holds the reads of all exports that wait for their pacer.
+type exportQueue struct {
+	pacer pacer
+	reads deque.Deque[exportRead]
+	// activeUntil is the time until which an export counts as running.
+	activeUntil time.Duration
+}
+
+type exportRead struct {
+	start    func() (keyCount, valueBytes int)
+	deadline time.Duration
+}
+
+// PaceExportRead calls start, which returns the size of what it reads, now or within a second by default. The caller bounds the waiting reads.
+func (e *Engine) PaceExportRead(start func() (keyCount, valueBytes int)) {
+	queue, now := &e.exports, e.loop.Now()
+	if now >= queue.activeUntil {
+		queue.pacer.rate, queue.pacer.nextRequest = minRate, now
+	}
+	deadline := now + maxExportWaitMultiple*e.config.IdlePullInterval
+	queue.activeUntil = deadline + e.config.RequestTimeout
+	queue.reads.PushBack(exportRead{start, deadline})
+	e.startExportReads()
+}
+
+func (e *Engine) startExportReads() {
+	for queue := &e.exports; queue.reads.Len() > 0; {
+		isPaced := e.hasNearbyClientWrites() && e.loop.Now() < queue.reads.Front().deadline
+		if isPaced && !queue.pacer.admitRequest() {
+			return
+		}
+		keyCount, valueBytes := queue.reads.PopFront().start()
+		queue.pacer.chargeReply(isPaced, 0, keyCount*entryCostBytes+valueBytes)
+	}
+}
+
+// hasNearbyClientWrites reports whether this node, or one whose log it follows, serves writes of clients.
+func (e *Engine) hasNearbyClientWrites() bool {
+	return e.config.WritePath.HasClientWrites() || slices.ContainsFunc(e.ranges, func(state *rangeState) bool {
+		return slices.ContainsFunc(state.streams, func(s *stream) bool { return s.isResyncPaced })
+	})
+}
+
+// adjustExportRate follows the slowest writes that need this node's disk.
+func (e *Engine) adjustExportRate() {
+	slowdown := e.writeSlowdown
+	for _, state := range e.ranges {
+		for _, s := range state.streams {
+			if s.peer.IsReachable() {
+				slowdown = max(slowdown, s.writeSlowdown)
+			}
+		}
+	}
+	e.exports.pacer.adjustRate(minRate, slowdown)
+	e.startExportReads()
+}
