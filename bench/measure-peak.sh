@@ -28,7 +28,7 @@ print_figures() {
     "worst_second=\(.worst_second_visible_p99_ms | round) faults=\([.faults[] | "\(.visible_p99_ms | round)ms/\(.end_s - .start_s | round)s/\(.catch_up_bytes / 1048576 | round)MiB"] | join(","))" +
     " cold_read_p99=\(.cold_read_p99_ms | round) commit_p99=\(.server_latencies.commit.p99_ms | round) steal=\(.host_steal_percent | round)% failed=\(.failed_writes) errors=\(.error_counts // {}) violations=\(.violations)"
   end' "$1"
-  awk '/visible_p99/ { is_timeline = 1; printf "  p99 by second:"; next } is_timeline && sub(/ +fault$/, "") >= 0 && $NF ~ /^[0-9.]+$/ { printf " %.0f", $(NF - 2) } END { if (is_timeline) print "" }' "$2"
+  awk '/visible_p99/ { is_timeline = 1; printf "  p99 by second:"; next } is_timeline && $1 ~ /^[0-9]+$/ { printf " %.0f", $8 } END { if (is_timeline) print "" }' "$2"
 }
 
 exit_code=0

@@ -44,6 +44,8 @@ type result struct {
 type phaseResult struct {
 	Seconds            float64 `json:"seconds"`
 	DialsPerConnection float64 `json:"dials_per_connection"`
+	// RefusedDialsPerConnection counts those to a node that does not listen yet, which DialsPerConnection omits.
+	RefusedDialsPerConnection float64 `json:"refused_dials_per_connection"`
 	outcome
 }
 
@@ -148,7 +150,7 @@ func runBenchmark(ctx context.Context, o *options) (err error) {
 
 // measurePhase starts stoppedNodes, and waits until every client is current or has timed out.
 func measurePhase(clients clientProcesses, stoppedNodes []*server.Process) (phase phaseResult, err error) {
-	earlierDialCount, err := countDials()
+	earlierDialCount, earlierRefusedCount, err := countDials()
 	if err != nil {
 		return phase, err
 	}
@@ -161,21 +163,24 @@ func measurePhase(clients clientProcesses, stoppedNodes []*server.Process) (phas
 	if phase.outcome, err = clients.runPhase(); err != nil {
 		return phase, err
 	}
-	dialCount, err := countDials()
+	dialCount, refusedCount, err := countDials()
 	phase.Seconds = float64(phase.EndedAt.Sub(start).Milliseconds()) / 1000
-	phase.DialsPerConnection = math.Round(1000*(dialCount-earlierDialCount)/float64(max(phase.ConnectionCount, 1))) / 1000
+	divideByConnections := func(count float64) float64 {
+		return math.Round(1000*count/float64(max(phase.ConnectionCount, 1))) / 1000
+	}
+	phase.DialsPerConnection, phase.RefusedDialsPerConnection = divideByConnections(dialCount-earlierDialCount), divideByConnections(refusedCount-earlierRefusedCount)
 	return phase, err
 }
 
-// countDials returns the TCP connections that all processes of the network namespace have begun.
-func countDials() (float64, error) {
+// countDials returns the TCP connections that all processes of the network namespace have begun, without and with a failure to establish them.
+func countDials() (dialCount, refusedCount float64, _ error) {
 	process, err := procfs.Self()
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	counters, err := process.Snmp()
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	return *counters.ActiveOpens, nil
+	return *counters.ActiveOpens - *counters.AttemptFails, *counters.AttemptFails, nil
 }
