@@ -80,7 +80,9 @@ func (r *Router) checkRange(current *Range, now time.Duration) bool {
 			current.minTimeout, current.minTimeoutTime = current.minTimeout/2, now
 		}
 		serving.needsCheck = serving.needsCheck || serving.barrierTime != 0 || r.session.IsSuspected(serving.id)
-		if !r.leaveSlowSource(current, now) && !r.isDeliveringLoad(current, now) && !r.checkHeartbeat(current, serving, now) {
+		if r.isDeliveringLoad(current, now) {
+			r.leaveQueuedSource(current, serving, now)
+		} else if !r.checkHeartbeat(current, serving, now) {
 			r.checkBarrier(current, serving, now)
 		}
 	}

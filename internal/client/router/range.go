@@ -29,6 +29,8 @@ type Range struct {
 	confirmationTime time.Duration
 	// minTimeout is the lateness that recent false alarms have shown to be usual in the range. It last changed at minTimeoutTime.
 	minTimeout, minTimeoutTime time.Duration
+	// loadProbeTime, unless zero, is when leaveQueuedSource probes next.
+	loadProbeTime time.Duration
 }
 
 // voter is the state of one node in one Range.

@@ -74,8 +74,7 @@ type Router struct {
 	// typicalDelay is a long moving average over all sources, as of sampleTime.
 	typicalDelay, sampleTime time.Duration
 	hasReceivedBatch         bool
-	// bestLoadRate is the highest sample of any load, in bytes per second, less what leaveSlowSource has taken.
-	bestLoadRate float64
+	loadMeter                loadMeter
 }
 
 // node is the state of one node in all of its ranges.

@@ -45,6 +45,8 @@ type source struct {
 	delay    latency.Estimate
 	// transitTime is the round trip of its last batch that did not wait for a poll.
 	transitTime time.Duration
+	// sampledBytes is what its connection had received at the start of the sample of Router.loadMeter.
+	sampledBytes uint64
 	// peakDelay is the highest since the last sample.
 	peakDelay time.Duration
 	// needsCheck means that one of its ranges may need a move before its deadline has passed.
@@ -115,7 +117,7 @@ func (r *Router) MoveRange(target *Range, id ring.NodeID) {
 	if target.source != 0 {
 		r.stats.SourceChanges++
 	}
-	target.source, target.confirmationTime = id, 0
+	target.source, target.confirmationTime, target.loadProbeTime = id, 0, 0
 	chosen := target.findVoter(id)
 	chosen.readBreaker.allowRequests()
 	chosen.barrierTime, chosen.wasLeftOverdue, chosen.hasBacklog = 0, false, false

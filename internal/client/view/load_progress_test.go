@@ -134,3 +134,35 @@ func TestLoadLeavesASourceThatBecomesFarSlowerThanItWas(t *testing.T) {
 	})
 	require.NoError(t, c.watchPrefix(v, "k/"))
 }
+
+// That is the share of a source that has more clients than the other voters.
+func TestLoadLeavesASourceAtHalfOfTheRateThatItsLinkHasCarried(t *testing.T) {
+	c, _ := startCongestedClient(t, 2<<10)
+	v, startTime := c.reader.NewView(Options{}), c.World.Now()
+	c.World.After(3*time.Second, func() {
+		c.Nodes[v.partitions[0].source.id-1].Process.Hardware.LinkBytesPerSecond = c.process.Hardware.LinkBytesPerSecond / 2
+	})
+	require.NoError(t, c.watchPrefix(v, "k/"))
+	require.Less(t, c.World.Now()-startTime, 14*time.Second)
+	require.EqualValues(t, 1, c.reader.GetStats().SourceChanges)
+}
+
+// The nodes' pulls wait in the same queues as the loads, so every voter is stale at times.
+func TestFirstLoadStaysWithACongestedSourceThatIsStale(t *testing.T) {
+	c, _ := startCongestedClient(t, 2<<10)
+	c.World.After(2*time.Second, func() {
+		for _, node := range c.Nodes {
+			node.IsIsolated = true
+		}
+	})
+	c.World.After(7*time.Second, func() {
+		for _, node := range c.Nodes {
+			node.IsIsolated = node.ID == c.reader.routes[0].GetSource()
+		}
+	})
+	c.World.After(9*time.Second, func() { require.Zero(t, c.reader.GetStats().SourceChanges) })
+	v := c.reader.NewView(Options{})
+	require.NoError(t, c.watchPrefix(v, "k/"))
+	c.World.RunFor(3 * time.Second)
+	require.Less(t, v.GetLag(), time.Second)
+}

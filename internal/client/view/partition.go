@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
@@ -47,8 +46,6 @@ type stream struct {
 	startedRequest uint64
 	// loadedRecordCount counts the records that have arrived while the stream was loading.
 	loadedRecordCount int
-	// loadMeter is valid while the stream is loading.
-	loadMeter router.LoadMeter
 	// barrierClock is the reader's clock when the stream last asked for a barrier.
 	barrierClock uint64
 	// verificationCount counts the requests that readable keys wait for. Each limits the view's watermark.
@@ -248,9 +245,6 @@ func (p *partition) advanceStream(remainingKeys *int) {
 		if next.mayHaveUnwatchedKeys && !p.view.removeUnwatchedKeys(next) {
 			return
 		}
-		if !p.isLoading() {
-			p.loadMeter = reader.router.StartLoadMeter(p.source.id)
-		}
 		if next.Operation == loadSubscribedKeys {
 			next.Operation = wire.LoadKeys
 		}
@@ -316,9 +310,7 @@ func (p *partition) handleUpdate(update *wire.StreamUpdate) error {
 	if p.getWatermark() == noWatermark {
 		p.setWatermark(int64(update.Watermark))
 	}
-	if p.startedRequest = update.StartedRequest; p.sentCount > 0 {
-		v.reader.router.SampleLoadRate(&p.loadMeter, p.source.id, v.reader.GetChangeTime())
-	}
+	p.startedRequest = update.StartedRequest
 	var err error
 	if update.IsOrdinary() {
 		err = p.applyRecords(update.Records)

@@ -70,7 +70,7 @@ func (s routedStreams) DescribeLoad(target *router.Range) (load router.Load) {
 	for _, v := range s.views {
 		if p := v.partitions[target.GetIndex()]; p.source != nil {
 			load.IsLoading = load.IsLoading || p.isLoading()
-			load.IsSlow = load.IsSlow || p.isLoading() && p.loadMeter.IsSlow()
+			load.AdvancedAt = max(load.AdvancedAt, p.getLoadProgressTime())
 			load.HasCompleted = load.HasCompleted || p.load.hasCompleted
 			load.IsLargeFirstLoad = load.IsLargeFirstLoad || !p.load.hasCompleted && p.loadedRecordCount > 0
 		}

@@ -56,7 +56,6 @@ func TestExportDelaysNoWriteForLong(t *testing.T) {
 		r.waitFor("the end of the export", 5*time.Second, func() bool { return isDone })
 		require.Equal(t, coldKeyCount+len(r.loud.writers)*len(r.loud.writers[0].lastWrites), keyCount)
 		for _, w := range r.loud.writers {
-			t.Log(w.maxLatency)
 			require.Less(t, w.maxLatency, 100*millisecond, "simulated time")
 		}
 	}, func(drawn *settings) { drawn.node.Storage.CacheBytes = 4 << 20 })
