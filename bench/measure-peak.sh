@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs rows of the table "Failures and changes at peak" of docs/performance.md, by default all, and prints two lines for each run.
+# Runs rows of the table "Failures and changes at peak" of docs/performance.md, by default all, and prints the figures of each run.
 # Needs root, Go, jq, nft, ip, tc, FUSE, 32 idle cores, and 30 GB in DATA_DIRECTORY.
 # Usage: [RUN_COUNT=3] [DATA_DIRECTORY=$TMPDIR] [OUTPUT_DIRECTORY=DIR] measure-peak.sh [ROW...]
 # OUTPUT_DIRECTORY keeps each run's result and log, and the two programs, which are built unless it has them.
@@ -28,7 +28,8 @@ print_figures() {
     "worst_second=\(.worst_second_visible_p99_ms | round) faults=\([.faults[] | "\(.visible_p99_ms | round)ms/\(.end_s - .start_s | round)s/\(.catch_up_bytes / 1048576 | round)MiB"] | join(","))" +
     " cold_read_p99=\(.cold_read_p99_ms | round) commit_p99=\(.server_latencies.commit.p99_ms | round) steal=\(.host_steal_percent | round)% failed=\(.failed_writes) errors=\(.error_counts // {}) violations=\(.violations)"
   end' "$1"
-  awk '/visible_p99/ { is_timeline = 1; printf "  p99 by second:"; next } is_timeline && $1 ~ /^[0-9]+$/ { printf " %.0f", $8 } END { if (is_timeline) print "" }' "$2"
+  awk '$1 ~ /^[0-9]+$/ && NF >= 10 { all = all " " int($8 + 0.5); if ($8 > worst) { worst = $8; row = $0 } }
+    END { split(row, cells); if (all) print "  p99 by second:" all "\n  in second " cells[1] ": late_p99=" cells[4] " save_p50=" cells[5] " save_p99=" cells[6] " lag_max=" cells[10] }' "$2"
 }
 
 exit_code=0

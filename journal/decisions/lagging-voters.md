@@ -36,7 +36,7 @@ A closed loop of 48 writes saturates the links without waiting for admission, so
 | It lags at a rate that it has carried before | Rejected on paper: equal nodes carry the saturating rate for a second or two, and a node may be slow from its start |
 | The others' queueing delay | Rejected from the traces: it was 15 ms there, and is 5 to 10 ms in a real cluster at peak with room to spare |
 
-The cost: a node that carries over about two thirds of its load keeps its votes however it lags, as does one whose link only has a long delay. If its neighbor then dies, the range runs at that node's speed until the spare for two lagging voters has joined.
+The cost: a node that carries nearly all of its load keeps its votes however it lags, unless the others [have headroom](#a-link-that-nearly-suffices). So does one whose link only has a long delay. If its neighbor then dies, the range runs at that node's speed until the spare for two lagging voters has joined.
 In seed 1099 the demotion is right, since that node's flushes take 400 ms. The three others are limited by their CPUs, so 75% is the most that they can save, and they saved 66 to 74% beside the copies, which is a known issue.
 
 **A slow leader took 10.6 s** in a traced run with 4% of a CPU. It lost its role after 4 s, needed 3 s to report to its successor, and was then observed for 3 s more, so the demotion came after the fault had ended.
@@ -44,6 +44,22 @@ A new leader now counts the lag that a node's first report shows, back to its ow
 
 **A first hold of 30 s cannot keep the promise of health within 30 s.** In that run, and in seed 61999, a node was demoted just after the faults had ended. No rule can avoid that, since the leader decides from past reports.
 The first hold is now 21 s, so a node that lags only as a voter is tried somewhat more often. A second demotion within 11 minutes still holds it for 42 s or more.
+
+## A link that nearly suffices
+
+The stress test failed again at `3bd26bca`, three times of three: writes waited for 30 s. The link of 10 Mbit/s carried nearly all records, by fetches, so the node logged 43 to 50% as many entries as the others, and never completed a pull.
+After its neighbor's death the two voters had to pull each other before a spare could join. Admission's lowest limit, 256 KiB, is 200 ms of that link, so the writes kept it full and that pull never ended.
+
+By its own rate, such a node cannot be told from an equal one at the cluster's capacity. The difference is at the others, whose writes then wait in a queue.
+
+| evidence | 500 overload seeds from 73000000, or their five failures | the stress test |
+|---|---|---|
+| None, after 6 s of lag instead of 3 | 5 demote a healthy node | Not run |
+| The others' writes take under two syncs plus 4 ms | 2 of those 5 do: one node was catching up after the load had fallen, and one held up the closed loop itself | Not run |
+| **That, and it logs at most 55% of their entries** | None of the 5. Those two nodes logged 62% or more | The slowest write takes 1.0 and 1.4 s, at a load average over 100 |
+
+Seeds 73000156 and 73000447 save under 75% of capacity, as they did before. A spare that copies as an experiment was rejected on paper: at capacity it costs as much as a wrong demotion.
+**What remains:** with over 4 ms between the nodes, or beside a neighbor that has no clients, there is no such evidence. The second failure then lasts until the load falls below the slow link's rate.
 
 ## Wrong guesses
 

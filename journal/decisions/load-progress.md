@@ -13,7 +13,7 @@ One agent never loaded 16 MB over 10 Mbit/s with a `--write-timeout` of 2 s, by 
 | After a source has refused a stream, only a stream that gets further counts. Otherwise one unreadable value would be progress forever | the same |
 | A connection is **backlogged** if its reads have ended inside a message for 100 ms. That restarts the timeouts of a read, a listing and a scan's acquisition, and holds the hedge of a page | `eventloop/progress.go` |
 | A loading stream stays with a congested source until that is silent for 2 s, or 0.5 s if the range has loaded keys | `isDeliveringLoad` |
-| It leaves a source that is six times slower than the client's best sample | `view/load_rate.go` |
+| It leaves a source for [an idle link](#a-link-for-each-node), if the client's own has room | `router/load.go` |
 | A node keeps 250 ms of a client's loads in flight, and 25 ms after repeated retransmissions | `feed/load_window.go` |
 
 The agent passes `--write-timeout` to these rules, in place of a deadline.
@@ -41,6 +41,23 @@ over those of the keys and values. The protocol alone makes that 1.06, so the tr
 
 The agent now loads its 16 MB in 15.0 s, and scans them in 13.9 s.
 
+## A link for each node
+
+`measure-peak.sh reload` limits each of 6 nodes to 170 Mbit/s, for 400 clients. The values alone need 18.8 s. Without a limit the clients receive 1.12 times as much, with keys and headers, which needs 21.1 s.
+Each row is one run on a shared machine, and samples of `tc` showed each link's use.
+
+| step | last client, s | bytes, over the values | failed watches | what the links did |
+|---|---|---|---|---|
+| Before: leave a source at a sixth of the best rate | 27.3; 41.8 | 1.30; 1.19 | 1; 0 | In the second, one link stayed full for 10 s after the five others were idle |
+| Leave for a voter that answers four times sooner than the batches arrive | 24.7; 32.5 | 1.24; 1.43 | 0; 45 | Equally full until the end, in the first |
+| A first load stays with a stale source that still delivers | 25.7 | 1.13 | 0 | |
+| **The move also needs room on the client's link** | 24.6 | 1.15 | 0 | Full for 18 s, and unequal for 4 |
+
+The second row's run of 32.5 s moved loads 3,600 times after their first records. The nodes' pulls waited in the same queues, so every voter was stale at times, and each move repeated a listing.
+
+A probe alone cannot show which link is full. In the simulator, whose links queue fairly, a client on a slow link left each source in vain, since the other's answer overtook its batches. A probe of the source itself did not help, as that connection is the full one.
+So the client's total rate must be under 70% of its best. That replaced the meter of each stream.
+
 ## What failed
 
 - **Keeping every source that delivers bytes made the storm slower.** `ss -ti` showed why: after a burst of losses BBR took the link for a policer, and held a few connections at 50 to 140 kbit/s on an idle link. Leaving them too early had been hiding that.
@@ -53,4 +70,4 @@ The agent now loads its 16 MB in 15.0 s, and scans them in 13.9 s.
 ## Limits
 
 The read of one key is hedged even while its large value arrives. An `Adopt` whose first listing takes over `Config.Timeout` repeats the unfinished ranges once.
-A client that has seen no faster source stays with a slow one.
+A client that has never received faster stays with a slow source.

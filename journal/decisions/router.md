@@ -31,7 +31,7 @@ Each was switched off in turn, to see what defends it.
 | A source's delay, and the optional moves | Kept | [sources.md](sources.md) |
 | The timeout that false alarms raise, also on a closed stream | Kept | Its test fails |
 | The probe of a suspected source | Kept | Two tests of failover time fail |
-| The rate of a load | Kept | Its test fails |
+| The rate of a load | Kept, and later [replaced](load-progress.md#a-link-for-each-node) | Its test fails |
 | A voter's backlog, and bytes as a heartbeat after one | Kept | A slow client moves 13 times a minute instead of 5, at the same lag; and it times out on a working source |
 
 No test failed without the common silence, so it was simulated: 9 nodes in 3 racks, 8 clients, three seeds each. It halves the moves when the client's own link
