@@ -2,6 +2,7 @@
 # Runs rows of the table "Failures and changes at peak" of docs/performance.md, by default all, and prints the figures of each run.
 # Needs root, Go, jq, nft, ip, tc, FUSE, 32 idle cores, and 30 GB in DATA_DIRECTORY.
 # Usage: [RUN_COUNT=3] [DATA_DIRECTORY=$TMPDIR] [OUTPUT_DIRECTORY=DIR] measure-peak.sh [ROW...]
+# REPAIR_CPUS (0-3) lists the four CPUs that the nodes of the row repair saturate.
 # OUTPUT_DIRECTORY keeps each run's result and log, and the two programs, which are built unless it has them.
 set -euo pipefail
 output_directory=$(realpath -m "${OUTPUT_DIRECTORY:-$(mktemp -d)}")
@@ -15,7 +16,7 @@ run_row() {
   case $1 in
   reconnect) arguments=(reconnect --clients 1000 --option tls=true) ;;
   reload) arguments=(reconnect --clients 400 --shared-prefix --keys 20000 --mbit-per-s 170) ;;
-  repair) arguments+=(--server-cpus 0-3) ;;
+  repair) arguments+=(--server-cpus "${REPAIR_CPUS:-0-3}") ;;
   esac
   "$output_directory/ringkv-bench" "${arguments[@]}" --binary "$output_directory/ringkv" --data-dir "${DATA_DIRECTORY:-${TMPDIR:-/tmp}}"
 }
