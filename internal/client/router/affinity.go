@@ -6,7 +6,7 @@ import "time"
 // packets, and the other voters send it none. That costs each origin exchanges with four neighbors instead of two, which pays only in a
 // small, busy cluster. See journal/decisions/saturation.md.
 const (
-	// minAffinityRatePerNode is the requests a second, for each node of the ring, from which the nodes probably have a batch interval.
+	// minAffinityRatePerNode is the requests a second, for each node of the ring, from which the nodes are probably busy.
 	minAffinityRatePerNode = 150
 	// A client with more than maxAffinityRate requests a second fills a packet to every voter, and would overload one.
 	maxAffinityRate = 6000

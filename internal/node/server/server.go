@@ -121,7 +121,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 }
 
 func (s *Server) openNode(ctx context.Context) error {
-	s.loop.EnablePacing()
+	s.loop.EnableServerMode()
 	recorder := newActivityRecorder(s.loop, s.getPageURL())
 	opened, err := node.New(node.Config{
 		Loop:                s.loop,

@@ -89,7 +89,7 @@ func Start(config Config) (*Server, error) {
 	host, _ := os.Hostname() // It only labels the relay for operators.
 	var err error
 	s.loop.Call(func() {
-		s.loop.EnablePacing()
+		s.loop.EnableServerMode()
 		s.relay = relay.New(relay.Config{
 			Loop: s.loop, Network: s.network, Addresses: config.Addresses, ClusterID: config.ClusterID, Logger: config.Logger,
 			Session: session.Config{Rack: config.Rack}, View: view.Config{Process: fmt.Sprintf("relay@%.64s:%d", host, os.Getpid())},

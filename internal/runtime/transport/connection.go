@@ -260,7 +260,7 @@ func (c *Connection) establish(result handshakeResult) {
 func (c *Connection) markClient() {
 	if !c.isClient && c.slot != nil {
 		c.isClient = true
-		c.socket.pace()
+		c.socket.makeSecondary()
 	}
 }
 

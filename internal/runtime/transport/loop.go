@@ -56,7 +56,7 @@ type Loop struct {
 	buffers     bufferpool.Pool
 	connections map[*Connection]struct{}
 	unflushed   []*Connection
-	pacer       pacer
+	meter       batchMeter
 	tick        eventloop.TickSchedule
 	// resumeTimer is nil before the first Poll.
 	resumeTimer eventloop.Timer
@@ -131,16 +131,16 @@ func (l *Loop) runBatchAndUnlock(callback func(), runsPosted bool) bool {
 	if l.isClosed.Load() {
 		return false
 	}
-	if l.pacer.isEnabled {
-		l.pacer.batchStart = readClock()
+	if l.meter.isEnabled {
+		l.meter.batchStart = readClock()
 	}
 	if l.serving == servingWaiting {
 		l.interruptServing()
 	}
 	l.runBatch(callback, runsPosted)
 	l.scheduleNextBatch()
-	if l.pacer.isEnabled {
-		l.pacer.recordBatch(readClock())
+	if l.meter.isEnabled {
+		l.meter.recordBatch(readClock())
 	}
 	return true
 }

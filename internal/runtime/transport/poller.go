@@ -29,8 +29,8 @@ type socket interface {
 	// write returns how much of data it took. If that is not all, it has the
 	// connection flushed when it can take more.
 	write(data []byte) (int, error)
-	// pace makes the socket's events wait for the loop's batch interval, where the platform can.
-	pace()
+	// makeSecondary makes the socket's events follow those of the other sockets in each batch, where the platform can.
+	makeSecondary()
 	// getPath returns zero where the platform does not report it.
 	getPath() eventloop.Path
 	// closeWrite ends the stream after the bytes taken so far.

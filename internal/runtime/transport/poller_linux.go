@@ -34,8 +34,8 @@ type epollPoller struct {
 	events     [256]unix.EpollEvent
 	eventCount int
 	readBuffer []byte
-	// paced is nil until the first socket is paced.
-	paced *pacedSockets
+	// secondary is nil until the first call of makeSecondary.
+	secondary *secondarySockets
 	// hasBacklog says that the running batch leaves input or output that is ready.
 	hasBacklog bool
 	files      fileQueue
@@ -43,9 +43,9 @@ type epollPoller struct {
 
 // Event IDs that are not sockets.
 const (
-	wakeEventID  = -1
-	timerEventID = -2
-	pacedEventID = -3
+	wakeEventID      = -1
+	timerEventID     = -2
+	secondaryEventID = -3
 	// fileEventID only starts a batch. Every batch looks for completed file I/O.
 	fileEventID = -4
 )
@@ -138,8 +138,8 @@ func (p *epollPoller) run() {
 		p.eventCount = 0
 		now := readClock()
 		if waitCount++; now >= windowEnd {
-			// Long batches leave a busy loop few waits, but then it has a batch interval.
-			setBusy(p.loop.GetBatchInterval() > 0 || !p.isNested && waitCount >= busyWaitCount && now < windowEnd+activityWindow)
+			// Long batches leave a busy loop few waits.
+			setBusy(p.loop.GetBatchInterval() > activityWindow/busyWaitCount/2 || !p.isNested && waitCount >= busyWaitCount && now < windowEnd+activityWindow)
 			waitCount, windowEnd = 0, now+activityWindow
 		}
 		if isBlocking && now > nextYieldTime {
@@ -158,8 +158,8 @@ func (p *epollPoller) run() {
 func (p *epollPoller) closeFiles() {
 	p.files.close()
 	closeDescriptors(p.epollDescriptor, p.wakeDescriptor, p.timerDescriptor)
-	if p.paced != nil {
-		closeDescriptors(p.paced.descriptor, p.paced.interruptDescriptor)
+	if p.secondary != nil {
+		closeDescriptors(p.secondary.descriptor, p.secondary.interruptDescriptor)
 	}
 	_ = p.file.Close()
 	if !p.isNested {
@@ -183,18 +183,18 @@ func pollEpoll(epollDescriptor int, events []unix.EpollEvent) int {
 
 // handleEvents runs timers last, so that a reply that has arrived beats its timeout.
 func (p *epollPoller) handleEvents() {
-	hasTimerExpired, hasPacedEvent := false, false
+	hasTimerExpired, hasSecondaryEvent := false, false
 	for _, event := range p.events[:p.eventCount] {
 		if event.Fd == timerEventID {
 			hasTimerExpired = true
-		} else if event.Fd == pacedEventID {
-			hasPacedEvent = true
+		} else if event.Fd == secondaryEventID {
+			hasSecondaryEvent = true
 		} else if ready := p.sockets[event.Fd]; ready != nil {
 			ready.handleEvent(event.Events)
 		}
 	}
-	if hasPacedEvent {
-		p.servePacedSockets()
+	if hasSecondaryEvent {
+		p.handleSecondaryEvents()
 	}
 	p.files.completeRequests()
 	if hasTimerExpired {
@@ -249,22 +249,21 @@ type epollSocket struct {
 	isAwaitingOutput bool
 }
 
-// handleEvent reports whether the socket should be served again without delay.
-func (s *epollSocket) handleEvent(events uint32) (hasBacklog bool) {
+func (s *epollSocket) handleEvent(events uint32) {
 	if events&unix.EPOLLOUT != 0 {
 		if err := s.setAwaitingOutput(false); err != nil {
 			s.connection.handleSocketError(err)
-			return false
+			return
 		}
 		s.connection.scheduleFlush()
 	}
 	if events&^unix.EPOLLOUT == 0 {
-		return true
+		return
 	}
 	// A node finishes the writes that are under way before it takes new ones. If it read a neighbor no faster
 	// than each client, a saturated node would queue proposals, votes and pulls in that socket.
 	c, readCount := s.connection, 1
-	if s.poller.loop.pacer.isEnabled && !c.isClient {
+	if s.poller.loop.meter.isEnabled && !c.isClient {
 		readCount = maxNeighborReadCount
 	}
 	fragmentLimit := c.bulk.getReceivedBytes() + readBufferBytes/2
@@ -273,7 +272,6 @@ func (s *epollSocket) handleEvent(events uint32) (hasBacklog bool) {
 		isFull = s.receiveBytes()
 	}
 	s.poller.hasBacklog = s.poller.hasBacklog || isFull
-	return isFull || c.bulk.isActive()
 }
 
 // receiveBytes reads once, and reports whether that filled the buffer.

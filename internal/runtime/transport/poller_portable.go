@@ -128,7 +128,7 @@ func (s *portableSocket) closeWrite() {
 	}
 }
 
-func (*portableSocket) pace() {}
+func (*portableSocket) makeSecondary() {}
 
 func (*portableSocket) getPath() eventloop.Path { return eventloop.Path{} }
 

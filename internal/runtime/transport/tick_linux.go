@@ -8,17 +8,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A polled loop keeps its sockets in pacedSockets, so that one system call stops or starts watching them all.
+// A polled loop keeps its sockets in secondarySockets, so that one system call stops or starts watching them all.
 
 // receiveInput implements parkingPoller.
 func (p *epollPoller) receiveInput() {
 	for _, attached := range p.sockets {
 		if attached.epollDescriptor == p.epollDescriptor {
-			attached.pace()
+			attached.makeSecondary()
 		}
 	}
-	if p.paced != nil {
-		p.hasBacklog = p.handlePacedEvents() == len(p.paced.events) || p.hasBacklog
+	if p.secondary != nil {
+		p.hasBacklog = p.handleSecondaryEvents() == len(p.secondary.events) || p.hasBacklog
 	}
 }
 
@@ -34,43 +34,43 @@ func (p *epollPoller) takeBacklog() bool {
 
 // setParked implements parkingPoller.
 func (p *epollPoller) setParked(isParked bool) {
-	if p.paced != nil {
-		p.watchPacedSockets(!isParked)
+	if p.secondary != nil {
+		p.watchSecondarySockets(!isParked)
 	}
 }
 
 // prepareInputWait implements parkingPoller.
 func (p *epollPoller) prepareInputWait() bool {
-	paced := p.paced
-	if paced == nil {
+	secondary := p.secondary
+	if secondary == nil {
 		return false
 	}
-	if paced.interruptDescriptor < 0 {
+	if secondary.interruptDescriptor < 0 {
 		descriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 		if err != nil {
 			return false
 		}
-		paced.interruptDescriptor = descriptor
+		secondary.interruptDescriptor = descriptor
 	}
-	if paced.isInterrupted {
+	if secondary.isInterrupted {
 		var count [8]byte
-		_, _ = unix.Read(paced.interruptDescriptor, count[:]) // fails only if the count is zero
-		paced.isInterrupted = false
+		_, _ = unix.Read(secondary.interruptDescriptor, count[:]) // fails only if the count is zero
+		secondary.isInterrupted = false
 	}
 	return true
 }
 
 // waitForInput implements parkingPoller. If Close overtakes it, it may watch reused descriptors until its timeout, which consumes nothing.
 func (p *epollPoller) waitForInput(timeout time.Duration) {
-	watched := []unix.PollFd{{Fd: int32(p.paced.descriptor), Events: unix.POLLIN}, {Fd: int32(p.paced.interruptDescriptor), Events: unix.POLLIN}}
+	watched := []unix.PollFd{{Fd: int32(p.secondary.descriptor), Events: unix.POLLIN}, {Fd: int32(p.secondary.interruptDescriptor), Events: unix.POLLIN}}
 	limit := unix.NsecToTimespec(int64(timeout))
 	_, _ = unix.Ppoll(watched, &limit, nil) // After a failure, the caller's next batch finds no input.
 }
 
 // interruptInputWait implements parkingPoller.
 func (p *epollPoller) interruptInputWait() {
-	p.paced.isInterrupted = true
-	signalEvent(p.paced.interruptDescriptor)
+	p.secondary.isInterrupted = true
+	signalEvent(p.secondary.interruptDescriptor)
 }
 
 // signalEvent makes an eventfd readable.

@@ -68,7 +68,7 @@ func TestServingCallerHandlesInputAndTimersWithoutThePoller(t *testing.T) {
 		connection.Send(messages[0])
 		loop.After(2*time.Millisecond, func() { hasTimerRun = true })
 	}, func() bool {
-		require.False(t, poller.paced.isWatched, "the poller must not wake for the reply")
+		require.False(t, poller.secondary.isWatched, "the poller must not wake for the reply")
 		require.Equal(t, loop.tick.GetResumeTime(), loop.timers.armedDeadline)
 		return hasTimerRun && len(handler.messages) > 0
 	}, time.Hour))
