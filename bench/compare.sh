@@ -19,7 +19,7 @@ build_release() {
   rm -rf "$copy"
   cp -R "$1" "$copy"
   cp -R "$bench/internal/workload" "$copy/bench/internal/"
-  cp "$bench/internal/runner/writes.go" "$copy/bench/internal/runner/"
+  cp "$bench/internal/runner/"{heap,writes}.go "$copy/bench/internal/runner/"
   sed -i 's/^func (r \*runner) generateLoad.*{$/&\n\tr.addLaneProcessors()/' "$copy/bench/internal/runner/runner.go"
   build_binaries "$copy" release
 }
@@ -39,9 +39,11 @@ exit_code=0
 case $command in
 build)
   mkdir -p "$directory"
-  "$bench/install-peers.sh" "$directory" valkey
+  "$bench/install-peers.sh" "$directory" valkey &
+  install_process=$!
   build_binaries "$bench/.." current
   build_release "${3:?$usage}"
+  wait $install_process
   ;;
 run)
   case ${4:-pinned} in

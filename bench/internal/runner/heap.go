@@ -3,10 +3,12 @@ package runner
 import (
 	"os"
 	"runtime"
+	"slices"
+	"sync"
 )
 
-// maxPrefaultBytes bounds the memory that prefaultHeap touches.
-const maxPrefaultBytes = 8 << 30
+// maxPrefaultBytes bounds the memory that prefaultHeap touches, and prefaultPartBytes that of one goroutine.
+const maxPrefaultBytes, prefaultPartBytes = 8 << 30, 64 << 20
 
 // prefaultHeap collects garbage and touches the memory that the heap may grow into
 // before its next collection. A long-running process reuses such pages; without
@@ -16,8 +18,14 @@ func prefaultHeap() {
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	block := make([]byte, min(memory.NextGC-min(memory.NextGC, memory.HeapAlloc), maxPrefaultBytes))
-	for offset := 0; offset < len(block); offset += os.Getpagesize() {
-		block[offset] = 1
+	var group sync.WaitGroup
+	for part := range slices.Chunk(block, prefaultPartBytes) {
+		group.Go(func() {
+			for offset := 0; offset < len(part); offset += os.Getpagesize() {
+				part[offset] = 1
+			}
+		})
 	}
+	group.Wait()
 	runtime.GC()
 }
