@@ -7,19 +7,25 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/latency"
 )
 
-// A server's loop never waits to collect a batch. Its cost is mostly system calls, which do not depend on the size of a batch,
-// so it fills its core long before its capacity, and further load only lengthens the batches. See journal/decisions/tail-latency.md.
+// A server's cost is mostly system calls, which do not depend on the size of a batch. So its loop fills a core long before its
+// capacity, and further load only lengthens the batches. Long ones show that the capacity is near. Only then does it delay its
+// clients, since each batch of requests also costs its neighbors exchanges and syncs. See journal/decisions/tail-latency.md.
 const (
 	meterWindow = 50 * time.Millisecond
-	// maxBatchInterval keeps one long batch, such as a pause of the process, from dominating what is derived from the interval.
+	// The client delay is delayGain times the excess of the typical batch over saturatedBatchTime. For example, it is 1.5 ms at 1.5 ms.
+	saturatedBatchTime = time.Millisecond
+	delayGain          = 3
+	// maxBatchInterval is far below the silence after which a client leaves a node.
 	maxBatchInterval = 3 * time.Millisecond
 )
 
 // batchMeter measures a loop's batches. The zero batchMeter is that of a client, and measures nothing.
 type batchMeter struct {
 	isEnabled bool
-	// interval is a time.Duration, which the poller reads between batches.
-	interval                atomic.Int64
+	// interval is the result of GetBatchInterval, which the poller reads between batches.
+	interval atomic.Int64
+	// clientDelay is the least time between two reads of the clients.
+	clientDelay             time.Duration
 	windowStart, batchStart time.Duration
 	// squaredTime is the sum of the squared durations of the batches since windowStart, in square nanoseconds.
 	squaredTime float64
@@ -32,8 +38,7 @@ func (l *Loop) EnableServerMode() {
 	l.meter.isEnabled, l.meter.windowStart, l.meter.batchStart = true, now, now
 }
 
-// GetBatchInterval returns the mean duration of the batch during which a request has recently arrived, which is zero for one that
-// met none. For example, it is 0.5 ms if batches of 1 ms fill half of the time. It is safe on any goroutine.
+// GetBatchInterval returns the typical time between two reads of the clients, up to 3 ms. It is safe on any goroutine.
 func (l *Loop) GetBatchInterval() time.Duration { return time.Duration(l.meter.interval.Load()) }
 
 // GetBatchTime returns the durations of the batches since EnableServerMode. It may be called only on the loop.
@@ -43,9 +48,13 @@ func (l *Loop) GetBatchTime() latency.Histogram { return l.meter.batchTime }
 func (m *batchMeter) recordBatch(end time.Duration) {
 	duration := end - m.batchStart
 	m.batchTime.Add(duration)
-	m.squaredTime += float64(duration) * float64(duration)
+	// The limit keeps one stall from looking like a saturated window.
+	m.squaredTime += float64(duration) * float64(min(duration, maxBatchInterval))
 	if elapsed := end - m.windowStart; elapsed >= meterWindow {
-		m.interval.Store(int64(min(m.squaredTime/float64(elapsed), float64(maxBatchInterval))))
+		// The typical batch is the one that runs at a random moment. For example, it takes 0.5 ms if batches of 1 ms fill half of the time.
+		typicalTime := time.Duration(m.squaredTime / float64(elapsed))
+		m.clientDelay = min(max(delayGain*(typicalTime-saturatedBatchTime), 0), maxBatchInterval)
+		m.interval.Store(int64(max(typicalTime, m.clientDelay)))
 		m.squaredTime, m.windowStart = 0, end
 	}
 }

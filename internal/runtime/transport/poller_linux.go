@@ -194,7 +194,7 @@ func (p *epollPoller) handleEvents() {
 		}
 	}
 	if hasSecondaryEvent {
-		p.handleSecondaryEvents()
+		p.serveSecondarySockets()
 	}
 	p.files.completeRequests()
 	if hasTimerExpired {
@@ -249,16 +249,17 @@ type epollSocket struct {
 	isAwaitingOutput bool
 }
 
-func (s *epollSocket) handleEvent(events uint32) {
+// handleEvent reports whether the socket should be served again without delay.
+func (s *epollSocket) handleEvent(events uint32) (hasBacklog bool) {
 	if events&unix.EPOLLOUT != 0 {
 		if err := s.setAwaitingOutput(false); err != nil {
 			s.connection.handleSocketError(err)
-			return
+			return false
 		}
 		s.connection.scheduleFlush()
 	}
 	if events&^unix.EPOLLOUT == 0 {
-		return
+		return true
 	}
 	// A node finishes the writes that are under way before it takes new ones. If it read a neighbor no faster
 	// than each client, a saturated node would queue proposals, votes and pulls in that socket.
@@ -272,6 +273,7 @@ func (s *epollSocket) handleEvent(events uint32) {
 		isFull = s.receiveBytes()
 	}
 	s.poller.hasBacklog = s.poller.hasBacklog || isFull
+	return isFull || c.bulk.isActive()
 }
 
 // receiveBytes reads once, and reports whether that filled the buffer.
