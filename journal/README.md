@@ -56,7 +56,8 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [write-path.md](decisions/write-path.md) | Latency against CPU in the first release | Its batching, by [batching.md](decisions/batching.md) and [cycles.md](decisions/cycles.md) |
 | [batching.md](decisions/batching.md) | The first batch interval | Its rules for the interval and its sender threads, by [cycles.md](decisions/cycles.md) |
 | [cycles.md](decisions/cycles.md) | A busy loop in cycles, and what a write still costs | Its figures, by [saturation.md](decisions/saturation.md). The cycles, by [utilization.md](decisions/utilization.md) |
-| [utilization.md](decisions/utilization.md) | One batch interval, from a loop's utilization; what limits the tail and a saturated core | |
+| [utilization.md](decisions/utilization.md) | One batch interval, from a loop's utilization; what limits the tail and a saturated core | Its interval, by [tail-latency.md](decisions/tail-latency.md) |
+| [tail-latency.md](decisions/tail-latency.md) | The healthy tail, step by step; clients wait only for a loop with long batches | |
 | [fan-out.md](decisions/fan-out.md) | A key with thousands of watchers yields to other keys | |
 | [saturation.md](decisions/saturation.md) | The work for a write on a saturated core | |
 | [transport.md](decisions/transport.md) | Sockets and the event loop | |
