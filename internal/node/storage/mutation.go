@@ -298,8 +298,8 @@ func (s *Store) applyDropSpan(span ring.Span) {
 			}
 		})
 	}
-	for position := x.GetUnsettledCount() - 1; position >= 0; position-- {
-		if id := x.GetUnsettledCell(position); span.Contains(x.GetSlot(id)) {
+	for _, id := range x.ListUnsettledCells() {
+		if span.Contains(x.GetSlot(id)) {
 			s.removeCell(id)
 		}
 	}

@@ -154,9 +154,9 @@ func (s *Store) ScanSlotDigests(slot ring.Slot, startKey string, visit func(KeyD
 // ScanUnsettled visits the keys that have pending records at the call, in a
 // deterministic order. visit may mutate the store.
 func (s *Store) ScanUnsettled(visit func(key string)) {
-	keys := make([]string, s.index.GetUnsettledCount())
-	for position := range keys {
-		keys[position] = s.index.GetKey(s.index.GetUnsettledCell(position))
+	var keys []string
+	for _, id := range s.index.ListUnsettledCells() {
+		keys = append(keys, s.index.GetKey(id))
 	}
 	for _, key := range keys {
 		visit(key)

@@ -152,7 +152,9 @@ func (l *Loop) runBatch(callback func(), runsPosted bool) {
 	if runsPosted {
 		l.runPosted()
 	}
-	callback()
+	if callback(); l.timers.isDue {
+		l.runDueTimers()
+	}
 	l.finishBatch()
 }
 

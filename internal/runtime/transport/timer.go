@@ -34,6 +34,8 @@ type timerQueue struct {
 	armedDeadline time.Duration
 	// hasYielded is set by a timer without a delay, whose work must not wait for the next Poll.
 	hasYielded bool
+	// isDue says that the next batch runs the due timers, although the operating system timer has not expired.
+	isDue bool
 }
 
 func (q *timerQueue) Len() int { return len(q.timers) }
@@ -87,6 +89,7 @@ func (l *Loop) runExpiredTimers() {
 func (l *Loop) runDueTimers() {
 	queue := &l.timers
 	now, sequenceLimit := readClock(), queue.nextSequence
+	queue.isDue = false
 	for len(queue.timers) > 0 {
 		first := queue.timers[0]
 		if first.deadline > now || first.sequence >= sequenceLimit {
@@ -113,6 +116,11 @@ func (l *Loop) armTimer() {
 		queue.armedDeadline < readClockUpperBound()+staleTimerHorizon
 	if isLate || isStale {
 		now := readClock()
+		if queue.isDue = l.meter.isEnabled && deadline <= now; queue.isDue {
+			// An operating system timer that expires at once costs a virtual machine two exits to its host.
+			l.poller.wake()
+			return
+		}
 		queue.armedDeadline = min(deadline, now+time.Hour)
 		l.poller.setTimer(max(queue.armedDeadline-now, 1))
 	}

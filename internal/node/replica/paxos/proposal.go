@@ -229,7 +229,10 @@ func (v *Voter) isSuccessful(p *proposal) bool {
 
 // handleDurable completes the accepted proposals up to lastID, which are now durable here.
 func (v *Voter) handleDurable(lastID uint64) {
-	for v.durableID < lastID {
+	for count := 0; v.durableID < lastID; count++ {
+		if count%storage.PrefetchCount == 0 {
+			v.prefetchProposals(int(min(lastID-v.durableID, storage.PrefetchCount)), func(index int) uint64 { return v.durableID + 1 + uint64(index) })
+		}
 		v.durableID++
 		if p := v.findProposal(v.durableID); p != nil && p.acceptedCount > 0 {
 			v.endProposal(p, wire.StatusOK)

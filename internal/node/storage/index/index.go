@@ -199,7 +199,7 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 		}
 		x.unsettled.keys[link].setRecords(next)
 	case wasUnsettled:
-		x.removeUnsettled(target.get32(cellLink))
+		x.unsettled.removeKey(target.get32(cellLink))
 	}
 	target.set32(cellLink, link)
 	target.set64(cellPromise, next.Promise)
@@ -258,10 +258,6 @@ func (x *Index) insertKey(lookup *Lookup, slot *slotState) CellID {
 	return id
 }
 
-func (x *Index) removeUnsettled(position uint32) {
-	x.cells.getCell(x.unsettled.removeKey(position)).set32(cellLink, position)
-}
-
 // RemoveCell frees a visible or hidden cell whose state is state.
 func (x *Index) RemoveCell(id CellID, state *State) {
 	target := x.cells.getCell(id)
@@ -284,7 +280,7 @@ func (x *Index) RemoveCell(id CellID, state *State) {
 	x.byHash.removeCell(id, hash)
 	x.openPromises.setMember(id, false)
 	if target.hasFlag(cellUnsettled) {
-		x.removeUnsettled(target.get32(cellLink))
+		x.unsettled.removeKey(target.get32(cellLink))
 	}
 	x.encodedBytes -= int64(TypicalStateBytes + target.getKeyLength() + len(state.Saved.Owner.Name))
 	x.setOwner(id, 0)

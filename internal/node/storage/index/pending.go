@@ -1,17 +1,16 @@
 package index
 
 import (
-	"slices"
-
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
+	"github.com/helmsgate/ringkv/internal/runtime/prefetch"
 )
 
 // The index reuses the memory of pending records, so a write makes no garbage. The Pending of a [State] is
 // therefore valid only until the next mutation. See journal/decisions/cpu-per-write.md.
 
 const (
-	// maxSpareUnsettledKeys covers the records in flight at a saturated node.
+	// maxSpareUnsettledKeys covers the records in flight at a saturated node. A larger table is freed once it is empty.
 	maxSpareUnsettledKeys = 8192
 	// slabRecordCount is small, because one copy that is kept keeps its whole slab reachable.
 	slabRecordCount = 32
@@ -19,7 +18,6 @@ const (
 
 // unsettledKey holds the pending records of one key.
 type unsettledKey struct {
-	id              CellID
 	savedCacheIndex CacheIndex
 	// headers and values use the two arrays below until the key has a second record.
 	headers     []record.Header
@@ -28,21 +26,27 @@ type unsettledKey struct {
 	firstValue  [1]ValueReference
 }
 
-// unsettledTable holds the keys with pending records, in no order.
+// unsettledTable holds the keys with pending records. An element keeps its position, so a removal touches no other key.
 type unsettledTable struct {
-	// keys has the spare elements, or nil, past its length.
-	keys []*unsettledKey
+	// ids has the cell of each element of keys, and zero at freePositions.
+	ids           []CellID
+	keys          []*unsettledKey
+	freePositions []uint32
 }
 
+func (t *unsettledTable) getCount() int { return len(t.keys) - len(t.freePositions) }
+
 // addKey returns the position of a new element, without records, for the cell with id.
-func (t *unsettledTable) addKey(id CellID) uint32 {
-	position := len(t.keys)
-	if t.keys = slices.Grow(t.keys, 1)[:position+1]; t.keys[position] == nil {
-		t.keys[position] = new(unsettledKey)
+func (t *unsettledTable) addKey(id CellID) (position uint32) {
+	if last := len(t.freePositions) - 1; last >= 0 {
+		prefetch.LoadValue(t.keys[t.freePositions[max(last-1, 0)]])
+		position, t.freePositions = t.freePositions[last], t.freePositions[:last]
+	} else {
+		position, t.keys, t.ids = uint32(len(t.keys)), append(t.keys, new(unsettledKey)), append(t.ids, 0)
 	}
 	added := t.keys[position]
-	added.id, added.headers, added.values = id, added.firstHeader[:0], added.firstValue[:0]
-	return uint32(position)
+	t.ids[position], added.headers, added.values = id, added.firstHeader[:0], added.firstValue[:0]
+	return position
 }
 
 // setRecords copies the pending records of state, which may be a suffix of those of u.
@@ -51,20 +55,30 @@ func (u *unsettledKey) setRecords(state *State) {
 	u.headers, u.values = append(u.headers[:0], state.Pending...), append(u.values[:0], state.PendingValues...)
 }
 
-// removeKey moves the last element to position, and returns the cell of that element.
-func (t *unsettledTable) removeKey(position uint32) (movedID CellID) {
-	last := len(t.keys) - 1
-	removed, moved := t.keys[position], t.keys[last]
+func (t *unsettledTable) removeKey(position uint32) {
+	removed := t.keys[position]
 	if invariant.IsEnabled {
 		clear(removed.headers)
 		clear(removed.values)
 	}
-	if removed.headers, removed.values = nil, nil; last >= maxSpareUnsettledKeys {
-		removed = nil
+	t.ids[position], removed.headers, removed.values = 0, nil, nil
+	if t.freePositions = append(t.freePositions, position); t.getCount() == 0 && len(t.keys) > maxSpareUnsettledKeys {
+		*t = unsettledTable{}
 	}
-	t.keys[position], t.keys[last] = moved, removed
-	t.keys = t.keys[:last]
-	return moved.id
+}
+
+// GetUnsettledCount returns the number of keys with pending records.
+func (x *Index) GetUnsettledCount() int { return x.unsettled.getCount() }
+
+// ListUnsettledCells returns the cells of the keys with pending records, in a deterministic order.
+func (x *Index) ListUnsettledCells() []CellID {
+	ids := make([]CellID, 0, x.unsettled.getCount())
+	for _, id := range x.unsettled.ids {
+		if id != 0 {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // PendingBuffer holds the pending records of the state that a mutation is building.

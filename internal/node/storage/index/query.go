@@ -44,12 +44,6 @@ func (x *Index) IsVisible(id CellID) bool {
 	return x.cells.isUsed(id) && !x.isDropped(id)
 }
 
-// GetUnsettledCount returns the number of keys with pending records.
-func (x *Index) GetUnsettledCount() int { return len(x.unsettled.keys) }
-
-// GetUnsettledCell returns the cell of one key with pending records. Removing it moves the last such key to position.
-func (x *Index) GetUnsettledCell(position int) CellID { return x.unsettled.keys[position].id }
-
 // GetFloor returns the promise that the absent keys of slot inherit.
 func (x *Index) GetFloor(slot ring.Slot) uint64 { return x.slots.getFloor(slot) }
 

@@ -17,6 +17,7 @@ const (
 	// entryOverheadBytes is what an entry counts toward retention beside its key and value.
 	entryOverheadBytes = 64
 	maxEpochCount      = 4096
+	maxSparePages      = 4
 )
 
 var (
@@ -57,8 +58,8 @@ type History struct {
 	// pages starts with the entry after pageBase.
 	pages    []entryPage
 	pageBase uint64
-	// sparePage is the memory of the last page that was truncated.
-	sparePage     entryPage
+	// sparePages holds the memory of the last pages that were truncated.
+	sparePages    []entryPage
 	retainedBytes int64
 	maxBytes      int64
 	maxCount      int
@@ -137,9 +138,13 @@ func (h *History) AppendEntry(change *Operation, slot ring.Slot) {
 
 // takePage returns an empty page for about keyBytes.
 func (h *History) takePage(keyBytes int) entryPage {
-	spare := h.sparePage
-	if h.sparePage = (entryPage{}); cap(spare.keys) < keyBytes || cap(spare.keys) > 2*keyBytes {
-		spare.keys = make([]byte, 0, keyBytes*17/16)
+	var spare entryPage
+	if last := len(h.sparePages) - 1; last >= 0 {
+		spare = h.sparePages[last]
+		h.sparePages = slices.Delete(h.sparePages, last, last+1)
+	}
+	if cap(spare.keys) < keyBytes || cap(spare.keys) > 2*keyBytes {
+		spare.keys = make([]byte, 0, keyBytes*9/8)
 	}
 	return entryPage{slices.Grow(spare.entries[:0], entriesPerPage), spare.keys[:0]}
 }
@@ -152,7 +157,10 @@ func (h *History) TruncateThrough(number uint64) {
 		h.retainedBytes -= int64(entry.size)
 		h.memoryBytes -= entry.getMemoryBytes()
 		if h.truncated-h.pageBase == entriesPerPage {
-			if h.sparePage = *page; invariant.IsEnabled {
+			if len(h.sparePages) < maxSparePages {
+				h.sparePages = append(h.sparePages, *page)
+			}
+			if invariant.IsEnabled {
 				invariant.Overwrite(page.keys)
 			}
 			h.pages, h.pageBase = slices.Delete(h.pages, 0, 1), h.truncated

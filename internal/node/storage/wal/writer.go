@@ -10,6 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/storage/segment"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 	"github.com/helmsgate/ringkv/internal/runtime/latency"
+	"github.com/helmsgate/ringkv/internal/runtime/prefetch"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
 
@@ -142,6 +143,7 @@ func (w *Writer) GetBufferBytes() int64 { return int64(cap(w.operations) + cap(w
 func (w *Writer) Append(change *Operation) {
 	invariant.Check(w.open != nil, "operation appended without an open frame")
 	w.operations = change.AppendTo(w.operations)
+	prefetch.LoadAhead(&w.operations[len(w.operations)-1])
 }
 
 // GetUnsyncedBytes returns the size of the mutations that are not durable. The
