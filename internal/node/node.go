@@ -143,6 +143,7 @@ func New(config Config) (*Node, error) {
 
 	feedConfig := config.Feed
 	feedConfig.Loop, feedConfig.Store, feedConfig.Replica = config.Loop, n.store, n.replica
+	feedConfig.IsOverloaded = n.replica.IsOverloaded
 	n.feed = feed.New(feedConfig)
 
 	if n.store.IsDamaged() {

@@ -179,11 +179,17 @@ func (r *Router) probeSuspect(suspect *node) {
 
 // moveAfterProbe makes next the source of current, if it answers a read after a recent barrier while the range
 // has the same source, and isStillNeeded holds then, for the lag of current and the time that the read took.
+// An overloaded voter takes only a range whose source is failing: each move costs it milliseconds, which would cause further moves.
 func (r *Router) moveAfterProbe(current *Range, next *voter, isStillNeeded func(lag, probeTime time.Duration) bool) {
 	previous, startTime := current.source, r.loop.Now()
 	r.probeVoter(current, next, func(reply *wire.ReadReply) {
-		if now := r.loop.Now(); !reply.IsStale && current.source == previous && current.HasVoter(next.id) &&
-			!r.isDeliveringLoad(current, now) && isStillNeeded(now-r.streams.GetWatermark(current), now-startTime) {
+		now := r.loop.Now()
+		if reply.IsStale || current.source != previous || !current.HasVoter(next.id) || r.isDeliveringLoad(current, now) {
+			return
+		}
+		lag := now - r.streams.GetWatermark(current)
+		isAffordable := !reply.IsOverloaded || lag > r.config.StaleAfter || r.session.HasReportedItself(previous)
+		if isAffordable && isStillNeeded(lag, now-startTime) {
 			r.MoveRange(current, next.id)
 		}
 	})

@@ -196,3 +196,23 @@ func TestRangeThatLosesItsSourceMovesToAVoterWhoseLogItHasACursorIn(t *testing.T
 		require.Contains(t, previousVoters, moved.GetSource(), "seed %d", seed)
 	}
 }
+
+func TestViewMovesToAnOverloadedVoterOnlyFromAFailingSource(t *testing.T) {
+	isOverloaded := false
+	c := startDefaultClient(t, feed.Config{IsOverloaded: func() bool { return isOverloaded }})
+	v := c.startView("key")
+	slowed := c.findSourceNode("key")
+	c.writeFor(time.Second, 5*time.Millisecond, v, "key")
+	isOverloaded, slowed.Process.Hardware.LinkDelay = true, simnet.Delay{Minimum: 3 * time.Millisecond, Maximum: 4 * time.Millisecond}
+	c.writeFor(3*time.Second, 5*time.Millisecond, v, "key")
+	require.Zero(t, c.reader.GetStats().SourceChanges)
+
+	isOverloaded = false
+	c.writeFor(time.Second, 5*time.Millisecond, v, "key")
+	isolated := c.findSourceNode("key")
+	require.NotEqual(t, slowed.ID, isolated.ID)
+
+	isOverloaded, isolated.IsIsolated = true, true
+	require.Less(t, c.writeFor(2*time.Second, 5*time.Millisecond, v, "key"), 600*time.Millisecond)
+	require.NotEqual(t, isolated.ID, c.findSourceNode("key").ID)
+}

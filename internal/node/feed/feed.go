@@ -73,6 +73,8 @@ type Config struct {
 	ScanSpan func(span ring.Span, startKey string, visit func(key string, slot ring.Slot, state record.State) bool)
 	// GetBatchInterval, unless nil, returns the time between two reads of the clients' connections.
 	GetBatchInterval func() time.Duration
+	// IsOverloaded, unless nil, returns wire.ReadReply.IsOverloaded.
+	IsOverloaded func() bool
 	// OnDelivery and OnRead, unless nil, see each record that is being sent to a view, and in answer to a plain read.
 	OnDelivery, OnRead func(connection eventloop.Connection, key string, byteCount int)
 

@@ -79,9 +79,10 @@ func (f *Feed) serveRead(connection eventloop.Connection, request *wire.Read, ar
 		return
 	}
 	reply := &wire.ReadReply{
-		RequestID: request.RequestID,
-		Lag:       max(arrivalTime-barrierStart, 0),
-		IsStale:   f.loop.Now()-barrierStart > f.config.StaleAfter,
+		RequestID:    request.RequestID,
+		Lag:          max(arrivalTime-barrierStart, 0),
+		IsStale:      f.loop.Now()-barrierStart > f.config.StaleAfter,
+		IsOverloaded: f.config.IsOverloaded != nil && f.config.IsOverloaded(),
 	}
 	remainingBytes := min(max(int(request.MaxBytes), 1), maxReplyBytes)
 	if request.IsScan {

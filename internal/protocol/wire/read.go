@@ -75,6 +75,8 @@ type ReadReply struct {
 	Lag time.Duration
 	// IsStale reports that the replica has completed no recent barrier.
 	IsStale bool
+	// IsOverloaded reports that most recent writes at the node had to wait. A client of format version 4 ignores it.
+	IsOverloaded bool
 	// Records answers the first len(Records) keys, with a zero version for an
 	// absent key. For a scan it is in the order of the scan, and includes tombstones.
 	Records []record.Record
@@ -88,7 +90,7 @@ func (m *ReadReply) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
 	Integer(c, &m.Status)
 	Integer(c, &m.Lag)
-	c.Flags(&m.IsStale, &m.HasMore)
+	c.Flags(&m.IsStale, &m.HasMore, &m.IsOverloaded)
 	List(c, &m.Records, (*Codec).ClientRecord)
 	c.Key(&m.NextKey)
 }
