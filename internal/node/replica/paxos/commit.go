@@ -77,7 +77,7 @@ func (v *Voter) handleCommit(connection eventloop.Connection, request *wire.Writ
 	case staged != nil && len(staged.holders) == 0:
 		status = wire.StatusUnavailable
 	case staged != nil || !v.needsCommitStaging(&proposed):
-		p := v.newProposal()
+		p := v.proposals.newProposal()
 		p.Proposal, p.slot, p.stage, p.client, p.requestID = proposed, slot, staged, connection, request.RequestID
 		v.proposeCommit(state, p)
 		return

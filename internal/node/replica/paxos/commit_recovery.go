@@ -137,7 +137,7 @@ func (r *commitRecovery) proposeCopies(intents []record.Record) {
 			return
 		}
 		v.stats.CommitsCompleted++
-		p := v.newProposal()
+		p := v.proposals.newProposal()
 		p.Proposal, p.slot, p.stage, p.onEnd = proposed, slot, staged, r.end
 		v.proposeCommit(r.state, p)
 	}

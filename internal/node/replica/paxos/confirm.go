@@ -82,7 +82,7 @@ func (v *Voter) awaitSaved(key string, expected record.Header, isSavedElsewhere 
 // proposeQuery asks the other voters about subject. Like a promise, it succeeds once
 // one has accepted and both logs are durable. done also gets the record in that vote, or nil.
 func (v *Voter) proposeQuery(state *rangeState, query wire.Query, subject record.Record, done func(wire.Status, *record.Record)) {
-	p := v.newProposal()
+	p := v.proposals.newProposal()
 	p.Proposal, p.slot = wire.Proposal{Promise: 1, Query: query, Record: subject}, ring.HashKey(subject.Key)
 	p.onEnd = func(status wire.Status) { done(status, p.acceptorRecord) }
 	v.startProposal(state, p)

@@ -67,9 +67,8 @@ func (v *Voter) scheduleFlush() {
 // proposals and votes, and sends each neighbor one Exchange.
 func (v *Voter) flushBatch() {
 	v.isFlushScheduled = false
-	keepCapacity(&v.proposals)
 	keepCapacity(&v.unsyncedVotes)
-	if lastID := v.firstProposalID + uint64(v.proposals.Len()) - 1; lastID > v.syncingID || v.newVoteCount > 0 {
+	if lastID := v.proposals.getLastID(); lastID > v.syncingID || v.newVoteCount > 0 {
 		v.syncs.PushBack(syncPoint{start: v.loop.Now(), lastProposalID: lastID, voteCount: v.newVoteCount})
 		v.syncingID, v.newVoteCount = lastID, 0
 		v.store.Sync(v.syncCallback)
@@ -113,7 +112,7 @@ func (v *Voter) sendProposals(c *channel, queue *outbox) {
 		} else if p.stage == nil || p.stage.takeHolder(c) {
 			v.sendProposal(c, p)
 		}
-		v.recycleIfUnused(p)
+		v.proposals.recycleIfUnused(p)
 	}
 }
 

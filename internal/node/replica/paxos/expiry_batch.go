@@ -51,7 +51,7 @@ func (v *Voter) prepareExpiries(state *rangeState) {
 	if state.expiries = (expiryBatch{}); len(batch.keys) == 0 {
 		return
 	}
-	p := v.newProposal()
+	p := v.proposals.newProposal()
 	p.Promise, p.expiries = 1, batch.keys
 	p.onEnd = func(status wire.Status) {
 		v.expirer.openCount -= len(batch.keys)
@@ -84,7 +84,7 @@ func (v *Voter) prepareExpiries(state *rangeState) {
 
 // proposeTombstones runs phase 2 for batch.
 func (v *Voter) proposeTombstones(state *rangeState, batch expiryBatch) {
-	p, appended := v.newProposal(), make([]appendedRecord, len(batch.keys))
+	p, appended := v.proposals.newProposal(), make([]appendedRecord, len(batch.keys))
 	p.expiries, p.slot = batch.keys, ring.HashKey(batch.keys[0].Key)
 	p.onEnd = func(status wire.Status) {
 		v.expirer.openCount -= len(batch.keys)

@@ -76,14 +76,10 @@ type Voter struct {
 	channels []*channel
 	writers  writerTable
 
-	// proposals holds the proposal with ID firstProposalID+i at index i, or nil
-	// once that proposal has ended.
-	proposals       deque.Deque[*proposal]
-	firstProposalID uint64
+	proposals proposalTable
 	// Proposals up to syncingID are covered by a Sync, and those up to durableID are durable.
 	syncingID, durableID uint64
 	openProposalBytes    int
-	spareProposals       []*proposal
 	reply                wire.WriteReply
 	recoveringKeys       map[string]bool
 	reservations         reservations
@@ -136,7 +132,7 @@ type outbox struct {
 func New(config Config) *Voter {
 	v := &Voter{
 		config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store,
-		recoveringKeys: map[string]bool{}, firstProposalID: 1, lastTick: config.Node.Loop.Now(),
+		recoveringKeys: map[string]bool{}, lastTick: config.Node.Loop.Now(),
 		reservations: reservations{},
 	}
 	v.proposalTime.Window, v.stages.buffers.MaxBytes = config.RequestTimeout, maxIdleStageBytes
@@ -188,7 +184,7 @@ func (v *Voter) HandleDisconnect(neighbor *peer.Peer) {
 	for _, state := range v.ranges {
 		if queue := state.findOutbox(neighbor); queue != nil {
 			for queue.isSubscribed = false; queue.proposals.Len() > 0; {
-				v.recycleIfUnused(queue.takeProposal())
+				v.proposals.recycleIfUnused(queue.takeProposal())
 			}
 		}
 	}

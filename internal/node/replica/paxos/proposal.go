@@ -46,32 +46,6 @@ type proposal struct {
 	acceptorFloor  uint64
 }
 
-// maxSpareProposals covers the batches of a saturated node.
-const maxSpareProposals = 4096
-
-// newProposal returns a zero proposal.
-func (v *Voter) newProposal() *proposal {
-	lastIndex := len(v.spareProposals) - 1
-	if lastIndex < 0 {
-		return new(proposal)
-	}
-	p := v.spareProposals[lastIndex]
-	prefetch.LoadValue(v.spareProposals[max(lastIndex-1, 0)])
-	// A proposal that is never recycled must not stay reachable, with the log's image that it pins.
-	v.spareProposals[lastIndex], v.spareProposals = nil, v.spareProposals[:lastIndex]
-	return p
-}
-
-func (v *Voter) recycleIfUnused(p *proposal) {
-	if !p.isEnded || p.outboxCount > 0 {
-		return
-	}
-	if p.pin.Release(); len(v.spareProposals) < maxSpareProposals {
-		*p = proposal{}
-		v.spareProposals = append(v.spareProposals, p)
-	}
-}
-
 // prepareResult is the outcome of phase 1.
 type prepareResult struct {
 	status     wire.Status
@@ -106,7 +80,7 @@ func (v *Voter) proposePromise(state *rangeState, key string, proposer record.Wr
 	handle, held := v.store.Find(key)
 	generation := max(held.Promise+1, v.node.Ring.Standby.FirstGeneration)
 	handle, _ = v.store.AppendPromiseAt(handle, key, generation)
-	p := v.newProposal()
+	p := v.proposals.newProposal()
 	p.Proposal = wire.Proposal{Proposer: proposer, Promise: generation, Record: record.Record{Key: key, Header: held.GetNewest()}}
 	p.slot, p.appended.handle = ring.HashKey(key), handle
 	if reserved, isCurrent := v.reservations.findReservation(key, held); isCurrent && reserved.holder == proposer && v.loop.Now() < reserved.until {
@@ -160,13 +134,13 @@ func (v *Voter) startProposal(state *rangeState, p *proposal) {
 
 // enqueueProposal gives p a new ID, so that only votes in the epoch of state count.
 func (v *Voter) enqueueProposal(state *rangeState, p *proposal) {
-	p.ID, p.RangeEpoch = v.firstProposalID+uint64(v.proposals.Len()), state.Epoch
+	v.proposals.addProposal(p)
+	p.RangeEpoch = state.Epoch
 	p.state, p.outstandingVoteCount, p.acceptedCount, p.acceptorRecord = state, 0, 0, nil
 	if p.Query == wire.QueryNone {
 		p.PreviousID = state.proposed.LastID
 		state.proposed.Extend(p.PreviousID, p.ID)
 	}
-	v.proposals.PushBack(p)
 	for _, queue := range state.outboxes {
 		if queue.peer.IsReachable() && (p.stage == nil || p.stage.isHeldBy(queue.peer)) {
 			queue.proposals.PushBack(p)
@@ -180,16 +154,15 @@ func (v *Voter) enqueueProposal(state *rangeState, p *proposal) {
 // restartProposals moves the open proposals of closed ranges to the new epoch,
 // so that a ring change costs writers no retry.
 func (v *Voter) restartProposals() {
-	firstID, count := v.firstProposalID, uint64(v.proposals.Len())
-	for id := firstID; id < firstID+count; id++ {
-		p := v.findProposal(id)
+	for id, lastID := v.proposals.trimmedID+1, v.proposals.getLastID(); id <= lastID; id++ {
+		p := v.proposals.findProposal(id)
 		if p == nil || !p.state.IsClosed {
 			continue
 		}
 		held, _ := v.store.Get(p.Record.Key)
 		if state := role.FindSlot(v.ranges, p.slot); state.canVote() && p.Promise == 0 && !p.Record.IsIntent() &&
 			(!isSuperseded(held, p.Record.Version) || p.expiries != nil && v.canRestartTombstones(state, p.expiries)) {
-			v.proposals.Set(int(id-v.firstProposalID), nil)
+			v.proposals.removeProposal(p)
 			v.releaseStage(p.stage) // The first proposal may have taken the value.
 			p.stage = nil
 			v.enqueueProposal(state, p)
@@ -199,19 +172,12 @@ func (v *Voter) restartProposals() {
 	}
 }
 
-func (v *Voter) findProposal(id uint64) *proposal {
-	if id < v.firstProposalID || id-v.firstProposalID >= uint64(v.proposals.Len()) {
-		return nil
-	}
-	return v.proposals.At(int(id - v.firstProposalID))
-}
-
 // prefetchProposals loads into the CPU cache what ending count proposals will read. count is at most storage.PrefetchCount.
 func (v *Voter) prefetchProposals(count int, getID func(index int) uint64) {
 	var buffer [storage.PrefetchCount]*proposal
 	open := buffer[:0]
 	for index := range count {
-		if p := v.findProposal(getID(index)); p != nil {
+		if p := v.proposals.findProposal(getID(index)); p != nil {
 			prefetch.LoadValue(p)
 			open = append(open, p)
 		}
@@ -234,7 +200,7 @@ func (v *Voter) handleDurable(lastID uint64) {
 			v.prefetchProposals(int(min(lastID-v.durableID, storage.PrefetchCount)), func(index int) uint64 { return v.durableID + 1 + uint64(index) })
 		}
 		v.durableID++
-		if p := v.findProposal(v.durableID); p != nil && p.acceptedCount > 0 {
+		if p := v.proposals.findProposal(v.durableID); p != nil && p.acceptedCount > 0 {
 			v.endProposal(p, wire.StatusOK)
 		}
 	}
@@ -261,7 +227,7 @@ func (v *Voter) countVotes(c *channel, votes []wire.Vote) {
 		if c.sentExpiries.Len() > 0 && c.sentExpiries.Front().proposalID == vote.ID {
 			c.sentExpiries.PopFront()
 		}
-		p := v.findProposal(vote.ID)
+		p := v.proposals.findProposal(vote.ID)
 		switch {
 		case p == nil:
 		case vote.IsAccepted:
@@ -291,24 +257,17 @@ func (v *Voter) countVotes(c *channel, votes []wire.Vote) {
 }
 
 func (v *Voter) expireProposals(now time.Duration) {
-	v.trimProposals()
-	for timeout := v.GetRequestTimeout(); v.proposals.Len() > 0 && now-v.proposals.Front().start >= timeout; {
-		v.endProposal(v.proposals.Front(), wire.StatusUnknown)
+	timeout := v.GetRequestTimeout()
+	for p := v.proposals.findOldest(); p != nil && now-p.start >= timeout; p = v.proposals.findOldest() {
+		v.endProposal(p, wire.StatusUnknown)
 	}
 	for _, state := range v.ranges {
 		for _, queue := range state.outboxes {
 			// The neighbor fetches what it misses, at the newest version.
 			for queue.proposals.Len() > 0 && queue.proposals.Front().isEnded && !v.isFlushScheduled {
-				v.recycleIfUnused(queue.takeProposal())
+				v.proposals.recycleIfUnused(queue.takeProposal())
 			}
 		}
-	}
-}
-
-func (v *Voter) trimProposals() {
-	for v.proposals.Len() > 0 && v.proposals.Front() == nil {
-		v.proposals.PopFront()
-		v.firstProposalID++
 	}
 }
 
@@ -317,8 +276,7 @@ func (v *Voter) endProposal(p *proposal, status wire.Status) {
 	invariant.Check(status != wire.StatusOK || v.isSuccessful(p),
 		"proposal %d succeeded with %d acceptances and durableID %d", p.ID, p.acceptedCount, v.durableID)
 	p.isEnded = true
-	v.proposals.Set(int(p.ID-v.firstProposalID), nil)
-	v.trimProposals()
+	v.proposals.removeProposal(p)
 	v.stats.OpenProposals--
 	v.openProposalBytes -= getProposalBytes(&p.Proposal)
 	v.releaseStage(p.stage)
@@ -342,5 +300,5 @@ func (v *Voter) endProposal(p *proposal, status wire.Status) {
 		v.reply = wire.WriteReply{RequestID: p.requestID, Status: status}
 		p.client.Send(&v.reply)
 	}
-	v.recycleIfUnused(p)
+	v.proposals.recycleIfUnused(p)
 }

@@ -120,7 +120,7 @@ func (v *Voter) proposeOwnRecord(state *rangeState, rewritten record.Record, sta
 		onEnd(wire.StatusUnavailable)
 		return
 	}
-	p := v.newProposal()
+	p := v.proposals.newProposal()
 	p.Record, p.slot, p.stage, p.onEnd = rewritten, lookup.Slot, staged, onEnd
 	v.proposeRecord(state, &lookup, p)
 }

@@ -105,7 +105,7 @@ func (v *Voter) proposeWrite(connection eventloop.Connection, request *wire.Writ
 		case staged != nil && len(staged.holders) == 0:
 			status = wire.StatusUnavailable
 		case staged != nil || !v.needsStaging(written.Value):
-			p := v.newProposal()
+			p := v.proposals.newProposal()
 			p.Proposer, p.Record, p.slot, p.stage = request.Writer, *written, slot, staged
 			p.client, p.requestID = connection, request.RequestID
 			v.proposeRecord(state, &lookup, p)
