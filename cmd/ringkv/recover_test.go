@@ -252,9 +252,9 @@ func startSnapshotBesideDamagedDisk(t *testing.T) *testCluster {
 	c.startNodes(c.nodes...)
 	c.requireConvergence()
 
-	corrupt := make([]byte, 64<<10)
-	_, _ = rand.Read(corrupt) // It never fails.
-	writer.PutAsync("corrupt", corrupt)
+	// A corrupt key damages the directory, while a corrupt value would cost only itself.
+	corruptKey := rand.Text()
+	writer.PutAsync(corruptKey, []byte("value"))
 	require.NoError(t, writer.Flush(t.Context()))
 	c.requireConvergence()
 	writer.DeleteAsync("{alice}/sword")
@@ -267,7 +267,7 @@ func startSnapshotBesideDamagedDisk(t *testing.T) *testCluster {
 		node.kill()
 	}
 	c.nodes[0].directory = snapshot
-	corruptValue(t, c.nodes[2].directory, corrupt)
+	corruptValue(t, c.nodes[2].directory, []byte(corruptKey))
 	c.startNodes(c.nodes[0], c.nodes[2])
 	c.nodes[2].waitForLog("data directory is corrupt")
 	return c
