@@ -28,13 +28,19 @@ func TestCopiesThatSaturateTheDisksDelayNoWriteForLong(t *testing.T) {
 	})
 }
 
-// Each node reads 30 MB for the export, from a disk that has 28 MB/s to spare.
+// Each node reads 30 MB for the export, from a disk of which the load takes 4 MB/s. A page of 1 MiB occupies it for 31 or 83 ms.
 func TestExportDelaysNoWriteForLong(t *testing.T) {
+	t.Parallel()
+	t.Run("32 MiB/s", func(t *testing.T) { checkExportLatency(t, 32<<20, 100*millisecond) })
+	t.Run("12 MiB/s", func(t *testing.T) { checkExportLatency(t, 12<<20, 250*millisecond) })
+}
+
+func checkExportLatency(t *testing.T, diskBytesPerSecond int, limit time.Duration) {
 	runSlowNodeScenario(t, 6, 0, func(r *slowNodeRun) {
 		const coldKeyCount = 4000
 		r.startLoadWriter("cold", coldKeyCount, 36_000)
 		for _, m := range r.machines {
-			m.process.Hardware = simnet.Hardware{DiskBytesPerSecond: 32 << 20, SyncTime: millisecond}
+			m.process.Hardware = simnet.Hardware{DiskBytesPerSecond: diskBytesPerSecond, SyncTime: millisecond}
 		}
 		r.advanceTime(4 * time.Second)
 		process, keyCount, isDone := r.StartProcess("exporter"), 0, false
@@ -53,10 +59,10 @@ func TestExportDelaysNoWriteForLong(t *testing.T) {
 		for _, w := range r.loud.writers {
 			w.maxLatency = 0
 		}
-		r.waitFor("the end of the export", 5*time.Second, func() bool { return isDone })
+		r.waitFor("the end of the export", 15*time.Second, func() bool { return isDone })
 		require.Equal(t, coldKeyCount+len(r.loud.writers)*len(r.loud.writers[0].lastWrites), keyCount)
 		for _, w := range r.loud.writers {
-			require.Less(t, w.maxLatency, 100*millisecond, "simulated time")
+			require.Less(t, w.maxLatency, limit, "simulated time")
 		}
 	}, func(drawn *settings) { drawn.node.Storage.CacheBytes = 4 << 20 })
 }

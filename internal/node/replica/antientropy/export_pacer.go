@@ -8,10 +8,15 @@ import (
 )
 
 // An export copies a third of the node's data, and yields to clients by the rule of transfers. No range waits for it, so it starts
-// at the lowest rate. For example, it reaches 256 MiB/s after 6 s if writes stay fast. journal/decisions/changes-at-peak.md has the measurements.
+// at a lower rate. For example, it reaches 256 MiB/s after 9 s if writes stay fast. journal/decisions/changes-at-peak.md has the measurements.
 
-// maxExportWaitMultiple times Config.IdlePullInterval bounds the wait of a read, which must not reach the exporter's timeout.
-const maxExportWaitMultiple = 5
+const (
+	minExportRate = 4 << 20
+	// From severeSlowdown percent on, writes are queueing for admission. Each such interval also divides the rate by severeRateDivisor.
+	severeSlowdown, severeRateDivisor = 400, 3
+	// maxExportWaitMultiple times Config.IdlePullInterval bounds the wait of a read, which must not reach the exporter's timeout.
+	maxExportWaitMultiple = 5
+)
 
 // exportQueue holds the reads of all exports that wait for their pacer.
 type exportQueue struct {
@@ -30,7 +35,7 @@ type exportRead struct {
 func (e *Engine) PaceExportRead(start func() (keyCount, valueBytes int)) {
 	queue, now := &e.exports, e.loop.Now()
 	if now >= queue.activeUntil {
-		queue.pacer.rate, queue.pacer.nextRequest = minRate, now
+		queue.pacer.rate, queue.pacer.nextRequest = minExportRate, now
 	}
 	deadline := now + maxExportWaitMultiple*e.config.IdlePullInterval
 	queue.activeUntil = deadline + e.config.RequestTimeout
@@ -66,6 +71,9 @@ func (e *Engine) adjustExportRate() {
 			}
 		}
 	}
-	e.exports.pacer.adjustRate(minRate, slowdown)
+	if slowdown >= severeSlowdown {
+		e.exports.pacer.rate /= severeRateDivisor
+	}
+	e.exports.pacer.adjustRate(minExportRate, slowdown)
 	e.startExportReads()
 }
