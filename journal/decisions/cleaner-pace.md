@@ -37,6 +37,7 @@ Each step reserves its blocks when it starts, so steps can end in any order. A f
 
 In the third new run, saves and cleaning both nearly stopped for the last 20 s, with no full disk; its earlier intervals had a p99 of 9 to 120 ms. The likely cause is another user of the disk, but that was not traced.
 A goal of 5 ms at p99 was not shown on this machine. Both builds write 2.1 to 2.4 bytes for each saved byte. The headroom and the steps were not measured apart, and 100 GB did not run.
+These volumes still had the page cache. [real-bytes.md](../measurements/real-bytes.md) has later runs without it.
 
 ## Work on the loop
 
