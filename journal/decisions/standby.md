@@ -70,7 +70,7 @@ For the same reason an expired cursor needs a new standby.
 
 | check | result |
 |---|---|
-| The simulator's `-standby`: two followers that crash and pause, a modelled archive whose cuts have only what is promised, readers through relays, and a promotion within a cut | 8,000 seeds and no violation. Its faults omit the loss or rollback of a disk, which may need the recovery that a standby refuses |
+| The simulator's `-standby`: two followers that crash and pause, a modelled archive whose cuts have only what is promised, readers through relays, and a promotion within a cut | No violation in 14,868 seeds, of which 6,868 also lose and roll back disks |
 | 12 planted defects | All are caught within 350 seeds |
 
 ## Measurements
@@ -85,6 +85,12 @@ Two clusters of 3 nodes, data in memory, and a MinIO behind a proxy that adds 10
 | The highest reported lag after the follower was killed | 5.3 and 5.6 s: the lease, the catalog, and two more cuts | |
 | Reads whose lag was understated, also while the follower was dead or the bucket was stopped | 0 of over 15,000 | None |
 | `promote`, of which 3 s wait for the archive to be quiet | 4.1 s twice, and 13 s for the follower that was behind. The zone had scanned its 200,000 keys 4 to 5 s later | Under 1 minute |
+| The reported lag at 50,000 writes/s of 100 bytes, p50 and p99 | 1.7 and 2.0 s with all processes on 14 reserved CPUs; 4.5 and 6.3 s on shared ones | p99 under 3 s |
+| The same at 100,000, on the reserved CPUs; one run | 7.6 and 13.2 s, so the follower fell behind. It used 0.65 cores | Missed |
+| The first copy of 1 million keys of 100 bytes | 16, 21 and 26 s, with 13 to 15 µs of the follower's CPU for each key | |
 | The first copy of 200,000 keys of 1 KB | 4.3 and 5.0 s, and 6.1 s before | |
+
+The miss was not profiled. The follower's CPU was not the limit, and both clusters, the workers, MinIO and the load shared those CPUs. It writes one page at a time, and waits for that page's slowest write.
+Its CPU would limit one follower to about 70,000 changes a second for each core (extrapolated). A primary with 150,000 writes a second of distinct keys needs the shards.
 
 No clock was stepped: nothing in the lag reads a wall clock.
