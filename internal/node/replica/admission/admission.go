@@ -21,6 +21,8 @@ const (
 	// A flow's peak cost is forgotten after peakLifetimeFactor target latencies, and no sooner than minPeakLifetime.
 	peakLifetimeFactor = 8
 	minPeakLifetime    = time.Second
+	// queuedCostFactor makes the queue of an overload settle at a third of the limit. A lagging voter gets no pause below a quarter.
+	queuedCostFactor = 2
 	// The memory of queued values is reused while queues come and go, and freed once none has had a request for idleValueTime.
 	idleValueTime = time.Second
 )
@@ -209,9 +211,9 @@ func (c *Controller) canQueue(source *flow) bool {
 // cannot fill the link and the socket buffers, where no queue is visible and none takes turns.
 func (c *Controller) getWindow(source *flow) int {
 	class := source.class
-	// One limit is open, and as much again waits.
+	// One limit is open, and as much again covers the way to the client and back. What waits here instead shrinks that part.
 	limit := c.getLimit(class)
-	total := limit + min(limit, c.limits.MaxQueuedCost/8)
+	total := limit + max(0, min(limit, c.limits.MaxQueuedCost/8)-queuedCostFactor*class.queuedCost)
 	proportionalShare := int64(total) * int64(source.cost) / int64(max(class.openCost+class.queuedCost, 1))
 	share := max(total/max(class.busyFlowCount, 1), int(proportionalShare), 1)
 	// A flow that is idle keeps its window, and all of them may start at once.

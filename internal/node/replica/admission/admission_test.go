@@ -138,6 +138,24 @@ func TestOverloadKeepsThroughputAndServesAQuietClient(t *testing.T) {
 	}
 }
 
+func TestOverloadWaitsInTheClientsMoreThanInTheNode(t *testing.T) {
+	path := newWritePath(25*time.Microsecond, time.Millisecond)
+	controller := admission.New(path.loop, path, admission.Limits{})
+	clients := []*testClient{path.startClient(controller, 1700, 1)}
+	path.world.RunFor(time.Second)
+	for range 20 {
+		clients = append(clients, path.startClient(controller, 1700, 1<<20))
+	}
+	path.world.RunFor(2 * time.Second)
+	queuedCost, limit := 0, 0
+	for range 100 {
+		path.world.RunFor(7 * time.Millisecond)
+		queuedCost, limit = queuedCost+controller.GetStats().QueuedCost, limit+controller.GetStats().OpenCostLimit
+	}
+	require.Less(t, queuedCost, limit/2)
+	require.Greater(t, path.measure(time.Second, clients...), 39_000.0)
+}
+
 func TestLimitFollowsADiskThatBecomesSlow(t *testing.T) {
 	for _, test := range []struct{ latency, timeBeforeOverload time.Duration }{
 		{30 * time.Millisecond, 2 * time.Second}, {50 * time.Millisecond, 2 * time.Second}, {100 * time.Millisecond, 0}, {800 * time.Millisecond, 0},
