@@ -59,7 +59,8 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [utilization.md](decisions/utilization.md) | One batch interval, from a loop's utilization; what limits the tail and a saturated core | Its interval, by [tail-latency.md](decisions/tail-latency.md) |
 | [tail-latency.md](decisions/tail-latency.md) | The healthy tail, step by step; clients wait only for a loop with long batches | |
 | [fan-out.md](decisions/fan-out.md) | A key with thousands of watchers yields to other keys | |
-| [saturation.md](decisions/saturation.md) | The work for a write on a saturated core | |
+| [saturation.md](decisions/saturation.md) | The work for a write on a saturated core | Its figures, by [cpu-per-write.md](decisions/cpu-per-write.md) |
+| [cpu-per-write.md](decisions/cpu-per-write.md) | Why an overloaded node stays overloaded: garbage, moves of views, windows | |
 | [transport.md](decisions/transport.md) | Sockets and the event loop | |
 | [router.md](decisions/router.md) | One rule for the voter of a write, a read and a stream, and the client's feedback loops | |
 | [client-racks.md](decisions/client-racks.md) | Clients that prefer their rack, and a rack in another region | |
