@@ -3,8 +3,10 @@ package workload
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/maphash"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -83,6 +85,10 @@ type documentGenerator struct {
 	revisions []int32
 	// buffers holds the *[]byte in which IsEqual builds the expected value.
 	buffers sync.Pool
+	// verified has, for each write number, the maphash under seed of a value that has passed IsEqual, or zero.
+	// Building a price again for each of 40 subscribers took a tenth of the benchmark's CPU time.
+	verified []atomic.Uint64
+	seed     maphash.Seed
 }
 
 func newDocumentGenerator(sizes *blockGenerator, encoding string, writes []Write) *documentGenerator {
@@ -94,7 +100,8 @@ func newDocumentGenerator(sizes *blockGenerator, encoding string, writes []Write
 	}
 	return &documentGenerator{
 		sizes: sizes, encoding: documentEncodings[encoding], revisions: revisions,
-		buffers: sync.Pool{New: func() any { return new([]byte) }},
+		buffers:  sync.Pool{New: func() any { return new([]byte) }},
+		verified: make([]atomic.Uint64, len(writes)), seed: maphash.MakeSeed(),
 	}
 }
 
@@ -132,10 +139,19 @@ func (g *documentGenerator) FillValue(buffer []byte, keyIndex, writeNumber int) 
 }
 
 func (g *documentGenerator) IsEqual(value []byte, keyIndex, writeNumber int) bool {
+	hash := (maphash.Bytes(g.seed, value) ^ mixBits(uint64(keyIndex))) | 1
+	if g.verified[writeNumber].Load() == hash {
+		return true
+	}
 	buffer := g.buffers.Get().(*[]byte)
 	defer g.buffers.Put(buffer)
 	*buffer = g.FillValue(*buffer, keyIndex, writeNumber)
-	return bytes.Equal(value, *buffer)
+	isEqual := bytes.Equal(value, *buffer)
+	// All keys share write number 0.
+	if isEqual && writeNumber > 0 {
+		g.verified[writeNumber].Store(hash)
+	}
+	return isEqual
 }
 
 func computeCommonDivisor(left, right uint64) uint64 {

@@ -45,6 +45,8 @@ func TestWriteChangesTwoItemsOrReordersAll(t *testing.T) {
 			require.EqualValues(t, number, ParseWriteNumber(value))
 			require.InEpsilon(t, schedule.GetValueSize(int(number)), len(value), 0.03, encoding)
 			require.True(t, schedule.Values.IsEqual(value, 0, int(number)))
+			require.True(t, schedule.Values.IsEqual(value, 0, int(number)), "a repeated check")
+			require.False(t, schedule.Values.IsEqual(value, 1, int(number)), "another key")
 			require.False(t, schedule.Values.IsEqual(slices.Concat(value[:ValueHeaderBytes], previous[ValueHeaderBytes:]), 0, int(number)))
 
 			before, after := splitItems(t, encoding, previous[ValueHeaderBytes:]), splitItems(t, encoding, value[ValueHeaderBytes:])
