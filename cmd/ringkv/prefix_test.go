@@ -33,7 +33,7 @@ func TestDiskUsageAndDeleteOfAPrefix(t *testing.T) {
 	}
 	deletePrefix("").requireFailure("not empty")
 	deletePrefix("data/", "data/1").requireFailure("unexpected argument")
-	deletePrefix("absent/").requireFailure(`no key starts with "absent/"`)
+	deletePrefix("absent/").requireFailure(`no key starts with "absent/"; nothing was changed`)
 	deletePrefix("player/").requireFailure(`belongs to the live writer "zone"`)
 	deletePrefix("player/", "--writer", "zone").requireFailure("--force fences it")
 	cluster.run("delete", "data/1").requireFailure(`"writer" not set`)

@@ -122,7 +122,7 @@ func importPages(ctx context.Context, config ImportConfig, source pageSource) (s
 		err = checkBeforeWrites(ctx, config.Destination, config.Prefix, summary.KeyCount+surplusCount)
 	}
 	if err != nil {
-		return Summary{}, fmt.Errorf("%s: %w; nothing was imported", source.name, err)
+		return Summary{}, fmt.Errorf("%s: %w; nothing was changed", source.name, err)
 	}
 	if config.OnChange != nil {
 		return summary, nil
