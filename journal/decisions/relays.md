@@ -68,20 +68,53 @@ Three runs each, on 32 vCPUs that ran nothing else. Direct and relayed runs of `
 | `faults`, pause | 200 ms | 369, 262, 291 ms | **no** |
 | `faults`, partition from the nodes | 200 ms | 137, 270, 303 ms | **no** |
 
-The guess that a raised timeout causes the two misses was wrong. In one traced run, on shared CPUs, clients left the paused relay 61 to 75 ms after their unanswered probe, and the partitioned one after 61 to 105 ms of silence.
-So the rest comes after the change, when about 20 clients compare and reload their keys on relays that have not cached them. It was not profiled. Loading a client's keys on its standby would shorten it, for twice the fetches.
+These runs preceded the changes below. FINAL
 
-`site` ran once, on 12 shared CPUs. 50 clients 80 ms from the nodes got 2.2 million records, for which their relay fetched 81,000. Through a partition of 15 s their views served every read, with no understated lag.
-They were current again 5 s after its end. Why that takes so long was not investigated.
+## The slow failovers
 
-A cluster without relays was not timed against the commit before them.
+A trace of each client's change of relay and of each stream's phases found two causes, and a third that only a large ring has.
 
-## Not built
+| cause | evidence | change |
+|---|---|---|
+| The feed counted a request's `ReplayAge` from the moment at which the gate released it | The gate held the request for 50 to 100 ms, for a barrier and for the keys that the relay had not cached. A busy stream's lag is only 30 ms, so the replay missed the first changes of the fault. They came with the comparison of 22,300 keys, which ended 270 to 370 ms after the fault | The gate adds the time for which it has held the request |
+| The delays of a standby raised the timeout of the relay in use | After one relay had been paused for 1.5 s, clients that kept it as their standby waited 940 to 1,050 ms at the next fault of another. The first analysis had ruled the timeout out, from one trace with a single fault | Only the relay in use, or the one just left, raises it |
+| The replay waited for the barrier | A relay spaces a range's barriers by 250 µs for each range of the ring. Not seen with 6 ranges | The replay goes first, as at a node |
 
-**One watermark for all unchanged streams of a batch** cut idle bytes 26-fold in the prototype. Without it, a relay lists each of a client's streams in each heartbeat. With 240 ranges, 400 idle clients receive 15 MB/s in all,
-and spend about 2.7 cores on it. The number of packets is the same. It is the next step before 1,000 nodes, where a client would decode 10,000 updates a second.
+Each has a directed test in the simulator. Their gains were not timed separately.
+A timeout for each relay was tried first: in `TestAMassLoadStaysOnRelaysThatAreShortOfCPU` it made 123 changes of relay, against 58 before and 66 with the chosen rule.
 
-A client does not prefer a relay of its own rack.
+**A ring change still makes a relay's clients compare all keys of each range that splits or merges,** since a relay gives no cursors. When 6 nodes become 7, that is every range.
+On a machine with five times as many runnable threads as CPUs, two joins in three then delayed some changes by 3 s. Cursors into the relay's own history would avoid it. They must also cover
+the keys that the cache has dropped and loaded again meanwhile, and were not built.
+
+## The hot key's saves
+
+A probe in a process of its own wrote another key 500 times a second, through one of the same relays. p50 / p99 of a save in ms:
+
+| | the benchmark's writer | the probe | the probe, without a relay | cores of the 2,000 clients |
+|---|---|---|---|---|
+| 32 vCPUs, three runs with at most 1% steal | 3.7 to 3.9 / 9.3 to 10.5 | 1.2 to 1.3 / 3.1 to 3.4 | 0.9 to 1.0 / 2.5 to 3.0 | 13.3 to 13.6 |
+| The same with 4, 9 and 26% steal | 4.1 to 6.8 / 11.3, 12.6, 24.2 | 1.5 to 2.7 / 4.0, 5.2, 12.1 | 1.1 to 1.9 / 3.7, 4.5, 9.3 | 12.1 to 13.3 |
+| 14 vCPUs, a later build, two runs | 0.7 / 3.6, 4.4 | 0.5 / 2.6, 2.7 | | 7.2 |
+
+So a relay adds 0.3 ms to a save, and 0.5 at p99. The rest is steal, and the one process in which the writer runs beside 2,000 clients. With 32 processors that process needed
+nearly twice the CPU time of 14. Its visible p99 was 28 ms against 12. The relays were not changed for this.
+
+## A relay of the client's rack
+
+`RelayStatus` names the relay's rack. A client moves each relay of another rack to the end of its random order, so the existing rules choose, fail over and return.
+
+- Before its first relay, it closes the connection to a remote one and dials on, or it would load its keys twice. It stops after 32, since a mistyped rack would otherwise cost 10,000 clients 200 handshakes each.
+- At first 4 of 12 clients left their rack in a failover. The fault makes a client dial a third relay, which answered before the local standby did. A remote relay now waits for that answer.
+- Racks in the list of addresses would need no search, but must be kept equal to the relays' flags in every client's configuration.
+
+## A remote site
+
+`site.json --relays 2`, three runs on 14 CPUs that other runs shared. 50 clients 80 ms from the nodes got 2.4 to 2.6 million records, for which each relay fetched about 80,000.
+Through a partition of 15 s their views served every read, with no understated lag. Their lag was under 1 s from the second or third second after its end, and the visible p99 was usual again after 2.9, 3.0 and 4.0 s.
+The first 1.4 to 2.2 s pass before a relay hears from a node again, and the rest is the backlog of 15 s of writes.
+
+[shared-watermark.md](shared-watermark.md) has the heartbeats.
 
 ## Checks
 

@@ -76,6 +76,11 @@ A cell has the median and the range. The second build also has racks and `Poll`,
 
 I did not look for the cause of the gain at 76,600 writes/s.
 
+## Planted defects
+
+`ringkv-mutate -run ^router-` breaks 11 rules of the router and 2 of the choice of a relay. No seed can catch one, since no choice makes an answer wrong, so each names its directed test.
+Three passed the tests that were expected to catch them, and got new ones: the rack margin, the order of voters that have all failed, and the comparison before a hedge.
+
 ## What failed
 
 - The common silence had also covered a client's first streams on long links. Without it, clients 80 ms from the nodes left every source before its first answer, and loaded some keys twice.
