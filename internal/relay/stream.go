@@ -57,6 +57,9 @@ type rangeQueue struct {
 	firstArrival, lastArrival time.Duration
 	// barrierTime is when the last barrier was started, and gap is the shortest that one of those requests allows.
 	barrierTime, gap time.Duration
+	// isListing says that a stream has waited for the load of a prefix. listedTime is when the last such load ended.
+	isListing  bool
+	listedTime time.Duration
 }
 
 // isLoading reports whether the stream waits for the cache to load what it has subscribed to.
@@ -120,6 +123,10 @@ func (g *gate) handleRequest(s *stream, request *wire.StreamRequest) {
 	}
 	if request.Barrier != wire.BarrierNone {
 		g.requestBarrier(s, request.Barrier)
+	}
+	if request.ReplayAge > 0 && s.isOpenInFeed && s.held.Len() > 0 {
+		// The prefixes and keys that the cache already had need not wait for the load of the others.
+		g.replayChanges(s, request.ReplayAge)
 	}
 	g.holdMessage(s, request)
 }
@@ -186,9 +193,7 @@ func (g *gate) prepareMessage(s *stream, next *heldMessage) (isReady bool) {
 	case *wire.StreamRequest:
 		if message.ReplayAge > 0 {
 			// As at a node, the replay precedes the barrier. The feed counts its age from the present.
-			g.router.Dispatch(s.client.channel, &wire.StreamRequest{
-				StreamID: s.id, Operation: wire.SubscribeKeys, ReplayAge: message.ReplayAge + g.loop.Now() - next.arrivalTime,
-			})
+			g.replayChanges(s, message.ReplayAge+g.loop.Now()-next.arrivalTime)
 			message.ReplayAge = 0
 		}
 		// A watermark past the arrival is a barrier: the cache has every write that was saved before the client sent the request.
@@ -201,6 +206,15 @@ func (g *gate) prepareMessage(s *stream, next *heldMessage) (isReady bool) {
 	return true
 }
 
+// replayChanges has the feed send the changes of the last age, for what s has subscribed to there. It goes no further back than the cache's
+// load of a prefix, each of whose keys would count as a change and be sent with its value. The client's comparison needs only their versions.
+func (g *gate) replayChanges(s *stream, age time.Duration) {
+	if listedTime := g.ranges[g.findRangeIndex(s)].listedTime; listedTime != 0 {
+		age = min(age, g.loop.Now()-listedTime)
+	}
+	g.router.Dispatch(s.client.channel, &wire.StreamRequest{StreamID: s.id, Operation: wire.SubscribeKeys, ReplayAge: age})
+}
+
 func (g *gate) isStale(watermark time.Duration) bool {
 	return g.loop.Now()-watermark > g.config.StaleAfter
 }
@@ -208,6 +222,7 @@ func (g *gate) isStale(watermark time.Duration) bool {
 // checkLoaded reports whether the cache has the keys or prefixes of request, from loadedCount on, which it advances.
 // It removes those that s has unwatched in a later request, since the cache may never load them.
 func (g *gate) checkLoaded(s *stream, request *wire.StreamRequest, loadedCount *int) bool {
+	queue := &g.ranges[g.findRangeIndex(s)]
 	for !request.Operation.IsRemoval() && *loadedCount < len(request.Keys) {
 		target := watchTarget{name: request.Keys[*loadedCount].Key, isPrefix: request.Operation.HasPrefixes()}
 		isLoaded := false
@@ -218,8 +233,12 @@ func (g *gate) checkLoaded(s *stream, request *wire.StreamRequest, loadedCount *
 		}
 		switch {
 		case isLoaded:
+			if target.isPrefix && queue.isListing {
+				queue.isListing, queue.listedTime = false, g.loop.Now()
+			}
 			*loadedCount++
 		case s.subscriptions[target] || s.isWatching(target):
+			queue.isListing = queue.isListing || target.isPrefix
 			return false
 		default:
 			request.Keys = slices.Delete(request.Keys, *loadedCount, *loadedCount+1)

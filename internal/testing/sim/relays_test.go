@@ -484,24 +484,27 @@ func TestAClientWithoutARelayInItsRackEndsItsSearch(t *testing.T) {
 
 // The comparison of a large view takes hundreds of milliseconds, so the missed changes must precede it.
 func TestARelayReplaysMissedChangesBeforeItsBarrierAndAfterALoad(t *testing.T) {
-	for name, keyCount := range map[string]int{"barrier": 1, "load": 2} {
+	for name, keyCount := range map[string]int{"barrier": 1, "load": 2, "cached prefix": 2} {
 		t.Run(name, func(t *testing.T) {
 			runWithRelays(t, 2, relay.Config{}, func(r *relayRun) {
 				keysOfOneRange := slices.DeleteFunc(formatKeys("key/", 100), func(key string) bool { return r.ring.FindRangeIndex(ring.HashKey(key)) != 0 })
-				checkReplay(r, keysOfOneRange[:keyCount])
+				checkReplay(r, keysOfOneRange[:keyCount], name == "cached prefix")
 			})
 		})
 	}
 }
 
 // checkReplay moves a client of watchedKeys to a relay that has only the first, and that gets nothing from the nodes for 800 ms.
-func checkReplay(r *relayRun, watchedKeys []string) {
+// With hasPrefix, the first is watched as a prefix too.
+func checkReplay(r *relayRun, watchedKeys []string, hasPrefix bool) {
 	cachedKeys := watchedKeys[:1]
 	r.saveKeys(watchedKeys, []byte("before"))
 	startWatcher := func(keys []string) (*client, *view.View) {
 		started := r.startClient()
 		watching := started.reader.NewView(view.Options{})
-		watching.Watch(keys, func(error) {})
+		if watching.Watch(keys, func(error) {}); hasPrefix {
+			watching.WatchPrefix(keys[0], func(error) {})
+		}
 		r.advanceTime(time.Second)
 		return started, watching
 	}
@@ -523,7 +526,7 @@ func checkReplay(r *relayRun, watchedKeys []string) {
 		return isComparison(from, to, message) || to == next.address && eventloop.IsType[*wire.FeedBatch](message)
 	})
 	r.advanceTime(800 * millisecond)
-	require.Equal(r.t, len(watchedKeys) == 1, hasValues(watching, cachedKeys, []byte("after")))
+	require.Equal(r.t, len(watchedKeys) == 1 || hasPrefix, hasValues(watching, cachedKeys, []byte("after")))
 	r.HoldMessages(isComparison)
 	r.requireWithin(time.Second, "the replay", func() bool { return hasValues(watching, cachedKeys, []byte("after")) })
 }
@@ -563,5 +566,19 @@ func TestTheSharedWatermarkOmitsAStreamWithABacklog(t *testing.T) {
 			}
 		}
 		require.Positive(t, missingCount)
+	})
+}
+
+func TestARelayThatLoadsAPrefixForAMovedClientDoesNotReplayIt(t *testing.T) {
+	runWithRelays(t, 2, relay.Config{}, func(r *relayRun) {
+		keys, value := formatKeys("key/", 600), bytes.Repeat([]byte("v"), 1000)
+		r.saveKeys(keys, value)
+		reader, watching := r.startReader("key/")
+		r.advanceTime(time.Second)
+		r.findRelay(reader).process.Pause()
+		r.saveKeys(keys[:1], []byte("after"))
+		r.advanceTime(time.Second)
+		require.True(t, hasValues(watching, keys[:1], []byte("after")))
+		require.Less(t, int(r.findRelay(reader).relay.GetStats().Feed.SentBytes), len(keys)*len(value)/10)
 	})
 }

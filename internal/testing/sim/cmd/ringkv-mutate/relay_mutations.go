@@ -24,7 +24,7 @@ var relayMutations = []mutation{
 	newMutation("relay-takes-an-unloaded-key-for-absent", mirrorFile, "m.view.findPartition(found.tag).isListed(key, listingComplete)", "true"),
 	newMutation("relay-evicts-a-watched-key", relayCacheFile, "case watch.streamCount > 0:", "case false:"),
 	// Changes.
-	newMutation("relay-replays-from-the-release-of-a-request", relayStreamFile, "message.ReplayAge + g.loop.Now() - next.arrivalTime", "message.ReplayAge").
+	newMutation("relay-replays-from-the-release-of-a-request", relayStreamFile, "message.ReplayAge+g.loop.Now()-next.arrivalTime", "message.ReplayAge").
 		caughtBy("TestARelayReplaysMissedChanges"),
 	newMutation("relay-splits-commits", relayGateFile, "g.feed.HandleGroupedSaved(slot, key)", "g.feed.HandleSavedDelta(slot, key, 0, keptAnchor)"),
 	newMutation("relay-drops-the-flag-of-a-commit", mirrorFile, "found.getState().wasGrouped = isGrouped", "found.getState().wasGrouped = false"),
