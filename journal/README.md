@@ -67,7 +67,8 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [tick-mode.md](decisions/tick-mode.md) | A client that sends and receives once in a tick | |
 | [client-wake-ups.md](decisions/client-wake-ups.md) | The client's CPU time | |
 | [deltas.md](decisions/deltas.md) | Deltas against an anchor, from the writer to the log and to views | |
-| [relays.md](decisions/relays.md) | Relays, and how a client chooses one during a mass load | |
+| [relays.md](decisions/relays.md) | Relays, and how a client chooses one, their failovers, and remote sites | |
+| [shared-watermark.md](decisions/shared-watermark.md) | One watermark for a relay's unchanged streams | |
 | [compression.md](decisions/compression.md) | Compressing values in the client | |
 | [overload.md](decisions/overload.md) | Admission and windows | Its probes and slow-disk modes, by its own "Measuring the disk instead of guessing" |
 | [slow-parts.md](decisions/slow-parts.md) | Slow disks, slow links and large values | The rule of the bulk window, by [lag.md](decisions/lag.md#the-bulk-window) |

@@ -68,19 +68,30 @@ Three runs each, on 32 vCPUs that ran nothing else. Direct and relayed runs of `
 | `faults`, pause | 200 ms | 369, 262, 291 ms | **no** |
 | `faults`, partition from the nodes | 200 ms | 137, 270, 303 ms | **no** |
 
-These runs preceded the changes below. FINAL
+These runs preceded the changes below. [The manual](../../docs/performance.md#racks-relays-and-remote-sites) has the later ones.
 
 ## The slow failovers
 
-A trace of each client's change of relay and of each stream's phases found two causes, and a third that only a large ring has.
+A trace of each client's change of relay and of each stream's phases found these causes.
 
 | cause | evidence | change |
 |---|---|---|
 | The feed counted a request's `ReplayAge` from the moment at which the gate released it | The gate held the request for 50 to 100 ms, for a barrier and for the keys that the relay had not cached. A busy stream's lag is only 30 ms, so the replay missed the first changes of the fault. They came with the comparison of 22,300 keys, which ended 270 to 370 ms after the fault | The gate adds the time for which it has held the request |
 | The delays of a standby raised the timeout of the relay in use | After one relay had been paused for 1.5 s, clients that kept it as their standby waited 940 to 1,050 ms at the next fault of another. The first analysis had ruled the timeout out, from one trace with a single fault | Only the relay in use, or the one just left, raises it |
 | The replay waited for the barrier | A relay spaces a range's barriers by 250 µs for each range of the ring. Not seen with 6 ranges | The replay goes first, as at a node |
+| A relay with an empty cache replayed all that it had just loaded | The paused relay's clients went to three others. At the two warm ones their first requests completed 170 to 200 ms after the fault, and at one that had restarted after 460 to 790. It sent each of 9 clients the prefix of 20,000 keys with its values | A replay starts after the last load of a prefix. The comparison needs only versions |
+| The replay of a cached prefix waited for the load of the client's other keys | By reading the code | What is subscribed is also replayed when the request arrives |
 
-Each has a directed test in the simulator. Their gains were not timed separately.
+Each has a directed test in the simulator. The worst second of a pause that follows another relay's restart, in ms, on 14 CPUs of a busy machine:
+
+| changes | runs | steal, % |
+|---|---|---|
+| The first three | 285, 401, 195, 201; and 709, 864, 195 in `faults.json` | 2 to 19 |
+| And the last | 143, 205, 223, 379 | 6 to 27 |
+| And comparisons wait for up to 250 ms while a subscription waits for a load. **Removed** | 750, 348, 438, 285 | 11 to 32 |
+| All five | 119, 144, 113, 255, 106, 170; and 201, 131, 442 in `faults.json` | 0 to 2 |
+
+The steal differs, so the rows do not show each change's gain. The first three were not timed apart.
 A timeout for each relay was tried first: in `TestAMassLoadStaysOnRelaysThatAreShortOfCPU` it made 123 changes of relay, against 58 before and 66 with the chosen rule.
 
 **A ring change still makes a relay's clients compare all keys of each range that splits or merges,** since a relay gives no cursors. When 6 nodes become 7, that is every range.
@@ -95,10 +106,15 @@ A probe in a process of its own wrote another key 500 times a second, through on
 |---|---|---|---|---|
 | 32 vCPUs, three runs with at most 1% steal | 3.7 to 3.9 / 9.3 to 10.5 | 1.2 to 1.3 / 3.1 to 3.4 | 0.9 to 1.0 / 2.5 to 3.0 | 13.3 to 13.6 |
 | The same with 4, 9 and 26% steal | 4.1 to 6.8 / 11.3, 12.6, 24.2 | 1.5 to 2.7 / 4.0, 5.2, 12.1 | 1.1 to 1.9 / 3.7, 4.5, 9.3 | 12.1 to 13.3 |
-| 14 vCPUs, a later build, two runs | 0.7 / 3.6, 4.4 | 0.5 / 2.6, 2.7 | | 7.2 |
+| 14 vCPUs, four runs | 0.7 to 0.8 / 3.6 to 5.1 | 0.5 / 2.3 to 2.7 | | 7.2 |
 
-So a relay adds 0.3 ms to a save, and 0.5 at p99. The rest is steal, and the one process in which the writer runs beside 2,000 clients. With 32 processors that process needed
+So a relay adds about 0.3 ms to a save, and 0.5 at p99. The rest is steal, and the one process in which the writer runs beside 2,000 clients. With 32 processors that process needed
 nearly twice the CPU time of 14. Its visible p99 was 28 ms against 12. The relays were not changed for this.
+
+## A cluster without relays
+
+Against `06ac14c5`, the last commit before relays, `helmsgate-small` at 15,300 writes/s took 368, 384 and 390 µs a write in the nodes against 347, 369 and 368, and 306, 318 and 300 in the client library against 277, 283 and 270.
+About 220 commits lie between the two. One pair of profiles shows no function of relays or channels in either side. In the client, choosing an origin is 1.5%, encoding deltas 1.1%, and allocating entries 2% more than before. The rest was not attributed.
 
 ## A relay of the client's rack
 
@@ -119,6 +135,6 @@ The first 1.4 to 2.2 s pass before a relay hears from a node again, and the rest
 ## Checks
 
 The simulator's `-relays` kills, pauses, drains and cuts off relays beside its other faults, with ring changes, commits, purges, leases and recoveries. `ringkv-mutate -run ^relay-` has the planted defects.
-Seven of the eight fail within 135 seeds. A cache that survives a recovery passed 400 seeds, and needed a directed test: the relay must have the new ring, and be unable to reload.
+Of the first eight, seven fail within 135 seeds. A cache that survives a recovery passed 400 seeds, and needed a directed test: the relay must have the new ring, and be unable to reload.
 Two more are not listed. Passing on a stream that spans two ranges is harmless, since the feed refuses it. Counting twice the time for which the gate has held an `OpenStream`
 was not caught in 400 seeds. It would affect only the first watermarks of a stream that had to wait.
