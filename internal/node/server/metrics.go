@@ -198,5 +198,7 @@ func addTrafficMetrics(c *collector) {
 	c.AddGauge("view_subscriptions", "Watched keys and prefixes.", func(s *snapshot) float64 { return float64(s.feed.Subscriptions) })
 	c.AddCounter("view_deliveries", "Records sent to views.", func(s *snapshot) float64 { return float64(s.feed.SentRecords) })
 	c.AddCounter("view_overflows", "Times that a view fell too far behind and had to reload.", func(s *snapshot) float64 { return float64(s.feed.Overflows) })
+	c.AddCounter("view_split_updates", "Updates of commits that were sent to a view in parts.", func(s *snapshot) float64 { return float64(s.feed.SplitUpdates) })
+	c.AddCounter("view_whole_slots", "Slots that were sent to a view whole instead of their changed keys.", func(s *snapshot) float64 { return float64(s.feed.WholeSlots) })
 	c.AddCounter("reads", "Get and Scan requests.", func(s *snapshot) float64 { return float64(s.feed.Reads) })
 }

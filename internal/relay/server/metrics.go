@@ -40,6 +40,8 @@ func (s *Server) newCollector() prometheus.Collector {
 	c.AddCounter("received_records", "Records that the cache has taken from the nodes.", func(s *snapshot) float64 { return float64(s.ReceivedRecords) })
 	c.AddCounter("sent_records", "Records sent to the views of clients.", func(s *snapshot) float64 { return float64(s.Feed.SentRecords) })
 	c.AddCounter("stream_overflows", "Streams whose client was too slow for their changes.", func(s *snapshot) float64 { return float64(s.Feed.Overflows) })
+	c.AddCounter("split_updates", "Updates of commits that were sent to a client in parts.", func(s *snapshot) float64 { return float64(s.Feed.SplitUpdates) })
+	c.AddCounter("whole_slots", "Slots that were sent to a client whole instead of their changed keys.", func(s *snapshot) float64 { return float64(s.Feed.WholeSlots) })
 	c.AddCounter("forwarded_messages", "Messages passed on between clients and nodes, in either direction.", func(s *snapshot) float64 { return float64(s.ForwardedMessages) })
 	c.AddCounter("sent_bytes", "Bytes sent to nodes and clients.", func(s *snapshot) float64 { return float64(s.network.SentBytes) })
 	c.AddCounter("received_bytes", "Bytes received from nodes and clients.", func(s *snapshot) float64 { return float64(s.network.ReceivedBytes) })
