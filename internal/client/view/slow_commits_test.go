@@ -136,6 +136,20 @@ func TestSmallCommitsDoNotFlushChangesBeforeATick(t *testing.T) {
 	require.Equal(t, "<absent>", readValue(v, "plain"))
 }
 
+// A batch of commits has only the watermark of its own stream.
+func TestSteadyCommitsOfOneRangeAddNoLagToIdleRanges(t *testing.T) {
+	c := startSlowClientWithOneSource(t, 3)
+	keys := c.commitForever("hot/{tag}/%d", 1, 10)
+	c.process.Hardware.LinkBytesPerSecond = 100 << 20
+	v := c.startView()
+	require.NoError(t, c.watchPrefix(v, "hot/"))
+	for range 30 {
+		c.World.RunFor(100 * time.Millisecond)
+		require.Less(t, v.GetLag(), 500*time.Millisecond)
+	}
+	require.NotEqual(t, "<absent>", readValue(v, keys[0]))
+}
+
 func TestSlowViewGetsCommitsPastTheSizeLimitOfOneTag(t *testing.T) {
 	c := startSlowClientWithOneSource(t, 1)
 	v, value := c.startView(), newRandomValue(200_000)

@@ -1,6 +1,9 @@
 package feed
 
 import (
+	"slices"
+	"time"
+
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -129,9 +132,33 @@ func (f *Feed) sendSelection(selected *selection) {
 		hasCompleted = true
 	}
 	if hasCompleted || selected.recordCount > 0 || !selected.extent.IsOrdinary() {
-		f.addUpdate(selected)
+		if now := f.loop.Now(); len(s.client.streams) == 1 || now-s.client.progressTime < f.config.MaxHeartbeat {
+			f.addUpdate(selected)
+		} else {
+			f.addUpdateWithProgress(selected, now)
+		}
 		f.sendBatch(s.client)
 	}
+}
+
+// addUpdateWithProgress is addUpdate that also adds the watermarks of the client's other streams.
+// Every batch postpones the heartbeat, so steady commits or loads in one stream would otherwise stop those.
+func (f *Feed) addUpdateWithProgress(selected *selection, now time.Duration) {
+	c := selected.stream.client
+	c.progressTime = now
+	// refreshBarrier may remove the stream that it is given.
+	for _, s := range slices.Backward(f.listFlushedStreams(c, true)) {
+		if s != selected.stream {
+			f.refreshBarrier(s)
+		}
+	}
+	f.addUpdate(selected)
+	for _, s := range f.listFlushedStreams(c, true) {
+		if s != selected.stream && !f.isShared(s) {
+			f.addUpdate(new(f.startSelection(s, 0, purpose{})))
+		}
+	}
+	f.addSharedWatermark(c)
 }
 
 // addUpdate adds the ready records of selected and the progress of s to the batch, and charges its client.
