@@ -92,6 +92,10 @@ Each has a directed test in the simulator. The worst second of a pause that foll
 | All five | 119, 144, 113, 255, 106, 170; and 201, 131, 442 in `faults.json` | 0 to 2 |
 
 The steal differs, so the rows do not show each change's gain. The first three were not timed apart.
+
+**The pause still misses 200 ms in about half of the runs.** Eight more traced runs gave 381, 246, 354, 272, 184, 133, 358 and 189. Clients leave after 60 to 115 ms. In the three slowest, 9 or 10 of them went to the relay that had restarted
+2 s earlier, which needed about 250 ms to load their keys and the prefix into its empty cache. A restarted relay at once becomes the standby of the clients that prefer it.
+Keeping a warm standby until the return, or loading a client's keys on its standby, would avoid that. Neither was tried.
 A timeout for each relay was tried first: in `TestAMassLoadStaysOnRelaysThatAreShortOfCPU` it made 123 changes of relay, against 58 before and 66 with the chosen rule.
 
 **A ring change still makes a relay's clients compare all keys of each range that splits or merges,** since a relay gives no cursors. When 6 nodes become 7, that is every range.
