@@ -71,7 +71,7 @@ type Config struct {
 	DisableCompression bool
 }
 
-// clientHandle gives the C library and the agent what they need of a Client beyond its methods.
+// clientHandle gives the C library, the agent and the commands what they need of a Client beyond its methods.
 type clientHandle = client.Handle[clientAccess]
 
 type clientAccess struct {
@@ -88,6 +88,8 @@ type clientAccess struct {
 	GetManyWithTTL func(ctx context.Context, keys []string) ([]Item, []time.Duration, error)
 	// RefusedWriteCount counts the writes that the caller has failed without a Writer.
 	RefusedWriteCount *atomic.Uint64
+	// IsStandby reports whether the client's ring is that of a standby.
+	IsStandby func() bool
 }
 
 // Client is a connection to a cluster.
@@ -254,7 +256,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	config.Timeout, config.Rack = cmp.Or(config.Timeout, DefaultTimeout), strings.TrimSpace(cmp.Or(config.Rack, os.Getenv(RackVariable)))
 	c := &Client{config: config, credentials: credentials, closed: make(chan struct{}), writers: map[*Writer]struct{}{}}
 	c.loop, c.callbacks = startLoop()
-	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.swapWithTTL, c.scanSavedKeys, c.visitStoredSizes, c.probeRange, c.getManyWithTTL, &c.refusedWriteCount})
+	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.swapWithTTL, c.scanSavedKeys, c.visitStoredSizes, c.probeRange, c.getManyWithTTL, &c.refusedWriteCount, c.isStandby})
 	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: clientTLS, LocalAddress: config.LocalAddress})
 	watcher := &connectWatcher{client: c, addresses: addresses, causes: map[string]error{}, result: make(chan error, 1)}
 	c.loop.Call(func() {
@@ -379,6 +381,11 @@ func (*connectWatcher) HandleSuspicion(ring.NodeID)                  {}
 func (c *Client) ClusterID() (id uint64) {
 	c.loop.Call(func() { id = c.session.GetRing().ClusterID })
 	return id
+}
+
+func (c *Client) isStandby() (isFollowing bool) {
+	c.loop.Call(func() { isFollowing = c.session.GetRing().Standby.IsFollowing })
+	return isFollowing
 }
 
 // Get reads key from one replica. The item may lack writes of other clients that

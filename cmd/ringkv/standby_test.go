@@ -133,7 +133,9 @@ func TestStandbyCopiesEveryKindOfRecordFromABucketAndIsPromoted(t *testing.T) {
 	secondary.run("put", "--writer", "zone", "key", "value").requireFailure("it is a standby")
 	secondary.run("restore", bucket.URL, "--time", "latest").requireFailure("standby")
 	secondary.run("writer", "retire", "zone").requireFailure("standby")
-	secondary.run("archive", "run", t.TempDir()).requireFailure("it is a standby")
+	unusedDirectory := t.TempDir()
+	secondary.run("archive", "run", unusedDirectory).requireFailure("it is a standby")
+	secondary.run("archive", "status", unusedDirectory).requireFailure("there is no archive")
 	secondary.run("restore", bucket.URL, "--follow", "--credentials", secondary.getCredentials("writer")).requireFailure(`have role "writer"`)
 	secondary.run("promote").requireFailure("the archive still advances")
 	require.Contains(t, secondary.run("status").requireSuccess(), "standby of "+bucket.URL+": at cut ")
@@ -393,6 +395,20 @@ func TestStandbyContinuesAfterARecoveryThatLosesNothing(t *testing.T) {
 	require.Len(t, scanOwnedKeys(t, secondary.openSetupWriter("zone")), 2)
 }
 
+func TestExportOfAStandbyGivesAdoptedKeysToTheirAdopter(t *testing.T) {
+	t.Parallel()
+	scripted, secondary, restored := newScriptedArchive(t, 7), startStandby(t, 3, ""), startCluster(t, 3, "")
+	adopted := newArchiveEntry("player/{alice}/gold", "dead", "1")
+	scripted.draft.Adoptions = record.Adoptions{{Name: "dead", LastEpoch: adopted.Owner.Epoch, Owner: "zone"}}
+	scripted.publishCut(adopted, newArchiveEntry("player/{alice}/sword", "zone", "1"))
+	secondary.startFollower(scripted.url)
+	secondary.waitForAppliedCut(1)
+	path := filepath.Join(t.TempDir(), "backup")
+	secondary.run("export", path).requireSuccess()
+	restored.run("import", path).requireSuccess()
+	require.ElementsMatch(t, []string{"player/{alice}/gold", "player/{alice}/sword"}, scanOwnedKeys(t, restored.openSetupWriter("zone")))
+}
+
 func TestInterruptedFirstCopyContinuesAtItsCut(t *testing.T) {
 	t.Parallel()
 	scripted, secondary, expected := newScriptedArchive(t, 7), startStandby(t, 3, ""), map[string][2]string{}
@@ -483,6 +499,14 @@ func TestStandbyCommandsRefuseBadInput(t *testing.T) {
 	for _, lost := range secondary.nodes[1:] {
 		lost.kill()
 	}
+	var status string
+	waitUntil(t, "status has advice", func() bool {
+		status = fmt.Sprint(secondary.getStatus().Problems)
+		return strings.Contains(status, "cannot return")
+	})
+	require.Contains(t, status, "form a new standby")
+	require.NotContains(t, status, "--accept-data-loss")
+	secondary.run("recover", "--lost", joinAddresses(secondary.nodes[1:]...), "--disks-not-restored").requireFailure("form a new one")
 	secondary.run("recover", "--lost", joinAddresses(secondary.nodes[1:]...), "--accept-data-loss", "--save-to", filepath.Join(t.TempDir(), "saved")).requireFailure("form a new one")
 	for _, lost := range secondary.nodes[1:] {
 		secondary.startNode(lost)

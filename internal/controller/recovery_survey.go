@@ -74,13 +74,16 @@ func (s *recoverySurvey) checkPlan() *wire.CommandReply {
 			return wire.NewRecoveryRefusal(wire.RecoveryPlanOutdated, "range epoch %d, or the disk of its source, node %d, has changed", source.Epoch, source.Node)
 		}
 	}
-	if s.request.AcceptsDataLoss && s.ring.Standby.IsFollowing && (len(s.request.Sources) > 0 || !s.getResult().IsWriterTableExact) {
-		return wire.NewRecoveryRefusal(0, "the standby has lost keys or its progress, which no follower would notice: form a new one, and let it follow the archive")
+	refusal := placement.CheckQuorums(s.ring, s.request)
+	restartsRange := refusal != nil || s.request.AcceptsDataLoss && len(s.request.Sources) > 0
+	if refusal == nil && !s.request.AcceptsDataLoss {
+		refusal = s.checkController()
 	}
-	if refusal := placement.CheckQuorums(s.ring, s.request); refusal != nil || s.request.AcceptsDataLoss {
-		return refusal
+	needsIncarnation := refusal != nil || s.request.AcceptsDataLoss
+	if s.ring.Standby.IsFollowing && needsIncarnation && (restartsRange || !s.getResult().IsWriterTableExact) {
+		return wire.NewRecoveryRefusal(wire.RecoveryNeedsNewStandby, "no follower would notice that: form a new one, and let it follow the archive")
 	}
-	return s.checkController()
+	return refusal
 }
 
 // checkController returns the refusal of a request without AcceptsDataLoss if the survivors cannot elect a leader, or nil.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/archive"
+	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 	"github.com/helmsgate/ringkv/internal/runtime/transport"
 )
@@ -74,6 +75,9 @@ func Open(ctx context.Context, config Config) (w *Worker, err error) {
 	if w.client, err = ringkv.Connect(ctx, config.Client); err != nil {
 		return nil, err
 	}
+	if client.GetTarget(w.client).IsStandby() {
+		return nil, errors.Join(ringkv.ErrStandby, w.client.Close())
+	}
 	var publisher *archive.Publisher
 	if w.archive, err = archive.OpenForCluster(ctx, config.URL, w.client.ClusterID()); err == nil {
 		publisher, err = w.archive.NewPublisher(ctx)
@@ -114,7 +118,7 @@ func (w *Worker) CheckReady(context.Context) error {
 	return nil
 }
 
-// Run works until ctx ends, through any outage of the cluster or the bucket. It fails only in a standby, or if other workers write another archive.
+// Run works until ctx ends, through any outage of the cluster or the bucket. It fails only if other workers write another archive.
 func (w *Worker) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var maintenance sync.WaitGroup
@@ -127,7 +131,7 @@ func (w *Worker) Run(ctx context.Context) error {
 	})
 	for ctx.Err() == nil {
 		switch err := w.runMembership(ctx); {
-		case errors.Is(err, errOtherArchive), errors.Is(err, ringkv.ErrStandby):
+		case errors.Is(err, errOtherArchive):
 			return err
 		case ctx.Err() == nil:
 			w.config.Logger.Warn("the worker will join again", "error", err)

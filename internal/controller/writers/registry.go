@@ -2,6 +2,7 @@ package writers
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -104,7 +105,8 @@ func (r *Registry) RunCommand(command wire.Command, done func(wire.CommandReply)
 			if reply.Status == wire.StatusOK && command.Action == wire.ActionListWriters {
 				r.listWriters(&command, &reply)
 			} else if reply.Status == wire.StatusOK {
-				if reply.Adoptions = r.Table.Adoptions; command.NeedsRetiredNames {
+				// One of the two lists is empty: the promotion moves the second to the first.
+				if reply.Adoptions = slices.Concat(r.Table.Adoptions, r.Table.Standby.Adoptions); command.NeedsRetiredNames {
 					reply.RetiredNames, reply.Epoch = r.Table.getWriterIndex().retiredNames.Keys(), r.Table.LastWriterEpoch
 				}
 			}

@@ -18,6 +18,8 @@ const recoveryRequestTimeout = 3 * requestTimeout
 var (
 	// ErrNeedsDataLoss refuses a request without AcceptsDataLoss: a range or the controller has lost its quorum.
 	ErrNeedsDataLoss = errors.New("saved writes may be lost")
+	// ErrNeedsNewStandby refuses a request with or without AcceptsDataLoss.
+	ErrNeedsNewStandby = errors.New("the standby has lost keys or its progress")
 	// ErrPlanOutdated asks for a request that is made from the present ring. The nodes may have stopped until then.
 	ErrPlanOutdated = errors.New("the cluster has changed since the plan was made")
 )
@@ -69,6 +71,8 @@ func (c *Client) sendRecovery(ctx context.Context, address string, command wire.
 		return nil, err
 	case reply.RecoveryRefusal == wire.RecoveryNeedsDataLoss:
 		return nil, fmt.Errorf("recover %w: %w: %s", ErrRefused, ErrNeedsDataLoss, reply.Message)
+	case reply.RecoveryRefusal == wire.RecoveryNeedsNewStandby:
+		return nil, fmt.Errorf("recover %w: %w: %s", ErrRefused, ErrNeedsNewStandby, reply.Message)
 	case reply.RecoveryRefusal == wire.RecoveryPlanOutdated:
 		return nil, fmt.Errorf("recover %w: %w: %s", ErrRefused, ErrPlanOutdated, reply.Message)
 	default:

@@ -61,6 +61,8 @@ func AddAdvice(ctx context.Context, client *admin.Client, status *wire.ClusterSt
 		advice = "if the data directory of " + strings.Join(operator.LostAddresses, " and ") + " cannot return"
 	}
 	switch {
+	case errors.Is(err, admin.ErrNeedsNewStandby):
+		advice += ", form a new standby on empty directories, and let it follow the archive"
 	case errors.Is(err, admin.ErrNeedsDataLoss):
 		advice += ", this restarts the cluster, and may lose saved writes: " + FormatCommand(operator.LostAddresses, true)
 	case err == nil && (len(operator.LostAddresses) > 0 || hasProblem("too full")):

@@ -69,6 +69,8 @@ const (
 	RecoveryNeedsDataLoss RecoveryRefusal = iota + 1
 	// RecoveryPlanOutdated means that the ring has changed since the request was made.
 	RecoveryPlanOutdated
+	// RecoveryNeedsNewStandby refuses any request to a standby whose recovery would lose keys or progress.
+	RecoveryNeedsNewStandby
 )
 
 // DescribeRunningDisk returns why the node at address cannot be declared lost. Only the leader knows which of its disks were given up before.
