@@ -395,6 +395,33 @@ func TestStandbyContinuesAfterARecoveryThatLosesNothing(t *testing.T) {
 	require.Len(t, scanOwnedKeys(t, secondary.openSetupWriter("zone")), 2)
 }
 
+// A named pipe in the place of a manifest holds the first promotion after it has opened its writer.
+func TestSecondPromotionWaitsForTheFirstAndContinuesIt(t *testing.T) {
+	t.Parallel()
+	scripted, secondary := newScriptedArchive(t, 7), startStandby(t, 3, "")
+	scripted.publishCut(newArchiveEntry("key", "zone", "1"))
+	manifests, err := filepath.Glob(filepath.Join(scripted.url, "runs", "0", "*"))
+	require.NoError(t, err)
+	require.Len(t, manifests, 1)
+	manifestPath, savedPath := manifests[0], filepath.Join(t.TempDir(), "manifest")
+	require.NoError(t, os.Rename(manifestPath, savedPath))
+	require.NoError(t, syscall.Mkfifo(manifestPath, 0o600))
+	first := secondary.run("promote", scripted.url, "--force")
+	var pipe *os.File
+	waitUntil(t, "the first promotion reads the manifest", func() bool {
+		pipe, err = os.OpenFile(manifestPath, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+		return err == nil
+	})
+	defer pipe.Close()
+	require.NoError(t, os.Rename(savedPath, manifestPath))
+
+	second := secondary.run("promote", scripted.url, "--force")
+	second.waitForLog("another ringkv promote is running")
+	first.kill()
+	require.Contains(t, second.requireSuccess(), "at cut 1")
+	secondary.waitForContents(map[string][2]string{"key": {"zone", "1"}})
+}
+
 func TestExportOfAStandbyGivesAdoptedKeysToTheirAdopter(t *testing.T) {
 	t.Parallel()
 	scripted, secondary, restored := newScriptedArchive(t, 7), startStandby(t, 3, ""), startCluster(t, 3, "")

@@ -31,6 +31,9 @@ const (
 	maxNamesPerUpdate, maxSavedNames = 512, 1 << 18
 )
 
+// errOtherPromoter keeps two promotions from fencing each other before either has saved a page.
+var errOtherPromoter = errors.New("another ringkv promote is running")
+
 // Config configures a Follower.
 type Config struct {
 	Loop eventloop.Loop
@@ -42,6 +45,7 @@ type Config struct {
 	// OpenStream returns the pages after progress.Cursor. Its first cut must not precede progress.StartedSequence, or a key could go back.
 	OpenStream func(progress wire.StandbyProgress) Stream
 	// Promotes fences a running follower instead of waiting for its end, and promotes the standby at the end of the stream.
+	// It fails with a transient error if that follower promotes too.
 	Promotes bool
 	// Lease (2 s) is the time after which a spare replaces a follower that has died or is paused.
 	Lease time.Duration
@@ -125,6 +129,9 @@ func (f *Follower) awaitTurn() {
 		case reply.Standby.IsPromoted:
 			f.Stop(nil)
 			return
+		case f.config.Promotes && reply.Standby.HasPromoter:
+			f.Stop(errOtherPromoter)
+			return
 		case f.config.Promotes:
 			options.CheckedEpoch = nil
 		case reply.Standby.HasFollower:
@@ -140,10 +147,18 @@ func (f *Follower) awaitTurn() {
 				opened.Close()
 			} else if f.canContinue(err) {
 				f.writer, f.lag = opened, startLagReporter(f.config)
-				f.openStream()
+				f.announcePromotion(f.openStream)
 			}
 		})
 	})
+}
+
+func (f *Follower) announcePromotion(onSuccess func()) {
+	if !f.config.Promotes {
+		onSuccess()
+		return
+	}
+	f.runCommand(wire.Command{Action: wire.ActionSaveStandby, StandbyUpdate: &wire.StandbyUpdate{AnnouncesPromotion: true}}, func(*wire.CommandReply) { onSuccess() })
 }
 
 // openStream reads the progress again, which no predecessor can change any more.
@@ -263,7 +278,7 @@ func (f *Follower) saveProgress(update wire.StandbyUpdate, onSuccess func()) {
 // IsTransient reports whether err, a result of Start, comes from the standby and may not recur.
 func IsTransient(err error) bool {
 	_, isWriteError := errors.AsType[writeError](err)
-	return isWriteError || errors.Is(err, control.ErrFenced)
+	return isWriteError || errors.Is(err, control.ErrFenced) || errors.Is(err, errOtherPromoter)
 }
 
 // writeError is the failure of a write of key, or of the commit that starts with it.

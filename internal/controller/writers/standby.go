@@ -25,6 +25,8 @@ type Standby struct {
 	// UpdateEpoch and UpdateNumber identify the last update.
 	UpdateEpoch  uint64 `json:"UpdateEpoch"`
 	UpdateNumber uint64 `json:"UpdateNumber"`
+	// PromoterEpoch is the last epoch that has announced a promotion.
+	PromoterEpoch uint64 `json:"PromoterEpoch,omitempty"`
 	// Adoptions wait here until the promotion, since adoptionSweep would remove one whose records have yet to arrive.
 	Adoptions record.Adoptions `json:"Adoptions,omitempty"`
 	// Decided is what the leader's next placement decision merges into the ring.
@@ -40,7 +42,8 @@ type StandbyChange struct {
 // DescribeStandby returns the answer to wire.ActionGetStandby.
 func (t *Table) DescribeStandby() *wire.StandbyState {
 	follower, exists := t.Writers.Find(record.StandbyWriterName)
-	return &wire.StandbyState{Progress: t.Standby.Progress, HasFollower: exists && follower.isOpen(), IsPromoted: t.isPromoted()}
+	isOpen := exists && follower.isOpen()
+	return &wire.StandbyState{Progress: t.Standby.Progress, HasFollower: isOpen, HasPromoter: isOpen && follower.Epoch == t.Standby.PromoterEpoch, IsPromoted: t.isPromoted()}
 }
 
 func (t *Table) isPromoted() bool { return t.standby.Merge(t.Standby.Decided).EpochOffset != 0 }
@@ -93,6 +96,8 @@ func (t *Table) applyStandbyChange(change *StandbyChange) wire.CommandReply {
 		return wire.NewFailure(wire.StatusInvalid, "the standby has only a part of cut %d, and needs its archive for the rest", t.Standby.Progress.StartedSequence)
 	case update == nil:
 		t.applyPromotion(change.Epoch)
+	case update.AnnouncesPromotion:
+		t.Standby.PromoterEpoch = change.Epoch
 	case update.Progress.SourceFirstGeneration >= maxFirstGeneration:
 		return wire.NewFailure(wire.StatusInvalid, "the primary descends from %d promotions, which is the limit: restore it into a new cluster", maxFirstGeneration/generationStep)
 	case change.Epoch > t.Standby.UpdateEpoch || update.Number > t.Standby.UpdateNumber:

@@ -46,6 +46,8 @@ type StandbyUpdate struct {
 	// Number rises with each update of one epoch, so that a delayed duplicate changes nothing.
 	Number   uint64          `json:"Number"`
 	Progress StandbyProgress `json:"Progress"`
+	// AnnouncesPromotion sets StandbyState.HasPromoter until the epoch ends. The other fields are then ignored.
+	AnnouncesPromotion bool `json:"AnnouncesPromotion,omitempty"`
 	// Adoptions, unless nil, replaces those that the promotion installs.
 	Adoptions *record.Adoptions `json:"Adoptions,omitempty"`
 	// OwnerNames and RetiredNames are added to the writer table.
@@ -56,8 +58,8 @@ type StandbyUpdate struct {
 // StandbyState answers ActionGetStandby.
 type StandbyState struct {
 	Progress StandbyProgress
-	// HasFollower means that an epoch of record.StandbyWriterName is open.
-	HasFollower, IsPromoted bool
+	// HasFollower means that an epoch of record.StandbyWriterName is open, and HasPromoter that it has announced a promotion.
+	HasFollower, HasPromoter, IsPromoted bool
 }
 
 // StandbyReport says that the cut Sequence is saved, and has every write that the primary saved more than SourceAge before Reading.
