@@ -48,7 +48,7 @@ func Promote(ctx context.Context, config PromotionConfig) (sequence uint64, err 
 	r := newRunner(config.Config)
 	defer r.close()
 	if err = r.runFollowers(ctx, source, true, follower.IsTransient); err != nil {
-		return 0, explainError(err)
+		return 0, explainError(err, r.getProgress())
 	}
 	if state, err = config.getState(ctx); err != nil {
 		return 0, err

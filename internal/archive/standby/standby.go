@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/archive"
@@ -95,15 +94,23 @@ func Follow(ctx context.Context, config Config) error {
 		return nil
 	case err == nil:
 		config.Logger.Info("the standby has been promoted")
+		return nil
 	}
-	return explainError(err)
+	return explainError(err, r.getProgress())
 }
 
-// explainError adds the operator's choices to an error of the archive.
-func explainError(err error) error {
+// explainError adds the choices that an operator has at progress to an error of the archive.
+func explainError(err error, progress wire.StandbyProgress) error {
 	if recovered, isRecovered := errors.AsType[*archive.RecoveredError](err); isRecovered {
-		return fmt.Errorf("the primary: %w; the standby keeps the last cut before that, and may have the only copy of the lost keys: "+
-			"promote or export it, or else add --incarnation %d, which deletes them", err, recovered.Incarnation)
+		contents, commands := "keeps the last cut before that", "promote or export it"
+		if !progress.IsAtCut() {
+			contents, commands = fmt.Sprintf("has only a part of cut %d, which the archive has thinned", progress.StartedSequence), "export it"
+		}
+		return fmt.Errorf("the primary: %w; the standby %s, and may have the only copy of the lost keys: %s, or else add --incarnation %d, which deletes them",
+			err, contents, commands, recovered.Incarnation)
+	}
+	if errors.Is(err, archive.ErrCursorExpired) && progress.IsAtCut() {
+		return fmt.Errorf("the archive does not continue the standby: %w; form a new standby, or run ringkv promote --skip-archive to use cut %d", err, progress.AppliedSequence)
 	}
 	if errors.Is(err, archive.ErrCursorExpired) || errors.Is(err, archive.ErrCursorInvalid) {
 		return fmt.Errorf("the archive does not continue the standby, which is unchanged: %w; form a new standby", err)
@@ -116,8 +123,13 @@ type runner struct {
 	config Config
 	loop   *transport.Loop
 	core   client.Core
-	// appliedSequence is the last cut that a follower of this process has found or made whole.
-	appliedSequence atomic.Uint64
+	// progress is the last that a follower of this process has reported. It belongs to the loop.
+	progress wire.StandbyProgress
+}
+
+func (r *runner) getProgress() (progress wire.StandbyProgress) {
+	r.loop.Call(func() { progress = r.progress })
+	return progress
 }
 
 func newRunner(config Config) *runner {
@@ -148,12 +160,12 @@ func (r *runner) runFollowers(ctx context.Context, source *archive.Archive, prom
 		r.loop.Call(func() { hasRing = r.core.Session.GetRing() != nil })
 	}
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		previousSequence := r.appliedSequence.Load()
+		previousSequence := r.getProgress().AppliedSequence
 		err := r.runFollower(ctx, source, promotes)
 		if err == nil || ctx.Err() != nil || !isRetried(err) {
 			return err
 		}
-		if r.appliedSequence.Load() > previousSequence {
+		if r.getProgress().AppliedSequence > previousSequence {
 			delay = minRetryDelay
 		}
 		r.config.Logger.Warn("the follower will start again", "error", err)
@@ -169,7 +181,7 @@ func (r *runner) runFollower(ctx context.Context, source *archive.Archive, promo
 	r.loop.Call(func() {
 		running = follower.Start(follower.Config{
 			Loop: r.loop, Core: r.core, ArchiveURL: r.config.URL, AcceptedIncarnation: r.config.AcceptedIncarnation, Promotes: promotes,
-			OnProgress: func(progress wire.StandbyProgress) { r.appliedSequence.Store(progress.AppliedSequence) },
+			OnProgress: func(progress wire.StandbyProgress) { r.progress = progress },
 			OpenStream: func(progress wire.StandbyProgress) follower.Stream {
 				if !promotes {
 					r.config.Logger.Info("applying the archive", "applied_cut", progress.AppliedSequence)
