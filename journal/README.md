@@ -170,6 +170,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [ten-thousand-clients.md](measurements/ten-thousand-clients.md) | Two slices of 240 nodes and 10,000 clients, with and without relays | |
 | [recovery-check.md](measurements/recovery-check.md) | `recover`, `resume` and `import` under load, against their contract | |
 | [archive-check.md](measurements/archive-check.md) | Consumers, cuts under partitions, the runbooks and the loss of the primary, against the manual | |
+| [standby-check.md](measurements/standby-check.md) | A standby's lag, commits and promotion under faults, against the manual | |
 | [relay-check.md](measurements/relay-check.md) | Relays under faults, a lossy recovery and credentials, against the manual | |
 | [inbox-check.md](measurements/inbox-check.md) | Gifts, trades, names, counters and pages under faults, against the manual | |
 | [main-path-check.md](measurements/main-path-check.md) | Deltas, racks and tick mode under faults and in an upgrade, against the manual | |

@@ -24,7 +24,7 @@ A progress key was rejected: it shows in scans, exports and the next archive, an
 2. A successor fences it, reads the progress, and applies the difference from the applied cut to one that is at least the started one.
 3. So it rewrites every key of which its predecessor may have left a pending record, and writes no older record than one that a reader has seen.
 4. The first copy omits absent keys, so it must continue at the same cut. Its cursor says so before the first write.
-5. `promote` is a follower that takes the name by force. The controller refuses it unless applied is at least started.
+5. `promote` is a follower that takes the name by force, [except from another `promote`](../measurements/standby-check.md#findings). The controller refuses it unless applied is at least started.
 
 A follower that is behind merges up to 64 cuts. A tag's changes are one commit. That marks the keys as grouped, also after the promotion.
 A flag in the archive would spare the tags that were never in a commit, but is lost with a purged tombstone.
