@@ -173,5 +173,6 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [standby-check.md](measurements/standby-check.md) | A standby's lag, commits and promotion under faults, against the manual | |
 | [relay-check.md](measurements/relay-check.md) | Relays under faults, a lossy recovery and credentials, against the manual | |
 | [inbox-check.md](measurements/inbox-check.md) | Gifts, trades, names, counters and pages under faults, against the manual | |
+| [game-check.md](measurements/game-check.md) | Deltas in commits, and the inbox's acceptance tests, under faults and partitions | |
 | [main-path-check.md](measurements/main-path-check.md) | Deltas, racks and tick mode under faults and in an upgrade, against the manual | |
 | [feed-check.md](measurements/feed-check.md) | Parts, whole slots, the shared watermark and C views under faults, against the manual | |
