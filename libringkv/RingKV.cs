@@ -472,12 +472,12 @@ namespace RingKV
 
         /// <summary>Writes a key that has no value, with no writer. Otherwise it fails with Status.Exists, and Future.GetResult has the newest item.</summary>
         public Future Create(string key, byte[] value, long ttlMilliseconds = 0) =>
-            Start((handle, list, future) => Native.ringkv_create(handle, list[0], list[1], ttlMilliseconds, future), new KeyList(new[] { Native.StrictUTF8.GetBytes(key), value }));
+            Start((handle, list, future) => Native.ringkv_create(handle, list[0], list[1], ttlMilliseconds, future), new KeyList(new[] { Native.StrictUTF8.GetBytes(key), Native.CheckNotNull(value, nameof(value)) }));
 
         /// <summary>Is Create for a key without an owner that has this version. Otherwise it fails with Status.Conflict. Version 0.0 matches a key without a value.</summary>
         public Future CompareAndSwap(string key, ulong generation, ulong counter, byte[] value, long ttlMilliseconds = 0) =>
             Start((handle, list, future) => Native.ringkv_compare_and_swap(handle, list[0], generation, counter, list[1], ttlMilliseconds, future),
-                new KeyList(new[] { Native.StrictUTF8.GetBytes(key), value }));
+                new KeyList(new[] { Native.StrictUTF8.GetBytes(key), Native.CheckNotNull(value, nameof(value)) }));
 
         public Future CompareAndDelete(string key, ulong generation, ulong counter) =>
             Start((handle, list, future) => Native.ringkv_compare_and_delete(handle, list[0], generation, counter, future), key);
@@ -496,7 +496,7 @@ namespace RingKV
         {
             SendOptions copy = options;
             return isCall ? Native.ringkv_call(handle, list[0], list[1], list[2], &copy, future) : Native.ringkv_send(handle, list[0], list[1], list[2], &copy, future);
-        }, new KeyList(new[] { Native.StrictUTF8.GetBytes(address), Native.StrictUTF8.GetBytes(id), body }));
+        }, new KeyList(new[] { Native.StrictUTF8.GetBytes(address), Native.StrictUTF8.GetBytes(id), Native.CheckNotNull(body, nameof(body)) }));
 
         public View OpenView(long maxBytes = 0)
         {
@@ -748,7 +748,7 @@ namespace RingKV
 
         Batch Add(Native.WriteKind kind, byte[] key, byte[] value, PutOptions options = default(PutOptions))
         {
-            Values.Add((byte[])(value ?? throw new ArgumentNullException(nameof(value))).Clone());
+            Values.Add((byte[])Native.CheckNotNull(value, nameof(value)).Clone());
             Keys.Add(key);
             Writes.Add(new Native.Write { Kind = kind, Options = options });
             return this;
@@ -858,7 +858,7 @@ namespace RingKV
         {
             byte[] encoded = Native.StrictUTF8.GetBytes(key);
             using (Reference self = AddReference())
-            fixed (byte* keyData = encoded, valueData = value)
+            fixed (byte* keyData = encoded, valueData = Native.CheckNotNull(value, nameof(value)))
             {
                 return Native.ringkv_put_if(self.Pointer, new Native.Bytes(keyData, encoded.Length), new Native.Bytes(valueData, value.Length), options, options.Condition, future);
             }
@@ -867,6 +867,8 @@ namespace RingKV
 
     static unsafe class Native
     {
+        internal static byte[] CheckNotNull(byte[] argument, string name) => argument ?? throw new ArgumentNullException(name);
+
         // Encoding.UTF8 would replace every unpaired surrogate by U+FFFD, and so give different strings one key.
         internal static readonly Encoding StrictUTF8 = new UTF8Encoding(false, true);
 

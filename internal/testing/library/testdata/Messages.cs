@@ -27,6 +27,12 @@ static class Program
             client.Create("count/b", Encode("b")).WaitAndDispose();
             using (Future scan = client.Scan("count/", after: "count/b", limit: 5, isReverse: true)) Console.Write($"{scan.Wait().Single().Value} ");
 
+            foreach (Action passNull in new Action[] { () => client.Create("k", null), () => client.CompareAndSwap("k", 0, 0, null), () => client.Send("{k}", "id", null), () => zone.Put("k", null) })
+            {
+                try { passNull(); } catch (ArgumentNullException) { continue; }
+                throw new Exception("a null value was accepted");
+            }
+
             foreach (string address in new[] { "{carol}", "{dave}" })
             {
                 zone.Acquire(address).WaitAndDispose();
