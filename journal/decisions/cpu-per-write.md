@@ -95,3 +95,22 @@ An admission target of 6 ms in place of 20, with windows that add up to the limi
 I did not keep it. The target omits the client's round trip, so after a cut the windows of a client more than about 8 ms away could not grow again (reasoned, not run).
 Subtracting the node's queue from the windows has no such cost. With a factor of 4, the queue stayed below the quarter of the limit from which a node pauses for a lagging voter, and that test failed. So the factor is 2.
 A lower target that allows for the round trip is the next thing to try.
+
+## Against 0.4
+
+`d7bf7c85` and `0b590d3`, `helmsgate-small --data-share 0.01 --duration 5 --warmup 1 --no-faults`, three one-core nodes, alternating on an idle 32-vCPU EPYC virtual machine. No run had a violation or a failed write.
+
+| offered writes/s | visible p50 / p99, ms | CPU, µs | moves of views | steal, % |
+|---|---|---|---|---|
+| 0.4, 84,000 | 10 / 44; 13 / 49; 11 / 47 | 28; 31; 30 | 12; 12; 9 | 0; 7; 1 |
+| 84,000 | 7 / 106; 15 / 64 | 35; 33 | 24; 3 | 2; 31 |
+| 100,000 | 9 / 145; 227 / 999; 9 / 32 | 28; 28; 29 | 46; 35; 0 | 0; 29; 2 |
+| 111,000 | 220 / 1,671 | 26 | 83 | 0 |
+| `edits.json`, 111,000 | 63 / 778; 524 / 1,475 | 26; 24 | 29; 48 | 0; 25 |
+
+`3bd26bca` had 81 / 1,130 at 100,000 writes/s, in one run of 8 s without steal on another such machine.
+Both runs of Valkey at 46,000 writes/s had not ended after a minute, for a reason that I did not find. So this series has no figure for it, nor for 0.4 at 100,000, which was to follow it.
+
+**The aims are missed.** One of two quiet runs held 100,000 writes/s under 50 ms, and it is the one in which no view moved. 138,000 needs under 20 µs a write, and a write still costs 26 with either workload.
+The move rule starts only after 250 ms in which most requests waited, so it does not stop the moves that one stall causes at the knee.
+At 84,000 writes/s the one quiet run had a worse p99 than 0.4. It made twice as many socket writes, which leaves a node less idle time to recover from a stall. I did not trace that run.
