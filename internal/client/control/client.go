@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// HedgeDelay is the wait for the controller's answer before another node is asked too.
-	HedgeDelay = 250 * time.Millisecond
+	// HedgeDelay is the least wait for the controller's answer before another node is asked too. A node gives up after maxHedgeDelay.
+	HedgeDelay, maxHedgeDelay = 250 * time.Millisecond, 3 * time.Second
 	// RetryDelay is the wait before a refused request is repeated.
 	RetryDelay = 50 * time.Millisecond
 )
@@ -32,7 +32,9 @@ type Client struct {
 	commands map[uint64]*commandCall
 	// withdrawals holds the unanswered closes of writers and of failed opens, oldest first.
 	withdrawals []*withdrawal
-	isClosed    bool
+	// lastLatency is that of the last answer to a request with HedgeDelay, as of lastAnswerTime.
+	lastLatency, lastAnswerTime time.Duration
+	isClosed                    bool
 }
 
 // NewClient returns a Client that sends through connections.
@@ -43,13 +45,27 @@ func NewClient(loop eventloop.Loop, connections *session.Session) *Client {
 // Close ends all further attempts.
 func (c *Client) Close() { c.isClosed = true }
 
+// GetHedgeDelay returns how long a request that was first sent at startTime waits for its next attempt. A duplicate costs the leader as much
+// as the original, so the wait follows the request's age and the last latency. See journal/decisions/many-clients.md.
+func (c *Client) GetHedgeDelay(startTime time.Duration) time.Duration {
+	now := c.loop.Now()
+	return min(max(HedgeDelay, now-startTime, 2*c.lastLatency-(now-c.lastAnswerTime)), maxHedgeDelay)
+}
+
+// RecordAnswer follows the controller's answer to an attempt that was sent at sentAt.
+func (c *Client) RecordAnswer(sentAt time.Duration) {
+	c.lastAnswerTime = c.loop.Now()
+	c.lastLatency = c.lastAnswerTime - sentAt
+}
+
 // commandCall sends a command to the controller through random nodes until it gets a final reply.
 // It bypasses the origins, whose health would suffer from a request that waits for a leader.
 type commandCall struct {
-	client     *Client
-	command    wire.Command
-	hedgeDelay time.Duration
-	timer      eventloop.Timer
+	client  *Client
+	command wire.Command
+	// hedgeDelay is fixed, except that HedgeDelay stands for GetHedgeDelay.
+	hedgeDelay, startTime time.Duration
+	timer                 eventloop.Timer
 	// node got the last attempt, or has answered. If it is set before the first, that goes to it unless it is suspected.
 	node ring.NodeID
 	// isPinned sends every attempt to node.
@@ -129,7 +145,7 @@ func (c *Client) listCalls(isSelected func(*commandCall) bool) (calls []*command
 }
 
 func (c *Client) startCommand(call *commandCall) (cancel func(cause error)) {
-	call.client, call.command.RequestID = c, c.session.NewRequestID()
+	call.client, call.command.RequestID, call.startTime = c, c.session.NewRequestID(), c.loop.Now()
 	c.commands[call.command.RequestID] = call
 	call.sendAttempt()
 	return func(cause error) {
@@ -149,7 +165,11 @@ func (call *commandCall) sendAttempt() {
 			call.node = c.ChooseNode()
 		}
 		c.session.Send(call.node, &call.command)
-		call.timer = c.loop.After(call.hedgeDelay, call.sendAttempt)
+		delay := call.hedgeDelay
+		if delay == HedgeDelay {
+			delay = c.GetHedgeDelay(call.startTime)
+		}
+		call.timer = c.loop.After(delay, call.sendAttempt)
 	}
 }
 
@@ -177,7 +197,9 @@ func (c *Client) HandleReply(id ring.NodeID, reply *wire.CommandReply) {
 	switch call := c.commands[reply.RequestID]; {
 	case call == nil:
 	case reply.Status == wire.StatusOK:
-		call.node = id
+		if call.node = id; call.hedgeDelay == HedgeDelay {
+			c.RecordAnswer(call.startTime)
+		}
 		call.finish(reply, nil)
 	case reply.Status == wire.StatusFenced:
 		call.finish(reply, fmt.Errorf("%w: %s", ErrFenced, reply.Message))
@@ -186,10 +208,12 @@ func (c *Client) HandleReply(id ring.NodeID, reply *wire.CommandReply) {
 	case reply.Status == wire.StatusInvalid:
 		call.finish(reply, fmt.Errorf("the controller rejected the request: %s", reply.Message))
 	case id == call.node:
+		// An overloaded controller is asked again only with the next hedge.
 		if reply.Status == wire.StatusOverloaded {
 			call.overload = reply.Message
+		} else {
+			call.retrySoon()
 		}
-		call.retrySoon()
 	}
 }
 

@@ -43,8 +43,9 @@ type opening struct {
 	done         func(*Writer, error)
 	timer        eventloop.Timer
 	connectDelay time.Duration
-	// isSent is set once a request has been sent.
-	isSent bool
+	// isSent is set once a request has been sent. sendTime is when the first with the present OpenID was.
+	isSent   bool
+	sendTime time.Duration
 
 	writer *Writer
 	// needsConfirmation is wire.OpenWriterReply.NeedsConfirmation.
@@ -94,7 +95,9 @@ func (o *opening) start() {
 	case o.options.Epoch == 0:
 		o.requestEpoch()
 	default:
-		d.loop.Defer(func() { o.handleEpoch(&wire.OpenWriterReply{Epoch: o.options.Epoch, Adoptions: o.options.Adoptions}) })
+		d.loop.Defer(func() {
+			o.handleEpoch(&wire.OpenWriterReply{Epoch: o.options.Epoch, Adoptions: o.options.Adoptions}, d.loop.Now())
+		})
 	}
 }
 
@@ -186,20 +189,20 @@ func (o *opening) requestEpoch() {
 		o.setTimer(o.connectDelay, o.requestEpoch)
 		return
 	}
-	request := o.request
-	o.isSent = true
+	request, now := o.request, d.loop.Now()
+	o.isSent, o.sendTime = true, cmp.Or(o.sendTime, now)
 	d.sendRequest(id, func(requestID uint64) wire.Message {
 		request.RequestID = requestID
 		return &request
 	}, func(message wire.Message) {
 		if request.OpenID == o.request.OpenID {
-			o.handleEpoch(message)
+			o.handleEpoch(message, now)
 		}
 	})
-	o.setTimer(openHedgeDelay, o.requestEpoch)
+	o.setTimer(d.Control.GetHedgeDelay(o.sendTime), o.requestEpoch)
 }
 
-func (o *opening) handleEpoch(message wire.Message) {
+func (o *opening) handleEpoch(message wire.Message, sentAt time.Duration) {
 	if !o.needsEpoch() {
 		return
 	}
@@ -209,6 +212,7 @@ func (o *opening) handleEpoch(message wire.Message) {
 	}
 	switch d := o.dispatcher; reply.Status {
 	case wire.StatusOK:
+		d.Control.RecordAnswer(sentAt)
 		o.writer = newWriter(d, record.Writer{Name: o.request.Name, Epoch: reply.Epoch}, o.options)
 		o.writer.adoptions = reply.Adoptions
 		if o.needsConfirmation = reply.NeedsConfirmation; o.options.Lease > 0 || o.needsConfirmation {
@@ -224,8 +228,11 @@ func (o *opening) handleEpoch(message wire.Message) {
 			o.finish(nil, PreemptedError{Epoch: reply.Epoch})
 			return
 		}
-		o.request.OpenID, o.request.Guard.SeenEpoch = d.drawID(), reply.Epoch
+		d.Control.RecordAnswer(sentAt)
+		o.request.OpenID, o.request.Guard.SeenEpoch, o.sendTime = d.drawID(), reply.Epoch, 0
 		o.requestEpoch()
+	case wire.StatusOverloaded:
+		// The next hedge repeats the request.
 	case wire.StatusNoSpace:
 		o.finish(nil, fmt.Errorf("%w: the controller holds the maximum of open and retired writer names; close some, or use a name that it holds", session.ErrTooLarge))
 	case wire.StatusFenced:
