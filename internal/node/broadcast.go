@@ -11,10 +11,12 @@ import (
 )
 
 // A message to a client costs a system call, and broadcasts follow failures, when the votes of this node matter most.
-// So one is sent in up to maxSliceCount slices of at least minSliceLength clients. See journal/decisions/failover.md.
+// So one is sent in slices of sliceLength clients. See journal/decisions/failover.md and many-clients.md.
 const (
-	sliceInterval                 = time.Millisecond
-	minSliceLength, maxSliceCount = 32, 16
+	sliceLength, sliceInterval = 32, time.Millisecond
+	// A broadcast is urgent for its first maxUrgentRecipients. The others get no hint, since their own timeouts would end sooner, and
+	// a ring version after each slowSliceInterval. Each node starts at a random client, so most have heard from another by then.
+	maxUrgentRecipients, slowSliceInterval = 1024, 8 * time.Millisecond
 )
 
 // broadcaster sends messages to all clients, in slices between which the loop does other work.
@@ -32,6 +34,8 @@ type broadcast struct {
 	message wire.Message
 	// recipients have not been sent message.
 	recipients []eventloop.Connection
+	sentCount  int
+	nextTime   time.Duration
 }
 
 func newBroadcaster(loop eventloop.Loop, clients *clientSet) *broadcaster {
@@ -49,27 +53,33 @@ func (b *broadcaster) start(subject ring.NodeID, message wire.Message) {
 	}
 	first := b.loop.Random().IntN(len(connections))
 	b.broadcasts = slices.DeleteFunc(b.broadcasts, func(other broadcast) bool { return other.subject == subject })
-	recipients := slices.Concat(connections[first:], connections[:first])
-	if subject == 0 {
-		// A relay announces each ring to its clients once, instead of once for each node.
-		recipients = slices.DeleteFunc(recipients, channel.IsChannel)
+	// A relay announces each ring to its clients once, instead of once for each node. It also chooses their sources, so only it needs a hint.
+	recipients := slices.DeleteFunc(slices.Concat(connections[first:], connections[:first]), channel.IsChannel)
+	if subject != 0 {
+		recipients = recipients[:min(len(recipients), maxUrgentRecipients)]
 	}
-	b.broadcasts = append(b.broadcasts, broadcast{subject, message, recipients})
+	b.broadcasts = append(b.broadcasts, broadcast{subject: subject, message: message, recipients: recipients})
 	b.task.Defer()
 }
 
 func (b *broadcaster) sendSlices() {
+	now := b.loop.Now()
 	for index := range b.broadcasts {
 		current := &b.broadcasts[index]
-		length := min(len(current.recipients), max(minSliceLength, len(b.clients.connections)/maxSliceCount+1))
-		for _, connection := range current.recipients[:length] {
-			if _, isOpen := b.clients.indexes[connection]; isOpen {
+		if now >= current.nextTime {
+			length := min(len(current.recipients), sliceLength)
+			// A connection that has closed meanwhile discards the message.
+			for _, connection := range current.recipients[:length] {
 				connection.Send(current.message)
 			}
+			current.recipients, current.nextTime = current.recipients[length:], now+sliceInterval
+			if current.sentCount += length; current.sentCount >= maxUrgentRecipients {
+				current.nextTime = now + slowSliceInterval
+			}
 		}
-		current.recipients = current.recipients[length:]
+		if len(current.recipients) > 0 {
+			b.task.RunAt(current.nextTime)
+		}
 	}
-	if b.broadcasts = slices.DeleteFunc(b.broadcasts, func(current broadcast) bool { return len(current.recipients) == 0 }); len(b.broadcasts) > 0 {
-		b.task.RunAt(b.loop.Now() + sliceInterval)
-	}
+	b.broadcasts = slices.DeleteFunc(b.broadcasts, func(current broadcast) bool { return len(current.recipients) == 0 })
 }
