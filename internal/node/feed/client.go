@@ -162,17 +162,21 @@ func (f *Feed) getMinHeartbeat(c *client) time.Duration {
 }
 
 // sendHeartbeats serves every client whose deadline is near, so that one timer
-// expiry covers many. It yields the loop after broadcastSliceClients of them.
+// expiry covers many. It yields the loop after a slice of them, and then continues with the next.
 func (f *Feed) sendHeartbeats() {
 	now := f.loop.Now()
 	f.startRound()
-	sentCount := 0
-	for _, c := range f.clients {
+	sentCount, maxCount := 0, broadcastSliceClients+countExtraClients(f.heartbeatYieldTime, now)
+	f.heartbeatYieldTime = 0
+	for range f.clients {
+		f.heartbeatIndex = (f.heartbeatIndex + 1) % len(f.clients)
+		c := f.clients[f.heartbeatIndex]
 		if len(c.streams) == 0 {
 			continue
 		}
 		if now >= c.heartbeatDeadline || !c.isPaced && now >= c.heartbeatDeadline-c.heartbeatInterval/4 {
-			if sentCount++; sentCount > broadcastSliceClients {
+			if sentCount++; sentCount > maxCount {
+				f.heartbeatIndex, f.heartbeatYieldTime = f.heartbeatIndex-1, now
 				f.heartbeatTask.Yield()
 				return
 			}

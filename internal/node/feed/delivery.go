@@ -95,7 +95,8 @@ func (f *Feed) scheduleFlush(c *client) {
 func (f *Feed) flushChanges() {
 	startTime, byteLimit := f.loop.Now(), f.stats.SentBytes+uint64(f.config.CreditBytes)
 	f.startRound()
-	f.sendQueue.startSlice()
+	f.sendQueue.startSlice(countExtraClients(f.flushYieldTime, startTime))
+	f.flushYieldTime = 0
 	for remainingKeys := 8 * f.config.SliceKeys; remainingKeys > 0 && f.stats.SentBytes < byteLimit; {
 		c := f.sendQueue.takeClient()
 		if c == nil {
@@ -108,6 +109,7 @@ func (f *Feed) flushChanges() {
 		}
 	}
 	if !f.sendQueue.isEmpty() {
+		f.flushYieldTime = f.loop.Now()
 		f.flushTask.Yield()
 	}
 }

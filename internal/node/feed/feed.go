@@ -140,6 +140,8 @@ type Feed struct {
 	clients []*client
 	// streamingCount counts those that have a stream.
 	streamingCount int
+	// heartbeatIndex is the element of clients that sendHeartbeats has visited last.
+	heartbeatIndex int
 	subscriptions  subscriptionIndex
 	history        changeHistory
 	sharedBarrier  SharedBarrier
@@ -164,8 +166,8 @@ type Feed struct {
 	closedStreams []*stream
 
 	flushTask, largeValueTask, loadTask, heartbeatTask *eventloop.Task
-	// loadYieldTime is when loads yielded the loop with work left, or zero.
-	loadYieldTime time.Duration
+	// Each of these is when its task yielded the loop with work left, or zero.
+	flushYieldTime, loadYieldTime, heartbeatYieldTime time.Duration
 
 	// medianQueueDelay follows the median of client.computeQueueDelay over all clients.
 	medianQueueDelay time.Duration

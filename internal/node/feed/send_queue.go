@@ -1,6 +1,10 @@
 package feed
 
-import "github.com/gammazero/deque"
+import (
+	"time"
+
+	"github.com/gammazero/deque"
+)
 
 // Each client that is sent a batch costs a socket write of about 10 µs. See journal/decisions/fan-out.md.
 const (
@@ -9,15 +13,26 @@ const (
 	// A slice of work sends batches to at most directSliceClients clients with a direct change, and to
 	// broadcastSliceClients others. Heartbeats have slices of the second size.
 	directSliceClients, broadcastSliceClients = 128, 32
+	// A slice that has waited for other work may serve one more client for each waitPerExtraClient, up to maxExtraClients.
+	// A loop that reads 512 clients in 30 ms would otherwise need 5 s for 5,000 heartbeats. See journal/decisions/many-clients.md.
+	waitPerExtraClient, maxExtraClients = 150 * time.Microsecond, 512
 )
+
+// countExtraClients returns the growth of a slice that continues one which ended at yieldTime. That is zero for a first slice.
+func countExtraClients(yieldTime, now time.Duration) int {
+	if yieldTime == 0 {
+		return 0
+	}
+	return min(int((now-yieldTime)/waitPerExtraClient), maxExtraClients)
+}
 
 // sendQueue orders the clients whose changes are due. Those with only broadcasts wait for all others, except
 // for their share of each slice. So a key with 2,000 watchers delays another key by 32 socket writes, and not by 2,000.
 type sendQueue struct {
 	// direct holds the clients with isDirect. broadcast holds those with isBroadcast, of which some have been served from direct since.
 	direct, broadcast deque.Deque[*client]
-	// directCount and broadcastCount are the clients taken in the running slice.
-	directCount, broadcastCount int
+	// directCount and broadcastCount are the clients taken in the running slice, and each may exceed its limit by extraCount.
+	directCount, broadcastCount, extraCount int
 }
 
 // sendState is a client's part of a sendQueue.
@@ -44,16 +59,18 @@ func (q *sendQueue) addClient(c *client) {
 	}
 }
 
-func (q *sendQueue) startSlice() { q.directCount, q.broadcastCount = 0, 0 }
+func (q *sendQueue) startSlice(extraCount int) {
+	q.directCount, q.broadcastCount, q.extraCount = 0, 0, extraCount
+}
 
 // takeClient returns the next due client of the slice, or nil at its end. The first client with broadcasts precedes the direct ones,
 // which could otherwise take all the keys of every slice.
 func (q *sendQueue) takeClient() *client {
 	for {
 		var next *client
-		hasBroadcast := q.broadcast.Len() > 0 && q.broadcastCount < broadcastSliceClients
+		hasBroadcast := q.broadcast.Len() > 0 && q.broadcastCount < broadcastSliceClients+q.extraCount
 		switch {
-		case q.direct.Len() > 0 && q.directCount < directSliceClients && (q.broadcastCount > 0 || !hasBroadcast):
+		case q.direct.Len() > 0 && q.directCount < directSliceClients+q.extraCount && (q.broadcastCount > 0 || !hasBroadcast):
 			next = q.direct.PopFront()
 			next.send.isDirect = false
 			q.directCount++
