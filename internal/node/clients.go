@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"maps"
@@ -125,7 +126,17 @@ func (n *Node) handleHello(connection eventloop.Connection, hello *wire.Hello) {
 	if n.ring == nil {
 		return // announceRing answers once the node has joined.
 	}
-	connection.Send(wire.NewRingUpdate(n.ring, hello.RingVersion))
+	update := wire.NewRingUpdate(n.ring, hello.RingVersion)
+	update.PassTime = n.computePassTime()
+	connection.Send(update)
+}
+
+// usualPassTime is the part of a pass that the timeouts of every client allow for.
+const usualPassTime = 10 * time.Millisecond
+
+// computePassTime returns zero for up to 500 clients, and 190 ms for 10,000. See journal/decisions/many-clients.md.
+func (n *Node) computePassTime() time.Duration {
+	return max(time.Duration(n.clients.socketCount)*cmp.Or(n.config.PassTimePerClient, 20*time.Microsecond)-usualPassTime, 0)
 }
 
 // announcementDelayPerNode delays the announcement of a ring that changes none of this
@@ -138,7 +149,7 @@ func (n *Node) announceRing(previous *ring.Ring) {
 	switch {
 	case previous == nil:
 		for _, connection := range n.clients.connections {
-			connection.Send(&wire.RingUpdate{Version: n.ring.Version, Ring: n.ring})
+			connection.Send(&wire.RingUpdate{Version: n.ring.Version, Ring: n.ring, PassTime: n.computePassTime()})
 		}
 	case n.hasChangedRange(previous):
 		n.broadcastRingVersion()
@@ -153,7 +164,7 @@ func (n *Node) broadcastRingVersion() {
 		n.announcementTimer = nil
 	}
 	if !n.isStopped {
-		n.broadcaster.start(0, &wire.RingUpdate{Version: n.ring.Version})
+		n.broadcaster.start(0, &wire.RingUpdate{Version: n.ring.Version, PassTime: n.computePassTime()})
 	}
 }
 

@@ -42,7 +42,9 @@ type Config struct {
 	ClusterID uint64
 	// MaxClients, unless zero, limits the connections of clients, which leaves room for those of nodes and operators.
 	MaxClients int
-	Logger     *slog.Logger
+	// PassTimePerClient (20 µs) is the time to read a request from a client's socket and to answer it. See wire.RingUpdate.PassTime.
+	PassTimePerClient time.Duration
+	Logger            *slog.Logger
 	// CheckStoredNode, if set, gets the stored ring, or nil, and the disk ID before the node sends anything.
 	// It may block, and its error fails New.
 	CheckStoredNode func(stored *ring.Ring, diskID uint64) error

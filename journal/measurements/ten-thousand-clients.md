@@ -11,3 +11,5 @@ Written before the first such run.
    With 2,000 clients, the loss of a rack ended in a collapse of 10 s, but nodes and clients were short of CPU together, so that run cannot say whose fault it was.
    The smallest cluster with the target's connections and fan-out for a node is 12 storage machines in 3 racks, and about 160 cores for clients and relays.
 2. **Do a relay and a client keep their cost with 1,000 nodes?** One machine comes first.
+
+The first cluster never reached the load ([many-clients.md](../decisions/many-clients.md)), so question 1 stayed open for a second one, with the fixes. The simulator cannot answer it: its CPU serves neighbors and clients in one queue, and the real loop does not.

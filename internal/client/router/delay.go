@@ -29,7 +29,7 @@ func (r *Router) getDelay(measured *node, now time.Duration) time.Duration {
 // getTimeout returns the lateness past which a source is clearly slower than next. The silence of the
 // client's other sources excuses nothing, since they may all be in one rack that has failed.
 func (r *Router) getTimeout(next *voter, now time.Duration) time.Duration {
-	timeout := latency.GetClearlySlower(r.getDelay(next.node, now))
+	timeout := latency.GetClearlySlower(r.getDelay(next.node, now)) + r.session.GetPassTime(next.id)
 	if !r.hasReceivedBatch && r.countSources() > 1 {
 		return max(timeout, firstBatchTimeout)
 	}

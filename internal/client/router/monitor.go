@@ -102,7 +102,8 @@ func (r *Router) checkHeartbeat(current *Range, serving *voter, now time.Duratio
 		return false
 	}
 	next := r.chooseSource(current, serving.id, now)
-	if next.voter == nil || !r.hasPassed(max(deadline+r.getTimeout(next.voter, now), serving.deadline+current.minTimeout), now) {
+	if next.voter == nil || !r.hasPassed(max(deadline+r.getTimeout(next.voter, now), serving.deadline+current.minTimeout), now) ||
+		!r.hasShownSpeed(next.node, serving.deadline, now) {
 		return false
 	}
 	if current.confirmationTime = confirmationTime; confirmationTime == 0 {
@@ -148,7 +149,7 @@ func (r *Router) checkBarrier(current *Range, serving *voter, now time.Duration)
 		if next == serving || r.hasFailed(next, now) || serving.hasBacklog && r.hadBacklog(current, next, now) {
 			continue
 		}
-		if timeout := r.getTimeout(next, now); r.hasPassed(getDueTime()+timeout, now) {
+		if timeout := r.getTimeout(next, now); r.hasPassed(getDueTime()+timeout, now) && r.hasShownSpeed(next.node, getDueTime(), now) {
 			r.moveAfterProbe(current, next, func(lag, probeTime time.Duration) bool {
 				// A stream's lag peaks at up to two barriers: beside a probe of 240 ms, a healthy
 				// source reaches 480 ms. The allowance for that is bounded, to keep the lag under 1 s.
@@ -197,7 +198,7 @@ func (r *Router) moveAfterProbe(current *Range, next *voter, isStillNeeded func(
 
 // probeVoter does nothing while an earlier probe of probed is outstanding.
 func (r *Router) probeVoter(current *Range, probed *voter, onReply func(*wire.ReadReply)) {
-	if !probed.isProbed {
+	if !probed.isProbed && r.takeProbeTurn(probed.node) {
 		probed.isProbed = true
 		r.streams.ProbeVoter(current, probed.id, func(reply *wire.ReadReply) {
 			if probed.isProbed = false; reply != nil {

@@ -84,6 +84,8 @@ type node struct {
 	ranges []*Range
 	// writeLatency covers its successful writes without a large value.
 	writeLatency latency.Estimate
+	// probeBudgetTime is when its budget of probes is whole again.
+	probeBudgetTime time.Duration
 	source
 }
 

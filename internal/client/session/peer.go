@@ -9,6 +9,9 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
+// maxPassTime bounds what a node may add to the timeouts of a client.
+const maxPassTime = time.Second
+
 // peer is the state of one node. It is idle, has a connection, or is in backoff.
 type peer struct {
 	session    *Session
@@ -24,6 +27,8 @@ type peer struct {
 	isEstablished bool
 	// announcedVersion is the ring version that the node last reported.
 	announcedVersion uint64
+	// passTime is the last wire.RingUpdate.PassTime.
+	passTime time.Duration
 
 	probeTimer, backoffTimer eventloop.Timer
 	failureCount             int
@@ -82,7 +87,7 @@ func (p *peer) probe() {
 	s := p.session
 	p.connection.Send(s.newHello(p.id))
 	p.roundTrip.recordHello(s.loop.Now())
-	p.probeTimer = s.loop.After(s.config.SuspectAfter, func() {
+	p.probeTimer = s.loop.After(s.config.SuspectAfter+2*p.passTime, func() {
 		p.announceSuspicion()
 		p.isSilent = true
 		p.probeTimer = eventloop.AfterSilence(s.loop, p.connection, s.config.ProbeTimeout-s.config.SuspectAfter, func() {
@@ -157,6 +162,7 @@ func (p *peer) handleRingUpdate(update *wire.RingUpdate) {
 		return
 	}
 	p.roundTrip.recordAnswer(s.loop.Now())
+	p.passTime = min(update.PassTime, maxPassTime)
 	if p.id == RelayID && !p.isEstablished && s.onRelayConnected != nil {
 		s.loop.Defer(s.onRelayConnected)
 	}

@@ -40,3 +40,6 @@ func (s *Session) MeasureRoundTrip(id ring.NodeID, since time.Duration) (elapsed
 	}
 	return s.loop.Now() - last.sentAt, false
 }
+
+// GetPassTime returns the wire.RingUpdate.PassTime of node id, as of its last answer to a probe or its last announcement.
+func (s *Session) GetPassTime(id ring.NodeID) time.Duration { return s.getPeer(id).passTime }

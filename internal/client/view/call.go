@@ -120,7 +120,8 @@ func (c *call) sendAttempt() {
 	c.attempts, r.attempts[sent.requestID] = append(c.attempts, sent), sent
 	c.request.RequestID, c.request.Barrier = sent.requestID, sent.barrier
 	r.session.Send(id, &c.request)
-	c.task.RunAt(min(now+r.router.GetReadHedgeDelay(c.request.Barrier)*time.Duration(len(c.attempts)), c.deadline))
+	hedgeDelay := r.router.GetReadHedgeDelay(c.request.Barrier) + r.session.GetPassTime(id)
+	c.task.RunAt(min(now+hedgeDelay*time.Duration(len(c.attempts)), c.deadline))
 }
 
 // isReceivingPage reports whether c asks for several records, and their reply is probably arriving.

@@ -351,7 +351,9 @@ func (d *Dispatcher) checkOrigins() {
 			for oldest := requests.getFirst(); oldest != nil && now-oldest.sentAt > d.getTimeout(oldest); oldest = requests.getFirst() {
 				d.finishRequest(oldest, nil)
 			}
-			if target.getSilence(requests, now) >= checkInterval {
+			// Any message answers a probe, and doubles the wait for the next. A request that waits 2 s for the controller causes 6, not 40.
+			silence := target.getSilence(requests, now)
+			if silence >= checkInterval+2*d.session.GetPassTime(id) && now-d.session.GetProgress(id).ReceivedAt >= silence/2 {
 				d.session.Probe(id)
 			}
 		}

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"errors"
 	"fmt"
 
@@ -40,6 +42,9 @@ type RingUpdate struct {
 	// Ring or Deltas is set in an answer to a Hello with an older version, and between nodes.
 	Ring   *ring.Ring
 	Deltas []ring.Delta
+	// PassTime is how long a node needs to answer each of its clients once. It is zero unless it has hundreds of them.
+	// A client allows that much more for an answer, and spaces its optional requests by it.
+	PassTime time.Duration
 }
 
 // NewRingUpdate returns the update that brings a receiver from knownVersion to current.
@@ -77,7 +82,9 @@ func (m *RingUpdate) ResolveRing(current *ring.Ring) (*ring.Ring, error) {
 // Transcode implements Message.
 func (m *RingUpdate) Transcode(c *Codec) {
 	Integer(c, &m.Version)
-	c.ringAndDeltas(&m.Ring, &m.Deltas)
+	if c.ringAndDeltas(&m.Ring, &m.Deltas); c.HasOptionalFields() {
+		Integer(c, &m.PassTime)
+	}
 }
 
 // RefusalCause classifies a Refusal.

@@ -42,7 +42,7 @@ type latencySettings struct {
 	clientCount, watchedClientCount            int
 	keysPerClient, valueBytes, writesPerSecond int
 	networkDelay                               simnet.Delay
-	replaceAfter                               time.Duration
+	replaceAfter, passTimePerClient            time.Duration
 	// prefersRacks gives the clients the racks of the nodes, in turn.
 	prefersRacks bool
 	getDistance  func(from, to string) time.Duration
@@ -68,6 +68,7 @@ func startLatencyRun(t *testing.T, chosen latencySettings) *latencyRun {
 		world: simnet.Config{Seed: chosen.seed, NetworkDelay: chosen.networkDelay, GetDistance: chosen.getDistance}, nodeCount: chosen.nodeCount, rackCount: chosen.rackCount,
 	}
 	drawn.node.Controller.DemoteAfter, drawn.node.Controller.ReplaceAfter = 3*time.Second, chosen.replaceAfter
+	drawn.node.PassTimePerClient = chosen.passTimePerClient
 	drawn.node.Storage.SegmentBytes = int64(max(64<<10, 64*chosen.valueBytes))
 	r := &latencyRun{cluster: newCluster(drawn, Options{}), t: t, keysByName: map[string]*latencyKey{}}
 	r.OnSend, r.OnDeliver = nil, nil

@@ -178,6 +178,10 @@ func (s *settings) drawNodeTuning(random *rand.Rand) {
 		CreditBytes:        pickElement(random, 200, 1<<20, 1<<20),
 		StageBytes:         pickElement(random, 1, 100, 1<<20, 1<<20),
 	}
+	if s.world.Seed/100%50 >= 40 {
+		// A few clients then count as many.
+		s.node.PassTimePerClient = 5 * millisecond
+	}
 	s.node.Controller = controller.Config{MaxCopiesPerNode: pickElement(random, 1, 3), SnapshotEntryCount: pickElement(random, 4, 64)}
 	s.node.Feed = feed.Config{
 		CreditBytes: pickElement(random, 256, 1<<20), MaxChangedKeys: pickElement(random, 2, 64, 64),
