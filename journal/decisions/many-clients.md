@@ -30,6 +30,8 @@ The other changes apply at any size:
 
 - The wait before a probe, and before a hedge to the controller, doubles with the request's age. The latter starts at twice the last latency.
 - A stream subscribes in one message.
+- The listings of a client share one backoff at a node that refuses them as overloaded. Each open lists its outbox, a range keeps 4,096 listings waiting, and the others returned every 50 ms.
+  After a restart of 100,000 writers under load, each node answered 300,000 to 600,000 messages a second from relays, and the clients had not loaded after two minutes. I did not count those by type: the cause is from the code.
 - A hint goes to at most 1,024 clients, and a ring version to the others at a slower pace.
 - A slice of heartbeats or changes grows with the time that other work took since the last, and heartbeats continue where they stopped. Reads took 30 ms of each turn of the loop, and heartbeats had 32 writes.
   So the last of 5,000 clients waited for seconds, while the node answered its probe in 60 ms.

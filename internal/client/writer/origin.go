@@ -6,6 +6,8 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 // initialWindow applies to a node until its first reply.
@@ -23,6 +25,34 @@ type origin struct {
 	routes         []*route
 	nextRouteIndex int
 	lastReplyAt    time.Duration
+	// listRetryAt is zero unless the node has refused a listing as overloaded, listRefusalCount times in sequence.
+	listRetryAt      time.Duration
+	listRefusalCount int
+}
+
+// maxListRetryDelay bounds the backoff after a node has refused a listing as overloaded.
+const maxListRetryDelay = 2 * time.Second
+
+// takeListTurn reports whether a page may be requested from target. After an overload, all listings of the client share one request
+// in each backoff. Each open lists the outbox, so 100,000 writers otherwise sent a node 400,000 requests a second.
+func (d *Dispatcher) takeListTurn(target *origin) bool {
+	if now := d.loop.Now(); target.listRetryAt != 0 {
+		if now < target.listRetryAt {
+			return false
+		}
+		target.listRetryAt = now + eventloop.DrawBackoff(d.loop, 2*controlRetryDelay, maxListRetryDelay, target.listRefusalCount)
+		target.listRefusalCount++
+	}
+	return true
+}
+
+// recordListStatus follows each reply of target to a request for a page.
+func (d *Dispatcher) recordListStatus(target *origin, status wire.Status) {
+	if status != wire.StatusOverloaded {
+		target.listRetryAt, target.listRefusalCount = 0, 0
+	} else if target.listRetryAt == 0 {
+		target.listRetryAt = d.loop.Now() + controlRetryDelay
+	}
 }
 
 func (d *Dispatcher) getOrigin(id ring.NodeID) *origin {

@@ -208,8 +208,9 @@ func (l *listing) getBacklogTime() (latest time.Duration) {
 }
 
 func (l *listing) requestRangePages(listed *rangeListing) {
+	d := l.writer.dispatcher
 	for index := range listed.cursors {
-		if cursor := &listed.cursors[index]; !cursor.isOutstanding && !cursor.isComplete {
+		if cursor := &listed.cursors[index]; !cursor.isOutstanding && !cursor.isComplete && d.takeListTurn(d.getOrigin(cursor.node)) {
 			l.requestPage(listed, cursor)
 		}
 	}
@@ -276,6 +277,8 @@ func (r *rangeListing) getNextOwnerIndex() int {
 }
 
 func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wire.ListOwnedReply) {
+	d := l.writer.dispatcher
+	d.recordListStatus(d.getOrigin(cursor.node), reply.Status)
 	switch reply.Status {
 	case wire.StatusOK:
 	case wire.StatusFenced:
@@ -293,7 +296,7 @@ func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wi
 	default:
 		return
 	}
-	l.progressAt = l.writer.dispatcher.loop.Now()
+	l.progressAt = d.loop.Now()
 	if l.visit(reply.Keys); l.done == nil {
 		return
 	}

@@ -45,3 +45,29 @@ func TestLargeListingIsSortedOutsideTheLoop(t *testing.T) {
 	c.world.RunFor(2 * workerDelay)
 	require.Equal(t, expected, keys)
 }
+
+func TestListingsShareOneBackoffAtAnOverloadedNode(t *testing.T) {
+	const listingCount = 10
+	c, w := startWriter(t)
+	status, requestCount, doneCount := wire.StatusOverloaded, 0, 0
+	c.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+		request, isList := message.(*wire.ListOwned)
+		if isList {
+			requestCount++
+			connection.Send(&wire.ListOwnedReply{RequestID: request.RequestID, Status: status})
+		}
+		return isList
+	}
+	for range listingCount {
+		w.ListKeys("", time.Minute, func(_ []string, err error) {
+			require.NoError(t, err)
+			doneCount++
+		})
+	}
+	c.world.RunFor(10 * time.Second)
+	require.Less(t, requestCount, 3*(listingCount+20))
+
+	status = wire.StatusOK
+	c.world.RunFor(2500 * time.Millisecond)
+	require.Equal(t, listingCount, doneCount)
+}
