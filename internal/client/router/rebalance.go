@@ -32,7 +32,12 @@ func (r *Router) rebalance(now time.Duration) {
 		}
 	}
 	if moved != nil {
-		margin := getRackMargin(moved.findVoter(moved.source), target)
+		serving := moved.findVoter(moved.source)
+		margin := getRackMargin(serving, target)
+		if margin > 0 {
+			// The barrier of a voter in a distant rack takes up to two of the round trips that its clients now pay to reach serving.
+			margin += 2 * r.getDelay(serving.node, now)
+		}
 		r.moveAfterProbe(moved, target, func(lag, probeTime time.Duration) bool {
 			return r.streams.IsSettled(moved) && (probeTime < lag+margin || r.session.HasReportedItself(moved.source))
 		})
