@@ -26,10 +26,9 @@ A count of each node's messages showed what it did instead. Every rule below is 
 The **pass time** is 20 µs for each client's socket, less 10 ms: 190 ms for 10,000. A client adds it to the timeouts of streams, plain reads and probes, and probes a node once in 32 pass times.
 It moves a range to such a node only after that has answered a `Hello` four times as fast as the source is late. The cost is a failover of views that is slower by the pass time and a round trip. Relays avoid that.
 
-The other changes apply at any size:
+Such a client, and one behind a relay, also doubles the wait before each probe of a slow request. The other changes apply at any size:
 
-- The wait before a probe, and before a hedge to the controller, doubles with the request's age. The latter starts at twice the last latency.
-- A stream subscribes in one message.
+- The wait before a hedge to the controller doubles with the request's age, and starts at twice the last latency.
 - The listings of a client share one backoff at a node that refuses them as overloaded. Each open lists its outbox, a range keeps 4,096 listings waiting, and the others returned every 50 ms.
   After a restart of 100,000 writers under load, each node answered 300,000 to 600,000 messages a second from relays, and the clients had not loaded after two minutes. I did not count those by type: the cause is from the code.
 - A hint goes to at most 1,024 clients, and a ring version to the others at a slower pace.
@@ -57,9 +56,13 @@ The other changes apply at any size:
 
 The slices were not measured there. The simulator's CPU serves neighbors and clients in one queue, so it overstates a node's overload: with 6 nodes, no barrier completed for 8 s after the loss of a rack.
 
-In `TestAMassLoadStaysOnNodesThatAreShortOfCPU`, 600 clients opened their 3,600 streams 94,000 times in 24 s before, and 5,000 times in 2.3 s now.
+In `TestAMassLoadStaysOnNodesThatAreShortOfCPU`, 600 clients opened their 3,600 streams 94,000 times in 24 s before, and 5,900 times in 3.2 s now.
 
 ## What failed
 
 - **A relay passed each hint on to its clients.** That spared the node, but on noisy machines each node gave 2 to 8 false hints a second, so the relays sent about as many hints as changes. A relay's clients now get none. Their writes are hedged by latency, and a draining node still tells each sender.
+- **One message for the subscriptions of all shards** made that load 2.3 s, but the simulator charges for each message, and real ones share a packet. It also saves little in a large ring. Removed; the last two tables include it.
+- That change, and the backoff of probes in small clusters, gave three fault tests other random sequences, and each failed. Their rates over new seeds were the same without the changes: 3 and 2 of 100 seeds
+  passed 1 s of lag beside a slow link, none of 60 failed an overload, and 1 of 8 kept clients outside their distant rack. The last was a defect: the probe of such a voter had to beat the lag of a remote source.
+  With twice the source's delay as a margin, at most 0.06% of messages cross racks in those 8 seeds, where up to 8% did. Small clusters keep their probes, which also find a dead node sooner. The lag's tail remains.
 - I expected the steady load to be the test, and gave the first runs a fixed start time. Both missed it.

@@ -351,9 +351,7 @@ func (d *Dispatcher) checkOrigins() {
 			for oldest := requests.getFirst(); oldest != nil && now-oldest.sentAt > d.getTimeout(oldest); oldest = requests.getFirst() {
 				d.finishRequest(oldest, nil)
 			}
-			// Any message answers a probe, and doubles the wait for the next. A request that waits 2 s for the controller causes 6, not 40.
-			silence := target.getSilence(requests, now)
-			if silence >= checkInterval+2*d.session.GetPassTime(id) && now-d.session.GetProgress(id).ReceivedAt >= silence/2 {
+			if d.shouldProbe(id, target.getSilence(requests, now), now) {
 				d.session.Probe(id)
 			}
 		}
@@ -362,6 +360,16 @@ func (d *Dispatcher) checkOrigins() {
 	if len(d.requests) > 0 && !d.isClosed {
 		d.checkTimer = d.loop.After(checkInterval, d.checkOrigins)
 	}
+}
+
+// shouldProbe reports whether to probe node id, which has answered no request for silence. If it has many clients, or may have them
+// behind relays, any message from it doubles the wait: a request that waits 2 s for the controller causes 6 probes, not 40.
+func (d *Dispatcher) shouldProbe(id ring.NodeID, silence, now time.Duration) bool {
+	passTime := d.session.GetPassTime(id)
+	if passTime == 0 && !d.session.UsesRelay() {
+		return silence >= checkInterval
+	}
+	return silence >= checkInterval+2*passTime && now-d.session.GetProgress(id).ReceivedAt >= silence/2
 }
 
 // getTimeout returns the age at which outstanding counts as lost.

@@ -168,15 +168,15 @@ func (f *Feed) sendHeartbeats() {
 	f.startRound()
 	sentCount, maxCount := 0, broadcastSliceClients+countExtraClients(f.heartbeatYieldTime, now)
 	f.heartbeatYieldTime = 0
-	for range f.clients {
-		f.heartbeatIndex = (f.heartbeatIndex + 1) % len(f.clients)
-		c := f.clients[f.heartbeatIndex]
+	for offset := range f.clients {
+		index := (f.heartbeatIndex + offset) % len(f.clients)
+		c := f.clients[index]
 		if len(c.streams) == 0 {
 			continue
 		}
 		if now >= c.heartbeatDeadline || !c.isPaced && now >= c.heartbeatDeadline-c.heartbeatInterval/4 {
 			if sentCount++; sentCount > maxCount {
-				f.heartbeatIndex, f.heartbeatYieldTime = f.heartbeatIndex-1, now
+				f.heartbeatIndex, f.heartbeatYieldTime = index, now
 				f.heartbeatTask.Yield()
 				return
 			}

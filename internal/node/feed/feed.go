@@ -140,7 +140,7 @@ type Feed struct {
 	clients []*client
 	// streamingCount counts those that have a stream.
 	streamingCount int
-	// heartbeatIndex is the element of clients that sendHeartbeats has visited last.
+	// heartbeatIndex is the element of clients at which sendHeartbeats last yielded.
 	heartbeatIndex int
 	subscriptions  subscriptionIndex
 	history        changeHistory
