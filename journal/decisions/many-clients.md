@@ -56,7 +56,7 @@ Such a client, and one behind a relay, also doubles the wait before each probe o
 
 The slices were not measured there. The simulator's CPU serves neighbors and clients in one queue, so it overstates a node's overload: with 6 nodes, no barrier completed for 8 s after the loss of a rack.
 
-In `TestAMassLoadStaysOnNodesThatAreShortOfCPU`, 600 clients opened their 3,600 streams 94,000 times in 24 s before, and 5,900 times in 3.2 s now.
+In `TestAMassLoadStaysOnNodesThatAreShortOfCPU`, 600 clients opened their 3,600 streams 94,000 times in 24 s before, and 7,000 times in 2.7 s now.
 
 ## What failed
 

@@ -11,6 +11,8 @@ const (
 	maxProbeBurst = 3
 	// roundTripFactor times the round trip to a node with many clients is the least lateness for which a range moves there.
 	roundTripFactor = 4
+	// A round trip stays valid for roundTripLifetimeFactor times its length, so a slow node is probed less often.
+	roundTripLifetimeFactor = 8
 )
 
 // takeProbeTurn reports whether the budget allows a probe of target now, and charges for it. A node with few clients has no limit.
@@ -30,9 +32,10 @@ func (r *Router) hasShownSpeed(next *node, deadline, now time.Duration) bool {
 	if r.session.GetPassTime(next.id) == 0 {
 		return true
 	}
-	roundTrip, isAnswered := r.session.MeasureRoundTrip(next.id, deadline)
+	roundTrip, isAnswered := r.session.MeasureRoundTrip(next.id, deadline-roundTripLifetimeFactor*next.roundTrip)
 	if !isAnswered {
 		return r.hasPassed(now+r.config.SilenceMargin, now)
 	}
+	next.roundTrip = roundTrip
 	return r.hasPassed(deadline+roundTripFactor*roundTrip, now)
 }

@@ -86,6 +86,8 @@ type node struct {
 	writeLatency latency.Estimate
 	// probeBudgetTime is when its budget of probes is whole again.
 	probeBudgetTime time.Duration
+	// roundTrip is the last that hasShownSpeed has measured.
+	roundTrip time.Duration
 	source
 }
 

@@ -116,6 +116,8 @@ type Dispatcher struct {
 const (
 	// checkInterval is the period of checkOrigins.
 	checkInterval = 50 * time.Millisecond
+	// minCrowdedSilence is described at shouldProbe.
+	minCrowdedSilence = 250 * time.Millisecond
 	// timeoutFactor multiplies the usual limit of latency to give a timeout.
 	timeoutFactor = 4
 	// maxTransferTimePerByte lets a large value cross a shared 10 Mbit/s link several times before its timeout.
@@ -363,13 +365,13 @@ func (d *Dispatcher) checkOrigins() {
 }
 
 // shouldProbe reports whether to probe node id, which has answered no request for silence. If it has many clients, or may have them
-// behind relays, any message from it doubles the wait: a request that waits 2 s for the controller causes 6 probes, not 40.
+// behind relays, it must have sent nothing for longer than a heartbeat, and for half of silence. A request that waits 2 s then causes 4 probes, not 40.
 func (d *Dispatcher) shouldProbe(id ring.NodeID, silence, now time.Duration) bool {
 	passTime := d.session.GetPassTime(id)
 	if passTime == 0 && !d.session.UsesRelay() {
 		return silence >= checkInterval
 	}
-	return silence >= checkInterval+2*passTime && now-d.session.GetProgress(id).ReceivedAt >= silence/2
+	return min(silence, now-d.session.GetProgress(id).ReceivedAt) >= max(minCrowdedSilence+2*passTime, silence/2)
 }
 
 // getTimeout returns the age at which outstanding counts as lost.

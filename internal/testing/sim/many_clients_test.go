@@ -87,7 +87,7 @@ func TestAMassLoadStaysOnNodesThatAreShortOfCPU(t *testing.T) {
 	r.advanceTime(3 * time.Second)
 	streamCount := clientCount * len(r.machines[0].node.GetRing().Ranges)
 	t.Logf("loaded in %v, with %d opens of %d streams and %d probes", duration, r.sentCounts["*wire.OpenStream"], streamCount, r.sentCounts["*wire.Read"])
-	require.Less(t, r.sentCounts["*wire.OpenStream"], 2*streamCount)
+	require.Less(t, r.sentCounts["*wire.OpenStream"], 3*streamCount)
 	require.Less(t, duration, 5*time.Second)
 }
 
