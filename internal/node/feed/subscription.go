@@ -2,6 +2,7 @@ package feed
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/helmsgate/ringkv/internal/protocol/prefixes"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -9,11 +10,19 @@ import (
 
 // subscriptionIndex finds the streams that watch a key, directly or by prefix.
 type subscriptionIndex struct {
-	streamsByKey, streamsByPrefix map[string][]*stream
-	prefixLengths                 prefixes.Lengths
-	keySlots                      slotFilter
+	streamsByKey    map[string][]*stream
+	streamsByPrefix map[string][]spanStreams
+	prefixLengths   prefixes.Lengths
+	keySlots        slotFilter
 	// count includes prefixCount.
 	count, prefixCount int
+}
+
+// spanStreams is the streams of one span that watch one prefix. A relay's client has a stream for each of up to 1,000 ranges,
+// and a change must not visit them all. See journal/measurements/ten-thousand-clients.md.
+type spanStreams struct {
+	span    ring.Span
+	streams []*stream
 }
 
 // slotFilter holds the slots of the keys in streamsByKey. Its bits stay in the CPU cache, where a search of the map misses it.
@@ -40,18 +49,20 @@ func (f *slotFilter) removeKey(slot ring.Slot) {
 }
 
 func newSubscriptionIndex() subscriptionIndex {
-	return subscriptionIndex{streamsByKey: map[string][]*stream{}, streamsByPrefix: map[string][]*stream{}}
+	return subscriptionIndex{streamsByKey: map[string][]*stream{}, streamsByPrefix: map[string][]spanStreams{}}
 }
 
-// listStreamSets yields the streams that watch key, and then those of each prefix of it, whatever their spans.
+// listStreamSets yields the streams that watch key, and then those of each prefix of it whose spans contain slot.
 func (x *subscriptionIndex) listStreamSets(slot ring.Slot, key string) iter.Seq[[]*stream] {
 	return func(yield func([]*stream) bool) {
 		if x.keySlots.hasSlot(slot) && !yield(x.streamsByKey[key]) {
 			return
 		}
 		for prefix := range x.prefixLengths.GetList().ListCandidates(key) {
-			if !yield(x.streamsByPrefix[prefix]) {
-				return
+			for _, group := range x.streamsByPrefix[prefix] {
+				if group.span.Contains(slot) && !yield(group.streams) {
+					return
+				}
 			}
 		}
 	}
@@ -68,53 +79,65 @@ func (x *subscriptionIndex) isWatching(subscriber *stream, slot ring.Slot, key s
 }
 
 func (x *subscriptionIndex) addKey(subscriber *stream, key string) {
-	if x.add(x.streamsByKey, subscriber.keys, subscriber, key) {
-		x.keySlots.addKey(ring.HashKey(key))
+	if subscriber.keys[key] {
+		return
 	}
+	subscriber.keys[key] = true
+	x.streamsByKey[key] = append(x.streamsByKey[key], subscriber)
+	x.keySlots.addKey(ring.HashKey(key))
+	x.count++
 }
 
 func (x *subscriptionIndex) removeKey(subscriber *stream, key string) {
-	if x.remove(x.streamsByKey, subscriber.keys, subscriber, key) {
-		x.keySlots.removeKey(ring.HashKey(key))
+	if !subscriber.keys[key] {
+		return
 	}
+	delete(subscriber.keys, key)
+	storeList(x.streamsByKey, key, removeElement(x.streamsByKey[key], subscriber))
+	x.keySlots.removeKey(ring.HashKey(key))
+	x.count--
 }
 
 func (x *subscriptionIndex) addPrefix(subscriber *stream, prefix string) {
-	if x.add(x.streamsByPrefix, subscriber.prefixes, subscriber, prefix) {
-		x.prefixLengths.Add(prefix)
-		x.prefixCount++
+	if subscriber.prefixes[prefix] {
+		return
 	}
+	subscriber.prefixes[prefix] = true
+	groups := x.streamsByPrefix[prefix]
+	if index := findSpan(groups, subscriber.span); index >= 0 {
+		groups[index].streams = append(groups[index].streams, subscriber)
+	} else {
+		x.streamsByPrefix[prefix] = append(groups, spanStreams{subscriber.span, []*stream{subscriber}})
+	}
+	x.prefixLengths.Add(prefix)
+	x.count, x.prefixCount = x.count+1, x.prefixCount+1
 }
 
 func (x *subscriptionIndex) removePrefix(subscriber *stream, prefix string) {
-	if x.remove(x.streamsByPrefix, subscriber.prefixes, subscriber, prefix) {
-		x.prefixLengths.Remove(prefix)
-		x.prefixCount--
+	if !subscriber.prefixes[prefix] {
+		return
 	}
+	delete(subscriber.prefixes, prefix)
+	groups := x.streamsByPrefix[prefix]
+	index := findSpan(groups, subscriber.span)
+	if groups[index].streams = removeElement(groups[index].streams, subscriber); len(groups[index].streams) == 0 {
+		storeList(x.streamsByPrefix, prefix, slices.Delete(groups, index, index+1))
+	}
+	x.prefixLengths.Remove(prefix)
+	x.count, x.prefixCount = x.count-1, x.prefixCount-1
 }
 
-func (x *subscriptionIndex) add(index map[string][]*stream, watched map[string]bool, subscriber *stream, name string) bool {
-	if watched[name] {
-		return false
-	}
-	watched[name] = true
-	index[name] = append(index[name], subscriber)
-	x.count++
-	return true
+func findSpan(groups []spanStreams, span ring.Span) (index int) {
+	return slices.IndexFunc(groups, func(group spanStreams) bool { return group.span == span })
 }
 
-func (x *subscriptionIndex) remove(index map[string][]*stream, watched map[string]bool, subscriber *stream, name string) bool {
-	if !watched[name] {
-		return false
-	}
-	delete(watched, name)
-	if remaining := removeElement(index[name], subscriber); len(remaining) > 0 {
-		index[name] = remaining
+// storeList keeps no entry for an empty list.
+func storeList[T any](lists map[string][]T, name string, list []T) {
+	if len(list) > 0 {
+		lists[name] = list
 	} else {
-		delete(index, name)
+		delete(lists, name)
 	}
-	x.count--
-	return true
 }
 
 // removeSome removes up to limit subscriptions of a closed stream, and reports

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,4 +22,21 @@ func TestKeyStaysWatchedWhileOthersOfItsSlotAreRemoved(t *testing.T) {
 	require.True(t, index.isWatching(second, slot, "{tag}b"))
 	index.removeKey(second, "{tag}b")
 	require.False(t, index.keySlots.hasSlot(slot))
+}
+
+func TestAChangeVisitsOnlyThePrefixStreamsOfItsSlot(t *testing.T) {
+	index := newSubscriptionIndex()
+	var streams []*stream
+	// The last span is of an older ring, and overlaps the others.
+	for _, span := range []ring.Span{{Last: 9}, {First: 10, Last: 19}, {First: 10, Last: 19}, {Last: 19}} {
+		streams = append(streams, &stream{span: span, prefixes: map[string]bool{}})
+		index.addPrefix(streams[len(streams)-1], "price/")
+	}
+	require.Equal(t, [][]*stream{streams[1:3], streams[3:]}, slices.Collect(index.listStreamSets(15, "price/1")))
+
+	for _, closed := range streams {
+		require.True(t, index.removeSome(closed, 1))
+	}
+	require.Empty(t, index.streamsByPrefix)
+	require.Zero(t, index.count+index.prefixCount)
 }
