@@ -54,6 +54,10 @@ func (r *Router) sampleDelays(now time.Duration) {
 	var total, count time.Duration
 	for _, measured := range r.nodes {
 		sample := max(measured.peakDelay, now-measured.deadline)
+		// A first answer that is 17 ms overdue on a link of 80 ms must not start the average, or every source would seem slow for seconds.
+		if r.typicalDelay == 0 && measured.peakDelay == 0 {
+			continue
+		}
 		if measured.peakDelay = 0; measured.streamCount == 0 || sample <= 0 {
 			continue
 		}
