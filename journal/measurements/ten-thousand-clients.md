@@ -15,3 +15,4 @@ Written before the first such run.
 The first cluster never reached the load ([many-clients.md](../decisions/many-clients.md)), so question 1 stayed open for a second one, with the fixes. The simulator cannot answer it: its CPU serves neighbors and clients in one queue, and the real loop does not.
 The second showed three more loops, which one machine cannot confirm as fixed, so a third cluster repeats it, with the relays on machines of their own.
 That one also takes question 2. On one machine, 240 nodes and their load filled 14 CPUs, and 1,000 would need about 30 for the nodes alone.
+A fourth, smaller one confirms the fix that question 2 led to.
