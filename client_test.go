@@ -38,6 +38,7 @@ func TestClusterIDPinsTheCluster(t *testing.T) {
 }
 
 func TestRefusalReachesErrorsAndLog(t *testing.T) {
+	testutil.SkipIfShort(t, "long waits in real time")
 	own, other := ringkvtest.Start(t, ringkvtest.Config{}), ringkvtest.Start(t, ringkvtest.Config{})
 	var log testutil.LockedBuffer
 	config := ringkv.Config{Addresses: own.GetAddresses(), Timeout: time.Second, Logger: slog.New(slog.NewTextHandler(&log, nil))}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -26,6 +27,7 @@ func TestSmallWritesStayWithinMaxPendingBytes(t *testing.T) {
 }
 
 func TestOtherWritesStayWithinMaxPendingBytes(t *testing.T) {
+	testutil.SkipIfShort(t, "many megabytes of writes")
 	value := make([]byte, 16<<10+1)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value) // It never fails.
 	for name, write := range map[string]func(*ringkv.Writer, string) *ringkv.Future{

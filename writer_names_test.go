@@ -11,6 +11,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -33,6 +34,7 @@ func cycleLongNames(t *testing.T, client *ringkv.Client, nameCount int, use func
 }
 
 func TestUnacquiredKeysOutlastLaterAdoptions(t *testing.T) {
+	testutil.SkipIfShort(t, "a full table of writer names")
 	config := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
 	_, zone := startWriter(t, config, "zone")
 	keys := putKeys(t, zone, "player/", 100)
@@ -57,6 +59,7 @@ func TestUnacquiredKeysOutlastLaterAdoptions(t *testing.T) {
 }
 
 func TestEvictedNameCanBeRetired(t *testing.T) {
+	testutil.SkipIfShort(t, "a full table of writer names")
 	config := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
 	client, zone := startWriter(t, config, "zone", ringkv.WithLease(ringkv.MaxLease))
 	putKeys(t, zone, "player/", 1)

@@ -16,6 +16,7 @@ import (
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -239,6 +240,7 @@ func testLeaseLimits(t *testing.T, config ringkv.Config) {
 }
 
 func TestUnavailableRangeHoldsUpOnlyItsOwnKeys(t *testing.T) {
+	testutil.SkipIfShort(t, "long waits in real time")
 	const nodeCount, keyCount = 8, 200
 	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: nodeCount})
 	config := ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: 3 * time.Second}

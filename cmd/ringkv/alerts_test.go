@@ -5,10 +5,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 func TestAlertsOfOneClusterIgnoreAnother(t *testing.T) {
 	t.Parallel()
+	testutil.SkipIfShort(t, "promtool")
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("promtool is not installed")
 	}

@@ -183,6 +183,7 @@ func (c *testCluster) addNode(address string, flags ...string) *testNode {
 }
 
 func (c *testCluster) startNode(node *testNode, flags ...string) {
+	testutil.SkipIfShort(c.t, "a cluster of processes")
 	location := localcluster.Node{DataDirectory: node.directory, Address: node.address, HTTPAddress: node.httpAddress}
 	node.process = c.run(append(location.ListArguments(c.addresses, "--credentials", c.getCredentials("node")), flags...)...)
 }

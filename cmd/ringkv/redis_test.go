@@ -18,6 +18,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/operations/backup"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 const valkeyPassword = "secret"
@@ -27,6 +28,7 @@ func startValkey(t *testing.T, arguments ...string) *redis.Client {
 }
 
 func startValkeyAt(t *testing.T, address string, arguments ...string) *redis.Client {
+	testutil.SkipIfShort(t, "valkey-server")
 	path, err := exec.LookPath("valkey-server")
 	if err != nil {
 		t.Skip("the test needs valkey-server, which .ci/run installs")

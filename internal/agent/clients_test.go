@@ -9,10 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // runClientScript runs a script of testdata against an agent, if the interpreter can run importCommand.
 func runClientScript(t *testing.T, config agent.Config, script string, importCommand ...string) {
+	testutil.SkipIfShort(t, importCommand[0])
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	if output, err := exec.CommandContext(ctx, importCommand[0], importCommand[1:]...).CombinedOutput(); err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -39,6 +40,7 @@ func TestLagIsInTheReplyOfRKVGetAndNotInThoseOfRedisCommands(t *testing.T) {
 }
 
 func TestEvictedKeyIsUnavailableWithoutTheCluster(t *testing.T) {
+	testutil.SkipIfShort(t, "long waits in real time")
 	t.Parallel()
 	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
 	var view *ringkv.View

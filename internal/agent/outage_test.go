@@ -11,6 +11,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -115,6 +116,7 @@ func TestConcurrentWideReadsOfAFullCacheEvictNoKey(t *testing.T) {
 }
 
 func TestWideTransactionThatWritesEvictsNoKeyInAnOutage(t *testing.T) {
+	testutil.SkipIfShort(t, "long waits in real time")
 	t.Parallel()
 	cluster, address, _ := startFullAgent(t, 2*time.Second)
 	evictedCount, connection := getEvictedCount(t, address), connectRaw(t, address)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -118,6 +119,7 @@ func testExpiry(t *testing.T, config agent.Config) {
 }
 
 func TestOwnedKeysOfAvailableRangesPrecedeTheError(t *testing.T) {
+	testutil.SkipIfShort(t, "long waits in real time")
 	t.Parallel()
 	const keyCount = 200
 	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 4})

@@ -15,6 +15,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 var (
@@ -23,7 +24,7 @@ var (
 )
 
 func runSeeds(t *testing.T, test func(t *testing.T, seed uint64)) {
-	for seed := range uint64(10) {
+	for seed := range testutil.GetSeedCount(10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { test(t, seed) })
 	}
 }
@@ -590,7 +591,7 @@ func runRandomFaults(t *testing.T, seed uint64) uint64 {
 }
 
 func TestRandomFaults(t *testing.T) {
-	for seed := range uint64(*seedCount) {
+	for seed := range testutil.GetSeedCount(uint64(*seedCount)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if traceHash := runRandomFaults(t, seed); seed%10 == 0 {

@@ -16,11 +16,13 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // Every field has random bits, which gives the longest encoding and the worst compression. An entry is either open or adopted, and the epochs of one
 // recovery differ in their low 40 bits.
 func TestSnapshotOfFullTablesFitsInOneMetadataValue(t *testing.T) {
+	testutil.SkipIfShort(t, "a full table of writer names")
 	random := rand.New(rand.NewSource(1))
 	drawName := func(byteCount int) string {
 		name := make([]byte, byteCount)

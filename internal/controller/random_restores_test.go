@@ -9,11 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // TestRandomRestores applies random faults around an exclusion, restores one or two directories, and checks epochs.
 func TestRandomRestores(t *testing.T) {
-	for seed := range uint64(*seedCount) {
+	for seed := range testutil.GetSeedCount(uint64(*seedCount)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := startHealthyCluster(t, seed, []int{3, 4, 5, 5, 6}[seed%5])

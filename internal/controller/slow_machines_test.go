@@ -14,12 +14,14 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 var slowNodeCount = flag.Int("slow-nodes", 1000, "cluster size in the tests on slow machines")
 
 // newSlowCluster has machines that need 5 s to accept a connection from each of 1,000 nodes, and 6 s to send each the ring.
 func newSlowCluster(t *testing.T) *testCluster {
+	testutil.SkipIfShort(t, "a simulation of 1,000 nodes")
 	t.Parallel()
 	c := newTestCluster(t, 1, 0)
 	c.hardware = simnet.Hardware{MessageTime: 150 * time.Microsecond, ConnectionTime: 5 * time.Millisecond, KibibyteTime: 150 * time.Microsecond}

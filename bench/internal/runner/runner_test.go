@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"errors"
+	"flag"
 	"io"
 	"log"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"github.com/helmsgate/ringkv/bench/internal/target/ringkv"
 	"github.com/helmsgate/ringkv/bench/internal/target/valkey"
 	"github.com/helmsgate/ringkv/bench/internal/workload"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 const testWorkload = `{
@@ -36,6 +38,10 @@ const testWorkload = `{
 var binaryPath string
 
 func TestMain(m *testing.M) {
+	if flag.Parse(); testing.Short() {
+		m.Run() // Each test that needs binaryPath is skipped.
+		return
+	}
 	directory, err := os.MkdirTemp("", "ringkv-build-")
 	if err == nil {
 		binaryPath, err = ringkv.BuildBinary(context.Background(), directory, false)
@@ -49,6 +55,7 @@ func TestMain(m *testing.M) {
 
 func newTestConfig(t *testing.T, faults ...workload.Fault) Config {
 	t.Helper()
+	testutil.SkipIfShort(t, "a build of the ringkv command")
 	w, err := workload.Parse([]byte(testWorkload))
 	require.NoError(t, err)
 	w.Faults = faults

@@ -17,10 +17,12 @@ import (
 	"github.com/helmsgate/ringkv/bench/internal/target"
 	"github.com/helmsgate/ringkv/bench/internal/target/ringkv"
 	"github.com/helmsgate/ringkv/bench/internal/workload"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
 func TestTwoLoadProcessesMergeIntoOneRun(t *testing.T) {
+	testutil.SkipIfShort(t, "a build of the ringkv command")
 	t.Parallel()
 	const processCount = 2
 	cluster, err := ringkv.Attach(t.Context(), target.Config{Binary: binaryPath, Workload: &workload.Workload{}}, ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses())

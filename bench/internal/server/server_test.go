@@ -1,6 +1,7 @@
 package server
 
 import (
+	"flag"
 	"net"
 	"os"
 	"os/exec"
@@ -11,11 +12,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // TestMain runs the tests in private namespaces if it has the permission and the tools.
+// With -short it does not, so the tests that need them are skipped.
 func TestMain(m *testing.M) {
-	if _, err := exec.LookPath("nft"); err == nil && !IsInNamespace() {
+	flag.Parse()
+	if _, err := exec.LookPath("nft"); err == nil && !testing.Short() && !IsInNamespace() {
 		if code, err := RunInNamespace(); err == nil {
 			os.Exit(code)
 		}
@@ -134,6 +139,7 @@ func TestFirewallSeparatesServersFromClients(t *testing.T) {
 }
 
 func TestShiftClockMovesOnlyTheWallClock(t *testing.T) {
+	testutil.SkipIfShort(t, "a build of the standard library")
 	const program = `package main
 import "time"
 func main() {

@@ -5,9 +5,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 func TestRunMeasuresEveryInterface(t *testing.T) {
+	testutil.SkipIfShort(t, "a C compiler")
 	valkeyBinary, _ := exec.LookPath("valkey-server")
 	result, err := Run(t.Context(), Config{KeyCount: 200, ValueBytes: 300, UpdatesPerSecond: 200, TickCount: 8, ProbeCount: 8, ValkeyBinary: valkeyBinary})
 	require.NoError(t, err)

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 var simulatedPrefixes = []string{"a", "ab", "abc", "b", "c"}
@@ -145,7 +147,7 @@ func (s *simulation) checkServedKeys() {
 }
 
 func TestSimulatedCacheKeepsEachServedKeyUntilItsEviction(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range testutil.GetSeedCount(300) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := &simulation{t: t, random: rand.New(rand.NewPCG(seed, 0)), keyCounts: map[string]int{}, prefixCounts: map[string]int{}, served: map[string]bool{}}
 			s.entries.initialize()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent/budget"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 const groupCount, groupSize = 4, 3
@@ -92,7 +93,7 @@ func (simulatedHold) IsDropped() bool { return false }
 func (h simulatedHold) Release(bool)  { *h.releaseCount++ }
 
 func TestSimulatedSubscriptionsGetEveryCommitWhole(t *testing.T) {
-	for seed := range uint64(500) {
+	for seed := range testutil.GetSeedCount(500) {
 		v := newSimulatedView(seed)
 		var holdCount, releaseCount int
 		subscriptions, copies := make([]*Subscription, 3), make([]map[string]uint64, 3)
@@ -178,7 +179,7 @@ func (c *cachingClient) readKey(v *simulatedView, group int, key string) uint64 
 }
 
 func TestSimulatedTrackersInvalidateBeforeAReplyShowsACommit(t *testing.T) {
-	for seed := range uint64(500) {
+	for seed := range testutil.GetSeedCount(500) {
 		v := newSimulatedView(seed)
 		clients := []*cachingClient{{v.feed.NewTracker(func() {}), map[string]uint64{}}, {v.feed.NewTracker(func() {}), map[string]uint64{}}}
 		for range 200 {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 const simulatedKeyCount = 6
@@ -286,9 +288,10 @@ func runSimulation(t *testing.T, seed uint64) *simulation {
 
 func TestSimulatedWritesKeepTheirOrder(t *testing.T) {
 	refusedCount := 0
-	for seed := range uint64(4000) {
+	for seed := range testutil.GetSeedCount(4000) {
 		refusedCount += runSimulation(t, seed).refusedCount
 	}
+	testutil.SkipIfShort(t, "every seed for its coverage checks")
 	require.Positive(t, refusedCount)
 	require.Equal(t, runSimulation(t, 0).trace, runSimulation(t, 0).trace)
 }

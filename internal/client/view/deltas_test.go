@@ -12,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/record/recordtest"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 const editedValueBytes = 400
@@ -30,7 +31,7 @@ func (s *scenario) editValue(key string) record.Record {
 
 // The nodes skip records, so views often lack an anchor.
 func TestRandomHistoriesWithDeltas(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount/2; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+testutil.GetSeedCount(*seedCount/2); seed++ {
 		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { runScenarioWithDeltas(t, seed, true) }) {
 			return
 		}

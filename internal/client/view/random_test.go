@@ -20,6 +20,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 var (
@@ -61,7 +62,7 @@ type scenario struct {
 func TestRandomHistories(t *testing.T) {
 	var total Stats
 	purges := 0
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+testutil.GetSeedCount(*seedCount); seed++ {
 		if !t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := runScenario(t, seed)
 			stats := s.reader.GetStats()
@@ -76,6 +77,7 @@ func TestRandomHistories(t *testing.T) {
 	}
 	t.Logf("%d reconciles, %d comparisons, %d refreshes, %d hedged reads, %d purges",
 		total.Reconciles, total.Comparisons, total.Refreshes, total.HedgedReads, purges)
+	testutil.SkipIfShort(t, "every seed for its coverage checks")
 	if *seedCount >= 100 {
 		require.NotZero(t, min(total.Reconciles-total.Comparisons, total.Comparisons, total.Refreshes, total.HedgedReads, uint64(purges)))
 	}

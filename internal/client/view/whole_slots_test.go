@@ -16,6 +16,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 func TestFirstLoadOfATaggedKeyPrecedesComparison(t *testing.T) {
@@ -143,7 +144,7 @@ func runTokenRings(t *testing.T, seed uint64) feed.Stats {
 
 func TestCommitsStayWholeInPartsAndWholeSlots(t *testing.T) {
 	var splitCount, wholeCount uint64
-	for seed := *firstSeed; seed < *firstSeed+*seedCount/3; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+testutil.GetSeedCount(*seedCount/3); seed++ {
 		if !t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			stats := runTokenRings(t, seed)
 			splitCount, wholeCount = splitCount+stats.SplitUpdates, wholeCount+stats.WholeSlots
@@ -151,6 +152,7 @@ func TestCommitsStayWholeInPartsAndWholeSlots(t *testing.T) {
 			return
 		}
 	}
+	testutil.SkipIfShort(t, "every seed for its coverage checks")
 	require.True(t, *seedCount < 100 || min(splitCount, wholeCount) > *seedCount/3, "%d split updates and %d whole slots", splitCount, wholeCount)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 const (
@@ -276,7 +277,7 @@ func (m *placementModel) injectFault() {
 
 func TestPlacementKeepsSavedWritesAndConverges(t *testing.T) {
 	recoveryCount := 0
-	for seed := range uint64(250) {
+	for seed := range testutil.GetSeedCount(250) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			m := newPlacementModel(t, seed, 3+int(seed%9), int(seed%5))
 			for range 80 {
@@ -307,6 +308,7 @@ func TestPlacementKeepsSavedWritesAndConverges(t *testing.T) {
 			}
 		})
 	}
+	testutil.SkipIfShort(t, "every seed for its coverage checks")
 	t.Logf("%d seeds lost two disks of one range and needed a recovery", recoveryCount)
 	require.Positive(t, recoveryCount)
 }

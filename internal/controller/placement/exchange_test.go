@@ -9,6 +9,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // exchangeModel has one rack down, and a range in which incoming has returned and is to take its vote back from outgoing.
@@ -148,7 +149,7 @@ func TestMaintenanceStartsNoCopyBesideAShortOrPlannedStop(t *testing.T) {
 }
 
 func TestPlacementSettlesUnderFaultsDuringRackOutage(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range testutil.GetSeedCount(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			m := newPlacementModel(t, seed, 6+int(seed%5), 3)
 			for _, node := range m.nodes {

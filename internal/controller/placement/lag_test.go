@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // Only the lagging node has a copy when the second voter fails, because no spare can finish its own.
@@ -38,7 +39,7 @@ func TestLaggingLearnerRestoresAQuorumBeforeASpare(t *testing.T) {
 
 // The model checks that no step loses a saved write.
 func TestDemotionsForLagAmongFailuresLoseNoWrite(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range testutil.GetSeedCount(100) {
 		m := newPlacementModel(t, seed, 4+int(seed%5), 3*int(seed%2))
 		drawNode := func() ring.NodeID { return m.current.Ring.Nodes[m.random.IntN(len(m.current.Ring.Nodes))].ID }
 		for range 150 {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 func TestFullGroupMovesReplicasToUnusedRacks(t *testing.T) {
@@ -44,7 +45,7 @@ func TestFullGroupMovesReplicasToUnusedRacks(t *testing.T) {
 
 // Losing a rack during a move must leave each range a quorum.
 func TestPlannedMovesKeepVotersInDistinctRacks(t *testing.T) {
-	for seed := range uint64(5) {
+	for seed := range testutil.GetSeedCount(5) {
 		m := newPlacementModel(t, seed, 30, 5)
 		for index := range 30 {
 			m.addNode([]string{"rack0", "rack1", "rack2", "rack3", "rack4"}[(index+int(seed))%5])
@@ -60,7 +61,7 @@ func TestPlannedMovesKeepVotersInDistinctRacks(t *testing.T) {
 // A range with two voters in one rack stops when that rack fails. One with only
 // two voters, in distinct racks, goes on once a learner has copied the survivor.
 func TestReplacementsKeepVotersInDistinctRacks(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range testutil.GetSeedCount(10) {
 		m := newPlacementModel(t, seed, 60, 6)
 		for step := range 150 {
 			if step%10 == 0 && step < 60 {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // planRecovery returns the request that gives up every disk that does not report.
@@ -62,7 +63,7 @@ func (m *placementModel) startIncarnation(request *wire.RecoveryRequest) {
 
 func TestRecoveryInAnyStateLosesOnlyTheRangesWithASource(t *testing.T) {
 	losslessCount, sourceCount := 0, 0
-	for seed := range uint64(250) {
+	for seed := range testutil.GetSeedCount(250) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			m := newPlacementModel(t, seed, 4+int(seed%6), 0)
 			for range 1 + m.random.IntN(30) {
@@ -105,6 +106,7 @@ func TestRecoveryInAnyStateLosesOnlyTheRangesWithASource(t *testing.T) {
 			m.requireHealthy()
 		})
 	}
+	testutil.SkipIfShort(t, "every seed for its coverage checks")
 	require.Positive(t, min(losslessCount, sourceCount))
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 func (m *placementModel) setDiskFull(isFull bool, ids ...ring.NodeID) {
@@ -213,7 +214,7 @@ func TestVotersInOneRackGetSpareFromAnother(t *testing.T) {
 }
 
 func TestNoRackKeepsQuorumWhileAnotherRackRuns(t *testing.T) {
-	for seed := range uint64(150) {
+	for seed := range testutil.GetSeedCount(150) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			m := newPlacementModel(t, seed, 6+int(seed%7), 3)
 			for range 6 {

@@ -12,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // testLeader is a Source whose names each have only an epoch, which is also their change number.
@@ -73,7 +74,7 @@ func (l *testLeader) sendCommand(t *testing.T, mirror *Mirror, command wire.Comm
 // The watcher asks a random mirror each time, while names change, the leader fails, and recoveries invalidate its cursor.
 func TestWatcherGetsThePresentStateAndEveryLaterChange(t *testing.T) {
 	const nameCount = 3 * maxPageEvents
-	for seed := range uint64(20) {
+	for seed := range testutil.GetSeedCount(20) {
 		l := newTestLeader(seed)
 		random, mirrors := l.world.Random(), []*Mirror{l.newMirror(), l.newMirror(), l.newMirror()}
 		for index := range nameCount {

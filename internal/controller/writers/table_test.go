@@ -11,6 +11,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // testTable is a state with the table of writer epochs that the nodes keep.
@@ -65,6 +66,7 @@ func (t *testTable) cycleOtherNames() {
 }
 
 func TestFullTableEvictsClosedNamesFirstAndThenRefuses(t *testing.T) {
+	testutil.SkipIfShort(t, "a full table of writer names")
 	for _, formatVersion := range []uint8{wire.FormatVersion4, wire.FormatVersion5} {
 		table := newTestTable()
 		table.formatVersion = formatVersion
@@ -120,6 +122,7 @@ func TestEvictedNameIsUnchangedOnlyAtItsLastEpoch(t *testing.T) {
 }
 
 func TestToolIsNoSuccessor(t *testing.T) {
+	testutil.SkipIfShort(t, "a full table of writer names")
 	table := newTestTable()
 	superseded, zone := table.startWriter("zone"), table.startWriter("zone")
 	table.closeWriter(zone)

@@ -11,6 +11,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // rewriteKeys saves value, or a tombstone if it is nil, for each key of generations, through node 1.
@@ -175,6 +176,7 @@ func TestVoterFreesItsFullIndexAfterDeletes(t *testing.T) {
 }
 
 func TestDemotedLearnerFreesItsFullIndexAfterDeletes(t *testing.T) {
+	testutil.SkipIfShort(t, "a full index")
 	c, generations := startWithFullIndex(t)
 	full := c.nodes[3]
 	full.process.Pause()
@@ -195,6 +197,7 @@ func (c *testCluster) deleteFirstKey(generations []uint64) (holdsTombstone func(
 }
 
 func TestFullVoterKeepsATombstoneUntilItsPurgeIsSafe(t *testing.T) {
+	testutil.SkipIfShort(t, "a full index")
 	changeMessagesOfNode2 := func(change func(wire.Message)) func(*testCluster) {
 		return func(c *testCluster) {
 			c.world.OnSend = func(from, to string, message wire.Message) {
@@ -256,6 +259,7 @@ func TestFullVoterWitnessesEachTombstoneThatItPurges(t *testing.T) {
 }
 
 func TestVoterFreesItsFullIndexBesideADeadVoter(t *testing.T) {
+	testutil.SkipIfShort(t, "a full index")
 	c, generations := startWithFullIndex(t)
 	full := c.nodes[3].store
 	c.cutPower(2)

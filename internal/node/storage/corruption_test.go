@@ -17,6 +17,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/storage/wal"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // editBlock changes the block at offset of a file in the data directory.
@@ -82,7 +83,7 @@ func (h *harness) checkSalvage() (isDamaged bool) {
 
 func TestCorruptByteIsDetectedOrHarmless(t *testing.T) {
 	damagedCount := 0
-	for seed := range uint64(400) {
+	for seed := range testutil.GetSeedCount(400) {
 		h := startHarness(t, seed, getSmallConfig(seed))
 		h.runWorkload(20 + h.random.IntN(300))
 		h.closeStore()
@@ -91,6 +92,7 @@ func TestCorruptByteIsDetectedOrHarmless(t *testing.T) {
 			damagedCount++
 		}
 	}
+	testutil.SkipIfShort(t, "every seed for its coverage checks")
 	require.Positive(t, damagedCount)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // failFromOperation fails the I/O operation with the given number, and all later
@@ -28,7 +29,7 @@ func (h *harness) failFromOperation(number int, isSingle bool) *int {
 
 func TestRandomMutationsAndCrashesMatchModel(t *testing.T) {
 	var total Counters
-	for seed := range uint64(60) {
+	for seed := range testutil.GetSeedCount(60) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			h := startHarness(t, seed, getSmallConfig(seed))
 			for range 12 {
@@ -57,6 +58,7 @@ func TestRandomMutationsAndCrashesMatchModel(t *testing.T) {
 			}
 		})
 	}
+	testutil.SkipIfShort(t, "every seed for its coverage checks")
 	require.Positive(t, total.MovedBytes)
 	require.Positive(t, total.CheckpointCount)
 	require.Positive(t, total.RecycledSegmentCount)
@@ -66,6 +68,7 @@ func TestRandomMutationsAndCrashesMatchModel(t *testing.T) {
 // creation of the directory through checkpoints, cleaning and recycling. It then
 // interrupts the recovery too, before the one that must succeed.
 func TestCrashAtEachOperation(t *testing.T) {
+	testutil.SkipIfShort(t, "a run for each operation")
 	modes := []struct {
 		name                          string
 		seed                          uint64

@@ -11,6 +11,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/record/recordtest"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // addAnchor makes the value of drawn a delta, which the store never decodes, from the anchor that previous offers.
@@ -70,7 +71,7 @@ func (h *harness) checkLiveBytes() {
 
 func TestRandomDeltasAndCrashesMatchModel(t *testing.T) {
 	var movedBytes int64
-	for seed := range uint64(30) {
+	for seed := range testutil.GetSeedCount(30) {
 		h := startHarness(t, seed, getSmallConfig(seed))
 		h.hasDeltas = true
 		for range 8 {
@@ -86,6 +87,7 @@ func TestRandomDeltasAndCrashesMatchModel(t *testing.T) {
 			h.checkLiveBytes()
 		}
 	}
+	testutil.SkipIfShort(t, "every seed for its coverage checks")
 	require.Positive(t, movedBytes)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/storage/segment"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // repairUntilIntact scrubs and repairs, as verify does, until a scrub finds nothing. It returns the number of damaged files found.
@@ -39,7 +40,7 @@ func (h *harness) repairUntilIntact() (damagedCount int) {
 
 func TestStartAcceptsWhatAScrubCallsIntact(t *testing.T) {
 	damagedCount := 0
-	for seed := range uint64(600) {
+	for seed := range testutil.GetSeedCount(600) {
 		h := startHarness(t, seed, getSmallConfig(seed))
 		h.runWorkload(20 + h.random.IntN(300))
 		h.waitUntilDurable()
@@ -51,11 +52,12 @@ func TestStartAcceptsWhatAScrubCallsIntact(t *testing.T) {
 		h.killProcess(false, seed)
 		h.recoverStore()
 	}
+	testutil.SkipIfShort(t, "every seed for its coverage checks")
 	require.Greater(t, damagedCount, 50)
 }
 
 func TestScrubFindsNoDamageUnderWritesOrAfterACrash(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range testutil.GetSeedCount(40) {
 		h := startHarness(t, seed, getSmallConfig(seed))
 		for round := range uint64(4) {
 			scrubCount := 0
@@ -212,7 +214,7 @@ func TestScrubOfLargeValuesKeepsToItsShareOfTheMemory(t *testing.T) {
 }
 
 func TestStartAcceptsBadBlockAfterScrubFindsNothing(t *testing.T) {
-	for seed := range uint64(600) {
+	for seed := range testutil.GetSeedCount(600) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			h := startHarness(t, seed, getSmallConfig(seed))
 			h.runWorkload(5 + h.random.IntN(300))

@@ -12,10 +12,11 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 func TestFullDiskRefusesNewKeysAndKeepsItsReserve(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range testutil.GetSeedCount(30) {
 		h := startHarness(t, seed, Config{SegmentBytes: 8192, CacheBytes: 1, RetryDelay: 50 * time.Millisecond})
 		h.disk.SetCapacity(int64(200+seed*7) << 10)
 		h.world.RunFor(time.Second)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // pinAllValues also pins an absent key.
@@ -33,7 +34,7 @@ func (h *harness) readPinned(pinned PinnedValues, records []record.Record, index
 }
 
 func TestPinnedValuesAreUnchangedByMutationsAndCleaning(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range testutil.GetSeedCount(20) {
 		h := startHarness(t, seed, getSmallConfig(seed))
 		h.hasDeltas = seed >= 10
 		for range 100 {

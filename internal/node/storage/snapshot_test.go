@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 func (h *harness) openSnapshot() *Snapshot {
@@ -45,7 +46,7 @@ func (h *harness) readSnapshot(snapshot *Snapshot, slot ring.Slot) map[string]re
 
 func TestSnapshotIsUnchangedByMutationsAndCleaning(t *testing.T) {
 	checkedCount := 0
-	for seed := range uint64(40) {
+	for seed := range testutil.GetSeedCount(40) {
 		h := startHarness(t, seed, getSmallConfig(seed))
 		h.hasDeltas = seed >= 20
 		for range 100 {
@@ -79,6 +80,7 @@ func TestSnapshotIsUnchangedByMutationsAndCleaning(t *testing.T) {
 		snapshot.Close()
 		require.Empty(t, h.store.snapshots)
 	}
+	testutil.SkipIfShort(t, "every seed for its coverage checks")
 	require.Greater(t, checkedCount, 100)
 }
 

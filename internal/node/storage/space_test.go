@@ -14,6 +14,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // overwriteValue saves a new version of key without recording it in the model.
@@ -54,7 +55,7 @@ func TestCleaningBoundsSpaceAndWriteAmplification(t *testing.T) {
 }
 
 func TestFullDiskAdmitsRemovalsAndRecovers(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range testutil.GetSeedCount(20) {
 		h := startHarness(t, seed, Config{SegmentBytes: 8192, LogRetentionBytes: 1 << 20, CacheBytes: 1, RetryDelay: 50 * time.Millisecond})
 		h.disk.SetCapacity(int64(200+seed*7) << 10)
 		keyCount := 0
@@ -112,7 +113,7 @@ func TestSyncsWaitForSpace(t *testing.T) {
 
 // A copy-on-write file system can refuse an overwrite or a rename, too.
 func TestNoSpaceInAnyWriteOrRenameIsRetried(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range testutil.GetSeedCount(20) {
 		h := startHarness(t, seed, getSmallConfig(seed))
 		h.disk.SetFault(func(operation vfs.Operation, _ string) error {
 			if (operation == vfs.OperationWrite || operation == vfs.OperationRename || operation == vfs.OperationAllocate) && h.random.IntN(8) == 0 {

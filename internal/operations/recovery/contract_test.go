@@ -23,6 +23,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 var seedCount = flag.Uint64("seeds", 300, "number of random recoveries")
@@ -397,7 +398,7 @@ func TestRandomRecoveriesKeepTheContract(t *testing.T) {
 	t.Parallel()
 	var preventedCount, servedCount int
 	sourceKinds := map[CopyKind]bool{}
-	for seed := range *seedCount {
+	for seed := range testutil.GetSeedCount(*seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := generateScenario(rand.New(rand.NewPCG(seed, 1)))
 			result := runScenario(t, s, filepath.Join(t.TempDir(), "recovery"))
@@ -417,6 +418,7 @@ func TestRandomRecoveriesKeepTheContract(t *testing.T) {
 			sourceKinds[result.plan.Copies[0].Kind], servedCount = true, servedCount+len(source.states)-len(result.deletes)
 		})
 	}
+	testutil.SkipIfShort(t, "every seed for its coverage checks")
 	require.Len(t, sourceKinds, 4)
 	require.Positive(t, preventedCount)
 	require.Positive(t, servedCount)

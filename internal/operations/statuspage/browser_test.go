@@ -19,6 +19,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/operations/activity"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "directory for screenshots of the page")
@@ -32,6 +33,7 @@ type browser struct {
 }
 
 func openPage(t *testing.T, url string, width int64) browser {
+	testutil.SkipIfShort(t, "chromium")
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("the test needs chromium, which .ci/run installs")

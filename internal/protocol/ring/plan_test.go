@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // testLayout is a set of candidates that hold what was last planned.
@@ -97,6 +99,7 @@ func (l *testLayout) applyPlan(t *testing.T) (copiedShares float64) {
 }
 
 func TestPlanCopiesAboutOneShare(t *testing.T) {
+	testutil.SkipIfShort(t, "plans for large clusters")
 	for _, scenario := range []struct {
 		nodeCount, rackCount, changeCount int
 		maxMeanShares                     float64
@@ -124,7 +127,7 @@ func TestPlanCopiesAboutOneShare(t *testing.T) {
 }
 
 func TestPlanKeepsInvariantsUnderRandomChanges(t *testing.T) {
-	for seed := range uint64(150) {
+	for seed := range testutil.GetSeedCount(150) {
 		random := rand.New(rand.NewPCG(seed, 3))
 		rackCount := random.IntN(7)
 		layout := newTestLayout(t, 3+random.IntN(20), rackCount)

@@ -21,6 +21,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -98,6 +99,7 @@ func checkKeys(t *testing.T, client *ringkv.Client, expected map[string]expected
 }
 
 func TestClusterRestartsWithItsKeysAndControllerState(t *testing.T) {
+	testutil.SkipIfShort(t, "long waits in real time")
 	runForEachFixture(t, func(t *testing.T, directory string, expected expectedState) {
 		adminClient, _ := startNodes(t, extractNodes(t, directory), server.Config{})
 		actual := readControlState(t, adminClient)

@@ -14,6 +14,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // callTimeout is the default timeout of a synchronous call.
@@ -26,7 +27,7 @@ type contention struct {
 }
 
 func runContention(t *testing.T, name string, steps func(c contention)) {
-	for seed := uint64(1); seed <= 5; seed++ {
+	for seed := uint64(1); seed <= testutil.GetSeedCount(5); seed++ {
 		t.Run(fmt.Sprintf("%s, seed %d", name, seed), func(t *testing.T) {
 			t.Parallel()
 			runContentionSeed(t, seed, steps)
@@ -109,7 +110,7 @@ func TestForcedAcquisitionPrevailsOverABusyOwner(t *testing.T) {
 	incompleteCount := 0
 	for _, roundTrip := range []time.Duration{80 * millisecond, 700 * millisecond} {
 		for _, keys := range [][]string{listGroupKeys(1), listGroupKeys(3)} {
-			for seed := uint64(1); seed <= 5; seed++ {
+			for seed := uint64(1); seed <= testutil.GetSeedCount(5); seed++ {
 				runContentionSeed(t, seed, func(c contention) {
 					owner, acquirer := c.startWriter("owner"), c.startWriter("acquirer")
 					acquirer.process.Hardware.LinkDelay = newJitteredDelay(roundTrip)
@@ -182,7 +183,7 @@ const crossingsPerSeed = 10
 // Two writers, which own one of two keys each, acquire both by force at once.
 func TestCrossedForcedAcquisitionsBothSucceed(t *testing.T) {
 	t.Parallel()
-	for seed := uint64(1); seed <= 200; seed++ {
+	for seed := uint64(1); seed <= testutil.GetSeedCount(200); seed++ {
 		runContentionSeed(t, seed, func(c contention) {
 			first, second, keys := c.startWriter("first"), c.startWriter("second"), listGroupKeys(2)
 			for range crossingsPerSeed {

@@ -12,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 func TestSeedsWithDeltasKeepEveryPromise(t *testing.T) {
@@ -22,7 +23,7 @@ func TestSeedsWithDeltasKeepEveryPromise(t *testing.T) {
 		for group := range uint64(groupCount) {
 			t.Run(fmt.Sprint(group), func(t *testing.T) {
 				t.Parallel()
-				for seed := 1 + group*seedsPerGroup; seed <= (group+1)*seedsPerGroup; seed++ {
+				for seed := 1 + group*seedsPerGroup; seed <= group*seedsPerGroup+testutil.GetSeedCount(seedsPerGroup); seed++ {
 					result := RunWithDeltas(seed, Options{})
 					require.NoError(t, result.Err, "go run ./internal/testing/sim/cmd/ringkv-sim -deltas -replay %d", seed)
 					mutex.Lock()
@@ -32,6 +33,7 @@ func TestSeedsWithDeltasKeepEveryPromise(t *testing.T) {
 			})
 		}
 	})
+	testutil.SkipIfShort(t, "every seed for its coverage checks")
 	for _, counter := range []Counter{DeltaWrites, DeltaCommits, DeltaChanges, MissingAnchors, Recoveries, Resyncs, Handoffs, Expiries, Backups, Commits, RelayFaults} {
 		require.Positive(t, counts[counter], "no seed had any %s", counter)
 	}

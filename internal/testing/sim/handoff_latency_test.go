@@ -13,6 +13,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // latencyProbe writes at a fixed rate, and records when each write becomes visible in each view.
@@ -80,7 +81,7 @@ func (p *latencyProbe) measureP99() time.Duration {
 // TestHandoffKeepsVisibleLatency measures the delays of the protocol alone, with production
 // timeouts: the simulated CPU takes no time, and the simulated disk has no bandwidth limit.
 func TestHandoffKeepsVisibleLatency(t *testing.T) {
-	for seed := uint64(1); seed <= 3; seed++ {
+	for seed := uint64(1); seed <= testutil.GetSeedCount(3); seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			drawn := settings{world: simnet.Config{Seed: seed}, nodeCount: 6}
 			drawn.node.Storage.SegmentBytes, drawn.node.Controller.DemoteAfter = 1<<20, 3*time.Second

@@ -17,6 +17,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // latencyRun measures write-to-visible latency with production timeouts. Each client
@@ -64,6 +65,7 @@ type latencySample struct {
 
 func startLatencyRun(t *testing.T, chosen latencySettings) *latencyRun {
 	t.Helper()
+	testutil.SkipIfShort(t, "a long simulation under load")
 	drawn := settings{
 		world: simnet.Config{Seed: chosen.seed, NetworkDelay: chosen.networkDelay, GetDistance: chosen.getDistance}, nodeCount: chosen.nodeCount, rackCount: chosen.rackCount,
 	}

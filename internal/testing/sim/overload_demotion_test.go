@@ -7,10 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // In each seed one of four nodes lags for seconds while the load is at the cluster's capacity. In the last two it has other hardware.
 func TestSaturatedLinksOfEqualNodesDemoteNoNode(t *testing.T) {
+	testutil.SkipIfShort(t, "many simulated overloads")
 	t.Parallel()
 	for _, seed := range []uint64{73000144, 73000184, 1484, 1413, 1415, 1453, 1335, 1209, 1305} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -22,6 +24,7 @@ func TestSaturatedLinksOfEqualNodesDemoteNoNode(t *testing.T) {
 
 // The first of four nodes has flushes of 400 ms, and rightly loses its votes just before the spike.
 func TestSpikeBesideTheSparesOfASlowNodeKeepsItsRate(t *testing.T) {
+	testutil.SkipIfShort(t, "many seeds to find its expected failure")
 	t.Parallel()
 	const maxSeedCount = 20
 	_, load := drawOverloadSettings(1099)

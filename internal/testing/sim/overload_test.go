@@ -7,9 +7,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 func TestOverloadOnFiniteHardwareEndsWithItsCause(t *testing.T) {
+	testutil.SkipIfShort(t, "many simulated overloads")
 	t.Parallel()
 	// The seeds past the contiguous range once showed a window, a limit, a demotion or a message size that did not fit slow hardware.
 	seeds := []uint64{22, 48, 68, 132, 192, 199, 361, 419, 446, 462, 1040, 1045}

@@ -11,9 +11,11 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 func TestPlannedMoveKeepsQuorumThroughAnyOneFailure(t *testing.T) {
+	testutil.SkipIfShort(t, "many seeds for its coverage")
 	t.Parallel()
 	var failureCount uint64
 	for seed := uint64(9); seed < 600; seed += 10 {

@@ -9,10 +9,12 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // Small pages stand for saturated loops, in which a pull lists fewer keys than its round trip admits.
 func TestPullsThatFellBehindCatchUpUnderASaturatingLoad(t *testing.T) {
+	testutil.SkipIfShort(t, "a long simulation under load")
 	t.Parallel()
 	// backlogCount exceeds the entries whose proposals a node remembers, so pulls then list every key.
 	const backlogCount, writerCount, pendingCount = 140_000, 4, 1000

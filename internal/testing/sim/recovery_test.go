@@ -12,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // awaitReply returns the reply that start passes to its callback.
@@ -63,6 +64,7 @@ func (s *scenario) openIfEpoch(epoch uint64) bool {
 
 // Few seeds of Run end in this way.
 func TestRecoveryAfterRandomFaults(t *testing.T) {
+	testutil.SkipIfShort(t, "many seeds for its coverage")
 	t.Parallel()
 	recoveryCount := uint64(0)
 	for seed := uint64(1); recoveryCount < 40; seed++ {

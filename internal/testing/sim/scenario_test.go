@@ -13,6 +13,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // scenario is a directed test on one key, whose voters are a, b and c at the start.
@@ -55,7 +56,7 @@ const unstagedSeedCount = 6
 func runDirectedSeeds(t *testing.T, seedCount uint64, nodeCount int, adjust func(*settings), steps func(s *scenario)) {
 	t.Helper()
 	t.Parallel()
-	for seed := uint64(1); seed <= seedCount; seed++ {
+	for seed := uint64(1); seed <= testutil.GetSeedCount(seedCount); seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			drawn := drawDirectedSettings(seed, nodeCount)
 			if adjust(&drawn); seed > unstagedSeedCount {

@@ -10,6 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // measureOutage fails one voter of a key, and a second once isDue accepts the key's range and the first's ID. It returns the simulated time
@@ -48,7 +49,7 @@ func TestSecondFailureStopsRangeOnlyBriefly(t *testing.T) {
 	}{{"before the replacement", time.Hour, 4 * time.Second, hasTwoVoters}, {"during the copy", 5 * time.Second, 2 * time.Second, isCopying}} {
 		for _, mode := range []stopMode{killProcess, losePower} {
 			var outages []time.Duration
-			for seed := uint64(1); seed <= 12; seed++ {
+			for seed := uint64(1); seed <= testutil.GetSeedCount(12); seed++ {
 				outages = append(outages, measureOutage(t, seed, mode, test.replaceAfter, test.isDue).Round(10*millisecond))
 			}
 			slices.Sort(outages)

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 func TestSeedsKeepEveryPromise(t *testing.T) {
@@ -18,7 +20,7 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 			firstSeed := 1 + group*seedsPerGroup
 			t.Run(fmt.Sprint(firstSeed), func(t *testing.T) {
 				t.Parallel()
-				for seed := firstSeed; seed < firstSeed+seedsPerGroup; seed++ {
+				for seed := firstSeed; seed < firstSeed+testutil.GetSeedCount(seedsPerGroup); seed++ {
 					result := Run(seed, Options{})
 					require.NoError(t, result.Err, "go run ./internal/testing/sim/cmd/ringkv-sim -replay %d", seed)
 					mutex.Lock()
@@ -28,6 +30,7 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 			})
 		}
 	})
+	testutil.SkipIfShort(t, "every seed for its coverage checks")
 	for _, counter := range []Counter{
 		SavedWrites, UnknownWrites, Takeovers, Recoveries, Purges, DroppedKeys, Handoffs, Replacements, DiskLosses, Backups, ResumedBackups,
 		Transfers, AddressChanges, OutageRollbacks, UnmountedStarts, AvailabilityChecks, FailuresDuringMoves, RefusedFormerOwners, AcquisitionsAtOrigin,
@@ -39,7 +42,7 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
-	for seed := uint64(1001); seed <= 1030; seed++ {
+	for seed := uint64(1001); seed <= 1000+testutil.GetSeedCount(30); seed++ {
 		first, replay := Run(seed, Options{}), Run(seed, Options{Log: io.Discard, LogsMessages: seed%10 == 0})
 		require.Equal(t, first.TraceHash, replay.TraceHash, "seed %d", seed)
 		require.Equal(t, first.Counts, replay.Counts, "seed %d", seed)

@@ -11,10 +11,12 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // runSlowDiskScenario runs scenario on nodeCount nodes with the production timeouts and segment size.
 func runSlowDiskScenario(t *testing.T, nodeCount int, scenario func(c *cluster)) {
+	testutil.SkipIfShort(t, "a long simulation under load")
 	drawn := settings{world: simnet.Config{Seed: 1}, nodeCount: nodeCount}
 	drawn.node.Controller.DemoteAfter, drawn.node.Storage.SegmentBytes = 3*time.Second, 16<<20
 	require.NoError(t, runScenario(drawn, Options{}, func(c *cluster) {

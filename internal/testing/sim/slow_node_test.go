@@ -12,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // The load of a slowNodeRun brings each of 6 nodes 3 MB/s.
@@ -41,6 +42,7 @@ type slowNodeRun struct {
 }
 
 func runSlowNodeScenario(t *testing.T, nodeCount, rackCount int, run func(r *slowNodeRun), adjustments ...func(*settings)) {
+	testutil.SkipIfShort(t, "a long simulation under load")
 	t.Parallel()
 	drawn := settings{world: simnet.Config{Seed: 1}, nodeCount: nodeCount, rackCount: rackCount}
 	drawn.node.Controller.DemoteAfter, drawn.node.Controller.ReplaceAfter, drawn.node.Storage.SegmentBytes = 3*time.Second, 20*time.Second, 4<<20

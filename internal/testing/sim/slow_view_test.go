@@ -15,6 +15,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/relay"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // commitValue puts value to each of keys in one commit, or deletes them if it is nil.
@@ -56,6 +57,7 @@ func TestWholeSlotRemovesPurgedKeysFromASlowView(t *testing.T) {
 
 // The nodes clean the segments with the overwritten values meanwhile.
 func TestSlowViewsGetWholeCommitsOfATagPastTheSizeOfAMessage(t *testing.T) {
+	testutil.SkipIfShort(t, "a long simulation under load")
 	runWithRelays(t, 1, relay.Config{}, func(r *relayRun) {
 		keys, value := formatKeys("{tag}/", 40), make([]byte, 450_000)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(value)

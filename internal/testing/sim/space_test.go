@@ -10,6 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // putUntilRefused keeps concurrency puts of new keys open, each of which ends after a second at the latest, until all have failed.
@@ -90,6 +91,7 @@ func TestBarriersCompleteAfterABulkLoadFillsTheDisks(t *testing.T) {
 
 // Another program takes all free space, so the nodes have had no warning that would have limited the open puts.
 func TestBarriersCompleteAfterTwoDisksFillAtOnceUnderABulkLoad(t *testing.T) {
+	testutil.SkipIfShort(t, "a long simulation under load")
 	t.Parallel()
 	currentCount := 3
 	// The outcome of one delay depends on how full the active segments then are.

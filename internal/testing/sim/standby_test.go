@@ -9,18 +9,20 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 func TestSeedsWithAStandbyKeepEveryPromiseAndReplayExactly(t *testing.T) {
 	t.Parallel()
 	var counts Counts
-	for seed := uint64(1); seed <= 60; seed++ {
+	for seed := uint64(1); seed <= testutil.GetSeedCount(60); seed++ {
 		result := RunStandby(seed, Options{})
 		require.NoError(t, result.Err, "go run ./internal/testing/sim/cmd/ringkv-sim -standby -replay %d", seed)
 		if counts.Add(&result.Counts); seed%12 == 0 {
 			require.Equal(t, result.TraceHash, RunStandby(seed, Options{Log: io.Discard}).TraceHash, "seed %d", seed)
 		}
 	}
+	testutil.SkipIfShort(t, "every seed for its coverage checks")
 	for _, counter := range []Counter{AppliedCuts, InterruptedCuts, StandbyLagChecks, RelayFaults, Expiries} {
 		require.Positive(t, counts[counter], "no seed had any %s", counter)
 	}

@@ -9,11 +9,12 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 func TestSeedsWithGameLoopsKeepEveryPromise(t *testing.T) {
 	t.Parallel()
-	for seed := uint64(1); seed <= 40; seed++ {
+	for seed := uint64(1); seed <= testutil.GetSeedCount(40); seed++ {
 		require.NoError(t, RunWithTicks(seed, Options{}).Err, "go run ./internal/testing/sim/cmd/ringkv-sim -ticks -replay %d", seed)
 	}
 }

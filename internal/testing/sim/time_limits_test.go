@@ -14,6 +14,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // virtualMachine is a process whose clock omits stoppedTime.
@@ -126,6 +127,7 @@ func runUnevenOverload(seed uint64, first, others simnet.Hardware, writerCount, 
 }
 
 func TestSpikeSavesMostOfTheCapacityOfTwoNodesWithSlowFlushes(t *testing.T) {
+	testutil.SkipIfShort(t, "a long simulation under load")
 	t.Parallel()
 	slowDisk, slowFlush := fastHardware, fastHardware
 	slowDisk.DiskBytesPerSecond = 10 << 20
@@ -139,6 +141,7 @@ func TestSpikeSavesMostOfTheCapacityOfTwoNodesWithSlowFlushes(t *testing.T) {
 
 // The two nodes with slow disks ask to be avoided, since the third one's disk is faster.
 func TestSpikeSavesMostOfTheCapacityBesideASlowLink(t *testing.T) {
+	testutil.SkipIfShort(t, "a long simulation under load")
 	t.Parallel()
 	slowLink, slowDisk := fastHardware, fastHardware
 	slowLink.LinkBytesPerSecond, slowDisk.DiskBytesPerSecond = 10_000_000/8, 10<<20
@@ -149,6 +152,7 @@ func TestSpikeSavesMostOfTheCapacityBesideASlowLink(t *testing.T) {
 
 // It runs seeds until one fails, so its result does not depend on what any one seed does.
 func TestSpikeWithLargeValuesOnTwoSlowLinksKeepsItsLimits(t *testing.T) {
+	testutil.SkipIfShort(t, "many seeds to find its expected failure")
 	t.Parallel()
 	const maxSeedCount = 100
 	slowFlush, slowLink := fastHardware, fastHardware

@@ -17,9 +17,11 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 func TestFullTableOfWriterNamesRefusesOnlyNewNames(t *testing.T) {
+	testutil.SkipIfShort(t, "a full table of writer names")
 	t.Parallel()
 	drawn := settings{world: simnet.Config{Seed: 1}, nodeCount: 3, keys: []string{"key"}, maxPaddingBytes: 1}
 	drawn.node.Storage.SegmentBytes, drawn.node.Controller.DemoteAfter = 16<<20, 3000*millisecond
@@ -69,6 +71,7 @@ func TestFullTableOfWriterNamesRefusesOnlyNewNames(t *testing.T) {
 
 // Names that the controller does not hold stand for closed ones that it has evicted.
 func TestNodesForgetEndedNamesAndStillFenceThem(t *testing.T) {
+	testutil.SkipIfShort(t, "a full table of writer names")
 	t.Parallel()
 	drawn := settings{world: simnet.Config{Seed: 1}, nodeCount: 5, keys: []string{"key"}, maxPaddingBytes: 1}
 	drawn.node.Storage.SegmentBytes, drawn.node.Controller.DemoteAfter = 16<<20, 3000*millisecond

@@ -6,14 +6,17 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
 // RequirePrograms skips the test unless each of names is an executable. If $CI is set, it fails the test instead.
+// With -short, it always skips the test.
 func RequirePrograms(t testing.TB, names ...string) {
 	t.Helper()
+	SkipIfShort(t, strings.Join(names, ", "))
 	for _, name := range names {
 		if _, err := exec.LookPath(name); err != nil {
 			endTest := t.Skipf

@@ -13,9 +13,11 @@ import (
 	"github.com/helmsgate/ringkv/bench/internal/server"
 	"github.com/helmsgate/ringkv/bench/internal/target"
 	"github.com/helmsgate/ringkv/bench/internal/workload"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 func TestAttachedClientFollowsAFailoverAndRequiresFsync(t *testing.T) {
+	testutil.SkipIfShort(t, "valkey-server")
 	if _, err := exec.LookPath("valkey-server"); err != nil {
 		t.Skip("valkey-server is not on PATH")
 	}
@@ -68,6 +70,7 @@ func TestAttachedClientFollowsAFailoverAndRequiresFsync(t *testing.T) {
 }
 
 func TestAttachedClientLeavesALaggingReplica(t *testing.T) {
+	testutil.SkipIfShort(t, "valkey-server")
 	if _, err := exec.LookPath("valkey-server"); err != nil {
 		t.Skip("valkey-server is not on PATH")
 	}
