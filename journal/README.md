@@ -59,6 +59,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [utilization.md](decisions/utilization.md) | One batch interval, from a loop's utilization; what limits the tail and a saturated core | Its interval, by [tail-latency.md](decisions/tail-latency.md) |
 | [tail-latency.md](decisions/tail-latency.md) | The healthy tail, step by step; clients wait only for a loop with long batches | |
 | [fan-out.md](decisions/fan-out.md) | A key with thousands of watchers yields to other keys | |
+| [many-clients.md](decisions/many-clients.md) | Timeouts, probes and hints at a node with 10,000 clients | |
 | [saturation.md](decisions/saturation.md) | The work for a write on a saturated core | Its figures, by [cpu-per-write.md](decisions/cpu-per-write.md) |
 | [cpu-per-write.md](decisions/cpu-per-write.md) | Why an overloaded node stays overloaded: garbage, moves of views, windows | |
 | [transport.md](decisions/transport.md) | Sockets and the event loop | |

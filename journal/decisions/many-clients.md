@@ -35,6 +35,8 @@ Such a client, and one behind a relay, also doubles the wait before each probe o
 - A slice of heartbeats or changes grows with the time that other work took since the last, and heartbeats continue where they stopped. Reads took 30 ms of each turn of the loop, and heartbeats had 32 writes.
   So the last of 5,000 clients waited for seconds, while the node answered its probe in 60 ms.
 - A slice removes the subscriptions of many closed streams. It removed those of one, so a node refused new watches although it had few open ones.
+- A probe of such a node needs 250 ms of silence, and its round trip stays valid eight times as long.
+- The typical delay of a view's sources starts from a batch. It started from a wait, 17 ms on much longer links, so `TestViewsKeepTheirSourcesWhenAllLinksAreLong` failed in about 60% of 40 other seeds. Now no view moves in 24.
 
 ## What each step gained
 

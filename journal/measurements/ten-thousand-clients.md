@@ -16,3 +16,44 @@ The first cluster never reached the load ([many-clients.md](../decisions/many-cl
 The second showed three more loops, which one machine cannot confirm as fixed, so a third cluster repeats it, with the relays on machines of their own.
 That one also takes question 2. On one machine, 240 nodes and their load filled 14 CPUs, and 1,000 would need about 30 for the nodes alone.
 A fourth, smaller one confirms the fix that question 2 led to.
+It ran a stale binary, by my mistake, so a fifth repeated it. The five took 212 core-hours.
+
+## Question 1
+
+[docs/performance.md](../../docs/performance.md#10000-clients) has the method and the third cluster's figures. No completed run had a violation or a failed write. Some watches and reads timed out in overloads.
+The nodes' build also counted messages by type. Clocks were set against the coordinator's, with an error of at most 10 ms, and the p99 of deliveries within one process agrees with the whole.
+
+| cluster | layout | result |
+|---|---|---|
+| 1, before the fixes | Direct, 100,000 writer names | Opens took 74 s and views 85 s more. It never reached the load |
+| 1 | 200 relays, idle | Relays used 19 cores and clients 34, for 1.6 million segments a second: a client probes its relay every 40 ms |
+| 2, first fixes | Relays on the clients' machines, any relay for a client | 100,000 names opened in 22 s. p50 / p99 of 95 / 922 ms at 25,000 writes/s, and 141 / 2,605 ms at 50,000, with many hints. A restart of all clients had not ended after 120 s |
+| 2 | Direct | Collapsed at 25,000 writes/s: p99 of 19 s |
+| 3 | Relays on 14 machines of their own | p99 of 9 s at 25,000. Their tunnels were probably saturated, at about 200,000 segments a second each. Not verified |
+| 3, 12,500 names | 6 relays on each of the clients' 34 machines, over loopback | The published figures |
+| 3 | Direct | 193 / 909 ms at 12,500, 214 / 885 at 19,000, 81 / 301 at 25,000. At 37,500 the p99 was 20 s. A node made about 40,000 socket writes a second |
+
+The restart of 100,000 names was not repeated after its fix. Not run on a cluster: a restart of all nodes, and either fault without relays.
+
+Open, by expected gain:
+
+- After the loss of a rack at half the load, the median was back at 90 ms in 2 s, but over 1% of deliveries waited about 7 s. **Not traced.**
+- In a restart of all clients, opens saturate the nodes: each writer lists its outbox at every node, and is fenced at every node.
+- Idle clients cost a probe of the relay every 40 ms, three lag reports a second, and a fence check a second for each writer.
+- Past saturation, direct clients' probes, reads and moves still lower the goodput. The pass time is a constant for each client, and does not follow the node's real delay.
+- `findIdentityURI` takes about 5% of a profile under TLS.
+
+## Question 2
+
+One relay and 50 clients, in plaintext: 5,950 writes, about 87,000 deliveries and 5,000 plain reads a second. On one machine the relay used 0.50, 0.64 and 0.56 of a core with 6, 60 and 240 nodes; the last filled the 14 CPUs.
+
+| nodes, on separate machines | relay's cores | its memory, MB | visible p50 / p99, ms | cores of the clients and their load |
+|---|---|---|---|---|
+| 6 | 0.54 | 192 | 23 / 38 | 3.0 |
+| 240 | 0.80 | 274 | 32 / 103 | 3.2 |
+| 1,000, four runs | 1.09 to 1.17 | | p99 of 1,700 to 14,200 | |
+| 1,000, with the fix | 0.83 | 478 | 31 / 85 | 3.8 to 4.0 |
+| Then without it | 1.17 | | 737 / 11,665 | |
+| Then with it, and more stolen time | 0.89 | 514 | 36 / 1,163 | 3.8 to 4.0 |
+
+The relay spent 46% of its time in `Span.Contains`: for each change it scanned every stream of the prefix, and their number grows with the ring. The fix indexes them by span.
