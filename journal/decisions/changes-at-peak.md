@@ -115,7 +115,45 @@ The last column is from `vmstat`, and covers only the last 2 to 7 s in which the
   That is a correlation: the run of 135 ms had a similar throughput, and the 430 ms were one second that the samples do not cover. The disk's own latency was not recorded, and only 5 to 16% of the CPU time was idle.
 - Every export raised the p99, from about 10 ms to 40 or more, until it ended.
 
-Next, run it with the nodes' data in a tmpfs, and with a disk for each node. If those meet the goal, limit an export's reads by the commits' latency, as the window limits copies.
+### Pacing
+
+With the data and the file in a tmpfs, the worst second was 45 ms, so the disk is the cause. A node now passes an export's pages through a pacer like that of transfers, which follows the latency of its own and its neighbors' writes.
+
+| rule | simulated, slowest write on disks of 32 and 12 MiB/s, ms | tmpfs, one run: worst second, and the export's time | idle machine's disk, worst second of each run |
+|---|---|---|---|
+| None | 212; not run | 45 ms, 6 s | 71 to 2,671, above |
+| From 16 MiB/s for each node, and 25% less in each slow interval | 42; 1,029 | 27 ms, 13 s | **4,686** at 19% steal, 79, **2,802** |
+| **From 4 MiB/s, and a third of that once writes are four times too slow** | 40; 122 | Not run | **3,375**, 47, 117 |
+
+This time `/proc/diskstats` was sampled, and shows that **the virtual disk itself slows down**, at no fixed time. A write usually takes under 1 ms there, and the load alone writes 560 MiB/s, or 300 in larger batches.
+In both bad runs of the second row it took 5 to 12 ms, and the disk moved 480 MiB/s. The export at its lowest rate was about 210 of those: it reads twice the bytes of its values, and its file is on the same disk.
+In the bad run of the last row a write took 32 to 43 ms for two seconds, and the disk wrote 120 MiB/s. All reads were then 30 to 40 MiB/s, against 25 without an export, so no pacing could have helped.
+
+The cost is time: beside that load, the export took 25 s instead of 8, and its last 7 s ran after the load had ended. The simulated one took 7.7 s instead of 1.1. A read waits for at most 1 s, so that the exporter does not time out.
+
+| option | why not |
+|---|---|
+| Rest for three times each page's duration | It needs no feedback, but on a fast shared disk it allows about the unpaced rate, and ignores the exporter's own CPU and file (on paper) |
+| A floor that grows with the writes, as for transfers | That is 150 MiB/s for a node here, four times the unpaced rate. An export needs none: it keeps only the first old value of each key |
+
+## Three runs of each row
+
+`bench/measure-peak.sh`, at load factor 3. A cell has the worst second's visible p99 in ms, and the steal. No run had a failed read or write, or a violation.
+"Disk" is the idle 32-vCPU machine. "Tmpfs" is 16 of its CPUs, beside another such run. "Shared" is 14 CPUs of a busy machine, with a tmpfs. The rows ran on several builds of one day, from `3bd26bca` on.
+
+| row | setting | runs | |
+|---|---|---|---|
+| `slow-cpu-then-neighbor` | disk | 512, 10%; 159, 3%; 70, 0% | The 512 ms came 8 s after the kill. The earlier 475 ms also had 10% steal. Shared: 56, 4% |
+| `pause-then-neighbor` | tmpfs | 98; 177; 94, all 0% | Each while the two nodes returned, with a generator that was 25 to 47 ms late. At most 38 during the faults |
+| `double` | disk | 103, 5%; 926, 1%; 93, 1% | In the bad seconds the disk moved 560 MiB/s, against 1,000 in the other runs. Its latency was not sampled |
+| `double-many-keys` | tmpfs | 330; 492; 391, all 0% | Always the first second, with a lag of 600 ms |
+| `halve` | disk | 133, 8%; 133, 0%; 338, 0% | The disk fell from 1,360 to 600 MiB/s in the bad second, and a write took 3 to 5 ms from then on |
+MORE
+- **Doubling's first second is the worst** in all runs but those with a slow disk: 80 to 97 ms on 32 CPUs, and 287 for the same row on 14 shared ones. So it follows the spare CPU time, and not the number of keys.
+  The probable cause is still that a split restarts every view's streams, just as the new processes start. It was not profiled.
+- **Planned copies cannot yield as an export does.** Their floor is twice the incoming writes, so that they end, and on one disk that is most of what a slow period leaves.
+- One run of `pause-then-neighbor` on the shared CPUs, beside a test suite, was overloaded from its first second. Its spares started only with the kill, and writes waited for up to 21 s. One of `kill-then-neighbor` then gave 461 ms at 17% steal.
+- The lag of large views in a shrinking cluster was not measured again, or changed.
 
 ## Wrong guesses
 

@@ -37,6 +37,9 @@ Each client connects, opens a writer and watches 100 keys, with the default time
 No open or watch failed in the first three rows, in either version. The slowest client is no faster. In the last row, the heartbeats alone need about 5 cores, by estimate.
 The clients that are cut off now have at most 160 sockets: those that linger for 5 s after their close, and one dial for each node. They reconnect in 1.2 s, and did so in 1.1 s.
 
+On an idle 32-vCPU machine, 1,000 clients of 6 nodes were current 1.3 to 1.8 s after an outage of all nodes, in three runs with no failed call. The benchmark first counted 2.1 dials for a connection.
+Half were refused, because the count starts before the nodes listen. Those cost no handshake, so it now reports them apart: 1.05 accepted, and 0.9 to 1.0 refused.
+
 ## What failed
 
 - I first meant to pace whole dials, as in the prototype. The surplus came from timeouts and from discovery, and a window only made those rarer.

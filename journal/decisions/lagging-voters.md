@@ -58,7 +58,7 @@ By its own rate, such a node cannot be told from an equal one at the cluster's c
 | The others' writes take under two syncs plus 4 ms | 2 of those 5 do: one node was catching up after the load had fallen, and one held up the closed loop itself | Not run |
 | **That, and it logs at most 55% of their entries** | None of the 5. Those two nodes logged 62% or more | The slowest write takes 1.0 and 1.4 s, at a load average over 100 |
 
-Seeds 73000156 and 73000447 save under 75% of capacity, as they did before. A spare that copies as an experiment was rejected on paper: at capacity it costs as much as a wrong demotion.
+On a later build, 5 of all 500 save 68 to 74% of capacity, and do so without this rule too: 73000020, 73000156, 73000281, 73000353 and 73000447. A spare that copies as an experiment was rejected on paper: at capacity it costs as much as a wrong demotion.
 **What remains:** with over 4 ms between the nodes, or beside a neighbor that has no clients, there is no such evidence. The second failure then lasts until the load falls below the slow link's rate.
 
 ## Wrong guesses

@@ -53,6 +53,7 @@ Each row is one run on a shared machine, and samples of `tc` showed each link's 
 | A first load stays with a stale source that still delivers | 25.7 | 1.13 | 0 | |
 | **The move also needs room on the client's link** | 24.6 | 1.15 | 0 | Full for 18 s, and unequal for 4 |
 
+Three more runs of the last row, on 14 CPUs of that machine, took 23.0, 25.3 and 24.2 s. **In the second, 3 watches failed** after 10 s without progress, which was not traced.
 The second row's run of 32.5 s moved loads 3,600 times after their first records. The nodes' pulls waited in the same queues, so every voter was stale at times, and each move repeated a listing.
 
 A probe alone cannot show which link is full. In the simulator, whose links queue fairly, a client on a slow link left each source in vain, since the other's answer overtook its batches. A probe of the source itself did not help, as that connection is the full one.
