@@ -108,7 +108,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [secondary-paths.md](decisions/secondary-paths.md) | Restart, cleaning and the first range copy | Its range copy and pacing, by [catch-up.md](decisions/catch-up.md) |
 | [lagging-voters.md](decisions/lagging-voters.md) | Demoting a voter that cannot keep up | |
 | [repair-floor.md](decisions/repair-floor.md) | A floor for repair | |
-| [changes-at-peak.md](decisions/changes-at-peak.md) | Resizes and second failures at peak: the queue of a copy, the history for views, an early spare | |
+| [changes-at-peak.md](decisions/changes-at-peak.md) | Resizes and second failures at peak: the queue of a copy, the history for views, an early spare, the pacing of exports | |
 | [scale.md](decisions/scale.md) | What 60 and 1,000 nodes broke | |
 | [thousand-machines.md](decisions/thousand-machines.md) | Formation, mass joins and a change of leader on 1,000 small machines | |
 
@@ -175,5 +175,6 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [relay-check.md](measurements/relay-check.md) | Relays under faults, a lossy recovery and credentials, against the manual | |
 | [inbox-check.md](measurements/inbox-check.md) | Gifts, trades, names, counters and pages under faults, against the manual | |
 | [game-check.md](measurements/game-check.md) | Deltas in commits, and the inbox's acceptance tests, under faults and partitions | |
+| [findings-scripts.md](measurements/findings-scripts.md) | The reproductions of 0.4's faults, run on 0.5 | |
 | [main-path-check.md](measurements/main-path-check.md) | Deltas, racks and tick mode under faults and in an upgrade, against the manual | |
 | [feed-check.md](measurements/feed-check.md) | Parts, whole slots, the shared watermark and C views under faults, against the manual | |

@@ -148,7 +148,10 @@ The cost is time: beside that load, the export took 25 s instead of 8, and its l
 | `double` | disk | 103, 5%; 926, 1%; 93, 1% | In the bad seconds the disk moved 560 MiB/s, against 1,000 in the other runs. Its latency was not sampled |
 | `double-many-keys` | tmpfs | 330; 492; 391, all 0% | Always the first second, with a lag of 600 ms |
 | `halve` | disk | 133, 8%; 133, 0%; 338, 0% | The disk fell from 1,360 to 600 MiB/s in the bad second, and a write took 3 to 5 ms from then on |
-MORE
+| `slow-link-then-neighbor` | shared | 79, 3% | |
+| `slow-disk-then-neighbor` | shared | 190, 18% | While both nodes returned. The earlier 1,049 ms did not recur |
+| `rack-loss` | shared | 148, 1% | While the rack returned. At most 18 before |
+
 - **Doubling's first second is the worst** in all runs but those with a slow disk: 80 to 97 ms on 32 CPUs, and 287 for the same row on 14 shared ones. So it follows the spare CPU time, and not the number of keys.
   The probable cause is still that a split restarts every view's streams, just as the new processes start. It was not profiled.
 - **Planned copies cannot yield as an export does.** Their floor is twice the incoming writes, so that they end, and on one disk that is most of what a slow period leaves.
