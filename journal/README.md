@@ -139,6 +139,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 |---|---|---|
 | [limits.md](decisions/limits.md) | Which known issues no system can avoid, and the proof of each | |
 | [simulator.md](decisions/simulator.md) | The simulator's design and first findings | |
+| [short-tests.md](decisions/short-tests.md) | What `-short` runs, and why compilation decides its time | |
 | [long-simulation.md](measurements/long-simulation.md) | Runs of up to a million seeds | |
 | [promise-check.md](measurements/promise-check.md) | Independent checks of the promises on real processes | |
 | [assumptions.md](decisions/assumptions.md) | Assumptions about Raft, clocks, TCP, TLS and RESP | Its `maxslewrate` setting, by [clock.md](decisions/clock.md) |

@@ -32,6 +32,8 @@ const (
 	runMainVariable = "RINGKV_TEST_RUN_MAIN"
 	waitTimeout     = time.Minute
 	pollInterval    = 50 * time.Millisecond
+	// smokeTestName is the only test for which startNode starts nodes with -short. It covers an archive worker and a follower.
+	smokeTestName = "TestStandbyContinuesAfterARecoveryThatLosesNothing"
 )
 
 func TestMain(m *testing.M) {
@@ -183,7 +185,9 @@ func (c *testCluster) addNode(address string, flags ...string) *testNode {
 }
 
 func (c *testCluster) startNode(node *testNode, flags ...string) {
-	testutil.SkipIfShort(c.t, "a cluster of processes")
+	if c.t.Name() != smokeTestName {
+		testutil.SkipIfShort(c.t, "a cluster of processes")
+	}
 	location := localcluster.Node{DataDirectory: node.directory, Address: node.address, HTTPAddress: node.httpAddress}
 	node.process = c.run(append(location.ListArguments(c.addresses, "--credentials", c.getCredentials("node")), flags...)...)
 }
