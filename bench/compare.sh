@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Compares this checkout with release 0.4 and Valkey, for the table in docs/performance.md. Prints one summary for each run.
+# Repeat a run whose steal is over 3%.
 # It needs an idle Linux machine with 32 CPUs, Go, micromamba, and a checkout of 0b590d3 as RELEASE_SOURCE.
 set -euo pipefail
 usage='usage: compare.sh build DIRECTORY RELEASE_SOURCE | compare.sh run DIRECTORY [ROUNDS] [pinned|shared]'
@@ -31,7 +32,7 @@ run_store() {
     build=current store_flags=(--target valkey --option "primaries=${1#valkey-}")
   fi
   printf '%s load=%s ' "$1" "$3"
-  PATH=$directory/bin:$PATH "${launcher[@]}" "$directory/$build/ringkv-bench" run --workload "$bench/workloads/$2.json" --load-factor "$3" \
+  PATH=$directory/bin:$PATH timeout 120 "${launcher[@]}" "$directory/$build/ringkv-bench" run --workload "$bench/workloads/$2.json" --load-factor "$3" \
     --data-share 0.01 --duration 5 --warmup 1 --no-faults --quiet "${layout_flags[@]}" "${store_flags[@]}" 2>&1 >/dev/null | tail -n 1 || exit_code=1
 }
 

@@ -77,7 +77,48 @@ In that run, against 2.94 ms and 102%:
 
 Unwritten blocks cost the floor 0.3 ms at p50 and nothing at p99 (1.80 / 2.71 against 1.50 / 2.66). ringkv's median sync likewise fell from 0.75 to 0.57 ms once it recycled files, after about 12 s.
 
+More lanes in the generator took its lateness from 0.8 to 0.4 ms in the low rate's tail, and the last hop then rose from 1.0 to 1.4. So the clients' process stalls as a whole, about three times a second.
+My guess is that a tick's thread delays the one that Go wakes to poll the network. Both tests of that were lost to 28 to 49% of steal time, as were those of holding output for 0.5 ms, of spinning, and of a hot key's earlier second record. None was adopted.
+
+## What the new rule costs
+
+On a busy Intel machine with 3 nodes, `31662634` against `f379674e`. Its latencies varied tenfold between runs, so they show nothing.
+
+| | before | after |
+|---|---|---|
+| Largest node at 38,300 writes/s, MB | 303 | 304 |
+| Idle after that load, % of a core | 2 | 1 |
+| With TLS: server CPU, µs, two runs | 72, 63 | 51 (it fell behind), 80 |
+| `peak-kill`: p99 in the fault, two runs | 13, 25 | 20, 30 |
+| One core each, 84,000 writes/s: p99 | 954, 6.8, 12 | 12, 22, 3,555 |
+| The same: server CPU, µs, in the runs that kept up | 29, 30 | 34, 33 |
+
+So a node below its limit spends up to a seventh more CPU time. On one core that leaves less for its other threads, and may be why [84,000 writes/s](cpu-per-write.md) have a worse p99 than with 0.4. That was not separated.
+
+## Against 0.4 and Valkey
+
+Commit `32582e54`, with the builds and the command of `bench/compare.sh`, alternating on the idle machine. Each cell has every run's p50 / p99, and then their server CPU in µs.
+A star marks 5% of steal time, for which the run was repeated. No run had a violation or a failed write.
+
+| load | ringkv | `0b590d3` | Valkey, with 1, 2 and 2 primaries |
+|---|---|---|---|
+| Low | 1.66 / 4.89, 1.49 / 3.20, 1.51 / 3.66; 313, 315, 312 | 1.77 / 4.25, 1.77 / 3.92, 1.68 / 4.70; 296, 292, 289 | 3.39 / 6.72, 3.33 / 6.37, 3.25 / 5.66; 159, 154, 156 |
+| High | 3.49 / 7.68, 3.26 / 6.69, 3.26 / 7.26; 77, 79, 79 | 6.91 / 14.1*, 6.43 / 12.1, 6.37 / 11.8, 6.33 / 12.3; 52, 50, 48, 48 | 7.68 / 16.8*, 6.69 / 26.5, 6.72 / 12.7, 6.37 / 11.8; 71, 72, 71, 71 |
+| High, `edits.json` | 2.73 / 8.77, 2.72 / 10.8, 2.81 / 10.2; 80, 79, 79 | Not run | 6.85 / 11.6, 6.88 / 12.7, 6.88 / 13.3; 71, 70, 71 |
+
+An earlier series lost up to 49% of its time to the host, and is not reported. It had the only two runs of Valkey with 3 primaries. Shared CPUs were not run. One second of the third high run had a p99 of 44 ms, for a reason that is not known.
+
+**The aims are missed.** The median is half of Valkey's or less, but the p99 is 0.57 of it at both rates, not half, and 0.8 with `edits.json`, not a third. A write at the high rate costs 11% more CPU time than in Valkey.
+
+| load | what remains |
+|---|---|
+| Low | About half of the tail passes in the clients' process, before the send and after the node's write |
+| High | Every loop is over 90% busy, 40% of it in socket writes, so each of five steps waits for a batch. The clients take 14 of their 20 CPUs |
+| `edits.json` | The generator is 4.1 to 4.7 ms late at p99, probably because `PutAsync` encodes the delta on its lane. Three times the lanes moved that wait into the clients, which then took 16.5 CPUs |
+
+The next step is a process for each client, as in a deployment, for every store.
+
 ## Power loss
 
 `faults/power-loss.json` cuts the power of one node, and twice of all. It ran on processes at load factors 1 and 3 and with TLS, and `peak-power-loss.json` ran once, all without a client delay.
-No run had a violation or a failed write. They are the first with deliveries that any two voters release.
+No run had a violation or a failed write. They are the first with deliveries that any two voters release. The simulator's 600 seeds from 71,000,000 passed.
