@@ -10,11 +10,16 @@ import (
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 func (c *testCluster) getLeaderPlacement() *placement.Placement {
 	require.True(c.t, c.world.RunUntil(time.Minute, c.hasLeader))
 	return c.getLeader().controller.getLeader().getPlacement()
+}
+
+func (c *testCluster) findNode(id ring.NodeID) *testNode {
+	return c.listNodes(func(node *testNode) bool { return c.getMemberID(node) == id })[0]
 }
 
 func (c *testCluster) newMaintenanceCommand(id ring.NodeID, isStart bool) wire.Command {
@@ -83,6 +88,34 @@ func TestMaintenanceCommandsTakeTurnsAfterARecovery(t *testing.T) {
 	c.repeatUntilDone(c.newMaintenanceCommand(2, false))
 	c.repeatUntilDone(c.newMaintenanceCommand(3, true))
 	require.NotZero(t, safe, "no command is done")
+}
+
+// The lost replicas may have called the waiting nodes safe to stop, so neither is queued again.
+func TestMaintenanceCommandsTakeTurnsAfterTheLossOfMostControllerReplicas(t *testing.T) {
+	c := startHealthyCluster(t, 1, 7)
+	c.repeatUntilDone(c.newMaintenanceCommand(1, true))
+	waiting := []ring.NodeID{2, 3}
+	require.Zero(t, c.findSafeNode(waiting, 5*time.Second))
+	lost := c.listNodes(func(node *testNode) bool { return c.getMemberID(node) > 3 })
+	survivor := c.findNode(1)
+	c.killNodes(lost...)
+	c.recoverThrough(survivor)
+	require.False(t, c.newest.Recovery.IsWriterTableExact())
+	c.repeatUntilDone(c.newMaintenanceCommand(1, false))
+	safe := c.findSafeNode(waiting, time.Minute)
+	c.repeatUntilDone(c.newMaintenanceCommand(2, false))
+	c.repeatUntilDone(c.newMaintenanceCommand(3, true))
+	knownissue.Expect(t, "no command is done", func(t require.TestingT) { require.NotZero(t, safe, "no command is done") })
+}
+
+// The new group has one voter, so the node in maintenance gets no replica.
+func TestRecoveryEndsIfTheOnlySpareIsInMaintenance(t *testing.T) {
+	c := startHealthyCluster(t, 1, 3)
+	c.repeatUntilDone(c.newMaintenanceCommand(2, true))
+	receiver := c.findNode(1)
+	c.killNodes(c.findNode(3))
+	c.recoverThrough(receiver)
+	require.Len(t, c.getLeader().controller.replica.state.Replicas, 1)
 }
 
 func TestMaintenanceCommandsOfControllerReplicasTakeTurns(t *testing.T) {

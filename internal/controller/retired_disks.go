@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"slices"
 	"strings"
 	"time"
 
@@ -101,8 +100,9 @@ func (l *leader) confirmIncarnation(request *wire.RecoveryRequest) wire.CommandR
 			return reply
 		}
 	}
-	hasLearner := slices.ContainsFunc(l.replica.state.Replicas, func(replica placement.Replica) bool { return replica.IsLearner })
-	if hasLearner || len(l.listSpares()) > 0 {
+	voterCount := len(placement.ListVotingNodes(l.replica.state.Replicas))
+	spares, _ := placement.SelectSpares(l.getPlacement(), voterCount, l.listSpares())
+	if hasLearner := len(l.replica.state.Replicas) > voterCount; hasLearner || len(spares) > 0 {
 		reply.Message = l.findGroupProblem()
 	}
 	reply.IsDone = reply.Message == ""

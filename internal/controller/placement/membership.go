@@ -58,17 +58,22 @@ type MembershipStep struct {
 	NextLeader uint64
 }
 
+// SelectSpares returns those of spares that may join a group of voterCount voters.
+// A node that is to stop is a last resort, and only for a vote that does not raise the majority.
+func SelectSpares(current *Placement, voterCount int, spares []Replica) (selected []Replica, takesStoppingNode bool) {
+	staying := slices.DeleteFunc(slices.Clone(spares), func(spare Replica) bool { return current.Members[spare.Node].IsStopping() })
+	if len(staying) == 0 && voterCount%2 == 0 {
+		return spares, true
+	}
+	return staying, false
+}
+
 // DecideMembership returns the next change to the Raft group. spares lists the
 // nodes that could take a replica. It is a pure function.
 func DecideMembership(current *Placement, replicas []ReplicaObservation, spares []Replica) MembershipStep {
 	group := groupView{Placement: current}
-	// A node that is to stop is a last resort, and only for a vote that does not raise the majority.
-	stayingSpares := slices.DeleteFunc(slices.Clone(spares), func(spare Replica) bool { return current.Members[spare.Node].IsStopping() })
 	voterCount := len(slices.DeleteFunc(slices.Clone(replicas), func(replica ReplicaObservation) bool { return replica.IsLearner }))
-	takesStoppingNode := len(stayingSpares) == 0 && voterCount%2 == 0
-	if !takesStoppingNode {
-		spares = stayingSpares
-	}
+	spares, takesStoppingNode := SelectSpares(current, voterCount, spares)
 	for _, replica := range replicas {
 		switch flags := current.Members[replica.Node]; {
 		case replica.IsLost, replica.IsLearner && (group.isRetiring(replica) || flags.IsDown || flags.IsStopping() && !takesStoppingNode):

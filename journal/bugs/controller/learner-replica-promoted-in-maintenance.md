@@ -13,4 +13,7 @@
 **A second fix.** With 3 nodes there is no other. The tester of this change, a model, showed on real processes that a second failure then leaves no leader, although the node in maintenance still runs. The command must come while the replica is a learner, for 10 to 50 ms.
 The same happened if the maintenance started before the disk was replaced. A stopping node now gets a replica and a vote if there is no other spare and the voters are even in number, since that vote does not raise the majority (`TestGroupOfThreeKeepsTheLearnerOfANodeInMaintenance`).
 
+**Its regression.** `recover` waits for the group to grow while there is a spare. It then counted a stopping node that the odd group would never take, and did not return: of 3 nodes, one in maintenance and one lost were enough.
+Both now ask `SelectSpares` (`TestRecoveryEndsIfTheOnlySpareIsInMaintenance`). The [review of changed tests](../../measurements/test-review.md#changes-since-3bd26bca) found it.
+
 **Tests.** `TestLearnerReplicaOfAStoppingNodeIsNotPromoted`. `TestLearnerReplicaReturnsAfterTheMaintenanceOfItsNode` checks that the group fills again.

@@ -70,3 +70,4 @@ Every decision then assigns the turns of all other nodes again: first to those t
 **Not chosen.** Granting or refusing each command at once would delete the queue, but breaks the scripts that rely on a command that waits.
 
 **What stays.** After a recovery that has lost most controller replicas, every node in maintenance counts as called safe, since the lost entries may say so. `maintenance stop` ends such a wait.
+It is a known issue, which `TestMaintenanceCommandsTakeTurnsAfterTheLossOfMostControllerReplicas` shows.
