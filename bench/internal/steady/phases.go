@@ -72,7 +72,7 @@ func (r *reporter) runPhases(ctx context.Context, victim *server.Process) error 
 		return err
 	}
 	server.KillAll([]*server.Process{victim})
-	if err := errors.Join(victim.WipeDisk(), r.waitForDemotion(ctx, victim)); err != nil {
+	if err := r.measurePhase(ctx, "lost", func() error { return errors.Join(victim.WipeDisk(), r.waitForDemotion(ctx, victim)) }); err != nil {
 		return err
 	}
 	return r.measurePhase(ctx, "replace", func() error { return r.startNode(ctx, victim) })
