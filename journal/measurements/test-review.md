@@ -107,3 +107,27 @@ Read by a model that wrote none of them.
 | The half-closed loaders of `TestHalfClosedConnectionsPastTheKeyLimitAreNotRefused` are accepted first, and the other case is a known issue | Accepted as the record of a defect, but less strict: no test now sends a bulk load that closes in the backlog through a real agent. The changed test still fails without the throttle, 3 of 3 times. The row's limit was wrong: in `order.Table`, two loads of 132,000 keys suffice, and either can be refused. The row is corrected |
 | One pair of voters for each slot with an intent | Accepted. Reading found no half commit and no unbounded wait: a resync reads values from the pair of its headers, shares and lanes end at slot boundaries, one worker's files serve a whole share, and a pinned voter that fails ends the read. The test fails without the pin, and without the check of a resumed export. No directed test covers the pins in an archive's difference or resync |
 | A restore checks its own epoch for a name that it has opened | Accepted with a gap. The new `TestRestoreTakesNoKeyFromAZoneThatStartsBetweenPages` fails without either branch of the check. But `CheckEpoch` asks one random node, so if both checks reach a node that has missed the zone's open, as in a partition, the restore takes that live zone's key without `--force`. This was read, not reproduced; the test has only nodes that know the epoch |
+
+## Changes since 3bd26bca
+
+A model that wrote none of them read every changed test, checker, planted defect and part of the benchmark, from the diff, up to `81079b7d`. No test was wrongly weaker.
+
+| finding | now |
+|---|---|
+| A removed known issue was fixed only in part: `maintenance start` commands still wait for each other after the loss of most controller replicas | It has a row and an expected failure again |
+| That test's set-up showed that `recover` [never returned](../bugs/controller/learner-replica-promoted-in-maintenance.md) if its only spare was in maintenance. `3bd26bca` passes | Fixed |
+| `steady` discarded the latencies and failures from the second kill until the node had lost its votes | They are the phase `lost`. The published runs lack it |
+
+| change | verdict |
+|---|---|
+| Later watches of `TestViewsOfRepeatedFailoversFitInTheOtherVoters` may be refused | A stated contract. It fails without the neighbors' room, and with a quarter of it |
+| Tests of damage corrupt a key or an operation, not a value | A stated contract. Both tests of a full stop also pass without the commit that their set-up gained |
+| `TestCutLacksAnIntentWithoutItsNextMember` holds replies for less time; the test of forgetting checks a whole pass | As strict. Each fails with its defect |
+| Rewritten planted defects | Each one that was run is caught. `delta-retry-omits-the-anchor` needs a directed test: 400 seeds miss it |
+| The tests of the utilization controller and of crossed acquisitions | The first mechanism is deleted, and its successor has the same cases. The second test is stricter |
+| `-short` | No seed or test is lost without the flag, and CI runs both ways |
+| The benchmark recognizes a checked document by its hash, and touches its heap in parallel | The same for every store |
+| `reconnect` counts refused dials apart, which halves `dials_per_connection` | Both figures are printed. Compare their sum with earlier runs |
+| `peak-double`, `peak-halve` and `peak-rolling-restart` last 25 s instead of 35 | Their load covers less of a slow copy, so the figures are not comparable with earlier ones |
+
+The other seven removed known issues have passing tests with their old assertions. That of writer names counts the work of one step; its pauses were not timed again.
