@@ -108,7 +108,10 @@ func TestCommitsAndLaterPutsOfTheirKeysTravelAsDeltas(t *testing.T) {
 				requirePut(t, writer, p.keys[0], string(p.values[0]))
 				require.Eventually(t, func() bool { return p.hasValues(view.AppendItems(nil, p.keys...)) }, time.Minute, time.Millisecond)
 			}
-			require.Less(t, owner.Stats().SentValueBytes, uint64(roundCount*(test.keyCount+1)*test.valueBytes/100*test.maxSentPercent))
+			// A slow machine hedges some of the two writes of each round, which sends them again.
+			stats := owner.Stats()
+			unhedgedBytes := stats.SentValueBytes * 2 * roundCount / (2*roundCount + stats.Hedges)
+			require.Less(t, unhedgedBytes, uint64(roundCount*(test.keyCount+1)*test.valueBytes/100*test.maxSentPercent))
 			items, err := reader.GetMany(ctx, p.keys...)
 			p.requireValues(t, items, err)
 			items, err = successor.AcquireGroup(ctx, p.keys, ringkv.Force())
