@@ -16,6 +16,7 @@ Each row is one run on a machine with a load average of 40 to 100, with `GOFLAGS
 | Short tests alone, with a tenth of the seeds | 301 | |
 | With a twentieth and without the latency simulations, `-vet=off`, empty cache, pinned to 4 CPUs | 805 | 236 |
 | The same for `bench` afterwards, without that build | 212 | 57 |
+| The README's command with one standby test more, pinned to 4 CPUs, with only `go`, `sh` and `sleep` in `PATH` | 815 | 259 |
 
 The first guess was that the seed loops were the problem. They were only a part: compilation takes half of the budget before any test runs,
 and single tests took as long as whole loops (`TestNeighborOfASlowNodeCanDie` 134 s over its subtests, `TestCrashAtEachOperation` 121 s).
