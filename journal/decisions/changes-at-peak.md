@@ -138,6 +138,8 @@ The cost is time: beside that load, the export took 25 s instead of 8, and its l
 
 ## Three runs of each row
 
+The idle machine's time ran out, so five rows have fewer. A run of `slow-disk-then-neighbor` in "tmpfs" reached its time limit of 82 s with no result.
+
 `bench/measure-peak.sh`, at load factor 3. A cell has the worst second's visible p99 in ms, and the steal. No run had a failed read or write, or a violation.
 "Disk" is the idle 32-vCPU machine. "Tmpfs" is 16 of its CPUs, beside another such run. "Shared" is 14 CPUs of a busy machine, with a tmpfs. The rows ran on several builds of one day, from `3bd26bca` on.
 
@@ -148,9 +150,12 @@ The cost is time: beside that load, the export took 25 s instead of 8, and its l
 | `double` | disk | 103, 5%; 926, 1%; 93, 1% | In the bad seconds the disk moved 560 MiB/s, against 1,000 in the other runs. Its latency was not sampled |
 | `double-many-keys` | tmpfs | 330; 492; 391, all 0% | Always the first second, with a lag of 600 ms |
 | `halve` | disk | 133, 8%; 133, 0%; 338, 0% | The disk fell from 1,360 to 600 MiB/s in the bad second, and a write took 3 to 5 ms from then on |
-| `slow-link-then-neighbor` | shared | 79, 3% | |
+| `slow-link-then-neighbor` | shared; tmpfs | 79, 3%; 152, 0%; 147, 3% | |
 | `slow-disk-then-neighbor` | shared | 190, 18% | While both nodes returned. The earlier 1,049 ms did not recur |
-| `rack-loss` | shared | 148, 1% | While the rack returned. At most 18 before |
+| `rack-loss` | shared; tmpfs | 148, 1%; 459, 14% | After the rack's return. At most 18 and 88 before. The generator was 255 ms late in the second |
+| `kill-then-neighbor` | tmpfs | 6,160, 8%; 315, 3% | After both returned. In the first, writes from second 25 on were saved only in second 31, while views lagged by 0.25 s. **Not traced.** A shared run beside a test suite gave 2,523, and 1,671 after the kill |
+| `rolling-restart` | tmpfs | 428, 8% | After the last restart, with a generator that was 236 ms late. Each node was ready after 1 to 3 s. On the shared CPUs, beside a test suite, that took 6 to 8 s, and the run ended unfinished |
+| `repair` | shared | 73, 1% | 925 MiB. The script does not print the copy's duration |
 
 - **Doubling's first second is the worst** in all runs but those with a slow disk: 80 to 97 ms on 32 CPUs, and 287 for the same row on 14 shared ones. So it follows the spare CPU time, and not the number of keys.
   The probable cause is still that a split restarts every view's streams, just as the new processes start. It was not profiled.
