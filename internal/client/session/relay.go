@@ -28,7 +28,7 @@ func (s *Session) NewRelayProbe() *wire.RelayProbe {
 // SetOnRelayConnected has callback called whenever RelayID has answered on a new connection.
 func (s *Session) SetOnRelayConnected(callback func()) { s.onRelayConnected = callback }
 
-// EndBackoffs reconnects at once. It follows a change of relay, after which earlier failures say nothing about the nodes.
+// EndBackoffs reconnects at once. It follows each choice of a relay, after which earlier failures say nothing about the nodes.
 func (s *Session) EndBackoffs() {
 	for _, target := range s.listPeers() {
 		target.resetBackoff()

@@ -87,7 +87,7 @@ type Session struct {
 	onRelayConnected func()
 }
 
-// New returns a Session that has started to look for the ring.
+// New returns a Session that has started to look for the ring. With Config.UsesRelay, it starts at the first EndBackoffs.
 func New(config Config) *Session {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Tick = cmp.Or(config.Tick, new(eventloop.TickSchedule))
@@ -98,7 +98,9 @@ func New(config Config) *Session {
 	config.SuspicionDuration = cmp.Or(config.SuspicionDuration, 450*time.Millisecond)
 	s := &Session{config: config, loop: config.Loop, clientID: config.Loop.Random().Uint64() | 1, peers: map[ring.NodeID]*peer{}}
 	s.discovery = discovery{session: s, nextIndex: s.loop.Random().IntN(len(config.Addresses))}
-	s.discovery.start()
+	if !config.UsesRelay {
+		s.discovery.start()
+	}
 	return s
 }
 

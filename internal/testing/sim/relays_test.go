@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -546,6 +547,16 @@ func TestAStallOfOneRelayDoesNotDelayTheFailoverOfAnother(t *testing.T) {
 		}
 		active.process.Pause()
 		r.requireWithin(110*millisecond, "the change of relay", func() bool { return r.findRelay(reader) == standby })
+	})
+}
+
+func TestAClientOfHealthyRelaysLogsNoWarning(t *testing.T) {
+	runWithRelays(t, 2, relay.Config{}, func(r *relayRun) {
+		var warnings bytes.Buffer
+		r.settings.session.Logger = slog.New(slog.NewTextHandler(&warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
+		r.startReader("key/")
+		r.advanceTime(time.Second)
+		require.Empty(t, warnings.String())
 	})
 }
 
