@@ -44,7 +44,6 @@ type link struct {
 	relay      *relay
 	connection eventloop.Connection
 	channels   *channel.Set
-	dialTime   time.Duration
 
 	// probeTime is when the last probe was sent, and answeredProbeTime when the one of status was, or zero.
 	probeTime, answeredProbeTime time.Duration
@@ -60,7 +59,7 @@ type link struct {
 }
 
 func newLink(s *Selector, target *relay) *link {
-	l := &link{selector: s, relay: target, dialTime: s.loop.Now(), shortestRoundTrip: math.MaxInt64}
+	l := &link{selector: s, relay: target, shortestRoundTrip: math.MaxInt64}
 	l.connection = s.config.Network.Dial(target.address, l)
 	l.channels = channel.NewSet(s.loop, l.connection)
 	l.probeAfter(0, s.loop.Now())

@@ -218,48 +218,30 @@ func (s *Selector) findBetterLink(now time.Duration) (better *link, reason strin
 	if s.active != nil {
 		current = s.active.updateProblem(now)
 	}
-	// A relay that has just been dialed may answer before the standby does, and then waits for the answer on awaited.
-	var awaited *link
+	// A relay that has just been dialed may answer before the standby does, which must not take the client out of its rack.
+	isAwaitingLocal := false
 	for _, target := range s.relays {
 		candidate := target.link
 		if candidate == s.active && candidate != nil && current == problemNone {
 			break
 		}
-		switch {
-		case candidate == nil || candidate == s.active || !candidate.isAnswering(now):
-		case s.active == nil || s.isBetter(candidate, current, now):
-			if better == nil || current != problemNone &&
-				cmp.Or(cmp.Compare(candidate.findProblem(now), better.findProblem(now)), compareStandbys(candidate, better)) < 0 {
-				better = candidate
-			}
-		case candidate.isProbing() && (awaited == nil || compareStandbys(candidate, awaited) < 0):
-			awaited = candidate
+		if candidate == nil || candidate == s.active || !candidate.isAnswering(now) || target.isRemote && isAwaitingLocal {
+			continue
+		}
+		isAwaitingLocal = isAwaitingLocal || s.active != nil && !target.isRemote && candidate.isProbing()
+		if s.active == nil && (better == nil || candidate.findProblem(now) < better.findProblem(now)) ||
+			s.active != nil && better == nil && s.isBetter(candidate, current, now) {
+			better = candidate
 		}
 	}
-	if better != nil && awaited != nil && compareStandbys(awaited, better) < 0 {
-		return nil, ""
-	}
 	return better, current.String()
-}
-
-// compareStandbys orders the targets of a failover: those of the client's rack first, and then the oldest connection.
-// A newer one may lead to a relay that has restarted, whose cache is empty until clients return to it.
-func compareStandbys(left, right *link) int {
-	switch {
-	case left.relay.isRemote == right.relay.isRemote:
-		return cmp.Compare(left.dialTime, right.dialTime)
-	case left.relay.isRemote:
-		return 1
-	default:
-		return -1
-	}
 }
 
 // isBetter compares candidate, which answers, with the link in use, which has current as its worst problem.
 func (s *Selector) isBetter(candidate *link, current problem, now time.Duration) bool {
 	active := s.active
 	if current == problemNone {
-		return s.isReadyForReturn(candidate, now)
+		return candidate.findProblem(now) == problemNone && now-candidate.healthySince >= s.returnDelay
 	}
 	if candidate.answeredProbeTime < active.problemTime {
 		return false
@@ -289,17 +271,16 @@ func (s *Selector) activateLink(next *link, reason string) {
 	s.config.OnActivate()
 }
 
-// adjustLinks keeps the link in use, those of the first healthy relays, and any that these have not yet replaced.
-// A dial counts as healthy for a moment.
+// adjustLinks keeps the link in use, and those of the first healthy relays. A dial counts as healthy for a moment.
 func (s *Selector) adjustLinks(now time.Duration) {
-	healthyLinks, linkCount := make([]*link, 0, maxLinkCount), 0
+	healthyCount, linkCount := 0, 0
 	for _, target := range s.relays {
 		if target.link != nil {
 			linkCount++
 		}
 	}
 	for _, target := range s.relays {
-		if len(healthyLinks) >= healthyLinkCount && (target.link == nil || s.isReplaced(target.link, healthyLinks, now)) {
+		if healthyCount >= healthyLinkCount {
 			if target.link != s.active {
 				target.closeLink()
 			}
@@ -315,28 +296,13 @@ func (s *Selector) adjustLinks(now time.Duration) {
 			s.failLink(current, fmt.Errorf("no answer within %v", s.scaleInterval(silenceFactor)))
 		case current.answeredProbeTime == 0 && now-current.probeTime < s.scaleInterval(dialDelayFactor):
 			// The first choice gets a head start, or half of all clients would later return to it.
-			if healthyLinks = append(healthyLinks, current); s.active == nil {
+			if healthyCount++; s.active == nil {
 				return
 			}
 		case current.findProblem(now) <= problemUnreachableRanges:
-			healthyLinks = append(healthyLinks, current)
+			healthyCount++
 		}
 	}
-}
-
-// isReplaced reports whether preferredLinks make standby unnecessary. A worse standby counts only once the client would return to it.
-func (s *Selector) isReplaced(standby *link, preferredLinks []*link, now time.Duration) bool {
-	count := 0
-	for _, preferred := range preferredLinks {
-		if compareStandbys(preferred, standby) <= 0 || s.isReadyForReturn(preferred, now) {
-			count++
-		}
-	}
-	return count >= healthyLinkCount
-}
-
-func (s *Selector) isReadyForReturn(candidate *link, now time.Duration) bool {
-	return candidate.findProblem(now) == problemNone && now-candidate.healthySince >= s.returnDelay
 }
 
 func (s *Selector) getRetryTime(target *relay) time.Duration {

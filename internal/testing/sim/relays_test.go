@@ -550,63 +550,6 @@ func TestAStallOfOneRelayDoesNotDelayTheFailoverOfAnother(t *testing.T) {
 	})
 }
 
-func TestAClientKeepsAWarmStandbyUntilItsReturnToARestartedRelay(t *testing.T) {
-	for name, injectFault := range map[string]func(*simnet.Process){"kill": (*simnet.Process).Kill, "pause": (*simnet.Process).Pause} {
-		t.Run(name, func(t *testing.T) {
-			runWithRelays(t, 4, relay.Config{}, func(r *relayRun) {
-				readers := make([]*client, 40)
-				for index := range readers {
-					readers[index], _ = r.startReader("key/")
-				}
-				countClients := func(m *relayMachine) int { return m.relay.GetStats().ClientCount }
-				restarted, failed := r.relays[0], r.relays[1]
-				initialCount := countClients(restarted)
-				require.Positive(t, min(initialCount, countClients(failed)))
-				r.stopRelay(restarted, killProcess)
-				r.advanceTime(time.Second)
-				r.startRelay(restarted)
-				r.advanceTime(6 * time.Second)
-
-				injectFault(failed.process)
-				r.requireWithin(110*millisecond, "the changes of relay", func() bool {
-					return !slices.ContainsFunc(readers, func(reader *client) bool { return reader.relays.GetStats().Address == failed.address })
-				})
-				r.advanceTime(time.Second)
-				require.Zero(t, countClients(restarted), "clients of the relay with an empty cache")
-
-				r.advanceTime(time.Minute)
-				require.GreaterOrEqual(t, countClients(restarted), initialCount)
-				probeLinks := map[[2]string]bool{}
-				r.HoldMessages(func(from, to string, message wire.Message) bool {
-					if eventloop.IsType[*wire.RelayStatus](message) {
-						probeLinks[[2]string{from, to}] = true
-					}
-					return false
-				})
-				r.advanceTime(2 * time.Second)
-				require.Len(t, probeLinks, 2*len(readers), "connections after the return")
-			})
-		})
-	}
-}
-
-func TestAClientUsesARestartedRelayIfNoOtherAnswers(t *testing.T) {
-	runWithRelays(t, 3, relay.Config{}, func(r *relayRun) {
-		reader, _ := r.startReader("key/")
-		restarted := r.findRelay(reader)
-		r.stopRelay(restarted, killProcess)
-		r.advanceTime(time.Second)
-		r.startRelay(restarted)
-		r.advanceTime(6 * time.Second)
-		for _, m := range r.relays {
-			if m != restarted {
-				m.process.Pause()
-			}
-		}
-		r.requireWithin(200*millisecond, "the restarted relay", func() bool { return r.findRelay(reader) == restarted })
-	})
-}
-
 func TestAClientOfHealthyRelaysLogsNoWarning(t *testing.T) {
 	runWithRelays(t, 2, relay.Config{}, func(r *relayRun) {
 		var warnings bytes.Buffer

@@ -28,7 +28,6 @@ var routerMutations = []mutation{
 	disableCondition("router-has-no-rack-margin", choiceFile, "other.isLocal && !judged.isLocal").caughtBy("TestALocalVoterLosesOnlyPastTheRackMargin"),
 	disableCondition("router-never-returns-to-its-source", "client/router/rebalance.go", "next.voter == current.readOrder[0]").caughtBy("TestViewsSpreadEvenlyAndReturnToARestartedNode"),
 	// Relays.
-	disableCondition("router-leaves-its-rack-for-a-relay-that-answers-first", selectorFile, "better != nil && awaited != nil && compareStandbys(awaited, better) < 0").caughtBy("TestAClientUsesARelayOfItsRackAndReturnsToIt"),
-	newMutation("router-fails-over-to-a-restarted-relay", selectorFile, "cmp.Compare(left.dialTime, right.dialTime)", "0").caughtBy("TestAClientKeepsAWarmStandbyUntilItsReturnToARestartedRelay"),
+	disableCondition("router-leaves-its-rack-for-a-relay-that-answers-first", selectorFile, "target.isRemote && isAwaitingLocal").caughtBy("TestAClientUsesARelayOfItsRackAndReturnsToIt"),
 	newMutation("router-times-a-relay-by-its-standby", "client/relays/link.go", "if l.isSampled {", "if true {").caughtBy("TestAStallOfOneRelayDoesNotDelayTheFailoverOfAnother"),
 }
