@@ -40,6 +40,16 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 	}
 }
 
+// No seed of TestSeedsKeepEveryPromise has a pass time.
+func TestSeedsWithAPassTimeKeepEveryPromise(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(4001); seed <= 4000+testutil.GetSeedCount(40); seed++ {
+		drawn := drawSettings(seed)
+		require.Positive(t, drawn.node.PassTimePerClient)
+		require.NoError(t, Run(seed, Options{}).Err, "go run ./internal/testing/sim/cmd/ringkv-sim -replay %d", seed)
+	}
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(1001); seed <= 1000+testutil.GetSeedCount(30); seed++ {
