@@ -200,7 +200,7 @@ func (f *faultRunner) applyFault(ctx context.Context, fault *fault) (end func() 
 	if fault.relays != nil {
 		return f.applyRelayFault(fault, ruleName)
 	}
-	nodes := f.getNodes(fault)
+	nodes := slices.Concat(f.getNodes(fault), f.listRackRelays(fault))
 	visitNodes := func(visit func(*server.Process) error) error { return visitConcurrently(nodes, visit) }
 	restart := func() error { return visitNodes((*server.Process).Start) }
 

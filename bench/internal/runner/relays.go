@@ -104,6 +104,15 @@ func (f *faultRunner) selectRelays(current *fault, random *rand.Rand) []*server.
 	return []*server.Process{slices.MinFunc(relays, func(left, right *server.Process) int { return countFaults(left) - countFaults(right) })}
 }
 
+// listRackRelays returns the relays that the silent loss of a rack includes, and nil for any other fault.
+func (f *faultRunner) listRackRelays(current *fault) []*server.Process {
+	if current.Target != workload.TargetRack || current.Action != workload.ActionSilentKill || len(current.nodeIndexes) == 0 {
+		return nil
+	}
+	rack := f.Workload.GetRack(current.nodeIndexes[0])
+	return slices.DeleteFunc(f.servers.GetRelays(), func(relay *server.Process) bool { return f.Workload.GetRack(relay.Index) != rack })
+}
+
 func (f *faultRunner) applyRelayFault(fault *fault, ruleName string) (end func() error, err error) {
 	restart := func() error { return visitConcurrently(fault.relays, (*server.Process).Start) }
 	switch fault.Action {
