@@ -69,6 +69,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [client-wake-ups.md](decisions/client-wake-ups.md) | The client's CPU time | |
 | [deltas.md](decisions/deltas.md) | Deltas against an anchor, from the writer to the log and to views | |
 | [relays.md](decisions/relays.md) | Relays, and how a client chooses one, their failovers, and remote sites | |
+| [relay-rack-loss.md](decisions/relay-rack-loss.md) | A client whose relays are lost with their rack | |
 | [shared-watermark.md](decisions/shared-watermark.md) | One watermark for a relay's unchanged streams | |
 | [compression.md](decisions/compression.md) | Compressing values in the client | |
 | [overload.md](decisions/overload.md) | Admission and windows | Its probes and slow-disk modes, by its own "Measuring the disk instead of guessing" |

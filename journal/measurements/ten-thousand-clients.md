@@ -37,7 +37,7 @@ The restart of 100,000 names was not repeated after its fix. Not run on a cluste
 
 Open, by expected gain:
 
-- After the loss of a rack at half the load, the median was back at 90 ms in 2 s, but over 1% of deliveries waited about 7 s. **Not traced.**
+- After the loss of a rack at half the load, the median was back at 90 ms in 2 s, but over 1% of deliveries waited about 7 s. **Not traced there.** [A fault of that shape](../decisions/relay-rack-loss.md) was later fixed at a small size, but may not be its cause.
 - In a restart of all clients, opens saturate the nodes: each writer lists its outbox at every node, and is fenced at every node.
 - Idle clients cost a probe of the relay every 40 ms, three lag reports a second, and a fence check a second for each writer.
 - Past saturation, direct clients' probes, reads and moves still lower the goodput. The pass time is a constant for each client, and does not follow the node's real delay.

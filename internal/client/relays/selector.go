@@ -190,6 +190,7 @@ func (s *Selector) checkLinks() {
 	if s.isClosed {
 		return
 	}
+	s.rotateLastLink(now)
 	s.adjustLinks(now)
 	isUrgent, nextTime := s.active == nil || s.active.findProblem(now) != problemNone, now+s.config.ProbeInterval
 	for _, target := range s.relays {
@@ -294,7 +295,7 @@ func (s *Selector) adjustLinks(now time.Duration) {
 		case current == nil:
 		case current.isSilent(now):
 			s.failLink(current, fmt.Errorf("no answer within %v", s.scaleInterval(silenceFactor)))
-		case current.answeredProbeTime == 0 && now-current.probeTime < s.scaleInterval(dialDelayFactor):
+		case current.isRecentDial(now):
 			// The first choice gets a head start, or half of all clients would later return to it.
 			if healthyCount++; s.active == nil {
 				return

@@ -29,5 +29,6 @@ var routerMutations = []mutation{
 	disableCondition("router-never-returns-to-its-source", "client/router/rebalance.go", "next.voter == current.readOrder[0]").caughtBy("TestViewsSpreadEvenlyAndReturnToARestartedNode"),
 	// Relays.
 	disableCondition("router-leaves-its-rack-for-a-relay-that-answers-first", selectorFile, "target.isRemote && isAwaitingLocal").caughtBy("TestAClientUsesARelayOfItsRackAndReturnsToIt"),
+	disableCondition("router-keeps-its-dials-of-silent-relays", "client/relays/last_link.go", "linkCount == maxLinkCount && stalled != nil").caughtBy("TestAClientLeavesASilentRackOfManyRelaysWithinOneSecond"),
 	newMutation("router-times-a-relay-by-its-standby", "client/relays/link.go", "if l.isSampled {", "if true {").caughtBy("TestAStallOfOneRelayDoesNotDelayTheFailoverOfAnother"),
 }

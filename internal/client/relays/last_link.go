@@ -1,0 +1,51 @@
+package relays
+
+import (
+	"fmt"
+	"time"
+)
+
+// rotateLastLink gives the last of maxLinkCount links to the address that has failed least recently, while no relay answers.
+// It ends a stalled dial for that. So each address gets a turn, even if the client's first relays are all in a rack that has lost power.
+func (s *Selector) rotateLastLink(now time.Duration) {
+	var stalled *link
+	var next *relay
+	linkCount, recentDialCount := 0, 0
+	for _, target := range s.relays {
+		current := target.link
+		switch {
+		case current == nil:
+			if now >= s.getRetryTime(target) && (next == nil || target.failureTime < next.failureTime) {
+				next = target
+			}
+			continue
+		case current.isAnswering(now):
+			return
+		case current.isRecentDial(now):
+			recentDialCount++
+		case stalled == nil && current.isStalledDial(now):
+			stalled = current
+		}
+		linkCount++
+	}
+	if next == nil || recentDialCount >= healthyLinkCount {
+		return
+	}
+	if linkCount == maxLinkCount && stalled != nil {
+		s.failLink(stalled, fmt.Errorf("no answer within %v", (now-stalled.probeTime).Round(time.Millisecond)))
+		linkCount--
+	}
+	if linkCount == maxLinkCount-1 {
+		next.link = newLink(s, next)
+	}
+}
+
+func (l *link) isRecentDial(now time.Duration) bool {
+	return l.answeredProbeTime == 0 && now-l.probeTime < l.selector.scaleInterval(dialDelayFactor)
+}
+
+// isStalledDial allows twice the time after each failure of the address, which may be distant.
+// A relay that has sent any byte is running, and a repeated TLS handshake would add to its load.
+func (l *link) isStalledDial(now time.Duration) bool {
+	return l.connection.GetProgress().ReceivedAt == 0 && now-l.probeTime >= l.selector.scaleInterval(dialDelayFactor)<<min(l.relay.failureCount, 16)
+}
