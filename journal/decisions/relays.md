@@ -95,12 +95,40 @@ The steal differs, so the rows do not show each change's gain. The first three w
 
 **The pause still misses 200 ms in about half of the runs.** Eight more traced runs gave 381, 246, 354, 272, 184, 133, 358 and 189. Clients leave after 60 to 115 ms. In the three slowest, 9 or 10 of them went to the relay that had restarted
 2 s earlier, which needed about 250 ms to load their keys and the prefix into its empty cache. A restarted relay at once becomes the standby of the clients that prefer it.
-Keeping a warm standby until the return, or loading a client's keys on its standby, would avoid that. Neither was tried.
+[Keeping the present standby](#keeping-the-present-standby) avoids that, but slows the next failover. Loading a client's keys on its standby was not tried.
 A timeout for each relay was tried first: in `TestAMassLoadStaysOnRelaysThatAreShortOfCPU` it made 123 changes of relay, against 58 before and 66 with the chosen rule.
 
 **A ring change still makes a relay's clients compare all keys of each range that splits or merges,** since a relay gives no cursors. When 6 nodes become 7, that is every range.
 On a machine with five times as many runnable threads as CPUs, two joins in three then delayed some changes by 3 s. Cursors into the relay's own history would avoid it. They must also cover
 the keys that the cache has dropped and loaded again meanwhile, and were not built.
+
+## Keeping the present standby
+
+`d09a36ef` has this rule, with its tests, and the next commit removes it. A client fails over to its oldest connection. A newer connection replaces the standby only after the return delay.
+A first version marked only the relays that the client had seen fail. In the simulator 3 of 40 clients still reached the empty relay: the fault made them dial it, and it answered before their standby.
+With the age of the connection none did, against 9 without a rule.
+
+The worst second's p99 in `faults.json --relays 4 --data-share 0.01`, in ms. The versions alternated on 14 CPUs of a busy machine, with 0 to 8% steal. The first five runs of each were the most disturbed.
+
+| | 11 runs | median | over 200 |
+|---|---|---|---|
+| Pause, without the rule | 893, 315, 123, 403, 420, 140, 244, 203, 309, 116, 293 | 293 | 8 |
+| Pause, with it | 164, 228, 105, 131, 420, 79, 97, 201, 94, 69, 123 | 123 | 3 |
+| The partition 5 s later, without | 173, 163, 124, 138, 229, 147, 101, 112, 136, 114, 155 | 138 | 1 |
+| The partition, with it | 477, 240, 181, 328, 406, 153, 109, 395, 196, 114, 360 | 240 | 6 |
+
+So the rule confirms the cause, and moves the miss to the next fault. Every fault of a relay met the goal in 5 runs with it, and in 3 without, which 11 runs cannot tell apart.
+The likely reason is that a restarted relay takes no clients for 30 s or more, so the others have more, and hand them to fewer. Simulated, with 120 clients:
+
+| clients of each relay | without the rule | with it |
+|---|---|---|
+| After the kill of the second relay and the pause of the first | 0, 18, 53, 49 | 0, 0, 58, 62 |
+| After the partition of the third | 21, 39, 0, 60 | 42, 0, 0, 78 |
+| The most at one relay while 4 restart in turn, 5 s apart | 57 | 88 |
+| The same with 12 relays | 24 | 30 |
+
+A relay has one core. Three quarters of all clients at one relay, in an ordinary rolling restart, are a greater risk than one slow second after two faults, so the rule was removed.
+A restarted relay that loads its standby clients' prefixes in advance would be warm and also take its share. That needs a new message, and was not built.
 
 ## The hot key's saves
 
@@ -119,6 +147,10 @@ nearly twice the CPU time of 14. Its visible p99 was 28 ms against 12. The relay
 
 Against `06ac14c5`, the last commit before relays, `helmsgate-small` at 15,300 writes/s took 368, 384 and 390 µs a write in the nodes against 347, 369 and 368, and 306, 318 and 300 in the client library against 277, 283 and 270.
 About 220 commits lie between the two. One pair of profiles shows no function of relays or channels in either side. In the client, choosing an origin is 1.5%, encoding deltas 1.1%, and allocating entries 2% more than before. The rest was not attributed.
+
+Three later pairs, at `32582e54` on 14 CPUs with at most 2% steal, took 178, 171 and 175 µs a write in the library's own functions, against 190, 180 and 159. The Go runtime took 92, 79 and 72 against 48, 56 and 65.
+Their sum is 6 to 13% higher, and the profiles put that in the scheduler: 67 µs a write against 46, mostly the search for work and futex calls. The nodes send 11% more messages for a write, which may be why.
+Compression takes 3 µs more, which was not explained. The router takes 3 µs and the delta encoder 2, while views and the transport take 11 less. No function was worth a change.
 
 ## A relay of the client's rack
 
