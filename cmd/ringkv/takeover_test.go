@@ -76,7 +76,8 @@ func rescueZone(ctx context.Context, client *ringkv.Client, rescuer *ringkv.Writ
 		if err != nil {
 			return nil, err
 		}
-		if event.State != ringkv.WriterLeaseLapsed {
+		// A watch shows the latest state, so a slow rescuer sees only the adoption. Its own must then fail.
+		if event.State != ringkv.WriterLeaseLapsed && event.State != ringkv.WriterAdopted {
 			continue
 		}
 		for item, err := range rescuer.Adopt(ctx, event.Name, event.Epoch) {
