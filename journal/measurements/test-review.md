@@ -110,24 +110,27 @@ Read by a model that wrote none of them.
 
 ## Changes since 3bd26bca
 
-A model that wrote none of them read every changed test, checker, planted defect and part of the benchmark, from the diff, up to `81079b7d`. No test was wrongly weaker.
+A model that wrote none of them read every changed test, checker, planted defect and part of the benchmark, from the diff, up to `36464798`. No test was wrongly weaker.
 
 | finding | now |
 |---|---|
 | A removed known issue was fixed only in part: `maintenance start` commands still wait for each other after the loss of most controller replicas | It has a row and an expected failure again |
 | That test's set-up showed that `recover` [never returned](../bugs/controller/learner-replica-promoted-in-maintenance.md) if its only spare was in maintenance. `3bd26bca` passes | Fixed |
 | `steady` discarded the latencies and failures from the second kill until the node had lost its votes | They are the phase `lost`. The published runs lack it |
+| Only seeds from 4000 on have a pass time, so no seed of the tests had one | A test runs 40 of them. 200 pass |
 
 | change | verdict |
 |---|---|
 | Later watches of `TestViewsOfRepeatedFailoversFitInTheOtherVoters` may be refused | A stated contract. It fails without the neighbors' room, and with a quarter of it |
 | Tests of damage corrupt a key or an operation, not a value | A stated contract. Both tests of a full stop also pass without the commit that their set-up gained |
 | `TestCutLacksAnIntentWithoutItsNextMember` holds replies for less time; the test of forgetting checks a whole pass | As strict. Each fails with its defect |
-| Rewritten planted defects | Each one that was run is caught. `delta-retry-omits-the-anchor` needs a directed test: 400 seeds miss it |
+| Rewritten planted defects | All 8 are caught. Those of a delta's retry and of an upgrade need a directed test: 400 seeds miss them |
 | The tests of the utilization controller and of crossed acquisitions | The first mechanism is deleted, and its successor has the same cases. The second test is stricter |
+| The test of deltas in commits discounts hedges; a slow rescuer also calls `Adopt` | As strict. The first fails without deltas. The second still needs exactly one winner, who saw the lapse |
+| Changes to the router were [narrowed](../decisions/many-clients.md) after a test of lag had failed | The test is unchanged. 6 of 500 seeds exceed 1 s, and 7 on `3bd26bca`. The known issue of lag under jitter covers them |
 | `-short` | No seed or test is lost without the flag, and CI runs both ways |
 | The benchmark recognizes a checked document by its hash, and touches its heap in parallel | The same for every store |
 | `reconnect` counts refused dials apart, which halves `dials_per_connection` | Both figures are printed. Compare their sum with earlier runs |
-| `peak-double`, `peak-halve` and `peak-rolling-restart` last 25 s instead of 35 | Their load covers less of a slow copy, so the figures are not comparable with earlier ones |
+| `peak-double`, its variant with many keys, and `peak-halve` last 25 s instead of 35 | Their load covers less of a slow copy, so the figures are not comparable with earlier ones |
 
 The other seven removed known issues have passing tests with their old assertions. That of writer names counts the work of one step; its pauses were not timed again.
