@@ -210,3 +210,17 @@ func TestCachedLossOutlastsAnAdoptionOfTheKey(t *testing.T) {
 		c.requireResults(w, "delete k", writer.ErrNotOwner, "acquire k", nil, "put k new", nil)
 	}
 }
+
+// The resumption is saved, which takes the name off the former owners, but the program is told that the key is gone.
+func TestUnreportedResumptionOfAnAdoptedKeyEndsNoLoss(t *testing.T) {
+	for hasLostKey, expected := range map[bool]error{true: writer.ErrNotOwner, false: nil} {
+		c := newScriptedCluster(t, writer.Config{})
+		if hasLostKey {
+			c.overwrite("k", "mine", record.Writer{Name: "zone", Epoch: 1})
+		}
+		c.overwrite("k", "theirs", otherWriter)
+		w := c.openWriter("zone", writer.Options{Epoch: 1, Adoptions: record.Adoptions{{Name: otherWriter.Name, LastEpoch: otherWriter.Epoch, Owner: "zone"}}})
+		c.loseNextReply(true, c.purgeExpiredKey)
+		c.requireResults(w, "resume k", writer.ErrNotOwner, "put k stale", expected, "acquire k", nil, "put k new", nil)
+	}
+}

@@ -235,12 +235,10 @@ func (q *keyQueue) failBatch(cause error) {
 	for last != q.head && q.isExempt(last, cause) {
 		last = last.previous
 	}
-	if q.uncertainCount > 0 {
+	// A resumption changes no value, so it does not matter whether it preceded the refusal. A refused one ends no cached loss.
+	if q.uncertainCount > 0 && (!isRefusal(cause) || last.Kind != KindResume) {
 		q.key.updateOnlyUntil = q.getUpdateOnlyUntil()
-		// A resumption changes neither value nor name, so it does not matter whether it preceded the loss.
-		if !isRefusal(cause) || last.Kind != KindResume {
-			cause = newUnknownError(cause)
-		}
+		cause = newUnknownError(cause)
 	}
 	for q.head != nil && q.head.sequence <= last.sequence {
 		operation := q.head
