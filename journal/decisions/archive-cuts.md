@@ -133,3 +133,12 @@ After both changes, on a shared machine with no steal: 3 nodes on 2 CPUs each, d
 | The same, each followed by a pause of ten times its duration | 2.5 | 3.3 | 0.70 | 430 |
 
 Pauses remove the rest of the cost inside a node. But they lengthen the round, and so what the loss of a region costs, and small pages need four times the round trips. Neither was kept.
+
+On the idle machine, with 6 nodes on one disk and the workers on 5 CPUs of their own, a cost remains at 36464798. Half of the runs lost over 3% of their time to the host, and are left out:
+
+| writes/s | p99 without, ms | with | node CPU for a write without, µs | with |
+|---|---|---|---|---|
+| 15,300 | 4.4, 3.7 | 6.4 | 311, 318 | 317 |
+| 46,000 | 5.3, 7.4 | 14.2, 8.0 | 132, 131 | 136, 132 |
+
+So the CPU target holds, and that for the p99 does not. The runs above had their data in memory, so reads of the shared disk are the first suspect. In the run with 14.2 ms one round took 6.4 s, which was not traced.

@@ -114,3 +114,18 @@ Both runs of Valkey at 46,000 writes/s had not ended after a minute, for a reaso
 **The aims are missed.** One of two quiet runs held 100,000 writes/s under 50 ms, and it is the one in which no view moved. 138,000 needs under 20 µs a write, and a write still costs 26 with either workload.
 The move rule starts only after 250 ms in which most requests waited, so it does not stop the moves that one stall causes at the knee.
 At 84,000 writes/s the one quiet run had a worse p99 than 0.4. It made twice as many socket writes, which leaves a node less idle time to recover from a stall. I did not trace that run.
+
+## At the limit
+
+Three one-core nodes on the idle machine, visible p99 of each run in ms. A star marks 7 to 31% of steal time. Builds before 06b5cb97 had 106 and 64* at 84,000 writes/s, 145, 999* and 32 at 100,000, and 1,671 at 111,000 (778 and 1,475* with `edits.json`).
+The 106 ms put the client delay under suspicion, so three settings of it ran alternately, six times each:
+
+| the delay starts at a batch of; its gain | 84,000 writes/s | six nodes at 76,600 |
+|---|---|---|
+| **1 ms; 3** | 52*, 16, 18, 21, 25, 49 | 13.0, 28.5, 6.4 |
+| 0.6 ms; 6 | 48*, 17, 13, 83, 27, 45 | 7.7, 7.3, 12.0 |
+| 0.35 ms; 8 | 37*, 34, 45, 17, 22, 12 | |
+
+None differs beyond the noise, so the rule stayed. **Three of the six runs at 76,600 had one slow second,** of 25 to 61 ms with no steal, which raised their p99 to 12 to 29 ms. That was not traced. These runs last 6 s, and those of the comparison with Valkey 5.
+
+At 36464798, 100,000 writes/s overloaded the nodes in two of three runs (1,974*, 1,384, 67), and with `edits.json` in all three (1,360, 272, 729). The latter costs 28 to 30 µs a write as well at this rate. Only in a deep overload did it fall to [20 µs](deltas.md#measurements).

@@ -65,6 +65,9 @@ The tail was suspected in the views, which hold back a tag after part of a commi
 So hedged promises are a likely cause. None of these was kept: the differences are near the noise, and each slows the failover of those writes, which was not measured.
 Untried: a commit that only its own hedge has preempted need not yield, and a writer could repeat an unknown commit without waiting for its recovery.
 
+**On an idle machine the target is met,** with no such change. At 1d104863, six nodes shared one disk of a 32-vCPU virtual machine. Ten minutes had a p99 of 19.3 ms against the `Put`'s 7.6, a ratio of 2.5, and five runs of 10 s had 2.2 to 2.5.
+The largest node had 379 MB after a minute, and 395 to 399 from the third on. The clients' live heap, which includes the benchmark's samples, ended at 64 MB.
+
 ## Checks
 
 A third of the simulator's seeds run shops and zones that are killed, fenced, forced and adopted, and that ignore errors. Every backup and archived cut must balance too.

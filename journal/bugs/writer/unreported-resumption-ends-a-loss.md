@@ -6,4 +6,4 @@
 
 **Fix.** The writer caches the loss before such an acquisition, and only its success or an unknown outcome ends that. `TestUnreportedResumptionOfAnAdoptedKeyEndsNoLoss` fails without the fix, and also checks that a name that never lost the key may create it.
 
-**Left.** The record no longer has the loss, so a later process, or a writer that has evicted the key from its cache, can create the key. That is so after any acquisition with an unknown outcome, and the guarantees now say it. The simulator's checker has no exemption for it.
+**Left.** The record no longer has the loss, so a later process, or a writer that has evicted the key from its cache, can create the key. That is so after any acquisition with an unknown outcome, and the guarantees now say it. The simulator's checker takes a refused resumption as not applied, so it still reports that case: seed 81113896, where the name's next process deletes the absent key.
