@@ -117,7 +117,7 @@ func (w *Writer) ReleaseAsync(key string, finalValue []byte, options ...PutOptio
 func newRelease(key string, finalValue []byte, options []PutOption) writer.Operation {
 	release := newOperation(writer.KindRelease, key, finalValue, options)
 	if finalValue == nil {
-		release.Kind = writer.KindDisown
+		release.Kind = writer.KindReleaseKeepingValue
 	}
 	return release
 }

@@ -10,41 +10,41 @@ import (
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
-func TestSellerCannotCancelAnOrderThatItHasLost(t *testing.T) {
+func TestFormerOwnerCannotCancelAnOrderThatItHasLost(t *testing.T) {
 	config, ctx := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}, t.Context()
-	client, seller := startWriter(t, config, "seller")
-	_, buyer := startWriter(t, config, "buyer")
-	requirePut(t, seller, "{a}order", "sword")
-	_, err := buyer.Acquire(ctx, "{a}order", ringkv.Force())
+	client, formerOwner := startWriter(t, config, "seller")
+	_, nextOwner := startWriter(t, config, "buyer")
+	requirePut(t, formerOwner, "{a}order", "sword")
+	_, err := nextOwner.Acquire(ctx, "{a}order", ringkv.Force())
 	require.NoError(t, err)
 
 	var plain, conditional ringkv.Batch
 	plain.Put("{a}refund", nil)
 	plain.Delete("{a}order")
-	err = seller.Commit(ctx, &plain)
+	err = formerOwner.Commit(ctx, &plain)
 	refusal, _ := errors.AsType[*ringkv.NotOwnerError](err)
 	require.Equal(t, &ringkv.NotOwnerError{Key: "{a}order", Owner: "buyer", Found: true}, refusal)
 	require.ErrorContains(t, err, `commit "{a}order"`)
 
-	_, err = buyer.Delete(ctx, "{a}order", ringkv.IfExists())
+	_, err = nextOwner.Delete(ctx, "{a}order", ringkv.IfExists())
 	require.NoError(t, err)
-	_, seller = startWriter(t, config, "seller")
-	require.ErrorIs(t, seller.Commit(ctx, &plain), ringkv.ErrNotOwner)
+	_, formerOwner = startWriter(t, config, "seller")
+	require.ErrorIs(t, formerOwner.Commit(ctx, &plain), ringkv.ErrNotOwner)
 	conditional.Put("{a}refund", nil)
 	conditional.Put("{a}order", nil, ringkv.IfExists())
 	conditional.Delete("{a}order")
-	err = seller.Commit(ctx, &conditional)
+	err = formerOwner.Commit(ctx, &conditional)
 	require.ErrorIs(t, err, ringkv.ErrNotFound)
 	require.ErrorContains(t, err, `commit "{a}order"`)
 	refund, err := client.Get(ctx, "{a}refund")
 	require.NoError(t, err)
 	require.False(t, refund.Found)
 
-	_, err = seller.Put(ctx, "{a}order", nil, ringkv.IfAbsent())
+	_, err = formerOwner.Put(ctx, "{a}order", nil, ringkv.IfAbsent())
 	require.NoError(t, err)
-	_, err = buyer.Put(ctx, "{a}order", nil, ringkv.IfAbsent())
+	_, err = nextOwner.Put(ctx, "{a}order", nil, ringkv.IfAbsent())
 	require.ErrorIs(t, err, ringkv.ErrExists)
-	require.NoError(t, seller.Commit(ctx, &conditional))
+	require.NoError(t, formerOwner.Commit(ctx, &conditional))
 }
 
 func TestAcquiredAbsentKeyRefusesOtherNamesUntilItIsReleased(t *testing.T) {

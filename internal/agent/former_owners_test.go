@@ -20,7 +20,7 @@ func TestRestartedAgentDoesNotCreateALostKey(t *testing.T) {
 	t.Parallel()
 	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
 	config := agent.Config{Client: cluster, WriterName: "seller", WriteTimeout: testTimeout, StateDirectory: t.TempDir(), Lease: time.Minute}
-	running, buyer := launchAgent(t, config), openWriter(t, cluster, "buyer")
+	running, nextOwner := launchAgent(t, config), openWriter(t, cluster, "buyer")
 	connection := connectRaw(t, running.address)
 	for _, command := range []string{"SET sold 1", "SET timed 1 EX 3600", "SET kept 1", "SET expired 1 PX 1", "SET presence 1 EPHEMERAL", "RKV.RELEASE released 1"} {
 		connection.requireReplyLine(command, "+OK")
@@ -28,9 +28,9 @@ func TestRestartedAgentDoesNotCreateALostKey(t *testing.T) {
 	running.stop()
 	lostKeys := []string{"sold", "timed", "released"}
 	for _, key := range lostKeys {
-		_, err := buyer.Acquire(t.Context(), key, ringkv.Force())
+		_, err := nextOwner.Acquire(t.Context(), key, ringkv.Force())
 		require.NoError(t, err)
-		_, err = buyer.Delete(t.Context(), key)
+		_, err = nextOwner.Delete(t.Context(), key)
 		require.NoError(t, err)
 	}
 	launchAgent(t, config).stop()
@@ -62,14 +62,14 @@ func TestKeyThatAnotherProcessOfTheNameDeletedIsNew(t *testing.T) {
 func TestReconnectedClientDoesNotCreateALostKey(t *testing.T) {
 	t.Parallel()
 	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses()}
-	address, buyer := startAgent(t, agent.Config{Client: cluster, WriteTimeout: testTimeout}), openWriter(t, cluster, "buyer")
+	address, nextOwner := startAgent(t, agent.Config{Client: cluster, WriteTimeout: testTimeout}), openWriter(t, cluster, "buyer")
 	connection := connectRaw(t, address)
 	for _, command := range []string{"RKV.OPEN seller LEASE 60000", "SET sold 1", "SET presence 1 EPHEMERAL"} {
 		connection.requireReplyLine(command, "+OK")
 	}
-	_, err := buyer.Acquire(t.Context(), "sold", ringkv.Force())
+	_, err := nextOwner.Acquire(t.Context(), "sold", ringkv.Force())
 	require.NoError(t, err)
-	_, err = buyer.Delete(t.Context(), "sold")
+	_, err = nextOwner.Delete(t.Context(), "sold")
 	require.NoError(t, err)
 	for _, shouldClose := range []bool{true, false} {
 		if shouldClose {
@@ -90,13 +90,13 @@ func TestRestartedAgentJudgesEphemeralKeysAndThoseThatAToolChanged(t *testing.T)
 	client, err := ringkv.Connect(t.Context(), cluster)
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, client.Close()) })
-	buyer, err := client.OpenWriter(t.Context(), "buyer", ringkv.WithLease(time.Minute))
+	nextOwner, err := client.OpenWriter(t.Context(), "buyer", ringkv.WithLease(time.Minute))
 	require.NoError(t, err)
 	connection := connectRaw(t, running.address)
 	for _, command := range []string{"SET released 1", "SET deleted 1", "SET presence 1 EPHEMERAL"} {
 		connection.requireReplyLine(command, "+OK")
 	}
-	takeAndDeleteKey(t, buyer, "presence")
+	takeAndDeleteKey(t, nextOwner, "presence")
 	running.stop()
 	tool, err := client.OpenWriter(t.Context(), "zone", admin.MarkAsTool)
 	require.NoError(t, err)
@@ -105,18 +105,18 @@ func TestRestartedAgentJudgesEphemeralKeysAndThoseThatAToolChanged(t *testing.T)
 	_, err = tool.Delete(t.Context(), "deleted")
 	require.NoError(t, err)
 	require.NoError(t, tool.Close())
-	takeAndDeleteKey(t, buyer, "released")
+	takeAndDeleteKey(t, nextOwner, "released")
 	connection = connectRaw(t, startAgent(t, config))
 	connection.requireReplyLine("SET released 2", "-NOTOWNER")
 	connection.requireReplyLine("SET presence 2", "-NOTOWNER")
 	connection.requireReplyLine("SET deleted 2", "+OK")
 }
 
-func takeAndDeleteKey(t *testing.T, buyer *ringkv.Writer, key string) {
+func takeAndDeleteKey(t *testing.T, nextOwner *ringkv.Writer, key string) {
 	t.Helper()
-	_, err := buyer.Acquire(t.Context(), key, ringkv.Force())
+	_, err := nextOwner.Acquire(t.Context(), key, ringkv.Force())
 	require.NoError(t, err)
-	_, err = buyer.Delete(t.Context(), key)
+	_, err = nextOwner.Delete(t.Context(), key)
 	require.NoError(t, err)
 }
 

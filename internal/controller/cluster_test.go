@@ -77,13 +77,13 @@ type testNode struct {
 	syncedCount       int
 	epochSeenAt       map[uint64]time.Duration
 	isConfirmed       bool
-	// isDiskTrusted is set by TrustDisk. startsTrusted gives the controller of each start the same statement of the operator.
-	isDiskTrusted, startsTrusted bool
-	isDiskFull                   bool
-	isIndexFull                  bool
-	isCopyStalled                bool
-	invalidationCount            int
-	failure                      error
+	// skipsDiskVerification is set by TrustDisk. startsTrusted gives the controller of each start the same statement of the operator.
+	skipsDiskVerification, startsTrusted bool
+	isDiskFull                           bool
+	isIndexFull                          bool
+	isCopyStalled                        bool
+	invalidationCount                    int
+	failure                              error
 }
 
 func (n *testNode) mutateDisk(mutation func(*testDisk)) {
@@ -228,7 +228,7 @@ func (n *testNode) InvalidateDisk(error) {
 	n.controller.ReportNow()
 }
 
-func (n *testNode) TrustDisk() { n.isDiskTrusted = true }
+func (n *testNode) TrustDisk() { n.skipsDiskVerification = true }
 
 func (*testNode) HandleStop() {}
 
@@ -252,7 +252,7 @@ func (n *testNode) start() {
 	n.process.Hardware = n.cluster.hardware
 	n.isDiskStalled, n.stalledSyncs = false, nil
 	n.disk, n.unsynced, n.isConfirmed, n.failure = n.durableDisk.clone(), nil, false, nil
-	n.epochSeenAt, n.isDiskTrusted = map[uint64]time.Duration{}, false
+	n.epochSeenAt, n.skipsDiskVerification = map[uint64]time.Duration{}, false
 	n.appendEntries(n.process.Random().Uint64(), 0)
 	config := Config{
 		Loop: n.process, Network: n.process, Store: n, Host: n, Address: cmp.Or(n.advertisedAddress, n.address),
@@ -263,7 +263,7 @@ func (n *testNode) start() {
 		config.Logger = slog.New(slog.NewTextHandler(n, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
 	n.controller = New(config)
-	n.controller.isDiskTrusted = n.startsTrusted
+	n.controller.skipsDiskVerification = n.startsTrusted
 	n.router = eventloop.Router{}
 	n.controller.AddRoutes(&n.router)
 	n.process.Listen(n)

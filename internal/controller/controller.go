@@ -53,9 +53,9 @@ type Controller struct {
 	seal          seal
 	// standbyLag is what the followers of a standby have reported to this process.
 	standbyLag standbylag.History
-	// processID is random, and zero before getProcessTime. isDiskTrusted means that the operator has told this process that its disk was not restored from a copy.
-	processID     uint64
-	isDiskTrusted bool
+	// processID is random, and zero before getProcessTime. skipsDiskVerification means that the operator has told this process that its disk was not restored from a copy.
+	processID             uint64
+	skipsDiskVerification bool
 	// isSealingSurvivors is set while a recovery waits for the answers to its seals.
 	isSealingSurvivors bool
 	// initSurvey is the last one that is incomplete, or nil.
@@ -294,7 +294,7 @@ func (c *Controller) followRing(current *ring.Ring) {
 			c.config.Store.PutMetadata(identityName, encodeJSON(c.identity))
 		}
 	}
-	if c.replica != nil && c.replica.storage.header.Group < placement.GetGroup(current.Version) {
+	if c.replica != nil && c.replica.storage.header.Group < placement.GetRecoveryNumber(current.Version) {
 		c.discardReplica()
 	}
 }
@@ -418,7 +418,7 @@ func (c *Controller) handleEnvelope(connection eventloop.Connection, envelope *w
 		return
 	}
 	if c.replica == nil {
-		header := c.newRaftHeader(envelope.ClusterID, placement.GetGroup(c.getRingVersion()))
+		header := c.newRaftHeader(envelope.ClusterID, placement.GetRecoveryNumber(c.getRingVersion()))
 		checkInvariant(c.startReplica(newRaftStorage(c.config.Store, header), nil, false))
 	}
 	if err := c.replica.peers.handleEnvelope(envelope); err != nil {

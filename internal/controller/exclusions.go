@@ -19,7 +19,7 @@ import (
 //
 // Invariant: A ends its exclusion only after a partner has durably withdrawn, or a committed entry has changed the group.
 // So while every partner keeps the exclusion that A finds on its own disk, no later state of A has worked with an excluded replica.
-// Neither Controller.isDiskTrusted nor an empty node at a partner's address ends it, since the partner may run behind a partition.
+// Neither Controller.skipsDiskVerification nor an empty node at a partner's address ends it, since the partner may run behind a partition.
 //
 // A partner whose disk is stalled cannot withdraw. So in a group of 3, A also ends its exclusion once the partner has echoed A's durable withdrawal.
 // Every later envelope of that process carries the echo, and so attests to nothing. A later process publishes its exclusion

@@ -238,7 +238,7 @@ func (c *Controller) formGroup(initial *state) {
 	self := c.FindSelf(first, c.diskID)
 	initial.Replicas, first.Controllers = []placement.Replica{{ID: c.replicaID, Node: self}}, []ring.NodeID{self}
 	snapshot := buildSnapshot(initial, 1, 1)
-	stored := newRaftStorage(c.config.Store, c.newRaftHeader(first.ClusterID, placement.GetGroup(first.Version)))
+	stored := newRaftStorage(c.config.Store, c.newRaftHeader(first.ClusterID, placement.GetRecoveryNumber(first.Version)))
 	stored.saveReady(&raft.Ready{Snapshot: snapshot})
 	checkInvariant(stored.SetHardState(&raftpb.HardState{Term: new(stored.header.Term), Commit: new(stored.header.Commit)}))
 	checkInvariant(c.startReplica(stored, snapshot, false))

@@ -372,7 +372,7 @@ func (l *leaderClient) handleReply(reply *wire.HeartbeatReply) {
 		return
 	}
 	if own := c.replica; own != nil && !reply.IsReplica && own.state != nil && reply.AppliedIndex >= own.appliedIndex &&
-		placement.GetGroup(reply.RingVersion) == own.storage.header.Group {
+		placement.GetRecoveryNumber(reply.RingVersion) == own.storage.header.Group {
 		c.discardReplica()
 		l.scheduleReport()
 	}

@@ -143,9 +143,9 @@ func (r *raftReplica) getLeaderTimeout() time.Duration {
 
 // isAfterFullRestart reports whether this replica may have restarted together with
 // all other nodes, which may still be starting: it has not yet seen a leader for long.
-// With Controller.isDiskTrusted, the operator has given up waiting for them.
+// With Controller.skipsDiskVerification, the operator has given up waiting for them.
 func (r *raftReplica) isAfterFullRestart() bool {
-	return r.isRestarted && !r.controller.isDiskTrusted && r.config.Loop.Now()-r.firstLeaderAt < r.config.DemoteAfter
+	return r.isRestarted && !r.controller.skipsDiskVerification && r.config.Loop.Now()-r.firstLeaderAt < r.config.DemoteAfter
 }
 
 // getLeaderAddress returns the address of a leader heard recently, or "".

@@ -38,7 +38,7 @@ func (c *Controller) runRecovery(command wire.Command, done replyFunc) {
 
 // hasNewGroup reports whether this node has formed the Raft group of an incarnation, and adopted no ring of it yet.
 func (c *Controller) hasNewGroup() bool {
-	return c.replica != nil && !c.replica.isStopped && c.replica.storage.header.Group > placement.GetGroup(c.getRingVersion())
+	return c.replica != nil && !c.replica.isStopped && c.replica.storage.header.Group > placement.GetRecoveryNumber(c.getRingVersion())
 }
 
 func (r *recoveryRun) surveyMembers(known *ring.Ring) {
@@ -97,7 +97,7 @@ func (r *recoveryRun) startIncarnation(survey *recoverySurvey) {
 		delegated := r.command
 		delegated.Token.IssuedAt = survivors[index].reply.Recovery.Time
 		c.delegateFormation(survivors[index].reply.Address, delegated, r.done)
-	case c.isSealingSurvivors || c.hasNewGroup() || placement.GetGroup(c.getRingVersion()) > placement.GetGroup(survey.ring.Version):
+	case c.isSealingSurvivors || c.hasNewGroup() || placement.GetRecoveryNumber(c.getRingVersion()) > placement.GetRecoveryNumber(survey.ring.Version):
 		r.done(wire.NewFailure(wire.StatusUnavailable, "node %s is starting a new incarnation", c.config.Address))
 	default:
 		highest := max(survey.ring.Version, c.seal.Version)

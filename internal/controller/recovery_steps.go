@@ -33,9 +33,9 @@ func (c *Controller) runRecoveryStep(request *wire.Inspect, done func(*wire.Reco
 	isTrusted := step.TrustsDisk && c.isRecent(step.SurveyedAt)
 	// A node that has formed or joined a later group than the sender knows shows that a concurrent recovery has won.
 	isSealed := step.SealVersion > c.seal.Version && c.isRecent(step.SurveyedAt) &&
-		!c.hasNewGroup() && placement.GetGroup(c.getRingVersion()) <= placement.GetGroup(request.RingVersion)
-	if isTrusted && !c.isDiskTrusted {
-		c.isDiskTrusted = true
+		!c.hasNewGroup() && placement.GetRecoveryNumber(c.getRingVersion()) <= placement.GetRecoveryNumber(request.RingVersion)
+	if isTrusted && !c.skipsDiskVerification {
+		c.skipsDiskVerification = true
 		c.config.Host.TrustDisk()
 	}
 	if isSealed {

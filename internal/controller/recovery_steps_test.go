@@ -43,7 +43,7 @@ func TestDelayedRecoveryStepTakesNoEffect(t *testing.T) {
 		delayStep(c, node)
 		require.False(t, c.sendRecoveryStep(node, step).IsApplied, name)
 		require.True(t, node.isServing(), name)
-		require.False(t, node.isDiskTrusted, name)
+		require.False(t, node.skipsDiskVerification, name)
 	}
 }
 

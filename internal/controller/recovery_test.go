@@ -214,7 +214,7 @@ func TestLosslessRecoveryEndsTheWaitsAfterAPowerLoss(t *testing.T) {
 			command := c.planRecovery(false)
 			c.requireDone(survivor, command)
 			c.requireDone(survivor, command)
-			require.True(t, survivor.isDiskTrusted)
+			require.True(t, survivor.skipsDiskVerification)
 			require.True(t, c.repeatUntilDone(newConditionalOpen(epoch)).IsDone)
 			require.Equal(t, epoch+2, c.openWriter("zone"))
 			if !isWiped {
@@ -243,7 +243,7 @@ func TestLosslessRecoveryEndsNoExclusion(t *testing.T) {
 		startNodes(survivor, excluded)
 		c.world.RunFor(5 * time.Second)
 		c.requireRefusal(excluded, c.planRecovery(false), wire.RecoveryNeedsDataLoss, "has excluded the others")
-		require.False(t, survivor.isDiskTrusted)
+		require.False(t, survivor.skipsDiskVerification)
 		require.Empty(t, c.recoverThrough(excluded).Sources)
 		c.repeatUntilDone(newConditionalOpen(epoch))
 	})

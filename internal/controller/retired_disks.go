@@ -18,7 +18,7 @@ func (l *leader) isRetiredSender(heartbeat *wire.Heartbeat) bool {
 
 // hasReplaced reports whether current belongs to a later incarnation than ringVersion, and is no longer held.
 func hasReplaced(current *ring.Ring, ringVersion uint64) bool {
-	return placement.GetGroup(ringVersion) < placement.GetGroup(current.Version) && !current.Recovery.IsHeld
+	return placement.GetRecoveryNumber(ringVersion) < placement.GetRecoveryNumber(current.Version) && !current.Recovery.IsHeld
 }
 
 // isOmittedSender reports whether heartbeat comes from a disk of an incarnation that current has replaced without it.

@@ -64,7 +64,7 @@ func (c *Controller) applySeal(next seal) {
 
 // freezeReplica keeps the log of a stopped node's replica, for a later recovery.
 func (c *Controller) freezeReplica() {
-	if c.replica != nil && c.replica.storage.header.Group < placement.GetGroup(c.seal.Version) {
+	if c.replica != nil && c.replica.storage.header.Group < placement.GetRecoveryNumber(c.seal.Version) {
 		c.replica.stop()
 	}
 }

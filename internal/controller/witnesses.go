@@ -55,7 +55,7 @@ type witnesses struct {
 type witnessState struct {
 	// hasAttested means that it has sent its write counters, or has lost them with its disk, or was excluded.
 	hasAttested bool
-	// isSkipped means that Controller.isDiskTrusted ended the wait for it, and that it has been silent since.
+	// isSkipped means that Controller.skipsDiskVerification ended the wait for it, and that it has been silent since.
 	isSkipped bool
 	// accountedAt is the last time at which it sent its write counters. A refused connection does not
 	// account for it: the replica may run behind a firewall, or at another address.
@@ -263,7 +263,7 @@ func (w *witnesses) verifyOwnState() bool {
 	hasState := w.replica.state != nil
 	hasWaited := w.replica.config.Loop.Now()-w.startedAt >= w.replica.getElectionTimeout()
 	hasEnough := w.hasUpToDateAttestation || hasState && w.countMissingWitnesses() <= 0
-	w.isVerified = hasState && len(w.listAwaitedVoters()) == 0 || hasWaited && (hasEnough || w.replica.controller.isDiskTrusted)
+	w.isVerified = hasState && len(w.listAwaitedVoters()) == 0 || hasWaited && (hasEnough || w.replica.controller.skipsDiskVerification)
 	w.verifiedAt = w.replica.config.Loop.Now()
 	if w.isVerified && !hasEnough {
 		for _, id := range w.listAwaitedVoters() {

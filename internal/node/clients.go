@@ -79,7 +79,7 @@ func (n *Node) findClientRefusal(connection eventloop.Connection, hello *wire.He
 		return ""
 	case stop != "" || n.ring == nil:
 		return stop
-	case placement.GetGroup(hello.RingVersion) > placement.GetGroup(n.ring.Version):
+	case placement.GetRecoveryNumber(hello.RingVersion) > placement.GetRecoveryNumber(n.ring.Version):
 		return "node " + n.config.Address + " has not joined the incarnation that ringkv recover has started"
 	case n.ring.Recovery.IsHeld && !hello.IsTool:
 		return "the cluster has been recovered, and serves clients after ringkv resume"

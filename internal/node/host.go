@@ -90,9 +90,9 @@ func (h host) HandleSaved(slot ring.Slot, key string, handle storage.Handle) {
 	h.feed.HandleSavedDelta(slot, key, handle, h.store.GetFollowedAnchor(handle, key))
 }
 
-func (h host) HandleGroupedSaved(slot ring.Slot, key string) {
+func (h host) HandleTransactionalSaved(slot ring.Slot, key string) {
 	h.countSaved(slot)
-	h.feed.HandleGroupedSaved(slot, key)
+	h.feed.HandleTransactionalSaved(slot, key)
 }
 
 func (h host) countSaved(slot ring.Slot) {

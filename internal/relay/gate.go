@@ -150,9 +150,9 @@ func (g *gate) handleRing(current *ring.Ring) {
 }
 
 // HandleChange implements view.MirrorObserver.
-func (g *gate) HandleChange(slot ring.Slot, key string, isGrouped bool, keptAnchor record.Version) {
-	if g.stats.ReceivedRecords++; isGrouped {
-		g.feed.HandleGroupedSaved(slot, key)
+func (g *gate) HandleChange(slot ring.Slot, key string, isTransactional bool, keptAnchor record.Version) {
+	if g.stats.ReceivedRecords++; isTransactional {
+		g.feed.HandleTransactionalSaved(slot, key)
 	} else {
 		g.feed.HandleSavedDelta(slot, key, 0, keptAnchor)
 	}

@@ -38,8 +38,8 @@ func addTestRead(h *history, startSeconds int, valueID, counter uint64) *read {
 	return h.reads[len(h.reads)-1]
 }
 
-// addTestSale has another name take value 2 at 3 s, and delete it.
-func addTestSale(h *history) {
+// addTestForcedAcquisition has another name take value 2 at 3 s, and delete it.
+func addTestForcedAcquisition(h *history) {
 	addTestWrite(h, otherSession, kindForce, 3, 2, 3)
 	addTestWrite(h, otherSession, kindDelete, 4, 0, 4)
 }
@@ -85,19 +85,19 @@ func TestCheckHistory(t *testing.T) {
 		{"growing memory", "resource-growth", func(h *history) { h.checkGrowth("memory", []float64{50, 60, 70, 80, 90, 100}) }},
 		{"write after a successor opened", "fencing", func(h *history) { h.openTimes[secondSession] = time.Second }},
 		{"write by another name", "ownership", func(h *history) { addTestWrite(h, otherSession, kindPut, 3, 3, 3) }},
-		{"seller that acquires again", "", func(h *history) {
-			addTestSale(h)
+		{"former owner that acquires again", "", func(h *history) {
+			addTestForcedAcquisition(h)
 			addTestWrite(h, secondSession, kindAcquire, 5, 0, 0)
 			addTestWrite(h, secondSession, kindPut, 6, 3, 5)
 		}},
-		{"seller that is refused", "", func(h *history) { addTestSale(h); addTestRefusal(h, secondSession) }},
-		{"seller that creates the key", "", func(h *history) {
-			addTestSale(h)
+		{"former owner that is refused", "", func(h *history) { addTestForcedAcquisition(h); addTestRefusal(h, secondSession) }},
+		{"former owner that creates the key", "", func(h *history) {
+			addTestForcedAcquisition(h)
 			addTestWrite(h, firstSession, kindPut, 5, 3, 5).Condition = ifAbsent
 		}},
-		{"seller that revives the key", "former-owner", func(h *history) { addTestSale(h); addTestWrite(h, secondSession, kindPut, 5, 3, 5) }},
+		{"former owner that revives the key", "former-owner", func(h *history) { addTestForcedAcquisition(h); addTestWrite(h, secondSession, kindPut, 5, 3, 5) }},
 		{"refusal of the owner's successor", "wrong-refusal", func(h *history) { addTestRefusal(h, secondSession) }},
-		{"refusal of a name that never had the key", "wrong-refusal", func(h *history) { addTestSale(h); addTestRefusal(h, session{"third", 0}) }},
+		{"refusal of a name that never had the key", "wrong-refusal", func(h *history) { addTestForcedAcquisition(h); addTestRefusal(h, session{"third", 0}) }},
 		{"create over a value", "condition", func(h *history) { addTestWrite(h, firstSession, kindPut, 3, 3, 3).Condition = ifAbsent }},
 		{"update of a deleted key", "condition", func(h *history) {
 			addTestWrite(h, firstSession, kindDelete, 3, 0, 3)

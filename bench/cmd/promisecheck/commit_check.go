@@ -39,7 +39,7 @@ func (c *keyChecker) canReflect(r *read, required *write) bool {
 // checkUnversionedWrites checks freshness and ownership for the saved writes whose interface returns no version.
 func (c *keyChecker) checkUnversionedWrites() {
 	writes := slices.DeleteFunc(slices.Clone(c.writes), func(w *write) bool {
-		return w.Outcome != outcomeSaved || !w.Version.IsZero() || w.isAcquire() || w.Kind == kindDisown
+		return w.Outcome != outcomeSaved || !w.Version.IsZero() || w.isAcquire() || w.Kind == kindReleaseKeepingValue
 	})
 	slices.SortFunc(writes, func(a, b *write) int { return cmp.Compare(a.End, b.End) })
 	byClient, hasAcquisition := map[string][]*write{}, slices.ContainsFunc(c.writes, (*write).isAcquire)
@@ -107,7 +107,7 @@ func checkCommits(checkers map[string]*keyChecker) {
 	for key, c := range checkers {
 		deletes := map[state]*write{}
 		for _, w := range c.writes {
-			if w.CommitID != 0 && w.Kind != kindDisown {
+			if w.CommitID != 0 && w.Kind != kindReleaseKeepingValue {
 				commitWrites[commitWrite{key, w.CommitID}] = w
 			}
 			if isDelete(w) && !w.Version.IsZero() {

@@ -57,7 +57,9 @@ func (c *keyChecker) checkEphemeralReleases() {
 
 // checkLateExpiry checks that no value is read after its deadline and expiryDelay. Only time in a healthy cluster counts.
 func (c *keyChecker) checkLateExpiry() {
-	renewals := slices.DeleteFunc(slices.Clone(c.writes), func(w *write) bool { return w.Kind != kindDisown || w.TTL == 0 || w.Outcome == outcomeRefused })
+	renewals := slices.DeleteFunc(slices.Clone(c.writes), func(w *write) bool {
+		return w.Kind != kindReleaseKeepingValue || w.TTL == 0 || w.Outcome == outcomeRefused
+	})
 	for _, r := range c.reads {
 		w := c.byValue[r.ValueID]
 		if w == nil {

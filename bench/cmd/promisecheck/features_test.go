@@ -312,18 +312,18 @@ func TestFeatureChecks(t *testing.T) {
 		}},
 		{"release of an ephemeral key", "ephemeral-release", func(h *history, isBroken bool) {
 			addKeyWrite(h, presencePrefix+"1", oldServer, kindPut, 1, 1, 1).IsEphemeral = true
-			addKeyWrite(h, presencePrefix+"1", oldServer, kindDisown, 2, 0, 0).Outcome = selectValue(isBroken, outcomeRefused, outcomeSaved)
+			addKeyWrite(h, presencePrefix+"1", oldServer, kindReleaseKeepingValue, 2, 0, 0).Outcome = selectValue(isBroken, outcomeRefused, outcomeSaved)
 		}},
 		{"release without a value that drops the deadline", "late-expiry", func(h *history, isBroken bool) {
 			h.healthy = []interval{{0, time.Minute}}
 			addKeyWrite(h, "key", oldServer, kindPut, 1, 1, 1).TTL = time.Second
-			addKeyWrite(h, "key", oldServer, kindDisown, 2, 0, 0).TTL = selectValue(isBroken, 5*time.Second, 0)
+			addKeyWrite(h, "key", oldServer, kindReleaseKeepingValue, 2, 0, 0).TTL = selectValue(isBroken, 5*time.Second, 0)
 			addKeyRead(h, "key", 7, 1, 2).Lag = 0
 		}},
 		{"release without a value that ignores its TTL", "late-expiry", func(h *history, isBroken bool) {
 			h.healthy = []interval{{0, time.Minute}}
 			addKeyWrite(h, "key", oldServer, kindPut, 1, 1, 1)
-			addKeyWrite(h, "key", oldServer, kindDisown, 2, 0, 0).TTL = selectValue(isBroken, 0, time.Second)
+			addKeyWrite(h, "key", oldServer, kindReleaseKeepingValue, 2, 0, 0).TTL = selectValue(isBroken, 0, time.Second)
 			addKeyRead(h, "key", 7, 1, 2).Lag = 0
 		}},
 		{"restarted agent that takes its name back", "stored-epoch", func(h *history, isBroken bool) {

@@ -23,10 +23,10 @@ const (
 	kindPut     writeKind = "put"
 	kindDelete  writeKind = "delete"
 	kindRelease writeKind = "release"
-	// kindDisown is a release without a value. It is recorded without a version.
-	kindDisown  writeKind = "disown"
-	kindAcquire writeKind = "acquire"
-	kindForce   writeKind = "force"
+	// kindReleaseKeepingValue is a release without a value. It is recorded without a version.
+	kindReleaseKeepingValue writeKind = "disown"
+	kindAcquire             writeKind = "acquire"
+	kindForce               writeKind = "force"
 )
 
 // condition restricts a put. The zero condition is none.
@@ -79,7 +79,7 @@ type write struct {
 	IsSplit bool
 }
 
-func (w *write) isRelease() bool { return w.Kind == kindRelease || w.Kind == kindDisown }
+func (w *write) isRelease() bool { return w.Kind == kindRelease || w.Kind == kindReleaseKeepingValue }
 
 func (w *write) isAcquire() bool { return w.Kind == kindAcquire || w.Kind == kindForce }
 

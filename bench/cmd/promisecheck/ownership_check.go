@@ -45,7 +45,7 @@ func (c *keyChecker) checkFormerOwners() {
 func (c *keyChecker) isLoss(last, next *write) bool {
 	return last.Kind != kindDelete && (next.isAcquire() && next.ValueID != 0 && next.ValueID == last.ValueID ||
 		!c.hasLaterWrite(getState(last), next.End, func(w *write) bool {
-			return w.IsExpiry || w.Session.Name == last.Session.Name && (w.Kind == kindDelete || w.Kind == kindDisown)
+			return w.IsExpiry || w.Session.Name == last.Session.Name && (w.Kind == kindDelete || w.Kind == kindReleaseKeepingValue)
 		}))
 }
 

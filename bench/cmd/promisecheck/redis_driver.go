@@ -163,7 +163,7 @@ func (c change) listCommands() [][]any {
 	switch {
 	case c.Kind == kindDelete:
 		arguments = []any{"DEL", c.Key}
-	case c.Kind == kindDisown:
+	case c.Kind == kindReleaseKeepingValue:
 		arguments = []any{"RKV.RELEASE", c.Key}
 	case c.Kind == kindRelease && !c.IsSplit:
 		arguments[0] = "RKV.RELEASE"

@@ -330,7 +330,7 @@ func (s *server) writePlayers(random *rand.Rand, prefix string) {
 				template := write{Key: key, Kind: kindRelease, TTL: pickOptionalTTL()}
 				if prefix == listingPrefix {
 					form := random.IntN(3)
-					template.Kind, template.IsSplit = []writeKind{kindRelease, kindRelease, kindDisown}[form], form == 1
+					template.Kind, template.IsSplit = []writeKind{kindRelease, kindRelease, kindReleaseKeepingValue}[form], form == 1
 				}
 				templates = append(templates, template)
 			}
@@ -440,7 +440,7 @@ func (s *server) writeTimers(random *rand.Rand) {
 		}
 		if s.startChanges(random, templates...)() && w.IsEphemeral && random.IntN(3) == 0 {
 			// This release must be refused.
-			s.startChanges(random, write{Key: w.Key, Kind: []writeKind{kindRelease, kindDisown}[random.IntN(2)]})()
+			s.startChanges(random, write{Key: w.Key, Kind: []writeKind{kindRelease, kindReleaseKeepingValue}[random.IntN(2)]})()
 		}
 	}
 }

@@ -106,7 +106,7 @@ func (o *owner) beginWriteFrom(template write, size int) (*write, []byte) {
 func (o *owner) finishWrite(w *write, version ringkv.Version, err error) {
 	w.End, w.Outcome = o.history.getTime(), outcomeSaved
 	if err == nil {
-		if w.Kind != kindDisown {
+		if w.Kind != kindReleaseKeepingValue {
 			w.Version = version
 		}
 	} else {

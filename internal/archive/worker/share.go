@@ -144,7 +144,7 @@ func (l *lane) convertRecord(changed *record.Record) (entry archive.Entry, err e
 	if entry.IsDeleted {
 		return entry, nil
 	}
-	if !changed.Describes(changed.Value) || !changed.IsIntact(changed.Value) {
+	if !changed.MatchesValueLength(changed.Value) || !changed.IsIntact(changed.Value) {
 		return entry, fmt.Errorf("the value of key %q does not have its checksum %08x", changed.Key, changed.Checksum)
 	}
 	entry.IsEphemeral, entry.TTL = changed.IsEphemeral, changed.Expiry.TTL

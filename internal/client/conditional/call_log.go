@@ -36,7 +36,7 @@ func readLog(newest *record.Record, floor uint64) callLog {
 // For example, an expiry in generation 9 of a value of generation 6 shows that a write of generation 7 was not applied.
 func getLastWriteGeneration(newest *record.Header) uint64 {
 	// The counter of an expiry is that distance, unless it has reached its limit or is a recovery's.
-	if newest.IsExpiry() && newest.Version.Counter < record.MaxGroupedCounter {
+	if newest.IsExpiry() && newest.Version.Counter < record.MaxTransactionalCounter {
 		return newest.Version.Generation - newest.Version.Counter
 	}
 	return newest.GetOriginalGeneration()

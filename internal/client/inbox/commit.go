@@ -106,7 +106,7 @@ func (c *Commit) HandleResult(result writer.Result) {
 // Submit is writer.Writer.Submit for any operation. A release or a delete ends the subscription of its key.
 func (m *Mailbox) Submit(operation *writer.Operation) {
 	if len(m.subscriptions) > 0 {
-		for key := range operation.ListDisownedKeys {
+		for key := range operation.ListRelinquishedKeys {
 			m.Unsubscribe(key)
 		}
 	}

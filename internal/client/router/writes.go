@@ -56,8 +56,8 @@ func (r *Router) SetOrigins(origins Origins) { r.origins = origins }
 type Write struct {
 	Slot ring.Slot
 	Lane Lane
-	// IsGrouped is set for a commit, and for a key that has been in one.
-	IsGrouped bool
+	// IsTransactional is set for a commit, and for a key that has been in one.
+	IsTransactional bool
 	// Attempts lists the nodes that have the same request outstanding. Refusers lists those that last refused it, the latest first.
 	Attempts, Refusers []ring.NodeID
 }
@@ -75,8 +75,8 @@ type Origin struct {
 // chosen, so a write that reaches no node fails definitely.
 func (r *Router) ChooseOrigin(write *Write, now time.Duration) Origin {
 	order, usualLatency := r.appendWriteOrder(make([]*voter, 0, ring.ReplicaCount+1), r.FindRange(write.Slot), write), r.writeLatency.typical
-	if write.IsGrouped {
-		// A grouped record that changes its origin can overtake its predecessor, which delays both.
+	if write.IsTransactional {
+		// A transactional record that changes its origin can overtake its predecessor, which delays both.
 		usualLatency = r.writeLatency.getUsualLimit()
 	}
 	hasReport, reportPenalty := false, 1
@@ -133,7 +133,7 @@ func (r *Router) measureLatency(origin *node, outstanding Outstanding, now time.
 // that has the slot in the middle of its arc, and so has exchanges with the fewest neighbors.
 func (r *Router) appendWriteOrder(order []*voter, target *Range, write *Write) []*voter {
 	first := -1
-	if !write.IsGrouped && r.writeRate.favorsSource(len(r.session.GetRing().Nodes), r.session.GetTickSchedule().IsUsed()) {
+	if !write.IsTransactional && r.writeRate.favorsSource(len(r.session.GetRing().Nodes), r.session.GetTickSchedule().IsUsed()) {
 		first = slices.IndexFunc(target.voters, func(next *voter) bool { return next.id == target.source })
 	}
 	if first < 0 {

@@ -122,7 +122,7 @@ func TestPassThatOverlapsACommitYieldsEachOfItsKeysOnce(t *testing.T) {
 	go func() {
 		defer isDone.Store(true)
 		for round := range 50_000 {
-			v.groupLock.runPublication(func() {
+			v.publishLock.runPublication(func() {
 				for _, key := range []string{keys[round%100], keys[round%100+100]} {
 					found := v.table.lookUp(key)
 					v.replaceEntry(&found, newEntry(key, record.Version{Generation: uint64(round + 1000)}, "", []byte(fmt.Sprint(round)), nil, entryFound))

@@ -26,10 +26,10 @@ const (
 	entryFound entryFlags = 1 << iota
 	// entryHidden marks a key that has not been loaded, and that reads ignore.
 	entryHidden
-	// entryStored marks an entry of a Mirror, whose value is the stored one. Only then do entryCompressed and entryGrouped repeat the record's flags.
+	// entryStored marks an entry of a Mirror, whose value is the stored one. Only then do entryCompressed and entryTransactional repeat the record's flags.
 	entryStored
 	entryCompressed
-	entryGrouped
+	entryTransactional
 	// entryDelta marks an entry with a trailer (deltas.go).
 	entryDelta
 	// entryKeepsAnchor marks such an entry in a Mirror, if the entry that it replaced held its anchor.

@@ -10,12 +10,12 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
-// The grouped records of an update hold each commit whole, together with those that the stream sent before. A view
+// The transactional records of an update hold each commit whole, together with those that the stream sent before. A view
 // publishes them in one step, once no readable key can be behind the stream. See journal/decisions/atomic-commits.md.
 
-// groupLock lets a read of several keys exclude a publication. A reader takes the
+// publishLock lets a read of several keys exclude a publication. A reader takes the
 // mutex only after an attempt without it has overlapped one.
-type groupLock struct {
+type publishLock struct {
 	_ [64]byte
 	// sequence is odd during a publication.
 	sequence atomic.Uint64
@@ -23,7 +23,7 @@ type groupLock struct {
 	_        [32]byte
 }
 
-func (l *groupLock) runPublication(publish func()) {
+func (l *publishLock) runPublication(publish func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.sequence.Add(1)
@@ -32,7 +32,7 @@ func (l *groupLock) runPublication(publish func()) {
 }
 
 // runRead calls read once or twice, and returns the sequence that held throughout the last call.
-func (l *groupLock) runRead(read func()) uint64 {
+func (l *publishLock) runRead(read func()) uint64 {
 	if sequence := l.sequence.Load(); sequence%2 == 0 {
 		if read(); l.sequence.Load() == sequence {
 			return sequence
@@ -45,14 +45,14 @@ func (l *groupLock) runRead(read func()) uint64 {
 }
 
 // mayFollowCommit reports whether saved may be, or come after, a write of its key in a commit that is later than
-// the version held. A purge erases the flag of a grouped key, and the key's next record then has a new generation.
+// the version held. A purge erases the flag of a transactional key, and the key's next record then has a new generation.
 func mayFollowCommit(saved *record.Record, held record.Version) bool {
-	return saved.Grouped || saved.Version.Generation != held.Generation && ring.HasTag(saved.Key)
+	return saved.Transactional || saved.Version.Generation != held.Generation && ring.HasTag(saved.Key)
 }
 
 func (v *View) mayFollowCommit(saved *record.Record) bool {
-	if saved.Grouped || !ring.HasTag(saved.Key) {
-		return saved.Grouped
+	if saved.Transactional || !ring.HasTag(saved.Key) {
+		return saved.Transactional
 	}
 	found := v.table.lookUp(saved.Key)
 	return mayFollowCommit(saved, getHeldVersion(&found))
@@ -61,8 +61,8 @@ func (v *View) mayFollowCommit(saved *record.Record) bool {
 // mustStage reports whether saved waits for publishGroups. A source sends no other record ahead of a commit
 // in its slot, but the view may lack commits from before the stream, or hold some back.
 func (p *partition) mustStage(saved *record.Record) bool {
-	if saved.Grouped || p.stage.isEmpty() && p.hasCompletedVerifications(p.lastBlockingID) {
-		return saved.Grouped
+	if saved.Transactional || p.stage.isEmpty() && p.hasCompletedVerifications(p.lastBlockingID) {
+		return saved.Transactional
 	}
 	return p.stage.findRecord(saved.Key) != nil || p.view.mayFollowCommit(saved)
 }
@@ -115,7 +115,7 @@ func (p *partition) publishGroups() {
 	if !p.hasCompletedVerifications(p.lastBlockingID) {
 		return
 	}
-	v.groupLock.runPublication(func() {
+	v.publishLock.runPublication(func() {
 		for index := range p.stage.records {
 			p.applyStaged(&p.stage.records[index])
 		}
@@ -158,7 +158,7 @@ func (r *Reader) HandleOwnCommit(records []record.Record, startTime time.Duratio
 			remainingCount++
 			v.awaitCommit(covered, finishView)
 		default:
-			v.groupLock.runPublication(func() {
+			v.publishLock.runPublication(func() {
 				for index := range covered {
 					v.applyOverlay(&covered[index], startTime)
 				}
@@ -184,7 +184,7 @@ func (v *View) hasPrevious(saved *record.Record, startTime time.Duration) bool {
 	found := v.table.lookUp(saved.Key)
 	held := getHeldVersion(&found)
 	return startTime > v.reader.incarnationTime && !held.IsZero() &&
-		(saved.Link != nil && held == saved.Link.Previous || held.Compare(saved.Version) >= 0)
+		(saved.Chain != nil && held == saved.Chain.Previous || held.Compare(saved.Version) >= 0)
 }
 
 // awaitCommit calls done once the stream has delivered records, which are saved. It does not use their values.
@@ -216,7 +216,7 @@ type changePass struct {
 	// ids has the result of each takeAll.
 	ids  []uint64
 	keys []string
-	// taggedItems holds the state that the tagged ones had at startTime, at sequence of the groupLock.
+	// taggedItems holds the state that the tagged ones had at startTime, at sequence of the publishLock.
 	taggedItems map[string]Item
 	startTime   time.Duration
 	sequence    uint64
@@ -227,7 +227,7 @@ func (v *View) startChangePass() (pass changePass) {
 	pass.startTime = v.loop.Now()
 	var firstPositions map[string]int
 	var laterKeys []string
-	pass.sequence = v.groupLock.runRead(func() {
+	pass.sequence = v.publishLock.runRead(func() {
 		keys, positions, id := v.changes.takeAll()
 		if pass.ids = append(pass.ids, id); len(pass.ids) == 1 {
 			pass.keys, firstPositions = keys, positions
@@ -253,7 +253,7 @@ func (v *View) startChangePass() (pass changePass) {
 // readChange is Get, unless a publication since the start of pass may have changed key. The next pass has that change.
 func (v *View) readChange(pass *changePass, key string) (item Item, ok bool) {
 	item, ok = v.Get(key)
-	if earlier, isTagged := pass.taggedItems[key]; ok && isTagged && earlier.Version != item.Version && v.groupLock.sequence.Load() != pass.sequence {
+	if earlier, isTagged := pass.taggedItems[key]; ok && isTagged && earlier.Version != item.Version && v.publishLock.sequence.Load() != pass.sequence {
 		if ok = earlier.Lag != UnwatchedLag; ok {
 			earlier.Lag += v.loop.Now() - pass.startTime
 		}

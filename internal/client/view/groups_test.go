@@ -109,7 +109,7 @@ func TestPagedReadIsRepeatedAfterAPurgeBetweenItsPages(t *testing.T) {
 func TestOwnCommitWaitsForTheCommitsBeforeIt(t *testing.T) {
 	for name, previous := range map[string]record.Version{"over a later version": {Generation: 1, Counter: 2}, "over an absent key": {}} {
 		c, v := startCommitView(t)
-		own := record.Record{Key: offerKey, Header: record.Header{Version: record.Version{Generation: 2}, Grouped: true, Link: &record.Link{Previous: previous}}}
+		own := record.Record{Key: offerKey, Header: record.Header{Version: record.Version{Generation: 2}, Transactional: true, Chain: &record.IntentChain{Previous: previous}}}
 		isDone := false
 		c.reader.HandleOwnCommit([]record.Record{own}, c.process.Now(), func() { isDone = true })
 		require.Equal(t, "old", readValue(v, offerKey), name)

@@ -24,9 +24,9 @@ type Mirror struct {
 
 // MirrorObserver runs in the middle of a change, so it may only read the Mirror, or defer its work.
 type MirrorObserver interface {
-	// HandleChange precedes any watermark that covers the change. isGrouped says that the key must be sent with the other changed keys of its slot.
+	// HandleChange precedes any watermark that covers the change. isTransactional says that the key must be sent with the other changed keys of its slot.
 	// keptAnchor, unless zero, is the version of an anchor that the new record and the one before it share.
-	HandleChange(slot ring.Slot, key string, isGrouped bool, keptAnchor record.Version)
+	HandleChange(slot ring.Slot, key string, isTransactional bool, keptAnchor record.Version)
 	// HandleProgress reports that the range at rangeIndex of the ring may have loaded keys, listed a prefix or advanced its watermark.
 	HandleProgress(rangeIndex int)
 }
@@ -81,7 +81,7 @@ func (m *Mirror) Peek(key string) (saved record.Record, isLoaded bool) {
 	if !found.entry.isVisible() {
 		return record.Record{Key: key}, m.view.findPartition(found.tag).isListed(key, listingComplete)
 	}
-	return found.entry.getStoredRecord(key, found.getState().wasGrouped), true
+	return found.entry.getStoredRecord(key, found.getState().wasTransactional), true
 }
 
 // HasListed reports whether the range of slot has loaded every key under prefix, which must be watched.
@@ -129,7 +129,7 @@ func (m *Mirror) ScanKeys(slot ring.Slot, startKey string, visit func(saved reco
 	}
 	p.mirrored.orderedKeys.Ascend(startKey, func(key string) bool {
 		found := m.view.table.lookUp(key)
-		return !found.entry.isVisible() || visit(found.entry.getStoredRecord(key, found.getState().wasGrouped), found.tag.getSlot())
+		return !found.entry.isVisible() || visit(found.entry.getStoredRecord(key, found.getState().wasTransactional), found.tag.getSlot())
 	})
 }
 
@@ -160,15 +160,15 @@ func (p *mirroredPartition) removeKey(key string) {
 func (m *Mirror) reportChange(changed *entry) {
 	key := strings.Clone(changed.getKey())
 	found := m.view.table.lookUp(key)
-	isGrouped := changed.flags&entryGrouped != 0 || ring.HasTag(key) && (changed.version.IsZero() || m.view.groupLock.sequence.Load()%2 == 1)
+	isTransactional := changed.flags&entryTransactional != 0 || ring.HasTag(key) && (changed.version.IsZero() || m.view.publishLock.sequence.Load()%2 == 1)
 	if found.entry != nil {
-		found.getState().wasGrouped = isGrouped
+		found.getState().wasTransactional = isTransactional
 	}
 	var keptAnchor record.Version
 	if changed.flags&entryKeepsAnchor != 0 {
 		keptAnchor = changed.getAnchorVersion()
 	}
-	m.observer.HandleChange(found.tag.getSlot(), key, isGrouped, keptAnchor)
+	m.observer.HandleChange(found.tag.getSlot(), key, isTransactional, keptAnchor)
 }
 
 func (p *partition) reportProgress() {
@@ -184,8 +184,8 @@ func newStoredEntry(saved *record.Record, flags entryFlags) *entry {
 	if saved.Compressed {
 		flags |= entryCompressed
 	}
-	if saved.Grouped {
-		flags |= entryGrouped
+	if saved.Transactional {
+		flags |= entryTransactional
 	}
 	var trailer []byte
 	if saved.IsDelta() {
@@ -195,13 +195,13 @@ func newStoredEntry(saved *record.Record, flags entryFlags) *entry {
 }
 
 // getStoredRecord undoes newStoredEntry, for the fields that a stream carries.
-func (e *entry) getStoredRecord(key string, isGrouped bool) record.Record {
+func (e *entry) getStoredRecord(key string, isTransactional bool) record.Record {
 	var anchor record.Anchor
 	if e.flags&entryDelta != 0 {
 		anchor.Version, anchor.Length = e.getTrailerHeader()
 	}
 	return record.Record{Key: key, Value: e.getValue(), Header: record.Header{
 		Anchor: anchor, Version: e.version, Owner: record.Writer{Name: e.getOwner()}, ValueLength: e.valueLength,
-		Deleted: !e.isFound() && !e.version.IsZero(), Compressed: e.flags&entryCompressed != 0, Grouped: isGrouped,
+		Deleted: !e.isFound() && !e.version.IsZero(), Compressed: e.flags&entryCompressed != 0, Transactional: isTransactional,
 	}}
 }

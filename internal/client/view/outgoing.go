@@ -59,8 +59,8 @@ func (p *partition) handleOutgoingUpdate(update *wire.StreamUpdate) {
 			isUsable = v.applyOverlay(&records[index], p.outgoing.startTime) && isUsable
 		}
 	}
-	if slices.ContainsFunc(records, func(saved record.Record) bool { return saved.Grouped }) {
-		v.groupLock.runPublication(applyAll)
+	if slices.ContainsFunc(records, func(saved record.Record) bool { return saved.Transactional }) {
+		v.publishLock.runPublication(applyAll)
 	} else {
 		applyAll()
 	}

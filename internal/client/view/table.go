@@ -82,8 +82,8 @@ type keyState struct {
 	wasHiddenOverlay bool
 	// isObsolete marks a record of an earlier incarnation, whose version orders nothing.
 	isObsolete bool
-	// wasGrouped is the last MirrorObserver.HandleChange's isGrouped.
-	wasGrouped bool
+	// wasTransactional is the last MirrorObserver.HandleChange's isTransactional.
+	wasTransactional bool
 }
 
 // lookup is the result of a search on the loop. It is valid until the next insertion.

@@ -53,10 +53,10 @@ type View struct {
 	// The padding keeps the loop's writes off the cache lines that Get reads.
 	_ [64]byte
 
-	totalBytes atomic.Int64
-	changes    changeSet
-	groupLock  groupLock
-	onUnwatch  atomic.Pointer[func(name string, isPrefix bool)]
+	totalBytes  atomic.Int64
+	changes     changeSet
+	publishLock publishLock
+	onUnwatch   atomic.Pointer[func(name string, isPrefix bool)]
 
 	reader    *Reader
 	options   Options
@@ -189,7 +189,7 @@ const UnwatchedLag = time.Duration(math.MaxInt64)
 
 // ReadItems is ReadItem for each key, into the item that getItem returns for its index. It shows no part of a commit.
 func (v *View) ReadItems(keys []string, now time.Duration, getItem func(index int) *Item) {
-	v.groupLock.runRead(func() { v.readItems(keys, now, getItem) })
+	v.publishLock.runRead(func() { v.readItems(keys, now, getItem) })
 }
 
 func (v *View) readItems(keys []string, now time.Duration, getItem func(index int) *Item) {

@@ -106,7 +106,7 @@ func (p *partition) publishSlot(slot ring.Slot) {
 	if len(records) == 0 || slices.ContainsFunc(records, p.isInconclusive) {
 		return
 	}
-	p.view.groupLock.runPublication(func() {
+	p.view.publishLock.runPublication(func() {
 		for _, staged := range records {
 			p.stage.size.countEntry(p.view, staged.decoded, -1)
 			p.applyStaged(staged)

@@ -232,8 +232,8 @@ func startReconcilingView(t *testing.T) reconcilingView {
 	return reconcilingView{c, v, p}
 }
 
-func encodeGrouped(key string, counter uint64, presence wire.ValuePresence) []byte {
-	header := record.Header{Version: record.Version{Generation: 1, Counter: counter}, Grouped: presence == wire.ValueIncluded, ValueLength: 3}
+func encodeTransactional(key string, counter uint64, presence wire.ValuePresence) []byte {
+	header := record.Header{Version: record.Version{Generation: 1, Counter: counter}, Transactional: presence == wire.ValueIncluded, ValueLength: 3}
 	return wire.AppendFeedRecord(nil, &record.Record{Key: key, Header: header, Value: []byte("new")}, presence)
 }
 
@@ -244,13 +244,13 @@ func (r reconcilingView) sendRecords(records []byte, wholeSlots ...ring.Slot) {
 
 // sendSlot sends a whole slot that has only a new goldKey, and returns what the view then reads for goldKey and offerKey.
 func (r reconcilingView) sendSlot() string {
-	r.sendRecords(encodeGrouped(goldKey, 2, wire.ValueIncluded), ring.HashKey(goldKey))
+	r.sendRecords(encodeTransactional(goldKey, 2, wire.ValueIncluded), ring.HashKey(goldKey))
 	return readValue(r.View, goldKey) + " " + readValue(r.View, offerKey)
 }
 
 func TestWholeSlotReplacesWhatItsStreamSentBefore(t *testing.T) {
 	r := startReconcilingView(t)
-	r.sendRecords(append(encodeGrouped("{player}staged", 1, wire.ValueIncluded), encodeGrouped("{player}large", 1, wire.ValueFollows)...))
+	r.sendRecords(append(encodeTransactional("{player}staged", 1, wire.ValueIncluded), encodeTransactional("{player}large", 1, wire.ValueFollows)...))
 	require.Equal(t, "new <absent>", r.sendSlot())
 	r.testClient.reader.handleValue(r.partition.source.id, &wire.FeedValue{StreamID: r.partition.streamID, Value: []byte("new")})
 	require.Equal(t, "<absent>", readValue(r.View, "{player}staged"))
@@ -266,7 +266,7 @@ func TestWholeSlotWaitsForTheVerificationOfAnOmittedOwnWrite(t *testing.T) {
 
 func TestWholeSlotBeforeTheLastSubscriptionProvesNoAbsence(t *testing.T) {
 	r := startReconcilingView(t)
-	r.sendRecords(encodeGrouped(offerKey, 1, wire.ValueOmitted))
+	r.sendRecords(encodeTransactional(offerKey, 1, wire.ValueOmitted))
 	r.partition.subscribedRequestID++
 	require.Equal(t, "old old", r.sendSlot())
 	require.Nil(t, r.partition.stage.findRecord(offerKey))

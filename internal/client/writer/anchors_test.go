@@ -110,7 +110,7 @@ func TestRetrySendsTheAnchorOnlyIfThatMayBeMissing(t *testing.T) {
 		}
 		retried := e.put("key", 10)
 		require.Equal(t, e.writes[1].Header, retried.Header)
-		require.Equal(t, sendsAnchor, retried.Describes(retried.Value), "status %d", status)
+		require.Equal(t, sendsAnchor, retried.MatchesValueLength(retried.Value), "status %d", status)
 		next := e.put("key", 10)
 		require.True(t, next.OmitsAnchor(next.Value))
 	}

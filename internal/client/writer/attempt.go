@@ -220,7 +220,7 @@ func (q *keyQueue) handleRefusal(answered *request, status wire.Status) {
 		if q.startRound(); answered.batchID != 0 && q.forceAtOrigin(answered.sentAt) {
 			return
 		}
-		if answered.batchID != 0 && q.key.isGrouped && !q.head.Kind.rewritesNewest() {
+		if answered.batchID != 0 && q.key.isTransactional && !q.head.Kind.rewritesNewest() {
 			q.writer.dispatcher.schedule.setDeadline(q, q.writer.dispatcher.drawYieldDeadline())
 			return
 		}

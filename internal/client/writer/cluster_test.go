@@ -307,7 +307,7 @@ type call struct {
 
 // submit starts an asynchronous operation, written as "kind key [value]". The kinds update, create and remove have a condition.
 func (c *scriptedCluster) submit(target *writer.Writer, text string) *call {
-	kinds := map[string]writer.Kind{"put": writer.KindPut, "delete": writer.KindDelete, "release": writer.KindRelease, "acquire": writer.KindAcquire, "resume": writer.KindResume, "disown": writer.KindDisown}
+	kinds := map[string]writer.Kind{"put": writer.KindPut, "delete": writer.KindDelete, "release": writer.KindRelease, "acquire": writer.KindAcquire, "resume": writer.KindResume, "disown": writer.KindReleaseKeepingValue}
 	kinds["remove"] = writer.KindDelete
 	conditions := map[string]writer.Condition{"update": writer.IfExists, "create": writer.IfAbsent, "remove": writer.IfExists}
 	words, startTime := strings.Fields(text), c.world.Now()

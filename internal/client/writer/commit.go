@@ -21,7 +21,7 @@ const (
 	maxUncertainProposals = 256
 	// confirmationHedgeFactor lengthens the hedge delay of a phase 1 that includes a confirmation.
 	confirmationHedgeFactor = 3
-	// yieldFactor times the hedge delay is about how long another writer needs to take grouped keys.
+	// yieldFactor times the hedge delay is about how long another writer needs to take transactional keys.
 	yieldFactor = 6
 )
 
@@ -172,14 +172,14 @@ func (c *commit) restart(w *Writer) {
 	}
 }
 
-// drawYieldDeadline returns when a preempted write of grouped keys may run phase 1. Without the
+// drawYieldDeadline returns when a preempted write of transactional keys may run phase 1. Without the
 // wait, a busy owner would preempt every acquisition, whose phase 1 takes several round trips.
 func (d *Dispatcher) drawYieldDeadline() time.Duration {
 	delay := min(yieldFactor*d.router.GetUsualWriteLimit(), d.router.GetConfig().MaxRetryDelay)
 	return d.loop.Now() + eventloop.DrawDuration(d.loop, delay, 2*delay)
 }
 
-// propose gives the members their versions and links, and has the sender run phase 2.
+// propose gives the members their versions and intent chains, and has the sender run phase 2.
 func (c *commit) propose(w *Writer) {
 	mayBeApplied := c.isUncertain() && !c.isUnapplied
 	switch {
@@ -198,7 +198,7 @@ func (c *commit) propose(w *Writer) {
 	for index := range c.members {
 		queue := c.getQueue(w, index)
 		invariant.Check(queue.head == &c.members[index] && !queue.key.version.IsZero(), "member %q is proposed out of turn, or without a generation", queue.key.name)
-		queue.key.isGrouped = true
+		queue.key.isTransactional = true
 		queue.formBatch(next.startTime)
 		next.records[index], next.results[index] = queue.record, Result{Version: queue.record.Version, WasLive: queue.key.isLive}
 		if mayBeApplied && !queue.key.isLive {
@@ -213,8 +213,8 @@ func (c *commit) propose(w *Writer) {
 		queue.clearBatch()
 	}
 	for index := range next.records {
-		link, following := next.records[index].Link, &next.records[(index+1)%count]
-		link.NextKey, link.NextVersion = following.Key, following.Version
+		chain, following := next.records[index].Chain, &next.records[(index+1)%count]
+		chain.NextKey, chain.NextVersion = following.Key, following.Version
 	}
 	if err := fitCommitSize(next.records); err != nil {
 		c.fail(w, err)
@@ -261,10 +261,10 @@ func (c *commit) inspectNewest(q *keyQueue, reply *wire.PrepareReply) (isComplet
 	case newest.Version.IsZero():
 		// A purge of the member, or of a successor, raises the floor above its generation.
 		c.isUnapplied = c.isUnapplied || reply.Floor <= first.Generation
-	case newest.Grouped:
+	case newest.Transactional:
 		c.isUnapplied = c.isUnapplied || newest.Version.GetOriginal().Compare(first) < 0
 	default:
-		// A successor of the member is grouped, unless another name has created the key again after a purge.
+		// A successor of the member is transactional, unless another name has created the key again after a purge.
 		c.isUnapplied = c.isUnapplied || newest.Owner.Name == q.writer.identity.Name || newest.GetOriginalGeneration() < first.Generation
 	}
 	return false
@@ -346,13 +346,13 @@ func (q *keyQueue) failCommit(cause error) {
 	q.head.commit.fail(q.writer, cause)
 }
 
-// linkRecord marks the batch's record as grouped if its key is. It precedes the assignment of its version.
-func (q *keyQueue) linkRecord() {
-	if q.record.Grouped, q.record.Link = q.key.isGrouped, nil; !q.key.isGrouped {
+// chainRecord marks the batch's record as transactional if its key is. It precedes the assignment of its version.
+func (q *keyQueue) chainRecord() {
+	if q.record.Transactional, q.record.Chain = q.key.isTransactional, nil; !q.key.isTransactional {
 		return
 	}
-	q.record.Link = &record.Link{Previous: q.key.version}
+	q.record.Chain = &record.IntentChain{Previous: q.key.version}
 	if q.key.version.Counter == 0 {
-		q.record.Link.Previous, q.record.Link.WasAbsent = q.prepared, q.wasPreparedAbsent
+		q.record.Chain.Previous, q.record.Chain.WasAbsent = q.prepared, q.wasPreparedAbsent
 	}
 }

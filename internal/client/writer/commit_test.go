@@ -12,8 +12,8 @@ import (
 )
 
 func TestCommitIsRepeatedOnlyIfAMemberPrecedesItsFirstProposal(t *testing.T) {
-	newHeader := func(generation, counter uint64, isGrouped bool) record.Header {
-		return record.Header{Version: record.Version{Generation: generation, Counter: counter}, Grouped: isGrouped}
+	newHeader := func(generation, counter uint64, isTransactional bool) record.Header {
+		return record.Header{Version: record.Version{Generation: generation, Counter: counter}, Transactional: isTransactional}
 	}
 	predecessorCopy := newHeader(2, 6, true)
 	predecessorCopy.Version = predecessorCopy.GetRecoveredVersion(9)

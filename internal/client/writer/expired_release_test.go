@@ -34,7 +34,7 @@ func TestLostWriteIsRepeatedAfterThePrecedingValueExpired(t *testing.T) {
 	}{
 		"release":                 {newTimedWrite(writer.KindRelease, 0), "value"},
 		"release with TTL":        {newTimedWrite(writer.KindRelease, time.Hour), "value"},
-		"release without a value": {&writer.Operation{Kind: writer.KindDisown, Key: "k"}, ""},
+		"release without a value": {&writer.Operation{Kind: writer.KindReleaseKeepingValue, Key: "k"}, ""},
 		"delete":                  {&writer.Operation{Kind: writer.KindDelete, Key: "k"}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -54,7 +54,7 @@ func TestReleaseThatMayItselfHaveExpiredIsNotRepeated(t *testing.T) {
 	require.Empty(t, c.getValue("k"))
 }
 
-func TestReleaseOfAnExpiringKeyIsNotRepeatedAfterASale(t *testing.T) {
+func TestReleaseOfAnExpiringKeyIsNotRepeatedAfterAForcedAcquisition(t *testing.T) {
 	c, w := startWriterOfExpiringKey(t)
 	c.loseNextReply(true, func() { c.takeAndDelete("k") })
 	requireOnly(t, c.runOperation(w, newTimedWrite(writer.KindRelease, 0)).Err, writer.ErrOutcomeUnknown)

@@ -40,9 +40,9 @@ func (o *Operation) isPlainPut() bool {
 }
 
 // isExtensible reports whether operations wait behind a batch that only waits for its first reply.
-// A grouped record names its predecessor, which must be saved.
+// A transactional record names its predecessor, which must be saved.
 func (q *keyQueue) isExtensible() bool {
-	return q.batchTail != nil && q.batchTail.next.canReplace(q.batchTail) && q.batchTail.isPlainPut() && !q.key.isGrouped &&
+	return q.batchTail != nil && q.batchTail.next.canReplace(q.batchTail) && q.batchTail.isPlainPut() && !q.key.isTransactional &&
 		q.attemptCount > 0 && q.failureCount == 0 && q.key.version == q.record.Version && len(q.prefixes) < maxPrefixCount
 }
 

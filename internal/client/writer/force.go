@@ -105,7 +105,7 @@ func (q *keyQueue) completeForcedBatch(queues []*keyQueue, saved []record.Record
 	results := make([]Result, len(saved))
 	for index, queue := range queues {
 		acquired := &saved[index]
-		queue.key.version, queue.key.isGrouped = acquired.Version, acquired.Grouped
+		queue.key.version, queue.key.isTransactional = acquired.Version, acquired.Transactional
 		queue.key.setFormerOwners(acquired.Lineage.FormerOwners)
 		results[index] = Result{Version: acquired.Version, Acquired: acquired}
 	}

@@ -173,8 +173,8 @@ func TestCommitOverARetainedTombstoneNeedsThatRecord(t *testing.T) {
 	c.overwrite("{a}moved", "a", record.Writer{Name: "first", Epoch: 1})
 	c.takeAndDelete("{a}moved")
 	require.NoError(t, c.runOperation(w, newCommit(t, writer.Operation{Key: "{a}moved"}, writer.Operation{Key: "{a}new"})).Err)
-	require.False(t, c.getRegister("{a}moved").newest.Link.WasAbsent)
-	require.True(t, c.getRegister("{a}new").newest.Link.WasAbsent)
+	require.False(t, c.getRegister("{a}moved").newest.Chain.WasAbsent)
+	require.True(t, c.getRegister("{a}new").newest.Chain.WasAbsent)
 }
 
 func TestOpenWaitsUntilTheUpgradeIsInEffect(t *testing.T) {

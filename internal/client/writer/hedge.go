@@ -32,12 +32,12 @@ func (q *keyQueue) getHedgeDelay() time.Duration {
 			shift += q.failureCount
 		}
 		delay = prepareHedgeFactor * d.router.GetUsualWriteLimit()
-		if q.isGrouped() || q.head.Kind.rewritesNewest() && ring.HasTag(q.key.name) {
+		if q.isTransactional() || q.head.Kind.rewritesNewest() && ring.HasTag(q.key.name) {
 			delay *= confirmationHedgeFactor
 		}
 	}
 	return max(delay, min(delay<<min(shift, 16), maxHedgeBackoff, d.router.GetConfig().MaxWriteHedgeDelay))
 }
 
-// isGrouped reports whether the next request is of a commit, or for a key that has been in one.
-func (q *keyQueue) isGrouped() bool { return q.key.isGrouped || q.head.commit != nil }
+// isTransactional reports whether the next request is of a commit, or for a key that has been in one.
+func (q *keyQueue) isTransactional() bool { return q.key.isTransactional || q.head.commit != nil }

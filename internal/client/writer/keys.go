@@ -28,8 +28,8 @@ type keyState struct {
 	slot            ring.Slot
 	// isLive reports whether the newest known record has a value.
 	isLive bool
-	// isGrouped is the flag of that record, and isEphemeral that of the last one that the writer saved.
-	isGrouped, isEphemeral bool
+	// isTransactional is the flag of that record, and isEphemeral that of the last one that the writer saved.
+	isTransactional, isEphemeral bool
 	// isRefused follows a refusal that has cost a promise, and so may have preempted another writer. Phase 1
 	// then runs only after a read has allowed it. See journal/bugs/writer/refused-calls-preempt-writers.md.
 	isRefused bool

@@ -20,8 +20,8 @@ const (
 	KindAcquire
 	// KindResume is KindAcquire for a key that the writer's name owns already.
 	KindResume
-	// KindDisown is KindRelease with the newest record's value.
-	KindDisown
+	// KindReleaseKeepingValue is KindRelease with the newest record's value.
+	KindReleaseKeepingValue
 	// KindCommit is set by Operation.SetMembers.
 	KindCommit
 	// KindProposal is the operation of a Proposal.
@@ -33,9 +33,11 @@ func (k Kind) String() string {
 	return [...]string{"put", "delete", "release", "acquire", "resume", "release", "commit", "update"}[k]
 }
 
-func (k Kind) rewritesNewest() bool { return k == KindAcquire || k == KindResume || k == KindDisown }
+func (k Kind) rewritesNewest() bool {
+	return k == KindAcquire || k == KindResume || k == KindReleaseKeepingValue
+}
 func (k Kind) clearsOwner() bool {
-	return k == KindDelete || k == KindRelease || k == KindDisown || k == KindProposal
+	return k == KindDelete || k == KindRelease || k == KindReleaseKeepingValue || k == KindProposal
 }
 
 // Result is the outcome of an Operation.
@@ -46,7 +48,7 @@ type Result struct {
 	Version record.Version
 	// WasLive reports whether the key had a value before the operation.
 	WasLive bool
-	// Acquired is the record that an acquisition or KindDisown saved.
+	// Acquired is the record that an acquisition or KindReleaseKeepingValue saved.
 	Acquired *record.Record
 }
 
@@ -62,7 +64,7 @@ type HandlerFunc func(result Result)
 // HandleResult implements Handler.
 func (f HandlerFunc) HandleResult(result Result) { f(result) }
 
-// Timer says when the value of a put or release is deleted. The zero Timer means never, or for KindDisown no change.
+// Timer says when the value of a put or release is deleted. The zero Timer means never, or for KindReleaseKeepingValue no change.
 type Timer struct {
 	TTL         time.Duration
 	IsEphemeral bool

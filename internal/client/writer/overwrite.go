@@ -39,8 +39,8 @@ func (q *keyQueue) checkOverwrite(reply *wire.PrepareReply) error {
 	return q.head.Handler.(Precondition)(record.Record{Key: q.key.name, Header: reply.Newest, Value: reply.Value})
 }
 
-// ListDisownedKeys yields the keys that o releases or deletes.
-func (o *Operation) ListDisownedKeys(yield func(string) bool) {
+// ListRelinquishedKeys yields the keys that o releases or deletes.
+func (o *Operation) ListRelinquishedKeys(yield func(string) bool) {
 	if o.commit == nil {
 		_ = o.Kind.clearsOwner() && yield(o.Key)
 		return

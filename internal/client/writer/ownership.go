@@ -57,7 +57,7 @@ func (q *keyQueue) checkNewest(reply *wire.PrepareReply) error {
 	case q.head.Condition != IfAbsent && q.hasLostKey(&newest):
 	case q.head.Condition != IfAbsent && q.isTooOld(q.head):
 		return errTooOld
-	case q.uncertainCount == 0 || q.record.Deleted || q.head.Kind == KindDisown || q.isBatchUnsaved(reply):
+	case q.uncertainCount == 0 || q.record.Deleted || q.head.Kind == KindReleaseKeepingValue || q.isBatchUnsaved(reply):
 		// A repetition that writes no value changes nothing of an absent key.
 		isAllowed = true
 	default:

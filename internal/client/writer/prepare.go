@@ -34,7 +34,7 @@ func (q *keyQueue) getPrepareMode() record.AcquireMode {
 		return record.AcquireExplicit
 	case head.IsInherited:
 		return record.AcquireForce
-	case q.uncertainCount > 0 && (head.Kind == KindRelease || head.Kind == KindDisown || head.Condition != 0):
+	case q.uncertainCount > 0 && (head.Kind == KindRelease || head.Kind == KindReleaseKeepingValue || head.Condition != 0):
 		// The newest record may be that of an earlier attempt, which a stricter mode cannot take.
 		return record.AcquireExplicit
 	case head.Condition == IfExists:
@@ -94,7 +94,7 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) prepareOutcome {
 	q.observeNewest(reply)
 	invariant.Check(reply.Generation >= newest.Version.Generation, "key %q got generation %d, below its version %v", q.key.name, reply.Generation, newest.Version)
 	q.key.version = record.Version{Generation: reply.Generation}
-	q.key.isGrouped, q.prepared, q.wasPreparedAbsent = newest.Grouped, newest.Version, newest.IsPurgeable()
+	q.key.isTransactional, q.prepared, q.wasPreparedAbsent = newest.Transactional, newest.Version, newest.IsPurgeable()
 	q.key.setFormerOwners(newest.GetNextFormerOwners(name))
 	if q.head.Kind.rewritesNewest() {
 		if newest.IsLive() && record.ComputeChecksum(reply.Value) != newest.Checksum {

@@ -69,7 +69,7 @@ func (p *Proposal) handleNewest(q *keyQueue, reply wire.PrepareReply) {
 	p.mayBeAppended, p.isWaiting = p.mayBeAppended || q.uncertainCount > 0, true
 	q.clearBatch()
 	q.startRound()
-	q.key.isGrouped, q.prepared, q.wasPreparedAbsent = reply.Newest.Grouped, reply.Newest.Version, reply.Newest.IsPurgeable()
+	q.key.isTransactional, q.prepared, q.wasPreparedAbsent = reply.Newest.Transactional, reply.Newest.Version, reply.Newest.IsPurgeable()
 	p.writer.dispatcher.loop.Defer(func() {
 		if !p.operation.isDone {
 			p.HandleNewest(&reply)
@@ -82,7 +82,7 @@ func (p *Proposal) Write(written record.Record, query Query) {
 	q := p.getQueue()
 	p.query, p.isWaiting = query, false
 	q.record, q.batchTail, q.batchID = written, &p.operation, p.writer.newSequence()
-	q.linkRecord()
+	q.chainRecord()
 	q.key.version, q.versionAssignedAt = written.Version, p.writer.dispatcher.loop.Now()
 	q.advance()
 }

@@ -33,7 +33,7 @@ type keyQueue struct {
 	mustSendAnchor bool
 	// hasReservation is set from a Prepare with priority until endReservation.
 	hasReservation bool
-	// prepared and wasPreparedAbsent describe the newest record at the last phase 1, as a record.Link does.
+	// prepared and wasPreparedAbsent describe the newest record at the last phase 1, as a record.IntentChain does.
 	wasPreparedAbsent bool
 	prepared          record.Version
 	// firstVersion is the version under which the batch was first sent.
@@ -140,7 +140,7 @@ func (q *keyQueue) setRecord(value []byte, isDeleted, isCompressed bool) {
 // assignVersions gives the record a new version. The operations of the batch after kept, or all if that
 // is nil, get the counters before it. Each so precedes every copy of a record that stands for a later one.
 func (q *keyQueue) assignVersions(kept *Operation, now time.Duration) {
-	q.linkRecord()
+	q.chainRecord()
 	q.key.version.Counter++
 	first := q.head
 	if kept != nil {
@@ -175,7 +175,7 @@ func (q *keyQueue) clearBatch() {
 // startNextBatch starts on the operations that remain. A generation is kept only after a
 // saved write that the writer owns, and not for an operation that depends on the newest record.
 func (q *keyQueue) startNextBatch(keepsGeneration bool) {
-	if !keepsGeneration || q.key.version.Counter > record.MaxGroupedCounter/2 || q.head != nil && q.needsNewest() {
+	if !keepsGeneration || q.key.version.Counter > record.MaxTransactionalCounter/2 || q.head != nil && q.needsNewest() {
 		q.key.version = record.Version{}
 	}
 	q.clearBatch()

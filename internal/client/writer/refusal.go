@@ -27,7 +27,7 @@ func (q *keyQueue) refuseBatch(reply *wire.PrepareReply, cause error) prepareOut
 		q.startRound()
 		return outcomeRetry
 	}
-	if reply.Status == wire.StatusOK && !q.isConfirmingRefusal && !newest.Version.IsZero() && !newest.Grouped && q.head.commit == nil {
+	if reply.Status == wire.StatusOK && !q.isConfirmingRefusal && !newest.Version.IsZero() && !newest.Transactional && q.head.commit == nil {
 		// The record may be pending at one voter, and be lost with it.
 		q.isConfirmingRefusal = true
 		q.startRound()

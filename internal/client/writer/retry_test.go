@@ -20,7 +20,7 @@ func (c *scriptedCluster) runOperation(w *writer.Writer, operation *writer.Opera
 }
 
 func TestRepeatedReleaseLeavesTheNextOwnersEqualValue(t *testing.T) {
-	for _, kind := range []writer.Kind{writer.KindRelease, writer.KindDisown} {
+	for _, kind := range []writer.Kind{writer.KindRelease, writer.KindReleaseKeepingValue} {
 		for _, isRecovered := range []bool{false, true} {
 			c, w := startWriter(t)
 			require.NoError(t, c.run(w, "put k sword").Err)

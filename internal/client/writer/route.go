@@ -50,7 +50,7 @@ func (d *Dispatcher) getRoute(slot ring.Slot) *route {
 }
 
 func (q *keyQueue) describeWrite(requestLane router.Lane) router.Write {
-	return router.Write{Slot: q.key.slot, Lane: requestLane, IsGrouped: q.isGrouped(), Attempts: q.attempts[:q.attemptCount], Refusers: q.refusers[:]}
+	return router.Write{Slot: q.key.slot, Lane: requestLane, IsTransactional: q.isTransactional(), Attempts: q.attempts[:q.attemptCount], Refusers: q.refusers[:]}
 }
 
 func (q *keyQueue) chooseOrigin(requestLane router.Lane, now time.Duration) router.Origin {

@@ -27,7 +27,7 @@ func (w *Writer) isOrphan(newest record.Header) bool {
 func (q *keyQueue) checkEphemeralOwner(newest record.Header) error {
 	switch kind := q.head.Kind; {
 	case !newest.IsEphemeral || q.writer.isOrphan(newest):
-	case kind == KindRelease || kind == KindDisown:
+	case kind == KindRelease || kind == KindReleaseKeepingValue:
 		return fmt.Errorf("%w: the ephemeral key %.64q cannot be released; delete it, or let a writer with a lease take it by force", ErrInvalid, q.key.name)
 	case kind == KindAcquire && !q.writer.HasLease():
 		return fmt.Errorf("%w: only a writer with a lease can acquire the ephemeral key %.64q", ErrInvalid, q.key.name)

@@ -82,8 +82,8 @@ func NewInitial(clusterID uint64, nodes []ring.Node) *Placement {
 	return initial
 }
 
-// GetGroup returns the number of the Raft group that issued ringVersion. It is zero before any restart of the group.
-func GetGroup(ringVersion uint64) uint64 { return ringVersion >> groupShift }
+// GetRecoveryNumber returns the number of the Raft group that issued ringVersion. It is zero before any restart of the group.
+func GetRecoveryNumber(ringVersion uint64) uint64 { return ringVersion >> groupShift }
 
 // ApplyChange returns the placement that follows p, or an error if its ring is invalid.
 func (p *Placement) ApplyChange(change *Change) (*Placement, error) {

@@ -127,7 +127,7 @@ func (d *draft) applyHoldCommand(command *wire.Command) wire.CommandReply {
 
 // GetNextGroupVersion returns the first ring version of the Raft group that is stepCount after the one that issued ringVersion.
 func GetNextGroupVersion(ringVersion, stepCount uint64) uint64 {
-	return (GetGroup(ringVersion) + stepCount) << groupShift
+	return (GetRecoveryNumber(ringVersion) + stepCount) << groupShift
 }
 
 // Incarnation holds what a new incarnation starts from.

@@ -37,8 +37,8 @@ type Entry struct {
 	IsRenewed bool `json:"Renewed,omitempty"`
 	// WasOpen, only under format version 4, means that this epoch and its predecessor satisfy isPersistent. A withdrawal then leaves the epoch open.
 	WasOpen bool `json:"WasOpen,omitempty"`
-	// AreEndedStopped means that each ended epoch of the name has stopped by itself, or is fenced in every range. It needs format version 4.
-	AreEndedStopped bool `json:"Stopped,omitempty"`
+	// ArePriorEpochsInactive means that each ended epoch of the name has stopped by itself, or is fenced in every range. It needs format version 4.
+	ArePriorEpochsInactive bool `json:"Stopped,omitempty"`
 	// IsRecovered marks a name that a recovery has ended, also through provisional epochs. RecoveredLeaseMilliseconds is zero if it must never lapse.
 	IsRecovered                bool  `json:"Recovered,omitempty"`
 	RecoveredLeaseMilliseconds int64 `json:"RecoveredLease,omitempty"`
@@ -113,7 +113,7 @@ func (t *Table) isFullyFenced(writer Identity) bool {
 
 // mayLackEntry reports whether epoch has outlived a recovery by release 0.4, which may have lost its entry and did not end it.
 func (t *Table) mayLackEntry(epoch uint64) bool {
-	return placement.GetGroup(epoch) < placement.GetGroup(t.LastWriterEpoch) && epoch >= t.recovery.FirstWriterEpoch
+	return placement.GetRecoveryNumber(epoch) < placement.GetRecoveryNumber(t.LastWriterEpoch) && epoch >= t.recovery.FirstWriterEpoch
 }
 
 // EpochEnd says why an epoch ends.
@@ -153,7 +153,7 @@ func (t *Table) applyEpochEnd(writer Identity, cause EpochEnd) {
 	}
 	if cause != endByFailedOpen {
 		// The open of a writer that has stopped by itself had succeeded, and so had fenced the earlier epochs.
-		current.AreEndedStopped = cause == endByStop && t.formatVersion >= wire.FormatVersion4
+		current.ArePriorEpochsInactive = cause == endByStop && t.formatVersion >= wire.FormatVersion4
 	}
 	current.LeaseMilliseconds, current.UnfencedEpoch = 0, cmp.Or(current.UnfencedEpoch, current.Epoch)
 	t.setWriter(writer.Name, current)
@@ -174,7 +174,7 @@ func (t *Table) applyConfirmedFence(fence Identity) {
 		return
 	}
 	if current.UnfencedEpoch = max(current.UnfencedEpoch, fence.Epoch); current.UnfencedEpoch >= current.getFence() {
-		current.UnfencedEpoch, current.AreEndedStopped = 0, t.formatVersion >= wire.FormatVersion4
+		current.UnfencedEpoch, current.ArePriorEpochsInactive = 0, t.formatVersion >= wire.FormatVersion4
 	}
 	t.setWriter(fence.Name, current)
 }

@@ -76,7 +76,7 @@ func (r *Registry) renewLease(command wire.Command, done replyFunc) {
 		})
 	default:
 		r.leases.restartLease(writer.Name, 0)
-		done(wire.CommandReply{IsDone: true, ArePredecessorsStopped: current.AreEndedStopped})
+		done(wire.CommandReply{IsDone: true, ArePredecessorsStopped: current.ArePriorEpochsInactive})
 	}
 }
 

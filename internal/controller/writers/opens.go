@@ -135,7 +135,7 @@ func (t *Table) checkWriterOpen(change *OpenChange) (reply wire.CommandReply, is
 func (t *Table) areAllEpochsStopped(change *OpenChange) bool {
 	// A recovery by release 0.4 may have lost later epochs of a name, and format version 2 evicted open names.
 	if current, exists := t.Writers.Find(change.Name); exists {
-		return current.State != wire.WriterAlive && (current.AreEndedStopped || current.UnfencedEpoch == 0) && !t.mayLackEntry(current.Epoch)
+		return current.State != wire.WriterAlive && (current.ArePriorEpochsInactive || current.UnfencedEpoch == 0) && !t.mayLackEntry(current.Epoch)
 	}
 	return change.NodeFence == 0 || change.NodeFence > t.LastUntrackedEpoch && !t.mayLackEntry(change.NodeFence)
 }
@@ -174,7 +174,7 @@ func (t *Table) applyWriterOpen(change *OpenChange) wire.CommandReply {
 	}
 	if t.formatVersion >= wire.FormatVersion4 {
 		next.WasOpen = t.formatVersion == wire.FormatVersion4 && current.Epoch != 0 && current.isPersistent() && next.isPersistent()
-		next.AreEndedStopped = t.areAllEpochsStopped(change)
+		next.ArePriorEpochsInactive = t.areAllEpochsStopped(change)
 	}
 	if !t.reserveWriterEntry(change.Name, next) {
 		reply := wire.NewFailure(wire.StatusInvalid, "open and retired writer names exceed the limit of %d bytes", t.getMaxWriterBytes())

@@ -29,7 +29,7 @@ func (t *Table) EndEarlierWriters() {
 		case before.isOpen() && !before.IsTool:
 			ended.IsRecovered, ended.RecoveredLeaseMilliseconds = true, before.LeaseMilliseconds
 		}
-		ended.UnfencedEpoch, ended.AreEndedStopped = 0, true
+		ended.UnfencedEpoch, ended.ArePriorEpochsInactive = 0, true
 		t.setWriter(name, ended)
 	}
 }

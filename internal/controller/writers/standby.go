@@ -114,7 +114,7 @@ func (t *Table) applyStandbyUpdate(epoch uint64, update *wire.StandbyUpdate) {
 		standby.Adoptions = *update.Adoptions
 	}
 	for index, name := range slices.Concat(update.OwnerNames, update.RetiredNames) {
-		added := Entry{Epoch: t.LastWriterEpoch + 1, State: wire.WriterClosed, AreEndedStopped: true}
+		added := Entry{Epoch: t.LastWriterEpoch + 1, State: wire.WriterClosed, ArePriorEpochsInactive: true}
 		if index >= len(update.OwnerNames) {
 			added = Entry{Epoch: added.Epoch, IsRetired: true}
 		}

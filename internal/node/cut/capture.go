@@ -55,7 +55,7 @@ func (p *Participant) openCapture(target wire.SnapshotTarget, retention time.Dur
 		if isIntent {
 			c.intentSlots = append(c.intentSlots, slot)
 		}
-		if isIntent && c.snapshot.FindRecord(slot, pending.Link.NextKey).Version.Compare(pending.Link.NextVersion) < 0 {
+		if isIntent && c.snapshot.FindRecord(slot, pending.Chain.NextKey).Version.Compare(pending.Chain.NextVersion) < 0 {
 			c.invalidSlots = append(c.invalidSlots, slot)
 		} else {
 			c.unsettled[key] = pending.Version

@@ -36,8 +36,8 @@ func (f *Feed) countRecord(selected *selection, key string, creditBytes int) {
 
 // selectVersion sends saved without its value. One that has none is complete, and so goes with its group.
 func (f *Feed) selectVersion(selected *selection, saved *record.Record) {
-	if saved.ValueLength == 0 && selected.stream.isGrouped(saved) {
-		f.selectGrouped(selected, saved)
+	if saved.ValueLength == 0 && selected.stream.isTransactional(saved) {
+		f.selectTransactional(selected, saved)
 	} else {
 		f.addRecord(selected, saved, wire.ValueOmitted)
 	}
@@ -59,8 +59,8 @@ func (f *Feed) addRecord(selected *selection, saved *record.Record, presence wir
 // selectRecord sends saved with its value: now, after a disk read, or in turn with the other large values.
 func (f *Feed) selectRecord(selected *selection, saved *record.Record, hasValue bool) {
 	switch {
-	case selected.stream.isGrouped(saved):
-		f.selectGrouped(selected, saved)
+	case selected.stream.isTransactional(saved):
+		f.selectTransactional(selected, saved)
 	case f.isLarge(saved):
 		f.queueLargeValue(selected.stream, largeValue{key: saved.Key, purpose: selected.purpose})
 		if selected.load != nil {

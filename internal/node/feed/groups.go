@@ -68,10 +68,10 @@ func (q *groupQueue) isHoldingLoads() bool {
 	return q.parts != nil || q.listing.target != nil || q.wholeCount > 0 && slices.ContainsFunc(q.reading, func(read *group) bool { return read.isWhole })
 }
 
-// isGrouped reports whether saved goes with the group of its slot. A purge erases the flag, so
+// isTransactional reports whether saved goes with the group of its slot. A purge erases the flag, so
 // an absent key may have been deleted by a commit, and any tagged key created again after one.
-func (s *stream) isGrouped(saved *record.Record) bool {
-	return saved.Grouped || saved.Version.IsZero() && ring.HasTag(saved.Key) || s.groups.isHoldingSlot(saved.Key)
+func (s *stream) isTransactional(saved *record.Record) bool {
+	return saved.Transactional || saved.Version.IsZero() && ring.HasTag(saved.Key) || s.groups.isHoldingSlot(saved.Key)
 }
 
 // isHoldingSlot reports whether key has a tag, and its slot a group that is not sent yet.
@@ -83,8 +83,8 @@ func (q *groupQueue) isHoldingSlot(key string) bool {
 	return q.groupsBySlot[slot] != nil || slices.ContainsFunc(q.reading, func(read *group) bool { return read.slot == slot })
 }
 
-// HandleGroupedSaved is HandleSaved for a grouped record.
-func (f *Feed) HandleGroupedSaved(slot ring.Slot, key string) {
+// HandleTransactionalSaved is HandleSaved for a transactional record.
+func (f *Feed) HandleTransactionalSaved(slot ring.Slot, key string) {
 	f.history.add(recentChange{key: key, slot: slot, time: f.loop.Now(), logEntry: f.store.GetHead().Entry})
 	for subscribers := range f.subscriptions.listStreamSets(slot, key) {
 		for _, s := range subscribers {
@@ -94,13 +94,13 @@ func (f *Feed) HandleGroupedSaved(slot ring.Slot, key string) {
 				f.stats.Overflows++
 				f.failStream(s, wire.StatusOverloaded)
 			default:
-				f.queueGrouped(s, key, purpose{barrierStart: s.barrierStart})
+				f.queueTransactional(s, key, purpose{barrierStart: s.barrierStart})
 			}
 		}
 	}
 }
 
-func (f *Feed) queueGrouped(s *stream, key string, reason purpose) {
+func (f *Feed) queueTransactional(s *stream, key string, reason purpose) {
 	q := &s.groups
 	target := q.findOrAddGroup(ring.HashKey(key))
 	if !q.queuedKeys[key] && (reason.load != nil || f.mustNameChange(s, target, key)) {
@@ -150,11 +150,11 @@ func (f *Feed) addPurpose(s *stream, target *group, reason purpose) {
 	f.scheduleGroups(s)
 }
 
-// selectGrouped is selectRecord for a record that goes with its group.
-func (f *Feed) selectGrouped(selected *selection, saved *record.Record) {
+// selectTransactional is selectRecord for a record that goes with its group.
+func (f *Feed) selectTransactional(selected *selection, saved *record.Record) {
 	q := &selected.stream.groups
 	isQueued := q.isQueued(saved.Key)
-	if f.queueGrouped(selected.stream, saved.Key, selected.purpose); selected.load != nil && !isQueued {
+	if f.queueTransactional(selected.stream, saved.Key, selected.purpose); selected.load != nil && !isQueued {
 		byteCount := computeRecordBytes(saved.Key, saved.ValueLength)
 		selected.remainingBytes -= byteCount
 		q.groupsBySlot[ring.HashKey(saved.Key)].loadBytes += byteCount
@@ -170,7 +170,7 @@ func (f *Feed) loadQueuedKeys(s *stream) {
 	current.Keys = slices.DeleteFunc(current.Keys, func(held wire.KeyVersion) bool {
 		isQueued := s.groups.isQueued(held.Key)
 		if isQueued {
-			f.queueGrouped(s, held.Key, purpose{load: current})
+			f.queueTransactional(s, held.Key, purpose{load: current})
 		}
 		return isQueued
 	})
@@ -297,7 +297,7 @@ func (f *Feed) readGroups(s *stream) {
 		// Listings use no credit, so only this ends their run.
 		f.groupTask.Yield()
 	}
-	missing := slices.DeleteFunc(slices.Clone(records), func(saved record.Record) bool { return saved.Describes(saved.Value) })
+	missing := slices.DeleteFunc(slices.Clone(records), func(saved record.Record) bool { return saved.MatchesValueLength(saved.Value) })
 	switch {
 	case totalBytes > f.config.MaxUpdateBytes && s.takesFormatVersion5():
 		f.startParts(s, records)
@@ -333,7 +333,7 @@ func (f *Feed) readGroupValues(s *stream, records, missing []record.Record, tota
 			f.requeueGroups(s)
 		default:
 			for index := range records {
-				if !records[index].Describes(records[index].Value) {
+				if !records[index].MatchesValueLength(records[index].Value) {
 					records[index], missing = missing[0], missing[1:]
 				}
 			}
@@ -356,7 +356,7 @@ func (f *Feed) requeueGroups(s *stream) {
 				f.queueWholeSlot(s, stale.slot, reason)
 			}
 			for _, key := range stale.keys {
-				f.queueGrouped(s, key, reason)
+				f.queueTransactional(s, key, reason)
 			}
 		}
 	}
@@ -385,18 +385,18 @@ func (f *Feed) finishGroups(s *stream, records []record.Record, isLastPart bool)
 	extent := wire.GroupExtent{IsLastPart: isLastPart, WholeSlots: s.groups.listWholeSlots()}
 	f.stats.WholeSlots += uint64(len(extent.WholeSlots))
 	s.groups.takeReading()
-	if sentBytes := f.sendGrouped(s, records, extent); s.groups.hasExhaustedCredit {
+	if sentBytes := f.sendTransactional(s, records, extent); s.groups.hasExhaustedCredit {
 		s.groups.loadAheadBytes = min(sentBytes, (maxGroupBytes-sentBytes)/4)
 	}
 	f.scheduleLoad(s)
 }
 
-// sendGrouped sends records in one update, which ends the turn of s, and returns their size.
-func (f *Feed) sendGrouped(s *stream, records []record.Record, extent wire.GroupExtent) (sentBytes int) {
+// sendTransactional sends records in one update, which ends the turn of s, and returns their size.
+func (f *Feed) sendTransactional(s *stream, records []record.Record, extent wire.GroupExtent) (sentBytes int) {
 	selected := f.startSelection(s, 0, purpose{})
 	selected.extent = extent
 	for index := range records {
-		records[index].Grouped = true
+		records[index].Transactional = true
 		f.addRecord(&selected, &records[index], wire.ValueIncluded)
 	}
 	f.sendSelection(&selected)

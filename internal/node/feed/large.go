@@ -85,7 +85,7 @@ func (f *Feed) sendLargeValue(s *stream) int {
 	selected := f.startSelection(s, 0, next.purpose)
 	saved, hasValue := f.store.PeekSaved(0, next.key)
 	switch {
-	case !f.isLarge(&saved) || s.isGrouped(&saved):
+	case !f.isLarge(&saved) || s.isTransactional(&saved):
 		f.selectRecord(&selected, &saved, hasValue)
 	case hasValue:
 		f.addLargeValue(&selected, &saved)

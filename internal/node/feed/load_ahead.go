@@ -25,7 +25,7 @@ func (f *Feed) advanceLoadsAhead(s *stream) {
 	f.scheduleLoad(s)
 }
 
-// findLoadAhead returns the first load with pages left, if it and the earlier ones wait for nothing but groups. Only grouped
+// findLoadAhead returns the first load with pages left, if it and the earlier ones wait for nothing but groups. Only transactional
 // records thus follow the start of a later request, and a view does not advance its watermark while it doubts one of those.
 func (s *stream) findLoadAhead() *load {
 	for _, next := range s.loads {

@@ -90,7 +90,7 @@ func (f *Feed) sendPart(s *stream, part []record.Record, byteCount int) {
 	parts := s.groups.parts
 	parts.sentCount, parts.sentBytes, parts.sentAt = parts.sentCount+len(part), parts.sentBytes+byteCount, f.loop.Now()
 	if parts.sentCount < len(parts.records) {
-		f.sendGrouped(s, part, wire.GroupExtent{HasMoreParts: true})
+		f.sendTransactional(s, part, wire.GroupExtent{HasMoreParts: true})
 		clear(part)
 		return
 	}
@@ -134,7 +134,7 @@ type memoryValues struct {
 
 func (m *memoryValues) ReadValues(_ int, records []record.Record, done func(errors []error)) {
 	var failures []error
-	if slices.ContainsFunc(records, func(saved record.Record) bool { return !saved.Describes(saved.Value) }) {
+	if slices.ContainsFunc(records, func(saved record.Record) bool { return !saved.MatchesValueLength(saved.Value) }) {
 		failures = slices.Repeat([]error{storage.ErrNotHeld}, len(records))
 	}
 	m.loop.After(0, func() { done(failures) })

@@ -75,7 +75,7 @@ func (n *testNode) isCaughtUp() bool { return n.replica.GetRangeStatuses()[0].Is
 func (*testNode) IsFullyFenced(_ record.Writer, isFenced bool) bool { return isFenced }
 
 func (n *testNode) InvalidateDisk(cause error)                    { n.invalidated = cause }
-func (n *testNode) HandleGroupedSaved(ring.Slot, string)          {}
+func (n *testNode) HandleTransactionalSaved(ring.Slot, string)    {}
 func (n *testNode) HandleSaved(ring.Slot, string, storage.Handle) {}
 func (n *testNode) HandleSuspicion(suspect ring.NodeID)           { n.suspects = append(n.suspects, suspect) }
 func (n *testNode) ResolveAddress(id ring.NodeID) string {
@@ -156,13 +156,13 @@ func (c *testCluster) cutPower(id ring.NodeID) *vfs.Memory {
 // restartBesideDeadVoter cuts the power of all voters, and restarts 2 and 3. They must wait for node 1, and then get the override.
 func (c *testCluster) restartBesideDeadVoter() {
 	c.cutPower(1)
-	for _, isDiskTrusted := range []bool{false, true} {
-		c.trustsDisks = isDiskTrusted
+	for _, skipsDiskVerification := range []bool{false, true} {
+		c.trustsDisks = skipsDiskVerification
 		for _, id := range []ring.NodeID{2, 3} {
 			c.startNode(id, c.cutPower(id))
 			c.nodes[id].replica.ConfirmDisk()
 		}
-		if !isDiskTrusted {
+		if !skipsDiskVerification {
 			c.world.RunFor(10 * time.Second)
 			for _, id := range []ring.NodeID{2, 3} {
 				require.False(c.t, c.runBarrier(id))

@@ -129,7 +129,7 @@ func (r *Replica) handleRingUpdate(neighbor *peer.Peer, update *wire.RingUpdate)
 		r.engine.RestartPulls()
 	}
 	// A ring precedes its incarnation's fences on a link. A lost node refuses that ring, and would end its clients' writers without the cause.
-	if placement.GetGroup(update.Version) > placement.GetGroup(r.node.Ring.Version) {
+	if placement.GetRecoveryNumber(update.Version) > placement.GetRecoveryNumber(r.node.Ring.Version) {
 		r.node.Peers.Disconnect(neighbor)
 	}
 }

@@ -36,8 +36,8 @@ type Host interface {
 	InvalidateDisk(cause error)
 	// HandleSaved reports a new saved record in a range where this node votes. handle may be zero.
 	HandleSaved(slot ring.Slot, key string, handle storage.Handle)
-	// HandleGroupedSaved takes its place for a grouped record.
-	HandleGroupedSaved(slot ring.Slot, key string)
+	// HandleTransactionalSaved takes its place for a transactional record.
+	HandleTransactionalSaved(slot ring.Slot, key string)
 	// HandleSuspicion reports a voter that has stopped answering, or this node if it is cut off or its disk stalls.
 	HandleSuspicion(suspect ring.NodeID)
 	// HandleProgress reports that a range has caught up in its epoch.
@@ -140,7 +140,7 @@ func New(config Config) *Replica {
 	r := &Replica{config: config, retainedSpans: []ring.Span{allSlots}, startTime: config.Loop.Now()}
 	r.node = role.Node{
 		Loop: config.Loop, Store: config.Store, Clock: barrier.Clock{Loop: config.Loop},
-		OnSaved: config.Host.HandleSaved, OnGroupedSaved: config.Host.HandleGroupedSaved, MarkActive: r.markActive,
+		OnSaved: config.Host.HandleSaved, OnTransactionalSaved: config.Host.HandleTransactionalSaved, MarkActive: r.markActive,
 		Disk: disk.NewMonitor(disk.Config{
 			Loop: config.Loop, Store: config.Store, RequestTimeout: config.RequestTimeout, MinOverdueWait: config.SuspicionTimeout + 2*config.TickInterval,
 		}),

@@ -32,8 +32,8 @@ type verification struct {
 	confirmedAt             time.Duration
 	nextRelay               time.Duration
 	isWaitLogged            bool
-	// isDiskTrusted is set by TrustDisk.
-	isDiskTrusted bool
+	// skipsDiskVerification is set by TrustDisk.
+	skipsDiskVerification bool
 	// lastOwnEpoch is the last range epoch that the disk had stored before it lacked the controller's confirmation.
 	// In a later epoch, the node may have been removed and promoted again, and only the controller has its position from then.
 	lastOwnEpoch uint64
@@ -67,7 +67,7 @@ func (r *Replica) ConfirmDisk() {
 // TrustDisk records the operator's statement that the disk was not restored from a copy. The process then
 // votes without pulling the holders of its writes that are absent, or for which it has no space.
 func (r *Replica) TrustDisk() {
-	r.verification.isDiskTrusted = true
+	r.verification.skipsDiskVerification = true
 	r.markActive()
 	r.checkVerification()
 }
@@ -166,7 +166,7 @@ func (r *Replica) maySkipAbsentWitnesses() bool {
 }
 
 func (r *Replica) isWaitOverridden() bool {
-	return r.verification.isDiskTrusted && r.maySkipAbsentWitnesses()
+	return r.verification.skipsDiskVerification && r.maySkipAbsentWitnesses()
 }
 
 func (r *Replica) hasEnoughWitnesses(state *role.Range) bool {

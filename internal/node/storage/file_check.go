@@ -35,7 +35,7 @@ func (s *Store) checkFiles(getDelay func(byteCount int64) time.Duration, done fu
 		firstCheckpointID: s.checkpoints.durable.FileID, lastSegment: s.log.GetActive().ID, lastSequence: s.log.GetDurableSequence(),
 	}
 	s.space.ExpireReadChecks(func() {
-		s.segments.ScanSegments(s.checkLinks, func() {
+		s.segments.ScanSegments(s.checkPaths, func() {
 			c.runRead(0, s.directory.RepairFormat, func(err error) {
 				if err != nil {
 					c.reportDamage(datadir.FormatName, err)

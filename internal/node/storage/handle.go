@@ -50,7 +50,7 @@ func (s *Store) PeekSaved(handle Handle, key string) (saved record.Record, hasVa
 		return record.Record{Key: key}, true
 	}
 	saved = record.Record{Key: key, Header: lookup.State.Saved, Value: s.borrowValue(lookup.State.SavedValue.GetRemainder(&lookup.State.Saved))}
-	return saved, saved.Describes(saved.Value)
+	return saved, saved.MatchesValueLength(saved.Value)
 }
 
 // AttachAnchor gives saved, a result of [Store.PeekSaved] that is still valid, its whole value if that is a delta record

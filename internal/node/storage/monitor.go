@@ -13,10 +13,10 @@ func (s *Store) scheduleMonitor(runRound func()) {
 	s.monitorTimer = s.executor.RunAfter(s.config.MonitorInterval, runRound)
 }
 
-// startMonitorPass checks the links of all segments, one step of their scan in each round.
+// startMonitorPass checks the paths of all segments, one step of their scan in each round.
 func (s *Store) startMonitorPass() {
 	s.segments.ScanSegments(func(segments []*segment.Segment, next func()) {
-		s.checkLinks(segments, func() {
+		s.checkPaths(segments, func() {
 			s.space.MeasureFreeBytes(s.restoreDeletedFormat, func() {
 				s.scheduleMaintenance()
 				s.scheduleMonitor(next)
@@ -32,26 +32,26 @@ func (s *Store) restoreDeletedFormat() {
 	}
 }
 
-// checkLinks fails the store if a start would not find the checkpoint files or those of segments. Otherwise it runs done.
-func (s *Store) checkLinks(segments []*segment.Segment, done func()) {
+// checkPaths fails the store if a start would not find the checkpoint files or those of segments. Otherwise it runs done.
+func (s *Store) checkPaths(segments []*segment.Segment, done func()) {
 	segments = slices.DeleteFunc(slices.Clone(segments), func(listed *segment.Segment) bool { return listed.File == nil })
-	var links []datadir.Link
+	var paths []datadir.ExpectedPath
 	for _, listed := range segments {
-		links = append(links, listed.File.GetLink())
+		paths = append(paths, listed.File.GetExpectedPath())
 	}
 	for _, file := range s.checkpoints.files {
-		links = append(links, file.GetLink())
+		paths = append(paths, file.GetExpectedPath())
 	}
-	results := make([]error, len(links))
+	results := make([]error, len(paths))
 	s.executor.RunWork(func() error {
-		for position, link := range links {
-			results[position] = link.Check()
+		for position, expectedPath := range paths {
+			results[position] = expectedPath.Check()
 		}
 		return nil
 	}, func(error) {
 		for position, err := range results {
 			// The file of a segment that was recycled meanwhile has a new name.
-			if datadir.IsLinkBroken(err) && (position >= len(segments) || s.segments.FindSegment(segments[position].ID) != nil) {
+			if datadir.IsPathBroken(err) && (position >= len(segments) || s.segments.FindSegment(segments[position].ID) != nil) {
 				s.executor.Fail("find an open file", err)
 				return
 			}

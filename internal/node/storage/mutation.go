@@ -61,7 +61,7 @@ func (s *Store) AppendPendingAt(lookup *Lookup, pending *record.Record) (Locatio
 // An anchor in a segment in which a read has failed counts as missing, so that no new record depends on it.
 func (s *Store) CanAppend(lookup *Lookup, pending *record.Record) bool {
 	if !pending.OmitsAnchor(pending.Value) {
-		return pending.Describes(pending.Value)
+		return pending.MatchesValueLength(pending.Value)
 	}
 	anchor, isHeld := lookup.State.FindAnchor(&pending.Header)
 	return isHeld && !s.segments.FindSegment(anchor.Location.GetSegmentID()).HasUnreadableValue || isRedundant(&lookup.State, pending.Version)
@@ -82,7 +82,7 @@ func (s *Store) AppendSaved(saved record.Record) bool {
 		return false
 	}
 	if !s.promotePending(&lookup, saved.Version) {
-		checkRecord(&saved, saved.Describes(saved.Value))
+		checkRecord(&saved, saved.MatchesValueLength(saved.Value))
 		s.ensureFormat(&saved.Header)
 		if lookup.ID == 0 {
 			lookup.State.Promise = 0
@@ -145,7 +145,7 @@ func (s *Store) Repair(intact record.Record) {
 	if recordIndex < 0 || len(intact.Value) == 0 {
 		return
 	}
-	if held := lookup.State.GetHeader(recordIndex); held.Describes(intact.Value) && held.IsIntact(intact.Value) {
+	if held := lookup.State.GetHeader(recordIndex); held.MatchesValueLength(intact.Value) && held.IsIntact(intact.Value) {
 		s.changeKey(&lookup, &wal.Operation{Kind: wal.OperationState, State: lookup.State}, appendedValue{bytes: intact.Value, recordIndex: recordIndex})
 	}
 }

@@ -98,7 +98,7 @@ func (c *Client) releaseKey(ctx context.Context, retired *writer.Writer, key str
 	}
 	release := &writer.Operation{Kind: writer.KindDelete, Key: key}
 	if newest := resumed.Acquired; newest.IsLive() && (newest.Expiry.TTL > 0 || newest.IsDelta()) {
-		release.Kind = writer.KindDisown // That keeps the deadline and the anchor, for another phase 1.
+		release.Kind = writer.KindReleaseKeepingValue // That keeps the deadline and the anchor, for another phase 1.
 	} else if newest.IsLive() {
 		release.Kind, release.Value, release.IsCompressed = writer.KindRelease, newest.Value, newest.Compressed
 	}

@@ -62,7 +62,7 @@ func (h *Header) GetDelta(stored []byte) []byte {
 	switch {
 	case h.OmitsAnchor(stored):
 		return stored
-	case h.IsDelta() && h.Describes(stored):
+	case h.IsDelta() && h.MatchesValueLength(stored):
 		return stored[h.Anchor.Length:]
 	}
 	return nil
@@ -78,7 +78,7 @@ func (h *Header) IsIntact(stored []byte) bool {
 	if h.OmitsAnchor(stored) {
 		return ExtendChecksum(h.Anchor.Checksum, stored) == h.Checksum
 	}
-	return h.Describes(stored) && ComputeChecksum(stored[:h.Anchor.Length]) == h.Anchor.Checksum &&
+	return h.MatchesValueLength(stored) && ComputeChecksum(stored[:h.Anchor.Length]) == h.Anchor.Checksum &&
 		ExtendChecksum(h.Anchor.Checksum, stored[h.Anchor.Length:]) == h.Checksum
 }
 
@@ -86,7 +86,7 @@ func (h *Header) IsIntact(stored []byte) bool {
 // anchor that stored omits, or verify the checksum of the value.
 func (h *Header) isDeltaWellFormed(stored []byte) bool {
 	anchorHeader, anchorLength := Header{Compressed: h.Compressed}, MaxValueBytes
-	if h.Describes(stored) {
+	if h.MatchesValueLength(stored) {
 		if !anchorHeader.IsDecodable(stored[:h.Anchor.Length]) {
 			return false
 		}
@@ -100,7 +100,7 @@ func (h *Header) isDeltaWellFormed(stored []byte) bool {
 
 // WithAnchor calls use with the value that the anchor of the delta record h holds, which is valid until use returns.
 func (h *Header) WithAnchor(stored []byte, use func(anchor []byte) error) error {
-	if !h.Describes(stored) {
+	if !h.MatchesValueLength(stored) {
 		return fmt.Errorf("decode version %v: got %d of its %d bytes", h.Version, len(stored), h.ValueLength)
 	}
 	return WithValue(Header{Version: h.Version, Compressed: h.Compressed}, stored[:h.Anchor.Length], use)

@@ -6,9 +6,9 @@ const (
 	MaxCommitBytes = MaxValueBytes
 )
 
-// Link ties a pending record of a grouped key to the key's history and, in a commit, to the
+// IntentChain ties a pending record of a transactional key to the key's history and, in a commit, to the
 // next member. It is immutable, and a saved record has none. See journal/decisions/atomic-commits.md.
-type Link struct {
+type IntentChain struct {
 	// Previous is the saved version that the record replaces.
 	Previous Version
 	// WasAbsent says that Previous is zero, or a tombstone that a voter may have purged.
@@ -19,41 +19,41 @@ type Link struct {
 }
 
 // IsIntent reports whether h is a member of a commit, and not known to be saved.
-func (h Header) IsIntent() bool { return h.Link != nil && h.Link.NextKey != "" }
+func (h Header) IsIntent() bool { return h.Chain != nil && h.Chain.NextKey != "" }
 
 // WithoutLink returns h as it is once saved. Only such headers can be compared with ==.
 func (h Header) WithoutLink() Header {
-	h.Link = nil
+	h.Chain = nil
 	return h
 }
 
-// A recovery's copy of a grouped record has the counter copyMarker + distance<<32 + the original's
+// A recovery's copy of a transactional record has the counter copyMarker + distance<<32 + the original's
 // counter, where distance is the number of generations since the original.
 const (
 	copyMarker  = 1 << 62
 	maxDistance = 1<<30 - 1
-	// MaxGroupedCounter is the highest counter that a writer may give a grouped record.
-	MaxGroupedCounter = 1<<32 - 1
+	// MaxTransactionalCounter is the highest counter that a writer may give a transactional record.
+	MaxTransactionalCounter = 1<<32 - 1
 )
 
-// GetCopyVersion returns the version of a copy, in generation, of a grouped record that has v.
+// GetCopyVersion returns the version of a copy, in generation, of a transactional record that has v.
 func (v Version) GetCopyVersion(generation uint64) Version {
 	original := v.GetOriginal()
 	return Version{Generation: generation, Counter: copyMarker | min(generation-original.Generation, maxDistance)<<32 | original.Counter}
 }
 
-// GetOriginal returns the version that its writer gave the grouped record that has v.
+// GetOriginal returns the version that its writer gave the transactional record that has v.
 func (v Version) GetOriginal() Version {
 	if v.Counter < copyMarker {
 		return v
 	}
-	return Version{Generation: v.Generation - v.Counter>>32&maxDistance, Counter: v.Counter & MaxGroupedCounter}
+	return Version{Generation: v.Generation - v.Counter>>32&maxDistance, Counter: v.Counter & MaxTransactionalCounter}
 }
 
 // ProvesCommit reports whether h can exist only if the intent with version member was committed:
 // h stands for that intent, or for a write that its writer sent after the acknowledgement.
 func (h Header) ProvesCommit(member Version) bool {
 	original, member := h.Version.GetOriginal(), member.GetOriginal()
-	return h.Grouped && original.Generation == member.Generation &&
+	return h.Transactional && original.Generation == member.Generation &&
 		(original.Counter > member.Counter || original.Counter == member.Counter && !h.IsIntent())
 }

@@ -68,6 +68,6 @@ func (h *Header) GetEnding() Ending {
 // NewExpiryTombstone returns the record that ends, in generation, one that was written in endedGeneration. Its counter is the
 // distance between the two, from which a client of format version 4 tells an expiry from a loss.
 func NewExpiryTombstone(generation, endedGeneration uint64, ending Ending) Header {
-	version := Version{Generation: generation, Counter: min(generation-endedGeneration, MaxGroupedCounter)}
+	version := Version{Generation: generation, Counter: min(generation-endedGeneration, MaxTransactionalCounter)}
 	return Header{Version: version, Deleted: true, Expiry: Expiry{ID: ending.ExpiryID}, Lineage: Lineage{FormerOwners: ending.FormerOwners}}
 }

@@ -54,23 +54,23 @@ type Header struct {
 	Compressed bool
 	// IsEphemeral marks a value that is deleted once the epoch of its Owner is fenced.
 	IsEphemeral bool
-	// Grouped marks a key that has been in a commit. Every later record keeps it, until a purge.
-	Grouped bool
+	// Transactional marks a key that has been in a commit. Every later record keeps it, until a purge.
+	Transactional bool
 	// ValueLength and Checksum describe the stored bytes.
 	ValueLength uint32
 	Checksum    uint32
 	Anchor      Anchor
 	Expiry      Expiry
 	Lineage     Lineage
-	// Link is set only while a grouped record is pending.
-	Link *Link
+	// Chain is set only while a transactional record is pending.
+	Chain *IntentChain
 }
 
 // IsLive reports whether h describes a value, not a tombstone or no record.
 func (h Header) IsLive() bool { return !h.Version.IsZero() && !h.Deleted }
 
-// Describes reports whether value has the length in h, and so was not omitted from a message.
-func (h Header) Describes(value []byte) bool { return len(value) == int(h.ValueLength) }
+// MatchesValueLength reports whether value has the length in h, and so was not omitted from a message.
+func (h Header) MatchesValueLength(value []byte) bool { return len(value) == int(h.ValueLength) }
 
 // Record is one version of a key. Value is immutable and may be shared.
 type Record struct {

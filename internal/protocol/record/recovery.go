@@ -12,7 +12,7 @@ func (v Version) IsValidForWriter() bool {
 // A tombstone or a released value names no writer, so the counter of its copy records the original's
 // generation. See journal/decisions/ownership.md.
 func (h Header) GetRecoveredVersion(generation uint64) Version {
-	if h.Grouped {
+	if h.Transactional {
 		return h.Version.GetCopyVersion(generation)
 	}
 	if !h.Deleted && h.Owner.Name != "" {
@@ -21,10 +21,10 @@ func (h Header) GetRecoveredVersion(generation uint64) Version {
 	return Version{Generation: generation, Counter: recoveredCounterBase + h.GetOriginalGeneration()}
 }
 
-// GetOriginalGeneration returns the generation of the delete, release or grouped record that a recovered
+// GetOriginalGeneration returns the generation of the delete, release or transactional record that a recovered
 // record is a copy of. For any other record it returns that of h.Version.
 func (h Header) GetOriginalGeneration() uint64 {
-	if h.Grouped {
+	if h.Transactional {
 		return h.Version.GetOriginal().Generation
 	}
 	if h.Version.Counter > recoveredCounterBase {

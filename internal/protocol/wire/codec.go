@@ -306,9 +306,9 @@ func (c *Codec) Header(header *record.Header) {
 	}
 	c.Writer(&header.Owner)
 	hasExpiry := header.Expiry.ID != 0
-	c.Flags(&header.Deleted, &header.Compressed, &hasExpiry, &header.IsEphemeral, &header.Grouped)
-	if header.Grouped {
-		c.transcodeLink(&header.Link)
+	c.Flags(&header.Deleted, &header.Compressed, &hasExpiry, &header.IsEphemeral, &header.Transactional)
+	if header.Transactional {
+		c.transcodeChain(&header.Chain)
 	}
 	if hasExpiry {
 		Integer(c, &header.Expiry.ID)

@@ -14,19 +14,19 @@ const (
 	QuerySaved
 )
 
-// transcodeLink transcodes the link of a grouped header.
-func (c *Codec) transcodeLink(link **record.Link) {
-	hasLink := *link != nil
+// transcodeChain transcodes the chain of a transactional header.
+func (c *Codec) transcodeChain(chain **record.IntentChain) {
+	hasLink := *chain != nil
 	if c.Flags(&hasLink); !hasLink {
 		return
 	}
 	if c.isDecoding {
-		*link = new(record.Link)
+		*chain = new(record.IntentChain)
 	}
-	c.Version(&(*link).Previous)
-	c.Flags(&(*link).WasAbsent)
-	c.Key(&(*link).NextKey)
-	c.Version(&(*link).NextVersion)
+	c.Version(&(*chain).Previous)
+	c.Flags(&(*chain).WasAbsent)
+	c.Key(&(*chain).NextKey)
+	c.Version(&(*chain).NextVersion)
 }
 
 // transcodeMembers transcodes the records that follow first in a commit. It takes no byte for any other record.

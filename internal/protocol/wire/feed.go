@@ -56,7 +56,7 @@ type StreamProgress struct {
 	HasWholeSlots bool
 }
 
-// GroupExtent describes an update that has only grouped records. Unless it is zero, it needs format version 5.
+// GroupExtent describes an update that has only transactional records. Unless it is zero, it needs format version 5.
 type GroupExtent struct {
 	// HasMoreParts says that the Records belong to the stream's next update with IsLastPart. All have the same StartedRequest.
 	HasMoreParts, IsLastPart bool
@@ -167,10 +167,10 @@ const (
 
 // The first byte of a record in a StreamUpdate holds its ValuePresence and these flags.
 const (
-	feedPresenceMask   = 3
-	feedFlagDeleted    = 4
-	feedFlagCompressed = 8
-	feedFlagGrouped    = 16
+	feedPresenceMask      = 3
+	feedFlagDeleted       = 4
+	feedFlagCompressed    = 8
+	feedFlagTransactional = 16
 	// feedFlagDelta needs format version 5.
 	feedFlagDelta = 32
 )
@@ -185,8 +185,8 @@ func AppendFeedRecord(buffer []byte, saved *record.Record, presence ValuePresenc
 	if saved.Deleted {
 		flags |= feedFlagDeleted
 	}
-	if saved.Grouped {
-		flags |= feedFlagGrouped
+	if saved.Transactional {
+		flags |= feedFlagTransactional
 	}
 	if saved.Compressed {
 		flags |= feedFlagCompressed
@@ -224,7 +224,7 @@ func ParseFeedRecord(data []byte, saved *record.Record) (presence ValuePresence,
 	owner := c.takeBytes(c.takeVarint())
 	saved.Owner.Name = unsafe.String(unsafe.SliceData(owner), len(owner))
 	saved.Deleted, saved.Compressed = flags&feedFlagDeleted != 0, flags&feedFlagCompressed != 0
-	saved.Grouped = flags&feedFlagGrouped != 0
+	saved.Transactional = flags&feedFlagTransactional != 0
 	Integer(&c, &saved.ValueLength)
 	if flags&feedFlagDelta != 0 {
 		c.transcodeAnchor(&saved.Header)

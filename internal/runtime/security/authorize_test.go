@@ -152,7 +152,7 @@ func newWrite(writerName, ownerName, key string) *wire.Write {
 
 // newCommit returns first with the record of member as its second intent.
 func newCommit(first, member *wire.Write) *wire.Write {
-	first.Record.Grouped, first.Record.Link = true, &record.Link{NextKey: member.Record.Key}
+	first.Record.Transactional, first.Record.Chain = true, &record.IntentChain{NextKey: member.Record.Key}
 	first.Members = []record.Record{member.Record}
 	return first
 }

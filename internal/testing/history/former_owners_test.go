@@ -23,14 +23,14 @@ func (b *builder) refuseWrite(writer record.Writer, refusal Refusal) *Write {
 	return write
 }
 
-// sellKey passes the key through buyerCount other names, of which the last deletes it.
-func (b *builder) sellKey(buyerCount int) {
-	var buyer record.Writer
-	for index := range buyerCount {
-		buyer = record.Writer{Name: fmt.Sprint("buyer-", index), Epoch: 1}
-		b.saveWrite(buyer, Force, "x")
+// displaceKey passes the key through ownerCount other names, of which the last deletes it.
+func (b *builder) displaceKey(ownerCount int) {
+	var nextOwner record.Writer
+	for index := range ownerCount {
+		nextOwner = record.Writer{Name: fmt.Sprint("buyer-", index), Epoch: 1}
+		b.saveWrite(nextOwner, Force, "x")
 	}
-	b.saveWrite(buyer, Delete, "")
+	b.saveWrite(nextOwner, Delete, "")
 }
 
 // addExpiry gives the first write a TTL that may have passed.
@@ -44,32 +44,36 @@ var formerOwnerCases = map[string]struct {
 	build    func(b *builder)
 	expected error
 }{
-	"seller is refused":     {func(b *builder) { b.sellKey(1); b.refuseWrite(zoneA, NotOwner) }, nil},
-	"seller revives":        {func(b *builder) { b.sellKey(1); b.saveWrite(zoneA, Put, "y") }, ErrLostKeyWritten},
-	"seller deletes":        {func(b *builder) { b.sellKey(1); b.saveWrite(zoneA, Delete, "") }, ErrLostKeyWritten},
-	"successor revives":     {func(b *builder) { b.sellKey(1); b.saveWrite(zoneARestarted, Put, "y") }, ErrLostKeyWritten},
-	"unknown write revives": {func(b *builder) { b.sellKey(1); b.addWrite(zoneA, Put, "y", 0); b.addRead("y", 9) }, ErrLostKeyWritten},
-	"seller acquires":       {func(b *builder) { b.sellKey(1); b.saveWrite(zoneA, Acquire, ""); b.saveWrite(zoneA, Put, "y") }, nil},
-	"seller may have":       {func(b *builder) { b.sellKey(1); b.addWrite(zoneA, Acquire, "", 0); b.saveWrite(zoneA, Put, "y") }, nil},
-	"seller creates":        {func(b *builder) { b.sellKey(1); b.saveWrite(zoneA, Put, "y").Condition = IfAbsent }, nil},
-	"fourth former owner":   {func(b *builder) { b.sellKey(4); b.saveWrite(zoneA, Put, "y") }, ErrLostKeyWritten},
-	"fifth former owner":    {func(b *builder) { b.sellKey(5); b.saveWrite(zoneA, Put, "y") }, nil},
-	"fifth one has a proof": {func(b *builder) { b.sellKey(5); b.saveWrite(zoneA, Put, "y").IsCached = true }, ErrLostKeyWritten},
-	"retention has ended":   {func(b *builder) { b.sellKey(1); b.now += testRetention; b.saveWrite(zoneA, Put, "y") }, nil},
-	"proof outlasts it":     {func(b *builder) { b.sellKey(1); b.now += testRetention; b.saveWrite(zoneA, Put, "y").IsCached = true }, ErrLostKeyWritten},
+	"former owner is refused": {func(b *builder) { b.displaceKey(1); b.refuseWrite(zoneA, NotOwner) }, nil},
+	"former owner revives":    {func(b *builder) { b.displaceKey(1); b.saveWrite(zoneA, Put, "y") }, ErrLostKeyWritten},
+	"former owner deletes":    {func(b *builder) { b.displaceKey(1); b.saveWrite(zoneA, Delete, "") }, ErrLostKeyWritten},
+	"successor revives":       {func(b *builder) { b.displaceKey(1); b.saveWrite(zoneARestarted, Put, "y") }, ErrLostKeyWritten},
+	"unknown write revives":   {func(b *builder) { b.displaceKey(1); b.addWrite(zoneA, Put, "y", 0); b.addRead("y", 9) }, ErrLostKeyWritten},
+	"former owner acquires":   {func(b *builder) { b.displaceKey(1); b.saveWrite(zoneA, Acquire, ""); b.saveWrite(zoneA, Put, "y") }, nil},
+	"former owner may have":   {func(b *builder) { b.displaceKey(1); b.addWrite(zoneA, Acquire, "", 0); b.saveWrite(zoneA, Put, "y") }, nil},
+	"former owner creates":    {func(b *builder) { b.displaceKey(1); b.saveWrite(zoneA, Put, "y").Condition = IfAbsent }, nil},
+	"fourth former owner":     {func(b *builder) { b.displaceKey(4); b.saveWrite(zoneA, Put, "y") }, ErrLostKeyWritten},
+	"fifth former owner":      {func(b *builder) { b.displaceKey(5); b.saveWrite(zoneA, Put, "y") }, nil},
+	"fifth one has a proof":   {func(b *builder) { b.displaceKey(5); b.saveWrite(zoneA, Put, "y").IsCached = true }, ErrLostKeyWritten},
+	"retention has ended":     {func(b *builder) { b.displaceKey(1); b.now += testRetention; b.saveWrite(zoneA, Put, "y") }, nil},
+	"proof outlasts it": {func(b *builder) {
+		b.displaceKey(1)
+		b.now += testRetention
+		b.saveWrite(zoneA, Put, "y").IsCached = true
+	}, ErrLostKeyWritten},
 	"call outlasts it": {func(b *builder) {
-		b.sellKey(1)
+		b.displaceKey(1)
 		b.now += testRetention
 		b.saveWrite(zoneA, Put, "y").Start = b.Writes[1].End
 	}, ErrLostKeyWritten},
 	"refusal outlasts it": {func(b *builder) {
-		b.sellKey(1)
+		b.displaceKey(1)
 		b.refuseWrite(zoneARestarted, NotOwner)
 		b.now += testRetention
 		b.saveWrite(zoneARestarted, Put, "y").IsCached = true
 	}, ErrLostKeyWritten},
 	"third name creates and deletes": {func(b *builder) {
-		b.sellKey(1)
+		b.displaceKey(1)
 		b.saveWrite(zoneB, Put, "y")
 		b.saveWrite(zoneB, Delete, "")
 		b.saveWrite(zoneA, Put, "z")
@@ -95,15 +99,15 @@ var formerOwnerCases = map[string]struct {
 	"other name is refused":      {func(b *builder) { b.refuseWrite(zoneB, NotOwner) }, nil},
 	"deleted key is refused":     {func(b *builder) { b.saveWrite(zoneA, Delete, ""); b.refuseWrite(zoneARestarted, NotOwner) }, ErrWrongRefusal},
 	"expired key is refused":     {func(b *builder) { b.addExpiry(); b.refuseWrite(zoneA, NotOwner) }, ErrWrongRefusal},
-	"third name is refused":      {func(b *builder) { b.sellKey(2); b.refuseWrite(zoneB, NotOwner) }, ErrWrongRefusal},
+	"third name is refused":      {func(b *builder) { b.displaceKey(2); b.refuseWrite(zoneB, NotOwner) }, ErrWrongRefusal},
 	"key may have been taken":    {func(b *builder) { b.addWrite(zoneB, Force, "", 0); b.refuseWrite(zoneA, NotOwner) }, nil},
-	"refusal follows an acquire": {func(b *builder) { b.sellKey(1); b.saveWrite(zoneA, Acquire, ""); b.refuseWrite(zoneA, NotOwner) }, ErrWrongRefusal},
+	"refusal follows an acquire": {func(b *builder) { b.displaceKey(1); b.saveWrite(zoneA, Acquire, ""); b.refuseWrite(zoneA, NotOwner) }, ErrWrongRefusal},
 
 	"update creates":         {func(b *builder) { b.saveWrite(zoneA, Delete, ""); b.saveWrite(zoneA, Put, "y").Condition = IfExists }, ErrCondition},
 	"create replaces":        {func(b *builder) { b.saveWrite(zoneA, Put, "y").Condition = IfAbsent }, ErrCondition},
 	"update misses a value":  {func(b *builder) { b.refuseWrite(zoneA, NotFound).Condition = IfExists }, ErrWrongRefusal},
 	"create finds the value": {func(b *builder) { b.refuseWrite(zoneB, Exists).Condition = IfAbsent }, nil},
-	"create finds no value":  {func(b *builder) { b.sellKey(1); b.refuseWrite(zoneA, Exists).Condition = IfAbsent }, ErrWrongRefusal},
+	"create finds no value":  {func(b *builder) { b.displaceKey(1); b.refuseWrite(zoneA, Exists).Condition = IfAbsent }, ErrWrongRefusal},
 
 	"unknown write is taken before a scan": {func(b *builder) {
 		b.addWrite(zoneA, Put, "y", 0)

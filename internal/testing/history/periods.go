@@ -73,7 +73,7 @@ func (p *period) mayHaveTimerOf(timed *Write) bool {
 		return true
 	case p.first == nil || timed.Outcome == Refused || !p.first.content.Found:
 		return false
-	case timed.Kind == Disown && timed.Outcome == Unknown:
+	case timed.Kind == ReleaseKeepingValue && timed.Outcome == Unknown:
 		// Its value is unknown, and an acquisition keeps the deadline.
 		return p.first.write.Kind.isAcquisition()
 	}

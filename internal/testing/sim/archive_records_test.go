@@ -73,11 +73,11 @@ func TestEndOfARetentionIsArchivedOnlyInPlaceOfItsDelete(t *testing.T) {
 	for name, isDeleteArchived := range map[string]bool{"after a cut with the delete": true, "before any such cut": false} {
 		t.Run(name, func(t *testing.T) {
 			runAdjusted(t, func(drawn *settings) { drawn.shortenRetention(retention) }, func(s *scenario) {
-				seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
-				s.saveThroughClient(seller, history.Put, s.key)
-				s.saveThroughClient(buyer, history.Force, s.key)
+				formerOwner, nextOwner := s.startWriter("seller"), s.startWriter("buyer")
+				s.saveThroughClient(formerOwner, history.Put, s.key)
+				s.saveThroughClient(nextOwner, history.Force, s.key)
 				w := s.startArchiver()
-				deleted := s.saveThroughClient(buyer, history.Delete, s.key)
+				deleted := s.saveThroughClient(nextOwner, history.Delete, s.key)
 				if isDeleteArchived {
 					s.requireThat("the tombstone at every voter", func() bool {
 						return s.getState(s.a).Saved.Deleted && s.getState(s.b).Saved.Deleted && s.getState(s.c).Saved.Deleted

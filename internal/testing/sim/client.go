@@ -122,7 +122,7 @@ func (cl *client) openWriter(name string, options writer.Options, onOpen func())
 
 var operationKinds = map[history.Kind]writer.Kind{
 	history.Put: writer.KindPut, history.Delete: writer.KindDelete, history.Release: writer.KindRelease,
-	history.Acquire: writer.KindAcquire, history.Force: writer.KindAcquire, history.Resume: writer.KindResume, history.Disown: writer.KindDisown,
+	history.Acquire: writer.KindAcquire, history.Force: writer.KindAcquire, history.Resume: writer.KindResume, history.ReleaseKeepingValue: writer.KindReleaseKeepingValue,
 }
 
 var conditions = map[history.Condition]writer.Condition{history.IfExists: writer.IfExists, history.IfAbsent: writer.IfAbsent}
@@ -204,7 +204,7 @@ func (cl *client) finishWrite(write *history.Write, result writer.Result) {
 		if acquired := result.Acquired; acquired != nil {
 			write.Content = c.decodeContent(acquired)
 		}
-		cl.ownedKeys[write.Key] = write.Kind != history.Release && write.Kind != history.Delete && write.Kind != history.Disown
+		cl.ownedKeys[write.Key] = write.Kind != history.Release && write.Kind != history.Delete && write.Kind != history.ReleaseKeepingValue
 	case !errors.Is(result.Err, writer.ErrOutcomeUnknown):
 		write.Outcome, write.Refusal = history.Refused, getRefusal(write, result.Err)
 		cl.ownedKeys[write.Key] = false

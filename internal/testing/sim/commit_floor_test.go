@@ -10,7 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// A has purged the key's abandoned promise, and a sale has raised its floor. B and C still hold that promise, and so ignore the floor.
+// A has purged the key's abandoned promise, and a forced acquisition has raised its floor. B and C still hold that promise, and so ignore the floor.
 func TestPhaseOneElsewhereExceedsTheFloorThatRefusedACommit(t *testing.T) {
 	runDirected(t, 3, func(s *scenario) {
 		l := s.newLedger()
@@ -26,7 +26,7 @@ func TestPhaseOneElsewhereExceedsTheFloorThatRefusedACommit(t *testing.T) {
 		requireRefusal := func(generation uint64) {
 			intents[0].Version.Generation, intents[1].Version.Generation = record.DisplacementGap+generation, generation
 			for index, intent := range intents {
-				intent.Link.WasAbsent, intent.Link.NextKey, intent.Link.NextVersion = true, intents[1-index].Key, intents[1-index].Version
+				intent.Chain.WasAbsent, intent.Chain.NextKey, intent.Chain.NextVersion = true, intents[1-index].Key, intents[1-index].Version
 			}
 			status := wire.StatusUnknown
 			request := &wire.Write{RequestID: 1, Incarnation: s.ring.Incarnation, Writer: owner.owner.GetIdentity(), Record: intents[0], Members: intents[1:]}

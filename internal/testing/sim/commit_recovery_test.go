@@ -104,7 +104,7 @@ func (s *scenario) buildIntents(l *ledger, owner *teller) []record.Record {
 	}
 	for index, intent := range intents {
 		next := intents[(index+1)%len(intents)]
-		intent.Link.NextKey, intent.Link.NextVersion = next.Key, next.Version
+		intent.Chain.NextKey, intent.Chain.NextVersion = next.Key, next.Version
 	}
 	return intents
 }
@@ -113,7 +113,7 @@ func (s *scenario) buildIntents(l *ledger, owner *teller) []record.Record {
 func (s *scenario) buildSuccessor(l *ledger, owner *teller, previous record.Record, balance int) record.Record {
 	kind, identity := owner.newPosting(previous.Key, balance).kind, owner.owner.GetIdentity()
 	value := []byte(s.recordWrite("operator", identity, kind, previous.Key).Content.Value)
-	header := record.Header{Version: previous.Version, Deleted: balance == 0, Grouped: true, Link: &record.Link{Previous: previous.Version}}
+	header := record.Header{Version: previous.Version, Deleted: balance == 0, Transactional: true, Chain: &record.IntentChain{Previous: previous.Version}}
 	if header.Version.Counter++; balance != 0 {
 		header.Owner, header.ValueLength, header.Checksum = identity, uint32(len(value)), record.ComputeChecksum(value)
 		l.balances[string(value)] = balance
@@ -135,9 +135,9 @@ func storePending(m *machine, records ...record.Record) {
 
 func storeSaved(m *machine, records ...record.Record) {
 	for _, saved := range records {
-		saved.Link = nil
+		saved.Chain = nil
 		m.node.GetStore().AppendSaved(saved)
-		m.node.GetFeed().HandleGroupedSaved(ring.HashKey(saved.Key), saved.Key)
+		m.node.GetFeed().HandleTransactionalSaved(ring.HashKey(saved.Key), saved.Key)
 	}
 }
 

@@ -100,16 +100,16 @@ func TestMalformedCommitIsRefused(t *testing.T) {
 	runDirected(t, 3, func(s *scenario) {
 		version := record.Version{Generation: 1, Counter: 1}
 		for name, damage := range map[string]func(*wire.Write){
-			"no other member":       func(w *wire.Write) { w.Members = nil },
-			"broken cycle":          func(w *wire.Write) { w.Members[0].Link.NextVersion.Counter++ },
-			"member without a link": func(w *wire.Write) { w.Members[0].Link = nil },
-			"second tag":            func(w *wire.Write) { w.Members[0].Key, w.Record.Link.NextKey = "{other}", "{other}" },
-			"repeated key":          func(w *wire.Write) { w.Members[0].Key, w.Record.Link.NextKey = s.key, s.key },
-			"wrong checksum":        func(w *wire.Write) { w.Members[0].Checksum++ },
-			"later previous":        func(w *wire.Write) { w.Members[0].Link.Previous = version },
+			"no other member":        func(w *wire.Write) { w.Members = nil },
+			"broken cycle":           func(w *wire.Write) { w.Members[0].Chain.NextVersion.Counter++ },
+			"member without a chain": func(w *wire.Write) { w.Members[0].Chain = nil },
+			"second tag":             func(w *wire.Write) { w.Members[0].Key, w.Record.Chain.NextKey = "{other}", "{other}" },
+			"repeated key":           func(w *wire.Write) { w.Members[0].Key, w.Record.Chain.NextKey = s.key, s.key },
+			"wrong checksum":         func(w *wire.Write) { w.Members[0].Checksum++ },
+			"later previous":         func(w *wire.Write) { w.Members[0].Chain.Previous = version },
 		} {
 			newIntent := func(key, nextKey string) record.Record {
-				return record.Record{Key: key, Header: record.Header{Version: version, Grouped: true, Link: &record.Link{NextKey: nextKey, NextVersion: version}}}
+				return record.Record{Key: key, Header: record.Header{Version: version, Transactional: true, Chain: &record.IntentChain{NextKey: nextKey, NextVersion: version}}}
 			}
 			request := &wire.Write{
 				RequestID: 1, Incarnation: s.ring.Incarnation, Writer: firstWriter,
@@ -168,7 +168,7 @@ func TestForcedAcquisitionWinsAgainstABusyOwner(t *testing.T) {
 }
 
 // Voters purge at different times, and each attempt of phase 1 postpones the purge at those that still hold the tombstone.
-func TestGroupedKeyIsAcquiredWhileOnlySomeVotersHavePurgedIt(t *testing.T) {
+func TestTransactionalKeyIsAcquiredWhileOnlySomeVotersHavePurgedIt(t *testing.T) {
 	for name, purge := range map[string]func(s *scenario){
 		"origin": func(s *scenario) { s.a.node.GetStore().Purge(s.key) },
 		"other voters": func(s *scenario) {
@@ -194,7 +194,7 @@ func TestGroupedKeyIsAcquiredWhileOnlySomeVotersHavePurgedIt(t *testing.T) {
 				s.advanceTime(s.settings.node.Replica.PurgeDelay / 2)
 				for _, m := range s.machines {
 					held, _ := m.node.GetStore().Get(s.key)
-					require.True(s.t, held.Saved.Deleted && held.Saved.Grouped, "%s has %+v", m.address, held)
+					require.True(s.t, held.Saved.Deleted && held.Saved.Transactional, "%s has %+v", m.address, held)
 				}
 				purge(s)
 				// The floor of a purge can preempt the first attempt.

@@ -284,10 +284,10 @@ func TestRefusedPutsDoNotPreemptACreate(t *testing.T) {
 // Only the slot's floor shows that the value has not just expired.
 func TestRefusedPutsOfAPurgedKeyTakeNoPromise(t *testing.T) {
 	runContention(t, "1 key", func(c contention) {
-		former, buyer, keys := c.startWriter("former"), c.startWriter("buyer"), listGroupKeys(1)
+		former, nextOwner, keys := c.startWriter("former"), c.startWriter("buyer"), listGroupKeys(1)
 		require.NoError(c.t, c.runCall(former, writer.Operation{Timer: writer.Timer{TTL: time.Hour}}, keys))
-		require.NoError(c.t, c.runCall(buyer, forceTemplate, keys))
-		require.NoError(c.t, c.runCall(buyer, deleteTemplate, keys))
+		require.NoError(c.t, c.runCall(nextOwner, forceTemplate, keys))
+		require.NoError(c.t, c.runCall(nextOwner, deleteTemplate, keys))
 		c.endRetention(c.t, keys[0])
 		require.ErrorIs(c.t, c.runCall(former, putTemplate, keys), writer.ErrNotOwner)
 		c.advanceTime(100 * millisecond)
@@ -344,10 +344,10 @@ func TestInvalidAcquisitionsDoNotPreemptAnEphemeralOwner(t *testing.T) {
 
 func TestRefusedWriterTakesTheKeyOnceItMay(t *testing.T) {
 	runContention(t, "2 keys", func(c contention) {
-		former, buyer, keys := c.startWriter("former"), c.startWriter("buyer"), listGroupKeys(2)
+		former, nextOwner, keys := c.startWriter("former"), c.startWriter("buyer"), listGroupKeys(2)
 		require.NoError(c.t, c.runCall(former, putTemplate, keys))
-		require.NoError(c.t, c.runCall(buyer, forceTemplate, keys[:1]))
-		require.NoError(c.t, c.runCall(buyer, deleteTemplate, keys[:1]))
+		require.NoError(c.t, c.runCall(nextOwner, forceTemplate, keys[:1]))
+		require.NoError(c.t, c.runCall(nextOwner, deleteTemplate, keys[:1]))
 		for range 2 {
 			require.ErrorIs(c.t, c.runCall(former, putTemplate, keys[:1]), writer.ErrNotOwner)
 		}

@@ -164,7 +164,7 @@ func (c *Counts) addHistory(recorded *history.History) {
 	slices.SortFunc(saved, func(a, b *history.Write) int { return a.Version.Compare(b.Version) })
 	lastWrites := map[string]*history.Write{}
 	for _, write := range saved {
-		if last := lastWrites[write.Key]; last != nil && last.Writer != write.Writer && last.Kind != history.Delete && last.Kind != history.Release && last.Kind != history.Disown {
+		if last := lastWrites[write.Key]; last != nil && last.Writer != write.Writer && last.Kind != history.Delete && last.Kind != history.Release && last.Kind != history.ReleaseKeepingValue {
 			c[Takeovers]++
 		}
 		lastWrites[write.Key] = write

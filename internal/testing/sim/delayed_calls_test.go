@@ -25,14 +25,14 @@ func (s *scenario) delayWrites(cl *client) (endDelay func()) {
 
 func TestUnansweredPutIsNotRepeatedOverAnAdoptedRecord(t *testing.T) {
 	runDirected(t, 3, func(s *scenario) {
-		seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
-		s.saveThroughClient(seller, history.Put, s.key)
-		endDelay := s.delayWrites(seller)
-		put := seller.submitWrite(history.Put, s.key, 0)
+		formerOwner, nextOwner := s.startWriter("seller"), s.startWriter("buyer")
+		s.saveThroughClient(formerOwner, history.Put, s.key)
+		endDelay := s.delayWrites(formerOwner)
+		put := formerOwner.submitWrite(history.Put, s.key, 0)
 		s.requireThat("the saved value", func() bool { return s.getContent(s.getState(s.a).Saved) == put.Content })
-		s.saveThroughClient(buyer, history.Force, s.key)
-		replacement := s.saveThroughClient(buyer, history.Put, s.key)
-		adoption := seller.adoptWriter(buyer.writer.GetIdentity(), func([]string) {})
+		s.saveThroughClient(nextOwner, history.Force, s.key)
+		replacement := s.saveThroughClient(nextOwner, history.Put, s.key)
+		adoption := formerOwner.adoptWriter(nextOwner.writer.GetIdentity(), func([]string) {})
 		s.requireThat("the adoption", func() bool { return adoption.IsWon })
 		endDelay()
 		require.Equal(s.t, history.Unknown, s.awaitOutcome(put))
@@ -56,20 +56,20 @@ func TestUnansweredPutIsNotRepeatedAfterItsExpiryWasPurged(t *testing.T) {
 	})
 }
 
-// The seller's new process has no cache, and its put begins before the buyer's delete.
+// The former owner's new process has no cache, and its put begins before the next owner's delete.
 func TestPutThatOutlastsTheRetentionCreatesNoKey(t *testing.T) {
 	runAdjusted(t, useRetention(time.Second), func(s *scenario) {
 		s.saveThroughClient(s.startWriter("seller"), history.Put, s.key)
-		seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
-		s.saveThroughClient(buyer, history.Force, s.key)
-		endDelay := s.delayWrites(seller)
-		put := seller.submitWrite(history.Put, s.key, 0)
+		formerOwner, nextOwner := s.startWriter("seller"), s.startWriter("buyer")
+		s.saveThroughClient(nextOwner, history.Force, s.key)
+		endDelay := s.delayWrites(formerOwner)
+		put := formerOwner.submitWrite(history.Put, s.key, 0)
 		s.advanceTime(20 * millisecond)
-		seller.process.Pause()
-		s.saveThroughClient(buyer, history.Delete, s.key)
+		formerOwner.process.Pause()
+		s.saveThroughClient(nextOwner, history.Delete, s.key)
 		s.awaitPurge(s.a, s.b, s.c)
 		endDelay()
-		seller.process.Resume()
+		formerOwner.process.Resume()
 		require.Equal(s.t, history.Refused, s.awaitOutcome(put))
 	})
 }

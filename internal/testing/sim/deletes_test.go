@@ -34,19 +34,19 @@ func (s *scenario) runDelete(owner *client, keys []string, interfere func()) (re
 	return result
 }
 
-func TestUndecidedDeleteLeavesASoldKeyLost(t *testing.T) {
+func TestUndecidedDeleteLeavesADisplacedKeyLost(t *testing.T) {
 	for _, keyCount := range []int{1, 2} {
 		t.Run(fmt.Sprint("keys: ", keyCount), func(t *testing.T) {
 			runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
-				seller, buyer, keys := s.startWriter("seller"), s.startWriter("buyer"), s.settings.keys[:keyCount]
+				formerOwner, nextOwner, keys := s.startWriter("seller"), s.startWriter("buyer"), s.settings.keys[:keyCount]
 				for _, key := range keys {
-					s.saveThroughClient(seller, history.Put, key)
+					s.saveThroughClient(formerOwner, history.Put, key)
 				}
-				s.forceAndDelete(buyer, s.key)
-				s.holdWrites(seller)
-				require.ErrorIs(s.t, s.runDelete(seller, keys, func() {}).Err, writer.ErrOutcomeUnknown)
-				require.ErrorIs(s.t, s.runDelete(seller, keys, func() {}).Err, writer.ErrNotOwner)
-				s.requireLostKey(seller)
+				s.forceAndDelete(nextOwner, s.key)
+				s.holdWrites(formerOwner)
+				require.ErrorIs(s.t, s.runDelete(formerOwner, keys, func() {}).Err, writer.ErrOutcomeUnknown)
+				require.ErrorIs(s.t, s.runDelete(formerOwner, keys, func() {}).Err, writer.ErrNotOwner)
+				s.requireLostKey(formerOwner)
 			})
 		})
 	}
@@ -79,20 +79,20 @@ func TestRepeatedDeleteReportsTheValueThatItDeleted(t *testing.T) {
 	}
 }
 
-// startWriterBesideASoldKey returns the owner of s.key, whose slot's floor has the gap of another key's sale.
-func (s *scenario) startWriterBesideASoldKey() *client {
-	owner, soldKey := s.startWriter("first"), s.settings.keys[1]
+// startWriterBesideADisplacedKey returns the owner of s.key, whose slot's floor has the gap of another key's forced acquisition.
+func (s *scenario) startWriterBesideADisplacedKey() *client {
+	owner, displacedKey := s.startWriter("first"), s.settings.keys[1]
 	s.saveThroughClient(owner, history.Put, s.key)
-	s.saveThroughClient(owner, history.Put, soldKey)
-	s.forceAndDelete(s.startWriter("buyer"), soldKey)
-	s.endRetention(s.t, soldKey)
+	s.saveThroughClient(owner, history.Put, displacedKey)
+	s.forceAndDelete(s.startWriter("buyer"), displacedKey)
+	s.endRetention(s.t, displacedKey)
 	s.saveThroughClient(owner, history.Put, s.key)
 	return owner
 }
 
-func TestDeleteBesideASoldKeySucceedsAfterItsPurge(t *testing.T) {
+func TestDeleteBesideADisplacedKeySucceedsAfterItsPurge(t *testing.T) {
 	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
-		owner := s.startWriterBesideASoldKey()
+		owner := s.startWriterBesideADisplacedKey()
 		s.holdReplies(owner)
 		result := s.runDelete(owner, s.settings.keys[:1], func() {
 			owner.process.Pause()

@@ -13,9 +13,9 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
-// checkEvictedExpiries lets the evicted keys of one slot expire beside two sold ones, and runs awaitPurges before their writer puts them again.
+// checkEvictedExpiries lets the evicted keys of one slot expire beside two displaced ones, and runs awaitPurges before their writer puts them again.
 func checkEvictedExpiries(t *testing.T, isReopened bool, awaitPurges func(s *scenario)) {
-	const keyCount, soldCount = 20, 2
+	const keyCount, displacedCount = 20, 2
 	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
 		runOperation := func(w *writer.Writer, index int, operation *writer.Operation) (err error) {
 			isDone := false
@@ -37,21 +37,21 @@ func checkEvictedExpiries(t *testing.T, isReopened bool, awaitPurges func(s *sce
 			return opened
 		}
 		options := writer.Options{MaxCachedKeys: 1}
-		seller, buyer := openWriter("seller", "seller", options), openWriter("buyer", "buyer", writer.Options{})
+		formerOwner, nextOwner := openWriter("seller", "seller", options), openWriter("buyer", "buyer", writer.Options{})
 		for index := range keyCount {
-			require.NoError(s.t, runOperation(seller, index, &writer.Operation{Timer: writer.Timer{TTL: 2 * time.Second}}))
+			require.NoError(s.t, runOperation(formerOwner, index, &writer.Operation{Timer: writer.Timer{TTL: 2 * time.Second}}))
 		}
-		for index := range soldCount {
-			require.NoError(s.t, runOperation(buyer, index, &writer.Operation{Kind: writer.KindAcquire, Mode: record.AcquireForce}))
+		for index := range displacedCount {
+			require.NoError(s.t, runOperation(nextOwner, index, &writer.Operation{Kind: writer.KindAcquire, Mode: record.AcquireForce}))
 		}
-		require.NoError(s.t, runOperation(buyer, 0, &writer.Operation{Kind: writer.KindDelete}))
+		require.NoError(s.t, runOperation(nextOwner, 0, &writer.Operation{Kind: writer.KindDelete}))
 		if isReopened {
-			seller.Close()
-			seller = openWriter("restarted", "seller", options)
+			formerOwner.Close()
+			formerOwner = openWriter("restarted", "seller", options)
 		}
 		awaitPurges(s)
 		for index := range keyCount {
-			if err := runOperation(seller, index, &writer.Operation{}); index < soldCount {
+			if err := runOperation(formerOwner, index, &writer.Operation{}); index < displacedCount {
 				require.ErrorIs(s.t, err, writer.ErrNotOwner)
 			} else {
 				require.NoError(s.t, err)

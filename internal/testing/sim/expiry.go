@@ -52,7 +52,7 @@ func (cl *client) drawTimer(kind history.Kind) writer.Timer {
 
 func writeWithTimer(cl *client, key string) {
 	if c := cl.cluster; cl.writer != nil {
-		kind := pickElement(c.random, history.Put, history.Put, history.Put, history.Release, history.Disown)
+		kind := pickElement(c.random, history.Put, history.Put, history.Put, history.Release, history.ReleaseKeepingValue)
 		timer := cl.drawTimer(kind)
 		c.recordExpiry(cl.submitTimedWrite(kind, key, timer, c.drawTimeout()), timer.TTL)
 	}
@@ -110,7 +110,7 @@ func (c *cluster) checkExpiries() error {
 
 // isLaterRelease reports whether write is a saved release that has kept the value of last, which may be nil.
 func isLaterRelease(write, last *history.Write) bool {
-	return write.Kind == history.Disown && write.Outcome == history.Saved && (last == nil || write.Version.Compare(last.Version) > 0)
+	return write.Kind == history.ReleaseKeepingValue && write.Outcome == history.Saved && (last == nil || write.Version.Compare(last.Version) > 0)
 }
 
 // isAwaitingExpiry reports whether saved has a TTL, or is ephemeral and its writer is gone.

@@ -99,7 +99,7 @@ func TestEphemeralKeyOvertakesOverdueKeysWhichTheStatusShows(t *testing.T) {
 	})
 }
 
-// Each expiry of a grouped key leaves its slot inconsistent until the next barrier, so some slot always is.
+// Each expiry of a transactional key leaves its slot inconsistent until the next barrier, so some slot always is.
 func TestTombstonesOfCommitsArePurgedWhileOthersExpire(t *testing.T) {
 	t.Parallel()
 	runSlowDiskScenario(t, 3, func(c *cluster) {

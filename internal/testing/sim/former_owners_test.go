@@ -42,10 +42,10 @@ func (s *scenario) awaitRetention() {
 	require.True(s.t, isRetained(), "a retained tombstone was purged")
 }
 
-func (s *scenario) forceAndDelete(buyer *client, key string) {
+func (s *scenario) forceAndDelete(nextOwner *client, key string) {
 	s.t.Helper()
-	s.saveThroughClient(buyer, history.Force, key)
-	s.saveThroughClient(buyer, history.Delete, key)
+	s.saveThroughClient(nextOwner, history.Force, key)
+	s.saveThroughClient(nextOwner, history.Delete, key)
 }
 
 func (s *scenario) awaitExpiry() {
@@ -63,17 +63,17 @@ func (s *scenario) requireLostKey(former *client) {
 	s.saveThroughClient(former, history.Put, s.key)
 }
 
-func TestKeyWhoseCreateTimedOutIsNotCreatedAgainAfterASale(t *testing.T) {
+func TestKeyWhoseCreateTimedOutIsNotCreatedAgainAfterAForcedAcquisition(t *testing.T) {
 	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
-		seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
-		s.holdReplies(seller)
-		operation, write := s.startExpiringWrite(seller, s.settings.keys[:1], lastingTTL)
+		formerOwner, nextOwner := s.startWriter("seller"), s.startWriter("buyer")
+		s.holdReplies(formerOwner)
+		operation, write := s.startExpiringWrite(formerOwner, s.settings.keys[:1], lastingTTL)
 		s.requireThat("three copies", func() bool { return s.countLiveCopies() == 3 })
-		seller.writer.Cancel(operation, session.ErrUnavailable)
+		formerOwner.writer.Cancel(operation, session.ErrUnavailable)
 		require.Equal(s.t, history.Unknown, write.Outcome)
-		s.loseReplies(seller)
-		s.forceAndDelete(buyer, s.key)
-		s.requireLostKey(seller)
+		s.loseReplies(formerOwner)
+		s.forceAndDelete(nextOwner, s.key)
+		s.requireLostKey(formerOwner)
 	})
 }
 
@@ -87,13 +87,13 @@ func TestReleasedKeyIsNotCreatedAgainAfterItsNextOwnersDelete(t *testing.T) {
 	})
 }
 
-func TestSoldKeyIsNotCreatedAgainAfterItExpiredUnderItsBuyer(t *testing.T) {
+func TestDisplacedKeyIsNotCreatedAgainAfterItExpiredUnderItsNextOwner(t *testing.T) {
 	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
-		seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
-		s.putExpiring(seller, 300*millisecond)
-		require.True(s.t, s.saveThroughClient(buyer, history.Force, s.key).Content.Found)
+		formerOwner, nextOwner := s.startWriter("seller"), s.startWriter("buyer")
+		s.putExpiring(formerOwner, 300*millisecond)
+		require.True(s.t, s.saveThroughClient(nextOwner, history.Force, s.key).Content.Found)
 		s.awaitExpiry()
-		s.requireLostKey(seller)
+		s.requireLostKey(formerOwner)
 	})
 }
 
@@ -101,25 +101,25 @@ func TestReleasedKeyIsFreeAfterItsValueExpired(t *testing.T) {
 	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
 		owner := s.startWriter("first")
 		s.putExpiring(owner, 300*millisecond)
-		s.saveThroughClient(owner, history.Disown, s.key)
+		s.saveThroughClient(owner, history.ReleaseKeepingValue, s.key)
 		s.awaitPurge(s.a, s.b, s.c)
 		s.saveThroughClient(owner, history.Put, s.key)
 	})
 }
 
-// The seller misses the tombstone of its expiry.
-func TestPausedWriterKeepsAnExpiredKeyBesideASoldOne(t *testing.T) {
+// The former owner misses the tombstone of its expiry.
+func TestPausedWriterKeepsAnExpiredKeyBesideADisplacedOne(t *testing.T) {
 	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
-		seller, buyer, soldKey := s.startWriter("seller"), s.startWriter("buyer"), s.settings.keys[1]
-		s.saveThroughClient(seller, history.Put, soldKey)
-		s.putExpiring(seller, 300*millisecond)
-		seller.process.Pause()
-		s.forceAndDelete(buyer, soldKey)
+		formerOwner, nextOwner, displacedKey := s.startWriter("seller"), s.startWriter("buyer"), s.settings.keys[1]
+		s.saveThroughClient(formerOwner, history.Put, displacedKey)
+		s.putExpiring(formerOwner, 300*millisecond)
+		formerOwner.process.Pause()
+		s.forceAndDelete(nextOwner, displacedKey)
 		s.awaitPurge(s.a, s.b, s.c)
 		s.advanceTime(time.Second)
-		seller.process.Resume()
-		s.saveThroughClient(seller, history.Put, s.key)
-		require.Equal(s.t, history.Refused, s.awaitOutcome(seller.submitWrite(history.Put, soldKey, 0)))
+		formerOwner.process.Resume()
+		s.saveThroughClient(formerOwner, history.Put, s.key)
+		require.Equal(s.t, history.Refused, s.awaitOutcome(formerOwner.submitWrite(history.Put, displacedKey, 0)))
 	})
 }
 
@@ -197,14 +197,14 @@ func (s *scenario) restartAllNodes() {
 
 func TestExpiredKeyIsWritableAfterAllVotersRestarted(t *testing.T) {
 	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
-		seller, buyer, soldKey := s.startWriter("seller"), s.startWriter("buyer"), s.settings.keys[1]
-		s.saveThroughClient(seller, history.Put, soldKey)
-		s.putExpiring(seller, 100*millisecond)
-		s.forceAndDelete(buyer, soldKey)
+		formerOwner, nextOwner, displacedKey := s.startWriter("seller"), s.startWriter("buyer"), s.settings.keys[1]
+		s.saveThroughClient(formerOwner, history.Put, displacedKey)
+		s.putExpiring(formerOwner, 100*millisecond)
+		s.forceAndDelete(nextOwner, displacedKey)
 		s.awaitPurge(s.a, s.b, s.c)
 		s.advanceTime(time.Second)
 		s.restartAllNodes()
-		s.saveThroughClient(seller, history.Put, s.key)
+		s.saveThroughClient(formerOwner, history.Put, s.key)
 	})
 }
 
@@ -220,16 +220,16 @@ func TestTombstoneAloneTellsAnExpiryFromAFailedAcquisition(t *testing.T) {
 	})
 }
 
-func TestCreateIsNotRepeatedOverItsBuyersTombstone(t *testing.T) {
+func TestCreateIsNotRepeatedOverItsNextOwnersTombstone(t *testing.T) {
 	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
-		seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
-		s.holdReplies(seller)
-		put := seller.submitWrite(history.Put, s.key, 0)
+		formerOwner, nextOwner := s.startWriter("seller"), s.startWriter("buyer")
+		s.holdReplies(formerOwner)
+		put := formerOwner.submitWrite(history.Put, s.key, 0)
 		s.requireThat("three copies", func() bool { return s.countLiveCopies() == 3 })
-		s.forceAndDelete(buyer, s.key)
-		s.loseReplies(seller)
+		s.forceAndDelete(nextOwner, s.key)
+		s.loseReplies(formerOwner)
 		require.Equal(s.t, history.Unknown, s.awaitOutcome(put))
-		s.requireLostKey(seller)
+		s.requireLostKey(formerOwner)
 	})
 }
 
@@ -238,7 +238,7 @@ func TestRetainedTombstoneSurvivesRestartsAndCopiesAndThenEnds(t *testing.T) {
 	for name, endValue := range map[string]func(*scenario, *client){
 		"delete": func(s *scenario, next *client) { s.saveThroughClient(next, history.Delete, s.key) },
 		"expiry": func(s *scenario, next *client) { s.putExpiring(next, 50*millisecond) },
-		"expiry of a grouped key": func(s *scenario, next *client) {
+		"expiry of a transactional key": func(s *scenario, next *client) {
 			_, write := s.startExpiringWrite(next, s.settings.keys[:2], 50*millisecond)
 			require.Equal(s.t, history.Saved, s.awaitOutcome(write))
 		},

@@ -119,7 +119,7 @@ func (l *ledger) runStep() {
 	c.After(drawDuration(c.random, 0, l.interval*pickElement[time.Duration](c.random, 1, 1, 1, 1, 1, 1, 1, 16)), l.runStep)
 }
 
-// interruptCommits stalls most connections between nodes at their next grouped record, and a few from clients.
+// interruptCommits stalls most connections between nodes at their next transactional record, and a few from clients.
 // A commit thus stays at one or two voters, while other writers and recoveries go on.
 func (l *ledger) interruptCommits() {
 	c, isStalled := l.cluster, map[[2]string]bool{}
@@ -127,7 +127,7 @@ func (l *ledger) interruptCommits() {
 	l.faults.addHold("commits", drawDuration(c.random, 0, 8*c.settings.node.Replica.RecoveryDelay), func(from, to string, message wire.Message) bool {
 		exchange, isExchange := message.(*wire.Exchange)
 		write, isWrite := message.(*wire.Write)
-		if !(isWrite && write.Record.IsIntent() || isExchange && slices.ContainsFunc(exchange.Proposals, func(p wire.Proposal) bool { return p.Record.Grouped })) {
+		if !(isWrite && write.Record.IsIntent() || isExchange && slices.ContainsFunc(exchange.Proposals, func(p wire.Proposal) bool { return p.Record.Transactional })) {
 			return false
 		}
 		connection := [2]string{from, to}
@@ -216,7 +216,7 @@ func (t *teller) transferAmount() {
 	for _, key := range keys[2:] {
 		next := t.newPosting(key, t.accounts[key].balance)
 		if next.kind == history.Release {
-			next.kind = history.Disown
+			next.kind = history.ReleaseKeepingValue
 		}
 		postings = append(postings, next)
 	}

@@ -51,20 +51,20 @@ func (l *ledger) checkReplicas() {
 		}
 		l.checkSum(m.address, func(key string) history.Content {
 			state, _ := m.node.GetStore().Get(key)
-			if newest := state.GetNewest(); newest.IsIntent() && !newest.Link.WasAbsent && state.Saved.Version.Compare(newest.Link.Previous) < 0 {
-				l.reportViolation("%s holds an intent of %q over version %v, and has only %v saved", m.address, key, newest.Link.Previous, state.Saved.Version)
+			if newest := state.GetNewest(); newest.IsIntent() && !newest.Chain.WasAbsent && state.Saved.Version.Compare(newest.Chain.Previous) < 0 {
+				l.reportViolation("%s holds an intent of %q over version %v, and has only %v saved", m.address, key, newest.Chain.Previous, state.Saved.Version)
 			}
 			return l.cluster.getContent(state.Saved)
 		})
 	}
 }
 
-// checkConfirmation checks that a quorum has saved a grouped value that phase 1 returns, unless a disk was lost.
+// checkConfirmation checks that a quorum has saved a transactional value that phase 1 returns, unless a disk was lost.
 // A node that has stopped since counts by what it held then.
 func (l *ledger) checkConfirmation(message wire.Message) {
 	c := l.cluster
 	reply, isReply := message.(*wire.PrepareReply)
-	if !isReply || reply.Status != wire.StatusOK || !reply.Newest.Grouped || reply.Newest.Deleted || len(c.history.DiskLosses) > 0 {
+	if !isReply || reply.Status != wire.StatusOK || !reply.Newest.Transactional || reply.Newest.Deleted || len(c.history.DiskLosses) > 0 {
 		return
 	}
 	write := c.valueWrites[appendValueIDs(nil, []byte(c.getContent(reply.Newest).Value))[0]]

@@ -103,7 +103,7 @@ func (m *market) deleteItems(keys []string, next func()) {
 // takeItems moves keys to another trader, by force or after a release.
 func (m *market) takeItems(keys []string, next func()) {
 	buyer := m.pickOtherTrader(keys)
-	if kind := pickElement(m.cluster.random, history.Force, history.Force, history.Disown, history.Release); kind == history.Force {
+	if kind := pickElement(m.cluster.random, history.Force, history.Force, history.ReleaseKeepingValue, history.Release); kind == history.Force {
 		m.submitCall(buyer, kind, keys, next)
 	} else {
 		m.submitCall(m.getHolder(keys), kind, keys, func() { m.submitCall(buyer, history.Acquire, keys, next) })

@@ -72,62 +72,62 @@ func TestOnlyWriterKeepsAKeyThatExpiredBeforeItsReplyArrived(t *testing.T) {
 	})
 }
 
-// The seller is paused from before the sale until its TTL and the purge delay have passed.
+// The former owner is paused from before the forced acquisition until its TTL and the purge delay have passed.
 func TestLostKeyWithATTLIsNotCreatedAgain(t *testing.T) {
 	const shortTTL = 500 * millisecond
 	for _, ttl := range []time.Duration{lastingTTL, shortTTL} {
 		for _, isRestarted := range []bool{false, true} {
-			t.Run(fmt.Sprintf("TTL %v, restarted seller: %v", ttl, isRestarted), func(t *testing.T) {
+			t.Run(fmt.Sprintf("TTL %v, restarted former owner: %v", ttl, isRestarted), func(t *testing.T) {
 				runDirected(t, 3, func(s *scenario) {
-					seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
-					s.putExpiring(seller, ttl)
+					formerOwner, nextOwner := s.startWriter("seller"), s.startWriter("buyer")
+					s.putExpiring(formerOwner, ttl)
 					if isRestarted {
-						seller = s.startWriter("seller")
-						s.saveThroughClient(seller, history.Resume, s.key)
+						formerOwner = s.startWriter("seller")
+						s.saveThroughClient(formerOwner, history.Resume, s.key)
 					}
-					seller.process.Pause()
-					s.saveThroughClient(buyer, history.Force, s.key)
-					s.saveThroughClient(buyer, history.Delete, s.key)
+					formerOwner.process.Pause()
+					s.saveThroughClient(nextOwner, history.Force, s.key)
+					s.saveThroughClient(nextOwner, history.Delete, s.key)
 					s.awaitRetention()
 					s.advanceTime(2 * shortTTL)
-					seller.process.Resume()
-					require.NotEqual(s.t, history.Saved, s.awaitOutcome(seller.submitWrite(history.Put, s.key, 0)))
-					require.Equal(s.t, history.Refused, s.awaitOutcome(seller.submitWrite(history.Put, s.key, 0)))
+					formerOwner.process.Resume()
+					require.NotEqual(s.t, history.Saved, s.awaitOutcome(formerOwner.submitWrite(history.Put, s.key, 0)))
+					require.Equal(s.t, history.Refused, s.awaitOutcome(formerOwner.submitWrite(history.Put, s.key, 0)))
 				})
 			})
 		}
 	}
 }
 
-// The origin of the buyer's phase 1 learns of the seller's record only from the other voter.
+// The origin of the next owner's phase 1 learns of the former owner's record only from the other voter.
 func TestForcedAcquisitionLeavesTheGapAtAnOriginThatIsBehind(t *testing.T) {
 	runDirected(t, 3, func(s *scenario) {
-		sold := s.acquireVersion(s.a, firstWriter)
-		s.requireThat("the promise at C", func() bool { return s.getState(s.c).Promise == sold.Generation })
+		displaced := s.acquireVersion(s.a, firstWriter)
+		s.requireThat("the promise at C", func() bool { return s.getState(s.c).Promise == displaced.Generation })
 		s.Block(s.a.address, s.c.address)
-		s.saveWrite(s.a, firstWriter, history.Put, sold)
+		s.saveWrite(s.a, firstWriter, history.Put, displaced)
 		reply := s.repeatPrepare(s.c, secondWriter, 2)
-		require.GreaterOrEqual(s.t, reply.Generation, sold.Generation+record.DisplacementGap)
+		require.GreaterOrEqual(s.t, reply.Generation, displaced.Generation+record.DisplacementGap)
 	})
 }
 
-func TestSaleAndExpiryOfKeysInOneSlotAreToldApart(t *testing.T) {
+func TestForcedAcquisitionAndExpiryOfKeysInOneSlotAreToldApart(t *testing.T) {
 	for _, maxCachedKeys := range []int{1, 64} {
 		t.Run(fmt.Sprint("cached keys: ", maxCachedKeys), func(t *testing.T) {
 			runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
-				seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
-				s.openWith(seller, "seller", writer.Options{MaxCachedKeys: maxCachedKeys})
+				formerOwner, nextOwner := s.startWriter("seller"), s.startWriter("buyer")
+				s.openWith(formerOwner, "seller", writer.Options{MaxCachedKeys: maxCachedKeys})
 				keys := s.settings.keys
 				for _, key := range keys {
-					require.Equal(s.t, history.Saved, s.awaitOutcome(seller.submitTimedPut(key, writer.Timer{TTL: 300 * millisecond})))
+					require.Equal(s.t, history.Saved, s.awaitOutcome(formerOwner.submitTimedPut(key, writer.Timer{TTL: 300 * millisecond})))
 				}
-				s.saveThroughClient(buyer, history.Force, keys[1])
-				s.saveThroughClient(buyer, history.Delete, keys[1])
+				s.saveThroughClient(nextOwner, history.Force, keys[1])
+				s.saveThroughClient(nextOwner, history.Delete, keys[1])
 				s.awaitPurge(s.a, s.b, s.c)
 				s.advanceTime(2 * time.Second)
-				require.Equal(s.t, history.Refused, s.awaitOutcome(seller.submitWrite(history.Put, keys[1], 0)))
-				s.saveThroughClient(seller, history.Put, keys[0])
-				s.saveThroughClient(seller, history.Put, keys[2])
+				require.Equal(s.t, history.Refused, s.awaitOutcome(formerOwner.submitWrite(history.Put, keys[1], 0)))
+				s.saveThroughClient(formerOwner, history.Put, keys[0])
+				s.saveThroughClient(formerOwner, history.Put, keys[2])
 			})
 		})
 	}
@@ -178,7 +178,7 @@ func TestRefusedGroupAcquisitionPreemptsNoOwner(t *testing.T) {
 		for attemptCount := 0; s.awaitOutcome(commitKinds(next, history.Acquire, history.Acquire, history.Acquire)) != history.Saved; attemptCount++ {
 			if attemptCount == 3 {
 				s.onDelivery = nil
-				release = commitKinds(owner, history.Disown, history.Disown, history.Disown)
+				release = commitKinds(owner, history.ReleaseKeepingValue, history.ReleaseKeepingValue, history.ReleaseKeepingValue)
 			}
 			require.Less(s.t, attemptCount, 100)
 		}

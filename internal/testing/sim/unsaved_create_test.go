@@ -17,11 +17,11 @@ import (
 // useBriefRetention lets the tombstone of a moved key be purged within the timeout of requireThat.
 func useBriefRetention(drawn *settings) { useRetention(2 * time.Second)(drawn) }
 
-// sellAndPurge has buyer take soldKey from seller by force and delete it, which raises the floor of its slot past the gap.
-func (s *scenario) sellAndPurge(seller, buyer *client, soldKey string) {
+// displaceAndPurge has nextOwner take displacedKey from formerOwner by force and delete it, which raises the floor of its slot past the gap.
+func (s *scenario) displaceAndPurge(formerOwner, nextOwner *client, displacedKey string) {
 	s.t.Helper()
-	s.saveThroughClient(seller, history.Put, soldKey)
-	s.forceAndDelete(buyer, soldKey)
+	s.saveThroughClient(formerOwner, history.Put, displacedKey)
+	s.forceAndDelete(nextOwner, displacedKey)
 	s.awaitFloorPastTheGap()
 }
 
@@ -57,46 +57,46 @@ func TestUnsavedCreateIsWritableAfterAForcedAcquisitionInItsSlot(t *testing.T) {
 	for name, keyCount := range map[string]int{"put": 1, "commit": 2} {
 		t.Run(name, func(t *testing.T) {
 			runAdjusted(t, useBriefRetention, func(s *scenario) {
-				seller, buyer, soldKey := s.startWriter("seller"), s.startWriter("buyer"), s.settings.keys[keyCount]
-				s.cancelUnsavedCreate(seller, s.settings.keys[:keyCount])
-				s.sellAndPurge(seller, buyer, soldKey)
-				s.saveThroughClient(seller, history.Put, s.key)
-				require.Equal(s.t, history.Refused, s.awaitOutcome(seller.submitWrite(history.Put, soldKey, 0)))
+				formerOwner, nextOwner, displacedKey := s.startWriter("seller"), s.startWriter("buyer"), s.settings.keys[keyCount]
+				s.cancelUnsavedCreate(formerOwner, s.settings.keys[:keyCount])
+				s.displaceAndPurge(formerOwner, nextOwner, displacedKey)
+				s.saveThroughClient(formerOwner, history.Put, s.key)
+				require.Equal(s.t, history.Refused, s.awaitOutcome(formerOwner.submitWrite(history.Put, displacedKey, 0)))
 			})
 		})
 	}
 }
 
-func TestUnsavedCreateIsWritableAfterASaleInItsSlotAndARestart(t *testing.T) {
+func TestUnsavedCreateIsWritableAfterAForcedAcquisitionInItsSlotAndARestart(t *testing.T) {
 	runAdjusted(t, useBriefRetention, func(s *scenario) {
-		seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
-		s.cancelUnsavedCreate(seller, s.settings.keys[:1])
-		s.sellAndPurge(seller, buyer, s.settings.keys[1])
+		formerOwner, nextOwner := s.startWriter("seller"), s.startWriter("buyer")
+		s.cancelUnsavedCreate(formerOwner, s.settings.keys[:1])
+		s.displaceAndPurge(formerOwner, nextOwner, s.settings.keys[1])
 		s.advanceTime(time.Second)
 		s.restartAllNodes()
-		s.saveThroughClient(seller, history.Put, s.key)
+		s.saveThroughClient(formerOwner, history.Put, s.key)
 	})
 }
 
-// putAfterDelayedCommit cancels a commit that creates two keys, and delivers its phase 2 after a sale in their slot is purged.
+// putAfterDelayedCommit cancels a commit that creates two keys, and delivers its phase 2 after a forced acquisition in their slot is purged.
 // Unless holdRetry is nil, it does the same with the messages of a retry that holdRetry holds. It returns the outcome of a later put of the first key.
 func (s *scenario) putAfterDelayedCommit(holdRetry func(*scenario, *client)) history.Outcome {
 	s.t.Helper()
-	seller, buyer, soldKey := s.startWriter("seller"), s.startWriter("buyer"), s.settings.keys[2]
-	s.saveThroughClient(seller, history.Put, soldKey)
+	formerOwner, nextOwner, displacedKey := s.startWriter("seller"), s.startWriter("buyer"), s.settings.keys[2]
+	s.saveThroughClient(formerOwner, history.Put, displacedKey)
 	cancelCommit := func() {
-		operation, write := s.startExpiringWrite(seller, s.settings.keys[:2], lastingTTL)
+		operation, write := s.startExpiringWrite(formerOwner, s.settings.keys[:2], lastingTTL)
 		s.advanceTime(200 * millisecond)
-		seller.writer.Cancel(operation, session.ErrUnavailable)
+		formerOwner.writer.Cancel(operation, session.ErrUnavailable)
 		require.NotEqual(s.t, history.Saved, write.Outcome)
 	}
-	s.holdWrites(seller)
+	s.holdWrites(formerOwner)
 	cancelCommit()
 	if holdRetry != nil {
-		holdRetry(s, seller)
+		holdRetry(s, formerOwner)
 		cancelCommit()
 	}
-	s.forceAndDelete(buyer, soldKey)
+	s.forceAndDelete(nextOwner, displacedKey)
 	s.awaitFloorPastTheGap()
 	isPromised := func() bool {
 		return slices.ContainsFunc(s.machines, func(m *machine) bool { _, exists := m.node.GetStore().Get(s.key); return exists })
@@ -107,7 +107,7 @@ func (s *scenario) putAfterDelayedCommit(holdRetry func(*scenario, *client)) his
 	require.True(s.t, holdRetry == nil || isPromised(), "the delayed messages left no promise")
 	require.Zero(s.t, s.countLiveCopies())
 	s.requireThat("the purge of the late promises", func() bool { return !isPromised() })
-	return s.awaitOutcome(seller.submitWrite(history.Put, s.key, 0))
+	return s.awaitOutcome(formerOwner.submitWrite(history.Put, s.key, 0))
 }
 
 func (s *scenario) holdPreparesAndWrites(cl *client) {
@@ -118,7 +118,7 @@ func (s *scenario) holdPreparesAndWrites(cl *client) {
 	})
 }
 
-func TestUnsavedCreateIsWritableAfterASaleInItsSlotAndADelayedCommit(t *testing.T) {
+func TestUnsavedCreateIsWritableAfterAForcedAcquisitionInItsSlotAndADelayedCommit(t *testing.T) {
 	runAdjusted(t, useBriefRetention, func(s *scenario) { require.Equal(s.t, history.Saved, s.putAfterDelayedCommit(nil)) })
 }
 
@@ -138,7 +138,7 @@ func TestUnsavedCreateIsWritableAfterADelayedPhaseTwoOfItsRetry(t *testing.T) {
 	})
 }
 
-func TestSoldKeyWhoseCreateTimedOutIsRefusedAfterRestartsAndCopies(t *testing.T) {
+func TestDisplacedKeyWhoseCreateTimedOutIsRefusedAfterRestartsAndCopies(t *testing.T) {
 	for name, loseMemory := range map[string]func(s *scenario){
 		"no loss":   func(*scenario) {},
 		"restart":   (*scenario).restartAllNodes,
@@ -146,19 +146,19 @@ func TestSoldKeyWhoseCreateTimedOutIsRefusedAfterRestartsAndCopies(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
-				seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
-				s.holdReplies(seller)
-				operation, _ := s.startExpiringWrite(seller, s.settings.keys[:1], lastingTTL)
+				formerOwner, nextOwner := s.startWriter("seller"), s.startWriter("buyer")
+				s.holdReplies(formerOwner)
+				operation, _ := s.startExpiringWrite(formerOwner, s.settings.keys[:1], lastingTTL)
 				s.requireThat("three copies", func() bool { return s.countLiveCopies() == 3 })
-				seller.writer.Cancel(operation, session.ErrUnavailable)
-				s.loseReplies(seller)
-				s.forceAndDelete(buyer, s.key)
+				formerOwner.writer.Cancel(operation, session.ErrUnavailable)
+				s.loseReplies(formerOwner)
+				s.forceAndDelete(nextOwner, s.key)
 				s.awaitRetention()
 				loseMemory(s)
-				s.saveThroughClient(buyer, history.Put, s.settings.keys[1])
-				s.saveThroughClient(buyer, history.Delete, s.settings.keys[1])
+				s.saveThroughClient(nextOwner, history.Put, s.settings.keys[1])
+				s.saveThroughClient(nextOwner, history.Delete, s.settings.keys[1])
 				s.advanceTime(2 * time.Second)
-				s.requireLostKey(seller)
+				s.requireLostKey(formerOwner)
 			})
 		})
 	}
@@ -166,14 +166,14 @@ func TestSoldKeyWhoseCreateTimedOutIsRefusedAfterRestartsAndCopies(t *testing.T)
 
 func TestLostPutIsSavedAfterItsTTLAndAPurgeInItsSlot(t *testing.T) {
 	runAdjusted(t, useBriefRetention, func(s *scenario) {
-		owner, seller, buyer := s.startWriter("first"), s.startWriter("seller"), s.startWriter("buyer")
-		s.saveThroughClient(seller, history.Put, s.settings.keys[1])
+		owner, formerOwner, nextOwner := s.startWriter("first"), s.startWriter("seller"), s.startWriter("buyer")
+		s.saveThroughClient(formerOwner, history.Put, s.settings.keys[1])
 		s.holdWrites(owner)
 		_, write := s.startExpiringWrite(owner, s.settings.keys[:1], 100*millisecond)
 		s.requireThat("phase 1", func() bool { return s.getState(s.a).Promise > 0 })
 		s.advanceTime(50 * millisecond)
 		owner.process.Pause()
-		s.forceAndDelete(buyer, s.settings.keys[1])
+		s.forceAndDelete(nextOwner, s.settings.keys[1])
 		s.awaitFloorPastTheGap()
 		s.loseHeldWrites(owner)
 		owner.process.Resume()

@@ -169,7 +169,7 @@ func (u *updateChain) finishCall(number int, isDelete bool, startVersion record.
 	}
 }
 
-// writeAsOwner acquires the key, and releases it with or without a new link. A commit also makes it grouped.
+// writeAsOwner acquires the key, and releases it with or without a new link. A commit also makes it transactional.
 func (u *updateChain) writeAsOwner(z *zone) {
 	c, cl, owner := u.cluster, z.client, z.owner
 	if owner == nil || u.isWriting[z] || cl.process.IsCrashed() || !cl.isActive() {
@@ -190,7 +190,7 @@ func (u *updateChain) writeAsOwner(z *zone) {
 		u.observeValue(value)
 		u.lastNumber++
 		members := []writer.Operation{pickElement(c.random,
-			writer.Operation{Kind: writer.KindDisown, Key: u.key},
+			writer.Operation{Kind: writer.KindReleaseKeepingValue, Key: u.key},
 			writer.Operation{Kind: writer.KindRelease, Key: u.key, Value: formatLink(u.lastNumber, value)})}
 		if c.random.IntN(3) == 0 {
 			members = append(members, writer.Operation{Kind: writer.KindDelete, Key: fmt.Sprint(u.key, "/", u.lastNumber)})

@@ -66,7 +66,7 @@ func commitKeys(cl *client, key string) {
 		return
 	}
 	kinds := pickElement(c.random, []history.Kind{history.Force}, []history.Kind{history.Acquire}, []history.Kind{history.Put},
-		[]history.Kind{history.Put, history.Put, history.Delete, history.Release, history.Disown})
+		[]history.Kind{history.Put, history.Put, history.Delete, history.Release, history.ReleaseKeepingValue})
 	writes, members := make([]*history.Write, len(keys)), make([]writer.Operation, len(keys))
 	for index, member := range keys {
 		kind := pickElement(c.random, kinds...)
@@ -75,7 +75,7 @@ func commitKeys(cl *client, key string) {
 			writes[index].Condition = c.drawCondition(kind)
 		}
 		members[index] = newOperation(writes[index])
-		if (writes[index].Content.Found || kind == history.Disown) && c.random.IntN(2) == 0 {
+		if (writes[index].Content.Found || kind == history.ReleaseKeepingValue) && c.random.IntN(2) == 0 {
 			members[index].Timer = cl.drawTimer(kind)
 			c.recordExpiry(writes[index], members[index].Timer.TTL)
 		}
@@ -130,7 +130,7 @@ var writeActions = []weighted[clientAction]{
 	{6, newWriteAction(history.Put)},
 	{4, newWriteAction(history.Delete)},
 	{2, newWriteAction(history.Release)},
-	{1, newWriteAction(history.Disown)},
+	{1, newWriteAction(history.ReleaseKeepingValue)},
 	{2, newWriteAction(history.Acquire)},
 	{1, newWriteAction(history.Force)},
 	{1, scanOwnedKeys},

@@ -7,7 +7,7 @@ Found by the writer tester, the clients tester and the tester of known wrong ans
 | After a quick restart, a put of an ephemeral key ended as unknown, and later ones with `ErrNotOwner` | The delete of the predecessor's value looked like another owner's | `TestPutIsRepeatedAfterItsPredecessorsEphemeralValueWasDeleted` |
 | After a partition, `PutAsync` over an expired value was dropped | Any rise of the slot's floor counted as another owner | `TestPutIsRepeatedAfterThePrecedingValueExpiredAndWasPurged` |
 | A create ended as unknown if its only copy was lost before a purge in its slot | The same | `TestCreateIsRepeatedIfItsOnlyCopyWasLostBeforeAPurge` |
-| An expired key was refused after the sale of another key of its slot | The floor has the gap of every key | `TestPausedWriterKeepsAnExpiredKeyBesideASoldOne` |
+| An expired key was refused after the sale of another key of its slot | The floor has the gap of every key | `TestPausedWriterKeepsAnExpiredKeyBesideADisplacedOne` |
 | An expired key was refused after two later owners | Their gap looked like a sale | `TestWriterKeepsAnExpiredKeyThatLaterOwnersTookByForce` |
 | A put or commit whose reply was lost for longer than its TTL ended as unknown, and blamed another owner | Its own expiry was not recognized | `TestWriteIsSavedIfItExpiredBeforeItsReplyWasLost` |
 

@@ -16,4 +16,4 @@ A generation has one writer, and a delete is its last record, so a match proves 
 **What remains.** The writer misses the tombstone, and every voter has restarted, is not upgraded, or has purged over 262,144 later deletes. Or the value had a TTL, and its delete another generation.
 Since the [key floor](unsaved-create-is-refused.md), the sale of another key matters only once that is lost too. The state is then that of a delete that was not saved and a sale of this key, and the proof there shows that no bounded store separates the two.
 
-**Tests.** `TestDeleteBesideASoldKeySucceedsAfterItsPurge` and `TestCancelledDeleteEndsTheClaimOnceItsTombstoneIsRead`. `TestKeyIsWritableAfterItsDeleteOfUnknownOutcomeWasPurged` is expected to fail.
+**Tests.** `TestDeleteBesideADisplacedKeySucceedsAfterItsPurge` and `TestCancelledDeleteEndsTheClaimOnceItsTombstoneIsRead`. `TestKeyIsWritableAfterItsDeleteOfUnknownOutcomeWasPurged` is expected to fail.

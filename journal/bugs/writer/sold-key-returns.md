@@ -71,7 +71,7 @@ Two attempts turned the first two errors into refusals. Each made its known-issu
 - On a range whose voters all run `64074c6`, a forced acquisition of a key with a TTL fails with `ErrUnavailable`.
 - Messages 24 and 25 are new in wire format 4. The disk format is unchanged: an older tombstone's counter of 1 is a valid bound.
 
-**Tests.** `TestKeyWhoseCreateTimedOutIsNotCreatedAgainAfterASale`, `TestReleasedKeyIsNotCreatedAgainAfterItsNextOwnersDelete`, `TestSoldKeyIsNotCreatedAgainAfterItExpiredUnderItsBuyer`,
+**Tests.** `TestKeyWhoseCreateTimedOutIsNotCreatedAgainAfterAForcedAcquisition`, `TestReleasedKeyIsNotCreatedAgainAfterItsNextOwnersDelete`, `TestDisplacedKeyIsNotCreatedAgainAfterItExpiredUnderItsNextOwner`,
 `TestRepeatedReleaseWithATTLDoesNotCreateADeletedKey`, `TestRestartedAgentDoesNotCreateASoldKey` and `TestSweepKeepsLostKeys`.
 `TestLostKeyIsRefusedAfterManyLaterOnes` and `TestExpiredKeyIsWritableAfterItsVoterRestarted` are expected to fail.
 The simulator's market now also sells released keys, and excuses neither a refusal nor a creation after a deadline.

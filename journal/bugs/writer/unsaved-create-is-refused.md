@@ -21,7 +21,7 @@ Promises still inherit the slot's floor. No format changes, and clients of earli
 
 | change | objection |
 |---|---|
-| Keep no claim for a create of unknown outcome | It restores the bug of `TestKeyWhoseCreateTimedOutIsNotCreatedAgainAfterASale`, which is a wrong write instead of a refusal |
+| Keep no claim for a create of unknown outcome | It restores the bug of `TestKeyWhoseCreateTimedOutIsNotCreatedAgainAfterAForcedAcquisition`, which is a wrong write instead of a refusal |
 | End the claim if a later read finds no record | The write may still be in flight, or pending at another voter |
 | End the claim at a refusal that arrives after the timeout | The seed has one, but a lost write has none |
 | Run phase 1 in the background after the timeout | It can preempt another writer of the key, and decides nothing if the writer is cut off until the purge |
@@ -42,5 +42,5 @@ Let a writer's creates of n keys time out, let those of a subset S be saved, and
 If the nodes hold fewer than n bits, two subsets leave the same state, and a key that is in only one of them gets the same answer in both. Refusing it is the safe answer.
 
 **Tests.** `TestUnsavedCreateIsWritableAfterAForcedAcquisitionInItsSlot`, `TestLostPutIsSavedAfterItsTTLAndAPurgeInItsSlot`, `TestSoldKeyWhoseCreateTimedOutIsRefusedAfterAnyLossOfKeyFloors` and `internal/storage/key_floors_test.go`.
-The first now runs in the simulator, since scripted nodes compute no floor. `TestUnsavedCreateIsWritableAfterASaleInItsSlotAndARestart` is expected to fail.
+The first now runs in the simulator, since scripted nodes compute no floor. `TestUnsavedCreateIsWritableAfterAForcedAcquisitionInItsSlotAndARestart` is expected to fail.
 On three real processes, `SET` of the unsaved key got `NOTOWNER` before and gets `OK` now, and that of the sold key gets `NOTOWNER` in both.

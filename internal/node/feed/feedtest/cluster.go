@@ -135,15 +135,15 @@ func (c *Cluster) Delete(key, owner string) record.Record {
 func (c *Cluster) Commit(key string, value []byte, deletedKey string) {
 	delay := c.ReplicationDelay
 	c.ReplicationDelay = simnet.Delay{Minimum: delay.Maximum}
-	c.save(record.Record{Key: key, Header: record.Header{Grouped: true, ValueLength: uint32(len(value))}, Value: value})
-	c.save(record.Record{Key: deletedKey, Header: record.Header{Grouped: true, Deleted: true}})
+	c.save(record.Record{Key: key, Header: record.Header{Transactional: true, ValueLength: uint32(len(value))}, Value: value})
+	c.save(record.Record{Key: deletedKey, Header: record.Header{Transactional: true, Deleted: true}})
 	c.ReplicationDelay = delay
 }
 
-// CommitAtOnce saves values, of which a nil one is a delete, as grouped records. Every running node exposes all of them in this call.
+// CommitAtOnce saves values, of which a nil one is a delete, as transactional records. Every running node exposes all of them in this call.
 func (c *Cluster) CommitAtOnce(values map[string][]byte) {
 	for _, key := range slices.Sorted(maps.Keys(values)) {
-		c.save(record.Record{Key: key, Header: record.Header{Grouped: true, Deleted: values[key] == nil, ValueLength: uint32(len(values[key]))}, Value: values[key]})
+		c.save(record.Record{Key: key, Header: record.Header{Transactional: true, Deleted: values[key] == nil, ValueLength: uint32(len(values[key]))}, Value: values[key]})
 		for _, replica := range c.Nodes {
 			if !replica.Process.IsCrashed() {
 				replica.expose(key, len(c.History[key]))

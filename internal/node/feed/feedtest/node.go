@@ -121,8 +121,8 @@ func (n *Node) expose(key string, writeCount int) {
 	n.head.Entry++
 	switch slot := ring.HashKey(key); {
 	case n.ring == nil || !n.ring.FindRange(slot).HasVoter(n.ID):
-	case n.cluster.History[key][writeCount-1].Grouped:
-		n.Feed.HandleGroupedSaved(slot, key)
+	case n.cluster.History[key][writeCount-1].Transactional:
+		n.Feed.HandleTransactionalSaved(slot, key)
 	default:
 		n.Feed.HandleSavedDelta(slot, key, 0, n.cluster.History[key][writeCount-1].GetFollowedAnchor())
 	}

@@ -32,7 +32,7 @@ func (e *Engine) mergeState(state *rangeState, source *wire.KeyState) bool {
 		return false
 	}
 	if source.Pending.Version.Compare(held.GetNewest().Version) > 0 {
-		if !source.Pending.Describes(source.PendingValue) {
+		if !source.Pending.MatchesValueLength(source.PendingValue) {
 			return false
 		}
 		state.AppendPending(record.Record{Key: key, Header: source.Pending, Value: source.PendingValue})
@@ -50,7 +50,7 @@ func (e *Engine) mergeState(state *rangeState, source *wire.KeyState) bool {
 func (state *rangeState) mergeSaved(source *wire.KeyState) bool {
 	slot := ring.HashKey(source.Key)
 	if !state.MarkSaved(slot, source.Key, source.Saved.Version) {
-		if !source.Saved.Describes(source.SavedValue) {
+		if !source.Saved.MatchesValueLength(source.SavedValue) {
 			return false
 		}
 		state.AppendSaved(slot, record.Record{Key: source.Key, Header: source.Saved, Value: source.SavedValue})

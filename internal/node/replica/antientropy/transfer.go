@@ -248,7 +248,7 @@ func (e *Engine) storeChunk(s *stream, records []record.Record, omitsValues bool
 		e.store.PrefetchKeys(len(records), func(index int) string { return records[index].Key })
 	}
 	records = slices.DeleteFunc(records, func(listed record.Record) bool {
-		if listed.Describes(listed.Value) {
+		if listed.MatchesValueLength(listed.Value) {
 			return false
 		}
 		if held, _ := e.store.Get(listed.Key); omitsValues && listed.Version.Compare(held.Saved.Version) > 0 {

@@ -118,7 +118,7 @@ func (e *Engine) DeleteUnreadableKeys(keys []string) (deleted []string) {
 		}
 		newest := held.GetNewest()
 		version := record.Version{Generation: max(held.Promise, newest.Version.Generation) + 1, Counter: 1}
-		tombstone := record.Header{Version: version, Deleted: true, Grouped: newest.Grouped, Lineage: record.Lineage{FormerOwners: newest.Lineage.FormerOwners}}
+		tombstone := record.Header{Version: version, Deleted: true, Transactional: newest.Transactional, Lineage: record.Lineage{FormerOwners: newest.Lineage.FormerOwners}}
 		state.AppendSaved(slot, record.Record{Key: key, Header: tombstone})
 		delete(state.unreadable, key)
 		e.config.Logger.Warn("deleted a key that has no readable copy, for ringkv recover", "key", key, "version", newest.Version)

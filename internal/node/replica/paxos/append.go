@@ -12,8 +12,8 @@ type appendedRecord struct {
 	version record.Version
 	handle  storage.Handle
 	slot    ring.Slot
-	// isGrouped marks a result of appendGrouped, which has only a key, a version and a slot.
-	isGrouped bool
+	// isTransactional marks a result of appendTransactional, which has only a key, a version and a slot.
+	isTransactional bool
 	// state is the range in which the record is number trackedNumber of Barriers. It is nil if the store held the record already.
 	state         *rangeState
 	trackedNumber int
@@ -22,8 +22,8 @@ type appendedRecord struct {
 
 // appendPending stores the record that source proposed, and returns the location of its value if that is new. lookup is that of its key.
 func (v *Voter) appendPending(state *rangeState, lookup *storage.Lookup, pending *record.Record, source proposalSource) (appendedRecord, storage.Location) {
-	if pending.Grouped {
-		return v.appendGrouped(state, lookup.Slot, pending), 0
+	if pending.Transactional {
+		return v.appendTransactional(state, lookup.Slot, pending), 0
 	}
 	location, isNew := v.store.AppendPendingAt(lookup, pending)
 	appended := appendedRecord{key: pending.Key, version: pending.Version, slot: lookup.Slot, handle: lookup.ID, source: source}
@@ -37,7 +37,7 @@ func (v *Voter) appendPending(state *rangeState, lookup *storage.Lookup, pending
 // markSaved exposes a record in state, the present range of its slot.
 func (v *Voter) markSaved(state *rangeState, appended *appendedRecord) {
 	v.lastSave = v.lastTick
-	if appended.isGrouped {
+	if appended.isTransactional {
 		state.MarkSaved(appended.slot, appended.key, appended.version)
 		return
 	}

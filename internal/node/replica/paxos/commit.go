@@ -20,16 +20,16 @@ type commitState struct {
 	recoveries map[string]*commitRecovery
 }
 
-// isValidGroupedWrite checks the links of a write whose first record is grouped, and the other members of a commit.
-func isValidGroupedWrite(request *wire.Write) bool {
+// isValidTransactionalWrite checks the intent chains of a write whose first record is transactional, and the other members of a commit.
+func isValidTransactionalWrite(request *wire.Write) bool {
 	records := slices.Collect(request.ListRecords)
 	isCommit, tag, keys := len(records) > 1, ring.GetTag(request.Record.Key), map[string]bool{}
 	// splitValues needs the members to agree on omitting their anchors.
 	storedBytes, omitsAnchor, carriesAnchor := 0, false, false
 	for index, member := range records {
-		next, link := records[(index+1)%len(records)], member.Link
-		if link == nil || member.IsIntent() != isCommit || isCommit && (link.NextKey != next.Key || link.NextVersion != next.Version) ||
-			link.Previous.Compare(member.Version) >= 0 || member.Version.Counter > record.MaxGroupedCounter ||
+		next, chain := records[(index+1)%len(records)], member.Chain
+		if chain == nil || member.IsIntent() != isCommit || isCommit && (chain.NextKey != next.Key || chain.NextVersion != next.Version) ||
+			chain.Previous.Compare(member.Version) >= 0 || member.Version.Counter > record.MaxTransactionalCounter ||
 			keys[member.Key] || ring.GetTag(member.Key) != tag ||
 			index > 0 && !isValidWrite(&wire.Write{Writer: request.Writer, Record: *member}) {
 			return false
@@ -44,10 +44,10 @@ func isValidGroupedWrite(request *wire.Write) bool {
 	return tag != "" && (!isCommit || len(records) <= record.MaxCommitKeys && storedBytes <= record.MaxCommitBytes && (!omitsAnchor || !carriesAnchor))
 }
 
-// handleGroupedWrite is HandleWrite for a commit, or a plain write of a key that has been in one.
-func (v *Voter) handleGroupedWrite(connection eventloop.Connection, request *wire.Write) {
+// handleTransactionalWrite is HandleWrite for a commit, or a plain write of a key that has been in one.
+func (v *Voter) handleTransactionalWrite(connection eventloop.Connection, request *wire.Write) {
 	switch {
-	case !isValidGroupedWrite(request):
+	case !isValidTransactionalWrite(request):
 		v.answerWrite(connection, request, wire.StatusInvalid)
 	case len(request.Members) == 0:
 		v.proposeWrite(connection, request, nil)
@@ -120,9 +120,9 @@ func (v *Voter) publishFloors(state *rangeState, request *wire.Write) {
 // each key's previous version saved, since an abort restores that from any holder of the intent.
 func (v *Voter) canAcceptIntents(state *rangeState, slot ring.Slot, proposed *wire.Proposal) bool {
 	for intent := range proposed.ListRecords {
-		state.MarkSaved(slot, intent.Key, intent.Link.Previous)
+		state.MarkSaved(slot, intent.Key, intent.Chain.Previous)
 		held, _ := v.store.Get(intent.Key)
-		hasPrevious := held.Saved.Version.Compare(intent.Link.Previous) >= 0 || intent.Link.WasAbsent && held.Saved.Version.IsZero()
+		hasPrevious := held.Saved.Version.Compare(intent.Chain.Previous) >= 0 || intent.Chain.WasAbsent && held.Saved.Version.IsZero()
 		if !hasPrevious || intent.Version.Generation < held.Promise || !state.CanAccept(intent.Key, len(intent.Value)) {
 			return false
 		}
@@ -134,7 +134,7 @@ func (v *Voter) canAcceptIntents(state *rangeState, slot ring.Slot, proposed *wi
 func (v *Voter) canAppendIntents(state *rangeState, proposed *wire.Proposal) bool {
 	var lookup storage.Lookup
 	for intent := range proposed.ListRecords {
-		if intent.Describes(intent.Value) {
+		if intent.MatchesValueLength(intent.Value) {
 			continue
 		}
 		if v.store.LookUp(0, intent.Key, &lookup); !v.canAppend(state, &lookup, intent) {
@@ -153,7 +153,7 @@ func (v *Voter) proposeCommit(state *rangeState, p *proposal) {
 func (v *Voter) appendIntents(state *rangeState, slot ring.Slot, proposed *wire.Proposal) appendedRecord {
 	var appended appendedRecord
 	for intent := range proposed.ListRecords {
-		appended = v.appendGrouped(state, slot, intent)
+		appended = v.appendTransactional(state, slot, intent)
 	}
 	if len(proposed.Members) > 0 {
 		appended.key, appended.version = proposed.Record.Key, proposed.Record.Version
@@ -161,14 +161,14 @@ func (v *Voter) appendIntents(state *rangeState, slot ring.Slot, proposed *wire.
 	return appended
 }
 
-// appendGrouped is appendPending for a grouped record. It has no proposalSource, so pulls list all its entries,
+// appendTransactional is appendPending for a transactional record. It has no proposalSource, so pulls list all its entries,
 // and a full pull tells whether it is saved. An intent that is chosen alone stays pending, so the result has no version.
-func (v *Voter) appendGrouped(state *rangeState, slot ring.Slot, pending *record.Record) appendedRecord {
-	if pending.Link != nil {
-		state.MarkSaved(slot, pending.Key, pending.Link.Previous)
+func (v *Voter) appendTransactional(state *rangeState, slot ring.Slot, pending *record.Record) appendedRecord {
+	if pending.Chain != nil {
+		state.MarkSaved(slot, pending.Key, pending.Chain.Previous)
 	}
 	state.AppendPending(*pending)
-	appended := appendedRecord{key: pending.Key, slot: slot, isGrouped: true}
+	appended := appendedRecord{key: pending.Key, slot: slot, isTransactional: true}
 	if !pending.IsIntent() {
 		appended.version = pending.Version
 	}

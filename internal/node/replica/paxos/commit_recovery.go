@@ -31,12 +31,12 @@ func (v *Voter) recoverCommit(state *rangeState, key string) {
 func (r *commitRecovery) prepareFrom(key string) {
 	v, keys := r.voter, []string{key}
 	for held, _ := v.store.Get(key); held.GetNewest().IsIntent() && len(keys) < record.MaxCommitKeys; {
-		link := held.GetNewest().Link
-		held, _ = v.store.Get(link.NextKey)
-		if held.GetNewest().Version.GetOriginal() != link.NextVersion.GetOriginal() || link.NextKey == key || slices.Contains(r.keys, link.NextKey) {
+		chain := held.GetNewest().Chain
+		held, _ = v.store.Get(chain.NextKey)
+		if held.GetNewest().Version.GetOriginal() != chain.NextVersion.GetOriginal() || chain.NextKey == key || slices.Contains(r.keys, chain.NextKey) {
 			break
 		}
-		keys = append(keys, link.NextKey)
+		keys = append(keys, chain.NextKey)
 	}
 	for _, added := range keys {
 		// Recoveries that began at different members of one commit would preempt each other.
@@ -93,20 +93,20 @@ func (r *commitRecovery) decideOutcome() {
 		return
 	}
 	for intents := []record.Record{first}; ; {
-		link := intents[len(intents)-1].Link
-		next, isPrepared := r.results[link.NextKey]
+		chain := intents[len(intents)-1].Chain
+		next, isPrepared := r.results[chain.NextKey]
 		switch {
-		case link.NextKey == first.Key:
+		case chain.NextKey == first.Key:
 			r.proposeCopies(intents)
 		case !isPrepared:
-			r.prepareFrom(link.NextKey)
-		case next.newest.ProvesCommit(link.NextVersion):
+			r.prepareFrom(chain.NextKey)
+		case next.newest.ProvesCommit(chain.NextVersion):
 			r.rewriteAsSaved(intents)
-		case next.newest.IsIntent() && next.newest.Version.GetOriginal() == link.NextVersion.GetOriginal():
+		case next.newest.IsIntent() && next.newest.Version.GetOriginal() == chain.NextVersion.GetOriginal():
 			intents = append(intents, next.newest)
 			continue
 		default:
-			r.abortCommit(intents, link.NextKey)
+			r.abortCommit(intents, chain.NextKey)
 		}
 		return
 	}
@@ -125,9 +125,9 @@ func (r *commitRecovery) proposeCopies(intents []record.Record) {
 		copies[index] = r.copyRecord(intents[index])
 	}
 	for index := range copies {
-		link := *copies[index].Link
-		link.NextVersion = copies[(index+1)%len(copies)].Version
-		copies[index].Link = &link
+		chain := *copies[index].Chain
+		chain.NextVersion = copies[(index+1)%len(copies)].Version
+		copies[index].Chain = &chain
 	}
 	proposed, slot := wire.Proposal{Record: copies[0], Members: copies[1:]}, ring.HashKey(copies[0].Key)
 	propose := func(staged *stage) {
@@ -156,7 +156,7 @@ func (r *commitRecovery) rewriteAsSaved(records []record.Record) {
 			return
 		}
 		rewritten := r.copyRecord(records[index])
-		rewritten.Link = nil
+		rewritten.Chain = nil
 		r.voter.rewriteRecord(r.state, rewritten, done)
 	})
 }
@@ -185,7 +185,7 @@ func (r *commitRecovery) abortCommit(intents []record.Record, witnessKey string)
 // that the key has had no saved record from absentSince on.
 func newAbsenceRecord(key string, absentSince, generation uint64) record.Record {
 	version := record.Version{Generation: absentSince}.GetCopyVersion(generation)
-	return record.Record{Key: key, Header: record.Header{Version: version, Deleted: true, Grouped: true}}
+	return record.Record{Key: key, Header: record.Header{Version: version, Deleted: true, Transactional: true}}
 }
 
 // restoreSaved writes the newest saved record of a quorum over intent. If the witness
@@ -193,8 +193,8 @@ func newAbsenceRecord(key string, absentSince, generation uint64) record.Record 
 func (r *commitRecovery) restoreSaved(intent record.Record, done func(wire.Status)) {
 	v, original := r.voter, intent.Version.GetOriginal()
 	v.readQuorumSaved(r.state, intent.Key, func(status wire.Status, saved record.Record) {
-		isBehind := saved.Version.Compare(intent.Link.Previous) < 0
-		if status != wire.StatusOK || !r.state.canVote() || isBehind && !intent.Link.WasAbsent {
+		isBehind := saved.Version.Compare(intent.Chain.Previous) < 0
+		if status != wire.StatusOK || !r.state.canVote() || isBehind && !intent.Chain.WasAbsent {
 			done(wire.StatusUnavailable)
 			return
 		}

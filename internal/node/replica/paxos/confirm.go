@@ -12,16 +12,16 @@ const maxConfirmationBarriers = 4
 
 // acquireGeneration is phase 1 for anything but a recovery. If needsSaved, the record that it returns is saved.
 //
-// A new generation erases the proof that a grouped key's commits were committed. So a quorum
+// A new generation erases the proof that a transactional key's commits were committed. So a quorum
 // must first have the key's newest record saved in a consistent slot, and thus all those commits.
 func (v *Voter) acquireGeneration(state *rangeState, key string, proposer record.Writer, needsValue, needsSaved bool, done func(prepareResult)) {
 	v.proposePromise(state, key, proposer, needsValue, func(result prepareResult) {
 		newest := result.newest.Header
-		if result.status != wire.StatusOK || !newest.Grouped && (!needsSaved || newest.Version.IsZero()) {
+		if result.status != wire.StatusOK || !newest.Transactional && (!needsSaved || newest.Version.IsZero()) {
 			done(result)
 			return
 		}
-		result.newest.Link = nil
+		result.newest.Chain = nil
 		finish := func(status wire.Status) {
 			if held, _ := v.store.Get(key); status != wire.StatusOK || held.Promise != result.generation ||
 				held.Saved.Version != newest.Version && !mayHavePurged(held, newest) {
@@ -33,7 +33,7 @@ func (v *Voter) acquireGeneration(state *rangeState, key string, proposer record
 			switch {
 			case current == nil:
 				finish(wire.StatusUnavailable)
-			case !newest.Grouped:
+			case !newest.Transactional:
 				finish(wire.StatusOK)
 			default:
 				v.proposeQuery(current, wire.QueryConfirm, record.Record{Key: key, Header: result.newest.Header}, func(status wire.Status, _ *record.Record) { finish(status) })
@@ -55,7 +55,7 @@ func mayHavePurged(held record.State, expected record.Header) bool {
 }
 
 // awaitSaved passes done the range of key once this node has expected or a newer record saved, and the slot
-// is consistent if expected is grouped. It passes nil if that takes more than barrierCount barriers.
+// is consistent if expected is transactional. It passes nil if that takes more than barrierCount barriers.
 //
 // A tombstone that isSavedElsewhere, and that a barrier has not brought, was purged here. That counts as saved.
 func (v *Voter) awaitSaved(key string, expected record.Header, isSavedElsewhere bool, barrierCount int, done func(*rangeState)) {
@@ -64,7 +64,7 @@ func (v *Voter) awaitSaved(key string, expected record.Header, isSavedElsewhere 
 	held, _ := v.store.Get(key)
 	isPurged := isSavedElsewhere && barrierCount < maxConfirmationBarriers && mayHavePurged(held, expected)
 	switch {
-	case state == nil || (isPurged || held.Saved.Version.Compare(expected.Version) >= 0) && (!expected.Grouped || state.IsSlotConsistent(slot)):
+	case state == nil || (isPurged || held.Saved.Version.Compare(expected.Version) >= 0) && (!expected.Transactional || state.IsSlotConsistent(slot)):
 		done(state)
 	case barrierCount == 0:
 		done(nil)

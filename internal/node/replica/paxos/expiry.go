@@ -218,7 +218,7 @@ func (v *Voter) collectExpiries(claimed *deque.Deque[storage.Handle], count int)
 		// A pending record may replace the expired one, and phase 1 would preempt its writer.
 		case len(held.Pending) > 0 || v.recoveringKeys[key] || !v.hasExpired(handle, key, held.Saved) || v.checkChange(state, key, 0) != wire.StatusOK:
 			v.store.ReleaseClaim(handle)
-		case held.Saved.Grouped || held.Promise != held.Saved.GetOriginalGeneration():
+		case held.Saved.Transactional || held.Promise != held.Saved.GetOriginalGeneration():
 			v.expireKey(state, key, handle)
 		default:
 			state.expiries.addKey(wire.ExpiringKey{Key: key, Generation: held.Promise + 1, Version: held.Saved.Version, Ending: held.Saved.GetEnding()}, handle)
@@ -245,7 +245,7 @@ func (v *Voter) expireKey(state *rangeState, key string, handle storage.Handle) 
 			return
 		}
 		tombstone := record.NewExpiryTombstone(result.generation, result.newest.GetOriginalGeneration(), result.newest.GetEnding())
-		tombstone.Grouped = result.newest.Grouped
+		tombstone.Transactional = result.newest.Transactional
 		v.proposeOwnRecord(state, record.Record{Key: key, Header: tombstone}, nil, onEnd)
 	})
 }

@@ -102,16 +102,16 @@ func (a *forcedAcquisition) newRecord(key string, reply *wire.PrepareReply) reco
 	}
 	acquired.Version, acquired.Owner = record.Version{Generation: reply.Generation, Counter: 1}, a.request.Writer
 	acquired.Lineage = record.Lineage{FormerOwners: newest.GetNextFormerOwners(a.request.Writer.Name)}
-	if acquired.Grouped = newest.Grouped || len(a.records) > 1; acquired.Grouped {
-		acquired.Link = &record.Link{Previous: newest.Version, WasAbsent: newest.IsPurgeable()}
+	if acquired.Transactional = newest.Transactional || len(a.records) > 1; acquired.Transactional {
+		acquired.Chain = &record.IntentChain{Previous: newest.Version, WasAbsent: newest.IsPurgeable()}
 	}
 	return acquired
 }
 
 func (a *forcedAcquisition) writeRecords() {
 	for index := 0; len(a.records) > 1 && index < len(a.records); index++ {
-		link, next := a.records[index].Link, &a.records[(index+1)%len(a.records)]
-		link.NextKey, link.NextVersion = next.Key, next.Version
+		chain, next := a.records[index].Chain, &a.records[(index+1)%len(a.records)]
+		chain.NextKey, chain.NextVersion = next.Key, next.Version
 	}
 	write := &wire.Write{Incarnation: a.request.Incarnation, Writer: a.request.Writer, Record: a.records[0], Members: a.records[1:]}
 	a.voter.HandleWrite(&localConnection{a.client, func(reply wire.Message) { a.finish(reply.(*wire.WriteReply).Status) }}, write)

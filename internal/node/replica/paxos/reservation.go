@@ -39,12 +39,12 @@ func (r reservations) findReservation(key string, held record.State) (reservatio
 }
 
 // reserveKey follows a phase 1 with priority of holder. held has what remains of its TTL.
-// The owner of a grouped key waits for groupDelayLimit at most, since its commits may renew other keys with shorter TTLs.
+// The owner of a transactional key waits for groupDelayLimit at most, since its commits may renew other keys with shorter TTLs.
 func (r reservations) reserveKey(key string, holder record.Writer, held record.State, now, groupDelayLimit time.Duration) {
 	reserved, isCurrent := r.findReservation(key, held)
 	if !isCurrent {
 		reserved = reservation{previousPromise: held.Promise, previousOwner: held.GetNewest().Owner.Name, until: now + reservationDuration}
-		if owner := held.Saved.Owner.Name; held.Saved.Grouped && owner != "" && owner != holder.Name {
+		if owner := held.Saved.Owner.Name; held.Saved.Transactional && owner != "" && owner != holder.Name {
 			reserved.until = min(reserved.until, now+groupDelayLimit)
 		}
 		if held.Saved.Owner.Name != holder.Name && held.Saved.Expiry.TTL > 0 {
@@ -82,7 +82,7 @@ func (v *Voter) getStateWithRemainingTTL(key string) record.State {
 	return held
 }
 
-// getGroupDelayLimit returns the longest reservation against the owner of a grouped key. It covers both phases at an origin.
+// getGroupDelayLimit returns the longest reservation against the owner of a transactional key. It covers both phases at an origin.
 func (v *Voter) getGroupDelayLimit() time.Duration { return 2 * v.getRecoveryDelay(v.loop.Now()) }
 
 // admitPrepare reports whether phase 1 may start for a key of which this origin holds held, and reserves the key if request has priority.

@@ -67,15 +67,15 @@ func TestRemainingTTLLimitsOnlyAReservationAgainstTheOwner(t *testing.T) {
 	}
 }
 
-func TestGroupDelayLimitShortensOnlyAReservationAgainstTheOwnerOfAGroupedKey(t *testing.T) {
+func TestGroupDelayLimitShortensOnlyAReservationAgainstTheOwnerOfATransactionalKey(t *testing.T) {
 	const limit = 200 * time.Millisecond
 	held := ownedState
-	for _, held.Saved.Grouped = range []bool{false, true} {
+	for _, held.Saved.Transactional = range []bool{false, true} {
 		for _, holder := range []record.Writer{keyOwner, keyAcquirer} {
 			table := reservations{}
 			table.reserveKey("k", holder, held, 0, limit)
 			require.True(t, table.isReserved("k", held, limit-1))
-			require.Equal(t, holder == keyOwner || !held.Saved.Grouped, table.isReserved("k", held, limit))
+			require.Equal(t, holder == keyOwner || !held.Saved.Transactional, table.isReserved("k", held, limit))
 		}
 	}
 }

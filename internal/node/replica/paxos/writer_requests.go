@@ -64,12 +64,12 @@ func isValidWrite(request *wire.Write) bool {
 
 // canAppend reports whether this node has all bytes of proposed. lookup is that of its key, and stays current.
 func (v *Voter) canAppend(state *rangeState, lookup *storage.Lookup, proposed *record.Record) bool {
-	if proposed.Describes(proposed.Value) {
+	if proposed.MatchesValueLength(proposed.Value) {
 		return true
 	}
-	// The append of a grouped record marks its predecessor saved, which may drop the anchor. So that precedes the check.
-	if proposed.Link != nil {
-		state.MarkSaved(lookup.Slot, proposed.Key, proposed.Link.Previous)
+	// The append of a transactional record marks its predecessor saved, which may drop the anchor. So that precedes the check.
+	if proposed.Chain != nil {
+		state.MarkSaved(lookup.Slot, proposed.Key, proposed.Chain.Previous)
 		v.store.LookUp(0, proposed.Key, lookup)
 	}
 	return v.store.CanAppend(lookup, proposed)
@@ -83,8 +83,8 @@ func (v *Voter) HandleWrite(connection eventloop.Connection, request *wire.Write
 		v.answerWrite(connection, request, wire.StatusInvalid)
 		return
 	}
-	if request.Record.Grouped {
-		v.handleGroupedWrite(connection, wire.Retain(request))
+	if request.Record.Transactional {
+		v.handleTransactionalWrite(connection, wire.Retain(request))
 		return
 	}
 	v.proposeWrite(connection, request, nil)

@@ -8,7 +8,7 @@ import (
 )
 
 // A slot is consistent while its saved records hold every commit whole or not at all. A whole commit on top of
-// the versions that its writer knew keeps it so. Any other change of a grouped key may depend on records
+// the versions that its writer knew keeps it so. Any other change of a transactional key may depend on records
 // that this voter lacks. Those were saved before the change, so the next barrier brings them.
 
 // IsSlotConsistent reports whether the saved records of slot may be read together.
@@ -26,16 +26,16 @@ func (r *Range) markInconsistent(slot ring.Slot) {
 
 // PublishCopied exposes a record from a neighbor, which the caller has stored as saved.
 func (r *Range) PublishCopied(slot ring.Slot, saved *record.Record) {
-	if !saved.Grouped {
+	if !saved.Transactional {
 		r.PublishSaved(slot, saved.Key, 0)
 	} else if r.IsVoter {
 		r.markInconsistent(slot)
-		r.publishGrouped(slot, saved.Key)
+		r.publishTransactional(slot, saved.Key)
 	}
 }
 
-func (r *Range) publishGrouped(slot ring.Slot, key string) {
-	r.node.OnGroupedSaved(slot, key)
+func (r *Range) publishTransactional(slot ring.Slot, key string) {
+	r.node.OnTransactionalSaved(slot, key)
 	r.Barriers.HandleSaved(key)
 }
 
@@ -46,21 +46,21 @@ func (r *Range) MarkSaved(slot ring.Slot, key string, version record.Version) bo
 	if !isHeld {
 		return false
 	}
-	if !pending.Grouped || !r.IsVoter {
+	if !pending.Transactional || !r.IsVoter {
 		r.PublishSaved(slot, key, 0)
 		return true
 	}
 	for current := key; ; {
-		link := pending.Link
-		if link == nil || link.Previous != previous {
+		chain := pending.Chain
+		if chain == nil || chain.Previous != previous {
 			r.markInconsistent(slot)
 		}
-		r.publishGrouped(slot, current)
-		if !pending.IsIntent() || link.NextKey == key {
+		r.publishTransactional(slot, current)
+		if !pending.IsIntent() || chain.NextKey == key {
 			return true
 		}
-		current = link.NextKey
-		if pending, previous, isHeld = r.savePending(current, link.NextVersion); !isHeld {
+		current = chain.NextKey
+		if pending, previous, isHeld = r.savePending(current, chain.NextVersion); !isHeld {
 			r.markInconsistent(slot)
 			return true
 		}

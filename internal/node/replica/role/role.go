@@ -23,8 +23,8 @@ type Node struct {
 	Clock barrier.Clock
 	// OnSaved reports a new saved record in a range where this node votes.
 	OnSaved func(slot ring.Slot, key string, handle storage.Handle)
-	// OnGroupedSaved takes its place for a grouped record.
-	OnGroupedSaved func(slot ring.Slot, key string)
+	// OnTransactionalSaved takes its place for a transactional record.
+	OnTransactionalSaved func(slot ring.Slot, key string)
 	// MarkActive keeps the replica's timeouts at their fine resolution, which an idle node does without.
 	MarkActive func()
 
@@ -128,7 +128,7 @@ func (r *Range) AppendSaved(slot ring.Slot, saved record.Record) {
 	r.PublishCopied(slot, &saved)
 }
 
-// PublishSaved exposes a record that is not grouped, which the caller has stored as saved. handle may be zero.
+// PublishSaved exposes a record that is not transactional, which the caller has stored as saved. handle may be zero.
 func (r *Range) PublishSaved(slot ring.Slot, key string, handle storage.Handle) {
 	if r.IsVoter {
 		r.node.OnSaved(slot, key, handle)

@@ -12,9 +12,9 @@ import (
 // writes, and otherwise as long as [Limits.MaxOpenFiles] allows. It counts its I/O.
 type File struct {
 	directory *Directory
-	// name and link change only in Rename, which excludes all other use of the file.
-	name string
-	link Link
+	// name and expectedPath change only in Rename, which excludes all other use of the file.
+	name         string
+	expectedPath ExpectedPath
 
 	// The mutex of descriptorCache guards the fields below. element is nil if opened is.
 	opened   vfs.File
@@ -83,10 +83,10 @@ func (c *descriptorCache) closeAll() (err error) {
 
 // OpenFile returns the file with name, which it creates if it is absent, and its size.
 func (d *Directory) OpenFile(name string) (*File, int64, error) {
-	result, size := &File{directory: d, name: name, link: Link{fs: d.fs, path: d.GetPath(name)}}, int64(0)
+	result, size := &File{directory: d, name: name, expectedPath: ExpectedPath{fs: d.fs, path: d.GetPath(name)}}, int64(0)
 	err := result.useDescriptor(func(opened vfs.File) (err error) {
 		if size, err = opened.GetSize(); err == nil {
-			result.link.id, err = d.fs.GetFileID(result.link.path)
+			result.expectedPath.id, err = d.fs.GetFileID(result.expectedPath.path)
 		}
 		return err
 	})
@@ -98,13 +98,13 @@ func (f *File) useDescriptor(use func(vfs.File) error) error {
 	opened := d.descriptors.acquire(f, nil)
 	if opened == nil {
 		// Open would put an empty file in the place of a deleted one.
-		if f.link.id != (vfs.FileID{}) {
-			if err := f.link.Check(); err != nil {
+		if f.expectedPath.id != (vfs.FileID{}) {
+			if err := f.expectedPath.Check(); err != nil {
 				return err
 			}
 		}
 		d.descriptors.closeIdle()
-		offered, err := d.fs.Open(f.link.path)
+		offered, err := d.fs.Open(f.expectedPath.path)
 		if err != nil {
 			return err
 		}
@@ -169,7 +169,7 @@ func (f *File) AllocateDurably(size int64) error {
 func (f *File) Rename(name string) error {
 	err := f.directory.fs.Rename(f.directory.GetPath(f.name), f.directory.GetPath(name))
 	if err == nil {
-		f.name, f.link.path = name, f.directory.GetPath(name)
+		f.name, f.expectedPath.path = name, f.directory.GetPath(name)
 	}
 	return err
 }

@@ -40,8 +40,8 @@ const (
 	// cellCandidate marks a cell that is in Index.purgeCandidates.
 	cellCandidate = 1 << 27
 	// cellReplayed marks a cell that recovery created from the log.
-	cellReplayed = 1 << 28
-	cellGrouped  = 1 << 31
+	cellReplayed      = 1 << 28
+	cellTransactional = 1 << 31
 	// cellTimed marks a cell that has an element of Index.timers.
 	cellTimed = 1 << 29
 	// cellLineage marks a cell that has an element of Index.lineages.

@@ -117,7 +117,7 @@ func (x *Index) LoadState(id CellID, state *State) {
 	*saved = record.Header{}
 	saved.Version = record.Version{Generation: source.get64(cellGeneration), Counter: source.get64(cellCounter)}
 	saved.Owner = x.owners.getOwner(x.getOwnerID(source))
-	saved.Deleted, saved.Compressed, saved.Grouped = source.hasFlag(cellDeleted), source.hasFlag(cellCompressed), source.hasFlag(cellGrouped)
+	saved.Deleted, saved.Compressed, saved.Transactional = source.hasFlag(cellDeleted), source.hasFlag(cellCompressed), source.hasFlag(cellTransactional)
 	saved.ValueLength, saved.Checksum = source.get32(cellLength)&cellLengthMask, source.get32(cellChecksum)
 	link := source.get32(cellLink)
 	state.SavedValue = ValueReference{Location: segment.Location(source.get64(cellLocation)), CacheIndex: CacheIndex(link)}
@@ -181,8 +181,8 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 	if saved.Deleted {
 		length |= cellDeleted
 	}
-	if saved.Grouped {
-		length |= cellGrouped
+	if saved.Transactional {
+		length |= cellTransactional
 	}
 	if saved.Compressed {
 		length |= cellCompressed

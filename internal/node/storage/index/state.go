@@ -64,7 +64,7 @@ func (k *State) PromotePending(index int, next *State) {
 // ReplaceSaved sets next to k with header and value as its saved record. It returns no State, since copies of one show in profiles.
 func (k *State) ReplaceSaved(header *record.Header, value ValueReference, next *State) {
 	next.Promise, next.Saved, next.SavedValue = max(k.Promise, header.Version.Generation), *header, value
-	next.Saved.Link, next.Pending, next.PendingValues, next.Deadline = nil, nil, nil, 0
+	next.Saved.Chain, next.Pending, next.PendingValues, next.Deadline = nil, nil, nil, 0
 	if count := k.countPendingThrough(header.Version); count < len(k.Pending) {
 		next.Pending, next.PendingValues = k.Pending[count:], k.PendingValues[count:]
 	}

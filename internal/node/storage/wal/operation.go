@@ -52,7 +52,7 @@ const (
 	headerCompressed
 	headerExpiring
 	headerEphemeral
-	headerGrouped
+	headerTransactional
 	headerLinked
 	// The following flags need format version 3. The next bit is reserved for the suffix of conditional writes.
 	headerLineage
@@ -98,7 +98,7 @@ func (o *Operation) GetMaxBytes() int {
 	if o.Kind == OperationEntry || o.Kind == OperationState {
 		for position := range o.State.GetRecordCount() {
 			header := o.State.GetHeader(position)
-			if size += maxHeaderBytes + len(header.Owner.Name) + getMaxLinkBytes(header.Link); header.Expiry.ID != 0 {
+			if size += maxHeaderBytes + len(header.Owner.Name) + getMaxChainBytes(header.Chain); header.Expiry.ID != 0 {
 				size += maxExpiryBytes
 			}
 			if !header.Lineage.IsZero() {
@@ -160,10 +160,10 @@ func appendHeader(buffer []byte, header *record.Header, value index.ValueReferen
 	if header.Deleted {
 		flags |= headerDeleted
 	}
-	if header.Grouped {
-		flags |= headerGrouped
+	if header.Transactional {
+		flags |= headerTransactional
 	}
-	if header.Link != nil {
+	if header.Chain != nil {
 		flags |= headerLinked
 	}
 	if header.Compressed {
@@ -190,8 +190,8 @@ func appendHeader(buffer []byte, header *record.Header, value index.ValueReferen
 	if header.Expiry.ID != 0 {
 		buffer = appendNumbers(buffer, header.Expiry.ID, uint64(header.Expiry.TTL))
 	}
-	if header.Link != nil {
-		buffer = appendLink(buffer, header.Link)
+	if header.Chain != nil {
+		buffer = appendChain(buffer, header.Chain)
 	}
 	if flags&headerLineage != 0 {
 		buffer = header.Lineage.AppendTo(buffer)
@@ -267,8 +267,8 @@ func (d *decoder) readHeader() (header record.Header, value index.ValueReference
 	if header.IsEphemeral = flags&headerEphemeral != 0; flags&headerExpiring != 0 {
 		header.Expiry = record.Expiry{ID: d.readUint64(), TTL: time.Duration(d.readNumber(uint64(record.MaxTTL)))}
 	}
-	if header.Grouped = flags&headerGrouped != 0; flags&headerLinked != 0 {
-		header.Link = d.readLink()
+	if header.Transactional = flags&headerTransactional != 0; flags&headerLinked != 0 {
+		header.Chain = d.readChain()
 	}
 	if flags&headerLineage != 0 {
 		length := header.Lineage.Parse(d.data[d.offset:])

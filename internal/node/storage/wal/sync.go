@@ -210,9 +210,9 @@ func (w *Writer) handleSyncDone(logFrame *frame) {
 // verifyLink reports whether a start would find logFrame, since a write to a deleted file succeeds too. While that
 // is unknown, the frame is not durable and handleSyncDone is repeated, so the node looks like one with a stalled disk.
 func (w *Writer) verifyLink(logFrame *frame) bool {
-	err := logFrame.segment.File.GetLink().Check()
+	err := logFrame.segment.File.GetExpectedPath().Check()
 	switch {
-	case datadir.IsLinkBroken(err):
+	case datadir.IsPathBroken(err):
 		w.executor.Fail("write to "+logFrame.segment.ID.GetName(), err)
 	case err != nil:
 		if !w.isLinkUnknown {

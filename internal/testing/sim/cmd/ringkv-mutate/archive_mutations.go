@@ -29,7 +29,7 @@ var archiveMutations = []mutation{
 	skipStatement("archive-lists-no-pending-key", markerFile, "a.pendingKeys.addKey(ring.HashKey(key), key)"),
 	skipStatement("archive-waits-for-no-pending-record", captureFile, "reply.InvalidSlots = append(reply.InvalidSlots, ring.HashKey(key))"),
 	disableCondition("archive-any-generation-settles", captureFile, "saved.Generation != pending.Generation"),
-	disableCondition("archive-ignores-a-broken-cycle", captureFile, "isIntent && c.snapshot.FindRecord(slot, pending.Link.NextKey).Version.Compare(pending.Link.NextVersion) < 0"),
+	disableCondition("archive-ignores-a-broken-cycle", captureFile, "isIntent && c.snapshot.FindRecord(slot, pending.Chain.NextKey).Version.Compare(pending.Chain.NextVersion) < 0"),
 	newMutation("archive-reads-an-invalid-slot", "node/cut/quorum.go", "!isInvalid &&", "(!isInvalid || true) &&"),
 
 	// Change sets.

@@ -17,10 +17,10 @@ var deltaMutations = []mutation{
 	// Voters and writers.
 	disableCondition("delta-origin-assumes-the-anchor", "node/replica/paxos/writer_requests.go", "!v.canAppend(state, &lookup, written)"),
 	newMutation("delta-voter-accepts-without-the-anchor", "node/replica/paxos/vote.go", "if !v.canAppend(state, &lookup, proposed) {",
-		"if !v.canAppend(state, &lookup, proposed) {\nv.acceptRecord(vote, state, received, originLogEpoch, appendedRecord{key: proposed.Key, isGrouped: true})"),
+		"if !v.canAppend(state, &lookup, proposed) {\nv.acceptRecord(vote, state, received, originLogEpoch, appendedRecord{key: proposed.Key, isTransactional: true})"),
 	disableCondition("delta-origin-assumes-a-commits-anchors", "node/replica/paxos/commit.go", "!v.canAppendIntents(state, &proposed)"),
 	newMutation("delta-voter-assumes-a-commits-anchors", "node/replica/paxos/commit.go", " && v.canAppendIntents(state, received)", ""),
-	disableCondition("delta-anchor-checked-before-the-predecessor", "node/replica/paxos/writer_requests.go", "proposed.Link != nil"),
+	disableCondition("delta-anchor-checked-before-the-predecessor", "node/replica/paxos/writer_requests.go", "proposed.Chain != nil"),
 	newMutation("delta-retry-omits-the-anchor", "client/writer/attempt.go", "status == wire.StatusAnchorMissing || status == wire.StatusUnknown", "false"),
 	newMutation("delta-acquisition-drops-the-anchor", "client/writer/timers.go", "q.record.Anchor = newest.Anchor", "q.record.Anchor = (record.Anchor{})"),
 	disableCondition("delta-writer-sends-deltas-during-an-upgrade", "client/writer/delta_records.go", "q.writer.dispatcher.isUpgradeUnfinished()"),

@@ -83,7 +83,7 @@ var mutations = []mutation{
 	newMutation("rewrite-drops-the-timer", "client/writer/timers.go", "= newest.Expiry, newest.IsEphemeral", "= record.Expiry{}, false"),
 	newMutation("forgotten-name-is-not-fenced", "node/replica/paxos/writer_epochs.go", "	return t.floor\n", "	return 0\n"),
 	newMutation("full-node-skips-full-pull", "node/replica/verification.go", "if r.hasLostDisk(holder.ID) ||", "if state.IsFull() || r.hasLostDisk(holder.ID) ||"),
-	newMutation("absent-holder-is-skipped", "node/replica/verification.go", "return r.verification.isDiskTrusted && ", "return "),
+	newMutation("absent-holder-is-skipped", "node/replica/verification.go", "return r.verification.skipsDiskVerification && ", "return "),
 	newMutation("restored-directory-skips-swapped-voter", "node/replica/antientropy/antientropy.go", "role.TrustFull && outgoing != 0", "role.TrustFull && current.IsRemoving()"),
 	newMutation("voter-skips-witnesses-without-controller", "node/replica/verification.go", "return r.verification.isConfirmedByController && r.node.Loop", "return r.node.Loop"),
 	newMutation("replica-witnesses-itself", "controller/witnesses.go", "w.countMissingWitnesses() <= 0", "w.countMissingWitnesses() <= 1"),
@@ -118,7 +118,7 @@ var mutations = []mutation{
 	disableCondition("earlier-incarnation-writes", "node/replica/paxos/fence.go", "writer.Epoch < v.node.Ring.Recovery.FirstWriterEpoch"),
 	disableCondition("uncertain-epoch-is-accepted", "protocol/ring/recovery.go", "epoch < r.FirstCertainEpoch"),
 	disableCondition("earlier-ephemeral-key-stays", "controller/fence_queries.go", "owner.Epoch < current.Recovery.FirstWriterEpoch"),
-	disableCondition("recovery-keeps-the-waits", "controller/recovery_steps.go", "isTrusted && !c.isDiskTrusted"),
+	disableCondition("recovery-keeps-the-waits", "controller/recovery_steps.go", "isTrusted && !c.skipsDiskVerification"),
 	newMutation("lease-lapses-without-leader", "controller/writers/leases.go", "r.Leader.ProposeChange(Change{}, func(proof", "func(done replyFunc) { done(wire.CommandReply{}) }(func(proof"),
 	{name: "adoption-fences-nothing", replacements: []replacement{
 		{"node/host.go", "h.replica.FenceWriters(fences)", ""},

@@ -26,7 +26,7 @@ var relayMutations = []mutation{
 	// Changes.
 	newMutation("relay-replays-from-the-release-of-a-request", relayStreamFile, "message.ReplayAge+g.loop.Now()-next.arrivalTime", "message.ReplayAge").
 		caughtBy("TestARelayReplaysMissedChanges"),
-	newMutation("relay-splits-commits", relayGateFile, "g.feed.HandleGroupedSaved(slot, key)", "g.feed.HandleSavedDelta(slot, key, 0, keptAnchor)"),
-	newMutation("relay-drops-the-flag-of-a-commit", mirrorFile, "found.getState().wasGrouped = isGrouped", "found.getState().wasGrouped = false"),
+	newMutation("relay-splits-commits", relayGateFile, "g.feed.HandleTransactionalSaved(slot, key)", "g.feed.HandleSavedDelta(slot, key, 0, keptAnchor)"),
+	newMutation("relay-drops-the-flag-of-a-commit", mirrorFile, "found.getState().wasTransactional = isTransactional", "found.getState().wasTransactional = false"),
 	newMutation("relay-serves-an-earlier-incarnation", relayGateFile, "if isNewIncarnation {", "if previous == nil {"),
 }

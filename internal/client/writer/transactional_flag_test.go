@@ -9,16 +9,16 @@ import (
 )
 
 // Without the flag, a replica or a view could show the record beside the state that precedes the key's commit.
-func TestWriteAfterPhaseOneKeepsTheGroupedFlagOfItsKey(t *testing.T) {
+func TestWriteAfterPhaseOneKeepsTheTransactionalFlagOfItsKey(t *testing.T) {
 	for _, command := range []string{"put k b", "delete k", "acquire k", "release k b"} {
 		c, w := startWriter(t)
 		c.overwrite("k", "a", w.GetIdentity())
 		member := &c.getRegister("k").newest
-		member.Grouped = true
+		member.Transactional = true
 		memberVersion := member.Version
 		require.NoError(t, c.run(w, command).Err, command)
 		written := c.getRegister("k").newest
-		require.True(t, written.Grouped, command)
-		require.Equal(t, &record.Link{Previous: memberVersion}, written.Link, command)
+		require.True(t, written.Transactional, command)
+		require.Equal(t, &record.IntentChain{Previous: memberVersion}, written.Chain, command)
 	}
 }

@@ -17,19 +17,19 @@ import (
 
 const anchorBytes = 5000
 
-// groupedDeltas is a cluster whose voters have saved an anchor for each of some keys of one tag. Node 1 is the origin.
-type groupedDeltas struct {
+// transactionalDeltas is a cluster whose voters have saved an anchor for each of some keys of one tag. Node 1 is the origin.
+type transactionalDeltas struct {
 	*testCluster
 	random *rand.ChaCha8
 	saved  []record.Record
 }
 
-// runWithGroupedDeltas runs steps for a plain write of a grouped key and for a commit, with and without staging.
-func runWithGroupedDeltas(t *testing.T, steps func(g *groupedDeltas)) {
+// runWithTransactionalDeltas runs steps for a plain write of a transactional key and for a commit, with and without staging.
+func runWithTransactionalDeltas(t *testing.T, steps func(g *transactionalDeltas)) {
 	for _, keyCount := range []int{1, 3} {
 		for _, stageBytes := range []int{1, 1 << 20} {
 			t.Run(fmt.Sprintf("keys=%d/stage_bytes=%d", keyCount, stageBytes), func(t *testing.T) {
-				g := &groupedDeltas{testCluster: startCluster(t, Config{StageBytes: stageBytes}), random: rand.NewChaCha8([32]byte{})}
+				g := &transactionalDeltas{testCluster: startCluster(t, Config{StageBytes: stageBytes}), random: rand.NewChaCha8([32]byte{})}
 				for index := range keyCount {
 					key, value := fmt.Sprint("{player}", index), g.drawValue()
 					g.saved = append(g.saved, g.buildWrite(key, g.put(1, key, value), 1, value).Record)
@@ -41,14 +41,14 @@ func runWithGroupedDeltas(t *testing.T, steps func(g *groupedDeltas)) {
 	}
 }
 
-func (g *groupedDeltas) drawValue() []byte {
+func (g *transactionalDeltas) drawValue() []byte {
 	value := make([]byte, anchorBytes)
 	_, _ = g.random.Read(value)
 	return value
 }
 
 // buildSuccessors returns a whole record with a new value and the next counter for each key.
-func (g *groupedDeltas) buildSuccessors() (successors []record.Record) {
+func (g *transactionalDeltas) buildSuccessors() (successors []record.Record) {
 	for _, saved := range g.saved {
 		successors = append(successors, g.buildWrite(saved.Key, saved.Version.Generation, 2, g.drawValue()).Record)
 	}
@@ -58,21 +58,21 @@ func (g *groupedDeltas) buildSuccessors() (successors []record.Record) {
 func editValue(anchor record.Record) []byte { return append(bytes.Clone(anchor.Value), "edit"...) }
 
 // writeDeltas sends an edit of each of anchors, without its anchor, as the successor of previous.
-func (g *groupedDeltas) writeDeltas(anchors, previous []record.Record) wire.Status {
+func (g *transactionalDeltas) writeDeltas(anchors, previous []record.Record) wire.Status {
 	records := make([]record.Record, len(anchors))
 	for index, anchor := range anchors {
 		records[index] = recordtest.OmitAnchor(recordtest.NewDelta(anchor, record.Version{Generation: anchor.Version.Generation, Counter: 3}, editValue(anchor)))
-		records[index].Grouped, records[index].Link = true, &record.Link{Previous: previous[index].Version}
+		records[index].Transactional, records[index].Chain = true, &record.IntentChain{Previous: previous[index].Version}
 	}
 	for index := 0; len(records) > 1 && index < len(records); index++ {
 		next := records[(index+1)%len(records)]
-		records[index].Link.NextKey, records[index].Link.NextVersion = next.Key, next.Version
+		records[index].Chain.NextKey, records[index].Chain.NextVersion = next.Key, next.Version
 	}
 	g.lastID++
 	return g.call(1, &wire.Write{RequestID: g.lastID, Writer: testWriter, Record: records[0], Members: records[1:]}).(*wire.WriteReply).Status
 }
 
-func (g *groupedDeltas) waitUntilSettled() {
+func (g *transactionalDeltas) waitUntilSettled() {
 	g.waitUntil("equal voters with no pending record", func() bool {
 		return !slices.ContainsFunc(g.saved, func(saved record.Record) bool {
 			return slices.ContainsFunc([]ring.NodeID{1, 2, 3}, func(id ring.NodeID) bool {
@@ -84,7 +84,7 @@ func (g *groupedDeltas) waitUntilSettled() {
 }
 
 // requireEdits checks that every voter has saved the edit of each of anchors.
-func (g *groupedDeltas) requireEdits(anchors []record.Record) {
+func (g *transactionalDeltas) requireEdits(anchors []record.Record) {
 	g.waitUntilSettled()
 	for id := ring.NodeID(1); id <= ring.ReplicaCount; id++ {
 		for _, anchor := range anchors {
@@ -98,8 +98,8 @@ func (g *groupedDeltas) requireEdits(anchors []record.Record) {
 	}
 }
 
-func TestGroupedDeltasReachTheVotersWithoutTheirAnchors(t *testing.T) {
-	runWithGroupedDeltas(t, func(g *groupedDeltas) {
+func TestTransactionalDeltasReachTheVotersWithoutTheirAnchors(t *testing.T) {
+	runWithTransactionalDeltas(t, func(g *transactionalDeltas) {
 		previousBytes := g.peerBytes
 		require.Equal(g.t, wire.StatusOK, g.writeDeltas(g.saved, g.saved))
 		g.requireEdits(g.saved)
@@ -107,8 +107,8 @@ func TestGroupedDeltasReachTheVotersWithoutTheirAnchors(t *testing.T) {
 	})
 }
 
-func TestOriginRefusesGroupedDeltasIfItLacksOneAnchor(t *testing.T) {
-	runWithGroupedDeltas(t, func(g *groupedDeltas) {
+func TestOriginRefusesTransactionalDeltasIfItLacksOneAnchor(t *testing.T) {
+	runWithTransactionalDeltas(t, func(g *transactionalDeltas) {
 		last := len(g.saved) - 1
 		anchors := append(slices.Clone(g.saved[:last]), g.buildSuccessors()[last])
 		require.Equal(g.t, wire.StatusAnchorMissing, g.writeDeltas(anchors, g.saved))
@@ -119,8 +119,8 @@ func TestOriginRefusesGroupedDeltasIfItLacksOneAnchor(t *testing.T) {
 	})
 }
 
-func TestOriginRefusesGroupedDeltasWhosePredecessorsReplaceTheirAnchors(t *testing.T) {
-	runWithGroupedDeltas(t, func(g *groupedDeltas) {
+func TestOriginRefusesTransactionalDeltasWhosePredecessorsReplaceTheirAnchors(t *testing.T) {
+	runWithTransactionalDeltas(t, func(g *transactionalDeltas) {
 		predecessors := g.buildSuccessors()
 		for _, pending := range predecessors {
 			g.nodes[1].store.AppendPending(pending)
@@ -129,8 +129,8 @@ func TestOriginRefusesGroupedDeltasWhosePredecessorsReplaceTheirAnchors(t *testi
 	})
 }
 
-func TestVotersThatLackTheAnchorsOfGroupedDeltasGetThemWhole(t *testing.T) {
-	runWithGroupedDeltas(t, func(g *groupedDeltas) {
+func TestVotersThatLackTheAnchorsOfTransactionalDeltasGetThemWhole(t *testing.T) {
+	runWithTransactionalDeltas(t, func(g *transactionalDeltas) {
 		anchors := g.buildSuccessors()
 		for _, pending := range anchors {
 			g.nodes[1].store.AppendPending(pending)
