@@ -9,6 +9,18 @@ It removed about 130, of which 62 are build tags: most of what looked alike is l
 | `ringkv-catchup` as `ringkv-bench catchup`, on the benchmark's ringkv cluster | -10 | Done. It keeps its load, since its published figures depend on it, and Go's default GOGC |
 | `ringkv-overload` as a subcommand | +34 | Written, and dropped. It attaches to a running cluster, so it has no cluster or fault code, and the runner has no closed loop and no quiet writer. The added lines were error returns |
 
+## A second survey
+
+A search for everything that starts nodes found the review's five on `internal/localcluster` already, and two newer copies.
+
+| code | outcome |
+|---|---|
+| The tests of the C library and of the release each ran `ringkv dev` and parsed its output | Merged into `testutil.StartDevCluster` |
+| promisecheck and the benchmark each ran operator commands and built their errors | Merged into `localcluster.RunCommand` |
+| "Start each node, run `init`", in `ringkv dev`, the command's tests, promisecheck and the benchmark | Kept: about 6 lines each. The command's tests start `init` first, `ringkv dev` accepts a refusal and watches for exits, and promisecheck records outages at each start. One function would need a hook for each |
+| `ringkvtest` | Kept. It is public, runs nodes in the caller's process, and releases its ports, which `AllocateAddresses` holds until the process ends |
+| The fixtures of `internal/testing/compatibility`, and `upgrade/run.sh` | Kept. The first needs the fixed ports in its stored rings and concurrent starts, and the second runs the binaries of two releases |
+
 ## Network faults: a packet filter in place of proxies
 
 The proxies needed no root, and released stalled data at the exact end of a fault. But they acknowledged what they held, and accepted connections to dead

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -68,7 +67,8 @@ func (c *cluster) close() {
 // generateCredentials secures every later node, command and client of this program and its child processes.
 func (c *cluster) generateCredentials() {
 	directory := filepath.Join(c.directory, "credentials")
-	requireNoError(exec.Command(c.binary, "credentials", "generate", directory).Run())
+	_, err := localcluster.RunCommand(context.Background(), c.binary, "credentials", "generate", directory)
+	requireNoError(err)
 	requireNoError(os.Setenv(credentialsVariable, filepath.Join(directory, "node.pem")))
 }
 
@@ -115,9 +115,8 @@ func (c *cluster) addNode(source *process) *process {
 
 // moveDirectory also works between volumes.
 func moveDirectory(source, destination string) {
-	if output, err := exec.Command("mv", source, destination).CombinedOutput(); err != nil {
-		requireNoError(fmt.Errorf("move %s to %s: %w: %s", source, destination, err, output))
-	}
+	_, err := localcluster.RunCommand(context.Background(), "mv", source, destination)
+	requireNoError(err)
 }
 
 func (c *cluster) getMembers() []*process {
@@ -180,9 +179,9 @@ func (c *cluster) stopNode(node *process, signal syscall.Signal) {
 
 // getListedAddresses returns the nodes that status lists, and marks them as joined.
 func (c *cluster) getListedAddresses() ([]string, error) {
-	output, err := exec.Command(c.binary, "status", "--json", "--cluster", strings.Join(c.getAddresses(), ",")).Output()
+	output, err := localcluster.RunCommand(context.Background(), c.binary, "status", "--json", "--cluster", strings.Join(c.getAddresses(), ","))
 	if err != nil {
-		return nil, fmt.Errorf("ringkv status: %w", err)
+		return nil, err
 	}
 	var status struct{ Nodes []struct{ Address string } }
 	requireNoError(json.Unmarshal(output, &status))
@@ -198,10 +197,6 @@ func (c *cluster) getListedAddresses() ([]string, error) {
 
 // runCommand runs an operator command against the current members.
 func (c *cluster) runCommand(ctx context.Context, arguments ...string) error {
-	arguments = append(arguments, "--cluster", strings.Join(c.getAddresses(), ","))
-	output, err := exec.CommandContext(ctx, c.binary, arguments...).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("ringkv %s: %w: %s", arguments[0], err, output)
-	}
-	return nil
+	_, err := localcluster.RunCommand(ctx, c.binary, append(arguments, "--cluster", strings.Join(c.getAddresses(), ","))...)
+	return err
 }

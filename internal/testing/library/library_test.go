@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -20,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/localcluster"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
@@ -145,18 +143,8 @@ func (p *program) finish(t *testing.T) string {
 
 // startCluster runs "ringkv dev", and returns its addresses and the process ID of each node.
 func (f fixture) startCluster(t *testing.T) (addresses string, processIDs []int) {
-	ports, err := localcluster.AllocateAddresses(2*nodeCount + 1)
-	require.NoError(t, err)
-	cluster := f.start(t, f.getPath("ringkv"), "dev", "--nodes", strconv.Itoa(nodeCount), "--base-port", strings.TrimPrefix(ports[0], "127.0.0.1:"), "--data-dir", t.TempDir())
-	t.Cleanup(func() { _ = cluster.Wait() })
-	for range nodeCount {
-		words := strings.Fields(cluster.waitForLine(t, "started node"))
-		processID, err := strconv.Atoi(words[len(words)-1])
-		require.NoError(t, err)
-		processIDs = append(processIDs, processID)
-	}
-	cluster.waitForLine(t, "ready")
-	return strings.Join(ports[:nodeCount], ","), processIDs
+	cluster := testutil.StartDevCluster(t, f.newCommand(t, f.getPath("ringkv")), nodeCount, t.TempDir())
+	return cluster.FormatNodeAddresses(), cluster.NodeProcessIDs
 }
 
 func (f fixture) testCalls(t *testing.T) {

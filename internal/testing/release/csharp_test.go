@@ -37,7 +37,7 @@ func (f fixture) testNuGet(t *testing.T) {
 	program := filepath.Join(directory, "output/Zone.dll")
 	dotnet, err := exec.LookPath("dotnet")
 	require.NoError(t, err)
-	addresses := f.startLinuxCluster(t).getAddresses()
+	addresses := f.startLinuxCluster(t)
 	require.Equal(t, "passed\n", f.run(t, "env", "--ignore-environment", dotnet, program, addresses))
 
 	t.Run("Wine", func(t *testing.T) {
@@ -77,5 +77,5 @@ func (f fixture) testUnity(t *testing.T) {
 	program := filepath.Join(t.TempDir(), "Zone.exe")
 	f.run(t, "mcs", "-unsafe", "-warnaserror", "-define:UNITY_EDITOR", "-out:"+program, "-recurse:"+directory+"/*.cs",
 		getTestdataPath("Program.cs"), getTestdataPath("UnityEditor.cs"))
-	require.Equal(t, "passed\n", f.run(t, "env", "LD_LIBRARY_PATH="+plugins, "mono", program, f.startLinuxCluster(t).getAddresses()))
+	require.Equal(t, "passed\n", f.run(t, "env", "LD_LIBRARY_PATH="+plugins, "mono", program, f.startLinuxCluster(t)))
 }

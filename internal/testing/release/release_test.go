@@ -10,14 +10,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/localcluster"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
@@ -103,37 +100,10 @@ func readFile(t *testing.T, path string) string {
 	return string(content)
 }
 
-// devCluster is a run of "ringkv dev".
-type devCluster struct {
-	*localcluster.Process
-	// ports has the addresses of the nodes, the agent and the status pages.
-	ports []string
-}
-
-func (c devCluster) getAddresses() string { return strings.Join(c.ports[:nodeCount], ",") }
-
-// startCluster runs command, which starts a ringkv binary, with the arguments of "dev".
-func (f fixture) startCluster(t *testing.T, dataDirectory string, command ...string) devCluster {
-	ports, err := localcluster.AllocateAddresses(2*nodeCount + 1)
-	require.NoError(t, err)
-	command = append(command, "dev", "--nodes", "3", "--base-port", strings.TrimPrefix(ports[0], "127.0.0.1:"), "--data-dir", dataDirectory)
-	logPath := filepath.Join(t.TempDir(), "dev.log")
-	process, err := localcluster.StartWithLog(f.newCommand(t, command...), logPath)
-	require.NoError(t, err)
-	t.Cleanup(func() { localcluster.Stop(syscall.SIGKILL, process) })
-	// The command exits if its cluster does not start in time.
-	for !strings.Contains(readFile(t, logPath), "ready:") {
-		select {
-		case <-process.Exited():
-			require.FailNow(t, "ringkv dev ended", process.DescribeExit())
-		case <-time.After(pollInterval):
-		}
-	}
-	return devCluster{process, ports}
-}
-
-func (f fixture) startLinuxCluster(t *testing.T) devCluster {
-	return f.startCluster(t, f.getPath("data", t.Name()), f.getReleasedPath("ringkv", "linux", "ringkv"))
+// startLinuxCluster returns the addresses of the nodes.
+func (f fixture) startLinuxCluster(t *testing.T) string {
+	command := f.newCommand(t, f.getReleasedPath("ringkv", "linux", "ringkv"))
+	return testutil.StartDevCluster(t, command, nodeCount, f.getPath("data", t.Name())).FormatNodeAddresses()
 }
 
 func (f fixture) testManual(t *testing.T) {

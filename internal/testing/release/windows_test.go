@@ -18,6 +18,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/localcluster"
 	"github.com/helmsgate/ringkv/internal/node/server"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 var wineScript = filepath.Join(rootDirectory, "scripts/wine.sh")
@@ -48,10 +49,10 @@ func requirePrivateFiles(t *testing.T, pattern string) {
 
 func (f fixture) testWindowsCommand(t *testing.T) {
 	executable, directory := f.getReleasedPath("ringkv", "windows", "ringkv.exe"), filepath.Join("data", "windows")
-	cluster := f.startCluster(t, directory, wineScript, executable)
+	cluster := testutil.StartDevCluster(t, f.newCommand(t, wineScript, executable), nodeCount, directory)
 	runCommand := func(arguments ...string) string {
 		t.Helper()
-		return f.run(t, append(append([]string{wineScript, executable}, arguments...), "--cluster", cluster.getAddresses(), "--timeout", waitTimeout.String())...)
+		return f.run(t, append(append([]string{wineScript, executable}, arguments...), "--cluster", cluster.FormatNodeAddresses(), "--timeout", waitTimeout.String())...)
 	}
 	// A read may lag behind the write of another process.
 	waitForValue := func(key, expected string) {
@@ -60,7 +61,7 @@ func (f fixture) testWindowsCommand(t *testing.T) {
 			require.True(t, time.Now().Before(deadline), "key %s lacks the value %q", key, expected)
 		}
 	}
-	agent := redis.NewClient(&redis.Options{Addr: cluster.ports[nodeCount], ReadTimeout: waitTimeout})
+	agent := redis.NewClient(&redis.Options{Addr: cluster.Addresses[nodeCount], ReadTimeout: waitTimeout})
 	defer agent.Close()
 	largeValue := strings.Repeat("v", 1<<20)
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
@@ -81,8 +82,8 @@ func (f fixture) testWindowsCommand(t *testing.T) {
 
 	// The job object ends the nodes and the agent.
 	localcluster.Stop(syscall.SIGKILL, cluster.Process)
-	require.Eventually(t, func() bool { return server.CheckAddressesFree(cluster.ports...) == nil }, waitTimeout, pollInterval)
-	cluster = f.startCluster(t, directory, wineScript, executable)
+	require.Eventually(t, func() bool { return server.CheckAddressesFree(cluster.Addresses...) == nil }, waitTimeout, pollInterval)
+	cluster = testutil.StartDevCluster(t, f.newCommand(t, wineScript, executable), nodeCount, directory)
 	// The output also has a line about the lag, if that is over 1 s.
 	require.Contains(t, strings.Split(runCommand("get", "player/1"), "\n"), "é 1")
 	runCommand("put", "--writer", "zone", "player/1", "replaced")
@@ -112,7 +113,7 @@ func (f fixture) testWindowsLibrary(t *testing.T) {
 	f.run(t, "cmake", "-S", getTestdataPath("cmake"), "-B", directory, "-DCMAKE_PREFIX_PATH="+prefix,
 		"-DCMAKE_SYSTEM_NAME=Windows", "-DCMAKE_C_COMPILER=x86_64-w64-mingw32-gcc-posix")
 	f.run(t, "cmake", "--build", directory)
-	addresses := f.startLinuxCluster(t).getAddresses()
+	addresses := f.startLinuxCluster(t)
 	f.run(t, wineScript, filepath.Join(directory, "calls.exe"), addresses)
 	require.Equal(t, "the host's filter got the fault\r\n", f.run(t, wineScript, filepath.Join(directory, "host.exe"), addresses))
 }

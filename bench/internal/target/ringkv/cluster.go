@@ -2,7 +2,6 @@
 package ringkv
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"flag"
@@ -207,14 +206,7 @@ func (c *Cluster) listAddresses() (addresses []string) {
 }
 
 func (c *Cluster) runCommand(ctx context.Context, arguments ...string) ([]byte, error) {
-	var standardError bytes.Buffer
-	command := exec.CommandContext(ctx, c.Binary, arguments...)
-	command.Stderr = &standardError
-	output, err := command.Output()
-	if err != nil {
-		return output, fmt.Errorf("ringkv %s: %w: %.1000s %.2000s", arguments[0], err, bytes.TrimSpace(standardError.Bytes()), output)
-	}
-	return output, nil
+	return localcluster.RunCommand(ctx, c.Binary, arguments...)
 }
 
 func (c *Cluster) runClusterCommand(ctx context.Context, arguments ...string) ([]byte, error) {
