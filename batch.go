@@ -12,7 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
-// Limits of one Commit or AcquireGroup. The bytes are those of the keys and values together.
+// Limits of one Commit or AcquireGroup. The byte limit covers the keys and values together.
 const (
 	MaxBatchKeys  = record.MaxCommitKeys
 	MaxBatchBytes = record.MaxCommitBytes

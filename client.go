@@ -88,7 +88,7 @@ type clientAccess struct {
 	GetManyWithTTL func(ctx context.Context, keys []string) ([]Item, []time.Duration, error)
 	// RefusedWriteCount counts the writes that the caller has failed without a Writer.
 	RefusedWriteCount *atomic.Uint64
-	// IsStandby reports whether the client's ring is that of a standby.
+	// IsStandby reports whether the client's ring belongs to a standby.
 	IsStandby func() bool
 }
 

@@ -87,7 +87,7 @@ func (w *Writer) startCursorFlush(cursor *client.FlushCursor) (wait func(context
 	}
 }
 
-// waitForFlush returns nil once flushed is closed. pendingCount is that of flush at its start.
+// waitForFlush returns nil once flushed is closed. pendingCount is the number of writes that flush awaited at its start.
 func (w *Writer) waitForFlush(ctx context.Context, flush *writer.Flush, flushed <-chan struct{}, pendingCount int) error {
 	_, hasDeadline := ctx.Deadline()
 	ticker := time.NewTicker(w.client.config.Timeout)

@@ -144,7 +144,7 @@ func newContextError(ctx context.Context) error {
 	return fmt.Errorf("%w: %w", ErrOutcomeUnknown, ctx.Err())
 }
 
-// describeError returns the public form of cause. That of a commit names the refused key, or else the first.
+// describeError returns the public form of cause. For a commit, it names the refused key, or else the first.
 func (f *Future) describeError(cause error) error {
 	key := f.operation.Key
 	if member, isMember := errors.AsType[*writer.MemberError](cause); isMember {

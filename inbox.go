@@ -31,7 +31,7 @@ var ErrInboxFull = errors.New("inbox is full")
 // Message is one delivery to the owner of Address. Acknowledge it with [Batch.Ack].
 type Message struct {
 	Address string
-	// ID is that of [Client.Send]. A message of [Batch.Send] has a random one.
+	// ID is the id that was passed to [Client.Send]. A message of [Batch.Send] has a random one.
 	ID string
 	// Body is read-only.
 	Body []byte

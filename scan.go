@@ -56,7 +56,7 @@ func (c *Client) Scan(ctx context.Context, prefix string, options ...ScanOption)
 }
 
 // Scan yields the watched keys under prefix that have a value, in key order, with the options of [Client.Scan]. It is not a snapshot.
-// Under a prefix that is watched with [Ordered], it examines only the keys that it yields. Otherwise it examines those of a
+// Under a prefix that is watched with [Ordered], it examines only the keys that it yields. Otherwise it examines the keys of a
 // watched prefix that covers prefix and has up to about 2,000 of them, or else every key of the view.
 func (v *View) Scan(prefix string, options ...ScanOption) iter.Seq[Item] {
 	combined, isEmpty := combineScanOptions(options)

@@ -28,7 +28,7 @@ type Writer struct {
 	core    *writer.Writer
 	mailbox *inbox.Mailbox
 	isTool  bool
-	// failures has those of the asynchronous writes, unless isUntracked is set.
+	// failures has the errors of the asynchronous writes, unless isUntracked is set.
 	failures    client.FailureLog
 	isUntracked bool
 	errorQueue  errorQueue
@@ -386,7 +386,7 @@ const (
 // WriterEvent is the state of a writer name.
 type WriterEvent struct {
 	Name string
-	// Epoch is that of the name's last Writer.
+	// Epoch is the epoch of the name's last Writer.
 	Epoch uint64
 	// IsAlive is false once that Writer has ended and no range can save its writes. A range that is cut off delays it.
 	IsAlive bool

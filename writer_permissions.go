@@ -28,7 +28,7 @@ func (w *Writer) getPermissions(caller *security.Identity) (permissions writer.P
 	if caller != nil {
 		identities = append(identities, *caller)
 		if !caller.CanUseAllWriters() {
-			// The node adds those of the client's credential.
+			// The node adds the patterns of the client's credential.
 			permissions.WriterPatterns = [][]string{caller.WriterNames}
 		}
 	}

@@ -26,7 +26,7 @@ func newSetupContext(t testing.TB) context.Context {
 	return ctx
 }
 
-// requireSameWrite requires that actual is the version of a write, or that of its recovery, which has a higher generation.
+// requireSameWrite requires that actual is the version of a write, or the version of its recovery, which has a higher generation.
 func requireSameWrite(t *testing.T, expected, actual ringkv.Version) {
 	t.Helper()
 	if actual.Generation <= expected.Generation {

@@ -59,7 +59,7 @@ namespace RingKV
         public override string ToString() => copy != null ? Encoding.UTF8.GetString(copy) : new Native.Bytes(Data, Length).ToString();
     }
 
-    /// <summary>The state of one key. The bytes of a Reader's item are valid until its EndTick. Those of a Future's item stay valid.</summary>
+    /// <summary>The state of one key. The bytes of a Reader's item are valid until its EndTick. The bytes of a Future's item stay valid.</summary>
     public struct Item
     {
         internal Native.Item native;

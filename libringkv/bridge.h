@@ -25,7 +25,7 @@ typedef enum bridge_operation {
     BRIDGE_SCAN,        /* arguments: prefix, after; numbers: limit, is_reverse, omits_values */
     BRIDGE_CREATE,      /* arguments: key, value; numbers: TTL */
     BRIDGE_COMPARE_AND_SWAP, /* arguments: key, and unless it deletes the value; numbers: TTL, generation, counter */
-    BRIDGE_SEND,        /* arguments: address, body, ID; numbers: those of ringkv_send_options */
+    BRIDGE_SEND,        /* arguments: address, body, ID; numbers: the fields of ringkv_send_options */
     BRIDGE_CALL,        /* as BRIDGE_SEND */
     BRIDGE_OPEN_VIEW,   /* numbers: max_bytes */
     BRIDGE_CLOSE_VIEW,

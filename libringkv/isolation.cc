@@ -41,7 +41,7 @@ extern "C" int __wrap_pthread_create(pthread_t *thread, const pthread_attr_t *at
     first_start = {routine, argument};
     sigset_t mask, host_mask;
     sigfillset(&mask);
-    // A fault of the library reaches the host's crash handler, as that of any other library does.
+    // A fault of the library reaches the host's crash handler, as a fault of any other library does.
     for (int number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGSYS}) sigdelset(&mask, number);
     pthread_sigmask(SIG_SETMASK, &mask, &host_mask);
     const int error = __real_pthread_create(thread, attributes, run_first_thread, &first_start);

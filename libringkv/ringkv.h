@@ -114,7 +114,7 @@ typedef struct ringkv_config {
 ringkv_status ringkv_connect(const ringkv_config *config, ringkv_client **client);
 /* Is ringkv_connect for a client that prefers the nodes or relays of rack. NULL or "" selects $RINGKV_RACK, as ringkv_connect does. */
 ringkv_status ringkv_connect_in_rack(const ringkv_config *config, const char *rack, ringkv_client **client);
-/* Is ringkv_connect_in_rack with config->addresses as those of "ringkv relay" processes. The client then dials no node. */
+/* Is ringkv_connect_in_rack where config->addresses lists "ringkv relay" processes. The client then dials no node. */
 ringkv_status ringkv_connect_to_relays(const ringkv_config *config, const char *rack, ringkv_client **client);
 /* Blocks until the writers are flushed, and returns their first error. Views keep their
  * contents, with growing lag. Views and writers must still be closed, before or after. */

@@ -45,7 +45,7 @@ struct ChangeBatch {
     // The keys, back to back. It is no string, so that moving it keeps their addresses.
     std::vector<char> key_bytes;
     std::vector<uint16_t> key_lengths;
-    // Those of the keys that have no record to hold the batch's number, each with its Record::is_unreported.
+    // The batch's keys that have no record to hold the batch's number, each with its Record::is_unreported.
     // A hash table would block the client's loop whenever it grows.
     std::map<std::string, bool, std::less<>> removed_keys;
     // The memory of the unreported ones.

@@ -90,7 +90,7 @@ type Change struct {
 type Batch struct {
 	// Cursor is the position after the batch. Store it atomically with the results.
 	Cursor Cursor
-	// Time is that of the later cut, by the clock of an archive worker.
+	// Time is when the later cut was taken, by the clock of an archive worker.
 	Time time.Time
 	// IsSnapshot marks a batch of all keys that have a value. Without a cursor it replaces what the consumer has.
 	IsSnapshot bool

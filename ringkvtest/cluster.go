@@ -55,7 +55,7 @@ type Cluster struct {
 	addresses   []string
 	// servers has a nil element for a stopped node.
 	servers []*server.Server
-	// reservations has a UDP socket on each of addresses, which keeps other clusters from taking that of a stopped node.
+	// reservations has a UDP socket on each of addresses, which keeps other clusters from taking the address of a stopped node.
 	reservations []io.Closer
 	// relays has the running relays, by address.
 	relays map[string]*relayserver.Server

@@ -47,7 +47,7 @@ build_for_linux() {
   go build "${build_flags[@]}" -buildmode=c-archive -o "$build_directory/parts.a" .
 
   # The static library is one object, whose Go symbols are local. The --wrap flags of main.go then apply to it and not
-  # to the program, and its constructors run before the program's, as those of a shared library do.
+  # to the program, and its constructors run before the program's, as a shared library's constructors do.
   # Without --unique, the arm64 linker of binutils 2.40 crashes on the merged code of Go and C++.
   "$(find_tool ld)" --relocatable -d --wrap=sigaction --wrap=pthread_create --unique=.text \
     --whole-archive "$build_directory/parts.a" -o "$build_directory/ringkv.o"
@@ -72,7 +72,7 @@ build_for_windows() {
   replace_line runtime/os_windows.go $'\tstdcall(_SetConsoleCtrlHandler, ctrlHandlerPC, 1)' '_ = ctrlHandlerPC'
   go build "${build_flags[@]}" -buildmode=c-archive -o "$build_directory/parts.a" .
 
-  # -buildmode=c-shared exports only Go's functions, so the DLL is linked here, with those of ringkv.h.
+  # -buildmode=c-shared exports only Go's functions, so the DLL is linked here, with the functions of ringkv.h.
   # With -static, it needs no DLL of MinGW.
   mkdir -p "$prefix/bin"
   { printf 'LIBRARY ringkv.dll\nEXPORTS\n' && "$CC" -E -P ringkv.h | grep -oP '\bringkv_\w+(?=\()'; } >"$prefix/lib/ringkv.def"

@@ -42,7 +42,7 @@ func (l *latencies) report(b *testing.B, name string) {
 }
 
 // BenchmarkOneAddress sends b.N messages from four clients at a fixed rate. It compares the time from a message's
-// send until its acknowledgement is saved with that of a Put of a new key of the same tag.
+// send until its acknowledgement is saved with the latency of a Put of a new key of the same tag.
 func BenchmarkOneAddress(b *testing.B) {
 	config, ctx, start := findCluster(b), b.Context(), time.Now()
 	address := fmt.Sprintf("market/{%d}", start.UnixNano())

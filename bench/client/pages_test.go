@@ -12,7 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
-// findCluster returns the addresses in RINGKV_CLUSTER, or else those of a new cluster in this process.
+// findCluster returns the addresses in RINGKV_CLUSTER, or else the addresses of a new cluster in this process.
 func findCluster(b *testing.B) ringkv.Config {
 	if addresses := os.Getenv("RINGKV_CLUSTER"); addresses != "" {
 		return ringkv.Config{Addresses: strings.Split(addresses, ",")}

@@ -18,7 +18,7 @@ func newDeleteCommand() *cobra.Command {
 		Short: "Delete a key and print the version of the deletion, or delete all keys under a prefix",
 	}
 	write, flags := newWriteFlags(command), command.Flags()
-	prefix := flags.String("prefix", "", "delete every key that starts with `PREFIX`; --force also takes those of live writers")
+	prefix := flags.String("prefix", "", "delete every key that starts with `PREFIX`; --force also takes the keys of live writers")
 	isDryRun := flags.Bool("dry-run", false, "with --prefix, check the deletes, list the keys, and change nothing")
 	command.Args = func(command *cobra.Command, arguments []string) error {
 		switch {

@@ -150,7 +150,7 @@ type testNode struct {
 type testCluster struct {
 	t     *testing.T
 	nodes []*testNode
-	// addresses are those of the first nodes.
+	// addresses has the addresses of the nodes that formed the cluster.
 	addresses []string
 	// credentialsDirectory is empty for plaintext.
 	credentialsDirectory string

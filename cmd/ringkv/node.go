@@ -52,7 +52,7 @@ node and stop it.`,
 		"time for which a deleted key refuses its former owners; the default is the minimum")
 	flags.Var(newByteCountValue(&config.LogRetentionBytes), "log-retention-bytes", "size of the log from which a lagging replica can catch up (default 256MiB)")
 	flags.Var(newByteCountValue(&config.CacheBytes), "cache-bytes", "size of the value cache (default 128MiB)")
-	flags.Var(newByteCountValue(&config.MemoryBytes), "memory-bytes", "memory limit of the node, at least 256MiB (default: that of its cgroup, or the machine's memory)")
+	flags.Var(newByteCountValue(&config.MemoryBytes), "memory-bytes", "memory limit of the node, at least 256MiB (default: its cgroup's limit, or the machine's memory)")
 	// A node that is upgraded with its flags of 0.4 must still start.
 	flags.Duration("batch-interval", 0, "")
 	_ = flags.MarkDeprecated("batch-interval", "it has no effect, since a node batches only as much as its load requires") // fails only for an unknown flag

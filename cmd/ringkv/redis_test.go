@@ -80,7 +80,7 @@ func TestImportFromValkey(t *testing.T) {
 	require.Contains(t, runImport("--prefix", "player:249").requireSuccess(), "imported 11 keys")
 	require.Equal(t, "imported 2504 keys from "+source.Options().Addr+"\nskipped 1 keys of type hash\n", runImport().requireSuccess())
 	cluster.requireConvergence()
-	require.True(t, maps.Equal(expected, cluster.readAll()), "the imported keys differ from those of the source")
+	require.True(t, maps.Equal(expected, cluster.readAll()), "the imported keys differ from the source's keys")
 
 	require.NoError(t, source.Set(ctx, "session", "value", time.Hour).Err())
 	cluster.run("import", "--released", "--from", url, "--prefix", "session").requireSuccess()
@@ -114,7 +114,7 @@ func TestImportFromValkeyClusterReadsEveryShard(t *testing.T) {
 			require.NoError(t, shards[0].Do(ctx, "cluster", "meet", host, port, busPort).Err())
 		}
 	}
-	// The slot of "b" is 3300, and that of "a" 15495.
+	// The slot of "b" is 3300, and the slot of "a" is 15495.
 	waitUntil(t, "the shards take writes", func() bool {
 		return shards[0].Set(ctx, "b", "0", 0).Err() == nil && shards[1].Set(ctx, "a", "1", 0).Err() == nil
 	})

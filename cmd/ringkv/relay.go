@@ -31,7 +31,7 @@ SIGTERM and SIGINT send its clients to another relay, and stop it.`,
 	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:7100", "`HOST:PORT` for clients")
 	flags.StringVar(&config.HTTPAddress, "http", "", "`HOST:PORT` for /metrics, /health, /ready and /debug/pprof/")
 	flags.StringVar(&config.LocalAddress, "local-address", "", "source `IP` address of the connections to nodes (default: chosen by the system)")
-	flags.Var(newByteCountValue(&config.MemoryBytes), "memory-bytes", "memory limit of the relay, at least 256MiB (default: that of its cgroup, or the machine's memory)")
+	flags.Var(newByteCountValue(&config.MemoryBytes), "memory-bytes", "memory limit of the relay, at least 256MiB (default: its cgroup's limit, or the machine's memory)")
 	addInsecureFlag(flags, &config.IsInsecure)
 	logging.register(flags)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

@@ -42,7 +42,7 @@ func newPromoteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "promote [URL]",
 		Short: "Turn a standby into an ordinary cluster",
-		Long: `Apply the rest of the archive to a standby, end its followers, and admit writers. URL is by default that
+		Long: `Apply the rest of the archive to a standby, end its followers, and admit writers. URL is by default the URL
 of the last follower. It is refused while the archive advances, and does not stop the primary. The same
 command continues an interrupted promotion.`,
 		Args: requireArguments(0, 1),

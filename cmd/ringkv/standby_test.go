@@ -261,7 +261,7 @@ func TestStandbyNeverUnderstatesItsLag(t *testing.T) {
 	follower.kill()
 	waitUntil(t, "status warns", func() bool { return strings.Contains(fmt.Sprint(secondary.getStatus().Warnings), "no follower") })
 	secondary.run("promote").requireSuccess()
-	waitUntil(t, "the lag is that of the promoted cluster", func() bool { return views[1].Lag() < maxHealthyLag })
+	waitUntil(t, "the view has caught up with the promoted cluster", func() bool { return views[1].Lag() < maxHealthyLag })
 }
 
 func TestStandbyUnderFaultsShowsWholeCommitsAndIsPromotedAtACut(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The timeouts are shorter than those of a connection attempt and of a request, which would name the address.
+// The commands time out before a connection attempt or a request does, which would name the address.
 func TestTimeoutNamesAnAddressThatDoesNotAnswer(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 3, "")

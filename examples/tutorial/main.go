@@ -1,4 +1,4 @@
-// Command tutorial is the zone server of docs/tutorial.md. It saves its tick count, and prints that of every zone.
+// Command tutorial is the zone server of docs/tutorial.md. It saves its tick count, and prints the tick count of every zone.
 package main
 
 import (

@@ -202,7 +202,7 @@ func testTrackedCommands(t *testing.T, config agent.Config) {
 		connection.requireInvalidation("tracked/" + command)
 	}
 
-	// The invalidation of a cached key precedes the reply. That of a key which the reply shows before its write also follows it.
+	// The invalidation of a cached key precedes the reply. The invalidation of a key which the reply shows before its write also follows it.
 	connection.send("GET {exec}a\r\nMULTI\r\nGET {exec}b\r\nMSET {exec}a 1 {exec}b 1\r\nGET {exec}b\r\nEXEC\r\n")
 	connection.requireLines("_", "+OK", "+QUEUED", "+QUEUED", "+QUEUED")
 	connection.requireInvalidation("{exec}a")

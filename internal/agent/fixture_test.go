@@ -89,7 +89,7 @@ func connectRedis(t *testing.T, options redis.Options) *redis.Client {
 	return client
 }
 
-// openWriter opens name on a client of its own, whose timeout is testTimeout whatever that of config.
+// openWriter opens name on a client of its own, whose timeout is testTimeout in place of config.Timeout.
 func openWriter(t *testing.T, config ringkv.Config, name string) *ringkv.Writer {
 	t.Helper()
 	config.Timeout = testTimeout

@@ -202,7 +202,7 @@ func testScanMemory(t *testing.T, config agent.Config) {
 	requireErrorCode(t, owner, "ERR", "RKV.OWNED", cursors[0])
 	require.NoError(t, owner.Do(t.Context(), "RKV.OWNED", cursors[1]).Err())
 
-	// The error has the size that the view reached. One update holds all of a range's values, and those of commits are staged.
+	// The error has the size that the view reached. One update holds all of a range's values, and the values of commits are staged.
 	config.MaxBytes = valueBytes
 	writer = openWriter(t, config.Client, "tagged")
 	for index := range keyCount {

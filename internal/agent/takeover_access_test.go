@@ -19,7 +19,7 @@ import (
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
-// Each case restricts either the agent's credential or that of its client.
+// Each case restricts either the agent's credential or its client's credential.
 func TestDeniedTakeoverHasNoEffect(t *testing.T) {
 	directory := t.TempDir()
 	_, err := security.GenerateCluster(directory, security.IssueOptions{})

@@ -123,7 +123,7 @@ func createOrOpen(ctx context.Context, target bucket.Bucket, initial descriptor)
 }
 
 func createDescriptor(ctx context.Context, target bucket.Bucket, initial descriptor) error {
-	// The cuts of an archive that has lost its descriptor could be those of any cluster.
+	// The cuts of an archive that has lost its descriptor could come from any cluster.
 	for object, err := range target.List(ctx, getRunDirectory(cutLevel)) {
 		if err != nil {
 			return err

@@ -73,7 +73,7 @@ func BenchmarkReadOnePlayer(b *testing.B) {
 	b.ReportMetric(float64(store.requestCount)/float64(b.N), "requests/op")
 }
 
-// The rate is that of the 64 cuts' values, before compression.
+// The rate counts the bytes of the 64 cuts' values, before compression.
 func BenchmarkCompaction(b *testing.B) {
 	for _, test := range []struct {
 		entryCount, valueBytes int

@@ -98,7 +98,7 @@ func (b *Batch) getPartialCursor(nextSlot uint64, nextKey string) string {
 	return position.String()
 }
 
-// GetStartCursor returns the position before b. That of a snapshot continues at the same cut.
+// GetStartCursor returns the position before b. The start cursor of a snapshot continues at the same cut.
 func (b *Batch) GetStartCursor() string {
 	if b.IsSnapshot && b.start.partial.sequence == 0 {
 		return b.getPartialCursor(0, "")

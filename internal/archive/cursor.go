@@ -32,7 +32,7 @@ type cursor struct {
 	selectionHash uint64
 	// complete is the last cut whose changes the consumer has.
 	complete cutReference
-	// It also has those of the batch that ends at partial, before the key nextKey in the slot nextSlot.
+	// It also has the changes of the batch that ends at partial, before the key nextKey in the slot nextSlot.
 	partial  cutReference
 	nextSlot uint64
 	nextKey  string

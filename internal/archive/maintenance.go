@@ -40,7 +40,7 @@ func (a *Archive) RunMaintenance(ctx context.Context, config MaintenanceConfig) 
 			_ = sleep(ctx, interval) // The loop checks ctx.
 		}
 	}
-	// Each level has its own goroutine, so that a merge of hours does not hold back those of seconds.
+	// Each level has its own goroutine, so that a merge of hours of cuts does not delay the merges of seconds of cuts.
 	for runLevel := cutLevel + 1; runLevel <= topLevel; runLevel++ {
 		group.Go(func() {
 			repeat(func(workerIndex, workerCount int) error {

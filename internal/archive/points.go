@@ -88,7 +88,7 @@ func (a *Archive) OpenStateAt(ctx context.Context, instant time.Time) (*State, e
 	})
 }
 
-// GetNewestSequence returns that of the newest cut, or zero.
+// GetNewestSequence returns the sequence number of the newest cut, or zero.
 func (a *Archive) GetNewestSequence(ctx context.Context) (uint64, error) {
 	sequences, err := a.listRuns(ctx, cutLevel, 1)
 	if len(sequences) == 0 {

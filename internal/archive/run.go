@@ -32,14 +32,14 @@ type Cut struct {
 	Age time.Duration `json:"age"`
 	// WritersName is the object with the Writers, or empty if those are.
 	WritersName string `json:"writers,omitempty"`
-	// LastWriterEpoch is at least that of every record. FirstGeneration is that of ring.Standby.
+	// LastWriterEpoch is at least the owner's epoch in every record. FirstGeneration is copied from ring.Standby.
 	LastWriterEpoch uint64 `json:"last_writer_epoch,string"`
 	FirstGeneration uint64 `json:"first_generation,string,omitempty"`
 }
 
 // Writers is what the controller has decided about the writer names, as of a time after the cut's snapshots were opened.
 type Writers struct {
-	// Adoptions has the controller's order among those of one name.
+	// Adoptions keeps the controller's order among the adoptions of one name.
 	Adoptions    record.Adoptions `json:"adoptions,omitempty"`
 	RetiredNames []string         `json:"retired_names,omitempty"`
 }

@@ -103,7 +103,7 @@ func (a *Archive) readOwners(ctx context.Context, cut Cut, previous ownerTable) 
 	return table, err
 }
 
-// GetWriters returns those of the cut. They are read-only.
+// GetWriters returns the adoptions and the retired names at the cut. They are read-only.
 func (t ownerTable) GetWriters() Writers { return t.writers }
 
 // ResolveOwner returns the name that owns the key of entry at the cut.

@@ -10,7 +10,7 @@ import (
 	"sync"
 )
 
-// The ports lie below the ephemeral range and those of package ringkvtest, so that
+// The ports lie below the ephemeral range and the ports of package ringkvtest, so that
 // no outgoing connection takes the port of a stopped node. They also lie below the fixed ports of package compatibility, from 11900.
 const (
 	firstPort  = 7168

@@ -21,7 +21,7 @@ type clientSet struct {
 	indexes     map[eventloop.Connection]int
 	// ids holds the Hello.ClientID of the connections that have one.
 	ids map[eventloop.Connection]uint64
-	// socketCount counts those of ids that are no channel of a relay.
+	// socketCount counts the connections in ids that are no channel of a relay.
 	socketCount  int
 	refusedCount uint64
 }

@@ -34,13 +34,13 @@ type Config struct {
 	Network   eventloop.Network
 	FS        vfs.FS
 	Directory string
-	// Address is the advertised address. It may differ from that of the last start.
+	// Address is the advertised address. It may have changed since the last start.
 	Address       string
 	Rack          string
 	JoinAddresses []string
 	// ClusterID, unless zero, is the existing cluster that the node must be in.
 	ClusterID uint64
-	// MaxClients, unless zero, limits the connections of clients, which leaves room for those of nodes and operators.
+	// MaxClients, unless zero, limits the connections of clients, which leaves room for the connections of nodes and operators.
 	MaxClients int
 	// PassTimePerClient (20 µs) is the time to read a request from a client's socket and to answer it. See wire.RingUpdate.PassTime.
 	PassTimePerClient time.Duration

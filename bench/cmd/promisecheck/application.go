@@ -128,7 +128,7 @@ func (o *owner) readApplicationView(ctx context.Context, random *rand.Rand, allK
 // application is a running application process.
 type application struct {
 	process *localcluster.Process
-	// clientName is that of a server.
+	// clientName is set if the process is a server.
 	clientName     string
 	opened, exited chan struct{}
 }

@@ -73,7 +73,7 @@ func (t *timeline) summarizeKeys(h *history) {
 	}
 }
 
-// completeScans adds the reads of full scans that lack the key, and moves those of the backup to its cut.
+// completeScans adds the reads of full scans that lack the key, and moves the reads of the backup to its cut.
 func (c *keyChecker) completeScans() {
 	for _, scan := range c.history.fullScans {
 		// An imported key goes on expiring.
@@ -203,7 +203,7 @@ func (c *keyChecker) checkOwnership() {
 	}
 }
 
-// canTransfer reports whether other calls can have passed the key from the owner of previous to that of next.
+// canTransfer reports whether other calls can have passed the key from the owner of previous to the owner of next.
 func (c *keyChecker) canTransfer(previous, next *write) bool {
 	canInherit := func(w *write) bool { return c.history.writers.canInherit(w.Session, next.Session.Name, next.End) }
 	return c.hasLaterWrite(getState(previous), next.End, func(w *write) bool {

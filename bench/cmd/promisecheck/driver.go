@@ -18,7 +18,7 @@ type change struct {
 }
 
 // driver is one of the product's interfaces: the Go client, the agent or the C library.
-// Its errors match those of the Go client. One goroutine calls its read methods.
+// Its errors match the Go client's sentinel errors. One goroutine calls its read methods.
 type driver interface {
 	// openWriter ignores a lease or an ifEpoch of 0. Only the Go client has a timeout for it.
 	openWriter(name string, lease time.Duration, ifEpoch int, timeout time.Duration) (driverWriter, error)

@@ -140,7 +140,7 @@ var timingChecks = []string{
 	"leave", "replace", "maintenance", "backup-command", "final-read", "coverage",
 }
 
-// hasFailed reports whether violations fail a run. With isSafetyOnly, those of timingChecks do not.
+// hasFailed reports whether violations fail a run. With isSafetyOnly, the violations of timingChecks do not.
 func hasFailed(violations []violation, isSafetyOnly bool) bool {
 	return slices.ContainsFunc(violations, func(v violation) bool { return !isSafetyOnly || !slices.Contains(timingChecks, v.Check) })
 }

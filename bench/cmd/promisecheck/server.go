@@ -59,7 +59,7 @@ type server struct {
 	*owner
 	driver driver
 	writer driverWriter
-	// hasSteadyKeyCount is that of serverConfig.
+	// hasSteadyKeyCount is copied from serverConfig.
 	hasSteadyKeyCount bool
 	mutex             sync.Mutex
 	assets            []string

@@ -30,7 +30,7 @@ func (f *injector) startServer(name, interfaceName string, lifetime time.Duratio
 	if interfaceName == interfaceLibrary {
 		config.Program = f.libraryHost
 	}
-	// The offset keeps the value IDs of servers apart from those of the other application processes.
+	// The offset keeps the value IDs of servers apart from the IDs of the other application processes.
 	number := 1<<20 + int(f.serverCount.Add(1))
 	f.history.addEvent("start %s as %s-%d", name, interfaceName, number)
 	current := f.startApplication(applicationConfig{Epoch: number, Server: config})

@@ -40,7 +40,7 @@ type call struct {
 	ReportsDone bool
 	// KeyCount is the number of keys that an adoption yielded.
 	KeyCount int
-	// IsAlive and State are those of an event.
+	// IsAlive and State are set only for an event.
 	IsAlive bool
 	State   ringkv.WriterState
 	// IsFenced is set if the error of callDone matches ErrFenced, and not ErrClosed.
@@ -278,7 +278,7 @@ func (c *keyChecker) checkAdoption(win call, lastWrite *write) {
 type agentRestart struct {
 	// HasRival is set if another process opened the name before the run.
 	HasRival, IsFirstStart bool
-	// AgentError is the outcome of a write through the agent, and RivalError that of a later write by the rival.
+	// AgentError is the outcome of a write through the agent, and RivalError the outcome of a later write by the rival.
 	AgentError, RivalError error
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
 
-// The disk's limits are those of diskQueueDepth sequential requests at a time, to a new file.
+// The disk's limits are measured with diskQueueDepth sequential requests at a time, to a new file.
 const diskFileBytes, diskRequestBytes, diskQueueDepth = 4 << 30, 1 << 20, 8
 
 func measureRate(access func(buffer []byte, offset int64) error) (bytesPerSecond float64, err error) {

@@ -7,7 +7,7 @@ import (
 	"sync"
 )
 
-// maxPrefaultBytes bounds the memory that prefaultHeap touches, and prefaultPartBytes that of one goroutine.
+// maxPrefaultBytes bounds the memory that prefaultHeap touches, and prefaultPartBytes the part that one goroutine touches.
 const maxPrefaultBytes, prefaultPartBytes = 8 << 30, 64 << 20
 
 // prefaultHeap collects garbage and touches the memory that the heap may grow into

@@ -56,7 +56,7 @@ func (f *faultRunner) isStopped(nodeIndex int, isInEffect func(*fault) bool) boo
 // faultWindow is one second of one fault.
 type faultWindow struct{ faultIndex, second int }
 
-// listWindows returns the windows that a write to key at time at belongs to: those
+// listWindows returns the windows that a write to key at time at belongs to: the windows
 // of the faults on a relay or on a replica of key, if key has a quorum.
 func (f *faultRunner) listWindows(key string, at time.Duration) (windows []faultWindow) {
 	isInEffect := func(other *fault) bool { return other.outer.affects(at) }

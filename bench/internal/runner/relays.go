@@ -17,7 +17,7 @@ import (
 
 // RelayResult describes the relays during the measured part of a run.
 type RelayResult struct {
-	// MaxCores is the CPU use of the busiest relay, and TotalCores that of all.
+	// MaxCores is the CPU use of the busiest relay, and TotalCores the sum over all relays.
 	MaxCores         float64 `json:"max_cores"`
 	TotalCores       float64 `json:"total_cores"`
 	MaxResidentBytes int64   `json:"max_rss_bytes"`

@@ -49,7 +49,7 @@ type Config struct {
 	CPUsPerNode   int
 	// FsyncTime, unless it is zero, is the duration of each flush of every node's disk during the load.
 	FsyncTime time.Duration
-	// RoundTrip is added to that of every connection.
+	// RoundTrip is added to the round-trip time of every connection.
 	RoundTrip time.Duration
 	// RelayCount, unless zero, is the number of relays through which all clients connect.
 	RelayCount int

@@ -171,7 +171,7 @@ func (s *statistics) fillLatencies(r *runner, result *Result) {
 }
 
 // computeRecoverySeconds returns the time from the end of fault to the first whole second whose
-// visible p99 is at most twice that of the median second before the first fault, or else to the end of the run.
+// visible p99 is at most twice the p99 of the median second before the first fault, or else to the end of the run.
 func (s *statistics) computeRecoverySeconds(r *runner, fault *fault) float64 {
 	var quantiles []float64
 	for second := range s.timeline {

@@ -22,7 +22,7 @@ type slowImage struct {
 	fs.Inode
 	file   *os.File
 	server *fuse.Server
-	// path is that of the served file.
+	// path locates the served file.
 	path      string
 	byteCount int64
 	// flushTime replaces the real fsync unless it is zero.

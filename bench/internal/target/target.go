@@ -50,7 +50,7 @@ type StartFunc func(context.Context, Config) (Cluster, error)
 // AttachFunc returns the running cluster that has nodes at addresses. Config.Servers is not used.
 type AttachFunc func(ctx context.Context, config Config, addresses []string) (Cluster, error)
 
-// Cluster is a running store. Storage node indexes are those of Config.Servers.
+// Cluster is a running store. Storage node indexes refer to Config.Servers.
 type Cluster interface {
 	Connect(context.Context, ClientConfig) (Client, error)
 	GetPlacement(context.Context) (*Placement, error)

@@ -60,7 +60,7 @@ func (w *Workload) applyFields(data []byte, directory string, depth int) error {
 			return err
 		}
 	}
-	// These lists shadow those of w, whose elements the decoder would reuse without clearing them.
+	// These lists shadow the lists of w, whose elements the decoder would reuse without clearing them.
 	fields := struct {
 		*Workload
 		Base    string            `json:"base"`

@@ -109,7 +109,7 @@ type Fault struct {
 	CPUPercent        float64 `json:"cpu_percent"`
 }
 
-// HasRelativeTarget reports whether the target depends on that of the preceding fault.
+// HasRelativeTarget reports whether the target depends on the target of the preceding fault.
 func (f Fault) HasRelativeTarget() bool {
 	return f.Target == TargetPrevious || f.Target == TargetNeighbor || f.Target == TargetNext
 }

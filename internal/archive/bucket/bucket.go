@@ -33,7 +33,7 @@ type Bucket interface {
 	Read(ctx context.Context, name string) ([]byte, error)
 	// ReadRange returns length bytes from offset. length is positive.
 	ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error)
-	// List yields the objects of directory in ascending order. That includes those of an unfinished Create,
+	// List yields the objects of directory in ascending order. That includes the objects of an unfinished Create,
 	// whose names continue after the intended one.
 	List(ctx context.Context, directory string) iter.Seq2[Object, error]
 	// Delete removes an object, if it exists.

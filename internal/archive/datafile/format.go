@@ -32,7 +32,7 @@ type Entry struct {
 	IsDeleted, IsEphemeral bool
 	// TTL is what remained at the cut, or zero for none.
 	TTL time.Duration
-	// Checksum is that of the record in the cluster, which covers its stored bytes and not Value.
+	// Checksum is copied from the record in the cluster. It covers the record's stored bytes, not Value.
 	Checksum uint32
 	Value    []byte
 }

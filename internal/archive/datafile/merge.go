@@ -65,7 +65,7 @@ func (s Selection) getInterval() wire.ScanInterval {
 
 // inputCursor is at one entry of an Input.
 type inputCursor struct {
-	// Input has the files after that of reader.
+	// Input has the files after the file that reader has open.
 	Input
 	rank     int
 	template fileReader
@@ -114,7 +114,7 @@ func (h *cursorHeap) Pop() any {
 	return last
 }
 
-// openCursors returns those of inputs that have a selected entry.
+// openCursors returns a cursor for each of inputs that has a selected entry.
 func openCursors(ctx context.Context, source bucket.Bucket, inputs []Input, interval wire.ScanInterval, prefix string) (cursors cursorHeap, err error) {
 	template := fileReader{bucket: source, maxReadBytes: min(maxReadBytes, readAheadBytes/int64(max(len(inputs), 1)))}
 	// Without a prefix nearly every block is needed.

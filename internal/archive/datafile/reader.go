@@ -27,7 +27,7 @@ type page struct {
 
 // section reads ascending blocks of one section of a file. It reads further ahead while they are consecutive.
 type section struct {
-	// end is that of the last block which can be needed.
+	// end is the end offset of the last block which can be needed.
 	end      int64
 	buffered extent
 	buffer   []byte

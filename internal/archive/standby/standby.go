@@ -31,7 +31,7 @@ const (
 
 // Config configures Follow and Promote.
 type Config struct {
-	// URL is that of the archive. Promote takes the last follower's if it is empty.
+	// URL locates the archive. Promote takes the last follower's if it is empty.
 	URL string
 	// Admin has reached the standby, which has ClusterID, at one of Addresses.
 	Admin       *admin.Client

@@ -33,7 +33,7 @@ type coordinator struct {
 	// publisher is nil before the first round and after a failed publication.
 	publisher      *archive.Publisher
 	requestTimeout time.Duration
-	// failureCount and successCount are those of the latest rounds with one outcome.
+	// failureCount and successCount count the latest consecutive rounds that failed, or that succeeded.
 	failureCount, successCount int
 }
 
@@ -139,7 +139,7 @@ func (c *coordinator) writeCut(ctx context.Context, names []string) (draft archi
 	return draft, own, err
 }
 
-// mergeAdoptions returns later, followed by those of earlier that have ended since.
+// mergeAdoptions returns later, followed by the adoptions of earlier that have ended since.
 func mergeAdoptions(earlier, later record.Adoptions) record.Adoptions {
 	type epochs struct {
 		name        string

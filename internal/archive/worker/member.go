@@ -36,14 +36,14 @@ var errOtherArchive = errors.New("other workers write this cluster to another ar
 // membership is the value of a key under membersPrefix.
 type membership struct {
 	ArchiveID uint64
-	// Rank exceeds those of the workers that this one found at its start.
+	// Rank exceeds the ranks of the workers that this one found at its start.
 	Rank uint64
 }
 
 // assignment is the value of a key under assignmentsPrefix: the coordinator's present round.
 type assignment struct {
 	Plan cut.Plan
-	// BaseSequence is that of the last published cut, and BaseAge its age.
+	// BaseSequence is the sequence number of the last published cut, and BaseAge its age.
 	BaseSequence uint64
 	BaseAge      time.Duration
 	// Workers has the name of the worker of each share.
@@ -174,7 +174,7 @@ func (m *member) listMembers() (members []namedMembership) {
 }
 
 // listWorkers returns the names of the workers of this archive, of which the first is the coordinator, and the index of m or -1.
-// If workers of two archives have joined at the same time, those of the later one have no index.
+// If workers of two archives have joined at the same time, the workers of the later one have no index.
 func (m *member) listWorkers() (names []string, ownIndex int) {
 	members := m.listMembers()
 	if len(members) > 0 && m.isForeign(members[0]) {

@@ -17,7 +17,7 @@ type stats struct {
 	repeatedRoundCount, resyncCount, hedgedShareCount, entryCount, fileBytes atomic.Int64
 
 	mutex sync.Mutex
-	// sequence is that of the newest cut that the worker knows. The archive has every write that was saved before cutTime.
+	// sequence identifies the newest cut that the worker knows. The archive has every write that was saved before cutTime.
 	sequence   uint64
 	cutTime    time.Time
 	roundTimes latency.Histogram

@@ -35,9 +35,9 @@ type Config struct {
 	// Client leads to the nodes, not to relays. Credentials is the content of its CredentialsFile, or nil.
 	Client      ringkv.Config
 	Credentials *security.Credentials
-	// Interval is the time from the start of one round to that of the next, unless the round takes longer.
+	// Interval is the time from the start of one round to the start of the next, unless the round takes longer.
 	Interval time.Duration
-	// Retention and ThinAfter are those of archive.MaintenanceConfig.
+	// Retention and ThinAfter are passed to archive.MaintenanceConfig.
 	Retention, ThinAfter time.Duration
 	Logger               *slog.Logger
 }

@@ -37,7 +37,7 @@ func (a *attempt) checkCall(call *Call) error {
 	return nil
 }
 
-// applyChange adds the decision of call. expiryID is that of a new deadline.
+// applyChange adds the decision of call. expiryID becomes the Expiry.ID if the change sets a new deadline.
 func (a *attempt) applyChange(call *Call, change Change, err error, expiryID uint64) {
 	if err == nil {
 		err = change.validate()

@@ -20,7 +20,7 @@ type callLog struct {
 	entries       []logEntry
 }
 
-// readLog returns the log of newest. floor is that of its slot. A record without a log descends only from earlier generations,
+// readLog returns the log of newest. floor is the generation floor of its slot. A record without a log descends only from earlier generations,
 // and so lists no client since its own.
 func readLog(newest *record.Record, floor uint64) callLog {
 	if log, isValid := parseLog(newest.GetSuffix()); isValid {

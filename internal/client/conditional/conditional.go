@@ -58,7 +58,7 @@ type Result struct {
 type Call struct {
 	Key string
 	// Decide gets the unowned state of the key, and must call respond once, now or later. An error writes nothing, and
-	// becomes that of the call. Decide may run again, and its last run need not be the one that is applied.
+	// becomes the call's error. Decide may run again, and its last run need not be the one that is applied.
 	Decide func(current view.Item, respond func(Change, error))
 	// IsCreate fails the call with writer.ErrExists if the key has a value, whoever owns it.
 	IsCreate bool

@@ -141,8 +141,8 @@ func decodeItem(newest *record.Record) (item view.Item, err error) {
 	return item, err
 }
 
-// resolveAttempts returns the uncertain attempt that newest descends from, or nil. In the second case it drops those that
-// can no longer be saved, and fails the calls of those of which newest says nothing.
+// resolveAttempts returns the uncertain attempt that newest descends from, or nil. In the second case it drops the attempts that
+// can no longer be saved, and fails the calls of each dropped attempt whose outcome newest does not show.
 func (u *updater) resolveAttempts(newest *record.Record, log *callLog, isSaved bool) (applied *attempt) {
 	var hidden, remaining []*attempt
 	for _, sent := range u.uncertain {

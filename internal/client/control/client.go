@@ -32,7 +32,7 @@ type Client struct {
 	commands map[uint64]*commandCall
 	// withdrawals holds the unanswered closes of writers and of failed opens, oldest first.
 	withdrawals []*withdrawal
-	// lastLatency is that of the last answer to a request with HedgeDelay, as of lastAnswerTime.
+	// lastLatency is the latency of the last answer to a request with HedgeDelay, as of lastAnswerTime.
 	lastLatency, lastAnswerTime time.Duration
 	isClosed                    bool
 }

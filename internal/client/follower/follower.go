@@ -39,7 +39,7 @@ type Config struct {
 	Loop eventloop.Loop
 	// Core must have a ring.
 	Core client.Core
-	// ArchiveURL and AcceptedIncarnation, unless zero, replace those of the stored progress.
+	// ArchiveURL and AcceptedIncarnation, unless zero, replace the same fields of the stored progress.
 	ArchiveURL          string
 	AcceptedIncarnation uint64
 	// OpenStream returns the pages after progress.Cursor. Its first cut must not precede progress.StartedSequence, or a key could go back.

@@ -15,7 +15,7 @@ type Mail struct {
 	// addresses has the address of each acknowledgement.
 	addresses []string
 	sends     []Message
-	// err is that of the first invalid acknowledgement.
+	// err describes the first invalid acknowledgement.
 	err error
 }
 
@@ -87,7 +87,7 @@ func (m *Mail) NewCommit(writes []writer.Operation, newID func() string, checkKe
 	return created, members, nil
 }
 
-// SetOperation wraps the Handler of operation, whose members are those of NewCommit. Pass operation to Mailbox.Submit.
+// SetOperation wraps the Handler of operation, whose members were passed to NewCommit. Pass operation to Mailbox.Submit.
 func (c *Commit) SetOperation(operation *writer.Operation) {
 	c.handler, operation.Handler = operation.Handler, c
 	operation.BlockKeysOnFailure()

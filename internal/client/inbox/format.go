@@ -69,7 +69,7 @@ var (
 	idUnescaper = strings.NewReplacer("%25", "%", "%2F", "/")
 )
 
-// GetPrefix returns the prefix of the messages of address. It also covers those of a longer address that continues with a slash.
+// GetPrefix returns the prefix of the messages of address. It also covers the messages of a longer address that continues with a slash.
 func GetPrefix(address string) string { return MessagePrefix + address + "/" }
 
 // GetKey returns the key of a message. It has the tag of address.

@@ -36,7 +36,7 @@ type Load struct {
 // loadMeter measures what the client receives from all of its sources while it loads.
 type loadMeter struct {
 	sampleStart time.Duration
-	// rate is that of the last sample, in bytes per second, or zero. bestRate is the highest, less what the moves have taken.
+	// rate is the throughput in the last sample, in bytes per second, or zero. bestRate is the highest, less what the moves have taken.
 	rate, bestRate float64
 }
 

@@ -129,7 +129,7 @@ func (r *Router) measureLatency(origin *node, outstanding Outstanding, now time.
 	return max(expected, now-max(outstanding.OldestSentAt, outstanding.LastReplyAt))
 }
 
-// appendWriteOrder appends the voters of target in their order of preference for write. After those of the client's rack comes the one
+// appendWriteOrder appends the voters of target in their order of preference for write. After the voters in the client's rack comes the one
 // that has the slot in the middle of its arc, and so has exchanges with the fewest neighbors.
 func (r *Router) appendWriteOrder(order []*voter, target *Range, write *Write) []*voter {
 	first := -1

@@ -21,7 +21,7 @@ type discovery struct {
 	// dialedAt is the time of the last dial, or of the start.
 	dialedAt time.Duration
 	dials    []*discoveryDial
-	// failure is that of the last dial since the start.
+	// failure describes the last failed dial since the start.
 	failure connectionFailure
 }
 

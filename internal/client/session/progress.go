@@ -39,7 +39,7 @@ func (s *Session) AfterTimeout(timeout time.Duration, callback func()) eventloop
 	}, callback)
 }
 
-// listConnections returns those of the peers and of the discovery, in no order.
+// listConnections returns the connections of the peers and of the discovery, in no order.
 func (s *Session) listConnections() (connections []eventloop.Connection) {
 	for _, target := range s.peers {
 		if target.connection != nil {

@@ -18,7 +18,7 @@ func (s *Session) checkRack() {
 	}
 }
 
-// countCrossRackBytes returns the bytes of the present connection, if that leads out of Config.Rack. Package relays counts those of relays.
+// countCrossRackBytes returns the bytes of the present connection, if that leads out of Config.Rack. Package relays counts the bytes of connections to relays.
 func (p *peer) countCrossRackBytes() uint64 {
 	if config := &p.session.config; p.connection == nil || config.Rack == "" || config.UsesRelay || p.isLocal {
 		return 0

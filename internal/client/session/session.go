@@ -29,7 +29,7 @@ type Config struct {
 	Rack string
 	// UsesRelay says that Network leads through a relay, which is then the peer RelayID.
 	UsesRelay bool
-	// IsTool is that of wire.Hello.
+	// IsTool is sent as wire.Hello.IsTool.
 	IsTool bool
 	// Logger, if set, receives the failures of connections.
 	Logger *slog.Logger

@@ -60,7 +60,7 @@ func NewCoordinator(config Config) *Coordinator {
 	return c
 }
 
-// findLinks returns the links to those of ids that are in Config.Ring.
+// findLinks returns the links to the nodes with ids. It skips a node that is not in Config.Ring.
 func (c *Coordinator) findLinks(ids []ring.NodeID) (found []*link) {
 	for _, id := range ids {
 		if index := slices.IndexFunc(c.links, func(candidate *link) bool { return candidate.node == id }); index >= 0 {

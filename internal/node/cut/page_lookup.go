@@ -24,7 +24,7 @@ type candidate struct {
 
 func compareCandidates(a, b candidate) int { return a.Compare(b.ScanPosition) }
 
-// pageLookup builds the archive's pages. It reuses its lists, whose garbage would otherwise exceed that of all writes.
+// pageLookup builds the archive's pages. It reuses its lists, which would otherwise make more garbage than all writes do.
 type pageLookup struct {
 	candidates, changed, merged []candidate
 	records                     []record.Record

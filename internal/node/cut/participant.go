@@ -23,7 +23,7 @@ const (
 	maxRenewalInterval = 10 * time.Second
 	// expiryCheckInterval is the longest time for which a failed or expired snapshot stays open.
 	expiryCheckInterval = time.Second
-	// defaultSettleTimeout is that of a coordinator of release 0.4, which names none.
+	// defaultSettleTimeout applies to a coordinator of release 0.4, which names none.
 	defaultSettleTimeout = time.Second
 )
 
@@ -69,7 +69,7 @@ type Participant struct {
 	host Host
 	// hold is nil unless the node is queueing its input.
 	hold *hold
-	// captures holds those of backups.
+	// captures holds the snapshots that backups have taken.
 	captures          []*capture
 	archive           archiveState
 	lookup            pageLookup

@@ -19,7 +19,7 @@ func (f *Feed) getWatchLimit() wire.WatchLimit {
 // roomStepCount rounds down the room that neighbors are told of, so that it rarely changes.
 const roomStepCount = 64
 
-// ExchangeWatchRoom takes the fewest further subscriptions that another voter of the node's ranges could hold, and returns those of this node.
+// ExchangeWatchRoom takes the fewest further subscriptions that another voter of the node's ranges could hold, and returns how many this node could hold.
 func (f *Feed) ExchangeWatchRoom(neighborRoom int) (ownRoom int) {
 	if neighborRoom != f.neighborRoom {
 		f.neighborRoom = neighborRoom

@@ -47,7 +47,7 @@ type client struct {
 	// readings holds the last two readings of the client's clock, newest first.
 	readings        [2]clockReading
 	pullRequestTime time.Duration
-	// transitTime follows the recent peaks of FeedPull.TransitTime. shortestRoundTrip is that of the connection, or zero.
+	// transitTime follows the recent peaks of FeedPull.TransitTime. shortestRoundTrip is the lowest round-trip time of the connection, or zero.
 	transitTime, shortestRoundTrip time.Duration
 
 	heartbeatInterval, heartbeatDeadline time.Duration

@@ -19,7 +19,7 @@ type change struct {
 	// sequence is the change's number in the history.
 	sequence uint64
 	handle   storage.Handle
-	// anchorTag is that of the record that the change saved.
+	// anchorTag identifies the anchor of the record that the change saved.
 	anchorTag anchorTag
 	// isBroadcast is described at maxDirectStreamCount.
 	isBroadcast bool

@@ -40,7 +40,7 @@ type groupQueue struct {
 	waiting, reading []*group
 	groupsBySlot     map[ring.Slot]*group
 	queuedKeys       map[string]bool
-	// hasChange and barrierStart summarize those of all groups.
+	// hasChange and barrierStart summarize the fields of the same names in all groups.
 	hasChange                      bool
 	barrierStart                   time.Duration
 	isScheduled, isAwaitingBarrier bool
@@ -316,7 +316,7 @@ func (f *Feed) readGroups(s *stream) {
 	}
 }
 
-// readGroupValues sends records once it has the values of missing, which are those of them that lack one.
+// readGroupValues sends records once it has the values of missing, the subset of records that lack a value.
 func (f *Feed) readGroupValues(s *stream, records, missing []record.Record, totalBytes int) {
 	startedRequest := s.startedRequest
 	retainValues(records)
@@ -380,7 +380,7 @@ func (q *groupQueue) takeReading() []*group {
 	return taken
 }
 
-// finishGroups sends records, which are those of the groups in reading, or their last part.
+// finishGroups sends records: all records of the groups in reading, or their last part.
 func (f *Feed) finishGroups(s *stream, records []record.Record, isLastPart bool) {
 	extent := wire.GroupExtent{IsLastPart: isLastPart, WholeSlots: s.groups.listWholeSlots()}
 	f.stats.WholeSlots += uint64(len(extent.WholeSlots))

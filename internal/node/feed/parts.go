@@ -47,7 +47,7 @@ func computeUpdateBytes(saved *record.Record) int {
 	return computeRecordBytes(saved.Key, saved.ValueLength) + len(saved.Owner.Name)
 }
 
-// startParts sends records, which are those of the groups in reading, or has s wait until other streams have released theirs.
+// startParts sends records, which belong to the groups in reading, or has s wait until other streams have released theirs.
 func (f *Feed) startParts(s *stream, records []record.Record) {
 	if f.pinnedBytes >= f.config.MaxPinnedBytes {
 		s.groups.awaitsPinning, f.pinningStreams = true, append(f.pinningStreams, s)

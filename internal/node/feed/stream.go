@@ -29,10 +29,10 @@ type stream struct {
 	// change that the barrier covers has been queued.
 	barrierStart time.Duration
 	changedKeys  map[string]bool
-	// survivesOverflow is set by wire.SurviveOverflow. Once hasDroppedChanges, droppedBarrierStart is that of the first.
+	// survivesOverflow is set by wire.SurviveOverflow. Once hasDroppedChanges, droppedBarrierStart is the barrierStart of the first dropped change.
 	survivesOverflow, hasDroppedChanges bool
 	droppedBarrierStart                 time.Duration
-	// tickTime and tickInterval are those of the last SetTick.
+	// tickTime and tickInterval are copied from the last SetTick.
 	tickTime, tickInterval time.Duration
 
 	id, incarnation uint64
@@ -64,7 +64,7 @@ type stream struct {
 type purpose struct {
 	// load is the load that needs the record, or nil if it is a change.
 	load *load
-	// barrierStart is that of the oldest such change.
+	// barrierStart is copied from the oldest change that needs the record.
 	barrierStart time.Duration
 }
 

@@ -52,7 +52,7 @@ func newSubscriptionIndex() subscriptionIndex {
 	return subscriptionIndex{streamsByKey: map[string][]*stream{}, streamsByPrefix: map[string][]spanStreams{}}
 }
 
-// listStreamSets yields the streams that watch key, and then those of each prefix of it whose spans contain slot.
+// listStreamSets yields the streams that watch key, and then the streams that watch a prefix of it and whose spans contain slot.
 func (x *subscriptionIndex) listStreamSets(slot ring.Slot, key string) iter.Seq[[]*stream] {
 	return func(yield func([]*stream) bool) {
 		if x.keySlots.hasSlot(slot) && !yield(x.streamsByKey[key]) {

@@ -29,7 +29,7 @@ func (r *Replica) ListNeighbors(maxSilence time.Duration) (answering, silent []r
 }
 
 // ListAcceptingRanges returns the ranges in which the node can vote for a write now.
-// Package health decides from those of several nodes whether a range is writable.
+// Package health decides from the lists of several nodes whether a range is writable.
 func (r *Replica) ListAcceptingRanges() (accepting []wire.AcceptingRange) {
 	if r.node.Disk.IsStalled() || r.node.Store.IsDiskFull() {
 		return nil

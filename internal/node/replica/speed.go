@@ -76,5 +76,5 @@ func (r *Replica) observeStall(now, lateness time.Duration) {
 	}
 }
 
-// GetStallAge returns the time since the node last had a stall like that of GetStallTime.
+// GetStallAge returns the time since the node last had a stall of at least half of GetStallTime.
 func (r *Replica) GetStallAge() time.Duration { return r.node.Loop.Now() - r.ticker.speed.stalledAt }

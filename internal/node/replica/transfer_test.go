@@ -159,7 +159,7 @@ func TestTransferOutlastsTheRetainedLog(t *testing.T) {
 	require.Less(t, traffic.valueCount, transferKeyCount*4/3+1000)
 }
 
-// The keys of a dense cluster share denseSlotCount slots, as those of a node in a large cluster do.
+// The keys of a dense cluster share denseSlotCount slots, as the keys of a node in a large cluster do.
 const denseSlotCount, denseKeyCount = 20, 4000
 
 func formatDenseKey(index int) string { return fmt.Sprintf("{%d}%d", index%denseSlotCount, index) }

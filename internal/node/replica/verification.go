@@ -176,7 +176,7 @@ func (r *Replica) hasEnoughWitnesses(state *role.Range) bool {
 	return hasAllHolders && (!needsController || r.verification.isConfirmedByController) || r.maySkipAbsentWitnesses()
 }
 
-// isEpochCurrent reports whether no earlier process of this node can have voted in a later epoch than that of state.
+// isEpochCurrent reports whether no earlier process of this node can have voted in an epoch above state.Epoch.
 // With two voters, this node alone could have been the source of later ones, and the other voter would not know.
 func (r *Replica) isEpochCurrent(state *role.Range) bool {
 	return r.verification.isConfirmedByController || len(state.Previous) == 0 && len(state.Voters) == ring.ReplicaCount

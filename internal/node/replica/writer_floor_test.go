@@ -27,7 +27,7 @@ func (c *testCluster) fillWriterTable() (fences []record.Writer) {
 	return fences
 }
 
-// forgetWriters has node 1 forget names other than that of testWriter, and waits for its neighbors.
+// forgetWriters has node 1 forget all names but testWriter.Name, and waits for its neighbors.
 func (c *testCluster) forgetWriters() {
 	c.nodes[1].replica.ForgetWriters(math.MaxUint64, func(fence record.Writer) bool { return fence.Name != testWriter.Name },
 		func(_, _ uint64) []record.Writer { return []record.Writer{testWriter} })

@@ -77,7 +77,7 @@ func (s *Server) waitForUnmovedMajority(ctx context.Context, client *admin.Clien
 		if len(awaited) == 0 {
 			return nil
 		}
-		return fmt.Errorf("its data directory is that of %[1]s, and too few nodes answer at their recorded addresses (missing: %[2]s). Start them. "+
+		return fmt.Errorf("its data directory belongs to %[1]s, and too few nodes answer at their recorded addresses (missing: %[2]s). Start them. "+
 			"If they have moved too or are lost, and no other copy of this directory will ever start, restart this node with --moved-from %[1]s",
 			self.Address, strings.Join(awaited, ", "))
 	})
@@ -104,7 +104,7 @@ func (s *Server) startProbeServer(handler *waitHandler) (*monitor.Server, error)
 	return server, nil
 }
 
-// findNewestRing returns the ring with the highest version of current and those of its cluster in replies.
+// findNewestRing returns the ring with the highest version among current and the rings of the same cluster in replies.
 func findNewestRing(current *ring.Ring, replies map[string]*wire.InspectReply) *ring.Ring {
 	for _, reply := range replies {
 		if next := reply.Ring; next != nil && next.ClusterID == current.ClusterID && next.Version > current.Version && next.Validate() == nil {
@@ -161,7 +161,7 @@ func checkFormerAddress(ctx context.Context, client *admin.Client, stored *ring.
 		case err != nil || diskID == 0:
 			time.Sleep(originalProbeInterval)
 		case diskID == stored.DiskID:
-			return fmt.Errorf("it is a copy of that of node %d, which is running at %s; stop that node to move it, or use an empty directory to add one",
+			return fmt.Errorf("it is a copy of the data directory of node %d, which is running at %s; stop that node to move it, or use an empty directory to add one",
 				stored.ID, stored.Address)
 		default:
 			return nil

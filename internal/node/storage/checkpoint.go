@@ -59,7 +59,7 @@ type checkpointer struct {
 	reservedBytes int64
 	// durable is the newest durable checkpoint. Its FileID is zero if there is none.
 	durable wal.Root
-	// replayCost is that of the operations since the last checkpoint began.
+	// replayCost is the cost of replaying the operations since the last checkpoint began.
 	replayCost     int
 	completedCount int64
 	// isRequired is set until a checkpoint has replaced damaged files or an abandoned checkpoint.

@@ -174,7 +174,7 @@ func (c *cleaner) startStep() {
 		s.executor.RunAfter(0, step.end)
 		return
 	}
-	// Steps end in any order, so each has blocks of its own. Those of a failed copy count as garbage.
+	// Steps end in any order, so each has blocks of its own. The blocks of a failed copy count as garbage.
 	step.offset = c.target.offset
 	c.target.offset += s.directory.AlignUp(step.valueBytes)
 	c.target.UsedBytes += step.valueBytes

@@ -141,7 +141,7 @@ func (s *Store) ListTimers(span ring.Span, end, maxCount int) (timers []Timer, n
 	return timers, nextEnd
 }
 
-// ShortenTimer lowers the deadline of a key to that of another replica, if both hold the same Expiry. It fails as [Store.CheckSpace] does.
+// ShortenTimer lowers the deadline of a key to another replica's deadline, if both hold the same Expiry. It fails as [Store.CheckSpace] does.
 func (s *Store) ShortenTimer(other Timer) error {
 	var lookup index.Lookup
 	s.index.FindKey(other.Key, &lookup)

@@ -117,7 +117,7 @@ func (c *fileChecker) checkRoot() {
 	c.readCheckpoint(expected, 0, func(source *datadir.File) error {
 		found, err := c.scanner.ReadRoot(source, 0)
 		if err == nil && found != expected {
-			err = fmt.Errorf("%w: the root is not that of checkpoint %d", ErrCorrupt, expected.FileID)
+			err = fmt.Errorf("%w: the root does not belong to checkpoint %d", ErrCorrupt, expected.FileID)
 		}
 		return err
 	}, func() { c.checkFrames(expected, wal.GetRootBytes(c.store.directory)) })

@@ -61,7 +61,7 @@ func (s *Store) SumEntries(after uint64, span ring.Span) (entryCount, totalBytes
 // Stop ends the scan's work.
 func (c *FileScan) Stop() { c.order.isStopped = true }
 
-// ReadChunk reads the records that follow those of the last request. The caller bounds the outstanding requests.
+// ReadChunk reads the next records, from where the last request ended. The caller bounds the outstanding requests.
 func (c *FileScan) ReadChunk(request ChunkRequest) {
 	if c.requests = append(c.requests, request); len(c.requests) == 1 {
 		c.serveRequests()

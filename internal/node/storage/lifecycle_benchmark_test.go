@@ -9,7 +9,7 @@ import (
 )
 
 // BenchmarkKeyLifecycle reports the loop's time for each key in each phase of the life of -storage.keys
-// keys of 8 owners. The calls are those of a voter, in batches of 64. Run it with -benchtime=1x.
+// keys of 8 owners. It makes the same calls as a voter, in batches of 64. Run it with -benchtime=1x.
 func BenchmarkKeyLifecycle(b *testing.B) {
 	const batchCount, batchesPerSync = 64, 64
 	node, source := startRealStore(b, Config{Directory: b.TempDir()}), newRecordSource(16)

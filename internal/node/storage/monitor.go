@@ -32,7 +32,7 @@ func (s *Store) restoreDeletedFormat() {
 	}
 }
 
-// checkPaths fails the store if a start would not find the checkpoint files or those of segments. Otherwise it runs done.
+// checkPaths fails the store if a start would not find the checkpoint files or the files of segments. Otherwise it runs done.
 func (s *Store) checkPaths(segments []*segment.Segment, done func()) {
 	segments = slices.DeleteFunc(slices.Clone(segments), func(listed *segment.Segment) bool { return listed.File == nil })
 	var paths []datadir.ExpectedPath

@@ -57,7 +57,7 @@ func (s *Store) AppendPendingAt(lookup *Lookup, pending *record.Record) (Locatio
 	return s.changeKey(lookup, &change, appendedValue{bytes: pending.Value, recordIndex: recordIndex}), true
 }
 
-// CanAppend reports whether [Store.AppendPendingAt] needs no more bytes than pending has. lookup is that of its key.
+// CanAppend reports whether [Store.AppendPendingAt] needs no more bytes than pending has. lookup is the index entry of pending.Key.
 // An anchor in a segment in which a read has failed counts as missing, so that no new record depends on it.
 func (s *Store) CanAppend(lookup *Lookup, pending *record.Record) bool {
 	if !pending.OmitsAnchor(pending.Value) {

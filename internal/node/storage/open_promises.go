@@ -11,7 +11,7 @@ type OpenPromise struct {
 	Generation uint64
 }
 
-// ListOpenPromises returns those of span in a deterministic order. Its cost depends only on the store's open promises.
+// ListOpenPromises returns the open promises in span in a deterministic order. Its cost depends only on the store's open promises.
 func (s *Store) ListOpenPromises(span ring.Span) (promises []OpenPromise) {
 	var state index.State
 	for _, id := range s.index.ListOpenPromises(span) {

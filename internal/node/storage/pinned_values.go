@@ -42,7 +42,7 @@ func (p *segmentPins) unpinAll(s *Store) {
 
 // PinnedValues keeps the values of a list of records readable after their keys have changed.
 type PinnedValues interface {
-	// ReadValues is [Store.ReadValues] for records, which are those of the list from firstIndex on.
+	// ReadValues is [Store.ReadValues] for records, which are the elements of the list from firstIndex on.
 	ReadValues(firstIndex int, records []record.Record, done func(errors []error))
 	// GetBytes returns the memory that the values take.
 	GetBytes() int

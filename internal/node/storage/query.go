@@ -136,7 +136,7 @@ type KeyDigest struct {
 	Handle Handle
 	// KeyHash is the xxh3 hash of Key, and StateHash the result of [HashState].
 	KeyHash, StateHash uint64
-	// Location is that of the newest value. Reading values in the order of their locations reads the files sequentially.
+	// Location is where the newest value is stored. Reading values in the order of their locations reads the files sequentially.
 	Location uint64
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// minPreimageLimit is the number of changed keys that any snapshot may keep. That of a
+	// minPreimageLimit is the number of changed keys that any snapshot may keep. A snapshot of a
 	// larger store may keep as many as the store had.
 	minPreimageLimit = 1 << 20
 	// preimageBytes is the size of a preimage beside its key.
@@ -49,7 +49,7 @@ func isPreimageLess(a, b keyedPreimage) bool {
 // from reuse. It lives in memory, and fails rather than fill the disk.
 type Snapshot struct {
 	store *Store
-	// uptime is that of the store at OpenSnapshot.
+	// uptime is the store's uptime at OpenSnapshot.
 	uptime        time.Duration
 	preimages     *btree.BTreeG[keyedPreimage]
 	preimageLimit int

@@ -46,7 +46,7 @@ type Point struct {
 	SilentReaders []SilentReader `json:",omitempty"`
 }
 
-// ClusterPoint is one element of a cluster's history. Its latency and lag are those of the worst node.
+// ClusterPoint is one element of a cluster's history. Its latency and lag are the highest of any node.
 type ClusterPoint struct {
 	// Time is a multiple of PointInterval.
 	Time time.Time

@@ -23,7 +23,7 @@ type SilentReader struct {
 	Receivers []ring.NodeID
 }
 
-// SelectSilentReaders returns those of readers that a report has room for, the highest lag first.
+// SelectSilentReaders returns as many of readers as a report has room for, the highest lag first.
 func SelectSilentReaders(readers []SilentReader) []SilentReader {
 	slices.SortFunc(readers, func(a, b SilentReader) int { return cmp.Or(cmp.Compare(b.Lag, a.Lag), cmp.Compare(a.ID, b.ID)) })
 	return slices.Clone(readers[:min(len(readers), maxSilentReaders)])

@@ -31,7 +31,7 @@ type Client struct {
 // Report is what one node knows.
 type Report struct {
 	Node ring.NodeID
-	// PageURL is that of the node's status page, or empty.
+	// PageURL is the URL of the node's status page, or empty.
 	PageURL        string
 	Total          Rates
 	Keys, Prefixes []Usage

@@ -10,7 +10,7 @@ import (
 // maxUsageCount limits the keys and the prefixes in one node's report.
 const maxUsageCount = 100
 
-// Rates are estimates for each second of the last Window. Bytes are those of keys and stored values.
+// Rates are estimates for each second of the last Window. Byte counts cover keys and stored values.
 type Rates struct {
 	Writes       float64 `json:"writes_per_second"`
 	WrittenBytes float64 `json:"written_bytes_per_second"`

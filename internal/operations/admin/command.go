@@ -145,7 +145,7 @@ func (c *Client) waitForPinnedCluster(ctx context.Context, onProgress ProgressFu
 	})
 }
 
-// IsFormed reports whether all of the client's addresses are those of members of one cluster.
+// IsFormed reports whether all of the client's addresses belong to members of one cluster.
 func (c *Client) IsFormed(ctx context.Context) bool {
 	_, status, _ := c.findNewestStatus(ctx, c.addresses)
 	return status != nil && !slices.ContainsFunc(c.addresses, func(address string) bool {

@@ -21,7 +21,7 @@ func (c *Client) GetDiskID(ctx context.Context, address string) (uint64, error) 
 	return reply.DiskID, nil
 }
 
-// InspectNodes returns the replies of those of addresses that answer, each with its ring if that is newer than ringVersion. It needs a node's credential.
+// InspectNodes returns the reply of each of addresses that answers, with its ring if that is newer than ringVersion. It needs a node's credential.
 func (c *Client) InspectNodes(ctx context.Context, addresses []string, ringVersion uint64) map[string]*wire.InspectReply {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()

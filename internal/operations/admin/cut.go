@@ -41,9 +41,9 @@ type CutReader struct {
 
 	client *Client
 	config cut.Config
-	// adoptions holds those of the selected cut, by adopted name.
+	// adoptions holds the adoptions at the selected cut, by adopted name.
 	adoptions map[string]record.Adoptions
-	// coordinator is that of the last attempt, or nil. It belongs to the loop.
+	// coordinator runs the last attempt, and is nil before the first. It belongs to the loop.
 	coordinator *cut.Coordinator
 }
 

@@ -56,7 +56,7 @@ func DescribeNodeState(status wire.NodeStatus) string {
 	}
 }
 
-// listWarnings adds to those of status the credentials that expire soon: the first of the nodes', and the client's own. The result is not nil.
+// listWarnings adds to status.Warnings the credentials that expire soon: the first of the nodes', and the client's own. The result is not nil.
 func (c *Client) listWarnings(status *wire.ClusterStatus) []string {
 	isNear := func(expiry time.Time) bool {
 		return !expiry.IsZero() && time.Until(expiry) < security.ExpiryWarningPeriod
@@ -73,7 +73,7 @@ func (c *Client) listWarnings(status *wire.ClusterStatus) []string {
 	}
 	if expiring := slices.DeleteFunc(slices.Clone(status.Nodes), func(member wire.NodeStatus) bool { return !isNear(member.CredentialExpiry) }); len(expiring) > 0 {
 		first := slices.MinFunc(expiring, func(a, b wire.NodeStatus) int { return a.CredentialExpiry.Compare(b.CredentialExpiry) })
-		warnings = append(warnings, fmt.Sprintf("%d of %d nodes will stop when their credential expires; that of %s %s",
+		warnings = append(warnings, fmt.Sprintf("%d of %d nodes will stop when their credential expires; the credential of %s %s",
 			len(expiring), len(status.Nodes), first.Address, describeExpiry(first.CredentialExpiry)))
 	}
 	if identity, expiry := c.credentials.GetIdentity(), c.credentials.GetLoadedExpiry(); isNear(expiry) && identity.Role != security.RoleNode {

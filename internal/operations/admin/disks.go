@@ -25,7 +25,7 @@ type Disk struct {
 type DiskSurvey struct {
 	// Ring is the newest that any of them has.
 	Ring *ring.Ring
-	// Disks has the nodes that answered, by address. It omits those of other clusters.
+	// Disks has the nodes that answered, by address. It omits the nodes of other clusters.
 	Disks map[string]*Disk
 	// Errors has the reason for each other address.
 	Errors map[string]error

@@ -61,7 +61,7 @@ func (c *Client) OpenFreeName(ctx context.Context, name string, deadline time.Ti
 		if check.connected[name] {
 			return fmt.Errorf("%w %q", ErrNameHeld, name)
 		}
-		// Both epochs precede the check. That of a preemption is the one that the controller compares.
+		// Both epochs precede the check. After a preemption, the controller compares preemption.Epoch.
 		if isPreempted {
 			epoch = preemption.Epoch
 		}
@@ -73,8 +73,8 @@ func (c *Client) OpenFreeName(ctx context.Context, name string, deadline time.Ti
 	}
 }
 
-// FilterConnectedWriters returns those of names that a process uses on an open connection, sorted.
-// It waits for the writers of openEpochs, which has those of names that the controller has reported as open, or is nil.
+// FilterConnectedWriters returns the subset of names that a process uses on an open connection, sorted.
+// It waits for the writers of openEpochs, which has the epoch of each of names that the controller has reported as open, or is nil.
 func (c *Client) FilterConnectedWriters(ctx context.Context, names map[string]bool, openEpochs map[string]uint64) ([]string, error) {
 	sorted, check := slices.Sorted(maps.Keys(names)), &writerCheck{openEpochs: openEpochs}
 	// A writer credential may ask only about a single name.
@@ -146,11 +146,11 @@ type writerCheck struct {
 	connected  map[string]bool
 	// announcedEpoch is the highest epoch of onlyName that a node had received before it listed its writers.
 	announcedEpoch uint64
-	// addresses, startTime and needsReconnectionWait are those of the first poll.
+	// addresses, startTime and needsReconnectionWait are set by the first poll.
 	addresses             []string
 	startTime             time.Time
 	needsReconnectionWait bool
-	// waitDuration is the time from the start of the first poll to that of the last.
+	// waitDuration is the time from the start of the first poll to the start of the last.
 	waitDuration time.Duration
 	// timeoutCount counts the polls that no node has answered in time.
 	timeoutCount int
@@ -237,7 +237,7 @@ func getPollDelay(elapsed time.Duration) time.Duration {
 	return reconnectionPollInterval
 }
 
-// extendDeadline returns a context whose deadline is extension after that of ctx. It follows a cancellation of ctx only before the earlier deadline.
+// extendDeadline returns a context whose deadline is extension after the deadline of ctx. It follows a cancellation of ctx only before the earlier deadline.
 func extendDeadline(ctx context.Context, extension time.Duration) (context.Context, context.CancelFunc) {
 	deadline, hasDeadline := ctx.Deadline()
 	if !hasDeadline {

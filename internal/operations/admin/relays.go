@@ -52,7 +52,7 @@ type RelayReport struct {
 	MaxBytes    int64         `json:"limit_bytes"`
 }
 
-// maxHealthyRelayLag is well above the lag of an idle relay, which is that of the nodes' heartbeats.
+// maxHealthyRelayLag is well above the lag of an idle relay, which is about the interval of the nodes' heartbeats.
 const maxHealthyRelayLag = 2 * time.Second
 
 // GetRelayReports asks each relay of addresses for its state. The nodes cannot tell which relays ought to be running.

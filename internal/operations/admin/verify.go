@@ -53,7 +53,7 @@ type RangeVerification struct {
 	IsRepairStarted bool     `json:"repair_started"`
 	// Problems says why the range is not identical.
 	Problems []string `json:"problems,omitempty"`
-	// err is that of a request that failed, which says nothing about the data.
+	// err is set if a request failed, which says nothing about the data.
 	err   error
 	epoch uint64
 	// hasDamage says that replicas differ or are corrupt.

@@ -40,9 +40,9 @@ const (
 type DestinationConfig struct {
 	Client *ringkv.Client
 	Admin  *admin.Client
-	// Identity is that of both clients' credential, or zero if they have none.
+	// Identity is the identity in both clients' credential, or zero if they have none.
 	Identity security.Identity
-	// Timeout is that of one page, or zero for none. It sets the lease of the writers, and bounds each step of CheckCluster.
+	// Timeout bounds the import of one page, unless it is zero. It sets the lease of the writers, and bounds each step of CheckCluster.
 	Timeout time.Duration
 	// IsForced fences the live processes that hold an owner's name, takes keys from owners
 	// that the entries do not name, and writes a retired owner's keys as released.
@@ -61,7 +61,7 @@ type clusterDestination struct {
 	// releasingName is unique to this import, unless the credential covers only releasingWriterName itself.
 	releasingName string
 	startTime     time.Time
-	// checkedNames holds the writer names of the checked entries, and retiredNames those of them that are retired.
+	// checkedNames holds the writer names of the checked entries, and retiredNames the retired ones among them.
 	checkedNames, retiredNames map[string]bool
 	// displacedOwners maps each name that the import takes keys from to one of those keys.
 	displacedOwners map[string]string

@@ -64,7 +64,7 @@ type ExportConfig struct {
 type exportState struct {
 	fileState
 	cutID uint64
-	// intervals holds those of the pages.
+	// intervals holds the scan interval of each page.
 	intervals []wire.ScanInterval
 }
 

@@ -17,7 +17,7 @@ type Destination interface {
 	// CheckCluster returns an error if the cluster cannot take all the checked entries.
 	// Its duration may grow with the number of writer names, so it applies its own timeouts.
 	CheckCluster(ctx context.Context) error
-	// FilterUnsavedEntries returns those of entries that it cannot show to be stored as they are.
+	// FilterUnsavedEntries returns the entries that it cannot show to be stored as they are.
 	// A TTL counts as stored if it has run for at most maxAge.
 	FilterUnsavedEntries(ctx context.Context, entries []Entry, maxAge time.Duration) ([]Entry, error)
 	// ListChanges returns, in key order, what WriteEntries would change.
@@ -30,7 +30,7 @@ type Destination interface {
 
 // ImportConfig configures Import.
 type ImportConfig struct {
-	// Path is that of a file, or the URL of an object in a bucket.
+	// Path is the path of a file, or the URL of an object in a bucket.
 	Path string
 	// Cluster identifies the destination. An import resumes only into the same one.
 	Cluster     Header
@@ -66,7 +66,7 @@ type pageSource struct {
 	isEmptinessMeant bool
 }
 
-// visitSelectedEntries passes the selected entries of each page to visit, and those of them that the destination lacks.
+// visitSelectedEntries passes the selected entries of each page to visit, and as unsaved the subset that the destination lacks.
 func (s pageSource) visitSelectedEntries(
 	ctx context.Context, config ImportConfig, visit func(ctx context.Context, entries, unsaved []Entry, offset int64) error,
 ) error {

@@ -24,7 +24,7 @@ type importProgress struct {
 	Prefix       []byte
 	IsReleased   bool
 	Offset       int64
-	// StartTime is that of the first run.
+	// StartTime is when the first run of the import began.
 	StartTime time.Time
 }
 
@@ -116,7 +116,7 @@ type progressFile struct {
 	isDisabled bool
 }
 
-// load starts from the stored offset if the stored file, cluster and options match those of p.
+// load starts from the stored offset if the stored file, cluster and options match the same fields of p.
 func (p *progressFile) load() {
 	stored := importProgress{StartTime: p.StartTime}
 	if data, err := os.ReadFile(p.path); err != nil || json.Unmarshal(data, &stored) != nil {

@@ -99,7 +99,7 @@ func (r *redisReader) readKeys(ctx context.Context, keys []string) error {
 	for index, key := range keys {
 		types[index], lengths[index] = pipeline.Type(ctx, key), pipeline.StrLen(ctx, key)
 	}
-	_, _ = pipeline.Exec(ctx) // Each command has its own error, and that of STRLEN is expected for another type.
+	_, _ = pipeline.Exec(ctx) // Each command has its own error, and STRLEN is expected to fail for another type.
 	var pageKeys []string
 	var pageBytes int64
 	for index, key := range keys {

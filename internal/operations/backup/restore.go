@@ -11,7 +11,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
-// Restore makes the keys under config.Prefix equal to those of state, with the checks of an import. It writes only the keys
+// Restore makes the keys under config.Prefix equal to the keys in state, with the checks of an import. It writes only the keys
 // that differ, so repeating it continues an interrupted run. Summary.ResumedKeyCount counts the others.
 func Restore(ctx context.Context, config ImportConfig, state *archive.State) (Summary, error) {
 	startTime := time.Now()

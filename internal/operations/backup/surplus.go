@@ -26,7 +26,7 @@ const (
 	DeleteSurplus
 )
 
-// surplusFinder compares the keys of a destination with those of a backup. It holds 8 bytes for each key of the backup.
+// surplusFinder compares the keys of a destination with the keys of a backup. It holds 8 bytes for each key of the backup.
 type surplusFinder struct {
 	config    ImportConfig
 	keyHashes []uint64

@@ -48,7 +48,7 @@ type Config struct {
 
 // Server is a running HTTP port.
 type Server struct {
-	// Registry holds the metrics of /metrics, initially those of the process.
+	// Registry holds the metrics of /metrics. It starts with the process's metrics.
 	Registry *prometheus.Registry
 	server   *http.Server
 	listener net.Listener

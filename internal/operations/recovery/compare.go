@@ -27,7 +27,7 @@ func (k DifferenceKind) isWithheld() bool { return k == Suspect || k == SameTag 
 // difference is one record that the recovery removes from the cluster.
 type difference struct {
 	kind DifferenceKind
-	// holder points into copies, which are all those of the range.
+	// holder points into copies, which has every copy of the range.
 	holder *Copy
 	copies []Copy
 	key    string

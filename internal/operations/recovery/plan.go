@@ -24,7 +24,7 @@ type Plan struct {
 	ID            uint64      `json:"id,string"`
 	LostAddresses []string    `json:"lost"`
 	Ranges        []RangePlan `json:"ranges"`
-	// UnfinishedID is that of an earlier recovery whose withheld keys had not been deleted, or zero.
+	// UnfinishedID is the ID of an earlier recovery whose withheld keys had not been deleted, or zero.
 	UnfinishedID uint64 `json:"unfinished_id,string,omitempty"`
 	// Directory has the files of the attempt. It is empty in a dry run.
 	Directory string `json:"-"`

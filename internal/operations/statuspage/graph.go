@@ -11,7 +11,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/operations/activity"
 )
 
-// graphHeight is that of the SVG view box, whose width is activity.PointCount - 1.
+// graphHeight is the height of the SVG view box, whose width is activity.PointCount - 1.
 const graphHeight = 20
 
 // graph is the current value of one figure, and a line of its history from zero to Peak.

@@ -57,7 +57,7 @@ func sumCopies(status *wire.ClusterStatus) map[string]handoff {
 type handoffTracker struct {
 	// totalBytes has the highest sum so far of each receiver, which outlasts its restart.
 	totalBytes map[string]int64
-	// lastTime is that of the last status with a copy that could proceed.
+	// lastTime is the time of the last status with a copy that could proceed.
 	lastTime time.Time
 	// The rate is measured from firstTime, since when the same nodes have been up.
 	firstTime        time.Time

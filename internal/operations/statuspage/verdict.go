@@ -11,7 +11,7 @@ import (
 
 // verdict is the first line of the page.
 type verdict struct {
-	// Condition is that of the worst range, and the CSS class.
+	// Condition is the worst condition of any range. It is also the CSS class.
 	Condition admin.RangeCondition
 	Text      string
 }

@@ -27,7 +27,7 @@ type copyRange struct{ valueOffset, anchorOffset, length int }
 // builder appends the delta of value to buffer.
 type builder struct {
 	buffer, value []byte
-	// The instructions so far cover encodedBytes of value. shift is that of the last copy.
+	// The instructions so far cover encodedBytes of value. shift is the last copy's offset in the anchor minus its offset in value.
 	encodedBytes, shift int
 }
 

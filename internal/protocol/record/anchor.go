@@ -14,7 +14,7 @@ import (
 // Version 3.2 has a ValueLength of 1,020 and Anchor{3.1, 1000}, and a voter that holds 3.1 gets 20 bytes.
 // journal/decisions/deltas.md has the reasons.
 type Anchor struct {
-	// Version is that of the record with which the writer first sent the anchor: as its whole value, or as its Anchor.
+	// Version identifies the record with which the writer first sent the anchor: as its whole value, or as its Anchor.
 	Version Version
 	// Length is zero in a record that is no delta.
 	Length, Checksum uint32
@@ -28,7 +28,7 @@ func (h *Header) HasValidAnchor() bool {
 	return h.Anchor.Length > 0 && h.Anchor.Length < h.ValueLength && !h.Anchor.Version.IsZero() && h.Anchor.Version.Compare(h.Version) <= 0
 }
 
-// GetOfferedAnchor returns the Anchor whose bytes a holder of h has: that of a delta record, or else the value itself.
+// GetOfferedAnchor returns the Anchor whose bytes a holder of h has: h.Anchor for a delta record, or else the value itself.
 func (h *Header) GetOfferedAnchor() Anchor {
 	if h.IsDelta() {
 		return h.Anchor

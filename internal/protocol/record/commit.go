@@ -1,6 +1,6 @@
 package record
 
-// Limits of one commit. Its bytes are those of its keys and values.
+// Limits of one commit. The byte limit covers its keys and values together.
 const (
 	MaxCommitKeys  = 256
 	MaxCommitBytes = MaxValueBytes

@@ -60,7 +60,7 @@ func GetValueLength(header Header, stored []byte) (length int, err error) {
 	return length, nil
 }
 
-// CopyValue fills value, whose length is that of GetValueLength, with the value that stored holds under header.
+// CopyValue fills value, whose length is the result of GetValueLength, with the value that stored holds under header.
 func CopyValue(value []byte, header Header, stored []byte) (err error) {
 	switch stored, _ = header.cutSuffix(stored); {
 	case header.IsDelta():

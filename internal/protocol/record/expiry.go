@@ -25,7 +25,7 @@ func (h *Header) HasValidTimer() bool {
 	return !h.HasTimer() || !h.Deleted && (!h.IsEphemeral || h.Owner.Name != "")
 }
 
-// GetExpiryID returns the Expiry.ID of the tombstone with which h would expire, or zero. That of an ephemeral value
+// GetExpiryID returns the Expiry.ID of the tombstone with which h would expire, or zero. The ID of an ephemeral value
 // without a TTL stands for its owner's epoch, and is even, while a writer draws odd ones.
 func (h *Header) GetExpiryID() uint64 {
 	if h.Expiry.ID == 0 && h.IsEphemeral {
@@ -37,7 +37,7 @@ func (h *Header) GetExpiryID() uint64 {
 // IsExpiry reports whether h is the tombstone with which a value expired.
 func (h Header) IsExpiry() bool { return h.Deleted && h.Expiry.ID != 0 }
 
-// RetentionExpiryID is the Expiry.ID of the tombstone that replaces a retained one. It is even, and above that of every epoch.
+// RetentionExpiryID is the Expiry.ID of the tombstone that replaces a retained one. It is even, and above the ID that GetExpiryID derives from any epoch.
 const RetentionExpiryID = 1<<64 - 2
 
 // IsRetentionEnd reports whether h has replaced a retained tombstone.

@@ -22,7 +22,7 @@ const (
 // NameHash stands for a writer name in a Lineage, which so has a fixed size and no pointer. Zero means none.
 type NameHash uint64
 
-// HashName returns the NameHash of name. It is zero for a name that never becomes a former owner: the empty one, and those of imports.
+// HashName returns the NameHash of name. It is zero for a name that never becomes a former owner: the empty one, and the writer names of imports.
 func HashName(name string) NameHash {
 	if name == "" || strings.HasPrefix(name, ImportWriterPrefix) {
 		return 0

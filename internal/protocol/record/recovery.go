@@ -3,7 +3,7 @@ package record
 // recoveredCounterBase is above every counter that a writer assigns.
 const recoveredCounterBase = 1_000_000_000_000_000_000
 
-// IsValidForWriter reports whether a writer may assign v. A higher counter would be read as that of a recovery's copy.
+// IsValidForWriter reports whether a writer may assign v. A higher counter would mark the record as a recovery's copy.
 func (v Version) IsValidForWriter() bool {
 	return v.Generation > 0 && v.Counter > 0 && v.Counter < recoveredCounterBase
 }
@@ -22,7 +22,7 @@ func (h Header) GetRecoveredVersion(generation uint64) Version {
 }
 
 // GetOriginalGeneration returns the generation of the delete, release or transactional record that a recovered
-// record is a copy of. For any other record it returns that of h.Version.
+// record is a copy of. For any other record it returns h.Version.Generation.
 func (h Header) GetOriginalGeneration() uint64 {
 	if h.Transactional {
 		return h.Version.GetOriginal().Generation

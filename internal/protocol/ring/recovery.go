@@ -2,7 +2,7 @@ package ring
 
 // Recovery describes the last recovery that has started an incarnation. It is zero before the first.
 type Recovery struct {
-	// ID is that of the operator's request.
+	// ID identifies the operator's request.
 	ID uint64 `json:"ID"`
 	// FirstWriterEpoch is the lowest writer epoch that nodes accept. Every earlier writer has ended.
 	FirstWriterEpoch uint64 `json:"FirstWriterEpoch"`

@@ -4,9 +4,9 @@ package ring
 type Standby struct {
 	// IsFollowing means that only record.StandbyWriterName may write. The promotion clears it.
 	IsFollowing bool `json:"IsFollowing,omitempty"`
-	// FirstGeneration is the lowest generation of any record, and exceeds those of the primary. It is zero until a follower has started.
+	// FirstGeneration is the lowest generation of any record, and exceeds every generation of the primary. It is zero until a follower has started.
 	FirstGeneration uint64 `json:"FirstGeneration,omitempty"`
-	// EpochOffset is zero until the promotion. It is part of every later writer epoch, and exceeds those of the primary.
+	// EpochOffset is zero until the promotion. It is part of every later writer epoch, and exceeds every epoch of the primary.
 	EpochOffset uint64 `json:"EpochOffset,omitempty"`
 }
 

@@ -114,7 +114,7 @@ type StartRepairReply struct{}
 func (*StartRepairReply) Transcode(*Codec) {}
 
 // UnreadableKeys asks the sole voter of a range for the keys whose values it cannot pass on. With
-// KeysToDelete, it deletes those of them that it would list.
+// KeysToDelete, it deletes each of these keys that it would list.
 type UnreadableKeys struct {
 	KeysToDelete []string
 }

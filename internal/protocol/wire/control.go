@@ -110,7 +110,7 @@ const (
 	ActionOpenWriter Action = "open-writer"
 	// ActionListWriters sets CommandReply.Writers, to only Name unless that is empty. A page that is not the last also sets Cursor.
 	ActionListWriters Action = "list-writers"
-	// ActionListAdoptions sets CommandReply.Adoptions to those of all names.
+	// ActionListAdoptions sets CommandReply.Adoptions to the adoptions of all names.
 	ActionListAdoptions Action = "list-adoptions"
 	// ActionRetireWriter refuses every later OpenWriter of Name. CommandReply.Epoch
 	// is a new epoch, with which the caller fences the name and releases its keys.
@@ -136,11 +136,11 @@ type Command struct {
 	IsStandby bool `json:",omitempty"`
 	// Name is the writer name to act on.
 	Name string `json:",omitempty"`
-	// OpenID and ExpectedEpoch are those of OpenWriter. ExpectedEpoch is nil unless IsConditional.
+	// OpenID and ExpectedEpoch are copied from OpenWriter. ExpectedEpoch is nil unless IsConditional.
 	OpenID        uint64     `json:",omitempty"`
 	ExpectedEpoch *uint64    `json:",omitempty"`
 	Guard         *OpenGuard `json:",omitempty"`
-	// Lease is that of OpenWriter, also in ActionRenewLease.
+	// Lease is copied from OpenWriter.Lease. ActionRenewLease has it too.
 	Lease time.Duration `json:",omitempty"`
 	// IsConfirmation says in ActionRenewLease that the OpenWriter of Writer succeeds. The reply follows the commit of that.
 	IsConfirmation bool `json:",omitempty"`
@@ -164,7 +164,7 @@ type Command struct {
 	// Writer is the sender of a takeover action.
 	Writer record.Writer `json:",omitzero"`
 	Cursor WriterCursor  `json:",omitzero"`
-	// Recovery is the subject of the actions that satisfy Action.IsRecovery. AcceptsAnyEpoch makes ActionResume set that of ring.Recovery.
+	// Recovery is the subject of the actions that satisfy Action.IsRecovery. AcceptsAnyEpoch makes ActionResume set ring.Recovery.AcceptsAnyEpoch.
 	Recovery        *RecoveryRequest `json:",omitempty"`
 	AcceptsAnyEpoch bool             `json:",omitempty"`
 	// NeedsRetiredNames makes ActionListAdoptions also set CommandReply.RetiredNames, and CommandReply.Epoch to the last one issued.
@@ -281,7 +281,7 @@ type NodeStatus struct {
 	IsDiskFull  bool `json:"disk_full"`
 	// IsIndexFull means that the node refuses new keys.
 	IsIndexFull bool `json:"index_full"`
-	// These are those of NodeUsage, or zero for a node that does not send it.
+	// The next four fields are copied from NodeUsage, and are zero for a node that does not send it.
 	IndexBytes       int64     `json:"index_bytes"`
 	IndexLimitBytes  int64     `json:"index_limit_bytes"`
 	OverdueKeyCount  int       `json:"overdue_keys"`

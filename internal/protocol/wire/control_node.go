@@ -180,7 +180,7 @@ type Inspect struct {
 	ClusterID, RingVersion uint64
 	// NeedsRing asks for the receiver's ring, if it is newer than RingVersion.
 	NeedsRing bool
-	// Recovery, unless nil, sets that of the reply. It needs format version 5.
+	// Recovery, unless nil, asks for InspectReply.Recovery. It needs format version 5.
 	Recovery *RecoveryStep `json:",omitempty"`
 	// ProbedNode, unless zero, asks the receiver to connect to that member, and to set only ProbedDiskID in its reply.
 	ProbedNode ring.NodeID `json:",omitempty"`
@@ -202,7 +202,7 @@ type InspectReply struct {
 	ReplicaID, RingVersion uint64
 	// AppliedIndex is zero unless the sender runs a voting controller replica.
 	AppliedIndex uint64
-	// ProbedDiskID is that of the node that answered for Inspect.ProbedNode, or zero.
+	// ProbedDiskID is the disk ID of the node that answered for Inspect.ProbedNode, or zero.
 	ProbedDiskID uint64 `json:",omitempty"`
 	// Ring answers Inspect.NeedsRing, and the announcement of an incarnation that the sender's has replaced.
 	Ring *ring.Ring
@@ -213,7 +213,7 @@ type InspectReply struct {
 	ExpectedClusterID uint64        `json:",omitempty"`
 	// IsNewDisk means that no ring has admitted DiskID, as far as the sender knows.
 	IsNewDisk bool `json:",omitempty"`
-	// Recovery answers that of the request, and comes with these two fields of a NodeReport.
+	// Recovery answers Inspect.Recovery, and comes with these two fields of a NodeReport.
 	Recovery                *RecoveryReport `json:",omitempty"`
 	IsDiskFull, IsIndexFull bool            `json:",omitempty"`
 	// Wait says why the sender is stopped, or for which witnesses its controller replica waits, and is otherwise empty.
@@ -274,7 +274,7 @@ type RaftEnvelope struct {
 	// Exclusions holds the newest state that the sender knows of each replica. Only an ExtendedRaftEnvelope transfers it.
 	Exclusions []Exclusion
 	// RestartID is random for each process that has found its replica on its disk, and otherwise zero.
-	// HeardRestartIDs has those of the last envelopes that the sender got. Both need format version 5.
+	// HeardRestartIDs has the RestartID of the last envelopes that the sender got. Both need format version 5.
 	RestartID       uint64
 	HeardRestartIDs []uint64
 }

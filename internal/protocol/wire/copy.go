@@ -61,7 +61,7 @@ type ListedKey struct {
 	Pending []record.Header
 }
 
-// ListedSlot is a slot's generation floor, and those of its keys that are in one page, in order.
+// ListedSlot is a slot's generation floor, and the slot's keys that are in one page, in order.
 type ListedSlot struct {
 	Slot  ring.Slot
 	Floor uint64

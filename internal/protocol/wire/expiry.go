@@ -9,7 +9,7 @@ import (
 // ExpiringKey is one key of an [ExpiryProposal].
 type ExpiringKey struct {
 	Key string
-	// Generation is the one to promise, and then that of the tombstone.
+	// Generation is promised first, and then becomes the tombstone's generation.
 	Generation uint64
 	// Version and Ending describe the value or the retained tombstone that has expired.
 	Version record.Version

@@ -8,7 +8,7 @@ type NodeAddress struct {
 	Address string
 }
 
-// Locate tells any node of the cluster the sender's address, and asks for those of other nodes.
+// Locate tells any node of the cluster the sender's address, and asks for the addresses of other nodes.
 type Locate struct {
 	ClusterID, RingVersion uint64
 	Sender                 NodeAddress
@@ -21,7 +21,7 @@ func (m *Locate) Transcode(c *Codec) { c.JSON(m) }
 // LocateReply answers Locate. Sender.Node is zero if the sender is no member of that cluster.
 type LocateReply struct {
 	Sender NodeAddress
-	// Others has those of Locate.Nodes for which the sender may know a newer address.
+	// Others has the entries of Locate.Nodes for which the sender may know a newer address.
 	Others []NodeAddress
 }
 

@@ -133,7 +133,7 @@ type Vote struct {
 	IsAccepted bool
 	// PromisedGeneration is the voter's promise, in a rejection.
 	PromisedGeneration uint64
-	// GenerationFloor is the key's floor, or that of its slot, in an accepted promise.
+	// GenerationFloor is the key's floor, or its slot's floor, in an accepted promise.
 	GenerationFloor uint64
 	// NewestRecord is the voter's newest record, if it accepted a promise and holds a
 	// newer record than the origin.
@@ -153,7 +153,7 @@ type Exchange struct {
 	Durable record.Position
 	// SyncTime is the longest that the sender has recently waited for its disk.
 	SyncTime time.Duration
-	// HeldStageIDs confirm the receiver's staged values. ReleasedStageIDs name those of the sender that no proposal will take.
+	// HeldStageIDs confirm the receiver's staged values. ReleasedStageIDs name the sender's staged values that no proposal will take.
 	HeldStageIDs, ReleasedStageIDs []uint64
 	// DurableRuns are what the sender has newly synced of a third voter's proposals. A receiver of format version 4 gets none.
 	DurableRuns []RangeRun

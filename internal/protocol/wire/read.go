@@ -47,7 +47,7 @@ type Read struct {
 	MaxBytes uint32
 }
 
-// NeedsTTL reports whether the sender may use the remaining TTLs of the reply. No release uses those of a scan.
+// NeedsTTL reports whether the sender may use the remaining TTLs of the reply. No release uses the TTLs of a scan.
 func (m *Read) NeedsTTL() bool { return len(m.Keys) > 0 && !m.IgnoresTTL }
 
 // Transcode implements Message.

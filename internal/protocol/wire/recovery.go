@@ -10,7 +10,7 @@ import (
 const (
 	// ActionRecover runs Command.Recovery, and sets CommandReply.Recovery. A receiver of format version 4 does not know its name.
 	ActionRecover Action = "recover-lost-disks"
-	// ActionConfirmWithheldDeletes clears ring.Recovery.HasWithheldKeys, if the ID of Command.Recovery is that of the ring.
+	// ActionConfirmWithheldDeletes clears ring.Recovery.HasWithheldKeys, if Command.Recovery.ID equals ring.Recovery.ID.
 	ActionConfirmWithheldDeletes Action = "confirm-withheld-deletes"
 	// ActionResume clears ring.Recovery.IsHeld under the same condition, and takes Command.AcceptsAnyEpoch.
 	ActionResume Action = "resume"
@@ -25,7 +25,7 @@ func (a Action) IsRecovery() bool {
 type RecoveryRequest struct {
 	// ID is random and not zero. A request whose ID the ring has is done.
 	ID uint64
-	// Incarnation is that of the ring from which the plan was made.
+	// Incarnation is copied from the ring from which the plan was made.
 	Incarnation uint64
 	// Lost must have every member whose admitted disk does not answer, and no other.
 	Lost []LostDisk `json:",omitempty"`
@@ -33,7 +33,7 @@ type RecoveryRequest struct {
 	AcceptsDataLoss bool `json:",omitempty"`
 	// Sources must have each range that has lost its quorum.
 	Sources []RangeSource `json:",omitempty"`
-	// HasWithheldKeys becomes that of ring.Recovery.
+	// HasWithheldKeys is copied to ring.Recovery.HasWithheldKeys.
 	HasWithheldKeys bool `json:",omitempty"`
 	// IsDryRun changes nothing, and gets the result or the refusal of the request.
 	IsDryRun bool `json:",omitempty"`

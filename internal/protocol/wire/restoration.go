@@ -25,7 +25,7 @@ func (m *RelayRequest) Transcode(c *Codec) {
 // RelayReply answers a RelayRequest, through the same neighbor.
 type RelayReply struct {
 	Requester, Holder ring.NodeID
-	// LogEpoch is that of RelayRequest.Start, and so names the process that asked.
+	// LogEpoch is copied from RelayRequest.Start, and so names the process that asked.
 	LogEpoch uint64
 	// RingVersion is the holder's.
 	RingVersion uint64

@@ -149,7 +149,7 @@ type SnapshotReply struct {
 	InvalidSlots []ring.Slot
 	// IntentSlots lists, in order, the slots in which the snapshot has an intent. Such a receiver gets no range with one either.
 	IntentSlots []ring.Slot
-	// TrackedEpochs answers SnapshotClaim with those of Ranges that can serve SelectChanged.
+	// TrackedEpochs answers SnapshotClaim with the epochs of the Ranges that can serve SelectChanged.
 	TrackedEpochs []uint64
 }
 

@@ -31,12 +31,12 @@ type StandbyProgress struct {
 	// AppliedSequence is the last cut that is saved whole. StartedSequence is the highest of which a record may have been sent.
 	AppliedSequence uint64 `json:"AppliedSequence,omitempty"`
 	StartedSequence uint64 `json:"StartedSequence,omitempty"`
-	// SourceEpoch is the highest writer epoch of the primary, and SourceFirstGeneration is that of its ring.Standby.
+	// SourceEpoch is the highest writer epoch of the primary, and SourceFirstGeneration is its ring.Standby.FirstGeneration.
 	SourceEpoch           uint64 `json:"SourceEpoch,omitempty"`
 	SourceFirstGeneration uint64 `json:"SourceFirstGeneration,omitempty"`
 }
 
-// IsAtCut reports whether the standby's keys equal those of one cut.
+// IsAtCut reports whether the standby's keys equal the primary's keys at one cut.
 func (p *StandbyProgress) IsAtCut() bool {
 	return p.AppliedSequence > 0 && p.AppliedSequence >= p.StartedSequence
 }

@@ -16,7 +16,7 @@ const (
 	ActionWatchWriters Action = "watch-writers"
 )
 
-// ActionCheckFences goes from a node to the leader. It sets CommandReply.FencedWriters to those of Writers whose writes no range can save.
+// ActionCheckFences goes from a node to the leader. It sets CommandReply.FencedWriters to the entries of Writers whose writes no range can save.
 const ActionCheckFences Action = "check-fences"
 
 // ActionFindAdoptedRecords goes from the leader to the one node of RunningNodes in ClusterID. Each of Writers is the last epoch of an
@@ -24,7 +24,7 @@ const ActionCheckFences Action = "check-fences"
 // that cover a saved or pending record of its own.
 const ActionFindAdoptedRecords Action = "find-adopted-records"
 
-// FenceBatch asks a node, in its session with the controller leader, to refuse the epochs below those of Fences.
+// FenceBatch asks a node, in its session with the controller leader, to refuse each name of Fences below the epoch that is listed with it.
 type FenceBatch struct {
 	Sequence uint64
 	Fences   []record.Writer

@@ -36,7 +36,7 @@ func (m *BulkHello) Transcode(c *Codec) {
 // Transfer asks for the next saved records of a range, in the order of the source's files.
 type Transfer struct {
 	PeerRequest
-	// IsContinued says that the records follow those of the last Transfer of the range on this connection.
+	// IsContinued says that the records continue the last Transfer of the range on this connection.
 	// Otherwise they start at Start, and are of the keys that changed after ChangedAfter, unless that is zero or unknown.
 	IsContinued  bool
 	Start        FilePosition

@@ -185,7 +185,7 @@ func (c *Channel) GetAddress() string { return c.address }
 // GetCarrier returns the connection that the channel shares.
 func (c *Channel) GetCarrier() eventloop.Connection { return c.set.carrier }
 
-// GetRemoteAddress names the other end of the channel, and that of the carrier.
+// GetRemoteAddress returns the remote addresses of the channel and of its carrier.
 func (c *Channel) GetRemoteAddress() string {
 	return c.address + " via " + GetRemoteAddress(c.set.carrier)
 }

@@ -8,7 +8,7 @@ import (
 const (
 	// The 99th percentile of an interval may be slowFactor times the usual one, plus slowMargin.
 	slowFactor, slowMargin = 1.25, time.Millisecond
-	// The usual 99th percentile is the upper quartile of those of the last intervals, of which it takes at least minIntervalCount.
+	// The usual 99th percentile is the upper quartile of the 99th percentiles of the last intervals, of which it takes at least minIntervalCount.
 	maxIntervalCount, minIntervalCount = 40, 4
 	// One in disturbedStride disturbed intervals counts, so that a lasting change of the load becomes usual.
 	disturbedStride = 50

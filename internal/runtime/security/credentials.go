@@ -29,7 +29,7 @@ type Credentials struct {
 	current *credentialFile
 	// lastFailure is the last logged reload error, so that each is logged once.
 	lastFailure string
-	// warningTime is when the expiry was last logged. loadedExpiry is that of current.
+	// warningTime is when the expiry was last logged. loadedExpiry is when current expires.
 	warningTime  time.Time
 	loadedExpiry atomic.Pointer[time.Time]
 }

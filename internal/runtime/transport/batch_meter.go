@@ -19,7 +19,7 @@ const (
 	maxBatchInterval = 3 * time.Millisecond
 )
 
-// batchMeter measures a loop's batches. The zero batchMeter is that of a client, and measures nothing.
+// batchMeter measures a loop's batches. A client has the zero batchMeter, which measures nothing.
 type batchMeter struct {
 	isEnabled bool
 	// interval is the result of GetBatchInterval, which the poller reads between batches.

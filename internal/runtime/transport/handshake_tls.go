@@ -20,7 +20,7 @@ type pacedStream struct {
 	net.Conn
 	ctx   context.Context
 	queue *handshakeQueue
-	// priority is that of the next step.
+	// priority applies to the handshake's next step.
 	priority  handshakePriority
 	hasPermit bool
 }

@@ -29,7 +29,7 @@ type socket interface {
 	// write returns how much of data it took. If that is not all, it has the
 	// connection flushed when it can take more.
 	write(data []byte) (int, error)
-	// makeSecondary makes the socket's events follow those of the other sockets in each batch, where the platform can.
+	// makeSecondary makes the socket's events follow the other sockets' events in each batch, where the platform can.
 	makeSecondary()
 	// getPath returns zero where the platform does not report it.
 	getPath() eventloop.Path

@@ -1,5 +1,5 @@
 // Package uring is the part of Linux's io_uring that file reads and durable writes need.
-// The layouts and constants are those of linux/io_uring.h.
+// The layouts and constants follow linux/io_uring.h.
 package uring
 
 import (
@@ -82,7 +82,7 @@ func New(maxRequests int) (*Ring, error) {
 	}
 	r := &Ring{descriptor: int(descriptor)}
 	if layout.features&featureNativeWorkers == 0 {
-		return nil, errors.Join(errors.New("io_uring is older than that of Linux 5.12"), r.Close())
+		return nil, errors.Join(errors.New("io_uring lacks features of Linux 5.12"), r.Close())
 	}
 	mapMemory := func(offset int64, size uint32) ([]byte, error) {
 		return unix.Mmap(r.descriptor, offset, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)

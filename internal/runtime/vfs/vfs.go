@@ -16,7 +16,7 @@ import (
 // ErrLocked reports that another user holds a lock file.
 var ErrLocked = errors.New("locked by another process")
 
-// FS is a file system. Its methods and those of its files are safe for concurrent use.
+// FS is a file system. It and its files are safe for concurrent use.
 type FS interface {
 	// GetBlockBytes returns the alignment of every offset, length and buffer
 	// address in file I/O. An interrupted write damages only its own blocks.

@@ -19,7 +19,7 @@ type Adoption struct {
 
 type adoptions []*Adoption
 
-// covers reports whether the records that name stamp are among those of the adoption's target.
+// covers reports whether the records that name stamp belong to the adoption's target.
 func (a *Adoption) covers(stamp record.Writer) bool {
 	return stamp.Name == a.Target.Name && stamp.Epoch <= a.Target.Epoch
 }

@@ -15,7 +15,7 @@ const maxLaterLosers = 4
 
 // loss is a name's certain loss of the key.
 type loss struct {
-	// last is the name's last write before taken, that of another name.
+	// last is the name's last write before taken, which is a write of another name.
 	last, taken *savedVersion
 	// laterLosers holds the other names that may have lost the key since.
 	laterLosers map[string]bool

@@ -13,7 +13,7 @@ type period struct {
 	uncertain []*Write
 }
 
-// listAppliedWrites returns, in version order, the acknowledged writes and those of unknown outcome whose value was seen.
+// listAppliedWrites returns, in version order, the acknowledged writes and the writes of unknown outcome whose value was seen.
 func (k *keyHistory) listAppliedWrites() (applied []*savedVersion) {
 	isListed := map[*Write]bool{}
 	for _, known := range k.savedVersions {

@@ -47,7 +47,7 @@ func (f fixture) testNuGet(t *testing.T) {
 	})
 }
 
-// testBindingSource compiles RingKV.cs with the warnings of a new project, which include those of nullable references.
+// testBindingSource compiles RingKV.cs with the warnings of a new project, which include the warnings about nullable references.
 func (f fixture) testBindingSource(t *testing.T) {
 	directory := f.createProject(t)
 	f.run(t, "cp", f.getReleasedPath("libringkv", "linux", "share/ringkv/RingKV.cs"), directory)

@@ -64,7 +64,7 @@ func listAddressesOf(machines []*machine) (addresses []string) {
 	return addresses
 }
 
-// Only the client connects the voters of the first key, which have their snapshots, with those of the second.
+// Only the client connects the voters of the first key, which have their snapshots, with the voters of the second.
 func TestClientPassesTheCutNumberToOtherRanges(t *testing.T) {
 	runDirectedSeeds(t, unstagedSeedCount, 6, func(drawn *settings) { drawn.relayCount = int(drawn.world.Seed % 2) }, func(s *scenario) {
 		early, laterKey := s.listVoters(s.key), ""

@@ -38,7 +38,7 @@ type archiver struct {
 	*archive
 	process     *simnet.Process
 	coordinator *cut.Coordinator
-	// requestTimeout is that of the next round, and interval the longest pause before it.
+	// requestTimeout applies to the next round, and interval is the longest pause before it.
 	requestTimeout, interval time.Duration
 	// isDisturbed makes it stall its connections, fail rounds and restart. isStopped ends its rounds.
 	isDisturbed, isStopped bool

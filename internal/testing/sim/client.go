@@ -30,7 +30,7 @@ type client struct {
 	// writer is nil until a writer is open.
 	writer    *writer.Writer
 	isOpening bool
-	// savedVersions holds the versions that were stored, unlike those of coalesced writes.
+	// savedVersions holds the versions that were stored, and so omits the versions of coalesced writes.
 	savedVersions map[keyVersion]bool
 	// openCount is the number of calls that have not returned.
 	openCount int

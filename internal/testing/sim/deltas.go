@@ -21,7 +21,7 @@ func RunWithDeltas(seed uint64, options Options) Result {
 	return runRandomScenario(drawn, options)
 }
 
-// editMarker is the valueMarker of an edited value. With the bytes around it, it never shares 8 bytes with that of
+// editMarker is the valueMarker of an edited value. With the bytes around it, it never shares 8 bytes with the marker of
 // another ID, so a delta holds it as a literal.
 const editMarker = "<ed "
 

@@ -24,7 +24,7 @@ type exporter struct {
 
 	coordinator *cut.Coordinator
 	current     history.Cut
-	// intervals holds those of the pages of current.
+	// intervals holds the scan interval of each page of current.
 	intervals []wire.ScanInterval
 }
 

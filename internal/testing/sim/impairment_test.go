@@ -34,7 +34,7 @@ func checkImpairedVoterIsReplaced(t *testing.T, impair func(s *scenario)) {
 	})
 }
 
-// cutFromPeers stops every message between m and others, except for those of the controller's sessions and Raft group.
+// cutFromPeers stops every message between m and others, except for the messages of the controller's sessions and Raft group.
 func (s *scenario) cutFromPeers(m *machine, others ...string) {
 	s.HoldMessages(func(from, to string, message wire.Message) bool {
 		_, isProbeReply := message.(*wire.InspectReply)

@@ -102,7 +102,7 @@ func TestWriterIsAliveWhileARangeCanSaveItsWrites(t *testing.T) {
 			return len(slices.DeleteFunc(slices.Clone(current.Voters), s.getRange().HasVoter)) == 2
 		})
 		if index < 0 {
-			s.t.Fatal("no range shares only one voter with that of the key")
+			s.t.Fatal("no range shares only one voter with the key's range")
 		}
 		zone, last := s.startLeasedWriter("zone"), s.followWriter("zone")
 		minority := []string{zone.address}

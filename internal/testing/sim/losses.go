@@ -17,7 +17,7 @@ const maxMachineCount = 7
 
 // lossBudget tracks the disks lost since the cluster was last healthy.
 type lossBudget struct {
-	// count is the number of those losses, and total that of all losses.
+	// count is the number of those losses, and total the number of all losses.
 	count, total int
 	// first is the node, with its old disk ID, that was wiped or destroyed first.
 	// Its ID is zero after any other first loss.

@@ -77,7 +77,7 @@ func (c *cluster) observeSend(from, to string, message wire.Message) {
 	}
 }
 
-// recordAcknowledgement counts the disks that hold the value of saved, or that of a later write of its generation:
+// recordAcknowledgement counts the disks that hold the value of saved, or the value of a later write of its generation:
 // a voter accepts a superseded record without storing it. For that reason it also skips a write that has ended.
 func (c *cluster) recordAcknowledgement(saved record.Record) {
 	for _, id := range appendValueIDs(nil, saved.Value) {

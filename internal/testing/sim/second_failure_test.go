@@ -14,7 +14,7 @@ import (
 )
 
 // measureOutage fails one voter of a key, and a second once isDue accepts the key's range and the first's ID. It returns the simulated time
-// until the next write is saved. The timeouts are those of production, and the range is so small that its copy takes no time.
+// until the next write is saved. The timeouts are the production defaults, and the range is so small that its copy takes no time.
 func measureOutage(t *testing.T, seed uint64, mode stopMode, replaceAfter time.Duration, isDue func(*ring.Range, ring.NodeID) bool) (outage time.Duration) {
 	const key = "key"
 	drawn := settings{world: simnet.Config{Seed: seed}, nodeCount: 8, keys: []string{key}, maxPaddingBytes: 1}

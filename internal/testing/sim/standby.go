@@ -20,7 +20,7 @@ import (
 // errWrongStandby reports a standby that breaks one of its promises.
 var errWrongStandby = errors.New("the standby is wrong")
 
-// standbyMembershipFaults omits those of membershipFaults that need the history of a workload.
+// standbyMembershipFaults omits the entries of membershipFaults that need the history of a workload.
 var standbyMembershipFaults = []weighted[fault]{
 	{2, (*injector).wipeDisk}, {1, (*injector).destroyNode}, {2, (*injector).restoreDisk}, {1, (*injector).corruptDisk},
 	{1, (*injector).leaveNode}, {1, (*injector).joinNode}, {1, (*injector).runMaintenance},
@@ -234,7 +234,7 @@ func (r *standbyRun) checkItem(cl *client, observer standbyObserver, item view.I
 	}
 }
 
-// checkTag also requires the items of one tag to be those of one cut.
+// checkTag also requires the items of one tag to come from one cut.
 func (r *standbyRun) checkTag(cl *client, observer standbyObserver, items []view.Item) {
 	for _, item := range items {
 		r.checkItem(cl, observer, item)

@@ -31,7 +31,7 @@ type primaryModel struct {
 	cluster *cluster
 	// tags has the keys of each tag.
 	tags [][]string
-	// writes has those of each key, from an absent one at time zero.
+	// writes has each key's writes, from an absent one at time zero.
 	writes    map[string][]primaryWrite
 	adoptions record.Adoptions
 	// cuts is indexed by sequence, and starts with the empty state.

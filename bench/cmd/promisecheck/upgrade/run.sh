@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Upgrades a cluster from OLD_COMMIT to the working tree, one node at a time, under load from the Go client,
-# the agent and the C library of OLD_COMMIT. Those of the working tree join after the last node, and each node restarts again.
+# the agent and the C library of OLD_COMMIT. The clients of the working tree join after the last node, and each node restarts again.
 # Any failed call or wrong answer fails it. It uses the ports from 17001 on loopback.
 # Usage: run.sh OLD_COMMIT [NODE_COUNT [SIGNAL]]
 set -euo pipefail

@@ -111,7 +111,7 @@ func (c *client) GetCounters() map[string]float64 {
 	}
 }
 
-// Close ignores the error, which repeats those of the writes.
+// Close ignores the error, which repeats the errors that the writes have reported.
 func (c *client) Close() {
 	if c.stopPolling != nil {
 		c.stopPolling()

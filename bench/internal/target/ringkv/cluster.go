@@ -105,7 +105,7 @@ func StartCluster(ctx context.Context, config target.Config) (*Cluster, error) {
 	usesTLS := options.Bool("tls", false, "use mutual TLS on every connection")
 	archiveURL := options.String("archive", "", "archive to this empty directory or bucket")
 	archiveWorkerCount := options.Int("archive-workers", 2, "number of workers for the option archive")
-	archiveCPUList := options.String("archive-cpus", "", "CPUs of those workers, by default those of the clients")
+	archiveCPUList := options.String("archive-cpus", "", "CPUs of those workers, by default the clients' CPUs")
 	if err := config.Options.Apply(options); err != nil {
 		return nil, err
 	}
@@ -313,7 +313,7 @@ func (c *Cluster) formatURL(nodeIndex int, path string) string {
 	return c.httpScheme + "://" + c.Servers.GetNodes()[nodeIndex].Addresses[1] + path
 }
 
-// GetCounters reports the archive's counters with those of node 0.
+// GetCounters reports the archive's counters with the counters of node 0.
 func (c *Cluster) GetCounters(ctx context.Context, nodeIndex int) (map[string]float64, error) {
 	counters, err := target.FetchCounters(ctx, c.httpClient, c.formatURL(nodeIndex, "/metrics"), "ringkv_")
 	if err == nil && nodeIndex == 0 {

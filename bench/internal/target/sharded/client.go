@@ -105,7 +105,7 @@ func (c *client) runReader(shard, selector int) {
 	}
 }
 
-// loadWatches subscribes, then reads the current values. Those of foundKeys that are gone were deleted.
+// loadWatches subscribes, then reads the current values. A key of foundKeys that is now absent was deleted.
 func (c *client) loadWatches(ctx context.Context, reader Reader, keys, prefixes, foundKeys []string) error {
 	if err := reader.Subscribe(ctx, keys, prefixes); err != nil {
 		return err

@@ -83,7 +83,7 @@ func (r *reader) Read(ctx context.Context, keys []string) ([]sharded.Entry, erro
 	entries := make([]sharded.Entry, len(values))
 	for index := range values {
 		entries[index].Key = keys[index]
-		entries[index].Value, _ = values[index].AsBytes() // The only error is that of an absent key.
+		entries[index].Value, _ = values[index].AsBytes() // This fails only for an absent key.
 	}
 	return entries, err
 }

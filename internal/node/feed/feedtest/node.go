@@ -19,7 +19,7 @@ import (
 const barrierTimeout = 300 * time.Millisecond
 
 // Node is a feed with a model store and replica. It holds every key, and serves
-// those of the ranges in which it votes.
+// the keys of the ranges in which it votes.
 type Node struct {
 	ID      ring.NodeID
 	Address string

@@ -37,7 +37,7 @@ type Proposer interface {
 	GetDiskLatency() time.Duration
 }
 
-// Limits tunes a Controller. A zero field takes its default. Costs are those of wire.GetRequestCost.
+// Limits tunes a Controller. A zero field takes its default. Costs are in the unit of wire.GetRequestCost.
 type Limits struct {
 	// MinOpenCost (256 KiB) is the lowest value of the adaptive limit. The highest is 128 times that.
 	MinOpenCost int
@@ -96,7 +96,7 @@ type class struct {
 type flow struct {
 	connection eventloop.Connection
 	class      *class
-	// cost is that of the open and queued requests.
+	// cost is the total cost of the open and queued requests.
 	cost int
 	// peakCost is the highest recent cost, reached at peakTime.
 	peakCost int

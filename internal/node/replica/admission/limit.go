@@ -29,7 +29,7 @@ type limiter struct {
 	baseLatency       time.Duration
 	round             round
 	starvedRoundCount int
-	// cutTime is that of the last cut. Requests that were admitted earlier give no latency sample.
+	// cutTime is when the limit was last cut. Requests that were admitted earlier give no latency sample.
 	cutTime time.Duration
 }
 

@@ -80,7 +80,7 @@ type Engine struct {
 	stats  Stats
 
 	ranges []*rangeState
-	// incarnation is that of the last ring, if hasRing.
+	// incarnation is copied from the last ring, if hasRing.
 	incarnation uint64
 	hasRing     bool
 	repairs     repairQueue

@@ -60,7 +60,7 @@ func (e *Engine) advanceBatch(s *stream) {
 	isUrgent := state.Barriers.HasWaiters() || slices.ContainsFunc(state.streams, func(other *stream) bool { return other.peer.IsSuspected() })
 	if (now >= current.fetchTime || isUrgent && current.fetchTime < now+e.config.ActivePullInterval) &&
 		!s.state.IsFull() && !s.isFetchBlocked() {
-		// Fetches after a pull keep up with the incoming writes, so only those of a learner's resync yield to clients.
+		// Fetches after a pull keep up with the incoming writes, so only the fetches of a learner's resync yield to clients.
 		fetchBytes, fetchCount := maxFetchBytes, maxFetchCount
 		if current.isResync && s.isResyncPaced && !state.IsVoter {
 			fetchBytes, fetchCount = pacedChunkBytes, s.countPacedFetches()
@@ -201,7 +201,7 @@ func (e *Engine) sendFetch(s *stream, values []resync.MissingValue) {
 	})
 }
 
-// mergeFetched stores reply, and returns those of requested that are still missing, and the value bytes that it took.
+// mergeFetched stores reply, and returns the elements of requested that are still missing, and the value bytes that it took.
 func (e *Engine) mergeFetched(s *stream, requested []resync.MissingValue, reply *wire.FetchReply) (omitted []resync.MissingValue, valueBytes int) {
 	e.store.PrefetchKeysForChange(len(reply.States), func(index int) string { return reply.States[index].Key })
 	for index, value := range requested {

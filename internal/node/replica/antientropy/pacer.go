@@ -44,7 +44,7 @@ type pacer struct {
 	// excessTolerance is the percentage by which the slowdown of clients may exceed 100.
 	excessTolerance float64
 
-	// spentCost is that of the replies since adjustedAt.
+	// spentCost is the total cost of the replies since adjustedAt.
 	spentCost  int
 	adjustedAt time.Duration
 }

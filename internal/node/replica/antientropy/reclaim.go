@@ -22,7 +22,7 @@ const (
 type reclaimPass struct {
 	// follower is set during a pass.
 	follower *resync.Follower
-	// startTime is that of the last pass, and nextTime the earliest for another.
+	// startTime is when the last pass started, and nextTime the earliest start of another.
 	startTime, nextTime time.Duration
 	hasRun              bool
 }

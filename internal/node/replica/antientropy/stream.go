@@ -83,7 +83,7 @@ type stream struct {
 	unfetched []resync.MissingValue
 	// isResyncPaced says that, at the last reply, either end served client writes and the range had a quorum.
 	isResyncPaced bool
-	// writeSlowdown is that of the last reply.
+	// writeSlowdown is copied from the last reply.
 	writeSlowdown int
 	// lastAnswer is the time of the last reply that was not a refusal.
 	lastAnswer time.Duration

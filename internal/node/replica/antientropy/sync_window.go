@@ -2,7 +2,7 @@ package antientropy
 
 import "time"
 
-// A sync of a paced chunk may take diskLatencyFactor times that of an idle disk, for the one in flight and its own, plus
+// A sync of a paced chunk may take diskLatencyFactor times the sync time of an idle disk, for the one in flight and its own, plus
 // maxQueueDelay. That is half of what admission tolerates, so a transfer yields before writers do.
 const diskLatencyFactor, maxQueueDelay = 2, 10 * time.Millisecond
 

@@ -11,7 +11,7 @@ import (
 )
 
 // A replica's deadlines are late by the time for which it was down or behind, or by the age of the keys that it has copied.
-// So a stream adopts those of its source's deadlines that are earlier: in each range epoch, after a resync, and after a lag.
+// So a stream adopts each deadline of its source that is earlier: in each range epoch, after a resync, and after a lag.
 //
 // A range reports that it has caught up only after that pass. So a learner has its source's deadlines before it votes beside a quorum,
 // and the voters that stay have the earliest deadlines of all three before a planned move removes the third.
@@ -31,7 +31,7 @@ type timerSync struct {
 const maxTimerRequests = 8
 
 type timerPass struct {
-	// end is the End of the last reply, or zero. nextEnd is that of the next request, and is not positive if none may follow yet.
+	// end is the End of the last reply, or zero. nextEnd is the End of the next request, and is not positive if none may follow yet.
 	end, nextEnd int
 	// requestCount counts the outstanding requests, and the sync after the last reply.
 	requestCount int

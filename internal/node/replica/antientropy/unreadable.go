@@ -43,7 +43,7 @@ func (e *Engine) isMergeBlockedBy(state *rangeState, key string) bool {
 	return state.isMerging() && slices.Contains(state.unreadable[key], state.OtherVoters[0].ID) && e.repairs.versions[key] == held.GetNewest().Version
 }
 
-// recordReads notes which of records, whose values learner lacks, could not be read. errs is that of [storage.Store.BorrowValues].
+// recordReads notes which of records, whose values learner lacks, could not be read. errs is the result of [storage.Store.BorrowValues].
 func (state *rangeState) recordReads(learner ring.NodeID, records []record.Record, errs []error) {
 	failedKeys := map[string]bool{}
 	for index, err := range errs {
@@ -80,7 +80,7 @@ func (e *Engine) repairFromLearners(state *rangeState, keys []wire.HeldKey) {
 }
 
 // canServeRepair reports whether this node is a learner, and request can only come from repairFromLearners, which merges nothing.
-// An outgoing voter becomes a learner within its epoch, so a restoring fetch, or that of a swap, may still arrive.
+// An outgoing voter becomes a learner within its epoch, so a restoring fetch, or a fetch by the swap's incoming voter, may still arrive.
 func (state *rangeState) canServeRepair(request wire.PeerRequestMessage) bool {
 	fetch, isFetch := request.(*wire.Fetch)
 	return isFetch && !fetch.IsRestoring && !state.IsVoter && !state.IsOutgoing && len(state.Voters) < ring.ReplicaCount

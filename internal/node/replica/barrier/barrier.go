@@ -69,7 +69,7 @@ type Tracker struct {
 	// trackedCount counts the records ever added to unsettled.
 	trackedCount int
 	open         deque.Deque[openBarrier]
-	// completedStart is the start of the last completed barrier, and lastFullPull that of the last opened one.
+	// completedStart is the start of the last completed barrier, and lastFullPull the start of the last opened one.
 	completedStart Timestamp
 	lastFullPull   time.Duration
 	waiters        []Waiter

@@ -12,7 +12,7 @@ type unsettledRecord struct {
 	version record.Version
 	// arrival is the time of the append, or of the last recovery attempt.
 	arrival time.Duration
-	// isRetried says that arrival is that of a recovery attempt, and so out of order.
+	// isRetried says that arrival is the time of a recovery attempt, and so out of order.
 	isRetried bool
 }
 

@@ -89,7 +89,7 @@ func (m *Monitor) GetCreditFactor() int {
 	return int(min(1+m.GetLatency()/creditStep, maxCreditFactor))
 }
 
-// IsOverdue reports whether a sync has waited for much longer than neighborSyncTime, that of the fastest neighbor.
+// IsOverdue reports whether a sync has waited for much longer than neighborSyncTime, the sync time of the fastest neighbor.
 func (m *Monitor) IsOverdue(now, neighborSyncTime time.Duration) bool {
 	return m.GetOldestWait(now) >= max(m.config.MinOverdueWait, overdueFactor*neighborSyncTime)
 }

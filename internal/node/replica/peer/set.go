@@ -29,7 +29,7 @@ type Config struct {
 	Network eventloop.Network
 	Logger  *slog.Logger
 	Handler Handler
-	// Address is this node's advertised address, and ResolveAddress returns that of a neighbor.
+	// Address is this node's advertised address, and ResolveAddress returns a neighbor's address.
 	Address        string
 	ResolveAddress func(id ring.NodeID) string
 	// SuspicionTimeout is the least silence after which a neighbor is suspected.
@@ -47,7 +47,7 @@ type Set struct {
 	self           ring.NodeID
 	peers          []*Peer
 	suspicionCount uint64
-	// diskAllowance is that of the last CheckPeers.
+	// diskAllowance is the argument of the last CheckPeers: the silence that a slow disk explains.
 	diskAllowance time.Duration
 }
 

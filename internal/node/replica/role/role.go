@@ -60,7 +60,7 @@ type Range struct {
 	// IsIncoming marks the voter that a swap adds, until it has fully pulled two of Previous.
 	IsIncoming bool
 	Trust      Trust
-	// PulledHolders lists, below TrustFull, those of ListHolders that can return no further write to this process.
+	// PulledHolders lists, below TrustFull, the nodes of ListHolders that can return no further write to this process.
 	PulledHolders []ring.NodeID
 	// IsClosed marks a Range that a later ring has replaced.
 	IsClosed bool

@@ -134,25 +134,25 @@ func (f *File) changeFile(isUnsynced bool, change func(vfs.File) error) error {
 // GetName returns the name of the file in its directory.
 func (f *File) GetName() string { return f.name }
 
-// ReadAt is that of [vfs.File].
+// ReadAt calls [vfs.File.ReadAt], and counts the bytes.
 func (f *File) ReadAt(buffer []byte, offset int64) error {
 	f.directory.readBytes.Add(int64(len(buffer)))
 	return f.useDescriptor(func(opened vfs.File) error { return opened.ReadAt(buffer, offset) })
 }
 
-// WriteAt is that of [vfs.File]. It must not run concurrently with Sync.
+// WriteAt calls [vfs.File.WriteAt], and counts the bytes. It must not run concurrently with Sync.
 func (f *File) WriteAt(buffer []byte, offset int64) error {
 	f.directory.writtenBytes.Add(int64(len(buffer)))
 	return f.changeFile(true, func(opened vfs.File) error { return opened.WriteAt(buffer, offset) })
 }
 
-// WriteDurableAt is that of [vfs.File].
+// WriteDurableAt calls [vfs.File.WriteDurableAt], and counts the bytes.
 func (f *File) WriteDurableAt(buffer []byte, offset int64) error {
 	f.directory.writtenBytes.Add(int64(len(buffer)))
 	return f.useDescriptor(func(opened vfs.File) error { return opened.WriteDurableAt(buffer, offset) })
 }
 
-// Sync is that of [vfs.File].
+// Sync calls [vfs.File.Sync].
 func (f *File) Sync() error { return f.changeFile(false, vfs.File.Sync) }
 
 // AllocateDurably extends the file to at least size bytes, and reserves their space.

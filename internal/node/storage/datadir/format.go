@@ -20,7 +20,7 @@ const (
 	// Every file of the versions from oldestFormatVersion on is valid in formatVersion.
 	formatVersion       = 3
 	oldestFormatVersion = 1
-	// previousFormatVersion is that of the previous release. A directory keeps it until RequestUpgrade, so that a node can be rolled back.
+	// previousFormatVersion is the format that the previous release writes. A directory keeps it until RequestUpgrade, so that a node can be rolled back.
 	previousFormatVersion = 2
 	// The format file has formatCopyCount copies of its header, each in its own block.
 	formatCopyCount = 2

@@ -83,7 +83,7 @@ type arena struct {
 	// evacuatedChunk, unless zero, takes no cell. It has none before nextEvacuated. See compaction.go.
 	evacuatedChunk int
 	nextEvacuated  CellID
-	// totalBytes is the length of all chunks, and usedBytes that of all cells.
+	// totalBytes is the length of all chunks, and usedBytes the length of all cells.
 	totalBytes, usedBytes int64
 }
 
@@ -98,7 +98,7 @@ type chunkUsage struct {
 
 func getChunkStart(number int) CellID { return max(firstCellID, CellID(number<<chunkWordBits)) }
 
-// isUsed reports whether a cell starts at id, which is not zero and was once that of a cell.
+// isUsed reports whether a cell starts at id, which is not zero and once identified a cell.
 func (a *arena) isUsed(id CellID) bool {
 	usage, word := &a.usage[id>>chunkWordBits], int(id&chunkWordMask)
 	return !usage.hasFreedCell || word/64 < len(usage.starts) && usage.starts[word/64]&(1<<(word%64)) != 0

@@ -8,7 +8,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
-// The stored bytes of a delta record are in two extents, the anchor and the delta, and those of any other record in one.
+// The stored bytes of a delta record are in two extents, the anchor and the delta, and any other record has one extent.
 // Records of one key may share an extent: the value of one is the anchor of the next ones. Space is counted, read,
 // cached and moved by extent, and a shared one counts once.
 

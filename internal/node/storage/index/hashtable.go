@@ -5,7 +5,7 @@ const (
 	minShardBuckets = 4
 )
 
-// hashTable finds the cell of a key, usually with one cache miss beside that of
+// hashTable finds the cell of a key, usually with one cache miss beside the miss for
 // the cell. Each shard grows by itself, so a resize moves 1/256 of the keys.
 type hashTable struct {
 	shards [1 << shardBits]hashShard

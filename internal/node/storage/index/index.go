@@ -49,7 +49,7 @@ type Index struct {
 }
 
 // indexPhase says where new keys come from. Before phaseServing the ordered sets are
-// empty, and in phaseCheckpoint, that of a [Part], so is the hash table.
+// empty, and in phaseCheckpoint, the phase of a [Part], so is the hash table.
 type indexPhase uint8
 
 const (
@@ -109,7 +109,7 @@ func (x *Index) GetKey(id CellID) string { return string(x.cells.getCell(id).get
 // BorrowKey is GetKey without the copy. The result is valid until the cell is removed.
 func (x *Index) BorrowKey(id CellID) string { return x.cells.borrowKey(id) }
 
-// LoadState sets state to that of the cell with id.
+// LoadState decodes the cell with id into state.
 func (x *Index) LoadState(id CellID, state *State) {
 	source := x.cells.getCell(id)
 	state.Promise = source.get64(cellPromise)
@@ -144,7 +144,7 @@ func (x *Index) GetLastEntry(id CellID, head uint64) uint64 {
 }
 
 // StoreState sets the state of the key of lookup, which must have no hidden cell, and lookup.ID.
-// It copies the pending records of next, and may overwrite those of both states.
+// It copies the pending records of next, and may overwrite the pending records of both lookup.State and next.
 func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 	if invariant.IsEnabled {
 		invariant.Check(x.phase == phaseCheckpoint || x.byHash.findCell(&x.cells, lookup.Key, lookup.hash) == lookup.ID,

@@ -23,7 +23,7 @@ type treeNode struct {
 	children   []treeChild
 	// prefix is common to all bounds.
 	prefix string
-	// bounds has, for each child but the first, a key that is at most its keys and above those of earlier children.
+	// bounds has, for each child but the first, a key that is at most its keys and above the keys of earlier children.
 	bounds *[]string
 }
 

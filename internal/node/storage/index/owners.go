@@ -27,7 +27,7 @@ type countedOwner struct {
 	writer         record.Writer
 	name           *ownerName
 	referenceCount int
-	// fencedAt is the time of the first scan of the timers that found writer fenced, or neverDue. checkedAt is that of the last check.
+	// fencedAt is the time of the first scan of the timers that found writer fenced, or neverDue. checkedAt is the time of the last check.
 	fencedAt, checkedAt time.Duration
 }
 

@@ -37,7 +37,7 @@ func (r TaskRunner) RunTasks(count int, task func(index int)) {
 type Part struct {
 	keys              Index
 	firstKey, lastKey []byte
-	// These translate the part's cell IDs, positions and owner IDs to those of the index.
+	// These translate cell IDs, positions and owner IDs from the part's numbering to the index's.
 	firstChunk, firstTimer, firstLineage int
 	ownerIDs                             []uint32
 }

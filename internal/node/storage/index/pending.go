@@ -49,7 +49,7 @@ func (t *unsettledTable) addKey(id CellID) (position uint32) {
 	return position
 }
 
-// setRecords copies the pending records of state, which may be a suffix of those of u.
+// setRecords copies the pending records of state, which may be a suffix of the records in u.
 func (u *unsettledKey) setRecords(state *State) {
 	u.savedCacheIndex = state.SavedValue.CacheIndex
 	u.headers, u.values = append(u.headers[:0], state.Pending...), append(u.values[:0], state.PendingValues...)

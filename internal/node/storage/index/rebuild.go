@@ -8,8 +8,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
-// keyRange is the keys from lowerBound to that of the next range. Those that came from
-// the checkpoint lie in key order in the arena, from firstChunk to that of the next range.
+// keyRange is the keys from lowerBound to the next range's lowerBound. The keys that came from
+// the checkpoint lie in key order in the arena, from firstChunk to the next range's firstChunk.
 type keyRange struct {
 	lowerBound []byte
 	firstChunk int
@@ -43,7 +43,7 @@ func (x *Index) BuildOrderedSets(runner TaskRunner) {
 	x.phase, x.ranges = phaseServing, nil
 }
 
-// appendToSets adds the keys of source to the sets of one task: some slots' sets, that of all keys, or the owners' sets.
+// appendToSets adds the keys of source to the sets of one task: some slots' sets, the set of all keys, or the owners' sets.
 func (x *Index) appendToSets(source *keyRange, task int) {
 	for position, id := range source.ids {
 		switch slot := source.slots[position]; task {

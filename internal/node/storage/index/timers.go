@@ -97,7 +97,7 @@ func (x *Index) loadTimer(source cell, state *State) {
 	state.Saved.Expiry, state.Saved.IsEphemeral, state.Deadline = found.expiry, found.isEphemeral, found.deadline
 }
 
-// storeTimer follows a change of the owner of the cell with id, and precedes that of its flags. It returns cellTimed or zero.
+// storeTimer follows a change of the owner of the cell with id, and precedes the change of its flags. It returns cellTimed or zero.
 func (x *Index) storeTimer(id CellID, next *State) (flag uint32) {
 	target := x.cells.getCell(id)
 	if !needsTimer(&next.Saved) {

@@ -140,7 +140,7 @@ func (r *Reader) startOnLoop(job readJob) bool {
 
 func (r *Reader) startOnWorker(job readJob) {
 	r.executor.Loop.RunBlocking(func() {
-		// The only error is that of a closed store, which runs no callback.
+		// This fails only for a closed store, which runs no callback.
 		_ = r.executor.Directory.RunUnlessStopped(func() error {
 			for reads := job.reads; len(reads) > 0; {
 				reads = reads[readAdjacentValues(r.executor.Directory, reads):]

@@ -30,7 +30,7 @@ const (
 // IDStep separates consecutive segments of one kind.
 const IDStep = 2
 
-// IsLog reports whether id is that of a log segment.
+// IsLog reports whether id identifies a log segment.
 func (id ID) IsLog() bool { return id%IDStep == 0 }
 
 // GetName returns the name of the segment's file.

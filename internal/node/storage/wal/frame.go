@@ -44,7 +44,7 @@ type FrameHeader struct {
 	UndurableCount             uint8
 	valueBytes, operationBytes int64
 	bodyChecksum               uint64
-	// operationChecksum has 48 bits. It is zero in a frame without values, and in those of release 0.4.
+	// operationChecksum has 48 bits. It is zero in a frame without values, and in every frame of release 0.4.
 	operationChecksum uint64
 }
 
@@ -158,7 +158,7 @@ type Root struct {
 	// FirstSequence and NextSequence are the frames of a segment, or those that
 	// must be replayed to make a checkpoint consistent. NextSequence is exclusive.
 	FirstSequence, NextSequence uint64
-	// The remaining fields are those of a checkpoint.
+	// Only a checkpoint has the remaining fields.
 	FirstSegment         segment.ID
 	Head                 uint64
 	FrameCount, KeyCount uint64

@@ -39,7 +39,7 @@ type Follower struct {
 	nextSlot int
 	// recent precedes the pages of the same slots.
 	recent recentPass
-	// difference is that of the last CompareSlots, until TakeDifference. It has differingSlotCount slots.
+	// difference is the result of the last CompareSlots, until TakeDifference. It has differingSlotCount slots.
 	difference         *Difference
 	differingSlotCount int
 	// differingSlots remain to be compared by page, in order. Each starts at its element of startKeys, if it has one.
