@@ -17,6 +17,8 @@ const (
 //
 // A paused coordinator can create a cut again after it was deleted, with other content. So a reader trusts the manifest
 // of a cut only if the horizons that it reads afterwards are still below that cut.
+// For example, a coordinator pauses before it publishes cut 70. Another publishes 70, and thinning later raises its horizon to 128 and
+// deletes that manifest. The first one's creation of 70 now succeeds, but a reader finds the horizon 128, and ignores it.
 type horizons struct {
 	// thinned is the last cut whose own run is obsolete.
 	thinned uint64

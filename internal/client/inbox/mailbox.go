@@ -65,7 +65,8 @@ var errUnsubscribed = fmt.Errorf("%w: the subscription was ended while it loaded
 // It calls done once, never before it returns. timeout, unless zero, bounds the time without progress.
 //
 // Every acknowledgement is in a commit with its address. So a view that shows this writer's acquisition of the address shows
-// the receipts of all earlier owners, and delivers none of their messages.
+// the receipts of all earlier owners, and delivers none of their messages. For example, zone 1 acknowledges message 7, and zone 2
+// then acquires the address. A view that lags may still have message 7, but not together with that acquisition, for which delivery waits.
 func (m *Mailbox) Subscribe(address string, timeout time.Duration, done func(error)) (cancel func(cause error)) {
 	isEnded := false
 	finish := func(err error) {

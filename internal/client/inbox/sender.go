@@ -58,6 +58,7 @@ type Sender struct {
 // Send creates message unless it or its receipt exists, and passes done the version of that record. It calls done once, never before it returns.
 //
 // It repeats a creation whose outcome is unknown, for half of the time for which a receipt would refuse that.
+// For example, with receipts of 10 minutes it stops after 5. After 10, the first attempt's receipt could have expired, and the message be applied twice.
 func (s *Sender) Send(message Outgoing, done func(record.Version, error)) (cancel func(cause error)) {
 	var call *conditional.Call
 	var create func()

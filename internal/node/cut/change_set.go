@@ -100,6 +100,7 @@ type trackedSpan struct {
 //
 // A key that two voters list neither here nor as pending is as it was in that cut. That needs a node that has voted all along:
 // a purge waits only for voters, so a node that joins later may never see a key that the cut has and that was deleted since.
+// For example, cut 7 has a key that is then deleted and purged, and D joins after that. D lists no change, so cut 8 would keep the key.
 // The zero changeSet tracks nothing.
 type changeSet struct {
 	// trees is in the order of cut numbers, and the last takes the changes.

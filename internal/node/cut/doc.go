@@ -11,6 +11,9 @@
 //     and a node opens its snapshot when its number rises. No node waits. So with a write, the cut has what
 //     the client of that write had read or saved before.
 //
+// For example, a client saves gold in one range, whose voters have their snapshots for number 8, and then a sword in another.
+// The reply raised the client's number to 8, so the sword's voters open their snapshots before they take it. Cut 8 has neither write.
+//
 // The cut has, for each key, the newest record, saved or pending, in the snapshots of any two voters of one epoch
 // that are valid for its slot. That is no older than any write saved before the cut began, because two quorums meet.
 // Type capture decides validity. No clock is involved, and the other nodes may do anything.

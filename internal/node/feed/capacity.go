@@ -9,6 +9,7 @@ import (
 // New watches may use half of MaxSubscriptions. The other half is for the views of a node that fails.
 // Nor may they exceed the room of a neighbor, which can still have the views of this node's earlier process.
 // The last sixteenth of the first half is for prefixes, which an agent cannot replace with plain reads. They have it however many keys a failover brings.
+// For example, with MaxSubscriptions at 3,200, new watches of keys may take 1,500, and new prefixes another 100.
 func (f *Feed) getWatchLimit() wire.WatchLimit {
 	prefixLimit, count := f.config.MaxSubscriptions/2, f.subscriptions.count+f.subscribingKeyCount
 	keyLimit := prefixLimit - prefixLimit/16

@@ -15,6 +15,7 @@ import (
 // Groups of over Config.MaxUpdateBytes are still read at one instant, but only their headers. The store keeps the values
 // readable, and the stream sends them in parts as the credit allows. The view takes all parts at the last one, so for
 // it they are one late update. See journal/decisions/unbounded-groups.md.
+// For example, a commit of 3 values goes in 3 parts, and its third key changes after the first part. The third part still has the commit's value.
 
 // partTimeout ends a stream whose client takes no part, since it holds disk space and a share of Limits.MaxPinnedBytes.
 const partTimeout = time.Minute

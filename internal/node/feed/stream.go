@@ -96,6 +96,8 @@ func (s *stream) getWatermark() time.Duration {
 // takeCursors returns the cursors that watermark has made valid, if there are new ones.
 // A write that a voter exposed before its log reached a position that this node had seen at
 // cursorTime was saved before that time, so any barrier that started later covers it.
+// For example, this node has seen B's log at entry 900 at 10:00:00. A watermark of 10:00:01 then covers all that B exposed
+// up to entry 900. If the view moves to B, B sends only the watched keys that changed after that entry.
 func (f *Feed) takeCursors(s *stream, watermark time.Duration) (valid []wire.LogPosition) {
 	if watermark > s.cursorTime {
 		valid, s.cursors = s.cursors, nil

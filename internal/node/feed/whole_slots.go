@@ -10,6 +10,7 @@ import (
 
 // A stream that has no room to name a committed key marks its group as whole. At its turn, such a group has every watched key
 // of the slot that has a tag, and the view takes the omitted ones as absent. wire.LoadSlots asks for the same.
+// For example, a commit puts {a}gold and deletes {a}offer. The whole group has {a}gold and the unchanged {a}name, so the view drops {a}offer.
 // See journal/decisions/unbounded-groups.md.
 
 // listingSliceCount is the number of Config.SliceKeys that one turn of a stream may list. A slot costs at least one of them.

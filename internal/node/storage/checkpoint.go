@@ -73,7 +73,8 @@ type checkpointer struct {
 
 // checkpointWriter writes the index in key order while mutations continue. The
 // result mixes states of different times; replaying the log from the segment
-// that was active at its start makes it exact.
+// that was active at its start makes it exact. For example, the writer has passed key "a" when
+// "a" and then "z" change. The checkpoint has only the new "z", and the replay adds the new "a".
 type checkpointWriter struct {
 	store       *Store
 	file        *datadir.File

@@ -12,6 +12,7 @@ import (
 
 // A deadline is a value of the store's uptime, which is stored now and then and continues from there after a restart.
 // It never runs faster than real time, so a deadline can be late but not early.
+// For example, a put with a TTL of 60 s at uptime 100 s has the deadline 160 s. If the node is then down for 30 s, it is due 30 s late.
 
 const (
 	uptimeMetadataName = "storage/uptime"

@@ -260,7 +260,8 @@ func (r *recovery) replaySegment(source *segment.Segment) error {
 }
 
 // replayFrame applies frame if it continues the log. A missing frame is a torn
-// tail unless a later frame was written after that frame became durable.
+// tail unless a later frame was written after that frame became durable. For example, frame 8 is missing and frame 9 is intact.
+// If 9 was written while only 7 was durable, a crash can have torn 8, and the log ends at 7. If 8 was durable by then, the log is corrupt.
 // A frame that is then known to be durable costs only its corrupt values, which have checksums of their own.
 func (r *recovery) replayFrame(source *segment.Segment, frame *wal.ScannedFrame) {
 	if r.tail.segment != source {

@@ -9,6 +9,8 @@ import (
 // While a pull travels, origins send both of its ends further proposals. Listing those would cost a saturated node most, because its
 // pulls wait longest. So a busy puller leaves its runs open. The source omits their later proposals too and names the last of each,
 // and the puller checks that it has them by now. If not, it pulls again with closed runs. See journal/decisions/saturation.md.
+// For example, a puller has an origin's proposals up to 100 when it asks, and the source has them up to 140 when it answers.
+// The reply names 140 in place of 40 keys, and the puller accepts it if the origin has sent it 101 to 140 meanwhile.
 
 // After a reply that assumed too much, runs stay closed for closedRoundTripCount times that pull's round trip.
 // Under jitter many replies do, and each doubles the time of a barrier.

@@ -18,6 +18,9 @@ import (
 //     record of the key is stored or in flight.
 //   - No voter change is under way, because its learner must see every tombstone before it may merge.
 //
+// For example, A and B have the tombstone 5.3 while C, which is cut off, still has the value 5.2. If A and B
+// purged it, their next comparison with C would copy 5.2 back. The third condition makes them wait for C.
+//
 // A full voter that lacks a key completes neither a pull nor a barrier, and needs purges to get the space for that key.
 // For it, probeOtherVoters takes the place of the second and third conditions.
 

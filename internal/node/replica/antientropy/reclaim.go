@@ -10,6 +10,7 @@ import (
 
 // A stream works in order, so on a full node the first missing value holds back every delete behind it. Such a stream
 // sets its work aside for a reclaiming pass: a comparison with the source that applies only what frees space.
+// For example, the source's log has a put of a new key, and then 1,000 deletes. The pass applies the deletes, which makes room for the put.
 // A learner also runs one before its first transfer, if the old and the new keys might not fit together.
 
 const (

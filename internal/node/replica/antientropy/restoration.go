@@ -10,6 +10,8 @@ import (
 )
 
 // A restoring pull returns the writes that a restarted node may have lost. Its source need not trust its own disk, so it is no barrier.
+// For example, A and B save a write that C has not received, and A restarts on an older copy of its disk.
+// A and C would now be a quorum without that write, so A first gets it back by a restoring pull of B.
 
 // isRestoring reports whether the requests of s belong to a restoring pull.
 func (s *stream) isRestoring() bool {

@@ -35,7 +35,8 @@ const (
 //
 // It works on one batch at a time: a pull or a resync step, then the fetches of
 // the values that the batch lacks. So a state read before a full pull is never
-// applied after it, which is what makes a purge safe.
+// applied after it, which is what makes a purge safe. For example, with two batches at a time, a
+// slow fetch of the value 5.2 could end after the tombstone 5.3 was pulled and purged, and revive the key.
 type stream struct {
 	state *rangeState
 	peer  *peer.Peer

@@ -12,6 +12,7 @@ import (
 
 // A replica's deadlines are late by the time for which it was down or behind, or by the age of the keys that it has copied.
 // So a stream adopts each deadline of its source that is earlier: in each range epoch, after a resync, and after a lag.
+// For example, a key has 60 s left when C stops for 40 s. After its restart C counts 60 s and A counts 20 s, so C adopts 20 s.
 //
 // A range reports that it has caught up only after that pass. So a learner has its source's deadlines before it votes beside a quorum,
 // and the voters that stay have the earliest deadlines of all three before a planned move removes the third.

@@ -10,7 +10,8 @@ import (
 
 // The stored bytes of a delta record are in two extents, the anchor and the delta, and any other record has one extent.
 // Records of one key may share an extent: the value of one is the anchor of the next ones. Space is counted, read,
-// cached and moved by extent, and a shared one counts once.
+// cached and moved by extent, and a shared one counts once. For example, the saved version 5.1 is a value of 4,000 bytes,
+// and the pending 5.2 is a delta of 50 bytes against it. The key then has two extents, of 4,050 bytes together.
 
 // ValueReference says where the extents of a value are on the disk, and where they were last cached.
 type ValueReference struct {

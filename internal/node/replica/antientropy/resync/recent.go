@@ -12,6 +12,7 @@ import (
 
 // Under writes and deletes, most slots differ in a few keys: those in flight, and those that only one side has purged.
 // Both sides know such keys without a scan of the slot. So the source lists its own, and each side subtracts them from its digest.
+// For example, a slot of 50,000 keys differs only in one write that is in flight. Without that key, both digests are equal.
 // A slot whose remaining digests are equal needs no page. journal/decisions/catch-up.md has the measurements.
 
 const (
