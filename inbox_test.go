@@ -109,7 +109,7 @@ func testFailedAckBlocksItsKeys(t *testing.T, config ringkv.Config) {
 	client, zone := startWriter(t, config, "zone")
 	ctx := t.Context()
 	require.NoError(t, client.Send(ctx, address, "gift", []byte("gold")))
-	for name, spoil := range map[string]func(*ringkv.Batch){
+	for name, invalidateBatch := range map[string]func(*ringkv.Batch){
 		"refused by phase 1": func(batch *ringkv.Batch) { batch.Delete("{carol}/absent", ringkv.IfExists()) },
 		"refused at once":    func(batch *ringkv.Batch) { batch.Put("{other}", nil) },
 		"address not written": func(batch *ringkv.Batch) {
@@ -122,7 +122,7 @@ func testFailedAckBlocksItsKeys(t *testing.T, config ringkv.Config) {
 		requireSubscription(t, zone, address)
 		earlier := zone.PutAsync(address, []byte("before"))
 		batch := newAck(receiveMessage(t, zone), "")
-		spoil(batch)
+		invalidateBatch(batch)
 		failed, queued := zone.CommitAsync(batch), zone.PutAsync(address, []byte("gold"))
 		_, err := earlier.Wait(ctx)
 		require.NoError(t, err, name)

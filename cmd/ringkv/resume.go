@@ -29,7 +29,7 @@ at most one process, --any-epoch lifts that. The command may be repeated to add 
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
 			if *servesWithheldKeys {
-				if err := waiveWithheldDeletes(ctx, client); err != nil {
+				if err := skipWithheldDeletes(ctx, client); err != nil {
 					return err
 				}
 			}
@@ -43,7 +43,7 @@ at most one process, --any-epoch lifts that. The command may be repeated to add 
 	return command
 }
 
-func waiveWithheldDeletes(ctx context.Context, client *admin.Client) error {
+func skipWithheldDeletes(ctx context.Context, client *admin.Client) error {
 	current, err := client.GetRing(ctx)
 	if err != nil || !current.Recovery.HasWithheldKeys {
 		return err

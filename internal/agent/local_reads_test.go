@@ -18,7 +18,7 @@ import (
 )
 
 // Only a RESP3 attribute could add the lag to the reply of GET, and the parser of redis-py rejects attributes.
-func TestLagIsInTheReplyOfRKVGetAndNotInThoseOfRedisCommands(t *testing.T) {
+func TestOnlyRKVGetHasTheLagInItsReply(t *testing.T) {
 	t.Parallel()
 	const outageDuration = 200 * time.Millisecond
 	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})

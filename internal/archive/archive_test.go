@@ -40,7 +40,7 @@ func TestRestorePointsAndConsumersMatchTheModel(t *testing.T) {
 			store := newMemoryBucket()
 			h := newHistory(t, store, seed)
 			retention, thinAfter := time.Duration(20+h.random.IntN(100))*testCutInterval, time.Duration(1+h.random.IntN(40))*testCutInterval
-			retainers := []*retainer{{archive: h.archive, retention: retention, thinAfter: thinAfter}, {archive: h.archive, retention: retention, thinAfter: thinAfter}}
+			retentionEnforcers := []*retentionEnforcer{{archive: h.archive, retention: retention, thinAfter: thinAfter}, {archive: h.archive, retention: retention, thinAfter: thinAfter}}
 			consumers := []*consumer{{}, {}, {config: ChangesConfig{Selection: Selection{Prefix: "player/{3}"}}}, {config: ChangesConfig{Selection: Selection{Interval: GetPartition(1, 3)}}}}
 			for range 120 {
 				h.publishRandomCuts(h.random.IntN(5))
@@ -54,7 +54,7 @@ func TestRestorePointsAndConsumersMatchTheModel(t *testing.T) {
 				}
 				var err error
 				if step, workerCount := h.random.IntN(3), 1+h.random.IntN(2); step == 0 {
-					err = retainers[h.random.IntN(2)].runPass(t.Context())
+					err = retentionEnforcers[h.random.IntN(2)].runPass(t.Context())
 				} else {
 					err = h.archive.compactLevel(t.Context(), level(step), h.random.IntN(workerCount), workerCount)
 				}

@@ -48,7 +48,7 @@ func (a *Archive) RunMaintenance(ctx context.Context, config MaintenanceConfig) 
 			})
 		})
 	}
-	retention := retainer{archive: a, retention: config.Retention, thinAfter: config.ThinAfter}
+	retention := retentionEnforcer{archive: a, retention: config.Retention, thinAfter: config.ThinAfter}
 	repeat(func(workerIndex, _ int) error {
 		if workerIndex > 0 {
 			return nil

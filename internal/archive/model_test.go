@@ -232,7 +232,7 @@ func maintainArchive(t *testing.T, target *Archive, retention, thinAfter time.Du
 	for range 2 {
 		require.NoError(t, target.compactLevel(t.Context(), cutLevel+1, 0, 1))
 		require.NoError(t, target.compactLevel(t.Context(), topLevel, 0, 1))
-		require.NoError(t, (&retainer{archive: target, retention: retention, thinAfter: thinAfter}).runPass(t.Context()))
+		require.NoError(t, (&retentionEnforcer{archive: target, retention: retention, thinAfter: thinAfter}).runPass(t.Context()))
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 // basesPerRetention makes an archive outlive its retention by at most a twentieth, for 21 copies of the data.
 const basesPerRetention = 20
 
-// retainer makes the bases of an archive, and thins and expires it.
-type retainer struct {
+// retentionEnforcer makes the bases of an archive, and thins and expires it.
+type retentionEnforcer struct {
 	archive              *Archive
 	retention, thinAfter time.Duration
 	// baseCuts caches the cuts of the bases, whose manifests are large.
@@ -21,7 +21,7 @@ type retainer struct {
 }
 
 // runPass deletes what earlier passes have made obsolete, which gave readers time to finish, and then raises the horizons.
-func (r *retainer) runPass(ctx context.Context) error {
+func (r *retentionEnforcer) runPass(ctx context.Context) error {
 	current, err := r.archive.readCatalog(ctx)
 	if err != nil || current.newest == 0 {
 		return err
@@ -33,10 +33,10 @@ func (r *retainer) runPass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(r.deleteObsoleteObjects(ctx, current), r.thin(ctx, current, newest), r.expire(ctx, current, newest), r.writeBase(ctx, current, newest))
+	return errors.Join(r.deleteObsoleteObjects(ctx, current), r.thinCuts(ctx, current, newest), r.expireRuns(ctx, current, newest), r.writeBase(ctx, current, newest))
 }
 
-func (r *retainer) loadBaseCuts(ctx context.Context, current *catalog) (err error) {
+func (r *retentionEnforcer) loadBaseCuts(ctx context.Context, current *catalog) (err error) {
 	cuts := map[uint64]Cut{}
 	for _, sequence := range current.sequences[baseLevel] {
 		if sequence < current.expired {
@@ -56,8 +56,8 @@ func (r *retainer) loadBaseCuts(ctx context.Context, current *catalog) (err erro
 	return nil
 }
 
-// thin gives up the cuts that are older than thinAfter, as far as runs of level 1 cover them. The newest cut always stays.
-func (r *retainer) thin(ctx context.Context, current *catalog, newest Cut) error {
+// thinCuts gives up the cuts that are older than thinAfter, as far as runs of level 1 cover them. The newest cut always stays.
+func (r *retentionEnforcer) thinCuts(ctx context.Context, current *catalog, newest Cut) error {
 	thinned, cutCount := current.thinned, r.archive.getCutCount(cutLevel+1)
 	for next := (current.getLastObsoleteCut()/cutCount + 1) * cutCount; next < newest.Sequence && current.hasRun(runID{cutLevel + 1, next}); next += cutCount {
 		run, err := r.archive.readManifest(ctx, runID{cutLevel + 1, next})
@@ -72,8 +72,8 @@ func (r *retainer) thin(ctx context.Context, current *catalog, newest Cut) error
 	return r.archive.raiseHorizon(ctx, thinnedSuffix, current.thinned, thinned)
 }
 
-// expire gives up everything before the newest base that is older than the retention.
-func (r *retainer) expire(ctx context.Context, current *catalog, newest Cut) error {
+// expireRuns gives up everything before the newest base that is older than the retention.
+func (r *retentionEnforcer) expireRuns(ctx context.Context, current *catalog, newest Cut) error {
 	var expired uint64
 	for sequence, cut := range r.baseCuts {
 		if sequence < newest.Sequence && newest.Age-cut.Age >= r.retention {
@@ -84,7 +84,7 @@ func (r *retainer) expire(ctx context.Context, current *catalog, newest Cut) err
 }
 
 // writeBase stores the state at newest, if the last base is old enough.
-func (r *retainer) writeBase(ctx context.Context, current *catalog, newest Cut) error {
+func (r *retentionEnforcer) writeBase(ctx context.Context, current *catalog, newest Cut) error {
 	var last Cut
 	if bases := current.sequences[baseLevel]; len(bases) > 0 {
 		last = r.baseCuts[bases[len(bases)-1]]
@@ -100,7 +100,7 @@ func (r *retainer) writeBase(ctx context.Context, current *catalog, newest Cut) 
 }
 
 // deleteObsoleteObjects also deletes the files that failed rounds and merges have left under the names of obsolete runs.
-func (r *retainer) deleteObsoleteObjects(ctx context.Context, current *catalog) error {
+func (r *retentionEnforcer) deleteObsoleteObjects(ctx context.Context, current *catalog) error {
 	limit := current.getLastObsoleteCut()
 	if limit == 0 {
 		return nil
@@ -130,8 +130,8 @@ type deleter struct {
 	group   errgroup.Group
 }
 
-// deleteListed starts to delete the objects of directory that judge calls obsolete, by the number that starts their name.
-func (d *deleter) deleteListed(ctx context.Context, directory string, judge func(number uint64) (isObsolete, isLast bool)) error {
+// deleteListed starts to delete the objects of directory that classifyNumber calls obsolete, by the number that starts their name.
+func (d *deleter) deleteListed(ctx context.Context, directory string, classifyNumber func(number uint64) (isObsolete, isLast bool)) error {
 	for object, err := range d.archive.bucket.List(ctx, directory) {
 		if err != nil {
 			return err
@@ -140,7 +140,7 @@ func (d *deleter) deleteListed(ctx context.Context, directory string, judge func
 		if !isValid {
 			continue
 		}
-		isObsolete, isLast := judge(number)
+		isObsolete, isLast := classifyNumber(number)
 		if isLast {
 			break
 		}

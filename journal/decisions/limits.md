@@ -22,7 +22,7 @@ All 17 are limits. Six proofs needed a further premise, the merge was refused, a
 | A deleted key's version returns to `0.0` | Limit, as O7. Telling "deleted" from "never existed" for ever takes storage for every deleted key. That does not cover a view that still watches the key, which could keep the tombstone. But the key may be created, deleted and purged while the view is away, so the kept version would understate its lag | `TestNonzeroVersionsRiseAcrossAPurgeAndARecreation`, `TestPurgedKeyDoesNotReadAsAnEarlierTombstone` |
 | A delayed write on a TCP connection to the agent | Limit. Until the close arrives, the command has the bytes and times of one that was sent last. That covers all three triggers: a late close, a close behind more input than the agent can hold, and a client's timeout under 10 ms. Every write first asks the kernel for closes, so none that has arrived is missed. A longer wait only moves the threshold. `CLIENT KILL ID` would let a pool settle a timeout, but no stock client sends it, and it was not built | `TestWriteThatArrivesLastOnAnOpenConnectionIsApplied`, `TestOpenFencesTheDelayedWriteOfAnEarlierConnection` |
 | Lag after a hypervisor has stopped the clock | Limit. The first read sees the memory and clocks of a read without a stop, and may not wait. The first messages end it | `TestLagOmitsAStopOfTheClockUntilTheFirstMessages` |
-| `GET` reports no lag | Limit. The proof named RESP2, while the test used RESP3, which has attributes. [One stock client drops them, and one rejects them](../bugs/agent/local-reads-of-connectors.md), so they would need an opt-in, which `RKV.GET` already is | `TestLagIsInTheReplyOfRKVGetAndNotInThoseOfRedisCommands` |
+| `GET` reports no lag | Limit. The proof named RESP2, while the test used RESP3, which has attributes. [One stock client drops them, and one rejects them](../bugs/agent/local-reads-of-connectors.md), so they would need an opt-in, which `RKV.GET` already is | `TestOnlyRKVGetHasTheLagInItsReply` |
 | An evicted key in an outage | Limit. The value is neither in memory nor reachable, and a cache on disk is bounded too. The answer is an error, never nil. Keys that are dropped although there is room stay known issues | `TestEvictedKeyIsUnavailableWithoutTheCluster` |
 | A C reader that never ends its tick | Limit, with a further premise. Memory alone proves nothing: a frozen snapshot could serve that reader for ever. But its lag would pass 1 s in a healthy cluster, so valid items, bounded memory and fresh reads exclude each other. The error names the missing call, which ends it | `TestReaderThatNeverEndsItsTickIsRefusedUntilItDoes` |
 | Convergence after a large backlog | Limit. The backlog has no bound, and a link has a rate. The test used to accept half of the link and now requires 90%: 40 MB over 10 Mbit/s take 33 s, of which the link needs 32 (simulated). With small values the CPU sets the rate, at [about 700,000 keys a second](../../docs/performance-paths.md#catch-up), so over 20 million missed keys would pass 30 s on any link (extrapolated) | `TestLargeBacklogConvergesAtTheRateOfTheLink` |

@@ -23,9 +23,9 @@ type request struct {
 }
 
 type simulatedClient struct {
-	account  *Account
-	requests []request
-	busyTill time.Time
+	account   *Account
+	requests  []request
+	busyUntil time.Time
 }
 
 // simulation runs clients beside a cache that evicts on demand.
@@ -54,7 +54,7 @@ func (s *simulation) addClient(delay time.Duration, requests ...request) {
 }
 
 func (s *simulation) runClient(c *simulatedClient) (isDone bool) {
-	if s.now.Before(c.busyTill) {
+	if s.now.Before(c.busyUntil) {
 		return false
 	}
 	if len(c.requests) == 0 {
@@ -71,7 +71,7 @@ func (s *simulation) runClient(c *simulatedClient) (isDone bool) {
 	}
 	switch reservation.Request(next.class, next.byteCount, s.now) {
 	case Granted:
-		c.requests, c.busyTill = c.requests[1:], s.now.Add(next.duration)
+		c.requests, c.busyUntil = c.requests[1:], s.now.Add(next.duration)
 	case Refused:
 		c.requests, s.refusedAt[next.class] = nil, append(s.refusedAt[next.class], s.now)
 	case MustEvict:

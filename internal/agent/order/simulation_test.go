@@ -34,10 +34,10 @@ type simulatedConnection struct {
 	// noticedAt is when the kernel got the close.
 	noticedAt time.Duration
 	input     []*simulatedWrite
-	// state is nil in the backlog. isAsleep is set from a wait until its wake.
-	state                *Connection
-	isAsleep, isIsolated bool
-	wasClosedInBacklog   bool
+	// state is nil in the backlog. isWaiting is set from a wait until its wake.
+	state                 *Connection
+	isWaiting, isIsolated bool
+	wasClosedInBacklog    bool
 }
 
 // simulation has clients that time out and reconnect, a kernel, an agent that runs connections in any order, and writers that retry independently.
@@ -116,7 +116,7 @@ func (s *simulation) acceptConnection() bool {
 	if c.state, c.wasClosedInBacklog = (&Connection{}), c.noticedAt != 0; c.wasClosedInBacklog {
 		s.events = append(s.events, c.id)
 	}
-	c.state = s.table.AddConnection(c.id, c.connectedAt, s.takeEvents(), func() { c.isAsleep = false }, func() bool { return len(c.input) == 0 })
+	c.state = s.table.AddConnection(c.id, c.connectedAt, s.takeEvents(), func() { c.isWaiting = false }, func() bool { return len(c.input) == 0 })
 	return true
 }
 
@@ -130,7 +130,7 @@ func (s *simulation) getWriter(c *simulatedConnection) any {
 // runConnection takes one step of a command, as the agent's writeGate does.
 func (s *simulation) runConnection() bool {
 	c, isFound := pick(s.random, s.connections, func(c *simulatedConnection) bool {
-		return c.state != nil && !c.isAsleep && (len(c.input) > 0 || c.closedAt != 0)
+		return c.state != nil && !c.isWaiting && (len(c.input) > 0 || c.closedAt != 0)
 	})
 	if !isFound {
 		return false
@@ -147,13 +147,13 @@ func (s *simulation) runConnection() bool {
 			c.state.Lock(write.targets, write.reads)
 		}
 		c.isIsolated = c.state.HoldsLock()
-		c.isAsleep = !c.isIsolated
+		c.isWaiting = !c.isIsolated
 		return true
 	}
 	s.table.HandleHangups(s.takeEvents()...)
 	started, err := s.startWrite(c, write)
 	if s.trace = append(s.trace, fmt.Sprintf("%v: connection %d writes %v: %v", s.now, c.id, write.targets, err)); errors.Is(err, ErrBlocked) {
-		if c.isAsleep = c.state.HasQueuedLock(); !c.isAsleep {
+		if c.isWaiting = c.state.HasQueuedLock(); !c.isWaiting {
 			c.state.Lock(write.targets, nil)
 		}
 		return true
@@ -184,7 +184,7 @@ func (s *simulation) startWrite(c *simulatedConnection, write *simulatedWrite) (
 	return c.state.StartWrite(s.getWriter(c), write.targets, s.now)
 }
 
-func overlap(a, b []Target) bool {
+func hasOverlap(a, b []Target) bool {
 	return slices.ContainsFunc(a, func(target Target) bool { return slices.Contains(b, target) })
 }
 
@@ -192,7 +192,7 @@ func overlap(a, b []Target) bool {
 func (s *simulation) completeWrite() bool {
 	write, isFound := pick(s.random, s.incomplete, func(write *simulatedWrite) bool {
 		return !slices.ContainsFunc(s.incomplete, func(other *simulatedWrite) bool {
-			return other.submittedAt < write.submittedAt && s.getWriter(other.source) == s.getWriter(write.source) && overlap(other.targets, write.targets)
+			return other.submittedAt < write.submittedAt && s.getWriter(other.source) == s.getWriter(write.source) && hasOverlap(other.targets, write.targets)
 		})
 	})
 	if !isFound {
@@ -232,10 +232,10 @@ func (s *simulation) checkIsolation() {
 			continue
 		}
 		for _, write := range s.incomplete {
-			require.False(s.t, overlap(write.targets, c.input[0].reads), "connection %d reads a key with an incomplete write", c.id)
+			require.False(s.t, hasOverlap(write.targets, c.input[0].reads), "connection %d reads a key with an incomplete write", c.id)
 		}
 		for _, other := range s.connections {
-			isConflict := other != c && other.isIsolated && overlap(other.input[0].targets, slices.Concat(c.input[0].reads, c.input[0].targets))
+			isConflict := other != c && other.isIsolated && hasOverlap(other.input[0].targets, slices.Concat(c.input[0].reads, c.input[0].targets))
 			require.False(s.t, isConflict, "connections %d and %d hold conflicting locks", c.id, other.id)
 		}
 	}

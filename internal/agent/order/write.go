@@ -16,7 +16,7 @@ var (
 	ErrUnverified = errors.New("the write needs a check that its connection is open")
 	// ErrBlocked asks for Connection.Lock, and then for a wake.
 	ErrBlocked = errors.New("an earlier transaction or write of the keys is incomplete")
-	// ErrForgotten refuses a write of a closed connection that the bounded histories can no longer judge.
+	// ErrForgotten refuses a write of a closed connection that the bounded histories can no longer order.
 	ErrForgotten = errors.New("other connections wrote too many keys to remember after this one may have sent the command and closed")
 )
 

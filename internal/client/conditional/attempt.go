@@ -92,7 +92,7 @@ const (
 // findVerdict decides for newest, whose log is log.
 func (a *attempt) findVerdict(newest *record.Record, log *callLog, clientID uint64) verdict {
 	switch {
-	case getLastWriteGeneration(&newest.Header) == a.generation || log.lists(logEntry{clientID, a.generation}):
+	case getLastWriteGeneration(&newest.Header) == a.generation || log.hasEntry(logEntry{clientID, a.generation}):
 		return verdictApplied
 	case a.generation >= log.completeSince:
 		return verdictUnapplied

@@ -42,8 +42,8 @@ func getLastWriteGeneration(newest *record.Header) uint64 {
 	return newest.GetOriginalGeneration()
 }
 
-// lists reports whether the record descends from the write of written.
-func (l *callLog) lists(written logEntry) bool { return slices.Contains(l.entries, written) }
+// hasEntry reports whether the record descends from the write of written.
+func (l *callLog) hasEntry(written logEntry) bool { return slices.Contains(l.entries, written) }
 
 // addEntry makes l the log of the next record.
 func (l *callLog) addEntry(added logEntry) {

@@ -13,9 +13,9 @@ import (
 // queues then cross no racks: beside a remote voter at 2 ms, the local one is left only above 1.5 * (2 + 20) + 1 = 34 ms.
 const rackMargin = 20 * time.Millisecond
 
-// getRackMargin returns what to add to the latency of judged, in a comparison with other.
-func getRackMargin(judged, other *voter) time.Duration {
-	if other.isLocal && !judged.isLocal {
+// getRackMargin returns what to add to the latency of subject, in a comparison with other.
+func getRackMargin(subject, other *voter) time.Duration {
+	if other.isLocal && !subject.isLocal {
 		return rackMargin
 	}
 	return 0

@@ -15,7 +15,7 @@ const (
 )
 
 // clusterLatency describes one kind of successful request to all nodes. It sets the delay of a hedge, and
-// each node's own latency is judged against it. See journal/decisions/origins.md.
+// each node's own latency is compared with it. See journal/decisions/origins.md.
 type clusterLatency struct {
 	minDelay, maxDelay time.Duration
 	// typical estimates the mean without outliers, and tail the 90th percentile.

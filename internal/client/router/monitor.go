@@ -161,9 +161,9 @@ func (r *Router) checkBarrier(current *Range, serving *voter, now time.Duration)
 	}
 }
 
-// hadBacklog reports whether judged has lately had a backlog for current. If its source has one too, the client is what is slow.
-func (r *Router) hadBacklog(current *Range, judged *voter, now time.Duration) bool {
-	return judged.backlogTime != 0 && (now-judged.backlogTime < backlogRetention || !r.streams.IsSettled(current))
+// hadBacklog reports whether subject has lately had a backlog for current. If its source has one too, the client is what is slow.
+func (r *Router) hadBacklog(current *Range, subject *voter, now time.Duration) bool {
+	return subject.backlogTime != 0 && (now-subject.backlogTime < backlogRetention || !r.streams.IsSettled(current))
 }
 
 // probeSuspect asks a source that has become suspected for a barrier in each of its ranges. A suspicion moves no
@@ -189,8 +189,8 @@ func (r *Router) moveAfterProbe(current *Range, next *voter, isStillNeeded func(
 			return
 		}
 		lag := now - r.streams.GetWatermark(current)
-		isAffordable := !reply.IsOverloaded || lag > r.config.StaleAfter || r.session.HasReportedItself(previous)
-		if isAffordable && isStillNeeded(lag, now-startTime) {
+		isMoveAllowed := !reply.IsOverloaded || lag > r.config.StaleAfter || r.session.HasReportedItself(previous)
+		if isMoveAllowed && isStillNeeded(lag, now-startTime) {
 			r.MoveRange(current, next.id)
 		}
 	})

@@ -56,26 +56,26 @@ func (r *Router) chooseReader(target *Range, now time.Duration, getPenalty func(
 }
 
 // computePenalty ranks the voters that have failed by the time of their failure, so that retries visit them in turn.
-func (r *Router) computePenalty(target *Range, judged *voter, now time.Duration) (penalty int) {
-	if r.hasFailed(judged, now) {
+func (r *Router) computePenalty(target *Range, subject *voter, now time.Duration) (penalty int) {
+	if r.hasFailed(subject, now) {
 		for _, other := range target.voters {
-			if other.readBreaker.failedAt <= judged.readBreaker.failedAt {
+			if other.readBreaker.failedAt <= subject.readBreaker.failedAt {
 				penalty += penaltyFailed
 			}
 		}
 		return penalty
 	}
-	if judged.isDown || r.session.IsSuspected(judged.id) {
+	if subject.isDown || r.session.IsSuspected(subject.id) {
 		penalty += penaltySuspected
 	}
-	if r.isRecent(judged.staleTime, now) {
+	if r.isRecent(subject.staleTime, now) {
 		penalty += penaltyStale
 	}
 	return penalty
 }
 
-func (r *Router) hasFailed(judged *voter, now time.Duration) bool {
-	return r.isRecent(judged.readBreaker.failedAt, now)
+func (r *Router) hasFailed(subject *voter, now time.Duration) bool {
+	return r.isRecent(subject.readBreaker.failedAt, now)
 }
 
 func (r *Router) isRecent(eventTime, now time.Duration) bool {

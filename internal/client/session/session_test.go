@@ -193,7 +193,7 @@ func TestProbeSuspectsAndThenDisconnectsASilentNode(t *testing.T) {
 	f.runUntil(func() bool { return !f.IsSuspected(2) })
 }
 
-func TestHintsExpireAndThoseOfAnIsolatedNodeAreIgnored(t *testing.T) {
+func TestHintsExpireAndAnIsolatedNodesHintsAreIgnored(t *testing.T) {
 	f := newConnectedFixture(t)
 	f.nodes[1].client.Send(&wire.Suspicion{Node: 2})
 	f.runUntil(func() bool { return f.IsSuspected(2) })

@@ -35,9 +35,9 @@ type receiverState struct {
 	uptime        time.Duration
 }
 
-// isHearing reports whether the node gets the reports of reader, which has named it as a receiver.
+// receivesReports reports whether the node gets the reports of reader, which has named it as a receiver.
 // A node that has started since that report does not list the reader because it has never heard of it.
-func (s receiverState) isHearing(reader SilentReader) bool {
+func (s receiverState) receivesReports(reader SilentReader) bool {
 	return s.uptime >= reader.Silence && !slices.ContainsFunc(s.silentReaders, func(other SilentReader) bool { return other.ID == reader.ID })
 }
 
@@ -48,7 +48,7 @@ func confirmSilentReaders(states map[ring.NodeID]receiverState) (confirmed []Sil
 		for _, reader := range states[node].silentReaders {
 			if !slices.ContainsFunc(reader.Receivers, func(id ring.NodeID) bool {
 				state, hasReported := states[id]
-				return hasReported && state.isHearing(reader)
+				return hasReported && state.receivesReports(reader)
 			}) {
 				confirmed = append(confirmed, reader)
 			}

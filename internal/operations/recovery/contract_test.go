@@ -175,8 +175,8 @@ func (d *modelDisk) replayHistory(events []event, pendingIndex int) {
 	}
 }
 
-// damage loses random keys and floors, as a corrupt file or an unfinished copy does.
-func (d *modelDisk) damage(random *rand.Rand) {
+// damageKeys loses random keys and floors, as a corrupt file or an unfinished copy does.
+func (d *modelDisk) damageKeys(random *rand.Rand) {
 	lossPercent := random.IntN(60)
 	for _, key := range slices.Sorted(maps.Keys(d.states)) {
 		if d.unreadableKeys[key] = random.IntN(20) == 0; random.IntN(100) < lossPercent {
@@ -226,7 +226,7 @@ func generateScenario(random *rand.Rand) scenario {
 			survivor.DiskID += 100
 		}
 		if id >= 2 && id <= 4 {
-			disk.damage(random)
+			disk.damageKeys(random)
 		}
 		if s.disks[id], s.Survivors = disk, append(s.Survivors, survivor); random.IntN(8) == 0 {
 			s.PreferredSources = append(s.PreferredSources, address)
@@ -301,7 +301,7 @@ func getGroup(key string) string {
 
 // checkWithheldTags checks that the range is its source less whole tags, and that no tag is withheld while every copy has the source's values.
 func checkWithheldTags(t *testing.T, s scenario, source *modelDisk, result outcome) {
-	withheldGroups, disputedGroups := map[string]bool{}, map[string]bool{}
+	withheldGroups, conflictingGroups := map[string]bool{}, map[string]bool{}
 	for key, entry := range result.deletes {
 		require.True(t, entry.IsAbsent && entry.Owner == "", key)
 		require.Contains(t, source.states, key)
@@ -316,11 +316,11 @@ func checkWithheldTags(t *testing.T, s scenario, source *modelDisk, result outco
 		for _, other := range result.plan.Copies[1:] {
 			headers := s.disks[other.Node].listHeaders(key)
 			hasTombstone := slices.ContainsFunc(headers, func(header record.Header) bool { return !isServable(header) })
-			disputedGroups[getGroup(key)] = disputedGroups[getGroup(key)] || hasTombstone || len(headers) == 0 && result.plan.Copies[0].Kind != VerifiedVoter
+			conflictingGroups[getGroup(key)] = conflictingGroups[getGroup(key)] || hasTombstone || len(headers) == 0 && result.plan.Copies[0].Kind != VerifiedVoter
 		}
 	}
 	for group := range withheldGroups {
-		require.True(t, disputedGroups[group], "%q is withheld without a cause", group)
+		require.True(t, conflictingGroups[group], "%q is withheld without a cause", group)
 	}
 }
 

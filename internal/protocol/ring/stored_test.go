@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestStoredEncodingIsThatOfDiskFormat1(t *testing.T) {
+func TestStoredEncodingMatchesDiskFormat1(t *testing.T) {
 	expected := &Ring{
 		ClusterID: 300, Version: 7, Incarnation: 1, Controllers: []NodeID{2},
 		Nodes:  []Node{{ID: 1, Address: "a", Rack: "r", State: NodeUp, DiskID: 5}, {ID: 2, Address: "b", State: NodeDown, DiskID: 9}},

@@ -237,7 +237,7 @@ type CommandReply struct {
 // Transcode implements Message.
 func (m *CommandReply) Transcode(c *Codec) {
 	c.JSON(m)
-	c.writerPage(&m.Page)
+	c.transcodeWriterPage(&m.Page)
 }
 
 // ClusterStatus is the output of `ringkv status --json`. Nodes appear by address.

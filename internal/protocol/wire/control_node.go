@@ -148,7 +148,7 @@ func (m *HeartbeatReply) Transcode(c *Codec) {
 	c.Flags(&m.NeedsReport, &m.IsConfirmed, &m.IsReplica, &m.IsUnreachable)
 	Integer(c, &m.AppliedIndex)
 	Integer(c, &m.RingVersion)
-	c.ringAndDeltas(&m.Ring, &m.Deltas)
+	c.transcodeRingAndDeltas(&m.Ring, &m.Deltas)
 }
 
 // Redirect answers a Heartbeat that the sender does not accept.
@@ -243,7 +243,7 @@ type ForwardedReply struct {
 // Transcode implements Message.
 func (m *ForwardedReply) Transcode(c *Codec) {
 	c.JSON(m)
-	c.writerPage(&m.Reply.Page)
+	c.transcodeWriterPage(&m.Reply.Page)
 }
 
 // WriteCounter says how many Raft writes a controller replica has made durable.

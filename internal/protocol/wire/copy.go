@@ -37,7 +37,7 @@ func (m *InspectDiskReply) Transcode(c *Codec) {
 	Integer(c, &m.Incarnation)
 	List(c, &m.VerifiedEpochs, Integer[uint64])
 	c.Flags(&m.IsStopped)
-	c.ringAndDeltas(&m.Ring, new([]ring.Delta))
+	c.transcodeRingAndDeltas(&m.Ring, new([]ring.Delta))
 }
 
 // ListCopy asks for one page of the headers on the disk DiskID, from Start through LastSlot. Another disk answers StatusWrongNode.

@@ -82,7 +82,7 @@ func (m *RingUpdate) ResolveRing(current *ring.Ring) (*ring.Ring, error) {
 // Transcode implements Message.
 func (m *RingUpdate) Transcode(c *Codec) {
 	Integer(c, &m.Version)
-	if c.ringAndDeltas(&m.Ring, &m.Deltas); c.HasOptionalFields() {
+	if c.transcodeRingAndDeltas(&m.Ring, &m.Deltas); c.HasOptionalFields() {
 		Integer(c, &m.PassTime)
 	}
 }

@@ -6,9 +6,9 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
-// ringAndDeltas transcodes the last fields of a message: a ring, its deltas, and then the fields of format version 5 of each.
-func (c *Codec) ringAndDeltas(current **ring.Ring, deltas *[]ring.Delta) {
-	c.ringOfFormat4(current)
+// transcodeRingAndDeltas transcodes the last fields of a message: a ring, its deltas, and then the fields of format version 5 of each.
+func (c *Codec) transcodeRingAndDeltas(current **ring.Ring, deltas *[]ring.Delta) {
+	c.transcodeRingOfFormat4(current)
 	List(c, deltas, transcodeDelta)
 	isRestricted := *current != nil && ((*current).Recovery.ID != 0 || (*current).Standby.IsFollowing) ||
 		slices.ContainsFunc(*deltas, func(delta ring.Delta) bool { return delta.Recovery.ID != 0 || delta.Standby.IsFollowing })
@@ -27,8 +27,8 @@ func (c *Codec) ringAndDeltas(current **ring.Ring, deltas *[]ring.Delta) {
 	}
 }
 
-// ringOfFormat4 transcodes a ring, which may be nil, without its later fields. The receiver must validate it.
-func (c *Codec) ringOfFormat4(pointer **ring.Ring) {
+// transcodeRingOfFormat4 transcodes a ring, which may be nil, without its later fields. The receiver must validate it.
+func (c *Codec) transcodeRingOfFormat4(pointer **ring.Ring) {
 	isPresent := *pointer != nil
 	if c.Flags(&isPresent); !isPresent {
 		return

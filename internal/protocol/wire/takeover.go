@@ -86,8 +86,8 @@ type WriterPage struct {
 	NameCount int
 }
 
-// writerPage transcodes a page, which may be nil, as the last field of a message. Its JSON would take ten times as long.
-func (c *Codec) writerPage(pointer **WriterPage) {
+// transcodeWriterPage transcodes a page, which may be nil, as the last field of a message. Its JSON would take ten times as long.
+func (c *Codec) transcodeWriterPage(pointer **WriterPage) {
 	isPresent := *pointer != nil
 	if !c.HasOptionalFields() {
 		return

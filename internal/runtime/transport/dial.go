@@ -15,8 +15,8 @@ import (
 const (
 	// firstDialTimeout is below the 1 s after which the kernel repeats a lost SYN.
 	firstDialTimeout = 200 * time.Millisecond
-	// promptLookupDuration is the age of a lookup up to which a failed dial of the previous addresses waits for it.
-	promptLookupDuration = 200 * time.Millisecond
+	// maxAwaitedLookupAge is the age of a lookup up to which a failed dial of the previous addresses waits for it.
+	maxAwaitedLookupAge = 200 * time.Millisecond
 )
 
 // Dial implements [eventloop.Network].
@@ -132,7 +132,7 @@ func (n *Network) dialPreviousIPs(ctx context.Context, lookup *hostLookup, port 
 		select {
 		case <-lookup.done:
 		case <-ctx.Done():
-		case <-time.After(lookup.startTime + promptLookupDuration - readClock()):
+		case <-time.After(lookup.startTime + maxAwaitedLookupAge - readClock()):
 		}
 	}
 	return stream, err

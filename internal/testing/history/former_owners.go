@@ -17,8 +17,8 @@ const maxLaterLosers = 4
 type loss struct {
 	// last is the name's last write before taken, which is a write of another name.
 	last, taken *savedVersion
-	// laterLosers holds the other names that may have lost the key since.
-	laterLosers map[string]bool
+	// laterFormerOwners holds the other names that may have lost the key since.
+	laterFormerOwners map[string]bool
 	// earliestEnd is the first time at which the retention may have passed, or maxLaterLosers may have been reached.
 	earliestEnd time.Duration
 	// isProofCached means that no later call of the writer of last can have changed its cache.
@@ -76,9 +76,9 @@ func (t *lossTracker) applyPossibleTakeover(p *period, taker *Write) {
 		t.possible[loser] = true
 		for name, lost := range t.certain {
 			if name != loser {
-				lost.laterLosers[loser] = true
+				lost.laterFormerOwners[loser] = true
 			}
-			if len(lost.laterLosers) >= maxLaterLosers {
+			if len(lost.laterFormerOwners) >= maxLaterLosers {
 				lost.earliestEnd = min(lost.earliestEnd, taker.Start)
 			}
 		}
@@ -97,7 +97,7 @@ func (t *lossTracker) applyUncertainWrites(p *period) {
 	if p.endsInLoss() {
 		last := p.first.write
 		t.certain[last.Writer.Name] = &loss{
-			last: p.first, taken: p.next, laterLosers: map[string]bool{}, earliestEnd: Never,
+			last: p.first, taken: p.next, laterFormerOwners: map[string]bool{}, earliestEnd: Never,
 			isProofCached: !slices.ContainsFunc(p.uncertain, func(write *Write) bool { return write.Writer == last.Writer }),
 		}
 	}

@@ -17,16 +17,16 @@ import (
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 )
 
-// crowdedRun has nodes in 3 racks, and clients that are connected to all of them and have done nothing else.
-type crowdedRun struct {
+// manyClientsRun has nodes in 3 racks, and clients that are connected to all of them and have done nothing else.
+type manyClientsRun struct {
 	*latencyRun
 	cores []clientcore.Core
 	// sentCounts counts the messages of each type that clients have sent, and receivedCounts those that were sent to them.
 	sentCounts, receivedCounts map[string]int
 }
 
-func startCrowdedRun(t *testing.T, nodeCount, clientCount int, passTimePerClient time.Duration) *crowdedRun {
-	r := &crowdedRun{sentCounts: map[string]int{}, receivedCounts: map[string]int{}, latencyRun: startLatencyRun(t, latencySettings{
+func startManyClientsRun(t *testing.T, nodeCount, clientCount int, passTimePerClient time.Duration) *manyClientsRun {
+	r := &manyClientsRun{sentCounts: map[string]int{}, receivedCounts: map[string]int{}, latencyRun: startLatencyRun(t, latencySettings{
 		nodeCount: nodeCount, rackCount: 3, clientCount: 1, keysPerClient: 600, valueBytes: 100, writesPerSecond: 1, passTimePerClient: passTimePerClient,
 		networkDelay: simnet.Delay{Minimum: millisecond, Maximum: 2 * millisecond},
 	})}
@@ -55,14 +55,14 @@ func startCrowdedRun(t *testing.T, nodeCount, clientCount int, passTimePerClient
 }
 
 // limitNodeCPU charges messageTime for each message of a node.
-func (r *crowdedRun) limitNodeCPU(messageTime time.Duration) {
+func (r *manyClientsRun) limitNodeCPU(messageTime time.Duration) {
 	for _, m := range r.machines {
 		m.process.Hardware = simnet.Hardware{MessageTime: messageTime}
 	}
 }
 
 // watchKeys has every client watch 20 keys at once, and returns the time until the last has loaded them.
-func (r *crowdedRun) watchKeys() time.Duration {
+func (r *manyClientsRun) watchKeys() time.Duration {
 	start, loadedCount := r.Now(), 0
 	for index, core := range r.cores {
 		var names []string
@@ -81,7 +81,7 @@ func (r *crowdedRun) watchKeys() time.Duration {
 func TestAMassLoadStaysOnNodesThatAreShortOfCPU(t *testing.T) {
 	t.Parallel()
 	const clientCount = 600
-	r := startCrowdedRun(t, 6, clientCount, 350*microsecond)
+	r := startManyClientsRun(t, 6, clientCount, 350*microsecond)
 	r.limitNodeCPU(150 * microsecond)
 	duration := r.watchKeys()
 	r.advanceTime(3 * time.Second)
@@ -93,7 +93,7 @@ func TestAMassLoadStaysOnNodesThatAreShortOfCPU(t *testing.T) {
 
 func TestViewsLeaveASilentNodeThatHasManyClients(t *testing.T) {
 	t.Parallel()
-	r := startCrowdedRun(t, 3, 300, 650*microsecond)
+	r := startManyClientsRun(t, 3, 300, 650*microsecond)
 	r.watchKeys()
 	r.advanceTime(2 * time.Second)
 	r.isolateRack("rack-1")
@@ -106,7 +106,7 @@ func TestViewsLeaveASilentNodeThatHasManyClients(t *testing.T) {
 func TestAMassOpenAddsFewRequestsToAControllerThatIsShortOfCPU(t *testing.T) {
 	t.Parallel()
 	const clientCount = 600
-	r := startCrowdedRun(t, 3, clientCount, 0)
+	r := startManyClientsRun(t, 3, clientCount, 0)
 	r.limitNodeCPU(150 * microsecond)
 	start, openedCount := r.Now(), 0
 	for index, core := range r.cores {
@@ -120,7 +120,7 @@ func TestAMassOpenAddsFewRequestsToAControllerThatIsShortOfCPU(t *testing.T) {
 func TestAHintReachesABoundedNumberOfClientsAndARingAll(t *testing.T) {
 	t.Parallel()
 	const clientCount = 1500
-	r := startCrowdedRun(t, 3, clientCount, 0)
+	r := startManyClientsRun(t, 3, clientCount, 0)
 	r.machines[1].process.Pause()
 	r.advanceTime(time.Second)
 	require.InDelta(t, 2*1024, r.receivedCounts["*wire.Suspicion"], 2, "each of two neighbors reports the silent node")

@@ -20,8 +20,8 @@ type requestKey struct {
 	requestID    uint64
 }
 
-// nameEndpoint returns address, with the channel of message if it has one. Request IDs are unique only in that.
-func nameEndpoint(address string, message wire.Message) string {
+// formatEndpoint returns address, with the channel of message if it has one. Request IDs are unique only in that.
+func formatEndpoint(address string, message wire.Message) string {
 	if forwarded, isForwarded := message.(*wire.Forwarded); isForwarded {
 		return fmt.Sprint(address, "#", forwarded.Channel)
 	}
@@ -29,7 +29,7 @@ func nameEndpoint(address string, message wire.Message) string {
 }
 
 func (c *cluster) observeDelivery(from, to string, message wire.Message) {
-	sender := nameEndpoint(from, message)
+	sender := formatEndpoint(from, message)
 	message = wire.Unwrap(message)
 	if c.options.Log != nil && c.options.LogsMessages {
 		encoded, _ := json.Marshal(message)
@@ -52,7 +52,7 @@ func (c *cluster) observeDelivery(from, to string, message wire.Message) {
 }
 
 func (c *cluster) observeSend(from, to string, message wire.Message) {
-	receiver := nameEndpoint(to, message)
+	receiver := formatEndpoint(to, message)
 	message = wire.Unwrap(message)
 	c.observeForceAcquire(message)
 	if reply, isReply := message.(*wire.WriteReply); isReply {

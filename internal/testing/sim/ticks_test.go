@@ -29,9 +29,9 @@ func startTickRun(t *testing.T, interval time.Duration) (*latencyRun, []*gameLoo
 	return r, loops
 }
 
-// requireHonestLag runs for duration, and returns the highest lag of the first client. A write is saved within maxSaveTime of its
+// requireLagNotUnderstated runs for duration, and returns the highest lag of the first client. A write is saved within maxSaveTime of its
 // submission, so a view that lacks an older one must report that.
-func (r *latencyRun) requireHonestLag(duration, maxSaveTime time.Duration) (highestLag time.Duration) {
+func (r *latencyRun) requireLagNotUnderstated(duration, maxSaveTime time.Duration) (highestLag time.Duration) {
 	for end := r.Now() + duration; r.Now() < end; r.advanceTime(millisecond) {
 		for _, key := range r.keys {
 			if visibleCount, isWatched := key.visibleCounts[0]; isWatched && visibleCount < len(key.writeTimes) {
@@ -61,9 +61,9 @@ func TestStalledGameLoopKeepsItsLeaseAndNeverUnderstatesLag(t *testing.T) {
 				leased = opened
 			})
 			r.waitUntil("the leased writer", func() bool { return leased != nil })
-			r.requireHonestLag(3*time.Second, 5*millisecond)
+			r.requireLagNotUnderstated(3*time.Second, 5*millisecond)
 			loops[0].stalledUntil = r.Now() + 6*time.Second
-			require.Less(t, r.requireHonestLag(9*time.Second, 5*millisecond), time.Second)
+			require.Less(t, r.requireLagNotUnderstated(9*time.Second, 5*millisecond), time.Second)
 			r.finish()
 			select {
 			case <-leased.Done():

@@ -8,7 +8,7 @@ const (
 
 // messageMutations each break one rule of conditional writes, or of messages.
 var messageMutations = []mutation{
-	disableCondition("update-ignores-the-log", "client/conditional/attempt.go", "log.lists(logEntry{clientID, a.generation})"),
+	disableCondition("update-ignores-the-log", "client/conditional/attempt.go", "log.hasEntry(logEntry{clientID, a.generation})"),
 	disableCondition("update-is-always-repeated", updaterFile, "found == verdictApplied"),
 	newMutation("update-is-repeated-after-a-delete", callLogFile, "getLastWriteGeneration(&newest.Header) + 1", "0"),
 	newMutation("update-is-repeated-after-a-purge", callLogFile, "callLog{completeSince: floor}", "callLog{}"),

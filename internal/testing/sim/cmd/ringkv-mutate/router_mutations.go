@@ -12,7 +12,7 @@ var routerMutations = []mutation{
 	// The rule of every request.
 	disableCondition("router-ignores-backoff", choiceFile, "current.retryAt > now").caughtBy("TestChooseVoter"),
 	newMutation("router-keeps-a-slow-voter", choiceFile, "!isSlow && (", "(true || !isSlow) && (").caughtBy("TestChooseVoter"),
-	newMutation("router-ranks-failed-voters-equally", "client/router/reads.go", "other.readBreaker.failedAt <= judged.readBreaker.failedAt", "other == judged").
+	newMutation("router-ranks-failed-voters-equally", "client/router/reads.go", "other.readBreaker.failedAt <= subject.readBreaker.failedAt", "other == subject").
 		caughtBy("TestAReadGoesToTheVoterWhoseFailureIsOldest"),
 	// Writes.
 	newMutation("router-hedges-to-an-equally-slow-voter", "client/router/hedge.go", "if !latency.IsClearlySlower(max(", "if false && !latency.IsClearlySlower(max(").
@@ -25,7 +25,7 @@ var routerMutations = []mutation{
 	disableCondition("router-ignores-cursors", "client/router/streams.go", "r.streams.LacksCursor(target, next.id)").caughtBy("TestRangeThatLosesItsSourceMovesToAVoterWhoseLogItHasACursorIn"),
 	// Racks.
 	skipStatement("router-writes-to-any-rack", "client/router/writes.go", "slices.SortStableFunc(order, compareLocality)").caughtBy("TestClientsLeaveTheirRackOnlyDuringAFault"),
-	disableCondition("router-has-no-rack-margin", choiceFile, "other.isLocal && !judged.isLocal").caughtBy("TestALocalVoterLosesOnlyPastTheRackMargin"),
+	disableCondition("router-has-no-rack-margin", choiceFile, "other.isLocal && !subject.isLocal").caughtBy("TestALocalVoterLosesOnlyPastTheRackMargin"),
 	disableCondition("router-never-returns-to-its-source", "client/router/rebalance.go", "next.voter == current.readOrder[0]").caughtBy("TestViewsSpreadEvenlyAndReturnToARestartedNode"),
 	// Relays.
 	disableCondition("router-leaves-its-rack-for-a-relay-that-answers-first", selectorFile, "target.isRemote && isAwaitingLocal").caughtBy("TestAClientUsesARelayOfItsRackAndReturnsToIt"),
