@@ -135,6 +135,7 @@ func TestInvalidationsContinueWhileAWriteWaits(t *testing.T) {
 		connection.send("GET " + key + "\r\n")
 		connection.requireLines("$", "")
 		connection.send(commands + "\r\n")
+		// The writes to the other ranges end meanwhile, so that none of them wakes the connection for the invalidation. No reply shows that.
 		time.Sleep(500 * time.Millisecond)
 		putValue(t, writer, key, "changed")
 		for next, err := connection.reader.Peek(1); err == nil && next[0] == '+'; next, err = connection.reader.Peek(1) {

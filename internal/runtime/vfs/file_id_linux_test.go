@@ -26,7 +26,10 @@ func TestRecreatedFileHasAnotherID(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, os.Remove(path))
 		// File times advance with the kernel's tick.
-		time.Sleep(20 * time.Millisecond)
+		require.Eventually(t, func() bool {
+			var tickTime unix.Timespec
+			return unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &tickTime) == nil && tickTime.Nano() > ids[index].birthNanoseconds
+		}, time.Minute, time.Millisecond)
 	}
 	// ext4 may give the second file the inode number of the first.
 	ids[1].inode = ids[0].inode
