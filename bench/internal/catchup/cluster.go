@@ -83,10 +83,7 @@ func (c *cluster) close() (err error) {
 		c.admin.Close()
 	}
 	if c.group != nil {
-		for _, node := range c.group.GetNodes() {
-			err = errors.Join(err, errors.Join(node.GetCrashes()...))
-		}
-		err = errors.Join(err, c.group.Close())
+		err = errors.Join(err, c.group.JoinCrashes(), c.group.Close())
 	}
 	for _, directory := range c.directories {
 		err = errors.Join(err, os.RemoveAll(directory))

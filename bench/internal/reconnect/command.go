@@ -96,10 +96,7 @@ func runBenchmark(ctx context.Context, o *options) (err error) {
 	}
 	o.Servers, o.Workload = server.NewGroup(server.GroupConfig{Directory: directory, IsIdentified: true}), &workload.Workload{StorageNodeCount: o.storageNodeCount}
 	defer func() {
-		for _, node := range o.Servers.GetNodes() {
-			err = errors.Join(err, errors.Join(node.GetCrashes()...))
-		}
-		err = errors.Join(err, o.Servers.Close(), os.RemoveAll(directory))
+		err = errors.Join(err, o.Servers.JoinCrashes(), o.Servers.Close(), os.RemoveAll(directory))
 	}()
 	if o.Binary == "" {
 		o.Binary, err = store.BuildBinary(ctx, directory, false)

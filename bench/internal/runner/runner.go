@@ -153,9 +153,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	})
 	result, err := r.runCluster(ctx)
 	if err != nil {
-		for _, process := range r.servers.GetProcesses() {
-			err = errors.Join(err, errors.Join(process.GetCrashes()...))
-		}
+		err = errors.Join(err, r.servers.JoinCrashes())
 	}
 	if err = errors.Join(err, r.servers.Close()); err == nil && result.Violations == 0 {
 		return result, os.RemoveAll(directory)

@@ -139,6 +139,15 @@ func (g *Group) GetProcesses() []*Process {
 	return slices.Concat(g.nodes, g.relays, g.auxiliary)
 }
 
+// JoinCrashes returns the errors of Process.GetCrashes for all processes as one, or nil.
+func (g *Group) JoinCrashes() error {
+	var crashes []error
+	for _, process := range g.GetProcesses() {
+		crashes = append(crashes, process.GetCrashes()...)
+	}
+	return errors.Join(crashes...)
+}
+
 // FindNodeIndex returns the index of the storage node that listens on address, or -1.
 func (g *Group) FindNodeIndex(address string) int {
 	return slices.IndexFunc(g.GetNodes(), func(node *Process) bool { return slices.Contains(node.Addresses, address) })

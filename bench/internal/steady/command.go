@@ -90,10 +90,7 @@ func runBenchmark(ctx context.Context, o *options) (err error) {
 	}
 	group := server.NewGroup(server.GroupConfig{Directory: directory, HasVolumes: true, HasDirectVolumes: true, VolumeBytes: o.computeVolumeBytes()})
 	defer func() {
-		for _, node := range group.GetNodes() {
-			err = errors.Join(err, errors.Join(node.GetCrashes()...))
-		}
-		err = errors.Join(err, group.Close(), os.RemoveAll(directory))
+		err = errors.Join(err, group.JoinCrashes(), group.Close(), os.RemoveAll(directory))
 	}()
 	startContext, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()

@@ -3,7 +3,6 @@ package storage
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,18 +58,7 @@ func TestPinnedValuesAreUnchangedByMutationsAndCleaning(t *testing.T) {
 }
 
 func TestPinnedValuesAreReleasedBeforeTheDiskIsFull(t *testing.T) {
-	const keyCount, valueBytes = 200, 500
-	h := newHarness(t, 1, getSmallConfig(1))
-	h.disk.SetCapacity(keyCount * valueBytes * 5 / 2)
-	require.NoError(t, h.openStore())
-	writeAllKeys := func() {
-		for index := range keyCount {
-			h.putValue(fmt.Sprint("large/", index), valueBytes)
-			h.waitUntilDurable()
-			h.world.RunUntil(10*time.Millisecond, func() bool { return false })
-			require.False(t, h.store.IsDiskFull())
-		}
-	}
+	h, writeAllKeys := startStoreOnSmallDisk(t)
 	writeAllKeys()
 	records, pinned := h.pinAllValues()
 	writeAllKeys()

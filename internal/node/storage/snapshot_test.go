@@ -84,12 +84,13 @@ func TestSnapshotIsUnchangedByMutationsAndCleaning(t *testing.T) {
 	require.Greater(t, checkedCount, 100)
 }
 
-func TestSnapshotFailsBeforeTheDiskIsFull(t *testing.T) {
+// startStoreOnSmallDisk opens a store on a disk of 2.5 times the values that writeAllKeys puts. That function requires that the disk never fills.
+func startStoreOnSmallDisk(t *testing.T) (h *harness, writeAllKeys func()) {
 	const keyCount, valueBytes = 200, 500
-	h := newHarness(t, 1, getSmallConfig(1))
+	h = newHarness(t, 1, getSmallConfig(1))
 	h.disk.SetCapacity(keyCount * valueBytes * 5 / 2)
 	require.NoError(t, h.openStore())
-	writeAllKeys := func() {
+	return h, func() {
 		for index := range keyCount {
 			h.putValue(fmt.Sprint("large/", index), valueBytes)
 			h.waitUntilDurable()
@@ -97,6 +98,10 @@ func TestSnapshotFailsBeforeTheDiskIsFull(t *testing.T) {
 			require.False(t, h.store.IsDiskFull())
 		}
 	}
+}
+
+func TestSnapshotFailsBeforeTheDiskIsFull(t *testing.T) {
+	h, writeAllKeys := startStoreOnSmallDisk(t)
 	writeAllKeys()
 	snapshot := h.openSnapshot()
 	writeAllKeys()
