@@ -8,7 +8,7 @@ import (
 // This file lets the agent read an owned key through phase 1 and write it back, as INCR does.
 
 // ResumeAsync is Writer.AcquireAsync for a key that the name owns already. Any other gives a NotOwnerError, and keeps its owner.
-// It is the agent's read, not its client's, so a key stays blocked after a failed commit.
+// It is the agent's read, not its client's, so it ends neither a loss of the key nor the block after a failed commit.
 func (a writerAccess) ResumeAsync(key string) *Future {
 	return a.writer.submitAsync(writer.Operation{Kind: writer.KindResume, Key: key, IsInternal: true})
 }

@@ -1,6 +1,7 @@
 package ringkv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,14 +23,15 @@ const maxRangeDelay = time.Second
 // loads its state with it. A key that it omits never becomes the name's by a predecessor's write.
 //
 // The keys come in key order, except that those of a range that is over a second late come last. If a range has no
-// quorum for Config.Timeout, the sequence ends with an ErrUnavailable that names it. Any other error ends it at once.
+// quorum for Config.Timeout, the sequence ends with an ErrUnavailable that names it. If it may have acquired a key that
+// the name had lost, and that key expired or was taken before its turn, it ends with ErrOutcomeUnknown. Any other error ends it at once.
 func (w *Writer) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error] {
 	return w.scanKeys(ctx, prefix, nil)
 }
 
 func (w *Writer) scanKeys(ctx context.Context, prefix string, caller *security.Identity) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
-		scan := keyScan{writer: w, yield: yield, permissions: w.getPermissions(caller)}
+		scan := keyScan{writer: w, yield: yield, permissions: w.getPermissions(caller), cancelled: map[string]*Future{}}
 		err := scan.yieldKeys(ctx, func(timeout time.Duration) ([]string, error) {
 			if len(prefix) > MaxKeyBytes {
 				return nil, newTooLargeError("prefix", len(prefix), MaxKeyBytes)
@@ -149,8 +151,10 @@ type keyScan struct {
 	// missing has the ranges that were skipped, and skippedKeys what was listed in them.
 	missing     writer.MissingRangesError
 	skippedKeys []string
-	// cancelled holds, for an adoption, the earlier acquisition of each remaining key that may have taken it.
+	// cancelled holds the earlier acquisition of each remaining key that may have taken it.
 	cancelled map[string]*Future
+	// unknownOutcome, unless nil, names the first key whose loss the scan may have ended, and that it could not yield.
+	unknownOutcome error
 }
 
 var errScanStopped = errors.New("the caller stopped the scan")
@@ -179,11 +183,19 @@ func (s *keyScan) yieldKeys(ctx context.Context, list func(timeout time.Duration
 	case errors.Is(err, errScanStopped):
 		return nil
 	case err != nil || len(s.missing.Spans) == 0:
-		return err
+		return s.addUnknownOutcome(err)
 	case ctx.Err() != nil:
 		s.missing.Cause = writer.InterruptedError{Cause: ctx.Err()}
 	}
-	return &s.missing
+	return s.addUnknownOutcome(&s.missing)
+}
+
+// addUnknownOutcome returns err, which may be nil, combined with unknownOutcome.
+func (s *keyScan) addUnknownOutcome(err error) error {
+	if err == nil || s.unknownOutcome == nil {
+		return cmp.Or(err, s.unknownOutcome)
+	}
+	return fmt.Errorf("%w; %w", err, s.unknownOutcome)
 }
 
 // resumeListedKeys acquires the result of a listing, and returns the ranges that it lacks.
@@ -292,11 +304,18 @@ func (s *keyScan) listIncompleteKeys() (keys []string) {
 
 func (s *keyScan) yieldFirstKey() error {
 	item, err := newAcquiredItem(s.window[0].result)
-	if err != nil && (!errors.Is(err, ErrNotOwner) || errors.Is(err, ErrDenied)) {
+	effect := s.waitForCancelledEffect(s.keys[0])
+	if err == nil || errors.Is(err, writer.ErrReplaced) {
+		effect = max(effect, s.window[0].operation.Effect)
+	} else if !errors.Is(err, ErrNotOwner) || errors.Is(err, ErrDenied) {
 		return err
 	}
+	// An omission tells the program that a lost key is still lost, so it must not hide an acquisition.
+	if err != nil && effect == writer.EffectEndsLoss && s.unknownOutcome == nil {
+		s.unknownOutcome = fmt.Errorf("%w: the lost key %.64q may have been acquired again before it expired or another name took it", ErrOutcomeUnknown, s.keys[0])
+	}
 	// A voter that is behind still lists a key that the writer has had since before this scan.
-	isNew := !s.isInherited || s.window[0].operation.WasForeign || s.wasTakenBefore(s.keys[0])
+	isNew := !s.isInherited || effect != writer.EffectNone
 	delete(s.cancelled, s.keys[0])
 	s.window[0] = nil
 	s.keys, s.window = s.keys[1:], s.window[1:]
@@ -309,19 +328,19 @@ func (s *keyScan) yieldFirstKey() error {
 
 // cancelAcquisition ends an acquisition whose key stays unyielded.
 func (s *keyScan) cancelAcquisition(future *Future) {
-	if future.Cancel(); s.isInherited && !s.wasTakenBefore(future.operation.Key) {
+	if future.Cancel(); s.waitForCancelledEffect(future.operation.Key) == writer.EffectNone {
 		s.cancelled[future.operation.Key] = future
 	}
 }
 
-// wasTakenBefore reports whether a cancelled acquisition found key under another name.
-func (s *keyScan) wasTakenBefore(key string) bool {
+// waitForCancelledEffect returns what the cancelled acquisition of key, if any, may have changed.
+func (s *keyScan) waitForCancelledEffect(key string) writer.Effect {
 	future := s.cancelled[key]
 	if future == nil {
-		return false
+		return writer.EffectNone
 	}
 	<-future.Done()
-	return future.operation.WasForeign
+	return future.operation.Effect
 }
 
 // findSpans returns the ranges of keys.

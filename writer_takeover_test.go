@@ -58,6 +58,7 @@ func TestTakeover(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, ringkv.Config){
 		"one rescuer wins":                 testOneRescuerWins,
 		"interrupted adoption":             testInterruptedAdoption,
+		"key lost during an interruption":  testKeyRemovedDuringAnInterruptedAdoption,
 		"reopened name":                    testReopenedNameOwnsNoAdoptedKey,
 		"adoption of a name that moved on": testAdoptionOfReopenedNameFails,
 		"events":                           testWriterEvents,
@@ -148,6 +149,32 @@ func testInterruptedAdoption(t *testing.T, config ringkv.Config) {
 
 	_, restarted := startWriter(t, config, "third")
 	requireKeys(t, keys, restarted.Scan(t.Context(), ""), 0)
+}
+
+// The first call acquires keys ahead of its consumer. The second must not silently omit one that the adopter had lost, and still yields the others.
+func testKeyRemovedDuringAnInterruptedAdoption(t *testing.T, config ringkv.Config) {
+	_, zone := startWriter(t, config, "interrupted")
+	_, adopter := startWriter(t, config, "interrupted-adopter")
+	_, err := adopter.Acquire(t.Context(), "interrupted/0002")
+	require.NoError(t, err)
+	_, err = zone.Acquire(t.Context(), "interrupted/0002", ringkv.Force())
+	require.NoError(t, err)
+	keys := putKeys(t, zone, "interrupted/", 4)
+	_, taker := startWriter(t, config, "interrupted-taker")
+	for _, err := range adopter.Adopt(t.Context(), zone.Name(), zone.Epoch()) {
+		require.NoError(t, err)
+		require.NoError(t, adopter.Flush(t.Context()))
+		break
+	}
+	for _, key := range keys[1:3] {
+		_, err = taker.Acquire(t.Context(), key, ringkv.Force())
+		require.NoError(t, err)
+	}
+	remaining, err := takeKeys(adopter.Adopt(t.Context(), zone.Name(), zone.Epoch()), 0)
+	require.ErrorIs(t, err, ringkv.ErrOutcomeUnknown)
+	require.ErrorContains(t, err, keys[2])
+	require.Equal(t, keys[3:], remaining)
+	requireKeys(t, nil, adopter.Adopt(t.Context(), zone.Name(), zone.Epoch()), 0)
 }
 
 func testReopenedNameOwnsNoAdoptedKey(t *testing.T, config ringkv.Config) {

@@ -174,9 +174,9 @@ func (c *connection) updateOwnedKey(key string, command update) (found keyState,
 		refusal, isRefused := errors.AsType[*ringkv.NotOwnerError](err)
 		switch {
 		case errors.Is(err, ringkv.ErrOutcomeUnknown):
-			// That read has changed no value.
+			// That read has changed no value, and has ended no loss.
 			return found, fmt.Errorf("%w: %s", ringkv.ErrUnavailable, err.Error())
-		case err != nil && (!isRefused || refusal.Found || refusal.Owner != ""):
+		case err != nil && (!isRefused || refusal.Found || refusal.Owner != "" && refusal.Owner != c.session.GetWriter().Name()):
 			return found, err
 		}
 		found.hasTTL = access.HasTTL(read)

@@ -49,7 +49,7 @@ func (w *Writer) IsBlocked(key string) bool { return len(w.blocked) > 0 && w.blo
 
 // unblockKey follows the save of operation. Only an acquisition whose result the application gets ends a block.
 func (w *Writer) unblockKey(operation *Operation) {
-	if len(w.blocked) > 0 && operation.Kind.acquires() && !operation.IsInternal && operation.sequence > w.blocked[operation.Key] {
+	if len(w.blocked) > 0 && operation.isExplicitAcquisition() && operation.sequence > w.blocked[operation.Key] {
 		delete(w.blocked, operation.Key)
 	}
 }

@@ -21,6 +21,9 @@ var (
 	ErrInvalid        = errors.New("invalid argument")
 )
 
+// ErrReplaced is the ErrOutcomeUnknown of an unanswered operation whose repetition the key's newest record has refused.
+var ErrReplaced = fmt.Errorf("%w, after it was sent", ErrOutcomeUnknown)
+
 // NotOwnerError is an ErrNotOwner for which phase 1 has read the key's newest record.
 type NotOwnerError struct {
 	// Owner is the name that owns the key, or empty.
@@ -93,6 +96,9 @@ func newUnknownError(cause error) error {
 	}
 	if errors.Is(cause, ErrOutcomeUnknown) {
 		return cause
+	}
+	if isRefusal(cause) {
+		return fmt.Errorf("%w: %s", ErrReplaced, cause.Error())
 	}
 	return fmt.Errorf("%w, after it was sent: %s", ErrOutcomeUnknown, cause.Error())
 }

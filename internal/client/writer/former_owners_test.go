@@ -211,16 +211,32 @@ func TestCachedLossOutlastsAnAdoptionOfTheKey(t *testing.T) {
 	}
 }
 
-// The resumption is saved, which takes the name off the former owners, but the program is told that the key is gone.
-func TestUnreportedResumptionOfAnAdoptedKeyEndsNoLoss(t *testing.T) {
-	for hasLostKey, expected := range map[bool]error{true: writer.ErrNotOwner, false: nil} {
-		c := newScriptedCluster(t, writer.Config{})
-		if hasLostKey {
-			c.overwrite("k", "mine", record.Writer{Name: "zone", Epoch: 1})
-		}
-		c.overwrite("k", "theirs", otherWriter)
-		w := c.openWriter("zone", writer.Options{Epoch: 1, Adoptions: record.Adoptions{{Name: otherWriter.Name, LastEpoch: otherWriter.Epoch, Owner: "zone"}}})
-		c.loseNextReply(true, c.purgeExpiredKey)
-		c.requireResults(w, "resume k", writer.ErrNotOwner, "put k stale", expected, "acquire k", nil, "put k new", nil)
+// startAdopterOfLostKey opens a writer that has lost key k to otherWriter, and has adopted that name.
+func startAdopterOfLostKey(t *testing.T) (*scriptedCluster, *writer.Writer) {
+	c := newScriptedCluster(t, writer.Config{})
+	c.overwrite("k", "mine", record.Writer{Name: "zone", Epoch: 1})
+	c.overwrite("k", "theirs", otherWriter)
+	return c, c.openWriter("zone", writer.Options{Epoch: 1, Adoptions: record.Adoptions{{Name: otherWriter.Name, LastEpoch: otherWriter.Epoch, Owner: "zone"}}})
+}
+
+// The saved attempt has taken the name off the former owners, so a refusal would be a wrong answer.
+func TestUnansweredResumptionOfAnAdoptedKeyIsNotRefused(t *testing.T) {
+	for _, removeKey := range []func(*scriptedCluster, string){(*scriptedCluster).purgeKey, (*scriptedCluster).takeAndDelete} {
+		c, w := startAdopterOfLostKey(t)
+		c.loseNextReply(true, func() { removeKey(c, "k") })
+		err := c.run(w, "resume k").Err
+		requireOnly(t, err, writer.ErrOutcomeUnknown)
+		require.ErrorIs(t, err, writer.ErrReplaced)
+		c.requireResults(w, "resume k", writer.ErrNotOwner, "acquire k", nil, "put k new", nil)
 	}
+}
+
+func TestInternalResumptionEndsNoLoss(t *testing.T) {
+	c, w := startAdopterOfLostKey(t)
+	resumeInternally := func() error {
+		return c.runOperation(w, &writer.Operation{Kind: writer.KindResume, Key: "k", IsInternal: true}).Err
+	}
+	require.ErrorContains(t, resumeInternally(), "must acquire it first")
+	c.requireResults(w, "update k stale", writer.ErrNotOwner, "resume k", nil)
+	require.NoError(t, resumeInternally())
 }

@@ -40,6 +40,20 @@ func (k Kind) clearsOwner() bool {
 	return k == KindDelete || k == KindRelease || k == KindReleaseKeepingValue || k == KindProposal
 }
 
+// Effect is what a saved rewrite of a key's newest record changes about its ownership. Each includes the ones before.
+type Effect uint8
+
+const (
+	// EffectNone rewrites a record of the writer itself.
+	EffectNone Effect = iota
+	// EffectNewEpoch rewrites a record of an earlier epoch of the name.
+	EffectNewEpoch
+	// EffectNewOwner takes the key from another name, such as an adopted one.
+	EffectNewOwner
+	// EffectEndsLoss takes a key that the name had lost, and so lets the name write it again.
+	EffectEndsLoss
+)
+
 // Result is the outcome of an Operation.
 type Result struct {
 	// Err wraps ErrOutcomeUnknown unless the operation was not applied and never will be.
@@ -86,8 +100,8 @@ type Operation struct {
 	IsCompressed bool
 	// IsInherited expects a record of an adopted name, which saves the round trip in which a node refuses it.
 	IsInherited bool
-	// WasForeign is set, before the operation completes, if its phase 1 has found a record that is not the writer's own.
-	WasForeign bool
+	// Effect is the largest of the records that an acquisition has formed. It is final once the operation is complete.
+	Effect Effect
 	// IsAsync lets a put or delete supersede the unsent one before it, whose value then no longer counts as pending.
 	IsAsync bool
 	// IsNeverCancelled is the exception to Options.CancelsAsyncWrites.
@@ -132,6 +146,12 @@ func (o *Operation) isCoalescible() bool {
 func (o *Operation) canReplace(previous *Operation) bool {
 	return o != nil && o.isCoalescible() && previous.isCoalescible() && o.Condition == previous.Condition && o.isBlocked == previous.isBlocked
 }
+
+// isPureRead reports whether every record that o has sent repeats the value, the owner's name and the former owners of the key.
+func (o *Operation) isPureRead() bool { return o.Kind == KindResume && o.Effect < EffectNewOwner }
+
+// isExplicitAcquisition reports whether o is an acquisition whose result the application gets.
+func (o *Operation) isExplicitAcquisition() bool { return o.Kind.acquires() && !o.IsInternal }
 
 func (o *Operation) getMode() record.AcquireMode {
 	if o.Kind == KindAcquire {

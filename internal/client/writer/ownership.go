@@ -42,7 +42,8 @@ func (q *keyQueue) checkNewest(reply *wire.PrepareReply) error {
 	case q.head.Kind == KindAcquire:
 		isAllowed = w.identity.CanAcquire(newest, q.getAcquireMode(&reply.Newest))
 	case q.head.Kind == KindResume:
-		isAllowed = isOwnName && !w.isOrphan(reply.Newest)
+		// The read within an agent's SET KEEPTTL, for example, must not end a loss, or the SET would replace a value that its client has not seen.
+		isAllowed = isOwnName && !w.isOrphan(reply.Newest) && (q.head.isExplicitAcquisition() || !q.hasLostKey(&reply.Newest))
 	case q.uncertainCount > 0 && q.isOwnAttempt(&reply.Newest):
 		isAllowed = true
 	case q.head.Condition == IfExists && !newest.IsLive():
@@ -73,6 +74,20 @@ func (q *keyQueue) checkNewest(reply *wire.PrepareReply) error {
 func (q *keyQueue) hasLostKey(newest *record.Header) bool {
 	name := q.writer.identity.Name
 	return newest.Owner.Name != name && (newest.HasFormerOwner(name) || q.writer.dispatcher.loop.Now() < q.getUpdateOnlyUntil())
+}
+
+// getEffect returns the Effect of an acquisition that replaces newest.
+func (q *keyQueue) getEffect(newest *record.Header) Effect {
+	switch identity := q.writer.identity; {
+	case q.hasLostKey(newest):
+		return EffectEndsLoss
+	case newest.Owner.Name != identity.Name:
+		return EffectNewOwner
+	case newest.Owner != identity:
+		return EffectNewEpoch
+	default:
+		return EffectNone
+	}
 }
 
 // isTooOld reports whether a loss of the key since the start of operation can have left no record.

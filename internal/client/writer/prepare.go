@@ -120,10 +120,6 @@ func (q *keyQueue) observeNewest(reply *wire.PrepareReply) {
 	} else if c := q.head.commit; c != nil && q.head.Kind == KindAcquire {
 		c.observeHolder(q, newest)
 	}
-	if q.head.Kind == KindResume && q.hasLostKey(newest) {
-		// The record of the resumption drops the loss. If it is saved and then expires unanswered, only the cache has that.
-		key.updateOnlyUntil = forever
-	}
 	mayBeSaved := q.uncertainCount > 0 && !q.isBatchUnsaved(reply)
 	switch {
 	case q.uncertainCount == 0:

@@ -224,8 +224,9 @@ func (q *keyQueue) acknowledgeThrough(last *Operation, saved *record.Record, ass
 	return keepsKey
 }
 
-// failBatch fails the leading operations with cause, or with ErrOutcomeUnknown if
-// their record may have been appended.
+// failBatch fails the leading operations with cause, or with ErrOutcomeUnknown if their record may have been appended and
+// would have changed the value, the owner or the former owners. For example, zone-1 resumes a key of zone-2, which it has adopted.
+// The reply is lost, and the key expires. A saved attempt has ended zone-1's loss of the key, so the outcome is unknown.
 func (q *keyQueue) failBatch(cause error) {
 	if q.head.commit != nil {
 		q.failCommit(cause)
@@ -235,8 +236,7 @@ func (q *keyQueue) failBatch(cause error) {
 	for last != q.head && q.isExempt(last, cause) {
 		last = last.previous
 	}
-	// A resumption changes no value, so it does not matter whether it preceded the refusal. A refused one ends no cached loss.
-	if q.uncertainCount > 0 && (!isRefusal(cause) || last.Kind != KindResume) {
+	if q.uncertainCount > 0 && (!isRefusal(cause) || !last.isPureRead()) {
 		q.key.updateOnlyUntil = q.getUpdateOnlyUntil()
 		cause = newUnknownError(cause)
 	}

@@ -37,8 +37,8 @@ func (q *keyQueue) checkEphemeralOwner(newest record.Header) error {
 
 // setRewrittenRecord makes the batch's record a copy of newest, with value. It keeps the deadline, unless the operation has a TTL.
 func (q *keyQueue) setRewrittenRecord(newest record.Header, value []byte) {
-	if !q.head.isDone && newest.Owner != q.writer.identity {
-		q.head.WasForeign = true
+	if !q.head.isDone {
+		q.head.Effect = max(q.head.Effect, q.getEffect(&newest))
 	}
 	if !newest.IsLive() || q.writer.isOrphan(newest) {
 		q.setRecord(nil, true, false)

@@ -286,3 +286,33 @@ func (c *cluster) endRetention(t *testing.T, key string) {
 		m.node.GetStore().Purge(key)
 	}
 }
+
+// Whatever a former owner's unanswered acquisition reports, the history must explain the next write of its name's next process.
+func TestAcquisitionThatIsSavedAndExpiresUnansweredIsNotRefused(t *testing.T) {
+	for _, kind := range []history.Kind{history.Resume, history.Force, history.Acquire} {
+		t.Run(string(kind), func(t *testing.T) {
+			runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+				former, holder := s.startWriter("former"), s.startWriter("holder")
+				s.saveThroughClient(former, history.Put, s.key)
+				s.saveThroughClient(holder, history.Force, s.key)
+				s.putExpiring(holder, 2*time.Second)
+				switch kind {
+				case history.Resume:
+					adoption := former.adoptWriter(holder.writer.GetIdentity(), func([]string) {})
+					s.requireThat("the adoption", func() bool { return adoption.End != history.Never })
+				case history.Acquire:
+					s.saveThroughClient(holder, history.ReleaseKeepingValue, s.key)
+				}
+				s.holdReplies(former)
+				acquisition := former.submitWrite(kind, s.key, 0)
+				s.requireThat("the saved acquisition", func() bool { return s.getState(s.a).Saved.Owner.Name == "former" })
+				former.process.Pause()
+				s.awaitExpiry()
+				former.process.Resume()
+				s.loseReplies(former)
+				require.NotEqual(s.t, history.Refused, s.awaitOutcome(acquisition))
+				s.saveThroughClient(s.startWriter("former"), history.Put, s.key)
+			})
+		})
+	}
+}

@@ -49,6 +49,19 @@ func (f *injector) holdClientWrites(*machine) {
 	})
 }
 
+// loseWriteReplies withholds the replies to the phase 2 of cl for duration, and then drops them with its connections.
+func (f *injector) loseWriteReplies(cl *client, duration time.Duration) {
+	f.After(duration, func() {
+		if !f.isStopped {
+			cl.process.ResetConnections("")
+		}
+	})
+	f.addHold("the write replies to "+cl.address, duration+millisecond, func(_, to string, message wire.Message) bool {
+		_, isWriteReply := message.(*wire.WriteReply)
+		return isWriteReply && to == cl.address
+	})
+}
+
 // restartOwnerBehindPartition opens a writer's name again, while the old process
 // reaches only target and target hears only from it.
 func (f *injector) restartOwnerBehindPartition(target *machine) {

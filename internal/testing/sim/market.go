@@ -18,6 +18,7 @@ const lastingTTL = time.Hour
 // wait for the one before, so that the history shows for certain who has lost a key, which the racing workload rarely does.
 type market struct {
 	cluster *cluster
+	faults  *injector
 	keys    []string
 	traders []*trader
 	// holders has, for each key, the traders of its acknowledged writes, latest last. It only steers the calls.
@@ -46,15 +47,17 @@ var marketSteps = []weighted[marketStep]{
 	{2, (*market).takeItems},
 	{1, (*market).passItemsAround},
 	{2, (*market).adoptHolder},
+	{2, (*market).acquireWithLostReply},
 	{3, (*market).writeAsFormerHolder},
 	{2, (*market).writeAsAnyTrader},
 	{2, (*market).reopenTrader},
 	{2, (*market).stayIdle},
 }
 
-func startMarket(c *cluster) *market {
+func startMarket(faults *injector) *market {
+	c := faults.cluster
 	tag := c.random.IntN(1000)
-	m := &market{cluster: c, keys: []string{fmt.Sprintf("m/{m%d}0", tag), fmt.Sprintf("m/{m%d}1", tag)}}
+	m := &market{cluster: c, faults: faults, keys: []string{fmt.Sprintf("m/{m%d}0", tag), fmt.Sprintf("m/{m%d}1", tag)}}
 	m.steps = append(drawMix(c.random, marketSteps), (*market).putItems, (*market).sellItems, (*market).writeAsFormerHolder)
 	for index := range pickElement(c.random, 2, 3, 7) {
 		m.traders = append(m.traders, &trader{name: fmt.Sprint("trader-", index)})
@@ -140,6 +143,39 @@ func (m *market) adoptHolder(keys []string, next func()) {
 		kind := pickElement(m.cluster.random, history.Resume, history.Resume, history.Delete)
 		m.submitCall(adopter, kind, keys[:1], func() { m.openTrader(target, next) })
 	})
+}
+
+// acquireWithLostReply has a former holder acquire keys in any way. Before it learns that its reply is lost, the value may expire, or
+// another trader may take and delete the keys. Then a new writer of its name writes them, which only a reported acquisition allows.
+func (m *market) acquireWithLostReply(keys []string, next func()) {
+	c, holder, former := m.cluster, m.getHolder(keys), m.pickFormerHolder(keys)
+	if holder == former || !holder.isOpen() || !former.isOpen() {
+		next()
+		return
+	}
+	acquire := func(kind history.Kind, keys []string) {
+		if !former.isOpen() || !m.faults.isEnabled() {
+			next()
+			return
+		}
+		m.faults.loseWriteReplies(former.client, drawDuration(c.random, c.settings.faultDuration/2, 2*c.settings.faultDuration))
+		m.submitCall(former, kind, keys, func() {
+			m.openTrader(former, func() { m.submitCall(former, m.pickImplicitKind(), keys, next) })
+		})
+		if c.random.IntN(2) == 0 {
+			c.After(c.settings.faultDuration/4, func() {
+				m.submitCall(holder, history.Force, keys, func() { m.submitCall(holder, history.Delete, keys, func() {}) })
+			})
+		}
+	}
+	switch kind := pickElement(c.random, history.Resume, history.Resume, history.Force, history.Acquire); kind {
+	case history.Resume:
+		former.client.adoptAs(former.owner, holder.owner.GetIdentity(), func([]string) { acquire(kind, keys[:1]) })
+	case history.Acquire:
+		m.submitCall(holder, history.Release, keys, func() { acquire(kind, keys) })
+	default:
+		acquire(kind, keys)
+	}
 }
 
 func (m *market) writeAsFormerHolder(keys []string, next func()) {

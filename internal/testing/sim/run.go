@@ -57,7 +57,7 @@ func runRandomScenario(drawn settings, options Options) Result {
 		case 0:
 			accounts = startLedger(faults)
 		case 1:
-			trades = startMarket(c)
+			trades = startMarket(faults)
 		case 2:
 			messages = startMessageExchange(c)
 			updates = startUpdateChain(messages)

@@ -31,6 +31,9 @@ var ownershipMutations = []mutation{
 	newMutation("expired-key-is-refused", ownershipRuleFile, "return computeEarliestExpiry(operation.submittedAt, operation.Timer.TTL)", "return forever"),
 	disableCondition("cached-generation-skips-a-condition", prepareFile, "!q.head.Condition.isMet(q.key.isLive)"),
 	skipStatement("handler-skips-a-condition", "client/writer/writer.go", "key.queue.startNextBatch(true)"),
+	newMutation("unanswered-adoption-is-refused", "client/writer/operation.go", "o.Kind == KindResume && o.Effect < EffectNewOwner", "o.Kind == KindResume"),
+	newMutation("unanswered-acquisition-is-refused", "client/writer/operation.go", "o.Kind == KindResume && o.Effect < EffectNewOwner", "o.Kind == KindAcquire || o.Kind == KindResume && o.Effect < EffectNewOwner"),
+	{name: "internal-read-ends-a-loss", testPattern: "TestInternalResumptionEndsNoLoss", replacements: []replacement{{ownershipRuleFile, "q.head.isExplicitAcquisition() ||", "true ||"}}},
 	// Listings.
 	disableCondition("listing-ignores-open-promises", "node/replica/paxos/fence.go", `request.StartKey == ""`),
 	disableCondition("open-promise-is-purged", "node/storage/index/purge.go", "state.HasOpenPromise()"),
