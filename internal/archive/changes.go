@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/archive/bucket"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
 
 const (
@@ -216,7 +217,7 @@ func (r *changeReader) pollCut(ctx context.Context, sequence uint64) (run manife
 			return run, isFound, err
 		}
 		if errors.Is(err, bucket.ErrNotFound) {
-			absence, err = Observation{sequence - 1, startTime}, sleep(ctx, pollInterval)
+			absence, err = Observation{sequence - 1, startTime}, clock.Sleep(ctx, pollInterval)
 		}
 		if err != nil {
 			break

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
 
 // The interval between passes is a share of the shorter duration of a MaintenanceConfig, within these limits.
@@ -37,7 +39,7 @@ func (a *Archive) RunMaintenance(ctx context.Context, config MaintenanceConfig) 
 					config.Logger.Warn("archive maintenance failed, and will be repeated", "error", err)
 				}
 			}
-			_ = sleep(ctx, interval) // The loop checks ctx.
+			_ = clock.Sleep(ctx, interval) // The loop checks ctx.
 		}
 	}
 	// Each level has its own goroutine, so that a merge of hours of cuts does not delay the merges of seconds of cuts.
@@ -55,13 +57,4 @@ func (a *Archive) RunMaintenance(ctx context.Context, config MaintenanceConfig) 
 		}
 		return retention.runPass(ctx)
 	})
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
 
 // injector runs process faults, which overlap freely, and one disk or membership fault at a time.
@@ -27,11 +29,7 @@ func getRandomDuration(random *rand.Rand, limit time.Duration) time.Duration {
 }
 
 func sleepUntilDone(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
+	return clock.Sleep(ctx, duration) == nil
 }
 
 // injectFaults returns once ctx has ended and every fault is healed.

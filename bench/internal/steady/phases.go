@@ -11,6 +11,7 @@ import (
 	"github.com/helmsgate/ringkv/bench/internal/server"
 	"github.com/helmsgate/ringkv/bench/internal/target"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
 
 const (
@@ -23,14 +24,6 @@ const (
 	repairTimeout = 2 * time.Hour
 )
 
-func sleepUnlessCanceled(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err()
-}
-
 // runPhases measures overwrites on nearly empty nodes, on full ones, and while victim restarts and is replaced.
 func (r *reporter) runPhases(ctx context.Context, victim *server.Process) error {
 	l := r.load
@@ -39,7 +32,7 @@ func (r *reporter) runPhases(ctx context.Context, victim *server.Process) error 
 		return err
 	}
 	stop := l.startOverwrites(ctx, func(count int) int { return count % keyCount })
-	err := r.measurePhase(ctx, "empty", func() error { return sleepUnlessCanceled(ctx, min(emptyTime, l.duration)) })
+	err := r.measurePhase(ctx, "empty", func() error { return clock.Sleep(ctx, min(emptyTime, l.duration)) })
 	if stop(); err != nil {
 		return err
 	}
@@ -55,7 +48,7 @@ func (r *reporter) runPhases(ctx context.Context, victim *server.Process) error 
 		time.Since(start).Seconds(), metrics["live_bytes"]/1e9, float64(l.computeVolumeBytes())/1e9, metrics["index_bytes"]/1e6)
 	defer l.startOverwrites(ctx, func(int) int { return rand.IntN(l.keyCount) })()
 	for _, name := range []string{"warm-up", "steady"} {
-		if err := r.measurePhase(ctx, name, func() error { return sleepUnlessCanceled(ctx, l.duration/2) }); err != nil {
+		if err := r.measurePhase(ctx, name, func() error { return clock.Sleep(ctx, l.duration/2) }); err != nil {
 			return err
 		}
 	}
@@ -65,7 +58,7 @@ func (r *reporter) runPhases(ctx context.Context, victim *server.Process) error 
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
 	server.KillAll([]*server.Process{victim})
-	if err := r.measurePhase(ctx, "down", func() error { return sleepUnlessCanceled(ctx, downtime) }); err != nil {
+	if err := r.measurePhase(ctx, "down", func() error { return clock.Sleep(ctx, downtime) }); err != nil {
 		return err
 	}
 	if err := r.measurePhase(ctx, "restart", func() error { return r.startNode(ctx, victim) }); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/archive"
 	"github.com/helmsgate/ringkv/internal/client/follower"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
 
 // PromotionConfig configures Promote.
@@ -84,7 +85,7 @@ func awaitLastCut(ctx context.Context, source *archive.Archive, isForced bool) e
 		case requestTime.Sub(changeTime) >= quietDuration:
 			return nil
 		}
-		if err := sleep(ctx, quietPollInterval); err != nil {
+		if err := clock.Sleep(ctx, quietPollInterval); err != nil {
 			return err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 	"github.com/helmsgate/ringkv/internal/runtime/transport"
 )
@@ -154,7 +155,7 @@ func (r *runner) close() {
 // runFollowers runs one follower after another, until the promotion or an error that isRetried does not accept.
 func (r *runner) runFollowers(ctx context.Context, source *archive.Archive, promotes bool, isRetried func(error) bool) error {
 	for hasRing := false; !hasRing; {
-		if err := sleep(ctx, ringPollInterval); err != nil {
+		if err := clock.Sleep(ctx, ringPollInterval); err != nil {
 			return err
 		}
 		r.loop.Call(func() { hasRing = r.core.Session.GetRing() != nil })
@@ -169,7 +170,7 @@ func (r *runner) runFollowers(ctx context.Context, source *archive.Archive, prom
 			delay = minRetryDelay
 		}
 		r.config.Logger.Warn("the follower will start again", "error", err)
-		if sleep(ctx, delay) != nil {
+		if clock.Sleep(ctx, delay) != nil {
 			return errors.Join(ctx.Err(), err)
 		}
 	}
@@ -194,12 +195,4 @@ func (r *runner) runFollower(ctx context.Context, source *archive.Archive, promo
 	})
 	defer context.AfterFunc(ctx, func() { r.loop.Post(func() { running.Stop(context.Cause(ctx)) }) })()
 	return <-errs
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err()
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/archive"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
 
 const (
@@ -55,10 +56,10 @@ func (c *coordinator) runRounds(ctx context.Context) error {
 		case err == nil:
 			c.recordSuccess()
 			lastSuccess = time.Now()
-			sleep(ctx, c.config.Interval-time.Since(startTime))
+			_ = clock.Sleep(ctx, c.config.Interval-time.Since(startTime))
 		default:
 			c.recordFailure(err)
-			sleep(ctx, min(minRetryDelay<<min(c.failureCount-1, 16), maxRetryDelay))
+			_ = clock.Sleep(ctx, min(minRetryDelay<<min(c.failureCount-1, 16), maxRetryDelay))
 		}
 	}
 	return context.Cause(ctx)

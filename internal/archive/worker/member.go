@@ -16,6 +16,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/cut"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
 
 const (
@@ -91,7 +92,7 @@ func joinWorkers(ctx context.Context, client *ringkv.Client, archiveID uint64) (
 		return nil, err
 	}
 	own := membership{ArchiveID: archiveID}
-	for deadline := time.Now().Add(otherArchiveTimeout); slices.ContainsFunc(m.listMembers(), m.isForeign) && ctx.Err() == nil; sleep(ctx, rejoinDelay) {
+	for deadline := time.Now().Add(otherArchiveTimeout); slices.ContainsFunc(m.listMembers(), m.isForeign) && ctx.Err() == nil; _ = clock.Sleep(ctx, rejoinDelay) {
 		if time.Now().After(deadline) {
 			return nil, errOtherArchive
 		}

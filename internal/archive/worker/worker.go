@@ -18,6 +18,7 @@ import (
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/archive"
 	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 	"github.com/helmsgate/ringkv/internal/runtime/transport"
 )
@@ -135,7 +136,7 @@ func (w *Worker) Run(ctx context.Context) error {
 			return err
 		case ctx.Err() == nil:
 			w.config.Logger.Warn("the worker will join again", "error", err)
-			sleep(ctx, rejoinDelay)
+			_ = clock.Sleep(ctx, rejoinDelay)
 		}
 	}
 	return nil
@@ -216,12 +217,5 @@ func (w *Worker) answerAssignment(ctx context.Context, joined *member, assigned 
 		if err = errors.Join(err, joined.putValue(ctx, resultsPrefix, answer)); err != nil && ctx.Err() == nil {
 			w.config.Logger.Warn("the worker could not write its share", "error", err)
 		}
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
 	}
 }

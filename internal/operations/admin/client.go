@@ -16,6 +16,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/relays"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 	"github.com/helmsgate/ringkv/internal/runtime/transport"
@@ -147,21 +148,12 @@ func retryUntilDone(ctx context.Context, attempt func() error) error {
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err
 		}
-		if err := sleep(ctx, retryInterval); err != nil {
+		if err := clock.Sleep(ctx, retryInterval); err != nil {
 			if errors.Is(lastErr, err) {
 				return lastErr
 			}
 			return fmt.Errorf("%w: %w", err, lastErr)
 		}
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return ctx.Err()
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }
 

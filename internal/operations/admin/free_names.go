@@ -14,6 +14,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
 
 const (
@@ -217,7 +218,7 @@ func (c *Client) finishCheck(ctx context.Context, check *writerCheck) error {
 	ctx, cancel := extendDeadline(ctx, reconnectionTimeout+inspectWritersTimeout)
 	defer cancel()
 	for check.waitDuration < reconnectionTimeout && !check.connected[check.onlyName] && (check.needsReconnectionWait || check.hasUnannouncedWriter()) {
-		if err := sleep(ctx, getPollDelay(time.Since(check.startTime))); err != nil {
+		if err := clock.Sleep(ctx, getPollDelay(time.Since(check.startTime))); err != nil {
 			return fmt.Errorf("wait for running writers to reconnect: %w", err)
 		}
 		check.waitDuration = time.Since(check.startTime)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
 
 const (
@@ -51,7 +52,7 @@ func (c *Client) DeleteUnreadableKeys(ctx context.Context, saveCopies func(addre
 				onKey(key)
 			}
 		}
-		if isDryRun || len(addresses) == 0 || sleep(ctx, unreadableKeyInterval) != nil {
+		if isDryRun || len(addresses) == 0 || clock.Sleep(ctx, unreadableKeyInterval) != nil {
 			break
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
 
 const (
@@ -83,7 +84,7 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verificati
 		if result.IsIdentical || slices.ContainsFunc(result.Ranges, func(verified RangeVerification) bool { return verified.hasDamage }) {
 			return result, nil
 		}
-		if err := sleep(ctx, verifyRetryDelay); err != nil {
+		if err := clock.Sleep(ctx, verifyRetryDelay); err != nil {
 			return nil, err
 		}
 		latest, _ := c.GetRing(ctx)
@@ -193,7 +194,7 @@ func (c *Client) scrubNode(ctx context.Context, address string) (*wire.ScrubRepl
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
-		for sleep(ctx, scrubProbeInterval) == nil {
+		for clock.Sleep(ctx, scrubProbeInterval) == nil {
 			if _, err := c.getRingFrom(ctx, address); err != nil {
 				cancel(err)
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/transport"
 )
@@ -201,9 +202,9 @@ func TestEachNameHasItsOwnTimeout(t *testing.T) {
 		checks[index] = &writerCheck{}
 	}
 	synctest.Test(t, func(t *testing.T) {
-		require.NoError(t, visitChecks(t.Context(), checks, 2*time.Second, func(ctx context.Context, _ *writerCheck) error { return sleep(ctx, time.Second) }))
+		require.NoError(t, visitChecks(t.Context(), checks, 2*time.Second, func(ctx context.Context, _ *writerCheck) error { return clock.Sleep(ctx, time.Second) }))
 		startTime := time.Now()
-		err := visitChecks(t.Context(), checks, time.Second, func(ctx context.Context, _ *writerCheck) error { return sleep(ctx, time.Hour) })
+		err := visitChecks(t.Context(), checks, time.Second, func(ctx context.Context, _ *writerCheck) error { return clock.Sleep(ctx, time.Hour) })
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.LessOrEqual(t, time.Since(startTime), 2*time.Second, "the checks continued after a failure")
 	})
