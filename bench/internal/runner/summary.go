@@ -24,6 +24,10 @@ func (r *Result) FormatSummary() string {
 	}
 	fmt.Fprintf(&text, " server_us=%.0f library_us=%.0f runtime_us=%.0f generator_us=%.0f",
 		r.ServerCPUPerWrite, r.LibraryCPUPerWrite, r.RuntimeCPUPerWrite, r.GeneratorCPUPerWrite)
+	fmt.Fprintf(&text, " rss_mb=%d", r.ServerMaxResidentBytes/1e6)
+	if r.IdleCPUPercent > 0 {
+		fmt.Fprintf(&text, " idle=%.2f%%", r.IdleCPUPercent)
+	}
 	if r.Relays != nil {
 		fmt.Fprintf(&text, " relay_cores=%.2f", r.Relays.MaxCores)
 	}
