@@ -22,7 +22,7 @@ const maxRangeDelay = time.Second
 // Scan acquires the keys under prefix that this name owns, and yields those that have a value. A restarted process
 // loads its state with it. A key that it omits never becomes the name's by a predecessor's write.
 //
-// The keys come in key order, except that those of a range that is over a second late come last. If a range has no
+// The keys come in key order, except that the keys of a range that is over a second late come last. If a range has no
 // quorum for Config.Timeout, the sequence ends with an ErrUnavailable that names it. If it may have acquired a key that
 // the name had lost, and that key expired or was taken before its turn, it ends with ErrOutcomeUnknown. Any other error ends it at once.
 func (w *Writer) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error] {
@@ -109,7 +109,7 @@ func (w *Writer) checkAdoption(ctx context.Context, target record.Writer, permis
 	})
 }
 
-// unyieldedKeys is the remainder of an Adopt that ended early. The fields are those of keyScan.
+// unyieldedKeys is the remainder of an Adopt that ended early. The fields are copied from keyScan.
 type unyieldedKeys struct {
 	keys      []string
 	cancelled map[string]*Future

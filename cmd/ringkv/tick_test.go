@@ -61,7 +61,7 @@ func TestStalledGameLoopKeepsItsLeaseAndNeverUnderstatesLag(t *testing.T) {
 		time.Sleep(tick)
 	}
 	// A signal takes a moment to stop a process.
-	require.GreaterOrEqual(t, view.Lag(), time.Since(stopTime)/2, "a poll must not count as news")
+	require.GreaterOrEqual(t, view.Lag(), time.Since(stopTime)/2, "a poll without a reply must not lower the lag")
 	for _, node := range c.nodes {
 		node.sendSignal(syscall.SIGCONT)
 	}

@@ -90,7 +90,7 @@ A second series had a longest write of 4.1 and 4.7 ms beside 256 deletions 10 ms
 So a large deletion by another job explains the stall. A node's own deletions raise the disk's p99 to 2 ms while they last, and one of three runs had an outlier of 29 ms.
 Slower deletion or truncation did not shorten the longest write, so nothing was changed.
 
-## Against `64074c6` and Valkey
+## Against 0.2 and Valkey
 
 Commit `3d70e11`, `helmsgate-small --data-share 0.01 --duration 5 --warmup 1 --no-faults`, three alternating rounds on an idle 32-vCPU machine. Latencies are in ms.
 A star marks over 3% of steal time. No run had a wrong answer or a failed write.

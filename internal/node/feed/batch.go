@@ -102,7 +102,7 @@ func (f *Feed) startDiskRead(selected *selection) {
 }
 
 // finishDiskRead sends only records that are still current. A superseded one could
-// follow the news that its key was purged, and would revive the key.
+// follow the update which says that its key was purged, and would revive the key.
 func (f *Feed) finishDiskRead(s *stream, records []record.Record, errors []error, reason purpose) {
 	selected := f.startSelection(s, 0, reason)
 	for index := range records {

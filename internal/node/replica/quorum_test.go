@@ -18,7 +18,7 @@ func TestTwoAcceptorsSaveWithoutTheirOriginsDisk(t *testing.T) {
 	c.nodes[1].process.ExtraBlockingDelay = time.Minute
 	require.Equal(t, wire.StatusOK, c.write(1, "key", 1, 1, testValue))
 
-	// Both lose the news of the save, and the origin loses the record.
+	// Neither learns that the write is saved, and the origin loses the record.
 	c.restartBesideDeadVoter()
 	c.waitUntil("the record", func() bool { return c.getSaved(2, "key").ValueLength > 0 && c.getSaved(3, "key").ValueLength > 0 })
 }

@@ -24,7 +24,7 @@ type Point struct {
 // History is immutable, and ascends in every field.
 type History []Point
 
-// AddPoint returns h with added, unless that is no news. A full History drops every second Point of its older half.
+// AddPoint returns h with added, unless added is no later than the last Point. A full History drops every second Point of its older half.
 func (h History) AddPoint(added Point) History {
 	if len(h) > 0 {
 		last := h[len(h)-1]

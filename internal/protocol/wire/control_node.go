@@ -111,7 +111,7 @@ func (m *Heartbeat) Transcode(c *Codec) {
 	}
 }
 
-// HeartbeatReply goes to a node when the leader has news for it, and otherwise
+// HeartbeatReply goes to a node when its session is new or it lacks a change such as a newer ring, and otherwise
 // after every few heartbeats.
 type HeartbeatReply struct {
 	Session uint64

@@ -70,7 +70,7 @@ func (f *injector) restartOwnerBehindPartition(target *machine) {
 	if predecessor == successor || predecessor.writer == nil {
 		return
 	}
-	f.addHold("the news of a restarted owner at "+target.address, 2*f.drawFaultDuration(), func(from, to string, message wire.Message) bool {
+	f.addHold("the messages of a restarted owner at "+target.address, 2*f.drawFaultDuration(), func(from, to string, message wire.Message) bool {
 		if from == predecessor.address {
 			return to != target.address
 		}

@@ -43,7 +43,7 @@ type marketStep func(m *market, keys []string, next func())
 var marketSteps = []weighted[marketStep]{
 	{3, (*market).putItems},
 	{2, (*market).deleteItems},
-	{3, (*market).sellItems},
+	{3, (*market).displaceItems},
 	{2, (*market).takeItems},
 	{1, (*market).passItemsAround},
 	{2, (*market).adoptHolder},
@@ -58,7 +58,7 @@ func startMarket(faults *injector) *market {
 	c := faults.cluster
 	tag := c.random.IntN(1000)
 	m := &market{cluster: c, faults: faults, keys: []string{fmt.Sprintf("m/{m%d}0", tag), fmt.Sprintf("m/{m%d}1", tag)}}
-	m.steps = append(drawMix(c.random, marketSteps), (*market).putItems, (*market).sellItems, (*market).writeAsFormerHolder)
+	m.steps = append(drawMix(c.random, marketSteps), (*market).putItems, (*market).displaceItems, (*market).writeAsFormerHolder)
 	for index := range pickElement(c.random, 2, 3, 7) {
 		m.traders = append(m.traders, &trader{name: fmt.Sprint("trader-", index)})
 		m.openTrader(m.traders[index], func() {})
@@ -105,16 +105,16 @@ func (m *market) deleteItems(keys []string, next func()) {
 
 // takeItems moves keys to another trader, by force or after a release.
 func (m *market) takeItems(keys []string, next func()) {
-	buyer := m.pickOtherTrader(keys)
+	nextOwner := m.pickOtherTrader(keys)
 	if kind := pickElement(m.cluster.random, history.Force, history.Force, history.ReleaseKeepingValue, history.Release); kind == history.Force {
-		m.submitCall(buyer, kind, keys, next)
+		m.submitCall(nextOwner, kind, keys, next)
 	} else {
-		m.submitCall(m.getHolder(keys), kind, keys, func() { m.submitCall(buyer, history.Acquire, keys, next) })
+		m.submitCall(m.getHolder(keys), kind, keys, func() { m.submitCall(nextOwner, history.Acquire, keys, next) })
 	}
 }
 
-// sellItems has a buyer take keys, and delete them or write a value that may expire.
-func (m *market) sellItems(keys []string, next func()) {
+// displaceItems has another name take keys, and delete them or write a value that may expire.
+func (m *market) displaceItems(keys []string, next func()) {
 	m.takeItems(keys, func() {
 		m.submitCall(m.getHolder(keys), pickElement(m.cluster.random, history.Delete, history.Delete, history.Put), keys, next)
 	})
