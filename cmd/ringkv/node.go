@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/helmsgate/ringkv/internal/controller"
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/node/server"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
@@ -90,7 +90,7 @@ func runNode(ctx context.Context, config server.Config) error {
 		config.Logger.Info("draining")
 		running.Drain()
 	case err = <-running.Failures():
-		if errors.Is(err, controller.ErrRemoved) {
+		if errors.Is(err, env.ErrRemoved) {
 			config.Logger.Info("the node has left the cluster; its data directory can be deleted")
 			err = nil
 		}

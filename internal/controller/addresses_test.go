@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
@@ -125,7 +126,7 @@ func TestCopyOfRunningNodeIsRefused(t *testing.T) {
 		duplicate.durableDisk = originals[seed%6].disk.clone()
 		duplicate.start()
 		c.world.RunFor(15 * time.Second)
-		require.ErrorIs(t, duplicate.failure, ErrRefused)
+		require.ErrorIs(t, duplicate.failure, env.ErrRefused)
 		require.ErrorContains(t, duplicate.failure, "running at "+originals[seed%6].address)
 		c.requireSameNodes(before, originals)
 		require.Equal(t, before.Version, c.newest.Version)

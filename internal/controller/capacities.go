@@ -2,6 +2,7 @@ package controller
 
 import (
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/replicated"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -28,14 +29,6 @@ func (l *leader) saveCapacities() {
 	}
 	if len(changed) > 0 {
 		l.isSavingCapacities = true
-		l.propose(entry{Capacities: changed}, func(wire.CommandReply) { l.isSavingCapacities = false })
-	}
-}
-
-func (s *state) applyCapacities(changed map[ring.NodeID]placement.Capacity) {
-	for id, capacity := range changed {
-		if s.Placement.Ring.FindNode(id) != nil {
-			s.Capacities[id] = capacity
-		}
+		l.propose(replicated.Entry{Capacities: changed}, func(wire.CommandReply) { l.isSavingCapacities = false })
 	}
 }

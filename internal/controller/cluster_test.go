@@ -13,7 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -158,8 +160,8 @@ func (n *testNode) AdoptRing(next *ring.Ring) {
 	n.process.After(testCopyTime+time.Millisecond, n.controller.ReportNow)
 }
 
-func (n *testNode) GetReport() Report {
-	report := Report{DiskID: n.disk.id, Position: n.durableDisk.position, IsDiskFull: n.isDiskFull, IsIndexFull: n.isIndexFull, FreeBytes: n.diskBytes}
+func (n *testNode) GetReport() wire.NodeReport {
+	report := wire.NodeReport{DiskID: n.disk.id, Position: n.durableDisk.position, IsDiskFull: n.isDiskFull, IsIndexFull: n.isIndexFull, FreeBytes: n.diskBytes}
 	if n.disk.ring == nil || !n.isConfirmed {
 		return report
 	}
@@ -172,7 +174,7 @@ func (n *testNode) GetReport() Report {
 				n.epochSeenAt[current.Epoch] = n.process.Now()
 			}
 			isCaughtUp := !n.isCopyStalled && n.process.Now()-n.epochSeenAt[current.Epoch] >= testCopyTime
-			report.Ranges = append(report.Ranges, RangeReport{Epoch: current.Epoch, IsCaughtUp: isCaughtUp, Lag: n.lag, StoredBytes: n.rangeBytes})
+			report.Ranges = append(report.Ranges, wire.RangeReport{Epoch: current.Epoch, IsCaughtUp: isCaughtUp, Lag: n.lag, StoredBytes: n.rangeBytes})
 			if n.isAccepting && current.HasVoter(self.ID) {
 				others := slices.DeleteFunc(slices.Clone(current.Voters), func(id ring.NodeID) bool { return id == self.ID })
 				report.Accepting = append(report.Accepting, wire.AcceptingRange{Span: current.Span, ReachedVoters: others})
@@ -254,7 +256,7 @@ func (n *testNode) start() {
 	n.disk, n.unsynced, n.isConfirmed, n.failure = n.durableDisk.clone(), nil, false, nil
 	n.epochSeenAt, n.skipsDiskVerification = map[uint64]time.Duration{}, false
 	n.appendEntries(n.process.Random().Uint64(), 0)
-	config := Config{
+	config := env.Config{
 		Loop: n.process, Network: n.process, Store: n, Host: n, Address: cmp.Or(n.advertisedAddress, n.address),
 		JoinAddresses: n.joinAddresses, ReplaceAfter: testReplaceAfter, SnapshotEntryCount: 8,
 		ClusterID: n.expectedClusterID, Rack: n.rack,
@@ -263,7 +265,9 @@ func (n *testNode) start() {
 		config.Logger = slog.New(slog.NewTextHandler(n, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
 	n.controller = New(config)
-	n.controller.skipsDiskVerification = n.startsTrusted
+	if n.startsTrusted {
+		n.controller.identity.SkipDiskVerification()
+	}
 	n.router = eventloop.Router{}
 	n.controller.AddRoutes(&n.router)
 	n.process.Listen(n)
@@ -396,9 +400,9 @@ func (c *testCluster) countVotingSlots(node *testNode) (slotCount int) {
 }
 
 // startCommand sends command to node. done gets StatusUnavailable if the connection fails.
-func (c *testCluster) startCommand(node *testNode, command wire.Command, done replyFunc) {
-	caller := &Controller{config: Config{Loop: c.operator, Network: c.operator}}
-	callNode(caller, node.address, &command, 10*time.Second, func(reply *wire.CommandReply, err error) {
+func (c *testCluster) startCommand(node *testNode, command wire.Command, done rpc.ReplyFunc) {
+	caller := rpc.NewCaller(&env.Config{Loop: c.operator, Network: c.operator}, nil)
+	rpc.Call(caller, node.address, &command, 10*time.Second, func(reply *wire.CommandReply, err error) {
 		if err != nil {
 			reply = &wire.CommandReply{Status: wire.StatusUnavailable, Message: err.Error()}
 		}
@@ -440,7 +444,7 @@ func (c *testCluster) repeatCommand(command wire.Command, timeout time.Duration,
 		}
 		require.NotEqual(c.t, wire.StatusInvalid, reply.Status, reply.Message)
 		if c.world.Now() > deadline {
-			c.t.Fatalf("%s is not done after %v: %s", command.Action, timeout, encodeJSON(reply))
+			c.t.Fatalf("%s is not done after %v: %s", command.Action, timeout, env.EncodeJSON(reply))
 		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -17,9 +19,6 @@ const maxPendingCommands = 8192
 // maxCommandBytes limits an encoded command, which a node holds and forwards. maxListCommandBytes is for those that list nodes or adoptions.
 const maxCommandBytes, maxListCommandBytes = 64 << 10, 2 * writers.MaxAdoptionBytes
 
-// replyFunc receives the one reply to a command.
-type replyFunc func(wire.CommandReply)
-
 // commandQueue holds the commands that wait for the leader. A duplicate is
 // harmless, so it sends them again to each new leader.
 type commandQueue struct {
@@ -31,18 +30,18 @@ type commandQueue struct {
 type pendingCommand struct {
 	message *wire.ForwardedCommand
 	timer   eventloop.Timer
-	done    replyFunc
+	done    rpc.ReplyFunc
 	// waits describes the replicas that wait for witnesses, for a status without a leader.
 	waits []string
 }
 
 // runCommand answers a command from a client or an operator.
-func (c *Controller) runCommand(command wire.Command, done replyFunc) {
+func (c *Controller) runCommand(command wire.Command, done rpc.ReplyFunc) {
 	byteLimit := maxCommandBytes
 	if command.Action == wire.ActionInit || command.Action == wire.ActionRecover || command.Action == wire.ActionFindAdoptedRecords || command.Action == wire.ActionSaveStandby {
 		byteLimit = maxListCommandBytes
 	}
-	switch byteCount := len(encodeJSON(command)); {
+	switch byteCount := len(env.EncodeJSON(command)); {
 	case byteCount > byteLimit:
 		done(wire.NewFailure(wire.StatusInvalid, "the command has %d bytes, expected at most %d", byteCount, byteLimit))
 	case command.Action == wire.ActionFindAdoptedRecords:
@@ -97,7 +96,7 @@ func (c *Controller) handleForwardedCommand(connection eventloop.Connection, mes
 	}
 }
 
-func (q *commandQueue) forwardCommand(command wire.Command, done replyFunc) {
+func (q *commandQueue) forwardCommand(command wire.Command, done rpc.ReplyFunc) {
 	if len(q.pending) >= maxPendingCommands {
 		done(wire.NewFailure(wire.StatusOverloaded, "%d commands are waiting for the controller leader", len(q.pending)))
 		return
@@ -107,7 +106,7 @@ func (q *commandQueue) forwardCommand(command wire.Command, done replyFunc) {
 	config := &q.controller.config
 	timeout := config.DemoteAfter
 	if command.Action == wire.ActionStatus {
-		timeout = 2 * config.getHeartbeatInterval()
+		timeout = 2 * config.GetHeartbeatInterval()
 	}
 	q.pending[command.RequestID] = &pendingCommand{
 		message: &wire.ForwardedCommand{Command: command}, done: done,

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -67,7 +68,7 @@ func TestDelayedLeaveRemovesNoOtherNode(t *testing.T) {
 	c.world.RunFor(time.Second)
 	leaves, reply := c.recordAttempts(wire.Command{Action: wire.ActionLeave, Address: node.address})
 	require.True(t, reply.IsDone)
-	require.ErrorIs(t, node.failure, ErrRemoved)
+	require.ErrorIs(t, node.failure, env.ErrRemoved)
 	node.wipeDisk()
 	node.start()
 	c.world.RunFor(time.Second)

@@ -1,14 +1,22 @@
+// Package controller decides the ring, the voter sets and the writer epochs.
+//
+// A Controller runs in every node, where it joins the cluster, sends heartbeats
+// and forwards commands. On five nodes, or three, it also runs a Raft replica,
+// and on the Raft leader it detects failures and changes the ring. It is a
+// deterministic state machine: all methods run on the loop.
 package controller
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
+	"github.com/helmsgate/ringkv/internal/controller/identity"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -17,27 +25,16 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
-const (
-	identityName = "controller/identity"
-	// legacyHistoryPrefix has the changes of writer names that release 0.4 stored on every node.
-	legacyHistoryPrefix = "controller/writer-history/"
-)
-
-// identity is the last admission of this data directory to a cluster.
-type identity struct {
-	ClusterID uint64      `json:"ClusterID"`
-	Node      ring.NodeID `json:"Node"`
-	DiskID    uint64      `json:"DiskID"`
-}
+// legacyHistoryPrefix has the changes of writer names that release 0.4 stored on every node.
+const legacyHistoryPrefix = "controller/writer-history/"
 
 // Controller is one node's part of the control plane.
 type Controller struct {
-	config   Config
-	identity identity
+	config   env.Config
+	caller   *rpc.Caller
+	identity *identity.Identity
 	// loadError is the failure to decode identity or seal, which the start reports.
 	loadError error
-	// diskID is the host's, as of the last report. invalidDiskID is one that the host is replacing.
-	diskID, invalidDiskID uint64
 	// replicaID is the Raft ID of replica or, if that is nil, the one it would get.
 	// An ID is never used again without its state, so an empty replica cannot vote.
 	replicaID    uint64
@@ -47,15 +44,12 @@ type Controller struct {
 	fenceQueries fenceQueries
 	// writerMirror is nil before the first watch of writers.
 	writerMirror  *writers.Mirror
-	addresses     addressBook
+	addresses     *identity.AddressBook
 	impairments   impairmentDetector
 	reconnections reconnections
 	seal          seal
 	// standbyLag is what the followers of a standby have reported to this process.
 	standbyLag standbylag.History
-	// processID is random, and zero before getProcessTime. skipsDiskVerification means that the operator has told this process that its disk was not restored from a copy.
-	processID             uint64
-	skipsDiskVerification bool
 	// isSealingSurvivors is set while a recovery waits for the answers to its seals.
 	isSealingSurvivors bool
 	// initSurvey is the last one that is incomplete, or nil.
@@ -67,8 +61,8 @@ type Controller struct {
 	// referralCount counts the redirects since the last call of handleTimer.
 	referralCount int
 
-	startedAt           time.Duration
-	isStarted, isClosed bool
+	startedAt time.Duration
+	isStarted bool
 }
 
 // Stats describes the node's role in the control plane.
@@ -78,32 +72,23 @@ type Stats struct {
 }
 
 // New returns a Controller that starts in a later callback of the loop.
-func New(config Config) *Controller {
-	config.setDefaults()
+func New(config env.Config) *Controller {
+	config.SetDefaults()
 	c := &Controller{config: config, startedAt: config.Loop.Now()}
+	c.caller, c.identity = rpc.NewCaller(&c.config, localHandler{c}), identity.New(&c.config)
 	c.client = leaderClient{controller: c, config: &c.config}
 	c.commands = commandQueue{controller: c, pending: map[uint64]*pendingCommand{}}
 	c.fenceQueries = fenceQueries{fencedEpochs: map[string]uint64{}, queued: map[record.Writer]struct{}{}}
-	c.addresses, c.impairments = newAddressBook(c), newImpairmentDetector(c)
+	c.addresses, c.impairments = identity.NewAddressBook(&c.config, c.caller, c.identity), newImpairmentDetector(c)
 	c.reconnections = newReconnections(config.Host.GetRing(), c.startedAt)
-	c.loadError = errors.Join(loadJSON(config.Store, identityName, &c.identity), c.loadSeal())
+	c.loadError = errors.Join(c.identity.Load(), c.loadSeal())
 	config.Loop.Defer(func() { c.ensureStarted() })
 	return c
 }
 
-// loadJSON leaves value unchanged if store has no metadata with name.
-func loadJSON(store Store, name string, value any) error {
-	if data := store.GetMetadata(name); data != nil {
-		if err := json.Unmarshal(data, value); err != nil {
-			return fmt.Errorf("decode %s: %w", name, err)
-		}
-	}
-	return nil
-}
-
 // ensureStarted loads the stored state once, and reports whether the controller is running.
 func (c *Controller) ensureStarted() bool {
-	if !c.isStarted && !c.isClosed {
+	if !c.isStarted && !c.caller.IsClosed() {
 		c.isStarted = true
 		if err := c.loadState(); err != nil {
 			c.fail(err)
@@ -113,15 +98,15 @@ func (c *Controller) ensureStarted() bool {
 			c.handleTimer()
 		}
 	}
-	return !c.isClosed
+	return !c.caller.IsClosed()
 }
 
 // handleTimer runs at the start, and then twice in each heartbeat interval.
 func (c *Controller) handleTimer() {
-	if !c.isClosed {
-		c.config.Loop.After(c.config.getHeartbeatInterval()/2, c.handleTimer)
+	if !c.caller.IsClosed() {
+		c.config.Loop.After(c.config.GetHeartbeatInterval()/2, c.handleTimer)
 		c.referralCount = 0
-		c.addresses.refreshHints()
+		c.refreshAddresses()
 		c.impairments.checkNeighbors()
 	}
 }
@@ -131,12 +116,12 @@ func (c *Controller) loadState() error {
 		return c.loadError
 	}
 	if expected, actual := c.config.ClusterID, c.getClusterID(); expected != 0 && actual != 0 && actual != expected {
-		return fmt.Errorf("%w: the data directory belongs to cluster %d, but --cluster-id is %d", ErrRefused, actual, expected)
+		return fmt.Errorf("%w: the data directory belongs to cluster %d, but --cluster-id is %d", env.ErrRefused, actual, expected)
 	}
-	deleteMetadata(c.config.Store, legacyHistoryPrefix, func(string) bool { return true })
-	c.diskID = c.config.Host.GetReport().DiskID
+	env.DeleteMetadata(c.config.Store, legacyHistoryPrefix, func(string) bool { return true })
+	c.identity.SetDiskID(c.config.Host.GetReport().DiskID)
 	stored, snapshot, err := loadRaftStorage(c.config.Store)
-	if stored != nil && stored.header.DiskID == c.diskID {
+	if stored != nil && stored.header.DiskID == c.identity.GetDiskID() {
 		err = c.startReplica(stored, snapshot, true)
 	}
 	if err != nil {
@@ -157,10 +142,10 @@ func (c *Controller) loadState() error {
 
 // Close stops all activity.
 func (c *Controller) Close() {
-	if c.isClosed {
+	if c.caller.IsClosed() {
 		return
 	}
-	c.isClosed = true
+	c.caller.Close()
 	c.client.stop()
 	if c.replica != nil {
 		c.replica.stop()
@@ -194,14 +179,7 @@ func (c *Controller) getClusterID() uint64 {
 	if c.replica != nil {
 		return c.replica.storage.header.ClusterID
 	}
-	return c.identity.ClusterID
-}
-
-func (c *Controller) getRingVersion() uint64 {
-	if current := c.config.Host.GetRing(); current != nil {
-		return current.Version
-	}
-	return 0
+	return c.identity.GetAdmission().ClusterID
 }
 
 // AddRoutes makes router pass the control plane's messages to the controller.
@@ -248,7 +226,7 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 		c.handleEnvelope(connection, &message.RaftEnvelope)
 	case *wire.Locate:
 		c.recordSighting(message.ClusterID)
-		c.addresses.handleLocate(connection, message)
+		c.addresses.HandleLocate(connection, message)
 	case *wire.Inspect:
 		c.handleInspect(connection, message)
 	case *wire.ForwardedCommand:
@@ -281,64 +259,40 @@ func (c *Controller) HandleClose(connection eventloop.Connection) {
 // HandleRing must be called after each adoption of a ring.
 func (c *Controller) HandleRing(current *ring.Ring) {
 	c.reconnections.handleRing(current, c.config.Loop.Now())
-	if c.isStarted && !c.isClosed {
+	if c.isStarted && !c.caller.IsClosed() {
 		c.followRing(current)
 		c.ReportNow()
 	}
 }
 
 func (c *Controller) followRing(current *ring.Ring) {
-	if c.identity.DiskID != c.diskID {
-		if self := current.FindNodeByDisk(c.diskID); self != nil {
-			c.identity = identity{ClusterID: current.ClusterID, Node: self.ID, DiskID: self.DiskID}
-			c.config.Store.PutMetadata(identityName, encodeJSON(c.identity))
-		}
-	}
+	c.identity.FollowRing(current)
 	if c.replica != nil && c.replica.storage.header.Group < placement.GetRecoveryNumber(current.Version) {
 		c.discardReplica()
 	}
 }
 
-// FindSelf returns this node's ID in current, or zero. The ID follows the disk to any address.
-// With a diskID that current does not admit, the node keeps its ID only at its last address.
-func (c *Controller) FindSelf(current *ring.Ring, diskID uint64) ring.NodeID {
-	if self := current.FindNodeByDisk(diskID); self != nil {
-		return self.ID
-	}
-	if self := current.FindNode(c.identity.Node); self != nil && self.Address == c.config.Address {
-		return self.ID
-	}
-	return 0
-}
-
-// isAdmitted reports whether the present disk is the one that was admitted as identity.Node.
-func (c *Controller) isAdmitted() bool { return c.hasValidDisk() && c.identity.DiskID == c.diskID }
-
 // ReportNow sends a heartbeat soon, if the state of the disk or of a link, or a range's epoch or
 // IsCaughtUp has changed since the last one.
 func (c *Controller) ReportNow() {
-	if c.isStarted && !c.isClosed {
+	if c.isStarted && !c.caller.IsClosed() {
 		c.client.scheduleReport()
 	}
 }
 
 // getReport returns the host's report, and starts afresh if it has a new disk ID.
-func (c *Controller) getReport() Report {
+func (c *Controller) getReport() wire.NodeReport {
 	report := c.config.Host.GetReport()
 	c.impairments.addFindings(&report)
-	if report.DiskID != c.diskID {
-		c.diskID = report.DiskID
+	if c.identity.SetDiskID(report.DiskID) {
 		c.discardReplica()
 	}
 	return report
 }
 
-func (c *Controller) hasValidDisk() bool { return c.diskID != 0 && c.diskID != c.invalidDiskID }
-
 func (c *Controller) invalidateDisk(cause error) {
 	c.discardReplica()
-	if c.invalidDiskID != c.diskID {
-		c.invalidDiskID = c.diskID
+	if c.identity.InvalidateDisk() {
 		c.config.Host.InvalidateDisk(cause)
 		c.ReportNow()
 	}
@@ -370,11 +324,11 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 	}
 	report := c.getReport()
 	reply := &wire.InspectReply{
-		Address: c.config.Address, Rack: c.config.Rack, ClusterID: c.getClusterID(), DiskID: report.DiskID, Node: c.identity.Node,
-		ReplicaID: c.replicaID, RingVersion: c.getRingVersion(),
-		FormatVersion: connection.GetFormatVersion(), IsNewDisk: c.identity.DiskID != report.DiskID,
+		Address: c.config.Address, Rack: c.config.Rack, ClusterID: c.getClusterID(), DiskID: report.DiskID, Node: c.identity.GetNodeID(),
+		ReplicaID: c.replicaID, RingVersion: c.config.GetRingVersion(),
+		FormatVersion: connection.GetFormatVersion(), IsNewDisk: c.identity.GetAdmission().DiskID != report.DiskID,
 		HasLeader: c.client.getLeaderAddress() != "",
-		Padding:   probePadding[:min(len(request.Padding), paddingBytes)],
+		Padding:   rpc.ProbePadding[:min(len(request.Padding), rpc.PaddingBytes)],
 	}
 	if reply.ClusterID == 0 {
 		reply.ExpectedClusterID, reply.Uptime = c.getExpectedClusterID(), c.config.Loop.Now()-c.startedAt
@@ -406,7 +360,7 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 
 // handleEnvelope closes a connection that was meant for another replica, so that the sender resolves the address again.
 func (c *Controller) handleEnvelope(connection eventloop.Connection, envelope *wire.RaftEnvelope) {
-	if envelope.ClusterID != c.getClusterID() || !c.addresses.recordAddress(envelope.Sender) || envelope.To != c.replicaID {
+	if envelope.ClusterID != c.getClusterID() || !c.addresses.RecordAddress(envelope.Sender) || envelope.To != c.replicaID {
 		connection.Send(&wire.Refusal{
 			Cause:  wire.RefusalWrongNode,
 			Reason: fmt.Sprintf("node %s does not connect controller replica %x of cluster %d to replica %x", c.config.Address, envelope.From, envelope.ClusterID, envelope.To),
@@ -418,8 +372,8 @@ func (c *Controller) handleEnvelope(connection eventloop.Connection, envelope *w
 		return
 	}
 	if c.replica == nil {
-		header := c.newRaftHeader(envelope.ClusterID, placement.GetRecoveryNumber(c.getRingVersion()))
-		checkInvariant(c.startReplica(newRaftStorage(c.config.Store, header), nil, false))
+		header := c.newRaftHeader(envelope.ClusterID, placement.GetRecoveryNumber(c.config.GetRingVersion()))
+		env.PanicOnError(c.startReplica(newRaftStorage(c.config.Store, header), nil, false))
 	}
 	if err := c.replica.peers.handleEnvelope(envelope); err != nil {
 		c.invalidateDisk(err)
@@ -427,7 +381,7 @@ func (c *Controller) handleEnvelope(connection eventloop.Connection, envelope *w
 }
 
 func (c *Controller) newRaftHeader(clusterID, group uint64) raftHeader {
-	return raftHeader{ReplicaID: c.replicaID, ClusterID: clusterID, DiskID: c.diskID, Group: group}
+	return raftHeader{ReplicaID: c.replicaID, ClusterID: clusterID, DiskID: c.identity.GetDiskID(), Group: group}
 }
 
 func (c *Controller) startReplica(stored *raftStorage, snapshot *raftpb.Snapshot, isRestarted bool) error {
@@ -447,4 +401,32 @@ func (c *Controller) discardReplica() {
 	deleteRaftState(c.config.Store)
 	// Raft reserves zero and the highest IDs.
 	c.replicaID = c.config.Loop.Random().Uint64()>>1 | 1
+}
+
+// localHandler receives the connections of a controller to its own node.
+type localHandler struct{ controller *Controller }
+
+func (h localHandler) HandleMessage(connection eventloop.Connection, message wire.Message) {
+	h.controller.handleMessage(connection, message)
+}
+
+func (h localHandler) HandleClose(connection eventloop.Connection, _ error) {
+	h.controller.HandleClose(connection)
+}
+
+// FindSelf returns this node's ID in current if its disk has diskID, or zero.
+func (c *Controller) FindSelf(current *ring.Ring, diskID uint64) ring.NodeID {
+	return c.identity.FindSelf(current, diskID)
+}
+
+// ResolveAddress returns the address at which node id runs, as far as this node knows, or "".
+func (c *Controller) ResolveAddress(id ring.NodeID) string { return c.addresses.Resolve(id) }
+
+func (c *Controller) refreshAddresses() {
+	var replicas []placement.Replica
+	if c.replica != nil && c.replica.state != nil {
+		replicas = c.replica.state.Replicas
+	}
+	isLeaderless := c.client.getLeaderAddress() == "" && c.config.Loop.Now()-c.client.leaderHeardAt > c.config.GetHeartbeatInterval()
+	c.addresses.RefreshHints(isLeaderless, c.replica != nil, placement.ListVotingNodes(replicas))
 }

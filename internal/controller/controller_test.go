@@ -12,7 +12,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/replicated"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
@@ -79,7 +82,7 @@ func TestForeignDirectoryFails(t *testing.T) {
 	c.nodes[3].durableDisk = other.nodes[3].disk.clone()
 	c.nodes[3].start()
 	c.world.RunFor(5 * time.Second)
-	require.ErrorIs(t, c.nodes[3].failure, ErrRefused)
+	require.ErrorIs(t, c.nodes[3].failure, env.ErrRefused)
 	require.ErrorContains(t, c.nodes[3].failure, "belongs to cluster 8")
 	require.Len(t, c.listNodes((*testNode).isRunning), 3)
 }
@@ -101,7 +104,7 @@ func TestJoinAddressOfOtherClusterFailsEvenIfOwnLeaderAnswersFirst(t *testing.T)
 	require.True(t, c.world.RunUntil(1900*time.Millisecond, func() bool { return node.isConfirmed }))
 	c.world.Heal()
 	c.world.RunFor(time.Second)
-	require.ErrorIs(t, node.failure, ErrRefused)
+	require.ErrorIs(t, node.failure, env.ErrRefused)
 }
 
 func TestDemotionReplacementAndReturn(t *testing.T) {
@@ -389,7 +392,7 @@ func TestLeaderDiskIsLostAsReplicaRemovalCommits(t *testing.T) {
 			c.sendCommand(leader, wire.Command{Action: wire.ActionLeave, Address: removed.address})
 			require.True(t, c.world.RunUntil(5*time.Second, func() bool { return removalIndex != 0 }))
 			if removedHasLongerLog {
-				require.NoError(t, replica.proposeEntry(&entry{}))
+				require.NoError(t, replica.proposeEntry(&replicated.Entry{}))
 			}
 			require.True(t, c.world.RunUntil(time.Second, func() bool { return replica.appliedIndex >= removalIndex }))
 			// A status round makes the leader send every node a reply.
@@ -432,7 +435,7 @@ func TestJoinAndLeave(t *testing.T) {
 			c.repeatUntilDone(wire.Command{Action: wire.ActionLeave, Address: leaving.address})
 			require.Len(t, c.waitUntilHealthy(5*time.Second).Nodes, 6-index)
 			if index%2 == 1 {
-				require.ErrorIs(t, leaving.failure, ErrRemoved)
+				require.ErrorIs(t, leaving.failure, env.ErrRemoved)
 			}
 		}
 		require.Len(t, c.listFollowers(), 2)
@@ -486,13 +489,13 @@ func TestWriterEpochs(t *testing.T) {
 	require.True(t, first < second && second < retirement)
 	require.Equal(t, []wire.WriterStatus{{Name: "a", Epoch: retirement, IsRetired: true}, {Name: "b", Epoch: second, NeedsClose: true}},
 		c.runCommand(wire.Command{Action: wire.ActionListWriters}).Writers)
-	caller := &Controller{config: Config{Loop: c.operator, Network: c.operator}}
+	caller := rpc.NewCaller(&env.Config{Loop: c.operator, Network: c.operator}, nil)
 	for name, expected := range map[string]wire.Status{
 		"a": wire.StatusFenced, "b": wire.StatusOK, "": wire.StatusInvalid, "\xff": wire.StatusInvalid, strings.Repeat("x", 256): wire.StatusInvalid,
 	} {
 		var reply *wire.OpenWriterReply
 		request := &wire.OpenWriter{RequestID: 9, Name: name, Guard: wire.OpenGuard{SeenEpoch: map[string]uint64{"a": retirement, "b": second}[name]}}
-		callNode(caller, c.nodes[2].address, request, time.Second, func(result *wire.OpenWriterReply, _ error) { reply = result })
+		rpc.Call(caller, c.nodes[2].address, request, time.Second, func(result *wire.OpenWriterReply, _ error) { reply = result })
 		c.world.RunFor(time.Second)
 		require.Equal(t, expected, reply.Status, "name %q", name)
 		require.EqualValues(t, 9, reply.RequestID)

@@ -5,17 +5,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // waitingHost reports a wait for absentNode.
 type waitingHost struct {
-	Host
+	env.Host
 	absentNode ring.NodeID
 }
 
-func (h waitingHost) GetReport() Report {
+func (h waitingHost) GetReport() wire.NodeReport {
 	report := h.Host.GetReport()
 	report.DiskWaits = []wire.DiskWait{{AbsentNodes: []ring.NodeID{h.absentNode}}}
 	return report

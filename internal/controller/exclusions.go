@@ -19,7 +19,7 @@ import (
 //
 // Invariant: A ends its exclusion only after a partner has durably withdrawn, or a committed entry has changed the group.
 // So while every partner keeps the exclusion that A finds on its own disk, no later state of A has worked with an excluded replica.
-// Neither Controller.skipsDiskVerification nor an empty node at a partner's address ends it, since the partner may run behind a partition.
+// Neither Identity.SkipsDiskVerification nor an empty node at a partner's address ends it, since the partner may run behind a partition.
 //
 // A partner whose disk is stalled cannot withdraw. So in a group of 3, A also ends its exclusion once the partner has echoed A's durable withdrawal.
 // Every later envelope of that process carries the echo, and so attests to nothing. A later process publishes its exclusion
@@ -204,7 +204,7 @@ func (e *exclusions) advance() {
 // Only an excluded replica may be left to send that entry.
 func (e *exclusions) hasLeftGroup(id uint64) bool {
 	applied, adopted := e.replica.state, e.replica.config.Host.GetRing()
-	node, nextVersion := applied.findReplica(id).Node, applied.Placement.Ring.Version+1
+	node, nextVersion := applied.FindReplica(id).Node, applied.Placement.Ring.Version+1
 	if adopted == nil || adopted.Version < nextVersion {
 		return false
 	}
@@ -296,7 +296,7 @@ func (e *exclusions) seemsDead(id uint64, offeredAt time.Duration) bool {
 // isDemoted reports whether the node of replica id is down, and votes in no range.
 func (e *exclusions) isDemoted(id uint64) bool {
 	applied := e.replica.state
-	node := applied.findReplica(id).Node
+	node := applied.FindReplica(id).Node
 	return applied.Placement.Members[node].IsDown &&
 		!slices.ContainsFunc(applied.Placement.Ring.Ranges, func(current ring.Range) bool { return current.HasVoter(node) })
 }

@@ -63,7 +63,7 @@ func (c *testCluster) waitUntilHealthyAfterDiskLoss(timeout time.Duration) {
 		return
 	}
 	waiting := c.listNodes(c.hasLostPartners)[0]
-	partner := waiting.controller.replica.state.findReplica(getExclusions(waiting).getOwn().PartnerID)
+	partner := waiting.controller.replica.state.FindReplica(getExclusions(waiting).getOwn().PartnerID)
 	require.False(c.t, c.hasLeader(), "a leader could assign epochs before the recovery")
 	request := c.recoverThrough(waiting)
 	require.Len(c.t, request.Lost, 1)
@@ -631,7 +631,7 @@ func TestExclusionEndsAfterItsPartnerHasLeft(t *testing.T) {
 		c.killNodes(proposer)
 		c.world.Heal()
 		c.runCommand(wire.Command{Action: wire.ActionLeave, Address: partner.address})
-		partnerID := partner.controller.identity.Node
+		partnerID := partner.controller.identity.GetNodeID()
 		require.True(t, c.world.RunUntil(30*time.Second, func() bool { return !slices.Contains(c.newest.Controllers, partnerID) }))
 		c.killNodes(partner)
 		proposer.start()

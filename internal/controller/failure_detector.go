@@ -3,6 +3,7 @@ package controller
 import (
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 )
 
@@ -23,14 +24,14 @@ type liveness struct {
 // failureDetector turns the times of heartbeats into liveness states. A new leader counts
 // every node as heard at its start, so a change of leader demotes nobody.
 type failureDetector struct {
-	config *Config
+	config *env.Config
 	// Until graceEndsAt, no node that was last heard by graceCauseAt is declared silent.
 	graceCauseAt, graceEndsAt time.Duration
 	updatedAt                 time.Duration
 	suspectsPartition         bool
 }
 
-func newFailureDetector(config *Config, isAfterFullRestart bool) failureDetector {
+func newFailureDetector(config *env.Config, isAfterFullRestart bool) failureDetector {
 	detector := failureDetector{config: config, updatedAt: config.Loop.Now()}
 	if isAfterFullRestart {
 		detector.startGrace(graceMultiple * config.DemoteAfter)
@@ -67,7 +68,7 @@ func (d *failureDetector) getDowntime(node *nodeRecord) time.Duration {
 }
 
 func (d *failureDetector) isRecentlyHeard(node *nodeRecord) bool {
-	return d.getSilence(node) <= 2*d.config.getHeartbeatInterval()
+	return d.getSilence(node) <= 2*d.config.GetHeartbeatInterval()
 }
 
 func (d *failureDetector) isReporting(node *nodeRecord) bool {
@@ -85,14 +86,14 @@ func (d *failureDetector) isSteady(node *nodeRecord) bool {
 
 // hasTimedOut allows for a node failing, on average, half an interval after its last heartbeat.
 func (d *failureDetector) hasTimedOut(node *nodeRecord) bool {
-	return d.getSilence(node) > d.config.DemoteAfter+d.config.getHeartbeatInterval()/3
+	return d.getSilence(node) > d.config.DemoteAfter+d.config.GetHeartbeatInterval()/3
 }
 
 // updateLiveness sets the liveness of each member of current, and reports whether one
 // changed. It removes the nodes that requested to join and then timed out.
 func (d *failureDetector) updateLiveness(current *placement.Placement, nodes map[nodeKey]*nodeRecord) (hasChanged bool) {
 	now := d.config.Loop.Now()
-	if now-d.updatedAt > d.config.getHeartbeatInterval() {
+	if now-d.updatedAt > d.config.GetHeartbeatInterval() {
 		// This process was paused, and heartbeats may be waiting in its sockets.
 		d.startGrace(d.config.DemoteAfter)
 	}

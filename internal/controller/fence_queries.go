@@ -50,7 +50,7 @@ func (c *Controller) IsFullyFenced(owner record.Writer, isFenced bool) bool {
 func (c *Controller) queryFences() {
 	q := &c.fenceQueries
 	maps.DeleteFunc(q.queued, func(owner record.Writer, _ struct{}) bool { return owner.Epoch <= q.fencedEpochs[owner.Name] })
-	if q.isRunning = len(q.queued) > 0 && !c.isClosed; !q.isRunning {
+	if q.isRunning = len(q.queued) > 0 && !c.caller.IsClosed(); !q.isRunning {
 		return
 	}
 	owners := slices.SortedFunc(maps.Keys(q.queued), func(a, b record.Writer) int {
@@ -67,7 +67,7 @@ func (c *Controller) queryFences() {
 		if len(reply.FencedWriters) == len(owners) {
 			c.config.Loop.Defer(c.queryFences)
 		} else {
-			c.config.Loop.After(c.config.getHeartbeatInterval()/4, c.queryFences)
+			c.config.Loop.After(c.config.GetHeartbeatInterval()/4, c.queryFences)
 		}
 	})
 }

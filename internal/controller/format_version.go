@@ -2,30 +2,20 @@ package controller
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/replicated"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
-// getFormatVersion returns the version of the wire format whose rules s follows.
-func (s *state) getFormatVersion() uint8 { return max(s.FormatVersion, wire.MinFormatVersion) }
-
-// getRingFormatVersion returns the ring.Ring.FormatVersion that tells nodes and clients of s.FormatVersion.
-func (s *state) getRingFormatVersion() uint8 {
-	if s.FormatVersion < wire.FormatVersion5 {
-		return 0
-	}
-	return s.FormatVersion
-}
-
 // findCommonFormatVersion returns the newest format version that this node shares with every node of results.
-func findCommonFormatVersion(results []inspection) uint8 {
+func findCommonFormatVersion(results []rpc.Inspection) uint8 {
 	version := uint8(wire.FormatVersion)
 	for _, result := range results {
-		version = min(version, result.reply.FormatVersion)
+		version = min(version, result.Reply.FormatVersion)
 	}
 	return version
 }
@@ -60,7 +50,7 @@ func (l *leader) raiseFormatVersion() {
 		return
 	}
 	l.isRaisingFormatVersion = true
-	l.propose(entry{FormatVersion: version}, func(reply wire.CommandReply) {
+	l.propose(replicated.Entry{FormatVersion: version}, func(reply wire.CommandReply) {
 		if l.isRaisingFormatVersion = false; reply.Status == wire.StatusOK {
 			l.config.Logger.Info("raised the controller's format version", "version", version)
 			l.scheduleDecision()
@@ -70,7 +60,7 @@ func (l *leader) raiseFormatVersion() {
 
 // listFormatWarnings names the members that keep the format version from rising.
 func (l *leader) listFormatWarnings() []string {
-	current := l.replica.state.getFormatVersion()
+	current := l.replica.state.GetFormatVersion()
 	var awaited []string
 	for _, node := range l.getRing().Nodes {
 		if current < wire.FormatVersion && l.getReportedFormatVersion(node.ID) < wire.FormatVersion {
@@ -81,7 +71,7 @@ func (l *leader) listFormatWarnings() []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("the upgrade is unfinished, and the controller keeps the rules of wire format %d until every member runs format %d: "+
-		"start the new release on %s; ringkv leave removes a node that is lost", current, wire.FormatVersion, formatAddresses(awaited))}
+		"start the new release on %s; ringkv leave removes a node that is lost", current, wire.FormatVersion, rpc.FormatAddresses(awaited))}
 }
 
 // refuseDowngradedNode answers the heartbeat of a node that isDowngraded. As a voter it would drop the fields of records that it does not know.
@@ -95,21 +85,7 @@ func (l *leader) refuseDowngradedNode(connection eventloop.Connection) {
 	}
 }
 
-// formatAddresses lists at most maxNamedNodes of addresses, and counts the others.
-func formatAddresses(addresses []string) string {
-	if len(addresses) > maxNamedNodes {
-		return fmt.Sprintf("%s and %d more", strings.Join(addresses[:maxNamedNodes], ", "), len(addresses)-maxNamedNodes)
-	}
-	return strings.Join(addresses, ", ")
-}
-
 // isDowngraded reports whether the peer of connection lacks the rules by which this replica applies entries.
 func (c *Controller) isDowngraded(connection eventloop.Connection) bool {
 	return c.replica != nil && c.replica.state != nil && connection.GetFormatVersion() < c.replica.state.FormatVersion
-}
-
-func (s *state) applyFormatVersion(version uint8) {
-	s.RaiseFormatVersion(s.FormatVersion, version)
-	s.FormatVersion = version
-	s.configureWriters()
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -48,7 +49,7 @@ func TestNodeOfThePreviousReleaseCannotJoinAfterTheUpgrade(t *testing.T) {
 	outdated.start()
 	outdated.process.FormatVersion = wire.MinFormatVersion
 	c.world.RunFor(10 * time.Second)
-	require.ErrorIs(t, outdated.failure, ErrRefused)
+	require.ErrorIs(t, outdated.failure, env.ErrRefused)
 	require.ErrorContains(t, outdated.failure, "the cluster uses wire format 5, and this node's release has format 4")
 	require.Len(t, c.waitUntilHealthy(time.Second).Nodes, 3)
 }

@@ -9,7 +9,11 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
+	"github.com/helmsgate/ringkv/internal/controller/identity"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/replicated"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -18,59 +22,24 @@ import (
 // which then adds the others as it would replace them. All nodes choose the same
 // first member, so concurrent commands form one group.
 
-// inspection is the answer of one node, or why there was none.
-type inspection struct {
-	address string
-	reply   *wire.InspectReply
-	err     error
-}
-
-// inspectNodes asks all of addresses at once.
-func (c *Controller) inspectNodes(addresses []string, request *wire.Inspect, done func([]inspection)) {
-	c.inspectEach(addresses, func(int) *wire.Inspect { return request }, done)
-}
-
-// inspectEach is inspectNodes with a request for each index of addresses.
-func (c *Controller) inspectEach(addresses []string, buildRequest func(index int) *wire.Inspect, done func([]inspection)) {
-	if len(addresses) == 0 {
-		done(nil)
-	}
-	results, remainingCount := make([]inspection, len(addresses)), len(addresses)
-	for index, address := range addresses {
-		callNode(c, address, buildRequest(index), 2*c.config.getHeartbeatInterval(), func(reply *wire.InspectReply, err error) {
-			results[index] = inspection{address: address, reply: reply, err: err}
-			if remainingCount--; remainingCount == 0 {
-				done(results)
-			}
-		})
-	}
-}
-
-// maxCheckedJoinAddresses limits the connections that a starting node opens.
-const maxCheckedJoinAddresses = 5
-
-func (c *Controller) listOtherJoinAddresses() []string {
-	return slices.DeleteFunc(slices.Clone(c.config.JoinAddresses), func(address string) bool { return address == c.config.Address })
-}
-
 // checkJoinAddresses fails if the join addresses lead to a running cluster, and none
 // to that of the data directory. The search for a leader would notice only if the
 // directory's own leader did not announce itself first.
 func (c *Controller) checkJoinAddresses() {
 	clusterID := c.getClusterID()
-	addresses := c.listOtherJoinAddresses()
+	addresses := c.config.ListOtherJoinAddresses()
 	if clusterID == 0 || len(addresses) == 0 {
 		return
 	}
-	c.inspectNodes(addresses[:min(len(addresses), maxCheckedJoinAddresses)], &wire.Inspect{}, func(results []inspection) {
+	c.caller.InspectNodes(addresses[:min(len(addresses), identity.MaxCheckedJoinAddresses)], &wire.Inspect{}, func(results []rpc.Inspection) {
 		var refusal error
 		for _, result := range results {
 			switch {
-			case result.err != nil || result.reply.Address == c.config.Address:
-			case result.reply.ClusterID == clusterID:
+			case result.Err != nil || result.Reply.Address == c.config.Address:
+			case result.Reply.ClusterID == clusterID:
 				return
-			case result.reply.ClusterID != 0 && result.reply.HasLeader:
-				refusal = fmt.Errorf("%w: %s", ErrRefused, describeOtherCluster(clusterID, result.address, result.reply.ClusterID))
+			case result.Reply.ClusterID != 0 && result.Reply.HasLeader:
+				refusal = fmt.Errorf("%w: %s", env.ErrRefused, describeOtherCluster(clusterID, result.Address, result.Reply.ClusterID))
 			}
 		}
 		if refusal != nil {
@@ -84,24 +53,12 @@ func describeOtherCluster(ownID uint64, address string, otherID uint64) string {
 		ownID, address, otherID)
 }
 
-// delegateFormation passes command to the node that is to be the first member.
-func (c *Controller) delegateFormation(address string, command wire.Command, done replyFunc) {
-	request := &wire.ForwardedCommand{Command: command, FormationAddress: address}
-	callNode(c, address, request, c.config.DemoteAfter, func(reply *wire.ForwardedReply, err error) {
-		if err != nil {
-			done(wire.NewFailure(wire.StatusUnavailable, "waiting for node %s: %v", address, err))
-			return
-		}
-		done(reply.Reply)
-	})
-}
-
 func newAlreadyFormedFailure(address string, clusterID uint64) wire.CommandReply {
 	return wire.NewFailure(wire.StatusInvalid, "node %s already belongs to cluster %d: init runs once, and later nodes join by starting", address, clusterID)
 }
 
 // runInit forms a cluster from command.Addresses once all of them answer.
-func (c *Controller) runInit(command wire.Command, isDelegated bool, done replyFunc) {
+func (c *Controller) runInit(command wire.Command, isDelegated bool, done rpc.ReplyFunc) {
 	switch clusterID := c.getClusterID(); {
 	case command.ClusterID == 0:
 		done(wire.NewFailure(wire.StatusInvalid, "init needs a cluster ID other than 0"))
@@ -112,9 +69,9 @@ func (c *Controller) runInit(command wire.Command, isDelegated bool, done replyF
 	case len(command.Addresses) < ring.ReplicaCount || len(command.Addresses) > ring.MaxNodeCount:
 		done(wire.NewFailure(wire.StatusInvalid, "init needs %d to %d nodes, and got %d", ring.ReplicaCount, ring.MaxNodeCount, len(command.Addresses)))
 	default:
-		others := slices.DeleteFunc(c.listOtherJoinAddresses(), func(address string) bool { return slices.Contains(command.Addresses, address) })
-		c.inspectNodes(others, &wire.Inspect{}, func(otherResults []inspection) {
-			c.surveyNodes(command.Addresses, func(results []inspection) {
+		others := slices.DeleteFunc(c.config.ListOtherJoinAddresses(), func(address string) bool { return slices.Contains(command.Addresses, address) })
+		c.caller.InspectNodes(others, &wire.Inspect{}, func(otherResults []rpc.Inspection) {
+			c.surveyNodes(command.Addresses, func(results []rpc.Inspection) {
 				if c.getClusterID() != 0 {
 					c.runInit(command, isDelegated, done)
 				} else if refusal := findExistingCluster(slices.Concat(results, otherResults), command.ClusterID); refusal != nil {
@@ -149,46 +106,46 @@ func (c *Controller) getExpectedClusterID() uint64 {
 }
 
 // findExistingCluster returns the refusal of an init of clusterID if one of results shows another cluster, or nil.
-func findExistingCluster(results []inspection, clusterID uint64) *wire.CommandReply {
+func findExistingCluster(results []rpc.Inspection, clusterID uint64) *wire.CommandReply {
 	for _, result := range results {
-		switch reply := result.reply; {
-		case result.err != nil || reply.ClusterID == clusterID:
+		switch reply := result.Reply; {
+		case result.Err != nil || reply.ClusterID == clusterID:
 		case reply.ClusterID != 0:
-			return new(newAlreadyFormedFailure(result.address, reply.ClusterID))
+			return new(newAlreadyFormedFailure(result.Address, reply.ClusterID))
 		case reply.ExpectedClusterID != 0 && reply.ExpectedClusterID != clusterID:
 			return new(wire.NewFailure(wire.StatusInvalid, "node %s has an empty data directory, but its --cluster-id or a running node expects it in cluster %d: "+
-				"if its volume is not mounted, mount it and restart the node", result.address, reply.ExpectedClusterID))
+				"if its volume is not mounted, mount it and restart the node", result.Address, reply.ExpectedClusterID))
 		}
 	}
 	return nil
 }
 
-func (c *Controller) finishInit(command wire.Command, isDelegated bool, results []inspection, done replyFunc) {
+func (c *Controller) finishInit(command wire.Command, isDelegated bool, results []rpc.Inspection, done rpc.ReplyFunc) {
 	var nodes []ring.Node
 	var token wire.CommandToken
-	if missing := slices.DeleteFunc(slices.Clone(results), inspection.isComplete); len(missing) > 0 {
+	if missing := slices.DeleteFunc(slices.Clone(results), rpc.Inspection.IsComplete); len(missing) > 0 {
 		c.hasWaitedForInit = true
 		done(wire.NewFailure(wire.StatusUnavailable, "%s", describeMissingNodes(missing)))
 		return
 	}
 	for _, result := range results {
-		if result.reply.Address == "" || slices.ContainsFunc(nodes, func(node ring.Node) bool { return node.Address == result.reply.Address }) {
-			done(wire.NewFailure(wire.StatusInvalid, "node %s advertises %q, which is empty or listed twice", result.address, result.reply.Address))
+		if result.Reply.Address == "" || slices.ContainsFunc(nodes, func(node ring.Node) bool { return node.Address == result.Reply.Address }) {
+			done(wire.NewFailure(wire.StatusInvalid, "node %s advertises %q, which is empty or listed twice", result.Address, result.Reply.Address))
 			return
 		}
-		if result.reply.Uptime < command.MinUptime {
-			done(wire.NewFailure(wire.StatusUnavailable, "waiting to see whether an existing cluster looks for node %s", result.address))
+		if result.Reply.Uptime < command.MinUptime {
+			done(wire.NewFailure(wire.StatusUnavailable, "waiting to see whether an existing cluster looks for node %s", result.Address))
 			return
 		}
-		nodes = append(nodes, ring.Node{Address: result.reply.Address, Rack: result.reply.Rack, DiskID: result.reply.DiskID})
-		token.Nonce += result.reply.DiskID
+		nodes = append(nodes, ring.Node{Address: result.Reply.Address, Rack: result.Reply.Rack, DiskID: result.Reply.DiskID})
+		token.Nonce += result.Reply.DiskID
 	}
 	slices.SortFunc(nodes, func(a, b ring.Node) int { return cmp.Compare(a.Address, b.Address) })
 	switch {
 	case nodes[0].Address != c.config.Address && !isDelegated:
-		c.delegateFormation(nodes[0].Address, command, done)
+		c.caller.DelegateFormation(nodes[0].Address, command, done)
 	case nodes[0].Address != c.config.Address,
-		slices.ContainsFunc(results, func(result inspection) bool { return result.reply.ClusterID != 0 }):
+		slices.ContainsFunc(results, func(result rpc.Inspection) bool { return result.Reply.ClusterID != 0 }):
 		done(wire.NewFailure(wire.StatusUnavailable, "waiting for node %s to join cluster %d", c.config.Address, command.ClusterID))
 	case command.Token == wire.CommandToken{} && c.hasWaitedForInit && c.surveyedToken != token:
 		// The first answers may be old, and a command gets only one token.
@@ -202,29 +159,26 @@ func (c *Controller) finishInit(command wire.Command, isDelegated bool, results 
 	case command.IsStandby && findCommonFormatVersion(results) < wire.FormatVersion5:
 		done(wire.NewFailure(wire.StatusInvalid, "a standby needs every node to run 0.5 or later"))
 	default:
-		initial := newState(placement.NewInitial(command.ClusterID, nodes))
+		initial := replicated.NewState(placement.NewInitial(command.ClusterID, nodes))
 		initial.FormatVersion = findCommonFormatVersion(results)
-		initial.Placement.Ring.FormatVersion = initial.getRingFormatVersion()
+		initial.Placement.Ring.FormatVersion = initial.GetRingFormatVersion()
 		initial.Placement.Ring.Standby.IsFollowing = command.IsStandby
 		c.formGroup(initial)
 		c.commands.forwardCommand(command, done)
 	}
 }
 
-// maxNamedNodes limits the addresses in a message.
-const maxNamedNodes = 8
-
-func describeMissingNodes(missing []inspection) string {
-	message := fmt.Sprintf("waiting for node %s to open its disk", missing[0].address)
-	if missing[0].err != nil {
-		message = fmt.Sprintf("waiting for node %s: %v", missing[0].address, missing[0].err)
+func describeMissingNodes(missing []rpc.Inspection) string {
+	message := fmt.Sprintf("waiting for node %s to open its disk", missing[0].Address)
+	if missing[0].Err != nil {
+		message = fmt.Sprintf("waiting for node %s: %v", missing[0].Address, missing[0].Err)
 	}
 	if len(missing) > 1 {
 		message += fmt.Sprintf("; and for %d more", len(missing)-1)
 	}
-	if len(missing) <= maxNamedNodes {
+	if len(missing) <= rpc.MaxNamedNodes {
 		for _, other := range missing[1:] {
-			message += ", " + other.address
+			message += ", " + other.Address
 		}
 	}
 	return message
@@ -232,15 +186,15 @@ func describeMissingNodes(missing []inspection) string {
 
 // formGroup makes this node the only member of a new Raft group. Nothing of initial
 // leaves the node before it is durable, since the election that follows syncs.
-func (c *Controller) formGroup(initial *state) {
+func (c *Controller) formGroup(initial *replicated.State) {
 	c.discardReplica()
 	first := initial.Placement.Ring
-	self := c.FindSelf(first, c.diskID)
+	self := c.FindSelf(first, c.identity.GetDiskID())
 	initial.Replicas, first.Controllers = []placement.Replica{{ID: c.replicaID, Node: self}}, []ring.NodeID{self}
-	snapshot := buildSnapshot(initial, 1, 1)
+	snapshot := replicated.BuildSnapshot(initial, 1, 1)
 	stored := newRaftStorage(c.config.Store, c.newRaftHeader(first.ClusterID, placement.GetRecoveryNumber(first.Version)))
 	stored.saveReady(&raft.Ready{Snapshot: snapshot})
-	checkInvariant(stored.SetHardState(&raftpb.HardState{Term: new(stored.header.Term), Commit: new(stored.header.Commit)}))
-	checkInvariant(c.startReplica(stored, snapshot, false))
+	env.PanicOnError(stored.SetHardState(&raftpb.HardState{Term: new(stored.header.Term), Commit: new(stored.header.Commit)}))
+	env.PanicOnError(c.startReplica(stored, snapshot, false))
 	c.config.Logger.Info("formed the controller", "cluster_id", first.ClusterID, "ring_version", first.Version, "node_count", len(first.Nodes))
 }

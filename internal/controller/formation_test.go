@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -73,11 +74,11 @@ func TestNodeWithClusterIDIsInNoOtherCluster(t *testing.T) {
 	c.nodes[1].expectedClusterID = testClusterID + 1
 	c.nodes[1].start()
 	c.world.RunFor(time.Second)
-	require.ErrorIs(t, c.nodes[1].failure, ErrRefused)
+	require.ErrorIs(t, c.nodes[1].failure, env.ErrRefused)
 	c.nodes[1].wipeDisk()
 	c.nodes[1].start()
 	c.world.RunFor(10 * time.Second)
-	require.ErrorIs(t, c.nodes[1].failure, ErrRefused)
+	require.ErrorIs(t, c.nodes[1].failure, env.ErrRefused)
 
 	c.nodes[1].expectedClusterID = 0
 	unmountVolumes(c.nodes)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -13,7 +15,7 @@ import (
 // disk that completes no commit, or neighbors that it cannot reach.
 type impairmentDetector struct {
 	controller *Controller
-	config     *Config
+	config     *env.Config
 	// stalledUntil extends a stall past its end, so that a very slow disk does not alternate between the two states.
 	stalledUntil time.Duration
 	// silentNodes holds the nodes that were silent as neighbors, until they answer. A node that has
@@ -43,12 +45,12 @@ func (d *impairmentDetector) checkNeighbors() {
 	if current == nil {
 		return
 	}
-	answering, silent := d.config.Host.ListNeighbors(d.config.getHeartbeatInterval() / 2)
+	answering, silent := d.config.Host.ListNeighbors(d.config.GetHeartbeatInterval() / 2)
 	for id := range d.stallTimes {
 		if slices.Contains(silent, id) && d.silentNodes[id] == nil {
 			continue
 		}
-		if d.stallTimes[id] -= d.config.getHeartbeatInterval() / 4; d.stallTimes[id] <= 0 {
+		if d.stallTimes[id] -= d.config.GetHeartbeatInterval() / 4; d.stallTimes[id] <= 0 {
 			delete(d.stallTimes, id)
 		}
 	}
@@ -60,7 +62,7 @@ func (d *impairmentDetector) checkNeighbors() {
 	for _, id := range slices.Sorted(maps.Keys(d.silentNodes)) {
 		node := d.silentNodes[id]
 		if slices.Contains(answering, id) {
-			node.since += d.config.getHeartbeatInterval()
+			node.since += d.config.GetHeartbeatInterval()
 		}
 		if current.FindNode(id) == nil || !node.isUnreachable && node.since > d.config.Loop.Now() {
 			d.forgetNode(id)
@@ -79,19 +81,19 @@ func (d *impairmentDetector) forgetNode(id ring.NodeID) {
 func (d *impairmentDetector) probeNode(current *ring.Ring, id ring.NodeID) {
 	node := d.silentNodes[id]
 	node.isProbing = true
-	timeout := d.config.getHeartbeatInterval()
+	timeout := d.config.GetHeartbeatInterval()
 	if node.isUnreachable {
 		// A probe takes three round trips, and nothing else ends this state.
 		timeout = d.config.DemoteAfter
 	}
-	callNode(d.controller, d.controller.ResolveAddress(id), &wire.Inspect{Padding: probePadding}, timeout, func(reply *wire.InspectReply, err error) {
+	rpc.Call(d.controller.caller, d.controller.ResolveAddress(id), &wire.Inspect{Padding: rpc.ProbePadding}, timeout, func(reply *wire.InspectReply, err error) {
 		node.isProbing = false
 		switch {
 		case d.silentNodes[id] != node:
 		case err == nil && reply.ClusterID == current.ClusterID && reply.Node == id:
-			d.stallTimes[id] = min(d.stallTimes[id]+d.config.getHeartbeatInterval()/2, 2*d.config.DemoteAfter)
+			d.stallTimes[id] = min(d.stallTimes[id]+d.config.GetHeartbeatInterval()/2, 2*d.config.DemoteAfter)
 			d.forgetNode(id)
-		case d.config.Loop.Now()-node.since >= d.config.DemoteAfter-d.config.getHeartbeatInterval():
+		case d.config.Loop.Now()-node.since >= d.config.DemoteAfter-d.config.GetHeartbeatInterval():
 			node.isUnreachable = true
 			d.controller.ReportNow()
 		}
@@ -99,7 +101,7 @@ func (d *impairmentDetector) probeNode(current *ring.Ring, id ring.NodeID) {
 }
 
 // addFindings sets IsDiskStalled, UnreachableNodes, StallingNodes and HeardNodes of report.
-func (d *impairmentDetector) addFindings(report *Report) {
+func (d *impairmentDetector) addFindings(report *wire.NodeReport) {
 	now := d.config.Loop.Now()
 	// A full disk has its own rules, and its commits may wait for the cleaner.
 	if d.config.Host.GetDiskStallTime() >= d.config.DemoteAfter && !report.IsDiskFull {
@@ -117,7 +119,7 @@ func (d *impairmentDetector) addFindings(report *Report) {
 		}
 	}
 	if current := d.config.Host.GetRing(); current != nil {
-		answering, _ := d.config.Host.ListNeighbors(d.config.getHeartbeatInterval())
+		answering, _ := d.config.Host.ListNeighbors(d.config.GetHeartbeatInterval())
 		report.HeardNodes = slices.DeleteFunc(answering, func(id ring.NodeID) bool {
 			node := current.FindNode(id)
 			return node == nil || node.State != ring.NodeDown

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
@@ -15,9 +16,9 @@ var errNoReplyYet = errors.New("no reply yet")
 // The answers serve one attempt. So a token is checked against a later survey, which begins once all nodes are known to run.
 type initSurvey struct {
 	controller *Controller
-	window     *requestWindow
+	window     *rpc.Window
 	addresses  []string
-	results    []inspection
+	results    []rpc.Inspection
 	// isAsking marks the results whose request is queued or open, and askingCount counts them.
 	isAsking    []bool
 	askingCount int
@@ -27,23 +28,23 @@ type initSurvey struct {
 
 type surveyAttempt struct {
 	timer eventloop.Timer
-	done  func([]inspection)
+	done  func([]rpc.Inspection)
 }
 
 // surveyNodes asks the addresses that have not answered yet, and passes done all results so far.
-func (c *Controller) surveyNodes(addresses []string, done func([]inspection)) {
+func (c *Controller) surveyNodes(addresses []string, done func([]rpc.Inspection)) {
 	s, now := c.initSurvey, c.config.Loop.Now()
 	if s == nil || !slices.Equal(s.addresses, addresses) || now-s.attemptedAt > 2*c.config.DemoteAfter {
-		s = &initSurvey{controller: c, window: newRequestWindow(&c.config), addresses: addresses, isAsking: make([]bool, len(addresses))}
+		s = &initSurvey{controller: c, window: rpc.NewWindow(&c.config), addresses: addresses, isAsking: make([]bool, len(addresses))}
 		for _, address := range addresses {
-			s.results = append(s.results, inspection{address: address, err: errNoReplyYet})
+			s.results = append(s.results, rpc.Inspection{Address: address, Err: errNoReplyYet})
 		}
 		c.initSurvey = s
 	}
 	s.attemptedAt = now
-	s.attempts = append(s.attempts, surveyAttempt{timer: c.config.Loop.After(2*c.config.getHeartbeatInterval(), s.finishAttempts), done: done})
+	s.attempts = append(s.attempts, surveyAttempt{timer: c.config.Loop.After(2*c.config.GetHeartbeatInterval(), s.finishAttempts), done: done})
 	for index := range s.results {
-		if !s.isAsking[index] && !s.results[index].isComplete() {
+		if !s.isAsking[index] && !s.results[index].IsComplete() {
 			s.askNode(index)
 		}
 	}
@@ -52,18 +53,16 @@ func (c *Controller) surveyNodes(addresses []string, done func([]inspection)) {
 	}
 }
 
-func (i inspection) isComplete() bool { return i.err == nil && i.reply.DiskID != 0 }
-
 func (s *initSurvey) askNode(index int) {
 	c, result := s.controller, &s.results[index]
 	s.isAsking[index] = true
 	s.askingCount++
-	s.window.addRequest(func(finish func()) {
-		if c.isClosed {
+	s.window.AddRequest(func(finish func()) {
+		if c.caller.IsClosed() {
 			return
 		}
-		callNode(c, result.address, &wire.Inspect{}, 2*c.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
-			result.reply, result.err, s.isAsking[index] = reply, err, false
+		rpc.Call(c.caller, result.Address, &wire.Inspect{}, 2*c.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
+			result.Reply, result.Err, s.isAsking[index] = reply, err, false
 			finish()
 			if s.askingCount--; s.askingCount == 0 {
 				s.finishAttempts()
@@ -74,14 +73,14 @@ func (s *initSurvey) askNode(index int) {
 
 func (s *initSurvey) finishAttempts() {
 	c, attempts := s.controller, s.attempts
-	if len(attempts) == 0 || c.isClosed {
+	if len(attempts) == 0 || c.caller.IsClosed() {
 		return
 	}
 	// An answer that names a cluster ends the command, and may be outdated for the next one.
-	isRefused := slices.ContainsFunc(s.results, func(result inspection) bool {
-		return result.err == nil && (result.reply.ClusterID != 0 || result.reply.ExpectedClusterID != 0)
+	isRefused := slices.ContainsFunc(s.results, func(result rpc.Inspection) bool {
+		return result.Err == nil && (result.Reply.ClusterID != 0 || result.Reply.ExpectedClusterID != 0)
 	})
-	if c.initSurvey == s && (isRefused || !slices.ContainsFunc(s.results, func(result inspection) bool { return !result.isComplete() })) {
+	if c.initSurvey == s && (isRefused || !slices.ContainsFunc(s.results, func(result rpc.Inspection) bool { return !result.IsComplete() })) {
 		c.initSurvey = nil
 	}
 	s.attempts = nil

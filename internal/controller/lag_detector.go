@@ -7,8 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // A voter that cannot keep up is worse than a dead one: its ranges seem to have three voters, so no spare copies them.
@@ -56,9 +58,9 @@ type lagHistory struct {
 
 // lagDetector turns the nodes' reports into placement.Inputs.Lag.
 type lagDetector struct {
-	config *Config
+	config *env.Config
 	// findReport returns the recent report of a node with its admitted disk, or nil.
-	findReport func(ring.NodeID) *Report
+	findReport func(ring.NodeID) *wire.NodeReport
 	nodes      map[ring.NodeID]*lagHistory
 	// judgedNodes holds the nodes whose delay the leader has learned since startedAt.
 	judgedNodes map[ring.NodeID]bool
@@ -69,14 +71,14 @@ type lagDetector struct {
 	findings      placement.LagFindings
 }
 
-func newLagDetector(config *Config, findReport func(ring.NodeID) *Report) *lagDetector {
+func newLagDetector(config *env.Config, findReport func(ring.NodeID) *wire.NodeReport) *lagDetector {
 	return &lagDetector{
 		config: config, findReport: findReport, nodes: map[ring.NodeID]*lagHistory{}, judgedNodes: map[ring.NodeID]bool{}, startedAt: config.Loop.Now(),
 	}
 }
 
 // findUsableReport is findReport for a node whose lag no other rule explains. A stalled disk may only be a very slow one.
-func (d *lagDetector) findUsableReport(current *placement.Placement, id ring.NodeID) *Report {
+func (d *lagDetector) findUsableReport(current *placement.Placement, id ring.NodeID) *wire.NodeReport {
 	if report := d.findReport(id); report != nil && (!current.Members[id].IsDown || report.IsDiskStalled) && !report.IsFull() && len(report.DiskWaits) == 0 {
 		return report
 	}
@@ -276,7 +278,7 @@ func (d *lagDetector) isSlowerThanOthers(current *placement.Placement, id ring.N
 	})
 }
 
-func isSlower(report, other *Report) bool {
+func isSlower(report, other *wire.NodeReport) bool {
 	entryPercent := uint64(slowEntryPercent)
 	if other.HasHeadroom {
 		entryPercent = stagnantEntryPercent
@@ -299,7 +301,7 @@ func (d *lagDetector) canOthersReplace(current *placement.Placement, id ring.Nod
 }
 
 // findAdmittedReport implements lagDetector.findReport.
-func (l *leader) findAdmittedReport(id ring.NodeID) *Report {
+func (l *leader) findAdmittedReport(id ring.NodeID) *wire.NodeReport {
 	if node := l.getRecord(id); node != nil && l.detector.isReporting(node) && l.isAdmitted(node.session) {
 		return &node.session.heartbeat.Report
 	}

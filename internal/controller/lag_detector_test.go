@@ -20,7 +20,7 @@ type lagCluster struct {
 	slow, neighbor, distant *testNode
 }
 
-func getNodeID(node *testNode) ring.NodeID { return node.controller.identity.Node }
+func getNodeID(node *testNode) ring.NodeID { return node.controller.identity.GetNodeID() }
 
 func startLagCluster(t *testing.T) *lagCluster {
 	c := &lagCluster{testCluster: startHealthyCluster(t, 1, 9)}

@@ -5,7 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/replicated"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -16,15 +19,15 @@ import (
 // as the Raft leader.
 type leader struct {
 	replica *raftReplica
-	config  *Config
+	config  *env.Config
 	// nodes holds the members, and the nodes that ask to join.
 	nodes       map[nodeKey]*nodeRecord
 	sessions    map[eventloop.Connection]*session
 	lastSession uint64
 	// Two windows, so that the transfers of a mass join do not keep a node from finding the leader.
-	announcements, ringTransfers *requestWindow
+	announcements, ringTransfers *rpc.Window
 	retiredDiskProbes            retiredDiskProbes
-	addressProbes                *requestWindow
+	addressProbes                *rpc.Window
 	detector                     failureDetector
 	lag                          *lagDetector
 	writers                      *writers.Registry
@@ -34,7 +37,7 @@ type leader struct {
 	// hasAnnouncedToAll means that the first announcement to each node has started.
 	hasAnnouncedToAll bool
 
-	proposals      map[uint64]replyFunc
+	proposals      map[uint64]rpc.ReplyFunc
 	lastProposalID uint64
 
 	// A decision is scheduled, then computed off the loop, then proposed. One runs at a time.
@@ -70,18 +73,18 @@ const (
 
 type queuedCommand struct {
 	command wire.Command
-	done    replyFunc
+	done    rpc.ReplyFunc
 }
 
 func newLeader(replica *raftReplica) *leader {
 	l := &leader{
 		replica: replica, config: replica.config, startedAt: replica.config.Loop.Now(),
-		nodes: map[nodeKey]*nodeRecord{}, sessions: map[eventloop.Connection]*session{}, proposals: map[uint64]replyFunc{},
+		nodes: map[nodeKey]*nodeRecord{}, sessions: map[eventloop.Connection]*session{}, proposals: map[uint64]rpc.ReplyFunc{},
 	}
 	l.config.Logger.Info("became the controller leader", "term", replica.appliedTerm, "ring_version", l.getRing().Version)
-	l.announcements, l.ringTransfers = newRequestWindow(l.config), newRequestWindow(l.config)
-	l.retiredDiskProbes.window = newRequestWindow(l.config)
-	l.addressProbes = newRequestWindow(l.config)
+	l.announcements, l.ringTransfers = rpc.NewWindow(l.config), rpc.NewWindow(l.config)
+	l.retiredDiskProbes.window = rpc.NewWindow(l.config)
+	l.addressProbes = rpc.NewWindow(l.config)
 	l.detector = newFailureDetector(l.config, replica.isAfterFullRestart())
 	l.lag = newLagDetector(l.config, l.findAdmittedReport)
 	if id := l.getPlacement().FindLaggingNode(); id != 0 {
@@ -94,7 +97,7 @@ func newLeader(replica *raftReplica) *leader {
 		record.resumeOutage(replica.state.Outages[node.ID], l.startedAt)
 		l.announceTo(record)
 	}
-	l.announcements.addRequest(func(finish func()) {
+	l.announcements.AddRequest(func(finish func()) {
 		l.hasAnnouncedToAll = true
 		finish()
 	})
@@ -118,7 +121,7 @@ func (l *leader) getRecord(id ring.NodeID) *nodeRecord { return l.nodes[nodeKey{
 
 // propose passes done the result of change once it is applied, or the failure to
 // propose it. It does not call done if the leader stops first.
-func (l *leader) propose(change entry, done replyFunc) {
+func (l *leader) propose(change replicated.Entry, done rpc.ReplyFunc) {
 	l.lastProposalID++
 	change.ID = l.lastProposalID
 	if len(l.proposals) >= maxPendingCommands {
@@ -130,7 +133,7 @@ func (l *leader) propose(change entry, done replyFunc) {
 	}
 }
 
-func (l *leader) handleApplied(change *entry, previous *placement.Placement, reply wire.CommandReply) {
+func (l *leader) handleApplied(change *replicated.Entry, previous *placement.Placement, reply wire.CommandReply) {
 	if change.Placement != nil {
 		l.handleRingChange(previous.Ring, &change.Placement.Delta)
 	}
@@ -234,7 +237,7 @@ const maxNodeVersionsPerHeartbeat = 10_000
 
 // getVersionInterval returns the least time between two ring versions.
 func (l *leader) getVersionInterval() time.Duration {
-	return l.config.getHeartbeatInterval() * time.Duration(len(l.getRing().Nodes)) / maxNodeVersionsPerHeartbeat
+	return l.config.GetHeartbeatInterval() * time.Duration(len(l.getRing().Nodes)) / maxNodeVersionsPerHeartbeat
 }
 
 // scheduleDecision starts a decision after a delay that lets related reports arrive.
@@ -242,7 +245,7 @@ func (l *leader) scheduleDecision() {
 	l.needsDecision = true
 	if !l.isDeciding {
 		l.isDeciding = true
-		l.config.Loop.After(max(l.config.getHeartbeatInterval()/500, l.decidedAt+l.getVersionInterval()-l.config.Loop.Now()), l.startDecision)
+		l.config.Loop.After(max(l.config.GetHeartbeatInterval()/500, l.decidedAt+l.getVersionInterval()-l.config.Loop.Now()), l.startDecision)
 	}
 }
 
@@ -276,7 +279,7 @@ func (l *leader) startDecision() {
 		case change == nil && len(commands) == 0:
 			l.finishDecision(nil, nil, wire.CommandReply{})
 		default:
-			l.propose(entry{Placement: change, Positions: l.collectLearnerPositions(change)}, func(result wire.CommandReply) {
+			l.propose(replicated.Entry{Placement: change, Positions: l.collectLearnerPositions(change)}, func(result wire.CommandReply) {
 				l.finishDecision(commands, replies, result)
 			})
 		}
@@ -301,7 +304,7 @@ func (l *leader) collectInputs() *placement.Inputs {
 	inputs := &placement.Inputs{
 		Nodes: make(map[ring.NodeID]placement.Observation, len(l.nodes)), Replicas: l.replica.state.Replicas,
 		StalledEpochs: map[uint64]bool{}, MaxCopiesPerNode: l.config.MaxCopiesPerNode,
-		FormatVersion:        l.replica.state.getRingFormatVersion(),
+		FormatVersion:        l.replica.state.GetRingFormatVersion(),
 		Standby:              l.replica.state.Standby.Decided,
 		IsChangingMembership: l.membership != membershipSettled, Capacities: maps.Clone(l.replica.state.Capacities),
 	}
@@ -360,7 +363,7 @@ func (l *leader) changeMembership() {
 
 func (l *leader) settleMembership() {
 	l.membership = membershipPending
-	l.propose(entry{}, func(result wire.CommandReply) {
+	l.propose(replicated.Entry{}, func(result wire.CommandReply) {
 		if l.membership = membershipApplied; result.Status == wire.StatusOK {
 			l.membership = membershipSettled
 			l.scheduleDecision()

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -31,7 +32,7 @@ const (
 // leaderClient finds the leader, sends it heartbeats and adopts its rings.
 type leaderClient struct {
 	controller *Controller
-	config     *Config
+	config     *env.Config
 	// link is nil between attempts.
 	link        *leaderLink
 	timer       eventloop.Timer
@@ -117,7 +118,7 @@ func (l *leaderClient) chooseCandidate() leaderCandidate {
 func (l *leaderClient) connect(candidate leaderCandidate) {
 	l.stop()
 	link := &leaderLink{leaderCandidate: candidate, heardAt: l.config.Loop.Now(), reachability: reachability{isReachable: true}}
-	link.connection = l.controller.dialNode(candidate.address, &eventloop.HandlerFuncs{
+	link.connection = l.controller.caller.Dial(candidate.address, &eventloop.HandlerFuncs{
 		OnMessage: l.handleMessage,
 		OnClose: func(cause error) {
 			if link.session != 0 {
@@ -128,7 +129,7 @@ func (l *leaderClient) connect(candidate leaderCandidate) {
 		},
 	})
 	l.link = link
-	l.scheduleHeartbeat(link.heardAt + l.config.getHeartbeatInterval())
+	l.scheduleHeartbeat(link.heardAt + l.config.GetHeartbeatInterval())
 	l.sendHeartbeat(false)
 }
 
@@ -157,11 +158,11 @@ func (l *leaderClient) skipCandidate(cause error) {
 	}
 	l.stop()
 	l.skippedCount++
-	l.timer = l.config.Loop.After(l.config.getHeartbeatInterval()/maxSkippedAddresses, func() { l.connect(l.chooseCandidate()) })
+	l.timer = l.config.Loop.After(l.config.GetHeartbeatInterval()/maxSkippedAddresses, func() { l.connect(l.chooseCandidate()) })
 }
 
 func (l *leaderClient) drawRetryDelay(next leaderCandidate) time.Duration {
-	interval := l.config.getHeartbeatInterval()
+	interval := l.config.GetHeartbeatInterval()
 	initial, maximum := interval>>maxBackoffShift, interval
 	switch current := l.config.Host.GetRing(); {
 	case next.address != "":
@@ -181,7 +182,7 @@ func (l *leaderClient) scheduleHeartbeat(at time.Duration) {
 
 // getLinkTimeout returns the silence after which the node gives up its link.
 func (l *leaderClient) getLinkTimeout() time.Duration {
-	interval := l.config.getHeartbeatInterval()
+	interval := l.config.GetHeartbeatInterval()
 	if l.link.session != 0 {
 		return interval*3/2 + heartbeatsPerReply*interval
 	}
@@ -189,7 +190,7 @@ func (l *leaderClient) getLinkTimeout() time.Duration {
 }
 
 func (l *leaderClient) handleTimer() {
-	interval := l.config.getHeartbeatInterval()
+	interval := l.config.GetHeartbeatInterval()
 	if silence := l.config.Loop.Now() - l.link.heardAt; silence > l.getLinkTimeout() {
 		l.retryLater(leaderCandidate{}, fmt.Errorf("no reply for %v", silence))
 		return
@@ -219,7 +220,7 @@ func isSameProgress(a, b *wire.Heartbeat) bool {
 	return a.IsConfirmed == b.IsConfirmed && a.ReplicaID == b.ReplicaID && a.Report.IsFull() == b.Report.IsFull() &&
 		len(a.Report.DiskWaits) == len(b.Report.DiskWaits) && a.Report.IsOverloaded == b.Report.IsOverloaded &&
 		a.Report.IsDiskStalled == b.Report.IsDiskStalled && slices.Equal(a.Report.UnreachableNodes, b.Report.UnreachableNodes) &&
-		slices.EqualFunc(a.Report.Ranges, b.Report.Ranges, func(x, y RangeReport) bool {
+		slices.EqualFunc(a.Report.Ranges, b.Report.Ranges, func(x, y wire.RangeReport) bool {
 			return x.Epoch == y.Epoch && x.IsCaughtUp == y.IsCaughtUp && (x.Lag > placement.MaxHealthyLag) == (y.Lag > placement.MaxHealthyLag)
 		})
 }
@@ -235,7 +236,7 @@ func isSimilarUsage(a, b *wire.NodeUsage) bool {
 func (l *leaderClient) sendHeartbeat(onlyIfChanged bool) {
 	c, link := l.controller, l.link
 	report := c.getReport()
-	if !c.hasValidDisk() || link.lastSent != nil && link.lastSent.Report.DiskID != report.DiskID {
+	if !c.identity.HasValidDisk() || link.lastSent != nil && link.lastSent.Report.DiskID != report.DiskID {
 		l.retryLater(link.leaderCandidate, nil)
 		return
 	}
@@ -244,8 +245,8 @@ func (l *leaderClient) sendHeartbeat(onlyIfChanged bool) {
 		report.Usage.LeaderProbeError = link.probeErr.Error()
 	}
 	heartbeat := &wire.Heartbeat{
-		ClusterID: cmp.Or(c.getClusterID(), l.config.ClusterID), Node: c.identity.Node, AdmittedDiskID: c.identity.DiskID, Address: l.config.Address, Rack: l.config.Rack,
-		RingVersion: c.getRingVersion(), ReplicaID: c.replicaID,
+		ClusterID: cmp.Or(c.getClusterID(), l.config.ClusterID), Node: c.identity.GetNodeID(), AdmittedDiskID: c.identity.GetAdmission().DiskID, Address: l.config.Address, Rack: l.config.Rack,
+		RingVersion: c.config.GetRingVersion(), ReplicaID: c.replicaID,
 		Session: link.session, CheckedPosition: link.checkedPosition, Probe: link.probe,
 		IsConfirmed: l.confirmedDiskID == report.DiskID, Report: report,
 	}
@@ -282,10 +283,10 @@ func (l *leaderClient) handleAnnouncement(announcement *wire.Inspect) {
 	// Another cluster may look for a node whose address this one has taken. Only a node that cannot
 	// check its cluster in any other way takes that as a sign of a wrong data directory.
 	clusterID := l.controller.getClusterID()
-	knowsCluster := l.confirmedDiskID != 0 || clusterID != 0 && len(l.controller.listOtherJoinAddresses()) > 0
+	knowsCluster := l.confirmedDiskID != 0 || clusterID != 0 && len(l.config.ListOtherJoinAddresses()) > 0
 	if clusterID != announcement.ClusterID && knowsCluster ||
-		clusterID == announcement.ClusterID && announcement.RingVersion < max(l.controller.getRingVersion(), l.controller.seal.Version) ||
-		l.link != nil && l.link.address == announcement.LeaderAddress && l.config.Loop.Now()-l.link.heardAt < l.config.getHeartbeatInterval() {
+		clusterID == announcement.ClusterID && announcement.RingVersion < max(l.config.GetRingVersion(), l.controller.seal.Version) ||
+		l.link != nil && l.link.address == announcement.LeaderAddress && l.config.Loop.Now()-l.link.heardAt < l.config.GetHeartbeatInterval() {
 		return
 	}
 	l.failureCount = 0
@@ -299,17 +300,17 @@ func (l *leaderClient) handleRedirect(redirect *wire.Redirect) {
 	}
 	l.skippedCount = 0
 	switch {
-	case redirect.Conflict != "" && redirect.RingVersion >= l.controller.getRingVersion():
+	case redirect.Conflict != "" && redirect.RingVersion >= l.config.GetRingVersion():
 		l.retryLater(leaderCandidate{}, nil)
 		l.controller.stopAsRetired(redirect.RingVersion)
 	case l.controller.isSealed() && redirect.RingVersion != 0:
 		// A stopped node stays available to the operator, although it has left the cluster.
 		l.retryLater(leaderCandidate{}, nil)
-	case redirect.IsRemoved && redirect.RingVersion >= l.controller.getRingVersion():
+	case redirect.IsRemoved && redirect.RingVersion >= l.config.GetRingVersion():
 		l.controller.fail(fmt.Errorf("%w: %s left in ring version %d or before; it can join again with an empty data directory",
-			ErrRemoved, l.config.Address, redirect.RingVersion))
+			env.ErrRemoved, l.config.Address, redirect.RingVersion))
 	case redirect.Refusal != "" && l.link.isAuthoritative && l.confirmedDiskID == 0:
-		l.controller.fail(fmt.Errorf("%w: %s", ErrRefused, redirect.Refusal))
+		l.controller.fail(fmt.Errorf("%w: %s", env.ErrRefused, redirect.Refusal))
 	case redirect.OriginalAddress != "":
 		l.handleDuplicate(redirect.OriginalAddress)
 	case redirect.LeaderAddress == l.link.address:
@@ -327,19 +328,19 @@ func (l *leaderClient) handleDuplicate(originalAddress string) {
 		return
 	}
 	l.controller.fail(fmt.Errorf("%w: the data directory is a copy of that of node %d, which is running at %s; "+
-		"stop that node to move it, or use an empty directory to add one", ErrRefused, l.controller.identity.Node, originalAddress))
+		"stop that node to move it, or use an empty directory to add one", env.ErrRefused, l.controller.identity.GetNodeID(), originalAddress))
 }
 
 func (l *leaderClient) handleReply(reply *wire.HeartbeatReply) {
 	c, link := l.controller, l.link
 	isNewSession := link.session == 0
 	link.duplicateSince = 0
-	if c.diskID != link.lastSent.Report.DiskID || !c.hasValidDisk() {
+	if c.identity.GetDiskID() != link.lastSent.Report.DiskID || !c.identity.HasValidDisk() {
 		l.retryLater(link.leaderCandidate, nil)
 		return
 	}
 	// A paused node gets the result of a recovery on its old session. No disk has succeeded its own, so it asks again.
-	if reply.RingVersion < c.seal.Version || reply.DiskID == placement.RetiredDiskID && c.isAdmitted() {
+	if reply.RingVersion < c.seal.Version || reply.DiskID == placement.RetiredDiskID && c.identity.IsAdmitted() {
 		l.retryLater(leaderCandidate{}, nil)
 		return
 	}
@@ -353,7 +354,7 @@ func (l *leaderClient) handleReply(reply *wire.HeartbeatReply) {
 	link.heardAt, l.leaderHeardAt = l.config.Loop.Now(), l.config.Loop.Now()
 	if reply.HeartbeatDelay > 0 {
 		l.timer.Stop()
-		l.scheduleHeartbeat(l.config.Loop.Now() + min(reply.HeartbeatDelay, l.config.getHeartbeatInterval()))
+		l.scheduleHeartbeat(l.config.Loop.Now() + min(reply.HeartbeatDelay, l.config.GetHeartbeatInterval()))
 	}
 	if !isNewSession {
 		l.failureCount = 0
@@ -362,8 +363,8 @@ func (l *leaderClient) handleReply(reply *wire.HeartbeatReply) {
 		l.retryLater(leaderCandidate{}, err)
 		return
 	}
-	if reply.IsConfirmed && l.confirmedDiskID != c.diskID && l.link == link {
-		l.confirmedDiskID = c.diskID
+	if reply.IsConfirmed && l.confirmedDiskID != c.identity.GetDiskID() && l.link == link {
+		l.confirmedDiskID = c.identity.GetDiskID()
 		l.config.Host.ConfirmDisk()
 		l.scheduleReport()
 	}
@@ -388,9 +389,9 @@ func (l *leaderClient) handleReply(reply *wire.HeartbeatReply) {
 // findRollback returns the evidence in reply, if any, that the disk has lost writes.
 func (l *leaderClient) findRollback(reply *wire.HeartbeatReply) error {
 	c := l.controller
-	if reply.DiskID != c.diskID {
-		if reply.DiskID != 0 && c.identity.DiskID == c.diskID && reply.RingVersion >= c.getRingVersion() {
-			return fmt.Errorf("disk %x was succeeded by disk %x in ring version %d or before", c.diskID, reply.DiskID, reply.RingVersion)
+	if reply.DiskID != c.identity.GetDiskID() {
+		if reply.DiskID != 0 && c.identity.GetAdmission().DiskID == c.identity.GetDiskID() && reply.RingVersion >= c.config.GetRingVersion() {
+			return fmt.Errorf("disk %x was succeeded by disk %x in ring version %d or before", c.identity.GetDiskID(), reply.DiskID, reply.RingVersion)
 		}
 		return nil
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/replicated"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -13,7 +15,7 @@ import (
 const maxQueuedCommands = 1024
 
 // runCommand answers only after a commit, so a deposed leader answers nothing.
-func (l *leader) runCommand(command wire.Command, done replyFunc) {
+func (l *leader) runCommand(command wire.Command, done rpc.ReplyFunc) {
 	if len(l.commands)+len(l.status.waiting) >= maxQueuedCommands {
 		done(wire.NewFailure(wire.StatusOverloaded, "the controller leader has %d queued commands", maxQueuedCommands))
 		return
@@ -24,7 +26,7 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 	}
 	switch command.Action {
 	case wire.ActionInit:
-		l.propose(entry{}, func(reply wire.CommandReply) {
+		l.propose(replicated.Entry{}, func(reply wire.CommandReply) {
 			if reply.Status == wire.StatusOK {
 				l.addProgress(&command, &reply)
 			}
@@ -49,7 +51,7 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 }
 
 // queueCommand passes command to the next placement decision.
-func (l *leader) queueCommand(command wire.Command, done replyFunc) {
+func (l *leader) queueCommand(command wire.Command, done rpc.ReplyFunc) {
 	l.commands = append(l.commands, queuedCommand{command: command, done: done})
 	l.scheduleDecision()
 }
@@ -166,7 +168,7 @@ func (l *leader) findStopBlocker(id ring.NodeID) string {
 	if slices.Contains(voters, id) && len(placement.FilterIDs(voters, isStaying)) <= len(voters)/2 {
 		return "the controller would have no majority"
 	}
-	if id == l.replica.controller.identity.Node {
+	if id == l.replica.controller.identity.GetNodeID() {
 		return "waiting for another controller replica to lead"
 	}
 	return ""

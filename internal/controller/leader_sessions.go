@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/replicated"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -46,7 +48,7 @@ type nodeRecord struct {
 	// upAt and usableAt are the starts of the two durations of an outage.
 	upAt, usableAt     time.Duration
 	liveness           liveness
-	position           diskPosition
+	position           replicated.DiskPosition
 	nextAnnouncementAt time.Duration
 	isAnnouncing       bool
 	// hasMissedAnnouncement means that the last one got no reply.
@@ -124,19 +126,19 @@ func (l *leader) newAnnouncement() *wire.Inspect {
 // one without a useful join address, or one that waits for a paused leader.
 func (l *leader) announceTo(node *nodeRecord) {
 	node.isAnnouncing = true
-	l.announcements.addRequest(func(finish func()) {
+	l.announcements.AddRequest(func(finish func()) {
 		if l.isStopped || l.getRecord(node.id) != node || l.detector.isReporting(node) {
 			node.isAnnouncing = false
 			finish()
 			return
 		}
 		c := l.replica.controller
-		callNode(c, c.addresses.resolveAddress(l.getRing(), node.id), l.newAnnouncement(), l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
+		rpc.Call(c.caller, c.addresses.ResolveInRing(l.getRing(), node.id), l.newAnnouncement(), l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
 			if err == nil && reply.Ring != nil && reply.ClusterID == l.getRing().ClusterID {
 				// The ring is of a later incarnation, which may have no leader, or none that knows this node's address.
 				l.config.Host.AdoptRing(reply.Ring)
 			}
-			delay := l.config.getHeartbeatInterval()
+			delay := l.config.GetHeartbeatInterval()
 			if err == nil || node.liveness.isExpired {
 				delay = l.config.DemoteAfter
 			}
@@ -215,7 +217,7 @@ func (l *leader) handleHeartbeat(connection eventloop.Connection, heartbeat *wir
 	}
 	open.record.heardAt = l.config.Loop.Now()
 	l.recordPosition(open)
-	if interval := l.config.getHeartbeatInterval(); isNew || open.ringVersion < l.getRing().Version && !open.isTransferQueued ||
+	if interval := l.config.GetHeartbeatInterval(); isNew || open.ringVersion < l.getRing().Version && !open.isTransferQueued ||
 		open.record.heardAt-open.repliedAt > heartbeatsPerReply*interval-interval/2 {
 		l.sendReply(open, false)
 	}
@@ -304,7 +306,7 @@ func (l *leader) needsConfirmation(open *session) bool {
 
 func (l *leader) recordPosition(open *session) {
 	if l.isAdmitted(open) {
-		open.record.position = diskPosition{DiskID: open.heartbeat.Report.DiskID, Position: open.heartbeat.Report.Position}
+		open.record.position = replicated.DiskPosition{DiskID: open.heartbeat.Report.DiskID, Position: open.heartbeat.Report.Position}
 	}
 	if l.needsConfirmation(open) {
 		l.savePositions()
@@ -313,11 +315,11 @@ func (l *leader) recordPosition(open *session) {
 
 // collectLearnerPositions returns the positions of the nodes that change, which may be nil, makes voters.
 // They commit with it, since no voter has pulled such a node, and only they expose a rollback to before its copy.
-func (l *leader) collectLearnerPositions(change *placement.Change) map[ring.NodeID]diskPosition {
+func (l *leader) collectLearnerPositions(change *placement.Change) map[ring.NodeID]replicated.DiskPosition {
 	if change == nil {
 		return nil
 	}
-	positions := map[ring.NodeID]diskPosition{}
+	positions := map[ring.NodeID]replicated.DiskPosition{}
 	for _, changed := range change.Delta.Ranges {
 		for _, id := range l.getRing().FindRange(changed.First).Learners {
 			if changed.HasVoter(id) {
@@ -334,7 +336,7 @@ func (l *leader) savePositions() {
 	if l.isSavingPositions {
 		return
 	}
-	changed := map[ring.NodeID]diskPosition{}
+	changed := map[ring.NodeID]replicated.DiskPosition{}
 	var unconfirmed []*session
 	for _, member := range l.getRing().Nodes {
 		node := l.getRecord(member.ID)
@@ -349,7 +351,7 @@ func (l *leader) savePositions() {
 		return
 	}
 	l.isSavingPositions = true
-	l.propose(entry{Positions: changed}, func(result wire.CommandReply) {
+	l.propose(replicated.Entry{Positions: changed}, func(result wire.CommandReply) {
 		if l.isSavingPositions = false; result.Status != wire.StatusOK {
 			return
 		}
@@ -368,7 +370,7 @@ func (l *leader) savePositions() {
 // getHeartbeatDelay returns the time until the turn of the batch that open belongs to.
 // It returns zero if waiting for that turn would skip a heartbeat.
 func (l *leader) getHeartbeatDelay(open *session) time.Duration {
-	now, interval := l.config.Loop.Now(), l.config.getHeartbeatInterval()
+	now, interval := l.config.Loop.Now(), l.config.GetHeartbeatInterval()
 	if open.record == nil || now-open.record.heardAt > interval/16 {
 		return 0
 	}
@@ -391,7 +393,7 @@ func (l *leader) sendReply(open *session, needsReport bool) {
 
 func (l *leader) queueRingTransfer(open *session) {
 	open.isTransferQueued = true
-	l.ringTransfers.addRequest(func(finish func()) {
+	l.ringTransfers.AddRequest(func(finish func()) {
 		open.isTransferQueued = false
 		if l.isStopped || !l.isAdmitted(open) || !l.detector.isReporting(open.record) || open.ringVersion == l.getRing().Version {
 			finish()
@@ -408,7 +410,7 @@ func (l *leader) sendReplyWithUpdate(open *session, needsReport bool, update *wi
 	open.ringVersion, open.repliedAt = max(open.ringVersion, update.Version), l.config.Loop.Now()
 	reply := &wire.HeartbeatReply{
 		Session: open.number, Probe: l.status.lastProbe, NeedsReport: needsReport,
-		IsReplica:    l.membership != membershipSettled || l.replica.state.findReplica(open.heartbeat.ReplicaID) != nil,
+		IsReplica:    l.membership != membershipSettled || l.replica.state.FindReplica(open.heartbeat.ReplicaID) != nil,
 		AppliedIndex: l.replica.appliedIndex, RingVersion: current.Version, HeartbeatDelay: l.getHeartbeatDelay(open),
 		Ring: update.Ring, Deltas: update.Deltas,
 		// A confirmation follows the adoption of the ring.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
@@ -40,7 +41,7 @@ func (l *leader) mayBlockRestoration(id ring.NodeID, current *ring.Range) bool {
 // A new leader first has a grace period for its repairs, since two replicas may each be cut off from another voter.
 func (l *leader) probeRequiredNode() {
 	now := l.config.Loop.Now()
-	if now < max(l.startedAt+graceMultiple*l.config.DemoteAfter, l.requiredNodeProbedAt+l.config.getHeartbeatInterval()) {
+	if now < max(l.startedAt+graceMultiple*l.config.DemoteAfter, l.requiredNodeProbedAt+l.config.GetHeartbeatInterval()) {
 		return
 	}
 	required := l.listRequiredSilentNodes()
@@ -55,7 +56,7 @@ func (l *leader) probeRequiredNode() {
 		if replica.IsLeader || !l.getPlacement().CanLead(replica) {
 			continue
 		}
-		callNode(l.replica.controller, node.Address, &wire.Inspect{ProbedNode: probed.ID}, l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
+		rpc.Call(l.replica.controller.caller, node.Address, &wire.Inspect{ProbedNode: probed.ID}, l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
 			if err == nil && reply.ProbedDiskID == probed.DiskID && !isTransferring && !l.isStopped {
 				isTransferring = true
 				l.config.Logger.Warn("transferring the leadership to a replica that reaches a required voter", "replica", node.Address, "voter", probed.Address)
@@ -67,7 +68,7 @@ func (l *leader) probeRequiredNode() {
 
 // handleProbeRequest answers a wire.Inspect whose ProbedNode is id.
 func (c *Controller) handleProbeRequest(connection eventloop.Connection, id ring.NodeID) {
-	callNode(c, c.ResolveAddress(id), &wire.Inspect{Padding: probePadding}, c.config.DemoteAfter, func(probed *wire.InspectReply, err error) {
+	rpc.Call(c.caller, c.ResolveAddress(id), &wire.Inspect{Padding: rpc.ProbePadding}, c.config.DemoteAfter, func(probed *wire.InspectReply, err error) {
 		reply := &wire.InspectReply{}
 		if err == nil {
 			reply.ProbedDiskID = probed.DiskID

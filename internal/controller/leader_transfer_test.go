@@ -12,9 +12,9 @@ import (
 )
 
 func (c *testCluster) listVotersOfARangeWithoutTheLeader() []*testNode {
-	leaderID := c.getLeader().controller.identity.Node
+	leaderID := c.getLeader().controller.identity.GetNodeID()
 	current := c.newest.Ranges[slices.IndexFunc(c.newest.Ranges, func(current ring.Range) bool { return !current.HasVoter(leaderID) })]
-	return c.listNodes(func(node *testNode) bool { return current.HasVoter(node.controller.identity.Node) })
+	return c.listNodes(func(node *testNode) bool { return current.HasVoter(node.controller.identity.GetNodeID()) })
 }
 
 // startClusterWithTwoVoters returns the two voters of a range, which do not lead. No copy ever ends.
@@ -40,7 +40,7 @@ func TestLeadershipMovesOnlyForARequiredVoterAndNotTwiceInAGracePeriod(t *testin
 	c, last, other := startClusterWithTwoVoters(t)
 	require.False(t, c.losesLeadershipAfterCut(c.listNodes(func(node *testNode) bool {
 		return node.controller.replica == nil && !slices.ContainsFunc(c.newest.Ranges, func(current ring.Range) bool {
-			return len(current.Voters) < ring.ReplicaCount && slices.Contains(current.Target, node.controller.identity.Node)
+			return len(current.Voters) < ring.ReplicaCount && slices.Contains(current.Target, node.controller.identity.GetNodeID())
 		})
 	})[0], 12*time.Second))
 	c.world.Heal()
@@ -62,9 +62,9 @@ func TestLeadershipStaysIfNoReplicaReachesTheRequiredVoter(t *testing.T) {
 		}
 	}
 	require.False(t, c.losesLeadershipAfterCut(last, 30*time.Second))
-	requestCount, followerCount := requestCounts[last.controller.identity.Node], len(c.listFollowers())
+	requestCount, followerCount := requestCounts[last.controller.identity.GetNodeID()], len(c.listFollowers())
 	require.InDelta(t, 10*followerCount, requestCount, 5*float64(followerCount))
-	require.InDelta(t, requestCount, requestCounts[other.controller.identity.Node], float64(followerCount))
+	require.InDelta(t, requestCount, requestCounts[other.controller.identity.GetNodeID()], float64(followerCount))
 }
 
 func TestLeadershipMovesToNoNodeInMaintenanceForARequiredVoter(t *testing.T) {

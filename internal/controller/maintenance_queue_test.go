@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/replicated"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
@@ -56,7 +58,7 @@ func (c *testCluster) startMaintenanceTogether(ids []ring.NodeID) {
 // commitEntryOfEarlierRelease commits an entry without QueuedNodes, as a leader of an earlier release does before it answers a command.
 func (c *testCluster) commitEntryOfEarlierRelease() {
 	replica := c.getLeader().controller.replica
-	require.NoError(c.t, replica.node.Propose(encodeJSON(entry{})))
+	require.NoError(c.t, replica.node.Propose(env.EncodeJSON(replicated.Entry{})))
 	replica.scheduleReady()
 	c.world.RunFor(time.Second)
 }

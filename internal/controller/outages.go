@@ -3,22 +3,13 @@ package controller
 import (
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/replicated"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// outage is for how long a member has been unable to vote. It is replicated as durations, since leaders share no clock.
-type outage struct {
-	// Down is the time since it last reported with its admitted disk, and without an impairment.
-	Down time.Duration `json:"Down,omitempty"`
-	// Unusable is the time since it also had free disk space, and no range lacked its vote.
-	Unusable time.Duration `json:"Unusable,omitempty"`
-	// Demoted is the time since its demotion for lag.
-	Demoted time.Duration `json:"Demoted,omitempty"`
-}
-
 // resumeOutage continues the timers of an earlier leader. The time without a leader does not count.
-func (n *nodeRecord) resumeOutage(earlier outage, now time.Duration) {
+func (n *nodeRecord) resumeOutage(earlier replicated.Outage, now time.Duration) {
 	n.upAt, n.usableAt = now-earlier.Down, now-earlier.Unusable
 }
 
@@ -50,29 +41,21 @@ func (l *leader) saveOutages() {
 	}
 	getElapsed := func(since time.Duration) time.Duration {
 		if elapsed := l.config.Loop.Now() - since; elapsed > l.config.DemoteAfter {
-			return min(elapsed.Truncate(l.config.getHeartbeatInterval()), l.config.ReplaceAfter)
+			return min(elapsed.Truncate(l.config.GetHeartbeatInterval()), l.config.ReplaceAfter)
 		}
 		return 0
 	}
-	changed := map[ring.NodeID]outage{}
+	changed := map[ring.NodeID]replicated.Outage{}
 	for _, member := range l.getRing().Nodes {
 		node := l.getRecord(member.ID)
-		current := outage{Down: getElapsed(node.upAt), Unusable: getElapsed(node.usableAt)}
-		current.Demoted = l.lag.getDemotedTime(member.ID).Truncate(l.config.getHeartbeatInterval())
+		current := replicated.Outage{Down: getElapsed(node.upAt), Unusable: getElapsed(node.usableAt)}
+		current.Demoted = l.lag.getDemotedTime(member.ID).Truncate(l.config.GetHeartbeatInterval())
 		if current != l.replica.state.Outages[member.ID] {
 			changed[member.ID] = current
 		}
 	}
 	if len(changed) > 0 {
 		l.isSavingOutages = true
-		l.propose(entry{Outages: changed}, func(wire.CommandReply) { l.isSavingOutages = false })
-	}
-}
-
-func (s *state) applyOutages(changed map[ring.NodeID]outage) {
-	for id, current := range changed {
-		if s.Outages[id] = current; current == (outage{}) || s.Placement.Ring.FindNode(id) == nil {
-			delete(s.Outages, id)
-		}
+		l.propose(replicated.Entry{Outages: changed}, func(wire.CommandReply) { l.isSavingOutages = false })
 	}
 }

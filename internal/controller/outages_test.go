@@ -107,7 +107,7 @@ func TestSpareForAFullIndexDeletesItsCopyBeforeItFills(t *testing.T) {
 func (c *testCluster) findUnrelatedNode(node *testNode) *testNode {
 	return c.listNodes(func(other *testNode) bool {
 		return !slices.ContainsFunc(c.newest.Ranges, func(current ring.Range) bool {
-			return current.HasVoter(node.controller.identity.Node) && current.HasVoter(other.controller.identity.Node)
+			return current.HasVoter(node.controller.identity.GetNodeID()) && current.HasVoter(other.controller.identity.GetNodeID())
 		})
 	})[0]
 }
@@ -150,15 +150,15 @@ func TestEmptyNodeWaitsNoLongerThanReplaceAfter(t *testing.T) {
 func TestEmptyNodeDoesNotWaitIfItsRangeLacksQuorum(t *testing.T) {
 	c := startHealthyCluster(t, 1, 7)
 	wiped := c.nodes[1]
-	id := wiped.controller.identity.Node
+	id := wiped.controller.identity.GetNodeID()
 	wiped.crash()
 	wiped.wipeDisk()
 	c.world.RunFor(10 * time.Second)
 	degraded := c.newest.Ranges[slices.IndexFunc(c.newest.Ranges, func(current ring.Range) bool { return slices.Contains(current.Target, id) })]
 	for _, node := range c.nodes {
-		node.isDiskFull = node != wiped && !degraded.HasVoter(node.controller.identity.Node)
+		node.isDiskFull = node != wiped && !degraded.HasVoter(node.controller.identity.GetNodeID())
 	}
-	c.listNodes(func(node *testNode) bool { return node.controller.identity.Node == degraded.Voters[0] })[0].crash()
+	c.listNodes(func(node *testNode) bool { return node.controller.identity.GetNodeID() == degraded.Voters[0] })[0].crash()
 	wiped.start()
 	c.world.RunFor(15 * time.Second)
 	require.True(t, c.newest.FindRange(degraded.First).HasVoter(id))

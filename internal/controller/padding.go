@@ -1,22 +1,15 @@
 package controller
 
 import (
-	"strings"
-
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 )
 
-// A path with a wrong MTU carries small messages, and stalls a connection at its first large one.
-// So the messages that decide who leads and who votes are padded.
-
-// paddingBytes fills a jumbo frame.
-const paddingBytes = 9000
-
 var (
-	probePadding = strings.Repeat("0", paddingBytes)
 	// raftPadding is a field that raftpb.Message lacks, and that every release therefore skips.
-	raftPadding = protowire.AppendString(protowire.AppendTag(nil, protowire.MaxValidNumber, protowire.BytesType), probePadding)
+	raftPadding = protowire.AppendString(protowire.AppendTag(nil, protowire.MaxValidNumber, protowire.BytesType), rpc.ProbePadding)
 )
 
 // padMessages pads every request for a vote, and one round of heartbeats in each DemoteAfter.

@@ -64,12 +64,12 @@ func newRaftPeers(replica *raftReplica) raftPeers {
 
 func (p *raftPeers) findAddress(id uint64) string {
 	if applied := p.replica.state; applied != nil {
-		if peer := applied.findReplica(id); peer != nil {
+		if peer := applied.FindReplica(id); peer != nil {
 			newest := applied.Placement.Ring
 			if adopted := p.replica.config.Host.GetRing(); adopted != nil && adopted.Version > newest.Version {
 				newest = adopted
 			}
-			return cmp.Or(p.replica.controller.addresses.resolveAddress(newest, peer.Node), p.senderAddresses[id])
+			return cmp.Or(p.replica.controller.addresses.ResolveInRing(newest, peer.Node), p.senderAddresses[id])
 		}
 	}
 	return p.senderAddresses[id]
@@ -114,7 +114,7 @@ func (p *raftPeers) sendEnvelope(envelope *wire.RaftEnvelope) {
 	}
 	if connection.GetQueuedBytes() < maxRaftQueuedBytes {
 		envelope.ClusterID, envelope.From, envelope.WriteCounters = header.ClusterID, header.ReplicaID, header.WriteCounters
-		envelope.Sender, envelope.IsUpToDate = p.replica.controller.addresses.getOwnAddress(), p.replica.witnesses.checkUpToDate()
+		envelope.Sender, envelope.IsUpToDate = p.replica.controller.addresses.GetOwnAddress(), p.replica.witnesses.checkUpToDate()
 		envelope.Token, envelope.EchoedToken = connection.token, p.receivedTokens[envelope.To]
 		envelope.LastTerm, envelope.LastIndex = p.replica.storage.getLastEntry()
 		p.attachRestartIDs(envelope, connection)
@@ -141,10 +141,10 @@ func (p *raftPeers) closeConnections(shouldClose func(id uint64) bool) {
 
 func (p *raftPeers) forgetRemovedPeers() {
 	applied := p.replica.state
-	maps.DeleteFunc(p.senderAddresses, func(id uint64, _ string) bool { return applied.findReplica(id) == nil })
-	maps.DeleteFunc(p.receivedTokens, func(id, _ uint64) bool { return applied.findReplica(id) == nil })
-	maps.DeleteFunc(p.replica.witnesses.peers, func(id uint64, _ *witnessState) bool { return applied.findReplica(id) == nil })
-	p.closeConnections(func(id uint64) bool { return applied.findReplica(id) == nil })
+	maps.DeleteFunc(p.senderAddresses, func(id uint64, _ string) bool { return applied.FindReplica(id) == nil })
+	maps.DeleteFunc(p.receivedTokens, func(id, _ uint64) bool { return applied.FindReplica(id) == nil })
+	maps.DeleteFunc(p.replica.witnesses.peers, func(id uint64, _ *witnessState) bool { return applied.FindReplica(id) == nil })
+	p.closeConnections(func(id uint64) bool { return applied.FindReplica(id) == nil })
 }
 
 // handleEnvelope returns an error if envelope proves that this replica is rolled back.
@@ -235,7 +235,7 @@ func (p *raftPeers) mergeWriteCounter(counter wire.WriteCounter) {
 	}
 	header.WriteCounters = append(header.WriteCounters, counter)
 	if len(header.WriteCounters) > maxWriteCounters && applied != nil {
-		header.WriteCounters = slices.DeleteFunc(header.WriteCounters, func(known wire.WriteCounter) bool { return applied.findReplica(known.ReplicaID) == nil })
+		header.WriteCounters = slices.DeleteFunc(header.WriteCounters, func(known wire.WriteCounter) bool { return applied.FindReplica(known.ReplicaID) == nil })
 	}
 }
 

@@ -3,15 +3,15 @@ package controller
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
-	"google.golang.org/protobuf/proto"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/replicated"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
@@ -33,7 +33,7 @@ const (
 // because the library draws its election timeouts from a global random source.
 type raftReplica struct {
 	controller *Controller
-	config     *Config
+	config     *env.Config
 	id         uint64
 	node       *raft.RawNode
 	storage    *raftStorage
@@ -41,7 +41,7 @@ type raftReplica struct {
 	witnesses  *witnesses
 
 	// state is nil until the first snapshot.
-	state                     *state
+	state                     *replicated.State
 	appliedIndex, appliedTerm uint64
 	logBytes                  int
 	// membershipIndex is at least the index of the last applied change to the Raft group.
@@ -74,7 +74,7 @@ func newRaftReplica(controller *Controller, storage *raftStorage, snapshot *raft
 	}
 	storage.buildSnapshot = r.getSnapshotForFollower
 	if snapshot != nil {
-		restored, err := decodeSnapshot(snapshot)
+		restored, err := replicated.DecodeSnapshot(snapshot)
 		if err != nil {
 			return nil, err
 		}
@@ -97,19 +97,7 @@ func newRaftReplica(controller *Controller, storage *raftStorage, snapshot *raft
 	return r, nil
 }
 
-func buildSnapshot(applied *state, index, term uint64) *raftpb.Snapshot {
-	members := &raftpb.ConfState{}
-	for _, replica := range applied.Replicas {
-		if replica.IsLearner {
-			members.Learners = append(members.Learners, replica.ID)
-		} else {
-			members.Voters = append(members.Voters, replica.ID)
-		}
-	}
-	return &raftpb.Snapshot{Data: encodeState(applied), Metadata: &raftpb.SnapshotMetadata{ConfState: members, Index: &index, Term: &term}}
-}
-
-func (r *raftReplica) restoreState(snapshot *raftpb.Snapshot, restored *state) {
+func (r *raftReplica) restoreState(snapshot *raftpb.Snapshot, restored *replicated.State) {
 	r.state, r.appliedIndex, r.appliedTerm = restored, snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetTerm()
 	r.logBytes, r.membershipIndex = 0, r.appliedIndex
 }
@@ -129,7 +117,7 @@ func (r *raftReplica) stopLeader() {
 	}
 }
 
-func (r *raftReplica) getElectionTimeout() time.Duration { return r.config.getHeartbeatInterval() }
+func (r *raftReplica) getElectionTimeout() time.Duration { return r.config.GetHeartbeatInterval() }
 
 // getLeaderTimeout returns the silence after which a follower gives up its leader. In a large cluster it is up to
 // Config.DemoteAfter: the leader's bursts of work are longer, and so is the time for which a change interrupts it.
@@ -143,9 +131,9 @@ func (r *raftReplica) getLeaderTimeout() time.Duration {
 
 // isAfterFullRestart reports whether this replica may have restarted together with
 // all other nodes, which may still be starting: it has not yet seen a leader for long.
-// With Controller.skipsDiskVerification, the operator has given up waiting for them.
+// With Identity.SkipsDiskVerification, the operator has given up waiting for them.
 func (r *raftReplica) isAfterFullRestart() bool {
-	return r.isRestarted && !r.controller.skipsDiskVerification && r.config.Loop.Now()-r.firstLeaderAt < r.config.DemoteAfter
+	return r.isRestarted && !r.controller.identity.SkipsDiskVerification() && r.config.Loop.Now()-r.firstLeaderAt < r.config.DemoteAfter
 }
 
 // getLeaderAddress returns the address of a leader heard recently, or "".
@@ -210,7 +198,7 @@ func (r *raftReplica) isVoter() bool {
 	if r.state == nil {
 		return false
 	}
-	self := r.state.findReplica(r.id)
+	self := r.state.FindReplica(r.id)
 	return self != nil && !self.IsLearner
 }
 
@@ -296,9 +284,9 @@ func (r *raftReplica) restoreReadySnapshot(ready *raft.Ready) {
 		r.finishReady(ready)
 		return
 	}
-	var restored *state
+	var restored *replicated.State
 	var err error
-	r.config.Loop.RunBlocking(func() { restored, err = decodeSnapshot(ready.Snapshot) }, func() {
+	r.config.Loop.RunBlocking(func() { restored, err = replicated.DecodeSnapshot(ready.Snapshot) }, func() {
 		if err == nil {
 			r.restoreState(ready.Snapshot, restored)
 			r.finishReady(ready)
@@ -346,9 +334,9 @@ func (r *raftReplica) compactLogIfDue() {
 		return
 	}
 	r.isCompacting, r.logBytes = true, 0
-	applied, index, term := r.state.clone(), r.appliedIndex, r.appliedTerm
+	applied, index, term := r.state.Clone(), r.appliedIndex, r.appliedTerm
 	var encoded []byte
-	r.config.Loop.RunBlocking(func() { encoded = encodeProto(buildSnapshot(applied, index, term)) }, func() {
+	r.config.Loop.RunBlocking(func() { encoded = encodeProto(replicated.BuildSnapshot(applied, index, term)) }, func() {
 		r.isCompacting = false
 		// A leader's snapshot may have arrived meanwhile.
 		if !r.isStopped && index > r.storage.snapshotIndex {
@@ -375,12 +363,12 @@ func (r *raftReplica) applyReady(ready *raft.Ready) error {
 }
 
 func (r *raftReplica) applyEntry(data []byte) error {
-	var change entry
+	var change replicated.Entry
 	if err := json.Unmarshal(data, &change); err != nil {
 		return err
 	}
 	previous := r.state.Placement
-	reply, err := r.state.applyEntry(&change)
+	reply, err := r.state.ApplyEntry(&change)
 	r.state.FenceNames(r.config.Host, change.ListNames())
 	if err == nil && r.leader != nil {
 		r.leader.handleApplied(&change, previous, reply)
@@ -388,25 +376,8 @@ func (r *raftReplica) applyEntry(data []byte) error {
 	return err
 }
 
-// applyMembershipChange applies the data of a raftpb.EntryConfChange to Replicas, and returns it for the RawNode.
-func (s *state) applyMembershipChange(data []byte) (*raftpb.ConfChange, error) {
-	var change raftpb.ConfChange
-	var replica placement.Replica
-	if err := proto.Unmarshal(data, &change); err != nil {
-		return nil, err
-	}
-	if err := json.Unmarshal(change.GetContext(), &replica); err != nil {
-		return nil, err
-	}
-	s.Replicas = slices.DeleteFunc(slices.Clone(s.Replicas), func(other placement.Replica) bool { return other.ID == replica.ID })
-	if change.GetType() != raftpb.ConfChangeRemoveNode {
-		s.Replicas = append(s.Replicas, replica)
-	}
-	return &change, nil
-}
-
 func (r *raftReplica) applyMembershipChange(data []byte) error {
-	change, err := r.state.applyMembershipChange(data)
+	change, err := r.state.ApplyMembershipChange(data)
 	if err != nil {
 		return err
 	}
@@ -419,13 +390,13 @@ func (r *raftReplica) applyMembershipChange(data []byte) error {
 	return nil
 }
 
-func (r *raftReplica) proposeEntry(change *entry) error {
+func (r *raftReplica) proposeEntry(change *replicated.Entry) error {
 	defer r.scheduleReady()
 	if change.Placement != nil {
 		r.proposedQueuedNodes = placement.ListQueuedNodes(change.Placement.Members)
 	}
 	change.QueuedNodes = append(placement.ListQueuedNodes(r.state.Placement.Members), r.proposedQueuedNodes...)
-	return r.node.Propose(encodeJSON(change))
+	return r.node.Propose(env.EncodeJSON(change))
 }
 
 func (r *raftReplica) proposeMembershipChange(replica placement.Replica, isRemoval bool) error {
@@ -436,7 +407,7 @@ func (r *raftReplica) proposeMembershipChange(replica placement.Replica, isRemov
 		changeType = raftpb.ConfChangeAddLearnerNode
 	}
 	defer r.scheduleReady()
-	return r.node.ProposeConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &replica.ID, Context: encodeJSON(replica)})
+	return r.node.ProposeConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &replica.ID, Context: env.EncodeJSON(replica)})
 }
 
 func (r *raftReplica) transferLeadership(id uint64) {
@@ -452,4 +423,24 @@ func (r *raftReplica) getMatchIndex(id uint64) (matchIndex uint64) {
 		}
 	})
 	return matchIndex
+}
+
+// getSnapshotForFollower returns a snapshot that lists the present replicas. While a large one is
+// encoded off the loop, it returns raft.ErrSnapshotTemporarilyUnavailable, and Raft asks again after the next heartbeat.
+func (r *raftReplica) getSnapshotForFollower() (*raftpb.Snapshot, error) {
+	if r.state.Writers.Len() <= replicated.MaxLoopSnapshotNames {
+		return replicated.BuildSnapshot(r.state, r.appliedIndex, r.appliedTerm), nil
+	}
+	firstIndex, _ := r.storage.FirstIndex()
+	if built := r.followerSnapshot; built != nil && built.GetMetadata().GetIndex()+1 >= max(firstIndex, r.membershipIndex+1) {
+		r.followerSnapshot = nil
+		return built, nil
+	}
+	if !r.isEncodingForFollower {
+		r.isEncodingForFollower = true
+		applied, index, term := r.state.Clone(), r.appliedIndex, r.appliedTerm
+		var built *raftpb.Snapshot
+		r.config.Loop.RunBlocking(func() { built = replicated.BuildSnapshot(applied, index, term) }, func() { r.followerSnapshot, r.isEncodingForFollower = built, false })
+	}
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
 }

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -43,14 +44,14 @@ type raftHeader struct {
 // raftStorage keeps the Raft log in memory and in the store's metadata.
 type raftStorage struct {
 	*raft.MemoryStorage
-	store         Store
+	store         env.Store
 	header        raftHeader
 	snapshotIndex uint64
 	// buildSnapshot returns the applied state.
 	buildSnapshot func() (*raftpb.Snapshot, error)
 }
 
-func newRaftStorage(store Store, header raftHeader) *raftStorage {
+func newRaftStorage(store env.Store, header raftHeader) *raftStorage {
 	return &raftStorage{MemoryStorage: raft.NewMemoryStorage(), store: store, header: header}
 }
 
@@ -63,18 +64,12 @@ func getEntryName(index uint64) string { return fmt.Sprintf("%s%016x", raftEntry
 // encodeProto encodes a Raft message, which cannot fail.
 func encodeProto(message proto.Message) []byte {
 	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
-	checkInvariant(err)
+	env.PanicOnError(err)
 	return data
 }
 
-func checkInvariant(err error) {
-	if err != nil {
-		panic(fmt.Sprintf("controller: %v", err))
-	}
-}
-
 // loadRaftStorage returns the stored log and its snapshot. Either may be nil.
-func loadRaftStorage(store Store) (*raftStorage, *raftpb.Snapshot, error) {
+func loadRaftStorage(store env.Store) (*raftStorage, *raftpb.Snapshot, error) {
 	data := store.GetMetadata(raftHeaderName)
 	if data == nil {
 		return nil, nil, nil
@@ -96,16 +91,16 @@ func loadRaftStorage(store Store) (*raftStorage, *raftpb.Snapshot, error) {
 		if err := proto.Unmarshal(store.GetMetadata(getEntryName(index)), stored); err != nil || stored.GetIndex() != index {
 			return nil, nil, fmt.Errorf("%s is missing or damaged", getEntryName(index))
 		}
-		checkInvariant(s.Append([]*raftpb.Entry{stored}))
+		env.PanicOnError(s.Append([]*raftpb.Entry{stored}))
 	}
-	checkInvariant(s.SetHardState(&raftpb.HardState{Term: new(s.header.Term), Vote: new(s.header.Vote), Commit: new(s.header.Commit)}))
+	env.PanicOnError(s.SetHardState(&raftpb.HardState{Term: new(s.header.Term), Vote: new(s.header.Vote), Commit: new(s.header.Commit)}))
 	return s, snapshot, nil
 }
 
 // restoreSnapshot replaces the log in memory, and brings the header up to snapshot.
 func (s *raftStorage) restoreSnapshot(snapshot *raftpb.Snapshot) {
 	metadata := snapshot.GetMetadata()
-	checkInvariant(s.ApplySnapshot(&raftpb.Snapshot{Metadata: metadata}))
+	env.PanicOnError(s.ApplySnapshot(&raftpb.Snapshot{Metadata: metadata}))
 	s.snapshotIndex = metadata.GetIndex()
 	s.header.LastIndex, s.header.Commit = max(s.header.LastIndex, s.snapshotIndex), max(s.header.Commit, s.snapshotIndex)
 	if s.header.Term < metadata.GetTerm() {
@@ -113,7 +108,7 @@ func (s *raftStorage) restoreSnapshot(snapshot *raftpb.Snapshot) {
 	}
 }
 
-func (s *raftStorage) writeHeader() { s.store.PutMetadata(raftHeaderName, encodeJSON(&s.header)) }
+func (s *raftStorage) writeHeader() { s.store.PutMetadata(raftHeaderName, env.EncodeJSON(&s.header)) }
 
 // truncateFrom drops the entries from index on, which conflict with a leader's log.
 func (s *raftStorage) truncateFrom(index uint64) {
@@ -138,7 +133,7 @@ func (s *raftStorage) saveReady(ready *raft.Ready) (needsSync bool) {
 		s.store.PutMetadata(getEntryName(appended.GetIndex()), encodeProto(appended))
 		s.header.LastIndex = appended.GetIndex()
 	}
-	checkInvariant(s.Append(ready.Entries))
+	env.PanicOnError(s.Append(ready.Entries))
 	hasHardState := !raft.IsEmptyHardState(ready.HardState)
 	if hasHardState {
 		s.header.Term, s.header.Vote, s.header.Commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
@@ -166,7 +161,7 @@ func (s *raftStorage) conflictsWithCommitted(message *raftpb.Message) bool {
 // keeps those since the snapshot before, for followers that are slightly behind.
 func (s *raftStorage) compactLog(index uint64, encoded []byte) {
 	if firstIndex, _ := s.FirstIndex(); s.snapshotIndex >= firstIndex {
-		checkInvariant(s.Compact(s.snapshotIndex))
+		env.PanicOnError(s.Compact(s.snapshotIndex))
 	}
 	s.snapshotIndex = index
 	s.store.PutMetadata(raftSnapshotName, encoded)
@@ -175,33 +170,20 @@ func (s *raftStorage) compactLog(index uint64, encoded []byte) {
 
 func (s *raftStorage) deleteEntriesThrough(index uint64) {
 	lastName := getEntryName(index)
-	deleteMetadata(s.store, raftEntryPrefix, func(name string) bool { return name <= lastName })
+	env.DeleteMetadata(s.store, raftEntryPrefix, func(name string) bool { return name <= lastName })
 }
 
 // deleteRaftState removes a replica from store, or what a crash left of one.
-func deleteRaftState(store Store) {
-	deleteMetadata(store, raftHeaderName, func(string) bool { return true })
-	deleteMetadata(store, raftPrefix, func(string) bool { return true })
-}
-
-func deleteMetadata(store Store, prefix string, shouldDelete func(name string) bool) {
-	var names []string
-	store.ScanMetadata(prefix, func(name string, _ []byte) bool {
-		if shouldDelete(name) {
-			names = append(names, name)
-		}
-		return true
-	})
-	for _, name := range names {
-		store.DeleteMetadata(name)
-	}
+func deleteRaftState(store env.Store) {
+	env.DeleteMetadata(store, raftHeaderName, func(string) bool { return true })
+	env.DeleteMetadata(store, raftPrefix, func(string) bool { return true })
 }
 
 // getLastEntry returns the term and the index of the last entry of the log.
 func (s *raftStorage) getLastEntry() (term, index uint64) {
 	index, err := s.LastIndex()
-	checkInvariant(err)
+	env.PanicOnError(err)
 	term, err = s.Term(index)
-	checkInvariant(err)
+	env.PanicOnError(err)
 	return term, index
 }

@@ -7,7 +7,9 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/replicated"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
@@ -33,13 +35,13 @@ func TestRaftStorageSurvivesCrashAtEveryWrite(t *testing.T) {
 		run  func()
 		logs [][]uint64
 	}{
-		{saveStep(1, 3, buildSnapshot(&state{}, 1, 1), newEntries(1, 2, 6)), [][]uint64{nil, {1, 1, 1, 1, 1, 1}}},
+		{saveStep(1, 3, replicated.BuildSnapshot(&replicated.State{}, 1, 1), newEntries(1, 2, 6)), [][]uint64{nil, {1, 1, 1, 1, 1, 1}}},
 		{func() {
-			snapshot := buildSnapshot(&state{}, 3, 1)
+			snapshot := replicated.BuildSnapshot(&replicated.State{}, 3, 1)
 			stored.compactLog(snapshot.GetMetadata().GetIndex(), encodeProto(snapshot))
 		}, [][]uint64{{1, 1, 1, 1, 1, 1}, {1, 1, 1, 1}}},
 		{saveStep(2, 3, nil, newEntries(2, 5, 8)), [][]uint64{{1, 1}, {1, 1, 2, 2, 2, 2}}},
-		{saveStep(4, 6, buildSnapshot(&state{}, 6, 3), newEntries(4, 7, 7)), [][]uint64{{1, 1, 2}, {3}, {3, 4}}},
+		{saveStep(4, 6, replicated.BuildSnapshot(&replicated.State{}, 6, 3), newEntries(4, 7, 7)), [][]uint64{{1, 1, 2}, {3}, {3, 4}}},
 	} {
 		step.run()
 		var terms []uint64
@@ -64,12 +66,12 @@ func TestRaftStorageSurvivesCrashAtEveryWrite(t *testing.T) {
 
 // FuzzLoadRaftStorage checks that a record that does not decode is an error, not a panic.
 func FuzzLoadRaftStorage(f *testing.F) {
-	initial := newState(placement.NewInitial(1, []ring.Node{{Address: "a", DiskID: 1}, {Address: "b", DiskID: 2}, {Address: "c", DiskID: 3}}))
-	f.Add(encodeJSON(raftHeader{LastIndex: 2}), encodeProto(buildSnapshot(initial, 1, 1)), encodeProto(&raftpb.Entry{Index: new(uint64(2))}))
+	initial := replicated.NewState(placement.NewInitial(1, []ring.Node{{Address: "a", DiskID: 1}, {Address: "b", DiskID: 2}, {Address: "c", DiskID: 3}}))
+	f.Add(env.EncodeJSON(raftHeader{LastIndex: 2}), encodeProto(replicated.BuildSnapshot(initial, 1, 1)), encodeProto(&raftpb.Entry{Index: new(uint64(2))}))
 	f.Fuzz(func(_ *testing.T, header, snapshot, stored []byte) {
 		store := &testNode{disk: testDisk{metadata: map[string][]byte{raftHeaderName: header, raftSnapshotName: snapshot, getEntryName(2): stored}}}
 		if _, loaded, err := loadRaftStorage(store); err == nil && loaded != nil {
-			_, _ = decodeSnapshot(loaded)
+			_, _ = replicated.DecodeSnapshot(loaded)
 		}
 	})
 }

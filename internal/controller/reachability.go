@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -32,15 +33,15 @@ func (l *leader) probeAddress(open *session, delay time.Duration) {
 	l.config.Loop.After(delay, func() {
 		if !l.hasAnnouncedToAll {
 			// Probes would compete with the announcements by which the nodes find a new leader.
-			l.probeAddress(open, l.config.getHeartbeatInterval()/maxAddressProbeRate)
+			l.probeAddress(open, l.config.GetHeartbeatInterval()/maxAddressProbeRate)
 			return
 		}
-		l.addressProbes.addRequest(func(finish func()) {
+		l.addressProbes.AddRequest(func(finish func()) {
 			if l.isStopped || l.sessions[open.connection] != open {
 				finish()
 				return
 			}
-			callNode(l.replica.controller, open.heartbeat.Address, &wire.Inspect{}, l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
+			rpc.Call(l.replica.controller.caller, open.heartbeat.Address, &wire.Inspect{}, l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
 				if err == nil && reply.DiskID != open.heartbeat.Report.DiskID {
 					err = errOtherNode
 				}
@@ -80,7 +81,7 @@ func (l *leaderClient) probeLeader(link *leaderLink) {
 			link.updateReachability(nil)
 			l.probeLeader(link)
 		default:
-			callNode(l.controller, replica.getLeaderAddress(), &wire.Inspect{}, l.config.DemoteAfter, func(_ *wire.InspectReply, err error) {
+			rpc.Call(l.controller.caller, replica.getLeaderAddress(), &wire.Inspect{}, l.config.DemoteAfter, func(_ *wire.InspectReply, err error) {
 				link.updateReachability(err)
 				l.probeLeader(link)
 			})
@@ -96,7 +97,7 @@ func (l *leader) findUnreachableProblem(node *nodeRecord) string {
 		return "has not yet accepted a connection from the controller leader"
 	case !open.isReachable:
 		return fmt.Sprintf(format, l.config.Address, open.probeErr)
-	case node.id == l.replica.controller.identity.Node:
+	case node.id == l.replica.controller.identity.GetNodeID():
 		for _, replica := range l.replica.state.Replicas {
 			if other := l.getRecord(replica.Node); l.detector.isReporting(other) && other.session.usage.LeaderProbeError != "" {
 				return fmt.Sprintf(format, other.session.heartbeat.Address, other.session.usage.LeaderProbeError)
@@ -120,9 +121,9 @@ func (l *leader) observeReachability(node *nodeRecord) (isUnreachable, isExpired
 // getProbeDelay returns the time until the next turn of open. The turns of the sessions are spread over one period.
 func (l *leader) getProbeDelay(open *session) time.Duration {
 	if open.probeErr != nil {
-		return l.config.getHeartbeatInterval()
+		return l.config.GetHeartbeatInterval()
 	}
-	spacing := l.config.getHeartbeatInterval() / maxAddressProbeRate
+	spacing := l.config.GetHeartbeatInterval() / maxAddressProbeRate
 	period := max(l.config.DemoteAfter, spacing*time.Duration(len(l.getRing().Nodes)))
 	return period - (l.config.Loop.Now()+spacing*time.Duration(open.number))%period
 }

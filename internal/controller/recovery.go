@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -20,17 +21,17 @@ const maxIncarnationStep = 4096
 type recoveryRun struct {
 	controller *Controller
 	command    wire.Command
-	done       replyFunc
+	done       rpc.ReplyFunc
 }
 
-func (c *Controller) runRecovery(command wire.Command, done replyFunc) {
+func (c *Controller) runRecovery(command wire.Command, done rpc.ReplyFunc) {
 	switch current, request := c.config.Host.GetRing(), command.Recovery; {
 	case current == nil:
 		done(wire.NewFailure(wire.StatusUnavailable, "node %s has not joined a cluster", c.config.Address))
 	case request.AcceptsDataLoss && (request.ID == current.Recovery.ID || c.hasNewGroup()):
 		c.commands.forwardCommand(command, done)
 	case !request.IsDryRun && !c.isRecent(command.Token.IssuedAt):
-		done(wire.CommandReply{Token: wire.CommandToken{IssuedAt: c.getProcessTime()}})
+		done(wire.CommandReply{Token: wire.CommandToken{IssuedAt: c.identity.GetProcessTime()}})
 	default:
 		(&recoveryRun{controller: c, command: command, done: done}).surveyMembers(current)
 	}
@@ -38,24 +39,24 @@ func (c *Controller) runRecovery(command wire.Command, done replyFunc) {
 
 // hasNewGroup reports whether this node has formed the Raft group of an incarnation, and adopted no ring of it yet.
 func (c *Controller) hasNewGroup() bool {
-	return c.replica != nil && !c.replica.isStopped && c.replica.storage.header.Group > placement.GetRecoveryNumber(c.getRingVersion())
+	return c.replica != nil && !c.replica.isStopped && c.replica.storage.header.Group > placement.GetRecoveryNumber(c.config.GetRingVersion())
 }
 
 func (r *recoveryRun) surveyMembers(known *ring.Ring) {
 	c := r.controller
 	addresses := append(slices.Clone(c.config.JoinAddresses), c.config.Address)
 	for _, node := range known.Nodes {
-		addresses = append(addresses, c.addresses.resolveAddress(known, node.ID))
+		addresses = append(addresses, c.addresses.ResolveInRing(known, node.ID))
 	}
 	request := &wire.Inspect{RingVersion: known.Version, NeedsRing: true, Recovery: &wire.RecoveryStep{}}
-	c.inspectNodes(slices.Compact(slices.Sorted(slices.Values(addresses))), request, func(results []inspection) {
+	c.caller.InspectNodes(slices.Compact(slices.Sorted(slices.Values(addresses))), request, func(results []rpc.Inspection) {
 		survey, refusal := newRecoverySurvey(r.command.Recovery, known, results)
 		switch {
 		case refusal != nil:
 			r.done(*refusal)
 		case survey.request.AcceptsDataLoss && survey.ring.Recovery.ID == survey.request.ID && survey.ringAddress != "":
 			// This node may never get that ring, for example if the new leader has found its disk outdated.
-			c.delegateFormation(survey.ringAddress, r.command, r.done)
+			c.caller.DelegateFormation(survey.ringAddress, r.command, r.done)
 		case slices.ContainsFunc(survey.ring.Nodes, func(node ring.Node) bool { return known.FindNode(node.ID) == nil }):
 			r.surveyMembers(survey.ring)
 		default:
@@ -74,7 +75,7 @@ func (r *recoveryRun) runPlan(survey *recoverySurvey) {
 	case request.IsDryRun:
 		r.done(wire.CommandReply{IsDone: true})
 	case !request.AcceptsDataLoss:
-		r.sendStep(survey, wire.RecoveryStep{TrustsDisk: true}, func(_ []inspection, failure *wire.CommandReply) {
+		r.sendStep(survey, wire.RecoveryStep{TrustsDisk: true}, func(_ []rpc.Inspection, failure *wire.CommandReply) {
 			if failure != nil {
 				r.done(*failure)
 			} else {
@@ -90,23 +91,23 @@ func (r *recoveryRun) runPlan(survey *recoverySurvey) {
 // a concurrent attempt could seal some nodes with a higher number than that of the group which this one forms.
 func (r *recoveryRun) startIncarnation(survey *recoverySurvey) {
 	c, survivors := r.controller, survey.listSurvivors()
-	switch index := slices.IndexFunc(survivors, func(survivor inspection) bool { return survivor.reply.RingVersion != 0 }); {
+	switch index := slices.IndexFunc(survivors, func(survivor rpc.Inspection) bool { return survivor.Reply.RingVersion != 0 }); {
 	case index < 0:
 		r.done(wire.NewFailure(wire.StatusUnavailable, "no surviving member has a ring"))
-	case survivors[index].reply.DiskID != c.diskID:
+	case survivors[index].Reply.DiskID != c.identity.GetDiskID():
 		delegated := r.command
-		delegated.Token.IssuedAt = survivors[index].reply.Recovery.Time
-		c.delegateFormation(survivors[index].reply.Address, delegated, r.done)
-	case c.isSealingSurvivors || c.hasNewGroup() || placement.GetRecoveryNumber(c.getRingVersion()) > placement.GetRecoveryNumber(survey.ring.Version):
+		delegated.Token.IssuedAt = survivors[index].Reply.Recovery.Time
+		c.caller.DelegateFormation(survivors[index].Reply.Address, delegated, r.done)
+	case c.isSealingSurvivors || c.hasNewGroup() || placement.GetRecoveryNumber(c.config.GetRingVersion()) > placement.GetRecoveryNumber(survey.ring.Version):
 		r.done(wire.NewFailure(wire.StatusUnavailable, "node %s is starting a new incarnation", c.config.Address))
 	default:
 		highest := max(survey.ring.Version, c.seal.Version)
 		for _, survivor := range survivors {
-			highest = max(highest, survivor.reply.Recovery.SealVersion)
+			highest = max(highest, survivor.Reply.Recovery.SealVersion)
 		}
 		firstVersion := placement.GetNextGroupVersion(highest, 1+c.config.Loop.Random().Uint64N(maxIncarnationStep))
 		c.isSealingSurvivors = true
-		r.sendStep(survey, wire.RecoveryStep{SealVersion: firstVersion}, func(results []inspection, failure *wire.CommandReply) {
+		r.sendStep(survey, wire.RecoveryStep{SealVersion: firstVersion}, func(results []rpc.Inspection, failure *wire.CommandReply) {
 			if c.isSealingSurvivors = false; failure != nil {
 				r.done(*failure)
 			} else {
@@ -117,20 +118,20 @@ func (r *recoveryRun) startIncarnation(survey *recoverySurvey) {
 }
 
 // sendStep passes the replies to done once every survivor has applied step, and otherwise a failure.
-func (r *recoveryRun) sendStep(survey *recoverySurvey, step wire.RecoveryStep, done func([]inspection, *wire.CommandReply)) {
+func (r *recoveryRun) sendStep(survey *recoverySurvey, step wire.RecoveryStep, done func([]rpc.Inspection, *wire.CommandReply)) {
 	survivors := survey.listSurvivors()
 	var addresses []string
 	for _, survivor := range survivors {
-		addresses = append(addresses, survivor.address)
+		addresses = append(addresses, survivor.Address)
 	}
-	r.controller.inspectEach(addresses, func(index int) *wire.Inspect {
+	r.controller.caller.InspectEach(addresses, func(index int) *wire.Inspect {
 		own := step
-		own.SurveyedAt = survivors[index].reply.Recovery.Time
+		own.SurveyedAt = survivors[index].Reply.Recovery.Time
 		return &wire.Inspect{RingVersion: survey.ring.Version, NeedsRing: true, Recovery: &own}
-	}, func(results []inspection) {
+	}, func(results []rpc.Inspection) {
 		for _, result := range results {
-			if result.err != nil || result.reply.Recovery == nil || !result.reply.Recovery.IsApplied {
-				done(nil, new(wire.NewFailure(wire.StatusUnavailable, "waiting for node %s to take part in the recovery", result.address)))
+			if result.Err != nil || result.Reply.Recovery == nil || !result.Reply.Recovery.IsApplied {
+				done(nil, new(wire.NewFailure(wire.StatusUnavailable, "waiting for node %s to take part in the recovery", result.Address)))
 				return
 			}
 		}
@@ -139,7 +140,7 @@ func (r *recoveryRun) sendStep(survey *recoverySurvey, step wire.RecoveryStep, d
 }
 
 // formIncarnation checks the request again, since the ring may have changed until the seals.
-func (r *recoveryRun) formIncarnation(known *ring.Ring, results []inspection, firstVersion uint64) wire.CommandReply {
+func (r *recoveryRun) formIncarnation(known *ring.Ring, results []rpc.Inspection, firstVersion uint64) wire.CommandReply {
 	c, request := r.controller, r.command.Recovery
 	if c.seal.Version != firstVersion {
 		return wire.NewFailure(wire.StatusUnavailable, "a concurrent recovery has stopped node %s", c.config.Address)

@@ -6,16 +6,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // sendRecoveryStep returns the report of node, or nil if none arrives within a second.
 func (c *testCluster) sendRecoveryStep(node *testNode, step wire.RecoveryStep) (report *wire.RecoveryReport) {
-	caller := &Controller{config: Config{Loop: c.operator, Network: c.operator}}
+	caller := rpc.NewCaller(&env.Config{Loop: c.operator, Network: c.operator}, nil)
 	isDone := false
-	callNode(caller, node.address, &wire.Inspect{RingVersion: node.GetRing().Version, Recovery: &step}, time.Second, func(reply *wire.InspectReply, err error) {
+	rpc.Call(caller, node.address, &wire.Inspect{RingVersion: node.GetRing().Version, Recovery: &step}, time.Second, func(reply *wire.InspectReply, err error) {
 		if isDone = true; err == nil {
 			report = reply.Recovery
 		}
@@ -106,9 +108,9 @@ func TestRecoveryPrefersALaterTermToALongerLog(t *testing.T) {
 }
 
 func TestLogOfAnEarlierIncarnationIsNeitherPreferredNorExact(t *testing.T) {
-	survey := &recoverySurvey{ring: &ring.Ring{Version: placement.GetNextGroupVersion(1, 1)}, survivors: map[ring.NodeID]inspection{}}
+	survey := &recoverySurvey{ring: &ring.Ring{Version: placement.GetNextGroupVersion(1, 1)}, survivors: map[ring.NodeID]rpc.Inspection{}}
 	addSurvivor := func(replica wire.ReplicaReport) {
-		survey.survivors[ring.NodeID(replica.ID)] = inspection{reply: &wire.InspectReply{Recovery: &wire.RecoveryReport{Replica: &replica}}}
+		survey.survivors[ring.NodeID(replica.ID)] = rpc.Inspection{Reply: &wire.InspectReply{Recovery: &wire.RecoveryReport{Replica: &replica}}}
 	}
 	addSurvivor(wire.ReplicaReport{ID: 1, LastTerm: 9, LastIndex: 900, VoterSets: [][]uint64{{1}}})
 	require.False(t, survey.getResult().IsWriterTableExact)

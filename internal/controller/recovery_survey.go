@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/replicated"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -18,17 +20,17 @@ type recoverySurvey struct {
 	// ringAddress is that node's, or empty if no answer had a newer ring.
 	ringAddress string
 	// survivors has the members that answer with their admitted disk, a new disk, or a source's disk.
-	survivors map[ring.NodeID]inspection
+	survivors map[ring.NodeID]rpc.Inspection
 }
 
 // newRecoverySurvey returns the refusal of request unless results agree with it. own is the ring of the node that has asked.
-func newRecoverySurvey(request *wire.RecoveryRequest, own *ring.Ring, results []inspection) (*recoverySurvey, *wire.CommandReply) {
-	s := &recoverySurvey{request: request, ring: own, survivors: map[ring.NodeID]inspection{}}
-	results = slices.DeleteFunc(slices.Clone(results), func(result inspection) bool {
-		return !result.isComplete() || result.reply.ClusterID != 0 && result.reply.ClusterID != own.ClusterID
+func newRecoverySurvey(request *wire.RecoveryRequest, own *ring.Ring, results []rpc.Inspection) (*recoverySurvey, *wire.CommandReply) {
+	s := &recoverySurvey{request: request, ring: own, survivors: map[ring.NodeID]rpc.Inspection{}}
+	results = slices.DeleteFunc(slices.Clone(results), func(result rpc.Inspection) bool {
+		return !result.IsComplete() || result.Reply.ClusterID != 0 && result.Reply.ClusterID != own.ClusterID
 	})
 	for _, result := range results {
-		switch reply := result.reply; {
+		switch reply := result.Reply; {
 		case slices.ContainsFunc(request.Lost, func(lost wire.LostDisk) bool { return lost.DiskID == reply.DiskID }):
 			return nil, wire.NewRecoveryRefusal(0, "%s", wire.DescribeRunningDisk(reply.Address))
 		case reply.Recovery == nil:
@@ -38,14 +40,14 @@ func newRecoverySurvey(request *wire.RecoveryRequest, own *ring.Ring, results []
 		}
 	}
 	for _, result := range results {
-		if member := s.ring.FindNodeByDisk(result.reply.DiskID); member != nil {
+		if member := s.ring.FindNodeByDisk(result.Reply.DiskID); member != nil {
 			s.survivors[member.ID] = result
 		}
 	}
 	for _, result := range results {
-		isSource := slices.ContainsFunc(request.Sources, func(source wire.RangeSource) bool { return source.DiskID == result.reply.DiskID })
-		if member := s.ring.FindNodeByAddress(result.reply.Address); member != nil && s.survivors[member.ID].reply == nil &&
-			(result.reply.IsNewDisk || isSource) && s.ring.FindNodeByDisk(result.reply.DiskID) == nil {
+		isSource := slices.ContainsFunc(request.Sources, func(source wire.RangeSource) bool { return source.DiskID == result.Reply.DiskID })
+		if member := s.ring.FindNodeByAddress(result.Reply.Address); member != nil && s.survivors[member.ID].Reply == nil &&
+			(result.Reply.IsNewDisk || isSource) && s.ring.FindNodeByDisk(result.Reply.DiskID) == nil {
 			s.survivors[member.ID] = result
 		}
 	}
@@ -59,16 +61,16 @@ func (s *recoverySurvey) checkPlan() *wire.CommandReply {
 	}
 	var silent []string
 	for _, node := range s.ring.Nodes {
-		survivor := s.survivors[node.ID].reply
+		survivor := s.survivors[node.ID].Reply
 		if (survivor == nil || survivor.DiskID != node.DiskID) && !placement.IsLost(s.ring, s.request.Lost, node.ID) {
 			silent = append(silent, node.Address)
 		}
 	}
 	if len(silent) > 0 {
-		return wire.NewRecoveryRefusal(0, "the data directory of %s does not answer: start each such node with it, or list the node in --lost", formatAddresses(silent))
+		return wire.NewRecoveryRefusal(0, "the data directory of %s does not answer: start each such node with it, or list the node in --lost", rpc.FormatAddresses(silent))
 	}
 	for _, source := range s.request.Sources {
-		survivor := s.survivors[source.Node].reply
+		survivor := s.survivors[source.Node].Reply
 		if source.Node != 0 && (survivor == nil || survivor.DiskID != source.DiskID) ||
 			!slices.ContainsFunc(s.ring.Ranges, func(current ring.Range) bool { return current.Epoch == source.Epoch }) {
 			return wire.NewRecoveryRefusal(wire.RecoveryPlanOutdated, "range epoch %d, or the disk of its source, node %d, has changed", source.Epoch, source.Node)
@@ -90,8 +92,8 @@ func (s *recoverySurvey) checkPlan() *wire.CommandReply {
 func (s *recoverySurvey) checkController() *wire.CommandReply {
 	for _, survivor := range s.listSurvivors() {
 		// A seal that the newest ring has reached is of a finished recovery. Its node may get that ring only after this one.
-		if survivor.reply.Recovery.SealVersion > s.ring.Version {
-			return wire.NewRecoveryRefusal(wire.RecoveryNeedsDataLoss, "an earlier ringkv recover has stopped node %s", survivor.reply.Address)
+		if survivor.Reply.Recovery.SealVersion > s.ring.Version {
+			return wire.NewRecoveryRefusal(wire.RecoveryNeedsDataLoss, "an earlier ringkv recover has stopped node %s", survivor.Reply.Address)
 		}
 	}
 	replicas, longest := s.collectReplicas()
@@ -116,7 +118,7 @@ func countIDs(ids []uint64, isCounted func(uint64) bool) (count int) {
 }
 
 // listSurvivors returns the survivors in the order of their IDs.
-func (s *recoverySurvey) listSurvivors() (survivors []inspection) {
+func (s *recoverySurvey) listSurvivors() (survivors []rpc.Inspection) {
 	for _, id := range slices.Sorted(maps.Keys(s.survivors)) {
 		survivors = append(survivors, s.survivors[id])
 	}
@@ -127,7 +129,7 @@ func (s *recoverySurvey) listSurvivors() (survivors []inspection) {
 func (s *recoverySurvey) collectReplicas() (replicas map[uint64]*wire.ReplicaReport, longest *wire.ReplicaReport) {
 	replicas = map[uint64]*wire.ReplicaReport{}
 	for _, survivor := range s.listSurvivors() {
-		if replica := survivor.reply.Recovery.Replica; replica != nil {
+		if replica := survivor.Reply.Recovery.Replica; replica != nil {
 			replicas[replica.ID] = replica
 			if longest == nil || cmp.Or(cmp.Compare(replica.Group, longest.Group), cmp.Compare(replica.LastTerm, longest.LastTerm), cmp.Compare(replica.LastIndex, longest.LastIndex)) > 0 {
 				longest = replica
@@ -150,10 +152,10 @@ func (s *recoverySurvey) getResult() wire.RecoveryResult {
 }
 
 // buildState returns the first state of the incarnation firstVersion. The survey must be that of the seals.
-func (s *recoverySurvey) buildState(firstVersion uint64) (*state, error) {
-	recovered := newState(&placement.Placement{})
+func (s *recoverySurvey) buildState(firstVersion uint64) (*replicated.State, error) {
+	recovered := replicated.NewState(&placement.Placement{})
 	if _, longest := s.collectReplicas(); longest != nil {
-		if err := decodeState(longest.State, recovered); err != nil {
+		if err := replicated.DecodeState(longest.State, recovered); err != nil {
 			return nil, err
 		}
 	}
@@ -165,20 +167,14 @@ func (s *recoverySurvey) buildState(firstVersion uint64) (*state, error) {
 		FirstVersion: firstVersion, IsWriterTableExact: s.getResult().IsWriterTableExact,
 	}
 	for id, survivor := range s.survivors {
-		reply := survivor.reply
+		reply := survivor.Reply
 		next.Survivors[id] = placement.Observation{
 			IsReporting: true, Address: reply.Address, Rack: reply.Rack,
-			Report: Report{DiskID: reply.DiskID, IsDiskFull: reply.IsDiskFull, IsIndexFull: reply.IsIndexFull},
+			Report: wire.NodeReport{DiskID: reply.DiskID, IsDiskFull: reply.IsDiskFull, IsIndexFull: reply.IsIndexFull},
 		}
 	}
-	var err error
-	if recovered.Placement, err = recovered.Placement.StartIncarnation(next); err != nil {
+	if err := recovered.StartIncarnation(next); err != nil {
 		return nil, err
 	}
-	if version := recovered.Placement.Ring.FormatVersion; recovered.FormatVersion < version {
-		recovered.applyFormatVersion(version)
-	}
-	recovered.configureWriters()
-	recovered.EndEarlierWriters()
 	return recovered, nil
 }

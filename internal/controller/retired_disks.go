@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -36,7 +37,7 @@ func newRetiredRedirect(current *ring.Ring) *wire.Redirect {
 // retiredDiskProbes looks for retired disks at the addresses that have left the ring. Their nodes may
 // have a leader and quorums of their own, and then never ask this leader. Members get announcements anyway.
 type retiredDiskProbes struct {
-	window *requestWindow
+	window *rpc.Window
 	// openCount counts the probes of the last round that have not ended.
 	openCount   int
 	nextRoundAt time.Duration
@@ -53,11 +54,11 @@ func (l *leader) probeRetiredDisks() {
 			continue
 		}
 		probes.openCount++
-		probes.window.addRequest(func(finish func()) {
+		probes.window.AddRequest(func(finish func()) {
 			// An announcement would make any other node at that address join.
-			callNode(c, retired.Address, &wire.Inspect{}, l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
+			rpc.Call(c.caller, retired.Address, &wire.Inspect{}, l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
 				if probes.openCount--; err == nil && reply.DiskID == retired.DiskID && !l.isStopped {
-					callNode(c, retired.Address, l.newAnnouncement(), l.config.DemoteAfter, func(*wire.InspectReply, error) {})
+					rpc.Call(c.caller, retired.Address, l.newAnnouncement(), l.config.DemoteAfter, func(*wire.InspectReply, error) {})
 				}
 				finish()
 			})
@@ -66,16 +67,16 @@ func (l *leader) probeRetiredDisks() {
 }
 
 // resumeCluster runs wire.ActionResume, unless a lost node runs: it would stop, although its side may be the better one.
-func (l *leader) resumeCluster(command wire.Command, done replyFunc) {
+func (l *leader) resumeCluster(command wire.Command, done rpc.ReplyFunc) {
 	var addresses []string
 	if l.getRing().Recovery.IsHeld {
 		addresses = l.getPlacement().ListLostAddresses()
 	}
-	l.replica.controller.inspectNodes(addresses, &wire.Inspect{Recovery: &wire.RecoveryStep{}}, func(results []inspection) {
+	l.replica.controller.caller.InspectNodes(addresses, &wire.Inspect{Recovery: &wire.RecoveryStep{}}, func(results []rpc.Inspection) {
 		var running []string
 		for _, result := range results {
-			if result.err == nil && l.getPlacement().IsRetired(result.reply.DiskID) && (result.reply.Recovery == nil || !result.reply.Recovery.IsStopped) {
-				running = append(running, result.address)
+			if result.Err == nil && l.getPlacement().IsRetired(result.Reply.DiskID) && (result.Reply.Recovery == nil || !result.Reply.Recovery.IsStopped) {
+				running = append(running, result.Address)
 			}
 		}
 		if len(running) > 0 {

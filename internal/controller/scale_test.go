@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/identity"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -73,7 +74,7 @@ func TestNodesWithoutALeaderDoNotFloodTheReplicas(t *testing.T) {
 	}
 	c.world.RunFor(seconds * time.Second)
 	require.Positive(t, locateCount)
-	require.Less(t, locateCount/seconds, 3*maxLocatingNodeCount)
+	require.Less(t, locateCount/seconds, 3*identity.MaxLocatingNodeCount)
 
 	for _, replica := range replicas[1:] {
 		replica.start()

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
@@ -31,14 +32,14 @@ type seal struct {
 
 func (c *Controller) loadSeal() error {
 	if c.config.Store.GetMetadata(legacySealName) != nil {
-		c.seal = seal{Version: placement.GetNextGroupVersion(c.getRingVersion(), 1), Reason: retiredReason}
-		c.config.Store.PutMetadata(sealName, encodeJSON(c.seal))
+		c.seal = seal{Version: placement.GetNextGroupVersion(c.config.GetRingVersion(), 1), Reason: retiredReason}
+		c.config.Store.PutMetadata(sealName, env.EncodeJSON(c.seal))
 		c.config.Store.DeleteMetadata(legacySealName)
 	}
-	return loadJSON(c.config.Store, sealName, &c.seal)
+	return env.LoadJSON(c.config.Store, sealName, &c.seal)
 }
 
-func (c *Controller) isSealed() bool { return c.getRingVersion() < c.seal.Version }
+func (c *Controller) isSealed() bool { return c.config.GetRingVersion() < c.seal.Version }
 
 // DescribeStop returns why a recovery has stopped the node, or "".
 func (c *Controller) DescribeStop() string {
@@ -50,11 +51,11 @@ func (c *Controller) DescribeStop() string {
 
 // applySeal does nothing unless next is higher than the present seal.
 func (c *Controller) applySeal(next seal) {
-	if c.isClosed || next.Version <= c.seal.Version {
+	if c.caller.IsClosed() || next.Version <= c.seal.Version {
 		return
 	}
 	c.seal = next
-	c.config.Store.PutMetadata(sealName, encodeJSON(next))
+	c.config.Store.PutMetadata(sealName, env.EncodeJSON(next))
 	c.config.Store.Sync(func() {})
 	c.config.Logger.Warn("stopped serving", "cause", c.DescribeStop())
 	c.freezeReplica()
@@ -78,8 +79,8 @@ func (c *Controller) stopAsRetired(ringVersion uint64) {
 // node's disk, the node also stops, unless the new incarnation is still held: the operator may yet choose this side.
 func (c *Controller) CheckRing(next *ring.Ring) bool {
 	current := c.config.Host.GetRing()
-	isRetired := current != nil && c.isAdmitted() && next.FindNodeByDisk(c.diskID) == nil &&
-		(next.Incarnation != current.Incarnation || next.IsAdmitted(c.identity.Node, placement.RetiredDiskID))
+	isRetired := current != nil && c.identity.IsAdmitted() && next.FindNodeByDisk(c.identity.GetDiskID()) == nil &&
+		(next.Incarnation != current.Incarnation || next.IsAdmitted(c.identity.GetNodeID(), placement.RetiredDiskID))
 	if isRetired && !next.Recovery.IsHeld {
 		c.config.Loop.Defer(func() { c.stopAsRetired(next.Version) })
 	}

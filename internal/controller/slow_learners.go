@@ -61,7 +61,7 @@ func (d *lagDetector) findSlowLearners(current *placement.Placement) (slow []rin
 				}
 			case d.findReport(id) == nil && d.isHeardByVoter(id, shared):
 				// A second report must confirm it, since a node that starts reaches its neighbors and the leader in any order.
-				copies[id] = cmp.Or(d.copies[id], &copyProgress{startTime: now, slowSince: now - d.config.DemoteAfter + d.config.getHeartbeatInterval()*5/4})
+				copies[id] = cmp.Or(d.copies[id], &copyProgress{startTime: now, slowSince: now - d.config.DemoteAfter + d.config.GetHeartbeatInterval()*5/4})
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -148,7 +149,7 @@ func checkChangeOfLeader(t *testing.T, c *testCluster, hardware simnet.Hardware,
 
 func TestInitNamesTheNodesBehindBrokenLinks(t *testing.T) {
 	c := newTestCluster(t, 1, 0)
-	c.startNodes(3 * maxOpenRequests)
+	c.startNodes(3 * rpc.MaxOpenRequests)
 	cutAddresses := listAddresses(c.nodes[1:4])
 	c.world.Partition([]string{c.nodes[0].address}, cutAddresses)
 	message := c.sendAttempt(c.nodes[0], c.newInitCommand()).Message

@@ -14,7 +14,7 @@ const standbyWarningLag = time.Minute
 
 // exchangeStandbyLag runs wire.ActionGetStandbyLag or wire.ActionReportStandbyLag. It needs no leader.
 func (c *Controller) exchangeStandbyLag(command *wire.Command) wire.CommandReply {
-	now := c.getProcessTime()
+	now := c.identity.GetProcessTime()
 	if report := command.StandbyReport; command.Action == wire.ActionReportStandbyLag && report != nil && report.Reading.ProcessID == now.ProcessID {
 		c.standbyLag = c.standbyLag.AddPoint(standbylag.Point{
 			Sequence: report.Sequence, AppliedTime: now.Time, SourceTime: report.Reading.Time - report.SourceAge - clock.GetDurationError(report.SourceAge),

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/replicated"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/operations/health"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -19,7 +21,7 @@ import (
 type statusRounds struct {
 	// lastProbe numbers the rounds. A heartbeat that repeats it was sent after the round began.
 	lastProbe       uint64
-	waiting, active []replyFunc
+	waiting, active []rpc.ReplyFunc
 	awaitedNodes    map[ring.NodeID]bool
 	// commitIndex is the index of the round's entry, once it is applied.
 	commitIndex uint64
@@ -34,7 +36,7 @@ func (l *leader) startStatusRound() {
 	rounds.lastProbe++
 	rounds.active, rounds.waiting, rounds.awaitedNodes, rounds.commitIndex = rounds.waiting, nil, map[ring.NodeID]bool{}, 0
 	// A large cluster needs longer, and the node that forwarded the command waits for two heartbeat intervals.
-	rounds.timer = l.config.Loop.After(min(l.replica.getLeaderTimeout(), 2*l.config.getHeartbeatInterval())*3/4, l.finishStatusRound)
+	rounds.timer = l.config.Loop.After(min(l.replica.getLeaderTimeout(), 2*l.config.GetHeartbeatInterval())*3/4, l.finishStatusRound)
 	for _, member := range l.getRing().Nodes {
 		if node := l.getRecord(member.ID); l.detector.isReporting(node) {
 			rounds.awaitedNodes[node.id] = true
@@ -42,7 +44,7 @@ func (l *leader) startStatusRound() {
 		}
 	}
 	probe := rounds.lastProbe
-	l.propose(entry{}, func(result wire.CommandReply) {
+	l.propose(replicated.Entry{}, func(result wire.CommandReply) {
 		if result.Status == wire.StatusOK && probe == rounds.lastProbe {
 			rounds.commitIndex = l.replica.appliedIndex
 			l.checkStatusRound()
@@ -89,7 +91,7 @@ func (l *leader) finishStatusRound() {
 		return
 	}
 	cluster := describeRing(l.getRing())
-	cluster.Leader, cluster.FormatVersion = l.config.Address, l.replica.state.getFormatVersion()
+	cluster.Leader, cluster.FormatVersion = l.config.Address, l.replica.state.GetFormatVersion()
 	cluster.Warnings = append(l.replica.state.ListWarnings(), l.listFormatWarnings()...)
 	cluster.Problems = slices.Concat(l.describeNodes(cluster, l.markWritableRanges(cluster)), l.describeRanges(cluster), l.listReplicaProblems())
 	if cluster.Standby != nil {
@@ -355,7 +357,7 @@ func (l *leader) describeRanges(cluster *wire.ClusterStatus) (problems []string)
 }
 
 func (l *leader) describeRange(current *ring.Range, described *wire.RangeStatus) (areVotersCurrent bool) {
-	findReport := func(id ring.NodeID) (report RangeReport) {
+	findReport := func(id ring.NodeID) (report wire.RangeReport) {
 		if answer := l.findAnswer(id); answer != nil {
 			report, _ = placement.FindRangeReport(&answer.Report, current.Epoch)
 		}

@@ -6,6 +6,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/helmsgate/ringkv/internal/controller/identity"
+	"github.com/helmsgate/ringkv/internal/controller/replicated"
 )
 
 func checkExplicitJSONNames(t *testing.T, stored reflect.Type) {
@@ -26,7 +29,7 @@ func checkExplicitJSONNames(t *testing.T, stored reflect.Type) {
 
 // Without a tag, renaming a Go field would change the disk format.
 func TestStoredFieldsHaveExplicitJSONNames(t *testing.T) {
-	for _, stored := range []any{state{}, entry{}, raftHeader{}, identity{}} {
+	for _, stored := range []any{replicated.State{}, replicated.Entry{}, raftHeader{}, identity.Admission{}} {
 		checkExplicitJSONNames(t, reflect.TypeOf(stored))
 	}
 }

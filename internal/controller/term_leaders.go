@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/helmsgate/ringkv/internal/controller/env"
 )
 
 // Raft takes two logs as equal up to an entry with the same index and term, since a term has one leader. After an
@@ -80,9 +82,9 @@ func (s *raftStorage) recordTermLeaders(leaders ...termLeader) {
 // pruneTermLeaders drops the terms before the log in memory, and the oldest past maxTermLeaders.
 func (s *raftStorage) pruneTermLeaders() {
 	firstIndex, err := s.FirstIndex()
-	checkInvariant(err)
+	env.PanicOnError(err)
 	firstTerm, err := s.Term(firstIndex - 1)
-	checkInvariant(err)
+	env.PanicOnError(err)
 	compactedCount, _ := s.findTermLeader(firstTerm)
 	s.header.TermLeaders = slices.Delete(s.header.TermLeaders, 0, max(compactedCount, len(s.header.TermLeaders)-maxTermLeaders))
 }

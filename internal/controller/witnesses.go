@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/operations/health"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -55,7 +56,7 @@ type witnesses struct {
 type witnessState struct {
 	// hasAttested means that it has sent its write counters, or has lost them with its disk, or was excluded.
 	hasAttested bool
-	// isSkipped means that Controller.skipsDiskVerification ended the wait for it, and that it has been silent since.
+	// isSkipped means that Identity.SkipsDiskVerification ended the wait for it, and that it has been silent since.
 	isSkipped bool
 	// accountedAt is the last time at which it sent its write counters. A refused connection does not
 	// account for it: the replica may run behind a firewall, or at another address.
@@ -184,10 +185,10 @@ func (w *witnesses) requireLongestLog(others []uint64) {
 // or have left the cluster. The replicas of the newest ring must then attest in its place.
 func (w *witnesses) checkForLostDisk(id uint64, onLost func()) {
 	r := w.replica
-	if r.state == nil || r.state.findReplica(id) == nil {
+	if r.state == nil || r.state.FindReplica(id) == nil {
 		return
 	}
-	node := r.state.Placement.Ring.FindNode(r.state.findReplica(id).Node)
+	node := r.state.Placement.Ring.FindNode(r.state.FindReplica(id).Node)
 	if node == nil {
 		return
 	}
@@ -214,7 +215,7 @@ func (w *witnesses) checkNewestGroup(skipped ring.NodeID, minVersion uint64) boo
 	isAccounted := true
 	for _, nodeID := range current.Controllers {
 		diskID := w.inspectedDisks[nodeID]
-		if nodeID == skipped || nodeID == r.controller.identity.Node || w.attestingNodes[nodeID] || diskID != 0 && !current.IsAdmitted(nodeID, diskID) {
+		if nodeID == skipped || nodeID == r.controller.identity.GetNodeID() || w.attestingNodes[nodeID] || diskID != 0 && !current.IsAdmitted(nodeID, diskID) {
 			continue
 		}
 		isAccounted = false
@@ -230,7 +231,7 @@ func (w *witnesses) inspectNode(id ring.NodeID, address string, handle func(*wir
 		return
 	}
 	w.isInspecting[id] = true
-	callNode(r.controller, address, &wire.Inspect{}, r.getElectionTimeout(), func(reply *wire.InspectReply, err error) {
+	rpc.Call(r.controller.caller, address, &wire.Inspect{}, r.getElectionTimeout(), func(reply *wire.InspectReply, err error) {
 		delete(w.isInspecting, id)
 		if err != nil || reply.Address != address || reply.Node != 0 && (reply.Node != id || reply.ClusterID != r.storage.header.ClusterID) || reply.DiskID == 0 {
 			return
@@ -263,7 +264,7 @@ func (w *witnesses) verifyOwnState() bool {
 	hasState := w.replica.state != nil
 	hasWaited := w.replica.config.Loop.Now()-w.startedAt >= w.replica.getElectionTimeout()
 	hasEnough := w.hasUpToDateAttestation || hasState && w.countMissingWitnesses() <= 0
-	w.isVerified = hasState && len(w.listAwaitedVoters()) == 0 || hasWaited && (hasEnough || w.replica.controller.skipsDiskVerification)
+	w.isVerified = hasState && len(w.listAwaitedVoters()) == 0 || hasWaited && (hasEnough || w.replica.controller.identity.SkipsDiskVerification())
 	w.verifiedAt = w.replica.config.Loop.Now()
 	if w.isVerified && !hasEnough {
 		for _, id := range w.listAwaitedVoters() {
@@ -312,7 +313,7 @@ func (c *Controller) collectWaits(report func(problem string)) {
 		return
 	}
 	for _, id := range current.Controllers {
-		callNode(c, c.ResolveAddress(id), &wire.Inspect{}, c.config.getHeartbeatInterval(), func(reply *wire.InspectReply, err error) {
+		rpc.Call(c.caller, c.ResolveAddress(id), &wire.Inspect{}, c.config.GetHeartbeatInterval(), func(reply *wire.InspectReply, err error) {
 			switch {
 			case err != nil || reply.ClusterID != current.ClusterID:
 			case reply.Wait != "":

@@ -171,7 +171,7 @@ func TestReplicaIsNotVerifiedBeforeItHasReplayedItsLog(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 3)
 		replica := c.getLeader().controller.replica
-		replica.state.Replicas, replica.appliedIndex = []placement.Replica{*replica.state.findReplica(replica.id)}, 1
+		replica.state.Replicas, replica.appliedIndex = []placement.Replica{*replica.state.FindReplica(replica.id)}, 1
 		replica.witnesses.isVerified = false
 		require.False(t, replica.witnesses.verifyOwnState())
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/replicated"
 	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -65,7 +66,7 @@ func TestCrashedWritersWithoutALeaseLeaveRoomForNewNames(t *testing.T) {
 }
 
 func TestReplicaWithAnEmptyDiskGetsALargeTable(t *testing.T) {
-	c := startClusterWithNames(t, 4*maxLoopSnapshotNames, 16)
+	c := startClusterWithNames(t, 4*replicated.MaxLoopSnapshotNames, 16)
 	wiped := c.listFollowers()[0]
 	wiped.crash()
 	wiped.wipeDisk()

@@ -67,7 +67,7 @@ func TestRecoveryKeepsEveryWriterCommandThatAFollowerOnlyLogged(t *testing.T) {
 				leader, follower, stale := c.getLeader(), c.listFollowers()[followerIndex], c.listFollowers()[1-followerIndex]
 				stale.process.PowerOff()
 				require.True(t, c.sendCommand(leader, command).IsDone)
-				expected := leader.controller.replica.state.clone()
+				expected := leader.controller.replica.state.Clone()
 				leader.process.PowerOff()
 				follower.process.PowerOff()
 				startNodes(follower, stale)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/replicated"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -14,13 +16,13 @@ import (
 // writerLeader implements writers.Leader.
 type writerLeader struct {
 	*leader
-	queries *requestWindow
+	queries *rpc.Window
 }
 
 func newWriterRegistry(l *leader) *writers.Registry {
 	return writers.NewRegistry(writers.Config{
-		Loop: l.config.Loop, Logger: l.config.Logger, HeartbeatInterval: l.config.getHeartbeatInterval(),
-		Table: &l.replica.state.Table, Host: l.config.Host, Leader: writerLeader{l, newRequestWindow(l.config)},
+		Loop: l.config.Loop, Logger: l.config.Logger, HeartbeatInterval: l.config.GetHeartbeatInterval(),
+		Table: &l.replica.state.Table, Host: l.config.Host, Leader: writerLeader{l, rpc.NewWindow(l.config)},
 	})
 }
 
@@ -29,7 +31,7 @@ func (l writerLeader) GetRing() *ring.Ring { return l.getRing() }
 func (l writerLeader) GetStepInterval() time.Duration { return l.getVersionInterval() }
 
 func (l writerLeader) ProposeChange(change writers.Change, done func(wire.CommandReply)) {
-	l.propose(entry{Change: change}, done)
+	l.propose(replicated.Entry{Change: change}, done)
 }
 
 func (l writerLeader) IsNodeIntact(id ring.NodeID) bool { return l.isIntact(l.getRecord(id)) }
@@ -42,8 +44,8 @@ func (l writerLeader) FindSession(id ring.NodeID) (connection eventloop.Connecti
 }
 
 func (l writerLeader) QueryNode(address string, command *wire.Command, timeout time.Duration, done func(*wire.CommandReply, error)) {
-	l.queries.addRequest(func(finish func()) {
-		callNode(l.replica.controller, address, command, timeout, func(reply *wire.CommandReply, err error) {
+	l.queries.AddRequest(func(finish func()) {
+		rpc.Call(l.replica.controller.caller, address, command, timeout, func(reply *wire.CommandReply, err error) {
 			finish()
 			done(reply, err)
 		})
@@ -65,14 +67,14 @@ func (l writerLeader) CanReceiveRenewals() bool {
 }
 
 // watchWriters answers a client's wire.ActionWatchWriters from this node's mirror, which needs the cursors of format version 5.
-func (c *Controller) watchWriters(command wire.Command, done replyFunc) {
+func (c *Controller) watchWriters(command wire.Command, done rpc.ReplyFunc) {
 	if current := c.config.Host.GetRing(); current == nil || current.FormatVersion < wire.FormatVersion5 || command.NeedsAdoptions {
 		c.commands.forwardCommand(command, done)
 		return
 	}
 	if c.writerMirror == nil {
-		c.writerMirror = writers.NewMirror(c.config.Loop, c.config.getHeartbeatInterval(), func(pull wire.Command, done func(wire.CommandReply)) {
-			if !c.isClosed {
+		c.writerMirror = writers.NewMirror(c.config.Loop, c.config.GetHeartbeatInterval(), func(pull wire.Command, done func(wire.CommandReply)) {
+			if !c.caller.IsClosed() {
 				c.commands.forwardCommand(pull, done)
 			}
 		})
@@ -81,8 +83,8 @@ func (c *Controller) watchWriters(command wire.Command, done replyFunc) {
 }
 
 // findAdoptedRecords runs wire.ActionFindAdoptedRecords.
-func (c *Controller) findAdoptedRecords(command wire.Command, done replyFunc) {
-	if c.getClusterID() == 0 || command.ClusterID != c.getClusterID() || !slices.Equal(command.RunningNodes, []ring.NodeID{c.identity.Node}) {
+func (c *Controller) findAdoptedRecords(command wire.Command, done rpc.ReplyFunc) {
+	if c.getClusterID() == 0 || command.ClusterID != c.getClusterID() || !slices.Equal(command.RunningNodes, []ring.NodeID{c.identity.GetNodeID()}) {
 		done(wire.NewFailure(wire.StatusUnavailable, "node %s is not node %v of cluster %d", c.config.Address, command.RunningNodes, command.ClusterID))
 		return
 	}

@@ -3,14 +3,14 @@ package node
 import (
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/controller"
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// host routes the callbacks of a node's parts. It implements controller.Host and replica.Host.
+// host routes the callbacks of a node's parts. It implements env.Host and replica.Host.
 type host struct{ *Node }
 
 func (h host) AdoptRing(next *ring.Ring) {
@@ -109,4 +109,4 @@ func (h host) ResolveAddress(id ring.NodeID) string { return h.controller.Resolv
 
 func (h host) HandleProgress() { h.controller.ReportNow() }
 
-var _ controller.Host = host{}
+var _ env.Host = host{}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller"
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/node/cut"
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/node/replica"
@@ -66,7 +67,7 @@ type Config struct {
 	// Only the tuning fields of these are read.
 	Storage    storage.Config
 	Replica    replica.Config
-	Controller controller.Config
+	Controller env.Config
 	Feed       feed.Config
 }
 
@@ -326,9 +327,9 @@ func (n *Node) GetFeed() *feed.Feed { return n.feed }
 func (n *Node) GetController() *controller.Controller { return n.controller }
 
 // GetReport returns the state of the disk and of each range.
-func (n *Node) GetReport() controller.Report {
+func (n *Node) GetReport() wire.NodeReport {
 	stats := n.store.GetStats()
-	report := controller.Report{
+	report := wire.NodeReport{
 		DiskID: n.durableDiskID, Position: n.store.GetDurable(), IsDiskFull: n.store.IsDiskFull(), IsIndexFull: n.store.IsIndexExhausted(),
 		StoredBytes: stats.LiveBytes, FreeBytes: stats.FreeBytes, Accepting: n.replica.ListAcceptingRanges(), DiskWaits: n.replica.ListDiskWaits(),
 		StallTime: n.replica.GetStallTime(), StallAge: n.replica.GetStallAge(), EntryRate: n.replica.GetEntryRate(),
@@ -343,7 +344,7 @@ func (n *Node) GetReport() controller.Report {
 		report.Usage.CredentialExpiry = n.config.GetCredentialExpiry()
 	}
 	for _, status := range n.replica.GetRangeStatuses() {
-		report.Ranges = append(report.Ranges, controller.RangeReport{
+		report.Ranges = append(report.Ranges, wire.RangeReport{
 			Epoch: status.Range.Epoch, IsCaughtUp: status.IsCaughtUp, Lag: status.Lag, CopiedBytes: status.CopiedBytes,
 			StoredBytes: n.store.GetLiveBytes(status.Range.Span),
 		})

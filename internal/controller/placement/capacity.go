@@ -40,7 +40,7 @@ func GetCapacity(report *wire.NodeReport) Capacity {
 	return capacity
 }
 
-func (d *draft) getCapacity(id ring.NodeID) Capacity {
+func (d *planner) getCapacity(id ring.NodeID) Capacity {
 	if observed := d.getObservation(id); observed.IsReporting {
 		return GetCapacity(&observed.Report)
 	}
@@ -48,14 +48,14 @@ func (d *draft) getCapacity(id ring.NodeID) Capacity {
 }
 
 // hasCapacity reports whether the node can hold data of size in all.
-func (d *draft) hasCapacity(id ring.NodeID, size dataSize) bool {
+func (d *planner) hasCapacity(id ring.NodeID, size dataSize) bool {
 	diskBytes := d.getCapacity(id).DiskBytes
 	return !d.getObservation(id).Report.IsFull() && d.fitsIndex(id, size, copiedIndexPercent) &&
 		(diskBytes == 0 || d.estimateDiskBytes(id, size) <= diskBytes/100*maxFillPercent)
 }
 
 // estimateDiskBytes adds to the values of size what the node's checkpoint files would grow by.
-func (d *draft) estimateDiskBytes(id ring.NodeID, size dataSize) int64 {
+func (d *planner) estimateDiskBytes(id ring.NodeID, size dataSize) int64 {
 	indexBytes := d.getObservation(id).Report.Usage.IndexBytes
 	if !d.getObservation(id).IsReporting {
 		// An absent node keeps the ranges of its target.
@@ -71,14 +71,14 @@ func (d *draft) estimateDiskBytes(id ring.NodeID, size dataSize) int64 {
 }
 
 // fitsIndex reports whether size is within percent of the node's index limit, or the limit is unknown.
-func (d *draft) fitsIndex(id ring.NodeID, size dataSize, percent int64) bool {
+func (d *planner) fitsIndex(id ring.NodeID, size dataSize, percent int64) bool {
 	limitBytes := d.getCapacity(id).IndexBytes
 	return limitBytes <= 0 || size.indexBytes <= limitBytes*percent/100
 }
 
 // planIfCapacityAllows runs removeNodes, which takes nodes out of the plan, and plans again. If a node that gains
 // data would then refuse writes, it undoes both and returns that node.
-func (d *draft) planIfCapacityAllows(removeNodes func()) (overfilled *ring.Node) {
+func (d *planner) planIfCapacityAllows(removeNodes func()) (overfilled *ring.Node) {
 	members, ranges, lastRangeEpoch, needsPlan := maps.Clone(d.Members), d.Ring.Ranges, d.LastRangeEpoch, d.needsPlan
 	sizesBefore := d.sumSizesByNode(getTarget)
 	removeNodes()
@@ -97,7 +97,7 @@ func (d *draft) planIfCapacityAllows(removeNodes func()) (overfilled *ring.Node)
 
 // awaitsSizes reports whether a node or a range lacks a report that is about to arrive, as after a change of leader or of epoch.
 // planIfCapacityAllows would take the range as empty, and before format version 4 the node's capacity as unlimited.
-func (d *draft) awaitsSizes() bool {
+func (d *planner) awaitsSizes() bool {
 	isUnknown := func(node ring.Node) bool {
 		return d.Members[node.ID].isPlanned() && d.getHealth(node.ID) == healthUnknown
 	}
@@ -109,7 +109,7 @@ func (d *draft) awaitsSizes() bool {
 
 // awaitsNeighborSizes reports whether a range of a node that shares a target with id lacks a report that is about to arrive.
 // Unlike awaitsSizes, it ignores distant ranges, one of which is always changing during a move in a large cluster.
-func (d *draft) awaitsNeighborSizes(id ring.NodeID) bool {
+func (d *planner) awaitsNeighborSizes(id ring.NodeID) bool {
 	isNeighbor := map[ring.NodeID]bool{}
 	for _, committed := range d.base.Ring.Ranges {
 		for _, other := range committed.Target {
@@ -125,7 +125,7 @@ func (d *draft) awaitsNeighborSizes(id ring.NodeID) bool {
 
 // estimateSize returns the data in span, in proportion to the reports for the
 // committed ranges. isKnown is false if one of them has no report yet.
-func (d *draft) estimateSize(span ring.Span) (size dataSize, isKnown bool) {
+func (d *planner) estimateSize(span ring.Span) (size dataSize, isKnown bool) {
 	isKnown = true
 	for _, committed := range d.base.Ring.Ranges[d.base.Ring.FindRangeIndex(span.First) : d.base.Ring.FindRangeIndex(span.Last)+1] {
 		valueBytes, indexBytes := int64(-1), int64(0)
@@ -142,7 +142,7 @@ func (d *draft) estimateSize(span ring.Span) (size dataSize, isKnown bool) {
 	return size, isKnown
 }
 
-func (d *draft) sumSizesByNode(listNodes func(*ring.Range) []ring.NodeID) map[ring.NodeID]dataSize {
+func (d *planner) sumSizesByNode(listNodes func(*ring.Range) []ring.NodeID) map[ring.NodeID]dataSize {
 	sums := make(map[ring.NodeID]dataSize, len(d.Ring.Nodes))
 	for index := range d.Ring.Ranges {
 		size, _ := d.estimateSize(d.Ring.Ranges[index].Span)

@@ -9,7 +9,7 @@ import (
 
 // applyCommand records an operator's intent. The leader adds the progress to the reply.
 // Any attempt may be a delayed duplicate, which [wire.CommandToken] detects.
-func (d *draft) applyCommand(command *wire.Command) wire.CommandReply {
+func (d *planner) applyCommand(command *wire.Command) wire.CommandReply {
 	switch token := command.Token; {
 	case command.Action == wire.ActionRecover:
 		return d.applyRetirement(command.Recovery)
@@ -24,7 +24,7 @@ func (d *draft) applyCommand(command *wire.Command) wire.CommandReply {
 	}
 }
 
-func (d *draft) applyNodeCommand(command *wire.Command) wire.CommandReply {
+func (d *planner) applyNodeCommand(command *wire.Command) wire.CommandReply {
 	node, isLeave := d.Ring.FindNodeByAddress(command.Address), command.Action == wire.ActionLeave
 	if node == nil && isLeave && slices.ContainsFunc(d.RemovedAddresses, func(removed string) bool { return ring.IsSameAddress(removed, command.Address) }) {
 		return wire.CommandReply{IsDone: true}
@@ -60,7 +60,7 @@ func (d *draft) applyNodeCommand(command *wire.Command) wire.CommandReply {
 // startQueuedMaintenance lets the queued nodes stop, one at a time where they share a range. Two that
 // gave up their votes together would each wait for the other to serve that range. A later failure can bring that
 // about, so each decision assigns again the turns of all that were not called safe: first to down nodes, and then to those that had one.
-func (d *draft) startQueuedMaintenance() {
+func (d *planner) startQueuedMaintenance() {
 	var down, stopping, queued []ring.NodeID
 	for _, node := range d.Ring.Nodes {
 		switch flags := d.Members[node.ID]; {
@@ -141,7 +141,7 @@ func (p *Placement) FindBlockedPredecessor(id ring.NodeID) *ring.Node {
 
 // applyLeave takes node out of the plan if the others have the capacity. Dead nodes may fit only if they
 // leave together, since each passes keys to the others. So a down node's leave that would fill another down node is deferred until that node's.
-func (d *draft) applyLeave(node *ring.Node) wire.CommandReply {
+func (d *planner) applyLeave(node *ring.Node) wire.CommandReply {
 	isDown, group := d.Members[node.ID].IsDown, []ring.NodeID{node.ID}
 	for index := 0; index < len(group); index++ {
 		for _, other := range d.Ring.Nodes {
@@ -172,7 +172,7 @@ func (d *draft) applyLeave(node *ring.Node) wire.CommandReply {
 }
 
 // cancelDeferredLeaves clears LeavesWith where either node has returned.
-func (d *draft) cancelDeferredLeaves() {
+func (d *planner) cancelDeferredLeaves() {
 	for id, flags := range d.Members {
 		if !flags.IsDown || !d.Members[flags.LeavesWith].IsDown {
 			flags.LeavesWith = 0
@@ -181,7 +181,7 @@ func (d *draft) cancelDeferredLeaves() {
 	}
 }
 
-func (d *draft) startLeaves(ids ...ring.NodeID) {
+func (d *planner) startLeaves(ids ...ring.NodeID) {
 	for _, id := range ids {
 		d.updateMember(id, func(flags *Member) {
 			flags.IsLeaving, flags.IsInMaintenance, flags.IsQueued, flags.MayBeRequeued, flags.LeavesWith = true, false, false, false, 0

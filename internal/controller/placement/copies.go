@@ -16,7 +16,7 @@ type copyBudget struct {
 
 // startCopies makes target nodes learners, within the limits of each node. Ranges
 // that lack a voter come first, and planned moves do not count against them.
-func (d *draft) startCopies() {
+func (d *planner) startCopies() {
 	budget := copyBudget{
 		receiving: map[ring.NodeID]int{}, sending: map[ring.NodeID]int{},
 		held: d.sumSizesByNode(ListHolders),
@@ -39,7 +39,7 @@ func (d *draft) startCopies() {
 			d.decideRange(current, func(current *ring.Range) { d.startRangeCopies(current, &budget) })
 		}
 		if isDegraded {
-			d.startRescueCopies(&budget)
+			d.addSpareLearners(&budget)
 		}
 	}
 }
@@ -51,7 +51,7 @@ func (b *copyBudget) addCopy(receiver ring.NodeID, current *ring.Range) {
 	}
 }
 
-func (d *draft) startRangeCopies(current *ring.Range, budget *copyBudget) {
+func (d *planner) startRangeCopies(current *ring.Range, budget *copyBudget) {
 	size, isKnown := d.estimateSize(current.Span)
 	// A learner reads from only one of the voters, so each may serve more copies than it may receive.
 	isBusySource := func(id ring.NodeID) bool { return budget.sending[id] >= 2*d.inputs.MaxCopiesPerNode }
@@ -71,7 +71,7 @@ func (d *draft) startRangeCopies(current *ring.Range, budget *copyBudget) {
 
 // canReceive reports whether the node has room for a copy of current with data of size. To relieve
 // a voter that is past maxFillPercent, it may pass that limit itself, with up to half of its free space.
-func (d *draft) canReceive(id ring.NodeID, current *ring.Range, size dataSize, budget *copyBudget) bool {
+func (d *planner) canReceive(id ring.NodeID, current *ring.Range, size dataSize, budget *copyBudget) bool {
 	report, held := d.getObservation(id).Report, budget.held[id].add(size)
 	needsRelief := func(voter ring.NodeID) bool {
 		return !slices.Contains(current.Target, voter) && !d.hasCapacity(voter, budget.held[voter])
@@ -82,7 +82,7 @@ func (d *draft) canReceive(id ring.NodeID, current *ring.Range, size dataSize, b
 
 // hasCopySource reports whether a learner of current can catch up. In a committed
 // set of fewer than three, each voter holds every saved write.
-func (d *draft) hasCopySource(current *ring.Range) bool {
+func (d *planner) hasCopySource(current *ring.Range) bool {
 	liveCount := len(d.listLiveNodes(current.Voters))
 	if current.HasVoter(d.findRequiredCutVoter(current)) {
 		liveCount++

@@ -79,8 +79,8 @@ const (
 
 func (h health) isLive() bool { return h < healthUnknown }
 
-// draft is the next placement while it is being decided.
-type draft struct {
+// planner is the next placement while it is being decided.
+type planner struct {
 	Placement
 	base   *Placement
 	inputs *Inputs
@@ -103,7 +103,7 @@ type draft struct {
 func Decide(current *Placement, inputs *Inputs) (change *Change, replies []wire.CommandReply, nodesWithoutRoom []ring.NodeID) {
 	ownInputs := *inputs
 	ownInputs.Nodes = maps.Clone(inputs.Nodes)
-	d := newDraft(current, &ownInputs)
+	d := newPlanner(current, &ownInputs)
 	d.addJoiningNodes()
 	for index := range d.Ring.Nodes {
 		d.updateNode(&d.Ring.Nodes[index])
@@ -128,8 +128,8 @@ func Decide(current *Placement, inputs *Inputs) (change *Change, replies []wire.
 	return d.computeChange(), replies, d.nodesWithoutRoom
 }
 
-func newDraft(current *Placement, inputs *Inputs) *draft {
-	d := &draft{Placement: *current, base: current, inputs: inputs}
+func newPlanner(current *Placement, inputs *Inputs) *planner {
+	d := &planner{Placement: *current, base: current, inputs: inputs}
 	next := *current.Ring
 	next.Version++
 	next.FormatVersion, next.Standby = max(next.FormatVersion, inputs.FormatVersion), next.Standby.Merge(inputs.Standby)
@@ -141,7 +141,7 @@ func newDraft(current *Placement, inputs *Inputs) *draft {
 	return d
 }
 
-func (d *draft) computeChange() *Change {
+func (d *planner) computeChange() *Change {
 	change := &Change{Members: map[ring.NodeID]Member{}, LastNodeID: d.LastNodeID, LastRangeEpoch: d.LastRangeEpoch, RetiredDisks: d.retiredDisks}
 	for index := range d.Ring.Nodes {
 		node := &d.Ring.Nodes[index]
@@ -158,9 +158,9 @@ func (d *draft) computeChange() *Change {
 	return change
 }
 
-func (d *draft) getObservation(id ring.NodeID) Observation { return d.inputs.Nodes[id] }
+func (d *planner) getObservation(id ring.NodeID) Observation { return d.inputs.Nodes[id] }
 
-func (d *draft) getHealth(id ring.NodeID) health {
+func (d *planner) getHealth(id ring.NodeID) health {
 	switch observed := d.getObservation(id); {
 	case d.Members[id].IsDown:
 		return healthDown
@@ -179,7 +179,7 @@ func (d *draft) getHealth(id ring.NodeID) health {
 
 // findRangeReport returns the node's report for epoch. It counts only if the node
 // made it with the disk that the committed ring names.
-func (d *draft) findRangeReport(id ring.NodeID, epoch uint64) (wire.RangeReport, bool) {
+func (d *planner) findRangeReport(id ring.NodeID, epoch uint64) (wire.RangeReport, bool) {
 	observed, committed := d.getObservation(id), d.base.Ring.FindNode(id)
 	if !observed.IsReporting || committed == nil || committed.DiskID != observed.Report.DiskID {
 		return wire.RangeReport{}, false
@@ -197,18 +197,18 @@ func FindRangeReport(report *wire.NodeReport, epoch uint64) (wire.RangeReport, b
 	return wire.RangeReport{}, false
 }
 
-func (d *draft) updateMember(id ring.NodeID, update func(*Member)) {
+func (d *planner) updateMember(id ring.NodeID, update func(*Member)) {
 	flags := d.Members[id]
 	update(&flags)
 	d.Members[id] = flags
 }
 
-func (d *draft) renewEpoch(current *ring.Range) {
+func (d *planner) renewEpoch(current *ring.Range) {
 	d.LastRangeEpoch++
 	current.Epoch = d.LastRangeEpoch
 }
 
-func (d *draft) addJoiningNodes() {
+func (d *planner) addJoiningNodes() {
 	for _, observed := range slices.SortedFunc(slices.Values(d.inputs.Joining), func(a, b Observation) int { return cmp.Compare(a.Address, b.Address) }) {
 		isMember := d.Ring.FindNodeByAddress(observed.Address) != nil || d.Ring.FindNodeByDisk(observed.Report.DiskID) != nil
 		if !isMember && len(d.Ring.Nodes) < ring.MaxNodeCount {
@@ -223,7 +223,7 @@ func (d *draft) addJoiningNodes() {
 	}
 }
 
-func (d *draft) updateNode(node *ring.Node) {
+func (d *planner) updateNode(node *ring.Node) {
 	observed := d.getObservation(node.ID)
 	if !observed.IsReporting || d.hasOtherDisk(node) {
 		if observed.IsSilent || observed.IsReporting {
@@ -245,7 +245,7 @@ func (d *draft) updateNode(node *ring.Node) {
 
 // moveNode gives node its new address. A member that had that address gets the old one of node, which keeps
 // the addresses distinct, and is right after an exchange. Its next report corrects it otherwise.
-func (d *draft) moveNode(node *ring.Node, address string) {
+func (d *planner) moveNode(node *ring.Node, address string) {
 	// An earlier command was meant for the node that had the address then.
 	rejectEarlierCommands := func(flags *Member) { flags.MinTokenVersion = d.Ring.Version }
 	if displaced := d.Ring.FindNodeByAddress(address); displaced != nil {
@@ -258,7 +258,7 @@ func (d *draft) moveNode(node *ring.Node, address string) {
 
 // updateTargets plans again if the planned nodes are not those in the targets, and
 // splits ranges where the plan has a boundary.
-func (d *draft) updateTargets() {
+func (d *planner) updateTargets() {
 	arcs := d.Ring.GetTargetArcs()
 	var candidates []ring.Candidate
 	for _, node := range d.Ring.Nodes {
@@ -282,7 +282,7 @@ func (d *draft) updateTargets() {
 	}
 }
 
-func (d *draft) applyAssignments(assignments []ring.Assignment) {
+func (d *planner) applyAssignments(assignments []ring.Assignment) {
 	var ranges []ring.Range
 	for _, whole := range d.Ring.Ranges {
 		for first := int(whole.First); first <= int(whole.Last); {
@@ -303,7 +303,7 @@ func (d *draft) applyAssignments(assignments []ring.Assignment) {
 
 // replaceExpiredNodes gives away the arcs of nodes that stayed silent, unless too many are silent or their rack is needed,
 // and of those that a recovery has abandoned. It changes nothing if a disk or an index would fill.
-func (d *draft) replaceExpiredNodes() {
+func (d *planner) replaceExpiredNodes() {
 	var abandoned, expired []ring.NodeID
 	var nodeCount, silentCount int
 	for _, node := range d.Ring.Nodes {
@@ -339,7 +339,7 @@ func (d *draft) replaceExpiredNodes() {
 
 // replaceUnreachableNodes gives away the arcs of running nodes that accept no connections, under the conditions
 // of replaceExpiredNodes. They vote until their successors do. If many are unreachable, the likelier cause is the leader.
-func (d *draft) replaceUnreachableNodes() {
+func (d *planner) replaceUnreachableNodes() {
 	var expired []ring.NodeID
 	unreachableCount := 0
 	for _, node := range d.Ring.Nodes {
@@ -362,7 +362,7 @@ func ExceedsSilentLimit(silentCount, nodeCount int) bool {
 }
 
 // replaceNodes replaces as many of ids as leaves enough planned nodes.
-func (d *draft) replaceNodes(ids []ring.NodeID) {
+func (d *planner) replaceNodes(ids []ring.NodeID) {
 	for _, id := range ids[:min(len(ids), d.CountPlannedNodes()-ring.ReplicaCount)] {
 		d.updateMember(id, func(flags *Member) { flags.IsReplaced = true })
 	}
@@ -370,7 +370,7 @@ func (d *draft) replaceNodes(ids []ring.NodeID) {
 }
 
 // removeLeftNodes removes the leaving nodes that no range and no replica needs.
-func (d *draft) removeLeftNodes() {
+func (d *planner) removeLeftNodes() {
 	if d.inputs.IsChangingMembership {
 		return
 	}

@@ -11,13 +11,13 @@ import (
 // The ring therefore keeps the old disk ID, and treats the node as down, until no range needs the old disk.
 
 // hasOtherDisk reports whether node runs with a disk that the ring does not name.
-func (d *draft) hasOtherDisk(node *ring.Node) bool {
+func (d *planner) hasOtherDisk(node *ring.Node) bool {
 	observed := d.getObservation(node.ID)
 	return observed.IsReporting && observed.Report.DiskID != node.DiskID
 }
 
 // needsDisk reports whether the disk of id may hold a saved write of current that no live voter is known to hold.
-func (d *draft) needsDisk(current *ring.Range, id ring.NodeID) bool {
+func (d *planner) needsDisk(current *ring.Range, id ring.NodeID) bool {
 	if len(current.Previous) > 0 {
 		return slices.Contains(current.Previous, id) || current.HasVoter(id)
 	}
@@ -27,7 +27,7 @@ func (d *draft) needsDisk(current *ring.Range, id ring.NodeID) bool {
 }
 
 // trustsDisk reports whether the voter id has fetched, since its start, every write of current that its disk may have lost.
-func (d *draft) trustsDisk(id ring.NodeID, current *ring.Range) bool {
+func (d *planner) trustsDisk(id ring.NodeID, current *ring.Range) bool {
 	_, hasEpoch := d.findRangeReport(id, current.Epoch)
 	return hasEpoch && !slices.ContainsFunc(d.getObservation(id).Report.DiskWaits, func(wait wire.DiskWait) bool { return wait.Epoch == current.Epoch })
 }
@@ -45,7 +45,7 @@ func (p *Placement) FindExchangeCandidate(id ring.NodeID, isReporting func(ring.
 
 // mayReturnElsewhere reports whether the disk of node is worth waiting for, although another reports from its address.
 // A range that lacks a quorum needs the new disk at once.
-func (d *draft) mayReturnElsewhere(node *ring.Node) bool {
+func (d *planner) mayReturnElsewhere(node *ring.Node) bool {
 	observed := d.getObservation(node.ID)
 	return observed.IsIdentifiedByAddress && !observed.IsExpired && node.DiskID != RetiredDiskID &&
 		d.FindExchangeCandidate(node.ID, func(id ring.NodeID) bool { return d.getObservation(id).IsReporting }) != nil &&
@@ -56,7 +56,7 @@ func (d *draft) mayReturnElsewhere(node *ring.Node) bool {
 }
 
 // admitDisks gives the ring the new disk IDs whose predecessors no range needs.
-func (d *draft) admitDisks() {
+func (d *planner) admitDisks() {
 	for index := range d.Ring.Nodes {
 		node := &d.Ring.Nodes[index]
 		if !d.hasOtherDisk(node) || d.mayReturnElsewhere(node) ||

@@ -12,14 +12,14 @@ import (
 const spareStartPercent, spareEndPercent = 80, 95
 
 // lacksVoterForFullIndex reports whether a planned voter of current does not vote, and has a full index.
-func (d *draft) lacksVoterForFullIndex(current *ring.Range) bool {
+func (d *planner) lacksVoterForFullIndex(current *ring.Range) bool {
 	return slices.ContainsFunc(current.Target, func(id ring.NodeID) bool {
 		return !current.HasVoter(id) && d.getObservation(id).Report.IsIndexFull
 	})
 }
 
 // mustFreeIndex reports whether id is the spare for a node with a full index, is about to fill its own, and current can do without it.
-func (d *draft) mustFreeIndex(id ring.NodeID, current *ring.Range) bool {
+func (d *planner) mustFreeIndex(id ring.NodeID, current *ring.Range) bool {
 	others := removeID(current.Voters, id)
 	return !slices.Contains(current.Target, id) && d.lacksVoterForFullIndex(current) &&
 		!d.fitsIndex(id, dataSize{indexBytes: d.getObservation(id).Report.Usage.IndexBytes}, spareEndPercent) &&
@@ -28,7 +28,7 @@ func (d *draft) mustFreeIndex(id ring.NodeID, current *ring.Range) bool {
 }
 
 // findFillingSpare returns the voter of current that mustFreeIndex, or zero.
-func (d *draft) findFillingSpare(current *ring.Range) ring.NodeID {
+func (d *planner) findFillingSpare(current *ring.Range) ring.NodeID {
 	if index := slices.IndexFunc(current.Voters, func(id ring.NodeID) bool { return d.mustFreeIndex(id, current) }); index >= 0 {
 		return current.Voters[index]
 	}

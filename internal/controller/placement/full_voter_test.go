@@ -39,7 +39,7 @@ func advanceMerge(t *testing.T, reports ...wire.NodeReport) *ring.Range {
 		id := ring.NodeID(index + 1)
 		current.Ring.Nodes, inputs.Nodes[id] = append(current.Ring.Nodes, ring.Node{ID: id}), Observation{IsReporting: true, Report: report}
 	}
-	d := newDraft(current, inputs)
+	d := newPlanner(current, inputs)
 	d.advanceRange(&d.Ring.Ranges[0])
 	require.NoError(t, CheckTransition(current.Ring, d.Ring))
 	return &d.Ring.Ranges[0]

@@ -12,7 +12,7 @@ import (
 // dead node apply: it is demoted only where two live voters remain, and is later replaced.
 
 // findImpairedNodes returns the nodes with a stalled disk, and one end of each cut link. cutNodes is the result of listCutLinks.
-func (d *draft) findImpairedNodes() (impaired map[ring.NodeID]bool, cutNodes map[ring.NodeID][]ring.NodeID) {
+func (d *planner) findImpairedNodes() (impaired map[ring.NodeID]bool, cutNodes map[ring.NodeID][]ring.NodeID) {
 	impaired = map[ring.NodeID]bool{}
 	for _, node := range d.Ring.Nodes {
 		if d.getObservation(node.ID).Report.IsDiskStalled {
@@ -38,7 +38,7 @@ func (d *draft) findImpairedNodes() (impaired map[ring.NodeID]bool, cutNodes map
 
 // findRequiredCutVoter returns the voter that is impaired by a cut link, and without which current cannot be copied, or zero.
 // Two such voters may still save writes together, so neither is returned.
-func (d *draft) findRequiredCutVoter(current *ring.Range) ring.NodeID {
+func (d *planner) findRequiredCutVoter(current *ring.Range) ring.NodeID {
 	voters, requiredCount := current.Voters, ring.QuorumSize
 	if current.IsRemoving() {
 		voters = current.Previous
@@ -54,7 +54,7 @@ func (d *draft) findRequiredCutVoter(current *ring.Range) ring.NodeID {
 
 // decideRange calls decide for current. If current requires an impaired voter, the other ends of
 // that voter's cut links count as down in its place during the call, so that the rules choose nodes that reach it.
-func (d *draft) decideRange(current *ring.Range, decide func(*ring.Range)) {
+func (d *planner) decideRange(current *ring.Range, decide func(*ring.Range)) {
 	if required := d.findRequiredCutVoter(current); required != 0 {
 		for _, id := range addID(d.cutNodes[required], required) {
 			original := d.Members[id]
@@ -66,7 +66,7 @@ func (d *draft) decideRange(current *ring.Range, decide func(*ring.Range)) {
 }
 
 // listCutLinks returns, for each end of a link between two otherwise usable nodes that one of them reports as cut, the other ends.
-func (d *draft) listCutLinks(stalled map[ring.NodeID]bool) map[ring.NodeID][]ring.NodeID {
+func (d *planner) listCutLinks(stalled map[ring.NodeID]bool) map[ring.NodeID][]ring.NodeID {
 	isUsable := func(id ring.NodeID) bool {
 		node := d.Ring.FindNode(id)
 		return node != nil && d.getObservation(id).IsReporting && !stalled[id] && !d.hasOtherDisk(node)
@@ -87,7 +87,7 @@ func (d *draft) listCutLinks(stalled map[ring.NodeID]bool) map[ring.NodeID][]rin
 
 // canMoveWithoutLink reports whether a planned move takes the votes of unreachable, which accepts no connections, and needs no link
 // from reporter to it. A learner copies from another voter, whereas a demotion would leave two voters until that copy ends.
-func (d *draft) canMoveWithoutLink(reporter, unreachable ring.NodeID) bool {
+func (d *planner) canMoveWithoutLink(reporter, unreachable ring.NodeID) bool {
 	if member := d.Members[unreachable]; !member.IsReplaced || member.IsDown || !d.getObservation(unreachable).IsUnreachable {
 		return false
 	}

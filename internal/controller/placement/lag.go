@@ -33,7 +33,7 @@ func (p *Placement) FindLaggingNode() ring.NodeID {
 }
 
 // updateLaggingNode sets IsLagging for Inputs.Lag.Node alone. Maintenance or a replacement ends a demotion.
-func (d *draft) updateLaggingNode() {
+func (d *planner) updateLaggingNode() {
 	previous, next := d.FindLaggingNode(), d.inputs.Lag.Node
 	if flags := d.Members[next]; d.Ring.FindNode(next) == nil || flags.IsInMaintenance || flags.IsReplaced || next != previous && !d.hasSparesFor(next) {
 		next = 0
@@ -51,7 +51,7 @@ func NeedsVote(current *ring.Range, id ring.NodeID) bool {
 }
 
 // hasSparesFor reports whether some node has room for each range that needs the vote of id. Otherwise a slow third voter is better than none.
-func (d *draft) hasSparesFor(id ring.NodeID) bool {
+func (d *planner) hasSparesFor(id ring.NodeID) bool {
 	held, planned := d.sumSizesByNode(ListHolders), d.sumSizesByNode(listHoldersAndTarget)
 	return !slices.ContainsFunc(d.Ring.Ranges, func(current ring.Range) bool {
 		if !NeedsVote(&current, id) || slices.ContainsFunc(current.Learners, func(learner ring.NodeID) bool { return d.getHealth(learner) == healthGood }) {
@@ -63,7 +63,7 @@ func (d *draft) hasSparesFor(id ring.NodeID) bool {
 }
 
 // needsSpareForLag reports whether current, which has fewer than three voters, lacks a vote because of lag, or relies on one that lags.
-func (d *draft) needsSpareForLag(current *ring.Range) bool {
+func (d *planner) needsSpareForLag(current *ring.Range) bool {
 	return slices.Contains(d.inputs.Lag.DegradedEpochs, current.Epoch) ||
 		slices.ContainsFunc(ListInvolvedNodes(current), func(id ring.NodeID) bool { return d.Members[id].IsLagging || id == d.inputs.Lag.StalledLearner })
 }

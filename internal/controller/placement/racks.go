@@ -36,7 +36,7 @@ func (p *Placement) HasUnplannedRackQuorum(current *ring.Range) bool {
 
 // mustYieldToOtherRack reports whether the learner id must not join the one or two voters of current because of its rack.
 // The range then waits for a node of another rack, even if it has no quorum meanwhile.
-func (d *draft) mustYieldToOtherRack(id ring.NodeID, current *ring.Range) bool {
+func (d *planner) mustYieldToOtherRack(id ring.NodeID, current *ring.Range) bool {
 	running := FilterIDs(current.Voters, func(voter ring.NodeID) bool { return !d.Members[voter].IsDown })
 	switch {
 	case len(d.listInOtherRacks([]ring.NodeID{id}, running)) > 0:
@@ -57,7 +57,7 @@ func (d *draft) mustYieldToOtherRack(id ring.NodeID, current *ring.Range) bool {
 }
 
 // findVoterInRack returns the voter that shares the rack of id, if current has two voters in two racks, or zero.
-func (d *draft) findVoterInRack(id ring.NodeID, current *ring.Range) ring.NodeID {
+func (d *planner) findVoterInRack(id ring.NodeID, current *ring.Range) ring.NodeID {
 	others := d.listInOtherRacks(current.Voters, []ring.NodeID{id})
 	if len(current.Voters) != ring.QuorumSize || len(others) != 1 {
 		return 0
@@ -67,7 +67,7 @@ func (d *draft) findVoterInRack(id ring.NodeID, current *ring.Range) ring.NodeID
 
 // findExchangedVoter returns the one of two voters that is to give its vote to the learner id of its rack, or zero.
 // A range that can get a third voter waits for it, and then swaps.
-func (d *draft) findExchangedVoter(id ring.NodeID, current *ring.Range) ring.NodeID {
+func (d *planner) findExchangedVoter(id ring.NodeID, current *ring.Range) ring.NodeID {
 	voter := d.findVoterInRack(id, current)
 	isSuccessor := slices.Contains(current.Target, id) && !slices.Contains(current.Target, voter)
 	if voter == 0 || !isSuccessor && !d.Members[voter].IsStopping() ||
@@ -79,7 +79,7 @@ func (d *draft) findExchangedVoter(id ring.NodeID, current *ring.Range) ring.Nod
 
 // canExchange reports whether the learner id can take the vote of findExchangedVoter now. All three nodes must run
 // steadily, and the voter that stays must have space: advanceRemoval would leave the other two as the voters otherwise.
-func (d *draft) canExchange(id ring.NodeID, current *ring.Range) bool {
+func (d *planner) canExchange(id ring.NodeID, current *ring.Range) bool {
 	outgoing := d.findExchangedVoter(id, current)
 	return outgoing != 0 && !slices.ContainsFunc(addID(current.Voters, id), func(member ring.NodeID) bool {
 		return !d.getObservation(member).IsSteady || member != outgoing && d.getHealth(member) > healthMaintenance
@@ -87,12 +87,12 @@ func (d *draft) canExchange(id ring.NodeID, current *ring.Range) bool {
 }
 
 // listAwaitedNodes returns the Target nodes of current that do not vote, and share no rack with voters.
-func (d *draft) listAwaitedNodes(current *ring.Range, voters []ring.NodeID) []ring.NodeID {
+func (d *planner) listAwaitedNodes(current *ring.Range, voters []ring.NodeID) []ring.NodeID {
 	return FilterIDs(d.listInOtherRacks(current.Target, voters), func(id ring.NodeID) bool { return !current.HasVoter(id) })
 }
 
 // canGetCopy reports whether node id is healthy, and has a copy of current or the capacity for one.
-func (d *draft) canGetCopy(id ring.NodeID, current *ring.Range) bool {
+func (d *planner) canGetCopy(id ring.NodeID, current *ring.Range) bool {
 	size, _ := d.estimateSize(current.Span)
 	return d.getHealth(id) == healthGood &&
 		(slices.Contains(current.Learners, id) || d.hasCapacity(id, d.sumSizesByNode(ListHolders)[id].add(size)))
@@ -100,7 +100,7 @@ func (d *draft) canGetCopy(id ring.NodeID, current *ring.Range) bool {
 
 // awaitsOtherRack reports whether the node that joins voters must share no rack with them. Voters that
 // already share a rack wait only for a node that can get a copy.
-func (d *draft) awaitsOtherRack(current *ring.Range, voters []ring.NodeID) bool {
+func (d *planner) awaitsOtherRack(current *ring.Range, voters []ring.NodeID) bool {
 	return slices.ContainsFunc(d.listAwaitedNodes(current, voters), func(id ring.NodeID) bool {
 		return d.countRacks(voters) == len(voters) || d.canGetCopy(id, current)
 	})
@@ -109,7 +109,7 @@ func (d *draft) awaitsOtherRack(current *ring.Range, voters []ring.NodeID) bool 
 // findSurplusVoter returns the one of three voters that is outside Target and gives its rack a quorum, or zero.
 // It returns zero too if the other two are not current, or if a swap may replace it. Three voters
 // of one rack lose one only for a spare from another.
-func (d *draft) findSurplusVoter(current *ring.Range) ring.NodeID {
+func (d *planner) findSurplusVoter(current *ring.Range) ring.NodeID {
 	if slices.Equal(current.Voters, current.Target) || d.countRacks(current.Voters) == ring.ReplicaCount {
 		return 0
 	}

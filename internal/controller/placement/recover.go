@@ -79,7 +79,7 @@ func findSource(request *wire.RecoveryRequest, current *ring.Range) *wire.RangeS
 }
 
 // applyRetirement runs a request without AcceptsDataLoss. The ordinary decisions then remove the lost nodes from their ranges.
-func (d *draft) applyRetirement(request *wire.RecoveryRequest) wire.CommandReply {
+func (d *planner) applyRetirement(request *wire.RecoveryRequest) wire.CommandReply {
 	if request.Incarnation != d.Ring.Incarnation {
 		return *wire.NewRecoveryRefusal(wire.RecoveryPlanOutdated, "the plan is for incarnation %d, but the cluster is in %d", request.Incarnation, d.Ring.Incarnation)
 	}
@@ -96,7 +96,7 @@ func (d *draft) applyRetirement(request *wire.RecoveryRequest) wire.CommandReply
 }
 
 // retireDisks also records a disk that an ordinary decision has replaced meanwhile, which would otherwise be erased on its return.
-func (d *draft) retireDisks(request *wire.RecoveryRequest) {
+func (d *planner) retireDisks(request *wire.RecoveryRequest) {
 	for _, lost := range request.Lost {
 		node := d.Ring.FindNode(lost.Node)
 		if node == nil || lost.DiskID == RetiredDiskID || d.IsRetired(lost.DiskID) {
@@ -111,7 +111,7 @@ func (d *draft) retireDisks(request *wire.RecoveryRequest) {
 }
 
 // applyHoldCommand runs wire.ActionConfirmWithheldDeletes or wire.ActionResume.
-func (d *draft) applyHoldCommand(command *wire.Command) wire.CommandReply {
+func (d *planner) applyHoldCommand(command *wire.Command) wire.CommandReply {
 	switch recovery := &d.Ring.Recovery; {
 	case recovery.ID == 0 || command.Recovery.ID != recovery.ID:
 		return wire.NewFailure(wire.StatusInvalid, "recovery %d is not the cluster's last one: see ringkv status", command.Recovery.ID)
@@ -152,7 +152,7 @@ func (p *Placement) StartIncarnation(next Incarnation) (*Placement, error) {
 	base.RetiredDisks = slices.DeleteFunc(slices.Clone(p.RetiredDisks), func(retired RetiredDisk) bool {
 		return slices.ContainsFunc(next.Request.Sources, func(source wire.RangeSource) bool { return source.DiskID == retired.DiskID })
 	})
-	d := newDraft(&base, &Inputs{Nodes: next.Survivors})
+	d := newPlanner(&base, &Inputs{Nodes: next.Survivors})
 	recovery := &d.Ring.Recovery
 	recovery.ID, recovery.FirstWriterEpoch, recovery.IsHeld = next.Request.ID, d.Ring.Standby.EpochOffset+next.FirstVersion+1, true
 	// Keys that an unfinished recovery has withheld are still in the sources.
@@ -185,7 +185,7 @@ func (p *Placement) StartIncarnation(next Incarnation) (*Placement, error) {
 
 // restartRange gives current to its source, or else to those of its holders that have survived. Each of these is
 // stopped, and so pulls the others before it votes again. For example, a swap from A, B and C to A, B and D becomes A, C and D without B.
-func (d *draft) restartRange(current *ring.Range, next Incarnation, liveNodes []ring.NodeID) {
+func (d *planner) restartRange(current *ring.Range, next Incarnation, liveNodes []ring.NodeID) {
 	isIntact := func(id ring.NodeID) bool { return !IsLost(next.Ring, next.Request.Lost, id) }
 	holders := slices.Compact(slices.Sorted(slices.Values(slices.Concat(current.Voters, current.Previous))))
 	switch source, intact := findSource(next.Request, current), FilterIDs(holders, isIntact); {

@@ -14,13 +14,13 @@ const (
 	minEarlySpareBytes = typicalCopyRate / 4
 )
 
-// startRescueCopies gives a learner outside Target to each range that has lost the second of two
+// addSpareLearners gives a learner outside Target to each range that has lost the second of two
 // voters. Its writes would otherwise wait until a failed node returns or is replaced. So does a range whose two voters share a rack,
 // and one whose third node stays full: that node keeps its arc, since it would take it back as soon as it had dropped the data.
 // So does one with a voter in maintenance, if its third node stays down and is not replaced, one with a node that lags,
 // and one whose third node has been down for as long as the copy takes.
 // The learner joins as any other, and is swapped out when the target's nodes are back.
-func (d *draft) startRescueCopies(budget *copyBudget) {
+func (d *planner) addSpareLearners(budget *copyBudget) {
 	for index := range d.Ring.Ranges {
 		if current := &d.Ring.Ranges[index]; len(current.Voters) < ring.ReplicaCount && d.hasCopySource(current) {
 			d.decideRange(current, func(current *ring.Range) { d.startRescueCopy(current, budget) })
@@ -28,7 +28,7 @@ func (d *draft) startRescueCopies(budget *copyBudget) {
 	}
 }
 
-func (d *draft) startRescueCopy(current *ring.Range, budget *copyBudget) {
+func (d *planner) startRescueCopy(current *ring.Range, budget *copyBudget) {
 	isMissing := func(id ring.NodeID) bool { return d.Members[id].IsDown || d.getObservation(id).IsSuspected }
 	needsSpare := func(id ring.NodeID) bool { return d.getObservation(id).NeedsSpare && !current.HasVoter(id) }
 	canGetCopy := func(id ring.NodeID) bool { return d.canGetCopy(id, current) }
@@ -85,7 +85,7 @@ func (d *draft) startRescueCopy(current *ring.Range, budget *copyBudget) {
 
 // hasOutlastedCopy reports whether node id has been down, outside maintenance, for as long as a copy of size takes, which is also how long
 // a second failure would stop the range. For example, 500 MB get a spare with the demotion, and 33 GB after 2 minutes, which a reboot does not reach.
-func (d *draft) hasOutlastedCopy(id ring.NodeID, size dataSize) bool {
+func (d *planner) hasOutlastedCopy(id ring.NodeID, size dataSize) bool {
 	flags := d.Members[id]
 	return flags.IsDown && !flags.IsInMaintenance && size.valueBytes >= minEarlySpareBytes &&
 		d.getObservation(id).Downtime.Seconds()*typicalCopyRate > float64(size.valueBytes)
@@ -98,7 +98,7 @@ func listHoldersAndTarget(current *ring.Range) []ring.NodeID {
 
 // listSpares returns the nodes that have the capacity for a copy of current with data of size. held has what each node holds, and
 // planned what it holds or is to hold. With the copy, planned must stay within the index limit for clients' keys.
-func (d *draft) listSpares(current *ring.Range, size dataSize, held, planned map[ring.NodeID]dataSize) (spares []ring.NodeID) {
+func (d *planner) listSpares(current *ring.Range, size dataSize, held, planned map[ring.NodeID]dataSize) (spares []ring.NodeID) {
 	holders := ListHolders(current)
 	for _, node := range d.Ring.Nodes {
 		if d.getHealth(node.ID) == healthGood && d.Members[node.ID].isPlanned() && !slices.Contains(holders, node.ID) &&
@@ -111,7 +111,7 @@ func (d *draft) listSpares(current *ring.Range, size dataSize, held, planned map
 }
 
 // hasSpareInOtherRack reports whether a node that shares no rack with voters has the capacity for a new copy of current.
-func (d *draft) hasSpareInOtherRack(current *ring.Range, voters []ring.NodeID) bool {
+func (d *planner) hasSpareInOtherRack(current *ring.Range, voters []ring.NodeID) bool {
 	size, _ := d.estimateSize(current.Span)
 	return len(d.listInOtherRacks(d.listSpares(current, size, d.sumSizesByNode(ListHolders), d.sumSizesByNode(listHoldersAndTarget)), voters)) > 0
 }

@@ -157,7 +157,7 @@ func (m *placementModel) requireRunningVotersInDistinctRacks() {
 	m.t.Helper()
 	for _, current := range m.current.Ring.Ranges {
 		running := m.listRunning(current.Voters)
-		require.Equal(m.t, len(running), newDraft(m.current, &Inputs{}).countRacks(running), "range %+v", current)
+		require.Equal(m.t, len(running), newPlanner(m.current, &Inputs{}).countRacks(running), "range %+v", current)
 	}
 }
 
@@ -236,7 +236,7 @@ func TestNoRackKeepsQuorumWhileAnotherRackRuns(t *testing.T) {
 				}
 				for _, current := range m.current.Ring.Ranges {
 					if running := m.listRunning(m.listVoting(&current)); len(runningRacks) > 1 && len(running) >= ring.QuorumSize {
-						require.Equal(t, len(running), newDraft(m.current, &Inputs{}).countRacks(running), "range %+v, running %v", current, running)
+						require.Equal(t, len(running), newPlanner(m.current, &Inputs{}).countRacks(running), "range %+v, running %v", current, running)
 					}
 				}
 			}

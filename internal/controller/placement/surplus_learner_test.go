@@ -11,7 +11,7 @@ import (
 
 // spareDraft has one rack down, and a range with two steady voters. Its learner spare is outside Target, in the rack of voter.
 type spareDraft struct {
-	*draft
+	*planner
 	current *ring.Range
 	// third is the node of Target in the rack that is down.
 	voter, spare, third ring.NodeID
@@ -23,7 +23,7 @@ func newSpareDraft(t *testing.T) *spareDraft {
 	for _, node := range m.current.Ring.Nodes {
 		inputs.Nodes[node.ID] = m.getNode(node.ID).Observation
 	}
-	d := &spareDraft{draft: newDraft(m.current, inputs)}
+	d := &spareDraft{planner: newPlanner(m.current, inputs)}
 	d.current = &d.Ring.Ranges[0]
 	d.voter, d.third = d.current.Voters[0], d.listAwaitedNodes(d.current, d.current.Voters)[0]
 	d.spare = removeID(m.listRackNodes(d.Ring.FindNode(d.voter).Rack), d.voter)[0]

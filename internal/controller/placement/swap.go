@@ -19,13 +19,13 @@ import (
 
 // canStay reports whether ids are fit to remain as voters during a swap. A full disk qualifies,
 // although it may lag: it still serves its data, and only a move can free its space.
-func (d *draft) canStay(ids []ring.NodeID, current *ring.Range) bool {
+func (d *planner) canStay(ids []ring.NodeID, current *ring.Range) bool {
 	return d.areCurrent(FilterIDs(ids, func(id ring.NodeID) bool { return d.getHealth(id) != healthFull }), current)
 }
 
 // findOutgoingVoter returns a voter outside Target that successor can replace now, or zero.
 // It prefers one whose replacement leaves no two voters in a rack, and reports whether it found one.
-func (d *draft) findOutgoingVoter(current *ring.Range, successor ring.NodeID) (outgoing ring.NodeID, isSpread bool) {
+func (d *planner) findOutgoingVoter(current *ring.Range, successor ring.NodeID) (outgoing ring.NodeID, isSpread bool) {
 	for _, id := range current.Voters {
 		staying := removeID(current.Voters, id)
 		if slices.Contains(current.Target, id) || !d.getHealth(id).isLive() || !d.canStay(staying, current) {
@@ -42,12 +42,12 @@ func (d *draft) findOutgoingVoter(current *ring.Range, successor ring.NodeID) (o
 	return outgoing, false
 }
 
-func (d *draft) canSucceed(id ring.NodeID, current *ring.Range) bool {
+func (d *planner) canSucceed(id ring.NodeID, current *ring.Range) bool {
 	return slices.Contains(current.Target, id) && d.getHealth(id) == healthGood
 }
 
 // prepareSwap makes a learner that can replace a voter Joining, if there is one.
-func (d *draft) prepareSwap(current *ring.Range) {
+func (d *planner) prepareSwap(current *ring.Range) {
 	var successor ring.NodeID
 	for _, id := range current.Learners {
 		if !d.canSucceed(id, current) || !d.isCaughtUp(id, current) {
@@ -64,7 +64,7 @@ func (d *draft) prepareSwap(current *ring.Range) {
 }
 
 // startSwap puts Joining in the place of a voter, or gives up if the swap is no longer possible.
-func (d *draft) startSwap(current *ring.Range) {
+func (d *planner) startSwap(current *ring.Range) {
 	joining := current.Joining
 	outgoing, _ := d.findOutgoingVoter(current, joining)
 	switch {
@@ -80,7 +80,7 @@ func (d *draft) startSwap(current *ring.Range) {
 }
 
 // advanceSwap ends a swap once its incoming voter has fully pulled, or has failed while the two that stay have not.
-func (d *draft) advanceSwap(current *ring.Range) {
+func (d *planner) advanceSwap(current *ring.Range) {
 	incoming, outgoing := current.FindSwap()
 	staying := removeID(current.Voters, incoming)
 	hasFailed := d.getHealth(incoming) == healthDown || d.getHealth(incoming) == healthFull || d.getHealth(incoming) == healthLagging
@@ -98,7 +98,7 @@ func (d *draft) advanceSwap(current *ring.Range) {
 }
 
 // removeLostDiskFromSwap reduces a swap to the nodes that stay. It does nothing unless id is part of it.
-func (d *draft) removeLostDiskFromSwap(current *ring.Range, id ring.NodeID) {
+func (d *planner) removeLostDiskFromSwap(current *ring.Range, id ring.NodeID) {
 	incoming, outgoing := current.FindSwap()
 	switch {
 	case id != outgoing && !current.HasVoter(id):

@@ -22,7 +22,7 @@ import (
 // is also the first of the removal, so in no epoch do both vote. The other voter is in the old and the new quorum.
 
 // advanceRange takes the next step toward three live voters, then toward Target.
-func (d *draft) advanceRange(current *ring.Range) {
+func (d *planner) advanceRange(current *ring.Range) {
 	switch {
 	case current.IsSwapping():
 		d.advanceSwap(current)
@@ -51,7 +51,7 @@ func (d *draft) advanceRange(current *ring.Range) {
 
 // isSurplusLearner reports whether the two voters of current run steadily, and the learner id may not join them because of its rack.
 // Its copy would occupy disk and index space for as long as the third rack is down.
-func (d *draft) isSurplusLearner(id ring.NodeID, current *ring.Range) bool {
+func (d *planner) isSurplusLearner(id ring.NodeID, current *ring.Range) bool {
 	steadyVoters := FilterIDs(d.listLiveNodes(current.Voters), func(voter ring.NodeID) bool {
 		observed := d.getObservation(voter)
 		return observed.IsSteady && !observed.IsSuspected && (observed.Report.IsFull() || d.isCaughtUp(voter, current))
@@ -59,26 +59,26 @@ func (d *draft) isSurplusLearner(id ring.NodeID, current *ring.Range) bool {
 	return len(current.Previous) == 0 && len(steadyVoters) == ring.QuorumSize && d.mustYieldToOtherRack(id, current) && d.findExchangedVoter(id, current) == 0
 }
 
-func (d *draft) isCaughtUp(id ring.NodeID, current *ring.Range) bool {
+func (d *planner) isCaughtUp(id ring.NodeID, current *ring.Range) bool {
 	report, _ := d.findRangeReport(id, current.Epoch)
 	return report.IsCaughtUp
 }
 
 // areCurrent reports whether all of ids are healthy, caught up and not lagging.
-func (d *draft) areCurrent(ids []ring.NodeID, current *ring.Range) bool {
+func (d *planner) areCurrent(ids []ring.NodeID, current *ring.Range) bool {
 	return !slices.ContainsFunc(ids, func(id ring.NodeID) bool {
 		report, _ := d.findRangeReport(id, current.Epoch)
 		return d.getHealth(id) != healthGood || !report.IsCaughtUp || report.Lag > MaxHealthyLag
 	})
 }
 
-func (d *draft) listLiveNodes(ids []ring.NodeID) []ring.NodeID {
+func (d *planner) listLiveNodes(ids []ring.NodeID) []ring.NodeID {
 	return FilterIDs(ids, func(id ring.NodeID) bool { return d.getHealth(id).isLive() })
 }
 
 // findFailedVoter returns the one of three voters that the other two are better
 // off without, or zero.
-func (d *draft) findFailedVoter(voters []ring.NodeID) ring.NodeID {
+func (d *planner) findFailedVoter(voters []ring.NodeID) ring.NodeID {
 	sorted := slices.Clone(voters)
 	slices.SortStableFunc(sorted, func(a, b ring.NodeID) int { return cmp.Compare(d.getHealth(a), d.getHealth(b)) })
 	secondWorst, worst := d.getHealth(sorted[1]), d.getHealth(sorted[2])
@@ -89,7 +89,7 @@ func (d *draft) findFailedVoter(voters []ring.NodeID) ring.NodeID {
 	return sorted[2]
 }
 
-func (d *draft) startRemoval(current *ring.Range) {
+func (d *planner) startRemoval(current *ring.Range) {
 	if removed := d.findFailedVoter(current.Voters); removed != 0 && !d.awaitsReachableVoter(removed, current) {
 		d.removeVoter(current, removed)
 	}
@@ -97,7 +97,7 @@ func (d *draft) startRemoval(current *ring.Range) {
 
 // awaitsReachableVoter reports whether the voter id is in maintenance, and new clients would reach no quorum of current without it.
 // A learner that can take its vote at once ends that wait.
-func (d *draft) awaitsReachableVoter(id ring.NodeID, current *ring.Range) bool {
+func (d *planner) awaitsReachableVoter(id ring.NodeID, current *ring.Range) bool {
 	isUnreachable := func(other ring.NodeID) bool { return other != id && d.getObservation(other).IsUnreachable }
 	isSuccessor := func(learner ring.NodeID) bool {
 		return d.canSucceed(learner, current) && d.isCaughtUp(learner, current)
@@ -105,12 +105,12 @@ func (d *draft) awaitsReachableVoter(id ring.NodeID, current *ring.Range) bool {
 	return d.getHealth(id) == healthMaintenance && slices.ContainsFunc(current.Voters, isUnreachable) && !slices.ContainsFunc(current.Learners, isSuccessor)
 }
 
-func (d *draft) removeVoter(current *ring.Range, id ring.NodeID) {
+func (d *planner) removeVoter(current *ring.Range, id ring.NodeID) {
 	current.Previous, current.Voters = current.Voters, removeID(current.Voters, id)
 	d.renewEpoch(current)
 }
 
-func (d *draft) advanceRemoval(current *ring.Range) {
+func (d *planner) advanceRemoval(current *ring.Range) {
 	if len(current.Voters) < ring.QuorumSize {
 		return
 	}
@@ -151,7 +151,7 @@ func (d *draft) advanceRemoval(current *ring.Range) {
 
 // endMergeWithFullVoter makes a learner of a voter that has no space to pull the other, once that other has pulled it and so holds every write.
 // A full voter that trusts its disk still serves reads and deletes, so it stays until a learner can take its vote.
-func (d *draft) endMergeWithFullVoter(current *ring.Range) {
+func (d *planner) endMergeWithFullVoter(current *ring.Range) {
 	hasSuccessor := slices.ContainsFunc(current.Learners, func(id ring.NodeID) bool { return d.getHealth(id) == healthGood && d.isCaughtUp(id, current) })
 	needsSpace := func(wait wire.DiskWait) bool { return wait.Epoch == current.Epoch && wait.NeedsSpace }
 	for _, id := range current.Voters {
@@ -166,13 +166,13 @@ func (d *draft) endMergeWithFullVoter(current *ring.Range) {
 }
 
 // hasQuorum reports whether enough voters of current are not known to be down.
-func (d *draft) hasQuorum(current *ring.Range) bool {
+func (d *planner) hasQuorum(current *ring.Range) bool {
 	return len(FilterIDs(current.Voters, func(voter ring.NodeID) bool { return !d.Members[voter].IsDown })) >= ring.QuorumSize
 }
 
 // canJoin reports whether a learner may become a voter. One that lags or is in maintenance may
 // only if the range has no quorum without it.
-func (d *draft) canJoin(id ring.NodeID, current *ring.Range) bool {
+func (d *planner) canJoin(id ring.NodeID, current *ring.Range) bool {
 	switch d.getHealth(id) {
 	case healthGood:
 		return true
@@ -183,7 +183,7 @@ func (d *draft) canJoin(id ring.NodeID, current *ring.Range) bool {
 	}
 }
 
-func (d *draft) startAddition(current *ring.Range) {
+func (d *planner) startAddition(current *ring.Range) {
 	candidates := FilterIDs(current.Learners, func(id ring.NodeID) bool {
 		return d.canJoin(id, current) && !d.mustFreeIndex(id, current) && (!d.mustYieldToOtherRack(id, current) || d.canExchange(id, current))
 	})
@@ -209,7 +209,7 @@ func (d *draft) startAddition(current *ring.Range) {
 	}
 }
 
-func (d *draft) advanceAddition(current *ring.Range) {
+func (d *planner) advanceAddition(current *ring.Range) {
 	joining := current.Joining
 	switch mustYield := d.mustYieldToOtherRack(joining, current); {
 	case d.getHealth(joining) == healthUnknown:
@@ -233,7 +233,7 @@ func (d *draft) advanceAddition(current *ring.Range) {
 // removeLostDisk takes away every role in which a node is trusted to hold data.
 // If fewer than two intact members of an unfinished removal remain, the range
 // cannot go on: none of them alone is known to hold every saved write.
-func (d *draft) removeLostDisk(current *ring.Range, id ring.NodeID) {
+func (d *planner) removeLostDisk(current *ring.Range, id ring.NodeID) {
 	if current.IsSwapping() {
 		d.removeLostDiskFromSwap(current, id)
 	}
@@ -264,7 +264,7 @@ func CanMerge(left, right *ring.Range) bool {
 }
 
 // mergeRanges joins adjacent settled ranges with equal voters, all of them current.
-func (d *draft) mergeRanges() {
+func (d *planner) mergeRanges() {
 	var merged []ring.Range
 	isLastCurrent := false
 	for _, current := range d.Ring.Ranges {

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/controller"
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/node"
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/node/replica"
@@ -149,7 +149,7 @@ func (s *Server) openNode(ctx context.Context) error {
 			TombstoneRetention: s.config.TombstoneRetention,
 			MaxOpenFiles:       s.descriptors.segmentFileCount, MemoryBytes: s.memory.storageBytes,
 		},
-		Controller: controller.Config{ReplaceAfter: s.config.ReplaceAfter},
+		Controller: env.Config{ReplaceAfter: s.config.ReplaceAfter},
 	})
 	if err != nil {
 		return err

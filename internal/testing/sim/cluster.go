@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/controller"
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/node"
 	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -266,7 +266,7 @@ func (c *cluster) handleNodeFailure(m *machine, err error) {
 		}
 	})
 	switch {
-	case errors.Is(err, controller.ErrRemoved):
+	case errors.Is(err, env.ErrRemoved):
 		m.isRetired = true
 	case !m.isRunning() && m.disk.hasExhaustedReserve(err, c.settings.node.Storage.SegmentBytes):
 		// A start needs one commit, so the node waits for space.

@@ -10,7 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/client/writer"
-	"github.com/helmsgate/ringkv/internal/controller"
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/node"
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/node/replica"
@@ -148,7 +148,7 @@ func (s *settings) useProductionTimeouts() {
 	const timeScale = 25
 	s.duration, s.faultInterval, s.operationInterval = timeScale*s.duration, timeScale*s.faultInterval, timeScale*s.operationInterval
 	s.faultDuration, s.world.DeadPeerTimeout = 3*time.Second, 0
-	s.node.Controller = controller.Config{DemoteAfter: 3 * time.Second, ReplaceAfter: 6 * time.Second}
+	s.node.Controller = env.Config{DemoteAfter: 3 * time.Second, ReplaceAfter: 6 * time.Second}
 	s.node.Replica = replica.Config{ActivePullInterval: 20 * millisecond, RequestTimeout: time.Second, PurgeDelay: time.Second}
 	s.node.Feed, s.node.Storage.RetryDelay = feed.Config{}, 0
 	s.session, s.router, s.view, s.writer = session.Config{}, router.Config{}, view.Config{}, writer.Config{RequestTimeout: 10 * time.Second}
@@ -182,7 +182,7 @@ func (s *settings) drawNodeTuning(random *rand.Rand) {
 		// A few clients then count as many.
 		s.node.PassTimePerClient = 5 * millisecond
 	}
-	s.node.Controller = controller.Config{MaxCopiesPerNode: pickElement(random, 1, 3), SnapshotEntryCount: pickElement(random, 4, 64)}
+	s.node.Controller = env.Config{MaxCopiesPerNode: pickElement(random, 1, 3), SnapshotEntryCount: pickElement(random, 4, 64)}
 	s.node.Feed = feed.Config{
 		CreditBytes: pickElement(random, 256, 1<<20), MaxChangedKeys: pickElement(random, 2, 64, 64),
 		ReplayLength: pickElement(random, 2, 32, 256), LargeValueBytes: pickElement(random, 50, 1<<16), SliceKeys: pickElement(random, 1, 64),

@@ -118,7 +118,7 @@ var mutations = []mutation{
 	disableCondition("earlier-incarnation-writes", "node/replica/paxos/fence.go", "writer.Epoch < v.node.Ring.Recovery.FirstWriterEpoch"),
 	disableCondition("uncertain-epoch-is-accepted", "protocol/ring/recovery.go", "epoch < r.FirstCertainEpoch"),
 	disableCondition("earlier-ephemeral-key-stays", "controller/fence_queries.go", "owner.Epoch < current.Recovery.FirstWriterEpoch"),
-	disableCondition("recovery-keeps-the-waits", "controller/recovery_steps.go", "isTrusted && !c.skipsDiskVerification"),
+	disableCondition("recovery-keeps-the-waits", "controller/recovery_steps.go", "isTrusted && !c.identity.SkipsDiskVerification()"),
 	newMutation("lease-lapses-without-leader", "controller/writers/leases.go", "r.Leader.ProposeChange(Change{}, func(proof", "func(done replyFunc) { done(wire.CommandReply{}) }(func(proof"),
 	{name: "adoption-fences-nothing", replacements: []replacement{
 		{"node/host.go", "h.replica.FenceWriters(fences)", ""},
@@ -134,7 +134,7 @@ var mutations = []mutation{
 	// Identity.
 	disableCondition("client-accepts-any-node", "protocol/wire/hello.go", "expectedID != 0 && id != expectedID"),
 	disableCondition("raft-connection-stays-at-wrong-replica", "controller/controller.go", "envelope.To != c.replicaID"),
-	skipStatement("moved-node-is-not-located", "controller/addresses.go", "b.locateNodes(current)"),
+	skipStatement("moved-node-is-not-located", "controller/identity/addresses.go", "b.locateNodes(current, replicaNodes)"),
 
 	// Clients.
 	newMutation("forced-acquisition-leaves-no-gap", "node/replica/paxos/writer_requests.go", "newest.Version.Generation + record.DisplacementGap", "0"),

@@ -1,4 +1,4 @@
-package controller
+package replicated
 
 import (
 	"maps"
@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/controller/writers"
 	"github.com/helmsgate/ringkv/internal/node/storage"
@@ -33,10 +35,10 @@ func TestSnapshotOfFullTablesFitsInOneMetadataValue(t *testing.T) {
 	}
 	nodes := make([]ring.Node, 1000)
 	for index := range nodes {
-		nodes[index] = ring.Node{Address: drawName(maxNameBytes), DiskID: random.Uint64()}
+		nodes[index] = ring.Node{Address: drawName(255), DiskID: random.Uint64()}
 	}
 	for _, nameBytes := range []int{4, 64, record.MaxWriterNameBytes} {
-		full := newState(placement.NewInitial(1, nodes))
+		full := NewState(placement.NewInitial(1, nodes))
 		full.FormatVersion = wire.FormatVersion
 		for full.WriterBytes < writers.MaxTableBytes {
 			name := drawName(nameBytes)
@@ -55,15 +57,15 @@ func TestSnapshotOfFullTablesFitsInOneMetadataValue(t *testing.T) {
 		}
 		for byteCount := 0; byteCount < writers.MaxAdoptionBytes; {
 			added := record.Adoption{Name: drawName(record.MaxWriterNameBytes), Owner: drawName(record.MaxWriterNameBytes), LastEpoch: random.Uint64()}
-			full.Adoptions, byteCount = append(full.Adoptions, added), byteCount+len(encodeJSON(added))
+			full.Adoptions, byteCount = append(full.Adoptions, added), byteCount+len(env.EncodeJSON(added))
 		}
 		for range writers.MaxRecentOpens {
 			drawn, _ := quick.Value(reflect.TypeFor[writers.RecentOpen](), random)
 			full.RecentOpens = append(full.RecentOpens, drawn.Interface().(writers.RecentOpen))
 		}
-		snapshot := buildSnapshot(full, 1, 1)
-		require.LessOrEqual(t, len(encodeProto(snapshot)), storage.MaxMetadataBytes, "names of %d bytes", nameBytes)
-		restored, err := decodeSnapshot(snapshot)
+		snapshot := BuildSnapshot(full, 1, 1)
+		require.LessOrEqual(t, proto.Size(snapshot), storage.MaxMetadataBytes, "names of %d bytes", nameBytes)
+		restored, err := DecodeSnapshot(snapshot)
 		require.NoError(t, err)
 		require.True(t, reflect.DeepEqual(maps.Collect(full.Writers.All()), maps.Collect(restored.Writers.All())))
 	}

@@ -1,8 +1,7 @@
-package controller
+package rpc
 
 import (
 	"errors"
-	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
@@ -46,29 +45,6 @@ func (l *localConnection) deliverEvent(event func()) {
 	l.loop.Defer(func() {
 		if !l.peer.isClosed {
 			event()
-		}
-	})
-}
-
-func (c *Controller) dialNode(address string, handler eventloop.Handler) eventloop.Connection {
-	if address != c.config.Address {
-		return c.config.Network.Dial(address, handler)
-	}
-	dialed := &localConnection{loop: c.config.Loop, handler: handler}
-	accepted := &localConnection{loop: c.config.Loop, peer: dialed}
-	accepted.handler = &eventloop.HandlerFuncs{
-		OnMessage: func(message wire.Message) { c.handleMessage(accepted, message) },
-		OnClose:   func(error) { c.HandleClose(accepted) },
-	}
-	dialed.peer = accepted
-	return dialed
-}
-
-// callNode is eventloop.Call, but does not call done once the controller is closed.
-func callNode[Reply wire.Message](c *Controller, address string, request wire.Message, timeout time.Duration, done func(Reply, error)) {
-	eventloop.Call(c.config.Loop, c.dialNode, address, request, timeout, func(reply Reply, err error) {
-		if !c.isClosed {
-			done(reply, err)
 		}
 	})
 }

@@ -1,15 +1,11 @@
-// Package controller decides the ring, the voter sets and the writer epochs.
-//
-// A Controller runs in every node, where it joins the cluster, sends heartbeats
-// and forwards commands. On five nodes, or three, it also runs a Raft replica,
-// and on the Raft leader it detects failures and changes the ring. It is a
-// deterministic state machine: all methods run on the loop.
-package controller
+// Package env holds what a node gives to every module of its controller: the loop, the network, the store, the host and the settings.
+package env
 
 import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/writers"
@@ -28,12 +24,6 @@ var (
 	ErrRefused = errors.New("cluster refused the node")
 )
 
-// Report is the state of a node's disk and ranges.
-type Report = wire.NodeReport
-
-// RangeReport is a node's progress in one range epoch.
-type RangeReport = wire.RangeReport
-
 // Store is the part of the node's storage that the controller uses. Its metadata
 // names start with "controller/". A crash keeps a prefix of the mutations.
 type Store interface {
@@ -50,10 +40,10 @@ type Host interface {
 	writers.Host
 	// GetRing returns the newest adopted ring, or nil before the node has joined.
 	GetRing() *ring.Ring
-	// AdoptRing persists a ring and passes it on. It ignores old versions, and what [Controller.CheckRing] refuses.
+	// AdoptRing persists a ring and passes it on. It ignores old versions, and what Controller.CheckRing refuses.
 	AdoptRing(next *ring.Ring)
 	// GetReport returns the current report.
-	GetReport() Report
+	GetReport() wire.NodeReport
 	// GetDiskStallTime returns for how long the oldest unfinished sync has waited.
 	GetDiskStallTime() time.Duration
 	// ListNeighbors returns the neighbors that were heard within maxSilence, and the others that the node depends on.
@@ -67,11 +57,11 @@ type Host interface {
 	// that ring, once for each process and disk ID.
 	ConfirmDisk()
 	// InvalidateDisk reports evidence of a rollback. The node durably takes a new
-	// disk ID, and then calls [Controller.ReportNow].
+	// disk ID, and then calls Controller.ReportNow.
 	InvalidateDisk(cause error)
 	// TrustDisk ends the waits of this process for absent holders of its writes, and for space to fetch them.
 	TrustDisk()
-	// HandleStop follows the start of a stop, which [Controller.DescribeStop] reports until the adoption of a later incarnation's ring.
+	// HandleStop follows the start of a stop, which Controller.DescribeStop reports until the adoption of a later incarnation's ring.
 	HandleStop()
 	// Fail stops the process. The controller has closed itself.
 	Fail(cause error)
@@ -106,7 +96,8 @@ type Config struct {
 	SnapshotEntryCount int
 }
 
-func (c *Config) setDefaults() {
+// SetDefaults replaces the zero settings.
+func (c *Config) SetDefaults() {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.DemoteAfter = cmp.Or(c.DemoteAfter, 3*time.Second)
 	c.ReplaceAfter = cmp.Or(c.ReplaceAfter, 5*time.Minute)
@@ -114,4 +105,18 @@ func (c *Config) setDefaults() {
 	c.SnapshotEntryCount = cmp.Or(c.SnapshotEntryCount, 256)
 }
 
-func (c *Config) getHeartbeatInterval() time.Duration { return c.DemoteAfter / 3 }
+// GetHeartbeatInterval returns the time between two heartbeats of a node, which is also the election timeout.
+func (c *Config) GetHeartbeatInterval() time.Duration { return c.DemoteAfter / 3 }
+
+// GetRingVersion returns the version of the host's ring, or zero before the node has joined.
+func (c *Config) GetRingVersion() uint64 {
+	if current := c.Host.GetRing(); current != nil {
+		return current.Version
+	}
+	return 0
+}
+
+// ListOtherJoinAddresses returns JoinAddresses without Address.
+func (c *Config) ListOtherJoinAddresses() []string {
+	return slices.DeleteFunc(slices.Clone(c.JoinAddresses), func(address string) bool { return address == c.Address })
+}

@@ -1,20 +1,21 @@
-package controller
+package rpc
 
 import (
 	"time"
 
 	"github.com/gammazero/deque"
 
+	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
-// maxOpenRequests is the size of a requestWindow. journal/decisions/thousand-machines.md has the measurements.
-const maxOpenRequests = 16
+// MaxOpenRequests is the size of a Window. journal/decisions/thousand-machines.md has the measurements.
+const MaxOpenRequests = 16
 
-// requestWindow spreads work for every node over time, at the rate of the answers. All at once, it would
+// Window spreads work for every node over time, at the rate of the answers. All at once, it would
 // fill the CPU and the network queues of a small machine for longer than an election timeout.
 // Its user queues at most one request for each node.
-type requestWindow struct {
+type Window struct {
 	loop eventloop.Loop
 	// holdTime is the longest that a request counts as open, so that failed nodes cannot close the window.
 	holdTime   time.Duration
@@ -23,22 +24,23 @@ type requestWindow struct {
 	isStarting bool
 }
 
-func newRequestWindow(config *Config) *requestWindow {
-	return &requestWindow{loop: config.Loop, holdTime: config.getHeartbeatInterval() / 2}
+// NewWindow returns an empty Window.
+func NewWindow(config *env.Config) *Window {
+	return &Window{loop: config.Loop, holdTime: config.GetHeartbeatInterval() / 2}
 }
 
-// addRequest calls start once the window has room, possibly before it returns. The request ends with the first call of finish.
-func (w *requestWindow) addRequest(start func(finish func())) {
+// AddRequest calls start once the window has room, possibly before it returns. The request ends with the first call of finish.
+func (w *Window) AddRequest(start func(finish func())) {
 	w.waiting.PushBack(start)
 	w.startRequests()
 }
 
-func (w *requestWindow) startRequests() {
+func (w *Window) startRequests() {
 	if w.isStarting {
 		return
 	}
 	w.isStarting = true
-	for w.openCount < maxOpenRequests && w.waiting.Len() > 0 {
+	for w.openCount < MaxOpenRequests && w.waiting.Len() > 0 {
 		var timer eventloop.Timer
 		finish := func() {
 			if timer != nil {
