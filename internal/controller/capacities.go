@@ -16,19 +16,19 @@ func (l *leader) saveCapacities() {
 		return
 	}
 	changed := map[ring.NodeID]placement.Capacity{}
-	for _, member := range l.getRing().Nodes {
+	for _, member := range l.term.GetRing().Nodes {
 		node := l.getRecord(member.ID)
 		if !l.isIntact(node) {
 			continue
 		}
 		report := l.detector.observeNode(node).Report
-		current, saved := placement.GetCapacity(&report), l.replica.state.Capacities[member.ID]
+		current, saved := placement.GetCapacity(&report), l.term.GetState().Capacities[member.ID]
 		if current.IndexBytes != saved.IndexBytes || max(current.DiskBytes-saved.DiskBytes, saved.DiskBytes-current.DiskBytes) > saved.DiskBytes/diskToleranceDivisor {
 			changed[member.ID] = current
 		}
 	}
 	if len(changed) > 0 {
 		l.isSavingCapacities = true
-		l.propose(replicated.Entry{Capacities: changed}, func(wire.CommandReply) { l.isSavingCapacities = false })
+		l.term.Propose(replicated.Entry{Capacities: changed}, func(wire.CommandReply) { l.isSavingCapacities = false })
 	}
 }

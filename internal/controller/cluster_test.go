@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/raft"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/controller/env"
@@ -125,8 +127,8 @@ func (n *testNode) Sync(done func()) {
 		n.stalledSyncs = append(n.stalledSyncs, done)
 		return
 	}
-	if replica := n.controller.replica; replica != nil {
-		n.cluster.exclusionDiskIDs[replica.storage.header.Exclusion.Exclusion] = n.disk.id
+	if n.hasReplica() {
+		n.cluster.exclusionDiskIDs[n.getProbe().Header.Exclusion.Exclusion] = n.disk.id
 	}
 	mutationCount := n.syncedCount + len(n.unsynced)
 	n.process.RunBlocking(func() { n.flushMutations(mutationCount - n.syncedCount) }, done)
@@ -463,3 +465,7 @@ func (c *testCluster) openWriter(name string) uint64 {
 	c.t.Helper()
 	return c.repeatUntilDone(wire.Command{Action: wire.ActionOpenWriter, Name: name}).Epoch
 }
+
+func (n *testNode) getProbe() raft.Probe { return raft.NewProbe(n.controller.member) }
+
+func (n *testNode) hasReplica() bool { return n.controller.member.HasReplica() }

@@ -8,12 +8,13 @@ import (
 	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/controller/writers"
+	"github.com/helmsgate/ringkv/internal/operations/health"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
-// maxPendingCommands limits the commands that wait on one node, and the leader's proposals.
+// maxPendingCommands limits the commands that wait on one node.
 const maxPendingCommands = 8192
 
 // maxCommandBytes limits an encoded command, which a node holds and forwards. maxListCommandBytes is for those that list nodes or adoptions.
@@ -59,10 +60,10 @@ func (c *Controller) runCommand(command wire.Command, done rpc.ReplyFunc) {
 		done(wire.NewFailure(wire.StatusInvalid, "%s needs a recovery with an ID other than 0", command.Action))
 	case command.Action == wire.ActionRecover:
 		c.runRecovery(command, done)
-	case command.Action == wire.ActionStatus && c.getClusterID() == 0 && c.getExpectedClusterID() != 0:
+	case command.Action == wire.ActionStatus && c.member.GetClusterID() == 0 && c.getExpectedClusterID() != 0:
 		done(wire.NewFailure(wire.StatusUnavailable, "node %s has an empty data directory, and has not joined cluster %d: "+
 			"if its volume is not mounted, mount it and restart the node", c.config.Address, c.getExpectedClusterID()))
-	case command.Action == wire.ActionStatus && c.getClusterID() == 0:
+	case command.Action == wire.ActionStatus && c.member.GetClusterID() == 0:
 		done(wire.NewFailure(wire.StatusUnavailable, "node %s has not joined a cluster; to form one, run ringkv init", c.config.Address))
 	case (command.Action == wire.ActionOpenWriter || command.Action == wire.ActionRetireWriter || command.Action == wire.ActionAdopt) &&
 		(command.Name == "" || len(command.Name) > record.MaxWriterNameBytes || !utf8.ValidString(command.Name)):
@@ -114,7 +115,7 @@ func (q *commandQueue) forwardCommand(command wire.Command, done rpc.ReplyFunc) 
 			reply := wire.NewFailure(wire.StatusUnavailable, "node %s got no answer from a controller leader within %v", config.Address, timeout)
 			if current := config.Host.GetRing(); command.Action == wire.ActionStatus && current != nil {
 				reply = wire.CommandReply{IsDone: true, Cluster: describeRing(current)}
-				reply.Cluster.Problems = []string{"no controller leader answered: start the stopped nodes; " + recoveryAdvice}
+				reply.Cluster.Problems = []string{"no controller leader answered: start the stopped nodes; " + health.RecoveryAdvice}
 				reply.Cluster.Problems = append(slices.Compact(slices.Sorted(slices.Values(q.pending[command.RequestID].waits))), reply.Cluster.Problems...)
 			}
 			q.finishCommand(command.RequestID, reply)
@@ -146,5 +147,25 @@ func (q *commandQueue) finishCommand(id uint64, reply wire.CommandReply) {
 		delete(q.pending, id)
 		command.timer.Stop()
 		command.done(reply)
+	}
+}
+
+// collectWaits passes report the wait or the loss of each controller replica, as its answer arrives.
+func (c *Controller) collectWaits(report func(problem string)) {
+	current := c.config.Host.GetRing()
+	if current == nil {
+		return
+	}
+	for _, id := range current.Controllers {
+		rpc.Call(c.caller, c.ResolveAddress(id), &wire.Inspect{}, c.config.GetHeartbeatInterval(), func(reply *wire.InspectReply, err error) {
+			switch {
+			case err != nil || reply.ClusterID != current.ClusterID:
+			case reply.Wait != "":
+				report(reply.Wait)
+			// A node with a newer ring may have left the group in an ordinary change.
+			case reply.AppliedIndex == 0 && current.IsAdmitted(id, reply.DiskID) && reply.RingVersion <= current.Version:
+				report(health.DescribeLostReplica(reply.Address))
+			}
+		})
 	}
 }

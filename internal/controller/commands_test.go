@@ -84,7 +84,7 @@ func TestDelayedRecoverDiscardsNoDataInLaterOutage(t *testing.T) {
 			stopNodes := func() []*testNode {
 				stopped := c.listFollowers()[:3]
 				if !losesController {
-					stopped = c.listNodes(func(node *testNode) bool { return node.controller.replica == nil })
+					stopped = c.listNodes(func(node *testNode) bool { return !node.hasReplica() })
 				}
 				for _, node := range stopped {
 					node.crash()
@@ -134,8 +134,8 @@ func TestOverlappingRecoverAttemptsFormOneGroup(t *testing.T) {
 		formedIDs := map[uint64]bool{}
 		c.world.RunUntil(10*time.Second, func() bool {
 			for _, node := range c.listNodes((*testNode).isRunning) {
-				if own := node.controller.replica; own != nil && own.storage.header.Group > 0 && own.state != nil && len(own.state.Replicas) == 1 {
-					formedIDs[own.id] = true
+				if own := node.controller.member.GetState(); own != nil && node.getProbe().Header.Group > 0 && len(own.Replicas) == 1 {
+					formedIDs[node.controller.member.GetReplicaID()] = true
 				}
 			}
 			return false
@@ -163,7 +163,7 @@ func TestDelayedInitFormsNoClusterOnOtherDisks(t *testing.T) {
 	for _, node := range c.nodes {
 		for _, attempt := range attempts {
 			c.sendAttempt(node, attempt)
-			require.Zero(t, c.nodes[0].controller.getClusterID(), "token %v sent to node %s", attempt.Token, node.address)
+			require.Zero(t, c.nodes[0].controller.member.GetClusterID(), "token %v sent to node %s", attempt.Token, node.address)
 		}
 	}
 }
@@ -171,7 +171,7 @@ func TestDelayedInitFormsNoClusterOnOtherDisks(t *testing.T) {
 func TestWaitingMaintenanceCommandsTakeTurns(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 3+int(seed%3))
-		current := c.getLeader().controller.getLeader().getRing()
+		current := c.getLeader().controller.getLeader().term.GetRing()
 		var waiting []wire.Command
 		for _, id := range current.Ranges[0].Voters {
 			waiting = append(waiting, wire.Command{Action: wire.ActionStartMaintenance, Address: current.FindNode(id).Address})

@@ -7,11 +7,12 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
+	"github.com/helmsgate/ringkv/internal/controller/raft"
 
 	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/identity"
@@ -34,11 +35,8 @@ type Controller struct {
 	caller   *rpc.Caller
 	identity *identity.Identity
 	// loadError is the failure to decode identity or seal, which the start reports.
-	loadError error
-	// replicaID is the Raft ID of replica or, if that is nil, the one it would get.
-	// An ID is never used again without its state, so an empty replica cannot vote.
-	replicaID    uint64
-	replica      *raftReplica
+	loadError    error
+	member       *raft.Member
 	client       leaderClient
 	commands     commandQueue
 	fenceQueries fenceQueries
@@ -80,6 +78,10 @@ func New(config env.Config) *Controller {
 	c.commands = commandQueue{controller: c, pending: map[uint64]*pendingCommand{}}
 	c.fenceQueries = fenceQueries{fencedEpochs: map[string]uint64{}, queued: map[record.Writer]struct{}{}}
 	c.addresses, c.impairments = identity.NewAddressBook(&c.config, c.caller, c.identity), newImpairmentDetector(c)
+	c.member = raft.NewMember(raft.Config{
+		Config: &c.config, Caller: c.caller, Identity: c.identity, Addresses: c.addresses, ReportNow: c.ReportNow, Fail: c.fail,
+		StartLeader: func(term *raft.Term) raft.Leader { return newLeader(c, term) },
+	})
 	c.reconnections = newReconnections(config.Host.GetRing(), c.startedAt)
 	c.loadError = errors.Join(c.identity.Load(), c.loadSeal())
 	config.Loop.Defer(func() { c.ensureStarted() })
@@ -115,21 +117,12 @@ func (c *Controller) loadState() error {
 	if c.loadError != nil {
 		return c.loadError
 	}
-	if expected, actual := c.config.ClusterID, c.getClusterID(); expected != 0 && actual != 0 && actual != expected {
+	if expected, actual := c.config.ClusterID, c.member.GetClusterID(); expected != 0 && actual != 0 && actual != expected {
 		return fmt.Errorf("%w: the data directory belongs to cluster %d, but --cluster-id is %d", env.ErrRefused, actual, expected)
 	}
 	env.DeleteMetadata(c.config.Store, legacyHistoryPrefix, func(string) bool { return true })
 	c.identity.SetDiskID(c.config.Host.GetReport().DiskID)
-	stored, snapshot, err := loadRaftStorage(c.config.Store)
-	if stored != nil && stored.header.DiskID == c.identity.GetDiskID() {
-		err = c.startReplica(stored, snapshot, true)
-	}
-	if err != nil {
-		c.config.Logger.Warn("discarding the controller replica", "error", err)
-	}
-	if c.replica == nil {
-		c.discardReplica()
-	}
+	c.member.Load()
 	if current := c.config.Host.GetRing(); current != nil {
 		c.followRing(current)
 	}
@@ -147,9 +140,7 @@ func (c *Controller) Close() {
 	}
 	c.caller.Close()
 	c.client.stop()
-	if c.replica != nil {
-		c.replica.stop()
-	}
+	c.member.Stop()
 }
 
 func (c *Controller) fail(cause error) {
@@ -160,26 +151,8 @@ func (c *Controller) fail(cause error) {
 // GetStats returns the node's current role.
 func (c *Controller) GetStats() Stats {
 	return Stats{
-		IsReplica: c.replica != nil && c.replica.isVoter(), IsLeader: c.getLeader() != nil,
+		IsReplica: c.member.IsVoter(), IsLeader: c.getLeader() != nil,
 	}
-}
-
-func (c *Controller) getLeader() *leader {
-	if c.replica == nil {
-		return nil
-	}
-	return c.replica.leader
-}
-
-// getClusterID returns zero if the node belongs to no cluster yet.
-func (c *Controller) getClusterID() uint64 {
-	if current := c.config.Host.GetRing(); current != nil {
-		return current.ClusterID
-	}
-	if c.replica != nil {
-		return c.replica.storage.header.ClusterID
-	}
-	return c.identity.GetAdmission().ClusterID
 }
 
 // AddRoutes makes router pass the control plane's messages to the controller.
@@ -201,7 +174,7 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 			connection.Send(newRetiredRedirect(known))
 		} else if current == nil {
 			c.sendRedirect(connection)
-		} else if c.isDowngraded(connection) {
+		} else if c.member.IsDowngraded(connection) {
 			current.refuseDowngradedNode(connection)
 		} else {
 			current.handleHeartbeat(connection, message)
@@ -267,8 +240,8 @@ func (c *Controller) HandleRing(current *ring.Ring) {
 
 func (c *Controller) followRing(current *ring.Ring) {
 	c.identity.FollowRing(current)
-	if c.replica != nil && c.replica.storage.header.Group < placement.GetRecoveryNumber(current.Version) {
-		c.discardReplica()
+	if c.member.IsOlderThan(current.Version) {
+		c.member.DiscardReplica()
 	}
 }
 
@@ -285,13 +258,13 @@ func (c *Controller) getReport() wire.NodeReport {
 	report := c.config.Host.GetReport()
 	c.impairments.addFindings(&report)
 	if c.identity.SetDiskID(report.DiskID) {
-		c.discardReplica()
+		c.member.DiscardReplica()
 	}
 	return report
 }
 
 func (c *Controller) invalidateDisk(cause error) {
-	c.discardReplica()
+	c.member.DiscardReplica()
 	if c.identity.InvalidateDisk() {
 		c.config.Host.InvalidateDisk(cause)
 		c.ReportNow()
@@ -303,17 +276,12 @@ func (c *Controller) invalidateDisk(cause error) {
 const maxReferrals = 16
 
 func (c *Controller) sendRedirect(connection eventloop.Connection) {
-	redirect := &wire.Redirect{HasNoCluster: c.getClusterID() == 0 && c.client.getLeaderAddress() == ""}
+	redirect := &wire.Redirect{HasNoCluster: c.member.GetClusterID() == 0 && c.client.getLeaderAddress() == ""}
 	if c.referralCount++; c.referralCount > maxReferrals/2 {
 		connection.Send(redirect)
 		return
 	}
-	if c.replica != nil {
-		redirect.LeaderAddress = c.replica.getLeaderAddress()
-	}
-	if redirect.LeaderAddress == "" {
-		redirect.LeaderAddress = c.client.getLeaderAddress()
-	}
+	redirect.LeaderAddress = cmp.Or(c.member.GetLeaderAddress(), c.client.getLeaderAddress())
 	connection.Send(redirect)
 }
 
@@ -324,8 +292,8 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 	}
 	report := c.getReport()
 	reply := &wire.InspectReply{
-		Address: c.config.Address, Rack: c.config.Rack, ClusterID: c.getClusterID(), DiskID: report.DiskID, Node: c.identity.GetNodeID(),
-		ReplicaID: c.replicaID, RingVersion: c.config.GetRingVersion(),
+		Address: c.config.Address, Rack: c.config.Rack, ClusterID: c.member.GetClusterID(), DiskID: report.DiskID, Node: c.identity.GetNodeID(),
+		ReplicaID: c.member.GetReplicaID(), RingVersion: c.config.GetRingVersion(),
 		FormatVersion: connection.GetFormatVersion(), IsNewDisk: c.identity.GetAdmission().DiskID != report.DiskID,
 		HasLeader: c.client.getLeaderAddress() != "",
 		Padding:   rpc.ProbePadding[:min(len(request.Padding), rpc.PaddingBytes)],
@@ -333,11 +301,11 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 	if reply.ClusterID == 0 {
 		reply.ExpectedClusterID, reply.Uptime = c.getExpectedClusterID(), c.config.Loop.Now()-c.startedAt
 	}
-	if c.replica != nil && c.replica.isVoter() {
-		reply.AppliedIndex = c.replica.appliedIndex
+	if c.member.IsVoter() {
+		reply.AppliedIndex = c.member.GetAppliedIndex()
 	}
-	if reply.Wait = c.DescribeStop(); reply.Wait == "" && c.replica != nil {
-		reply.Wait = c.replica.witnesses.describeWait()
+	if reply.Wait = c.DescribeStop(); reply.Wait == "" {
+		reply.Wait = c.member.DescribeWait()
 	}
 	if current := c.config.Host.GetRing(); current != nil {
 		if request.NeedsRing && current.Version > request.RingVersion || request.LeaderAddress != "" && hasReplaced(current, request.RingVersion) {
@@ -360,7 +328,7 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 
 // handleEnvelope closes a connection that was meant for another replica, so that the sender resolves the address again.
 func (c *Controller) handleEnvelope(connection eventloop.Connection, envelope *wire.RaftEnvelope) {
-	if envelope.ClusterID != c.getClusterID() || !c.addresses.RecordAddress(envelope.Sender) || envelope.To != c.replicaID {
+	if envelope.ClusterID != c.member.GetClusterID() || !c.addresses.RecordAddress(envelope.Sender) || envelope.To != c.member.GetReplicaID() {
 		connection.Send(&wire.Refusal{
 			Cause:  wire.RefusalWrongNode,
 			Reason: fmt.Sprintf("node %s does not connect controller replica %x of cluster %d to replica %x", c.config.Address, envelope.From, envelope.ClusterID, envelope.To),
@@ -368,39 +336,12 @@ func (c *Controller) handleEnvelope(connection eventloop.Connection, envelope *w
 		connection.Close()
 		return
 	}
-	if c.isDowngraded(connection) || c.isSealed() && !c.hasNewGroup() {
+	if c.member.IsDowngraded(connection) || c.isSealed() && !c.member.HasNewGroup() {
 		return
 	}
-	if c.replica == nil {
-		header := c.newRaftHeader(envelope.ClusterID, placement.GetRecoveryNumber(c.config.GetRingVersion()))
-		env.PanicOnError(c.startReplica(newRaftStorage(c.config.Store, header), nil, false))
-	}
-	if err := c.replica.peers.handleEnvelope(envelope); err != nil {
+	if err := c.member.HandleEnvelope(envelope); err != nil {
 		c.invalidateDisk(err)
 	}
-}
-
-func (c *Controller) newRaftHeader(clusterID, group uint64) raftHeader {
-	return raftHeader{ReplicaID: c.replicaID, ClusterID: clusterID, DiskID: c.identity.GetDiskID(), Group: group}
-}
-
-func (c *Controller) startReplica(stored *raftStorage, snapshot *raftpb.Snapshot, isRestarted bool) error {
-	replica, err := newRaftReplica(c, stored, snapshot, isRestarted)
-	if err == nil {
-		c.replica, c.replicaID = replica, replica.id
-	}
-	return err
-}
-
-// discardReplica deletes the Raft state, and with it the replica ID.
-func (c *Controller) discardReplica() {
-	if c.replica != nil {
-		c.replica.stop()
-		c.replica = nil
-	}
-	deleteRaftState(c.config.Store)
-	// Raft reserves zero and the highest IDs.
-	c.replicaID = c.config.Loop.Random().Uint64()>>1 | 1
 }
 
 // localHandler receives the connections of a controller to its own node.
@@ -424,9 +365,14 @@ func (c *Controller) ResolveAddress(id ring.NodeID) string { return c.addresses.
 
 func (c *Controller) refreshAddresses() {
 	var replicas []placement.Replica
-	if c.replica != nil && c.replica.state != nil {
-		replicas = c.replica.state.Replicas
+	if applied := c.member.GetState(); applied != nil {
+		replicas = applied.Replicas
 	}
 	isLeaderless := c.client.getLeaderAddress() == "" && c.config.Loop.Now()-c.client.leaderHeardAt > c.config.GetHeartbeatInterval()
-	c.addresses.RefreshHints(isLeaderless, c.replica != nil, placement.ListVotingNodes(replicas))
+	c.addresses.RefreshHints(isLeaderless, c.member.HasReplica(), placement.ListVotingNodes(replicas))
+}
+
+func (c *Controller) getLeader() *leader {
+	current, _ := c.member.GetLeader().(*leader)
+	return current
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/raft"
 	"github.com/helmsgate/ringkv/internal/controller/replicated"
 	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -131,7 +132,7 @@ func TestDemotionReplacementAndReturn(t *testing.T) {
 		c.waitUntilHealthy(time.Second)
 		require.Equal(t, slotCount, c.countVotingSlots(node))
 		require.Zero(t, node.invalidationCount)
-		require.Nil(t, node.GetMetadata(raftHeaderName))
+		require.Nil(t, node.GetMetadata(raft.HeaderName))
 	})
 }
 
@@ -194,7 +195,7 @@ func TestRestartOfAllOtherNodesChangesNothing(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 20)
 		version := c.newest.Version
-		for _, node := range c.listNodes(func(node *testNode) bool { return node.controller.replica == nil }) {
+		for _, node := range c.listNodes(func(node *testNode) bool { return !node.hasReplica() }) {
 			node.crash()
 			c.world.After(time.Duration(c.world.Random().Int64N(int64(4*time.Second)))+10*time.Second, node.start)
 		}
@@ -240,7 +241,7 @@ func TestWipedNodesRejoinInTurn(t *testing.T) {
 func TestRollbackIsDetectedAcrossFullRestart(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 7)
-		node := c.listNodes(func(node *testNode) bool { return node.controller.replica == nil })[0]
+		node := c.listNodes(func(node *testNode) bool { return !node.hasReplica() })[0]
 		backup := node.disk.clone()
 		node.appendEntries(node.disk.position.LogEpoch, 1)
 		c.world.RunFor(3 * time.Second)
@@ -358,9 +359,11 @@ func TestControllerRecoversFromUnnoticedRollback(t *testing.T) {
 		rolledBack.start()
 		other.start()
 		require.True(t, c.world.RunUntil(10*time.Second, func() bool { return other.controller.GetStats().IsLeader || rolledBack.controller.GetStats().IsLeader }))
-		replicaID := leader.controller.replicaID
+		replicaID := leader.controller.member.GetReplicaID()
 		c.world.Heal()
-		require.True(t, c.world.RunUntil(2*time.Second, func() bool { return leader.controller.replicaID != replicaID || rolledBack.invalidationCount > 0 }))
+		require.True(t, c.world.RunUntil(2*time.Second, func() bool {
+			return leader.controller.member.GetReplicaID() != replicaID || rolledBack.invalidationCount > 0
+		}))
 		c.world.RunFor(10 * time.Second)
 		c.recoverThrough(c.chooseRunningNode())
 		c.waitUntilHealthy(15 * time.Second)
@@ -373,12 +376,12 @@ func TestLeaderDiskIsLostAsReplicaRemovalCommits(t *testing.T) {
 		runSeeds(t, func(t *testing.T, seed uint64) {
 			c := startHealthyCluster(t, seed, 4)
 			leader, removed := c.getLeader(), c.listFollowers()[0]
-			replica := leader.controller.replica
-			removedID, removalIndex := removed.controller.replicaID, uint64(0)
+			replica := leader.getProbe()
+			removedID, removalIndex := removed.controller.member.GetReplicaID(), uint64(0)
 			c.world.HoldMessages(func(_, to string, message wire.Message) bool {
 				envelope, isEnvelope := message.(*wire.RaftEnvelope)
 				var decoded raftpb.Message
-				if !isEnvelope || envelope.From != replica.id || to == removed.address || proto.Unmarshal(envelope.Payload, &decoded) != nil {
+				if !isEnvelope || envelope.From != replica.Header.ReplicaID || to == removed.address || proto.Unmarshal(envelope.Payload, &decoded) != nil {
 					return false
 				}
 				for _, appended := range decoded.GetEntries() {
@@ -392,9 +395,9 @@ func TestLeaderDiskIsLostAsReplicaRemovalCommits(t *testing.T) {
 			c.sendCommand(leader, wire.Command{Action: wire.ActionLeave, Address: removed.address})
 			require.True(t, c.world.RunUntil(5*time.Second, func() bool { return removalIndex != 0 }))
 			if removedHasLongerLog {
-				require.NoError(t, replica.proposeEntry(&replicated.Entry{}))
+				require.NoError(t, replica.ProposeVerbatim(replicated.Entry{}))
 			}
-			require.True(t, c.world.RunUntil(time.Second, func() bool { return replica.appliedIndex >= removalIndex }))
+			require.True(t, c.world.RunUntil(time.Second, func() bool { return *replica.AppliedIndex >= removalIndex }))
 			// A status round makes the leader send every node a reply.
 			c.sendCommand(leader, statusCommand)
 			leader.process.PowerOff()
@@ -472,7 +475,7 @@ func TestMaintenance(t *testing.T) {
 		reply := c.runCommand(wire.Command{Action: wire.ActionStartMaintenance, Address: second})
 		require.False(t, reply.IsDone)
 		require.Contains(t, reply.Message, "fewer than 2 running voters")
-		require.Equal(t, 4, c.getLeader().controller.getLeader().getPlacement().CountPlannedNodes())
+		require.Equal(t, 4, c.getLeader().controller.getLeader().term.GetPlacement().CountPlannedNodes())
 
 		node.start()
 		for _, address := range []string{second, node.address} {
@@ -607,7 +610,7 @@ func TestRandomFaults(t *testing.T) {
 func TestNodeTrafficDoesNotGrowWithCluster(t *testing.T) {
 	measureBytes := func(nodeCount int) (idleBytes, changeBytes int) {
 		c := startHealthyCluster(t, 1, nodeCount)
-		others := c.listNodes(func(node *testNode) bool { return node.controller.replica == nil })
+		others := c.listNodes(func(node *testNode) bool { return !node.hasReplica() })
 		var codec wire.Codec
 		byteCount := 0
 		c.world.OnSend = func(from, to string, message wire.Message) {

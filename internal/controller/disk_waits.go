@@ -5,15 +5,13 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/helmsgate/ringkv/internal/operations/health"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// recoveryAdvice ends the description of a wait that only an absent disk, or the operator, can end.
-const recoveryAdvice = "if that is impossible, see ringkv recover"
-
 func (l *leader) describeDiskWaits(address string, waits []wire.DiskWait) string {
-	return describeDiskWaits(l.getRing(), address, waits)
+	return describeDiskWaits(l.term.GetRing(), address, waits)
 }
 
 // describeDiskWaits returns why the restarted node at address does not vote, or "" if it needs no operator.
@@ -30,10 +28,10 @@ func describeDiskWaits(current *ring.Ring, address string, waits []wire.DiskWait
 	switch awaited := strings.Join(slices.Compact(addresses), " and "); {
 	case awaited != "":
 		return fmt.Sprintf("node %[1]s has restarted, and waits for %[2]s to return any saved writes that its disk lacks: start or reconnect %[2]s with its intact data directory; %[3]s",
-			address, awaited, recoveryAdvice)
+			address, awaited, health.RecoveryAdvice)
 	case slices.ContainsFunc(waits, func(wait wire.DiskWait) bool { return wait.NeedsSpace }):
 		return fmt.Sprintf("node %s has restarted, and is too full to fetch the writes that its disk lacks: free disk space or raise --memory-bytes; %s",
-			address, recoveryAdvice)
+			address, health.RecoveryAdvice)
 	default:
 		return ""
 	}

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/raft"
+
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -40,11 +42,11 @@ func (n *testNode) startOnceWithOverride() {
 
 // hasLostPartners reports whether the replica of node keeps an exclusion that each partner accepted on a disk which no node has any more.
 func (c *testCluster) hasLostPartners(node *testNode) bool {
-	if node.controller.replica == nil {
+	if !node.hasReplica() {
 		return false
 	}
-	own := getExclusions(node).getOwn()
-	return own.ExcludedID != 0 && !slices.ContainsFunc(own.listPartners(), func(id uint64) bool {
+	own := node.getProbe().Header.Exclusion
+	return own.ExcludedID != 0 && !slices.ContainsFunc(own.ListPartners(), func(id uint64) bool {
 		diskID, isAccepted := c.exclusionDiskIDs[wire.Exclusion{ReplicaID: id, Number: own.Number, ExcludedID: own.ExcludedID}]
 		return !isAccepted || slices.ContainsFunc(c.nodes, func(other *testNode) bool { return other.disk.id == diskID })
 	})
@@ -63,7 +65,7 @@ func (c *testCluster) waitUntilHealthyAfterDiskLoss(timeout time.Duration) {
 		return
 	}
 	waiting := c.listNodes(c.hasLostPartners)[0]
-	partner := waiting.controller.replica.state.FindReplica(getExclusions(waiting).getOwn().PartnerID)
+	partner := waiting.controller.member.GetState().FindReplica(waiting.getProbe().Header.Exclusion.PartnerID)
 	require.False(c.t, c.hasLeader(), "a leader could assign epochs before the recovery")
 	request := c.recoverThrough(waiting)
 	require.Len(c.t, request.Lost, 1)
@@ -212,13 +214,13 @@ func TestEndedExclusionAttestsToNoDisk(t *testing.T) {
 		excluded.crash()
 		rolledBack.process.Kill()
 		// The write counters would expose this rollback too.
-		header := &stale.controller.replica.storage.header
+		header := stale.getProbe().Header
 		c.world.RunFor(5 * time.Second)
 		header.WriteCounters = nil
 		rolledBack.durableDisk = backup
 		rolledBack.start()
 		c.requireNoLeader()
-		require.False(t, rolledBack.controller.replica.witnesses.isVerified)
+		require.False(t, *rolledBack.getProbe().IsVerified)
 	})
 }
 
@@ -360,19 +362,17 @@ func TestOtherDirectoryAtThePartnersAddressEndsNoExclusion(t *testing.T) {
 	})
 }
 
-func getExclusions(node *testNode) *exclusions { return node.controller.replica.witnesses.exclusions }
-
-// restartInIsolation returns the exclusions of a new process of node, which receives no message.
-func (c *testCluster) restartInIsolation(node *testNode) *exclusions {
+// restartInIsolation returns the probe of a new process of node, which receives no message.
+func (c *testCluster) restartInIsolation(node *testNode) raft.Probe {
 	c.killNodes(node)
 	c.world.Partition([]string{node.address}, listAddresses(c.nodes))
 	node.start()
 	c.world.RunFor(2 * time.Second)
-	return getExclusions(node)
+	return node.getProbe()
 }
 
 // buildEnvelope returns an envelope of senderID, which says that partnerID keeps own.
-func buildEnvelope(own storedExclusion, senderID, partnerID uint64) *wire.RaftEnvelope {
+func buildEnvelope(own raft.StoredExclusion, senderID, partnerID uint64) *wire.RaftEnvelope {
 	return &wire.RaftEnvelope{From: senderID, Exclusions: []wire.Exclusion{{ReplicaID: partnerID, Number: own.Number, ExcludedID: own.ExcludedID}}}
 }
 
@@ -380,49 +380,49 @@ func TestOnlyFreshEnvelopesOfAllPartnersAttestForExcludedReplicas(t *testing.T) 
 	c, dead, running := startClusterOfFive(t, 1)
 	c.killNodes(dead...)
 	restarted := c.restartInIsolation(running[0])
-	own, listAwaitedVoters := restarted.getOwn(), restarted.replica.witnesses.listAwaitedVoters
-	restarted.handleEnvelope(buildEnvelope(own, own.SecondPartnerID, own.SecondPartnerID), true)
+	own, listAwaitedVoters := restarted.Header.Exclusion, restarted.ListAwaitedVoters
+	restarted.HandleExclusions(buildEnvelope(own, own.SecondPartnerID, own.SecondPartnerID), true)
 	require.Len(t, listAwaitedVoters(), 4, "one of two partners")
-	restarted.handleEnvelope(buildEnvelope(own, own.PartnerID, own.PartnerID), false)
+	restarted.HandleExclusions(buildEnvelope(own, own.PartnerID, own.PartnerID), false)
 	require.Len(t, listAwaitedVoters(), 4, "an envelope from before the start")
-	restarted.handleEnvelope(buildEnvelope(own, own.SecondPartnerID, own.PartnerID), true)
+	restarted.HandleExclusions(buildEnvelope(own, own.SecondPartnerID, own.PartnerID), true)
 	require.Len(t, listAwaitedVoters(), 4, "a relayed state")
-	restarted.handleEnvelope(buildEnvelope(own, own.PartnerID, own.PartnerID), true)
-	require.ElementsMatch(t, own.listPartners(), listAwaitedVoters())
+	restarted.HandleExclusions(buildEnvelope(own, own.PartnerID, own.PartnerID), true)
+	require.ElementsMatch(t, own.ListPartners(), listAwaitedVoters())
 }
 
 func TestRestartedReplicaPublishesItsExclusionOnlyAfterAFreshRaftMessageOfAPartner(t *testing.T) {
 	c, dead, node, _ := startClusterOfThree(t, 1)
 	c.killNodes(dead)
 	restarted := c.restartInIsolation(node)
-	own, payload := restarted.getOwn(), []byte{1}
-	restarted.handleEnvelope(&wire.RaftEnvelope{From: own.PartnerID, Payload: payload}, true)
-	require.NotContains(t, restarted.listKnown(), own.Exclusion, "an unverified replica")
-	restarted.replica.witnesses.isVerified = true
-	restarted.handleEnvelope(&wire.RaftEnvelope{From: own.PartnerID, Payload: payload}, false)
-	require.NotContains(t, restarted.listKnown(), own.Exclusion, "an envelope from before the start")
-	restarted.handleEnvelope(&wire.RaftEnvelope{From: own.ExcludedID, Payload: payload}, true)
-	require.NotContains(t, restarted.listKnown(), own.Exclusion, "an envelope of the excluded replica")
-	restarted.handleEnvelope(&wire.RaftEnvelope{From: own.PartnerID}, true)
-	require.NotContains(t, restarted.listKnown(), own.Exclusion, "an envelope without a Raft message")
-	restarted.handleEnvelope(&wire.RaftEnvelope{From: own.PartnerID, Payload: payload}, true)
-	require.Contains(t, restarted.listKnown(), own.Exclusion)
+	own, payload := restarted.Header.Exclusion, []byte{1}
+	restarted.HandleExclusions(&wire.RaftEnvelope{From: own.PartnerID, Payload: payload}, true)
+	require.NotContains(t, restarted.ListKnownExclusions(), own.Exclusion, "an unverified replica")
+	*restarted.IsVerified = true
+	restarted.HandleExclusions(&wire.RaftEnvelope{From: own.PartnerID, Payload: payload}, false)
+	require.NotContains(t, restarted.ListKnownExclusions(), own.Exclusion, "an envelope from before the start")
+	restarted.HandleExclusions(&wire.RaftEnvelope{From: own.ExcludedID, Payload: payload}, true)
+	require.NotContains(t, restarted.ListKnownExclusions(), own.Exclusion, "an envelope of the excluded replica")
+	restarted.HandleExclusions(&wire.RaftEnvelope{From: own.PartnerID}, true)
+	require.NotContains(t, restarted.ListKnownExclusions(), own.Exclusion, "an envelope without a Raft message")
+	restarted.HandleExclusions(&wire.RaftEnvelope{From: own.PartnerID, Payload: payload}, true)
+	require.Contains(t, restarted.ListKnownExclusions(), own.Exclusion)
 }
 
 func TestRestartedReplicaPublishesNoExclusionThatItHasEnded(t *testing.T) {
 	c, dead, node, _ := startClusterOfThree(t, 1)
 	c.killNodes(dead)
 	restarted := c.restartInIsolation(node)
-	own := restarted.getOwn()
-	restarted.endExclusion(own.Number)
-	restarted.replica.witnesses.isVerified = true
-	restarted.handleEnvelope(&wire.RaftEnvelope{From: own.PartnerID, Payload: []byte{1}}, true)
-	require.NotContains(t, restarted.listKnown(), own.Exclusion)
+	own := restarted.Header.Exclusion
+	restarted.EndExclusion(own.Number)
+	*restarted.IsVerified = true
+	restarted.HandleExclusions(&wire.RaftEnvelope{From: own.PartnerID, Payload: []byte{1}}, true)
+	require.NotContains(t, restarted.ListKnownExclusions(), own.Exclusion)
 }
 
 func (c *testCluster) hasExclusion() bool {
 	return slices.ContainsFunc(c.nodes, func(node *testNode) bool {
-		return node.isRunning() && node.controller.replica != nil && getExclusions(node).getOwn().ExcludedID != 0
+		return node.isRunning() && node.hasReplica() && node.getProbe().Header.Exclusion.ExcludedID != 0
 	})
 }
 
@@ -444,7 +444,7 @@ func TestRestartWithoutTheOverrideExcludesNoBrieflySilentReplica(t *testing.T) {
 	followers[1].process.Kill()
 	followers[1].start()
 	require.False(t, c.world.RunUntil(2*time.Second, c.hasExclusion))
-	require.True(t, followers[1].controller.replica.witnesses.isVerified)
+	require.True(t, *followers[1].getProbe().IsVerified)
 }
 
 func TestReplicaRestartsWhileTwoOfFiveAreDead(t *testing.T) {
@@ -476,15 +476,15 @@ func TestTwoExcludedReplicasFormNoMajorityUntilAPartnerKnows(t *testing.T) {
 		require.Positive(t, epoch)
 		c.killNodes(majority[1:]...)
 		c.world.Heal()
-		replica := majority[0].controller.replica
-		term := replica.node.BasicStatus().GetTerm()
+		replica := majority[0].getProbe()
+		term := replica.GetTerm()
 		for _, node := range excluded {
-			node.controller.replica.peers.sendMessage(&raftpb.Message{
-				Type: new(raftpb.MsgHeartbeat), From: &node.controller.replicaID, To: &replica.id, Term: new(term + 1),
+			node.getProbe().SendMessage(&raftpb.Message{
+				Type: new(raftpb.MsgHeartbeat), From: new(node.controller.member.GetReplicaID()), To: &replica.Header.ReplicaID, Term: new(term + 1),
 			})
 		}
 		c.requireNoLeader()
-		require.Equal(t, term, replica.node.BasicStatus().GetTerm())
+		require.Equal(t, term, replica.GetTerm())
 		c.requireProblem("node " + majority[0].address + " has worked without ")
 		majority[1+seed%2].start()
 		require.Greater(t, c.openWriter("zone"), epoch)
@@ -519,7 +519,7 @@ func TestReplicaRestartsBesideTwoSilentNodesOfFour(t *testing.T) {
 		c.world.RunFor(3 * time.Second)
 		replicas := c.listFollowers()
 		replicas[0].process.Pause()
-		c.listNodes(func(node *testNode) bool { return node.controller.replica == nil })[0].process.Pause()
+		c.listNodes(func(node *testNode) bool { return !node.hasReplica() })[0].process.Pause()
 		c.world.RunFor(testReplaceAfter / 2)
 		c.killNodes(replicas[1])
 		replicas[1].start()
@@ -545,9 +545,9 @@ func TestFollowerEndsItsExclusionOfAnotherFollower(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c, _, _, _ := startClusterOfThree(t, seed)
 		leader, followers := c.getLeader(), c.listFollowers()
-		getExclusions(followers[1]).endExclusion(seed % 2)
-		getExclusions(followers[0]).storeOwn(storedExclusion{
-			PartnerID: leader.controller.replicaID, Exclusion: wire.Exclusion{Number: 1, ExcludedID: followers[1].controller.replicaID},
+		followers[1].getProbe().EndExclusion(seed % 2)
+		followers[0].getProbe().StoreExclusion(raft.StoredExclusion{
+			PartnerID: leader.controller.member.GetReplicaID(), Exclusion: wire.Exclusion{Number: 1, ExcludedID: followers[1].controller.member.GetReplicaID()},
 		})
 		c.world.Reject(followers[0].address, followers[1].address)
 		c.world.Reject(followers[1].address, followers[0].address)
@@ -623,8 +623,8 @@ func TestExclusionEndsAfterItsPartnerHasLeft(t *testing.T) {
 		proposer, followers := c.getLeader(), c.listFollowers()
 		partner, excluded := followers[0], followers[1]
 		c.world.Partition([]string{proposer.address}, listAddresses(c.nodes))
-		getExclusions(proposer).storeOwn(storedExclusion{
-			PartnerID: partner.controller.replicaID, Exclusion: wire.Exclusion{Number: 100, ExcludedID: excluded.controller.replicaID},
+		proposer.getProbe().StoreExclusion(raft.StoredExclusion{
+			PartnerID: partner.controller.member.GetReplicaID(), Exclusion: wire.Exclusion{Number: 100, ExcludedID: excluded.controller.member.GetReplicaID()},
 		})
 		c.world.RunFor(time.Second)
 		proposer.process.ResetConnections("")
@@ -642,7 +642,7 @@ func TestExclusionEndsAfterItsPartnerHasLeft(t *testing.T) {
 
 func TestOnlyARingFromAfterTheAppliedGroupShowsThatAPartnerHasLeft(t *testing.T) {
 	_, _, node, partner := startClusterOfThree(t, 1)
-	applied := node.controller.replica.state.Placement.Ring
+	applied := node.controller.member.GetState().Placement.Ring
 	for _, test := range []struct {
 		version                          uint64
 		isMember, isController, expected bool
@@ -661,7 +661,7 @@ func TestOnlyARingFromAfterTheAppliedGroupShowsThatAPartnerHasLeft(t *testing.T)
 		if !test.isController {
 			adopted.Controllers = nil
 		}
-		require.Equal(t, test.expected, getExclusions(node).hasLeftGroup(partner.controller.replicaID), "%+v", test)
+		require.Equal(t, test.expected, node.getProbe().HasLeftGroup(partner.controller.member.GetReplicaID()), "%+v", test)
 	}
 }
 
@@ -670,13 +670,13 @@ func TestResumedLeaderExcludesNoLiveReplica(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c, _, _, _ := startClusterOfThree(t, seed)
 		leader, followers := c.getLeader(), c.listFollowers()
-		resumed, deadID := getExclusions(leader), followers[0].controller.replicaID
-		queued := &wire.RaftEnvelope{From: deadID, Exclusions: []wire.Exclusion{{ReplicaID: deadID, ExcludedID: followers[1].controller.replicaID}}}
+		resumed, deadID := leader.getProbe(), followers[0].controller.member.GetReplicaID()
+		queued := &wire.RaftEnvelope{From: deadID, To: resumed.Header.ReplicaID, Exclusions: []wire.Exclusion{{ReplicaID: deadID, ExcludedID: followers[1].controller.member.GetReplicaID()}}}
 		leader.process.Pause()
 		c.killNodes(followers[0])
 		leader.process.Resume()
-		require.NoError(t, resumed.replica.peers.handleEnvelope(queued))
-		require.Zero(t, resumed.getOwn().ExcludedID)
+		require.NoError(t, leader.controller.member.HandleEnvelope(queued))
+		require.Zero(t, resumed.Header.Exclusion.ExcludedID)
 		c.openWriter("zone")
 	})
 }
@@ -718,6 +718,6 @@ func TestLeaderTakesNoPartnerThatFailedJustAfterTheThirdReplica(t *testing.T) {
 func TestReplicaWithAnExclusionOffersNoOther(t *testing.T) {
 	c, dead, node, _ := startClusterOfThree(t, 1)
 	c.killNodes(dead)
-	require.NotZero(t, getExclusions(node).getOwn().ExcludedID)
-	require.Zero(t, getExclusions(node).buildOffer())
+	require.NotZero(t, node.getProbe().Header.Exclusion.ExcludedID)
+	require.Zero(t, node.getProbe().BuildOffer())
 }

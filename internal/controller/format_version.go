@@ -32,16 +32,16 @@ func (l *leader) getReportedFormatVersion(id ring.NodeID) uint8 {
 // raiseFormatVersion commits the newest format version that every member reports, whatever the member's state.
 // A member that does not report counts as wire.MinFormatVersion, since no older release can connect.
 func (l *leader) raiseFormatVersion() {
-	applied := l.replica.state
-	if applied.FormatVersion >= wire.FormatVersion || l.isRaisingFormatVersion || l.membership == membershipPending {
+	applied := l.term.GetState()
+	if applied.FormatVersion >= wire.FormatVersion || l.isRaisingFormatVersion || l.term.IsMembershipPending() {
 		return
 	}
 	// applyFormatVersion leaves version 2, in which release 0.2 has stored its state, at a log position at which every fence is confirmed.
-	if applied.FormatVersion < wire.FormatVersion3 && (len(l.proposals) > 0 || l.writers.HasPendingFences()) {
+	if applied.FormatVersion < wire.FormatVersion3 && (l.term.HasOpenProposals() || l.writers.HasPendingFences()) {
 		return
 	}
 	version := uint8(wire.FormatVersion)
-	for _, node := range l.getRing().Nodes {
+	for _, node := range l.term.GetRing().Nodes {
 		if node.DiskID != placement.RetiredDiskID {
 			version = min(version, max(l.getReportedFormatVersion(node.ID), wire.MinFormatVersion))
 		}
@@ -50,7 +50,7 @@ func (l *leader) raiseFormatVersion() {
 		return
 	}
 	l.isRaisingFormatVersion = true
-	l.propose(replicated.Entry{FormatVersion: version}, func(reply wire.CommandReply) {
+	l.term.Propose(replicated.Entry{FormatVersion: version}, func(reply wire.CommandReply) {
 		if l.isRaisingFormatVersion = false; reply.Status == wire.StatusOK {
 			l.config.Logger.Info("raised the controller's format version", "version", version)
 			l.scheduleDecision()
@@ -60,9 +60,9 @@ func (l *leader) raiseFormatVersion() {
 
 // listFormatWarnings names the members that keep the format version from rising.
 func (l *leader) listFormatWarnings() []string {
-	current := l.replica.state.GetFormatVersion()
+	current := l.term.GetState().GetFormatVersion()
 	var awaited []string
-	for _, node := range l.getRing().Nodes {
+	for _, node := range l.term.GetRing().Nodes {
 		if current < wire.FormatVersion && l.getReportedFormatVersion(node.ID) < wire.FormatVersion {
 			awaited = append(awaited, node.Address)
 		}
@@ -77,15 +77,10 @@ func (l *leader) listFormatWarnings() []string {
 // refuseDowngradedNode answers the heartbeat of a node that isDowngraded. As a voter it would drop the fields of records that it does not know.
 func (l *leader) refuseDowngradedNode(connection eventloop.Connection) {
 	refusal := &wire.Redirect{Refusal: fmt.Sprintf("the cluster uses wire format %d, and this node's release has format %d: upgrade it",
-		l.replica.state.FormatVersion, connection.GetFormatVersion())}
+		l.term.GetState().FormatVersion, connection.GetFormatVersion())}
 	if open := l.sessions[connection]; open != nil {
 		l.rejectSession(open, refusal)
 	} else {
 		connection.Send(refusal)
 	}
-}
-
-// isDowngraded reports whether the peer of connection lacks the rules by which this replica applies entries.
-func (c *Controller) isDowngraded(connection eventloop.Connection) bool {
-	return c.replica != nil && c.replica.state != nil && connection.GetFormatVersion() < c.replica.state.FormatVersion
 }

@@ -6,9 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/identity"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
@@ -26,7 +23,7 @@ import (
 // to that of the data directory. The search for a leader would notice only if the
 // directory's own leader did not announce itself first.
 func (c *Controller) checkJoinAddresses() {
-	clusterID := c.getClusterID()
+	clusterID := c.member.GetClusterID()
 	addresses := c.config.ListOtherJoinAddresses()
 	if clusterID == 0 || len(addresses) == 0 {
 		return
@@ -59,7 +56,7 @@ func newAlreadyFormedFailure(address string, clusterID uint64) wire.CommandReply
 
 // runInit forms a cluster from command.Addresses once all of them answer.
 func (c *Controller) runInit(command wire.Command, isDelegated bool, done rpc.ReplyFunc) {
-	switch clusterID := c.getClusterID(); {
+	switch clusterID := c.member.GetClusterID(); {
 	case command.ClusterID == 0:
 		done(wire.NewFailure(wire.StatusInvalid, "init needs a cluster ID other than 0"))
 	case clusterID == command.ClusterID:
@@ -72,7 +69,7 @@ func (c *Controller) runInit(command wire.Command, isDelegated bool, done rpc.Re
 		others := slices.DeleteFunc(c.config.ListOtherJoinAddresses(), func(address string) bool { return slices.Contains(command.Addresses, address) })
 		c.caller.InspectNodes(others, &wire.Inspect{}, func(otherResults []rpc.Inspection) {
 			c.surveyNodes(command.Addresses, func(results []rpc.Inspection) {
-				if c.getClusterID() != 0 {
+				if c.member.GetClusterID() != 0 {
 					c.runInit(command, isDelegated, done)
 				} else if refusal := findExistingCluster(slices.Concat(results, otherResults), command.ClusterID); refusal != nil {
 					done(*refusal)
@@ -163,7 +160,7 @@ func (c *Controller) finishInit(command wire.Command, isDelegated bool, results 
 		initial.FormatVersion = findCommonFormatVersion(results)
 		initial.Placement.Ring.FormatVersion = initial.GetRingFormatVersion()
 		initial.Placement.Ring.Standby.IsFollowing = command.IsStandby
-		c.formGroup(initial)
+		c.member.FormGroup(initial)
 		c.commands.forwardCommand(command, done)
 	}
 }
@@ -182,19 +179,4 @@ func describeMissingNodes(missing []rpc.Inspection) string {
 		}
 	}
 	return message
-}
-
-// formGroup makes this node the only member of a new Raft group. Nothing of initial
-// leaves the node before it is durable, since the election that follows syncs.
-func (c *Controller) formGroup(initial *replicated.State) {
-	c.discardReplica()
-	first := initial.Placement.Ring
-	self := c.FindSelf(first, c.identity.GetDiskID())
-	initial.Replicas, first.Controllers = []placement.Replica{{ID: c.replicaID, Node: self}}, []ring.NodeID{self}
-	snapshot := replicated.BuildSnapshot(initial, 1, 1)
-	stored := newRaftStorage(c.config.Store, c.newRaftHeader(first.ClusterID, placement.GetRecoveryNumber(first.Version)))
-	stored.saveReady(&raft.Ready{Snapshot: snapshot})
-	env.PanicOnError(stored.SetHardState(&raftpb.HardState{Term: new(stored.header.Term), Commit: new(stored.header.Commit)}))
-	env.PanicOnError(c.startReplica(stored, snapshot, false))
-	c.config.Logger.Info("formed the controller", "cluster_id", first.ClusterID, "ring_version", first.Version, "node_count", len(first.Nodes))
 }

@@ -42,7 +42,7 @@ func TestResumedInitIsRefusedOnOtherDisks(t *testing.T) {
 	unmountVolumes(c.nodes)
 	c.world.RunFor(time.Second)
 	require.Equal(t, wire.StatusInvalid, c.sendCommand(c.nodes[0], command).Status)
-	require.Zero(t, c.nodes[0].controller.getClusterID())
+	require.Zero(t, c.nodes[0].controller.member.GetClusterID())
 }
 
 func TestInitIsRefusedBesideRunningMembers(t *testing.T) {
@@ -89,13 +89,13 @@ func TestInitFormsANewClusterWhileEveryVolumeIsUnmounted(t *testing.T) {
 	c := startHealthyCluster(t, 1, 3)
 	unmountVolumes(c.nodes)
 	require.True(t, c.runSecondInit(c.nodes).IsDone)
-	require.EqualValues(t, testClusterID+1, c.nodes[0].controller.getClusterID())
+	require.EqualValues(t, testClusterID+1, c.nodes[0].controller.member.GetClusterID())
 }
 
 // With two of five replicas dead, every envelope is a wire.ExtendedRaftEnvelope.
 func TestInitIsRefusedBesideAReplicaThatSendsOnlyRaftEnvelopes(t *testing.T) {
 	c := startHealthyCluster(t, 1, 7)
-	founders := append(c.listNodes(func(node *testNode) bool { return node.controller.replica == nil }), c.listFollowers()[0])
+	founders := append(c.listNodes(func(node *testNode) bool { return !node.hasReplica() }), c.listFollowers()[0])
 	c.killNodes(founders[2], c.listFollowers()[1])
 	c.world.HoldMessages(func(from, to string, message wire.Message) bool {
 		return !message.Kind().IsRaft() && slices.Contains(listAddresses(founders), to) && !slices.Contains(append(listAddresses(founders), "operator"), from)

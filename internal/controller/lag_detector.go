@@ -310,11 +310,11 @@ func (l *leader) findAdmittedReport(id ring.NodeID) *wire.NodeReport {
 
 // GetLaggingAddress returns, on the leader, the address of the node that is demoted for lag, or else of a learner that does not catch up. Otherwise it returns "".
 func (c *Controller) GetLaggingAddress() string {
-	if c.replica == nil || c.replica.leader == nil {
+	if c.getLeader() == nil {
 		return ""
 	}
-	current := c.replica.leader.getPlacement()
-	if node := current.Ring.FindNode(cmp.Or(current.FindLaggingNode(), c.replica.leader.lag.findings.StalledLearner)); node != nil {
+	current := c.getLeader().term.GetPlacement()
+	if node := current.Ring.FindNode(cmp.Or(current.FindLaggingNode(), c.getLeader().lag.findings.StalledLearner)); node != nil {
 		return node.Address
 	}
 	return ""

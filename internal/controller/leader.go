@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/raft"
+
 	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/controller/replicated"
@@ -18,8 +20,9 @@ import (
 // leader is what a replica does, and knows beyond the replicated state, in one term
 // as the Raft leader.
 type leader struct {
-	replica *raftReplica
-	config  *env.Config
+	controller *Controller
+	term       *raft.Term
+	config     *env.Config
 	// nodes holds the members, and the nodes that ask to join.
 	nodes       map[nodeKey]*nodeRecord
 	sessions    map[eventloop.Connection]*session
@@ -37,9 +40,6 @@ type leader struct {
 	// hasAnnouncedToAll means that the first announcement to each node has started.
 	hasAnnouncedToAll bool
 
-	proposals      map[uint64]rpc.ReplyFunc
-	lastProposalID uint64
-
 	// A decision is scheduled, then computed off the loop, then proposed. One runs at a time.
 	needsDecision, isDeciding bool
 	decidedAt                 time.Duration
@@ -49,52 +49,35 @@ type leader struct {
 	commands []queuedCommand
 	// removalStartedAt is keyed by range epoch.
 	removalStartedAt map[uint64]time.Duration
-	membership       membershipPhase
 
 	isSavingPositions, isSavingOutages, isSavingCapacities, isRaisingFormatVersion bool
 	status                                                                         statusRounds
-	isStopped                                                                      bool
 }
-
-// membershipPhase is the progress of the last change to the Raft group.
-//
-// A replica uses a change only once it knows that the change has committed. Until a
-// majority knows that durably, an election may still need the vote of a removed replica.
-// Any entry proposed after the change was applied carries that knowledge.
-type membershipPhase int
-
-const (
-	// membershipApplied is also a new leader's phase, since it may have applied a change.
-	membershipApplied membershipPhase = iota
-	// membershipPending means that the change, or the entry after it, is proposed.
-	membershipPending
-	membershipSettled
-)
 
 type queuedCommand struct {
 	command wire.Command
 	done    rpc.ReplyFunc
 }
 
-func newLeader(replica *raftReplica) *leader {
+func newLeader(c *Controller, term *raft.Term) *leader {
 	l := &leader{
-		replica: replica, config: replica.config, startedAt: replica.config.Loop.Now(),
-		nodes: map[nodeKey]*nodeRecord{}, sessions: map[eventloop.Connection]*session{}, proposals: map[uint64]rpc.ReplyFunc{},
+		controller: c, term: term, config: &c.config, startedAt: c.config.Loop.Now(),
+		nodes: map[nodeKey]*nodeRecord{}, sessions: map[eventloop.Connection]*session{},
 	}
-	l.config.Logger.Info("became the controller leader", "term", replica.appliedTerm, "ring_version", l.getRing().Version)
+	l.config.Logger.Info("became the controller leader", "term", term.GetNumber(), "ring_version", l.term.GetRing().Version)
 	l.announcements, l.ringTransfers = rpc.NewWindow(l.config), rpc.NewWindow(l.config)
 	l.retiredDiskProbes.window = rpc.NewWindow(l.config)
 	l.addressProbes = rpc.NewWindow(l.config)
-	l.detector = newFailureDetector(l.config, replica.isAfterFullRestart())
+	l.detector = newFailureDetector(l.config, term.IsAfterFullRestart())
 	l.lag = newLagDetector(l.config, l.findAdmittedReport)
-	if id := l.getPlacement().FindLaggingNode(); id != 0 {
-		l.lag.resumeDemotion(id, replica.state.Outages[id].Demoted)
+	if id := l.term.GetPlacement().FindLaggingNode(); id != 0 {
+		l.lag.resumeDemotion(id, term.GetState().Outages[id].Demoted)
 	}
 	l.writers = newWriterRegistry(l)
-	for _, node := range l.getRing().Nodes {
+	for _, node := range l.term.GetRing().Nodes {
 		record := l.ensureRecord(nodeKey{id: node.ID})
-		record.position = replica.state.Positions[node.ID]
-		record.resumeOutage(replica.state.Outages[node.ID], l.startedAt)
+		record.position = term.GetState().Positions[node.ID]
+		record.resumeOutage(term.GetState().Outages[node.ID], l.startedAt)
 		l.announceTo(record)
 	}
 	l.announcements.AddRequest(func(finish func()) {
@@ -105,48 +88,26 @@ func newLeader(replica *raftReplica) *leader {
 }
 
 // stop ends the sessions. The nodes then send their commands to the next leader.
-func (l *leader) stop() {
-	l.isStopped = true
+func (l *leader) Stop() {
 	l.writers.Stop()
 	for _, open := range slices.SortedFunc(maps.Values(l.sessions), compareSessions) {
 		open.connection.Send(&wire.Redirect{})
 	}
 }
 
-func (l *leader) getPlacement() *placement.Placement { return l.replica.state.Placement }
-
-func (l *leader) getRing() *ring.Ring { return l.getPlacement().Ring }
-
 func (l *leader) getRecord(id ring.NodeID) *nodeRecord { return l.nodes[nodeKey{id: id}] }
 
-// propose passes done the result of change once it is applied, or the failure to
-// propose it. It does not call done if the leader stops first.
-func (l *leader) propose(change replicated.Entry, done rpc.ReplyFunc) {
-	l.lastProposalID++
-	change.ID = l.lastProposalID
-	if len(l.proposals) >= maxPendingCommands {
-		done(wire.NewFailure(wire.StatusOverloaded, "the controller leader has %d open proposals", len(l.proposals)))
-	} else if err := l.replica.proposeEntry(&change); err != nil {
-		done(wire.NewFailure(wire.StatusUnavailable, "the controller leader is stepping down: %v", err))
-	} else {
-		l.proposals[change.ID] = done
-	}
-}
-
-func (l *leader) handleApplied(change *replicated.Entry, previous *placement.Placement, reply wire.CommandReply) {
+func (l *leader) HandleApplied(change *replicated.Entry, previous *placement.Placement, reply wire.CommandReply, answerProposer func()) {
 	if change.Placement != nil {
 		l.handleRingChange(previous.Ring, &change.Placement.Delta)
 	}
 	if reply.Status == wire.StatusOK {
 		l.writers.HandleChange(&change.Change)
 	}
-	if standby := l.getRing().Standby; standby.Merge(l.replica.state.Standby.Decided) != standby {
+	if standby := l.term.GetRing().Standby; standby.Merge(l.term.GetState().Standby.Decided) != standby {
 		l.scheduleDecision()
 	}
-	if done := l.proposals[change.ID]; done != nil {
-		delete(l.proposals, change.ID)
-		done(reply)
-	}
+	answerProposer()
 	l.raiseFormatVersion()
 }
 
@@ -164,7 +125,7 @@ func (l *leader) handleRingChange(previous *ring.Ring, delta *ring.Delta) {
 		concerned = append(concerned, node.ID)
 		if old := previous.FindNode(node.ID); old == nil || *old != node {
 			l.config.Logger.Info("node changed", "id", node.ID, "address", node.Address, "state", node.State,
-				"is_impaired", l.getPlacement().Members[node.ID].IsImpaired, "has_new_disk", old == nil || old.DiskID != node.DiskID)
+				"is_impaired", l.term.GetPlacement().Members[node.ID].IsImpaired, "has_new_disk", old == nil || old.DiskID != node.DiskID)
 		}
 	}
 	for _, id := range delta.RemovedNodes {
@@ -179,7 +140,7 @@ func (l *leader) handleRingChange(previous *ring.Ring, delta *ring.Delta) {
 		concerned = append(append(concerned, placement.ListInvolvedNodes(changed)...), placement.ListInvolvedNodes(previous.FindRange(changed.First))...)
 	}
 	slices.Sort(concerned)
-	for _, node := range l.getRing().Nodes {
+	for _, node := range l.term.GetRing().Nodes {
 		_, isConcerned := slices.BinarySearch(concerned, node.ID)
 		if open := l.getRecord(node.ID).session; open != nil && (isConcerned || delta.Recovery != previous.Recovery || delta.Standby != previous.Standby) {
 			l.recordPosition(open)
@@ -193,27 +154,26 @@ func (l *leader) handleRingChange(previous *ring.Ring, delta *ring.Delta) {
 	l.scheduleDecision()
 }
 
-func (l *leader) handleMembershipApplied() {
-	l.membership = membershipApplied
+func (l *leader) HandleMembershipApplied() {
 	l.scheduleDecision()
 }
 
-func (l *leader) handleReplicaProgress() {
-	if slices.ContainsFunc(l.replica.state.Replicas, func(replica placement.Replica) bool { return replica.IsLearner }) {
+func (l *leader) HandleReplicaProgress() {
+	if slices.ContainsFunc(l.term.GetState().Replicas, func(replica placement.Replica) bool { return replica.IsLearner }) {
 		l.scheduleDecision()
 	}
 	l.checkStatusRound()
 }
 
-func (l *leader) handleTick() {
+func (l *leader) HandleTick() {
 	now := l.config.Loop.Now()
 	if !l.hasAnnouncedToAll {
 		l.detector.extendGrace(2 * l.config.DemoteAfter)
 	}
 	l.updateOutages()
-	hasChanged := l.detector.updateLiveness(l.getPlacement(), l.nodes)
-	hasChanged = l.lag.updateFindings(l.getPlacement()) || hasChanged
-	for _, node := range l.getRing().Nodes {
+	hasChanged := l.detector.updateLiveness(l.term.GetPlacement(), l.nodes)
+	hasChanged = l.lag.updateFindings(l.term.GetPlacement()) || hasChanged
+	for _, node := range l.term.GetRing().Nodes {
 		if record := l.getRecord(node.ID); !l.detector.isReporting(record) && !record.isAnnouncing && now >= record.nextAnnouncementAt {
 			l.announceTo(record)
 		}
@@ -237,7 +197,7 @@ const maxNodeVersionsPerHeartbeat = 10_000
 
 // getVersionInterval returns the least time between two ring versions.
 func (l *leader) getVersionInterval() time.Duration {
-	return l.config.GetHeartbeatInterval() * time.Duration(len(l.getRing().Nodes)) / maxNodeVersionsPerHeartbeat
+	return l.config.GetHeartbeatInterval() * time.Duration(len(l.term.GetRing().Nodes)) / maxNodeVersionsPerHeartbeat
 }
 
 // scheduleDecision starts a decision after a delay that lets related reports arrive.
@@ -250,13 +210,13 @@ func (l *leader) scheduleDecision() {
 }
 
 func (l *leader) startDecision() {
-	if l.isStopped {
+	if l.term.HasEnded() {
 		return
 	}
 	l.needsDecision, l.decidedAt = false, l.config.Loop.Now()
 	l.raiseFormatVersion()
 	l.changeMembership()
-	current, commands := l.getPlacement(), l.commands
+	current, commands := l.term.GetPlacement(), l.commands
 	inputs := l.collectInputs()
 	l.commands = nil
 	var change *placement.Change
@@ -271,7 +231,7 @@ func (l *leader) startDecision() {
 	}, func() {
 		l.nodesWithoutRoom = nodesWithoutRoom
 		switch {
-		case l.isStopped:
+		case l.term.HasEnded():
 		case err != nil:
 			// Committed, the change would stop every replica.
 			l.config.Logger.Error("dropped an invalid ring change", "error", err)
@@ -279,7 +239,7 @@ func (l *leader) startDecision() {
 		case change == nil && len(commands) == 0:
 			l.finishDecision(nil, nil, wire.CommandReply{})
 		default:
-			l.propose(replicated.Entry{Placement: change, Positions: l.collectLearnerPositions(change)}, func(result wire.CommandReply) {
+			l.term.Propose(replicated.Entry{Placement: change, Positions: l.collectLearnerPositions(change)}, func(result wire.CommandReply) {
 				l.finishDecision(commands, replies, result)
 			})
 		}
@@ -302,16 +262,16 @@ func (l *leader) finishDecision(commands []queuedCommand, replies []wire.Command
 
 func (l *leader) collectInputs() *placement.Inputs {
 	inputs := &placement.Inputs{
-		Nodes: make(map[ring.NodeID]placement.Observation, len(l.nodes)), Replicas: l.replica.state.Replicas,
+		Nodes: make(map[ring.NodeID]placement.Observation, len(l.nodes)), Replicas: l.term.GetState().Replicas,
 		StalledEpochs: map[uint64]bool{}, MaxCopiesPerNode: l.config.MaxCopiesPerNode,
-		FormatVersion:        l.replica.state.GetRingFormatVersion(),
-		Standby:              l.replica.state.Standby.Decided,
-		IsChangingMembership: l.membership != membershipSettled, Capacities: maps.Clone(l.replica.state.Capacities),
+		FormatVersion:        l.term.GetState().GetRingFormatVersion(),
+		Standby:              l.term.GetState().Standby.Decided,
+		IsChangingMembership: !l.term.IsMembershipSettled(), Capacities: maps.Clone(l.term.GetState().Capacities),
 	}
 	for _, queued := range l.commands {
 		inputs.Commands = append(inputs.Commands, queued.command)
-		if node := l.getRing().FindNodeByAddress(queued.command.Address); queued.command.Action == wire.ActionStartMaintenance && node != nil &&
-			l.getPlacement().Members[node.ID].MayBeRequeued && l.findStopBlocker(node.ID) == "" {
+		if node := l.term.GetRing().FindNodeByAddress(queued.command.Address); queued.command.Action == wire.ActionStartMaintenance && node != nil &&
+			l.term.GetPlacement().Members[node.ID].MayBeRequeued && l.findStopBlocker(node.ID) == "" {
 			inputs.SafeNodes = append(inputs.SafeNodes, node.ID)
 		}
 	}
@@ -326,12 +286,12 @@ func (l *leader) collectInputs() *placement.Inputs {
 		}
 	}
 	// A controller replica of format version 4 would drop Member.IsLagging.
-	if l.lag.updateFindings(l.getPlacement()); l.replica.state.FormatVersion >= wire.FormatVersion5 {
+	if l.lag.updateFindings(l.term.GetPlacement()); l.term.GetState().FormatVersion >= wire.FormatVersion5 {
 		inputs.Lag = l.lag.findings
 	}
 	now, startedAt := l.config.Loop.Now(), map[uint64]time.Duration{}
-	for index := range l.getRing().Ranges {
-		if current := &l.getRing().Ranges[index]; len(current.Previous) > 0 {
+	for index := range l.term.GetRing().Ranges {
+		if current := &l.term.GetRing().Ranges[index]; len(current.Previous) > 0 {
 			startedAt[current.Epoch] = now
 			if earlier, exists := l.removalStartedAt[current.Epoch]; exists {
 				startedAt[current.Epoch], inputs.StalledEpochs[current.Epoch] = earlier, now-earlier > l.config.DemoteAfter
@@ -343,47 +303,34 @@ func (l *leader) collectInputs() *placement.Inputs {
 }
 
 func (l *leader) changeMembership() {
-	if l.membership == membershipApplied {
-		l.settleMembership()
-	}
-	if l.membership != membershipSettled {
+	l.term.SettleMembership(l.scheduleDecision)
+	if !l.term.IsMembershipSettled() {
 		return
 	}
-	switch step := placement.DecideMembership(l.getPlacement(), l.observeReplicas(), l.listSpares()); {
+	switch step := placement.DecideMembership(l.term.GetPlacement(), l.observeReplicas(), l.listSpares()); {
 	case step.NextLeader != 0:
-		l.replica.transferLeadership(step.NextLeader)
+		l.term.TransferLeadership(step.NextLeader)
 	case step.Replica.ID != 0:
-		if l.replica.proposeMembershipChange(step.Replica, step.IsRemoval) == nil {
-			l.membership = membershipPending
-			l.config.Logger.Info("changing the controller replicas", "address", l.getRing().FindNode(step.Replica.Node).Address,
+		if l.term.ProposeMembershipChange(step.Replica, step.IsRemoval) == nil {
+			l.config.Logger.Info("changing the controller replicas", "address", l.term.GetRing().FindNode(step.Replica.Node).Address,
 				"is_removal", step.IsRemoval, "is_learner", step.Replica.IsLearner)
 		}
 	}
-}
-
-func (l *leader) settleMembership() {
-	l.membership = membershipPending
-	l.propose(replicated.Entry{}, func(result wire.CommandReply) {
-		if l.membership = membershipApplied; result.Status == wire.StatusOK {
-			l.membership = membershipSettled
-			l.scheduleDecision()
-		}
-	})
 }
 
 // maxReplicaBacklog is how many entries a replica may lack and still be promoted or lead.
 const maxReplicaBacklog = 64
 
 func (l *leader) observeReplicas() (replicas []placement.ReplicaObservation) {
-	for _, replica := range l.replica.state.Replicas {
-		record, matchIndex := l.getRecord(replica.Node), l.replica.getMatchIndex(replica.ID)
-		isLeader, isReporting := replica.ID == l.replica.id, l.detector.isReporting(record)
+	for _, replica := range l.term.GetState().Replicas {
+		record, matchIndex := l.getRecord(replica.Node), l.term.GetMatchIndex(replica.ID)
+		isLeader, isReporting := replica.ID == l.term.GetReplicaID(), l.detector.isReporting(record)
 		hasReplica := isReporting && record.session.heartbeat.ReplicaID == replica.ID
 		// Until the ring admits the reported disk, the one with the replica may return.
-		isLost := !isLeader && (isReporting && !hasReplica && l.isAdmitted(record.session) || l.getRing().IsAdmitted(replica.Node, placement.RetiredDiskID))
+		isLost := !isLeader && (isReporting && !hasReplica && l.isAdmitted(record.session) || l.term.GetRing().IsAdmitted(replica.Node, placement.RetiredDiskID))
 		replicas = append(replicas, placement.ReplicaObservation{
 			Replica: replica, IsLeader: isLeader, IsLive: isLeader || hasReplica && !record.session.heartbeat.Report.IsDiskStalled, IsLost: isLost,
-			IsCaughtUp: matchIndex > 0 && matchIndex+maxReplicaBacklog >= l.replica.appliedIndex,
+			IsCaughtUp: matchIndex > 0 && matchIndex+maxReplicaBacklog >= l.term.GetAppliedIndex(),
 			IsExpired:  record.liveness.isReplicaExpired,
 		})
 	}
@@ -391,13 +338,13 @@ func (l *leader) observeReplicas() (replicas []placement.ReplicaObservation) {
 }
 
 func (l *leader) listSpares() (spares []placement.Replica) {
-	for _, node := range l.getRing().Nodes {
+	for _, node := range l.term.GetRing().Nodes {
 		record := l.getRecord(node.ID)
-		if flags := l.getPlacement().Members[node.ID]; node.State != ring.NodeUp && (!flags.IsInMaintenance || flags.IsDown) || flags.IsReplaced || !l.isIntact(record) || record.session.heartbeat.Report.IsFull() {
+		if flags := l.term.GetPlacement().Members[node.ID]; node.State != ring.NodeUp && (!flags.IsInMaintenance || flags.IsDown) || flags.IsReplaced || !l.isIntact(record) || record.session.heartbeat.Report.IsFull() {
 			continue
 		}
 		spare := placement.Replica{ID: record.session.heartbeat.ReplicaID, Node: node.ID}
-		if spare.ID != 0 && !slices.ContainsFunc(l.replica.state.Replicas, func(replica placement.Replica) bool { return replica.Node == spare.Node || replica.ID == spare.ID }) {
+		if spare.ID != 0 && !slices.ContainsFunc(l.term.GetState().Replicas, func(replica placement.Replica) bool { return replica.Node == spare.Node || replica.ID == spare.ID }) {
 			spares = append(spares, spare)
 		}
 	}

@@ -245,8 +245,8 @@ func (l *leaderClient) sendHeartbeat(onlyIfChanged bool) {
 		report.Usage.LeaderProbeError = link.probeErr.Error()
 	}
 	heartbeat := &wire.Heartbeat{
-		ClusterID: cmp.Or(c.getClusterID(), l.config.ClusterID), Node: c.identity.GetNodeID(), AdmittedDiskID: c.identity.GetAdmission().DiskID, Address: l.config.Address, Rack: l.config.Rack,
-		RingVersion: c.config.GetRingVersion(), ReplicaID: c.replicaID,
+		ClusterID: cmp.Or(c.member.GetClusterID(), l.config.ClusterID), Node: c.identity.GetNodeID(), AdmittedDiskID: c.identity.GetAdmission().DiskID, Address: l.config.Address, Rack: l.config.Rack,
+		RingVersion: c.config.GetRingVersion(), ReplicaID: c.member.GetReplicaID(),
 		Session: link.session, CheckedPosition: link.checkedPosition, Probe: link.probe,
 		IsConfirmed: l.confirmedDiskID == report.DiskID, Report: report,
 	}
@@ -282,7 +282,7 @@ func (l *leaderClient) handleMessage(message wire.Message) {
 func (l *leaderClient) handleAnnouncement(announcement *wire.Inspect) {
 	// Another cluster may look for a node whose address this one has taken. Only a node that cannot
 	// check its cluster in any other way takes that as a sign of a wrong data directory.
-	clusterID := l.controller.getClusterID()
+	clusterID := l.controller.member.GetClusterID()
 	knowsCluster := l.confirmedDiskID != 0 || clusterID != 0 && len(l.config.ListOtherJoinAddresses()) > 0
 	if clusterID != announcement.ClusterID && knowsCluster ||
 		clusterID == announcement.ClusterID && announcement.RingVersion < max(l.config.GetRingVersion(), l.controller.seal.Version) ||
@@ -372,9 +372,8 @@ func (l *leaderClient) handleReply(reply *wire.HeartbeatReply) {
 	if l.link != link {
 		return
 	}
-	if own := c.replica; own != nil && !reply.IsReplica && own.state != nil && reply.AppliedIndex >= own.appliedIndex &&
-		placement.GetRecoveryNumber(reply.RingVersion) == own.storage.header.Group {
-		c.discardReplica()
+	if c.member.IsRemovedBy(reply) {
+		c.member.DiscardReplica()
 		l.scheduleReport()
 	}
 	if reply.NeedsReport {

@@ -26,7 +26,7 @@ func (l *leader) runCommand(command wire.Command, done rpc.ReplyFunc) {
 	}
 	switch command.Action {
 	case wire.ActionInit:
-		l.propose(replicated.Entry{}, func(reply wire.CommandReply) {
+		l.term.Propose(replicated.Entry{}, func(reply wire.CommandReply) {
 			if reply.Status == wire.StatusOK {
 				l.addProgress(&command, &reply)
 			}
@@ -58,16 +58,16 @@ func (l *leader) queueCommand(command wire.Command, done rpc.ReplyFunc) {
 
 // addProgress completes the reply to an accepted command from the applied state.
 func (l *leader) addProgress(command *wire.Command, reply *wire.CommandReply) {
-	switch node := l.getRing().FindNodeByAddress(command.Address); {
+	switch node := l.term.GetRing().FindNodeByAddress(command.Address); {
 	case command.Action == wire.ActionInit:
 		reply.Message = l.findInitBlocker()
 	case command.Action == wire.ActionStartMaintenance && node != nil:
-		if reply.Message = l.findStopBlocker(node.ID); reply.Message == "" && l.getPlacement().Members[node.ID].MayBeRequeued {
+		if reply.Message = l.findStopBlocker(node.ID); reply.Message == "" && l.term.GetPlacement().Members[node.ID].MayBeRequeued {
 			reply.Message = "waiting for the controller's next decision"
 		}
 	case command.Action == wire.ActionLeave && node != nil:
 		reply.Message = "moving the controller replica"
-		if reply.RemainingSlots = placement.CountInvolvedSlots(l.getRing(), node.ID); reply.RemainingSlots > 0 {
+		if reply.RemainingSlots = placement.CountInvolvedSlots(l.term.GetRing(), node.ID); reply.RemainingSlots > 0 {
 			reply.Message = fmt.Sprintf("%d slots remain to be handed off", reply.RemainingSlots) + l.describeLeaveBlocker(node.ID)
 		}
 	}
@@ -76,10 +76,10 @@ func (l *leader) addProgress(command *wire.Command, reply *wire.CommandReply) {
 
 // describeLeaveBlocker returns a clause that names a node which a range of the leaving voter id waits for, or "".
 func (l *leader) describeLeaveBlocker(id ring.NodeID) string {
-	for _, current := range l.getRing().Ranges {
+	for _, current := range l.term.GetRing().Ranges {
 		for _, other := range current.Target {
 			if cause := l.describeBlockedTarget(other); current.HasVoter(id) && cause != "" {
-				return fmt.Sprintf("; slots %d-%d wait for node %s, which %s: see ringkv status", current.First, current.Last, l.getRing().FindNode(other).Address, cause)
+				return fmt.Sprintf("; slots %d-%d wait for node %s, which %s: see ringkv status", current.First, current.Last, l.term.GetRing().FindNode(other).Address, cause)
 			}
 		}
 	}
@@ -88,7 +88,7 @@ func (l *leader) describeLeaveBlocker(id ring.NodeID) string {
 
 // describeBlockedTarget returns why the node id cannot become a voter of a range, or "".
 func (l *leader) describeBlockedTarget(id ring.NodeID) string {
-	switch member, node := l.getPlacement().Members[id], l.getRecord(id); {
+	switch member, node := l.term.GetPlacement().Members[id], l.getRecord(id); {
 	case member.IsDown:
 		return "is down"
 	case member.IsInMaintenance:
@@ -102,7 +102,7 @@ func (l *leader) describeBlockedTarget(id ring.NodeID) string {
 
 // findInitBlocker returns what a new cluster still lacks, or "".
 func (l *leader) findInitBlocker() string {
-	for _, node := range l.getRing().Nodes {
+	for _, node := range l.term.GetRing().Nodes {
 		if !l.isIntact(l.getRecord(node.ID)) {
 			return "waiting for node " + node.Address + " to join"
 		}
@@ -112,9 +112,9 @@ func (l *leader) findInitBlocker() string {
 
 // findGroupProblem returns how the Raft group differs from the expected one, or "".
 func (l *leader) findGroupProblem() string {
-	replicas, expectedSize := l.replica.state.Replicas, placement.GetExpectedGroupSize(l.getPlacement())
+	replicas, expectedSize := l.term.GetState().Replicas, placement.GetExpectedGroupSize(l.term.GetPlacement())
 	voters := placement.ListVotingNodes(replicas)
-	if len(voters) == expectedSize && len(replicas) == expectedSize && slices.Equal(voters, l.getRing().Controllers) {
+	if len(voters) == expectedSize && len(replicas) == expectedSize && slices.Equal(voters, l.term.GetRing().Controllers) {
 		return ""
 	}
 	return fmt.Sprintf("the controller replicas are changing: %d vote, expected %d", len(voters), expectedSize)
@@ -122,13 +122,13 @@ func (l *leader) findGroupProblem() string {
 
 // describeQueueBlocker returns what the queued node id waits for.
 func (l *leader) describeQueueBlocker(id ring.NodeID) string {
-	if node := l.getPlacement().FindStoppingNeighbor(id); node != nil {
+	if node := l.term.GetPlacement().FindStoppingNeighbor(id); node != nil {
 		return fmt.Sprintf("a range would have fewer than %d running voters until the maintenance of node %s ends", ring.QuorumSize, node.Address)
 	}
-	if node := l.getPlacement().FindStoppingController(id); node != nil {
+	if node := l.term.GetPlacement().FindStoppingController(id); node != nil {
 		return fmt.Sprintf("the controller would have no majority until the maintenance of node %s ends", node.Address)
 	}
-	if node := l.getPlacement().FindBlockedPredecessor(id); node != nil {
+	if node := l.term.GetPlacement().FindBlockedPredecessor(id); node != nil {
 		return fmt.Sprintf("a range would have fewer than %d running voters, since a node is down, and node %s stops first: see ringkv status", ring.QuorumSize, node.Address)
 	}
 	return "waiting for the controller's next decision"
@@ -136,17 +136,17 @@ func (l *leader) describeQueueBlocker(id ring.NodeID) string {
 
 // findStopBlocker returns why stopping a node would cost a quorum or a pause, or "".
 func (l *leader) findStopBlocker(id ring.NodeID) string {
-	if l.getPlacement().Members[id].IsQueued {
+	if l.term.GetPlacement().Members[id].IsQueued {
 		return l.describeQueueBlocker(id)
 	}
 	isStaying := func(other ring.NodeID) bool {
-		return other != id && !l.getPlacement().Members[other].IsStopping() && l.isIntact(l.getRecord(other))
+		return other != id && !l.term.GetPlacement().Members[other].IsStopping() && l.isIntact(l.getRecord(other))
 	}
 	isServing := func(other ring.NodeID) bool {
 		return isStaying(other) && l.findUnreachableProblem(l.getRecord(other)) == ""
 	}
-	for index := range l.getRing().Ranges {
-		current := &l.getRing().Ranges[index]
+	for index := range l.term.GetRing().Ranges {
+		current := &l.term.GetRing().Ranges[index]
 		if !slices.Contains(placement.ListHolders(current), id) {
 			continue
 		}
@@ -161,14 +161,14 @@ func (l *leader) findStopBlocker(id ring.NodeID) string {
 		}
 	}
 	// Its promotion may have been proposed already.
-	if slices.ContainsFunc(l.replica.state.Replicas, func(replica placement.Replica) bool { return replica.Node == id && replica.IsLearner }) {
+	if slices.ContainsFunc(l.term.GetState().Replicas, func(replica placement.Replica) bool { return replica.Node == id && replica.IsLearner }) {
 		return "waiting for the controller to promote or remove the node's learner replica"
 	}
-	voters := placement.ListVotingNodes(l.replica.state.Replicas)
+	voters := placement.ListVotingNodes(l.term.GetState().Replicas)
 	if slices.Contains(voters, id) && len(placement.FilterIDs(voters, isStaying)) <= len(voters)/2 {
 		return "the controller would have no majority"
 	}
-	if id == l.replica.controller.identity.GetNodeID() {
+	if id == l.controller.identity.GetNodeID() {
 		return "waiting for another controller replica to lead"
 	}
 	return ""

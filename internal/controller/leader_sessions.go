@@ -102,7 +102,7 @@ func (l *leader) identifySender(heartbeat *wire.Heartbeat) nodeKey {
 	if heartbeat.Node != 0 && heartbeat.AdmittedDiskID == heartbeat.Report.DiskID {
 		return nodeKey{id: heartbeat.Node}
 	}
-	if member := cmp.Or(l.getRing().FindNodeByDisk(heartbeat.Report.DiskID), l.getRing().FindNodeByAddress(heartbeat.Address)); member != nil {
+	if member := cmp.Or(l.term.GetRing().FindNodeByDisk(heartbeat.Report.DiskID), l.term.GetRing().FindNodeByAddress(heartbeat.Address)); member != nil {
 		return nodeKey{id: member.ID}
 	}
 	return nodeKey{joiningAddress: heartbeat.Address}
@@ -119,7 +119,7 @@ func (l *leader) findOriginalAddress(heartbeat *wire.Heartbeat) string {
 }
 
 func (l *leader) newAnnouncement() *wire.Inspect {
-	return &wire.Inspect{LeaderAddress: l.config.Address, ClusterID: l.getRing().ClusterID, RingVersion: l.getRing().Version}
+	return &wire.Inspect{LeaderAddress: l.config.Address, ClusterID: l.term.GetRing().ClusterID, RingVersion: l.term.GetRing().Version}
 }
 
 // announceTo tells a node who leads. It is how the nodes find a new leader, also
@@ -127,14 +127,14 @@ func (l *leader) newAnnouncement() *wire.Inspect {
 func (l *leader) announceTo(node *nodeRecord) {
 	node.isAnnouncing = true
 	l.announcements.AddRequest(func(finish func()) {
-		if l.isStopped || l.getRecord(node.id) != node || l.detector.isReporting(node) {
+		if l.term.HasEnded() || l.getRecord(node.id) != node || l.detector.isReporting(node) {
 			node.isAnnouncing = false
 			finish()
 			return
 		}
-		c := l.replica.controller
-		rpc.Call(c.caller, c.addresses.ResolveInRing(l.getRing(), node.id), l.newAnnouncement(), l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
-			if err == nil && reply.Ring != nil && reply.ClusterID == l.getRing().ClusterID {
+		c := l.controller
+		rpc.Call(c.caller, c.addresses.ResolveInRing(l.term.GetRing(), node.id), l.newAnnouncement(), l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
+			if err == nil && reply.Ring != nil && reply.ClusterID == l.term.GetRing().ClusterID {
 				// The ring is of a later incarnation, which may have no leader, or none that knows this node's address.
 				l.config.Host.AdoptRing(reply.Ring)
 			}
@@ -150,7 +150,7 @@ func (l *leader) announceTo(node *nodeRecord) {
 
 // checkSender returns the answer to a heartbeat that this leader does not accept, or nil.
 func (l *leader) checkSender(heartbeat *wire.Heartbeat) *wire.Redirect {
-	current := l.getRing()
+	current := l.term.GetRing()
 	switch {
 	case heartbeat.ClusterID != 0 && heartbeat.ClusterID != current.ClusterID:
 		return &wire.Redirect{Refusal: describeOtherCluster(heartbeat.ClusterID, l.config.Address, current.ClusterID)}
@@ -217,7 +217,7 @@ func (l *leader) handleHeartbeat(connection eventloop.Connection, heartbeat *wir
 	}
 	open.record.heardAt = l.config.Loop.Now()
 	l.recordPosition(open)
-	if interval := l.config.GetHeartbeatInterval(); isNew || open.ringVersion < l.getRing().Version && !open.isTransferQueued ||
+	if interval := l.config.GetHeartbeatInterval(); isNew || open.ringVersion < l.term.GetRing().Version && !open.isTransferQueued ||
 		open.record.heardAt-open.repliedAt > heartbeatsPerReply*interval-interval/2 {
 		l.sendReply(open, false)
 	}
@@ -230,7 +230,7 @@ func (l *leader) handleHeartbeat(connection eventloop.Connection, heartbeat *wir
 func (l *leader) isSuperseded(open *session, key nodeKey) bool {
 	node, diskID := l.nodes[key], open.heartbeat.Report.DiskID
 	if node != nil && (open.number < node.lastSession ||
-		l.detector.isReporting(node) && node.session.heartbeat.Report.DiskID != diskID && !l.getRing().IsAdmitted(key.id, diskID)) {
+		l.detector.isReporting(node) && node.session.heartbeat.Report.DiskID != diskID && !l.term.GetRing().IsAdmitted(key.id, diskID)) {
 		return true
 	}
 	return slices.ContainsFunc(l.listOthersAt(open.heartbeat.Address, key), l.detector.isReporting)
@@ -283,7 +283,7 @@ func (l *leader) endSession(open *session) {
 // getKnownDisk returns the ring's disk ID for key, and the last position of that disk.
 func (l *leader) getKnownDisk(key nodeKey) (diskID uint64, position record.Position) {
 	if node := l.nodes[key]; node != nil && node.id != 0 {
-		if diskID = l.getRing().FindNode(node.id).DiskID; node.position.DiskID == diskID {
+		if diskID = l.term.GetRing().FindNode(node.id).DiskID; node.position.DiskID == diskID {
 			position = node.position.Position
 		}
 	}
@@ -292,7 +292,7 @@ func (l *leader) getKnownDisk(key nodeKey) (diskID uint64, position record.Posit
 
 // isAdmitted reports whether open is established, with the disk that the ring names.
 func (l *leader) isAdmitted(open *session) bool {
-	return open.record != nil && open.record.session == open && l.getRing().IsAdmitted(open.record.id, open.heartbeat.Report.DiskID)
+	return open.record != nil && open.record.session == open && l.term.GetRing().IsAdmitted(open.record.id, open.heartbeat.Report.DiskID)
 }
 
 // isIntact reports whether node reports, with a disk that is admitted and confirmed.
@@ -321,7 +321,7 @@ func (l *leader) collectLearnerPositions(change *placement.Change) map[ring.Node
 	}
 	positions := map[ring.NodeID]replicated.DiskPosition{}
 	for _, changed := range change.Delta.Ranges {
-		for _, id := range l.getRing().FindRange(changed.First).Learners {
+		for _, id := range l.term.GetRing().FindRange(changed.First).Learners {
 			if changed.HasVoter(id) {
 				positions[id] = l.getRecord(id).position
 			}
@@ -338,9 +338,9 @@ func (l *leader) savePositions() {
 	}
 	changed := map[ring.NodeID]replicated.DiskPosition{}
 	var unconfirmed []*session
-	for _, member := range l.getRing().Nodes {
+	for _, member := range l.term.GetRing().Nodes {
 		node := l.getRecord(member.ID)
-		if node.position != l.replica.state.Positions[member.ID] {
+		if node.position != l.term.GetState().Positions[member.ID] {
 			changed[member.ID] = node.position
 		}
 		if l.needsConfirmation(node.session) {
@@ -351,7 +351,7 @@ func (l *leader) savePositions() {
 		return
 	}
 	l.isSavingPositions = true
-	l.propose(replicated.Entry{Positions: changed}, func(result wire.CommandReply) {
+	l.term.Propose(replicated.Entry{Positions: changed}, func(result wire.CommandReply) {
 		if l.isSavingPositions = false; result.Status != wire.StatusOK {
 			return
 		}
@@ -361,7 +361,7 @@ func (l *leader) savePositions() {
 				l.sendReply(open, false)
 			}
 		}
-		if slices.ContainsFunc(l.getRing().Nodes, func(node ring.Node) bool { return l.needsConfirmation(l.getRecord(node.ID).session) }) {
+		if slices.ContainsFunc(l.term.GetRing().Nodes, func(node ring.Node) bool { return l.needsConfirmation(l.getRecord(node.ID).session) }) {
 			l.savePositions()
 		}
 	})
@@ -374,7 +374,7 @@ func (l *leader) getHeartbeatDelay(open *session) time.Duration {
 	if open.record == nil || now-open.record.heardAt > interval/16 {
 		return 0
 	}
-	batchCount := uint64((len(l.getRing().Nodes) + heartbeatBatchSize - 1) / heartbeatBatchSize)
+	batchCount := uint64((len(l.term.GetRing().Nodes) + heartbeatBatchSize - 1) / heartbeatBatchSize)
 	offset := interval * time.Duration(open.number%batchCount) / time.Duration(batchCount)
 	return interval - (now+offset)%interval
 }
@@ -383,7 +383,7 @@ func (l *leader) getHeartbeatDelay(open *session) time.Duration {
 func (l *leader) sendReply(open *session, needsReport bool) {
 	update := &wire.RingUpdate{}
 	if l.isAdmitted(open) && !open.isTransferQueued {
-		if update = wire.NewRingUpdate(l.getRing(), open.ringVersion); update.CountEntries() > maxSmallUpdateEntries {
+		if update = wire.NewRingUpdate(l.term.GetRing(), open.ringVersion); update.CountEntries() > maxSmallUpdateEntries {
 			update = &wire.RingUpdate{}
 			defer l.queueRingTransfer(open)
 		}
@@ -395,23 +395,23 @@ func (l *leader) queueRingTransfer(open *session) {
 	open.isTransferQueued = true
 	l.ringTransfers.AddRequest(func(finish func()) {
 		open.isTransferQueued = false
-		if l.isStopped || !l.isAdmitted(open) || !l.detector.isReporting(open.record) || open.ringVersion == l.getRing().Version {
+		if l.term.HasEnded() || !l.isAdmitted(open) || !l.detector.isReporting(open.record) || open.ringVersion == l.term.GetRing().Version {
 			finish()
 			return
 		}
 		open.finishTransfer = finish
-		l.sendReplyWithUpdate(open, true, wire.NewRingUpdate(l.getRing(), open.ringVersion))
+		l.sendReplyWithUpdate(open, true, wire.NewRingUpdate(l.term.GetRing(), open.ringVersion))
 	})
 }
 
 // sendReplyWithUpdate takes an empty update for none.
 func (l *leader) sendReplyWithUpdate(open *session, needsReport bool, update *wire.RingUpdate) {
-	current := l.getRing()
+	current := l.term.GetRing()
 	open.ringVersion, open.repliedAt = max(open.ringVersion, update.Version), l.config.Loop.Now()
 	reply := &wire.HeartbeatReply{
 		Session: open.number, Probe: l.status.lastProbe, NeedsReport: needsReport,
-		IsReplica:    l.membership != membershipSettled || l.replica.state.FindReplica(open.heartbeat.ReplicaID) != nil,
-		AppliedIndex: l.replica.appliedIndex, RingVersion: current.Version, HeartbeatDelay: l.getHeartbeatDelay(open),
+		IsReplica:    !l.term.IsMembershipSettled() || l.term.GetState().FindReplica(open.heartbeat.ReplicaID) != nil,
+		AppliedIndex: l.term.GetAppliedIndex(), RingVersion: current.Version, HeartbeatDelay: l.getHeartbeatDelay(open),
 		Ring: update.Ring, Deltas: update.Deltas,
 		// A confirmation follows the adoption of the ring.
 		IsConfirmed:   open.isConfirmed && l.isAdmitted(open) && open.ringVersion == current.Version,

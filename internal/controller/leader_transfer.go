@@ -15,9 +15,9 @@ import (
 
 // listRequiredSilentNodes returns the voters that this leader cannot connect to, of ranges without a quorum or with a blocked restoration.
 func (l *leader) listRequiredSilentNodes() (required []ring.NodeID) {
-	mayBeRunning := func(id ring.NodeID) bool { return l.getPlacement().Members[id].MayBeRunning() }
-	for index := range l.getRing().Ranges {
-		current := &l.getRing().Ranges[index]
+	mayBeRunning := func(id ring.NodeID) bool { return l.term.GetPlacement().Members[id].MayBeRunning() }
+	for index := range l.term.GetRing().Ranges {
+		current := &l.term.GetRing().Ranges[index]
 		hasLostQuorum := placement.HasLostQuorum(current, mayBeRunning)
 		for _, id := range slices.Concat(current.Voters, current.Previous) {
 			if node := l.getRecord(id); node.hasMissedAnnouncement && !l.detector.isReporting(node) && (hasLostQuorum || l.mayBlockRestoration(id, current)) {
@@ -50,17 +50,17 @@ func (l *leader) probeRequiredNode() {
 	}
 	l.requiredNodeProbedAt = now
 	l.requiredNodeProbeCount++
-	probed, isTransferring := *l.getRing().FindNode(required[l.requiredNodeProbeCount%len(required)]), false
+	probed, isTransferring := *l.term.GetRing().FindNode(required[l.requiredNodeProbeCount%len(required)]), false
 	for _, replica := range l.observeReplicas() {
-		node := l.getRing().FindNode(replica.Node)
-		if replica.IsLeader || !l.getPlacement().CanLead(replica) {
+		node := l.term.GetRing().FindNode(replica.Node)
+		if replica.IsLeader || !l.term.GetPlacement().CanLead(replica) {
 			continue
 		}
-		rpc.Call(l.replica.controller.caller, node.Address, &wire.Inspect{ProbedNode: probed.ID}, l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
-			if err == nil && reply.ProbedDiskID == probed.DiskID && !isTransferring && !l.isStopped {
+		rpc.Call(l.controller.caller, node.Address, &wire.Inspect{ProbedNode: probed.ID}, l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
+			if err == nil && reply.ProbedDiskID == probed.DiskID && !isTransferring && !l.term.HasEnded() {
 				isTransferring = true
 				l.config.Logger.Warn("transferring the leadership to a replica that reaches a required voter", "replica", node.Address, "voter", probed.Address)
-				l.replica.transferLeadership(replica.ID)
+				l.term.TransferLeadership(replica.ID)
 			}
 		})
 	}

@@ -39,7 +39,7 @@ func (c *testCluster) losesLeadershipAfterCut(node *testNode, timeout time.Durat
 func TestLeadershipMovesOnlyForARequiredVoterAndNotTwiceInAGracePeriod(t *testing.T) {
 	c, last, other := startClusterWithTwoVoters(t)
 	require.False(t, c.losesLeadershipAfterCut(c.listNodes(func(node *testNode) bool {
-		return node.controller.replica == nil && !slices.ContainsFunc(c.newest.Ranges, func(current ring.Range) bool {
+		return !node.hasReplica() && !slices.ContainsFunc(c.newest.Ranges, func(current ring.Range) bool {
 			return len(current.Voters) < ring.ReplicaCount && slices.Contains(current.Target, node.controller.identity.GetNodeID())
 		})
 	})[0], 12*time.Second))

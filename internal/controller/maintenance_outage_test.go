@@ -115,15 +115,15 @@ func TestMaintenanceCommandsOfADeadNodeAndItsNeighborTakeTurns(t *testing.T) {
 // The learner replica stands for one that catches up only after its node was called safe to stop.
 func TestLearnerReplicaOfAStoppingNodeIsNotPromoted(t *testing.T) {
 	c := startHealthyCluster(t, 1, 7)
-	stopping := c.listNodes(func(node *testNode) bool { return node.controller.replica == nil })[0]
+	stopping := c.listNodes(func(node *testNode) bool { return !node.hasReplica() })[0]
 	id := c.getMemberID(stopping)
 	c.repeatUntilDone(c.newMaintenanceCommand(id, true))
 	leader := c.getLeader().controller.getLeader()
 	learner := placement.Replica{ID: leader.getRecord(id).session.heartbeat.ReplicaID, Node: id, IsLearner: true}
-	require.NoError(t, leader.replica.proposeMembershipChange(learner, false))
-	require.True(t, c.world.RunUntil(time.Second, func() bool { return slices.Contains(leader.replica.state.Replicas, learner) }))
+	require.NoError(t, leader.term.ProposeMembershipChange(learner, false))
+	require.True(t, c.world.RunUntil(time.Second, func() bool { return slices.Contains(leader.term.GetState().Replicas, learner) }))
 	blocker := leader.findStopBlocker(id)
-	isVoting := func() bool { return slices.Contains(placement.ListVotingNodes(leader.replica.state.Replicas), id) }
+	isVoting := func() bool { return slices.Contains(placement.ListVotingNodes(leader.term.GetState().Replicas), id) }
 	require.False(t, c.world.RunUntil(10*time.Second, isVoting), "the replica was promoted")
 	require.NotEmpty(t, blocker, "a node with a learner replica is safe to stop")
 	c.repeatUntilDone(c.newMaintenanceCommand(id, true))
@@ -141,7 +141,7 @@ func TestLearnerReplicaReturnsAfterTheMaintenanceOfItsNode(t *testing.T) {
 		wiped.wipeDisk()
 		wiped.start()
 		require.True(t, c.world.RunUntil(time.Minute, func() bool {
-			return slices.ContainsFunc(leader.replica.state.Replicas, func(replica placement.Replica) bool { return replica.IsLearner })
+			return slices.ContainsFunc(leader.term.GetState().Replicas, func(replica placement.Replica) bool { return replica.IsLearner })
 		}))
 		command := c.newMaintenanceCommand(id, true)
 		command.Token = token
@@ -153,14 +153,14 @@ func TestLearnerReplicaReturnsAfterTheMaintenanceOfItsNode(t *testing.T) {
 
 func TestQueuedNodeIsASpareForAControllerReplica(t *testing.T) {
 	c := startHealthyCluster(t, 1, 6)
-	queued := c.getMemberID(c.listNodes(func(node *testNode) bool { return node.controller.replica == nil })[0])
+	queued := c.getMemberID(c.listNodes(func(node *testNode) bool { return !node.hasReplica() })[0])
 	leader := c.getLeader().controller.getLeader()
-	shared := leader.getRing().Ranges[slices.IndexFunc(leader.getRing().Ranges, func(current ring.Range) bool { return current.HasVoter(queued) })]
+	shared := leader.term.GetRing().Ranges[slices.IndexFunc(leader.term.GetRing().Ranges, func(current ring.Range) bool { return current.HasVoter(queued) })]
 	stopping := placement.FilterIDs(shared.Voters, func(id ring.NodeID) bool { return id != queued })[0]
 	c.repeatUntilDone(c.newMaintenanceCommand(stopping, true))
 	c.runCommand(c.newMaintenanceCommand(queued, true))
 	leader = c.getLeader().controller.getLeader()
-	require.True(t, leader.getPlacement().Members[queued].IsQueued)
+	require.True(t, leader.term.GetPlacement().Members[queued].IsQueued)
 	spares := leader.listSpares()
 	require.Len(t, spares, 1)
 	require.Equal(t, queued, spares[0].Node)

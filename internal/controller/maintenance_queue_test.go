@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/controller/replicated"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -17,7 +16,7 @@ import (
 
 func (c *testCluster) getLeaderPlacement() *placement.Placement {
 	require.True(c.t, c.world.RunUntil(time.Minute, c.hasLeader))
-	return c.getLeader().controller.getLeader().getPlacement()
+	return c.getLeader().controller.getLeader().term.GetPlacement()
 }
 
 func (c *testCluster) findNode(id ring.NodeID) *testNode {
@@ -57,9 +56,7 @@ func (c *testCluster) startMaintenanceTogether(ids []ring.NodeID) {
 
 // commitEntryOfEarlierRelease commits an entry without QueuedNodes, as a leader of an earlier release does before it answers a command.
 func (c *testCluster) commitEntryOfEarlierRelease() {
-	replica := c.getLeader().controller.replica
-	require.NoError(c.t, replica.node.Propose(env.EncodeJSON(replicated.Entry{})))
-	replica.scheduleReady()
+	require.NoError(c.t, c.getLeader().getProbe().ProposeVerbatim(replicated.Entry{}))
 	c.world.RunFor(time.Second)
 }
 
@@ -75,7 +72,7 @@ func TestEntryOfAnEarlierReleaseEmptiesTheMaintenanceQueue(t *testing.T) {
 	require.Equal(t, []ring.NodeID{2}, placement.ListQueuedNodes(c.getLeaderPlacement().Members))
 	c.commitEntryOfEarlierRelease()
 	for _, node := range c.nodes {
-		require.True(t, node.controller.replica.state.Placement.Members[2].IsStopping(), "node 2 at the replica of %s", node.address)
+		require.True(t, node.controller.member.GetState().Placement.Members[2].IsStopping(), "node 2 at the replica of %s", node.address)
 	}
 }
 
@@ -117,7 +114,7 @@ func TestRecoveryEndsIfTheOnlySpareIsInMaintenance(t *testing.T) {
 	receiver := c.findNode(1)
 	c.killNodes(c.findNode(3))
 	c.recoverThrough(receiver)
-	require.Len(t, c.getLeader().controller.replica.state.Replicas, 1)
+	require.Len(t, c.getLeader().controller.member.GetState().Replicas, 1)
 }
 
 func TestMaintenanceCommandsOfControllerReplicasTakeTurns(t *testing.T) {

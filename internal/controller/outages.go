@@ -17,16 +17,16 @@ func (n *nodeRecord) resumeOutage(earlier replicated.Outage, now time.Duration) 
 func (l *leader) updateOutages() {
 	// A full node may free a little space now and then, and never catch up.
 	isAwaited := map[ring.NodeID]bool{}
-	for index := range l.getRing().Ranges {
-		if current := &l.getRing().Ranges[index]; len(current.Voters) < ring.ReplicaCount {
+	for index := range l.term.GetRing().Ranges {
+		if current := &l.term.GetRing().Ranges[index]; len(current.Voters) < ring.ReplicaCount {
 			for _, id := range current.Target {
 				isAwaited[id] = isAwaited[id] || !current.HasVoter(id)
 			}
 		}
 	}
-	for _, member := range l.getRing().Nodes {
+	for _, member := range l.term.GetRing().Nodes {
 		node := l.getRecord(member.ID)
-		if l.detector.isReporting(node) && l.isAdmitted(node.session) && !l.getPlacement().Members[member.ID].IsImpaired {
+		if l.detector.isReporting(node) && l.isAdmitted(node.session) && !l.term.GetPlacement().Members[member.ID].IsImpaired {
 			if node.upAt = node.heardAt; !node.session.heartbeat.Report.IsDiskFull && !isAwaited[member.ID] {
 				node.usableAt = node.heardAt
 			}
@@ -46,16 +46,16 @@ func (l *leader) saveOutages() {
 		return 0
 	}
 	changed := map[ring.NodeID]replicated.Outage{}
-	for _, member := range l.getRing().Nodes {
+	for _, member := range l.term.GetRing().Nodes {
 		node := l.getRecord(member.ID)
 		current := replicated.Outage{Down: getElapsed(node.upAt), Unusable: getElapsed(node.usableAt)}
 		current.Demoted = l.lag.getDemotedTime(member.ID).Truncate(l.config.GetHeartbeatInterval())
-		if current != l.replica.state.Outages[member.ID] {
+		if current != l.term.GetState().Outages[member.ID] {
 			changed[member.ID] = current
 		}
 	}
 	if len(changed) > 0 {
 		l.isSavingOutages = true
-		l.propose(replicated.Entry{Outages: changed}, func(wire.CommandReply) { l.isSavingOutages = false })
+		l.term.Propose(replicated.Entry{Outages: changed}, func(wire.CommandReply) { l.isSavingOutages = false })
 	}
 }

@@ -35,7 +35,7 @@ func (c *testCluster) listRackNodes(rack string) []*testNode {
 
 // crashRackWithOneReplica leaves four of the five controller replicas running.
 func (c *testCluster) crashRackWithOneReplica() []*testNode {
-	crashed := c.listRackNodes(c.listNodes(func(node *testNode) bool { return node.controller.replica == nil })[0].rack)
+	crashed := c.listRackNodes(c.listNodes(func(node *testNode) bool { return !node.hasReplica() })[0].rack)
 	for _, node := range crashed {
 		node.crash()
 	}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/raft"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -29,10 +31,10 @@ func TestRestartedReplicaReplacesAConnectionWhoseTokenIsNeverEchoed(t *testing.T
 			return envelope.Token == firstTokens[to]
 		})
 		restarted.start()
-		require.True(t, c.world.RunUntil(time.Second, func() bool { return restarted.controller.replica != nil }))
-		replica := restarted.controller.replica
-		isVerified := func() bool { return replica.witnesses.isVerified }
-		timeout := maxUnconfirmedTimeouts * replica.getElectionTimeout()
+		require.True(t, c.world.RunUntil(time.Second, func() bool { return restarted.hasReplica() }))
+		replica := restarted.getProbe()
+		isVerified := func() bool { return *replica.IsVerified }
+		timeout := raft.MaxUnconfirmedTimeouts * restarted.controller.config.GetHeartbeatInterval()
 		require.False(t, c.world.RunUntil(timeout, isVerified), "verified while the first connections deliver nothing")
 		require.True(t, c.world.RunUntil(timeout, isVerified), "the unconfirmed connections were not replaced")
 	})

@@ -34,7 +34,7 @@ func TestRandomRestores(t *testing.T) {
 					}
 				}
 			}
-			replicas := c.listNodes(func(n *testNode) bool { return n.controller.replica != nil })
+			replicas := c.listNodes(func(n *testNode) bool { return n.hasReplica() })
 			random.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 			absent, majority := replicas[:len(replicas)/2], replicas[len(replicas)/2:]
 			restored := majority[1 : 2+random.IntN(len(majority)-1)]

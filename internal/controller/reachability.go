@@ -37,11 +37,11 @@ func (l *leader) probeAddress(open *session, delay time.Duration) {
 			return
 		}
 		l.addressProbes.AddRequest(func(finish func()) {
-			if l.isStopped || l.sessions[open.connection] != open {
+			if l.term.HasEnded() || l.sessions[open.connection] != open {
 				finish()
 				return
 			}
-			rpc.Call(l.replica.controller.caller, open.heartbeat.Address, &wire.Inspect{}, l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
+			rpc.Call(l.controller.caller, open.heartbeat.Address, &wire.Inspect{}, l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
 				if err == nil && reply.DiskID != open.heartbeat.Report.DiskID {
 					err = errOtherNode
 				}
@@ -75,13 +75,13 @@ func (r *reachability) updateReachability(err error) {
 // probeLeader probes the leader's address periodically, while link lasts and this node has a controller replica.
 func (l *leaderClient) probeLeader(link *leaderLink) {
 	l.config.Loop.After(l.config.DemoteAfter, func() {
-		switch replica := l.controller.replica; {
+		switch address := l.controller.member.GetLeaderAddress(); {
 		case l.link != link:
-		case replica == nil || replica.getLeaderAddress() == "":
+		case address == "":
 			link.updateReachability(nil)
 			l.probeLeader(link)
 		default:
-			rpc.Call(l.controller.caller, replica.getLeaderAddress(), &wire.Inspect{}, l.config.DemoteAfter, func(_ *wire.InspectReply, err error) {
+			rpc.Call(l.controller.caller, address, &wire.Inspect{}, l.config.DemoteAfter, func(_ *wire.InspectReply, err error) {
 				link.updateReachability(err)
 				l.probeLeader(link)
 			})
@@ -97,8 +97,8 @@ func (l *leader) findUnreachableProblem(node *nodeRecord) string {
 		return "has not yet accepted a connection from the controller leader"
 	case !open.isReachable:
 		return fmt.Sprintf(format, l.config.Address, open.probeErr)
-	case node.id == l.replica.controller.identity.GetNodeID():
-		for _, replica := range l.replica.state.Replicas {
+	case node.id == l.controller.identity.GetNodeID():
+		for _, replica := range l.term.GetState().Replicas {
 			if other := l.getRecord(replica.Node); l.detector.isReporting(other) && other.session.usage.LeaderProbeError != "" {
 				return fmt.Sprintf(format, other.session.heartbeat.Address, other.session.usage.LeaderProbeError)
 			}
@@ -124,6 +124,6 @@ func (l *leader) getProbeDelay(open *session) time.Duration {
 		return l.config.GetHeartbeatInterval()
 	}
 	spacing := l.config.GetHeartbeatInterval() / maxAddressProbeRate
-	period := max(l.config.DemoteAfter, spacing*time.Duration(len(l.getRing().Nodes)))
+	period := max(l.config.DemoteAfter, spacing*time.Duration(len(l.term.GetRing().Nodes)))
 	return period - (l.config.Loop.Now()+spacing*time.Duration(open.number))%period
 }

@@ -28,18 +28,13 @@ func (c *Controller) runRecovery(command wire.Command, done rpc.ReplyFunc) {
 	switch current, request := c.config.Host.GetRing(), command.Recovery; {
 	case current == nil:
 		done(wire.NewFailure(wire.StatusUnavailable, "node %s has not joined a cluster", c.config.Address))
-	case request.AcceptsDataLoss && (request.ID == current.Recovery.ID || c.hasNewGroup()):
+	case request.AcceptsDataLoss && (request.ID == current.Recovery.ID || c.member.HasNewGroup()):
 		c.commands.forwardCommand(command, done)
 	case !request.IsDryRun && !c.isRecent(command.Token.IssuedAt):
 		done(wire.CommandReply{Token: wire.CommandToken{IssuedAt: c.identity.GetProcessTime()}})
 	default:
 		(&recoveryRun{controller: c, command: command, done: done}).surveyMembers(current)
 	}
-}
-
-// hasNewGroup reports whether this node has formed the Raft group of an incarnation, and adopted no ring of it yet.
-func (c *Controller) hasNewGroup() bool {
-	return c.replica != nil && !c.replica.isStopped && c.replica.storage.header.Group > placement.GetRecoveryNumber(c.config.GetRingVersion())
 }
 
 func (r *recoveryRun) surveyMembers(known *ring.Ring) {
@@ -98,7 +93,7 @@ func (r *recoveryRun) startIncarnation(survey *recoverySurvey) {
 		delegated := r.command
 		delegated.Token.IssuedAt = survivors[index].Reply.Recovery.Time
 		c.caller.DelegateFormation(survivors[index].Reply.Address, delegated, r.done)
-	case c.isSealingSurvivors || c.hasNewGroup() || placement.GetRecoveryNumber(c.config.GetRingVersion()) > placement.GetRecoveryNumber(survey.ring.Version):
+	case c.isSealingSurvivors || c.member.HasNewGroup() || placement.GetRecoveryNumber(c.config.GetRingVersion()) > placement.GetRecoveryNumber(survey.ring.Version):
 		r.done(wire.NewFailure(wire.StatusUnavailable, "node %s is starting a new incarnation", c.config.Address))
 	default:
 		highest := max(survey.ring.Version, c.seal.Version)
@@ -159,6 +154,6 @@ func (r *recoveryRun) formIncarnation(known *ring.Ring, results []rpc.Inspection
 	// The reply may not arrive.
 	c.config.Logger.Warn("starting a new incarnation", "incarnation", firstVersion, "lost", recovered.Placement.ListLostAddresses(),
 		"restarted_range_count", len(request.Sources), "is_writer_table_exact", survey.getResult().IsWriterTableExact)
-	c.formGroup(recovered)
+	c.member.FormGroup(recovered)
 	return wire.CommandReply{Message: "waiting for the restarted controller to elect its leader", Recovery: survey.getResult()}
 }

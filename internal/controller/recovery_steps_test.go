@@ -60,7 +60,7 @@ func TestSealIsReportedOnlyOnceItIsDurable(t *testing.T) {
 
 func TestStopOfALostNodeSurvivesAPowerLoss(t *testing.T) {
 	c := startHealthyCluster(t, 1, 4)
-	node := c.listNodes(func(node *testNode) bool { return node.controller.replica == nil })[0]
+	node := c.listNodes(func(node *testNode) bool { return !node.hasReplica() })[0]
 	node.process.After(0, func() { node.controller.stopAsRetired(node.GetRing().Version) })
 	c.world.RunFor(100 * time.Millisecond)
 	node.process.PowerOff()
@@ -98,7 +98,7 @@ func TestRecoveryPrefersALaterTermToALongerLog(t *testing.T) {
 	}
 	c.world.RunFor(5 * time.Second)
 	c.requireDone(followers[0], zoneCommands["retirement"])
-	require.Greater(t, former.controller.replica.storage.header.LastIndex, followers[0].controller.replica.storage.header.LastIndex)
+	require.Greater(t, former.getProbe().Header.LastIndex, followers[0].getProbe().Header.LastIndex)
 	c.killNodes(c.nodes...)
 	c.world.Heal()
 	startNodes(former, followers[0])

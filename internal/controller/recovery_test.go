@@ -186,7 +186,7 @@ func TestInterruptedRecoveryNeverReplacesALaterOne(t *testing.T) {
 		c.startCommand(first, command, func(wire.CommandReply) {})
 		c.world.RunUntil(5*time.Second, func() bool { return !first.isServing() })
 		c.world.RunFor(time.Duration(step) * 200 * time.Microsecond)
-		hasFormed, hasSealed = hasFormed || first.controller.hasNewGroup(), hasSealed || !second.isServing()
+		hasFormed, hasSealed = hasFormed || first.controller.member.HasNewGroup(), hasSealed || !second.isServing()
 		c.killNodes(first)
 		c.recoverThrough(second)
 		incarnation := second.GetRing().Incarnation

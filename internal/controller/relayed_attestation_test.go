@@ -45,8 +45,8 @@ func TestRollbackLosesNoEntryWhenOnlyTheThirdReplicaReachesItsWitness(t *testing
 			rolledBack.durableDisk = backup
 			startNodes(witness, rolledBack)
 			if hasLostCounters {
-				require.True(t, c.world.RunUntil(time.Second, func() bool { return witness.controller != nil && witness.controller.replica != nil }))
-				witness.controller.replica.storage.header.WriteCounters = nil
+				require.True(t, c.world.RunUntil(time.Second, func() bool { return witness.controller != nil && witness.hasReplica() }))
+				witness.getProbe().Header.WriteCounters = nil
 			}
 			c.world.RunFor(20 * time.Second)
 			if !hasLostCounters {

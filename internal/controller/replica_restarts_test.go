@@ -25,7 +25,7 @@ func TestAcknowledgementFromBeforeARollbackCommitsNothing(t *testing.T) {
 				var firstEpoch uint64
 				c.startCommand(leader, wire.Command{Action: wire.ActionOpenWriter, Name: "zone"}, func(reply wire.CommandReply) { firstEpoch = reply.Epoch })
 				require.True(t, c.world.RunUntil(time.Second, func() bool {
-					return leader.controller.replica.getMatchIndex(restored.controller.replicaID) > leader.controller.replica.appliedIndex
+					return leader.getProbe().GetLeaderTerm().GetMatchIndex(restored.controller.member.GetReplicaID()) > leader.controller.member.GetAppliedIndex()
 				}))
 
 				c.world.Partition([]string{leader.address}, []string{restored.address})
@@ -33,7 +33,7 @@ func TestAcknowledgementFromBeforeARollbackCommitsNothing(t *testing.T) {
 				restored.durableDisk = snapshot
 				restored.start()
 				require.True(t, c.world.RunUntil(time.Second, func() bool {
-					return restored.controller.replica != nil && restored.controller.replica.witnesses.countMissingWitnesses() <= 0
+					return restored.hasReplica() && restored.getProbe().CountMissingWitnesses() <= 0
 				}))
 				if restartsWitness {
 					witness.process.Kill()
@@ -63,14 +63,14 @@ func TestRestartCostsAtMostOneElectionDuringAnUpgrade(t *testing.T) {
 		for _, node := range c.nodes[2:] {
 			c.world.RunFor(3 * time.Second)
 			leader := c.getLeader()
-			term := leader.controller.replica.appliedTerm
+			term := leader.getProbe().GetAppliedTerm()
 			node.crash()
 			node.start()
 			c.waitUntilHealthy(15 * time.Second)
 			c.world.RunFor(10 * time.Second)
 			if node != leader {
 				// discardPartialMajority skips one term.
-				require.LessOrEqual(t, c.getLeader().controller.replica.appliedTerm, term+2)
+				require.LessOrEqual(t, c.getLeader().getProbe().GetAppliedTerm(), term+2)
 			}
 		}
 	})

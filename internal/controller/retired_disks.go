@@ -12,7 +12,7 @@ import (
 
 // isRetiredSender reports whether heartbeat comes from a disk that a recovery has retired, or that only an earlier incarnation has admitted.
 func (l *leader) isRetiredSender(heartbeat *wire.Heartbeat) bool {
-	current, diskID := l.getPlacement(), heartbeat.Report.DiskID
+	current, diskID := l.term.GetPlacement(), heartbeat.Report.DiskID
 	return heartbeat.AdmittedDiskID == diskID && !current.Ring.IsAdmitted(heartbeat.Node, diskID) &&
 		(heartbeat.RingVersion < current.IncarnationVersion || current.IsRetired(diskID))
 }
@@ -44,20 +44,20 @@ type retiredDiskProbes struct {
 }
 
 func (l *leader) probeRetiredDisks() {
-	c, probes := l.replica.controller, &l.retiredDiskProbes
-	if probes.openCount > 0 || l.config.Loop.Now() < probes.nextRoundAt || l.getRing().Recovery.IsHeld {
+	c, probes := l.controller, &l.retiredDiskProbes
+	if probes.openCount > 0 || l.config.Loop.Now() < probes.nextRoundAt || l.term.GetRing().Recovery.IsHeld {
 		return
 	}
 	probes.nextRoundAt = l.config.Loop.Now() + l.config.DemoteAfter
-	for _, retired := range l.getPlacement().RetiredDisks {
-		if l.getRing().FindNodeByAddress(retired.Address) != nil {
+	for _, retired := range l.term.GetPlacement().RetiredDisks {
+		if l.term.GetRing().FindNodeByAddress(retired.Address) != nil {
 			continue
 		}
 		probes.openCount++
 		probes.window.AddRequest(func(finish func()) {
 			// An announcement would make any other node at that address join.
 			rpc.Call(c.caller, retired.Address, &wire.Inspect{}, l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
-				if probes.openCount--; err == nil && reply.DiskID == retired.DiskID && !l.isStopped {
+				if probes.openCount--; err == nil && reply.DiskID == retired.DiskID && !l.term.HasEnded() {
 					rpc.Call(c.caller, retired.Address, l.newAnnouncement(), l.config.DemoteAfter, func(*wire.InspectReply, error) {})
 				}
 				finish()
@@ -69,20 +69,20 @@ func (l *leader) probeRetiredDisks() {
 // resumeCluster runs wire.ActionResume, unless a lost node runs: it would stop, although its side may be the better one.
 func (l *leader) resumeCluster(command wire.Command, done rpc.ReplyFunc) {
 	var addresses []string
-	if l.getRing().Recovery.IsHeld {
-		addresses = l.getPlacement().ListLostAddresses()
+	if l.term.GetRing().Recovery.IsHeld {
+		addresses = l.term.GetPlacement().ListLostAddresses()
 	}
-	l.replica.controller.caller.InspectNodes(addresses, &wire.Inspect{Recovery: &wire.RecoveryStep{}}, func(results []rpc.Inspection) {
+	l.controller.caller.InspectNodes(addresses, &wire.Inspect{Recovery: &wire.RecoveryStep{}}, func(results []rpc.Inspection) {
 		var running []string
 		for _, result := range results {
-			if result.Err == nil && l.getPlacement().IsRetired(result.Reply.DiskID) && (result.Reply.Recovery == nil || !result.Reply.Recovery.IsStopped) {
+			if result.Err == nil && l.term.GetPlacement().IsRetired(result.Reply.DiskID) && (result.Reply.Recovery == nil || !result.Reply.Recovery.IsStopped) {
 				running = append(running, result.Address)
 			}
 		}
 		if len(running) > 0 {
 			done(wire.NewFailure(wire.StatusInvalid, "ringkv recover gave up %s, which runs with its data directory and may have later writes: "+
 				"stop it first", strings.Join(running, " and ")))
-		} else if !l.isStopped {
+		} else if !l.term.HasEnded() {
 			l.queueCommand(command, done)
 		}
 	})
@@ -90,20 +90,20 @@ func (l *leader) resumeCluster(command wire.Command, done rpc.ReplyFunc) {
 
 // confirmIncarnation answers a wire.ActionRecover that has formed this leader's group, once the group has more than one disk to rely on.
 func (l *leader) confirmIncarnation(request *wire.RecoveryRequest) wire.CommandReply {
-	current := l.getRing()
+	current := l.term.GetRing()
 	if request.ID != current.Recovery.ID {
 		return wire.NewFailure(wire.StatusUnavailable, "the controller leader at %s has not started recovery %d", l.config.Address, request.ID)
 	}
 	reply := wire.CommandReply{Recovery: wire.RecoveryResult{IsWriterTableExact: current.Recovery.IsWriterTableExact()}}
 	for _, node := range current.Nodes {
-		if node.State.IsRunning() && !l.getPlacement().Members[node.ID].IsDown && !l.isIntact(l.getRecord(node.ID)) {
+		if node.State.IsRunning() && !l.term.GetPlacement().Members[node.ID].IsDown && !l.isIntact(l.getRecord(node.ID)) {
 			reply.Message = "waiting for node " + node.Address + " to join the new incarnation"
 			return reply
 		}
 	}
-	voterCount := len(placement.ListVotingNodes(l.replica.state.Replicas))
-	spares, _ := placement.SelectSpares(l.getPlacement(), voterCount, l.listSpares())
-	if hasLearner := len(l.replica.state.Replicas) > voterCount; hasLearner || len(spares) > 0 {
+	voterCount := len(placement.ListVotingNodes(l.term.GetState().Replicas))
+	spares, _ := placement.SelectSpares(l.term.GetPlacement(), voterCount, l.listSpares())
+	if hasLearner := len(l.term.GetState().Replicas) > voterCount; hasLearner || len(spares) > 0 {
 		reply.Message = l.findGroupProblem()
 	}
 	reply.IsDone = reply.Message == ""

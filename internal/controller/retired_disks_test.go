@@ -164,7 +164,7 @@ func TestLostNodeStopsAtTheRingOfANeighbor(t *testing.T) {
 func TestPausedNodeThatWasRetiredKeepsItsDiskID(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 6)
-		paused := c.listNodes(func(node *testNode) bool { return node.controller.replica == nil })[0]
+		paused := c.listNodes(func(node *testNode) bool { return !node.hasReplica() })[0]
 		paused.process.Pause()
 		c.requireDone(c.getLeader(), c.planRecovery(false, paused))
 		paused.process.Resume()
@@ -230,8 +230,8 @@ func TestLostNodesStopAtTheFirstProbeAfterAPartition(t *testing.T) {
 func TestLostNodesStopAtAnIncarnationThatHasNoLeader(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 8)
-		recovered := c.listNodes(func(node *testNode) bool { return node.controller.replica == nil })
-		lost := c.listNodes(func(node *testNode) bool { return node.controller.replica != nil })
+		recovered := c.listNodes(func(node *testNode) bool { return !node.hasReplica() })
+		lost := c.listNodes(func(node *testNode) bool { return node.hasReplica() })
 		c.world.Partition(listAddresses(lost), listAddresses(recovered))
 		c.world.RunFor(20 * time.Second)
 		c.recoverThrough(recovered[0], lost...)

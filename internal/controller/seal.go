@@ -63,13 +63,6 @@ func (c *Controller) applySeal(next seal) {
 	c.config.Host.HandleStop()
 }
 
-// freezeReplica keeps the log of a stopped node's replica, for a later recovery.
-func (c *Controller) freezeReplica() {
-	if c.replica != nil && c.replica.storage.header.Group < placement.GetRecoveryNumber(c.seal.Version) {
-		c.replica.stop()
-	}
-}
-
 // stopAsRetired follows the news that the cluster has gone on without this disk, as of ringVersion.
 func (c *Controller) stopAsRetired(ringVersion uint64) {
 	c.applySeal(seal{Version: placement.GetNextGroupVersion(ringVersion, 1), Reason: retiredReason})
@@ -85,4 +78,11 @@ func (c *Controller) CheckRing(next *ring.Ring) bool {
 		c.config.Loop.Defer(func() { c.stopAsRetired(next.Version) })
 	}
 	return !isRetired && next.Version >= c.seal.Version
+}
+
+// freezeReplica keeps the log of a stopped node's replica, for a later recovery.
+func (c *Controller) freezeReplica() {
+	if c.member.IsOlderThan(c.seal.Version) {
+		c.member.Stop()
+	}
 }

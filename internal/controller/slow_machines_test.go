@@ -77,8 +77,8 @@ func (c *testCluster) waitUntilConnected(timeout time.Duration, runningCount int
 
 func (c *testCluster) getHighestTerm() (term uint64) {
 	for _, node := range c.nodes {
-		if replica := node.controller.replica; replica != nil {
-			term = max(term, replica.appliedTerm)
+		if node.hasReplica() {
+			term = max(term, node.getProbe().GetAppliedTerm())
 		}
 	}
 	return term
@@ -139,7 +139,7 @@ func checkChangeOfLeader(t *testing.T, c *testCluster, hardware simnet.Hardware,
 	c.world.RunFor(10 * time.Second)
 	c.waitUntilConnected(time.Minute, *slowNodeCount-1)
 	require.Equal(t, term+1, c.getHighestTerm())
-	require.False(t, c.getLeader().controller.replica.state.HasEnded(writer), "a renewed lease has lapsed")
+	require.False(t, c.getLeader().controller.member.GetState().HasEnded(writer), "a renewed lease has lapsed")
 	for version, current := range c.rings {
 		for _, node := range current.Nodes {
 			require.False(t, version > firstVersion && node.State != ring.NodeUp && node.Address != leader.address, "ring %d demotes %s", version, node.Address)

@@ -56,11 +56,11 @@ func TestPartnerWithAStalledDiskHidesNoRollback(t *testing.T) {
 		partner.isDiskStalled = true
 		c.tryOpenWriter(rolledBack)
 		excluded.start()
-		require.True(t, c.world.RunUntil(10*time.Second, func() bool { return getExclusions(rolledBack).getOwn().IsWithdrawn }))
+		require.True(t, c.world.RunUntil(10*time.Second, func() bool { return rolledBack.getProbe().Header.Exclusion.IsWithdrawn }))
 		if seed%2 == 0 {
 			backup = rolledBack.disk.clone()
 		}
-		require.True(t, c.world.RunUntil(10*time.Second, func() bool { return getExclusions(rolledBack).getOwn().ExcludedID == 0 }))
+		require.True(t, c.world.RunUntil(10*time.Second, func() bool { return rolledBack.getProbe().Header.Exclusion.ExcludedID == 0 }))
 		for _, other := range []*testNode{excluded, rolledBack} {
 			c.world.Reject(partner.address, other.address)
 			c.world.Reject(other.address, partner.address)
@@ -75,15 +75,14 @@ func TestPartnerWithAStalledDiskHidesNoRollback(t *testing.T) {
 			c.world.RunFor(time.Second)
 		}
 		// The write counters expose some of these rollbacks too.
-		partner.controller.replica.storage.header.WriteCounters = nil
+		partner.getProbe().Header.WriteCounters = nil
 		c.world.RunFor(time.Second)
 		c.world.Heal()
 		rolledBack.durableDisk = backup
 		rolledBack.start()
 		c.world.RunFor(time.Minute)
-		witnesses := rolledBack.controller.replica.witnesses
-		require.True(t, witnesses.getPeer(partner.controller.replica.id).hasAttested)
-		require.False(t, witnesses.isVerified)
+		require.True(t, rolledBack.getProbe().HasAttested(partner.controller.member.GetReplicaID()))
+		require.False(t, *rolledBack.getProbe().IsVerified)
 	})
 }
 
@@ -103,8 +102,8 @@ func TestOnlyAFreshEchoOfTheOnlyPartnerEndsAnExclusion(t *testing.T) {
 			c := startHealthyCluster(t, 1, test.nodeCount)
 			c.world.RunFor(3 * time.Second)
 			c.killNodes(c.nodes[test.nodeCount/2+1:]...)
-			e := getExclusions(c.nodes[0])
-			own := &e.replica.storage.header.Exclusion
+			e := c.nodes[0].getProbe()
+			own := &e.Header.Exclusion
 			require.NotZero(t, own.ExcludedID)
 			own.Number, own.IsWithdrawn = own.Number+1, !test.isInForce
 			envelope := &wire.RaftEnvelope{From: own.PartnerID, Exclusions: []wire.Exclusion{own.Exclusion}}
@@ -115,7 +114,7 @@ func TestOnlyAFreshEchoOfTheOnlyPartnerEndsAnExclusion(t *testing.T) {
 			if test.isEarlier {
 				envelope.Exclusions[0].Number--
 			}
-			e.handleEnvelope(envelope, !test.isStale)
+			e.HandleExclusions(envelope, !test.isStale)
 			require.Equal(t, test.isEnded, own.ExcludedID == 0)
 		})
 	}
@@ -125,13 +124,15 @@ func TestOnlyAFreshEchoOfTheOnlyPartnerEndsAnExclusion(t *testing.T) {
 func TestRestartedReplicaPublishesTheEndOfItsEarlierExclusions(t *testing.T) {
 	c, first, restarted, second := startClusterOfThree(t, 1)
 	c.killNodes(first)
-	earlier := getExclusions(restarted).getOwn()
+	earlier := restarted.getProbe().Header.Exclusion
 	second.isDiskStalled = true
 	first.start()
 	c.world.RunFor(10 * time.Second)
 	c.killNodes(second)
-	require.True(t, c.world.RunUntil(time.Minute, func() bool { return getExclusions(restarted).known[earlier.ReplicaID].ExcludedID == earlier.PartnerID }))
-	require.True(t, slices.ContainsFunc(c.restartInIsolation(restarted).listKnown(), func(known wire.Exclusion) bool {
+	require.True(t, c.world.RunUntil(time.Minute, func() bool {
+		return restarted.getProbe().GetKnownExclusions()[earlier.ReplicaID].ExcludedID == earlier.PartnerID
+	}))
+	require.True(t, slices.ContainsFunc(c.restartInIsolation(restarted).ListKnownExclusions(), func(known wire.Exclusion) bool {
 		return known.ReplicaID == earlier.ReplicaID && known.Number >= earlier.Number && known.ExcludedID == 0
 	}))
 }
@@ -143,7 +144,7 @@ func TestNewReplicaAcceptsNoEndedExclusion(t *testing.T) {
 		c.world.RunFor(3 * time.Second)
 		followers := c.listFollowers()
 		excluded, partner := followers[0], followers[1]
-		added := c.listNodes(func(node *testNode) bool { return node.controller.replica == nil })[0]
+		added := c.listNodes(func(node *testNode) bool { return !node.hasReplica() })[0]
 		leaving := c.listNodes(func(node *testNode) bool { return node != excluded && node != partner && node != added })[0]
 		c.killNodes(excluded)
 		require.True(t, c.hasExclusion())
@@ -152,7 +153,7 @@ func TestNewReplicaAcceptsNoEndedExclusion(t *testing.T) {
 		require.Positive(t, c.tryOpenWriter(leaving))
 		c.runCommand(wire.Command{Action: wire.ActionLeave, Address: leaving.address})
 		c.world.RunFor(30 * time.Second)
-		require.NotNil(t, added.controller.replica)
+		require.True(t, added.hasReplica())
 		c.killNodes(excluded)
 		excluded.start()
 		require.Positive(t, c.tryOpenWriter(added), "after the restart")

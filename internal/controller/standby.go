@@ -28,7 +28,7 @@ func (c *Controller) GetStandbyLag() time.Duration { return c.standbyLag.GetLag(
 
 // describeStandby completes cluster.Standby. A standby that no follower has fed is in order.
 func (l *leader) describeStandby(cluster *wire.ClusterStatus) {
-	state, lag := l.replica.state.DescribeStandby(), l.replica.controller.GetStandbyLag()
+	state, lag := l.term.GetState().DescribeStandby(), l.controller.GetStandbyLag()
 	*cluster.Standby = wire.StandbyStatus{ArchiveURL: state.Progress.ArchiveURL, AppliedCut: state.Progress.AppliedSequence, HasFollower: state.HasFollower}
 	if lag < standbylag.Unknown {
 		cluster.Standby.Lag = lag

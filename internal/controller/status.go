@@ -36,17 +36,17 @@ func (l *leader) startStatusRound() {
 	rounds.lastProbe++
 	rounds.active, rounds.waiting, rounds.awaitedNodes, rounds.commitIndex = rounds.waiting, nil, map[ring.NodeID]bool{}, 0
 	// A large cluster needs longer, and the node that forwarded the command waits for two heartbeat intervals.
-	rounds.timer = l.config.Loop.After(min(l.replica.getLeaderTimeout(), 2*l.config.GetHeartbeatInterval())*3/4, l.finishStatusRound)
-	for _, member := range l.getRing().Nodes {
+	rounds.timer = l.config.Loop.After(min(l.term.GetLeaderTimeout(), 2*l.config.GetHeartbeatInterval())*3/4, l.finishStatusRound)
+	for _, member := range l.term.GetRing().Nodes {
 		if node := l.getRecord(member.ID); l.detector.isReporting(node) {
 			rounds.awaitedNodes[node.id] = true
 			l.sendReply(node.session, true)
 		}
 	}
 	probe := rounds.lastProbe
-	l.propose(replicated.Entry{}, func(result wire.CommandReply) {
+	l.term.Propose(replicated.Entry{}, func(result wire.CommandReply) {
 		if result.Status == wire.StatusOK && probe == rounds.lastProbe {
-			rounds.commitIndex = l.replica.appliedIndex
+			rounds.commitIndex = l.term.GetAppliedIndex()
 			l.checkStatusRound()
 		}
 	})
@@ -64,7 +64,7 @@ func (l *leader) checkStatusRound() {
 	if len(l.status.active) == 0 || len(l.status.awaitedNodes) > 0 || l.status.commitIndex == 0 {
 		return
 	}
-	for _, replica := range l.replica.state.Replicas {
+	for _, replica := range l.term.GetState().Replicas {
 		if answer := l.findAnswer(replica.Node); answer != nil && answer.ReplicaID == replica.ID && !l.hasRoundEntry(replica.ID) {
 			return
 		}
@@ -75,7 +75,7 @@ func (l *leader) checkStatusRound() {
 }
 
 func (l *leader) hasRoundEntry(replicaID uint64) bool {
-	return l.status.commitIndex != 0 && l.replica.getMatchIndex(replicaID) >= l.status.commitIndex
+	return l.status.commitIndex != 0 && l.term.GetMatchIndex(replicaID) >= l.status.commitIndex
 }
 
 // findAnswer returns the heartbeat that an intact node sent in this round, or nil.
@@ -87,18 +87,18 @@ func (l *leader) findAnswer(id ring.NodeID) *wire.Heartbeat {
 }
 
 func (l *leader) finishStatusRound() {
-	if l.isStopped {
+	if l.term.HasEnded() {
 		return
 	}
-	cluster := describeRing(l.getRing())
-	cluster.Leader, cluster.FormatVersion = l.config.Address, l.replica.state.GetFormatVersion()
-	cluster.Warnings = append(l.replica.state.ListWarnings(), l.listFormatWarnings()...)
+	cluster := describeRing(l.term.GetRing())
+	cluster.Leader, cluster.FormatVersion = l.config.Address, l.term.GetState().GetFormatVersion()
+	cluster.Warnings = append(l.term.GetState().ListWarnings(), l.listFormatWarnings()...)
 	cluster.Problems = slices.Concat(l.describeNodes(cluster, l.markWritableRanges(cluster)), l.describeRanges(cluster), l.listReplicaProblems())
 	if cluster.Standby != nil {
 		l.describeStandby(cluster)
 	}
 	if cluster.Recovery != nil {
-		if cluster.Recovery.LostAddresses = l.getPlacement().ListLostAddresses(); cluster.Recovery.IsHeld {
+		if cluster.Recovery.LostAddresses = l.term.GetPlacement().ListLostAddresses(); cluster.Recovery.IsHeld {
 			cluster.Problems = slices.Insert(cluster.Problems, 0, "the cluster has been recovered, and serves only the operator's commands: run ringkv resume")
 		}
 	}
@@ -158,7 +158,7 @@ func (l *leader) markWritableRanges(cluster *wire.ClusterStatus) (neededNodes ma
 			reports[node.ID] = answer.Report.Accepting
 		}
 	}
-	for index, current := range l.getRing().Ranges {
+	for index, current := range l.term.GetRing().Ranges {
 		cluster.Ranges[index].IsWritable = reports.IsWritable(current.Span, current.Voters)
 		for _, id := range slices.Concat(current.Voters, current.Previous, current.Learners) {
 			neededNodes[id] = neededNodes[id] || !reports.IsWritableWithout(current.Span, current.Voters, id)
@@ -170,8 +170,8 @@ func (l *leader) markWritableRanges(cluster *wire.ClusterStatus) (neededNodes ma
 // describeNodes adds the reports to the nodes of cluster, and returns their problems.
 func (l *leader) describeNodes(cluster *wire.ClusterStatus, neededNodes map[ring.NodeID]bool) (problems []string) {
 	rangesByEpoch := map[uint64]*ring.Range{}
-	for index := range l.getRing().Ranges {
-		rangesByEpoch[l.getRing().Ranges[index].Epoch] = &l.getRing().Ranges[index]
+	for index := range l.term.GetRing().Ranges {
+		rangesByEpoch[l.term.GetRing().Ranges[index].Epoch] = &l.term.GetRing().Ranges[index]
 	}
 	keptForRack := l.listNodesKeptForRack()
 	for index := range cluster.Nodes {
@@ -191,8 +191,8 @@ func (l *leader) describeNodes(cluster *wire.ClusterStatus, neededNodes map[ring
 				}
 			}
 		}
-		node.IsLagging = l.getPlacement().Members[node.ID].IsLagging || node.ID == l.lag.findings.StalledLearner
-		node.IsSeparated = l.getRing().IsAdmitted(node.ID, placement.RetiredDiskID)
+		node.IsLagging = l.term.GetPlacement().Members[node.ID].IsLagging || node.ID == l.lag.findings.StalledLearner
+		node.IsSeparated = l.term.GetRing().IsAdmitted(node.ID, placement.RetiredDiskID)
 		if problem := l.findNodeProblem(node, neededNodes[node.ID], slices.Contains(keptForRack, node.ID)); problem != "" {
 			problems = append(problems, "node "+node.Address+" "+problem)
 		}
@@ -220,9 +220,9 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded, isKeptForRack 
 		return l.describeOtherDisk(record, node.SlotCount > 0)
 	case l.detector.isReporting(record) && record.session.heartbeat.Address != node.Address:
 		return "is moving to " + record.session.heartbeat.Address
-	case l.getPlacement().Members[node.ID].IsImpaired && l.detector.isReporting(record):
+	case l.term.GetPlacement().Members[node.ID].IsImpaired && l.detector.isReporting(record):
 		return l.describeImpairment(record)
-	case l.getPlacement().Members[node.ID].IsReplaced && node.State != ring.NodeLeaving && l.detector.isReporting(record):
+	case l.term.GetPlacement().Members[node.ID].IsReplaced && node.State != ring.NodeLeaving && l.detector.isReporting(record):
 		return cmp.Or(l.findUnreachableProblem(record), "is taking back its arc")
 	case node.State == ring.NodeReplaced:
 		return ""
@@ -230,7 +230,7 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded, isKeptForRack 
 		return "is leaving"
 	case node.State == ring.NodeMaintenance:
 		return "is in maintenance: when it runs again, run ringkv maintenance stop " + node.Address
-	case l.getRing().IsAdmitted(node.ID, placement.RetiredDiskID):
+	case l.term.GetRing().IsAdmitted(node.ID, placement.RetiredDiskID):
 		return "was given up by ringkv recover: start it with an empty data directory, or run ringkv leave " + node.Address
 	case node.State == ring.NodeDown && node.ID == l.lag.findings.StalledLearner:
 		return "counts as down, because only its neighbors hear it: repair its link or CPU, or its path to the controller leader"
@@ -274,27 +274,27 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded, isKeptForRack 
 
 // listNodesKeptForRack returns the expired nodes that stay in the plan because fewer than three racks would remain.
 func (l *leader) listNodesKeptForRack() []ring.NodeID {
-	if l.getPlacement().CountPlannedNodes() <= ring.ReplicaCount {
+	if l.term.GetPlacement().CountPlannedNodes() <= ring.ReplicaCount {
 		return nil
 	}
 	var expired, abandoned []ring.NodeID
-	for _, node := range l.getRing().Nodes {
+	for _, node := range l.term.GetRing().Nodes {
 		if node.DiskID == placement.RetiredDiskID {
 			abandoned = append(abandoned, node.ID)
 		} else if node.State == ring.NodeDown && l.getRecord(node.ID).liveness.isExpired {
 			expired = append(expired, node.ID)
 		}
 	}
-	replaceable := l.getPlacement().ListReplaceableNodes(expired, abandoned)
+	replaceable := l.term.GetPlacement().ListReplaceableNodes(expired, abandoned)
 	return placement.FilterIDs(expired, func(id ring.NodeID) bool {
-		return l.getRing().FindNode(id).Rack != "" && !slices.Contains(replaceable, id)
+		return l.term.GetRing().FindNode(id).Rack != "" && !slices.Contains(replaceable, id)
 	})
 }
 
 // describeOtherDisk returns why the ring does not admit the disk with which node reports.
 func (l *leader) describeOtherDisk(node *nodeRecord, isVoter bool) string {
 	reason := "a range still needs its previous one"
-	other := l.getPlacement().FindExchangeCandidate(node.id, func(id ring.NodeID) bool { return l.detector.isReporting(l.getRecord(id)) })
+	other := l.term.GetPlacement().FindExchangeCandidate(node.id, func(id ring.NodeID) bool { return l.detector.isReporting(l.getRecord(id)) })
 	if other != nil && !isVoter && !node.liveness.isExpired && node.session.heartbeat.Node != node.id {
 		reason = fmt.Sprintf("may have exchanged addresses with %s, so it waits until that node runs, or for %v", other.Address, l.config.ReplaceAfter)
 	}
@@ -310,7 +310,7 @@ func (l *leader) describeImpairment(node *nodeRecord) string {
 		return l.detector.isReporting(from) && slices.Contains(from.session.heartbeat.Report.UnreachableNodes, id)
 	}
 	var addresses []string
-	for _, other := range l.getRing().Nodes {
+	for _, other := range l.term.GetRing().Nodes {
 		if isUnreachable(node, other.ID) || isUnreachable(l.getRecord(other.ID), node.id) {
 			addresses = append(addresses, other.Address)
 		}
@@ -321,14 +321,14 @@ func (l *leader) describeImpairment(node *nodeRecord) string {
 // describeRanges adds the reports to the ranges of cluster, and returns their problems.
 func (l *leader) describeRanges(cluster *wire.ClusterStatus) (problems []string) {
 	var lostQuorumCount, degradedCount, movingCount, laggingCount, rackQuorumCount int
-	ranges := l.getRing().Ranges
+	ranges := l.term.GetRing().Ranges
 	for index := range ranges {
 		current := &ranges[index]
-		if l.getPlacement().HasUnplannedRackQuorum(current) {
+		if l.term.GetPlacement().HasUnplannedRackQuorum(current) {
 			rackQuorumCount++
 		}
 		switch areVotersCurrent := l.describeRange(current, &cluster.Ranges[index]); {
-		case placement.HasLostQuorum(current, func(id ring.NodeID) bool { return l.getPlacement().Members[id].MayBeRunning() }):
+		case placement.HasLostQuorum(current, func(id ring.NodeID) bool { return l.term.GetPlacement().Members[id].MayBeRunning() }):
 			lostQuorumCount++
 		case len(current.Voters) < ring.ReplicaCount:
 			degradedCount++
@@ -343,7 +343,7 @@ func (l *leader) describeRanges(cluster *wire.ClusterStatus) (problems []string)
 			problems = append(problems, fmt.Sprintf("%d of %d ranges %s", count, len(ranges), description))
 		}
 	}
-	addProblem(lostQuorumCount, "have lost their quorum and refuse writes: start their nodes; "+recoveryAdvice)
+	addProblem(lostQuorumCount, "have lost their quorum and refuse writes: start their nodes; "+health.RecoveryAdvice)
 	addProblem(degradedCount, fmt.Sprintf("have fewer than %d voters", ring.ReplicaCount))
 	addProblem(rackQuorumCount, "have two voters in one rack, whose loss would lose saved writes, until a node of another rack can vote")
 	addProblem(movingCount, "are being moved")
@@ -384,9 +384,9 @@ func (l *leader) listReplicaProblems() (problems []string) {
 	if problem := l.findGroupProblem(); problem != "" {
 		problems = append(problems, problem)
 	}
-	for _, replica := range l.replica.state.Replicas {
+	for _, replica := range l.term.GetState().Replicas {
 		if answer := l.findAnswer(replica.Node); answer == nil || answer.ReplicaID != replica.ID || !l.hasRoundEntry(replica.ID) {
-			problems = append(problems, "the controller replica on "+l.getRing().FindNode(replica.Node).Address+" did not answer or has not caught up")
+			problems = append(problems, "the controller replica on "+l.term.GetRing().FindNode(replica.Node).Address+" did not answer or has not caught up")
 		}
 	}
 	return problems

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/helmsgate/ringkv/internal/controller/raft"
+
 	"github.com/stretchr/testify/assert"
 
 	"github.com/helmsgate/ringkv/internal/controller/identity"
@@ -29,7 +31,7 @@ func checkExplicitJSONNames(t *testing.T, stored reflect.Type) {
 
 // Without a tag, renaming a Go field would change the disk format.
 func TestStoredFieldsHaveExplicitJSONNames(t *testing.T) {
-	for _, stored := range []any{replicated.State{}, replicated.Entry{}, raftHeader{}, identity.Admission{}} {
+	for _, stored := range []any{replicated.State{}, replicated.Entry{}, raft.Probe{}.Header, identity.Admission{}} {
 		checkExplicitJSONNames(t, reflect.TypeOf(stored))
 	}
 }

@@ -28,7 +28,7 @@ func TestReplicaFollowsNoLeaderWhoseLogReusesItsTerm(t *testing.T) {
 			node.startOnceWithOverride()
 		}
 		c.openWriter("first-history")
-		originalTerm := original.controller.replica.storage.header.Term
+		originalTerm := original.getProbe().Header.Term
 		original.process.Kill()
 		other.process.Kill()
 		originalDisk := original.durableDisk.clone()
@@ -47,7 +47,7 @@ func TestReplicaFollowsNoLeaderWhoseLogReusesItsTerm(t *testing.T) {
 		// The original replica must return before the other two exclude it.
 		c.world.RunFor(2 * time.Second)
 		require.Positive(t, c.sendCommand(other, wire.Command{Action: wire.ActionOpenWriter, Name: "second-history"}).Epoch)
-		if stale.controller.replica.storage.header.Term != originalTerm {
+		if stale.getProbe().Header.Term != originalTerm {
 			continue
 		}
 		reusedTermCount++
@@ -56,18 +56,18 @@ func TestReplicaFollowsNoLeaderWhoseLogReusesItsTerm(t *testing.T) {
 		c.world.HoldMessages(nil)
 		original.durableDisk = originalDisk
 		original.start()
-		require.True(t, c.world.RunUntil(time.Second, func() bool { return original.controller.replica != nil }))
-		replicaID, lastIndex := original.controller.replicaID, original.controller.replica.storage.header.LastIndex
+		require.True(t, c.world.RunUntil(time.Second, func() bool { return original.hasReplica() }))
+		replicaID, lastIndex := original.controller.member.GetReplicaID(), original.getProbe().Header.LastIndex
 		c.world.RunFor(20 * time.Second)
 		require.NoError(t, original.failure, "seed %d", seed)
 		// Its exclusion of stale may keep the original replica from following that leader at all.
 		if c.hasLostPartners(original) {
 			c.requireNoLeader()
-			require.Equal(t, lastIndex, original.controller.replica.storage.header.LastIndex, "seed %d", seed)
+			require.Equal(t, lastIndex, original.getProbe().Header.LastIndex, "seed %d", seed)
 			require.Len(t, c.recoverThrough(original).Lost, 1)
 			c.openWriter("zone")
 		}
-		require.True(t, original.controller.replicaID != replicaID || stale.controller.replica == nil, "seed %d: replicas of both histories remain in one group", seed)
+		require.True(t, original.controller.member.GetReplicaID() != replicaID || !stale.hasReplica(), "seed %d: replicas of both histories remain in one group", seed)
 		if !c.hasLeader() {
 			require.Contains(t, c.sendCommand(stale, statusCommand).Cluster.Problems, health.DescribeLostReplica(original.address))
 			c.recoverThrough(original)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/operations/health"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -36,7 +37,7 @@ func TestThreeReplicasWaitForTheAbsentOneAfterATotalStop(t *testing.T) {
 		problems := fmt.Sprint(c.runCommand(wire.Command{Action: wire.ActionStatus}).Cluster.Problems)
 		for _, node := range survivors {
 			require.Contains(t, problems, "node "+node.address+" has restarted, and waits for "+dead.address+" to confirm")
-			require.Contains(t, problems, recoveryAdvice)
+			require.Contains(t, problems, health.RecoveryAdvice)
 		}
 
 		if seed%2 == 0 {
@@ -140,7 +141,7 @@ func TestIntactDisksReturnAfterAStartOnEmptyOnes(t *testing.T) {
 		var affected []*testNode
 		for _, current := range c.newest.Ranges {
 			voters := c.listNodes(func(node *testNode) bool { return current.HasVoter(c.newest.FindNodeByAddress(node.address).ID) })
-			if slices.ContainsFunc(voters, func(node *testNode) bool { return node.controller.replica == nil }) {
+			if slices.ContainsFunc(voters, func(node *testNode) bool { return !node.hasReplica() }) {
 				affected = voters
 			}
 		}
@@ -170,10 +171,11 @@ func TestIntactDisksReturnAfterAStartOnEmptyOnes(t *testing.T) {
 func TestReplicaIsNotVerifiedBeforeItHasReplayedItsLog(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 3)
-		replica := c.getLeader().controller.replica
-		replica.state.Replicas, replica.appliedIndex = []placement.Replica{*replica.state.FindReplica(replica.id)}, 1
-		replica.witnesses.isVerified = false
-		require.False(t, replica.witnesses.verifyOwnState())
+		replica := c.getLeader().getProbe()
+		applied := c.getLeader().controller.member.GetState()
+		applied.Replicas, *replica.AppliedIndex = []placement.Replica{*applied.FindReplica(replica.Header.ReplicaID)}, 1
+		*replica.IsVerified = false
+		require.False(t, replica.VerifyOwnState())
 	})
 }
 
@@ -196,7 +198,7 @@ func TestNewMemberAttestsInPlaceOfTheReplicaThatItReplaced(t *testing.T) {
 				return !slices.Contains(adopted.Controllers, replacedID) && (!hasLeftCluster || adopted.FindNode(replacedID) == nil)
 			}))
 			if !hasLeftCluster && replaced.isRunning() {
-				replaced.controller.discardReplica()
+				replaced.controller.member.DiscardReplica()
 			}
 			leader.process.Kill()
 			stale.process.Kill()
@@ -207,7 +209,7 @@ func TestNewMemberAttestsInPlaceOfTheReplicaThatItReplaced(t *testing.T) {
 			leader.start()
 			stale.start()
 			c.world.RunFor(10 * time.Second)
-			require.False(t, stale.controller.replica.witnesses.isVerified, "the new member may hold evidence")
+			require.False(t, *stale.getProbe().IsVerified, "the new member may hold evidence")
 			added.process.Resume()
 			require.Greater(t, c.openWriter("zone"), epoch)
 		})

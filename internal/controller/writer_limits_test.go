@@ -30,9 +30,9 @@ func TestOversizedCommandIsNotForwarded(t *testing.T) {
 // startClusterWithNames returns a cluster of three replicas and one other node, whose table has nameCount open names of nameBytes without a lease, under a new leader.
 func startClusterWithNames(t *testing.T, nameCount, nameBytes int) *testCluster {
 	c := startHealthyCluster(t, 1, 4)
-	for _, node := range c.listNodes(func(node *testNode) bool { return node.controller.replica != nil }) {
+	for _, node := range c.listNodes(func(node *testNode) bool { return node.hasReplica() }) {
 		for index := range nameCount {
-			node.controller.replica.state.ApplyChange(&writers.Change{Writer: &writers.OpenChange{Name: fmt.Sprintf("%0*d", nameBytes, index), Guard: &wire.OpenGuard{CanConfirm: true}}})
+			node.controller.member.GetState().ApplyChange(&writers.Change{Writer: &writers.OpenChange{Name: fmt.Sprintf("%0*d", nameBytes, index), Guard: &wire.OpenGuard{CanConfirm: true}}})
 		}
 	}
 	c.changeLeader()
@@ -41,7 +41,7 @@ func startClusterWithNames(t *testing.T, nameCount, nameBytes int) *testCluster 
 
 func (c *testCluster) changeLeader() {
 	successor := c.listFollowers()[0]
-	c.getLeader().controller.replica.transferLeadership(successor.controller.replicaID)
+	c.getLeader().getProbe().GetLeaderTerm().TransferLeadership(successor.controller.member.GetReplicaID())
 	require.True(c.t, c.world.RunUntil(5*time.Second, func() bool { return successor.controller.getLeader() != nil }))
 	c.waitUntilHealthy(5 * time.Second)
 }
@@ -58,7 +58,7 @@ func TestCrashedWritersWithoutALeaseLeaveRoomForNewNames(t *testing.T) {
 		require.Equal(t, wire.StatusOK, c.runCommand(renewal).Status, "the oldest writer still runs")
 	}
 	require.Equal(t, wire.StatusOK, c.runCommand(open).Status)
-	applied := c.getLeader().controller.replica.state
+	applied := c.getLeader().controller.member.GetState()
 	require.InDelta(t, 90, applied.GetPinnedPercent(), 2, "the other silent writers stay open")
 	for name, current := range applied.Writers.All() {
 		require.NotEqual(t, wire.WriterLeaseLapsed, current.State, name)
@@ -75,7 +75,7 @@ func TestReplicaWithAnEmptyDiskGetsALargeTable(t *testing.T) {
 	c.waitUntilHealthy(30 * time.Second)
 	require.Len(t, c.listFollowers(), 2)
 	for _, follower := range c.listFollowers() {
-		require.Equal(t, maps.Collect(c.getLeader().controller.replica.state.Writers.All()), maps.Collect(follower.controller.replica.state.Writers.All()))
+		require.Equal(t, maps.Collect(c.getLeader().controller.member.GetState().Writers.All()), maps.Collect(follower.controller.member.GetState().Writers.All()))
 	}
 }
 
@@ -120,7 +120,7 @@ func TestNoLeaseLapsesWhileMostNodesCannotReachTheLeader(t *testing.T) {
 	})
 	c.getLeader().crash()
 	c.world.RunFor(20 * time.Second)
-	getState := func() wire.WriterState { return c.getLeader().controller.replica.state.Writers.Get("zone").State }
+	getState := func() wire.WriterState { return c.getLeader().controller.member.GetState().Writers.Get("zone").State }
 	require.Equal(t, wire.WriterAlive, getState())
 	c.world.HoldMessages(nil)
 	c.world.RunFor(10 * time.Second)

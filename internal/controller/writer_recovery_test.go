@@ -67,17 +67,17 @@ func TestRecoveryKeepsEveryWriterCommandThatAFollowerOnlyLogged(t *testing.T) {
 				leader, follower, stale := c.getLeader(), c.listFollowers()[followerIndex], c.listFollowers()[1-followerIndex]
 				stale.process.PowerOff()
 				require.True(t, c.sendCommand(leader, command).IsDone)
-				expected := leader.controller.replica.state.Clone()
+				expected := leader.controller.member.GetState().Clone()
 				leader.process.PowerOff()
 				follower.process.PowerOff()
 				startNodes(follower, stale)
 				c.world.RunFor(8 * time.Second)
-				require.NotEqual(t, expected.Writers.Get("zone").Describe("zone"), follower.controller.replica.state.Writers.Get("zone").Describe("zone"))
+				require.NotEqual(t, expected.Writers.Get("zone").Describe("zone"), follower.controller.member.GetState().Writers.Get("zone").Describe("zone"))
 
 				c.recoverThrough(stale)
 				require.True(t, c.newest.Recovery.IsWriterTableExact())
 				require.Equal(t, expectedEvents[name], c.describeZone())
-				require.Equal(t, expected.Adoptions, c.getLeader().controller.replica.state.Adoptions)
+				require.Equal(t, expected.Adoptions, c.getLeader().controller.member.GetState().Adoptions)
 				require.Equal(t, name == "close", c.sendCommand(stale, newConditionalOpen(zoneEpoch)).IsDone)
 			})
 		}
@@ -171,7 +171,7 @@ func TestStoppedWriterReopensAfterRecoveryWithoutReplicaOnlyWithAnyEpoch(t *test
 	dryRun.Recovery.IsDryRun = true
 	require.Equal(t, wire.RecoveryResult{LosesWriterTable: true}, c.requireDone(c.chooseRunningNode(), dryRun).Recovery)
 	c.recoverThrough(c.chooseRunningNode())
-	require.EqualValues(t, wire.FormatVersion, c.getLeader().controller.replica.state.FormatVersion)
+	require.EqualValues(t, wire.FormatVersion, c.getLeader().controller.member.GetState().FormatVersion)
 	c.requireFenced(newConditionalOpen(zoneEpoch))
 	c.acceptAnyEpoch()
 	c.repeatUntilDone(newConditionalOpen(zoneEpoch))

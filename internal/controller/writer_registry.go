@@ -22,16 +22,16 @@ type writerLeader struct {
 func newWriterRegistry(l *leader) *writers.Registry {
 	return writers.NewRegistry(writers.Config{
 		Loop: l.config.Loop, Logger: l.config.Logger, HeartbeatInterval: l.config.GetHeartbeatInterval(),
-		Table: &l.replica.state.Table, Host: l.config.Host, Leader: writerLeader{l, rpc.NewWindow(l.config)},
+		Table: &l.term.GetState().Table, Host: l.config.Host, Leader: writerLeader{l, rpc.NewWindow(l.config)},
 	})
 }
 
-func (l writerLeader) GetRing() *ring.Ring { return l.getRing() }
+func (l writerLeader) GetRing() *ring.Ring { return l.term.GetRing() }
 
 func (l writerLeader) GetStepInterval() time.Duration { return l.getVersionInterval() }
 
 func (l writerLeader) ProposeChange(change writers.Change, done func(wire.CommandReply)) {
-	l.propose(replicated.Entry{Change: change}, done)
+	l.term.Propose(replicated.Entry{Change: change}, done)
 }
 
 func (l writerLeader) IsNodeIntact(id ring.NodeID) bool { return l.isIntact(l.getRecord(id)) }
@@ -45,7 +45,7 @@ func (l writerLeader) FindSession(id ring.NodeID) (connection eventloop.Connecti
 
 func (l writerLeader) QueryNode(address string, command *wire.Command, timeout time.Duration, done func(*wire.CommandReply, error)) {
 	l.queries.AddRequest(func(finish func()) {
-		rpc.Call(l.replica.controller.caller, address, command, timeout, func(reply *wire.CommandReply, err error) {
+		rpc.Call(l.controller.caller, address, command, timeout, func(reply *wire.CommandReply, err error) {
 			finish()
 			done(reply, err)
 		})
@@ -56,7 +56,7 @@ func (l writerLeader) QueryNode(address string, command *wire.Command, timeout t
 // nodes, so it then soon finds one. For example, if slow lookups keep four of five nodes from a new leader, no lease lapses.
 func (l writerLeader) CanReceiveRenewals() bool {
 	memberCount, reportingCount := 0, 0
-	for _, node := range l.getRing().Nodes {
+	for _, node := range l.term.GetRing().Nodes {
 		if l.detector.isReporting(l.getRecord(node.ID)) {
 			memberCount, reportingCount = memberCount+1, reportingCount+1
 		} else if node.State != ring.NodeReplaced && node.State != ring.NodeMaintenance {
@@ -84,7 +84,7 @@ func (c *Controller) watchWriters(command wire.Command, done rpc.ReplyFunc) {
 
 // findAdoptedRecords runs wire.ActionFindAdoptedRecords.
 func (c *Controller) findAdoptedRecords(command wire.Command, done rpc.ReplyFunc) {
-	if c.getClusterID() == 0 || command.ClusterID != c.getClusterID() || !slices.Equal(command.RunningNodes, []ring.NodeID{c.identity.GetNodeID()}) {
+	if c.member.GetClusterID() == 0 || command.ClusterID != c.member.GetClusterID() || !slices.Equal(command.RunningNodes, []ring.NodeID{c.identity.GetNodeID()}) {
 		done(wire.NewFailure(wire.StatusUnavailable, "node %s is not node %v of cluster %d", c.config.Address, command.RunningNodes, command.ClusterID))
 		return
 	}

@@ -4,3 +4,6 @@ package health
 func DescribeLostReplica(address string) string {
 	return "node " + address + " runs without a voting controller replica, and only a leader can give it one"
 }
+
+// RecoveryAdvice ends the description of a wait that only an absent disk, or the operator, can end.
+const RecoveryAdvice = "if that is impossible, see ringkv recover"

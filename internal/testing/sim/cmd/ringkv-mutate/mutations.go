@@ -77,7 +77,7 @@ var mutations = []mutation{
 	{name: "rollback-is-not-detected", replacements: []replacement{
 		{"node/replica/verification.go", "errors.Is(err, storage.ErrUnknownPosition)", "false && errors.Is(err, storage.ErrUnknownPosition)"},
 		{"controller/leader_client.go", "errors.Is(err, storage.ErrUnknownPosition)", "false && errors.Is(err, storage.ErrUnknownPosition)"},
-		{"controller/raft_peers.go", "counter.WriteCount > p.startWriteCount", "false"},
+		{"controller/raft/peers.go", "counter.WriteCount > p.startWriteCount", "false"},
 	}},
 	newMutation("restored-directory-skips-full-pull", "node/replica/verification.go", "&& r.hasRestoredWrites(state)", ""),
 	newMutation("rewrite-drops-the-timer", "client/writer/timers.go", "= newest.Expiry, newest.IsEphemeral", "= record.Expiry{}, false"),
@@ -86,10 +86,10 @@ var mutations = []mutation{
 	newMutation("absent-holder-is-skipped", "node/replica/verification.go", "return r.verification.skipsDiskVerification && ", "return "),
 	newMutation("restored-directory-skips-swapped-voter", "node/replica/antientropy/antientropy.go", "role.TrustFull && outgoing != 0", "role.TrustFull && current.IsRemoving()"),
 	newMutation("voter-skips-witnesses-without-controller", "node/replica/verification.go", "return r.verification.isConfirmedByController && r.node.Loop", "return r.node.Loop"),
-	newMutation("replica-witnesses-itself", "controller/witnesses.go", "w.countMissingWitnesses() <= 0", "w.countMissingWitnesses() <= 1"),
-	disableCondition("unconfirmed-raft-connection-stays", "controller/raft_peers.go", "!connection.isConfirmed"),
-	newMutation("old-envelope-attests", "controller/raft_peers.go", "if isFresh {", "if true {"),
-	newMutation("restarted-replica-attests", "controller/witnesses.go", "w.hasUpToDateAttestation || envelope.IsUpToDate", "true"),
+	newMutation("replica-witnesses-itself", "controller/raft/witnesses.go", "w.countMissingWitnesses() <= 0", "w.countMissingWitnesses() <= 1"),
+	disableCondition("unconfirmed-raft-connection-stays", "controller/raft/peers.go", "!connection.isConfirmed"),
+	newMutation("old-envelope-attests", "controller/raft/peers.go", "if isFresh {", "if true {"),
+	newMutation("restarted-replica-attests", "controller/raft/witnesses.go", "w.hasUpToDateAttestation || envelope.IsUpToDate", "true"),
 	newMutation("empty-volume-condemns-intact-disk", "controller/placement/disks.go", "return d.needsDisk(&current, node.ID)", "return false"),
 	newMutation("removal-commits-without-full-pull", "controller/placement/voters.go",
 		"d.isCaughtUp(current.Voters[0], current) && d.isCaughtUp(current.Voters[1], current)", "true"),
@@ -133,7 +133,7 @@ var mutations = []mutation{
 
 	// Identity.
 	disableCondition("client-accepts-any-node", "protocol/wire/hello.go", "expectedID != 0 && id != expectedID"),
-	disableCondition("raft-connection-stays-at-wrong-replica", "controller/controller.go", "envelope.To != c.replicaID"),
+	disableCondition("raft-connection-stays-at-wrong-replica", "controller/controller.go", "envelope.To != c.member.GetReplicaID()"),
 	skipStatement("moved-node-is-not-located", "controller/identity/addresses.go", "b.locateNodes(current, replicaNodes)"),
 
 	// Clients.

@@ -1,4 +1,4 @@
-package controller
+package raft
 
 import (
 	"cmp"
@@ -21,8 +21,8 @@ const (
 	maxRaftQueuedBytes = 8 << 20
 	// maxWriteCounters limits the write counters kept, of members and of recent others.
 	maxWriteCounters = 16
-	// maxUnconfirmedTimeouts is how many election timeouts a peer that is sending has to echo a new connection's token.
-	maxUnconfirmedTimeouts = 4
+	// MaxUnconfirmedTimeouts is how many election timeouts a peer that is sending has to echo a new connection's token.
+	MaxUnconfirmedTimeouts = 4
 )
 
 // raftPeers carries a replica's messages, and detects a rollback of its state.
@@ -32,7 +32,7 @@ const (
 // count from an earlier process of this replica, above the one that it found on its
 // disk, proves that the disk lost writes.
 type raftPeers struct {
-	replica *raftReplica
+	replica *replica
 	// connections is keyed by replica ID.
 	connections map[uint64]raftConnection
 	// senderAddresses finds peers that the applied state does not list yet.
@@ -55,7 +55,7 @@ type raftConnection struct {
 	voteRequestedAt time.Duration
 }
 
-func newRaftPeers(replica *raftReplica) raftPeers {
+func newRaftPeers(replica *replica) raftPeers {
 	return raftPeers{
 		replica: replica, connections: map[uint64]raftConnection{}, senderAddresses: map[uint64]string{}, receivedTokens: map[uint64]uint64{},
 		processID: replica.config.Loop.Random().Uint64(), startWriteCount: replica.storage.header.WriteCount,
@@ -69,7 +69,7 @@ func (p *raftPeers) findAddress(id uint64) string {
 			if adopted := p.replica.config.Host.GetRing(); adopted != nil && adopted.Version > newest.Version {
 				newest = adopted
 			}
-			return cmp.Or(p.replica.controller.addresses.ResolveInRing(newest, peer.Node), p.senderAddresses[id])
+			return cmp.Or(p.replica.config.Addresses.ResolveInRing(newest, peer.Node), p.senderAddresses[id])
 		}
 	}
 	return p.senderAddresses[id]
@@ -114,7 +114,7 @@ func (p *raftPeers) sendEnvelope(envelope *wire.RaftEnvelope) {
 	}
 	if connection.GetQueuedBytes() < maxRaftQueuedBytes {
 		envelope.ClusterID, envelope.From, envelope.WriteCounters = header.ClusterID, header.ReplicaID, header.WriteCounters
-		envelope.Sender, envelope.IsUpToDate = p.replica.controller.addresses.GetOwnAddress(), p.replica.witnesses.checkUpToDate()
+		envelope.Sender, envelope.IsUpToDate = p.replica.config.Addresses.GetOwnAddress(), p.replica.witnesses.checkUpToDate()
 		envelope.Token, envelope.EchoedToken = connection.token, p.receivedTokens[envelope.To]
 		envelope.LastTerm, envelope.LastIndex = p.replica.storage.getLastEntry()
 		p.attachRestartIDs(envelope, connection)
@@ -193,8 +193,8 @@ func (p *raftPeers) handleEnvelope(envelope *wire.RaftEnvelope) error {
 		// Raft would reject this leader's appends for ever or, in a term with two leaders, append them to another history.
 		p.replica.config.Logger.Error("discarding the controller replica: the leader lacks a committed entry, "+
 			"so another replica's disk was rolled back unnoticed", "leader", envelope.Sender.Address)
-		p.replica.controller.discardReplica()
-		p.replica.controller.ReportNow()
+		p.replica.member.DiscardReplica()
+		p.replica.config.ReportNow()
 		return nil
 	}
 	if hasCurrentTerm {
@@ -217,7 +217,7 @@ func (p *raftPeers) checkEchoedToken(envelope *wire.RaftEnvelope) bool {
 		p.connections[envelope.From] = connection
 		return true
 	}
-	if exists && !connection.isConfirmed && p.replica.config.Loop.Now()-connection.dialedAt > maxUnconfirmedTimeouts*p.replica.getElectionTimeout() {
+	if exists && !connection.isConfirmed && p.replica.config.Loop.Now()-connection.dialedAt > MaxUnconfirmedTimeouts*p.replica.getElectionTimeout() {
 		p.closeConnections(func(id uint64) bool { return id == envelope.From })
 	}
 	return false

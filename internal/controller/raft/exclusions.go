@@ -1,4 +1,4 @@
-package controller
+package raft
 
 import (
 	"cmp"
@@ -8,8 +8,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/operations/health"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
 
 // exclusions lets a replica restart while only a bare majority runs: two of 3 replicas, or three of 5.
@@ -27,7 +29,7 @@ import (
 //
 // An excluded replica then returns only with the help of two others. journal/bugs/controller/running-partner-hides-rollback.md has the proofs.
 type exclusions struct {
-	replica *raftReplica
+	replica *replica
 	// known has the newest state of each replica, which all pass on. This replica's own is durable.
 	known map[uint64]wire.Exclusion
 	// unconfirmed is the exclusion that was in force on the disk at the start, until it is published in known.
@@ -51,7 +53,7 @@ func listNonzeroIDs(ids ...uint64) []uint64 {
 	return slices.DeleteFunc(ids, func(id uint64) bool { return id == 0 })
 }
 
-func (s storedExclusion) listPartners() []uint64 {
+func (s storedExclusion) ListPartners() []uint64 {
 	return listNonzeroIDs(s.PartnerID, s.SecondPartnerID)
 }
 
@@ -63,7 +65,7 @@ func (s storedExclusion) isExcluded(id uint64) bool {
 	return id == s.ExcludedID || id == s.SecondExcludedID
 }
 
-func newExclusions(replica *raftReplica) *exclusions {
+func newExclusions(replica *replica) *exclusions {
 	now := replica.config.Loop.Now()
 	e := &exclusions{replica: replica, known: map[uint64]wire.Exclusion{}, attestingPartners: map[uint64]bool{}, changedAt: now, followingAt: now}
 	for _, exclusion := range replica.storage.header.PeerExclusions {
@@ -107,7 +109,7 @@ func compareExclusions(first, second wire.Exclusion) int {
 
 // isKeptBy reports whether partner is the state of a partner of s, with the same exclusion in force.
 func (s storedExclusion) isKeptBy(partner wire.Exclusion) bool {
-	return slices.Contains(s.listPartners(), partner.ReplicaID) && partner.Number == s.Number && partner.ExcludedID == s.ExcludedID && !partner.IsWithdrawn
+	return slices.Contains(s.ListPartners(), partner.ReplicaID) && partner.Number == s.Number && partner.ExcludedID == s.ExcludedID && !partner.IsWithdrawn
 }
 
 // isWithdrawnIn reports whether envelope carries the withdrawal of s, or a later state of its replica.
@@ -136,12 +138,12 @@ func (e *exclusions) handleEnvelope(envelope *wire.RaftEnvelope, isFresh bool) {
 			e.known[exclusion.ReplicaID] = exclusion
 		}
 	}
-	if isFresh && hasEcho && own.IsWithdrawn && slices.Equal(own.listPartners(), []uint64{envelope.From}) {
+	if isFresh && hasEcho && own.IsWithdrawn && slices.Equal(own.ListPartners(), []uint64{envelope.From}) {
 		e.endExclusion(own.Number)
 	}
 	e.advance()
 	// Only a verified replica sends Raft messages, so the partner's write counters in envelope are not rolled back.
-	if isFresh && len(envelope.Payload) > 0 && slices.Contains(e.unconfirmed.listPartners(), envelope.From) &&
+	if isFresh && len(envelope.Payload) > 0 && slices.Contains(e.unconfirmed.ListPartners(), envelope.From) &&
 		e.replica.witnesses.isVerified && e.getOwn() == e.unconfirmed {
 		e.known[e.replica.id], e.unconfirmed = e.unconfirmed.Exclusion, storedExclusion{}
 	}
@@ -150,7 +152,7 @@ func (e *exclusions) handleEnvelope(envelope *wire.RaftEnvelope, isFresh bool) {
 // recordAttestation notes that partnerID keeps the stored exclusion. All partners together attest in place of the excluded replicas.
 func (e *exclusions) recordAttestation(partnerID uint64) {
 	e.attestingPartners[partnerID] = true
-	if own := e.getOwn(); !slices.ContainsFunc(own.listPartners(), func(id uint64) bool { return !e.attestingPartners[id] }) {
+	if own := e.getOwn(); !slices.ContainsFunc(own.ListPartners(), func(id uint64) bool { return !e.attestingPartners[id] }) {
 		for _, id := range own.listExcluded() {
 			e.replica.witnesses.getPeer(id).hasAttested = true
 		}
@@ -187,11 +189,11 @@ func (e *exclusions) advance() {
 		e.startExclusionIfDue(others)
 		return
 	}
-	agreedVoters := slices.Concat(own.listPartners(), own.listExcluded())
+	agreedVoters := slices.Concat(own.ListPartners(), own.listExcluded())
 	hasGroupChanged := len(others) != len(agreedVoters) || slices.ContainsFunc(others, func(id uint64) bool { return !slices.Contains(agreedVoters, id) })
 	hasWithdrawn := func(id uint64) bool { return e.known[id].Number >= own.Number && !own.isKeptBy(e.known[id]) }
 	switch {
-	case hasGroupChanged, slices.ContainsFunc(own.listPartners(), e.hasLeftGroup), slices.ContainsFunc(own.listPartners(), hasWithdrawn):
+	case hasGroupChanged, slices.ContainsFunc(own.ListPartners(), e.hasLeftGroup), slices.ContainsFunc(own.ListPartners(), hasWithdrawn):
 		e.endExclusion(own.Number)
 	// An unverified replica may run on an outdated copy, while the process of the original keeps the exclusion.
 	case !own.IsWithdrawn && r.witnesses.isVerified && slices.ContainsFunc(own.listExcluded(), e.isHeard):
@@ -252,7 +254,7 @@ func (e *exclusions) startExclusionIfDue(others []uint64) {
 	if next.ExcludedID == 0 {
 		return
 	}
-	newest := e.known[slices.MaxFunc(next.listPartners(), func(first, second uint64) int { return compareExclusions(e.known[first], e.known[second]) })]
+	newest := e.known[slices.MaxFunc(next.ListPartners(), func(first, second uint64) int { return compareExclusions(e.known[first], e.known[second]) })]
 	// A partner with a stalled disk may still publish an exclusion whose withdrawal the excluded replica answered before this one joined.
 	hasEnded := e.known[next.ExcludedID] == wire.Exclusion{ReplicaID: next.ExcludedID, Number: newest.Number}
 	switch {
@@ -271,7 +273,7 @@ func (e *exclusions) startExclusionIfDue(others []uint64) {
 // A proposal binds this replica even if no partner accepts it. A wrong result costs only availability.
 func (e *exclusions) shouldPropose(next storedExclusion) bool {
 	offeredAt := e.replica.config.Loop.Now()
-	for _, id := range next.listPartners() {
+	for _, id := range next.ListPartners() {
 		partner := e.replica.witnesses.getPeer(id)
 		if !slices.Equal(partner.offeredIDs, next.listExcluded()) {
 			return false
@@ -308,6 +310,7 @@ func (e *exclusions) endExclusion(number uint64) {
 // storeOwn follows next at once, and publishes it once it is durable.
 func (e *exclusions) storeOwn(next storedExclusion) {
 	r := e.replica
+	invariant.Check(compareExclusions(next.Exclusion, e.getOwn().Exclusion) >= 0, "exclusion %+v follows the later %+v", next, e.getOwn())
 	next.ReplicaID = r.id
 	r.storage.header.Exclusion, e.changedAt = next, r.config.Loop.Now()
 	r.storage.header.PeerExclusions = slices.DeleteFunc(e.listKnown(), func(known wire.Exclusion) bool { return known.ReplicaID == r.id })
@@ -327,6 +330,6 @@ func (e *exclusions) describeWait() string {
 		return ""
 	}
 	return fmt.Sprintf("node %[1]s has worked without %[2]s, and waits for %[3]s to confirm that %[2]s may return: "+
-		"start or reconnect %[3]s with its intact data directory; "+recoveryAdvice,
-		r.config.Address, strings.Join(r.peers.listAddresses(own.listExcluded()), " and "), strings.Join(r.peers.listAddresses(own.listPartners()), " or "))
+		"start or reconnect %[3]s with its intact data directory; "+health.RecoveryAdvice,
+		r.config.Address, strings.Join(r.peers.listAddresses(own.listExcluded()), " and "), strings.Join(r.peers.listAddresses(own.ListPartners()), " or "))
 }

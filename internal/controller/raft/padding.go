@@ -1,4 +1,4 @@
-package controller
+package raft
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,7 +13,7 @@ var (
 )
 
 // padMessages pads every request for a vote, and one round of heartbeats in each DemoteAfter.
-func (r *raftReplica) padMessages(messages []*raftpb.Message) {
+func (r *replica) padMessages(messages []*raftpb.Message) {
 	now := r.config.Loop.Now()
 	isHeartbeatDue := now-r.paddedAt >= r.config.DemoteAfter
 	for _, message := range messages {

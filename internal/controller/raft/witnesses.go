@@ -1,4 +1,4 @@
-package controller
+package raft
 
 import (
 	"cmp"
@@ -25,7 +25,7 @@ import (
 //
 // journal/decisions/old-disks.md has the reasons.
 type witnesses struct {
-	replica    *raftReplica
+	replica    *replica
 	timer      eventloop.Timer
 	exclusions *exclusions
 	// peers is keyed by replica ID.
@@ -71,7 +71,7 @@ type witnessState struct {
 	lastTerm, lastIndex uint64
 }
 
-func startWitnesses(replica *raftReplica) *witnesses {
+func startWitnesses(replica *replica) *witnesses {
 	now := replica.config.Loop.Now()
 	w := &witnesses{
 		replica: replica, peers: map[uint64]*witnessState{}, attestingNodes: map[ring.NodeID]bool{},
@@ -215,11 +215,11 @@ func (w *witnesses) checkNewestGroup(skipped ring.NodeID, minVersion uint64) boo
 	isAccounted := true
 	for _, nodeID := range current.Controllers {
 		diskID := w.inspectedDisks[nodeID]
-		if nodeID == skipped || nodeID == r.controller.identity.GetNodeID() || w.attestingNodes[nodeID] || diskID != 0 && !current.IsAdmitted(nodeID, diskID) {
+		if nodeID == skipped || nodeID == r.config.Identity.GetNodeID() || w.attestingNodes[nodeID] || diskID != 0 && !current.IsAdmitted(nodeID, diskID) {
 			continue
 		}
 		isAccounted = false
-		w.inspectNode(nodeID, r.controller.ResolveAddress(nodeID), func(*wire.InspectReply) {})
+		w.inspectNode(nodeID, r.config.Addresses.Resolve(nodeID), func(*wire.InspectReply) {})
 	}
 	return isAccounted
 }
@@ -231,7 +231,7 @@ func (w *witnesses) inspectNode(id ring.NodeID, address string, handle func(*wir
 		return
 	}
 	w.isInspecting[id] = true
-	rpc.Call(r.controller.caller, address, &wire.Inspect{}, r.getElectionTimeout(), func(reply *wire.InspectReply, err error) {
+	rpc.Call(r.config.Caller, address, &wire.Inspect{}, r.getElectionTimeout(), func(reply *wire.InspectReply, err error) {
 		delete(w.isInspecting, id)
 		if err != nil || reply.Address != address || reply.Node != 0 && (reply.Node != id || reply.ClusterID != r.storage.header.ClusterID) || reply.DiskID == 0 {
 			return
@@ -264,7 +264,7 @@ func (w *witnesses) verifyOwnState() bool {
 	hasState := w.replica.state != nil
 	hasWaited := w.replica.config.Loop.Now()-w.startedAt >= w.replica.getElectionTimeout()
 	hasEnough := w.hasUpToDateAttestation || hasState && w.countMissingWitnesses() <= 0
-	w.isVerified = hasState && len(w.listAwaitedVoters()) == 0 || hasWaited && (hasEnough || w.replica.controller.identity.SkipsDiskVerification())
+	w.isVerified = hasState && len(w.listAwaitedVoters()) == 0 || hasWaited && (hasEnough || w.replica.config.Identity.SkipsDiskVerification())
 	w.verifiedAt = w.replica.config.Loop.Now()
 	if w.isVerified && !hasEnough {
 		for _, id := range w.listAwaitedVoters() {
@@ -278,14 +278,14 @@ func (w *witnesses) allowsLog(lastTerm, lastIndex uint64) bool {
 	return cmp.Or(cmp.Compare(lastTerm, w.lastTerm), cmp.Compare(lastIndex, w.lastIndex)) >= 0
 }
 
-// longestLogTimeouts is how many election timeouts the witness with the longest log has to become the leader.
-const longestLogTimeouts = 8
+// LongestLogTimeouts is how many election timeouts the witness with the longest log has to become the leader.
+const LongestLogTimeouts = 8
 
 // allowsCandidate reports whether this replica may support a candidate with that last entry, itself included. A witness
 // may hold a committed entry that this disk lost, and have lost the write counter that proves it in its own crash. The limit on
 // time lets the others elect a leader if that witness fails.
 func (w *witnesses) allowsCandidate(lastTerm, lastIndex uint64) bool {
-	return w.allowsLog(lastTerm, lastIndex) || !w.isRecent(w.verifiedAt, longestLogTimeouts*w.replica.getElectionTimeout())
+	return w.allowsLog(lastTerm, lastIndex) || !w.isRecent(w.verifiedAt, LongestLogTimeouts*w.replica.getElectionTimeout())
 }
 
 // describeWait returns, for an operator, why this replica takes no part, or "".
@@ -303,25 +303,5 @@ func (w *witnesses) describeWait() string {
 		awaited = fmt.Sprintf("%d of %s", missingCount, strings.Join(addresses, ", "))
 	}
 	return fmt.Sprintf("node %[1]s has restarted, and waits for %[2]s to confirm that its disk is not outdated: start %[2]s; %[3]s",
-		r.config.Address, awaited, recoveryAdvice)
-}
-
-// collectWaits passes report the wait or the loss of each controller replica, as its answer arrives.
-func (c *Controller) collectWaits(report func(problem string)) {
-	current := c.config.Host.GetRing()
-	if current == nil {
-		return
-	}
-	for _, id := range current.Controllers {
-		rpc.Call(c.caller, c.ResolveAddress(id), &wire.Inspect{}, c.config.GetHeartbeatInterval(), func(reply *wire.InspectReply, err error) {
-			switch {
-			case err != nil || reply.ClusterID != current.ClusterID:
-			case reply.Wait != "":
-				report(reply.Wait)
-			// A node with a newer ring may have left the group in an ordinary change.
-			case reply.AppliedIndex == 0 && current.IsAdmitted(id, reply.DiskID) && reply.RingVersion <= current.Version:
-				report(health.DescribeLostReplica(reply.Address))
-			}
-		})
-	}
+		r.config.Address, awaited, health.RecoveryAdvice)
 }

@@ -1,19 +1,24 @@
-package controller
+package raft
 
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/controller/replicated"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
 
 const (
@@ -23,22 +28,22 @@ const (
 	nodesPerElectionTimeout = 256
 	// maxLogBytes triggers a compaction, whatever the number of entries.
 	maxLogBytes = 4 << 20
-	// maxSnapshotAmplification limits the bytes of snapshots written for each byte of entries.
-	maxSnapshotAmplification = 4
+	// MaxSnapshotAmplification limits the bytes of snapshots written for each byte of entries.
+	MaxSnapshotAmplification = 4
 )
 
-// raftReplica drives one member of the Raft group.
+// replica drives one member of the Raft group.
 //
 // Only a leader ticks its RawNode. Followers campaign from a timer of their own,
 // because the library draws its election timeouts from a global random source.
-type raftReplica struct {
-	controller *Controller
-	config     *env.Config
-	id         uint64
-	node       *raft.RawNode
-	storage    *raftStorage
-	peers      raftPeers
-	witnesses  *witnesses
+type replica struct {
+	member    *Member
+	config    *Config
+	id        uint64
+	node      *raft.RawNode
+	storage   *raftStorage
+	peers     raftPeers
+	witnesses *witnesses
 
 	// state is nil until the first snapshot.
 	state                     *replicated.State
@@ -49,8 +54,9 @@ type raftReplica struct {
 	// followerSnapshot, unless nil, awaits the next call of getSnapshotForFollower.
 	followerSnapshot      *raftpb.Snapshot
 	isEncodingForFollower bool
-	// leader is set while this replica leads and has applied an entry of its term.
-	leader *leader
+	// term and leader are set while this replica leads and has applied an entry of its term.
+	term   *Term
+	leader Leader
 	// proposedQueuedNodes has the queued members of that leader's last placement.Change, which may not be applied yet.
 	proposedQueuedNodes []ring.NodeID
 
@@ -65,11 +71,11 @@ type raftReplica struct {
 	isPersisting, isStopped        bool
 }
 
-// newRaftReplica starts a replica. One that isRestarted takes no part until its
+// newReplica starts a replica. One that isRestarted takes no part until its
 // peers have confirmed that its state is not rolled back.
-func newRaftReplica(controller *Controller, storage *raftStorage, snapshot *raftpb.Snapshot, isRestarted bool) (*raftReplica, error) {
-	r := &raftReplica{
-		controller: controller, config: &controller.config, id: storage.header.ReplicaID,
+func newReplica(member *Member, storage *raftStorage, snapshot *raftpb.Snapshot, isRestarted bool) (*replica, error) {
+	r := &replica{
+		member: member, config: member.config, id: storage.header.ReplicaID,
 		storage: storage, isRestarted: isRestarted,
 	}
 	storage.buildSnapshot = r.getSnapshotForFollower
@@ -97,12 +103,7 @@ func newRaftReplica(controller *Controller, storage *raftStorage, snapshot *raft
 	return r, nil
 }
 
-func (r *raftReplica) restoreState(snapshot *raftpb.Snapshot, restored *replicated.State) {
-	r.state, r.appliedIndex, r.appliedTerm = restored, snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetTerm()
-	r.logBytes, r.membershipIndex = 0, r.appliedIndex
-}
-
-func (r *raftReplica) stop() {
+func (r *replica) stop() {
 	r.isStopped = true
 	r.timer.Stop()
 	r.witnesses.timer.Stop()
@@ -110,18 +111,19 @@ func (r *raftReplica) stop() {
 	r.peers.closeConnections(func(uint64) bool { return true })
 }
 
-func (r *raftReplica) stopLeader() {
+func (r *replica) stopLeader() {
 	if r.leader != nil {
-		r.leader.stop()
-		r.leader = nil
+		r.term.hasEnded = true
+		r.leader.Stop()
+		r.term, r.leader = nil, nil
 	}
 }
 
-func (r *raftReplica) getElectionTimeout() time.Duration { return r.config.GetHeartbeatInterval() }
+func (r *replica) getElectionTimeout() time.Duration { return r.config.GetHeartbeatInterval() }
 
 // getLeaderTimeout returns the silence after which a follower gives up its leader. In a large cluster it is up to
 // Config.DemoteAfter: the leader's bursts of work are longer, and so is the time for which a change interrupts it.
-func (r *raftReplica) getLeaderTimeout() time.Duration {
+func (r *replica) getLeaderTimeout() time.Duration {
 	timeout := r.getElectionTimeout()
 	if r.state == nil {
 		return timeout
@@ -129,22 +131,15 @@ func (r *raftReplica) getLeaderTimeout() time.Duration {
 	return min(max(timeout, timeout*time.Duration(len(r.state.Placement.Ring.Nodes))/nodesPerElectionTimeout), r.config.DemoteAfter)
 }
 
-// isAfterFullRestart reports whether this replica may have restarted together with
-// all other nodes, which may still be starting: it has not yet seen a leader for long.
-// With Identity.SkipsDiskVerification, the operator has given up waiting for them.
-func (r *raftReplica) isAfterFullRestart() bool {
-	return r.isRestarted && !r.controller.identity.SkipsDiskVerification() && r.config.Loop.Now()-r.firstLeaderAt < r.config.DemoteAfter
-}
-
 // getLeaderAddress returns the address of a leader heard recently, or "".
-func (r *raftReplica) getLeaderAddress() string {
+func (r *replica) getLeaderAddress() string {
 	if r.config.Loop.Now()-r.leaderHeardAt > r.getLeaderTimeout() {
 		return ""
 	}
 	return r.peers.findAddress(r.node.BasicStatus().Lead)
 }
 
-func (r *raftReplica) setTimer(delay time.Duration) {
+func (r *replica) setTimer(delay time.Duration) {
 	if r.timer != nil {
 		r.timer.Stop()
 	}
@@ -152,17 +147,17 @@ func (r *raftReplica) setTimer(delay time.Duration) {
 }
 
 // postponeCampaign sets the next campaign at a random time. The timer follows when it fires.
-func (r *raftReplica) postponeCampaign(minDelay, spread time.Duration) time.Duration {
+func (r *replica) postponeCampaign(minDelay, spread time.Duration) time.Duration {
 	delay := eventloop.DrawDuration(r.config.Loop, minDelay, minDelay+spread)
 	r.campaignAt = r.config.Loop.Now() + delay
 	return delay
 }
 
-func (r *raftReplica) scheduleCampaign(minDelay, spread time.Duration) {
+func (r *replica) scheduleCampaign(minDelay, spread time.Duration) {
 	r.setTimer(r.postponeCampaign(minDelay, spread))
 }
 
-func (r *raftReplica) handleTimer() {
+func (r *replica) handleTimer() {
 	timeout := r.getElectionTimeout()
 	switch remaining := r.campaignAt - r.config.Loop.Now(); {
 	case r.isTicking:
@@ -170,7 +165,7 @@ func (r *raftReplica) handleTimer() {
 		r.node.Tick()
 		r.handleRaftChange()
 		if r.leader != nil {
-			r.leader.handleTick()
+			r.leader.HandleTick()
 		}
 	case remaining > 0:
 		r.setTimer(remaining)
@@ -187,14 +182,14 @@ func (r *raftReplica) handleTimer() {
 
 // handlePeerClose campaigns early if the connection to the leader has failed. If the
 // leader is alive, the other followers refuse the pre-vote and nothing changes.
-func (r *raftReplica) handlePeerClose(id uint64) {
+func (r *replica) handlePeerClose(id uint64) {
 	if timeout := r.getElectionTimeout(); !r.isTicking && id == r.node.BasicStatus().Lead && r.getLeaderAddress() != "" {
 		r.leaderHeardAt = r.config.Loop.Now() - 2*r.getLeaderTimeout()
 		r.scheduleCampaign(timeout/64, timeout/8)
 	}
 }
 
-func (r *raftReplica) isVoter() bool {
+func (r *replica) isVoter() bool {
 	if r.state == nil {
 		return false
 	}
@@ -203,7 +198,7 @@ func (r *raftReplica) isVoter() bool {
 }
 
 // stepMessage passes a message from a peer to Raft.
-func (r *raftReplica) stepMessage(message *raftpb.Message) {
+func (r *replica) stepMessage(message *raftpb.Message) {
 	now, timeout := r.config.Loop.Now(), r.getElectionTimeout()
 	if isVoteRequest(message) && now-r.leaderHeardAt >= r.getLeaderTimeout() {
 		// Without ticks, the leader's lease would never end.
@@ -221,7 +216,7 @@ func (r *raftReplica) stepMessage(message *raftpb.Message) {
 	}
 	r.handleRaftChange()
 	if r.leader != nil && message.GetType() == raftpb.MsgAppResp {
-		r.leader.handleReplicaProgress()
+		r.leader.HandleReplicaProgress()
 	}
 }
 
@@ -234,7 +229,7 @@ func isFromLeader(message *raftpb.Message) bool {
 }
 
 // handleRaftChange must follow every call that may change the RawNode.
-func (r *raftReplica) handleRaftChange() {
+func (r *replica) handleRaftChange() {
 	status := r.node.BasicStatus()
 	isLeader := status.RaftState == raft.StateLeader
 	if r.firstLeaderAt == 0 && status.Lead != raft.None {
@@ -252,19 +247,20 @@ func (r *raftReplica) handleRaftChange() {
 	}
 	if isLeader && r.leader == nil && r.appliedTerm == status.GetTerm() {
 		r.proposedQueuedNodes = nil
-		r.leader = newLeader(r)
+		r.term = &Term{replica: r, proposals: map[uint64]rpc.ReplyFunc{}}
+		r.leader = r.config.StartLeader(r.term)
 	}
 	r.scheduleReady()
 }
 
-func (r *raftReplica) scheduleReady() {
+func (r *replica) scheduleReady() {
 	if !r.isReadyScheduled && !r.isPersisting && r.node.HasReady() {
 		r.isReadyScheduled = true
 		r.config.Loop.Defer(r.persistReady)
 	}
 }
 
-func (r *raftReplica) persistReady() {
+func (r *replica) persistReady() {
 	r.isReadyScheduled = false
 	if r.isStopped || r.isPersisting || !r.node.HasReady() {
 		return
@@ -278,31 +274,13 @@ func (r *raftReplica) persistReady() {
 	}
 }
 
-// restoreReadySnapshot decodes the snapshot of ready, if it has one, off the loop. It then calls finishReady.
-func (r *raftReplica) restoreReadySnapshot(ready *raft.Ready) {
-	if raft.IsEmptySnap(ready.Snapshot) {
-		r.finishReady(ready)
-		return
-	}
-	var restored *replicated.State
-	var err error
-	r.config.Loop.RunBlocking(func() { restored, err = replicated.DecodeSnapshot(ready.Snapshot) }, func() {
-		if err == nil {
-			r.restoreState(ready.Snapshot, restored)
-			r.finishReady(ready)
-		} else if !r.isStopped {
-			r.controller.fail(err)
-		}
-	})
-}
-
-func (r *raftReplica) finishReady(ready *raft.Ready) {
+func (r *replica) finishReady(ready *raft.Ready) {
 	if r.isStopped {
 		return
 	}
 	r.peers.recordOwnWrite()
 	if err := r.applyReady(ready); err != nil {
-		r.controller.fail(err)
+		r.config.Fail(err)
 		return
 	}
 	r.padMessages(ready.Messages)
@@ -323,30 +301,9 @@ func (r *raftReplica) finishReady(ready *raft.Ready) {
 	r.handleRaftChange()
 }
 
-// compactLogIfDue encodes a snapshot off the loop, which also serves data. A full writer table has megabytes.
-func (r *raftReplica) compactLogIfDue() {
-	if r.state == nil {
-		return
-	}
-	hasManyEntries := r.appliedIndex >= r.storage.snapshotIndex+uint64(r.config.SnapshotEntryCount)
-	isWorthwhile := r.logBytes*maxSnapshotAmplification >= max(len(r.config.Store.GetMetadata(raftSnapshotName)), r.state.WriterBytes)
-	if isDue := hasManyEntries && isWorthwhile || r.logBytes > maxLogBytes; !isDue || r.isCompacting {
-		return
-	}
-	r.isCompacting, r.logBytes = true, 0
-	applied, index, term := r.state.Clone(), r.appliedIndex, r.appliedTerm
-	var encoded []byte
-	r.config.Loop.RunBlocking(func() { encoded = encodeProto(replicated.BuildSnapshot(applied, index, term)) }, func() {
-		r.isCompacting = false
-		// A leader's snapshot may have arrived meanwhile.
-		if !r.isStopped && index > r.storage.snapshotIndex {
-			r.storage.compactLog(index, encoded)
-		}
-	})
-}
-
-func (r *raftReplica) applyReady(ready *raft.Ready) error {
+func (r *replica) applyReady(ready *raft.Ready) error {
 	for _, committed := range ready.CommittedEntries {
+		invariant.Check(committed.GetIndex() == r.appliedIndex+1, "entry %d is applied after entry %d", committed.GetIndex(), r.appliedIndex)
 		r.appliedIndex, r.appliedTerm = committed.GetIndex(), committed.GetTerm()
 		r.logBytes += len(committed.GetData())
 		var err error
@@ -362,7 +319,7 @@ func (r *raftReplica) applyReady(ready *raft.Ready) error {
 	return nil
 }
 
-func (r *raftReplica) applyEntry(data []byte) error {
+func (r *replica) applyEntry(data []byte) error {
 	var change replicated.Entry
 	if err := json.Unmarshal(data, &change); err != nil {
 		return err
@@ -371,12 +328,13 @@ func (r *raftReplica) applyEntry(data []byte) error {
 	reply, err := r.state.ApplyEntry(&change)
 	r.state.FenceNames(r.config.Host, change.ListNames())
 	if err == nil && r.leader != nil {
-		r.leader.handleApplied(&change, previous, reply)
+		term := r.term
+		r.leader.HandleApplied(&change, previous, reply, func() { term.answerProposer(change.ID, reply) })
 	}
 	return err
 }
 
-func (r *raftReplica) applyMembershipChange(data []byte) error {
+func (r *replica) applyMembershipChange(data []byte) error {
 	change, err := r.state.ApplyMembershipChange(data)
 	if err != nil {
 		return err
@@ -385,12 +343,13 @@ func (r *raftReplica) applyMembershipChange(data []byte) error {
 	r.node.ApplyConfChange(change)
 	r.peers.forgetRemovedPeers()
 	if r.leader != nil {
-		r.leader.handleMembershipApplied()
+		r.term.membership = membershipApplied
+		r.leader.HandleMembershipApplied()
 	}
 	return nil
 }
 
-func (r *raftReplica) proposeEntry(change *replicated.Entry) error {
+func (r *replica) proposeEntry(change *replicated.Entry) error {
 	defer r.scheduleReady()
 	if change.Placement != nil {
 		r.proposedQueuedNodes = placement.ListQueuedNodes(change.Placement.Members)
@@ -399,7 +358,7 @@ func (r *raftReplica) proposeEntry(change *replicated.Entry) error {
 	return r.node.Propose(env.EncodeJSON(change))
 }
 
-func (r *raftReplica) proposeMembershipChange(replica placement.Replica, isRemoval bool) error {
+func (r *replica) proposeMembershipChange(replica placement.Replica, isRemoval bool) error {
 	changeType := raftpb.ConfChangeAddNode
 	if isRemoval {
 		changeType = raftpb.ConfChangeRemoveNode
@@ -410,13 +369,8 @@ func (r *raftReplica) proposeMembershipChange(replica placement.Replica, isRemov
 	return r.node.ProposeConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &replica.ID, Context: env.EncodeJSON(replica)})
 }
 
-func (r *raftReplica) transferLeadership(id uint64) {
-	r.node.TransferLeader(id)
-	r.scheduleReady()
-}
-
 // getMatchIndex returns, on a leader, the last entry that a replica holds durably.
-func (r *raftReplica) getMatchIndex(id uint64) (matchIndex uint64) {
+func (r *replica) getMatchIndex(id uint64) (matchIndex uint64) {
 	r.node.WithProgress(func(other uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if other == id {
 			matchIndex = progress.Match
@@ -425,22 +379,46 @@ func (r *raftReplica) getMatchIndex(id uint64) (matchIndex uint64) {
 	return matchIndex
 }
 
-// getSnapshotForFollower returns a snapshot that lists the present replicas. While a large one is
-// encoded off the loop, it returns raft.ErrSnapshotTemporarilyUnavailable, and Raft asks again after the next heartbeat.
-func (r *raftReplica) getSnapshotForFollower() (*raftpb.Snapshot, error) {
-	if r.state.Writers.Len() <= replicated.MaxLoopSnapshotNames {
-		return replicated.BuildSnapshot(r.state, r.appliedIndex, r.appliedTerm), nil
+// describeLog returns nil for a replica without a state. Only a stopped replica may set needsState.
+func (r *replica) describeLog(needsState bool) *wire.ReplicaReport {
+	if r.appliedIndex < r.storage.snapshotIndex && r.isStopped {
+		// The replica has stopped between the write and the application of a leader's snapshot.
+		snapshot := &raftpb.Snapshot{}
+		env.PanicOnError(proto.Unmarshal(r.config.Store.GetMetadata(SnapshotName), snapshot))
+		restored, err := replicated.DecodeSnapshot(snapshot)
+		if err != nil {
+			return nil
+		}
+		r.restoreState(snapshot, restored)
 	}
-	firstIndex, _ := r.storage.FirstIndex()
-	if built := r.followerSnapshot; built != nil && built.GetMetadata().GetIndex()+1 >= max(firstIndex, r.membershipIndex+1) {
-		r.followerSnapshot = nil
-		return built, nil
+	if r.state == nil {
+		return nil
 	}
-	if !r.isEncodingForFollower {
-		r.isEncodingForFollower = true
-		applied, index, term := r.state.Clone(), r.appliedIndex, r.appliedTerm
-		var built *raftpb.Snapshot
-		r.config.Loop.RunBlocking(func() { built = replicated.BuildSnapshot(applied, index, term) }, func() { r.followerSnapshot, r.isEncodingForFollower = built, false })
+	header := &r.storage.header
+	report := &wire.ReplicaReport{ID: r.id, Group: header.Group, VoterSets: [][]uint64{r.state.ListVoterIDs()}, PartnerIDs: header.Exclusion.ListPartners()}
+	report.LastTerm, report.LastIndex = r.storage.getLastEntry()
+	final := &replicated.State{Replicas: r.state.Replicas}
+	if needsState {
+		final = r.state.Clone()
 	}
-	return nil, raft.ErrSnapshotTemporarilyUnavailable
+	// It fails only if no entry follows the applied ones.
+	unapplied, _ := r.storage.Entries(r.appliedIndex+1, report.LastIndex+1, math.MaxUint64)
+	for _, logged := range unapplied {
+		var change replicated.Entry
+		if logged.GetType() == raftpb.EntryConfChange {
+			if _, err := final.ApplyMembershipChange(logged.GetData()); err == nil {
+				if logged.GetIndex() < header.Commit {
+					report.VoterSets = nil
+				}
+				report.VoterSets = append(report.VoterSets, final.ListVoterIDs())
+			}
+		} else if needsState && json.Unmarshal(logged.GetData(), &change) == nil {
+			// Each entry was either confirmed, or has an unknown outcome. Only its placement can fail, which the new ring replaces.
+			_, _ = final.ApplyEntry(&change)
+		}
+	}
+	if needsState {
+		report.State = replicated.EncodeState(final)
+	}
+	return report
 }

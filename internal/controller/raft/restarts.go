@@ -1,4 +1,4 @@
-package controller
+package raft
 
 import (
 	"slices"
@@ -46,7 +46,7 @@ func addRecentID(ids *[]uint64, id uint64, maxCount int) (isAdded bool) {
 }
 
 // discardPartialMajority starts a new election if this replica is counting votes or acknowledgements. Those of the old term then no longer count.
-func (r *raftReplica) discardPartialMajority(peerID uint64) {
+func (r *replica) discardPartialMajority(peerID uint64) {
 	status := r.node.BasicStatus()
 	if status.RaftState == raft.StateCandidate || status.RaftState == raft.StateLeader && status.GetCommit() < r.storage.header.LastIndex {
 		// The higher term makes the replica a follower, which then campaigns without waiting for the followers' leases.

@@ -1,4 +1,4 @@
-package controller
+package raft
 
 import (
 	"encoding/json"
@@ -13,11 +13,12 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
+// The names of the metadata that holds a replica.
 const (
-	raftPrefix       = "controller/raft/"
-	raftHeaderName   = raftPrefix + "header"
-	raftSnapshotName = raftPrefix + "snapshot"
-	raftEntryPrefix  = raftPrefix + "entry/"
+	raftPrefix      = "controller/raft/"
+	HeaderName      = raftPrefix + "header"
+	SnapshotName    = raftPrefix + "snapshot"
+	raftEntryPrefix = raftPrefix + "entry/"
 )
 
 // raftHeader is written last, and makes the writes before it count: entries after
@@ -70,19 +71,19 @@ func encodeProto(message proto.Message) []byte {
 
 // loadRaftStorage returns the stored log and its snapshot. Either may be nil.
 func loadRaftStorage(store env.Store) (*raftStorage, *raftpb.Snapshot, error) {
-	data := store.GetMetadata(raftHeaderName)
+	data := store.GetMetadata(HeaderName)
 	if data == nil {
 		return nil, nil, nil
 	}
 	s := newRaftStorage(store, raftHeader{})
 	if err := json.Unmarshal(data, &s.header); err != nil {
-		return nil, nil, fmt.Errorf("decode %s: %w", raftHeaderName, err)
+		return nil, nil, fmt.Errorf("decode %s: %w", HeaderName, err)
 	}
 	var snapshot *raftpb.Snapshot
-	if data = store.GetMetadata(raftSnapshotName); data != nil {
+	if data = store.GetMetadata(SnapshotName); data != nil {
 		snapshot = &raftpb.Snapshot{}
 		if err := proto.Unmarshal(data, snapshot); err != nil {
-			return nil, nil, fmt.Errorf("decode %s: %w", raftSnapshotName, err)
+			return nil, nil, fmt.Errorf("decode %s: %w", SnapshotName, err)
 		}
 		s.restoreSnapshot(snapshot)
 	}
@@ -108,7 +109,7 @@ func (s *raftStorage) restoreSnapshot(snapshot *raftpb.Snapshot) {
 	}
 }
 
-func (s *raftStorage) writeHeader() { s.store.PutMetadata(raftHeaderName, env.EncodeJSON(&s.header)) }
+func (s *raftStorage) writeHeader() { s.store.PutMetadata(HeaderName, env.EncodeJSON(&s.header)) }
 
 // truncateFrom drops the entries from index on, which conflict with a leader's log.
 func (s *raftStorage) truncateFrom(index uint64) {
@@ -124,7 +125,7 @@ func (s *raftStorage) saveReady(ready *raft.Ready) (needsSync bool) {
 	hasSnapshot := !raft.IsEmptySnap(ready.Snapshot)
 	if hasSnapshot {
 		s.truncateFrom(ready.Snapshot.GetMetadata().GetIndex())
-		s.store.PutMetadata(raftSnapshotName, encodeProto(ready.Snapshot))
+		s.store.PutMetadata(SnapshotName, encodeProto(ready.Snapshot))
 		s.restoreSnapshot(ready.Snapshot)
 		s.deleteEntriesThrough(s.snapshotIndex)
 	}
@@ -164,7 +165,7 @@ func (s *raftStorage) compactLog(index uint64, encoded []byte) {
 		env.PanicOnError(s.Compact(s.snapshotIndex))
 	}
 	s.snapshotIndex = index
-	s.store.PutMetadata(raftSnapshotName, encoded)
+	s.store.PutMetadata(SnapshotName, encoded)
 	s.deleteEntriesThrough(s.snapshotIndex)
 }
 
@@ -175,7 +176,7 @@ func (s *raftStorage) deleteEntriesThrough(index uint64) {
 
 // deleteRaftState removes a replica from store, or what a crash left of one.
 func deleteRaftState(store env.Store) {
-	env.DeleteMetadata(store, raftHeaderName, func(string) bool { return true })
+	env.DeleteMetadata(store, HeaderName, func(string) bool { return true })
 	env.DeleteMetadata(store, raftPrefix, func(string) bool { return true })
 }
 

@@ -1,6 +1,9 @@
-package controller
+package raft
 
 import (
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +16,33 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
+// recordingStore keeps its metadata after each mutation, which are the states that a crash can leave.
+type recordingStore struct {
+	env.Store
+	metadata map[string][]byte
+	history  []map[string][]byte
+}
+
+func (s *recordingStore) PutMetadata(name string, value []byte) {
+	s.metadata[name] = value
+	s.history = append(s.history, maps.Clone(s.metadata))
+}
+
+func (s *recordingStore) DeleteMetadata(name string) {
+	delete(s.metadata, name)
+	s.history = append(s.history, maps.Clone(s.metadata))
+}
+
+func (s *recordingStore) GetMetadata(name string) []byte { return s.metadata[name] }
+
+func (s *recordingStore) ScanMetadata(prefix string, visit func(string, []byte) bool) {
+	for _, name := range slices.Sorted(maps.Keys(s.metadata)) {
+		if strings.HasPrefix(name, prefix) && !visit(name, s.metadata[name]) {
+			return
+		}
+	}
+}
+
 func newEntries(term, firstIndex, lastIndex uint64) (entries []*raftpb.Entry) {
 	for index := firstIndex; index <= lastIndex; index++ {
 		entries = append(entries, &raftpb.Entry{Term: new(term), Index: new(index)})
@@ -21,9 +51,8 @@ func newEntries(term, firstIndex, lastIndex uint64) (entries []*raftpb.Entry) {
 }
 
 func TestRaftStorageSurvivesCrashAtEveryWrite(t *testing.T) {
-	node := newTestCluster(t, 1, 0).addNode()
-	node.process, node.disk = node.cluster.operator, node.durableDisk.clone()
-	stored := newRaftStorage(node, raftHeader{ReplicaID: 1})
+	store := &recordingStore{metadata: map[string][]byte{}}
+	stored := newRaftStorage(store, raftHeader{ReplicaID: 1})
 	saveStep := func(term, commit uint64, snapshot *raftpb.Snapshot, entries []*raftpb.Entry) func() {
 		return func() {
 			stored.saveReady(&raft.Ready{HardState: &raftpb.HardState{Term: &term, Commit: &commit}, Snapshot: snapshot, Entries: entries, MustSync: true})
@@ -43,11 +72,11 @@ func TestRaftStorageSurvivesCrashAtEveryWrite(t *testing.T) {
 		{saveStep(2, 3, nil, newEntries(2, 5, 8)), [][]uint64{{1, 1}, {1, 1, 2, 2, 2, 2}}},
 		{saveStep(4, 6, replicated.BuildSnapshot(&replicated.State{}, 6, 3), newEntries(4, 7, 7)), [][]uint64{{1, 1, 2}, {3}, {3, 4}}},
 	} {
+		store.history = nil
 		step.run()
 		var terms []uint64
-		for len(node.unsynced) > 0 {
-			node.flushMutations(1)
-			loaded, _, err := loadRaftStorage(&testNode{disk: node.durableDisk})
+		for _, metadata := range store.history {
+			loaded, _, err := loadRaftStorage(&recordingStore{metadata: metadata})
 			require.NoError(t, err)
 			if terms = nil; loaded != nil {
 				for index := loaded.snapshotIndex; index <= loaded.header.LastIndex; index++ {
@@ -69,7 +98,7 @@ func FuzzLoadRaftStorage(f *testing.F) {
 	initial := replicated.NewState(placement.NewInitial(1, []ring.Node{{Address: "a", DiskID: 1}, {Address: "b", DiskID: 2}, {Address: "c", DiskID: 3}}))
 	f.Add(env.EncodeJSON(raftHeader{LastIndex: 2}), encodeProto(replicated.BuildSnapshot(initial, 1, 1)), encodeProto(&raftpb.Entry{Index: new(uint64(2))}))
 	f.Fuzz(func(_ *testing.T, header, snapshot, stored []byte) {
-		store := &testNode{disk: testDisk{metadata: map[string][]byte{raftHeaderName: header, raftSnapshotName: snapshot, getEntryName(2): stored}}}
+		store := &recordingStore{metadata: map[string][]byte{HeaderName: header, SnapshotName: snapshot, getEntryName(2): stored}}
 		if _, loaded, err := loadRaftStorage(store); err == nil && loaded != nil {
 			_, _ = replicated.DecodeSnapshot(loaded)
 		}
