@@ -5,10 +5,12 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"github.com/helmsgate/ringkv/internal/controller/status"
+
 	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/controller/writers"
-	"github.com/helmsgate/ringkv/internal/operations/health"
+	"github.com/helmsgate/ringkv/internal/protocol/availability"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
@@ -49,7 +51,7 @@ func (c *Controller) runCommand(command wire.Command, done rpc.ReplyFunc) {
 		c.findAdoptedRecords(command, done)
 	case command.Action == wire.ActionDescribeDiskWait:
 		done(wire.CommandReply{
-			IsDone: true, Message: describeDiskWaits(c.config.Host.GetRing(), c.config.Address, c.getReport().DiskWaits),
+			IsDone: true, Message: status.DescribeDiskWaits(c.config.Host.GetRing(), c.config.Address, c.getReport().DiskWaits),
 			ReconnectionWait: c.reconnections.getRemainingWait(c.config.Loop.Now()), AnnouncedEpoch: c.config.Host.GetAnnouncedEpoch(command.Name),
 		})
 	case command.Action == wire.ActionGetStandbyLag || command.Action == wire.ActionReportStandbyLag:
@@ -91,7 +93,7 @@ func (c *Controller) handleForwardedCommand(connection eventloop.Connection, mes
 	case message.FormationAddress != "" && message.Command.Action == wire.ActionRecover:
 		c.runCommand(message.Command, done)
 	case current != nil:
-		current.runCommand(message.Command, done)
+		current.RunCommand(message.Command, done)
 	default:
 		c.sendRedirect(connection)
 	}
@@ -114,8 +116,8 @@ func (q *commandQueue) forwardCommand(command wire.Command, done rpc.ReplyFunc) 
 		timer: config.Loop.After(timeout, func() {
 			reply := wire.NewFailure(wire.StatusUnavailable, "node %s got no answer from a controller leader within %v", config.Address, timeout)
 			if current := config.Host.GetRing(); command.Action == wire.ActionStatus && current != nil {
-				reply = wire.CommandReply{IsDone: true, Cluster: describeRing(current)}
-				reply.Cluster.Problems = []string{"no controller leader answered: start the stopped nodes; " + health.RecoveryAdvice}
+				reply = wire.CommandReply{IsDone: true, Cluster: status.DescribeRing(current)}
+				reply.Cluster.Problems = []string{"no controller leader answered: start the stopped nodes; " + availability.RecoveryAdvice}
 				reply.Cluster.Problems = append(slices.Compact(slices.Sorted(slices.Values(q.pending[command.RequestID].waits))), reply.Cluster.Problems...)
 			}
 			q.finishCommand(command.RequestID, reply)
@@ -164,7 +166,7 @@ func (c *Controller) collectWaits(report func(problem string)) {
 				report(reply.Wait)
 			// A node with a newer ring may have left the group in an ordinary change.
 			case reply.AppliedIndex == 0 && current.IsAdmitted(id, reply.DiskID) && reply.RingVersion <= current.Version:
-				report(health.DescribeLostReplica(reply.Address))
+				report(availability.DescribeLostReplica(reply.Address))
 			}
 		})
 	}

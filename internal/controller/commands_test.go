@@ -171,7 +171,7 @@ func TestDelayedInitFormsNoClusterOnOtherDisks(t *testing.T) {
 func TestWaitingMaintenanceCommandsTakeTurns(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 3+int(seed%3))
-		current := c.getLeader().controller.getLeader().term.GetRing()
+		current := c.getLeader().getProbe().GetLeaderTerm().GetRing()
 		var waiting []wire.Command
 		for _, id := range current.Ranges[0].Voters {
 			waiting = append(waiting, wire.Command{Action: wire.ActionStartMaintenance, Address: current.FindNode(id).Address})

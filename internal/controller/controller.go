@@ -12,6 +12,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/health"
+	"github.com/helmsgate/ringkv/internal/controller/leader"
+	"github.com/helmsgate/ringkv/internal/controller/recovery"
+
 	"github.com/helmsgate/ringkv/internal/controller/raft"
 
 	"github.com/helmsgate/ringkv/internal/controller/env"
@@ -43,7 +47,7 @@ type Controller struct {
 	// writerMirror is nil before the first watch of writers.
 	writerMirror  *writers.Mirror
 	addresses     *identity.AddressBook
-	impairments   impairmentDetector
+	impairments   *health.ImpairmentDetector
 	reconnections reconnections
 	seal          seal
 	// standbyLag is what the followers of a standby have reported to this process.
@@ -77,10 +81,12 @@ func New(config env.Config) *Controller {
 	c.client = leaderClient{controller: c, config: &c.config}
 	c.commands = commandQueue{controller: c, pending: map[uint64]*pendingCommand{}}
 	c.fenceQueries = fenceQueries{fencedEpochs: map[string]uint64{}, queued: map[record.Writer]struct{}{}}
-	c.addresses, c.impairments = identity.NewAddressBook(&c.config, c.caller, c.identity), newImpairmentDetector(c)
+	c.addresses = identity.NewAddressBook(&c.config, c.caller, c.identity)
+	c.impairments = health.NewImpairmentDetector(&c.config, c.caller, c.addresses, c.ReportNow)
+	leaderConfig := &leader.Config{Config: &c.config, Caller: c.caller, Identity: c.identity, Addresses: c.addresses, GetStandbyLag: c.GetStandbyLag}
 	c.member = raft.NewMember(raft.Config{
 		Config: &c.config, Caller: c.caller, Identity: c.identity, Addresses: c.addresses, ReportNow: c.ReportNow, Fail: c.fail,
-		StartLeader: func(term *raft.Term) raft.Leader { return newLeader(c, term) },
+		StartLeader: func(term *raft.Term) raft.Leader { return leader.Start(leaderConfig, term) },
 	})
 	c.reconnections = newReconnections(config.Host.GetRing(), c.startedAt)
 	c.loadError = errors.Join(c.identity.Load(), c.loadSeal())
@@ -109,7 +115,7 @@ func (c *Controller) handleTimer() {
 		c.config.Loop.After(c.config.GetHeartbeatInterval()/2, c.handleTimer)
 		c.referralCount = 0
 		c.refreshAddresses()
-		c.impairments.checkNeighbors()
+		c.impairments.CheckNeighbors()
 	}
 }
 
@@ -170,26 +176,24 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 	switch message := message.(type) {
 	case *wire.Heartbeat:
 		c.recordSighting(message.ClusterID)
-		if current, known := c.getLeader(), c.config.Host.GetRing(); current == nil && known != nil && isOmittedSender(known, message) {
-			connection.Send(newRetiredRedirect(known))
+		if current, known := c.getLeader(), c.config.Host.GetRing(); current == nil && known != nil && recovery.IsOmittedSender(known, message) {
+			connection.Send(recovery.NewRetiredRedirect(known))
 		} else if current == nil {
 			c.sendRedirect(connection)
-		} else if c.member.IsDowngraded(connection) {
-			current.refuseDowngradedNode(connection)
 		} else {
-			current.handleHeartbeat(connection, message)
+			current.GetSessions().HandleHeartbeat(connection, message)
 		}
 	case *wire.FenceBatchReply:
-		if current := c.getLeader(); current != nil && current.sessions[connection] != nil {
-			current.writers.HandleFenceReply(&current.sessions[connection].fences, message)
+		if current := c.getLeader(); current != nil {
+			current.HandleFenceReply(connection, message)
 		}
 	case *wire.NodeUsage:
-		if current := c.getLeader(); current != nil && current.sessions[connection] != nil {
-			current.sessions[connection].usage = *message
+		if current := c.getLeader(); current != nil {
+			current.GetSessions().HandleUsage(connection, message)
 		}
 	case *wire.DiskWaits:
-		if current := c.getLeader(); current != nil && current.sessions[connection] != nil {
-			current.sessions[connection].nextDiskWaits = message.Ranges
+		if current := c.getLeader(); current != nil {
+			current.GetSessions().HandleDiskWaits(connection, message)
 		}
 	case *wire.RaftEnvelope:
 		c.recordSighting(message.ClusterID)
@@ -225,7 +229,7 @@ func (c *Controller) handleOpenWriter(connection eventloop.Connection, request *
 // HandleClose removes the state of an accepted connection.
 func (c *Controller) HandleClose(connection eventloop.Connection) {
 	if current := c.getLeader(); current != nil {
-		current.endSession(current.sessions[connection])
+		current.GetSessions().HandleClose(connection)
 	}
 }
 
@@ -256,7 +260,7 @@ func (c *Controller) ReportNow() {
 // getReport returns the host's report, and starts afresh if it has a new disk ID.
 func (c *Controller) getReport() wire.NodeReport {
 	report := c.config.Host.GetReport()
-	c.impairments.addFindings(&report)
+	c.impairments.AddFindings(&report)
 	if c.identity.SetDiskID(report.DiskID) {
 		c.member.DiscardReplica()
 	}
@@ -308,7 +312,7 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 		reply.Wait = c.member.DescribeWait()
 	}
 	if current := c.config.Host.GetRing(); current != nil {
-		if request.NeedsRing && current.Version > request.RingVersion || request.LeaderAddress != "" && hasReplaced(current, request.RingVersion) {
+		if request.NeedsRing && current.Version > request.RingVersion || request.LeaderAddress != "" && recovery.HasReplaced(current, request.RingVersion) {
 			reply.Ring = current
 		}
 	}
@@ -372,7 +376,30 @@ func (c *Controller) refreshAddresses() {
 	c.addresses.RefreshHints(isLeaderless, c.member.HasReplica(), placement.ListVotingNodes(replicas))
 }
 
-func (c *Controller) getLeader() *leader {
-	current, _ := c.member.GetLeader().(*leader)
+func (c *Controller) getLeader() *leader.Leader {
+	current, _ := c.member.GetLeader().(*leader.Leader)
 	return current
+}
+
+// GetLaggingAddress returns, on the leader, the address of the node that is demoted for lag, or else of a learner that does not catch up. Otherwise it returns "".
+func (c *Controller) GetLaggingAddress() string {
+	if current := c.getLeader(); current != nil {
+		return current.GetLaggingAddress()
+	}
+	return ""
+}
+
+// HasBeenReached reports whether a leader has connected to this node's advertised address since the node started.
+// For example, it is false while the leader's name server still has the IP address of the node's previous pod.
+func (c *Controller) HasBeenReached() bool { return c.client.hasBeenReached }
+
+// handleProbeRequest answers a wire.Inspect whose ProbedNode is id.
+func (c *Controller) handleProbeRequest(connection eventloop.Connection, id ring.NodeID) {
+	rpc.Call(c.caller, c.ResolveAddress(id), &wire.Inspect{Padding: rpc.ProbePadding}, c.config.DemoteAfter, func(probed *wire.InspectReply, err error) {
+		reply := &wire.InspectReply{}
+		if err == nil {
+			reply.ProbedDiskID = probed.DiskID
+		}
+		connection.Send(reply)
+	})
 }

@@ -475,7 +475,7 @@ func TestMaintenance(t *testing.T) {
 		reply := c.runCommand(wire.Command{Action: wire.ActionStartMaintenance, Address: second})
 		require.False(t, reply.IsDone)
 		require.Contains(t, reply.Message, "fewer than 2 running voters")
-		require.Equal(t, 4, c.getLeader().controller.getLeader().term.GetPlacement().CountPlannedNodes())
+		require.Equal(t, 4, c.getLeader().getProbe().GetLeaderTerm().GetPlacement().CountPlannedNodes())
 
 		node.start()
 		for _, address := range []string{second, node.address} {

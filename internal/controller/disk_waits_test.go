@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/controller/env"
-	"github.com/helmsgate/ringkv/internal/operations/health"
+	"github.com/helmsgate/ringkv/internal/protocol/availability"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -32,5 +32,5 @@ func TestNodeDescribesItsDiskWaitWithoutTheLeader(t *testing.T) {
 	waiting.controller.config.Host = waitingHost{Host: waiting, absentNode: c.newest.FindNodeByAddress(absent.address).ID}
 	message := c.sendCommand(waiting, command).Message
 	require.Contains(t, message, "waits for "+absent.address)
-	require.Contains(t, message, health.RecoveryAdvice)
+	require.Contains(t, message, availability.RecoveryAdvice)
 }

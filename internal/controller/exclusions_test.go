@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/health"
+
 	"github.com/helmsgate/ringkv/internal/controller/raft"
 
 	"github.com/stretchr/testify/require"
@@ -587,7 +589,7 @@ func TestFourNodesRestartTogetherBesideARemovedNode(t *testing.T) {
 				c.killNodes(dead)
 				require.Zero(t, c.countVotingSlots(dead))
 				if test.isReplaced {
-					c.world.RunFor(replicaExpiryMultiple * dead.controller.config.DemoteAfter)
+					c.world.RunFor(health.ReplicaExpiryMultiple * dead.controller.config.DemoteAfter)
 				}
 				isAwaited := slices.Contains(c.newest.Controllers, c.newest.FindNodeByAddress(dead.address).ID)
 				require.Equal(t, test.hasReplica && !test.isReplaced, isAwaited)

@@ -36,18 +36,13 @@ func (c *Controller) checkJoinAddresses() {
 			case result.Reply.ClusterID == clusterID:
 				return
 			case result.Reply.ClusterID != 0 && result.Reply.HasLeader:
-				refusal = fmt.Errorf("%w: %s", env.ErrRefused, describeOtherCluster(clusterID, result.Address, result.Reply.ClusterID))
+				refusal = fmt.Errorf("%w: %s", env.ErrRefused, identity.DescribeOtherCluster(clusterID, result.Address, result.Reply.ClusterID))
 			}
 		}
 		if refusal != nil {
 			c.fail(refusal)
 		}
 	})
-}
-
-func describeOtherCluster(ownID uint64, address string, otherID uint64) string {
-	return fmt.Sprintf("the data directory belongs to cluster %d, but node %s belongs to cluster %d; check --join, or use an empty directory",
-		ownID, address, otherID)
 }
 
 func newAlreadyFormedFailure(address string, clusterID uint64) wire.CommandReply {
@@ -179,4 +174,13 @@ func describeMissingNodes(missing []rpc.Inspection) string {
 		}
 	}
 	return message
+}
+
+// findCommonFormatVersion returns the newest format version that this node shares with every node of results.
+func findCommonFormatVersion(results []rpc.Inspection) uint8 {
+	version := uint8(wire.FormatVersion)
+	for _, result := range results {
+		version = min(version, result.Reply.FormatVersion)
+	}
+	return version
 }

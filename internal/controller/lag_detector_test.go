@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/health"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -100,7 +102,8 @@ func (c *lagCluster) stallLinkOutside(excluded *testNode) {
 	ranges := excluded.disk.ring.Ranges
 	voters := ranges[slices.IndexFunc(ranges, func(other ring.Range) bool { return !other.HasVoter(getNodeID(excluded)) })].Voters
 	reporter := c.listNodes(func(node *testNode) bool { return getNodeID(node) == voters[0] })[0]
-	reporter.silentNeighbors, reporter.controller.impairments.stallTimes[voters[1]] = voters[1:2], time.Minute
+	reporter.silentNeighbors = voters[1:2]
+	reporter.controller.impairments.SetStallTime(voters[1], time.Minute)
 }
 
 func TestInterruptedLagDemotesNoNode(t *testing.T) {
@@ -115,7 +118,7 @@ func TestInterruptedLagDemotesNoNode(t *testing.T) {
 
 func TestVoterFarBehindItsNeighborsIsDemotedBelowOneSecond(t *testing.T) {
 	c := startLagCluster(t)
-	c.slow.lag = minRelativeLag
+	c.slow.lag = health.MinRelativeLag
 	c.requireUnchangedRing(10 * time.Second)
 	c.slow.lag = 500 * time.Millisecond
 	require.True(t, c.isDemotedWithin(c.slow, 5*time.Second))

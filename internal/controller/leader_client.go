@@ -8,6 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/health"
+	"github.com/helmsgate/ringkv/internal/controller/rpc"
+	"github.com/helmsgate/ringkv/internal/controller/sessions"
+
 	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/node/storage"
@@ -60,7 +64,7 @@ type leaderLink struct {
 	lastSent        *wire.Heartbeat
 	lastUsage       wire.NodeUsage
 	// reachability is that of the leader's advertised address, which counts as reachable until probes fail.
-	reachability
+	reachability health.Reachability
 }
 
 type leaderCandidate struct {
@@ -117,7 +121,8 @@ func (l *leaderClient) chooseCandidate() leaderCandidate {
 
 func (l *leaderClient) connect(candidate leaderCandidate) {
 	l.stop()
-	link := &leaderLink{leaderCandidate: candidate, heardAt: l.config.Loop.Now(), reachability: reachability{isReachable: true}}
+	link := &leaderLink{leaderCandidate: candidate, heardAt: l.config.Loop.Now()}
+	link.reachability.RecordProbe(nil)
 	link.connection = l.controller.caller.Dial(candidate.address, &eventloop.HandlerFuncs{
 		OnMessage: l.handleMessage,
 		OnClose: func(cause error) {
@@ -184,7 +189,7 @@ func (l *leaderClient) scheduleHeartbeat(at time.Duration) {
 func (l *leaderClient) getLinkTimeout() time.Duration {
 	interval := l.config.GetHeartbeatInterval()
 	if l.link.session != 0 {
-		return interval*3/2 + heartbeatsPerReply*interval
+		return interval*3/2 + sessions.HeartbeatsPerReply*interval
 	}
 	return interval * 3 / 2
 }
@@ -215,16 +220,6 @@ func (l *leaderClient) scheduleReport() {
 	})
 }
 
-// isSameProgress reports whether two heartbeats lead to the same decisions.
-func isSameProgress(a, b *wire.Heartbeat) bool {
-	return a.IsConfirmed == b.IsConfirmed && a.ReplicaID == b.ReplicaID && a.Report.IsFull() == b.Report.IsFull() &&
-		len(a.Report.DiskWaits) == len(b.Report.DiskWaits) && a.Report.IsOverloaded == b.Report.IsOverloaded &&
-		a.Report.IsDiskStalled == b.Report.IsDiskStalled && slices.Equal(a.Report.UnreachableNodes, b.Report.UnreachableNodes) &&
-		slices.EqualFunc(a.Report.Ranges, b.Report.Ranges, func(x, y wire.RangeReport) bool {
-			return x.Epoch == y.Epoch && x.IsCaughtUp == y.IsCaughtUp && (x.Lag > placement.MaxHealthyLag) == (y.Lag > placement.MaxHealthyLag)
-		})
-}
-
 // isSimilarUsage reports whether two usages have the same LeaderProbeError and ranges, whose index bytes differ by at most 1/1024 of the limit.
 func isSimilarUsage(a, b *wire.NodeUsage) bool {
 	return a.IndexLimitBytes == b.IndexLimitBytes && a.LeaderProbeError == b.LeaderProbeError &&
@@ -241,8 +236,8 @@ func (l *leaderClient) sendHeartbeat(onlyIfChanged bool) {
 		return
 	}
 	report.Ranges = slices.Clone(report.Ranges)
-	if !link.isReachable {
-		report.Usage.LeaderProbeError = link.probeErr.Error()
+	if !link.reachability.IsReachable() {
+		report.Usage.LeaderProbeError = link.reachability.GetLastError().Error()
 	}
 	heartbeat := &wire.Heartbeat{
 		ClusterID: cmp.Or(c.member.GetClusterID(), l.config.ClusterID), Node: c.identity.GetNodeID(), AdmittedDiskID: c.identity.GetAdmission().DiskID, Address: l.config.Address, Rack: l.config.Rack,
@@ -250,7 +245,7 @@ func (l *leaderClient) sendHeartbeat(onlyIfChanged bool) {
 		Session: link.session, CheckedPosition: link.checkedPosition, Probe: link.probe,
 		IsConfirmed: l.confirmedDiskID == report.DiskID, Report: report,
 	}
-	if !onlyIfChanged || !isSameProgress(link.lastSent, heartbeat) {
+	if !onlyIfChanged || !sessions.IsSameProgress(link.lastSent, heartbeat) {
 		if link.lastSent != nil && link.lastSent.Probe != link.probe || link.session != 0 && !isSimilarUsage(&link.lastUsage, &report.Usage) {
 			link.lastUsage = report.Usage
 			link.connection.Send(&report.Usage)
@@ -422,4 +417,21 @@ func (l *leaderClient) adoptRing(reply *wire.HeartbeatReply) error {
 		l.config.Host.AdoptRing(next)
 	}
 	return err
+}
+
+// probeLeader probes the leader's address periodically, while link lasts and this node has a controller replica.
+func (l *leaderClient) probeLeader(link *leaderLink) {
+	l.config.Loop.After(l.config.DemoteAfter, func() {
+		switch address := l.controller.member.GetLeaderAddress(); {
+		case l.link != link:
+		case address == "":
+			link.reachability.RecordProbe(nil)
+			l.probeLeader(link)
+		default:
+			rpc.Call(l.controller.caller, address, &wire.Inspect{}, l.config.DemoteAfter, func(_ *wire.InspectReply, err error) {
+				link.reachability.RecordProbe(err)
+				l.probeLeader(link)
+			})
+		}
+	})
 }

@@ -118,12 +118,16 @@ func TestLearnerReplicaOfAStoppingNodeIsNotPromoted(t *testing.T) {
 	stopping := c.listNodes(func(node *testNode) bool { return !node.hasReplica() })[0]
 	id := c.getMemberID(stopping)
 	c.repeatUntilDone(c.newMaintenanceCommand(id, true))
-	leader := c.getLeader().controller.getLeader()
-	learner := placement.Replica{ID: leader.getRecord(id).session.heartbeat.ReplicaID, Node: id, IsLearner: true}
-	require.NoError(t, leader.term.ProposeMembershipChange(learner, false))
-	require.True(t, c.world.RunUntil(time.Second, func() bool { return slices.Contains(leader.term.GetState().Replicas, learner) }))
-	blocker := leader.findStopBlocker(id)
-	isVoting := func() bool { return slices.Contains(placement.ListVotingNodes(leader.term.GetState().Replicas), id) }
+	leader, term := c.getLeader().controller.getLeader(), c.getLeader().getProbe().GetLeaderTerm()
+	learner := placement.Replica{ID: leader.GetSessions().FindNode(id).GetHeartbeat().ReplicaID, Node: id, IsLearner: true}
+	require.NoError(t, term.ProposeMembershipChange(learner, false))
+	require.True(t, c.world.RunUntil(time.Second, func() bool {
+		return slices.Contains(term.GetState().Replicas, learner)
+	}))
+	blocker := leader.FindStopBlocker(id)
+	isVoting := func() bool {
+		return slices.Contains(placement.ListVotingNodes(term.GetState().Replicas), id)
+	}
 	require.False(t, c.world.RunUntil(10*time.Second, isVoting), "the replica was promoted")
 	require.NotEmpty(t, blocker, "a node with a learner replica is safe to stop")
 	c.repeatUntilDone(c.newMaintenanceCommand(id, true))
@@ -135,13 +139,13 @@ func TestLearnerReplicaReturnsAfterTheMaintenanceOfItsNode(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 5)
 		wiped := c.findRunningFollower()
-		id, leader := c.getMemberID(wiped), c.getLeader().controller.getLeader()
+		id, term := c.getMemberID(wiped), c.getLeader().getProbe().GetLeaderTerm()
 		token := c.sendAttempt(c.getLeader(), c.newMaintenanceCommand(id, true)).Token
 		wiped.crash()
 		wiped.wipeDisk()
 		wiped.start()
 		require.True(t, c.world.RunUntil(time.Minute, func() bool {
-			return slices.ContainsFunc(leader.term.GetState().Replicas, func(replica placement.Replica) bool { return replica.IsLearner })
+			return slices.ContainsFunc(term.GetState().Replicas, func(replica placement.Replica) bool { return replica.IsLearner })
 		}))
 		command := c.newMaintenanceCommand(id, true)
 		command.Token = token
@@ -155,13 +159,13 @@ func TestQueuedNodeIsASpareForAControllerReplica(t *testing.T) {
 	c := startHealthyCluster(t, 1, 6)
 	queued := c.getMemberID(c.listNodes(func(node *testNode) bool { return !node.hasReplica() })[0])
 	leader := c.getLeader().controller.getLeader()
-	shared := leader.term.GetRing().Ranges[slices.IndexFunc(leader.term.GetRing().Ranges, func(current ring.Range) bool { return current.HasVoter(queued) })]
+	shared := c.getLeader().getProbe().GetLeaderTerm().GetRing().Ranges[slices.IndexFunc(c.getLeader().getProbe().GetLeaderTerm().GetRing().Ranges, func(current ring.Range) bool { return current.HasVoter(queued) })]
 	stopping := placement.FilterIDs(shared.Voters, func(id ring.NodeID) bool { return id != queued })[0]
 	c.repeatUntilDone(c.newMaintenanceCommand(stopping, true))
 	c.runCommand(c.newMaintenanceCommand(queued, true))
 	leader = c.getLeader().controller.getLeader()
-	require.True(t, leader.term.GetPlacement().Members[queued].IsQueued)
-	spares := leader.listSpares()
+	require.True(t, c.getLeader().getProbe().GetLeaderTerm().GetPlacement().Members[queued].IsQueued)
+	spares := leader.ListSpares()
 	require.Len(t, spares, 1)
 	require.Equal(t, queued, spares[0].Node)
 }

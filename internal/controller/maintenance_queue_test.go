@@ -16,7 +16,7 @@ import (
 
 func (c *testCluster) getLeaderPlacement() *placement.Placement {
 	require.True(c.t, c.world.RunUntil(time.Minute, c.hasLeader))
-	return c.getLeader().controller.getLeader().term.GetPlacement()
+	return c.getLeader().getProbe().GetLeaderTerm().GetPlacement()
 }
 
 func (c *testCluster) findNode(id ring.NodeID) *testNode {

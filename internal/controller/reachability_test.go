@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/sessions"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -135,7 +137,7 @@ func TestAddressProbesOfLargeClusterHaveBoundedRate(t *testing.T) {
 		return address
 	}
 	c.world.RunFor(seconds * time.Second)
-	require.InDelta(t, maxAddressProbeRate, dialCount/seconds, 2)
+	require.InDelta(t, sessions.MaxAddressProbeRate, dialCount/seconds, 2)
 }
 
 func TestNewNodeFindsTheOnlyMemberAmongItsJoinAddresses(t *testing.T) {
@@ -193,10 +195,10 @@ func TestNewLeaderProbesAddressesOnlyAfterItsAnnouncements(t *testing.T) {
 	leader := c.getLeader()
 	c.world.OnSend = func(from, _ string, message wire.Message) {
 		if request, isInspect := message.(*wire.Inspect); isInspect && from == leader.address && request.LeaderAddress == "" {
-			require.True(t, leader.controller.getLeader().hasAnnouncedToAll)
+			require.True(t, leader.controller.getLeader().GetSessions().HasAnnouncedToAll())
 		}
 	}
-	require.False(t, leader.controller.getLeader().hasAnnouncedToAll)
+	require.False(t, leader.controller.getLeader().GetSessions().HasAnnouncedToAll())
 	c.world.RunFor(5 * time.Second)
 }
 
@@ -227,7 +229,7 @@ func TestLeaderThatAcceptsNoConnectionLosesAllItsRoles(t *testing.T) {
 	c.world.RunFor(2 * testReplaceAfter)
 	require.Zero(t, c.countVotingSlots(node))
 	require.False(t, node.controller.GetStats().IsReplica)
-	require.Empty(t, c.getLeader().controller.getLeader().listSpares())
+	require.Empty(t, c.getLeader().controller.getLeader().ListSpares())
 	for _, adopted := range c.rings {
 		for _, current := range adopted.Ranges {
 			require.Len(t, current.Voters, ring.ReplicaCount)

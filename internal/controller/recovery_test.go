@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/recovery"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
@@ -90,7 +92,7 @@ func (c *testCluster) requireRetired(nodes []*testNode, incarnation uint64) {
 	c.t.Helper()
 	for _, node := range nodes {
 		require.True(c.t, node.isRunning(), node.address)
-		require.Contains(c.t, node.controller.DescribeStop(), retiredReason, node.address)
+		require.Contains(c.t, node.controller.DescribeStop(), recovery.RetiredReason, node.address)
 		require.Zero(c.t, node.invalidationCount)
 		require.Equal(c.t, incarnation, node.GetRing().Incarnation)
 		require.NotNil(c.t, node.GetRing().FindNodeByDisk(node.disk.id))

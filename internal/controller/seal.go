@@ -3,6 +3,7 @@ package controller
 import (
 	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/controller/recovery"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
@@ -14,9 +15,6 @@ const (
 
 const (
 	sealedReason = "has stopped for a ringkv recover that has not finished: repeat that command"
-	// retiredReason says what an operator can do with the data of a lost node.
-	retiredReason = "was given up by ringkv recover, and has stopped with its data, which ringkv export --node reads: " +
-		"to rejoin the cluster, start it with another, empty data directory"
 )
 
 // seal stops a node until it adopts a ring of at least Version. A stopped node serves no client, has no role in a range,
@@ -32,7 +30,7 @@ type seal struct {
 
 func (c *Controller) loadSeal() error {
 	if c.config.Store.GetMetadata(legacySealName) != nil {
-		c.seal = seal{Version: placement.GetNextGroupVersion(c.config.GetRingVersion(), 1), Reason: retiredReason}
+		c.seal = seal{Version: placement.GetNextGroupVersion(c.config.GetRingVersion(), 1), Reason: recovery.RetiredReason}
 		c.config.Store.PutMetadata(sealName, env.EncodeJSON(c.seal))
 		c.config.Store.DeleteMetadata(legacySealName)
 	}
@@ -65,7 +63,7 @@ func (c *Controller) applySeal(next seal) {
 
 // stopAsRetired follows the news that the cluster has gone on without this disk, as of ringVersion.
 func (c *Controller) stopAsRetired(ringVersion uint64) {
-	c.applySeal(seal{Version: placement.GetNextGroupVersion(ringVersion, 1), Reason: retiredReason})
+	c.applySeal(seal{Version: placement.GetNextGroupVersion(ringVersion, 1), Reason: recovery.RetiredReason})
 }
 
 // CheckRing reports whether the host may adopt next, which is newer than its ring. If a recovery has given up this

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/operations/health"
+	"github.com/helmsgate/ringkv/internal/protocol/availability"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -69,7 +69,7 @@ func TestReplicaFollowsNoLeaderWhoseLogReusesItsTerm(t *testing.T) {
 		}
 		require.True(t, original.controller.member.GetReplicaID() != replicaID || !stale.hasReplica(), "seed %d: replicas of both histories remain in one group", seed)
 		if !c.hasLeader() {
-			require.Contains(t, c.sendCommand(stale, statusCommand).Cluster.Problems, health.DescribeLostReplica(original.address))
+			require.Contains(t, c.sendCommand(stale, statusCommand).Cluster.Problems, availability.DescribeLostReplica(original.address))
 			c.recoverThrough(original)
 		}
 		c.openWriter("zone")

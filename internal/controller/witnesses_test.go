@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
-	"github.com/helmsgate/ringkv/internal/operations/health"
+	"github.com/helmsgate/ringkv/internal/protocol/availability"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -37,7 +37,7 @@ func TestThreeReplicasWaitForTheAbsentOneAfterATotalStop(t *testing.T) {
 		problems := fmt.Sprint(c.runCommand(wire.Command{Action: wire.ActionStatus}).Cluster.Problems)
 		for _, node := range survivors {
 			require.Contains(t, problems, "node "+node.address+" has restarted, and waits for "+dead.address+" to confirm")
-			require.Contains(t, problems, health.RecoveryAdvice)
+			require.Contains(t, problems, availability.RecoveryAdvice)
 		}
 
 		if seed%2 == 0 {

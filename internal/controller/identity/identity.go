@@ -2,6 +2,8 @@
 package identity
 
 import (
+	"fmt"
+
 	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -95,4 +97,10 @@ func (i *Identity) GetProcessTime() wire.ProcessTime {
 		i.processID = i.config.Loop.Random().Uint64() | 1
 	}
 	return wire.ProcessTime{ProcessID: i.processID, Time: i.config.Loop.Now()}
+}
+
+// DescribeOtherCluster returns the refusal of a data directory of cluster ownID by the node at address, of cluster otherID.
+func DescribeOtherCluster(ownID uint64, address string, otherID uint64) string {
+	return fmt.Sprintf("the data directory belongs to cluster %d, but node %s belongs to cluster %d; check --join, or use an empty directory",
+		ownID, address, otherID)
 }

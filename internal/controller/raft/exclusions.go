@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/operations/health"
+	"github.com/helmsgate/ringkv/internal/protocol/availability"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
@@ -330,6 +330,6 @@ func (e *exclusions) describeWait() string {
 		return ""
 	}
 	return fmt.Sprintf("node %[1]s has worked without %[2]s, and waits for %[3]s to confirm that %[2]s may return: "+
-		"start or reconnect %[3]s with its intact data directory; "+health.RecoveryAdvice,
+		"start or reconnect %[3]s with its intact data directory; "+availability.RecoveryAdvice,
 		r.config.Address, strings.Join(r.peers.listAddresses(own.listExcluded()), " and "), strings.Join(r.peers.listAddresses(own.ListPartners()), " or "))
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/rpc"
-	"github.com/helmsgate/ringkv/internal/operations/health"
+	"github.com/helmsgate/ringkv/internal/protocol/availability"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
@@ -303,5 +303,5 @@ func (w *witnesses) describeWait() string {
 		awaited = fmt.Sprintf("%d of %s", missingCount, strings.Join(addresses, ", "))
 	}
 	return fmt.Sprintf("node %[1]s has restarted, and waits for %[2]s to confirm that its disk is not outdated: start %[2]s; %[3]s",
-		r.config.Address, awaited, health.RecoveryAdvice)
+		r.config.Address, awaited, availability.RecoveryAdvice)
 }

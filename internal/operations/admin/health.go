@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/operations/health"
+	"github.com/helmsgate/ringkv/internal/protocol/availability"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -55,7 +55,7 @@ func (c *Client) startProbes(ctx context.Context, addresses []string) <-chan pro
 
 // probeAnswers is what the probed nodes answered.
 type probeAnswers struct {
-	reports health.Reports
+	reports availability.Reports
 	replies map[ring.NodeID]*wire.InspectHealthReply
 	// refusals has the error of each node that runs, but does not talk to this process, for example in its wire format.
 	refusals map[string]error
@@ -67,8 +67,8 @@ type probeAnswers struct {
 
 // probeNodes asks the nodes at addresses. It returns early if isSufficient, which may be nil, accepts the reports.
 // extraAddresses count only for moveWaits.
-func (c *Client) probeNodes(ctx context.Context, clusterID uint64, addresses map[ring.NodeID]string, isSufficient func(health.Reports) bool, extraAddresses ...string) probeAnswers {
-	answers := probeAnswers{reports: health.Reports{}, replies: map[ring.NodeID]*wire.InspectHealthReply{}, refusals: map[string]error{}}
+func (c *Client) probeNodes(ctx context.Context, clusterID uint64, addresses map[ring.NodeID]string, isSufficient func(availability.Reports) bool, extraAddresses ...string) probeAnswers {
+	answers := probeAnswers{reports: availability.Reports{}, replies: map[ring.NodeID]*wire.InspectHealthReply{}, refusals: map[string]error{}}
 	memberAddresses := slices.Collect(maps.Values(addresses))
 	extraAddresses = slices.DeleteFunc(slices.Clone(extraAddresses), func(address string) bool { return slices.Contains(memberAddresses, address) })
 	probes := c.startProbes(ctx, slices.Concat(memberAddresses, extraAddresses))
@@ -104,11 +104,11 @@ func (c *Client) CountUnwritableRanges(ctx context.Context, current *ring.Ring, 
 			addresses[id] = current.FindNode(id).Address
 		}
 	}
-	countUnproven := func(reports health.Reports) int {
+	countUnproven := func(reports availability.Reports) int {
 		unproven = slices.DeleteFunc(unproven, func(candidate ring.Range) bool { return reports.IsWritable(candidate.Span, candidate.Voters) })
 		return len(unproven)
 	}
-	answers := c.probeNodes(ctx, current.ClusterID, addresses, func(reports health.Reports) bool { return countUnproven(reports) == 0 })
+	answers := c.probeNodes(ctx, current.ClusterID, addresses, func(reports availability.Reports) bool { return countUnproven(reports) == 0 })
 	return countUnproven(answers.reports)
 }
 

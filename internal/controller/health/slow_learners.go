@@ -1,4 +1,4 @@
-package controller
+package health
 
 import (
 	"cmp"
@@ -38,7 +38,8 @@ func (p *copyProgress) addSample(copiedBytes int64, now, window time.Duration) {
 	p.startTime, p.startBytes = now, copiedBytes
 }
 
-func (d *lagDetector) isHeardByVoter(id ring.NodeID, shared *ring.Range) bool {
+// IsHeardByVoter reports whether a voter of shared hears the node id, which the ring has as down.
+func (d *LagDetector) IsHeardByVoter(id ring.NodeID, shared *ring.Range) bool {
 	return slices.ContainsFunc(shared.Voters, func(voter ring.NodeID) bool {
 		report := d.findReport(voter)
 		return report != nil && slices.Contains(report.HeardNodes, id)
@@ -47,7 +48,7 @@ func (d *lagDetector) isHeardByVoter(id ring.NodeID, shared *ring.Range) bool {
 
 // findSlowLearners returns the planned voters that are behind as learners, and copy slowly.
 // It also returns the one that has done so for Config.DemoteAfter, if there is no other, or else zero.
-func (d *lagDetector) findSlowLearners(current *placement.Placement) (slow []ring.NodeID, stalled ring.NodeID) {
+func (d *LagDetector) findSlowLearners(current *placement.Placement) (slow []ring.NodeID, stalled ring.NodeID) {
 	now, copiedBytes, copies := d.config.Loop.Now(), map[ring.NodeID]int64{}, map[ring.NodeID]*copyProgress{}
 	for index := range current.Ring.Ranges {
 		shared := &current.Ring.Ranges[index]
@@ -59,7 +60,7 @@ func (d *lagDetector) findSlowLearners(current *placement.Placement) (slow []rin
 				if copiedBytes[id] += progress.CopiedBytes; progress.Lag > placement.MaxHealthyLag {
 					copies[id] = d.copies[id]
 				}
-			case d.findReport(id) == nil && d.isHeardByVoter(id, shared):
+			case d.findReport(id) == nil && d.IsHeardByVoter(id, shared):
 				// A second report must confirm it, since a node that starts reaches its neighbors and the leader in any order.
 				copies[id] = cmp.Or(d.copies[id], &copyProgress{startTime: now, slowSince: now - d.config.DemoteAfter + d.config.GetHeartbeatInterval()*5/4})
 			}

@@ -1,4 +1,4 @@
-package health
+package availability
 
 // DescribeLostReplica returns the line of a status for the running node at address, which the ring lists as a controller replica.
 func DescribeLostReplica(address string) string {

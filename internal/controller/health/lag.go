@@ -1,4 +1,4 @@
-package controller
+package health
 
 import (
 	"cmp"
@@ -15,7 +15,7 @@ import (
 
 // A voter that cannot keep up is worse than a dead one: its ranges seem to have three voters, so no spare copies them.
 // A node's delay in a range is its lag there plus its longest recent sync or pause, and it lags while that exceeds
-// placement.MaxHealthyLag, or exceeds minRelativeLag and is delayRatio times the other voters'.
+// placement.MaxHealthyLag, or exceeds MinRelativeLag and is delayRatio times the other voters'.
 // The leader demotes a voter that has lagged for Config.DemoteAfter, or whose connections to another voter keep stalling, if
 //
 //   - it alone is the cause: no other node has lagged in that time, and every stalling link ends at it;
@@ -32,7 +32,7 @@ const (
 	minHoldMultiple = 7
 	// Each further demotion doubles that time, up to maxHoldDoublings times, unless the node has voted for twice the longest one.
 	maxHoldDoublings = 4
-	// For a demotion, the other voters' delays must be under 1/delayRatio of the lagging one's, or under minRelativeLag.
+	// For a demotion, the other voters' delays must be under 1/delayRatio of the lagging one's, or under MinRelativeLag.
 	delayRatio = 4
 	// A voter that logs at most slowEntryPercent of another's entries is slower. At equal speed it may log only half,
 	// since a fetched record takes one entry, and a proposed one takes two.
@@ -40,8 +40,8 @@ const (
 	slowEntryPercent, stagnantEntryPercent = 33, 55
 	// A voter that lags, and stalls for over minSlowStall and delayRatio times as long as another, is slower. A CPU quota stalls for up to 100 ms.
 	minSlowStall = 50 * time.Millisecond
-	// minRelativeLag is twice the lag of an idle voter, which pulls 5 times a second.
-	minRelativeLag = 400 * time.Millisecond
+	// MinRelativeLag is twice the lag of an idle voter, which pulls 5 times a second.
+	MinRelativeLag = 400 * time.Millisecond
 )
 
 // lagHistory is what a leader has seen of one node's lag.
@@ -56,8 +56,8 @@ type lagHistory struct {
 	isDemoted                           bool
 }
 
-// lagDetector turns the nodes' reports into placement.Inputs.Lag.
-type lagDetector struct {
+// LagDetector turns the nodes' reports into placement.Inputs.Lag.
+type LagDetector struct {
 	config *env.Config
 	// findReport returns the recent report of a node with its admitted disk, or nil.
 	findReport func(ring.NodeID) *wire.NodeReport
@@ -71,14 +71,15 @@ type lagDetector struct {
 	findings      placement.LagFindings
 }
 
-func newLagDetector(config *env.Config, findReport func(ring.NodeID) *wire.NodeReport) *lagDetector {
-	return &lagDetector{
+// NewLagDetector takes a function that returns the recent report of a node with its admitted disk, or nil.
+func NewLagDetector(config *env.Config, findReport func(ring.NodeID) *wire.NodeReport) *LagDetector {
+	return &LagDetector{
 		config: config, findReport: findReport, nodes: map[ring.NodeID]*lagHistory{}, judgedNodes: map[ring.NodeID]bool{}, startedAt: config.Loop.Now(),
 	}
 }
 
 // findUsableReport is findReport for a node whose lag no other rule explains. A stalled disk may only be a very slow one.
-func (d *lagDetector) findUsableReport(current *placement.Placement, id ring.NodeID) *wire.NodeReport {
+func (d *LagDetector) findUsableReport(current *placement.Placement, id ring.NodeID) *wire.NodeReport {
 	if report := d.findReport(id); report != nil && (!current.Members[id].IsDown || report.IsDiskStalled) && !report.IsFull() && len(report.DiskWaits) == 0 {
 		return report
 	}
@@ -86,7 +87,7 @@ func (d *lagDetector) findUsableReport(current *placement.Placement, id ring.Nod
 }
 
 // findDelay returns the delay of node id in a range, and whether it has reported one.
-func (d *lagDetector) findDelay(current *placement.Placement, id ring.NodeID, shared *ring.Range) (delay time.Duration, isKnown bool) {
+func (d *LagDetector) findDelay(current *placement.Placement, id ring.NodeID, shared *ring.Range) (delay time.Duration, isKnown bool) {
 	report := d.findUsableReport(current, id)
 	if report == nil {
 		return 0, false
@@ -96,8 +97,8 @@ func (d *lagDetector) findDelay(current *placement.Placement, id ring.NodeID, sh
 }
 
 // isLag reports whether delay, which node id has in a range, counts as lag.
-func (d *lagDetector) isLag(current *placement.Placement, id ring.NodeID, shared *ring.Range, delay time.Duration) bool {
-	return delay > placement.MaxHealthyLag || delay > minRelativeLag && !slices.ContainsFunc(shared.Voters, func(other ring.NodeID) bool {
+func (d *LagDetector) isLag(current *placement.Placement, id ring.NodeID, shared *ring.Range, delay time.Duration) bool {
+	return delay > placement.MaxHealthyLag || delay > MinRelativeLag && !slices.ContainsFunc(shared.Voters, func(other ring.NodeID) bool {
 		otherDelay, _ := d.findDelay(current, other, shared)
 		return other != id && otherDelay > delay/delayRatio
 	})
@@ -105,7 +106,7 @@ func (d *lagDetector) isLag(current *placement.Placement, id ring.NodeID, shared
 
 // measureDelays returns, for each node that is judged, the highest delay with which it lags, or zero. It updates degradedSince.
 // A voter is judged where it can pull two others: of two voters both lag, whichever is slow.
-func (d *lagDetector) measureDelays(current *placement.Placement) map[ring.NodeID]time.Duration {
+func (d *LagDetector) measureDelays(current *placement.Placement) map[ring.NodeID]time.Duration {
 	delays, degradedSince := map[ring.NodeID]time.Duration{}, map[uint64]time.Duration{}
 	for index := range current.Ring.Ranges {
 		shared := &current.Ring.Ranges[index]
@@ -131,15 +132,15 @@ func (d *lagDetector) measureDelays(current *placement.Placement) map[ring.NodeI
 	return delays
 }
 
-func (d *lagDetector) ensureHistory(id ring.NodeID) *lagHistory {
+func (d *LagDetector) ensureHistory(id ring.NodeID) *lagHistory {
 	if d.nodes[id] == nil {
 		d.nodes[id] = &lagHistory{}
 	}
 	return d.nodes[id]
 }
 
-// resumeDemotion continues the demotion of node id, which has lasted for elapsed under earlier leaders, with the shortest hold.
-func (d *lagDetector) resumeDemotion(id ring.NodeID, elapsed time.Duration) {
+// ResumeDemotion continues the demotion of node id, which has lasted for elapsed under earlier leaders, with the shortest hold.
+func (d *LagDetector) ResumeDemotion(id ring.NodeID, elapsed time.Duration) {
 	now := d.config.Loop.Now()
 	d.nodes[id] = &lagHistory{
 		demotedAt: now - elapsed, demotedUntil: now, holdEndsAt: now - elapsed + minHoldMultiple*d.config.DemoteAfter,
@@ -147,8 +148,8 @@ func (d *lagDetector) resumeDemotion(id ring.NodeID, elapsed time.Duration) {
 	}
 }
 
-// getDemotedTime returns for how long node id has been demoted for lag, up to the shortest hold, or zero.
-func (d *lagDetector) getDemotedTime(id ring.NodeID) time.Duration {
+// GetDemotedTime returns for how long node id has been demoted for lag, up to the shortest hold, or zero.
+func (d *LagDetector) GetDemotedTime(id ring.NodeID) time.Duration {
 	if history := d.nodes[id]; history != nil && history.isDemoted {
 		return min(d.config.Loop.Now()-history.demotedAt, minHoldMultiple*d.config.DemoteAfter)
 	}
@@ -156,7 +157,7 @@ func (d *lagDetector) getDemotedTime(id ring.NodeID) time.Duration {
 }
 
 // updateHistories records the present delays, and the start and the end of a demotion.
-func (d *lagDetector) updateHistories(current *placement.Placement) {
+func (d *LagDetector) updateHistories(current *placement.Placement) {
 	now, minHold := d.config.Loop.Now(), minHoldMultiple*d.config.DemoteAfter
 	for id, delay := range d.measureDelays(current) {
 		if delay > 0 {
@@ -200,18 +201,18 @@ func (d *lagDetector) updateHistories(current *placement.Placement) {
 }
 
 // hasLagged reports whether the node has lagged at any time within Config.DemoteAfter.
-func (d *lagDetector) hasLagged(history *lagHistory) bool {
+func (d *LagDetector) hasLagged(history *lagHistory) bool {
 	return history.lastAt != 0 && d.config.Loop.Now()-history.lastAt < d.config.DemoteAfter
 }
 
 // keepsLagging reports whether node id has lagged in every report for Config.DemoteAfter.
-func (d *lagDetector) keepsLagging(id ring.NodeID) bool {
+func (d *LagDetector) keepsLagging(id ring.NodeID) bool {
 	history := d.nodes[id]
 	return history != nil && history.since != 0 && history.observedAt-history.since >= d.config.DemoteAfter
 }
 
-// updateFindings runs at each tick and before each decision. It reports whether findings has changed.
-func (d *lagDetector) updateFindings(current *placement.Placement) (hasChanged bool) {
+// UpdateFindings runs at each tick and before each decision. It reports whether findings has changed.
+func (d *LagDetector) UpdateFindings(current *placement.Placement) (hasChanged bool) {
 	d.updateHistories(current)
 	now, next := d.config.Loop.Now(), placement.LagFindings{Node: current.FindLaggingNode()}
 	laggingNodes := placement.FilterIDs(slices.Collect(maps.Keys(d.nodes)), func(id ring.NodeID) bool { return d.hasLagged(d.nodes[id]) })
@@ -232,7 +233,7 @@ func (d *lagDetector) updateFindings(current *placement.Placement) (hasChanged b
 }
 
 // listStallingLinks returns the pairs of voters of one range of which the second reports the first in Report.StallingNodes.
-func (d *lagDetector) listStallingLinks(current *placement.Placement) (links [][]ring.NodeID) {
+func (d *LagDetector) listStallingLinks(current *placement.Placement) (links [][]ring.NodeID) {
 	for _, node := range current.Ring.Nodes {
 		report := d.findUsableReport(current, node.ID)
 		if report == nil {
@@ -249,7 +250,7 @@ func (d *lagDetector) listStallingLinks(current *placement.Placement) (links [][
 }
 
 // findLaggingVoter returns the node to demote, or zero. candidates has the nodes that have lagged recently.
-func (d *lagDetector) findLaggingVoter(current *placement.Placement, candidates []ring.NodeID) ring.NodeID {
+func (d *LagDetector) findLaggingVoter(current *placement.Placement, candidates []ring.NodeID) ring.NodeID {
 	links := d.listStallingLinks(current)
 	switch {
 	case len(candidates) > 1:
@@ -267,7 +268,7 @@ func (d *lagDetector) findLaggingVoter(current *placement.Placement, candidates 
 }
 
 // isSlowerThanOthers reports whether node id is slower than both other voters of a range in which it lags.
-func (d *lagDetector) isSlowerThanOthers(current *placement.Placement, id ring.NodeID) bool {
+func (d *LagDetector) isSlowerThanOthers(current *placement.Placement, id ring.NodeID) bool {
 	report := d.findReport(id)
 	return report != nil && slices.ContainsFunc(current.Ring.Ranges, func(shared ring.Range) bool {
 		delay, isKnown := d.findDelay(current, id, &shared)
@@ -287,8 +288,8 @@ func isSlower(report, other *wire.NodeReport) bool {
 }
 
 // canOthersReplace reports whether each range that needs the vote of id has two other voters that are current, and can take its clients.
-func (d *lagDetector) canOthersReplace(current *placement.Placement, id ring.NodeID) bool {
-	maxDelay := minRelativeLag
+func (d *LagDetector) canOthersReplace(current *placement.Placement, id ring.NodeID) bool {
+	maxDelay := MinRelativeLag
 	if history := d.nodes[id]; history != nil && history.since != 0 {
 		maxDelay = max(maxDelay, history.lastDelay/delayRatio)
 	}
@@ -300,22 +301,5 @@ func (d *lagDetector) canOthersReplace(current *placement.Placement, id ring.Nod
 	})
 }
 
-// findAdmittedReport implements lagDetector.findReport.
-func (l *leader) findAdmittedReport(id ring.NodeID) *wire.NodeReport {
-	if node := l.getRecord(id); node != nil && l.detector.isReporting(node) && l.isAdmitted(node.session) {
-		return &node.session.heartbeat.Report
-	}
-	return nil
-}
-
-// GetLaggingAddress returns, on the leader, the address of the node that is demoted for lag, or else of a learner that does not catch up. Otherwise it returns "".
-func (c *Controller) GetLaggingAddress() string {
-	if c.getLeader() == nil {
-		return ""
-	}
-	current := c.getLeader().term.GetPlacement()
-	if node := current.Ring.FindNode(cmp.Or(current.FindLaggingNode(), c.getLeader().lag.findings.StalledLearner)); node != nil {
-		return node.Address
-	}
-	return ""
-}
+// GetFindings returns the result of the last UpdateFindings.
+func (d *LagDetector) GetFindings() placement.LagFindings { return d.findings }

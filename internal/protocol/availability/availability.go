@@ -1,6 +1,6 @@
-// Package health defines whether a range can save a write now. The status command, the
+// Package availability defines whether a range can save a write now. The status command, the
 // status page and the metrics all use this definition.
-package health
+package availability
 
 import (
 	"slices"

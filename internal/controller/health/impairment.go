@@ -1,4 +1,4 @@
-package controller
+package health
 
 import (
 	"maps"
@@ -6,16 +6,19 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/env"
+	"github.com/helmsgate/ringkv/internal/controller/identity"
 	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// impairmentDetector finds what keeps a node that reaches the controller from voting: a
+// ImpairmentDetector finds what keeps a node that reaches the controller from voting: a
 // disk that completes no commit, or neighbors that it cannot reach.
-type impairmentDetector struct {
-	controller *Controller
-	config     *env.Config
+type ImpairmentDetector struct {
+	caller    *rpc.Caller
+	addresses *identity.AddressBook
+	reportNow func()
+	config    *env.Config
 	// stalledUntil extends a stall past its end, so that a very slow disk does not alternate between the two states.
 	stalledUntil time.Duration
 	// silentNodes holds the nodes that were silent as neighbors, until they answer. A node that has
@@ -35,12 +38,16 @@ type silentNode struct {
 	isUnreachable bool
 }
 
-func newImpairmentDetector(controller *Controller) impairmentDetector {
-	return impairmentDetector{controller: controller, config: &controller.config, silentNodes: map[ring.NodeID]*silentNode{}, stallTimes: map[ring.NodeID]time.Duration{}}
+// NewImpairmentDetector takes a function that sends the findings to the leader.
+func NewImpairmentDetector(config *env.Config, caller *rpc.Caller, addresses *identity.AddressBook, reportNow func()) *ImpairmentDetector {
+	return &ImpairmentDetector{
+		config: config, caller: caller, addresses: addresses, reportNow: reportNow,
+		silentNodes: map[ring.NodeID]*silentNode{}, stallTimes: map[ring.NodeID]time.Duration{},
+	}
 }
 
-// checkNeighbors runs twice in each heartbeat interval.
-func (d *impairmentDetector) checkNeighbors() {
+// CheckNeighbors runs twice in each heartbeat interval.
+func (d *ImpairmentDetector) CheckNeighbors() {
 	current := d.config.Host.GetRing()
 	if current == nil {
 		return
@@ -72,13 +79,13 @@ func (d *impairmentDetector) checkNeighbors() {
 	}
 }
 
-func (d *impairmentDetector) forgetNode(id ring.NodeID) {
+func (d *ImpairmentDetector) forgetNode(id ring.NodeID) {
 	delete(d.silentNodes, id)
-	d.controller.ReportNow()
+	d.reportNow()
 }
 
 // probeNode uses a connection of its own, which tells a cut link from a neighbor that has no request to answer.
-func (d *impairmentDetector) probeNode(current *ring.Ring, id ring.NodeID) {
+func (d *ImpairmentDetector) probeNode(current *ring.Ring, id ring.NodeID) {
 	node := d.silentNodes[id]
 	node.isProbing = true
 	timeout := d.config.GetHeartbeatInterval()
@@ -86,7 +93,7 @@ func (d *impairmentDetector) probeNode(current *ring.Ring, id ring.NodeID) {
 		// A probe takes three round trips, and nothing else ends this state.
 		timeout = d.config.DemoteAfter
 	}
-	rpc.Call(d.controller.caller, d.controller.ResolveAddress(id), &wire.Inspect{Padding: rpc.ProbePadding}, timeout, func(reply *wire.InspectReply, err error) {
+	rpc.Call(d.caller, d.addresses.Resolve(id), &wire.Inspect{Padding: rpc.ProbePadding}, timeout, func(reply *wire.InspectReply, err error) {
 		node.isProbing = false
 		switch {
 		case d.silentNodes[id] != node:
@@ -95,13 +102,13 @@ func (d *impairmentDetector) probeNode(current *ring.Ring, id ring.NodeID) {
 			d.forgetNode(id)
 		case d.config.Loop.Now()-node.since >= d.config.DemoteAfter-d.config.GetHeartbeatInterval():
 			node.isUnreachable = true
-			d.controller.ReportNow()
+			d.reportNow()
 		}
 	})
 }
 
-// addFindings sets IsDiskStalled, UnreachableNodes, StallingNodes and HeardNodes of report.
-func (d *impairmentDetector) addFindings(report *wire.NodeReport) {
+// AddFindings sets IsDiskStalled, UnreachableNodes, StallingNodes and HeardNodes of report.
+func (d *ImpairmentDetector) AddFindings(report *wire.NodeReport) {
 	now := d.config.Loop.Now()
 	// A full disk has its own rules, and its commits may wait for the cleaner.
 	if d.config.Host.GetDiskStallTime() >= d.config.DemoteAfter && !report.IsDiskFull {
@@ -127,4 +134,9 @@ func (d *impairmentDetector) addFindings(report *wire.NodeReport) {
 	}
 	slices.Sort(report.UnreachableNodes)
 	slices.Sort(report.StallingNodes)
+}
+
+// SetStallTime lets a test start from a link to the neighbor id that has stalled for stallTime.
+func (d *ImpairmentDetector) SetStallTime(id ring.NodeID, stallTime time.Duration) {
+	d.stallTimes[id] = stallTime
 }
