@@ -26,6 +26,8 @@ linters:
       forbid:
         - pattern: ^syscall\.(EADDRINUSE|ECONNREFUSED|ECONNRESET|EDQUOT|ENOSPC|EPIPE)$
           msg: it matches no error on Windows; use package oserror
+        - pattern: ^raft\.NewProbe$
+          msg: it exposes a replica's fields, and is for tests only
   exclusions:
     rules:
       - {linters: [forbidigo], path: '(_test\.go|_linux\.go|/oserror/|/testing/|^bench/)'}

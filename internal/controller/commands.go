@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"maps"
 	"slices"
 	"unicode/utf8"
 
@@ -10,33 +9,14 @@ import (
 	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/controller/writers"
-	"github.com/helmsgate/ringkv/internal/protocol/availability"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
-// maxPendingCommands limits the commands that wait on one node.
-const maxPendingCommands = 8192
-
 // maxCommandBytes limits an encoded command, which a node holds and forwards. maxListCommandBytes is for those that list nodes or adoptions.
 const maxCommandBytes, maxListCommandBytes = 64 << 10, 2 * writers.MaxAdoptionBytes
-
-// commandQueue holds the commands that wait for the leader. A duplicate is
-// harmless, so it sends them again to each new leader.
-type commandQueue struct {
-	controller *Controller
-	pending    map[uint64]*pendingCommand
-	lastID     uint64
-}
-
-type pendingCommand struct {
-	message *wire.ForwardedCommand
-	timer   eventloop.Timer
-	done    rpc.ReplyFunc
-	// waits describes the replicas that wait for witnesses, for a status without a leader.
-	waits []string
-}
 
 // runCommand answers a command from a client or an operator.
 func (c *Controller) runCommand(command wire.Command, done rpc.ReplyFunc) {
@@ -57,14 +37,14 @@ func (c *Controller) runCommand(command wire.Command, done rpc.ReplyFunc) {
 	case command.Action == wire.ActionGetStandbyLag || command.Action == wire.ActionReportStandbyLag:
 		done(c.exchangeStandbyLag(&command))
 	case command.Action == wire.ActionInit:
-		c.runInit(command, false, done)
+		c.founder.RunInit(command, false, done)
 	case command.Action.IsRecovery() && (command.Recovery == nil || command.Recovery.ID == 0):
 		done(wire.NewFailure(wire.StatusInvalid, "%s needs a recovery with an ID other than 0", command.Action))
 	case command.Action == wire.ActionRecover:
-		c.runRecovery(command, done)
-	case command.Action == wire.ActionStatus && c.member.GetClusterID() == 0 && c.getExpectedClusterID() != 0:
+		c.coordinator.RunCommand(command, done)
+	case command.Action == wire.ActionStatus && c.member.GetClusterID() == 0 && c.founder.GetExpectedClusterID() != 0:
 		done(wire.NewFailure(wire.StatusUnavailable, "node %s has an empty data directory, and has not joined cluster %d: "+
-			"if its volume is not mounted, mount it and restart the node", c.config.Address, c.getExpectedClusterID()))
+			"if its volume is not mounted, mount it and restart the node", c.config.Address, c.founder.GetExpectedClusterID()))
 	case command.Action == wire.ActionStatus && c.member.GetClusterID() == 0:
 		done(wire.NewFailure(wire.StatusUnavailable, "node %s has not joined a cluster; to form one, run ringkv init", c.config.Address))
 	case (command.Action == wire.ActionOpenWriter || command.Action == wire.ActionRetireWriter || command.Action == wire.ActionAdopt) &&
@@ -76,7 +56,7 @@ func (c *Controller) runCommand(command wire.Command, done rpc.ReplyFunc) {
 	case command.Action == wire.ActionWatchWriters:
 		c.watchWriters(command, done)
 	default:
-		c.commands.forwardCommand(command, done)
+		c.client.ForwardCommand(command, done)
 	}
 }
 
@@ -89,7 +69,7 @@ func (c *Controller) handleForwardedCommand(connection eventloop.Connection, mes
 	case message.FormationAddress != "" && message.FormationAddress != c.config.Address:
 		done(wire.NewFailure(wire.StatusUnavailable, "a connection to %s reached node %s", message.FormationAddress, c.config.Address))
 	case message.FormationAddress != "" && message.Command.Action == wire.ActionInit:
-		c.runInit(message.Command, true, done)
+		c.founder.RunInit(message.Command, true, done)
 	case message.FormationAddress != "" && message.Command.Action == wire.ActionRecover:
 		c.runCommand(message.Command, done)
 	case current != nil:
@@ -99,75 +79,33 @@ func (c *Controller) handleForwardedCommand(connection eventloop.Connection, mes
 	}
 }
 
-func (q *commandQueue) forwardCommand(command wire.Command, done rpc.ReplyFunc) {
-	if len(q.pending) >= maxPendingCommands {
-		done(wire.NewFailure(wire.StatusOverloaded, "%d commands are waiting for the controller leader", len(q.pending)))
+// watchWriters answers a client's wire.ActionWatchWriters from this node's mirror, which needs the cursors of format version 5.
+func (c *Controller) watchWriters(command wire.Command, done rpc.ReplyFunc) {
+	if current := c.config.Host.GetRing(); current == nil || current.FormatVersion < wire.FormatVersion5 || command.NeedsAdoptions {
+		c.client.ForwardCommand(command, done)
 		return
 	}
-	q.lastID++
-	command.RequestID = q.lastID
-	config := &q.controller.config
-	timeout := config.DemoteAfter
-	if command.Action == wire.ActionStatus {
-		timeout = 2 * config.GetHeartbeatInterval()
-	}
-	q.pending[command.RequestID] = &pendingCommand{
-		message: &wire.ForwardedCommand{Command: command}, done: done,
-		timer: config.Loop.After(timeout, func() {
-			reply := wire.NewFailure(wire.StatusUnavailable, "node %s got no answer from a controller leader within %v", config.Address, timeout)
-			if current := config.Host.GetRing(); command.Action == wire.ActionStatus && current != nil {
-				reply = wire.CommandReply{IsDone: true, Cluster: status.DescribeRing(current)}
-				reply.Cluster.Problems = []string{"no controller leader answered: start the stopped nodes; " + availability.RecoveryAdvice}
-				reply.Cluster.Problems = append(slices.Compact(slices.Sorted(slices.Values(q.pending[command.RequestID].waits))), reply.Cluster.Problems...)
-			}
-			q.finishCommand(command.RequestID, reply)
-		}),
-	}
-	if pending := q.pending[command.RequestID]; command.Action == wire.ActionStatus && q.controller.client.getLeaderAddress() == "" {
-		if stop := q.controller.DescribeStop(); stop != "" {
-			pending.waits = []string{stop}
-		}
-		q.controller.collectWaits(func(problem string) { pending.waits = append(pending.waits, problem) })
-	}
-	q.sendCommand(command.RequestID)
-}
-
-func (q *commandQueue) sendCommand(id uint64) {
-	if client := &q.controller.client; client.getLeaderAddress() != "" {
-		client.link.connection.Send(q.pending[id].message)
-	}
-}
-
-func (q *commandQueue) resendCommands() {
-	for _, id := range slices.Sorted(maps.Keys(q.pending)) {
-		q.sendCommand(id)
-	}
-}
-
-func (q *commandQueue) finishCommand(id uint64, reply wire.CommandReply) {
-	if command := q.pending[id]; command != nil {
-		delete(q.pending, id)
-		command.timer.Stop()
-		command.done(reply)
-	}
-}
-
-// collectWaits passes report the wait or the loss of each controller replica, as its answer arrives.
-func (c *Controller) collectWaits(report func(problem string)) {
-	current := c.config.Host.GetRing()
-	if current == nil {
-		return
-	}
-	for _, id := range current.Controllers {
-		rpc.Call(c.caller, c.ResolveAddress(id), &wire.Inspect{}, c.config.GetHeartbeatInterval(), func(reply *wire.InspectReply, err error) {
-			switch {
-			case err != nil || reply.ClusterID != current.ClusterID:
-			case reply.Wait != "":
-				report(reply.Wait)
-			// A node with a newer ring may have left the group in an ordinary change.
-			case reply.AppliedIndex == 0 && current.IsAdmitted(id, reply.DiskID) && reply.RingVersion <= current.Version:
-				report(availability.DescribeLostReplica(reply.Address))
+	if c.writerMirror == nil {
+		c.writerMirror = writers.NewMirror(c.config.Loop, c.config.GetHeartbeatInterval(), func(pull wire.Command, done func(wire.CommandReply)) {
+			if !c.caller.IsClosed() {
+				c.client.ForwardCommand(pull, done)
 			}
 		})
 	}
+	c.writerMirror.Serve(command, done)
+}
+
+// findAdoptedRecords runs wire.ActionFindAdoptedRecords.
+func (c *Controller) findAdoptedRecords(command wire.Command, done rpc.ReplyFunc) {
+	if c.member.GetClusterID() == 0 || command.ClusterID != c.member.GetClusterID() || !slices.Equal(command.RunningNodes, []ring.NodeID{c.identity.GetNodeID()}) {
+		done(wire.NewFailure(wire.StatusUnavailable, "node %s is not node %v of cluster %d", c.config.Address, command.RunningNodes, command.ClusterID))
+		return
+	}
+	var adoptions record.Adoptions
+	lastEpochs := map[string]uint64{}
+	for _, adopted := range command.Writers {
+		adoptions = append(adoptions, record.Adoption{Name: adopted.Name, AfterEpoch: lastEpochs[adopted.Name], LastEpoch: adopted.Epoch})
+		lastEpochs[adopted.Name] = adopted.Epoch
+	}
+	c.config.Host.FindAdoptedRecords(adoptions, func(held record.Adoptions) { done(wire.CommandReply{IsDone: true, Adoptions: held}) })
 }

@@ -7,13 +7,14 @@
 package controller
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/formation"
 	"github.com/helmsgate/ringkv/internal/controller/health"
 	"github.com/helmsgate/ringkv/internal/controller/leader"
+	"github.com/helmsgate/ringkv/internal/controller/leaderclient"
 	"github.com/helmsgate/ringkv/internal/controller/recovery"
 
 	"github.com/helmsgate/ringkv/internal/controller/raft"
@@ -27,44 +28,36 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/standbylag"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 // legacyHistoryPrefix has the changes of writer names that release 0.4 stored on every node.
 const legacyHistoryPrefix = "controller/writer-history/"
 
-// Controller is one node's part of the control plane.
+// Controller is one node's part of the control plane. It joins the modules, and passes each event to its owner.
 type Controller struct {
-	config   env.Config
-	caller   *rpc.Caller
-	identity *identity.Identity
-	// loadError is the failure to decode identity or seal, which the start reports.
-	loadError    error
+	config       env.Config
+	caller       *rpc.Caller
+	identity     *identity.Identity
+	addresses    *identity.AddressBook
+	impairments  *health.ImpairmentDetector
 	member       *raft.Member
-	client       leaderClient
-	commands     commandQueue
-	fenceQueries fenceQueries
+	client       *leaderclient.Client
+	fenceQueries *leaderclient.FenceQueries
+	founder      *formation.Founder
+	participant  *recovery.Participant
+	coordinator  *recovery.Coordinator
 	// writerMirror is nil before the first watch of writers.
 	writerMirror  *writers.Mirror
-	addresses     *identity.AddressBook
-	impairments   *health.ImpairmentDetector
 	reconnections reconnections
-	seal          seal
 	// standbyLag is what the followers of a standby have reported to this process.
 	standbyLag standbylag.History
-	// isSealingSurvivors is set while a recovery waits for the answers to its seals.
-	isSealingSurvivors bool
-	// initSurvey is the last one that is incomplete, or nil.
-	initSurvey *initSurvey
-	// hasWaitedForInit means that a survey has lacked answers. surveyedToken is then the result of the last complete one.
-	hasWaitedForInit bool
-	surveyedToken    wire.CommandToken
-	sighting         clusterSighting
+
+	// loadError is the failure to decode the identity or the seal, which the start reports.
+	loadError error
 	// referralCount counts the redirects since the last call of handleTimer.
 	referralCount int
-
-	startedAt time.Duration
-	isStarted bool
+	startedAt     time.Duration
+	isStarted     bool
 }
 
 // Stats describes the node's role in the control plane.
@@ -77,19 +70,30 @@ type Stats struct {
 func New(config env.Config) *Controller {
 	config.SetDefaults()
 	c := &Controller{config: config, startedAt: config.Loop.Now()}
-	c.caller, c.identity = rpc.NewCaller(&c.config, localHandler{c}), identity.New(&c.config)
-	c.client = leaderClient{controller: c, config: &c.config}
-	c.commands = commandQueue{controller: c, pending: map[uint64]*pendingCommand{}}
-	c.fenceQueries = fenceQueries{fencedEpochs: map[string]uint64{}, queued: map[record.Writer]struct{}{}}
-	c.addresses = identity.NewAddressBook(&c.config, c.caller, c.identity)
-	c.impairments = health.NewImpairmentDetector(&c.config, c.caller, c.addresses, c.ReportNow)
-	leaderConfig := &leader.Config{Config: &c.config, Caller: c.caller, Identity: c.identity, Addresses: c.addresses, GetStandbyLag: c.GetStandbyLag}
+	shared := &c.config
+	forwardCommand := func(command wire.Command, done rpc.ReplyFunc) { c.client.ForwardCommand(command, done) }
+	c.caller, c.identity = rpc.NewCaller(shared, localHandler{c}), identity.New(shared)
+	c.addresses = identity.NewAddressBook(shared, c.caller, c.identity)
+	c.impairments = health.NewImpairmentDetector(shared, c.caller, c.addresses, c.ReportNow)
+	leaderConfig := &leader.Config{Config: shared, Caller: c.caller, Identity: c.identity, Addresses: c.addresses, GetStandbyLag: c.GetStandbyLag}
 	c.member = raft.NewMember(raft.Config{
-		Config: &c.config, Caller: c.caller, Identity: c.identity, Addresses: c.addresses, ReportNow: c.ReportNow, Fail: c.fail,
+		Config: shared, Caller: c.caller, Identity: c.identity, Addresses: c.addresses, ReportNow: c.ReportNow, Fail: c.fail,
 		StartLeader: func(term *raft.Term) raft.Leader { return leader.Start(leaderConfig, term) },
 	})
+	c.founder = formation.NewFounder(formation.Config{Config: shared, Caller: c.caller, Member: c.member, ForwardCommand: forwardCommand, Fail: c.fail})
+	recoveryConfig := &recovery.Config{
+		Config: shared, Caller: c.caller, Identity: c.identity, Addresses: c.addresses, Member: c.member,
+		ForwardCommand: forwardCommand, EndSession: func() { c.client.EndSession() },
+	}
+	c.participant = recovery.NewParticipant(recoveryConfig)
+	c.coordinator = recovery.NewCoordinator(recoveryConfig, c.participant)
+	c.client = leaderclient.New(leaderclient.Config{
+		Config: shared, Caller: c.caller, Identity: c.identity, Addresses: c.addresses, Member: c.member, Recovery: c.participant,
+		GetReport: c.getReport, InvalidateDisk: c.invalidateDisk, Fail: c.fail,
+	})
+	c.fenceQueries = leaderclient.NewFenceQueries(c.client)
 	c.reconnections = newReconnections(config.Host.GetRing(), c.startedAt)
-	c.loadError = errors.Join(c.identity.Load(), c.loadSeal())
+	c.loadError = errors.Join(c.identity.Load(), c.participant.LoadSeal())
 	config.Loop.Defer(func() { c.ensureStarted() })
 	return c
 }
@@ -101,8 +105,8 @@ func (c *Controller) ensureStarted() bool {
 		if err := c.loadState(); err != nil {
 			c.fail(err)
 		} else {
-			c.client.start()
-			c.checkJoinAddresses()
+			c.client.Start()
+			c.founder.CheckJoinAddresses()
 			c.handleTimer()
 		}
 	}
@@ -114,7 +118,11 @@ func (c *Controller) handleTimer() {
 	if !c.caller.IsClosed() {
 		c.config.Loop.After(c.config.GetHeartbeatInterval()/2, c.handleTimer)
 		c.referralCount = 0
-		c.refreshAddresses()
+		var replicas []placement.Replica
+		if applied := c.member.GetState(); applied != nil {
+			replicas = applied.Replicas
+		}
+		c.addresses.RefreshHints(c.client.IsLeaderless(), c.member.HasReplica(), placement.ListVotingNodes(replicas))
 		c.impairments.CheckNeighbors()
 	}
 }
@@ -132,10 +140,7 @@ func (c *Controller) loadState() error {
 	if current := c.config.Host.GetRing(); current != nil {
 		c.followRing(current)
 	}
-	if c.isSealed() {
-		c.config.Logger.Warn("not serving", "cause", c.DescribeStop())
-		c.freezeReplica()
-	}
+	c.participant.EnforceSeal()
 	return nil
 }
 
@@ -145,7 +150,7 @@ func (c *Controller) Close() {
 		return
 	}
 	c.caller.Close()
-	c.client.stop()
+	c.client.Stop()
 	c.member.Stop()
 }
 
@@ -158,78 +163,6 @@ func (c *Controller) fail(cause error) {
 func (c *Controller) GetStats() Stats {
 	return Stats{
 		IsReplica: c.member.IsVoter(), IsLeader: c.getLeader() != nil,
-	}
-}
-
-// AddRoutes makes router pass the control plane's messages to the controller.
-func (c *Controller) AddRoutes(router *eventloop.Router) {
-	router.AddRouteForAll(c.handleMessage, new(wire.Heartbeat), new(wire.NodeUsage), new(wire.DiskWaits), new(wire.RaftEnvelope),
-		new(wire.ExtendedRaftEnvelope), new(wire.Inspect), new(wire.Locate),
-		new(wire.ForwardedCommand), new(wire.Command), new(wire.OpenWriter), new(wire.FenceBatchReply))
-}
-
-// handleMessage handles a message on an accepted connection.
-func (c *Controller) handleMessage(connection eventloop.Connection, message wire.Message) {
-	if !c.ensureStarted() {
-		return
-	}
-	switch message := message.(type) {
-	case *wire.Heartbeat:
-		c.recordSighting(message.ClusterID)
-		if current, known := c.getLeader(), c.config.Host.GetRing(); current == nil && known != nil && recovery.IsOmittedSender(known, message) {
-			connection.Send(recovery.NewRetiredRedirect(known))
-		} else if current == nil {
-			c.sendRedirect(connection)
-		} else {
-			current.GetSessions().HandleHeartbeat(connection, message)
-		}
-	case *wire.FenceBatchReply:
-		if current := c.getLeader(); current != nil {
-			current.HandleFenceReply(connection, message)
-		}
-	case *wire.NodeUsage:
-		if current := c.getLeader(); current != nil {
-			current.GetSessions().HandleUsage(connection, message)
-		}
-	case *wire.DiskWaits:
-		if current := c.getLeader(); current != nil {
-			current.GetSessions().HandleDiskWaits(connection, message)
-		}
-	case *wire.RaftEnvelope:
-		c.recordSighting(message.ClusterID)
-		c.handleEnvelope(connection, message)
-	case *wire.ExtendedRaftEnvelope:
-		c.recordSighting(message.ClusterID)
-		c.handleEnvelope(connection, &message.RaftEnvelope)
-	case *wire.Locate:
-		c.recordSighting(message.ClusterID)
-		c.addresses.HandleLocate(connection, message)
-	case *wire.Inspect:
-		c.handleInspect(connection, message)
-	case *wire.ForwardedCommand:
-		c.handleForwardedCommand(connection, message)
-	case *wire.Command:
-		c.runCommand(*message, func(reply wire.CommandReply) {
-			reply.RequestID = message.RequestID
-			connection.Send(&reply)
-		})
-	case *wire.OpenWriter:
-		c.handleOpenWriter(connection, message)
-	}
-}
-
-func (c *Controller) handleOpenWriter(connection eventloop.Connection, request *wire.OpenWriter) {
-	c.runCommand(request.GetCommand(), func(reply wire.CommandReply) {
-		connection.Send(&wire.OpenWriterReply{
-			RequestID: request.RequestID, Status: reply.Status, Epoch: reply.Epoch, Adoptions: reply.Adoptions, NeedsConfirmation: reply.NeedsConfirmation,
-		})
-	})
-}
-
-// HandleClose removes the state of an accepted connection.
-func (c *Controller) HandleClose(connection eventloop.Connection) {
-	if current := c.getLeader(); current != nil {
-		current.GetSessions().HandleClose(connection)
 	}
 }
 
@@ -253,7 +186,7 @@ func (c *Controller) followRing(current *ring.Ring) {
 // IsCaughtUp has changed since the last one.
 func (c *Controller) ReportNow() {
 	if c.isStarted && !c.caller.IsClosed() {
-		c.client.scheduleReport()
+		c.client.ScheduleReport()
 	}
 }
 
@@ -275,90 +208,6 @@ func (c *Controller) invalidateDisk(cause error) {
 	}
 }
 
-// maxReferrals is to how many nodes this one names the leader in a heartbeat interval. The others back off.
-// Without it, the nodes that have queued at a busy leader all move on to its successor, and depose that too.
-const maxReferrals = 16
-
-func (c *Controller) sendRedirect(connection eventloop.Connection) {
-	redirect := &wire.Redirect{HasNoCluster: c.member.GetClusterID() == 0 && c.client.getLeaderAddress() == ""}
-	if c.referralCount++; c.referralCount > maxReferrals/2 {
-		connection.Send(redirect)
-		return
-	}
-	redirect.LeaderAddress = cmp.Or(c.member.GetLeaderAddress(), c.client.getLeaderAddress())
-	connection.Send(redirect)
-}
-
-func (c *Controller) handleInspect(connection eventloop.Connection, request *wire.Inspect) {
-	if request.ProbedNode != 0 && c.config.Host.GetRing() != nil {
-		c.handleProbeRequest(connection, request.ProbedNode)
-		return
-	}
-	report := c.getReport()
-	reply := &wire.InspectReply{
-		Address: c.config.Address, Rack: c.config.Rack, ClusterID: c.member.GetClusterID(), DiskID: report.DiskID, Node: c.identity.GetNodeID(),
-		ReplicaID: c.member.GetReplicaID(), RingVersion: c.config.GetRingVersion(),
-		FormatVersion: connection.GetFormatVersion(), IsNewDisk: c.identity.GetAdmission().DiskID != report.DiskID,
-		HasLeader: c.client.getLeaderAddress() != "",
-		Padding:   rpc.ProbePadding[:min(len(request.Padding), rpc.PaddingBytes)],
-	}
-	if reply.ClusterID == 0 {
-		reply.ExpectedClusterID, reply.Uptime = c.getExpectedClusterID(), c.config.Loop.Now()-c.startedAt
-	}
-	if c.member.IsVoter() {
-		reply.AppliedIndex = c.member.GetAppliedIndex()
-	}
-	if reply.Wait = c.DescribeStop(); reply.Wait == "" {
-		reply.Wait = c.member.DescribeWait()
-	}
-	if current := c.config.Host.GetRing(); current != nil {
-		if request.NeedsRing && current.Version > request.RingVersion || request.LeaderAddress != "" && recovery.HasReplaced(current, request.RingVersion) {
-			reply.Ring = current
-		}
-	}
-	if request.Recovery != nil {
-		reply.IsDiskFull, reply.IsIndexFull = report.IsDiskFull, report.IsIndexFull
-		c.runRecoveryStep(request, func(result *wire.RecoveryReport) {
-			reply.Recovery = result
-			connection.Send(reply)
-		})
-		return
-	}
-	connection.Send(reply)
-	if request.LeaderAddress != "" {
-		c.client.handleAnnouncement(request)
-	}
-}
-
-// handleEnvelope closes a connection that was meant for another replica, so that the sender resolves the address again.
-func (c *Controller) handleEnvelope(connection eventloop.Connection, envelope *wire.RaftEnvelope) {
-	if envelope.ClusterID != c.member.GetClusterID() || !c.addresses.RecordAddress(envelope.Sender) || envelope.To != c.member.GetReplicaID() {
-		connection.Send(&wire.Refusal{
-			Cause:  wire.RefusalWrongNode,
-			Reason: fmt.Sprintf("node %s does not connect controller replica %x of cluster %d to replica %x", c.config.Address, envelope.From, envelope.ClusterID, envelope.To),
-		})
-		connection.Close()
-		return
-	}
-	if c.member.IsDowngraded(connection) || c.isSealed() && !c.member.HasNewGroup() {
-		return
-	}
-	if err := c.member.HandleEnvelope(envelope); err != nil {
-		c.invalidateDisk(err)
-	}
-}
-
-// localHandler receives the connections of a controller to its own node.
-type localHandler struct{ controller *Controller }
-
-func (h localHandler) HandleMessage(connection eventloop.Connection, message wire.Message) {
-	h.controller.handleMessage(connection, message)
-}
-
-func (h localHandler) HandleClose(connection eventloop.Connection, _ error) {
-	h.controller.HandleClose(connection)
-}
-
 // FindSelf returns this node's ID in current if its disk has diskID, or zero.
 func (c *Controller) FindSelf(current *ring.Ring, diskID uint64) ring.NodeID {
 	return c.identity.FindSelf(current, diskID)
@@ -366,15 +215,6 @@ func (c *Controller) FindSelf(current *ring.Ring, diskID uint64) ring.NodeID {
 
 // ResolveAddress returns the address at which node id runs, as far as this node knows, or "".
 func (c *Controller) ResolveAddress(id ring.NodeID) string { return c.addresses.Resolve(id) }
-
-func (c *Controller) refreshAddresses() {
-	var replicas []placement.Replica
-	if applied := c.member.GetState(); applied != nil {
-		replicas = applied.Replicas
-	}
-	isLeaderless := c.client.getLeaderAddress() == "" && c.config.Loop.Now()-c.client.leaderHeardAt > c.config.GetHeartbeatInterval()
-	c.addresses.RefreshHints(isLeaderless, c.member.HasReplica(), placement.ListVotingNodes(replicas))
-}
 
 func (c *Controller) getLeader() *leader.Leader {
 	current, _ := c.member.GetLeader().(*leader.Leader)
@@ -391,15 +231,15 @@ func (c *Controller) GetLaggingAddress() string {
 
 // HasBeenReached reports whether a leader has connected to this node's advertised address since the node started.
 // For example, it is false while the leader's name server still has the IP address of the node's previous pod.
-func (c *Controller) HasBeenReached() bool { return c.client.hasBeenReached }
+func (c *Controller) HasBeenReached() bool { return c.client.HasBeenReached() }
 
-// handleProbeRequest answers a wire.Inspect whose ProbedNode is id.
-func (c *Controller) handleProbeRequest(connection eventloop.Connection, id ring.NodeID) {
-	rpc.Call(c.caller, c.ResolveAddress(id), &wire.Inspect{Padding: rpc.ProbePadding}, c.config.DemoteAfter, func(probed *wire.InspectReply, err error) {
-		reply := &wire.InspectReply{}
-		if err == nil {
-			reply.ProbedDiskID = probed.DiskID
-		}
-		connection.Send(reply)
-	})
+// DescribeStop returns why a recovery has stopped the node, or "".
+func (c *Controller) DescribeStop() string { return c.participant.DescribeStop() }
+
+// CheckRing reports whether the host may adopt next, which is newer than its ring.
+func (c *Controller) CheckRing(next *ring.Ring) bool { return c.participant.CheckRing(next) }
+
+// IsFullyFenced reports whether the node has learned that no range can save a write of owner, which isFenced at this node or not.
+func (c *Controller) IsFullyFenced(owner record.Writer, isFenced bool) bool {
+	return c.fenceQueries.IsFullyFenced(owner, isFenced)
 }

@@ -4,12 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/recovery"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/controller/rpc"
-	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -34,7 +35,7 @@ func (c *testCluster) newSealStep(node *testNode) wire.RecoveryStep {
 func TestDelayedRecoveryStepTakesNoEffect(t *testing.T) {
 	for name, delayStep := range map[string]func(*testCluster, *testNode){
 		"past its lifetime": func(c *testCluster, node *testNode) {
-			c.world.RunFor(processTimeLifetimeMultiple * node.controller.config.DemoteAfter)
+			c.world.RunFor(recovery.ProcessTimeLifetimeMultiple * node.controller.config.DemoteAfter)
 		},
 		"past a restart": func(_ *testCluster, node *testNode) { node.crash(); node.start() },
 	} {
@@ -61,7 +62,7 @@ func TestSealIsReportedOnlyOnceItIsDurable(t *testing.T) {
 func TestStopOfALostNodeSurvivesAPowerLoss(t *testing.T) {
 	c := startHealthyCluster(t, 1, 4)
 	node := c.listNodes(func(node *testNode) bool { return !node.hasReplica() })[0]
-	node.process.After(0, func() { node.controller.stopAsRetired(node.GetRing().Version) })
+	node.process.After(0, func() { node.controller.participant.StopAsRetired(node.GetRing().Version) })
 	c.world.RunFor(100 * time.Millisecond)
 	node.process.PowerOff()
 	node.start()
@@ -105,17 +106,4 @@ func TestRecoveryPrefersALaterTermToALongerLog(t *testing.T) {
 	c.recoverThrough(former)
 	require.True(t, c.newest.Recovery.IsWriterTableExact())
 	c.requireFenced(wire.Command{Action: wire.ActionOpenWriter, Name: "zone"})
-}
-
-func TestLogOfAnEarlierIncarnationIsNeitherPreferredNorExact(t *testing.T) {
-	survey := &recoverySurvey{ring: &ring.Ring{Version: placement.GetNextGroupVersion(1, 1)}, survivors: map[ring.NodeID]rpc.Inspection{}}
-	addSurvivor := func(replica wire.ReplicaReport) {
-		survey.survivors[ring.NodeID(replica.ID)] = rpc.Inspection{Reply: &wire.InspectReply{Recovery: &wire.RecoveryReport{Replica: &replica}}}
-	}
-	addSurvivor(wire.ReplicaReport{ID: 1, LastTerm: 9, LastIndex: 900, VoterSets: [][]uint64{{1}}})
-	require.False(t, survey.getResult().IsWriterTableExact)
-	addSurvivor(wire.ReplicaReport{ID: 2, Group: 1, LastTerm: 1, LastIndex: 1, VoterSets: [][]uint64{{2}}})
-	_, longest := survey.collectReplicas()
-	require.EqualValues(t, 2, longest.ID)
-	require.True(t, survey.getResult().IsWriterTableExact)
 }

@@ -141,7 +141,7 @@ func TestUnusedRecoveryTokenExpires(t *testing.T) {
 	c.killNodes(c.nodes[1:]...)
 	command := c.planRecovery(true)
 	command.Token = c.sendAttempt(c.nodes[0], command).Token
-	c.world.RunFor(processTimeLifetimeMultiple * c.nodes[0].controller.config.DemoteAfter)
+	c.world.RunFor(recovery.ProcessTimeLifetimeMultiple * c.nodes[0].controller.config.DemoteAfter)
 	require.NotZero(t, c.sendAttempt(c.nodes[0], command).Token)
 	c.world.RunFor(5 * time.Second)
 	require.True(t, c.nodes[0].isServing())

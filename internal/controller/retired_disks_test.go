@@ -194,7 +194,7 @@ func TestNodeThatAnEarlierReleaseHasStoppedStaysStopped(t *testing.T) {
 	c := startHealthyCluster(t, 1, 3)
 	stopped := c.nodes[0]
 	stopped.crash()
-	stopped.durableDisk.metadata[legacySealName], stopped.durableDisk.metadata[legacyHistoryPrefix+"1"] = []byte("conflict"), []byte("{}")
+	stopped.durableDisk.metadata["controller/conflict"], stopped.durableDisk.metadata[legacyHistoryPrefix+"1"] = []byte("conflict"), []byte("{}")
 	stopped.start()
 	c.world.RunFor(time.Minute)
 	c.requireRetired([]*testNode{stopped}, 1)

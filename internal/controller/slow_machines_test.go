@@ -64,7 +64,7 @@ func (c *testCluster) waitUntilConnected(timeout time.Duration, runningCount int
 	start := c.world.Now()
 	for {
 		current := c.listNodes(func(node *testNode) bool {
-			return node.isRunning() && node.isConfirmed && node.controller.client.getLeaderAddress() != "" && c.getState(node) == ring.NodeUp
+			return node.isRunning() && node.isConfirmed && node.controller.client.GetLeaderAddress() != "" && c.getState(node) == ring.NodeUp
 		})
 		if len(current) == runningCount {
 			break

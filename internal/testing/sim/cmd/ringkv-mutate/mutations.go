@@ -76,7 +76,7 @@ var mutations = []mutation{
 	skipStatement("copy-omits-promises", "node/replica/antientropy/merge.go", "e.store.AppendPromise(key, source.Promise)"),
 	{name: "rollback-is-not-detected", replacements: []replacement{
 		{"node/replica/verification.go", "errors.Is(err, storage.ErrUnknownPosition)", "false && errors.Is(err, storage.ErrUnknownPosition)"},
-		{"controller/leader_client.go", "errors.Is(err, storage.ErrUnknownPosition)", "false && errors.Is(err, storage.ErrUnknownPosition)"},
+		{"controller/leaderclient/heartbeats.go", "errors.Is(err, storage.ErrUnknownPosition)", "false && errors.Is(err, storage.ErrUnknownPosition)"},
 		{"controller/raft/peers.go", "counter.WriteCount > p.startWriteCount", "false"},
 	}},
 	newMutation("restored-directory-skips-full-pull", "node/replica/verification.go", "&& r.hasRestoredWrites(state)", ""),
@@ -113,12 +113,12 @@ var mutations = []mutation{
 	skipStatement("lapse-fences-nothing", "node/host.go", "h.replica.FenceWriters(fences)"),
 	disableCondition("failed-open-fences-later-one", "controller/writers/opens.go", "guard.SeenEpoch != current.Epoch"),
 	newMutation("one-voter-confirms-fence", "controller/writers/fences.go", "sequences[len(sequences)-ring.QuorumSize]", "sequences[len(sequences)-1]"),
-	newMutation("fence-is-confirmed-before-sync", "controller/leader_client.go", "l.config.Store.Sync(func() { connection.Send(&wire.FenceB", "l.config.Loop.Defer(func() { connection.Send(&wire.FenceB"),
+	newMutation("fence-is-confirmed-before-sync", "controller/leaderclient/client.go", "c.config.Store.Sync(func() { connection.Send(&wire.FenceB", "c.config.Loop.Defer(func() { connection.Send(&wire.FenceB"),
 	newMutation("ephemeral-key-expires-at-local-fence", "node/host.go", "h.controller.IsFullyFenced(", "isFenced || h.controller.IsFullyFenced("),
 	disableCondition("earlier-incarnation-writes", "node/replica/paxos/fence.go", "writer.Epoch < v.node.Ring.Recovery.FirstWriterEpoch"),
 	disableCondition("uncertain-epoch-is-accepted", "protocol/ring/recovery.go", "epoch < r.FirstCertainEpoch"),
-	disableCondition("earlier-ephemeral-key-stays", "controller/fence_queries.go", "owner.Epoch < current.Recovery.FirstWriterEpoch"),
-	disableCondition("recovery-keeps-the-waits", "controller/recovery_steps.go", "isTrusted && !c.identity.SkipsDiskVerification()"),
+	disableCondition("earlier-ephemeral-key-stays", "controller/leaderclient/fences.go", "owner.Epoch < current.Recovery.FirstWriterEpoch"),
+	disableCondition("recovery-keeps-the-waits", "controller/recovery/participant.go", "isTrusted && !p.config.Identity.SkipsDiskVerification()"),
 	newMutation("lease-lapses-without-leader", "controller/writers/leases.go", "r.Leader.ProposeChange(Change{}, func(proof", "func(done replyFunc) { done(wire.CommandReply{}) }(func(proof"),
 	{name: "adoption-fences-nothing", replacements: []replacement{
 		{"node/host.go", "h.replica.FenceWriters(fences)", ""},
@@ -133,7 +133,7 @@ var mutations = []mutation{
 
 	// Identity.
 	disableCondition("client-accepts-any-node", "protocol/wire/hello.go", "expectedID != 0 && id != expectedID"),
-	disableCondition("raft-connection-stays-at-wrong-replica", "controller/controller.go", "envelope.To != c.member.GetReplicaID()"),
+	disableCondition("raft-connection-stays-at-wrong-replica", "controller/messages.go", "envelope.To != c.member.GetReplicaID()"),
 	skipStatement("moved-node-is-not-located", "controller/identity/addresses.go", "b.locateNodes(current, replicaNodes)"),
 
 	// Clients.

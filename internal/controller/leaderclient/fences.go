@@ -1,4 +1,4 @@
-package controller
+package leaderclient
 
 import (
 	"cmp"
@@ -12,11 +12,13 @@ import (
 // maxQueriedWriters keeps a wire.ActionCheckFences far under the size of a message.
 const maxQueriedWriters = 1 << 14
 
-// maxFencedNames limits fenceQueries.fencedEpochs.
+// maxFencedNames limits FenceQueries.fencedEpochs.
 const maxFencedNames = 16 * maxQueriedWriters
 
-// fenceQueries asks the leader about the owners of this node's ephemeral keys.
-type fenceQueries struct {
+// FenceQueries asks the leader about the owners of this node's ephemeral keys.
+type FenceQueries struct {
+	config *Config
+	client *Client
 	// fencedEpochs has the highest epoch of each name that is known to be fully fenced. It is a cache.
 	fencedEpochs map[string]uint64
 	queued       map[record.Writer]struct{}
@@ -24,11 +26,15 @@ type fenceQueries struct {
 	isRunning bool
 }
 
+// NewFenceQueries returns FenceQueries that ask the leader of client.
+func NewFenceQueries(client *Client) *FenceQueries {
+	return &FenceQueries{config: client.config, client: client, fencedEpochs: map[string]uint64{}, queued: map[record.Writer]struct{}{}}
+}
+
 // IsFullyFenced reports whether the node has learned that no range can save a write of owner. If it has not, and
 // owner isFenced at this node, it asks the leader for a later call.
-func (c *Controller) IsFullyFenced(owner record.Writer, isFenced bool) bool {
-	q := &c.fenceQueries
-	if current := c.config.Host.GetRing(); current != nil && owner.Epoch < current.Recovery.FirstWriterEpoch {
+func (q *FenceQueries) IsFullyFenced(owner record.Writer, isFenced bool) bool {
+	if current := q.config.Host.GetRing(); current != nil && owner.Epoch < current.Recovery.FirstWriterEpoch {
 		return true
 	}
 	if !isFenced {
@@ -42,22 +48,21 @@ func (c *Controller) IsFullyFenced(owner record.Writer, isFenced bool) bool {
 	}
 	if !q.isRunning {
 		q.isRunning = true
-		c.config.Loop.Defer(c.queryFences)
+		q.config.Loop.Defer(q.queryFences)
 	}
 	return false
 }
 
-func (c *Controller) queryFences() {
-	q := &c.fenceQueries
+func (q *FenceQueries) queryFences() {
 	maps.DeleteFunc(q.queued, func(owner record.Writer, _ struct{}) bool { return owner.Epoch <= q.fencedEpochs[owner.Name] })
-	if q.isRunning = len(q.queued) > 0 && !c.caller.IsClosed(); !q.isRunning {
+	if q.isRunning = len(q.queued) > 0 && !q.config.Caller.IsClosed(); !q.isRunning {
 		return
 	}
 	owners := slices.SortedFunc(maps.Keys(q.queued), func(a, b record.Writer) int {
 		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Name, b.Name))
 	})
 	clear(q.queued)
-	c.commands.forwardCommand(wire.Command{Action: wire.ActionCheckFences, Writers: owners}, func(reply wire.CommandReply) {
+	q.client.ForwardCommand(wire.Command{Action: wire.ActionCheckFences, Writers: owners}, func(reply wire.CommandReply) {
 		if len(q.fencedEpochs) >= maxFencedNames {
 			clear(q.fencedEpochs)
 		}
@@ -65,9 +70,9 @@ func (c *Controller) queryFences() {
 			q.fencedEpochs[owner.Name] = max(q.fencedEpochs[owner.Name], owner.Epoch)
 		}
 		if len(reply.FencedWriters) == len(owners) {
-			c.config.Loop.Defer(c.queryFences)
+			q.config.Loop.Defer(q.queryFences)
 		} else {
-			c.config.Loop.After(c.config.GetHeartbeatInterval()/4, c.queryFences)
+			q.config.Loop.After(q.config.GetHeartbeatInterval()/4, q.queryFences)
 		}
 	})
 }

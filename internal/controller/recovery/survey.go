@@ -1,4 +1,4 @@
-package controller
+package recovery
 
 import (
 	"cmp"
@@ -12,8 +12,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// recoverySurvey is what the nodes have answered in one round of a recovery. It does no I/O.
-type recoverySurvey struct {
+// survey is what the nodes have answered in one round of a recovery. It does no I/O.
+type survey struct {
 	request *wire.RecoveryRequest
 	// ring is the newest that a node has adopted. No survivor has acted on a later one.
 	ring *ring.Ring
@@ -23,9 +23,9 @@ type recoverySurvey struct {
 	survivors map[ring.NodeID]rpc.Inspection
 }
 
-// newRecoverySurvey returns the refusal of request unless results agree with it. own is the ring of the node that has asked.
-func newRecoverySurvey(request *wire.RecoveryRequest, own *ring.Ring, results []rpc.Inspection) (*recoverySurvey, *wire.CommandReply) {
-	s := &recoverySurvey{request: request, ring: own, survivors: map[ring.NodeID]rpc.Inspection{}}
+// newSurvey returns the refusal of request unless results agree with it. own is the ring of the node that has asked.
+func newSurvey(request *wire.RecoveryRequest, own *ring.Ring, results []rpc.Inspection) (*survey, *wire.CommandReply) {
+	s := &survey{request: request, ring: own, survivors: map[ring.NodeID]rpc.Inspection{}}
 	results = slices.DeleteFunc(slices.Clone(results), func(result rpc.Inspection) bool {
 		return !result.IsComplete() || result.Reply.ClusterID != 0 && result.Reply.ClusterID != own.ClusterID
 	})
@@ -55,7 +55,7 @@ func newRecoverySurvey(request *wire.RecoveryRequest, own *ring.Ring, results []
 }
 
 // checkPlan returns why the request does not fit the ring and the survivors, or nil.
-func (s *recoverySurvey) checkPlan() *wire.CommandReply {
+func (s *survey) checkPlan() *wire.CommandReply {
 	if s.request.Incarnation != s.ring.Incarnation {
 		return wire.NewRecoveryRefusal(wire.RecoveryPlanOutdated, "the plan is for incarnation %d, but a node that answers is in %d", s.request.Incarnation, s.ring.Incarnation)
 	}
@@ -89,7 +89,7 @@ func (s *recoverySurvey) checkPlan() *wire.CommandReply {
 }
 
 // checkController returns the refusal of a request without AcceptsDataLoss if the survivors cannot elect a leader, or nil.
-func (s *recoverySurvey) checkController() *wire.CommandReply {
+func (s *survey) checkController() *wire.CommandReply {
 	for _, survivor := range s.listSurvivors() {
 		// A seal that the newest ring has reached is of a finished recovery. Its node may get that ring only after this one.
 		if survivor.Reply.Recovery.SealVersion > s.ring.Version {
@@ -118,7 +118,7 @@ func countIDs(ids []uint64, isCounted func(uint64) bool) (count int) {
 }
 
 // listSurvivors returns the survivors in the order of their IDs.
-func (s *recoverySurvey) listSurvivors() (survivors []rpc.Inspection) {
+func (s *survey) listSurvivors() (survivors []rpc.Inspection) {
 	for _, id := range slices.Sorted(maps.Keys(s.survivors)) {
 		survivors = append(survivors, s.survivors[id])
 	}
@@ -126,7 +126,7 @@ func (s *recoverySurvey) listSurvivors() (survivors []rpc.Inspection) {
 }
 
 // collectReplicas returns the survivors' replicas by ID, and the one that a Raft election of the newest group would prefer, or nil.
-func (s *recoverySurvey) collectReplicas() (replicas map[uint64]*wire.ReplicaReport, longest *wire.ReplicaReport) {
+func (s *survey) collectReplicas() (replicas map[uint64]*wire.ReplicaReport, longest *wire.ReplicaReport) {
 	replicas = map[uint64]*wire.ReplicaReport{}
 	for _, survivor := range s.listSurvivors() {
 		if replica := survivor.Reply.Recovery.Replica; replica != nil {
@@ -140,7 +140,7 @@ func (s *recoverySurvey) collectReplicas() (replicas map[uint64]*wire.ReplicaRep
 }
 
 // getResult calls the writer table exact if every majority has a survivor, so that the longest log has every committed entry.
-func (s *recoverySurvey) getResult() wire.RecoveryResult {
+func (s *survey) getResult() wire.RecoveryResult {
 	replicas, longest := s.collectReplicas()
 	if longest == nil {
 		return wire.RecoveryResult{LosesWriterTable: true}
@@ -152,7 +152,7 @@ func (s *recoverySurvey) getResult() wire.RecoveryResult {
 }
 
 // buildState returns the first state of the incarnation firstVersion. The survey must be that of the seals.
-func (s *recoverySurvey) buildState(firstVersion uint64) (*replicated.State, error) {
+func (s *survey) buildState(firstVersion uint64) (*replicated.State, error) {
 	recovered := replicated.NewState(&placement.Placement{})
 	if _, longest := s.collectReplicas(); longest != nil {
 		if err := replicated.DecodeState(longest.State, recovered); err != nil {

@@ -1,10 +1,18 @@
-package controller
+// Package formation runs ringkv init, and keeps a node from forming or joining the wrong cluster.
+//
+// A Raft group is formed only on an operator's command, and always with one member,
+// which then adds the others as it would replace them. All nodes choose the same
+// first member, so concurrent commands form one group.
+// For example, an init of A, B and C that reaches C is passed to A, which has the lowest address.
+package formation
 
 import (
 	"cmp"
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/helmsgate/ringkv/internal/controller/raft"
 
 	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/identity"
@@ -15,24 +23,45 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// A Raft group is formed only on an operator's command, and always with one member,
-// which then adds the others as it would replace them. All nodes choose the same
-// first member, so concurrent commands form one group.
+// Config holds the dependencies of a Founder.
+type Config struct {
+	*env.Config
+	Caller *rpc.Caller
+	Member *raft.Member
+	// ForwardCommand passes a command to the leader.
+	ForwardCommand func(wire.Command, rpc.ReplyFunc)
+	// Fail stops the node.
+	Fail func(cause error)
+}
 
-// checkJoinAddresses fails if the join addresses lead to a running cluster, and none
+// Founder is a node's part in forming a cluster.
+type Founder struct {
+	config *Config
+	// initSurvey is the last survey that is incomplete, or nil.
+	initSurvey *initSurvey
+	// hasWaitedForInit means that a survey has lacked answers. surveyedToken is then the result of the last complete survey.
+	hasWaitedForInit bool
+	surveyedToken    wire.CommandToken
+	sighting         clusterSighting
+}
+
+// NewFounder returns a Founder that has seen no cluster.
+func NewFounder(config Config) *Founder { return &Founder{config: &config} }
+
+// CheckJoinAddresses fails if the join addresses lead to a running cluster, and none
 // to that of the data directory. The search for a leader would notice only if the
 // directory's own leader did not announce itself first.
-func (c *Controller) checkJoinAddresses() {
-	clusterID := c.member.GetClusterID()
-	addresses := c.config.ListOtherJoinAddresses()
+func (f *Founder) CheckJoinAddresses() {
+	clusterID := f.config.Member.GetClusterID()
+	addresses := f.config.ListOtherJoinAddresses()
 	if clusterID == 0 || len(addresses) == 0 {
 		return
 	}
-	c.caller.InspectNodes(addresses[:min(len(addresses), identity.MaxCheckedJoinAddresses)], &wire.Inspect{}, func(results []rpc.Inspection) {
+	f.config.Caller.InspectNodes(addresses[:min(len(addresses), identity.MaxCheckedJoinAddresses)], &wire.Inspect{}, func(results []rpc.Inspection) {
 		var refusal error
 		for _, result := range results {
 			switch {
-			case result.Err != nil || result.Reply.Address == c.config.Address:
+			case result.Err != nil || result.Reply.Address == f.config.Address:
 			case result.Reply.ClusterID == clusterID:
 				return
 			case result.Reply.ClusterID != 0 && result.Reply.HasLeader:
@@ -40,7 +69,7 @@ func (c *Controller) checkJoinAddresses() {
 			}
 		}
 		if refusal != nil {
-			c.fail(refusal)
+			f.config.Fail(refusal)
 		}
 	})
 }
@@ -49,27 +78,27 @@ func newAlreadyFormedFailure(address string, clusterID uint64) wire.CommandReply
 	return wire.NewFailure(wire.StatusInvalid, "node %s already belongs to cluster %d: init runs once, and later nodes join by starting", address, clusterID)
 }
 
-// runInit forms a cluster from command.Addresses once all of them answer.
-func (c *Controller) runInit(command wire.Command, isDelegated bool, done rpc.ReplyFunc) {
-	switch clusterID := c.member.GetClusterID(); {
+// RunInit forms a cluster from command.Addresses once all of them answer.
+func (f *Founder) RunInit(command wire.Command, isDelegated bool, done rpc.ReplyFunc) {
+	switch clusterID := f.config.Member.GetClusterID(); {
 	case command.ClusterID == 0:
 		done(wire.NewFailure(wire.StatusInvalid, "init needs a cluster ID other than 0"))
 	case clusterID == command.ClusterID:
-		c.commands.forwardCommand(command, done)
+		f.config.ForwardCommand(command, done)
 	case clusterID != 0:
-		done(newAlreadyFormedFailure(c.config.Address, clusterID))
+		done(newAlreadyFormedFailure(f.config.Address, clusterID))
 	case len(command.Addresses) < ring.ReplicaCount || len(command.Addresses) > ring.MaxNodeCount:
 		done(wire.NewFailure(wire.StatusInvalid, "init needs %d to %d nodes, and got %d", ring.ReplicaCount, ring.MaxNodeCount, len(command.Addresses)))
 	default:
-		others := slices.DeleteFunc(c.config.ListOtherJoinAddresses(), func(address string) bool { return slices.Contains(command.Addresses, address) })
-		c.caller.InspectNodes(others, &wire.Inspect{}, func(otherResults []rpc.Inspection) {
-			c.surveyNodes(command.Addresses, func(results []rpc.Inspection) {
-				if c.member.GetClusterID() != 0 {
-					c.runInit(command, isDelegated, done)
+		others := slices.DeleteFunc(f.config.ListOtherJoinAddresses(), func(address string) bool { return slices.Contains(command.Addresses, address) })
+		f.config.Caller.InspectNodes(others, &wire.Inspect{}, func(otherResults []rpc.Inspection) {
+			f.surveyNodes(command.Addresses, func(results []rpc.Inspection) {
+				if f.config.Member.GetClusterID() != 0 {
+					f.RunInit(command, isDelegated, done)
 				} else if refusal := findExistingCluster(slices.Concat(results, otherResults), command.ClusterID); refusal != nil {
 					done(*refusal)
 				} else {
-					c.finishInit(command, isDelegated, results, done)
+					f.finishInit(command, isDelegated, results, done)
 				}
 			})
 		})
@@ -82,19 +111,19 @@ type clusterSighting struct {
 	seenAt    time.Duration
 }
 
-// recordSighting notes the cluster of a member that looks for its leader or its peers here.
-func (c *Controller) recordSighting(clusterID uint64) {
+// RecordSighting notes the cluster of a member that looks for its leader or its peers here.
+func (f *Founder) RecordSighting(clusterID uint64) {
 	if clusterID != 0 {
-		c.sighting = clusterSighting{clusterID: clusterID, seenAt: c.config.Loop.Now()}
+		f.sighting = clusterSighting{clusterID: clusterID, seenAt: f.config.Loop.Now()}
 	}
 }
 
-// getExpectedClusterID returns the existing cluster that a node without one is meant for, or zero.
-func (c *Controller) getExpectedClusterID() uint64 {
-	if c.config.ClusterID == 0 && c.config.Loop.Now()-c.sighting.seenAt < 2*c.config.DemoteAfter {
-		return c.sighting.clusterID
+// GetExpectedClusterID returns the existing cluster that a node without one is meant for, or zero.
+func (f *Founder) GetExpectedClusterID() uint64 {
+	if f.config.ClusterID == 0 && f.config.Loop.Now()-f.sighting.seenAt < 2*f.config.DemoteAfter {
+		return f.sighting.clusterID
 	}
-	return c.config.ClusterID
+	return f.config.ClusterID
 }
 
 // findExistingCluster returns the refusal of an init of clusterID if one of results shows another cluster, or nil.
@@ -112,11 +141,11 @@ func findExistingCluster(results []rpc.Inspection, clusterID uint64) *wire.Comma
 	return nil
 }
 
-func (c *Controller) finishInit(command wire.Command, isDelegated bool, results []rpc.Inspection, done rpc.ReplyFunc) {
+func (f *Founder) finishInit(command wire.Command, isDelegated bool, results []rpc.Inspection, done rpc.ReplyFunc) {
 	var nodes []ring.Node
 	var token wire.CommandToken
 	if missing := slices.DeleteFunc(slices.Clone(results), rpc.Inspection.IsComplete); len(missing) > 0 {
-		c.hasWaitedForInit = true
+		f.hasWaitedForInit = true
 		done(wire.NewFailure(wire.StatusUnavailable, "%s", describeMissingNodes(missing)))
 		return
 	}
@@ -134,14 +163,14 @@ func (c *Controller) finishInit(command wire.Command, isDelegated bool, results 
 	}
 	slices.SortFunc(nodes, func(a, b ring.Node) int { return cmp.Compare(a.Address, b.Address) })
 	switch {
-	case nodes[0].Address != c.config.Address && !isDelegated:
-		c.caller.DelegateFormation(nodes[0].Address, command, done)
-	case nodes[0].Address != c.config.Address,
+	case nodes[0].Address != f.config.Address && !isDelegated:
+		f.config.Caller.DelegateFormation(nodes[0].Address, command, done)
+	case nodes[0].Address != f.config.Address,
 		slices.ContainsFunc(results, func(result rpc.Inspection) bool { return result.Reply.ClusterID != 0 }):
-		done(wire.NewFailure(wire.StatusUnavailable, "waiting for node %s to join cluster %d", c.config.Address, command.ClusterID))
-	case command.Token == wire.CommandToken{} && c.hasWaitedForInit && c.surveyedToken != token:
+		done(wire.NewFailure(wire.StatusUnavailable, "waiting for node %s to join cluster %d", f.config.Address, command.ClusterID))
+	case command.Token == wire.CommandToken{} && f.hasWaitedForInit && f.surveyedToken != token:
 		// The first answers may be old, and a command gets only one token.
-		c.surveyedToken = token
+		f.surveyedToken = token
 		done(wire.NewFailure(wire.StatusUnavailable, "waiting for the nodes to answer a second time"))
 	case command.Token == wire.CommandToken{}:
 		done(wire.CommandReply{Token: token})
@@ -155,8 +184,8 @@ func (c *Controller) finishInit(command wire.Command, isDelegated bool, results 
 		initial.FormatVersion = findCommonFormatVersion(results)
 		initial.Placement.Ring.FormatVersion = initial.GetRingFormatVersion()
 		initial.Placement.Ring.Standby.IsFollowing = command.IsStandby
-		c.member.FormGroup(initial)
-		c.commands.forwardCommand(command, done)
+		f.config.Member.FormGroup(initial)
+		f.config.ForwardCommand(command, done)
 	}
 }
 
