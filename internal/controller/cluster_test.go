@@ -64,7 +64,7 @@ type testNode struct {
 	// isAccepting makes it report that it reaches the other voters of its ranges.
 	isAccepting     bool
 	silentNeighbors []ring.NodeID
-	// lag is that of each of its ranges.
+	// lag is the reported lag of each of its ranges.
 	lag          time.Duration
 	isOverloaded bool
 

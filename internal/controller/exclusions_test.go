@@ -42,36 +42,36 @@ func (n *testNode) startOnceWithOverride() {
 	n.startsTrusted = false
 }
 
-// hasLostPartners reports whether the replica of node keeps an exclusion that each partner accepted on a disk which no node has any more.
-func (c *testCluster) hasLostPartners(node *testNode) bool {
+// hasLostQuorumPeers reports whether the replica of node keeps an exclusion that each quorum peer accepted on a disk which no node has any more.
+func (c *testCluster) hasLostQuorumPeers(node *testNode) bool {
 	if !node.hasReplica() {
 		return false
 	}
 	own := node.getProbe().Header.Exclusion
-	return own.ExcludedID != 0 && !slices.ContainsFunc(own.ListPartners(), func(id uint64) bool {
+	return own.ExcludedID != 0 && !slices.ContainsFunc(own.ListQuorumPeers(), func(id uint64) bool {
 		diskID, isAccepted := c.exclusionDiskIDs[wire.Exclusion{ReplicaID: id, Number: own.Number, ExcludedID: own.ExcludedID}]
 		return !isAccepted || slices.ContainsFunc(c.nodes, func(other *testNode) bool { return other.disk.id == diskID })
 	})
 }
 
-// waitUntilHealthyAfterDiskLoss runs recover only if status advises it and hasLostPartners holds.
+// waitUntilHealthyAfterDiskLoss runs recover only if status advises it and hasLostQuorumPeers holds.
 // The recovery must keep every range, node and writer, and give up exactly one lost disk.
 func (c *testCluster) waitUntilHealthyAfterDiskLoss(timeout time.Duration) {
 	c.t.Helper()
 	deadline := c.world.Now() + timeout
 	status := c.repeatCommand(statusCommand, timeout, func(reply wire.CommandReply) bool {
 		return reply.Cluster.IsHealthy ||
-			strings.Contains(fmt.Sprint(reply.Cluster.Problems), "if that is impossible, see ringkv recover") && slices.ContainsFunc(c.nodes, c.hasLostPartners)
+			strings.Contains(fmt.Sprint(reply.Cluster.Problems), "if that is impossible, see ringkv recover") && slices.ContainsFunc(c.nodes, c.hasLostQuorumPeers)
 	})
 	if status.Cluster.IsHealthy {
 		return
 	}
-	waiting := c.listNodes(c.hasLostPartners)[0]
-	partner := waiting.controller.member.GetState().FindReplica(waiting.getProbe().Header.Exclusion.PartnerID)
+	waiting := c.listNodes(c.hasLostQuorumPeers)[0]
+	quorumPeer := waiting.controller.member.GetState().FindReplica(waiting.getProbe().Header.Exclusion.QuorumPeerID)
 	require.False(c.t, c.hasLeader(), "a leader could assign epochs before the recovery")
 	request := c.recoverThrough(waiting)
 	require.Len(c.t, request.Lost, 1)
-	require.Equal(c.t, partner.Node, request.Lost[0].Node)
+	require.Equal(c.t, quorumPeer.Node, request.Lost[0].Node)
 	require.Empty(c.t, request.Sources)
 	require.True(c.t, c.newest.Recovery.IsWriterTableExact())
 	c.waitUntilHealthy(deadline - c.world.Now())
@@ -130,7 +130,7 @@ func TestReplicasRestartWhileTheThirdIsDead(t *testing.T) {
 			for _, node := range restarted {
 				node.start()
 			}
-			// The disks after a full stop are those of TestReplicaThatRanWithoutItsVolumeHidesNoRollback.
+			// The disks after a full stop are as in TestReplicaThatRanWithoutItsVolumeHidesNoRollback.
 			if len(restarted) == 2 {
 				require.Zero(t, c.tryOpenWriter(first))
 				for _, node := range restarted {
@@ -161,26 +161,26 @@ func TestReplicaThatStoppedTogetherWithAnotherWaitsForIt(t *testing.T) {
 	})
 }
 
-// Otherwise the partner, which keeps the exclusion, would attest to a disk from before that work.
+// Otherwise the quorum peer, which keeps the exclusion, would attest to a disk from before that work.
 func TestExcludedReplicaFormsNoMajorityUntilBothOthersKnow(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
-		c, excluded, running, partner := startClusterOfThree(t, seed)
+		c, excluded, running, quorumPeer := startClusterOfThree(t, seed)
 		excluded.process.Pause()
 		c.world.RunFor(testReplaceAfter + 4*time.Second)
 		epoch := c.openWriter("zone")
-		partner.crash()
+		quorumPeer.crash()
 		c.world.RunFor(5 * time.Second)
 		excluded.process.Resume()
 		// A paused leader needs time to step down.
 		c.world.RunFor(5 * time.Second)
 		c.requireNoLeader()
-		c.requireProblem("node " + running.address + " has worked without " + excluded.address + ", and waits for " + partner.address)
+		c.requireProblem("node " + running.address + " has worked without " + excluded.address + ", and waits for " + quorumPeer.address)
 		switch seed / 3 % 3 {
 		case 0:
-			partner.start()
+			quorumPeer.start()
 		case 1:
-			partner.wipeDisk()
-			partner.start()
+			quorumPeer.wipeDisk()
+			quorumPeer.start()
 			c.requireNoLeader()
 			c.waitUntilHealthyAfterDiskLoss(15 * time.Second)
 		default:
@@ -268,7 +268,7 @@ func (c *testCluster) tryOpenWriter(node *testNode) uint64 {
 	return c.sendCommand(node, wire.Command{Action: wire.ActionOpenWriter, Name: "zone"}).Epoch
 }
 
-// The three disks are those of a full stop beside two dead replicas, but those two have witnessed later writes.
+// The three disks are as after a full stop beside two dead replicas, but those two have witnessed later writes.
 func TestTwoRestoredReplicasOfFiveFormNoMajorityWithAStaleOne(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c, witnesses, majority := startClusterOfFive(t, seed)
@@ -321,18 +321,18 @@ func TestReplicaThatRanWithoutItsVolumeHidesNoRollback(t *testing.T) {
 	}
 }
 
-// The partner keeps running behind a partition, and so keeps its exclusion.
-func TestPartitionedPartnerHidesNoRollback(t *testing.T) {
+// The quorum peer keeps running behind a partition, and so keeps its exclusion.
+func TestPartitionedQuorumPeerHidesNoRollback(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
-		c, excluded, partner, rolledBack := startClusterOfThree(t, seed)
+		c, excluded, quorumPeer, rolledBack := startClusterOfThree(t, seed)
 		c.killNodes(excluded)
-		c.world.Partition([]string{partner.address}, []string{excluded.address, rolledBack.address})
+		c.world.Partition([]string{quorumPeer.address}, []string{excluded.address, rolledBack.address})
 		c.killNodes(rolledBack)
 		backup := rolledBack.durableDisk.clone()
 		excluded.startOnceWithOverride()
 		rolledBack.startOnceWithOverride()
 		c.world.RunFor(15 * time.Second)
-		require.Zero(t, c.tryOpenWriter(rolledBack), "the partner would attest to a disk without this epoch")
+		require.Zero(t, c.tryOpenWriter(rolledBack), "the quorum peer would attest to a disk without this epoch")
 		c.killNodes(excluded, rolledBack)
 
 		rolledBack.durableDisk = backup
@@ -343,24 +343,24 @@ func TestPartitionedPartnerHidesNoRollback(t *testing.T) {
 }
 
 // The process of the original directory may still run, on a machine that has lost the address.
-func TestOtherDirectoryAtThePartnersAddressEndsNoExclusion(t *testing.T) {
+func TestOtherDirectoryAtTheQuorumPeersAddressEndsNoExclusion(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
-		c, excluded, partner, running := startClusterOfThree(t, seed)
+		c, excluded, quorumPeer, running := startClusterOfThree(t, seed)
 		c.killNodes(excluded)
-		backup := partner.disk.clone()
+		backup := quorumPeer.disk.clone()
 		c.openWriter("zone")
-		c.killNodes(partner)
-		if partner.durableDisk = backup; seed%2 == 0 {
-			partner.wipeDisk()
+		c.killNodes(quorumPeer)
+		if quorumPeer.durableDisk = backup; seed%2 == 0 {
+			quorumPeer.wipeDisk()
 		}
 		// The copy hears the excluded replica before the one that exposes it.
 		running.process.Pause()
-		startNodes(partner, excluded)
+		startNodes(quorumPeer, excluded)
 		c.world.RunFor(3 * time.Second)
 		running.process.Resume()
 		c.requireNoLeader()
 		require.Contains(t, fmt.Sprint(c.sendCommand(running, statusCommand).Cluster.Problems),
-			"node "+running.address+" has worked without "+excluded.address+", and waits for "+partner.address)
+			"node "+running.address+" has worked without "+excluded.address+", and waits for "+quorumPeer.address)
 	})
 }
 
@@ -373,41 +373,41 @@ func (c *testCluster) restartInIsolation(node *testNode) raft.Probe {
 	return node.getProbe()
 }
 
-// buildEnvelope returns an envelope of senderID, which says that partnerID keeps own.
-func buildEnvelope(own raft.StoredExclusion, senderID, partnerID uint64) *wire.RaftEnvelope {
-	return &wire.RaftEnvelope{From: senderID, Exclusions: []wire.Exclusion{{ReplicaID: partnerID, Number: own.Number, ExcludedID: own.ExcludedID}}}
+// buildEnvelope returns an envelope of senderID, which says that quorumPeerID keeps own.
+func buildEnvelope(own raft.StoredExclusion, senderID, quorumPeerID uint64) *wire.RaftEnvelope {
+	return &wire.RaftEnvelope{From: senderID, Exclusions: []wire.Exclusion{{ReplicaID: quorumPeerID, Number: own.Number, ExcludedID: own.ExcludedID}}}
 }
 
-func TestOnlyFreshEnvelopesOfAllPartnersAttestForExcludedReplicas(t *testing.T) {
+func TestOnlyFreshEnvelopesOfAllQuorumPeersAttestForExcludedReplicas(t *testing.T) {
 	c, dead, running := startClusterOfFive(t, 1)
 	c.killNodes(dead...)
 	restarted := c.restartInIsolation(running[0])
 	own, listAwaitedVoters := restarted.Header.Exclusion, restarted.ListAwaitedVoters
-	restarted.HandleExclusions(buildEnvelope(own, own.SecondPartnerID, own.SecondPartnerID), true)
-	require.Len(t, listAwaitedVoters(), 4, "one of two partners")
-	restarted.HandleExclusions(buildEnvelope(own, own.PartnerID, own.PartnerID), false)
+	restarted.HandleExclusions(buildEnvelope(own, own.SecondQuorumPeerID, own.SecondQuorumPeerID), true)
+	require.Len(t, listAwaitedVoters(), 4, "one of two quorum peers")
+	restarted.HandleExclusions(buildEnvelope(own, own.QuorumPeerID, own.QuorumPeerID), false)
 	require.Len(t, listAwaitedVoters(), 4, "an envelope from before the start")
-	restarted.HandleExclusions(buildEnvelope(own, own.SecondPartnerID, own.PartnerID), true)
+	restarted.HandleExclusions(buildEnvelope(own, own.SecondQuorumPeerID, own.QuorumPeerID), true)
 	require.Len(t, listAwaitedVoters(), 4, "a relayed state")
-	restarted.HandleExclusions(buildEnvelope(own, own.PartnerID, own.PartnerID), true)
-	require.ElementsMatch(t, own.ListPartners(), listAwaitedVoters())
+	restarted.HandleExclusions(buildEnvelope(own, own.QuorumPeerID, own.QuorumPeerID), true)
+	require.ElementsMatch(t, own.ListQuorumPeers(), listAwaitedVoters())
 }
 
-func TestRestartedReplicaPublishesItsExclusionOnlyAfterAFreshRaftMessageOfAPartner(t *testing.T) {
+func TestRestartedReplicaPublishesItsExclusionOnlyAfterAFreshRaftMessageOfAQuorumPeer(t *testing.T) {
 	c, dead, node, _ := startClusterOfThree(t, 1)
 	c.killNodes(dead)
 	restarted := c.restartInIsolation(node)
 	own, payload := restarted.Header.Exclusion, []byte{1}
-	restarted.HandleExclusions(&wire.RaftEnvelope{From: own.PartnerID, Payload: payload}, true)
+	restarted.HandleExclusions(&wire.RaftEnvelope{From: own.QuorumPeerID, Payload: payload}, true)
 	require.NotContains(t, restarted.ListKnownExclusions(), own.Exclusion, "an unverified replica")
 	*restarted.IsVerified = true
-	restarted.HandleExclusions(&wire.RaftEnvelope{From: own.PartnerID, Payload: payload}, false)
+	restarted.HandleExclusions(&wire.RaftEnvelope{From: own.QuorumPeerID, Payload: payload}, false)
 	require.NotContains(t, restarted.ListKnownExclusions(), own.Exclusion, "an envelope from before the start")
 	restarted.HandleExclusions(&wire.RaftEnvelope{From: own.ExcludedID, Payload: payload}, true)
 	require.NotContains(t, restarted.ListKnownExclusions(), own.Exclusion, "an envelope of the excluded replica")
-	restarted.HandleExclusions(&wire.RaftEnvelope{From: own.PartnerID}, true)
+	restarted.HandleExclusions(&wire.RaftEnvelope{From: own.QuorumPeerID}, true)
 	require.NotContains(t, restarted.ListKnownExclusions(), own.Exclusion, "an envelope without a Raft message")
-	restarted.HandleExclusions(&wire.RaftEnvelope{From: own.PartnerID, Payload: payload}, true)
+	restarted.HandleExclusions(&wire.RaftEnvelope{From: own.QuorumPeerID, Payload: payload}, true)
 	require.Contains(t, restarted.ListKnownExclusions(), own.Exclusion)
 }
 
@@ -418,7 +418,7 @@ func TestRestartedReplicaPublishesNoExclusionThatItHasEnded(t *testing.T) {
 	own := restarted.Header.Exclusion
 	restarted.EndExclusion(own.Number)
 	*restarted.IsVerified = true
-	restarted.HandleExclusions(&wire.RaftEnvelope{From: own.PartnerID, Payload: []byte{1}}, true)
+	restarted.HandleExclusions(&wire.RaftEnvelope{From: own.QuorumPeerID, Payload: []byte{1}}, true)
 	require.NotContains(t, restarted.ListKnownExclusions(), own.Exclusion)
 }
 
@@ -469,8 +469,8 @@ func TestReplicaRestartsWhileTwoOfFiveAreDead(t *testing.T) {
 	})
 }
 
-// Either excluded replica could otherwise lead the other and the running one, without the partners' knowledge.
-func TestTwoExcludedReplicasFormNoMajorityUntilAPartnerKnows(t *testing.T) {
+// Either excluded replica could otherwise lead the other and the running one, without the quorum peers' knowledge.
+func TestTwoExcludedReplicasFormNoMajorityUntilAQuorumPeerKnows(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c, excluded, majority := startClusterOfFive(t, seed)
 		c.world.Partition(listAddresses(excluded), listAddresses(majority))
@@ -493,8 +493,8 @@ func TestTwoExcludedReplicasFormNoMajorityUntilAPartnerKnows(t *testing.T) {
 	})
 }
 
-// The stale partner runs behind a partition, and keeps the exclusion that the other two have ended.
-func TestRunningPartnerOfFiveHidesNoRollback(t *testing.T) {
+// The stale quorum peer runs behind a partition, and keeps the exclusion that the other two have ended.
+func TestRunningQuorumPeerOfFiveHidesNoRollback(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c, witnesses, majority := startClusterOfFive(t, seed)
 		stale, restored := majority[0], majority[1:]
@@ -511,7 +511,7 @@ func TestRunningPartnerOfFiveHidesNoRollback(t *testing.T) {
 		c.world.Heal()
 		startNodes(restored...)
 		c.requireNoLeader()
-		require.Zero(t, restored[0].invalidationCount+restored[1].invalidationCount, "the stale partner has no evidence")
+		require.Zero(t, restored[0].invalidationCount+restored[1].invalidationCount, "the stale quorum peer has no evidence")
 	})
 }
 
@@ -542,14 +542,14 @@ func TestReplicaRestartsJustAfterTheOverride(t *testing.T) {
 	})
 }
 
-// A follower's proposal that its partner did not accept must end before that partner fails.
+// A follower's proposal that its quorum peer did not accept must end before that quorum peer fails.
 func TestFollowerEndsItsExclusionOfAnotherFollower(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c, _, _, _ := startClusterOfThree(t, seed)
 		leader, followers := c.getLeader(), c.listFollowers()
 		followers[1].getProbe().EndExclusion(seed % 2)
 		followers[0].getProbe().StoreExclusion(raft.StoredExclusion{
-			PartnerID: leader.controller.member.GetReplicaID(), Exclusion: wire.Exclusion{Number: 1, ExcludedID: followers[1].controller.member.GetReplicaID()},
+			QuorumPeerID: leader.controller.member.GetReplicaID(), Exclusion: wire.Exclusion{Number: 1, ExcludedID: followers[1].controller.member.GetReplicaID()},
 		})
 		c.world.Reject(followers[0].address, followers[1].address)
 		c.world.Reject(followers[1].address, followers[0].address)
@@ -608,7 +608,7 @@ func TestFourNodesRestartTogetherBesideARemovedNode(t *testing.T) {
 	}
 }
 
-// The partner still hears the third replica, so it would never accept, and only it could end the proposal.
+// The quorum peer still hears the third replica, so it would never accept, and only it could end the proposal.
 func TestFailedLinkStartsNoExclusion(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c, _, _, _ := startClusterOfThree(t, seed)
@@ -618,32 +618,32 @@ func TestFailedLinkStartsNoExclusion(t *testing.T) {
 	})
 }
 
-func TestExclusionEndsAfterItsPartnerHasLeft(t *testing.T) {
+func TestExclusionEndsAfterItsQuorumPeerHasLeft(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 4)
 		c.world.RunFor(3 * time.Second)
 		proposer, followers := c.getLeader(), c.listFollowers()
-		partner, excluded := followers[0], followers[1]
+		quorumPeer, excluded := followers[0], followers[1]
 		c.world.Partition([]string{proposer.address}, listAddresses(c.nodes))
 		proposer.getProbe().StoreExclusion(raft.StoredExclusion{
-			PartnerID: partner.controller.member.GetReplicaID(), Exclusion: wire.Exclusion{Number: 100, ExcludedID: excluded.controller.member.GetReplicaID()},
+			QuorumPeerID: quorumPeer.controller.member.GetReplicaID(), Exclusion: wire.Exclusion{Number: 100, ExcludedID: excluded.controller.member.GetReplicaID()},
 		})
 		c.world.RunFor(time.Second)
 		proposer.process.ResetConnections("")
 		c.killNodes(proposer)
 		c.world.Heal()
-		c.runCommand(wire.Command{Action: wire.ActionLeave, Address: partner.address})
-		partnerID := partner.controller.identity.GetNodeID()
-		require.True(t, c.world.RunUntil(30*time.Second, func() bool { return !slices.Contains(c.newest.Controllers, partnerID) }))
-		c.killNodes(partner)
+		c.runCommand(wire.Command{Action: wire.ActionLeave, Address: quorumPeer.address})
+		quorumPeerID := quorumPeer.controller.identity.GetNodeID()
+		require.True(t, c.world.RunUntil(30*time.Second, func() bool { return !slices.Contains(c.newest.Controllers, quorumPeerID) }))
+		c.killNodes(quorumPeer)
 		proposer.start()
 		c.waitUntilHealthy(15 * time.Second)
 		require.False(t, c.hasExclusion())
 	})
 }
 
-func TestOnlyARingFromAfterTheAppliedGroupShowsThatAPartnerHasLeft(t *testing.T) {
-	_, _, node, partner := startClusterOfThree(t, 1)
+func TestOnlyARingFromAfterTheAppliedGroupShowsThatAQuorumPeerHasLeft(t *testing.T) {
+	_, _, node, quorumPeer := startClusterOfThree(t, 1)
 	applied := node.controller.member.GetState().Placement.Ring
 	for _, test := range []struct {
 		version                          uint64
@@ -663,11 +663,11 @@ func TestOnlyARingFromAfterTheAppliedGroupShowsThatAPartnerHasLeft(t *testing.T)
 		if !test.isController {
 			adopted.Controllers = nil
 		}
-		require.Equal(t, test.expected, node.getProbe().HasLeftGroup(partner.controller.member.GetReplicaID()), "%+v", test)
+		require.Equal(t, test.expected, node.getProbe().HasLeftGroup(quorumPeer.controller.member.GetReplicaID()), "%+v", test)
 	}
 }
 
-// The leader finds the dead replica's envelopes in its queue before those of the live one.
+// The leader finds the dead replica's envelopes in its queue before the envelopes of the live one.
 func TestResumedLeaderExcludesNoLiveReplica(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c, _, _, _ := startClusterOfThree(t, seed)
@@ -683,7 +683,7 @@ func TestResumedLeaderExcludesNoLiveReplica(t *testing.T) {
 	})
 }
 
-func TestOverrideTakesNoUnverifiedReplicaAsItsPartner(t *testing.T) {
+func TestOverrideTakesNoUnverifiedReplicaAsItsQuorumPeer(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c, overridden, rolledBack, intact := startClusterOfThree(t, seed)
 		backup := rolledBack.disk.clone()
@@ -705,7 +705,7 @@ func TestOverrideTakesNoUnverifiedReplicaAsItsPartner(t *testing.T) {
 }
 
 // The second follower's last offer is still recent when the first has been silent for an election timeout.
-func TestLeaderTakesNoPartnerThatFailedJustAfterTheThirdReplica(t *testing.T) {
+func TestLeaderTakesNoQuorumPeerThatFailedJustAfterTheThirdReplica(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c, _, _, _ := startClusterOfThree(t, seed)
 		followers := c.listFollowers()

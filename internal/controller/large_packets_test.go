@@ -31,7 +31,7 @@ func TestNodeWhoseLargePacketsAreLostDoesNotLead(t *testing.T) {
 	})
 }
 
-// The faulty node's own request for a vote stalls the connection on which it must answer that of the other survivor.
+// The faulty node's own request for a vote stalls the connection on which it must answer the request of the other survivor.
 func TestNodeWhoseLargePacketsAreLostCountsTowardAMajority(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 3)

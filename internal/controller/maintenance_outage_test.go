@@ -158,12 +158,12 @@ func TestLearnerReplicaReturnsAfterTheMaintenanceOfItsNode(t *testing.T) {
 func TestQueuedNodeIsASpareForAControllerReplica(t *testing.T) {
 	c := startHealthyCluster(t, 1, 6)
 	queued := c.getMemberID(c.listNodes(func(node *testNode) bool { return !node.hasReplica() })[0])
-	leader := c.getLeader().controller.getLeader()
-	shared := c.getLeader().getProbe().GetLeaderTerm().GetRing().Ranges[slices.IndexFunc(c.getLeader().getProbe().GetLeaderTerm().GetRing().Ranges, func(current ring.Range) bool { return current.HasVoter(queued) })]
+	ranges := c.getLeaderPlacement().Ring.Ranges
+	shared := ranges[slices.IndexFunc(ranges, func(current ring.Range) bool { return current.HasVoter(queued) })]
 	stopping := placement.FilterIDs(shared.Voters, func(id ring.NodeID) bool { return id != queued })[0]
 	c.repeatUntilDone(c.newMaintenanceCommand(stopping, true))
 	c.runCommand(c.newMaintenanceCommand(queued, true))
-	leader = c.getLeader().controller.getLeader()
+	leader := c.getLeader().controller.getLeader()
 	require.True(t, c.getLeader().getProbe().GetLeaderTerm().GetPlacement().Members[queued].IsQueued)
 	spares := leader.ListSpares()
 	require.Len(t, spares, 1)

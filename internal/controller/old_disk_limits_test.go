@@ -62,14 +62,14 @@ func TestControllerWaitsForRecoverWhenAnOriginalDirectoryReturnsAfterTwoRollback
 	c.openWriter("zone")
 }
 
-// The recovery gives up a partner that is only cut off, and so keeps its exclusion.
+// The recovery gives up a quorum peer that is only cut off, and so keeps its exclusion.
 func TestLostNodeThatKeepsRunningHidesARollbackUntilItMeetsTheRecovery(t *testing.T) {
-	c, excluded, partner, rolledBack := startClusterOfThree(t, 1)
+	c, excluded, quorumPeer, rolledBack := startClusterOfThree(t, 1)
 	c.killNodes(excluded)
-	c.world.Partition([]string{partner.address}, []string{excluded.address, rolledBack.address})
+	c.world.Partition([]string{quorumPeer.address}, []string{excluded.address, rolledBack.address})
 	backup := rolledBack.disk.clone()
 	excluded.start()
-	require.Len(t, c.recoverThrough(rolledBack, partner).Lost, 1)
+	require.Len(t, c.recoverThrough(rolledBack, quorumPeer).Lost, 1)
 	epoch := c.tryOpenWriter(rolledBack)
 	require.Positive(t, epoch)
 	c.killNodes(excluded, rolledBack)
@@ -82,7 +82,7 @@ func TestLostNodeThatKeepsRunningHidesARollbackUntilItMeetsTheRecovery(t *testin
 	require.LessOrEqual(t, nextEpoch, epoch)
 
 	excluded.start()
-	require.True(t, c.world.RunUntil(10*time.Second, func() bool { return !partner.isServing() }), "the partner must stop at a node that has the recovery")
+	require.True(t, c.world.RunUntil(10*time.Second, func() bool { return !quorumPeer.isServing() }), "the quorum peer must stop at a node that has the recovery")
 	nextEpoch = c.tryOpenWriter(rolledBack)
 	require.True(t, nextEpoch == 0 || nextEpoch > epoch, "epoch %d follows epoch %d", nextEpoch, epoch)
 }

@@ -32,28 +32,28 @@ func TestReplicaWithAStalledDiskIsNotExcluded(t *testing.T) {
 	})
 }
 
-func TestExcludedReplicaReturnsWhileThePartnersDiskIsStalled(t *testing.T) {
+func TestExcludedReplicaReturnsWhileTheQuorumPeersDiskIsStalled(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
-		c, excluded, running, partner := startClusterOfThree(t, seed)
+		c, excluded, running, quorumPeer := startClusterOfThree(t, seed)
 		c.killNodes(excluded)
 		require.True(t, c.hasExclusion())
-		partner.isDiskStalled = true
+		quorumPeer.isDiskStalled = true
 		c.tryOpenWriter(running)
 		excluded.start()
 		require.Positive(t, c.tryOpenWriter(running))
-		partner.resumeDisk()
+		quorumPeer.resumeDisk()
 		c.waitUntilHealthy(time.Minute)
 		require.False(t, c.hasExclusion())
 	})
 }
 
-// The exclusion stays in force on the partner's disk, while the other two work together.
-func TestPartnerWithAStalledDiskHidesNoRollback(t *testing.T) {
+// The exclusion stays in force on the quorum peer's disk, while the other two work together.
+func TestQuorumPeerWithAStalledDiskHidesNoRollback(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
-		c, excluded, rolledBack, partner := startClusterOfThree(t, seed)
+		c, excluded, rolledBack, quorumPeer := startClusterOfThree(t, seed)
 		c.killNodes(excluded)
 		backup := rolledBack.disk.clone()
-		partner.isDiskStalled = true
+		quorumPeer.isDiskStalled = true
 		c.tryOpenWriter(rolledBack)
 		excluded.start()
 		require.True(t, c.world.RunUntil(10*time.Second, func() bool { return rolledBack.getProbe().Header.Exclusion.IsWithdrawn }))
@@ -62,31 +62,31 @@ func TestPartnerWithAStalledDiskHidesNoRollback(t *testing.T) {
 		}
 		require.True(t, c.world.RunUntil(10*time.Second, func() bool { return rolledBack.getProbe().Header.Exclusion.ExcludedID == 0 }))
 		for _, other := range []*testNode{excluded, rolledBack} {
-			c.world.Reject(partner.address, other.address)
-			c.world.Reject(other.address, partner.address)
+			c.world.Reject(quorumPeer.address, other.address)
+			c.world.Reject(other.address, quorumPeer.address)
 		}
 		require.Positive(t, c.tryOpenWriter(rolledBack))
 		excluded.process.PowerOff()
 		rolledBack.process.PowerOff()
 		c.world.RunFor(time.Minute)
 		if seed/2%2 == 0 {
-			partner.process.PowerOff()
-			partner.start()
+			quorumPeer.process.PowerOff()
+			quorumPeer.start()
 			c.world.RunFor(time.Second)
 		}
 		// The write counters expose some of these rollbacks too.
-		partner.getProbe().Header.WriteCounters = nil
+		quorumPeer.getProbe().Header.WriteCounters = nil
 		c.world.RunFor(time.Second)
 		c.world.Heal()
 		rolledBack.durableDisk = backup
 		rolledBack.start()
 		c.world.RunFor(time.Minute)
-		require.True(t, rolledBack.getProbe().HasAttested(partner.controller.member.GetReplicaID()))
+		require.True(t, rolledBack.getProbe().HasAttested(quorumPeer.controller.member.GetReplicaID()))
 		require.False(t, *rolledBack.getProbe().IsVerified)
 	})
 }
 
-func TestOnlyAFreshEchoOfTheOnlyPartnerEndsAnExclusion(t *testing.T) {
+func TestOnlyAFreshEchoOfTheOnlyQuorumPeerEndsAnExclusion(t *testing.T) {
 	for name, test := range map[string]struct {
 		nodeCount                                              int
 		isStale, isFromExcluded, isEarlier, isInForce, isEnded bool
@@ -96,7 +96,7 @@ func TestOnlyAFreshEchoOfTheOnlyPartnerEndsAnExclusion(t *testing.T) {
 		"echo of the excluded":        {nodeCount: 3, isFromExcluded: true},
 		"earlier withdrawal":          {nodeCount: 3, isEarlier: true},
 		"withdrawal of a copied disk": {nodeCount: 3, isInForce: true},
-		"one of two partners":         {nodeCount: 5},
+		"one of two quorum peers":     {nodeCount: 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startHealthyCluster(t, 1, test.nodeCount)
@@ -106,7 +106,7 @@ func TestOnlyAFreshEchoOfTheOnlyPartnerEndsAnExclusion(t *testing.T) {
 			own := &e.Header.Exclusion
 			require.NotZero(t, own.ExcludedID)
 			own.Number, own.IsWithdrawn = own.Number+1, !test.isInForce
-			envelope := &wire.RaftEnvelope{From: own.PartnerID, Exclusions: []wire.Exclusion{own.Exclusion}}
+			envelope := &wire.RaftEnvelope{From: own.QuorumPeerID, Exclusions: []wire.Exclusion{own.Exclusion}}
 			envelope.Exclusions[0].IsWithdrawn = true
 			if test.isFromExcluded {
 				envelope.From = own.ExcludedID
@@ -120,7 +120,7 @@ func TestOnlyAFreshEchoOfTheOnlyPartnerEndsAnExclusion(t *testing.T) {
 	}
 }
 
-// A partner that has lost its withdrawal must not take this replica's Raft messages as a confirmation of the earlier exclusion.
+// A quorum peer that has lost its withdrawal must not take this replica's Raft messages as a confirmation of the earlier exclusion.
 func TestRestartedReplicaPublishesTheEndOfItsEarlierExclusions(t *testing.T) {
 	c, first, restarted, second := startClusterOfThree(t, 1)
 	c.killNodes(first)
@@ -130,25 +130,25 @@ func TestRestartedReplicaPublishesTheEndOfItsEarlierExclusions(t *testing.T) {
 	c.world.RunFor(10 * time.Second)
 	c.killNodes(second)
 	require.True(t, c.world.RunUntil(time.Minute, func() bool {
-		return restarted.getProbe().GetKnownExclusions()[earlier.ReplicaID].ExcludedID == earlier.PartnerID
+		return restarted.getProbe().GetKnownExclusions()[earlier.ReplicaID].ExcludedID == earlier.QuorumPeerID
 	}))
 	require.True(t, slices.ContainsFunc(c.restartInIsolation(restarted).ListKnownExclusions(), func(known wire.Exclusion) bool {
 		return known.ReplicaID == earlier.ReplicaID && known.Number >= earlier.Number && known.ExcludedID == 0
 	}))
 }
 
-// The stalled partner still publishes an exclusion that the other two have ended.
+// The stalled quorum peer still publishes an exclusion that the other two have ended.
 func TestNewReplicaAcceptsNoEndedExclusion(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 4)
 		c.world.RunFor(3 * time.Second)
 		followers := c.listFollowers()
-		excluded, partner := followers[0], followers[1]
+		excluded, quorumPeer := followers[0], followers[1]
 		added := c.listNodes(func(node *testNode) bool { return !node.hasReplica() })[0]
-		leaving := c.listNodes(func(node *testNode) bool { return node != excluded && node != partner && node != added })[0]
+		leaving := c.listNodes(func(node *testNode) bool { return node != excluded && node != quorumPeer && node != added })[0]
 		c.killNodes(excluded)
 		require.True(t, c.hasExclusion())
-		partner.isDiskStalled = true
+		quorumPeer.isDiskStalled = true
 		excluded.start()
 		require.Positive(t, c.tryOpenWriter(leaving))
 		c.runCommand(wire.Command{Action: wire.ActionLeave, Address: leaving.address})

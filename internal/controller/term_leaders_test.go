@@ -61,7 +61,7 @@ func TestReplicaFollowsNoLeaderWhoseLogReusesItsTerm(t *testing.T) {
 		c.world.RunFor(20 * time.Second)
 		require.NoError(t, original.failure, "seed %d", seed)
 		// Its exclusion of stale may keep the original replica from following that leader at all.
-		if c.hasLostPartners(original) {
+		if c.hasLostQuorumPeers(original) {
 			c.requireNoLeader()
 			require.Equal(t, lastIndex, original.getProbe().Header.LastIndex, "seed %d", seed)
 			require.Len(t, c.recoverThrough(original).Lost, 1)

@@ -74,7 +74,7 @@ type Config struct {
 	Store   Store
 	Host    Host
 	Logger  *slog.Logger
-	// Address is the advertised address. It may differ from that of the last start.
+	// Address is the advertised address. It may differ from the address of the last start.
 	Address string
 	// Rack is the failure domain. A node without one is a domain of its own.
 	Rack          string

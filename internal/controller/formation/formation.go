@@ -49,7 +49,7 @@ type Founder struct {
 func NewFounder(config Config) *Founder { return &Founder{config: &config} }
 
 // CheckJoinAddresses fails if the join addresses lead to a running cluster, and none
-// to that of the data directory. The search for a leader would notice only if the
+// to the cluster of the data directory. The search for a leader would notice only if the
 // directory's own leader did not announce itself first.
 func (f *Founder) CheckJoinAddresses() {
 	clusterID := f.config.Member.GetClusterID()

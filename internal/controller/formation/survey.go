@@ -14,6 +14,7 @@ var errNoReplyYet = errors.New("no reply yet")
 
 // initSurvey collects an answer from each node of an init, over as many attempts of the command as that takes.
 // The answers serve one attempt. So a token is checked against a later survey, which begins once all nodes are known to run.
+// For example, A and B answer the first attempt, so the second asks only C.
 type initSurvey struct {
 	founder   *Founder
 	window    *rpc.Window

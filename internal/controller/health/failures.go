@@ -20,6 +20,7 @@ const (
 
 // FailureDetector turns the times of heartbeats into liveness states. A new leader counts
 // every node as heard at its start, so a change of leader demotes nobody.
+// For example, with the defaults a node is suspected after 2 s of silence, is silent after 3.3 s, and expires after 5 min.
 type FailureDetector struct {
 	config *env.Config
 	// Until graceEndsAt, no node that was last heard by graceCauseAt is declared silent.

@@ -14,6 +14,7 @@ import (
 
 // ImpairmentDetector finds what keeps a node that reaches the controller from voting: a
 // disk that completes no commit, or neighbors that it cannot reach.
+// For example, A and B both reach the leader, but not each other. After about 3 s each reports the other in UnreachableNodes.
 type ImpairmentDetector struct {
 	caller    *rpc.Caller
 	addresses *identity.AddressBook

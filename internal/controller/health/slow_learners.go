@@ -12,6 +12,7 @@ import (
 // A very slow node may lose its votes for silence, before it has reported any lag. It then returns as a learner that never catches up,
 // and for which its ranges would wait instead of taking a spare. Every copy lags, so a learner is judged by its rate.
 // One that stays silent to the leader, while a neighbor hears it, is known to be slow and not dead, and needs no measurement.
+// For example, a learner that copies 1 MiB/s is slow, and its range also gets a spare.
 
 // minCopiedBytes is what a learner that is behind must copy within Config.DemoteAfter: 4 MiB/s by default.
 const minCopiedBytes = 12 << 20

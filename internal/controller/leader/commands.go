@@ -71,7 +71,8 @@ func (l *Leader) resumeCluster(command wire.Command, done rpc.ReplyFunc) {
 	})
 }
 
-// confirmIncarnation answers a wire.ActionRecover that has formed this leader's group, once the group has more than one disk to rely on.
+// confirmIncarnation answers a wire.ActionRecover that has formed this leader's group, once the group has grown as far as the running nodes allow.
+// For example, beside one spare in maintenance the group stays at one replica, since a second would raise the majority.
 func (l *Leader) confirmIncarnation(request *wire.RecoveryRequest) wire.CommandReply {
 	current := l.term.GetRing()
 	if request.ID != current.Recovery.ID {

@@ -44,7 +44,7 @@ func (r *recorder) saveOutages() {
 // diskToleranceDivisor gives the fraction by which a disk's capacity may differ from the replicated one. It varies with the garbage in the log.
 const diskToleranceDivisor = 16
 
-// saveCapacities replicates the capacities that have changed, so that any leader knows those of absent nodes.
+// saveCapacities replicates the capacities that have changed, so that any leader knows the capacities of absent nodes.
 func (r *recorder) saveCapacities() {
 	if r.isSavingCapacities {
 		return

@@ -77,7 +77,7 @@ type leaderLink struct {
 	checkedPosition record.Position
 	lastSent        *wire.Heartbeat
 	lastUsage       wire.NodeUsage
-	// reachability is that of the leader's advertised address, which counts as reachable until probes fail.
+	// reachability describes the leader's advertised address, which counts as reachable until probes fail.
 	reachability health.Reachability
 }
 
@@ -277,7 +277,7 @@ func (c *Client) handleRedirect(redirect *wire.Redirect) {
 	}
 }
 
-// handleDuplicate waits for the session of an ended process to time out. One that lasts is that of a running node.
+// handleDuplicate waits for the session of an ended process to time out. A session that lasts belongs to a running node.
 func (c *Client) handleDuplicate(originalAddress string) {
 	candidate, now := c.link.leaderCandidate, c.config.Loop.Now()
 	if candidate.duplicateSince = cmp.Or(candidate.duplicateSince, now); now-candidate.duplicateSince < 2*c.config.DemoteAfter {

@@ -152,6 +152,7 @@ func (c *Client) handleReply(reply *wire.HeartbeatReply) {
 }
 
 // findRollback returns the evidence in reply, if any, that the disk has lost writes.
+// For example, the leader knows entry 900 of a log epoch that ends at entry 700 on this disk.
 func (c *Client) findRollback(reply *wire.HeartbeatReply) error {
 	if reply.DiskID != c.config.Identity.GetDiskID() {
 		if reply.DiskID != 0 && c.config.Identity.GetAdmission().DiskID == c.config.Identity.GetDiskID() && reply.RingVersion >= c.config.GetRingVersion() {

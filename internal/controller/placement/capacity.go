@@ -14,7 +14,7 @@ const (
 	maxFillPercent = 80
 	// checkpointPercent of the index's bytes bounds the two checkpoint files, for owner names of up to 56 bytes.
 	checkpointPercent = 240
-	// A node copies keys up to 7/6 of the index limit at which it refuses those of clients.
+	// A node copies keys up to 7/6 of the index limit at which it refuses the keys of clients.
 	copiedIndexPercent = 116
 )
 

@@ -61,7 +61,7 @@ type Inputs struct {
 	MaxCopiesPerNode int
 	// FormatVersion is the next ring.Ring.FormatVersion, unless that is higher already.
 	FormatVersion uint8
-	// Standby is merged into that of the ring.
+	// Standby is merged into Ring.Standby.
 	Standby ring.Standby
 }
 

@@ -29,7 +29,7 @@ func TestMergeEndsAlthoughOneVoterFills(t *testing.T) {
 	}
 }
 
-// advanceMerge returns the next step of a merge of nodes 1 and 2, beside the learner 3. reports has those of the three.
+// advanceMerge returns the next step of a merge of nodes 1 and 2, beside the learner 3. reports has the reports of the three.
 func advanceMerge(t *testing.T, reports ...wire.NodeReport) *ring.Range {
 	merging, inputs := []ring.NodeID{1, 2}, &Inputs{Nodes: map[ring.NodeID]Observation{}}
 	current := &Placement{LastRangeEpoch: 1, Ring: &ring.Ring{

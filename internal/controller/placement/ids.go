@@ -20,7 +20,7 @@ func removeID(ids []ring.NodeID, id ring.NodeID) []ring.NodeID {
 	return FilterIDs(ids, func(other ring.NodeID) bool { return other != id })
 }
 
-// FilterIDs returns those of ids that shouldKeep accepts. It does not modify ids.
+// FilterIDs returns the nodes in ids that shouldKeep accepts. It does not modify ids.
 func FilterIDs(ids []ring.NodeID, shouldKeep func(ring.NodeID) bool) (kept []ring.NodeID) {
 	for _, id := range ids {
 		if shouldKeep(id) {

@@ -58,7 +58,7 @@ type MembershipStep struct {
 	NextLeader uint64
 }
 
-// SelectSpares returns those of spares that may join a group of voterCount voters.
+// SelectSpares returns the replicas in spares that may join a group of voterCount voters.
 // A node that is to stop is a last resort, and only for a vote that does not raise the majority.
 func SelectSpares(current *Placement, voterCount int, spares []Replica) (selected []Replica, takesStoppingNode bool) {
 	staying := slices.DeleteFunc(slices.Clone(spares), func(spare Replica) bool { return current.Members[spare.Node].IsStopping() })

@@ -28,7 +28,7 @@ type Placement struct {
 	RemovedAddresses []string               `json:"RemovedAddresses"`
 	// IncarnationVersion is the first ring version of the present incarnation, or zero before any recovery.
 	IncarnationVersion uint64 `json:"IncarnationVersion,omitempty"`
-	// RetiredDisks has those of the last recoveries, oldest first, also of nodes that have left since.
+	// RetiredDisks has the lost disks of the last recoveries, oldest first, also of nodes that have left since.
 	RetiredDisks []RetiredDisk `json:"RetiredDisks,omitempty"`
 }
 

@@ -9,7 +9,7 @@ import (
 // A rack with two voters of a range saves writes alone, and loses them when it fails. So if Target spans
 // three racks, a rack has two voters only while the range has no quorum otherwise.
 
-// listInOtherRacks returns those of ids that share a rack with none of voters.
+// listInOtherRacks returns the nodes in ids that share a rack with none of voters.
 func (p *Placement) listInOtherRacks(ids, voters []ring.NodeID) []ring.NodeID {
 	return FilterIDs(ids, func(id ring.NodeID) bool {
 		rack := p.Ring.FindNode(id).Rack

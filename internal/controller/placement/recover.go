@@ -17,7 +17,7 @@ const maxRetiredDisks = ring.MaxNodeCount
 type RetiredDisk struct {
 	DiskID  uint64 `json:"DiskID"`
 	Address string `json:"Address"`
-	// RecoveryID is that of the request that named it.
+	// RecoveryID identifies the request that named the disk.
 	RecoveryID uint64 `json:"RecoveryID"`
 }
 
@@ -26,7 +26,7 @@ func (p *Placement) IsRetired(diskID uint64) bool {
 	return slices.ContainsFunc(p.RetiredDisks, func(retired RetiredDisk) bool { return retired.DiskID == diskID })
 }
 
-// ListLostAddresses returns those of the disks that the recovery of the present incarnation has retired.
+// ListLostAddresses returns the addresses of the disks that the recovery of the present incarnation has retired.
 func (p *Placement) ListLostAddresses() (addresses []string) {
 	for _, retired := range p.RetiredDisks {
 		if retired.RecoveryID == p.Ring.Recovery.ID {
@@ -142,7 +142,7 @@ type Incarnation struct {
 	IsWriterTableExact bool
 }
 
-// StartIncarnation returns the first placement of next. p is that of the longest surviving log.
+// StartIncarnation returns the first placement of next. p is the placement of the longest surviving log.
 func (p *Placement) StartIncarnation(next Incarnation) (*Placement, error) {
 	base, first := *p, *next.Ring
 	first.Version, first.Incarnation, first.FormatVersion = next.FirstVersion, next.FirstVersion, wire.FormatVersion
@@ -183,7 +183,7 @@ func (p *Placement) StartIncarnation(next Incarnation) (*Placement, error) {
 	return base.ApplyChange(d.computeChange())
 }
 
-// restartRange gives current to its source, or else to those of its holders that have survived. Each of these is
+// restartRange gives current to its source, or else to its holders that have survived. Each of these is
 // stopped, and so pulls the others before it votes again. For example, a swap from A, B and C to A, B and D becomes A, C and D without B.
 func (d *planner) restartRange(current *ring.Range, next Incarnation, liveNodes []ring.NodeID) {
 	isIntact := func(id ring.NodeID) bool { return !IsLost(next.Ring, next.Request.Lost, id) }

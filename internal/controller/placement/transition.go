@@ -7,7 +7,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
-// CheckTransition returns an error unless the epochs and voters of after may follow those of before.
+// CheckTransition returns an error unless the epochs and voters of after may follow the epochs and voters of before.
 // A recovery with data loss, which starts a new incarnation, is exempt.
 func CheckTransition(before, after *ring.Ring) error {
 	if before.Incarnation != after.Incarnation {

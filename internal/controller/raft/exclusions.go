@@ -17,15 +17,16 @@ import (
 // exclusions lets a replica restart while only a bare majority runs: two of 3 replicas, or three of 5.
 //
 // A restarted replica A must rule out that its lost writes formed a majority with the absent ones. No failure of a connection proves that.
-// So A and its partners, the rest of the running majority, agree beforehand to ignore the Raft messages of the absent ones.
+// So A and its quorum peers, the rest of the running majority, agree beforehand to ignore the Raft messages of the absent ones.
+// For example, C dies, and A and B each store exclusion 1 of C. A restarts, B shows that it still keeps exclusion 1, and A takes part without C.
 //
-// Invariant: A ends its exclusion only after a partner has durably withdrawn, or a committed entry has changed the group.
-// So while every partner keeps the exclusion that A finds on its own disk, no later state of A has worked with an excluded replica.
-// Neither Identity.SkipsDiskVerification nor an empty node at a partner's address ends it, since the partner may run behind a partition.
+// Invariant: A ends its exclusion only after a quorum peer has durably withdrawn, or a committed entry has changed the group.
+// So while every quorum peer keeps the exclusion that A finds on its own disk, no later state of A has worked with an excluded replica.
+// Neither Identity.SkipsDiskVerification nor an empty node at a quorum peer's address ends it, since the quorum peer may run behind a partition.
 //
-// A partner whose disk is stalled cannot withdraw. So in a group of 3, A also ends its exclusion once the partner has echoed A's durable withdrawal.
+// A quorum peer whose disk is stalled cannot withdraw. So in a group of 3, A also ends its exclusion once the quorum peer has echoed A's durable withdrawal.
 // Every later envelope of that process carries the echo, and so attests to nothing. A later process publishes its exclusion
-// only after a Raft message of A, which carries the withdrawal too. In a group of 5, that message could come from the second partner.
+// only after a Raft message of A, which carries the withdrawal too. In a group of 5, that message could come from the second quorum peer.
 //
 // An excluded replica then returns only with the help of two others. journal/bugs/controller/running-partner-hides-rollback.md has the proofs.
 type exclusions struct {
@@ -34,8 +35,8 @@ type exclusions struct {
 	known map[uint64]wire.Exclusion
 	// unconfirmed is the exclusion that was in force on the disk at the start, until it is published in known.
 	unconfirmed storedExclusion
-	// attestingPartners has the partners that have kept the stored exclusion since this process started. It counts only until the verification.
-	attestingPartners map[uint64]bool
+	// attestingQuorumPeers has the quorum peers that have kept the stored exclusion since this process started. It counts only until the verification.
+	attestingQuorumPeers map[uint64]bool
 	// changedAt is the last change of the stored state, and followingAt the last check at which this replica was no leader.
 	changedAt, followingAt time.Duration
 }
@@ -43,18 +44,18 @@ type exclusions struct {
 // storedExclusion is a replica's own state.
 type storedExclusion struct {
 	wire.Exclusion
-	PartnerID uint64 `json:"PartnerID"`
-	// SecondPartnerID and SecondExcludedID are zero in a group of 3.
-	SecondPartnerID  uint64 `json:"SecondPartnerID,omitempty"`
-	SecondExcludedID uint64 `json:"SecondExcludedID,omitempty"`
+	QuorumPeerID uint64 `json:"PartnerID"`
+	// SecondQuorumPeerID and SecondExcludedID are zero in a group of 3.
+	SecondQuorumPeerID uint64 `json:"SecondPartnerID,omitempty"`
+	SecondExcludedID   uint64 `json:"SecondExcludedID,omitempty"`
 }
 
 func listNonzeroIDs(ids ...uint64) []uint64 {
 	return slices.DeleteFunc(ids, func(id uint64) bool { return id == 0 })
 }
 
-func (s storedExclusion) ListPartners() []uint64 {
-	return listNonzeroIDs(s.PartnerID, s.SecondPartnerID)
+func (s storedExclusion) ListQuorumPeers() []uint64 {
+	return listNonzeroIDs(s.QuorumPeerID, s.SecondQuorumPeerID)
 }
 
 func (s storedExclusion) listExcluded() []uint64 {
@@ -67,13 +68,13 @@ func (s storedExclusion) isExcluded(id uint64) bool {
 
 func newExclusions(replica *replica) *exclusions {
 	now := replica.config.Loop.Now()
-	e := &exclusions{replica: replica, known: map[uint64]wire.Exclusion{}, attestingPartners: map[uint64]bool{}, changedAt: now, followingAt: now}
+	e := &exclusions{replica: replica, known: map[uint64]wire.Exclusion{}, attestingQuorumPeers: map[uint64]bool{}, changedAt: now, followingAt: now}
 	for _, exclusion := range replica.storage.header.PeerExclusions {
 		e.known[exclusion.ReplicaID] = exclusion
 	}
 	if own := e.getOwn(); own.ExcludedID != 0 && !own.IsWithdrawn {
 		e.unconfirmed = own
-		// The earlier exclusions have ended, although a former partner may still have one on its disk.
+		// The earlier exclusions have ended, although a former quorum peer may still have one on its disk.
 		if own.Number > 1 {
 			e.known[replica.id] = wire.Exclusion{ReplicaID: replica.id, Number: own.Number - 1}
 		}
@@ -107,9 +108,9 @@ func compareExclusions(first, second wire.Exclusion) int {
 	return cmp.Or(cmp.Compare(first.Number, second.Number), cmp.Compare(getPhase(first), getPhase(second)))
 }
 
-// isKeptBy reports whether partner is the state of a partner of s, with the same exclusion in force.
-func (s storedExclusion) isKeptBy(partner wire.Exclusion) bool {
-	return slices.Contains(s.ListPartners(), partner.ReplicaID) && partner.Number == s.Number && partner.ExcludedID == s.ExcludedID && !partner.IsWithdrawn
+// isKeptBy reports whether quorum peer is the state of a quorum peer of s, with the same exclusion in force.
+func (s storedExclusion) isKeptBy(quorumPeer wire.Exclusion) bool {
+	return slices.Contains(s.ListQuorumPeers(), quorumPeer.ReplicaID) && quorumPeer.Number == s.Number && quorumPeer.ExcludedID == s.ExcludedID && !quorumPeer.IsWithdrawn
 }
 
 // isWithdrawnIn reports whether envelope carries the withdrawal of s, or a later state of its replica.
@@ -138,21 +139,21 @@ func (e *exclusions) handleEnvelope(envelope *wire.RaftEnvelope, isFresh bool) {
 			e.known[exclusion.ReplicaID] = exclusion
 		}
 	}
-	if isFresh && hasEcho && own.IsWithdrawn && slices.Equal(own.ListPartners(), []uint64{envelope.From}) {
+	if isFresh && hasEcho && own.IsWithdrawn && slices.Equal(own.ListQuorumPeers(), []uint64{envelope.From}) {
 		e.endExclusion(own.Number)
 	}
 	e.advance()
-	// Only a verified replica sends Raft messages, so the partner's write counters in envelope are not rolled back.
-	if isFresh && len(envelope.Payload) > 0 && slices.Contains(e.unconfirmed.ListPartners(), envelope.From) &&
+	// Only a verified replica sends Raft messages, so the quorum peer's write counters in envelope are not rolled back.
+	if isFresh && len(envelope.Payload) > 0 && slices.Contains(e.unconfirmed.ListQuorumPeers(), envelope.From) &&
 		e.replica.witnesses.isVerified && e.getOwn() == e.unconfirmed {
 		e.known[e.replica.id], e.unconfirmed = e.unconfirmed.Exclusion, storedExclusion{}
 	}
 }
 
-// recordAttestation notes that partnerID keeps the stored exclusion. All partners together attest in place of the excluded replicas.
-func (e *exclusions) recordAttestation(partnerID uint64) {
-	e.attestingPartners[partnerID] = true
-	if own := e.getOwn(); !slices.ContainsFunc(own.ListPartners(), func(id uint64) bool { return !e.attestingPartners[id] }) {
+// recordAttestation notes that quorumPeerID keeps the stored exclusion. All quorum peers together attest in place of the excluded replicas.
+func (e *exclusions) recordAttestation(quorumPeerID uint64) {
+	e.attestingQuorumPeers[quorumPeerID] = true
+	if own := e.getOwn(); !slices.ContainsFunc(own.ListQuorumPeers(), func(id uint64) bool { return !e.attestingQuorumPeers[id] }) {
 		for _, id := range own.listExcluded() {
 			e.replica.witnesses.getPeer(id).hasAttested = true
 		}
@@ -189,11 +190,11 @@ func (e *exclusions) advance() {
 		e.startExclusionIfDue(others)
 		return
 	}
-	agreedVoters := slices.Concat(own.ListPartners(), own.listExcluded())
+	agreedVoters := slices.Concat(own.ListQuorumPeers(), own.listExcluded())
 	hasGroupChanged := len(others) != len(agreedVoters) || slices.ContainsFunc(others, func(id uint64) bool { return !slices.Contains(agreedVoters, id) })
 	hasWithdrawn := func(id uint64) bool { return e.known[id].Number >= own.Number && !own.isKeptBy(e.known[id]) }
 	switch {
-	case hasGroupChanged, slices.ContainsFunc(own.ListPartners(), e.hasLeftGroup), slices.ContainsFunc(own.ListPartners(), hasWithdrawn):
+	case hasGroupChanged, slices.ContainsFunc(own.ListQuorumPeers(), e.hasLeftGroup), slices.ContainsFunc(own.ListQuorumPeers(), hasWithdrawn):
 		e.endExclusion(own.Number)
 	// An unverified replica may run on an outdated copy, while the process of the original keeps the exclusion.
 	case !own.IsWithdrawn && r.witnesses.isVerified && slices.ContainsFunc(own.listExcluded(), e.isHeard):
@@ -234,9 +235,9 @@ func (e *exclusions) buildOffer() (offer storedExclusion) {
 		!r.isVoter() || !r.witnesses.isVerified {
 		return offer
 	}
-	offer.PartnerID, offer.ExcludedID = heard[0], silent[0]
+	offer.QuorumPeerID, offer.ExcludedID = heard[0], silent[0]
 	if len(heard) == 2 {
-		offer.SecondPartnerID, offer.SecondExcludedID = heard[1], silent[1]
+		offer.SecondQuorumPeerID, offer.SecondExcludedID = heard[1], silent[1]
 	}
 	return offer
 }
@@ -254,8 +255,8 @@ func (e *exclusions) startExclusionIfDue(others []uint64) {
 	if next.ExcludedID == 0 {
 		return
 	}
-	newest := e.known[slices.MaxFunc(next.ListPartners(), func(first, second uint64) int { return compareExclusions(e.known[first], e.known[second]) })]
-	// A partner with a stalled disk may still publish an exclusion whose withdrawal the excluded replica answered before this one joined.
+	newest := e.known[slices.MaxFunc(next.ListQuorumPeers(), func(first, second uint64) int { return compareExclusions(e.known[first], e.known[second]) })]
+	// A quorum peer with a stalled disk may still publish an exclusion whose withdrawal the excluded replica answered before this one joined.
 	hasEnded := e.known[next.ExcludedID] == wire.Exclusion{ReplicaID: next.ExcludedID, Number: newest.Number}
 	switch {
 	case newest.Number > number && newest.ExcludedID == next.ExcludedID && !hasEnded:
@@ -269,16 +270,16 @@ func (e *exclusions) startExclusionIfDue(others []uint64) {
 	e.storeOwn(next)
 }
 
-// shouldPropose reports whether every partner has offered next, at a time when the replicas to exclude already seemed dead.
-// A proposal binds this replica even if no partner accepts it. A wrong result costs only availability.
+// shouldPropose reports whether every quorum peer has offered next, at a time when the replicas to exclude already seemed dead.
+// A proposal binds this replica even if no quorum peer accepts it. A wrong result costs only availability.
 func (e *exclusions) shouldPropose(next storedExclusion) bool {
 	offeredAt := e.replica.config.Loop.Now()
-	for _, id := range next.ListPartners() {
-		partner := e.replica.witnesses.getPeer(id)
-		if !slices.Equal(partner.offeredIDs, next.listExcluded()) {
+	for _, id := range next.ListQuorumPeers() {
+		quorumPeer := e.replica.witnesses.getPeer(id)
+		if !slices.Equal(quorumPeer.offeredIDs, next.listExcluded()) {
 			return false
 		}
-		offeredAt = min(offeredAt, partner.accountedAt)
+		offeredAt = min(offeredAt, quorumPeer.accountedAt)
 	}
 	return !slices.ContainsFunc(next.listExcluded(), func(id uint64) bool { return !e.seemsDead(id, offeredAt) })
 }
@@ -331,5 +332,5 @@ func (e *exclusions) describeWait() string {
 	}
 	return fmt.Sprintf("node %[1]s has worked without %[2]s, and waits for %[3]s to confirm that %[2]s may return: "+
 		"start or reconnect %[3]s with its intact data directory; "+availability.RecoveryAdvice,
-		r.config.Address, strings.Join(r.peers.listAddresses(own.listExcluded()), " and "), strings.Join(r.peers.listAddresses(own.ListPartners()), " or "))
+		r.config.Address, strings.Join(r.peers.listAddresses(own.listExcluded()), " and "), strings.Join(r.peers.listAddresses(own.ListQuorumPeers()), " or "))
 }

@@ -31,6 +31,7 @@ const (
 // that the sender knows of each replica, and each replica stores those counts. A
 // count from an earlier process of this replica, above the one that it found on its
 // disk, proves that the disk lost writes.
+// For example, B has seen count 12 from A, and A restarts with count 9. The first envelope of B makes A take a new disk ID.
 type raftPeers struct {
 	replica *replica
 	// connections is keyed by replica ID.

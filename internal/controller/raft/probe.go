@@ -28,7 +28,7 @@ func NewProbe(member *Member) Probe {
 	return Probe{Header: &r.storage.header, IsVerified: &r.witnesses.isVerified, AppliedIndex: &r.appliedIndex, replica: r}
 }
 
-// Each of these methods calls or reads the unexported one of that name.
+// Each of these methods calls the unexported method, or reads the field, that it is named after.
 
 func (p Probe) GetTerm() uint64                     { return p.replica.node.BasicStatus().GetTerm() }
 func (p Probe) GetAppliedTerm() uint64              { return p.replica.appliedTerm }

@@ -395,7 +395,7 @@ func (r *replica) describeLog(needsState bool) *wire.ReplicaReport {
 		return nil
 	}
 	header := &r.storage.header
-	report := &wire.ReplicaReport{ID: r.id, Group: header.Group, VoterSets: [][]uint64{r.state.ListVoterIDs()}, PartnerIDs: header.Exclusion.ListPartners()}
+	report := &wire.ReplicaReport{ID: r.id, Group: header.Group, VoterSets: [][]uint64{r.state.ListVoterIDs()}, QuorumPeerIDs: header.Exclusion.ListQuorumPeers()}
 	report.LastTerm, report.LastIndex = r.storage.getLastEntry()
 	final := &replicated.State{Replicas: r.state.Replicas}
 	if needsState {

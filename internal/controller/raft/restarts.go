@@ -45,7 +45,7 @@ func addRecentID(ids *[]uint64, id uint64, maxCount int) (isAdded bool) {
 	return isAdded
 }
 
-// discardPartialMajority starts a new election if this replica is counting votes or acknowledgements. Those of the old term then no longer count.
+// discardPartialMajority starts a new election if this replica is counting votes or acknowledgements. The votes and acknowledgements of the old term then no longer count.
 func (r *replica) discardPartialMajority(peerID uint64) {
 	status := r.node.BasicStatus()
 	if status.RaftState == raft.StateCandidate || status.RaftState == raft.StateLeader && status.GetCommit() < r.storage.header.LastIndex {

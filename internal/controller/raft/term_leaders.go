@@ -13,6 +13,7 @@ import (
 // Raft takes two logs as equal up to an entry with the same index and term, since a term has one leader. After an
 // undetected rollback, a term can get a second one. So each replica stores which process led the terms of its log,
 // and a leader sends those in the Context of its appends and snapshots, which Raft and earlier releases ignore.
+// For example, A leads term 5, A and B are rolled back, and B wins term 5. C has entries of A, sees another process for term 5, and discards its replica.
 
 const (
 	// maxTermLeaders limits raftHeader.TermLeaders.

@@ -23,6 +23,7 @@ import (
 //   - One up-to-date replica. A replica is up to date while it can rule out that a majority has worked without its knowledge.
 //   - The rest of a bare majority, with which it had agreed to ignore the others. See exclusions.
 //
+// For example, A restarts in a group of 3. If B has kept running and leading, its attestation suffices. After a full stop, A needs both B and C.
 // journal/decisions/old-disks.md has the reasons.
 type witnesses struct {
 	replica    *replica
@@ -169,7 +170,7 @@ func (w *witnesses) checkUpToDate() bool {
 	return w.isUpToDate
 }
 
-// requireLongestLog starts the rule of allowsCandidate again, for the logs of others. One of those that has not seen the
+// requireLongestLog starts the rule of allowsCandidate again, for the logs of others. A replica in others that has not seen the
 // other's log needs the vote of that one or of this replica. In a group of 5 it would need neither.
 func (w *witnesses) requireLongestLog(others []uint64) {
 	w.lastTerm, w.lastIndex, w.verifiedAt = 0, 0, w.replica.config.Loop.Now()
@@ -284,6 +285,7 @@ const LongestLogTimeouts = 8
 // allowsCandidate reports whether this replica may support a candidate with that last entry, itself included. A witness
 // may hold a committed entry that this disk lost, and have lost the write counter that proves it in its own crash. The limit on
 // time lets the others elect a leader if that witness fails.
+// For example, A restarts with 10 entries, and its witness B shows 12. For 8 election timeouts, A supports no candidate with fewer than 12.
 func (w *witnesses) allowsCandidate(lastTerm, lastIndex uint64) bool {
 	return w.allowsLog(lastTerm, lastIndex) || !w.isRecent(w.verifiedAt, LongestLogTimeouts*w.replica.getElectionTimeout())
 }

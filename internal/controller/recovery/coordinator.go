@@ -17,6 +17,7 @@ const maxIncarnationStep = 4096
 //
 // Without AcceptsDataLoss, it then ends the survivors' waits, so that they can elect a leader, which retires the lost disks.
 // Otherwise it seals the survivors, and forms a new Raft group from their longest log, whether or not the old one has a leader.
+// For example, A is left of A, B and C. It seals itself, forms a group of one, and forwards the command to its own leader.
 // journal/decisions/incarnations.md has the reasons.
 type attempt struct {
 	coordinator *Coordinator
@@ -97,7 +98,7 @@ func (r *attempt) runPlan(answers *survey) {
 }
 
 // startIncarnation runs on the first survivor that has a ring, and there one attempt at a time. Otherwise
-// a concurrent attempt could seal some nodes with a higher number than that of the group which this one forms.
+// a concurrent attempt could seal some nodes with a higher number than the group which this one forms.
 func (r *attempt) startIncarnation(answers *survey) {
 	c, survivors := r.coordinator, answers.listSurvivors()
 	switch index := slices.IndexFunc(survivors, func(survivor rpc.Inspection) bool { return survivor.Reply.RingVersion != 0 }); {

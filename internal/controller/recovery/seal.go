@@ -22,6 +22,7 @@ const (
 // A recovery seals every survivor before it reads their logs, so the old incarnation commits nothing that the new one lacks.
 // A lost node seals itself when it learns that the cluster has gone on without it. Version is then beyond that
 // incarnation, so only a further recovery ends the stop. Every recovery chooses a number above the seals of its survivors.
+// For example, a survivor in group 0 is sealed for group 17. It refuses every later ring of group 0, and resumes with the first ring of group 17.
 type seal struct {
 	Version uint64 `json:"Version"`
 	Reason  string `json:"Reason"`

@@ -97,10 +97,10 @@ func (s *survey) checkController() *wire.CommandReply {
 		}
 	}
 	replicas, longest := s.collectReplicas()
-	// The others may have worked with a lost partner of an exclusion, which alone could rule that out.
+	// The others may have worked with a lost quorum peer of an exclusion, which alone could rule that out.
 	isFree := func(id uint64) bool {
-		return replicas[id] != nil && (len(replicas[id].PartnerIDs) == 0 ||
-			slices.ContainsFunc(replicas[id].PartnerIDs, func(partnerID uint64) bool { return replicas[partnerID] != nil }))
+		return replicas[id] != nil && (len(replicas[id].QuorumPeerIDs) == 0 ||
+			slices.ContainsFunc(replicas[id].QuorumPeerIDs, func(quorumPeerID uint64) bool { return replicas[quorumPeerID] != nil }))
 	}
 	if longest == nil || !slices.ContainsFunc(longest.VoterSets, func(voters []uint64) bool { return 2*countIDs(voters, isFree) > len(voters) }) {
 		return wire.NewRecoveryRefusal(wire.RecoveryNeedsDataLoss, "the surviving controller replicas cannot elect a leader: too few are left, or one has excluded the others")
@@ -151,7 +151,7 @@ func (s *survey) getResult() wire.RecoveryResult {
 	return wire.RecoveryResult{IsWriterTableExact: longest.Group == placement.GetRecoveryNumber(s.ring.Version) && !slices.ContainsFunc(longest.VoterSets, hasLostMajority)}
 }
 
-// buildState returns the first state of the incarnation firstVersion. The survey must be that of the seals.
+// buildState returns the first state of the incarnation firstVersion. The survey must consist of the replies to the seals.
 func (s *survey) buildState(firstVersion uint64) (*replicated.State, error) {
 	recovered := replicated.NewState(&placement.Placement{})
 	if _, longest := s.collectReplicas(); longest != nil {

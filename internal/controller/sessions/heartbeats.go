@@ -136,7 +136,7 @@ func (t *Table) HandleHeartbeat(connection eventloop.Connection, heartbeat *wire
 }
 
 // isSuperseded reports whether another session has the better claim to the node or to its address: a newer
-// one, or a live one with another disk, unless the ring admits that of open. So a misconfigured process
+// one, or a live one with another disk, unless the ring admits the disk of open. So a misconfigured process
 // that advertises a member's address evicts nobody.
 func (t *Table) isSuperseded(open *session, key nodeKey) bool {
 	node, diskID := t.nodes[key], open.heartbeat.Report.DiskID

@@ -11,9 +11,10 @@ import (
 )
 
 // A node dials its leader and its neighbors, so it can report and vote although clients cannot connect to it.
-// The leader therefore dials the advertised address of each session, and the other replicas that of the leader. A failure demotes
+// The leader therefore dials the advertised address of each session, and the other replicas the leader's address. A failure demotes
 // no member, because the cause may be the prober's own resolver or descriptors, and the member's votes still save writes.
 // After Config.ReplaceAfter they go to other nodes in a planned move.
+// For example, a node with a wrong --advertise cannot join, and a member behind a new firewall rule is named by status.
 
 // MaxAddressProbeRate is the number of repeated probes, of all members together, in a heartbeat interval.
 const MaxAddressProbeRate = 16

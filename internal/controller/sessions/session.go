@@ -28,7 +28,8 @@ const (
 // The first heartbeat may be arbitrarily old, so it only gets the session a number.
 // The session is established by a heartbeat that repeats the number and has checked
 // the last known position. A process that has ended cannot answer, and all its
-// numbers are lower than those of its successor, so its reports never count again.
+// numbers are lower than its successor's numbers, so its reports never count again.
+// For example, a delayed heartbeat of an ended process gets session 8 while its successor has session 7. Nobody repeats 8, so 7 stays established.
 type session struct {
 	table      *Table
 	connection eventloop.Connection

@@ -26,7 +26,7 @@ const (
 // Each voter fences the page before it looks, and keeps a record until a later one is saved, so none can appear afterwards.
 type adoptionSweep struct {
 	registry *Registry
-	// startIndex is that of the next page in Table.Adoptions.
+	// startIndex is the first index of the next page in Table.Adoptions.
 	startIndex int
 }
 
@@ -110,7 +110,7 @@ func (s *adoptionSweep) proposeRemoval(page []record.Writer, isHeld map[record.W
 	s.registry.Leader.ProposeChange(Change{UnusedAdoptions: unused}, func(wire.CommandReply) { s.registry.Loop.Defer(s.runQuery) })
 }
 
-// removeAdoptions keeps those of unused that decided an entry that stays, since they identify the winner of a repeated call.
+// removeAdoptions keeps the adoptions in unused that decided an entry that stays, since they identify the winner of a repeated call.
 func (t *Table) removeAdoptions(unused []Identity) {
 	isUnused, isDeciding := map[Identity]bool{}, map[uint64]bool{}
 	for _, adopted := range unused {

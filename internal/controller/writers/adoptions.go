@@ -15,7 +15,7 @@ const MaxAdoptionBytes = 1 << 20
 type AdoptionChange struct {
 	Adopter Identity `json:"Adopter"`
 	Target  Identity `json:"Target"`
-	// WriterPatterns is that of wire.Command.
+	// WriterPatterns is copied from wire.Command.
 	WriterPatterns [][]string `json:"WriterPatterns,omitempty"`
 }
 

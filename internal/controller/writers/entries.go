@@ -8,7 +8,7 @@ import (
 	"github.com/tidwall/btree"
 )
 
-// Entries maps each writer name to its Entry. Unlike a map, it is cloned in constant time. Its JSON is that of a map,
+// Entries maps each writer name to its Entry. Unlike a map, it is cloned in constant time. It has the JSON encoding of a map,
 // and its zero value is empty and cannot be changed, as a nil map.
 type Entries struct{ tree *btree.Map[string, Entry] }
 

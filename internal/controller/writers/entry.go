@@ -26,7 +26,7 @@ type Entry struct {
 	AdoptionFence uint64 `json:"AdoptionFence,omitempty"`
 	// AdopterEpoch identifies the winner of the adoption, also once adoptionSweep has removed that.
 	AdopterEpoch uint64 `json:"Adopter,omitempty"`
-	// RetryID is that of the last conditional open. ResumableEpoch is the last epoch before a run of opens by tools.
+	// RetryID is copied from the last conditional open. ResumableEpoch is the last epoch before a run of opens by tools.
 	RetryID        uint64 `json:"RetryID,omitempty"`
 	ResumableEpoch uint64 `json:"Resumable,omitempty"`
 	// IsTool marks an open epoch of a tool, and IsUnconfirmed one whose OpenWriter may still fail. WasAbandoned is the result of isAbandoned when the epoch was opened.
@@ -167,7 +167,7 @@ func (t *Table) applyConfirmedOpen(writer Identity) {
 	}
 }
 
-// applyConfirmedFence records that a quorum of every range refuses the epochs below that of fence.
+// applyConfirmedFence records that a quorum of every range refuses the epochs below fence.Epoch.
 func (t *Table) applyConfirmedFence(fence Identity) {
 	current := t.Writers.Get(fence.Name)
 	if current.UnfencedEpoch == 0 {

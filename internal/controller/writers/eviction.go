@@ -103,7 +103,7 @@ func (t *Table) evictOlderHalf(isCandidate func(Entry) bool) bool {
 	return len(candidates) > 0
 }
 
-// isForgettable reports whether fence, from a node's table, is that of a name that has ended and was evicted.
+// isForgettable reports whether fence, from a node's table, belongs to a name that has ended and was evicted.
 func (t *Table) isForgettable(fence record.Writer) bool {
 	_, exists := t.Writers.Find(fence.Name)
 	return !exists && fence.Epoch > t.LastUntrackedEpoch && t.HasEnded(Identity(fence))
@@ -138,7 +138,7 @@ func (t *fenceTracker) forgetEndedNames() {
 	}
 }
 
-// ListWarnings warns before the table of names or that of adoptions is full.
+// ListWarnings warns before the table of names or the table of adoptions is full.
 func (t *Table) ListWarnings() []string {
 	return append(t.listNameWarnings(), t.listAdoptionWarnings()...)
 }

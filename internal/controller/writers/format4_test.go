@@ -35,7 +35,7 @@ func drawFormat4Change(random *rand.Rand, table *Table, name string) *Change {
 }
 
 // During an upgrade, replicas of both releases apply the same entries. Tables that differed would later issue different epochs.
-// The expected digest is that of release 0.4, for the same changes and without its field RestoredState.
+// Release 0.4 has computed the expected digest, for the same changes and without its field RestoredState.
 func TestTableOfFormatVersion4EqualsTheTableOfThePreviousRelease(t *testing.T) {
 	digest := sha256.New()
 	encoder := json.NewEncoder(digest)

@@ -16,7 +16,7 @@ type OpenChange struct {
 	Name         string `json:"Name"`
 	IsRetirement bool   `json:"IsRetirement"`
 	IsWithdrawal bool   `json:"IsWithdrawal,omitempty"`
-	// OpenID, ExpectedEpoch and Guard are those of wire.Command.
+	// OpenID, ExpectedEpoch and Guard are copied from wire.Command.
 	OpenID            uint64          `json:"OpenID,omitempty"`
 	ExpectedEpoch     *uint64         `json:"ExpectedEpoch,omitempty"`
 	Guard             *wire.OpenGuard `json:"Guard,omitempty"`

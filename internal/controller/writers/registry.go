@@ -13,7 +13,7 @@ import (
 
 // Host is the node's table of fences.
 type Host interface {
-	// FenceWriters makes the nodes refuse the epochs below those of fences.
+	// FenceWriters makes the nodes refuse the epochs below the epochs in fences.
 	FenceWriters(fences []record.Writer)
 	// ForgetWriters takes one step of a pass that lets the nodes, if they are short of space, drop fences that isForgettable accepts.
 	// It reports whether that has ended the pass. listOpen returns the open epochs within its bounds.

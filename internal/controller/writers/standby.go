@@ -13,9 +13,9 @@ import (
 // A standby's progress is in the table, so that the entry which ends a follower's epoch also ends its updates and its right to promote.
 
 const (
-	// generationStep separates the generations of a standby from those of its primary. One key would need 450 billion forced acquisitions to cross it.
+	// generationStep separates the generations of a standby from the generations of its primary. One key would need 450 billion forced acquisitions to cross it.
 	generationStep = 1 << 52
-	// maxFirstGeneration keeps the counter of a recovered version, which includes a generation, below that of a copy. It allows 512 promotions in a row.
+	// maxFirstGeneration keeps the counter of a recovered version, which includes a generation, below the counter of a copy. It allows 512 promotions in a row.
 	maxFirstGeneration = 1 << 61
 )
 
@@ -126,7 +126,7 @@ func (t *Table) applyStandbyUpdate(epoch uint64, update *wire.StandbyUpdate) {
 	}
 }
 
-// applyPromotion gives every name an epoch above those of the primary. So no process of the primary passes IfEpoch, and an adoption of a name covers all of its keys.
+// applyPromotion gives every name an epoch above the primary's epochs. So no process of the primary passes IfEpoch, and an adoption of a name covers all of its keys.
 func (t *Table) applyPromotion(followerEpoch uint64) {
 	standby := &t.Standby
 	t.applyEpochEnd(Identity{Name: record.StandbyWriterName, Epoch: followerEpoch}, endByClose)

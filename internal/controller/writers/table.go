@@ -84,7 +84,7 @@ func (t *Table) Configure(formatVersion uint8, recovery ring.Recovery) {
 	t.formatVersion, t.recovery = formatVersion, recovery
 }
 
-// ConfigureStandby sets that of the ring, on which the rules depend too.
+// ConfigureStandby sets the ring's standby state, on which the rules depend too.
 func (t *Table) ConfigureStandby(standby ring.Standby) { t.standby = standby }
 
 // Clone returns a copy that later changes do not alter. No change modifies the elements of a slice.

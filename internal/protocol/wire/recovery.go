@@ -128,8 +128,8 @@ type ReplicaReport struct {
 	ID, Group, LastTerm, LastIndex uint64
 	// VoterSets has the replica IDs of each configuration that may have committed the last entries.
 	VoterSets [][]uint64
-	// PartnerIDs is empty unless the replica excludes others. Only a partner can end that.
-	PartnerIDs []uint64 `json:",omitempty"`
+	// QuorumPeerIDs is empty unless the replica excludes others. Only a quorum peer can end that.
+	QuorumPeerIDs []uint64 `json:"PartnerIDs,omitempty"`
 	// State is the result of the whole log. Only the answer to a seal has it.
 	State []byte `json:",omitempty"`
 }

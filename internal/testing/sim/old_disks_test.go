@@ -128,21 +128,21 @@ func TestReplicaThatMissedAGroupChangeNeedsNoOverrideAfterADiskLoss(t *testing.T
 	t.Run("after its exclusion", func(t *testing.T) { runMissedGroupChange(t, true) })
 }
 
-// recoverWithoutPartner follows the advice of status for an exclusion that partner accepted on a disk which is lost.
-func (s *scenario) recoverWithoutPartner(waiting, partner *machine) {
-	require.True(s.t, s.hasAgreed(waiting.address, partner.address))
+// recoverWithoutQuorumPeer follows the advice of status for an exclusion that quorum peer accepted on a disk which is lost.
+func (s *scenario) recoverWithoutQuorumPeer(waiting, quorumPeer *machine) {
+	require.True(s.t, s.hasAgreed(waiting.address, quorumPeer.address))
 	var match []string
 	s.operator.repeatCommand(wire.Command{Action: wire.ActionStatus}, func(reply *wire.CommandReply) bool {
 		if reply.Cluster != nil && !slices.ContainsFunc(reply.Cluster.Problems, witnessWaitPattern.MatchString) {
-			if index := slices.IndexFunc(reply.Cluster.Problems, partnerWaitPattern.MatchString); index >= 0 {
-				match = partnerWaitPattern.FindStringSubmatch(reply.Cluster.Problems[index])
+			if index := slices.IndexFunc(reply.Cluster.Problems, quorumPeerWaitPattern.MatchString); index >= 0 {
+				match = quorumPeerWaitPattern.FindStringSubmatch(reply.Cluster.Problems[index])
 			}
 		}
 		return match != nil
 	})
 	s.requireThat("the advice to recover, and none to override", func() bool { return match != nil })
-	require.Equal(s.t, []string{waiting.address, partner.address}, match[1:])
-	request := s.recoverWithout(true, partner)
+	require.Equal(s.t, []string{waiting.address, quorumPeer.address}, match[1:])
+	request := s.recoverWithout(true, quorumPeer)
 	require.Len(s.t, request.Lost, 1)
 	require.Empty(s.t, request.Sources)
 	s.resumeAfter(request, false)
@@ -171,7 +171,7 @@ func runMissedGroupChange(t *testing.T, hasExclusion bool) {
 		s.advanceTime(4 * s.settings.node.Controller.DemoteAfter)
 		s.startNode(stale)
 		if hasExclusion {
-			s.recoverWithoutPartner(replicas[2], successor)
+			s.recoverWithoutQuorumPeer(replicas[2], successor)
 		}
 		s.requireFinalContent(created.Content)
 	})

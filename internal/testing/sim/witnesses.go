@@ -19,8 +19,8 @@ var (
 	holderWaitPattern  = regexp.MustCompile(`^node (\S+) has restarted, and waits for (.*) to return any saved writes .* see ringkv recover`)
 )
 
-// partnerWaitPattern matches the advice of a status to run recover for an exclusion, and captures the waiting node and the awaited partners.
-var partnerWaitPattern = regexp.MustCompile(`^node (\S+) has worked without .*, and waits for (.*) to confirm that .* see ringkv recover`)
+// quorumPeerWaitPattern matches the advice of a status to run recover for an exclusion, and captures the waiting node and the awaited quorum peers.
+var quorumPeerWaitPattern = regexp.MustCompile(`^node (\S+) has worked without .*, and waits for (.*) to confirm that .* see ringkv recover`)
 
 // largeControllerCount is the size of a controller that must restart by itself with one replica absent.
 const largeControllerCount = 5
@@ -67,8 +67,8 @@ func (f *injector) followStatusAdvice() {
 						f.endHolderWait(f.findAdvertiser(match[1]), strings.Split(match[2], " and "))
 					} else if match := unreplacedPattern.FindStringSubmatch(problem); match != nil {
 						f.removeLastNodeOfRack(match[1])
-					} else if match := partnerWaitPattern.FindStringSubmatch(problem); match != nil {
-						f.recoverWithoutPartners(match[1], strings.Split(match[2], " or "))
+					} else if match := quorumPeerWaitPattern.FindStringSubmatch(problem); match != nil {
+						f.recoverWithoutQuorumPeers(match[1], strings.Split(match[2], " or "))
 					}
 				}
 			}
@@ -106,10 +106,10 @@ func (f *injector) recoverAbsentDisks(acceptsDataLoss bool) {
 		switch {
 		case reply.RecoveryRefusal == wire.RecoveryNeedsDataLoss && !acceptsDataLoss:
 			// ringkv status prints the command with --accept-data-loss after this refusal of its dry run.
-			f.collectPartners(func(partners map[string][]string) {
+			f.collectQuorumPeers(func(quorumPeers map[string][]string) {
 				finish(reply)
-				for _, address := range slices.Sorted(maps.Keys(partners)) {
-					f.recoverWithoutPartners(address, partners[address])
+				for _, address := range slices.Sorted(maps.Keys(quorumPeers)) {
+					f.recoverWithoutQuorumPeers(address, quorumPeers[address])
 				}
 			})
 		case !reply.IsDone:
@@ -173,48 +173,48 @@ func (r *exclusionRecord) observeMessage(message wire.Message, now time.Duration
 	(*r)[envelope.Sender.Node] = observed
 }
 
-// hasAgreed reports whether the node at partnerAddress accepted the exclusion of the one at waitingAddress. It also counts
+// hasAgreed reports whether the node at quorumPeerAddress accepted the exclusion of the one at waitingAddress. It also counts
 // one whose offers lasted as long as the waiting node's, which end with its proposal: that node cannot rule out an acceptance.
-func (c *cluster) hasAgreed(waitingAddress, partnerAddress string) bool {
-	waitingNode, partnerNode := c.ring.FindNodeByAddress(waitingAddress), c.ring.FindNodeByAddress(partnerAddress)
-	if waitingNode == nil || partnerNode == nil {
+func (c *cluster) hasAgreed(waitingAddress, quorumPeerAddress string) bool {
+	waitingNode, quorumPeerNode := c.ring.FindNodeByAddress(waitingAddress), c.ring.FindNodeByAddress(quorumPeerAddress)
+	if waitingNode == nil || quorumPeerNode == nil {
 		return false
 	}
-	waiting, partner := c.exclusions[waitingNode.ID], c.exclusions[partnerNode.ID]
-	return waiting.number != 0 && (partner.number == waiting.number && partner.excludedID == waiting.excludedID ||
-		partner.offeredAt > max(0, waiting.offeredAt-c.settings.node.Controller.DemoteAfter))
+	waiting, quorumPeer := c.exclusions[waitingNode.ID], c.exclusions[quorumPeerNode.ID]
+	return waiting.number != 0 && (quorumPeer.number == waiting.number && quorumPeer.excludedID == waiting.excludedID ||
+		quorumPeer.offeredAt > max(0, waiting.offeredAt-c.settings.node.Controller.DemoteAfter))
 }
 
-// collectPartners passes done the addresses of the partners of each member that has an exclusion on its disk, by that member's address.
-// The wait of a restarted replica names its witnesses instead. A member with a partner whose address is unknown is omitted.
-func (f *injector) collectPartners(done func(partners map[string][]string)) {
-	members, partners := f.ring.Nodes, map[string][]string{}
+// collectQuorumPeers passes done the addresses of the quorum peers of each member that has an exclusion on its disk, by that member's address.
+// The wait of a restarted replica names its witnesses instead. A member with a quorum peer whose address is unknown is omitted.
+func (f *injector) collectQuorumPeers(done func(quorumPeers map[string][]string)) {
+	members, quorumPeers := f.ring.Nodes, map[string][]string{}
 	openCount := len(members)
 	for _, member := range members {
 		f.operator.sendRequest(member.Address, &wire.Inspect{Recovery: &wire.RecoveryStep{}}, func(message wire.Message) {
 			if reply, isReply := message.(*wire.InspectReply); isReply && reply.DiskID == member.DiskID && reply.Recovery != nil && reply.Recovery.Replica != nil {
-				partnerIDs := reply.Recovery.Replica.PartnerIDs
+				quorumPeerIDs := reply.Recovery.Replica.QuorumPeerIDs
 				var addresses []string
 				for _, other := range members {
-					if slices.Contains(partnerIDs, f.exclusions[other.ID].replicaID) {
+					if slices.Contains(quorumPeerIDs, f.exclusions[other.ID].replicaID) {
 						addresses = append(addresses, other.Address)
 					}
 				}
-				if len(partnerIDs) > 0 && len(addresses) == len(partnerIDs) {
-					partners[member.Address] = addresses
+				if len(quorumPeerIDs) > 0 && len(addresses) == len(quorumPeerIDs) {
+					quorumPeers[member.Address] = addresses
 				}
 			}
 			if openCount--; openCount == 0 {
-				done(partners)
+				done(quorumPeers)
 			}
 		})
 	}
 }
 
-// recoverWithoutPartners starts a new incarnation if all partners agreed to the exclusion, and their disks are absent.
+// recoverWithoutQuorumPeers starts a new incarnation if all quorum peers agreed to the exclusion, and their disks are absent.
 // No range may need a source, so the checks of every key still apply.
-func (f *injector) recoverWithoutPartners(waitingAddress string, partners []string) {
-	if !slices.ContainsFunc(partners, func(address string) bool { return !f.hasAbsentDisk(address) || !f.hasAgreed(waitingAddress, address) }) {
+func (f *injector) recoverWithoutQuorumPeers(waitingAddress string, quorumPeers []string) {
+	if !slices.ContainsFunc(quorumPeers, func(address string) bool { return !f.hasAbsentDisk(address) || !f.hasAgreed(waitingAddress, address) }) {
 		f.recoverAbsentDisks(true)
 	}
 }

@@ -14,20 +14,20 @@ import (
 )
 
 // The restarted replica waits for a witness, but its exclusion makes the cluster refuse the recovery without data loss.
-func TestOperatorStartsAnIncarnationIfAReplicaRestartsWithoutItsPartner(t *testing.T) {
+func TestOperatorStartsAnIncarnationIfAReplicaRestartsWithoutItsQuorumPeer(t *testing.T) {
 	runDirected(t, 4, func(s *scenario) {
 		created, _ := s.createKey()
 		s.requireThat("three controller replicas", func() bool { return len(s.ring.Controllers) == ring.ReplicaCount })
 		replicas := s.listMachines(func(m *machine) bool { return slices.Contains(s.ring.Controllers, s.getID(m)) })
-		restarted, partner, excluded := replicas[0], replicas[1], replicas[2]
+		restarted, quorumPeer, excluded := replicas[0], replicas[1], replicas[2]
 		s.stopNode(excluded, killProcess)
 		s.requireThat("the exclusion", func() bool {
-			return s.hasAgreed(restarted.address, partner.address) && s.hasAgreed(partner.address, restarted.address)
+			return s.hasAgreed(restarted.address, quorumPeer.address) && s.hasAgreed(quorumPeer.address, restarted.address)
 		})
-		s.stopNode(partner, losePower)
-		partner.isRetired = true
+		s.stopNode(quorumPeer, losePower)
+		quorumPeer.isRetired = true
 		s.stopNode(restarted, losePower)
-		s.startNodesExcept(partner)
+		s.startNodesExcept(quorumPeer)
 		firstIncarnation, faults := s.ring.Incarnation, &injector{cluster: s.cluster}
 		faults.followStatusAdvice()
 		s.requireThat("a resumed incarnation", func() bool { return s.ring.Incarnation > firstIncarnation && faults.hasEnded() })
