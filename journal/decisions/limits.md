@@ -44,7 +44,7 @@ All 17 are limits. Six proofs needed a further premise, the merge was refused, a
 | A lost node vouches for a restored disk | Limit while the two meet no node of the recovery: neither has a record of it. After that it was the same bug | `TestLostNodeThatKeepsRunningHidesARollbackUntilItMeetsTheRecovery` |
 | A stopped zone is refused after the loss of the controller | Limit. A lost later open and no open leave the same survivors. `resume --any-epoch` decides once for all names | `TestStoppedWriterReopensAfterRecoveryWithoutReplicaOnlyWithAnyEpoch` |
 | No leader after an undetected rollback | Limit. Each history has had a leader and commands that the other lacks, so any automatic choice loses some silently. The rollback itself, of every disk that saw a write, was in no list, and is now a stated limit too | `TestControllerWaitsForRecoverWhenTheWitnessOfAnUndetectedRollbackReturns`, `TestControllerWaitsForRecoverWhenAnOriginalDirectoryReturnsAfterTwoRollbacks` |
-| An excluded replica cannot replace a second failed one | Limit, as one of two waits: [either this one, or every restart beside a dead replica](../bugs/controller/running-partner-hides-rollback.md#why-that-cost-is-necessary). This one takes two failures, and the other one failure and a restart | `TestExcludedReplicaWaitsForASecondOneThatHasDied`, `TestExcludedReplicaWaitsForRecoverAfterASecondOneHasLostItsDisk`, `TestTwoExcludedReplicasFormNoMajorityUntilAPartnerKnows` |
+| An excluded replica cannot replace a second failed one | Limit, as one of two waits: [either this one, or every restart beside a dead replica](../bugs/controller/running-partner-hides-rollback.md#why-that-cost-is-necessary). This one takes two failures, and the other one failure and a restart | `TestExcludedReplicaWaitsForASecondOneThatHasDied`, `TestExcludedReplicaWaitsForRecoverAfterASecondOneHasLostItsDisk`, `TestTwoExcludedReplicasFormNoMajorityUntilAQuorumPeerKnows` |
 | Two of three restart beside a dead one | Limit, with a further premise. Two intact disks equal two restored ones. With at most one restored disk the pair could go on, but P7 has no such bound, and snapshots are usually restored together | `TestTwoReplicasOfThreeThatRestartTogetherWaitForTheThirdOrForRecover` |
 | Two excluded replicas of 5 return beside two hung disks | **Stays a bug.** The proof for a second failed replica needs partners that hear nothing. These run and answer, and a group of 3 [uses such an answer](../bugs/controller/exclusion-beside-stalled-disk.md). That its rule fails for 5 does not show that every rule does | `TestExcludedReplicasOfFiveReturnBesideTwoStalledDisks` |
 

@@ -134,3 +134,16 @@ A model that wrote none of them read every changed test, checker, planted defect
 | `peak-double`, its variant with many keys, and `peak-halve` last 25 s instead of 35 | Their load covers less of a slow copy, so the figures are not comparable with earlier ones |
 
 The other seven removed known issues have passing tests with their old assertions. That of writer names counts the work of one step; its pauses were not timed again.
+
+## The fix of `recover` in a3c07241
+
+The review above led to this fix, which only its author had read. A second model read `SelectSpares`, both callers and the test. It found no defect.
+
+| question | answer |
+|---|---|
+| Can it lose saved data? | No. Its spares are controller replicas, not voters of a range. `DecideMembership` takes the same steps as before, and `confirmIncarnation` only decides when the command returns |
+| Can it choose a stale source? | No. `StartIncarnation` has committed the sources before the group has the leader that runs this code |
+| Can it leave a range without voters? | No. It writes no range, and the command still waits until every running member has joined |
+| Do both callers count the same voters? | Yes. One counts nodes and the other replicas, and `listSpares` gives no node a second replica |
+| Can the command return while a replica is being added? | No. Until the addition is applied the node is still a spare, and afterwards it is a learner |
+| What does it give up? | Beside one spare in maintenance, the command returns with a group of one, as it does without any spare. `status` reports that. The comment of `confirmIncarnation` promised a second disk, and is corrected |

@@ -4,9 +4,9 @@
 
 | how it showed | cause | test |
 |---|---|---|
-| A link of the leader failed, the leader stopped, and its other follower left. The restarted node ignored the new leader permanently | That follower heard the third replica, so it never accepted. Only the excluded replica could then send the change of the group | `TestFailedLinkStartsNoExclusion`, `TestExclusionEndsAfterItsPartnerHasLeft` |
+| A link of the leader failed, the leader stopped, and its other follower left. The restarted node ignored the new leader permanently | That follower heard the third replica, so it never accepted. Only the excluded replica could then send the change of the group | `TestFailedLinkStartsNoExclusion`, `TestExclusionEndsAfterItsQuorumPeerHasLeft` |
 | A leader was paused for 7 s, and one follower died. The other two had no leader | The leader counted its own pause as silence, and took the dead follower's queued envelopes as a sign of life | `TestResumedLeaderExcludesNoLiveReplica` |
-| After the override, an outdated replica started before an intact one. `status` asked for `recover` | An unverified replica became the partner | `TestOverrideTakesNoUnverifiedReplicaAsItsPartner` |
+| After the override, an outdated replica started before an intact one. `status` asked for `recover` | An unverified replica became the partner | `TestOverrideTakesNoUnverifiedReplicaAsItsQuorumPeer` |
 
 **Common cause.** A proposal binds its proposer, which cannot know whether a partner has accepted. Any replica that was heard became a partner.
 

@@ -28,5 +28,5 @@ The replica's header has three new fields. The wire format is unchanged.
 
 **A wait that is necessary.** A, D and E stop together, before any exclusion, and only A returns. For B, C and A's disk, that equals this history: the three are cut off and commit, and A is then restored to the start of the partition.
 
-**Tests.** `TestReplicaRestartsWhileTwoOfFiveAreDead`, `TestRunningPartnerOfFiveHidesNoRollback` and `TestTwoExcludedReplicasFormNoMajorityUntilAPartnerKnows`.
+**Tests.** `TestReplicaRestartsWhileTwoOfFiveAreDead`, `TestRunningQuorumPeerOfFiveHidesNoRollback` and `TestTwoExcludedReplicasFormNoMajorityUntilAQuorumPeerKnows`.
 `TestTwoRestoredReplicasOfFiveFormNoMajorityWithAStaleOne` and `TestReplicaThatRanWithoutItsVolumeHidesNoRollback` are the counterexamples.

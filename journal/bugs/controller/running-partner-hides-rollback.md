@@ -48,4 +48,4 @@ No exclusion existed yet in either. When one starts affects only availability.
 - **Beside two silent nodes of four,** the silent replica kept its ranges. The leader now also proposes an exclusion after 6 s of silence, instead of `--replace-after`.
 - **Just after the override.** A replica now proposes at once to exclude those that the override has skipped.
 
-**Tests.** `TestPartitionedPartnerHidesNoRollback`, `TestOtherDirectoryAtThePartnersAddressEndsNoExclusion`, `TestReplicaRestartsBesideTwoSilentNodesOfFour` and `TestReplicaRestartsJustAfterTheOverride`.
+**Tests.** `TestPartitionedQuorumPeerHidesNoRollback`, `TestOtherDirectoryAtTheQuorumPeersAddressEndsNoExclusion`, `TestReplicaRestartsBesideTwoSilentNodesOfFour` and `TestReplicaRestartsJustAfterTheOverride`.

@@ -12,7 +12,7 @@ Seeds 60002749, 60004339 and 60005949. Two controller replicas of 3 exclude the 
 **Fix.** After the refusal, it starts an incarnation under the conditions that it already had for a running replica: every partner agreed to the exclusion, and its disk is absent.
 Escalating every refusal was rejected, since that would hide a needless one.
 
-**Test.** `TestOperatorStartsAnIncarnationIfAReplicaRestartsWithoutItsPartner`.
+**Test.** `TestOperatorStartsAnIncarnationIfAReplicaRestartsWithoutItsQuorumPeer`.
 
 ## The simulated operator left an outdated directory in place
 
