@@ -136,6 +136,10 @@ func (c *coordinator) writeCut(ctx context.Context, names []string) (draft archi
 		c.config.Logger.Info("comparing ranges with the archive, since fewer than two of their voters know what has changed", "range_count", len(parts))
 	}
 	assigned := &assignment{Plan: marked.Plan, BaseSequence: last.Sequence, BaseAge: c.stats.getCutAge(), Workers: names, RequestTimeout: c.requestTimeout}
+	if marked.IsFirst {
+		// Nodes pace the pages of the first cut by the latency of clients' writes, and delay each by up to minRequestTimeout.
+		assigned.RequestTimeout = maxRequestTimeout
+	}
 	draft.Files, own, err = c.collectShares(ctx, assigned)
 	return draft, own, err
 }

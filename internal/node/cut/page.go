@@ -1,8 +1,6 @@
 package cut
 
 import (
-	"slices"
-
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -36,8 +34,8 @@ func (p *Participant) handleRead(connection eventloop.Connection, request *wire.
 		if p.queuedReads.PushBack(func() { p.serveRead(connection, request) }); p.queuedReads.Len() == 1 {
 			p.loop.After(0, p.serveQueuedRead)
 		}
-	// The second voter of a page sends few values.
-	case len(request.Known) == 0 && slices.ContainsFunc(p.captures, func(backup *capture) bool { return backup.target == request.Target }):
+	// An export and the first cut of an archive copy all values. The second voter of a page, which gets Known, sends few.
+	case len(request.Known) == 0:
 		p.paceRead(connection, request)
 	default:
 		p.serveRead(connection, request)

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/node/cut"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 )
@@ -31,11 +33,56 @@ func TestCopiesThatSaturateTheDisksDelayNoWriteForLong(t *testing.T) {
 // Each node reads 30 MB for the export, from a disk of which the load takes 4 MB/s. A page of 1 MiB occupies it for 31 or 83 ms.
 func TestExportDelaysNoWriteForLong(t *testing.T) {
 	t.Parallel()
-	t.Run("32 MiB/s", func(t *testing.T) { checkExportLatency(t, 32<<20, 100*millisecond) })
-	t.Run("12 MiB/s", func(t *testing.T) { checkExportLatency(t, 12<<20, 250*millisecond) })
+	t.Run("32 MiB/s", func(t *testing.T) { checkFullReadLatency(t, 32<<20, 100*millisecond, readExport) })
+	t.Run("12 MiB/s", func(t *testing.T) { checkFullReadLatency(t, 12<<20, 250*millisecond, readExport) })
 }
 
-func checkExportLatency(t *testing.T, diskBytesPerSecond int, limit time.Duration) {
+func TestFirstCutOfAnArchiveDelaysNoWriteForLong(t *testing.T) {
+	checkFullReadLatency(t, 32<<20, 100*millisecond, readFirstCut)
+}
+
+// keyCounter is a cut.Consumer for an empty archive.
+type keyCounter struct {
+	cut.Consumer
+	keyCount, openReadCount int
+}
+
+func (c *keyCounter) WriteChanges(records []record.Record, done func()) {
+	c.keyCount += len(records)
+	done()
+}
+
+func (c *keyCounter) startRead(t *testing.T) func(error) {
+	c.openReadCount++
+	return func(err error) {
+		require.NoError(t, err)
+		c.openReadCount--
+	}
+}
+
+func readExport(t *testing.T, config cut.Config, counter *keyCounter) {
+	coordinator, endRead := cut.NewCoordinator(config), counter.startRead(t)
+	coordinator.TakeCut(func(err error) {
+		require.NoError(t, err)
+		coordinator.ReadCut([]wire.ScanInterval{cut.AllKeys}, func(page cut.Page, done func()) { counter.WriteChanges(page.Records, done) }, endRead)
+	})
+}
+
+// readFirstCut reads as two workers with eight lanes each.
+func readFirstCut(t *testing.T, config cut.Config, counter *keyCounter) {
+	const laneCount, laneSlots = 16, ring.SlotCount / 16
+	config.PageKeyCount, config.MaxOpenPages = 512, 8
+	coordinator, endMark := cut.NewCoordinator(config), counter.startRead(t)
+	coordinator.MarkCut(wire.CutNumber{}, true, func(plan cut.Plan, err error) {
+		endMark(err)
+		for index := range uint32(laneCount) {
+			interval := wire.ScanInterval{Start: wire.ScanPosition{Slot: index * laneSlots}, End: wire.ScanPosition{Slot: (index + 1) * laneSlots}}
+			coordinator.ReadDifference(plan, interval, counter, counter.startRead(t))
+		}
+	})
+}
+
+func checkFullReadLatency(t *testing.T, diskBytesPerSecond int, limit time.Duration, readAllKeys func(*testing.T, cut.Config, *keyCounter)) {
 	runSlowNodeScenario(t, 6, 0, func(r *slowNodeRun) {
 		const coldKeyCount = 4000
 		r.startLoadWriter("cold", coldKeyCount, 36_000)
@@ -43,24 +90,14 @@ func checkExportLatency(t *testing.T, diskBytesPerSecond int, limit time.Duratio
 			m.process.Hardware = simnet.Hardware{DiskBytesPerSecond: diskBytesPerSecond, SyncTime: millisecond}
 		}
 		r.advanceTime(4 * time.Second)
-		process, keyCount, isDone := r.StartProcess("exporter"), 0, false
-		coordinator := cut.NewCoordinator(cut.Config{Loop: process, Network: process, Ring: r.getRing()})
-		coordinator.TakeCut(func(err error) {
-			require.NoError(t, err)
-			coordinator.ReadCut([]wire.ScanInterval{cut.AllKeys}, func(page cut.Page, done func()) {
-				keyCount += len(page.Records)
-				done()
-			}, func(err error) {
-				require.NoError(t, err)
-				isDone = true
-			})
-		})
+		process, counter := r.StartProcess("exporter"), &keyCounter{}
+		readAllKeys(t, cut.Config{Loop: process, Network: process, Ring: r.getRing()}, counter)
 		r.advanceTime(50 * millisecond)
 		for _, w := range r.loud.writers {
 			w.maxLatency = 0
 		}
-		r.waitFor("the end of the export", 15*time.Second, func() bool { return isDone })
-		require.Equal(t, coldKeyCount+len(r.loud.writers)*len(r.loud.writers[0].lastWrites), keyCount)
+		r.waitFor("the end of the reads", 15*time.Second, func() bool { return counter.openReadCount == 0 })
+		require.Equal(t, coldKeyCount+len(r.loud.writers)*len(r.loud.writers[0].lastWrites), counter.keyCount)
 		for _, w := range r.loud.writers {
 			require.Less(t, w.maxLatency, limit, "simulated time")
 		}
