@@ -11,6 +11,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/conditional"
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
@@ -224,7 +225,7 @@ func runWrite[T any](ctx context.Context, c *Client, decisions <-chan func(), st
 		case decide := <-decisions:
 			decide()
 		case <-c.closed:
-			return zero, writer.NewUnknownError(errClientClosed)
+			return zero, outcome.NewUnknownError(errClientClosed)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/inbox"
 	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
@@ -104,7 +105,7 @@ func (c *Client) Call(ctx context.Context, address, id string, body []byte, opti
 	}
 	reply, err := runWrite(ctx, c, nil, func(done func([]byte, error)) func(error) { return c.sender.WaitForReply(key, version, done) })
 	if err != nil {
-		return nil, fmt.Errorf("wait for the reply to message %.64q of %.64q: %w", id, address, writer.NewUnknownError(err))
+		return nil, fmt.Errorf("wait for the reply to message %.64q of %.64q: %w", id, address, outcome.NewUnknownError(err))
 	}
 	return bytes.Clone(reply), nil
 }

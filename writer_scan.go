@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/client/writer/listing"
+	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
@@ -81,7 +83,7 @@ func (w *Writer) adoptKeys(ctx context.Context, name string, epoch uint64, calle
 			return keys, err
 		})
 		if mayBeApplied {
-			err = writer.MarkUnknown(err)
+			err = outcome.MarkUnknown(err)
 		}
 		if err != nil {
 			yield(Item{}, fmt.Errorf("adopt epoch %d of writer %.64q: %w", epoch, name, err))
@@ -147,7 +149,7 @@ type keyScan struct {
 	// keys holds those that remain, and window the acquisitions of the first of them.
 	keys       []string
 	window     []*Future
-	windowSize writer.ScanWindow
+	windowSize listing.ScanWindow
 	// missing has the ranges that were skipped, and skippedKeys what was listed in them.
 	missing     writer.MissingRangesError
 	skippedKeys []string
@@ -208,7 +210,7 @@ func (s *keyScan) resumeListedKeys(ctx context.Context, keys []string, listError
 	keys, s.keys = slices.Compact(slices.Sorted(slices.Values(slices.Concat(keys, s.keys, s.skippedKeys)))), nil
 	s.skippedKeys = nil
 	for _, key := range slices.DeleteFunc(keys, s.writer.isOutboxKey) {
-		if isPartial && writer.ContainsKey(late.Spans, key) || writer.ContainsKey(s.missing.Spans, key) {
+		if isPartial && listing.ContainsKey(late.Spans, key) || listing.ContainsKey(s.missing.Spans, key) {
 			s.skippedKeys = append(s.skippedKeys, key)
 		} else {
 			s.keys = append(s.keys, key)
@@ -216,7 +218,7 @@ func (s *keyScan) resumeListedKeys(ctx context.Context, keys []string, listError
 	}
 	err = s.permissions.CheckKeys(s.keys)
 	for len(s.keys) > 0 && err == nil {
-		s.fillWindow(s.windowSize.GetSize(s.writer.core))
+		s.fillWindow(s.windowSize.GetSize(s.writer.core.GetMaxScanWindow()))
 		if s.window[0].isDone.Load() || s.awaitFirstKey(ctx) {
 			err = s.yieldFirstKey()
 		}
@@ -264,11 +266,11 @@ func (s *keyScan) awaitFirstKey(ctx context.Context) bool {
 				s.keys = append(s.keys, late...)
 				return false
 			}
-			if index := slices.IndexFunc(s.keys, func(key string) bool { return !writer.ContainsKey(spans, key) }); index < s.writer.core.GetMaxScanWindow() {
+			if index := slices.IndexFunc(s.keys, func(key string) bool { return !listing.ContainsKey(spans, key) }); index < s.writer.core.GetMaxScanWindow() {
 				s.fillWindow(index + 1)
 			}
 			isOvertaken = slices.ContainsFunc(s.window, func(other *Future) bool {
-				return other.isDone.Load() && !writer.ContainsKey(spans, other.operation.Key)
+				return other.isDone.Load() && !listing.ContainsKey(spans, other.operation.Key)
 			})
 		}
 	}
@@ -348,7 +350,7 @@ func (s *keyScan) findSpans(keys []string) (spans []ring.Span) {
 	var current *ring.Ring
 	s.writer.client.loop.Call(func() { current = s.writer.client.session.GetRing() })
 	for _, key := range keys {
-		if !writer.ContainsKey(spans, key) {
+		if !listing.ContainsKey(spans, key) {
 			spans = append(spans, current.FindRange(ring.HashKey(key)).Span)
 		}
 	}
@@ -361,7 +363,7 @@ func (s *keyScan) removeIncompleteKeys(spans []ring.Span) (removed []string) {
 	s.keys, s.window = nil, nil
 	for index, key := range keys {
 		isStarted := index < len(window)
-		if !writer.ContainsKey(spans, key) || isStarted && window[index].isDone.Load() && window[index].result.Err == nil {
+		if !listing.ContainsKey(spans, key) || isStarted && window[index].isDone.Load() && window[index].result.Err == nil {
 			if s.keys = append(s.keys, key); isStarted {
 				s.window = append(s.window, window[index])
 			}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/client/writer/listing"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
@@ -42,7 +42,7 @@ type ownedCursor struct {
 	cancel context.CancelFunc
 	stop   func()
 	// window follows the scan's own, and so estimates the values that the scan holds.
-	window writer.ScanWindow
+	window listing.ScanWindow
 	// err is the error that ended the scan after the keys of the last reply.
 	err error
 }

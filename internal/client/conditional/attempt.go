@@ -12,15 +12,15 @@ import (
 type attempt struct {
 	generation, incarnation uint64
 	startTime               time.Duration
-	outcomes                []outcome
+	outcomes                []callResult
 	// item and expiry are the state after the calls so far, and writeCount is the number of them that have changed it.
 	item       view.Item
 	expiry     record.Expiry
 	writeCount uint64
 }
 
-// outcome is the result of call if its attempt is saved.
-type outcome struct {
+// callResult is the result of call if its attempt is saved.
+type callResult struct {
 	call *Call
 	Result
 	isWrite bool
@@ -42,7 +42,7 @@ func (a *attempt) applyChange(call *Call, change Change, err error, expiryID uin
 	if err == nil {
 		err = change.validate()
 	}
-	added := outcome{call: call, Result: Result{Err: err, Previous: a.item, HadTTL: a.expiry.TTL > 0}, isWrite: err == nil && (change.Value != nil || a.item.Found)}
+	added := callResult{call: call, Result: Result{Err: err, Previous: a.item, HadTTL: a.expiry.TTL > 0}, isWrite: err == nil && (change.Value != nil || a.item.Found)}
 	if added.isWrite {
 		a.writeCount++
 		a.item = view.Item{Key: call.Key, Value: change.Value, Found: change.Value != nil, Version: record.Version{Generation: a.generation, Counter: a.writeCount}}

@@ -9,6 +9,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -41,7 +42,7 @@ func (u *updater) startRound() {
 	u.stopProposal()
 	u.calls = slices.DeleteFunc(u.calls, func(call *Call) bool { return call.isDone })
 	u.uncertain = slices.DeleteFunc(u.uncertain, func(sent *attempt) bool {
-		return !slices.ContainsFunc(sent.outcomes, func(pending outcome) bool { return pending.isWrite && !pending.call.isDone })
+		return !slices.ContainsFunc(sent.outcomes, func(pending callResult) bool { return pending.isWrite && !pending.call.isDone })
 	})
 	if len(u.calls) == 0 {
 		delete(c.updaters, u.key)
@@ -164,7 +165,7 @@ func (u *updater) failUncertainCalls(hidden ...*attempt) {
 	for _, sent := range hidden {
 		for _, pending := range sent.outcomes {
 			if pending.isWrite {
-				u.client.completeCall(pending.call, Result{Err: writer.NewUnknownError(errHidden)})
+				u.client.completeCall(pending.call, Result{Err: outcome.NewUnknownError(errHidden)})
 			}
 		}
 	}
@@ -240,7 +241,7 @@ func (u *updater) failCalls(cause error) {
 
 func (u *updater) failCall(call *Call, cause error) {
 	if slices.ContainsFunc(u.uncertain, func(sent *attempt) bool { return sent.hasWrite(call) }) {
-		cause = writer.NewUnknownError(cause)
+		cause = outcome.NewUnknownError(cause)
 	}
 	u.client.completeCall(call, Result{Err: cause})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/conditional"
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
@@ -73,7 +74,7 @@ func (s *Sender) Send(message Outgoing, done func(record.Version, error)) (cance
 				isUncertain = true
 				create()
 			case isUncertain:
-				done(record.Version{}, writer.NewUnknownError(result.Err))
+				done(record.Version{}, outcome.NewUnknownError(result.Err))
 			default:
 				done(record.Version{}, result.Err)
 			}
@@ -116,7 +117,7 @@ func (s *Sender) WaitForReply(key string, version record.Version, done func(repl
 				s.replies.Unwatch([]string{key})
 			}
 			if waiting.finish = nil; err != nil {
-				err = writer.NewUnknownError(err)
+				err = outcome.NewUnknownError(err)
 			}
 			done(reply, err)
 		})

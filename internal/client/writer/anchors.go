@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/delta"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/runtime/intrusive"
 )
 
 // A put whose value resembles the key's anchor, the last value that was put in full, becomes a delta record (record.Anchor).
@@ -46,7 +47,7 @@ type anchor struct {
 
 // cachedAnchor is the element of one key in an anchorCache. It has no anchor while remainingSkipCount is positive.
 type cachedAnchor struct {
-	link link[cachedAnchor]
+	link intrusive.Link[cachedAnchor]
 	key  string
 	anchor
 	failureCount, remainingSkipCount int
@@ -60,7 +61,7 @@ type anchorCache struct {
 	mutex sync.Mutex
 	byKey map[string]*cachedAnchor
 	// recent has the least recently used first.
-	recent    list[cachedAnchor]
+	recent    intrusive.List[cachedAnchor]
 	usedBytes int64
 }
 
@@ -143,7 +144,7 @@ func (c *anchorCache) findAnchor(key string) (found anchor, isSkipped bool) {
 	if cached == nil {
 		return anchor{}, false
 	}
-	c.recent.pushBack(&cached.link, cached)
+	c.recent.PushBack(&cached.link, cached)
 	if isSkipped = cached.remainingSkipCount > 0; isSkipped {
 		cached.remainingSkipCount--
 	}
@@ -177,7 +178,7 @@ func (c *anchorCache) replaceAnchor(operation *Operation, valueLength int) {
 		}
 		cached = &cachedAnchor{key: strings.Clone(operation.Key)}
 		c.byKey[cached.key] = cached
-		c.recent.pushBack(&cached.link, cached)
+		c.recent.PushBack(&cached.link, cached)
 	} else {
 		c.usedBytes -= cached.getBytes()
 	}
@@ -196,12 +197,12 @@ func (c *anchorCache) evictAnchors(capacityBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for c.usedBytes > capacityBytes {
-		c.removeKey(c.recent.getFirst())
+		c.removeKey(c.recent.GetFirst())
 	}
 }
 
 func (c *anchorCache) removeKey(cached *cachedAnchor) {
-	cached.link.unlink()
+	cached.link.Unlink()
 	delete(c.byKey, cached.key)
 	c.usedBytes -= cached.getBytes()
 }
@@ -210,5 +211,5 @@ func (c *anchorCache) removeKey(cached *cachedAnchor) {
 func (c *anchorCache) clearAnchors() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.byKey, c.recent, c.usedBytes = nil, list[cachedAnchor]{}, 0
+	c.byKey, c.recent, c.usedBytes = nil, intrusive.List[cachedAnchor]{}, 0
 }

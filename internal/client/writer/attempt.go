@@ -4,7 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/control"
 	"github.com/helmsgate/ringkv/internal/client/router"
+	"github.com/helmsgate/ringkv/internal/client/writer/flow"
+	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -27,42 +30,42 @@ func (q *keyQueue) addRefuser(id ring.NodeID) {
 // outstanding. If those are refused too, the batch fails definitely.
 func (q *keyQueue) awaitsLastReplies() bool {
 	w, d := q.writer, q.writer.dispatcher
-	return w.stopCause != nil && q.attemptCount > 0 && q.uncertainCount > 0 &&
-		d.loop.Now() < q.sentAt+d.config.FenceTimeout && slices.Contains(d.writers, w)
+	return w.IsFenced() && q.attemptCount > 0 && q.uncertainCount > 0 &&
+		d.loop.Now() < q.sentAt+d.config.FenceTimeout
 }
 
-// advance sends the next attempt, or arranges to. It frees q if no operation remains.
-func (q *keyQueue) advance() {
+// Advance implements flow.Queue. It sends the next attempt, or arranges to. It frees q if no operation remains.
+func (q *keyQueue) Advance() {
 	w, d := q.writer, q.writer.dispatcher
-	q.waitingLink.unlink()
+	q.waiter.StopWaiting()
 	if q.awaitsLastReplies() {
-		d.schedule.setDeadline(q, q.sentAt+d.config.FenceTimeout)
+		d.requests.SetDeadline(&q.waiter, q.sentAt+d.config.FenceTimeout)
 		return
 	}
 	if q.batchTail != nil && q.batchTail.isDone && q.uncertainCount == 0 && q.batchTail.commit == nil {
 		q.dissolveBatch()
 	}
-	for w.stopCause != nil && q.head != nil {
-		q.failBatch(w.stopCause)
+	for w.IsStopped() && q.head != nil {
+		q.failBatch(w.GetStopCause())
 	}
 	for q.head != nil && q.head.isBlocked {
 		q.failBatch(ErrBlocked)
 	}
 	if p := q.getProposal(); p != nil && p.isWaiting {
-		d.schedule.clearDeadline(q)
+		d.requests.ClearDeadline(&q.waiter)
 		return
 	}
 	if q.isRetired || q.head != nil && q.head.commit != nil && q.advanceCommit() {
 		return
 	}
 	if q.head == nil {
-		d.schedule.clearDeadline(q)
+		d.requests.ClearDeadline(&q.waiter)
 		w.releaseQueue(q)
 		return
 	}
 	now := d.loop.Now()
-	if w.isUnconfirmed {
-		d.schedule.setDeadline(q, now+controlRetryDelay)
+	if w.IsUnconfirmed() {
+		d.requests.SetDeadline(&q.waiter, now+control.RetryDelay)
 		return
 	}
 	if now >= q.extendAt && q.isExtensible() {
@@ -85,8 +88,7 @@ func (q *keyQueue) advance() {
 		q.sendAttempt(target, now)
 		q.scheduleAttempt()
 	default:
-		d.schedule.clearDeadline(q)
-		d.getRoute(q.key.slot).addWaitingKey(q, requestLane, now)
+		d.requests.WaitForWindow(&q.waiter, q.key.slot, requestLane, &w.flowGroup, q.failureCount > 0, now)
 	}
 }
 
@@ -102,8 +104,8 @@ func (q *keyQueue) getValueBytes() int {
 	}
 }
 
-// retry follows an attempt that target refused with status, or lost.
-func (q *keyQueue) retry(target *origin, status wire.Status) {
+// retry follows an attempt that node id refused with status, or lost.
+func (q *keyQueue) retry(id ring.NodeID, status wire.Status) {
 	d := q.writer.dispatcher
 	d.stats.Retries++
 	q.failureCount++
@@ -112,12 +114,12 @@ func (q *keyQueue) retry(target *origin, status wire.Status) {
 		// The preferred origin is the likeliest to hold the batch's record.
 		clear(q.refusers[:])
 	} else {
-		q.addRefuser(target.id)
+		q.addRefuser(id)
 	}
-	if q.failureCount <= immediateRetryCount || q.writer.stopCause != nil {
-		q.advance()
+	if q.failureCount <= immediateRetryCount || q.writer.IsStopped() {
+		q.Advance()
 	} else {
-		d.schedule.setDeadline(q, max(q.getContention().retryAt, d.loop.Now()+d.drawBackoff(q.failureCount-immediateRetryCount)))
+		d.requests.SetDeadline(&q.waiter, max(q.getContention().retryAt, d.loop.Now()+d.requests.DrawBackoff(q.failureCount-immediateRetryCount)))
 	}
 }
 
@@ -130,27 +132,27 @@ func (q *keyQueue) sendAttempt(target router.Origin, now time.Duration) {
 	q.attempts[q.attemptCount] = id
 	q.attemptCount++
 	q.sentAt, q.hedgeAt, q.extendAt = now, now+q.getHedgeDelay(), now+d.getExtensionInterval()
-	sent := d.addRequest(d.getOrigin(id), q.getValueBytes(), now)
-	sent.key, sent.round, sent.breaker = q.key, q.round, target.Breaker
-	d.router.RecordSend(target.Breaker, sent.valueBytes, now)
+	valueBytes := q.getValueBytes()
+	sent := d.requests.AddAttempt(target, valueBytes, now)
+	sent.Key, sent.Round = q.key, q.round
 	// A window that this request fills will make the next one wait.
-	incarnation, hasBacklog := d.session.GetRing().Incarnation, sent.origin.isFull(sent.lane)
+	incarnation, hasBacklog := d.session.GetRing().Incarnation, sent.FillsWindow()
 	if isPrepare {
 		d.stats.Prepares++
 		q.prepareCount++
-		prepare := q.newPrepare(sent.id, incarnation)
+		prepare := q.newPrepare(sent.ID, incarnation)
 		prepare.HasBacklog = hasBacklog
 		if d.session.Send(id, prepare); prepare.HasPriority {
 			q.announcePriority(id)
 		}
 		return
 	}
-	sent.batchID = q.batchID
+	sent.BatchID = q.batchID
 	q.uncertainCount++
-	d.write = wire.Write{RequestID: sent.id, Incarnation: incarnation, Writer: w.identity, Record: q.record, Members: q.listSentMembers(), HasBacklog: hasBacklog}
+	d.write = wire.Write{RequestID: sent.ID, Incarnation: incarnation, Writer: w.identity, Record: q.record, Members: q.listSentMembers(), HasBacklog: hasBacklog}
 	d.write.Record.Value = q.getSentValue()
-	d.stats.SentValueBytes += uint64(sent.valueBytes)
-	if sent.lane == router.LaneLargeValue {
+	d.stats.SentValueBytes += uint64(valueBytes)
+	if sent.Lane == router.LaneLargeValue {
 		d.session.SendBulk(id, &d.write)
 	} else {
 		d.session.Send(id, &d.write)
@@ -159,29 +161,29 @@ func (q *keyQueue) sendAttempt(target router.Origin, now time.Duration) {
 }
 
 // handleReply applies the reply to answered, which is nil if the request was lost.
-func (q *keyQueue) handleReply(answered *request, reply wire.Message) {
+func (q *keyQueue) handleReply(answered *flow.Request, reply wire.Message) {
 	status := wire.StatusUnknown
 	writeReply, isWriteReply := reply.(*wire.WriteReply)
 	prepareReply, isPrepareReply := reply.(*wire.PrepareReply)
 	switch {
-	case isWriteReply && answered.batchID != 0:
+	case isWriteReply && answered.BatchID != 0:
 		status = writeReply.Status
-		if answered.batchID != q.batchID {
+		if answered.BatchID != q.batchID {
 			q.handlePrefixReply(answered, status)
 		} else if status != wire.StatusOK && status != wire.StatusUnknown {
 			q.uncertainCount--
 		}
-	case isPrepareReply && answered.batchID == 0:
+	case isPrepareReply && answered.BatchID == 0:
 		status = prepareReply.Status
 	}
-	if answered.round != q.round {
+	if answered.Round != q.round {
 		return
 	}
-	if status == wire.StatusOK && answered.lane != router.LaneLargeValue {
-		q.writer.dispatcher.router.RecordWriteLatency(answered.sentAt, answered.origin.lastReplyAt)
+	if status == wire.StatusOK && answered.Lane != router.LaneLargeValue {
+		q.writer.dispatcher.router.RecordWriteLatency(answered.SentAt, answered.GetReplyTime())
 	}
 	q.attemptCount--
-	q.attempts[slices.Index(q.attempts[:], answered.origin.id)] = q.attempts[q.attemptCount]
+	q.attempts[slices.Index(q.attempts[:], answered.GetNodeID())] = q.attempts[q.attemptCount]
 	if isPrepareReply {
 		q.observePromise(prepareReply.Generation)
 	}
@@ -190,45 +192,59 @@ func (q *keyQueue) handleReply(answered *request, reply wire.Message) {
 		q.completeBatch()
 	case (status == wire.StatusOK || status == wire.StatusNotOwner) && isPrepareReply:
 		if q.handlePrepared(prepareReply) == outcomeRetry {
-			q.retry(answered.origin, wire.StatusUnknown)
+			q.retry(answered.GetNodeID(), wire.StatusUnknown)
 			return
 		}
 	default:
 		q.handleRefusal(answered, status)
 		return
 	}
-	q.advance()
+	q.Advance()
 }
 
-func (q *keyQueue) handleRefusal(answered *request, status wire.Status) {
+func (q *keyQueue) handleRefusal(answered *flow.Request, status wire.Status) {
 	switch status {
 	case wire.StatusFenced:
-		q.writer.markFenced()
+		q.writer.MarkFenced()
 		if q.attemptCount == 0 {
-			q.advance()
+			q.Advance()
 		}
 	case wire.StatusNotOwner, wire.StatusDenied, wire.StatusInvalid:
-		q.failBatch(newStatusError(answered.origin.id, status))
-		q.advance()
+		q.failBatch(outcome.NewStatusError(answered.GetNodeID(), status))
+		q.Advance()
 	case wire.StatusPreempted:
-		if answered.batchID == 0 && q.attemptCount > 0 {
+		if answered.BatchID == 0 && q.attemptCount > 0 {
 			// Another attempt of this round may be what preempted it.
 			return
 		}
-		q.getContention().addPreemption(q.writer.dispatcher.loop, answered.sentAt)
+		q.getContention().addPreemption(q.writer.dispatcher.loop, answered.SentAt)
 		q.key.version = record.Version{}
-		if q.startRound(); answered.batchID != 0 && q.forceAtOrigin(answered.sentAt) {
+		if q.startRound(); answered.BatchID != 0 && q.forceAtOrigin(answered.SentAt) {
 			return
 		}
-		if answered.batchID != 0 && q.key.isTransactional && !q.head.Kind.rewritesNewest() {
-			q.writer.dispatcher.schedule.setDeadline(q, q.writer.dispatcher.drawYieldDeadline())
+		if answered.BatchID != 0 && q.key.isTransactional && !q.head.Kind.rewritesNewest() {
+			q.writer.dispatcher.requests.SetDeadline(&q.waiter, q.writer.dispatcher.drawYieldDeadline())
 			return
 		}
-		q.retry(answered.origin, status)
+		q.retry(answered.GetNodeID(), status)
 	case wire.StatusNoSpace:
-		q.fullNode = answered.origin.id
-		q.retry(answered.origin, status)
+		q.fullNode = answered.GetNodeID()
+		q.retry(answered.GetNodeID(), status)
 	default:
-		q.retry(answered.origin, status)
+		q.retry(answered.GetNodeID(), status)
 	}
+}
+
+func (q *keyQueue) describeWrite(requestLane router.Lane) router.Write {
+	return router.Write{Slot: q.key.slot, Lane: requestLane, IsTransactional: q.isTransactional(), Attempts: q.attempts[:q.attemptCount], Refusers: q.refusers[:]}
+}
+
+func (q *keyQueue) chooseOrigin(requestLane router.Lane, now time.Duration) router.Origin {
+	write := q.describeWrite(requestLane)
+	return q.writer.dispatcher.router.ChooseOrigin(&write, now)
+}
+
+// CanAdvance implements flow.Queue.
+func (q *keyQueue) CanAdvance(requestLane router.Lane, now time.Duration) bool {
+	return q.writer.IsStopped() || q.chooseOrigin(requestLane, now).HasRoom
 }

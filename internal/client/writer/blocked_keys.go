@@ -18,7 +18,7 @@ func (o *Operation) BlockKeysOnFailure() { o.commit.blocksKeys = true }
 func (w *Writer) BlockKeys(members []Operation) { w.blockKeys(members, w.newSequence()) }
 
 func (w *Writer) blockKeys(members []Operation, sequence uint64) {
-	if w.stopCause != nil {
+	if w.IsStopped() {
 		return
 	}
 	if w.blocked == nil {

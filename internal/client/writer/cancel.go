@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
 )
 
 // supersededBytesDivisor gives the part of MaxPendingBytes that the superseded values of a client may take beside it.
@@ -58,10 +59,10 @@ func (q *keyQueue) cancelOperation(operation *Operation, cause error) {
 		cause = fmt.Errorf("%w: node %d has a full disk or a full index", cause, q.fullNode)
 	}
 	if !q.canWithdraw(operation) {
-		q.writer.completeOperation(operation, Result{Err: newUnknownError(cause)})
+		q.writer.completeOperation(operation, Result{Err: outcome.NewUnknownError(cause)})
 		if !q.hasIncompleteBatchOperation() {
 			q.failBatch(cause)
-			q.advance()
+			q.Advance()
 		}
 		return
 	}
@@ -75,7 +76,7 @@ func (q *keyQueue) cancelOperation(operation *Operation, cause error) {
 	} else {
 		return
 	}
-	q.advance()
+	q.Advance()
 }
 
 // withdrawOperation removes a complete operation, and fails the earlier ones that have no value to send without it.

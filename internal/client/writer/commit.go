@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/writer/flow"
+	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -111,15 +113,15 @@ func (w *Writer) submitCommit(c *commit) {
 			c.firstMember = member
 		}
 	}
-	if w.stopCause != nil {
-		c.fail(w, w.stopCause)
+	if w.IsStopped() {
+		c.fail(w, w.GetStopCause())
 		return
 	}
 	if c.members[0].getMode() == record.AcquireExplicit {
 		c.checkOwners(w)
 	}
 	for _, queue := range started {
-		queue.advance()
+		queue.Advance()
 	}
 }
 
@@ -131,14 +133,14 @@ func (c *commit) findMember(key string) int {
 
 func (c *commit) isUncertain() bool { return c.sender != nil && c.sender.uncertainCount > 0 }
 
-// advanceCommit is the start of advance for a queue that a commit or a member leads. It reports whether q has nothing to send.
+// advanceCommit is the start of Advance for a queue that a commit or a member leads. It reports whether q has nothing to send.
 func (q *keyQueue) advanceCommit() (isWaiting bool) {
 	w, c := q.writer, q.head.commit
 	isSender := q == c.sender
 	if isSender && !q.key.version.IsZero() || !isSender && !c.isSending && q.key.version.IsZero() && c.canPrepare(q.head) {
 		return false
 	}
-	w.dispatcher.schedule.clearDeadline(q)
+	w.dispatcher.requests.ClearDeadline(&q.waiter)
 	if q.head == c.firstMember && !q.key.version.IsZero() {
 		c.firstMember = nil
 		c.resumeMembers(w)
@@ -168,7 +170,7 @@ func (c *commit) restart(w *Writer) {
 	for index := range c.members {
 		queue := c.getQueue(w, index)
 		queue.startNextBatch(false)
-		w.dispatcher.schedule.setDeadline(queue, deadline)
+		w.dispatcher.requests.SetDeadline(&queue.waiter, deadline)
 	}
 }
 
@@ -222,13 +224,14 @@ func (c *commit) propose(w *Writer) {
 	}
 	if c.sender == nil {
 		c.sender = &keyQueue{writer: w, head: c.operation, tail: c.operation, batchTail: c.operation, batchID: w.newSequence()}
+		c.sender.waiter = flow.NewWaiter(c.sender)
 		c.sender.key = &keyState{slot: ring.HashKey(c.operation.Key), queue: c.sender}
-		w.activeQueues.pushBack(&c.sender.activeLink, c.sender)
+		w.activeQueues.PushBack(&c.sender.activeLink, c.sender)
 	}
 	c.proposals, c.isSending = append(c.proposals, next), true
 	c.sender.record, c.sender.members, c.sender.key.version = next.records[0], next.records[1:], next.records[0].Version
 	c.sender.startRound()
-	c.sender.advance()
+	c.sender.Advance()
 }
 
 // deletesOnly reports whether c has only deletes. Had it been applied, its keys would be absent unless another name has
@@ -278,16 +281,16 @@ func (c *commit) removeMembers(w *Writer) (led []*keyQueue) {
 		queue := c.getQueue(w, index)
 		if queue.head == &c.members[index] {
 			led = append(led, queue)
-			queue.waitingLink.unlink()
-			d.schedule.setDeadline(queue, d.loop.Now())
+			queue.waiter.StopWaiting()
+			d.requests.SetDeadline(&queue.waiter, d.loop.Now())
 		}
 		queue.removeOperation(&c.members[index])
 	}
 	if sender := c.sender; sender != nil {
 		sender.head, sender.key.queue, sender.isRetired = nil, nil, true
-		sender.activeLink.unlink()
-		sender.waitingLink.unlink()
-		d.schedule.clearDeadline(sender)
+		sender.activeLink.Unlink()
+		sender.waiter.StopWaiting()
+		d.requests.ClearDeadline(&sender.waiter)
 	}
 	c.sender, c.proposals = nil, nil
 	w.releaseBytes(c.operation, c.operation.reservedBytes)
@@ -315,7 +318,7 @@ func (c *commit) complete(w *Writer, saved commitProposal, isAnswered bool) {
 	}
 	for index, queue := range queues {
 		if buffers[index].free(); isAnswered {
-			queue.advance()
+			queue.Advance()
 		}
 	}
 }
@@ -323,7 +326,7 @@ func (c *commit) complete(w *Writer, saved commitProposal, isAnswered bool) {
 // fail completes the commit with cause, or with ErrOutcomeUnknown if a proposal may have been appended.
 func (c *commit) fail(w *Writer, cause error) {
 	if c.isUncertain() {
-		cause = newUnknownError(cause)
+		cause = outcome.NewUnknownError(cause)
 		for index := range c.members {
 			queue := c.getQueue(w, index)
 			queue.key.updateOnlyUntil = queue.getUpdateOnlyUntil()
@@ -340,7 +343,7 @@ func (c *commit) fail(w *Writer, cause error) {
 
 // failCommit is failBatch for a queue that a commit or a member leads.
 func (q *keyQueue) failCommit(cause error) {
-	if isRefusal(cause) {
+	if outcome.IsRefusal(cause) {
 		cause = &MemberError{Key: q.key.name, Cause: cause}
 	}
 	q.head.commit.fail(q.writer, cause)

@@ -1,13 +1,5 @@
 package writer
 
-import "errors"
-
-// Errors of a Condition. The root package documents and exports them.
-var (
-	ErrNotFound = errors.New("key has no value")
-	ErrExists   = errors.New("key has a value")
-)
-
 // Condition is what a put, a delete or a release requires of its key. It is checked before the key's ownership. Zero is none.
 type Condition uint8
 

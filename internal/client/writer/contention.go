@@ -75,7 +75,7 @@ func (q *keyQueue) sendReservation(skippedID ring.NodeID) {
 	d := q.writer.dispatcher
 	for _, id := range d.session.GetRing().FindRange(q.key.slot).Voters {
 		if id != skippedID && d.session.IsConnected(id) {
-			d.sendRequest(id, func(requestID uint64) wire.Message {
+			d.requests.SendRequest(id, func(requestID uint64) wire.Message {
 				return &wire.Prepare{
 					RequestID: requestID, Incarnation: d.session.GetRing().Incarnation, Key: q.key.name, Writer: q.writer.identity,
 					IsReadOnly: true, HasPriority: q.hasReservation, EndsPriority: !q.hasReservation,

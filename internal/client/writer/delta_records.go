@@ -16,7 +16,7 @@ func (q *keyQueue) setOperationRecord(last *Operation) {
 		return
 	}
 	q.record.Anchor = record.Anchor{Length: last.anchorLength, Checksum: record.ComputeChecksum(last.Value[:last.anchorLength])}
-	if q.writer.dispatcher.isUpgradeUnfinished() {
+	if q.writer.dispatcher.epochs.IsUpgradeUnfinished() {
 		last.anchor.isUnusable.Store(true)
 		err := q.record.ResolveDelta()
 		invariant.Check(err == nil, "the verified delta of key %q does not decode: %v", q.key.name, err)

@@ -13,13 +13,15 @@ package writer
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/control"
 	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/writer/epoch"
+	"github.com/helmsgate/ringkv/internal/client/writer/flow"
+	"github.com/helmsgate/ringkv/internal/client/writer/listing"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -82,70 +84,26 @@ type Dispatcher struct {
 	router  *router.Router
 	writers []*Writer
 	// nameless runs each Proposal. It has no epoch to check or announce, and is not in writers.
-	nameless *Writer
-	origins  map[ring.NodeID]*origin
-	requests map[uint64]*request
-	schedule schedule
-	// routes holds the ranges of routeRing for which a key has waited.
-	routes    map[*ring.Range]*route
-	routeRing *ring.Ring
+	nameless    *Writer
+	requests    *flow.Table
+	epochs      *epoch.Registry
+	listBackoff listing.Backoff
 	// supersededBytes is the size of the values that superseded operations keep.
 	supersededBytes int64
 	// sharedAnchors serves the writers with Options.SharesCachedKeys.
 	sharedAnchors anchorCache
 	// idledKeyCount counts the keys that have become idle since the last limitSharedKeys.
 	idledKeyCount int
-	// checkTimer is set while any request is outstanding.
-	checkTimer eventloop.Timer
-	// hasEpochCheckTimer is set while checkEpochs is scheduled.
-	hasEpochCheckTimer bool
-	// unannouncedNodes have lost the connection that told them of the open writers.
-	unannouncedNodes []ring.NodeID
-	// interruptedOpens holds the most recent conditional opens that were cancelled, oldest first.
-	interruptedOpens []wire.OpenWriter
-	stats            Stats
-	isClosed         bool
+	stats         Stats
 
 	// These save allocations on the write path.
-	freeRequests        bufferpool.FreeList[request]
 	freeQueues          bufferpool.FreeList[keyQueue]
 	freeAcknowledgement *acknowledgement
 	write               wire.Write
 }
 
-const (
-	// checkInterval is the period of checkOrigins.
-	checkInterval = 50 * time.Millisecond
-	// minCrowdedSilence is described at shouldProbe.
-	minCrowdedSilence = 250 * time.Millisecond
-	// timeoutFactor multiplies the usual limit of latency to give a timeout.
-	timeoutFactor = 4
-	// maxTransferTimePerByte lets a large value cross a shared 10 Mbit/s link several times before its timeout.
-	maxTransferTimePerByte = 8 * time.Microsecond
-	// maxFreeObjects bounds each free list.
-	maxFreeObjects = 4096
-)
-
-// request is a message that awaits its reply.
-type request struct {
-	link       link[request]
-	id         uint64
-	origin     *origin
-	sentAt     time.Duration
-	lane       router.Lane
-	valueBytes int
-	// transferBytes is the cost that the node had outstanding in router.LaneLargeValue, with this request.
-	transferBytes int
-	// done receives the reply to a request that is not for a key, or nil if it was lost.
-	done func(reply wire.Message)
-
-	key     *keyState
-	breaker *router.Breaker
-	// round is the keyQueue.round that the request belongs to.
-	round uint64
-	// batchID is the keyQueue.batchID of a Write, and zero for a Prepare.
-	batchID uint64
-}
+// maxFreeQueues bounds the free list of queues.
+const maxFreeQueues = 4096
 
 // NewDispatcher returns a Dispatcher that listens to config.Session.
 func NewDispatcher(config Config) *Dispatcher {
@@ -153,28 +111,34 @@ func NewDispatcher(config Config) *Dispatcher {
 	config.FenceTimeout = cmp.Or(config.FenceTimeout, time.Second)
 	config.MaxCreateAge = cmp.Or(config.MaxCreateAge, record.MinTombstoneRetention/2)
 	config.MaxWindow = cmp.Or(config.MaxWindow, 16<<20)
-	d := &Dispatcher{
-		config:   config,
-		loop:     config.Loop,
-		session:  config.Session,
-		origins:  map[ring.NodeID]*origin{},
-		routes:   map[*ring.Range]*route{},
-		requests: map[uint64]*request{},
-		Control:  control.NewClient(config.Loop, config.Session),
-		schedule: schedule{loop: config.Loop},
-		router:   config.Router,
-	}
-	d.schedule.onTimer = d.schedule.runDueQueues
-	d.router.SetOrigins(d)
-	d.nameless = newUnlistedWriter(d, record.NamelessWriter, Options{})
+	d := &Dispatcher{Control: control.NewClient(config.Loop, config.Session), config: config, loop: config.Loop, session: config.Session, router: config.Router}
+	d.requests = flow.NewTable(flow.Config{
+		Loop: d.loop, Session: d.session, Router: d.router, RequestTimeout: config.RequestTimeout, MaxWindow: config.MaxWindow,
+		OnLost: func(attempt *flow.Request) { passReply(attempt, nil) },
+	})
+	d.epochs = epoch.NewRegistry(epoch.Config{Loop: d.loop, Session: d.session, Control: d.Control, Requests: d.requests, FenceTimeout: config.FenceTimeout})
+	d.router.SetOrigins(d.requests)
+	d.nameless = newWriter(d, d.epochs.NewNameless(), nil, Options{})
 	d.session.AddListener(d)
 	return d
+}
+
+// OpenWriter returns a Writer with a new epoch of name, as [epoch.Registry.Open] describes. The Session must have a ring.
+func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer, error)) (cancel func(cause error)) {
+	return d.epochs.Open(name, options.getEpochOptions(), func(opened *epoch.Epoch, adoptions record.Adoptions, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		d.writers = append(d.writers, newWriter(d, opened, adoptions, options))
+		done(d.writers[len(d.writers)-1], nil)
+	})
 }
 
 // GetStats returns the current counters.
 func (d *Dispatcher) GetStats() Stats {
 	stats := d.stats
-	stats.OutstandingRequests, stats.HedgeDelay = len(d.requests), d.router.GetWriteHedgeDelay()
+	stats.OutstandingRequests, stats.HedgeDelay = d.requests.GetRequestCount(), d.router.GetWriteHedgeDelay()
 	for _, writer := range d.writers {
 		stats.PendingBytes += writer.pendingBytes.Load() + writer.overheadBytes.Load()
 	}
@@ -183,89 +147,19 @@ func (d *Dispatcher) GetStats() Stats {
 
 // Close closes every Writer.
 func (d *Dispatcher) Close() {
-	d.isClosed = true
+	d.requests.Close()
 	d.Control.Close()
+	d.closeWriters()
+	// An open that awaits its confirmation succeeds here, with a closed epoch.
+	d.epochs.Close()
+	d.closeWriters()
+	d.nameless.Stop(fmt.Errorf("client is %w", session.ErrClosed))
+	d.nameless.failOperations()
+}
+
+func (d *Dispatcher) closeWriters() {
 	for len(d.writers) > 0 {
 		d.writers[0].Close()
-	}
-	d.nameless.stop(fmt.Errorf("client is %w", session.ErrClosed))
-	for d.nameless.activeQueues.length > 0 {
-		d.nameless.activeQueues.getFirst().advance()
-	}
-}
-
-// addRequest registers a request with a value of valueBytes to target. The caller sends it.
-func (d *Dispatcher) addRequest(target *origin, valueBytes int, now time.Duration) *request {
-	added := d.freeRequests.TakeObject()
-	added.id, added.origin, added.sentAt = d.session.NewRequestID(), target, now
-	added.lane, added.valueBytes = router.ChooseLane(valueBytes), valueBytes
-	d.requests[added.id] = added
-	target.getRequestList(added.lane).pushBack(&added.link, added)
-	target.outstandingCosts[added.lane] += wire.GetRequestCost(valueBytes)
-	if added.lane == router.LaneLargeValue {
-		added.transferBytes = target.outstandingCosts[router.LaneLargeValue]
-	}
-	if d.checkTimer == nil {
-		d.checkTimer = d.loop.After(checkInterval, d.checkOrigins)
-	}
-	return added
-}
-
-// sendRequest sends the message that build returns. done gets the reply, or nil if it is lost.
-func (d *Dispatcher) sendRequest(id ring.NodeID, build func(requestID uint64) wire.Message, done func(reply wire.Message)) {
-	added := d.addRequest(d.getOrigin(id), 0, d.loop.Now())
-	added.done = done
-	d.session.Send(id, build(added.id))
-}
-
-// finishRequest passes reply, or nil for a lost request, to its sender.
-func (d *Dispatcher) finishRequest(finished *request, reply wire.Message) {
-	delete(d.requests, finished.id)
-	finished.link.unlink()
-	finished.origin.outstandingCosts[finished.lane] -= wire.GetRequestCost(finished.valueBytes)
-	// Waiting keys go first, so that a hot key cannot keep the capacity that it frees.
-	if reply != nil {
-		d.applyFlowControl(finished, reply)
-		resumeRoutes(finished.origin, finished.lane)
-	}
-	if finished.done != nil {
-		finished.done(reply)
-	} else if queue := finished.key.queue; queue != nil {
-		queue.handleReply(finished, reply)
-	}
-	d.freeRequests.ReturnObject(finished, maxFreeObjects)
-}
-
-// applyFlowControl takes the window, the state of the circuit breaker and a latency sample from reply.
-func (d *Dispatcher) applyFlowControl(answered *request, reply wire.Message) {
-	status, window := wire.StatusUnknown, 0
-	switch reply := reply.(type) {
-	case *wire.WriteReply:
-		status, window = reply.Status, reply.Window
-	case *wire.PrepareReply:
-		status, window = reply.Status, reply.Window
-	}
-	if answered.key == nil {
-		return
-	}
-	target, now := answered.origin, answered.origin.lastReplyAt
-	if window > 0 {
-		target.windows[answered.lane] = min(window, d.config.MaxWindow)
-	}
-	switch status {
-	case wire.StatusUnavailable, wire.StatusWrongNode, wire.StatusOverloaded:
-		d.router.RecordRefusal(answered.breaker, answered.valueBytes)
-	case wire.StatusNoSpace:
-		// A node with a full index still takes changes of the keys that it has.
-		if answered.batchID != 0 && answered.valueBytes > 0 {
-			d.router.RecordRefusal(answered.breaker, answered.valueBytes)
-		}
-	case wire.StatusUnknown:
-	default:
-		answered.breaker.RecordAcceptance()
-	}
-	if status == wire.StatusOK && answered.lane != router.LaneLargeValue {
-		d.router.RecordOriginLatency(target.id, answered.sentAt, now)
 	}
 }
 
@@ -295,45 +189,40 @@ func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
 	default:
 		return false
 	}
-	if answered := d.requests[requestID]; answered != nil && answered.origin.id == id {
-		answered.origin.lastReplyAt = d.loop.Now()
-		d.finishRequest(answered, message)
+	if attempt := d.requests.HandleReply(id, requestID, message); attempt != nil {
+		passReply(attempt, message)
+		d.requests.FreeRequest(attempt)
 	}
 	return true
 }
 
+// passReply passes reply, or nil if attempt was lost, to the queue of its key.
+func passReply(attempt *flow.Request, reply wire.Message) {
+	if queue := attempt.Key.(*keyState).queue; queue != nil {
+		queue.handleReply(attempt, reply)
+	}
+}
+
 // HandleDisconnect implements session.Listener.
 func (d *Dispatcher) HandleDisconnect(id ring.NodeID) {
-	d.scheduleAnnouncement(id)
+	d.epochs.ScheduleAnnouncement(id)
 	d.Control.RetryCommands(id)
-	if target := d.origins[id]; target != nil {
-		for _, lost := range target.listRequests() {
-			d.finishRequest(lost, nil)
-		}
-		redirectWaitingKeys(target)
-	}
+	d.requests.HandleDisconnect(id)
 }
 
 // HandleSuspicion implements session.Listener.
 func (d *Dispatcher) HandleSuspicion(id ring.NodeID) { d.Control.RetryCommands(id) }
 
-func redirectWaitingKeys(target *origin) {
-	for _, affected := range target.routes {
-		affected.resumeTask.Defer()
-	}
-}
-
 // HandleRing implements session.Listener.
 func (d *Dispatcher) HandleRing(previous, current *ring.Ring) {
-	d.pruneOrigins(current)
-	for _, writer := range d.writers {
-		writer.stopIfRecovered()
-	}
+	d.requests.PruneOrigins(current)
+	d.listBackoff.PruneNodes(current)
+	d.epochs.HandleRing(current)
 	for _, writer := range append(slices.Clip(d.writers), d.nameless) {
-		for _, queue := range writer.activeQueues.listElements() {
+		for _, queue := range writer.activeQueues.ListElements() {
 			switch slot := queue.key.slot; {
 			case queue.attemptCount == 0:
-				queue.advance()
+				queue.Advance()
 			case previous != nil && !slices.Equal(previous.FindRange(slot).Voters, current.FindRange(slot).Voters):
 				// An attempt at a dead voter has backed off its hedges, and the range may just have regained its quorum.
 				queue.hedgeCount = 0
@@ -342,39 +231,4 @@ func (d *Dispatcher) HandleRing(previous, current *ring.Ring) {
 			}
 		}
 	}
-}
-
-// checkOrigins probes nodes that have stopped answering, and gives up on old requests.
-func (d *Dispatcher) checkOrigins() {
-	now := d.loop.Now()
-	for _, id := range slices.Sorted(maps.Keys(d.origins)) {
-		target := d.origins[id]
-		for _, requests := range []*list[request]{&target.requests, &target.largeRequests} {
-			for oldest := requests.getFirst(); oldest != nil && now-oldest.sentAt > d.getTimeout(oldest); oldest = requests.getFirst() {
-				d.finishRequest(oldest, nil)
-			}
-			if d.shouldProbe(id, target.getSilence(requests, now), now) {
-				d.session.Probe(id)
-			}
-		}
-	}
-	d.checkTimer = nil
-	if len(d.requests) > 0 && !d.isClosed {
-		d.checkTimer = d.loop.After(checkInterval, d.checkOrigins)
-	}
-}
-
-// shouldProbe reports whether to probe node id, which has answered no request for silence. If it has many clients, or may have them
-// behind relays, it must have sent nothing for longer than a heartbeat, and for half of silence. A request that waits 2 s then causes 4 probes, not 40.
-func (d *Dispatcher) shouldProbe(id ring.NodeID, silence, now time.Duration) bool {
-	passTime := d.session.GetPassTime(id)
-	if passTime == 0 && !d.session.UsesRelay() {
-		return silence >= checkInterval
-	}
-	return min(silence, now-d.session.GetProgress(id).ReceivedAt) >= max(minCrowdedSilence+2*passTime, silence/2)
-}
-
-// getTimeout returns the age at which outstanding counts as lost.
-func (d *Dispatcher) getTimeout(outstanding *request) time.Duration {
-	return max(d.config.RequestTimeout, timeoutFactor*d.router.GetUsualWriteLimit()) + time.Duration(outstanding.transferBytes)*maxTransferTimePerByte
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/router"
+	"github.com/helmsgate/ringkv/internal/client/writer/flow"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
@@ -56,8 +57,8 @@ func (q *keyQueue) scheduleAttempt() {
 	if q.isExtensible() {
 		deadline = min(deadline, q.extendAt)
 	}
-	if deadline != q.deadline {
-		q.writer.dispatcher.schedule.setDeadline(q, deadline)
+	if deadline != q.waiter.GetDeadline() {
+		q.writer.dispatcher.requests.SetDeadline(&q.waiter, deadline)
 	}
 }
 
@@ -66,7 +67,7 @@ func (q *keyQueue) scheduleAttempt() {
 func (q *keyQueue) extendBatch(now time.Duration) {
 	d, last := q.writer.dispatcher, q.batchTail
 	q.extendAt = now + d.getExtensionInterval()
-	if d.getOrigin(q.attempts[0]).isFull(router.LaneSmallValue) {
+	if d.requests.IsFull(q.attempts[0], router.LaneSmallValue) {
 		return
 	}
 	addedCount := uint64(0)
@@ -89,15 +90,15 @@ func (q *keyQueue) extendBatch(now time.Duration) {
 }
 
 // handlePrefixReply applies the status of a Write, if that was of an earlier record of the batch.
-func (q *keyQueue) handlePrefixReply(answered *request, status wire.Status) {
-	index := slices.IndexFunc(q.prefixes, func(prefix batchPrefix) bool { return prefix.batchID == answered.batchID })
+func (q *keyQueue) handlePrefixReply(answered *flow.Request, status wire.Status) {
+	index := slices.IndexFunc(q.prefixes, func(prefix batchPrefix) bool { return prefix.batchID == answered.BatchID })
 	switch {
 	case index < 0 || status == wire.StatusUnknown:
 	case status != wire.StatusOK:
 		q.prefixes[index].uncertainCount--
 		q.uncertainCount--
 	case q.prefixes[index].tail.version == q.prefixes[index].record.Version:
-		q.writer.dispatcher.router.RecordWriteLatency(answered.sentAt, answered.origin.lastReplyAt)
+		q.writer.dispatcher.router.RecordWriteLatency(answered.SentAt, answered.GetReplyTime())
 		saved := &q.prefixes[index]
 		q.acknowledgeThrough(saved.tail, &saved.record, saved.assignedAt)
 		for _, completed := range q.prefixes[:index+1] {

@@ -52,13 +52,13 @@ func (q *keyQueue) forceAtOrigin(sentAt time.Duration) bool {
 		})
 	}
 	now := d.loop.Now()
-	d.schedule.setDeadline(q, now+originTimeoutFactor*(now-sentAt)+d.router.GetConfig().MaxRetryDelay)
+	d.requests.SetDeadline(&q.waiter, now+originTimeoutFactor*(now-sentAt)+d.router.GetConfig().MaxRetryDelay)
 	return true
 }
 
 // isWaitingIn reports whether q has neither ended round nor sent an attempt in it.
 func (q *keyQueue) isWaitingIn(round uint64) bool {
-	return !q.isRetired && q.round == round && q.attemptCount == 0 && q.writer.stopCause == nil
+	return !q.isRetired && q.round == round && q.attemptCount == 0 && !q.writer.IsStopped()
 }
 
 // newForceAcquire returns the request for the keys of queues, which have headers. It returns nil if one has changed
@@ -66,7 +66,7 @@ func (q *keyQueue) isWaitingIn(round uint64) bool {
 func (w *Writer) newForceAcquire(queues []*keyQueue, headers []record.Header) *wire.ForceAcquire {
 	request := &wire.ForceAcquire{Incarnation: w.dispatcher.session.GetRing().Incarnation, Writer: w.identity, HasLease: w.HasLease()}
 	for index, queue := range queues {
-		if getHolder(&headers[index]) != queue.replacedHolder || w.isOrphan(headers[index]) {
+		if getHolder(&headers[index]) != queue.replacedHolder || w.adoptions.IsOrphan(headers[index]) {
 			return nil
 		}
 		request.Members = append(request.Members, wire.KeyGeneration{Key: queue.key.name, Generation: headers[index].GetOriginalGeneration()})
@@ -77,12 +77,12 @@ func (w *Writer) newForceAcquire(queues []*keyQueue, headers []record.Header) *w
 // sendForceAcquire sends request, unless it is nil, as an attempt of the batch, and then advances q.
 func (q *keyQueue) sendForceAcquire(id ring.NodeID, queues []*keyQueue, request *wire.ForceAcquire) {
 	if request == nil {
-		q.advance()
+		q.Advance()
 		return
 	}
 	round, batchID, sentAt := q.round, q.batchID, q.writer.dispatcher.loop.Now()
 	q.uncertainCount++
-	q.writer.dispatcher.sendRequest(id, func(requestID uint64) wire.Message {
+	q.writer.dispatcher.requests.SendRequest(id, func(requestID uint64) wire.Message {
 		request.RequestID = requestID
 		return request
 	}, func(message wire.Message) {
@@ -96,7 +96,7 @@ func (q *keyQueue) sendForceAcquire(id ring.NodeID, queues []*keyQueue, request 
 		if isReply && reply.Status == wire.StatusOK && len(reply.Records) == len(queues) {
 			q.completeForcedBatch(queues, reply.Records, sentAt)
 		}
-		q.advance()
+		q.Advance()
 	})
 }
 

@@ -17,7 +17,7 @@ func (d *Dispatcher) listHeaderSources(placement *ring.Range) []ring.NodeID {
 
 // readHeaders passes visit the saved records of keys, which share a range, if voter id answers. The voter may be behind.
 func (d *Dispatcher) readHeaders(id ring.NodeID, keys []string, visit func([]record.Header)) {
-	d.sendRequest(id, func(requestID uint64) wire.Message {
+	d.requests.SendRequest(id, func(requestID uint64) wire.Message {
 		return &wire.ReadHeaders{RequestID: requestID, Incarnation: d.session.GetRing().Incarnation, Keys: keys}
 	}, func(message wire.Message) {
 		if reply, isReply := message.(*wire.ReadHeadersReply); isReply && len(reply.Headers) == len(keys) {
@@ -38,7 +38,7 @@ func (c *commit) checkOwners(w *Writer) {
 			return
 		}
 		if index := slices.IndexFunc(headers, func(saved record.Header) bool {
-			return !w.identity.CanAcquire(w.resolveOwner(saved), record.AcquireExplicit)
+			return !w.identity.CanAcquire(w.adoptions.ResolveOwner(saved), record.AcquireExplicit)
 		}); index >= 0 {
 			c.firstMember = &c.members[index]
 		}
@@ -64,7 +64,7 @@ func (c *commit) canPrepare(member *Operation) bool {
 func (c *commit) resumeMembers(w *Writer) {
 	for index := range c.members {
 		if queue := c.getQueue(w, index); queue.head == &c.members[index] && queue.key.version.IsZero() {
-			w.dispatcher.schedule.setDeadline(queue, w.dispatcher.loop.Now())
+			w.dispatcher.requests.SetDeadline(&queue.waiter, w.dispatcher.loop.Now())
 		}
 	}
 }

@@ -6,12 +6,13 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/intrusive"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
 
 // keyState is what a Writer remembers of one key.
 type keyState struct {
-	link link[keyState]
+	link intrusive.Link[keyState]
 	name string
 	// version has the generation that phase 1 granted and the last counter used.
 	// It is zero if phase 1 must run.
@@ -68,7 +69,7 @@ func (w *Writer) addKey(name string) *keyState {
 
 func (w *Writer) removeKey(key *keyState) {
 	invariant.Check(key.queue == nil, "key %q is removed while it has operations", key.name)
-	key.link.unlink()
+	key.link.Unlink()
 	delete(w.keys, key.name)
 }
 
@@ -77,16 +78,16 @@ func (w *Writer) releaseQueue(queue *keyQueue) {
 	key := queue.key
 	invariant.Check(queue.head == nil && queue.uncertainCount == 0, "the queue of key %q is released with an open operation", key.name)
 	key.queue = nil
-	queue.activeLink.unlink()
-	w.dispatcher.freeQueues.ReturnObject(queue, maxFreeObjects)
+	queue.activeLink.Unlink()
+	w.dispatcher.freeQueues.ReturnObject(queue, maxFreeQueues)
 	w.addOverheadBytes(-computeQueueBytes(key.name))
 	if key.version.IsZero() && !key.isRefused && key.updateOnlyUntil == 0 {
 		w.removeKey(key)
 		return
 	}
-	w.idleKeys.pushBack(&key.link, key)
-	if w.idleKeys.length > w.options.MaxCachedKeys {
-		w.removeKey(w.idleKeys.getFirst())
+	w.idleKeys.PushBack(&key.link, key)
+	if w.idleKeys.GetLength() > w.options.MaxCachedKeys {
+		w.removeKey(w.idleKeys.GetFirst())
 	}
 	if w.options.SharesCachedKeys {
 		w.dispatcher.limitSharedKeys(w.options.MaxCachedKeys)
@@ -103,12 +104,12 @@ func (d *Dispatcher) limitSharedKeys(maxKeyCount int) {
 	keyCount, writerCount := 0, 0
 	for _, w := range d.writers {
 		if w.options.SharesCachedKeys {
-			keyCount, writerCount = keyCount+w.idleKeys.length, writerCount+1
+			keyCount, writerCount = keyCount+w.idleKeys.GetLength(), writerCount+1
 		}
 	}
 	for _, w := range d.writers {
-		for ; keyCount > maxKeyCount && w.options.SharesCachedKeys && w.idleKeys.length > maxKeyCount/writerCount; keyCount-- {
-			w.removeKey(w.idleKeys.getFirst())
+		for ; keyCount > maxKeyCount && w.options.SharesCachedKeys && w.idleKeys.GetLength() > maxKeyCount/writerCount; keyCount-- {
+			w.removeKey(w.idleKeys.GetFirst())
 		}
 	}
 }

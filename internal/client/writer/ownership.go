@@ -32,7 +32,7 @@ var (
 
 // checkNewest returns nil if the leading operations may replace the newest record of reply, and otherwise why not.
 func (q *keyQueue) checkNewest(reply *wire.PrepareReply) error {
-	w, newest := q.writer, q.writer.resolveOwner(reply.Newest)
+	w, newest := q.writer, q.writer.adoptions.ResolveOwner(reply.Newest)
 	isOwnName, isAllowed := newest.Owner.Name == w.identity.Name, false
 	switch {
 	case w.identity.IsFollower():
@@ -43,7 +43,7 @@ func (q *keyQueue) checkNewest(reply *wire.PrepareReply) error {
 		isAllowed = w.identity.CanAcquire(newest, q.getAcquireMode(&reply.Newest))
 	case q.head.Kind == KindResume:
 		// The read within an agent's SET KEEPTTL, for example, must not end a loss, or the SET would replace a value that its client has not seen.
-		isAllowed = isOwnName && !w.isOrphan(reply.Newest) && (q.head.isExplicitAcquisition() || !q.hasLostKey(&reply.Newest))
+		isAllowed = isOwnName && !w.adoptions.IsOrphan(reply.Newest) && (q.head.isExplicitAcquisition() || !q.hasLostKey(&reply.Newest))
 	case q.uncertainCount > 0 && q.isOwnAttempt(&reply.Newest):
 		isAllowed = true
 	case q.head.Condition == IfExists && !newest.IsLive():
@@ -65,7 +65,7 @@ func (q *keyQueue) checkNewest(reply *wire.PrepareReply) error {
 		return errNoTrace
 	}
 	if !isAllowed || q.isRefusedByNode(reply) {
-		return &NotOwnerError{Owner: newest.Owner.Name, IsLive: newest.IsLive(), isAdopted: isOwnName && reply.Newest.Owner.Name != w.identity.Name}
+		return &NotOwnerError{Owner: newest.Owner.Name, IsLive: newest.IsLive(), IsAdopted: isOwnName && reply.Newest.Owner.Name != w.identity.Name}
 	}
 	return nil
 }
@@ -154,7 +154,7 @@ func (q *keyQueue) getAcquireMode(newest *record.Header) record.AcquireMode {
 // observeHolder follows phase 1 of the member that leads q, in an uncertain acquisition. That takes all keys or none,
 // so one key that another name still has as before shows for every key that no proposal was applied.
 func (c *commit) observeHolder(q *keyQueue, newest *record.Header) {
-	w, resolved := q.writer, q.writer.resolveOwner(*newest)
+	w, resolved := q.writer, q.writer.adoptions.ResolveOwner(*newest)
 	switch isUnchanged := getHolder(newest) == q.replacedHolder; {
 	case isUnchanged:
 		c.isUnapplied = c.isUnapplied || newest.Owner.Name != w.identity.Name

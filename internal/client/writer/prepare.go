@@ -63,7 +63,7 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) prepareOutcome {
 		return outcomeAdvance
 	}
 	if q.writer.identity.IsFencedBy(newest.Owner) {
-		q.writer.markFenced()
+		q.writer.MarkFenced()
 		return outcomeAdvance
 	}
 	if q.uncertainCount > 0 && q.record.Version == q.firstVersion && provesSave(newest, q.batchTail, &q.record) {
@@ -71,7 +71,7 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) prepareOutcome {
 		return outcomeAdvance
 	}
 	name := q.writer.identity.Name
-	if reply.Status == wire.StatusNotOwner && newest.Owner.Name != name && q.writer.resolveOwner(newest).Owner.Name == name && !q.head.IsInherited {
+	if reply.Status == wire.StatusNotOwner && newest.Owner.Name != name && q.writer.adoptions.ResolveOwner(newest).Owner.Name == name && !q.head.IsInherited {
 		// Nodes do not know of adoptions.
 		q.head.IsInherited = true
 		q.startRound()

@@ -55,7 +55,7 @@ func (p *Proposal) Prepare(query Query) {
 	if p.query, p.isWaiting = query, false; p.operation.sequence == 0 {
 		p.writer.Submit(&p.operation)
 	} else {
-		p.getQueue().advance()
+		p.getQueue().Advance()
 	}
 }
 
@@ -84,7 +84,7 @@ func (p *Proposal) Write(written record.Record, query Query) {
 	q.record, q.batchTail, q.batchID = written, &p.operation, p.writer.newSequence()
 	q.chainRecord()
 	q.key.version, q.versionAssignedAt = written.Version, p.writer.dispatcher.loop.Now()
-	q.advance()
+	q.Advance()
 }
 
 // TakeUncertainty reports whether a node may have appended the record of a Write since the last call. Call it in HandleNewest, or after Stop.
@@ -109,7 +109,7 @@ func (p *Proposal) Stop() {
 	p.mayBeAppended = p.mayBeAppended || q.uncertainCount > 0
 	q.removeOperation(operation)
 	q.startNextBatch(false)
-	q.advance()
+	q.Advance()
 }
 
 // PublishSaved calls done once the client's reads reflect saved, which was the newest record at some time after startTime.

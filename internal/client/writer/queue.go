@@ -3,8 +3,11 @@ package writer
 import (
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/writer/flow"
+	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/intrusive"
 )
 
 // keyQueue holds the incomplete operations of one key, and the progress of the first.
@@ -65,10 +68,8 @@ type keyQueue struct {
 	// fullNode is the last node that answered StatusNoSpace for the leading operations, or zero.
 	fullNode ring.NodeID
 
-	// deadline is zero unless the queue is in the schedule, at heapIndex.
-	deadline                time.Duration
-	heapIndex               int
-	activeLink, waitingLink link[keyQueue]
+	waiter     flow.Waiter
+	activeLink intrusive.Link[keyQueue]
 }
 
 func (q *keyQueue) isInBatch(operation *Operation) bool {
@@ -236,9 +237,9 @@ func (q *keyQueue) failBatch(cause error) {
 	for last != q.head && q.isExempt(last, cause) {
 		last = last.previous
 	}
-	if q.uncertainCount > 0 && (!isRefusal(cause) || !last.isPureRead()) {
+	if q.uncertainCount > 0 && (!outcome.IsRefusal(cause) || !last.isPureRead()) {
 		q.key.updateOnlyUntil = q.getUpdateOnlyUntil()
-		cause = newUnknownError(cause)
+		cause = outcome.NewUnknownError(cause)
 	}
 	for q.head != nil && q.head.sequence <= last.sequence {
 		operation := q.head

@@ -3,6 +3,7 @@ package writer
 import (
 	"errors"
 
+	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -21,8 +22,8 @@ func (q *keyQueue) isRefusedByNode(reply *wire.PrepareReply) bool {
 
 // refuseBatch fails the leading operations with cause, the result of checkNewest, once the record of reply is final.
 func (q *keyQueue) refuseBatch(reply *wire.PrepareReply, cause error) prepareOutcome {
-	w, key, newest := q.writer, q.key, q.writer.resolveOwner(reply.Newest)
-	if newest.Owner.Name != "" && !w.resolveAdoptions() {
+	w, key, newest := q.writer, q.key, q.writer.adoptions.ResolveOwner(reply.Newest)
+	if newest.Owner.Name != "" && !w.adoptions.ResolveAdoptions() {
 		// The key may be one of an undecided adoption.
 		q.startRound()
 		return outcomeRetry
@@ -42,17 +43,11 @@ func (q *keyQueue) refuseBatch(reply *wire.PrepareReply, cause error) prepareOut
 	return outcomeAdvance
 }
 
-// isRefusal reports whether cause is a decision about the newest record of a key.
-func isRefusal(cause error) bool {
-	_, isNotOwner := errors.AsType[*NotOwnerError](cause)
-	return isNotOwner || errors.Is(cause, ErrNotFound) || errors.Is(cause, ErrExists)
-}
-
 // isExempt reports whether operation, which would be in the batch that fails with cause, gets a phase 1 of its own.
 func (q *keyQueue) isExempt(operation *Operation, cause error) bool {
 	if q.uncertainCount > 0 && q.isInBatch(operation) {
 		return false
 	}
 	// The phase 1 of this round may have read the key before a later operation was submitted.
-	return isRefusal(cause) && operation.sequence > q.round || errors.Is(cause, errTooOld) && !q.isTooOld(operation)
+	return outcome.IsRefusal(cause) && operation.sequence > q.round || errors.Is(cause, errTooOld) && !q.isTooOld(operation)
 }

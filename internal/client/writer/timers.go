@@ -17,16 +17,10 @@ func (w *Writer) drawExpiry(timer Timer) record.Expiry {
 	return record.Expiry{ID: w.dispatcher.loop.Random().Uint64() | 1, TTL: timer.TTL}
 }
 
-// isOrphan reports whether newest is an ephemeral record of a fenced writer whose other keys this one
-// inherits. The nodes are about to delete it.
-func (w *Writer) isOrphan(newest record.Header) bool {
-	return newest.IsEphemeral && newest.Owner != w.identity && w.resolveOwner(newest).Owner.Name == w.identity.Name
-}
-
 // checkEphemeralOwner returns ErrInvalid if newest is ephemeral, and the leading operation would leave it without a leased owner.
 func (q *keyQueue) checkEphemeralOwner(newest record.Header) error {
 	switch kind := q.head.Kind; {
-	case !newest.IsEphemeral || q.writer.isOrphan(newest):
+	case !newest.IsEphemeral || q.writer.adoptions.IsOrphan(newest):
 	case kind == KindRelease || kind == KindReleaseKeepingValue:
 		return fmt.Errorf("%w: the ephemeral key %.64q cannot be released; delete it, or let a writer with a lease take it by force", ErrInvalid, q.key.name)
 	case kind == KindAcquire && !q.writer.HasLease():
@@ -40,7 +34,7 @@ func (q *keyQueue) setRewrittenRecord(newest record.Header, value []byte) {
 	if !q.head.isDone {
 		q.head.Effect = max(q.head.Effect, q.getEffect(&newest))
 	}
-	if !newest.IsLive() || q.writer.isOrphan(newest) {
+	if !newest.IsLive() || q.writer.adoptions.IsOrphan(newest) {
 		q.setRecord(nil, true, false)
 		return
 	}

@@ -8,8 +8,13 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/writer/adoption"
+	"github.com/helmsgate/ringkv/internal/client/writer/epoch"
+	"github.com/helmsgate/ringkv/internal/client/writer/flow"
+	"github.com/helmsgate/ringkv/internal/client/writer/listing"
+	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
-	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/intrusive"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
 
@@ -47,13 +52,20 @@ type Options struct {
 	// CheckedEpoch, unless nil, makes OpenWriter fail with a PreemptedError unless it is the name's epoch, or zero for a name without one.
 	// Unlike ExpectedEpoch, it may be an adopted epoch, and the open of a tool outdates it.
 	CheckedEpoch *uint64
-	// RetryID and IsTool are those of wire.OpenGuard. RetryID lets another process repeat a conditional open.
+	// RetryID and IsTool are sent in wire.OpenGuard. RetryID lets another process repeat a conditional open.
 	RetryID uint64
 	IsTool  bool
 	// HasCrashed, if set, is called on the loop when the writer closes. True makes watchers see a lapse of its lease instead.
 	HasCrashed func() bool
 	// ShouldKeepLease, if set, is called before HasCrashed. True replaces the report of the close with a last renewal of the lease.
 	ShouldKeepLease func() bool
+}
+
+func (o *Options) getEpochOptions() epoch.Options {
+	return epoch.Options{
+		Epoch: o.Epoch, ExpectedEpoch: o.ExpectedEpoch, RetryID: o.RetryID, CheckedEpoch: o.CheckedEpoch, Adoptions: o.Adoptions, Lease: o.Lease,
+		IsConditional: o.IsConditional, IsTool: o.IsTool, RefusesEphemeralKeys: o.RefusesEphemeralKeys, HasCrashed: o.HasCrashed, ShouldKeepLease: o.ShouldKeepLease,
+	}
 }
 
 const (
@@ -71,65 +83,45 @@ func (w *Writer) getFutureBytes() int64 { return futureBytes + w.options.CallerB
 
 // Writer writes under one name and epoch.
 type Writer struct {
+	// Epoch stops all operations once the writer is fenced or closed.
+	*epoch.Epoch
+	*listing.Lister
+	adoptions *adoption.Table
+	// flowGroup gives the writer's keys one turn among the keys that wait for a window.
+	flowGroup  flow.Group
 	dispatcher *Dispatcher
 	identity   record.Writer
 	options    Options
-	// adoptions has those from and to the name.
-	adoptions record.Adoptions
-	// undecidedAdoptions holds the commands whose outcome the writer has not learned, and isResolving is set while it repeats the first.
-	undecidedAdoptions []wire.Command
-	isResolving        bool
-	// cancelRenewal is nil without a lease.
-	cancelRenewal func(cause error)
-	keys          map[string]*keyState
-	blocked       blockedKeys
+	keys       map[string]*keyState
+	blocked    blockedKeys
 	// idleKeys holds the keys with no operation, least recently used first.
-	idleKeys list[keyState]
+	idleKeys intrusive.List[keyState]
 	anchors  *anchorCache
 
-	activeQueues list[keyQueue]
+	activeQueues intrusive.List[keyQueue]
 	// overheadBytes is the memory of futures and queues. Its sum with pendingBytes stays within maxTotalBytes.
 	pendingBytes, overheadBytes atomic.Int64
 	maxTotalBytes               int64
-	// largestListedBytes is the stored length of the largest value that a listing may have named.
-	largestListedBytes atomic.Uint32
 	// lastSequence numbers operations, rounds and batches.
 	lastSequence uint64
 	pendingCount int
 	flushes      []*Flush
-	// isOpened is set once OpenWriter has returned the writer.
-	isOpened bool
-	// isUnconfirmed is set during confirmOpen.
-	isUnconfirmed bool
-	// stopCause fails all operations once the writer is fenced or closed.
-	stopCause error
-	// stopped is closed once stopCause is set, and never before.
-	stopped chan struct{}
 }
 
-func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) *Writer {
-	writer := newUnlistedWriter(dispatcher, identity, options)
-	dispatcher.writers = append(dispatcher.writers, writer)
-	dispatcher.scheduleEpochChecks()
-	return writer
-}
-
-func newUnlistedWriter(dispatcher *Dispatcher, identity record.Writer, options Options) *Writer {
+func newWriter(dispatcher *Dispatcher, opened *epoch.Epoch, adoptions record.Adoptions, options Options) *Writer {
 	maxTotalBytes := cmp.Or(options.MaxPendingBytes, defaultMaxPendingBytes)
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, defaultMaxOperationBytes)
 	options.MaxCachedKeys = cmp.Or(options.MaxCachedKeys, 1<<20)
 	options.SharedPendingBytes = cmp.Or(options.SharedPendingBytes, new(atomic.Int64))
-	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}}
-	writer.stopped = make(chan struct{})
+	writer := &Writer{Epoch: opened, adoptions: adoption.NewTable(opened, adoptions), dispatcher: dispatcher, identity: opened.GetIdentity(), options: options, keys: map[string]*keyState{}}
+	listConfig := listing.Config{Loop: dispatcher.loop, Session: dispatcher.session, Requests: dispatcher.requests, Backoff: &dispatcher.listBackoff}
+	writer.Lister = listing.NewLister(listConfig, opened, writer.adoptions, options.MaxPendingBytes)
 	writer.maxTotalBytes = maxTotalBytes
 	if writer.anchors = &dispatcher.sharedAnchors; !options.SharesCachedKeys {
 		writer.anchors = new(anchorCache)
 	}
 	return writer
 }
-
-// GetIdentity returns the writer's name and epoch.
-func (w *Writer) GetIdentity() record.Writer { return w.identity }
 
 // Reserve counts operation against MaxPendingBytes until it completes, or returns
 // ErrOverloaded. It may be called from any goroutine, and Submit must follow.
@@ -189,7 +181,7 @@ func (w *Writer) Submit(operation *Operation) {
 	if operation.commit != nil {
 		w.submitCommit(operation.commit)
 	} else if queue := w.enqueueOperation(operation); queue != nil {
-		queue.advance()
+		queue.Advance()
 	}
 }
 
@@ -209,11 +201,11 @@ func (w *Writer) enqueueOperation(operation *Operation) *keyQueue {
 		}
 		return nil
 	}
-	key.link.unlink()
+	key.link.Unlink()
 	queue := w.dispatcher.freeQueues.TakeObject()
 	w.addOverheadBytes(computeQueueBytes(key.name))
-	queue.writer, queue.key, key.queue = w, key, queue
-	w.activeQueues.pushBack(&queue.activeLink, queue)
+	queue.writer, queue.key, queue.waiter, key.queue = w, key, flow.NewWaiter(queue), queue
+	w.activeQueues.PushBack(&queue.activeLink, queue)
 	queue.pushOperation(operation)
 	queue.startNextBatch(true)
 	return queue
@@ -232,7 +224,7 @@ func (w *Writer) CanWithdraw(operation *Operation) bool {
 // is ErrOutcomeUnknown.
 func (w *Writer) Cancel(operation *Operation, cause error) {
 	if operation.isSaved {
-		w.completeOperation(operation, Result{Err: newUnknownError(cause)})
+		w.completeOperation(operation, Result{Err: outcome.NewUnknownError(cause)})
 	} else if operation.sequence != 0 && !operation.isDone && operation.commit != nil {
 		operation.commit.fail(w, cause)
 	} else if operation.sequence != 0 && !operation.isDone {
@@ -248,58 +240,22 @@ func (w *Writer) Close() {
 		return
 	}
 	d.writers = slices.Delete(d.writers, index, index+1)
-	w.stop(fmt.Errorf("writer %q is %w", w.identity.Name, session.ErrClosed))
-	if w.cancelRenewal != nil {
-		w.cancelRenewal(w.stopCause)
-	}
 	if !w.options.SharesCachedKeys {
 		w.anchors.clearAnchors()
 	}
-	d.Control.CancelCommands(w, w.stopCause)
-	d.Control.WithdrawOpen(w.newCloseCommand())
-	for w.activeQueues.length > 0 {
-		w.activeQueues.getFirst().advance()
-	}
-	for _, node := range d.session.GetRing().Nodes {
-		d.session.SendAfterEarlier(node.ID, &wire.CloseWriter{Writer: w.identity})
+	w.Epoch.Close(w.failOperations)
+}
+
+// failOperations fails all operations of a writer that is stopped, and not merely fenced.
+func (w *Writer) failOperations() {
+	for w.activeQueues.GetLength() > 0 {
+		w.activeQueues.GetFirst().Advance()
 	}
 }
 
 func (w *Writer) newSequence() uint64 {
 	w.lastSequence++
 	return w.lastSequence
-}
-
-// IsStopped reports whether the writer is closed, or knows that it is fenced.
-func (w *Writer) IsStopped() bool { return w.stopCause != nil }
-
-// markFenced stops the writer. Each key fails at its next reply or deadline, so
-// that an attempt that is about to be refused still fails definitely.
-func (w *Writer) markFenced() {
-	if w.stopCause == nil {
-		w.stop(fmt.Errorf("%w: name %q was opened again, retired or adopted after epoch %d, or its lease lapsed", ErrFenced, w.identity.Name, w.identity.Epoch))
-	}
-}
-
-// stop sets stopCause, unless the writer has one.
-func (w *Writer) stop(cause error) {
-	if w.stopCause == nil {
-		w.stopCause = cause
-		close(w.stopped)
-	}
-}
-
-// Done returns a channel that is closed once the writer IsStopped. It may be called from any goroutine.
-func (w *Writer) Done() <-chan struct{} { return w.stopped }
-
-// Err returns the first cause that stopped the writer, or nil. It may be called from any goroutine.
-func (w *Writer) Err() error {
-	select {
-	case <-w.stopped:
-		return w.stopCause
-	default:
-		return nil
-	}
 }
 
 // releaseBytes returns up to byteCount of the bytes that operation reserved.

@@ -23,7 +23,7 @@ var deltaMutations = []mutation{
 	disableCondition("delta-anchor-checked-before-the-predecessor", "node/replica/paxos/writer_requests.go", "proposed.Chain != nil"),
 	newMutation("delta-retry-omits-the-anchor", "client/writer/attempt.go", "status == wire.StatusAnchorMissing || status == wire.StatusUnknown", "false"),
 	newMutation("delta-acquisition-drops-the-anchor", "client/writer/timers.go", "q.record.Anchor = newest.Anchor", "q.record.Anchor = (record.Anchor{})"),
-	disableCondition("delta-writer-sends-deltas-during-an-upgrade", "client/writer/delta_records.go", "q.writer.dispatcher.isUpgradeUnfinished()"),
+	disableCondition("delta-writer-sends-deltas-during-an-upgrade", "client/writer/delta_records.go", "q.writer.dispatcher.epochs.IsUpgradeUnfinished()"),
 	// Views.
 	newMutation("delta-view-ignores-a-missing-anchor", viewDeltasFile, "return p.receiveRecord(saved, wire.ValueOmitted, keyTag)", "return nil"),
 	{name: "delta-view-applies-a-delta-to-any-value", replacements: []replacement{

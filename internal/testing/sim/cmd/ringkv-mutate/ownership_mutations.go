@@ -20,7 +20,7 @@ var ownershipMutations = []mutation{
 	newMutation("acquisition-keeps-its-name-listed", lineageFile, "former != taker && former != holder", "former != holder"),
 	disableCondition("import-is-a-former-owner", lineageFile, "strings.HasPrefix(name, ImportWriterPrefix)"),
 	skipStatement("release-names-no-author", "client/writer/queue.go", "q.record.Lineage.Author = record.HashName(q.writer.identity.Name)"),
-	newMutation("adoption-is-no-loss", prepareFile, "newest.GetNextFormerOwners(name)", "new(q.writer.resolveOwner(newest)).GetNextFormerOwners(name)"),
+	newMutation("adoption-is-no-loss", prepareFile, "newest.GetNextFormerOwners(name)", "new(q.writer.adoptions.ResolveOwner(newest)).GetNextFormerOwners(name)"),
 	newMutation("aborted-commit-drops-former-owners", "node/replica/paxos/commit_recovery.go", "isBehind || saved.Version.IsZero()", "isBehind || saved.IsVacant()"),
 	// The writer's rule.
 	disableCondition("old-call-creates-a-key", ownershipRuleFile, "q.head.Condition != IfAbsent && q.isTooOld(q.head)"),

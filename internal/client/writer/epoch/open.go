@@ -1,4 +1,4 @@
-package writer
+package epoch
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/control"
 	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -16,14 +17,10 @@ import (
 )
 
 const (
-	// openHedgeDelay is the wait for an epoch before another node is asked too.
-	openHedgeDelay = control.HedgeDelay
 	// minConnectDelay is the first wait for a connection to any node.
 	minConnectDelay = 500 * time.Microsecond
-	// maxInterruptedOpens bounds Dispatcher.interruptedOpens.
+	// maxInterruptedOpens bounds Registry.interruptedOpens.
 	maxInterruptedOpens = 256
-	// controlRetryDelay is the wait before a refused OpenWriter, Fence or ListOwned is repeated.
-	controlRetryDelay = control.RetryDelay
 )
 
 // PreemptedError is the failure of an open whose name is at Epoch instead of Options.CheckedEpoch.
@@ -35,19 +32,21 @@ func (e PreemptedError) Error() string {
 
 // opening gets an epoch for a name, and then fences the lower epochs.
 type opening struct {
-	dispatcher *Dispatcher
+	registry *Registry
 	// request is sent in every attempt, under a new RequestID. Its OpenID changes with its SeenEpoch.
 	request wire.OpenWriter
 	options Options
 	// done is nil once it has been called.
-	done         func(*Writer, error)
+	done         func(*Epoch, record.Adoptions, error)
 	timer        eventloop.Timer
 	connectDelay time.Duration
 	// isSent is set once a request has been sent. sendTime is when the first with the present OpenID was.
 	isSent   bool
 	sendTime time.Duration
 
-	writer *Writer
+	epoch *Epoch
+	// adoptions came with epoch.
+	adoptions record.Adoptions
 	// needsConfirmation is wire.OpenWriterReply.NeedsConfirmation.
 	needsConfirmation bool
 	fenceDeadline     time.Duration
@@ -69,12 +68,12 @@ const (
 	fenceDone
 )
 
-// OpenWriter gets a new epoch for name and fences its predecessors. It retries until
+// Open gets a new epoch for name and fences its predecessors. done also gets the adoptions from and to the name. It retries until
 // it calls done, never before it returns. cancel fails it with cause, unless it only
 // awaits its confirmation: it then succeeds at once. After a request has been sent, that error matches ErrOutcomeUnknown, and the
-// Dispatcher withdraws the open. The Session must have a ring.
-func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer, error)) (cancel func(cause error)) {
-	o := &opening{dispatcher: d, request: d.newOpenRequest(name, options), options: options, done: done}
+// Registry withdraws the open. The Session must have a ring.
+func (r *Registry) Open(name string, options Options, done func(*Epoch, record.Adoptions, error)) (cancel func(cause error)) {
+	o := &opening{registry: r, request: r.newOpenRequest(name, options), options: options, done: done}
 	if options.CheckedEpoch != nil {
 		o.request.Guard.SeenEpoch = *options.CheckedEpoch
 	}
@@ -82,36 +81,31 @@ func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer,
 	return o.cancel
 }
 
-// isUpgradeUnfinished reports whether a node may still run a release that stores no former owners.
-func (d *Dispatcher) isUpgradeUnfinished() bool {
-	return d.session.GetRing().FormatVersion < wire.FormatVersion5
-}
-
 func (o *opening) start() {
-	switch d := o.dispatcher; {
+	switch r := o.registry; {
 	case !o.needsEpoch():
-	case d.isUpgradeUnfinished():
-		o.setTimer(controlRetryDelay, o.start)
+	case r.IsUpgradeUnfinished():
+		o.setTimer(control.RetryDelay, o.start)
 	case o.options.Epoch == 0:
 		o.requestEpoch()
 	default:
-		d.loop.Defer(func() {
-			o.handleEpoch(&wire.OpenWriterReply{Epoch: o.options.Epoch, Adoptions: o.options.Adoptions}, d.loop.Now())
+		r.loop.Defer(func() {
+			o.handleEpoch(&wire.OpenWriterReply{Epoch: o.options.Epoch, Adoptions: o.options.Adoptions}, r.loop.Now())
 		})
 	}
 }
 
 // newOpenRequest continues an interrupted open with the same condition. That one may have
 // advanced the name to an epoch that no Writer has used, which must not fail its own retry.
-func (d *Dispatcher) newOpenRequest(name string, options Options) wire.OpenWriter {
-	for index, interrupted := range d.interruptedOpens {
+func (r *Registry) newOpenRequest(name string, options Options) wire.OpenWriter {
+	for index, interrupted := range r.interruptedOpens {
 		if options.IsConditional && interrupted.Name == name && interrupted.ExpectedEpoch == options.ExpectedEpoch && interrupted.Lease == options.Lease {
-			d.interruptedOpens = slices.Delete(d.interruptedOpens, index, index+1)
+			r.interruptedOpens = slices.Delete(r.interruptedOpens, index, index+1)
 			return interrupted
 		}
 	}
 	request := wire.OpenWriter{
-		Name: name, OpenID: d.drawID(), Lease: options.Lease, IsConditional: options.IsConditional, ExpectedEpoch: options.ExpectedEpoch,
+		Name: name, OpenID: r.drawID(), Lease: options.Lease, IsConditional: options.IsConditional, ExpectedEpoch: options.ExpectedEpoch,
 		Guard: wire.OpenGuard{SeenEpoch: options.ExpectedEpoch, IsTool: options.IsTool, CanConfirm: true},
 	}
 	if options.IsConditional {
@@ -120,46 +114,46 @@ func (d *Dispatcher) newOpenRequest(name string, options Options) wire.OpenWrite
 	return request
 }
 
-func (d *Dispatcher) drawID() uint64 { return d.loop.Random().Uint64() | 1 }
+func (r *Registry) drawID() uint64 { return r.loop.Random().Uint64() | 1 }
 
 func (o *opening) cancel(cause error) {
-	d := o.dispatcher
+	r := o.registry
 	if o.done == nil {
 		return
 	}
-	if o.writer != nil && o.writer.isOpened {
+	if o.epoch != nil && o.epoch.isOpened {
 		// The confirmation may have committed, so the open must not fail any more.
-		o.finish(o.writer, nil)
+		o.finish(o.epoch, nil)
 		return
 	}
 	// A retry gets another OpenID, so that it has neither the epoch that is withdrawn, nor the withdrawal's fence.
-	if o.writer != nil {
+	if o.epoch != nil {
 		if unfenced := o.findUnfencedRange(); unfenced != nil {
 			cause = fmt.Errorf("slots %d-%d have no quorum that has fenced the name's earlier writer, which may still save there: %w", unfenced.First, unfenced.Last, cause)
 		}
-		o.writer.Close()
-		o.request.OpenID = d.drawID()
+		o.epoch.Close(func() {})
+		o.request.OpenID = r.drawID()
 	} else if o.isSent {
-		d.Control.WithdrawOpen(wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: o.request.Name}, OpenID: o.request.OpenID, IsUnused: true})
-		o.request.OpenID = d.drawID()
-	} else if d.isUpgradeUnfinished() {
+		r.control.WithdrawOpen(wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: o.request.Name}, OpenID: o.request.OpenID, IsUnused: true})
+		o.request.OpenID = r.drawID()
+	} else if r.IsUpgradeUnfinished() {
 		cause = fmt.Errorf("a client of this release writes only once every node runs it, and ringkv status names those that do not: %w", cause)
 	}
 	if o.request.IsConditional {
-		d.interruptedOpens = append(d.interruptedOpens[max(0, len(d.interruptedOpens)+1-maxInterruptedOpens):], o.request)
+		r.interruptedOpens = append(r.interruptedOpens[max(0, len(r.interruptedOpens)+1-maxInterruptedOpens):], o.request)
 	}
 	if o.isSent {
-		cause = MarkUnknown(cause)
+		cause = outcome.MarkUnknown(cause)
 	}
 	o.finish(nil, cause)
 }
 
-func (o *opening) finish(writer *Writer, err error) {
+func (o *opening) finish(opened *Epoch, err error) {
 	if done := o.done; done != nil {
 		if o.done = nil; o.cancelQuery != nil {
 			o.cancelQuery(session.ErrClosed)
 		}
-		done(writer, err)
+		done(opened, o.adoptions, err)
 	}
 }
 
@@ -167,11 +161,11 @@ func (o *opening) setTimer(delay time.Duration, callback func()) {
 	if o.timer != nil {
 		o.timer.Stop()
 	}
-	o.timer = o.dispatcher.loop.After(delay, callback)
+	o.timer = o.registry.loop.After(delay, callback)
 }
 
 func (o *opening) needsEpoch() bool {
-	return o.done != nil && o.writer == nil && !o.dispatcher.isClosed
+	return o.done != nil && o.epoch == nil && !o.registry.isClosed
 }
 
 // requestEpoch asks a random node. A duplicate request gets the same epoch.
@@ -179,19 +173,19 @@ func (o *opening) requestEpoch() {
 	if !o.needsEpoch() {
 		return
 	}
-	d := o.dispatcher
+	r := o.registry
 	// A request waits for a connection, so that a cancellation before that has a known outcome.
-	d.session.Connect(d.Control.ChooseNode())
-	id := d.Control.ChooseNodeAmong(d.session.IsConnected)
+	r.session.Connect(r.control.ChooseNode())
+	id := r.control.ChooseNodeAmong(r.session.IsConnected)
 	// The open follows the withdrawal of an earlier one, since it records the state that a withdrawal of its own restores.
-	if id == 0 || d.Control.IsWithdrawing(o.request.Name) {
-		o.connectDelay = min(controlRetryDelay, 2*o.connectDelay+minConnectDelay)
+	if id == 0 || r.control.IsWithdrawing(o.request.Name) {
+		o.connectDelay = min(control.RetryDelay, 2*o.connectDelay+minConnectDelay)
 		o.setTimer(o.connectDelay, o.requestEpoch)
 		return
 	}
-	request, now := o.request, d.loop.Now()
+	request, now := o.request, r.loop.Now()
 	o.isSent, o.sendTime = true, cmp.Or(o.sendTime, now)
-	d.sendRequest(id, func(requestID uint64) wire.Message {
+	r.requests.SendRequest(id, func(requestID uint64) wire.Message {
 		request.RequestID = requestID
 		return &request
 	}, func(message wire.Message) {
@@ -199,7 +193,7 @@ func (o *opening) requestEpoch() {
 			o.handleEpoch(message, now)
 		}
 	})
-	o.setTimer(d.Control.GetHedgeDelay(o.sendTime), o.requestEpoch)
+	o.setTimer(r.control.GetHedgeDelay(o.sendTime), o.requestEpoch)
 }
 
 func (o *opening) handleEpoch(message wire.Message, sentAt time.Duration) {
@@ -210,15 +204,15 @@ func (o *opening) handleEpoch(message wire.Message, sentAt time.Duration) {
 	if !isReply {
 		reply = &wire.OpenWriterReply{Status: wire.StatusUnknown}
 	}
-	switch d := o.dispatcher; reply.Status {
+	switch r := o.registry; reply.Status {
 	case wire.StatusOK:
-		d.Control.RecordAnswer(sentAt)
-		o.writer = newWriter(d, record.Writer{Name: o.request.Name, Epoch: reply.Epoch}, o.options)
-		o.writer.adoptions = reply.Adoptions
+		r.control.RecordAnswer(sentAt)
+		o.epoch = r.addEpoch(record.Writer{Name: o.request.Name, Epoch: reply.Epoch}, o.options)
+		o.adoptions = reply.Adoptions
 		if o.needsConfirmation = reply.NeedsConfirmation; o.options.Lease > 0 || o.needsConfirmation {
-			o.writer.scheduleRenewal()
+			o.epoch.scheduleRenewal()
 		}
-		o.fenceDeadline = d.loop.Now() + d.config.FenceTimeout
+		o.fenceDeadline = r.loop.Now() + r.fenceTimeout
 		o.nextQueryAt = o.fenceDeadline
 		o.fenceStates = map[ring.NodeID]fenceState{}
 		o.sendFences()
@@ -228,8 +222,8 @@ func (o *opening) handleEpoch(message wire.Message, sentAt time.Duration) {
 			o.finish(nil, PreemptedError{Epoch: reply.Epoch})
 			return
 		}
-		d.Control.RecordAnswer(sentAt)
-		o.request.OpenID, o.request.Guard.SeenEpoch, o.sendTime = d.drawID(), reply.Epoch, 0
+		r.control.RecordAnswer(sentAt)
+		o.request.OpenID, o.request.Guard.SeenEpoch, o.sendTime = r.drawID(), reply.Epoch, 0
 		o.requestEpoch()
 	case wire.StatusOverloaded:
 		// The next hedge repeats the request.
@@ -244,7 +238,7 @@ func (o *opening) handleEpoch(message wire.Message, sentAt time.Duration) {
 	case wire.StatusInvalid:
 		o.finish(nil, fmt.Errorf("the controller rejected the name %q as invalid", o.request.Name))
 	default:
-		o.setTimer(controlRetryDelay, o.requestEpoch)
+		o.setTimer(control.RetryDelay, o.requestEpoch)
 	}
 }
 
@@ -252,20 +246,20 @@ func (o *opening) handleEpoch(message wire.Message, sentAt time.Duration) {
 func (o *opening) newFencedError(currentEpoch uint64) error {
 	switch {
 	case currentEpoch != 0:
-		return fmt.Errorf("%w: the name was opened again, retired or adopted, and is at epoch %d", ErrFenced, currentEpoch)
+		return fmt.Errorf("%w: the name was opened again, retired or adopted, and is at epoch %d", outcome.ErrFenced, currentEpoch)
 	case o.request.IsConditional:
-		return fmt.Errorf("%w: the name is retired, or is not at epoch %d", ErrFenced, o.request.ExpectedEpoch)
+		return fmt.Errorf("%w: the name is retired, or is not at epoch %d", outcome.ErrFenced, o.request.ExpectedEpoch)
 	default:
-		return fmt.Errorf("%w: the name is retired", ErrFenced)
+		return fmt.Errorf("%w: the name is retired", outcome.ErrFenced)
 	}
 }
 
-// sendFences runs periodically, past the end of OpenWriter if necessary, until every
+// sendFences runs periodically, past the end of Open if necessary, until every
 // range has a quorum that refuses the predecessors.
 func (o *opening) sendFences() {
-	d := o.dispatcher
-	if o.writer.stopCause == nil {
-		nodes := d.session.GetRing().Nodes
+	r := o.registry
+	if o.epoch.stopCause == nil {
+		nodes := r.session.GetRing().Nodes
 		for index := range nodes {
 			if state := o.fenceStates[nodes[index].ID]; state != fenceDone && state != fenceOutstanding && nodes[index].State.IsRunning() {
 				o.sendFence(nodes[index].ID)
@@ -274,56 +268,56 @@ func (o *opening) sendFences() {
 	}
 	o.checkFences()
 	switch {
-	case o.done != nil && !o.writer.isOpened:
+	case o.done != nil && !o.epoch.isOpened:
 		o.queryPredecessors()
-		o.setTimer(controlRetryDelay, o.sendFences)
-	case o.writer.stopCause == nil && o.findUnfencedRange() != nil:
-		o.setTimer(d.config.FenceTimeout, o.sendFences)
+		o.setTimer(control.RetryDelay, o.sendFences)
+	case o.epoch.stopCause == nil && o.findUnfencedRange() != nil:
+		o.setTimer(r.fenceTimeout, o.sendFences)
 	}
 }
 
 // queryPredecessors asks the controller whether the open needs the fences that it lacks. An Options.Epoch may be one that has ended.
 func (o *opening) queryPredecessors() {
-	loop := o.dispatcher.loop
+	loop := o.registry.loop
 	if o.cancelQuery != nil || loop.Now() < o.nextQueryAt || o.options.Epoch != 0 {
 		return
 	}
-	o.cancelQuery = o.writer.runCommand(o.writer.newRenewalCommand(), func(reply *wire.CommandReply, err error) {
-		if errors.Is(err, ErrFenced) {
-			o.writer.markFenced()
+	o.cancelQuery = o.epoch.RunCommand(o.epoch.newRenewalCommand(), func(reply *wire.CommandReply, err error) {
+		if errors.Is(err, outcome.ErrFenced) {
+			o.epoch.MarkFenced()
 		}
-		o.cancelQuery, o.nextQueryAt, o.arePredecessorsStopped = nil, loop.Now()+openHedgeDelay, err == nil && reply.ArePredecessorsStopped
+		o.cancelQuery, o.nextQueryAt, o.arePredecessorsStopped = nil, loop.Now()+control.HedgeDelay, err == nil && reply.ArePredecessorsStopped
 	})
 }
 
 func (o *opening) sendFence(id ring.NodeID) {
 	o.fenceStates[id] = fenceOutstanding
 	o.outstandingCount++
-	o.writer.sendFence(id, func(reply *wire.FenceReply) {
+	o.epoch.sendFence(id, func(reply *wire.FenceReply) {
 		o.fenceStates[id] = fenceFailed
 		if reply != nil && reply.Status == wire.StatusOK {
 			o.fenceStates[id] = fenceDone
 		} else if reply != nil && reply.Status == wire.StatusNoSpace && o.done != nil {
-			o.writer.stop(fmt.Errorf("%w: node %d holds the maximum of writer names; use a name that was opened before", session.ErrTooLarge, id))
+			o.epoch.Stop(fmt.Errorf("%w: node %d holds the maximum of writer names; use a name that was opened before", session.ErrTooLarge, id))
 		}
 		o.outstandingCount--
 		o.checkFences()
 	})
 }
 
-// checkFences ends OpenWriter once no predecessor can save a write. Until fenceDeadline it also waits for the other reachable nodes.
+// checkFences ends Open once no predecessor can save a write. Until fenceDeadline it also waits for the other reachable nodes.
 func (o *opening) checkFences() {
-	if o.done == nil || o.writer.isOpened {
+	if o.done == nil || o.epoch.isOpened {
 		return
 	}
-	if cause := o.writer.stopCause; cause != nil {
-		o.writer.Close()
-		o.finish(nil, MarkUnknown(cause))
-	} else if o.arePredecessorsStopped || (o.dispatcher.loop.Now() >= o.fenceDeadline || !o.awaitsReachableNode()) && o.findUnfencedRange() == nil {
-		if o.writer.isOpened = true; o.needsConfirmation {
-			o.writer.confirmOpen(func() { o.finish(o.writer, nil) })
+	if cause := o.epoch.stopCause; cause != nil {
+		o.epoch.Close(func() {})
+		o.finish(nil, outcome.MarkUnknown(cause))
+	} else if o.arePredecessorsStopped || (o.registry.loop.Now() >= o.fenceDeadline || !o.awaitsReachableNode()) && o.findUnfencedRange() == nil {
+		if o.epoch.isOpened = true; o.needsConfirmation {
+			o.epoch.confirmOpen(func() { o.finish(o.epoch, nil) })
 		} else {
-			o.finish(o.writer, nil)
+			o.finish(o.epoch, nil)
 		}
 	}
 }
@@ -332,8 +326,8 @@ func (o *opening) awaitsReachableNode() bool {
 	if o.outstandingCount == 0 {
 		return false
 	}
-	return slices.ContainsFunc(o.dispatcher.session.GetRing().Nodes, func(node ring.Node) bool {
-		return o.fenceStates[node.ID] == fenceOutstanding && !o.dispatcher.session.IsSuspected(node.ID)
+	return slices.ContainsFunc(o.registry.session.GetRing().Nodes, func(node ring.Node) bool {
+		return o.fenceStates[node.ID] == fenceOutstanding && !o.registry.session.IsSuspected(node.ID)
 	})
 }
 
@@ -349,7 +343,7 @@ func (o *opening) hasFencedQuorum(voters []ring.NodeID) bool {
 
 // findUnfencedRange returns a range in which no quorum has confirmed the fence, or nil.
 func (o *opening) findUnfencedRange() *ring.Range {
-	ranges := o.dispatcher.session.GetRing().Ranges
+	ranges := o.registry.session.GetRing().Ranges
 	for index := range ranges {
 		if placement := &ranges[index]; !o.hasFencedQuorum(placement.Voters) || placement.IsSwapping() && !o.hasFencedQuorum(placement.Previous) {
 			return placement

@@ -1,4 +1,4 @@
-package writer
+package listing
 
 import (
 	"errors"
@@ -6,10 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/control"
 	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
 
 // maxFollowingOwners bounds wire.ListOwned.Following.
@@ -33,7 +36,7 @@ type keySelection struct {
 
 // listing collects a selection from a quorum of every range. The ranges proceed independently.
 type listing struct {
-	writer *Writer
+	lister *Lister
 	keySelection
 	// visit receives each page. A key can be in several.
 	visit func(keys []string)
@@ -65,60 +68,18 @@ type listCursor struct {
 	emptyCount int
 }
 
-// ListKeys calls done, never before it returns, with the sorted keys under prefix
-// that the writer's name may own. No key that a predecessor has written, or will turn out to have written, is missing. Submit
-// a KindResume for each to learn whether the name still owns it.
-//
-// If no page arrives for timeout, or cancel is called first with an ErrUnavailable, done
-// gets the keys of the ranges that are complete, and a *MissingRangesError for the others.
-func (w *Writer) ListKeys(prefix string, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
-	return w.listSelection(keySelection{owners: []record.Writer{{}}, prefix: prefix, spans: allSlots, lacksAdoptedOwners: true}, timeout, done)
-}
-
-// ListMissingKeys repeats, for the missing ranges only, the ListKeys or Adopt that ended with missing.
-func (w *Writer) ListMissingKeys(missing *MissingRangesError, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
-	return w.listSelection(missing.selection, timeout, done)
-}
-
-func (w *Writer) listSelection(selection keySelection, timeout time.Duration, done func([]string, error)) (cancel func(cause error)) {
-	var pages [][]string
-	keyCount := 0
-	addPage := func(page []string) { pages, keyCount = append(pages, slices.Clone(page)), keyCount+len(page) }
-	return w.startListing(selection, timeout, addPage, func(err error) {
-		var missingSpans []ring.Span
-		if missing, isMissing := errors.AsType[*MissingRangesError](err); isMissing {
-			missingSpans = missing.Spans
-		} else if err != nil {
-			done(nil, err)
-			return
-		}
-		var keys []string
-		w.dispatcher.runSort(keyCount, func() {
-			keys, pages = slices.Concat(pages...), nil
-			slices.Sort(keys)
-			// A range that has merged since may reach beyond the selection.
-			keys = slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return !ContainsKey(selection.spans, key) || ContainsKey(missingSpans, key) })
-		}, func() { done(keys, err) })
-	})
-}
-
-// ContainsKey reports whether the slot of key is in one of spans.
-func ContainsKey(spans []ring.Span, key string) bool {
-	return slices.ContainsFunc(spans, func(span ring.Span) bool { return span.Contains(ring.HashKey(key)) })
-}
-
-func (w *Writer) startListing(selection keySelection, timeout time.Duration, visit func([]string), done func(error)) (cancel func(cause error)) {
-	l := &listing{writer: w, keySelection: selection, visit: visit, done: done, timeout: timeout, progressAt: w.dispatcher.loop.Now()}
+func (s *Lister) startListing(selection keySelection, timeout time.Duration, visit func([]string), done func(error)) (cancel func(cause error)) {
+	l := &listing{lister: s, keySelection: selection, visit: visit, done: done, timeout: timeout, progressAt: s.config.Loop.Now()}
 	for index := 0; index < len(l.spans) && len(l.owners) > 0; index++ {
 		l.addRanges(l.spans[index])
 	}
-	w.dispatcher.loop.Defer(l.requestMissingPages)
+	s.config.Loop.Defer(l.requestMissingPages)
 	return l.finish
 }
 
 // addRanges adds the current ranges that overlap span.
 func (l *listing) addRanges(span ring.Span) {
-	for _, placement := range l.writer.dispatcher.session.GetRing().Ranges {
+	for _, placement := range l.lister.config.Session.GetRing().Ranges {
 		if placement.Overlaps(span) && !slices.ContainsFunc(l.ranges, func(other *rangeListing) bool { return other.Epoch == placement.Epoch }) {
 			l.addRange(placement, 0)
 		}
@@ -160,39 +121,39 @@ func (l *listing) finish(err error) {
 // requestMissingPages runs periodically. It restarts ranges whose epoch has ended,
 // and repeats refused and lost requests.
 func (l *listing) requestMissingPages() {
-	d := l.writer.dispatcher
-	if l.done != nil && l.writer.stopCause == nil {
+	config := l.lister.config
+	if l.done != nil && l.lister.epoch.GetStopCause() == nil {
 		l.progressAt = max(l.progressAt, l.getBacklogTime())
 	}
 	switch {
 	case l.done == nil:
 		return
-	case l.writer.stopCause != nil:
-		l.finish(l.writer.stopCause)
+	case l.lister.epoch.GetStopCause() != nil:
+		l.finish(l.lister.epoch.GetStopCause())
 		return
 	case len(l.ranges) == 0:
 		l.finish(nil)
 		return
-	case d.loop.Now()-l.progressAt > l.timeout && l.lacksAdoptedOwners:
+	case config.Loop.Now()-l.progressAt > l.timeout && l.lacksAdoptedOwners:
 		l.finish(fmt.Errorf("%w: the controller has not decided an earlier Adopt within %v", session.ErrUnavailable, l.timeout))
 		return
-	case d.loop.Now()-l.progressAt > l.timeout:
-		l.finish(d.session.Explain(fmt.Errorf("%w: no quorum within %v", session.ErrUnavailable, l.timeout)))
+	case config.Loop.Now()-l.progressAt > l.timeout:
+		l.finish(config.Session.Explain(fmt.Errorf("%w: no quorum within %v", session.ErrUnavailable, l.timeout)))
 		return
 	}
 	for _, listed := range slices.Clone(l.ranges) {
-		if d.session.GetRing().FindRange(listed.First).Epoch != listed.Epoch {
+		if config.Session.GetRing().FindRange(listed.First).Epoch != listed.Epoch {
 			l.removeRange(listed)
 			l.addRanges(listed.Span)
 		}
 	}
-	if w := l.writer; l.lacksAdoptedOwners && w.resolveAdoptions() {
-		l.owners, l.lacksAdoptedOwners = append(w.listOwnAdoptedOwners(), l.owners...), false
+	if adoptions := l.lister.adoptions; l.lacksAdoptedOwners && adoptions.ResolveAdoptions() {
+		l.owners, l.lacksAdoptedOwners = append(adoptions.ListOwnAdoptedOwners(), l.owners...), false
 	}
 	for index := 0; index < len(l.ranges) && !l.lacksAdoptedOwners; index++ {
 		l.requestRangePages(l.ranges[index])
 	}
-	d.loop.After(controlRetryDelay, l.requestMissingPages)
+	config.Loop.After(control.RetryDelay, l.requestMissingPages)
 }
 
 // getBacklogTime returns when a requested page last advanced behind other bytes, or zero.
@@ -200,7 +161,7 @@ func (l *listing) getBacklogTime() (latest time.Duration) {
 	for _, listed := range l.ranges {
 		for _, cursor := range listed.cursors {
 			if cursor.isOutstanding {
-				latest = max(latest, l.writer.dispatcher.session.GetBacklogTime(cursor.node))
+				latest = max(latest, l.lister.config.Session.GetBacklogTime(cursor.node))
 			}
 		}
 	}
@@ -208,9 +169,9 @@ func (l *listing) getBacklogTime() (latest time.Duration) {
 }
 
 func (l *listing) requestRangePages(listed *rangeListing) {
-	d := l.writer.dispatcher
+	config := l.lister.config
 	for index := range listed.cursors {
-		if cursor := &listed.cursors[index]; !cursor.isOutstanding && !cursor.isComplete && d.takeListTurn(d.getOrigin(cursor.node)) {
+		if cursor := &listed.cursors[index]; !cursor.isOutstanding && !cursor.isComplete && config.Backoff.takeTurn(config.Loop, cursor.node) {
 			l.requestPage(listed, cursor)
 		}
 	}
@@ -218,9 +179,9 @@ func (l *listing) requestRangePages(listed *rangeListing) {
 
 func (l *listing) requestPage(listed *rangeListing, cursor *listCursor) {
 	cursor.isOutstanding = true
-	l.writer.dispatcher.sendRequest(cursor.node, func(requestID uint64) wire.Message {
+	l.lister.config.Requests.SendRequest(cursor.node, func(requestID uint64) wire.Message {
 		request := wire.ListOwned{
-			RequestID: requestID, Writer: l.writer.identity, Adopted: l.owners[listed.ownerIndex], RangeEpoch: listed.Epoch, Prefix: l.prefix, StartKey: cursor.startKey,
+			RequestID: requestID, Writer: l.lister.epoch.GetIdentity(), Adopted: l.owners[listed.ownerIndex], RangeEpoch: listed.Epoch, Prefix: l.prefix, StartKey: cursor.startKey,
 		}
 		if l.listsAsOwner(listed, cursor) {
 			request.Writer, request.Adopted = l.unfenced, record.Writer{}
@@ -236,7 +197,7 @@ func (l *listing) requestPage(listed *rangeListing, cursor *listCursor) {
 			message, cursor.emptyCount, largestBytes = &reply.ListOwnedReply, max(0, reply.EmptyCount), reply.LargestValueBytes
 		}
 		if reply, isReply := message.(*wire.ListOwnedReply); isReply && l.done != nil && slices.Contains(l.ranges, listed) {
-			l.writer.largestListedBytes.Store(max(l.writer.largestListedBytes.Load(), largestBytes))
+			l.lister.largestListedBytes.Store(max(l.lister.largestListedBytes.Load(), largestBytes))
 			l.handlePage(listed, cursor, reply)
 		}
 	})
@@ -247,7 +208,7 @@ func (l *listing) listsAsOwner(listed *rangeListing, cursor *listCursor) bool {
 	return l.unfenced.Name != "" && l.owners[listed.ownerIndex] == l.unfenced && !cursor.hasFence
 }
 
-// listFollowingOwners returns the adopted writers after that of listed. Most of them own no key any more.
+// listFollowingOwners returns the adopted writers after the owner that listed reads. Most of them own no key any more.
 func (l *listing) listFollowingOwners(listed *rangeListing) []record.Writer {
 	following := l.owners[listed.ownerIndex+1:]
 	following = following[:min(len(following), maxFollowingOwners)]
@@ -277,8 +238,8 @@ func (r *rangeListing) getNextOwnerIndex() int {
 }
 
 func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wire.ListOwnedReply) {
-	d := l.writer.dispatcher
-	d.recordListStatus(d.getOrigin(cursor.node), reply.Status)
+	config := l.lister.config
+	config.Backoff.recordStatus(config.Loop, cursor.node, reply.Status)
 	switch reply.Status {
 	case wire.StatusOK:
 	case wire.StatusFenced:
@@ -287,16 +248,16 @@ func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wi
 			l.requestPage(listed, cursor)
 			return
 		}
-		l.writer.markFenced()
-		l.finish(l.writer.stopCause)
+		l.lister.epoch.MarkFenced()
+		l.finish(l.lister.epoch.GetStopCause())
 		return
 	case wire.StatusDenied, wire.StatusInvalid:
-		l.finish(newStatusError(cursor.node, reply.Status))
+		l.finish(outcome.NewStatusError(cursor.node, reply.Status))
 		return
 	default:
 		return
 	}
-	l.progressAt = d.loop.Now()
+	l.progressAt = config.Loop.Now()
 	if l.visit(reply.Keys); l.done == nil {
 		return
 	}
@@ -305,6 +266,7 @@ func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wi
 		l.requestPage(listed, cursor)
 		return
 	}
+	invariant.Check(!cursor.isComplete && listed.completeCount < ring.QuorumSize, "node %d completes a list twice, or after its range", cursor.node)
 	cursor.isComplete = true
 	if listed.completeCount++; listed.completeCount == ring.QuorumSize {
 		l.advanceRange(listed)
@@ -312,17 +274,4 @@ func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wi
 	if len(l.ranges) == 0 {
 		l.finish(nil)
 	}
-}
-
-// maxKeysSortedOnLoop takes a few milliseconds. A longer sort would delay the renewals of leases.
-const maxKeysSortedOnLoop = 4096
-
-// runSort calls work, which sorts keyCount keys, and then done. It calls both before it returns if they are few.
-func (d *Dispatcher) runSort(keyCount int, work, done func()) {
-	if keyCount > maxKeysSortedOnLoop {
-		d.loop.RunBlocking(work, done)
-		return
-	}
-	work()
-	done()
 }

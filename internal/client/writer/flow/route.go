@@ -1,4 +1,4 @@
-package writer
+package flow
 
 import (
 	"time"
@@ -13,8 +13,8 @@ const minPollInterval = time.Millisecond
 
 // route holds the keys of one range that wait until a voter takes a request. A waiting key has no timer and sends nothing, and its writes coalesce.
 type route struct {
-	dispatcher *Dispatcher
-	lanes      [router.LaneCount]routeLane
+	table *Table
+	lanes [router.LaneCount]routeLane
 	// resumeTask runs resumeWaitingKeys when time alone may have made a voter usable.
 	resumeTask *eventloop.Task
 }
@@ -26,49 +26,44 @@ type routeLane struct {
 }
 
 // getRoute returns the route of slot in the current ring.
-func (d *Dispatcher) getRoute(slot ring.Slot) *route {
-	current := d.session.GetRing()
-	if current != d.routeRing {
-		clear(d.routes)
-		for _, target := range d.origins {
+func (t *Table) getRoute(slot ring.Slot) *route {
+	current := t.session.GetRing()
+	if current != t.routeRing {
+		clear(t.routes)
+		for _, target := range t.origins {
 			target.routes = nil
 		}
-		d.routeRing = current
+		t.routeRing = current
 	}
 	placement := current.FindRange(slot)
-	found := d.routes[placement]
+	found := t.routes[placement]
 	if found == nil {
-		found = &route{dispatcher: d}
-		found.resumeTask = eventloop.NewTask(d.loop, found.resumeWaitingKeys)
+		found = &route{table: t}
+		found.resumeTask = eventloop.NewTask(t.loop, found.resumeWaitingKeys)
 		for _, id := range placement.Voters {
-			voter := d.getOrigin(id)
+			voter := t.getOrigin(id)
 			voter.routes = append(voter.routes, found)
 		}
-		d.routes[placement] = found
+		t.routes[placement] = found
 	}
 	return found
 }
 
-func (q *keyQueue) describeWrite(requestLane router.Lane) router.Write {
-	return router.Write{Slot: q.key.slot, Lane: requestLane, IsTransactional: q.isTransactional(), Attempts: q.attempts[:q.attemptCount], Refusers: q.refusers[:]}
+// DrawBackoff returns the delay of a retry after failureCount failures.
+func (t *Table) DrawBackoff(failureCount int) time.Duration {
+	return eventloop.DrawBackoff(t.loop, time.Millisecond, t.router.GetConfig().MaxRetryDelay, failureCount)
 }
 
-func (q *keyQueue) chooseOrigin(requestLane router.Lane, now time.Duration) router.Origin {
-	write := q.describeWrite(requestLane)
-	return q.writer.dispatcher.router.ChooseOrigin(&write, now)
-}
-
-func (d *Dispatcher) drawBackoff(failureCount int) time.Duration {
-	return eventloop.DrawBackoff(d.loop, time.Millisecond, d.router.GetConfig().MaxRetryDelay, failureCount)
-}
-
-// addWaitingKey makes queue advance once it has its turn and a voter takes requests of requestLane.
-func (r *route) addWaitingKey(queue *keyQueue, requestLane router.Lane, now time.Duration) {
+// WaitForWindow makes waiter advance once it has its turn and a voter of slot takes requests of requestLane. The waiters of
+// one group take turns with the other groups, and within it those with isRetry go first.
+func (t *Table) WaitForWindow(waiter *Waiter, slot ring.Slot, requestLane router.Lane, group *Group, isRetry bool, now time.Duration) {
+	t.ClearDeadline(waiter)
+	r := t.getRoute(slot)
 	waiting := &r.lanes[requestLane].waiting
 	if waiting.getFirst() == nil {
 		r.resumeTask.RunAt(now + minPollInterval)
 	}
-	waiting.add(queue)
+	waiting.add(waiter, group, isRetry)
 }
 
 func (r *route) resumeWaitingKeys() {
@@ -79,18 +74,18 @@ func (r *route) resumeWaitingKeys() {
 
 // resumeLane sends for the waiting keys of requestLane, until the first finds no voter.
 func (r *route) resumeLane(requestLane router.Lane) {
-	d, state := r.dispatcher, &r.lanes[requestLane]
+	t, state := r.table, &r.lanes[requestLane]
 	for first := state.waiting.getFirst(); first != nil; first = state.waiting.getFirst() {
-		now := d.loop.Now()
-		if first.writer.stopCause == nil && !first.chooseOrigin(requestLane, now).HasRoom {
+		now := t.loop.Now()
+		if !first.queue.CanAdvance(requestLane, now) {
 			// A connection, the end of a backoff and the silence of a full voter have no event.
-			r.resumeTask.RunAt(now + minPollInterval + d.drawBackoff(state.pollCount)/4)
+			r.resumeTask.RunAt(now + minPollInterval + t.DrawBackoff(state.pollCount)/4)
 			state.pollCount++
 			return
 		}
 		state.pollCount = 0
 		state.waiting.endTurn()
-		first.advance()
+		first.queue.Advance()
 	}
 }
 
@@ -104,5 +99,11 @@ func resumeRoutes(target *origin, requestLane router.Lane) {
 				return
 			}
 		}
+	}
+}
+
+func redirectWaitingKeys(target *origin) {
+	for _, affected := range target.routes {
+		affected.resumeTask.Defer()
 	}
 }

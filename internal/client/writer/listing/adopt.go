@@ -1,4 +1,4 @@
-package writer
+package listing
 
 import (
 	"errors"
@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/writer/adoption"
+	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -15,7 +17,7 @@ import (
 type Permissions struct {
 	// CheckName and CheckKey, unless nil, return an ErrDenied for a writer name or a key that the caller may not use.
 	CheckName, CheckKey func(string) error
-	// WriterPatterns is that of wire.Command.
+	// WriterPatterns is sent as wire.Command.WriterPatterns.
 	WriterPatterns [][]string
 }
 
@@ -39,19 +41,39 @@ func (p Permissions) checkNames(owners []record.Writer) error {
 	return nil
 }
 
+// Adopt asks the controller for the keys of target, and fails with ErrFenced if they are another's. It then
+// calls done with those that still name their old owner, as ListKeys does. Submit a KindResume for each.
+// An error matches ErrOutcomeUnknown unless the call has no effect. done may be called before Adopt returns.
+func (s *Lister) Adopt(target record.Writer, permissions Permissions, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
+	var cancelStep func(error)
+	cancelStep = s.adoptions.Decide(target, permissions.WriterPatterns, func(owners []record.Writer, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		if err := permissions.checkNames(owners); err != nil {
+			done(nil, outcome.MarkUnknown(err))
+			return
+		}
+		selection := keySelection{owners: owners, spans: allSlots}
+		cancelStep = s.listSelection(selection, timeout, func(keys []string, err error) { done(keys, outcome.MarkUnknown(err)) })
+	})
+	return func(cause error) { cancelStep(cause) }
+}
+
 // CheckAdoption fails with ErrDenied if the adoption of target would take a name or a key that permissions denies.
 // It has no effect, and so every error is definite. A check of keys needs a quorum of every range.
-func (w *Writer) CheckAdoption(target record.Writer, permissions Permissions, timeout time.Duration, done func(error)) (cancel func(cause error)) {
+func (s *Lister) CheckAdoption(target record.Writer, permissions Permissions, timeout time.Duration, done func(error)) (cancel func(cause error)) {
 	if err := permissions.checkNames([]record.Writer{target}); err != nil {
 		done(err)
 		return func(error) {}
 	}
 	var cancelStep func(error)
 	query := wire.Command{Action: wire.ActionWatchWriters, Name: target.Name, NeedsAdoptions: true}
-	timer := w.dispatcher.session.AfterTimeout(timeout, func() {
-		cancelStep(w.dispatcher.session.Explain(fmt.Errorf("%w: the controller has not answered within %v", session.ErrUnavailable, timeout)))
+	timer := s.config.Session.AfterTimeout(timeout, func() {
+		cancelStep(s.config.Session.Explain(fmt.Errorf("%w: the controller has not answered within %v", session.ErrUnavailable, timeout)))
 	})
-	cancelStep = w.runCommand(query, func(reply *wire.CommandReply, err error) {
+	cancelStep = s.epoch.RunCommand(query, func(reply *wire.CommandReply, err error) {
 		if timer.Stop(); err != nil {
 			done(err)
 			return
@@ -62,12 +84,12 @@ func (w *Writer) CheckAdoption(target record.Writer, permissions Permissions, ti
 			done(nil)
 			return
 		}
-		owners := append(listAdoptedOwners(reply.Adoptions, func(adoption record.Adoption) bool { return adoption.Owner == target.Name }), target)
+		owners := append(adoption.ListOwnersAdoptedBy(reply.Adoptions, target.Name), target)
 		if err := permissions.checkNames(owners); err != nil || permissions.CheckKey == nil {
 			done(err)
 			return
 		}
-		cancelStep = w.startListing(keySelection{owners: owners, spans: allSlots, unfenced: target}, timeout, func(page []string) {
+		cancelStep = s.startListing(keySelection{owners: owners, spans: allSlots, unfenced: target}, timeout, func(page []string) {
 			if err := permissions.CheckKeys(page); err != nil {
 				cancelStep(err)
 			}

@@ -1,4 +1,4 @@
-package writer
+package listing
 
 const (
 	// A scan acquires between minScanWindow and maxScanWindow keys at once, as many as fit in scanWindowBytes at the size of
@@ -18,23 +18,23 @@ type ScanWindow struct {
 }
 
 // RecordValue follows each key that the scan has acquired.
-func (s *ScanWindow) RecordValue(valueBytes int) {
-	s.largestBytes = max(valueBytes, s.largestBytes-s.largestBytes/scanHistoryKeys, 1)
-	s.size = min(s.size+2*minScanWindow, maxScanWindow, scanWindowBytes/s.largestBytes)
+func (w *ScanWindow) RecordValue(valueBytes int) {
+	w.largestBytes = max(valueBytes, w.largestBytes-w.largestBytes/scanHistoryKeys, 1)
+	w.size = min(w.size+2*minScanWindow, maxScanWindow, scanWindowBytes/w.largestBytes)
 }
 
-// GetSize returns how many keys w may acquire at once.
-func (s *ScanWindow) GetSize(w *Writer) int {
-	return max(min(s.size, w.GetMaxScanWindow()), minScanWindow)
+// GetSize returns how many keys may be acquired at once. maxSize is the result of Lister.GetMaxScanWindow.
+func (w *ScanWindow) GetSize(maxSize int) int {
+	return max(min(w.size, maxSize), minScanWindow)
 }
 
 // EstimateBytes returns about the memory of a full window.
-func (s *ScanWindow) EstimateBytes() int64 {
-	return int64(s.size * (s.largestBytes + acquisitionBytes))
+func (w *ScanWindow) EstimateBytes() int64 {
+	return int64(w.size * (w.largestBytes + acquisitionBytes))
 }
 
 // GetMaxScanWindow bounds the memory of a window that small values have widened, and that then meets large ones. Any goroutine may call it.
-func (w *Writer) GetMaxScanWindow() int {
-	keyCount := w.options.MaxPendingBytes / int64(max(w.largestListedBytes.Load(), minListedBytes))
-	return int(min(max(keyCount, scanHistoryKeys), maxScanWindow, max(w.options.MaxPendingBytes/minListedBytes, minScanWindow)))
+func (s *Lister) GetMaxScanWindow() int {
+	keyCount := s.maxPendingBytes / int64(max(s.largestListedBytes.Load(), minListedBytes))
+	return int(min(max(keyCount, scanHistoryKeys), maxScanWindow, max(s.maxPendingBytes/minListedBytes, minScanWindow)))
 }

@@ -1,11 +1,9 @@
-package writer
+// Package outcome defines the errors of the write side. Every one but ErrOutcomeUnknown promises that the call was not applied and never will be.
+package outcome
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/helmsgate/ringkv/internal/client/control"
 	"github.com/helmsgate/ringkv/internal/client/session"
@@ -19,7 +17,12 @@ var (
 	ErrFenced         = control.ErrFenced
 	ErrOutcomeUnknown = errors.New("write outcome unknown")
 	ErrInvalid        = errors.New("invalid argument")
+	ErrNotFound       = errors.New("key has no value")
+	ErrExists         = errors.New("key has a value")
 )
+
+// ErrRecovered is the ErrFenced of a writer that a recovery has ended.
+var ErrRecovered = fmt.Errorf("%w by a recovery of the cluster", ErrFenced)
 
 // ErrReplaced is the ErrOutcomeUnknown of an unanswered operation whose repetition the key's newest record has refused.
 var ErrReplaced = fmt.Errorf("%w, after it was sent", ErrOutcomeUnknown)
@@ -30,13 +33,13 @@ type NotOwnerError struct {
 	Owner string
 	// IsLive reports whether the key has a value.
 	IsLive bool
-	// isAdopted says that Owner is the refused name itself, by an adoption.
-	isAdopted bool
+	// IsAdopted says that Owner is the refused name itself, by an adoption.
+	IsAdopted bool
 }
 
 func (e *NotOwnerError) Error() string {
 	switch {
-	case e.isAdopted:
+	case e.IsAdopted:
 		return fmt.Sprintf("%v: %q lost it before an adoption returned it, and must acquire it first", ErrNotOwner, e.Owner)
 	case e.Owner != "":
 		return fmt.Sprintf("%v: its owner is %q", ErrNotOwner, e.Owner)
@@ -59,25 +62,6 @@ func (e *MemberError) Error() string { return fmt.Sprintf("key %.64q: %v", e.Key
 
 func (e *MemberError) Unwrap() error { return e.Cause }
 
-// MissingRangesError is the ErrUnavailable of a scan or an adoption that lacks the keys of some ranges.
-type MissingRangesError struct {
-	Spans []ring.Span
-	// Cause matches ErrUnavailable.
-	Cause error
-	// selection is what remains of a listing.
-	selection keySelection
-}
-
-func (e *MissingRangesError) Error() string {
-	names := make([]string, len(e.Spans))
-	for index, span := range slices.SortedFunc(slices.Values(e.Spans), func(a, b ring.Span) int { return cmp.Compare(a.First, b.First) }) {
-		names[index] = fmt.Sprintf("%d-%d", span.First, span.Last)
-	}
-	return fmt.Sprintf("the keys of slots %s are missing: %v", strings.Join(slices.Compact(names), ", "), e.Cause)
-}
-
-func (e *MissingRangesError) Unwrap() error { return e.Cause }
-
 // InterruptedError is an ErrUnavailable for a call that its caller ended. An operation
 // that is cancelled with it matches Cause even if its outcome is unknown.
 type InterruptedError struct{ Cause error }
@@ -88,23 +72,20 @@ func (e InterruptedError) Error() string {
 
 func (e InterruptedError) Unwrap() []error { return []error{session.ErrUnavailable, e.Cause} }
 
-// newUnknownError reports that cause ended a write that may have been appended. The
+// NewUnknownError reports that cause ended a write that may have been appended. The
 // result does not match cause, which would promise that the write was not applied.
-func newUnknownError(cause error) error {
+func NewUnknownError(cause error) error {
 	if interrupted, isInterrupted := errors.AsType[InterruptedError](cause); isInterrupted {
 		return fmt.Errorf("%w, after it was sent: %w", ErrOutcomeUnknown, interrupted.Cause)
 	}
 	if errors.Is(cause, ErrOutcomeUnknown) {
 		return cause
 	}
-	if isRefusal(cause) {
+	if IsRefusal(cause) {
 		return fmt.Errorf("%w: %s", ErrReplaced, cause.Error())
 	}
 	return fmt.Errorf("%w, after it was sent: %s", ErrOutcomeUnknown, cause.Error())
 }
-
-// NewUnknownError is newUnknownError for other packages.
-func NewUnknownError(cause error) error { return newUnknownError(cause) }
 
 // MarkUnknown returns cause as the error of an open or an adoption that may have taken effect. Such a call can be repeated,
 // so the result still matches cause, unless that is ErrDenied, which promises that nothing has changed.
@@ -113,7 +94,7 @@ func MarkUnknown(cause error) error {
 	case cause == nil || errors.Is(cause, ErrOutcomeUnknown):
 		return cause
 	case errors.Is(cause, session.ErrDenied):
-		return newUnknownError(cause)
+		return NewUnknownError(cause)
 	default:
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)
 	}
@@ -128,8 +109,8 @@ func (deniedError) Error() string {
 
 func (deniedError) Unwrap() []error { return []error{session.ErrDenied, ErrNotOwner} }
 
-// newStatusError describes a refusal by node id that no retry can fix.
-func newStatusError(id ring.NodeID, status wire.Status) error {
+// NewStatusError describes a refusal by node id that no retry can fix.
+func NewStatusError(id ring.NodeID, status wire.Status) error {
 	switch status {
 	case wire.StatusNotOwner:
 		return ErrNotOwner
@@ -138,4 +119,10 @@ func newStatusError(id ring.NodeID, status wire.Status) error {
 	default:
 		return fmt.Errorf("%w: node %d rejected the request as invalid", session.ErrUnavailable, id)
 	}
+}
+
+// IsRefusal reports whether cause is a decision about the newest record of a key.
+func IsRefusal(cause error) bool {
+	_, isNotOwner := errors.AsType[*NotOwnerError](cause)
+	return isNotOwner || errors.Is(cause, ErrNotFound) || errors.Is(cause, ErrExists)
 }

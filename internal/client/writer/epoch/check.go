@@ -1,4 +1,4 @@
-package writer
+package epoch
 
 import (
 	"fmt"
@@ -10,30 +10,30 @@ import (
 )
 
 // scheduleEpochChecks lets an idle writer learn that it is fenced. It needs no controller leader.
-func (d *Dispatcher) scheduleEpochChecks() {
-	if d.hasEpochCheckTimer || len(d.writers) == 0 {
+func (r *Registry) scheduleEpochChecks() {
+	if r.hasEpochCheckTimer || len(r.epochs) == 0 {
 		return
 	}
-	d.hasEpochCheckTimer = true
-	d.loop.After(d.config.FenceTimeout, func() {
-		d.hasEpochCheckTimer = false
-		d.repeatFences(d.Control.ChooseNode())
-		d.scheduleEpochChecks()
+	r.hasEpochCheckTimer = true
+	r.loop.After(r.fenceTimeout, func() {
+		r.hasEpochCheckTimer = false
+		r.repeatFences(r.control.ChooseNode())
+		r.scheduleEpochChecks()
 	})
 }
 
 // repeatFences checks the epoch of each open writer at node id.
-func (d *Dispatcher) repeatFences(id ring.NodeID) {
-	open := slices.DeleteFunc(slices.Clone(d.writers), (*Writer).IsStopped)
+func (r *Registry) repeatFences(id ring.NodeID) {
+	open := slices.DeleteFunc(slices.Clone(r.epochs), (*Epoch).IsStopped)
 	for batch := range slices.Chunk(open, 1+wire.MaxFollowingFences) {
 		batch[0].sendFence(id, func(*wire.FenceReply) {}, batch[1:]...)
 	}
 }
 
-// sendFence sends the fences of w and following to node id, which refuses each if it knows a higher epoch. done gets nil if the node disconnects.
-func (w *Writer) sendFence(id ring.NodeID, done func(*wire.FenceReply), following ...*Writer) {
-	w.dispatcher.sendRequest(id, func(requestID uint64) wire.Message {
-		request := &wire.Fence{RequestID: requestID, Writer: w.identity}
+// sendFence sends the fences of e and following to node id, which refuses each if it knows a higher epoch. done gets nil if the node disconnects.
+func (e *Epoch) sendFence(id ring.NodeID, done func(*wire.FenceReply), following ...*Epoch) {
+	e.registry.requests.SendRequest(id, func(requestID uint64) wire.Message {
+		request := &wire.Fence{RequestID: requestID, Writer: e.identity}
 		for _, next := range following {
 			request.Following = append(request.Following, next.identity)
 		}
@@ -42,11 +42,11 @@ func (w *Writer) sendFence(id ring.NodeID, done func(*wire.FenceReply), followin
 		reply, _ := message.(*wire.FenceReply)
 		if reply != nil {
 			if reply.Status == wire.StatusFenced {
-				w.markFenced()
+				e.MarkFenced()
 			}
 			for _, index := range reply.FencedIndexes {
 				if index < uint64(len(following)) {
-					following[index].markFenced()
+					following[index].MarkFenced()
 				}
 			}
 		}
@@ -56,23 +56,23 @@ func (w *Writer) sendFence(id ring.NodeID, done func(*wire.FenceReply), followin
 
 // CheckEpoch repeats the writer's fence at a random node. It calls done once, possibly
 // before it returns. cancel calls done with cause.
-func (w *Writer) CheckEpoch(done func(error)) (cancel func(cause error)) {
+func (e *Epoch) CheckEpoch(done func(error)) (cancel func(cause error)) {
 	finish := func(err error) {
 		if callback := done; callback != nil {
 			done = nil
 			callback(err)
 		}
 	}
-	if w.stopCause != nil {
-		finish(w.stopCause)
+	if e.stopCause != nil {
+		finish(e.stopCause)
 		return finish
 	}
-	id := w.dispatcher.Control.ChooseNode()
-	w.sendFence(id, func(reply *wire.FenceReply) {
+	id := e.registry.control.ChooseNode()
+	e.sendFence(id, func(reply *wire.FenceReply) {
 		if reply == nil {
 			finish(fmt.Errorf("%w: node %d disconnected", session.ErrUnavailable, id))
 		} else {
-			finish(w.stopCause)
+			finish(e.stopCause)
 		}
 	})
 	return finish

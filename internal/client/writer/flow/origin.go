@@ -1,0 +1,89 @@
+package flow
+
+import (
+	"maps"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/client/router"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/intrusive"
+)
+
+// initialWindow applies to a node until its first reply.
+const initialWindow = 256 << 10
+
+// origin is the flow control of one node.
+type origin struct {
+	id ring.NodeID
+	// requests and largeRequests hold the outstanding requests, oldest first. The age of a
+	// request of router.LaneLargeValue says nothing of the node's latency.
+	requests, largeRequests intrusive.List[Request]
+	// outstandingCosts should stay below windows, which the node sets. See wire.GetRequestCost.
+	outstandingCosts, windows [router.LaneCount]int
+	// routes holds the routes of the current ring in which the node votes.
+	routes         []*route
+	nextRouteIndex int
+	lastReplyAt    time.Duration
+}
+
+func (t *Table) getOrigin(id ring.NodeID) *origin {
+	target := t.origins[id]
+	if target == nil {
+		target = &origin{id: id}
+		for index := range target.windows {
+			target.windows[index] = min(initialWindow, t.config.MaxWindow)
+		}
+		t.origins[id] = target
+	}
+	return target
+}
+
+// PruneOrigins forgets the nodes that have left current. One with an outstanding request goes at a later change.
+func (t *Table) PruneOrigins(current *ring.Ring) {
+	maps.DeleteFunc(t.origins, func(id ring.NodeID, target *origin) bool {
+		return current.FindNode(id) == nil && target.requests.GetLength()+target.largeRequests.GetLength() == 0
+	})
+}
+
+func (o *origin) isFull(requestLane router.Lane) bool {
+	return o.outstandingCosts[requestLane] >= o.windows[requestLane]
+}
+
+func (o *origin) getRequestList(requestLane router.Lane) *intrusive.List[Request] {
+	if requestLane == router.LaneLargeValue {
+		return &o.largeRequests
+	}
+	return &o.requests
+}
+
+// listRequests returns a snapshot of all outstanding requests.
+func (o *origin) listRequests() []*Request {
+	return append(o.requests.ListElements(), o.largeRequests.ListElements()...)
+}
+
+// getSilence returns how long the node has had a request of requests and answered nothing.
+func (o *origin) getSilence(requests *intrusive.List[Request], now time.Duration) time.Duration {
+	oldest := requests.GetFirst()
+	if oldest == nil {
+		return 0
+	}
+	return now - max(oldest.SentAt, o.lastReplyAt)
+}
+
+// GetOutstanding implements router.Origins.
+func (t *Table) GetOutstanding(id ring.NodeID, requestLane router.Lane) router.Outstanding {
+	target := t.getOrigin(id)
+	outstanding := router.Outstanding{IsFull: target.isFull(requestLane), LastReplyAt: target.lastReplyAt}
+	if oldest := target.requests.GetFirst(); oldest != nil {
+		outstanding.OldestSentAt = oldest.SentAt
+	}
+	if oldest := target.largeRequests.GetFirst(); oldest != nil {
+		outstanding.OldestLargeSentAt = oldest.SentAt
+	}
+	return outstanding
+}
+
+// IsFull reports whether the outstanding requests of requestLane fill the window of node id.
+func (t *Table) IsFull(id ring.NodeID, requestLane router.Lane) bool {
+	return t.getOrigin(id).isFull(requestLane)
+}
