@@ -29,8 +29,15 @@ print_figures() {
     "worst_second=\(.worst_second_visible_p99_ms | round) faults=\([.faults[] | "\(.visible_p99_ms | round)ms/\(.end_s - .start_s | round)s/\(.catch_up_bytes / 1048576 | round)MiB"] | join(","))" +
     " cold_read_p99=\(.cold_read_p99_ms | round) commit_p99=\(.server_latencies.commit.p99_ms | round) steal=\(.host_steal_percent | round)% failed=\(.failed_writes) errors=\(.error_counts // {}) violations=\(.violations)"
   end' "$1"
-  awk '$1 ~ /^[0-9]+$/ && NF >= 10 { all = all " " int($8 + 0.5); if ($8 > worst) { worst = $8; row = $0 } }
-    END { split(row, cells); if (all) print "  p99 by second:" all "\n  in second " cells[1] ": late_p99=" cells[4] " save_p50=" cells[5] " save_p99=" cells[6] " lag_max=" cells[10] }' "$2"
+  awk '$1 == "second" { split($0, names) }
+    $1 ~ /^[0-9]+$/ && NF >= 19 { all = all " " int($8 + 0.5); rows[$1] = $0; if ($8 > worst) { worst = $8; worst_second = $1 } }
+    END {
+      if (!all) exit
+      printf "  p99 by second:%s\n  second %d (and second 4):", all, worst_second
+      split(rows[worst_second], cells); split(rows[4], usual)
+      for (column = 4; column <= 19; column++) if (column < 7 || column > 9) printf " %s=%g(%g)", names[column], cells[column], usual[column]
+      print ""
+    }' "$2"
 }
 
 exit_code=0

@@ -126,6 +126,8 @@ type runner struct {
 	errors       errorCounts
 	profiles     profiles
 	pendingCount atomic.Int64
+	// machineSamples is indexed by second.
+	machineSamples []machineSample
 	// share is nil unless other processes run some of the application nodes.
 	share *Share
 }
@@ -307,6 +309,10 @@ func (r *runner) generateLoad(ctx context.Context) (before resources, err error)
 	r.startApplications(groupContext, group)
 	r.faults.start(groupContext, group)
 	r.startProfiles(groupContext, group)
+	group.Go(func() error {
+		r.recordMachineSamples(groupContext)
+		return nil
+	})
 	if warmup := r.getWarmup(); warmup > 0 && r.clock.sleepUntil(groupContext, warmup) {
 		before = r.sampleResources(ctx)
 	}

@@ -210,7 +210,7 @@ func (r *runner) findMaxHealthyLag(ticks []tickLag) (maxLag time.Duration) {
 
 // printTimeline logs one row for the writes scheduled in each second. Times are in milliseconds.
 func (s *statistics) printTimeline(r *runner) {
-	r.Logger.Print("second  writes failed  late_p99  save_p50  save_p99  visible_p50 visible_p99 visible_max   lag_max")
+	r.Logger.Print("second  writes failed  late_p99  save_p50  save_p99  visible_p50 visible_p99 visible_max   lag_max" + machineColumns)
 	maxLags := r.listMaxLags()
 	for second := range s.timeline {
 		row := &s.timeline[second]
@@ -221,9 +221,9 @@ func (s *statistics) printTimeline(r *runner) {
 		if start := time.Duration(second) * time.Second; !r.faults.isHealthy(start) || !r.faults.isHealthy(start+time.Second-inFlightMargin) {
 			marker = "  fault"
 		}
-		r.Logger.Printf("%6d %7d %6d %9.2f %9.2f %9.2f %12.2f %11.2f %11.2f %9.1f%s", second, row.save.GetCount(), row.failedCount,
+		r.Logger.Printf("%6d %7d %6d %9.2f %9.2f %9.2f %12.2f %11.2f %11.2f %9.1f%s%s", second, row.save.GetCount(), row.failedCount,
 			row.lateness.GetQuantileMilliseconds(0.99), row.save.GetQuantileMilliseconds(0.5), row.save.GetQuantileMilliseconds(0.99),
 			row.visible.GetQuantileMilliseconds(0.5), row.visible.GetQuantileMilliseconds(0.99), row.visible.GetQuantileMilliseconds(1),
-			toMilliseconds(maxLags[second]), marker)
+			toMilliseconds(maxLags[second]), r.formatMachineCells(second), marker)
 	}
 }
