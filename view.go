@@ -32,8 +32,8 @@ type ViewConfig struct {
 	OnChange func(Item)
 }
 
-// viewHandle gives the C library the state machine of a View.
-type viewHandle = client.Handle[*view.View]
+// viewHandle gives the C library and the agent what they need of a View beyond its methods.
+type viewHandle = client.Handle[client.ViewAccess]
 
 // View is a copy of the watched keys in this process's memory. Storage nodes push
 // saved writes to it. When a node fails, reads go on and their Lag grows until
@@ -61,7 +61,7 @@ func (c *Client) NewView(config ViewConfig) (*View, error) {
 	if !c.loop.Call(func() { created.core = c.reader.NewView(options) }) {
 		return nil, fmt.Errorf("new view: %w", errClientClosed)
 	}
-	created.viewHandle = client.NewHandle(created.core)
+	created.viewHandle = client.NewHandle[client.ViewAccess](created.core)
 	return created, nil
 }
 

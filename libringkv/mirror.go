@@ -14,7 +14,6 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	internalclient "github.com/helmsgate/ringkv/internal/client"
-	internalview "github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/runtime/clock"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
@@ -31,7 +30,7 @@ const (
 // It decides nothing: which state a key has, and its lag, are the view's.
 type mirror struct {
 	source *ringkv.View
-	core   *internalview.View
+	core   internalclient.ViewAccess
 	loop   *transport.Loop
 
 	// Only the loop uses the fields of this group.

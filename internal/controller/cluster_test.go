@@ -18,7 +18,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/controller/rpc"
-	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -136,7 +135,7 @@ func (n *testNode) Sync(done func()) {
 
 func (n *testNode) CheckPosition(position record.Position) error {
 	if end, exists := n.disk.logEnds[position.LogEpoch]; !exists || position.Entry > end {
-		return storage.ErrUnknownPosition
+		return record.ErrUnknownPosition
 	}
 	return nil
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/controller/sessions"
-	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
@@ -163,7 +162,7 @@ func (c *Client) findRollback(reply *wire.HeartbeatReply) error {
 	if reply.Position == (record.Position{}) || reply.Position == c.link.checkedPosition {
 		return nil
 	}
-	if err := c.config.Store.CheckPosition(reply.Position); errors.Is(err, storage.ErrUnknownPosition) {
+	if err := c.config.Store.CheckPosition(reply.Position); errors.Is(err, record.ErrUnknownPosition) {
 		return fmt.Errorf("controller saw entry %d of log epoch %x on this disk: %w", reply.Position.Entry, reply.Position.LogEpoch, err)
 	}
 	return nil

@@ -9,13 +9,14 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/storage/index"
 	"github.com/helmsgate/ringkv/internal/node/storage/segment"
 	"github.com/helmsgate/ringkv/internal/node/storage/wal"
+	"github.com/helmsgate/ringkv/internal/protocol/footprint"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
 
 const (
-	checkpointFileCount = 2
+	checkpointFileCount = footprint.CheckpointFileCount
 	// Replay costs are in units of about 0.5 µs at 10 million keys. A checkpoint
 	// starts when the log since the last one would take about 1.5 s to replay.
 	updateReplayCost   = 1
@@ -259,7 +260,7 @@ func (w *checkpointWriter) encodeKeys(maxBytes int) bool {
 			return false
 		}
 		if !x.IsVisible(id) {
-			skippedBytes += index.TypicalStateBytes
+			skippedBytes += footprint.CheckpointStateBytes
 			return true
 		}
 		x.LoadState(id, &item.State)

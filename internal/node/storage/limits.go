@@ -27,19 +27,6 @@ const (
 	gapMemoryDivisor, maxGapBytes = 8, 512 << 20
 )
 
-// IndexSlotBytes and IndexOwnerBytes are what the first key of a slot, and of an epoch of a writer, adds to MemoryUse.IndexBytes.
-const IndexSlotBytes, IndexOwnerBytes = index.SlotBytes, index.OwnerBytes
-
-// EstimateIndexBytes returns what each key adds to MemoryUse.IndexBytes. A key with a TTL, or an ephemeral one, has a timer.
-func EstimateIndexBytes(keyLength int, hasTimer bool) int64 {
-	return index.EstimateKeyBytes(keyLength, hasTimer)
-}
-
-// EstimateCheckpointBytes returns what each key adds to the two checkpoint files, with the room that they keep for growth.
-func EstimateCheckpointBytes(keyLength, ownerLength int, hasTimer bool) int64 {
-	return index.EstimateEncodedBytes(keyLength, ownerLength, hasTimer) * checkpointFileCount * 5 / 4
-}
-
 var (
 	// ErrDiskFull refuses a change for lack of disk space.
 	ErrDiskFull = errors.New("the disk is full")

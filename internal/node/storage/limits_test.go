@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/protocol/footprint"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
@@ -270,7 +271,7 @@ func TestDropSpanFreesTheIndexSpaceOfItsSlots(t *testing.T) {
 		h.world.RunFor(time.Second)
 		require.Equal(t, 1, h.store.GetSlotSummary(ring.HashKey("0")).KeyCount)
 		require.EqualValues(t, floor, h.store.GetFloor(ring.HashKey("1")))
-		require.Less(t, h.store.GetStats().IndexBytes, int64(10*IndexSlotBytes))
+		require.Less(t, h.store.GetStats().IndexBytes, int64(10*footprint.SlotBytes))
 	}
 }
 
@@ -289,7 +290,7 @@ func TestDropSpanFreesSlotsOfPendingKeysAndDuringReplay(t *testing.T) {
 	for _, phase := range []string{"serving", "replay"} {
 		h.world.RunFor(time.Second)
 		require.EqualValues(t, floor, h.store.GetFloor(ring.HashKey("1")), phase)
-		assert.Less(t, h.store.GetStats().IndexBytes, int64(10*IndexSlotBytes), phase)
+		assert.Less(t, h.store.GetStats().IndexBytes, int64(10*footprint.SlotBytes), phase)
 		h.closeStore()
 		require.NoError(t, h.openStore())
 	}

@@ -15,7 +15,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/node/storage"
+	"github.com/helmsgate/ringkv/internal/protocol/footprint"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -43,11 +43,11 @@ type growth struct {
 // estimateGrowth returns what entry, written as owner, adds to a replica that holds existing.
 func estimateGrowth(entry Entry, owner string, existing ringkv.Item) growth {
 	valueBytes, replacedBytes := getStoredBytes(entry.Value), getStoredBytes(existing.Value)
-	checkpointBytes := storage.EstimateCheckpointBytes(len(entry.Key), len(owner), entry.TTL > 0)
+	checkpointBytes := footprint.EstimateCheckpointBytes(len(entry.Key), len(owner), entry.TTL > 0)
 	added := growth{diskBytes: (valueBytes - replacedBytes) * diskFillPercent / 100, logBytes: replacedBytes + logCheckpointFactor*checkpointBytes}
 	if !existing.Found && existing.Owner == "" {
 		added.diskBytes += checkpointBytes
-		added.indexBytes = storage.EstimateIndexBytes(len(entry.Key), entry.TTL > 0)
+		added.indexBytes = footprint.EstimateIndexBytes(len(entry.Key), entry.TTL > 0)
 	}
 	return added
 }
@@ -221,7 +221,7 @@ func (d *clusterDestination) checkCapacity(status *wire.ClusterStatus) error {
 			sum := nodeGrowths[address]
 			for _, added := range d.slotGrowths[target.FirstSlot : int(target.LastSlot)+1] {
 				if sum.add(added); added.indexBytes > 0 {
-					sum.indexBytes += storage.IndexSlotBytes // The slot may have no key yet.
+					sum.indexBytes += footprint.SlotBytes // The slot may have no key yet.
 				}
 			}
 			nodeGrowths[address] = sum
@@ -235,7 +235,7 @@ func (d *clusterDestination) checkCapacity(status *wire.ClusterStatus) error {
 				member.Address, humanize.IBytes(uint64(required.diskBytes)), humanize.IBytes(uint64(member.FreeBytes)))
 		}
 		if required.indexBytes > 0 && member.IndexLimitBytes > 0 {
-			required.indexBytes += int64(len(d.checkedNames)) * storage.IndexOwnerBytes
+			required.indexBytes += int64(len(d.checkedNames)) * footprint.OwnerBytes
 			if freeBytes := max(0, member.IndexLimitBytes-member.IndexBytes); required.indexBytes > freeBytes {
 				return fmt.Errorf("node %s needs %s of index memory for the new keys, and has %s free: raise --memory-bytes, or add nodes",
 					member.Address, humanize.IBytes(uint64(required.indexBytes)), humanize.IBytes(uint64(freeBytes)))

@@ -3,6 +3,7 @@ package record
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"hash/crc32"
 )
@@ -109,6 +110,9 @@ type Position struct {
 	LogEpoch uint64 `json:"LogEpoch"`
 	Entry    uint64 `json:"Entry"`
 }
+
+// ErrUnknownPosition reports a Position that a log never reached.
+var ErrUnknownPosition = errors.New("unknown log position")
 
 // AcquireMode says from whom a writer may take a key.
 type AcquireMode uint8

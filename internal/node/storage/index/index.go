@@ -9,13 +9,11 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/helmsgate/ringkv/internal/node/storage/segment"
+	"github.com/helmsgate/ringkv/internal/protocol/footprint"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
-
-// TypicalStateBytes is the usual size of a key in a checkpoint, without the key and its owner's name.
-const TypicalStateBytes = 36
 
 // Index maps keys to their state. Its per-key memory is free of pointers, and
 // no part of it is ever rebuilt or copied whole.
@@ -254,7 +252,7 @@ func (x *Index) insertKey(lookup *Lookup, slot *slotState) CellID {
 		x.queueSetChange(setOfSlot, &slot.keys, id, false)
 	}
 	x.keyCount++
-	x.encodedBytes += int64(TypicalStateBytes + len(lookup.Key))
+	x.encodedBytes += int64(footprint.CheckpointStateBytes + len(lookup.Key))
 	return id
 }
 
@@ -282,7 +280,7 @@ func (x *Index) RemoveCell(id CellID, state *State) {
 	if target.hasFlag(cellUnsettled) {
 		x.unsettled.removeKey(target.get32(cellLink))
 	}
-	x.encodedBytes -= int64(TypicalStateBytes + target.getKeyLength() + len(state.Saved.Owner.Name))
+	x.encodedBytes -= int64(footprint.CheckpointStateBytes + target.getKeyLength() + len(state.Saved.Owner.Name))
 	x.setOwner(id, 0)
 	if target.hasFlag(cellTimed) {
 		x.removeTimer(target)

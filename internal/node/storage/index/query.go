@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/helmsgate/ringkv/internal/node/storage/segment"
+	"github.com/helmsgate/ringkv/internal/protocol/footprint"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
@@ -13,18 +14,9 @@ const FirstCell CellID = firstCellID
 // GetKeyCount returns the number of visible keys.
 func (x *Index) GetKeyCount() int { return x.keyCount }
 
-// EstimateEncodedBytes returns what one key adds to [Index.GetEncodedBytes].
-func EstimateEncodedBytes(keyLength, ownerLength int, hasTimer bool) int64 {
-	encodedBytes := int64(TypicalStateBytes + keyLength + ownerLength)
-	if hasTimer {
-		encodedBytes += encodedTimerBytes
-	}
-	return encodedBytes
-}
-
 // GetEncodedBytes estimates the size of all keys in a checkpoint.
 func (x *Index) GetEncodedBytes() int64 {
-	return x.encodedBytes + int64(x.timers.count)*encodedTimerBytes + int64(x.lineages.count)*encodedLineageBytes + int64(x.deltas.count)*encodedAnchorBytes
+	return x.encodedBytes + int64(x.timers.count)*footprint.CheckpointTimerBytes + int64(x.lineages.count)*encodedLineageBytes + int64(x.deltas.count)*encodedAnchorBytes
 }
 
 // GetFloorCount returns the number of slots with a floor.

@@ -9,10 +9,8 @@ import (
 )
 
 const (
-	// encodedTimerBytes is the usual size of a timer in a checkpoint.
-	encodedTimerBytes = 26
-	timersPerPage     = 512
-	neverDue          = time.Duration(math.MaxInt64)
+	timersPerPage = 512
+	neverDue      = time.Duration(math.MaxInt64)
 )
 
 // timer holds what a cell has no field for: the Expiry, IsEphemeral and deadline of its saved record, and the owner whose field it takes.

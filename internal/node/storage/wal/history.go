@@ -24,7 +24,7 @@ var (
 	// ErrTruncated reports that the entries after a position are not all retained.
 	ErrTruncated = errors.New("log is truncated")
 	// ErrUnknownPosition reports a position that this log never reached.
-	ErrUnknownPosition = errors.New("unknown log position")
+	ErrUnknownPosition = record.ErrUnknownPosition
 )
 
 // LogEpoch is one run of the process. It wrote the entries after StartHead.

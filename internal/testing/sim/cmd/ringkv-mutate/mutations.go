@@ -76,7 +76,7 @@ var mutations = []mutation{
 	skipStatement("copy-omits-promises", "node/replica/antientropy/merge.go", "e.store.AppendPromise(key, source.Promise)"),
 	{name: "rollback-is-not-detected", replacements: []replacement{
 		{"node/replica/verification.go", "errors.Is(err, storage.ErrUnknownPosition)", "false && errors.Is(err, storage.ErrUnknownPosition)"},
-		{"controller/leaderclient/heartbeats.go", "errors.Is(err, storage.ErrUnknownPosition)", "false && errors.Is(err, storage.ErrUnknownPosition)"},
+		{"controller/leaderclient/heartbeats.go", "errors.Is(err, record.ErrUnknownPosition)", "false && errors.Is(err, record.ErrUnknownPosition)"},
 		{"controller/raft/peers.go", "counter.WriteCount > p.startWriteCount", "false"},
 	}},
 	newMutation("restored-directory-skips-full-pull", "node/replica/verification.go", "&& r.hasRestoredWrites(state)", ""),
