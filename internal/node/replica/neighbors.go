@@ -14,13 +14,14 @@ import (
 type peerHandler struct{ *Replica }
 
 func (h peerHandler) BuildHello() *wire.PeerHello {
-	return &wire.PeerHello{WriterDigest: h.voter.GetWriterDigest(), DiskID: h.diskID}
+	return &wire.PeerHello{WriterDigest: h.fences.GetDigest(), DiskID: h.diskID}
 }
 
 func (h peerHandler) HandleOpen(neighbor *peer.Peer) {
 	// The ring goes first: a witness confirms a disk only under its own ring or a later one.
 	neighbor.OfferRing(neighbor.Link.Hello.RingVersion)
 	h.voter.HandleOpen(neighbor)
+	h.fences.SendTable(neighbor)
 	neighbor.Link.Send(&neighbor.Witness)
 	h.engine.RestartPulls()
 }
@@ -36,18 +37,14 @@ func (h peerHandler) HandlePeerMessage(neighbor *peer.Peer, message wire.Message
 	case *wire.Exchange:
 		neighbor.Witness = wire.Witness{DiskID: neighbor.Link.Hello.DiskID, Position: m.Durable}
 		h.voter.HandleExchange(neighbor, m)
-	case *wire.ExpiryProposal:
-		h.voter.HandleExpiryProposal(neighbor, m)
-	case *wire.StagedValue:
-		h.voter.HandleStagedValue(neighbor, m)
-	case *wire.BulkVote:
-		h.voter.HandleBulkVote(neighbor, m)
+	case *wire.ExpiryProposal, *wire.StagedValue, *wire.BulkVote:
+		h.voter.HandlePeerMessage(neighbor, m)
 	case wire.PeerRequestMessage:
 		h.engine.HandleRequest(neighbor, m)
 	case *wire.WriterEpochs:
-		h.voter.RaiseWriterEpochs(m.Writers...)
+		h.fences.RaiseWriterEpochs(m.Writers...)
 	case *wire.WriterFloor:
-		h.voter.HandleWriterFloor(neighbor, m)
+		h.fences.HandleWriterFloor(neighbor, m)
 	case *wire.AssumedRuns:
 		neighbor.Link.AssumedRuns = m
 	case *wire.Space:

@@ -19,6 +19,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/replica/barrier"
 	"github.com/helmsgate/ringkv/internal/node/replica/disk"
 	"github.com/helmsgate/ringkv/internal/node/replica/paxos"
+	"github.com/helmsgate/ringkv/internal/node/replica/paxos/fence"
 	"github.com/helmsgate/ringkv/internal/node/replica/peer"
 	"github.com/helmsgate/ringkv/internal/node/replica/role"
 	"github.com/helmsgate/ringkv/internal/node/storage"
@@ -122,6 +123,7 @@ type Stats struct {
 type Replica struct {
 	config    Config
 	node      role.Node
+	fences    *fence.Table
 	voter     *paxos.Voter
 	admission *admission.Controller
 	engine    *antientropy.Engine
@@ -150,8 +152,9 @@ func New(config Config) *Replica {
 			SuspicionTimeout: config.SuspicionTimeout, RequestTimeout: config.RequestTimeout, RetryInterval: config.IdlePullInterval,
 		}),
 	}
+	r.fences = fence.Load(fence.Config{Node: &r.node, IsFullyFenced: config.Host.IsFullyFenced, BatchKeyCount: config.BatchKeyCount})
 	r.voter = paxos.New(paxos.Config{
-		Node: &r.node, RunBarrier: r.RunBarrier, IsFullyFenced: config.Host.IsFullyFenced,
+		Node: &r.node, Fences: r.fences, RunBarrier: r.RunBarrier,
 		RequestTimeout: config.RequestTimeout, RecoveryDelay: config.RecoveryDelay, PromiseTimeout: promiseTimeoutMultiple * config.PurgeDelay,
 		BatchKeyCount: config.BatchKeyCount, CreditBytes: config.CreditBytes, StageBytes: config.StageBytes,
 	})
@@ -189,10 +192,7 @@ func (r *Replica) GetStats() Stats {
 
 // AddRoutes makes router pass writers' requests and neighbors' messages to the replica.
 func (r *Replica) AddRoutes(router *eventloop.Router) {
-	eventloop.AddRoute(router, r.voter.HandleListOwned)
-	eventloop.AddRoute(router, r.voter.HandleReadHeaders)
-	eventloop.AddRoute(router, r.voter.HandleReadExpiries)
-	eventloop.AddRoute(router, r.voter.HandleReadHashedKeys)
+	r.voter.AddRoutes(router)
 	router.AddRoutes(wire.Kind.IsReplication, r.node.Peers.HandleMessage)
 	router.AddRouteForAll(r.node.Peers.HandleMessage, new(wire.RingUpdate), new(wire.Refusal))
 }
@@ -214,7 +214,7 @@ func (r *Replica) HandleForceAcquire(connection eventloop.Connection, request *w
 
 // HandleFence makes the node refuse the lower epochs of a writer's name.
 func (r *Replica) HandleFence(connection eventloop.Connection, request *wire.Fence) {
-	r.voter.HandleFence(connection, request)
+	r.fences.HandleFence(connection, request)
 }
 
 // HandleClose handles the end of any connection.
@@ -224,11 +224,11 @@ func (r *Replica) HandleClose(connection eventloop.Connection) {
 }
 
 // FenceWriters makes this node, and through its neighbors every node, refuse the epochs below those of fences.
-func (r *Replica) FenceWriters(fences []record.Writer) { r.voter.FenceWriters(fences) }
+func (r *Replica) FenceWriters(fences []record.Writer) { r.fences.FenceWriters(fences) }
 
-// ForgetWriters is [paxos.Voter.ForgetWriters].
+// ForgetWriters is [fence.Table.ForgetWriters].
 func (r *Replica) ForgetWriters(maxEpoch uint64, isForgettable func(record.Writer) bool, listOpen func(firstEpoch, lastEpoch uint64) []record.Writer) bool {
-	return r.voter.ForgetWriters(maxEpoch, isForgettable, listOpen)
+	return r.fences.ForgetWriters(maxEpoch, isForgettable, listOpen)
 }
 
 // GetWriterFence returns the lowest epoch of name that this node accepts, or zero if it has no entry, and the start of its last barrier.
@@ -238,7 +238,7 @@ func (r *Replica) GetWriterFence(name string) (epoch uint64, completeAt time.Dur
 		start, _ := r.GetBarrierStart(state.First)
 		completeAt = max(completeAt, start)
 	}
-	return r.voter.GetWriterFence(name), completeAt
+	return r.fences.GetEntry(name), completeAt
 }
 
 // HandleCorruptValue replaces the stored values of key with a neighbor's.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/node/replica/paxos"
+	"github.com/helmsgate/ringkv/internal/node/replica/paxos/fence"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -20,7 +20,7 @@ const firstEndedEpoch = 100
 
 // fillWriterTable gives node 1 enough fences for ForgetWriters to act, each with another epoch.
 func (c *testCluster) fillWriterTable() (fences []record.Writer) {
-	for index := range paxos.ForgettingTableBytes / record.MaxWriterNameBytes {
+	for index := range fence.ForgettingTableBytes / record.MaxWriterNameBytes {
 		fences = append(fences, record.Writer{Name: fmt.Sprintf("%0*d", record.MaxWriterNameBytes, index), Epoch: firstEndedEpoch + uint64(index)})
 	}
 	c.nodes[1].replica.FenceWriters(fences)
@@ -45,8 +45,8 @@ func TestNodesForgetABoundedNumberOfTheOldestNamesAtOnce(t *testing.T) {
 	fences := c.fillWriterTable()
 	c.forgetWriters()
 	for id := ring.NodeID(1); id <= ring.ReplicaCount; id++ {
-		for index, fence := range fences {
-			require.Equal(t, index < paxos.MaxForgottenNames, c.getWriterFence(id, fence.Name) == 0, "node %d, fence %d", id, index)
+		for index, ended := range fences {
+			require.Equal(t, index < fence.MaxForgottenNames, c.getWriterFence(id, ended.Name) == 0, "node %d, fence %d", id, index)
 		}
 	}
 }

@@ -2,10 +2,10 @@ package replica
 
 import "github.com/helmsgate/ringkv/internal/protocol/record"
 
-// HasForgottenWriters is [paxos.Voter.HasForgottenWriters].
-func (r *Replica) HasForgottenWriters() bool { return r.voter.HasForgottenWriters() }
+// HasForgottenWriters is [fence.Table.HasForgottenWriters].
+func (r *Replica) HasForgottenWriters() bool { return r.fences.HasForgottenWriters() }
 
-// FindAdoptedRecords is [paxos.Voter.FindAdoptedRecords].
+// FindAdoptedRecords is [fence.Table.FindAdoptedRecords].
 func (r *Replica) FindAdoptedRecords(adoptions record.Adoptions, done func(held record.Adoptions)) {
-	r.voter.FindAdoptedRecords(adoptions, done)
+	r.fences.FindAdoptedRecords(adoptions, done)
 }

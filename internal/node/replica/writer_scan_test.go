@@ -6,14 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/node/replica/paxos"
+	"github.com/helmsgate/ringkv/internal/node/replica/paxos/fence"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
 // Only the newest names are forgettable, as when all older ones are open.
 func TestForgettingVisitsABoundedNumberOfNamesInOneStep(t *testing.T) {
 	c := startCluster(t, Config{})
-	const maxVisitedCount = 4 * paxos.MaxForgottenNames
+	const maxVisitedCount = 4 * fence.MaxForgottenNames
 	fences := c.fillWriterTable()
 	require.Greater(t, len(fences), 2*maxVisitedCount)
 	open, ended := fences[:len(fences)-10], fences[len(fences)-10:]

@@ -10,7 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/writer"
-	"github.com/helmsgate/ringkv/internal/node/replica/paxos"
+	"github.com/helmsgate/ringkv/internal/node/replica/paxos/fence"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
@@ -34,7 +34,7 @@ func TestFullTableOfWriterNamesRefusesOnlyNewNames(t *testing.T) {
 			reply, isReply := message.(*wire.FenceReply)
 			isFull = isFull || isReply && reply.Status == wire.StatusNoSpace
 		}
-		for index := range paxos.MaxWriterTableBytes / record.MaxWriterNameBytes {
+		for index := range fence.MaxWriterTableBytes / record.MaxWriterNameBytes {
 			filler.Send(&wire.Fence{Writer: record.Writer{Name: fmt.Sprintf("%0*d", record.MaxWriterNameBytes, index), Epoch: unissuedEpoch}})
 		}
 		c.waitUntil("a full table", func() bool { return isFull })
@@ -90,7 +90,7 @@ func TestNodesForgetEndedNamesAndStillFenceThem(t *testing.T) {
 		require.False(t, s.isFencedAt(restarted, record.Writer{Name: paused.Name, Epoch: lastEpoch - 1}))
 		filler := c.operator.process.Dial(restarted.address, discardingHandler{})
 		var ended []record.Writer
-		for index := range paxos.ForgettingTableBytes/(record.MaxWriterNameBytes+16) + 1 {
+		for index := range fence.ForgettingTableBytes/(record.MaxWriterNameBytes+16) + 1 {
 			ended = append(ended, record.Writer{Name: fmt.Sprintf("%0*d", record.MaxWriterNameBytes, index), Epoch: lastEpoch - 1})
 		}
 		for adopted := range slices.Chunk(ended, 1024) {

@@ -1,40 +1,53 @@
 // Package paxos is the write path. Each key is a Paxos register whose leader is the key's owner.
 //
-// A write enters at an origin (writer_requests.go), which appends and proposes it (proposal.go).
-// One Exchange for each batch (exchange.go) takes it to the other voters (vote.go). It is saved
-// once any two voters hold it durably, which the origin learns from votes and the others as in inbox.go.
+// A write enters at an origin, which appends and proposes it. One Exchange for each batch takes it to the other voters.
+// It is saved once any two voters hold it durably. A Voter only joins the modules, each of which imports only later rows:
+//
+//	origin       checks the requests of writers, and answers them
+//	listing      lists a writer's keys, and settles open promises
+//	expiry       deletes the keys that are due
+//	recovery     settles overdue pending records
+//	transaction  completes or aborts interrupted commits
+//	proposer     runs both phases, and counts the votes
+//	acceptor     votes, and learns which accepted records are saved
+//	staging      sends large values ahead of their proposals
+//	reservation  keeps rival writers from starving each other
+//	register     appends records, and marks them saved
+//	exchange     batches the messages to each neighbor, within its credit
+//	fence        holds the lowest accepted epoch of each writer name
+//	timeouts     adapts the timeouts to the disks and links
 package paxos
 
 import (
-	"math"
-	"slices"
 	"time"
 
 	"github.com/gammazero/deque"
 
-	"github.com/helmsgate/ringkv/internal/node/replica/peer"
+	"github.com/helmsgate/ringkv/internal/node/replica/paxos/acceptor"
+	"github.com/helmsgate/ringkv/internal/node/replica/paxos/exchange"
+	"github.com/helmsgate/ringkv/internal/node/replica/paxos/expiry"
+	"github.com/helmsgate/ringkv/internal/node/replica/paxos/fence"
+	"github.com/helmsgate/ringkv/internal/node/replica/paxos/listing"
+	"github.com/helmsgate/ringkv/internal/node/replica/paxos/origin"
+	"github.com/helmsgate/ringkv/internal/node/replica/paxos/proposer"
+	"github.com/helmsgate/ringkv/internal/node/replica/paxos/recovery"
+	"github.com/helmsgate/ringkv/internal/node/replica/paxos/register"
+	"github.com/helmsgate/ringkv/internal/node/replica/paxos/reservation"
+	"github.com/helmsgate/ringkv/internal/node/replica/paxos/staging"
+	"github.com/helmsgate/ringkv/internal/node/replica/paxos/timeouts"
 	"github.com/helmsgate/ringkv/internal/node/replica/role"
-	"github.com/helmsgate/ringkv/internal/node/storage"
-	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/latency"
 )
 
-// maxKeptCapacity covers the records in flight at a saturated node.
-const maxKeptCapacity = 8192
-
-// keepCapacity keeps queue from shrinking now and growing again in the next batch.
-func keepCapacity[T any](queue *deque.Deque[T]) { queue.SetBaseCap(min(queue.Cap(), maxKeptCapacity)) }
-
 // Config holds a Voter's environment and tuning. See replica.Config.
 type Config struct {
-	Node *role.Node
+	Node   *role.Node
+	Fences *fence.Table
 	// RunBarrier is replica.Replica.RunBarrier.
 	RunBarrier func(slot ring.Slot, done func(isCompleted bool))
-	// IsFullyFenced is replica.Host.IsFullyFenced.
-	IsFullyFenced func(owner record.Writer, isFenced bool) bool
 
 	// PromiseTimeout is the least age at which an open promise is settled without a listing.
 	PromiseTimeout time.Duration
@@ -59,177 +72,122 @@ type Stats struct {
 	CommitsCompleted, CommitsAborted uint64
 	// OpenProposals is the number of proposals that wait for a quorum.
 	OpenProposals int
-	// OverdueKeys is the number of keys, in the ranges in which this node votes, that were due to expire OverdueDelay ago.
+	// OverdueKeys is the number of keys, in the ranges in which this node votes, that were due to expire expiry.OverdueDelay ago.
 	OverdueKeys int
 }
 
 // Voter is a node's proposer and acceptor, for all its ranges.
 type Voter struct {
-	config Config
-	node   *role.Node
-	loop   eventloop.Loop
-	store  *storage.Store
-	stats  Stats
+	node         *role.Node
+	timeouts     *timeouts.Estimator
+	channels     *exchange.Set
+	registers    *register.Store
+	reservations *reservation.Table
+	stager       *staging.Stager
+	acceptor     *acceptor.Acceptor
+	proposer     *proposer.Proposer
+	recoverer    *recovery.Recoverer
+	expirer      *expiry.Expirer
+	lister       *listing.Lister
+	origin       *origin.Origin
 
-	ranges []*rangeState
-	// channels has one element for each neighbor whose link is open.
-	channels []*channel
-	writers  writerTable
-
-	proposals proposalTable
-	// Proposals up to syncingID are covered by a Sync, and those up to durableID are durable.
-	syncingID, durableID uint64
-	openProposalBytes    int
-	reply                wire.WriteReply
-	recoveringKeys       map[string]bool
-	reservations         reservations
-	// forcedBytes is the cost of the forcedAcquisitions under way.
-	forcedBytes int
-	commits     commitState
-	expirer     expirer
-	stages      stageQueue
-
-	inboxes []*inbox
-	// unsyncedVotes is in order of creation. No Sync covers the last newVoteCount yet.
-	unsyncedVotes deque.Deque[unsyncedVote]
-	newVoteCount  int
-	sources       sourceTable
-
-	isFlushScheduled            bool
-	flushCallback, syncCallback func()
 	// syncs holds each Sync that has not ended.
 	syncs        deque.Deque[syncPoint]
-	proposalTime latency.Peak
-	// lastTick is the time of the last call of HandleTick, and lastSave its value at the last saved write.
-	lastTick, lastSave time.Duration
-}
-
-// rangeState is the write path's state for one range epoch.
-type rangeState struct {
-	*role.Range
-	// outboxes has one element for each of OtherVoters.
-	outboxes []*outbox
-	// proposed is the records and promises that this node has proposed.
-	proposed wire.ProposalRun
-	// This node was number rank of reachableCount voters at the last step of expiry.
-	reachableCount, rank uint32
-	// expiries collects the next batch, during one step of expiry.
-	expiries expiryBatch
-	// recoveryBackoffs has only keys that had a pending record, an open promise or another voter's recovery, at the last tick.
-	recoveryBackoffs map[string]recoveryBackoff
-	promises         promiseSettler
-}
-
-// outbox holds the proposals of one range that one voter has not been sent.
-type outbox struct {
-	peer *peer.Peer
-	// isSubscribed says that the voter has pulled this range epoch on its present link.
-	isSubscribed bool
-	proposals    deque.Deque[*proposal]
+	syncCallback func()
 }
 
 // New returns a Voter with no range.
 func New(config Config) *Voter {
-	v := &Voter{
-		config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store,
-		recoveringKeys: map[string]bool{}, lastTick: config.Node.Loop.Now(),
-		reservations: reservations{},
-	}
-	v.proposalTime.Window, v.stages.buffers.MaxBytes = config.RequestTimeout, maxIdleStageBytes
-	v.flushCallback, v.syncCallback = v.flushBatch, v.handleSync
-	v.loadWriterEpochs()
+	node := config.Node
+	v := &Voter{node: node, timeouts: timeouts.New(node, config.RequestTimeout, config.RecoveryDelay)}
+	v.syncCallback = v.handleSync
+	v.channels = exchange.New(exchange.Config{
+		Node: node, CreditBytes: config.CreditBytes, OnFlush: v.flushBatch, GetDurableID: func() uint64 { return v.proposer.GetDurableID() },
+	})
+	v.registers = register.New(node, config.RunBarrier)
+	v.reservations = reservation.New(node.Loop, v.registers, v.timeouts)
+	v.stager = staging.New(node, staging.Config{StageBytes: config.StageBytes, CreditBytes: config.CreditBytes, RecoveryDelay: config.RecoveryDelay})
+	v.acceptor = acceptor.New(acceptor.Config{
+		Node: node, Channels: v.channels, Registers: v.registers, Fences: config.Fences, Reservations: v.reservations, Stager: v.stager,
+		RequestTimeout: config.RequestTimeout, OnRecoveryPromise: func(state *role.Range, key string) { v.recoverer.YieldRecovery(state, key) },
+	})
+	v.proposer = proposer.New(proposer.Config{
+		Node: node, Channels: v.channels, Registers: v.registers, Reservations: v.reservations, Stager: v.stager, Timeouts: v.timeouts,
+	})
+	v.recoverer = recovery.New(recovery.Config{
+		Node: node, Channels: v.channels, Registers: v.registers, Stager: v.stager, Proposer: v.proposer, Timeouts: v.timeouts,
+		BatchKeyCount: config.BatchKeyCount, RecoveryDelay: config.RecoveryDelay,
+	})
+	v.expirer = expiry.New(expiry.Config{
+		Node: node, Channels: v.channels, Fences: config.Fences, Proposer: v.proposer, Recoverer: v.recoverer, Timeouts: v.timeouts,
+		RecoveryDelay: config.RecoveryDelay,
+	})
+	v.lister = listing.New(listing.Config{
+		Node: node, Fences: config.Fences, Reservations: v.reservations, Proposer: v.proposer, Recoverer: v.recoverer, Timeouts: v.timeouts,
+		BatchKeyCount: config.BatchKeyCount, PromiseTimeout: config.PromiseTimeout,
+	})
+	v.origin = origin.New(origin.Config{
+		Node: node, Registers: v.registers, Fences: config.Fences, Reservations: v.reservations, Stager: v.stager, Proposer: v.proposer,
+		Recoverer: v.recoverer, RunBarrier: config.RunBarrier,
+	})
 	return v
 }
 
 // GetStats returns the current counters.
-func (v *Voter) GetStats() Stats { return v.stats }
-
-// GetSaveLatency returns Stats.SaveLatency. The caller must not change it.
-func (v *Voter) GetSaveLatency() *latency.Histogram { return &v.stats.SaveLatency }
-
-// HasClientWrites reports whether this node has recently saved a write, in any range.
-func (v *Voter) HasClientWrites() bool {
-	return v.lastSave != 0 && v.loop.Now()-v.lastSave < v.config.RequestTimeout
+func (v *Voter) GetStats() Stats {
+	proposals, recoveries, expiries := v.proposer.GetStats(), v.recoverer.GetStats(), v.expirer.GetStats()
+	return Stats{
+		WritesSaved: proposals.WritesSaved, Prepares: proposals.Prepares, SaveLatency: proposals.SaveLatency, OpenProposals: proposals.OpenProposals,
+		WritesRefused: v.origin.GetRefusedCount(), Expiries: expiries.Expiries, OverdueKeys: expiries.OverdueKeys,
+		Recoveries: recoveries.Recoveries, CommitsCompleted: recoveries.CommitsCompleted, CommitsAborted: recoveries.CommitsAborted,
+	}
 }
+
+// HandleForceAcquire runs both phases for a writer.
+func (v *Voter) HandleForceAcquire(connection eventloop.Connection, request *wire.ForceAcquire) {
+	v.origin.HandleForceAcquire(connection, request)
+}
+
+// AddRoutes makes router pass the writers' reads to the voter. They need no admission.
+func (v *Voter) AddRoutes(router *eventloop.Router) {
+	eventloop.AddRoute(router, v.lister.HandleListOwned)
+	eventloop.AddRoute(router, v.origin.HandleReadHeaders)
+	eventloop.AddRoute(router, v.origin.HandleReadExpiries)
+	eventloop.AddRoute(router, v.origin.HandleReadHashedKeys)
+}
+
+// GetRequestTimeout returns the time after which a proposal or a barrier has no quorum.
+func (v *Voter) GetRequestTimeout() time.Duration { return v.timeouts.GetRequestTimeout() }
+
+// GetNeighborSyncTime returns the longest recent sync of the neighbor whose disk is the fastest.
+func (v *Voter) GetNeighborSyncTime() time.Duration { return v.channels.GetNeighborSyncTime() }
 
 // HandleRanges adopts the ranges of the node.
 func (v *Voter) HandleRanges() {
-	for _, state := range v.ranges {
-		if state.IsClosed {
-			state.promises.endWaiters(math.MaxInt64, wire.StatusWrongNode)
-		}
-	}
-	role.UpdateStates(&v.ranges, v.node.Ranges, func(current *role.Range) *rangeState {
-		state := &rangeState{Range: current, proposed: wire.ProposalRun{LogEpoch: v.store.GetHead().LogEpoch}}
-		state.promises.start = v.loop.Now()
-		for _, neighbor := range current.OtherVoters {
-			state.outboxes = append(state.outboxes, &outbox{peer: neighbor})
-		}
-		return state
-	})
-	v.restartProposals()
-}
-
-// HandleOpen starts the write path on the new link of neighbor.
-func (v *Voter) HandleOpen(neighbor *peer.Peer) {
-	v.channels = append(v.channels, &channel{
-		peer: neighbor, link: neighbor.Link, stages: channelStages{unconfirmedBytes: map[uint64]int{}, heldValues: map[uint64][]byte{}},
-	})
-	v.sendWriterEpochs(neighbor)
-}
-
-// HandleDisconnect forgets what was queued for neighbor, which fetches it after its next pull.
-func (v *Voter) HandleDisconnect(neighbor *peer.Peer) {
-	v.channels = slices.DeleteFunc(v.channels, func(c *channel) bool { return c.peer == neighbor })
-	for _, state := range v.ranges {
-		if queue := state.findOutbox(neighbor); queue != nil {
-			for queue.isSubscribed = false; queue.proposals.Len() > 0; {
-				v.proposals.recycleIfUnused(queue.takeProposal())
-			}
-		}
-	}
-}
-
-// Subscribe sends neighbor, from now on, each proposal of a range that it has pulled. A promise of this batch leaves
-// at once, since a voter that had it from the pull's reply would refuse it.
-func (v *Voter) Subscribe(pulled *role.Range, neighbor *peer.Peer) {
-	queue, c := role.FindEpoch(v.ranges, pulled.Epoch).findOutbox(neighbor), v.findChannel(neighbor)
-	if !queue.isSubscribed {
-		queue.isSubscribed = true
-		v.scheduleFlush()
-	}
-	if c.usedCreditBytes < v.getCreditBytes() && queue.proposals.Index(func(p *proposal) bool { return p.Promise != 0 }) >= 0 {
-		v.sendProposals(c, queue)
-		v.sendExchange(c)
-	}
+	v.registers.HandleRanges()
+	v.acceptor.HandleRanges()
+	v.proposer.HandleRanges()
+	v.recoverer.HandleRanges()
+	v.expirer.HandleRanges()
+	v.lister.HandleRanges()
+	// The end of a proposal may call any module, so all of them have the new ranges first.
+	v.proposer.RestartProposals()
 }
 
 // HandleTick runs the timeouts of proposals and pending records. wasPaused says that the process has not run for a while.
 func (v *Voter) HandleTick(now time.Duration, wasPaused bool) {
-	v.lastTick = now
+	v.registers.HandleTick(now)
 	if wasPaused {
 		// The samples measure the pause, not the disk or the network.
-		v.proposalTime.Reset()
+		v.timeouts.ResetProposalTime()
 	}
-	v.advanceStages()
-	v.expireInboxes(now)
-	v.expireProposals(now)
-	v.reservations.removeExpired(now)
-	for _, state := range v.ranges {
-		v.recoverRecords(state, now)
-		v.settlePromises(state, now)
+	v.stager.AdvanceStages()
+	v.acceptor.HandleTick(now)
+	v.proposer.ExpireProposals(now)
+	v.reservations.RemoveExpired(now)
+	for _, state := range v.proposer.ListRanges() {
+		v.recoverer.RecoverRecords(state, now)
+		v.lister.SettlePromises(state, now)
 	}
-	v.expireKeys(now)
-}
-
-// canVote is role.Range.CanVote for a state that may be nil.
-func (state *rangeState) canVote() bool { return state != nil && state.CanVote() }
-
-func (state *rangeState) findOutbox(neighbor *peer.Peer) *outbox {
-	for _, queue := range state.outboxes {
-		if queue.peer == neighbor {
-			return queue
-		}
-	}
-	return nil
+	v.expirer.ExpireKeys(now)
 }

@@ -98,9 +98,9 @@ func (r *Range) ListHolders() []ring.NodeID {
 	return holders
 }
 
-// CanVote reports whether this node counts toward a quorum of r.
+// CanVote reports whether this node counts toward a quorum of r, which may be nil.
 func (r *Range) CanVote() bool {
-	return r.Trust == TrustFull && r.IsVoter && !r.IsIncoming && !r.IsClosed
+	return r != nil && r.Trust == TrustFull && r.IsVoter && !r.IsIncoming && !r.IsClosed
 }
 
 // HasSuspectedVoter reports whether another voter of r is suspected.

@@ -2,19 +2,19 @@ package main
 
 // commitMutations break the rules of journal/decisions/atomic-commits.md.
 var commitMutations = []mutation{
-	disableCondition("commit-ignores-promise", "node/replica/paxos/commit.go", "intent.Version.Generation < held.Promise"),
-	newMutation("commit-accepted-without-previous", "node/replica/paxos/commit.go", "if !hasPrevious ||", "if false && !hasPrevious ||"),
+	disableCondition("commit-ignores-promise", "node/replica/paxos/register/intents.go", "intent.Version.Generation < held.Promise"),
+	newMutation("commit-accepted-without-previous", "node/replica/paxos/register/intents.go", "if !hasPrevious ||", "if false && !hasPrevious ||"),
 	newMutation("commit-members-saved-one-by-one", "node/replica/role/groups.go", "!pending.IsIntent() || chain.NextKey == key", "true"),
 	disableCondition("commit-gap-keeps-slot-consistent", "node/replica/role/groups.go", "chain.Previous != previous"),
 	newMutation("commit-copy-keeps-slot-consistent", "node/replica/role/groups.go", "r.markInconsistent(slot)\n\t\tr.publishTransactional(slot, saved.Key)", "r.publishTransactional(slot, saved.Key)"),
-	newMutation("commit-intent-recovered-alone", "node/replica/paxos/commit_recovery.go", "if !first.IsIntent() {", "if true {"),
-	newMutation("commit-completed-without-a-member", "node/replica/paxos/commit_recovery.go", "r.abortCommit(intents, chain.NextKey)", "r.rewriteAsSaved(intents)"),
-	disableCondition("commit-proof-is-ignored", "node/replica/paxos/commit_recovery.go", "next.newest.ProvesCommit(chain.NextVersion)"),
-	newMutation("commit-aborted-without-witness", "node/replica/paxos/commit_recovery.go", "r.voter.rewriteRecord(r.state, witness, done)", "done(wire.StatusOK)"),
+	newMutation("commit-intent-recovered-alone", "node/replica/paxos/transaction/recovery.go", "if !first.IsIntent() {", "if true {"),
+	newMutation("commit-completed-without-a-member", "node/replica/paxos/transaction/recovery.go", "r.abortCommit(intents, chain.NextKey)", "r.rewriteAsSaved(intents)"),
+	disableCondition("commit-proof-is-ignored", "node/replica/paxos/transaction/recovery.go", "next.Newest.ProvesCommit(chain.NextVersion)"),
+	newMutation("commit-aborted-without-witness", "node/replica/paxos/transaction/recovery.go", "r.Proposer.ProposeOwnRecord(r.state, witness, done)", "done(wire.StatusOK)"),
 	newMutation("commit-copy-forgets-original", "protocol/record/recovery.go", "return h.Version.GetCopyVersion(generation)", "return Version{Generation: generation, Counter: 1}"),
-	newMutation("commit-phase-one-skips-confirmation", "node/replica/paxos/confirm.go", "case !newest.Transactional:", "case true:"),
-	newMutation("commit-voter-awaits-purged-tombstone", "node/replica/paxos/confirm.go", "received.Record.Header, true,", "received.Record.Header, false,"),
-	newMutation("commit-phase-one-returns-intent", "node/replica/paxos/confirm.go", "!newest.Transactional && (!needsSaved || newest.Version.IsZero())", "!needsSaved || newest.Version.IsZero()"),
+	newMutation("commit-phase-one-skips-confirmation", "node/replica/paxos/proposer/promises.go", "case !newest.Transactional:", "case true:"),
+	newMutation("commit-voter-awaits-purged-tombstone", "node/replica/paxos/acceptor/vote.go", "received.Record.Header, true,", "received.Record.Header, false,"),
+	newMutation("commit-phase-one-returns-intent", "node/replica/paxos/proposer/promises.go", "!newest.Transactional && (!needsSaved || newest.Version.IsZero())", "!needsSaved || newest.Version.IsZero()"),
 	{name: "commit-proof-is-purged", replacements: []replacement{
 		{"node/replica/antientropy/purge.go", "limit.barrierEntry != 0 && state.getConfirmedEntry() >= limit.barrierEntry", "true"},
 		{"node/replica/antientropy/stream.go", "Held: s.settledCursor", "Held: s.heldCursor"},

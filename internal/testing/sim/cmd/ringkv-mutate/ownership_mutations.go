@@ -4,7 +4,7 @@ const (
 	lineageFile       = "protocol/record/lineage.go"
 	ownershipRuleFile = "client/writer/ownership.go"
 	prepareFile       = "client/writer/prepare.go"
-	forceFile         = "node/replica/paxos/forced_acquisition.go"
+	forceFile         = "node/replica/paxos/origin/forced_acquisition.go"
 )
 
 // ownershipMutations each break one clause of the ownership contract.
@@ -21,7 +21,7 @@ var ownershipMutations = []mutation{
 	disableCondition("import-is-a-former-owner", lineageFile, "strings.HasPrefix(name, ImportWriterPrefix)"),
 	skipStatement("release-names-no-author", "client/writer/queue.go", "q.record.Lineage.Author = record.HashName(q.writer.identity.Name)"),
 	newMutation("adoption-is-no-loss", prepareFile, "newest.GetNextFormerOwners(name)", "new(q.writer.adoptions.ResolveOwner(newest)).GetNextFormerOwners(name)"),
-	newMutation("aborted-commit-drops-former-owners", "node/replica/paxos/commit_recovery.go", "isBehind || saved.Version.IsZero()", "isBehind || saved.IsVacant()"),
+	newMutation("aborted-commit-drops-former-owners", "node/replica/paxos/transaction/recovery.go", "isBehind || saved.Version.IsZero()", "isBehind || saved.IsVacant()"),
 	// The writer's rule.
 	disableCondition("old-call-creates-a-key", ownershipRuleFile, "q.head.Condition != IfAbsent && q.isTooOld(q.head)"),
 	newMutation("write-is-repeated-after-its-ttl", ownershipRuleFile, "now < computeEarliestExpiry(q.findBatchTail().submittedAt, sent.Expiry.TTL)", "now >= 0"),
@@ -35,7 +35,7 @@ var ownershipMutations = []mutation{
 	newMutation("unanswered-acquisition-is-refused", "client/writer/operation.go", "o.Kind == KindResume && o.Effect < EffectNewOwner", "o.Kind == KindAcquire || o.Kind == KindResume && o.Effect < EffectNewOwner"),
 	{name: "internal-read-ends-a-loss", testPattern: "TestInternalResumptionEndsNoLoss", replacements: []replacement{{ownershipRuleFile, "q.head.isExplicitAcquisition() ||", "true ||"}}},
 	// Listings.
-	disableCondition("listing-ignores-open-promises", "node/replica/paxos/fence.go", `request.StartKey == ""`),
+	disableCondition("listing-ignores-open-promises", "node/replica/paxos/listing/listing.go", `request.StartKey == ""`),
 	disableCondition("open-promise-is-purged", "node/storage/index/purge.go", "state.HasOpenPromise()"),
 	newMutation("floor-hides-a-pulled-promise", "node/replica/antientropy/merge.go", "max(source.Promise, held.Promise+1)", "source.Promise"),
 	// Forced acquisitions at an origin.

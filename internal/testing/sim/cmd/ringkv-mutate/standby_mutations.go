@@ -23,6 +23,6 @@ var standbyMutations = []mutation{
 	// Promotion.
 	disableCondition("standby-is-promoted-within-a-cut", standbyTableFile, "!t.Standby.Progress.IsAtCut()"),
 	skipStatement("standby-repeats-epochs", standbyTableFile, "t.LastWriterEpoch += standby.Decided.EpochOffset"),
-	newMutation("standby-repeats-generations", "node/replica/paxos/proposal.go", "max(held.Promise+1, v.node.Ring.Standby.FirstGeneration)", "held.Promise + 1"),
+	newMutation("standby-repeats-generations", "node/replica/paxos/proposer/promises.go", "max(held.Promise+1, pr.node.Ring.Standby.FirstGeneration)", "held.Promise + 1"),
 	skipStatement("standby-forgets-adoptions", standbyTableFile, "standby.Adoptions = *update.Adoptions"),
 }
