@@ -51,10 +51,12 @@ type Core struct {
 // New returns a Core that has started to look for the ring. A write completes only once
 // the client's reads reflect it.
 func New(config Config) Core {
+	var reader *view.Reader
+	config.Relays.ListLargePrefixes = func() []string { return reader.ListLargePrefixes(wire.MaxPreloadedPrefixes) }
 	connections, selector := newSession(config.Session, config.Relays)
 	routes := router.New(config.Session.Loop, connections, config.Router)
 	config.View.Loop, config.View.Session, config.View.Router = config.Session.Loop, connections, routes
-	reader := view.NewReader(config.View)
+	reader = view.NewReader(config.View)
 	config.Writer.Loop, config.Writer.Session, config.Writer.OnSaved = config.Session.Loop, connections, reader.HandleOwnWrite
 	config.Writer.OnCommitted, config.Writer.Router = reader.HandleOwnCommit, routes
 	if observe := config.OnSaved; observe != nil {

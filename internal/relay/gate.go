@@ -42,7 +42,9 @@ type gate struct {
 	streamBytes int64
 	// evictionTime is the earliest time of the next evictStreams.
 	evictionTime time.Duration
-	stats        Stats
+	// preloadTime is the earliest time at which preloadPrefixes acts.
+	preloadTime time.Duration
+	stats       Stats
 }
 
 // client is one channel to the relay itself.

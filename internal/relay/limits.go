@@ -19,8 +19,22 @@ func (g *gate) getUsedBytes() int64 { return g.cache.getBytes() + g.streamBytes 
 func (g *gate) isOverWatchLimit() bool {
 	if g.getUsedBytes() > g.config.MaxBytes/2 {
 		g.cache.removeUnused(0)
+		g.preloadTime = g.loop.Now() + g.config.Retention
 	}
 	return g.getUsedBytes() > g.config.MaxBytes/2
+}
+
+// preloadPrefixes caches prefixes as unused watches, which last for Config.Retention and are freed first. So that a prefix
+// that does not fit is not loaded again at each probe, it does nothing for that long after a shortage of memory.
+func (g *gate) preloadPrefixes(prefixes []string, now time.Duration) {
+	if len(prefixes) == 0 || now < g.preloadTime {
+		return
+	}
+	for _, prefix := range prefixes {
+		target := watchTarget{name: prefix, isPrefix: true}
+		g.cache.acquire(target)
+		g.cache.release(target)
+	}
 }
 
 // refuseWatches fails the incomplete watches of target. It lifts the limit at once, so that each later watch gets an answer of its own.

@@ -83,9 +83,10 @@ type Relay struct {
 	session *session.Session
 	reader  *view.Reader
 
-	acceptor  *channel.Acceptor
-	forwarder *forwarder
-	gate      *gate
+	acceptor     *channel.Acceptor
+	probeHandler eventloop.Handler
+	forwarder    *forwarder
+	gate         *gate
 
 	checkTask *eventloop.Task
 	// heardAt is when a node last sent anything, as of the last call of updateHeardAt.
@@ -116,11 +117,11 @@ func New(config Config) *Relay {
 
 	r.forwarder = newForwarder(config.Loop, config.Network)
 	r.gate = newGate(&r.config, r.reader)
-	var handler eventloop.Handler = channelHandler{r}
-	if config.Authorize != nil {
-		handler = config.Authorize(handler)
+	authorize := config.Authorize
+	if authorize == nil {
+		authorize = func(handler eventloop.Handler) eventloop.Handler { return handler }
 	}
-	r.acceptor = channel.NewAcceptor(config.Loop, handler)
+	r.acceptor, r.probeHandler = channel.NewAcceptor(config.Loop, authorize(channelHandler{r})), authorize(probeHandler{r})
 	r.checkTask = eventloop.NewTask(config.Loop, r.checkState)
 	return r
 }
@@ -152,8 +153,8 @@ func (r *Relay) FindProblem() error {
 func (r *Relay) HandleMessage(connection eventloop.Connection, message wire.Message) {
 	if message.Kind().IsChannel() {
 		r.acceptor.HandleMessage(connection, message)
-	} else if probe, isProbe := message.(*wire.RelayProbe); isProbe {
-		r.handleProbe(connection, probe)
+	} else if eventloop.IsType[*wire.RelayProbe](message) {
+		r.probeHandler.HandleMessage(connection, message)
 	} else {
 		r.refuse(connection, &wire.Refusal{Reason: "the address is a relay's, not a node's: pass it as Config.Relays or --relays"})
 	}
@@ -188,6 +189,8 @@ func (r *Relay) handleProbe(connection eventloop.Connection, probe *wire.RelayPr
 		status.Problem = err.Error()
 	} else if probe.Incarnation > current.Incarnation {
 		status.Problem = "the relay has not joined the incarnation that ringkv recover has started"
+	} else {
+		r.gate.preloadPrefixes(probe.PreloadedPrefixes, now)
 	}
 	connection.Send(status)
 }
@@ -237,6 +240,13 @@ func (r *Relay) probeNextNode() {
 			return
 		}
 	}
+}
+
+// probeHandler gets the probes that Config.Authorize has passed.
+type probeHandler struct{ *Relay }
+
+func (h probeHandler) HandleMessage(connection eventloop.Connection, message wire.Message) {
+	h.handleProbe(connection, message.(*wire.RelayProbe))
 }
 
 // channelHandler divides the channels of clients between the gate and the forwarder.

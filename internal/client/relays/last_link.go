@@ -5,12 +5,12 @@ import (
 	"time"
 )
 
-// rotateLastLink gives the last of maxLinkCount links to the address that has failed least recently, while no relay answers.
+// rotateLastLink gives the last of maxLinkCount links to the address that has failed least recently, while the client lacks a relay or a standby.
 // It ends a stalled dial for that. So each address gets a turn, even if the client's first relays are all in a rack that has lost power.
 func (s *Selector) rotateLastLink(now time.Duration) {
 	var stalled *link
 	var next *relay
-	linkCount, recentDialCount := 0, 0
+	linkCount, usableCount := 0, 0
 	for _, target := range s.relays {
 		current := target.link
 		switch {
@@ -19,16 +19,14 @@ func (s *Selector) rotateLastLink(now time.Duration) {
 				next = target
 			}
 			continue
-		case current.isAnswering(now):
-			return
-		case current.isRecentDial(now):
-			recentDialCount++
+		case current.isAnswering(now) || current.isRecentDial(now):
+			usableCount++
 		case stalled == nil && current.isStalledDial(now):
 			stalled = current
 		}
 		linkCount++
 	}
-	if next == nil || recentDialCount >= healthyLinkCount {
+	if next == nil || usableCount >= healthyLinkCount {
 		return
 	}
 	if linkCount == maxLinkCount && stalled != nil {

@@ -79,8 +79,13 @@ func (l *link) isProbing() bool { return l.probeTime != l.answeredProbeTime }
 // probeAfter sends a probe if the last one is answered, and at least interval old.
 func (l *link) probeAfter(interval, now time.Duration) {
 	if !l.isProbing() && now-l.probeTime >= max(interval, 1) {
+		config := &l.selector.config
+		probe := config.NewProbe()
+		if l != l.selector.active && config.ListLargePrefixes != nil {
+			probe.PreloadedPrefixes = config.ListLargePrefixes()
+		}
 		l.probeTime = now
-		l.connection.Send(l.selector.config.NewProbe())
+		l.connection.Send(probe)
 	}
 }
 

@@ -36,6 +36,8 @@ type Config struct {
 	Logger *slog.Logger
 	// NewProbe returns the probe to send now.
 	NewProbe func() *wire.RelayProbe
+	// ListLargePrefixes, if set, returns the wire.RelayProbe.PreloadedPrefixes of a standby.
+	ListLargePrefixes func() []string
 	// OnActivate follows the choice of a relay, and the end of the connections through the previous one.
 	OnActivate func()
 	// OnError, if set, receives each failure of an address.
@@ -272,9 +274,10 @@ func (s *Selector) activateLink(next *link, reason string) {
 	s.config.OnActivate()
 }
 
-// adjustLinks keeps the link in use, and those of the first healthy relays. A dial counts as healthy for a moment.
+// adjustLinks keeps the link in use, and the links of the first healthy relays. A recent dial delays further dials, but
+// closes no link: its address may be silent, as in a lost rack, and the client would then have no standby.
 func (s *Selector) adjustLinks(now time.Duration) {
-	healthyCount, linkCount := 0, 0
+	healthyCount, recentDialCount, linkCount := 0, 0, 0
 	for _, target := range s.relays {
 		if target.link != nil {
 			linkCount++
@@ -287,7 +290,7 @@ func (s *Selector) adjustLinks(now time.Duration) {
 			}
 			continue
 		}
-		if target.link == nil && linkCount < maxLinkCount && now >= s.getRetryTime(target) {
+		if target.link == nil && healthyCount+recentDialCount < healthyLinkCount && linkCount < maxLinkCount && now >= s.getRetryTime(target) {
 			target.link = newLink(s, target)
 			linkCount++
 		}
@@ -297,7 +300,7 @@ func (s *Selector) adjustLinks(now time.Duration) {
 			s.failLink(current, fmt.Errorf("no answer within %v", s.scaleInterval(silenceFactor)))
 		case current.isRecentDial(now):
 			// The first choice gets a head start, or half of all clients would later return to it.
-			if healthyCount++; s.active == nil {
+			if recentDialCount++; s.active == nil {
 				return
 			}
 		case current.findProblem(now) <= problemUnreachableRanges:

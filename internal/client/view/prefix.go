@@ -3,6 +3,7 @@ package view
 import (
 	"iter"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -261,6 +262,23 @@ func (v *View) releaseMembers(limit int) {
 // HasLoadedPrefix reports whether exactly prefix is watched and loaded. It is safe on any goroutine.
 func (v *View) HasLoadedPrefix(prefix string) bool {
 	return v.loadedPrefixes.lookUp(prefix).entry != nil
+}
+
+// ListLargePrefixes returns up to maxCount loaded prefixes of the views that have over Config.StepKeys keys, largest first.
+func (r *Reader) ListLargePrefixes(maxCount int) (names []string) {
+	var large []*prefixWatch
+	for _, v := range r.views {
+		for _, watch := range v.prefixes.watchesByID {
+			if watch != nil && watch.referenceCount > 0 && watch.listingCount == 0 && len(watch.members) > r.config.StepKeys {
+				large = append(large, watch)
+			}
+		}
+	}
+	slices.SortStableFunc(large, func(left, right *prefixWatch) int { return len(right.members) - len(left.members) })
+	for _, watch := range large[:min(len(large), maxCount)] {
+		names = append(names, watch.prefix)
+	}
+	return names
 }
 
 // publishPrefix makes the missing keys under the prefix of watch read as absent.

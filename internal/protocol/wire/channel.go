@@ -87,16 +87,24 @@ func Unwrap(message Message) Message {
 	return message
 }
 
+// MaxPreloadedPrefixes limits RelayProbe.PreloadedPrefixes.
+const MaxPreloadedPrefixes = 16
+
 // RelayProbe asks a relay for its RelayStatus. A relay of another cluster sends a Refusal.
 type RelayProbe struct {
 	// ClusterID is zero if the client accepts any cluster, and Incarnation if it has no ring.
 	ClusterID, Incarnation uint64
+	// PreloadedPrefixes are for a standby relay to cache, so that a failover does not wait for their load. The relay may ignore them.
+	PreloadedPrefixes []string
 }
 
 // Transcode implements Message.
 func (m *RelayProbe) Transcode(c *Codec) {
 	Integer(c, &m.ClusterID)
 	Integer(c, &m.Incarnation)
+	if List(c, &m.PreloadedPrefixes, (*Codec).Key); c.isDecoding && len(m.PreloadedPrefixes) > MaxPreloadedPrefixes {
+		c.Fail("%d preloaded prefixes exceed the limit of %d", len(m.PreloadedPrefixes), MaxPreloadedPrefixes)
+	}
 }
 
 // RelayStatus answers RelayProbe with what a client needs to compare two relays, and what an operator sees of one.
