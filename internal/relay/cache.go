@@ -12,7 +12,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
-	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
@@ -34,8 +33,9 @@ type cachedWatch struct {
 	streamCount int32
 	// isQueued is set while the target is in cache.unused.
 	isQueued bool
-	// releasedAt is when streamCount last became zero.
-	releasedAt time.Duration
+	// releasedAt is when streamCount last became zero, and releasedEntry is the entry of that event in the changeLog.
+	releasedAt    time.Duration
+	releasedEntry uint64
 }
 
 type unusedWatch struct {
@@ -49,6 +49,7 @@ type cache struct {
 	loop   eventloop.Loop
 	ring   *ring.Ring
 	mirror *view.Mirror
+	changeLog
 
 	watches map[watchTarget]cachedWatch
 	// unused has, oldest first, the watches that have had no stream at some time.
@@ -91,6 +92,7 @@ func (c *cache) release(target watchTarget) {
 	watch := c.watches[target]
 	invariant.Check(watch.streamCount > 0, "release of %v, which no stream watches", target)
 	if watch.streamCount--; watch.streamCount == 0 {
+		watch.releasedEntry = c.advanceHead()
 		if watch.releasedAt = c.loop.GetTimeUpperBound(); !watch.isQueued {
 			watch.isQueued = true
 			c.unused.PushBack(unusedWatch{target, watch.releasedAt})
@@ -121,6 +123,7 @@ func (c *cache) removeUnused(retention time.Duration) {
 }
 
 func (c *cache) forgetWatch(target watchTarget) {
+	c.discardThrough(c.watches[target].releasedEntry)
 	delete(c.watches, target)
 	c.watchBytes -= target.computeBytes()
 }
@@ -204,12 +207,6 @@ func (c *cache) GetBarrierStart(slot ring.Slot) (start time.Duration, isServing 
 
 // IsSlotConsistent implements feed.Replica. A mirror publishes a commit in one step.
 func (*cache) IsSlotConsistent(ring.Slot) bool { return true }
-
-// A relay has no log, so it gives its clients no cursor.
-
-func (*cache) GetHead() record.Position                      { return record.Position{} }
-func (*cache) ListLogPositions(ring.Slot) []wire.LogPosition { return nil }
-func (*cache) ListVotedSpans() []ring.Span                   { return nil }
 
 // The gate passes the feed no plain read and no barrier, and scanSpan replaces ScanKeys.
 

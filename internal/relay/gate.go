@@ -153,6 +153,7 @@ func (g *gate) handleRing(current *ring.Ring) {
 
 // HandleChange implements view.MirrorObserver.
 func (g *gate) HandleChange(slot ring.Slot, key string, isTransactional bool, keptAnchor record.Version) {
+	g.cache.advanceHead()
 	if g.stats.ReceivedRecords++; isTransactional {
 		g.feed.HandleTransactionalSaved(slot, key)
 	} else {
@@ -166,5 +167,6 @@ func (g *gate) checkState(now time.Duration) {
 		g.HandleProgress(index)
 	}
 	g.feed.SetSharedBarrier(g.cache.findSharedBarrier())
+	g.cache.updateCursor()
 	g.enforceLimits(now)
 }

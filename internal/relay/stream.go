@@ -201,7 +201,7 @@ func (g *gate) prepareMessage(s *stream, next *heldMessage) (isReady bool) {
 		if !g.checkLoaded(s, message, &next.loadedCount) || isBehind {
 			return false
 		}
-		message.Barrier = wire.BarrierNone
+		message.Barrier, message.Since = wire.BarrierNone, g.cache.filterCursor(message.Since)
 	}
 	return true
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
@@ -68,6 +69,10 @@ func (r *Reader) leaveSource(lost *source) {
 		for _, p := range v.partitions {
 			if p.outgoing.source == lost {
 				p.closeOutgoing()
+			}
+			if lost.id == session.RelayID {
+				// A relay's cursor covers only the keys that the view has loaded from that relay, and the next connection may lead to another.
+				p.cursors = nil
 			}
 		}
 	}

@@ -23,6 +23,10 @@ var relayMutations = []mutation{
 	newMutation("relay-serves-an-incomplete-prefix", mirrorFile, "return !isOpen", "return !isOpen || true"),
 	newMutation("relay-takes-an-unloaded-key-for-absent", mirrorFile, "m.view.findPartition(found.tag).isListed(key, listingComplete)", "true"),
 	newMutation("relay-evicts-a-watched-key", relayCacheFile, "case watch.streamCount > 0:", "case false:"),
+	// Cursors.
+	skipStatement("relay-keeps-a-cursor-past-a-dropped-watch", relayCacheFile, "c.discardThrough(c.watches[target].releasedEntry)").
+		caughtBy("TestARelayRefusesACursorFromBeforeAWatchThatItHasDropped"),
+	disableCondition("relay-client-keeps-the-cursor-of-another-relay", "client/view/source.go", "lost.id == session.RelayID"),
 	// Changes.
 	newMutation("relay-replays-from-the-release-of-a-request", relayStreamFile, "message.ReplayAge+g.loop.Now()-next.arrivalTime", "message.ReplayAge").
 		caughtBy("TestARelayReplaysMissedChanges"),
