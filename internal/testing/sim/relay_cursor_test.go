@@ -62,13 +62,15 @@ func TestAJoinMakesNoRelayedClientCompareItsKeys(t *testing.T) {
 
 func TestARelayRefusesACursorFromBeforeAWatchThatItHasDropped(t *testing.T) {
 	runWithRelays(t, 1, relay.Config{Retention: millisecond}, func(r *relayRun) {
-		keys := formatKeys("key/", 60)
+		keys, busyKeys := formatKeys("key/", 60), formatKeys("busy/", 60)
+		r.saveKeys(keys, []byte("value"))
 		reader := r.startClient()
 		watching := reader.reader.NewView(view.Options{})
-		watching.Watch(keys, func(error) {})
+		watching.Watch(slices.Concat(keys, busyKeys), func(error) {})
 		r.advanceTime(time.Second)
+		// Only an update carries a cursor, which must be later than the load of keys.
 		for range 3 {
-			r.saveKeys(keys, []byte("value"))
+			r.saveKeys(busyKeys, []byte("value"))
 			r.advanceTime(time.Second)
 		}
 		previous := r.ring
