@@ -25,7 +25,7 @@ func (q *keyQueue) shouldHedge(id ring.NodeID, requestLane router.Lane, now time
 
 func (q *keyQueue) getHedgeDelay() time.Duration {
 	d := q.writer.dispatcher
-	delay, shift := d.router.GetWriteHedgeDelay(), q.hedgeCount/2
+	delay, shift := d.router.GetWriteHedgeDelay(), int(q.hedgeCount/2)
 	if q.key.version.IsZero() {
 		// Only successes measure the latency. If it has risen past the delay, each hedge preempts its original, and none succeeds.
 		if isPreempted := q.refusers[0] == 0; isPreempted {

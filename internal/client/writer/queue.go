@@ -36,6 +36,8 @@ type keyQueue struct {
 	mustSendAnchor bool
 	// hasReservation is set from a Prepare with priority until endReservation.
 	hasReservation bool
+	// hedgeCount sets the next hedge delay.
+	hedgeCount uint16
 	// prepared and wasPreparedAbsent describe the newest record at the last phase 1, as a record.IntentChain does.
 	wasPreparedAbsent bool
 	prepared          record.Version
@@ -53,20 +55,20 @@ type keyQueue struct {
 	// round identifies the current run of phase 1 or 2, whose attempts are identical.
 	round uint64
 	// attempts[:attemptCount] are the nodes that have a request of this round.
-	attempts     [ring.ReplicaCount]ring.NodeID
 	attemptCount int
+	attempts     [ring.ReplicaCount]ring.NodeID
+	// fullNode is the last node that answered StatusNoSpace for the leading operations, or zero.
+	fullNode ring.NodeID
 	// refusers holds the nodes that most recently refused or lost an attempt.
 	refusers [ring.ReplicaCount - 1]ring.NodeID
 	// sentAt is the time of the last attempt. hedgeAt and extendAt are the earliest for a hedge and for extendBatch.
 	sentAt, hedgeAt, extendAt time.Duration
-	// failureCount and hedgeCount set the next backoff and hedge delay.
-	failureCount, hedgeCount int
-	contention               contention
+	// failureCount sets the next backoff.
+	failureCount int
+	contention   contention
 	// basePromise is the first promise that a reply has reported, or the last that was another proposer's.
 	// prepareCount is the number of Prepares that can have raised it since.
 	basePromise, prepareCount uint64
-	// fullNode is the last node that answered StatusNoSpace for the leading operations, or zero.
-	fullNode ring.NodeID
 
 	waiter     flow.Waiter
 	activeLink intrusive.Link[keyQueue]
