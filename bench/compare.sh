@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Compares this checkout with release 0.4 and Valkey, for the tables in docs/performance.md. Prints one summary for each run.
 # Repeat a run whose steal is over 3%.
-# It needs an idle Linux machine with 32 CPUs, Go, micromamba, and a checkout of 0b590d3 as RELEASE_SOURCE.
+# It needs an idle Linux machine with 32 CPUs, Go, micromamba, and a checkout of release 0.4 as RELEASE_SOURCE.
 set -euo pipefail
 usage='usage: compare.sh build DIRECTORY RELEASE_SOURCE | compare.sh run DIRECTORY [headline|edits|layouts|shared|cores|tick|costs] [ROUNDS]'
 command=${1:?$usage}

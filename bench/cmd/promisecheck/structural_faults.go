@@ -286,11 +286,11 @@ func (f *injector) recoverLostDisk(lost *process) (deadline time.Time) {
 	// A controller of 5 replicas must need no command.
 	mayControllerWait := len(slices.DeleteFunc(f.getMembers(), func(node *process) bool { return !node.hasJoined })) <= 3 && lost.isStopped.Load()
 	switch {
-	// Only a new incarnation replaces the withdrawal of a lost partner. A replica of 5 has two, so its wait does not match.
+	// Only a new incarnation replaces the withdrawal of a lost quorum peer. A replica of 5 has two, so its wait does not match.
 	case hasLine(" has worked without ", "waits for "+lost.address+" to confirm"),
 		// A survivor that has restarted names no exclusion.
 		mayControllerWait && hasLine("ringkv recover --lost "+lost.address+" --accept-data-loss") && lost.hasExcludedReplica():
-		f.recoverWithoutPartner(lost)
+		f.recoverWithoutQuorumPeer(lost)
 	case hasLine("waits for", lost.address, "to return any saved writes") || mayControllerWait && hasLine("waits for", lost.address):
 		if !hasLine("ringkv recover --lost ", lost.address, " --disks-not-restored") {
 			f.history.addViolation("recover-reply", "", "nodes wait for %s alone, but status advises no lossless recovery: %s", lost.address, output)
@@ -314,8 +314,8 @@ func (p *process) hasExcludedReplica() bool {
 	return bytes.Contains(log, []byte("excluding absent controller replicas"))
 }
 
-// recoverWithoutPartner runs a dry run, recover and resume, and records a violation if one fails or reports a loss beyond the directory of lost.
-func (f *injector) recoverWithoutPartner(lost *process) {
+// recoverWithoutQuorumPeer runs a dry run, recover and resume, and records a violation if one fails or reports a loss beyond the directory of lost.
+func (f *injector) recoverWithoutQuorumPeer(lost *process) {
 	f.recordFault("recover", lost)
 	f.history.recordRecovery()
 	dryRun := []string{"recover", "--lost", lost.address, "--cluster", strings.Join(f.getAddresses(), ",")}

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// mockCommandPrefix answers status with a wait for the partner lost:1. The rest of the script answers recover.
+// mockCommandPrefix answers status with a wait for the quorum peer lost:1. The rest of the script answers recover.
 const mockCommandPrefix = `#!/bin/sh
 case "$1 $2" in
 "status --cluster") echo "a:1 has worked without b:1, and waits for lost:1 to confirm"; exit ;;

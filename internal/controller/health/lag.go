@@ -62,9 +62,9 @@ type LagDetector struct {
 	// findReport returns the recent report of a node with its admitted disk, or nil.
 	findReport func(ring.NodeID) *wire.NodeReport
 	nodes      map[ring.NodeID]*lagHistory
-	// judgedNodes holds the nodes whose delay the leader has learned since startedAt.
-	judgedNodes map[ring.NodeID]bool
-	startedAt   time.Duration
+	// measuredNodes holds the nodes whose delay the leader has learned since startedAt.
+	measuredNodes map[ring.NodeID]bool
+	startedAt     time.Duration
 	// degradedSince has, by epoch, the start of the present lag or overload in each range with two usable voters.
 	degradedSince map[uint64]time.Duration
 	copies        map[ring.NodeID]*copyProgress
@@ -74,7 +74,7 @@ type LagDetector struct {
 // NewLagDetector takes a function that returns the recent report of a node with its admitted disk, or nil.
 func NewLagDetector(config *env.Config, findReport func(ring.NodeID) *wire.NodeReport) *LagDetector {
 	return &LagDetector{
-		config: config, findReport: findReport, nodes: map[ring.NodeID]*lagHistory{}, judgedNodes: map[ring.NodeID]bool{}, startedAt: config.Loop.Now(),
+		config: config, findReport: findReport, nodes: map[ring.NodeID]*lagHistory{}, measuredNodes: map[ring.NodeID]bool{}, startedAt: config.Loop.Now(),
 	}
 }
 
@@ -169,14 +169,14 @@ func (d *LagDetector) updateHistories(current *placement.Placement) {
 			if report := d.findReport(id); report != nil && 2*report.StallTime > delay {
 				history.observedAt -= report.StallAge
 			}
-			if !d.judgedNodes[id] {
+			if !d.measuredNodes[id] {
 				// A slow node needs seconds to find a new leader, and its first report shows for how long it has lagged.
 				history.since = max(d.startedAt, now-max(delay-placement.MaxHealthyLag, 0))
 			}
 		} else if history := d.nodes[id]; history != nil {
 			history.since = 0
 		}
-		d.judgedNodes[id] = true
+		d.measuredNodes[id] = true
 	}
 	if id := current.FindLaggingNode(); id != 0 {
 		history := d.ensureHistory(id)

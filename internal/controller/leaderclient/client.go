@@ -284,6 +284,6 @@ func (c *Client) handleDuplicate(originalAddress string) {
 		c.retryLater(candidate, nil)
 		return
 	}
-	c.config.Fail(fmt.Errorf("%w: the data directory is a copy of that of node %d, which is running at %s; "+
+	c.config.Fail(fmt.Errorf("%w: the data directory is a copy of the directory of node %d, which is running at %s; "+
 		"stop that node to move it, or use an empty directory to add one", env.ErrRefused, c.config.Identity.GetNodeID(), originalAddress))
 }

@@ -37,15 +37,15 @@ func (d *planner) startRescueCopy(current *ring.Range, budget *copyBudget) {
 	hasRackQuorum := d.HasUnplannedRackQuorum(current)
 	isExpired := func(id ring.NodeID) bool { return d.getObservation(id).IsExpired && !d.Members[id].IsInMaintenance }
 	size, isKnown := d.estimateSize(current.Span)
-	isPrecaution := !lacksQuorum && d.needsSpareForLag(current)
+	isPreventive := !lacksQuorum && d.needsSpareForLag(current)
 	liveVoters := d.listLiveNodes(current.Voters)
 	switch staying := FilterIDs(liveVoters, func(id ring.NodeID) bool { return !d.Members[id].IsStopping() }); {
-	case lacksQuorum, hasRackQuorum, isPrecaution:
+	case lacksQuorum, hasRackQuorum, isPreventive:
 	case len(staying) < len(liveVoters) && slices.ContainsFunc(current.Target, isExpired):
 		liveVoters = staying
 	case slices.ContainsFunc(current.Target, needsSpare):
 	case slices.ContainsFunc(current.Target, func(id ring.NodeID) bool { return d.hasOutlastedCopy(id, size) }):
-		isPrecaution = true
+		isPreventive = true
 	default:
 		return
 	}
@@ -66,7 +66,7 @@ func (d *planner) startRescueCopy(current *ring.Range, budget *copyBudget) {
 	}
 	spares = FilterIDs(spares, func(id ring.NodeID) bool {
 		// If the whole cluster is overloaded, a copy only adds to that.
-		isBusy := isPrecaution && d.getObservation(id).Report.IsOverloaded
+		isBusy := isPreventive && d.getObservation(id).Report.IsOverloaded
 		isFilling := !lacksQuorum && !hasRackQuorum && d.lacksVoterForFullIndex(current) && !d.fitsIndex(id, budget.planned[id].add(size), spareStartPercent)
 		return budget.receiving[id] < d.inputs.MaxCopiesPerNode && !isBusy && !isFilling
 	})

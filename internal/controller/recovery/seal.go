@@ -74,7 +74,7 @@ func (p *Participant) applySeal(next seal) {
 	p.config.Host.HandleStop()
 }
 
-// StopAsRetired follows the news that the cluster has gone on without this disk, as of ringVersion.
+// StopAsRetired follows a report that the cluster has gone on without this disk, as of ringVersion.
 func (p *Participant) StopAsRetired(ringVersion uint64) {
 	p.applySeal(seal{Version: placement.GetNextGroupVersion(ringVersion, 1), Reason: RetiredReason})
 }

@@ -146,7 +146,7 @@ func (t *Table) ListWarnings() []string {
 func (t *Table) listNameWarnings() []string {
 	if percent := t.GetPinnedPercent(); percent >= writerWarningPercent {
 		return []string{fmt.Sprintf("%d open or retired writer names fill %d%% of the controller's table, which refuses new names when full: "+
-			"close those of crashed processes with ringkv writer close", t.Writers.Len()-t.getWriterIndex().evictable.Len(), percent)}
+			"close the names of crashed processes with ringkv writer close", t.Writers.Len()-t.getWriterIndex().evictable.Len(), percent)}
 	}
 	return nil
 }

@@ -223,7 +223,7 @@ func (r *Replica) HandleClose(connection eventloop.Connection) {
 	r.node.Peers.HandleClose(connection, nil)
 }
 
-// FenceWriters makes this node, and through its neighbors every node, refuse the epochs below those of fences.
+// FenceWriters makes this node, and through its neighbors every node, refuse each name of fences below the epoch that is listed with it.
 func (r *Replica) FenceWriters(fences []record.Writer) { r.fences.FenceWriters(fences) }
 
 // ForgetWriters is [fence.Table.ForgetWriters].
@@ -250,7 +250,7 @@ func (r *Replica) ListUnreadableKeys() []string { return r.engine.ListUnreadable
 // CountUncopiedValues is [antientropy.Engine.CountUncopiedValues].
 func (r *Replica) CountUncopiedValues() int { return r.engine.CountUncopiedValues() }
 
-// DeleteUnreadableKeys deletes and returns those of keys that ListUnreadableKeys would return, where this node is the sole voter.
+// DeleteUnreadableKeys deletes and returns the subset of keys that ListUnreadableKeys would return, where this node is the sole voter.
 func (r *Replica) DeleteUnreadableKeys(keys []string) []string {
 	return r.engine.DeleteUnreadableKeys(keys)
 }
