@@ -125,6 +125,7 @@ type runner struct {
 	violations   check.Violations
 	errors       errorCounts
 	profiles     profiles
+	phases       phaseRecorder
 	pendingCount atomic.Int64
 	// machineSamples is indexed by second.
 	machineSamples []machineSample
@@ -323,7 +324,7 @@ func (r *runner) getWarmup() time.Duration { return workload.ToDuration(r.Worklo
 
 func (r *runner) startApplications(groupContext context.Context, group *errgroup.Group) {
 	for _, class := range r.classes {
-		laneCount := class.countLanes(r.Workload.GetDuration())
+		laneCount := r.countLanes(class)
 		for lane := range laneCount {
 			group.Go(func() error { return r.issueWrites(groupContext, class, lane, laneCount) })
 		}

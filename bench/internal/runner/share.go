@@ -129,27 +129,24 @@ func (r *shareRunner) loadShare(ctx context.Context) (err error) {
 		return err
 	}
 	for _, phase := range []struct {
-		name     string
-		duration *time.Duration
-		run      func() error
+		name string
+		run  func() error
 	}{
-		{"connected", &r.result.ConnectTime, func() error { return r.visitApplications(ctx, (*application).connect) }},
-		{"loaded", &r.result.InitialWriteTime, func() error {
+		{"connected", func() error { return r.runClientPhase(ctx, phaseConnect, (*application).connect) }},
+		{"loaded", func() error {
 			return r.writeInitialKeys(ctx, slices.DeleteFunc(slices.Clone(r.classes), r.isFilled))
 		}},
-		{"settled", new(time.Duration), func() error {
+		{"settled", func() error {
 			if r.share.ProcessIndex != 0 {
 				return nil
 			}
 			return r.waitForInitialConvergence(ctx)
 		}},
-		{"watching", &r.result.InitialWatchTime, func() error { return r.visitApplications(ctx, (*application).watchWorkingSets) }},
+		{"watching", func() error { return r.runClientPhase(ctx, phaseWatch, (*application).watchWorkingSets) }},
 	} {
-		start := time.Now()
 		if err := phase.run(); err != nil {
 			return fmt.Errorf("before %q: %w", phase.name, err)
 		}
-		*phase.duration = time.Since(start)
 		if _, err := r.waitForAll(ctx, phase.name); err != nil {
 			return err
 		}

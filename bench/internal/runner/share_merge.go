@@ -17,32 +17,37 @@ const maxMergedExampleCount = 20
 // MergedResult is the report of a run on many machines.
 type MergedResult struct {
 	Result
-	StartUnixSeconds      float64        `json:"start_unix_s"`
-	ClockError            float64        `json:"clock_error_ms"`
-	RoundTripP50          float64        `json:"round_trip_p50_ms"`
-	RoundTripP99          float64        `json:"round_trip_p99_ms"`
-	SameProcessVisibleP50 float64        `json:"same_process_visible_p50_ms"`
-	SameProcessVisibleP99 float64        `json:"same_process_visible_p99_ms"`
-	SavedBytesPerSecond   float64        `json:"saved_bytes_per_s"`
-	MaxLag                float64        `json:"max_lag_ms"`
-	ConnectSeconds        float64        `json:"connect_s"`
-	StoredKeyCount        int64          `json:"stored_key_count,omitempty"`
-	Faults                []MergedFault  `json:"faults,omitempty"`
-	Periods               []MergedPeriod `json:"periods,omitempty"`
-	Restart               *MergedRestart `json:"restart,omitempty"`
+	StartUnixSeconds      float64                `json:"start_unix_s"`
+	ClockError            float64                `json:"clock_error_ms"`
+	RoundTripP50          float64                `json:"round_trip_p50_ms"`
+	RoundTripP99          float64                `json:"round_trip_p99_ms"`
+	SameProcessVisibleP50 float64                `json:"same_process_visible_p50_ms"`
+	SameProcessVisibleP99 float64                `json:"same_process_visible_p99_ms"`
+	AfterSaveP50          float64                `json:"after_save_p50_ms"`
+	AfterSaveP99          float64                `json:"after_save_p99_ms"`
+	SavedBytesPerSecond   float64                `json:"saved_bytes_per_s"`
+	MaxLag                float64                `json:"max_lag_ms"`
+	StoredKeyCount        int64                  `json:"stored_key_count,omitempty"`
+	Faults                []MergedFault          `json:"faults,omitempty"`
+	Periods               []MergedPeriod         `json:"periods,omitempty"`
+	Phases                map[string]MergedPhase `json:"phases"`
 }
 
-// Merger combines the results of all processes of one run. It holds only their sum and their evidence.
+// Merger combines the results of all processes of one run. It holds their sum, and little of each.
 type Merger struct {
 	total *ShareResult
 	// evidences is indexed by process, and then by class.
 	evidences map[int][]check.Evidence
+	// phases is indexed by name, and then by process.
+	phases map[string]map[int]*SharePhase
+	// visibleP99s is indexed by process, and then by second.
+	visibleP99s map[int][]float64
 }
 
 // AddShare adds the result of one process.
 func (m *Merger) AddShare(share *ShareResult) error {
 	if m.total == nil {
-		m.evidences = map[int][]check.Evidence{}
+		m.evidences, m.phases, m.visibleP99s = map[int][]check.Evidence{}, map[string]map[int]*SharePhase{}, map[int][]float64{}
 		m.total = &ShareResult{
 			Workload: share.Workload, TargetName: share.TargetName, LoadFactor: share.LoadFactor, StartTime: share.StartTime,
 			ProcessIndex: share.ProcessIndex, ProcessCount: share.ProcessCount, Seconds: make([]ShareSecond, len(share.Seconds)),
@@ -56,6 +61,15 @@ func (m *Merger) AddShare(share *ShareResult) error {
 		return fmt.Errorf("two results of process %d, expected one of each of %d", share.ProcessIndex, share.ProcessCount)
 	}
 	m.evidences[share.ProcessIndex] = share.Evidences
+	for name, phase := range share.Phases {
+		if m.phases[name] == nil {
+			m.phases[name] = map[int]*SharePhase{}
+		}
+		m.phases[name][share.ProcessIndex] = phase
+	}
+	for index := range share.Seconds {
+		m.visibleP99s[share.ProcessIndex] = append(m.visibleP99s[share.ProcessIndex], share.Seconds[index].sumVisible().GetQuantileMilliseconds(0.99))
+	}
 	m.total.addShare(share)
 	return nil
 }
@@ -94,12 +108,21 @@ func (m *Merger) Finish(faults []ExternalFault, periods []Period, logger *log.Lo
 		excluded = append(excluded, fault.Period)
 	}
 	result := total.summarizeRun(excluded)
-	return result, errors.Join(total.addFaultResults(result, faults, excluded), total.addPeriodResults(result, periods))
+	result.Phases = map[string]MergedPhase{}
+	for name, parts := range m.phases {
+		result.Phases[name] = mergePhase(parts)
+	}
+	result.InitialConnectSeconds = result.Phases[phaseConnect].ProcessSeconds.Last
+	result.InitialWriteSeconds, result.InitialWatchSeconds = result.Phases[phaseLoad].ProcessSeconds.Last, result.Phases[phaseWatch].ProcessSeconds.Last
+	err = errors.Join(total.addFaultResults(result, faults, excluded), total.addPeriodResults(result, periods))
+	for index := range result.Periods {
+		result.Periods[index].addSpreads(m.visibleP99s)
+	}
+	return result, err
 }
 
 func (s *ShareResult) addShare(other *ShareResult) {
-	s.ClockError, s.ConnectTime = max(s.ClockError, other.ClockError), max(s.ConnectTime, other.ConnectTime)
-	s.InitialWriteTime, s.InitialWatchTime = max(s.InitialWriteTime, other.InitialWriteTime), max(s.InitialWatchTime, other.InitialWatchTime)
+	s.ClockError = max(s.ClockError, other.ClockError)
 	s.ConvergenceTime = max(s.ConvergenceTime, other.ConvergenceTime)
 	s.HasStoredKeyCount = s.HasStoredKeyCount || other.HasStoredKeyCount
 	s.StoredKeyCount += other.StoredKeyCount
@@ -108,8 +131,6 @@ func (s *ShareResult) addShare(other *ShareResult) {
 	s.SavedBytes += other.SavedBytes
 	s.ReadCount += other.ReadCount
 	s.DeliveryCount += other.DeliveryCount
-	s.RestartCloseTime.Merge(&other.RestartCloseTime)
-	s.RestartTime.Merge(&other.RestartTime)
 	s.TickLatency.Merge(&other.TickLatency)
 	s.ColdReadLatency.Merge(&other.ColdReadLatency)
 	for index := range s.Seconds {
@@ -137,6 +158,7 @@ func (s *ShareSecond) addSecond(other *ShareSecond) {
 		s.getClassVisible(classIndex).Merge(visible)
 	}
 	s.SameProcessVisible.Merge(&other.SameProcessVisible)
+	s.AfterSave.Merge(&other.AfterSave)
 	for nodeIndex, counts := range other.NodeVisible {
 		for bucket, count := range counts {
 			s.getNodeVisible(nodeIndex).addCount(bucket, count)
@@ -209,8 +231,7 @@ func (s *ShareResult) summarizeRun(excluded []Period) *MergedResult {
 			OfferedWritesPerSecond: divideRounded(float64(all.Save.GetCount()), seconds),
 			SavedWritesPerSecond:   divideRounded(timelyCount, float64(len(s.Seconds)-1)), FailedWrites: all.FailedCount,
 			ReadsPerSecond: divideRounded(float64(s.ReadCount), seconds), DeliveriesPerSecond: divideRounded(float64(s.DeliveryCount), seconds),
-			ClientCPUPerWrite:   divideRounded(float64(s.CPUTime.Microseconds()), savedCount),
-			InitialWriteSeconds: roundNumber(s.InitialWriteTime.Seconds()), InitialWatchSeconds: roundNumber(s.InitialWatchTime.Seconds()),
+			ClientCPUPerWrite:  divideRounded(float64(s.CPUTime.Microseconds()), savedCount),
 			ConvergenceSeconds: roundNumber(s.ConvergenceTime.Seconds()),
 			ErrorCounts:        s.ErrorCounts, FirstErrors: s.FirstErrors,
 			ViolationCounts: s.ViolationCounts, ViolationExamples: s.ViolationExamples[:min(len(s.ViolationExamples), maxMergedExampleCount)],
@@ -220,8 +241,8 @@ func (s *ShareResult) summarizeRun(excluded []Period) *MergedResult {
 		SameProcessVisibleP50: healthy.SameProcessVisible.GetQuantileMilliseconds(0.5),
 		SameProcessVisibleP99: healthy.SameProcessVisible.GetQuantileMilliseconds(0.99),
 		SavedBytesPerSecond:   divideRounded(float64(s.SavedBytes), seconds),
-		MaxLag:                toMilliseconds(all.MaxLag), ConnectSeconds: roundNumber(s.ConnectTime.Seconds()), StoredKeyCount: s.StoredKeyCount,
-		Restart: s.summarizeRestart(),
+		MaxLag:                toMilliseconds(all.MaxLag), StoredKeyCount: s.StoredKeyCount,
+		AfterSaveP50: healthy.AfterSave.GetQuantileMilliseconds(0.5), AfterSaveP99: healthy.AfterSave.GetQuantileMilliseconds(0.99),
 	}
 	for index := range s.Workload.Classes {
 		visible := healthy.getClassVisible(index)

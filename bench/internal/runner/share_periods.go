@@ -34,6 +34,27 @@ type MergedPeriod struct {
 	GeneratorLatenessP99  float64   `json:"generator_lateness_p99_ms"`
 	RoundTripP99          float64   `json:"round_trip_p99_ms"`
 	MaxLag                float64   `json:"max_lag_ms"`
+	// ProcessWorstSecond has each process's highest visible p99 of a second.
+	ProcessWorstSecond Spread `json:"process_worst_second_ms"`
+	// ProcessRecovery runs from StartSecond to the end of each process's last second with a visible p99 over recoveredMilliseconds.
+	ProcessRecovery Spread `json:"process_recovery_s"`
+}
+
+// recoveredMilliseconds is the goal for the worst second of a node's failure.
+const recoveredMilliseconds = 200
+
+// addSpreads takes the visible p99 of each process in each second.
+func (p *MergedPeriod) addSpreads(visibleP99s map[int][]float64) {
+	worstSeconds, recoveries := map[int]float64{}, map[int]float64{}
+	for processIndex, seconds := range visibleP99s {
+		recoveries[processIndex] = 0
+		for offset, visibleP99 := range seconds[p.StartSecond:p.EndSecond] {
+			if worstSeconds[processIndex] = max(worstSeconds[processIndex], visibleP99); visibleP99 > recoveredMilliseconds {
+				recoveries[processIndex] = float64(offset + 1)
+			}
+		}
+	}
+	p.ProcessWorstSecond, p.ProcessRecovery = computeSpread(worstSeconds), computeSpread(recoveries)
 }
 
 func (s *ShareResult) addPeriodResults(result *MergedResult, periods []Period) error {

@@ -30,12 +30,12 @@ type ShareResult struct {
 	// StartTime is a Unix time. ClockError bounds the difference from the coordinator's clock at the start and the end.
 	StartTime, ClockError time.Duration
 
-	ConnectTime, InitialWriteTime, InitialWatchTime, ConvergenceTime, CPUTime time.Duration
-	SavedBytes, ReadCount, DeliveryCount                                      int64
-	TickLatency, ColdReadLatency                                              histogram.Histogram
-	Seconds                                                                   []ShareSecond
-	// RestartCloseTime and RestartTime run from a restart of the clients until each has closed, and until it is current again.
-	RestartCloseTime, RestartTime histogram.Histogram
+	ConvergenceTime, CPUTime             time.Duration
+	SavedBytes, ReadCount, DeliveryCount int64
+	TickLatency, ColdReadLatency         histogram.Histogram
+	Seconds                              []ShareSecond
+	// Phases is indexed by name.
+	Phases map[string]*SharePhase
 	// ExpectedKeyCount counts the process's own keys that must exist after the run. StoredKeyCount is the store's count of all keys.
 	ExpectedKeyCount, StoredKeyCount int64
 	HasStoredKeyCount                bool
@@ -54,7 +54,8 @@ type ShareSecond struct {
 	// ClassVisible has an entry for the index of each class with a sample.
 	ClassVisible map[int]*histogram.Histogram
 	// SameProcessVisible has the samples whose writer and subscriber share a clock.
-	SameProcessVisible histogram.Histogram
+	// AfterSave has their times from the acknowledgement, and zero for a delivery that preceded it.
+	SameProcessVisible, AfterSave histogram.Histogram
 	// NodeVisible has the samples of the keys that each storage node replicated at the start.
 	NodeVisible []CoarseHistogram
 	FailedCount int64
@@ -113,6 +114,7 @@ func (s *ShareSecond) getClassVisible(classIndex int) *histogram.Histogram {
 
 func (r *shareRunner) fillShareResult() {
 	result := r.result
+	result.Phases = r.phases.phases
 	for _, class := range r.classes {
 		r.addShareWrites(class)
 		r.addShareSamples(class)
@@ -167,7 +169,9 @@ func (r *shareRunner) addShareSamples(class *class) {
 		second := &r.result.Seconds[write.At/time.Second]
 		second.getClassVisible(class.index).Record(latency)
 		if r.isLocalKey(class, int(write.KeyIndex)) {
+			_, completedAt := class.GetTimes(int(sample.Number))
 			second.SameProcessVisible.Record(latency)
+			second.AfterSave.Record(write.At + latency - completedAt)
 		}
 		bucket := findCoarseBucket(latency)
 		for _, nodeIndex := range r.placement.Shards[shardIndexes[write.KeyIndex]].Voters {

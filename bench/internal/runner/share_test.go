@@ -73,6 +73,9 @@ func TestTwoLoadProcessesMergeIntoOneRun(t *testing.T) {
 		require.Positive(t, figure, "%+v", result)
 	}
 
+	require.EqualValues(t, 2, result.Phases[phaseConnect].RequestCount)
+	require.Positive(t, result.Phases[phaseLoad].RequestP50)
+
 	shares[0].StoredKeyCount--
 	merger = Merger{}
 	require.NoError(t, errors.Join(merger.AddShare(shares[0]), merger.AddShare(shares[1])))
@@ -130,8 +133,8 @@ func TestRestartedClientsIssueEveryWriteAndLoadTheirViewsAgain(t *testing.T) {
 	require.Empty(t, result.ViolationExamples)
 	require.Zero(t, result.FailedWrites)
 	require.InDelta(t, 400, result.OfferedWritesPerSecond, 0)
-	require.EqualValues(t, 2, result.Restart.ClientCount)
-	require.Greater(t, result.Restart.MaxSeconds, result.Restart.CloseSeconds)
+	require.EqualValues(t, 2, result.Phases[phaseRestartWatch].RequestCount)
+	require.Greater(t, result.Phases[phaseRestartWatch].RequestP99, result.Phases[phaseRestartClose].RequestP99)
 	require.Positive(t, result.RoundTripP99)
 	require.Positive(t, result.Periods[0].SaveP99)
 }
@@ -155,4 +158,16 @@ func TestMergeReportsAPeriodOverAllKeys(t *testing.T) {
 		_, err := ParsePeriod(text)
 		require.ErrorContains(t, err, "expected START-END")
 	}
+}
+
+func TestPeriodNamesTheProcessThatRecoveredLast(t *testing.T) {
+	visibleP99s := map[int][]float64{}
+	for index := range 10 {
+		visibleP99s[index] = []float64{9000, 100, 10, 10, 9000}
+	}
+	visibleP99s[3][1], visibleP99s[7][3] = 900, 300
+	period := MergedPeriod{Period: Period{1, 4}}
+	period.addSpreads(visibleP99s)
+	require.Equal(t, Spread{Half: 100, Ninety: 300, Last: 900, LastProcess: 3}, period.ProcessWorstSecond)
+	require.Equal(t, Spread{Half: 0, Ninety: 1, Last: 3, LastProcess: 7}, period.ProcessRecovery)
 }

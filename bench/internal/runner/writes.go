@@ -35,13 +35,22 @@ func (r *runner) findOwner(class *class, keyIndex int) (writerIndex int, node *a
 	return writerIndex, r.applications[(writerIndex+class.index)%len(r.applications)]
 }
 
-// countLanes returns the number of goroutines that issue the writes of c.
-func (c *class) countLanes(duration time.Duration) int {
-	writeCost := 1.0
+// countLanes returns the number of goroutines that issue this process's writes of c.
+func (r *runner) countLanes(c *class) int {
+	writeCost, localWriterCount := 1.0, 0
+	for writerIndex := range c.Class.WriterCount {
+		if r.isLocalKey(c, writerIndex) {
+			localWriterCount++
+		}
+	}
+	if localWriterCount == 0 {
+		return 0
+	}
 	for _, bucket := range c.Class.ValueBytes {
 		writeCost += bucket[0] * (bucket[1] + bucket[2]) / 2 / laneBytesPerWrite
 	}
-	return 1 + int(float64(len(c.Writes))*writeCost/duration.Seconds()/laneCostPerSecond)
+	localShare := float64(localWriterCount) / float64(c.Class.WriterCount)
+	return 1 + int(float64(len(c.Writes))*localShare*writeCost/r.Workload.DurationSeconds/laneCostPerSecond)
 }
 
 // defaultProcessorCount is GOMAXPROCS at the start of the process.
@@ -52,7 +61,7 @@ var defaultProcessorCount = runtime.GOMAXPROCS(0)
 func (r *runner) addLaneProcessors() {
 	laneCount := 0
 	for _, class := range r.classes {
-		laneCount += class.countLanes(r.Workload.GetDuration())
+		laneCount += r.countLanes(class)
 	}
 	runtime.GOMAXPROCS(defaultProcessorCount + laneCount)
 }
@@ -108,7 +117,8 @@ func (r *runner) issueWrite(session *session, write scheduledWrite) {
 
 // writeInitialKeys saves write number 0 of every initial key of classes through the key's own writer.
 func (r *runner) writeInitialKeys(ctx context.Context, classes []*class) error {
-	clusterWindow := semaphore.NewWeighted(clusterLoadBytes)
+	clusterWindow, phaseStart := semaphore.NewWeighted(clusterLoadBytes), time.Now()
+	recordWrite := func(start time.Time) { r.phases.recordRequest(phaseLoad, phaseStart, start) }
 	group, ctx := errgroup.WithContext(ctx)
 	for _, class := range classes {
 		for writerIndex := range class.Class.WriterCount {
@@ -124,7 +134,7 @@ func (r *runner) writeInitialKeys(ctx context.Context, classes []*class) error {
 				}
 				for attempt := 1; ; attempt++ {
 					var err error
-					if keyIndexes, err = writeKeys(ctx, class, writer, keyIndexes, clusterWindow); len(keyIndexes) == 0 || attempt == loadAttemptCount {
+					if keyIndexes, err = writeKeys(ctx, class, writer, keyIndexes, clusterWindow, recordWrite); len(keyIndexes) == 0 || attempt == loadAttemptCount {
 						return err
 					}
 					r.errors.add("initial write", err)
@@ -136,7 +146,7 @@ func (r *runner) writeInitialKeys(ctx context.Context, classes []*class) error {
 }
 
 // writeKeys returns the keys whose write failed, and the last error. No keys and an error mean that it gave up.
-func writeKeys(ctx context.Context, class *class, writer target.Writer, keyIndexes []int, clusterWindow *semaphore.Weighted) ([]int, error) {
+func writeKeys(ctx context.Context, class *class, writer target.Writer, keyIndexes []int, clusterWindow *semaphore.Weighted, recordWrite func(start time.Time)) ([]int, error) {
 	var failures struct {
 		sync.Mutex
 		keyIndexes []int
@@ -152,7 +162,9 @@ func writeKeys(ctx context.Context, class *class, writer target.Writer, keyIndex
 				return nil, err
 			}
 		}
+		start := time.Now()
 		writer.Write(class.getKey(keyIndex), value, func(err error) {
+			recordWrite(start)
 			if err != nil {
 				failures.Lock()
 				failures.keyIndexes, failures.lastError = append(failures.keyIndexes, keyIndex), err
