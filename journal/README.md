@@ -171,6 +171,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [many-machines.md](measurements/many-machines.md) | A comparison with Valkey on separate machines | |
 | [full-size.md](measurements/full-size.md) | 200 million keys, and 1,000 machines | |
 | [ten-thousand-clients.md](measurements/ten-thousand-clients.md) | Two slices of 240 nodes and 10,000 clients, with and without relays | |
+| [where-the-time-goes.md](measurements/where-the-time-goes.md) | The main job at full size, phase by phase, beside the limits of its machines | |
 | [recovery-check.md](measurements/recovery-check.md) | `recover`, `resume` and `import` under load, against their contract | |
 | [archive-check.md](measurements/archive-check.md) | Consumers, cuts under partitions, the runbooks and the loss of the primary, against the manual | |
 | [standby-check.md](measurements/standby-check.md) | A standby's lag, commits and promotion under faults, against the manual | |

@@ -40,14 +40,18 @@ type Merger struct {
 	evidences map[int][]check.Evidence
 	// phases is indexed by name, and then by process.
 	phases map[string]map[int]*SharePhase
-	// visibleP99s is indexed by process, and then by second.
+	// visibleP99s is indexed by process, and then by second. saveP99s is indexed by second, and then by process.
 	visibleP99s map[int][]float64
+	saveP99s    []map[int]float64
 }
 
 // AddShare adds the result of one process.
 func (m *Merger) AddShare(share *ShareResult) error {
 	if m.total == nil {
 		m.evidences, m.phases, m.visibleP99s = map[int][]check.Evidence{}, map[string]map[int]*SharePhase{}, map[int][]float64{}
+		for range share.Seconds {
+			m.saveP99s = append(m.saveP99s, map[int]float64{})
+		}
 		m.total = &ShareResult{
 			Workload: share.Workload, TargetName: share.TargetName, LoadFactor: share.LoadFactor, StartTime: share.StartTime,
 			ProcessIndex: share.ProcessIndex, ProcessCount: share.ProcessCount, Seconds: make([]ShareSecond, len(share.Seconds)),
@@ -68,6 +72,7 @@ func (m *Merger) AddShare(share *ShareResult) error {
 		m.phases[name][share.ProcessIndex] = phase
 	}
 	for index := range share.Seconds {
+		m.saveP99s[index][share.ProcessIndex] = share.Seconds[index].Save.GetQuantileMilliseconds(0.99)
 		m.visibleP99s[share.ProcessIndex] = append(m.visibleP99s[share.ProcessIndex], share.Seconds[index].sumVisible().GetQuantileMilliseconds(0.99))
 	}
 	m.total.addShare(share)
@@ -102,7 +107,7 @@ func (m *Merger) Finish(faults []ExternalFault, periods []Period, logger *log.Lo
 		violations.Report(check.WrongKeyCount, "the store has %d keys, expected %d", total.StoredKeyCount, total.ExpectedKeyCount)
 	}
 	total.addViolations(violations.GetSummary())
-	total.printTimeline(logger)
+	m.printTimeline(logger)
 	excluded := slices.Clone(periods)
 	for _, fault := range faults {
 		excluded = append(excluded, fault.Period)
@@ -189,19 +194,19 @@ func (s *ShareSecond) findWorstNode() (worstIndex int, milliseconds float64) {
 }
 
 // printTimeline logs one row for each second. Times are in milliseconds.
-func (s *ShareResult) printTimeline(logger *log.Logger) {
-	logger.Print("second   saved  failed late_p99 save_p50 save_p99 visible_p50 visible_p99 visible_max  lag_max worst_node its_p99 round_trip_p99")
-	for second := range s.Seconds {
-		row := &s.Seconds[second]
+func (m *Merger) printTimeline(logger *log.Logger) {
+	logger.Print("second   saved  failed late_p99 save_p50 save_p99 visible_p50 visible_p99 visible_max  lag_max worst_node its_p99 round_trip_p99 median_process_save_p99 worst_process its_save_p99")
+	for second := range m.total.Seconds {
+		row, saves := &m.total.Seconds[second], computeSpread(m.saveP99s[second])
 		if row.Save.GetCount() == 0 {
 			continue
 		}
 		visible := row.sumVisible()
 		worstIndex, worstP99 := row.findWorstNode()
-		logger.Printf("%6d %7d %7d %8.1f %8.1f %8.1f %11.1f %11.1f %11.0f %8d %10d %7.0f %14.1f", second, row.AcknowledgedCount, row.FailedCount,
+		logger.Printf("%6d %7d %7d %8.1f %8.1f %8.1f %11.1f %11.1f %11.0f %8d %10d %7.0f %14.1f %23.1f %13d %12.1f", second, row.AcknowledgedCount, row.FailedCount,
 			row.Lateness.GetQuantileMilliseconds(0.99), row.Save.GetQuantileMilliseconds(0.5), row.Save.GetQuantileMilliseconds(0.99),
 			visible.GetQuantileMilliseconds(0.5), visible.GetQuantileMilliseconds(0.99), visible.GetQuantileMilliseconds(1),
-			row.MaxLag.Milliseconds(), worstIndex, worstP99, row.RoundTrip.GetQuantileMilliseconds(0.99))
+			row.MaxLag.Milliseconds(), worstIndex, worstP99, row.RoundTrip.GetQuantileMilliseconds(0.99), saves.Half, saves.LastProcess, saves.Last)
 	}
 }
 
