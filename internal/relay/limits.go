@@ -9,6 +9,7 @@ import (
 
 // A relay cannot know the size of a watch before it has loaded it. So past half of Config.MaxBytes it tells the clients that add or
 // await a watch to withdraw their incomplete ones, as a node does. Past Config.MaxBytes it ends streams, whose lag then grows.
+// For example, with a MaxBytes of 1 GiB and 400 MiB cached, a new prefix turns out to have 200 MiB. Its watch is refused at 512 MiB, and the earlier ones go on.
 
 // evictionIntervalFactor times Config.CheckInterval lets the cache free what the last eviction has released.
 const evictionIntervalFactor = 10
@@ -44,7 +45,7 @@ func (g *gate) refuseWatches(target *client) {
 	target.channel.Send(&wire.WatchLimit{})
 }
 
-// refuseLoadingStreams returns those of streams that await a load. It refuses the watches of their clients, unless refused has them, and adds them to it.
+// refuseLoadingStreams returns the streams that await a load. It refuses the watches of their clients, unless refused has them, and adds them to it.
 func (g *gate) refuseLoadingStreams(streams []*stream, refused map[*client]bool) (loading []*stream) {
 	for _, waiting := range streams {
 		if waiting.isLoading() {
@@ -73,7 +74,7 @@ func (g *gate) enforceLimits(now time.Duration) {
 	}
 }
 
-// evictStreams ends the streams of loading, or else those of the newest client that has any.
+// evictStreams ends the streams of loading, or else the streams of the newest client that has any.
 func (g *gate) evictStreams(loading []*stream) {
 	evicted := loading
 	for _, newest := range slices.Backward(g.clients) {

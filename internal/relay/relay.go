@@ -67,7 +67,7 @@ type Stats struct {
 	UsedBytes, MaxBytes int64
 	// HeldRequestCount counts the requests of streams that wait for the nodes.
 	HeldRequestCount int
-	// Lag is that of the range that is furthest behind.
+	// Lag is the highest lag of any range.
 	Lag time.Duration
 	// UnreachableRangeCount is the part of StaleRangeCount of which no voter answers.
 	StaleRangeCount, UnreachableRangeCount int

@@ -63,7 +63,7 @@ const (
 
 // Stats is a snapshot of a Selector.
 type Stats struct {
-	// Address is that of the relay in use, or "".
+	// Address is the address of the relay in use, or "".
 	Address     string
 	ChangeCount uint64
 	// CrossRackBytes counts the bytes sent to and received from the relays outside Config.Rack.
@@ -141,7 +141,7 @@ func (s *Selector) GetStats() Stats {
 	return stats
 }
 
-// Dial implements eventloop.Network. address is that of a node in the ring, or wire.RelayAddress.
+// Dial implements eventloop.Network. address names a node in the ring, or wire.RelayAddress.
 func (s *Selector) Dial(address string, handler eventloop.Handler) eventloop.Connection {
 	if s.active == nil {
 		return newFailedConnection(s.loop, handler, s.newUnavailableError())

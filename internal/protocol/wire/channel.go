@@ -45,7 +45,7 @@ type Forwarded struct {
 	Channel uint64
 	// IsBulk says that the sender used SendBulk, which a relay then uses too.
 	IsBulk bool
-	// Message has any kind but those of channels. It takes all remaining bytes.
+	// Message is any message that does not itself belong to the channel protocol. It takes all remaining bytes.
 	Message Message
 }
 

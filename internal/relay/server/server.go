@@ -41,7 +41,7 @@ type Config struct {
 	ListenAddress string
 	// HTTPAddress serves metrics and health checks, unless it is empty.
 	HTTPAddress string
-	// Addresses and ClusterID are those of relay.Config.
+	// Addresses and ClusterID are passed to relay.Config.
 	Addresses []string
 	ClusterID uint64
 	// Rack, if set, is the rack of the nodes that the relay prefers as sources, and of the clients that prefer it.
