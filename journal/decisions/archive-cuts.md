@@ -142,3 +142,30 @@ On the idle machine, with 6 nodes on one disk and the workers on 5 CPUs of their
 | 46,000 | 5.3, 7.4 | 14.2, 8.0 | 132, 131 | 136, 132 |
 
 So the CPU target holds, and that for the p99 does not. The runs above had their data in memory, so reads of the shared disk are the first suspect. In the run with 14.2 ms one round took 6.4 s, which was not traced.
+
+### The disk was not the cause
+
+Two faults of the method had inflated those figures. The workers start before the benchmark loads its keys, so a warm-up of 1 or 2 s measured the round that reads that load from the disk:
+with the data on the disk, the worst second was 11 to 20 ms with the archive and 4 to 7 without, in six runs each. And the clients shared a CPU with the disk's interrupt, which delayed the generator by 1 to 5 ms with or without an archive.
+
+With a warm-up of 7 s and that CPU free, at 8e2314fb on the idle machine. Runs alternated, and none is left out:
+
+| writes/s | visible p99 without, ms | with | ratio of medians | p99 of a node's batch without / with, ms | node CPU for a write without / with, µs |
+|---|---|---|---|---|---|
+| 15,300 | 3.21, 3.44, 3.41 | 5.73 (3% steal), 3.98, 3.17 | 1.17 | 0.48 / 0.64 | 323 / 323 |
+| 46,000 | 5.57, 4.61, 4.45 | 6.56, 5.79, 5.86 | 1.27 | 0.77 / 1.00 | 132 / 133 |
+
+With the data in a tmpfs, six runs each at 15,300 writes/s had 2.85 to 3.49 ms without the archive and 3.28 to 4.03 with it, a ratio of 1.15. So the rest is not the disk. It is the pages on the event loop:
+they add 0.2 ms to the p99 of a batch, and a write passes several batches on two nodes. Pages of 64 KiB alone gained nothing, in six more runs, since they follow each other without a pause.
+What would meet the 10% is the last row of the table of pages, at 175 ms more for a round, or serving pages from another thread, for which the snapshot would need locks. Neither was built.
+
+### The first cut is paced
+
+The first cut reads every value from the disk, as an export does, but nodes paced only exports. They now pace both, and the workers allow 8 s for such a page. Simulated, 30 MB for each node:
+
+| disk | slowest write unpaced, ms | paced | time of the cut unpaced / paced, s |
+|---|---|---|---|
+| 32 MiB/s | 224 | 76 | 1.1 / 7.1 |
+| 12 MiB/s | 760 | 369 | 3.5 / 7.9 |
+
+An export has 40 and 122 ms there. The difference was not traced. The round after an outage of the bucket reads its changed values unpaced, since it must outrun the writes.
