@@ -19,6 +19,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/client/conditional"
+	"github.com/helmsgate/ringkv/internal/client/control"
 	"github.com/helmsgate/ringkv/internal/client/inbox"
 	"github.com/helmsgate/ringkv/internal/client/relays"
 	"github.com/helmsgate/ringkv/internal/client/session"
@@ -105,6 +106,7 @@ type Client struct {
 	session     *session.Session
 	reader      *view.Reader
 	dispatcher  *writer.Dispatcher
+	control     *control.Client
 	conditional *conditional.Client
 	sender      *inbox.Sender
 	callbacks   *callbackQueue
@@ -152,10 +154,11 @@ func (c *Client) Close() error {
 		err = errors.Join(writerErrors...)
 		ctx, cancel := context.WithTimeout(context.Background(), closeReportTimeout)
 		defer cancel()
-		_ = c.runOperation(ctx, c.dispatcher.Control.WaitForWithdrawals)
+		_ = c.runOperation(ctx, c.control.WaitForWithdrawals)
 
 		close(c.closed)
 		c.loop.Call(func() {
+			c.control.Close()
 			c.dispatcher.Close()
 			c.reader.Close()
 			c.session.Close()
@@ -267,7 +270,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 			},
 			View: view.Config{Process: getProcessName(), ReadTimeout: config.Timeout},
 		})
-		c.relays, c.session, c.reader, c.dispatcher = core.Relays, core.Session, core.Reader, core.Dispatcher
+		c.relays, c.session, c.reader, c.dispatcher, c.control = core.Relays, core.Session, core.Reader, core.Dispatcher, core.Control
 		c.conditional = conditional.NewClient(conditional.Config{Loop: c.loop, Session: c.session, Dispatcher: c.dispatcher, DisableCompression: config.DisableCompression})
 		c.sender = &inbox.Sender{Loop: c.loop, Conditional: c.conditional, Reader: c.reader}
 		watcher.standbyLag = core.StandbyLag

@@ -426,7 +426,7 @@ type WriterWatch struct {
 
 // NewWriterWatch returns a watch of the writer names that start with prefix.
 func (c *Client) NewWriterWatch(prefix string) *WriterWatch {
-	return &WriterWatch{client: c, prefix: prefix, turn: make(chan struct{}, 1), core: c.dispatcher.Control.NewWriterWatch(prefix)}
+	return &WriterWatch{client: c, prefix: prefix, turn: make(chan struct{}, 1), core: c.control.NewWriterWatch(prefix)}
 }
 
 // Poll returns the present state of every name the first time. Later it returns the changes since, or none

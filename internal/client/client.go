@@ -5,6 +5,7 @@ package client
 import (
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/control"
 	"github.com/helmsgate/ringkv/internal/client/relays"
 	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/client/session"
@@ -45,6 +46,7 @@ type Core struct {
 	Router     *router.Router
 	Reader     *view.Reader
 	Dispatcher *writer.Dispatcher
+	Control    *control.Client
 	StandbyLag *StandbyLagPoller
 }
 
@@ -71,7 +73,10 @@ func New(config Config) Core {
 			reader.HandleOwnWrite(saved, startTime, done)
 		}
 	}
-	core := Core{Relays: selector, Session: connections, Router: routes, Reader: reader, Dispatcher: writer.NewDispatcher(config.Writer)}
+	config.Writer.Control = control.NewClient(config.Session.Loop, connections)
+	core := Core{Relays: selector, Session: connections, Router: routes, Reader: reader, Dispatcher: writer.NewDispatcher(config.Writer), Control: config.Writer.Control}
+	// It follows the listeners that take most messages.
+	connections.AddListener(core.Control)
 	core.StandbyLag = &StandbyLagPoller{core: core, loop: config.Session.Loop}
 	connections.AddListener(core.StandbyLag)
 	return core

@@ -48,7 +48,7 @@ func (p *StandbyLagPoller) HandleRing(previous, current *ring.Ring) {
 }
 
 func (p *StandbyLagPoller) sendQuery() {
-	connections, commands, sentTime := p.core.Session, p.core.Dispatcher.Control, p.loop.Now()
+	connections, commands, sentTime := p.core.Session, p.core.Control, p.loop.Now()
 	id := commands.ChooseNodeAmong(func(id ring.NodeID) bool { return connections.IsConnected(id) && !connections.IsSuspected(id) })
 	if id == 0 || p.firstQueryCount > 0 && p.firstQueryCount < maxFirstQueries {
 		id = commands.ChooseNode()

@@ -144,7 +144,7 @@ func newRunner(config Config) *runner {
 
 func (r *runner) close() {
 	reported := make(chan struct{})
-	r.loop.Call(func() { r.core.Dispatcher.Control.WaitForWithdrawals(func(error) { close(reported) }) })
+	r.loop.Call(func() { r.core.Control.WaitForWithdrawals(func(error) { close(reported) }) })
 	select {
 	case <-reported:
 	case <-time.After(closeTimeout):

@@ -26,7 +26,7 @@ const (
 var errNoRing = errors.New("no node has sent the ring")
 
 // cluster runs the state machines of package cut, on a loop of their own so that large pages delay no lease.
-// Its fields belong to that loop, and its exported methods are the session's callbacks.
+// Its fields belong to that loop.
 type cluster struct {
 	loop    *transport.Loop
 	network *transport.Network
@@ -48,7 +48,7 @@ func connectCluster(addresses []string, clusterID uint64, credentials *security.
 	c.loop.Call(func() {
 		c.session = session.New(session.Config{Loop: c.loop, Network: c.network, Addresses: addresses, ClusterID: clusterID})
 		c.control = control.NewClient(c.loop, c.session)
-		c.session.AddListener(c)
+		c.session.AddListener(c.control)
 		c.followRing(0)
 	})
 	return c
@@ -67,24 +67,6 @@ func (c *cluster) followRing(source ring.NodeID) {
 	}
 	c.loop.After(ringProbeInterval, func() { c.followRing(source) })
 }
-
-// HandleMessage implements session.Listener.
-func (c *cluster) HandleMessage(id ring.NodeID, message wire.Message) bool {
-	reply, isReply := message.(*wire.CommandReply)
-	if isReply {
-		c.control.HandleReply(id, reply)
-	}
-	return isReply
-}
-
-// HandleDisconnect implements session.Listener.
-func (c *cluster) HandleDisconnect(id ring.NodeID) { c.control.RetryCommands(id) }
-
-// HandleSuspicion implements session.Listener.
-func (c *cluster) HandleSuspicion(id ring.NodeID) { c.control.RetryCommands(id) }
-
-// HandleRing implements session.Listener.
-func (*cluster) HandleRing(_, _ *ring.Ring) {}
 
 // prepareCoordinator replaces the coordinator in reused unless it fits the present ring and requestTimeout.
 func (c *cluster) prepareCoordinator(reused *reusedCoordinator, requestTimeout time.Duration) {

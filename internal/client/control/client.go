@@ -24,7 +24,7 @@ const (
 // ErrFenced means that the epoch of a command's writer has ended.
 var ErrFenced = errors.New("writer is fenced")
 
-// Client holds the open commands of one Session. Its owner passes it that Session's replies and failures.
+// Client holds the open commands of one Session. It implements session.Listener.
 type Client struct {
 	loop    eventloop.Loop
 	session *session.Session
@@ -37,7 +37,7 @@ type Client struct {
 	isClosed                    bool
 }
 
-// NewClient returns a Client that sends through connections.
+// NewClient returns a Client that sends through connections. The caller adds it as a listener of connections.
 func NewClient(loop eventloop.Loop, connections *session.Session) *Client {
 	return &Client{loop: loop, session: connections, commands: map[uint64]*commandCall{}}
 }
@@ -192,8 +192,22 @@ func (call *commandCall) finish(reply *wire.CommandReply, err error) {
 	}
 }
 
-// HandleReply handles a reply from node id.
-func (c *Client) HandleReply(id ring.NodeID, reply *wire.CommandReply) {
+// HandleMessage implements session.Listener.
+func (c *Client) HandleMessage(id ring.NodeID, message wire.Message) bool {
+	reply, isReply := message.(*wire.CommandReply)
+	if isReply {
+		c.handleReply(id, reply)
+	}
+	return isReply
+}
+
+// HandleRing implements session.Listener.
+func (c *Client) HandleRing(_, _ *ring.Ring) {}
+
+// HandleSuspicion implements session.Listener.
+func (c *Client) HandleSuspicion(id ring.NodeID) { c.HandleDisconnect(id) }
+
+func (c *Client) handleReply(id ring.NodeID, reply *wire.CommandReply) {
 	switch call := c.commands[reply.RequestID]; {
 	case call == nil:
 	case reply.Status == wire.StatusOK:
@@ -217,8 +231,8 @@ func (c *Client) HandleReply(id ring.NodeID, reply *wire.CommandReply) {
 	}
 }
 
-// RetryCommands repeats the commands whose last attempt went to node id, which has failed.
-func (c *Client) RetryCommands(id ring.NodeID) {
+// HandleDisconnect repeats the commands whose last attempt went to node id, which has failed.
+func (c *Client) HandleDisconnect(id ring.NodeID) {
 	for _, call := range c.listCalls(func(call *commandCall) bool { return call.node == id }) {
 		if call.isPinned {
 			call.finish(nil, session.ErrUnavailable)

@@ -85,7 +85,7 @@ func (f *Follower) Stop(cause error) {
 	if f.done = nil; done == nil {
 		return
 	}
-	f.config.Core.Dispatcher.Control.CancelCommands(f, cause)
+	f.config.Core.Control.CancelCommands(f, cause)
 	if f.cancelOpen != nil {
 		f.cancelOpen(cause)
 	}
@@ -114,7 +114,7 @@ func (f *Follower) runCommand(command wire.Command, onSuccess func(*wire.Command
 	if f.writer != nil {
 		command.Writer = f.writer.GetIdentity()
 	}
-	f.config.Core.Dispatcher.Control.RunCommandFor(f, command, func(reply *wire.CommandReply, err error) {
+	f.config.Core.Control.RunCommandFor(f, command, func(reply *wire.CommandReply, err error) {
 		if f.canContinue(err) {
 			onSuccess(reply)
 		}

@@ -78,7 +78,7 @@ func (r *lagReporter) sendReports() {
 		if node.isAwaited = true; r.sequence > 0 {
 			command.StandbyReport = &wire.StandbyReport{Sequence: r.sequence, Reading: node.reading, SourceAge: node.arrivalTime - r.sourceTime}
 		}
-		r.config.Core.Dispatcher.Control.RunCommandAt(member.ID, command, r.config.Lease, func(reply *wire.CommandReply, err error) {
+		r.config.Core.Control.RunCommandAt(member.ID, command, r.config.Lease, func(reply *wire.CommandReply, err error) {
 			if node.isAwaited = false; err == nil && reply.StandbyLag != nil {
 				node.reading, node.arrivalTime = reply.StandbyLag.Time, loop.Now()
 			}

@@ -3,6 +3,8 @@ package session
 import (
 	"errors"
 	"fmt"
+
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // Errors that the read and write sides share. The root package documents and exports them.
@@ -10,7 +12,7 @@ var (
 	ErrUnavailable  = errors.New("cluster unavailable")
 	ErrOverloaded   = errors.New("overloaded")
 	ErrTooLarge     = errors.New("too large")
-	ErrDenied       = errors.New("permission denied")
+	ErrDenied       = wire.ErrDenied
 	ErrWrongCluster = errors.New("wrong cluster")
 	ErrClosed       = errors.New("closed")
 	ErrStandby      = fmt.Errorf("%w: it is a standby, which refuses writes until ringkv promote", ErrUnavailable)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/control"
 	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/writer"
@@ -50,6 +51,7 @@ type scriptedCluster struct {
 	session    *session.Session
 	router     *router.Router
 	dispatcher *writer.Dispatcher
+	control    *control.Client
 }
 
 type receivedWrite struct {
@@ -98,7 +100,10 @@ func (c *scriptedCluster) startClient(address string, config writer.Config) {
 	c.session = session.New(session.Config{Loop: client, Network: client, Addresses: []string{"node1:7000"}})
 	c.router = router.New(client, c.session, router.Config{})
 	config.Loop, config.Session, config.Router = client, c.session, c.router
+	c.control = control.NewClient(client, c.session)
+	config.Control = c.control
 	c.dispatcher = writer.NewDispatcher(config)
+	c.session.AddListener(c.control)
 	c.runUntil(func() bool { return c.session.GetRing() != nil })
 }
 

@@ -35,6 +35,8 @@ type Config struct {
 	Loop    eventloop.Loop
 	Session *session.Session
 	Router  *router.Router
+	// Control opens, renews and closes the epochs of the writers.
+	Control *control.Client
 	// OnSaved, if set, receives each saved record and the time at which its version
 	// was first sent. The operations complete when it calls done. It must not retain the value.
 	OnSaved func(saved record.Record, startTime time.Duration, done func())
@@ -75,9 +77,6 @@ type Stats struct {
 // Dispatcher sends the requests of all Writers of one Session. They share its
 // knowledge of the nodes and its limits.
 type Dispatcher struct {
-	// Control sends the commands of the writers, and watches their names.
-	Control *control.Client
-
 	config  Config
 	loop    eventloop.Loop
 	session *session.Session
@@ -111,12 +110,12 @@ func NewDispatcher(config Config) *Dispatcher {
 	config.FenceTimeout = cmp.Or(config.FenceTimeout, time.Second)
 	config.MaxCreateAge = cmp.Or(config.MaxCreateAge, record.MinTombstoneRetention/2)
 	config.MaxWindow = cmp.Or(config.MaxWindow, 16<<20)
-	d := &Dispatcher{Control: control.NewClient(config.Loop, config.Session), config: config, loop: config.Loop, session: config.Session, router: config.Router}
+	d := &Dispatcher{config: config, loop: config.Loop, session: config.Session, router: config.Router}
 	d.requests = flow.NewTable(flow.Config{
 		Loop: d.loop, Session: d.session, Router: d.router, RequestTimeout: config.RequestTimeout, MaxWindow: config.MaxWindow,
 		OnLost: func(attempt *flow.Request) { passReply(attempt, nil) },
 	})
-	d.epochs = epoch.NewRegistry(epoch.Config{Loop: d.loop, Session: d.session, Control: d.Control, Requests: d.requests, FenceTimeout: config.FenceTimeout})
+	d.epochs = epoch.NewRegistry(epoch.Config{Loop: d.loop, Session: d.session, Control: config.Control, Requests: d.requests, FenceTimeout: config.FenceTimeout})
 	d.router.SetOrigins(d.requests)
 	d.nameless = newWriter(d, d.epochs.NewNameless(), nil, Options{})
 	d.session.AddListener(d)
@@ -148,7 +147,6 @@ func (d *Dispatcher) GetStats() Stats {
 // Close closes every Writer.
 func (d *Dispatcher) Close() {
 	d.requests.Close()
-	d.Control.Close()
 	d.closeWriters()
 	// An open that awaits its confirmation succeeds here, with a closed epoch.
 	d.epochs.Close()
@@ -183,9 +181,6 @@ func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
 		requestID = message.RequestID
 	case *wire.OpenWriterReply:
 		requestID = message.RequestID
-	case *wire.CommandReply:
-		d.Control.HandleReply(id, message)
-		return true
 	default:
 		return false
 	}
@@ -206,12 +201,11 @@ func passReply(attempt *flow.Request, reply wire.Message) {
 // HandleDisconnect implements session.Listener.
 func (d *Dispatcher) HandleDisconnect(id ring.NodeID) {
 	d.epochs.ScheduleAnnouncement(id)
-	d.Control.RetryCommands(id)
 	d.requests.HandleDisconnect(id)
 }
 
 // HandleSuspicion implements session.Listener.
-func (d *Dispatcher) HandleSuspicion(id ring.NodeID) { d.Control.RetryCommands(id) }
+func (d *Dispatcher) HandleSuspicion(ring.NodeID) {}
 
 // HandleRing implements session.Listener.
 func (d *Dispatcher) HandleRing(previous, current *ring.Ring) {

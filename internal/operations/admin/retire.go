@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/helmsgate/ringkv/internal/client/control"
 	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/writer"
@@ -85,7 +86,8 @@ func (c *Client) openRetiredWriter(ctx context.Context, connections *session.Ses
 		return nil, err
 	}
 	return awaitOnLoop(ctx, c, func(done func(*writer.Writer, error)) {
-		config := writer.Config{Loop: c.loop, Session: connections, Router: router.New(c.loop, connections, router.Config{})}
+		config := writer.Config{Loop: c.loop, Session: connections, Router: router.New(c.loop, connections, router.Config{}), Control: control.NewClient(c.loop, connections)}
+		connections.AddListener(config.Control)
 		writer.NewDispatcher(config).OpenWriter(name, writer.Options{Epoch: retirement.Epoch, Adoptions: retirement.Adoptions}, done)
 	})
 }

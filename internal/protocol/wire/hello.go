@@ -106,6 +106,9 @@ type Refusal struct {
 // ErrRefused reports a refusal that a retry does not change, as for a credential.
 var ErrRefused = errors.New("refused")
 
+// ErrDenied reports a request that the credential of its sender does not allow.
+var ErrDenied = errors.New("permission denied")
+
 // ToError returns the failure that m is. It is ErrRefused unless the cause may end.
 func (m *Refusal) ToError() error {
 	if m.Cause == RefusalOther {

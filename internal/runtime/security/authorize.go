@@ -9,14 +9,13 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 // ErrDenied reports a message that the sender's credential does not allow.
-var ErrDenied = session.ErrDenied
+var ErrDenied = wire.ErrDenied
 
 const maxCachedIdentities = 4096
 

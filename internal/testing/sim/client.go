@@ -6,6 +6,7 @@ import (
 	"time"
 
 	clientcore "github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/client/control"
 	"github.com/helmsgate/ringkv/internal/client/relays"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/view"
@@ -27,6 +28,7 @@ type client struct {
 	session    *session.Session
 	reader     *view.Reader
 	dispatcher *writer.Dispatcher
+	control    *control.Client
 	// writer is nil until a writer is open.
 	writer    *writer.Writer
 	isOpening bool
@@ -63,7 +65,7 @@ func (c *cluster) startClient() *client {
 		Session: sessionConfig, Relays: c.settings.relaySelector, Router: c.settings.router, View: c.settings.view, Writer: c.settings.writer,
 		OnSaved: func(saved record.Record) { started.savedVersions[keyVersion{saved.Key, saved.Version}] = true },
 	})
-	started.relays, started.session, started.reader, started.dispatcher = core.Relays, core.Session, core.Reader, core.Dispatcher
+	started.relays, started.session, started.reader, started.dispatcher, started.control = core.Relays, core.Session, core.Reader, core.Dispatcher, core.Control
 	started.core = core
 	for range pickElement(c.random, 1, 1, 2) {
 		started.addView()

@@ -41,7 +41,7 @@ func (cl *client) watchWriters() {
 		cl.process.After(cl.cluster.settings.faultDuration/4, cl.watchWriters)
 		return
 	}
-	watch := cl.dispatcher.Control.NewWriterWatch("")
+	watch := cl.control.NewWriterWatch("")
 	var handleEvents func([]wire.WriterEvent, error)
 	handleEvents = func(events []wire.WriterEvent, _ error) {
 		for _, event := range events {

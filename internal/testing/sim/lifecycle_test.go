@@ -17,7 +17,7 @@ import (
 
 // followWriter returns the last event of name that a new client has received.
 func (s *scenario) followWriter(name string) *wire.WriterEvent {
-	watch, last := s.startWriter("watcher").dispatcher.Control.NewWriterWatch(name), &wire.WriterEvent{}
+	watch, last := s.startWriter("watcher").control.NewWriterWatch(name), &wire.WriterEvent{}
 	var handleEvents func([]wire.WriterEvent, error)
 	handleEvents = func(events []wire.WriterEvent, err error) {
 		require.NoError(s.t, err)

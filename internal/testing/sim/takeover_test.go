@@ -28,7 +28,7 @@ func (s *scenario) startLeasedWriter(name string) *client {
 // watchEnd returns the time at which a watcher sees the end of owner's epoch, or zero until then.
 func (s *scenario) watchEnd(owner *client) *time.Duration {
 	watcher, identity, endedAt := s.startWriter("watcher"), owner.writer.GetIdentity(), new(time.Duration)
-	watch := watcher.dispatcher.Control.NewWriterWatch(identity.Name)
+	watch := watcher.control.NewWriterWatch(identity.Name)
 	var handleEvents func([]wire.WriterEvent, error)
 	handleEvents = func(events []wire.WriterEvent, err error) {
 		require.NoError(s.t, err)
