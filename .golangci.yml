@@ -106,7 +106,7 @@ linters:
             - github.com/helmsgate/ringkv/internal/client$
             - github.com/helmsgate/ringkv/internal/client/inbox
             - github.com/helmsgate/ringkv/internal/client/view$
-            - github.com/helmsgate/ringkv/internal/client/writer$
+            - github.com/helmsgate/ringkv/internal/client/writer/listing
             - github.com/helmsgate/ringkv/internal/operations/admin
             - github.com/helmsgate/ringkv/internal/protocol/prefixes
             - github.com/helmsgate/ringkv/internal/protocol/ring

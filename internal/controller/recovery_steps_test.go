@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/controller/env"
-	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/controller/rpc"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -29,7 +29,7 @@ func (c *testCluster) sendRecoveryStep(node *testNode, step wire.RecoveryStep) (
 
 // newSealStep surveys node, and returns the step that seals it.
 func (c *testCluster) newSealStep(node *testNode) wire.RecoveryStep {
-	return wire.RecoveryStep{SurveyedAt: c.sendRecoveryStep(node, wire.RecoveryStep{}).Time, SealVersion: placement.GetNextGroupVersion(node.GetRing().Version, 1)}
+	return wire.RecoveryStep{SurveyedAt: c.sendRecoveryStep(node, wire.RecoveryStep{}).Time, SealVersion: ring.GetNextGroupVersion(node.GetRing().Version, 1)}
 }
 
 func TestDelayedRecoveryStepTakesNoEffect(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/channel"
@@ -79,7 +78,7 @@ func (n *Node) findClientRefusal(connection eventloop.Connection, hello *wire.He
 		return ""
 	case stop != "" || n.ring == nil:
 		return stop
-	case placement.GetRecoveryNumber(hello.RingVersion) > placement.GetRecoveryNumber(n.ring.Version):
+	case ring.GetRecoveryNumber(hello.RingVersion) > ring.GetRecoveryNumber(n.ring.Version):
 		return "node " + n.config.Address + " has not joined the incarnation that ringkv recover has started"
 	case n.ring.Recovery.IsHeld && !hello.IsTool:
 		return "the cluster has been recovered, and serves clients after ringkv resume"

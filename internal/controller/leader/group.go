@@ -42,7 +42,7 @@ func (g *group) observeReplicas() (replicas []placement.ReplicaObservation) {
 		isLeader, isReporting := replica.ID == g.term.GetReplicaID(), record.IsReporting()
 		hasReplica := isReporting && record.GetHeartbeat().ReplicaID == replica.ID
 		// Until the ring admits the reported disk, the one with the replica may return.
-		isLost := !isLeader && (isReporting && !hasReplica && record.IsAdmitted() || g.term.GetRing().IsAdmitted(replica.Node, placement.RetiredDiskID))
+		isLost := !isLeader && (isReporting && !hasReplica && record.IsAdmitted() || g.term.GetRing().IsAdmitted(replica.Node, ring.RetiredDiskID))
 		replicas = append(replicas, placement.ReplicaObservation{
 			Replica: replica, IsLeader: isLeader, IsLive: isLeader || hasReplica && !record.GetHeartbeat().Report.IsDiskStalled, IsLost: isLost,
 			IsCaughtUp: matchIndex > 0 && matchIndex+maxReplicaBacklog >= g.term.GetAppliedIndex(),

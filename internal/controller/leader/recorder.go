@@ -80,7 +80,7 @@ func (r *recorder) raiseFormatVersion() {
 	}
 	version := uint8(wire.FormatVersion)
 	for _, node := range r.term.GetRing().Nodes {
-		if node.DiskID != placement.RetiredDiskID {
+		if node.DiskID != ring.RetiredDiskID {
 			version = min(version, max(r.nodes.FindNode(node.ID).GetFormatVersion(), wire.MinFormatVersion))
 		}
 	}

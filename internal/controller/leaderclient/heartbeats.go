@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/controller/sessions"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
@@ -104,7 +104,7 @@ func (c *Client) handleReply(reply *wire.HeartbeatReply) {
 		return
 	}
 	// A paused node gets the result of a recovery on its old session. No disk has succeeded its own, so it asks again.
-	if reply.RingVersion < c.config.Recovery.GetSealVersion() || reply.DiskID == placement.RetiredDiskID && c.config.Identity.IsAdmitted() {
+	if reply.RingVersion < c.config.Recovery.GetSealVersion() || reply.DiskID == ring.RetiredDiskID && c.config.Identity.IsAdmitted() {
 		c.EndSession()
 		return
 	}

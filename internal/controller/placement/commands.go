@@ -16,7 +16,7 @@ func (d *planner) applyCommand(command *wire.Command) wire.CommandReply {
 	case command.Action.IsRecovery():
 		return d.applyHoldCommand(command)
 	// A restart of the Raft group may lose the record of the tokens that were used.
-	case token.RingVersion == 0 || GetRecoveryNumber(token.RingVersion) != GetRecoveryNumber(d.Ring.Version):
+	case token.RingVersion == 0 || ring.GetRecoveryNumber(token.RingVersion) != ring.GetRecoveryNumber(d.Ring.Version):
 		d.hasIssuedToken = true
 		return wire.CommandReply{Token: wire.CommandToken{RingVersion: d.Ring.Version}}
 	default:

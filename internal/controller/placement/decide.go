@@ -311,7 +311,7 @@ func (d *planner) replaceExpiredNodes() {
 		if flags.IsReplaced {
 			continue
 		}
-		if node.DiskID == RetiredDiskID {
+		if node.DiskID == ring.RetiredDiskID {
 			if flags.isPlanned() && !d.hasOtherDisk(&node) {
 				abandoned = append(abandoned, node.ID)
 			}

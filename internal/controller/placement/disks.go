@@ -47,7 +47,7 @@ func (p *Placement) FindExchangeCandidate(id ring.NodeID, isReporting func(ring.
 // A range that lacks a quorum needs the new disk at once.
 func (d *planner) mayReturnElsewhere(node *ring.Node) bool {
 	observed := d.getObservation(node.ID)
-	return observed.IsIdentifiedByAddress && !observed.IsExpired && node.DiskID != RetiredDiskID &&
+	return observed.IsIdentifiedByAddress && !observed.IsExpired && node.DiskID != ring.RetiredDiskID &&
 		d.FindExchangeCandidate(node.ID, func(id ring.NodeID) bool { return d.getObservation(id).IsReporting }) != nil &&
 		!slices.ContainsFunc(d.Ring.Ranges, func(current ring.Range) bool {
 			isRunning := func(id ring.NodeID) bool { return !d.Members[id].IsDown && !d.getObservation(id).IsSuspected }

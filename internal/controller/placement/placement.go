@@ -10,13 +10,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
-const (
-	// maxRemovedAddresses limits how many removed nodes a repeated leave still finds.
-	maxRemovedAddresses = 256
-	// groupShift splits every counter in two. The high bits rise whenever
-	// a recovery forms a new Raft group, so that no value repeats.
-	groupShift = 32
-)
+// maxRemovedAddresses limits how many removed nodes a repeated leave still finds.
+const maxRemovedAddresses = 256
 
 // Placement is the ring and what the controller needs to change it. It is immutable.
 type Placement struct {
@@ -81,9 +76,6 @@ func NewInitial(clusterID uint64, nodes []ring.Node) *Placement {
 	}
 	return initial
 }
-
-// GetRecoveryNumber returns the number of the Raft group that issued ringVersion. It is zero before any restart of the group.
-func GetRecoveryNumber(ringVersion uint64) uint64 { return ringVersion >> groupShift }
 
 // ApplyChange returns the placement that follows p, or an error if its ring is invalid.
 func (p *Placement) ApplyChange(change *Change) (*Placement, error) {

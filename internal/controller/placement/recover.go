@@ -7,9 +7,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// RetiredDiskID is what the ring has for a node whose disk a recovery has given up. The ID of a disk is odd.
-const RetiredDiskID uint64 = 2
-
 // maxRetiredDisks limits Placement.RetiredDisks.
 const maxRetiredDisks = ring.MaxNodeCount
 
@@ -53,7 +50,7 @@ func HasLostQuorum(current *ring.Range, isUsable func(ring.NodeID) bool) bool {
 // IsLost reports whether the disk that current admits for node id is retired, or is one of lost.
 func IsLost(current *ring.Ring, lost []wire.LostDisk, id ring.NodeID) bool {
 	diskID := current.FindNode(id).DiskID
-	return diskID == RetiredDiskID || slices.Contains(lost, wire.LostDisk{Node: id, DiskID: diskID})
+	return diskID == ring.RetiredDiskID || slices.Contains(lost, wire.LostDisk{Node: id, DiskID: diskID})
 }
 
 // CheckQuorums returns the refusal of request if it leaves a range of current with neither a quorum nor a source, or nil.
@@ -99,12 +96,12 @@ func (d *planner) applyRetirement(request *wire.RecoveryRequest) wire.CommandRep
 func (d *planner) retireDisks(request *wire.RecoveryRequest) {
 	for _, lost := range request.Lost {
 		node := d.Ring.FindNode(lost.Node)
-		if node == nil || lost.DiskID == RetiredDiskID || d.IsRetired(lost.DiskID) {
+		if node == nil || lost.DiskID == ring.RetiredDiskID || d.IsRetired(lost.DiskID) {
 			continue
 		}
 		d.retiredDisks = append(d.retiredDisks, RetiredDisk{DiskID: lost.DiskID, Address: node.Address, RecoveryID: request.ID})
 		if node.DiskID == lost.DiskID {
-			node.DiskID = RetiredDiskID
+			node.DiskID = ring.RetiredDiskID
 			d.updateMember(node.ID, func(flags *Member) { flags.IsDown, flags.IsImpaired = true, false })
 		}
 	}
@@ -125,11 +122,6 @@ func (d *planner) applyHoldCommand(command *wire.Command) wire.CommandReply {
 	return wire.CommandReply{IsDone: true}
 }
 
-// GetNextGroupVersion returns the first ring version of the Raft group that is stepCount after the one that issued ringVersion.
-func GetNextGroupVersion(ringVersion, stepCount uint64) uint64 {
-	return (GetRecoveryNumber(ringVersion) + stepCount) << groupShift
-}
-
 // Incarnation holds what a new incarnation starts from.
 type Incarnation struct {
 	// Ring is the newest that a survivor has adopted. CheckQuorums has accepted Request for it.
@@ -137,7 +129,7 @@ type Incarnation struct {
 	Request *wire.RecoveryRequest
 	// Survivors has the members that answer with their admitted disk, a new disk, or a source's disk.
 	Survivors map[ring.NodeID]Observation
-	// FirstVersion is a result of GetNextGroupVersion. It becomes the number of the incarnation, and the base of every counter.
+	// FirstVersion is a result of ring.GetNextGroupVersion. It becomes the number of the incarnation, and the base of every counter.
 	FirstVersion       uint64
 	IsWriterTableExact bool
 }

@@ -37,7 +37,7 @@ func (m *placementModel) planRecovery(acceptsDataLoss bool) *wire.RecoveryReques
 func (m *placementModel) startIncarnation(request *wire.RecoveryRequest) {
 	before := m.current.Ring
 	require.Nil(m.t, CheckQuorums(before, request))
-	next := Incarnation{Ring: before, Request: request, Survivors: map[ring.NodeID]Observation{}, FirstVersion: GetNextGroupVersion(before.Version, 1)}
+	next := Incarnation{Ring: before, Request: request, Survivors: map[ring.NodeID]Observation{}, FirstVersion: ring.GetNextGroupVersion(before.Version, 1)}
 	for _, node := range before.Nodes {
 		if m.getNode(node.ID).IsReporting {
 			next.Survivors[node.ID] = m.getNode(node.ID).Observation

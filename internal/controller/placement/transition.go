@@ -26,7 +26,7 @@ func CheckTransition(before, after *ring.Ring) error {
 			}
 			for _, id := range slices.Concat(next.Voters, next.Previous) {
 				hasCopy := old.HasVoter(id) || slices.Contains(old.Previous, id) || id == old.Joining
-				if !hasCopy || !after.IsAdmitted(id, before.FindNode(id).DiskID) && !after.IsAdmitted(id, RetiredDiskID) {
+				if !hasCopy || !after.IsAdmitted(id, before.FindNode(id).DiskID) && !after.IsAdmitted(id, ring.RetiredDiskID) {
 					return fmt.Errorf("range %+v became %+v, which trusts node %d without a copy", old, next, id)
 				}
 			}

@@ -76,7 +76,7 @@ func (m *Member) FormGroup(initial *replicated.State) {
 // newStorage returns an empty log for the group that has issued ringVersion.
 func (m *Member) newStorage(clusterID, ringVersion uint64) *raftStorage {
 	return newRaftStorage(m.config.Store, raftHeader{
-		ReplicaID: m.replicaID, ClusterID: clusterID, DiskID: m.config.Identity.GetDiskID(), Group: placement.GetRecoveryNumber(ringVersion),
+		ReplicaID: m.replicaID, ClusterID: clusterID, DiskID: m.config.Identity.GetDiskID(), Group: ring.GetRecoveryNumber(ringVersion),
 	})
 }
 
@@ -163,18 +163,18 @@ func (m *Member) GetClusterID() uint64 {
 
 // IsOlderThan reports whether there is a replica, and it belongs to an earlier group than the group that has issued ringVersion.
 func (m *Member) IsOlderThan(ringVersion uint64) bool {
-	return m.replica != nil && m.replica.storage.header.Group < placement.GetRecoveryNumber(ringVersion)
+	return m.replica != nil && m.replica.storage.header.Group < ring.GetRecoveryNumber(ringVersion)
 }
 
 // HasNewGroup reports whether this node has formed the Raft group of an incarnation, and adopted no ring of it yet.
 func (m *Member) HasNewGroup() bool {
-	return m.replica != nil && !m.replica.isStopped && m.replica.storage.header.Group > placement.GetRecoveryNumber(m.config.GetRingVersion())
+	return m.replica != nil && !m.replica.isStopped && m.replica.storage.header.Group > ring.GetRecoveryNumber(m.config.GetRingVersion())
 }
 
 // IsRemovedBy reports whether reply shows that the replica has left its group: the leader has applied at least as much, and does not list it.
 func (m *Member) IsRemovedBy(reply *wire.HeartbeatReply) bool {
 	return m.GetState() != nil && !reply.IsReplica && reply.AppliedIndex >= m.replica.appliedIndex &&
-		placement.GetRecoveryNumber(reply.RingVersion) == m.replica.storage.header.Group
+		ring.GetRecoveryNumber(reply.RingVersion) == m.replica.storage.header.Group
 }
 
 // IsDowngraded reports whether the peer of connection lacks the rules by which the replica applies entries.

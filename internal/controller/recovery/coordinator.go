@@ -3,7 +3,6 @@ package recovery
 import (
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -108,14 +107,14 @@ func (r *attempt) startIncarnation(answers *survey) {
 		delegated := r.command
 		delegated.Token.IssuedAt = survivors[index].Reply.Recovery.Time
 		c.config.Caller.DelegateFormation(survivors[index].Reply.Address, delegated, r.done)
-	case c.isSealingSurvivors || c.config.Member.HasNewGroup() || placement.GetRecoveryNumber(c.config.GetRingVersion()) > placement.GetRecoveryNumber(answers.ring.Version):
+	case c.isSealingSurvivors || c.config.Member.HasNewGroup() || ring.GetRecoveryNumber(c.config.GetRingVersion()) > ring.GetRecoveryNumber(answers.ring.Version):
 		r.done(wire.NewFailure(wire.StatusUnavailable, "node %s is starting a new incarnation", c.config.Address))
 	default:
 		highest := max(answers.ring.Version, c.participant.GetSealVersion())
 		for _, survivor := range survivors {
 			highest = max(highest, survivor.Reply.Recovery.SealVersion)
 		}
-		firstVersion := placement.GetNextGroupVersion(highest, 1+c.config.Loop.Random().Uint64N(maxIncarnationStep))
+		firstVersion := ring.GetNextGroupVersion(highest, 1+c.config.Loop.Random().Uint64N(maxIncarnationStep))
 		c.isSealingSurvivors = true
 		r.sendStep(answers, wire.RecoveryStep{SealVersion: firstVersion}, func(results []rpc.Inspection, failure *wire.CommandReply) {
 			if c.isSealingSurvivors = false; failure != nil {

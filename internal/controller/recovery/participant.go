@@ -5,9 +5,9 @@ package recovery
 import (
 	"github.com/helmsgate/ringkv/internal/controller/env"
 	"github.com/helmsgate/ringkv/internal/controller/identity"
-	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/controller/raft"
 	"github.com/helmsgate/ringkv/internal/controller/rpc"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
@@ -48,7 +48,7 @@ func (p *Participant) RunStep(request *wire.Inspect, done func(*wire.RecoveryRep
 	isTrusted := step.TrustsDisk && p.isRecent(step.SurveyedAt)
 	// A node that has formed or joined a later group than the sender knows shows that a concurrent recovery has won.
 	isSealed := step.SealVersion > p.seal.Version && p.isRecent(step.SurveyedAt) &&
-		!p.config.Member.HasNewGroup() && placement.GetRecoveryNumber(p.config.GetRingVersion()) <= placement.GetRecoveryNumber(request.RingVersion)
+		!p.config.Member.HasNewGroup() && ring.GetRecoveryNumber(p.config.GetRingVersion()) <= ring.GetRecoveryNumber(request.RingVersion)
 	if isTrusted && !p.config.Identity.SkipsDiskVerification() {
 		p.config.Identity.SkipDiskVerification()
 		p.config.Host.TrustDisk()

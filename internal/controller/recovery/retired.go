@@ -20,7 +20,7 @@ func IsRetiredSender(current *placement.Placement, heartbeat *wire.Heartbeat) bo
 
 // HasReplaced reports whether current belongs to a later incarnation than ringVersion, and is no longer held.
 func HasReplaced(current *ring.Ring, ringVersion uint64) bool {
-	return placement.GetRecoveryNumber(ringVersion) < placement.GetRecoveryNumber(current.Version) && !current.Recovery.IsHeld
+	return ring.GetRecoveryNumber(ringVersion) < ring.GetRecoveryNumber(current.Version) && !current.Recovery.IsHeld
 }
 
 // IsOmittedSender reports whether heartbeat comes from a disk of an incarnation that current has replaced without it.

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"github.com/helmsgate/ringkv/internal/controller/env"
-	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
@@ -31,7 +30,7 @@ type seal struct {
 // LoadSeal reads the stored seal.
 func (p *Participant) LoadSeal() error {
 	if p.config.Store.GetMetadata(legacySealName) != nil {
-		p.seal = seal{Version: placement.GetNextGroupVersion(p.config.GetRingVersion(), 1), Reason: RetiredReason}
+		p.seal = seal{Version: ring.GetNextGroupVersion(p.config.GetRingVersion(), 1), Reason: RetiredReason}
 		p.config.Store.PutMetadata(sealName, env.EncodeJSON(p.seal))
 		p.config.Store.DeleteMetadata(legacySealName)
 	}
@@ -76,7 +75,7 @@ func (p *Participant) applySeal(next seal) {
 
 // StopAsRetired follows a report that the cluster has gone on without this disk, as of ringVersion.
 func (p *Participant) StopAsRetired(ringVersion uint64) {
-	p.applySeal(seal{Version: placement.GetNextGroupVersion(ringVersion, 1), Reason: RetiredReason})
+	p.applySeal(seal{Version: ring.GetNextGroupVersion(ringVersion, 1), Reason: RetiredReason})
 }
 
 // CheckRing reports whether the host may adopt next, which is newer than its ring. If a recovery has given up this
@@ -84,7 +83,7 @@ func (p *Participant) StopAsRetired(ringVersion uint64) {
 func (p *Participant) CheckRing(next *ring.Ring) bool {
 	current := p.config.Host.GetRing()
 	isRetired := current != nil && p.config.Identity.IsAdmitted() && next.FindNodeByDisk(p.config.Identity.GetDiskID()) == nil &&
-		(next.Incarnation != current.Incarnation || next.IsAdmitted(p.config.Identity.GetNodeID(), placement.RetiredDiskID))
+		(next.Incarnation != current.Incarnation || next.IsAdmitted(p.config.Identity.GetNodeID(), ring.RetiredDiskID))
 	if isRetired && !next.Recovery.IsHeld {
 		p.config.Loop.Defer(func() { p.StopAsRetired(next.Version) })
 	}

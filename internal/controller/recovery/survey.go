@@ -148,7 +148,7 @@ func (s *survey) getResult() wire.RecoveryResult {
 	hasLostMajority := func(voters []uint64) bool {
 		return 2*countIDs(voters, func(id uint64) bool { return replicas[id] == nil }) > len(voters)
 	}
-	return wire.RecoveryResult{IsWriterTableExact: longest.Group == placement.GetRecoveryNumber(s.ring.Version) && !slices.ContainsFunc(longest.VoterSets, hasLostMajority)}
+	return wire.RecoveryResult{IsWriterTableExact: longest.Group == ring.GetRecoveryNumber(s.ring.Version) && !slices.ContainsFunc(longest.VoterSets, hasLostMajority)}
 }
 
 // buildState returns the first state of the incarnation firstVersion. The survey must consist of the replies to the seals.

@@ -5,14 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/controller/rpc"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 func TestLogOfAnEarlierIncarnationIsNeitherPreferredNorExact(t *testing.T) {
-	answers := &survey{ring: &ring.Ring{Version: placement.GetNextGroupVersion(1, 1)}, survivors: map[ring.NodeID]rpc.Inspection{}}
+	answers := &survey{ring: &ring.Ring{Version: ring.GetNextGroupVersion(1, 1)}, survivors: map[ring.NodeID]rpc.Inspection{}}
 	addSurvivor := func(replica wire.ReplicaReport) {
 		answers.survivors[ring.NodeID(replica.ID)] = rpc.Inspection{Reply: &wire.InspectReply{Recovery: &wire.RecoveryReport{Replica: &replica}}}
 	}

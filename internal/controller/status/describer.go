@@ -126,7 +126,7 @@ func (d *describer) describeNodes(cluster *wire.ClusterStatus, neededNodes map[r
 			}
 		}
 		node.IsLagging = d.term.GetPlacement().Members[node.ID].IsLagging || node.ID == d.config.Lag.GetFindings().StalledLearner
-		node.IsSeparated = d.term.GetRing().IsAdmitted(node.ID, placement.RetiredDiskID)
+		node.IsSeparated = d.term.GetRing().IsAdmitted(node.ID, ring.RetiredDiskID)
 		if problem := d.findNodeProblem(node, neededNodes[node.ID], slices.Contains(keptForRack, node.ID)); problem != "" {
 			problems = append(problems, "node "+node.Address+" "+problem)
 		}
@@ -162,7 +162,7 @@ func (d *describer) findNodeProblem(node *wire.NodeStatus, isNeeded, isKeptForRa
 		return "is leaving"
 	case node.State == ring.NodeMaintenance:
 		return "is in maintenance: when it runs again, run ringkv maintenance stop " + node.Address
-	case d.term.GetRing().IsAdmitted(node.ID, placement.RetiredDiskID):
+	case d.term.GetRing().IsAdmitted(node.ID, ring.RetiredDiskID):
 		return "was given up by ringkv recover: start it with an empty data directory, or run ringkv leave " + node.Address
 	case node.State == ring.NodeDown && node.ID == d.config.Lag.GetFindings().StalledLearner:
 		return "counts as down, because only its neighbors hear it: repair its link or CPU, or its path to the controller leader"
@@ -211,7 +211,7 @@ func (d *describer) listNodesKeptForRack() []ring.NodeID {
 	}
 	var expired, abandoned []ring.NodeID
 	for _, node := range d.term.GetRing().Nodes {
-		if node.DiskID == placement.RetiredDiskID {
+		if node.DiskID == ring.RetiredDiskID {
 			abandoned = append(abandoned, node.ID)
 		} else if node.State == ring.NodeDown && d.nodes.FindNode(node.ID).GetLiveness().IsExpired {
 			expired = append(expired, node.ID)

@@ -3,7 +3,7 @@ package writers
 import (
 	"cmp"
 
-	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -113,7 +113,7 @@ func (t *Table) isFullyFenced(writer Identity) bool {
 
 // mayLackEntry reports whether epoch has outlived a recovery by release 0.4, which may have lost its entry and did not end it.
 func (t *Table) mayLackEntry(epoch uint64) bool {
-	return placement.GetRecoveryNumber(epoch) < placement.GetRecoveryNumber(t.LastWriterEpoch) && epoch >= t.recovery.FirstWriterEpoch
+	return ring.GetRecoveryNumber(epoch) < ring.GetRecoveryNumber(t.LastWriterEpoch) && epoch >= t.recovery.FirstWriterEpoch
 }
 
 // EpochEnd says why an epoch ends.

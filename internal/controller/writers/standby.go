@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -131,7 +130,7 @@ func (t *Table) applyPromotion(followerEpoch uint64) {
 	standby := &t.Standby
 	t.applyEpochEnd(Identity{Name: record.StandbyWriterName, Epoch: followerEpoch}, endByClose)
 	// The rest of the group covers the epochs that the primary has issued after the cut.
-	standby.Decided.EpochOffset = placement.GetNextGroupVersion(standby.Progress.SourceEpoch, 1)
+	standby.Decided.EpochOffset = ring.GetNextGroupVersion(standby.Progress.SourceEpoch, 1)
 	t.LastWriterEpoch += standby.Decided.EpochOffset
 	for name, current := range t.Writers.All() {
 		if current := current; name != record.StandbyWriterName {

@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/node/replica/peer"
 	"github.com/helmsgate/ringkv/internal/node/replica/role"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -126,7 +126,7 @@ func (r *Replica) handleRingUpdate(neighbor *peer.Peer, update *wire.RingUpdate)
 		r.engine.RestartPulls()
 	}
 	// A ring precedes its incarnation's fences on a link. A lost node refuses that ring, and would end its clients' writers without the cause.
-	if placement.GetRecoveryNumber(update.Version) > placement.GetRecoveryNumber(r.node.Ring.Version) {
+	if ring.GetRecoveryNumber(update.Version) > ring.GetRecoveryNumber(r.node.Ring.Version) {
 		r.node.Peers.Disconnect(neighbor)
 	}
 }

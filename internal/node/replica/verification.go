@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/node/replica/peer"
 	"github.com/helmsgate/ringkv/internal/node/replica/role"
 	"github.com/helmsgate/ringkv/internal/node/storage"
@@ -198,7 +197,7 @@ func (r *Replica) hasRestoredWrites(state *role.Range) bool {
 // hasLostDisk reports whether a recovery has retired the disk of node id. That the node has given up its disk does not count:
 // a corrupt directory may still hold the only other copy of a write, and an outdated one may be a copy of an intact one.
 func (r *Replica) hasLostDisk(id ring.NodeID) bool {
-	return r.node.Ring.IsAdmitted(id, placement.RetiredDiskID) && r.maySkipAbsentWitnesses()
+	return r.node.Ring.IsAdmitted(id, ring.RetiredDiskID) && r.maySkipAbsentWitnesses()
 }
 
 // isAbsent also holds for a holder that sends a hello with each dial, and receives nothing.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -67,7 +66,7 @@ func TestRestartedNodeDoesNotWaitForAHolderThatARecoveryHasAbandoned(t *testing.
 	require.False(t, c.canVote(1))
 	recovered := *c.ring
 	recovered.Nodes = slices.Clone(recovered.Nodes)
-	recovered.FindNode(3).DiskID = placement.RetiredDiskID
+	recovered.FindNode(3).DiskID = ring.RetiredDiskID
 	c.ring = &recovered
 	c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1, 2}, Previous: []ring.NodeID{1, 2, 3}})
 	c.waitUntilCaughtUp(1, 2)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -89,7 +88,7 @@ func (c *Client) chooseRecoveryReceiver(ctx context.Context, lost []wire.LostDis
 	}
 	members := map[ring.NodeID]string{}
 	for _, member := range status.Nodes {
-		if slices.ContainsFunc(lost, func(disk wire.LostDisk) bool { return disk.Node == member.ID && disk.DiskID != placement.RetiredDiskID }) {
+		if slices.ContainsFunc(lost, func(disk wire.LostDisk) bool { return disk.Node == member.ID && disk.DiskID != ring.RetiredDiskID }) {
 			members[member.ID] = member.Address
 		}
 	}

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -18,7 +18,7 @@ const adviceTimeout = 10 * time.Second
 // ListSilentMembers returns the sorted addresses of the members whose admitted disk has neither answered nor been given up.
 func ListSilentMembers(survey *admin.DiskSurvey) (addresses []string) {
 	for _, member := range survey.Ring.Nodes {
-		if member.DiskID != placement.RetiredDiskID && survey.FindDisk(member.DiskID) == nil {
+		if member.DiskID != ring.RetiredDiskID && survey.FindDisk(member.DiskID) == nil {
 			addresses = append(addresses, member.Address)
 		}
 	}

@@ -102,7 +102,7 @@ func (c *cluster) replaceRetiredDisks() {
 // For example, m was restored to a directory whose disk ID the ring had already replaced, so that the recovery named another.
 func (c *cluster) hasOutdatedDiskOfLostMember(m *machine) bool {
 	member, own := c.ring.FindNodeByAddress(m.advertisedAddress), m.node.GetRing()
-	return member != nil && member.DiskID == placement.RetiredDiskID && own != nil && own.Incarnation < c.ring.Incarnation
+	return member != nil && member.DiskID == ring.RetiredDiskID && own != nil && own.Incarnation < c.ring.Incarnation
 }
 
 // checkEarlierEpochs follows the end of a hold without --any-epoch. No writer of earlier may write or look alive, and none that
