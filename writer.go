@@ -202,7 +202,7 @@ func (w *Writer) prepareOperation(operation *writer.Operation) error {
 		return err
 	}
 	if w.client.config.DisableCompression {
-		operation.CopyValue(false)
+		operation.CopyValue()
 	} else {
 		w.core.EncodeValue(operation)
 	}

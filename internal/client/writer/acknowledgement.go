@@ -5,7 +5,7 @@ package writer
 type acknowledgement struct {
 	writer     *Writer
 	operations []*Operation
-	// result is that of the first operation, without its version.
+	// result is the Result of the first operation, without its version.
 	result Result
 	// onVisible is completeOperations, bound once.
 	onVisible func()

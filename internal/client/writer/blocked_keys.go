@@ -35,21 +35,19 @@ func (w *Writer) blockKeys(members []Operation, sequence uint64) {
 
 // markBlocked marks the queued writes of key that follow sequence.
 func (w *Writer) markBlocked(key string, sequence uint64) {
-	if state := w.keys[key]; state != nil && state.queue != nil {
-		for operation := state.queue.tail; operation != nil && operation.sequence > sequence; operation = operation.previous {
-			operation.isBlocked = !operation.Kind.acquires()
+	if queue := w.keys.findQueue(key); queue != nil {
+		for operation := queue.tail; operation != nil && operation.sequence > sequence; operation = operation.previous {
+			operation.isBlocked = !operation.Kind.Acquires()
 		}
 	}
 }
-
-func (k Kind) acquires() bool { return k == KindAcquire || k == KindResume }
 
 // IsBlocked reports whether a write of key would fail with ErrBlocked.
 func (w *Writer) IsBlocked(key string) bool { return len(w.blocked) > 0 && w.blocked[key] != 0 }
 
 // unblockKey follows the save of operation. Only an acquisition whose result the application gets ends a block.
-func (w *Writer) unblockKey(operation *Operation) {
-	if len(w.blocked) > 0 && operation.isExplicitAcquisition() && operation.sequence > w.blocked[operation.Key] {
-		delete(w.blocked, operation.Key)
+func (b blockedKeys) unblockKey(operation *Operation) {
+	if len(b) > 0 && operation.isExplicitAcquisition() && operation.sequence > b[operation.Key] {
+		delete(b, operation.Key)
 	}
 }

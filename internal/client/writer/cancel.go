@@ -20,7 +20,7 @@ func (q *keyQueue) supersedePrevious(successor *Operation) {
 		return
 	}
 	operation := successor.previous
-	if operation == nil || !successor.canReplace(operation) || q.isInBatch(operation) || operation.isSuperseded || len(operation.Value) == 0 {
+	if operation == nil || !successor.canReplace(operation) || q.batch.contains(operation) || operation.isSuperseded || len(operation.Value) == 0 {
 		return
 	}
 	w.releaseBytes(operation, int32(operation.countValueBytes()))
@@ -41,7 +41,7 @@ func (q *keyQueue) supersedePrevious(successor *Operation) {
 }
 
 func (q *keyQueue) canFreeValue(operation *Operation) bool {
-	return operation != nil && operation.isSuperseded && !operation.isValueFreed && !q.isInBatch(operation)
+	return operation != nil && operation.isSuperseded && !operation.isValueFreed && !q.batch.contains(operation)
 }
 
 func (w *Writer) freeSupersededValue(operation *Operation) {
@@ -51,16 +51,16 @@ func (w *Writer) freeSupersededValue(operation *Operation) {
 }
 
 func (q *keyQueue) canWithdraw(operation *Operation) bool {
-	return !q.isInBatch(operation) || q.uncertainCount == 0
+	return !q.batch.contains(operation) || !q.batch.isUncertain()
 }
 
 func (q *keyQueue) cancelOperation(operation *Operation, cause error) {
-	if q.fullNode != 0 {
-		cause = fmt.Errorf("%w: node %d has a full disk or a full index", cause, q.fullNode)
+	if fullNode := q.attempts.GetFullNode(); fullNode != 0 {
+		cause = fmt.Errorf("%w: node %d has a full disk or a full index", cause, fullNode)
 	}
 	if !q.canWithdraw(operation) {
 		q.writer.completeOperation(operation, Result{Err: outcome.NewUnknownError(cause)})
-		if !q.hasIncompleteBatchOperation() {
+		if !q.batch.hasIncompleteOperation() {
 			q.failBatch(cause)
 			q.Advance()
 		}
@@ -69,7 +69,7 @@ func (q *keyQueue) cancelOperation(operation *Operation, cause error) {
 	q.writer.releaseBytes(operation, operation.reservedBytes)
 	q.writer.completeOperation(operation, Result{Err: cause})
 	head := q.head
-	if q.isInBatch(operation) {
+	if q.batch.contains(operation) {
 		q.dissolveBatch()
 	} else if q.withdrawOperation(operation); q.head != head {
 		q.startNextBatch(false)
@@ -94,7 +94,7 @@ func (q *keyQueue) withdrawOperation(operation *Operation) {
 
 // dissolveBatch withdraws the cancelled operations of a batch that no node has appended. The others form the next batch.
 func (q *keyQueue) dissolveBatch() {
-	for operation := q.head; operation != nil && q.isInBatch(operation); {
+	for operation := q.head; operation != nil && q.batch.contains(operation); {
 		next := operation.next
 		if operation.isDone {
 			q.withdrawOperation(operation)
@@ -102,14 +102,4 @@ func (q *keyQueue) dissolveBatch() {
 		operation = next
 	}
 	q.startNextBatch(false)
-}
-
-// hasIncompleteBatchOperation searches from the tail, since cancellations come oldest first.
-func (q *keyQueue) hasIncompleteBatchOperation() bool {
-	for operation := q.batchTail; operation != nil; operation = operation.previous {
-		if !operation.isDone {
-			return true
-		}
-	}
-	return false
 }

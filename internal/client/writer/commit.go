@@ -9,6 +9,9 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/writer/flow"
 	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
+	"github.com/helmsgate/ringkv/internal/client/writer/ownership"
+	"github.com/helmsgate/ringkv/internal/client/writer/retry"
+	"github.com/helmsgate/ringkv/internal/client/writer/values"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -17,12 +20,11 @@ import (
 )
 
 // Each member of a commit waits in its key's queue, and runs phase 1 there if it must. Once all lead their
-// queues with a generation, a queue of the commit's own, the sender, runs phase 2. See journal/decisions/atomic-commits.md.
+// queues with a generation, a queue of the commit's own, the sender, runs phase 2. For example, a commit of {p}/gold and
+// {p}/bag waits for an earlier put of the gold, runs phase 1 only for the bag, and then sends both records in one Write. See journal/decisions/atomic-commits.md.
 const (
 	// maxUncertainProposals bounds the proposals of one commit whose outcome is unknown.
 	maxUncertainProposals = 256
-	// confirmationHedgeFactor lengthens the hedge delay of a phase 1 that includes a confirmation.
-	confirmationHedgeFactor = 3
 	// yieldFactor times the hedge delay is about how long another writer needs to take transactional keys.
 	yieldFactor = 6
 )
@@ -35,6 +37,8 @@ type commit struct {
 	members   []Operation
 	// sender is set from the first proposal on. Its key has a version while the last proposal is being sent.
 	sender *keyQueue
+	// batchID is the batch.id of all proposals, whose unanswered Writes add up.
+	batchID uint64
 	// proposals holds the last one, and the earlier ones that may yet be committed.
 	proposals []commitProposal
 	// isSending is set while the members wait for the sender.
@@ -47,7 +51,7 @@ type commit struct {
 	// isChecking is set while checkOwners waits. firstMember, unless nil, is expected to be refused, and runs phase 1 before the others.
 	isChecking  bool
 	firstMember *Operation
-	contention  contention
+	contention  retry.Contention
 	// blocksKeys is set by Operation.BlockKeysOnFailure.
 	blocksKeys bool
 }
@@ -109,7 +113,7 @@ func (w *Writer) submitCommit(c *commit) {
 		if queue := w.enqueueOperation(member); queue != nil {
 			started = append(started, queue)
 		}
-		if w.keys[member.Key].isRefused {
+		if w.keys.findQueue(member.Key).key.isRefused {
 			c.firstMember = member
 		}
 	}
@@ -125,13 +129,15 @@ func (w *Writer) submitCommit(c *commit) {
 	}
 }
 
-func (c *commit) getQueue(w *Writer, index int) *keyQueue { return w.keys[c.members[index].Key].queue }
+func (c *commit) getQueue(w *Writer, index int) *keyQueue {
+	return w.keys.findQueue(c.members[index].Key)
+}
 
 func (c *commit) findMember(key string) int {
 	return slices.IndexFunc(c.proposals[0].records, func(proposed record.Record) bool { return proposed.Key == key })
 }
 
-func (c *commit) isUncertain() bool { return c.sender != nil && c.sender.uncertainCount > 0 }
+func (c *commit) isUncertain() bool { return c.sender != nil && c.sender.batch.isUncertain() }
 
 // advanceCommit is the start of Advance for a queue that a commit or a member leads. It reports whether q has nothing to send.
 func (q *keyQueue) advanceCommit() (isWaiting bool) {
@@ -200,14 +206,14 @@ func (c *commit) propose(w *Writer) {
 	for index := range c.members {
 		queue := c.getQueue(w, index)
 		invariant.Check(queue.head == &c.members[index] && !queue.key.version.IsZero(), "member %q is proposed out of turn, or without a generation", queue.key.name)
-		queue.key.isTransactional = true
+		queue.key.setTransactional(true)
 		queue.formBatch(next.startTime)
-		next.records[index], next.results[index] = queue.record, Result{Version: queue.record.Version, WasLive: queue.key.isLive}
+		next.records[index], next.results[index] = queue.batch.record, Result{Version: queue.batch.record.Version, WasLive: queue.key.isLive}
 		if mayBeApplied && !queue.key.isLive {
 			first := &c.proposals[0]
-			next.results[index].WasLive = first.results[index].WasLive && !queue.mayHaveExpired(first.replacedExpiryIDs[index])
+			next.results[index].WasLive = first.results[index].WasLive && !queue.key.mayHaveExpired(first.replacedExpiryIDs[index], next.startTime)
 		}
-		if queue.head.Kind.rewritesNewest() {
+		if queue.head.Kind.RewritesNewest() {
 			next.results[index].Acquired = &next.records[index]
 		} else {
 			next.replacedExpiryIDs[index] = queue.key.expiryID
@@ -223,13 +229,15 @@ func (c *commit) propose(w *Writer) {
 		return
 	}
 	if c.sender == nil {
-		c.sender = &keyQueue{writer: w, head: c.operation, tail: c.operation, batchTail: c.operation, batchID: w.newSequence()}
+		c.sender, c.batchID = &keyQueue{writer: w}, w.newSequence()
+		c.sender.appendOperation(c.operation)
 		c.sender.waiter = flow.NewWaiter(c.sender)
 		c.sender.key = &keyState{slot: ring.HashKey(c.operation.Key), queue: c.sender}
 		w.activeQueues.PushBack(&c.sender.activeLink, c.sender)
 	}
 	c.proposals, c.isSending = append(c.proposals, next), true
-	c.sender.record, c.sender.members, c.sender.key.version = next.records[0], next.records[1:], next.records[0].Version
+	c.sender.batch.setFinalRecords(c.operation, c.batchID, next.records[0], next.records[1:], next.startTime)
+	c.sender.key.setVersion(next.records[0].Version)
 	c.sender.startRound()
 	c.sender.Advance()
 }
@@ -242,34 +250,18 @@ func (c *commit) deletesOnly() bool {
 
 // inspectNewest learns from phase 1 of the member that leads q what became of uncertain
 // proposals. It reports true if one was committed, which completes the commit.
-func (c *commit) inspectNewest(q *keyQueue, reply *wire.PrepareReply) (isComplete bool) {
+func (c *commit) inspectNewest(q *keyQueue, call *ownership.Call, reply *wire.PrepareReply) (isComplete bool) {
 	if !c.isUncertain() || c.members[0].Kind == KindAcquire {
 		return false
 	}
 	newest, index := reply.Newest, c.findMember(q.key.name)
 	for _, proposed := range c.proposals {
-		if newest.ProvesCommit(proposed.records[index].Version) || provesSave(newest, &c.members[index], &proposed.records[index]) {
+		if newest.ProvesCommit(proposed.records[index].Version) || ownership.ProvesSave(newest, c.members[index].Kind, &proposed.records[index]) {
 			c.complete(q.writer, proposed, false)
 			return true
 		}
 	}
-	// The members run phase 1 at different times, so a later proposal may have a version above a successor of the first.
-	first := c.proposals[0].records[index].Version
-	switch {
-	case reply.Status != wire.StatusOK:
-	case isExpiryOf(newest, c.proposals[0].replacedExpiryIDs[index]):
-		c.isUnapplied = true
-	case q.lacksTrace(&newest, &c.proposals[0].records[index]):
-		c.isUnapplied = true
-	case newest.Version.IsZero():
-		// A purge of the member, or of a successor, raises the floor above its generation.
-		c.isUnapplied = c.isUnapplied || reply.Floor <= first.Generation
-	case newest.Transactional:
-		c.isUnapplied = c.isUnapplied || newest.Version.GetOriginal().Compare(first) < 0
-	default:
-		// A successor of the member is transactional, unless another name has created the key again after a purge.
-		c.isUnapplied = c.isUnapplied || newest.Owner.Name == q.writer.identity.Name || newest.GetOriginalGeneration() < first.Generation
-	}
+	c.isUnapplied = c.isUnapplied || call.ProvesUnappliedCommit(reply, &c.proposals[0].records[index], c.proposals[0].replacedExpiryIDs[index])
 	return false
 }
 
@@ -287,7 +279,9 @@ func (c *commit) removeMembers(w *Writer) (led []*keyQueue) {
 		queue.removeOperation(&c.members[index])
 	}
 	if sender := c.sender; sender != nil {
-		sender.head, sender.key.queue, sender.isRetired = nil, nil, true
+		sender.unlinkOperation(c.operation)
+		sender.key.setQueue(nil)
+		sender.isRetired = true
 		sender.activeLink.Unlink()
 		sender.waiter.StopWaiting()
 		d.requests.ClearDeadline(&sender.waiter)
@@ -299,7 +293,7 @@ func (c *commit) removeMembers(w *Writer) (led []*keyQueue) {
 
 // complete has the commit acknowledged as saved. Only the sender's own reply shows that the generations still hold.
 func (c *commit) complete(w *Writer, saved commitProposal, isAnswered bool) {
-	buffers := make([]*valueBuffer, len(c.members))
+	buffers := make([]*values.Buffer, len(c.members))
 	for index := range c.members {
 		buffers[index] = c.members[index].buffer
 	}
@@ -317,7 +311,7 @@ func (c *commit) complete(w *Writer, saved commitProposal, isAnswered bool) {
 		acknowledge()
 	}
 	for index, queue := range queues {
-		if buffers[index].free(); isAnswered {
+		if buffers[index].Free(); isAnswered {
 			queue.Advance()
 		}
 	}
@@ -329,7 +323,7 @@ func (c *commit) fail(w *Writer, cause error) {
 		cause = outcome.NewUnknownError(cause)
 		for index := range c.members {
 			queue := c.getQueue(w, index)
-			queue.key.updateOnlyUntil = queue.getUpdateOnlyUntil()
+			queue.key.setUpdateOnlyUntil(queue.getUpdateOnlyUntil())
 		}
 	}
 	if c.blocksKeys {
@@ -349,13 +343,23 @@ func (q *keyQueue) failCommit(cause error) {
 	q.head.commit.fail(q.writer, cause)
 }
 
-// chainRecord marks the batch's record as transactional if its key is. It precedes the assignment of its version.
-func (q *keyQueue) chainRecord() {
-	if q.record.Transactional, q.record.Chain = q.key.isTransactional, nil; !q.key.isTransactional {
-		return
+// observeHolder follows phase 1 of the member that leads q, in an uncertain acquisition. That takes all keys or none,
+// so one key that another name still has as before shows for every key that no proposal was applied.
+func (c *commit) observeHolder(q *keyQueue, newest *record.Header) {
+	w, resolved := q.writer, q.writer.adoptions.ResolveOwner(*newest)
+	switch isUnchanged := ownership.GetHolder(newest) == q.replacedHolder; {
+	case isUnchanged:
+		c.isUnapplied = c.isUnapplied || newest.Owner.Name != w.identity.Name
+	case !w.identity.CanAcquire(resolved, record.AcquireExplicit):
+		c.laterOwner = &MemberError{Key: q.key.name, Cause: &NotOwnerError{Owner: resolved.Owner.Name, IsLive: resolved.IsLive()}}
 	}
-	q.record.Chain = &record.IntentChain{Previous: q.key.version}
-	if q.key.version.Counter == 0 {
-		q.record.Chain.Previous, q.record.Chain.WasAbsent = q.prepared, q.wasPreparedAbsent
+	q.replacedHolder = ownership.GetHolder(newest)
+}
+
+// fitCommitSize returns an error if records exceed the limits of a commit. It first resolves their deltas if need be, whose stored bytes may exceed their values.
+func fitCommitSize(records []record.Record) error {
+	for index := 0; index < len(records) && wire.CountRecordBytes(records) > record.MaxCommitBytes; index++ {
+		_ = records[index].ResolveDelta() // A record that does not decode stays as it is.
 	}
+	return checkCommitSize(len(records), wire.CountRecordBytes(records))
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/writer/adoption"
+	"github.com/helmsgate/ringkv/internal/client/writer/epoch"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
@@ -20,6 +22,7 @@ func TestCommitIsRepeatedOnlyIfAMemberPrecedesItsFirstProposal(t *testing.T) {
 	retained := newHeader(4, 1, true)
 	retained.Deleted, retained.Lineage.FormerOwners[0] = true, record.HashName("zone")
 	dispatcher := &Dispatcher{config: Config{MaxCreateAge: time.Hour}, loop: simnet.NewWorld(simnet.Config{Seed: 1}).StartProcess("client")}
+	zone := &Writer{Epoch: &epoch.Epoch{}, adoptions: &adoption.Table{}, dispatcher: dispatcher, identity: record.Writer{Name: "zone", Epoch: 1}}
 	for name, test := range map[string]struct {
 		reply       wire.PrepareReply
 		isUnapplied bool
@@ -32,13 +35,14 @@ func TestCommitIsRepeatedOnlyIfAMemberPrecedesItsFirstProposal(t *testing.T) {
 		"deleted by the next owner":       {wire.PrepareReply{Newest: retained}, false},
 		"created again by another name":   {wire.PrepareReply{Newest: newHeader(4, 1, false)}, false},
 	} {
-		c := &commit{members: make([]Operation, 2), sender: &keyQueue{uncertainCount: 1}}
+		c := &commit{members: make([]Operation, 2), sender: &keyQueue{batch: batch{uncertainCount: 1}}}
 		for _, proposed := range []record.Header{newHeader(2, 7, true), newHeader(5, 1, true)} {
 			c.proposals = append(c.proposals, commitProposal{records: []record.Record{{Key: "{a}", Header: proposed}}, replacedExpiryIDs: []uint64{0}})
 		}
-		member := &keyQueue{head: &c.members[0], writer: &Writer{dispatcher: dispatcher, identity: record.Writer{Name: "zone", Epoch: 1}}, key: &keyState{name: "{a}"}}
+		member := &keyQueue{writer: zone, key: &keyState{name: "{a}"}}
+		member.appendOperation(&c.members[0])
 		c.members[0].commit = c
-		require.False(t, c.inspectNewest(member, &test.reply), name)
+		require.False(t, c.inspectNewest(member, new(member.describeCall()), &test.reply), name)
 		require.Equal(t, test.isUnapplied, c.isUnapplied, name)
 	}
 }

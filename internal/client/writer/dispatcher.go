@@ -1,10 +1,20 @@
 // Package writer is the client's write side: ownership, versions, coalescing,
 // retries and hedging.
 //
-// An Operation enters at [Writer.Submit] and joins its key's queue (queue.go). The
-// queue sends it (attempt.go) to the voter that package router chooses, once that node's window has
-// room (origin.go), after phase 1 if the key has no generation (ownership.go). The reply
-// completes it (acknowledgement.go).
+// An Operation enters at [Writer.Submit] and joins its key's queue (queue.go). If the key has no generation (keys.go), the
+// queue runs phase 1 (prepare.go). It then forms one record for its leading operations (batch.go), and sends that (attempt.go) to
+// the voter that package router chooses. The reply completes them (acknowledgement.go). A commit spans several queues (commit.go).
+//
+// The queues use these modules, of which none imports this package:
+//
+//   - ownership: whether a write may replace the newest record, and what became of one without a reply
+//   - retry: hedges, retries, and the backoff among rivals
+//   - flow: outstanding requests, the nodes' windows, and waiting keys
+//   - epoch: the open, lease, fences and close of a name
+//   - adoption and listing: the names that a writer has adopted, and the keys that it may own
+//   - values: copies, compression and deltas, on the caller's goroutine
+//   - pending: the memory of incomplete operations, and flushes
+//   - outcome: the errors
 //
 // It is a deterministic state machine. Call every method on the loop, except
 // [Writer.Reserve].
@@ -22,6 +32,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/writer/epoch"
 	"github.com/helmsgate/ringkv/internal/client/writer/flow"
 	"github.com/helmsgate/ringkv/internal/client/writer/listing"
+	"github.com/helmsgate/ringkv/internal/client/writer/values"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -90,7 +101,7 @@ type Dispatcher struct {
 	// supersededBytes is the size of the values that superseded operations keep.
 	supersededBytes int64
 	// sharedAnchors serves the writers with Options.SharesCachedKeys.
-	sharedAnchors anchorCache
+	sharedAnchors values.AnchorCache
 	// idledKeyCount counts the keys that have become idle since the last limitSharedKeys.
 	idledKeyCount int
 	stats         Stats
@@ -139,7 +150,7 @@ func (d *Dispatcher) GetStats() Stats {
 	stats := d.stats
 	stats.OutstandingRequests, stats.HedgeDelay = d.requests.GetRequestCount(), d.router.GetWriteHedgeDelay()
 	for _, writer := range d.writers {
-		stats.PendingBytes += writer.pendingBytes.Load() + writer.overheadBytes.Load()
+		stats.PendingBytes += writer.memory.GetUsedBytes()
 	}
 	return stats
 }
@@ -215,12 +226,11 @@ func (d *Dispatcher) HandleRing(previous, current *ring.Ring) {
 	for _, writer := range append(slices.Clip(d.writers), d.nameless) {
 		for _, queue := range writer.activeQueues.ListElements() {
 			switch slot := queue.key.slot; {
-			case queue.attemptCount == 0:
+			case !queue.attempts.IsOutstanding():
 				queue.Advance()
 			case previous != nil && !slices.Equal(previous.FindRange(slot).Voters, current.FindRange(slot).Voters):
 				// An attempt at a dead voter has backed off its hedges, and the range may just have regained its quorum.
-				queue.hedgeCount = 0
-				queue.hedgeAt = d.loop.Now() + queue.getHedgeDelay()
+				queue.attempts.RestartHedges(d.router, queue.getPhase(), d.loop.Now())
 				queue.scheduleAttempt()
 			}
 		}

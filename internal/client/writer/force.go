@@ -3,6 +3,7 @@ package writer
 import (
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/writer/ownership"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -21,7 +22,7 @@ func (q *keyQueue) listForcedQueues() (queues []*keyQueue) {
 		}
 	}
 	for _, queue := range queues {
-		if name := queue.replacedHolder.name; queue.head.getMode() == record.AcquireForce && name != "" && name != q.writer.identity.Name {
+		if name := queue.replacedHolder.Name; queue.head.getMode() == record.AcquireForce && name != "" && name != q.writer.identity.Name {
 			return queues
 		}
 	}
@@ -29,7 +30,7 @@ func (q *keyQueue) listForcedQueues() (queues []*keyQueue) {
 }
 
 // forceAtOrigin follows the preemption of a write of q that was sent at sentAt. If that is a forced acquisition, the owner would
-// preempt its repetition too, so a voter runs both phases instead.
+// preempt its repetition too, so a voter runs both phases instead. For example, an owner that puts every 20 ms always preempts an acquirer that is 50 ms away.
 // It reports whether q waits for that voter. After a refusal or a timeout, q continues with phase 1.
 func (q *keyQueue) forceAtOrigin(sentAt time.Duration) bool {
 	if q.head.Kind != KindAcquire && (q.head.commit == nil || q.head.commit.members[0].Kind != KindAcquire) {
@@ -39,7 +40,7 @@ func (q *keyQueue) forceAtOrigin(sentAt time.Duration) bool {
 	if queues == nil {
 		return false
 	}
-	keys, round, isRead := make([]string, len(queues)), q.round, false
+	keys, round, isRead := make([]string, len(queues)), q.attempts.GetRound(), false
 	for index, queue := range queues {
 		keys[index] = queue.key.name
 	}
@@ -58,7 +59,7 @@ func (q *keyQueue) forceAtOrigin(sentAt time.Duration) bool {
 
 // isWaitingIn reports whether q has neither ended round nor sent an attempt in it.
 func (q *keyQueue) isWaitingIn(round uint64) bool {
-	return !q.isRetired && q.round == round && q.attemptCount == 0 && !q.writer.IsStopped()
+	return !q.isRetired && q.attempts.GetRound() == round && !q.attempts.IsOutstanding() && !q.writer.IsStopped()
 }
 
 // newForceAcquire returns the request for the keys of queues, which have headers. It returns nil if one has changed
@@ -66,7 +67,7 @@ func (q *keyQueue) isWaitingIn(round uint64) bool {
 func (w *Writer) newForceAcquire(queues []*keyQueue, headers []record.Header) *wire.ForceAcquire {
 	request := &wire.ForceAcquire{Incarnation: w.dispatcher.session.GetRing().Incarnation, Writer: w.identity, HasLease: w.HasLease()}
 	for index, queue := range queues {
-		if getHolder(&headers[index]) != queue.replacedHolder || w.adoptions.IsOrphan(headers[index]) {
+		if ownership.GetHolder(&headers[index]) != queue.replacedHolder || w.adoptions.IsOrphan(headers[index]) {
 			return nil
 		}
 		request.Members = append(request.Members, wire.KeyGeneration{Key: queue.key.name, Generation: headers[index].GetOriginalGeneration()})
@@ -80,15 +81,14 @@ func (q *keyQueue) sendForceAcquire(id ring.NodeID, queues []*keyQueue, request 
 		q.Advance()
 		return
 	}
-	round, batchID, sentAt := q.round, q.batchID, q.writer.dispatcher.loop.Now()
-	q.uncertainCount++
+	round, batchID, sentAt := q.attempts.GetRound(), q.batch.countSend(), q.writer.dispatcher.loop.Now()
 	q.writer.dispatcher.requests.SendRequest(id, func(requestID uint64) wire.Message {
 		request.RequestID = requestID
 		return request
 	}, func(message wire.Message) {
 		reply, isReply := message.(*wire.ForceAcquireReply)
-		if isReply && reply.Status != wire.StatusOK && reply.Status != wire.StatusUnknown && q.batchID == batchID {
-			q.uncertainCount--
+		if isReply {
+			q.batch.countReply(batchID, reply.Status)
 		}
 		if !q.isWaitingIn(round) {
 			return
@@ -105,14 +105,13 @@ func (q *keyQueue) completeForcedBatch(queues []*keyQueue, saved []record.Record
 	results := make([]Result, len(saved))
 	for index, queue := range queues {
 		acquired := &saved[index]
-		queue.key.version, queue.key.isTransactional = acquired.Version, acquired.Transactional
-		queue.key.setFormerOwners(acquired.Lineage.FormerOwners)
+		queue.key.setGeneration(acquired.Version, acquired.Lineage.FormerOwners, acquired.Transactional)
 		results[index] = Result{Version: acquired.Version, Acquired: acquired}
 	}
 	if c := q.head.commit; c != nil {
 		c.complete(q.writer, commitProposal{records: saved, results: results, startTime: sentAt}, true)
 		return
 	}
-	q.record, q.versionAssignedAt = saved[0], sentAt
+	q.batch.setFinalRecords(q.batch.tail, q.batch.id, saved[0], nil, sentAt)
 	q.completeBatch()
 }

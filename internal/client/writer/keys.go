@@ -4,13 +4,15 @@ import (
 	"strings"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/writer/ownership"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/intrusive"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
 
-// keyState is what a Writer remembers of one key.
+// keyState is what a Writer remembers of one key. Only this file writes the fields.
 type keyState struct {
 	link intrusive.Link[keyState]
 	name string
@@ -19,9 +21,9 @@ type keyState struct {
 	version record.Version
 	// queue is set while the key has operations.
 	queue *keyQueue
-	// expiryID is that of the newest known record, or zero.
+	// expiryID is the Expiry.ID of the newest known record, or zero.
 	expiryID uint64
-	// formerOwners is that of the records under the generation of version, or nil if it is empty.
+	// formerOwners is the list in the records under the generation of version, or nil if it is empty.
 	formerOwners *record.FormerOwners
 	// Before updateOnlyUntil the writer's saved value cannot expire, so an absent key was taken by another name, and is not
 	// created. It is forever after a refusal for a loss, which keeps a tick loop that ignores errors refused past the retention.
@@ -29,17 +31,11 @@ type keyState struct {
 	slot            ring.Slot
 	// isLive reports whether the newest known record has a value.
 	isLive bool
-	// isTransactional is the flag of that record, and isEphemeral that of the last one that the writer saved.
+	// isTransactional is the flag of that record, and isEphemeral the flag of the last one that the writer saved.
 	isTransactional, isEphemeral bool
 	// isRefused follows a refusal that has cost a promise, and so may have preempted another writer. Phase 1
 	// then runs only after a read has allowed it. See journal/bugs/writer/refused-calls-preempt-writers.md.
 	isRefused bool
-}
-
-func (k *keyState) setFormerOwners(names record.FormerOwners) {
-	if k.formerOwners = nil; !names.IsEmpty() {
-		k.formerOwners = new(names)
-	}
 }
 
 // getLineage returns the Lineage of the key's next record, without an Author.
@@ -50,44 +46,126 @@ func (k *keyState) getLineage() (lineage record.Lineage) {
 	return lineage
 }
 
+// setGeneration follows a phase 1 that has granted version, for records that list formerOwners.
+func (k *keyState) setGeneration(version record.Version, formerOwners record.FormerOwners, isTransactional bool) {
+	k.version, k.isTransactional = version, isTransactional
+	if k.formerOwners = nil; !formerOwners.IsEmpty() {
+		k.formerOwners = new(formerOwners)
+	}
+}
+
+// setVersion continues with version, which a commit or a Proposal has assigned.
+func (k *keyState) setVersion(version record.Version) { k.version = version }
+
+// dropGeneration makes the next attempt run phase 1.
+func (k *keyState) dropGeneration() { k.version = record.Version{} }
+
+// takeVersion returns the next version of the generation.
+func (k *keyState) takeVersion() record.Version {
+	invariant.Check(k.version.Generation != 0, "a version is assigned without a generation")
+	k.version.Counter++
+	return k.version
+}
+
+func (k *keyState) setTransactional(isTransactional bool)  { k.isTransactional = isTransactional }
+func (k *keyState) setRefused(isRefused bool)              { k.isRefused = isRefused }
+func (k *keyState) setUpdateOnlyUntil(until time.Duration) { k.updateOnlyUntil = until }
+
+// observeNewest records what call replaces. That is the record of reply unless an earlier attempt was saved, and it reports whether one may have been.
+func (k *keyState) observeNewest(call *ownership.Call, reply *wire.PrepareReply, now time.Duration) (mayBeSaved bool) {
+	switch newest := &reply.Newest; {
+	case call.Sent.Record == nil:
+		k.isLive, k.expiryID = newest.IsLive(), newest.GetExpiryID()
+		return false
+	case call.IsUnsaved(reply):
+		k.isLive = newest.IsLive()
+		return false
+	case newest.IsVacant() && !call.IsOwnAttempt(newest):
+		k.isLive = k.isLive && !k.mayHaveExpired(k.expiryID, now)
+	}
+	return true
+}
+
+// mayHaveExpired reports whether the value with expiryID, which the leading operations replace, can have expired instead.
+func (k *keyState) mayHaveExpired(expiryID uint64, now time.Duration) bool {
+	return expiryID != 0 && now >= k.updateOnlyUntil
+}
+
 // applySaved follows the save of a record for operation, and reports whether the writer keeps the key.
 func (w *Writer) applySaved(key *keyState, saved *record.Record, operation *Operation) (keepsKey bool) {
-	invariant.Check((saved.Owner == w.identity) != operation.Kind.clearsOwner() || w.identity.IsFollower(), "the %v of key %q saved the owner %v", operation.Kind, key.name, saved.Owner)
+	invariant.Check((saved.Owner == w.identity) != operation.Kind.ClearsOwner() || w.identity.IsFollower(), "the %v of key %q saved the owner %v", operation.Kind, key.name, saved.Owner)
 	invariant.Check(!saved.IsEphemeral || saved.Owner == w.identity && w.HasLease(), "ephemeral key %q was saved without a leased owner", key.name)
 	key.isLive, key.isEphemeral, key.expiryID = !saved.Deleted, saved.IsEphemeral, saved.GetExpiryID()
 	key.updateOnlyUntil = computeUpdateOnlyUntil(&saved.Header, operation)
-	w.unblockKey(operation)
-	return !operation.Kind.clearsOwner()
+	w.blocked.unblockKey(operation)
+	return !operation.Kind.ClearsOwner()
 }
 
-func (w *Writer) addKey(name string) *keyState {
-	// The copy keeps the cache from holding a larger string that contains the key.
-	key := &keyState{name: strings.Clone(name), slot: ring.HashKey(name)}
-	w.keys[key.name] = key
+// computeUpdateOnlyUntil returns keyState.updateOnlyUntil after the save of a record for operation.
+func computeUpdateOnlyUntil(saved *record.Header, operation *Operation) time.Duration {
+	// An acquisition keeps a deadline that only the voters know.
+	if saved.Owner.Name == "" || saved.Expiry.TTL != operation.Timer.TTL {
+		return 0
+	}
+	return ownership.ComputeEarliestExpiry(operation.submittedAt, operation.Timer.TTL)
+}
+
+// keyCache holds the keys that have operations, and the idle ones of which something is worth remembering. The zero keyCache is empty.
+type keyCache struct {
+	byName map[string]*keyState
+	// idle holds the keys with no operation, least recently used first.
+	idle intrusive.List[keyState]
+}
+
+// findQueue returns the queue of the key with name, or nil if it has no operation.
+func (c *keyCache) findQueue(name string) *keyQueue {
+	if key := c.byName[name]; key != nil {
+		return key.queue
+	}
+	return nil
+}
+
+// getOrAddKey returns the state of the key with name. The caller gives it a queue, unless it has one.
+func (c *keyCache) getOrAddKey(name string) *keyState {
+	key := c.byName[name]
+	if key == nil {
+		if c.byName == nil {
+			c.byName = map[string]*keyState{}
+		}
+		// The copy keeps the cache from holding a larger string that contains the key.
+		key = &keyState{name: strings.Clone(name), slot: ring.HashKey(name)}
+		c.byName[key.name] = key
+	}
 	return key
 }
 
-func (w *Writer) removeKey(key *keyState) {
+// setQueue attaches queue, which may be nil, to k.
+func (k *keyState) setQueue(queue *keyQueue) {
+	k.link.Unlink()
+	k.queue = queue
+}
+
+func (c *keyCache) removeKey(key *keyState) {
 	invariant.Check(key.queue == nil, "key %q is removed while it has operations", key.name)
 	key.link.Unlink()
-	delete(w.keys, key.name)
+	delete(c.byName, key.name)
 }
 
 // releaseQueue makes the key of an empty queue idle.
 func (w *Writer) releaseQueue(queue *keyQueue) {
 	key := queue.key
-	invariant.Check(queue.head == nil && queue.uncertainCount == 0, "the queue of key %q is released with an open operation", key.name)
+	invariant.Check(queue.head == nil && !queue.batch.isUncertain(), "the queue of key %q is released with an open operation", key.name)
 	key.queue = nil
 	queue.activeLink.Unlink()
 	w.dispatcher.freeQueues.ReturnObject(queue, maxFreeQueues)
-	w.addOverheadBytes(-computeQueueBytes(key.name))
+	w.memory.AddOverheadBytes(-computeQueueBytes(key.name))
 	if key.version.IsZero() && !key.isRefused && key.updateOnlyUntil == 0 {
-		w.removeKey(key)
+		w.keys.removeKey(key)
 		return
 	}
-	w.idleKeys.PushBack(&key.link, key)
-	if w.idleKeys.GetLength() > w.options.MaxCachedKeys {
-		w.removeKey(w.idleKeys.GetFirst())
+	w.keys.idle.PushBack(&key.link, key)
+	if w.keys.idle.GetLength() > w.options.MaxCachedKeys {
+		w.keys.removeKey(w.keys.idle.GetFirst())
 	}
 	if w.options.SharesCachedKeys {
 		w.dispatcher.limitSharedKeys(w.options.MaxCachedKeys)
@@ -104,12 +182,12 @@ func (d *Dispatcher) limitSharedKeys(maxKeyCount int) {
 	keyCount, writerCount := 0, 0
 	for _, w := range d.writers {
 		if w.options.SharesCachedKeys {
-			keyCount, writerCount = keyCount+w.idleKeys.GetLength(), writerCount+1
+			keyCount, writerCount = keyCount+w.keys.idle.GetLength(), writerCount+1
 		}
 	}
 	for _, w := range d.writers {
-		for ; keyCount > maxKeyCount && w.options.SharesCachedKeys && w.idleKeys.GetLength() > maxKeyCount/writerCount; keyCount-- {
-			w.removeKey(w.idleKeys.GetFirst())
+		for ; keyCount > maxKeyCount && w.options.SharesCachedKeys && w.keys.idle.GetLength() > maxKeyCount/writerCount; keyCount-- {
+			w.keys.removeKey(w.keys.idle.GetFirst())
 		}
 	}
 }

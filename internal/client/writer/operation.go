@@ -3,55 +3,10 @@ package writer
 import (
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/writer/ownership"
+	"github.com/helmsgate/ringkv/internal/client/writer/values"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
-)
-
-// Kind selects what an Operation does.
-type Kind uint8
-
-const (
-	// KindPut writes Value, owned by the writer.
-	KindPut Kind = iota
-	// KindDelete writes a tombstone with no owner.
-	KindDelete
-	// KindRelease writes Value with no owner.
-	KindRelease
-	// KindAcquire rewrites the newest record with the writer as its owner, under Mode.
-	KindAcquire
-	// KindResume is KindAcquire for a key that the writer's name owns already.
-	KindResume
-	// KindReleaseKeepingValue is KindRelease with the newest record's value.
-	KindReleaseKeepingValue
-	// KindCommit is set by Operation.SetMembers.
-	KindCommit
-	// KindProposal is the operation of a Proposal.
-	KindProposal
-)
-
-// String returns the name of the operation in error messages.
-func (k Kind) String() string {
-	return [...]string{"put", "delete", "release", "acquire", "resume", "release", "commit", "update"}[k]
-}
-
-func (k Kind) rewritesNewest() bool {
-	return k == KindAcquire || k == KindResume || k == KindReleaseKeepingValue
-}
-func (k Kind) clearsOwner() bool {
-	return k == KindDelete || k == KindRelease || k == KindReleaseKeepingValue || k == KindProposal
-}
-
-// Effect is what a saved rewrite of a key's newest record changes about its ownership. Each includes the ones before.
-type Effect uint8
-
-const (
-	// EffectNone rewrites a record of the writer itself.
-	EffectNone Effect = iota
-	// EffectNewEpoch rewrites a record of an earlier epoch of the name.
-	EffectNewEpoch
-	// EffectNewOwner takes the key from another name, such as an adopted one.
-	EffectNewOwner
-	// EffectEndsLoss takes a key that the name had lost, and so lets the name write it again.
-	EffectEndsLoss
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 // Result is the outcome of an Operation.
@@ -86,6 +41,17 @@ type Timer struct {
 	KeptExpiry *record.Expiry
 }
 
+// drawExpiry returns the Expiry for a new value with t.
+func (t Timer) drawExpiry(loop eventloop.Loop) record.Expiry {
+	if t.KeptExpiry != nil {
+		return *t.KeptExpiry
+	}
+	if t.TTL == 0 {
+		return record.Expiry{}
+	}
+	return record.Expiry{ID: loop.Random().Uint64() | 1, TTL: t.TTL}
+}
+
 // Operation is one call on one key. The Writer owns its fields from Submit on.
 type Operation struct {
 	Key string
@@ -112,10 +78,8 @@ type Operation struct {
 	// commit is set in an operation with members, and in each of them.
 	commit *commit
 	// buffer holds Value after CopyValue.
-	buffer *valueBuffer
-	// anchor is set if Value is an anchor, or starts with one of anchorLength bytes.
-	anchor       *anchorState
-	anchorLength uint32
+	buffer *values.Buffer
+	anchor values.AnchorReference
 	// isSuperseded marks an operation whose Value counts in Dispatcher.supersededBytes, or is freed if isValueFreed.
 	isSuperseded, isValueFreed bool
 	// mayHaveOwnRecord marks the tail of a batchPrefix, unless the last phase 1 has shown that its record was not saved.
@@ -125,7 +89,7 @@ type Operation struct {
 	isDone  bool
 	// isBlocked marks an operation that fails with ErrBlocked once it leads its queue.
 	isBlocked bool
-	// reservedBytes is this operation's share of Writer.pendingBytes.
+	// reservedBytes is this operation's share of Writer.memory.
 	reservedBytes int32
 	sequence      uint64
 	// version is set while the operation is in a batch.
@@ -148,10 +112,12 @@ func (o *Operation) canReplace(previous *Operation) bool {
 }
 
 // isPureRead reports whether every record that o has sent repeats the value, the owner's name and the former owners of the key.
-func (o *Operation) isPureRead() bool { return o.Kind == KindResume && o.Effect < EffectNewOwner }
+func (o *Operation) isPureRead() bool {
+	return o.Kind == KindResume && o.Effect < ownership.EffectNewOwner
+}
 
 // isExplicitAcquisition reports whether o is an acquisition whose result the application gets.
-func (o *Operation) isExplicitAcquisition() bool { return o.Kind.acquires() && !o.IsInternal }
+func (o *Operation) isExplicitAcquisition() bool { return o.Kind.Acquires() && !o.IsInternal }
 
 func (o *Operation) getMode() record.AcquireMode {
 	if o.Kind == KindAcquire {

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"github.com/helmsgate/ringkv/internal/client/writer/ownership"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -27,9 +28,12 @@ func (o *Operation) IsOverwrite() bool {
 	return isOverwrite
 }
 
-// checkOverwrite is checkNewest for an overwrite.
-func (q *keyQueue) checkOverwrite(reply *wire.PrepareReply) error {
-	if newest := &reply.Newest; newest.Owner.Name != "" || q.isRefusedByNode(reply) {
+// checkNewest is call.CheckNewest, except for an overwrite, which needs an unowned record and its Precondition.
+func (q *keyQueue) checkNewest(call *ownership.Call, reply *wire.PrepareReply) error {
+	if !call.IsOverwrite {
+		return call.CheckNewest(reply)
+	}
+	if newest := &reply.Newest; newest.Owner.Name != "" || call.IsRefusedByNode(reply) {
 		return &NotOwnerError{Owner: newest.Owner.Name, IsLive: newest.IsLive()}
 	}
 	if reply.Status != wire.StatusOK {
@@ -42,11 +46,11 @@ func (q *keyQueue) checkOverwrite(reply *wire.PrepareReply) error {
 // ListRelinquishedKeys yields the keys that o releases or deletes.
 func (o *Operation) ListRelinquishedKeys(yield func(string) bool) {
 	if o.commit == nil {
-		_ = o.Kind.clearsOwner() && yield(o.Key)
+		_ = o.Kind.ClearsOwner() && yield(o.Key)
 		return
 	}
 	for index := range o.commit.members {
-		if member := &o.commit.members[index]; member.Kind.clearsOwner() && !yield(member.Key) {
+		if member := &o.commit.members[index]; member.Kind.ClearsOwner() && !yield(member.Key) {
 			return
 		}
 	}

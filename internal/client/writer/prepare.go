@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/writer/ownership"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
@@ -16,10 +17,10 @@ func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
 		Key:         q.key.name,
 		Writer:      q.writer.identity,
 		Mode:        q.getPrepareMode(),
-		NeedsValue:  q.head.Kind.rewritesNewest() || q.head.IsOverwrite(),
+		NeedsValue:  q.head.Kind.RewritesNewest() || q.head.IsOverwrite(),
 		NeedsSaved:  q.head.commit != nil || q.isConfirmingRefusal,
 		IsReadOnly:  q.key.isRefused,
-		HasPriority: q.getContention().hasPriority(),
+		HasPriority: q.getContention().HasPriority(),
 	}
 	if p := q.getProposal(); p != nil {
 		p.fillPrepare(prepare)
@@ -28,14 +29,15 @@ func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
 }
 
 // getPrepareMode returns the keys for which a node may run phase 1. It refuses any other without a promise, which would preempt its owner.
+// For example, a stale Put of zone-1 must not cost zone-2, which has the key, its generation.
 func (q *keyQueue) getPrepareMode() record.AcquireMode {
 	switch head := q.head; {
 	case head.IsOverwrite():
 		return record.AcquireExplicit
 	case head.IsInherited:
 		return record.AcquireForce
-	case q.uncertainCount > 0 && (head.Kind == KindRelease || head.Kind == KindReleaseKeepingValue || head.Condition != 0):
-		// The newest record may be that of an earlier attempt, which a stricter mode cannot take.
+	case q.batch.isUncertain() && (head.Kind == KindRelease || head.Kind == KindReleaseKeepingValue || head.Condition != 0):
+		// The newest record may be an earlier attempt, which a stricter mode cannot take.
 		return record.AcquireExplicit
 	case head.Condition == IfExists:
 		return record.AcquireExisting
@@ -48,7 +50,7 @@ func (q *keyQueue) getPrepareMode() record.AcquireMode {
 
 // needsNewest reports whether the leading operation must run phase 1 even if the key has a generation.
 func (q *keyQueue) needsNewest() bool {
-	return q.head.Kind.rewritesNewest() || q.head.Kind == KindRelease && q.key.isEphemeral || !q.head.Condition.isMet(q.key.isLive) ||
+	return q.head.Kind.RewritesNewest() || q.head.Kind == KindRelease && q.key.isEphemeral || !q.head.Condition.IsMet(q.key.isLive) ||
 		q.head.isBlocked || q.head.IsOverwrite()
 }
 
@@ -58,15 +60,15 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) prepareOutcome {
 		p.handleNewest(q, *reply)
 		return outcomeAdvance
 	}
-	newest := reply.Newest
-	if c := q.head.commit; c != nil && c.inspectNewest(q, reply) {
+	call, newest := q.describeCall(), reply.Newest
+	if c := q.head.commit; c != nil && c.inspectNewest(q, &call, reply) {
 		return outcomeAdvance
 	}
 	if q.writer.identity.IsFencedBy(newest.Owner) {
 		q.writer.MarkFenced()
 		return outcomeAdvance
 	}
-	if q.uncertainCount > 0 && q.record.Version == q.firstVersion && provesSave(newest, q.batchTail, &q.record) {
+	if q.batch.isUncertain() && q.batch.record.Version == q.batch.firstVersion && ownership.ProvesSave(newest, q.batch.tail.Kind, &q.batch.record) {
 		q.completeBatch()
 		return outcomeAdvance
 	}
@@ -77,64 +79,50 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) prepareOutcome {
 		q.startRound()
 		return outcomeRetry
 	}
-	if err := q.checkNewest(reply); err != nil {
-		return q.refuseBatch(reply, err)
+	if err := q.checkNewest(&call, reply); err != nil {
+		return q.refuseBatch(&call, reply, err)
 	}
-	if err := q.checkEphemeralOwner(newest); err != nil {
-		q.key.isRefused = true
+	if err := call.CheckEphemeralOwner(q.key.name, newest); err != nil {
+		q.key.setRefused(true)
 		q.failBatch(err)
 		return outcomeAdvance
 	}
-	if q.key.isRefused = false; reply.Status != wire.StatusOK {
-		// The reply is that of a read.
+	if q.key.setRefused(false); reply.Status != wire.StatusOK {
+		// The reply answers a read, and has no promise.
 		q.startRound()
 		return outcomeAdvance
 	}
-	q.isConfirmingRefusal = false
-	q.observeNewest(reply)
-	invariant.Check(reply.Generation >= newest.Version.Generation, "key %q got generation %d, below its version %v", q.key.name, reply.Generation, newest.Version)
-	q.key.version = record.Version{Generation: reply.Generation}
-	q.key.isTransactional, q.prepared, q.wasPreparedAbsent = newest.Transactional, newest.Version, newest.IsPurgeable()
-	q.key.setFormerOwners(newest.GetNextFormerOwners(name))
-	if q.head.Kind.rewritesNewest() {
-		if newest.IsLive() && record.ComputeChecksum(reply.Value) != newest.Checksum {
-			q.failBatch(fmt.Errorf("%w: version %v arrived with a wrong checksum", session.ErrUnavailable, newest.Version))
-			return outcomeAdvance
-		}
-		q.setRewrittenRecord(newest, reply.Value)
-	}
-	if q.batchTail != nil {
-		// Once a record is saved, phase 1 finds it or a rewrite of it. Any other newest
-		// record precedes it, and so must precede its coalesced operations.
-		q.assignVersions(q.findCopiedTail(newest), q.writer.dispatcher.loop.Now())
-	}
-	q.startRound()
+	q.acceptPromise(&call, reply)
 	return outcomeAdvance
 }
 
-// observeNewest records what the leading operations replace, which is the newest record of reply unless an earlier attempt was saved.
-func (q *keyQueue) observeNewest(reply *wire.PrepareReply) {
-	key, newest := q.key, &reply.Newest
-	if !q.isUncertain() {
-		q.replacedHolder = getHolder(newest)
+// acceptPromise starts phase 2 under the generation of reply, whose record call may replace.
+func (q *keyQueue) acceptPromise(call *ownership.Call, reply *wire.PrepareReply) {
+	w, newest, now := q.writer, &reply.Newest, q.writer.dispatcher.loop.Now()
+	invariant.Check(reply.Generation >= newest.Version.Generation, "key %q got generation %d, below its version %v", q.key.name, reply.Generation, newest.Version)
+	if q.isConfirmingRefusal = false; !q.isUncertain() {
+		q.replacedHolder = ownership.GetHolder(newest)
 	} else if c := q.head.commit; c != nil && q.head.Kind == KindAcquire {
 		c.observeHolder(q, newest)
 	}
-	mayBeSaved := q.uncertainCount > 0 && !q.isBatchUnsaved(reply)
-	switch {
-	case q.uncertainCount == 0:
-		key.isLive, key.expiryID = newest.IsLive(), newest.GetExpiryID()
-	case !mayBeSaved:
-		key.isLive = newest.IsLive()
-	case newest.IsVacant() && !q.isOwnAttempt(newest):
-		key.isLive = key.isLive && !q.mayHaveExpired(key.expiryID)
-	}
-	for _, prefix := range q.prefixes {
+	mayBeSaved := q.key.observeNewest(call, reply, now)
+	for _, prefix := range q.batch.prefixes {
 		prefix.tail.mayHaveOwnRecord = mayBeSaved
 	}
-}
-
-// mayHaveExpired reports whether the value with expiryID, which the leading operations replace, can have expired instead.
-func (q *keyQueue) mayHaveExpired(expiryID uint64) bool {
-	return expiryID != 0 && q.writer.dispatcher.loop.Now() >= q.key.updateOnlyUntil
+	q.key.setGeneration(record.Version{Generation: reply.Generation}, newest.GetNextFormerOwners(w.identity.Name), newest.Transactional)
+	q.batch.setPrepared(newest)
+	if q.head.Kind.RewritesNewest() {
+		if newest.IsLive() && record.ComputeChecksum(reply.Value) != newest.Checksum {
+			q.failBatch(fmt.Errorf("%w: version %v arrived with a wrong checksum", session.ErrUnavailable, newest.Version))
+			return
+		}
+		if !q.head.isDone {
+			q.head.Effect = max(q.head.Effect, call.GetEffect(newest))
+		}
+		q.batch.setRewrittenRecord(w, q.key, q.head, *newest, reply.Value)
+	}
+	if q.batch.tail != nil {
+		q.batch.assignVersions(w.identity, q.key, q.batch.findFirstUncopied(q.head, *newest), now)
+	}
+	q.startRound()
 }

@@ -48,7 +48,7 @@ func (q *keyQueue) getProposal() *Proposal {
 	return q.head.Handler.(*Proposal)
 }
 
-func (p *Proposal) getQueue() *keyQueue { return p.writer.keys[p.operation.Key].queue }
+func (p *Proposal) getQueue() *keyQueue { return p.writer.keys.findQueue(p.operation.Key) }
 
 // Prepare runs phase 1, or a read.
 func (p *Proposal) Prepare(query Query) {
@@ -66,10 +66,11 @@ func (p *Proposal) fillPrepare(prepare *wire.Prepare) {
 
 // handleNewest passes reply to the Proposer, once the queue has finished with it.
 func (p *Proposal) handleNewest(q *keyQueue, reply wire.PrepareReply) {
-	p.mayBeAppended, p.isWaiting = p.mayBeAppended || q.uncertainCount > 0, true
+	p.mayBeAppended, p.isWaiting = p.mayBeAppended || q.batch.isUncertain(), true
 	q.clearBatch()
 	q.startRound()
-	q.key.isTransactional, q.prepared, q.wasPreparedAbsent = reply.Newest.Transactional, reply.Newest.Version, reply.Newest.IsPurgeable()
+	q.key.setTransactional(reply.Newest.Transactional)
+	q.batch.setPrepared(&reply.Newest)
 	p.writer.dispatcher.loop.Defer(func() {
 		if !p.operation.isDone {
 			p.HandleNewest(&reply)
@@ -81,9 +82,9 @@ func (p *Proposal) handleNewest(q *keyQueue, reply wire.PrepareReply) {
 func (p *Proposal) Write(written record.Record, query Query) {
 	q := p.getQueue()
 	p.query, p.isWaiting = query, false
-	q.record, q.batchTail, q.batchID = written, &p.operation, p.writer.newSequence()
-	q.chainRecord()
-	q.key.version, q.versionAssignedAt = written.Version, p.writer.dispatcher.loop.Now()
+	q.batch.setFinalRecords(&p.operation, p.writer.newSequence(), written, nil, p.writer.dispatcher.loop.Now())
+	q.batch.chainRecord(q.key)
+	q.key.setVersion(written.Version)
 	q.Advance()
 }
 
@@ -99,14 +100,15 @@ func (p *Proposal) Stop() {
 	if operation.isDone || operation.sequence == 0 {
 		return
 	}
-	operation.isDone, w.pendingCount = true, w.pendingCount-1
-	w.addOverheadBytes(-w.getFutureBytes())
+	operation.isDone = true
+	w.incomplete.RemoveOperation()
+	w.memory.AddOverheadBytes(-w.getFutureBytes())
 	if operation.isSaved {
 		p.mayBeAppended = true
 		return
 	}
 	q := p.getQueue()
-	p.mayBeAppended = p.mayBeAppended || q.uncertainCount > 0
+	p.mayBeAppended = p.mayBeAppended || q.batch.isUncertain()
 	q.removeOperation(operation)
 	q.startNextBatch(false)
 	q.Advance()

@@ -5,185 +5,74 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/writer/flow"
 	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
+	"github.com/helmsgate/ringkv/internal/client/writer/ownership"
+	"github.com/helmsgate/ringkv/internal/client/writer/retry"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
-	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/runtime/intrusive"
 )
 
-// keyQueue holds the incomplete operations of one key, and the progress of the first.
-//
-// A batch is the leading operations that one record stands for: a run of puts and
-// deletes with one Condition, or one operation of another kind. It is formed when its record is first
-// sent, and one is outstanding at a time. A batch of puts can grow meanwhile (extension.go).
+// keyQueue holds the incomplete operations of one key, and runs the protocol for the leading ones: phase 1 (prepare.go), phase 2 and
+// its retries (attempt.go), and their end (this file). The state of each part is in a type of its own.
 type keyQueue struct {
-	writer     *Writer
-	key        *keyState
-	head, tail *Operation
-
-	// batchTail is the last operation of the batch, or nil if there is none.
-	batchTail *Operation
-	// batchID identifies record, and prefixes holds the batch's earlier records, oldest first.
-	batchID  uint64
-	prefixes []batchPrefix
-	// record is the batch's record, or before that the newest one for an acquisition.
-	record record.Record
-	// members follows record in the sender of a commit, and isRetired marks a sender whose commit is complete.
-	members   []record.Record
+	writer *Writer
+	key    *keyState
+	operationList
+	batch      batch
+	attempts   retry.Attempts
+	contention retry.Contention
+	promises   retry.PromiseTracker
+	// replacedHolder describes the newest record before the first attempt of an acquisition.
+	replacedHolder ownership.Holder
+	// extendAt is the earliest time for extendBatch.
+	extendAt time.Duration
+	// isRetired marks the sender of a commit that is complete.
 	isRetired bool
 	// isConfirmingRefusal is set while phase 1 is repeated before a refusal.
 	isConfirmingRefusal bool
-	// mustSendAnchor is set once the origin or its voters may have lacked the anchor of a record of the batch.
-	mustSendAnchor bool
 	// hasReservation is set from a Prepare with priority until endReservation.
 	hasReservation bool
-	// hedgeCount sets the next hedge delay.
-	hedgeCount uint16
-	// prepared and wasPreparedAbsent describe the newest record at the last phase 1, as a record.IntentChain does.
-	wasPreparedAbsent bool
-	prepared          record.Version
-	// firstVersion is the version under which the batch was first sent.
-	firstVersion      record.Version
-	versionAssignedAt time.Duration
-	// replacedHolder describes the newest record before the first attempt of an acquisition.
-	replacedHolder holder
-	// releaseGenerations holds each generation under which a release or a delete was sent.
-	releaseGenerations []uint64
-	// uncertainCount is the number of Writes of the batch that no node has refused.
-	// While it is positive the batch may have been appended.
-	uncertainCount int
-
-	// round identifies the current run of phase 1 or 2, whose attempts are identical.
-	round uint64
-	// attempts[:attemptCount] are the nodes that have a request of this round.
-	attemptCount int
-	attempts     [ring.ReplicaCount]ring.NodeID
-	// fullNode is the last node that answered StatusNoSpace for the leading operations, or zero.
-	fullNode ring.NodeID
-	// refusers holds the nodes that most recently refused or lost an attempt.
-	refusers [ring.ReplicaCount - 1]ring.NodeID
-	// sentAt is the time of the last attempt. hedgeAt and extendAt are the earliest for a hedge and for extendBatch.
-	sentAt, hedgeAt, extendAt time.Duration
-	// failureCount sets the next backoff.
-	failureCount int
-	contention   contention
-	// basePromise is the first promise that a reply has reported, or the last that was another proposer's.
-	// prepareCount is the number of Prepares that can have raised it since.
-	basePromise, prepareCount uint64
 
 	waiter     flow.Waiter
 	activeLink intrusive.Link[keyQueue]
 }
 
-func (q *keyQueue) isInBatch(operation *Operation) bool {
-	return q.batchTail != nil && operation.sequence <= q.batchTail.sequence
-}
-
-func (q *keyQueue) pushOperation(operation *Operation) {
-	last := q.tail
-	operation.previous, q.tail = last, operation
-	if last == nil {
-		q.head = operation
-		return
-	}
-	last.next = operation
-	q.supersedePrevious(operation)
-}
-
+// removeOperation takes operation out of the queue, and releases its memory.
 func (q *keyQueue) removeOperation(operation *Operation) {
-	if operation.previous == nil {
-		q.head = operation.next
-	} else {
-		operation.previous.next = operation.next
-	}
-	if operation.next == nil {
-		q.tail = operation.previous
-	} else {
-		operation.next.previous = operation.previous
-	}
+	q.unlinkOperation(operation)
 	q.writer.releaseBytes(operation, operation.reservedBytes)
 	if operation.isSuperseded {
 		q.writer.dispatcher.supersededBytes -= int64(operation.countValueBytes())
 	}
-	operation.previous, operation.next, operation.Value, operation.buffer = nil, nil, nil, nil
+	operation.Value, operation.buffer = nil, nil
 }
 
 // findBatchTail returns the last operation of the batch, or of the one that would be formed now.
 func (q *keyQueue) findBatchTail() *Operation {
-	if q.batchTail != nil {
-		return q.batchTail
+	if q.batch.tail != nil {
+		return q.batch.tail
 	}
-	last := q.head
-	for last.next.canReplace(last) {
-		last = last.next
-	}
-	return last
+	return q.head.findLastReplacement()
 }
 
 // formBatch builds the record for the leading operations. Phase 1 must have succeeded.
 func (q *keyQueue) formBatch(now time.Duration) {
-	last := q.findBatchTail()
-	q.batchTail, q.batchID = last, q.writer.newSequence()
-	if !last.Kind.rewritesNewest() {
-		q.setOperationRecord(last)
-		q.record.Expiry, q.record.IsEphemeral = q.writer.drawExpiry(last.Timer), last.Timer.IsEphemeral
-	}
-	q.assignVersions(nil, now)
-	q.firstVersion = q.record.Version
-}
-
-func (q *keyQueue) setRecord(value []byte, isDeleted, isCompressed bool) {
-	q.record = record.Record{Key: q.key.name, Value: value, Header: record.Header{
-		Deleted:     isDeleted,
-		Compressed:  isCompressed,
-		ValueLength: uint32(len(value)),
-		Checksum:    record.ComputeChecksum(value),
-	}}
-}
-
-// assignVersions gives the record a new version. The operations of the batch after kept, or all if that
-// is nil, get the counters before it. Each so precedes every copy of a record that stands for a later one.
-func (q *keyQueue) assignVersions(kept *Operation, now time.Duration) {
-	q.chainRecord()
-	q.key.version.Counter++
-	first := q.head
-	if kept != nil {
-		first = kept.next
-	}
-	for operation := first; operation != nil && q.isInBatch(operation); operation = operation.next {
-		if operation.version = q.key.version; operation != q.batchTail {
-			q.key.version.Counter++
-		}
-	}
-	q.record.Version, q.versionAssignedAt = q.key.version, now
-	q.assignAnchorVersion()
-	if q.record.Lineage = q.key.getLineage(); !q.batchTail.Kind.clearsOwner() {
-		q.record.Owner = q.writer.identity
-	} else {
-		if !q.record.Deleted && !q.batchTail.IsOverwrite() {
-			q.record.Lineage.Author = record.HashName(q.writer.identity.Name)
-		}
-		// A generation that was dropped here makes the outcome unknown if its record is found.
-		q.releaseGenerations = append(q.releaseGenerations[max(len(q.releaseGenerations)-maxUncertainProposals, 0):], q.record.Version.Generation)
-	}
-	if copied, isCopy := q.batchTail.Handler.(copyHandler); isCopy {
-		q.record.Owner, q.record.Lineage = copied.owner, record.Lineage{}
-	}
+	q.batch.start(q.writer, q.key, q.head, q.findBatchTail(), now)
 }
 
 func (q *keyQueue) clearBatch() {
-	q.batchTail, q.batchID, q.uncertainCount, q.record = nil, 0, 0, record.Record{}
-	q.prefixes, q.releaseGenerations, q.isConfirmingRefusal, q.mustSendAnchor = nil, nil, false, false
+	q.batch.clear()
+	q.isConfirmingRefusal = false
 }
 
-// startNextBatch starts on the operations that remain. A generation is kept only after a
-// saved write that the writer owns, and not for an operation that depends on the newest record.
+// startNextBatch starts on the operations that remain. A generation is kept only after a saved write that the writer owns, and not
+// for an operation that depends on the newest record. For example, a put after a put takes one round trip, and a put after a delete two.
 func (q *keyQueue) startNextBatch(keepsGeneration bool) {
 	if !keepsGeneration || q.key.version.Counter > record.MaxTransactionalCounter/2 || q.head != nil && q.needsNewest() {
-		q.key.version = record.Version{}
+		q.key.dropGeneration()
 	}
 	q.clearBatch()
-	q.failureCount, q.fullNode, q.refusers = 0, 0, [len(q.refusers)]ring.NodeID{}
-	q.contention = contention{}
+	q.attempts.ClearFailures()
+	q.contention = retry.Contention{}
 	q.endReservation()
 	q.startRound()
 }
@@ -194,7 +83,7 @@ func (q *keyQueue) completeBatch() {
 		c.complete(q.writer, c.proposals[len(c.proposals)-1], true)
 		return
 	}
-	q.startNextBatch(q.acknowledgeThrough(q.batchTail, &q.record, q.versionAssignedAt))
+	q.startNextBatch(q.acknowledgeThrough(q.batch.tail, &q.batch.record, q.batch.versionAssignedAt))
 }
 
 // acknowledgeThrough takes the operations up to last out of the queue, and has them acknowledged. Their
@@ -203,15 +92,15 @@ func (q *keyQueue) acknowledgeThrough(last *Operation, saved *record.Record, ass
 	d := q.writer.dispatcher
 	acknowledged := d.newAcknowledgement()
 	acknowledged.writer, acknowledged.result, last.version = q.writer, Result{WasLive: q.key.isLive}, saved.Version
-	if last.Kind.rewritesNewest() {
+	if last.Kind.RewritesNewest() {
 		acknowledged.result.Acquired = new(*saved)
 	}
 	// saved refers to this buffer.
-	defer last.buffer.free()
+	defer last.buffer.Free()
 	for !last.isSaved {
 		operation := q.head
 		if operation.isSuperseded && operation != last {
-			operation.buffer.free()
+			operation.buffer.Free()
 		}
 		q.removeOperation(operation)
 		operation.isSaved = true
@@ -239,8 +128,8 @@ func (q *keyQueue) failBatch(cause error) {
 	for last != q.head && q.isExempt(last, cause) {
 		last = last.previous
 	}
-	if q.uncertainCount > 0 && (!outcome.IsRefusal(cause) || !last.isPureRead()) {
-		q.key.updateOnlyUntil = q.getUpdateOnlyUntil()
+	if q.batch.isUncertain() && (!outcome.IsRefusal(cause) || !last.isPureRead()) {
+		q.key.setUpdateOnlyUntil(q.getUpdateOnlyUntil())
 		cause = outcome.NewUnknownError(cause)
 	}
 	for q.head != nil && q.head.sequence <= last.sequence {

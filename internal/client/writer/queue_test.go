@@ -206,7 +206,7 @@ func TestDefaultLimitCoversAllMemoryOfSmallWrites(t *testing.T) {
 		c := newScriptedCluster(t, writer.Config{})
 		w, writeCount := c.openWriter("zone", writer.Options{CallerBytes: test.callerBytes}), 0
 		operation := writer.Operation{Key: "key", Value: make([]byte, test.valueBytes)}
-		operation.CopyValue(false)
+		operation.CopyValue()
 		for w.Reserve(&operation) == nil {
 			writeCount++
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
+	"github.com/helmsgate/ringkv/internal/client/writer/ownership"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -15,13 +16,8 @@ const (
 	outcomeRetry
 )
 
-// isRefusedByNode reports whether reply is a refusal, and not a promise or a read from which the writer decides.
-func (q *keyQueue) isRefusedByNode(reply *wire.PrepareReply) bool {
-	return reply.Status != wire.StatusOK && !q.key.isRefused
-}
-
 // refuseBatch fails the leading operations with cause, the result of checkNewest, once the record of reply is final.
-func (q *keyQueue) refuseBatch(reply *wire.PrepareReply, cause error) prepareOutcome {
+func (q *keyQueue) refuseBatch(call *ownership.Call, reply *wire.PrepareReply, cause error) prepareOutcome {
 	w, key, newest := q.writer, q.key, q.writer.adoptions.ResolveOwner(reply.Newest)
 	if newest.Owner.Name != "" && !w.adoptions.ResolveAdoptions() {
 		// The key may be one of an undecided adoption.
@@ -29,25 +25,26 @@ func (q *keyQueue) refuseBatch(reply *wire.PrepareReply, cause error) prepareOut
 		return outcomeRetry
 	}
 	if reply.Status == wire.StatusOK && !q.isConfirmingRefusal && !newest.Version.IsZero() && !newest.Transactional && q.head.commit == nil {
-		// The record may be pending at one voter, and be lost with it.
+		// The record may be pending at one voter, and be lost with it. For example, a predecessor's release must not
+		// make a scan omit the key, if the name turns out to own it still.
 		q.isConfirmingRefusal = true
 		q.startRound()
 		return outcomeRetry
 	}
-	isLost := q.head.Kind != KindAcquire && q.hasLostKey(&reply.Newest)
+	isLost := q.head.Kind != KindAcquire && call.HasLostKey(&reply.Newest)
 	// The other members of a commit have run phase 1, unless checkOwners has prevented that.
-	key.isRefused = !q.isRefusedByNode(reply) || q.head.commit != nil && q.head.Kind != KindAcquire
+	key.setRefused(!call.IsRefusedByNode(reply) || q.head.commit != nil && q.head.Kind != KindAcquire)
 	if q.failBatch(cause); isLost {
-		key.updateOnlyUntil = forever
+		key.setUpdateOnlyUntil(ownership.Forever)
 	}
 	return outcomeAdvance
 }
 
 // isExempt reports whether operation, which would be in the batch that fails with cause, gets a phase 1 of its own.
 func (q *keyQueue) isExempt(operation *Operation, cause error) bool {
-	if q.uncertainCount > 0 && q.isInBatch(operation) {
+	if q.batch.isUncertain() && q.batch.contains(operation) {
 		return false
 	}
 	// The phase 1 of this round may have read the key before a later operation was submitted.
-	return outcome.IsRefusal(cause) && operation.sequence > q.round || errors.Is(cause, errTooOld) && !q.isTooOld(operation)
+	return outcome.IsRefusal(cause) && operation.sequence > q.attempts.GetRound() || errors.Is(cause, ownership.ErrTooOld) && !q.isTooOld(operation)
 }

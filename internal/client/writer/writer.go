@@ -2,17 +2,17 @@ package writer
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/writer/adoption"
 	"github.com/helmsgate/ringkv/internal/client/writer/epoch"
 	"github.com/helmsgate/ringkv/internal/client/writer/flow"
 	"github.com/helmsgate/ringkv/internal/client/writer/listing"
 	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
+	"github.com/helmsgate/ringkv/internal/client/writer/pending"
+	"github.com/helmsgate/ringkv/internal/client/writer/values"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/runtime/intrusive"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
@@ -92,33 +92,28 @@ type Writer struct {
 	dispatcher *Dispatcher
 	identity   record.Writer
 	options    Options
-	keys       map[string]*keyState
+	keys       keyCache
 	blocked    blockedKeys
-	// idleKeys holds the keys with no operation, least recently used first.
-	idleKeys intrusive.List[keyState]
-	anchors  *anchorCache
+	anchors    *values.AnchorCache
 
 	activeQueues intrusive.List[keyQueue]
-	// overheadBytes is the memory of futures and queues. Its sum with pendingBytes stays within maxTotalBytes.
-	pendingBytes, overheadBytes atomic.Int64
-	maxTotalBytes               int64
+	memory       *pending.Memory
+	// incomplete counts the operations without IsInternal.
+	incomplete pending.Counter
 	// lastSequence numbers operations, rounds and batches.
 	lastSequence uint64
-	pendingCount int
-	flushes      []*Flush
 }
 
 func newWriter(dispatcher *Dispatcher, opened *epoch.Epoch, adoptions record.Adoptions, options Options) *Writer {
 	maxTotalBytes := cmp.Or(options.MaxPendingBytes, defaultMaxPendingBytes)
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, defaultMaxOperationBytes)
 	options.MaxCachedKeys = cmp.Or(options.MaxCachedKeys, 1<<20)
-	options.SharedPendingBytes = cmp.Or(options.SharedPendingBytes, new(atomic.Int64))
-	writer := &Writer{Epoch: opened, adoptions: adoption.NewTable(opened, adoptions), dispatcher: dispatcher, identity: opened.GetIdentity(), options: options, keys: map[string]*keyState{}}
+	writer := &Writer{Epoch: opened, adoptions: adoption.NewTable(opened, adoptions), dispatcher: dispatcher, identity: opened.GetIdentity(), options: options}
 	listConfig := listing.Config{Loop: dispatcher.loop, Session: dispatcher.session, Requests: dispatcher.requests, Backoff: &dispatcher.listBackoff}
 	writer.Lister = listing.NewLister(listConfig, opened, writer.adoptions, options.MaxPendingBytes)
-	writer.maxTotalBytes = maxTotalBytes
+	writer.memory = pending.NewMemory(options.MaxPendingBytes, maxTotalBytes, options.SharedPendingBytes)
 	if writer.anchors = &dispatcher.sharedAnchors; !options.SharesCachedKeys {
-		writer.anchors = new(anchorCache)
+		writer.anchors = new(values.AnchorCache)
 	}
 	return writer
 }
@@ -127,20 +122,11 @@ func newWriter(dispatcher *Dispatcher, opened *epoch.Epoch, adoptions record.Ado
 // ErrOverloaded. It may be called from any goroutine, and Submit must follow.
 func (w *Writer) Reserve(operation *Operation) error {
 	byteCount := int64(OperationOverheadBytes + len(operation.Key) + operation.countValueBytes() + operation.commit.countBytes())
-	overheadBytes, total := w.getFutureBytes()+operation.estimateQueueBytes(), w.pendingBytes.Add(byteCount)
-	isSoleOperation := total == byteCount
-	limit := w.options.MaxPendingBytes
-	if total <= limit {
-		total, limit = total+w.overheadBytes.Load()+overheadBytes, w.maxTotalBytes
+	err := w.memory.ReserveBytes(byteCount, w.getFutureBytes()+operation.estimateQueueBytes())
+	if err == nil {
+		operation.reservedBytes = int32(byteCount)
 	}
-	if total > limit && !isSoleOperation {
-		w.pendingBytes.Add(-byteCount)
-		return fmt.Errorf("%w: %d pending bytes would exceed the limit of %d", session.ErrOverloaded, total, limit)
-	}
-	operation.reservedBytes = int32(byteCount)
-	w.options.SharedPendingBytes.Add(byteCount)
-	w.addOverheadBytes(overheadBytes)
-	return nil
+	return err
 }
 
 // estimateQueueBytes returns what the keys of o count for from Reserve until Submit, which finds out whether they need queues.
@@ -156,27 +142,22 @@ func (o *Operation) estimateQueueBytes() (total int64) {
 
 // AddPendingBytes counts byteCount, which may be negative, against MaxPendingBytes for memory
 // that outlives an operation. It may be called from any goroutine.
-func (w *Writer) AddPendingBytes(byteCount int64) {
-	w.pendingBytes.Add(byteCount)
-	w.options.SharedPendingBytes.Add(byteCount)
-}
+func (w *Writer) AddPendingBytes(byteCount int64) { w.memory.AddOperationBytes(byteCount) }
 
-func (w *Writer) addOverheadBytes(byteCount int64) {
-	w.overheadBytes.Add(byteCount)
-	w.options.SharedPendingBytes.Add(byteCount)
-}
+// StartFlush calls done, under the rules for a Handler, once every operation submitted so far is complete.
+func (w *Writer) StartFlush(done func()) *Flush { return w.incomplete.StartFlush(w.lastSequence, done) }
 
 // Submit queues operation behind the earlier ones for its key. It is retried until
 // it is saved, is cancelled, or can no longer be saved.
 func (w *Writer) Submit(operation *Operation) {
 	operation.sequence, operation.submittedAt = w.newSequence(), w.dispatcher.loop.Now()
 	if !operation.IsInternal {
-		w.pendingCount++
+		w.incomplete.AddOperation()
 	}
 	if operation.reservedBytes > 0 {
-		w.addOverheadBytes(-operation.estimateQueueBytes())
+		w.memory.AddOverheadBytes(-operation.estimateQueueBytes())
 	} else {
-		w.addOverheadBytes(w.getFutureBytes())
+		w.memory.AddOverheadBytes(w.getFutureBytes())
 	}
 	if operation.commit != nil {
 		w.submitCommit(operation.commit)
@@ -187,13 +168,11 @@ func (w *Writer) Submit(operation *Operation) {
 
 // enqueueOperation returns the queue of the key of operation if it had none. The caller must advance it.
 func (w *Writer) enqueueOperation(operation *Operation) *keyQueue {
-	operation.isBlocked = !operation.Kind.acquires() && w.IsBlocked(operation.Key)
-	key := w.keys[operation.Key]
-	if key == nil {
-		key = w.addKey(operation.Key)
-	}
+	operation.isBlocked = !operation.Kind.Acquires() && w.IsBlocked(operation.Key)
+	key := w.keys.getOrAddKey(operation.Key)
 	if key.queue != nil {
-		if key.queue.pushOperation(operation); key.queue.head == operation {
+		key.queue.appendOperation(operation)
+		if key.queue.supersedePrevious(operation); key.queue.head == operation {
 			// A handler has submitted it before the empty queue was freed. It may need a phase 1 that its predecessor has spared.
 			key.queue.startNextBatch(true)
 		} else if key.queue.isExtensible() {
@@ -201,12 +180,12 @@ func (w *Writer) enqueueOperation(operation *Operation) *keyQueue {
 		}
 		return nil
 	}
-	key.link.Unlink()
 	queue := w.dispatcher.freeQueues.TakeObject()
-	w.addOverheadBytes(computeQueueBytes(key.name))
-	queue.writer, queue.key, queue.waiter, key.queue = w, key, flow.NewWaiter(queue), queue
+	w.memory.AddOverheadBytes(computeQueueBytes(key.name))
+	queue.writer, queue.key, queue.waiter = w, key, flow.NewWaiter(queue)
+	key.setQueue(queue)
 	w.activeQueues.PushBack(&queue.activeLink, queue)
-	queue.pushOperation(operation)
+	queue.appendOperation(operation)
 	queue.startNextBatch(true)
 	return queue
 }
@@ -216,7 +195,7 @@ func (w *Writer) CanWithdraw(operation *Operation) bool {
 	if operation.commit != nil {
 		return operation.sequence != 0 && !operation.isDone && !operation.isSaved && !operation.commit.isUncertain()
 	}
-	return operation.sequence != 0 && !operation.isDone && !operation.isSaved && w.keys[operation.Key].queue.canWithdraw(operation)
+	return operation.sequence != 0 && !operation.isDone && !operation.isSaved && w.keys.findQueue(operation.Key).canWithdraw(operation)
 }
 
 // Cancel completes a submitted operation now, unless it is complete. If the operation
@@ -228,7 +207,7 @@ func (w *Writer) Cancel(operation *Operation, cause error) {
 	} else if operation.sequence != 0 && !operation.isDone && operation.commit != nil {
 		operation.commit.fail(w, cause)
 	} else if operation.sequence != 0 && !operation.isDone {
-		w.keys[operation.Key].queue.cancelOperation(operation, cause)
+		w.keys.findQueue(operation.Key).cancelOperation(operation, cause)
 	}
 }
 
@@ -241,7 +220,7 @@ func (w *Writer) Close() {
 	}
 	d.writers = slices.Delete(d.writers, index, index+1)
 	if !w.options.SharesCachedKeys {
-		w.anchors.clearAnchors()
+		w.anchors.ClearAnchors()
 	}
 	w.Epoch.Close(w.failOperations)
 }
@@ -272,10 +251,10 @@ func (w *Writer) completeOperation(operation *Operation, result Result) {
 	}
 	operation.isDone = true
 	if !operation.IsInternal {
-		w.pendingCount--
+		w.incomplete.RemoveOperation()
 	}
-	w.addOverheadBytes(-w.getFutureBytes())
-	invariant.Check(w.pendingCount >= 0 && (result.Err != nil || !result.Version.IsZero()), "the %v of key %q completes unsubmitted, or is saved without a version", operation.Kind, operation.Key)
+	w.memory.AddOverheadBytes(-w.getFutureBytes())
+	invariant.Check(result.Err != nil || !result.Version.IsZero(), "the %v of key %q is saved without a version", operation.Kind, operation.Key)
 	if result.Err == nil {
 		w.dispatcher.stats.SavedWrites++
 		w.dispatcher.stats.SaveLatency.Add(w.dispatcher.loop.Now() - operation.submittedAt)
@@ -284,6 +263,6 @@ func (w *Writer) completeOperation(operation *Operation, result Result) {
 	}
 	operation.Handler.HandleResult(result)
 	if !operation.IsInternal {
-		w.advanceFlushes(operation.sequence)
+		w.incomplete.AdvanceFlushes(operation.sequence)
 	}
 }

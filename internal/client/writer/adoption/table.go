@@ -18,9 +18,8 @@ import (
 
 // Table holds the adoptions from and to the name of one writer.
 type Table struct {
-	epoch     *epoch.Epoch
-	identity  record.Writer
-	adoptions record.Adoptions
+	Resolver
+	epoch *epoch.Epoch
 	// undecidedAdoptions holds the commands whose outcome the writer has not learned, and isResolving is set while it repeats the first.
 	undecidedAdoptions []wire.Command
 	isResolving        bool
@@ -28,25 +27,7 @@ type Table struct {
 
 // NewTable returns the Table of opened, whose open has returned adoptions.
 func NewTable(opened *epoch.Epoch, adoptions record.Adoptions) *Table {
-	return &Table{epoch: opened, identity: opened.GetIdentity(), adoptions: adoptions}
-}
-
-// ResolveOwner returns header with the owner that the writer's adoptions give it.
-// No adoption keeps a name from the ephemeral values of its predecessor, which only await their expiry.
-func (t *Table) ResolveOwner(header record.Header) record.Header {
-	if header.IsEphemeral && header.Owner.Name == t.identity.Name {
-		return header
-	}
-	if name := t.adoptions.ResolveOwner(header.Owner); name != header.Owner.Name {
-		header.Owner = record.Writer{Name: name}
-	}
-	return header
-}
-
-// IsOrphan reports whether newest is an ephemeral record of a fenced writer whose other keys this one
-// inherits. The nodes are about to delete it.
-func (t *Table) IsOrphan(newest record.Header) bool {
-	return newest.IsEphemeral && newest.Owner != t.identity && t.ResolveOwner(newest).Owner.Name == t.identity.Name
+	return &Table{Resolver: Resolver{opened.GetIdentity(), adoptions}, epoch: opened}
 }
 
 // Decide asks the controller for the keys of target, under the writerPatterns of wire.Command. done gets the writers whose

@@ -21,9 +21,9 @@ var deltaMutations = []mutation{
 	disableCondition("delta-origin-assumes-a-commits-anchors", "node/replica/paxos/origin/commit.go", "!o.registers.CanAppendIntents(state.Range, &proposed)"),
 	newMutation("delta-voter-assumes-a-commits-anchors", "node/replica/paxos/acceptor/vote.go", " && a.registers.CanAppendIntents(state, received)", ""),
 	disableCondition("delta-anchor-checked-before-the-predecessor", "node/replica/paxos/register/register.go", "proposed.Chain != nil"),
-	newMutation("delta-retry-omits-the-anchor", "client/writer/attempt.go", "status == wire.StatusAnchorMissing || status == wire.StatusUnknown", "false"),
-	newMutation("delta-acquisition-drops-the-anchor", "client/writer/timers.go", "q.record.Anchor = newest.Anchor", "q.record.Anchor = (record.Anchor{})"),
-	disableCondition("delta-writer-sends-deltas-during-an-upgrade", "client/writer/delta_records.go", "q.writer.dispatcher.epochs.IsUpgradeUnfinished()"),
+	newMutation("delta-retry-omits-the-anchor", batchFile, "status == wire.StatusAnchorMissing || status == wire.StatusUnknown", "false"),
+	newMutation("delta-acquisition-drops-the-anchor", batchFile, "b.record.Anchor = newest.Anchor", "b.record.Anchor = (record.Anchor{})"),
+	disableCondition("delta-writer-sends-deltas-during-an-upgrade", batchFile, "w.dispatcher.epochs.IsUpgradeUnfinished()"),
 	// Views.
 	newMutation("delta-view-ignores-a-missing-anchor", viewDeltasFile, "return p.receiveRecord(saved, wire.ValueOmitted, keyTag)", "return nil"),
 	{name: "delta-view-applies-a-delta-to-any-value", replacements: []replacement{

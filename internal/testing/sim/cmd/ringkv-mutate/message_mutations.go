@@ -14,7 +14,7 @@ var messageMutations = []mutation{
 	newMutation("update-is-repeated-after-a-purge", callLogFile, "callLog{completeSince: floor}", "callLog{}"),
 	newMutation("update-trusts-a-pending-record", updaterFile, "!hasPromise || reply.IsSaved ||", "true ||"),
 	newMutation("update-leaves-an-attempt-alive", updaterFile, "decided.writeCount > 0 || len(u.uncertain) > 0", "decided.writeCount > 0"),
-	newMutation("update-forgets-a-cancelled-attempt", "client/writer/proposal.go", "p.mayBeAppended = p.mayBeAppended || q.uncertainCount > 0\n", "\n"),
+	newMutation("update-forgets-a-cancelled-attempt", "client/writer/proposal.go", "p.mayBeAppended = p.mayBeAppended || q.batch.isUncertain()\n", "\n"),
 	disableCondition("update-replaces-an-owned-record", "client/conditional/attempt.go", `a.item.Owner != ""`),
 
 	newMutation("ack-leaves-no-receipt", "client/inbox/format.go", "message.kind == kindTransfer {", "true {"),
@@ -24,5 +24,5 @@ var messageMutations = []mutation{
 	newMutation("transfer-ignores-its-marker", outboxFile, ", Condition: writer.IfAbsent}", "}"),
 	newMutation("outbox-drops-an-uncertain-entry", outboxFile, "case errors.Is(err, writer.ErrOutcomeUnknown):", "case false:"),
 	newMutation("marker-is-deleted-first", outboxFile, "func (t *transfer) deleteEntry() {\n", "func (t *transfer) deleteEntry() {\nt.entryKey, t.markerKey = max(t.entryKey, t.markerKey), min(t.entryKey, t.markerKey)\n"),
-	disableCondition("adoption-ends-a-loss", ownershipRuleFile, "!newest.IsVacant() && q.head.Condition != IfAbsent && q.hasLostKey(&reply.Newest)"),
+	disableCondition("adoption-ends-a-loss", ownershipRuleFile, "!newest.IsVacant() && c.Condition != IfAbsent && c.HasLostKey(&reply.Newest)"),
 }

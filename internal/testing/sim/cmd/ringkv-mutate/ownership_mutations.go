@@ -2,7 +2,9 @@ package main
 
 const (
 	lineageFile       = "protocol/record/lineage.go"
-	ownershipRuleFile = "client/writer/ownership.go"
+	ownershipRuleFile = "client/writer/ownership/rule.go"
+	unansweredFile    = "client/writer/ownership/unanswered.go"
+	batchFile         = "client/writer/batch.go"
 	prepareFile       = "client/writer/prepare.go"
 	forceFile         = "node/replica/paxos/origin/forced_acquisition.go"
 )
@@ -19,21 +21,21 @@ var ownershipMutations = []mutation{
 	newMutation("full-list-drops-the-newest", lineageFile, "if holder != 0 && holder != taker {", "if holder != 0 && holder != taker && !h.Lineage.FormerOwners.IsFull() {"),
 	newMutation("acquisition-keeps-its-name-listed", lineageFile, "former != taker && former != holder", "former != holder"),
 	disableCondition("import-is-a-former-owner", lineageFile, "strings.HasPrefix(name, ImportWriterPrefix)"),
-	skipStatement("release-names-no-author", "client/writer/queue.go", "q.record.Lineage.Author = record.HashName(q.writer.identity.Name)"),
-	newMutation("adoption-is-no-loss", prepareFile, "newest.GetNextFormerOwners(name)", "new(q.writer.adoptions.ResolveOwner(newest)).GetNextFormerOwners(name)"),
+	skipStatement("release-names-no-author", batchFile, "b.record.Lineage.Author = record.HashName(identity.Name)"),
+	newMutation("adoption-is-no-loss", prepareFile, "newest.GetNextFormerOwners(", "new(w.adoptions.ResolveOwner(*newest)).GetNextFormerOwners("),
 	newMutation("aborted-commit-drops-former-owners", "node/replica/paxos/transaction/recovery.go", "isBehind || saved.Version.IsZero()", "isBehind || saved.IsVacant()"),
 	// The writer's rule.
-	disableCondition("old-call-creates-a-key", ownershipRuleFile, "q.head.Condition != IfAbsent && q.isTooOld(q.head)"),
-	newMutation("write-is-repeated-after-its-ttl", ownershipRuleFile, "now < computeEarliestExpiry(q.findBatchTail().submittedAt, sent.Expiry.TTL)", "now >= 0"),
-	newMutation("write-is-repeated-over-an-adopted-record", ownershipRuleFile, "reply.Newest.Owner.Name == w.identity.Name ||", "true ||"),
-	disableCondition("cache-proves-no-loss", ownershipRuleFile, "q.writer.dispatcher.loop.Now() < q.getUpdateOnlyUntil()"),
-	skipStatement("refusal-is-not-cached", "client/writer/refusal.go", "key.updateOnlyUntil = forever"),
-	newMutation("expired-key-is-refused", ownershipRuleFile, "return computeEarliestExpiry(operation.submittedAt, operation.Timer.TTL)", "return forever"),
-	disableCondition("cached-generation-skips-a-condition", prepareFile, "!q.head.Condition.isMet(q.key.isLive)"),
+	disableCondition("old-call-creates-a-key", ownershipRuleFile, "c.Condition != IfAbsent && c.IsTooOld"),
+	newMutation("write-is-repeated-after-its-ttl", unansweredFile, "c.Age < ComputeEarliestExpiry(0, sent.Expiry.TTL)", "true"),
+	newMutation("write-is-repeated-over-an-adopted-record", ownershipRuleFile, "reply.Newest.Owner.Name == c.Writer.Name ||", "true ||"),
+	newMutation("cache-proves-no-loss", ownershipRuleFile, " || c.HasCachedLoss", ""),
+	skipStatement("refusal-is-not-cached", "client/writer/refusal.go", "key.setUpdateOnlyUntil(ownership.Forever)"),
+	newMutation("expired-key-is-refused", "client/writer/keys.go", "return ownership.ComputeEarliestExpiry(operation.submittedAt, operation.Timer.TTL)", "return ownership.Forever"),
+	disableCondition("cached-generation-skips-a-condition", prepareFile, "!q.head.Condition.IsMet(q.key.isLive)"),
 	skipStatement("handler-skips-a-condition", "client/writer/writer.go", "key.queue.startNextBatch(true)"),
-	newMutation("unanswered-adoption-is-refused", "client/writer/operation.go", "o.Kind == KindResume && o.Effect < EffectNewOwner", "o.Kind == KindResume"),
-	newMutation("unanswered-acquisition-is-refused", "client/writer/operation.go", "o.Kind == KindResume && o.Effect < EffectNewOwner", "o.Kind == KindAcquire || o.Kind == KindResume && o.Effect < EffectNewOwner"),
-	{name: "internal-read-ends-a-loss", testPattern: "TestInternalResumptionEndsNoLoss", replacements: []replacement{{ownershipRuleFile, "q.head.isExplicitAcquisition() ||", "true ||"}}},
+	newMutation("unanswered-adoption-is-refused", "client/writer/operation.go", "o.Kind == KindResume && o.Effect < ownership.EffectNewOwner", "o.Kind == KindResume"),
+	newMutation("unanswered-acquisition-is-refused", "client/writer/operation.go", "o.Kind == KindResume && o.Effect < ownership.EffectNewOwner", "o.Kind == KindAcquire || o.Kind == KindResume && o.Effect < ownership.EffectNewOwner"),
+	{name: "internal-read-ends-a-loss", testPattern: "TestInternalResumptionEndsNoLoss", replacements: []replacement{{ownershipRuleFile, "!c.IsInternal ||", "true ||"}}},
 	// Listings.
 	disableCondition("listing-ignores-open-promises", "node/replica/paxos/listing/listing.go", `request.StartKey == ""`),
 	disableCondition("open-promise-is-purged", "node/storage/index/purge.go", "state.HasOpenPromise()"),
@@ -46,5 +48,5 @@ var ownershipMutations = []mutation{
 	disableCondition("origin-checks-only-its-saved-generation", forceFile, "newest.GetOriginalGeneration() != member.Generation"),
 	disableCondition("origin-ignores-the-lease", forceFile, "newest.IsEphemeral && !a.request.HasLease"),
 	newMutation("origin-lists-no-former-owner", forceFile, "newest.GetNextFormerOwners(a.request.Writer.Name)", "newest.Lineage.FormerOwners"),
-	skipStatement("acquisition-at-origin-is-never-unknown", "client/writer/force.go", "q.uncertainCount++"),
+	newMutation("acquisition-at-origin-is-never-unknown", "client/writer/force.go", "q.batch.countSend()", "uint64(0)"),
 }

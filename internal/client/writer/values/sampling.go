@@ -1,4 +1,4 @@
-package writer
+package values
 
 import (
 	"math/bits"
@@ -14,7 +14,7 @@ const (
 	sampleDivisor, samplePutCount = 16, 4096
 )
 
-// anchorSampler spares a writer whose values never resemble each other the cost of the anchorCache, which is a few cache
+// anchorSampler spares a writer whose values never resemble each other the cost of the AnchorCache, which is a few cache
 // misses for each put. It judges values by powers of two of their size. It is safe for concurrent use.
 type anchorSampler struct {
 	classes [maxDeltaValueBits + 2]struct{ failureCount, putCount atomic.Uint32 }

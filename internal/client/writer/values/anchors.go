@@ -1,16 +1,15 @@
-package writer
+package values
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/helmsgate/ringkv/internal/protocol/delta"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/runtime/intrusive"
+	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
 
 // A put whose value resembles the key's anchor, the last value that was put in full, becomes a delta record (record.Anchor).
@@ -19,21 +18,11 @@ const (
 	// A smaller value is small beside its record's fixed costs. A larger one would take a view's loop too long.
 	minDeltaValueBytes, maxDeltaValueBytes = 256, 1 << maxDeltaValueBits
 	maxDeltaValueBits                      = 20
-	// anchorShareDivisor gives the anchors their share of Options.MaxPendingBytes.
-	anchorShareDivisor = 4
 	// anchorOverheadBytes is the memory of a cachedAnchor beside its key and its stored bytes.
 	anchorOverheadBytes = 224
 	// After the nth anchor in a row that served no delta, 4^n puts of the key keep none, up to this n.
 	maxAnchorFailureCount = 4
 )
-
-// anchorState is what the operations with one anchor share.
-type anchorState struct {
-	// version is the record.Anchor.Version of their records, or zero before the first. Only the loop uses it.
-	version record.Version
-	// isUnusable is set once the loop has found that the key cannot have delta records.
-	isUnusable atomic.Bool
-}
 
 // anchor is the last value that a writer has put in full. Its stored bytes are immutable.
 type anchor struct {
@@ -45,7 +34,7 @@ type anchor struct {
 	sentBytes, putCount int
 }
 
-// cachedAnchor is the element of one key in an anchorCache. It has no anchor while remainingSkipCount is positive.
+// cachedAnchor is the element of one key in an AnchorCache. It has no anchor while remainingSkipCount is positive.
 type cachedAnchor struct {
 	link intrusive.Link[cachedAnchor]
 	key  string
@@ -53,9 +42,9 @@ type cachedAnchor struct {
 	failureCount, remainingSkipCount int
 }
 
-// anchorCache holds the anchors of the most recently written keys. The zero anchorCache is empty. It is safe for concurrent use.
-// Concurrent puts of one key may choose their anchors in another order than that of their records, which only costs bytes.
-type anchorCache struct {
+// AnchorCache holds the anchors of the most recently written keys. The zero AnchorCache is empty. It is safe for concurrent use.
+// Concurrent puts of one key may choose their anchors in another order than their records are sent in, which only costs bytes.
+type AnchorCache struct {
 	sampler anchorSampler
 
 	mutex sync.Mutex
@@ -73,45 +62,39 @@ type deltaEncoder struct {
 
 var deltaEncoders = sync.Pool{New: func() any { return new(deltaEncoder) }}
 
-// EncodeValue is Operation.CopyValue with compression, which makes a put a delta if that pays.
-// It may be called from any goroutine.
-func (w *Writer) EncodeValue(operation *Operation) {
-	defer w.limitAnchors()
-	valueLength := len(operation.Value)
-	if operation.Kind != KindPut || valueLength < minDeltaValueBytes || valueLength > maxDeltaValueBytes {
-		w.anchors.dropAnchor(operation.Key)
-		operation.CopyValue(true)
-		return
+// EncodeValue is CopyValue with compression, which makes the value of a put of key a delta if that pays.
+func (c *AnchorCache) EncodeValue(key string, value []byte, isPut bool) Stored {
+	if !isPut || len(value) < minDeltaValueBytes || len(value) > maxDeltaValueBytes {
+		c.dropAnchor(key)
+		return CopyValue(value, true)
 	}
 	previous, isSkipped := anchor{}, true
-	if w.anchors.sampler.isSampled(operation.Key, valueLength) {
-		previous, isSkipped = w.anchors.findAnchor(operation.Key)
+	if c.sampler.isSampled(key, len(value)) {
+		previous, isSkipped = c.findAnchor(key)
 	}
-	if previous.state != nil && previous.encodeDelta(operation) {
-		w.anchors.sampler.countDelta(valueLength)
-		w.anchors.countDelta(operation.Key, len(operation.Value)-len(previous.stored))
-		return
+	if previous.state != nil {
+		if stored, isEncoded := previous.encodeDelta(value); isEncoded {
+			c.sampler.countDelta(len(value))
+			c.countDelta(key, len(stored.Bytes)-len(previous.stored))
+			return stored
+		}
 	}
-	if operation.CopyValue(true); !isSkipped {
-		w.anchors.replaceAnchor(operation, valueLength)
+	stored := CopyValue(value, true)
+	if !isSkipped {
+		c.replaceAnchor(key, &stored, len(value))
 	}
-}
-
-// limitAnchors evicts anchors until they fit their share, and the memory that pending operations leave. So they make no operation fail.
-func (w *Writer) limitAnchors() {
-	w.anchors.evictAnchors(max(0, min(cmp.Or(w.options.MaxAnchorBytes, w.options.MaxPendingBytes/anchorShareDivisor), w.maxTotalBytes-w.pendingBytes.Load()-w.overheadBytes.Load())))
+	return stored
 }
 
 // getMaxDeltaBytes returns the size above which a new anchor lowers the mean cost of a put. For example, after an
 // anchor of 1,000 bytes and deltas of 100, 200 and 300, that is 400. A delta never has more than half of its anchor's size.
 func (a *anchor) getMaxDeltaBytes() int { return min(len(a.stored)/2, a.sentBytes/a.putCount) }
 
-// encodeDelta replaces the Value of operation by the stored bytes of a delta record, and reports whether it did.
-func (a *anchor) encodeDelta(operation *Operation) (isEncoded bool) {
-	value := operation.Value
+// encodeDelta returns the stored bytes of a delta record for value, and reports whether it has one.
+func (a *anchor) encodeDelta(value []byte) (_ Stored, isEncoded bool) {
 	// The record keeps the whole anchor, which must not be much more than the value needs.
 	if a.state.isUnusable.Load() || len(value) < a.valueLength-a.valueLength/4 {
-		return false
+		return Stored{}, false
 	}
 	e := deltaEncoders.Get().(*deltaEncoder)
 	defer deltaEncoders.Put(e)
@@ -124,12 +107,10 @@ func (a *anchor) encodeDelta(operation *Operation) (isEncoded bool) {
 		return delta.Apply(e.decoded, anchorValue, e.encoded)
 	})
 	if err != nil || !isEncoded {
-		return false
+		return Stored{}, false
 	}
-	operation.buffer = takeValueBuffer(len(a.stored) + len(e.encoded))
-	operation.Value, operation.IsCompressed = append(append(operation.buffer.data[:0], a.stored...), e.encoded...), a.isCompressed
-	operation.anchor, operation.anchorLength = a.state, uint32(len(a.stored))
-	return true
+	buffer := takeBuffer(len(a.stored) + len(e.encoded))
+	return Stored{append(append(buffer.data[:0], a.stored...), e.encoded...), a.isCompressed, buffer, AnchorReference{a.state, uint32(len(a.stored))}}, true
 }
 
 func (c *cachedAnchor) getBytes() int64 {
@@ -137,7 +118,7 @@ func (c *cachedAnchor) getBytes() int64 {
 }
 
 // findAnchor returns the anchor of key, or the zero anchor. isSkipped says that this put is not to become one.
-func (c *anchorCache) findAnchor(key string) (found anchor, isSkipped bool) {
+func (c *AnchorCache) findAnchor(key string) (found anchor, isSkipped bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	cached := c.byKey[key]
@@ -151,7 +132,7 @@ func (c *anchorCache) findAnchor(key string) (found anchor, isSkipped bool) {
 	return cached.anchor, isSkipped
 }
 
-func (c *anchorCache) dropAnchor(key string) {
+func (c *AnchorCache) dropAnchor(key string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if cached := c.byKey[key]; cached != nil {
@@ -159,7 +140,7 @@ func (c *anchorCache) dropAnchor(key string) {
 	}
 }
 
-func (c *anchorCache) countDelta(key string, deltaBytes int) {
+func (c *AnchorCache) countDelta(key string, deltaBytes int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if cached := c.byKey[key]; cached != nil {
@@ -167,16 +148,16 @@ func (c *anchorCache) countDelta(key string, deltaBytes int) {
 	}
 }
 
-// replaceAnchor makes the stored bytes of operation the anchor of its key, unless the last one has served no delta.
-func (c *anchorCache) replaceAnchor(operation *Operation, valueLength int) {
+// replaceAnchor makes stored the anchor of key, unless the last one has served no delta.
+func (c *AnchorCache) replaceAnchor(key string, stored *Stored, valueLength int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	cached := c.byKey[operation.Key]
+	cached := c.byKey[key]
 	if cached == nil {
 		if c.byKey == nil {
 			c.byKey = map[string]*cachedAnchor{}
 		}
-		cached = &cachedAnchor{key: strings.Clone(operation.Key)}
+		cached = &cachedAnchor{key: strings.Clone(key)}
 		c.byKey[cached.key] = cached
 		c.recent.PushBack(&cached.link, cached)
 	} else {
@@ -187,13 +168,14 @@ func (c *anchorCache) replaceAnchor(operation *Operation, valueLength int) {
 		cached.failureCount = min(cached.failureCount+1, maxAnchorFailureCount)
 		cached.anchor, cached.remainingSkipCount = anchor{}, 1<<(2*cached.failureCount)-1
 	} else {
-		operation.anchor = new(anchorState)
-		cached.anchor = anchor{operation.anchor, bytes.Clone(operation.Value), operation.IsCompressed, valueLength, len(operation.Value), 1}
+		stored.Anchor.state = new(anchorState)
+		cached.anchor = anchor{stored.Anchor.state, bytes.Clone(stored.Bytes), stored.IsCompressed, valueLength, len(stored.Bytes), 1}
 	}
 	c.usedBytes += cached.getBytes()
 }
 
-func (c *anchorCache) evictAnchors(capacityBytes int64) {
+// EvictAnchors frees the least recently used anchors until the rest fit in capacityBytes.
+func (c *AnchorCache) EvictAnchors(capacityBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for c.usedBytes > capacityBytes {
@@ -201,14 +183,15 @@ func (c *anchorCache) evictAnchors(capacityBytes int64) {
 	}
 }
 
-func (c *anchorCache) removeKey(cached *cachedAnchor) {
+func (c *AnchorCache) removeKey(cached *cachedAnchor) {
 	cached.link.Unlink()
 	delete(c.byKey, cached.key)
 	c.usedBytes -= cached.getBytes()
+	invariant.Check((c.usedBytes == 0) == (len(c.byKey) == 0) && c.usedBytes >= 0, "the usedBytes of an AnchorCache disagrees with its keys")
 }
 
-// clearAnchors frees all anchors.
-func (c *anchorCache) clearAnchors() {
+// ClearAnchors frees all anchors.
+func (c *AnchorCache) ClearAnchors() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.byKey, c.recent, c.usedBytes = nil, intrusive.List[cachedAnchor]{}, 0

@@ -1,4 +1,4 @@
-package writer
+package retry
 
 import (
 	"testing"
@@ -12,7 +12,7 @@ import (
 func TestContentionDelayFollowsTheDurationOfPreemptedRequests(t *testing.T) {
 	const short, long = time.Millisecond, 20 * time.Second
 	world := simnet.NewWorld(simnet.Config{Seed: 1})
-	loop, state := world.StartProcess("client"), contention{}
+	loop, state := world.StartProcess("client"), Contention{}
 	for _, step := range []struct{ duration, expected time.Duration }{
 		{short, 0}, {long, 2 * short}, {short, 6 * short}, {short, 14 * short}, {short, 30 * short}, {short, 32 * short},
 		{long, 32 * short}, {long, maxContentionDelay}, {short, maxContentionDelay},
@@ -23,7 +23,7 @@ func TestContentionDelayFollowsTheDurationOfPreemptedRequests(t *testing.T) {
 		// Two members of a commit count once.
 		for range 2 {
 			state.hasRival = true
-			state.addPreemption(loop, sentAt)
+			state.AddPreemption(loop, sentAt)
 		}
 		require.Equal(t, step.expected, state.maxDelay)
 	}
@@ -31,20 +31,18 @@ func TestContentionDelayFollowsTheDurationOfPreemptedRequests(t *testing.T) {
 
 func TestEachForeignPromiseExplainsOnePreemption(t *testing.T) {
 	world := simnet.NewWorld(simnet.Config{Seed: 1})
-	loop, q := world.StartProcess("client"), keyQueue{writer: &Writer{dispatcher: &Dispatcher{}}, key: &keyState{}, head: &Operation{}}
+	loop, promises, state := world.StartProcess("client"), PromiseTracker{}, Contention{}
 	preemptHedgedPrepare := func(promise uint64) {
 		sentAt := loop.Now()
 		world.RunFor(time.Second)
-		q.prepareCount += 2
-		q.observePromise(promise)
-		q.contention.addPreemption(loop, sentAt)
+		promises.prepareCount += 2
+		promises.ObservePromise(promise, 0, &state)
+		state.AddPreemption(loop, sentAt)
 	}
 	for _, promise := range []uint64{100, 102, 105, 107, 109} {
 		preemptHedgedPrepare(promise)
 	}
-	require.Zero(t, q.contention.maxDelay)
+	require.Zero(t, state.maxDelay)
 	preemptHedgedPrepare(112)
-	require.Positive(t, q.contention.maxDelay)
-	q.startNextBatch(false)
-	require.Zero(t, q.contention)
+	require.Positive(t, state.maxDelay)
 }

@@ -1,4 +1,4 @@
-package writer
+package values
 
 import (
 	"testing"
@@ -10,10 +10,10 @@ import (
 
 func TestValueBufferFitsEverySizeOfItsClass(t *testing.T) {
 	for byteCount := 1; byteCount < record.MaxValueBytes; byteCount += 1 + byteCount/50 {
-		buffer := takeValueBuffer(byteCount)
+		buffer := takeBuffer(byteCount)
 		require.GreaterOrEqual(t, len(buffer.data), byteCount)
 		require.LessOrEqual(t, len(buffer.data), max(minBufferBytes, byteCount+byteCount/4))
-		buffer.free()
+		buffer.Free()
 	}
-	require.Len(t, takeValueBuffer(record.MaxValueBytes).data, record.MaxValueBytes)
+	require.Len(t, takeBuffer(record.MaxValueBytes).data, record.MaxValueBytes)
 }
