@@ -10,7 +10,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
-	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
@@ -114,21 +113,6 @@ func TestRetrySendsTheAnchorOnlyIfThatMayBeMissing(t *testing.T) {
 		next := e.put("key", 10)
 		require.True(t, next.OmitsAnchor(next.Value))
 	}
-}
-
-func TestNoDeltaIsSentDuringAnUpgrade(t *testing.T) {
-	e := startEditor(t, writer.Options{})
-	e.publishRing(func(changed *ring.Ring) { changed.FormatVersion = 0 })
-	// The second put is encoded before the loop has seen the first.
-	e.waitFor(e.startPut("key", 0), e.startPut("key", 10))
-	for range 20 {
-		e.requireWholeValue(e.put("key", 10))
-	}
-	for _, sent := range e.writes {
-		require.False(t, sent.IsDelta())
-	}
-	e.publishRing(func(changed *ring.Ring) { changed.FormatVersion = wire.FormatVersion })
-	e.requireDeltaWithin(260)
 }
 
 func (e *editor) requireDeltaWithin(putCount int) (neededCount int) {

@@ -70,7 +70,7 @@ func (b *batch) setPrepared(newest *record.Header) {
 func (b *batch) start(w *Writer, key *keyState, head, tail *Operation, now time.Duration) {
 	invariant.Check(b.tail == nil && b.uncertainCount == 0, "a batch starts while another is outstanding")
 	if b.tail, b.id = tail, w.newSequence(); !tail.Kind.RewritesNewest() {
-		b.setOperationRecord(w, key)
+		b.setOperationRecord(key.name)
 		b.record.Expiry, b.record.IsEphemeral = tail.Timer.drawExpiry(w.dispatcher.loop), tail.Timer.IsEphemeral
 	}
 	b.assignVersions(w.identity, key, head, now)
@@ -91,18 +91,10 @@ func (b *batch) setRecord(key string, value []byte, isDeleted, isCompressed bool
 	}}
 }
 
-// setOperationRecord makes the record one with the value of tail. A node of format version 4 cannot store
-// a delta record, so it is resolved during an upgrade.
-func (b *batch) setOperationRecord(w *Writer, key *keyState) {
-	last := b.tail
-	if b.setRecord(key.name, last.Value, last.Kind == KindDelete, last.IsCompressed); last.anchor.IsZero() {
-		return
-	}
-	if b.record.Anchor = last.anchor.DescribeAnchor(last.Value); w.dispatcher.epochs.IsUpgradeUnfinished() {
-		last.anchor.MarkUnusable()
-		err := b.record.ResolveDelta()
-		invariant.Check(err == nil, "the verified delta of key %q does not decode: %v", key.name, err)
-	}
+// setOperationRecord makes the record one with the value of tail.
+func (b *batch) setOperationRecord(key string) {
+	b.setRecord(key, b.tail.Value, b.tail.Kind == KindDelete, b.tail.IsCompressed)
+	b.record.Anchor = b.tail.anchor.DescribeAnchor(b.tail.Value)
 }
 
 // setRewrittenRecord makes the record of head a copy of newest, with value. It keeps the deadline, unless head has a TTL.
@@ -166,7 +158,7 @@ func (b *batch) extend(w *Writer, key *keyState, tail *Operation, now time.Durat
 		prefix.uncertainCount -= earlier.uncertainCount
 	}
 	b.tail, b.id = tail, w.newSequence()
-	b.setOperationRecord(w, key)
+	b.setOperationRecord(key.name)
 	b.assignVersions(w.identity, key, prefix.tail.next, now)
 	prefix.nextVersion, prefix.tail.mayHaveOwnRecord = b.record.Version, true
 	b.prefixes = append(b.prefixes, prefix)

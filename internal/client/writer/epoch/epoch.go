@@ -70,8 +70,9 @@ func (r *Registry) HandleRing(current *ring.Ring) {
 	}
 }
 
-// IsUpgradeUnfinished reports whether a node may still run a release that stores neither former owners nor delta records.
-func (r *Registry) IsUpgradeUnfinished() bool {
+// isUpgradeUnfinished reports whether a node may still run a release that stores neither former owners nor delta records.
+// An open waits for the end of that, and a ring's format never falls, so no write needs this check.
+func (r *Registry) isUpgradeUnfinished() bool {
 	return r.session.GetRing().FormatVersion < wire.FormatVersion5
 }
 

@@ -84,7 +84,7 @@ func (r *Registry) Open(name string, options Options, done func(*Epoch, record.A
 func (o *opening) start() {
 	switch r := o.registry; {
 	case !o.needsEpoch():
-	case r.IsUpgradeUnfinished():
+	case r.isUpgradeUnfinished():
 		o.setTimer(control.RetryDelay, o.start)
 	case o.options.Epoch == 0:
 		o.requestEpoch()
@@ -136,7 +136,7 @@ func (o *opening) cancel(cause error) {
 	} else if o.isSent {
 		r.control.WithdrawOpen(wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: o.request.Name}, OpenID: o.request.OpenID, IsUnused: true})
 		o.request.OpenID = r.drawID()
-	} else if r.IsUpgradeUnfinished() {
+	} else if r.isUpgradeUnfinished() {
 		cause = fmt.Errorf("a client of this release writes only once every node runs it, and ringkv status names those that do not: %w", cause)
 	}
 	if o.request.IsConditional {

@@ -93,7 +93,7 @@ func (a *anchor) getMaxDeltaBytes() int { return min(len(a.stored)/2, a.sentByte
 // encodeDelta returns the stored bytes of a delta record for value, and reports whether it has one.
 func (a *anchor) encodeDelta(value []byte) (_ Stored, isEncoded bool) {
 	// The record keeps the whole anchor, which must not be much more than the value needs.
-	if a.state.isUnusable.Load() || len(value) < a.valueLength-a.valueLength/4 {
+	if len(value) < a.valueLength-a.valueLength/4 {
 		return Stored{}, false
 	}
 	e := deltaEncoders.Get().(*deltaEncoder)

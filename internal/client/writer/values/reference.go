@@ -1,8 +1,6 @@
 package values
 
 import (
-	"sync/atomic"
-
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
@@ -10,8 +8,6 @@ import (
 type anchorState struct {
 	// version is the record.Anchor.Version of their records, or zero before the first. Only the loop uses it.
 	version record.Version
-	// isUnusable is set once the loop has found that the key cannot have delta records.
-	isUnusable atomic.Bool
 }
 
 // AnchorReference is zero unless stored bytes are an anchor, or start with one. Only the loop calls its methods.
@@ -21,22 +17,19 @@ type AnchorReference struct {
 	length uint32
 }
 
-// IsZero reports whether the stored bytes have no anchor.
-func (r AnchorReference) IsZero() bool { return r.state == nil }
-
 // DescribeAnchor returns the record.Anchor, without a version, of a record with stored.
 func (r AnchorReference) DescribeAnchor(stored []byte) record.Anchor {
+	if r.state == nil {
+		return record.Anchor{}
+	}
 	return record.Anchor{Length: r.length, Checksum: record.ComputeChecksum(stored[:r.length])}
 }
-
-// MarkUnusable keeps later puts from using the anchor.
-func (r AnchorReference) MarkUnusable() { r.state.isUnusable.Store(true) }
 
 // AssignVersion follows each new version of sent. The first record of a generation that has an
 // anchor's bytes carries them. For example, puts 1 and 2 coalesce, and only 2 is sent, as a delta from 1: it carries
 // the anchor, under its own version. Put 3 then names that version, and omits the anchor.
 func (r AnchorReference) AssignVersion(sent *record.Record) {
-	if isResolved := r.length != sent.Anchor.Length; r.state == nil || isResolved {
+	if r.state == nil {
 		return
 	}
 	if r.state.version.Generation != sent.Version.Generation {

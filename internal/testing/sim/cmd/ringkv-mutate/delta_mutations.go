@@ -23,7 +23,9 @@ var deltaMutations = []mutation{
 	disableCondition("delta-anchor-checked-before-the-predecessor", "node/replica/paxos/register/register.go", "proposed.Chain != nil"),
 	newMutation("delta-retry-omits-the-anchor", batchFile, "status == wire.StatusAnchorMissing || status == wire.StatusUnknown", "false"),
 	newMutation("delta-acquisition-drops-the-anchor", batchFile, "b.record.Anchor = newest.Anchor", "b.record.Anchor = (record.Anchor{})"),
-	disableCondition("delta-writer-sends-deltas-during-an-upgrade", batchFile, "w.dispatcher.epochs.IsUpgradeUnfinished()"),
+	{name: "writer-opens-during-an-upgrade", testPattern: "TestOpenWaitsUntilTheUpgradeIsInEffect", replacements: []replacement{
+		{"client/writer/epoch/open.go", "case r.isUpgradeUnfinished():", "case r == nil:"},
+	}},
 	// Views.
 	newMutation("delta-view-ignores-a-missing-anchor", viewDeltasFile, "return p.receiveRecord(saved, wire.ValueOmitted, keyTag)", "return nil"),
 	{name: "delta-view-applies-a-delta-to-any-value", replacements: []replacement{
