@@ -16,6 +16,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 |---|---|---|
 | [ownership.md](decisions/ownership.md) | A Paxos register for each key, and how a writer remembers lost keys | Its guesses why a key is gone, by [former-owners.md](decisions/former-owners.md) |
 | [former-owners.md](decisions/former-owners.md) | The record names its former owners; `IfExists` and `IfAbsent`. It supersedes the claims, key floors and expiry checks of the files in [bugs/writer](bugs/writer) | |
+| [writer-modules.md](decisions/writer-modules.md) | The writer's packages, and what stays with a key's queue | |
 | [proposal-runs.md](decisions/proposal-runs.md) | Proposals in runs, saved at any two voters | |
 | [origins.md](decisions/origins.md) | Origins and hedges by measured latency | |
 | [hedging.md](decisions/hedging.md) | The first hedging of writes | Its health levels, budget and failover accounting, by [origins.md](decisions/origins.md) |
@@ -161,6 +162,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [cost-of-gains.md](measurements/cost-of-gains.md) | The second release with TLS, slow disks and other options | |
 | [cost-of-fixes.md](measurements/cost-of-fixes.md) | The main job before and after the fixes since `544aa63` | |
 | [cost-of-contracts.md](measurements/cost-of-contracts.md) | The main job before and after the new ownership and recovery rules | |
+| [lines-of-the-redesigns.md](measurements/lines-of-the-redesigns.md) | The product lines that the ownership and recovery redesigns added and removed | |
 | [last-hop.md](measurements/last-hop.md) | Why large values seemed to slow deliveries: the benchmark's generator | |
 | [secondary-runs.md](measurements/secondary-runs.md) | Reads, copies, cleaning and restarts up to `64074c6`, with their targets | |
 | [test-review.md](measurements/test-review.md) | Whether each test that changed in 0.5 is as strict as before | |
