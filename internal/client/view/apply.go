@@ -3,53 +3,59 @@ package view
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/view/prefix"
+	"github.com/helmsgate/ringkv/internal/client/view/request"
+	"github.com/helmsgate/ringkv/internal/client/view/table"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
 
-// Versions order two records of a key, but nothing orders a record against the
-// key's absence, which is both its state before creation and after a purge. The
-// rules in this file decide that by causality:
+// applier stores the records of one partition.
 //
-//   - A newer record may always replace a readable record.
-//   - Anything else from a stream counts only once the stream has passed a barrier
-//     that follows all that the client knew of the key.
-//   - A record from outside the stream may replace absence only if the absence was
-//     learned before the write or read that produced the record began.
+// Versions order two records of a key, but nothing orders a record against the key's absence,
+// which is both its state before creation and after a purge. The applier decides that by causality:
+//
+//   - A newer record may always replace a readable record. For example, version 3.2 replaces 3.1, whichever node sends it.
+//   - Anything else from a stream counts only once the stream has passed a barrier that follows all that the client knew of the key.
+//     For example, the view has read 3.1 from node 1, and node 2, which is behind, reports the key absent before its barrier.
+//   - A record from outside the stream may replace absence only if the absence was learned before the write or read that produced
+//     the record began. For example, a read that began at 10 returns 3.1 at 30. An absence that the stream reported at 20 may be its purge.
 //
 // Where a rule cannot decide, the key is loaded again after a new barrier.
-
-type tombstone struct {
-	key         string
-	version     record.Version
-	arrivalTime time.Duration
+type applier struct {
+	partition  *partition
+	entryCount int
+	// absenceTime is the last time at which the partition learned that a key for which it keeps no entry is deleted.
+	absenceTime time.Duration
 }
 
 // recordGroup holds records whose cache misses are to overlap.
 type recordGroup struct {
-	records   [prefetchCount]record.Record
-	presences [prefetchCount]wire.ValuePresence
-	tags      [prefetchCount]tag
+	records   [table.PrefetchCount]record.Record
+	presences [table.PrefetchCount]wire.ValuePresence
+	tags      [table.PrefetchCount]table.Tag
 }
 
 // applyRecords applies the Records of a wire.StreamUpdate.
-func (p *partition) applyRecords(data []byte) (err error) {
-	group := &p.view.reader.group
+func (a *applier) applyRecords(data []byte) (err error) {
+	p := a.partition
+	group := &p.view.reader.sources.group
 	for len(data) > 0 {
 		count := 0
-		for ; count < prefetchCount && len(data) > 0; count++ {
+		for ; count < table.PrefetchCount && len(data) > 0; count++ {
 			if group.presences[count], data, err = wire.ParseFeedRecord(data, &group.records[count]); err != nil {
 				return err
 			}
-			group.tags[count] = computeTag(group.records[count].Key)
+			group.tags[count] = table.ComputeTag(group.records[count].Key)
 		}
 		p.recordLoadProgress(count)
-		p.view.table.prefetchStates(group.tags[:count])
+		p.view.table.PrefetchStates(group.tags[:count])
 		for index := range count {
-			if err := p.receiveRecord(&group.records[index], group.presences[index], group.tags[index]); err != nil {
+			if err := a.receiveRecord(&group.records[index], group.presences[index], group.tags[index]); err != nil {
 				return err
 			}
 		}
@@ -58,232 +64,196 @@ func (p *partition) applyRecords(data []byte) (err error) {
 }
 
 // receiveRecord applies saved, which is borrowed memory, now or later.
-func (p *partition) receiveRecord(saved *record.Record, presence wire.ValuePresence, keyTag tag) error {
+func (a *applier) receiveRecord(saved *record.Record, presence wire.ValuePresence, keyTag table.Tag) error {
+	p := a.partition
 	if presence == wire.AnchorOmitted {
-		return p.receiveDelta(saved, keyTag)
+		return a.receiveDelta(saved, keyTag)
 	}
-	p.supersedePendingValues(saved)
+	p.values.supersedeValues(saved)
 	switch {
 	case presence == wire.ValueOmitted:
-		p.confirmStaged(saved.Key)
-	case presence == wire.ValueIncluded && p.mustStage(saved):
-		return p.stageRecord(saved, nil, p.startedRequest)
-	case isHighlyCompressed(saved) && p.refusesExpansion(saved):
+		p.publisher.confirmStaged(saved.Key)
+	case presence == wire.ValueIncluded && p.publisher.mustStage(saved):
+		return p.publisher.stageRecord(saved, nil, p.startedRequest)
+	case isHighlyCompressed(saved) && p.view.expansion.refusesRecord(p, saved):
 		return ErrFull
-	case p.deferRecord(saved, presence):
+	case p.values.deferRecord(saved, presence):
 		return nil
 	}
-	return p.applyRecord(saved, keyTag, nil, p.startedRequest)
+	return a.applyRecord(saved, keyTag, nil, p.startedRequest)
+}
+
+// deltaBuffers hold a record with its anchor while it is applied.
+var deltaBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// receiveDelta is receiveRecord for a record without its anchor. If the view lacks that, or has the version already,
+// the record counts as one without a value, which makes the view load the key if it needs to.
+func (a *applier) receiveDelta(saved *record.Record, keyTag table.Tag) error {
+	p := a.partition
+	buffer := deltaBuffers.Get().(*[]byte)
+	defer deltaBuffers.Put(buffer)
+	found := p.view.table.LookUpTag(keyTag, saved.Key)
+	if saved.Version.Compare(found.GetHeldVersion()) > 0 && found.AttachAnchor(saved, buffer) {
+		return a.receiveRecord(saved, wire.ValueIncluded, keyTag)
+	}
+	saved.Value = nil
+	return a.receiveRecord(saved, wire.ValueOmitted, keyTag)
 }
 
 // applyRecord applies the record that the source had when its stream was at startedRequest.
 // decoded, unless nil, is the entry for it. saved may be borrowed memory.
-func (p *partition) applyRecord(saved *record.Record, keyTag tag, decoded *entry, startedRequest uint64) (err error) {
-	found := p.view.table.lookUpTag(keyTag, saved.Key)
-	var state *keyState
-	if found.entry != nil {
-		state = found.getState()
+func (a *applier) applyRecord(saved *record.Record, keyTag table.Tag, decoded *table.Entry, startedRequest uint64) (err error) {
+	p := a.partition
+	found := p.view.table.LookUpTag(keyTag, saved.Key)
+	var state *table.State
+	if found.Entry != nil {
+		state = found.GetState()
 	}
-	isCurrent := state != nil && hasStarted(startedRequest, state.minRequestID) || p.isListing(saved.Key, startedRequest)
+	isCurrent := state != nil && request.HasStarted(startedRequest, state.MinRequestID) || p.listings.HasStarted(saved.Key, startedRequest)
 	switch {
-	case !p.route.span.Contains(found.tag.getSlot()):
-		return fmt.Errorf("key %q is outside the slots %v of its stream", saved.Key, p.route.span)
+	case !p.route.Span.Contains(found.Tag.GetSlot()):
+		return fmt.Errorf("key %q is outside the slots %v of its stream", saved.Key, p.route.Span)
 	case saved.Version.IsZero():
-		p.applyAbsence(&found)
+		a.applyAbsence(&found)
 		return nil
-	case !isCurrent && (state == nil || getHeldVersion(&found).IsZero()):
+	case !isCurrent && (state == nil || found.GetHeldVersion().IsZero()):
 		return nil
-	case state == nil && saved.Deleted && p.view.expired.contains(saved.Key, saved.Version):
+	case state == nil && saved.Deleted && p.view.tombstones.expired.contains(saved.Key, saved.Version):
 		return nil
 	}
 
 	if state != nil {
-		if len(p.listings) > 0 {
-			p.view.updateMembership(&found)
+		if p.listings.Len() > 0 {
+			p.view.prefixes.UpdateMembership(&found)
 		}
-		state.confirmedRequestID = max(state.confirmedRequestID, startedRequest)
-		if order := saved.Version.Compare(found.entry.version); order <= 0 && !state.isObsolete {
-			state.isOverlay = state.isOverlay && (order < 0 || p.outgoing.source != nil)
-			p.revealEntry(&found)
+		state.ConfirmedRequestID = max(state.ConfirmedRequestID, startedRequest)
+		if order := saved.Version.Compare(found.Entry.GetVersion()); order <= 0 && !state.IsObsolete {
+			state.IsOverlay = state.IsOverlay && (order < 0 || p.outgoing.source != nil)
+			a.revealEntry(&found)
 			return nil
 		}
 	}
 	if decoded == nil {
 		if len(saved.Value) != int(saved.ValueLength) {
-			if reload := p.queueVerification(strings.Clone(saved.Key), record.Version{}); p.hasUnappliedRecord(saved.Key) {
+			if reload := p.queueVerification(strings.Clone(saved.Key), record.Version{}); p.publisher.stage.FindRecord(saved.Key) != nil || p.values.hasKey(saved.Key) {
+				// That record may make the key readable before the answer.
 				p.markVerification(reload)
 			}
 			return nil
 		}
-		if decoded, err = newRecordEntry(saved, p.view.recordFlags); err != nil {
+		if decoded, err = table.NewRecordEntry(saved, p.view.recordFlags); err != nil {
 			return err
 		}
 	}
-	state = p.storeEntry(&found, decoded)
-	state.isOverlay, state.confirmedRequestID = p.outgoing.source != nil, max(state.confirmedRequestID, startedRequest)
-	p.view.announceChange(p, decoded)
+	state = a.storeEntry(&found, decoded)
+	state.IsOverlay, state.ConfirmedRequestID = p.outgoing.source != nil, max(state.ConfirmedRequestID, startedRequest)
+	p.announceChange(decoded)
 	return nil
 }
 
 // storeEntry replaces the entry of found, which may be nil, with a newer record's.
-func (p *partition) storeEntry(found *lookup, replacement *entry) *keyState {
-	if found.entry == nil {
-		*found = p.view.insertEntry(p, found.tag, replacement, keyState{})
+func (a *applier) storeEntry(found *table.Lookup, replacement *table.Entry) *table.State {
+	p := a.partition
+	if found.Entry == nil {
+		*found = a.insertEntry(found.Tag, replacement, table.State{})
 	} else {
-		invariant.Check(found.getState().isObsolete || replacement.version.Compare(found.entry.version) > 0,
-			"key %q goes back from version %v to %v", replacement.getKey(), found.entry.version, replacement.version)
-		if !found.entry.isFound() {
-			p.view.updateMembership(found)
+		invariant.Check(found.GetState().IsObsolete || replacement.GetVersion().Compare(found.Entry.GetVersion()) > 0,
+			"key %q goes back from version %v to %v", replacement.GetKey(), found.Entry.GetVersion(), replacement.GetVersion())
+		if !found.Entry.IsFound() {
+			p.view.prefixes.UpdateMembership(found)
 		}
-		replacement.markKeptAnchor(found.entry)
-		p.view.replaceEntry(found, replacement)
+		replacement.MarkKeptAnchor(found.Entry)
+		p.view.editor.ReplaceEntry(found, replacement)
 	}
-	state := found.getState()
-	state.isObsolete = false
-	if state.referenceCount == 0 && replacement.isPurgeable() {
-		p.view.queueTombstone(replacement.getKey(), replacement.version)
+	state := found.GetState()
+	state.IsObsolete = false
+	if !state.References.IsWatched() && replacement.IsPurgeable() {
+		p.view.tombstones.add(replacement.GetKey(), replacement.GetVersion())
 	}
 	return state
 }
 
 // revealEntry makes readable a hidden overlay that is no older than the source's record.
-func (p *partition) revealEntry(found *lookup) {
-	if hidden := found.entry; !hidden.isVisible() {
-		p.view.replaceEntry(found, newEntry(hidden.getKey(), hidden.version, hidden.getOwner(), hidden.getValue(), hidden.getTrailer(), hidden.flags&^entryHidden))
-		p.view.announceChange(p, found.entry)
+func (a *applier) revealEntry(found *table.Lookup) {
+	p := a.partition
+	if hidden := found.Entry; !hidden.IsVisible() {
+		p.view.editor.ReplaceEntry(found, hidden.CopyAsVisible())
+		p.announceChange(found.Entry)
 	}
 }
 
 // applyAbsence applies the news that the source has no record of a key.
-func (p *partition) applyAbsence(found *lookup) {
-	v, now, previous := p.view, p.view.loop.Now(), found.entry
+func (a *applier) applyAbsence(found *table.Lookup) {
+	p := a.partition
+	v, now, previous := p.view, p.view.loop.Now(), found.Entry
 	if p.closeOutgoing(); previous == nil {
-		p.absenceTime = now
+		a.recordAbsence(now)
 		return
 	}
-	key, state := previous.getKey(), found.getState()
-	if state.isOverlay {
-		state.isOverlay, state.minRequestID = false, p.queueRefresh(key)
+	key, state := previous.GetKey(), found.GetState()
+	if state.IsOverlay {
+		state.IsOverlay, state.MinRequestID = false, p.queueRefresh(key)
 		return
 	}
-	if !hasStarted(p.startedRequest, state.minRequestID) {
+	if !request.HasStarted(p.startedRequest, state.MinRequestID) {
 		// That request, or the stream's reconcile, will repeat the news. A readable entry is stale until then.
-		for _, queued := range p.requests {
-			if queued.RequestID == state.minRequestID && previous.isVisible() {
-				p.markVerification(queued)
-			}
+		if queued := p.requests.Find(state.MinRequestID); queued != nil && previous.IsVisible() {
+			p.markVerification(queued)
 		}
 		return
 	}
-	state.absenceTime, state.confirmedRequestID, state.isObsolete = now, p.startedRequest, false
+	state.AbsenceTime, state.ConfirmedRequestID, state.IsObsolete = now, p.startedRequest, false
 	switch {
-	case state.referenceCount == 0 && v.isPrefixLoaded(key):
-		p.absenceTime = now
-		v.removeEntry(found)
-	case !previous.isVisible() || !previous.version.IsZero():
-		v.replaceEntry(found, newAbsentEntry(key, 0))
-		if state.referenceCount == 0 {
-			v.queueTombstone(key, record.Version{})
+	case !state.References.IsWatched() && v.prefixes.IsUnderLoaded(key):
+		a.recordAbsence(now)
+		a.removeEntry(found)
+	case !previous.IsVisible() || !previous.GetVersion().IsZero():
+		v.editor.ReplaceEntry(found, table.NewAbsentEntry(key, 0))
+		if !state.References.IsWatched() {
+			v.tombstones.add(key, record.Version{})
 		}
 	}
-	if previous.isVisible() && (previous.isFound() || previous.ownerLength > 0) {
-		v.announceChange(p, newAbsentEntry(key, 0))
+	if previous.IsVisible() && (previous.IsFound() || previous.GetOwner() != "") {
+		p.announceChange(table.NewAbsentEntry(key, 0))
 	}
 }
 
-// applyOverlay makes the view reflect saved, which an operation that began at
-// startTime has returned. It reports false if it cannot tell whether saved has
-// been purged, or belongs to an earlier incarnation.
-func (v *View) applyOverlay(saved *record.Record, startTime time.Duration) bool {
-	found := v.table.lookUp(saved.Key)
-	if found.entry == nil && v.findCoveringWatch(saved.Key) == nil {
-		return true
-	}
-	if startTime <= v.reader.incarnationTime {
-		return false
-	}
-	if found.entry != nil && !found.getState().isObsolete && saved.Version.Compare(found.entry.version) <= 0 {
-		return true
-	}
-	if found.entry == nil && saved.Deleted && v.expired.contains(saved.Key, saved.Version) {
-		return true
-	}
-	p := v.findPartition(found.tag)
-	if p.findAbsenceTime(&found, saved.Key) >= startTime {
-		return false
-	}
-	var flags entryFlags
-	if !found.entry.isVisible() && !p.isListed(saved.Key, listingSent) {
-		flags = entryHidden
-	}
-	replacement, err := newRecordEntry(saved, flags|v.recordFlags)
-	if err != nil {
-		return false
-	}
-	state := p.storeEntry(&found, replacement)
-	if state.isOverlay = flags != entryHidden; state.isOverlay {
-		v.announceChange(p, replacement)
-	} else {
-		// A listing that lacks the key would not say whether it is behind the write, or past a purge.
-		state.wasHiddenOverlay, state.minRequestID = true, p.queueRefresh(saved.Key)
-	}
-	return true
+// insertEntry adds an entry whose key the view lacks.
+func (a *applier) insertEntry(keyTag table.Tag, added *table.Entry, state table.State) table.Lookup {
+	a.entryCount++
+	a.partition.mirrored.addKey(added.GetKey())
+	return a.partition.view.editor.InsertEntry(keyTag, added, state)
+}
+
+func (a *applier) removeEntry(found *table.Lookup) {
+	invariant.Check(a.entryCount > 0, "key %q leaves a partition that counts no entry", found.Entry.GetKey())
+	a.entryCount--
+	a.partition.mirrored.removeKey(found.Entry.GetKey())
+	a.partition.view.editor.RemoveEntry(found)
+}
+
+// recordAbsence follows the news, at absenceTime, that some key for which the partition keeps no entry is deleted.
+func (a *applier) recordAbsence(absenceTime time.Duration) {
+	a.absenceTime = max(a.absenceTime, absenceTime)
 }
 
 // findAbsenceTime returns the last time at which the view may have learned that key is absent, or zero if it holds a record or has yet to load it.
-func (p *partition) findAbsenceTime(found *lookup, key string) time.Duration {
+func (a *applier) findAbsenceTime(found *table.Lookup, key string) time.Duration {
 	switch {
-	case found.entry.isVisible() && found.entry.version.IsZero():
-		return found.getState().absenceTime
-	case !found.entry.isVisible() && p.isListed(key, listingSent):
-		return p.getAbsenceTime(key)
+	case found.Entry.IsVisible() && found.Entry.GetVersion().IsZero():
+		return found.GetState().AbsenceTime
+	case !found.Entry.IsVisible() && a.partition.listings.HasReached(key, prefix.PhaseSent):
+		return a.getAbsenceTime(key)
 	default:
 		return 0
 	}
 }
 
-// refreshKey loads key after a new barrier, and calls done once the view reflects that.
-func (v *View) refreshKey(key string, done func()) {
-	v.reader.stats.Refreshes++
-	keyTag := computeTag(key)
-	requestID := v.findPartition(keyTag).queueRefresh(key)
-	v.addWaiter(&waiter{
-		isReady: func() bool {
-			p := v.findPartition(keyTag)
-			return p.isEmpty() || p.isVerifiedThrough(requestID)
-		},
-		done: func(error) { done() },
-	})
-}
-
-func (v *View) queueTombstone(key string, version record.Version) {
-	v.tombstones = append(v.tombstones, tombstone{key: strings.Clone(key), version: version, arrivalTime: v.loop.Now()})
-}
-
-// expireTombstones forgets the deleted keys that only a prefix covers, so that
-// endless creation and deletion needs bounded memory. Half way to an eviction, it no longer waits for their retention.
-func (v *View) expireTombstones(now time.Duration) {
-	for len(v.tombstones) > 0 && now > v.tombstones[0].arrivalTime &&
-		(now-v.tombstones[0].arrivalTime > v.reader.config.TombstoneRetention || v.GetBytes() > v.eviction.maxBytes/2) {
-		oldest := v.tombstones[0]
-		v.tombstones = v.tombstones[1:]
-		found := v.table.lookUp(oldest.key)
-		if found.entry == nil || found.entry.version != oldest.version || found.getState().referenceCount > 0 {
-			continue
-		}
-		p, state := v.findPartition(found.tag), found.getState()
-		if state.isOverlay && p.source != nil {
-			state.isOverlay, state.minRequestID = false, p.queueRefresh(oldest.key)
-		}
-		// Until the stream has passed the tombstone, it may still send an older value.
-		if !p.isVerified() || !found.entry.isVisible() || !v.isPrefixLoaded(oldest.key) {
-			v.queueTombstone(oldest.key, oldest.version)
-			continue
-		}
-		p.absenceTime = max(p.absenceTime, oldest.arrivalTime, state.absenceTime)
-		v.removeEntry(&found)
-		if !oldest.version.IsZero() {
-			v.expired.add(oldest.key, oldest.version, v.options.MaxBytes)
-		}
+// getAbsenceTime returns the last time at which the view may have learned that key, which has no entry, is absent.
+func (a *applier) getAbsenceTime(key string) time.Duration {
+	absenceTime := a.absenceTime
+	for watch := range a.partition.view.prefixes.ListCoveringWatches(key) {
+		absenceTime = max(absenceTime, watch.GetAbsenceTime())
 	}
+	return absenceTime
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/view/table"
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
@@ -35,7 +36,7 @@ func TestUncollectedChangesStayWithinMaxBytes(t *testing.T) {
 	}
 	require.LessOrEqual(t, keyBytes, maxBytes/4, "the set of changes is past its limit")
 	require.Greater(t, droppedCount, 380)
-	require.Empty(t, v.changes.keysByPass)
+	require.Zero(t, getFieldLength(v, "changes", "keysByPass"))
 }
 
 func TestUnwatchedKeysLeaveTheChangeSet(t *testing.T) {
@@ -47,7 +48,7 @@ func TestUnwatchedKeysLeaveTheChangeSet(t *testing.T) {
 		require.NoError(t, c.watchKeys(v, keys...))
 		v.Unwatch(keys)
 	}
-	require.Less(t, max(len(v.changes.keys), len(v.changes.positions), len(v.changes.unreportedKeys)), 100)
+	require.Less(t, max(getFieldLength(v, "changes", "keys"), getFieldLength(v, "changes", "positions"), getFieldLength(v, "changes", "unreportedKeys")), 100)
 }
 
 func TestChangesYieldsACreatedAndDeletedKeyWithinTheLimit(t *testing.T) {
@@ -60,7 +61,7 @@ func TestChangesYieldsACreatedAndDeletedKeyWithinTheLimit(t *testing.T) {
 			c.Delete(key, "")
 		}
 		c.World.RunFor(11 * time.Second)
-		require.Len(t, v.changes.keys, 5)
+		require.Equal(t, 5, getFieldLength(v, "changes", "keys"))
 	}
 	require.Len(t, formatItems(v.Changes()), 5)
 }
@@ -110,7 +111,8 @@ func TestTableShrinksAfterRemovals(t *testing.T) {
 	v := c.startView(keys...)
 	v.Unwatch(keys)
 	require.NoError(t, c.watchKeys(v, keys[0]))
-	require.Len(t, v.table.getShard(computeTag(keys[0])).cells, minCellCount)
+	const minCellCount = 8
+	require.Equal(t, minCellCount, getFieldLength(new(v.table.LookUp(keys[0])), "shard", "cells"))
 }
 
 func TestPassThatOverlapsACommitYieldsEachOfItsKeysOnce(t *testing.T) {
@@ -122,11 +124,14 @@ func TestPassThatOverlapsACommitYieldsEachOfItsKeysOnce(t *testing.T) {
 	go func() {
 		defer isDone.Store(true)
 		for round := range 50_000 {
-			v.publishLock.runPublication(func() {
+			v.publishLock.RunPublication(func() {
 				for _, key := range []string{keys[round%100], keys[round%100+100]} {
-					found := v.table.lookUp(key)
-					v.replaceEntry(&found, newEntry(key, record.Version{Generation: uint64(round + 1000)}, "", []byte(fmt.Sprint(round)), nil, entryFound))
-					v.announceChange(v.findPartition(found.tag), found.entry)
+					found := v.table.LookUp(key)
+					value := fmt.Append(nil, round)
+					header := record.Header{Version: record.Version{Generation: uint64(round + 1000)}, ValueLength: uint32(len(value))}
+					replacement, _ := table.NewRecordEntry(&record.Record{Key: key, Header: header, Value: value}, 0)
+					v.editor.ReplaceEntry(&found, replacement)
+					v.findPartition(found.Tag).announceChange(found.Entry)
 				}
 			})
 		}
@@ -144,5 +149,5 @@ func TestPassThatOverlapsACommitYieldsEachOfItsKeysOnce(t *testing.T) {
 		}
 	}
 	require.Equal(t, readValue(v, keys[99]), values[keys[99]])
-	require.Empty(t, v.changes.keysByPass)
+	require.Zero(t, getFieldLength(v, "changes", "keysByPass"))
 }

@@ -2,6 +2,7 @@ package view
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/view/waiter"
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/node/feed/feedtest"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -40,7 +42,7 @@ type valueGate struct {
 func (g *valueGate) HandleMessage(id ring.NodeID, message wire.Message) bool {
 	value, isValue := message.(*wire.FeedValue)
 	if isValue && g.isClosed {
-		g.held = append(g.held, func() { g.reader.handleValue(id, value) })
+		g.held = append(g.held, func() { g.reader.sources.handleValue(id, value) })
 	}
 	return isValue && g.isClosed
 }
@@ -163,4 +165,20 @@ func readValue(v *View, key string) string {
 	default:
 		return string(item.Value)
 	}
+}
+
+func findNewestWaiter(v *View) *waiter.Waiter {
+	for newest := range v.waiters.ListNewestFirst {
+		return newest
+	}
+	return nil
+}
+
+// getFieldLength returns the length of a private slice or map of a module, at path in the struct that owner points to. Tests of leaks need it.
+func getFieldLength(owner any, path ...string) int {
+	field := reflect.ValueOf(owner)
+	for _, name := range path {
+		field = reflect.Indirect(field).FieldByName(name)
+	}
+	return field.Len()
 }

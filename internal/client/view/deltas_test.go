@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/view/table"
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/record/recordtest"
@@ -61,7 +62,7 @@ func TestOutgoingStreamAppliesDeltas(t *testing.T) {
 	c.Put("key", bytes.Clone(value))
 	v := c.startView("key")
 	c.World.RunFor(time.Second)
-	p := v.findPartition(computeTag("key"))
+	p := v.findPartition(table.ComputeTag("key"))
 	p.moveStream(0)
 	for index := range 3 {
 		value[index]++

@@ -121,7 +121,7 @@ func TestOversizedCommitUnderOneTagEvictsItsPrefix(t *testing.T) {
 	_, prefixes := v.ListEvictedWatches()
 	require.Equal(t, []string{"large/"}, prefixes)
 	require.Equal(t, "new", readValue(v, "clock"))
-	require.Less(t, v.getLoadedLag(v.computeLag), time.Second)
+	require.Less(t, v.getLoadedLag(), time.Second)
 }
 
 func TestViewWhoseKeysFitEvictsNothing(t *testing.T) {

@@ -2,10 +2,10 @@ package view
 
 import (
 	"math"
-	"slices"
-	"strings"
 
+	"github.com/helmsgate/ringkv/internal/client/view/table"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
 
 const (
@@ -18,19 +18,23 @@ const (
 // expansionLimit bounds the growth that Options.OnChange reports too late: one update can hold gigabytes
 // of highly compressed values, and the records of commits are reported only once all are published.
 type expansionLimit struct {
+	view *View
 	// maxBytes is zero in a view without a limit.
 	maxBytes  int64
 	onRefusal func(stagedBytes map[string]int64)
 	// decodingBytes is the size of the values that are being decoded off the loop.
 	decodingBytes  int64
 	uncheckedBytes int
+	// refusedBytes is the size at which a stream failed for this limit, until View.checkWaiters has seen it.
+	refusedBytes int64
 }
 
 // SetExpansionLimit makes a stream fail, and start again later, instead of adding such values to a view that holds
 // over maxBytes. onRefusal then gets the sizes of the stream's unpublished records, and must have some keys unwatched.
 // The view no longer evicts watches by itself.
 func (v *View) SetExpansionLimit(maxBytes int64, onRefusal func(stagedBytes map[string]int64)) {
-	v.expansion.maxBytes, v.expansion.onRefusal, v.eviction.maxBytes = maxBytes, onRefusal, math.MaxInt64
+	v.expansion.maxBytes, v.expansion.onRefusal = maxBytes, onRefusal
+	v.eviction.setMaxBytes(math.MaxInt64)
 }
 
 func isHighlyCompressed(saved *record.Record) bool {
@@ -39,39 +43,43 @@ func isHighlyCompressed(saved *record.Record) bool {
 	return len(saved.Value) > 0 && length > maxUncheckedExpansion*len(saved.Value)
 }
 
+func (e *expansionLimit) forgetRefusal() { e.refusedBytes = 0 }
+
+func (e *expansionLimit) addDecodingBytes(byteCount int) {
+	e.decodingBytes += int64(byteCount)
+	invariant.Check(e.decodingBytes >= 0, "%d bytes are being decoded", e.decodingBytes)
+}
+
+// allowsDecoding reports whether another value may be decoded off the loop.
+func (e *expansionLimit) allowsDecoding() bool { return e.findExcessBytes(e.decodingBytes) == 0 }
+
 // findExcessBytes returns the size of the view with its staged records and addedBytes, if that is over the limit, or else zero.
-func (v *View) findExcessBytes(addedBytes int64) int64 {
-	if v.expansion.maxBytes == 0 {
+func (e *expansionLimit) findExcessBytes(addedBytes int64) int64 {
+	if e.maxBytes == 0 {
 		return 0
 	}
-	size := v.GetBytes() + addedBytes
-	for _, p := range v.partitions {
-		size += p.getStagedSize().memoryBytes
+	size := e.view.GetBytes() + addedBytes
+	for _, p := range e.view.partitions {
+		size += p.publisher.stage.GetSize().MemoryBytes
 	}
-	if size <= v.expansion.maxBytes {
+	if size <= e.maxBytes {
 		return 0
 	}
 	return size
 }
 
-// refusesExpansion reports whether the stream must fail instead of decoding saved.
-func (p *partition) refusesExpansion(saved *record.Record) bool {
+// refusesRecord reports whether the stream of p must fail instead of decoding saved.
+func (e *expansionLimit) refusesRecord(p *partition, saved *record.Record) bool {
 	length, _ := record.GetValueLength(saved.Header, saved.Value)
-	if p.view.expansion.uncheckedBytes += entryOverheadBytes + len(saved.Key) + length; p.view.expansion.uncheckedBytes < maxUncheckedBytes {
+	if e.uncheckedBytes += table.EntryOverheadBytes + len(saved.Key) + length; e.uncheckedBytes < maxUncheckedBytes {
 		return false
 	}
-	size := p.view.findExcessBytes(0)
+	size := e.findExcessBytes(0)
 	if size == 0 {
-		p.view.expansion.uncheckedBytes = 0
+		e.uncheckedBytes = 0
 		return false
 	}
-	stagedBytes := map[string]int64{}
-	for _, staged := range slices.Concat(p.stage.records, p.parts.records) {
-		if staged.decoded != nil {
-			stagedBytes[strings.Clone(staged.Key)] = staged.decoded.getBytes()
-		}
-	}
-	p.view.refusedBytes = size
-	p.view.expansion.onRefusal(stagedBytes)
+	e.refusedBytes = size
+	e.onRefusal(p.publisher.stage.ListSizes())
 	return true
 }

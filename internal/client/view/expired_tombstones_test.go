@@ -48,7 +48,7 @@ func TestViewDoesNotShowAnExpiredTombstoneAgain(t *testing.T) {
 
 			// After a recovery, an equal version may be another delete.
 			v.discardVersions()
-			require.Zero(t, v.expired)
+			require.Zero(t, v.tombstones.expired)
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/view/table"
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/node/feed/feedtest"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -182,7 +183,7 @@ func TestViewsSpreadEvenlyAndReturnToARestartedNode(t *testing.T) {
 		c := startClient(t, cluster, fmt.Sprint("client", index), Config{})
 		require.NoError(t, c.watchPrefix(c.reader.NewView(Options{}), ""))
 		sources := map[ring.NodeID]bool{}
-		for _, current := range c.reader.routes {
+		for _, current := range c.reader.routes.ListRoutes() {
 			sources[current.GetSource()] = true
 		}
 		require.Len(t, sources, nodeCount/ring.ReplicaCount)
@@ -240,8 +241,8 @@ func TestIgnoredAbsenceHoldsBackTheWatermark(t *testing.T) {
 	v := c.reader.NewView(Options{})
 	v.WatchPrefix("k", func(error) {})
 	v.sendRequests()
-	p := v.findPartition(computeTag("key"))
-	listingID := p.requests[len(p.requests)-1].RequestID
+	p := v.findPartition(table.ComputeTag("key"))
+	listingID := p.requests.GetLast().RequestID
 	v.Watch([]string{"key"}, func(error) {})
 	v.sendRequests()
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/view/table"
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
@@ -34,7 +35,7 @@ func TestScanHasAWatchedKeyThatWasPurgedDuringTheListingOfItsPrefix(t *testing.T
 func TestRangeKeepsItsSourceWhileAnEmptiedStreamIsOpen(t *testing.T) {
 	c := startDefaultClient(t, feed.Config{})
 	v := c.startView("key")
-	current, p := c.reader.findRoute(ring.HashKey("key")), v.findPartition(computeTag("key"))
+	current, p := c.reader.routes.FindRoute(ring.HashKey("key")), v.findPartition(table.ComputeTag("key"))
 	v.Unwatch([]string{"key"})
 	isWatched, hasOpenStream := routedStreams{c.reader}.ReopenStreams(current.Range)
 	require.True(t, isWatched && hasOpenStream)

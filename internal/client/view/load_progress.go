@@ -3,10 +3,10 @@ package view
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/view/waiter"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
@@ -25,7 +25,7 @@ type loadProgress struct {
 }
 
 // isLoading reports whether the stream waits for the answer to a request, or for a value.
-func (s *stream) isLoading() bool { return s.sentCount > 0 || len(s.pendingValues) > 0 }
+func (s *stream) isLoading() bool { return s.requests.HasSent() || !s.values.isEmpty() }
 
 // recordLoadProgress follows a record or a completed request of the partition's stream.
 func (p *partition) recordLoadProgress(recordCount int) {
@@ -38,6 +38,16 @@ func (p *partition) recordLoadProgress(recordCount int) {
 	}
 }
 
+// recordLoadRefusal precedes the end of a stream that its source has failed.
+func (p *partition) recordLoadRefusal() {
+	p.load.minRecordCount = max(p.load.minRecordCount, p.loadedRecordCount+1)
+}
+
+// recordLoadCompletion follows each update that leaves no request.
+func (p *partition) recordLoadCompletion() {
+	p.load.minRecordCount, p.load.hasCompleted, p.loadedRecordCount = 0, true, 0
+}
+
 // getLoadProgressTime returns when the partition's requests last advanced, or were behind others that did on the same connection.
 func (p *partition) getLoadProgressTime() time.Duration {
 	if p.source == nil || p.loadedRecordCount < p.load.minRecordCount {
@@ -47,11 +57,11 @@ func (p *partition) getLoadProgressTime() time.Duration {
 }
 
 // limitStall fails waiting once none of the partitions that it needs has advanced for timeout, unless that is zero.
-func (v *View) limitStall(waiting *waiter, timeout time.Duration, listPartitions func() []*partition) {
+func limitStall(v *View, waiting *waiter.Waiter, timeout time.Duration, listPartitions func() []*partition) {
 	if timeout == 0 {
 		return
 	}
-	waiting.stallTimer = eventloop.AfterStall(v.loop, timeout, func() (latest time.Duration) {
+	waiting.StallTimer = eventloop.AfterStall(v.loop, timeout, func() (latest time.Duration) {
 		partitions := listPartitions()
 		if len(partitions) == 0 {
 			// The last records arrived in this batch of events, and checkWaiters has yet to run.
@@ -62,24 +72,6 @@ func (v *View) limitStall(waiting *waiter, timeout time.Duration, listPartitions
 		}
 		return latest
 	}, func() {
-		v.completeWaiter(waiting, v.reader.session.Explain(fmt.Errorf("%w: no progress within %v: %w", session.ErrUnavailable, timeout, context.DeadlineExceeded)))
-	})
-}
-
-// listLoadingPartitions returns those of the keys that still load, among the first step of keys.
-func (v *View) listLoadingPartitions(keys []string, awaitedID uint64) (partitions []*partition) {
-	for _, key := range keys[:min(len(keys), v.reader.config.StepKeys)] {
-		if found := v.table.lookUp(key); v.isLoading(&found, awaitedID) {
-			partitions = append(partitions, v.findPartition(found.tag))
-		}
-	}
-	return partitions
-}
-
-// listListingPartitions returns those that have yet to list the prefix of watch.
-func (v *View) listListingPartitions(watch *prefixWatch) []*partition {
-	return slices.DeleteFunc(slices.Clone(v.listPartitions(watch.span)), func(p *partition) bool {
-		_, isOpen := p.listings[watch]
-		return !isOpen
+		v.waiters.Complete(waiting, v.reader.session.Explain(fmt.Errorf("%w: no progress within %v: %w", session.ErrUnavailable, timeout, context.DeadlineExceeded)))
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/view/waiter"
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/node/feed/feedtest"
 )
@@ -105,13 +106,13 @@ func TestWatchWhoseLastRecordsArriveWithItsTimeoutSucceeds(t *testing.T) {
 	c := startDefaultClient(t, feed.Config{})
 	v, isReady := c.startView("key"), false
 	require.NoError(t, c.waitForResult(func(done func(error)) {
-		waiting := &waiter{isReady: func() bool { return isReady }, done: done}
-		v.limitStall(waiting, stallTimeout, func() []*partition {
+		waiting := &waiter.Waiter{IsReady: func() bool { return isReady }, Done: done}
+		limitStall(v, waiting, stallTimeout, func() []*partition {
 			isReady = true
 			v.sendTask.Defer()
 			return nil
 		})
-		v.addWaiter(waiting)
+		v.waiters.Add(waiting)
 	}))
 }
 
@@ -121,7 +122,7 @@ func TestSlowClientHasLittleOfALoadInFlight(t *testing.T) {
 	v.WatchPrefix("k/", func(error) {})
 	for range 8 {
 		c.World.RunFor(time.Second)
-		inFlightBytes := int(c.GetStats().SentBytes - c.reader.session.GetProgress(c.reader.routes[0].GetSource()).ReceivedBytes)
+		inFlightBytes := int(c.GetStats().SentBytes - c.reader.session.GetProgress(c.reader.routes.ListRoutes()[0].GetSource()).ReceivedBytes)
 		require.Less(t, inFlightBytes, c.process.Hardware.LinkBytesPerSecond/2)
 	}
 }
@@ -157,7 +158,7 @@ func TestFirstLoadStaysWithACongestedSourceThatIsStale(t *testing.T) {
 	})
 	c.World.After(7*time.Second, func() {
 		for _, node := range c.Nodes {
-			node.IsIsolated = node.ID == c.reader.routes[0].GetSource()
+			node.IsIsolated = node.ID == c.reader.routes.ListRoutes()[0].GetSource()
 		}
 	})
 	c.World.After(9*time.Second, func() { require.Zero(t, c.reader.GetStats().SourceChanges) })

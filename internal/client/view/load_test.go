@@ -215,7 +215,7 @@ func loadAcrossComparison(t *testing.T, loadedCount int, isCursorOutdated bool, 
 	require.NoError(t, c.watchKeys(v, newKeys...))
 	require.Equal(t, "new", readValue(v, newKeys[0]))
 	require.EqualValues(t, 1, c.reader.GetStats().Comparisons)
-	return p.phase != phaseFollowing
+	return p.reconciler.phase != phaseFollowing
 }
 
 func TestOnlySmallFirstLoadPrecedesComparison(t *testing.T) {

@@ -6,6 +6,9 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/helmsgate/ringkv/internal/client/view/lag"
+	"github.com/helmsgate/ringkv/internal/client/view/prefix"
+	"github.com/helmsgate/ringkv/internal/client/view/table"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -42,7 +45,7 @@ type mirroredPartition struct {
 // NewMirror returns a Mirror that watches nothing. Its sources deliver changes once in each tickInterval.
 func (r *Reader) NewMirror(observer MirrorObserver, tickInterval time.Duration) *Mirror {
 	m := &Mirror{view: r.NewView(Options{}), observer: observer}
-	m.view.mirror, m.view.recordFlags = m, entryStored
+	m.view.mirror, m.view.recordFlags = m, table.FlagStored
 	m.view.SetTick(r.loop.Now(), tickInterval)
 	m.view.sendTask.Defer()
 	return m
@@ -56,44 +59,45 @@ func (m *Mirror) GetBytes() int64 { return m.view.GetBytes() }
 
 // WatchKey subscribes to key, which must not be watched, and starts to load it.
 func (m *Mirror) WatchKey(key string) {
-	found := m.view.table.lookUp(key)
-	m.view.watchKey(&found, key)
-	found = m.view.table.lookUp(key)
-	found.getState().pendingCount--
+	found := m.view.table.LookUp(key)
+	m.view.subscriptions.watchKey(&found, key)
+	found = m.view.table.LookUp(key)
+	found.GetState().References.Settle()
 }
 
 // UnwatchKey undoes WatchKey.
 func (m *Mirror) UnwatchKey(key string) { m.view.Unwatch([]string{key}) }
 
 // WatchPrefix is WatchKey for a prefix.
-func (m *Mirror) WatchPrefix(prefix string) { m.view.findOrAddPrefix(prefix).referenceCount++ }
+func (m *Mirror) WatchPrefix(prefix string) {
+	m.view.subscriptions.watchPrefix(prefix).References.Settle()
+}
 
 // UnwatchPrefix undoes WatchPrefix.
 func (m *Mirror) UnwatchPrefix(prefix string) { m.view.UnwatchPrefix(prefix) }
 
 func (m *Mirror) findPartition(slot ring.Slot) *partition {
-	return m.view.partitions[m.view.layout.Load().findPartitionIndex(slot)]
+	return m.view.partitions[m.view.watermarks.FindIndex(slot)]
 }
 
 // Peek returns the record of key, with a zero version if it is absent, unless the key is not loaded. The value never changes.
 func (m *Mirror) Peek(key string) (saved record.Record, isLoaded bool) {
-	found := m.view.table.lookUp(key)
-	if !found.entry.isVisible() {
-		return record.Record{Key: key}, m.view.findPartition(found.tag).isListed(key, listingComplete)
+	found := m.view.table.LookUp(key)
+	if !found.Entry.IsVisible() {
+		return record.Record{Key: key}, m.view.findPartition(found.Tag).listings.HasReached(key, prefix.PhaseComplete)
 	}
-	return found.entry.getStoredRecord(key, found.getState().wasTransactional), true
+	return found.Entry.GetStoredRecord(key, found.GetState().WasTransactional), true
 }
 
 // HasListed reports whether the range of slot has loaded every key under prefix, which must be watched.
 func (m *Mirror) HasListed(prefix string, slot ring.Slot) bool {
-	_, isOpen := m.findPartition(slot).listings[m.view.prefixes.watchesByPrefix[prefix]]
-	return !isOpen
+	return !m.findPartition(slot).listings.IsOpen(m.view.prefixes.FindWatch(prefix))
 }
 
 // GetWatermark returns a loop time before which the loaded keys of the range of slot have every saved write. There is none before its first stream.
 func (m *Mirror) GetWatermark(slot ring.Slot) (watermark time.Duration, exists bool) {
-	loaded := m.view.layout.Load().getWatermark(slot)
-	return time.Duration(loaded), loaded != noWatermark
+	watermark = m.view.watermarks.GetBySlot(slot)
+	return watermark, watermark != lag.NoWatermark
 }
 
 // GetWatchLimit returns the last that the source of slot has sent.
@@ -108,13 +112,13 @@ func (m *Mirror) GetWatchLimit(slot ring.Slot) wire.WatchLimit {
 // It reports false while the range has no stream, or has yet to complete the last such barrier.
 func (m *Mirror) StartBarrier(slot ring.Slot) bool {
 	p, r := m.findPartition(slot), m.view.reader
-	if p.source == nil || len(p.requests) > 0 && p.requests[0].RequestID <= p.mirrored.barrierRequestID {
+	if p.source == nil || p.requests.HasRequestThrough(p.mirrored.barrierRequestID) {
 		return false
 	}
 	// The source converts the start of its barrier by this reading, which then precedes it.
 	r.session.Send(p.source.id, &wire.FeedPull{ClientTime: m.view.loop.Now()})
 	barrier := p.queueRequest(wire.LoadKeys)
-	barrier.ownWriteClock, p.mirrored.barrierRequestID = r.advanceClock(), barrier.RequestID
+	barrier.OwnWriteClock, p.mirrored.barrierRequestID = r.routes.AdvanceClock(), barrier.RequestID
 	return true
 }
 
@@ -123,21 +127,21 @@ func (m *Mirror) ScanKeys(slot ring.Slot, startKey string, visit func(saved reco
 	p := m.findPartition(slot)
 	if p.mirrored.orderedKeys == nil {
 		p.mirrored.orderedKeys = new(btree.Set[string])
-		for found := range m.view.table.listEntries(p.route.span) {
-			p.mirrored.addKey(found.entry.getKey())
+		for found := range m.view.table.ListEntries(p.route.Span) {
+			p.mirrored.addKey(found.Entry.GetKey())
 		}
 	}
 	p.mirrored.orderedKeys.Ascend(startKey, func(key string) bool {
-		found := m.view.table.lookUp(key)
-		return !found.entry.isVisible() || visit(found.entry.getStoredRecord(key, found.getState().wasTransactional), found.tag.getSlot())
+		found := m.view.table.LookUp(key)
+		return !found.Entry.IsVisible() || visit(found.Entry.GetStoredRecord(key, found.GetState().WasTransactional), found.Tag.GetSlot())
 	})
 }
 
 // ListSlotKeys returns the loaded keys of slot, in no order.
 func (m *Mirror) ListSlotKeys(slot ring.Slot) (keys []string) {
-	for found := range m.view.table.listEntries(ring.Span{First: slot, Last: slot}) {
-		if found.entry.isVisible() && !found.entry.version.IsZero() {
-			keys = append(keys, found.entry.getKey())
+	for found := range m.view.table.ListEntries(ring.Span{First: slot, Last: slot}) {
+		if found.Entry.IsVisible() && !found.Entry.GetVersion().IsZero() {
+			keys = append(keys, found.Entry.GetKey())
 		}
 	}
 	return keys
@@ -157,51 +161,18 @@ func (p *mirroredPartition) removeKey(key string) {
 
 // reportChange follows a change of a readable entry. Whatever the view has published together stays together, as does an absence:
 // for example, a commit has put "{a}1" and deleted "{a}2", and a purge has erased the flag of "{a}2".
-func (m *Mirror) reportChange(changed *entry) {
-	key := strings.Clone(changed.getKey())
-	found := m.view.table.lookUp(key)
-	isTransactional := changed.flags&entryTransactional != 0 || ring.HasTag(key) && (changed.version.IsZero() || m.view.publishLock.sequence.Load()%2 == 1)
-	if found.entry != nil {
-		found.getState().wasTransactional = isTransactional
+func (m *Mirror) reportChange(changed *table.Entry) {
+	key := strings.Clone(changed.GetKey())
+	found := m.view.table.LookUp(key)
+	isTransactional := changed.IsTransactional() || ring.HasTag(key) && (changed.GetVersion().IsZero() || m.view.publishLock.IsPublishing())
+	if found.Entry != nil {
+		found.GetState().WasTransactional = isTransactional
 	}
-	var keptAnchor record.Version
-	if changed.flags&entryKeepsAnchor != 0 {
-		keptAnchor = changed.getAnchorVersion()
-	}
-	m.observer.HandleChange(found.tag.getSlot(), key, isTransactional, keptAnchor)
+	m.observer.HandleChange(found.Tag.GetSlot(), key, isTransactional, changed.GetKeptAnchor())
 }
 
 func (p *partition) reportProgress() {
 	if m := p.view.mirror; m != nil {
 		m.observer.HandleProgress(p.index)
 	}
-}
-
-func newStoredEntry(saved *record.Record, flags entryFlags) *entry {
-	if saved.IsLive() {
-		flags |= entryFound
-	}
-	if saved.Compressed {
-		flags |= entryCompressed
-	}
-	if saved.Transactional {
-		flags |= entryTransactional
-	}
-	var trailer []byte
-	if saved.IsDelta() {
-		trailer, flags = appendTrailerHeader(make([]byte, 0, trailerHeaderBytes), saved.Anchor.Version, int(saved.Anchor.Length)), flags|entryDelta
-	}
-	return newEntry(saved.Key, saved.Version, saved.Owner.Name, saved.Value, trailer, flags)
-}
-
-// getStoredRecord undoes newStoredEntry, for the fields that a stream carries.
-func (e *entry) getStoredRecord(key string, isTransactional bool) record.Record {
-	var anchor record.Anchor
-	if e.flags&entryDelta != 0 {
-		anchor.Version, anchor.Length = e.getTrailerHeader()
-	}
-	return record.Record{Key: key, Value: e.getValue(), Header: record.Header{
-		Anchor: anchor, Version: e.version, Owner: record.Writer{Name: e.getOwner()}, ValueLength: e.valueLength,
-		Deleted: !e.isFound() && !e.version.IsZero(), Compressed: e.flags&entryCompressed != 0, Transactional: isTransactional,
-	}}
 }

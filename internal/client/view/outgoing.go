@@ -13,6 +13,7 @@ import (
 // outgoingStream is a stream that a partition has left, and that stays open until the new one has reconciled. Either may
 // be behind the other, so the records of both are overlays. Its watermark holds, and the partition can return to it, for as
 // long as the view takes each of its records, and watches, reloads and forgets no key. It ends at the first exception.
+// For example, a range moves from a late node 1 to node 2, whose barrier takes 50 ms. The changes that node 1 sends meanwhile are readable at once.
 type outgoingStream struct {
 	stream
 	// startTime is when the partition left it. Its records follow every absence that the view knew before.
@@ -25,12 +26,12 @@ func (p *partition) moveStream(id ring.NodeID) {
 	case p.outgoing.source != nil && p.outgoing.source.id == id:
 		p.closeStream()
 		p.stream, p.outgoing = p.outgoing.stream, outgoingStream{}
-		p.view.reader.addPartition(p.source, p)
+		p.view.reader.sources.addPartition(p.source, p)
 		p.sendTick()
-	case p.isVerified() && len(p.requests)+len(p.listings)+len(p.pendingValues)+len(p.parts.records) == 0 && p.stage.isEmpty():
+	case p.isVerified() && p.requests.Len()+p.listings.Len() == 0 && p.values.isEmpty() && !p.publisher.stage.HasParts() && p.publisher.stage.IsEmpty():
 		invariant.Check(p.outgoing.source == nil, "stream %d has reconciled beside an outgoing one", p.streamID)
-		p.view.reader.removePartition(p)
-		p.stream, p.outgoing = stream{}, outgoingStream{p.stream, p.view.loop.Now()}
+		p.view.reader.sources.removePartition(p)
+		p.stream, p.outgoing = newStream(p), outgoingStream{p.stream, p.view.loop.Now()}
 	default:
 		p.closeStream()
 	}
@@ -38,7 +39,7 @@ func (p *partition) moveStream(id ring.NodeID) {
 
 func (p *partition) closeOutgoing() {
 	if p.outgoing.source != nil {
-		p.view.reader.endStream(&p.outgoing.stream)
+		p.view.reader.sources.endStream(&p.outgoing.stream)
 		p.outgoing = outgoingStream{}
 	}
 }
@@ -52,15 +53,15 @@ func (p *partition) handleOutgoingUpdate(update *wire.StreamUpdate) {
 		p.closeOutgoing()
 		return
 	}
-	invariant.Check(len(p.listings) == 0, "an outgoing stream is open beside the first listing of %d prefixes", len(p.listings))
-	p.route.recordObservation(p.outgoing.source.id, v.reader.advanceClock())
+	invariant.Check(p.listings.Len() == 0, "an outgoing stream is open beside the first listing of %d prefixes", p.listings.Len())
+	p.route.RecordObservation(p.outgoing.source.id, v.reader.routes.AdvanceClock())
 	applyAll := func() {
 		for index := range records {
-			isUsable = v.applyOverlay(&records[index], p.outgoing.startTime) && isUsable
+			isUsable = v.overlays.applyOverlay(&records[index], p.outgoing.startTime) && isUsable
 		}
 	}
 	if slices.ContainsFunc(records, func(saved record.Record) bool { return saved.Transactional }) {
-		v.publishLock.runPublication(applyAll)
+		v.publishLock.RunPublication(applyAll)
 	} else {
 		applyAll()
 	}
@@ -72,7 +73,7 @@ func (p *partition) handleOutgoingUpdate(update *wire.StreamUpdate) {
 	if p.outgoing.streamWatermark = update.Watermark; len(update.Cursors) > 0 {
 		p.cursors = update.Cursors
 	}
-	if v.waiters.all.Len() > 0 {
+	if v.waiters.Len() > 0 {
 		v.sendTask.Defer()
 	}
 }
@@ -82,17 +83,17 @@ func (p *partition) parseOverlays(data []byte) (records []record.Record, isUsabl
 	for len(data) > 0 {
 		var saved record.Record
 		presence, remainder, err := wire.ParseFeedRecord(data, &saved)
-		if err != nil || saved.Version.IsZero() || p.view.reader.isSlowToDecode(&saved) {
+		if err != nil || saved.Version.IsZero() || p.values.isSlowToDecode(&saved) {
 			return nil, false
 		}
-		found := p.view.table.lookUp(saved.Key)
+		found := p.view.table.LookUp(saved.Key)
 		// applyOverlay needs no value for a version that the view has passed.
 		hasValue := presence == wire.ValueIncluded || presence == wire.AnchorOmitted &&
-			(saved.Version.Compare(getHeldVersion(&found)) <= 0 || attachAnchor(&saved, &found, new([]byte)))
+			(saved.Version.Compare(found.GetHeldVersion()) <= 0 || found.AttachAnchor(&saved, new([]byte)))
 		if !hasValue {
 			return nil, false
 		}
-		if !p.route.span.Contains(found.tag.getSlot()) || p.findAbsenceTime(&found, saved.Key) >= p.outgoing.startTime {
+		if !p.route.Span.Contains(found.Tag.GetSlot()) || p.applier.findAbsenceTime(&found, saved.Key) >= p.outgoing.startTime {
 			return nil, false
 		}
 		records, data = append(records, saved), remainder

@@ -85,11 +85,11 @@ func TestListingCoversAKeyWhoseDeleteWasDropped(t *testing.T) {
 	v.WatchPrefix("k/", func(err error) { require.NoError(t, err) })
 	// A long load stands for the rest of a reconcile.
 	v.Watch(c.putKeys("cold/", 2000, nil), func(err error) { require.NoError(t, err) })
-	p.lastRequestID = v.lastRequestID
+	p.reconciler.lastRequestID = v.lastRequestID
 	c.waitUntil("the purge", func() bool { return c.Purge(keys[10]) })
 	c.World.RunFor(50 * time.Millisecond)
 	c.World.Heal()
-	c.waitUntil("the listing", func() bool { return v.isPrefixLoaded("k/") })
+	c.waitUntil("the listing", func() bool { return v.prefixes.IsUnderLoaded("k/") })
 	c.Put(keys[10], []byte("new"))
 	c.waitForValue(v, keys[10], "new")
 	require.Zero(t, c.reader.GetStats().Reconciles)

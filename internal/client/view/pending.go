@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/helmsgate/ringkv/internal/client/view/table"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -35,110 +36,122 @@ const (
 	pendingApplied
 )
 
-func (v *pendingValue) holdProgress(progress *wire.StreamProgress) {
-	cursors := v.progress.Cursors
-	if v.progress, v.hasProgress = *progress, true; len(progress.Cursors) == 0 {
-		v.progress.Cursors = cursors
+// valueQueue holds the large records of a stream that are not yet applied, and any after them, oldest first.
+// For example, a 1 MiB value is in transit when a small change and the watermark 100 arrive. The change is readable at once, and the watermark waits.
+type valueQueue struct {
+	partition *partition
+	pending   []*pendingValue
+}
+
+func (q *valueQueue) isEmpty() bool { return len(q.pending) == 0 }
+
+func (q *valueQueue) hasKey(key string) bool {
+	return slices.ContainsFunc(q.pending, func(pending *pendingValue) bool { return pending.Key == key })
+}
+
+// holdProgress keeps progress until every present value is applied. It requires one.
+func (q *valueQueue) holdProgress(progress *wire.StreamProgress) {
+	last := q.pending[len(q.pending)-1]
+	cursors := last.progress.Cursors
+	if last.progress, last.hasProgress = *progress, true; len(progress.Cursors) == 0 {
+		last.progress.Cursors = cursors
 	}
 }
 
-// hasUnappliedRecord reports whether a pending or staged record may make key readable before the answer to a new request.
-func (p *partition) hasUnappliedRecord(key string) bool {
-	return p.stage.findRecord(key) != nil || slices.ContainsFunc(p.pendingValues, func(pending *pendingValue) bool { return pending.Key == key })
-}
-
-// supersedePendingValues keeps the earlier values of a deleted key from being applied.
-func (p *partition) supersedePendingValues(saved *record.Record) {
+// supersedeValues keeps the earlier values of a deleted key from being applied.
+func (q *valueQueue) supersedeValues(saved *record.Record) {
 	if !saved.IsLive() {
-		for _, earlier := range p.pendingValues {
+		for _, earlier := range q.pending {
 			earlier.isSuperseded = earlier.isSuperseded || earlier.Key == saved.Key
 		}
 	}
 }
 
+// supersedeSlot precedes the records of a whole slot, which replace the earlier values of its tagged keys.
+func (q *valueQueue) supersedeSlot(slot ring.Slot) {
+	for _, pending := range q.pending {
+		pending.isSuperseded = pending.isSuperseded || ring.HasTag(pending.Key) && ring.HashKey(pending.Key) == slot
+	}
+}
+
 // deferRecord reports whether saved, which is borrowed memory, will be applied later.
-func (p *partition) deferRecord(saved *record.Record, presence wire.ValuePresence) bool {
+func (q *valueQueue) deferRecord(saved *record.Record, presence wire.ValuePresence) bool {
+	p := q.partition
 	reader := p.view.reader
-	if presence == wire.ValueIncluded && (!reader.isSlowToDecode(saved) || reader.backgroundValueCount >= maxBackgroundValueCount ||
-		p.view.findExcessBytes(p.view.expansion.decodingBytes) > 0) {
+	if presence == wire.ValueIncluded && (!q.isSlowToDecode(saved) || reader.sources.backgroundValueCount >= maxBackgroundValueCount ||
+		!p.view.expansion.allowsDecoding()) {
 		return false
 	}
 	added := &pendingValue{Record: *saved, startedRequest: p.startedRequest}
 	added.Key, added.Owner.Name, added.Value = strings.Clone(saved.Key), strings.Clone(saved.Owner.Name), bytes.Clone(saved.Value)
-	p.pendingValues = append(p.pendingValues, added)
+	q.pending = append(q.pending, added)
 	if presence == wire.ValueIncluded {
-		p.decodeInBackground(added, func() {})
+		q.decodeInBackground(added, func() {})
 	}
 	return true
 }
 
-func (r *Reader) isSlowToDecode(saved *record.Record) bool {
+func (q *valueQueue) isSlowToDecode(saved *record.Record) bool {
 	// A malformed value is reported when it is decoded.
 	length, _ := record.GetValueLength(saved.Header, saved.Value)
-	return length >= r.config.BackgroundValueBytes
+	return length >= q.partition.view.reader.config.BackgroundValueBytes
 }
 
-// handleValue returns the value's credit once the view has it, so a slow client gets fewer versions.
-func (r *Reader) handleValue(id ring.NodeID, message *wire.FeedValue) {
-	returnCredit := func() {
-		r.session.Send(id, &wire.FeedPull{ReceivedLargeBytes: message.SentLargeBytes, ClientTime: r.loop.Now()})
-	}
-	p := r.partitionsByStream[message.StreamID]
-	if p == nil || p.streamID != message.StreamID || p.source.id != id {
+// receiveValue takes the value of the oldest record in transit, and calls returnCredit once the view has it.
+func (q *valueQueue) receiveValue(value []byte, returnCredit func()) {
+	index := slices.IndexFunc(q.pending, func(pending *pendingValue) bool { return pending.phase == pendingInTransit })
+	if index < 0 || int(q.pending[index].ValueLength) != len(value) {
 		returnCredit()
+		q.partition.view.reader.sources.failStream(q.partition)
 		return
 	}
-	index := slices.IndexFunc(p.pendingValues, func(pending *pendingValue) bool { return pending.phase == pendingInTransit })
-	if index < 0 || int(p.pendingValues[index].ValueLength) != len(message.Value) {
-		returnCredit()
-		r.failStream(p)
-		return
-	}
-	pending := p.pendingValues[index]
-	if pending.Value = message.Value; r.isSlowToDecode(&pending.Record) {
-		p.decodeInBackground(pending, returnCredit)
+	pending := q.pending[index]
+	if pending.Value = value; q.isSlowToDecode(&pending.Record) {
+		q.decodeInBackground(pending, returnCredit)
 		return
 	}
 	returnCredit()
-	p.applyPendingValue(pending, nil)
+	q.applyPendingValue(pending, nil)
 }
 
-func (p *partition) decodeInBackground(pending *pendingValue, done func()) {
+func (q *valueQueue) decodeInBackground(pending *pendingValue, done func()) {
+	p := q.partition
 	reader, streamID, saved := p.view.reader, p.streamID, pending.Record
 	pending.phase = pendingDecoding
-	reader.backgroundValueCount++
+	reader.sources.backgroundValueCount++
 	length, _ := record.GetValueLength(saved.Header, saved.Value)
-	p.view.expansion.decodingBytes += int64(length)
-	var decoded *entry
+	p.view.expansion.addDecodingBytes(length)
+	var decoded *table.Entry
 	// After an error, applyRecord repeats the attempt and reports it.
-	reader.loop.RunBlocking(func() { decoded, _ = newRecordEntry(&saved, p.view.recordFlags) }, func() {
-		reader.backgroundValueCount--
-		p.view.expansion.decodingBytes -= int64(length)
+	reader.loop.RunBlocking(func() { decoded, _ = table.NewRecordEntry(&saved, p.view.recordFlags) }, func() {
+		reader.sources.backgroundValueCount--
+		p.view.expansion.addDecodingBytes(-length)
 		done()
 		if p.streamID == streamID {
-			p.applyPendingValue(pending, decoded)
+			q.applyPendingValue(pending, decoded)
 		}
 	})
 }
 
-func (p *partition) applyPendingValue(pending *pendingValue, decoded *entry) {
+func (q *valueQueue) applyPendingValue(pending *pendingValue, decoded *table.Entry) {
+	p := q.partition
 	p.reportProgress()
 	var err error
 	switch {
 	case pending.isSuperseded:
-	case p.mustStage(&pending.Record):
-		err = p.stageRecord(&pending.Record, decoded, pending.startedRequest)
+	case p.publisher.mustStage(&pending.Record):
+		err = p.publisher.stageRecord(&pending.Record, decoded, pending.startedRequest)
 	default:
-		err = p.applyRecord(&pending.Record, computeTag(pending.Key), decoded, pending.startedRequest)
+		err = p.applier.applyRecord(&pending.Record, table.ComputeTag(pending.Key), decoded, pending.startedRequest)
 	}
 	if err != nil {
-		p.view.reader.failStream(p)
+		p.view.reader.sources.failStream(p)
 		return
 	}
 	pending.phase, pending.Value = pendingApplied, nil
-	for len(p.pendingValues) > 0 && p.pendingValues[0].phase == pendingApplied {
-		first := p.pendingValues[0]
-		if p.pendingValues = p.pendingValues[1:]; first.hasProgress {
+	for len(q.pending) > 0 && q.pending[0].phase == pendingApplied {
+		first := q.pending[0]
+		if q.pending = q.pending[1:]; first.hasProgress {
 			p.applyProgress(&first.progress)
 		}
 	}

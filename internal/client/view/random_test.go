@@ -372,8 +372,8 @@ func (s *scenario) injectFault() {
 
 // moveRange changes a source that has not failed, so that both streams deliver for a while.
 func (s *scenario) moveRange() {
-	if moved := s.reader.findRoute(ring.HashKey(pick(s.random, s.keys...))); moved.GetSource() != 0 {
-		if id := pick(s.random, s.reader.session.GetRing().FindRange(moved.span.First).Voters...); id != moved.GetSource() {
+	if moved := s.reader.routes.FindRoute(ring.HashKey(pick(s.random, s.keys...))); moved.GetSource() != 0 {
+		if id := pick(s.random, s.reader.session.GetRing().FindRange(moved.Span.First).Voters...); id != moved.GetSource() {
 			s.reader.router.MoveRange(moved.Range, id)
 		}
 	}

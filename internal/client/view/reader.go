@@ -1,38 +1,51 @@
-// Package view is a client's side of the read path: plain reads, and in-memory
-// views that nodes keep up to date.
+// Package view is a client's side of the read path: plain reads, and in-memory views that nodes keep up to date.
 //
 // A client reads each range from one voter, its source, which package router chooses. Whenever a node may be
 // behind something that the client has seen, the request asks for a barrier first.
-// Reads therefore never go back, although the client keeps no state for keys that
-// it does not watch.
+// Reads therefore never go back, although the client keeps no state for keys that it does not watch.
 //
-// A change arrives in a batch from the source (source.go), goes to the view's partition
-// of its range (partition.go), and is applied (apply.go) to the table (table.go) that
-// [View.Get] reads. A new source first catches the view up (reconcile.go).
-// Plain reads (get.go, scan.go) are made of calls (call.go).
+// This package has the streams and the watches of views. Its sub-packages know nothing of either:
 //
-// It is a deterministic state machine: call every method on the loop, except
-// where [View] says otherwise.
+//   - contents is what a view holds and an application reads. It consists of table, prefix, lag and changes.
+//   - plain does the plain reads, and barrier decides which requests need a barrier.
+//   - request, commit and waiter are the queues of a view: of requests, of unpublished commits, and of incomplete calls.
+//
+// A change arrives in a batch from the source (sourceSet), and goes to the view's partition of its range. There it may wait for its
+// value (valueQueue) or for the rest of its commit (publisher), before the applier stores it. A new stream first catches the partition
+// up (reconciler). Records from outside a stream are overlays. A watch changes the subscriptions, within the memoryLimit and the watchLimit.
+//
+// It is a deterministic state machine: call every method on the loop, except where [View] says otherwise.
 package view
 
 import (
 	"cmp"
-	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/client/session"
-	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/client/view/barrier"
+	"github.com/helmsgate/ringkv/internal/client/view/lag"
+	"github.com/helmsgate/ringkv/internal/client/view/plain"
+	"github.com/helmsgate/ringkv/internal/client/view/prefix"
+	"github.com/helmsgate/ringkv/internal/client/view/query"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/standbylag"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
-// DefaultStepKeys takes about a millisecond.
-const DefaultStepKeys = 2048
+// DefaultStepKeys is the default of Config.StepKeys.
+const DefaultStepKeys = query.DefaultStepKeys
+
+type (
+	// Item is the result of reading one key.
+	Item = query.Item
+	// ScanOptions selects a part of the keys under a prefix, and their order.
+	ScanOptions = query.ScanOptions
+	// Scanner is a plain read of a prefix.
+	Scanner = plain.Scanner
+)
 
 // Config configures a Reader. A zero duration selects its default.
 type Config struct {
@@ -65,48 +78,27 @@ type Stats struct {
 	Refreshes uint64
 }
 
-// ownWriteBucketCount trades memory against barriers for keys that only share a
-// bucket with a written key.
-const ownWriteBucketCount = 1 << 13
-
 // Reader is the whole read side of one client.
 type Reader struct {
+	*plain.Reader
+
 	config  Config
 	loop    eventloop.Loop
 	session *session.Session
 	router  *router.Router
 	stats   Stats
-	// standbyLag is set by SetStandbyLag.
-	standbyLag *standbylag.History
 
-	// routes is sorted, and covers every slot. Before the first ring it has one route with no voter.
-	routes      []*route
-	incarnation uint64
-	// incarnationTime is when the incarnation last changed, or zero.
-	incarnationTime time.Duration
-
-	// clock orders what the client has sent and seen. It is a counter, not a time.
-	clock uint64
-	// ownWriteClocks holds the clock of the last own write to each bucket of slots.
-	ownWriteClocks []uint64
+	routes      *barrier.Tracker
+	calls       *plain.Calls
+	sources     *sourceSet
+	lagReporter *lag.Reporter
 
 	views []*View
 	// orderedView is set by View.OrderPlainReads.
-	orderedView        *View
-	partitionsByStream map[uint64]*partition
-	sourcesByID        map[ring.NodeID]*source
-	lagReporter        *lagReporter
-	// backgroundValueCount counts the values that are being decoded off the loop.
-	backgroundValueCount int
-	// batchTime is the arrival of the batch that is being applied, or zero. group is scratch space for its records.
-	batchTime time.Duration
-	group     recordGroup
-	// batchCount includes that batch.
-	batchCount uint64
-
-	calls    map[uint64]*call
-	attempts map[uint64]*attempt
-	isClosed bool
+	orderedView *View
+	// standbyLag is set by SetStandbyLag.
+	standbyLag *standbylag.History
+	isClosed   bool
 }
 
 // NewReader returns a Reader that listens to config.Session.
@@ -115,16 +107,13 @@ func NewReader(config Config) *Reader {
 	config.TombstoneRetention = cmp.Or(config.TombstoneRetention, 10*time.Second)
 	config.BackgroundValueBytes = cmp.Or(config.BackgroundValueBytes, 256<<10)
 	config.StepKeys = cmp.Or(config.StepKeys, DefaultStepKeys)
-	r := &Reader{
-		config: config, loop: config.Loop, session: config.Session, router: config.Router,
-		partitionsByStream: map[uint64]*partition{},
-		sourcesByID:        map[ring.NodeID]*source{},
-		calls:              map[uint64]*call{}, attempts: map[uint64]*attempt{},
-	}
-	for _, placement := range r.router.ListRanges() {
-		r.routes = append(r.routes, newRoute(placement))
-	}
-	r.lagReporter = newLagReporter(r)
+	r := &Reader{config: config, loop: config.Loop, session: config.Session, router: config.Router}
+	r.routes, r.sources = barrier.NewTracker(r.loop, r.router), newSourceSet(r)
+	r.calls = plain.NewCalls(plain.Config{Loop: r.loop, Session: r.session, Router: r.router, Routes: r.routes, Timeout: config.ReadTimeout})
+	r.Reader = plain.NewReader(r.calls, readViews{r})
+	r.lagReporter = lag.NewReporter(lag.ReporterConfig{
+		Loop: r.loop, Session: r.session, Router: r.router, Process: config.Process, GetOldestWatermark: r.getOldestWatermark,
+	})
 	r.session.AddListener(r)
 	r.router.SetStreams(routedStreams{r})
 	if current := r.session.GetRing(); current != nil {
@@ -135,8 +124,8 @@ func NewReader(config Config) *Reader {
 
 // GetChangeTime returns the loop time as of which the lag holds in a current call of Options.OnChange.
 func (r *Reader) GetChangeTime() time.Duration {
-	if r.batchTime != 0 {
-		return r.batchTime
+	if r.sources.batchTime != 0 {
+		return r.sources.batchTime
 	}
 	return r.loop.Now()
 }
@@ -144,11 +133,43 @@ func (r *Reader) GetChangeTime() time.Duration {
 // GetStats returns the current counters.
 func (r *Reader) GetStats() Stats {
 	stats := r.stats
-	stats.Stats = r.router.GetStats()
+	stats.Stats, stats.HedgedReads = r.router.GetStats(), r.calls.GetHedgeCount()
 	return stats
 }
 
-var errReaderClosed = fmt.Errorf("client is %w", session.ErrClosed)
+func (r *Reader) getOldestWatermark() (oldest time.Duration, hasViews bool) {
+	oldest = lag.NoWatermark
+	for _, v := range r.views {
+		oldest = min(oldest, v.watermarks.GetOldest())
+	}
+	return oldest, len(r.views) > 0
+}
+
+// SetStandbyLag makes every reported lag count from the primary of a standby, or from this cluster if history is nil. Watermarks, by which
+// the client chooses its sources and orders its reads, stay this cluster's.
+func (r *Reader) SetStandbyLag(history *standbylag.History) {
+	r.standbyLag = history
+	for _, v := range r.views {
+		v.editor.SetStandbyLag(history)
+	}
+}
+
+// ListLargePrefixes returns up to maxCount loaded prefixes of the views that have over Config.StepKeys keys, largest first.
+func (r *Reader) ListLargePrefixes(maxCount int) (names []string) {
+	var large []*prefix.Watch
+	for _, v := range r.views {
+		for _, watch := range v.prefixes.ListByID() {
+			if watch != nil && watch.References.IsWatched() && watch.IsListed() && watch.GetMemberCount() > r.config.StepKeys {
+				large = append(large, watch)
+			}
+		}
+	}
+	slices.SortStableFunc(large, func(left, right *prefix.Watch) int { return right.GetMemberCount() - left.GetMemberCount() })
+	for _, watch := range large[:min(len(large), maxCount)] {
+		names = append(names, watch.Prefix)
+	}
+	return names
+}
 
 // Close fails every read and watch in progress. Views keep their contents, with growing lag.
 func (r *Reader) Close() {
@@ -156,80 +177,22 @@ func (r *Reader) Close() {
 	for _, v := range slices.Clone(r.views) {
 		v.stop()
 	}
-	for _, open := range listInOrder(r.calls) {
-		open.fail(errReaderClosed)
-	}
+	r.calls.Close()
 	r.router.SetStreams(nil)
-	r.lagReporter.task.Stop()
-}
-
-// HandleOwnWrite makes the client's reads and views reflect saved, a write of its
-// own that was first sent at the loop time startTime, and then calls done.
-//
-// That is before HandleOwnWrite returns, unless a view learned that the key was absent while the
-// write was in flight, or may lack a commit before it. The key may then have been deleted and
-// purged after the write, or before it, and done waits for the view's stream.
-func (r *Reader) HandleOwnWrite(saved record.Record, startTime time.Duration, done func()) {
-	if slices.ContainsFunc(r.views, func(v *View) bool { return v.mayFollowCommit(&saved) && v.isCovering(saved.Key) }) {
-		r.HandleOwnCommit([]record.Record{saved}, startTime, done)
-		return
-	}
-	r.recordOwnWrite(saved.Key)
-	var undecided []*View
-	for _, v := range r.views {
-		if !v.applyOverlay(&saved, startTime) {
-			undecided = append(undecided, v)
-		}
-	}
-	if len(undecided) == 0 {
-		done()
-		return
-	}
-	remainingCount := len(undecided)
-	for _, v := range undecided {
-		v.refreshKey(saved.Key, func() {
-			if remainingCount--; remainingCount == 0 {
-				done()
-			}
-		})
-	}
-}
-
-// recordOwnWrite makes later reads of the slot of key ask for a barrier.
-func (r *Reader) recordOwnWrite(key string) {
-	if r.ownWriteClocks == nil {
-		r.ownWriteClocks = make([]uint64, ownWriteBucketCount)
-	}
-	slot, clock := ring.HashKey(key), r.advanceClock()
-	r.ownWriteClocks[getOwnWriteBucket(slot)], r.findRoute(slot).ownWriteClock = clock, clock
-}
-
-func getOwnWriteBucket(slot ring.Slot) int { return int(slot) / (ring.SlotCount / ownWriteBucketCount) }
-
-// getOwnWriteClock returns a clock that is no earlier than the last own write to key.
-func (r *Reader) getOwnWriteClock(key string) uint64 {
-	if r.ownWriteClocks == nil {
-		return 0
-	}
-	return r.ownWriteClocks[getOwnWriteBucket(ring.HashKey(key))]
-}
-
-func (r *Reader) advanceClock() uint64 {
-	r.clock++
-	return r.clock
+	r.lagReporter.Stop()
 }
 
 // HandleMessage implements session.Listener.
 func (r *Reader) HandleMessage(id ring.NodeID, message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.FeedBatch:
-		r.handleBatch(id, message)
+		r.sources.handleBatch(id, message)
 	case *wire.FeedValue:
-		r.handleValue(id, message)
+		r.sources.handleValue(id, message)
 	case *wire.WatchLimit:
-		r.handleWatchLimit(id, message)
+		r.sources.handleWatchLimit(id, message)
 	case *wire.ReadReply:
-		r.handleReadReply(id, message)
+		r.calls.HandleReply(id, message)
 	default:
 		return false
 	}
@@ -238,58 +201,26 @@ func (r *Reader) HandleMessage(id ring.NodeID, message wire.Message) bool {
 
 // HandleDisconnect implements session.Listener.
 func (r *Reader) HandleDisconnect(id ring.NodeID) {
-	for _, current := range r.routes {
-		current.forgetConnection(id)
-	}
-	if lost := r.sourcesByID[id]; lost != nil {
-		r.leaveSource(lost)
-	}
-	for _, open := range listInOrder(r.attempts) {
-		if open.node == id && r.attempts[open.requestID] != nil {
-			open.call.handleFailure(open, fmt.Errorf("node %d %w", id, errDisconnected))
-		}
-	}
+	r.routes.HandleDisconnect(id)
+	r.sources.handleDisconnect(id)
+	r.calls.HandleDisconnect(id)
 }
 
 // HandleSuspicion implements session.Listener.
-func (r *Reader) HandleSuspicion(id ring.NodeID) {
-	for _, open := range listInOrder(r.attempts) {
-		if open.node == id {
-			open.call.task.Defer()
-		}
-	}
-}
+func (r *Reader) HandleSuspicion(id ring.NodeID) { r.calls.HandleSuspicion(id) }
 
 // HandleRing implements session.Listener.
 func (r *Reader) HandleRing(previous, current *ring.Ring) {
-	isNewIncarnation := previous != nil && current.Incarnation != r.incarnation
-	r.incarnation = current.Incarnation
-	if r.updateRoutes() {
+	isRepartitioned, isNewIncarnation := r.routes.HandleRing(previous, current)
+	if isRepartitioned {
 		for _, v := range r.views {
 			v.repartition()
 		}
 	}
 	if isNewIncarnation {
-		r.incarnationTime = r.loop.Now()
-		for _, changed := range r.routes {
-			changed.otherSourceClock = r.advanceClock()
-		}
 		for _, v := range r.views {
 			v.discardVersions()
 		}
 	}
-	for _, open := range listInOrder(r.calls) {
-		if open.route.IsReplaced() || isNewIncarnation {
-			open.restart()
-		}
-	}
-}
-
-// listInOrder returns the values of a map in key order.
-func listInOrder[T any](values map[uint64]T) []T {
-	ordered := make([]T, 0, len(values))
-	for _, key := range slices.Sorted(maps.Keys(values)) {
-		ordered = append(ordered, values[key])
-	}
-	return ordered
+	r.calls.HandleRing(isNewIncarnation)
 }

@@ -1,11 +1,17 @@
 package view
 
 import (
+	"iter"
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/view/lag"
+	"github.com/helmsgate/ringkv/internal/client/view/prefix"
+	"github.com/helmsgate/ringkv/internal/client/view/request"
+	"github.com/helmsgate/ringkv/internal/client/view/table"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
 
 // maxReplayAge is the lag up to which a new source sends the recent changes before its barrier. With more, the
@@ -33,9 +39,11 @@ const (
 	phaseFollowing
 )
 
-// reconcile is the progress of a stream through its phases. journal/decisions/view-failover.md has the alternatives.
-type reconcile struct {
-	phase reconcilePhase
+// reconciler takes a new stream through its phases. For example, a view with the cursor 500 in the log of node 2 moves there. It subscribes,
+// gets the versions of the 3 keys that have changed since entry 500, loads them, and then follows. journal/decisions/view-failover.md has the alternatives.
+type reconciler struct {
+	partition *partition
+	phase     reconcilePhase
 	// firstRequestID is the stream's first request, whose barrier follows all that the client knew.
 	firstRequestID uint64
 	// subscribedRequestID is the last request of phaseSubscribing. Once it has started, the source has a subscription for each readable key.
@@ -48,203 +56,230 @@ type reconcile struct {
 	awaitedRequestID uint64
 	// The first loads of deferredWatches and deferredKeys follow the reconcile, which readable keys wait for.
 	// minKeysPerEarlyLoad is the exception.
-	deferredWatches []*prefixWatch
+	deferredWatches []*prefix.Watch
 	deferredKeys    []string
 	earlySlots      earlySlots
 	// lastRequestID is the last request of the reconcile and of those loads. It is set in phaseFollowing.
 	lastRequestID uint64
 }
 
-func (p *partition) startReconcile() {
-	first := p.queueRequest(wire.LoadKeys)
-	first.ownWriteClock = p.route.ownWriteClock
-	p.firstRequestID, p.hasReadableKeys = first.RequestID, p.getWatermark() != noWatermark
-	if p.hasReadableKeys {
-		p.view.reader.stats.Reconciles++
-	}
-	p.startPhase(phaseSubscribing)
+// isDone reports whether the stream's watermark holds, within the limits of its verifications.
+func (r *reconciler) isDone() bool { return r.phase == phaseFollowing }
+
+// hasSubscribedAll reports whether the source, at the stream's startedRequest, had a subscription for every readable key.
+func (r *reconciler) hasSubscribedAll() bool {
+	p := r.partition
+	return r.phase > phaseSubscribing && request.HasStarted(p.startedRequest, r.subscribedRequestID)
 }
 
-func (p *partition) startPhase(phase reconcilePhase) {
-	p.phase, p.nextWatchID, p.nextShardIndex, p.awaitedRequestID = phase, 0, getShardIndex(p.route.span.First), 0
+func (r *reconciler) start() {
+	p := r.partition
+	first := p.queueRequest(wire.LoadKeys)
+	first.OwnWriteClock = p.route.GetOwnWriteClock()
+	r.firstRequestID, r.hasReadableKeys = first.RequestID, p.getWatermark() != lag.NoWatermark
+	if r.hasReadableKeys {
+		p.view.reader.stats.Reconciles++
+	}
+	r.startPhase(phaseSubscribing)
+}
+
+func (r *reconciler) startPhase(phase reconcilePhase) {
+	p := r.partition
+	invariant.Check(phase > r.phase, "stream %d goes from phase %d to %d", p.streamID, r.phase, phase)
+	r.phase, r.nextWatchID, r.nextShardIndex, r.awaitedRequestID = phase, 0, table.GetShardIndex(p.route.Span.First), 0
 	if phase == phaseListing {
 		p.view.reader.stats.Comparisons++
-		if len(p.deferredKeys)*minKeysPerEarlyLoad <= p.entryCount {
-			p.queueDeferredKeys()
+		if len(r.deferredKeys)*minKeysPerEarlyLoad <= p.applier.entryCount {
+			r.queueDeferredKeys()
 		}
 	}
 }
 
-// finishPhase follows the completion of awaitedRequestID.
-func (p *partition) finishPhase(isHistoryLost bool) {
+// handleCompletion ends the phase if that awaits requestID.
+func (r *reconciler) handleCompletion(requestID uint64, isHistoryLost bool) {
+	p := r.partition
 	switch {
-	case p.phase == phaseListing:
+	case requestID != r.awaitedRequestID:
+	case r.phase == phaseListing:
 		// A list of changes names each absent key, but a listing only omits them.
-		p.absenceTime = p.view.loop.Now()
-		p.startPhase(phaseSweeping)
-	case p.phase == phaseResuming && isHistoryLost:
-		p.startPhase(phaseListing)
+		p.applier.recordAbsence(p.view.loop.Now())
+		r.startPhase(phaseSweeping)
+	case r.phase == phaseResuming && isHistoryLost:
+		r.startPhase(phaseListing)
 	default:
-		p.startPhase(phaseFollowing)
-		p.queueDeferredKeys()
-		p.queueDeferredWatches()
-		p.lastRequestID = p.view.lastRequestID
+		r.startPhase(phaseFollowing)
+		r.queueDeferredKeys()
+		r.queueDeferredWatches()
+		r.lastRequestID = p.view.lastRequestID
 	}
 }
 
-func (p *partition) queueDeferredKeys() {
-	for _, key := range p.deferredKeys {
-		if found := p.view.table.lookUp(key); found.entry != nil && !found.entry.isVisible() && found.getState().referenceCount > 0 {
+func (r *reconciler) queueDeferredKeys() {
+	p := r.partition
+	for _, key := range r.deferredKeys {
+		if found := p.view.table.LookUp(key); found.Entry != nil && !found.Entry.IsVisible() && found.GetState().References.IsWatched() {
 			p.queueLoad(loadSubscribedKeys, key, record.Version{})
 		}
 	}
-	p.deferredKeys = nil
+	r.deferredKeys = nil
 }
 
-func (p *partition) queueDeferredWatches() {
-	for _, watch := range p.deferredWatches {
-		if _, isOpen := p.listings[watch]; isOpen {
+func (r *reconciler) queueDeferredWatches() {
+	p := r.partition
+	for _, watch := range r.deferredWatches {
+		if p.listings.IsOpen(watch) {
 			p.queueListing(wire.ListVersions, watch)
 		}
 	}
-	p.deferredWatches = nil
+	r.deferredWatches = nil
 }
 
-// advanceReconcile takes steps until the phase waits for the source, or remainingKeys is used up.
-func (p *partition) advanceReconcile(remainingKeys *int) {
-	for *remainingKeys > 0 && p.phase != phaseFollowing && (p.awaitedRequestID == 0 || p.hasEarlySlots()) {
-		hasWatches, hasShards := p.nextWatchID < len(p.view.prefixes.watchesByID), p.nextShardIndex <= getShardIndex(p.route.span.Last)
+// advance takes steps until the phase waits for the source, or remainingKeys is used up.
+func (r *reconciler) advance(remainingKeys *int) {
+	p := r.partition
+	for *remainingKeys > 0 && r.phase != phaseFollowing && (r.awaitedRequestID == 0 || r.hasEarlySlots()) {
+		hasWatches, hasShards := r.nextWatchID < len(p.view.prefixes.ListByID()), r.nextShardIndex <= table.GetShardIndex(p.route.Span.Last)
 		switch {
-		case p.phase == phaseSubscribing && hasWatches:
+		case r.phase == phaseSubscribing && hasWatches:
 			// A hidden key under a prefix must be loaded only once that prefix is subscribed.
-			*remainingKeys -= p.subscribeToPrefixes()
-		case p.phase == phaseSubscribing && hasShards:
-			*remainingKeys -= p.subscribeToShard()
-		case p.phase == phaseSubscribing:
-			p.finishSubscribing()
-		case p.hasEarlySlots():
-			*remainingKeys -= p.loadEarlySlots()
-		case len(p.requests) >= wire.MaxOpenStreamRequests:
+			*remainingKeys -= r.subscribeToPrefixes()
+		case r.phase == phaseSubscribing && hasShards:
+			*remainingKeys -= r.subscribeToShard()
+		case r.phase == phaseSubscribing:
+			r.finishSubscribing()
+		case r.hasEarlySlots():
+			*remainingKeys -= r.loadEarlySlots()
+		case p.requests.Len() >= wire.MaxOpenStreamRequests:
 			return
-		case p.phase == phaseListing && hasWatches:
-			*remainingKeys -= p.listLoadedPrefixes()
-		case p.phase == phaseSweeping && hasShards:
-			*remainingKeys -= p.sweepShard()
+		case r.phase == phaseListing && hasWatches:
+			*remainingKeys -= r.listLoadedPrefixes()
+		case r.phase == phaseSweeping && hasShards:
+			*remainingKeys -= r.sweepShard()
 		default:
-			p.awaitedRequestID = p.queueRequest(wire.LoadKeys).RequestID
+			r.awaitedRequestID = p.queueRequest(wire.LoadKeys).RequestID
 		}
 	}
 }
 
 // takeWatches returns the partition's prefixes among the next ones of the phase.
-func (p *partition) takeWatches() (watches []*prefixWatch) {
-	all := p.view.prefixes.watchesByID
-	end := min(p.nextWatchID+min(wire.MaxKeysPerRequest, p.view.reader.config.StepKeys), len(all))
-	for _, watch := range all[p.nextWatchID:end] {
-		if watch != nil && watch.span.Overlaps(p.route.span) {
+func (r *reconciler) takeWatches() (watches []*prefix.Watch) {
+	p := r.partition
+	all := p.view.prefixes.ListByID()
+	end := min(r.nextWatchID+min(wire.MaxKeysPerRequest, p.view.reader.config.StepKeys), len(all))
+	for _, watch := range all[r.nextWatchID:end] {
+		if watch != nil && watch.Span.Overlaps(p.route.Span) {
 			watches = append(watches, watch)
 		}
 	}
-	p.nextWatchID = end
+	r.nextWatchID = end
 	return watches
 }
 
-func (p *partition) takeShard() *shard {
-	p.nextShardIndex++
-	return p.view.table.shards[p.nextShardIndex-1].Load()
+// takeShard returns the partition's entries in the next shard of the phase, and the cost of passing over all its entries.
+func (r *reconciler) takeShard() (entries iter.Seq[table.Lookup], cost int) {
+	r.nextShardIndex++
+	entries, entryCount := r.partition.view.table.ListShard(r.nextShardIndex-1, r.partition.route.Span)
+	return entries, entryCount / prefixOnlyKeysPerCost
 }
 
-func (p *partition) sendSubscriptions(operation wire.StreamOperation, names []wire.KeyVersion) {
+func (r *reconciler) sendSubscriptions(operation wire.StreamOperation, names []wire.KeyVersion) {
+	p := r.partition
 	for page := range slices.Chunk(names, wire.MaxKeysPerRequest) {
 		p.view.reader.session.Send(p.source.id, &wire.StreamRequest{StreamID: p.streamID, Operation: operation, Keys: page})
 	}
 }
 
 // subscribeToPrefixes and the other steps return their cost in keys.
-func (p *partition) subscribeToPrefixes() int {
-	watches := p.takeWatches()
+func (r *reconciler) subscribeToPrefixes() int {
+	p := r.partition
+	watches := r.takeWatches()
 	names := make([]wire.KeyVersion, len(watches))
 	for index, watch := range watches {
-		names[index].Key = watch.prefix
-		switch current, isOpen := p.listings[watch]; {
-		case !isOpen || current.requestID > p.firstRequestID && current.requestID != deferredRequestID:
-		case p.hasReadableKeys:
-			p.listings[watch], p.deferredWatches = listing{requestID: deferredRequestID, phase: current.phase}, append(p.deferredWatches, watch)
+		names[index].Key = watch.Prefix
+		switch requestID := p.listings.GetRequestID(watch); {
+		case !p.listings.IsOpen(watch) || requestID > r.firstRequestID && requestID != prefix.DeferredRequestID:
+		case r.hasReadableKeys:
+			p.listings.SetRequestID(watch, prefix.DeferredRequestID)
+			r.deferredWatches = append(r.deferredWatches, watch)
 		default:
 			p.queueListing(wire.WatchPrefixes, watch)
 		}
 	}
-	p.sendSubscriptions(wire.SubscribePrefixes, names)
+	r.sendSubscriptions(wire.SubscribePrefixes, names)
 	return len(names) + 1
 }
 
 // prefixOnlyKeysPerCost is how many keys that a step only passes over cost as much as one that it sends.
 const prefixOnlyKeysPerCost = 8
 
-func (p *partition) subscribeToShard() int {
+func (r *reconciler) subscribeToShard() int {
+	p := r.partition
 	var names []wire.KeyVersion
-	current := p.takeShard()
-	for found := range current.listEntries(p.route.span) {
-		state := found.getState()
-		if state.referenceCount == 0 && !state.wasHiddenOverlay {
+	entries, cost := r.takeShard()
+	for found := range entries {
+		state := found.GetState()
+		if !state.References.IsWatched() && !state.WasHiddenOverlay {
 			continue
 		}
-		key := found.entry.getKey()
+		key := found.Entry.GetKey()
 		// A key that was first watched after the stream opened has its own wire.WatchKeys.
-		if isWatchQueued := !found.entry.isVisible() && found.entry.version.IsZero() && state.minRequestID >= p.firstRequestID; state.referenceCount > 0 && !isWatchQueued {
+		if isWatchQueued := !found.Entry.IsVisible() && found.Entry.GetVersion().IsZero() && state.MinRequestID >= r.firstRequestID; state.References.IsWatched() && !isWatchQueued {
 			names = append(names, wire.KeyVersion{Key: key})
 		}
 		switch {
-		case found.entry.isVisible() || state.minRequestID >= p.firstRequestID:
-		case found.entry.version.IsZero() && p.hasReadableKeys:
-			p.deferredKeys = append(p.deferredKeys, key)
-		case found.entry.version.IsZero():
+		case found.Entry.IsVisible() || state.MinRequestID >= r.firstRequestID:
+		case found.Entry.GetVersion().IsZero() && r.hasReadableKeys:
+			r.deferredKeys = append(r.deferredKeys, key)
+		case found.Entry.GetVersion().IsZero():
 			p.queueLoad(loadSubscribedKeys, key, record.Version{})
 		default:
-			state.minRequestID = p.queueRefresh(key)
+			state.MinRequestID = p.queueRefresh(key)
 		}
 	}
-	p.sendSubscriptions(wire.SubscribeKeys, names)
-	return len(names) + current.entryCount/prefixOnlyKeysPerCost
+	r.sendSubscriptions(wire.SubscribeKeys, names)
+	return len(names) + cost
 }
 
-func (p *partition) finishSubscribing() {
-	p.subscribedRequestID = p.requests[len(p.requests)-1].RequestID
-	if !p.hasReadableKeys {
-		p.startPhase(phaseFollowing)
+func (r *reconciler) finishSubscribing() {
+	p := r.partition
+	r.subscribedRequestID = p.requests.GetLast().RequestID
+	if !r.hasReadableKeys {
+		r.startPhase(phaseFollowing)
 		return
 	}
-	if lag := p.view.loop.Now() - time.Duration(p.getWatermark()); lag <= maxReplayAge {
-		p.requests[0].ReplayAge = max(lag, 1)
+	if age := p.view.loop.Now() - p.getWatermark(); age <= maxReplayAge {
+		p.requests.GetFirst().ReplayAge = max(age, 1)
 	}
 	index := slices.IndexFunc(p.cursors, func(cursor wire.LogPosition) bool { return cursor.Node == p.source.id })
 	if index < 0 {
-		p.startPhase(phaseListing)
+		r.startPhase(phaseListing)
 		return
 	}
-	p.startPhase(phaseResuming)
+	r.startPhase(phaseResuming)
 	changes := p.queueRequest(wire.ListChanges)
-	changes.Since, p.awaitedRequestID = p.cursors[index].Position, changes.RequestID
+	changes.Since, r.awaitedRequestID = p.cursors[index].Position, changes.RequestID
 }
 
 // listLoadedPrefixes skips the other prefixes, whose readable keys the sweep verifies.
-func (p *partition) listLoadedPrefixes() int {
-	watches := p.takeWatches()
+func (r *reconciler) listLoadedPrefixes() int {
+	p := r.partition
+	watches := r.takeWatches()
 	for _, watch := range watches {
-		if _, isOpen := p.listings[watch]; !isOpen {
-			p.queueKey(wire.ListVersions, watch.prefix)
+		if !p.listings.IsOpen(watch) {
+			p.queueKey(wire.ListVersions, watch.Prefix)
 		}
 	}
 	return len(watches) + 1
 }
 
-func (p *partition) sweepShard() (cost int) {
-	current := p.takeShard()
-	for found := range current.listEntries(p.route.span) {
-		if found.getState().confirmedRequestID < p.firstRequestID && found.entry.isVisible() {
-			p.queueVerification(found.entry.getKey(), getHeldVersion(&found))
+func (r *reconciler) sweepShard() int {
+	p := r.partition
+	entries, cost := r.takeShard()
+	for found := range entries {
+		if found.GetState().ConfirmedRequestID < r.firstRequestID && found.Entry.IsVisible() {
+			p.queueVerification(found.Entry.GetKey(), found.GetHeldVersion())
 			cost++
 		}
 	}
-	return cost + current.entryCount/prefixOnlyKeysPerCost
+	return cost
 }

@@ -73,6 +73,6 @@ func TestUnwatchCountsAgainstTheConcurrentWatchThatSucceeds(t *testing.T) {
 		cancels[cancelledIndex](context.Canceled)
 		c.World.RunFor(time.Second)
 		require.Equal(t, "<unwatched>", readValue(v, "key"))
-		require.Empty(t, v.waiters.revocations)
+		require.Zero(t, getFieldLength(v.waiters, "revocations"))
 	}
 }

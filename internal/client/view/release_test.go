@@ -24,7 +24,7 @@ type removalCounter struct {
 }
 
 func (r *removalCounter) HandleEntry(key string) {
-	if r.view.table.lookUp(key).entry != nil {
+	if r.view.table.LookUp(key).Entry != nil {
 		return
 	}
 	if r.batchCount++; r.batchCount == 1 {
@@ -77,18 +77,18 @@ func TestWatchDuringAReleaseIsJudgedByItsOwnSize(t *testing.T) {
 			c, v, keys, _ := startCountedView(t, 500_000)
 			c.putKeys("other/", keyCount, make([]byte, 1000))
 			startWatch(v, keys, func(error) {})
-			c.waitUntil("the release starts", v.isReleasing)
+			c.waitUntil("the release starts", v.memory.isReleasing)
 			var results []error
 			v.WatchPrefix("other/", func(err error) { results = append(results, err) })
 			// A watch that is loaded this early may still be too large.
-			added := v.waiters.all.Back().Value.(*waiter)
-			isReady := added.isReady
-			added.isReady = func() bool { return true }
-			v.totalBytes.Add(100_000)
+			added := findNewestWaiter(v)
+			isReady := added.IsReady
+			added.IsReady = func() bool { return true }
+			v.editor.AddBytes(100_000)
 			v.checkWaiters()
-			require.NotNil(t, added.element, "the watch completed in a view past its limit")
-			v.totalBytes.Add(-100_000)
-			added.isReady = isReady
+			require.Same(t, added, findNewestWaiter(v), "the watch completed in a view past its limit")
+			v.editor.AddBytes(-100_000)
+			added.IsReady = isReady
 			c.waitUntil("the watch completes", func() bool { return len(results) > 0 })
 			require.ErrorIs(t, results[0], expected)
 		}
@@ -103,10 +103,10 @@ func TestWatchFailsDuringAReleaseOnceTheViewHasGrownByMaxBytes(t *testing.T) {
 	for range 2 {
 		v.Watch([]string{"other"}, func(error) {})
 	}
-	v.totalBytes.Add(3 * maxBytes / 2)
+	v.editor.AddBytes(3 * maxBytes / 2)
 	v.checkWaiters()
-	require.True(t, v.isReleasing())
-	require.Zero(t, v.waiters.all.Len())
+	require.True(t, v.memory.isReleasing())
+	require.Zero(t, v.waiters.Len())
 }
 
 func TestCloseCompletesAWatchThatIsReleasingItsKeys(t *testing.T) {
@@ -137,36 +137,19 @@ func TestPrefixThatIsWatchedAgainDuringItsReleaseKeepsItsSubscription(t *testing
 	require.Equal(t, len(c.Ring.Ranges), c.GetStats().Subscriptions)
 }
 
-func TestRemovalDropsAtMostOneChange(t *testing.T) {
-	var changes changeSet
-	changes.isEnabled.Store(true)
-	keys := listAbsentKeys(1000)
-	for _, key := range keys {
-		changes.recordInsertion(key)
-	}
-	changes.add(keys...)
-	var droppedKeys []string
-	for _, key := range keys[:900] {
-		dropped := changes.recordRemoval(key, 20_000)
-		require.LessOrEqual(t, len(dropped), 1)
-		droppedKeys = append(droppedKeys, dropped...)
-	}
-	require.Greater(t, len(droppedKeys), 700)
-	require.Subset(t, changes.keys, keys[900:])
-	require.ElementsMatch(t, keys, append(droppedKeys, changes.keys...))
-}
-
 func TestRefusedWatchSendsNoKeyDuringItsRelease(t *testing.T) {
 	c, v := startCoveringView(t)
 	c.reader.config.StepKeys = releaseStepKeys
 	v.Watch(listAbsentKeys(30_000), func(error) {})
-	c.waitUntil("the release starts", v.isReleasing)
+	c.waitUntil("the release starts", v.memory.isReleasing)
 	// The source completes the sent requests before the next step.
 	p := v.partitions[0]
-	p.requests, p.sentCount = p.requests[p.sentCount:], 0
-	require.Equal(t, wire.WatchKeys, p.requests[0].Operation)
+	for p.requests.HasSent() {
+		p.requests.TakeCompleted()
+	}
+	require.Equal(t, wire.WatchKeys, p.requests.GetFirst().Operation)
 	v.sendRequests()
-	require.Zero(t, p.sentCount)
+	require.False(t, p.requests.HasSent())
 }
 
 func TestConsecutiveReleasesShareOneAllowance(t *testing.T) {
@@ -180,19 +163,19 @@ func TestConsecutiveReleasesShareOneAllowance(t *testing.T) {
 	}
 	c.World.RunFor(time.Millisecond)
 	// The additions stand for the values that the oldest watch loads.
-	v.totalBytes.Add(maxBytes)
+	v.editor.AddBytes(maxBytes)
 	v.checkWaiters()
-	require.Equal(t, 2, v.waiters.all.Len())
-	v.totalBytes.Add(9 * maxBytes / 10)
-	for v.isReleasing() {
-		v.continueSettling()
+	require.Equal(t, 2, v.waiters.Len())
+	v.editor.AddBytes(9 * maxBytes / 10)
+	for v.memory.isReleasing() {
+		v.waiters.ContinueSettling()
 	}
 	v.checkWaiters()
-	require.Equal(t, 1, v.waiters.all.Len())
-	require.True(t, v.isReleasing())
-	v.totalBytes.Add(maxBytes / 5)
+	require.Equal(t, 1, v.waiters.Len())
+	require.True(t, v.memory.isReleasing())
+	v.editor.AddBytes(maxBytes / 5)
 	v.checkWaiters()
-	require.Zero(t, v.waiters.all.Len(), "a watch is loading at %d bytes", v.GetBytes())
+	require.Zero(t, v.waiters.Len(), "a watch is loading at %d bytes", v.GetBytes())
 }
 
 func TestReleaseAfterAReturnWithinTheLimitGetsANewAllowance(t *testing.T) {
@@ -202,14 +185,14 @@ func TestReleaseAfterAReturnWithinTheLimitGetsANewAllowance(t *testing.T) {
 	v.Watch([]string{"oldest"}, func(error) {})
 	v.Watch(listAbsentKeys(3*releaseStepKeys), func(error) {})
 	c.World.RunFor(time.Millisecond)
-	v.totalBytes.Add(maxBytes)
+	v.editor.AddBytes(maxBytes)
 	v.checkWaiters()
-	require.True(t, v.waiters.keepsReleaseStart)
-	v.totalBytes.Add(-maxBytes)
-	for v.isReleasing() {
-		v.continueSettling()
+	require.True(t, v.memory.keepsReleaseStart)
+	v.editor.AddBytes(-maxBytes)
+	for v.memory.isReleasing() {
+		v.waiters.ContinueSettling()
 	}
 	v.checkWaiters()
-	v.recordReleaseStart()
-	require.Equal(t, v.GetBytes(), v.waiters.releaseStartBytes)
+	v.memory.recordReleaseStart()
+	require.Equal(t, v.GetBytes(), v.memory.releaseStartBytes)
 }

@@ -3,21 +3,23 @@ package view
 import (
 	"slices"
 
+	"github.com/helmsgate/ringkv/internal/client/view/lag"
+	"github.com/helmsgate/ringkv/internal/client/view/query"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// repartition follows a change of the reader's routes. A partition whose span has
-// changed takes the most cautious state of those that it overlaps, and reconciles.
+// repartition follows a change of the reader's routes. A partition whose span has changed takes the most cautious state
+// of the partitions that it overlaps, and reconciles. For example, two that merge at the watermarks 90 and 100 continue from 90.
 func (v *View) repartition() {
-	previous, changed := v.partitions, newLayout(v.reader.routes)
-	partitions := make([]*partition, len(v.reader.routes))
-	for index, current := range v.reader.routes {
-		overlapping := v.listPartitions(current.span)
-		watermark := int64(noWatermark)
+	previous, routes := v.partitions, v.reader.routes.ListRoutes()
+	partitions, watermarks := make([]*partition, len(routes)), make([]lag.Partition, len(routes))
+	for index, current := range routes {
+		overlapping := v.listPartitions(current.Span)
+		watermark := lag.NoWatermark
 		for _, other := range overlapping {
 			watermark = min(watermark, other.getWatermark())
 		}
-		changed.watermarks[index].Store(watermark)
+		watermarks[index] = lag.Partition{LastSlot: current.Span.Last, Watermark: watermark}
 		if partitions[index] = overlapping[0]; overlapping[0].route != current {
 			partitions[index] = newPartition(v, current, index)
 			partitions[index].inheritState(overlapping)
@@ -27,42 +29,30 @@ func (v *View) repartition() {
 		p.index = index
 	}
 	v.partitions = partitions
-	v.layout.Store(changed)
-	v.reportWatermarks()
+	v.editor.SetPartitions(watermarks)
 	for _, p := range previous {
 		if p.route.IsReplaced() {
 			p.closeStreams()
 			p.unblockSubscribers()
-			for watch := range p.listings {
-				watch.listingCount--
-			}
+			p.listings.Discard()
 		}
 	}
 	v.sendTask.Defer()
 }
 
 func (p *partition) inheritState(overlapping []*partition) {
-	p.entryCount = p.view.table.countEntries(p.route.span)
-	for _, watch := range p.view.prefixes.watchesByID {
-		if watch != nil && watch.span.Overlaps(p.route.span) {
+	p.applier.entryCount = p.view.table.CountEntries(p.route.Span)
+	for _, watch := range p.view.prefixes.ListByID() {
+		if watch != nil && watch.Span.Overlaps(p.route.Span) {
 			p.prefixCount++
 		}
 	}
 	isFirst := true
 	for _, other := range overlapping {
-		p.absenceTime = max(p.absenceTime, other.absenceTime)
-		for watch, inherited := range other.listings {
-			current, isOpen := p.listings[watch]
-			switch {
-			case isOpen:
-				p.listings[watch] = listing{phase: min(current.phase, inherited.phase)}
-			case watch.span.Overlaps(p.route.span):
-				p.listings[watch] = listing{phase: inherited.phase}
-				watch.listingCount++
-			}
-		}
+		p.applier.recordAbsence(other.applier.absenceTime)
+		p.listings.Inherit(&other.listings, p.route.Span)
 		switch {
-		case other.getWatermark() == noWatermark:
+		case other.getWatermark() == lag.NoWatermark:
 		case isFirst:
 			p.cursors, isFirst = other.cursors, false
 		default:
@@ -85,11 +75,12 @@ func mergeCursors(left, right []wire.LogPosition) (merged []wire.LogPosition) {
 	return merged
 }
 
-// discardVersions follows a new incarnation. Entries stay readable until reloaded.
+// discardVersions follows a new incarnation. Entries stay readable until reloaded. For example, a recovery may
+// bring back version 3.1 of a key that the view has at 3.4, and that must replace it.
 func (v *View) discardVersions() {
-	v.expired = expiredTombstones{}
-	for found := range v.table.listEntries(allSlots) {
-		found.getState().isObsolete = true
+	v.tombstones.expired = expiredTombstones{}
+	for found := range v.table.ListEntries(query.AllSlots) {
+		found.GetState().IsObsolete = true
 	}
 	for _, p := range v.partitions {
 		p.cursors = nil

@@ -3,13 +3,13 @@ package view
 import (
 	"fmt"
 	"math/rand/v2"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/view/query"
+	"github.com/helmsgate/ringkv/internal/client/view/waiter"
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -84,14 +84,14 @@ func TestNewWatchDoesNotPollThoseThatAreLoading(t *testing.T) {
 		} else {
 			v.WatchPrefix(key, done)
 		}
-		added := v.waiters.all.Back().Value.(*waiter)
-		isReady := added.isReady
-		added.isReady = func() bool { pollCount++; return isReady() }
+		added := findNewestWaiter(v)
+		isReady := added.IsReady
+		added.IsReady = func() bool { pollCount++; return isReady() }
 		v.sendRequests()
 	}
 	c.waitUntil("every watch is loaded", func() bool { return loadedCount == watchCount })
 	require.LessOrEqual(t, pollCount, 3*watchCount)
-	require.Empty(t, v.waiters.blocked)
+	require.Zero(t, getFieldLength(v.waiters, "blocked"))
 }
 
 // watchCoveredKeys starts a watch of each of watchCount keys under a loaded prefix. All but maxUnansweredKeys wait for the source.
@@ -100,12 +100,12 @@ func (c *testClient) watchCoveredKeys(watchCount int, onPoll func(), done func(e
 	require.NoError(c.t, c.watchPrefix(v, "k/"))
 	for index := range watchCount {
 		cancels = append(cancels, v.Watch([]string{fmt.Sprint("k/", index)}, done))
-		added := v.waiters.all.Back().Value.(*waiter)
-		isReady := added.isReady
-		added.isReady = func() bool { onPoll(); return isReady() }
+		added := findNewestWaiter(v)
+		isReady := added.IsReady
+		added.IsReady = func() bool { onPoll(); return isReady() }
 		v.sendRequests()
 	}
-	require.Equal(c.t, watchCount-maxUnansweredKeys, v.waiters.all.Len())
+	require.Equal(c.t, watchCount-maxUnansweredKeys, v.waiters.Len())
 	return v, cancels
 }
 
@@ -122,7 +122,7 @@ func TestNewWatchDoesNotPollThoseThatAwaitSubscriptions(t *testing.T) {
 			disturb(c)
 			c.waitUntil("every watch is loaded", func() bool { return loadedCount == watchCount })
 			require.LessOrEqual(t, pollCount, 3*watchCount)
-			require.Empty(t, v.waiters.blocked)
+			require.Zero(t, getFieldLength(v.waiters, "blocked"))
 		})
 	}
 }
@@ -133,13 +133,13 @@ func TestEndedWatchesLeaveTheSubscriptionQueue(t *testing.T) {
 	v, cancels := c.watchCoveredKeys(watchCount, func() {}, func(error) {})
 	v.UnwatchPrefix("k/")
 	v.Unwatch([]string{"k/99"})
-	v.waiters.unblockWaiters(watchTarget{name: "k/98"})
+	v.waiters.Unblock(waiter.Target{Name: "k/98"})
 	v.sendRequests()
-	require.Equal(t, watchCount-maxUnansweredKeys-1, v.waiters.all.Len())
+	require.Equal(t, watchCount-maxUnansweredKeys-1, v.waiters.Len())
 	for _, cancel := range cancels {
 		cancel(errViewClosed)
 	}
-	require.Empty(t, v.waiters.blocked)
+	require.Zero(t, getFieldLength(v.waiters, "blocked"))
 	for _, p := range v.partitions {
 		require.Zero(t, p.subscribers.Len())
 	}
@@ -179,73 +179,8 @@ func TestPrefixWithATagUsesOneStream(t *testing.T) {
 	require.Equal(t, "<absent>", readValue(v, "player/{alice}/{other}"))
 	require.Equal(t, 1, c.GetStats().Streams)
 	for _, prefix := range []string{"player/{ali", "player/{}/{alice}/", "}{"} {
-		require.Equal(t, allSlots, findPrefixSpan(prefix), prefix)
+		require.Equal(t, query.AllSlots, query.FindPrefixSpan(prefix), prefix)
 	}
-}
-
-func TestTagHoldsTheSlot(t *testing.T) {
-	for _, key := range []string{"", "plain", "a{b}c", "a{}c", "a{b", "{x}{y}"} {
-		require.Equal(t, ring.HashKey(key), computeTag(key).getSlot(), key)
-	}
-}
-
-func TestChurnDoesNotLengthenSearches(t *testing.T) {
-	var tested table
-	tested.clear()
-	random, present := rand.New(rand.NewPCG(1, 1)), map[string]bool{}
-	for step := range 200_000 {
-		key := fmt.Sprint("{one shard}", random.IntN(1000)+step/100)
-		if step%2 == 0 {
-			key = "{one shard}rewatched"
-		}
-		found := tested.lookUp(key)
-		require.Equal(t, present[key], found.entry != nil)
-		if present[key] = !present[key]; present[key] {
-			tested.insert(found.tag, newAbsentEntry(key, 0), keyState{})
-		} else {
-			found.shard.remove(found.index)
-		}
-	}
-	probeCount, entryCount := 0, 0
-	for found := range tested.listEntries(allSlots) {
-		probeCount += 1 + (found.index-found.shard.getHomeIndex(found.tag))&(len(found.shard.cells)-1)
-		entryCount++
-	}
-	require.Less(t, probeCount, 2*entryCount)
-	rewatched := tested.lookUp("{one shard}rewatched")
-	require.Less(t, (rewatched.index-rewatched.shard.getHomeIndex(rewatched.tag))&(len(rewatched.shard.cells)-1), 20)
-}
-
-func TestReadersAlwaysFindAKeyWhileOthersComeAndGo(t *testing.T) {
-	var tested table
-	tested.clear()
-	addKey := func(key string) { tested.insert(computeTag(key), newAbsentEntry(key, 0), keyState{}) }
-	var stableKeys []string
-	for index := range 200 {
-		addKey(fmt.Sprint("{one shard}churning", index))
-		stableKeys = append(stableKeys, fmt.Sprint("{one shard}stable", index))
-		addKey(stableKeys[index])
-	}
-	var isStopped atomic.Bool
-	var readers sync.WaitGroup
-	for range 2 {
-		readers.Go(func() {
-			for index := 0; !isStopped.Load(); index++ {
-				key := stableKeys[index%len(stableKeys)]
-				if found := tested.lookUp(key).entry; found == nil || found.getKey() != key {
-					t.Errorf("key %q was not found", key)
-					return
-				}
-			}
-		})
-	}
-	for index := range 100_000 {
-		removed := tested.lookUp(fmt.Sprint("{one shard}churning", index))
-		removed.shard.remove(removed.index)
-		addKey(fmt.Sprint("{one shard}churning", index+200))
-	}
-	isStopped.Store(true)
-	readers.Wait()
 }
 
 func TestLargePrefixLeavesInStepsAndStaysCurrentMeanwhile(t *testing.T) {

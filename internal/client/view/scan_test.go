@@ -17,14 +17,15 @@ func callDirectly(call func()) bool {
 	return true
 }
 
-// collectKeys returns the keys of scanner, and the number of its calls of Next. beforePage precedes each.
-func (c *testClient) collectKeys(t *testing.T, scanner *Scanner, beforePage func()) (keys []string, pageCount int) {
+// collectKeys returns the keys of a scan, and the number of its calls of Next. beforePage precedes each.
+func (c *testClient) collectKeys(t *testing.T, prefix string, options ScanOptions, beforePage func()) (keys []string, pageCount int) {
+	scanner := c.reader.NewRangeScanner(prefix, options)
 	for hasMore := true; hasMore; pageCount++ {
 		beforePage()
 		require.NoError(t, c.waitForResult(func(done func(error)) {
 			scanner.Next(func(items []Item, hasNextPage bool, err error) {
 				for _, item := range items {
-					require.Equal(t, scanner.options.OmitsValues, item.Value == nil)
+					require.Equal(t, options.OmitsValues, item.Value == nil)
 					keys = append(keys, item.Key)
 				}
 				hasMore = hasNextPage
@@ -79,7 +80,7 @@ func TestRangeScansMatchAModelAcrossSplitsAndMerges(t *testing.T) {
 			expected = expected[:min(len(expected), options.Limit)]
 		}
 		description := fmt.Sprintf("prefix %q, %#v", prefix, options)
-		scanned, _ := c.collectKeys(t, c.reader.NewRangeScanner(prefix, options), func() {
+		scanned, _ := c.collectKeys(t, prefix, options, func() {
 			if random.IntN(8) == 0 {
 				c.Repartition(1+random.IntN(7), random.IntN(9))
 			}
@@ -100,7 +101,7 @@ func TestScanReadsItsRangesInParallel(t *testing.T) {
 	c := startDefaultClient(t, feed.Config{SliceKeys: sliceKeys})
 	c.Repartition(12, 0)
 	c.putKeys("k/", keyCount, []byte("value"))
-	keys, pageCount := c.collectKeys(t, c.reader.NewScanner("k/"), func() {})
+	keys, pageCount := c.collectKeys(t, "k/", ScanOptions{}, func() {})
 	require.Len(t, keys, keyCount)
 	require.Less(t, pageCount, keyCount/sliceKeys/2, "each round trip reads too few ranges")
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/view/barrier"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
@@ -64,7 +65,7 @@ func TestRepeatedLoadsDoNotStarveEarlierCommits(t *testing.T) {
 	c.World.RunFor(time.Second)
 	var refresh func()
 	refresh = func() {
-		v.refreshKey(keys[0], func() {})
+		v.overlays.refreshKey(keys[0], func() {})
 		c.World.After(10*time.Millisecond, refresh)
 	}
 	refresh()
@@ -89,9 +90,9 @@ func TestLargeTagSharesTheCreditOfASlowView(t *testing.T) {
 			c := startSlowClientWithOneSource(t, test.rangeCount)
 			v := c.startView(goldKey)
 			require.NoError(t, c.watchPrefix(v, "hot/"))
-			for index, tagged := 0, map[*route]bool{}; len(tagged) < test.tagCount; index++ {
+			for index, tagged := 0, map[*barrier.Route]bool{}; len(tagged) < test.tagCount; index++ {
 				prefix := fmt.Sprintf("hot/{%d}/", index)
-				if target := c.reader.findRoute(ring.HashKey(prefix)); !tagged[target] {
+				if target := c.reader.routes.FindRoute(ring.HashKey(prefix)); !tagged[target] {
 					tagged[target] = true
 					c.commitForever(prefix+"%d", 300, 1000)
 				}
@@ -118,7 +119,7 @@ func TestQueuedCommitDoesNotServeALoadBeforeItsBarrier(t *testing.T) {
 	v := c.startView(goldKey)
 	for index := range 50 {
 		key := fmt.Sprintf("{%d}/gold", index)
-		c.reader.recordOwnWrite(key)
+		c.reader.routes.RecordOwnWrite(key)
 		c.World.After(time.Duration(index)*50*time.Microsecond, func() { c.Commit(key, []byte("new"), key+"/offer") })
 		c.World.RunFor(time.Millisecond)
 		require.NoError(t, c.watchKeys(v, key))
@@ -221,10 +222,10 @@ func TestSlowViewLeavesItsSourceOnlyOnceNoBytesArrive(t *testing.T) {
 	timeoutCount := c.reader.GetStats().Timeouts
 	c.World.RunFor(20 * time.Second)
 	require.Equal(t, timeoutCount, c.reader.GetStats().Timeouts)
-	id := c.reader.routes[0].GetSource()
+	id := c.reader.routes.ListRoutes()[0].GetSource()
 	c.World.Partition([]string{clientAddress}, []string{c.Nodes[id-1].Address})
 	c.World.RunFor(2 * time.Second)
-	require.NotEqual(t, id, c.reader.routes[0].GetSource())
+	require.NotEqual(t, id, c.reader.routes.ListRoutes()[0].GetSource())
 }
 
 // Every voter has a backlog for a client whose own link is slow, so a move gains nothing.

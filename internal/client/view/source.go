@@ -23,49 +23,70 @@ type source struct {
 	watchLimit wire.WatchLimit
 }
 
-func (r *Reader) attachPartition(id ring.NodeID, p *partition) (attached *source, streamID uint64) {
-	if attached = r.sourcesByID[id]; attached == nil {
+// sourceSet holds the streams of all views by their source, and passes each message of a source to its partition.
+type sourceSet struct {
+	reader             *Reader
+	sourcesByID        map[ring.NodeID]*source
+	partitionsByStream map[uint64]*partition
+	// batchTime is the arrival of the batch that is being applied, or zero. batchCount includes that batch.
+	batchTime  time.Duration
+	batchCount uint64
+	// group is scratch space for the appliers. backgroundValueCount counts the values that the valueQueues are decoding off the loop.
+	group                recordGroup
+	backgroundValueCount int
+}
+
+func newSourceSet(reader *Reader) *sourceSet {
+	return &sourceSet{reader: reader, sourcesByID: map[ring.NodeID]*source{}, partitionsByStream: map[uint64]*partition{}}
+}
+
+func (s *sourceSet) attachPartition(id ring.NodeID, p *partition) (attached *source, streamID uint64) {
+	if attached = s.sourcesByID[id]; attached == nil {
 		attached = &source{id: id}
-		r.sourcesByID[id] = attached
+		s.sourcesByID[id] = attached
 	}
 	attached.streamCount++
-	r.addPartition(attached, p)
-	streamID = r.session.NewRequestID()
-	r.partitionsByStream[streamID] = p
+	s.addPartition(attached, p)
+	streamID = s.reader.session.NewRequestID()
+	s.partitionsByStream[streamID] = p
 	return attached, streamID
 }
 
-func (r *Reader) addPartition(serving *source, p *partition) {
+func (s *sourceSet) addPartition(serving *source, p *partition) {
 	serving.partitions = append(serving.partitions, p)
-	r.reportStreamCounts(serving)
+	s.reportStreamCounts(serving)
 }
 
-func (r *Reader) removePartition(p *partition) {
+func (s *sourceSet) removePartition(p *partition) {
 	p.source.partitions = slices.DeleteFunc(p.source.partitions, func(other *partition) bool { return other == p })
-	r.reportStreamCounts(p.source)
+	s.reportStreamCounts(p.source)
 }
 
-func (r *Reader) reportStreamCounts(changed *source) {
-	r.router.SetStreamCounts(changed.id, changed.streamCount, len(changed.partitions))
+func (s *sourceSet) reportStreamCounts(changed *source) {
+	s.reader.router.SetStreamCounts(changed.id, changed.streamCount, len(changed.partitions))
 }
 
-func (r *Reader) endStream(ended *stream) {
-	invariant.Check(r.partitionsByStream[ended.streamID] != nil, "stream %d ended twice", ended.streamID)
+func (s *sourceSet) endStream(ended *stream) {
+	invariant.Check(s.partitionsByStream[ended.streamID] != nil, "stream %d ended twice", ended.streamID)
 	if !ended.source.isDisconnected {
-		r.session.Send(ended.source.id, &wire.CloseStream{StreamID: ended.streamID})
+		s.reader.session.Send(ended.source.id, &wire.CloseStream{StreamID: ended.streamID})
 	}
 	ended.source.streamCount--
-	r.reportStreamCounts(ended.source)
-	delete(r.partitionsByStream, ended.streamID)
+	s.reportStreamCounts(ended.source)
+	delete(s.partitionsByStream, ended.streamID)
 }
 
-// leaveSource closes the streams of lost, whose connection has ended. Their views open others.
-func (r *Reader) leaveSource(lost *source) {
+// handleDisconnect closes the streams of node id, whose connection has ended. Their views open others.
+func (s *sourceSet) handleDisconnect(id ring.NodeID) {
+	lost := s.sourcesByID[id]
+	if lost == nil {
+		return
+	}
 	lost.isDisconnected, lost.watchLimit = true, wire.WatchLimit{}
 	for _, p := range slices.Clone(lost.partitions) {
-		r.failStream(p)
+		s.failStream(p)
 	}
-	for _, v := range r.views {
+	for _, v := range s.reader.views {
 		for _, p := range v.partitions {
 			if p.outgoing.source == lost {
 				p.closeOutgoing()
@@ -79,63 +100,64 @@ func (r *Reader) leaveSource(lost *source) {
 	lost.isDisconnected = false
 }
 
-func (r *Reader) failStream(p *partition) {
+func (s *sourceSet) failStream(p *partition) {
 	if !p.source.isDisconnected {
-		r.router.RecordReadFailure(p.route.Range, p.source.id)
+		s.reader.router.RecordReadFailure(p.route.Range, p.source.id)
 	}
 	p.closeStream()
 	p.view.sendTask.Defer()
 }
 
-func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
-	sender := r.sourcesByID[id]
+func (s *sourceSet) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
+	sender := s.sourcesByID[id]
 	if sender == nil {
 		return
 	}
-	now := r.loop.Now()
+	now := s.reader.loop.Now()
 	// The source extrapolates this clock, even while a hypervisor has stopped it or
-	// either oscillator is faulty. The error is then at most the batch's transit time.
+	// either oscillator is faulty. The error is then at most the batch's transit time. For example,
+	// a batch with SentTime 900 arrives at 850, so each of its watermarks is lowered by 50.
 	extrapolationError := max(batch.SentTime-now, 0)
-	r.batchTime = now
-	r.batchCount++
+	s.batchTime = now
+	s.batchCount++
 	for index := range batch.Updates {
 		update := &batch.Updates[index]
 		update.Watermark -= extrapolationError
-		switch p := r.partitionsByStream[update.StreamID]; {
+		switch p := s.partitionsByStream[update.StreamID]; {
 		case p == nil:
 			if update.Status == wire.StatusOK {
-				r.router.RecordLateUpdate(id, update.Watermark, now)
+				s.reader.router.RecordLateUpdate(id, update.Watermark, now)
 			}
 		case p.source == sender && p.streamID == update.StreamID:
-			p.lastBatchNumber = r.batchCount
-			r.handleStreamUpdate(p, update)
+			p.lastBatchNumber = s.batchCount
+			s.handleStreamUpdate(p, update)
 		case p.outgoing.source == sender && p.outgoing.streamID == update.StreamID:
 			if p.handleOutgoingUpdate(update); p.outgoing.source != nil {
-				r.router.RecordOutgoingUpdate(p.route.Range, id, update.Watermark, p.outgoing.startTime, now)
+				s.reader.router.RecordOutgoingUpdate(p.route.Range, id, update.Watermark, p.outgoing.startTime, now)
 			}
 		}
 	}
 	if batch.HasSharedWatermark {
-		r.applySharedWatermark(sender, batch.SharedWatermark-extrapolationError)
+		s.applySharedWatermark(sender, batch.SharedWatermark-extrapolationError)
 	}
 	readTime := now
-	now, r.batchTime = r.loop.Now(), 0
-	transitTime := r.router.RecordBatch(id, batch, readTime, now)
+	now, s.batchTime = s.reader.loop.Now(), 0
+	transitTime := s.reader.router.RecordBatch(id, batch, readTime, now)
 	if batch.NeedsPull {
-		r.session.Send(id, &wire.FeedPull{ReceivedBytes: batch.SentBytes, ClientTime: now, TransitTime: transitTime})
+		s.reader.session.Send(id, &wire.FeedPull{ReceivedBytes: batch.SentBytes, ClientTime: now, TransitTime: transitTime})
 	}
 }
 
 // applySharedWatermark omits a stream with no update yet, which sender may not have opened, and one whose records are being decoded.
-func (r *Reader) applySharedWatermark(sender *source, watermark time.Duration) {
+func (s *sourceSet) applySharedWatermark(sender *source, watermark time.Duration) {
 	for _, p := range sender.partitions {
-		if p.lastBatchNumber != 0 && p.lastBatchNumber != r.batchCount && len(p.pendingValues) == 0 {
+		if p.lastBatchNumber != 0 && p.lastBatchNumber != s.batchCount && p.values.isEmpty() {
 			p.applyProgress(&wire.StreamProgress{Watermark: watermark})
 		}
 	}
 }
 
-func (r *Reader) handleStreamUpdate(p *partition, update *wire.StreamUpdate) {
+func (s *sourceSet) handleStreamUpdate(p *partition, update *wire.StreamUpdate) {
 	p.hasOverflowed = p.hasOverflowed || update.Status == wire.StatusOverloaded || update.HasDroppedChanges
 	switch {
 	case update.Status == wire.StatusOverloaded && p.isVerified() && p.startedRequest != 0:
@@ -143,9 +165,39 @@ func (r *Reader) handleStreamUpdate(p *partition, update *wire.StreamUpdate) {
 		p.closeStream()
 		p.view.sendTask.Defer()
 	case update.Status != wire.StatusOK || p.handleUpdate(update) != nil:
-		p.load.minRecordCount = max(p.load.minRecordCount, p.loadedRecordCount+1)
-		r.failStream(p)
+		p.recordLoadRefusal()
+		s.failStream(p)
 	case p.startedRequest != 0 || update.IsStale:
-		r.router.RecordUpdate(p.route.Range, update, r.batchTime)
+		s.reader.router.RecordUpdate(p.route.Range, update, s.batchTime)
+	}
+}
+
+// handleValue returns the value's credit once the view has it, so a slow client gets fewer versions.
+func (s *sourceSet) handleValue(id ring.NodeID, message *wire.FeedValue) {
+	returnCredit := func() {
+		s.reader.session.Send(id, &wire.FeedPull{ReceivedLargeBytes: message.SentLargeBytes, ClientTime: s.reader.loop.Now()})
+	}
+	p := s.partitionsByStream[message.StreamID]
+	if p == nil || p.streamID != message.StreamID || p.source.id != id {
+		returnCredit()
+		return
+	}
+	p.values.receiveValue(message.Value, returnCredit)
+}
+
+// handleWatchLimit fails the incomplete watches that the node refuses. Their keys leave its streams, which go on.
+func (s *sourceSet) handleWatchLimit(id ring.NodeID, limit *wire.WatchLimit) {
+	sender := s.sourcesByID[id]
+	if sender == nil {
+		return
+	}
+	if sender.watchLimit = *limit; !limit.RefusesKeys {
+		return
+	}
+	for _, v := range s.reader.views {
+		// A former source sends a notice for each request of a closed stream, and a check visits every key of a watch.
+		if slices.ContainsFunc(sender.partitions, func(p *partition) bool { return p.view == v }) {
+			v.watchLimit.failRefusedWatches(id)
+		}
 	}
 }

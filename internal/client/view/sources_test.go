@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/view/table"
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/node/feed/feedtest"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -33,7 +34,7 @@ func TestWatermarkAdvancesWhileANewSourceReconciles(t *testing.T) {
 	next.ExtraBarrierDelay = 500 * time.Millisecond
 	c.reader.router.GetConfig().RebalanceInterval = time.Hour
 	c.writeFor(time.Second, 5*time.Millisecond, v, "key")
-	c.reader.router.MoveRange(v.findPartition(computeTag("key")).route.Range, next.ID)
+	c.reader.router.MoveRange(v.findPartition(table.ComputeTag("key")).route.Range, next.ID)
 	require.Less(t, c.writeFor(450*time.Millisecond, 5*time.Millisecond, v, "key"), 50*time.Millisecond)
 	require.Equal(t, 2, c.GetStats().Streams)
 	c.World.RunFor(100 * time.Millisecond)
@@ -101,7 +102,7 @@ func TestOverlappingStreamsNeverTakeAKeyBack(t *testing.T) {
 			c.Put("key", []byte("1"))
 			v := c.startView("key")
 			c.World.RunFor(time.Second)
-			p := v.findPartition(computeTag("key"))
+			p := v.findPartition(table.ComputeTag("key"))
 			previous, previousID, previousRequest := p.source.id, p.streamID, p.startedRequest
 			next := previous%3 + 1
 			c.reader.router.MoveRange(p.route.Range, next)
@@ -111,7 +112,7 @@ func TestOverlappingStreamsNeverTakeAKeyBack(t *testing.T) {
 				if current.generation > 0 {
 					saved.Version.Generation, saved.ValueLength, saved.Value = current.generation, 1, []byte(fmt.Sprint(current.generation))
 				}
-				sender, update := next, wire.StreamUpdate{StreamID: p.streamID, StartedRequest: p.firstRequestID}
+				sender, update := next, wire.StreamUpdate{StreamID: p.streamID, StartedRequest: p.reconciler.firstRequestID}
 				if current.isOutgoing {
 					sender, update = previous, wire.StreamUpdate{StreamID: previousID, StartedRequest: previousRequest}
 				}
@@ -119,7 +120,7 @@ func TestOverlappingStreamsNeverTakeAKeyBack(t *testing.T) {
 					c.reader.router.MoveRange(p.route.Range, previous)
 				}
 				update.Records = wire.AppendFeedRecord(nil, &saved, wire.ValueIncluded)
-				c.reader.handleBatch(sender, &wire.FeedBatch{Updates: []wire.StreamUpdate{update}})
+				c.reader.sources.handleBatch(sender, &wire.FeedBatch{Updates: []wire.StreamUpdate{update}})
 			}
 			require.Equal(t, test.expected, readValue(v, "key"), "%s; returns: %v", name, returns)
 		}
@@ -174,7 +175,7 @@ func TestFalseAlarmCountsAlthoughAWatchHasEndedTheOldStream(t *testing.T) {
 	c.writeFor(50*time.Millisecond, 5*time.Millisecond, v, "{tag}key")
 	second := c.findSourceNode("{tag}key")
 	require.NotEqual(t, first.ID, second.ID)
-	_, retryAt := c.reader.router.ChooseReader(v.findPartition(computeTag("{tag}key")).route.Range, func(id ring.NodeID) bool { return id != first.ID })
+	_, retryAt := c.reader.router.ChooseReader(v.findPartition(table.ComputeTag("{tag}key")).route.Range, func(id ring.NodeID) bool { return id != first.ID })
 	require.Zero(t, retryAt, "the first source must not count as failed")
 
 	delayBatches(second)
@@ -187,7 +188,7 @@ func TestRangeThatLosesItsSourceMovesToAVoterWhoseLogItHasACursorIn(t *testing.T
 		c.World.RunFor(10 * time.Millisecond)
 		v := c.startView("key")
 		c.writeFor(2*time.Second, 5*time.Millisecond, v, "key")
-		moved, previousVoters := v.findPartition(computeTag("key")).route, c.Ring.FindRange(ring.HashKey("key")).Voters
+		moved, previousVoters := v.findPartition(table.ComputeTag("key")).route, c.Ring.FindRange(ring.HashKey("key")).Voters
 		previousSource := moved.GetSource()
 		for rotation := 1; c.Ring.FindRange(ring.HashKey("key")).HasVoter(previousSource); rotation++ {
 			c.Repartition(4, rotation)

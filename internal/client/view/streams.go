@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/router"
+	"github.com/helmsgate/ringkv/internal/client/view/lag"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -42,11 +43,11 @@ func (s routedStreams) hasPartition(target *router.Range, matches func(*partitio
 }
 
 func (s routedStreams) IsFollowing(target *router.Range) bool {
-	return !s.hasPartition(target, func(p *partition) bool { return p.phase != phaseFollowing })
+	return !s.hasPartition(target, func(p *partition) bool { return !p.reconciler.isDone() })
 }
 
 func (s routedStreams) IsSettled(target *router.Range) bool {
-	return !s.hasPartition(target, func(p *partition) bool { return len(p.listings) > 0 || !p.hasCompletedVerifications(p.lastBlockingID) })
+	return !s.hasPartition(target, func(p *partition) bool { return p.listings.Len() > 0 || p.publisher.isBlocked() })
 }
 
 func (s routedStreams) LacksCursor(target *router.Range, id ring.NodeID) bool {
@@ -56,14 +57,14 @@ func (s routedStreams) LacksCursor(target *router.Range, id ring.NodeID) bool {
 }
 
 func (s routedStreams) GetWatermark(target *router.Range) time.Duration {
-	oldest := int64(noWatermark)
+	oldest := lag.NoWatermark
 	for _, v := range s.views {
 		oldest = min(oldest, v.partitions[target.GetIndex()].getWatermark())
 	}
-	if oldest == noWatermark {
+	if oldest == lag.NoWatermark {
 		return 0
 	}
-	return time.Duration(oldest)
+	return oldest
 }
 
 func (s routedStreams) DescribeLoad(target *router.Range) (load router.Load) {
@@ -79,14 +80,11 @@ func (s routedStreams) DescribeLoad(target *router.Range) (load router.Load) {
 }
 
 func (s routedStreams) ProbeVoter(target *router.Range, id ring.NodeID, done func(*wire.ReadReply)) {
-	s.startCall(&call{
-		route: s.routes[target.GetIndex()], onlyNode: id, onError: func(error) { done(nil) }, onRestart: func() { done(nil) },
-		onReply: func(reply *wire.ReadReply, _ time.Duration) { done(reply) },
-	})
+	s.calls.ProbeVoter(s.routes.ListRoutes()[target.GetIndex()], id, done)
 }
 
 func (s routedStreams) RunMaintenance(now time.Duration) {
 	for _, v := range s.views {
-		v.expireTombstones(now)
+		v.tombstones.expire(now)
 	}
 }

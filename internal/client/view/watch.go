@@ -6,8 +6,9 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/session"
-	"github.com/helmsgate/ringkv/internal/protocol/record"
-	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/client/view/query"
+	"github.com/helmsgate/ringkv/internal/client/view/waiter"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 // ErrFull reports a watch that would take a view past Options.MaxBytes.
@@ -15,18 +16,9 @@ var ErrFull = errors.New("view is full")
 
 var errViewClosed = fmt.Errorf("view is %w", session.ErrClosed)
 
-func checkKeys(keys ...string) error {
-	for _, key := range keys {
-		if len(key) > record.MaxKeyBytes {
-			return fmt.Errorf("key of %d bytes is %w: the limit is %d", len(key), session.ErrTooLarge, record.MaxKeyBytes)
-		}
-	}
-	return nil
-}
-
 // rejectWatch fails a watch that cannot start, and reports whether it did.
 func (v *View) rejectWatch(keys []string, done func(error)) bool {
-	err := checkKeys(keys...)
+	err := query.CheckKeys(keys...)
 	if v.isClosed {
 		err = errViewClosed
 	}
@@ -48,128 +40,112 @@ func (v *View) WatchWithTimeout(keys []string, timeout time.Duration, done func(
 	if v.rejectWatch(keys, done) {
 		return func(error) {}
 	}
-	addedCount, loadedCount, settledCount := 0, 0, 0
-	// Unless it is zero, the sources of keys must answer the subscriptions up to awaitedID.
-	var awaitedID uint64
-	waiting := &waiter{done: done}
-	waiting.settle = func(hasFailed bool) bool {
-		end := min(settledCount+v.reader.config.StepKeys, addedCount)
-		v.settleKeys(waiting, keys[settledCount:end], hasFailed)
-		settledCount = end
-		return settledCount == addedCount
-	}
-	waiting.checkLimit = func(refusing *source) error {
-		return v.checkLoadingKeys(keys[loadedCount:addedCount], awaitedID, refusing)
-	}
-	addKeys := func() {
-		for end := min(addedCount+v.reader.config.StepKeys, len(keys)); addedCount < end; addedCount++ {
-			found := v.table.lookUp(keys[addedCount])
-			if waiting.err = v.checkKeyLimit(&found); waiting.err != nil {
-				return
-			}
-			isEarly := v.mayPrecedeSubscription(&found, keys[addedCount])
-			waiting.canOverflow = v.watchKey(&found, keys[addedCount]) || waiting.canOverflow
-			if isEarly && (awaitedID != 0 || !v.addUnansweredKey(found.tag)) {
-				awaitedID = v.lastRequestID
-			}
-		}
-	}
-	waiting.isReady = func() bool {
-		for ; loadedCount < addedCount; loadedCount++ {
-			if found := v.table.lookUp(keys[loadedCount]); v.isLoading(&found, awaitedID) {
-				break
-			}
-		}
-		if addedCount < len(keys) {
-			addKeys()
-			v.sendTask.Yield()
-		} else if loadedCount < len(keys) {
-			waiting.blocker = &watchTarget{name: keys[loadedCount]}
-			if found := v.table.lookUp(keys[loadedCount]); found.entry.isVisible() {
-				v.findPartition(found.tag).subscribers.addWaiter(waiting, awaitedID)
-			}
-		}
-		return loadedCount == len(keys)
-	}
-	v.limitStall(waiting, timeout, func() []*partition { return v.listLoadingPartitions(keys[loadedCount:addedCount], awaitedID) })
-	addKeys()
-	return v.addWaiter(waiting)
-}
-
-func (v *View) watchKey(found *lookup, key string) (needsLoad bool) {
-	p := v.findPartition(found.tag)
-	if found.entry != nil {
-		state := found.getState()
-		if state.addPending(); state.referenceCount == 1 {
-			p.queueWatch(key, getHeldVersion(found))
-		}
-		return !found.entry.isVisible()
-	}
-	requestID, first := p.queueWatch(key, record.Version{}), references{referenceCount: 1, pendingCount: 1}
-	if p.isListed(key, listingComplete) {
-		v.insertEntry(p, found.tag, newAbsentEntry(key, 0), keyState{references: first, absenceTime: p.getAbsenceTime(key)})
-	} else {
-		v.insertEntry(p, found.tag, newAbsentEntry(key, entryHidden), keyState{references: first, minRequestID: requestID})
-	}
-	return true
+	w := &keyWatch{view: v, keys: keys}
+	w.Waiter = waiter.Waiter{IsReady: w.advance, Settle: w.settle, CheckLimit: w.checkLimit, Done: done}
+	limitStall(v, &w.Waiter, timeout, w.listLoadingPartitions)
+	w.addKeys()
+	return v.waiters.Add(&w.Waiter)
 }
 
 // Unwatch releases one reference to each key. It ignores a key that has none.
 func (v *View) Unwatch(keys []string) {
 	for _, key := range keys {
-		if v.releaseEvictedReference(watchTarget{name: key}) {
+		if v.eviction.releaseReference(waiter.Target{Name: key}) {
 			continue
 		}
-		if found := v.table.lookUp(key); found.entry != nil && found.getState().referenceCount > 0 {
-			v.waiters.revokeIfPending(watchTarget{name: key}, &found.getState().references)
-			v.releaseKey(&found, key)
+		if found := v.table.LookUp(key); found.Entry != nil && found.GetState().References.IsWatched() {
+			v.waiters.RevokeIfPending(waiter.Target{Name: key}, &found.GetState().References)
+			v.subscriptions.releaseKey(&found, key)
 		}
 	}
 }
 
-func (v *View) releaseKey(found *lookup, key string) {
-	if found.getState().referenceCount--; found.getState().referenceCount > 0 {
-		return
-	}
-	v.findPartition(found.tag).queueUnwatch(wire.UnwatchKeys, key)
-	if !v.updateMembership(found) || !found.entry.isVisible() && found.entry.version.IsZero() {
-		v.removeUnwatchedEntry(found)
-	} else if found.entry.isPurgeable() || found.entry.version.IsZero() {
-		v.queueTombstone(key, found.entry.version)
+// keyWatch is an incomplete Watch. It handles its keys in steps of Config.StepKeys.
+type keyWatch struct {
+	waiter.Waiter
+	view *View
+	keys []string
+	// The first addedCount of keys have a reference. The first loadedCount are loaded, and the references of the first settledCount are settled.
+	addedCount, loadedCount, settledCount int
+	// Unless it is zero, the sources of keys must answer the subscriptions up to awaitedID.
+	awaitedID uint64
+}
+
+func (w *keyWatch) addKeys() {
+	v := w.view
+	for end := min(w.addedCount+v.reader.config.StepKeys, len(w.keys)); w.addedCount < end; w.addedCount++ {
+		key := w.keys[w.addedCount]
+		found := v.table.LookUp(key)
+		if w.Err = v.watchLimit.checkKey(&found); w.Err != nil {
+			return
+		}
+		isEarly := v.watchLimit.mayPrecedeSubscription(&found, key)
+		w.CanOverflow = v.subscriptions.watchKey(&found, key) || w.CanOverflow
+		if isEarly && (w.awaitedID != 0 || !v.watchLimit.addUnansweredKey(found.Tag)) {
+			w.awaitedID = v.lastRequestID
+		}
 	}
 }
 
-// SetOnUnwatch has callback called on the loop once a key, or the absent keys under a prefix, may have left the view, and
-// before any later change is readable. It must not retain name. Unlike the loop's other methods, this one is safe on any goroutine.
-func (v *View) SetOnUnwatch(callback func(name string, isPrefix bool)) { v.onUnwatch.Store(&callback) }
-
-// removeUnwatchedEntry reports the key twice: Changes drops its last change from the removal on, and a read can return it until then.
-func (v *View) removeUnwatchedEntry(found *lookup) {
-	v.reportUnwatch(found.entry.getKey(), false)
-	v.removeEntry(found)
-	v.reportUnwatch(found.entry.getKey(), false)
-}
-
-func (v *View) reportUnwatch(name string, isPrefix bool) {
-	if callback := v.onUnwatch.Load(); callback != nil {
-		(*callback)(name, isPrefix)
+// advance takes the next step, and reports whether every key is loaded.
+func (w *keyWatch) advance() (isReady bool) {
+	v := w.view
+	for w.loadedCount < w.addedCount && w.findLoadingPartition(w.keys[w.loadedCount]) == nil {
+		w.loadedCount++
 	}
-}
-
-// sendRequests lets every partition open, close or feed its stream.
-func (v *View) sendRequests() {
-	if v.isClosed {
-		return
-	}
-	v.ContinueUnwatching()
-	v.continueSettling()
-	remainingKeys := v.reader.config.StepKeys
-	for _, p := range v.partitions {
-		p.advanceStream(&remainingKeys)
-		p.unblockSubscribers()
-	}
-	if remainingKeys <= 0 {
+	if w.addedCount < len(w.keys) {
+		w.addKeys()
 		v.sendTask.Yield()
+	} else if w.loadedCount < len(w.keys) {
+		w.BlockOn(waiter.Target{Name: w.keys[w.loadedCount]})
+		if found := v.table.LookUp(w.keys[w.loadedCount]); found.Entry.IsVisible() {
+			v.findPartition(found.Tag).subscribers.Add(&w.Waiter, w.awaitedID)
+		}
 	}
-	v.checkWaiters()
+	return w.loadedCount == len(w.keys)
+}
+
+// findLoadingPartition returns the partition of key while the watch waits for that: until it is readable, and unless awaitedID is zero, subscribed.
+func (w *keyWatch) findLoadingPartition(key string) *partition {
+	found := w.view.table.LookUp(key)
+	if found.Entry == nil || found.Entry.IsVisible() && (w.awaitedID == 0 || w.view.findPartition(found.Tag).hasAnsweredSubscriptions(w.awaitedID)) {
+		return nil
+	}
+	return w.view.findPartition(found.Tag)
+}
+
+// listLoadingPartitions examines one step of keys.
+func (w *keyWatch) listLoadingPartitions() (partitions []*partition) {
+	for _, key := range w.keys[w.loadedCount:min(w.addedCount, w.loadedCount+w.view.reader.config.StepKeys)] {
+		if p := w.findLoadingPartition(key); p != nil {
+			partitions = append(partitions, p)
+		}
+	}
+	return partitions
+}
+
+// checkLimit returns an error if a key has yet to be loaded from node id, which refuses keys.
+func (w *keyWatch) checkLimit(id ring.NodeID) error {
+	for _, key := range w.keys[w.loadedCount:w.addedCount] {
+		if p := w.findLoadingPartition(key); p != nil && p.source != nil && p.source.id == id {
+			return p.source.newLimitError()
+		}
+	}
+	return nil
+}
+
+// settle ends one step of the pending references, which the view keeps unless the watch has failed.
+func (w *keyWatch) settle(hasFailed bool) (isDone bool) {
+	v := w.view
+	for end := min(w.settledCount+v.reader.config.StepKeys, w.addedCount); w.settledCount < end; w.settledCount++ {
+		key := w.keys[w.settledCount]
+		if v.waiters.TakeRevocation(waiter.Target{Name: key}, &w.Waiter, hasFailed) {
+			continue
+		}
+		found := v.table.LookUp(key)
+		if found.GetState().References.Settle(); hasFailed {
+			v.subscriptions.releaseKey(&found, key)
+		}
+	}
+	return w.settledCount == w.addedCount
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/client/session"
+	"github.com/helmsgate/ringkv/internal/client/view/request"
+	"github.com/helmsgate/ringkv/internal/client/view/table"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -19,7 +21,7 @@ const maxUnansweredKeys = 64
 
 // unansweredKey is such a key. It was watched by the time of requestID.
 type unansweredKey struct {
-	tag       tag
+	tag       table.Tag
 	requestID uint64
 }
 
@@ -30,112 +32,91 @@ func (s *source) newLimitError() error {
 	return fmt.Errorf("%w: node %d has its limit of %d watched keys: %w", ErrFull, s.id, s.watchLimit.MaxKeys, ErrWatchLimit)
 }
 
-// checkKeyLimit returns an error if a first reference to key would subscribe to it at a source that refuses that.
-func (v *View) checkKeyLimit(found *lookup) error {
-	if serving := v.findPartition(found.tag).source; serving != nil && serving.watchLimit.RefusesKeys && (found.entry == nil || found.getState().referenceCount == 0) {
+// watchLimit fails the watches that a source has no memory for. A source carries out each subscription, and sends a wire.WatchLimit
+// before its answer. For example, a watch of 5,000 keys takes a node past its limit. The watch fails, and unsubscribes all 5,000.
+type watchLimit struct {
+	view *View
+	// unansweredKeys may also have keys that were answered since its last addition.
+	unansweredKeys []unansweredKey
+}
+
+// checkKey returns an error if a first reference to key would subscribe to it at a source that refuses that.
+func (l *watchLimit) checkKey(found *table.Lookup) error {
+	v := l.view
+	if serving := v.findPartition(found.Tag).source; serving != nil && serving.watchLimit.RefusesKeys && (found.Entry == nil || !found.GetState().References.IsWatched()) {
 		return serving.newLimitError()
 	}
 	return nil
 }
 
 // mayPrecedeSubscription reports whether a prefix can make key readable before its source has accepted a subscription to it.
-func (v *View) mayPrecedeSubscription(found *lookup, key string) bool {
-	if found.entry != nil && found.getState().referenceCount > found.getState().pendingCount {
+func (l *watchLimit) mayPrecedeSubscription(found *table.Lookup, key string) bool {
+	v := l.view
+	if found.Entry != nil && found.GetState().References.HasSettled() {
 		return false
 	}
-	return found.entry.isVisible() || v.findCoveringWatch(key) != nil
+	return found.Entry.IsVisible() || v.prefixes.FindCoveringWatch(key) != nil
 }
 
 // addUnansweredKey follows the subscription to a key, and reports false if the view has maxUnansweredKeys.
-func (v *View) addUnansweredKey(keyTag tag) bool {
-	v.unansweredKeys = slices.DeleteFunc(v.unansweredKeys, func(key unansweredKey) bool {
+func (l *watchLimit) addUnansweredKey(keyTag table.Tag) bool {
+	v := l.view
+	l.unansweredKeys = slices.DeleteFunc(l.unansweredKeys, func(key unansweredKey) bool {
 		return v.findPartition(key.tag).hasAnsweredSubscriptions(key.requestID)
 	})
-	if len(v.unansweredKeys) == maxUnansweredKeys {
+	if len(l.unansweredKeys) == maxUnansweredKeys {
 		return false
 	}
-	v.unansweredKeys = append(v.unansweredKeys, unansweredKey{keyTag, v.lastRequestID})
+	l.unansweredKeys = append(l.unansweredKeys, unansweredKey{keyTag, v.lastRequestID})
 	return true
 }
 
-// hasAnsweredSubscriptions reports whether any wire.WatchLimit has arrived for the keys that were watched by the time of requestID.
-func (p *partition) hasAnsweredSubscriptions(requestID uint64) bool {
-	return p.startedRequest != 0 && (len(p.requests) == 0 || p.requests[0].RequestID > requestID)
-}
-
-// isLoading reports whether a watch waits for the key of found: until it is readable, and unless awaitedID is zero, subscribed.
-func (v *View) isLoading(found *lookup, awaitedID uint64) bool {
-	return found.entry != nil && (!found.entry.isVisible() || awaitedID != 0 && !v.findPartition(found.tag).hasAnsweredSubscriptions(awaitedID))
-}
-
-// checkLoadingKeys returns an error if one of keys has yet to be loaded from a source that refuses keys.
-func (v *View) checkLoadingKeys(keys []string, awaitedID uint64, refusing *source) error {
-	if refusing.watchLimit.RefusesKeys && slices.ContainsFunc(keys, func(key string) bool {
-		found := v.table.lookUp(key)
-		return v.isLoading(&found, awaitedID) && v.findPartition(found.tag).source == refusing
-	}) {
-		return refusing.newLimitError()
-	}
-	return nil
-}
-
-func (v *View) checkLoadingPrefix(watch *prefixWatch, refusing *source) error {
-	for _, p := range v.listPartitions(watch.span) {
-		if _, isOpen := p.listings[watch]; isOpen && p.source == refusing && refusing.watchLimit.RefusesPrefixes {
-			return refusing.newLimitError()
-		}
-	}
-	return nil
-}
-
-// handleWatchLimit fails the incomplete watches that the node refuses. Their keys leave its streams, which go on.
-func (r *Reader) handleWatchLimit(id ring.NodeID, limit *wire.WatchLimit) {
-	sender := r.sourcesByID[id]
-	if sender == nil {
-		return
-	}
-	if sender.watchLimit = *limit; !limit.RefusesKeys {
-		return
-	}
-	for _, v := range r.views {
-		// A former source sends a notice for each request of a closed stream, and a check visits every key of a watch.
-		if !slices.ContainsFunc(sender.partitions, func(p *partition) bool { return p.view == v }) {
+// failRefusedWatches follows a wire.WatchLimit of node id that refuses keys.
+func (l *watchLimit) failRefusedWatches(id ring.NodeID) {
+	hasFailed := false
+	for waiting := range l.view.waiters.ListOldestFirst {
+		if waiting.CheckLimit == nil {
 			continue
 		}
-		hasFailed := false
-		for element := v.waiters.all.Front(); element != nil; {
-			waiting := element.Value.(*waiter)
-			if element = element.Next(); waiting.checkLimit == nil {
-				continue
-			}
-			if err := waiting.checkLimit(sender); err != nil {
-				v.completeWaiter(waiting, err)
-				hasFailed = true
-			}
+		if err := waiting.CheckLimit(id); err != nil {
+			l.view.waiters.Complete(waiting, err)
+			hasFailed = true
 		}
-		if hasFailed {
-			v.withdrawUnsentWatches()
-		}
+	}
+	if hasFailed {
+		l.withdrawUnsentWatches()
 	}
 }
 
 // withdrawUnsentWatches keeps the keys of failed watches from being subscribed only to be removed again.
-func (v *View) withdrawUnsentWatches() {
+func (l *watchLimit) withdrawUnsentWatches() {
+	v := l.view
 	for _, p := range v.partitions {
-		for _, unsent := range p.requests[p.sentCount:] {
-			unsent.mayHaveUnwatchedKeys = unsent.Operation == wire.WatchKeys || unsent.Operation == loadSubscribedKeys
+		for _, unsent := range p.requests.ListUnsent() {
+			unsent.MayHaveUnwatchedKeys = unsent.Operation == wire.WatchKeys || unsent.Operation == loadSubscribedKeys
 		}
 	}
 }
 
 // removeUnwatchedKeys applies withdrawUnsentWatches to a request that is due. It reports false if that must wait for a release.
-func (v *View) removeUnwatchedKeys(unsent *request) bool {
-	if v.isReleasing() {
+func (l *watchLimit) removeUnwatchedKeys(unsent *request.Request) bool {
+	v := l.view
+	if v.memory.isReleasing() {
 		return false
 	}
 	unsent.Keys = slices.DeleteFunc(unsent.Keys, func(held wire.KeyVersion) bool {
-		found := v.table.lookUp(held.Key)
-		return found.entry == nil || found.getState().referenceCount == 0
+		found := v.table.LookUp(held.Key)
+		return found.Entry == nil || !found.GetState().References.IsWatched()
 	})
 	return true
+}
+
+// hasAnsweredSubscriptions reports whether any wire.WatchLimit has arrived for the keys that were watched by the time of requestID.
+func (p *partition) hasAnsweredSubscriptions(requestID uint64) bool {
+	return p.startedRequest != 0 && !p.requests.HasRequestThrough(requestID)
+}
+
+// unblockSubscribers unblocks the watches whose subscriptions are answered, or all of them if the partition is replaced.
+func (p *partition) unblockSubscribers() {
+	p.subscribers.UnblockAnswered(p.view.waiters, func(requestID uint64) bool { return p.route.IsReplaced() || p.hasAnsweredSubscriptions(requestID) })
 }

@@ -2,6 +2,7 @@ package view
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/node/feed"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -46,7 +48,7 @@ func TestWatchUnderALoadedPrefixFailsAlonePastTheLimitOfANode(t *testing.T) {
 				c.World.Partition([]string{clientAddress}, c.GetAddresses())
 			}
 			if test.isDisconnected {
-				c.reader.leaveSource(v.partitions[0].source)
+				c.reader.sources.handleDisconnect(v.partitions[0].source.id)
 			}
 			// The second watch shares the references of the first.
 			var results [2]error
@@ -103,12 +105,12 @@ func TestLimitOfAFormerSourceExaminesNoWatch(t *testing.T) {
 	c, v := startCoveringView(t)
 	former := v.partitions[0].source
 	v.Watch(listAbsentKeys(1000), func(error) {})
-	c.reader.leaveSource(former)
-	v.waiters.all.Front().Value.(*waiter).checkLimit = func(*source) error {
+	c.reader.sources.handleDisconnect(former.id)
+	slices.Collect(v.waiters.ListOldestFirst)[0].CheckLimit = func(ring.NodeID) error {
 		t.Error("the notice examined the keys of a watch")
 		return nil
 	}
-	c.reader.handleWatchLimit(former.id, &wire.WatchLimit{RefusesKeys: true})
+	c.reader.sources.handleWatchLimit(former.id, &wire.WatchLimit{RefusesKeys: true})
 }
 
 func TestViewsOfRepeatedFailoversFitInTheOtherVoters(t *testing.T) {
@@ -157,7 +159,7 @@ func TestFirstWatchOfARangeMayUseTheWholeLimit(t *testing.T) {
 				v := c.startView()
 				if followsFailover {
 					require.NoError(t, c.watchKeys(v, "clock"))
-					c.reader.failStream(v.partitions[0])
+					c.reader.sources.failStream(v.partitions[0])
 				}
 				require.ErrorIs(t, c.watchKeys(v, listAbsentKeys(keyCount)...), expected, "%d keys, StepKeys %d, followsFailover %v", keyCount, stepKeys, followsFailover)
 			}

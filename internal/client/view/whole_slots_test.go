@@ -228,7 +228,7 @@ func startReconcilingView(t *testing.T) reconcilingView {
 	p := v.partitions[0]
 	p.closeStreams()
 	v.sendTask.Defer()
-	c.waitUntil("the subscriptions", func() bool { return p.phase > phaseSubscribing })
+	c.waitUntil("the subscriptions", func() bool { return p.reconciler.phase > phaseSubscribing })
 	return reconcilingView{c, v, p}
 }
 
@@ -238,7 +238,7 @@ func encodeTransactional(key string, counter uint64, presence wire.ValuePresence
 }
 
 func (r reconcilingView) sendRecords(records []byte, wholeSlots ...ring.Slot) {
-	update := &wire.StreamUpdate{StartedRequest: r.partition.firstRequestID, Records: records, GroupExtent: wire.GroupExtent{WholeSlots: wholeSlots}}
+	update := &wire.StreamUpdate{StartedRequest: r.partition.reconciler.firstRequestID, Records: records, GroupExtent: wire.GroupExtent{WholeSlots: wholeSlots}}
 	require.NoError(r.t, r.partition.handleUpdate(update))
 }
 
@@ -252,26 +252,26 @@ func TestWholeSlotReplacesWhatItsStreamSentBefore(t *testing.T) {
 	r := startReconcilingView(t)
 	r.sendRecords(append(encodeTransactional("{player}staged", 1, wire.ValueIncluded), encodeTransactional("{player}large", 1, wire.ValueFollows)...))
 	require.Equal(t, "new <absent>", r.sendSlot())
-	r.testClient.reader.handleValue(r.partition.source.id, &wire.FeedValue{StreamID: r.partition.streamID, Value: []byte("new")})
+	r.testClient.reader.sources.handleValue(r.partition.source.id, &wire.FeedValue{StreamID: r.partition.streamID, Value: []byte("new")})
 	require.Equal(t, "<absent>", readValue(r.View, "{player}staged"))
-	require.Nil(t, r.partition.stage.findRecord("{player}large"))
+	require.Nil(t, r.partition.publisher.stage.FindRecord("{player}large"))
 }
 
 func TestWholeSlotWaitsForTheVerificationOfAnOmittedOwnWrite(t *testing.T) {
 	r := startReconcilingView(t)
 	own := r.Put(offerKey, []byte("own"))
-	require.True(t, r.applyOverlay(&own, r.process.Now()))
+	require.True(t, r.overlays.applyOverlay(&own, r.process.Now()))
 	require.Equal(t, "old own", r.sendSlot())
 }
 
 func TestWholeSlotBeforeTheLastSubscriptionProvesNoAbsence(t *testing.T) {
 	r := startReconcilingView(t)
 	r.sendRecords(encodeTransactional(offerKey, 1, wire.ValueOmitted))
-	r.partition.subscribedRequestID++
+	r.partition.reconciler.subscribedRequestID++
 	require.Equal(t, "old old", r.sendSlot())
-	require.Nil(t, r.partition.stage.findRecord(offerKey))
-	found := r.table.lookUp(offerKey)
-	require.Zero(t, found.getState().confirmedRequestID, "the sweep would skip the key")
+	require.Nil(t, r.partition.publisher.stage.FindRecord(offerKey))
+	found := r.table.LookUp(offerKey)
+	require.Zero(t, found.GetState().ConfirmedRequestID, "the sweep would skip the key")
 }
 
 func TestWholeSlotHasAKeyThatIsCreatedBehindItsListing(t *testing.T) {
@@ -308,7 +308,7 @@ func TestListingCoversAKeyWhoseDeleteWaitsInAWholeSlot(t *testing.T) {
 	v.WatchPrefix("k/", func(err error) { require.NoError(t, err) })
 	c.World.RunFor(10 * time.Millisecond)
 	c.World.Heal()
-	c.waitUntil("the listing", func() bool { return v.isPrefixLoaded("k/") })
+	c.waitUntil("the listing", func() bool { return v.prefixes.IsUnderLoaded("k/") })
 	require.Equal(t, "old", readValue(v, keys[2]))
 	listed, _ := v.ListKeys("k/")
 	require.Equal(t, keys[2:], listed)

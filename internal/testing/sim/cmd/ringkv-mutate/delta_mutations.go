@@ -2,7 +2,7 @@ package main
 
 const (
 	extentsFile    = "node/storage/index/extents.go"
-	viewDeltasFile = "client/view/deltas.go"
+	viewDeltasFile = "client/view/table/delta.go"
 )
 
 // deltaMutations each break one rule of delta records. Their seeds run with -deltas.
@@ -27,11 +27,11 @@ var deltaMutations = []mutation{
 		{"client/writer/epoch/open.go", "case r.isUpgradeUnfinished():", "case r == nil:"},
 	}},
 	// Views.
-	newMutation("delta-view-ignores-a-missing-anchor", viewDeltasFile, "return p.receiveRecord(saved, wire.ValueOmitted, keyTag)", "return nil"),
+	newMutation("delta-view-ignores-a-missing-anchor", "client/view/apply.go", "return a.receiveRecord(saved, wire.ValueOmitted, keyTag)", "return nil"),
 	{name: "delta-view-applies-a-delta-to-any-value", replacements: []replacement{
-		{viewDeltasFile, "held.getAnchorVersion() != saved.Anchor.Version", "!held.isFound()"},
+		{viewDeltasFile, "held.getAnchorVersion() != saved.Anchor.Version", "!held.IsFound()"},
 		{"protocol/delta/delta.go", "checksum != p.checksum {", "checksum != p.checksum && false {"},
 	}},
-	newMutation("delta-mirror-drops-the-anchor", "client/view/mirror.go", "anchor.Version, anchor.Length = e.getTrailerHeader()", "anchor.Version, _ = e.getTrailerHeader()"),
+	newMutation("delta-mirror-drops-the-anchor", "client/view/table/stored.go", "anchor.Version, anchor.Length = e.getTrailerHeader()", "anchor.Version, _ = e.getTrailerHeader()"),
 	newMutation("delta-previous-format-gets-a-delta", "node/feed/batch.go", "resolveForPreviousFormat(selected.stream, saved)", ""),
 }

@@ -118,7 +118,7 @@ func (r *runner) findFailingTest(ctx context.Context, selectionFlag string) (str
 }
 
 func runDirectedTests(ctx context.Context, flags ...string) (string, error) {
-	packages := []string{"./internal/testing/sim", "./internal/runtime/clock", "./internal/protocol/record", "./internal/client/conditional", "./internal/client/router", "./internal/client/view", "./internal/client/writer/...", "./internal/controller/...", "./internal/node/replica/...", "./internal/node/storage"}
+	packages := []string{"./internal/testing/sim", "./internal/runtime/clock", "./internal/protocol/record", "./internal/client/conditional", "./internal/client/router", "./internal/client/view/...", "./internal/client/writer/...", "./internal/controller/...", "./internal/node/replica/...", "./internal/node/storage"}
 	return runCommand(ctx, "go", slices.Concat([]string{"test"}, flags, packages)...)
 }
 

@@ -17,11 +17,11 @@ var relayMutations = []mutation{
 		caughtBy("TestAHeartbeatOfARelayListsOnlyTheRangesThatLag"),
 	newMutation("relay-shares-a-watermark-with-a-backlog", "node/feed/shared_watermark.go", "s.getWatermark() >= f.sharedBarrier.Start", "s.barrierStart >= f.sharedBarrier.Start").
 		caughtBy("TestTheSharedWatermarkOmitsAStreamWithABacklog"),
-	newMutation("relay-client-shares-a-watermark-with-a-listed-stream", "client/view/source.go", "p.lastBatchNumber != r.batchCount && ", "").
+	newMutation("relay-client-shares-a-watermark-with-a-listed-stream", "client/view/source.go", "p.lastBatchNumber != s.batchCount && ", "").
 		caughtBy("TestTheSharedWatermarkOmitsAStreamWithABacklog"),
 	// Loads.
-	newMutation("relay-serves-an-incomplete-prefix", mirrorFile, "return !isOpen", "return !isOpen || true"),
-	newMutation("relay-takes-an-unloaded-key-for-absent", mirrorFile, "m.view.findPartition(found.tag).isListed(key, listingComplete)", "true"),
+	newMutation("relay-serves-an-incomplete-prefix", mirrorFile, "return !m.findPartition(slot).listings", "return true || !m.findPartition(slot).listings"),
+	newMutation("relay-takes-an-unloaded-key-for-absent", mirrorFile, "m.view.findPartition(found.Tag).listings.HasReached(key, prefix.PhaseComplete)", "m.view.findPartition(found.Tag).listings.HasReached(key, prefix.PhaseComplete) || true"),
 	newMutation("relay-evicts-a-watched-key", relayCacheFile, "case watch.streamCount > 0:", "case false:"),
 	// Cursors.
 	skipStatement("relay-keeps-a-cursor-past-a-dropped-watch", relayCacheFile, "c.discardThrough(c.watches[target].releasedEntry)").
@@ -31,6 +31,6 @@ var relayMutations = []mutation{
 	newMutation("relay-replays-from-the-release-of-a-request", relayStreamFile, "message.ReplayAge+g.loop.Now()-next.arrivalTime", "message.ReplayAge").
 		caughtBy("TestARelayReplaysMissedChanges"),
 	newMutation("relay-splits-commits", relayGateFile, "g.feed.HandleTransactionalSaved(slot, key)", "g.feed.HandleSavedDelta(slot, key, 0, keptAnchor)"),
-	newMutation("relay-drops-the-flag-of-a-commit", mirrorFile, "found.getState().wasTransactional = isTransactional", "found.getState().wasTransactional = false"),
+	newMutation("relay-drops-the-flag-of-a-commit", mirrorFile, "found.GetState().WasTransactional = isTransactional", "found.GetState().WasTransactional = false"),
 	newMutation("relay-serves-an-earlier-incarnation", relayGateFile, "if isNewIncarnation {", "if previous == nil {"),
 }

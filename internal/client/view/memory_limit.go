@@ -1,0 +1,80 @@
+package view
+
+import (
+	"fmt"
+)
+
+// memoryLimit fails the newest watches while the view is past Options.MaxBytes. For example, a view with a limit of 4 MiB is loading two
+// watches when it passes that. The later one fails, and the earlier one completes if the release of the later one's keys makes room.
+type memoryLimit struct {
+	view *View
+	// releaseStartBytes is the size that the view had when isReleasing last became true.
+	releaseStartBytes int64
+	// keepsReleaseStart is set while watches have kept the view past its limit since then. Otherwise each release would let them add another MaxBytes.
+	keepsReleaseStart bool
+}
+
+// isReleasing reports whether keys of a failed watch or of an unwatched prefix have yet to leave.
+func (m *memoryLimit) isReleasing() bool {
+	return m.view.prefixes.HasClosingWatches() || m.view.waiters.IsReleasing()
+}
+
+// recordReleaseStart precedes each change that can make isReleasing true.
+func (m *memoryLimit) recordReleaseStart() {
+	v := m.view
+	if !m.isReleasing() && !m.keepsReleaseStart {
+		m.releaseStartBytes, m.keepsReleaseStart = v.GetBytes(), v.waiters.Len() > 0 && m.isOverLimit()
+	}
+}
+
+// staysOverLimit is isOverLimit without the memory that a release in progress may free.
+func (m *memoryLimit) staysOverLimit() bool {
+	v := m.view
+	return m.isOverLimit() && (!m.isReleasing() || m.getProjectedBytes()-m.releaseStartBytes > v.options.MaxBytes)
+}
+
+// getProjectedBytes returns the size that the view reaches once its streams have published what they have sent.
+func (m *memoryLimit) getProjectedBytes() int64 {
+	v := m.view
+	size := v.GetBytes()
+	for _, p := range v.partitions {
+		size += p.publisher.stage.GetSize().AddedBytes
+	}
+	return max(size, v.expansion.refusedBytes)
+}
+
+func (m *memoryLimit) isOverLimit() bool {
+	v := m.view
+	return v.options.MaxBytes > 0 && m.getProjectedBytes() > v.options.MaxBytes
+}
+
+func (m *memoryLimit) newFullError() error {
+	v := m.view
+	return fmt.Errorf("%w: %d bytes exceed MaxBytes of %d", ErrFull, m.getProjectedBytes(), v.options.MaxBytes)
+}
+
+func (m *memoryLimit) failNewestWatches() {
+	waiters := m.view.waiters
+	m.keepsReleaseStart = m.keepsReleaseStart && waiters.Len() > 0 && m.isOverLimit()
+	for waiting := range waiters.ListNewestFirst {
+		if !m.staysOverLimit() {
+			return
+		}
+		if waiting.CanOverflow {
+			waiters.Complete(waiting, m.newFullError())
+			m.discardStagedRecords()
+		}
+	}
+}
+
+// discardStagedRecords restarts the streams whose staged records add to the view, so that the next watch does not fail for them.
+func (m *memoryLimit) discardStagedRecords() {
+	v := m.view
+	v.expansion.forgetRefusal()
+	for _, p := range v.partitions {
+		if p.publisher.stage.GetSize().AddedBytes > 0 {
+			p.closeStream()
+			v.sendTask.Defer()
+		}
+	}
+}

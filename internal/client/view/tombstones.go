@@ -1,0 +1,83 @@
+package view
+
+import (
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+)
+
+// tombstones forgets the deleted keys that only a prefix covers, so that endless creation and deletion needs bounded memory.
+type tombstones struct {
+	view *View
+	// queue is oldest first.
+	queue   []tombstone
+	expired expiredTombstones
+}
+
+type tombstone struct {
+	key         string
+	version     record.Version
+	arrivalTime time.Duration
+}
+
+func (t *tombstones) add(key string, version record.Version) {
+	t.queue = append(t.queue, tombstone{key: strings.Clone(key), version: version, arrivalTime: t.view.loop.Now()})
+}
+
+// expire removes those that are older than Config.TombstoneRetention. Half way to an eviction, it no longer waits for that.
+func (t *tombstones) expire(now time.Duration) {
+	v := t.view
+	for len(t.queue) > 0 && now > t.queue[0].arrivalTime &&
+		(now-t.queue[0].arrivalTime > v.reader.config.TombstoneRetention || v.GetBytes() > v.eviction.maxBytes/2) {
+		oldest := t.queue[0]
+		t.queue = t.queue[1:]
+		found := v.table.LookUp(oldest.key)
+		if found.Entry == nil || found.Entry.GetVersion() != oldest.version || found.GetState().References.IsWatched() {
+			continue
+		}
+		p, state := v.findPartition(found.Tag), found.GetState()
+		if state.IsOverlay && p.source != nil {
+			state.IsOverlay, state.MinRequestID = false, p.queueRefresh(oldest.key)
+		}
+		// Until the stream has passed the tombstone, it may still send an older value.
+		if !p.isVerified() || !found.Entry.IsVisible() || !v.prefixes.IsUnderLoaded(oldest.key) {
+			t.add(oldest.key, oldest.version)
+			continue
+		}
+		p.applier.recordAbsence(max(oldest.arrivalTime, state.AbsenceTime))
+		p.applier.removeEntry(&found)
+		if !oldest.version.IsZero() {
+			t.expired.add(oldest.key, oldest.version, v.options.MaxBytes)
+		}
+	}
+}
+
+const (
+	// maxExpiredTombstones bounds each generation of an expiredTombstones, to about 1 MiB.
+	maxExpiredTombstones = 1 << 14
+	// bytesPerExpiredTombstone of Options.MaxBytes allow one element in each generation. The two take about a tenth of that.
+	bytesPerExpiredTombstone = 1 << 10
+)
+
+// expiredTombstones holds, by hash of the key, the last tombstones that a view has expired. Replicas keep them
+// longer, and a plain read or a reconcile must not make the view show and announce them again.
+type expiredTombstones struct {
+	current, previous map[uint64]record.Version
+}
+
+// add takes Options.MaxBytes as maxBytes.
+func (e *expiredTombstones) add(key string, version record.Version, maxBytes int64) {
+	if count := int64(len(e.current)); count == 0 || count >= maxExpiredTombstones || maxBytes > 0 && count*bytesPerExpiredTombstone >= maxBytes {
+		e.current, e.previous = map[uint64]record.Version{}, e.current
+	}
+	e.current[xxh3.HashString(key)] = version
+}
+
+// contains requires a nonzero version.
+func (e *expiredTombstones) contains(key string, version record.Version) bool {
+	hash := xxh3.HashString(key)
+	return e.current[hash] == version || e.previous[hash] == version
+}
