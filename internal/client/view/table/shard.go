@@ -26,21 +26,6 @@ var emptyShard = &shard{cells: make([]cell, 1)}
 
 func (s *shard) getHomeIndex(keyTag Tag) int { return int(keyTag>>1) & (len(s.cells) - 1) }
 
-// find returns the entry of key and its cell index, or nil.
-func (s *shard) find(keyTag Tag, key string) (found *Entry, index int) {
-	for index = s.getHomeIndex(keyTag); ; index = (index + 1) & (len(s.cells) - 1) {
-		candidate := &s.cells[index]
-		switch Tag(candidate.tag.Load()) {
-		case 0:
-			return nil, index
-		case keyTag:
-			if found = candidate.entry.Load(); found != nil && found.GetKey() == key {
-				return found, index
-			}
-		}
-	}
-}
-
 // insert takes the first free cell, so a key that comes and goes does not lengthen any search.
 func (s *shard) insert(keyTag Tag, added *Entry, state State) (index int) {
 	for index = s.getHomeIndex(keyTag); s.cells[index].entry.Load() != nil; {

@@ -61,9 +61,25 @@ func (t *Table) Clear() {
 
 func (t *Table) getShard(keyTag Tag) *shard { return t.shards[GetShardIndex(keyTag.GetSlot())].Load() }
 
+// find returns the entry of key, or nil, with its shard and cell. Find is inlined, so a read makes one call.
+func (t *Table) find(keyTag Tag, key string) (found *Entry, s *shard, index int) {
+	s = t.getShard(keyTag)
+	for index = s.getHomeIndex(keyTag); ; index = (index + 1) & (len(s.cells) - 1) {
+		candidate := &s.cells[index]
+		switch Tag(candidate.tag.Load()) {
+		case 0:
+			return nil, s, index
+		case keyTag:
+			if found = candidate.entry.Load(); found != nil && found.GetKey() == key {
+				return found, s, index
+			}
+		}
+	}
+}
+
 // Find returns the entry of key, or nil. It is safe on any goroutine.
 func (t *Table) Find(keyTag Tag, key string) *Entry {
-	found, _ := t.getShard(keyTag).find(keyTag, key)
+	found, _, _ := t.find(keyTag, key)
 	return found
 }
 
@@ -71,10 +87,9 @@ func (t *Table) Find(keyTag Tag, key string) *Entry {
 func (t *Table) LookUp(key string) Lookup { return t.LookUpTag(ComputeTag(key), key) }
 
 // LookUpTag is LookUp with the result of ComputeTag.
-func (t *Table) LookUpTag(keyTag Tag, key string) (result Lookup) {
-	result.Tag, result.shard = keyTag, t.getShard(keyTag)
-	result.Entry, result.index = result.shard.find(keyTag, key)
-	return result
+func (t *Table) LookUpTag(keyTag Tag, key string) Lookup {
+	found, s, index := t.find(keyTag, key)
+	return Lookup{Tag: keyTag, Entry: found, shard: s, index: index}
 }
 
 // PrefetchCount is about the number of cache misses that a core can have outstanding.
