@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
-	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -23,12 +21,12 @@ var (
 	ErrPlanOutdated = errors.New("the cluster has changed since the plan was made")
 )
 
-// Recover repeats request until it is done. onProgress may be nil.
+// Recover repeats request, through the node with the newest ring, until it is done. onProgress may be nil.
 func (c *Client) Recover(ctx context.Context, request wire.RecoveryRequest, onProgress ProgressFunc) (result wire.RecoveryResult, err error) {
 	command, address, isSent := wire.Command{Action: wire.ActionRecover, Recovery: &request}, "", false
 	runAttempt := func() (err error) {
 		if address == "" {
-			if address, err = c.chooseRecoveryReceiver(ctx, request.Lost); err != nil {
+			if address, _, err = c.findNewestStatus(ctx, c.addresses); address == "" {
 				return err
 			}
 		}
@@ -77,37 +75,6 @@ func (c *Client) sendRecovery(ctx context.Context, address string, command wire.
 	default:
 		return reply, checkCommandReply(address, "recover", reply)
 	}
-}
-
-// chooseRecoveryReceiver returns the first of the client's addresses with the newest ring. It refuses
-// if one of lost answers this client, since the receiver may only be cut off from that node.
-func (c *Client) chooseRecoveryReceiver(ctx context.Context, lost []wire.LostDisk) (string, error) {
-	address, status, err := c.findNewestStatus(ctx, c.addresses)
-	if status == nil {
-		return "", err
-	}
-	members := map[ring.NodeID]string{}
-	for _, member := range status.Nodes {
-		if slices.ContainsFunc(lost, func(disk wire.LostDisk) bool { return disk.Node == member.ID && disk.DiskID != ring.RetiredDiskID }) {
-			members[member.ID] = member.Address
-		}
-	}
-	answers := c.probeNodes(ctx, status.ClusterID, members, nil, c.addresses...)
-	if len(answers.moveWaits) > 0 {
-		return "", fmt.Errorf("recover %w: %s, or stop it to recover without it", ErrRefused, answers.moveWaits[0])
-	}
-	for _, disk := range lost {
-		if _, isRunning := answers.reports[disk.Node]; isRunning && c.isAdmitted(ctx, members[disk.Node], disk) {
-			return "", fmt.Errorf("recover %w: %s", ErrRefused, wire.DescribeRunningDisk(members[disk.Node]))
-		}
-	}
-	return address, nil
-}
-
-// isAdmitted reports whether the ring of the node at address still has disk. After a recovery, the node may be a member with another one.
-func (c *Client) isAdmitted(ctx context.Context, address string, disk wire.LostDisk) bool {
-	own, err := c.getRingFrom(ctx, address)
-	return err == nil && own.IsAdmitted(disk.Node, disk.DiskID)
 }
 
 // ConfirmWithheldDeletes lets [Client.Resume] end the hold of the recovery with recoveryID.

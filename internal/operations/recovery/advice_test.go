@@ -137,6 +137,17 @@ func TestRecoveryNeedsEveryCopyThatTheClusterWouldErase(t *testing.T) {
 	require.Empty(t, entries)
 }
 
+// The scripted nodes accept the request, as nodes do that are cut off from the last one.
+func TestRecoveryGivesUpNoDiskThatAnswersTheCommand(t *testing.T) {
+	t.Parallel()
+	client, lastAddress := startScriptedCluster(t, wire.CommandReply{IsDone: true}, "")
+	operator := &Operator{Admin: client, LostAddresses: []string{lastAddress}, StepTimeout: adviceTimeout, OnProgress: func(int, string) {}}
+	_, err := operator.StartIncarnation(t.Context(), t.TempDir())
+	require.ErrorContains(t, err, "node "+lastAddress+" is not lost")
+	require.ErrorIs(t, err, admin.ErrRefused)
+	require.ErrorContains(t, operator.RetireDisks(t.Context()), "node "+lastAddress+" is not lost")
+}
+
 func TestStatusAdvisesNoRecoveryBesideANodeOfAnotherRelease(t *testing.T) {
 	t.Parallel()
 	for preamble, expectsAdvice := range map[string]bool{"ringkv\x03\x10": false, "HTTP/1.1": true} {

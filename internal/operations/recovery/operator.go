@@ -60,6 +60,10 @@ func (o *Operator) buildRequest(survey *admin.DiskSurvey) (wire.RecoveryRequest,
 		if member == nil {
 			return request, fmt.Errorf("--lost has %s, which no member advertises: see ringkv status", address)
 		}
+		// The nodes check that too, but may only be cut off from it.
+		if disk := survey.FindDisk(member.DiskID); disk != nil {
+			return request, fmt.Errorf("recover %w: %s", admin.ErrRefused, wire.DescribeRunningDisk(disk.Address))
+		}
 		request.Lost = append(request.Lost, wire.LostDisk{Node: member.ID, DiskID: member.DiskID})
 	}
 	return request, nil
