@@ -48,23 +48,17 @@ func (r *Registry) openWriter(command wire.Command, done replyFunc) {
 	applied := r.Table
 	change := &OpenChange{
 		Name: command.Name, IsRetirement: command.Action == wire.ActionRetireWriter, OpenID: command.OpenID, ExpectedEpoch: command.ExpectedEpoch,
-		LeaseMilliseconds: roundUpToMilliseconds(command.Lease),
+		LeaseMilliseconds: roundUpToMilliseconds(command.Lease), Guard: command.Guard,
 	}
-	if applied.formatVersion >= wire.FormatVersion3 {
-		change.Guard = command.Guard
-		change.NodeFence, _ = r.Host.GetWriterFence(command.Name)
-		if _, exists := applied.Writers.Find(command.Name); !exists && command.ExpectedEpoch != nil && !r.checkNodeFences() {
-			done(wire.NewFailure(wire.StatusUnavailable, "the controller leader has yet to pull the writer epochs of its neighbors"))
-			return
-		}
-		// This reply only makes the client repeat its request, so it needs no commit.
-		if reply, isDecided := applied.checkWriterOpen(change); isDecided && reply.Status == wire.StatusPreempted {
-			done(reply)
-			return
-		}
-	} else if command.Guard != nil && command.Guard.IsTool {
-		// Under format version 2, the end of any leased epoch counts as a lapse.
-		change.LeaseMilliseconds = 0
+	change.NodeFence, _ = r.Host.GetWriterFence(command.Name)
+	if _, exists := applied.Writers.Find(command.Name); !exists && command.ExpectedEpoch != nil && !r.checkNodeFences() {
+		done(wire.NewFailure(wire.StatusUnavailable, "the controller leader has yet to pull the writer epochs of its neighbors"))
+		return
+	}
+	// This reply only makes the client repeat its request, so it needs no commit.
+	if reply, isDecided := applied.checkWriterOpen(change); isDecided && reply.Status == wire.StatusPreempted {
+		done(reply)
+		return
 	}
 	r.Leader.ProposeChange(Change{Writer: change}, done)
 }
