@@ -98,6 +98,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 |---|---|---|
 | [prior-art.md](decisions/prior-art.md) | Handoff, truncation and tombstones in other stores | |
 | [controller.md](decisions/controller.md) | A deterministic Raft group | Its check of a rolled-back replica, by [old-disks.md](decisions/old-disks.md) |
+| [controller-modules.md](decisions/controller-modules.md) | The controller's packages, the layers that the linter enforces, and what could not be deleted | |
 | [placement.md](decisions/placement.md) | Arcs, racks and balance | Its steps of a planned move, by [planned-moves.md](decisions/planned-moves.md) |
 | [planned-moves.md](decisions/planned-moves.md) | Swaps that keep a quorum | |
 | [incarnations.md](decisions/incarnations.md) | A recovery ends every writer, and the operator names the lost disks | |
