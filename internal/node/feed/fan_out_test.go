@@ -60,3 +60,20 @@ func TestHeartbeatsYieldTheLoop(t *testing.T) {
 		require.Less(t, serving.GetStats().SentBatches-lastCount, uint64(watcherCount/10))
 	}
 }
+
+// Other work takes 30 ms between two slices, so slices of 32 clients would need a second.
+func TestBroadcastOnALoopWithLongBatchesTakesFewSlices(t *testing.T) {
+	sentCount := 0
+	cluster := startWatchers(feed.Config{OnDelivery: func(eventloop.Connection, string, int) { sentCount++ }})
+	sentCount = 0
+	start, process := cluster.World.Now(), cluster.Nodes[0].Process
+	cluster.Put("hot", []byte("value"))
+	for sentCount < watcherCount {
+		previousCount := sentCount
+		require.True(t, cluster.World.RunUntil(time.Second, func() bool { return sentCount > previousCount }))
+		process.Pause()
+		cluster.World.RunFor(30 * time.Millisecond)
+		process.Resume()
+	}
+	require.Less(t, cluster.World.Now()-start, 300*time.Millisecond, "simulated time")
+}

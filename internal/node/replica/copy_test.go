@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 )
 
 // startCopy saves keyCount keys, waits for idleTime, and makes node 4 a learner of voters.
@@ -78,4 +79,21 @@ func TestCopySurvivesLostConnection(t *testing.T) {
 			require.Equal(t, uint64(len(keys)*4000), learner.GetStats().ResyncedBytes+learner.GetStats().FetchedBytes, "each value is copied once")
 		}
 	}
+}
+
+// The difference is too small for a transfer. A fetch brings 256 KiB, so one at a time would need 52 round trips.
+func TestPacedCopyOnALongLinkKeepsSeveralFetchesOpen(t *testing.T) {
+	const keyCount, valueBytes, delay = 900, 15_000, 40 * time.Millisecond
+	c := startCluster(t, Config{})
+	for index := range keyCount {
+		c.put(1, fmt.Sprint("key", index), make([]byte, valueBytes))
+	}
+	c.world.Config.NetworkDelay = simnet.Delay{Minimum: delay, Maximum: delay}
+	c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{4}})
+	start := c.world.Now()
+	for counter := uint64(1); c.nodes[4].replica.GetStats().ResyncedBytes < keyCount*valueBytes; counter++ {
+		require.Less(t, c.world.Now()-start, time.Minute, "simulated time")
+		c.write(1, "busy", 1, counter, testValue)
+	}
+	require.Less(t, c.world.Now()-start, 17*time.Second, "simulated time")
 }
