@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -131,4 +132,29 @@ func TestAgentDeletesTheClaimFileOfThePreviousRelease(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
 	launchAgent(t, config).stop()
 	require.NoFileExists(t, path)
+}
+
+// The adoption stops before it reaches the last key, which the zone had lost to the adopted name.
+func TestCommandThatReadsItsKeyEndsNoLoss(t *testing.T) {
+	t.Parallel()
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses()}
+	zone, nextOwner := openWriter(t, cluster, "zone"), openWriter(t, cluster, "next")
+	_, err := zone.Put(t.Context(), "lost", []byte("1"))
+	require.NoError(t, err)
+	_, err = nextOwner.Acquire(t.Context(), "lost", ringkv.Force())
+	require.NoError(t, err)
+	for index := range 100 {
+		nextOwner.PutAsync(fmt.Sprint("earlier/", index), []byte("1"))
+	}
+	require.NoError(t, nextOwner.Flush(t.Context()))
+	for _, err := range zone.Adopt(t.Context(), nextOwner.Name(), nextOwner.Epoch()) {
+		require.NoError(t, err)
+		break
+	}
+	connection := connectRaw(t, startAgent(t, agent.Config{Client: cluster, WriteTimeout: testTimeout}))
+	connection.requireReplyLine("RKV.OPEN zone", "+OK")
+	for _, command := range []string{"SET lost stale KEEPTTL", "INCR lost", "EXPIRE lost 100", "SET lost stale"} {
+		connection.requireReplyLine(command, "-NOTOWNER")
+	}
+	connection.requireReplyLine("SET earlier/99 2 KEEPTTL", "+OK")
 }

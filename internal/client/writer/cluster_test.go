@@ -93,7 +93,7 @@ func newScriptedCluster(t *testing.T, config writer.Config) *scriptedCluster {
 	return c
 }
 
-// startClient replaces session and dispatcher by those of a new process.
+// startClient starts a new process, whose session and dispatcher replace the present ones.
 func (c *scriptedCluster) startClient(address string, config writer.Config) {
 	client := c.world.StartProcess(address)
 	c.client = client

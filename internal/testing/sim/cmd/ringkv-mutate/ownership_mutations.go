@@ -33,7 +33,7 @@ var ownershipMutations = []mutation{
 	newMutation("expired-key-is-refused", "client/writer/keys.go", "return ownership.ComputeEarliestExpiry(operation.submittedAt, operation.Timer.TTL)", "return ownership.Forever"),
 	disableCondition("cached-generation-skips-a-condition", prepareFile, "!q.head.Condition.IsMet(q.key.isLive)"),
 	skipStatement("handler-skips-a-condition", "client/writer/writer.go", "key.queue.startNextBatch(true)"),
-	newMutation("unanswered-adoption-is-refused", "client/writer/operation.go", "o.Kind == KindResume && o.Effect < ownership.EffectNewOwner", "o.Kind == KindResume"),
+	newMutation("unanswered-adoption-is-refused", "client/writer/operation.go", "o.Kind == KindResume && o.Effect < ownership.EffectNewOwner", "o.Kind == KindResume && o.Effect <= ownership.EffectEndsLoss"),
 	newMutation("unanswered-acquisition-is-refused", "client/writer/operation.go", "o.Kind == KindResume && o.Effect < ownership.EffectNewOwner", "o.Kind == KindAcquire || o.Kind == KindResume && o.Effect < ownership.EffectNewOwner"),
 	{name: "internal-read-ends-a-loss", testPattern: "TestInternalResumptionEndsNoLoss", replacements: []replacement{{ownershipRuleFile, "!c.IsInternal ||", "true ||"}}},
 	// Listings.
