@@ -17,6 +17,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [ownership.md](decisions/ownership.md) | A Paxos register for each key, and how a writer remembers lost keys | Its guesses why a key is gone, by [former-owners.md](decisions/former-owners.md) |
 | [former-owners.md](decisions/former-owners.md) | The record names its former owners; `IfExists` and `IfAbsent`. It supersedes the claims, key floors and expiry checks of the files in [bugs/writer](bugs/writer) | |
 | [writer-modules.md](decisions/writer-modules.md) | The writer's packages, and what stays with a key's queue | |
+| [voter-modules.md](decisions/voter-modules.md) | The packages of the write path, and what they cost | |
 | [proposal-runs.md](decisions/proposal-runs.md) | Proposals in runs, saved at any two voters | |
 | [origins.md](decisions/origins.md) | Origins and hedges by measured latency | |
 | [hedging.md](decisions/hedging.md) | The first hedging of writes | Its health levels, budget and failover accounting, by [origins.md](decisions/origins.md) |
@@ -148,7 +149,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [assumptions.md](decisions/assumptions.md) | Assumptions about Raft, clocks, TCP, TLS and RESP | Its `maxslewrate` setting, by [clock.md](decisions/clock.md) |
 | [defaults.md](decisions/defaults.md) | A review of the manual's caveats | |
 | [design-review.md](decisions/design-review.md) | A review of the code's structure | |
-| [feedback-loops.md](decisions/feedback-loops.md) | The feedback loops at `64074c6` and today | |
+| [feedback-loops.md](decisions/feedback-loops.md) | The feedback loops of each version, and the effect of disabling each | |
 
 ## Measurements
 
