@@ -17,7 +17,7 @@ import (
 
 // Config configures a Core.
 type Config struct {
-	// If Session.UsesRelay, its Addresses, Network and OnDiscoveryError are those of relays.
+	// If Session.UsesRelay, its Addresses, Network and OnDiscoveryError refer to relays.
 	Session session.Config
 	Router  router.Config
 	// Only the tuning fields of these are read.

@@ -32,7 +32,7 @@ const (
 type Share struct {
 	// The process runs the application nodes whose index modulo ProcessCount is ProcessIndex.
 	ProcessIndex, ProcessCount int
-	// CoordinatorAddress is that of a coordinator.Server for ProcessCount processes.
+	// CoordinatorAddress is the address of a coordinator.Server for ProcessCount processes.
 	CoordinatorAddress string
 	// StartTime is read on the coordinator's clock. If it is zero, the run starts when all processes are ready.
 	StartTime time.Time

@@ -11,7 +11,7 @@ import (
 	"github.com/helmsgate/ringkv/bench/internal/histogram"
 )
 
-// The names of the phases. Those of a restart all run from its start.
+// The names of the phases. The phases of a restart all run from its start.
 const (
 	phaseConnect, phaseLoad, phaseWatch                       = "connect", "load", "watch"
 	phaseRestartClose, phaseRestartConnect, phaseRestartWatch = "restart_close", "restart_connect", "restart_watch"

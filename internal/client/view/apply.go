@@ -182,7 +182,7 @@ func (a *applier) revealEntry(found *table.Lookup) {
 	}
 }
 
-// applyAbsence applies the news that the source has no record of a key.
+// applyAbsence applies the source's report that it has no record of a key.
 func (a *applier) applyAbsence(found *table.Lookup) {
 	p := a.partition
 	v, now, previous := p.view, p.view.loop.Now(), found.Entry
@@ -196,7 +196,7 @@ func (a *applier) applyAbsence(found *table.Lookup) {
 		return
 	}
 	if !request.HasStarted(p.startedRequest, state.MinRequestID) {
-		// That request, or the stream's reconcile, will repeat the news. A readable entry is stale until then.
+		// That request, or the stream's reconcile, will repeat the report. A readable entry is stale until then.
 		if queued := p.requests.Find(state.MinRequestID); queued != nil && previous.IsVisible() {
 			p.markVerification(queued)
 		}
@@ -232,7 +232,7 @@ func (a *applier) removeEntry(found *table.Lookup) {
 	a.partition.view.editor.RemoveEntry(found)
 }
 
-// recordAbsence follows the news, at absenceTime, that some key for which the partition keeps no entry is deleted.
+// recordAbsence follows a report, at absenceTime, that some key for which the partition keeps no entry is deleted.
 func (a *applier) recordAbsence(absenceTime time.Duration) {
 	a.absenceTime = max(a.absenceTime, absenceTime)
 }
