@@ -34,7 +34,7 @@ the failure detector read `node.session.heartbeat`, and the witnesses called `re
 | `security` imported `session` | `ErrDenied` is in `wire` |
 | `backup` imported `storage` | The sizes of a key are in `footprint`, which the index uses too |
 | The writer's dispatcher owned the client's link to the controller, and five other packages reached it there | `client.Core` owns it, and it listens to the session itself. That deleted the archive worker's copy of the routing. It now hears of a disconnect after the writers, so traces may differ |
-| The agent calls `GetTarget` | Still 14 times. The handle of a view was its whole state machine, and is now a list of 12 methods. Making these public was rejected: they are for a proxy, such as acting under another credential |
+| The agent calls `GetTarget` | Still on 17 lines. The handle of a view was its whole state machine, and is now a list of 12 methods. Making these public was rejected: they are for a proxy, such as acting under another credential |
 | Not in the review: the controller imported `storage` and `operations/health` | `ErrUnknownPosition` is in `record`, and the second package is `protocol/availability` |
 
 `relay` still imports `storage`, for two types in the interface of `feed`. Each rule of the linter was seen to fail, on a real or a planted import.

@@ -1,6 +1,6 @@
 # Did the ownership and recovery redesigns remove code?
 
-The aim was to remove more product lines than they added. **Ownership did, by 792 lines. The whole work did not: it added 283, and a part of 704 more.**
+The aim was to remove more product lines than they added. **Ownership did, by 792 lines. The whole work did not: it added 248, and a part of 704 more.**
 
 **Method.** The sum of `git show -M --numstat` over each part's commits, for Go, C++, C and C# files. It omits tests, `internal/testing`, `ringkvtest`, `bench`, `examples` and `scripts`, and includes comments and blank lines.
 It omits the later splits into packages. An earlier estimate of 60 left no list of its commits, and could not be reproduced.
@@ -13,6 +13,7 @@ It omits the later splits into packages. An earlier estimate of 60 left no list 
 | A restarted controller replica's partial majority | 358b99cf | 88 | 1 | +87 |
 | Upgrades from 0.4 only, and trailing fields | 43ab2c71, 6bca2780, a0eee7f1, 8bdf7266, 80ddfcc5, 561f66fa, cd2d5d0d | 1,405 | 1,727 | -322 |
 | Recovery and its tools | cc7cb0d2, 8a6d24f7, f0e9097b, e5c9a730, f03cbde2, 5bdc055a, 32817981, 024f3974, 4e25e3db, 1bc72193, b0ecfdbe, b475c9e1 | 3,784 | 2,776 | +1,008 |
+| [What those two left to delete](../decisions/controller-modules.md) in the controller and the tools | d1a1d2e9, f0aec93e | 17 | 52 | -35 |
 | The smaller wrong answers, and the limits | 7a6f187f, 5c4cab3d, 69081d0c, ce3c88fe, 5f09a800, 40aedf68 | 697 | 395 | +302 |
 | Confirmed opens, in one commit with the watches of many names | 6d73ad80 | 1,209 | 505 | A part of +704 |
 
