@@ -240,3 +240,17 @@ func TestInternalResumptionEndsNoLoss(t *testing.T) {
 	c.requireResults(w, "update k stale", writer.ErrNotOwner, "resume k", nil)
 	require.NoError(t, resumeInternally())
 }
+
+// Four later losses have displaced the name from the record, so only the versions show that the put may precede the adopted value.
+func TestUnansweredPutIsNotRepeatedOverAnAdoptedRecordThatOmitsItsName(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	w := c.openWriter("zone", writer.Options{Epoch: 1, Adoptions: record.Adoptions{{Name: otherWriter.Name, LastEpoch: otherWriter.Epoch, Owner: "zone"}}})
+	c.loseNextReply(true, func() {
+		for index := range record.MaxFormerOwners {
+			c.overwrite("k", "a", record.Writer{Name: fmt.Sprint("next-", index), Epoch: 1})
+		}
+		c.overwrite("k", "theirs", otherWriter)
+	})
+	c.requireResults(w, "put k a", writer.ErrOutcomeUnknown)
+	require.Equal(t, "theirs", c.getValue("k"))
+}

@@ -27,7 +27,9 @@ var ownershipMutations = []mutation{
 	// The writer's rule.
 	disableCondition("old-call-creates-a-key", ownershipRuleFile, "c.Condition != IfAbsent && c.IsTooOld"),
 	newMutation("write-is-repeated-after-its-ttl", unansweredFile, "c.Age < ComputeEarliestExpiry(0, sent.Expiry.TTL)", "true"),
-	newMutation("write-is-repeated-over-an-adopted-record", ownershipRuleFile, "reply.Newest.Owner.Name == c.Writer.Name ||", "true ||"),
+	{name: "write-is-repeated-over-an-adopted-record", testPattern: "TestUnansweredPutIsNotRepeatedOverAnAdoptedRecordThatOmitsItsName", replacements: []replacement{
+		{ownershipRuleFile, "reply.Newest.Owner.Name == c.Writer.Name ||", "true ||"},
+	}},
 	newMutation("cache-proves-no-loss", ownershipRuleFile, " || c.HasCachedLoss", ""),
 	skipStatement("refusal-is-not-cached", "client/writer/refusal.go", "key.setUpdateOnlyUntil(ownership.Forever)"),
 	newMutation("expired-key-is-refused", "client/writer/keys.go", "return ownership.ComputeEarliestExpiry(operation.submittedAt, operation.Timer.TTL)", "return ownership.Forever"),
