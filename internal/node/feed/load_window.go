@@ -3,16 +3,20 @@ package feed
 import (
 	"cmp"
 	"time"
+
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 const (
 	// A load starts with initialLoadWindowBytes, which hold the keys of a typical player.
 	initialLoadWindowBytes, minLoadWindowBytes, maxLoadWindowBytes = 16 << 10, 2 << 10, 1 << 20
-	// targetLoadDelay is how long the loads of a client may queue in the socket and the network.
+	// targetLoadDelay is how long the loads of a client may wait for the two processes, which may be short of CPU.
 	targetLoadDelay = 250 * time.Millisecond
-	// lossyLoadDelay replaces it for lossRetention after repeated losses, to keep the queue within a switch's buffer.
-	// It would otherwise throttle the loads of a node or a client that is only short of CPU.
-	lossyLoadDelay, lossRetention = 25 * time.Millisecond, 10 * time.Second
+	// congestedLoadDelay replaces it for congestionRetention after the network has queued or lost packets. The node's pulls and votes
+	// share that queue. A barrier passes it four times, and fails after 1 s.
+	congestedLoadDelay, congestionRetention = 25 * time.Millisecond, 10 * time.Second
+	// maxNetworkQueueDelay exceeds the 40 ms for which Linux may delay an acknowledgement.
+	maxNetworkQueueDelay = 50 * time.Millisecond
 )
 
 // loadWindow limits the load bytes in flight to what a client takes in targetLoadDelay. It doubles with each prompt round trip.
@@ -23,17 +27,21 @@ type loadWindow struct {
 	sizeBytes, unconfirmedBytes int
 	updatedAt                   time.Duration
 	// retransmissionCount is the connection's last, which it has had since retransmittedAt.
-	retransmissionCount         uint32
-	retransmittedAt, lossyUntil time.Duration
+	retransmissionCount             uint32
+	retransmittedAt, congestedUntil time.Duration
 }
 
-// observeRetransmissions ignores a single one, which a late acknowledgement can cause.
-func (w *loadWindow) observeRetransmissions(count uint32, now time.Duration) {
+// observePath ignores a single retransmission, which a late acknowledgement can cause.
+func (w *loadWindow) observePath(path eventloop.Path, now time.Duration) {
+	if path.SmoothedRoundTrip > 2*path.ShortestRoundTrip+maxNetworkQueueDelay {
+		w.congestedUntil = now + congestionRetention
+	}
+	count := path.RetransmissionCount
 	if count == w.retransmissionCount {
 		return
 	}
-	if count-w.retransmissionCount > 1 || w.retransmissionCount > 0 && now-w.retransmittedAt < lossRetention {
-		w.sizeBytes, w.lossyUntil = max(w.getSize()/4, minLoadWindowBytes), now+lossRetention
+	if count-w.retransmissionCount > 1 || w.retransmissionCount > 0 && now-w.retransmittedAt < congestionRetention {
+		w.sizeBytes, w.congestedUntil = max(w.getSize()/4, minLoadWindowBytes), now+congestionRetention
 	}
 	w.retransmissionCount, w.retransmittedAt = count, now
 }
@@ -58,14 +66,14 @@ func (w *loadWindow) addSentBytes(byteCount int, now time.Duration) {
 // confirmBytes follows a pull that returns byteCount of the client's credit, of loads or of changes.
 func (w *loadWindow) confirmBytes(byteCount int, roundTrip, now time.Duration) {
 	if w.unconfirmedBytes == 0 {
-		if now-w.updatedAt > targetLoadDelay && now >= w.lossyUntil {
+		if now-w.updatedAt > targetLoadDelay && now >= w.congestedUntil {
 			w.sizeBytes = 0
 		}
 		return
 	}
 	target := targetLoadDelay + 2*roundTrip
-	if now < w.lossyUntil {
-		target = lossyLoadDelay + 2*roundTrip
+	if now < w.congestedUntil {
+		target = congestedLoadDelay + 2*roundTrip
 	}
 	size := float64(min(w.getSize()+byteCount, maxLoadWindowBytes)) * float64(target) / float64(target+now-w.updatedAt)
 	w.sizeBytes, w.unconfirmedBytes, w.updatedAt = max(int(size), minLoadWindowBytes), max(w.unconfirmedBytes-byteCount, 0), now

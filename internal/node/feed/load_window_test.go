@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 // runRoundTrips fills and confirms the window 50 times, with delay between the two, and returns its size.
@@ -22,9 +24,9 @@ func TestLoadWindowShrinksForADelayOnlyBesideRepeatedLoss(t *testing.T) {
 	const delay = 100 * time.Millisecond
 	w, now := &loadWindow{}, time.Minute
 	require.Greater(t, runRoundTrips(w, &now, delay), 512<<10)
-	w.observeRetransmissions(1, now)
+	w.observePath(eventloop.Path{RetransmissionCount: 1}, now)
 	require.Greater(t, runRoundTrips(w, &now, delay), 512<<10)
-	w.observeRetransmissions(2, now)
+	w.observePath(eventloop.Path{RetransmissionCount: 2}, now)
 	require.Equal(t, minLoadWindowBytes, runRoundTrips(w, &now, delay))
 	require.Greater(t, runRoundTrips(w, &now, time.Millisecond), 512<<10)
 	require.Equal(t, minLoadWindowBytes, runRoundTrips(w, &now, time.Second))
@@ -32,4 +34,33 @@ func TestLoadWindowShrinksForADelayOnlyBesideRepeatedLoss(t *testing.T) {
 	// The next load starts afresh.
 	w.confirmBytes(0, 0, now+time.Second)
 	require.Equal(t, initialLoadWindowBytes, w.getSize())
+}
+
+// The queue loses nothing, and the node's pulls wait in it too.
+func TestLoadsOfManyClientsKeepTheQueueOfTheirLinkShort(t *testing.T) {
+	const clientCount, bytesPerSecond, shortestRoundTrip = 130, 170_000_000 / 8, 100 * time.Microsecond
+	windows, now := make([]loadWindow, clientCount), time.Minute
+	var queueDelay time.Duration
+	for range 40 {
+		queuedBytes := 0
+		for index := range windows {
+			queuedBytes += windows[index].getRemaining()
+			windows[index].addSentBytes(windows[index].getRemaining(), now)
+		}
+		queueDelay = time.Duration(queuedBytes) * time.Second / bytesPerSecond
+		now += shortestRoundTrip + queueDelay
+		for index := range windows {
+			windows[index].confirmBytes(windows[index].unconfirmedBytes, shortestRoundTrip, now)
+			windows[index].observePath(eventloop.Path{ShortestRoundTrip: shortestRoundTrip, SmoothedRoundTrip: shortestRoundTrip + queueDelay}, now)
+		}
+	}
+	require.Less(t, queueDelay, maxNetworkQueueDelay)
+	require.Greater(t, queueDelay, 10*time.Millisecond, "the link has too little to send")
+}
+
+func TestLoadWindowIgnoresTheDelayOfADistantOrBusyClient(t *testing.T) {
+	w, now := &loadWindow{}, time.Minute
+	w.observePath(eventloop.Path{ShortestRoundTrip: 80 * time.Millisecond, SmoothedRoundTrip: 160 * time.Millisecond}, now)
+	w.observePath(eventloop.Path{ShortestRoundTrip: 50 * time.Microsecond, SmoothedRoundTrip: 40 * time.Millisecond}, now)
+	require.Greater(t, runRoundTrips(w, &now, 100*time.Millisecond), 512<<10)
 }

@@ -103,6 +103,8 @@ type PathMeter interface {
 type Path struct {
 	// ShortestRoundTrip is the network's round trip without queues.
 	ShortestRoundTrip time.Duration
+	// SmoothedRoundTrip is a moving average that includes the network's queues, and no wait for either process.
+	SmoothedRoundTrip time.Duration
 	// RetransmissionCount counts the segments that this side has sent again.
 	RetransmissionCount uint32
 }

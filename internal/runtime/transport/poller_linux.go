@@ -342,7 +342,10 @@ func (s *epollSocket) getPath() eventloop.Path {
 	if err != nil || info.Min_rtt == math.MaxUint32 {
 		return eventloop.Path{}
 	}
-	return eventloop.Path{ShortestRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, RetransmissionCount: info.Total_retrans}
+	return eventloop.Path{
+		ShortestRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, SmoothedRoundTrip: time.Duration(info.Rtt) * time.Microsecond,
+		RetransmissionCount: info.Total_retrans,
+	}
 }
 
 func (s *epollSocket) closeWrite() {

@@ -10,15 +10,17 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
-func TestAcceptedConnectionReportsItsShortestRoundTrip(t *testing.T) {
-	loop, server, roundTrips := NewLoop(), newRecordingHandler(), make(chan time.Duration, 1)
+func TestAcceptedConnectionReportsItsRoundTrips(t *testing.T) {
+	loop, server, paths := NewLoop(), newRecordingHandler(), make(chan eventloop.Path, 1)
 	t.Cleanup(loop.Close)
 	server.onMessage = func(connection eventloop.Connection, _ wire.Message) {
-		roundTrips <- connection.(*Connection).GetPath().ShortestRoundTrip
+		paths <- connection.(*Connection).GetPath()
 	}
 	network, start := NewNetwork(loop, Config{}), time.Now()
 	dialAndSend(network, startListener(t, network, server), newRecordingHandler(), &wire.Hello{})
-	roundTrip := receiveValue(t, roundTrips)
-	require.Positive(t, roundTrip)
-	require.Less(t, roundTrip, time.Since(start))
+	path := receiveValue(t, paths)
+	for _, roundTrip := range []time.Duration{path.ShortestRoundTrip, path.SmoothedRoundTrip} {
+		require.Positive(t, roundTrip)
+		require.Less(t, roundTrip, time.Since(start))
+	}
 }
