@@ -17,6 +17,8 @@ const (
 	delayGain          = 3
 	// maxBatchInterval is far below the silence after which a client leaves a node.
 	maxBatchInterval = 3 * time.Millisecond
+	// bulkChunkInterval is the batch time that allows one more chunk of bulk messages.
+	bulkChunkInterval = 500 * time.Microsecond
 )
 
 // batchMeter measures a loop's batches. A client has the zero batchMeter, which measures nothing.
@@ -40,6 +42,10 @@ func (l *Loop) EnableServerMode() {
 
 // GetBatchInterval returns the typical time between two reads of the clients, up to 3 ms. It is safe on any goroutine.
 func (l *Loop) GetBatchInterval() time.Duration { return time.Duration(l.meter.interval.Load()) }
+
+// getBulkChunkCount returns how many chunks of bulk messages one connection may move in a batch, each in about 0.1 ms. That gives
+// them a share of the loop's time, so a repair does not slow down as the batches grow. See journal/decisions/repair-floor.md.
+func (l *Loop) getBulkChunkCount() int { return 1 + int(l.GetBatchInterval()/bulkChunkInterval) }
 
 // GetBatchTime returns the durations of the batches since EnableServerMode. It may be called only on the loop.
 func (l *Loop) GetBatchTime() latency.Histogram { return l.meter.batchTime }

@@ -247,6 +247,8 @@ type epollSocket struct {
 	epollDescriptor  int
 	id               int32
 	isAwaitingOutput bool
+	// bulkChunkCount counts the chunks that were written ahead of bulk messages since the last wait for output.
+	bulkChunkCount int
 }
 
 // handleEvent reports whether the socket should be served again without delay.
@@ -267,7 +269,7 @@ func (s *epollSocket) handleEvent(events uint32) (hasBacklog bool) {
 	if s.poller.loop.meter.isEnabled && !c.isClient {
 		readCount = maxNeighborReadCount
 	}
-	fragmentLimit := c.bulk.getReceivedBytes() + readBufferBytes/2
+	fragmentLimit := c.bulk.getReceivedBytes() + uint64(s.poller.loop.getBulkChunkCount()*readBufferBytes/2)
 	isFull := s.receiveBytes()
 	for ; isFull && readCount > 1 && !c.isClosed && c.bulk.getReceivedBytes() < fragmentLimit; readCount-- {
 		isFull = s.receiveBytes()
@@ -310,15 +312,18 @@ func (s *epollSocket) control(operation int) error {
 	return controlEpoll(s.epollDescriptor, operation, s.descriptor, s.getEvents(), s.id)
 }
 
-// write takes about one chunk in a batch while bulk messages wait, so that a range copy on a fast network
+// write takes about getBulkChunkCount chunks in a batch while bulk messages wait, so that a range copy on a fast network
 // does not hold the loop.
 func (s *epollSocket) write(data []byte) (int, error) {
 	if s.isAwaitingOutput {
 		return 0, nil
 	}
 	length, err := s.sendBytes(data[:min(len(data), 2*chunkBytes)])
-	if err == nil && (length < len(data) || length >= chunkBytes && s.connection.bulk.getUnsentBytes() > 0) {
-		s.poller.hasBacklog = s.poller.hasBacklog || length >= chunkBytes
+	if length >= chunkBytes && s.connection.bulk.getUnsentBytes() > 0 {
+		s.bulkChunkCount++
+	}
+	if err == nil && (length < len(data) || s.bulkChunkCount >= s.poller.loop.getBulkChunkCount()) {
+		s.poller.hasBacklog, s.bulkChunkCount = s.poller.hasBacklog || length >= chunkBytes, 0
 		err = s.setAwaitingOutput(true)
 	}
 	return length, err
