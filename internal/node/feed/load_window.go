@@ -12,9 +12,9 @@ const (
 	initialLoadWindowBytes, minLoadWindowBytes, maxLoadWindowBytes = 16 << 10, 2 << 10, 1 << 20
 	// targetLoadDelay is how long the loads of a client may wait for the two processes, which may be short of CPU.
 	targetLoadDelay = 250 * time.Millisecond
-	// congestedLoadDelay replaces it for congestionRetention after the network has queued or lost packets. The node's pulls and votes
-	// share that queue. A barrier passes it four times, and fails after 1 s.
-	congestedLoadDelay, congestionRetention = 25 * time.Millisecond, 10 * time.Second
+	// congestedLoadDelay replaces it while the network queues packets, and for lossRetention after repeated losses. The node's pulls and
+	// votes share that queue. A barrier passes it four times, and fails after 1 s.
+	congestedLoadDelay, lossRetention = 25 * time.Millisecond, 10 * time.Second
 	// maxNetworkQueueDelay exceeds the 40 ms for which Linux may delay an acknowledgement.
 	maxNetworkQueueDelay = 50 * time.Millisecond
 )
@@ -27,21 +27,21 @@ type loadWindow struct {
 	sizeBytes, unconfirmedBytes int
 	updatedAt                   time.Duration
 	// retransmissionCount is the connection's last, which it has had since retransmittedAt.
-	retransmissionCount             uint32
-	retransmittedAt, congestedUntil time.Duration
+	retransmissionCount         uint32
+	retransmittedAt, lossyUntil time.Duration
+	// isNetworkQueued is as of the last pull. It is not retained, since a target of congestedLoadDelay leaves the link of a busy node idle.
+	isNetworkQueued bool
 }
 
 // observePath ignores a single retransmission, which a late acknowledgement can cause.
 func (w *loadWindow) observePath(path eventloop.Path, now time.Duration) {
-	if path.SmoothedRoundTrip > 2*path.ShortestRoundTrip+maxNetworkQueueDelay {
-		w.congestedUntil = now + congestionRetention
-	}
+	w.isNetworkQueued = path.SmoothedRoundTrip > 2*path.ShortestRoundTrip+maxNetworkQueueDelay
 	count := path.RetransmissionCount
 	if count == w.retransmissionCount {
 		return
 	}
-	if count-w.retransmissionCount > 1 || w.retransmissionCount > 0 && now-w.retransmittedAt < congestionRetention {
-		w.sizeBytes, w.congestedUntil = max(w.getSize()/4, minLoadWindowBytes), now+congestionRetention
+	if count-w.retransmissionCount > 1 || w.retransmissionCount > 0 && now-w.retransmittedAt < lossRetention {
+		w.sizeBytes, w.lossyUntil = max(w.getSize()/4, minLoadWindowBytes), now+lossRetention
 	}
 	w.retransmissionCount, w.retransmittedAt = count, now
 }
@@ -66,13 +66,13 @@ func (w *loadWindow) addSentBytes(byteCount int, now time.Duration) {
 // confirmBytes follows a pull that returns byteCount of the client's credit, of loads or of changes.
 func (w *loadWindow) confirmBytes(byteCount int, roundTrip, now time.Duration) {
 	if w.unconfirmedBytes == 0 {
-		if now-w.updatedAt > targetLoadDelay && now >= w.congestedUntil {
+		if now-w.updatedAt > targetLoadDelay && now >= w.lossyUntil {
 			w.sizeBytes = 0
 		}
 		return
 	}
 	target := targetLoadDelay + 2*roundTrip
-	if now < w.congestedUntil {
+	if w.isNetworkQueued || now < w.lossyUntil {
 		target = congestedLoadDelay + 2*roundTrip
 	}
 	size := float64(min(w.getSize()+byteCount, maxLoadWindowBytes)) * float64(target) / float64(target+now-w.updatedAt)

@@ -40,22 +40,23 @@ func TestLoadWindowShrinksForADelayOnlyBesideRepeatedLoss(t *testing.T) {
 func TestLoadsOfManyClientsKeepTheQueueOfTheirLinkShort(t *testing.T) {
 	const clientCount, bytesPerSecond, shortestRoundTrip = 130, 170_000_000 / 8, 100 * time.Microsecond
 	windows, now := make([]loadWindow, clientCount), time.Minute
-	var queueDelay time.Duration
-	for range 40 {
+	for round := range 40 {
 		queuedBytes := 0
 		for index := range windows {
 			queuedBytes += windows[index].getRemaining()
 			windows[index].addSentBytes(windows[index].getRemaining(), now)
 		}
-		queueDelay = time.Duration(queuedBytes) * time.Second / bytesPerSecond
+		queueDelay := time.Duration(queuedBytes) * time.Second / bytesPerSecond
+		if round >= 10 {
+			require.Less(t, queueDelay, targetLoadDelay/2)
+			require.Greater(t, queueDelay, 10*time.Millisecond, "the link has too little to send")
+		}
 		now += shortestRoundTrip + queueDelay
 		for index := range windows {
 			windows[index].confirmBytes(windows[index].unconfirmedBytes, shortestRoundTrip, now)
 			windows[index].observePath(eventloop.Path{ShortestRoundTrip: shortestRoundTrip, SmoothedRoundTrip: shortestRoundTrip + queueDelay}, now)
 		}
 	}
-	require.Less(t, queueDelay, maxNetworkQueueDelay)
-	require.Greater(t, queueDelay, 10*time.Millisecond, "the link has too little to send")
 }
 
 func TestLoadWindowIgnoresTheDelayOfADistantOrBusyClient(t *testing.T) {
