@@ -33,8 +33,8 @@ print_figures() {
     $1 ~ /^[0-9]+$/ && NF >= 19 { all = all " " int($8 + 0.5); rows[$1] = $0; if ($8 > worst) { worst = $8; worst_second = $1 } }
     END {
       if (!all) exit
-      printf "  p99 by second:%s\n  second %d (and second 4):", all, worst_second
-      split(rows[worst_second], cells); split(rows[4], usual)
+      printf "  p99 by second:%s\n  second %d (and second 1):", all, worst_second
+      split(rows[worst_second], cells); split(rows[1], usual)
       for (column = 4; column <= 19; column++) if (column < 7 || column > 9) printf " %s=%g(%g)", names[column], cells[column], usual[column]
       print ""
     }' "$2"
