@@ -27,15 +27,16 @@ print_figures() {
     (to_entries | map(if .value | type == "object" then "\(.key): \(.value | del(.ended_at) | to_entries | map("\(.key)=\(.value)") | join(" "))" else "\(.key)=\(.value)" end) | join("\n  "))
   else
     "worst_second=\(.worst_second_visible_p99_ms | round) faults=\([.faults[] | "\(.visible_p99_ms | round)ms/\(.end_s - .start_s | round)s/\(.catch_up_bytes / 1048576 | round)MiB"] | join(","))" +
+    "\(.faults[0].copy_mib_per_s | if . then " copy_mib_per_s=\(round)" else "" end)" +
     " cold_read_p99=\(.cold_read_p99_ms | round) commit_p99=\(.server_latencies.commit.p99_ms | round) steal=\(.host_steal_percent | round)% failed=\(.failed_writes) errors=\(.error_counts // {}) violations=\(.violations)"
   end' "$1"
   awk '$1 == "second" { split($0, names) }
-    $1 ~ /^[0-9]+$/ && NF >= 19 { all = all " " int($8 + 0.5); rows[$1] = $0; if ($8 > worst) { worst = $8; worst_second = $1 } }
+    $1 ~ /^[0-9]+$/ && NF >= 20 { all = all " " int($8 + 0.5); rows[$1] = $0; if ($8 > worst) { worst = $8; worst_second = $1 } }
     END {
       if (!all) exit
       printf "  p99 by second:%s\n  second %d (and second 1):", all, worst_second
       split(rows[worst_second], cells); split(rows[1], usual)
-      for (column = 4; column <= 19; column++) if (column < 7 || column > 9) printf " %s=%g(%g)", names[column], cells[column], usual[column]
+      for (column = 4; column <= 20; column++) if (column < 7 || column > 9) printf " %s=%g(%g)", names[column], cells[column], usual[column]
       print ""
     }' "$2"
 }

@@ -44,6 +44,8 @@ type fault struct {
 	snapshot interval
 	// earlierCatchUpBytes is the target's counter at the start of the fault.
 	earlierCatchUpBytes int64
+	// copyRate is the result of measureCopyRate, after wipe_disk.
+	copyRate float64
 }
 
 // faultRunner applies the faults of a workload, each on its own goroutine.
@@ -156,8 +158,11 @@ func (f *faultRunner) runFault(ctx context.Context, fault *fault) error {
 	fault.outer.end = f.clock.getTime()
 	f.Logger.Printf("%6.2f s: end of %s", fault.outer.end.Seconds(), fault)
 	f.mutex.Lock()
-	defer f.mutex.Unlock()
 	f.setActive(fault, false)
+	f.mutex.Unlock()
+	if fault.Action == workload.ActionWipeDisk {
+		fault.copyRate = f.measureCopyRate(ctx, fault.nodeIndexes[0])
+	}
 	return nil
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	machineColumns = " busy_cores steal_cores client_cores client_gc_ms read_MiB write_MiB discard_MiB write_ms flush_ms"
+	machineColumns = " busy_cores steal_cores client_cores client_gc_ms read_MiB write_MiB discard_MiB write_ms flush_ms read_ms"
 	sectorsPerMiB  = 2048
 )
 
@@ -66,11 +66,12 @@ func (r *runner) formatMachineCells(second int) string {
 	if second+1 < len(r.machineSamples) {
 		before, after = r.machineSamples[second], r.machineSamples[second+1]
 	}
-	return fmt.Sprintf(" %10.1f %11.1f %12.1f %12.0f %8d %9d %11d %8.2f %8.2f",
+	return fmt.Sprintf(" %10.1f %11.1f %12.1f %12.0f %8d %9d %11d %8.2f %8.2f %7.2f",
 		after.busySeconds-before.busySeconds, after.stealSeconds-before.stealSeconds, (after.clientCPUTime - before.clientCPUTime).Seconds(),
 		1000*(after.collectorSeconds-before.collectorSeconds),
 		(after.disk.ReadSectors-before.disk.ReadSectors)/sectorsPerMiB, (after.disk.WriteSectors-before.disk.WriteSectors)/sectorsPerMiB,
 		(after.disk.DiscardSectors-before.disk.DiscardSectors)/sectorsPerMiB,
 		divideRounded(float64(after.disk.WriteTicks-before.disk.WriteTicks), float64(after.disk.WriteIOs-before.disk.WriteIOs)),
-		divideRounded(float64(after.disk.TimeSpentFlushing-before.disk.TimeSpentFlushing), float64(after.disk.FlushRequestsCompleted-before.disk.FlushRequestsCompleted)))
+		divideRounded(float64(after.disk.TimeSpentFlushing-before.disk.TimeSpentFlushing), float64(after.disk.FlushRequestsCompleted-before.disk.FlushRequestsCompleted)),
+		divideRounded(float64(after.disk.ReadTicks-before.disk.ReadTicks), float64(after.disk.ReadIOs-before.disk.ReadIOs)))
 }

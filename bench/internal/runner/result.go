@@ -98,6 +98,7 @@ type FaultResult struct {
 	RecoverySeconds      float64   `json:"recovery_s"`
 	ChangedBytes         int64     `json:"changed_bytes"`
 	CatchUpBytes         int64     `json:"catch_up_bytes"`
+	CopyRate             float64   `json:"copy_mib_per_s,omitempty"`
 }
 
 func roundNumber(value float64) float64 { return math.Round(value*1000) / 1000 }

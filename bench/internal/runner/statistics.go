@@ -150,7 +150,7 @@ func (s *statistics) fillLatencies(r *runner, result *Result) {
 
 	for index, fault := range r.faults.list {
 		entry := FaultResult{Description: fault.String(), StartSeconds: roundNumber(fault.outer.start.Seconds())}
-		entry.ChangedBytes = r.faults.sumChangedBytes(fault)
+		entry.ChangedBytes, entry.CopyRate = r.faults.sumChangedBytes(fault), fault.copyRate
 		entry.CatchUpBytes = r.counters.sumCatchUpBytes(fault.nodeIndexes) - fault.earlierCatchUpBytes
 		if fault.outer.end != check.Never {
 			entry.EndSeconds = roundNumber(fault.outer.end.Seconds())
