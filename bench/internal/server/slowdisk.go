@@ -40,7 +40,7 @@ func mountSlowImage(imagePath string, byteCount int64) (image *slowImage, err er
 		return nil, err
 	}
 	image.server, err = fs.Mount(directory, root, &fs.Options{
-		MountOptions: fuse.MountOptions{DirectMountStrict: true, MaxWrite: 1 << 20, DisableXAttrs: true},
+		MountOptions: fuse.MountOptions{DirectMountStrict: true, MaxWrite: 1 << 20, DisableXAttrs: true, DisableSplice: true},
 		OnAdd: func(ctx context.Context) {
 			root.AddChild(fileName, root.NewPersistentInode(ctx, image, fs.StableAttr{}), false)
 		},
