@@ -12,11 +12,12 @@ const (
 	initialLoadWindowBytes, minLoadWindowBytes, maxLoadWindowBytes = 16 << 10, 2 << 10, 1 << 20
 	// targetLoadDelay is how long the loads of a client may wait for the two processes, which may be short of CPU.
 	targetLoadDelay = 250 * time.Millisecond
-	// congestedLoadDelay replaces it while the network queues packets, and for lossRetention after repeated losses. The node's pulls and
-	// votes share that queue. A barrier passes it four times, and fails after 1 s.
-	congestedLoadDelay, lossRetention = 25 * time.Millisecond, 10 * time.Second
-	// maxNetworkQueueDelay exceeds the 40 ms for which Linux may delay an acknowledgement.
-	maxNetworkQueueDelay = 50 * time.Millisecond
+	// targetNetworkDelay is the part of that which they may spend in the network's queues. The node's pulls and votes wait there
+	// too: a barrier does so four times, and fails after 1 s. It exceeds the 40 ms for which Linux may delay an acknowledgement.
+	targetNetworkDelay = 50 * time.Millisecond
+	// lossyLoadDelay replaces both for lossRetention after repeated losses, to keep the queue within a switch's buffer.
+	// It would otherwise throttle the loads of a node or a client that is only short of CPU.
+	lossyLoadDelay, lossRetention = 25 * time.Millisecond, 10 * time.Second
 )
 
 // loadWindow limits the load bytes in flight to what a client takes in targetLoadDelay. It doubles with each prompt round trip.
@@ -29,13 +30,13 @@ type loadWindow struct {
 	// retransmissionCount is the connection's last, which it has had since retransmittedAt.
 	retransmissionCount         uint32
 	retransmittedAt, lossyUntil time.Duration
-	// isNetworkQueued is as of the last pull. It is not retained, since a target of congestedLoadDelay leaves the link of a busy node idle.
-	isNetworkQueued bool
+	// networkShare is the part of the last batch's transit time that the network's queues explain, from 0 to 1.
+	networkShare float64
 }
 
-// observePath ignores a single retransmission, which a late acknowledgement can cause.
-func (w *loadWindow) observePath(path eventloop.Path, now time.Duration) {
-	w.isNetworkQueued = path.SmoothedRoundTrip > 2*path.ShortestRoundTrip+maxNetworkQueueDelay
+// observePath follows a batch that took transitTime. It ignores a single retransmission, which a late acknowledgement can cause.
+func (w *loadWindow) observePath(path eventloop.Path, transitTime, now time.Duration) {
+	w.networkShare = float64(max(path.SmoothedRoundTrip-path.ShortestRoundTrip, 0)) / float64(max(transitTime, path.SmoothedRoundTrip, 1))
 	count := path.RetransmissionCount
 	if count == w.retransmissionCount {
 		return
@@ -71,10 +72,15 @@ func (w *loadWindow) confirmBytes(byteCount int, roundTrip, now time.Duration) {
 		}
 		return
 	}
-	target := targetLoadDelay + 2*roundTrip
-	if w.isNetworkQueued || now < w.lossyUntil {
-		target = congestedLoadDelay + 2*roundTrip
-	}
+	target := w.getTargetDelay(now) + 2*roundTrip
 	size := float64(min(w.getSize()+byteCount, maxLoadWindowBytes)) * float64(target) / float64(target+now-w.updatedAt)
 	w.sizeBytes, w.unconfirmedBytes, w.updatedAt = max(int(size), minLoadWindowBytes), max(w.unconfirmedBytes-byteCount, 0), now
+}
+
+// getTargetDelay is 100 ms, for example, if half of the delay is the network's.
+func (w *loadWindow) getTargetDelay(now time.Duration) time.Duration {
+	if now < w.lossyUntil {
+		return lossyLoadDelay
+	}
+	return time.Duration(min(float64(targetLoadDelay), float64(targetNetworkDelay)/w.networkShare))
 }

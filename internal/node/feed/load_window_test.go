@@ -24,9 +24,9 @@ func TestLoadWindowShrinksForADelayOnlyBesideRepeatedLoss(t *testing.T) {
 	const delay = 100 * time.Millisecond
 	w, now := &loadWindow{}, time.Minute
 	require.Greater(t, runRoundTrips(w, &now, delay), 512<<10)
-	w.observePath(eventloop.Path{RetransmissionCount: 1}, now)
+	w.observePath(eventloop.Path{RetransmissionCount: 1}, delay, now)
 	require.Greater(t, runRoundTrips(w, &now, delay), 512<<10)
-	w.observePath(eventloop.Path{RetransmissionCount: 2}, now)
+	w.observePath(eventloop.Path{RetransmissionCount: 2}, delay, now)
 	require.Equal(t, minLoadWindowBytes, runRoundTrips(w, &now, delay))
 	require.Greater(t, runRoundTrips(w, &now, time.Millisecond), 512<<10)
 	require.Equal(t, minLoadWindowBytes, runRoundTrips(w, &now, time.Second))
@@ -48,20 +48,20 @@ func TestLoadsOfManyClientsKeepTheQueueOfTheirLinkShort(t *testing.T) {
 		}
 		queueDelay := time.Duration(queuedBytes) * time.Second / bytesPerSecond
 		if round >= 10 {
-			require.Less(t, queueDelay, targetLoadDelay/2)
+			require.Less(t, queueDelay, 60*time.Millisecond)
 			require.Greater(t, queueDelay, 10*time.Millisecond, "the link has too little to send")
 		}
 		now += shortestRoundTrip + queueDelay
 		for index := range windows {
 			windows[index].confirmBytes(windows[index].unconfirmedBytes, shortestRoundTrip, now)
-			windows[index].observePath(eventloop.Path{ShortestRoundTrip: shortestRoundTrip, SmoothedRoundTrip: shortestRoundTrip + queueDelay}, now)
+			windows[index].observePath(eventloop.Path{ShortestRoundTrip: shortestRoundTrip, SmoothedRoundTrip: shortestRoundTrip + queueDelay}, shortestRoundTrip+queueDelay, now)
 		}
 	}
 }
 
-func TestLoadWindowIgnoresTheDelayOfADistantOrBusyClient(t *testing.T) {
+func TestLoadWindowGrowsWhileOnlyTheProcessesAreSlow(t *testing.T) {
+	const transitTime = 200 * time.Millisecond
 	w, now := &loadWindow{}, time.Minute
-	w.observePath(eventloop.Path{ShortestRoundTrip: 80 * time.Millisecond, SmoothedRoundTrip: 160 * time.Millisecond}, now)
-	w.observePath(eventloop.Path{ShortestRoundTrip: 50 * time.Microsecond, SmoothedRoundTrip: 40 * time.Millisecond}, now)
-	require.Greater(t, runRoundTrips(w, &now, 100*time.Millisecond), 512<<10)
+	w.observePath(eventloop.Path{ShortestRoundTrip: 50 * time.Microsecond, SmoothedRoundTrip: 40 * time.Millisecond}, transitTime, now)
+	require.Greater(t, runRoundTrips(w, &now, transitTime), 512<<10)
 }

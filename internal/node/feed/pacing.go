@@ -33,7 +33,7 @@ func (f *Feed) addRoundTrip(c *client, sample time.Duration) {
 	if meter, isMeter := c.connection.(eventloop.PathMeter); isMeter {
 		path := meter.GetPath()
 		c.shortestRoundTrip = path.ShortestRoundTrip
-		c.loadWindow.observePath(path, f.loop.Now())
+		c.loadWindow.observePath(path, sample, f.loop.Now())
 	}
 	if f.config.GetBatchInterval != nil {
 		// The node's own batching has delayed the client's last message by half an interval.
