@@ -14,7 +14,7 @@ One agent never loaded 16 MB over 10 Mbit/s with a `--write-timeout` of 2 s, by 
 | A connection is **backlogged** if its reads have ended inside a message for 100 ms. That restarts the timeouts of a read, a listing and a scan's acquisition, and holds the hedge of a page | `eventloop/progress.go` |
 | A loading stream stays with a congested source until that is silent for 2 s, or 0.5 s if the range has loaded keys | `isDeliveringLoad` |
 | It leaves a source for [an idle link](#a-link-for-each-node), if the client's own has room | `router/load.go` |
-| A node keeps 250 ms of a client's loads in flight, and 25 ms after repeated retransmissions | `feed/load_window.go` |
+| A node keeps 250 ms of a client's loads in flight, 50 ms of them in the network's queues, and 25 ms after repeated retransmissions | `feed/load_window.go` |
 
 The agent passes `--write-timeout` to these rules, in place of a deadline.
 
@@ -53,11 +53,34 @@ Each row is one run on a shared machine, and samples of `tc` showed each link's 
 | A first load stays with a stale source that still delivers | 25.7 | 1.13 | 0 | |
 | **The move also needs room on the client's link** | 24.6 | 1.15 | 0 | Full for 18 s, and unequal for 4 |
 
-Three more runs of the last row, on 14 CPUs of that machine, took 23.0, 25.3 and 24.2 s. **In the second, 3 watches failed** after 10 s without progress, which was not traced.
+Three more runs of the last row, on 14 CPUs of that machine, took 23.0, 25.3 and 24.2 s. **In the second, 3 watches failed** after 10 s without progress, which is [traced below](#the-failed-watches).
 The second row's run of 32.5 s moved loads 3,600 times after their first records. The nodes' pulls waited in the same queues, so every voter was stale at times, and each move repeated a listing.
 
 A probe alone cannot show which link is full. In the simulator, whose links queue fairly, a client on a slow link left each source in vain, since the other's answer overtook its batches. A probe of the source itself did not help, as that connection is the full one.
 So the client's total rate must be under 70% of its best. That replaced the meter of each stream.
+
+## The failed watches
+
+They were reproduced on a starved machine: 53 in one run of 53 s. A temporary log of each failed watch showed that **every voter refused its streams, because its barriers timed out** after 1 s.
+Samples of `tc` showed why. Each node's link had a queue of 300 to 440 ms for the first 10 s, and dropped 6,000 to 14,000 packets. The window aimed at 250 ms, and the 25 ms applied only to the connections that had lost packets themselves.
+The nodes' pulls wait in that queue. A barrier is up to two pulls, and so passes it four times.
+
+The kernel's smoothed round trip has the network's queues and no wait for a process. So the window now aims at 50 ms of that, and still at 250 ms in all.
+
+| rule | queue after the first 4 s, ms | drops on a link | last client on 14 CPUs, s | beside the old build on starved CPUs, s |
+|---|---|---|---|---|
+| Before | 240 to 440 for 8 s more | 6,000 to 14,000 | 24.1 | |
+| A network queue of over 50 ms counts as loss, for 10 s | 35 to 120 | 200 to 1,400 | 23.6 | Not at once: 51 and 29, against 32 and 51. The links were mostly idle |
+| The same, only while that queue lasts | 40 to 100 | 800 to 1,900 | 23.7, 23.2 | 42 and 49, against 34 and 43 |
+| **The target is 50 ms divided by the network's share of the delay** | 40 to 200, mostly under 100 | 1,100 to 3,800 | 23.8 | 28 and 50, against 24 and 46 |
+
+The first two rules applied 25 ms to the whole delay, so one late acknowledgement closed the window of a node that was only short of CPU. The last still costs 8 to 17% there, in two pairs that shared 6 CPUs.
+No watch failed in any run with one of the three rules. The old build failed watches in 3 of about 13 runs, so that alone is weak evidence, and the queue is the stronger one.
+
+**Where the time goes**, from the links' counters in the run of 23.2 s: the values need 18.8 s, and their keys and headers 1.5 more. The batches' framing, TCP's headers and repeated listings add 1.5, for 21.85 s on the mean link.
+All links were full for 18 s. The least loaded then ended at 20.7 s, and the last at 23.2. So even equal links would give 1.16 times the values' time, and the goal of 1.2 allows an imbalance of 3%, against the 6% seen.
+
+After an outage of all nodes on starved CPUs, these clients change sources 50,000 to 300,000 times, and need up to 86 s instead of 3 to be current. That is so with and without this change, and was not traced.
 
 ## What failed
 

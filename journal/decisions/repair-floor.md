@@ -44,6 +44,29 @@ A fault's figure covers its node's keys that have a quorum, for the first fault 
   Three copies and six logs share one disk here, and `slow_disk` also puts every node behind FUSE. The floor forbids the pacer to yield to that. No such run was repeated without the floor, so its share of this cost is unknown.
   The 479 and 3,916 ms under "run" lay outside the faults, probably in the catch-up of the two returning nodes, which has the floor too.
 
+## Saturated sources
+
+`peak-kill-then-neighbor` with all nodes and clients on 6 CPUs left a range without a quorum for 10 s. Its spare had started 5 s before the kill, and copied 2 to 36 MiB/s although nothing paced it.
+A trace of a second run, with 60% steal, showed 8 unanswered chunks and under 10 MiB/s for 17 s. The other spare was as slow until it passed 20 MiB/s once, which earns a connection of its own, and then ran at 25 to 137.
+
+The link's bulk stream moved one chunk of about 200 KiB in each batch of either loop, so that a copy would not hold the loop. With batches of 20 ms that is 10 MB/s, which never qualifies for the second connection.
+A connection now moves one more chunk for each 0.5 ms of the typical batch, up to 7. A loop with shorter batches is unchanged.
+
+| loop with batches of 5 ms; KiB in a batch, 3 or 4 runs over loopback | sender | receiver | both |
+|---|---|---|---|
+| One chunk | 212 to 224 | 140 to 154 | 107 to 114 |
+| **In proportion to the batch** | 592 to 712 | 423 to 646 | 273 to 375 |
+
+The 6 CPUs were not run again, since the machine was too noisy for a comparison. So only that test shows the gain.
+
+| option | why not, on paper |
+|---|---|
+| The second connection at once for a range without a quorum | Its only survivor may have a slow link, whose queue would then delay the votes of other ranges and end the link |
+| A lower rate for the second connection | The same, for links of 20 to 160 Mbit/s |
+| Qualify by the bytes in a probe's round trip | It needs a second meter, and leaves large values and fetches as slow |
+
+I first took the bulk window for the cause, as if it counted the loops' delay as a queue. It only follows what one batch passes.
+
 ## An early spare for a dead node: built, and not kept
 
 Commit `0f4516b9` has its code.
