@@ -46,11 +46,11 @@ type Writer struct {
 }
 
 // AcquireOption is an option of [Writer.Acquire].
-type AcquireOption func(*record.AcquireMode)
+type AcquireOption func(*client.AcquireOptions)
 
 // Force makes Acquire take the key even if another name owns it.
 func Force() AcquireOption {
-	return func(mode *record.AcquireMode) { *mode = record.AcquireForce }
+	return func(options *client.AcquireOptions) { options.Mode = record.AcquireForce }
 }
 
 // Name returns the name that the writer was opened with.
@@ -79,11 +79,11 @@ func (w *Writer) AcquireAsync(key string, options ...AcquireOption) *Future {
 }
 
 func newAcquisition(key string, options []AcquireOption) writer.Operation {
-	mode := record.AcquireExplicit
+	applied := client.AcquireOptions{Mode: record.AcquireExplicit}
 	for _, option := range options {
-		option(&mode)
+		option(&applied)
 	}
-	return writer.Operation{Kind: writer.KindAcquire, Key: key, Mode: mode}
+	return writer.Operation{Kind: writer.KindAcquire, Key: key, Mode: applied.Mode, CanDisplace: applied.CanDisplace}
 }
 
 // Put writes value and returns once it is saved. It acquires a key that this name owns, or an absent one without an owner.

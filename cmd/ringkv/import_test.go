@@ -282,8 +282,9 @@ func TestImportDoesNotOverwriteAKeyThatAZoneTakesByForceMeanwhile(t *testing.T) 
 	if err := <-result; err != nil {
 		require.ErrorContains(t, err, entries[keyCount-1].Key)
 	}
-	current, err := zone.Acquire(ctx, entries[keyCount-1].Key, ringkv.Force())
+	current, err := client.Get(ctx, entries[keyCount-1].Key)
 	require.NoError(t, err)
+	require.Equal(t, "running", current.Owner)
 	require.Equal(t, acquired.Value, current.Value)
 }
 

@@ -93,3 +93,9 @@ func newSession(config session.Config, tuning relays.Config) (connections *sessi
 	}
 	return session.New(config), selector
 }
+
+// AcquireOptions holds the fields of a writer.Operation that the options of an acquisition set.
+type AcquireOptions struct {
+	Mode        record.AcquireMode
+	CanDisplace func(owner record.Writer) bool
+}

@@ -59,7 +59,9 @@ type Operation struct {
 	Value   []byte
 	Timer   Timer
 	Handler Handler
-	Kind    Kind
+	// CanDisplace, unless it is nil, limits AcquireForce to the owners that it accepts. It runs on the loop.
+	CanDisplace func(owner record.Writer) bool
+	Kind        Kind
 	// Mode is AcquireExplicit or AcquireForce for KindAcquire, and otherwise ignored.
 	Mode         record.AcquireMode
 	Condition    Condition

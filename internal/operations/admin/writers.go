@@ -107,6 +107,13 @@ func WithToolLease(timeout time.Duration, takesEphemeralKeys bool) WriterOption 
 	}
 }
 
+// ForceOnlyFrom is ringkv.Force for the owners that canDisplace accepts. Any other owner keeps its key, and the result is ringkv.ErrNotOwner.
+func ForceOnlyFrom(canDisplace func(owner record.Writer) bool) func(*client.AcquireOptions) {
+	return func(options *client.AcquireOptions) {
+		options.Mode, options.CanDisplace = record.AcquireForce, canDisplace
+	}
+}
+
 // MarkAsTool is a ringkv.WriterOption for a tool that opens an application's name. Its epoch is no successor, so the
 // name's stopped owner can still open it with IfEpoch, and a name whose lease had lapsed is reported so again afterwards.
 func MarkAsTool(options *client.WriterOptions) { options.IsTool = true }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/archive"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -91,15 +92,16 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 		if !isDisplacing {
 			return acquireAndWrite(ctx, writer, entry)
 		}
-		item, err := writer.Acquire(ctx, entry.Key, ringkv.Force())
+		item, err := writer.Acquire(ctx, entry.Key, admin.ForceOnlyFrom(func(owner record.Writer) bool {
+			return adoptions[owner.Name].ResolveOwner(owner) == read.owner
+		}))
 		if err != nil {
 			return err
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		// Each forced acquisition leaves one gap.
-		if acquired = append(acquired, entry); item.Found && xxh3.Hash(item.Value) != read.digest || item.Version.Generation >= read.generation+2*record.DisplacementGap {
-			return errors.New("another writer has taken it during the import, and must acquire it again")
+		if acquired = append(acquired, entry); item.Found && xxh3.Hash(item.Value) != read.digest {
+			return errors.New("another writer has changed it during the import, and must acquire it again")
 		}
 		return nil
 	})
@@ -166,8 +168,11 @@ func checkEpoch(ctx context.Context, writer *ringkv.Writer) error {
 	return nil
 }
 
-// displacedState is the generation of a key, and a digest of its value, when its owner was checked.
-type displacedState struct{ generation, digest uint64 }
+// displacedState is the owner of a key, and a digest of its value, when that owner was checked.
+type displacedState struct {
+	owner  string
+	digest uint64
+}
 
 // findDisplacedOwners returns the other names that own keys of entries now, and the state of each such key.
 func (d *clusterDestination) findDisplacedOwners(ctx context.Context, entries []Entry) (owners map[string]bool, states map[string]displacedState, err error) {
@@ -182,7 +187,7 @@ func (d *clusterDestination) findDisplacedOwners(ctx context.Context, entries []
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		owners[existing.Owner], states[entry.Key] = true, displacedState{existing.Version.Generation, xxh3.Hash(existing.Value)}
+		owners[existing.Owner], states[entry.Key] = true, displacedState{existing.Owner, xxh3.Hash(existing.Value)}
 		return nil
 	})
 	return owners, states, err

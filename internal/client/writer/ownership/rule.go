@@ -41,6 +41,8 @@ type Call struct {
 	Condition Condition
 	// Mode is the strongest way in which the call may take its key.
 	Mode record.AcquireMode
+	// CanDisplace, unless it is nil, limits record.AcquireForce to the owners that it accepts.
+	CanDisplace func(owner record.Writer) bool
 	// IsInternal marks a call whose result the application does not get, and IsOverwrite one that leaves no name in the record.
 	IsInternal, IsOverwrite bool
 	// IsRead says that phase 1 asked for no promise, so that the reply's status is no refusal.

@@ -36,10 +36,10 @@ type Holder struct {
 // GetHolder returns the Holder of the key of newest.
 func GetHolder(newest *record.Header) Holder { return Holder{newest.Owner.Name, newest.Lineage} }
 
-// getAcquireMode returns the mode of the leading acquisition. Its repetition changes no value, but must not force a later owner.
+// getAcquireMode returns the mode of the leading acquisition, which forces no owner that CanDisplace rejects. Its repetition changes no value, but must not force a later owner.
 // The writer decides that for all members of a commit together.
 func (c *Call) getAcquireMode(newest *record.Header) record.AcquireMode {
-	if c.isUnanswered() && GetHolder(newest) != c.Sent.ReplacedHolder {
+	if c.isUnanswered() && GetHolder(newest) != c.Sent.ReplacedHolder || c.CanDisplace != nil && !c.CanDisplace(newest.Owner) {
 		return record.AcquireExplicit
 	}
 	return c.Mode
