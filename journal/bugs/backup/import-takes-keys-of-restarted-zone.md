@@ -19,3 +19,9 @@ Now only a key with a checked owner is forced, and its value must be the one tha
 
 A third tester, a model, showed that a zone's forced acquisition in that window keeps the value. It leaves a second gap in the generation, for which the import now releases the key unchanged and fails:
 `TestImportDoesNotOverwriteAKeyThatAZoneTakesByForceMeanwhile`. That zone has still lost the key, and must acquire it again. Only an acquisition that names the expected owner could avoid that.
+
+**The second gap was no evidence.** On an overloaded machine that test failed once, naming a key that nobody had taken. A zone's listing settles the import's open promise by rewriting the old record above it,
+and the import's repetition then leaves a gap of its own. With zones that start in a loop, and the import or a node paused for 0.3 to 0.6 s at a time, 3 of 9 imports failed at generation 20,002, with the value unchanged. Without pauses, none of 3 did.
+
+The import now names the owner that it may displace (`admin.ForceOnlyFrom`), and the writer compares that with the record that phase 1 finds. The count of gaps is deleted, and 9 of 9 such imports succeed.
+A zone that forces a key meanwhile now keeps it, which the test requires.
