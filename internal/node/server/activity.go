@@ -7,10 +7,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/node"
-	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/operations/activity"
-	"github.com/helmsgate/ringkv/internal/protocol/record"
-	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/channel"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
@@ -43,9 +40,6 @@ type activityRecorder struct {
 	history         []activity.Point
 	// savedCounts counts the saved records of each slot since lastPointTime.
 	savedCounts activity.SlotCounter
-	// sizes are the ranges of the last point, when the change log ended at sizesHead.
-	sizes     []activity.RangeLoad
-	sizesHead record.Position
 }
 
 func newActivityRecorder(loop eventloop.Loop, pageURL string) *activityRecorder {
@@ -85,33 +79,18 @@ func (r *activityRecorder) takePoint(now time.Duration) activity.Point {
 	for _, lag := range lags {
 		point.ReaderLag = max(point.ReaderLag, lag)
 	}
-	if head := r.node.GetStore().GetHead(); head != r.sizesHead {
-		r.sizesHead, r.sizes = head, nil
-	}
 	for _, status := range r.node.GetReplica().GetRangeStatuses() {
 		if status.IsServing {
-			load, savedCount := r.measureRange(status.Range.Span), r.savedCounts.SumEvents(status.Range.Span)
-			load.SavedWritesPerSecond, load.IsStale = float64(savedCount)/seconds, status.Lag > maxCurrentLag
-			point.Ranges = append(point.Ranges, load)
+			span := status.Range.Span
+			totals := r.node.GetStore().SumSpan(span)
+			point.Ranges = append(point.Ranges, activity.RangeLoad{
+				Span: span, KeyCount: int64(totals.KeyCount - totals.PurgeableCount), LiveBytes: totals.LiveBytes,
+				SavedWritesPerSecond: float64(r.savedCounts.SumEvents(span)) / seconds, IsStale: status.Lag > maxCurrentLag,
+			})
 		}
 	}
 	r.savedCounts.Reset()
-	r.sizes = point.Ranges
 	return point
-}
-
-// measureRange returns the keys and bytes of span. It scans the slots unless no key has changed since the last point.
-func (r *activityRecorder) measureRange(span ring.Span) activity.RangeLoad {
-	if index := slices.IndexFunc(r.sizes, func(size activity.RangeLoad) bool { return size.Span == span }); index >= 0 {
-		return r.sizes[index]
-	}
-	size := activity.RangeLoad{Span: span}
-	r.node.GetStore().ScanSlotSummaries(span, func(_ ring.Slot, summary storage.SlotSummary, _ uint64) bool {
-		size.KeyCount += int64(summary.KeyCount - summary.PurgeableCount)
-		size.LiveBytes += summary.LiveBytes
-		return true
-	})
-	return size
 }
 
 // getReaderLags returns the lags that this node knows, by client ID, and the readers whose reports are overdue.

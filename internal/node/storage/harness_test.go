@@ -280,13 +280,14 @@ func (h *harness) checkContents() {
 		return true
 	})
 	require.Equal(h.t, m.getSummaries(), summaries)
-	span, liveBytes, keyCount := ring.Span{First: 100, Last: 50_000}, int64(0), int64(0)
+	span, liveBytes, keyCount, purgeableCount := ring.Span{First: 100, Last: 50_000}, int64(0), int64(0), 0
 	for slot, summary := range summaries {
 		if span.Contains(slot) {
-			liveBytes, keyCount = liveBytes+summary.LiveBytes, keyCount+int64(summary.KeyCount)
+			liveBytes, keyCount, purgeableCount = liveBytes+summary.LiveBytes, keyCount+int64(summary.KeyCount), purgeableCount+summary.PurgeableCount
 		}
 	}
 	require.Equal(h.t, liveBytes, h.store.GetLiveBytes(span))
+	require.Equal(h.t, purgeableCount, h.store.SumSpan(span).PurgeableCount)
 	require.Equal(h.t, h.store.GetStats().IndexBytes*keyCount/int64(max(1, len(slotKeys))), h.store.EstimateSpanIndexBytes(span))
 	slices.Sort(slotKeys)
 	require.Equal(h.t, slices.Sorted(maps.Keys(m.states)), slices.Collect(slices.Values(slotKeys)))

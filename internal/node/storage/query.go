@@ -65,17 +65,16 @@ func (s *Store) GetFloor(slot ring.Slot) uint64 { return s.index.GetFloor(slot) 
 // GetSlotSummary returns the digests and counts of slot, in constant time.
 func (s *Store) GetSlotSummary(slot ring.Slot) SlotSummary { return s.index.GetSlotSummary(slot) }
 
-// GetLiveBytes returns the size of the saved values in span. It visits at most 254 slots.
-func (s *Store) GetLiveBytes(span ring.Span) int64 {
-	liveBytes, _ := s.index.SumSpan(span)
-	return liveBytes
-}
+// SumSpan returns the size of the keys in span. It visits at most 126 slots.
+func (s *Store) SumSpan(span ring.Span) index.Totals { return s.index.SumSpan(span) }
+
+// GetLiveBytes returns the size of the saved values in span.
+func (s *Store) GetLiveBytes(span ring.Span) int64 { return s.SumSpan(span).LiveBytes }
 
 // EstimateSpanIndexBytes returns the share of MemoryUse.IndexBytes that the keys of span have, by their number.
 func (s *Store) EstimateSpanIndexBytes(span ring.Span) int64 {
-	_, keyCount := s.index.SumSpan(span)
 	indexBytes, _ := s.getIndexBytes()
-	return indexBytes * keyCount / int64(max(1, s.index.GetKeyCount()))
+	return indexBytes * int64(s.SumSpan(span).KeyCount) / int64(max(1, s.index.GetKeyCount()))
 }
 
 // ScanSlotSummaries visits the slots of span that have keys or a floor, in order,

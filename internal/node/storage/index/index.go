@@ -149,11 +149,10 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 			"a key is stored through a stale lookup")
 	}
 	slot, id := x.slots.ensureSlot(lookup.Slot), lookup.ID
-	previousLiveBytes, hadOpenPromise := slot.summary.LiveBytes, id != 0 && lookup.State.HasOpenPromise()
+	previousTotals, hadOpenPromise := slot.summary.Totals, id != 0 && lookup.State.HasOpenPromise()
 	if id == 0 {
 		id = x.insertKey(lookup, slot)
 		lookup.ID = id
-		x.slots.keyCounts[lookup.Slot/slotsPerPage]++
 	} else {
 		slot.summary.addState(lookup.hash, &lookup.State.State, -1)
 	}
@@ -161,7 +160,7 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 		x.openPromises.setMember(id, !hadOpenPromise)
 	}
 	slot.summary.addState(lookup.hash, &next.State, 1)
-	x.slots.liveBytes[lookup.Slot/slotsPerPage] += slot.summary.LiveBytes - previousLiveBytes
+	x.slots.updatePageTotals(lookup.Slot, previousTotals, slot.summary.Totals)
 
 	target, saved := x.cells.getCell(id), &next.Saved
 	if saved.Owner != lookup.State.Saved.Owner {
@@ -269,10 +268,9 @@ func (x *Index) RemoveCell(id CellID, state *State) {
 		}
 	}
 	if isVisible {
-		previousLiveBytes := slot.summary.LiveBytes
+		previousTotals := slot.summary.Totals
 		slot.summary.addState(hash, &state.State, -1)
-		x.slots.liveBytes[target.getSlot()/slotsPerPage] += slot.summary.LiveBytes - previousLiveBytes
-		x.slots.keyCounts[target.getSlot()/slotsPerPage]--
+		x.slots.updatePageTotals(target.getSlot(), previousTotals, slot.summary.Totals)
 		x.keyCount--
 	}
 	x.byHash.removeCell(id, hash)
@@ -299,8 +297,7 @@ func (x *Index) HideSpan(span ring.Span) {
 	x.slots.scanSlots(span, func(number ring.Slot, slot *slotState) bool {
 		if slot.summary.KeyCount > 0 {
 			x.keyCount -= slot.summary.KeyCount
-			x.slots.keyCounts[number/slotsPerPage] -= int32(slot.summary.KeyCount)
-			x.slots.liveBytes[number/slotsPerPage] -= slot.summary.LiveBytes
+			x.slots.updatePageTotals(number, slot.summary.Totals, Totals{})
 			slot.dropped = append(slot.dropped, slot.keys)
 			slot.keys, slot.summary = orderedCells{}, SlotSummary{}
 			x.droppedSlots = append(x.droppedSlots, number)

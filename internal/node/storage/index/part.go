@@ -77,8 +77,7 @@ func (x *Index) MergeParts(parts []*Part, runner TaskRunner) {
 		part.ownerIDs = x.owners.addOwners(&part.keys.owners)
 		part.keys.slots.scanSlots(AllSlots, func(slot ring.Slot, state *slotState) bool {
 			x.slots.ensureSlot(slot).summary.addSummary(state.summary)
-			x.slots.liveBytes[slot/slotsPerPage] += state.summary.LiveBytes
-			x.slots.keyCounts[slot/slotsPerPage] += int32(state.summary.KeyCount)
+			x.slots.updatePageTotals(slot, Totals{}, state.summary.Totals)
 			return true
 		})
 		x.adoptTimers(part)

@@ -50,17 +50,18 @@ func (x *Index) GetSlotSummary(slot ring.Slot) SlotSummary {
 	return SlotSummary{}
 }
 
-// SumSpan returns the sums of LiveBytes and of KeyCount over the slots of span.
-func (x *Index) SumSpan(span ring.Span) (liveBytes, keyCount int64) {
+// SumSpan returns the totals of the slots of span.
+func (x *Index) SumSpan(span ring.Span) (sum Totals) {
 	for slot := int(span.First); slot <= int(span.Last); {
 		if page := slot / slotsPerPage; slot%slotsPerPage == 0 && slot+slotsPerPage-1 <= int(span.Last) {
-			liveBytes, keyCount, slot = liveBytes+x.slots.liveBytes[page], keyCount+int64(x.slots.keyCounts[page]), slot+slotsPerPage
+			sum.addTotals(x.slots.pageTotals[page], 1)
+			slot += slotsPerPage
 		} else {
-			summary := x.GetSlotSummary(ring.Slot(slot))
-			liveBytes, keyCount, slot = liveBytes+summary.LiveBytes, keyCount+int64(summary.KeyCount), slot+1
+			sum.addTotals(x.GetSlotSummary(ring.Slot(slot)).Totals, 1)
+			slot++
 		}
 	}
-	return liveBytes, keyCount
+	return sum
 }
 
 // ScanSlotSummaries visits the slots of span that have keys or a floor, in order, and reports whether it reached the end.

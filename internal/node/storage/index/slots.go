@@ -18,12 +18,24 @@ type SlotSummary struct {
 	LiveDigest uint64
 	// StateDigest is the sum of [HashState] over all keys.
 	StateDigest uint64
+	Totals
+}
+
+// Totals is the size of the keys of some slots.
+type Totals struct {
 	// KeyCount counts the keys with any state.
 	KeyCount int
 	// PurgeableCount counts the keys whose state is only a promise or a purgeable tombstone.
 	PurgeableCount int
 	// LiveBytes is the size of the saved values.
 	LiveBytes int64
+}
+
+// addTotals adds other if sign is 1, and subtracts it if sign is -1.
+func (t *Totals) addTotals(other Totals, sign int) {
+	t.KeyCount += sign * other.KeyCount
+	t.PurgeableCount += sign * other.PurgeableCount
+	t.LiveBytes += int64(sign) * other.LiveBytes
 }
 
 func isPurgeable(state *record.State) bool {
@@ -46,9 +58,7 @@ func (s *SlotSummary) addState(keyHash uint64, state *record.State, sign int) {
 func (s *SlotSummary) addSummary(other SlotSummary) {
 	s.LiveDigest += other.LiveDigest
 	s.StateDigest += other.StateDigest
-	s.KeyCount += other.KeyCount
-	s.PurgeableCount += other.PurgeableCount
-	s.LiveBytes += other.LiveBytes
+	s.addTotals(other.Totals, 1)
 }
 
 type slotState struct {
@@ -67,11 +77,15 @@ type slotTable struct {
 	pages [ring.SlotCount / slotsPerPage]*slotPage
 	// usedSlots has a bit for each slot that ensureSlot has returned.
 	usedSlots [ring.SlotCount / slotsPerPage]uint64
-	// liveBytes holds the sum of LiveBytes over each page.
-	liveBytes [ring.SlotCount / slotsPerPage]int64
-	// keyCounts does so for KeyCount.
-	keyCounts             [ring.SlotCount / slotsPerPage]int32
+	// pageTotals holds the sum over the slots of each page.
+	pageTotals            [ring.SlotCount / slotsPerPage]Totals
 	floorCount, usedCount int
+}
+
+// updatePageTotals follows a change in the totals of slot from previous to current.
+func (t *slotTable) updatePageTotals(slot ring.Slot, previous, current Totals) {
+	current.addTotals(previous, -1)
+	t.pageTotals[slot/slotsPerPage].addTotals(current, 1)
 }
 
 // findSlot returns the state of slot, or nil. It does not read that state.
