@@ -39,6 +39,7 @@ func (n *Network) Listen(address string, handler eventloop.Handler) (*Listener, 
 	}
 	listener := &Listener{network: n, handler: handler, cancel: cancel}
 	listener.socket, _ = socket.(*net.TCPListener)
+	n.loop.goroutines.Go(growDescriptorTable)
 	n.loop.goroutines.Go(func() { listener.acceptConnections(ctx) })
 	n.loop.goroutines.Go(func() {
 		select {
