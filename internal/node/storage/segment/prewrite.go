@@ -12,7 +12,7 @@ const (
 	writtenFileCount = 2
 	// Frames of more than maxPrewrittenFrameBytes on average show a disk whose bandwidth is
 	// scarce, and gain less than the zeros cost. The average is over frameAverageCount frames.
-	maxPrewrittenFrameBytes = 64 << 10
+	maxPrewrittenFrameBytes = 32 << 10
 	frameAverageCount       = 64
 )
 
