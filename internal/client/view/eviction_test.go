@@ -136,6 +136,7 @@ func TestViewWhoseKeysFitEvictsNothing(t *testing.T) {
 		},
 		"concurrent oversized watches": func(c *testClient, v *View) {
 			c.Put("oversized", newRandomValue(3*testMaxBytes))
+			c.World.RunFor(5 * time.Millisecond) // Every voter has the value, whichever is the source.
 			for range 2 {
 				v.Watch([]string{"oversized"}, func(err error) { require.ErrorIs(c.t, err, ErrFull) })
 			}

@@ -296,6 +296,7 @@ func TestHintDoesNotMoveAViewWhoseWatermarkAdvances(t *testing.T) {
 	source := c.findSourceNode("key")
 	reporter := c.Nodes[int(source.ID)%len(c.Nodes)]
 	require.NotSame(t, source, reporter)
+	c.reader.session.Connect(reporter.ID)
 	for index := range 200 {
 		c.Put("key", []byte(fmt.Sprint(index)))
 		c.World.RunFor(5 * time.Millisecond)
