@@ -43,9 +43,9 @@ run_stores() {
   done
 }
 
-# run_round SERIES runs each configuration of SERIES once.
+# run_round SERIES runs each configuration of SERIES once. It leaves CPU 31 to the disk's interrupt and its kernel threads; see /proc/interrupts.
 run_round() {
-  local client_cpus=12-31 layout_flags=(--server-cpus 0-11 --cpus-per-node 2)
+  local client_cpus=12-30 layout_flags=(--server-cpus 0-11 --cpus-per-node 2)
   case $1 in
   headline)
     run_stores "current release valkey-1" helmsgate-small 1
@@ -53,26 +53,23 @@ run_round() {
     ;;
   edits) run_stores "current release valkey-2" variants/edits 5 ;;
   layouts)
-    run_stores "valkey-2 valkey-3" helmsgate-small 1
-    run_stores "valkey-1 valkey-3 valkey-6" helmsgate-small 5
+    run_stores valkey-2 helmsgate-small 1
+    run_stores "valkey-3 valkey-6" helmsgate-small 5
     ;;
   shared)
-    client_cpus=0-31 layout_flags=()
+    client_cpus=0-30 layout_flags=()
     run_stores "current release valkey-1" helmsgate-small 1
     run_stores "current release valkey-3" helmsgate-small 5
     ;;
   cores)
     layout_flags=(--storage-nodes 3 --server-cpus 0-2 --cpus-per-node 1)
     run_stores valkey-2 helmsgate-small 6
-    run_stores "current release" helmsgate-small 11
+    run_stores release helmsgate-small 11
     run_stores current helmsgate-small 13
     run_stores current variants/edits 13
     ;;
-  tick)
-    run_stores current helmsgate-small 1 --option tick=33ms,poll=true
-    run_stores release helmsgate-small 1 --option tick=33ms
-    ;;
-  costs) run_stores "current release" helmsgate-small 5 --option tls=true --idle 3s ;;
+  tick) run_stores current helmsgate-small 1 --option tick=33ms,poll=true ;;
+  costs) run_stores "current release" helmsgate-small 5 --option tls=true --idle 2s ;;
   *) echo "$usage" >&2 && exit 2 ;;
   esac
 }
