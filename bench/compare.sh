@@ -65,6 +65,7 @@ run_round() {
     layout_flags=(--storage-nodes 3 --server-cpus 0-2 --cpus-per-node 1)
     run_stores valkey-2 helmsgate-small 6
     run_stores release helmsgate-small 11
+    run_stores current helmsgate-small 12
     run_stores current helmsgate-small 13
     run_stores current variants/edits 13
     ;;
