@@ -98,6 +98,13 @@ func (r *overloadRun) isFirstNodeDemotedForLag() bool {
 	return slices.ContainsFunc(r.machines, func(m *machine) bool { return m.node.GetController().GetLaggingAddress() == r.machines[0].address })
 }
 
+func (r *overloadRun) hasFirstNodeLostVote() bool {
+	first := r.machines[0].node
+	return slices.ContainsFunc(first.GetRing().Ranges, func(placed ring.Range) bool {
+		return slices.Contains(placed.Target, first.GetID()) && !placed.HasVoter(first.GetID())
+	})
+}
+
 func runOverload(drawn settings, load overloadSettings, options Options) Result {
 	return runScenario(drawn, options, func(c *cluster) {
 		c.logf("load: %+v", load)
@@ -198,9 +205,11 @@ func (r *overloadRun) checkSpike(writers []*loadWriter, load overloadSettings) {
 	r.measureRate("base load", phaseTime)
 
 	// A node with other hardware may not keep up even without the spike. The spike itself must demote no node.
-	mayRingChange := load.hardware[0] != load.hardware[1] && r.isFirstNodeDemotedForLag()
+	wasDemoted, hadLostVote := r.isFirstNodeDemotedForLag(), r.hasFirstNodeLostVote()
 	r.loud.writesPerSecond = spikeLoadFactor * capacity
 	rate := r.measureRate("spike", 3*time.Second+phaseTime)
+	// A leader that has demoted itself hands over, and only its successor reports the reason.
+	mayRingChange := load.hardware[0] != load.hardware[1] && (wasDemoted || hadLostVote && r.isFirstNodeDemotedForLag())
 	quietLatency := r.quiet.maxLatency
 
 	r.loud.writesPerSecond = baseLoadFactor * capacity
