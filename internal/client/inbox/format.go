@@ -36,7 +36,7 @@ const (
 	// MessagePrefix starts the key of each message and receipt.
 	MessagePrefix = "inbox/"
 	// OutboxPrefix starts the keys that a writer's outbox owns.
-	OutboxPrefix = "outbox/ringkv/"
+	OutboxPrefix = record.OutboxPrefix
 	entryPrefix  = OutboxPrefix + "entry/"
 	markerPrefix = OutboxPrefix + "marker/"
 )

@@ -72,7 +72,7 @@ func (o *Outbox) Resume() {
 }
 
 func (o *Outbox) listKeys(failureCount int) {
-	o.config.Writer.ListKeys(OutboxPrefix, o.config.ListTimeout, func(keys []string, err error) {
+	o.config.Writer.ListOutbox(o.config.ListTimeout, func(keys []string, err error) {
 		for _, key := range keys {
 			o.resumeKey(key)
 		}

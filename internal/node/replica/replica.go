@@ -214,7 +214,7 @@ func (r *Replica) HandleForceAcquire(connection eventloop.Connection, request *w
 
 // HandleFence makes the node refuse the lower epochs of a writer's name.
 func (r *Replica) HandleFence(connection eventloop.Connection, request *wire.Fence) {
-	r.fences.HandleFence(connection, request)
+	r.voter.HandleFence(connection, request)
 }
 
 // HandleClose handles the end of any connection.

@@ -20,3 +20,6 @@ func (s *Store) ListOpenPromises(span ring.Span) (promises []OpenPromise) {
 	}
 	return promises
 }
+
+// HasOpenOutboxPromise reports whether ListOpenPromises has a key under record.OutboxPrefix. Its cost depends only on such keys.
+func (s *Store) HasOpenOutboxPromise(span ring.Span) bool { return s.index.HasOpenOutboxPromise(span) }

@@ -111,6 +111,8 @@ type Fence struct {
 	Writer    record.Writer
 	// Following has up to MaxFollowingFences further writers, whose fences the node stores and checks too. It needs format version 5.
 	Following []record.Writer
+	// ChecksOutbox asks for FenceReply.EmptyOutboxEpochs. It needs format version 5.
+	ChecksOutbox bool
 }
 
 // MaxFollowingFences limits the time for which one Fence occupies a node.
@@ -119,10 +121,11 @@ const MaxFollowingFences = 1023
 // Transcode implements Message.
 func (m *Fence) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
-	if c.Writer(&m.Writer); c.HasRequiredFields(len(m.Following) > 0) {
+	if c.Writer(&m.Writer); c.HasRequiredFields(len(m.Following) > 0 || m.ChecksOutbox) {
 		if List(c, &m.Following, (*Codec).Writer); len(m.Following) > MaxFollowingFences {
 			c.Fail("%d following fences exceed the limit of %d", len(m.Following), MaxFollowingFences)
 		}
+		c.Flags(&m.ChecksOutbox)
 	}
 }
 
@@ -132,13 +135,16 @@ type FenceReply struct {
 	Status    Status
 	// FencedIndexes has the indexes in Fence.Following of the writers that are fenced.
 	FencedIndexes []uint64
+	// EmptyOutboxEpochs has the range epochs in which the node would answer a ListOwned of record.OutboxPrefix at once, and with no key.
+	EmptyOutboxEpochs []uint64
 }
 
 // Transcode implements Message.
 func (m *FenceReply) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
-	if Integer(c, &m.Status); c.HasRequiredFields(len(m.FencedIndexes) > 0) {
+	if Integer(c, &m.Status); c.HasRequiredFields(len(m.FencedIndexes)+len(m.EmptyOutboxEpochs) > 0) {
 		List(c, &m.FencedIndexes, Integer)
+		List(c, &m.EmptyOutboxEpochs, Integer)
 	}
 }
 

@@ -21,7 +21,7 @@ func keepVoters(drawn *settings) {
 type lateWrite struct {
 	// beforePrepare and afterListing may be nil.
 	beforePrepare, afterListing func(s *scenario)
-	isAdopted                   bool
+	isAdopted, isOutbox         bool
 }
 
 func (late lateWrite) requireNoUnlistedKey(s *scenario) {
@@ -46,6 +46,8 @@ func (late lateWrite) requireNoUnlistedKey(s *scenario) {
 	}
 	if s.Block(s.a.address, lister.address); late.isAdopted {
 		lister.adoptWriter(zone, handleListing)
+	} else if late.isOutbox {
+		s.listOutbox(lister, handleListing)
 	} else {
 		lister.listKeys("", handleListing)
 	}

@@ -26,14 +26,14 @@ func (r *Registry) scheduleEpochChecks() {
 func (r *Registry) repeatFences(id ring.NodeID) {
 	open := slices.DeleteFunc(slices.Clone(r.epochs), (*Epoch).IsStopped)
 	for batch := range slices.Chunk(open, 1+wire.MaxFollowingFences) {
-		batch[0].sendFence(id, func(*wire.FenceReply) {}, batch[1:]...)
+		batch[0].sendFence(id, false, func(*wire.FenceReply) {}, batch[1:]...)
 	}
 }
 
 // sendFence sends the fences of e and following to node id, which refuses each if it knows a higher epoch. done gets nil if the node disconnects.
-func (e *Epoch) sendFence(id ring.NodeID, done func(*wire.FenceReply), following ...*Epoch) {
+func (e *Epoch) sendFence(id ring.NodeID, checksOutbox bool, done func(*wire.FenceReply), following ...*Epoch) {
 	e.registry.requests.SendRequest(id, func(requestID uint64) wire.Message {
-		request := &wire.Fence{RequestID: requestID, Writer: e.identity}
+		request := &wire.Fence{RequestID: requestID, Writer: e.identity, ChecksOutbox: checksOutbox}
 		for _, next := range following {
 			request.Following = append(request.Following, next.identity)
 		}
@@ -68,7 +68,7 @@ func (e *Epoch) CheckEpoch(done func(error)) (cancel func(cause error)) {
 		return finish
 	}
 	id := e.registry.control.ChooseNode()
-	e.sendFence(id, func(reply *wire.FenceReply) {
+	e.sendFence(id, false, func(reply *wire.FenceReply) {
 		if reply == nil {
 			finish(fmt.Errorf("%w: node %d disconnected", session.ErrUnavailable, id))
 		} else {

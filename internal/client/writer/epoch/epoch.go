@@ -97,6 +97,8 @@ type Epoch struct {
 	isRegistered bool
 	// isOpened is set once the open can no longer fail, and isUnconfirmed during confirmOpen.
 	isOpened, isUnconfirmed bool
+	// emptyOutboxCounts has, for each range epoch, the voters that found no key in the name's outbox at their fence. It is nil once taken.
+	emptyOutboxCounts map[uint64]uint8
 	// stopCause is set once the writer is fenced or closed. stopped is closed then, and never before.
 	stopCause error
 	stopped   chan struct{}
@@ -108,7 +110,7 @@ func (r *Registry) NewNameless() *Epoch {
 }
 
 func (r *Registry) addEpoch(identity record.Writer, options Options) *Epoch {
-	added := &Epoch{registry: r, identity: identity, options: options, isRegistered: true, stopped: make(chan struct{})}
+	added := &Epoch{registry: r, identity: identity, options: options, isRegistered: true, emptyOutboxCounts: map[uint64]uint8{}, stopped: make(chan struct{})}
 	r.epochs = append(r.epochs, added)
 	r.scheduleEpochChecks()
 	return added
@@ -133,6 +135,18 @@ func (e *Epoch) Close(failOperations func()) {
 	for _, node := range r.session.GetRing().Nodes {
 		r.session.SendAfterEarlier(node.ID, &wire.CloseWriter{Writer: e.identity})
 	}
+}
+
+func (e *Epoch) countEmptyOutboxes(rangeEpochs []uint64) {
+	for index := 0; index < len(rangeEpochs) && e.emptyOutboxCounts != nil; index++ {
+		e.emptyOutboxCounts[rangeEpochs[index]]++
+	}
+}
+
+// TakeEmptyOutboxCounts returns how many voters of each range epoch have found no key in the name's own outbox. A later call returns nil.
+func (e *Epoch) TakeEmptyOutboxCounts() (counts map[uint64]uint8) {
+	counts, e.emptyOutboxCounts = e.emptyOutboxCounts, nil
+	return counts
 }
 
 // IsFenced reports whether e is stopped, and not closed.

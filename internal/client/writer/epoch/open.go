@@ -293,10 +293,11 @@ func (o *opening) queryPredecessors() {
 func (o *opening) sendFence(id ring.NodeID) {
 	o.fenceStates[id] = fenceOutstanding
 	o.outstandingCount++
-	o.epoch.sendFence(id, func(reply *wire.FenceReply) {
+	o.epoch.sendFence(id, !o.options.IsTool, func(reply *wire.FenceReply) {
 		o.fenceStates[id] = fenceFailed
 		if reply != nil && reply.Status == wire.StatusOK {
 			o.fenceStates[id] = fenceDone
+			o.epoch.countEmptyOutboxes(reply.EmptyOutboxEpochs)
 		} else if reply != nil && reply.Status == wire.StatusNoSpace && o.done != nil {
 			o.epoch.Stop(fmt.Errorf("%w: node %d holds the maximum of writer names; use a name that was opened before", session.ErrTooLarge, id))
 		}

@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -23,8 +22,15 @@ const (
 // checkOrigins probes nodes that have stopped answering, and gives up on old requests.
 func (t *Table) checkOrigins() {
 	now := t.loop.Now()
-	for _, id := range slices.Sorted(maps.Keys(t.origins)) {
-		target := t.origins[id]
+	var awaitedIDs []ring.NodeID
+	for id, target := range t.origins {
+		if target.requests.GetLength()+target.largeRequests.GetLength() > 0 {
+			awaitedIDs = append(awaitedIDs, id)
+		}
+	}
+	slices.Sort(awaitedIDs)
+	for _, id := range awaitedIDs {
+		target := t.getOrigin(id)
 		for _, requests := range []*intrusive.List[Request]{&target.requests, &target.largeRequests} {
 			for oldest := requests.GetFirst(); oldest != nil && now-oldest.SentAt > t.getTimeout(oldest); oldest = requests.GetFirst() {
 				t.loseRequest(oldest)

@@ -75,6 +75,13 @@ func (s *Lister) ListKeys(prefix string, timeout time.Duration, done func(keys [
 	return s.listSelection(keySelection{owners: []record.Writer{{}}, prefix: prefix, spans: allSlots, lacksAdoptedOwners: true}, timeout, done)
 }
 
+// ListOutbox is ListKeys of record.OutboxPrefix. Its first call omits the ranges that the fences of the open have found empty, so it usually sends nothing.
+func (s *Lister) ListOutbox(timeout time.Duration, done func(keys []string, err error)) {
+	s.listSelection(keySelection{
+		owners: []record.Writer{{}}, prefix: record.OutboxPrefix, spans: allSlots, lacksAdoptedOwners: true, emptyCounts: s.epoch.TakeEmptyOutboxCounts(),
+	}, timeout, done)
+}
+
 // ListMissingKeys repeats, for the missing ranges only, the ListKeys or Adopt that ended with missing.
 func (s *Lister) ListMissingKeys(missing *MissingRangesError, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
 	return s.listSelection(missing.selection, timeout, done)

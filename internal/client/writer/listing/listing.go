@@ -32,6 +32,8 @@ type keySelection struct {
 	lacksAdoptedOwners bool
 	// unfenced, unless zero, is the last of owners, and the listing must not fence it.
 	unfenced record.Writer
+	// emptyCounts has, for each range epoch, the voters whose list of the writer's own name is known to be empty.
+	emptyCounts map[uint64]uint8
 }
 
 // listing collects a selection from a quorum of every range. The ranges proceed independently.
@@ -149,6 +151,13 @@ func (l *listing) requestMissingPages() {
 	}
 	if adoptions := l.lister.adoptions; l.lacksAdoptedOwners && adoptions.ResolveAdoptions() {
 		l.owners, l.lacksAdoptedOwners = append(adoptions.ListOwnAdoptedOwners(), l.owners...), false
+		l.ranges = slices.DeleteFunc(l.ranges, func(listed *rangeListing) bool {
+			return len(l.owners) == 1 && l.emptyCounts[listed.Epoch] >= ring.QuorumSize
+		})
+	}
+	if len(l.ranges) == 0 {
+		l.finish(nil)
+		return
 	}
 	for index := 0; index < len(l.ranges) && !l.lacksAdoptedOwners; index++ {
 		l.requestRangePages(l.ranges[index])

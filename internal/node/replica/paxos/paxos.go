@@ -148,6 +148,11 @@ func (v *Voter) HandleForceAcquire(connection eventloop.Connection, request *wir
 	v.origin.HandleForceAcquire(connection, request)
 }
 
+// HandleFence makes the node refuse the lower epochs of a writer's name.
+func (v *Voter) HandleFence(connection eventloop.Connection, request *wire.Fence) {
+	v.lister.HandleFence(connection, request)
+}
+
 // AddRoutes makes router pass the writers' reads to the voter. They need no admission.
 func (v *Voter) AddRoutes(router *eventloop.Router) {
 	eventloop.AddRoute(router, v.lister.HandleListOwned)

@@ -32,7 +32,8 @@ type Index struct {
 	// purgeCandidates holds every purgeable key, and some that no longer are, or that were removed.
 	purgeCandidates deque.Deque[CellID]
 	// openPromises holds the cells with record.State.HasOpenPromise.
-	openPromises cellSet
+	// openOutboxPromises holds those of them under record.OutboxPrefix.
+	openPromises, openOutboxPromises cellSet
 
 	unsettled unsettledTable
 	// droppedSlots has one element for each element of a slotState.dropped.
@@ -157,7 +158,7 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 		slot.summary.addState(lookup.hash, &lookup.State.State, -1)
 	}
 	if next.HasOpenPromise() != hadOpenPromise {
-		x.openPromises.setMember(id, !hadOpenPromise)
+		x.setOpenPromise(id, !hadOpenPromise)
 	}
 	slot.summary.addState(lookup.hash, &next.State, 1)
 	x.slots.updatePageTotals(lookup.Slot, previousTotals, slot.summary.Totals)
@@ -274,7 +275,7 @@ func (x *Index) RemoveCell(id CellID, state *State) {
 		x.keyCount--
 	}
 	x.byHash.removeCell(id, hash)
-	x.openPromises.setMember(id, false)
+	x.setOpenPromise(id, false)
 	if target.hasFlag(cellUnsettled) {
 		x.unsettled.removeKey(target.get32(cellLink))
 	}

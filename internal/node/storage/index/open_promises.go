@@ -2,7 +2,9 @@ package index
 
 import (
 	"slices"
+	"strings"
 
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
@@ -18,6 +20,21 @@ func (s *cellSet) setMember(id CellID, isMember bool) {
 	default:
 		(*s)[id] = struct{}{}
 	}
+}
+
+func (x *Index) setOpenPromise(id CellID, isOpen bool) {
+	x.openPromises.setMember(id, isOpen)
+	x.openOutboxPromises.setMember(id, isOpen && strings.HasPrefix(x.BorrowKey(id), record.OutboxPrefix))
+}
+
+// HasOpenOutboxPromise reports whether a visible cell of span, under record.OutboxPrefix, has an open promise.
+func (x *Index) HasOpenOutboxPromise(span ring.Span) bool {
+	for id := range x.openOutboxPromises {
+		if span.Contains(x.GetSlot(id)) && x.IsVisible(id) {
+			return true
+		}
+	}
+	return false
 }
 
 // ListOpenPromises returns the sorted IDs of the visible cells of span that have an open promise.

@@ -87,7 +87,7 @@ func (x *Index) MergeParts(parts []*Part, runner TaskRunner) {
 			x.purgeCandidates.PushBack(part.translateCell(id))
 		}
 		for id := range part.keys.openPromises {
-			x.openPromises.setMember(part.translateCell(id), true)
+			x.setOpenPromise(part.translateCell(id), true)
 		}
 		x.keyCount += part.keys.keyCount
 		x.encodedBytes += part.keys.encodedBytes

@@ -108,17 +108,6 @@ func (t *Table) AdmitWriter(writer record.Writer) wire.Status {
 	return wire.StatusOK
 }
 
-// HandleFence answers once the epoch of the request is durable.
-func (t *Table) HandleFence(connection eventloop.Connection, request *wire.Fence) {
-	reply := &wire.FenceReply{RequestID: request.RequestID, Status: t.AdmitWriter(request.Writer)}
-	for index, next := range request.Following {
-		if t.AdmitWriter(next) == wire.StatusFenced {
-			reply.FencedIndexes = append(reply.FencedIndexes, uint64(index))
-		}
-	}
-	t.store.Sync(func() { connection.Send(reply) })
-}
-
 // FenceWriters stores fences that the controller has decided. A full table skips a new name, all of whose epochs it refuses.
 func (t *Table) FenceWriters(fences []record.Writer) {
 	t.RaiseWriterEpochs(slices.DeleteFunc(slices.Clone(fences), func(fence record.Writer) bool { return !t.hasSpaceFor(fence.Name) })...)

@@ -76,6 +76,43 @@ func (l *Lister) HandleRanges() {
 	})
 }
 
+// HandleFence answers once the epochs of request are durable.
+func (l *Lister) HandleFence(connection eventloop.Connection, request *wire.Fence) {
+	reply := &wire.FenceReply{RequestID: request.RequestID, Status: l.fences.AdmitWriter(request.Writer)}
+	for index, next := range request.Following {
+		if l.fences.AdmitWriter(next) == wire.StatusFenced {
+			reply.FencedIndexes = append(reply.FencedIndexes, uint64(index))
+		}
+	}
+	l.store.Sync(func() {
+		if request.ChecksOutbox && reply.Status == wire.StatusOK {
+			reply.EmptyOutboxEpochs = l.listEmptyOutboxEpochs(request.Writer)
+		}
+		connection.Send(reply)
+	})
+}
+
+// listEmptyOutboxEpochs returns wire.FenceReply.EmptyOutboxEpochs for writer, whose fence is durable.
+func (l *Lister) listEmptyOutboxEpochs(writer record.Writer) (epochs []uint64) {
+	var page wire.ExtendedListOwnedReply
+	if l.listOwnedKeys(ring.Span{Last: ring.SlotCount - 1}, &wire.ListOwned{Writer: writer, Prefix: record.OutboxPrefix}, &page); page.HasMore {
+		return nil
+	}
+	for _, state := range l.ranges {
+		hasKey := slices.ContainsFunc(page.Keys, func(key string) bool { return state.Contains(ring.HashKey(key)) })
+		if state.canVote() && !hasKey && !l.mayAwaitPromise(state, record.OutboxPrefix) {
+			epochs = append(epochs, state.Epoch)
+		}
+	}
+	return epochs
+}
+
+// mayAwaitPromise reports whether a listing of prefix needs a round of open promises. That round preempts the slow
+// first writes of every name, so an outbox avoids it where it can. See journal/decisions/mass-restart.md.
+func (l *Lister) mayAwaitPromise(state *rangeState, prefix string) bool {
+	return prefix != record.OutboxPrefix || l.store.HasOpenOutboxPromise(state.Span)
+}
+
 // HandleListOwned answers with one page of the keys that a writer may own, and tells which of the next lists it may skip. It first makes
 // the fences durable. For example, a listing of zone-4 up to epoch 12 raises its fence to 13, so that no later write of it is missed.
 func (l *Lister) HandleListOwned(connection eventloop.Connection, request *wire.ListOwned) {
@@ -93,14 +130,14 @@ func (l *Lister) HandleListOwned(connection eventloop.Connection, request *wire.
 			if reply.Status = status; status == wire.StatusOK && !state.canVote() {
 				reply.Status = wire.StatusWrongNode
 			} else if status == wire.StatusOK {
-				if l.listOwnedKeys(state, request, reply); !reply.HasMore && len(request.Following) > 0 {
+				if l.listOwnedKeys(state.Span, request, reply); !reply.HasMore && len(request.Following) > 0 {
 					reply.EmptyCount = l.countEmptyLists(state, request.Following)
 				}
 			}
 			connection.Send(reply)
 		}
 		// A later page follows the first at the same voter, and in the same range epoch.
-		if reply.Status == wire.StatusOK && state.canVote() && request.StartKey == "" {
+		if reply.Status == wire.StatusOK && state.canVote() && request.StartKey == "" && l.mayAwaitPromise(state, request.Prefix) {
 			l.awaitOpenPromises(state, sendPage)
 		} else {
 			sendPage(reply.Status)
@@ -134,7 +171,7 @@ func (l *Lister) countEmptyLists(state *rangeState, adopted []record.Writer) int
 
 // listOwnedKeys fills reply with one page. The owner index has the saved records, and the
 // unsettled keys, which are few, have the pending ones.
-func (l *Lister) listOwnedKeys(state *rangeState, request *wire.ListOwned, reply *wire.ExtendedListOwnedReply) {
+func (l *Lister) listOwnedKeys(span ring.Span, request *wire.ListOwned, reply *wire.ExtendedListOwnedReply) {
 	startKey, budget := max(request.StartKey, request.Prefix), 4*l.config.BatchKeyCount
 	last := cmp.Or(request.Adopted, record.Writer{Name: request.Writer.Name, Epoch: math.MaxUint64})
 	isListed := func(header record.Header) bool {
@@ -148,14 +185,14 @@ func (l *Lister) listOwnedKeys(state *rangeState, request *wire.ListOwned, reply
 			reply.NextKey, reply.HasMore = key, true
 			return false
 		}
-		if state.Contains(slot) && isListed(held.Saved) {
+		if span.Contains(slot) && isListed(held.Saved) {
 			reply.Keys, reply.LargestValueBytes = append(reply.Keys, key), max(reply.LargestValueBytes, held.Saved.ValueLength)
 		}
 		return true
 	})
 	l.store.ScanUnsettled(func(key string) {
 		isInPage := key >= startKey && strings.HasPrefix(key, request.Prefix) && (!reply.HasMore || key < reply.NextKey)
-		if !isInPage || !state.Contains(ring.HashKey(key)) {
+		if !isInPage || !span.Contains(ring.HashKey(key)) {
 			return
 		}
 		held, _ := l.store.Get(key)

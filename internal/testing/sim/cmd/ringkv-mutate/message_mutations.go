@@ -3,6 +3,7 @@ package main
 const (
 	updaterFile = "client/conditional/updater.go"
 	callLogFile = "client/conditional/call_log.go"
+	listerFile  = "node/replica/paxos/listing/listing.go"
 	outboxFile  = "client/inbox/outbox.go"
 )
 
@@ -23,6 +24,9 @@ var messageMutations = []mutation{
 	skipStatement("queued-write-is-not-blocked", "client/writer/blocked_keys.go", "w.markBlocked(member.Key, sequence)"),
 	newMutation("transfer-ignores-its-marker", outboxFile, ", Condition: writer.IfAbsent}", "}"),
 	newMutation("outbox-drops-an-uncertain-entry", outboxFile, "case errors.Is(err, writer.ErrOutcomeUnknown):", "case false:"),
+	disableCondition("fence-ignores-a-promise-of-the-outbox", listerFile, "l.store.HasOpenOutboxPromise(state.Span)").caughtBy("TestOutboxOmitsNoLateEntry"),
+	newMutation("fence-ignores-a-key-of-the-outbox", listerFile, "state.canVote() && !hasKey", "state.canVote() && (hasKey || true)").caughtBy("TestOutboxHasTheEntries"),
+	newMutation("fence-answers-for-an-adopted-outbox", "client/writer/listing/listing.go", "len(l.owners) == 1 &&", "true &&").caughtBy("TestOutboxHasTheEntries"),
 	newMutation("marker-is-deleted-first", outboxFile, "func (t *transfer) deleteEntry() {\n", "func (t *transfer) deleteEntry() {\nt.entryKey, t.markerKey = max(t.entryKey, t.markerKey), min(t.entryKey, t.markerKey)\n"),
 	disableCondition("adoption-ends-a-loss", ownershipRuleFile, "!newest.IsVacant() && c.Condition != IfAbsent && c.HasLostKey(&reply.Newest)"),
 }
