@@ -260,8 +260,7 @@ func (r *shareRunner) checkShare(ctx context.Context) error {
 			}
 		}
 	}
-	_, err := r.waitForAll(ctx, "checked")
-	return err
+	return ctx.Err()
 }
 
 // checkReplicas returns the time until the replicas were identical. It also compares them after a late convergence.
