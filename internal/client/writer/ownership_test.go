@@ -168,6 +168,19 @@ func TestOpenWriterDoesNotWaitForAPausedNode(t *testing.T) {
 	require.NoError(t, c.run(c.openWriter("zone", writer.Options{}), "put k a").Err)
 }
 
+func TestOpenWriterDoesNotWaitForASlowNodeThatAnswersItsProbes(t *testing.T) {
+	c, _ := startWriter(t)
+	c.nodes[2].replyDelay = 900 * time.Millisecond
+	// The shortest of several opens asks another node for its epoch.
+	shortest := time.Hour
+	for range 8 {
+		startTime := c.world.Now()
+		c.openWriter("zone", writer.Options{})
+		shortest = min(shortest, c.world.Now()-startTime)
+	}
+	require.Less(t, shortest, 250*time.Millisecond)
+}
+
 func TestNewIncarnationEndsTheWriter(t *testing.T) {
 	c, w := startWriter(t)
 	require.NoError(t, c.run(w, "put lost a").Err)

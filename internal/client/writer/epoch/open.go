@@ -19,6 +19,8 @@ import (
 const (
 	// minConnectDelay is the first wait for a connection to any node.
 	minConnectDelay = 500 * time.Microsecond
+	// maxSurplusFenceWait bounds the wait for the other nodes once every range has its quorum. A large cluster always has a slow node.
+	maxSurplusFenceWait = 100 * time.Millisecond
 	// maxInterruptedOpens bounds Registry.interruptedOpens.
 	maxInterruptedOpens = 256
 )
@@ -269,6 +271,9 @@ func (o *opening) sendFences() {
 	o.checkFences()
 	switch {
 	case o.done != nil && !o.epoch.isOpened:
+		if o.findUnfencedRange() == nil {
+			o.fenceDeadline = min(o.fenceDeadline, r.loop.Now()+maxSurplusFenceWait)
+		}
 		o.queryPredecessors()
 		o.setTimer(control.RetryDelay, o.sendFences)
 	case o.epoch.stopCause == nil && o.findUnfencedRange() != nil:
