@@ -58,3 +58,8 @@ Machines are the load machines, whose clients issue the requests. Shares are of 
 The slowest range saturates between 450,000 and 600,000 writes/s, which is 10,600 to 13,000 for each busy core of the nodes. The other ranges still keep up at 900,000.
 
 Valkey 9.1 ran `steady.json` on the same machines, with 2 primaries on each 3 nodes and no Sentinel: 26 / 1,352 ms in the worst class, and a save took 23 / 860 ms, on 0.59 of a core for a node.
+
+## Questions for a second cluster
+
+Written before it. The first had a p99 of 98 to 514 ms, where a build before 0.3 had 46 to 70 on other machines. **Is that the release or the machines,** and which machines cause the tail? Only 0.4 and 0.5 in turn on the same ones can say.
+And do the [changes to the open](../decisions/mass-restart.md) shorten a restart of a quarter of the target, where slow machines and not one machine's CPUs set the time?
