@@ -71,7 +71,7 @@ The kernel's smoothed round trip has the network's queues and no wait for a proc
 |---|---|---|---|---|
 | Before | 240 to 440 for 8 s more | 6,000 to 14,000 | 24.1 | |
 | A network queue of over 50 ms counts as loss, for 10 s | 35 to 120 | 200 to 1,400 | 23.6 | Not at once: 51 and 29, against 32 and 51. The links were mostly idle |
-| The same, only while that queue lasts | 40 to 100 | 800 to 1,900 | 23.7, 23.2 | 42 and 49, against 34 and 43 |
+| The same, only while that queue lasts | 40 to 100 | 800 to 1,900 | 23.7, 23.2 | 42, 49 and 55, against 34, 43 and 49 |
 | **The target is 50 ms divided by the network's share of the delay** | 40 to 200, mostly under 100 | 1,100 to 3,800 | 23.8 | 28, 50 and 26, against 24, 46 and 24 |
 
 The first two rules applied 25 ms to the whole delay, so one late acknowledgement closed the window of a node that was only short of CPU. The last still costs 8 to 17% there, in three pairs that shared 6 CPUs.
@@ -80,7 +80,7 @@ No watch failed in the 15 runs with one of the three rules. The old build failed
 **Where the time goes**, from the links' counters in the run of 23.2 s: the values need 18.8 s, and their keys and headers 1.5 more. The batches' framing, TCP's headers and repeated listings add 1.5, for 21.85 s on the mean link.
 All links were full for 18 s. The least loaded then ended at 20.7 s, and the last at 23.2. So even equal links would give 1.16 times the values' time, and the goal of 1.2 allows an imbalance of 3%, against the 6% seen.
 
-After an outage of all nodes on starved CPUs, these clients change sources 50,000 to 300,000 times, and need up to 86 s instead of 3 to be current. That is so with and without this change, and was not traced.
+After an outage of all nodes on starved CPUs, these clients change sources up to 320,000 times, against 60,000 on idle ones. They then need 10 to 86 s instead of 3 to be current, and one pair of runs at a load average of 190 reached the limit of 120 s. That is so with and without this change, and was not traced.
 
 ## What failed
 
