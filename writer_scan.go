@@ -26,7 +26,8 @@ const maxRangeDelay = time.Second
 //
 // The keys come in key order, except that the keys of a range that is over a second late come last. If a range has no
 // quorum for Config.Timeout, the sequence ends with an ErrUnavailable that names it. If it may have acquired a key that
-// the name had lost, and that key expired or was taken before its turn, it ends with ErrOutcomeUnknown. Any other error ends it at once.
+// the name had lost, and that key expired or was taken before its turn, it ends with ErrOutcomeUnknown. Scan again after
+// either, and drop the state of each key that no scan yields: the name's loss of an adopted key ends even so. Any other error ends it at once.
 func (w *Writer) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error] {
 	return w.scanKeys(ctx, prefix, nil)
 }

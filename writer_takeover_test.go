@@ -59,6 +59,7 @@ func TestTakeover(t *testing.T) {
 		"one rescuer wins":                 testOneRescuerWins,
 		"interrupted adoption":             testInterruptedAdoption,
 		"key lost during an interruption":  testKeyRemovedDuringAnInterruptedAdoption,
+		"lost keys without a value":        testAdoptionEndsOnlyTheLossOfAnOwnedKey,
 		"reopened name":                    testReopenedNameOwnsNoAdoptedKey,
 		"adoption of a name that moved on": testAdoptionOfReopenedNameFails,
 		"events":                           testWriterEvents,
@@ -175,6 +176,29 @@ func testKeyRemovedDuringAnInterruptedAdoption(t *testing.T, config ringkv.Confi
 	require.ErrorContains(t, err, keys[2])
 	require.Equal(t, keys[3:], remaining)
 	requireKeys(t, nil, adopter.Adopt(t.Context(), zone.Name(), zone.Epoch()), 0)
+}
+
+// Neither key has a value, so Adopt yields neither. It acquires the one that the adopted name owns.
+func testAdoptionEndsOnlyTheLossOfAnOwnedKey(t *testing.T, config ringkv.Config) {
+	_, zone := startWriter(t, config, "absent")
+	_, adopter := startWriter(t, config, "absent-adopter")
+	keys := putKeys(t, adopter, "absent/", 2)
+	ownedKey, unownedKey := keys[0], keys[1]
+	for _, key := range keys {
+		_, err := zone.Acquire(t.Context(), key, ringkv.Force())
+		require.NoError(t, err)
+		_, err = zone.Delete(t.Context(), key)
+		require.NoError(t, err)
+	}
+	_, err := zone.Acquire(t.Context(), ownedKey)
+	require.NoError(t, err)
+	requireKeys(t, nil, adopter.Adopt(t.Context(), zone.Name(), zone.Epoch()), 0)
+	_, err = adopter.Put(t.Context(), unownedKey, []byte("outdated"))
+	require.ErrorIs(t, err, ringkv.ErrNotOwner)
+	_, err = adopter.Put(t.Context(), ownedKey, []byte("outdated"), ringkv.IfExists())
+	require.ErrorIs(t, err, ringkv.ErrNotFound)
+	_, err = adopter.Put(t.Context(), ownedKey, []byte("new"))
+	require.NoError(t, err)
 }
 
 func testReopenedNameOwnsNoAdoptedKey(t *testing.T, config ringkv.Config) {

@@ -97,22 +97,33 @@ func (z *zone) adoptDeadZone(ctx context.Context) (outcome string, err error) {
 			continue
 		}
 		initialCount := len(z.players)
-		for item, err := range z.writer.Adopt(ctx, event.Name, event.Epoch) {
+		// After ErrOutcomeUnknown the players may be this zone's, and no other zone would adopt them.
+		for err = z.adoptPlayers(ctx, event); err != nil; err = z.adoptPlayers(ctx, event) {
 			if errors.Is(err, ringkv.ErrFenced) {
 				return "lost the race", nil
 			}
-			if err != nil {
-				return "", err
-			}
-			name := parsePlayerName(item.Key)
-			if z.players[name] == nil {
-				z.players[name] = newPlayer(name)
-			}
-			if err := z.players[name].applyItem(item); err != nil {
+			if ctx.Err() != nil || !errors.Is(err, ringkv.ErrOutcomeUnknown) && !errors.Is(err, ringkv.ErrUnavailable) {
 				return "", err
 			}
 		}
 		return fmt.Sprintf("adopted %d players of %s", len(z.players)-initialCount, event.Name), nil
 	}
 	return "", ctx.Err()
+}
+
+// adoptPlayers loads the players of the writer of event that no earlier call has loaded.
+func (z *zone) adoptPlayers(ctx context.Context, event ringkv.WriterEvent) error {
+	for item, err := range z.writer.Adopt(ctx, event.Name, event.Epoch) {
+		if err != nil {
+			return err
+		}
+		name := parsePlayerName(item.Key)
+		if z.players[name] == nil {
+			z.players[name] = newPlayer(name)
+		}
+		if err := z.players[name].applyItem(item); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -147,3 +147,43 @@ The review above led to this fix, which only its author had read. A second model
 | Do both callers count the same voters? | Yes. One counts nodes and the other replicas, and `listSpares` gives no node a second replica |
 | Can the command return while a replica is being added? | No. Until the addition is applied the node is still a spare, and afterwards it is a learner |
 | What does it give up? | Beside one spare in maintenance, the command returns with a group of one, as it does without any spare. `status` reports that. The comment of `confirmIncarnation` promised a second disk, and is corrected |
+
+# Third review: the changes since `4a8fea09`
+
+A model that wrote none of them read each change of behavior. For the tests, a script paired the functions of both trees by name, across moves, and printed those whose assertions, numbers, comparisons or control flow differ. Those were read.
+A change to only a string or an identifier is thus not covered, and nor are the pure splits, whose authors compared traces.
+
+## The end of a loss by an adoption
+
+On three node processes, zone-1 lost a key to zone-2, was refused it, adopted zone-2, and then put its outdated value.
+
+| zone-2's key | zone-1's calls | they report | the outdated put |
+|---|---|---|---|
+| Deleted | A whole `Adopt` | Nothing | `ErrNotOwner` |
+| Deleted, and acquired again | A whole `Adopt` | Nothing | Creates the key, unless it has `IfExists` |
+| Has a value | `Adopt`, stopped at the key before | Nothing | Replaces a value that zone-1 never saw, even with `IfExists` |
+| Expires | That stopped `Adopt`, and another | `ErrOutcomeUnknown` | Creates the key |
+| Expires | That stopped `Adopt`, and `Writer.Scan` | Nothing | Creates the key |
+
+The rule of 21cbc911 is whole for one operation: none that may have ended a loss is reported as refused. O2 and O3 hold, since the put is a new call of the key's owner.
+The last four rows are a bound of O1, and no known issue. The adopter must be able to commit every key of the adopted name, and `Acquire` too ends a loss before its caller has read the result.
+But the guarantees did not state that bound. O1 named only `Acquire`, nothing mentioned a sequence that stops early, and the last row contradicted the promise of `ErrOutcomeUnknown`. They now state all three.
+
+The manual's takeover loop and `examples/zones` returned at `ErrOutcomeUnknown`, and so left adopted players unloaded. Both now repeat the call. No page said what to do if `Writer.Scan`, `RKV.OWNED` or `ringkv_load_own_keys` ends with it.
+
+## Tests
+
+| change | verdict |
+|---|---|
+| The test of an unanswered resumption lost its case of a name that had never lost the key | Weaker, and restored as `TestUnansweredResumptionOfAnAdoptedKeyCausesNoLoss`, which passes |
+| The overload check waives the ring for a node that had lost a vote before the spike, and whose lag is reported after it | Accepted. A demotion that begins in the spike still fails |
+| `TestNoDeltaIsSentDuringAnUpgrade` is deleted | Accepted. No writer opens before the upgrade is in effect, and a planted defect covers that |
+| `TestRaftStorageSurvivesCrashAtEveryWrite` has a store of its own | As strict: it loads the state after each mutation, as before. Its author had not listed it |
+| The view's tests read lengths by reflection | As strict. A missing field panics |
+| Two view tests wait for every voter, or connect to the reporter | As strict. Each sets up what its seed had given it by chance |
+| The tests of an import beside a forced acquisition, and of a span's totals | Stricter |
+| The tests of contention, of file IDs, of restarted clients, of an export's latency and of `ringkv dev` | The same assertions and limits |
+
+## The guarantees as contracts
+
+Each sentence of `docs/guarantees.md` at `5c7fe171` was compared with the present page. No promise or limit was dropped. The two limits of the agent's writes moved to its own page, whole.

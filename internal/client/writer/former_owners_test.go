@@ -231,6 +231,15 @@ func TestUnansweredResumptionOfAnAdoptedKeyIsNotRefused(t *testing.T) {
 	}
 }
 
+// The name has never lost the key, so it may create it again once it has expired.
+func TestUnansweredResumptionOfAnAdoptedKeyCausesNoLoss(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	c.overwrite("k", "theirs", otherWriter)
+	w := c.openWriter("zone", writer.Options{Epoch: 1, Adoptions: record.Adoptions{{Name: otherWriter.Name, LastEpoch: otherWriter.Epoch, Owner: "zone"}}})
+	c.loseNextReply(true, c.purgeExpiredKey)
+	c.requireResults(w, "resume k", writer.ErrOutcomeUnknown, "put k new", nil)
+}
+
 func TestInternalResumptionEndsNoLoss(t *testing.T) {
 	c, w := startAdopterOfLostKey(t)
 	resumeInternally := func() error {
