@@ -185,7 +185,7 @@ func addStorageMetrics(c *collector) {
 
 func addTrafficMetrics(c *collector) {
 	c.AddHistogram("batch_seconds", "Time for which the event loop ran one batch, and other events waited.", func(s *snapshot) *latency.Histogram { return &s.batchTime })
-	c.AddGauge("batch_interval_seconds", "Time for which client requests now collect into one batch.", func(s *snapshot) float64 { return s.batchInterval.Seconds() })
+	c.AddGauge("batch_interval_seconds", "Typical time between two reads of the clients, up to 0.003.", func(s *snapshot) float64 { return s.batchInterval.Seconds() })
 	c.AddGauge("connections", "Established connections.", func(s *snapshot) float64 { return float64(s.network.ConnectionCount) })
 	c.AddCounter("refused_connections", "Failed handshakes, invalid frames and connections past the limit.",
 		func(s *snapshot) float64 { return float64(s.network.RefusedConnections) })

@@ -8,14 +8,10 @@ import (
 )
 
 // A server's cost is mostly system calls, which do not depend on the size of a batch. So its loop fills a core long before its
-// capacity, and further load only lengthens the batches. Long ones show that the capacity is near. Only then does it delay its
-// clients, since each batch of requests also costs its neighbors exchanges and syncs. See journal/decisions/tail-latency.md.
+// capacity, and further load only lengthens the batches. Long ones show that the capacity is near. See journal/decisions/tail-latency.md.
 const (
 	meterWindow = 50 * time.Millisecond
-	// The client delay is delayGain times the excess of the typical batch over saturatedBatchTime. For example, it is 1.5 ms at 1.5 ms.
-	saturatedBatchTime = time.Millisecond
-	delayGain          = 3
-	// maxBatchInterval is far below the silence after which a client leaves a node.
+	// maxBatchInterval limits the time that one batch counts for.
 	maxBatchInterval = 3 * time.Millisecond
 	// bulkChunkInterval is the batch time that allows one more chunk of bulk messages.
 	bulkChunkInterval = 500 * time.Microsecond
@@ -25,9 +21,7 @@ const (
 type batchMeter struct {
 	isEnabled bool
 	// interval is the result of GetBatchInterval, which the poller reads between batches.
-	interval atomic.Int64
-	// clientDelay is the least time between two reads of the clients.
-	clientDelay             time.Duration
+	interval                atomic.Int64
 	windowStart, batchStart time.Duration
 	// squaredTime is the sum of the squared durations of the batches since windowStart, in square nanoseconds.
 	squaredTime float64
@@ -59,8 +53,7 @@ func (m *batchMeter) recordBatch(end time.Duration) {
 	if elapsed := end - m.windowStart; elapsed >= meterWindow {
 		// The typical batch is the one that runs at a random moment. For example, it takes 0.5 ms if batches of 1 ms fill half of the time.
 		typicalTime := time.Duration(m.squaredTime / float64(elapsed))
-		m.clientDelay = min(max(delayGain*(typicalTime-saturatedBatchTime), 0), maxBatchInterval)
-		m.interval.Store(int64(max(typicalTime, m.clientDelay)))
+		m.interval.Store(int64(typicalTime))
 		m.squaredTime, m.windowStart = 0, end
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-func TestOnlyLongBatchesDelayClients(t *testing.T) {
+func TestBatchIntervalIsTheBatchAtARandomMoment(t *testing.T) {
 	loop, now := &Loop{}, time.Duration(0)
 	// runBatches repeats batches of durations, and then idleTime, for several windows.
 	runBatches := func(idleTime time.Duration, durations ...time.Duration) float64 {
@@ -26,13 +26,8 @@ func TestOnlyLongBatchesDelayClients(t *testing.T) {
 	require.InEpsilon(t, 1, runBatches(0, time.Millisecond), 0.05)
 	require.InEpsilon(t, 0.5, runBatches(time.Millisecond, time.Millisecond), 0.05)
 	require.InEpsilon(t, 0.82, runBatches(0, 100*time.Microsecond, 900*time.Microsecond), 0.05, "9 of 10 requests meet the longer batch")
-	require.Zero(t, loop.meter.clientDelay, "a full loop with short batches")
-	runBatches(0, 1500*time.Microsecond)
-	require.InEpsilon(t, 1500*time.Microsecond, loop.meter.clientDelay, 0.05)
-	require.InEpsilon(t, 3, runBatches(0, 2500*time.Microsecond), 0.001, "a saturated loop")
-	require.Equal(t, maxBatchInterval, loop.meter.clientDelay)
-	runBatches(40*time.Millisecond, 10*time.Millisecond)
-	require.Zero(t, loop.meter.clientDelay, "one stall in each window")
+	require.InEpsilon(t, 2.5, runBatches(0, 2500*time.Microsecond), 0.001, "a saturated loop")
+	require.Less(t, runBatches(40*time.Millisecond, 10*time.Millisecond), 1.0, "one stall in each window")
 	require.InEpsilon(t, 3, runBatches(0, time.Minute), 0.001, "a pause")
 	require.Less(t, runBatches(40*time.Millisecond, 100*time.Microsecond), 0.001, "an idle loop after a pause")
 }
@@ -57,47 +52,4 @@ func TestServerReadsNeighborsBeforeClients(t *testing.T) {
 		clientLoop.Call(func() { neighbor.Send(&wire.Witness{DiskID: 2}) })
 	})
 	expectMessages(t, server, []wire.Message{&wire.Witness{DiskID: 2}, &wire.Fence{RequestID: 1}})
-}
-
-func TestIntervalDelaysOnlyTheRequestsOfClients(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only the epoll poller has secondary sockets")
-	}
-	serverLoop, clientLoop, server := NewLoop(), NewLoop(), newRecordingHandler()
-	defer serverLoop.Close()
-	defer clientLoop.Close()
-	serverLoop.Call(func() {
-		serverLoop.EnableServerMode()
-		// The first window never ends, so the interval stays.
-		serverLoop.meter.clientDelay = time.Hour
-		serverLoop.meter.windowStart += time.Hour
-	})
-	serverNetwork, replies := NewNetwork(serverLoop, Config{}), newRecordingHandler()
-	address, network := startListener(t, serverNetwork, server), NewNetwork(clientLoop, Config{})
-	client := dialAndSend(network, address, replies, &wire.Hello{})
-	receiveValue(t, server.messages)
-	// The first request after a quiet interval is served at once, and starts the next interval.
-	clientLoop.Call(func() { client.Send(&wire.Fence{RequestID: 1}) })
-	expectMessages(t, server, []wire.Message{&wire.Fence{RequestID: 1}})
-
-	// Output does not wait.
-	serverLoop.Call(func() {
-		for connection := range serverLoop.connections {
-			connection.Send(&wire.FenceReply{RequestID: 1})
-		}
-	})
-	expectMessages(t, replies, []wire.Message{&wire.FenceReply{RequestID: 1}})
-
-	clientLoop.Call(func() { client.Send(&wire.Fence{RequestID: 2}) })
-	dialAndSend(network, address, newRecordingHandler(), &wire.Witness{DiskID: 1})
-	expectMessages(t, server, []wire.Message{&wire.Witness{DiskID: 1}})
-	require.Empty(t, server.messages)
-
-	serverLoop.Call(func() {
-		for _, timer := range serverLoop.timers.timers {
-			timer.deadline = 0
-		}
-		serverLoop.runExpiredTimers()
-	})
-	expectMessages(t, server, []wire.Message{&wire.Fence{RequestID: 2}})
 }

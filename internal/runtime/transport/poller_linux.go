@@ -194,7 +194,7 @@ func (p *epollPoller) handleEvents() {
 		}
 	}
 	if hasSecondaryEvent {
-		p.serveSecondarySockets()
+		p.handleSecondaryEvents()
 	}
 	p.files.completeRequests()
 	if hasTimerExpired {
@@ -251,17 +251,16 @@ type epollSocket struct {
 	bulkChunkCount int
 }
 
-// handleEvent reports whether the socket should be served again without delay.
-func (s *epollSocket) handleEvent(events uint32) (hasBacklog bool) {
+func (s *epollSocket) handleEvent(events uint32) {
 	if events&unix.EPOLLOUT != 0 {
 		if err := s.setAwaitingOutput(false); err != nil {
 			s.connection.handleSocketError(err)
-			return false
+			return
 		}
 		s.connection.scheduleFlush()
 	}
 	if events&^unix.EPOLLOUT == 0 {
-		return true
+		return
 	}
 	// A node finishes the writes that are under way before it takes new ones. If it read a neighbor no faster
 	// than each client, a saturated node would queue proposals, votes and pulls in that socket.
@@ -275,7 +274,6 @@ func (s *epollSocket) handleEvent(events uint32) (hasBacklog bool) {
 		isFull = s.receiveBytes()
 	}
 	s.poller.hasBacklog = s.poller.hasBacklog || isFull
-	return isFull || c.bulk.isActive()
 }
 
 // receiveBytes reads once, and reports whether that filled the buffer.
