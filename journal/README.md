@@ -17,6 +17,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [ownership.md](decisions/ownership.md) | A Paxos register for each key, and how a writer remembers lost keys | Its guesses why a key is gone, by [former-owners.md](decisions/former-owners.md) |
 | [former-owners.md](decisions/former-owners.md) | The record names its former owners; `IfExists` and `IfAbsent`. It supersedes the claims, key floors and expiry checks of the files in [bugs/writer](bugs/writer) | |
 | [writer-modules.md](decisions/writer-modules.md) | The writer's packages, and what stays with a key's queue | |
+| [view-modules.md](decisions/view-modules.md) | The view's packages, and why streams and watches share one | |
 | [voter-modules.md](decisions/voter-modules.md) | The packages of the write path, and what they cost | |
 | [proposal-runs.md](decisions/proposal-runs.md) | Proposals in runs, saved at any two voters | |
 | [origins.md](decisions/origins.md) | Origins and hedges by measured latency | |

@@ -54,5 +54,6 @@ In the first of those the machine was overloaded, with a median of 272 ms. I did
 
 - **The fault needs four silent relays in a client's list.** In the large run, each machine had 6 relays for its clients. If those were 2 of each rack, and a client listed only them, this fault cannot have occurred there, and that layout did not reproduce the delay here.
   The next suspect is load: a third of the clients move at once to relays that lack their keys, while 8 nodes do the work of 12. A busy relay also raises its clients' timeout to between 1 and 4 s. Repeat that run, and keep each client's relay changes and each relay's `held_requests`.
-- During the outage, dials of silent addresses can hold a client's other three links, so it may have no standby. The loss of its new relay then costs another search.
+- During the outage, dials of silent addresses could hold a client's other three links, so that it had no standby. **Fixed:** the last link now rotates until two relays answer, and a dial that has not been answered closes no other link.
+  `TestAClientHasAStandbyRelayWhileItsRackIsSilent` failed before, 3 s and 5.5 s into the outage. The two changes were not tested apart.
 - The search tries about 10 addresses a second, so its worst case grows with the relays of one rack.

@@ -130,6 +130,56 @@ The likely reason is that a restarted relay takes no clients for 30 s or more, s
 A relay has one core. Three quarters of all clients at one relay, in an ordinary rolling restart, are a greater risk than one slow second after two faults, so the rule was removed.
 A restarted relay that loads its standby clients' prefixes in advance would be warm and also take its share. That needs a new message, and was not built.
 
+Both were built later: see the next two sections.
+
+## A standby that caches large prefixes
+
+| option | cost | verdict |
+|---|---|---|
+| A standby has streams for all of a client's watches | Twice the subscriptions and deliveries at every relay, whose CPU is the limit | Rejected by arithmetic |
+| A standby caches all of them, and delivers none | Twice the records from the nodes, for keys that one client watches. A failed relay's clients spread over many others, and each loads a few thousand keys in one round trip | Rejected by arithmetic |
+| **It caches only the prefixes of over 2,048 keys** | None where its own clients watch them too, which is the usual case. A large prefix that one client watches is fetched twice | Chosen |
+
+The probe of a standby, once a second, names up to 16 such prefixes. The relay takes and releases a reference, so the existing retention keeps the prefix, and a shortage of memory frees it first.
+After such a shortage it ignores them for 30 s, or a prefix that does not fit would load at every probe. Probes now pass the authorizer, since they cause loads.
+
+The worst second's p99 in `faults.json --relays 4 --data-share 0.01`, in ms, alternating on 32 idle vCPUs. The second build also has the cursors below, which only a ring change uses, and an hour of other commits.
+
+| | kill | pause | partition | restart | join | relays' cores | steal, % |
+|---|---|---|---|---|---|---|---|
+| Before | 51, 44, 58 | **212, 348, 367** | 165, 112, 79 | 65, 29, 36 | 141, 136, 133 | 1.42, 1.33, 1.30 | 5.6, 0.2, 0.2 |
+| After | 44, 27, 30 | 103, 123, 107 | 113, 108, 144 | 67, 44, 50 | 190, 92, 142 | 1.38, 1.37, 1.32 | 1.3, 0.3, 0.1 |
+
+## Cursors
+
+A relay numbers the changes of its cache, and the feed's history and the client's resumption work as at a node. The history lacks a key while the cache does not watch it, which takes two rules:
+
+- A client discards its cursors with its connection. Otherwise it could load a key at relay B, and return to A with a cursor from before A ever cached that key. Without this rule, seed 167 fails.
+- When the cache drops a watch, the cursors from before its last release are void. That is 30 s ago, unless memory is short. Voiding the cursors from before each *addition* would be simpler, but new watches arrive all the time.
+
+The directed test of the second rule first passed without it. A stream gets a cursor only with an update, so a quiet one has an old cursor, which covered the key by accident.
+For the same reason, a quiet range of a busy relay still compares its keys once 65,536 other changes have passed.
+
+**Cursors cut the records of a join, and not its latency.** I had expected both. `busy` for 5 s with one join, 4 relays, and all processes on 6 vCPUs; the load alone is about 440,000 records:
+
+| | records sent to clients, thousands | worst second's p99, ms |
+|---|---|---|
+| Without cursors | 1,406, 1,365, 1,374, 1,403 | 311, 279, 475, 473 |
+| With them | 878, 662, 520, 467 | 565, 246, 492, 309 |
+| No relays, in three later runs | | 98, 101, 82 |
+
+One earlier pair on 14 CPUs, 528 against 107 ms, had suggested a gain. The CPUs are saturated in that second, and saves are as late as changes, so the time goes into queues for CPU.
+By reading the code, the work that remains is that each split or merge closes every client's streams, and each subscribes to its 2,300 keys again. I did not profile it. A stream that survives a split would avoid it.
+Cursors stay because the comparison grows with a prefix's size, and the subscriptions do not.
+
+## Idle lag and probes
+
+An idle run's lag is 500 to 522 ms in every second but the first after the mass load, where three runs had 1,160, 512 and 623. The high run was the first on a new virtual machine, as was an earlier one with 712.
+Just before that second, the benchmark collects garbage twice and touches its whole heap, in the process that runs all 400 clients. That is the likely cause, and was not proven.
+
+A client probes its relay every 40 ms. With 200 ms, `busy` took 0.59 and 0.47 of a relay's core against 0.58 and 0.55. Relative to the nodes' CPU time in the same runs, that is 4 to 7% less.
+By arithmetic, probes are a quarter of the segments in `idle`. They were kept: an idle client has no other sign of a pause within 100 ms, and a busy one learns from them that its relay is loading.
+
 ## The hot key's saves
 
 A probe in a process of its own wrote another key 500 times a second, through one of the same relays. p50 / p99 of a save in ms:
@@ -142,6 +192,7 @@ A probe in a process of its own wrote another key 500 times a second, through on
 
 So a relay adds about 0.3 ms to a save, and 0.5 at p99. The rest is steal, and the one process in which the writer runs beside 2,000 clients. With 32 processors that process needed
 nearly twice the CPU time of 14. Its visible p99 was 28 ms against 12. The relays were not changed for this.
+With the clients in 16 `load` processes of 2 processors each, on the same 32 vCPUs, the save p99 is 7.0, 5.7 and 4.4 ms, and the visible p99 22, 17 and 14.
 
 ## A cluster without relays
 
