@@ -1,6 +1,6 @@
 # The healthy tail, step by step
 
-This replaces the batch interval of [utilization.md](utilization.md).
+This replaces the batch interval of [utilization.md](utilization.md). Its own delay of clients was [later deleted](feedback-loops.md#the-client-delay).
 
 ## Problem
 
