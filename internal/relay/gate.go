@@ -44,7 +44,9 @@ type gate struct {
 	evictionTime time.Duration
 	// preloadTime is the earliest time at which preloadPrefixes acts.
 	preloadTime time.Duration
-	stats       Stats
+	// mayHavePreloads is set from a preload until a shortage of memory finds nothing left to free.
+	mayHavePreloads bool
+	stats           Stats
 }
 
 // client is one channel to the relay itself.

@@ -16,11 +16,14 @@ const evictionIntervalFactor = 10
 
 func (g *gate) getUsedBytes() int64 { return g.cache.getBytes() + g.streamBytes }
 
-// isOverWatchLimit frees the unused watches first.
+// isOverWatchLimit frees the unused watches first. The mirror frees a prefix in steps, during which a preloaded one must not fail a client's watch.
 func (g *gate) isOverWatchLimit() bool {
 	if g.getUsedBytes() > g.config.MaxBytes/2 {
 		g.cache.removeUnused(0)
 		g.preloadTime = g.loop.Now() + g.config.Retention
+		if g.mayHavePreloads = g.mayHavePreloads && g.cache.mirror.IsReleasing(); g.mayHavePreloads {
+			return g.getUsedBytes() > g.config.MaxBytes
+		}
 	}
 	return g.getUsedBytes() > g.config.MaxBytes/2
 }
@@ -31,6 +34,7 @@ func (g *gate) preloadPrefixes(prefixes []string, now time.Duration) {
 	if len(prefixes) == 0 || now < g.preloadTime {
 		return
 	}
+	g.mayHavePreloads = true
 	for _, prefix := range prefixes {
 		target := watchTarget{name: prefix, isPrefix: true}
 		g.cache.acquire(target)

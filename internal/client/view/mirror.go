@@ -57,6 +57,9 @@ func (m *Mirror) Close() { m.view.Close() }
 // GetBytes returns the memory of the records.
 func (m *Mirror) GetBytes() int64 { return m.view.GetBytes() }
 
+// IsReleasing reports whether GetBytes still includes keys of a prefix that is no longer watched.
+func (m *Mirror) IsReleasing() bool { return m.view.memory.isReleasing() }
+
 // WatchKey subscribes to key, which must not be watched, and starts to load it.
 func (m *Mirror) WatchKey(key string) {
 	found := m.view.table.LookUp(key)

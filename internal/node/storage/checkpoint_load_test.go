@@ -92,3 +92,18 @@ func TestConcurrentRecoveryRestoresIndexDeterministically(t *testing.T) {
 	lines := describeIndex(h.store)
 	require.Equal(t, "0 0 0 0 0", lines[len(lines)-1], "totals")
 }
+
+func TestOpenPromiseOfAnOutboxSurvivesAConcurrentRecovery(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 128 << 10, LogRetentionBytes: 256 << 10})
+	h.store.AppendPromise(record.OutboxPrefix+"entry", 1)
+	for number := range 40_000 {
+		h.store.AppendSaved(h.makeRecord(formatKey(number), record.Version{Generation: 1, Counter: 1}, 8))
+	}
+	h.store.checkpoints.isRequired = true
+	h.world.RunFor(10 * time.Second)
+	h.closeStore()
+	h.process.Kill()
+	require.NoError(t, h.openStore())
+	require.Greater(t, h.store.checkpoints.durable.Offset, int64(minConcurrentBytes))
+	require.True(t, h.store.HasOpenOutboxPromise(index.AllSlots))
+}

@@ -73,6 +73,33 @@ func TestAStandbyRelayDoesNotRepeatThePreloadOfAPrefixThatDoesNotFit(t *testing.
 	})
 }
 
+func TestAPreloadThatDoesNotFitFailsNoWatchOfTheRelaysOwnClients(t *testing.T) {
+	runWithRelays(t, 2, relay.Config{Retention: time.Second}, func(r *relayRun) {
+		const keyCount = 5000
+		r.settings.view.StepKeys = 100
+		for keys := range slices.Chunk(formatKeys("large/", keyCount), 500) {
+			r.saveKeys(keys, bytes.Repeat([]byte("v"), 1000))
+		}
+		reader, _ := r.startReader("large/")
+		standby := r.findOtherRelay(reader)
+		// The relay frees the prefix in many steps.
+		r.settings.relay.MaxBytes, r.settings.relay.View.StepKeys = keyCount<<10, 10
+		r.stopRelay(standby, killProcess)
+		r.startRelay(standby)
+		var own *client
+		for own == nil || r.findRelay(own) != standby {
+			own = r.startClient()
+			r.advanceTime(time.Second)
+		}
+		watching, receivedCount := own.reader.NewView(view.Options{}), standby.relay.GetStats().ReceivedRecords
+		for _, key := range formatKeys("absent/", 1500) {
+			watching.Watch([]string{key}, func(err error) { require.NoError(t, err) })
+			r.advanceTime(3 * millisecond)
+		}
+		require.Greater(t, standby.relay.GetStats().ReceivedRecords, receivedCount+keyCount/4, "the preload has not been repeated")
+	})
+}
+
 func TestAClientHasAStandbyRelayWhileItsRackIsSilent(t *testing.T) {
 	testutil.SkipIfShort(t, "a simulation of 20 clients and 30 relays")
 	for _, outage := range []time.Duration{3 * time.Second, 5500 * millisecond, 17 * time.Second} {
