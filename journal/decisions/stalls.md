@@ -70,3 +70,17 @@ A client gets its number from whichever node it asks first, and each node counts
 | Fewer threads for a collection: 2 Go processors during it, or 2 goroutines that hold processors | On a busy machine with a forced collection each second, batches and gaps of over 3 ms took 145 and 91 ms of a run, or 146 and 128, against 298 and 847 (the last with 28% of steal time). Stalls of 5 to 11 ms remained. A node collects every 7.5 s, so that is about 0.1 ms of p99 (an estimate), for a node that must start its collections itself |
 
 The generator of `edits.json` had run 4 ms late at p99, and without CPU 31 it is 1.6. That figure covers all classes, also inventories, which take long to build and which no client watches. Prices are 0.4 ms late in their tail, and players 1.1.
+
+## The comparison
+
+`bench/compare.sh` on the idle machine. A cell has each run's p50 / p99, and then their server CPU in µs. A star marks over 3% of steal time. No run had a violation or a failed write.
+
+These series ran at `8d8ccb4a`, which still had the client delay:
+
+| series | ringkv | 0.4 | Valkey |
+|---|---|---|---|
+| Shared CPUs, low | 2.32 / 6.37*, 1.70 / 4.61, 1.70 / 4.61; 295, 304, 311 | 2.13 / 5.44*, 2.06 / 5.47, 1.87 / 4.32; 285, 293, 285 | 1 primary: 3.87 / 6.53, 3.63 / 6.11, 3.44 / 5.34; 164, 165, 160 |
+| Shared CPUs, high | 3.52 / 9.41, 3.71 / 7.90*, 3.33 / 8.26; 76, 77, 77 | 6.53 / 12.0, 6.78 / 12.9, 6.37 / 11.7; 53, 54, 51 | 3 primaries: 8.13 / 16.1, 8.70 / 16.2, 9.02 / 16.2*; 87, 87, 86 |
+| TLS, high | 3.41 / 7.58, 3.62 / 7.04, 4.00 / 7.90; 78, 79, 79 | 6.27 / 11.7, 6.30 / 12.0, 6.59 / 12.4; 56, 58, 60 | |
+| Its largest node, MB; idle afterwards, % of a core, in steps of 0.5 | 302, 298, 304; 2, 1.5, 1.5 | 295, 299, 299; 1.5, 1.5, 2.5 | |
+| Polled once in 33 ms, low | 44 / 68, 38 / 67, 40 / 68; 156, 163, 165. Library and runtime: 135, 139, 132 | | |
