@@ -141,7 +141,7 @@ Both were built later: see the next two sections.
 | **It caches only the prefixes of over 2,048 keys** | None where its own clients watch them too, which is the usual case. A large prefix that one client watches is fetched twice | Chosen |
 
 The probe of a standby, once a second, names up to 16 such prefixes. The relay takes and releases a reference, so the existing retention keeps the prefix, and a shortage of memory frees it first.
-After such a shortage it ignores them for 30 s, or a prefix that does not fit would load at every probe. Probes now pass the authorizer, since they cause loads.
+After such a shortage it ignores them for 30 s, or a prefix that does not fit would load at every probe. While it frees such a prefix, it refuses no watch of its own clients; [the review](../measurements/test-review.md#changes-of-behavior) found that it did. Probes now pass the authorizer, since they cause loads.
 
 The worst second's p99 in `faults.json --relays 4 --data-share 0.01`, in ms, alternating on 32 idle vCPUs. The second build also has the cursors below, which only a ring change uses, and an hour of other commits.
 

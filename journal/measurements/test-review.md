@@ -176,6 +176,8 @@ The manual's takeover loop and `examples/zones` returned at `ErrOutcomeUnknown`,
 | change | verdict |
 |---|---|
 | The test of an unanswered resumption lost its case of a name that had never lost the key | Weaker, and restored as `TestUnansweredResumptionOfAnAdoptedKeyCausesNoLoss`, which passes |
+| The known issue of a slow reload was closed with a limit of 1.25 times the transfer time, where its expected failure had 1.2 | Weaker, and restored to 1.2, which passes. The test is simulated, while the row had a figure of real processes |
+| `TestIntervalDelaysOnlyTheRequestsOfClients` and the assertions on the client delay are deleted | Accepted. So is that mechanism |
 | The overload check waives the ring for a node that had lost a vote before the spike, and whose lag is reported after it | Accepted. A demotion that begins in the spike still fails |
 | `TestNoDeltaIsSentDuringAnUpgrade` is deleted | Accepted. No writer opens before the upgrade is in effect, and a planted defect covers that |
 | `TestRaftStorageSurvivesCrashAtEveryWrite` has a store of its own | As strict: it loads the state after each mutation, as before. Its author had not listed it |
@@ -183,6 +185,21 @@ The manual's takeover loop and `examples/zones` returned at `ErrOutcomeUnknown`,
 | Two view tests wait for every voter, or connect to the reporter | As strict. Each sets up what its seed had given it by chance |
 | The tests of an import beside a forced acquisition, and of a span's totals | Stricter |
 | The tests of contention, of file IDs, of restarted clients, of an export's latency and of `ringkv dev` | The same assertions and limits |
+
+## Changes of behavior
+
+Each was read for a lost write, an older version, an understated lag, a split commit, unbounded growth and a message that 0.4 misreads. None was found.
+
+| change | verdict |
+|---|---|
+| A standby relay's preload | **A bug, fixed.** A prefix that did not fit passed the limit of new watches, and the relay refused its own clients with `ErrFull` until the mirror had freed it, at each repetition. Simulated: 1 of 7,000 watches of one absent key. It now refuses none during that release, up to `MaxBytes` |
+| A relay's cursors | Each release of a watch has an entry above every earlier cursor, and its drop refuses those. A client discards its cursors with its connection and with its incarnation |
+| An import forces only the owner that it has checked | The origin's forced acquisition needs the holder that phase 1 accepted. A key that a zone takes and deletes meanwhile is now imported, as any absent key is |
+| A fence answers the listing of an empty outbox | Each node counts once, and range epochs are unique. It is sent only after the upgrade. No test covered an outbox's open promise after a checkpoint; `TestOpenPromiseOfAnOutboxSurvivesAConcurrentRecovery` does |
+| An open waits 100 ms for surplus fences | It still needs a quorum of every range, and of its previous voters |
+| `RingUpdate.ClientNumber` | It follows the fields of format 5. An agent and `status` of 0.4 work beside the new nodes |
+| `recover` checks for a running lost disk in its survey | Every request is built from a survey, and no disk has the retired ID |
+| Pacing of the first cut, of loads and of bulk messages; the deleted client delay | They change only times. The first cut's waiting reads keep their limit of 64 |
 
 ## The guarantees as contracts
 

@@ -41,5 +41,5 @@ func TestManyClientsLoadAPrefixInLittleMoreThanItsTransferTime(t *testing.T) {
 		loadTime = c.Now() - startTime
 	}).Err)
 	t.Logf("the loads took %v", loadTime)
-	require.Less(t, loadTime, transferTime*5/4)
+	require.Less(t, loadTime, transferTime*12/10)
 }
