@@ -63,3 +63,7 @@ Valkey 9.1 ran `steady.json` on the same machines, with 2 primaries on each 3 no
 
 Written before it. The first had a p99 of 98 to 514 ms, where a build before 0.3 had 46 to 70 on other machines. **Is that the release or the machines,** and which machines cause the tail? Only 0.4 and 0.5 in turn on the same ones can say.
 And do the [changes to the open](../decisions/mass-restart.md) shorten a restart of a quarter of the target, where slow machines and not one machine's CPUs set the time?
+
+## Question for a last cluster
+
+Written before it. The full size never reached its load, and the first run of a quarter of it lost most of its results. What do a node's failure and a rack's loss cost through relays, at the target's load for a node? The same 102 machines answer that.
