@@ -2,7 +2,7 @@
 
 ## Questions for separate machines
 
-Written before the runs. One machine with 32 vCPUs holds a tenth of Helmsgate's load, and no run of release 0.5 has had its 60 nodes or the target's 240.
+[What stands in the way](#what-stands-in-the-way) sums it up. These were written before the runs. One machine with 32 vCPUs holds a tenth of Helmsgate's load, and no run of release 0.5 has had its 60 nodes or the target's 240.
 
 1. At Helmsgate's size, which phase is furthest from the hardware's limit, what do the machines do meanwhile, and where does the load saturate? This needs 60 storage and 36 load machines. Six small machines rehearse the scripts first, and the same 96 then run a quarter of the target.
 2. Do 240 nodes save a million writes a second for 10,000 clients, and what do a rack's loss and a restart of all clients cost then? An open and a relay's streams grow with the ring, so [the slices](ten-thousand-clients.md) left that open. This needs about 1,800 cores.
@@ -64,6 +64,101 @@ Valkey 9.1 ran `steady.json` on the same machines, with 2 primaries on each 3 no
 Written before it. The first had a p99 of 98 to 514 ms, where a build before 0.3 had 46 to 70 on other machines. **Is that the release or the machines,** and which machines cause the tail? Only 0.4 and 0.5 in turn on the same ones can say.
 And do the [changes to the open](../decisions/mass-restart.md) shorten a restart of a quarter of the target, where slow machines and not one machine's CPUs set the time?
 
+### Answers
+
+The second cluster's machines lost as much time: 10% at the median, 41% at the 90th percentile and 65% at most. `steady.json --warmup 4 --duration 12`, in this order, with no violation or failed write. 0.5 has the changes to the open.
+
+| store | visible p50 / p99, ms | save | a round trip's p99 | a node's cores |
+|---|---|---|---|---|
+| 0.5 | 24 / 78 | 12 / 70 | 36 | 0.52 |
+| 0.4 | 25 / 117 | 11 / 110 | not comparable | 0.47 |
+| Valkey, 2 primaries | 21 / 68 | 18 / 72 | 33 | 0.58 |
+| 0.5 | 24 / 141 | 11 / 142 | 44 | |
+| 0.4 | 26 / 114 | 14 / 100 | not comparable | |
+
+**It is the machines.** 0.4 and 0.5 do not differ beyond the noise, and the p99 is 2 to 3 times that of a plain round trip. Valkey's one run here was the best of all, and its run on the first cluster the worst: it cannot avoid a slow primary, but has no tail of its own.
+Much of the tail starts at the writers. In a healthy second of the next run, the median load machine's saves had a p99 of 49 to 100 ms, and the slowest one's 240 to 1,220. That was one of the same three machines in every second.
+
+`phases.json` again, after the changes to the open:
+
+| phase | first cluster | second cluster: half; 90%; last |
+|---|---|---|
+| Connect | 0.7 s | 0.6; 1.1; 1.4 s |
+| Load of the keys | 5.9 s | 7.2; 7.4; 7.4 s |
+| First load of the views | 4.4 s | 2.7; 3.7; 3.8 s |
+| Steady writes | 26 / 514 ms | 24 / 147 ms |
+| A node dies: worst second | 171 ms | 270 ms: 120; 142; 582 |
+| A rack is lost: worst second | 492 ms | **1,532 ms**: 1,409; 1,679; 1,704. In 9 of 10 seconds the slowest keys were on one surviving node, which had 62% stolen |
+| Restart: opened | 3.9 s | 0.7; 1.5; 1.9 s |
+| Restart: views loaded | 7.6 s | 4.5; 4.7; 5.8 s |
+
+## The target: 240 nodes and 10,000 clients
+
+**A million writes a second was not reached. The load of the keys collapsed in both attempts.** The largest cluster available had 250 machines of 8 vCPUs: 81 with three nodes each, and 168 with 60 clients and 2 relays each.
+`million-writes.json` has 100,000 writer names, and 7.6 million keys with 35 GB, instead of 2 billion and 20 TB. The second attempt left out the 18 machines with the most stolen time, and had 150 load machines; others then lost as much.
+Neither produced a result file, so these figures are from logs and `machines.py`, and **no answer was checked**. Each cell has the first attempt, and then the second.
+
+| phase | time | limit | half; 90%; last machine | the median storage machine's cores: computing; sending; stolen | the machines wait for | why the last were last |
+|---|---|---|---|---|---|---|
+| `init` | A few seconds | | | | | |
+| Build the schedule, and open 100,000 writers | 106 s; 133 s. The schedule takes about 25 and 45 of them | 13 s, at the [leader's](../decisions/mass-restart.md#what-stands-in-the-way) 130 µs for an open on these machines | 68; 76; 106 s. 81; 94; 133 s | 0.3; 2.0; 1.5. 0.4; 2.0; 0.7 | The controller's leader, whose machine computes on 1.2 cores for 30 s | Slower machines, which lost two thirds of their time |
+| Load of the keys | **40% after 110 s, and then a stall. 48% after 70 s, when I ended it** | 1.2 s: 210 MB to each node, at 184 MB/s. A quarter of the size takes 4.9 s | None finished | 0.4; 2.5; 1.0. 0.4; 2.4; 0.9 | Admission. A machine saves 100 to 850 writes a second, and refuses 2,000 to 8,000 requests. 60 nodes save 6,400 each | |
+
+The benchmark keeps as many creates in flight for each node as at a quarter of the size, about 10,000. So the amount of work does not explain it. Three mechanisms show, and I could not weigh them against each other:
+
+1. **A window cannot be below one request.** 10,000 clients with one each cost 40 MB, and a node queues 32 MB. So it refuses requests that keep to their windows, and clients repeat them. The limit of open requests fell to 0.2 to 1.4 MB on slow machines, where a save took 500 to 1,000 ms. `TestTenThousandClientsWithOneRequestEachAreNotRefused` shows the refusals.
+2. **Slow nodes flap.** A node with 60 to 75% of its time stolen answers its neighbors so late that it counts as cut off. It is demoted, and returns. The ring had 7 versions a second: 1,002 by the end of the first attempt, in which one range had stopped for good. The links all worked once the processes had ended. Each version goes to 10,000 clients, and restarts the proposals of its ranges.
+3. **A client's work grows with the ring.** In one load process's profile, new rings took 21% of the CPU time, and the polling of 240 ranges' waiting keys 24%. It used 3 cores to save almost nothing.
+
+The first two need no slow machine in principle, but whether 240 dedicated machines would collapse is **unknown**. The next steps are a window that can pause a client, a backoff before an impaired node is promoted again, and ring changes that cost a client only the changed ranges.
+My mistake was to give the most expensive run no stop condition: the first attempt stalled for two minutes before I looked. The cluster took 474 of all 820 core-hours.
+
 ## Question for a last cluster
 
 Written before it. The full size never reached its load, and the first run of a quarter of it lost most of its results. What do a node's failure and a rack's loss cost through relays, at the target's load for a node? The same 102 machines answer that.
+
+### A quarter of the target: 60 nodes, 2,500 clients, 84 relays, 250,000 writes/s
+
+This is **the largest size of the target that completed**. One run of `million-writes.json --storage-nodes 60` at `25939813`, with 25,000 writer names, 1.9 million keys with 9 GB, 2.2 million deliveries/s, and 2 relays on each load machine.
+A client lists those, and two of each other rack. No write failed, and it had no violation. Stolen time was 5% at the median, 33% at the 90th percentile and 53% at most. Shares are counted as above.
+
+| phase | time | limit | half; 90%; last machine | single requests, p50 / p99 | computing; sending; disk; stolen | the machines wait for | why the last were last |
+|---|---|---|---|---|---|---|---|
+| Connect, and open the writers | 2.5 s | 0.05 s: 3 round trips for each of 10 writers | 1.6; 2.0; 2.5 s | A client: 1.3 / 2.2 s | 3; 28; 1; 11% | The leader, whose loop is 82% busy against the others' 28% | Not traced |
+| Load of the keys | 4.9 s | 1.1 s: 210 MB to each node | 4.8; 4.9; 4.9 s | A write: 291 / 3,244 ms | 8; 31; 1; 7% | Admission: a node saves 6,400 writes a second, and refuses 4,500 requests | No tail |
+| First load of the views | 7.1 s | 0.8 s: about 150 MB to each load machine, computed | 4.5; 5.0; 7.1 s | A client: 4.0 / 6.4 s | 5; 16; 3; 6% | Not the nodes, which are 27% busy. Relays are 45% busy, and a client watches 4 classes in turn | A slower machine: 51% stolen |
+| Steady writes, to visible | **30 / 1,204 ms**; highest lag 5.6 s | 12.5 ms: as above, and a relay's 10 ms | In a good period, the worst second: 150; 257; 963 ms | | 10; 40; 2; 12% | See the hops | Probably changes of relay, below |
+| – until the client is called | | 0 | | p99 15 ms | | | |
+| – until the acknowledgement | | 3.3 ms | | 21 / 385 ms, of which 5.7 / 47 at the origin | | The relay, whose loop is 73% busy | |
+| – from then to a view | | 10 ms | | 5.7 / **827** ms | | The relay. A node's lag is 25 ms, and a relay's 105 at the median | |
+| A node dies silently, at 283,000 writes/s | Worst second 2.7 s | About 40 ms | 1.4; 1.8; 6.4 s | 33 / 1,819 ms | 10; 39; 2; 13% | As when healthy, whose worst second was about 2 s | The same |
+| A rack is lost for 10 s, with its relays | Worst second **6.9 s**; highest lag 7.7 s | 0.8 s: a third of the views load again | 6.8; 7.2; 7.2 s. A second over 200 ms until the rack returns | 57 / 4,981 ms | Survivors 12; 40; 2; 10% | Relays, which get half as many clients again and hold 2,400 to 8,600 requests. Saves take 3.8 s at p99, but 0.18 s at the origin | No tail: all read the late writes |
+| The rack returns | Worst second 4.4 s | 0 | 3.0; 5.4; 6.1 s | 48 / 2,261 ms | 12; 37; 4; 8% | The nodes' catch-up: the origin's p50 rises from 6 to 32 ms | Not traced |
+| All clients restart under load | **13.8 s** | 0.9 s | Closed 1.1; 1.2; 1.8 s. Opened 7.8; 8.3; 9.3. Views loaded 11.6; 12.3; 13.8 | A client: 10.9 / 12.3 s | 10; 28; 1; 8% | The leader, 96% busy for 6 s. Then the views, beside a phase 1 for every key | Not traced |
+
+**Changes of relay probably cause the healthy tail.** With no fault, a relay's number of clients changed in 164 of 462 seconds of the load machines. Of 24 seconds with over 300 held requests, 22 followed such a change within a second.
+A relay that gets no CPU for 100 ms loses clients, each of which then loads 6,300 keys at a relay that lacks a third of them, which delays that relay's own clients. The clients' own count of changes was not collected.
+
+`million-writes-steps.json` on the same machines, 6 s for each row:
+
+| offered writes/s, all saved | visible p50 / p99, ms | cores of 60 nodes; of 84 relays | writes/s for each busy core |
+|---|---|---|---|
+| 125,000 | 20 / 116 | 36; 39 | 1,700 |
+| 187,500 | 55 / 3,146 | 47; 51 | 1,900 |
+| 250,000 | 32 / 373 | 41; 47 | 2,800 |
+| 312,500 | 48 / 2,720 | 48; 51 | 3,200 |
+| 375,000 | 49 / 1,442 | 46; 50 | 3,900 |
+
+Throughput had not saturated at 375,000, but no step had a steady tail. Eight watches timed out. At 125,000 the p99 is 3.6 times a round trip's.
+
+The first cluster also ran this workload, at `4a8fea09`. A load machine with 65% stolen never finished its last reads, and I kept only 14 of 42 results, so that run is unchecked. Some creates of a range with two slow voters waited 50 s there, and the last client had restarted after 31 s.
+
+## What stands in the way
+
+| miss | measurement | what would change it |
+|---|---|---|
+| The full target does not load its keys | The three mechanisms above | Named there |
+| A p99 of seconds through relays on slow machines | 827 ms of it follow the acknowledgement, while nodes lag by 25 | A client that leaves a slow relay only if the load elsewhere is cheaper than the wait |
+| A rack's loss costs 6.9 s with relays, and 0.5 to 1.5 s without | The surviving relays' loops are 85% busy, with thousands of held requests | More relays, or relays that use several cores |
+| 10,000 writes/s for each busy core | 3,900, and 8,200 for the nodes alone. A node makes 14,000 socket writes a second at any load, which take 0.3 of a core | Fewer and fuller packets, which cost latency |
+| A restart within 10 s | The leader needs about 240 µs for a name's close and open | [One command for many names](../decisions/mass-restart.md#what-stands-in-the-way) |
