@@ -1,3 +1,45 @@
 # The opens of a mass restart
 
-Each open listed its outbox at all three voters of every range, beside its fence at every node. The fence now answers that listing.
+## Problem
+
+A restart of all clients was the worst phase of [the runs on many machines](../measurements/where-the-time-goes.md), and most of it went into the opens of writers. Two costs of an open grow with the ring:
+
+- **It listed its outbox** at all three voters of every range, beside its fence at every node: 960 requests with 240 nodes, and 96 million for 100,000 names. Almost every outbox is empty.
+  Each listing also started a [round of open promises](open-promises.md), which settles the slow first writes of *every* name. After a restart all writes are first writes. Nodes then began up to 1,200 recoveries a second, and refused ten times as many writes as before.
+- **It waited up to 1 s for every node** that was not suspected, although a quorum of each range suffices. A large cluster always has a slow node, and a client opens its writers in turn.
+
+## Options
+
+| option | verdict |
+|---|---|
+| The controller records which names have sent a message | Not built. The first send would wait for a commit, and a restored or evicted name has no record |
+| A marker key for each name that sends | Not built. It is never deleted, and the first commit of each epoch would wait for it |
+| One listing for all ranges of a node | Not built: it only halves the requests |
+| A scan of the keys under the outbox's prefix, instead of a set of its open promises | Rejected. Tombstones stay there for an hour, so a game that sends messages would gain nothing |
+| **The fence's reply names the ranges in which that listing would be empty** | Chosen. It is the listing's own code and condition, so it needs no new argument. Any other range, and a name with adoptions, is listed as before |
+| **A listing of an outbox waits only if a key under that prefix has an open promise** | Chosen with it. The index keeps those in a second set |
+| No wait for a node beyond the quorums | Not tried. In a healthy cluster, that wait lets every node refuse the predecessor at once |
+| **100 ms for such nodes** | Chosen |
+
+Under many messages a second, more ranges have an open promise of some outbox, and fall back to a listing. That was not measured.
+
+## What each gained
+
+The wait, **simulated**: beside a node that answers after 900 ms, an open took 902 ms, and now takes under 250.
+
+Both changes, on 60 storage and 42 load machines, with 2,500 clients, 25,000 names and 125,000 writes/s. One run each, on the same machines:
+
+| half; 90%; last machine, s | before | after |
+|---|---|---|
+| The first opens, without load | 3.4; 3.5; 3.7 | 3.3; 3.6; 3.7 |
+| Restart: opened | 12.1; 12.6; 14.4 | 8.8; 9.2; 9.5 |
+| Restart: views loaded | 14.1; 14.3; 16.9 | 10.5; 10.9; 11.0 |
+| Visible p99 of the 24 s from the restart, ms | 1,933 | 242 |
+
+I had expected more, from a first local run that went from 20.5 to 7.4 s. There the clients' process was the limit, and on separate machines the leader is.
+
+## What stands in the way
+
+The controller's leader is saturated for 6 s of such a restart, which is about 240 µs for each name, and 130 µs for a first open. **By extrapolation,** 100,000 names need 24 s, against a goal of 10.
+A name takes a close, a refused open that learns its epoch, an open and a confirmation, each a command of its own, and three of them a Raft entry.
+The leader's profile on one machine is flat: decoding JSON 19%, applying entries 14%, snapshots 10% off the loop, the search of recent opens 6%. So the next step is one command and one entry for many names, which a relay could collect.

@@ -20,7 +20,29 @@ It ran a stale binary, by my mistake, so a fifth repeated it. The five took 212 
 
 ## Question 1
 
-[docs/performance.md](../../docs/performance.md#10000-clients) has the method and the third cluster's figures. No completed run had a violation or a failed write. Some watches and reads timed out in overloads.
+This is a twentieth of a cluster of 240 nodes with a million writes a second, but with all its 10,000 clients: 12 nodes in 3 racks, with TLS and 12,500 writers. Every client also watches one key, which has 5 writes a second at the target of 50,000.
+Clients run on 34 machines with 8 vCPUs, each of which has 6 [relays](../../docs/relays.md). The workloads are `ten-thousand-clients*.json`. A figure is one run, clocks agree within 10 ms, and no run had a violation or a failed write.
+
+| writes/s | visible p50 / p99, ms | p99 of a round trip, ms | cores of the nodes | of 204 relays |
+|---|---|---|---|---|
+| 25,000 | 26 / 87, and 22 / 86 | 34, and 22 | 8.3 | 39 |
+| 37,500 | 31 / 84 | 29 | 9.0 | 42 |
+| **50,000** | **40 / 354, and 34 / 177** | 29, and 20 | 9.5 | 44 |
+| 75,000 | 52 / 163 | 25 | 9.9 | 47 |
+| 80,000, of 100,000 offered | p99 of 9,000 | | 10.3 | 48 |
+| 25,000, without relays | 81 / 301 | 176 | 11.5 | |
+| 37,500, without relays | p99 of 20,000 | | | |
+
+**So many clients need relays.** Without them, lower loads had a p99 of 900 ms. With them, a node keeps the target's 4,200 writes/s on 0.8 of a core and 425 MB, but these targets are **missed**:
+
+| target | measured |
+|---|---|
+| p99 of 4 round trips' p99 | 9 to 12 times, at 50,000. The highest lag was 0.8 to 3 s |
+| 10,000 writes/s for each busy core | At 75,000: 7,600 for the nodes, and 1,300 with the relays. Each relay has only a twentieth of its traffic here, so much of its cost is idle clients |
+| A lag of 1 s when a rack is lost, with its relays | 5.7 s at 25,000. At 50,000 the other 8 nodes are overloaded: 27 s, until about 17 s after the rack returns |
+| All clients restart under load, and are current in 10 s | 21 s at 25,000, and 36 s at 50,000 |
+
+Those are the third cluster's figures. [Later runs](where-the-time-goes.md) have 60 and 240 nodes. No completed run had a violation or a failed write. Some watches and reads timed out in overloads.
 The nodes' build also counted messages by type. Clocks were set against the coordinator's, with an error of at most 10 ms, and the p99 of deliveries within one process agrees with the whole.
 
 | cluster | layout | result |

@@ -95,23 +95,23 @@ Much of the tail starts at the writers. In a healthy second of the next run, the
 ## The target: 240 nodes and 10,000 clients
 
 **A million writes a second was not reached. The load of the keys collapsed in both attempts.** The largest cluster available had 250 machines of 8 vCPUs: 81 with three nodes each, and 168 with 60 clients and 2 relays each.
-`million-writes.json` has 100,000 writer names, and 7.6 million keys with 35 GB, instead of 2 billion and 20 TB. The second attempt left out the 18 machines with the most stolen time, and had 150 load machines; others then lost as much.
+`million-writes.json` has 100,000 writer names, and 7.6 million keys with 32 GB, instead of 2 billion and 20 TB. The second attempt left out the 18 machines with the most stolen time, and had 150 load machines; others then lost as much.
 Neither produced a result file, so these figures are from logs and `machines.py`, and **no answer was checked**. Each cell has the first attempt, and then the second.
 
 | phase | time | limit | half; 90%; last machine | the median storage machine's cores: computing; sending; stolen | the machines wait for | why the last were last |
 |---|---|---|---|---|---|---|
-| `init` | A few seconds | | | | | |
-| Build the schedule, and open 100,000 writers | 106 s; 133 s. The schedule takes about 25 and 45 of them | 13 s, at the [leader's](../decisions/mass-restart.md#what-stands-in-the-way) 130 µs for an open on these machines | 68; 76; 106 s. 81; 94; 133 s | 0.3; 2.0; 1.5. 0.4; 2.0; 0.7 | The controller's leader, whose machine computes on 1.2 cores for 30 s | Slower machines, which lost two thirds of their time |
+| Start of the nodes, and `init` | 5 s | 0.01 s | All at once | idle | As above | No tail |
+| Build the schedule, and open 100,000 writers | 106 s; 133 s. The schedule takes about 25 and 45 of them | 0.05 s for the round trips; 13 s at the [leader's](../decisions/mass-restart.md#what-stands-in-the-way) 130 µs for an open on these machines | 68; 76; 106 s. 81; 94; 133 s | 0.3; 2.0; 1.5. 0.4; 2.0; 0.7 | The controller's leader, whose machine computes on 1.2 cores for 30 s | Slower machines, which lost two thirds of their time |
 | Load of the keys | **40% after 110 s, and then a stall. 48% after 70 s, when I ended it** | 1.2 s: 210 MB to each node, at 184 MB/s. A quarter of the size takes 4.9 s | None finished | 0.4; 2.5; 1.0. 0.4; 2.4; 0.9 | Admission. A machine saves 100 to 850 writes a second, and refuses 2,000 to 8,000 requests. 60 nodes save 6,400 each | |
 
 The benchmark keeps as many creates in flight for each node as at a quarter of the size, about 10,000. So the amount of work does not explain it. Three mechanisms show, and I could not weigh them against each other:
 
 1. **A window cannot be below one request.** 10,000 clients with one each cost 40 MB, and a node queues 32 MB. So it refuses requests that keep to their windows, and clients repeat them. The limit of open requests fell to 0.2 to 1.4 MB on slow machines, where a save took 500 to 1,000 ms. `TestTenThousandClientsWithOneRequestEachAreNotRefused` shows the refusals.
-2. **Slow nodes flap.** A node with 60 to 75% of its time stolen answers its neighbors so late that it counts as cut off. It is demoted, and returns. The ring had 7 versions a second: 1,002 by the end of the first attempt, in which one range had stopped for good. The links all worked once the processes had ended. Each version goes to 10,000 clients, and restarts the proposals of its ranges.
+2. **Slow nodes flap.** A node with 60 to 75% of its time stolen answers its neighbors so late that it counts as cut off. It is demoted, and returns. The ring had 7 versions a second: 1,002 by the end of the first attempt, in which one node had lagged for four minutes, and its range had stopped. The links all worked once the processes had ended, and I did not trace that stop. Each version goes to 10,000 clients, and restarts the proposals of its ranges.
 3. **A client's work grows with the ring.** In one load process's profile, new rings took 21% of the CPU time, and the polling of 240 ranges' waiting keys 24%. It used 3 cores to save almost nothing.
 
 The first two need no slow machine in principle, but whether 240 dedicated machines would collapse is **unknown**. The next steps are a window that can pause a client, a backoff before an impaired node is promoted again, and ring changes that cost a client only the changed ranges.
-My mistake was to give the most expensive run no stop condition: the first attempt stalled for two minutes before I looked. The cluster took 474 of all 820 core-hours.
+My mistake was to give the most expensive run no stop condition: the first attempt stalled for two minutes before I looked. The cluster took 473 of all 820 core-hours.
 
 ## Question for a last cluster
 
@@ -119,7 +119,7 @@ Written before it. The full size never reached its load, and the first run of a 
 
 ### A quarter of the target: 60 nodes, 2,500 clients, 84 relays, 250,000 writes/s
 
-This is **the largest size of the target that completed**. One run of `million-writes.json --storage-nodes 60` at `25939813`, with 25,000 writer names, 1.9 million keys with 9 GB, 2.2 million deliveries/s, and 2 relays on each load machine.
+This is **the largest size of the target that completed**. One run of `million-writes.json --storage-nodes 60` at `25939813`, with 25,000 writer names, 1.9 million keys with 8 GB, 2.2 million deliveries/s, and 2 relays on each load machine.
 A client lists those, and two of each other rack. No write failed, and it had no violation. Stolen time was 5% at the median, 33% at the 90th percentile and 53% at most. Shares are counted as above.
 
 | phase | time | limit | half; 90%; last machine | single requests, p50 / p99 | computing; sending; disk; stolen | the machines wait for | why the last were last |
@@ -132,12 +132,12 @@ A client lists those, and two of each other rack. No write failed, and it had no
 | – until the acknowledgement | | 3.3 ms | | 21 / 385 ms, of which 5.7 / 47 at the origin | | The relay, whose loop is 73% busy | |
 | – from then to a view | | 10 ms | | 5.7 / **827** ms | | The relay. A node's lag is 25 ms, and a relay's 105 at the median | |
 | A node dies silently, at 283,000 writes/s | Worst second 2.7 s | About 40 ms | 1.4; 1.8; 6.4 s | 33 / 1,819 ms | 10; 39; 2; 13% | As when healthy, whose worst second was about 2 s | The same |
-| A rack is lost for 10 s, with its relays | Worst second **6.9 s**; highest lag 7.7 s | 0.8 s: a third of the views load again | 6.8; 7.2; 7.2 s. A second over 200 ms until the rack returns | 57 / 4,981 ms | Survivors 12; 40; 2; 10% | Relays, which get half as many clients again and hold 2,400 to 8,600 requests. Saves take 3.8 s at p99, but 0.18 s at the origin | No tail: all read the late writes |
+| A rack is lost for 10 s, with its relays | Worst second **6.9 s**; highest lag 7.7 s | 0.8 s: a third of the views load again | 6.8; 7.2; 7.2 s. A second over 200 ms until the rack returns | 57 / 4,981 ms | Survivors 12; 40; 2; 10% | Relays, which get 50% more clients and hold 2,400 to 8,600 requests. Saves take 3.8 s at p99, but 0.18 s at the origin | No tail: all read the late writes |
 | The rack returns | Worst second 4.4 s | 0 | 3.0; 5.4; 6.1 s | 48 / 2,261 ms | 12; 37; 4; 8% | The nodes' catch-up: the origin's p50 rises from 6 to 32 ms | Not traced |
 | All clients restart under load | **13.8 s** | 0.9 s | Closed 1.1; 1.2; 1.8 s. Opened 7.8; 8.3; 9.3. Views loaded 11.6; 12.3; 13.8 | A client: 10.9 / 12.3 s | 10; 28; 1; 8% | The leader, 96% busy for 6 s. Then the views, beside a phase 1 for every key | Not traced |
 
-**Changes of relay probably cause the healthy tail.** With no fault, a relay's number of clients changed in 164 of 462 seconds of the load machines. Of 24 seconds with over 300 held requests, 22 followed such a change within a second.
-A relay that gets no CPU for 100 ms loses clients, each of which then loads 6,300 keys at a relay that lacks a third of them, which delays that relay's own clients. The clients' own count of changes was not collected.
+**Changes of relay probably cause the healthy tail.** With no fault, a relay's number of clients changed in 164 of 462 seconds of the load machines. Of 24 seconds with over 300 held requests, 22 followed such a change within a second, where chance would give about half.
+A relay that gets no CPU for 100 ms loses clients, each of which then loads 6,300 keys at a relay that lacks many of them, which delays that relay's own clients. The clients' own count of changes was not collected.
 
 `million-writes-steps.json` on the same machines, 6 s for each row:
 
