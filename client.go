@@ -113,11 +113,15 @@ type Client struct {
 	// closed is closed when Close has flushed the writers.
 	closed    chan struct{}
 	closeOnce sync.Once
+	// closing ends when Close begins, by beginClose. Each OpenWriter holds openMutex for reading, so that Close can wait for it.
+	closing    context.Context
+	beginClose context.CancelFunc
+	openMutex  sync.RWMutex
 	// refusedWriteCount adds to Stats.FailedWrites.
 	refusedWriteCount atomic.Uint64
 
 	mutex sync.Mutex
-	// writers holds the open writers. It is nil once Close has begun.
+	// writers holds the open writers. It is nil once Close has taken them.
 	writers map[*Writer]struct{}
 }
 
@@ -134,16 +138,19 @@ func (c *Client) getReadTimeout(ctx context.Context) time.Duration {
 	return min(cmp.Or(client.GetStallTimeout(ctx), c.config.Timeout), c.config.Timeout)
 }
 
-// Close closes every Writer, which flushes it, and then the connections. It returns
-// the writers' errors. It waits up to a second for the queued callbacks. Views keep
-// their contents, with growing lag.
+// Close cancels each OpenWriter in progress. It closes every Writer, which flushes it, and then
+// the connections. It returns the writers' errors. It waits up to a second for the queued
+// callbacks. Views keep their contents, with growing lag.
 func (c *Client) Close() error {
 	var err error
 	c.closeOnce.Do(func() {
+		c.beginClose()
+		c.openMutex.Lock()
 		c.mutex.Lock()
 		writers := slices.Collect(maps.Keys(c.writers))
 		c.writers = nil
 		c.mutex.Unlock()
+		c.openMutex.Unlock()
 
 		writerErrors := make([]error, len(writers))
 		var group sync.WaitGroup
@@ -258,6 +265,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	}
 	config.Timeout, config.Rack = cmp.Or(config.Timeout, DefaultTimeout), strings.TrimSpace(cmp.Or(config.Rack, os.Getenv(RackVariable)))
 	c := &Client{config: config, credentials: credentials, closed: make(chan struct{}), writers: map[*Writer]struct{}{}}
+	c.closing, c.beginClose = context.WithCancel(context.Background())
 	c.loop, c.callbacks = startLoop()
 	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.swapWithTTL, c.scanSavedKeys, c.visitStoredSizes, c.probeRange, c.getManyWithTTL, &c.refusedWriteCount, c.isStandby})
 	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: clientTLS, LocalAddress: config.LocalAddress})

@@ -2,7 +2,9 @@ package ringkv_test
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -117,5 +119,40 @@ func testBlockedCallback(t *testing.T, config ringkv.Config) {
 	assert.Greater(t, changes[1].Lag, blockedTime)
 	for index := 1; index < len(changes); index++ {
 		assert.Positive(t, changes[index].Version.Compare(changes[index-1].Version))
+	}
+}
+
+// TestCloseDuringOpenWriterReportsItsEffect closes a client once its open has sent a request, which may fence the name's earlier writer.
+func TestCloseDuringOpenWriterReportsItsEffect(t *testing.T) {
+	config := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
+	holder, _ := startWriter(t, config, "holder")
+	for round := range 30 {
+		name := fmt.Sprint("zone-", round, "/")
+		earlier, err := holder.OpenWriter(t.Context(), name)
+		require.NoError(t, err)
+		client, err := ringkv.Connect(t.Context(), config)
+		require.NoError(t, err)
+		results := make(chan error, 1)
+		go func() {
+			_, err := client.OpenWriter(t.Context(), name)
+			results <- err
+		}()
+		for len(results) == 0 && client.Stats().OutstandingRequests == 0 {
+			runtime.Gosched()
+		}
+		require.NoError(t, client.Close())
+
+		if err := <-results; err != nil {
+			require.ErrorIs(t, err, ringkv.ErrClosed)
+			require.ErrorIs(t, err, ringkv.ErrOutcomeUnknown)
+		}
+		require.Eventually(t, func() bool {
+			events, err := holder.NewWriterWatch(name).Poll(t.Context())
+			return err == nil && len(events) == 1 && (events[0].Epoch == earlier.Epoch() || events[0].State != ringkv.WriterAlive)
+		}, time.Minute, time.Millisecond, "name %q is alive in an epoch of the closed client", name)
+
+		_, err = client.OpenWriter(t.Context(), name)
+		require.ErrorIs(t, err, ringkv.ErrClosed)
+		require.NotErrorIs(t, err, ringkv.ErrOutcomeUnknown)
 	}
 }

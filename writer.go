@@ -333,8 +333,18 @@ func (c *Client) openWriter(ctx context.Context, name string, options []WriterOp
 	case settings.MaxPendingBytes < 0 || settings.MaxCachedKeys < 0:
 		return nil, fmt.Errorf("negative limit: %d pending bytes, %d cached keys", settings.MaxPendingBytes, settings.MaxCachedKeys)
 	}
-	core, err := callWithTimeout(ctx, c, func(done func(*writer.Writer, error)) func(error) {
-		return c.dispatcher.OpenWriter(name, settings.Options, done)
+	c.openMutex.RLock()
+	defer c.openMutex.RUnlock()
+	if c.closing.Err() != nil {
+		return nil, errClientClosed
+	}
+	core, err := callWithTimeout(ctx, c, func(done func(*writer.Writer, error)) (cancel func(error)) {
+		// A cancellation withdraws the open, and reports whether it may have fenced the earlier writer.
+		stop := context.AfterFunc(c.closing, func() { c.loop.Call(func() { cancel(errClientClosed) }) })
+		return c.dispatcher.OpenWriter(name, settings.Options, func(opened *writer.Writer, err error) {
+			stop()
+			done(opened, err)
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -342,14 +352,9 @@ func (c *Client) openWriter(ctx context.Context, name string, options []WriterOp
 	opened := &Writer{client: c, core: core, unyieldedKeys: map[record.Writer]unyieldedKeys{}, isUntracked: settings.IsUntracked}
 	opened.writerHandle, opened.errorQueue.handler = client.NewHandle(writerAccess{opened}), settings.ErrorHandler
 	opened.onSubmitted = opened.takeSubmitted
-	if !c.loop.Call(func() { opened.openMailbox(settings.IsTool) }) {
-		return nil, errClientClosed
-	}
+	c.loop.Call(func() { opened.openMailbox(settings.IsTool) })
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.writers == nil {
-		return nil, errClientClosed
-	}
 	c.writers[opened] = struct{}{}
 	return opened, nil
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/operations/backup"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // scriptedArchive has the cuts that a test chooses, one for each minute of 2030-01-01T00.
@@ -161,6 +162,21 @@ func TestRestoreReturnsKeysThatMovedBetweenZones(t *testing.T) {
 
 	cluster.run("restore", history.url, "--time", "latest").requireSuccess()
 	cluster.waitForContents(map[string][2]string{"alice": {"zone-1", "old"}, "bob": {"zone-2", "old"}, "carol": {"zone-2", "old"}})
+}
+
+func TestRestoreReleasesAnAbsentKeyThatWasAcquiredSince(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, "")
+	history := newScriptedArchive(t, cluster.getStatus().ClusterID)
+	history.publishCut(newArchiveEntry("{alice}/gold", "zone-1", "old"))
+	laterZone := cluster.openWriter("zone-2")
+	_, err := laterZone.AcquireGroup(t.Context(), []string{"{alice}/gold", "{alice}/sword"})
+	require.NoError(t, err)
+	require.NoError(t, laterZone.Close())
+
+	cluster.run("restore", history.url, "--time", "latest").requireSuccess()
+	_, err = cluster.openWriter("zone-1").AcquireGroup(t.Context(), []string{"{alice}/gold", "{alice}/sword"})
+	knownissue.Expect(t, "zone-2", func(t require.TestingT) { require.NoError(t, err) })
 }
 
 // The restore holds the name zone-2 if an earlier page had one of its keys.

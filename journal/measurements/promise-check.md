@@ -286,3 +286,8 @@ These promises have no check here, in addition to the README's [list](../../benc
 - A million keys that expire at once delay no ephemeral key, and time does not count toward a TTL while all replicas are down.
 - P6 after a ten-minute pause or with 10 million keys on a node, and a handoff of 35 GB with a second failure.
 - A `GetMany` of more than 256 keys or 4 MiB, a slow view's effect on other processes, and the refusal of writes after two lost disks.
+
+## Sixth check
+
+A model that wrote none of the system checked 0.5, with promisecheck and with a program of its own. That found [a wrong error of `OpenWriter`](../bugs/writer/close-hides-an-open.md),
+and a [known issue](../../docs/known-issues.md) of `restore`.
