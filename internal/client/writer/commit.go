@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/writer/flow"
@@ -97,9 +98,13 @@ func (o *Operation) FindMemberResult(key string) (Result, bool) {
 	return Result{}, false
 }
 
-// countBytes returns the memory of the members of c, which may be nil.
-func (c *commit) countBytes() (total int) {
-	for index := 0; c != nil && index < len(c.members); index++ {
+// countBytes returns the memory of c, which may be nil, and of its members.
+func (c *commit) countBytes() int {
+	if c == nil {
+		return 0
+	}
+	total := int(unsafe.Sizeof(*c))
+	for index := range c.members {
 		total += OperationOverheadBytes + len(c.members[index].Key) + c.members[index].countValueBytes()
 	}
 	return total

@@ -77,11 +77,6 @@ type Operation struct {
 	// IsInternal marks a write that the application has not made, for which no Flush waits.
 	IsInternal bool
 
-	// commit is set in an operation with members, and in each of them.
-	commit *commit
-	// buffer holds Value after CopyValue.
-	buffer *values.Buffer
-	anchor values.AnchorReference
 	// isSuperseded marks an operation whose Value counts in Dispatcher.supersededBytes, or is freed if isValueFreed.
 	isSuperseded, isValueFreed bool
 	// mayHaveOwnRecord marks the tail of a batchPrefix, unless the last phase 1 has shown that its record was not saved.
@@ -94,6 +89,11 @@ type Operation struct {
 	// reservedBytes is this operation's share of Writer.memory.
 	reservedBytes int32
 	sequence      uint64
+	// commit is set in an operation with members, and in each of them.
+	commit *commit
+	// buffer holds Value after CopyValue.
+	buffer *values.Buffer
+	anchor values.AnchorReference
 	// version is set while the operation is in a batch.
 	version        record.Version
 	submittedAt    time.Duration
