@@ -1,6 +1,7 @@
 package knownissue
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -50,4 +51,9 @@ func TestManualListsEveryKnownIssue(t *testing.T) {
 	page, err := os.ReadFile(filepath.Join(root, "docs", "known-issues.md"))
 	require.NoError(t, err)
 	require.ElementsMatch(t, markedTests, testName.FindAllString(string(page), -1))
+
+	rowCount := strings.Count(string(page), "| `Test")
+	readme, err := os.ReadFile(filepath.Join(root, "README.md"))
+	require.NoError(t, err)
+	require.Contains(t, string(readme), fmt.Sprintf("There are %d [known issues]", rowCount))
 }
