@@ -25,6 +25,14 @@ Under many messages a second, more ranges have an open promise of some outbox, a
 
 ## What each gained
 
+The outbox by itself, on 14 CPUs of a busy machine, with 48 nodes, 6 relays, 1,500 clients and 15,000 names, in three alternating runs:
+
+| | before | after |
+|---|---|---|
+| The first opens, s | 12.9, 8.4, 10.7 | 11.1, 5.5, 5.2 |
+| A restart, until the views are loaded, s | 17.6, 13.1, 11.8 | 16.5, 9.4, 8.0 |
+| Messages that one relay forwarded until the restart, thousands | 1,144, 1,258, 1,060 | 330, 308, 339 |
+
 The wait, **simulated**: beside a node that answers after 900 ms, an open took 902 ms, and now takes under 250.
 
 Both changes, on 60 storage and 42 load machines, with 2,500 clients, 25,000 names and 125,000 writes/s. One run each, on the same machines:
