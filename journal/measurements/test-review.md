@@ -188,7 +188,7 @@ The manual's takeover loop and `examples/zones` returned at `ErrOutcomeUnknown`,
 
 ## Changes of behavior
 
-Each was read for a lost write, an older version, an understated lag, a split commit, unbounded growth and a message that 0.4 misreads. None was found.
+Each, up to `5c4fe981`, was read for a lost write, an older version, an understated lag, a split commit, unbounded growth and a message that 0.4 misreads. None was found. 6,328 new seeds pass on `7f548eb6`, half of them with relays.
 
 | change | verdict |
 |---|---|
@@ -199,6 +199,7 @@ Each was read for a lost write, an older version, an understated lag, a split co
 | An open waits 100 ms for surplus fences | It still needs a quorum of every range, and of its previous voters |
 | `RingUpdate.ClientNumber` | It follows the fields of format 5. An agent and `status` of 0.4 work beside the new nodes |
 | `recover` checks for a running lost disk in its survey | Every request is built from a survey, and no disk has the retired ID |
+| `Client.Close` cancels the opens in progress | The cancellation runs on the loop, so after the open has started. Its test passes with the race detector |
 | Pacing of the first cut, of loads and of bulk messages; the deleted client delay | They change only times. The first cut's waiting reads keep their limit of 64 |
 
 ## The guarantees as contracts
