@@ -172,6 +172,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [secondary-runs.md](measurements/secondary-runs.md) | Reads, copies, cleaning and restarts up to `64074c6`, with their targets | |
 | [test-review.md](measurements/test-review.md) | Whether each test that changed in 0.5 is as strict as before | |
 | [ownership-check.md](measurements/ownership-check.md) | The ownership contract of 0.5, its recipes and the upgrade, on real processes | |
+| [table-at-peak.md](measurements/table-at-peak.md) | Failures and changes at peak on an idle machine, and the cause of each miss | |
 | [real-bytes.md](measurements/real-bytes.md) | Nodes of 2.5 to 10 GB: cleaning, a restart and a replacement | |
 | [interfaces.md](measurements/interfaces.md) | Bulk calls through each interface, and what limits `import` | |
 | [scale-runs.md](measurements/scale-runs.md) | The first release on 60 to 1,000 nodes | |

@@ -138,6 +138,8 @@ The cost is time: beside that load, the export took 25 s instead of 8, and its l
 
 ## Three runs of each row
 
+[table-at-peak.md](../measurements/table-at-peak.md) has later runs, and the traces of these misses.
+
 The idle machine's time ran out, so five rows have fewer. A run of `slow-disk-then-neighbor` in "tmpfs" reached its time limit of 82 s with no result.
 
 `bench/measure-peak.sh`, at load factor 3. A cell has the worst second's visible p99 in ms, and the steal. No run had a failed read or write, or a violation.
