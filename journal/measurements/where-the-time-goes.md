@@ -108,6 +108,7 @@ The benchmark keeps as many creates in flight for each node as at a quarter of t
 
 1. **A window cannot be below one request.** 10,000 clients with one each cost 40 MB, and a node queues 32 MB. So it refuses requests that keep to their windows, and clients repeat them. The limit of open requests fell to 0.2 to 1.4 MB on slow machines, where a save took 500 to 1,000 ms. `TestTenThousandClientsWithOneRequestEachAreNotRefused` shows the refusals.
 2. **Slow nodes flap.** A node with 60 to 75% of its time stolen answers its neighbors so late that it counts as cut off. It is demoted, and returns. The ring had 7 versions a second: 1,002 by the end of the first attempt, in which one node had lagged for four minutes, and its range had stopped. The links all worked once the processes had ended, and I did not trace that stop. Each version goes to 10,000 clients, and restarts the proposals of its ranges.
+   `flapping_test.go` in the simulator shows it. One of 6 nodes that is silent, or late to its neighbors, for 6 s of every 10 is demoted 6 times in a minute, with about 50 ring versions. With stalls of 1.4 s it counts as lagging, which has a backoff: 1 demotion, and 6 versions.
 3. **A client's work grows with the ring.** In one load process's profile, new rings took 21% of the CPU time, and the polling of 240 ranges' waiting keys 24%. It used 3 cores to save almost nothing.
 
 The first two need no slow machine in principle, but whether 240 dedicated machines would collapse is **unknown**. The next steps are a window that can pause a client, a backoff before an impaired node is promoted again, and ring changes that cost a client only the changed ranges.
