@@ -69,8 +69,11 @@ Paced fetches had [an earlier comparison](scale.md) on real machines, from befor
 
 ## Noticed, and not changed
 
-- **A disk that becomes slow under a heavy load is not measured.** The log takes its latency only from syncs with at most 256 KiB in flight, or once it has seen 250 ms. With flushes of 150 ms that began with the load,
+- **A disk that becomes slow as a heavy load starts costs throughput.** I guessed that it is not measured. The log takes its latency only from syncs with at most 256 KiB in flight, or once it has seen 250 ms. With flushes of 150 ms that began with the load,
   the simulated cluster saved 9 to 30 MB/s. After 2 s of light load on the same disks it saved 100 to 106. That cause is from the code, and was not traced. My first test of the credit had this start, and passed for one seed of four.
+  **Traced later, and that guess was wrong:** the latency is right within 0.5 s. But the log counts its disk as slow only after a wait of 20 ms, and until then ends each frame at 1 MiB. A burst in that time queues about 48 MiB of such frames,
+  of which a flush takes at most 4. Syncs wait for 3 s, requests time out, and admission cuts its limit from 32 MiB to 0.26, from which it needs up to 6 s more. Links of 10 Gbit/s halve the duration.
+  The first 3 s save 0 to 9 MB/s in three seeds, against 73 to 96 after a light load. With `isDiskSlow` always true they saved 97 in one seed, so joining the queued frames would probably fix it. It is a known issue: `TestLoadThatStartsAsDisksSlowDownKeepsItsRate`.
 - Hedging every late write lowered the simulated p99 beside one slow link from 10.9 to 7.0 ms, at no cost in six overload seeds. It also sent 2,500 hedges for about 7,000 writes on long links, where the comparison sends none.
 
 ## The list of 0.4

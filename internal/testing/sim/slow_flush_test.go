@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
@@ -107,5 +108,44 @@ func TestBurstOfNewKeysOnSlowDisksTakesAFewFlushes(t *testing.T) {
 		for _, w := range load.writers {
 			assert.Less(t, w.maxLatency, 7*syncTime, "simulated time")
 		}
+	})
+}
+
+// Until a sync has waited for 20 ms, the log ends each frame at 1 MiB. A burst within that time queues about 50 such frames,
+// of which a flush takes at most wal.MaxFramesInFlight. Requests time out behind them, and admission then cuts its limit to the minimum.
+func TestLoadThatStartsAsDisksSlowDownKeepsItsRate(t *testing.T) {
+	t.Parallel()
+	const valueBytes, syncTime, duration, minBytesPerSecond = 20_000, 150 * millisecond, 3 * time.Second, 50e6
+	measureRate := func(lightLoadTime time.Duration) (bytesPerSecond float64) {
+		runSlowDiskScenario(t, 3, func(c *cluster) {
+			var writers []*loadWriter
+			for index := range 4 {
+				writers = append(writers, c.startLoadWriter(fmt.Sprint("zone", index), 1500, valueBytes))
+			}
+			countSavedWrites := func() (count uint64) {
+				for _, w := range writers {
+					count += w.writeCount - w.pendingCount
+				}
+				return count
+			}
+			for index, m := range c.machines {
+				m.process.Hardware = simnet.Hardware{SyncTime: syncTime + time.Duration(index)*7*millisecond, IsSyncSerial: true}
+			}
+			writers[0].setClosedLoop(1)
+			c.advanceTime(lightLoadTime)
+			firstCount := countSavedWrites()
+			for _, w := range writers {
+				w.setClosedLoop(1000)
+			}
+			c.advanceTime(duration)
+			bytesPerSecond = float64((countSavedWrites()-firstCount)*valueBytes) / duration.Seconds()
+		})
+		t.Logf("%.0f MB/s after %v of light load", bytesPerSecond/1e6, lightLoadTime)
+		return bytesPerSecond
+	}
+	require.Greater(t, measureRate(2*time.Second), minBytesPerSecond)
+	bytesPerSecond := measureRate(0)
+	knownissue.Expect(t, "bytes in a simulated second", func(t require.TestingT) {
+		require.Greater(t, bytesPerSecond, minBytesPerSecond, "bytes in a simulated second")
 	})
 }
