@@ -354,7 +354,7 @@ func (n *Node) GetReport() wire.NodeReport {
 }
 
 // IsReady reports whether the node is admitted and not down, has been reached at its advertised address,
-// has no copy to finish, and serves all its ranges with a small lag.
+// has no copy to finish, and has ranges, all of which it serves with a small lag.
 func (n *Node) IsReady() bool {
 	if n.ring == nil || n.isStopped || n.controller.DescribeStop() != "" || !n.controller.HasBeenReached() {
 		return false
@@ -363,10 +363,12 @@ func (n *Node) IsReady() bool {
 	if member == nil || member.DiskID != n.identity.DiskID || !member.State.IsRunning() {
 		return false
 	}
-	for _, status := range n.replica.GetRangeStatuses() {
+	statuses := n.replica.GetRangeStatuses()
+	for _, status := range statuses {
 		if !status.IsServing || status.Lag > maxReadyLag {
 			return false
 		}
 	}
-	return true
+	// A replaced node that returns is up before it gets the ranges that it must copy.
+	return len(statuses) > 0
 }
