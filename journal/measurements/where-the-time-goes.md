@@ -109,6 +109,7 @@ The benchmark keeps as many creates in flight for each node as at a quarter of t
 1. **A window cannot be below one request.** 10,000 clients with one each cost 40 MB, and a node queues 32 MB. So it refuses requests that keep to their windows, and clients repeat them. The limit of open requests fell to 0.2 to 1.4 MB on slow machines, where a save took 500 to 1,000 ms. `TestTenThousandClientsWithOneRequestEachAreNotRefused` shows the refusals.
 2. **Slow nodes flap.** A node with 60 to 75% of its time stolen answers its neighbors so late that it counts as cut off. It is demoted, and returns. The ring had 7 versions a second: 1,002 by the end of the first attempt, in which one node had lagged for four minutes, and its range had stopped. The links all worked once the processes had ended, and I did not trace that stop. Each version goes to 10,000 clients, and restarts the proposals of its ranges.
    `flapping_test.go` in the simulator shows it. One of 6 nodes that is silent, or late to its neighbors, for 6 s of every 10 is demoted 6 times in a minute, with about 50 ring versions. With stalls of 1.4 s it counts as lagging, which has a backoff: 1 demotion, and 6 versions.
+   The stopped range did not appear in 24 simulated runs of 100 s, with 12 nodes and stalls of up to 7.5 s. With a whole rack starved, no write took over 8 ms. With 2 to 4 random nodes, some took up to 23 s, and none stayed behind once the stalls had ended.
 3. **A client's work grows with the ring.** In one load process's profile, new rings took 21% of the CPU time, and the polling of 240 ranges' waiting keys 24%. It used 3 cores to save almost nothing.
 
 The first two need no slow machine in principle, but whether 240 dedicated machines would collapse is **unknown**. The next steps are a window that can pause a client, a backoff before an impaired node is promoted again, and ring changes that cost a client only the changed ranges.
@@ -139,6 +140,8 @@ A client lists those, and two of each other rack. No write failed, and it had no
 
 **Changes of relay probably cause the healthy tail.** With no fault, a relay's number of clients changed in 164 of 462 seconds of the load machines. Of 24 seconds with over 300 held requests, 22 followed such a change within a second, where chance would give about half.
 A relay that gets no CPU for 100 ms loses clients, each of which then loads 6,300 keys at a relay that lacks many of them, which delays that relay's own clients. The clients' own count of changes was not collected.
+The simulator shows the mechanism, in `TestStallOfARelayDelaysTheClientsOfAnotherByLessThanItsDuration`. One of two otherwise idle relays stalls for 120 ms, and 13 to 15 clients with 6,000 keys each leave it. The other's own clients then get a write after 289 to 300 ms instead of 5, in three seeds.
+Clients whose timeout is 1 s stay, and it remains 5. With preloaded prefixes instead of keys, a smaller run had 10 ms. The relays' CPU times are assumed: 20 µs for a message, and 40 for a KiB. That this explains whole seconds is still only the correlation.
 
 `million-writes-steps.json` on the same machines, 6 s for each row:
 
