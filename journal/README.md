@@ -61,7 +61,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [batching.md](decisions/batching.md) | The first batch interval | Its rules for the interval and its sender threads, by [cycles.md](decisions/cycles.md) |
 | [cycles.md](decisions/cycles.md) | A busy loop in cycles, and what a write still costs | Its figures, by [saturation.md](decisions/saturation.md). The cycles, by [utilization.md](decisions/utilization.md) |
 | [utilization.md](decisions/utilization.md) | One batch interval, from a loop's utilization; what limits the tail and a saturated core | Its interval, by [tail-latency.md](decisions/tail-latency.md) |
-| [tail-latency.md](decisions/tail-latency.md) | The healthy tail, step by step; clients wait only for a loop with long batches | Its delay of clients, by [feedback-loops.md](decisions/feedback-loops.md#the-client-delay) |
+| [tail-latency.md](decisions/tail-latency.md) | The healthy tail, step by step; clients wait only for a loop with long batches | Its delay of clients, by [feedback-loops.md](decisions/feedback-loops.md#the-client-delay); its figures, by [stalls.md](decisions/stalls.md) |
 | [stalls.md](decisions/stalls.md) | Where a write's time goes, beside the floor; the descriptor table's stall; clients take sources in turn; the final comparison with Valkey | |
 | [fan-out.md](decisions/fan-out.md) | A key with thousands of watchers yields to other keys | |
 | [many-clients.md](decisions/many-clients.md) | Timeouts, probes and hints at a node with 10,000 clients | |
