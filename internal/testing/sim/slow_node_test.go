@@ -11,6 +11,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
@@ -128,6 +129,24 @@ func TestNeighborOfASlowNodeCanDie(t *testing.T) {
 			})
 		}
 	}
+}
+
+// With a round trip of 20 ms, no neighbor reports headroom, so the slow node keeps its votes.
+func TestNeighborOfANearlySufficientLinkCanDieInASlowNetwork(t *testing.T) {
+	var maxLag time.Duration
+	runSlowNodeScenario(t, 6, 0, func(r *slowNodeRun) {
+		r.slow.process.Hardware = slowHardware["nearly sufficient link"]
+		r.advanceTime(10 * time.Second)
+		r.stopNode(r.neighbor, losePower)
+		for end := r.Now() + 10*time.Second; r.Now() < end && r.err == nil; r.advanceTime(50 * millisecond) {
+			maxLag = max(maxLag, r.watching.GetLag())
+		}
+	}, func(drawn *settings) {
+		drawn.world.NetworkDelay = simnet.Delay{Minimum: 10 * millisecond, Maximum: 10 * millisecond}
+	})
+	knownissue.Expect(t, "lag after the neighbor's death", func(t require.TestingT) {
+		require.Less(t, maxLag, 8*time.Second, "lag after the neighbor's death")
+	})
 }
 
 // It has lost its votes for silence, and is then a learner that never catches up.
