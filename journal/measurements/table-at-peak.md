@@ -22,7 +22,7 @@ That is the [intended rule](../decisions/overload.md), and it was not changed. T
 
 | guess | result |
 |---|---|
-| A returning node gets votes or clients too early | No. In the traces it saves nothing until it has caught up, and within a second then carries its share with a lag under 100 ms |
+| A returning node gets votes or clients too early | No. It saves nothing until it has caught up. On 8 CPUs it then carried its share within a second, with a lag under 100 ms |
 | A ring change leaves waiting keys in routes that no reply resumes | No. `HandleRing` moves each of them |
 | The copy starves the writes | In part. The rate was as low before the copy began. On 8 CPUs the worst second was the start of the processes, and the copy's seconds had 65 to 107 ms |
 | The pacer does not see an overload | True: admission bounds the latency that it reads. But its floor for three ranges is about its first rate, by computation, so it could not yield anyway |
@@ -32,7 +32,7 @@ In one run on 14 busy CPUs the cluster was overloaded, so a node with slow flush
 
 ## The rolling restart's 428 ms, and the rack's 459
 
-Both came late in their runs, after the last node had returned, with a generator that was 236 and 255 ms late. **That is the benchmark's own garbage collection.** Its 40 clients and its checker share one heap of over 10 GB, which is collected once, after 25 to 30 s.
+Both came late in their runs, after the last node had returned, with a generator that was 236 and 255 ms late. **The benchmark's own garbage collection has that pattern.** Its 40 clients and its checker share one heap of over 10 GB, which is collected once, after 25 to 30 s.
 On 8 CPUs that took 2.0 s of CPU time in 0.6 s, made the generator 78 ms late, and raised the p99 from 65 to 259 ms, while no node's lag passed 90 ms. On 32 CPUs it was the worst second of both rows, with 25 and 31 ms.
 The two old runs have no such sample. The workloads of those two rows now end before that collection.
 
@@ -42,7 +42,7 @@ Is the disk slow by itself, or because of a burst of ringkv's? Each row is the w
 
 | row | p99, ms | read + written, MiB/s | a write, ms | cores that the host took | what else ran |
 |---|---|---|---|---|---|
-| `backup` | 1,999 | 58 + 127 | 17 | 0.2 | The export, at its lowest rate |
+| `backup` | 1,999 | 58 + 127 | 17 | 0.2 | The export, which read 33 MiB/s |
 | `backup` | 856 | 62 + 277 | 5.4 | 11.9 | The export |
 | `double` | 1,278 | 47 + 263 | 3.3 | 12.1 | No copy: the moves had ended 8 s before |
 | `halve` | 412 | 132 + 329 | 3.5 | 3.9 | The moves |
@@ -66,13 +66,15 @@ So the copies of 290 MiB had not ended at the kill, and two ranges waited for th
 
 ## Other rows
 
-- **3 million keys:** the 330 to 492 ms were on 16 CPUs. On 32, the first second is still the worst, with a lag of 390 ms. It was not profiled, since it meets the goal.
-- **The reload:** [load-progress.md](../decisions/load-progress.md#the-failed-watches) traces the failed watches and the time.
-- **Repair:** the nodes have 4 CPUs. The copy raised the p99 from 31 to 197 ms in the run with 2% steal. An earlier run of 25 s gave 61 ms, before the benchmark measured the rate.
+- **3 million keys:** the 330 to 492 ms were on 16 CPUs. On 32, the first second is still the worst, at 121 and 199.7 ms with lags of 390 and 610 ms, so the goal has no margin. Half of the CPUs were idle then, which refutes the lack of CPU time as the whole cause. That second was not profiled.
+  A third run was ended by the script's limit of 110 s, where the others took about 85. Its log is lost, so a hang is not excluded.
+- **The reload:** [load-progress.md](../decisions/load-progress.md#the-failed-watches) traces the failed watches and the time. Once clients took their sources in turn, the idle machine gave 24.3 s, and 14 CPUs of a busy one 22.7.
+  In the latter the mean link carried 21.3 s of bytes, the least loaded 20.1 and the last 22.6. The miss has no row in the known issues, since the simulator does not show it: without TCP, 60 and 400 clients take 1.17 and 1.15 times the values' time.
+- **Repair:** the nodes have 4 CPUs. The copy raised the p99 from 31 to 197 ms in the run with 2% steal, and from 25 to 70 in that with none. An earlier run of 25 s gave 61 ms, before the benchmark measured the rate.
 
 ## The runs
 
-[The manual](../../docs/performance.md#failures-and-changes-at-peak) lists every run on the idle machine. They are of builds from `4a8fea09` to the freeze of 0.5's protocol, on a fresh virtual machine for each 6 to 10 runs.
+[The manual](../../docs/performance.md#failures-and-changes-at-peak) lists every run on the idle machine. They are of builds from `4a8fea09` to `c03fa2e5` or just before it, on a fresh virtual machine for each 6 to 10 runs.
 One of those lost 17 to 38% of its CPU time to its host throughout. Two seconds of busy loops before the runs do not predict that: they showed no steal on a machine whose runs then had up to 17%.
 
 To fit the time, the rows with a neighbor start their first fault at second 2 instead of 5, and end 6 s after the return instead of 10. The outages are as long as before.
