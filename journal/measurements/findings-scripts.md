@@ -24,7 +24,7 @@ A first pass on `18620aba` had the same exceptions, apart from those of timing.
 | Reserved, three runs at once | 160 | 2 of 3 |
 | The same | 93 to 97 | 0 of 3 |
 
-`18620aba` passed 4 of 4, at 124 to 127, so these runs neither show nor exclude a regression. In the one failed run whose ring was read, the slow node lagged by 12 s and still voted.
+`18620aba` passed 4 of 4, at 124 to 127, so these runs neither show nor exclude a regression. Later runs found none: side by side at a load of 150 to 200, `c03fa2e5` failed 1 of 8 and `4a8fea09` 2 of 8. In the one failed run whose ring was read, the slow node lagged by 12 s and still voted.
 The likely cause, which was not traced on the processes, is the [remainder of the rule](../decisions/lagging-voters.md#a-link-that-nearly-suffices): it needs neighbors whose writes take under two syncs plus 4 ms, and busy CPUs take that evidence away.
 The simulator has the same outage with a round trip of 20 ms, and not with 6 ms. That is the test of the known issue.
 
