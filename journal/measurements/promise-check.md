@@ -289,5 +289,63 @@ These promises have no check here, in addition to the README's [list](../../benc
 
 ## Sixth check
 
-A model that wrote none of the system checked 0.5, with promisecheck and with a program of its own. That found [a wrong error of `OpenWriter`](../bugs/writer/close-hides-an-open.md),
-and a [known issue](../../docs/known-issues.md) of `restore`.
+A model that wrote none of the system checked 0.5 twice. The **first pass** used commits from `4922ed75` to `b269dccd`, and the **final pass** the last product commit, `c03fa2e5`.
+The machine had 32 shared cores, and a load average of 35 to 225. No seed was repeated.
+
+promisecheck was unchanged, and had `-library-host`. Each pass used every profile and every fault flag, and `-tls`, `-racks` and `-relays`, on 3 to 9 nodes.
+
+A second program, which is not in the repository, ran 4 to 9 nodes in 3 racks, 3 relays, 3 archive workers with `--interval 100ms`, and 4 zones, for 60 to 120 s of faults.
+Each kind of process was killed, stopped and paused independently of the others. Meanwhile nodes joined and left, a rack failed, all processes restarted, or all nodes lost power and one its disk.
+Zones traded gold between 64 players of 41 keys, took players by force, and adopted each other. Each commit also created a key with its nonce and its messages, so every state contains its own history.
+
+Each cell of runs and operations has the first pass, and then the final one.
+
+| promise | check | runs | operations | result | not covered |
+|---|---|---|---|---|---|
+| P1 to P8, commits, takeover and expiry, also through relays, the agent and C | [promisecheck](../../bench/cmd/promisecheck/README.md#promises) | 16; 6 | 4.6 and 2.1 million saved writes; 21.5 and 8.6 million reads | Held | Its [list](../../bench/cmd/promisecheck/README.md#not-covered) |
+| Their time limits | The same runs | 16; 6 | Convergence took at most 2.9 and 1.5 s | **7 `healthy-lag`** in seed 61002, below. None in the final pass | Latency |
+| A saved commit stays, and a refused one never applies | The zones' records against the final keys | 10; 3 | 332,505 and 101,819 saved commits | Held | Network partitions, TLS and the agent, in this and all later rows |
+| A message is applied exactly once, and gold is conserved | In every cut and at the end, each transfer is applied once, or is in one inbox or outbox. Half of the gifts are sent twice | 10; 3 | 395,009 and 114,387 messages | Held | `Call`, and messages with a TTL |
+| Reads show whole commits, never go back, and understate no lag | Views of a prefix of 2,624 keys and of single keys, `Changes` and `GetMany`, direct and through relays | 10; 3 | 2.9 and 0.8 million reads of a player; 418 and 115 changes of relay | Held | A relay's memory limit |
+| Every cut is consistent, and the change stream has no gap | A consumer restarts from its cursor, also within batches. Each cut has every commit that was saved before the previous cut's time, and the last equals the cluster | 10; 3 | 2,807 and 768 cuts; 2.7 and 0.8 million changes | Held. Faults left up to 18 s between two cuts, apart from seed 11, below | Buckets, thinning, partitions of the stream |
+| A restore equals its point, and keeps messages exact | In place or into a new cluster, beside a node's kill. Zones then deliver the pending messages | 10; 3 | 224,492 and 65,987 keys | Held for keys with a value. **One known issue**, below | `--prefix` |
+| S1 to S3, S5 | Reads of a standby whose nodes and followers fail too, and then `promote` | 3; 1 | 155,906 and 45,123 promoted keys | Held, within the limit of S3 | S4, and a promotion after a loss of the primary |
+| An open resumes its name's outbox | Processes of 30 names are killed or paused while they send. Each name is opened once more, and nobody adopts it. Each saved commit must have one message | 3; 1 | 19,350 and 5,430 names; 379,703 and 34,635 messages | Held | |
+| O1 through an adoption and a restart | A name adopts the name that took its keys and gave them TTLs. A new client's put must succeed for a yielded key, and fail for an omitted one | 10; 3 | 8,056 and 1,600 keys | Held | 7,418 and 1,496 further keys, whose adoption had an unknown outcome, which allows either result |
+| A failed open has no effect, unless its outcome is unknown, and fences no later writer | A client closes within 30 ms of the start of `OpenWriter` | 10; 3 | 5,640 and 1,372 opens | **Broken** in 3 earlier runs, and [fixed](../bugs/writer/close-hides-an-open.md) in `586b207a`. Held since | |
+| D5 | The `recover --disks-not-restored` that `status` advises, within the runs above | | 29 and 11 recoveries | No write was lost | |
+| R1, R5, R6, and the reload of views | Two voters are destroyed under load, while the third is paused. Three wrong `recover` commands must be refused first | 4; 2 | 1,600 and 800 keys | Held. 114 and 6 keys lost writes, all in ranges that lost two voters | R3, R4, R7 |
+
+O3 to O7, conditional writes, credentials, the agent's own contracts and the sizes of the requirements had no check here beyond promisecheck's.
+
+### Other results
+
+- **A restore leaves the later owner of an absent key.** It finds surplus keys by a scan, which lists only keys with a value. So a restored zone could not acquire its player's group without `Force`.
+  It is a [known issue](../../docs/known-issues.md), since a fix needs a new kind of listing. The program now forces such a group.
+- **Seed 61002** (`-relays 3 -tls -profile edits -nodes 5`) had 7 reads with a lag of over 1 s, about 1.4 s after `status` was healthy, at a load average of 60 to 120. The 3 that were printed had 1.05 to 1.10 s.
+  The cause was not traced. Those flags passed with another seed on 14 reserved cores.
+- **A standby that catches up showed parts of commits.** A follower that is behind merges cuts, and a resync or delivered messages add many deleted keys, so a tag of 41 keys passed the 256 changes of S3.
+  The manual now says so. In one run, all 60 such intervals had over 256 changed keys. An earlier run only required a lag of over 1 s of its 85 such reads.
+- **A follower exits if no node of the standby runs at its start.** The manual promised a wait, and now says that this begins after the start.
+
+### Planted defects
+
+| defect | reported |
+|---|---|
+| A fence reports every outbox as empty | **Missed** by the trades, since any later adoption lists the outbox again. So the check of single opens was added: 10 missing messages |
+| An outbox ignores its marker | 8 messages applied twice |
+| A zone omits 1% of its acknowledgements | 83 messages applied twice |
+| The archive trusts a new change set | 3,228 gaps, and six other checks of cuts |
+| A relay reports its own clock as the watermark | 60 understated lags |
+| A follower's commits have 2 keys | 1,688 parts of commits |
+| No record has a former owner | 43 lost keys written. **Missed** when only the client ignored them, since nodes refuse the put too |
+| A relay does not mark a commit's keys; an adoption ends a loss without reporting it | **Missed** in one run of 30 s |
+
+### Errors of the checker
+
+The table omits the first three runs, which had the first three errors.
+
+- A zone did not acquire the new key of a failed commit again, as the manual requires, so its later commits were refused.
+- It took the delete of a failed commit's key for a change of the saved one. A batch may delete a key that the consumer never saw.
+- It expected the old owner after a restore, where an adoption was under way at the cut. It now also accepts a name that had begun to adopt that owner.
+- In seed 11, `status --timeout 3s` ended before its advice, which takes 4 s without a controller leader. The cluster waited for 3 minutes, until the advised command was run by hand, and then passed every check of its data.
