@@ -335,7 +335,7 @@ O3 to O7, conditional writes, credentials, the agent's own contracts and the siz
 | A fence reports every outbox as empty | **Missed** by the trades, since any later adoption lists the outbox again. So the check of single opens was added: 10 missing messages |
 | An outbox ignores its marker | 8 messages applied twice |
 | A zone omits 1% of its acknowledgements | 83 messages applied twice |
-| The archive trusts a new change set | 3,228 gaps, and six other checks of cuts |
+| The archive trusts a new change set | 3,228 gaps, and seven other checks of cuts |
 | A relay reports its own clock as the watermark | 60 understated lags |
 | A follower's commits have 2 keys | 1,688 parts of commits |
 | No record has a former owner | 43 lost keys written. **Missed** when only the client ignored them, since nodes refuse the put too |
