@@ -45,7 +45,7 @@ The tail has no single cause: every step takes about twice its median.
 
 | change | how it was found | gain by itself |
 |---|---|---|
-| A server grows its descriptor table at its start | The slow second was one batch of 19 to 41 ms with no CPU time. Its thread slept in `expand_files`: a new connection was the first descriptor past a power of two, and Linux waits for an RCU grace period to double the table | Such batches were in 2 of 5 runs under `perf`, on up to 3 nodes. Before that, stalls of 13 to 40 ms in the same second of the run made up a quarter to all of the tail in 4 runs, and a p99 of 39 in one. Afterwards, no second of 10 ringkv runs at the high rate with under 5% of steal time had a p99 over 11.5 |
+| A server grows its descriptor table at its start | The slow second was one batch of 19 to 41 ms with no CPU time. Its thread slept in `expand_files`: a new connection was the first descriptor past a power of two, and Linux waits for an RCU grace period to double the table | Such batches were in 2 of 5 runs under `perf`, on up to 3 nodes. Before that, stalls of 13 to 40 ms in the same second of the run made up a quarter to all of the tail in 4 runs, and a p99 of 39 in one. Afterwards, the worst second of 12 runs at the high rate with under 5% of steal time had a p99 of 15.7, which was not traced, and the next 11.5 |
 | Nodes number new clients, which take the voters of a range in turn | The trace had each node's share. With random sources, nodes took 8,000 to 16,000 writes/s, and their typical batches 0.30 to 1.17 ms. The clients of the busiest had a p99 of 10.0, and of the least busy 7.7 | p50 3.6 and 3.8 against 4.4, with 1 to 4% of steal time. In the quiet run, the batches were 0.40 to 0.53 ms. By computation, the busiest node serves 14.5 of 40 clients against 16.4. No gain at the low rate |
 | The size of a range is summed from 1,024 pages | The status page's scan of every slot held the loop for about 2 ms, every 2 s | Not measured by itself. It also deleted the cache of those sizes |
 | Zeros precede the log only for frames of up to 32 KiB, not 64 | Frames at the high rate have about 60 KiB, so every byte was written twice | A run without zeros and collections: p50 3.11 against 3.18, and 77 µs against 80. Its syncs were 0.07 ms slower, and the loops' four steps 0.15 faster |
@@ -85,11 +85,11 @@ These series ran at `8d8ccb4a`, which still had the client delay:
 | Its largest node, MB; idle afterwards, % of a core, in steps of 0.5 | 302, 298, 304; 2, 1.5, 1.5 | 295, 299, 299; 1.5, 1.5, 2.5 | |
 | Polled once in 33 ms, low | 44 / 68, 38 / 67, 40 / 68; 156, 163, 165. Library and runtime: 135, 139, 132 | | |
 
-The final series ran at `5c4fe981`. Its headline runs are in [`bench/results/headline.txt`](../../bench/results/headline.txt), without the nodes' own histograms. The host took up to 28% of the first round's time.
+The final series ran at `5c4fe981`, three rounds on one machine and two on another. Its headline runs are in [`bench/results/headline.txt`](../../bench/results/headline.txt), without the nodes' own histograms. The host took up to 28% of the first round's time.
 
 | series | ringkv | 0.4 | Valkey, 2 primaries |
 |---|---|---|---|
-| `edits.json`, high | 5.66 / 16.64\*, 2.67 / 5.76, 2.98 / 6.91; 72, 80, 79 |  | 13.70 / 40.70\*, 6.05 / 11.39, 6.66 / 12.03; 66, 72, 72 |
+| `edits.json`, high | 5.66 / 16.64\*, 2.67 / 5.76, 2.98 / 6.91, 3.55 / 8.51\*; 72, 80, 79, 78 | 6.62 / 12.03; 53 | 13.70 / 40.70\*, 6.05 / 11.39, 6.66 / 12.03, 6.88 / 19.45; 66, 72, 72, 72 |
 | Three cores, 92,000 writes/s | 12 / 469, 6.1 / 32, 5.2 / 17; 32, 32, 31 | | |
 | Three cores, 100,000 | 11 / 74\*, 6.7 / 37, 160 / 967; 30, 30, 28 | | |
 
@@ -105,10 +105,10 @@ Valkey's other layouts, over all series. `primaries` counts those on each 3 node
 
 | aim | result | the obstacle, and the measurement that shows it |
 |---|---|---|
-| Half of Valkey's p99, low | 3.4 against 5.2 ms: **0.66**. The median is 0.49 | Valkey's p99 is a fifth lower than in the last series, probably for the free CPU, so half of it is within 1.5 times the floor. [The steps](#the-steps) give 0.9 ms of the tail to the disk and 0.9 to the clients' wake-up, which every store pays. No variant moved either |
-| The same, high | 6.2 against 11.1 ms: **0.56**. The median is 0.49 | The disk takes 2.2 ms of the tail, and four busy loops 1.8. A loop spends 42% of its time in socket writes, and fewer of those only let it run more batches. The longest stalls that remain are collections: 8 to 12 ms, in which the collector's three threads share 2 CPUs with the loop |
-| No more CPU time than Valkey, high | 78 against 72 µs | A loop that never waits is 95% busy at this rate whatever a write costs, and the same write costs 30 µs in long batches. Only a wait lowers that, and [every wait](tail-latency.md#the-batch-interval) cost more latency than it saved CPU time. 0.4 is that choice: 50 µs, at twice the latency |
-| A third with `edits.json` | 6.3 against 11.7 ms: **0.54**. The median is 0.44 | Deltas take 0.4 ms off the disk's steps at p50, and nothing off the loops', whose cost is messages and not bytes. A third of Valkey's p99 is 1.6 times the floor |
+| Half of Valkey's p99, low | 3.3 against 5.4 ms: **0.62**. The median is 0.48 | Valkey's p99 is a sixth lower than in the last series, probably for the free CPU, so half of it is within 1.5 times the floor. [The steps](#the-steps) give 0.9 ms of the tail to the disk and 0.9 to the clients' wake-up, which every store pays. No variant moved either |
+| The same, high | 6.4 against 12.5 ms: **0.51**. The median is 0.48 | The disk takes 2.2 ms of the tail, and four busy loops 1.8. A loop spends 42% of its time in socket writes, and fewer of those only let it run more batches. The longest stalls that remain are collections: 8 to 12 ms, in which the collector's three threads share 2 CPUs with the loop |
+| No more CPU time than Valkey, high | 78 against 73 µs | A loop that never waits is 95% busy at this rate whatever a write costs, and the same write costs 30 µs in long batches. Only a wait lowers that, and [every wait](tail-latency.md#the-batch-interval) cost more latency than it saved CPU time. 0.4 is that choice: 50 µs, at twice the latency |
+| A third with `edits.json` | 6.3 against 12.0 ms: **0.53**. The median is 0.42 | Deltas take 0.4 ms off the disk's steps at p50, and nothing off the loops', whose cost is messages and not bytes. A third of Valkey's p99 is 1.6 times the floor |
 | 100,000 writes/s on 3 cores | One run of three | The burst needs 110,000 writes/s, and 28 µs a write give 107,000. So every run queues for some tens of ms, and one stall then starts [an overload](cpu-per-write.md) |
 | 138,000 with `edits.json` | Not run again | It needs under 20 µs a write. A write costs [28 to 30](cpu-per-write.md#at-the-limit) with either workload, mostly in cache misses for each record |
 | 60 µs in a polled client | 132 to 139 | [The workload's blocking reads](tick-mode.md#results) cost 58 µs, and the rest is spread thinly. This is more than the 104 to 125 of the last series, on another machine, and was not traced |
