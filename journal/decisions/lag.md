@@ -56,3 +56,17 @@ By reasoning, over four connections that fill one link can now queue up to 20 ms
 
 On an idle machine, the burst of 4 MiB values showed no such cost. Other writers' p99 in three alternating runs was 120, 27 and 24 ms at `64074c6`, and 36, 30 and 50 with this rule.
 With a fixed 2 ms it was 62, 27 and 44, and with the first release's rule in today's code 58, 24 and 47. So the rule stays.
+
+## A test that passed by its seeds
+
+After 3139be9e, which changes a client's sources, one of the 12 seeds of `TestLagStaysUnderOneSecondOnUnevenMachines` had a lag of 1.05 s. More seeds show that its limit had not held before either. Every run over 1 s had 60 ms of jitter and an impaired node:
+
+| runs with a lag of 1 s | before that commit | after | the highest lag before; after, s |
+|---|---|---|---|
+| That test with 600 seeds, whose medians are 274 and 270 ms | 7 | 8 | 1.1; 1.4 |
+| 600 with 60 ms of jitter and an impaired node | 17 | 24 | 1.4; 3.7 |
+| 900 of that kind with a power loss | 11 | 7 | 1.4; 3.7 |
+
+The shares do not differ beyond chance. The two highest runs, of 2.2 and 3.7 s, both follow a power loss and the commit, and were not traced.
+The limit of 1 s stays for every healthy period and every lower jitter. The other runs have limits of their own, and a second test bounds their share of 120 runs. The known issue now names this trigger.
+That test's first limit for one run, 1.5 s, was a guess that the run of 3.7 s refuted. Reverting the commit would have made the old seeds pass, and fixed nothing.

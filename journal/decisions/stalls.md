@@ -116,3 +116,17 @@ Valkey's other layouts, over all series. `primaries` counts those on each 3 node
 **The next step is the admission target.** With 6 ms in place of 20, three cores at 100,000 writes/s had a p99 of 41 and 66, against 169 and 238, and 46 and 1,450 with random sources. That was before the descriptor table's fix.
 With [the earlier pairs](cpu-per-write.md#a-lower-admission-target), it won 6 of 7. It is not adopted, because it also makes any stall of 8 ms cut the limit, and its effect on failures at peak was not measured.
 The windows would also need a term for each client's round trip.
+
+## Three cores, side by side
+
+At `b5feec72`, three rounds of the series `cores` on the idle machine, with no failed write or violation. A cell has the visible p99 in ms, and the steal time if it was over 3%.
+
+| store, offered writes/s | p99 of each run | server µs for a write |
+|---|---|---|
+| Valkey, 46,000 | 36 (5%), 25, 24 | 54 |
+| 0.4, 84,000 | 161 (7%), 33, 37 | 29 |
+| 0.5, 92,000 | 93, 117, 24 | 32 |
+| 0.5, 100,000 | 29, 42, 72 | 30 |
+| 0.5 with `edits.json`, 100,000 | 778, 680, 922 | 29 |
+
+The lower load had the worse median, so these p99s depend on single stalls, and 100,000 writes/s under 50 ms is not dependable. `edits.json` costs no more for a write, and why its tail is longer was not traced.

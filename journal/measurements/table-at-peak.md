@@ -68,6 +68,7 @@ So the copies of 290 MiB had not ended at the kill, and two ranges waited for th
 
 - **3 million keys:** the 330 to 492 ms were on 16 CPUs. On 32, the first second is still the worst, at 121 and 199.7 ms with lags of 390 and 610 ms, so the goal has no margin. Half of the CPUs were idle then, which refutes the lack of CPU time as the whole cause. That second was not profiled.
   A third run was ended by the script's limit of 110 s, where the others took about 85. Its log is lost, so a hang is not excluded.
+  Three more runs of `b5feec72` ended after 105, 82 and 87 s, with 381, 140 and 155 ms at 24, 4 and 1% steal. So steal alone can take a run to that limit.
 - **The reload:** [load-progress.md](../decisions/load-progress.md#the-failed-watches) traces the failed watches and the time. Once clients took their sources in turn, the idle machine gave 24.3 s, and 14 CPUs of a busy one 22.7.
   In the latter the mean link carried 21.3 s of bytes, the least loaded 20.1 and the last 22.6. The miss has no row in the known issues, since the simulator does not show it: without TCP, 60 and 400 clients take 1.17 and 1.15 times the values' time.
 - **Repair:** the nodes have 4 CPUs. The copy raised the p99 from 31 to 197 ms in the run with 2% steal, and from 25 to 70 in that with none. An earlier run of 25 s gave 61 ms, before the benchmark measured the rate.
