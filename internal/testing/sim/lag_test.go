@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
-	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 var lagSeedCount = flag.Uint64("lag-seeds", 12, "number of seeds of each test of lag")
@@ -86,10 +84,7 @@ var impairments = []impairment{
 	}},
 }
 
-// Under knownIssueJitter, an impaired node can raise the lag to over 1 s.
-const knownIssueJitter = 60 * millisecond
-
-func TestLagStaysUnderOneSecondOnUnevenMachines(t *testing.T) { checkLag(t, knownIssueJitter, false) }
+func TestLagStaysUnderOneSecondOnUnevenMachines(t *testing.T) { checkLag(t, 60*millisecond, false) }
 
 func TestLagStaysUnderOneSecondWhenMovesCannotOverlapUnderLessJitter(t *testing.T) {
 	checkLag(t, 30*millisecond, true)
@@ -104,34 +99,9 @@ func checkLag(t *testing.T, maxJitter time.Duration, interruptsOverlaps bool) {
 		}
 		t.Run(fmt.Sprint(seed, " ", impairments[drawn.impairmentIndex].name), func(t *testing.T) {
 			t.Parallel()
-			require.Less(t, drawn.checkLimits(t), 1500*millisecond)
+			require.Less(t, drawn.measureLag(t), time.Second)
 		})
 	}
-}
-
-// Under knownIssueJitter, about 4% of the runs with an impaired node pass 1 s, and any change of the messages selects other seeds.
-// So this test bounds their share of 120 runs, besides the lag of each.
-func TestLagStaysUnderOneSecondBesideAnImpairedNodeUnderHighJitter(t *testing.T) {
-	testutil.SkipIfShort(t, "120 simulations")
-	t.Parallel()
-	const runCount, maxHighLagCount = 120, 9
-	var highLagCount atomic.Int32
-	t.Run("runs", func(t *testing.T) {
-		for seed := range uint64(runCount) {
-			drawn := lagScenario{seed: seed, jitters: []time.Duration{knownIssueJitter}, impairmentIndex: 1 + int(seed)%(len(impairments)-1)}
-			t.Run(fmt.Sprint(seed, " ", impairments[drawn.impairmentIndex].name), func(t *testing.T) {
-				t.Parallel()
-				highest := drawn.checkLimits(t)
-				require.Less(t, highest, 5*time.Second)
-				if highest >= time.Second {
-					highLagCount.Add(1)
-				}
-			})
-		}
-	})
-	t.Logf("%d of %d runs have a lag of 1 s", highLagCount.Load(), runCount)
-	require.LessOrEqual(t, highLagCount.Load(), int32(maxHighLagCount))
-	knownissue.Expect(t, "runs with a lag of 1 s", func(t require.TestingT) { require.Zero(t, highLagCount.Load(), "runs with a lag of 1 s") })
 }
 
 // A move after a probe waits for two barriers and, if it cannot overlap, for the large values in transit.
@@ -147,8 +117,7 @@ func searchForHighLag(t *testing.T, impairmentName string, interruptsOverlaps bo
 	const maxSeedCount = 200
 	index := slices.IndexFunc(impairments, func(candidate impairment) bool { return candidate.name == impairmentName })
 	for seed := uint64(0); seed < maxSeedCount && highest < time.Second; seed++ {
-		healthy, impaired, _ := lagScenario{seed, []time.Duration{knownIssueJitter}, index, interruptsOverlaps}.measureLag(t)
-		highest = max(highest, healthy, impaired)
+		highest = max(highest, lagScenario{seed, []time.Duration{60 * millisecond}, index, interruptsOverlaps}.measureLag(t))
 	}
 	return highest
 }
@@ -161,18 +130,8 @@ type lagScenario struct {
 	interruptsOverlaps bool
 }
 
-// checkLimits returns the highest lag of a run. Only an impairment under knownIssueJitter may raise it to 1 s.
-func (s lagScenario) checkLimits(t *testing.T) time.Duration {
-	healthy, impaired, jitter := s.measureLag(t)
-	require.Less(t, healthy, time.Second)
-	if s.impairmentIndex == 0 || jitter < knownIssueJitter {
-		require.Less(t, impaired, time.Second)
-	}
-	return max(healthy, impaired)
-}
-
-// measureLag returns the highest lag of any view before the impairment and from its start on, and the jitter that it has drawn.
-func (s lagScenario) measureLag(t *testing.T) (healthy, impaired, jitter time.Duration) {
+// measureLag returns the highest lag of any view before, during and after the impairment.
+func (s lagScenario) measureLag(t *testing.T) time.Duration {
 	random := rand.New(rand.NewPCG(s.seed, 2))
 	r := startLatencyRun(t, latencySettings{
 		seed: s.seed, nodeCount: pickElement(random, 3, 6), clientCount: 6, watchedClientCount: 2, keysPerClient: 50, valueBytes: 100, writesPerSecond: 500,
@@ -191,14 +150,14 @@ func (s lagScenario) measureLag(t *testing.T) (healthy, impaired, jitter time.Du
 	for _, process := range r.processes {
 		process.Hardware = drawUnevenHardware(random, 5*millisecond)
 	}
-	healthy = r.measureHighestLag(2 * time.Second)
+	healthy := r.measureHighestLag(2 * time.Second)
 	endImpairment := impairments[s.impairmentIndex].start(r, pickElement(random, r.machines...))
-	impaired = r.measureHighestLag(pickElement(random, 2*time.Second, 5*time.Second))
+	impaired := r.measureHighestLag(pickElement(random, 2*time.Second, 5*time.Second))
 	endImpairment()
 	returning := r.measureHighestLag(3 * time.Second)
 	t.Logf("highest lag: %v before, %v during, %v after, with up to %v of jitter", healthy, impaired, returning, r.Config.LinkJitter.Maximum)
 	r.finish()
-	return healthy, max(impaired, returning), r.Config.LinkJitter.Maximum
+	return max(healthy, impaired, returning)
 }
 
 // The recovery of a large value takes about as long as the recovery delay, and its writer's retry longer.
