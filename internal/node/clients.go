@@ -23,8 +23,6 @@ type clientSet struct {
 	// socketCount counts the connections in ids that are no channel of a relay.
 	socketCount  int
 	refusedCount uint64
-	// numberedCount counts the clients that have got a wire.RingUpdate.ClientNumber.
-	numberedCount uint64
 }
 
 func (s *clientSet) add(connection eventloop.Connection, id uint64) {
@@ -129,11 +127,6 @@ func (n *Node) handleHello(connection eventloop.Connection, hello *wire.Hello) {
 	}
 	update := wire.NewRingUpdate(n.ring, hello.RingVersion)
 	update.PassTime = n.computePassTime()
-	if hello.RingVersion == 0 && hello.ClientID != 0 && !hello.IsTool {
-		// Nodes with consecutive IDs start at different voters and ranges, because 2^16 modulo 3 is 1.
-		update.ClientNumber = uint64(n.id)<<16 + n.clients.numberedCount
-		n.clients.numberedCount++
-	}
 	connection.Send(update)
 }
 

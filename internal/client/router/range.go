@@ -93,7 +93,7 @@ func (r *Router) updateRanges(current *ring.Ring) {
 	for _, previous := range r.ranges {
 		previous.isReplaced = true
 	}
-	preferred, arcs := planSources(current, cmp.Or(r.session.GetClientNumber(), r.seed)), current.GetTargetArcs()
+	preferred, arcs := planSources(current, r.seed), current.GetTargetArcs()
 	ranges := make([]*Range, len(current.Ranges))
 	for index := range current.Ranges {
 		placement := &current.Ranges[index]
@@ -148,33 +148,30 @@ func compareLocality(left, right *voter) int {
 	}
 }
 
-// planSources covers the ring with few nodes, so that one message carries the changes of several ranges. The arcs form
-// three chains, each of which continues with a node whose arc starts where the last one ends. A client follows one chain for
-// a lap, so the client numbers 3n to 3n+2 take each voter of each range once. The lap's first range varies with n, because a chain
-// need not end where it began. The plan is for Target, which a brief failure does not change.
+// planSources covers the ring with few nodes, so that one message carries the changes of
+// several ranges. Where a source's arc ends, it takes a node whose arc starts there, so each
+// voter of a range gets a third of the clients. It plans for Target, which a brief failure does not change.
 // journal/decisions/delivery.md compares this with taking each range from the writers' origin.
-func planSources(current *ring.Ring, clientNumber uint64) []ring.NodeID {
+func planSources(current *ring.Ring, seed uint64) []ring.NodeID {
 	sources := make([]ring.NodeID, len(current.Ranges))
-	chainIndex, firstIndex := int(clientNumber%ring.ReplicaCount), int(clientNumber/ring.ReplicaCount%uint64(len(sources)))
-	var chainEnds [ring.ReplicaCount]ring.NodeID
-	// The second lap overwrites the ranges before firstIndex.
-	for position := range firstIndex + len(sources) {
-		index := position % len(sources)
+	firstIndex := current.FindRangeIndex(ring.Slot(seed))
+	var source ring.NodeID
+	var previous []ring.NodeID
+	for offset := range sources {
+		index := (firstIndex + offset) % len(sources)
 		candidates := current.Ranges[index].Target
 		if len(candidates) == 0 {
 			candidates = current.Ranges[index].Voters
 		}
-		for chain, id := range chainEnds {
-			if !slices.Contains(candidates, id) {
-				chainEnds[chain] = 0
-				for _, next := range candidates {
-					if !slices.Contains(chainEnds[:], next) {
-						chainEnds[chain] = next
-					}
+		if !slices.Contains(candidates, source) {
+			source = 0
+			for _, id := range candidates {
+				if !slices.Contains(previous, id) && (source == 0 || hashNode(id, seed) < hashNode(source, seed)) {
+					source = id
 				}
 			}
 		}
-		sources[index] = chainEnds[chainIndex]
+		sources[index], previous = source, candidates
 	}
 	return sources
 }

@@ -49,19 +49,3 @@ func TestClientsSpreadEvenlyOverTheVotersOfEachRange(t *testing.T) {
 		}
 	}
 }
-
-func TestThreeConsecutiveClientNumbersTakeEachVoterOnce(t *testing.T) {
-	for _, nodeCount := range []int{3, 4, 6, 7, 20} {
-		var candidates []ring.Candidate
-		for index := range nodeCount {
-			candidates = append(candidates, ring.Candidate{ID: ring.NodeID(index + 1)})
-		}
-		planned := planRing(candidates)
-		for number := uint64(0); number < 90; number += 3 {
-			first, second, third := planSources(planned, number), planSources(planned, number+1), planSources(planned, number+2)
-			for index, current := range planned.Ranges {
-				require.ElementsMatch(t, current.Target, []ring.NodeID{first[index], second[index], third[index]}, "%d nodes, range %d", nodeCount, index)
-			}
-		}
-	}
-}

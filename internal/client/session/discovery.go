@@ -182,9 +182,6 @@ func (d *discoveryDial) handleRing(update *wire.RingUpdate) {
 		d.fail(errors.New("the answer to Hello has no ring"))
 		return
 	}
-	if s.ring == nil {
-		s.clientNumber = update.ClientNumber
-	}
 	s.adoptRing(received)
 	for _, dial := range slices.Clone(d.discovery.dials) {
 		if node := s.ring.FindNodeByAddress(dial.address); node != nil {

@@ -78,7 +78,6 @@ type Session struct {
 	discovery discovery
 	// refreshTimer is set while a request for a newer ring is outstanding.
 	refreshTimer    eventloop.Timer
-	clientNumber    uint64
 	lastRequestID   uint64
 	disconnectCount uint64
 	// crossRackBytes covers the connections that have ended.
@@ -87,9 +86,6 @@ type Session struct {
 	// onRelayConnected may be nil.
 	onRelayConnected func()
 }
-
-// GetClientNumber returns the wire.RingUpdate.ClientNumber that came with the first ring, or zero.
-func (s *Session) GetClientNumber() uint64 { return s.clientNumber }
 
 // New returns a Session that has started to look for the ring. With Config.UsesRelay, it starts at the first EndBackoffs.
 func New(config Config) *Session {

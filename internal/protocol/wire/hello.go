@@ -45,9 +45,6 @@ type RingUpdate struct {
 	// PassTime is how long a node needs to answer each of its clients once. It is zero unless it has hundreds of them.
 	// A client allows that much more for an answer, and spaces its optional requests by it.
 	PassTime time.Duration
-	// ClientNumber is set in the answer to a client without a ring. A node gives consecutive numbers, by which its clients take
-	// the voters of each range in turn as their sources. Random choices would give the busiest node a quarter more of 40 clients.
-	ClientNumber uint64
 }
 
 // NewRingUpdate returns the update that brings a receiver from knownVersion to current.
@@ -85,9 +82,8 @@ func (m *RingUpdate) ResolveRing(current *ring.Ring) (*ring.Ring, error) {
 // Transcode implements Message.
 func (m *RingUpdate) Transcode(c *Codec) {
 	Integer(c, &m.Version)
-	if c.transcodeRingAndDeltas(&m.Ring, &m.Deltas) {
+	if c.transcodeRingAndDeltas(&m.Ring, &m.Deltas); c.HasOptionalFields() {
 		Integer(c, &m.PassTime)
-		Integer(c, &m.ClientNumber)
 	}
 }
 

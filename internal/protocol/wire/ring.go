@@ -7,14 +7,13 @@ import (
 )
 
 // transcodeRingAndDeltas transcodes the last fields of a message: a ring, its deltas, and then the fields of format version 5 of each.
-// It reports whether the message has those.
-func (c *Codec) transcodeRingAndDeltas(current **ring.Ring, deltas *[]ring.Delta) (hasFormat5Fields bool) {
+func (c *Codec) transcodeRingAndDeltas(current **ring.Ring, deltas *[]ring.Delta) {
 	c.transcodeRingOfFormat4(current)
 	List(c, deltas, transcodeDelta)
 	isRestricted := *current != nil && ((*current).Recovery.ID != 0 || (*current).Standby.IsFollowing) ||
 		slices.ContainsFunc(*deltas, func(delta ring.Delta) bool { return delta.Recovery.ID != 0 || delta.Standby.IsFollowing })
 	if !c.HasRequiredFields(isRestricted || c.CanEncode(FormatVersion5)) {
-		return false
+		return
 	}
 	if *current != nil {
 		Integer(c, &(*current).FormatVersion)
@@ -26,7 +25,6 @@ func (c *Codec) transcodeRingAndDeltas(current **ring.Ring, deltas *[]ring.Delta
 		transcodeRecovery(c, &(*deltas)[index].Recovery)
 		transcodeStandby(c, &(*deltas)[index].Standby)
 	}
-	return true
 }
 
 // transcodeRingOfFormat4 transcodes a ring, which may be nil, without its later fields. The receiver must validate it.
