@@ -349,3 +349,8 @@ The table omits the first three runs, which had the first three errors.
 - It took the delete of a failed commit's key for a change of the saved one. A batch may delete a key that the consumer never saw.
 - It expected the old owner after a restore, where an adoption was under way at the cut. It now also accepts a name that had begun to adopt that owner.
 - In seed 11, `status --timeout 3s` ended before its advice, which takes 4 s without a controller leader. The cluster waited for 3 minutes, until the advised command was run by hand, and then passed every check of its data.
+
+### After the last change
+
+`27ab7b34` reverts how clients choose their sources. Another model repeated the check on it, with no violation or missed time limit: 4 runs of promisecheck with 1.5 million saved writes and 5.1 million reads, one rolling upgrade from 0.4 with kills,
+and 2 runs of the trades with 73,257 commits, 85,523 messages and 655 cuts. It left out corruption, full disks, overload, the profiles `hot` and `large`, and `recover`.
