@@ -41,7 +41,7 @@ func TestInvalidArguments(t *testing.T) {
 		startProcess(t, []string{clusterVariable + "=" + unused}, arguments...).requireFailure(expectedText)
 	}
 	startProcess(t, nil, "node", "--data-dir", directory, "--listen", unused, "--http", "0.0.0.0:"+port).requireFailure("--insecure")
-	require.Contains(t, startProcess(t, nil, "version").requireSuccess(), "ringkv 0.5 (wire format 5")
+	require.Contains(t, startProcess(t, nil, "version").requireSuccess(), "ringkv 0.6 (wire format 6")
 	require.Contains(t, startProcess(t, nil, "completion", "bash").requireSuccess(), "__start_ringkv")
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // version is the number of this release. The release script replaces it by its argument.
-var version = "0.5"
+var version = "0.6"
 
 func formatVersion() string {
 	return fmt.Sprintf("%s (wire format %d, %s, %s/%s)", version, wire.FormatVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH)

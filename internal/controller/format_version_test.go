@@ -29,7 +29,7 @@ func TestFormatVersionWaitsForStoppedMember(t *testing.T) {
 	require.Equal(t, ring.NodeReplaced, c.getState(outdated))
 	status := c.waitUntilHealthy(time.Second)
 	require.Equal(t, formatVersion, status.FormatVersion)
-	require.Zero(t, c.nodes[0].controller.config.Host.GetRing().FormatVersion)
+	require.Equal(t, formatVersion, c.nodes[0].controller.config.Host.GetRing().FormatVersion)
 	require.Len(t, status.Warnings, 1)
 	require.Contains(t, status.Warnings[0], "start the new release on "+outdated.address+";")
 
@@ -50,7 +50,7 @@ func TestNodeOfThePreviousReleaseCannotJoinAfterTheUpgrade(t *testing.T) {
 	outdated.process.FormatVersion = wire.MinFormatVersion
 	c.world.RunFor(10 * time.Second)
 	require.ErrorIs(t, outdated.failure, env.ErrRefused)
-	require.ErrorContains(t, outdated.failure, "the cluster uses wire format 5, and this node's release has format 4")
+	require.ErrorContains(t, outdated.failure, "the cluster uses wire format 6, and this node's release has format 5")
 	require.Len(t, c.waitUntilHealthy(time.Second).Nodes, 3)
 }
 

@@ -272,13 +272,6 @@ func TestLaggingNodeCanLeaveOrBeMaintained(t *testing.T) {
 	}
 }
 
-func TestLagDemotesNoNodeDuringAnUpgrade(t *testing.T) {
-	c, outdated := startMixedCluster(t, wire.FormatVersion4)
-	outdated.lag = testLag
-	c.requireUnchangedRing(time.Minute)
-	require.Contains(t, fmt.Sprint(c.runCommand(wire.Command{Action: wire.ActionStatus}).Cluster.Problems), "node "+outdated.address+" lags by 10s")
-}
-
 func TestNeighborThatIsSilentAndAnswersProbesLosesItsVotesUntilThatEnds(t *testing.T) {
 	c := startLagCluster(t)
 	c.neighbor.silentNeighbors = []ring.NodeID{getNodeID(c.slow)}

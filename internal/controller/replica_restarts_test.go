@@ -53,25 +53,3 @@ func TestAcknowledgementFromBeforeARollbackCommitsNothing(t *testing.T) {
 		})
 	}
 }
-
-// The first two nodes speak only format version 4, and would refuse an envelope with the IDs of restarts.
-func TestRestartCostsAtMostOneElectionDuringAnUpgrade(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) {
-		c := newTestCluster(t, seed, 5)
-		c.nodes[0].process.FormatVersion, c.nodes[1].process.FormatVersion = wire.FormatVersion4, wire.FormatVersion4
-		c.repeatUntilDone(c.newInitCommand())
-		for _, node := range c.nodes[2:] {
-			c.world.RunFor(3 * time.Second)
-			leader := c.getLeader()
-			term := leader.getProbe().GetAppliedTerm()
-			node.crash()
-			node.start()
-			c.waitUntilHealthy(15 * time.Second)
-			c.world.RunFor(10 * time.Second)
-			if node != leader {
-				// discardPartialMajority skips one term.
-				require.LessOrEqual(t, c.getLeader().getProbe().GetAppliedTerm(), term+2)
-			}
-		}
-	})
-}

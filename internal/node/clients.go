@@ -67,13 +67,9 @@ func (n *Node) GetClientID(connection eventloop.Connection) uint64 { return n.cl
 // GetRefusedClientCount returns the number of connections that Config.MaxClients has refused.
 func (n *Node) GetRefusedClientCount() uint64 { return n.clients.refusedCount }
 
-// findClientRefusal returns why a recovery, or the role of a standby, keeps the node from serving the sender of hello, or "".
-func (n *Node) findClientRefusal(connection eventloop.Connection, hello *wire.Hello) string {
+// findClientRefusal returns why a recovery keeps the node from serving the sender of hello, or "".
+func (n *Node) findClientRefusal(hello *wire.Hello) string {
 	switch stop := n.controller.DescribeStop(); {
-	case n.ring != nil && n.ring.Recovery.ID != 0 && connection.GetFormatVersion() < wire.FormatVersion5:
-		return "the cluster has been recovered, and serves only clients of release 0.5 or later"
-	case n.ring != nil && n.ring.Standby.IsFollowing && connection.GetFormatVersion() < wire.FormatVersion5:
-		return "the cluster is a standby, and serves only clients of release 0.5 or later"
 	case hello.ClientID == 0:
 		return ""
 	case stop != "" || n.ring == nil:
@@ -90,7 +86,7 @@ func (n *Node) findClientRefusal(connection eventloop.Connection, hello *wire.He
 // closeRefusedClients follows a stop, or the first ring. It also closes the connections of tools that are to be served, which reconnect.
 func (n *Node) closeRefusedClients() {
 	for _, connection := range slices.Clone(n.clients.connections) {
-		if reason := n.findClientRefusal(connection, &wire.Hello{ClientID: n.clients.ids[connection]}); reason != "" {
+		if reason := n.findClientRefusal(&wire.Hello{ClientID: n.clients.ids[connection]}); reason != "" {
 			n.refuse(connection, &wire.Refusal{Reason: reason})
 		}
 	}
@@ -108,7 +104,7 @@ func (n *Node) handleHello(connection eventloop.Connection, hello *wire.Hello) {
 	if hello.IsCheckOnly {
 		return
 	}
-	if reason := n.findClientRefusal(connection, hello); reason != "" {
+	if reason := n.findClientRefusal(hello); reason != "" {
 		n.refuse(connection, &wire.Refusal{Reason: reason})
 		return
 	}

@@ -92,7 +92,7 @@ func (f *forwarder) forwardToNode(inbound *channel.Channel, message wire.Message
 			inbound.CloseWithReason(fmt.Sprintf("version %d of the ring, which the relay has, has no node at that address", f.ring.Version))
 			return
 		}
-		outbound = f.findOrDialCarrier(member).channels.Open(channel.GetRemoteAddress(inbound.GetCarrier()), &replyHandler{f, inbound})
+		outbound = f.findOrDialCarrier(member).channels.Open(channel.GetRemoteAddress(inbound.GetCarrier()), inbound.GetFormatVersion(), &replyHandler{f, inbound})
 		f.outbound[inbound] = outbound
 	}
 	if queuedBytes := outbound.GetQueuedBytes(); queuedBytes > maxQueuedBytes {

@@ -146,7 +146,7 @@ func (s *Selector) Dial(address string, handler eventloop.Handler) eventloop.Con
 	if s.active == nil {
 		return newFailedConnection(s.loop, handler, s.newUnavailableError())
 	}
-	return s.active.channels.Open(address, handler)
+	return s.active.channels.Open(address, wire.FormatVersion, handler)
 }
 
 // DialBulk implements eventloop.Network.

@@ -156,27 +156,6 @@ func TestCommitsStayWholeInPartsAndWholeSlots(t *testing.T) {
 	require.True(t, *seedCount < 100 || min(splitCount, wholeCount) > *seedCount/3, "%d split updates and %d whole slots", splitCount, wholeCount)
 }
 
-func TestViewOfFormatVersion4GetsNoPartAndNoWholeSlot(t *testing.T) {
-	cluster := feedtest.NewCluster(1, 3, feed.Config{CreditBytes: 1000, MaxChangedKeys: 1, MaxUpdateBytes: 1})
-	cluster.Ring.FormatVersion = wire.FormatVersion4
-	for _, node := range cluster.Nodes {
-		node.Process.FormatVersion = wire.FormatVersion4
-	}
-	c, tokens := startClient(t, cluster, clientAddress, Config{}), &tokenRing{tag: "tag", tokenCount: record.MaxCommitKeys}
-	tokens.commitNext(c)
-	v := c.startView()
-	require.NoError(t, c.watchPrefix(v, "token/"))
-	for range tokens.tokenCount {
-		tokens.commitNext(c)
-	}
-	c.waitUntil("the view has every commit", func() bool {
-		tokens.checkView(c, v)
-		return tokens.lastNumber == tokens.tokenCount
-	})
-	require.Positive(t, c.GetStats().Overflows)
-	require.Zero(t, c.GetStats().SplitUpdates+c.GetStats().WholeSlots)
-}
-
 func TestStalledViewDelaysThePartsOfAnotherOnlyForATimeout(t *testing.T) {
 	c := startDefaultClient(t, feed.Config{CreditBytes: 200, MaxUpdateBytes: 200, Limits: feed.Limits{MaxPinnedBytes: 1}})
 	stalled, tokens := startClient(t, c.Cluster, "stalled", Config{}), &tokenRing{tag: "tag", tokenCount: 20}

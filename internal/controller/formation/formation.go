@@ -177,8 +177,6 @@ func (f *Founder) finishInit(command wire.Command, isDelegated bool, results []r
 	case command.Token != token:
 		done(wire.NewFailure(wire.StatusInvalid, "the nodes have other data directories than when this init began, so it may have formed "+
 			"the cluster on volumes that are not mounted now: mount them and restart the nodes, or else run init again"))
-	case command.IsStandby && findCommonFormatVersion(results) < wire.FormatVersion5:
-		done(wire.NewFailure(wire.StatusInvalid, "a standby needs every node to run 0.5 or later"))
 	default:
 		initial := replicated.NewState(placement.NewInitial(command.ClusterID, nodes))
 		initial.FormatVersion = findCommonFormatVersion(results)

@@ -118,7 +118,7 @@ func (p *raftPeers) sendEnvelope(envelope *wire.RaftEnvelope) {
 		envelope.Sender, envelope.IsUpToDate = p.replica.config.Addresses.GetOwnAddress(), p.replica.witnesses.checkUpToDate()
 		envelope.Token, envelope.EchoedToken = connection.token, p.receivedTokens[envelope.To]
 		envelope.LastTerm, envelope.LastIndex = p.replica.storage.getLastEntry()
-		p.attachRestartIDs(envelope, connection)
+		p.attachRestartIDs(envelope)
 		envelope.Exclusions = p.replica.witnesses.exclusions.listKnown()
 		for _, id := range p.replica.witnesses.exclusions.buildOffer().listExcluded() {
 			envelope.Exclusions = append(envelope.Exclusions, wire.Exclusion{ReplicaID: envelope.From, ExcludedID: id})

@@ -54,11 +54,7 @@ func (r *replica) discardPartialMajority(peerID uint64) {
 	}
 }
 
-// attachRestartIDs omits them only during an upgrade. Before its handshake ends, connection has no format version, but may queue an acknowledgement.
-func (p *raftPeers) attachRestartIDs(envelope *wire.RaftEnvelope, connection raftConnection) {
-	if adopted := p.replica.config.Host.GetRing(); connection.GetFormatVersion() < wire.FormatVersion5 && (adopted == nil || adopted.FormatVersion < wire.FormatVersion5) {
-		return
-	}
+func (p *raftPeers) attachRestartIDs(envelope *wire.RaftEnvelope) {
 	if envelope.HeardRestartIDs = p.restarts.heardIDs; p.replica.isRestarted {
 		envelope.RestartID = p.processID
 	}

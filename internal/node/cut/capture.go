@@ -114,8 +114,7 @@ func (c *capture) endWait() {
 }
 
 // describeValidity sets the ranges of reply, the slots for which the snapshot is not known to be valid, and those with an intent.
-// A coordinator of format version 4 knows no such slots, and so gets only the ranges that have none.
-func (c *capture) describeValidity(reply *wire.SnapshotReply, formatVersion uint8) {
+func (c *capture) describeValidity(reply *wire.SnapshotReply) {
 	if !c.isDurable {
 		return
 	}
@@ -126,7 +125,7 @@ func (c *capture) describeValidity(reply *wire.SnapshotReply, formatVersion uint
 	slices.Sort(reply.InvalidSlots)
 	reply.InvalidSlots = slices.Compact(reply.InvalidSlots)
 	reply.Ranges = slices.DeleteFunc(slices.Clone(c.ranges), func(voted wire.SnapshotRange) bool {
-		return c.snapshot.Check(voted.Span) != nil || formatVersion < wire.FormatVersion5 && slices.ContainsFunc(slices.Concat(reply.InvalidSlots, c.intentSlots), voted.Contains)
+		return c.snapshot.Check(voted.Span) != nil
 	})
 }
 

@@ -111,7 +111,7 @@ func (p *Participant) handleClaim(connection eventloop.Connection, command *wire
 	claimed.retention, a.changesEnd = command.Duration, p.loop.Now()+changeRetention
 	a.changes.dropPublished(command.Since)
 	claimed.awaitSettlement(command.SettleTimeout, func() {
-		claimed.describeValidity(reply, connection.GetFormatVersion())
+		claimed.describeValidity(reply)
 		for _, voted := range reply.Ranges {
 			if a.changes.hasChanges(voted.Span, command.Since) {
 				reply.TrackedEpochs = append(reply.TrackedEpochs, voted.Epoch)

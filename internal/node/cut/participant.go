@@ -126,7 +126,7 @@ func (p *Participant) handleCommand(connection eventloop.Connection, command *wi
 		reply.Status = wire.StatusInvalid
 	case (action == wire.SnapshotProbe || action == wire.SnapshotHold) && p.areAllSnapshotsInUse():
 		reply.Status, reply.Reason = wire.StatusOverloaded, fmt.Sprintf("busy with %d other exports, which is its limit", maxSnapshots)
-	case action == wire.SnapshotProbe || action == wire.SnapshotPause:
+	case action == wire.SnapshotProbe:
 		reply.Ranges = p.listVotedRanges()
 	case action == wire.SnapshotClaim:
 		p.handleClaim(connection, command)
@@ -145,7 +145,7 @@ func (p *Participant) handleCommand(connection eventloop.Connection, command *wi
 		return
 	case action == wire.SnapshotRenew:
 		if renewed := p.useCapture(command.Target); renewed != nil {
-			renewed.describeValidity(reply, connection.GetFormatVersion())
+			renewed.describeValidity(reply)
 		} else {
 			reply.Status, reply.Reason = wire.StatusWrongNode, missingSnapshotReason
 		}
@@ -187,7 +187,7 @@ func (p *Participant) captureSnapshot(connection eventloop.Connection, command *
 	p.scheduleExpiry()
 	added.awaitSettlement(cmp.Or(command.SettleTimeout, defaultSettleTimeout), func() {
 		reply := &wire.SnapshotReply{RequestID: command.RequestID}
-		added.describeValidity(reply, connection.GetFormatVersion())
+		added.describeValidity(reply)
 		connection.Send(reply)
 	})
 }

@@ -45,9 +45,6 @@ func (f *Feed) selectVersion(selected *selection, saved *record.Record) {
 
 // addRecord encodes saved, whose value must be set if presence is wire.ValueIncluded.
 func (f *Feed) addRecord(selected *selection, saved *record.Record, presence wire.ValuePresence) {
-	if presence != wire.ValueOmitted {
-		resolveForPreviousFormat(selected.stream, saved)
-	}
 	f.records = wire.AppendFeedRecord(f.records, saved, presence)
 	if presence == wire.ValueIncluded {
 		f.countRecord(selected, saved.Key, computeRecordBytes(saved.Key, saved.ValueLength))

@@ -204,7 +204,7 @@ func (f *Feed) selectChange(selected *selection, next *change) {
 		if f.canOmitAnchor(next, &saved) && selected.stream.takesDeltas(next.key) {
 			presence, creditBytes = wire.AnchorOmitted, creditBytes-getOmittedCredit(&saved)
 		}
-		if presence == wire.ValueIncluded && (!hasValue || needsResolution(&saved) || f.isLarge(&saved)) || selected.stream.isTransactional(&saved) {
+		if presence == wire.ValueIncluded && (!hasValue || f.isLarge(&saved)) || selected.stream.isTransactional(&saved) {
 			// The copy escapes, so that saved stays on the stack.
 			f.selectRecord(selected, new(saved), hasValue)
 			return

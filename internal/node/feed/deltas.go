@@ -22,9 +22,9 @@ func computeAnchorTag(anchorVersion record.Version) anchorTag {
 	return anchorTag(anchorVersion.Generation<<20+anchorVersion.Counter)<<1 | 1
 }
 
-// takesDeltas reports whether the view of s understands delta records, and awaits no earlier record of key.
+// takesDeltas reports whether the view of s awaits no earlier record of key.
 func (s *stream) takesDeltas(key string) bool {
-	return s.takesFormatVersion5() && s.openRequestCount == 0 && !s.largeChanges[key]
+	return s.openRequestCount == 0 && !s.largeChanges[key]
 }
 
 // canOmitAnchor reports whether saved, the current record of next, follows the anchor of next, and has a small delta in memory.
@@ -40,17 +40,3 @@ func (f *Feed) canOmitAnchor(next *change, saved *record.Record) bool {
 func getOmittedCredit(saved *record.Record) int {
 	return int(saved.Anchor.Length - saved.Anchor.Length/omittedAnchorDivisor)
 }
-
-// resolveForPreviousFormat removes a suffix, and resolves a delta record, for a client of format version 4. If that fails, the record is cut to no
-// bytes, as a compressed one. The client then ends its stream, as any client does for a record that it cannot decode.
-func resolveForPreviousFormat(s *stream, saved *record.Record) {
-	if !needsResolution(saved) || s.takesFormatVersion5() {
-		return
-	}
-	if saved.RemoveSuffix(); saved.ResolveDelta() != nil {
-		saved.Anchor, saved.Compressed, saved.Value, saved.ValueLength = record.Anchor{}, true, nil, 0
-	}
-}
-
-// needsResolution reports whether the encoding of saved depends on the client's format version.
-func needsResolution(saved *record.Record) bool { return saved.IsDelta() || saved.GetSuffix() != nil }

@@ -14,7 +14,7 @@ import (
 // A stream sends the keys that may have been in a commit by slot. It reads all that wait in a consistent slot at
 // one instant, and sends them in one update, which may have parts (parts.go). See journal/decisions/atomic-commits.md.
 const (
-	// maxGroupBytes keeps an update under wire.MaxMessageBytes. Past it a stream of format version 4 ends, and the view loads the keys in pages.
+	// maxGroupBytes keeps an update under wire.MaxMessageBytes.
 	maxGroupBytes = 12 << 20
 	// maxReadBarriers bounds the barriers that a plain read runs to find its slots consistent.
 	maxReadBarriers = 8
@@ -88,12 +88,7 @@ func (f *Feed) HandleTransactionalSaved(slot ring.Slot, key string) {
 	f.history.add(recentChange{key: key, slot: slot, time: f.loop.Now(), logEntry: f.store.GetHead().Entry})
 	for subscribers := range f.subscriptions.listStreamSets(slot, key) {
 		for _, s := range subscribers {
-			switch {
-			case s.isClosed || !s.span.Contains(slot):
-			case len(s.groups.queuedKeys) >= f.config.MaxChangedKeys+record.MaxCommitKeys && !s.takesFormatVersion5():
-				f.stats.Overflows++
-				f.failStream(s, wire.StatusOverloaded)
-			default:
+			if !s.isClosed && s.span.Contains(slot) {
 				f.queueTransactional(s, key, purpose{barrierStart: s.barrierStart})
 			}
 		}
@@ -299,11 +294,8 @@ func (f *Feed) readGroups(s *stream) {
 	}
 	missing := slices.DeleteFunc(slices.Clone(records), func(saved record.Record) bool { return saved.MatchesValueLength(saved.Value) })
 	switch {
-	case totalBytes > f.config.MaxUpdateBytes && s.takesFormatVersion5():
+	case totalBytes > f.config.MaxUpdateBytes:
 		f.startParts(s, records)
-	case totalBytes > maxGroupBytes:
-		f.stats.Overflows++
-		f.failStream(s, wire.StatusOverloaded)
 	case len(missing) > 0:
 		f.readGroupValues(s, records, missing, totalBytes)
 	default:

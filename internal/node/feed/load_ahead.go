@@ -14,7 +14,7 @@ func (f *Feed) advanceLoadsAhead(s *stream) {
 	for _, waiting := range q.waiting {
 		remainingBytes -= waiting.loadBytes
 	}
-	for remainingKeys := maxLoadSliceCount * f.config.SliceKeys; remainingKeys > 0 && remainingBytes > 0 && (s.takesFormatVersion5() || len(q.queuedKeys) < f.config.MaxChangedKeys/2); {
+	for remainingKeys := maxLoadSliceCount * f.config.SliceKeys; remainingKeys > 0 && remainingBytes > 0; {
 		next := s.findLoadAhead()
 		if next == nil {
 			break

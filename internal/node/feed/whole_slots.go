@@ -5,7 +5,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
-	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // A stream that has no room to name a committed key marks its group as whole. At its turn, such a group has every watched key
@@ -33,11 +32,6 @@ func (l *slotListing) hasPassed(changed *group, key string) bool {
 	return l.target == changed && (l.isComplete || key < l.nextKey)
 }
 
-// takesFormatVersion5 reports whether the view of s understands parts and whole slots.
-func (s *stream) takesFormatVersion5() bool {
-	return s.client.connection.GetFormatVersion() >= wire.FormatVersion5
-}
-
 // mustNameChange reports whether target, the group of key, needs key to send its change. Past the limit it makes target whole instead.
 func (f *Feed) mustNameChange(s *stream, target *group, key string) bool {
 	q := &s.groups
@@ -50,7 +44,7 @@ func (f *Feed) mustNameChange(s *stream, target *group, key string) bool {
 		q.listing = slotListing{}
 		f.scheduleLoad(s)
 	case target.isWhole:
-	case len(q.queuedKeys) < f.config.MaxChangedKeys || !s.takesFormatVersion5():
+	case len(q.queuedKeys) < f.config.MaxChangedKeys:
 		return true
 	default:
 		q.markWhole(target)

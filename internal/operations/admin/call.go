@@ -74,9 +74,6 @@ func callNode[Reply wire.Message](ctx context.Context, client *Client, address s
 		}
 		caller = client.takeCaller(address)
 		caller.StartCall(0, eventloop.IsType[Reply], func(message wire.Message, err error) {
-			if command, isCommand := request.(*wire.Command); isCommand && command.Action.IsRecovery() && err == nil && caller.GetFormatVersion() < wire.FormatVersion5 {
-				err = fmt.Errorf("%w: it runs an earlier release: restart it with this one, on its data directory", ErrRefused)
-			}
 			client.releaseCaller(caller, message)
 			caller = nil
 			done(message, err)

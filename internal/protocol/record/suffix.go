@@ -60,11 +60,3 @@ func (r *Record) GetSuffix() []byte {
 	_, suffix := header.cutSuffix(r.Value)
 	return suffix
 }
-
-// RemoveSuffix replaces the stored bytes of r, and their description, by those without a suffix. Only a
-// client of format version 4 needs that, since DecompressValue and its variants never return a suffix.
-func (r *Record) RemoveSuffix() {
-	if value, suffix := r.cutSuffix(r.Value); suffix != nil {
-		r.Value, r.ValueLength, r.Checksum = value, uint32(len(value)), ComputeChecksum(value)
-	}
-}

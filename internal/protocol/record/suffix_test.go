@@ -25,16 +25,12 @@ func FuzzSuffixIsNeverPartOfAValue(f *testing.F) {
 		require.True(t, stored.IsDecodable(stored.Value) && bytes.Equal(suffix, stored.GetSuffix()))
 		_, err = s2.Decode(nil, stored.Value)
 		require.Error(t, err, "a decoder that knows no suffix must fail")
-		for range 2 {
-			length, err := GetValueLength(stored.Header, stored.Value)
-			require.NoError(t, err)
-			copied := make([]byte, length)
-			require.NoError(t, CopyValue(copied, stored.Header, stored.Value))
-			decoded, err := DecompressValue(stored.Header, stored.Value)
-			require.NoError(t, err)
-			require.True(t, bytes.Equal(value, copied) && bytes.Equal(value, decoded) && stored.IsIntact(stored.Value))
-			stored.RemoveSuffix()
-			require.Nil(t, stored.GetSuffix())
-		}
+		length, err := GetValueLength(stored.Header, stored.Value)
+		require.NoError(t, err)
+		copied := make([]byte, length)
+		require.NoError(t, CopyValue(copied, stored.Header, stored.Value))
+		decoded, err := DecompressValue(stored.Header, stored.Value)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(value, copied) && bytes.Equal(value, decoded) && stored.IsIntact(stored.Value))
 	})
 }

@@ -71,7 +71,7 @@ type InspectRecordsReply struct {
 // Transcode implements Message.
 func (m *InspectRecordsReply) Transcode(c *Codec) {
 	Integer(c, &m.Status)
-	List(c, &m.Records, (*Codec).ClientRecord)
+	List(c, &m.Records, (*Codec).Record)
 	m.Next.transcode(c)
 }
 

@@ -3,7 +3,7 @@ package wire
 import "time"
 
 // A channel is a virtual connection that shares a real one with others. A client has one through its relay to each node that it
-// uses, and one to the relay itself. All kinds of this file are of format version 5.
+// uses, and one to the relay itself.
 
 // RelayAddress is the OpenChannel.Address of the relay itself. It has no port, so no node has it.
 const RelayAddress = "relay"
@@ -17,6 +17,8 @@ type OpenChannel struct {
 	Channel uint64
 	// Address is, from a client, the address that the ring has for a node, or RelayAddress. From a relay it is the client's.
 	Address string
+	// FormatVersion is the newest version that the client and every connection before this one speak. Format version 5 lacks it.
+	FormatVersion uint8
 }
 
 // Transcode implements Message.
@@ -24,6 +26,9 @@ func (m *OpenChannel) Transcode(c *Codec) {
 	Integer(c, &m.Channel)
 	if c.String(&m.Address); c.isDecoding && len(m.Address) > maxChannelTextBytes {
 		c.Fail("channel address of %d bytes exceeds the limit of %d", len(m.Address), maxChannelTextBytes)
+	}
+	if c.HasOptionalFields() {
+		Integer(c, &m.FormatVersion)
 	}
 }
 
@@ -54,14 +59,8 @@ func (m *Forwarded) Transcode(c *Codec) {
 	Integer(c, &m.Channel)
 	c.Flags(&m.IsBulk)
 	if !c.isDecoding {
-		// Whoever accepts a channel speaks version 5, although the handshake may not have shown that yet.
-		receiverVersion := c.ReceiverVersion
-		if !c.CanEncode(FormatVersion5) {
-			c.ReceiverVersion = FormatVersion5
-		}
 		c.buffer = append(c.buffer, byte(m.Message.Kind()))
 		m.Message.Transcode(c)
-		c.ReceiverVersion = receiverVersion
 		return
 	}
 	var err error

@@ -17,15 +17,16 @@ import (
 
 const (
 	// FormatVersion is the newest version of the wire format that this build speaks.
-	FormatVersion = FormatVersion5
-	// FormatVersion5 is what a connection needs for the kinds, fields and rules that are marked "format version 5".
+	FormatVersion = FormatVersion6
+	// FormatVersion6 is what a connection needs for the kinds, fields and rules that are marked "format version 6".
+	FormatVersion6 = 6
+	// FormatVersion5 is the format of release 0.5.
 	FormatVersion5 = 5
-	// FormatVersion4 is the format of release 0.4.
+	// FormatVersion4 and FormatVersion3 are spoken by no connection. The controller needs them to replay the stored entries of releases 0.4 and 0.3.
 	FormatVersion4 = 4
-	// FormatVersion3 is spoken by no connection. The controller needs it to replay the stored entries of release 0.3.
 	FormatVersion3 = 3
 	// MinFormatVersion is the oldest that this build speaks: the previous release's. A connection uses the newest that both ends speak.
-	MinFormatVersion = FormatVersion4
+	MinFormatVersion = FormatVersion5
 	// MaxMessageBytes is the limit on one encoded message.
 	MaxMessageBytes = 16 << 20
 	// MaxListLength is the limit on the elements of one list in a message.
@@ -97,12 +98,10 @@ func (c *Codec) CanEncode(formatVersion uint8) bool {
 }
 
 // HasOptionalFields reports whether Transcode must continue with trailing fields that a receiver may ignore.
-// They are omitted for a receiver of format version 4, which refuses trailing bytes, and so also before the handshake ends.
-func (c *Codec) HasOptionalFields() bool { return c.HasRequiredFields(c.CanEncode(FormatVersion5)) }
+func (c *Codec) HasOptionalFields() bool { return c.HasRequiredFields(true) }
 
-// HasRequiredFields reports whether Transcode must continue with trailing fields that restrict a request.
-// They are encoded whenever isSet, so a receiver of format version 4 refuses the message instead of ignoring them.
-// A receiver of version 5 ignores unknown fields, so a later release must raise the format version for such a field.
+// HasRequiredFields reports whether Transcode must continue with trailing fields that are encoded only if isSet.
+// A receiver ignores unknown fields, so a field that restricts a request may be set only for a receiver whose format version has it.
 func (c *Codec) HasRequiredFields(isSet bool) bool {
 	if c.isDecoding {
 		return len(c.buffer) > 0

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"reflect"
@@ -91,53 +92,24 @@ func FuzzDecode(f *testing.F) {
 // A prefix of a message is valid only if it ends where trailing fields begin.
 func TestTruncatedMessagesAreMalformedAndUnknownFieldsAreIgnored(t *testing.T) {
 	var codec Codec
-	format4Codec := Codec{ReceiverVersion: FormatVersion4}
 	for _, encoded := range generateEncodings() {
 		expected, err := codec.Decode(encoded)
 		if err != nil {
 			continue // a generated span can be reversed
 		}
-		var validLengths []int
 		for length := range encoded {
 			if prefix, err := codec.Decode(encoded[:length]); err == nil {
-				validLengths = append(validLengths, length)
-				require.Equal(t, encoded[:length], format4Codec.Encode(nil, prefix), "kind %d: the first %d bytes are no message of format version 4", encoded[0], length)
+				// Only trailing fields may be missing, and they decode as zeros.
+				reencoded := codec.Encode(nil, prefix)
+				require.Equal(t, encoded[:length], reencoded[:length], "kind %d, first %d bytes", encoded[0], length)
+				require.Empty(t, bytes.Trim(reencoded[length:], "\x00"), "kind %d, first %d bytes", encoded[0], length)
 			} else {
 				require.ErrorIs(t, err, ErrMalformed, "kind %d, first %d bytes", encoded[0], length)
 			}
 		}
-		require.LessOrEqual(t, len(validLengths), 1, "kind %d", encoded[0])
 		extended, err := codec.Decode(append(slices.Clone(encoded), make([]byte, 32)...))
 		require.NoError(t, err, "kind %d with trailing bytes", encoded[0])
 		require.Equal(t, expected, extended, "kind %d with trailing bytes", encoded[0])
-	}
-}
-
-// extendedMessage has one trailing field, which is required if isRequired is set.
-type extendedMessage struct {
-	Refusal
-	isRequired bool
-	field      uint64
-}
-
-func (m *extendedMessage) Transcode(c *Codec) {
-	m.Refusal.Transcode(c)
-	if m.isRequired && c.HasRequiredFields(m.field != 0) || !m.isRequired && c.HasOptionalFields() {
-		Integer(c, &m.field)
-	}
-}
-
-func TestOnlyOptionalFieldsAreOmittedForFormatVersion4(t *testing.T) {
-	for _, test := range []struct {
-		receiverVersion uint8
-		isRequired      bool
-		expected        uint64
-	}{{0, false, 7}, {5, false, 7}, {4, false, 0}, {5, true, 7}, {4, true, 7}} {
-		codec := Codec{ReceiverVersion: test.receiverVersion}
-		decoded := &extendedMessage{isRequired: test.isRequired}
-		_, err := codec.decodeInto(decoded, codec.Encode(nil, &extendedMessage{isRequired: test.isRequired, field: 7}), false)
-		require.NoError(t, err)
-		require.Equal(t, test.expected, decoded.field, "%+v", test)
 	}
 }
 

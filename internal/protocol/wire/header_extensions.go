@@ -3,7 +3,7 @@ package wire
 import "github.com/helmsgate/ringkv/internal/protocol/record"
 
 // The bits above a header's 32-bit checksum announce its extensions, which follow it in the order of their bits. A header without
-// extensions has no byte for them. A receiver of format version 4 refuses one with extensions, so it can neither drop nor misread them.
+// extensions has no byte for them. A receiver refuses one with an unknown bit, so it can neither drop nor misread an extension.
 const (
 	extensionLineage = 1 << (32 + iota)
 	extensionAnchor
@@ -42,39 +42,4 @@ func (c *Codec) transcodeLineage(lineage *record.Lineage) {
 	if c.buffer = c.buffer[length:]; length == 0 {
 		c.Fail("truncated or invalid lineage")
 	}
-}
-
-// ClientHeader is [Codec.Header] in a reply to a client. One of format version 4 gets no Lineage and no Anchor. Any other
-// message keeps them whatever ReceiverVersion is, which is also 4 before a handshake ends.
-func (c *Codec) ClientHeader(header *record.Header) {
-	if !c.isDecoding && !c.CanEncode(FormatVersion5) {
-		reduced := *header
-		reduced.Lineage, reduced.Anchor = record.Lineage{}, record.Anchor{}
-		c.Header(&reduced)
-		return
-	}
-	c.Header(header)
-}
-
-// ClientRecord is [Codec.Record] with a [Codec.ClientHeader].
-func (c *Codec) ClientRecord(value *record.Record) {
-	c.Key(&value.Key)
-	c.transcodeClientValue(&value.Header, &value.Value)
-}
-
-// transcodeClientValue transcodes a [Codec.ClientHeader] and its stored bytes. A client of format version 4 gets no suffix, and a delta record
-// resolved. If that fails, the header keeps its Anchor, so that the client refuses the message instead of misreading it.
-func (c *Codec) transcodeClientValue(header *record.Header, stored *[]byte) {
-	if c.isDecoding || c.CanEncode(FormatVersion5) || !header.IsDelta() && !header.Compressed || len(*stored) == 0 {
-		c.ClientHeader(header)
-		c.Bytes(stored)
-		return
-	}
-	resolved := record.Record{Header: *header, Value: *stored}
-	if resolved.RemoveSuffix(); resolved.ResolveDelta() == nil {
-		c.ClientHeader(&resolved.Header)
-	} else {
-		c.Header(&resolved.Header)
-	}
-	c.Bytes(&resolved.Value)
 }

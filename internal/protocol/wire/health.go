@@ -23,10 +23,9 @@ func (*InspectHealth) Transcode(*Codec) {}
 // InspectHealthReply answers InspectHealth.
 type InspectHealthReply struct {
 	// ClusterID is zero before the sender has joined, and Node is zero unless the ring lists its disk.
-	ClusterID uint64
-	Node      ring.NodeID
-	Accepting []AcceptingRange
-	// StoredBytes and FreeBytes are zero from a node of format version 4.
+	ClusterID              uint64
+	Node                   ring.NodeID
+	Accepting              []AcceptingRange
 	StoredBytes, FreeBytes int64
 }
 

@@ -51,10 +51,6 @@ func (*FeedPull) Kind() Kind               { return 18 }
 func (*FeedBatch) Kind() Kind              { return 19 }
 func (*FeedValue) Kind() Kind              { return 20 }
 func (*SetTick) Kind() Kind                { return 21 }
-func (*ReadHashedKeys) Kind() Kind         { return 22 }
-func (*ReadHashedKeysReply) Kind() Kind    { return 23 }
-func (*ReadExpiries) Kind() Kind           { return 24 }
-func (*ReadExpiriesReply) Kind() Kind      { return 25 }
 func (*ReadHeaders) Kind() Kind            { return 26 }
 func (*ReadHeadersReply) Kind() Kind       { return 27 }
 func (*LagReport) Kind() Kind              { return 29 }
@@ -165,10 +161,6 @@ var constructors = [256]func() Message{
 	19:  newMessage[FeedBatch],
 	20:  newMessage[FeedValue],
 	21:  newMessage[SetTick],
-	22:  newMessage[ReadHashedKeys],
-	23:  newMessage[ReadHashedKeysReply],
-	24:  newMessage[ReadExpiries],
-	25:  newMessage[ReadExpiriesReply],
 	26:  newMessage[ReadHeaders],
 	27:  newMessage[ReadHeadersReply],
 	29:  newMessage[LagReport],

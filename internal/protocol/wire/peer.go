@@ -155,7 +155,7 @@ type Exchange struct {
 	SyncTime time.Duration
 	// HeldStageIDs confirm the receiver's staged values. ReleasedStageIDs name the sender's staged values that no proposal will take.
 	HeldStageIDs, ReleasedStageIDs []uint64
-	// DurableRuns are what the sender has newly synced of a third voter's proposals. A receiver of format version 4 gets none.
+	// DurableRuns are what the sender has newly synced of a third voter's proposals.
 	DurableRuns []RangeRun
 }
 

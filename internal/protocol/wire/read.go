@@ -40,7 +40,7 @@ type Read struct {
 	// A page starts at StartKey. If IsReverse, it descends from the key before StartKey, or from the last one if that is empty.
 	Prefix, StartKey string
 	IsReverse        bool
-	// OmitsValues and MaxKeyCount, which unless zero limits the keys with a value, only shorten a page. Format version 4 ignores them.
+	// OmitsValues and MaxKeyCount, which unless zero limits the keys with a value, only shorten a page.
 	OmitsValues bool
 	MaxKeyCount uint32
 	// MaxBytes is a soft limit on the page: a reply ends with the record that passes it.
@@ -61,7 +61,7 @@ func (m *Read) Transcode(c *Codec) {
 	c.Key(&m.Prefix)
 	c.Key(&m.StartKey)
 	Integer(c, &m.MaxBytes)
-	if c.HasRequiredFields(m.IsReverse || m.MaxKeyCount > 0 && c.CanEncode(FormatVersion5)) {
+	if c.HasRequiredFields(m.IsReverse || m.MaxKeyCount > 0) {
 		Integer(c, &m.MaxKeyCount)
 		c.Flags(&m.IsReverse)
 	}
@@ -75,7 +75,7 @@ type ReadReply struct {
 	Lag time.Duration
 	// IsStale reports that the replica has completed no recent barrier.
 	IsStale bool
-	// IsOverloaded reports that most recent writes at the node had to wait. A client of format version 4 ignores it.
+	// IsOverloaded reports that most recent writes at the node had to wait.
 	IsOverloaded bool
 	// Records answers the first len(Records) keys, with a zero version for an
 	// absent key. For a scan it is in the order of the scan, and includes tombstones.
@@ -91,6 +91,6 @@ func (m *ReadReply) Transcode(c *Codec) {
 	Integer(c, &m.Status)
 	Integer(c, &m.Lag)
 	c.Flags(&m.IsStale, &m.HasMore, &m.IsOverloaded)
-	List(c, &m.Records, (*Codec).ClientRecord)
+	List(c, &m.Records, (*Codec).Record)
 	c.Key(&m.NextKey)
 }

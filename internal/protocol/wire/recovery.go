@@ -8,7 +8,7 @@ import (
 
 // The actions of a Command that recover a cluster. They need format version 5.
 const (
-	// ActionRecover runs Command.Recovery, and sets CommandReply.Recovery. A receiver of format version 4 does not know its name.
+	// ActionRecover runs Command.Recovery, and sets CommandReply.Recovery.
 	ActionRecover Action = "recover-lost-disks"
 	// ActionConfirmWithheldDeletes clears ring.Recovery.HasWithheldKeys, if Command.Recovery.ID equals ring.Recovery.ID.
 	ActionConfirmWithheldDeletes Action = "confirm-withheld-deletes"

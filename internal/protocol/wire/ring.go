@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"slices"
-
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
@@ -10,9 +8,7 @@ import (
 func (c *Codec) transcodeRingAndDeltas(current **ring.Ring, deltas *[]ring.Delta) {
 	c.transcodeRingOfFormat4(current)
 	List(c, deltas, transcodeDelta)
-	isRestricted := *current != nil && ((*current).Recovery.ID != 0 || (*current).Standby.IsFollowing) ||
-		slices.ContainsFunc(*deltas, func(delta ring.Delta) bool { return delta.Recovery.ID != 0 || delta.Standby.IsFollowing })
-	if !c.HasRequiredFields(isRestricted || c.CanEncode(FormatVersion5)) {
+	if !c.HasOptionalFields() {
 		return
 	}
 	if *current != nil {

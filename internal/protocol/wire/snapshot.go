@@ -37,8 +37,8 @@ const (
 	SnapshotRenew
 	// SnapshotDiscard ends the hold, or frees the snapshot.
 	SnapshotDiscard
-	// SnapshotPause comes only from a coordinator of release 0.4, and counts as SnapshotProbe.
-	SnapshotPause
+	// This value is retired.
+	_
 	// SnapshotClaim asks for the snapshot that a Marker has opened, whose CutID is the nonce of its number.
 	// That then expires after Duration without a request. It is of format version 5.
 	SnapshotClaim
@@ -76,7 +76,7 @@ func (m *SnapshotCommand) Transcode(c *Codec) {
 	m.Target.transcode(c)
 	Integer(c, &m.Action)
 	Integer(c, &m.Duration)
-	if c.HasRequiredFields(m.Action == SnapshotClaim || c.CanEncode(FormatVersion5)) {
+	if c.HasOptionalFields() {
 		Integer(c, &m.SettleTimeout)
 		m.Since.transcode(c)
 	}
@@ -145,7 +145,7 @@ type SnapshotReply struct {
 	// Records and Next answer a read. Next is the end of the page.
 	Records []record.Record
 	Next    ScanPosition
-	// InvalidSlots lists, in order, the slots of Ranges for which the snapshot must not be read. A receiver of format version 4 gets no range that has one.
+	// InvalidSlots lists, in order, the slots of Ranges for which the snapshot must not be read.
 	InvalidSlots []ring.Slot
 	// IntentSlots lists, in order, the slots in which the snapshot has an intent. Such a receiver gets no range with one either.
 	IntentSlots []ring.Slot
@@ -162,7 +162,7 @@ func (m *SnapshotReply) Transcode(c *Codec) {
 		c.Span(&voted.Span)
 		Integer(c, &voted.Epoch)
 	})
-	List(c, &m.Records, (*Codec).ClientRecord)
+	List(c, &m.Records, (*Codec).Record)
 	m.Next.transcode(c)
 	if c.HasOptionalFields() {
 		List(c, &m.InvalidSlots, Integer)

@@ -60,7 +60,8 @@ func (m *PrepareReply) Transcode(c *Codec) {
 	Integer(c, &m.Status)
 	Integer(c, &m.Generation)
 	Integer(c, &m.Floor)
-	c.transcodeClientValue(&m.Newest, &m.Value)
+	c.Header(&m.Newest)
+	c.Bytes(&m.Value)
 	Integer(c, &m.Window)
 	if c.HasOptionalFields() {
 		c.Flags(&m.IsSaved)
@@ -241,5 +242,5 @@ type ReadHeadersReply struct {
 // Transcode implements Message.
 func (m *ReadHeadersReply) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
-	List(c, &m.Headers, (*Codec).ClientHeader)
+	List(c, &m.Headers, (*Codec).Header)
 }

@@ -33,10 +33,10 @@ func NewSet(loop eventloop.Loop, carrier eventloop.Connection) *Set {
 	return &Set{loop: loop, carrier: carrier, channels: map[uint64]*Channel{}}
 }
 
-// Open starts a channel, with address as its wire.OpenChannel.Address.
-func (s *Set) Open(address string, handler eventloop.Handler) *Channel {
-	opened := s.addChannel(s.lastID+1, address, handler)
-	s.carrier.Send(&wire.OpenChannel{Channel: opened.id, Address: address})
+// Open starts a channel, with address and formatVersion as the fields of its wire.OpenChannel.
+func (s *Set) Open(address string, formatVersion uint8, handler eventloop.Handler) *Channel {
+	opened := s.addChannel(s.lastID+1, address, formatVersion, handler)
+	s.carrier.Send(&wire.OpenChannel{Channel: opened.id, Address: address, FormatVersion: formatVersion})
 	return opened
 }
 
@@ -48,12 +48,12 @@ func (s *Set) Accept(request *wire.OpenChannel, maxCount int, handler eventloop.
 	if len(s.channels) >= maxCount {
 		return fmt.Errorf("the connection has its limit of %d channels", maxCount)
 	}
-	s.addChannel(request.Channel, request.Address, handler)
+	s.addChannel(request.Channel, request.Address, max(request.FormatVersion, wire.MinFormatVersion), handler)
 	return nil
 }
 
-func (s *Set) addChannel(id uint64, address string, handler eventloop.Handler) *Channel {
-	added := &Channel{set: s, id: id, address: address, handler: handler, receivedAt: s.loop.Now()}
+func (s *Set) addChannel(id uint64, address string, formatVersion uint8, handler eventloop.Handler) *Channel {
+	added := &Channel{set: s, id: id, address: address, formatVersion: formatVersion, handler: handler, receivedAt: s.loop.Now()}
 	s.channels[id], s.lastID = added, id
 	return added
 }
@@ -103,6 +103,8 @@ type Channel struct {
 	// bulkEndBytes is the carrier's Progress.BulkQueuedBytes after the channel's last SendBulk.
 	bulkEndBytes              uint64
 	isReceivingBulk, isClosed bool
+	// formatVersion is the wire.OpenChannel.FormatVersion.
+	formatVersion uint8
 	// outgoing saves an allocation in each Send.
 	outgoing wire.Forwarded
 }
@@ -142,9 +144,10 @@ func (c *Channel) GetProgress() eventloop.Progress {
 // GetQueuedBytes implements eventloop.Connection.
 func (c *Channel) GetQueuedBytes() int { return c.set.carrier.GetQueuedBytes() }
 
-// GetFormatVersion implements eventloop.Connection.
+// GetFormatVersion implements eventloop.Connection. At the accepting end it covers the whole path from the client. At the opening
+// end it covers only the carrier, so a client also needs ring.Ring.FormatVersion before it sends a node anything of a newer version.
 func (c *Channel) GetFormatVersion() uint8 {
-	return max(c.set.carrier.GetFormatVersion(), wire.FormatVersion5)
+	return min(c.set.carrier.GetFormatVersion(), c.formatVersion)
 }
 
 // Close implements eventloop.Connection. Bulk messages that are still in transit are lost.

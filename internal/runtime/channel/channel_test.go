@@ -55,7 +55,7 @@ func (p *testPair) deliverMessages() { p.RunUntil(100*time.Millisecond, func() b
 
 func TestChannelsCarryAndCloseIndependently(t *testing.T) {
 	p := startPair()
-	first, second := p.set.Open("first", &p.client), p.set.Open("second", &p.client)
+	first, second := p.set.Open("first", wire.FormatVersion, &p.client), p.set.Open("second", wire.FormatVersion, &p.client)
 	first.Send(&wire.Suspicion{Node: 1})
 	first.CloseWithReason("reason")
 	first.Send(&wire.Suspicion{Node: 2})
@@ -72,7 +72,7 @@ func TestChannelsCarryAndCloseIndependently(t *testing.T) {
 
 func TestTheEndOfACarrierEndsItsChannels(t *testing.T) {
 	p := startPair()
-	p.set.Open("first", &p.client)
+	p.set.Open("first", wire.FormatVersion, &p.client)
 	p.deliverMessages()
 	p.dialer.Kill()
 	p.deliverMessages()
@@ -81,7 +81,7 @@ func TestTheEndOfACarrierEndsItsChannels(t *testing.T) {
 
 func TestASilentChannelShowsAsSilentBesideABusyOne(t *testing.T) {
 	p := startPair()
-	silent, busy := p.set.Open("silent", &p.client), p.set.Open("busy", &p.client)
+	silent, busy := p.set.Open("silent", wire.FormatVersion, &p.client), p.set.Open("busy", wire.FormatVersion, &p.client)
 	p.deliverMessages()
 	sentAt := p.dialer.Now()
 	busy.Send(&wire.Suspicion{})
@@ -93,7 +93,7 @@ func TestASilentChannelShowsAsSilentBesideABusyOne(t *testing.T) {
 func TestChannelsPastTheLimitOrWithAUsedIDAreRefused(t *testing.T) {
 	p := startPair()
 	for index := range MaxChannels + 1 {
-		p.set.Open(fmt.Sprint(index), &p.client)
+		p.set.Open(fmt.Sprint(index), wire.FormatVersion, &p.client)
 	}
 	p.deliverMessages()
 	require.Equal(t, []string{"16384: the connection has its limit of 16384 channels"}, p.client.events)

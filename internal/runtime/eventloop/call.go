@@ -130,6 +130,3 @@ func Call[Reply wire.Message](loop Loop, dial func(address string, handler Handl
 		done(reply, err)
 	}, request)
 }
-
-// GetFormatVersion returns the format version of the connection that has delivered a reply. Call it only from that call's callback.
-func (c *Caller) GetFormatVersion() uint8 { return c.connection.GetFormatVersion() }

@@ -28,15 +28,15 @@ func TestPeersAgreeOnTheirHighestCommonVersion(t *testing.T) {
 func TestPreambleOfAnotherRelease(t *testing.T) {
 	loop := NewLoop()
 	defer loop.Close()
-	// Releases 0.1 to 0.3.
-	for preamble, versions := range map[string]string{"ringkv\x01\x00": "1", "ringkv\x02\x00": "2", "ringkv\x03\x10": "2 to 3"} {
+	// Releases 0.1 to 0.4.
+	for preamble, versions := range map[string]string{"ringkv\x01\x00": "1", "ringkv\x02\x00": "2", "ringkv\x03\x10": "2 to 3", "ringkv\x04\x20": "2 to 4"} {
 		client := newRecordingHandler()
 		dialAndSend(NewNetwork(loop, Config{}), startRawServer(t, []byte(preamble)), client)
-		expectCause(t, client, ErrIncompatible, "the peer uses wire format "+versions+", this process uses 4 to 5; upgrade the peer as CHANGELOG.md describes")
+		expectCause(t, client, ErrIncompatible, "the peer uses wire format "+versions+", this process uses 5 to 6; upgrade the peer as CHANGELOG.md describes")
 	}
 
-	// Release 0.4, and a later release that speaks versions 5 and 6.
-	for preamble, expected := range map[string]uint8{"ringkv\x04\x20": 4, "ringkv\x06\x10": 5} {
+	// Release 0.5, and a later release that speaks versions 6 and 7.
+	for preamble, expected := range map[string]uint8{"ringkv\x05\x10": 5, "ringkv\x07\x10": 6} {
 		network := NewNetwork(loop, Config{})
 		connection := dialAndSend(network, startRawServer(t, []byte(preamble)), newRecordingHandler())
 		require.Eventually(t, func() bool { return getStats(network).ConnectionCount == 1 }, testTimeout, testTimeout/10000)

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"crypto/x509"
-	"io"
 	"math/rand/v2"
 	"testing"
 
@@ -62,18 +61,6 @@ func TestReceiverHasTheCutNumberBeforeTheMessage(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestPreviousReleaseGetsNoMarker(t *testing.T) {
-	listener := startNodeNetwork(t, Config{})
-	listener.cutClock.Raise(newMarker(1, 7))
-	stream, frame := dialRaw(t, startListener(t, listener, newEchoHandler())), encodeFrames(&wire.Suspicion{Node: 3})
-	_, err := stream.Write(append([]byte("ringkv\x04\x20"), frame...))
-	require.NoError(t, err)
-	received := make([]byte, preambleBytes+len(frame))
-	_, err = io.ReadFull(stream, received)
-	require.NoError(t, err)
-	require.Equal(t, frame, received[preambleBytes:])
 }
 
 func TestUntrustedDialerCannotExhaustTheCutCounter(t *testing.T) {

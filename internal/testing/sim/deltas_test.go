@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"testing"
 
@@ -10,7 +9,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
-	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
@@ -60,50 +58,6 @@ func (s *scenario) saveUntil(owner *client, isDelta bool) (write *history.Write)
 			return write
 		}
 	}
-}
-
-func (s *scenario) startWatching(formatVersion uint8) *client {
-	reader := s.startClient()
-	reader.process.FormatVersion = formatVersion
-	s.requireThat("the ring", reader.isActive)
-	reader.toggleKeyWatch(s.key)
-	return reader
-}
-
-func (s *scenario) awaitViews(reader *client, write *history.Write) {
-	s.requireThat("the value in the view", func() bool {
-		return slices.ContainsFunc(reader.views, func(sampled *watcher) bool {
-			item, _ := sampled.Get(s.key)
-			return getItemContent(item) == write.Content
-		})
-	})
-}
-
-func TestClientOfFormatVersion4GetsNoDeltaRecord(t *testing.T) {
-	runWithDeltas(t, func(s *scenario, owner *client) {
-		s.saveUntil(owner, true)
-		previous, current, recordCount := s.startWatching(wire.FormatVersion4), s.startWatching(wire.FormatVersion), 0
-		s.onDelivery = func(_, to string, message wire.Message) {
-			var records []record.Record
-			if reply, isReply := message.(*wire.ReadReply); isReply {
-				records = reply.Records
-			} else if batch, isBatch := message.(*wire.FeedBatch); isBatch {
-				records, _ = parseFeedRecords(batch)
-			}
-			for index := 0; index < len(records) && to == previous.address; index++ {
-				require.False(s.t, records[index].IsDelta())
-				recordCount++
-			}
-		}
-		for range 10 {
-			write := s.saveUntil(owner, true)
-			previous.getKey(s.key)
-			s.awaitViews(previous, write)
-			s.awaitViews(current, write)
-		}
-		require.Greater(s.t, recordCount, 10)
-		require.Positive(s.t, s.counts[DeltaChanges])
-	})
 }
 
 func TestWriteIsSavedByAVoterThatLacksItsAnchor(t *testing.T) {

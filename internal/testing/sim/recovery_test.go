@@ -109,24 +109,6 @@ func TestRecoveryEndsEveryWriterAndServesOnlyToolsUntilResume(t *testing.T) {
 	})
 }
 
-func TestClientOfFormatVersion4IsRefusedOnlyAfterANewIncarnation(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
-		isServed := func() bool {
-			s.operator.process.FormatVersion = wire.FormatVersion4
-			defer func() { s.operator.process.FormatVersion = wire.FormatVersion }()
-			return s.isServed(s.a, &wire.Hello{ClientID: 1})
-		}
-		s.replaceDisk(s.c, vfs.NewMemory())
-		s.recoverWithout(false, s.c)
-		require.True(s.t, isServed())
-		s.startNode(s.c)
-		s.waitUntilHealthy()
-		s.resumeAfter(s.recoverWithout(true), false)
-		s.waitUntilHealthy()
-		require.False(s.t, isServed())
-	})
-}
-
 func TestLosslessRecoveryEndsNoWriter(t *testing.T) {
 	runDirected(t, 6, func(s *scenario) {
 		zone := s.startWriter("zone")

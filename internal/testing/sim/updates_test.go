@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +9,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/testing/history"
 )
 
 const updatedKey = "u/{0}"
@@ -94,27 +92,5 @@ func TestDeclinedUpdateIsNotSavedByTheRecoveryOfItsFirstAttempt(t *testing.T) {
 		s.isolateMachine(s.c)
 		s.requireThat("the attempt to be settled", func() bool { return len(s.getState(s.a).Pending) == 0 })
 		require.False(s.t, s.getState(s.a).Saved.IsLive())
-	})
-}
-
-func TestViewOfFormatVersion4GetsNoSuffix(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
-		s.key = updatedKey
-		current, previous, recordCount := s.startWatching(wire.FormatVersion), s.startWatching(wire.FormatVersion4), 0
-		s.onDelivery = func(_, to string, message wire.Message) {
-			if batch, isBatch := message.(*wire.FeedBatch); isBatch {
-				records, _ := parseFeedRecords(batch)
-				for _, saved := range slices.DeleteFunc(records, func(saved record.Record) bool { return !saved.IsLive() }) {
-					require.Equal(s.t, to != previous.address, saved.GetSuffix() != nil)
-					recordCount++
-				}
-			}
-		}
-		s.startWriter("unused").newConditionalClient().Submit(conditional.NewCreate(s.key, conditional.Change{Value: []byte("value")}, func(conditional.Result) {}))
-		for _, cl := range []*client{current, previous} {
-			s.awaitViews(cl, &history.Write{Content: history.Content{Found: true, Value: "value"}})
-		}
-		require.GreaterOrEqual(s.t, recordCount, 2)
-		s.onDelivery = nil
 	})
 }

@@ -56,7 +56,7 @@ func NewCluster(seed uint64, nodeCount int, feedConfig feed.Config) *Cluster {
 		ReplicationDelay: simnet.Delay{Maximum: time.Millisecond}, DiskDelay: simnet.Delay{Maximum: time.Millisecond},
 		BarrierInterval: 20 * time.Millisecond, feedConfig: feedConfig,
 		keysBySlot: map[ring.Slot][]string{},
-		Ring:       &ring.Ring{ClusterID: 1, FormatVersion: wire.FormatVersion5},
+		Ring:       &ring.Ring{ClusterID: 1, FormatVersion: wire.FormatVersion},
 	}
 	for index := range nodeCount {
 		added := &Node{cluster: c, ID: ring.NodeID(index + 1), Address: fmt.Sprintf("node%d:1", index+1), positions: map[string]position{}}

@@ -157,8 +157,6 @@ func (v *Voter) HandleFence(connection eventloop.Connection, request *wire.Fence
 func (v *Voter) AddRoutes(router *eventloop.Router) {
 	eventloop.AddRoute(router, v.lister.HandleListOwned)
 	eventloop.AddRoute(router, v.origin.HandleReadHeaders)
-	eventloop.AddRoute(router, v.origin.HandleReadExpiries)
-	eventloop.AddRoute(router, v.origin.HandleReadHashedKeys)
 }
 
 // GetRequestTimeout returns the time after which a proposal or a barrier has no quorum.

@@ -335,7 +335,7 @@ func (e *endpoint) receivePacket(next packet) {
 		e.markClosed()
 		e.handler.HandleClose(e, next.closeCause)
 	case next.message != nil:
-		if next.marker != nil && e.GetFormatVersion() >= wire.FormatVersion5 {
+		if next.marker != nil {
 			e.process.cutClock.Raise(next.marker)
 		}
 		if e.world.OnDeliver != nil {

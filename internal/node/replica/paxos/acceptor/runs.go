@@ -33,8 +33,7 @@ func (a *Acceptor) ListDurableRuns(current *role.Range) (runs []wire.ProposalRun
 	return runs
 }
 
-// HandleDurableRuns takes the result of ListDurableRuns on another voter. It repeats what a closed link has lost,
-// and is all that a voter of format version 4 reports.
+// HandleDurableRuns takes the result of ListDurableRuns on another voter. It repeats what a closed link has lost.
 func (a *Acceptor) HandleDurableRuns(current *role.Range, runs []wire.ProposalRun) {
 	for _, run := range runs {
 		a.handleDurableRun(wire.RangeRun{RangeEpoch: current.Epoch, ProposalRun: run})
@@ -62,7 +61,7 @@ func (a *Acceptor) announceDurableRun(received *inbox) {
 	}
 	received.announcedID = received.durable.LastID
 	for _, c := range a.channels.List() {
-		if c.Peer.ID != received.originID && received.state.HasVoter(c.Peer.ID) && c.Link.GetFormatVersion() >= wire.FormatVersion5 {
+		if c.Peer.ID != received.originID && received.state.HasVoter(c.Peer.ID) {
 			c.AddDurableRun(wire.RangeRun{RangeEpoch: received.state.Epoch, ProposalRun: received.durable})
 		}
 	}

@@ -102,12 +102,8 @@ func (t *Table) dropFences(floor uint64, dropped []record.Writer) {
 		}
 	}
 	for _, neighbor := range t.node.Peers.List() {
-		switch {
-		case !hasChanged || !neighbor.IsOpen():
-		case neighbor.Link.GetFormatVersion() >= wire.FormatVersion5:
+		if hasChanged && neighbor.IsOpen() {
 			neighbor.Link.Send(&wire.WriterFloor{Floor: floor, Dropped: dropped})
-		default:
-			t.sendWriterFloor(neighbor.Link, t.listStoredFences())
 		}
 	}
 }

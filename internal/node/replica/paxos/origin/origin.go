@@ -94,13 +94,3 @@ func (o *Origin) HandleReadHeaders(connection eventloop.Connection, request *wir
 		reply.Headers = append(reply.Headers, o.registers.GetStateWithRemainingTTL(key).Saved)
 	}
 }
-
-// HandleReadExpiries answers a writer of format version 4.
-func (*Origin) HandleReadExpiries(connection eventloop.Connection, request *wire.ReadExpiries) {
-	connection.Send(&wire.ReadExpiriesReply{RequestID: request.RequestID})
-}
-
-// HandleReadHashedKeys answers a writer of format version 4.
-func (*Origin) HandleReadHashedKeys(connection eventloop.Connection, request *wire.ReadHashedKeys) {
-	connection.Send(&wire.ReadHashedKeysReply{ReadExpiriesReply: wire.ReadExpiriesReply{RequestID: request.RequestID}})
-}

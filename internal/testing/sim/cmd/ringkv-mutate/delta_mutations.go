@@ -33,5 +33,4 @@ var deltaMutations = []mutation{
 		{"protocol/delta/delta.go", "checksum != p.checksum {", "checksum != p.checksum && false {"},
 	}},
 	newMutation("delta-mirror-drops-the-anchor", "client/view/table/stored.go", "anchor.Version, anchor.Length = e.getTrailerHeader()", "anchor.Version, _ = e.getTrailerHeader()"),
-	newMutation("delta-previous-format-gets-a-delta", "node/feed/batch.go", "resolveForPreviousFormat(selected.stream, saved)", ""),
 }
