@@ -9,10 +9,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/archive"
 	"github.com/helmsgate/ringkv/internal/node/server"
 	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
@@ -60,7 +62,13 @@ func TestEachDataDirectoryHoldsEveryKey(t *testing.T) {
 
 			actual := map[string]expectedKey{}
 			for _, saved := range readSavedRecords(t, dataDirectory) {
-				require.Equal(t, strings.HasSuffix(saved.Key, "/compressed"), saved.Compressed, "key %q", saved.Key)
+				// The archive's worker and a delivered payment have left tombstones.
+				if _, isExpected := expected.Keys[saved.Key]; !isExpected && saved.Deleted &&
+					(strings.HasPrefix(saved.Key, archive.ReservedPrefix) || strings.HasPrefix(saved.Key, record.OutboxPrefix)) {
+					continue
+				}
+				require.Equal(t, strings.HasSuffix(saved.Key, "/compressed") || saved.GetSuffix() != nil, saved.Compressed, "key %q", saved.Key)
+				require.Equal(t, strings.HasSuffix(saved.Key, "/edited"), saved.IsDelta(), "key %q", saved.Key)
 				value, err := record.DecompressValue(saved.Header, saved.Value)
 				require.NoError(t, err)
 				actual[saved.Key] = expectedKey{ring.HashKey(saved.Key), ringkv.Version(saved.Version), saved.Owner.Name, hashValue(value, saved.IsLive())}
@@ -68,6 +76,42 @@ func TestEachDataDirectoryHoldsEveryKey(t *testing.T) {
 			require.Equal(t, expected.Keys, actual, "node %d", index)
 		}
 	})
+}
+
+func hasTTL(key string) bool {
+	return strings.HasSuffix(key, "/expiring") || strings.HasSuffix(key, "/"+acknowledgedID)
+}
+
+// checkMessages requires that the fixture's pending messages, if it has any, are each delivered and acknowledged once.
+func checkMessages(t *testing.T, client *ringkv.Client, expected map[string]expectedKey) {
+	if _, hasMessages := expected[payeeAddress]; !hasMessages {
+		return
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	reply, err := client.Call(ctx, payeeAddress, acknowledgedID, []byte("duplicate"))
+	require.NoError(t, err)
+	require.Equal(t, "reply", string(reply))
+	payee := openWriter(t, client, "payee")
+	openWriter(t, client, payerName)
+	_, err = payee.Acquire(ctx, payeeAddress)
+	require.NoError(t, err)
+	require.NoError(t, payee.Subscribe(ctx, payeeAddress))
+	var bodies []string
+	for len(bodies) < len(pendingMessages) {
+		messages, err := payee.Receive(ctx)
+		require.NoError(t, err)
+		for _, message := range messages {
+			var batch ringkv.Batch
+			batch.Put(payeeAddress, message.Body)
+			batch.Ack(message, nil)
+			require.NoError(t, payee.Commit(ctx, &batch))
+			bodies = append(bodies, string(message.Body))
+		}
+	}
+	require.ElementsMatch(t, pendingMessages, bodies)
+	require.NoError(t, payee.Subscribe(ctx, payeeAddress))
+	require.Empty(t, payee.TakeMessages())
 }
 
 // checkKeys compares the values and owners that client reads with expected, and returns the items.
@@ -85,7 +129,7 @@ func checkKeys(t *testing.T, client *ringkv.Client, expected map[string]expected
 			expectedLiveKeys = append(expectedLiveKeys, item.Key)
 			_, ttl, err := client.GetTTL(ctx, item.Key)
 			require.NoError(t, err)
-			require.Equal(t, strings.HasSuffix(item.Key, "/expiring"), ttl > 0, "key %q", item.Key)
+			require.Equal(t, hasTTL(item.Key), ttl > 0, "key %q", item.Key)
 		}
 	}
 	for item, err := range client.Scan(ctx, "") {
@@ -117,7 +161,7 @@ func TestClusterRestartsWithItsKeysAndControllerState(t *testing.T) {
 			if item.Found || item.Owner != "" {
 				require.Equal(t, stored.Version, item.Version, "key %q", item.Key)
 			}
-			if item.Owner != "" {
+			if writers[item.Owner] != nil {
 				_, err := writers["other"].Put(t.Context(), item.Key, nil)
 				require.ErrorIs(t, err, ringkv.ErrNotOwner, "key %q", item.Key)
 				version, err := writers[item.Owner].Put(t.Context(), item.Key, []byte("new"))
@@ -125,6 +169,7 @@ func TestClusterRestartsWithItsKeysAndControllerState(t *testing.T) {
 				require.Positive(t, version.Compare(stored.Version), "key %q", item.Key)
 			}
 		}
+		checkMessages(t, client, expected.Keys)
 	})
 }
 
@@ -142,5 +187,28 @@ func TestBackupImports(t *testing.T) {
 		})
 		require.NoError(t, err)
 		checkKeys(t, client, expected.Keys)
+		checkMessages(t, client, expected.Keys)
+	})
+}
+
+func TestArchiveRestores(t *testing.T) {
+	runForEachFixture(t, func(t *testing.T, directory string, expected expectedState) {
+		if _, hasArchive := expected.Keys[payeeAddress]; !hasArchive {
+			return
+		}
+		source, err := archive.Open(t.Context(), extractZip(t, filepath.Join(directory, archiveName)))
+		require.NoError(t, err)
+		state, err := source.OpenStateAt(t.Context(), time.Time{})
+		require.NoError(t, err)
+		addresses := ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()
+		client, adminClient := connectClient(t, addresses), admin.NewClient(addresses, nil)
+		defer adminClient.Close()
+		_, err = backup.Restore(t.Context(), backup.ImportConfig{
+			Destination: backup.NewClusterDestination(backup.DestinationConfig{Client: client, Admin: adminClient}),
+			PageTimeout: waitTimeout, Logger: slog.New(slog.DiscardHandler), OnProgress: func(int64, int64) {},
+		}, state)
+		require.NoError(t, err)
+		checkKeys(t, client, expected.Keys)
+		checkMessages(t, client, expected.Keys)
 	})
 }

@@ -27,11 +27,20 @@ import (
 const (
 	nodesName    = "nodes.zip"
 	backupName   = "backup.ringkv"
+	archiveName  = "archive.zip"
 	expectedName = "expected.json"
 	// lockAddress is held while a test uses nodeAddresses.
 	lockAddress = "127.0.0.1:11900"
 	waitTimeout = 2 * time.Minute
 )
+
+// A fixture from 0.5 on has an archive, and these messages.
+const (
+	payeeAddress, payerName = "player/{payee}", "payer"
+	acknowledgedID          = "acknowledged"
+)
+
+var pendingMessages = []string{"gift", "gift with a TTL", "payment", "payment in the outbox"}
 
 // nodeAddresses are those that the fixtures' rings and expected states name.
 var nodeAddresses = []string{"127.0.0.1:11901", "127.0.0.1:11902", "127.0.0.1:11903"}
@@ -77,7 +86,11 @@ func runForEachFixture(t *testing.T, test func(t *testing.T, directory string, e
 
 // extractNodes returns a new parent of the fixture's data directories.
 func extractNodes(t *testing.T, fixtureDirectory string) string {
-	archive, err := zip.OpenReader(filepath.Join(fixtureDirectory, nodesName))
+	return extractZip(t, filepath.Join(fixtureDirectory, nodesName))
+}
+
+func extractZip(t *testing.T, path string) string {
+	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
 	defer archive.Close()
 	parent := t.TempDir()

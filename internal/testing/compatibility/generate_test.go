@@ -3,9 +3,11 @@ package compatibility
 import (
 	"archive/zip"
 	"bytes"
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -14,11 +16,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/archive/worker"
+	"github.com/helmsgate/ringkv/internal/client/inbox"
 	"github.com/helmsgate/ringkv/internal/node/server"
 	"github.com/helmsgate/ringkv/internal/operations/backup"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/ringkvarchive"
 )
 
 var newFixtureName = flag.String("fixture", "", "name of the fixture that TestGenerateFixture adds to testdata")
@@ -80,9 +86,83 @@ func (w *workload) writeEveryKind(prefix string, writer, other *ringkv.Writer) {
 		w.recordKey(key, writer.Name(), hashValue(value, true), committed[index].Version, nil)
 	}
 
+	edited := w.makeValue(2000)
+	for index := range 3 {
+		edited[index]++
+		w.putValue(writer, prefix+"edited", edited)
+	}
+
 	w.putValue(writer, prefix+"forced", value)
 	item, err = other.Acquire(ctx, prefix+"forced", ringkv.Force())
 	w.recordKey(item.Key, other.Name(), hashValue(value, true), item.Version, err)
+}
+
+// writeMessages leaves the pendingMessages, a receipt and a key without an owner.
+func (w *workload) writeMessages(client *ringkv.Client) {
+	ctx, payee, payer := w.t.Context(), openWriter(w.t, client, "payee"), openWriter(w.t, client, payerName)
+	w.putValue(payee, payeeAddress, w.makeValue(10))
+	require.NoError(w.t, payee.Subscribe(ctx, payeeAddress))
+	require.NoError(w.t, client.Send(ctx, payeeAddress, acknowledgedID, []byte("acknowledged")))
+	messages, err := payee.Receive(ctx)
+	require.NoError(w.t, err)
+	var acknowledgement, payment ringkv.Batch
+	acknowledgement.Put(payeeAddress, w.makeValue(10))
+	acknowledgement.Ack(messages[0], []byte("reply"))
+	require.NoError(w.t, payee.Commit(ctx, &acknowledgement))
+	require.NoError(w.t, payee.Close())
+
+	require.NoError(w.t, client.Send(ctx, payeeAddress, "plain", []byte("gift")))
+	require.NoError(w.t, client.Send(ctx, payeeAddress, "expiring", []byte("gift with a TTL"), ringkv.TTL(ringkv.MaxTTL)))
+	payment.Put("player/{payer}", w.makeValue(10))
+	payment.Send(payeeAddress, []byte("payment"))
+	require.NoError(w.t, payer.Commit(ctx, &payment))
+	require.Eventually(w.t, func() bool { return client.Stats().OutboxEntries == 0 }, waitTimeout, 10*time.Millisecond)
+	// Only a commit or an open starts a delivery, so this entry stays as after a crash.
+	entry, err := inbox.NewEntry("payer", "undelivered", payeeAddress, []byte("payment in the outbox"))
+	require.NoError(w.t, err)
+	w.putValue(payer, entry.Key, entry.Value)
+	require.NoError(w.t, payer.Close())
+	_, err = client.Create(ctx, "name/unique", w.makeValue(10))
+	require.NoError(w.t, err)
+
+	for _, prefix := range []string{"inbox/", "name/", "player/"} {
+		for item, err := range client.Scan(ctx, prefix) {
+			w.recordKey(item.Key, item.Owner, hashValue(item.Value, true), item.Version, err)
+		}
+	}
+}
+
+// startArchive runs a worker until stop, which first waits for a cut with every saved write.
+func startArchive(t *testing.T, directory string) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	archiver, err := worker.Open(ctx, worker.Config{
+		URL: directory, Client: ringkv.Config{Addresses: nodeAddresses}, Interval: 250 * time.Millisecond,
+		Retention: ringkv.MaxTTL, ThinAfter: ringkv.MaxTTL, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	var group errgroup.Group
+	group.Go(func() error { return archiver.Run(ctx) })
+	return func() {
+		startTime := time.Now()
+		reader, err := ringkvarchive.Open(ctx, directory)
+		require.NoError(t, err)
+		for batch, err := range reader.Changes(ctx, ringkvarchive.ChangesConfig{}) {
+			if require.NoError(t, err); batch.Time.After(startTime) {
+				break
+			}
+		}
+		cancel()
+		require.NoError(t, group.Wait())
+		require.NoError(t, archiver.Close())
+	}
+}
+
+func writeZip(t *testing.T, path, directory string) {
+	var archive bytes.Buffer
+	writer := zip.NewWriter(&archive)
+	require.NoError(t, writer.AddFS(os.DirFS(directory)))
+	require.NoError(t, writer.Close())
+	require.NoError(t, os.WriteFile(path, archive.Bytes(), 0o600))
 }
 
 // writeKeys leaves keys of every kind both in a checkpoint and in the log after it.
@@ -97,6 +177,7 @@ func (w *workload) writeKeys(client *ringkv.Client) {
 			w.putValue(second, fmt.Sprint("cold/", count), w.makeValue(100))
 		}
 	}
+	w.writeMessages(client)
 	// The nodes delete their spare segment files after 5 s.
 	time.Sleep(12 * time.Second)
 	w.writeEveryKind("new/", second, first)
@@ -118,7 +199,11 @@ func TestGenerateFixture(t *testing.T) {
 	_, err := adminClient.RetireWriter(ctx, "retired")
 	require.NoError(t, err)
 	written := workload{t: t, random: rand.NewChaCha8([32]byte{}), keys: map[string]expectedKey{}}
+	archiveDirectory := t.TempDir()
+	stopArchive := startArchive(t, archiveDirectory)
 	written.writeKeys(client)
+	stopArchive()
+	writeZip(t, filepath.Join(directory, archiveName), archiveDirectory)
 
 	current, err := adminClient.GetRing(ctx)
 	require.NoError(t, err)
@@ -136,9 +221,5 @@ func TestGenerateFixture(t *testing.T) {
 	encoded, err := json.MarshalIndent(expected, "", "\t")
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, expectedName), append(encoded, '\n'), 0o600))
-	var archive bytes.Buffer
-	writer := zip.NewWriter(&archive)
-	require.NoError(t, writer.AddFS(os.DirFS(parent)))
-	require.NoError(t, writer.Close())
-	require.NoError(t, os.WriteFile(filepath.Join(directory, nodesName), archive.Bytes(), 0o600))
+	writeZip(t, filepath.Join(directory, nodesName), parent)
 }
