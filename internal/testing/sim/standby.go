@@ -207,10 +207,10 @@ func (r *standbyRun) startReader(cl *client) {
 	})
 }
 
-// isCopyOf allows that the standby has ended a short TTL itself.
-func isCopyOf(item view.Item, entry follower.Entry) bool {
+// isCopyOf allows that the standby has ended a short TTL itself, but only after its promotion.
+func (r *standbyRun) isCopyOf(item view.Item, entry follower.Entry) bool {
 	return item.Found == (entry.Value != nil) && bytes.Equal(item.Value, entry.Value) && item.Owner == entry.Owner.Name ||
-		!item.Found && item.Owner == "" && entry.TTL != 0 && entry.TTL != longTTL
+		!r.ring.Standby.IsFollowing && !item.Found && item.Owner == "" && entry.TTL != 0 && entry.TTL != longTTL
 }
 
 // checkItem requires item to be a write of the primary that is no older than its lag, or than what observer has seen.
@@ -226,7 +226,7 @@ func (r *standbyRun) checkItem(cl *client, observer standbyObserver, item view.I
 			least++
 		}
 	}
-	offset := slices.IndexFunc(writes[least:], func(written primaryWrite) bool { return isCopyOf(item, written.Entry) })
+	offset := slices.IndexFunc(writes[least:], func(written primaryWrite) bool { return r.isCopyOf(item, written.Entry) })
 	if offset < 0 {
 		r.failf("%s read %q = %.8q of %q with the lag %v, expected write %d or later, after it saw write %d", cl.address, item.Key, item.Value, item.Owner, item.Lag, least, observer[item.Key])
 	} else if item.Found {
@@ -240,7 +240,7 @@ func (r *standbyRun) checkTag(cl *client, observer standbyObserver, items []view
 		r.checkItem(cl, observer, item)
 	}
 	for sequence := range slices.Backward(r.primary.cuts) {
-		if r.isChanged || !slices.ContainsFunc(items, func(item view.Item) bool { return !isCopyOf(item, r.primary.getEntry(uint64(sequence), item.Key)) }) {
+		if r.isChanged || !slices.ContainsFunc(items, func(item view.Item) bool { return !r.isCopyOf(item, r.primary.getEntry(uint64(sequence), item.Key)) }) {
 			return
 		}
 	}

@@ -185,6 +185,10 @@ func (x *Expirer) claimKey(due storage.DueKey) bool {
 	if due.IsRetained {
 		return x.claimTombstone(state, due)
 	}
+	// A standby's deadline does not stop with its primary's, and a renewal may be under way. The primary's expiry arrives as a delete.
+	if x.node.Ring.Standby.IsFollowing {
+		return false
+	}
 	if due.Lateness >= OverdueDelay {
 		x.overdueCount++
 	}
