@@ -280,7 +280,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		})
 		c.relays, c.session, c.reader, c.dispatcher, c.control = core.Relays, core.Session, core.Reader, core.Dispatcher, core.Control
 		c.conditional = conditional.NewClient(conditional.Config{Loop: c.loop, Session: c.session, Dispatcher: c.dispatcher, DisableCompression: config.DisableCompression})
-		c.sender = &inbox.Sender{Loop: c.loop, Conditional: c.conditional, Reader: c.reader}
+		c.sender = &inbox.Sender{Loop: c.loop, Conditional: c.conditional, Reader: c.reader, SendTimeout: c.config.Timeout}
 		watcher.standbyLag = core.StandbyLag
 		c.session.AddListener(watcher)
 		if timeout := c.getTimeout(ctx); timeout != 0 {

@@ -165,6 +165,7 @@ func (c *Client) runCallWithDecisions(ctx context.Context, name string, call *co
 		ctx, cancel := c.withTimeout(ctx)
 		defer cancel()
 		result, err = runWrite(ctx, c, decisions, func(done func(conditional.Result, error)) func(error) {
+			call.SendTimeout = c.config.Timeout
 			call.Done = func(result conditional.Result) { done(result, result.Err) }
 			c.conditional.Submit(call)
 			return func(cause error) { c.conditional.Cancel(call, cause) }

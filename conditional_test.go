@@ -183,3 +183,22 @@ func testConditionalLimits(t *testing.T, config ringkv.Config) {
 	_, err = client.Create(ctx, "closed", nil)
 	require.ErrorIs(t, err, ringkv.ErrClosed)
 }
+
+func TestUnsentConditionalWriteEndsAtTheTimeoutDespiteALaterDeadline(t *testing.T) {
+	cluster := ringkvtest.Start(t, ringkvtest.Config{})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	client, err := ringkv.Connect(ctx, ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: 100 * time.Millisecond})
+	require.NoError(t, err)
+	defer client.Close()
+	require.NoError(t, cluster.StopNode(0))
+	require.NoError(t, cluster.StopNode(1))
+	_, createError := client.Create(ctx, "key", nil)
+	_, updateError := client.Update(ctx, "key", incrementValue)
+	_, deleteError := client.CompareAndDelete(ctx, "key", ringkv.Version{})
+	_, callError := client.Call(ctx, "{address}", "id", nil)
+	for _, err := range []error{createError, updateError, deleteError, callError, client.Send(ctx, "{address}", "id", nil)} {
+		require.ErrorIs(t, err, ringkv.ErrUnavailable)
+	}
+	require.NoError(t, ctx.Err())
+}

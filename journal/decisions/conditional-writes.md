@@ -7,6 +7,7 @@ Only an owner could write a key. Two agents sold 155 of a stock of 100, and a un
 ## The rule
 
 A request of the nameless writer needs no fence, and replaces only an unowned record. The client runs phase 1, the caller's function, and phase 2, so it is plain CASPaxos.
+A key with a value is [read first](../bugs/writer/reservation-never-ends.md), so that a call that writes nothing takes no promise.
 `Create` and the comparisons are such functions. `writer.Proposal` lends the routing, hedges and backoff of any write, and package `conditional` has all decisions.
 
 1. **A result rests on a saved record.** A write's own, or else one that the origin knows to be saved, or that a read after a barrier returns.

@@ -8,10 +8,11 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
-// attempt is some calls applied in order to the result of one phase 1.
+// attempt is some calls applied in order to the result of one phase 1, or of a read unless it hasPromise.
 type attempt struct {
 	generation, incarnation uint64
 	startTime               time.Duration
+	hasPromise              bool
 	outcomes                []callResult
 	// item and expiry are the state after the calls so far, and writeCount is the number of them that have changed it.
 	item       view.Item
@@ -42,7 +43,8 @@ func (a *attempt) applyChange(call *Call, change Change, err error, expiryID uin
 	if err == nil {
 		err = change.validate()
 	}
-	added := callResult{call: call, Result: Result{Err: err, Previous: a.item, HadTTL: a.expiry.TTL > 0}, isWrite: err == nil && (change.Value != nil || a.item.Found)}
+	// The delete of an absent key writes too: only a tombstone supersedes a record that is pending at the voter outside the quorum.
+	added := callResult{call: call, Result: Result{Err: err, Previous: a.item, HadTTL: a.expiry.TTL > 0}, isWrite: err == nil}
 	if added.isWrite {
 		a.writeCount++
 		a.item = view.Item{Key: call.Key, Value: change.Value, Found: change.Value != nil, Version: record.Version{Generation: a.generation, Counter: a.writeCount}}

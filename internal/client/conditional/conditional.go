@@ -7,6 +7,7 @@ package conditional
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/session"
@@ -64,11 +65,14 @@ type Call struct {
 	IsCreate bool
 	// IgnoresValue allows a Result whose Previous has no Value.
 	IgnoresValue bool
+	// SendTimeout, unless zero, ends the call with session.ErrUnavailable at each multiple of it at which no node may have appended its write.
+	SendTimeout time.Duration
 	// Done gets the result, once and never within a method of the Client.
 	Done func(Result)
 
 	sequence uint64
 	isDone   bool
+	timer    eventloop.Timer
 }
 
 // NewCreate returns a call that applies change if key has no value.
@@ -102,11 +106,27 @@ type Client struct {
 	id           uint64
 	updaters     map[string]*updater
 	lastSequence uint64
+	// refusedAbsentKeys holds keys whose last round found no value and wrote none. Their next round starts with a read.
+	refusedAbsentKeys map[string]bool
 }
+
+// maxRefusedAbsentKeys is the size at which Client.refusedAbsentKeys is cleared.
+const maxRefusedAbsentKeys = 4096
 
 // NewClient returns a Client. Closing its Dispatcher fails its calls.
 func NewClient(config Config) *Client {
-	return &Client{config: config, updaters: map[string]*updater{}}
+	return &Client{config: config, updaters: map[string]*updater{}, refusedAbsentKeys: map[string]bool{}}
+}
+
+func (c *Client) setRefusedAbsentKey(key string, isRefused bool) {
+	if !isRefused {
+		delete(c.refusedAbsentKeys, key)
+		return
+	}
+	if len(c.refusedAbsentKeys) == maxRefusedAbsentKeys {
+		clear(c.refusedAbsentKeys)
+	}
+	c.refusedAbsentKeys[strings.Clone(key)] = true
 }
 
 // Submit starts call, which is retried until it has a result or is cancelled. The calls of a key apply in the order of their submission.
@@ -126,6 +146,9 @@ func (c *Client) Submit(call *Call) {
 	}
 	c.lastSequence++
 	call.sequence = c.lastSequence
+	if call.SendTimeout > 0 {
+		c.scheduleSendTimeout(call)
+	}
 	if running := c.updaters[call.Key]; running != nil {
 		running.calls = append(running.calls, call)
 		return
@@ -133,6 +156,16 @@ func (c *Client) Submit(call *Call) {
 	started := &updater{client: c, key: call.Key, calls: []*Call{call}}
 	c.updaters[call.Key] = started
 	started.startRound()
+}
+
+func (c *Client) scheduleSendTimeout(call *Call) {
+	call.timer = c.config.Loop.After(call.SendTimeout, func() {
+		if call.timer = nil; c.updaters[call.Key].mayBeAppended(call) {
+			c.scheduleSendTimeout(call)
+		} else {
+			c.Cancel(call, c.config.Session.Explain(fmt.Errorf("%w: no quorum within %v", session.ErrUnavailable, call.SendTimeout)))
+		}
+	})
 }
 
 // Cancel completes call now, unless it is complete: with cause if it is never applied, and otherwise with writer.ErrOutcomeUnknown.
@@ -144,7 +177,9 @@ func (c *Client) Cancel(call *Call, cause error) {
 
 func (c *Client) completeCall(call *Call, result Result) {
 	if !call.isDone {
-		call.isDone = true
+		if call.isDone = true; call.timer != nil {
+			call.timer.Stop()
+		}
 		c.config.Loop.Defer(func() { call.Done(result) })
 	}
 }

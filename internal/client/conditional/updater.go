@@ -21,6 +21,8 @@ var errHidden = errors.New("a delete, an owner's write, a recovery or the writes
 
 // updater runs the calls of one key, in rounds. A result is final only once it rests on a saved record: the round's
 // own, or one that it has read. For example, a Create that finds a value at one voter alone does not fail yet, since that value may be lost.
+//
+// A promise preempts other writers, and listings wait for it. So a round reads a key that has a value, and runs phase 1 only once a call decides to write.
 type updater struct {
 	client *Client
 	key    string
@@ -34,6 +36,16 @@ type updater struct {
 	current *attempt
 	// uncertain holds the attempts that a node may have appended, and that may still be saved. No record descends from two of them.
 	uncertain []*attempt
+	// readDecision is the first write that was decided on the last read.
+	readDecision decision
+}
+
+// decision is the change that call has chosen for the record with version.
+type decision struct {
+	call        *Call
+	version     record.Version
+	incarnation uint64
+	change      Change
 }
 
 // startRound runs phase 1 for the waiting calls, or ends the updater.
@@ -49,16 +61,21 @@ func (u *updater) startRound() {
 		return
 	}
 	round := u.calls[:min(len(u.calls), maxCombinedCalls)]
-	query := writer.Query{Mode: record.AcquireAbsent, NeedsValue: len(u.uncertain) > 0}
-	for _, call := range round {
-		// A node refuses a create without a promise, which would preempt other writers.
-		if query.NeedsValue = query.NeedsValue || !call.IgnoresValue; !call.IsCreate || len(u.uncertain) > 0 {
-			query = fullQuery
-		}
-	}
 	u.lastSequence, u.startTime = round[len(round)-1].sequence, c.config.Loop.Now()
 	u.proposal = c.config.Dispatcher.NewProposal(u.key, u)
-	u.proposal.Prepare(query)
+	u.proposal.Prepare(u.chooseFirstQuery(round))
+}
+
+// chooseFirstQuery returns the query that starts a round. A node answers record.AcquireAbsent with a promise if the key is absent, and otherwise with a read.
+func (u *updater) chooseFirstQuery(round []*Call) writer.Query {
+	switch {
+	case len(u.uncertain) > 0:
+		return fullQuery
+	case u.client.refusedAbsentKeys[u.key] && !slices.ContainsFunc(round, func(call *Call) bool { return call.IsCreate }):
+		return readQuery
+	default:
+		return writer.Query{Mode: record.AcquireAbsent, NeedsValue: slices.ContainsFunc(round, func(call *Call) bool { return !call.IgnoresValue })}
+	}
 }
 
 var (
@@ -101,13 +118,15 @@ func (u *updater) HandleNewest(reply *wire.PrepareReply) {
 		u.proposal.Prepare(readQuery)
 		return
 	}
-	u.current = &attempt{generation: reply.Generation, incarnation: u.getIncarnation(), startTime: u.startTime, item: item}
+	u.current = &attempt{generation: reply.Generation, incarnation: u.getIncarnation(), startTime: u.startTime, item: item, hasPromise: hasPromise}
 	if item.Found {
 		u.current.expiry = newest.Expiry
 	}
 	u.decideCalls(u.current, 0, func(decided *attempt) {
+		u.client.setRefusedAbsentKey(u.key, !item.Found && decided.writeCount == 0)
 		// An uncertain attempt that newest precedes could still be saved, unless a record of this generation is.
-		switch needsWrite := decided.writeCount > 0 || len(u.uncertain) > 0; {
+		isSettled := !slices.ContainsFunc(u.uncertain, func(sent *attempt) bool { return newest.Version.Generation < sent.generation })
+		switch needsWrite := decided.writeCount > 0 || !isSettled; {
 		case !needsWrite && isSaved:
 			u.completeAttempt(decided)
 		case !needsWrite || item.Owner != "" && !isSaved:
@@ -172,23 +191,30 @@ func (u *updater) failUncertainCalls(hidden ...*attempt) {
 }
 
 // decideCalls adds the calls of the round to decided, from index on, and then calls done, unless the attempt has ended meanwhile.
+// Without a promise it stops at the first write, whose decision stands if phase 1 finds the same record.
 func (u *updater) decideCalls(decided *attempt, index int, done func(*attempt)) {
 	for index < len(u.calls) && u.calls[index].isDone {
 		index++
 	}
-	if index == len(u.calls) || u.calls[index].sequence > u.lastSequence {
+	if index == len(u.calls) || u.calls[index].sequence > u.lastSequence || !decided.hasPromise && decided.writeCount > 0 {
 		done(decided)
 		return
 	}
 	call := u.calls[index]
 	respond := func(change Change, err error) {
-		if u.current == decided {
-			decided.applyChange(call, change, err, u.client.config.Loop.Random().Uint64()|1)
-			u.decideCalls(decided, index+1, done)
+		if u.current != decided {
+			return
 		}
+		if err == nil && !decided.hasPromise {
+			u.readDecision = decision{call: call, version: decided.item.Version, incarnation: decided.incarnation, change: change}
+		}
+		decided.applyChange(call, change, err, u.client.config.Loop.Random().Uint64()|1)
+		u.decideCalls(decided, index+1, done)
 	}
 	if err := decided.checkCall(call); err != nil {
 		respond(Change{}, err)
+	} else if earlier := u.readDecision; earlier.call == call && earlier.version == decided.item.Version && earlier.incarnation == decided.incarnation {
+		respond(earlier.change, nil)
 	} else {
 		call.Decide(decided.item, respond)
 	}
@@ -239,8 +265,14 @@ func (u *updater) failCalls(cause error) {
 	u.startRound()
 }
 
+// mayBeAppended reports whether a node may have appended a write of call.
+func (u *updater) mayBeAppended(call *Call) bool {
+	return u.current != nil && u.current.hasWrite(call) && u.proposal.IsUncertain() ||
+		slices.ContainsFunc(u.uncertain, func(sent *attempt) bool { return sent.hasWrite(call) })
+}
+
 func (u *updater) failCall(call *Call, cause error) {
-	if slices.ContainsFunc(u.uncertain, func(sent *attempt) bool { return sent.hasWrite(call) }) {
+	if u.mayBeAppended(call) {
 		cause = outcome.NewUnknownError(cause)
 	}
 	u.client.completeCall(call, Result{Err: cause})

@@ -50,6 +50,8 @@ type Sender struct {
 	Loop        eventloop.Loop
 	Conditional *conditional.Client
 	Reader      *view.Reader
+	// SendTimeout is conditional.Call.SendTimeout.
+	SendTimeout time.Duration
 
 	// replies watches the keys of the calls. It is nil until the first.
 	replies *view.View
@@ -79,7 +81,9 @@ func (s *Sender) Send(message Outgoing, done func(record.Version, error)) (cance
 				done(record.Version{}, result.Err)
 			}
 		})
-		call.IgnoresValue = true
+		if call.IgnoresValue = true; !isUncertain {
+			call.SendTimeout = s.SendTimeout
+		}
 		s.Conditional.Submit(call)
 	}
 	create()

@@ -136,6 +136,7 @@ func (p *peer) HandleMessage(_ eventloop.Connection, message wire.Message) {
 	s := p.session
 	stopTimer(&p.probeTimer)
 	p.isSilent = false
+	checkRequestValidity(p.id, message)
 	switch message := message.(type) {
 	case *wire.Refusal:
 		p.disconnect(refusalError{message})

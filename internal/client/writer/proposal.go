@@ -88,6 +88,9 @@ func (p *Proposal) Write(written record.Record, query Query) {
 	q.Advance()
 }
 
+// IsUncertain reports whether a node may have appended the record of a Write since the last TakeUncertainty. p must not have ended.
+func (p *Proposal) IsUncertain() bool { return p.mayBeAppended || !p.writer.CanWithdraw(&p.operation) }
+
 // TakeUncertainty reports whether a node may have appended the record of a Write since the last call. Call it in HandleNewest, or after Stop.
 func (p *Proposal) TakeUncertainty() (mayBeAppended bool) {
 	mayBeAppended, p.mayBeAppended = p.mayBeAppended, false

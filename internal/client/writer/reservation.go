@@ -2,6 +2,7 @@ package writer
 
 import (
 	"github.com/helmsgate/ringkv/internal/client/writer/retry"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -38,7 +39,7 @@ func (q *keyQueue) sendReservation(skippedID ring.NodeID) {
 			d.requests.SendRequest(id, func(requestID uint64) wire.Message {
 				return &wire.Prepare{
 					RequestID: requestID, Incarnation: d.session.GetRing().Incarnation, Key: q.key.name, Writer: q.writer.identity,
-					IsReadOnly: true, HasPriority: q.hasReservation, EndsPriority: !q.hasReservation,
+					Mode: record.AcquireExplicit, IsReadOnly: true, HasPriority: q.hasReservation, EndsPriority: !q.hasReservation,
 				}
 			}, func(wire.Message) {})
 		}

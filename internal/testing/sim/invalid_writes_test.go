@@ -8,6 +8,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 )
 
@@ -28,9 +29,17 @@ func TestNodeRefusesAValueThatDoesNotDecompress(t *testing.T) {
 		valid, invalid := writer.Operation{Kind: writer.KindDelete, Key: keys[1]}, writer.Operation{Key: s.key, Value: []byte("plain"), IsCompressed: true}
 		for _, members := range [][]writer.Operation{{invalid}, {valid, invalid}} {
 			var results []writer.Result
+			isRejected := false
+			s.onMessage = func(_, _ string, message wire.Message) {
+				// A client with invariants panics at wire.StatusInvalid, so it gets another final status.
+				if reply, isReply := message.(*wire.WriteReply); isReply && reply.Status == wire.StatusInvalid {
+					isRejected, reply.Status = true, wire.StatusDenied
+				}
+			}
 			s.submitMembers(owner.writer, members, func(received []writer.Result) { results = received })
 			s.requireThat("the outcome", func() bool { return results != nil })
-			require.ErrorContains(s.t, results[0].Err, "rejected the request as invalid")
+			require.True(s.t, isRejected)
+			require.Error(s.t, results[0].Err)
 			require.Zero(s.t, s.getState(s.a).GetNewest().Version)
 		}
 	})

@@ -14,7 +14,7 @@ var messageMutations = []mutation{
 	newMutation("update-is-repeated-after-a-delete", callLogFile, "getLastWriteGeneration(&newest.Header) + 1", "0"),
 	newMutation("update-is-repeated-after-a-purge", callLogFile, "callLog{completeSince: floor}", "callLog{}"),
 	newMutation("update-trusts-a-pending-record", updaterFile, "!hasPromise || reply.IsSaved ||", "true ||"),
-	newMutation("update-leaves-an-attempt-alive", updaterFile, "decided.writeCount > 0 || len(u.uncertain) > 0", "decided.writeCount > 0"),
+	newMutation("update-leaves-an-attempt-alive", updaterFile, "decided.writeCount > 0 || !isSettled", "decided.writeCount > 0"),
 	newMutation("update-forgets-a-cancelled-attempt", "client/writer/proposal.go", "p.mayBeAppended = p.mayBeAppended || q.batch.isUncertain()\n", "\n"),
 	disableCondition("update-replaces-an-owned-record", "client/conditional/attempt.go", `a.item.Owner != ""`),
 
