@@ -16,6 +16,10 @@ var (
 	ErrExists = errors.New("the object already exists")
 	// ErrTruncated reports an object that ends before the requested bytes do.
 	ErrTruncated = errors.New("the object is truncated")
+	// ErrTimeout reports a request of which the last attempt had no complete response in time.
+	ErrTimeout = errors.New("the bucket does not answer")
+	// ErrUnordered reports a listing whose names do not ascend.
+	ErrUnordered = errors.New("the bucket does not list objects in ascending order, which an archive requires")
 )
 
 // Object is one element of a listing.
@@ -33,7 +37,7 @@ type Bucket interface {
 	Read(ctx context.Context, name string) ([]byte, error)
 	// ReadRange returns length bytes from offset. length is positive.
 	ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error)
-	// List yields the objects of directory in ascending order. That includes the objects of an unfinished Create,
+	// List yields the objects of directory in ascending order, or fails with ErrUnordered. That includes the objects of an unfinished Create,
 	// whose names continue after the intended one.
 	List(ctx context.Context, directory string) iter.Seq2[Object, error]
 	// Delete removes an object, if it exists.

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -18,12 +19,33 @@ import (
 // directoryBucket keeps each object in a file that only its user can read.
 type directoryBucket struct {
 	root string
+	// requiredName is set by RequireObject.
+	requiredName string
 	// durableDirectories has the paths that this process has created and synced.
 	durableDirectories sync.Map
 }
 
 func (b *directoryBucket) getPath(name string) string {
 	return filepath.Join(b.root, filepath.FromSlash(name))
+}
+
+// RequireObject returns a bucket like source that reports no absence while the object name is absent too.
+// A file system that is not mounted has no file, and nothing else tells it from an empty one.
+func RequireObject(source Bucket, name string) Bucket {
+	if directory, isDirectory := source.(*directoryBucket); isDirectory {
+		return &directoryBucket{root: directory.root, requiredName: name}
+	}
+	return source
+}
+
+func (b *directoryBucket) checkMounted() error {
+	if b.requiredName == "" {
+		return nil
+	}
+	if _, err := os.Stat(b.getPath(b.requiredName)); err != nil {
+		return fmt.Errorf("the directory %s is not mounted, or has lost a file: %w", b.root, err)
+	}
+	return nil
 }
 
 // Create links a complete file to its name, which unlike a rename fails if that is taken.
@@ -34,6 +56,9 @@ func (b *directoryBucket) Create(ctx context.Context, name string, data []byte) 
 	path := b.getPath(name)
 	directory := filepath.Dir(path)
 	if _, isDurable := b.durableDirectories.Load(directory); !isDurable {
+		if err := b.checkMounted(); err != nil {
+			return err
+		}
 		if err := vfs.MakeDirectory(directory, vfs.SyncDirectory); err != nil {
 			return err
 		}
@@ -41,6 +66,8 @@ func (b *directoryBucket) Create(ctx context.Context, name string, data []byte) 
 	}
 	file, err := vfs.OpenPrivateFile(path+".partial-"+rand.Text()[:10], true)
 	if err != nil {
+		// The archive may have gone back to a copy without that directory.
+		b.durableDirectories.Delete(directory)
 		return err
 	}
 	defer os.Remove(file.Name())
@@ -56,10 +83,10 @@ func (b *directoryBucket) Create(ctx context.Context, name string, data []byte) 
 	return vfs.SyncDirectory(directory)
 }
 
-func convertFileError(path string, err error) error {
+func (b *directoryBucket) convertFileError(path string, err error) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return fmt.Errorf("%s: %w", path, ErrNotFound)
+		return cmp.Or(b.checkMounted(), fmt.Errorf("%s: %w", path, ErrNotFound))
 	case errors.Is(err, io.EOF):
 		return fmt.Errorf("%s: %w", path, ErrTruncated)
 	default:
@@ -72,7 +99,7 @@ func (b *directoryBucket) Read(ctx context.Context, name string) ([]byte, error)
 		return nil, err
 	}
 	data, err := os.ReadFile(b.getPath(name))
-	return data, convertFileError(b.getPath(name), err)
+	return data, b.convertFileError(b.getPath(name), err)
 }
 
 func (b *directoryBucket) ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
@@ -81,19 +108,19 @@ func (b *directoryBucket) ReadRange(ctx context.Context, name string, offset, le
 	}
 	file, err := os.Open(b.getPath(name))
 	if err != nil {
-		return nil, convertFileError(b.getPath(name), err)
+		return nil, b.convertFileError(b.getPath(name), err)
 	}
 	defer file.Close()
 	data := make([]byte, length)
 	_, err = file.ReadAt(data, offset)
-	return data, convertFileError(file.Name(), err)
+	return data, b.convertFileError(file.Name(), err)
 }
 
 func (b *directoryBucket) List(ctx context.Context, directory string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
 		entries, err := os.ReadDir(b.getPath(directory))
 		if errors.Is(err, fs.ErrNotExist) {
-			return
+			err = b.checkMounted()
 		}
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			yield(Object{}, err)

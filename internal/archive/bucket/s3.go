@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"net/url"
 	"os"
@@ -20,8 +19,10 @@ import (
 )
 
 const (
-	// requestTimeout ends a transfer that has stalled. It lets the largest data file pass at 0.6 MB/s.
-	requestTimeout = 2 * time.Minute
+	// A transfer gets timeoutPerByte beside its element of attemptTimeouts, up to requestTimeout. That lets the largest data file pass at 0.6 MB/s.
+	requestTimeout, timeoutPerByte = 2 * time.Minute, 10 * time.Microsecond
+	// pageObjectCount is the number of objects in one response to a listing.
+	pageObjectCount = 1000
 	// maxAttemptCount is low, since the callers that outlive an outage repeat their work anyway.
 	maxAttemptCount    = 4
 	maxIdleConnections = 256
@@ -30,6 +31,8 @@ const (
 type s3Bucket struct {
 	client       minio.Core
 	name, prefix string
+	// attemptTimeouts has an element for each attempt of a request that stalls, or whose response ends early.
+	attemptTimeouts []time.Duration
 }
 
 // openS3 takes the endpoint, the region and the credentials from the variables and the file that the AWS tools read.
@@ -54,7 +57,8 @@ func openS3(location string) (*s3Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &s3Bucket{client: *client, name: name, prefix: strings.Trim(prefix, "/")}, nil
+	attemptTimeouts := []time.Duration{10 * time.Second, 30 * time.Second, 80 * time.Second}
+	return &s3Bucket{client: *client, name: name, prefix: strings.Trim(prefix, "/"), attemptTimeouts: attemptTimeouts}, nil
 }
 
 // listCredentialProviders has the role of a container only if the environment names one. Otherwise
@@ -83,18 +87,42 @@ func (b *s3Bucket) convertError(name string, err error) error {
 	return fmt.Errorf("s3://%s/%s: %w", b.name, b.getKey(name), err)
 }
 
-func (b *s3Bucket) Create(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	// The server verifies the MD5 digest, so no second hash has to cover the data.
-	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true, SendContentMd5: true}
-	options.SetMatchETagExcept("*")
-	_, err := b.client.Client.PutObject(ctx, b.name, b.getKey(name), bytes.NewReader(data), int64(len(data)), options)
+// runRequest calls attempt until it has a complete response. byteCount is the size of the transfer, as far as that is known.
+func (b *s3Bucket) runRequest(ctx context.Context, name string, byteCount int64, attempt func(context.Context) error) (err error) {
+	for _, timeout := range b.attemptTimeouts {
+		timeout = min(timeout+time.Duration(byteCount)*timeoutPerByte, requestTimeout)
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		err = attempt(attemptContext)
+		isTimedOut := attemptContext.Err() != nil
+		cancel()
+		// The library has already repeated a request that failed before the body of its response.
+		_, isConnectionError := errors.AsType[*url.Error](err)
+		if err == nil || ctx.Err() != nil || !isTimedOut && (isConnectionError || minio.ToErrorResponse(err).Code != "") {
+			break
+		}
+		if isTimedOut {
+			err = fmt.Errorf("%w within %v", ErrTimeout, timeout)
+		}
+	}
+	// The library gives that code to any 404, such as that of a gateway without a route.
+	if response := minio.ToErrorResponse(err); response.Code == minio.NoSuchKey && response.XMLName.Local == "" {
+		err = errors.New("the response has status 404 and no error document of S3")
+	}
 	return b.convertError(name, err)
 }
 
+func (b *s3Bucket) Create(ctx context.Context, name string, data []byte) error {
+	// The server verifies the MD5 digest, so no second hash has to cover the data.
+	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true, SendContentMd5: true}
+	options.SetMatchETagExcept("*")
+	return b.runRequest(ctx, name, int64(len(data)), func(ctx context.Context) error {
+		_, err := b.client.Client.PutObject(ctx, b.name, b.getKey(name), bytes.NewReader(data), int64(len(data)), options)
+		return err
+	})
+}
+
 func (b *s3Bucket) Read(ctx context.Context, name string) ([]byte, error) {
-	return b.readObject(ctx, name, minio.GetObjectOptions{})
+	return b.readObject(ctx, name, 0, minio.GetObjectOptions{})
 }
 
 func (b *s3Bucket) ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
@@ -102,43 +130,77 @@ func (b *s3Bucket) ReadRange(ctx context.Context, name string, offset, length in
 	if err := options.SetRange(offset, offset+length-1); err != nil {
 		return nil, err
 	}
-	data, err := b.readObject(ctx, name, options)
+	data, err := b.readObject(ctx, name, length, options)
 	if err == nil && int64(len(data)) != length {
 		return nil, b.convertError(name, ErrTruncated)
 	}
 	return data, err
 }
 
-func (b *s3Bucket) readObject(ctx context.Context, name string, options minio.GetObjectOptions) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	body, info, _, err := b.client.GetObject(ctx, b.name, b.getKey(name), options)
-	if err != nil {
-		return nil, b.convertError(name, err)
-	}
-	defer body.Close()
-	data := make([]byte, max(info.Size, 0))
-	_, err = io.ReadFull(body, data)
-	return data, b.convertError(name, err)
+func (b *s3Bucket) readObject(ctx context.Context, name string, expectedBytes int64, options minio.GetObjectOptions) (data []byte, err error) {
+	err = b.runRequest(ctx, name, expectedBytes, func(ctx context.Context) error {
+		body, info, _, err := b.client.GetObject(ctx, b.name, b.getKey(name), options)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		// A chunked response has no size. A body that ends early is an error of the read in either case.
+		buffer := bytes.NewBuffer(make([]byte, 0, max(info.Size, expectedBytes)+bytes.MinRead))
+		_, err = buffer.ReadFrom(body)
+		data = buffer.Bytes()
+		return err
+	})
+	return data, err
 }
 
+// List checks the order of a whole page before it yields the first object, since a caller may stop there.
 func (b *s3Bucket) List(ctx context.Context, directory string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
-		prefix := b.getKey(directory) + "/"
-		for info := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
-			if !yield(Object{Name: strings.TrimPrefix(info.Key, prefix), Bytes: info.Size}, b.convertError(directory, info.Err)) || info.Err != nil {
+		for lastName := ""; ; {
+			page, err := b.listPage(ctx, directory, lastName)
+			for index := 0; err == nil && index < len(page); index++ {
+				if page[index].Name < lastName {
+					err = b.convertError(directory, fmt.Errorf("%w: %q follows %q", ErrUnordered, page[index].Name, lastName))
+				}
+				lastName = page[index].Name
+			}
+			if err != nil {
+				yield(Object{}, err)
+				return
+			}
+			for _, object := range page {
+				if !yield(object, nil) {
+					return
+				}
+			}
+			if len(page) < pageObjectCount {
 				return
 			}
 		}
-		// The library ends a canceled listing as if it were complete.
-		if err := ctx.Err(); err != nil {
-			yield(Object{}, err)
-		}
 	}
 }
 
+// listPage returns up to pageObjectCount objects after lastName, which is empty for the first page.
+func (b *s3Bucket) listPage(ctx context.Context, directory, lastName string) (page []Object, err error) {
+	options := minio.ListObjectsOptions{Prefix: b.getKey(directory) + "/", Recursive: true}
+	if lastName != "" {
+		options.StartAfter = options.Prefix + lastName
+	}
+	err = b.runRequest(ctx, directory, 0, func(ctx context.Context) error {
+		page = nil
+		for info := range b.client.ListObjectsIter(ctx, b.name, options) {
+			if page = append(page, Object{Name: strings.TrimPrefix(info.Key, options.Prefix), Bytes: info.Size}); info.Err != nil || len(page) == pageObjectCount {
+				return info.Err
+			}
+		}
+		// The library ends a canceled listing as if it were complete.
+		return ctx.Err()
+	})
+	return page, err
+}
+
 func (b *s3Bucket) Delete(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	return b.convertError(name, b.client.RemoveObject(ctx, b.name, b.getKey(name), minio.RemoveObjectOptions{}))
+	return b.runRequest(ctx, name, 0, func(ctx context.Context) error {
+		return b.client.RemoveObject(ctx, b.name, b.getKey(name), minio.RemoveObjectOptions{})
+	})
 }
