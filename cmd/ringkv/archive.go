@@ -44,19 +44,19 @@ type archiveStatusJSON struct {
 	UnthinnedTime     time.Time `json:"unthinned_time,omitzero"`
 	RestorePointCount int       `json:"restore_point_count"`
 	Bytes             int64     `json:"bytes"`
+	Damage            string    `json:"damage,omitempty"`
 }
 
 func newArchiveStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status URL",
-		Short: "Print the age, the size and the restore points of an archive; exit with 1 if it has no cut",
+		Short: "Print the age, the size and the restore points of an archive; exit with 1 if it has no cut, or the newest is damaged",
 		Args:  requireArguments(1, 1),
 	}
 	isJSON := addJSONFlag(command)
 	ignoreClusterFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		trimPadding(&arguments[0])
-		startTime := time.Now()
 		source, err := archive.Open(command.Context(), arguments[0])
 		if err != nil {
 			return err
@@ -65,8 +65,7 @@ func newArchiveStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		// The newest cut was read near the start, and the objects were counted afterwards.
-		if err = printArchiveStatus(source.GetClusterID(), status, max(startTime.Sub(status.Newest.Time), time.Millisecond), *isJSON); status.RestorePointCount == 0 {
+		if err = printArchiveStatus(source.GetClusterID(), status, max(status.ReadTime.Sub(status.Newest.Time), time.Millisecond), *isJSON); status.RestorePointCount == 0 || status.Damage != nil {
 			return errors.Join(err, errNegativeAnswer)
 		}
 		return err
@@ -92,13 +91,19 @@ func printArchiveStatus(clusterID uint64, status archive.Status, age time.Durati
 		if status.RestorePointCount > 0 {
 			encoded.AgeSeconds = age.Seconds()
 		}
-		err = printJSON(encoded)
+		if status.Damage != nil {
+			encoded.Damage = status.Damage.Error()
+		}
+		return printJSON(encoded)
 	case status.RestorePointCount == 0:
 		_, err = fmt.Fprintf(stdout, "cluster         %d\nnewest cut      none yet\nsize            %s\n", clusterID, formatBytes(status.Bytes))
 	default:
 		_, err = fmt.Fprintf(stdout, "cluster         %d\nnewest cut      %d, of %s (age %v)\nrestore points  %d since %s, with every cut since %s\nsize            %s\n",
 			clusterID, status.Newest.Sequence, formatCutTime(status.Newest), age.Round(time.Millisecond),
 			status.RestorePointCount, formatCutTime(status.Oldest), formatCutTime(status.FirstUnthinned), formatBytes(status.Bytes))
+	}
+	if err == nil && status.Damage != nil {
+		_, err = fmt.Fprintf(stdout, "later cuts      cannot be restored until a worker has stored a new base: %v\n", status.Damage)
 	}
 	return err
 }

@@ -400,7 +400,7 @@ func TestSecondPromotionWaitsForTheFirstAndContinuesIt(t *testing.T) {
 	t.Parallel()
 	scripted, secondary := newScriptedArchive(t, 7), startStandby(t, 3, "")
 	scripted.publishCut(newArchiveEntry("key", "zone", "1"))
-	manifests, err := filepath.Glob(filepath.Join(scripted.url, "runs", "0", "*"))
+	manifests, err := filepath.Glob(filepath.Join(scripted.url, "runs", "0", "*e"))
 	require.NoError(t, err)
 	require.Len(t, manifests, 1)
 	manifestPath, savedPath := manifests[0], filepath.Join(t.TempDir(), "manifest")

@@ -5,9 +5,11 @@
 //
 //	archive                the format version and the cluster
 //	runs/LEVEL/SEQUENCE    the manifest of the run that ends at a cut
-//	data/LEVEL/SEQUENCE-*  its data files
+//	runs/0/SEQUENCE_*      the receipt of a cut, which shows the loss of its manifest
+//	data/LEVEL/SEQUENCE-*  the data files of a run
 //	writers/SEQUENCE-*     the adoptions and retirements from that cut on
-//	horizons/*             how far thinning and expiry have come
+//	horizons/*             how far thinning and expiry have come, and where the chain is damaged
+//	holds/SEQUENCE-*       the runs that a restore still reads
 //
 // A run of level 0 is one cut, one of level 1 merges 64 cuts, and one of level 2 merges 64 of those. A base has every key.
 // For example, the state at cut 4,161 is the runs 0/4161, 1/4160 and 2/4096, of which the first that has a key decides.
@@ -19,6 +21,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv/internal/archive/bucket"
 	"github.com/helmsgate/ringkv/internal/archive/datafile"
@@ -70,6 +75,8 @@ type Archive struct {
 	bucket     bucket.Bucket
 	descriptor descriptor
 	limits     datafile.Limits
+	// recheckDelay separates the two checks that must both find an object damaged.
+	recheckDelay time.Duration
 }
 
 // Open opens the archive at url, which is s3://BUCKET/PREFIX or a directory. It writes nothing.
@@ -82,7 +89,7 @@ func Open(ctx context.Context, url string) (*Archive, error) {
 }
 
 func openBucket(ctx context.Context, source bucket.Bucket) (*Archive, error) {
-	opened := &Archive{bucket: source, limits: datafile.DefaultLimits}
+	opened := &Archive{bucket: source, limits: datafile.DefaultLimits, recheckDelay: 500 * time.Millisecond}
 	err := opened.readObject(ctx, descriptorName, &opened.descriptor)
 	switch {
 	case errors.Is(err, bucket.ErrNotFound):
@@ -91,12 +98,24 @@ func openBucket(ctx context.Context, source bucket.Bucket) (*Archive, error) {
 		return nil, err
 	case opened.descriptor.Format != formatVersion:
 		return nil, fmt.Errorf("the archive has format %d, and this binary reads format %d", opened.descriptor.Format, formatVersion)
+	case opened.descriptor.FanIn < 2:
+		return nil, fmt.Errorf("%w: object %s has a fan-in of %d, expected at least 2", ErrDamaged, descriptorName, opened.descriptor.FanIn)
 	}
+	opened.bucket = bucket.RequireObject(source, descriptorName)
 	return opened, nil
 }
 
+// checkDescriptor returns an error unless the bucket still has the descriptor, without which no reader can open the archive.
+func (a *Archive) checkDescriptor(ctx context.Context) error {
+	current, err := openBucket(ctx, a.bucket)
+	if err == nil && current.descriptor.ID != a.descriptor.ID {
+		return fmt.Errorf("the URL now has archive %d, and no longer archive %d", current.descriptor.ID, a.descriptor.ID)
+	}
+	return err
+}
+
 // OpenForCluster opens the archive of clusterID for writing, and creates it if url has none.
-// It refuses the archive of another cluster, and a bucket that ignores conditional writes.
+// It refuses the archive of another cluster, and a bucket that ignores conditional writes or lists in another order.
 func OpenForCluster(ctx context.Context, url string, clusterID uint64) (*Archive, error) {
 	target, err := bucket.Open(url)
 	if err != nil {
@@ -119,7 +138,7 @@ func createOrOpen(ctx context.Context, target bucket.Bucket, initial descriptor)
 	if opened.descriptor.ClusterID != initial.ClusterID {
 		return nil, fmt.Errorf("the archive is of cluster %d, not of cluster %d: choose another URL", opened.descriptor.ClusterID, initial.ClusterID)
 	}
-	return opened, checkConditionalWrites(ctx, target)
+	return opened, checkBucket(ctx, target)
 }
 
 func createDescriptor(ctx context.Context, target bucket.Bucket, initial descriptor) error {
@@ -134,13 +153,41 @@ func createDescriptor(ctx context.Context, target bucket.Bucket, initial descrip
 		}
 		return err
 	}
-	if err := checkConditionalWrites(ctx, target); err != nil {
+	if err := checkBucket(ctx, target); err != nil {
 		return err
 	}
 	if err := createObject(ctx, target, descriptorName, initial); !errors.Is(err, bucket.ErrExists) {
 		return err
 	}
 	return nil
+}
+
+func checkBucket(ctx context.Context, target bucket.Bucket) error {
+	if err := checkConditionalWrites(ctx, target); err != nil {
+		return err
+	}
+	return checkListingOrder(ctx, target)
+}
+
+// checkListingOrder lists objects with random names. A bucket with another order could take cuts, and no reader would find the newest.
+func checkListingOrder(ctx context.Context, target bucket.Bucket) error {
+	const directory, objectCount = "probes", 8
+	var creation, deletion errgroup.Group
+	names := make([]string, objectCount)
+	for index := range names {
+		names[index] = fmt.Sprintf("%s/%016x", directory, rand.Uint64())
+		creation.Go(func() error { return createEmptyObject(ctx, target, names[index]) })
+	}
+	err := creation.Wait()
+	if err == nil {
+		for _, err = range target.List(ctx, directory) {
+			break
+		}
+	}
+	for _, name := range names {
+		deletion.Go(func() error { return target.Delete(ctx, name) })
+	}
+	return errors.Join(err, deletion.Wait())
 }
 
 // checkConditionalWrites creates one object twice. Without that protection two coordinators could publish the same cut.
@@ -163,6 +210,14 @@ func (a *Archive) GetID() uint64 { return a.descriptor.ID }
 
 // GetClusterID returns the cluster whose history this is.
 func (a *Archive) GetClusterID() uint64 { return a.descriptor.ClusterID }
+
+// createEmptyObject makes sure that name exists, which is all that the object says.
+func createEmptyObject(ctx context.Context, target bucket.Bucket, name string) error {
+	if err := target.Create(ctx, name, []byte{0}); !errors.Is(err, bucket.ErrExists) {
+		return err
+	}
+	return nil
+}
 
 // createObject stores value as JSON in a zstd frame, which has a checksum.
 func createObject(ctx context.Context, target bucket.Bucket, name string, value any) error {

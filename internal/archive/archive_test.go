@@ -275,7 +275,7 @@ func TestPausedCoordinatorCannotForkTheHistory(t *testing.T) {
 			h.publishRandomCuts(11)
 			publishStaleCuts := func() {
 				for sequence := range uint64(4) {
-					stale := Publisher{archive: h.archive, last: Cut{Sequence: sequence}}
+					stale := Publisher{archive: h.archive, last: Cut{Sequence: sequence}, intact: Cut{Sequence: sequence}}
 					_, err := stale.Publish(t.Context(), h.prepareDraft(sequence+1, []Entry{{Key: "stale", Value: []byte("x")}}))
 					require.ErrorIs(t, err, ErrSuperseded)
 				}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -15,15 +16,17 @@ type catalog struct {
 	newest uint64
 	// sequences has the ascending last cuts of the runs of each level. For cutLevel, whose runs are consecutive, it has only the newest.
 	sequences [baseLevel + 1][]uint64
+	// holds is set by loadHolds, and has the cuts that are restore points only because a restore holds them.
+	holds map[uint64]hold
 }
 
-// listRuns returns the ascending last cuts of the newest limit runs of runLevel.
+// listRuns returns the ascending last cuts of the newest limit runs of runLevel. A receipt counts as its run.
 func (a *Archive) listRuns(ctx context.Context, runLevel level, limit int) (sequences []uint64, err error) {
 	for object, err := range a.bucket.List(ctx, getRunDirectory(runLevel)) {
 		if err != nil {
 			return nil, err
 		}
-		if inverted, suffix, isValid := parseSequence(object.Name); isValid && suffix == "" {
+		if inverted, suffix, isValid := parseSequence(object.Name); isValid && (suffix == "" || suffix == receiptSuffix) && !slices.Contains(sequences[max(len(sequences)-1, 0):], ^inverted) {
 			if sequences = append(sequences, ^inverted); len(sequences) == limit {
 				break
 			}
@@ -49,7 +52,7 @@ func (a *Archive) readCatalog(ctx context.Context) (read *catalog, err error) {
 	if read.newest = read.getLastObsoleteCut(); read.newest > 0 {
 		read.newest++
 	}
-	for _, sequences := range read.sequences {
+	for _, sequences := range append(read.sequences[:], read.damagedCuts) {
 		if len(sequences) > 0 {
 			read.newest = max(read.newest, sequences[len(sequences)-1])
 		}
@@ -72,7 +75,8 @@ func (a *Archive) useCatalog(ctx context.Context, use func(*catalog) (oldestCut 
 		}
 		previous := current
 		current, err = a.readCatalog(ctx)
-		if err == nil && useError != nil && current.horizons == previous.horizons && slices.Equal(current.sequences[topLevel], previous.sequences[topLevel]) {
+		if err == nil && useError != nil && current.thinned == previous.thinned && current.expired == previous.expired &&
+			slices.Equal(current.sequences[topLevel], previous.sequences[topLevel]) {
 			return useError
 		}
 	}
@@ -130,17 +134,34 @@ func (c *catalog) planChanges(after, last uint64, maxLevel level) (ids []runID, 
 	return ids, nil
 }
 
+// getBase returns the base on which the state at sequence rests, or zero.
+func (c *catalog) getBase(sequence uint64) uint64 {
+	return max(c.expired, findLastUpTo(c.sequences[baseLevel], sequence))
+}
+
+// findLastUpTo returns the last element of ascending that is at most limit, or zero.
+func findLastUpTo(ascending []uint64, limit uint64) uint64 {
+	if count, _ := slices.BinarySearch(ascending, limit+1); count > 0 {
+		return ascending[count-1]
+	}
+	return 0
+}
+
+// isMarkedDamaged reports whether the state at sequence is known to need a damaged object.
+func (c *catalog) isMarkedDamaged(sequence uint64) bool {
+	damaged := findLastUpTo(c.damagedCuts, sequence)
+	return damaged > 0 && damaged >= c.getBase(sequence)
+}
+
 // planState returns the runs, the newest first, that make up the state at sequence.
 func (c *catalog) planState(sequence uint64) ([]runID, error) {
+	if held, isHeld := c.holds[sequence]; isHeld {
+		return held.listRuns(), nil
+	}
 	if _, isFound := c.findRun(sequence, baseLevel); !isFound {
 		return nil, fmt.Errorf("%w: cut %d was thinned, has expired or is not published", ErrNoRestorePoint, sequence)
 	}
-	base := runID{baseLevel, c.expired}
-	for _, candidate := range c.sequences[baseLevel] {
-		if candidate <= sequence {
-			base.sequence = max(base.sequence, candidate)
-		}
-	}
+	base := runID{baseLevel, c.getBase(sequence)}
 	ids, err := c.planChanges(base.sequence, sequence, topLevel)
 	if base.sequence > 0 {
 		ids = append(ids, base)
@@ -157,17 +178,23 @@ func (c *catalog) listSparsePoints() (points []uint64) {
 			}
 		}
 	}
+	points = slices.AppendSeq(points, maps.Keys(c.holds))
 	slices.Sort(points)
 	return slices.Compact(points)
 }
 
-// readCut describes the restore point with sequence, from the smallest manifest that has it.
+// readCut describes the restore point with sequence, from the smallest intact manifest that has it.
 func (c *catalog) readCut(ctx context.Context, sequence uint64) (Cut, error) {
-	id := runID{cutLevel, sequence}
-	for id.level < baseLevel && !c.hasRun(id) {
-		id.level++
+	if held, isHeld := c.holds[sequence]; isHeld {
+		return held.Cut, nil
 	}
-	run, err := c.archive.readManifest(ctx, id)
+	var run manifest
+	err := fmt.Errorf("%w: no run has cut %d", ErrDamaged, sequence)
+	for id := (runID{cutLevel, sequence}); id.level <= baseLevel && errors.Is(err, ErrDamaged); id.level++ {
+		if c.hasRun(id) {
+			run, err = c.archive.readManifest(ctx, id)
+		}
+	}
 	return run.Cut, err
 }
 

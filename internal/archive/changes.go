@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,12 +100,12 @@ func (b *Batch) getPartialCursor(nextSlot uint64, nextKey string) string {
 	return position.String()
 }
 
-// GetStartCursor returns the position before b. The start cursor of a snapshot continues at the same cut.
+// GetStartCursor returns the position before b. It names the cut of b, so it is refused in a history without that cut, and a snapshot continues there.
 func (b *Batch) GetStartCursor() string {
-	if b.IsSnapshot && b.start.partial.sequence == 0 {
-		return b.getPartialCursor(0, "")
+	if b.start.partial == b.GetCut().getReference() {
+		return b.start.String()
 	}
-	return b.start.String()
+	return b.getPartialCursor(0, "")
 }
 
 // Append returns the batch that leads from the start of b, which may be nil and is no snapshot, to the end of next, which follows b.
@@ -122,7 +123,9 @@ type changeReader struct {
 	archive  *Archive
 	config   ChangesConfig
 	position cursor
-	owners   ownerTable
+	// started is the cut of which the consumer had a part at first. Its keys may have that cut's values until a batch passes it.
+	started cutReference
+	owners  ownerTable
 	// newest is the last cut that is known to exist, and isNewestKnown whether a catalog was read.
 	newest        uint64
 	isNewestKnown bool
@@ -133,7 +136,10 @@ type changeReader struct {
 func (a *Archive) ReadChanges(ctx context.Context, config ChangesConfig) iter.Seq2[*Batch, error] {
 	return func(yield func(*Batch, error) bool) {
 		position, err := a.parseCursor(config.After, config.Selection)
-		reader := changeReader{archive: a, config: config, position: position}
+		reader := changeReader{archive: a, config: config, position: position, started: position.partial}
+		if err == nil {
+			err = reader.checkCursor(ctx)
+		}
 		for err == nil && (config.Follows || !reader.isNewestKnown || reader.position.complete.sequence < reader.newest) {
 			var next []runSet
 			next, err = reader.readNextRuns(ctx)
@@ -157,13 +163,58 @@ func (r *changeReader) readClock() time.Duration {
 	return r.config.ReadClock()
 }
 
+// checkReference returns an ErrCursorInvalid if run is of another history than reference, which may be zero.
+func checkReference(run *manifest, reference cutReference) error {
+	if reference.sequence > 0 && run.excludesCut(reference) {
+		return fmt.Errorf("%w: the archive has another cut %d than the cursor", ErrCursorInvalid, reference.sequence)
+	}
+	return nil
+}
+
+// checkCursor refuses a cursor of another history before the first batch, which may end before r.started, or be none.
+func (r *changeReader) checkCursor(ctx context.Context) error {
+	if r.position.complete.sequence == 0 {
+		return nil
+	}
+	reference := cmp.Or(r.started, r.position.complete)
+	var refusal error
+	err := r.archive.useCatalog(ctx, func(current *catalog) (uint64, error) {
+		if refusal = nil; reference.sequence > current.newest {
+			refusal = fmt.Errorf("%w: it is at cut %d, and the archive ends at cut %d", ErrCursorInvalid, reference.sequence, current.newest)
+		}
+		if refusal != nil || reference.sequence <= current.expired || reference != r.started && reference.sequence < current.newest {
+			return 0, nil
+		}
+		id := current.findShortestRun(reference.sequence)
+		run, err := r.archive.readManifest(ctx, id)
+		refusal = checkReference(&run, reference)
+		return getOldestCut([]runID{id}), err
+	})
+	return cmp.Or(err, refusal)
+}
+
+// findShortestRun returns the run of the lowest level that is still stored for the cut with sequence.
+func (c *catalog) findShortestRun(sequence uint64) runID {
+	id := runID{cutLevel, sequence}
+	for id.level < topLevel && !c.hasRun(id) {
+		id = c.archive.getCoveringRun(id.level+1, sequence)
+	}
+	return id
+}
+
 // startBatch moves the position to the end of runs.
 func (r *changeReader) startBatch(ctx context.Context, runs runSet) (batch *Batch, err error) {
 	cut, previous := runs.getCut(), r.position.complete
-	if cut.Sequence == previous.sequence+1 && cut.PreviousID != previous.id {
-		return nil, fmt.Errorf("%w: the archive has another cut %d than the cursor", ErrCursorInvalid, previous.sequence)
+	if run := &runs.runs[0]; previous.sequence > 0 {
+		if run.After > previous.sequence {
+			return nil, fmt.Errorf("%w: it is at cut %d, and the archive has no changes from there to its base at cut %d", ErrCursorExpired, previous.sequence, run.After)
+		}
+		if err = cmp.Or(checkReference(run, previous), checkReference(run, r.started)); err != nil {
+			return nil, err
+		}
 	}
-	if previous.sequence > 0 && cut.Incarnation != r.position.incarnation && cut.Incarnation != r.config.Incarnation {
+	// A cursor within a batch has the incarnation of that batch's end, which may be later than that of cut.
+	if previous.sequence > 0 && cut.Incarnation > r.position.incarnation && cut.Incarnation != r.config.Incarnation {
 		return nil, &RecoveredError{cut.Incarnation}
 	}
 	if r.owners, err = r.archive.readOwners(ctx, cut, r.owners); err != nil {
@@ -264,15 +315,16 @@ func (r *changeReader) planChanges(ctx context.Context, current *catalog) (ids [
 			ids = append(ids, runID{cutLevel, sequence})
 		}
 	default:
-		id := r.archive.getCoveringRun(cutLevel+1, after+1)
-		if !current.hasRun(id) {
-			id = r.archive.getCoveringRun(topLevel, after+1)
-		}
-		ids = []runID{id}
+		ids = []runID{current.findShortestRun(after + 1)}
 	}
-	runs, err := r.archive.readRuns(ctx, ids, after)
-	for index := len(runs.runs) - 1; index >= 0; index-- {
-		next = append(next, runSet{r.archive, []manifest{runs.runs[index]}})
+	// startBatch checks the links. The consumer gets the cuts that precede a damaged one.
+	runs, err := r.archive.readManifests(ctx, ids)
+	for errors.Is(err, ErrDamaged) && len(ids) > 1 {
+		ids = ids[len(ids)/2:]
+		runs, err = r.archive.readManifests(ctx, ids)
+	}
+	for _, run := range slices.Backward(runs) {
+		next = append(next, runSet{r.archive, []manifest{run}})
 	}
 	return ids, next, err
 }

@@ -1,16 +1,12 @@
 package archive
 
-import (
-	"context"
-	"errors"
-
-	"github.com/helmsgate/ringkv/internal/archive/bucket"
-)
+import "context"
 
 const (
 	horizonDirectory = "horizons"
 	thinnedSuffix    = "-thinned"
 	expiredSuffix    = "-expired"
+	damagedSuffix    = "-damaged"
 )
 
 // horizons say which objects are obsolete. They only rise, and are stored before any deletion.
@@ -24,6 +20,8 @@ type horizons struct {
 	thinned uint64
 	// expired is the oldest base. Every earlier one is obsolete, and so is every other run up to it.
 	expired uint64
+	// damagedCuts ascends. No cut can be restored from one of them on, up to the next base after it.
+	damagedCuts []uint64
 }
 
 // getLastObsoleteCut returns the cut after which every cut has its own run.
@@ -39,6 +37,8 @@ func (a *Archive) readHorizons(ctx context.Context) (read horizons, err error) {
 			read.thinned = max(read.thinned, sequence)
 		case expiredSuffix:
 			read.expired = max(read.expired, sequence)
+		case damagedSuffix:
+			read.damagedCuts = append(read.damagedCuts, sequence)
 		}
 	}
 	return read, nil
@@ -59,9 +59,12 @@ func (a *Archive) raiseHorizon(ctx context.Context, suffix string, previous, seq
 	if sequence <= previous {
 		return nil
 	}
-	getName := func(sequence uint64) string { return horizonDirectory + "/" + formatSequence(sequence) + suffix }
-	if err := a.bucket.Create(ctx, getName(sequence), []byte{0}); err != nil && !errors.Is(err, bucket.ErrExists) {
+	if err := createEmptyObject(ctx, a.bucket, getHorizonName(sequence, suffix)); err != nil {
 		return err
 	}
-	return a.bucket.Delete(ctx, getName(previous))
+	return a.bucket.Delete(ctx, getHorizonName(previous, suffix))
+}
+
+func getHorizonName(sequence uint64, suffix string) string {
+	return horizonDirectory + "/" + formatSequence(sequence) + suffix
 }

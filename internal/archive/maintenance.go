@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -14,6 +15,8 @@ import (
 const (
 	minPassInterval = 200 * time.Millisecond
 	maxPassInterval = 15 * time.Second
+	// checkDelayPerObject lengthens the interval after a check of the newest cut, which bounds the mean rate of its requests.
+	checkDelayPerObject = 10 * time.Millisecond
 )
 
 // MaintenanceConfig configures RunMaintenance.
@@ -27,7 +30,7 @@ type MaintenanceConfig struct {
 }
 
 // RunMaintenance compacts, thins and expires the archive until ctx ends. It logs failures and tries again.
-// The workers take turns to merge, and the first also makes the bases and deletes.
+// The workers take turns to merge, and the first also makes the bases, deletes, and checks that the newest cut has all its objects.
 func (a *Archive) RunMaintenance(ctx context.Context, config MaintenanceConfig) {
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -50,6 +53,18 @@ func (a *Archive) RunMaintenance(ctx context.Context, config MaintenanceConfig) 
 			})
 		})
 	}
+	group.Go(func() {
+		repeat(func(workerIndex, _ int) error {
+			if workerIndex > 0 {
+				return nil
+			}
+			checked, err := a.markDamage(ctx, (*catalog).planNewestState, nil)
+			if err != nil || checked.cause != nil {
+				return cmp.Or(err, checked.cause)
+			}
+			return clock.Sleep(ctx, time.Duration(checked.objectCount)*checkDelayPerObject)
+		})
+	})
 	retention := retentionEnforcer{archive: a, retention: config.Retention, thinAfter: config.ThinAfter}
 	repeat(func(workerIndex, _ int) error {
 		if workerIndex > 0 {

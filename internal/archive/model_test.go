@@ -133,6 +133,7 @@ func openTestArchive(t *testing.T, target bucket.Bucket) *Archive {
 	opened, err := createOrOpen(t.Context(), target, descriptor{Format: formatVersion, ID: rand.Uint64(), ClusterID: 7, FanIn: testFanIn})
 	require.NoError(t, err)
 	opened.limits = datafile.Limits{PageBytes: 200, FileBytes: 900}
+	opened.recheckDelay = 0
 	return opened
 }
 

@@ -1,17 +1,20 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sort"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // maxTimeAfterNewestCut lets a caller name the present. A later time is refused: the archive may lack much of that state.
 const maxTimeAfterNewestCut = time.Minute
+
+// maxTakeoverDuration is the time that Cut.Age may omit when one coordinator replaces another.
+const maxTakeoverDuration = 5 * time.Second
 
 var errNoCut = fmt.Errorf("%w: the archive has no cut yet", ErrNoRestorePoint)
 
@@ -41,37 +44,94 @@ func (l pointList) findIndex(sequence uint64) int {
 
 func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339Nano) }
 
-// findCutAt returns the newest restore point whose Time is at most instant. It searches the intervals in which the
-// clock did not go back one by one, the newest first, so that a clock which was once ahead hides no later cut.
-func (c *catalog) findCutAt(ctx context.Context, instant time.Time) (uint64, error) {
-	points := c.listPoints()
-	var searchError error
-	readPoint := func(index int) (cut Cut) {
-		if searchError == nil {
-			cut, searchError = c.readCut(ctx, points.getSequence(index))
+// timeSearch finds the restore point for instant. err is its first failure other than a damaged manifest.
+type timeSearch struct {
+	ctx     context.Context
+	points  pointList
+	instant time.Time
+	// cuts has the points that were read, by index. One whose manifest is damaged has the zero Cut.
+	cuts map[int]Cut
+	err  error
+}
+
+func (s *timeSearch) readPoint(index int) Cut {
+	cut, isRead := s.cuts[index]
+	if !isRead && s.err == nil && index < s.points.getLength() {
+		var err error
+		if cut, err = s.points.catalog.readCut(s.ctx, s.points.getSequence(index)); !errors.Is(err, ErrDamaged) {
+			s.err = err
 		}
-		return cut
+		s.cuts[index] = cut
 	}
-	for end := points.getLength(); end > 0; {
-		last := readPoint(end - 1)
-		if searchError == nil && end == points.getLength() && instant.After(last.Time.Add(maxTimeAfterNewestCut)) {
-			return 0, fmt.Errorf("%w: %s is after the newest cut, of %s", ErrNoRestorePoint, formatTime(instant), formatTime(last.Time))
-		}
-		start := min(points.findIndex(last.ClockStart), end-1)
-		count := sort.Search(end-start, func(offset int) bool { return readPoint(start + offset).Time.After(instant) })
-		if searchError != nil {
-			return 0, searchError
-		}
-		if count > 0 {
-			return points.getSequence(start + count - 1), nil
+	return cut
+}
+
+// readFirstIntact returns the first point from index on whose manifest is intact, or the zero Cut.
+func (s *timeSearch) readFirstIntact(index int) (cut Cut) {
+	for ; cut.Sequence == 0 && s.err == nil && index < s.points.getLength(); index++ {
+		cut = s.readPoint(index)
+	}
+	return cut
+}
+
+// listCandidates returns the last point up to the instant of each interval in which the clock did not go back, the newest first.
+func (s *timeSearch) listCandidates() (indexes []int) {
+	for end := s.points.getLength(); end > 0 && s.err == nil; {
+		last, start := s.readPoint(end-1), end-1
+		if last.Sequence > 0 {
+			start = min(s.points.findIndex(last.ClockStart), start)
+			if count := sort.Search(end-start, func(offset int) bool { return s.readFirstIntact(start + offset).Time.After(s.instant) }); count > 0 {
+				indexes = append(indexes, start+count-1)
+			}
 		}
 		end = start
 	}
-	oldest := readPoint(0)
-	if searchError != nil {
-		return 0, searchError
+	return indexes
+}
+
+// hasClockPassed reports whether the clock of the candidate with index ran past the instant, and did not jump over it.
+func (s *timeSearch) hasClockPassed(index int) bool {
+	cut, next := s.readPoint(index), s.readFirstIntact(index+1)
+	elapsed := next.Age - cut.Age
+	if next.ClockStart == cut.ClockStart {
+		elapsed += maxTakeoverDuration
 	}
-	return 0, fmt.Errorf("%w: %s is before the oldest restore point, of %s", ErrNoRestorePoint, formatTime(instant), formatTime(oldest.Time))
+	return next.Sequence > 0 && s.instant.Before(cut.Time.Add(elapsed))
+}
+
+// findCutAt returns the newest restore point whose Time is at most instant.
+//
+// After a clock has gone back, several intervals of cuts can have such a point. For example, a clock that was an hour behind for a moment gave
+// one cut a time before every instant of that hour. The point that is closest to instant is right unless another's clock has shown instant too,
+// or it precedes another and no clock has. Nothing then tells which clock was wrong.
+func (c *catalog) findCutAt(ctx context.Context, instant time.Time) (uint64, error) {
+	search := timeSearch{ctx: ctx, points: c.listPoints(), instant: instant, cuts: map[int]Cut{}}
+	candidates := search.listCandidates()
+	if len(candidates) == 0 {
+		oldest := search.readFirstIntact(0)
+		return 0, cmp.Or(search.err, fmt.Errorf("%w: %s is before the oldest restore point, of %s", ErrNoRestorePoint, formatTime(instant), formatTime(oldest.Time)))
+	}
+	closest := slices.MaxFunc(candidates, func(first, second int) int {
+		return search.readPoint(first).Time.Compare(search.readPoint(second).Time)
+	})
+	cut, isPassed, newest := search.readPoint(closest), search.hasClockPassed(closest), search.readPoint(search.points.getLength()-1)
+	rival := slices.IndexFunc(candidates, func(index int) bool {
+		return index != closest && (search.hasClockPassed(index) || !isPassed && index > closest)
+	})
+	switch {
+	case search.err != nil:
+		return 0, search.err
+	case closest+1 < search.points.getLength() && search.readPoint(closest+1).Sequence == 0 && instant.After(cut.Time):
+		return 0, fmt.Errorf("%w: the manifest of cut %d is missing or corrupt, and may be the one for %s; the restore point before it is of %s",
+			ErrDamaged, search.points.getSequence(closest+1), formatTime(instant), formatTime(cut.Time))
+	case !isPassed && newest.Sequence > 0 && instant.After(newest.Time.Add(maxTimeAfterNewestCut)):
+		return 0, fmt.Errorf("%w: %s is after the newest cut, of %s", ErrNoRestorePoint, formatTime(instant), formatTime(newest.Time))
+	case rival >= 0:
+		other := search.readPoint(candidates[rival])
+		return 0, fmt.Errorf("%w: a worker's clock has gone back, so %s may mean cut %d, of %s, or cut %d, of %s; choose one with restore --cut",
+			ErrNoRestorePoint, formatTime(instant), cut.Sequence, formatTime(cut.Time), other.Sequence, formatTime(other.Time))
+	}
+	return cut.Sequence, nil
 }
 
 // OpenStateAt returns the state at the newest restore point up to instant, or at the newest of all if instant is zero.
@@ -95,53 +155,4 @@ func (a *Archive) GetNewestSequence(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	return sequences[0], nil
-}
-
-// Status describes an archive. Its cuts are zero if it has none.
-type Status struct {
-	Oldest, Newest Cut
-	// FirstUnthinned is the cut from which every cut is a restore point.
-	FirstUnthinned    Cut
-	RestorePointCount int
-	Bytes             int64
-}
-
-// GetStatus lists every object, so its time grows with their number.
-func (a *Archive) GetStatus(ctx context.Context) (status Status, err error) {
-	err = a.useCatalog(ctx, func(current *catalog) (uint64, error) {
-		points := current.listPoints()
-		if status.RestorePointCount = points.getLength(); status.RestorePointCount == 0 {
-			return 0, nil
-		}
-		firstUnthinned := current.getLastObsoleteCut() + 1
-		for target, sequence := range map[*Cut]uint64{&status.Oldest: points.getSequence(0), &status.FirstUnthinned: firstUnthinned, &status.Newest: current.newest} {
-			if *target, err = current.readCut(ctx, sequence); err != nil {
-				return 0, err
-			}
-		}
-		return firstUnthinned, nil
-	})
-	if err != nil {
-		return Status{}, err
-	}
-	var byteCount atomic.Int64
-	directories := []string{writersDirectory}
-	for runLevel := range baseLevel + 1 {
-		directories = append(directories, getRunDirectory(runLevel), getDataDirectory(runLevel))
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	for _, directory := range directories {
-		group.Go(func() error {
-			for object, err := range a.bucket.List(ctx, directory) {
-				if err != nil {
-					return err
-				}
-				byteCount.Add(object.Bytes)
-			}
-			return nil
-		})
-	}
-	err = group.Wait()
-	status.Bytes = byteCount.Load()
-	return status, err
 }

@@ -19,7 +19,7 @@ func (b *Batch) Prefetch(ctx context.Context) {
 		run := &b.runs.runs[index]
 		run.downloads = downloads{}
 		for _, file := range run.Files {
-			download := sync.OnceValues(func() ([]byte, error) { return b.runs.archive.bucket.Read(ctx, file.Name) })
+			download := sync.OnceValues(func() ([]byte, error) { return b.runs.archive.bucket.ReadRange(ctx, file.Name, 0, file.Bytes) })
 			run.downloads[file.Name] = download
 			go func() { _, _ = download() }()
 		}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv/internal/archive/bucket"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -35,21 +38,69 @@ type Publisher struct {
 	writers Writers
 	// ageTime is when the archive had the age of last.
 	ageTime time.Time
+	// damagedCuts are those that p has taken into account.
+	damagedCuts []uint64
+	// intact is the newest cut that is not known to be damaged.
+	intact Cut
 }
 
-// NewPublisher returns a Publisher that continues after the newest cut.
+// NewPublisher returns a Publisher that continues after the newest cut. It checks the end of the chain, which a bucket is the most likely to have lost.
 func (a *Archive) NewPublisher(ctx context.Context) (*Publisher, error) {
-	publisher := &Publisher{archive: a, ageTime: time.Now()}
-	err := a.useCatalog(ctx, func(current *catalog) (_ uint64, err error) {
-		if current.newest > 0 {
-			publisher.last, err = current.readCut(ctx, current.newest)
+	err := a.checkDescriptor(ctx)
+	if err == nil {
+		_, err = a.markDamage(ctx, (*catalog).planLastCuts, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var publisher *Publisher
+	err = a.useCatalog(ctx, func(current *catalog) (_ uint64, err error) {
+		publisher = &Publisher{archive: a, ageTime: time.Now(), damagedCuts: current.damagedCuts}
+		if current.newest == 0 {
+			return 0, nil
 		}
-		if err == nil {
+		if current.isMarkedDamaged(current.newest) {
+			return 0, publisher.loadDamagedChain(ctx, current)
+		}
+		if publisher.last, err = current.readCut(ctx, current.newest); err == nil {
+			publisher.intact = publisher.last
 			publisher.writers, err = a.readWriters(ctx, publisher.last)
 		}
 		return current.newest, err
 	})
 	return publisher, err
+}
+
+// loadDamagedChain takes from the newest readable manifest what a base must continue: the age, the incarnation and the clock's interval.
+func (p *Publisher) loadDamagedChain(ctx context.Context, current *catalog) error {
+	points := current.listPoints()
+	for index := points.getLength() - 1; index >= 0 && p.intact.Sequence == 0; index-- {
+		isMarked := current.isMarkedDamaged(points.getSequence(index))
+		if isMarked && p.last.Sequence > 0 {
+			continue
+		}
+		cut, err := current.readCut(ctx, points.getSequence(index))
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		if p.last = cmp.Or(p.last, cut); !isMarked {
+			p.intact = cut
+		}
+	}
+	// No reader, also of 0.5, takes the next cut for a successor of one without an ID.
+	p.last.Sequence, p.last.ID, p.last.WritersName = current.newest, 0, ""
+	return nil
+}
+
+// NeedsBase reports whether the last cut cannot be restored. The next draft must then have every key, in files for a Destination with IsBase.
+func (p *Publisher) NeedsBase() bool { return p.intact.Sequence < p.last.Sequence }
+
+// GetIntactCut returns the newest cut that p does not know to be damaged, or the zero Cut.
+func (p *Publisher) GetIntactCut() Cut { return p.intact }
+
+// GetDestination returns where the files of the next cut belong.
+func (p *Publisher) GetDestination() Destination {
+	return Destination{Sequence: p.last.Sequence + 1, IsBase: p.NeedsBase()}
 }
 
 // GetLastCut returns the newest cut that p knows.
@@ -62,7 +113,7 @@ func (p *Publisher) Publish(ctx context.Context, draft Draft) (Cut, error) {
 		Time: draft.Time.UTC(), ClockStart: p.last.ClockStart, Age: p.last.Age + max(0, draft.Time.Sub(p.ageTime)), WritersName: p.last.WritersName,
 		LastWriterEpoch: draft.LastWriterEpoch, FirstGeneration: draft.FirstGeneration,
 	}
-	if cut.Sequence == 1 || cut.Time.Before(p.last.Time) {
+	if cut.ClockStart == 0 || cut.Time.Before(p.last.Time) {
 		cut.ClockStart = cut.Sequence
 	}
 	writers := draft.Writers
@@ -73,19 +124,78 @@ func (p *Publisher) Publish(ctx context.Context, draft Draft) (Cut, error) {
 			return Cut{}, err
 		}
 	}
-	err := p.archive.createManifest(ctx, manifest{Level: cutLevel, After: p.last.Sequence, Cut: cut, Files: draft.Files})
-	if errors.Is(err, bucket.ErrExists) {
-		err = ErrSuperseded
-	}
-	if err == nil {
-		var isTrusted bool
-		if isTrusted, err = p.archive.isCutTrusted(ctx, cut.Sequence); err == nil && !isTrusted {
-			err = ErrSuperseded
-		}
-	}
-	if err != nil {
+	if err := p.appendCut(ctx, cut, draft.Files); err != nil {
 		return Cut{}, fmt.Errorf("publish cut %d: %w", cut.Sequence, err)
 	}
-	p.last, p.writers, p.ageTime = cut, writers, draft.Time
+	p.last, p.intact, p.writers, p.ageTime = cut, cut, writers, draft.Time
 	return cut, nil
+}
+
+// appendCut checks what cut relies on twice: before, so that a bucket which was rolled back keeps an intact chain,
+// and afterwards, so that no cut counts as published if the rollback came in between.
+func (p *Publisher) appendCut(ctx context.Context, cut Cut, files []File) error {
+	before, beforeContext := errgroup.WithContext(ctx)
+	before.Go(func() error { return p.archive.checkDescriptor(beforeContext) })
+	p.startChecks(beforeContext, before, files)
+	err := before.Wait()
+	if err == nil {
+		err = p.createManifests(ctx, cut, files)
+	}
+	if errors.Is(err, bucket.ErrExists) {
+		return ErrSuperseded
+	} else if err != nil {
+		return err
+	}
+	var current horizons
+	var after errgroup.Group
+	after.Go(func() (err error) {
+		current, err = p.archive.readHorizons(ctx)
+		return err
+	})
+	after.Go(func() error {
+		return createEmptyObject(ctx, p.archive.bucket, runID{cutLevel, cut.Sequence}.getManifestName()+receiptSuffix)
+	})
+	p.startChecks(ctx, &after, files)
+	if err = after.Wait(); cut.Sequence <= current.getLastObsoleteCut() {
+		return ErrSuperseded
+	}
+	for _, sequence := range current.damagedCuts {
+		if err == nil && !slices.Contains(p.damagedCuts, sequence) {
+			err = fmt.Errorf("%w from cut %d on", ErrDamaged, sequence)
+		}
+	}
+	return err
+}
+
+// startChecks makes group fail unless the bucket has files, and the cut that they continue.
+func (p *Publisher) startChecks(ctx context.Context, group *errgroup.Group, files []File) {
+	group.Go(func() error { return p.archive.CheckStoredFiles(ctx, p.GetDestination(), files) })
+	if p.last.Sequence == 0 || p.NeedsBase() {
+		return
+	}
+	group.Go(func() error {
+		err := p.archive.CheckCut(ctx, p.last.Sequence, p.last.ID)
+		if errors.Is(err, ErrDamaged) {
+			if isTrusted, readError := p.archive.isCutTrusted(ctx, p.last.Sequence+1); !isTrusted {
+				return cmp.Or(readError, ErrSuperseded)
+			}
+		}
+		return err
+	})
+}
+
+// createManifests stores a base after its cut, since only the creation of that decides between two coordinators.
+func (p *Publisher) createManifests(ctx context.Context, cut Cut, files []File) error {
+	if !p.NeedsBase() {
+		return p.archive.createManifest(ctx, manifest{Level: cutLevel, After: p.last.Sequence, Cut: cut, Files: files})
+	}
+	// The mark keeps every merge from reaching back past the base, whose cut lists no deletes.
+	p.damagedCuts = append(p.damagedCuts, p.last.Sequence)
+	if err := createEmptyObject(ctx, p.archive.bucket, getHorizonName(p.last.Sequence, damagedSuffix)); err != nil {
+		return err
+	}
+	if err := p.archive.createManifest(ctx, manifest{Level: cutLevel, After: cut.Sequence, Cut: cut}); err != nil {
+		return err
+	}
+	return p.archive.createManifest(ctx, manifest{Level: baseLevel, Cut: cut, Files: files})
 }

@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,6 +25,10 @@ func (r *retentionEnforcer) runPass(ctx context.Context) error {
 	if err != nil || current.newest == 0 {
 		return err
 	}
+	// Until a new base follows the damage, the cuts before it are the only restore points.
+	if current.isMarkedDamaged(current.newest) {
+		return nil
+	}
 	newest, err := current.readCut(ctx, current.newest)
 	if err == nil {
 		err = r.loadBaseCuts(ctx, current)
@@ -33,19 +36,21 @@ func (r *retentionEnforcer) runPass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(r.deleteObsoleteObjects(ctx, current), r.thinCuts(ctx, current, newest), r.expireRuns(ctx, current, newest), r.writeBase(ctx, current, newest))
+	return errors.Join(r.deleteObsoleteObjects(ctx, current, newest), r.thinCuts(ctx, current, newest), r.expireRuns(ctx, current, newest), r.writeBase(ctx, current, newest))
 }
 
 func (r *retentionEnforcer) loadBaseCuts(ctx context.Context, current *catalog) (err error) {
 	cuts := map[uint64]Cut{}
 	for _, sequence := range current.sequences[baseLevel] {
-		if sequence < current.expired {
+		if sequence < current.expired || current.isMarkedDamaged(sequence) {
 			continue
 		}
 		cut, isCached := r.baseCuts[sequence]
 		if !isCached {
 			run, err := r.archive.readManifest(ctx, runID{baseLevel, sequence})
-			if err != nil {
+			if errors.Is(err, ErrDamaged) {
+				continue // It expires with the next base.
+			} else if err != nil {
 				return err
 			}
 			cut = run.Cut
@@ -59,9 +64,18 @@ func (r *retentionEnforcer) loadBaseCuts(ctx context.Context, current *catalog) 
 // thinCuts gives up the cuts that are older than thinAfter, as far as runs of level 1 cover them. The newest cut always stays.
 func (r *retentionEnforcer) thinCuts(ctx context.Context, current *catalog, newest Cut) error {
 	thinned, cutCount := current.thinned, r.archive.getCutCount(cutLevel+1)
-	for next := (current.getLastObsoleteCut()/cutCount + 1) * cutCount; next < newest.Sequence && current.hasRun(runID{cutLevel + 1, next}); next += cutCount {
-		run, err := r.archive.readManifest(ctx, runID{cutLevel + 1, next})
-		if err != nil {
+	for next := (current.getLastObsoleteCut()/cutCount + 1) * cutCount; next < newest.Sequence; next += cutCount {
+		id := runID{cutLevel + 1, next}
+		if current.getMergeStart(id) == next {
+			continue // Damage has left no use for the run.
+		}
+		if !current.hasRun(id) {
+			break
+		}
+		run, err := r.archive.readManifest(ctx, id)
+		if errors.Is(err, ErrDamaged) && current.getBase(newest.Sequence) >= next {
+			continue
+		} else if err != nil {
 			return err
 		}
 		if newest.Age-run.Cut.Age < r.thinAfter {
@@ -93,33 +107,43 @@ func (r *retentionEnforcer) writeBase(ctx context.Context, current *catalog, new
 		return nil
 	}
 	state, err := r.archive.OpenState(ctx, newest.Sequence)
-	if err != nil {
-		return err
+	if err == nil {
+		err = r.archive.writeRun(ctx, manifest{Level: baseLevel, Cut: state.GetCut()}, state.runs)
 	}
-	return r.archive.writeRun(ctx, manifest{Level: baseLevel, Cut: state.GetCut()}, state.runs)
+	if errors.Is(err, ErrDamaged) {
+		return errors.Join(err, r.archive.MarkDamage(ctx, err))
+	}
+	return err
 }
 
 // deleteObsoleteObjects also deletes the files that failed rounds and merges have left under the names of obsolete runs.
-func (r *retentionEnforcer) deleteObsoleteObjects(ctx context.Context, current *catalog) error {
+func (r *retentionEnforcer) deleteObsoleteObjects(ctx context.Context, current *catalog, newest Cut) error {
+	held, err := r.archive.collectHeldObjects(ctx, newest.Age)
 	limit := current.getLastObsoleteCut()
-	if limit == 0 {
-		return nil
+	if err != nil || limit == 0 {
+		return err
 	}
+	isUnused := func(id runID) bool { return current.isObsolete(id) && !held.runs[id] }
 	deletion := deleter{archive: r.archive}
 	deletion.group.SetLimit(maxConcurrentRequests)
 	var errs []error
 	for runLevel := range baseLevel + 1 {
 		errs = append(errs, deletion.deleteListed(ctx, getRunDirectory(runLevel), func(inverted uint64) (isObsolete, isLast bool) {
-			return current.isObsolete(runID{runLevel, ^inverted}), false
+			return isUnused(runID{runLevel, ^inverted}), false
 		}), deletion.deleteListed(ctx, getDataDirectory(runLevel), func(sequence uint64) (isObsolete, isLast bool) {
-			return current.isObsolete(runID{runLevel, sequence}), sequence > limit
+			return isUnused(runID{runLevel, sequence}), sequence > limit
 		}))
 	}
 	if oldest, isKnown := r.baseCuts[current.expired]; isKnown {
-		firstNeeded, _, _ := parseSequence(strings.TrimPrefix(oldest.WritersName, writersDirectory+"/"))
+		firstNeeded := oldest.getWritersSequence()
 		errs = append(errs, deletion.deleteListed(ctx, writersDirectory, func(sequence uint64) (isObsolete, isLast bool) {
-			return sequence < firstNeeded, sequence >= firstNeeded
+			return sequence < firstNeeded && !held.writers[sequence], sequence >= firstNeeded
 		}))
+	}
+	for _, sequence := range current.damagedCuts {
+		if sequence < current.expired {
+			deletion.group.Go(func() error { return r.archive.bucket.Delete(ctx, getHorizonName(sequence, damagedSuffix)) })
+		}
 	}
 	return errors.Join(append(errs, deletion.group.Wait())...)
 }

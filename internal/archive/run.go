@@ -6,9 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv/internal/archive/bucket"
 	"github.com/helmsgate/ringkv/internal/archive/datafile"
@@ -35,6 +34,12 @@ type Cut struct {
 	// LastWriterEpoch is at least the owner's epoch in every record. FirstGeneration is copied from ring.Standby.
 	LastWriterEpoch uint64 `json:"last_writer_epoch,string"`
 	FirstGeneration uint64 `json:"first_generation,string,omitempty"`
+}
+
+// getWritersSequence returns the cut that stored the object WritersName, or zero.
+func (c Cut) getWritersSequence() uint64 {
+	sequence, _, _ := parseSequence(strings.TrimPrefix(c.WritersName, writersDirectory+"/"))
+	return sequence
 }
 
 // Writers is what the controller has decided about the writer names, as of a time after the cut's snapshots were opened.
@@ -85,6 +90,8 @@ func (a *Archive) getCoveringRun(runLevel level, sequence uint64) runID {
 const (
 	writersDirectory = "writers"
 	sequenceLength   = 16
+	// receiptSuffix follows the name of a cut's manifest in the name of an object that is created after it.
+	receiptSuffix = "_published"
 )
 
 func getRunDirectory(runLevel level) string  { return "runs/" + runLevel.String() }
@@ -114,12 +121,46 @@ func (r runID) getFilePrefix() string {
 type manifest struct {
 	ArchiveID uint64 `json:"archive_id,string"`
 	Level     level  `json:"level"`
-	// After is the cut before the first that the run covers. A base has zero.
+	// After is the cut before the first that the run covers. A base has zero. A cut that starts a new chain with its base covers none, and has its own number.
 	After uint64 `json:"after"`
 	Cut   Cut    `json:"cut"`
-	Files []File `json:"files"`
+	// CutIDs has the IDs of the cuts of a merged run, from After on. 0.5 stored none, which leaves zeros in a run that merges one of its runs.
+	CutIDs []uint64 `json:"cut_ids,omitempty"`
+	Files  []File   `json:"files"`
 	// downloads is set by Batch.Prefetch.
 	downloads downloads
+}
+
+func (m *manifest) getID() runID { return runID{m.Level, m.Cut.Sequence} }
+
+// getCutID returns the ID that the cut with sequence has in the history of m, if m says so.
+func (m *manifest) getCutID(sequence uint64) (id uint64, isKnown bool) {
+	switch {
+	case sequence == m.Cut.Sequence:
+		return m.Cut.ID, true
+	case sequence+1 == m.Cut.Sequence:
+		return m.Cut.PreviousID, true
+	case sequence >= m.After && sequence-m.After < uint64(len(m.CutIDs)):
+		id = m.CutIDs[sequence-m.After]
+	}
+	return id, id != 0
+}
+
+// excludesCut reports whether the history of m has another cut with the sequence number of reference.
+func (m *manifest) excludesCut(reference cutReference) bool {
+	id, isKnown := m.getCutID(reference.sequence)
+	return isKnown && id != reference.id
+}
+
+// checkLink returns an ErrDamaged unless m continues the history of previous without a gap. It may start earlier.
+func (m *manifest) checkLink(previous Cut) error {
+	if m.After > previous.Sequence {
+		return fmt.Errorf("%w: no run has cut %d", ErrDamaged, m.After)
+	}
+	if m.excludesCut(previous.getReference()) {
+		return fmt.Errorf("%w: object %s follows another cut %d than the archive has", ErrDamaged, m.getID().getManifestName(), previous.Sequence)
+	}
+	return nil
 }
 
 // checkFiles returns an error unless files have ascending entries.
@@ -174,15 +215,10 @@ func (a *Archive) readManifest(ctx context.Context, id runID) (run manifest, err
 
 func (a *Archive) readManifests(ctx context.Context, ids []runID) ([]manifest, error) {
 	runs := make([]manifest, len(ids))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentRequests)
-	for index, id := range ids {
-		group.Go(func() (err error) {
-			runs[index], err = a.readManifest(ctx, id)
-			return err
-		})
-	}
-	return runs, group.Wait()
+	return runs, runConcurrently(ctx, len(ids), func(ctx context.Context, index int) (err error) {
+		runs[index], err = a.readManifest(ctx, ids[index])
+		return err
+	})
 }
 
 func (a *Archive) readWriters(ctx context.Context, cut Cut) (writers Writers, err error) {
@@ -195,7 +231,26 @@ func (a *Archive) readWriters(ctx context.Context, cut Cut) (writers Writers, er
 	return writers, err
 }
 
+// Destination names the files of a cut that is being written.
+type Destination struct {
+	Sequence uint64
+	// IsBase is set if Publisher.NeedsBase is.
+	IsBase bool
+}
+
+func (d Destination) getRun() runID {
+	if d.IsBase {
+		return runID{baseLevel, d.Sequence}
+	}
+	return runID{cutLevel, d.Sequence}
+}
+
 // NewFileWriter returns a writer of files for the cut with sequence. The files of one cut must cover disjoint intervals of the ring.
 func (a *Archive) NewFileWriter(sequence uint64) *FileWriter {
-	return datafile.NewWriter(a.bucket, runID{cutLevel, sequence}.getFilePrefix(), a.limits)
+	return a.NewWriterFor(Destination{Sequence: sequence})
+}
+
+// NewWriterFor is NewFileWriter for a cut that may be a base.
+func (a *Archive) NewWriterFor(destination Destination) *FileWriter {
+	return datafile.NewWriter(a.bucket, destination.getRun().getFilePrefix(), a.limits)
 }

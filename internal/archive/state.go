@@ -17,16 +17,13 @@ type runSet struct {
 	runs    []manifest
 }
 
-// readRuns reads the manifests of ids, which must cover the cuts after the cut after.
+// readRuns reads the manifests of ids, which must be of one history and cover the cuts after the cut after.
 func (a *Archive) readRuns(ctx context.Context, ids []runID, after uint64) (runSet, error) {
 	runs, err := a.readManifests(ctx, ids)
 	for index := 0; err == nil && index < len(runs); index++ {
-		previous := after
 		if index+1 < len(runs) {
-			previous = runs[index+1].Cut.Sequence
-		}
-		// A run that was merged after an expiry starts at the oldest base.
-		if runs[index].After > previous {
+			err = runs[index].checkLink(runs[index+1].Cut)
+		} else if runs[index].After > after {
 			err = fmt.Errorf("%w: no run has cut %d", ErrDamaged, runs[index].After)
 		}
 	}
@@ -115,6 +112,8 @@ func (t ownerTable) ResolveOwner(entry Entry) string {
 type State struct {
 	ownerTable
 	runs runSet
+	// holdName is the hold of an earlier restore, if only that keeps the runs.
+	holdName string
 }
 
 // OpenState returns the state at the cut with sequence, of which zero is empty. It reads only manifests.
@@ -128,6 +127,9 @@ func (a *Archive) OpenState(ctx context.Context, sequence uint64) (state *State,
 func (a *Archive) openState(ctx context.Context, selectCut func(*catalog) (uint64, error)) (state *State, err error) {
 	state = new(State)
 	err = a.useCatalog(ctx, func(current *catalog) (uint64, error) {
+		if err := current.loadHolds(ctx); err != nil {
+			return 0, err
+		}
 		sequence, err := selectCut(current)
 		if err != nil {
 			return 0, err
@@ -139,7 +141,14 @@ func (a *Archive) openState(ctx context.Context, selectCut func(*catalog) (uint6
 		if err == nil {
 			state.ownerTable, err = a.readOwners(ctx, state.GetCut(), ownerTable{})
 		}
-		return getOldestCut(ids), err
+		held, isHeld := current.holds[sequence]
+		if state.holdName = held.name; !isHeld {
+			return getOldestCut(ids), err
+		}
+		if err == nil && state.GetCut().ID != held.Cut.ID {
+			err = fmt.Errorf("%w: cut %d is not the one that object %s holds", ErrDamaged, sequence, held.name)
+		}
+		return 0, err
 	})
 	return state, err
 }

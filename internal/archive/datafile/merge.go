@@ -156,10 +156,11 @@ func Merge(ctx context.Context, source bucket.Bucket, inputs []Input, selection 
 			return
 		}
 		cursors, err := openCursors(ctx, source, inputs, interval, selection.Prefix)
-		for lastKey := ""; err == nil && len(cursors) > 0; {
+		// No key has that slot, while "" is a key.
+		for last := (wire.ScanPosition{Slot: ring.SlotCount}); err == nil && len(cursors) > 0; {
 			cursor := cursors[0]
-			if entry := cursor.entry; entry.Key != lastKey {
-				if lastKey = entry.Key; entry.TTL > 0 {
+			if entry := cursor.entry; cursor.position != last {
+				if last = cursor.position; entry.TTL > 0 {
 					entry.TTL = max(entry.TTL-cursor.Age, time.Nanosecond)
 				}
 				if !selection.OmitsValues && !entry.IsDeleted {

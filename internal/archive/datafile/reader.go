@@ -49,14 +49,37 @@ type fileReader struct {
 	valueOffset, valueLength int
 }
 
-func (r *fileReader) newDamageError(cause error) error {
-	return fmt.Errorf("%w: object %s: %w", ErrDamaged, r.file.Name, cause)
+// FileError is an ErrDamaged of the data file Name.
+type FileError struct {
+	Name  string
+	cause error
+}
+
+func (e *FileError) Error() string {
+	return fmt.Sprintf("%v: object %s: %v", ErrDamaged, e.Name, e.cause)
+}
+
+func (e *FileError) Unwrap() []error { return []error{ErrDamaged, e.cause} }
+
+func (r *fileReader) newDamageError(cause error) error { return &FileError{r.file.Name, cause} }
+
+// CheckIndex returns a FileError unless source has file, with its whole length and its index.
+func CheckIndex(ctx context.Context, source bucket.Bucket, file File) error {
+	reader := fileReader{bucket: source, file: file}
+	block, err := reader.readExtent(ctx, extent{file.Bytes - file.IndexBytes, file.Bytes})
+	if err != nil {
+		return err
+	}
+	if _, err = reader.decodeIndex(block); err != nil {
+		return reader.newDamageError(err)
+	}
+	return nil
 }
 
 func (r *fileReader) readExtent(ctx context.Context, target extent) ([]byte, error) {
 	data, err := r.bucket.ReadRange(ctx, r.file.Name, target.start, target.end-target.start)
 	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrTruncated) {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+		return nil, r.newDamageError(err)
 	}
 	return data, err
 }

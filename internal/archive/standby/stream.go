@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"golang.org/x/sync/semaphore"
 
@@ -128,31 +129,47 @@ func (s *stream) prefetchBatch(batch *archive.Batch, isMerging bool) foundBatch 
 	return foundBatch{batch, byteCount}
 }
 
-// readBatches merges the batches that are waiting, and at least those up to the cut s.startedSequence. It returns why it has ended.
+// readBatches applies the batches that are waiting as few merged ones, of which the first reaches the cut s.startedSequence. It returns why it has ended.
 func (s *stream) readBatches() (err error) {
-	for err == nil {
-		var merged *archive.Batch
-		var observations []follower.Observation
-		var prefetchedBytes int64
-		for count := 0; merged == nil || merged.GetCut().Sequence < s.startedSequence || !merged.IsSnapshot && len(s.batches) > 0 && count < maxMergedBatches; count++ {
+	var waiting []foundBatch
+	for mergeLimit := maxMergedBatches; err == nil || len(waiting) > 0; {
+		for err == nil && (s.countRequiredBatches(waiting) == 0 || !waiting[0].IsSnapshot && len(s.batches) > 0 && len(waiting) < mergeLimit) {
 			var next foundBatch
-			if next, err = receiveResult(s.ctx, s.batches); err != nil {
-				break
-			}
-			merged, observations = merged.Append(next.Batch), append(observations, follower.Observation(next.Observation))
-			prefetchedBytes += next.prefetchedBytes
-		}
-		if merged != nil && merged.GetCut().Sequence >= s.startedSequence {
-			if readError := s.readPages(merged, observations); readError != nil {
-				return fmt.Errorf("read cut %d: %w", merged.GetCut().Sequence, readError)
+			if next, err = receiveResult(s.ctx, s.batches); err == nil {
+				waiting = append(waiting, next)
 			}
 		}
-		s.prefetchBudget.Release(prefetchedBytes)
+		requiredCount := s.countRequiredBatches(waiting)
+		if requiredCount == 0 {
+			break
+		}
+		count, readError := countMergeable(s.ctx, waiting, requiredCount, mergeLimit)
+		if readError == nil {
+			readError = s.readPages(waiting[:count])
+		}
+		if readError != nil {
+			return fmt.Errorf("read cut %d: %w", waiting[count-1].GetCut().Sequence, readError)
+		}
+		for _, batch := range waiting[:count] {
+			s.prefetchBudget.Release(batch.prefetchedBytes)
+		}
+		// The limit keeps the scans of merges that are too large in proportion to those that are applied.
+		waiting, mergeLimit = slices.Delete(waiting, 0, count), min(2*count, maxMergedBatches)
 	}
 	return err
 }
 
-func (s *stream) readPages(batch *archive.Batch, observations []follower.Observation) error {
+// countRequiredBatches returns how many of batches it takes to reach the cut s.startedSequence, or zero if they end before it.
+func (s *stream) countRequiredBatches(batches []foundBatch) int {
+	return 1 + slices.IndexFunc(batches, func(batch foundBatch) bool { return batch.GetCut().Sequence >= s.startedSequence })
+}
+
+func (s *stream) readPages(batches []foundBatch) error {
+	batch := mergeBatches(batches)
+	var observations []follower.Observation
+	for _, merged := range batches {
+		observations = append(observations, follower.Observation(merged.Observation))
+	}
 	archived, writers := batch.GetCut(), batch.GetWriters()
 	cut := &follower.Cut{
 		Sequence: archived.Sequence, LastWriterEpoch: archived.LastWriterEpoch, FirstGeneration: archived.FirstGeneration,
@@ -169,11 +186,15 @@ func (s *stream) readPages(batch *archive.Batch, observations []follower.Observa
 			page, pageBytes = &follower.Page{Cut: cut, StartCursor: batch.GetCursorAfter(lastKey)}, 0
 		}
 		page.Entries = append(page.Entries, convertEntry(&entry))
-		pageBytes, lastKey = pageBytes+entryOverheadBytes+len(entry.Key)+len(entry.Value), entry.Key
+		pageBytes, lastKey = pageBytes+getPageBytes(&entry), entry.Key
 	}
 	page.EndCursor = batch.GetCursor()
 	sendResult(s.ctx, s.pages, page, nil)
 	return s.ctx.Err()
+}
+
+func getPageBytes(entry *archive.Entry) int {
+	return entryOverheadBytes + len(entry.Key) + len(entry.Value)
 }
 
 // convertEntry makes an ephemeral key absent, since its writer does not run in the standby.

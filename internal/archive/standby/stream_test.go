@@ -1,14 +1,20 @@
 package standby
 
 import (
+	"crypto/rand"
+	"fmt"
 	"io"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/helmsgate/ringkv/internal/archive"
 	"github.com/helmsgate/ringkv/internal/client/follower"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/transport"
 )
@@ -16,31 +22,41 @@ import (
 // testArchive has one key, whose value is the number of its cut.
 type testArchive struct {
 	*archive.Archive
-	t         *testing.T
-	loop      *transport.Loop
-	publisher *archive.Publisher
+	t           *testing.T
+	loop        *transport.Loop
+	publisher   *archive.Publisher
+	url         string
+	incarnation uint64
 }
 
-func newTestArchive(t *testing.T) *testArchive {
-	source, err := archive.OpenForCluster(t.Context(), t.TempDir(), 1)
+func newTestArchive(t *testing.T) *testArchive { return openTestArchive(t, t.TempDir()) }
+
+func openTestArchive(t *testing.T, url string) *testArchive {
+	source, err := archive.OpenForCluster(t.Context(), url, 1)
 	require.NoError(t, err)
 	publisher, err := source.NewPublisher(t.Context())
 	require.NoError(t, err)
 	loop := transport.NewLoop()
 	t.Cleanup(loop.Close)
-	return &testArchive{source, t, loop, publisher}
+	return &testArchive{source, t, loop, publisher, url, 0}
 }
 
 func (a *testArchive) publishCuts(count int) {
 	for range count {
-		sequence := a.publisher.GetLastCut().Sequence + 1
-		output := a.NewFileWriter(sequence)
-		require.NoError(a.t, output.Add(a.t.Context(), archive.Entry{Key: "key", Value: []byte{byte(sequence)}}))
-		files, err := output.Close(a.t.Context())
-		require.NoError(a.t, err)
-		_, err = a.publisher.Publish(a.t.Context(), archive.Draft{Time: time.Now(), Files: files})
-		require.NoError(a.t, err)
+		a.publishCut(archive.Entry{Key: "key", Value: []byte{byte(a.publisher.GetLastCut().Sequence + 1)}})
 	}
+}
+
+// publishCut takes ascending entries.
+func (a *testArchive) publishCut(entries ...archive.Entry) {
+	output := a.NewFileWriter(a.publisher.GetLastCut().Sequence + 1)
+	for _, entry := range entries {
+		require.NoError(a.t, output.Add(a.t.Context(), entry))
+	}
+	files, err := output.Close(a.t.Context())
+	require.NoError(a.t, err)
+	_, err = a.publisher.Publish(a.t.Context(), archive.Draft{Incarnation: a.incarnation, Time: time.Now(), Files: files})
+	require.NoError(a.t, err)
 }
 
 func (a *testArchive) openStream(progress wire.StandbyProgress, follows bool) *stream {
@@ -65,7 +81,8 @@ func TestStreamStartsAtTheCutThatAPredecessorHasStarted(t *testing.T) {
 	progress := wire.StandbyProgress{Cursor: first.EndCursor, AppliedSequence: 1, StartedSequence: maxMergedBatches + 10}
 	merged := a.readPage(a.openStream(progress, false))
 	require.GreaterOrEqual(t, merged.Cut.Sequence, progress.StartedSequence)
-	require.Equal(t, first.EndCursor, merged.StartCursor)
+	again := a.readPage(a.openStream(wire.StandbyProgress{Cursor: merged.StartCursor}, false))
+	require.LessOrEqual(t, again.Cut.Sequence, uint64(maxMergedBatches+1), "the start cursor is still at cut 1")
 
 	progress.StartedSequence = 3 * maxMergedBatches
 	_, err := receiveResult(t.Context(), a.openStream(progress, false).pages)
@@ -87,4 +104,76 @@ func TestObservationPrecedesTheNextCut(t *testing.T) {
 		}
 		require.Less(t, len(publishedTimes), 200, "no observation after the first")
 	}
+}
+
+// readWaitingBatches runs the second stage of a stream for which all batches after cursor are waiting.
+func (a *testArchive) readWaitingBatches(cursor string) (pages []*follower.Page) {
+	s := &stream{ctx: a.t.Context(), prefetchBudget: semaphore.NewWeighted(maxPrefetchedBytes), batches: make(chan result[foundBatch], 2*maxMergedBatches), pages: make(chan result[*follower.Page], 2*maxMergedBatches)}
+	sendResult(s.ctx, s.batches, foundBatch{}, s.findBatches(a.Archive, archive.ChangesConfig{After: cursor, Selection: allKeys, Incarnation: a.incarnation}))
+	require.ErrorIs(a.t, s.readBatches(), io.EOF)
+	for len(s.pages) > 0 {
+		pages = append(pages, (<-s.pages).value)
+	}
+	return pages
+}
+
+func TestCatchingUpKeepsEachTagWithinOneCommit(t *testing.T) {
+	for name, test := range map[string]struct {
+		keyFormat                          string
+		keyCount, valueBytes, maxPageCount int
+	}{
+		"many keys":    {"{tag}/%03d/%03d", 30, 1, 6},
+		"large values": {"{tag}/%03d/%03d", 1, 1 << 19, 8},
+		"many tags":    {"{tag-%d}/%03d", 30, 1, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newTestArchive(t)
+			a.publishCuts(1)
+			cursor := a.readWaitingBatches("")[0].EndCursor
+			const cutCount = 24
+			for cut := range cutCount {
+				entries := make([]archive.Entry, test.keyCount)
+				for index := range entries {
+					entries[index] = archive.Entry{Key: fmt.Sprintf(test.keyFormat, cut, index), Value: make([]byte, test.valueBytes)}
+					_, _ = rand.Read(entries[index].Value)
+				}
+				a.publishCut(entries...)
+			}
+			pages, entryCount := a.readWaitingBatches(cursor), 0
+			for _, page := range pages {
+				keyCounts, byteCounts := map[string]int{}, map[string]int{}
+				for _, entry := range page.Entries {
+					tag := ring.GetTag(entry.Key)
+					keyCounts[tag], byteCounts[tag], entryCount = keyCounts[tag]+1, byteCounts[tag]+len(entry.Key)+len(entry.Value), entryCount+1
+					require.LessOrEqual(t, keyCounts[tag], record.MaxCommitKeys)
+					require.LessOrEqual(t, byteCounts[tag], record.MaxCommitBytes)
+				}
+			}
+			require.Equal(t, cutCount*test.keyCount, entryCount)
+			require.LessOrEqual(t, len(pages), test.maxPageCount, "cuts that fit are still merged")
+		})
+	}
+}
+
+func TestFollowerContinuesWithinAMergeThatCrossesARecovery(t *testing.T) {
+	a := newTestArchive(t)
+	a.publishCuts(1)
+	cursor := a.readWaitingBatches("")[0].EndCursor
+	a.publishCuts(2)
+	a.incarnation = 5
+	a.publishCuts(1)
+	require.EqualValues(t, 4, a.readWaitingBatches(a.readWaitingBatches(cursor)[0].StartCursor)[0].Cut.Sequence)
+}
+
+func TestStartedCutOfALostHistoryStopsTheFollower(t *testing.T) {
+	a := newTestArchive(t)
+	a.publishCuts(1)
+	cursor, copyURL := a.readWaitingBatches("")[0].EndCursor, t.TempDir()
+	require.NoError(t, os.CopyFS(copyURL, os.DirFS(a.url)))
+	a.publishCuts(1)
+	progress := wire.StandbyProgress{Cursor: a.readWaitingBatches(cursor)[0].StartCursor, AppliedSequence: 1, StartedSequence: 2}
+	copied := openTestArchive(t, copyURL)
+	copied.publishCuts(2)
+	_, err := receiveResult(t.Context(), copied.openStream(progress, false).pages)
+	require.ErrorIs(t, err, archive.ErrCursorInvalid)
 }

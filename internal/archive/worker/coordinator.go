@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/archive"
+	"github.com/helmsgate/ringkv/internal/archive/bucket"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
@@ -20,6 +21,7 @@ const (
 	// The delay after a failed round doubles from minRetryDelay.
 	minRetryDelay, maxRetryDelay = 10 * time.Millisecond, time.Second
 	// A coordinator lets another worker try after that many failures in a row, and after that time, since only its own path may be broken.
+	// One timeout of the bucket suffices, which takes minutes.
 	resignFailureCount, resignDelay = 8, 10 * time.Second
 	// minShareWait is how much later than its own share the coordinator awaits another, beside the time that its own took.
 	minShareWait = 250 * time.Millisecond
@@ -41,16 +43,18 @@ type coordinator struct {
 // runRounds returns when ctx ends, or another worker should be the coordinator.
 func (c *coordinator) runRounds(ctx context.Context) error {
 	c.requestTimeout = minRequestTimeout
+	var err error
 	for lastSuccess := time.Now(); ctx.Err() == nil; {
 		names, index := c.joined.listWorkers()
 		if index != 0 {
 			return errors.New("another worker has joined at the same time, and is the coordinator")
 		}
-		if c.failureCount >= resignFailureCount && time.Since(lastSuccess) >= resignDelay && len(names) > 1 {
+		hasFailedOften := c.failureCount >= resignFailureCount && time.Since(lastSuccess) >= resignDelay
+		if (hasFailedOften || errors.Is(err, bucket.ErrTimeout)) && len(names) > 1 {
 			return errResigned
 		}
 		startTime := time.Now()
-		err := c.runRound(ctx, startTime, names)
+		err = c.runRound(ctx, startTime, names)
 		switch {
 		case ctx.Err() != nil:
 		case err == nil:
@@ -92,8 +96,12 @@ func (c *coordinator) runRound(ctx context.Context, startTime time.Time, names [
 			c.publisher = nil
 			return fmt.Errorf("find the last cut: %w", err)
 		}
-		if last := c.publisher.GetLastCut(); last.Sequence > c.stats.getSequence() {
-			c.stats.recordCut(last.Sequence, getCutAge(last))
+		intact := c.publisher.GetIntactCut()
+		if intact.Sequence != c.stats.getSequence() {
+			c.stats.recordCut(intact.Sequence, getCutAge(intact))
+		}
+		if c.publisher.NeedsBase() {
+			c.config.Logger.Error("the archive is damaged, so every key is copied into a new base", "last_intact_cut", intact.Sequence)
 		}
 	}
 	draft, own, err := c.writeCut(ctx, names)
@@ -108,6 +116,10 @@ func (c *coordinator) runRound(ctx context.Context, startTime time.Time, names [
 		}
 	}
 	own.discard(ctx)
+	if errors.Is(err, archive.ErrDamaged) {
+		c.publisher = nil
+		return errors.Join(err, c.archive.MarkDamage(ctx, err))
+	}
 	return err
 }
 
@@ -118,7 +130,11 @@ func (c *coordinator) writeCut(ctx context.Context, names []string) (draft archi
 	if err != nil {
 		return draft, own, err
 	}
-	last := c.publisher.GetLastCut()
+	last, repairSequence := c.publisher.GetLastCut(), uint64(0)
+	if c.publisher.NeedsBase() {
+		// The nodes give every key, as for an empty archive.
+		last, repairSequence = archive.Cut{Incarnation: last.Incarnation}, last.Sequence+1
+	}
 	defer c.cluster.releaseCut()
 	marked, err := c.cluster.markCut(ctx, last, c.requestTimeout)
 	if err != nil {
@@ -135,7 +151,10 @@ func (c *coordinator) writeCut(ctx context.Context, names []string) (draft archi
 		c.stats.resyncCount.Add(1)
 		c.config.Logger.Info("comparing ranges with the archive, since fewer than two of their voters know what has changed", "range_count", len(parts))
 	}
-	assigned := &assignment{Plan: marked.Plan, BaseSequence: last.Sequence, BaseAge: c.stats.getCutAge(), Workers: names, RequestTimeout: c.requestTimeout}
+	assigned := &assignment{
+		Plan: marked.Plan, BaseSequence: last.Sequence, BaseID: last.ID, BaseAge: c.stats.getCutAge(), RepairSequence: repairSequence,
+		Workers: names, RequestTimeout: c.requestTimeout,
+	}
 	if marked.IsFirst {
 		// Nodes pace the pages of the first cut by the latency of clients' writes, and delay each by up to minRequestTimeout.
 		assigned.RequestTimeout = maxRequestTimeout
@@ -186,14 +205,15 @@ func (c *coordinator) awaitShare(ctx context.Context, assigned *assignment, inde
 	var hedgeErrors chan error
 	hedgeContext, cancelHedge := context.WithCancel(ctx)
 	defer cancelHedge()
-	for name := assigned.Workers[index]; ; {
+	for name, isAnswered := assigned.Workers[index], false; ; {
 		var answer result
-		isAnswered := c.joined.readValue(resultsPrefix, name, &answer) && answer.Number == assigned.Plan.Number
-		if isAnswered && answer.Error == "" {
-			if cancelHedge(); hedgeErrors != nil && <-hedgeErrors == nil {
-				hedged.discard(ctx)
+		if !isAnswered && c.joined.readValue(resultsPrefix, name, &answer) && answer.Number == assigned.Plan.Number {
+			if isAnswered = true; answer.Error == "" && c.hasFiles(ctx, assigned, name, answer.Files) {
+				if cancelHedge(); hedgeErrors != nil && <-hedgeErrors == nil {
+					hedged.discard(ctx)
+				}
+				return writtenShare{files: answer.Files}, nil
 			}
-			return writtenShare{files: answer.Files}, nil
 		}
 		var lateTimer <-chan time.Time
 		if names, _ := c.joined.listWorkers(); hedgeErrors == nil && (isAnswered || !slices.Contains(names, name) || !time.Now().Before(lateTime)) {
@@ -219,4 +239,13 @@ func (c *coordinator) awaitShare(ctx context.Context, assigned *assignment, inde
 			return writtenShare{}, context.Cause(ctx)
 		}
 	}
+}
+
+// hasFiles reports whether the files of the worker with name are in this worker's bucket. A copy of an archive has the same ID as the original.
+func (c *coordinator) hasFiles(ctx context.Context, assigned *assignment, name string, files []archive.File) bool {
+	err := c.archive.CheckStoredFiles(ctx, assigned.getDestination(), files)
+	if err != nil && ctx.Err() == nil {
+		c.config.Logger.Warn("the share of another worker is not in this bucket, and is written again", "worker", name, "error", err)
+	}
+	return err == nil
 }

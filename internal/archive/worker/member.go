@@ -47,9 +47,17 @@ type assignment struct {
 	// BaseSequence is the sequence number of the last published cut, and BaseAge its age.
 	BaseSequence uint64
 	BaseAge      time.Duration
+	// BaseID is the ID of that cut. A coordinator of 0.5 sends none.
+	BaseID uint64 `json:",omitempty"`
+	// RepairSequence, unless zero, is the number of a cut that replaces a damaged chain. It has every key, so BaseSequence is zero.
+	RepairSequence uint64 `json:",omitempty"`
 	// Workers has the name of the worker of each share.
 	Workers        []string
 	RequestTimeout time.Duration
+}
+
+func (a *assignment) getDestination() archive.Destination {
+	return archive.Destination{Sequence: cmp.Or(a.RepairSequence, a.BaseSequence+1), IsBase: a.RepairSequence > 0}
 }
 
 func (a *assignment) findWorker(name string) int { return slices.Index(a.Workers, name) }

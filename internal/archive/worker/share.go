@@ -60,7 +60,7 @@ func (w *Worker) writeShare(ctx context.Context, assigned *assignment, index int
 	for laneIndex := range lanes {
 		lanes[laneIndex] = lane{
 			worker: w, interval: archive.GetPartition(index*laneCount+laneIndex, len(assigned.Workers)*laneCount),
-			output: w.archive.NewFileWriter(assigned.BaseSequence + 1), openBase: openBase,
+			output: w.archive.NewWriterFor(assigned.getDestination()), openBase: openBase,
 		}
 		written.writers = append(written.writers, lanes[laneIndex].output)
 		group.Go(func() error { return lanes[laneIndex].run(groupContext, assigned.Plan) })

@@ -7,6 +7,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/archive"
@@ -28,6 +31,8 @@ const (
 	MinInterval, MaxInterval = time.Millisecond, time.Hour
 	// rejoinDelay is the pause between the end of one membership and the next.
 	rejoinDelay = 200 * time.Millisecond
+	// maxMissingCuts is the number of the coordinator's cuts in a row that a worker's bucket may lack. One that was rolled back lacks one.
+	maxMissingCuts = 3
 )
 
 // Config configures a Worker.
@@ -86,7 +91,7 @@ func Open(ctx context.Context, config Config) (w *Worker, err error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open archive %s: %w", config.URL, err), w.client.Close())
 	}
-	w.stats.recordCut(publisher.GetLastCut().Sequence, getCutAge(publisher.GetLastCut()))
+	w.stats.recordCut(publisher.GetIntactCut().Sequence, getCutAge(publisher.GetIntactCut()))
 	w.cluster = connectCluster(config.Client.Addresses, w.client.ClusterID(), config.Credentials)
 	return w, nil
 }
@@ -164,8 +169,8 @@ func (w *Worker) runMembership(ctx context.Context) error {
 	ctx, cancel := joined.limitContext(ctx)
 	defer cancel()
 	w.config.Logger.Info("worker joined", "name", joined.name)
-	if w.followCoordinator(ctx, joined); ctx.Err() != nil {
-		return context.Cause(ctx)
+	if err = w.followCoordinator(ctx, joined); err != nil {
+		return err
 	}
 	if _, index := joined.listWorkers(); index != 0 {
 		return errors.New("its key is gone, or a worker of another archive has joined first")
@@ -174,8 +179,13 @@ func (w *Worker) runMembership(ctx context.Context) error {
 	return (&coordinator{Worker: w, joined: joined}).runRounds(ctx)
 }
 
-// followCoordinator writes the shares that it is assigned, until this worker is the coordinator, is no member, or ctx ends.
-func (w *Worker) followCoordinator(ctx context.Context, joined *member) {
+// followCoordinator writes the shares that it is assigned, until this worker is the coordinator or is no member.
+// It fails when ctx ends, or if the coordinator's cuts do not arrive in this worker's bucket.
+func (w *Worker) followCoordinator(ctx context.Context, joined *member) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	// missingCuts belongs to the one running share.
+	missingCuts := map[uint64]bool{}
 	var current assignment
 	var share sync.WaitGroup
 	cancelShare := func() {}
@@ -183,34 +193,52 @@ func (w *Worker) followCoordinator(ctx context.Context, joined *member) {
 	for {
 		names, index := joined.listWorkers()
 		if index <= 0 {
-			return
+			return context.Cause(ctx)
 		}
 		var next assignment
 		if joined.readValue(assignmentsPrefix, names[0], &next) && next.Plan.Number != current.Plan.Number {
 			cancelShare()
 			share.Wait()
-			w.stats.recordCut(next.BaseSequence, next.BaseAge)
+			w.stats.recordCut(next.getDestination().Sequence-1, next.BaseAge)
 			shareContext, cancel := context.WithCancel(ctx)
 			current, cancelShare = next, cancel
-			share.Go(func() { w.answerAssignment(shareContext, joined, &next) })
+			share.Go(func() {
+				switch err := w.answerAssignment(shareContext, joined, &next); {
+				case err == nil:
+					clear(missingCuts)
+				case errors.Is(err, archive.ErrDamaged):
+					if missingCuts[next.BaseSequence] = true; len(missingCuts) > maxMissingCuts {
+						stop(fmt.Errorf("%w; this URL lacks their cuts, so it is a copy of their archive: %w", errOtherArchive, err))
+					}
+				}
+			})
 		}
 		select {
 		case <-joined.changes:
 		case <-ctx.Done():
-			return
+			return context.Cause(ctx)
 		}
 	}
 }
 
-func (w *Worker) answerAssignment(ctx context.Context, joined *member, assigned *assignment) {
+// answerAssignment returns the result of the check that this worker's bucket has the cut which the share continues.
+func (w *Worker) answerAssignment(ctx context.Context, joined *member, assigned *assignment) error {
 	index := assigned.findWorker(joined.name)
 	if index < 0 {
-		return
+		return nil
+	}
+	var check errgroup.Group
+	if assigned.BaseSequence > 0 {
+		check.Go(func() error { return w.archive.CheckCut(ctx, assigned.BaseSequence, assigned.BaseID) })
 	}
 	answer := result{Number: assigned.Plan.Number}
 	written, err := w.writeShare(ctx, assigned, index)
-	if answer.Files = written.files; err != nil {
+	checkError := check.Wait()
+	if err = cmp.Or(checkError, err); err != nil {
+		written.discard(ctx)
 		answer.Error = err.Error()
+	} else {
+		answer.Files = written.files
 	}
 	if ctx.Err() == nil {
 		// Without a result, the coordinator writes the share itself.
@@ -218,4 +246,5 @@ func (w *Worker) answerAssignment(ctx context.Context, joined *member, assigned 
 			w.config.Logger.Warn("the worker could not write its share", "error", err)
 		}
 	}
+	return checkError
 }

@@ -1,0 +1,195 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/helmsgate/ringkv/internal/archive/datafile"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
+)
+
+// maxCheckCount bounds the checks of a chain in which each finds another object damaged.
+const maxCheckCount = 4
+
+// checkResult describes the oldest damage in some runs. Without any, only objectCount is set.
+type checkResult struct {
+	// run ends at the first cut that cannot be restored.
+	run         runID
+	cause       error
+	objectCount int
+}
+
+// runPlanner returns the consecutive runs to check, the newest first.
+type runPlanner func(*catalog) []runID
+
+// planNewestState returns the runs of the newest cut, unless that is known to be damaged.
+func (c *catalog) planNewestState() []runID {
+	if c.newest == 0 || c.isMarkedDamaged(c.newest) {
+		return nil
+	}
+	return c.planExpectedRuns(c.newest)
+}
+
+// planLastCuts returns the runs of the last two cuts, as far as planNewestState would need them.
+func (c *catalog) planLastCuts() []runID {
+	if c.newest == 0 || c.isMarkedDamaged(c.newest) {
+		return nil
+	}
+	ids := []runID{{cutLevel, c.newest}}
+	if previous := (runID{cutLevel, c.newest - 1}); previous.sequence > c.getBase(c.newest) && c.hasRun(previous) {
+		ids = append(ids, previous)
+	}
+	return ids
+}
+
+// planExpectedRuns is planState, except that it ends with a run that is missing instead of failing.
+func (c *catalog) planExpectedRuns(sequence uint64) (ids []runID) {
+	base := c.getBase(sequence)
+	for sequence > base {
+		id, isFound := c.findRun(sequence, topLevel)
+		if !isFound {
+			return append(ids, runID{cutLevel + 1, sequence})
+		}
+		ids, sequence = append(ids, id), c.getPreviousCut(id)
+	}
+	if base > 0 {
+		ids = append(ids, runID{baseLevel, base})
+	}
+	return ids
+}
+
+// MarkDamage checks the objects of the newest cut after cause, an ErrDamaged from reading them. If it confirms damage, the next Publisher needs a base.
+func (a *Archive) MarkDamage(ctx context.Context, cause error) error {
+	_, err := a.markDamage(ctx, (*catalog).planNewestState, cause)
+	return err
+}
+
+// markDamage stores the result of confirmDamage among the horizons, where every worker finds it.
+func (a *Archive) markDamage(ctx context.Context, planRuns runPlanner, cause error) (checkResult, error) {
+	result, err := a.confirmDamage(ctx, planRuns, cause)
+	if err == nil && result.cause != nil {
+		err = createEmptyObject(ctx, a.bucket, getHorizonName(result.run.sequence, damagedSuffix))
+	}
+	return result, err
+}
+
+// confirmDamage reports damage only if two checks in a row find it in the same run, each with a new catalog. So it blames no run
+// that was thinned or rolled back during a check, and no single wrong response. It reads all of the file that cause names, if any.
+func (a *Archive) confirmDamage(ctx context.Context, planRuns runPlanner, cause error) (checkResult, error) {
+	var suspectName string
+	if fileError, isOfFile := errors.AsType[*datafile.FileError](cause); isOfFile {
+		suspectName = fileError.Name
+	}
+	var previous checkResult
+	for range maxCheckCount {
+		current, err := a.readCatalog(ctx)
+		if err != nil {
+			return checkResult{}, err
+		}
+		result, err := current.checkRuns(ctx, planRuns(current), suspectName)
+		if err != nil || result.cause == nil || result.run == previous.run {
+			return result, err
+		}
+		if previous, err = result, clock.Sleep(ctx, a.recheckDelay); err != nil {
+			return checkResult{}, err
+		}
+	}
+	return checkResult{}, fmt.Errorf("each of %d checks found another object damaged, the last: %w", maxCheckCount, previous.cause)
+}
+
+// checkRuns reads the manifests of ids, the index of each of their files, and the whole file suspectName.
+func (c *catalog) checkRuns(ctx context.Context, ids []runID, suspectName string) (result checkResult, err error) {
+	var mutex sync.Mutex
+	recordDamage := func(id runID, err error) error {
+		if !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if result.cause == nil || id.sequence < result.run.sequence {
+			result.run, result.cause = id, err
+		}
+		return nil
+	}
+	runs := make([]manifest, len(ids))
+	err = runConcurrently(ctx, len(ids), func(ctx context.Context, index int) (err error) {
+		runs[index], err = c.archive.readManifest(ctx, ids[index])
+		return recordDamage(ids[index], err)
+	})
+	if err != nil || len(ids) == 0 {
+		return checkResult{}, err
+	}
+	var files []File
+	var fileRuns []runID
+	for index := range runs {
+		if index+1 < len(runs) && runs[index+1].Cut.Sequence > 0 && runs[index].Cut.Sequence > 0 {
+			_ = recordDamage(ids[index], runs[index].checkLink(runs[index+1].Cut))
+		}
+		files, fileRuns = append(files, runs[index].Files...), append(fileRuns, slices.Repeat(ids[index:index+1], len(runs[index].Files))...)
+	}
+	result.objectCount = len(ids) + len(files)
+	// The last task reads the adoptions.
+	err = runConcurrently(ctx, len(files)+1, func(ctx context.Context, index int) error {
+		if index == len(files) {
+			_, err := c.archive.readWriters(ctx, runs[0].Cut)
+			return recordDamage(runID{cutLevel, max(runs[0].Cut.getWritersSequence(), c.getBase(ids[0].sequence))}, err)
+		}
+		if files[index].Name == suspectName {
+			return recordDamage(fileRuns[index], c.archive.checkWholeFile(ctx, files[index]))
+		}
+		return recordDamage(fileRuns[index], datafile.CheckIndex(ctx, c.archive.bucket, files[index]))
+	})
+	return result, err
+}
+
+// runConcurrently calls run for each index below count, and returns the first error.
+func runConcurrently(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRequests)
+	for index := range count {
+		group.Go(func() error { return run(ctx, index) })
+	}
+	return group.Wait()
+}
+
+func (a *Archive) checkWholeFile(ctx context.Context, file File) error {
+	for _, err := range datafile.Merge(ctx, a.bucket, []datafile.Input{{Files: []File{file}}}, Selection{}) {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Archive) checkIndexes(ctx context.Context, files []File) error {
+	return runConcurrently(ctx, len(files), func(ctx context.Context, index int) error { return datafile.CheckIndex(ctx, a.bucket, files[index]) })
+}
+
+// CheckStoredFiles returns an error unless files were written for destination, and this bucket has them.
+func (a *Archive) CheckStoredFiles(ctx context.Context, destination Destination, files []File) error {
+	for index := range files {
+		if prefix := destination.getRun().getFilePrefix(); !strings.HasPrefix(files[index].Name, prefix) {
+			return fmt.Errorf("the name of file %s does not start with %s, so it would be deleted with another run", files[index].Name, prefix)
+		}
+	}
+	return a.checkIndexes(ctx, files)
+}
+
+// CheckCut returns an ErrDamaged unless this bucket has the manifest of the cut with sequence, and with id unless that is zero.
+func (a *Archive) CheckCut(ctx context.Context, sequence, id uint64) error {
+	return a.checkRunEnd(ctx, runID{cutLevel, sequence}, id)
+}
+
+func (a *Archive) checkRunEnd(ctx context.Context, id runID, cutID uint64) error {
+	run, err := a.readManifest(ctx, id)
+	if err == nil && cutID != 0 && run.Cut.ID != cutID {
+		return fmt.Errorf("%w: cut %d has the ID %d, expected %d", ErrDamaged, id.sequence, run.Cut.ID, cutID)
+	}
+	return err
+}
