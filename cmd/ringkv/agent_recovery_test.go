@@ -1,7 +1,6 @@
 package main
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,16 +26,14 @@ func TestAgentReopensItsWriterAfterEachRecovery(t *testing.T) {
 	c.openSetupWriter("other")
 	for _, value := range []string{"first", "second"} {
 		require.NoError(t, client.Set(ctx, "key", value, 0).Err())
-		connectionID := client.ClientID(ctx).Val()
+		connectionID, mark := client.ClientID(ctx).Val(), client.Do(ctx, "RKV.MARK").Val()
 		c.recoverFromFirstNode("--any-epoch")
 		waitUntil(t, "the agent has closed the connection", func() bool {
 			currentID, err := client.ClientID(ctx).Result()
 			return err == nil && currentID != connectionID
 		})
-		err := client.Do(ctx, "RKV.FLUSH").Err()
-		require.ErrorContains(t, err, "the cluster was recovered")
-		_, number, _ := strings.Cut(err.Error(), "RKV.FLUSH ACK ")
-		require.NoError(t, client.Do(ctx, "RKV.FLUSH", "ACK", number).Err())
+		require.ErrorContains(t, client.Do(ctx, "RKV.FLUSH", mark).Err(), "the cluster was recovered")
+		require.NoError(t, client.Do(ctx, "RKV.FLUSH", client.Do(ctx, "RKV.MARK").Val()).Err())
 		require.Equal(t, value, client.Get(ctx, "key").Val())
 	}
 	require.NoError(t, client.Set(ctx, "key", "last", 0).Err())

@@ -71,12 +71,14 @@ int main(int argument_count, char **arguments) {
     long position = player->element[0]->type == REDIS_REPLY_NIL ? 0 : strtol(player->element[0]->str, NULL, 10);
     freeReplyObject(player);
 
+    redisReply *mark = run_command(agent, "RKV.MARK");
     for (int tick = 0; tick < TICK_COUNT; tick++) {
         run_tick(agent, ++position);
         nanosleep(&(struct timespec){.tv_nsec = TICK_NANOSECONDS}, NULL);
     }
 
-    freeReplyObject(run_command(agent, "RKV.FLUSH"));
+    freeReplyObject(run_command(agent, "RKV.FLUSH %s", mark->str));  // Confirms the writes since the mark.
+    freeReplyObject(mark);
     freeReplyObject(run_command(agent, "RKV.RELEASE %s %ld", player_key, position));
     redisFree(agent);
     return EXIT_SUCCESS;

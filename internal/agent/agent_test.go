@@ -132,12 +132,13 @@ func testOwnership(t *testing.T, config agent.Config) {
 	requireErrorCode(t, first, "ERR", "SET", "player", "")
 	requireReply(t, first, "OK", "RKV.OPEN", "zone-1")
 	requireReply(t, second, "OK", "RKV.OPEN", "zone-2")
+	firstMark, secondMark := getMark(t, first), getMark(t, second)
 	requireReply(t, first, "OK", "RKV.SETASYNC", "player", "tick")
-	requireReply(t, first, "OK", "RKV.FLUSH")
+	requireReply(t, first, "OK", "RKV.FLUSH", firstMark)
 	requireErrorCode(t, second, "NOTOWNER", "SET", "player", "")
 	requireErrorCode(t, second, "NOTOWNER", "RKV.ACQUIRE", "player")
 	requireErrorCode(t, second, "UNKNOWN", "DEL", "unowned", "player")
-	requireReply(t, second, "OK", "RKV.FLUSH")
+	requireReply(t, second, "OK", "RKV.FLUSH", secondMark)
 	requireReply(t, first, "OK", "RKV.RELEASE", "player", "leaving")
 	for _, client := range []*redis.Client{second, first} {
 		item, err := client.Do(t.Context(), "RKV.ACQUIRE", "player", "force").Slice()
@@ -182,6 +183,7 @@ func testChanges(t *testing.T, config agent.Config) {
 func testScan(t *testing.T, config agent.Config) {
 	client := connectRedis(t, redis.Options{Addr: startAgent(t, config)})
 	var expected []string
+	mark := getMark(t, client)
 	for index := range 200 {
 		key := fmt.Sprintf("scan/%03d", index)
 		requireReply(t, client, "OK", "RKV.SETASYNC", key, "")
@@ -189,7 +191,7 @@ func testScan(t *testing.T, config agent.Config) {
 			expected = append(expected, key)
 		}
 	}
-	requireReply(t, client, "OK", "RKV.FLUSH")
+	requireReply(t, client, "OK", "RKV.FLUSH", mark)
 	iterator := client.Scan(t.Context(), 0, "scan/*7", 15).Iterator()
 	scanned := slices.Collect(iterator.Vals(t.Context()))
 	require.NoError(t, iterator.Err())

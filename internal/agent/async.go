@@ -3,9 +3,9 @@ package agent
 import (
 	"cmp"
 	"fmt"
-	"strconv"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent/writers"
 )
 
 // runSetAsync replies once the write is queued. RKV.FLUSH reports a later failure.
@@ -16,17 +16,18 @@ func (c *connection) runSetAsync(arguments [][]byte) error {
 	}
 	key, session := c.keys[0], c.session
 	session.WaitForWindow()
-	futures, err := c.submitWrite(func(*ringkv.Writer) []*ringkv.Future {
-		return []*ringkv.Future{session.PutAsync(key, arguments[1], options)}
-	}, func(future *ringkv.Future) { session.HandleCompletion(key, future) })
-	if err == nil {
-		err = session.TrackWrite(futures[0])
+	var write *writers.AsyncWrite
+	if _, err := c.submitWrite(func(*ringkv.Writer) []*ringkv.Future {
+		write = session.PutAsync(key, arguments[1], options)
+		return []*ringkv.Future{write.Future}
+	}, func(err error) { write.HandleCompletion(err) }); err != nil {
+		return err
 	}
 	c.reply.WriteOK()
-	return err
+	return write.Err
 }
 
-// waitForAsyncWrites makes a read reflect the connection's earlier RKV.SETASYNC commands.
+// waitForAsyncWrites makes a command that does not go through the writer follow the connection's earlier RKV.SETASYNC commands.
 func (c *connection) waitForAsyncWrites(next *command, arguments [][]byte) error {
 	channels := c.session.ListAsyncWrites(next.listKeys(arguments), next.flags&flagScan != 0)
 	if len(channels) == 0 {
@@ -36,32 +37,39 @@ func (c *connection) waitForAsyncWrites(next *command, arguments [][]byte) error
 	return c.memory.runClusterWait(func() error { return c.session.WaitForAsyncWrites(channels) })
 }
 
-// runFlush implements RKV.FLUSH [ACK number].
+// runMark replies with the argument of a flush of the writer's later asynchronous writes.
+func (c *connection) runMark([][]byte) error {
+	_, err := c.getWriter()
+	if err == nil {
+		c.reply.WriteString(c.session.GetMark().String())
+	}
+	return err
+}
+
+// runFlush implements RKV.FLUSH mark.
 func (c *connection) runFlush(arguments [][]byte) error {
-	writer, err := c.getWriter()
-	if err != nil {
+	if len(arguments) != 1 {
+		return fmt.Errorf("%w, expected RKV.FLUSH mark, with the reply of an RKV.MARK that precedes the writes", errSyntax)
+	}
+	mark, isValid := writers.ParsePosition(string(arguments[0]))
+	if !isValid {
+		return fmt.Errorf("%w: the mark is %.48q, expected a reply of RKV.MARK", errSyntax, arguments[0])
+	}
+	if _, err := c.getWriter(); err != nil {
 		return err
 	}
-	if len(arguments) > 0 {
-		number, err := strconv.ParseUint(string(arguments[len(arguments)-1]), 10, 64)
-		if err != nil || len(arguments) != 2 || parseKeyword(arguments[0]) != "ACK" {
-			return fmt.Errorf("%w, expected RKV.FLUSH [ACK number]", errSyntax)
-		}
-		c.session.Acknowledge(number)
-	}
-	stopCause := writer.Err()
-	if err := cmp.Or(c.session.Flush(), stopCause); err != nil {
+	if err := c.session.Flush(mark); err != nil {
 		return err
 	}
 	c.reply.WriteOK()
 	return nil
 }
 
-// runQuit closes the connection. Its reply is the reply of a flush, if an RKV.SETASYNC awaits one.
+// runQuit closes the connection, after a flush of its own asynchronous writes.
 func (c *connection) runQuit([][]byte) error {
 	var err error
-	if c.session.HasUnconfirmedWrites() {
-		err = c.session.Flush()
+	if c.session.HasAsyncWrites() {
+		err = c.session.FlushOwnWrites()
 	}
 	if err != nil {
 		c.output.WriteError(err)

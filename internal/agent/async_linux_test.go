@@ -62,17 +62,19 @@ func TestFlushInABufferedTLSRecordRepeatsTheFailure(t *testing.T) {
 			return replies
 		}
 		require.Equal(t, []string{"+OK\r\n"}, callCommands(fmt.Sprint("RKV.OPEN zone-", attempt)))
+		callCommands("RKV.MARK")
+		mark, err := reader.ReadString('\n')
+		require.NoError(t, err)
+		flush := "RKV.FLUSH " + strings.TrimSpace(mark)
 		// The reply to SET follows the failure of RKV.SETASYNC, which is repeated until its reply precedes that failure.
 		for reply := ""; reply != "+OK\r\n"; {
 			reply = callCommands("RKV.SETASYNC foreign 1", "SET foreign 1")[0]
 			require.Regexp(t, `^(\+OK|-NOTOWNER)`, reply)
 		}
 		require.Equal(t, []string{"+PONG\r\n"}, callCommands("PING"))
-		for _, reply := range callCommands("RKV.FLUSH", "RKV.FLUSH", "RKV.FLUSH") {
+		for _, reply := range callCommands(flush, flush, flush) {
 			require.Contains(t, reply, "-NOTOWNER")
 		}
-		reply := callCommands("RKV.FLUSH")[0]
-		require.Contains(t, reply, "-NOTOWNER")
-		require.Equal(t, []string{"+OK\r\n"}, callCommands(strings.TrimSpace(reply[strings.LastIndex(reply, "RKV.FLUSH ACK"):])))
+		require.Contains(t, callCommands(flush)[0], "-NOTOWNER")
 	}
 }

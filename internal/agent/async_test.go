@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -22,17 +23,14 @@ func TestAsyncWrites(t *testing.T) {
 	_, err := openWriter(t, cluster, "other").Put(t.Context(), "foreign", nil)
 	require.NoError(t, err)
 	for name, test := range map[string]func(*testing.T, agent.Config){
-		"flush of another connection": testFlushOfAnotherConnection,
-		"flush after a reconnect":     testFlushAfterReconnect,
-		"flush after a crash":         testFlushAfterCrash,
-		"flush after a lost reply":    testFlushAfterLostReply,
-		"flush before the last reply": testFlushBeforePreviousReply,
-		"acknowledgement in a pool":   testAcknowledgementOnAnotherConnection,
-		"acknowledgement's scope":     testAcknowledgementCoversOnlyItsReport,
-		"quit":                        testQuitFlushes,
-		"reopen":                      testReopenKeepsWrites,
-		"reopen after a fence":        testReopenAfterFence,
-		"read of an own write":        testReadFollowsAsyncWrite,
+		"flush on any connection": testFlushOnAnyConnection,
+		"flush after a restart":   testFlushAfterRestart,
+		"flush without a mark":    testFlushNeedsMark,
+		"swap after an own write": testCommandsFollowAsyncWrite,
+		"quit":                    testQuitFlushes,
+		"reopen":                  testReopenKeepsWrites,
+		"reopen after a fence":    testReopenAfterFence,
+		"read of an own write":    testReadFollowsAsyncWrite,
 	} {
 		t.Run(name, func(t *testing.T) {
 			test(t, agent.Config{Client: cluster, WriterName: name, WriteTimeout: testTimeout})
@@ -58,153 +56,99 @@ func (c *rawConnection) requireReplyLine(command, prefix string) {
 	c.requireLines(prefix)
 }
 
-// requireFailedFlush returns the command that acknowledges the failure, whose reply starts with prefix.
-func (c *rawConnection) requireFailedFlush(command, prefix string) (acknowledgement string) {
+func (c *rawConnection) getMark() string {
 	c.t.Helper()
-	c.send(command + "\r\n")
+	c.requireReplyLine("RKV.MARK", "$")
 	line, err := c.reader.ReadString('\n')
 	require.NoError(c.t, err)
-	require.Regexp(c.t, "^"+prefix+`.* RKV\.FLUSH ACK \d+\r\n$`, line)
-	return strings.TrimSpace(line[strings.LastIndex(line, "RKV.FLUSH ACK"):])
+	return strings.TrimSpace(line)
 }
 
-// acknowledgeFailure requires a failed flush, and that its acknowledgement ends the failure.
-func (c *rawConnection) acknowledgeFailure(prefix string) {
-	c.t.Helper()
-	c.requireReplyLine(c.requireFailedFlush("RKV.FLUSH", prefix), "+OK")
-	c.requireReplyLine("RKV.FLUSH", "+OK")
+func getMark(t *testing.T, client *redis.Client) string {
+	t.Helper()
+	mark, err := client.Do(t.Context(), "RKV.MARK").Text()
+	require.NoError(t, err)
+	return mark
 }
 
-func testAcknowledgementOnAnotherConnection(t *testing.T, config agent.Config) {
-	address := startAgent(t, config)
-	first, second := connectRaw(t, address), connectRaw(t, address)
-	first.queueRefusedWrite()
-	second.requireReplyLine(first.requireFailedFlush("RKV.FLUSH", "-NOTOWNER"), "+OK")
-	first.requireReplyLine("RKV.FLUSH", "+OK")
+// The reply depends only on the mark: not on the connection, on an earlier flush, or on what another process has flushed.
+func testFlushOnAnyConnection(t *testing.T, config agent.Config) {
+	for _, config.WriterName = range []string{config.WriterName, ""} {
+		address := startAgent(t, config)
+		connectWriter := func() *rawConnection {
+			connection := connectRaw(t, address)
+			if config.WriterName == "" {
+				connection.requireReplyLine("RKV.OPEN pooled", "+OK")
+			}
+			return connection
+		}
+		first := connectWriter()
+		earlyMark := first.getMark()
+		first.requireReplyLine("SET foreign 1", "-NOTOWNER")
+		first.requireReplyLine("RKV.FLUSH "+earlyMark, "+OK")
+		first.queueRefusedWrite()
+		first.send(strings.Repeat("RKV.FLUSH "+earlyMark+"\r\n", 2))
+		first.requireLines("-NOTOWNER", "-NOTOWNER")
+		require.NoError(t, first.Close())
 
-	first.queueRefusedWrite()
-	acknowledgement := first.requireFailedFlush("RKV.FLUSH", "-NOTOWNER")
-	require.NoError(t, first.Close())
-	connectRaw(t, address).requireReplyLine(acknowledgement, "+OK")
-	connectRaw(t, address).requireReplyLine("RKV.FLUSH", "+OK")
-	second.acknowledgeFailure("-NOTOWNER")
+		second := connectWriter()
+		lateMark := second.getMark()
+		second.requireReplyLine("RKV.SETASYNC pooled/"+fmt.Sprint(len(config.WriterName))+" 1", "+OK")
+		for range 2 {
+			connectWriter().requireReplyLine("RKV.FLUSH "+lateMark, "+OK")
+			connectWriter().requireReplyLine("RKV.FLUSH "+earlyMark, "-NOTOWNER")
+		}
+	}
 }
 
-func testAcknowledgementCoversOnlyItsReport(t *testing.T, config agent.Config) {
+func testFlushNeedsMark(t *testing.T, config agent.Config) {
+	config.WriterName = ""
 	connection := connectRaw(t, startAgent(t, config))
-	connection.queueRefusedWrite()
-	first := connection.requireFailedFlush("RKV.FLUSH", "-NOTOWNER")
-	for _, invalid := range []string{"ACK", "ACK -1", "ACK one", "1", "OK 1"} {
+	connection.requireReplyLine("RKV.OPEN first-name", "+OK")
+	mark := connection.getMark()
+	for _, invalid := range []string{"", "ACK 7", "7", "-7", mark + "x", mark + " " + mark} {
 		connection.requireReplyLine("RKV.FLUSH "+invalid, "-ERR syntax error")
 	}
-	require.Equal(t, first, connection.requireFailedFlush("RKV.FLUSH ACK 0", "-NOTOWNER"))
-	connection.queueRefusedWrite()
-	require.Equal(t, first, connection.requireFailedFlush("RKV.FLUSH", "-NOTOWNER"))
-	second := connection.requireFailedFlush(first, "-NOTOWNER")
-	require.Equal(t, second, connection.requireFailedFlush(first, "-NOTOWNER"))
-	for range 2 {
-		connection.requireReplyLine(second, "+OK")
-	}
+	connection.requireReplyLine("RKV.FLUSH "+mark+"1", "-UNKNOWN")
+	connection.requireReplyLine("RKV.OPEN second-name", "+OK")
+	connection.requireReplyLine("RKV.FLUSH "+mark, "-UNKNOWN")
 }
 
-func testFlushOfAnotherConnection(t *testing.T, config agent.Config) {
-	address := startAgent(t, config)
-	first, second := connectRaw(t, address), connectRaw(t, address)
-	first.requireReplyLine("SET foreign 1", "-NOTOWNER")
-	second.requireReplyLine("RKV.FLUSH", "+OK")
-	first.queueRefusedWrite()
-	for _, connection := range []*rawConnection{second, first} {
-		connection.acknowledgeFailure("-NOTOWNER")
-	}
-	connectRaw(t, address).requireReplyLine("RKV.FLUSH", "+OK")
+// copyStateDirectory returns what a crash of the running agent would leave.
+func copyStateDirectory(t *testing.T, directory string) string {
+	copied := filepath.Join(t.TempDir(), "state")
+	require.NoError(t, os.CopyFS(copied, os.DirFS(directory)))
+	return copied
 }
 
-func testFlushAfterReconnect(t *testing.T, config agent.Config) {
+func testFlushAfterRestart(t *testing.T, config agent.Config) {
 	config.StateDirectory = t.TempDir()
-	running := launchAgent(t, config)
-	broken := connectRaw(t, running.address)
-	broken.queueRefusedWrite()
-	require.NoError(t, broken.Close())
-	for range 2 {
-		connectRaw(t, running.address).requireReplyLine("RKV.FLUSH", "-NOTOWNER")
-	}
-	running.stop()
-	connectRaw(t, startAgent(t, config)).requireReplyLine("RKV.FLUSH", "-UNKNOWN")
-}
-
-// The agent cannot tell a reply that was read from one that was lost.
-func testFlushAfterLostReply(t *testing.T, config agent.Config) {
-	for index, commands := range []string{"RKV.FLUSH", "RKV.FLUSH\r\nRKV.FLUSH", "RKV.FLUSH\r\nQUIT"} {
-		for _, config.WriterName = range []string{fmt.Sprint("lost-", index), ""} {
-			running := launchAgent(t, config)
-			connectWriter := func() *rawConnection {
-				connection := connectRaw(t, running.address)
-				if config.WriterName == "" {
-					connection.requireReplyLine("RKV.OPEN lost", "+OK")
-				}
-				return connection
-			}
-			broken := connectWriter()
-			broken.queueRefusedWrite()
-			broken.requireReplyLine(commands, "-NOTOWNER")
-			if commands != "RKV.FLUSH" {
-				broken.requireLines("-NOTOWNER")
-			}
-			for range 2 {
-				connectWriter().requireReplyLine("RKV.FLUSH", "-")
-			}
-			running.stop()
-		}
-	}
-}
-
-// A client that times out and keeps its connection discards the first reply.
-func testFlushBeforePreviousReply(t *testing.T, config agent.Config) {
-	connection := connectRaw(t, startAgent(t, config))
-	connection.queueRefusedWrite()
-	connection.send("RKV.FLUSH\r\nPING\r\nRKV.FLUSH\r\n")
-	connection.requireLines("-NOTOWNER", "+PONG", "-NOTOWNER")
-	connection.acknowledgeFailure("-NOTOWNER")
-}
-
-func TestFlushAfterADiscardedReplyFails(t *testing.T) {
-	t.Parallel()
-	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses()}
-	_, err := openWriter(t, cluster, "other").Put(t.Context(), "foreign", nil)
-	require.NoError(t, err)
-	connection := connectRaw(t, startAgent(t, agent.Config{Client: cluster, WriterName: "zone", WriteTimeout: testTimeout}))
-	connection.queueRefusedWrite()
-	// The client's library reads this reply after its caller has timed out.
-	connection.requireReplyLine("RKV.FLUSH", "-NOTOWNER")
-	connection.requireReplyLine("PING", "+PONG")
-	connection.requireReplyLine("RKV.FLUSH", "-NOTOWNER")
-}
-
-// A crash leaves the state that the running agent has.
-func testFlushAfterCrash(t *testing.T, config agent.Config) {
-	config.StateDirectory = t.TempDir()
-	launchAgent(t, config).stop()
 	running := launchAgent(t, config)
 	connection := connectRaw(t, running.address)
-	connection.requireReplyLine("RKV.FLUSH", "+OK")
-	connection.requireReplyLine("RKV.SETASYNC crash 1", "+OK")
-	crashedState := filepath.Join(t.TempDir(), "state")
-	require.NoError(t, os.CopyFS(crashedState, os.DirFS(config.StateDirectory)))
+	failedMark := connection.getMark()
+	connection.queueRefusedWrite()
+	connection.requireReplyLine("RKV.FLUSH "+failedMark, "-NOTOWNER")
+	savedMark := connection.getMark()
+	connection.requireReplyLine("RKV.SETASYNC restart 1", "+OK")
 	running.stop()
 
-	config.StateDirectory = crashedState
-	launchAgent(t, config).stop()
-	for _, config.ShouldTakeOver = range []bool{false, true} {
-		running = launchAgent(t, config)
-		for range 2 {
-			connectRaw(t, running.address).requireFailedFlush("RKV.FLUSH", "-UNKNOWN")
+	running = launchAgent(t, config)
+	connection = connectRaw(t, running.address)
+	connection.requireReplyLine("RKV.FLUSH "+failedMark, "-UNKNOWN")
+	connection.requireReplyLine("RKV.FLUSH "+savedMark, "+OK")
+	crashed, takenOver, nameless := config, config, config
+	crashed.StateDirectory, takenOver.ShouldTakeOver, nameless.WriterName = copyStateDirectory(t, config.StateDirectory), true, ""
+	running.stop()
+
+	for _, restarted := range []agent.Config{crashed, takenOver, nameless} {
+		running = launchAgent(t, restarted)
+		if connection = connectRaw(t, running.address); restarted.WriterName == "" {
+			connection.requireReplyLine(fmt.Sprintf("RKV.OPEN %q", config.WriterName), "+OK")
 		}
+		connection.requireReplyLine("RKV.FLUSH "+connection.getMark(), "+OK")
+		connection.requireReplyLine("RKV.FLUSH "+savedMark, "-UNKNOWN")
 		running.stop()
 	}
-	running = launchAgent(t, config)
-	connectRaw(t, running.address).acknowledgeFailure("-UNKNOWN")
-	running.stop()
-	connectRaw(t, startAgent(t, config)).requireReplyLine("RKV.FLUSH", "+OK")
 }
 
 func testQuitFlushes(t *testing.T, config agent.Config) {
@@ -212,21 +156,34 @@ func testQuitFlushes(t *testing.T, config agent.Config) {
 	address := startAgent(t, config)
 	quitting := connectRaw(t, address)
 	quitting.requireReplyLine("RKV.OPEN quitting", "+OK")
+	mark := quitting.getMark()
 	quitting.queueRefusedWrite()
 	quitting.requireReplyLine("QUIT", "-NOTOWNER")
 	quitting.requireClosed()
 	successor := connectRaw(t, address)
 	successor.requireReplyLine("RKV.OPEN quitting", "+OK")
-	successor.acknowledgeFailure("-UNKNOWN")
+	successor.requireReplyLine("RKV.FLUSH "+mark, "-NOTOWNER")
+}
+
+func testCommandsFollowAsyncWrite(t *testing.T, config agent.Config) {
+	connection := connectRaw(t, startAgent(t, config))
+	for index := range 20 {
+		connection.send(fmt.Sprintf("RKV.SETASYNC swap/%[1]d first\r\nRKV.CAS swap/%[1]d 0.0 second\r\n", index))
+		connection.requireLines("+OK", "-NOTOWNER")
+		connection.send(fmt.Sprintf("RKV.SETASYNC swap/{%[1]d} first\r\nRKV.SUBSCRIBE swap/{%[1]d}\r\n", index))
+		connection.requireLines("+OK", "+OK")
+	}
 }
 
 func testReopenKeepsWrites(t *testing.T, config agent.Config) {
 	const roundCount, keyCount = 6, 1000
 	config.WriterName = ""
 	address := startAgent(t, config)
+	var mark string
 	for round := range roundCount {
 		connection := connectRaw(t, address)
 		connection.requireReplyLine("RKV.OPEN reopened", "+OK")
+		mark = cmp.Or(mark, connection.getMark())
 		var commands strings.Builder
 		for index := range keyCount {
 			fmt.Fprintf(&commands, "RKV.SETASYNC reopened/%d/%d 1\r\n", round, index)
@@ -241,7 +198,7 @@ func testReopenKeepsWrites(t *testing.T, config agent.Config) {
 	}
 	client := connectRedis(t, redis.Options{Addr: address})
 	requireReply(t, client, "OK", "RKV.OPEN", "reopened")
-	requireReply(t, client, "OK", "RKV.FLUSH")
+	requireReply(t, client, "OK", "RKV.FLUSH", mark)
 	savedCount := 0
 	for _, err := range openWriter(t, config.Client, "reopened").Scan(t.Context(), "reopened/") {
 		require.NoError(t, err)
@@ -254,14 +211,17 @@ func testReopenAfterFence(t *testing.T, config agent.Config) {
 	config.WriterName = ""
 	zone := connectRaw(t, startAgent(t, config))
 	zone.requireReplyLine("RKV.OPEN fenced", "+OK")
+	mark := zone.getMark()
 	zone.queueRefusedWrite()
 	successor := openWriter(t, config.Client, "fenced")
 	zone.requireReplyLine(fmt.Sprint("RKV.OPEN fenced IFEPOCH ", successor.Epoch()), "+OK")
-	zone.acknowledgeFailure("-UNKNOWN")
+	zone.requireReplyLine("RKV.FLUSH "+mark, "-")
+	mark = zone.getMark()
+	zone.requireReplyLine("RKV.FLUSH "+mark, "+OK")
 
 	openWriter(t, config.Client, "fenced")
 	zone.requireReplyLine("SET fenced 1", "-FENCED")
-	zone.requireReplyLine("RKV.FLUSH", "-FENCED")
+	zone.requireReplyLine("RKV.FLUSH "+mark, "-FENCED")
 }
 
 func testReadFollowsAsyncWrite(t *testing.T, config agent.Config) {

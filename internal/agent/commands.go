@@ -32,7 +32,7 @@ type command struct {
 	run func(c *connection, arguments [][]byte) error
 }
 
-type commandFlags uint8
+type commandFlags uint16
 
 const (
 	// flagPublic allows a command before AUTH.
@@ -51,6 +51,8 @@ const (
 	flagScan
 	// flagWrite marks a write that starts after the earlier ones of its keys are complete. Every other write has flagAsync.
 	flagWrite
+	// flagOutsideWriter marks a command that is no read, and that the writer does not order behind the asynchronous writes of its key.
+	flagOutsideWriter
 )
 
 // commands is set by init, because EXEC refers to it.
@@ -91,11 +93,11 @@ func listCommands() map[string]*command {
 		"PEXPIRE": {2, 2, 1, flagWrite, newExpireCommand(time.Millisecond)},
 		"PERSIST": {1, 1, 1, flagWrite, (*connection).runPersist},
 		"SETNX":   {2, 2, 1, flagAsync, (*connection).runSetIfAbsent},
-		"RKV.CAS": {2, 3, 1, flagWrite, (*connection).runCompareAndSwap},
+		"RKV.CAS": {2, 3, 1, flagWrite | flagOutsideWriter, (*connection).runCompareAndSwap},
 
 		"RKV.SEND":        {3, unlimited, 0, flagAsync, newSendCommand(false)},
 		"RKV.CALL":        {3, unlimited, 0, flagAsync, newSendCommand(true)},
-		"RKV.SUBSCRIBE":   {1, 1, 1, 0, (*connection).runSubscribe},
+		"RKV.SUBSCRIBE":   {1, 1, 1, flagOutsideWriter, (*connection).runSubscribe},
 		"RKV.UNSUBSCRIBE": {1, 1, 1, 0, (*connection).runUnsubscribe},
 		"RKV.RECEIVE":     {0, 2, 0, flagBarrier, (*connection).runReceive},
 		"RKV.ACK":         {2, 3, 0, flagAsync, (*connection).runAcknowledge},
@@ -120,6 +122,7 @@ func listCommands() map[string]*command {
 		"RKV.WRITERS":  {1, 4, 0, flagBarrier, (*connection).runWriters},
 		"RKV.ADOPT":    {2, 3, 0, flagBarrier | flagWrite, (*connection).runAdopt},
 		"RKV.OPEN":     {1, 5, 0, flagBarrier, (*connection).runOpen},
+		"RKV.MARK":     {0, 0, 0, 0, (*connection).runMark},
 		"RKV.FLUSH":    {0, 2, 0, flagBarrier, (*connection).runFlush},
 
 		"AUTH":    {1, 2, 0, flagPublic, (*connection).runAuth},
@@ -171,7 +174,7 @@ func (c *connection) dispatchCommand(next resp.Request) error {
 		return fmt.Errorf("wrong number of arguments for '%s' command", strings.ToLower(string(name)))
 	}
 	// The reads of a transaction have waited before they were queued.
-	if c.session.HasUnconfirmedWrites() && found.flags&(flagRead|flagScan) != 0 && !c.stream.IsInsideReply {
+	if c.session.HasAsyncWrites() && found.flags&(flagRead|flagScan|flagOutsideWriter) != 0 && !c.stream.IsInsideReply {
 		if err := c.waitForAsyncWrites(found, arguments); err != nil {
 			return err
 		}

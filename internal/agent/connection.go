@@ -95,7 +95,7 @@ func (s *server) newConnection(ctx context.Context, cancel context.CancelFunc, s
 	c.memory = memory{ctx: ctx, budget: s.budget, cache: s.cache, feed: s.feed, stream: c.stream, account: s.budget.NewAccount()}
 	c.reader = reader{ctx: client.WithStallTimeout(ctx, timeout), client: s.client, view: s.view, cache: s.cache, stream: c.stream, memory: &c.memory}
 	c.session = writers.NewSession(writers.SessionConfig{
-		ConnectionID: c.id, Shared: s.sharedWriter, Names: s.writerNames, Context: ctx, Timeout: timeout, RunBlockingCall: c.stream.RunBlockingCall,
+		Shared: s.sharedWriter, Names: s.writerNames, Context: ctx, Timeout: timeout, RunBlockingCall: c.stream.RunBlockingCall,
 	})
 	gate.ctx, gate.stream, gate.input = ctx, c.stream, c.input
 	if s.passwordHash == nil {

@@ -148,10 +148,11 @@ func TestAbandonedWriteDoesNotOvertakeALaterOne(t *testing.T) {
 	require.Eventually(t, func() bool { return running.checkReady() != nil }, testTimeout, pollInterval)
 	require.ErrorContains(t, running.checkReady(), "cut off")
 	client := connectRedis(t, redis.Options{Addr: running.address})
+	mark := getMark(t, client)
 	requireReply(t, client, "OK", "RKV.SETASYNC", "gold", "later")
 	startNodes(t, cluster)
 	abandoned.requireLines("*2", "$1", "0", "*0", "-ERR another connection", "+OK")
-	requireReply(t, client, "OK", "RKV.FLUSH")
+	requireReply(t, client, "OK", "RKV.FLUSH", mark)
 	requireReply(t, client, []any{"later", "kept"}, "MGET", "gold", "silver")
 	require.Eventually(t, func() bool { return running.checkReady() == nil }, testTimeout, pollInterval)
 }

@@ -130,7 +130,7 @@ func TestInvalidationsContinueWhileAWriteWaits(t *testing.T) {
 	}
 	key := <-availableKeys
 	// Each list of commands has a write to a range without a quorum, and ends with one that waits for it.
-	for _, commands := range []string{asyncWrites + "RKV.FLUSH", asyncWrites + "MGET" + keys, writes + "SCAN 0"} {
+	for _, commands := range []string{asyncWrites + "RKV.FLUSH " + connectRaw(t, address).getMark(), asyncWrites + "MGET" + keys, writes + "SCAN 0"} {
 		connection := connectTracking(t, address)
 		connection.send("GET " + key + "\r\n")
 		connection.requireLines("$", "")

@@ -95,13 +95,14 @@ func testExpiry(t *testing.T, config agent.Config) {
 	options := redis.Options{Addr: startAgent(t, config)}
 	client, present := connectRedis(t, options), connectRaw(t, options.Addr)
 	requireReply(t, client, "OK", "RKV.OPEN", "expiring")
+	mark := getMark(t, client)
 	requireReply(t, client, -2, "TTL", "expiring/listing")
 	for _, command := range [][]any{
 		{"SET", "expiring/listing", 1, "ex", 3600}, {"SETEX", "expiring/listing", 3600, 1},
 		{"PSETEX", "expiring/listing", 3_600_000, 1}, {"RKV.SETASYNC", "expiring/listing", 1, "PX", 3_600_000},
 	} {
 		requireReply(t, client, "OK", command...)
-		requireReply(t, client, "OK", "RKV.FLUSH")
+		requireReply(t, client, "OK", "RKV.FLUSH", mark)
 		requireReply(t, client, "1", "GET", "expiring/listing")
 		require.InDelta(t, time.Hour, client.TTL(t.Context(), "expiring/listing").Val(), float64(time.Minute), command)
 		require.InDelta(t, time.Hour, client.PTTL(t.Context(), "expiring/listing").Val(), float64(time.Minute), command)

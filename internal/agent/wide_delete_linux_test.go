@@ -20,9 +20,10 @@ func TestWideDeleteOfClosedConnectionKeepsALaterWrite(t *testing.T) {
 	closed.send(formatWideDelete("first", "last"))
 	require.Eventually(t, func() bool { return getUsedBytes(t, client) > 1<<20 }, testTimeout, pollInterval, "the first batch is submitted")
 	require.NoError(t, closed.CloseWrite())
+	mark := getMark(t, client)
 	requireReply(t, client, "OK", "RKV.SETASYNC", "last", "later")
 	startNodes(t, cluster)
 	closed.requireLines("-UNKNOWN")
-	requireReply(t, client, "OK", "RKV.FLUSH")
+	requireReply(t, client, "OK", "RKV.FLUSH", mark)
 	requireReply(t, client, "later", "GET", "last")
 }

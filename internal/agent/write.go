@@ -19,7 +19,7 @@ const bytesPerBatchedDelete = 8 << 10
 const maxUnownedDeletes = 16
 
 // submitWrite is writeGate.submitWrite for connection.keys, if the connection may write them.
-func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future, onDone func(*ringkv.Future)) (futures []*ringkv.Future, _ error) {
+func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future, onDone func(error)) (futures []*ringkv.Future, _ error) {
 	writer, err := c.getWriter(c.keys...)
 	if err == nil {
 		err = c.memory.waitForWriteCapacity()

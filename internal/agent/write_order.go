@@ -119,8 +119,8 @@ func hashKeys(keys []string) []order.Target {
 func mayBeApplied(err error) bool { return err == nil || errors.Is(err, ringkv.ErrOutcomeUnknown) }
 
 // submitWrite calls submit, which must not block, once writer may write keys. submit returns one future for all of
-// them, or one for each. onDone, unless nil, is called with each future once it is complete, on any goroutine.
-func (g *writeGate) submitWrite(writer *ringkv.Writer, keys []string, submit func() []*ringkv.Future, onDone func(*ringkv.Future)) (futures []*ringkv.Future, _ error) {
+// them, or one for each. onDone, unless nil, is called with the outcome of each future, on any goroutine.
+func (g *writeGate) submitWrite(writer *ringkv.Writer, keys []string, submit func() []*ringkv.Future, onDone func(error)) (futures []*ringkv.Future, _ error) {
 	targets := hashKeys(keys)
 	write, err := g.startWrite(writer, targets, func() { futures = submit() })
 	if err != nil {
@@ -133,7 +133,7 @@ func (g *writeGate) submitWrite(writer *ringkv.Writer, keys []string, submit fun
 		}
 		future.OnDone(func(_ ringkv.Version, err error) {
 			if g.order.completeWrite(write, written, err); onDone != nil {
-				onDone(future)
+				onDone(err)
 			}
 		})
 	}

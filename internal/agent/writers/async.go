@@ -1,6 +1,7 @@
 package writers
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -12,46 +13,57 @@ import (
 // WaitForWindow precedes an asynchronous write.
 func (s *Session) WaitForWindow() { s.window.makeRoom(s.config.Context, s.config.RunBlockingCall) }
 
-// PutAsync submits a write that outlives its reply, and does not block. The caller must call HandleCompletion once it is complete.
-func (s *Session) PutAsync(key string, value []byte, options []ringkv.PutOption) *ringkv.Future {
-	future := client.GetTarget(s.writer).PutUncancellable(key, value, options)
+// AsyncWrite is a write that outlives its reply.
+type AsyncWrite struct {
+	Future *ringkv.Future
+	// Err is set if the write has failed at once. The reply reports that, and no flush does.
+	Err error
+
+	session *Session
+	key     string
+	// ofName and ofConnection are zero if the write was complete at once.
+	ofName, ofConnection loggedWrite
+}
+
+// PutAsync submits a write, and does not block. The caller must call HandleCompletion once its future is complete.
+func (s *Session) PutAsync(key string, value []byte, options []ringkv.PutOption) *AsyncWrite {
+	write := &AsyncWrite{Future: client.GetTarget(s.writer).PutUncancellable(key, value, options), session: s, key: key}
+	if pipeline.IsClosed(write.Future.Done()) {
+		_, write.Err = write.Future.Wait(s.config.Context)
+		return write
+	}
+	write.ofName, write.ofConnection = s.state.writes.addWrite(), s.ownWrites.addWrite()
+	s.hasAsyncWrites = true
+	s.window.addWrite(write.Future.Done())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.incomplete == nil {
 		s.incomplete = map[string]*ringkv.Future{}
 	}
-	if !pipeline.IsClosed(future.Done()) {
-		s.incomplete[key] = future
-	}
-	return future
+	s.incomplete[key] = write.Future
+	return write
 }
 
 // HandleCompletion is safe on any goroutine.
-func (s *Session) HandleCompletion(key string, future *ringkv.Future) {
+func (w *AsyncWrite) HandleCompletion(err error) {
+	if w.ofName.log == nil {
+		return
+	}
+	w.ofName.recordOutcome(err)
+	w.ofConnection.recordOutcome(err)
+	s := w.session
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.incomplete[key] == future {
-		if delete(s.incomplete, key); len(s.incomplete) == 0 {
+	if s.incomplete[w.key] == w.Future {
+		if delete(s.incomplete, w.key); len(s.incomplete) == 0 {
 			// A map never shrinks.
 			s.incomplete = nil
 		}
 	}
 }
 
-// TrackWrite follows PutAsync. It returns the error of a write that has already failed, and leaves any later one to Flush.
-func (s *Session) TrackWrite(future *ringkv.Future) error {
-	if pipeline.IsClosed(future.Done()) {
-		_, err := future.Wait(s.config.Context)
-		return err
-	}
-	client.GetTarget(s.writer).TrackWrite(future, &s.failures.FailureLog, client.Source(s.config.ConnectionID))
-	s.isUnconfirmed = true
-	s.window.addWrite(future.Done())
-	return nil
-}
-
-// HasUnconfirmedWrites reports whether an asynchronous write awaits a successful flush.
-func (s *Session) HasUnconfirmedWrites() bool { return s.isUnconfirmed }
+// HasAsyncWrites reports whether the connection has ever queued an asynchronous write.
+func (s *Session) HasAsyncWrites() bool { return s.hasAsyncWrites }
 
 // ListAsyncWrites returns the Done channel of each incomplete asynchronous write of keys, or of any key if isScan is set.
 func (s *Session) ListAsyncWrites(keys [][]byte, isScan bool) (channels []<-chan struct{}) {
@@ -71,27 +83,38 @@ func (s *Session) ListAsyncWrites(keys [][]byte, isScan bool) (channels []<-chan
 	return channels
 }
 
-// WaitForAsyncWrites waits for the result of ListAsyncWrites, so that a read reflects those writes.
+// WaitForAsyncWrites waits for the result of ListAsyncWrites, so that a command follows those writes.
 func (s *Session) WaitForAsyncWrites(channels []<-chan struct{}) error {
 	ctx, cancel := context.WithTimeout(s.config.Context, s.config.Timeout)
 	defer cancel()
 	var isComplete bool
 	if s.config.RunBlockingCall(func() { isComplete = waitForChannels(ctx, channels) }); !isComplete {
-		return fmt.Errorf("%w: the read follows an RKV.SETASYNC of this connection that is incomplete after %v", ringkv.ErrUnavailable, s.config.Timeout)
+		return fmt.Errorf("%w: the command follows an RKV.SETASYNC of this connection that is incomplete after %v", ringkv.ErrUnavailable, s.config.Timeout)
 	}
 	return nil
 }
 
-// Acknowledge settles the failures that a flush has reported with number.
-func (s *Session) Acknowledge(number uint64) { s.failures.acknowledgeReport(number, s.cursor) }
+// GetMark returns the position before the next asynchronous write of the writer's name.
+func (s *Session) GetMark() Position { return s.state.writes.getMark() }
 
-// Flush waits for the writer's earlier writes, and returns a failure that the connection has not acknowledged.
-func (s *Session) Flush() error {
-	lastSequence := s.cursor.GetLastSequence()
-	err := s.waitForWriter(s.writer)
-	if err == nil {
-		err = s.failures.reportFailures(s.cursor, lastSequence)
+// Flush returns nil once the asynchronous writes of the writer's name since mark are saved, unless the writer had stopped before.
+func (s *Session) Flush(mark Position) error {
+	stopCause := s.writer.Err()
+	err := s.flushLog(&s.state.writes, mark)
+	if s.writer.Err() == nil {
+		return describeFailure(err)
 	}
-	s.isUnconfirmed = s.isUnconfirmed && err != nil
+	return cmp.Or(err, stopCause)
+}
+
+// FlushOwnWrites returns nil once all asynchronous writes of the connection are saved.
+func (s *Session) FlushOwnWrites() error {
+	return s.flushLog(&s.ownWrites, Position{LogID: s.ownWrites.getMark().LogID})
+}
+
+func (s *Session) flushLog(log *writeLog, mark Position) (err error) {
+	ctx, cancel := context.WithTimeout(s.config.Context, s.config.Timeout)
+	defer cancel()
+	s.config.RunBlockingCall(func() { err = log.flushSince(ctx, mark) })
 	return err
 }

@@ -1,5 +1,5 @@
 // Package writers opens and closes the agent's writers: the shared one of --writer, and the writers of RKV.OPEN.
-// It keeps the failures of their asynchronous writes until a client has acknowledged them.
+// It keeps the outcome of their asynchronous writes.
 package writers
 
 import (
@@ -24,8 +24,8 @@ type epochFile struct {
 	Epoch         uint64 `json:"epoch"`
 	// RetryID is set from before an open until its epoch is stored. Epoch is zero if that open has no condition.
 	RetryID uint64 `json:"retry_id,omitempty"`
-	// MayHaveLostWrites is set from the start of an agent until it stops with every RKV.SETASYNC saved or reported.
-	MayHaveLostWrites bool `json:"may_have_lost_writes,omitempty"`
+	// Writes is set from a stop of the agent until its next run can take a write. So a crash leaves every mark unknown.
+	Writes *storedWriteLog `json:"writes,omitempty"`
 
 	path string
 }
@@ -62,11 +62,11 @@ func (f *epochFile) loadEpoch() error {
 	if err := json.Unmarshal(contents, &stored); err != nil || stored.Epoch == 0 && stored.RetryID == 0 {
 		return fmt.Errorf("%s holds no valid epoch: if no other process serves %q, start once with --take-over", f.path, f.WriterName)
 	}
-	f.Epoch, f.RetryID, f.MayHaveLostWrites = stored.Epoch, stored.RetryID, stored.MayHaveLostWrites
+	f.Epoch, f.RetryID, f.Writes = stored.Epoch, stored.RetryID, stored.Writes
 	return nil
 }
 
-// storeEpoch returns once epoch, retryID and MayHaveLostWrites are durable.
+// storeEpoch returns once epoch, retryID and Writes are durable.
 func (f *epochFile) storeEpoch(epoch, retryID uint64) error {
 	f.Epoch, f.RetryID = epoch, retryID
 	contents, err := json.Marshal(f)

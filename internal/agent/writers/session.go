@@ -14,9 +14,8 @@ import (
 
 // SessionConfig configures a Session.
 type SessionConfig struct {
-	ConnectionID int64
-	Shared       *Shared
-	Names        *Names
+	Shared *Shared
+	Names  *Names
 	// Context ends with the connection, and Timeout bounds each wait for the cluster.
 	Context context.Context
 	Timeout time.Duration
@@ -34,12 +33,11 @@ type Session struct {
 	// hasCrashed makes that lease count as lapsed, and shouldKeepLease leaves it running.
 	hasCrashed, shouldKeepLease atomic.Bool
 
-	// failures belongs to writer, and so has the failures of every connection under --writer.
-	failures *writerFailures
-	cursor   *client.FlushCursor
-	// isUnconfirmed is set from an asynchronous write until a flush succeeds.
-	isUnconfirmed bool
-	window        asyncWindow
+	// state belongs to the name of writer, and ownWrites has the asynchronous writes of this connection alone.
+	state          *nameState
+	ownWrites      writeLog
+	hasAsyncWrites bool
+	window         asyncWindow
 
 	mutex sync.Mutex
 	// incomplete has the last asynchronous write of each key, until HandleCompletion.
@@ -48,13 +46,7 @@ type Session struct {
 
 // NewSession returns a session with the shared writer.
 func NewSession(config SessionConfig) *Session {
-	s := &Session{config: config}
-	s.setWriter(config.Shared.writer, &config.Shared.failures)
-	return s
-}
-
-func (s *Session) setWriter(writer *ringkv.Writer, failures *writerFailures) {
-	s.writer, s.failures, s.cursor = writer, failures, failures.NewCursor(client.Source(s.config.ConnectionID))
+	return &Session{config: config, writer: config.Shared.writer, state: &config.Shared.state}
 }
 
 // GetWriter returns nil if the connection has none.
@@ -70,8 +62,14 @@ func (s *Session) waitForWriter(writer *ringkv.Writer) (err error) {
 	return err
 }
 
+// waitForWrites returns nil once the earlier writes of writer are saved or have failed.
+func waitForWrites(ctx context.Context, writer *ringkv.Writer) error {
+	access := client.GetTarget(writer)
+	return access.FlushCursor(ctx, access.NewCursor())
+}
+
 // Open replaces the connection's writer. It first waits for the writes of the previous one, and for the agent's writes under name.
-// The next flush reports any that are not saved. runOrdered runs the open itself, unless it returns an error of its own.
+// runOrdered runs the open itself, unless it returns an error of its own.
 func (s *Session) Open(name string, options []ringkv.WriterOption, runOrdered func(open func() error) error) (err error) {
 	if s.writer != nil {
 		if err := s.waitForWriter(s.writer); err != nil && s.writer.Err() == nil {
@@ -79,21 +77,20 @@ func (s *Session) Open(name string, options []ringkv.WriterOption, runOrdered fu
 		}
 	}
 	entry := s.config.Names.addReference(name)
-	if predecessor, _ := s.config.Names.getWriter(entry); predecessor != nil {
+	if predecessor := s.config.Names.getWriter(entry); predecessor != nil {
 		// A write to an unavailable range must not keep a restarted zone from its other keys.
 		_ = s.waitForWriter(predecessor)
 	}
 	var (
 		opened   *ringkv.Writer
-		failures *writerFailures
 		settings client.WriterOptions
 	)
-	if s.config.RunBlockingCall(func() { opened, failures, err = s.openWriter(entry, options, runOrdered) }); err != nil {
+	if s.config.RunBlockingCall(func() { opened, err = s.openWriter(entry, options, runOrdered) }); err != nil {
 		s.config.Names.removeReference(entry)
 		return err
 	}
 	s.closeWriter()
-	s.setWriter(opened, failures)
+	s.writer, s.state = opened, &entry.state
 	for _, option := range options {
 		option(&settings)
 	}
@@ -101,15 +98,15 @@ func (s *Session) Open(name string, options []ringkv.WriterOption, runOrdered fu
 	return nil
 }
 
-// openWriter opens the name of entry, after the agent's earlier opens of it. It returns the writer and its log.
-func (s *Session) openWriter(entry *writerName, options []ringkv.WriterOption, runOrdered func(func() error) error) (opened *ringkv.Writer, _ *writerFailures, _ error) {
+// openWriter opens the name of entry, after the agent's earlier opens of it.
+func (s *Session) openWriter(entry *writerName, options []ringkv.WriterOption, runOrdered func(func() error) error) (opened *ringkv.Writer, _ error) {
 	ctx, cancel := context.WithTimeout(s.config.Context, s.config.Timeout)
 	defer cancel()
 	select {
 	case entry.turn <- struct{}{}:
 		defer func() { <-entry.turn }()
 	case <-ctx.Done():
-		return nil, nil, fmt.Errorf("%w: another connection is still opening the writer %.64q", ringkv.ErrUnavailable, entry.name)
+		return nil, fmt.Errorf("%w: another connection is still opening the writer %.64q", ringkv.ErrUnavailable, entry.name)
 	}
 	options = append(options, s.config.Shared.config.Option, func(options *client.WriterOptions) {
 		options.HasCrashed, options.ShouldKeepLease = s.hasCrashed.Load, s.shouldKeepLease.Load
@@ -118,11 +115,10 @@ func (s *Session) openWriter(entry *writerName, options []ringkv.WriterOption, r
 		opened, err = s.config.Shared.client.OpenWriter(ctx, entry.name, options...)
 		return err
 	}); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	failures := inheritFailure(cmp.Or(findUnsettledFailure(s.writer, s.failures), findUnsettledFailure(s.config.Names.getWriter(entry))))
-	s.config.Names.setWriter(entry, opened, failures)
-	return opened, failures, nil
+	s.config.Names.setWriter(entry, opened)
+	return opened, nil
 }
 
 // Ending is how a connection has ended.
@@ -170,7 +166,8 @@ func (s *Session) closeWriter() {
 		return
 	}
 	closeError := s.writer.Close()
-	if err := cmp.Or(findUnsettledFailure(s.writer, s.failures), closeError); err != nil {
+	s.ownWrites.waitForWrites(context.Background())
+	if err := cmp.Or(s.ownWrites.getUnreportedFailure(), closeError); err != nil {
 		s.config.Shared.config.Logger.Warn("an asynchronous write failed", "writer", s.writer.Name(), "error", err)
 	}
 	s.config.Names.removeReference(s.name)

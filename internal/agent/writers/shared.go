@@ -18,8 +18,6 @@ import (
 
 const unwritableFormat = "--writer needs a writable --state-dir, got %q: %w"
 
-var errPreviousRun = fmt.Errorf("%w: the agent has restarted, and an RKV.SETASYNC before that may not be saved", ringkv.ErrOutcomeUnknown)
-
 var errRecoveredWrites = fmt.Errorf("%w: the cluster was recovered, and any write before that may be lost", ringkv.ErrOutcomeUnknown)
 
 // SharedConfig configures Shared. Its first five fields come from the agent's flags.
@@ -42,7 +40,7 @@ type Shared struct {
 	client *ringkv.Client
 	// writer is nil without SharedConfig.Name, and if the agent started fenced. It changes only while no connection is served.
 	writer    *ringkv.Writer
-	failures  writerFailures
+	state     nameState
 	epochFile *epochFile
 	isFenced  atomic.Bool
 }
@@ -62,12 +60,15 @@ func (s *Shared) Open(ctx context.Context) error {
 		return fmt.Errorf(unwritableFormat, s.config.StateDirectory, err)
 	}
 	if err = file.loadEpoch(); s.config.ShouldTakeOver {
-		file.Epoch, file.RetryID, file.MayHaveLostWrites = 0, 0, file.MayHaveLostWrites || err != nil
+		// Another process may have had the name, and its writes are not in the stored log.
+		file.Epoch, file.RetryID, file.Writes = 0, 0, nil
 	} else if err != nil {
 		return err
 	}
 	s.epochFile = file
-	mayHaveLostWrites := file.MayHaveLostWrites
+	if file.Writes != nil {
+		s.state.writes.importState(file.Writes)
+	}
 	if file.Epoch == 0 && !s.config.ShouldTakeOver {
 		err = s.openFreeName(ctx)
 	} else {
@@ -77,14 +78,8 @@ func (s *Shared) Open(ctx context.Context) error {
 		s.config.Logger.Warn("the stored epoch is not the name's", "epoch", file.Epoch, "error", err)
 		s.markFenced()
 		return nil
-	} else if err != nil {
-		return err
 	}
-	if mayHaveLostWrites {
-		s.config.Logger.Warn("the previous run may have lost writes, so RKV.FLUSH fails until a client acknowledges that")
-		s.failures.AddWrite(client.NoSource, errPreviousRun)
-	}
-	return nil
+	return err
 }
 
 // openAndStoreEpoch sets Shared.writer to the next epoch of SharedConfig.Name, once that epoch is stored.
@@ -98,7 +93,7 @@ func (s *Shared) openAndStoreEpoch(ctx context.Context, options ...ringkv.Writer
 	if err != nil {
 		return err
 	}
-	file.MayHaveLostWrites = true
+	file.Writes = nil
 	if err := file.storeEpoch(opened.Epoch(), 0); err != nil {
 		return errors.Join(fmt.Errorf("store the epoch of writer %q: %w", s.config.Name, err), opened.Close())
 	}
@@ -106,24 +101,18 @@ func (s *Shared) openAndStoreEpoch(ctx context.Context, options ...ringkv.Writer
 	return nil
 }
 
-// Close follows the end of all connections. It returns the first failure of this run that no client was given.
+// Close follows the end of all connections. It returns the last failure of this run, unless a flush has reported it.
 func (s *Shared) Close() error {
 	if s.writer == nil {
 		return nil
 	}
 	err := s.writer.Close()
-	for _, failure := range s.failures.ListUnsettled() {
-		if !failure.IsReported && !errors.Is(failure.Err, errPreviousRun) && !errors.Is(failure.Err, errRecoveredWrites) {
-			err = cmp.Or(err, failure.Err)
-		}
+	s.state.writes.waitForWrites(context.Background())
+	s.epochFile.Writes = s.state.writes.exportState()
+	if storeError := s.epochFile.storeEpoch(s.epochFile.Epoch, s.epochFile.RetryID); storeError != nil {
+		s.config.Logger.Warn("the next start cannot tell which writes were saved", "error", storeError)
 	}
-	if findUnsettledFailure(s.writer, &s.failures) == nil {
-		s.epochFile.MayHaveLostWrites = false
-		if storeError := s.epochFile.storeEpoch(s.epochFile.Epoch, 0); storeError != nil {
-			s.config.Logger.Warn("the next start cannot tell that every write was saved", "error", storeError)
-		}
-	}
-	return err
+	return cmp.Or(err, s.state.writes.getUnreportedFailure())
 }
 
 // openFreeName opens SharedConfig.Name, unless a live process holds it. The open has a timeout of its own.
@@ -177,7 +166,7 @@ func (s *Shared) CheckFenced() error {
 }
 
 // Supervise reopens the writer after each recovery, until it is fenced otherwise or ctx ends.
-// runExclusively must end all connections first. So clients see what they see after a crash of the agent: a closed connection, and a flush that fails.
+// runExclusively must end all connections first. So clients see what they see after a crash of the agent: a closed connection, and a flush of an earlier mark that fails.
 func (s *Shared) Supervise(ctx context.Context, runExclusively func(task func())) {
 	for s.writer != nil && !s.isFenced.Load() {
 		select {
@@ -192,13 +181,13 @@ func (s *Shared) Supervise(ctx context.Context, runExclusively func(task func())
 		s.config.Logger.Warn("the cluster was recovered: closing all connections to reopen the writer", "epoch", s.writer.Epoch())
 		recovered := s.writer
 		runExclusively(func() {
-			s.failures.AddWrite(client.NoSource, errRecoveredWrites)
+			s.state.writes.addKnownFailure(errRecoveredWrites)
 			if err := s.openAndStoreEpoch(ctx); err != nil {
 				s.config.Logger.Warn("the writer was not reopened", "error", err)
 				s.markFenced()
 			}
 		})
-		// Its close follows the open, so that no watch sees the name closed. The error is in Shared.failures.
+		// Its close follows the open, so that no watch sees the name closed. Flushes report its error.
 		_ = recovered.Close()
 	}
 }
