@@ -10,11 +10,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent/resp"
 	"github.com/helmsgate/ringkv/internal/agent/socket"
+	"github.com/helmsgate/ringkv/internal/client/inbox"
 	"github.com/helmsgate/ringkv/internal/runtime/connlimit"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 	"github.com/helmsgate/ringkv/internal/runtime/transport"
@@ -107,7 +109,19 @@ func (a *access) checkWriterName(name string) error {
 	return nil
 }
 
+// checkKeys returns an error unless the client may write keys itself. The agent delivers an entry of the outbox
+// with its own credential, to any address, so only a client that may write every inbox may write those keys.
 func (a *access) checkKeys(keys ...string) error {
+	for _, key := range keys {
+		if a.identity != nil && strings.HasPrefix(key, inbox.OutboxPrefix) && !a.identity.CanWriteKey(inbox.MessagePrefix) {
+			return fmt.Errorf("%w: credential %q does not cover %q, which a write of the key %.64q needs", ringkv.ErrDenied, a.identity.Name, inbox.MessagePrefix, key)
+		}
+	}
+	return a.checkPrefixes(keys...)
+}
+
+// checkPrefixes returns an error unless the client's credential covers each of keys.
+func (a *access) checkPrefixes(keys ...string) error {
 	for _, key := range keys {
 		if a.identity != nil && !a.identity.CanWriteKey(key) {
 			return fmt.Errorf("%w: credential %q does not cover the key %.64q", ringkv.ErrDenied, a.identity.Name, key)

@@ -23,6 +23,13 @@ func testCommandMemory(t *testing.T, config agent.Config) {
 	requireReply(t, holder, "QUEUED", "SET", "{held}", value)
 	requireErrorCode(t, client, "OVERLOADED", "ECHO", value)
 	requireReply(t, client, value[:100_000], "ECHO", value[:100_000])
+	// These transactions end within the size of EXEC of the memory that needs no reservation, and EXEC arrives in two parts.
+	for _, ending := range [][2]string{{"EXEC", "*1"}, {"DISCARD", "+OK"}} {
+		connection, valueBytes := connectRaw(t, address), 128<<10-3*50-len("SETk")-1
+		connection.send(fmt.Sprintf("MULTI\r\n*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$%d\r\n%s\r\n*1\r\n", valueBytes, value[:valueBytes]))
+		connection.requireLines("+OK", "+QUEUED")
+		connection.requireReplyLine(fmt.Sprintf("$%d\r\n%s", len(ending[0]), ending[0]), ending[1])
+	}
 	requireReply(t, holder, "OK", "DISCARD")
 	requireReply(t, client, value, "ECHO", value)
 	requireErrorCode(t, client, "ERR", "MSET", "{held}1", value, "{held}2", value)

@@ -99,7 +99,7 @@ func listCommands() map[string]*command {
 		"RKV.CALL":        {3, unlimited, 0, flagAsync, newSendCommand(true)},
 		"RKV.SUBSCRIBE":   {1, 1, 1, flagOutsideWriter, (*connection).runSubscribe},
 		"RKV.UNSUBSCRIBE": {1, 1, 1, 0, (*connection).runUnsubscribe},
-		"RKV.RECEIVE":     {0, 2, 0, flagBarrier, (*connection).runReceive},
+		"RKV.RECEIVE":     {0, 3, 0, flagBarrier, (*connection).runReceive},
 		"RKV.ACK":         {2, 3, 0, flagAsync, (*connection).runAcknowledge},
 
 		"RKV.WATCH":   {1, 1, 0, 0, (*connection).runWatch},
@@ -160,12 +160,17 @@ func borrowKey(argument []byte) string {
 var errSyntax = errors.New("syntax error")
 
 func (c *connection) dispatchCommand(next resp.Request) error {
-	if next.Err != nil {
+	if len(next.Arguments) == 0 {
 		return next.Err
 	}
 	name, arguments := resp.ConvertToUpper(next.Arguments[0]), next.Arguments[1:]
 	found, isKnown := commands[string(name)]
+	if isKnown && c.transaction.isOpen() {
+		c.transaction.mail.addCommand(found, string(name), arguments)
+	}
 	switch {
+	case next.Err != nil:
+		return next.Err
 	case !c.access.isAuthenticated && (!isKnown || found.flags&flagPublic == 0):
 		return errNoAuth
 	case !isKnown:

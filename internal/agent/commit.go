@@ -10,6 +10,8 @@ import (
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent/pipeline"
 	"github.com/helmsgate/ringkv/internal/agent/resp"
+	"github.com/helmsgate/ringkv/internal/agent/writers"
+	"github.com/helmsgate/ringkv/internal/client/inbox"
 )
 
 const plainPipelineAdvice = "use a plain pipeline, such as redis-py's pipeline(transaction=False)"
@@ -24,8 +26,11 @@ type stagedWrites struct {
 	replies []stagedReply
 	// inboxKeys has the keys, or their prefixes, that its acknowledgements and messages write.
 	inboxKeys        []string
-	acknowledgements []stagedAcknowledgement
-	isSubmitted      bool
+	acknowledgements []writers.Acknowledgement
+	// acknowledgementReplies has an element for each of acknowledgements.
+	acknowledgementReplies [][]byte
+	sends                  []stagedSend
+	isSubmitted            bool
 }
 
 // stagedReply is OK, or for a DEL the number of its keys that had a value.
@@ -141,8 +146,11 @@ func (c *connection) submitCommit(writes *stagedWrites) (future *ringkv.Future, 
 		return nil, c.ctx.Err()
 	}
 	writer, err := c.getWriter(writes.inboxKeys...)
+	if err == nil && len(writes.sends) > 0 {
+		err = c.access.checkPrefixes(inbox.OutboxPrefix, inbox.GuardPrefix)
+	}
 	if err = cmp.Or(c.server.checkOwnedKeys(c.keys), err); err == nil {
-		err = writes.addAcknowledgements(writer)
+		err = writes.addMail(writer)
 	}
 	if err != nil {
 		return nil, c.countRefusal(err)
@@ -150,7 +158,7 @@ func (c *connection) submitCommit(writes *stagedWrites) (future *ringkv.Future, 
 	if _, err := c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
 		future, writes.isSubmitted = writer.CommitAsync(&writes.batch), true
 		return []*ringkv.Future{future}
-	}, nil); err != nil {
+	}, nil, writes.acknowledgements...); err != nil {
 		return nil, err
 	}
 	if pipeline.IsClosed(future.Done()) {

@@ -64,6 +64,7 @@ func (s *server) serveConnection(serverContext context.Context, accepted net.Con
 	stopExpiryTimer := secured.cancelAtExpiry(cancel)
 	c := s.newConnection(ctx, cancel, secured, gate)
 	c.executeRequests()
+	c.discardTransaction(true)
 	c.stream.EndOutput()
 	ending := writers.EndingLost
 	if hasExpired := stopExpiryTimer(); c.hasQuit {
@@ -72,7 +73,6 @@ func (s *server) serveConnection(serverContext context.Context, accepted net.Con
 		ending = writers.EndingByAgent
 	}
 	c.stream.Close()
-	c.transaction = transaction{}
 	c.memory.shrinkCommand(commandSize{})
 	if gate.close(); c.subscription != nil {
 		c.subscription.Close()
@@ -135,6 +135,8 @@ func (c *connection) executeRequests() {
 	}
 }
 
+const maxCommandNameBytes = 32
+
 // reserveArgument is the connection's resp.ReserveFunc.
 func (c *connection) reserveArgument(byteCount, argumentCount int, arguments [][]byte) error {
 	size := commandSize{byteCount: byteCount, argumentCount: argumentCount}
@@ -142,6 +144,10 @@ func (c *connection) reserveArgument(byteCount, argumentCount int, arguments [][
 	case 0:
 		// The class of the reservation depends on the command's name.
 		size.argumentCount, c.isReceivingRead = 0, false
+		if byteCount <= maxCommandNameBytes {
+			// The name alone may be the EXEC or DISCARD that frees the memory.
+			return nil
+		}
 	case 1:
 		c.isReceivingRead = commands[string(resp.ConvertToUpper(arguments[0]))].readsKeys()
 	}
@@ -155,7 +161,10 @@ func (c *connection) reserveArgument(byteCount, argumentCount int, arguments [][
 func (c *connection) executeRequest(next resp.Request) {
 	if err := c.dispatchCommand(next); err != nil {
 		c.access.logIfDenied(err)
-		c.transaction.abortIfOpen()
+		if c.transaction.abortIfOpen(); len(next.Arguments) > 0 && string(next.Arguments[0]) == "EXEC" {
+			// A client takes any reply to EXEC for the end of its transaction.
+			c.discardTransaction(true)
+		}
 		c.reply.Reset()
 		c.reply.WriteError(err)
 	}

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -16,6 +17,35 @@ func connectOwner(t *testing.T, agentAddress, address string) *redis.Client {
 	requireReply(t, client, "OK", "SET", address, "0")
 	requireReply(t, client, "OK", "RKV.SUBSCRIBE", address)
 	return client
+}
+
+// receiver keeps the cursor of RKV.RECEIVE.
+type receiver struct {
+	t      *testing.T
+	client *redis.Client
+	cursor any
+}
+
+func newReceiver(t *testing.T, client *redis.Client) *receiver { return &receiver{t, client, 0} }
+
+func (r *receiver) receiveMessages(options ...any) []any {
+	r.t.Helper()
+	reply, err := r.client.Do(r.t.Context(), append([]any{"RKV.RECEIVE", r.cursor}, options...)...).Slice()
+	require.NoError(r.t, err)
+	r.cursor = reply[0]
+	return reply[1].([]any)
+}
+
+// receiveIDs waits for count messages.
+func (r *receiver) receiveIDs(count int) (ids []any) {
+	r.t.Helper()
+	for len(ids) < count {
+		for _, message := range r.receiveMessages("BLOCK", 0) {
+			ids = append(ids, message.([]any)[1])
+		}
+	}
+	require.Len(r.t, ids, count)
+	return ids
 }
 
 func runTransaction(t *testing.T, client *redis.Client, commands ...[]any) error {
@@ -36,18 +66,18 @@ func testGift(t *testing.T, config agent.Config) {
 	requireReply(t, shop, "OK", "RKV.SEND", bob, "order/1", "a duplicate")
 	requireErrorCode(t, shop, "OVERLOADED", "RKV.SEND", bob, "order/2", "refused", "MAXKEYS", 1)
 	zone, gift := connectOwner(t, zoneAddress, bob), []any{[]any{bob, "order/1", "10 gold"}}
-	requireReply(t, zone, gift, "RKV.RECEIVE", "BLOCK", 0)
-	requireReply(t, zone, []any{}, "RKV.RECEIVE", "BLOCK", 1)
+	messages := newReceiver(t, zone)
+	require.Equal(t, gift, messages.receiveMessages("BLOCK", 0))
+	require.Empty(t, messages.receiveMessages("BLOCK", 1))
 
-	// This is the recovery from a lost reply.
 	require.NoError(t, zone.Do(t.Context(), "RKV.ACQUIRE", bob).Err())
 	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", bob)
-	requireReply(t, zone, gift, "RKV.RECEIVE", "BLOCK", 0)
+	require.Equal(t, gift, messages.receiveMessages("BLOCK", 0))
 	require.NoError(t, runTransaction(t, zone, []any{"SET", bob, "10"}, []any{"RKV.ACK", bob, "order/1", "thanks"}))
 	requireReply(t, shop, "thanks", "RKV.CALL", bob, "order/1", "10 gold")
 	require.Error(t, runTransaction(t, zone, []any{"SET", bob, "20"}, []any{"RKV.ACK", bob, "order/1"}))
 	requireReply(t, zone, "10", "GET", bob)
-	requireReply(t, zone, []any{}, "RKV.RECEIVE")
+	require.Empty(t, messages.receiveMessages())
 }
 
 func testTrade(t *testing.T, config agent.Config) {
@@ -56,18 +86,17 @@ func testTrade(t *testing.T, config agent.Config) {
 	config.WriterName = "other zone"
 	sellerZone := connectOwner(t, startAgent(t, config), seller)
 	receiveID := func(zone *redis.Client, expectedBody string) any {
-		messages, err := zone.Do(t.Context(), "RKV.RECEIVE", "BLOCK", 0).Slice()
-		require.NoError(t, err)
+		messages := newReceiver(t, zone).receiveMessages("BLOCK", 0)
 		require.Len(t, messages, 1)
 		require.Equal(t, expectedBody, messages[0].([]any)[2])
 		return messages[0].([]any)[1]
 	}
-	require.NoError(t, runTransaction(t, buyerZone, []any{"SET", buyer, "paid"}, []any{"RKV.SEND", seller, "*", "30 gold"}))
+	require.NoError(t, runTransaction(t, buyerZone, []any{"SET", buyer, "paid"}, []any{"RKV.SEND", seller, "offer", "30 gold"}))
 	require.NoError(t, runTransaction(t, sellerZone,
-		[]any{"GET", seller}, []any{"SET", seller, "sold"}, []any{"RKV.ACK", seller, receiveID(sellerZone, "30 gold")}, []any{"RKV.SEND", buyer, "*", "sword"}))
+		[]any{"GET", seller}, []any{"SET", seller, "sold"}, []any{"RKV.ACK", seller, receiveID(sellerZone, "30 gold")}, []any{"RKV.SEND", buyer, "answer", "sword"}))
 	require.NoError(t, runTransaction(t, buyerZone, []any{"SET", buyer, "armed"}, []any{"RKV.ACK", buyer, receiveID(buyerZone, "sword")}))
 	require.Eventually(t, func() bool {
-		keys, err := buyerZone.Do(t.Context(), "RKV.SCAN", "outbox/").Slice()
+		keys, err := buyerZone.Do(t.Context(), "RKV.SCAN", "outbox/ringkv/").Slice()
 		return err == nil && len(keys) == 0
 	}, testTimeout, pollInterval)
 	requireReply(t, buyerZone, "OK", "RKV.UNSUBSCRIBE", buyer)
@@ -78,7 +107,7 @@ func testFailedAcknowledgementBlocksItsKeys(t *testing.T, config agent.Config) {
 	const address = "player/{blocked}"
 	zone := connectOwner(t, startAgent(t, config), address)
 	for _, refused := range [][]any{{"RKV.ACK", address, "unknown"}, {"SET", "other tag", "1"}, {"SET", "unowned/{blocked}", "1"}, {"SET", address, "1", "EX", "never"}} {
-		require.Error(t, runTransaction(t, zone, refused, []any{"SET", address, "1"}, []any{"RKV.SEND", "player/{payee}", "*", "gold"}), "%v", refused)
+		require.Error(t, runTransaction(t, zone, refused, []any{"SET", address, "1"}, []any{"RKV.SEND", "player/{payee}", "payment", "gold"}), "%v", refused)
 		for _, command := range [][]any{{"INCR", address}, {"SET", address, "1"}} {
 			requireErrorCode(t, zone, "NOTOWNER", command...)
 		}
@@ -89,26 +118,35 @@ func testFailedAcknowledgementBlocksItsKeys(t *testing.T, config agent.Config) {
 	requireErrorCode(t, zone, "NOTOWNER", "SET", address, "1")
 }
 
+// A reply to RKV.RECEIVE may be lost, or go to a connection that its client has closed.
 func testClosedReceiverTakesNoMessage(t *testing.T, config agent.Config) {
 	const address = "player/{waiting}"
 	agentAddress := startAgent(t, config)
 	zone, closed := connectOwner(t, agentAddress, address), connectRaw(t, agentAddress)
-	closed.requireReplyLine("PING\r\nRKV.RECEIVE BLOCK 0", "+PONG")
+	messages := newReceiver(t, zone)
+	require.Empty(t, messages.receiveMessages())
+	closed.requireReplyLine(fmt.Sprintf("PING\r\nRKV.RECEIVE %s BLOCK 0", messages.cursor), "+PONG")
 	require.NoError(t, closed.CloseWrite())
-	closed.requireLines("*0")
+	closed.requireLines("*2", "$", "", "*0")
 	requireReply(t, zone, "OK", "RKV.SEND", address, "1", "")
-	requireReply(t, zone, []any{[]any{address, "1", ""}}, "RKV.RECEIVE", "BLOCK", 0)
+	connectRaw(t, agentAddress).requireReplyLine(fmt.Sprintf("RKV.RECEIVE %s BLOCK 0", messages.cursor), "*2")
+	require.Equal(t, []any{"1"}, messages.receiveIDs(1))
+	require.Empty(t, messages.receiveMessages())
 }
 
 func testInvalidMessages(t *testing.T, config agent.Config) {
 	client := connectRedis(t, redis.Options{Addr: startAgent(t, config)})
 	for _, command := range [][]any{
 		{"RKV.SEND", "no tag", "1", "body"}, {"RKV.SEND", "{a}", "*", "body"}, {"RKV.SEND", "{a}", "1", strings.Repeat("x", 64<<10+1)},
-		{"RKV.SEND", "{a}", "1", "body", "MAXKEYS", 0}, {"RKV.CALL", "{a}", "1", "body", "EX"}, {"RKV.ACK", "{a}", "1"}, {"RKV.RECEIVE", "BLOCK"},
+		{"RKV.SEND", "{a}", "1", "body", "MAXKEYS", 0}, {"RKV.CALL", "{a}", "1", "body", "EX"}, {"RKV.ACK", "{a}", "1"},
+		{"RKV.RECEIVE"}, {"RKV.RECEIVE", "BLOCK"}, {"RKV.RECEIVE", "BLOCK", 1}, {"RKV.RECEIVE", 1}, {"RKV.RECEIVE", 0, "BLOCK"},
 	} {
 		requireErrorCode(t, client, "ERR", command...)
 	}
 	requireErrorCode(t, client, "NOTOWNER", "RKV.SUBSCRIBE", "{not acquired}")
-	require.Error(t, runTransaction(t, client, []any{"SET", "{a}", "1"}, []any{"RKV.SEND", "{b}", "1", "body"}))
+	for _, options := range [][]any{{"*", "body"}, {"", "body"}, {"1", "body", "EX", 1}, {"1", "body", "DEDUPLICATE", 0}, {"twice", "body"}} {
+		require.NoError(t, client.Do(t.Context(), "RKV.ACQUIRE", "{a}").Err())
+		require.Error(t, runTransaction(t, client, []any{"SET", "{a}", "1"}, []any{"RKV.SEND", "{b}", "twice", ""}, append([]any{"RKV.SEND", "{b}"}, options...)))
+	}
 	requireReply(t, client, []any{}, "RKV.SCAN", "inbox/{")
 }

@@ -77,7 +77,7 @@ func testRestartAfterUnstoredEpoch(t *testing.T, config agent.Config) {
 	require.NoError(t, err)
 	contents, err := os.ReadFile(paths[0])
 	require.NoError(t, err)
-	interrupted := bytes.Replace(contents, []byte("}"), []byte(`,"retry_id":7}`), 1)
+	interrupted := bytes.Replace(contents, []byte("{"), []byte(`{"retry_id":7,`), 1)
 	for range 3 {
 		require.NoError(t, os.WriteFile(paths[0], interrupted, 0o600))
 		running := launchAgent(t, config)

@@ -53,9 +53,17 @@ func (c *connection) runDiscard([][]byte) error {
 	if !c.transaction.isOpen() {
 		return errors.New("DISCARD without MULTI")
 	}
-	c.transaction = transaction{}
+	c.discardTransaction(c.transaction.state == transactionAborted)
 	c.reply.WriteOK()
 	return nil
+}
+
+// discardTransaction ends the open transaction, if there is one. Unless the client has chosen that, it hasFailed.
+func (c *connection) discardTransaction(hasFailed bool) {
+	if hasFailed {
+		c.refuseMail(&c.transaction.mail)
+	}
+	c.transaction = transaction{}
 }
 
 // queueRequest adds next, which is a found command, to the open transaction.
@@ -64,10 +72,7 @@ func (c *connection) queueRequest(next resp.Request, found *command) error {
 	if stage == nil && found.flags&flagRead == 0 {
 		return fmt.Errorf("%s is not allowed in MULTI", next.Arguments[0])
 	}
-	if c.reply.WriteStatus("QUEUED"); stage != nil {
-		open.mail.addCommand(found, string(next.Arguments[0]), next.Arguments[1:])
-	}
-	if open.state == transactionAborted {
+	if c.reply.WriteStatus("QUEUED"); open.state == transactionAborted {
 		return nil
 	}
 	for _, argument := range next.Arguments {

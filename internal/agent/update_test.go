@@ -185,8 +185,23 @@ func TestCommandsWithoutAWriterAreLimitedByTheClientsCredential(t *testing.T) {
 	} {
 		require.ErrorContains(t, zone.Do(t.Context(), command...).Err(), "permission denied", command)
 	}
-	require.ErrorContains(t, reader.Do(t.Context(), "RKV.RECEIVE").Err(), "permission denied")
-	require.ErrorContains(t, runTransaction(t, zone, []any{"SET", "player/{4}", "1"}, []any{"RKV.SEND", "player/{3}", "*", ""}), "outbox/")
+	require.ErrorContains(t, reader.Do(t.Context(), "RKV.RECEIVE", 0).Err(), "permission denied")
+	require.ErrorContains(t, runTransaction(t, zone, []any{"SET", "player/{4}", "1"}, []any{"RKV.SEND", "player/{3}", "2", ""}), "outbox/")
 	requireReply(t, reader, "1", "GET", "unowned/a")
 	requireReply(t, reader, 4, "DBSIZE")
+
+	identity.KeyPrefixes = []string{"chat/", "inbox/chat/", "outbox/"}
+	require.NoError(t, authority.Issue(filepath.Join(directory, "chat.pem"), identity, security.IssueOptions{}))
+	chat := connectAs("chat.pem")
+	for client, address := range map[*redis.Client]string{zone: "player/{3}", chat: "chat/{3}"} {
+		acquireValue(t, client, address)
+		requireReply(t, client, "OK", "RKV.SUBSCRIBE", address)
+	}
+	require.NoError(t, runTransaction(t, chat, []any{"SET", "chat/{4}", "1"}, []any{"RKV.SEND", "chat/{3}", "2", ""}))
+	require.NotEqual(t, []any{"1"}, newReceiver(t, chat).receiveIDs(1))
+	require.Equal(t, []any{"1"}, newReceiver(t, zone).receiveIDs(1))
+	const entry = "outbox/ringkv/entry/{4}/forged"
+	for _, command := range [][]any{{"SET", entry, ""}, {"MSET", entry, ""}, {"RKV.SETASYNC", entry, ""}, {"RKV.CAS", entry, "0.0", ""}, {"RKV.ACQUIRE", entry}, {"DEL", entry}} {
+		require.ErrorContains(t, chat.Do(t.Context(), command...).Err(), "permission denied", command)
+	}
 }

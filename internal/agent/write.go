@@ -9,6 +9,7 @@ import (
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent/budget"
 	"github.com/helmsgate/ringkv/internal/agent/pipeline"
+	"github.com/helmsgate/ringkv/internal/agent/writers"
 	"github.com/helmsgate/ringkv/internal/client"
 )
 
@@ -18,8 +19,16 @@ const bytesPerBatchedDelete = 8 << 10
 // maxUnownedDeletes is the batch size of a DEL with unowned keys, each of which may read a value.
 const maxUnownedDeletes = 16
 
-// submitWrite is writeGate.submitWrite for connection.keys, if the connection may write them.
-func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future, onDone func(error)) (futures []*ringkv.Future, _ error) {
+// submitWrite is submitOperation for a write that stores the client's state. It must not hide a lost acknowledgement.
+func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future, onDone func(error), acknowledgements ...writers.Acknowledgement) ([]*ringkv.Future, error) {
+	return c.submitOperation(func(writer *ringkv.Writer) []*ringkv.Future {
+		c.session.CheckDeliveries(c.keys, acknowledgements, c.gate.order.closeCount.Load())
+		return submit(writer)
+	}, onDone)
+}
+
+// submitOperation is writeGate.submitWrite for connection.keys, if the connection may write them.
+func (c *connection) submitOperation(submit func(*ringkv.Writer) []*ringkv.Future, onDone func(error)) (futures []*ringkv.Future, _ error) {
 	writer, err := c.getWriter(c.keys...)
 	if err == nil {
 		err = c.memory.waitForWriteCapacity()
@@ -205,7 +214,7 @@ func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOpt
 	// An estimate that does not fit would evict the cache. The connection may always hold one acquired reply outside the budget.
 	byteCount, share := len(keys)*stream.GetExpectedValueBytes(), c.server.budget.GetShare(budget.Pipelines)
 	stream.WaitWhile(func() bool { return stream.HasPending() && !share.HasCapacity(int64(byteCount)) })
-	futures, err := c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
+	futures, err := c.submitOperation(func(writer *ringkv.Writer) []*ringkv.Future {
 		return []*ringkv.Future{writer.AcquireGroupAsync(keys, options...)}
 	}, nil)
 	if err != nil {
@@ -218,9 +227,12 @@ func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOpt
 		writeItems(c.output, items, format, stream.FlushIfFull)
 		return nil
 	}
+	forgetDeliveries := c.session.ForgetDeliveries(keys)
 	stream.StartCall(&pipeline.Pending{Keys: keys, ByteCount: byteCount, HoldsValues: stream.HasPending(), Output: output}, func() (err error) {
 		c.waitOrCancel(futures...)
-		items, err = futures[0].WaitItems(context.Background(), keys...)
+		if items, err = futures[0].WaitItems(context.Background(), keys...); err == nil {
+			forgetDeliveries()
+		}
 		return err
 	})
 	return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -30,6 +31,8 @@ type writeOrder struct {
 	// mutex guards table. It is taken after submissions.
 	mutex sync.Mutex
 	table *order.Table
+	// closeCount is the value of table, for those that may hold the mutex.
+	closeCount atomic.Uint64
 }
 
 // writeGate is one connection's part of writeOrder. Its waits run on the connection's goroutine.
@@ -55,6 +58,7 @@ func (o *writeOrder) runLocked(run func()) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	run()
+	o.closeCount.Store(o.table.GetCloseCount())
 }
 
 func (o *writeOrder) getUptime() time.Duration { return time.Since(o.startedAt) }
@@ -78,6 +82,7 @@ func (o *writeOrder) acceptConnection(listener *socket.Listener, id int64) (net.
 		verifiedAt = max(verifiedAt-max(socket.GetConnectionAge(gate.tcpSocket)-order.MinClientTimeout, 0), 0)
 	}
 	gate.state = o.table.AddConnection(id, verifiedAt, o.hangups.TakeEvents(), gate.wake, gate.scanner.HasSubmittedAllWrites)
+	o.closeCount.Store(o.table.GetCloseCount())
 	return accepted, gate, nil
 }
 
@@ -172,6 +177,17 @@ func (g *writeGate) runOpen(name string, open func() error) error {
 	err = open()
 	g.order.completeWrite(write, targets, err)
 	return err
+}
+
+// runUnlessSuperseded calls run, unless the connection is closed and another has used key since.
+func (g *writeGate) runUnlessSuperseded(writer *ringkv.Writer, key string, run func()) {
+	targets := []order.Target{order.HashKey(key)}
+	write, err := g.tryWrite(writer, targets, run)
+	if _, isSuperseded := errors.AsType[order.SupersededError](err); err == nil {
+		g.order.runLocked(func() { write.Complete(targets[0], false) })
+	} else if !isSuperseded {
+		run()
+	}
 }
 
 func describeOrderError(err error, kind string, names []string) error {

@@ -40,6 +40,8 @@ type Table struct {
 	// closed has the connections whose client has hung up and whose commands still run, in the order of their ranks.
 	closed      []*Connection
 	hangupCount int64
+	// closeCount counts the accepted connections that are closed or removed.
+	closeCount uint64
 	// earliestRank is the lowest Connection.earliestRank in closed.
 	earliestRank rank
 	// targets has those with an incomplete write or a lock.
@@ -118,8 +120,19 @@ func (t *Table) AddConnection(id int64, connectedAt time.Duration, hangupIDs []i
 }
 
 func (c *Connection) markClosed(closeRank rank) {
-	c.isClosed, c.closeRank, c.earliestRank = true, closeRank, closeRank
+	c.countClose()
+	c.closeRank, c.earliestRank = closeRank, closeRank
 }
+
+func (c *Connection) countClose() {
+	if !c.isClosed && c.id != BacklogID {
+		c.table.closeCount++
+	}
+	c.isClosed = true
+}
+
+// GetCloseCount returns the number of connections that have closed so far, each of which may have lost commands.
+func (t *Table) GetCloseCount() uint64 { return t.closeCount }
 
 func (t *Table) findEarliestRank() {
 	if len(t.closed) > 0 {
@@ -153,7 +166,7 @@ func (t *Table) HandleHangups(ids ...int64) {
 func (c *Connection) Remove() {
 	invariant.Check(c.lock == nil, "connection %d ends with a lock", c.id)
 	delete(c.table.open, c.id)
-	c.isClosed = true
+	c.countClose()
 	c.table.removeClosed(c.id)
 }
 

@@ -23,6 +23,8 @@ const (
 	ArgumentOverheadBytes = 24
 	// MaxScratchItems bounds the elements of a slice that a connection keeps between commands.
 	MaxScratchItems = 1 << 12
+	// maxRefusedArguments lets a refused MSET name all keys of a commit.
+	maxRefusedArguments = 2 * ringkv.MaxBatchKeys
 )
 
 // Limits bounds one command. Past maxArgumentCount or maxDiscardedBytes the
@@ -42,7 +44,8 @@ var (
 // Request is one command as the client sent it.
 type Request struct {
 	Arguments [][]byte
-	// Err replaces the execution of a command that was too large or malformed.
+	// Err replaces the execution of a command that was too large or malformed. Arguments then has at least
+	// the first maxRefusedArguments, with nil for each refused one that is longer than a key.
 	Err error
 	// byteCount is the length of Arguments together, and argumentCount their declared number.
 	byteCount, argumentCount int
@@ -179,10 +182,11 @@ func (r *Request) readArgument(reader *Reader, limits Limits) error {
 	if err != nil {
 		return err
 	}
-	if !r.admitArgument(reader, length, limits) {
-		_, err = reader.Discard(length)
-	} else {
+	isKept := len(r.Arguments) < maxRefusedArguments
+	if r.admitArgument(reader, length, limits) || isKept && length <= ringkv.MaxKeyBytes {
 		_, err = io.ReadFull(reader, r.addArgument(reader, length))
+	} else if _, err = reader.Discard(length); isKept {
+		r.Arguments = append(r.Arguments, nil)
 	}
 	if err != nil {
 		return err
@@ -248,7 +252,7 @@ func parseInlineRequest(line []byte) (Request, error) {
 	}
 	// redcon reads these differently from Redis, and would change a key or a value.
 	if bytes.ContainsAny(bytes.TrimSuffix(line, []byte("\r\n")), "\\\t\r\v\f\x00") {
-		return Request{Err: errInlineEscape}, nil
+		return Request{Arguments: arguments, Err: errInlineEscape}, nil
 	}
 	return Request{Arguments: arguments}, nil
 }

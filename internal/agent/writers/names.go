@@ -13,6 +13,7 @@ const maxClosedNames = 4096
 // nameState is what the agent keeps across the writers of one name.
 type nameState struct {
 	writes writeLog
+	inbox  inbox
 }
 
 // Names links each RKV.OPEN to the previous writer of its name in this agent.

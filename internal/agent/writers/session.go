@@ -117,6 +117,9 @@ func (s *Session) openWriter(entry *writerName, options []ringkv.WriterOption, r
 	}); err != nil {
 		return nil, err
 	}
+	if err := s.config.Shared.startInbox(&entry.state, opened); err != nil {
+		return nil, err
+	}
 	s.config.Names.setWriter(entry, opened)
 	return opened, nil
 }
@@ -165,7 +168,7 @@ func (s *Session) closeWriter() {
 	if s.name == nil {
 		return
 	}
-	closeError := s.writer.Close()
+	closeError := s.config.Shared.closeWriter(s.state, s.writer)
 	s.ownWrites.waitForWrites(context.Background())
 	if err := cmp.Or(s.ownWrites.getUnreportedFailure(), closeError); err != nil {
 		s.config.Shared.config.Logger.Warn("an asynchronous write failed", "writer", s.writer.Name(), "error", err)

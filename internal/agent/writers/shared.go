@@ -97,8 +97,27 @@ func (s *Shared) openAndStoreEpoch(ctx context.Context, options ...ringkv.Writer
 	if err := file.storeEpoch(opened.Epoch(), 0); err != nil {
 		return errors.Join(fmt.Errorf("store the epoch of writer %q: %w", s.config.Name, err), opened.Close())
 	}
+	if err := s.startInbox(&s.state, opened); err != nil {
+		return err
+	}
 	s.writer = opened
 	return nil
+}
+
+// startInbox precedes the first use of opened, which it closes after an error.
+func (s *Shared) startInbox(state *nameState, opened *ringkv.Writer) error {
+	if err := state.inbox.start(opened, getAddressFilePath(s.config.StateDirectory, s.client.ClusterID(), opened.Name())); err != nil {
+		return errors.Join(err, opened.Close())
+	}
+	return nil
+}
+
+// closeWriter closes a writer that has had startInbox.
+func (s *Shared) closeWriter(state *nameState, writer *ringkv.Writer) error {
+	if err := state.inbox.stop(writer); err != nil {
+		s.config.Logger.Warn("the name's next writer may block addresses whose messages are acknowledged", "writer", writer.Name(), "error", err)
+	}
+	return writer.Close()
 }
 
 // Close follows the end of all connections. It returns the last failure of this run, unless a flush has reported it.
@@ -106,7 +125,7 @@ func (s *Shared) Close() error {
 	if s.writer == nil {
 		return nil
 	}
-	err := s.writer.Close()
+	err := s.closeWriter(&s.state, s.writer)
 	s.state.writes.waitForWrites(context.Background())
 	s.epochFile.Writes = s.state.writes.exportState()
 	if storeError := s.epochFile.storeEpoch(s.epochFile.Epoch, s.epochFile.RetryID); storeError != nil {

@@ -2,10 +2,14 @@ package inbox
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
@@ -15,7 +19,9 @@ type Mail struct {
 	// addresses has the address of each acknowledgement.
 	addresses []string
 	sends     []Message
-	// err describes the first invalid acknowledgement.
+	// guards has the sends of SendOnce, without their bodies.
+	guards []Message
+	// err describes the first invalid acknowledgement or ID.
 	err error
 }
 
@@ -33,8 +39,33 @@ func (m *Mail) Send(address string, body []byte) {
 	m.sends = append(m.sends, Message{Address: address, Body: slices.Clone(body)})
 }
 
+// SendOnce is Send in a commit that also creates a guard: a key without an owner that lasts for deduplication, and fails
+// any later commit of the tag that sends id to address. So a caller may repeat the commit without knowing its outcome.
+func (m *Mail) SendOnce(address, id string, body []byte, deduplication time.Duration) {
+	err := checkID(id)
+	if slices.ContainsFunc(m.guards, func(earlier Message) bool { return earlier.Address == address && earlier.ID == id }) {
+		err = fmt.Errorf("%w: the batch sends message %.64q to %.64q twice", writer.ErrInvalid, id, address)
+	}
+	m.guards, m.err = append(m.guards, Message{Address: address, ID: id, deduplication: deduplication}), cmp.Or(m.err, err)
+	m.Send(address, body)
+}
+
+// GuardPrefix starts the key of each guard. It is outside OutboxPrefix, whose keys have an owner.
+const GuardPrefix = "outbox/ringkv-sent/"
+
+func newGuard(tag string, sent Message) writer.Operation {
+	digest := sha256.Sum256([]byte(GetKey(sent.Address, sent.ID)))
+	key := formatOutboxKey(GuardPrefix, tag, hex.EncodeToString(digest[:16]))
+	return writer.NewOverwrite(key, []byte{}, writer.Timer{TTL: sent.deduplication}, func(newest record.Record) error {
+		if newest.IsLive() {
+			return fmt.Errorf("%w: an earlier commit has been saved, and has sent message %.64q to %.64q", writer.ErrExists, sent.ID, sent.Address)
+		}
+		return nil
+	})
+}
+
 // GetCount returns the number of keys that m adds to a commit.
-func (m *Mail) GetCount() int { return len(m.acks) + len(m.sends) }
+func (m *Mail) GetCount() int { return len(m.acks) + len(m.sends) + len(m.guards) }
 
 // Commit is a commit with mail.
 type Commit struct {
@@ -84,6 +115,9 @@ func (m *Mail) NewCommit(writes []writer.Operation, newID func() string, checkKe
 		}
 		created.entries, members = append(created.entries, entry), append(members, entry)
 	}
+	for _, sent := range m.guards {
+		members = append(members, newGuard(ring.GetTag(writes[0].Key), sent))
+	}
 	return created, members, nil
 }
 
@@ -103,18 +137,35 @@ func (c *Commit) HandleResult(result writer.Result) {
 	c.handler.HandleResult(result)
 }
 
-// Submit is writer.Writer.Submit for any operation. A release or a delete ends the subscription of its key.
+// Submit is writer.Writer.Submit for any operation. A release or a delete ends the subscription of its key, unless it fails.
 func (m *Mailbox) Submit(operation *writer.Operation) {
-	if len(m.subscriptions) > 0 {
-		for key := range operation.ListRelinquishedKeys {
-			m.Unsubscribe(key)
-		}
-	}
 	if commit, hasMail := operation.Handler.(*Commit); hasMail {
 		commit.mailbox = m
 		m.Outbox.addEntries(commit.entries)
 	}
+	if len(m.subscriptions)+len(m.suspended) > 0 {
+		for key := range operation.ListRelinquishedKeys {
+			if m.subscriptions[key] != nil || m.suspended[key] != nil {
+				m.suspendSubscription(key, operation)
+			}
+		}
+	}
 	m.config.Writer.Submit(operation)
+}
+
+// suspendSubscription ends the subscription of address, and starts it again if release fails and the writer still owns address.
+// The caller may have dropped the messages that it had taken, so they are delivered again.
+func (m *Mailbox) suspendSubscription(address string, release *writer.Operation) {
+	m.Unsubscribe(address)
+	m.suspended[address] = release
+	release.AddObserver(func(result writer.Result) {
+		if m.suspended[address] != release {
+			return
+		}
+		if delete(m.suspended, address); result.Err != nil {
+			m.startSubscription(address, 0)
+		}
+	})
 }
 
 // RefuseCommit takes the place of the submission of a commit that has failed before.

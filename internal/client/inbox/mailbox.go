@@ -40,6 +40,8 @@ type Mailbox struct {
 	// view is nil until the first subscription.
 	view          *view.View
 	subscriptions map[string]*subscription
+	// suspended has the addresses whose subscription a release or a delete has ended, until that operation is complete.
+	suspended map[string]*writer.Operation
 	// overflow holds the error for the subscriptions that the view has evicted, until TakeOverflow.
 	overflow atomic.Pointer[error]
 }
@@ -56,13 +58,13 @@ type subscription struct {
 // NewMailbox returns a Mailbox without subscriptions. Call Outbox.Resume to finish what the writer's name has sent before.
 func NewMailbox(config Config) *Mailbox {
 	config.MaxRetryDelay, config.ListTimeout = cmp.Or(config.MaxRetryDelay, 5*time.Second), cmp.Or(config.ListTimeout, 10*time.Second)
-	return &Mailbox{config: config, subscriptions: map[string]*subscription{}, Outbox: newOutbox(config)}
+	return &Mailbox{config: config, subscriptions: map[string]*subscription{}, suspended: map[string]*writer.Operation{}, Outbox: newOutbox(config)}
 }
 
 var errUnsubscribed = fmt.Errorf("%w: the subscription was ended while it loaded", session.ErrUnavailable)
 
 // Subscribe delivers the pending and later messages of address, which the writer must have acquired. It also delivers again what an earlier subscription has.
-// It calls done once, never before it returns. timeout, unless zero, bounds the time without progress.
+// It follows the earlier operations of address. It calls done once, never before it returns. timeout, unless zero, bounds the time without progress.
 //
 // Every acknowledgement is in a commit with its address. So a view that shows this writer's acquisition of the address shows
 // the receipts of all earlier owners, and delivers none of their messages. For example, zone 1 acknowledges message 7, and zone 2
@@ -75,16 +77,12 @@ func (m *Mailbox) Subscribe(address string, timeout time.Duration, done func(err
 			m.config.Loop.Defer(func() { done(err) })
 		}
 	}
-	err := cmp.Or(CheckAddress(address), m.config.Writer.Err())
-	if err == nil && m.config.Writer.IsBlocked(address) {
-		err = writer.ErrBlocked
-	}
-	if err != nil {
+	if err := cmp.Or(CheckAddress(address), m.config.Writer.Err()); err != nil {
 		finish(err)
 		return finish
 	}
 	current := m.subscriptions[address]
-	if current == nil || current.isLoaded {
+	if current == nil || len(current.waiters) == 0 {
 		m.Unsubscribe(address)
 		current = m.startSubscription(address, timeout)
 	}
@@ -96,13 +94,40 @@ func (m *Mailbox) Subscribe(address string, timeout time.Duration, done func(err
 	}
 }
 
+// startSubscription loads the subscription after the earlier operations of address, and outside the writer's handlers.
 func (m *Mailbox) startSubscription(address string, timeout time.Duration) *subscription {
+	started, isWaiting := &subscription{releaseWatch: func() {}}, true
+	m.subscriptions[address] = started
+	endWait := func(err error) {
+		if !isWaiting || m.subscriptions[address] != started {
+			return
+		}
+		if isWaiting, err = false, cmp.Or(err, m.config.Writer.Err()); err == nil && m.config.Writer.IsBlocked(address) {
+			err = writer.ErrBlocked
+		}
+		if err != nil {
+			m.endSubscription(address, err)
+		} else {
+			m.loadSubscription(address, started, timeout)
+		}
+	}
+	load := func(writer.Result) { m.config.Loop.Defer(func() { endWait(nil) }) }
+	if last := m.config.Writer.FindLastOperation(address); last == nil {
+		load(writer.Result{})
+	} else if last.AddObserver(load); timeout != 0 {
+		m.config.Loop.After(timeout, func() {
+			endWait(fmt.Errorf("%w: an earlier write of the address is incomplete after %v", session.ErrUnavailable, timeout))
+		})
+	}
+	return started
+}
+
+func (m *Mailbox) loadSubscription(address string, started *subscription, timeout time.Duration) {
 	if m.view == nil {
 		m.view = m.config.Reader.NewView(view.Options{MaxBytes: cmp.Or(m.config.MaxViewBytes, maxViewBytes), OnChange: m.handleChange})
 		m.view.AddObserver((*evictionObserver)(m))
 	}
-	started, prefix, remainingCount := &subscription{}, GetPrefix(address), 2
-	m.subscriptions[address] = started
+	prefix, remainingCount := GetPrefix(address), 2
 	finishWatch := func(err error) {
 		switch remainingCount--; {
 		case m.subscriptions[address] != started:
@@ -133,7 +158,6 @@ func (m *Mailbox) startSubscription(address string, timeout time.Duration) *subs
 		cancelAddress(errUnsubscribed)
 		cancelPrefix(errUnsubscribed)
 	}
-	return started
 }
 
 // startDelivery follows the load of both watches. The view may have had keys of the prefix before, of which it reports no change.
@@ -160,7 +184,11 @@ func (m *Mailbox) handleChange(item view.Item) {
 }
 
 // Unsubscribe ends the subscription of address, if there is one. Its messages are delivered again to the next.
-func (m *Mailbox) Unsubscribe(address string) { m.endSubscription(address, errUnsubscribed) }
+// A Subscribe that is still loading succeeds, as it precedes this call.
+func (m *Mailbox) Unsubscribe(address string) {
+	delete(m.suspended, address)
+	m.endSubscription(address, nil)
+}
 
 func (m *Mailbox) endSubscription(address string, cause error) {
 	ended := m.subscriptions[address]

@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"container/list"
+	"slices"
 	"sync"
 )
 
@@ -11,22 +12,38 @@ type Queue struct {
 	mutex sync.Mutex
 	// pending is indexed by address and ID. A message that has been taken stays in it, so that it is not delivered again.
 	pending map[string]map[string]*delivery
-	// untaken holds the *delivery of the others, oldest first.
-	untaken list.List
-	// ready is created on demand, and closed and cleared once untaken has an element.
+	// deliveries holds the same *delivery values, oldest first. TakeMessages has returned those up to takenSequence.
+	deliveries                  list.List
+	lastSequence, takenSequence uint64
+	// ready is created on demand, and closed and cleared at the next delivery.
 	ready chan struct{}
 }
 
 type delivery struct {
 	Message
-	element *list.Element
+	sequence uint64
+	element  *list.Element
 }
 
 // GetSignal returns nil if TakeMessages has any, and otherwise a channel that is closed once it may.
 func (q *Queue) GetSignal() <-chan struct{} {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.untaken.Len() == 0 && q.ready == nil {
+	if newest := q.deliveries.Back(); newest != nil && newest.Value.(*delivery).sequence > q.takenSequence {
+		return nil
+	}
+	return q.getReady()
+}
+
+// GetChangeSignal returns a channel that is closed at the next delivery.
+func (q *Queue) GetChangeSignal() <-chan struct{} {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.getReady()
+}
+
+func (q *Queue) getReady() <-chan struct{} {
+	if q.ready == nil {
 		q.ready = make(chan struct{})
 	}
 	return q.ready
@@ -36,10 +53,31 @@ func (q *Queue) GetSignal() <-chan struct{} {
 func (q *Queue) TakeMessages() (messages []Message) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for q.untaken.Len() > 0 {
-		messages = append(messages, q.untaken.Remove(q.untaken.Front()).(*delivery).Message)
-	}
+	messages, q.takenSequence = q.listAfter(q.takenSequence), q.lastSequence
 	return messages
+}
+
+// ListMessages returns the pending messages that were delivered after sequence, and the sequence of the last delivery. They count as taken.
+func (q *Queue) ListMessages(sequence uint64) (_ []Message, lastSequence uint64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.takenSequence = q.lastSequence
+	return q.listAfter(sequence), q.lastSequence
+}
+
+func (q *Queue) listAfter(sequence uint64) (messages []Message) {
+	for element := q.deliveries.Back(); element != nil && element.Value.(*delivery).sequence > sequence; element = element.Prev() {
+		messages = append(messages, element.Value.(*delivery).Message)
+	}
+	slices.Reverse(messages)
+	return messages
+}
+
+// HasMessages reports whether address has a pending message.
+func (q *Queue) HasMessages(address string) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.pending[address]) > 0
 }
 
 // FindMessage returns a pending message of a subscribed address, whether or not it has been taken.
@@ -58,7 +96,7 @@ func (q *Queue) setMessage(message Message) {
 	defer q.mutex.Unlock()
 	switch known := q.pending[message.Address][message.ID]; {
 	case known != nil && !message.isPending():
-		q.untaken.Remove(known.element)
+		q.deliveries.Remove(known.element)
 		delete(q.pending[message.Address], message.ID)
 	case known == nil && message.isPending():
 		if q.pending == nil {
@@ -67,8 +105,9 @@ func (q *Queue) setMessage(message Message) {
 		if q.pending[message.Address] == nil {
 			q.pending[message.Address] = map[string]*delivery{}
 		}
-		added := &delivery{Message: message}
-		added.element, q.pending[message.Address][message.ID] = q.untaken.PushBack(added), added
+		q.lastSequence++
+		added := &delivery{Message: message, sequence: q.lastSequence}
+		added.element, q.pending[message.Address][message.ID] = q.deliveries.PushBack(added), added
 		q.signalReady()
 	}
 }
@@ -91,7 +130,7 @@ func (q *Queue) removeAddress(address string) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, removed := range q.pending[address] {
-		q.untaken.Remove(removed.element)
+		q.deliveries.Remove(removed.element)
 	}
 	delete(q.pending, address)
 }

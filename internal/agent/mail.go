@@ -1,0 +1,117 @@
+package agent
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent/writers"
+	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/client/inbox"
+)
+
+// This file has the acknowledgements and the messages of a transaction.
+
+// stageAcknowledgement takes address id [reply]. The writer looks the message up at EXEC.
+func (s *stagedWrites) stageAcknowledgement(arguments [][]byte) error {
+	staged := writers.Acknowledgement{Address: string(arguments[0]), ID: string(arguments[1])}
+	var reply []byte
+	if len(arguments) > 2 {
+		reply = bytes.Clone(arguments[2])
+	}
+	s.acknowledgements, s.acknowledgementReplies = append(s.acknowledgements, staged), append(s.acknowledgementReplies, reply)
+	s.inboxKeys = append(s.inboxKeys, inbox.GetKey(staged.Address, staged.ID))
+	s.byteCount, s.replies = s.byteCount+len(reply), append(s.replies, stagedReply{})
+	return nil
+}
+
+type stagedSend struct {
+	address, id   string
+	body          []byte
+	deduplication time.Duration
+}
+
+// stageSend takes address id body [DEDUPLICATE milliseconds].
+func (s *stagedWrites) stageSend(arguments [][]byte) (err error) {
+	staged := stagedSend{string(arguments[0]), string(arguments[1]), bytes.Clone(arguments[2]), ringkv.DefaultDeduplication}
+	switch options := arguments[3:]; {
+	case staged.id == "*":
+		return errAnonymousMessage
+	case len(options) == 2 && parseKeyword(options[0]) == "DEDUPLICATE":
+		if staged.deduplication, err = parseDuration("DEDUPLICATE", options[1], time.Millisecond); err != nil || staged.deduplication == 0 || staged.deduplication > ringkv.MaxTTL {
+			return fmt.Errorf("%w: DEDUPLICATE is %.32q, expected 1 to %d", errSyntax, options[1], ringkv.MaxTTL.Milliseconds())
+		}
+	case len(options) > 0:
+		return fmt.Errorf("%w, expected RKV.SEND address id body [DEDUPLICATE milliseconds] in MULTI", errSyntax)
+	}
+	s.sends, s.inboxKeys = append(s.sends, staged), append(s.inboxKeys, inbox.GetPrefix(staged.address))
+	s.byteCount, s.replies = s.byteCount+len(staged.body), append(s.replies, stagedReply{})
+	return nil
+}
+
+// addMail adds the acknowledgements and the sends to the batch, if writer has delivered each acknowledged message and that is still pending.
+func (s *stagedWrites) addMail(writer *ringkv.Writer) error {
+	if keyCount := len(s.acknowledgements) + 2*len(s.sends); keyCount >= ringkv.MaxBatchKeys {
+		return fmt.Errorf("%w: the acknowledgements and messages take %d of a commit's %d keys", ringkv.ErrTooLarge, keyCount, ringkv.MaxBatchKeys)
+	}
+	for index, staged := range s.acknowledgements {
+		message, isFound := writer.FindMessage(staged.Address, staged.ID)
+		if !isFound {
+			return fmt.Errorf("nothing was written: the message %.64q of %.64q is acknowledged, or was not received since RKV.SUBSCRIBE", staged.ID, staged.Address)
+		}
+		s.batch.Ack(message, s.acknowledgementReplies[index])
+	}
+	for _, staged := range s.sends {
+		client.GetTarget(writer).SendOnce(&s.batch, staged.address, staged.id, staged.body, staged.deduplication)
+	}
+	return nil
+}
+
+// mailKeys follows the keys of a transaction with RKV.ACK or RKV.SEND, even once it is aborted. If it fails before it reaches
+// the writer, they must be blocked all the same: a pipelined SET would save the message's effect without its acknowledgement.
+type mailKeys struct {
+	keys    []string
+	hasMail bool
+}
+
+// addCommand records a command of the transaction, before any check. Of a refused request, it gets the arguments that the reader has kept.
+func (m *mailKeys) addCommand(found *command, name string, arguments [][]byte) {
+	keys := arguments[:min(len(arguments), 1)]
+	switch {
+	case found.flags&(flagAsync|flagWrite) == 0:
+		return
+	case name == "RKV.ACK":
+		m.hasMail = true
+	case name == "RKV.SEND" || name == "RKV.CALL":
+		m.hasMail, keys = true, nil
+	case name == "MSET":
+		keys = nil
+		for pair := range slices.Chunk(arguments, 2) {
+			keys = append(keys, pair[0])
+		}
+	case found.keyCount > 1:
+		keys = arguments
+	}
+	for _, key := range keys {
+		if key != nil && len(m.keys) < ringkv.MaxBatchKeys && len(key) <= ringkv.MaxKeyBytes && !slices.Contains(m.keys, borrowKey(key)) {
+			m.keys = append(m.keys, string(key))
+		}
+	}
+}
+
+// refuseMail follows a transaction that has submitted no commit. A client can block only the keys that it may write.
+//
+// A closed connection spares the keys that another has used since. Its client has repeated the transaction or has acquired
+// them, and would not learn that their subscriptions have ended.
+func (c *connection) refuseMail(mail *mailKeys) {
+	if !mail.hasMail {
+		return
+	}
+	for _, key := range mail.keys {
+		if writer, err := c.getWriter(key); err == nil {
+			c.gate.runUnlessSuperseded(writer, key, func() { client.GetTarget(writer).RefuseMail([]string{key}) })
+		}
+	}
+}
