@@ -155,7 +155,7 @@ func (c *Client) checkInboxSize(ctx context.Context, address, key string, maxKey
 
 // Subscribe delivers the pending and the later messages of address to [Writer.Receive] and [Writer.TakeMessages]. The writer must
 // have acquired address, by Acquire, Scan, Adopt or a write. Call it again after each Acquire, which delivers again what is pending.
-// A Release or a Delete of address ends the subscription, and so does a failed commit of address with an Ack or a Send.
+// A Release or a Delete of address ends the subscription unless it fails, and so does a failed commit of address with an Ack or a Send.
 func (w *Writer) Subscribe(ctx context.Context, address string) error {
 	timeout := w.client.getTimeout(ctx)
 	err := w.client.runOperation(ctx, func(done func(error)) func(error) { return w.mailbox.Subscribe(address, timeout, done) })
