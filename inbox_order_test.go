@@ -1,6 +1,7 @@
 package ringkv_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -12,9 +13,29 @@ import (
 )
 
 func TestSubscriptionsFollowTheWritesOfTheirAddress(t *testing.T) {
-	config := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses(), Timeout: time.Minute}
+	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
+	config := ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: time.Minute}
 	t.Run("failed release", func(t *testing.T) { testFailedReleaseKeepsSubscription(t, config) })
 	t.Run("call order", func(t *testing.T) { testSubscribeFollowsEarlierCalls(t, config) })
+	t.Run("cancelled release", func(t *testing.T) { testCancelledReleaseKeepsSubscription(t, cluster, config) })
+}
+
+func testCancelledReleaseKeepsSubscription(t *testing.T, cluster *ringkvtest.Cluster, config ringkv.Config) {
+	const address = "player/{outage}"
+	client, zone := startWriter(t, config, "outage")
+	requireSubscription(t, zone, address)
+	for index := range cluster.GetAddresses() {
+		require.NoError(t, cluster.StopNode(index))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, err := zone.Release(ctx, address, nil)
+	require.Error(t, err)
+	for index := range cluster.GetAddresses() {
+		require.NoError(t, cluster.StartNode(index))
+	}
+	require.NoError(t, client.Send(t.Context(), address, "gift", nil))
+	require.Equal(t, "gift", receiveMessage(t, zone).ID)
 }
 
 func testFailedReleaseKeepsSubscription(t *testing.T, config ringkv.Config) {

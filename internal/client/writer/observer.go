@@ -9,14 +9,21 @@ func (o *Operation) AddObserver(observe func(Result)) {
 	})
 }
 
-// FindLastOperation returns the newest queued operation of key, or the commit of which that is a member, or nil.
+// FindLastOperation returns the newest incomplete operation in the queue of key, or the commit of which that is a member, or nil.
 func (w *Writer) FindLastOperation(key string) *Operation {
-	switch queue := w.keys.findQueue(key); {
-	case queue == nil || queue.tail == nil:
+	queue := w.keys.findQueue(key)
+	if queue == nil {
 		return nil
-	case queue.tail.commit != nil:
-		return queue.tail.commit.operation
-	default:
-		return queue.tail
 	}
+	// A cancelled operation that was sent stays in its queue.
+	for queued := queue.tail; queued != nil; queued = queued.previous {
+		operation := queued
+		if queued.commit != nil {
+			operation = queued.commit.operation
+		}
+		if !operation.isDone {
+			return operation
+		}
+	}
+	return nil
 }
