@@ -17,11 +17,16 @@ const (
 	maxFirstQueries = 4
 )
 
-// StandbyLagPoller asks the nodes of a standby how far that is behind its primary, and passes the answers to the Reader. In any other cluster it sends nothing.
+// StandbyLagPoller asks the nodes of a standby how far that is behind its primary, and passes the answers to the Reader.
+// A replica or a relay can stay behind a promotion, so the history outlasts that, and a client that connects later asks for it once.
+// In a cluster that never was a standby it sends nothing.
 type StandbyLagPoller struct {
 	core    Core
 	loop    eventloop.Loop
 	history standbylag.History
+	// isPromoted is set once the client has a ring from after the promotion, which it got at ringTime.
+	isPromoted bool
+	ringTime   time.Duration
 	// firstQueryCount is the number of the first queries that remain. onFirstResult may be nil.
 	firstQueryCount int
 	onFirstResult   func()
@@ -38,13 +43,23 @@ func (p *StandbyLagPoller) AwaitFirstResult(done func()) {
 
 // HandleRing implements session.Listener.
 func (p *StandbyLagPoller) HandleRing(previous, current *ring.Ring) {
-	if previous == nil && current.Standby.IsFollowing {
+	// A node of 0.5 does not say when it was promoted.
+	if previous == nil && (current.Standby.IsFollowing || current.Standby.IsPromoted() && current.FormatVersion >= wire.FormatVersion6) {
 		p.firstQueryCount = maxFirstQueries
-		p.core.Reader.SetStandbyLag(new(standbylag.History))
 		p.loop.Defer(p.sendQuery)
-	} else if previous != nil && previous.Standby.IsFollowing && !current.Standby.IsFollowing {
-		p.core.Reader.SetStandbyLag(nil)
+	} else if previous == nil || !previous.Standby.IsFollowing || current.Standby.IsFollowing {
+		return
 	}
+	p.isPromoted, p.ringTime = !current.Standby.IsFollowing, p.loop.Now()
+	p.publishHistory()
+}
+
+func (p *StandbyLagPoller) publishHistory() {
+	history := p.history
+	if p.isPromoted {
+		history = history.AddPromotion(p.ringTime)
+	}
+	p.core.Reader.SetStandbyLag(&history)
 }
 
 func (p *StandbyLagPoller) sendQuery() {
@@ -54,16 +69,15 @@ func (p *StandbyLagPoller) sendQuery() {
 		id = commands.ChooseNode()
 	}
 	commands.RunCommandAt(id, wire.Command{Action: wire.ActionGetStandbyLag}, standbyLagTimeout, func(reply *wire.CommandReply, err error) {
-		isFollowing := connections.GetRing().Standby.IsFollowing
-		if isFollowing && err == nil && reply.StandbyLag != nil {
+		if err == nil && reply.StandbyLag != nil {
 			p.history = p.history.AddAges(reply.StandbyLag.Ages, sentTime, p.loop.Now())
-			p.core.Reader.SetStandbyLag(new(p.history))
+			p.publishHistory()
 		}
-		if p.firstQueryCount--; isFollowing && p.firstQueryCount > 0 && len(p.history) == 0 {
+		if p.firstQueryCount--; p.firstQueryCount > 0 && (len(p.history) == 0 || p.isPromoted && !p.history.HasPromotion()) {
 			p.loop.Defer(p.sendQuery)
 			return
 		}
-		if p.firstQueryCount = 0; isFollowing {
+		if p.firstQueryCount = 0; !p.isPromoted {
 			p.loop.After(standbyLagInterval, p.sendQuery)
 		}
 		if done := p.onFirstResult; done != nil {

@@ -177,6 +177,9 @@ func (c *Controller) HandleRing(current *ring.Ring) {
 
 func (c *Controller) followRing(current *ring.Ring) {
 	c.identity.FollowRing(current)
+	if current.Standby.IsPromoted() {
+		c.standbyLag = c.standbyLag.AddPromotion(c.config.Loop.Now())
+	}
 	if c.member.IsOlderThan(current.Version) {
 		c.member.DiscardReplica()
 	}

@@ -145,7 +145,7 @@ func (r *Reader) getOldestWatermark() (oldest time.Duration, hasViews bool) {
 	return oldest, len(r.views) > 0
 }
 
-// SetStandbyLag makes every reported lag count from the primary of a standby, or from this cluster if history is nil. Watermarks, by which
+// SetStandbyLag makes every reported lag count from the primary of a standby, until the reader has passed its promotion. Watermarks, by which
 // the client chooses its sources and orders its reads, stay this cluster's.
 func (r *Reader) SetStandbyLag(history *standbylag.History) {
 	r.standbyLag = history

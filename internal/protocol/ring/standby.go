@@ -10,6 +10,9 @@ type Standby struct {
 	EpochOffset uint64 `json:"EpochOffset,omitempty"`
 }
 
+// IsPromoted reports whether the cluster was a standby, and is none any more.
+func (s Standby) IsPromoted() bool { return !s.IsFollowing && s.EpochOffset != 0 }
+
 // Merge returns s with the later decisions in other. No field goes back.
 func (s Standby) Merge(other Standby) Standby {
 	epochOffset := max(s.EpochOffset, other.EpochOffset)

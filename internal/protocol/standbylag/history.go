@@ -3,6 +3,7 @@
 package standbylag
 
 import (
+	"math"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/runtime/clock"
@@ -13,6 +14,8 @@ const (
 	Unknown = 100 * 365 * 24 * time.Hour
 	// maxPointCount bounds a History.
 	maxPointCount = 16
+	// promotionSequence marks the last Point of a promoted standby. A reader that has passed it has every write that the cluster continues from.
+	promotionSequence = math.MaxUint64
 )
 
 // Point says that the standby had saved the cut Sequence by AppliedTime, and that this cut has every write that the primary saved before SourceTime.
@@ -42,10 +45,22 @@ func (h History) AddPoint(added Point) History {
 	return append(next, added)
 }
 
+// AddPromotion returns h with the fact that the standby was promoted by the time now, unless h has an earlier time for that.
+func (h History) AddPromotion(now time.Duration) History {
+	return h.AddPoint(Point{Sequence: promotionSequence, AppliedTime: now, SourceTime: now})
+}
+
+// HasPromotion reports whether h says when the standby was promoted.
+func (h History) HasPromotion() bool { return len(h) > 0 && h[len(h)-1].Sequence == promotionSequence }
+
 // ConvertWatermark returns a time before which a reader has every write of the primary, if it has every write that the standby saved before watermark.
+// A watermark after the promotion is its own result.
 func (h History) ConvertWatermark(watermark time.Duration) time.Duration {
 	for index := len(h) - 1; index >= 0; index-- {
 		if h[index].AppliedTime <= watermark {
+			if h[index].Sequence == promotionSequence {
+				return watermark
+			}
 			return h[index].SourceTime
 		}
 	}

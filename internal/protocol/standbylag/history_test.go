@@ -23,3 +23,13 @@ func TestHistoryIsBoundedAndKeepsItsOldestAndRecentPoints(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAWatermarkAfterThePromotionCountsFromTheCluster(t *testing.T) {
+	node := History{}.AddPoint(Point{1, 2 * time.Second, time.Second}).AddPromotion(time.Minute).AddPromotion(time.Hour)
+	client := History{}.AddAges(node.ListAges(2*time.Minute), 2*time.Minute, 2*time.Minute)
+	for _, history := range []History{node, client} {
+		require.True(t, history.HasPromotion())
+		require.LessOrEqual(t, history.ConvertWatermark(59*time.Second), time.Second)
+		require.Equal(t, 61*time.Second, history.ConvertWatermark(61*time.Second))
+	}
+}

@@ -219,10 +219,15 @@ func (r *standbyRun) checkItem(cl *client, observer standbyObserver, item view.I
 		return
 	}
 	writes, least := r.primary.writes[item.Key], observer[item.Key]
-	if r.counts[Reads]++; cl.session.GetRing().Standby.IsFollowing && item.Lag < standbylag.Unknown {
+	if r.counts[Reads]++; item.Lag < standbylag.Unknown {
 		r.hasKnownLag = true
 		r.counts[StandbyLagChecks]++
-		for least+1 < len(writes) && writes[least+1].saveTime < r.Now()-item.Lag {
+		last := len(writes) - 1
+		if !r.ring.Standby.IsFollowing {
+			// The promotion gives up the writes after its cut.
+			last = r.primary.cuts[r.appliedSequence].indexes[item.Key]
+		}
+		for least < last && writes[least+1].saveTime < r.Now()-item.Lag {
 			least++
 		}
 	}

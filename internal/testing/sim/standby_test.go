@@ -3,9 +3,11 @@ package sim
 import (
 	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -59,5 +61,41 @@ func TestNodesAdmitOnlyTheWritersOfTheirRole(t *testing.T) {
 			_, err := run.awaitOpen(run.holders[0], "zone", writer.Options{})
 			require.ErrorContains(t, err, "standby")
 		}).Err)
+	}
+}
+
+// Readers are cut off while the standby falls behind and is promoted. Their ring arrives before their records do.
+func TestPromotionUnderstatesNoLagOfAReaderThatIsBehind(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		drawn := drawSettings(seed)
+		drawn.isStandby = true
+		require.NoError(t, runScenario(drawn, Options{}, func(c *cluster) {
+			run := &standbyRun{cluster: c, primary: startPrimaryModel(c), roles: []standbyRole{roleFollower, roleReader}}
+			run.assignRoles()
+			c.waitUntil("a known lag", func() bool { return run.hasKnownLag })
+			run.holders[0].process.Pause()
+			c.advanceTime(c.settings.duration)
+			c.Partition([]string{run.holders[1].address}, c.listAddresses())
+			run.roles = append(run.roles, rolePromoter)
+			c.waitUntil("the promotion", func() bool { return run.promotedSequence > 0 })
+			c.Heal()
+			c.waitUntil("the reader's ring", func() bool { return run.holders[1].session.GetRing().Standby.IsPromoted() })
+			checkCount := c.counts[StandbyLagChecks]
+			run.roles = append(run.roles, roleReader)
+			c.waitUntil("more reads with a known lag", func() bool { return c.counts[StandbyLagChecks] > checkCount+100 })
+
+			// A client that connects later knows its lag from its first read on.
+			c.advanceTime(time.Second)
+			late, lag := c.startClient(), time.Duration(-1)
+			c.waitUntil("a ring", func() bool { return late.session.GetRing() != nil })
+			late.process.After(0, func() {
+				late.core.StandbyLag.AwaitFirstResult(func() {
+					late.reader.Get(c.settings.keys[:1], func(items []view.Item, _ error) { lag = items[0].Lag })
+				})
+			})
+			c.waitUntil("a read", func() bool { return lag >= 0 })
+			require.Less(t, lag, time.Second)
+		}).Err, "seed %d", seed)
 	}
 }

@@ -13,6 +13,7 @@ var standbyMutations = []mutation{
 	newMutation("standby-ignores-the-lag-of-a-replica", standbyLagFile, "h[index].AppliedTime <= watermark", "true"),
 	newMutation("standby-ignores-the-delay-of-a-reply", standbyLagFile, "sentTime - age.SourceAge", "arrivalTime - age.SourceAge"),
 	newMutation("standby-ignores-the-delay-of-a-report", "controller/standby.go", "report.Reading.Time - report.SourceAge", "now.Time - report.SourceAge"),
+	newMutation("standby-forgets-its-lag-at-the-promotion", "client/standby_lag.go", "history.AddPromotion(p.ringTime)", "history[:0].AddPromotion(-standbylag.Unknown)"),
 
 	// Progress.
 	newMutation("standby-writes-a-tag-in-parts", "client/follower/page.go", "|| !exists ||", "|| !exists || true ||"),
