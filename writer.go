@@ -39,6 +39,8 @@ type Writer struct {
 	isClosed bool
 	// unyieldedKeys holds, for each Adopt that ended early, the keys that it has not yielded.
 	unyieldedKeys map[record.Writer]unyieldedKeys
+	// scanDeliveries holds the unfinished scans whose values a write can outdate.
+	scanDeliveries []*scanDelivery
 	// submitted holds the futures that the loop has yet to take, and spare its other buffer.
 	submitted, spare []*Future
 	// onSubmitted is takeSubmitted, bound once.
@@ -222,6 +224,9 @@ func (w *Writer) enqueueFuture(future *Future) error {
 	}
 	if err := w.core.Reserve(&future.operation); err != nil {
 		return err
+	}
+	for _, delivery := range w.scanDeliveries {
+		delivery.recordWrite(&future.operation)
 	}
 	// Posting under the mutex orders the write before any later Flush or Cancel.
 	if w.submitted = append(w.submitted, future); len(w.submitted) == 1 {

@@ -1,23 +1,11 @@
 package ringkv
 
 import (
-	"context"
-	"iter"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
-
-// Scan is Writer.Scan for a caller whose identity, unless nil, restricts it beyond the client's credential.
-func (a writerAccess) Scan(ctx context.Context, prefix string, caller *security.Identity) iter.Seq2[Item, error] {
-	return a.writer.scanKeys(ctx, prefix, caller)
-}
-
-// Adopt is Writer.Adopt for a caller as in Scan.
-func (a writerAccess) Adopt(ctx context.Context, name string, epoch uint64, caller *security.Identity) iter.Seq2[Item, error] {
-	return a.writer.adoptKeys(ctx, name, epoch, caller)
-}
 
 // getPermissions returns what both the client's credential and caller, which may be nil, permit.
 func (w *Writer) getPermissions(caller *security.Identity) (permissions writer.Permissions) {

@@ -1,7 +1,6 @@
 package ringkv
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,16 +24,17 @@ const maxRangeDelay = time.Second
 // loads its state with it. A key that it omits never becomes the name's by a predecessor's write.
 //
 // The keys come in key order, except that the keys of a range that is over a second late come last. If a range has no
-// quorum for Config.Timeout, the sequence ends with an ErrUnavailable that names it. If it may have acquired a key that
-// the name had lost, and that key expired or was taken before its turn, it ends with ErrOutcomeUnknown. Scan again after
-// either, and drop the state of each key that no scan yields: the name's loss of an adopted key ends even so. Any other error ends it at once.
+// quorum for Config.Timeout, the sequence ends with an ErrUnavailable that names it. Scan again after that. Any other error ends it at once.
+//
+// A value reflects each write that w was given before the loop asked for that item. A key that the name has lost, or that a failed
+// commit has blocked, becomes writable when it is yielded and no earlier. So replace your state of each key by the yielded value.
 func (w *Writer) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error] {
-	return w.scanKeys(ctx, prefix, nil)
+	return w.deliverItems(func(delivery *scanDelivery) iter.Seq2[Item, error] { return delivery.Scan(ctx, prefix, nil) })
 }
 
-func (w *Writer) scanKeys(ctx context.Context, prefix string, caller *security.Identity) iter.Seq2[Item, error] {
+func (w *Writer) scanKeys(ctx context.Context, prefix string, caller *security.Identity, delivery *scanDelivery) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
-		scan := keyScan{writer: w, yield: yield, permissions: w.getPermissions(caller), cancelled: map[string]*Future{}}
+		scan := keyScan{writer: w, yield: yield, delivery: delivery, permissions: w.getPermissions(caller), cancelled: map[string]*Future{}}
 		err := scan.yieldKeys(ctx, func(timeout time.Duration) ([]string, error) {
 			if len(prefix) > MaxKeyBytes {
 				return nil, newTooLargeError("prefix", len(prefix), MaxKeyBytes)
@@ -57,14 +57,14 @@ func (w *Writer) scanKeys(ctx context.Context, prefix string, caller *security.I
 // An error that does not match ErrOutcomeUnknown means that the call has no effect. After one that does, the next Adopt
 // or Scan, or a write to a key of another name, completes the decision.
 func (w *Writer) Adopt(ctx context.Context, name string, epoch uint64) iter.Seq2[Item, error] {
-	return w.adoptKeys(ctx, name, epoch, nil)
+	return w.deliverItems(func(delivery *scanDelivery) iter.Seq2[Item, error] { return delivery.Adopt(ctx, name, epoch, nil) })
 }
 
-func (w *Writer) adoptKeys(ctx context.Context, name string, epoch uint64, caller *security.Identity) iter.Seq2[Item, error] {
+func (w *Writer) adoptKeys(ctx context.Context, name string, epoch uint64, caller *security.Identity, delivery *scanDelivery) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		// A key that was acquired and not yielded names w, so the next listing would miss it.
 		target := record.Writer{Name: name, Epoch: epoch}
-		scan := keyScan{writer: w, yield: yield, permissions: w.getPermissions(caller), isInherited: true}
+		scan := keyScan{writer: w, yield: yield, delivery: delivery, permissions: w.getPermissions(caller), isInherited: true}
 		scan.keys, scan.cancelled = w.takeUnyieldedKeys(target)
 		defer func() { w.addUnyieldedKeys(target, append(scan.keys, scan.skippedKeys...), scan.cancelled) }()
 		mayBeApplied := false
@@ -143,6 +143,7 @@ func (w *Writer) addUnyieldedKeys(target record.Writer, keys []string, cancelled
 type keyScan struct {
 	writer      *Writer
 	yield       func(Item, error) bool
+	delivery    *scanDelivery
 	permissions writer.Permissions
 	isInherited bool
 	// timeout is how long a range may make no progress.
@@ -156,8 +157,8 @@ type keyScan struct {
 	skippedKeys []string
 	// cancelled holds the earlier acquisition of each remaining key that may have taken it.
 	cancelled map[string]*Future
-	// unknownOutcome, unless nil, names the first key whose loss the scan may have ended, and that it could not yield.
-	unknownOutcome error
+	// repeated is the last acquisition that has replaced an outdated one.
+	repeated *Future
 }
 
 var errScanStopped = errors.New("the caller stopped the scan")
@@ -186,19 +187,11 @@ func (s *keyScan) yieldKeys(ctx context.Context, list func(timeout time.Duration
 	case errors.Is(err, errScanStopped):
 		return nil
 	case err != nil || len(s.missing.Spans) == 0:
-		return s.addUnknownOutcome(err)
+		return err
 	case ctx.Err() != nil:
 		s.missing.Cause = writer.InterruptedError{Cause: ctx.Err()}
 	}
-	return s.addUnknownOutcome(&s.missing)
-}
-
-// addUnknownOutcome returns err, which may be nil, combined with unknownOutcome.
-func (s *keyScan) addUnknownOutcome(err error) error {
-	if err == nil || s.unknownOutcome == nil {
-		return cmp.Or(err, s.unknownOutcome)
-	}
-	return fmt.Errorf("%w; %w", err, s.unknownOutcome)
+	return &s.missing
 }
 
 // resumeListedKeys acquires the result of a listing, and returns the ranges that it lacks.
@@ -229,8 +222,13 @@ func (s *keyScan) resumeListedKeys(ctx context.Context, keys []string, listError
 
 func (s *keyScan) fillWindow(size int) {
 	for len(s.window) < min(size, len(s.keys)) {
-		s.window = append(s.window, s.writer.submit(writer.Operation{Kind: writer.KindResume, Key: s.keys[len(s.window)], IsInherited: s.isInherited}))
+		s.window = append(s.window, s.startAcquisition(s.keys[len(s.window)]))
 	}
+}
+
+func (s *keyScan) startAcquisition(key string) *Future {
+	s.delivery.trackKey(key)
+	return s.writer.submit(writer.Operation{Kind: writer.KindResume, Key: key, IsInherited: s.isInherited, IsProvisional: true})
 }
 
 // awaitFirstKey reports whether the first acquisition is complete. If another range has overtaken
@@ -305,25 +303,29 @@ func (s *keyScan) listIncompleteKeys() (keys []string) {
 	return keys
 }
 
+// yieldFirstKey follows the first acquisition of the window. If the program has written the key since, it starts that again instead.
+// It does so only once: a write during the repetition comes from another goroutine, and is concurrent with the scan.
 func (s *keyScan) yieldFirstKey() error {
-	item, err := newAcquiredItem(s.window[0].result)
-	effect := s.waitForCancelledEffect(s.keys[0])
-	if err == nil || errors.Is(err, writer.ErrReplaced) {
-		effect = max(effect, s.window[0].operation.Effect)
-	} else if !errors.Is(err, ErrNotOwner) || errors.Is(err, ErrDenied) {
+	key, first := s.keys[0], s.window[0]
+	if s.delivery.setConfirmation(key, first.result.Confirmation); first != s.repeated && s.delivery.IsOutdated(key) {
+		s.cancelAcquisition(first)
+		s.repeated = s.startAcquisition(key)
+		s.window[0] = s.repeated
+		return nil
+	}
+	item, err := newAcquiredItem(first.result)
+	if err != nil && !errors.Is(err, writer.ErrReplaced) && (!errors.Is(err, ErrNotOwner) || errors.Is(err, ErrDenied)) {
 		return err
 	}
-	// An omission tells the program that a lost key is still lost, so it must not hide an acquisition.
-	if err != nil && effect == writer.EffectEndsLoss && s.unknownOutcome == nil {
-		s.unknownOutcome = fmt.Errorf("%w: the lost key %.64q may have been acquired again before it expired or another name took it", ErrOutcomeUnknown, s.keys[0])
-	}
 	// A voter that is behind still lists a key that the writer has had since before this scan.
-	isNew := !s.isInherited || effect != writer.EffectNone
-	delete(s.cancelled, s.keys[0])
+	isNew := !s.isInherited || max(s.waitForCancelledEffect(key), first.operation.Effect) != writer.EffectNone
+	delete(s.cancelled, key)
 	s.window[0] = nil
 	s.keys, s.window = s.keys[1:], s.window[1:]
 	s.windowSize.RecordValue(len(item.Value))
-	if item.Found && isNew && !s.yield(item, nil) {
+	if !item.Found || !isNew {
+		s.delivery.DropKey(key)
+	} else if !s.yield(item, nil) {
 		return errScanStopped
 	}
 	return nil

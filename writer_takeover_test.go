@@ -59,7 +59,7 @@ func TestTakeover(t *testing.T) {
 		"one rescuer wins":                 testOneRescuerWins,
 		"interrupted adoption":             testInterruptedAdoption,
 		"key lost during an interruption":  testKeyRemovedDuringAnInterruptedAdoption,
-		"lost keys without a value":        testAdoptionEndsOnlyTheLossOfAnOwnedKey,
+		"lost keys without a value":        testAdoptionEndsNoLossOfAnAbsentKey,
 		"reopened name":                    testReopenedNameOwnsNoAdoptedKey,
 		"adoption of a name that moved on": testAdoptionOfReopenedNameFails,
 		"events":                           testWriterEvents,
@@ -172,14 +172,17 @@ func testKeyRemovedDuringAnInterruptedAdoption(t *testing.T, config ringkv.Confi
 		require.NoError(t, err)
 	}
 	remaining, err := takeKeys(adopter.Adopt(t.Context(), zone.Name(), zone.Epoch()), 0)
-	require.ErrorIs(t, err, ringkv.ErrOutcomeUnknown)
-	require.ErrorContains(t, err, keys[2])
+	require.NoError(t, err)
 	require.Equal(t, keys[3:], remaining)
+	_, err = taker.Delete(t.Context(), keys[2])
+	require.NoError(t, err)
+	_, err = adopter.Put(t.Context(), keys[2], []byte("outdated"))
+	require.ErrorIs(t, err, ringkv.ErrNotOwner)
 	requireKeys(t, nil, adopter.Adopt(t.Context(), zone.Name(), zone.Epoch()), 0)
 }
 
 // Neither key has a value, so Adopt yields neither. It acquires the one that the adopted name owns.
-func testAdoptionEndsOnlyTheLossOfAnOwnedKey(t *testing.T, config ringkv.Config) {
+func testAdoptionEndsNoLossOfAnAbsentKey(t *testing.T, config ringkv.Config) {
 	_, zone := startWriter(t, config, "absent")
 	_, adopter := startWriter(t, config, "absent-adopter")
 	keys := putKeys(t, adopter, "absent/", 2)
@@ -197,7 +200,9 @@ func testAdoptionEndsOnlyTheLossOfAnOwnedKey(t *testing.T, config ringkv.Config)
 	require.ErrorIs(t, err, ringkv.ErrNotOwner)
 	_, err = adopter.Put(t.Context(), ownedKey, []byte("outdated"), ringkv.IfExists())
 	require.ErrorIs(t, err, ringkv.ErrNotFound)
-	_, err = adopter.Put(t.Context(), ownedKey, []byte("new"))
+	_, err = adopter.Put(t.Context(), ownedKey, []byte("outdated"))
+	require.ErrorIs(t, err, ringkv.ErrNotOwner)
+	_, err = adopter.Put(t.Context(), ownedKey, []byte("new"), ringkv.IfAbsent())
 	require.NoError(t, err)
 }
 

@@ -46,6 +46,7 @@ typedef enum bridge_operation {
     BRIDGE_LOAD_OWN,    /* arguments: prefix */
     BRIDGE_FLUSH,
     BRIDGE_ADOPT,       /* arguments: name; numbers: epoch */
+    BRIDGE_CLOSE_SCAN_RESULT, /* numbers: whether the program has read the result of BRIDGE_LOAD_OWN or BRIDGE_ADOPT */
     BRIDGE_OPEN_WRITER_WATCH, /* arguments: prefix */
     BRIDGE_CLOSE_WRITER_WATCH,
     BRIDGE_POLL_WRITERS
@@ -58,7 +59,7 @@ typedef struct bridge_write {
 
 typedef struct bridge_request {
     bridge_operation operation;
-    /* The cgo.Handle of the client, view, writer or watch. */
+    /* The cgo.Handle of the client, view, writer, watch or scan result. */
     uintptr_t target;
     int64_t numbers[3];
     const ringkv_bytes *arguments;
@@ -86,8 +87,8 @@ void bridge_set_opened(ringkv_future *future, uintptr_t handle, uint64_t epoch, 
 ringkv_future *bridge_add_done_future(ringkv_future *future);
 /* Sets the result of ringkv_is_writer_recovered in that future, which must be incomplete. */
 void bridge_set_recovered(ringkv_future *future);
-/* Orders the items so far by key. */
-void bridge_sort_result(ringkv_future *future);
+/* Makes the first read of the items, or the end of the future, send BRIDGE_CLOSE_SCAN_RESULT to handle. */
+void bridge_set_scan_result(ringkv_future *future, uintptr_t handle);
 /* Adds a reference, for ringkv_free_future. */
 void bridge_retain_future(ringkv_future *future);
 /* Report whether future has more than one reference, and whether ringkv_wait has returned its outcome. */

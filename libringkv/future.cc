@@ -12,6 +12,15 @@ thread_local char last_error[512];
 // A longer timeout would overflow the clock's representation.
 constexpr int64_t kMaxTimeoutMilliseconds = int64_t{1} << 40;
 
+// The request follows the writes that the program has submitted without the items, and precedes those that it submits with them.
+void close_scan_result(ringkv_future *future, bool is_read) {
+    bridge_request request{};
+    request.operation = BRIDGE_CLOSE_SCAN_RESULT;
+    request.target = future->scan_result.exchange(0);
+    request.numbers[0] = is_read;
+    if (request.target != 0) (void)submit_request(request, nullptr);
+}
+
 }  // namespace
 
 ringkv_status ringkv::report_error(ringkv_status status, std::string_view message) {
@@ -53,6 +62,7 @@ ringkv_status ringkv_wait(ringkv_future *future, int64_t timeout_milliseconds) {
 const ringkv_item *ringkv_get_result(ringkv_future *future, size_t *count) {
     if (count == nullptr) return nullptr;
     *count = future != nullptr && future->status != RINGKV_PENDING ? future->items.size() : 0;
+    if (*count > 0) close_scan_result(future, true);
     return *count == 0 ? nullptr : future->items.data();
 }
 
@@ -73,7 +83,9 @@ int64_t ringkv_get_ttl(ringkv_future *future) { return future != nullptr && futu
 
 void ringkv_free_future(ringkv_future *future) {
     // In a child, destroying the condition variable would wait for threads of the parent.
-    if (future != nullptr && !is_forked_process() && --future->reference_count == 0) delete future;
+    if (future == nullptr || is_forked_process() || --future->reference_count > 0) return;
+    close_scan_result(future, false);
+    delete future;
 }
 
 void bridge_add_result(ringkv_future *future, ringkv_item header, const char *key, const char *value, const char *owner) {
@@ -84,10 +96,7 @@ void bridge_add_result(ringkv_future *future, ringkv_item header, const char *ke
     future->items.push_back(header);
 }
 
-void bridge_sort_result(ringkv_future *future) {
-    if (future == nullptr) return;
-    std::sort(future->items.begin(), future->items.end(), [](const ringkv_item &a, const ringkv_item &b) { return to_string_view(a.key) < to_string_view(b.key); });
-}
+void bridge_set_scan_result(ringkv_future *future, uintptr_t handle) { future->scan_result = handle; }
 
 void bridge_add_writer_event(ringkv_future *future, const char *name, size_t length, uint64_t epoch, int is_alive, int state) {
     future->writer_events.push_back({to_bytes(future->buffers.emplace_back(name, length)), epoch, is_alive, state});

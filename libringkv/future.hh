@@ -48,6 +48,8 @@ struct ringkv_future {
     int64_t ttl_nanoseconds = 0;
     // Set in the done future of a writer that a recovery has ended.
     bool is_recovered = false;
+    // The handle of the result of a writer's scan or adoption, until the program reads the items or frees the future.
+    std::atomic<uintptr_t> scan_result{0};
     // The outcome of an open.
     uintptr_t handle = 0;
     uint64_t epoch = 0;

@@ -64,7 +64,8 @@ std::unique_ptr<QueuedRequest> copy_request(const bridge_request &request, size_
 }  // namespace
 
 int bridge_is_close(bridge_operation operation) {
-    return operation == BRIDGE_CLOSE || operation == BRIDGE_CLOSE_VIEW || operation == BRIDGE_CLOSE_WRITER || operation == BRIDGE_CLOSE_WRITER_WATCH;
+    return operation == BRIDGE_CLOSE || operation == BRIDGE_CLOSE_VIEW || operation == BRIDGE_CLOSE_WRITER || operation == BRIDGE_CLOSE_WRITER_WATCH ||
+           operation == BRIDGE_CLOSE_SCAN_RESULT;
 }
 
 bool ringkv::is_forked_process() { return is_fork; }

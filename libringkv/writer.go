@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"sync"
 	"time"
 	"unsafe"
@@ -92,9 +91,11 @@ func (w *writer) startOperation(operation C.bridge_operation, next request) {
 	case C.BRIDGE_TAKE_MESSAGES:
 		w.takeMessages(next.future)
 	case C.BRIDGE_LOAD_OWN:
-		go w.collectItems(w.Scan(context.Background(), key), next.future, func(err error) error { return err })
+		delivery := internalclient.GetTarget(w.Writer).NewScanDelivery(true)
+		go w.collectItems(delivery, delivery.Scan(context.Background(), key, nil), next.future, func(err error) error { return err })
 	case C.BRIDGE_ADOPT:
-		go w.collectItems(w.Adopt(context.Background(), key, uint64(next.numbers[0])), next.future, classifyAdoptionError)
+		delivery := internalclient.GetTarget(w.Writer).NewScanDelivery(true)
+		go w.collectItems(delivery, delivery.Adopt(context.Background(), key, uint64(next.numbers[0]), nil), next.future, classifyAdoptionError)
 	case C.BRIDGE_FLUSH:
 		// The errors that a flush without a future would cover remain for the next one.
 		if next.future.native != nil {
@@ -211,19 +212,6 @@ func (w *writer) startAcquire(keys []string, isForced bool, result future) {
 		w.completeOperation(result, err, items...)
 		completions.Done()
 	})
-}
-
-// collectItems completes result with the items of sequence, and with its error after classify.
-func (w *writer) collectItems(sequence iter.Seq2[ringkv.Item, error], result future, classify func(error) error) {
-	var failure error
-	for item, err := range sequence {
-		if failure = err; err == nil {
-			result.addItem(item)
-		}
-	}
-	// A range that is late yields its keys last.
-	C.bridge_sort_result(result.native)
-	w.completeOperation(result, classify(failure))
 }
 
 // completeFlush completes result after the futures of the earlier writes, unless flush gives up on them.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -157,4 +158,32 @@ func TestCommandThatReadsItsKeyEndsNoLoss(t *testing.T) {
 		connection.requireReplyLine(command, "-NOTOWNER")
 	}
 	connection.requireReplyLine("SET earlier/99 2 KEEPTTL", "+OK")
+}
+
+func TestLostKeyIsWritableOnlyOnceAReplyHasListedIt(t *testing.T) {
+	t.Parallel()
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
+	config := agent.Config{Client: cluster, WriterName: "zone", WriteTimeout: testTimeout, StateDirectory: t.TempDir(), ShouldTakeOver: true}
+	zone, neighbor, keys := openWriter(t, cluster, "zone"), openWriter(t, cluster, "neighbor"), []string{"a", "b", "c"}
+	for _, key := range keys {
+		_, err := zone.Put(t.Context(), key, []byte("old"))
+		require.NoError(t, err)
+		_, err = neighbor.Acquire(t.Context(), key, ringkv.Force())
+		require.NoError(t, err)
+	}
+	for item, err := range zone.Adopt(t.Context(), neighbor.Name(), neighbor.Epoch()) {
+		require.NoError(t, err)
+		require.Equal(t, "a", item.Key)
+		break
+	}
+	require.NoError(t, zone.Close())
+
+	running := launchAgent(t, config)
+	requireReply(t, connectRedis(t, redis.Options{Addr: running.address}), []any{"0", []any{"b"}}, "RKV.OWNED", "0", "MATCH", "*b", "COUNT", "10")
+	connectRaw(t, running.address).requireReplyLine("SET c old", "-NOTOWNER")
+	running.stop()
+	connection := connectRaw(t, startAgent(t, config))
+	connection.requireReplyLine("SET a new", "+OK")
+	connection.requireReplyLine("SET b new", "+OK")
+	connection.requireReplyLine("SET c old", "-NOTOWNER")
 }

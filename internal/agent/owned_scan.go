@@ -34,13 +34,32 @@ type scanSource struct {
 	keyPrefixes string
 }
 
+// keyDelivery decides which lost or blocked keys of a scan become writable.
+type keyDelivery interface {
+	ConfirmKey(key string)
+	DropKey(key string)
+	Close()
+}
+
+// confirmKeys precedes a reply that lists keys. If the connection's input has ended, its client may have timed out, and the keys stay lost.
+func (c *connection) confirmKeys(delivery keyDelivery, keys []string) {
+	settleKey := delivery.ConfirmKey
+	if c.input.HasEnded() {
+		settleKey = delivery.DropKey
+	}
+	for _, key := range keys {
+		settleKey(key)
+	}
+}
+
 // ownedCursor is an unfinished Writer.Scan. Its ID is good for one command, on any connection.
 type ownedCursor struct {
-	id     uint64
-	source scanSource
-	next   func() (ringkv.Item, error, bool)
-	cancel context.CancelFunc
-	stop   func()
+	id       uint64
+	source   scanSource
+	next     func() (ringkv.Item, error, bool)
+	cancel   context.CancelFunc
+	stop     func()
+	delivery keyDelivery
 	// window follows the scan's own, and so estimates the values that the scan holds.
 	window listing.ScanWindow
 	// err is the error that ended the scan after the keys of the last reply.
@@ -49,13 +68,15 @@ type ownedCursor struct {
 
 func (s *server) newOwnedCursor(source scanSource, caller *security.Identity) *ownedCursor {
 	ctx, cancel := context.WithCancel(client.WithStallTimeout(context.Background(), s.config.WriteTimeout))
-	next, stop := iter.Pull2(client.GetTarget(source.writer).Scan(ctx, source.prefix, caller))
-	return &ownedCursor{source: source, next: next, cancel: cancel, stop: stop}
+	delivery := client.GetTarget(source.writer).NewScanDelivery(false)
+	next, stop := iter.Pull2(delivery.Scan(ctx, source.prefix, caller))
+	return &ownedCursor{source: source, next: next, cancel: cancel, stop: stop, delivery: delivery}
 }
 
 func (c *ownedCursor) close() {
 	c.cancel()
 	c.stop()
+	c.delivery.Close()
 }
 
 // ownedCursorTable holds the cursors between commands, oldest first.
@@ -182,7 +203,7 @@ func (c *connection) runScanOwned(arguments [][]byte) error {
 			c.server.ownedScans.runInSlot(c.ctx, config.WriteTimeout/2, readKeys)
 		}
 	})
-	if hasMore {
+	if c.confirmKeys(scan.delivery, keys); hasMore {
 		nextID = c.server.ownedCursors.putCursor(scan, config.MaxBytes/2)
 	} else {
 		scan.close()
@@ -207,6 +228,8 @@ func (c *ownedCursor) readKeys(options scanOptions) (keys []string, hasMore bool
 		}
 		if c.window.RecordValue(len(item.Value)); matchPattern(item.Key, options.pattern) {
 			keys = append(keys, item.Key)
+		} else {
+			c.delivery.DropKey(item.Key)
 		}
 	}
 	return keys, true, nil

@@ -33,7 +33,6 @@ grouped key a reservation lasts two recovery delays, 200 ms. Other keys keep 1 s
 - After `ErrOutcomeUnknown`, a `ForceAcquire` that is still in the network can take the key after later writes of the owner. It keeps them. The guarantees say so.
 - An owner that starts a new generation more often than the acquirer's round trip fails the condition each time. The acquirer then needs a round trip below the reservation, as before.
 - A group's acquirer of 0.4 with a round trip of over about 200 ms no longer prevails over a busy owner, until it is upgraded.
-- An unanswered `Force` on the ordinary path is repeated while the key's owner and lineage are unchanged. That misses "I took it, and the same owner took it back", if the acquirer
-  was already the latest former owner. The call is still running then, so it acts as one later `Force`.
+- An unanswered `Force` on the ordinary path is repeated only while the record [proves that the call has not had the key](../bugs/writer/one-force-takes-a-key-twice.md). That needs the gap below.
 
 `import` detects a second taker by the gap of 10,000 generations, which both paths still leave for clients of 0.4. It needs another test before that gap can go.

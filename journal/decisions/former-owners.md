@@ -11,7 +11,7 @@ So one promise needs a stated bound, and the evidence must be durable.
 
 ## The rule
 
-1. A writer that takes a key from another name, by force, after a release or by adoption, lists that name in the record. Every later record copies the last four.
+1. A writer that takes a key from another name, by force, after a release or by adoption, lists that name in the record. Every later record copies the list, which since 0.6 [marks its overflow](../bugs/writer/former-owner-leaves-the-list.md) past four names.
 2. A tombstone with a former owner stays for the retention, an hour by default.
 3. `Put`, `Delete` and `Release` refuse a former owner. For any other name an absent key is new.
 

@@ -12,8 +12,8 @@ import (
 
 // The bounds of the promises to a former owner. Nodes run with the default retention.
 const (
-	retention      = time.Hour
-	maxLaterLosers = 4
+	retention       = time.Hour
+	maxListedLosers = 4
 )
 
 // isExplicit reports whether w is allowed to a former owner.
@@ -49,15 +49,14 @@ func (c *keyChecker) isLoss(last, next *write) bool {
 		}))
 }
 
-// canEndLoss reports whether, between last and w, their name can have acquired or adopted the key, or a bound can have been reached.
+// canEndLoss reports whether, between last and w, their name can have acquired or adopted the key, or the retention can have ended.
 func (c *keyChecker) canEndLoss(last, w *write) bool {
-	name, laterHolders := w.Session.Name, map[string]bool{}
+	name := w.Session.Name
 	return w.End-last.Start >= retention || c.hasLaterWrite(getState(last), w.End, func(other *write) bool {
 		if other.Session.Name == name {
 			return other != w && other.isExplicit()
 		}
-		laterHolders[other.Session.Name] = true
-		return len(laterHolders) >= maxLaterLosers || c.history.writers.canInherit(other.Session, name, w.End)
+		return c.history.writers.canInherit(other.Session, name, w.End)
 	})
 }
 
@@ -69,6 +68,15 @@ func (c *keyChecker) findLastSaved(deadline time.Duration) *write {
 		}
 	}
 	return nil
+}
+
+// canCountAsFormerOwner reports whether the name of w has written the key before its end, or so many names that the list of former owners can have overflowed.
+func (c *keyChecker) canCountAsFormerOwner(w *write) bool {
+	names := map[string]bool{}
+	return c.findLastWrite(w.End, func(other *write) bool {
+		names[other.Session.Name] = true
+		return other.Session.Name == w.Session.Name || len(names) > maxListedLosers
+	}) != nil
 }
 
 // checkRefusals checks that a key that is the name's own, or is absent and was never the name's, is not refused.
@@ -89,7 +97,7 @@ func (c *keyChecker) checkRefusals() {
 		var lastState state
 		isExplained := false
 		if last := c.findLastSaved(w.Start); last != nil {
-			canBeFormerOwner := last.Session.Name != w.Session.Name && c.findLastWrite(w.End, func(own *write) bool { return own.Session.Name == w.Session.Name }) != nil
+			canBeFormerOwner := last.Session.Name != w.Session.Name && c.canCountAsFormerOwner(w)
 			lastState, isExplained = getState(last), canBeFormerOwner || last.Kind != kindDelete && canRefuse(last)
 		}
 		if !isExplained && !c.hasLaterWrite(lastState, w.End, canRefuse) {

@@ -88,6 +88,16 @@ func checkCommitSize(keyCount, totalBytes int) error {
 	return nil
 }
 
+// ListMembers yields the members of o, or o itself if it has none.
+func (o *Operation) ListMembers(yield func(*Operation) bool) {
+	if o.commit == nil {
+		yield(o)
+		return
+	}
+	for index := 0; index < len(o.commit.members) && yield(&o.commit.members[index]); index++ {
+	}
+}
+
 // FindMemberResult returns the result for key of a saved commit, and reports whether key is a member.
 func (o *Operation) FindMemberResult(key string) (Result, bool) {
 	for index := 0; o.commit != nil && index < len(o.commit.results); index++ {
@@ -261,7 +271,7 @@ func (c *commit) inspectNewest(q *keyQueue, call *ownership.Call, reply *wire.Pr
 	}
 	newest, index := reply.Newest, c.findMember(q.key.name)
 	for _, proposed := range c.proposals {
-		if newest.ProvesCommit(proposed.records[index].Version) || ownership.ProvesSave(newest, c.members[index].Kind, &proposed.records[index]) {
+		if newest.ProvesCommit(proposed.records[index].Version) || call.ProvesSave(newest, &proposed.records[index]) {
 			c.complete(q.writer, proposed, false)
 			return true
 		}
@@ -342,7 +352,7 @@ func (c *commit) fail(w *Writer, cause error) {
 
 // failCommit is failBatch for a queue that a commit or a member leads.
 func (q *keyQueue) failCommit(cause error) {
-	if outcome.IsRefusal(cause) {
+	if outcome.IsRefusal(cause) || errors.Is(cause, ErrBlocked) {
 		cause = &MemberError{Key: q.key.name, Cause: cause}
 	}
 	q.head.commit.fail(q.writer, cause)
@@ -352,7 +362,7 @@ func (q *keyQueue) failCommit(cause error) {
 // so one key that another name still has as before shows for every key that no proposal was applied.
 func (c *commit) observeHolder(q *keyQueue, newest *record.Header) {
 	w, resolved := q.writer, q.writer.adoptions.ResolveOwner(*newest)
-	switch isUnchanged := ownership.GetHolder(newest) == q.replacedHolder; {
+	switch isUnchanged := q.replacedHolder.IsUnchanged(newest, w.identity.Name); {
 	case isUnchanged:
 		c.isUnapplied = c.isUnapplied || newest.Owner.Name != w.identity.Name
 	case !w.identity.CanAcquire(resolved, record.AcquireExplicit):

@@ -3,7 +3,6 @@ package writer
 import (
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/client/writer/ownership"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -67,7 +66,7 @@ func (q *keyQueue) isWaitingIn(round uint64) bool {
 func (w *Writer) newForceAcquire(queues []*keyQueue, headers []record.Header) *wire.ForceAcquire {
 	request := &wire.ForceAcquire{Incarnation: w.dispatcher.session.GetRing().Incarnation, Writer: w.identity, HasLease: w.HasLease()}
 	for index, queue := range queues {
-		if ownership.GetHolder(&headers[index]) != queue.replacedHolder || w.adoptions.IsOrphan(headers[index]) {
+		if !queue.replacedHolder.IsUnchanged(&headers[index], w.identity.Name) || w.adoptions.IsOrphan(headers[index]) {
 			return nil
 		}
 		request.Members = append(request.Members, wire.KeyGeneration{Key: queue.key.name, Generation: headers[index].GetOriginalGeneration()})

@@ -263,3 +263,55 @@ func TestUnansweredPutIsNotRepeatedOverAnAdoptedRecordThatOmitsItsName(t *testin
 	c.requireResults(w, "put k a", writer.ErrOutcomeUnknown)
 	require.Equal(t, "theirs", c.getValue("k"))
 }
+
+func TestTestOfAbsenceEndsNoLoss(t *testing.T) {
+	for _, kind := range []writer.Kind{writer.KindDelete, writer.KindReleaseKeepingValue} {
+		c, w := startWriter(t)
+		c.requireResults(w, "put k a", nil)
+		c.takeAndDelete("k")
+		require.NoError(t, c.runOperation(w, &writer.Operation{Kind: kind, Key: "k", Condition: writer.IfAbsent}).Err)
+		c.requireResults(w, "put k b", writer.ErrNotOwner, "create k c", nil, "put k d", nil)
+	}
+}
+
+func TestAcquisitionOfALostKeyWithoutAResultBlocksIt(t *testing.T) {
+	c, w := startWriter(t)
+	c.requireResults(w, "put k a", nil)
+	c.overwrite("k", "theirs", record.Writer{})
+	var acquisition *call
+	c.loseNextReply(true, func() { w.Cancel(&acquisition.operation, session.ErrUnavailable) })
+	acquisition = c.submit(w, "acquire k")
+	queued := c.submit(w, "put k outdated")
+	c.waitFor(acquisition, queued)
+	require.ErrorIs(t, acquisition.Err, writer.ErrOutcomeUnknown)
+	require.ErrorIs(t, queued.Err, writer.ErrBlocked)
+	c.requireResults(w, "put k outdated", writer.ErrNotOwner)
+	require.Equal(t, "theirs", c.getValue("k"))
+	c.requireResults(w, "acquire k", nil, "put k b", nil)
+}
+
+func TestConfirmationEndsNoLaterLoss(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	w := c.openWriter("zone", writer.Options{Epoch: 1, Adoptions: record.Adoptions{{Name: otherWriter.Name, LastEpoch: otherWriter.Epoch, Owner: "zone"}}})
+	c.requireResults(w, "put k a", nil)
+	resume := func(value string) *writer.Operation {
+		c.overwrite("k", value, otherWriter)
+		return c.runOperation(w, &writer.Operation{Kind: writer.KindResume, Key: "k", IsProvisional: true}).Confirmation
+	}
+	first, second := resume("first"), resume("second")
+	require.ErrorIs(t, c.runOperation(w, first).Err, writer.ErrNotOwner)
+	c.requireResults(w, "put k outdated", writer.ErrNotOwner)
+	require.NoError(t, c.runOperation(w, second).Err)
+	c.requireResults(w, "put k b", nil)
+}
+
+func TestExpiryOfTheKeptDeadlineProvesNoSave(t *testing.T) {
+	c, w := startWriterOfExpiringKey(t)
+	state := c.getRegister("k")
+	put := &writer.Operation{Kind: writer.KindPut, Key: "k", Value: []byte("2"), Condition: writer.IfExists, Timer: writer.Timer{KeptExpiry: new(state.newest.Expiry)}}
+	c.loseNextReply(false, func() {
+		state.promise++
+		state.newest = record.Record{Key: "k", Header: record.NewExpiryTombstone(state.promise, state.newest.Version.Generation, record.Ending{ExpiryID: state.newest.Expiry.ID})}
+	})
+	require.ErrorIs(t, c.runOperation(w, put).Err, writer.ErrOutcomeUnknown)
+}

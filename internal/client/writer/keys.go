@@ -97,8 +97,8 @@ func (w *Writer) applySaved(key *keyState, saved *record.Record, operation *Oper
 	invariant.Check(!saved.IsEphemeral || saved.Owner == w.identity && w.HasLease(), "ephemeral key %q was saved without a leased owner", key.name)
 	key.isLive, key.isEphemeral, key.expiryID = !saved.Deleted, saved.IsEphemeral, saved.GetExpiryID()
 	key.updateOnlyUntil = computeUpdateOnlyUntil(&saved.Header, operation)
-	w.blocked.unblockKey(operation)
-	return !operation.Kind.ClearsOwner()
+	// A write of a key that is still lost must run phase 1, which refuses it.
+	return !operation.Kind.ClearsOwner() && (!operation.IsProvisional || !saved.HasFormerOwner(w.identity.Name))
 }
 
 // computeUpdateOnlyUntil returns keyState.updateOnlyUntil after the save of a record for operation.

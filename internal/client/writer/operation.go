@@ -19,6 +19,8 @@ type Result struct {
 	WasLive bool
 	// Acquired is the record that an acquisition or KindReleaseKeepingValue saved.
 	Acquired *record.Record
+	// Confirmation, unless nil, makes the key of a provisional resumption writable. Submit it once the application has the value.
+	Confirmation *Operation
 }
 
 // Handler receives the Result of an Operation, once, on the loop. It may be called
@@ -76,6 +78,8 @@ type Operation struct {
 	IsNeverCancelled bool
 	// IsInternal marks a write that the application has not made, for which no Flush waits.
 	IsInternal bool
+	// IsProvisional marks a KindResume whose result the application may never get. A lost or blocked key stays so until Result.Confirmation.
+	IsProvisional bool
 
 	// isSuperseded marks an operation whose Value counts in Dispatcher.supersededBytes, or is freed if isValueFreed.
 	isSuperseded, isValueFreed bool
@@ -91,6 +95,8 @@ type Operation struct {
 	sequence      uint64
 	// commit is set in an operation with members, and in each of them.
 	commit *commit
+	// confirmed is set in a Result.Confirmation.
+	confirmed *provisionalRead
 	// buffer holds Value after CopyValue.
 	buffer *values.Buffer
 	anchor values.AnchorReference
@@ -119,7 +125,9 @@ func (o *Operation) isPureRead() bool {
 }
 
 // isExplicitAcquisition reports whether o is an acquisition whose result the application gets.
-func (o *Operation) isExplicitAcquisition() bool { return o.Kind.Acquires() && !o.IsInternal }
+func (o *Operation) isExplicitAcquisition() bool {
+	return o.Kind.Acquires() && !o.IsInternal && !o.IsProvisional && o.confirmed == nil
+}
 
 func (o *Operation) getMode() record.AcquireMode {
 	if o.Kind == KindAcquire {

@@ -12,8 +12,11 @@ func (q *keyQueue) describeCall() ownership.Call {
 	call := ownership.Call{
 		Writer: w.identity, Adoptions: w.adoptions.Resolver, HasLease: w.HasLease(),
 		Kind: head.Kind, Condition: head.Condition, Mode: head.getMode(), CanDisplace: head.CanDisplace, IsInternal: head.IsInternal, IsOverwrite: head.IsOverwrite(),
-		IsRead: q.key.isRefused, IsTooOld: q.isTooOld(head), HasCachedLoss: now < q.getUpdateOnlyUntil(),
+		IsProvisional: head.IsProvisional, IsRead: q.key.isRefused, IsTooOld: q.isTooOld(head), HasCachedLoss: now < q.getUpdateOnlyUntil(),
 		Age: now - last.submittedAt, KeepsExpiry: last.Timer.KeptExpiry != nil,
+	}
+	if head.confirmed != nil {
+		call.Delivered = &head.confirmed.value
 	}
 	if q.batch.isUncertain() {
 		call.Sent = ownership.SentWrite{

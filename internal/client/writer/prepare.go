@@ -68,7 +68,7 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) prepareOutcome {
 		q.writer.MarkFenced()
 		return outcomeAdvance
 	}
-	if q.batch.isUncertain() && q.batch.record.Version == q.batch.firstVersion && ownership.ProvesSave(newest, q.batch.tail.Kind, &q.batch.record) {
+	if q.batch.isUncertain() && q.batch.record.Version == q.batch.firstVersion && call.ProvesSave(newest, &q.batch.record) {
 		q.completeBatch()
 		return outcomeAdvance
 	}
@@ -100,16 +100,16 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) prepareOutcome {
 func (q *keyQueue) acceptPromise(call *ownership.Call, reply *wire.PrepareReply) {
 	w, newest, now := q.writer, &reply.Newest, q.writer.dispatcher.loop.Now()
 	invariant.Check(reply.Generation >= newest.Version.Generation, "key %q got generation %d, below its version %v", q.key.name, reply.Generation, newest.Version)
-	if q.isConfirmingRefusal = false; !q.isUncertain() {
+	if q.isConfirmingRefusal = false; q.isUncertain() && q.head.commit != nil && q.head.Kind == KindAcquire {
+		q.head.commit.observeHolder(q, newest)
+	} else if !q.isUncertain() || q.replacedHolder.IsUnchanged(newest, w.identity.Name) {
 		q.replacedHolder = ownership.GetHolder(newest)
-	} else if c := q.head.commit; c != nil && q.head.Kind == KindAcquire {
-		c.observeHolder(q, newest)
 	}
 	mayBeSaved := q.key.observeNewest(call, reply, now)
 	for _, prefix := range q.batch.prefixes {
 		prefix.tail.mayHaveOwnRecord = mayBeSaved
 	}
-	q.key.setGeneration(record.Version{Generation: reply.Generation}, newest.GetNextFormerOwners(w.identity.Name), newest.Transactional)
+	q.key.setGeneration(record.Version{Generation: reply.Generation}, call.GetFormerOwners(newest), newest.Transactional)
 	q.batch.setPrepared(newest)
 	if q.head.Kind.RewritesNewest() {
 		if newest.IsLive() && record.ComputeChecksum(reply.Value) != newest.Checksum {

@@ -168,6 +168,9 @@ func (w *Writer) Submit(operation *Operation) {
 
 // enqueueOperation returns the queue of the key of operation if it had none. The caller must advance it.
 func (w *Writer) enqueueOperation(operation *Operation) *keyQueue {
+	if operation.confirmed != nil {
+		w.blocked.unblockKey(operation.Key, operation.confirmed.sequence)
+	}
 	operation.isBlocked = !operation.Kind.Acquires() && w.IsBlocked(operation.Key)
 	key := w.keys.getOrAddKey(operation.Key)
 	if key.queue != nil {
@@ -260,6 +263,14 @@ func (w *Writer) completeOperation(operation *Operation, result Result) {
 		w.dispatcher.stats.SaveLatency.Add(w.dispatcher.loop.Now() - operation.submittedAt)
 	} else {
 		w.dispatcher.stats.FailedWrites++
+	}
+	for member := range operation.ListMembers {
+		if member.isExplicitAcquisition() {
+			w.updateBlock(member, result.Err)
+		}
+	}
+	if operation.IsProvisional && result.Err == nil {
+		result.Confirmation = w.newConfirmation(operation, &result.Acquired.Header)
 	}
 	operation.Handler.HandleResult(result)
 	if !operation.IsInternal {

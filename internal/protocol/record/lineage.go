@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// MaxFormerOwners is the number of names that a record keeps. A further one displaces the oldest.
+	// MaxFormerOwners is the number of names that a record keeps. A further one makes the list overflow.
 	MaxFormerOwners = 4
 	// MinTombstoneRetention is the least time for which a node keeps a tombstone with former owners. Writers rely on it.
 	MinTombstoneRetention = time.Hour
@@ -31,12 +31,31 @@ func HashName(name string) NameHash {
 }
 
 // FormerOwners lists the names that have lost a key and not acquired it again, the latest first. Zeros follow them.
+//
+// A list that has overflowed keeps up to three names and ends with an overflow marker. Any name may then be a former owner, except
+// the last to take the key, which the marker identifies. For example, after zone-1 to zone-6 have had a key in turn, it lists
+// zone-5, zone-4, zone-3 and the marker of zone-6. To a process of 0.5, a marker is one more name.
 type FormerOwners [MaxFormerOwners]NameHash
+
+// overflowMarkerBits are set in an overflow marker. Its other 32 bits are the upper half of a NameHash.
+const overflowMarkerBits NameHash = (1<<32 - 1) << 32
+
+func newOverflowMarker(taker NameHash) NameHash { return overflowMarkerBits | taker>>32 }
+
+func (n NameHash) isOverflowMarker() bool { return n&overflowMarkerBits == overflowMarkerBits }
+
+// findOverflowMarker returns zero unless f has overflowed.
+func (f *FormerOwners) findOverflowMarker() NameHash {
+	if index := slices.IndexFunc(f[:], NameHash.isOverflowMarker); index >= 0 {
+		return f[index]
+	}
+	return 0
+}
 
 // IsEmpty reports whether f lists no name.
 func (f *FormerOwners) IsEmpty() bool { return f[0] == 0 }
 
-// IsFull reports whether f may have dropped a name.
+// IsFull reports whether a writer of 0.5, which sets no overflow marker, may have dropped a name of f.
 func (f *FormerOwners) IsFull() bool { return f[MaxFormerOwners-1] != 0 }
 
 // Lineage says which names have had a key. It is zero until the key is released or changes owners.
@@ -87,29 +106,49 @@ func (l *Lineage) Parse(data []byte) (length int) {
 	return length
 }
 
-// HasFormerOwner reports whether name has lost the key of h.
+// HasFormerOwner reports whether name has lost the key of h, or may have because the list has overflowed.
+// A record lists its own owner if that has acquired the lost key, and its program has yet to get the value.
 func (h *Header) HasFormerOwner(name string) bool {
 	if h.Lineage.FormerOwners.IsEmpty() {
 		return false
 	}
-	hash := HashName(name)
-	return hash != 0 && slices.Contains(h.Lineage.FormerOwners[:], hash)
+	hash, marker := HashName(name), h.Lineage.FormerOwners.findOverflowMarker()
+	mayBeDropped := marker != 0 && marker != newOverflowMarker(hash) && hash != h.getHolder()
+	return hash != 0 && (mayBeDropped || slices.Contains(h.Lineage.FormerOwners[:], hash))
 }
+
+// getHolder returns the name that owns the key of h or has released it, or zero.
+func (h *Header) getHolder() NameHash { return cmp.Or(HashName(h.Owner.Name), h.Lineage.Author) }
 
 // GetNextFormerOwners returns the former owners in a record that name writes over h. For example, if zone-1 takes a key
 // from zone-3 whose former owners are zone-2 and zone-1, they become zone-3 and zone-2. An adoption is no exception.
-func (h *Header) GetNextFormerOwners(name string) (next FormerOwners) {
-	taker, holder := HashName(name), cmp.Or(HashName(h.Owner.Name), h.Lineage.Author)
-	count := 0
-	if holder != 0 && holder != taker {
-		next[0], count = holder, 1
-	}
-	for _, former := range h.Lineage.FormerOwners {
-		if former != taker && former != holder && count < len(next) {
-			next[count] = former
-			count++
+func (h *Header) GetNextFormerOwners(name string) FormerOwners {
+	return h.buildFormerOwners(HashName(name), 0)
+}
+
+// GetNextFormerOwnersWith is GetNextFormerOwners for a record that does not end the loss of name, and so lists it.
+func (h *Header) GetNextFormerOwnersWith(name string) FormerOwners {
+	return h.buildFormerOwners(0, HashName(name))
+}
+
+// buildFormerOwners lists loser, the holder of h and its former owners, except taker. Both arguments may be zero.
+func (h *Header) buildFormerOwners(taker, loser NameHash) (next FormerOwners) {
+	holder, marker := h.getHolder(), h.Lineage.FormerOwners.findOverflowMarker()
+	candidates := [2 + MaxFormerOwners]NameHash{loser, holder}
+	copy(candidates[2:], h.Lineage.FormerOwners[:])
+	names := candidates[:0]
+	for _, former := range candidates {
+		if former != 0 && former != taker && former != marker && !slices.Contains(names, former) {
+			names = append(names, former)
 		}
 	}
+	if marker != 0 || len(names) > MaxFormerOwners {
+		if marker == 0 || taker != 0 || holder != 0 {
+			marker = newOverflowMarker(taker)
+		}
+		names = append(names[:min(len(names), MaxFormerOwners-1)], marker)
+	}
+	copy(next[:], names)
 	return next
 }
 

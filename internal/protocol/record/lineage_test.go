@@ -1,15 +1,22 @@
 package record
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
+// newFormerOwners takes names, and "*name" for the overflow marker of name.
 func newFormerOwners(names string) (former FormerOwners) {
 	for index, name := range strings.Fields(names) {
-		former[index] = HashName(name)
+		if taker, isMarker := strings.CutPrefix(name, "*"); isMarker {
+			former[index] = newOverflowMarker(HashName(taker))
+		} else {
+			former[index] = HashName(name)
+		}
 	}
 	return former
 }
@@ -27,7 +34,11 @@ func TestNextFormerOwners(t *testing.T) {
 		{isDeleted: true, former: "b a", taker: "c", expected: "b a"},
 		{isDeleted: true, former: "b a", taker: "b", expected: "a"},
 		{owner: "c", former: "b a", taker: "a", expected: "c b"},
-		{owner: "e", former: "d c b a", taker: "f", expected: "e d c b"},
+		{owner: "e", former: "d c b a", taker: "f", expected: "e d c *f"},
+		{owner: "f", former: "e d c *f", taker: "a", expected: "f e d *a"},
+		{isDeleted: true, former: "e d c *f", taker: "d", expected: "e c *d"},
+		{isDeleted: true, former: "e d c *f", expected: "e d c *f"},
+		{author: "f", former: "e d c *f", expected: "f e d *"},
 		{owner: "e", former: "d c b a", taker: "c", expected: "e d b a"},
 		{owner: "ringkv-import-7", former: "a", taker: "b", expected: "a"},
 		{owner: "b", former: "a", taker: "ringkv-import", expected: "b a"},
@@ -42,6 +53,30 @@ func TestOnlyAFormerOwnerIsRefusedAnAbsentKey(t *testing.T) {
 	for name, expected := range map[string]bool{"a": false, "b": false, "c": true, "ringkv-import": true} {
 		require.Equal(t, expected, Writer{Name: name}.CanAcquire(tombstone, AcquireImplicit), name)
 		require.True(t, Writer{Name: name}.CanAcquire(tombstone, AcquireExplicit), name)
+	}
+}
+
+func TestNoNumberOfLossesMakesAFormerOwnerNew(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		header, isLost, lastHolder := Header{Deleted: true}, map[string]bool{}, ""
+		for range 30 {
+			name := fmt.Sprint("zone-", random.IntN(8))
+			if header.Owner.Name != "" {
+				isLost[header.Owner.Name] = true
+			}
+			if random.IntN(4) == 0 && header.HasFormerOwner(name) {
+				header = Header{Deleted: true, Lineage: Lineage{FormerOwners: header.GetNextFormerOwnersWith(name)}}
+			} else {
+				header, lastHolder = Header{Owner: Writer{Name: name}, Lineage: Lineage{FormerOwners: header.GetNextFormerOwners(name)}}, name
+				delete(isLost, name)
+			}
+			tombstone := Header{Deleted: true, Lineage: header.Lineage}
+			for former := range isLost {
+				require.True(t, tombstone.HasFormerOwner(former))
+			}
+			require.Equal(t, isLost[lastHolder], tombstone.HasFormerOwner(lastHolder))
+		}
 	}
 }
 

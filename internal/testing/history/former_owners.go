@@ -10,19 +10,19 @@ import (
 // no record. A write of unknown outcome may or may not have applied, so it keeps two bounds: the names that have certainly
 // lost the key, which must be refused, and those that may have, which alone may be refused.
 
-// maxLaterLosers is the number of names whose later loss ends the promises to a former owner.
-const maxLaterLosers = 4
+// maxListedLosers is the number of names that can lose a key before any other may be refused too.
+const maxListedLosers = 4
 
 // loss is a name's certain loss of the key.
 type loss struct {
 	// last is the name's last write before taken, which is a write of another name.
 	last, taken *savedVersion
-	// laterFormerOwners holds the other names that may have lost the key since.
-	laterFormerOwners map[string]bool
-	// earliestEnd is the first time at which the retention may have passed, or maxLaterLosers may have been reached.
+	// earliestEnd is the first time at which the retention may have passed.
 	earliestEnd time.Duration
 	// isProofCached means that no later call of the writer of last can have changed its cache.
 	isProofCached bool
+	// isCacheReset means that a write that keeps the loss may have replaced a cached refusal.
+	isCacheReset bool
 }
 
 // lossTracker follows one key through its periods.
@@ -31,13 +31,15 @@ type lossTracker struct {
 	retention time.Duration
 	certain   map[string]*loss
 	possible  map[string]bool
+	// everPossible holds every name that possible has had.
+	everPossible map[string]bool
 	// absentSince is the earliest time since which the key may have been absent, or Never.
 	absentSince time.Duration
 }
 
 // checkFormerOwners checks that a former owner never writes the key, that only a former owner is refused an absent key, and that conditions hold.
 func (k *keyHistory) checkFormerOwners(retention time.Duration) error {
-	t := &lossTracker{keyHistory: k, retention: retention, certain: map[string]*loss{}, possible: map[string]bool{}, absentSince: Never}
+	t := &lossTracker{keyHistory: k, retention: retention, certain: map[string]*loss{}, possible: map[string]bool{}, everPossible: map[string]bool{}, absentSince: Never}
 	unexplained := slices.DeleteFunc(slices.Clone(k.writes), func(write *Write) bool { return write.Refusal == "" })
 	for _, p := range k.splitIntoPeriods() {
 		t.applyUncertainWrites(&p)
@@ -73,31 +75,23 @@ func (t *lossTracker) applyPossibleTakeover(p *period, taker *Write) {
 			continue
 		}
 		loser := state.write.Writer.Name
-		t.possible[loser] = true
-		for name, lost := range t.certain {
-			if name != loser {
-				lost.laterFormerOwners[loser] = true
-			}
-			if len(lost.laterFormerOwners) >= maxLaterLosers {
-				lost.earliestEnd = min(lost.earliestEnd, taker.Start)
-			}
-		}
+		t.possible[loser], t.everPossible[loser] = true, true
 	}
 }
 
 func (t *lossTracker) applyUncertainWrites(p *period) {
 	for _, write := range p.uncertain {
 		name := write.Writer.Name
-		if lost := t.certain[name]; lost != nil && write.isExplicit() {
+		if lost := t.certain[name]; lost != nil && write.isExplicit() && !write.keepsLoss() {
 			delete(t.certain, name)
 		} else if lost != nil {
-			lost.isProofCached = false
+			lost.isProofCached, lost.isCacheReset = false, lost.isCacheReset || write.keepsLoss()
 		}
 	}
 	if p.endsInLoss() {
 		last := p.first.write
 		t.certain[last.Writer.Name] = &loss{
-			last: p.first, taken: p.next, laterFormerOwners: map[string]bool{}, earliestEnd: Never,
+			last: p.first, taken: p.next, earliestEnd: Never,
 			isProofCached: !slices.ContainsFunc(p.uncertain, func(write *Write) bool { return write.Writer == last.Writer }),
 		}
 	}
@@ -147,7 +141,7 @@ func (t *lossTracker) checkNextWrite(p *period) error {
 // hasCachedProof reports whether the writer of next knew of lost, because its value would not have expired or it was refused before.
 func (t *lossTracker) hasCachedProof(lost *loss, next *savedVersion) bool {
 	write, last := next.write, lost.last.write
-	if !write.IsCached {
+	if !write.IsCached || lost.isCacheReset {
 		return false
 	}
 	mayHaveExpired := slices.ContainsFunc(t.writes, func(expiry *Write) bool { return expiry.Expired == last && expiry.Start <= next.knownAt })
@@ -163,9 +157,13 @@ func (t *lossTracker) hasCachedProof(lost *loss, next *savedVersion) bool {
 func (t *lossTracker) applyNextWrite(p *period) {
 	write := p.next.write
 	t.applyPossibleTakeover(p, write)
-	// Only an acknowledgement ends a cached refusal.
-	if delete(t.certain, write.Writer.Name); write.Outcome == Saved {
-		delete(t.possible, write.Writer.Name)
+	if name := write.Writer.Name; !write.keepsLoss() {
+		// Only an acknowledgement ends a cached refusal.
+		if delete(t.certain, name); write.Outcome == Saved {
+			delete(t.possible, name)
+		}
+	} else if lost := t.certain[name]; lost != nil {
+		lost.isCacheReset = true
 	}
 	if !write.Kind.clearsOwner() || p.next.content.Found {
 		t.absentSince = Never
@@ -185,8 +183,15 @@ func (t *lossTracker) explainsRefusal(p *period, refused *Write) bool {
 			return refused.Condition == IfAbsent && state.isLive
 		case state.isOwned:
 			owner := state.write.Writer
-			return refused.Kind != Force && (owner.Name != refused.Writer.Name || t.adoptions.mayCover(owner, refused.End))
+			return refused.Kind != Force && (owner.Name != refused.Writer.Name || t.adoptions.mayCover(owner, refused.End)) ||
+				state.write.IsProvisional && !refused.isExplicit() && t.mayCountAsLost(state, refused.Writer.Name)
 		}
-		return refused.Kind == Resume || !refused.isExplicit() && (state.isLive || t.possible[refused.Writer.Name])
+		return refused.Kind == Resume || !refused.isExplicit() && (state.isLive || t.mayCountAsLost(state, refused.Writer.Name))
 	})
+}
+
+// mayCountAsLost reports whether name may have lost the key in state, or so many others that only its last holder is known not to have.
+func (t *lossTracker) mayCountAsLost(state keyState, name string) bool {
+	isLastHolder := state.write != nil && state.write.Writer.Name == name && !state.write.keepsLoss()
+	return t.possible[name] || len(t.everPossible) > maxListedLosers && !isLastHolder
 }

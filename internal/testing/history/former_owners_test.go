@@ -44,18 +44,25 @@ var formerOwnerCases = map[string]struct {
 	build    func(b *builder)
 	expected error
 }{
-	"former owner is refused": {func(b *builder) { b.displaceKey(1); b.refuseWrite(zoneA, NotOwner) }, nil},
-	"former owner revives":    {func(b *builder) { b.displaceKey(1); b.saveWrite(zoneA, Put, "y") }, ErrLostKeyWritten},
-	"former owner deletes":    {func(b *builder) { b.displaceKey(1); b.saveWrite(zoneA, Delete, "") }, ErrLostKeyWritten},
-	"successor revives":       {func(b *builder) { b.displaceKey(1); b.saveWrite(zoneARestarted, Put, "y") }, ErrLostKeyWritten},
-	"unknown write revives":   {func(b *builder) { b.displaceKey(1); b.addWrite(zoneA, Put, "y", 0); b.addRead("y", 9) }, ErrLostKeyWritten},
-	"former owner acquires":   {func(b *builder) { b.displaceKey(1); b.saveWrite(zoneA, Acquire, ""); b.saveWrite(zoneA, Put, "y") }, nil},
-	"former owner may have":   {func(b *builder) { b.displaceKey(1); b.addWrite(zoneA, Acquire, "", 0); b.saveWrite(zoneA, Put, "y") }, nil},
-	"former owner creates":    {func(b *builder) { b.displaceKey(1); b.saveWrite(zoneA, Put, "y").Condition = IfAbsent }, nil},
-	"fourth former owner":     {func(b *builder) { b.displaceKey(4); b.saveWrite(zoneA, Put, "y") }, ErrLostKeyWritten},
-	"fifth former owner":      {func(b *builder) { b.displaceKey(5); b.saveWrite(zoneA, Put, "y") }, nil},
-	"fifth one has a proof":   {func(b *builder) { b.displaceKey(5); b.saveWrite(zoneA, Put, "y").IsCached = true }, ErrLostKeyWritten},
-	"retention has ended":     {func(b *builder) { b.displaceKey(1); b.now += testRetention; b.saveWrite(zoneA, Put, "y") }, nil},
+	"former owner is refused":       {func(b *builder) { b.displaceKey(1); b.refuseWrite(zoneA, NotOwner) }, nil},
+	"former owner revives":          {func(b *builder) { b.displaceKey(1); b.saveWrite(zoneA, Put, "y") }, ErrLostKeyWritten},
+	"former owner deletes":          {func(b *builder) { b.displaceKey(1); b.saveWrite(zoneA, Delete, "") }, ErrLostKeyWritten},
+	"successor revives":             {func(b *builder) { b.displaceKey(1); b.saveWrite(zoneARestarted, Put, "y") }, ErrLostKeyWritten},
+	"unknown write revives":         {func(b *builder) { b.displaceKey(1); b.addWrite(zoneA, Put, "y", 0); b.addRead("y", 9) }, ErrLostKeyWritten},
+	"former owner acquires":         {func(b *builder) { b.displaceKey(1); b.saveWrite(zoneA, Acquire, ""); b.saveWrite(zoneA, Put, "y") }, nil},
+	"former owner may have":         {func(b *builder) { b.displaceKey(1); b.addWrite(zoneA, Acquire, "", 0); b.saveWrite(zoneA, Put, "y") }, nil},
+	"former owner creates":          {func(b *builder) { b.displaceKey(1); b.saveWrite(zoneA, Put, "y").Condition = IfAbsent }, nil},
+	"fourth former owner":           {func(b *builder) { b.displaceKey(4); b.saveWrite(zoneA, Put, "y") }, ErrLostKeyWritten},
+	"fifth former owner":            {func(b *builder) { b.displaceKey(5); b.saveWrite(zoneA, Put, "y") }, ErrLostKeyWritten},
+	"other name after four losses":  {func(b *builder) { b.displaceKey(4); b.refuseWrite(zoneB, NotOwner) }, ErrWrongRefusal},
+	"other name after five losses":  {func(b *builder) { b.displaceKey(5); b.refuseWrite(zoneB, NotOwner) }, nil},
+	"last holder after five losses": {func(b *builder) { b.displaceKey(5); b.refuseWrite(b.Writes[len(b.Writes)-1].Writer, NotOwner) }, ErrWrongRefusal},
+	"former owner tests the absence": {func(b *builder) {
+		b.displaceKey(1)
+		b.saveWrite(zoneA, Delete, "").Condition = IfAbsent
+		b.saveWrite(zoneA, Put, "y")
+	}, ErrLostKeyWritten},
+	"retention has ended": {func(b *builder) { b.displaceKey(1); b.now += testRetention; b.saveWrite(zoneA, Put, "y") }, nil},
 	"proof outlasts it": {func(b *builder) {
 		b.displaceKey(1)
 		b.now += testRetention
@@ -86,6 +93,12 @@ var formerOwnerCases = map[string]struct {
 	"former owner saves after it has adopted the next": {func(b *builder) {
 		b.saveWrite(zoneB, Force, "x")
 		b.Adoptions = []*Adoption{{Adopter: zoneA, Target: zoneB, Start: b.advanceTime(), End: b.advanceTime(), IsWon: true, Keys: []string{"k"}}}
+		b.saveWrite(zoneA, Put, "y")
+	}, ErrLostKeyWritten},
+	"former owner saves after a provisional resumption": {func(b *builder) {
+		b.saveWrite(zoneB, Force, "x")
+		b.Adoptions = []*Adoption{{Adopter: zoneA, Target: zoneB, Start: b.advanceTime(), End: b.advanceTime(), IsWon: true, Keys: []string{"k"}}}
+		b.saveWrite(zoneA, Resume, "x").IsProvisional = true
 		b.saveWrite(zoneA, Put, "y")
 	}, ErrLostKeyWritten},
 	"expiry is no loss": {func(b *builder) {

@@ -130,7 +130,7 @@ var operationKinds = map[history.Kind]writer.Kind{
 var conditions = map[history.Condition]writer.Condition{history.IfExists: writer.IfExists, history.IfAbsent: writer.IfAbsent}
 
 func newOperation(write *history.Write) writer.Operation {
-	operation := writer.Operation{Key: write.Key, Kind: operationKinds[write.Kind], Value: []byte(write.Content.Value), Condition: conditions[write.Condition]}
+	operation := writer.Operation{Key: write.Key, Kind: operationKinds[write.Kind], Value: []byte(write.Content.Value), Condition: conditions[write.Condition], IsProvisional: write.IsProvisional}
 	if write.Kind == history.Force {
 		operation.Mode = record.AcquireForce
 	}
@@ -158,7 +158,7 @@ func (c *cluster) drawCondition(kind history.Kind) history.Condition {
 	case history.Put:
 		return pickElement(c.random, "", "", "", "", history.IfExists, history.IfAbsent)
 	case history.Delete:
-		return pickElement(c.random, "", "", "", history.IfExists)
+		return pickElement(c.random, "", "", "", "", history.IfExists, history.IfAbsent)
 	default:
 		return ""
 	}

@@ -118,3 +118,28 @@ func TestConditionHoldsForAWriteThatACommitsHandlerSubmits(t *testing.T) {
 		require.ErrorIs(c.t, update.err, writer.ErrNotFound)
 	})
 }
+
+// The acquirer is the latest former owner, so the record has the same owner and lineage before and after.
+func TestUnansweredForceIsNotRepeatedAfterTheOwnerHasTakenTheKeysBack(t *testing.T) {
+	for _, keys := range [][]string{listGroupKeys(1), listGroupKeys(3)} {
+		runContention(t, fmt.Sprint(len(keys), " keys"), func(c contention) {
+			acquirer, owner := c.startWriter("acquirer"), c.startWriter("owner")
+			require.NoError(c.t, c.runCall(acquirer, putTemplate, keys))
+			require.NoError(c.t, c.runCall(owner, forceTemplate, keys))
+			isSaved := false
+			c.OnSend = func(_, to string, message wire.Message) {
+				if reply, isReply := message.(*wire.WriteReply); isReply && to == acquirer.address && !isSaved {
+					isSaved, reply.Status = reply.Status == wire.StatusOK, wire.StatusUnknown
+				}
+			}
+			call := c.startCall(acquirer, forceTemplate, keys)
+			require.True(c.t, c.RunUntil(callTimeout, func() bool { return isSaved }))
+			acquirer.process.Pause()
+			require.NoError(c.t, c.runCall(owner, forceTemplate, keys))
+			acquirer.process.Resume()
+			require.True(c.t, c.RunUntil(callTimeout, func() bool { return call.isDone }))
+			require.ErrorIs(c.t, call.err, writer.ErrOutcomeUnknown)
+			require.NoError(c.t, c.runCall(owner, putTemplate, keys))
+		})
+	}
+}

@@ -89,10 +89,10 @@ func (m *market) pickOtherTrader(keys []string) *trader {
 	return pickElement(m.cluster.random, slices.DeleteFunc(slices.Clone(m.traders), func(t *trader) bool { return t == m.getHolder(keys) })...)
 }
 
-// pickFormerHolder prefers the last one, and the oldest of those that a record can list.
+// pickFormerHolder prefers the last one, and those at the end of a record's list.
 func (m *market) pickFormerHolder(keys []string) *trader {
 	holders := m.holders[keys[0]]
-	return holders[max(0, len(holders)-1-pickElement(m.cluster.random, 1, 1, 1, 2, 3, 4, 4, 5))]
+	return holders[max(0, len(holders)-1-pickElement(m.cluster.random, 1, 1, 1, 2, 3, 4, 5, 6))]
 }
 
 func (m *market) putItems(keys []string, next func()) {
@@ -239,6 +239,7 @@ func (m *market) submitCall(t *trader, kind history.Kind, keys []string, next fu
 	for index, key := range keys {
 		write := c.recordWrite(cl.address, owner.GetIdentity(), kind, key)
 		write.IsCached, write.Condition = t.isCached, c.drawCondition(kind)
+		write.IsProvisional = kind == history.Resume && c.random.IntN(2) == 0
 		writes[index], members[index] = write, newOperation(write)
 		shortTTL := drawDuration(c.random, millisecond, c.settings.faultDuration)
 		if ttl := pickElement(c.random, 0, 0, lastingTTL, shortTTL, shortTTL); ttl > 0 && write.Content.Found {

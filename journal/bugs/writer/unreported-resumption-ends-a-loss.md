@@ -26,7 +26,7 @@ The writer notes each acquisition's `Effect`, and `Adopt` and `Writer.Scan` end 
 | Refuse to resume a lost key without a value | The adopter's commit of `gold` and an absent `offer` then fails whole, which is the second fault of [the first design](../../decisions/former-owners.md#what-the-first-design-had-wrong) |
 | End the sequence after every unknown resumption | More failed takeovers for nothing: without a loss, the key was the name's since the adoption |
 
-**What remains by design.** A sequence that the caller stops has acquired keys ahead of the last that it yielded. An adopted key that is owned and has no value is acquired, and not yielded. A later `Writer.Scan` does not know what an earlier sequence acquired. O1 names both calls as the end of a loss, and [the review](../../measurements/test-review.md#the-end-of-a-loss-by-an-adoption) has each case.
+**What remained in 0.5,** and [is fixed in 0.6](scan-acquires-ahead-of-its-caller.md). A sequence that the caller stops has acquired keys ahead of the last that it yielded. An adopted key that is owned and has no value is acquired, and not yielded. A later `Writer.Scan` does not know what an earlier sequence acquired. O1 names both calls as the end of a loss, and [the review](../../measurements/test-review.md#the-end-of-a-loss-by-an-adoption) has each case.
 
 ## Tests
 

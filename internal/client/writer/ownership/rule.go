@@ -3,7 +3,8 @@
 //
 //   - A writer that takes a key from another name lists that name in the record as a former owner. Every later record
 //     copies the list, and a tombstone that has one stays for the nodes' retention.
-//   - A put, delete or release is refused to a former owner. For any other name an absent key is new.
+//   - A put, delete or release is refused to a former owner. For any other name an absent key is new, unless the list has overflowed.
+//   - A name leaves the list only once its program has the key's newest value, or has created one with IfAbsent.
 //
 // For example, zone-2 takes item/sword from zone-1 and deletes it. The tombstone lists zone-1, whose Put fails in any
 // process, while zone-3's Put creates the key. Only Call.HasCachedLoss adds to the record, and losing it is allowed.
@@ -45,6 +46,9 @@ type Call struct {
 	CanDisplace func(owner record.Writer) bool
 	// IsInternal marks a call whose result the application does not get, and IsOverwrite one that leaves no name in the record.
 	IsInternal, IsOverwrite bool
+	// IsProvisional marks a resumption whose result the application may never get. Delivered, unless nil, is such a result that it has got.
+	IsProvisional bool
+	Delivered     *DeliveredValue
 	// IsRead says that phase 1 asked for no promise, so that the reply's status is no refusal.
 	IsRead bool
 	// IsTooOld says that a loss of the key since the start of the call can have left no record.
@@ -58,6 +62,9 @@ type Call struct {
 	Sent SentWrite
 }
 
+// DeliveredValue identifies the stored bytes that a provisional resumption has returned.
+type DeliveredValue struct{ Length, Checksum uint32 }
+
 // CheckNewest returns nil if the leading operations may replace the newest record of reply, and otherwise why not.
 func (c *Call) CheckNewest(reply *wire.PrepareReply) error {
 	newest := c.Adoptions.ResolveOwner(reply.Newest)
@@ -68,8 +75,7 @@ func (c *Call) CheckNewest(reply *wire.PrepareReply) error {
 	case c.Kind == KindAcquire:
 		isAllowed = c.Writer.CanAcquire(newest, c.getAcquireMode(&reply.Newest))
 	case c.Kind == KindResume:
-		// The read within an agent's SET KEEPTTL, for example, must not end a loss, or the SET would replace a value that its client has not seen.
-		isAllowed = isOwnName && !c.Adoptions.IsOrphan(reply.Newest) && (!c.IsInternal || !c.HasLostKey(&reply.Newest))
+		isAllowed = isOwnName && !c.Adoptions.IsOrphan(reply.Newest) && (!c.HasLostKey(&reply.Newest) || c.canResumeLostKey(&reply.Newest))
 	case c.isUnanswered() && c.IsOwnAttempt(&reply.Newest):
 		isAllowed = true
 	case c.Condition == IfExists && !newest.IsLive():
@@ -91,7 +97,7 @@ func (c *Call) CheckNewest(reply *wire.PrepareReply) error {
 		return errNoTrace
 	}
 	if !isAllowed || c.IsRefusedByNode(reply) {
-		return &outcome.NotOwnerError{Owner: newest.Owner.Name, IsLive: newest.IsLive(), IsAdopted: isOwnName && reply.Newest.Owner.Name != c.Writer.Name}
+		return &outcome.NotOwnerError{Owner: newest.Owner.Name, IsLive: newest.IsLive(), IsAdopted: isOwnName && (reply.Newest.Owner.Name != c.Writer.Name || c.HasLostKey(&reply.Newest))}
 	}
 	return nil
 }
@@ -99,7 +105,27 @@ func (c *Call) CheckNewest(reply *wire.PrepareReply) error {
 // HasLostKey reports whether newest, to which no adoption has been applied, or the cache proves that another name has taken the key.
 func (c *Call) HasLostKey(newest *record.Header) bool {
 	name := c.Writer.Name
-	return newest.Owner.Name != name && (newest.HasFormerOwner(name) || c.HasCachedLoss)
+	return newest.HasFormerOwner(name) || newest.Owner.Name != name && c.HasCachedLoss
+}
+
+// canResumeLostKey reports whether the leading resumption may replace newest, although the name has lost the key.
+func (c *Call) canResumeLostKey(newest *record.Header) bool {
+	if c.Delivered != nil {
+		// The key may have been lost and adopted again since the delivery.
+		return newest.Owner == c.Writer && newest.IsLive() && *c.Delivered == DeliveredValue{newest.ValueLength, newest.Checksum}
+	}
+	// The read within an agent's SET KEEPTTL, for example, must not end a loss, or the SET would replace a value that its client has not seen.
+	return !c.IsInternal
+}
+
+// GetFormerOwners returns the former owners in the records of a call that replaces newest. A loss outlasts a provisional
+// resumption, and a delete or a release with IfAbsent, which only tests that the key has no value.
+func (c *Call) GetFormerOwners(newest *record.Header) record.FormerOwners {
+	keepsLoss := c.IsProvisional || c.Condition == IfAbsent && (c.Kind == KindDelete || c.Kind == KindReleaseKeepingValue)
+	if keepsLoss && c.HasLostKey(newest) {
+		return newest.GetNextFormerOwnersWith(c.Writer.Name)
+	}
+	return newest.GetNextFormerOwners(c.Writer.Name)
 }
 
 // GetEffect returns the Effect of an acquisition that replaces newest.

@@ -18,7 +18,7 @@ type SentWrite struct {
 	FirstVersion record.Version
 	// ReleaseGenerations holds each generation under which a release or a delete was sent.
 	ReleaseGenerations []uint64
-	// ReplacedHolder and ReplacedExpiryID describe the newest record before the first Write.
+	// ReplacedHolder and ReplacedExpiryID describe the newest record before the first Write. The former also follows its holder's later records.
 	ReplacedHolder   Holder
 	ReplacedExpiryID uint64
 	// IsCancelled says that the last operation has reported its outcome as unknown.
@@ -27,19 +27,30 @@ type SentWrite struct {
 
 func (c *Call) isUnanswered() bool { return c.Sent.Record != nil }
 
-// Holder identifies the name that has a key, and how it got the key.
+// Holder identifies the name that has a key, how it got the key, and the generation of the record that showed so.
 type Holder struct {
-	Name    string
-	lineage record.Lineage
+	Name       string
+	lineage    record.Lineage
+	generation uint64
 }
 
 // GetHolder returns the Holder of the key of newest.
-func GetHolder(newest *record.Header) Holder { return Holder{newest.Owner.Name, newest.Lineage} }
+func GetHolder(newest *record.Header) Holder {
+	return Holder{newest.Owner.Name, newest.Lineage, newest.Version.Generation}
+}
+
+// IsUnchanged reports whether newest proves that acquirer has not had the key since h. If it took the key and the holder took it
+// back, the lineage can be as before. But each forced acquisition skips record.DisplacementGap generations, so that takes two gaps.
+func (h *Holder) IsUnchanged(newest *record.Header, acquirer string) bool {
+	wouldChangeLineage := record.HashName(acquirer) != 0 && !newest.HasFormerOwner(acquirer)
+	return newest.Owner.Name == h.Name && newest.Lineage == h.lineage &&
+		(wouldChangeLineage || newest.Version.Generation < h.generation+2*record.DisplacementGap)
+}
 
 // getAcquireMode returns the mode of the leading acquisition, which forces no owner that CanDisplace rejects. Its repetition changes no value, but must not force a later owner.
 // The writer decides that for all members of a commit together.
 func (c *Call) getAcquireMode(newest *record.Header) record.AcquireMode {
-	if c.isUnanswered() && GetHolder(newest) != c.Sent.ReplacedHolder || c.CanDisplace != nil && !c.CanDisplace(newest.Owner) {
+	if c.isUnanswered() && !c.Sent.ReplacedHolder.IsUnchanged(newest, c.Writer.Name) || c.CanDisplace != nil && !c.CanDisplace(newest.Owner) {
 		return record.AcquireExplicit
 	}
 	return c.Mode
@@ -68,10 +79,10 @@ func isExpiryOf(newest record.Header, expiryID uint64) bool {
 	return newest.IsExpiry() && newest.Expiry.ID == expiryID && !newest.IsRetentionEnd()
 }
 
-// ProvesSave reports whether newest is the expiry of sent, the record of an operation of kind. A TTL runs only once its record is saved.
-// A rewrite shares its Expiry.ID with the record that it replaces.
-func ProvesSave(newest record.Header, kind Kind, sent *record.Record) bool {
-	return !kind.RewritesNewest() && isExpiryOf(newest, sent.Expiry.ID)
+// ProvesSave reports whether newest is the expiry of sent, the record of the call. A TTL runs only once its record is saved.
+// A rewrite, and a put that KeepsExpiry, shares its Expiry.ID with the record that it replaces.
+func (c *Call) ProvesSave(newest record.Header, sent *record.Record) bool {
+	return !c.Kind.RewritesNewest() && !c.KeepsExpiry && isExpiryOf(newest, sent.Expiry.ID)
 }
 
 // IsUnsaved reports whether reply proves that no Write of the call was saved.

@@ -279,6 +279,28 @@ static void test_takeover(void) {
     CHECK(finish_operation(RINGKV_OK, &future) == RINGKV_CLOSED);
 }
 
+/* An item of a scan must replace the program's state before its key is written. */
+static void test_scan_delivery(void) {
+    const ringkv_bytes lost_key = to_bytes("delivery/lost"), served_key = to_bytes("delivery/served");
+    ringkv_writer *zone, *neighbor;
+    ringkv_future *future, *scan;
+    size_t count;
+    CHECK(ringkv_open_writer(client, "delivery", NULL, &zone) == RINGKV_OK && ringkv_open_writer(client, "neighbor", NULL, &neighbor) == RINGKV_OK);
+    CHECK(RUN(ringkv_put, zone, lost_key, to_bytes("old")) == RINGKV_OK && RUN(ringkv_put, zone, served_key, to_bytes("old")) == RINGKV_OK);
+    CHECK(RUN(ringkv_acquire, neighbor, lost_key, 1) == RINGKV_OK && RUN(ringkv_put, neighbor, lost_key, to_bytes("new")) == RINGKV_OK);
+    CHECK(RUN(ringkv_adopt, zone, to_bytes("neighbor"), ringkv_get_epoch(neighbor)) == RINGKV_OK);
+    CHECK(RUN(ringkv_put, zone, lost_key, to_bytes("old")) == RINGKV_NOT_OWNER);
+
+    CHECK(ringkv_load_own_keys(zone, to_bytes("delivery/"), &scan) == RINGKV_OK && ringkv_wait(scan, -1) == RINGKV_OK);
+    CHECK(RUN(ringkv_put, zone, lost_key, to_bytes("old")) == RINGKV_NOT_OWNER && RUN(ringkv_put, zone, served_key, to_bytes("gift")) == RINGKV_OK);
+    const ringkv_item *items = ringkv_get_result(scan, &count);
+    CHECK(count == 2 && is_equal(items[0].value, "new") && is_equal(items[1].value, "old"));
+    CHECK(RUN(ringkv_put, zone, lost_key, items[0].value) == RINGKV_OK && RUN(ringkv_put, zone, served_key, items[1].value) == RINGKV_NOT_OWNER);
+    ringkv_free_future(scan);
+    (void)ringkv_close_writer(zone);
+    (void)ringkv_close_writer(neighbor);
+}
+
 static void test_expiry(void) {
     const ringkv_bytes value = to_bytes("1"), lasting_key = to_bytes("lasting");
     ringkv_writer *leased;
@@ -458,6 +480,7 @@ int main(int argument_count, char **arguments) {
     test_longest_ttl();
     test_null_handles();
     test_takeover();
+    test_scan_delivery();
     test_expiry();
     test_release_deadline();
     test_done(arguments[1]);

@@ -21,7 +21,7 @@ var messageMutations = []mutation{
 	newMutation("ack-leaves-no-receipt", "client/inbox/format.go", "message.kind == kindTransfer {", "true {"),
 	newMutation("failed-commit-blocks-no-key", "client/writer/commit.go", "if c.blocksKeys {", "if false {"),
 	skipStatement("refused-commit-blocks-no-key", "client/inbox/commit.go", "m.config.Writer.BlockKeys(refused.Writes)"),
-	skipStatement("queued-write-is-not-blocked", "client/writer/blocked_keys.go", "w.markBlocked(member.Key, sequence)"),
+	skipStatement("queued-write-is-not-blocked", "client/writer/blocked_keys.go", "w.markBlocked(key, sequence)"),
 	newMutation("transfer-ignores-its-marker", outboxFile, ", Condition: writer.IfAbsent}", "}"),
 	newMutation("outbox-drops-an-uncertain-entry", outboxFile, "case errors.Is(err, writer.ErrOutcomeUnknown):", "case false:"),
 	disableCondition("fence-ignores-a-promise-of-the-outbox", listerFile, "l.store.HasOpenOutboxPromise(state.Span)").caughtBy("TestOutboxOmitsNoLateEntry"),
