@@ -68,7 +68,7 @@ func (c *catalog) listInputs(id runID) (inputs []runID) {
 }
 
 // compactLevel merges the missing runs of runLevel that fall to one of workerCount workers. The first then merges the oldest
-// that another has left undone for two of its turns. A run that cannot be merged does not hold back later ones.
+// that another has left undone until its next turn. A run that cannot be merged does not hold back later ones.
 func (a *Archive) compactLevel(ctx context.Context, runLevel level, workerIndex, workerCount int) error {
 	current, err := a.readCatalog(ctx)
 	if err != nil {
@@ -79,7 +79,7 @@ func (a *Archive) compactLevel(ctx context.Context, runLevel level, workerIndex,
 	for _, id := range current.listMissingRuns(runLevel) {
 		if id.sequence/cutCount%uint64(workerCount) == uint64(workerIndex) {
 			own = append(own, id)
-		} else if workerIndex == 0 && len(overdue) < workerCount && id.sequence+2*uint64(workerCount)*cutCount <= current.newest {
+		} else if workerIndex == 0 && len(overdue) < workerCount && id.sequence+uint64(workerCount)*cutCount <= current.newest {
 			overdue = append(overdue, id)
 		}
 	}

@@ -193,5 +193,5 @@ func TestFirstWorkerMergesTheRunsThatAnotherLeavesUndone(t *testing.T) {
 	require.NoError(t, h.archive.compactLevel(t.Context(), cutLevel+1, 0, 2))
 	merged, err := h.archive.listRuns(t.Context(), cutLevel+1, -1)
 	require.NoError(t, err)
-	require.Equal(t, []uint64{4, 8, 16, 24}, merged)
+	require.Equal(t, []uint64{4, 8, 12, 16, 24}, merged)
 }
