@@ -263,34 +263,3 @@ func (w *Writer) openMailbox(isTool bool) {
 	w.mailbox, w.isTool = inbox.NewMailbox(inbox.Config{Loop: c.loop, Reader: c.reader, Writer: w.core, Logger: c.session.GetLogger()}), isTool
 	w.resumeOutbox()
 }
-
-func (w *Writer) resumeOutbox() {
-	if !w.isTool {
-		w.mailbox.Outbox.Resume()
-	}
-}
-
-// isOutboxKey reports whether Scan and Adopt leave key to the outbox.
-func (w *Writer) isOutboxKey(key string) bool {
-	return !w.isTool && strings.HasPrefix(key, inbox.OutboxPrefix)
-}
-
-// outboxCloseTimeout bounds the wait of Writer.Close for the outbox.
-const outboxCloseTimeout = time.Second
-
-// drainOutbox spares the messages of a closing writer the wait for its restart.
-func (w *Writer) drainOutbox() {
-	ctx, cancel := context.WithTimeout(context.Background(), outboxCloseTimeout)
-	defer cancel()
-	_ = w.client.runOperation(ctx, func(done func(error)) func(error) {
-		isEnded := false
-		finish := func(err error) {
-			if !isEnded {
-				isEnded = true
-				done(err)
-			}
-		}
-		w.mailbox.Outbox.WaitForTransfers(func() { finish(nil) })
-		return finish
-	})
-}

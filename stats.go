@@ -56,7 +56,8 @@ type Stats struct {
 	// HedgeDelay is the current wait before a hedge: 1.25 times the 90th percentile of write latency.
 	HedgeDelay time.Duration
 
-	// OutboxEntries counts the messages of [Batch.Send] that the open writers have yet to finish. OldestOutboxAge is the longest that one has waited in this client.
+	// OutboxEntries counts the messages of [Batch.Send] that the open writers have yet to finish, and one for each outbox that is still being listed.
+	// OldestOutboxAge is the longest that one has waited in this client.
 	OutboxEntries   int
 	OldestOutboxAge time.Duration
 

@@ -1,6 +1,7 @@
 package ringkv
 
 import (
+	"cmp"
 	"bytes"
 	"context"
 	"errors"
@@ -139,7 +140,7 @@ func (w *Writer) DeleteAsync(key string, options ...PutOption) *Future {
 
 // Close refuses new writes, flushes as Flush does with no deadline, and fails the writes
 // that remain. Every call returns the error of that flush, for which a fence alone is none.
-// It waits up to a second for the outbox. The name keeps its keys.
+// It then delivers the name's outbox, and fails with ErrUnavailable if that stalls for Config.Timeout, or at most [DefaultTimeout]. The name keeps its keys.
 func (w *Writer) Close() error {
 	w.closeOnce.Do(func() {
 		w.mutex.Lock()
@@ -148,7 +149,7 @@ func (w *Writer) Close() error {
 		cursor := w.failures.NewCursor(callerSource)
 		w.closeError = w.startCursorFlush(cursor)(context.Background())
 		cursor.SettleReports()
-		w.drainOutbox()
+		w.closeError = cmp.Or(w.closeError, w.drainOutbox(context.Background(), min(w.client.config.Timeout, DefaultTimeout)))
 		w.client.loop.Call(func() {
 			w.core.Close()
 			w.mailbox.Close()

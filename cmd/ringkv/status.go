@@ -47,6 +47,7 @@ With --relays, show those relays instead.`,
 			if err != nil {
 				return err
 			}
+			cluster.addOutboxWarning(ctx, client, status)
 			if recovery.AddAdvice(ctx, client, status); *isJSON {
 				return printJSON(status)
 			}

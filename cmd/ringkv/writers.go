@@ -10,11 +10,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/operations/backup"
 	"github.com/helmsgate/ringkv/internal/operations/printable"
 )
 
 func newWriterCommand() *cobra.Command {
-	return newParentCommand("writer", "List, close or retire writer names", newWriterListCommand(), newWriterCloseCommand(), newWriterRetireCommand())
+	return newParentCommand("writer", "List, close or retire writer names, or deliver their messages",
+		newWriterListCommand(), newWriterCloseCommand(), newWriterRetireCommand(), newWriterDeliverCommand())
 }
 
 func newWriterListCommand() *cobra.Command {
@@ -59,8 +61,9 @@ func newWriterCloseCommand() *cobra.Command {
 		Use:   "close PREFIX",
 		Short: "Close the writer names that crashed processes have left open",
 		Long: `List the names under PREFIX that are open, have no lease and are connected to no node.
-With --force, close them, so that the controller can make room for new names. They keep
-their keys and can be opened again. A process that is only cut off or paused is fenced.`,
+With --force, close them, so that the controller can make room for new names, and deliver
+their outboxes. They keep their keys and can be opened again. A process that is only cut
+off or paused is fenced.`,
 		Args: requireArguments(1, 1),
 	}
 	cluster := newClusterFlags(command, 10*time.Minute, "the command")
@@ -82,6 +85,13 @@ their keys and can be opened again. A process that is only cut off or paused is 
 				if verb, err = "closed", client.CloseWriters(ctx, writers); err != nil {
 					return err
 				}
+				err = cluster.runWithStrandedOutboxes(ctx, client, func(stranded *backup.StrandedOutboxes) error {
+					stranded.SelectOwners(func(name string) bool { return name != "" && strings.HasPrefix(name, arguments[0]) })
+					return stranded.Deliver(ctx)
+				})
+				if err != nil {
+					return fmt.Errorf("the names are closed, but their messages may be undelivered: %w", err)
+				}
 			}
 			for _, listed := range writers {
 				fmt.Fprintln(stdout, verb, printable.Quote(listed.Name))
@@ -96,8 +106,8 @@ func newWriterRetireCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "retire NAME",
 		Short: "Fence a writer name permanently and release its keys",
-		Long: `Fence a writer name permanently, and release its keys with their values, so that any
-writer can acquire them. Repeat the command if it was interrupted.`,
+		Long: `Fence a writer name permanently, deliver its outbox, and release its keys with their values,
+so that any writer can acquire them. Repeat the command if it was interrupted.`,
 		Args: requireArguments(1, 1),
 	}
 	cluster := newClusterFlags(command, 10*time.Minute, "the command")

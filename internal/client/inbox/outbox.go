@@ -2,6 +2,7 @@ package inbox
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
+
+// IsEntryKey reports whether key is that of a message in an outbox, and not of its marker.
+func IsEntryKey(key string) bool { return strings.HasPrefix(key, entryPrefix) }
 
 // transferOverheadBytes approximates the memory of a transfer and of its writes, beyond its body.
 const transferOverheadBytes = 2 << 10
@@ -26,8 +30,11 @@ type Outbox struct {
 	config Config
 	// transfers is indexed by ID, which an entry shares with its marker.
 	transfers map[string]*transfer
-	// listingCount is the number of calls of Resume that have yet to list every range.
-	listingCount int
+	// listingCount is the number of calls of Resume that have yet to list every range. It has been positive since listingStartTime.
+	listingCount     int
+	listingStartTime time.Duration
+	// progressTime is when a transfer or a listing last ended.
+	progressTime time.Duration
 	idleWaiters  []func()
 }
 
@@ -36,9 +43,11 @@ type transfer struct {
 	outbox *Outbox
 	// A key is empty until it is known.
 	id, entryKey, markerKey string
-	startTime               time.Duration
-	reservedBytes           int64
-	failureCount            int
+	// lateEntryKey is an entry that was listed while the transfer knew only its marker.
+	lateEntryKey  string
+	startTime     time.Duration
+	reservedBytes int64
+	failureCount  int
 }
 
 func newOutbox(config Config) *Outbox {
@@ -46,38 +55,81 @@ func newOutbox(config Config) *Outbox {
 }
 
 // GetBacklog returns the number of entries that are being moved, and the longest time for which one has been.
+// An unfinished listing counts as one entry.
 func (o *Outbox) GetBacklog() (entryCount int, oldestAge time.Duration) {
-	for _, running := range o.transfers {
-		oldestAge = max(oldestAge, o.config.Loop.Now()-running.startTime)
+	now := o.config.Loop.Now()
+	if o.listingCount > 0 {
+		entryCount, oldestAge = 1, now-o.listingStartTime
 	}
-	return len(o.transfers), oldestAge
+	for _, running := range o.transfers {
+		oldestAge = max(oldestAge, now-running.startTime)
+	}
+	return entryCount + len(o.transfers), oldestAge
 }
 
 // IsIdle reports whether the outbox has finished all that it knows of.
 func (o *Outbox) IsIdle() bool { return len(o.transfers) == 0 && o.listingCount == 0 }
 
-// WaitForTransfers calls done once no entry is being moved, possibly before it returns.
-func (o *Outbox) WaitForTransfers(done func()) {
-	if len(o.transfers) == 0 {
-		done()
-	} else {
-		o.idleWaiters = append(o.idleWaiters, done)
+// Drain calls done once, possibly before it returns: with nil when the outbox is idle or the writer has stopped, and with an
+// ErrUnavailable when no transfer or listing has ended for stallTimeout. cancel passes done its cause, unless done has been called.
+func (o *Outbox) Drain(stallTimeout time.Duration, done func(error)) (cancel func(cause error)) {
+	loop, startTime, isDone := o.config.Loop, o.config.Loop.Now(), false
+	finish := func(err error) {
+		if !isDone {
+			isDone = true
+			done(err)
+		}
+	}
+	var checkProgress func()
+	checkProgress = func() {
+		switch remaining := max(startTime, o.progressTime) + stallTimeout - loop.Now(); {
+		case isDone || o.IsIdle() || o.config.Writer.IsStopped():
+			finish(nil)
+		case remaining > 0:
+			loop.After(remaining, checkProgress)
+		case len(o.transfers) > 0:
+			finish(fmt.Errorf("%w: none of the %d messages in the outbox was delivered within %v", session.ErrUnavailable, len(o.transfers), stallTimeout))
+		default:
+			finish(fmt.Errorf("%w: the outbox was not listed within %v, and may have messages", session.ErrUnavailable, stallTimeout))
+		}
+	}
+	if checkProgress(); !isDone {
+		o.idleWaiters = append(o.idleWaiters, func() { finish(nil) })
+	}
+	return finish
+}
+
+// recordProgress follows the end of a transfer or a listing.
+func (o *Outbox) recordProgress() {
+	if o.progressTime = o.config.Loop.Now(); o.IsIdle() {
+		for _, done := range o.idleWaiters {
+			done()
+		}
+		o.idleWaiters = nil
 	}
 }
 
 // Resume finishes the entries and markers that the name owns. Call it after the writer has opened, and after each adoption that may have applied.
 func (o *Outbox) Resume() {
-	o.listingCount++
+	if o.listingCount++; o.listingCount == 1 {
+		o.listingStartTime = o.config.Loop.Now()
+	}
 	o.listKeys(0)
+}
+
+// ResumeKeys finishes the entries and markers of keys, which is sorted. It acquires those without an owner, and skips those of other names.
+func (o *Outbox) ResumeKeys(keys []string) {
+	for _, key := range keys {
+		o.resumeKey(key)
+	}
 }
 
 func (o *Outbox) listKeys(failureCount int) {
 	o.config.Writer.ListOutbox(o.config.ListTimeout, func(keys []string, err error) {
-		for _, key := range keys {
-			o.resumeKey(key)
-		}
+		o.ResumeKeys(keys)
 		if err == nil || o.config.Writer.IsStopped() {
 			o.listingCount--
+			o.recordProgress()
 		} else {
 			o.retryLater(failureCount, func() { o.listKeys(failureCount + 1) })
 		}
@@ -88,12 +140,14 @@ func (o *Outbox) retryLater(failureCount int, retry func()) {
 	o.config.Loop.After(eventloop.DrawBackoff(o.config.Loop, o.config.MaxRetryDelay/1000, o.config.MaxRetryDelay, failureCount), retry)
 }
 
-// resumeKey relies on the order of a listing, in which an entry precedes its marker.
+// resumeKey starts a transfer from the first of its keys. An entry precedes its marker, unless its range is listed later.
 func (o *Outbox) resumeKey(key string) {
 	switch t, isNew := o.findOrAddTransfer(getOutboxID(key)); {
-	case strings.HasPrefix(key, entryPrefix) && isNew:
+	case IsEntryKey(key) && isNew:
 		t.entryKey = key
 		t.loadEntry()
+	case IsEntryKey(key):
+		t.lateEntryKey = key
 	case strings.HasPrefix(key, markerPrefix):
 		if t.markerKey = key; isNew {
 			t.loadMarker()
@@ -147,12 +201,10 @@ func (t *transfer) reserveBytes(byteCount int64) {
 func (t *transfer) finish() {
 	o := t.outbox
 	t.reserveBytes(-t.reservedBytes)
-	if delete(o.transfers, t.id); len(o.transfers) == 0 {
-		for _, done := range o.idleWaiters {
-			done()
-		}
-		o.idleWaiters = nil
+	if delete(o.transfers, t.id); t.entryKey == "" && t.lateEntryKey != "" {
+		o.resumeKey(t.lateEntryKey)
 	}
+	o.recordProgress()
 }
 
 // runStep repeats the operation that build returns until handle accepts its result, or the writer stops.
@@ -235,7 +287,12 @@ func (t *transfer) forwardEntry(value []byte) {
 	message := (&Message{kind: kindTransfer, Body: body}).encode()
 	t.markerKey = formatOutboxKey(markerPrefix, ring.GetTag(address), t.id)
 	t.reserveBytes(int64(len(message)))
+	// Another name that has listed the absent marker acquires it before its delete, and may stop in between. The marker belongs with the entry.
+	isMarkerForeign := false
 	t.runStep(func() *writer.Operation {
+		if isMarkerForeign {
+			return &writer.Operation{Kind: writer.KindAcquire, Key: t.markerKey, Mode: record.AcquireForce}
+		}
 		commit := &writer.Operation{}
 		// Two small members are within the limits.
 		_ = commit.SetMembers([]writer.Operation{
@@ -244,8 +301,8 @@ func (t *transfer) forwardEntry(value []byte) {
 		})
 		return commit
 	}, func(result writer.Result) bool {
-		isDelivered := result.Err == nil || errors.Is(result.Err, writer.ErrExists)
-		if isDelivered {
+		isDelivered := !isMarkerForeign && (result.Err == nil || errors.Is(result.Err, writer.ErrExists))
+		if isMarkerForeign = !isMarkerForeign && isForeign(result.Err); isDelivered {
 			t.deleteEntry()
 		}
 		return isDelivered

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv/internal/client/control"
+	"github.com/helmsgate/ringkv/internal/client/inbox"
 	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/writer"
@@ -19,11 +21,11 @@ import (
 
 const (
 	maxConcurrentReleases = 64
-	// listTimeout bounds the wait for one page of a writer's keys.
+	// listTimeout bounds the wait for one page of a writer's keys, or for one message of its outbox.
 	listTimeout = 10 * time.Second
 )
 
-// RetireWriter fences name permanently, releases its keys with their newest values,
+// RetireWriter fences name permanently, delivers its outbox, releases its other keys with their newest values,
 // and returns their number. Repeating it finishes an interrupted call.
 func (c *Client) RetireWriter(ctx context.Context, name string) (int64, error) {
 	current, err := c.GetRing(ctx)
@@ -51,6 +53,9 @@ func (c *Client) RetireWriter(ctx context.Context, name string) (int64, error) {
 		return 0, fmt.Errorf("fence writer %q: %w", name, err)
 	}
 	defer c.loop.Call(retired.Close)
+	if err := c.deliverOutbox(ctx, retired, connections.GetLogger()); err != nil {
+		return 0, fmt.Errorf("deliver the outbox of writer %q: %w; the name is retired, so repeat the command", name, err)
+	}
 	keys, err := awaitOnLoop(ctx, c, func(done func([]string, error)) { retired.ListKeys("", listTimeout, done) })
 	if err != nil {
 		return 0, fmt.Errorf("list the keys of writer %q: %w", name, err)
@@ -90,6 +95,16 @@ func (c *Client) openRetiredWriter(ctx context.Context, connections *session.Ses
 		connections.AddListener(config.Control)
 		writer.NewDispatcher(config).OpenWriter(name, writer.Options{Epoch: retirement.Epoch, Adoptions: retirement.Adoptions}, done)
 	})
+}
+
+// deliverOutbox also returns nil if retired has been fenced, which then fails its listing.
+func (c *Client) deliverOutbox(ctx context.Context, retired *writer.Writer, logger *slog.Logger) error {
+	_, err := awaitOnLoop(ctx, c, func(done func(struct{}, error)) {
+		outbox := inbox.NewMailbox(inbox.Config{Loop: c.loop, Writer: retired, Logger: logger}).Outbox
+		outbox.Resume()
+		outbox.Drain(listTimeout, func(err error) { done(struct{}{}, err) })
+	})
+	return err
 }
 
 // releaseKey fails with writer.ErrNotOwner if key has passed to another owner.

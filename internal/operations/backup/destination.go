@@ -81,6 +81,10 @@ type clusterDestination struct {
 
 // NewClusterDestination returns a Destination that writes to a cluster.
 func NewClusterDestination(config DestinationConfig) Destination {
+	return newClusterDestination(config)
+}
+
+func newClusterDestination(config DestinationConfig) *clusterDestination {
 	config.Identity.Role = cmp.Or(config.Identity.Role, security.RoleOperator)
 	releasingName := fmt.Sprintf("%s-%016x", releasingWriterName, rand.Uint64())
 	if !config.Identity.CanUseWriter(releasingName) {

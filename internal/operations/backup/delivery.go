@@ -1,0 +1,117 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/client/inbox"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
+)
+
+// StrandedOutboxes is the outbox keys that no open writer will finish: those without an owner, and those of names whose last epoch has ended.
+type StrandedOutboxes struct {
+	destination *clusterDestination
+	// keys has the sorted entries and markers of each owner. The empty name has those without one.
+	keys map[string][]string
+}
+
+// FindStrandedOutboxes reads the outbox keys of the cluster of config, and changes nothing.
+func FindStrandedOutboxes(ctx context.Context, config DestinationConfig) (*StrandedOutboxes, error) {
+	d := newClusterDestination(config)
+	keys, err := d.listOutboxKeys(ctx)
+	if err != nil || len(keys) == 0 {
+		return &StrandedOutboxes{}, err
+	}
+	err = runWithTimeout(ctx, d.Timeout, func(ctx context.Context) error {
+		events, err := d.Client.NewWriterWatch("").Poll(ctx)
+		for _, event := range events {
+			if d.epochs[event.Name] = event.Epoch; event.State == ringkv.WriterAlive {
+				delete(keys, event.Name)
+			}
+		}
+		return err
+	})
+	return &StrandedOutboxes{destination: d, keys: keys}, err
+}
+
+// ListEntries returns the sorted keys of the undelivered messages.
+func (s *StrandedOutboxes) ListEntries() (entries []string) {
+	for _, keys := range s.keys {
+		entries = append(entries, keys...)
+	}
+	slices.Sort(entries)
+	return slices.DeleteFunc(entries, func(key string) bool { return !inbox.IsEntryKey(key) })
+}
+
+// SelectOwners omits the keys of the owners that isSelected rejects.
+func (s *StrandedOutboxes) SelectOwners(isSelected func(name string) bool) {
+	maps.DeleteFunc(s.keys, func(name string, _ []string) bool { return !isSelected(name) })
+}
+
+// Deliver opens each owner's name as a tool, and delivers its outbox. It fences no process. Repeating it finishes an interrupted call.
+func (s *StrandedOutboxes) Deliver(ctx context.Context) error {
+	if len(s.keys) == 0 {
+		return nil
+	}
+	d := s.destination
+	names, err := d.Admin.ListWriterNames(ctx)
+	if err != nil {
+		return err
+	}
+	var errs []error
+	// The keys without an owner come last: such a marker can be deleted only after its entry.
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(s.keys))) {
+		switch {
+		case name == "":
+			err = d.deliverOutbox(ctx, d.releasingName, s.keys[name])
+		case names[name].IsRetired:
+			_, err = d.Admin.RetireWriter(ctx, name)
+		default:
+			err = d.deliverOutbox(ctx, name, nil)
+		}
+		errs = append(errs, err)
+	}
+	return errors.Join(errs...)
+}
+
+// listOutboxKeys returns the sorted outbox keys of each owner.
+func (d *clusterDestination) listOutboxKeys(ctx context.Context) (map[string][]string, error) {
+	var items []ringkv.Item
+	for item, err := range client.GetTarget(d.Client).ScanSavedKeys(ctx, inbox.OutboxPrefix) {
+		if err != nil {
+			return nil, err
+		}
+		items = append(items, item)
+	}
+	if err := d.resolveOwners(ctx, items); err != nil {
+		return nil, err
+	}
+	keys := map[string][]string{}
+	for _, item := range items {
+		keys[item.Owner] = append(keys[item.Owner], item.Key)
+	}
+	return keys, nil
+}
+
+// deliverOutbox delivers the outbox of name and unownedKeys, unless name has been opened since d.epochs was read.
+func (d *clusterDestination) deliverOutbox(ctx context.Context, name string, unownedKeys []string) error {
+	var writer *ringkv.Writer
+	err := runWithTimeout(ctx, d.Timeout, func(ctx context.Context) (err error) {
+		writer, err = d.Client.OpenWriter(ctx, name, admin.MarkAsTool, admin.WithToolLease(d.Timeout, false), admin.IfCheckedEpoch(d.epochs[name]))
+		return err
+	})
+	if admin.IsPreempted(err) {
+		return fmt.Errorf("writer %q was opened meanwhile, so repeat the command", name)
+	} else if err != nil {
+		return err
+	}
+	if err := client.GetTarget(writer).DeliverOutbox(ctx, unownedKeys); err != nil {
+		return err
+	}
+	return writer.Close()
+}
