@@ -1,8 +1,8 @@
 package ringkv
 
 import (
-	"cmp"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"

@@ -90,8 +90,8 @@ func TestStatusNamesStrandedEntriesAndOneCommandDeliversThem(t *testing.T) {
 	require.Equal(t, 4, strings.Count(cluster.run("writer", "deliver", "--dry-run").requireSuccess(), "deliver outbox/"))
 
 	require.Equal(t, "delivered 4 messages\n", cluster.run("writer", "deliver").requireSuccess())
-	require.Equal(t, "delivered 0 messages\n", cluster.run("writer", "deliver").requireSuccess())
 	cluster.requireKeys(expectedKeys...)
+	require.Equal(t, "delivered 0 messages\n", cluster.run("writer", "deliver").requireSuccess())
 	require.Empty(t, cluster.getStatus("--wait").Warnings)
 	putValues(t, running, map[string]string{"unfenced": "1"})
 }

@@ -325,8 +325,8 @@ func (t *transfer) deleteKey(key string, done func()) {
 		switch refusal, isRefusal := errors.AsType[*writer.NotOwnerError](result.Err); {
 		case result.Err == nil || isRefusal && !refusal.IsLive:
 			done()
-		case isRefusal && refusal.Owner == t.outbox.config.Writer.GetIdentity().Name:
-			// The name has lost the key, and an adoption has brought it back.
+		case isRefusal && (refusal.Owner == "" || refusal.Owner == t.outbox.config.Writer.GetIdentity().Name):
+			// The key was released, or the name has lost it and an adoption has brought it back.
 			t.loadKey(key, func([]byte) { t.deleteKey(key, done) })
 		case isRefusal:
 			t.finish()
