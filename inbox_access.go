@@ -64,8 +64,13 @@ func (a writerAccess) FilterUnsettled(addresses []string) []string {
 	return addresses
 }
 
-// IsMessagePending reports whether address is subscribed, and has a pending message with id.
+// IsMessagePending reports whether address is subscribed, and has a pending message with id, or one that has expired since its delivery.
 func (a writerAccess) IsMessagePending(address, id string) bool {
 	_, isPending := a.writer.mailbox.Queue.FindMessage(address, id)
-	return isPending
+	return isPending || a.CheckMessageID(address, id) != nil
+}
+
+// CheckMessageID returns why FindMessage refuses id, if that is because a delivered message with id has expired.
+func (a writerAccess) CheckMessageID(address, id string) error {
+	return a.writer.mailbox.Queue.CheckID(address, id)
 }

@@ -38,7 +38,7 @@ func TestInbox(t *testing.T) {
 	config := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses(), Timeout: time.Minute}
 	for name, run := range map[string]func(*testing.T, ringkv.Config){
 		"gift": testGiftFollowsItsAddress, "call": testCallReturnsTheReply, "failed commit": testFailedAckBlocksItsKeys,
-		"transfer": testTransferLeavesNoKey, "limits": testMessageLimits, "expiry": testExpiredMessage, "stock": testCallsSellAStockOnce,
+		"transfer": testTransferLeavesNoKey, "limits": testMessageLimits, "expiry": testExpiredMessage, "receipt": testAckOutlastsItsReceipt, "stock": testCallsSellAStockOnce,
 	} {
 		t.Run(name, func(t *testing.T) { run(t, config) })
 	}
@@ -208,7 +208,37 @@ func testExpiredMessage(t *testing.T, config ringkv.Config) {
 	})
 	message := receiveMessage(t, zone)
 	require.ErrorContains(t, group.Wait(), "has expired")
-	require.NoError(t, zone.Commit(t.Context(), newAck(message, "")), "a delivered message can be acknowledged after its deadline")
+	require.ErrorIs(t, zone.Commit(t.Context(), newAck(message, "")), ringkv.ErrNotFound)
+
+	require.NoError(t, client.Send(t.Context(), "{late}", "1", []byte("new")))
+	requireSubscription(t, zone, "{late}")
+	require.ErrorIs(t, zone.Commit(t.Context(), newAck(message, "")), ringkv.ErrNotFound, "a new message has its ID")
+	requireSubscription(t, zone, "{late}")
+	message = receiveMessage(t, zone)
+	require.Equal(t, "new", string(message.Body))
+	require.NoError(t, zone.Commit(t.Context(), newAck(message, "")))
+}
+
+func testAckOutlastsItsReceipt(t *testing.T, config ringkv.Config) {
+	client, zone := startWriter(t, config, "receipts")
+	for id, ttl := range map[string][]ringkv.SendOption{"lasting": nil, "timed": {ringkv.TTL(time.Hour)}} {
+		requireSubscription(t, zone, "{twice}")
+		options := append(ttl, ringkv.DeduplicateFor(time.Millisecond))
+		require.NoError(t, client.Send(t.Context(), "{twice}", id, nil, options...))
+		first := receiveMessage(t, zone)
+		require.NoError(t, zone.Commit(t.Context(), newAck(first, "")))
+		require.Eventually(t, func() bool {
+			item, err := client.Get(t.Context(), "inbox/{twice}/"+id)
+			return err == nil && !item.Found
+		}, time.Minute, 10*time.Millisecond)
+		require.ErrorIs(t, zone.Commit(t.Context(), newAck(first, "")), ringkv.ErrNotFound, id)
+
+		require.NoError(t, client.Send(t.Context(), "{twice}", id, nil, options...))
+		requireSubscription(t, zone, "{twice}")
+		require.ErrorIs(t, zone.Commit(t.Context(), newAck(first, "")), ringkv.ErrNotFound, id)
+		requireSubscription(t, zone, "{twice}")
+		require.NoError(t, zone.Commit(t.Context(), newAck(receiveMessage(t, zone), "")))
+	}
 }
 
 func TestAdoptionDoesNotLetAFormerOwnerSaveItsStaleMemory(t *testing.T) {

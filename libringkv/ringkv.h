@@ -30,7 +30,7 @@ typedef enum ringkv_status {
     RINGKV_DENIED = 9,          /* The credential does not allow the call. */
     RINGKV_CLOSED = 10,         /* The client is closed, or this process is a fork. */
     RINGKV_INVALID = 11,        /* An argument or the configuration is wrong. */
-    RINGKV_NOT_FOUND = 12,      /* The key of a write with RINGKV_IF_EXISTS has no value, or a message was acknowledged before. */
+    RINGKV_NOT_FOUND = 12,      /* The key of a write with RINGKV_IF_EXISTS has no value, or a message is acknowledged or has expired. */
     RINGKV_EXISTS = 13,         /* The key of ringkv_create, or of a put with RINGKV_IF_ABSENT, has a value, whoever owns it. */
     RINGKV_CONFLICT = 14,       /* The key of a comparison has another version. */
     RINGKV_INBOX_FULL = 15      /* The address of a message has max_inbox_keys. */

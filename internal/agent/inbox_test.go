@@ -8,7 +8,9 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
 // connectOwner returns a connection that owns address and has subscribed to it.
@@ -149,4 +151,26 @@ func testInvalidMessages(t *testing.T, config agent.Config) {
 		require.Error(t, runTransaction(t, client, []any{"SET", "{a}", "1"}, []any{"RKV.SEND", "{b}", "twice", ""}, append([]any{"RKV.SEND", "{b}"}, options...)))
 	}
 	requireReply(t, client, []any{}, "RKV.SCAN", "inbox/{")
+}
+
+func TestAckOfAnExpiredMessageLeavesANewOneWithItsID(t *testing.T) {
+	t.Parallel()
+	const bob = "player/{bob}"
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
+	zone := connectOwner(t, startAgent(t, agent.Config{Client: cluster, WriterName: "zone", WriteTimeout: testTimeout, StateDirectory: t.TempDir()}), bob)
+	messages := newReceiver(t, zone)
+	sendAndReceive := func(body string, options ...any) (isReceived bool) {
+		requireReply(t, zone, "OK", append([]any{"RKV.SEND", bob, "daily", body}, options...)...)
+		return len(messages.receiveMessages("BLOCK", 100)) > 0
+	}
+	// The first message may expire before its delivery, and the second is a duplicate until the first has expired.
+	for !sendAndReceive("potion", "PX", 200) {
+	}
+	for !sendAndReceive("sword") {
+	}
+	require.ErrorContains(t, runTransaction(t, zone, []any{"SET", bob, "potion"}, []any{"RKV.ACK", bob, "daily"}), "has expired")
+	require.NoError(t, zone.Do(t.Context(), "RKV.ACQUIRE", bob).Err())
+	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", bob)
+	require.Equal(t, []any{[]any{bob, "daily", "sword"}}, messages.receiveMessages("BLOCK", 0))
+	require.NoError(t, runTransaction(t, zone, []any{"SET", bob, "sword"}, []any{"RKV.ACK", bob, "daily"}))
 }

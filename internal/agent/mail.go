@@ -59,6 +59,9 @@ func (s *stagedWrites) addMail(writer *ringkv.Writer) error {
 	for index, staged := range s.acknowledgements {
 		message, isFound := writer.FindMessage(staged.Address, staged.ID)
 		if !isFound {
+			if err := client.GetTarget(writer).CheckMessageID(staged.Address, staged.ID); err != nil {
+				return fmt.Errorf("nothing was written: %w; acquire the keys again, and repeat RKV.SUBSCRIBE", err)
+			}
 			return fmt.Errorf("nothing was written: the message %.64q of %.64q is acknowledged, or was not received since RKV.SUBSCRIBE", staged.ID, staged.Address)
 		}
 		s.batch.Ack(message, s.acknowledgementReplies[index])

@@ -46,9 +46,10 @@ const (
 type kind byte
 
 const (
-	// kindMessage is replaced by a receipt, and so is kindExpiringMessage, which has a TTL.
+	// kindMessage is replaced by a receipt.
 	kindMessage kind = 0xf8 + iota
-	kindExpiringMessage
+	// This one, which release 0.5 gives a message with a TTL, means the same.
+	_
 	// kindTransfer comes from an outbox, which never repeats it. Its acknowledgement deletes it.
 	kindTransfer
 	kindReceipt
@@ -62,6 +63,8 @@ type Message struct {
 
 	kind          kind
 	deduplication time.Duration
+	// generation is that of the write that has created the message, which a recovery's copy keeps. It tells the message from a later one with its ID.
+	generation uint64
 }
 
 var (
@@ -104,17 +107,19 @@ func parseValue(value []byte) Message {
 
 // GetToken encodes all of m but its Body, in at most record.MaxKeyBytes.
 func (m *Message) GetToken() string {
-	return string((&Message{kind: m.kind, deduplication: m.deduplication, Body: []byte(GetKey(m.Address, m.ID))}).encode())
+	identity := append(binary.BigEndian.AppendUint64(nil, m.generation), GetKey(m.Address, m.ID)...)
+	return string((&Message{kind: m.kind, deduplication: m.deduplication, Body: identity}).encode())
 }
 
 // ParseToken reverses GetToken, or returns the zero Message.
 func ParseToken(token string) Message {
+	const generationBytes = 8
 	parsed := parseValue([]byte(token))
-	address, id, isMessageKey := parseKey(string(parsed.Body))
+	address, id, isMessageKey := parseKey(string(parsed.Body[min(generationBytes, len(parsed.Body)):]))
 	if !isMessageKey {
 		return Message{}
 	}
-	return Message{Address: address, ID: id, kind: parsed.kind, deduplication: parsed.deduplication}
+	return Message{Address: address, ID: id, kind: parsed.kind, deduplication: parsed.deduplication, generation: binary.BigEndian.Uint64(parsed.Body)}
 }
 
 func (m *Message) isPending() bool { return m.kind != 0 && m.kind != kindReceipt }
@@ -141,11 +146,14 @@ func checkLength(field string, byteCount, limit int) error {
 	return nil
 }
 
-// ErrAcknowledged is the error of a commit that acknowledges a message a second time.
-var ErrAcknowledged = fmt.Errorf("%w: the message has been acknowledged or deleted", writer.ErrNotFound)
+// The errors of a commit that acknowledges a message that is no longer pending.
+var (
+	ErrAcknowledged = fmt.Errorf("%w: the message has been acknowledged", writer.ErrNotFound)
+	ErrRemoved      = fmt.Errorf("%w: the message has expired, or has been acknowledged or deleted", writer.ErrNotFound)
+)
 
-// NewAck returns the member of a commit that acknowledges message. Its phase 1 must find the message, so only one such commit is saved,
-// whatever any view has shown. A message that has expired since its delivery can still be acknowledged.
+// NewAck returns the member of a commit that acknowledges message. Its phase 1 must find that very message, so only one such commit is saved,
+// whatever any view has shown. For example, if message expires and a new one gets its ID, the commit fails and the new one stays.
 func NewAck(message Message, reply []byte) (writer.Operation, error) {
 	if !message.isPending() {
 		return writer.Operation{}, fmt.Errorf("%w: Ack needs a message that the writer has received", writer.ErrInvalid)
@@ -153,31 +161,25 @@ func NewAck(message Message, reply []byte) (writer.Operation, error) {
 	if err := checkLength("reply", len(reply), MaxBodyBytes); err != nil {
 		return writer.Operation{}, err
 	}
-	key, check := GetKey(message.Address, message.ID), writer.Precondition(requirePending)
+	key, check := GetKey(message.Address, message.ID), writer.Precondition(func(newest record.Record) error { return requirePending(newest, message.generation) })
 	if message.kind == kindTransfer {
 		return writer.NewOverwrite(key, nil, writer.Timer{}, check), nil
-	}
-	if message.kind == kindExpiringMessage {
-		check = requirePendingOrAbsent
 	}
 	receipt := Message{kind: kindReceipt, Body: reply}
 	return writer.NewOverwrite(key, receipt.encode(), writer.Timer{TTL: message.deduplication}, check), nil
 }
 
-func requirePending(newest record.Record) error {
+// requirePending returns nil if newest is the message that was created in generation.
+func requirePending(newest record.Record, generation uint64) error {
 	return record.WithValue(newest.Header, newest.Value, func(value []byte) error {
-		if stored := parseValue(value); !stored.isPending() {
+		switch stored := parseValue(value); {
+		case stored.kind == kindReceipt:
 			return ErrAcknowledged
+		case !stored.isPending() || newest.Version.GetOriginalGeneration() != generation:
+			return ErrRemoved
 		}
 		return nil
 	})
-}
-
-func requirePendingOrAbsent(newest record.Record) error {
-	if !newest.IsLive() {
-		return nil
-	}
-	return requirePending(newest)
 }
 
 func requireAbsent(newest record.Record) error {

@@ -11,7 +11,7 @@ import (
 )
 
 func TestLargestMessageHasAValidKeyAndToken(t *testing.T) {
-	largest := Message{Address: "{a}" + strings.Repeat("/", MaxAddressBytes-3), ID: strings.Repeat("%", MaxIDBytes), kind: kindMessage, deduplication: record.MaxTTL}
+	largest := Message{Address: "{a}" + strings.Repeat("/", MaxAddressBytes-3), ID: strings.Repeat("%", MaxIDBytes), kind: kindMessage, deduplication: record.MaxTTL, generation: 1<<64 - 1}
 	require.LessOrEqual(t, len(largest.GetToken()), record.MaxKeyBytes)
 	require.Equal(t, largest, ParseToken(largest.GetToken()))
 }

@@ -178,7 +178,7 @@ func (m *Mailbox) handleChange(item view.Item) {
 	address, id, isMessageKey := parseKey(item.Key)
 	if current := m.subscriptions[address]; isMessageKey && current != nil && current.isLoaded {
 		message := parseValue(item.Value)
-		message.Address, message.ID = address, id
+		message.Address, message.ID, message.generation = address, id, item.Version.GetOriginalGeneration()
 		m.Queue.setMessage(message)
 	}
 }

@@ -15,6 +15,8 @@ type Queue struct {
 	// deliveries holds the same *delivery values, oldest first. TakeMessages has returned those up to takenSequence.
 	deliveries                  list.List
 	lastSequence, takenSequence uint64
+	// expired holds the IDs of the taken messages that have left without a receipt.
+	expired expiredIDs
 	// ready is created on demand, and closed and cleared at the next delivery.
 	ready chan struct{}
 }
@@ -80,36 +82,52 @@ func (q *Queue) HasMessages(address string) bool {
 	return len(q.pending[address]) > 0
 }
 
-// FindMessage returns a pending message of a subscribed address, whether or not it has been taken.
+// FindMessage returns a pending message of a subscribed address, whether or not it has been taken, unless CheckID refuses its ID.
 func (q *Queue) FindMessage(address, id string) (Message, bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if found := q.pending[address][id]; found != nil {
+	if found := q.pending[address][id]; found != nil && q.expired.checkID(address, id) == nil {
 		return found.Message, true
 	}
 	return Message{}, false
 }
 
-// setMessage follows a change of the key of message, which need not be pending.
+// CheckID returns an error if id may stand for a message of address that has expired since it was taken. A caller
+// that keeps only IDs would otherwise acknowledge a new message with that ID in its place.
+func (q *Queue) CheckID(address, id string) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.expired.checkID(address, id)
+}
+
+// setMessage follows a change of the key of message, which need not be pending. The view may have skipped the end of an earlier message of that key.
 func (q *Queue) setMessage(message Message) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	switch known := q.pending[message.Address][message.ID]; {
-	case known != nil && !message.isPending():
+	if known := q.pending[message.Address][message.ID]; known != nil {
+		if message.isPending() && message.generation == known.generation {
+			return
+		}
 		q.deliveries.Remove(known.element)
 		delete(q.pending[message.Address], message.ID)
-	case known == nil && message.isPending():
-		if q.pending == nil {
-			q.pending = map[string]map[string]*delivery{}
+		// The ID of a transfer is never used again.
+		if known.sequence <= q.takenSequence && message.kind != kindReceipt && known.kind != kindTransfer {
+			q.expired.addID(message.Address, message.ID)
 		}
-		if q.pending[message.Address] == nil {
-			q.pending[message.Address] = map[string]*delivery{}
-		}
-		q.lastSequence++
-		added := &delivery{Message: message, sequence: q.lastSequence}
-		added.element, q.pending[message.Address][message.ID] = q.deliveries.PushBack(added), added
-		q.signalReady()
 	}
+	if !message.isPending() {
+		return
+	}
+	if q.pending == nil {
+		q.pending = map[string]map[string]*delivery{}
+	}
+	if q.pending[message.Address] == nil {
+		q.pending[message.Address] = map[string]*delivery{}
+	}
+	q.lastSequence++
+	added := &delivery{Message: message, sequence: q.lastSequence}
+	added.element, q.pending[message.Address][message.ID] = q.deliveries.PushBack(added), added
+	q.signalReady()
 }
 
 // signalReady needs the mutex.
@@ -133,4 +151,5 @@ func (q *Queue) removeAddress(address string) {
 		q.deliveries.Remove(removed.element)
 	}
 	delete(q.pending, address)
+	q.expired.removeAddress(address)
 }

@@ -39,9 +39,6 @@ func NewOutgoing(address, id string, body []byte, options SendOptions) (Outgoing
 		return Outgoing{}, err
 	}
 	message := Message{kind: kindMessage, deduplication: options.Deduplication, Body: body}
-	if options.TTL != 0 {
-		message.kind = kindExpiringMessage
-	}
 	return Outgoing{Key: GetKey(address, id), value: message.encode(), options: options}, nil
 }
 

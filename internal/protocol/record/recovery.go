@@ -21,6 +21,11 @@ func (h Header) GetRecoveredVersion(generation uint64) Version {
 	return Version{Generation: generation, Counter: recoveredCounterBase + h.GetOriginalGeneration()}
 }
 
+// GetOriginalGeneration is Header.GetOriginalGeneration for a reader that has only the version. The two kinds of copies have disjoint counters.
+func (v Version) GetOriginalGeneration() uint64 {
+	return Header{Version: v, Transactional: v.Counter >= copyMarker}.GetOriginalGeneration()
+}
+
 // GetOriginalGeneration returns the generation of the delete, release or transactional record that a recovered
 // record is a copy of. For any other record it returns h.Version.Generation.
 func (h Header) GetOriginalGeneration() uint64 {

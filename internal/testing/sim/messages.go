@@ -25,7 +25,9 @@ type messageExchange struct {
 	zones   []*zone
 	senders map[*client]*inbox.Sender
 	// isGiftSaved has an element for each gift.
-	isGiftSaved   []bool
+	isGiftSaved []bool
+	// tokens has the token of each delivered ID.
+	tokens        map[string]string
 	transferCount int
 	isStopped     bool
 	violation     error
@@ -54,7 +56,7 @@ var zoneActions = []weighted[func(z *zone, player string)]{
 }
 
 func startMessageExchange(c *cluster) *messageExchange {
-	e := &messageExchange{cluster: c, senders: map[*client]*inbox.Sender{}}
+	e := &messageExchange{cluster: c, senders: map[*client]*inbox.Sender{}, tokens: map[string]string{}}
 	for index := range pickElement(c.random, 1, 2, 3) {
 		e.players = append(e.players, fmt.Sprintf("z/{z%d}", 1000*index+c.random.IntN(1000)))
 	}
@@ -233,6 +235,7 @@ func (z *zone) commitMail(player string, mail *inbox.Mail) {
 
 func (z *zone) applyMessages(string) {
 	for _, message := range z.mailbox.Queue.TakeMessages() {
+		z.exchange.checkToken(message)
 		if _, isOwned := z.values[message.Address]; isOwned {
 			var mail inbox.Mail
 			z.values[message.Address] += " +" + string(message.Body)
@@ -241,6 +244,14 @@ func (z *zone) applyMessages(string) {
 			z.commitMail(message.Address, &mail)
 		}
 	}
+}
+
+// checkToken requires that no recovery or repeated send changes the identity of a message, which would fail its acknowledgement.
+func (e *messageExchange) checkToken(message inbox.Message) {
+	if known := e.tokens[message.ID]; known != "" && known != message.GetToken() && e.violation == nil {
+		e.violation = fmt.Errorf("message %q was delivered with the tokens %q and %q", message.ID, known, message.GetToken())
+	}
+	e.tokens[message.ID] = message.GetToken()
 }
 
 func (z *zone) sendTransfer(player string) {

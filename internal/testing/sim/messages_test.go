@@ -17,7 +17,7 @@ func TestTransferIsAppliedOnceWhicheverWriteItsSenderDiesAt(t *testing.T) {
 	for lastWrite := 1; lastWrite <= 4; lastWrite++ {
 		t.Run(fmt.Sprint("write ", lastWrite), func(t *testing.T) {
 			runDirected(t, 3, func(s *scenario) {
-				e := &messageExchange{cluster: s.cluster, players: []string{payer, payee}, isStopped: true, transferCount: 1}
+				e := &messageExchange{cluster: s.cluster, tokens: map[string]string{}, players: []string{payer, payee}, isStopped: true, transferCount: 1}
 				for _, player := range e.players {
 					z := e.openZone(s.startClient(), player)
 					s.requireThat("the open", func() bool { return z.owner != nil })
@@ -53,7 +53,7 @@ func TestTransferIsAppliedOnceWhicheverWriteItsSenderDiesAt(t *testing.T) {
 func TestSubscriptionThatOutgrowsItsViewEndsWithAnError(t *testing.T) {
 	const address = "z/{full}"
 	runDirected(t, 3, func(s *scenario) {
-		e := &messageExchange{cluster: s.cluster, players: []string{address}, isStopped: true, senders: map[*client]*inbox.Sender{}}
+		e := &messageExchange{cluster: s.cluster, tokens: map[string]string{}, players: []string{address}, isStopped: true, senders: map[*client]*inbox.Sender{}}
 		z := e.openZone(s.startClient(), "zone")
 		s.requireThat("the open", func() bool { return z.owner != nil })
 		e.zones = append(e.zones, z)
