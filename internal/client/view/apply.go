@@ -2,7 +2,6 @@ package view
 
 import (
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -135,7 +134,7 @@ func (a *applier) applyRecord(saved *record.Record, keyTag table.Tag, decoded *t
 	}
 	if decoded == nil {
 		if len(saved.Value) != int(saved.ValueLength) {
-			if reload := p.queueVerification(strings.Clone(saved.Key), record.Version{}); p.publisher.stage.FindRecord(saved.Key) != nil || p.values.hasKey(saved.Key) {
+			if reload := p.queueValue(saved, &found); p.publisher.stage.FindRecord(saved.Key) != nil || p.values.hasKey(saved.Key) {
 				// That record may make the key readable before the answer.
 				p.markVerification(reload)
 			}

@@ -51,6 +51,8 @@ type stream struct {
 	streamWatermark time.Duration
 	// sentListings wait for the values that they named, oldest first.
 	sentListings []sentListing
+	// deltaLoads has the last request that queueValue has made for a delta of each key, until that is complete.
+	deltaLoads map[string]*request.Request
 	// hasDroppedChanges is set once a wire.StreamProgress has reported that.
 	hasDroppedChanges bool
 
@@ -222,6 +224,7 @@ func (p *partition) applyProgress(progress *wire.StreamProgress) {
 
 func (p *partition) completeRequest(completed *request.Request, progress *wire.StreamProgress) {
 	p.route.RecordCompletion()
+	p.forgetDeltaLoads(completed)
 	if completed.Barrier != wire.BarrierNone {
 		p.route.RecordBarrier(p.source.id, completed.SentClock)
 	}

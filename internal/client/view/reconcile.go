@@ -277,7 +277,7 @@ func (r *reconciler) sweepShard() int {
 	entries, cost := r.takeShard()
 	for found := range entries {
 		if found.GetState().ConfirmedRequestID < r.firstRequestID && found.Entry.IsVisible() {
-			p.queueVerification(found.Entry.GetKey(), found.GetHeldVersion())
+			p.queueVerification(found.Entry.GetKey(), found.GetHeldVersion(), found.GetHeldAnchor())
 			cost++
 		}
 	}

@@ -57,16 +57,26 @@ func (p *partition) queueUnwatch(operation wire.StreamOperation, name string) {
 	p.queueKey(operation, name)
 }
 
-// queueVerification loads key unless it is at version held. If key may be readable, it holds back the open stream's watermark meanwhile.
-func (p *partition) queueVerification(key string, held record.Version) *request.Request {
+// queueVerification loads key unless it is at version held, and without the anchor of version heldAnchor. Either may be zero.
+func (p *partition) queueVerification(key string, held, heldAnchor record.Version) *request.Request {
 	target := p.queueKey(wire.LoadKeys, key)
-	target.Keys[len(target.Keys)-1].Version = held
-	if p.view.table.LookUp(key).Entry.IsVisible() || p.listings.HasReached(key, prefix.PhaseSent) {
+	target.Keys[len(target.Keys)-1] = wire.KeyVersion{Key: key, Version: held, Anchor: wire.ComputeAnchorTag(heldAnchor)}
+	target.NamesAnchors = target.NamesAnchors || !heldAnchor.IsZero()
+	p.holdWatermark(target, key)
+	return target
+}
+
+// holdWatermark makes target a verification of key. If key may be readable, that holds back the open stream's watermark.
+func (p *partition) holdWatermark(target *request.Request, key string) {
+	if p.mayBeReadable(key) {
 		p.markVerification(target)
 	} else {
 		p.requests.SetMaxWatermark(target, lag.NoWatermark)
 	}
-	return target
+}
+
+func (p *partition) mayBeReadable(key string) bool {
+	return p.view.table.LookUp(key).Entry.IsVisible() || p.listings.HasReached(key, prefix.PhaseSent)
 }
 
 func (p *partition) markVerification(target *request.Request) {
@@ -79,7 +89,7 @@ func (p *partition) queueRefresh(key string) uint64 {
 	if p.closeOutgoing(); p.source == nil {
 		return 0
 	}
-	target := p.queueVerification(key, record.Version{})
+	target := p.queueVerification(key, record.Version{}, record.Version{})
 	target.OwnWriteClock = p.view.reader.routes.AdvanceClock()
 	return target.RequestID
 }

@@ -25,7 +25,7 @@ type editor struct {
 }
 
 func startEditor(t *testing.T, options writer.Options) *editor {
-	c := newScriptedCluster(t, writer.Config{})
+	c := newScriptedCluster(t, writer.Config{MinOmittedAnchorBytes: editedValueBytes / 2})
 	e := &editor{scriptedCluster: c, writer: c.openWriter("zone", options), random: rand.NewChaCha8([32]byte{}), value: make([]byte, editedValueBytes)}
 	e.changeBytes(editedValueBytes)
 	return e
@@ -171,5 +171,17 @@ func TestAnchorsKeepToAQuarterOfMaxPendingBytes(t *testing.T) {
 	for index := keyCount - 1; index >= keyCount-anchorCount-1; index-- {
 		sent := e.put(fmt.Sprint("key", index), 1)
 		require.Equal(t, index >= keyCount-anchorCount, sent.IsDelta(), "key %d", index)
+	}
+}
+
+func TestOnlyALargeAnchorIsOmitted(t *testing.T) {
+	for valueBytes, isOmitted := range map[int]bool{record.MinOmittedAnchorBytes - 1: false, record.MinOmittedAnchorBytes: true} {
+		c := newScriptedCluster(t, writer.Config{})
+		e := &editor{scriptedCluster: c, writer: c.openWriter("zone", writer.Options{}), random: rand.NewChaCha8([32]byte{}), value: make([]byte, valueBytes)}
+		e.changeBytes(valueBytes)
+		e.put("key", 8)
+		sent := e.put("key", 8)
+		require.True(t, sent.IsDelta())
+		require.Equal(t, isOmitted, sent.OmitsAnchor(sent.Value), "%d bytes", valueBytes)
 	}
 }

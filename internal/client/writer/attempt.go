@@ -83,13 +83,14 @@ func (q *keyQueue) Advance() {
 
 // getValueBytes returns the size of the value that the next attempt carries.
 func (q *keyQueue) getValueBytes() int {
+	minAnchorBytes := q.writer.dispatcher.config.MinOmittedAnchorBytes
 	switch {
 	case q.key.version.IsZero():
 		return 0
 	case q.batch.tail != nil || q.head.Kind.RewritesNewest():
-		return len(q.batch.getSentValue()) + wire.CountRecordBytes(q.batch.listSentMembers())
+		return len(q.batch.getSentValue(minAnchorBytes)) + wire.CountRecordBytes(q.batch.listSentMembers(minAnchorBytes))
 	default:
-		return q.findBatchTail().estimateSentBytes(q.key.version.Generation)
+		return q.findBatchTail().estimateSentBytes(q.key.version.Generation, minAnchorBytes)
 	}
 }
 
@@ -144,8 +145,8 @@ func (q *keyQueue) sendAttempt(target router.Origin, now time.Duration) {
 		return
 	}
 	sent.BatchID = q.batch.countSend()
-	d.write = wire.Write{RequestID: sent.ID, Incarnation: incarnation, Writer: w.identity, Record: q.batch.record, Members: q.batch.listSentMembers(), HasBacklog: hasBacklog}
-	d.write.Record.Value = q.batch.getSentValue()
+	d.write = wire.Write{RequestID: sent.ID, Incarnation: incarnation, Writer: w.identity, Record: q.batch.record, Members: q.batch.listSentMembers(d.config.MinOmittedAnchorBytes), HasBacklog: hasBacklog}
+	d.write.Record.Value = q.batch.getSentValue(d.config.MinOmittedAnchorBytes)
 	d.stats.SentValueBytes += uint64(valueBytes)
 	if sent.Lane == router.LaneLargeValue {
 		d.session.SendBulk(id, &d.write)

@@ -221,17 +221,23 @@ func (b *batch) observeFailure(status wire.Status) {
 	b.mustSendAnchor = b.mustSendAnchor || status == wire.StatusAnchorMissing || status == wire.StatusUnknown
 }
 
+// omitsAnchors reports whether the next attempt omits anchors, one of which must have minAnchorBytes. The members of a commit must agree on that.
+func (b *batch) omitsAnchors(minAnchorBytes int) bool {
+	return !b.mustSendAnchor && (b.record.GetOmittableBytes() >= minAnchorBytes ||
+		slices.ContainsFunc(b.members, func(member record.Record) bool { return member.GetOmittableBytes() >= minAnchorBytes }))
+}
+
 // getSentValue returns the stored bytes that the next attempt of the record carries.
-func (b *batch) getSentValue() []byte {
-	if b.mustSendAnchor {
+func (b *batch) getSentValue(minAnchorBytes int) []byte {
+	if !b.omitsAnchors(minAnchorBytes) {
 		return b.record.Value
 	}
 	return b.record.Value[b.record.GetOmittableBytes():]
 }
 
 // listSentMembers returns the other records of a commit, with their values shortened as by getSentValue.
-func (b *batch) listSentMembers() []record.Record {
-	if b.mustSendAnchor || !slices.ContainsFunc(b.members, func(member record.Record) bool { return member.GetOmittableBytes() > 0 }) {
+func (b *batch) listSentMembers(minAnchorBytes int) []record.Record {
+	if !b.omitsAnchors(minAnchorBytes) {
 		return b.members
 	}
 	sent := slices.Clone(b.members)

@@ -63,6 +63,8 @@ type Config struct {
 	MaxCreateAge time.Duration
 	// MaxWindow (16 MiB) bounds the window that a node grants for one lane.
 	MaxWindow int
+	// MinOmittedAnchorBytes is by default record.MinOmittedAnchorBytes.
+	MinOmittedAnchorBytes int
 }
 
 // Stats is a snapshot of a Dispatcher's counters.
@@ -120,6 +122,7 @@ func NewDispatcher(config Config) *Dispatcher {
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, 10*time.Second)
 	config.FenceTimeout = cmp.Or(config.FenceTimeout, time.Second)
 	config.MaxCreateAge = cmp.Or(config.MaxCreateAge, record.MinTombstoneRetention/2)
+	config.MinOmittedAnchorBytes = cmp.Or(config.MinOmittedAnchorBytes, record.MinOmittedAnchorBytes)
 	config.MaxWindow = cmp.Or(config.MaxWindow, 16<<20)
 	d := &Dispatcher{config: config, loop: config.Loop, session: config.Session, router: config.Router}
 	d.requests = flow.NewTable(flow.Config{

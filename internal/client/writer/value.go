@@ -38,9 +38,12 @@ func (o *Operation) freeValue() {
 }
 
 // estimateSentBytes returns the length of batch.getSentValue once o has a record of generation.
-func (o *Operation) estimateSentBytes(generation uint64) int {
+func (o *Operation) estimateSentBytes(generation uint64, minAnchorBytes int) int {
 	if o.isValueFreed {
 		return 0
 	}
-	return len(o.Value) - o.anchor.GetOmittableBytes(generation)
+	if anchorBytes := o.anchor.GetOmittableBytes(generation); anchorBytes >= minAnchorBytes {
+		return len(o.Value) - anchorBytes
+	}
+	return len(o.Value)
 }

@@ -20,7 +20,7 @@ type change struct {
 	sequence uint64
 	handle   storage.Handle
 	// anchorTag identifies the anchor of the record that the change saved.
-	anchorTag anchorTag
+	anchorTag wire.AnchorTag
 	// isBroadcast is described at maxDirectStreamCount.
 	isBroadcast bool
 }
@@ -58,8 +58,8 @@ func (f *Feed) HandleSaved(slot ring.Slot, key string, handle storage.Handle) {
 
 // HandleSavedDelta is HandleSaved with the record.Header.GetFollowedAnchor of the saved record.
 func (f *Feed) HandleSavedDelta(slot ring.Slot, key string, handle storage.Handle, anchorVersion record.Version) {
-	changed := change{key: key, handle: handle, anchorTag: computeAnchorTag(anchorVersion)}
-	changed.sequence = f.history.add(recentChange{key: key, slot: slot, time: f.loop.GetTimeUpperBound(), logEntry: f.store.GetHead().Entry})
+	changed := change{key: key, handle: handle, anchorTag: wire.ComputeAnchorTag(anchorVersion)}
+	changed.sequence = f.history.add(recentChange{key: key, slot: slot, time: f.loop.GetTimeUpperBound(), logEntry: f.store.GetHead().Entry, anchorTag: changed.anchorTag})
 	if f.subscriptions.count == 0 {
 		return
 	}
@@ -201,7 +201,7 @@ func (f *Feed) selectChange(selected *selection, next *change) {
 		shared.omitsAnchor && !selected.stream.takesDeltas(next.key) {
 		saved, hasValue := f.store.PeekSaved(next.handle, next.key)
 		presence, creditBytes := wire.ValueIncluded, computeRecordBytes(saved.Key, saved.ValueLength)
-		if f.canOmitAnchor(next, &saved) && selected.stream.takesDeltas(next.key) {
+		if f.canOmitAnchor(next.anchorTag, &saved) && selected.stream.takesDeltas(next.key) {
 			presence, creditBytes = wire.AnchorOmitted, creditBytes-getOmittedCredit(&saved)
 		}
 		if presence == wire.ValueIncluded && (!hasValue || f.isLarge(&saved)) || selected.stream.isTransactional(&saved) {

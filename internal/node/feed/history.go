@@ -7,6 +7,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/prefetch"
 )
 
@@ -15,8 +16,9 @@ type recentChange struct {
 	key  string
 	time time.Duration
 	// logEntry is the head of the node's log at that call.
-	logEntry uint64
-	slot     ring.Slot
+	logEntry  uint64
+	anchorTag wire.AnchorTag
+	slot      ring.Slot
 }
 
 // changeHistory is a ring buffer of the node's last changes, numbered from zero. It

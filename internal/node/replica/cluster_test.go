@@ -36,8 +36,8 @@ type testCluster struct {
 	lastID      uint64
 	// peerBytes counts the encoded bytes sent between nodes.
 	peerBytes int
-	// memoryBytes limits the stores that start from now on, unless it is zero.
-	memoryBytes int64
+	// memoryBytes and cacheBytes limit the stores that start from now on, unless they are zero.
+	memoryBytes, cacheBytes int64
 }
 
 type testNode struct {
@@ -129,6 +129,7 @@ func (c *testCluster) startNodeAt(id ring.NodeID, address string, disk *vfs.Memo
 	var err error
 	n.store, err = storage.Open(storage.Config{
 		Loop: n.process, FS: disk, Directory: "data", Logger: logger, SegmentBytes: 64 << 10, LogRetentionBytes: 256 << 10, MemoryBytes: c.memoryBytes,
+		CacheBytes:     c.cacheBytes,
 		OnFailure:      func(err error) { require.NoError(c.t, err) },
 		OnCorruptValue: func(key string) { n.replica.HandleCorruptValue(key) },
 	})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,17 +33,39 @@ func (h *harness) makeDelta(previous record.Record, deltaBytes int) record.Recor
 	return h.addAnchor(h.makeRecord(previous.Key, record.Version{Generation: 1, Counter: previous.Version.Counter + 1}, deltaBytes), previous.Header)
 }
 
-func (h *harness) canOmitAnchor(whole record.Record) bool {
+// runWithCheckedAnchor runs task with whole without its anchor, once the store has read that.
+func (h *harness) runWithCheckedAnchor(whole record.Record, task func(delta record.Record)) {
+	delta, isDone := recordtest.OmitAnchor(whole), false
+	h.store.NewAnchorChecker(false).AddTask(slices.Values([]*record.Record{&delta}), func(bool) {
+		task(delta)
+		isDone = true
+	})
+	require.True(h.t, h.world.RunUntil(time.Minute, func() bool { return isDone }))
+}
+
+func (h *harness) canOmitAnchor(whole record.Record) (hasAllBytes bool) {
+	h.runWithCheckedAnchor(whole, func(delta record.Record) { hasAllBytes = h.store.HasAllBytes(&delta) })
+	return hasAllBytes
+}
+
+// omitAnchorIfHeld needs no read, since the random workload corrupts nothing.
+func (h *harness) omitAnchorIfHeld(whole record.Record) record.Record {
 	var lookup Lookup
 	h.store.LookUp(0, whole.Key, &lookup)
-	return h.store.CanAppend(&lookup, new(recordtest.OmitAnchor(whole)))
+	anchor, isHeld := lookup.State.FindAnchor(&whole.Header)
+	if !whole.IsDelta() || !isHeld {
+		return whole
+	}
+	h.store.intactAnchors = map[Location]bool{anchor.Location: true}
+	return recordtest.OmitAnchor(whole)
 }
 
 // appendDelta adds the version after previous as a pending record, without its anchor.
 func (h *harness) appendDelta(previous record.Record, deltaBytes int) record.Record {
 	added := h.makeDelta(previous, deltaBytes)
-	require.True(h.t, h.canOmitAnchor(added))
-	require.Equal(h.t, h.forkModel().appendPending(added.Key, added.Header), h.store.AppendPending(recordtest.OmitAnchor(added)))
+	h.runWithCheckedAnchor(added, func(delta record.Record) {
+		require.Equal(h.t, h.forkModel().appendPending(added.Key, added.Header), h.store.AppendPending(delta))
+	})
 	return added
 }
 
@@ -157,4 +180,18 @@ func TestAnchorFromTheDiskIsCachedForLaterDeltas(t *testing.T) {
 	h.saveDelta(newest, 20)
 	h.checkValues()
 	require.Equal(t, missCount, h.store.GetStats().CacheMissCount)
+}
+
+func TestDeltaNeedsAnAnchorThatWasJustReadFromTheDisk(t *testing.T) {
+	h := startHarness(t, 1, Config{})
+	next := h.makeDelta(h.putValue("key", 200), 20)
+	require.True(t, h.store.HasAllBytes(new(recordtest.OmitAnchor(next))), "the anchor has yet to be written")
+	h.waitUntilDurable()
+	require.False(t, h.store.HasAllBytes(new(recordtest.OmitAnchor(next))))
+	require.True(t, h.canOmitAnchor(next))
+
+	// The end of the log still has the intact anchor in memory.
+	h.corruptValue("key")
+	require.False(t, h.canOmitAnchor(next))
+	require.Equal(t, []string{"key"}, h.corruptKeys)
 }

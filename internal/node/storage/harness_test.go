@@ -172,7 +172,7 @@ func (h *harness) mutateRandomly() {
 		require.Equal(h.t, m.appendSaved(key, saved.Header), isAppended)
 	case choice < 60:
 		saved := h.drawRecord(key, state)
-		require.Equal(h.t, m.appendSaved(key, saved.Header), store.AppendSaved(saved))
+		require.Equal(h.t, m.appendSaved(key, saved.Header), store.AppendSaved(h.omitAnchorIfHeld(saved)))
 	case choice < 75:
 		version := state.Saved.Version
 		if len(state.Pending) > 0 {

@@ -58,13 +58,23 @@ func (s *Store) AppendPendingAt(lookup *Lookup, pending *record.Record) (Locatio
 }
 
 // CanAppend reports whether [Store.AppendPendingAt] needs no more bytes than pending has. lookup is the index entry of pending.Key.
-// An anchor in a segment in which a read has failed counts as missing, so that no new record depends on it.
+// A durable anchor counts as missing unless the running task of an [AnchorChecker] has just read it.
 func (s *Store) CanAppend(lookup *Lookup, pending *record.Record) bool {
 	if !pending.OmitsAnchor(pending.Value) {
 		return pending.MatchesValueLength(pending.Value)
 	}
 	anchor, isHeld := lookup.State.FindAnchor(&pending.Header)
-	return isHeld && !s.segments.FindSegment(anchor.Location.GetSegmentID()).HasUnreadableValue || isRedundant(&lookup.State, pending.Version)
+	return isHeld && (s.intactAnchors[anchor.Location] || !s.log.IsDurable(anchor.Location)) || isRedundant(&lookup.State, pending.Version)
+}
+
+// HasAllBytes is [Store.CanAppend] without a lookup.
+func (s *Store) HasAllBytes(appended *record.Record) bool {
+	if !appended.OmitsAnchor(appended.Value) {
+		return appended.MatchesValueLength(appended.Value)
+	}
+	var lookup Lookup
+	s.LookUp(0, appended.Key, &lookup)
+	return s.CanAppend(&lookup, appended)
 }
 
 // isRedundant reports whether state holds version, or a saved record that supersedes it.
@@ -73,7 +83,7 @@ func isRedundant(state *index.State, version record.Version) bool {
 }
 
 // AppendSaved sets the saved record if it is newer, drops the pending records
-// that are not newer, and reports whether it did. It ignores the value if that version is pending.
+// that are not newer, and reports whether it did. It ignores the value if that version is pending, and otherwise needs [Store.HasAllBytes].
 // An absent key does not inherit its slot's floor here, so that a copy equals its source.
 func (s *Store) AppendSaved(saved record.Record) bool {
 	var lookup index.Lookup
@@ -82,13 +92,19 @@ func (s *Store) AppendSaved(saved record.Record) bool {
 		return false
 	}
 	if !s.promotePending(&lookup, saved.Version) {
-		checkRecord(&saved, saved.MatchesValueLength(saved.Value))
+		checkRecord(&saved, s.CanAppend(&lookup, &saved))
 		s.ensureFormat(&saved.Header)
 		if lookup.ID == 0 {
 			lookup.State.Promise = 0
 		}
 		change := wal.Operation{Kind: wal.OperationEntry}
-		lookup.State.ReplaceSaved(&saved.Header, index.ValueReference{}, &change.State)
+		var kept index.ValueReference
+		if saved.OmitsAnchor(saved.Value) {
+			// The new state may have no other record with the anchor.
+			anchor, _ := lookup.State.FindAnchor(&saved.Header)
+			kept.AnchorLocation, kept.AnchorCacheIndex = anchor.Location, anchor.CacheIndex
+		}
+		lookup.State.ReplaceSaved(&saved.Header, kept, &change.State)
 		s.changeKey(&lookup, &change, appendedValue{bytes: saved.Value})
 		s.log.CountCopiedBytes(len(saved.Value))
 	}
@@ -136,18 +152,20 @@ func (s *Store) promotePending(lookup *index.Lookup, version record.Version) boo
 	return true
 }
 
-// Repair writes the value of a held version again. It does nothing if that
+// Repair writes the value of a held version again. It reports false, and does nothing, if that
 // version is not held or the value does not match the held checksum.
-func (s *Store) Repair(intact record.Record) {
+func (s *Store) Repair(intact record.Record) bool {
 	var lookup index.Lookup
 	s.index.FindKey(intact.Key, &lookup)
 	recordIndex := lookup.State.FindVersion(intact.Version)
 	if recordIndex < 0 || len(intact.Value) == 0 {
-		return
+		return false
 	}
-	if held := lookup.State.GetHeader(recordIndex); held.MatchesValueLength(intact.Value) && held.IsIntact(intact.Value) {
-		s.changeKey(&lookup, &wal.Operation{Kind: wal.OperationState, State: lookup.State}, appendedValue{bytes: intact.Value, recordIndex: recordIndex})
+	if held := lookup.State.GetHeader(recordIndex); !held.MatchesValueLength(intact.Value) || !held.IsIntact(intact.Value) {
+		return false
 	}
+	s.changeKey(&lookup, &wal.Operation{Kind: wal.OperationState, State: lookup.State}, appendedValue{bytes: intact.Value, recordIndex: recordIndex})
+	return true
 }
 
 // Purge removes all state of key and raises its slot's floor above the key's promise.

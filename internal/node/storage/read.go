@@ -36,10 +36,10 @@ const maxIdleValueBytes = 8 << 20
 func (s *Store) takeBuffer(byteCount int) []byte { return s.buffers.TakeBuffer(byteCount)[:byteCount] }
 
 // startValue sets target.Value to the bytes of held, as far as they are in memory, and appends to reads what remains.
-// Those reads get recordIndex, and must be passed to finishValue. A copy goes to memory, which is nil or has held.header.ValueLength bytes.
+// Those reads get recordIndex, and must be passed to finishValue. A copy goes to memory, which is nil or has the length to read: see BorrowValues.
 func (s *Store) startValue(target *record.Record, recordIndex int, held *heldValue, memory []byte, reads []segment.Read) []segment.Read {
 	remainder := held.reference.GetRemainder(&held.header)
-	if !held.header.IsDelta() {
+	if !held.header.IsDelta() || memory != nil && len(memory) == int(remainder.Length) {
 		if target.Value = s.cache.FindValue(remainder); target.Value != nil || remainder.Location == 0 {
 			return reads
 		}
@@ -79,6 +79,7 @@ func (s *Store) ReadValues(records []record.Record, done func(errors []error)) {
 
 // BorrowValues is [Store.ReadValues] for a bulk transfer. It leaves the cache
 // unchanged, and the values are valid only until done returns. Each record has its ValueLength.
+// For a delta record, the length of its delta instead omits the anchor.
 func (s *Store) BorrowValues(records []record.Record, done func(errors []error)) {
 	s.readValues(records, true, s.lookUpValue, done)
 }

@@ -49,6 +49,8 @@ type Store struct {
 	snapshots    []*Snapshot
 	pinnedValues []*pinnedValues
 	observer     SaveObserver
+	// intactAnchors belongs to the running task of an AnchorChecker.
+	intactAnchors map[Location]bool
 	// requestedScrubCount counts the calls of Scrub that have not ended.
 	requestedScrubCount int
 

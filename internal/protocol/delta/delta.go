@@ -129,15 +129,6 @@ func GetValueLength(delta []byte) (int, error) {
 	return p.valueLength, nil
 }
 
-// IsWellFormed reports whether the instructions of delta yield a value of its length from an anchor of anchorLength bytes.
-// Its time follows the length of delta.
-func IsWellFormed(delta []byte, anchorLength int) bool {
-	p := newParser(delta)
-	for p.readInstruction(anchorLength) {
-	}
-	return !p.isMalformed
-}
-
 // Apply fills value, whose length is the result of GetValueLength, and verifies its checksum.
 func Apply(value, anchor, delta []byte) error {
 	p := newParser(delta)

@@ -32,7 +32,7 @@ func checkRoundTrip(t *testing.T, anchor, value []byte) (delta, inverse []byte) 
 	t.Helper()
 	delta, isEncoded := new(Encoder).AppendDelta(nil, anchor, value, 16*len(value)+16)
 	length, err := GetValueLength(delta)
-	if !isEncoded || err != nil || length != len(value) || !IsWellFormed(delta, len(anchor)) {
+	if !isEncoded || err != nil || length != len(value) {
 		t.Fatalf("a value of %d bytes got a delta for %d: isEncoded %t, error %v", len(value), length, isEncoded, err)
 	}
 	decoded := make([]byte, length)
@@ -116,8 +116,8 @@ func TestApplyRefusesAnotherAnchorAndDamagedDeltas(t *testing.T) {
 		if damaged[index] ^= 1; Apply(decoded, anchor, damaged) == nil {
 			t.Errorf("Apply accepted a change of byte %d", index)
 		}
-		if IsWellFormed(delta[:index], len(anchor)) {
-			t.Errorf("the first %d of %d bytes count as well formed", index, len(delta))
+		if Apply(decoded, anchor, delta[:index]) == nil {
+			t.Errorf("Apply accepted the first %d of %d bytes", index, len(delta))
 		}
 	}
 }
@@ -127,9 +127,7 @@ func FuzzDelta(f *testing.F) {
 	f.Fuzz(func(t *testing.T, anchor, data []byte) {
 		checkRoundTrip(t, anchor, data)
 		if length, err := GetValueLength(data); err == nil && length < 1<<20 {
-			if Apply(make([]byte, length), anchor, data) == nil && !IsWellFormed(data, len(anchor)) {
-				t.Fatal("Apply accepted a delta that is not well formed")
-			}
+			_ = Apply(make([]byte, length), anchor, data) // It must not panic.
 		}
 	})
 }

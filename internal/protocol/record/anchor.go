@@ -3,6 +3,7 @@ package record
 import (
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/helmsgate/ringkv/internal/protocol/delta"
 )
@@ -19,6 +20,13 @@ type Anchor struct {
 	// Length is zero in a record that is no delta.
 	Length, Checksum uint32
 }
+
+// MinOmittedAnchorBytes is the size from which a record for a node omits its anchor. The node must then read the anchor
+// from its disk, which costs more than receiving and writing a smaller one. Views get deltas of any size.
+const MinOmittedAnchorBytes = 4 << 10
+
+// maxCheapExpansion bounds the bytes that IsDecodable decodes for each stored byte.
+const maxCheapExpansion = 16
 
 // IsDelta reports whether the stored bytes of h are an anchor and a delta.
 func (h *Header) IsDelta() bool { return h.Anchor.Length != 0 }
@@ -82,20 +90,27 @@ func (h *Header) IsIntact(stored []byte) bool {
 		ExtendChecksum(h.Anchor.Checksum, stored[h.Anchor.Length:]) == h.Checksum
 }
 
-// isDeltaWellFormed is IsDecodable for a delta record. Only decoding can check the delta against a compressed
-// anchor that stored omits, or verify the checksum of the value.
-func (h *Header) isDeltaWellFormed(stored []byte) bool {
-	anchorHeader, anchorLength := Header{Compressed: h.Compressed}, MaxValueBytes
-	if h.MatchesValueLength(stored) {
-		if !anchorHeader.IsDecodable(stored[:h.Anchor.Length]) {
-			return false
-		}
-		anchorLength, _ = GetValueLength(anchorHeader, stored[:h.Anchor.Length])
-	} else if !h.Compressed {
-		anchorLength = int(h.Anchor.Length)
+// NeedsDecodingTest reports whether h is a delta record that IsDecodable cannot decode: stored omits the anchor, or stands for far more bytes.
+func (h *Header) NeedsDecodingTest(stored []byte) bool {
+	if !h.IsDelta() || !h.MatchesValueLength(stored) {
+		return h.IsDelta()
 	}
-	_, err := GetValueLength(*h, stored)
-	return err == nil && delta.IsWellFormed(h.GetDelta(stored), anchorLength)
+	// Decoding reports a length that is malformed.
+	anchorLength, _ := GetValueLength(Header{Compressed: h.Compressed}, stored[:h.Anchor.Length])
+	valueLength, _ := GetValueLength(*h, stored)
+	return anchorLength+valueLength > maxCheapExpansion*len(stored)
+}
+
+// IsDecodableFrom reports whether DecompressValue accepts the two parts of the delta record h. It decodes them, since a delta has a checksum of its value.
+func (h *Header) IsDecodableFrom(storedAnchor, storedDelta []byte) bool {
+	length, err := GetValueLength(*h, storedDelta)
+	if err != nil {
+		return false
+	}
+	buffer := compressionBuffers.Get().(*[]byte)
+	defer compressionBuffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], length)[:length]
+	return WithValue(Header{Compressed: h.Compressed}, storedAnchor, func(anchor []byte) error { return delta.Apply(*buffer, anchor, storedDelta) }) == nil
 }
 
 // WithAnchor calls use with the value that the anchor of the delta record h holds, which is valid until use returns.

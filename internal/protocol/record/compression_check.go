@@ -10,10 +10,11 @@ const (
 )
 
 // IsDecodable reports whether DecompressValue accepts stored under h. Its time follows the length of stored:
-// a decoder would spend a node's loop on up to MaxValueBytes for each few bytes received.
+// a decoder would spend a node's loop on up to MaxValueBytes for each few bytes received. So with NeedsDecodingTest, the caller also needs IsDecodableFrom.
 func (h *Header) IsDecodable(stored []byte) bool {
 	if h.IsDelta() {
-		return h.isDeltaWellFormed(stored)
+		_, err := GetValueLength(*h, stored)
+		return err == nil && (h.NeedsDecodingTest(stored) || h.IsDecodableFrom(stored[:h.Anchor.Length], h.GetDelta(stored)))
 	}
 	if !h.Compressed {
 		return true

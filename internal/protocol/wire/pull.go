@@ -76,6 +76,8 @@ func (m *AssumedRuns) Transcode(c *Codec) {
 type HeldKey struct {
 	Key            string
 	Saved, Pending record.Version
+	// Anchor is one that the reply may omit. Format version 5 lacks it.
+	Anchor AnchorTag
 }
 
 // Fetch asks for the state of keys, with the values that the sender lacks. The
@@ -96,6 +98,11 @@ func (m *Fetch) Transcode(c *Codec) {
 		c.Version(&held.Saved)
 		c.Version(&held.Pending)
 	})
+	if c.HasOptionalFields() {
+		for index := range m.Keys {
+			Integer(c, &m.Keys[index].Anchor)
+		}
+	}
 }
 
 // SlotValue is the digest or the floor of one slot.
@@ -170,7 +177,7 @@ type KeyState struct {
 	IsAbsent       bool
 	Promise        uint64
 	Saved, Pending record.Header
-	// SavedValue and PendingValue are set only in the reply to a Fetch.
+	// SavedValue and PendingValue are set only in the reply to a Fetch. They omit an anchor that it has named.
 	SavedValue, PendingValue []byte
 }
 
@@ -181,6 +188,16 @@ func NewKeyState(key string, state record.State, exists bool) KeyState {
 		result.Pending = state.GetNewest()
 	}
 	return result
+}
+
+// GetSavedRecord returns Saved with its key and value.
+func (s *KeyState) GetSavedRecord() record.Record {
+	return record.Record{Key: s.Key, Header: s.Saved, Value: s.SavedValue}
+}
+
+// GetPendingRecord returns Pending with its key and value.
+func (s *KeyState) GetPendingRecord() record.Record {
+	return record.Record{Key: s.Key, Header: s.Pending, Value: s.PendingValue}
 }
 
 // Cursor is a position in the log of Node.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -86,6 +87,8 @@ func (o StreamOperation) IsSubscriptionOnly() bool {
 type KeyVersion struct {
 	Key     string
 	Version record.Version
+	// Anchor, only in LoadKeys, is one that the source may omit. Format version 5 lacks it.
+	Anchor AnchorTag
 }
 
 // StreamRequest changes or reloads what a stream watches. Subscriptions change
@@ -116,6 +119,11 @@ func (m *StreamRequest) Transcode(c *Codec) {
 	})
 	c.Position(&m.Since)
 	Integer(c, &m.ReplayAge)
+	if c.HasRequiredFields(slices.ContainsFunc(m.Keys, func(held KeyVersion) bool { return held.Anchor != 0 })) {
+		for index := range m.Keys {
+			Integer(c, &m.Keys[index].Anchor)
+		}
+	}
 }
 
 // WatchLimit tells a client whether a node takes new watches. It precedes the answer to each request that subscribes past

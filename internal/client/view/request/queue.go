@@ -20,6 +20,9 @@ type Request struct {
 	wire.StreamRequest
 	// MayHaveUnwatchedKeys marks a request that was unsent when a node refused a watch.
 	MayHaveUnwatchedKeys bool
+	// NamesAnchors says that the answer may omit anchors. DeltaKeys are the keys that it loads for a delta without its anchor.
+	NamesAnchors bool
+	DeltaKeys    []string
 	// Watches are the prefixes that the request lists for the first time.
 	Watches []*prefix.Watch
 	// OwnWriteClock is the last of the client's own writes that the source must have. SentClock is when the request was sent.
@@ -120,11 +123,20 @@ func (q *Queue) HasRequestThrough(requestID uint64) bool {
 func (q *Queue) MarkVerification(target *Request, watermark time.Duration, startedRequest uint64) {
 	for _, open := range q.requests[:q.sentCount] {
 		// The answer to one verification can make another necessary.
-		if open.isVerification && open.RequestID == startedRequest {
+		if open.isVerification && open.RequestID == startedRequest || open.mayOmitAnchors(startedRequest) {
 			watermark = min(watermark, open.maxWatermark)
 		}
 	}
 	q.SetMaxWatermark(target, watermark)
+}
+
+func (r *Request) mayOmitAnchors(startedRequest uint64) bool {
+	return r.NamesAnchors && r.RequestID <= startedRequest
+}
+
+// MayOmitAnchors reports whether a record without its anchor, of a stream at startedRequest, may be the answer to a request.
+func (q *Queue) MayOmitAnchors(startedRequest uint64) bool {
+	return slices.ContainsFunc(q.requests[:q.sentCount], func(open *Request) bool { return open.mayOmitAnchors(startedRequest) })
 }
 
 // SetMaxWatermark makes target a verification that allows no watermark past maxWatermark.

@@ -76,6 +76,14 @@ func (e *Entry) getAnchorVersion() (version record.Version) {
 	return version
 }
 
+// GetHeldAnchor returns the version of the anchor that a source need not send, or zero.
+func (l *Lookup) GetHeldAnchor() record.Version {
+	if l.GetHeldVersion().IsZero() {
+		return record.Version{}
+	}
+	return l.Entry.getAnchorVersion()
+}
+
 // MarkKeptAnchor precedes the publication of e as the successor of previous.
 func (e *Entry) MarkKeptAnchor(previous *Entry) {
 	if e.flags&FlagStored != 0 && e.flags&flagDelta != 0 && e.getAnchorVersion() == previous.getAnchorVersion() {

@@ -8,7 +8,7 @@ import (
 // Lookup is the result of a search on the loop. It is valid until the next insertion.
 type Lookup struct {
 	Tag Tag
-	// Entry is nil if the table lacks the key. Only GetHeldVersion and AttachAnchor may then be called.
+	// Entry is nil if the table lacks the key. Only GetHeldVersion, GetHeldAnchor and AttachAnchor may then be called.
 	Entry *Entry
 	shard *shard
 	index int

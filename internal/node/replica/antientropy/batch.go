@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/node/replica/antientropy/resync"
+	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -51,7 +52,7 @@ func (e *Engine) advanceBatch(s *stream) {
 		e.store.PrefetchKeys(len(current.states), func(index int) string { return current.states[index].Key })
 		current.states = slices.DeleteFunc(current.states, func(source wire.KeyState) bool { return e.mergeState(state, &source) })
 		if current.isChecked = true; state.IsVoter && !current.isResync {
-			current.awaitStates()
+			current.awaitStates(e.store)
 		}
 	} else if len(current.awaited) > 0 && e.mergeAwaited(s) {
 		e.completeBatch(s)
@@ -74,10 +75,10 @@ func (e *Engine) advanceBatch(s *stream) {
 	}
 }
 
-func (b *batch) awaitStates() {
+func (b *batch) awaitStates(store *storage.Store) {
 	missingBytes := 0
 	for index := range b.states {
-		missingBytes += resync.NewMissingValue(&b.states[index]).ValueBytes
+		missingBytes += resync.NewMissingValue(store, &b.states[index]).ValueBytes
 	}
 	b.awaited, b.isSmall = slices.Clone(b.states), missingBytes <= maxSmallBatchBytes
 }
@@ -145,7 +146,7 @@ func (e *Engine) takeMissingValues(s *stream, fetchBytes, keyCount int, now time
 			if current.states = current.states[1:]; e.mergeState(s.state, source) {
 				continue
 			}
-			value = resync.NewMissingValue(source)
+			value = resync.NewMissingValue(e.store, source)
 		default:
 			value = s.resync.TakeMissingValue()
 		}
@@ -161,6 +162,9 @@ func (e *Engine) buildFetch(values []resync.MissingValue) *wire.Fetch {
 	for index, value := range values {
 		held, _ := e.store.Get(value.Key)
 		request.Keys[index] = wire.HeldKey{Key: value.Key, Saved: held.Saved.Version, Pending: held.GetNewest().Version}
+		if !value.NeedsAnchor {
+			request.Keys[index].Anchor = wire.ComputeAnchorTag(e.store.GetOmittableAnchor(held))
+		}
 	}
 	return request
 }
@@ -211,6 +215,7 @@ func (e *Engine) mergeFetched(s *stream, requested []resync.MissingValue, reply 
 			if e.mergeState(s.state, source) {
 				continue
 			}
+			value.NeedsAnchor = value.NeedsAnchor || source.Saved.OmitsAnchor(source.SavedValue) || source.Pending.OmitsAnchor(source.PendingValue)
 		}
 		omitted = append(omitted, value)
 	}

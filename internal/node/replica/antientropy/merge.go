@@ -28,14 +28,15 @@ func (e *Engine) mergeState(state *rangeState, source *wire.KeyState) bool {
 		// A new key needs space in the index and in every later checkpoint, even without a value.
 		return false
 	}
-	if source.Saved.Version.Compare(held.Saved.Version) > 0 && !state.mergeSaved(source) {
+	if source.Saved.Version.Compare(held.Saved.Version) > 0 && !e.mergeSaved(state, source) {
 		return false
 	}
 	if source.Pending.Version.Compare(held.GetNewest().Version) > 0 {
-		if !source.Pending.MatchesValueLength(source.PendingValue) {
+		pending := source.GetPendingRecord()
+		if !e.store.HasAllBytes(&pending) {
 			return false
 		}
-		state.AppendPending(record.Record{Key: key, Header: source.Pending, Value: source.PendingValue})
+		state.AppendPending(pending)
 	}
 	if !exists && source.Saved.Version.IsZero() && source.Pending.Version.IsZero() {
 		// A listing at this node must find the open promise, even if that is below the slot's floor.
@@ -47,13 +48,14 @@ func (e *Engine) mergeState(state *rangeState, source *wire.KeyState) bool {
 }
 
 // mergeSaved stores the saved record of source, which is newer than the held one, unless its value must be fetched.
-func (state *rangeState) mergeSaved(source *wire.KeyState) bool {
+func (e *Engine) mergeSaved(state *rangeState, source *wire.KeyState) bool {
 	slot := ring.HashKey(source.Key)
 	if !state.MarkSaved(slot, source.Key, source.Saved.Version) {
-		if !source.Saved.MatchesValueLength(source.SavedValue) {
+		saved := source.GetSavedRecord()
+		if !e.store.HasAllBytes(&saved) {
 			return false
 		}
-		state.AppendSaved(slot, record.Record{Key: source.Key, Header: source.Saved, Value: source.SavedValue})
+		state.AppendSaved(slot, saved)
 	}
 	return true
 }

@@ -104,6 +104,6 @@ func (e *Engine) reclaimKey(state *rangeState, source *wire.KeyState) {
 		e.store.Drop(source.Key)
 		e.stats.DroppedKeys++
 	case isDeleted:
-		state.mergeSaved(source)
+		e.mergeSaved(state, source)
 	}
 }

@@ -85,29 +85,51 @@ func (e *Engine) repairValues() {
 		}
 		if len(keys) > 0 && len(state.streams) > 0 {
 			if s := state.streams[e.loop.Random().IntN(len(state.streams))]; s.peer.IsReachable() {
-				sendRequest(s, &wire.Fetch{Keys: keys}, e.handleRepairReply)
+				sendRequest(s, &wire.Fetch{Keys: keys}, func(reply *wire.FetchReply) { e.handleRepairReply(reply, func() {}) })
 			}
 		}
 	}
 }
 
-// handleRepairReply only rewrites records that are held. Merging here would
-// bypass the order of a stream's batches.
-func (e *Engine) handleRepairReply(reply *wire.FetchReply) {
-	for _, source := range reply.States {
-		if _, isCorrupt := e.repairs.versions[source.Key]; !isCorrupt {
+// handleRepairReply only rewrites records that are held, and then runs done. Merging here would bypass the order of a stream's batches.
+//
+// Any record with the right anchor serves. For example, node 1 has the delta 4.2 on a corrupt 4.1, and node 2 has only 4.1,
+// or the delta 4.3. Node 1 joins that anchor to its own delta.
+func (e *Engine) handleRepairReply(reply *wire.FetchReply, done func()) {
+	var deltas, joined []record.Record
+	for source := range reply.ListRecords {
+		if _, isCorrupt := e.repairs.versions[source.Key]; !isCorrupt || !source.MatchesValueLength(source.Value) {
 			continue
 		}
 		held, _ := e.store.Get(source.Key)
-		repair := func(header record.Header, value []byte) {
-			isSame := func(local record.Header) bool { return local.WithoutLink() == header.WithoutLink() }
-			if len(value) > 0 && (isSame(held.Saved) || slices.ContainsFunc(held.Pending, isSame)) {
-				e.store.Repair(record.Record{Key: source.Key, Header: header, Value: value})
-				e.stats.RepairedValues++
-				delete(e.repairs.versions, source.Key)
+		for _, local := range append([]record.Header{held.Saved}, held.Pending...) {
+			switch anchor := source.GetOfferedAnchor(); {
+			case local.WithoutLink() == source.WithoutLink():
+				e.repairValue(record.Record{Key: source.Key, Header: local, Value: source.Value})
+			case local.GetOfferedAnchor() != anchor:
+			case !local.IsDelta():
+				e.repairValue(record.Record{Key: source.Key, Header: local, Value: source.Value[:anchor.Length]})
+			default:
+				joined = append(joined, record.Record{Key: source.Key, Header: local, Value: source.Value[:anchor.Length]})
+				local.ValueLength -= anchor.Length
+				deltas = append(deltas, record.Record{Key: source.Key, Header: local})
 			}
 		}
-		repair(source.Saved, source.SavedValue)
-		repair(source.Pending, source.PendingValue)
+	}
+	e.store.BorrowValues(deltas, func(errs []error) {
+		for index, repaired := range joined {
+			if errs == nil || errs[index] == nil {
+				repaired.Value = slices.Concat(repaired.Value, deltas[index].Value)
+				e.repairValue(repaired)
+			}
+		}
+		done()
+	})
+}
+
+func (e *Engine) repairValue(intact record.Record) {
+	if e.store.Repair(intact) {
+		e.stats.RepairedValues++
+		delete(e.repairs.versions, intact.Key)
 	}
 }

@@ -204,6 +204,9 @@ func (e *Engine) answerFetch(requester ring.NodeID, served *rangeState, fetch *w
 		state := &reply.States[len(reply.States)-1]
 		addValue := func(header record.Header, destination *[]byte) {
 			if header.ValueLength > 0 && header.Version != requested.Saved && header.Version != requested.Pending {
+				if requested.Anchor.MatchesAnchor(&header) {
+					header.ValueLength -= header.Anchor.Length
+				}
 				records = append(records, record.Record{Key: requested.Key, Header: header})
 				destinations = append(destinations, destination)
 				replyBytes += int(header.ValueLength)

@@ -8,6 +8,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/replica/barrier"
 	"github.com/helmsgate/ringkv/internal/node/replica/peer"
 	"github.com/helmsgate/ringkv/internal/node/replica/role"
+	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -38,8 +39,9 @@ const (
 // applied after it, which is what makes a purge safe. For example, with two batches at a time, a
 // slow fetch of the value 5.2 could end after the tombstone 5.3 was pulled and purged, and revive the key.
 type stream struct {
-	state *rangeState
-	peer  *peer.Peer
+	state   *rangeState
+	peer    *peer.Peer
+	anchors *storage.AnchorChecker
 
 	phase  streamPhase
 	cursor record.Position
@@ -95,7 +97,7 @@ type stream struct {
 }
 
 func (e *Engine) createStream(state *rangeState, source ring.NodeID, cursor record.Position) *stream {
-	s := &stream{state: state, peer: e.node.Peers.FindOrCreate(source), cursor: cursor, isPullDue: true, lastAnswer: e.loop.Now()}
+	s := &stream{state: state, peer: e.node.Peers.FindOrCreate(source), anchors: e.store.NewAnchorChecker(false), cursor: cursor, isPullDue: true, lastAnswer: e.loop.Now()}
 	// A voter lacks a cursor only for a new voter, whose log since any hint is what it copied.
 	if !state.IsVoter {
 		s.resumePoint = e.resumeHints.findPoint(state.Span, source)
@@ -110,12 +112,20 @@ func (e *Engine) createStream(state *rangeState, source ring.NodeID, cursor reco
 func (s *stream) isComplete() bool { return s.phase == phaseFollowing || s.phase == phaseComparing }
 
 // sendRequest sends request for the range of s, and passes the reply to handle
-// unless the connection or the range epoch ends first.
+// unless the connection or the range epoch ends first. A reply that omits anchors waits until those have been read.
 func sendRequest[Reply wire.PeerReplyMessage](s *stream, request wire.PeerRequestMessage, handle func(Reply)) {
 	request.GetPeerRequest().IsRestoring = s.isRestoring()
+	link := s.peer.Link
 	peer.SendRequest(s.peer, s.state.Epoch, request, func(reply Reply) {
-		if s.isCurrent() {
-			handle(reply)
+		handleIfCurrent := func(bool) {
+			if s.isCurrent() && s.peer.Link == link {
+				handle(reply)
+			}
+		}
+		if fetched, isFetch := any(reply).(*wire.FetchReply); isFetch && wire.OmitsAnchors(fetched.ListRecords) {
+			s.anchors.AddTask(fetched.ListRecords, handleIfCurrent)
+		} else {
+			handleIfCurrent(true)
 		}
 	})
 }

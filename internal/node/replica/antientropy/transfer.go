@@ -241,8 +241,16 @@ func sendTransferRequest[Reply wire.PeerReplyMessage](e *Engine, s *stream, requ
 func (e *Engine) storeChunk(s *stream, records []record.Record, omitsValues bool) (cost int) {
 	t, listedCount := s.transfer, len(records)
 	var offeredBytes, neededBytes, neededCount, storedBytes int
+	// A fetch by name would omit the anchors that this node holds.
+	heldAnchorBytes := 0
 	for index := range records {
-		offeredBytes += int(records[index].ValueLength)
+		listed := &records[index]
+		offeredBytes += int(listed.ValueLength)
+		if missingBytes := resync.CountMissingBytes(e.store, listed.Key, &listed.Header); missingBytes < len(listed.Value) {
+			if held, _ := e.store.Get(listed.Key); listed.Version.Compare(held.Saved.Version) > 0 {
+				heldAnchorBytes += len(listed.Value) - missingBytes
+			}
+		}
 	}
 	if omitsValues {
 		e.store.PrefetchKeys(len(records), func(index int) string { return records[index].Key })
@@ -252,8 +260,9 @@ func (e *Engine) storeChunk(s *stream, records []record.Record, omitsValues bool
 			return false
 		}
 		if held, _ := e.store.Get(listed.Key); omitsValues && listed.Version.Compare(held.Saved.Version) > 0 {
-			t.missing.PushBack(resync.MissingValue{Key: listed.Key, ValueBytes: int(listed.ValueLength)})
-			neededBytes, neededCount = neededBytes+int(listed.ValueLength), neededCount+1
+			missingBytes := resync.CountMissingBytes(e.store, listed.Key, &listed.Header)
+			t.missing.PushBack(resync.MissingValue{Key: listed.Key, ValueBytes: missingBytes})
+			neededBytes, neededCount = neededBytes+missingBytes, neededCount+1
 		}
 		return true
 	})
@@ -268,7 +277,7 @@ func (e *Engine) storeChunk(s *stream, records []record.Record, omitsValues bool
 		s.peer.RequestBulkConnection()
 	}
 	if offeredBytes > 0 {
-		t.omitsValues = offeredBytes-neededBytes-storedBytes > neededCount*fetchCostBytes
+		t.omitsValues = offeredBytes-neededBytes-storedBytes+heldAnchorBytes > neededCount*fetchCostBytes
 	}
 	if omitsValues {
 		return listedCount * entryCostBytes / 4

@@ -66,15 +66,19 @@ func (e *Engine) repairFromLearners(state *rangeState, keys []wire.HeldKey) {
 	for _, id := range state.Learners {
 		if learner := e.node.Peers.Find(id); learner != nil && learner.IsReachable() {
 			peer.SendRequest(learner, state.Epoch, &wire.Fetch{Keys: keys}, func(reply *wire.FetchReply) {
-				e.handleRepairReply(reply)
-				for _, source := range reply.States {
-					if _, isCorrupt := e.repairs.versions[source.Key]; !isCorrupt {
-						delete(state.unreadable, source.Key)
-					} else if learners, isKnown := state.unreadable[source.Key]; isKnown && !slices.Contains(learners, id) {
-						state.unreadable[strings.Clone(source.Key)] = append(learners, id)
-					}
-				}
+				e.handleRepairReply(reply, func() { e.recordLearnerValues(state, id, reply) })
 			})
+		}
+	}
+}
+
+// recordLearnerValues notes which keys of reply are still corrupt after the repair from learner.
+func (e *Engine) recordLearnerValues(state *rangeState, learner ring.NodeID, reply *wire.FetchReply) {
+	for _, source := range reply.States {
+		if _, isCorrupt := e.repairs.versions[source.Key]; !isCorrupt {
+			delete(state.unreadable, source.Key)
+		} else if learners, isKnown := state.unreadable[source.Key]; isKnown && !slices.Contains(learners, learner) {
+			state.unreadable[strings.Clone(source.Key)] = append(learners, learner)
 		}
 	}
 }

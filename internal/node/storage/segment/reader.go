@@ -36,7 +36,10 @@ type Read struct {
 	Value []byte
 	// IsPart says that Value lies in the caller's buffer for a value of several extents.
 	IsPart bool
-	Err    error
+	// OmitsValue only verifies the checksum. Inspect, unless nil, then borrows the intact bytes, off the loop.
+	OmitsValue bool
+	Inspect    func(value []byte)
+	Err        error
 }
 
 func (r *Read) getEndOffset() int64 { return r.Location.GetOffset() + int64(r.Length) }
@@ -127,7 +130,7 @@ func (r *Reader) startReadJobs() {
 // startOnLoop starts a job that needs one small file read, and reports whether it could.
 func (r *Reader) startOnLoop(job readJob) bool {
 	count, start, size := planRead(r.executor.Directory, job.reads)
-	return count == len(job.reads) && r.executor.NewRequest(func(buffer []byte, err error) {
+	return count == len(job.reads) && job.reads[0].Inspect == nil && r.executor.NewRequest(func(buffer []byte, err error) {
 		// A worker repeats a failed read, and knows what the end of the file means.
 		if err != nil {
 			r.startOnWorker(job)
@@ -174,11 +177,14 @@ func planRead(d *datadir.Directory, reads []Read) (count int, start, size int64)
 func extractValues(reads []Read, buffer []byte, start int64) {
 	for index := range reads {
 		read := &reads[index]
-		if value := buffer[read.Location.GetOffset()-start : read.getEndOffset()-start]; record.ExtendChecksum(read.InitialChecksum, value) == read.Checksum {
-			read.Value = append(read.Value, value...)
-		} else {
+		switch value := buffer[read.Location.GetOffset()-start : read.getEndOffset()-start]; {
+		case record.ExtendChecksum(read.InitialChecksum, value) != read.Checksum:
 			read.Err = fmt.Errorf("%w: %d bytes at offset %d of %s fail their checksum",
 				datadir.ErrCorrupt, len(value), read.Location.GetOffset(), read.Segment.ID.GetName())
+		case read.Inspect != nil:
+			read.Inspect(value)
+		case !read.OmitsValue:
+			read.Value = append(read.Value, value...)
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/helmsgate/ringkv/internal/node/storage"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -18,11 +20,23 @@ type MissingValue struct {
 	ValueBytes int
 	// Location orders the source's values as its files do. A stale one only costs time.
 	Location uint64
+	// NeedsAnchor is set once a value without its anchor was of no use.
+	NeedsAnchor bool
 }
 
-// NewMissingValue describes the values of state, with no location.
-func NewMissingValue(state *wire.KeyState) MissingValue {
-	return MissingValue{Key: state.Key, ValueBytes: int(state.Saved.ValueLength + state.Pending.ValueLength)}
+// NewMissingValue describes the values of state that store lacks, with no location.
+func NewMissingValue(store *storage.Store, state *wire.KeyState) MissingValue {
+	return MissingValue{Key: state.Key, ValueBytes: CountMissingBytes(store, state.Key, &state.Saved) + CountMissingBytes(store, state.Key, &state.Pending)}
+}
+
+// CountMissingBytes returns the value bytes that a fetch of header brings, which exclude an anchor that store holds.
+func CountMissingBytes(store *storage.Store, key string, header *record.Header) int {
+	if header.IsDelta() {
+		if held, _ := store.Get(key); wire.ComputeAnchorTag(store.GetOmittableAnchor(held)).MatchesAnchor(header) {
+			return int(header.ValueLength - header.Anchor.Length)
+		}
+	}
+	return int(header.ValueLength)
 }
 
 // fetchQueue sorts missing values by location. It takes about 7 bytes beside each

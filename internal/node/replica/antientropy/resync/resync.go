@@ -142,7 +142,7 @@ func (f *Follower) HandleReply(request wire.PeerRequestMessage, reply wire.PeerR
 	f.store.PrefetchKeys(len(states), func(index int) string { return states[index].Key })
 	for index := range states {
 		if state := &states[index]; !merge(state) {
-			missing := NewMissingValue(state)
+			missing := NewMissingValue(f.store, state)
 			if index < len(locations) {
 				missing.Location = locations[index]
 			}

@@ -75,10 +75,41 @@ func (a *Acceptor) HandleTick(now time.Duration) {
 
 // HandleExchange votes on the proposals of the neighbor of c, and applies what that neighbor has synced. stages holds its staged values.
 func (a *Acceptor) HandleExchange(c *exchange.Channel, stages *staging.Link, message *wire.Exchange) {
-	a.handleProposals(c, stages, message)
+	var takenValues [][]byte
+	for index := range message.Proposals {
+		if received := &message.Proposals[index]; received.StageID != 0 {
+			takenValues = append(takenValues, stages.FillProposal(received))
+		}
+	}
+	if len(message.Proposals) == 0 || c.Anchors.IsIdle() && !wire.OmitsAnchors(message.ListRecords) {
+		a.handleProposals(c, message)
+		a.handleDurability(message)
+		a.returnBuffers(takenValues)
+		return
+	}
+	// Earlier records need not wait for the disk reads.
+	a.handleDurability(message)
+	retained := wire.Retain(message)
+	c.Anchors.AddTask(retained.ListRecords, func(bool) {
+		if c.IsOpen() {
+			a.handleProposals(c, retained)
+			a.handleDurability(retained)
+		}
+		a.returnBuffers(takenValues)
+	})
+}
+
+// handleDurability applies what the sender of message has synced. A repetition is harmless.
+func (a *Acceptor) handleDurability(message *wire.Exchange) {
 	a.handleOriginDurable(message.Durable.LogEpoch, message.DurableID)
 	for _, run := range message.DurableRuns {
 		a.handleDurableRun(run)
+	}
+}
+
+func (a *Acceptor) returnBuffers(takenValues [][]byte) {
+	for _, staged := range takenValues {
+		a.stager.ReturnBuffer(staged)
 	}
 }
 

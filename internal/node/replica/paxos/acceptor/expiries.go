@@ -1,15 +1,26 @@
 package acceptor
 
 import (
+	"slices"
+
 	"github.com/helmsgate/ringkv/internal/node/replica/paxos/exchange"
 	"github.com/helmsgate/ringkv/internal/node/replica/paxos/register"
 	"github.com/helmsgate/ringkv/internal/node/replica/role"
 	"github.com/helmsgate/ringkv/internal/node/storage"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// HandleExpiryProposal votes on a batch of the neighbor of c.
+// HandleExpiryProposal votes on a batch of the neighbor of c, after its earlier proposals.
 func (a *Acceptor) HandleExpiryProposal(c *exchange.Channel, received *wire.ExpiryProposal) {
+	c.Anchors.AddTask(slices.Values[[]*record.Record](nil), func(bool) {
+		if c.IsOpen() {
+			a.handleExpiries(c, received)
+		}
+	})
+}
+
+func (a *Acceptor) handleExpiries(c *exchange.Channel, received *wire.ExpiryProposal) {
 	vote := unsyncedVote{Vote: wire.Vote{ID: received.ID}, channel: c, creditBytes: exchange.GetExpiryBytes(received.Keys)}
 	if state := role.FindEpoch(a.ranges, received.RangeEpoch); c.Peer.IsUsable() && state.CanVote() && state.HasVoter(c.Peer.ID) {
 		a.voteOnExpiries(&vote, state, received)

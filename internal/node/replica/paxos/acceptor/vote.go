@@ -3,7 +3,6 @@ package acceptor
 import (
 	"github.com/helmsgate/ringkv/internal/node/replica/paxos/exchange"
 	"github.com/helmsgate/ringkv/internal/node/replica/paxos/register"
-	"github.com/helmsgate/ringkv/internal/node/replica/paxos/staging"
 	"github.com/helmsgate/ringkv/internal/node/replica/role"
 	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -12,21 +11,17 @@ import (
 )
 
 // handleProposals votes on the proposals of the origin at the other end of c.
-func (a *Acceptor) handleProposals(c *exchange.Channel, stages *staging.Link, message *wire.Exchange) {
+func (a *Acceptor) handleProposals(c *exchange.Channel, message *wire.Exchange) {
 	if len(message.Proposals) == 0 {
 		return
 	}
 	isUsable := c.Peer.IsUsable()
 	var unqueued unsyncedVote
-	var takenValues [][]byte
 	for index := range message.Proposals {
 		if next := message.Proposals[index:]; index%storage.PrefetchCount == 0 {
 			a.store.PrefetchKeysForChange(min(len(next), storage.PrefetchCount), func(offset int) string { return next[offset].Record.Key })
 		}
 		received := &message.Proposals[index]
-		if received.StageID != 0 {
-			takenValues = append(takenValues, stages.FillProposal(received))
-		}
 		if received.Promise != 0 || received.Query != wire.QueryNone {
 			a.queueVote(unqueued)
 			unqueued = unsyncedVote{}
@@ -53,9 +48,6 @@ func (a *Acceptor) handleProposals(c *exchange.Channel, stages *staging.Link, me
 		unqueued = vote
 	}
 	a.queueVote(unqueued)
-	for _, staged := range takenValues {
-		a.stager.ReturnBuffer(staged)
-	}
 	a.node.MarkActive()
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/helmsgate/ringkv/internal/node/replica/peer"
+	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
@@ -37,7 +38,9 @@ type Channel struct {
 	// Peer and Link never change. Peer.Link differs from Link once the channel is removed.
 	Peer *peer.Peer
 	Link *peer.Link
-	set  *Set
+	// Anchors holds the neighbor's proposals, in order, while the anchors of their deltas are read.
+	Anchors *storage.AnchorChecker
+	set     *Set
 
 	// outgoing collects the next Exchange, of about outgoingBytes.
 	outgoing      wire.Exchange
@@ -58,6 +61,9 @@ type sentExpiries struct {
 	proposalID uint64
 	keyCount   int
 }
+
+// IsOpen reports whether the link of c is still the neighbor's.
+func (c *Channel) IsOpen() bool { return c.Peer.Link == c.Link }
 
 // GetSyncTime returns the neighbor's longest recent sync.
 func (c *Channel) GetSyncTime() time.Duration { return c.syncTime }

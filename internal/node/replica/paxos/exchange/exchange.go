@@ -48,7 +48,7 @@ func New(config Config) *Set {
 // AddChannel returns a channel on the new link of neighbor.
 func (s *Set) AddChannel(neighbor *peer.Peer) *Channel {
 	invariant.Check(s.findIndex(neighbor) < 0, "node %d has two channels", neighbor.ID)
-	s.channels = append(s.channels, &Channel{Peer: neighbor, Link: neighbor.Link, set: s})
+	s.channels = append(s.channels, &Channel{Peer: neighbor, Link: neighbor.Link, Anchors: s.node.Store.NewAnchorChecker(false), set: s})
 	return s.channels[len(s.channels)-1]
 }
 

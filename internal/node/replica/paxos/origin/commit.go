@@ -42,15 +42,24 @@ func (o *Origin) handleTransactionalWrite(connection eventloop.Connection, reque
 	case !isValidTransactionalWrite(request):
 		o.answerWrite(connection, request, wire.StatusInvalid)
 	case len(request.Members) == 0:
-		o.proposeWrite(connection, request, nil)
+		o.handlePlainWrite(connection, request, nil)
 	default:
 		o.handleCommit(connection, request, true, nil)
 	}
 }
 
-// handleCommit proposes a valid commit. If mayCatchUp, it first runs a barrier for a previous version that it lacks.
-// A large one passes again with its finished stage.
+// handleCommit passes a valid commit to proposeCommit.
 func (o *Origin) handleCommit(connection eventloop.Connection, request *wire.Write, mayCatchUp bool, staged *staging.Stage) {
+	if slices.ContainsFunc(slices.Collect(request.ListRecords), func(member *record.Record) bool { return member.NeedsDecodingTest(member.Value) }) {
+		o.checkAnchors(connection, request, staged, func() { o.proposeCommit(connection, request, mayCatchUp, staged) })
+	} else {
+		o.proposeCommit(connection, request, mayCatchUp, staged)
+	}
+}
+
+// proposeCommit proposes a valid commit. If mayCatchUp, it first runs a barrier for a previous version that it lacks.
+// A large one passes again with its finished stage.
+func (o *Origin) proposeCommit(connection eventloop.Connection, request *wire.Write, mayCatchUp bool, staged *staging.Stage) {
 	slot := ring.HashKey(request.Record.Key)
 	state := o.findWriterRange(slot, request.Incarnation)
 	proposed := wire.Proposal{Proposer: request.Writer, Record: request.Record, Members: request.Members}

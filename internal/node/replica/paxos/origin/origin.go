@@ -33,6 +33,7 @@ type Config struct {
 type Origin struct {
 	node         *role.Node
 	store        *storage.Store
+	anchors      *storage.AnchorChecker
 	registers    *register.Store
 	fences       *fence.Table
 	reservations *reservation.Table
@@ -49,7 +50,8 @@ type Origin struct {
 // New returns an Origin.
 func New(config Config) *Origin {
 	return &Origin{
-		node: config.Node, store: config.Node.Store, registers: config.Registers, fences: config.Fences, reservations: config.Reservations,
+		node: config.Node, store: config.Node.Store, anchors: config.Node.Store.NewAnchorChecker(true),
+		registers: config.Registers, fences: config.Fences, reservations: config.Reservations,
 		stager: config.Stager, proposer: config.Proposer, recoverer: config.Recoverer, runBarrier: config.RunBarrier,
 	}
 }

@@ -39,7 +39,30 @@ func (o *Origin) HandleWrite(connection eventloop.Connection, request *wire.Writ
 		o.handleTransactionalWrite(connection, wire.Retain(request))
 		return
 	}
-	o.proposeWrite(connection, request, nil)
+	o.handlePlainWrite(connection, request, nil)
+}
+
+// handlePlainWrite passes a valid write that is no commit to proposeWrite.
+func (o *Origin) handlePlainWrite(connection eventloop.Connection, request *wire.Write, staged *staging.Stage) {
+	if !request.Record.NeedsDecodingTest(request.Record.Value) {
+		o.proposeWrite(connection, request, staged)
+		return
+	}
+	retained := wire.Retain(request)
+	o.checkAnchors(connection, retained, staged, func() { o.proposeWrite(connection, retained, staged) })
+}
+
+// checkAnchors runs propose once it has read the anchors that request omits, unless one of its deltas does not decode. It retains request.
+// The other voters need only the checksum of their anchors to know that they can decode them too.
+func (o *Origin) checkAnchors(connection eventloop.Connection, request *wire.Write, staged *staging.Stage, propose func()) {
+	o.anchors.AddTask(request.ListRecords, func(isDecodable bool) {
+		if isDecodable {
+			propose()
+			return
+		}
+		staged.Release()
+		o.answerWrite(connection, request, wire.StatusInvalid)
+	})
 }
 
 // proposeWrite appends and proposes a valid write. A large one passes twice: with a nil staged, and with its finished stage.
@@ -72,7 +95,7 @@ func (o *Origin) proposeWrite(connection eventloop.Connection, request *wire.Wri
 
 // stageWrite stages the value of request, and then passes it to proposeWrite again. It reports false if too many values wait.
 func (o *Origin) stageWrite(state *proposer.Range, connection eventloop.Connection, request *wire.Write) bool {
-	return o.stager.StageWrite(state.Range, *request, func(copied *wire.Write, finished *staging.Stage) { o.proposeWrite(connection, copied, finished) })
+	return o.stager.StageWrite(state.Range, *request, func(copied *wire.Write, finished *staging.Stage) { o.handlePlainWrite(connection, copied, finished) })
 }
 
 // checkWrite returns StatusOK if this node, which holds held for the key, may append request in state.

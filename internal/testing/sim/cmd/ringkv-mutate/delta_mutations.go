@@ -13,7 +13,7 @@ var deltaMutations = []mutation{
 	disableCondition("delta-cleaner-leaves-references-to-an-anchor", extentsFile, "value.GetAnchor(header).Extent == source"),
 	newMutation("delta-log-omits-the-anchor", "node/storage/wal/operation.go", "uint64(value.AnchorLocation))", "uint64(value.Location))"),
 	newMutation("delta-snapshot-pins-no-anchor", "node/storage/pinned_values.go", "reference.Location, reference.AnchorLocation", "reference.Location"),
-	newMutation("delta-read-omits-the-anchor", "node/storage/read.go", "if !held.header.IsDelta() {", "if true {"),
+	newMutation("delta-read-omits-the-anchor", "node/storage/read.go", "if !held.header.IsDelta() ||", "if true ||"),
 	// Voters and writers.
 	disableCondition("delta-origin-assumes-the-anchor", "node/replica/paxos/origin/write.go", "!o.registers.CanAppend(state.Range, &lookup, written)"),
 	newMutation("delta-voter-accepts-without-the-anchor", "node/replica/paxos/acceptor/vote.go", "if !a.registers.CanAppend(state, &lookup, proposed) {",

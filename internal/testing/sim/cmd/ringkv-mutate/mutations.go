@@ -37,7 +37,7 @@ var mutations = []mutation{
 	newMutation("stage-keeps-borrowed-value", "node/replica/paxos/staging/link.go", "s.buffers.AppendBytes(nil, staged.Value)", "staged.Value"),
 	newMutation("puller-trusts-assumed-runs", "node/replica/antientropy/open_runs.go", "held.Contains(run.LogEpoch, run.LastID)", "true"),
 	newMutation("queue-keeps-borrowed-request", "node/replica/admission/admission.go", "c.values.AppendBytes(nil, borrowed.Record.Value)", "borrowed.Record.Value"),
-	newMutation("origin-keeps-borrowed-commit", "node/replica/paxos/origin/write.go", "wire.Retain(request)", "request"),
+	newMutation("origin-keeps-borrowed-commit", "node/replica/paxos/origin/write.go", "(connection, wire.Retain(request))", "(connection, request)"),
 	skipStatement("origin-stages-borrowed-value", "node/replica/paxos/staging/staging.go", "request.Record.Value = s.buffers.AppendBytes(nil, request.Record.Value)"),
 	// The write path.
 	newMutation("origin-acknowledges-before-sync", "node/replica/paxos/proposer/votes.go", "p.acceptedCount > 0 && p.ID <= pr.durableID", "p.acceptedCount > 0"),
