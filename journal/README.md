@@ -128,8 +128,9 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [health.md](decisions/health.md) | Whether a range can save a write | |
 | [activity.md](decisions/activity.md) | Top keys, clients and the status page | |
 | [backup-and-verify.md](decisions/backup-and-verify.md) | Verification, import and the first export | Its export, by [consistent-backup.md](decisions/consistent-backup.md) |
-| [consistent-backup.md](decisions/consistent-backup.md) | Backups as a consistent cut | |
+| [consistent-backup.md](decisions/consistent-backup.md) | Backups as a consistent cut | Its one snapshot and its digest of adoptions, by [long-copies.md](decisions/long-copies.md) |
 | [archive-cuts.md](decisions/archive-cuts.md) | Cuts by markers, change sets, and the archive's workers | |
+| [long-copies.md](decisions/long-copies.md) | First cuts, resyncs and exports in rounds, and the clock of archived TTLs | |
 | [archive-storage.md](decisions/archive-storage.md) | The archive's objects, their merging and deletion, and restores | |
 | [standby.md](decisions/standby.md) | The standby: its follower, its lag without tokens, and its promotion | |
 | [agent.md](decisions/agent.md) | The agent's RESP server | |

@@ -49,8 +49,15 @@ func getBackupHeader(current *ring.Ring) backup.Header {
 	return backup.Header{ClusterID: current.ClusterID, Incarnation: current.Incarnation}
 }
 
+func describeKeyCount(summary backup.Summary) string {
+	if summary.RoundCount > 1 {
+		return fmt.Sprintf("%d keys and changes in %d rounds", summary.KeyCount, summary.RoundCount)
+	}
+	return fmt.Sprintf("%d keys", summary.KeyCount)
+}
+
 func printSummary(verb, path string, summary backup.Summary) {
-	fmt.Fprintf(stdout, "%s %d keys (%s, %s)\n", verb, summary.KeyCount, path, formatBytes(summary.FileBytes))
+	fmt.Fprintf(stdout, "%s %s (%s, %s)\n", verb, describeKeyCount(summary), path, formatBytes(summary.FileBytes))
 	if summary.DeletedKeyCount > 0 {
 		fmt.Fprintf(stdout, "deleted %d keys that are not in the backup\n", summary.DeletedKeyCount)
 	}
@@ -67,8 +74,8 @@ func newExportCommand() *cobra.Command {
 		Use:   "export FILE | s3://BUCKET/KEY | -",
 		Short: "Back up every key, with its owner, while the cluster runs",
 		Long: `Back up every key, with its owner, while the cluster runs. The file is the state of
-the cluster at one instant just after the export began. An interrupted export leaves
-FILE` + backup.PartialSuffix + `, and the same command resumes it if the nodes still have that state.
+the cluster at one instant during the export. An interrupted export leaves
+FILE` + backup.PartialSuffix + `, and the same command resumes it if the nodes know what has changed since.
 An existing FILE is replaced only if it is empty or a backup of the same cluster.
 An export to a bucket or to standard output ("-") is not resumed.`,
 		Args: requireBackupFile(true),
@@ -102,7 +109,7 @@ An export to a bucket or to standard output ("-") is not resumed.`,
 			})
 			bar.clear()
 			if err == nil && path == standardStream {
-				fmt.Fprintf(stderr, "exported %d keys (%s)\n", summary.KeyCount, formatBytes(summary.FileBytes))
+				fmt.Fprintf(stderr, "exported %s (%s)\n", describeKeyCount(summary), formatBytes(summary.FileBytes))
 			} else if err == nil {
 				printSummary("exported", path, summary)
 			}

@@ -20,6 +20,8 @@ const (
 	// A current consumer asks for the next cut every pollInterval. After pollsPerCatalog it reads the catalog, in case that cut is missing.
 	pollInterval    = 50 * time.Millisecond
 	pollsPerCatalog = 40
+	// incompletePollInterval is the time between two catalogs while the next cut is incomplete.
+	incompletePollInterval = 5 * pollInterval
 )
 
 // RecoveredError reports that the cluster has started a new incarnation, in which keys may be older than before or absent.
@@ -205,11 +207,11 @@ func (c *catalog) findShortestRun(sequence uint64) runID {
 // startBatch moves the position to the end of runs.
 func (r *changeReader) startBatch(ctx context.Context, runs runSet) (batch *Batch, err error) {
 	cut, previous := runs.getCut(), r.position.complete
-	if run := &runs.runs[0]; previous.sequence > 0 {
-		if run.After > previous.sequence {
-			return nil, fmt.Errorf("%w: it is at cut %d, and the archive has no changes from there to its base at cut %d", ErrCursorExpired, previous.sequence, run.After)
-		}
-		if err = cmp.Or(checkReference(run, previous), checkReference(run, r.started)); err != nil {
+	if run := &runs.runs[len(runs.runs)-1]; previous.sequence > 0 && run.After > previous.sequence {
+		return nil, fmt.Errorf("%w: it is at cut %d, and the archive has no changes from there to its base at cut %d", ErrCursorExpired, previous.sequence, run.After)
+	}
+	for index := 0; previous.sequence > 0 && index < len(runs.runs); index++ {
+		if err = cmp.Or(checkReference(&runs.runs[index], previous), checkReference(&runs.runs[index], r.started)); err != nil {
 			return nil, err
 		}
 	}
@@ -230,6 +232,9 @@ func (r *changeReader) readNextRuns(ctx context.Context) (next []runSet, err err
 	after := r.position.complete.sequence
 	if r.isNewestKnown && after >= r.newest {
 		run, isFound, err := r.pollCut(ctx, after+1)
+		if err == nil && run.Cut.IsIncomplete {
+			isFound, err = false, clock.Sleep(ctx, incompletePollInterval)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -283,10 +288,12 @@ func (r *changeReader) planSnapshot(ctx context.Context, current *catalog) (ids 
 	switch {
 	case begun.sequence > 0:
 		sequence = begun.sequence
-	case sequence == 0:
-		return nil, nil, nil
-	case !r.config.StartTime.IsZero():
-		if sequence, err = current.findCutAt(ctx, r.config.StartTime); err != nil {
+	default:
+		newest, err := current.findCompleteCut(ctx, sequence)
+		if sequence = newest.Sequence; err == nil && sequence > 0 && !r.config.StartTime.IsZero() {
+			sequence, err = current.findCutAt(ctx, r.config.StartTime)
+		}
+		if r.newest = newest.Sequence; err != nil || sequence == 0 {
 			return nil, nil, err
 		}
 	}
@@ -323,8 +330,31 @@ func (r *changeReader) planChanges(ctx context.Context, current *catalog) (ids [
 		ids = ids[len(ids)/2:]
 		runs, err = r.archive.readManifests(ctx, ids)
 	}
-	for _, run := range slices.Backward(runs) {
+	for index, run := range slices.Backward(runs) {
+		if run.Cut.IsIncomplete && run.After <= after && index == len(runs)-1 {
+			return r.planCompletion(ctx, current, run.Cut)
+		} else if run.Cut.IsIncomplete && index < len(runs)-1 {
+			break
+		}
 		next = append(next, runSet{r.archive, []manifest{run}})
 	}
 	return ids, next, err
+}
+
+// planCompletion reads the runs of the one batch that leads past incomplete, which follows the position. There is none before a complete cut.
+func (r *changeReader) planCompletion(ctx context.Context, current *catalog, incomplete Cut) (ids []runID, next []runSet, err error) {
+	after := r.position.complete.sequence
+	last, err := current.findNextCompleteCut(ctx, incomplete, r.newest)
+	if err == nil && last == 0 {
+		r.newest = after
+		return nil, nil, nil
+	}
+	if err == nil {
+		ids, err = current.planCompletion(after, last)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	runs, err := r.archive.readRuns(ctx, ids, after)
+	return ids, []runSet{runs}, err
 }

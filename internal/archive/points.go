@@ -131,24 +131,33 @@ func (c *catalog) findCutAt(ctx context.Context, instant time.Time) (uint64, err
 		return 0, fmt.Errorf("%w: a worker's clock has gone back, so %s may mean cut %d, of %s, or cut %d, of %s; choose one with restore --cut",
 			ErrNoRestorePoint, formatTime(instant), cut.Sequence, formatTime(cut.Time), other.Sequence, formatTime(other.Time))
 	}
-	return cut.Sequence, nil
+	complete, err := c.findCompleteCut(ctx, cut.Sequence)
+	switch {
+	case err != nil || !cut.IsIncomplete:
+		return cut.Sequence, err
+	case complete.Sequence == 0:
+		return 0, fmt.Errorf("%w: at %s the first copy of the cluster was incomplete", ErrNoRestorePoint, formatTime(instant))
+	case newest.IsIncomplete && newest.LastComplete == cut.LastComplete && instant.After(complete.Time.Add(maxTimeAfterNewestCut)):
+		return 0, fmt.Errorf("%w: %s is after the newest complete cut, of %s", ErrNoRestorePoint, formatTime(instant), formatTime(complete.Time))
+	}
+	return complete.Sequence, nil
 }
 
 // OpenStateAt returns the state at the newest restore point up to instant, or at the newest of all if instant is zero.
 func (a *Archive) OpenStateAt(ctx context.Context, instant time.Time) (*State, error) {
 	return a.openState(ctx, func(current *catalog) (uint64, error) {
-		switch {
-		case current.newest == 0:
-			return 0, errNoCut
-		case instant.IsZero():
-			return current.newest, nil
-		default:
+		if current.newest > 0 && !instant.IsZero() {
 			return current.findCutAt(ctx, instant)
 		}
+		newest, err := current.findCompleteCut(ctx, current.newest)
+		if err == nil && newest.Sequence == 0 {
+			err = errNoCut
+		}
+		return newest.Sequence, err
 	})
 }
 
-// GetNewestSequence returns the sequence number of the newest cut, or zero.
+// GetNewestSequence returns the sequence number of the newest cut, which may be incomplete, or zero.
 func (a *Archive) GetNewestSequence(ctx context.Context) (uint64, error) {
 	sequences, err := a.listRuns(ctx, cutLevel, 1)
 	if len(sequences) == 0 {

@@ -29,6 +29,10 @@ type Draft struct {
 	Writers
 	LastWriterEpoch, FirstGeneration uint64
 	Files                            []File
+	// Age is that of the cut, if Progress has clocks. Otherwise it is the result of Publisher.GetAge.
+	Age time.Duration
+	// The cut is incomplete if Progress has stale slots.
+	Progress Progress
 }
 
 // Publisher appends cuts to an archive. It is not safe for concurrent use, and is invalid after an error.
@@ -40,8 +44,10 @@ type Publisher struct {
 	ageTime time.Time
 	// damagedCuts are those that p has taken into account.
 	damagedCuts []uint64
-	// intact is the newest cut that is not known to be damaged.
-	intact Cut
+	// intact is the newest complete cut that is not known to be damaged.
+	intact    Cut
+	progress  Progress
+	needsBase bool
 }
 
 // NewPublisher returns a Publisher that continues after the newest cut. It checks the end of the chain, which a bucket is the most likely to have lost.
@@ -62,13 +68,24 @@ func (a *Archive) NewPublisher(ctx context.Context) (*Publisher, error) {
 		if current.isMarkedDamaged(current.newest) {
 			return 0, publisher.loadDamagedChain(ctx, current)
 		}
-		if publisher.last, err = current.readCut(ctx, current.newest); err == nil {
-			publisher.intact = publisher.last
-			publisher.writers, err = a.readWriters(ctx, publisher.last)
-		}
-		return current.newest, err
+		return current.newest, publisher.loadChain(ctx, current)
 	})
 	return publisher, err
+}
+
+func (p *Publisher) loadChain(ctx context.Context, current *catalog) error {
+	run, err := p.archive.readManifest(ctx, runID{cutLevel, current.newest})
+	if err != nil {
+		return err
+	}
+	if p.last, p.intact, p.progress = run.Cut, run.Cut, run.Progress; p.last.IsIncomplete {
+		// Damage that the last cut does not depend on must not stop the copy.
+		if p.intact, err = current.findCompleteCut(ctx, p.last.LastComplete); err != nil && !errors.Is(err, ErrDamaged) {
+			return err
+		}
+	}
+	p.writers, err = p.archive.readWriters(ctx, p.last)
+	return err
 }
 
 // loadDamagedChain takes from the newest readable manifest what a base must continue: the age, the incarnation and the clock's interval.
@@ -83,19 +100,19 @@ func (p *Publisher) loadDamagedChain(ctx context.Context, current *catalog) erro
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			return err
 		}
-		if p.last = cmp.Or(p.last, cut); !isMarked {
+		if p.last = cmp.Or(p.last, cut); !isMarked && !cut.IsIncomplete {
 			p.intact = cut
 		}
 	}
 	// No reader, also of 0.5, takes the next cut for a successor of one without an ID.
-	p.last.Sequence, p.last.ID, p.last.WritersName = current.newest, 0, ""
+	p.last.Sequence, p.last.ID, p.last.WritersName, p.needsBase = current.newest, 0, "", true
 	return nil
 }
 
 // NeedsBase reports whether the last cut cannot be restored. The next draft must then have every key, in files for a Destination with IsBase.
-func (p *Publisher) NeedsBase() bool { return p.intact.Sequence < p.last.Sequence }
+func (p *Publisher) NeedsBase() bool { return p.needsBase }
 
-// GetIntactCut returns the newest cut that p does not know to be damaged, or the zero Cut.
+// GetIntactCut returns the newest complete cut that p does not know to be damaged, or the zero Cut.
 func (p *Publisher) GetIntactCut() Cut { return p.intact }
 
 // GetDestination returns where the files of the next cut belong.
@@ -106,12 +123,26 @@ func (p *Publisher) GetDestination() Destination {
 // GetLastCut returns the newest cut that p knows.
 func (p *Publisher) GetLastCut() Cut { return p.last }
 
+// GetProgress returns that of the last cut.
+func (p *Publisher) GetProgress() Progress { return p.progress }
+
+// GetAge returns the age, by the clock of this process, of a cut at cutTime.
+func (p *Publisher) GetAge(cutTime time.Time) time.Duration {
+	return p.last.Age + max(0, cutTime.Sub(p.ageTime))
+}
+
 // Publish makes draft the cut after the last. After any error but ErrSuperseded that may have happened, so its files must stay.
 func (p *Publisher) Publish(ctx context.Context, draft Draft) (Cut, error) {
 	cut := Cut{
 		Sequence: p.last.Sequence + 1, ID: mathrand.Uint64(), PreviousID: p.last.ID, Incarnation: draft.Incarnation, Number: draft.Number,
-		Time: draft.Time.UTC(), ClockStart: p.last.ClockStart, Age: p.last.Age + max(0, draft.Time.Sub(p.ageTime)), WritersName: p.last.WritersName,
+		Time: draft.Time.UTC(), ClockStart: p.last.ClockStart, Age: p.GetAge(draft.Time), WritersName: p.last.WritersName,
 		LastWriterEpoch: draft.LastWriterEpoch, FirstGeneration: draft.FirstGeneration,
+	}
+	if len(draft.Progress.Clocks) > 0 {
+		cut.Age = draft.Age
+	}
+	if len(draft.Progress.Stale) > 0 {
+		cut.IsIncomplete, cut.LastComplete = true, p.intact.Sequence
 	}
 	if cut.ClockStart == 0 || cut.Time.Before(p.last.Time) {
 		cut.ClockStart = cut.Sequence
@@ -124,22 +155,25 @@ func (p *Publisher) Publish(ctx context.Context, draft Draft) (Cut, error) {
 			return Cut{}, err
 		}
 	}
-	if err := p.appendCut(ctx, cut, draft.Files); err != nil {
+	if err := p.appendCut(ctx, cut, draft.Files, draft.Progress); err != nil {
 		return Cut{}, fmt.Errorf("publish cut %d: %w", cut.Sequence, err)
 	}
-	p.last, p.intact, p.writers, p.ageTime = cut, cut, writers, draft.Time
+	p.last, p.progress, p.writers, p.ageTime, p.needsBase = cut, draft.Progress, writers, draft.Time, false
+	if !cut.IsIncomplete {
+		p.intact = cut
+	}
 	return cut, nil
 }
 
 // appendCut checks what cut relies on twice: before, so that a bucket which was rolled back keeps an intact chain,
 // and afterwards, so that no cut counts as published if the rollback came in between.
-func (p *Publisher) appendCut(ctx context.Context, cut Cut, files []File) error {
+func (p *Publisher) appendCut(ctx context.Context, cut Cut, files []File, progress Progress) error {
 	before, beforeContext := errgroup.WithContext(ctx)
 	before.Go(func() error { return p.archive.checkDescriptor(beforeContext) })
 	p.startChecks(beforeContext, before, files)
 	err := before.Wait()
 	if err == nil {
-		err = p.createManifests(ctx, cut, files)
+		err = p.createManifests(ctx, cut, files, progress)
 	}
 	if errors.Is(err, bucket.ErrExists) {
 		return ErrSuperseded
@@ -185,16 +219,16 @@ func (p *Publisher) startChecks(ctx context.Context, group *errgroup.Group, file
 }
 
 // createManifests stores a base after its cut, since only the creation of that decides between two coordinators.
-func (p *Publisher) createManifests(ctx context.Context, cut Cut, files []File) error {
+func (p *Publisher) createManifests(ctx context.Context, cut Cut, files []File, progress Progress) error {
 	if !p.NeedsBase() {
-		return p.archive.createManifest(ctx, manifest{Level: cutLevel, After: p.last.Sequence, Cut: cut, Files: files})
+		return p.archive.createManifest(ctx, manifest{Level: cutLevel, After: p.last.Sequence, Cut: cut, Files: files, Progress: progress})
 	}
 	// The mark keeps every merge from reaching back past the base, whose cut lists no deletes.
 	p.damagedCuts = append(p.damagedCuts, p.last.Sequence)
 	if err := createEmptyObject(ctx, p.archive.bucket, getHorizonName(p.last.Sequence, damagedSuffix)); err != nil {
 		return err
 	}
-	if err := p.archive.createManifest(ctx, manifest{Level: cutLevel, After: cut.Sequence, Cut: cut}); err != nil {
+	if err := p.archive.createManifest(ctx, manifest{Level: cutLevel, After: cut.Sequence, Cut: cut, Progress: progress}); err != nil {
 		return err
 	}
 	return p.archive.createManifest(ctx, manifest{Level: baseLevel, Cut: cut, Files: files})

@@ -33,7 +33,8 @@ func (r *retentionEnforcer) runPass(ctx context.Context) error {
 	if err == nil {
 		err = r.loadBaseCuts(ctx, current)
 	}
-	if err != nil {
+	// While a copy is incomplete, the same holds for the cuts before it.
+	if err != nil || newest.IsIncomplete {
 		return err
 	}
 	return errors.Join(r.deleteObsoleteObjects(ctx, current, newest), r.thinCuts(ctx, current, newest), r.expireRuns(ctx, current, newest), r.writeBase(ctx, current, newest))

@@ -27,13 +27,16 @@ type Cut struct {
 	Time time.Time `json:"time"`
 	// ClockStart is the first of the consecutive cuts, up to this one, whose Time does not go back.
 	ClockStart uint64 `json:"clock_start"`
-	// Age sums the monotonic time for which coordinators have run. It alone decides thinning and expiry.
+	// Age is monotonic time, by the nodes' clocks or else the coordinators'. TTLs run down by it, and it alone decides thinning and expiry.
 	Age time.Duration `json:"age"`
 	// WritersName is the object with the Writers, or empty if those are.
 	WritersName string `json:"writers,omitempty"`
 	// LastWriterEpoch is at least the owner's epoch in every record. FirstGeneration is copied from ring.Standby.
 	LastWriterEpoch uint64 `json:"last_writer_epoch,string"`
 	FirstGeneration uint64 `json:"first_generation,string,omitempty"`
+	// IsIncomplete marks a step of a long copy, which is no restore point. LastComplete is then the last intact cut that is one, or zero.
+	IsIncomplete bool   `json:"incomplete,omitempty"`
+	LastComplete uint64 `json:"last_complete,omitempty"`
 }
 
 // getWritersSequence returns the cut that stored the object WritersName, or zero.
@@ -127,6 +130,8 @@ type manifest struct {
 	// CutIDs has the IDs of the cuts of a merged run, from After on. 0.5 stored none, which leaves zeros in a run that merges one of its runs.
 	CutIDs []uint64 `json:"cut_ids,omitempty"`
 	Files  []File   `json:"files"`
+	// Progress is stored only for a single cut.
+	Progress Progress `json:"progress,omitzero"`
 	// downloads is set by Batch.Prefetch.
 	downloads downloads
 }
@@ -179,7 +184,7 @@ func checkFiles(files []File) error {
 
 // createManifest publishes run, or fails with bucket.ErrExists if another process has done so.
 func (a *Archive) createManifest(ctx context.Context, run manifest) error {
-	run.ArchiveID = a.descriptor.ID
+	run.ArchiveID = a.getManifestID(run.Cut)
 	run.Files = slices.SortedFunc(slices.Values(run.Files), func(first, second File) int {
 		return first.GetFirstPosition().Compare(second.GetFirstPosition())
 	})
@@ -207,7 +212,7 @@ func (a *Archive) readManifest(ctx context.Context, id runID) (run manifest, err
 	} else if err != nil {
 		return manifest{}, err
 	}
-	if run.ArchiveID != a.descriptor.ID || (runID{run.Level, run.Cut.Sequence}) != id || checkFiles(run.Files) != nil {
+	if run.ArchiveID != a.getManifestID(run.Cut) || (runID{run.Level, run.Cut.Sequence}) != id || checkFiles(run.Files) != nil {
 		return manifest{}, fmt.Errorf("%w: object %s is the manifest of another run or archive", ErrDamaged, name)
 	}
 	return run, nil

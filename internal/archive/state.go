@@ -117,7 +117,16 @@ type State struct {
 }
 
 // OpenState returns the state at the cut with sequence, of which zero is empty. It reads only manifests.
-func (a *Archive) OpenState(ctx context.Context, sequence uint64) (state *State, err error) {
+func (a *Archive) OpenState(ctx context.Context, sequence uint64) (*State, error) {
+	state, err := a.OpenPartialState(ctx, sequence)
+	if err == nil && state.GetCut().IsIncomplete {
+		return nil, fmt.Errorf("%w: cut %d is a step of a copy that was not yet complete", ErrNoRestorePoint, sequence)
+	}
+	return state, err
+}
+
+// OpenPartialState is OpenState for a cut that may be incomplete.
+func (a *Archive) OpenPartialState(ctx context.Context, sequence uint64) (*State, error) {
 	if sequence == 0 {
 		return &State{runs: runSet{archive: a}}, nil
 	}

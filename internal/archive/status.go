@@ -162,7 +162,7 @@ func (i *inventory) listIntactCuts() (cuts []*Cut, newestDamage error) {
 		if newestDamage = cmp.Or(next.damage, next.run.writersDamage); newestDamage == nil && c.isMarkedDamaged(sequence) {
 			newestDamage = fmt.Errorf("%w: a worker has found that in cut %d", ErrDamaged, findLastUpTo(c.damagedCuts, sequence))
 		}
-		if newestDamage == nil {
+		if newestDamage == nil && !next.run.Cut.IsIncomplete {
 			cuts = append(cuts, &next.run.Cut)
 		}
 	}

@@ -48,6 +48,10 @@ func (h cutHost) PaceExportRead(start func() (keyCount, valueBytes int)) {
 	h.replica.PaceExportRead(start)
 }
 
+func (h cutHost) GetCopyLimitBytes() int64 {
+	return cmp.Or(h.config.ChangeSetBytes, h.store.GetSnapshotLimitBytes())
+}
+
 func (h cutHost) OpenSnapshot(onReadable func()) cut.Snapshot {
 	return h.store.OpenSnapshot(onReadable)
 }

@@ -1,20 +1,25 @@
 package bucket
 
 import (
-	"cmp"
+	"bytes"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
-	"fmt"
 	"io"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
-	"golang.org/x/sync/errgroup"
 )
 
-// uploadPartBytes is held in memory. An object has at most 10,000 parts, so 1.3 TB.
-const uploadPartBytes = 128 << 20
+// An upload holds one part in memory, and takes no data while it sends that. So parts start at the least size that S3 accepts,
+// and each is larger than the last. An object has at most 10,000 parts, so 1.3 TB.
+const firstPartBytes, partGrowthBytes = 5 << 20, 25 << 10
+
+// abortTimeout bounds the request that frees the parts of a failed upload.
+const abortTimeout = 10 * time.Second
 
 // openParent splits the URL of one object.
 func openParent(url string) (parent *s3Bucket, name string, err error) {
@@ -50,20 +55,60 @@ func UploadObject(ctx context.Context, url string, write func(io.Writer) error) 
 	if err != nil {
 		return err
 	}
-	input, output := io.Pipe()
-	var upload errgroup.Group
-	upload.Go(func() error {
-		// The library aborts a failed upload with this context, so it must outlast a cancellation. The pipe passes that on.
-		_, err := parent.client.Client.PutObject(context.WithoutCancel(ctx), parent.name, parent.getKey(name), input, -1,
-			minio.PutObjectOptions{PartSize: uploadPartBytes, DisableContentSha256: true, SendContentMd5: true})
+	upload := &partWriter{ctx: ctx, parent: parent, name: name}
+	if err = parent.runRequest(ctx, name, 0, func(ctx context.Context) (err error) {
+		upload.id, err = parent.client.NewMultipartUpload(ctx, parent.name, parent.getKey(name), minio.PutObjectOptions{})
+		return err
+	}); err != nil {
+		return err
+	}
+	if err = write(upload); err == nil {
+		err = upload.sendPart()
+	}
+	if err == nil {
+		// A repetition would fail if the first request has taken effect.
+		completionContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		_, err = parent.client.CompleteMultipartUpload(completionContext, parent.name, parent.getKey(name), upload.id, upload.parts, minio.PutObjectOptions{})
 		err = parent.convertError(name, err)
-		input.CloseWithError(err)
+	}
+	if err != nil {
+		abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+		defer cancel()
+		_ = parent.client.AbortMultipartUpload(abortContext, parent.name, parent.getKey(name), upload.id) // The caller has the error that matters.
+	}
+	return err
+}
+
+// partWriter is a multipart upload.
+type partWriter struct {
+	ctx      context.Context
+	parent   *s3Bucket
+	name, id string
+	parts    []minio.CompletePart
+	// buffer is the next part.
+	buffer []byte
+}
+
+// Write sends the buffer first if that is a whole part, so that the last part is not empty.
+func (w *partWriter) Write(data []byte) (int, error) {
+	if len(w.buffer) >= firstPartBytes+len(w.parts)*partGrowthBytes {
+		if err := w.sendPart(); err != nil {
+			return 0, err
+		}
+	}
+	w.buffer = append(w.buffer, data...)
+	return len(data), nil
+}
+
+func (w *partWriter) sendPart() error {
+	digest := md5.Sum(w.buffer)
+	options := minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(digest[:]), DisableContentSha256: true}
+	return w.parent.runRequest(w.ctx, w.name, int64(len(w.buffer)), func(ctx context.Context) error {
+		part, err := w.parent.client.PutObjectPart(ctx, w.parent.name, w.parent.getKey(w.name), w.id, len(w.parts)+1, bytes.NewReader(w.buffer), int64(len(w.buffer)), options)
+		if err == nil {
+			w.parts, w.buffer = append(w.parts, minio.CompletePart{PartNumber: part.PartNumber, ETag: part.ETag}), w.buffer[:0]
+		}
 		return err
 	})
-	if err := write(output); err != nil {
-		// The library would take a bare io.ErrUnexpectedEOF for the end of the data.
-		output.CloseWithError(fmt.Errorf("write: %w", err))
-		return cmp.Or(err, upload.Wait())
-	}
-	return errors.Join(output.Close(), upload.Wait())
 }

@@ -42,6 +42,11 @@ func NewWriter(target bucket.Bucket, namePrefix string, limits Limits) *Writer {
 	return &Writer{bucket: target, namePrefix: namePrefix, limits: limits}
 }
 
+// LimitFileBytes makes the files end at fileBytes, unless they end earlier already.
+func (w *Writer) LimitFileBytes(fileBytes int64) {
+	w.limits.FileBytes = int(min(int64(w.limits.FileBytes), fileBytes))
+}
+
 // Add appends entry, which must follow the previous one. It keeps no reference to entry.Value.
 func (w *Writer) Add(ctx context.Context, entry Entry) error {
 	position := wire.GetScanPosition(entry.Key)

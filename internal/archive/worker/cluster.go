@@ -137,7 +137,7 @@ func (c *cluster) markCut(ctx context.Context, last archive.Cut, requestTimeout 
 		}
 		c.prepareCoordinator(&c.marker, requestTimeout)
 		marker, lastNumber := c.marker.Coordinator, wire.CutNumber{Counter: last.Number[0], Nonce: last.Number[1]}
-		marker.MarkCut(lastNumber, incarnation != last.Incarnation, func(plan cut.Plan, err error) { done(markedCut{plan, incarnation, firstGeneration}, err) })
+		marker.MarkCut(lastNumber, incarnation != last.Incarnation, last.IsIncomplete, func(plan cut.Plan, err error) { done(markedCut{plan, incarnation, firstGeneration}, err) })
 		return func() {
 			marker.Close()
 			c.marker = reusedCoordinator{}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/archive"
 	"github.com/helmsgate/ringkv/internal/archive/bucket"
+	"github.com/helmsgate/ringkv/internal/node/cut"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
@@ -24,7 +25,8 @@ const (
 	// One timeout of the bucket suffices, which takes minutes.
 	resignFailureCount, resignDelay = 8, 10 * time.Second
 	// minShareWait is how much later than its own share the coordinator awaits another, beside the time that its own took.
-	minShareWait = 250 * time.Millisecond
+	minShareWait     = 250 * time.Millisecond
+	progressInterval = 10 * time.Second
 )
 
 var errResigned = errors.New("its rounds keep failing, so another worker becomes the coordinator")
@@ -38,6 +40,9 @@ type coordinator struct {
 	requestTimeout time.Duration
 	// failureCount and successCount count the latest consecutive rounds that failed, or that succeeded.
 	failureCount, successCount int
+	budget                     copyBudget
+	// progressTime is that of the last log line about an incomplete cut.
+	progressTime time.Time
 }
 
 // runRounds returns when ctx ends, or another worker should be the coordinator.
@@ -54,15 +59,18 @@ func (c *coordinator) runRounds(ctx context.Context) error {
 			return errResigned
 		}
 		startTime := time.Now()
-		err = c.runRound(ctx, startTime, names)
+		err = c.runRound(ctx, startTime, c.joined.selectShareWorkers(names))
 		switch {
 		case ctx.Err() != nil:
 		case err == nil:
 			c.recordSuccess()
 			lastSuccess = time.Now()
-			_ = clock.Sleep(ctx, c.config.Interval-time.Since(startTime))
+			if !c.publisher.GetLastCut().IsIncomplete {
+				_ = clock.Sleep(ctx, c.config.Interval-time.Since(startTime))
+			}
 		default:
 			c.recordFailure(err)
+			c.budget.recordFailure(err, time.Since(startTime))
 			_ = clock.Sleep(ctx, min(minRetryDelay<<min(c.failureCount-1, 16), maxRetryDelay))
 		}
 	}
@@ -108,7 +116,7 @@ func (c *coordinator) runRound(ctx context.Context, startTime time.Time, names [
 	if err == nil {
 		_, err = c.publisher.Publish(ctx, draft)
 		if err == nil {
-			c.stats.recordRound(c.publisher.GetLastCut().Sequence, time.Since(startTime))
+			c.recordCut(draft, time.Since(startTime))
 			return nil
 		}
 		if c.publisher = nil; !errors.Is(err, archive.ErrSuperseded) {
@@ -123,7 +131,21 @@ func (c *coordinator) runRound(ctx context.Context, startTime time.Time, names [
 	return err
 }
 
-// writeCut takes a cut and has its files written. It also returns those that this worker wrote, even after an error.
+// recordCut follows the publication of draft, whose round took duration.
+func (c *coordinator) recordCut(draft archive.Draft, duration time.Duration) {
+	last := c.publisher.GetLastCut()
+	if !last.IsIncomplete {
+		c.stats.recordRound(last.Sequence, duration)
+		c.budget = copyBudget{}
+		return
+	}
+	if c.budget.recordRound(duration); time.Since(c.progressTime) >= progressInterval {
+		c.progressTime = time.Now()
+		c.config.Logger.Info("copying in steps, with no restore point until all slots are done", "remaining_slots", cut.Spans(draft.Progress.Stale).CountSlots())
+	}
+}
+
+// writeCut takes a cut and has its files written. It also returns the writers of those that this worker wrote, even after an error.
 func (c *coordinator) writeCut(ctx context.Context, names []string) (draft archive.Draft, own writtenShare, err error) {
 	// The controller drops an adoption once no record needs it, while a snapshot may still have such a record.
 	earlier, err := c.cluster.listAdoptions(ctx, c.requestTimeout, false)
@@ -147,20 +169,38 @@ func (c *coordinator) writeCut(ctx context.Context, names []string) (draft archi
 	}
 	draft.Writers = archive.Writers{Adoptions: mergeAdoptions(earlier.Adoptions, later.Adoptions), RetiredNames: later.RetiredNames}
 	draft.LastWriterEpoch, draft.FirstGeneration = later.Epoch, marked.firstGeneration
-	if parts := marked.ListResyncParts(); len(parts) > 0 && last.Sequence > 0 {
-		c.stats.resyncCount.Add(1)
-		c.config.Logger.Info("comparing ranges with the archive, since fewer than two of their voters know what has changed", "range_count", len(parts))
-	}
+	c.planCopy(&marked.Plan, draft.Time)
 	assigned := &assignment{
 		Plan: marked.Plan, BaseSequence: last.Sequence, BaseID: last.ID, BaseAge: c.stats.getCutAge(), RepairSequence: repairSequence,
-		Workers: names, RequestTimeout: c.requestTimeout,
+		Workers: names, RequestTimeout: c.requestTimeout, CopyBytes: c.budget.getBytes(),
 	}
-	if marked.IsFirst {
+	if len(marked.ListMissing(marked.Stale)) > 0 {
 		// Nodes pace the pages of the first cut by the latency of clients' writes, and delay each by up to minRequestTimeout.
 		assigned.RequestTimeout = maxRequestTimeout
 	}
-	draft.Files, own, err = c.collectShares(ctx, assigned)
-	return draft, own, err
+	all, err := c.collectShares(ctx, assigned)
+	draft.Files, draft.Age = all.files, marked.Age
+	draft.Progress = archive.Progress{Stale: all.skipped, Missing: marked.ListMissing(all.skipped), Clocks: marked.Clocks}
+	return draft, all, err
+}
+
+// planCopy gives plan, of a cut at cutTime, its age and its stale slots.
+func (c *coordinator) planCopy(plan *cut.Plan, cutTime time.Time) {
+	last, progress := c.publisher.GetLastCut(), c.publisher.GetProgress()
+	plan.ContinueCopy(cut.Round{Stale: progress.Stale, Age: last.Age, Clocks: progress.Clocks}, c.publisher.GetAge(cutTime))
+	plan.Missing = progress.Missing
+	addedCount := plan.Stale.CountSlots() - cut.Spans(progress.Stale).CountSlots()
+	if last.IsIncomplete && (addedCount > 0 || c.budget == copyBudget{}) {
+		c.budget.restart()
+	}
+	if addedCount == 0 || plan.IsFirst {
+		return
+	}
+	if c.stats.resyncCount.Add(1); last.IsIncomplete {
+		c.config.Logger.Warn("the nodes have forgotten changes during a copy; unless they have restarted, the bucket takes changes more slowly than they are made", "slot_count", addedCount)
+	} else {
+		c.config.Logger.Info("comparing ranges with the archive, since fewer than two of their voters know what has changed, or for how long", "slot_count", addedCount)
+	}
 }
 
 // mergeAdoptions returns later, followed by the adoptions of earlier that have ended since.
@@ -178,25 +218,29 @@ func mergeAdoptions(earlier, later record.Adoptions) record.Adoptions {
 	}))
 }
 
-// collectShares writes the first share, and any other whose worker fails, leaves or is late. It returns the files of all, and those that it wrote.
-func (c *coordinator) collectShares(ctx context.Context, assigned *assignment) (files []archive.File, own writtenShare, err error) {
+// collectShares writes the first share, and any other whose worker fails, leaves or is late.
+// It returns the files of all, and the writers of those that it wrote itself.
+func (c *coordinator) collectShares(ctx context.Context, assigned *assignment) (all writtenShare, err error) {
 	startTime := time.Now()
 	if len(assigned.Workers) > 1 {
 		c.joined.putValueAsync(assignmentsPrefix, assigned)
 	}
-	if own, err = c.writeShare(ctx, assigned, 0); err != nil {
-		return nil, own, err
+	if all, err = c.writeShare(ctx, assigned, 0); err != nil {
+		return all, err
 	}
-	files = own.files
 	lateTime := time.Now().Add(time.Since(startTime) + minShareWait)
+	if len(assigned.Plan.Stale) > 0 {
+		// The stale slots may all be in other shares.
+		lateTime = lateTime.Add(stepDuration)
+	}
 	for index := 1; index < len(assigned.Workers); index++ {
 		share, err := c.awaitShare(ctx, assigned, index, lateTime)
 		if err != nil {
-			return nil, own, err
+			return all, err
 		}
-		files, own.writers = append(files, share.files...), append(own.writers, share.writers...)
+		all = writtenShare{append(all.files, share.files...), append(all.writers, share.writers...), all.skipped.Union(share.skipped...)}
 	}
-	return files, own, nil
+	return all, nil
 }
 
 // awaitShare returns the share with index from its worker or, if that is first, from a hedge that starts at lateTime.
@@ -212,7 +256,7 @@ func (c *coordinator) awaitShare(ctx context.Context, assigned *assignment, inde
 				if cancelHedge(); hedgeErrors != nil && <-hedgeErrors == nil {
 					hedged.discard(ctx)
 				}
-				return writtenShare{files: answer.Files}, nil
+				return writtenShare{files: answer.Files, skipped: answer.Skipped}, nil
 			}
 		}
 		var lateTimer <-chan time.Time

@@ -39,6 +39,8 @@ type membership struct {
 	ArchiveID uint64
 	// Rank exceeds the ranks of the workers that this one found at its start.
 	Rank uint64
+	// FormatVersion is the wire format of the worker. One of release 0.5 has none.
+	FormatVersion uint8 `json:",omitempty"`
 }
 
 // assignment is the value of a key under assignmentsPrefix: the coordinator's present round.
@@ -54,6 +56,8 @@ type assignment struct {
 	// Workers has the name of the worker of each share.
 	Workers        []string
 	RequestTimeout time.Duration
+	// CopyBytes limits what one share reads of stale slots. A coordinator of 0.5 sets no limit.
+	CopyBytes int64 `json:",omitempty"`
 }
 
 func (a *assignment) getDestination() archive.Destination {
@@ -66,7 +70,9 @@ func (a *assignment) findWorker(name string) int { return slices.Index(a.Workers
 type result struct {
 	Number wire.CutNumber
 	Files  []archive.File
-	Error  string
+	// Skipped has the slots that stay stale.
+	Skipped cut.Spans `json:",omitempty"`
+	Error   string
 }
 
 // member is one worker's writer and view of the reserved keys. It ends with its writer's lease.
@@ -99,7 +105,7 @@ func joinWorkers(ctx context.Context, client *ringkv.Client, archiveID uint64) (
 	if err = m.view.WatchPrefix(ctx, archive.ReservedPrefix); err != nil {
 		return nil, err
 	}
-	own := membership{ArchiveID: archiveID}
+	own := membership{ArchiveID: archiveID, FormatVersion: wire.FormatVersion}
 	for deadline := time.Now().Add(otherArchiveTimeout); slices.ContainsFunc(m.listMembers(), m.isForeign) && ctx.Err() == nil; _ = clock.Sleep(ctx, rejoinDelay) {
 		if time.Now().After(deadline) {
 			return nil, errOtherArchive
@@ -193,4 +199,12 @@ func (m *member) listWorkers() (names []string, ownIndex int) {
 		names = append(names, other.name)
 	}
 	return names, slices.Index(names, m.name)
+}
+
+// selectShareWorkers returns names without the workers of release 0.5, which would neither compare TTLs nor report the slots that they skip.
+func (m *member) selectShareWorkers(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		var other membership
+		return name != m.name && (!m.readValue(membersPrefix, name, &other) || other.FormatVersion < wire.FormatVersion6)
+	})
 }

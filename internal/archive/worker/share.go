@@ -1,9 +1,11 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
+	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -22,6 +24,8 @@ const (
 	// while a cut of a few changes stays one object.
 	laneBytes    = 4 << 20
 	maxLaneCount = 8
+	// A lane divides one step of a copy into that many files, so that it reads while it uploads.
+	filesPerStep = 4
 	// maxArchivedKeys limits one page of the archive in a resync.
 	maxArchivedKeys = 4096
 )
@@ -30,6 +34,8 @@ const (
 type writtenShare struct {
 	files   []archive.File
 	writers []*archive.FileWriter
+	// skipped has the slots that stay stale.
+	skipped cut.Spans
 }
 
 // discard deletes the files, which no manifest may list. It gives up after lease, and thinning then deletes them.
@@ -43,10 +49,12 @@ func (s writtenShare) discard(ctx context.Context) {
 
 // writeShare stores the changes of the share with index.
 func (w *Worker) writeShare(ctx context.Context, assigned *assignment, index int) (written writtenShare, err error) {
-	laneCount := min(runtime.GOMAXPROCS(0), maxLaneCount)
-	if len(assigned.Plan.ListResyncParts()) == 0 {
-		laneCount = min(laneCount, 1+int(w.lastShareBytes.Load()/laneBytes))
+	copyBytes, expectedBytes := cmp.Or(assigned.CopyBytes, math.MaxInt64), w.lastShareBytes.Load()
+	isCopying := len(assigned.Plan.GetStaleSlots()) > 0
+	if isCopying {
+		expectedBytes = max(expectedBytes, copyBytes)
 	}
+	laneCount := int(min(int64(runtime.GOMAXPROCS(0)), maxLaneCount, 1+expectedBytes/laneBytes))
 	if _, err = runOnLoop(ctx, w.cluster, func(done func(struct{}, error)) func() {
 		w.cluster.prepareCoordinator(&w.cluster.reader, assigned.RequestTimeout)
 		done(struct{}{}, nil)
@@ -55,15 +63,18 @@ func (w *Worker) writeShare(ctx context.Context, assigned *assignment, index int
 		return written, err
 	}
 	group, groupContext := errgroup.WithContext(ctx)
-	openBase := sync.OnceValues(func() (*archive.State, error) { return w.archive.OpenState(groupContext, assigned.BaseSequence) })
+	openBase := sync.OnceValues(func() (*archive.State, error) { return w.archive.OpenPartialState(groupContext, assigned.BaseSequence) })
 	lanes := make([]lane, laneCount)
 	for laneIndex := range lanes {
 		lanes[laneIndex] = lane{
 			worker: w, interval: archive.GetPartition(index*laneCount+laneIndex, len(assigned.Workers)*laneCount),
-			output: w.archive.NewWriterFor(assigned.getDestination()), openBase: openBase,
+			output: w.archive.NewWriterFor(assigned.getDestination()), openBase: openBase, plan: assigned.Plan, copyBytes: copyBytes / int64(laneCount),
+		}
+		if isCopying {
+			lanes[laneIndex].output.LimitFileBytes(max(minCopyBytes, expectedBytes/int64(laneCount)/filesPerStep))
 		}
 		written.writers = append(written.writers, lanes[laneIndex].output)
-		group.Go(func() error { return lanes[laneIndex].run(groupContext, assigned.Plan) })
+		group.Go(func() error { return lanes[laneIndex].run(groupContext) })
 	}
 	if err = group.Wait(); err != nil {
 		written.discard(ctx)
@@ -72,6 +83,7 @@ func (w *Worker) writeShare(ctx context.Context, assigned *assignment, index int
 	var valueBytes int64
 	for laneIndex := range lanes {
 		written.files, valueBytes = append(written.files, lanes[laneIndex].files...), valueBytes+lanes[laneIndex].valueBytes
+		written.skipped = written.skipped.Union(lanes[laneIndex].skipped...)
 	}
 	w.lastShareBytes.Store(valueBytes)
 	w.stats.addFiles(written.files)
@@ -80,26 +92,29 @@ func (w *Worker) writeShare(ctx context.Context, assigned *assignment, index int
 
 // lane writes one interval of a share on one goroutine. It implements cut.Consumer, whose calls on the loop only queue a task.
 type lane struct {
-	worker   *Worker
-	interval wire.ScanInterval
-	output   *archive.FileWriter
-	openBase func() (*archive.State, error)
+	worker    *Worker
+	interval  wire.ScanInterval
+	output    *archive.FileWriter
+	openBase  func() (*archive.State, error)
+	plan      cut.Plan
+	copyBytes int64
 	// tasks holds the reader's one open call, and its end.
 	tasks chan func(context.Context) error
 
 	// base is nil until a resync needs it.
 	base       *baseCursor
 	files      []archive.File
+	skipped    cut.Spans
 	valueBytes int64
 }
 
-func (l *lane) run(ctx context.Context, plan cut.Plan) (err error) {
+func (l *lane) run(ctx context.Context) (err error) {
 	c, isEnded := l.worker.cluster, false
 	l.tasks = make(chan func(context.Context) error, 2)
 	var cancelRead func()
 	c.loop.Call(func() {
-		cancelRead = c.reader.ReadDifference(plan, l.interval, l, func(err error) {
-			l.tasks <- func(context.Context) error { isEnded = true; return err }
+		cancelRead = c.reader.ReadDifference(l.plan, l.interval, l.copyBytes, l, func(skipped cut.Spans, err error) {
+			l.tasks <- func(context.Context) error { l.skipped, isEnded = skipped, true; return err }
 		})
 	})
 	defer c.loop.Call(cancelRead)
@@ -147,7 +162,7 @@ func (l *lane) convertRecord(changed *record.Record) (entry archive.Entry, err e
 	if !changed.MatchesValueLength(changed.Value) || !changed.IsIntact(changed.Value) {
 		return entry, fmt.Errorf("the value of key %q does not have its checksum %08x", changed.Key, changed.Checksum)
 	}
-	entry.IsEphemeral, entry.TTL = changed.IsEphemeral, changed.Expiry.TTL
+	entry.IsEphemeral, entry.TTL = changed.IsEphemeral, l.plan.AddTTLMargin(changed.Expiry.TTL)
 	if entry.Value, err = record.DecompressValue(changed.Header, changed.Value); err != nil {
 		// No client can read it either, and failing the round would let one faulty writer stop the archive.
 		l.worker.config.Logger.Error("a value that its writer encoded wrongly is archived as absent", "key", changed.Key, "owner", changed.Owner.Name, "error", err)
@@ -217,7 +232,7 @@ func (c *baseCursor) readPage(end wire.ScanPosition) (cut.Page, error) {
 			page.Interval.End = slices.MinFunc([]wire.ScanPosition{position, end}, wire.ScanPosition.Compare)
 			break
 		}
-		header := record.Header{Version: c.unread.Version, Owner: c.unread.Owner, Deleted: c.unread.IsDeleted, Checksum: c.unread.Checksum}
+		header := record.Header{Version: c.unread.Version, Owner: c.unread.Owner, Deleted: c.unread.IsDeleted, Checksum: c.unread.Checksum, Expiry: record.Expiry{TTL: c.unread.TTL}}
 		page.Records, c.unread = append(page.Records, record.Record{Key: c.unread.Key, Header: header}), nil
 	}
 	c.position = page.Interval.End

@@ -238,7 +238,7 @@ func (w *Worker) answerAssignment(ctx context.Context, joined *member, assigned 
 		written.discard(ctx)
 		answer.Error = err.Error()
 	} else {
-		answer.Files = written.files
+		answer.Files, answer.Skipped = written.files, written.skipped
 	}
 	if ctx.Err() == nil {
 		// Without a result, the coordinator writes the share itself.

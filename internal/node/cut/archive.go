@@ -10,23 +10,13 @@ import (
 // claimGraceDivisor makes a round of the archive wait for a third voter for that share of Config.RequestTimeout.
 const claimGraceDivisor = 100
 
-// Plan is what any coordinator needs to read a cut of the archive. It can be encoded as JSON.
-type Plan struct {
-	Number wire.CutNumber
-	// Since is the number of the cut that the archive has, or zero if the nodes know no such cut.
-	Since wire.CutNumber
-	// IsFirst says that the archive is empty, so the difference is every key.
-	IsFirst bool
-	// Parts covers every slot, in order.
-	Parts []Part
-}
-
 // MarkCut makes one attempt to take a cut of the archive, whose last cut has the number last. It has every write
 // that was saved before the call. isResync makes every part need a resync. Once done has run, the coordinator may take another.
-func (c *Coordinator) MarkCut(last wire.CutNumber, isResync bool, done func(Plan, error)) {
+// isCopying says that the last cut has stale slots. The caller completes the plan with Plan.ContinueCopy.
+func (c *Coordinator) MarkCut(last wire.CutNumber, isResync, isCopying bool, done func(Plan, error)) {
 	clock := c.config.Network.GetCutClock()
 	clock.SetCluster(c.config.Ring.ClusterID)
-	plan := Plan{Number: wire.CutNumber{Counter: max(last.Counter, clock.GetNumber().Counter) + 1, Nonce: c.config.Loop.Random().Uint64()}}
+	plan := Plan{Round: Round{Number: wire.CutNumber{Counter: max(last.Counter, clock.GetNumber().Counter) + 1, Nonce: c.config.Loop.Random().Uint64()}}}
 	if plan.IsFirst = last == (wire.CutNumber{}); !isResync {
 		plan.Since = last
 	}
@@ -35,11 +25,15 @@ func (c *Coordinator) MarkCut(last wire.CutNumber, isResync bool, done func(Plan
 	c.id = plan.Number.Nonce
 	claim := c.newRound(wire.SnapshotClaim, func(claimed *round, err error) {
 		c.adoptParts(claimed, err, func(err error) {
-			plan.Parts = claimed.parts
+			plan.adoptAnswers(claimed)
+			if c.config.Ring.FormatVersion < wire.FormatVersion6 {
+				// A node of release 0.5 lists no remaining TTL in a resync, so the age is not yet reliable.
+				plan.readings = nil
+			}
 			done(plan, err)
 		})
 	})
-	if !isResync {
+	if claim.command.IsCopying = isCopying; !isResync {
 		// A resync of everything keeps the longer grace period: it may take minutes, and survives a failure only with a third voter.
 		claim.command.Since, claim.gracePeriod = plan.Since, c.config.RequestTimeout/claimGraceDivisor
 	}
@@ -52,14 +46,9 @@ func (c *Coordinator) ReleaseCut() {
 	c.discardOn(c.links)
 }
 
-// ListResyncParts returns the parts of p that need a resync.
-func (p *Plan) ListResyncParts() []Part {
-	return slices.DeleteFunc(slices.Clone(p.Parts), func(part Part) bool { return part.HasChanges })
-}
-
-// HasNodesOf reports whether the coordinator knows the incarnation and every node of current, and so needs no successor.
+// HasNodesOf reports whether the coordinator knows the incarnation, the format version and every node of current, and so needs no successor.
 func (c *Coordinator) HasNodesOf(current *ring.Ring) bool {
 	known := c.config.Ring
-	return known.Incarnation == current.Incarnation &&
+	return known.Incarnation == current.Incarnation && known.FormatVersion == current.FormatVersion &&
 		slices.EqualFunc(known.Nodes, current.Nodes, func(a, b ring.Node) bool { return a.ID == b.ID && a.Address == b.Address })
 }

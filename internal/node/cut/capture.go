@@ -22,8 +22,8 @@ type capture struct {
 	target   wire.SnapshotTarget
 	snapshot Snapshot
 	// ranges holds those in which the node voted at the snapshot.
-	ranges             []wire.SnapshotRange
-	retention, lastUse time.Duration
+	ranges   []wire.SnapshotRange
+	openTime time.Duration
 
 	// isDurable says that the disk has the snapshot, and the cut number.
 	isDurable bool
@@ -36,9 +36,9 @@ type capture struct {
 	settleTimer eventloop.Timer
 }
 
-func (p *Participant) openCapture(target wire.SnapshotTarget, retention time.Duration) *capture {
+func (p *Participant) openCapture(target wire.SnapshotTarget) *capture {
 	c := &capture{
-		loop: p.loop, target: target, ranges: p.listVotedRanges(), retention: retention, lastUse: p.loop.Now(),
+		loop: p.loop, target: target, ranges: p.listVotedRanges(), openTime: p.loop.Now(),
 		unsettled: map[string]record.Version{},
 	}
 	c.snapshot = p.host.OpenSnapshot(func() {
@@ -127,12 +127,6 @@ func (c *capture) describeValidity(reply *wire.SnapshotReply) {
 	reply.Ranges = slices.DeleteFunc(slices.Clone(c.ranges), func(voted wire.SnapshotRange) bool {
 		return c.snapshot.Check(voted.Span) != nil
 	})
-}
-
-// isExpired also makes the snapshot fail if the store needs its space. The capture then stays, so that a read is told the reason.
-func (c *capture) isExpired() bool {
-	c.snapshot.EnforceLimits()
-	return c.loop.Now()-c.lastUse > c.retention
 }
 
 // close frees the snapshot. A waiting coordinator gets a reply with no range.

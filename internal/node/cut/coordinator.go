@@ -38,8 +38,9 @@ type Config struct {
 // Coordinator takes or resumes one cut, and reads it. After a failure, close it and use a new one.
 type Coordinator struct {
 	config Config
-	id     uint64
-	links  []*link
+	// id is the nonce of the cut's number, and series is Round.Series.
+	id, series uint64
+	links      []*link
 	// parts is set once the cut exists. It covers every slot.
 	parts        []Part
 	renewalTimer eventloop.Timer
@@ -70,9 +71,6 @@ func (c *Coordinator) findLinks(ids []ring.NodeID) (found []*link) {
 	return found
 }
 
-// GetID returns the ID with which another coordinator can resume the cut.
-func (c *Coordinator) GetID() uint64 { return c.id }
-
 // ExplainTimeout returns err with some of the nodes whose replies are outstanding.
 func (c *Coordinator) ExplainTimeout(err error) error {
 	causes := []error{err}
@@ -93,8 +91,20 @@ func (c *Coordinator) newRound(action wire.SnapshotAction, done func(*round, err
 }
 
 // TakeCut makes one attempt to take a cut. It has every write that was saved before the call.
-func (c *Coordinator) TakeCut(done func(error)) {
+// base comes from NewExport or Round.GetBase. The counter of its number must be at least that of every earlier attempt of the export.
+func (c *Coordinator) TakeCut(base Round, onTaken func(Round, error)) {
+	if c.id, c.series = base.Number.Nonce, base.Series; c.id != 0 {
+		// A node that misses the new cut, or is of release 0.5, would keep the old snapshot until it expires.
+		c.discardOn(c.links)
+	}
 	c.id = c.config.Loop.Random().Uint64() | 1
+	plan := Plan{Round: Round{Series: base.Series, Number: wire.CutNumber{Counter: base.Number.Counter + 1, Nonce: c.id}, Since: base.Since}}
+	done := func(err error) {
+		if err == nil {
+			plan.ContinueCopy(base, base.Age)
+		}
+		onTaken(plan.Round, err)
+	}
 	// The first probe connects and finds the live nodes, so that the second one measures only a round trip.
 	connect := c.newRound(wire.SnapshotProbe, func(connected *round, err error) {
 		if err != nil {
@@ -108,7 +118,7 @@ func (c *Coordinator) TakeCut(done func(error)) {
 				return
 			}
 			holdLimit := min(4*(c.config.Loop.Now()-start)+c.config.HoldMargin, MaxHoldDuration)
-			c.holdAndCapture(probed.responders, holdLimit, done)
+			c.holdAndCapture(probed.responders, holdLimit, &plan, done)
 		})
 		probe.gracePeriod = c.config.HoldMargin / 4
 		c.startRound(connected.responders, probe)
@@ -116,7 +126,7 @@ func (c *Coordinator) TakeCut(done func(error)) {
 	c.startRound(c.links, connect)
 }
 
-func (c *Coordinator) holdAndCapture(links []*link, holdLimit time.Duration, done func(error)) {
+func (c *Coordinator) holdAndCapture(links []*link, holdLimit time.Duration, plan *Plan, done func(error)) {
 	hold := &round{command: wire.SnapshotCommand{Action: wire.SnapshotHold, Duration: holdLimit}, timeout: holdLimit, gracePeriod: holdLimit / 4}
 	hold.done = func(held *round, err error) {
 		if err != nil {
@@ -125,12 +135,15 @@ func (c *Coordinator) holdAndCapture(links []*link, holdLimit time.Duration, don
 			return
 		}
 		// This is the time T of the package comment. A node that answers later may have begun its hold after T.
-		c.startRound(held.responders, c.newRound(wire.SnapshotCapture, func(captured *round, err error) {
+		capture := c.newRound(wire.SnapshotCapture, func(captured *round, err error) {
 			if err != nil {
 				c.discardOn(held.responders)
 			}
+			plan.adoptAnswers(captured)
 			c.adoptParts(captured, err, done)
-		}))
+		})
+		capture.command.Counter, capture.command.Since = plan.Number.Counter, plan.Since
+		c.startRound(held.responders, capture)
 		c.discardOn(excludeLinks(links, held.responders))
 	}
 	c.startRound(links, hold)
@@ -140,9 +153,9 @@ func excludeLinks(links, excluded []*link) []*link {
 	return slices.DeleteFunc(slices.Clone(links), func(candidate *link) bool { return slices.Contains(excluded, candidate) })
 }
 
-// ResumeCut finds the snapshots of the cut with id. It fails if a range has fewer than two.
-func (c *Coordinator) ResumeCut(id uint64, done func(error)) {
-	c.id = id
+// ResumeCut finds the snapshots of the cut of resumed. It fails if a range has fewer than two.
+func (c *Coordinator) ResumeCut(resumed Round, done func(error)) {
+	c.id, c.series = resumed.Number.Nonce, resumed.Series
 	c.startRound(c.links, c.newRound(wire.SnapshotRenew, func(renewed *round, err error) { c.adoptParts(renewed, err, done) }))
 }
 
@@ -177,10 +190,10 @@ func (c *Coordinator) discardOn(links []*link) {
 	}
 }
 
-// DiscardCut frees the snapshots. A node that it does not reach keeps its own for Config.Retention.
+// DiscardCut ends the export, and frees its snapshots and changed keys. A node that it does not reach keeps its own for Config.Retention.
 func (c *Coordinator) DiscardCut(done func()) {
 	discard := c.newRound(wire.SnapshotDiscard, func(*round, error) { done() })
-	discard.timeout = discard.gracePeriod
+	discard.timeout, discard.command.EndsSeries = discard.gracePeriod, true
 	c.startRound(c.links, discard)
 }
 

@@ -44,7 +44,7 @@ func (l *link) getTarget() wire.SnapshotTarget {
 
 func (l *link) sendCommand(command wire.SnapshotCommand, timeout time.Duration, done func(*wire.SnapshotReply, error)) {
 	l.lastRequestID++
-	command.RequestID, command.Target = l.lastRequestID, l.getTarget()
+	command.RequestID, command.Target, command.Series = l.lastRequestID, l.getTarget(), l.coordinator.series
 	l.sendRequest(&command, command.RequestID, timeout, done)
 }
 

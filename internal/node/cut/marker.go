@@ -1,7 +1,7 @@
 package cut
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -19,33 +19,23 @@ const (
 
 // archiveState is a node's part in the archive. The zero archiveState does nothing.
 type archiveState struct {
-	number wire.CutNumber
-	// capture is the snapshot of number, or nil, and pendingKeys holds the keys of its pending records.
-	capture     *capture
-	pendingKeys *changeTree
-	changes     changeSet
+	series
 	// changesEnd is the time at which changes is dropped.
 	changesEnd time.Duration
+	// isCopying is that of the last claim.
+	isCopying bool
 }
 
 // HandleMarker follows a rise of the node's cut number, which the caller has just put in the store, and precedes the next message.
 func (p *Participant) HandleMarker(marker *wire.Marker) {
-	p.discardArchiveCapture()
 	current, a := p.host.GetRing(), &p.archive
 	if current == nil || current.ClusterID != marker.ClusterID || findArchiveRefusal(current) != "" {
+		a.discardCapture()
 		a.changes = changeSet{}
 		return
 	}
-	a.number, a.pendingKeys = marker.Number, newChangeTree(marker.Number)
-	a.capture = p.openCapture(wire.SnapshotTarget{
-		ClusterID: current.ClusterID, Incarnation: current.Incarnation, Node: p.host.GetID(), CutID: marker.Number.Nonce,
-	}, unclaimedRetention)
-	for key := range a.capture.unsettled {
-		a.pendingKeys.addKey(ring.HashKey(key), key)
-	}
-	a.changes.startInterval(marker.Number, a.capture.ranges)
+	p.startCut(&a.series, marker.Number, unclaimedRetention)
 	a.changesEnd = max(a.changesEnd, p.loop.Now()+unclaimedRetention)
-	p.scheduleExpiry()
 }
 
 // findArchiveRefusal returns why no cut of the cluster of current may be archived, or "".
@@ -70,74 +60,60 @@ func (p *Participant) HandleRing(isAdmitted bool) {
 		}
 	}
 	p.archive.changes.restrictSpans(voterSpans)
+	for _, export := range p.exports {
+		export.changes.restrictSpans(voterSpans)
+	}
 }
 
 // HandleSaved takes each record that the store saves. It runs inside the mutation.
 func (p *Participant) HandleSaved(slot ring.Slot, key string, saved record.Version, isRepeatedDelete bool) {
-	for _, open := range p.captures {
-		open.handleSaved(slot, key, saved)
+	for _, export := range p.exports {
+		export.handleSaved(slot, key, saved, isRepeatedDelete, p.getCopyLimitBytes())
 	}
-	a := &p.archive
-	if a.capture != nil {
-		a.capture.handleSaved(slot, key, saved)
+	limitBytes := p.maxChangeSetBytes
+	if p.archive.isCopying {
+		limitBytes = max(limitBytes, p.getCopyLimitBytes())
 	}
-	if isRepeatedDelete {
-		// The first delete is in the last cut, or in the change set.
-		return
-	}
-	if a.changes.addKey(slot, key); a.changes.getMemoryBytes() > p.maxChangeSetBytes {
-		a.changes = changeSet{}
+	if p.archive.handleSaved(slot, key, saved, isRepeatedDelete, limitBytes) {
 		p.overflowCount++
 	}
 }
 
-// GetChangeSetBytes returns the memory of the keys that have changed since the archive's last cut.
-func (p *Participant) GetChangeSetBytes() int64 { return p.archive.changes.getMemoryBytes() }
+// GetChangeSetBytes returns the memory of the keys that have changed since the last cuts of the archive and of the exports.
+func (p *Participant) GetChangeSetBytes() int64 {
+	memoryBytes := p.archive.changes.getMemoryBytes()
+	for _, export := range p.exports {
+		memoryBytes += export.changes.getMemoryBytes()
+	}
+	return memoryBytes
+}
 
-// GetOverflowCount returns how often those keys have passed their limit, and were dropped.
+// GetOverflowCount returns how often those of the archive have passed their limit, and were dropped.
 func (p *Participant) GetOverflowCount() uint64 { return p.overflowCount }
 
 // handleClaim answers wire.SnapshotClaim.
 func (p *Participant) handleClaim(connection eventloop.Connection, command *wire.SnapshotCommand) {
-	reply, claimed, a := &wire.SnapshotReply{RequestID: command.RequestID}, p.useCapture(command.Target), &p.archive
-	if claimed == nil || claimed != a.capture {
-		reply.Status, reply.Reason = wire.StatusWrongNode, "it has a later cut number, or has restarted"
-		if refusal := findArchiveRefusal(p.host.GetRing()); refusal != "" {
-			reply.Reason = refusal
-		}
-		connection.Send(reply)
+	a := &p.archive
+	if p.useSeries(command.Target) != &a.series {
+		connection.Send(&wire.SnapshotReply{
+			RequestID: command.RequestID, Status: wire.StatusWrongNode,
+			Reason: cmp.Or(findArchiveRefusal(p.host.GetRing()), "it has a later cut number, or has restarted"),
+		})
 		return
 	}
-	claimed.retention, a.changesEnd = command.Duration, p.loop.Now()+changeRetention
+	a.retention, a.changesEnd, a.isCopying = command.Duration, p.loop.Now()+changeRetention, command.IsCopying
 	a.changes.dropPublished(command.Since)
-	claimed.awaitSettlement(command.SettleTimeout, func() {
-		claimed.describeValidity(reply)
-		for _, voted := range reply.Ranges {
-			if a.changes.hasChanges(voted.Span, command.Since) {
-				reply.TrackedEpochs = append(reply.TrackedEpochs, voted.Epoch)
-			}
-		}
-		connection.Send(reply)
-	})
-}
-
-// listChangeTrees returns the trees of the keys that the archive's snapshot lists.
-func (a *archiveState) listChangeTrees() []*changeTree {
-	return slices.Concat(a.changes.listTreesBefore(a.number), []*changeTree{a.pendingKeys})
-}
-
-func (p *Participant) discardArchiveCapture() {
-	if a := &p.archive; a.capture != nil {
-		a.capture.close()
-		a.capture, a.pendingKeys = nil, nil
-	}
+	p.describeCut(&a.series, connection, command)
 }
 
 // expireChanges reports whether a snapshot or a change set of the archive remains.
 func (p *Participant) expireChanges() (isActive bool) {
 	a := &p.archive
+	if a.isExpired(p.loop.Now()) {
+		a.discardCapture()
+	}
 	if a.capture == nil && p.loop.Now() > a.changesEnd {
-		a.changes = changeSet{}
+		a.changes, a.isCopying = changeSet{}, false
 	}
 	return a.capture != nil || len(a.changes.trees) > 0
 }

@@ -70,13 +70,17 @@ func (p *Participant) serveQueuedRead() {
 func (p *Participant) serveRead(connection eventloop.Connection, request *wire.ReadSnapshot) []record.Record {
 	reply := &wire.SnapshotReply{RequestID: request.RequestID}
 	span, isValid := getSpan(request.Interval)
-	source := p.useCapture(request.Target)
+	var source *capture
+	used := p.useSeries(request.Target)
+	if used != nil {
+		source = used.capture
+	}
 	switch {
 	case !isValid || request.MaxKeyCount < 1 || request.Selection > wire.SelectKnown:
 		reply.Status = wire.StatusInvalid
 	case source == nil || !source.isDurable || !source.hasSpan(span):
 		reply.Status, reply.Reason = wire.StatusWrongNode, missingSnapshotReason
-	case request.Selection == wire.SelectChanged && (source != p.archive.capture || !p.archive.changes.hasChanges(span, request.Since)):
+	case request.Selection == wire.SelectChanged && !used.changes.hasChanges(span, request.Since):
 		reply.Status, reply.Reason = wire.StatusWrongNode, "it has dropped its set of changed keys"
 	case p.openReadCount >= maxOpenReads:
 		reply.Status = wire.StatusOverloaded
@@ -93,18 +97,19 @@ func (p *Participant) serveRead(connection eventloop.Connection, request *wire.R
 	case wire.SelectAll:
 		reply.Records, reply.Next = listPage(source.snapshot, request)
 	case wire.SelectChanged:
-		reply.Records, reply.Next = p.lookup.lookUpPage(source.snapshot, request, p.archive.listChangeTrees())
+		reply.Records, reply.Next = p.lookup.lookUpPage(source.snapshot, request, used.listChangeTrees(), used.changes.published)
 	case wire.SelectKnown:
-		reply.Records, reply.Next = p.lookup.lookUpPage(source.snapshot, request, nil)
+		reply.Records, reply.Next = p.lookup.lookUpPage(source.snapshot, request, nil, wire.CutNumber{})
 	}
-	if request.OmitsValues {
-		connection.SendBulk(reply)
-		return reply.Records
-	}
+	reply.NeedsNewCut = used.id != 0 && p.needsNewCut(used)
 	for index := range reply.Records {
 		if listed := &reply.Records[index]; listed.Expiry.TTL > 0 {
 			listed.Expiry.TTL = source.snapshot.GetRemainingTTL(listed.Key, listed.Expiry)
 		}
+	}
+	if request.OmitsValues {
+		connection.SendBulk(reply)
+		return reply.Records
 	}
 	p.openReadCount++
 	source.snapshot.BorrowValues(reply.Records, func(errors []error) {

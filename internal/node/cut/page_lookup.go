@@ -30,10 +30,10 @@ type pageLookup struct {
 	records                     []record.Record
 }
 
-// lookUpPage is listPage for the keys of trees and of request.Known. It also lists an absent key, unless that is known.
-func (l *pageLookup) lookUpPage(snapshot Snapshot, request *wire.ReadSnapshot, trees []*changeTree) (records []record.Record, end wire.ScanPosition) {
+// lookUpPage is listPage for the keys of trees from the cut since on, and of request.Known. It also lists an absent key, unless that is known.
+func (l *pageLookup) lookUpPage(snapshot Snapshot, request *wire.ReadSnapshot, trees []*changeTree, since wire.CutNumber) (records []record.Record, end wire.ScanPosition) {
 	maxCount := min(request.MaxKeyCount, maxPageKeys)
-	end, l.records = l.listCandidates(request, trees, maxCount), l.records[:0]
+	end, l.records = l.listCandidates(request, trees, since, maxCount), l.records[:0]
 	remainingBytes := maxArchivePageBytes
 	for index, next := range l.candidates {
 		if next.Compare(end) >= 0 {
@@ -55,7 +55,7 @@ func (l *pageLookup) lookUpPage(snapshot Snapshot, request *wire.ReadSnapshot, t
 }
 
 // listCandidates sets l.candidates, in order. They are complete up to the result.
-func (l *pageLookup) listCandidates(request *wire.ReadSnapshot, trees []*changeTree, maxCount int) wire.ScanPosition {
+func (l *pageLookup) listCandidates(request *wire.ReadSnapshot, trees []*changeTree, since wire.CutNumber, maxCount int) wire.ScanPosition {
 	interval := request.Interval
 	l.candidates = l.candidates[:0]
 	for _, known := range request.Known {
@@ -65,7 +65,7 @@ func (l *pageLookup) listCandidates(request *wire.ReadSnapshot, trees []*changeT
 	}
 	slices.SortFunc(l.candidates, compareCandidates)
 	for _, tree := range trees {
-		l.changed, interval.End = tree.appendKeys(l.changed[:0], interval, request.Since, maxCount)
+		l.changed, interval.End = tree.appendKeys(l.changed[:0], interval, since, maxCount)
 		l.candidates, l.merged = appendUnion(l.merged[:0], l.candidates, l.changed, compareCandidates), l.candidates
 	}
 	return interval.End

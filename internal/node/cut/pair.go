@@ -19,15 +19,16 @@ var ErrLost = errors.New("the cut was lost")
 type Page struct {
 	Interval wire.ScanInterval
 	Records  []record.Record
+	// NeedsNewCut says that one of its voters should not keep the snapshot of an export much longer.
+	NeedsNewCut bool
 }
 
 // cursor is the unread keys of an interval within one Part.
 type cursor struct {
 	wire.ScanInterval
 	// voters have the snapshot, in order of preference. The first sends values, and the second what is newer.
-	voters     []*link
-	hasChanges bool
-	pins       pinnedPairs
+	voters []*link
+	pins   pinnedPairs
 	// stallStart is the time of the first failure since the last page, or zero.
 	stallStart time.Duration
 }
@@ -39,11 +40,9 @@ func (c *Coordinator) splitParts(interval wire.ScanInterval) (cursors []*cursor)
 			return wire.ScanPosition{Slot: uint32(int(part.First) + part.CountSlots()*index/len(part.Voters))}
 		}
 		for index := range part.Voters {
-			start := slices.MaxFunc([]wire.ScanPosition{interval.Start, getBoundary(index)}, wire.ScanPosition.Compare)
-			end := slices.MinFunc([]wire.ScanPosition{interval.End, getBoundary(index + 1)}, wire.ScanPosition.Compare)
-			if start.Compare(end) < 0 {
+			if share := intersectIntervals(interval, wire.ScanInterval{Start: getBoundary(index), End: getBoundary(index + 1)}); share.Start.Compare(share.End) < 0 {
 				voters := c.findLinks(slices.Concat(part.Voters[index:], part.Voters[:index]))
-				cursors = append(cursors, &cursor{ScanInterval: wire.ScanInterval{Start: start, End: end}, voters: voters, hasChanges: part.HasChanges, pins: pinnedPairs{intentSlots: part.IntentSlots}})
+				cursors = append(cursors, &cursor{ScanInterval: share, voters: voters, pins: pinnedPairs{intentSlots: part.IntentSlots}})
 			}
 		}
 	}
@@ -137,6 +136,7 @@ func compareRecords(a, b record.Record) int {
 // mergeReply ends p where reply ends, and lets the records of reply replace its own. It returns those whose keys p lacked.
 func (p *Page) mergeReply(reply *wire.SnapshotReply) (added []record.Record) {
 	p.truncateAt(reply.Next)
+	p.NeedsNewCut = p.NeedsNewCut || reply.NeedsNewCut
 	if len(p.Records) == 0 {
 		p.Records = reply.Records
 		return reply.Records
@@ -159,7 +159,7 @@ func (p *Page) truncateAt(end wire.ScanPosition) (rest Page) {
 	count, _ := slices.BinarySearchFunc(p.Records, end, func(listed record.Record, end wire.ScanPosition) int {
 		return wire.GetScanPosition(listed.Key).Compare(end)
 	})
-	rest = Page{wire.ScanInterval{Start: end, End: p.Interval.End}, p.Records[count:]}
+	rest = Page{Interval: wire.ScanInterval{Start: end, End: p.Interval.End}, Records: p.Records[count:]}
 	p.Interval.End, p.Records = end, p.Records[:count:count]
 	return rest
 }

@@ -1,7 +1,6 @@
 package cut
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -23,8 +22,6 @@ const (
 	maxRenewalInterval = 10 * time.Second
 	// expiryCheckInterval is the longest time for which a failed or expired snapshot stays open.
 	expiryCheckInterval = time.Second
-	// defaultSettleTimeout applies to a coordinator of release 0.4, which names none.
-	defaultSettleTimeout = time.Second
 )
 
 // Snapshot is the newest record of each key of a store, at one time.
@@ -43,6 +40,8 @@ type Snapshot interface {
 	BorrowValues(records []record.Record, done func(errors []error))
 	// EnforceLimits makes the snapshot fail, and frees it, if the store needs its space.
 	EnforceLimits()
+	// IsNearLimits reports whether the snapshot, which has not failed, has used much of what EnforceLimits allows.
+	IsNearLimits() bool
 	// Close frees the snapshot.
 	Close()
 }
@@ -59,6 +58,8 @@ type Host interface {
 	ScanUnsettled(visit func(key string))
 	// PaceExportRead calls start, which returns the size of what it reads, once the clients' writes allow.
 	PaceExportRead(start func() (keyCount, valueBytes int))
+	// GetCopyLimitBytes returns the memory that the changed keys of all exports, and of an incomplete archive, may take.
+	GetCopyLimitBytes() int64
 	// OpenSnapshot takes a snapshot now, and calls onReadable later.
 	OpenSnapshot(onReadable func()) Snapshot
 }
@@ -69,8 +70,9 @@ type Participant struct {
 	host Host
 	// hold is nil unless the node is queueing its input.
 	hold *hold
-	// captures holds the snapshots that backups have taken.
-	captures          []*capture
+	// clockID names this process in the readings of its clock. It is the nonce of its first cut.
+	clockID           uint64
+	exports           []*series
 	archive           archiveState
 	lookup            pageLookup
 	maxChangeSetBytes int64
@@ -91,7 +93,8 @@ func NewParticipant(loop eventloop.Loop, host Host, maxChangeSetBytes int64) *Pa
 // Close ends all activity, and drops the held input.
 func (p *Participant) Close() {
 	p.isClosed = true
-	p.discardCaptures(func(*capture) bool { return true })
+	p.discardExports(func(*series) bool { return true })
+	p.archive.discardCapture()
 	p.archive = archiveState{}
 	if p.expiryTimer != nil {
 		p.expiryTimer.Stop()
@@ -99,11 +102,17 @@ func (p *Participant) Close() {
 }
 
 // GetSnapshotCount returns the number of open snapshots.
-func (p *Participant) GetSnapshotCount() int {
-	if p.archive.capture != nil {
-		return len(p.captures) + 1
+func (p *Participant) GetSnapshotCount() (count int) {
+	for _, open := range p.listSeries() {
+		if open.capture != nil {
+			count++
+		}
 	}
-	return len(p.captures)
+	return count
+}
+
+func (p *Participant) listSeries() []*series {
+	return append(slices.Clip(p.exports), &p.archive.series)
 }
 
 // AddRoutes makes router pass the requests of coordinators to the participant.
@@ -124,7 +133,7 @@ func (p *Participant) handleCommand(connection eventloop.Connection, command *wi
 	switch action := command.Action; {
 	case !p.isTarget(command.Target):
 		reply.Status = wire.StatusInvalid
-	case (action == wire.SnapshotProbe || action == wire.SnapshotHold) && p.areAllSnapshotsInUse():
+	case (action == wire.SnapshotProbe || action == wire.SnapshotHold) && p.areAllSnapshotsInUse(command.Series):
 		reply.Status, reply.Reason = wire.StatusOverloaded, fmt.Sprintf("busy with %d other exports, which is its limit", maxSnapshots)
 	case action == wire.SnapshotProbe:
 		reply.Ranges = p.listVotedRanges()
@@ -144,13 +153,16 @@ func (p *Participant) handleCommand(connection eventloop.Connection, command *wi
 		p.endHold()
 		return
 	case action == wire.SnapshotRenew:
-		if renewed := p.useCapture(command.Target); renewed != nil {
-			renewed.describeValidity(reply)
+		if export := p.findExport(command.Series); export != nil {
+			export.lastUse = p.loop.Now()
+		}
+		if renewed := p.useSeries(command.Target); renewed != nil {
+			renewed.capture.describeValidity(reply)
 		} else {
 			reply.Status, reply.Reason = wire.StatusWrongNode, missingSnapshotReason
 		}
 	case action == wire.SnapshotDiscard:
-		p.discardCaptures(func(candidate *capture) bool { return candidate.target == command.Target })
+		p.handleDiscard(command)
 		if isHeld {
 			p.endHold()
 		}
@@ -162,11 +174,6 @@ func (p *Participant) handleCommand(connection eventloop.Connection, command *wi
 
 const missingSnapshotReason = "it has restarted, or its snapshot has expired"
 
-func (p *Participant) areAllSnapshotsInUse() bool {
-	return len(p.captures) == maxSnapshots &&
-		!slices.ContainsFunc(p.captures, func(candidate *capture) bool { return p.loop.Now()-candidate.lastUse > maxRenewalInterval })
-}
-
 func (p *Participant) listVotedRanges() (voted []wire.SnapshotRange) {
 	self := p.host.GetID()
 	for _, candidate := range p.host.GetRing().Ranges {
@@ -177,30 +184,25 @@ func (p *Participant) listVotedRanges() (voted []wire.SnapshotRange) {
 	return voted
 }
 
-func (p *Participant) captureSnapshot(connection eventloop.Connection, command *wire.SnapshotCommand) {
-	if len(p.captures) == maxSnapshots {
-		oldest := slices.MinFunc(p.captures, func(a, b *capture) int { return cmp.Compare(a.lastUse, b.lastUse) })
-		p.discardCaptures(func(candidate *capture) bool { return candidate == oldest })
-	}
-	added := p.openCapture(command.Target, command.Duration)
-	p.captures = append(p.captures, added)
-	p.scheduleExpiry()
-	added.awaitSettlement(cmp.Or(command.SettleTimeout, defaultSettleTimeout), func() {
-		reply := &wire.SnapshotReply{RequestID: command.RequestID}
-		added.describeValidity(reply)
-		connection.Send(reply)
-	})
-}
-
-// useCapture returns the capture of target and postpones its expiry, or returns nil.
-func (p *Participant) useCapture(target wire.SnapshotTarget) *capture {
-	for _, candidate := range append(slices.Clip(p.captures), p.archive.capture) {
-		if candidate != nil && candidate.target == target {
+// useSeries returns the series whose snapshot is that of target and postpones its expiry, or returns nil.
+func (p *Participant) useSeries(target wire.SnapshotTarget) *series {
+	for _, candidate := range p.listSeries() {
+		if candidate.capture != nil && candidate.capture.target == target {
 			candidate.lastUse = p.loop.Now()
 			return candidate
 		}
 	}
 	return nil
+}
+
+func (p *Participant) handleDiscard(command *wire.SnapshotCommand) {
+	discarded := p.useSeries(command.Target)
+	if discarded != nil {
+		discarded.discardCapture()
+	}
+	p.discardExports(func(export *series) bool {
+		return export.id == 0 && export == discarded || export.id != 0 && export.id == command.Series && command.EndsSeries
+	})
 }
 
 func (p *Participant) scheduleExpiry() {
@@ -209,22 +211,9 @@ func (p *Participant) scheduleExpiry() {
 	}
 	p.expiryTimer = p.loop.After(expiryCheckInterval, func() {
 		p.expiryTimer = nil
-		p.discardCaptures((*capture).isExpired)
-		if p.expireChanges() || len(p.captures) > 0 {
+		p.discardExports(func(export *series) bool { return export.isExpired(p.loop.Now()) })
+		if p.expireChanges() || len(p.exports) > 0 {
 			p.scheduleExpiry()
 		}
 	})
-}
-
-func (p *Participant) discardCaptures(isDiscarded func(*capture) bool) {
-	p.captures = slices.DeleteFunc(p.captures, func(candidate *capture) bool {
-		if !isDiscarded(candidate) {
-			return false
-		}
-		candidate.close()
-		return true
-	})
-	if p.archive.capture != nil && isDiscarded(p.archive.capture) {
-		p.discardArchiveCapture()
-	}
 }

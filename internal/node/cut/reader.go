@@ -27,21 +27,32 @@ func ListMissingIntervals(intervals []wire.ScanInterval) (missing []wire.ScanInt
 	return missing
 }
 
+// Selection says what ReadCut reads.
+type Selection struct {
+	Intervals []wire.ScanInterval
+	// Since, unless it is zero, selects only the keys that have changed since that cut, absent ones too.
+	Since wire.CutNumber
+	// Yields ends the read once a page has NeedsNewCut, at the end of the slots that were begun.
+	Yields bool
+}
+
 // reader is one call of Coordinator.ReadCut.
 type reader struct {
 	pairReader
-	onPage func(page Page, done func())
+	selection  Selection
+	onPage     func(page Page, done func())
+	isYielding bool
 	// idleCursors take turns, so that all ranges advance together. Each has one page open at a time.
 	idleCursors   deque.Deque[*cursor]
 	openPageCount int
 }
 
-// ReadCut passes the pages that cover intervals to onPage, from all ranges in parallel and in no order, and then calls done.
+// ReadCut passes the pages that cover selection to onPage, from all ranges in parallel and in no order, and then calls done.
 // A page has every key with a value or an owner. onPage must call its own done when it can take another page.
-func (c *Coordinator) ReadCut(intervals []wire.ScanInterval, onPage func(page Page, done func()), done func(error)) {
+func (c *Coordinator) ReadCut(selection Selection, onPage func(page Page, done func()), done func(error)) {
 	invariant.Check(c.parts != nil, "cut %x is read before it was taken", c.id)
-	r := &reader{pairReader: pairReader{Coordinator: c, done: done}, onPage: onPage}
-	for _, interval := range intervals {
+	r := &reader{pairReader: pairReader{Coordinator: c, done: done}, selection: selection, onPage: onPage}
+	for _, interval := range selection.Intervals {
 		if !c.canStartAt(interval.Start) {
 			c.runAfter(0, func() {
 				r.endRead(fmt.Errorf("%w: its reading stopped within slot %d, whose voters may differ by a commit", ErrLost, interval.Start.Slot))
@@ -57,9 +68,19 @@ func (c *Coordinator) ReadCut(intervals []wire.ScanInterval, onPage func(page Pa
 
 func (r *reader) startPages() {
 	for r.idleCursors.Len() > 0 && r.openPageCount < r.config.MaxOpenPages {
-		r.openPageCount++
 		source := r.idleCursors.PopFront()
-		r.readPage(source, wire.ReadSnapshot{Interval: source.ScanInterval}, func(page Page) { r.deliverPage(source, page) })
+		request := wire.ReadSnapshot{Interval: source.ScanInterval, Since: r.selection.Since}
+		if request.Since != (wire.CutNumber{}) {
+			request.Selection = wire.SelectChanged
+		}
+		if r.isYielding {
+			if source.Start.Key == "" {
+				continue
+			}
+			request.Interval.End = getSlotEnd(request.Interval)
+		}
+		r.openPageCount++
+		r.readPage(source, request, func(page Page) { r.deliverPage(source, page) })
 	}
 	if r.openPageCount == 0 {
 		r.endRead(nil)
@@ -69,7 +90,10 @@ func (r *reader) startPages() {
 func (r *reader) deliverPage(source *cursor, page Page) {
 	page.endAtSlotBoundary()
 	source.Start = page.Interval.End
-	page.removeAbsentKeys()
+	r.isYielding = r.isYielding || r.selection.Yields && page.NeedsNewCut
+	if r.selection.Since == (wire.CutNumber{}) {
+		page.removeAbsentKeys()
+	}
 	r.onPage(page, func() {
 		if !r.isActive() {
 			return

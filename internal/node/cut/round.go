@@ -29,6 +29,9 @@ type round struct {
 	// responders holds the nodes that answered before the end, and parts what they vote in.
 	responders []*link
 	parts      []Part
+	// readings has the clocks of the responders, which were read from startTime to lastAnswerTime.
+	readings                  []wire.NodeClock
+	startTime, lastAnswerTime time.Duration
 
 	answersByEpoch                    map[uint64]*rangeAnswers
 	quorumSlotCount, trackedSlotCount int
@@ -39,7 +42,7 @@ type round struct {
 }
 
 func (c *Coordinator) startRound(links []*link, r *round) {
-	r.answersByEpoch, r.outstandingCount = map[uint64]*rangeAnswers{}, len(links)
+	r.answersByEpoch, r.outstandingCount, r.startTime = map[uint64]*rangeAnswers{}, len(links), c.config.Loop.Now()
 	for _, target := range links {
 		target.sendCommand(r.command, r.timeout, func(reply *wire.SnapshotReply, err error) {
 			if r.isEnded {
@@ -69,7 +72,10 @@ func (r *round) addResult(responder *link, reply *wire.SnapshotReply, err error)
 		r.failures = append(r.failures, err)
 		return
 	}
-	r.responders = append(r.responders, responder)
+	r.responders, r.lastAnswerTime = append(r.responders, responder), responder.Loop.Now()
+	if reply.Clock.ID != 0 {
+		r.readings = append(r.readings, reply.Clock)
+	}
 	for _, voted := range reply.Ranges {
 		group := r.answersByEpoch[voted.Epoch]
 		if group == nil {

@@ -22,6 +22,8 @@ const (
 	preimageBytes = int(unsafe.Sizeof(preimage{}) + unsafe.Sizeof(keyedPreimage{}))
 	// A snapshot that keeps segments from reuse fails once the free space is below this many segments.
 	snapshotFreeSegmentCount = 8
+	// A snapshot is near its limits from that share of its keys or its memory on, which leaves its reader time to finish.
+	nearLimitDivisor = 4
 )
 
 var errSnapshotClosed = errors.New("its snapshot was closed")
@@ -50,7 +52,9 @@ func isPreimageLess(a, b keyedPreimage) bool {
 type Snapshot struct {
 	store *Store
 	// uptime is the store's uptime at OpenSnapshot.
-	uptime        time.Duration
+	uptime time.Duration
+	// freeBytes is the store's free space at OpenSnapshot.
+	freeBytes     int64
 	preimages     *btree.BTreeG[keyedPreimage]
 	preimageLimit int
 	// memoryBytes estimates the size of preimages.
@@ -79,7 +83,7 @@ func (s *Store) SetSaveObserver(observer SaveObserver) { s.observer = observer }
 // the call, once all its values are on the disk. The caller must close the snapshot.
 func (s *Store) OpenSnapshot(onReadable func()) *Snapshot {
 	opened := &Snapshot{
-		store: s, uptime: s.getUptime(), preimages: btree.NewBTreeGOptions(isPreimageLess, btree.Options{NoLocks: true}),
+		store: s, uptime: s.getUptime(), freeBytes: s.space.GetFreeBytes(), preimages: btree.NewBTreeGOptions(isPreimageLess, btree.Options{NoLocks: true}),
 		preimageLimit: max(minPreimageLimit, s.index.GetKeyCount()),
 	}
 	s.snapshots = append(s.snapshots, opened)
@@ -124,15 +128,38 @@ func (p *Snapshot) addPreimage(added keyedPreimage) {
 // EnforceLimits makes the snapshot fail if it takes too much memory, or disk space that writes need.
 func (p *Snapshot) EnforceLimits() {
 	s := p.store
-	switch indexBytes, _ := s.index.GetMemoryBytes(); {
+	switch {
 	case p.failure != nil:
 	case p.preimages.Len() > p.preimageLimit:
 		p.release(fmt.Errorf("more than %d of its keys have changed since its snapshot", p.preimageLimit))
-	case p.memoryBytes > (s.config.MemoryBytes-indexBytes)/2/int64(len(s.snapshots)):
+	case p.memoryBytes > p.getLimitBytes():
 		p.release(fmt.Errorf("its memory limit is too low for the %d keys that have changed since its snapshot", p.preimages.Len()))
 	case len(p.pins.segments) > 0 && s.needsPinnedSpace():
 		p.release(errors.New("its disk is too full to keep overwritten values for its snapshot"))
 	}
+}
+
+// IsNearLimits reports whether the snapshot has used much of what EnforceLimits allows. It must not have failed.
+func (p *Snapshot) IsNearLimits() bool {
+	reservedBytes := snapshotFreeSegmentCount * p.store.config.SegmentBytes
+	return p.preimages.Len() > p.preimageLimit/nearLimitDivisor || p.memoryBytes > p.getLimitBytes()/nearLimitDivisor ||
+		len(p.pins.segments) > 0 && p.store.space.GetFreeBytes()-reservedBytes < (p.freeBytes-reservedBytes)/2
+}
+
+// getLimitBytes returns the snapshot's share of half the memory that the index and the changed keys leave.
+func (p *Snapshot) getLimitBytes() int64 {
+	s := p.store
+	limitBytes := s.GetSnapshotLimitBytes()
+	if s.observer != nil {
+		limitBytes -= s.observer.GetChangeSetBytes() / 2
+	}
+	return limitBytes / int64(len(s.snapshots))
+}
+
+// GetSnapshotLimitBytes returns half the memory that the index leaves.
+func (s *Store) GetSnapshotLimitBytes() int64 {
+	indexBytes, _ := s.index.GetMemoryBytes()
+	return (s.config.MemoryBytes - indexBytes) / 2
 }
 
 // Close frees the snapshot. Reads that are under way complete.

@@ -10,13 +10,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv/internal/node/cut"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
-	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // ErrClusterChanged reports that the cluster ID or the incarnation changed during an operation.
@@ -29,20 +27,25 @@ const (
 	// firstHoldMargin doubles after every attemptsPerHoldMargin failed attempts, for a cluster or network with long pauses.
 	firstHoldMargin       = 40 * time.Millisecond
 	attemptsPerHoldMargin = 2
+	// maxUntrackedCuts is the number of cuts after which an export accepts that it must copy slots again.
+	maxUntrackedCuts = 3
 )
 
-// CutReader takes and reads consistent cuts of one cluster and incarnation. It is not safe for concurrent use.
-//
-// A key of an adopted epoch names its old owner until the adopter has acquired it. The reader gives it the adopter's
-// name, by the adoptions that the controller has after the cut. All pages need the same ones, so a cut's ID depends on them.
+// ExportRound is a round of an export, with the adoptions that the controller had after its cut. Backup files store it as JSON.
+// A key of an adopted epoch names its old owner until the adopter has acquired it.
+type ExportRound struct {
+	cut.Round
+	// Adoptions is by adopted name.
+	Adoptions map[string]record.Adoptions
+}
+
+// CutReader takes and reads the consistent cuts of one export, of one cluster and incarnation. It is not safe for concurrent use.
 type CutReader struct {
 	// IgnoresAdoptions leaves each key with the owner that its record names, and needs no controller leader.
 	IgnoresAdoptions bool
 
 	client *Client
 	config cut.Config
-	// adoptions holds the adoptions at the selected cut, by adopted name.
-	adoptions map[string]record.Adoptions
 	// coordinator runs the last attempt, and is nil before the first. It belongs to the loop.
 	coordinator *cut.Coordinator
 }
@@ -55,15 +58,15 @@ func (c *Client) NewCutReader(currentRing *ring.Ring, retention, timeout time.Du
 	}}
 }
 
-// runCoordinator calls start on the loop with a new coordinator, and returns the ID of its cut.
-func (r *CutReader) runCoordinator(ctx context.Context, start func(*cut.Coordinator, func(error))) (uint64, error) {
+// runCoordinator calls start on the loop with a new coordinator.
+func (r *CutReader) runCoordinator(ctx context.Context, start func(*cut.Coordinator, func(cut.Round, error))) (cut.Round, error) {
 	config := r.config
-	id, err := awaitOnLoop(ctx, r.client, func(done func(uint64, error)) {
+	round, err := awaitOnLoop(ctx, r.client, func(done func(cut.Round, error)) {
 		if r.coordinator != nil {
 			r.coordinator.Close()
 		}
 		r.coordinator = cut.NewCoordinator(config)
-		start(r.coordinator, func(err error) { done(r.coordinator.GetID(), err) })
+		start(r.coordinator, done)
 	})
 	if errors.Is(err, context.DeadlineExceeded) {
 		r.client.loop.Call(func() {
@@ -73,9 +76,9 @@ func (r *CutReader) runCoordinator(ctx context.Context, start func(*cut.Coordina
 		})
 	}
 	if errors.Is(err, ErrRefused) {
-		return 0, fmt.Errorf("export refused: %w", err)
+		return round, fmt.Errorf("export refused: %w", err)
 	}
-	return id, err
+	return round, err
 }
 
 func (r *CutReader) applyTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -85,43 +88,45 @@ func (r *CutReader) applyTimeout(ctx context.Context) (context.Context, context.
 	return context.WithTimeout(ctx, r.config.StallTimeout)
 }
 
-// loadAdoptions returns a digest of the adoptions, which is zero if there are none.
-func (r *CutReader) loadAdoptions(ctx context.Context) (digest uint64, err error) {
-	leaderContext, cancel := r.applyTimeout(ctx)
-	defer cancel()
-	r.adoptions = map[string]record.Adoptions{}
-	if r.IgnoresAdoptions {
-		return 0, nil
-	}
-	if r.adoptions, err = r.client.ListAdoptions(leaderContext); err != nil {
-		return 0, cmp.Or(ctx.Err(), fmt.Errorf("%w, so the backup could split a player between two owners; --ignore-adoptions accepts that: %w", ErrAdoptionsUnknown, err))
-	}
-	for _, name := range slices.Sorted(maps.Keys(r.adoptions)) {
-		for _, adoption := range r.adoptions[name] {
-			digest = xxh3.HashSeed(fmt.Appendf(nil, "%q %d %q", adoption.Name, adoption.LastEpoch, adoption.Owner), digest)
+// TakeCut starts the round that continues from base, as cut.Coordinator.TakeCut does. It waits for every range to have a quorum.
+func (r *CutReader) TakeCut(ctx context.Context, base cut.Round) (round ExportRound, err error) {
+	// A voter that was only late for one cut may list the changes for the next, which costs less than a new copy of its ranges.
+	for range maxUntrackedCuts {
+		if round.Round, err = r.takeSnapshots(ctx, &base); err != nil || slices.Equal(round.Stale, base.Stale) {
+			break
 		}
 	}
-	return digest, nil
-}
-
-// TakeCut takes a new cut and returns its ID. It waits for every range to have a quorum.
-func (r *CutReader) TakeCut(ctx context.Context) (uint64, error) {
-	id, err := r.takeSnapshots(ctx)
-	if err != nil {
-		return 0, err
+	if err == nil {
+		round.Adoptions, err = r.listAdoptions(ctx)
 	}
-	digest, err := r.loadAdoptions(ctx)
-	return id ^ digest, err
+	return round, err
 }
 
-func (r *CutReader) takeSnapshots(ctx context.Context) (id uint64, err error) {
+func (r *CutReader) listAdoptions(ctx context.Context) (map[string]record.Adoptions, error) {
+	if r.IgnoresAdoptions {
+		return nil, nil
+	}
+	leaderContext, cancel := r.applyTimeout(ctx)
+	defer cancel()
+	adoptions, err := r.client.ListAdoptions(leaderContext)
+	if err != nil {
+		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w, so the backup could split a player between two owners; --ignore-adoptions accepts that: %w", ErrAdoptionsUnknown, err))
+	}
+	return adoptions, nil
+}
+
+// takeSnapshots keeps in base the number of its last attempt.
+func (r *CutReader) takeSnapshots(ctx context.Context, base *cut.Round) (round cut.Round, err error) {
 	ctx, cancel := r.applyTimeout(ctx)
 	defer cancel()
 	attemptCount := 0
 	err = retryUntilDone(ctx, func() (err error) {
 		r.config.HoldMargin = firstHoldMargin << min(attemptCount/attemptsPerHoldMargin, 4)
 		attemptCount++
-		if id, err = r.runCoordinator(ctx, (*cut.Coordinator).TakeCut); err == nil {
+		round, err = r.runCoordinator(ctx, func(coordinator *cut.Coordinator, done func(cut.Round, error)) { coordinator.TakeCut(*base, done) })
+		// The step grows, since an interrupted run may have used many counters that its file lacks.
+		if base.Number.Counter += 1 << min(attemptCount-1, 20); err == nil {
+			base.Number.Nonce = round.Number.Nonce
 			return nil
 		}
 		if latest, ringErr := r.client.GetRing(ctx); ringErr == nil {
@@ -134,10 +139,10 @@ func (r *CutReader) takeSnapshots(ctx context.Context) (id uint64, err error) {
 	})
 	if errors.Is(err, context.DeadlineExceeded) {
 		if silent := r.listSilentAddresses(ctx); len(silent) > 0 {
-			return 0, fmt.Errorf("%w: no answer at the advertised addresses %s", ctx.Err(), strings.Join(silent[:min(len(silent), maxNamedNodes)], ", "))
+			return round, fmt.Errorf("%w: no answer at the advertised addresses %s", ctx.Err(), strings.Join(silent[:min(len(silent), maxNamedNodes)], ", "))
 		}
 	}
-	return id, err
+	return round, err
 }
 
 // listSilentAddresses returns the sorted addresses of the members that fail a probe.
@@ -155,31 +160,31 @@ func (r *CutReader) listSilentAddresses(ctx context.Context) (silent []string) {
 	return silent
 }
 
-// ResumeCut selects the cut with id, which an earlier reader took. It finds none if a writer was adopted since.
-func (r *CutReader) ResumeCut(ctx context.Context, id uint64) error {
-	digest, err := r.loadAdoptions(ctx)
+// ResumeCut selects the cut of round, which an earlier reader took. It fails if a writer was adopted since.
+func (r *CutReader) ResumeCut(ctx context.Context, round ExportRound) error {
+	_, err := r.runCoordinator(ctx, func(coordinator *cut.Coordinator, done func(cut.Round, error)) {
+		coordinator.ResumeCut(round.Round, func(err error) { done(round.Round, err) })
+	})
 	if err != nil {
 		return err
 	}
-	_, err = r.runCoordinator(ctx, func(coordinator *cut.Coordinator, done func(error)) { coordinator.ResumeCut(id^digest, done) })
+	adoptions, err := r.listAdoptions(ctx)
+	if err == nil && !maps.EqualFunc(adoptions, round.Adoptions, slices.Equal) {
+		return errors.New("the adoptions have changed since the cut")
+	}
 	return err
 }
 
-// ReadCut passes the pages that cover intervals to writePage, concurrently and in no order.
-// No call of writePage outlasts it.
-func (r *CutReader) ReadCut(ctx context.Context, intervals []wire.ScanInterval, writePage func(cut.Page) error) error {
+// ReadCut passes the pages of selection to writePage, concurrently and in no order. No call of writePage outlasts it.
+func (r *CutReader) ReadCut(ctx context.Context, selection cut.Selection, writePage func(cut.Page) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	isStopped := false // It belongs to the loop.
 	_, err := awaitOnLoop(groupContext, r.client, func(done func(struct{}, error)) {
-		r.coordinator.ReadCut(intervals, func(page cut.Page, onWritten func()) {
+		r.coordinator.ReadCut(selection, func(page cut.Page, onWritten func()) {
 			if isStopped {
 				return
 			}
 			group.Go(func() error {
-				for index := range page.Records {
-					owner := &page.Records[index].Owner
-					owner.Name = r.adoptions[owner.Name].ResolveOwner(*owner)
-				}
 				err := writePage(page)
 				if err == nil {
 					r.client.loop.Post(onWritten)
@@ -195,7 +200,7 @@ func (r *CutReader) ReadCut(ctx context.Context, intervals []wire.ScanInterval, 
 	return err
 }
 
-// DiscardCut frees the selected cut on the nodes that answer soon. The others let it expire.
+// DiscardCut ends the export on the nodes that answer soon. The others let it expire.
 func (r *CutReader) DiscardCut(ctx context.Context) {
 	_, _ = awaitOnLoop(ctx, r.client, func(done func(struct{}, error)) {
 		if r.coordinator == nil {

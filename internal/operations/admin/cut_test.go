@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/node/cut"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
@@ -35,7 +36,7 @@ func TestExportRetriesUntilARefusalIsPermanent(t *testing.T) {
 	client := NewClient([]string{listener.GetAddress()}, nil)
 	defer client.Close()
 	current := &ring.Ring{ClusterID: 1, Nodes: []ring.Node{{ID: 1, Address: listener.GetAddress()}}}
-	_, err = client.NewCutReader(current, time.Minute, time.Minute).TakeCut(t.Context())
+	_, err = client.NewCutReader(current, time.Minute, time.Minute).TakeCut(t.Context(), cut.NewExport(1))
 	require.ErrorIs(t, err, ErrRefused)
 	require.ErrorContains(t, err, "the credential is read-only")
 }

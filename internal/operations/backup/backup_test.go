@@ -18,6 +18,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/helmsgate/ringkv/internal/node/cut"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -36,11 +37,17 @@ func (s *memorySource) getCutID() uint64 {
 	return xxh3.HashString(fmt.Sprint(len(s.entries), s.entries[:min(9, len(s.entries))]))
 }
 
-func (s *memorySource) TakeCut(context.Context) (uint64, error) { return s.getCutID(), nil }
-func (s *memorySource) DiscardCut(context.Context)              {}
+// TakeCut knows no changes, as nodes that have restarted.
+func (s *memorySource) TakeCut(context.Context, cut.Round) (admin.ExportRound, error) {
+	round := cut.NewExport(1)
+	round.Number.Nonce = s.getCutID()
+	return admin.ExportRound{Round: round}, nil
+}
 
-func (s *memorySource) ResumeCut(_ context.Context, id uint64) error {
-	if id != s.getCutID() {
+func (s *memorySource) DiscardCut(context.Context) {}
+
+func (s *memorySource) ResumeCut(_ context.Context, round admin.ExportRound) error {
+	if round.Number.Nonce != s.getCutID() {
 		return cut.ErrNoQuorum
 	}
 	return nil
@@ -50,8 +57,8 @@ func comparePosition(entry Entry, position wire.ScanPosition) int {
 	return wire.GetScanPosition(entry.Key).Compare(position)
 }
 
-func (s *memorySource) ReadCut(_ context.Context, intervals []wire.ScanInterval, writePage func(cut.Page) error) error {
-	for _, interval := range intervals {
+func (s *memorySource) ReadCut(_ context.Context, selection cut.Selection, writePage func(cut.Page) error) error {
+	for _, interval := range selection.Intervals {
 		for interval.Start != interval.End {
 			if s.remainingPageCount--; s.remainingPageCount == -1 {
 				return errInterrupted
@@ -86,8 +93,8 @@ type losingSource struct {
 	next memorySource
 }
 
-func (s *losingSource) ReadCut(ctx context.Context, intervals []wire.ScanInterval, writePage func(cut.Page) error) error {
-	if s.memorySource.ReadCut(ctx, intervals, writePage) == nil {
+func (s *losingSource) ReadCut(ctx context.Context, selection cut.Selection, writePage func(cut.Page) error) error {
+	if s.memorySource.ReadCut(ctx, selection, writePage) == nil {
 		return nil
 	}
 	s.memorySource = s.next
@@ -367,7 +374,7 @@ func FuzzDecoder(f *testing.F) {
 		}
 		var wrapped bytes.Buffer
 		output := encoder{output: &wrapped}
-		require.NoError(t, errors.Join(output.writeHeader(Header{}, 1), output.writeBlock(nil, kindPage, data), output.writeTrailer()))
+		require.NoError(t, errors.Join(output.writeHeader(Header{}), output.writeBlock(nil, kindPage, data), output.writeTrailer()))
 		for _, file := range [][]byte{data, wrapped.Bytes()} {
 			input, err := newDecoder(bytes.NewReader(file))
 			for err == nil {
@@ -381,7 +388,8 @@ func FuzzDecoder(f *testing.F) {
 func TestExportReportsAnEarlierCutAlsoIfItHadNoKey(t *testing.T) {
 	entries := generateEntries(3, 20)
 	path, complete := createBackup(t, entries, 3)
-	for length, isResumed := range map[int]bool{0: false, len(complete) / 2: true} {
+	const trailerBytes = 25
+	for length, isResumed := range map[int]bool{0: false, len(complete) - trailerBytes - 1: true} {
 		require.NoError(t, os.WriteFile(path+PartialSuffix, complete[:length], 0o600))
 		summary, err := exportEntries(t, path, 1, &memorySource{entries, 3, unlimited})
 		require.NoError(t, err)

@@ -2,7 +2,9 @@ package backup
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -10,16 +12,20 @@ import (
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/helmsgate/ringkv/internal/operations/admin"
 )
 
 // decoder reads a backup file page by page.
 type decoder struct {
-	// fileState describes the file through the last valid header or page.
+	// fileState describes the file through the last valid block but the trailer.
 	fileState
 	version uint16
 	header  Header
-	// cutID is zero in format version 1.
-	cutID        uint64
+	// round is that of the last page. It is zero in a file without rounds.
+	round admin.ExportRound
+	// pageStart describes the file before the last page.
+	pageStart    fileState
 	input        *bufio.Reader
 	decompressor *zstd.Decoder
 }
@@ -48,13 +54,14 @@ func newDecoder(input io.Reader) (*decoder, error) {
 	if err != nil {
 		return nil, err
 	}
-	if d.version == oldestFormatVersion {
-		payload = binary.LittleEndian.AppendUint64(payload, 0)
+	headerBytes := 17
+	if d.version == singleCutFormatVersion {
+		headerBytes += 8 // It ends with the ID of its cut.
 	}
-	if payload[0] != kindHeader || len(payload) != 25 {
+	if payload[0] != kindHeader || len(payload) != headerBytes {
 		return nil, d.newDamageError("expected the header block")
 	}
-	d.fileState, d.cutID = state, binary.LittleEndian.Uint64(payload[17:])
+	d.fileState = state
 	d.header = Header{ClusterID: binary.LittleEndian.Uint64(payload[1:]), Incarnation: binary.LittleEndian.Uint64(payload[9:])}
 	return d, nil
 }
@@ -93,14 +100,41 @@ func (d *decoder) readBlock() ([]byte, fileState, error) {
 	return block[:length], state, nil
 }
 
+// startRound decodes the body of a round's block, after which the file has state.
+func (d *decoder) startRound(body []byte, state fileState) error {
+	var round admin.ExportRound
+	data, err := d.decompressor.DecodeAll(body, nil)
+	if err == nil {
+		err = json.Unmarshal(data, &round)
+	}
+	if err != nil {
+		return d.newDamageError(err.Error())
+	}
+	state.roundCount++
+	d.round, d.fileState = round, state
+	return nil
+}
+
+// readPageAt reads again the page of file that had the pageStart start.
+func (d *decoder) readPageAt(file io.ReaderAt, start fileState, byteCount int64) (page, error) {
+	d.fileState = start
+	d.input.Reset(io.NewSectionReader(file, start.offset, byteCount))
+	return d.readPage()
+}
+
 // readPage returns the next page, or io.EOF after a valid trailer that ends the file.
 func (d *decoder) readPage() (page, error) {
 	payload, state, err := d.readBlock()
+	for err == nil && payload[0] == kindRound {
+		if err = d.startRound(payload[1:], state); err == nil {
+			payload, state, err = d.readBlock()
+		}
+	}
 	if err != nil {
 		return page{}, err
 	}
 	switch kind, body := payload[0], payload[1:]; kind {
-	case kindPage:
+	case kindPage, kindChanges:
 		data, err := d.decompressor.DecodeAll(body, nil)
 		if err != nil {
 			return page{}, d.newDamageError(err.Error())
@@ -110,11 +144,15 @@ func (d *decoder) readPage() (page, error) {
 			return page{}, d.newDamageError("malformed entries")
 		}
 		state.entryCount += uint64(len(result.entries))
-		d.fileState = state
+		d.pageStart, d.fileState, result.hasOnlyChanges = d.fileState, state, kind == kindChanges
 		return result, nil
 	case kindTrailer:
-		if len(body) != 8 || binary.LittleEndian.Uint64(body) != d.entryCount {
-			return page{}, d.newDamageError(fmt.Sprintf("the trailer does not record the %d entries before it", d.entryCount))
+		expected := binary.LittleEndian.AppendUint64(nil, d.entryCount)
+		if d.version > singleCutFormatVersion {
+			expected = binary.LittleEndian.AppendUint64(expected, d.roundCount)
+		}
+		if !bytes.Equal(body, expected) {
+			return page{}, d.newDamageError(fmt.Sprintf("the trailer does not record the %d entries and %d rounds before it", d.entryCount, d.roundCount))
 		}
 		if _, err := d.input.ReadByte(); err != nil {
 			return page{}, err

@@ -2,19 +2,23 @@ package backup
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/helmsgate/ringkv/internal/operations/admin"
 )
 
 // fileState describes a prefix of a backup file that ends at a block boundary.
 type fileState struct {
-	offset     int64
-	checksum   uint32
-	entryCount uint64
+	offset   int64
+	checksum uint32
+	// entryCount includes the entries that a later round replaces.
+	entryCount, roundCount uint64
 }
 
 // encoder appends blocks to a backup file. writePage is safe for concurrent use.
@@ -56,12 +60,21 @@ func (e *encoder) writeBlock(prefix []byte, kind byte, body []byte) error {
 	return err
 }
 
-func (e *encoder) writeHeader(header Header, cutID uint64) error {
+func (e *encoder) writeHeader(header Header) error {
 	var body []byte
-	for _, field := range []uint64{header.ClusterID, header.Incarnation, cutID} {
+	for _, field := range []uint64{header.ClusterID, header.Incarnation} {
 		body = binary.LittleEndian.AppendUint64(body, field)
 	}
 	return e.writeBlock(binary.LittleEndian.AppendUint16([]byte(magic), formatVersion), kindHeader, body)
+}
+
+func (e *encoder) writeRound(round admin.ExportRound) error {
+	body, err := json.Marshal(round)
+	if err != nil {
+		return err
+	}
+	e.roundCount++
+	return e.writeBlock(nil, kindRound, e.compressor.EncodeAll(body, nil))
 }
 
 func (e *encoder) writePage(source page) error {
@@ -73,11 +86,15 @@ func (e *encoder) writePage(source page) error {
 	defer e.mutex.Unlock()
 	if e.failure == nil {
 		e.entryCount += uint64(len(source.entries))
-		e.failure = e.writeBlock(nil, kindPage, buffers.compressed)
+		kind := kindPage
+		if source.hasOnlyChanges {
+			kind = kindChanges
+		}
+		e.failure = e.writeBlock(nil, kind, buffers.compressed)
 	}
 	return e.failure
 }
 
 func (e *encoder) writeTrailer() error {
-	return e.writeBlock(nil, kindTrailer, binary.LittleEndian.AppendUint64(nil, e.entryCount))
+	return e.writeBlock(nil, kindTrailer, binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, e.entryCount), e.roundCount))
 }

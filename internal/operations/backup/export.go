@@ -3,42 +3,37 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"os"
-	"sync"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/node/cut"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
-	"github.com/helmsgate/ringkv/internal/protocol/record"
-	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-const (
-	// PartialSuffix ends the name of an export that is not complete.
-	PartialSuffix = ".partial"
-	// maxCutCount limits how often one export starts over because nodes have lost its cut.
-	maxCutCount = 4
-)
+// PartialSuffix ends the name of an export that is not complete.
+const PartialSuffix = ".partial"
 
-// Source takes and reads consistent cuts of a cluster, one at a time.
+// Source takes and reads the consistent cuts of one export, one at a time. admin.CutReader implements it.
 type Source interface {
-	// TakeCut selects a new cut, and returns its ID.
-	TakeCut(ctx context.Context) (id uint64, err error)
-	// ResumeCut selects the cut with id, and fails if that cannot be read any more.
-	ResumeCut(ctx context.Context, id uint64) error
-	// ReadCut passes the pages that cover intervals to writePage, concurrently. It may fail with cut.ErrLost.
-	ReadCut(ctx context.Context, intervals []wire.ScanInterval, writePage func(cut.Page) error) error
-	// DiscardCut frees the selected cut.
+	// TakeCut selects a new cut, for the round that continues from base.
+	TakeCut(ctx context.Context, base cut.Round) (admin.ExportRound, error)
+	// ResumeCut selects the cut of round, and fails if that cannot be read any more.
+	ResumeCut(ctx context.Context, round admin.ExportRound) error
+	// ReadCut passes the pages of selection to writePage, concurrently. It may fail with cut.ErrLost.
+	ReadCut(ctx context.Context, selection cut.Selection, writePage func(cut.Page) error) error
+	// DiscardCut frees what the nodes keep for the export.
 	DiscardCut(ctx context.Context)
 }
 
 // Summary describes a finished export or import.
 type Summary struct {
+	// KeyCount counts a key once for each round that has it.
 	KeyCount uint64
+	// RoundCount is the number of cuts that an export has read.
+	RoundCount uint64
 	// ResumedKeyCount is the part of KeyCount that an interrupted run had done.
 	ResumedKeyCount uint64
 	// DeletedKeyCount counts the keys that an import has deleted because the backup lacks them.
@@ -60,16 +55,8 @@ type ExportConfig struct {
 	OnProgress func(slotCount int64)
 }
 
-// exportState is a valid prefix of a partial file. The zero exportState is an empty file.
-type exportState struct {
-	fileState
-	cutID uint64
-	// intervals holds the scan interval of each page.
-	intervals []wire.ScanInterval
-}
-
 // Export writes a consistent cut of the cluster to config.Path. It writes to the path with
-// PartialSuffix, continues a recent such file if the cluster still has its cut, and renames
+// PartialSuffix, continues a recent such file as far as the nodes know what has changed since, and renames
 // it when it is complete and durable.
 func Export(ctx context.Context, config ExportConfig) (Summary, error) {
 	if err := checkReplaceable(config.Path, config.Header.ClusterID); err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -80,123 +67,63 @@ func Export(ctx context.Context, config ExportConfig) (Summary, error) {
 		return Summary{}, err
 	}
 	defer func() { _ = file.Close() }() // Sync has reported any write error.
-	state, err := resumeExport(ctx, config, file)
-	if err != nil {
+	e := &exporter{config: config, openOutput: func(offset int64) (io.Writer, error) {
+		return &syncingWriter{output: io.NewOffsetWriter(file, offset), syncFile: file.Sync}, file.Truncate(offset)
+	}, canTruncate: true}
+	if err := e.resumeFile(ctx, file); err != nil {
 		return Summary{}, err
 	}
-	for cutCount := 1; ; cutCount++ {
-		summary, err := exportCut(ctx, config, file, state)
-		switch {
-		case err == nil:
-			config.Source.DiscardCut(ctx)
-			return summary, publishFile(file, config.Path, file.Sync)
-		case errors.Is(err, cut.ErrLost) && cutCount < maxCutCount:
-			config.Logger.Warn("starting over with a new cut", "error", err)
-			config.Source.DiscardCut(ctx)
-			state = exportState{}
-		case summary.KeyCount == 0 || errors.Is(err, cut.ErrLost) || errors.Is(err, errSyncFailed):
-			config.Source.DiscardCut(context.WithoutCancel(ctx))
-			return Summary{}, errors.Join(err, os.Remove(file.Name()))
-		default:
-			return Summary{}, err
-		}
+	switch summary, err := e.runRounds(ctx); {
+	case err == nil:
+		config.Source.DiscardCut(ctx)
+		return summary, publishFile(file, config.Path, file.Sync)
+	case summary.KeyCount == 0 || errors.Is(err, cut.ErrLost) || errors.Is(err, errSyncFailed):
+		config.Source.DiscardCut(context.WithoutCancel(ctx))
+		return Summary{}, errors.Join(err, os.Remove(file.Name()))
+	default:
+		return Summary{}, err
 	}
 }
 
-// resumeExport returns the part of file that can be kept, and selects its cut.
-func resumeExport(ctx context.Context, config ExportConfig, file *os.File) (state exportState, err error) {
+// resumeFile makes e continue after the part of file that can be kept.
+func (e *exporter) resumeFile(ctx context.Context, file *os.File) error {
 	input, err := newDecoder(file)
-	if err == nil && (input.header != config.Header || input.version != formatVersion) {
-		return exportState{}, nil
+	if err == nil && (input.header != e.config.Header || input.version != formatVersion) {
+		return nil
 	}
-	if err == nil {
-		isRecentEnough := isRecent(file.Name(), config.MaxResumeAge)
-		// Selecting the cut first keeps it from expiring while a large file is read.
-		if resumeErr := config.Source.ResumeCut(ctx, input.cutID); errors.Is(resumeErr, admin.ErrAdoptionsUnknown) {
-			return exportState{}, resumeErr
-		} else if resumeErr != nil || !isRecentEnough {
-			config.Logger.Warn("starting over: the interrupted export is too old, or the nodes no longer have its cut")
-			config.Source.DiscardCut(ctx)
-			return exportState{}, ctx.Err()
-		}
-		state = exportState{fileState: input.fileState, cutID: input.cutID}
-	}
-	for err == nil {
+	isRecentEnough := isRecent(file.Name(), e.config.MaxResumeAge)
+	var intervals []wire.ScanInterval
+	var renewalTime time.Time
+	for roundCount := uint64(0); err == nil; {
 		var valid page
-		if valid, err = input.readPage(); err == nil {
-			state.fileState, state.intervals = input.fileState, append(state.intervals, valid.interval)
-			err = ctx.Err()
+		if valid, err = input.readPage(); input.roundCount > roundCount {
+			roundCount, intervals = input.roundCount, nil
+			if time.Since(renewalTime) > e.config.MaxResumeAge/4 {
+				// The request keeps the nodes from forgetting the export while a large file is read, even if they have a later cut.
+				renewalTime = time.Now()
+				if err := e.config.Source.ResumeCut(ctx, input.round); errors.Is(err, admin.ErrAdoptionsUnknown) {
+					return err
+				} else if !isRecentEnough {
+					break
+				}
+			}
+		}
+		if err == nil {
+			intervals, err = append(intervals, valid.interval), ctx.Err()
 		}
 	}
-	if errors.Is(err, io.EOF) || errors.Is(err, ErrDamaged) || errors.Is(err, ErrFormat) {
-		err = nil
-	}
-	return state, err
-}
-
-// exportCut completes file after state, with a new cut if state has none. Its summary describes the file even after an error.
-func exportCut(ctx context.Context, config ExportConfig, file *os.File, state exportState) (summary Summary, err error) {
-	summary.KeyCount, summary.ResumedKeyCount, summary.HasEarlierCut = state.entryCount, state.entryCount, state.cutID != 0
-	if state.cutID == 0 {
-		if state.cutID, err = config.Source.TakeCut(ctx); err != nil {
-			return summary, fmt.Errorf("take a cut: %w", err)
-		}
-	}
-	if err := file.Truncate(state.offset); err != nil {
-		return summary, err
-	}
-	summary.KeyCount, summary.FileBytes, err = writeCut(ctx, config, &syncingWriter{output: io.NewOffsetWriter(file, state.offset), syncFile: file.Sync}, state)
-	return summary, err
-}
-
-// writeCut writes what follows state to file, and returns the totals of the backup, also after an error.
-func writeCut(ctx context.Context, config ExportConfig, file io.Writer, state exportState) (keyCount uint64, fileBytes int64, err error) {
-	output, err := newEncoder(file, state.fileState)
-	if err == nil && state.offset == 0 {
-		err = output.writeHeader(config.Header, state.cutID)
-	}
-	if err != nil {
-		return state.entryCount, state.offset, err
-	}
-	missing, slotCount := cut.ListMissingIntervals(state.intervals), int64(ring.SlotCount)
-	for _, interval := range missing {
-		slotCount -= int64(interval.End.Slot - interval.Start.Slot)
-	}
-	var progressMutex sync.Mutex
-	err = config.Source.ReadCut(ctx, missing, func(read cut.Page) error {
-		err := writeCutPage(output, read)
-		progressMutex.Lock()
-		defer progressMutex.Unlock()
-		slotCount += int64(read.Interval.End.Slot - read.Interval.Start.Slot)
-		config.OnProgress(slotCount)
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrFormat) {
 		return err
-	})
-	if err == nil {
-		err = output.writeTrailer()
 	}
-	return output.entryCount, output.offset, err
-}
-
-// writeCutPage splits read into pages of bounded decompressed size.
-func writeCutPage(output *encoder, read cut.Page) error {
-	pages := pageBuilder{output: output, next: page{interval: read.Interval}}
-	for _, stored := range read.Records {
-		if err := pages.addRecord(stored); err != nil {
-			return err
-		}
+	if input == nil || input.roundCount == 0 {
+		return nil
 	}
-	return pages.endPage(read.Interval.End)
-}
-
-func convertRecord(saved record.Record) (Entry, error) {
-	entry := Entry{Key: saved.Key, Owner: saved.Owner.Name, IsAbsent: saved.Deleted, TTL: saved.Expiry.TTL}
-	if saved.Deleted {
-		return entry, nil
+	if !isRecentEnough {
+		e.config.Logger.Warn("starting over: the interrupted export is too old")
+		e.config.Source.DiscardCut(ctx)
+		return ctx.Err()
 	}
-	if checksum := record.ComputeChecksum(saved.Value); checksum != saved.Checksum {
-		return entry, fmt.Errorf("the value has checksum %08x, expected %08x", checksum, saved.Checksum)
-	}
-	var err error
-	entry.Value, err = record.DecompressValue(saved.Header, saved.Value)
-	return entry, err
+	e.round, e.intervals, e.hasCut = input.round, intervals, e.config.Source.ResumeCut(ctx, input.round) == nil
+	e.resumedKeyCount, e.hasEarlierCut = input.entryCount, e.hasCut
+	return errors.Join(ctx.Err(), e.openEncoder(input.fileState))
 }

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/helmsgate/ringkv/internal/archive/bucket"
@@ -12,12 +11,7 @@ import (
 // ExportToStream writes a consistent cut of the cluster to output. After an error the backup lacks its trailer, so no import accepts it.
 func ExportToStream(ctx context.Context, config ExportConfig, output io.Writer) (summary Summary, err error) {
 	defer config.Source.DiscardCut(context.WithoutCancel(ctx))
-	cutID, err := config.Source.TakeCut(ctx)
-	if err != nil {
-		return Summary{}, fmt.Errorf("take a cut: %w", err)
-	}
-	summary.KeyCount, summary.FileBytes, err = writeCut(ctx, config, output, exportState{cutID: cutID})
-	return summary, err
+	return (&exporter{config: config, openOutput: func(int64) (io.Writer, error) { return output, nil }}).runRounds(ctx)
 }
 
 // ExportToBucket writes a consistent cut to the object whose URL is config.Path. It replaces only a backup of the same cluster, and only once it is complete.

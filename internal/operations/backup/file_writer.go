@@ -33,7 +33,7 @@ func NewFileWriter(path string, header Header) (*FileWriter, error) {
 		w.output, err = newEncoder(&syncingWriter{output: file, syncFile: file.Sync}, fileState{})
 	}
 	if err == nil {
-		err = w.output.writeHeader(header, 0)
+		err = w.output.writeHeader(header)
 	}
 	if err != nil {
 		w.Discard()
@@ -79,8 +79,11 @@ type pageBuilder struct {
 }
 
 func (b *pageBuilder) addRecord(stored record.Record) error {
-	if stored.IsEphemeral {
-		return nil // Its writer is not part of a backup.
+	// The writer of an ephemeral key is not part of a backup.
+	if stored.IsEphemeral && !b.next.hasOnlyChanges {
+		return nil
+	} else if stored.IsEphemeral {
+		stored = record.Record{Key: stored.Key, Header: record.Header{Deleted: true}}
 	}
 	if b.pageBytes >= targetPageBytes || len(b.next.entries) == maxPageEntries {
 		if err := b.endPage(wire.GetScanPosition(stored.Key)); err != nil {
@@ -100,6 +103,19 @@ func (b *pageBuilder) addRecord(stored record.Record) error {
 func (b *pageBuilder) endPage(end wire.ScanPosition) error {
 	b.next.interval.End = end
 	err := b.output.writePage(b.next)
-	b.next, b.pageBytes = page{interval: wire.ScanInterval{Start: end}}, 0
+	b.next, b.pageBytes = page{interval: wire.ScanInterval{Start: end}, hasOnlyChanges: b.next.hasOnlyChanges}, 0
 	return err
+}
+
+func convertRecord(saved record.Record) (Entry, error) {
+	entry := Entry{Key: saved.Key, Owner: saved.Owner.Name, ownerEpoch: saved.Owner.Epoch, IsAbsent: !saved.IsLive(), TTL: saved.Expiry.TTL}
+	if entry.IsAbsent {
+		return entry, nil
+	}
+	if checksum := record.ComputeChecksum(saved.Value); checksum != saved.Checksum {
+		return entry, fmt.Errorf("the value has checksum %08x, expected %08x", checksum, saved.Checksum)
+	}
+	var err error
+	entry.Value, err = record.DecompressValue(saved.Header, saved.Value)
+	return entry, err
 }

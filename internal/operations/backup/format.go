@@ -8,16 +8,18 @@
 //
 // Fixed-size integers are little-endian. A checksum is the CRC-32C of all
 // earlier bytes of the file except the checksums, so it also detects a missing,
-// repeated or reordered block. The first block is the header, the last is the
-// trailer, and each block between them is one zstd-compressed page of entries.
-// A page has every key of one interval of the ring. Pages are in no order, and
-// together cover the ring once. docs/disk-format.md has the layout of each body.
+// repeated or reordered block. The first block is the header, and the last is the
+// trailer. Between them are rounds, each a description and zstd-compressed pages. A page
+// has one interval of the ring: every key, or those that changed since earlier rounds.
+// The pages of a round are in no order and do not overlap, and those of the last round
+// cover the ring. docs/disk-format.md has the layout of each body.
 package backup
 
 import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/archive/datafile"
@@ -27,7 +29,9 @@ import (
 
 const (
 	magic         = "ringkv-backup\n"
-	formatVersion = 2
+	formatVersion = 3
+	// singleCutFormatVersion has no rounds and no epochs.
+	singleCutFormatVersion = 2
 	// oldestFormatVersion has no cut ID in its header, and no start in its pages.
 	oldestFormatVersion = 1
 	// maxBlockBytes bounds a block, both compressed and decompressed.
@@ -43,6 +47,8 @@ const (
 	kindHeader byte = iota + 1
 	kindPage
 	kindTrailer
+	kindRound
+	kindChanges
 )
 
 var (
@@ -69,6 +75,8 @@ type Entry struct {
 	Value    []byte
 	// TTL is what remained of the value's time to live when it was read, or zero if it has none.
 	TTL time.Duration
+	// ownerEpoch is set only within a page, whose Owner is the record's. The adoptions of the last round resolve the two.
+	ownerEpoch uint64
 }
 
 // The first byte of an encoded entry is one of these, or zero.
@@ -78,10 +86,11 @@ const (
 	flagExpiring = 2
 )
 
-// page is all the entries of an interval.
+// page is all the entries of an interval or, if hasOnlyChanges, the changed ones. A deleted key is then absent and has no owner.
 type page struct {
-	entries  []Entry
-	interval wire.ScanInterval
+	entries        []Entry
+	interval       wire.ScanInterval
+	hasOnlyChanges bool
 }
 
 func appendField[T string | []byte](buffer []byte, field T) []byte {
@@ -104,6 +113,7 @@ func appendPage(buffer []byte, source page) []byte {
 			buffer = append(buffer, 0)
 		}
 		buffer = appendField(appendField(appendField(buffer, entry.Key), entry.Owner), entry.Value)
+		buffer = binary.AppendUvarint(buffer, entry.ownerEpoch)
 	}
 	return buffer
 }
@@ -124,6 +134,9 @@ func decodePage(data []byte, version uint16) (result page, isValid bool) {
 		entry.Key = string(decoder.ReadField(record.MaxKeyBytes))
 		entry.Owner = string(decoder.ReadField(record.MaxWriterNameBytes))
 		entry.Value = decoder.ReadField(record.MaxValueBytes)
+		if version > singleCutFormatVersion {
+			entry.ownerEpoch = decoder.ReadInteger(math.MaxUint64)
+		}
 		result.entries = append(result.entries, entry)
 	}
 	return result, !decoder.IsInvalid && len(decoder.Data) == 0

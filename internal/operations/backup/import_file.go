@@ -87,27 +87,6 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 	return summary, err
 }
 
-// visitFilePages calls visit with the entries of each page and the offset after it, and returns the last state.
-func visitFilePages(ctx context.Context, file io.Reader, visit func([]Entry, int64) error) (fileState, error) {
-	input, err := newDecoder(file)
-	if err != nil {
-		return fileState{}, err
-	}
-	for ctx.Err() == nil {
-		current, err := input.readPage()
-		if errors.Is(err, io.EOF) {
-			return input.fileState, nil
-		}
-		if err == nil {
-			err = visit(current.entries, input.offset)
-		}
-		if err != nil {
-			return fileState{}, err
-		}
-	}
-	return fileState{}, ctx.Err()
-}
-
 // progressFile persists an importProgress if its directory is writable.
 type progressFile struct {
 	importProgress

@@ -66,8 +66,17 @@ type SnapshotCommand struct {
 	Duration  time.Duration
 	// SettleTimeout limits the wait of SnapshotCapture and SnapshotClaim for the pending records of the snapshot.
 	SettleTimeout time.Duration
-	// Since is, in SnapshotClaim, the number of the last published cut, or zero.
+	// Since is, in SnapshotClaim and SnapshotCapture, the number of the cut whose changes the coordinator has stored, or zero.
 	Since CutNumber
+
+	// The other fields are of format version 6. A node that ignores them lists no changes for an export.
+
+	// Series is the same for all cuts of one export. Counter, in SnapshotCapture, rises with each, and forms its number with Target.CutID.
+	Series, Counter uint64
+	// EndsSeries makes SnapshotDiscard also free the changed keys of Series.
+	EndsSeries bool
+	// IsCopying says, in SnapshotClaim, that the last cut is incomplete. Its changed keys may then take as much memory as those of an export.
+	IsCopying bool
 }
 
 // Transcode implements Message.
@@ -79,6 +88,11 @@ func (m *SnapshotCommand) Transcode(c *Codec) {
 	if c.HasOptionalFields() {
 		Integer(c, &m.SettleTimeout)
 		m.Since.transcode(c)
+	}
+	if c.HasOptionalFields() {
+		Integer(c, &m.Series)
+		Integer(c, &m.Counter)
+		c.Flags(&m.EndsSeries, &m.IsCopying)
 	}
 }
 
@@ -133,6 +147,14 @@ type SnapshotRange struct {
 	Epoch uint64
 }
 
+// NodeClock is a reading of the monotonic clock of one process of a node.
+type NodeClock struct {
+	Node ring.NodeID `json:"node"`
+	// ID differs between two processes of Node, and is zero for no reading.
+	ID   uint64        `json:"id,string"`
+	Time time.Duration `json:"time"`
+}
+
 // SnapshotReply answers SnapshotCommand and ReadSnapshot. StatusWrongNode means
 // that the node does not have the hold or the snapshot, and never will.
 type SnapshotReply struct {
@@ -149,8 +171,15 @@ type SnapshotReply struct {
 	InvalidSlots []ring.Slot
 	// IntentSlots lists, in order, the slots in which the snapshot has an intent. Such a receiver gets no range with one either.
 	IntentSlots []ring.Slot
-	// TrackedEpochs answers SnapshotClaim with the epochs of the Ranges that can serve SelectChanged.
+	// TrackedEpochs answers SnapshotClaim and SnapshotCapture with the epochs of the Ranges that can serve SelectChanged.
 	TrackedEpochs []uint64
+
+	// The other fields are of format version 6.
+
+	// Clock accompanies TrackedEpochs, and was read when the snapshot was opened.
+	Clock NodeClock
+	// NeedsNewCut answers a read of an export. It says that the snapshot or the changed keys approach a limit.
+	NeedsNewCut bool
 }
 
 // Transcode implements Message.
@@ -168,5 +197,11 @@ func (m *SnapshotReply) Transcode(c *Codec) {
 		List(c, &m.InvalidSlots, Integer)
 		List(c, &m.TrackedEpochs, Integer)
 		List(c, &m.IntentSlots, Integer)
+	}
+	if c.HasOptionalFields() {
+		Integer(c, &m.Clock.Node)
+		Integer(c, &m.Clock.ID)
+		Integer(c, &m.Clock.Time)
+		c.Flags(&m.NeedsNewCut)
 	}
 }

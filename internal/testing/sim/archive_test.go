@@ -204,7 +204,7 @@ func TestCutHasADeleteThatItsVotersMissedAsLearners(t *testing.T) {
 		s.waitUntilHealthy()
 		hasChanges := func(m *machine) bool {
 			var plan *cut.Plan
-			w.coordinator.MarkCut(w.number, false, func(marked cut.Plan, _ error) { plan = &marked })
+			w.coordinator.MarkCut(w.number, false, false, func(marked cut.Plan, _ error) { plan = &marked })
 			s.requireThat("a plan", func() bool { return plan != nil })
 			return slices.ContainsFunc(plan.Parts, func(part cut.Part) bool { return part.HasChanges && slices.Contains(part.Voters, s.getID(m)) })
 		}

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -27,7 +29,12 @@ type archive struct {
 	records     map[string]record.Record
 	number      wire.CutNumber
 	incarnation uint64
-	cuts        []history.Cut
+	// base has the stale slots and the age of the last cut, and missing the slots that no cut has copied.
+	base           cut.Round
+	missing        cut.Spans
+	publishedCount int
+	// cuts has the complete ones.
+	cuts []history.Cut
 	// savedCounters has, for each key and generation, the highest counter that any voter has saved.
 	savedCounters map[keyVersion]uint64
 	archivers     []*archiver
@@ -42,6 +49,8 @@ type archiver struct {
 	requestTimeout, interval time.Duration
 	// isDisturbed makes it stall its connections, fail rounds and restart. isStopped ends its rounds.
 	isDisturbed, isStopped bool
+	// budgetBytes, unless it is zero, limits the stale slots of every round.
+	budgetBytes int64
 }
 
 // newArchive returns an empty archive with no archiver.
@@ -114,6 +123,7 @@ type draft struct {
 	base, records map[string]record.Record
 	// position follows the last key that it has got.
 	position wire.ScanPosition
+	plan     cut.Plan
 }
 
 // runRound makes one attempt to publish a cut.
@@ -130,7 +140,7 @@ func (w *archiver) runRound(done func(error)) {
 		w.process.StallRandomConnection(drawDuration(w.random, 0, 4*c.settings.operationInterval))
 	}
 	next := &draft{archiver: w, base: w.records, records: maps.Clone(w.records)}
-	taken, cutCount := history.Cut{Start: c.Now()}, len(w.cuts)
+	taken, cutCount, base, missing := history.Cut{Start: c.Now()}, w.publishedCount, w.base, w.missing
 	endRound := func(err error) {
 		c.logf("%s ends its round: %v", w.process.GetAddress(), err)
 		if err != nil {
@@ -138,23 +148,31 @@ func (w *archiver) runRound(done func(error)) {
 		}
 		done(err)
 	}
-	w.coordinator.MarkCut(w.number, w.incarnation != current.Incarnation, func(plan cut.Plan, err error) {
+	w.coordinator.MarkCut(w.number, w.incarnation != current.Incarnation, len(base.Stale) > 0, func(plan cut.Plan, err error) {
 		c.logf("%s marked %+v: %v", w.process.GetAddress(), plan, err)
 		if taken.End = c.Now(); err != nil {
 			endRound(err)
 			return
 		}
-		w.coordinator.ReadDifference(plan, cut.AllKeys, next, func(err error) {
+		// The age stands still unless the nodes' clocks show more, as after a change of coordinator.
+		plan.ContinueCopy(base, base.Age)
+		budgetBytes := cmp.Or(w.budgetBytes, math.MaxInt64)
+		if w.isDisturbed {
+			budgetBytes = pickElement(w.random, 1, 1000, budgetBytes)
+		}
+		plan.Missing = missing
+		next.startRound(plan)
+		w.coordinator.ReadDifference(plan, cut.AllKeys, budgetBytes, next, func(skipped cut.Spans, err error) {
 			w.coordinator.ReleaseCut()
 			switch {
 			case err != nil:
 				w.closeCoordinator()
-			case cutCount != len(w.cuts):
+			case cutCount != w.publishedCount:
 				err = errors.New("another archiver has published this cut")
 			case w.isDisturbed && w.random.IntN(8) == 0:
 				err = errors.New("the bucket has failed")
 			default:
-				w.publishCut(plan, current, next.records, taken)
+				w.publishCut(plan, skipped, current, next.records, taken)
 			}
 			endRound(err)
 		})
@@ -165,6 +183,17 @@ func (w *archiver) closeCoordinator() {
 	if w.coordinator != nil {
 		w.coordinator.Close()
 		w.coordinator = nil
+	}
+}
+
+// startRound runs down the TTLs of the draft to the age of plan.
+func (d *draft) startRound(plan cut.Plan) {
+	d.plan = plan
+	for key, archived := range d.records {
+		if archived.Expiry.TTL > 0 {
+			archived.Expiry.TTL = max(archived.Expiry.TTL-plan.Elapsed, 1)
+			d.records[key] = archived
+		}
 	}
 }
 
@@ -190,13 +219,24 @@ func (d *draft) WriteChanges(records []record.Record, done func()) {
 		if position.Compare(d.position) < 0 {
 			d.cluster.fail(fmt.Errorf("%w: key %q is repeated, or out of order", errWrongArchive, changed.Key))
 		}
+		changed.Expiry.TTL = d.plan.AddTTLMargin(changed.Expiry.TTL)
 		d.records[changed.Key], d.position = changed, wire.ScanPosition{Slot: position.Slot, Key: position.Key + "\x00"}
 	}
 	d.process.After(drawDuration(d.random, 0, d.interval/4), done)
 }
 
-func (a *archive) publishCut(plan cut.Plan, source *ring.Ring, records map[string]record.Record, taken history.Cut) {
+func (a *archive) publishCut(plan cut.Plan, skipped cut.Spans, source *ring.Ring, records map[string]record.Record, taken history.Cut) {
 	c := a.cluster
+	a.records, a.number, a.incarnation, a.publishedCount = records, plan.Number, source.Incarnation, a.publishedCount+1
+	a.base, a.missing = plan.Round, plan.ListMissing(skipped)
+	if a.base.Stale = skipped; len(a.cuts) > 0 && len(plan.ListResyncParts()) > 0 {
+		c.counts[ArchiveResyncs]++
+	}
+	if len(skipped) > 0 {
+		c.logf("published cut %v without %v", plan.Number, skipped)
+		c.counts[IncompleteCuts]++
+		return
+	}
 	taken.Records = map[string]history.CutRecord{}
 	for _, key := range slices.Sorted(maps.Keys(records)) {
 		archived := records[key]
@@ -213,10 +253,8 @@ func (a *archive) publishCut(plan cut.Plan, source *ring.Ring, records map[strin
 		c.fail(fmt.Errorf("%w: it has a cut of a recovered cluster before its resume", errWrongArchive))
 	}
 	c.logf("published cut %v: %v", plan.Number, taken.Records)
-	if c.counts[ArchivedCuts]++; len(a.cuts) > 0 && len(plan.ListResyncParts()) > 0 {
-		c.counts[ArchiveResyncs]++
-	}
-	a.records, a.number, a.incarnation, a.cuts = records, plan.Number, source.Incarnation, append(a.cuts, taken)
+	c.counts[ArchivedCuts]++
+	a.cuts = append(a.cuts, taken)
 }
 
 // endFaults leaves one archiver, undisturbed. Two can end each other's rounds for ever, where real workers have a lease.

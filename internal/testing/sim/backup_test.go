@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +14,18 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 )
+
+var allKeys = cut.Selection{Intervals: []wire.ScanInterval{cut.AllKeys}}
+
+// lastSeries gives each export of a test its own.
+var lastSeries atomic.Uint64
+
+// takeFirstCut returns a function that starts a new export.
+func takeFirstCut(coordinator *cut.Coordinator) func(done func(error)) {
+	return func(done func(error)) {
+		coordinator.TakeCut(cut.NewExport(1<<63+lastSeries.Add(1)), func(_ cut.Round, err error) { done(err) })
+	}
+}
 
 // TestBackupsCutChainsOfWritesConsistently issues each write when the one before is saved,
 // across ranges, while the exporter's messages reach the nodes at very different times.
@@ -72,7 +85,7 @@ func TestCutIsLostWithItsOnlyCopyOfAValue(t *testing.T) {
 		defer coordinator.Close()
 		var results []error
 		addResult := func(err error) { results = append(results, err) }
-		coordinator.TakeCut(addResult)
+		takeFirstCut(coordinator)(addResult)
 		s.requireThat("the cut", func() bool { return len(results) == 1 })
 		require.NoError(s.t, results[0])
 
@@ -80,7 +93,7 @@ func TestCutIsLostWithItsOnlyCopyOfAValue(t *testing.T) {
 			putValue() // The end of the log, which is in memory, moves past the value.
 		}
 		require.NoError(s.t, s.a.disk.corruptValue(overwritten.Content.Value))
-		coordinator.ReadCut([]wire.ScanInterval{cut.AllKeys}, func(_ cut.Page, done func()) { done() }, addResult)
+		coordinator.ReadCut(allKeys, func(_ cut.Page, done func()) { done() }, addResult)
 		s.stopNode(s.b, killProcess)
 		s.startNode(s.b)
 		s.requireThat("the end of the read", func() bool { return len(results) == 2 })
@@ -153,13 +166,13 @@ func TestExportStartsOverIfTheRemainingQuorumIsNotInItsCut(t *testing.T) {
 		var results []error
 		addResult := func(err error) { results = append(results, err) }
 		s.Partition([]string{"exporter"}, []string{s.c.address})
-		coordinator.TakeCut(addResult)
+		takeFirstCut(coordinator)(addResult)
 		s.requireThat("the cut", func() bool { return len(results) == 1 })
 		require.NoError(s.t, results[0])
 
 		s.Heal()
 		s.stopNode(s.b, killProcess)
-		coordinator.ReadCut([]wire.ScanInterval{cut.AllKeys}, func(_ cut.Page, done func()) { done() }, addResult)
+		coordinator.ReadCut(allKeys, func(_ cut.Page, done func()) { done() }, addResult)
 		s.requireThat("the end of the read", func() bool { return len(results) == 2 })
 		require.ErrorIs(s.t, results[1], cut.ErrLost)
 	})
@@ -183,17 +196,17 @@ func TestFifthExportWaitsForAFreeSnapshot(t *testing.T) {
 		}
 		running, fifth := coordinators[:4], coordinators[4]
 		for _, coordinator := range running {
-			require.NoError(s.t, awaitResult(coordinator.TakeCut))
+			require.NoError(s.t, awaitResult(takeFirstCut(coordinator)))
 		}
 		s.advanceTime(12_000 * millisecond)
-		require.ErrorContains(s.t, awaitResult(fifth.TakeCut), "busy with 4 other exports")
+		require.ErrorContains(s.t, awaitResult(takeFirstCut(fifth)), "busy with 4 other exports")
 
 		running[2].Close()
 		s.advanceTime(11_000 * millisecond)
-		require.NoError(s.t, awaitResult(fifth.TakeCut), "the snapshot of an interrupted export is replaced")
+		require.NoError(s.t, awaitResult(takeFirstCut(fifth)), "the snapshot of an interrupted export is replaced")
 		for _, coordinator := range slices.Delete(coordinators, 2, 3) {
 			require.NoError(s.t, awaitResult(func(done func(error)) {
-				coordinator.ReadCut([]wire.ScanInterval{cut.AllKeys}, func(_ cut.Page, onWritten func()) { onWritten() }, done)
+				coordinator.ReadCut(allKeys, func(_ cut.Page, onWritten func()) { onWritten() }, done)
 			}))
 		}
 	})

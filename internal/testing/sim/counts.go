@@ -51,6 +51,8 @@ const (
 	AcceptedLosses
 	Backups
 	ResumedBackups
+	ContinuedBackups
+	IncompleteCuts
 	ArchivedCuts
 	ArchiveResyncs
 	RepeatedRounds
@@ -84,7 +86,8 @@ var counterNames = [counterCount]string{
 	"bulk transfers", "keys dropped by resync", "translated cursors", "handoffs", "demotions", "splits", "merges", "replacements",
 	"joins", "leaves", "address changes", "faults", "crashes", "disk losses", "second disk losses", "rollbacks during an outage", "starts on unmounted volumes",
 	"corrupt values", "starts delayed by a full disk", "availability checks", "failures during planned moves", "lossless recoveries",
-	"recoveries with data loss", "backups", "resumed backups", "archived cuts", "archived cuts with a resync", "repeated rounds of the archive",
+	"recoveries with data loss", "backups", "resumed backups", "backups of several rounds", "incomplete cuts of the archive",
+	"archived cuts", "archived cuts with a resync", "repeated rounds of the archive",
 	"cuts applied to a standby", "cuts continued by another follower", "reads of a standby with a known lag",
 	"commits", "commits completed by a recovery", "commits aborted by a recovery", "reads of a whole group",
 	"refusals of an absent key", "forced acquisitions at an origin", "acknowledgements checked against the disks", "relay faults", "changes of relay",

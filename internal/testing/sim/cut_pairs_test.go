@@ -35,7 +35,11 @@ func TestCutReadsACommitFromOnePairOfVoters(t *testing.T) {
 					defer func() { results = nil }()
 					return results[0]
 				}
-				coordinator.TakeCut(addResult)
+				var taken cut.Round
+				coordinator.TakeCut(cut.NewExport(1), func(round cut.Round, err error) {
+					taken = round
+					addResult(err)
+				})
 				s.requireThat("the snapshots", func() bool {
 					return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.node.GetCutParticipant().GetSnapshotCount() == 0 })
 				})
@@ -60,15 +64,14 @@ func TestCutReadsACommitFromOnePairOfVoters(t *testing.T) {
 					}
 					done()
 				}
-				coordinator.ReadCut([]wire.ScanInterval{cut.AllKeys}, onPage, addResult)
+				coordinator.ReadCut(allKeys, onPage, addResult)
 				err := awaitResult()
 				if isResumed {
-					id := coordinator.GetID()
 					coordinator.Close()
 					coordinator = cut.NewCoordinator(config)
-					coordinator.ResumeCut(id, addResult)
+					coordinator.ResumeCut(taken, addResult)
 					require.NoError(s.t, awaitResult())
-					coordinator.ReadCut(cut.ListMissingIntervals(intervals), onPage, addResult)
+					coordinator.ReadCut(cut.Selection{Intervals: cut.ListMissingIntervals(intervals)}, onPage, addResult)
 					err = awaitResult()
 				}
 				require.Len(s.t, isCommitted, 1, "the cut has part of the commit")

@@ -82,7 +82,7 @@ func TestNoReadOrCutHasATTLThatIncludesDowntime(t *testing.T) {
 		takeCut := func() error {
 			coordinator := cut.NewCoordinator(cut.Config{Loop: process, Network: process, Ring: s.ring, RequestTimeout: 100 * millisecond})
 			defer coordinator.Close()
-			return await(coordinator.TakeCut)
+			return await(takeFirstCut(coordinator))
 		}
 		ttls := make([]time.Duration, 1)
 		require.NoError(s.t, readKey(s.key, nil))

@@ -3,17 +3,19 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/node/cut"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 )
 
 // exporter takes one backup after another, as ringkv export does. It reads slowly, so
-// that faults and writes fall within an export, and is sometimes interrupted and resumes.
+// that faults and writes fall within an export, and is sometimes interrupted, to resume or to take a new cut.
 type exporter struct {
 	cluster *cluster
 	process *simnet.Process
@@ -24,14 +26,17 @@ type exporter struct {
 
 	coordinator *cut.Coordinator
 	current     history.Cut
-	// intervals holds the scan interval of each page of current.
+	// round is the last of current, and intervals holds the scan interval of each of its pages.
+	round     cut.Round
 	intervals []wire.ScanInterval
+	// hasOlderSlots says that some slots of current are from an earlier round.
+	hasOlderSlots bool
 }
 
 func startExporter(c *cluster) *exporter {
 	e := &exporter{cluster: c, process: c.StartProcess("exporter")}
 	e.maxPageDelay = c.settings.faultDuration * pickElement[time.Duration](c.random, 0, 1, 8) / 32
-	e.takeCut()
+	e.startBackup()
 	return e
 }
 
@@ -48,51 +53,84 @@ func (e *exporter) replaceCoordinator() {
 	})
 }
 
-func (e *exporter) takeCut() {
+func (e *exporter) startBackup() {
+	e.current = history.Cut{Records: map[string]history.CutRecord{}}
+	e.takeCut(cut.NewExport(e.process.Random().Uint64() | 1))
+}
+
+func (e *exporter) startRound() { e.takeCut(e.round.GetBase(e.intervals)) }
+
+func (e *exporter) takeCut(base cut.Round) {
 	c := e.cluster
 	e.replaceCoordinator()
-	e.current, e.intervals = history.Cut{Start: c.Now(), Records: map[string]history.CutRecord{}}, nil
-	e.coordinator.TakeCut(func(err error) {
-		c.logf("exporter took cut %x: %v", e.coordinator.GetID(), err)
+	e.current.Start = c.Now()
+	e.coordinator.TakeCut(base, func(taken cut.Round, err error) {
+		c.logf("exporter took cut %+v: %v", taken, err)
 		if e.current.End = c.Now(); err != nil {
-			e.process.After(c.settings.faultDuration/8, e.takeCut)
+			base.Number = taken.Number
+			e.process.After(c.settings.faultDuration/8, func() { e.takeCut(base) })
 			return
 		}
-		e.readCut()
+		e.round, e.intervals, e.hasOlderSlots = taken, nil, len(taken.Stale.Invert()) > 0
+		maps.DeleteFunc(e.current.Records, func(key string, _ history.CutRecord) bool { return hasKey(taken.Stale, key) })
+		e.readRound()
 	})
 }
 
-func (e *exporter) readCut() {
+func hasKey(slots cut.Spans, key string) bool {
+	return slices.ContainsFunc(slots, func(span ring.Span) bool { return span.Contains(ring.HashKey(key)) })
+}
+
+// readRound reads the changes or else the stale slots, and then calls itself.
+func (e *exporter) readRound() {
 	c, reading := e.cluster, e.coordinator
-	reading.ReadCut(cut.ListMissingIntervals(e.intervals), func(page cut.Page, done func()) {
-		if c.random.IntN(64) == 0 {
+	changed, stale := e.round.ListUnread(e.intervals)
+	selection := cut.Selection{Intervals: changed, Since: e.round.Since}
+	if len(changed) == 0 {
+		selection = cut.Selection{Intervals: stale, Yields: true}
+	}
+	if len(selection.Intervals) == 0 {
+		e.endBackup()
+		return
+	}
+	reading.ReadCut(selection, func(page cut.Page, done func()) {
+		switch c.random.IntN(64) {
+		case 0:
 			e.resumeCut()
-			return
+		case 1, 2:
+			e.startRound()
+		default:
+			e.addPage(page)
+			e.process.After(drawDuration(c.random, 0, e.maxPageDelay), done)
 		}
-		e.addPage(page)
-		e.process.After(drawDuration(c.random, 0, e.maxPageDelay), done)
 	}, func(err error) {
-		c.logf("exporter read cut %x: %v: %v", reading.GetID(), e.current.Records, err)
-		if errors.Is(err, cut.ErrLost) {
-			reading.DiscardCut(e.takeCut)
-			return
-		}
-		if err != nil {
+		c.logf("exporter read cut %v: %v: %v", e.round.Number, e.current.Records, err)
+		switch {
+		case errors.Is(err, cut.ErrLost), err == nil && selection.Yields && len(cut.ListMissingIntervals(e.intervals)) > 0:
+			e.startRound()
+		case err != nil:
 			e.resumeCut()
-			return
+		default:
+			e.readRound()
 		}
-		if missing := cut.ListMissingIntervals(e.intervals); len(missing) > 0 {
-			c.fail(fmt.Errorf("%w: its pages omit or repeat %v", history.ErrInconsistentCut, missing))
+	})
+}
+
+func (e *exporter) endBackup() {
+	c, reading := e.cluster, e.coordinator
+	if missing := cut.ListMissingIntervals(e.intervals); len(missing) > 0 {
+		c.fail(fmt.Errorf("%w: its pages omit or repeat %v", history.ErrInconsistentCut, missing))
+	}
+	e.cuts = append(e.cuts, e.current)
+	if c.counts[Backups]++; e.hasOlderSlots {
+		c.counts[ContinuedBackups]++
+	}
+	reading.DiscardCut(func() {
+		if e.isStopped = e.isLast; e.isStopped {
+			reading.Close()
+		} else {
+			e.startBackup()
 		}
-		e.cuts = append(e.cuts, e.current)
-		c.counts[Backups]++
-		reading.DiscardCut(func() {
-			if e.isStopped = e.isLast; e.isStopped {
-				reading.Close()
-			} else {
-				e.takeCut()
-			}
-		})
 	})
 }
 
@@ -100,23 +138,25 @@ func (e *exporter) addPage(page cut.Page) {
 	e.intervals = append(e.intervals, page.Interval)
 	for _, read := range page.Records {
 		position := wire.GetScanPosition(read.Key)
-		if _, isRepeated := e.current.Records[read.Key]; isRepeated || position.Compare(page.Interval.Start) < 0 || position.Compare(page.Interval.End) >= 0 {
+		_, isRepeated := e.current.Records[read.Key]
+		if isRepeated && hasKey(e.round.Stale, read.Key) || position.Compare(page.Interval.Start) < 0 || position.Compare(page.Interval.End) >= 0 {
 			e.cluster.fail(fmt.Errorf("%w: key %q is repeated, or outside its page %v", history.ErrInconsistentCut, read.Key, page.Interval))
 		}
-		e.current.Records[read.Key] = history.CutRecord{Content: e.cluster.decodeContent(&read), Version: read.Version}
+		if delete(e.current.Records, read.Key); !cut.IsAbsent(&read.Header) {
+			e.current.Records[read.Key] = history.CutRecord{Content: e.cluster.decodeContent(&read), Version: read.Version}
+		}
 	}
 }
 
-// resumeCut continues with a new coordinator, or starts over.
+// resumeCut continues with a new coordinator, at the same cut if it can.
 func (e *exporter) resumeCut() {
-	id := e.coordinator.GetID()
 	e.replaceCoordinator()
-	e.coordinator.ResumeCut(id, func(err error) {
+	e.coordinator.ResumeCut(e.round, func(err error) {
 		if err == nil {
 			e.cluster.counts[ResumedBackups]++
-			e.readCut()
+			e.readRound()
 		} else {
-			e.coordinator.DiscardCut(e.takeCut)
+			e.startRound()
 		}
 	})
 }

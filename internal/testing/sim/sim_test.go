@@ -32,7 +32,7 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 	})
 	testutil.SkipIfShort(t, "every seed for its coverage checks")
 	for _, counter := range []Counter{
-		SavedWrites, UnknownWrites, Takeovers, Recoveries, Purges, DroppedKeys, Handoffs, Replacements, DiskLosses, Backups, ResumedBackups,
+		SavedWrites, UnknownWrites, Takeovers, Recoveries, Purges, DroppedKeys, Handoffs, Replacements, DiskLosses, Backups, ResumedBackups, ContinuedBackups, IncompleteCuts,
 		Transfers, AddressChanges, OutageRollbacks, UnmountedStarts, AvailabilityChecks, FailuresDuringMoves, RefusedFormerOwners, AcquisitionsAtOrigin,
 		ArchivedCuts, ArchiveResyncs, CheckedAcknowledgements, SplitUpdates, WholeSlots,
 	} {

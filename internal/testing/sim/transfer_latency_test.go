@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -62,9 +63,9 @@ func (c *keyCounter) startRead(t *testing.T) func(error) {
 
 func readExport(t *testing.T, config cut.Config, counter *keyCounter) {
 	coordinator, endRead := cut.NewCoordinator(config), counter.startRead(t)
-	coordinator.TakeCut(func(err error) {
+	takeFirstCut(coordinator)(func(err error) {
 		require.NoError(t, err)
-		coordinator.ReadCut([]wire.ScanInterval{cut.AllKeys}, func(page cut.Page, done func()) { counter.WriteChanges(page.Records, done) }, endRead)
+		coordinator.ReadCut(allKeys, func(page cut.Page, done func()) { counter.WriteChanges(page.Records, done) }, endRead)
 	})
 }
 
@@ -73,11 +74,12 @@ func readFirstCut(t *testing.T, config cut.Config, counter *keyCounter) {
 	const laneCount, laneSlots = 16, ring.SlotCount / 16
 	config.PageKeyCount, config.MaxOpenPages = 512, 8
 	coordinator, endMark := cut.NewCoordinator(config), counter.startRead(t)
-	coordinator.MarkCut(wire.CutNumber{}, true, func(plan cut.Plan, err error) {
+	coordinator.MarkCut(wire.CutNumber{}, true, false, func(plan cut.Plan, err error) {
 		endMark(err)
 		for index := range uint32(laneCount) {
 			interval := wire.ScanInterval{Start: wire.ScanPosition{Slot: index * laneSlots}, End: wire.ScanPosition{Slot: (index + 1) * laneSlots}}
-			coordinator.ReadDifference(plan, interval, counter, counter.startRead(t))
+			endRead := counter.startRead(t)
+			coordinator.ReadDifference(plan, interval, math.MaxInt64, counter, func(_ cut.Spans, err error) { endRead(err) })
 		}
 	})
 }

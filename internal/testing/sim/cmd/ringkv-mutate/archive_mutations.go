@@ -26,7 +26,7 @@ var archiveMutations = []mutation{
 
 	// Validity.
 	newMutation("archive-reads-one-voter", "node/cut/pair.go", "askVoter(voters[1], request.Selection", "askVoter(voters[map[bool]int{true: 1}[request.Selection == wire.SelectAll]], request.Selection"),
-	skipStatement("archive-lists-no-pending-key", markerFile, "a.pendingKeys.addKey(ring.HashKey(key), key)"),
+	skipStatement("archive-lists-no-pending-key", "node/cut/series.go", "s.pendingKeys.addKey(ring.HashKey(key), key)"),
 	skipStatement("archive-waits-for-no-pending-record", captureFile, "reply.InvalidSlots = append(reply.InvalidSlots, ring.HashKey(key))"),
 	disableCondition("archive-any-generation-settles", captureFile, "saved.Generation != pending.Generation"),
 	disableCondition("archive-ignores-a-broken-cycle", captureFile, "isIntent && c.snapshot.FindRecord(slot, pending.Chain.NextKey).Version.Compare(pending.Chain.NextVersion) < 0"),
@@ -40,6 +40,9 @@ var archiveMutations = []mutation{
 	newMutation("archive-trusts-a-new-change-set", changeSetFile, "start.Compare(since) <= 0 && ", "(start.Compare(since) <= 0 || true) && "),
 	skipStatement("archive-trusts-a-returning-voter", "node/node.go", "n.cut.HandleRing(n.ring.IsAdmitted(n.id, diskID))"),
 	newMutation("archive-drops-unpublished-changes", markerFile, "a.changes.dropPublished(command.Since)", "a.changes.dropPublished(a.number); a.changes.published = command.Since"),
+	newMutation("export-drops-changes-of-a-missed-cut", "node/cut/exports.go", "case command.Since == export.number:", "default:"),
+	newMutation("export-continues-after-unread-changes", "node/cut/plan.go", "len(changed) == 0 {", "len(changed) >= 0 {"),
+	disableCondition("archive-resync-keeps-a-wrong-ttl", "node/cut/difference.go", "current.IsLive() && current.Expiry.TTL > 0"),
 	newMutation("archive-resync-misses-a-delete", "node/cut/difference.go",
 		"differing, archived = append(differing, record.Record{Key: archived[0].Key}), archived[1:]", "archived = archived[1:]"),
 }
