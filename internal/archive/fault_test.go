@@ -12,12 +12,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/archive/archivetest"
 	"github.com/helmsgate/ringkv/internal/archive/bucket"
 	"github.com/helmsgate/ringkv/internal/archive/datafile"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // faultRun drives a coordinator, the maintenance and consumers through the S3 client. The first half of Cut.Number is an index of snapshots,
@@ -182,10 +184,15 @@ func TestEveryReportedPointRestoresExactlyUnderBucketFaults(t *testing.T) {
 	server := archivetest.StartServer(t)
 	var baseCount, refusalCount atomic.Int64
 	t.Cleanup(func() {
-		require.Positive(t, baseCount.Load())
-		require.Positive(t, refusalCount.Load())
+		if testing.Short() {
+			return
+		}
+		// A require in a cleanup would discard the output of the seeds.
+		t.Logf("%d new bases, %d refused cursors", baseCount.Load(), refusalCount.Load())
+		assert.Positive(t, baseCount.Load())
+		assert.Positive(t, refusalCount.Load())
 	})
-	for seed := range uint64(12) {
+	for seed := range 1 + testutil.GetSeedCount(11) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := faultRun{t: t, random: rand.New(rand.NewPCG(seed, 1)), store: server.AddBucket(fmt.Sprint("seed-", seed)), snapshots: []map[string]string{{}}}
