@@ -30,7 +30,7 @@ A conditional write protects a cut only while its manifest exists. A coordinator
 other content, and a consumer that is as far behind would accept it. Chaining the cuts by random IDs does not help, since the false cut has the true predecessor.
 
 So the horizon up to which cuts are obsolete is stored before any deletion, and everyone reads it **after** reading or creating a manifest. That costs one listing
-for each cut. The IDs stayed, for a bucket that was rolled back: a cursor from the lost history then gets an error instead of a gap.
+for each cut. The IDs stayed, for a bucket that was rolled back: a cursor from the lost history then [gets an error](../bugs/archive/cursor-of-a-lost-history.md) instead of a gap.
 
 ## Finding the newest cut
 
@@ -43,7 +43,7 @@ for each cut. The IDs stayed, for a bucket that was rolled back: a cursor from t
 ## Times
 
 Clamping each cut's time to its predecessor's would keep them sorted, but a clock that was once a year ahead would then label a year of cuts wrongly, and a restore would silently
-choose a point from before that. Each cut instead names the first of the cuts since the clock last went back. The search takes those intervals one by one.
+choose a point from before that. Each cut instead names the first of the cuts since the clock last went back. The search [compares those intervals](../bugs/archive/slow-clock-hides-points.md).
 
 A cut's time is taken after its snapshots were opened. A restore to just before a release then has no write of that release.
 

@@ -65,6 +65,13 @@ Any cancellation can arrive after R, so the nodes see the same messages in both 
 A deadline in R on the node's clock would close only the case of a known deadline, and only if the call returned after the latest time at which that clock can reach it. It does nothing for a cancelled context or a crashed caller.
 Promise 3 yields because the late acquisition keeps every write of the owner, who gets `ErrNotOwner` as after any `Force`. Only a contended call sends such a request.
 
+### The archive
+
+| case | verdict and reason | test |
+|---|---|---|
+| A bucket loses all of its newest objects (0.6, proposed) | Limit. What remains is, byte for byte, the archive of workers that stopped then, and a reader may have no cluster to ask. The restore prints the time of its cut. The loss of a manifest beside its receipt, or before a later cut, is an error, and a running worker continues with a resync | `TestLossOfTheNewestManifestIsAnError`, `TestRunningWorkersRepairTheirArchive` |
+| A time that only a wrong clock has shown (0.6, proposed) | Limit. A clock that jumps an hour ahead and stays there writes the same times as a right one after an hour without workers. Where two clocks have shown the time, the restore refuses it | `TestWrongClockGivesTheRightCutOrAnError` |
+
 ## The bug behind two limits
 
 Both proofs end when a lost node meets a node of the recovery. The new test of the restored disk went one step further, and started such a node. 100 simulated seconds later, the lost node still served.

@@ -26,7 +26,7 @@ A progress key was rejected: it shows in scans, exports and the next archive, an
 4. The first copy omits absent keys, so it must continue at the same cut. Its cursor says so before the first write.
 5. `promote` is a follower that takes the name by force, [except from another `promote`](../measurements/standby-check.md#findings). The controller refuses it unless applied is at least started.
 
-A follower that is behind merges up to 64 cuts. A tag's changes are one commit. That marks the keys as grouped, also after the promotion.
+A follower that is behind merges up to 64 cuts, [as far as no tag is split](../bugs/archive/standby-splits-merged-commit.md). A tag's changes are one commit. That marks the keys as grouped, also after the promotion.
 A flag in the archive would spare the tags that were never in a commit, but is lost with a purged tombstone.
 
 ## Lag

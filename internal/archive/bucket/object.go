@@ -5,10 +5,13 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"encoding/xml"
 	"errors"
+	"fmt"
 	"io"
 	"path"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -17,6 +20,9 @@ import (
 // An upload holds one part in memory, and takes no data while it sends that. So parts start at the least size that S3 accepts,
 // and each is larger than the last. An object has at most 10,000 parts, so 1.3 TB.
 const firstPartBytes, partGrowthBytes = 5 << 20, 25 << 10
+
+// readAheadBytes is the size of each request of an ObjectReader.
+const readAheadBytes = 16 << 20
 
 // abortTimeout bounds the request that frees the parts of a failed upload.
 const abortTimeout = 10 * time.Second
@@ -32,22 +38,60 @@ func openParent(url string) (parent *s3Bucket, name string, err error) {
 	return parent, name, err
 }
 
+// ObjectReader reads one version of an object. Its requests end with the context of OpenObject.
+type ObjectReader struct {
+	ctx        context.Context
+	parent     *s3Bucket
+	name, etag string
+	size       int64
+	// buffer has the bytes from bufferOffset on, so that small reads in sequence share a request.
+	mutex        sync.Mutex
+	buffer       []byte
+	bufferOffset int64
+}
+
 // OpenObject returns the object at url, s3://BUCKET/KEY, and its size. A read fails if it has been replaced since.
-func OpenObject(ctx context.Context, url string) (*minio.Object, int64, error) {
+func OpenObject(ctx context.Context, url string) (*ObjectReader, int64, error) {
 	parent, name, err := openParent(url)
 	if err != nil {
 		return nil, 0, err
 	}
-	object, err := parent.client.Client.GetObject(ctx, parent.name, parent.getKey(name), minio.GetObjectOptions{})
-	if err != nil {
-		return nil, 0, parent.convertError(name, err)
+	var info minio.ObjectInfo
+	if err = parent.runRequest(ctx, name, 0, func(ctx context.Context) (err error) {
+		// The response to a HEAD never has an error document.
+		if info, err = parent.client.StatObject(ctx, parent.name, parent.getKey(name), minio.StatObjectOptions{}); minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+			return minio.ErrorResponse{XMLName: xml.Name{Local: "Error"}, Code: minio.NoSuchKey}
+		}
+		return err
+	}); err != nil {
+		return nil, 0, err
 	}
-	info, err := object.Stat()
-	if err != nil {
-		return nil, 0, errors.Join(parent.convertError(name, err), object.Close())
-	}
-	return object, info.Size, nil
+	return &ObjectReader{ctx: ctx, parent: parent, name: name, etag: info.ETag, size: info.Size}, info.Size, nil
 }
+
+// ReadAt implements io.ReaderAt.
+func (r *ObjectReader) ReadAt(data []byte, offset int64) (count int, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for ; count < len(data); offset = r.bufferOffset + int64(len(r.buffer)) {
+		if offset >= r.size {
+			return count, io.EOF
+		}
+		if offset < r.bufferOffset || offset >= r.bufferOffset+int64(len(r.buffer)) {
+			r.bufferOffset = offset
+			if r.buffer, err = r.parent.readVersion(r.ctx, r.name, r.etag, offset, min(readAheadBytes, r.size-offset)); errors.Is(err, ErrExists) {
+				return count, fmt.Errorf("the object %s was replaced while it was read", r.name)
+			} else if err != nil {
+				return count, err
+			}
+		}
+		count += copy(data[count:], r.buffer[offset-r.bufferOffset:])
+	}
+	return count, nil
+}
+
+// Close implements io.Closer. No connection stays open between two reads.
+func (*ObjectReader) Close() error { return nil }
 
 // UploadObject replaces the object at url, s3://BUCKET/KEY, by what write produces, unless that fails.
 func UploadObject(ctx context.Context, url string, write func(io.Writer) error) error {

@@ -126,15 +126,26 @@ func (b *s3Bucket) Read(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (b *s3Bucket) ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	return b.readVersion(ctx, name, "", offset, length)
+}
+
+// readVersion is ReadRange, and fails with ErrExists if the object has another ETag than etag, unless that is empty.
+func (b *s3Bucket) readVersion(ctx context.Context, name, etag string, offset, length int64) ([]byte, error) {
 	var options minio.GetObjectOptions
+	if etag != "" {
+		options.Set("If-Match", `"`+etag+`"`)
+	}
 	if err := options.SetRange(offset, offset+length-1); err != nil {
 		return nil, err
 	}
 	data, err := b.readObject(ctx, name, length, options)
 	if err == nil && int64(len(data)) != length {
-		return nil, b.convertError(name, ErrTruncated)
+		err = b.convertError(name, ErrTruncated)
 	}
-	return data, err
+	if err != nil {
+		return nil, err
+	}
+	return data, nil
 }
 
 func (b *s3Bucket) readObject(ctx context.Context, name string, expectedBytes int64, options minio.GetObjectOptions) (data []byte, err error) {

@@ -33,7 +33,12 @@ func TestFaultyResponseGivesTheRightResultOrAnError(t *testing.T) {
 	requests := map[string]func() (any, error){
 		"0123456789": func() (any, error) { data, err := source.Read(t.Context(), "a/1"); return string(data), err },
 		"2345":       func() (any, error) { data, err := source.ReadRange(t.Context(), "a/1", 2, 4); return string(data), err },
-		"1002":       func() (any, error) { return countObjects(t, source, "a") },
+		"789": func() (any, error) {
+			data := make([]byte, 3)
+			_, err := (&ObjectReader{ctx: t.Context(), parent: source, name: "a/1", size: 10}).ReadAt(data, 7)
+			return string(data), err
+		},
+		"1002": func() (any, error) { return countObjects(t, source, "a") },
 	}
 	for expected, runRequest := range requests {
 		source.attemptTimeouts = []time.Duration{50 * time.Millisecond, time.Minute, time.Minute}

@@ -8,6 +8,7 @@
 | A standby's lag was too low after a gateway's 404 | minio-go gives `NoSuchKey` to any 404 | Only an error document of S3 proves an absence |
 | A follower exited while its directory was unmounted | `ENOENT` counted as an empty archive | An absence counts only while the descriptor exists |
 | One stalled listing stopped all cuts, and one closed connection failed a restore | A listing had no deadline, and the library repeats nothing once headers have arrived | Each request or page has three attempts, of 10, 30 and 80 s beside a term for its size |
+| An export to a stalled bucket ignored SIGTERM | The requests of a backup in a bucket had no deadline | They take the same path, and an import reads in ranges of 16 MiB of one version |
 | A coordinator with a silent path kept its role | It resigned after eight failed rounds, of minutes each | One timeout suffices. The takeover took 121 s |
 | A chunked response read as damage | Its unknown length counted as zero | The body is read to its end |
 | Thinning stopped beside a worker without a bucket | Nobody else made its merges | The first worker makes those that are still missing at their worker's next turn |
