@@ -112,6 +112,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} repaired corrupt values."
           description: "Run ringkv verify, and check or replace its disk."
+      - alert: RingkvUnrepairedValues
+        expr: ringkv_corrupt_values > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has corrupt values that no neighbor can replace."
+          description: "Its log names the keys. Put, delete or restore each."
       # The second term covers a job whose workers have all stopped within a day.
       - alert: RingkvArchiveIsBehind
         expr: min by (job) (ringkv_archive_cut_age_seconds) > 60 or (count by (job) (last_over_time(ringkv_archive_cut_age_seconds[1d])) unless on (job) ringkv_archive_cut_age_seconds)

@@ -243,6 +243,35 @@ func TestVerifyFindsAndRepairsCorruptValue(t *testing.T) {
 	require.True(t, string(value) == cluster.run("get", "--raw", "damaged").requireSuccess(), "the value changed")
 }
 
+func TestStatusReportsAValueThatIsCorruptOnEveryReplica(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, "")
+	value := make([]byte, 64<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	writer := cluster.openWriter("zone")
+	_, err := writer.Put(t.Context(), "damaged", value)
+	require.NoError(t, err)
+	cluster.requireConvergence()
+	// After a restart the value is neither in memory nor in the part of the log that a start verifies.
+	for _, node := range cluster.nodes {
+		node.sendSignal(syscall.SIGTERM)
+		node.requireSuccess()
+		cluster.startNode(node)
+		cluster.getStatus("--wait")
+	}
+	for _, node := range cluster.nodes {
+		corruptValue(t, node.directory, value)
+	}
+	require.Equal(t, exitNegative, cluster.run("verify").waitForExit())
+	hasProblem := func() bool {
+		return strings.Contains(fmt.Sprint(cluster.getStatus().Problems), "1 corrupt values that no neighbor has replaced")
+	}
+	waitUntil(t, "status reports the value", hasProblem)
+	_, err = writer.Delete(t.Context(), "damaged")
+	require.NoError(t, err)
+	waitUntil(t, "the problem ends", func() bool { return !hasProblem() })
+}
+
 func TestEveryNodeKilledTwiceLosesNoSavedWrite(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 4, "")

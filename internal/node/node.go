@@ -337,7 +337,7 @@ func (n *Node) GetReport() wire.NodeReport {
 		Usage: wire.NodeUsage{
 			IndexBytes: stats.IndexBytes, IndexLimitBytes: stats.IndexLimitBytes, RangeIndexBytes: map[uint64]int64{},
 			OverdueKeyCount: n.replica.GetStats().OverdueKeys, UnreadableKeyCount: len(n.replica.ListUnreadableKeys()),
-			UncopiedValueCount: n.replica.CountUncopiedValues(),
+			CorruptValueCount: n.replica.GetStats().CorruptValues,
 		},
 	}
 	if n.config.GetCredentialExpiry != nil {

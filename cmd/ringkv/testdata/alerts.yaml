@@ -120,3 +120,12 @@ tests:
       - expr: ALERTS
         eval_time: 10m
         exp_samples: [{labels: 'ALERTS{alertname="RingkvClientChangesRelays", alertstate="firing", job="ringkv-agents", instance="d", severity="warning"}', value: 1}]
+  - name: a corrupt value raises an alert only if its repair fails
+    interval: 1m
+    input_series:
+      - {series: 'ringkv_corrupt_values{job="ringkv", instance="a"}', values: 0 1 0 0}
+      - {series: 'ringkv_corrupt_values{job="ringkv", instance="b"}', values: 0 1 1 1}
+    promql_expr_test:
+      - expr: 'ALERTS{alertname="RingkvUnrepairedValues"}'
+        eval_time: 2m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvUnrepairedValues", alertstate="firing", instance="b", job="ringkv", severity="critical"}', value: 1}]

@@ -184,9 +184,9 @@ func (d *describer) findNodeProblem(node *wire.NodeStatus, isNeeded, isKeptForRa
 	case record.GetUsage().UnreadableKeyCount > 0:
 		return "is the only running replica of keys whose values it cannot read, so no other node can copy their ranges: " +
 			"start any voter that is down; otherwise ringkv recover lists them, and --accept-data-loss deletes them"
-	case record.GetUsage().UncopiedValueCount > 0:
-		return fmt.Sprintf("has %d corrupt values that no neighbor has replaced, and that keep a third replica from catching up: "+
-			"its log names their keys; if that lasts, put or delete each as its owner", record.GetUsage().UncopiedValueCount)
+	case record.GetUsage().CorruptValueCount > 0:
+		return fmt.Sprintf("has %d corrupt values that no neighbor has replaced, which can fail reads, exports and the copy of their ranges: "+
+			"its log names their keys; if that lasts, put or delete each as its owner", record.GetUsage().CorruptValueCount)
 	case node.IsDiskFull:
 		return "has a full disk: free space, or add a node"
 	case node.IsIndexFull:

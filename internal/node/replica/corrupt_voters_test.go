@@ -48,7 +48,7 @@ func TestOwnersWriteOfACorruptKeyLetsTheLearnerCatchUp(t *testing.T) {
 	for name, value := range map[string][]byte{"put": testValue, "delete": nil} {
 		t.Run(name, func(t *testing.T) {
 			c := startClusterWithCorruptVoters(t)
-			require.Equal(t, 1, c.nodes[1].replica.CountUncopiedValues())
+			require.Equal(t, 1, c.nodes[1].replica.GetStats().CorruptValues)
 			// A plain put or delete does not set NeedsValue.
 			c.lastID++
 			reply := c.call(1, &wire.Prepare{RequestID: c.lastID, Key: corruptKey, Writer: testWriter, Mode: record.AcquireImplicit}).(*wire.PrepareReply)
@@ -57,7 +57,7 @@ func TestOwnersWriteOfACorruptKeyLetsTheLearnerCatchUp(t *testing.T) {
 			c.waitUntilCaughtUp(4)
 			require.Equal(t, record.Version{Generation: reply.Generation, Counter: 1}, c.getSaved(4, corruptKey).Version)
 			c.world.RunFor(time.Second)
-			require.Zero(t, c.nodes[1].replica.CountUncopiedValues())
+			require.Zero(t, c.nodes[1].replica.GetStats().CorruptValues)
 		})
 	}
 }

@@ -247,9 +247,6 @@ func (r *Replica) HandleCorruptValue(key string) { r.engine.HandleCorruptValue(k
 // ListUnreadableKeys returns the keys whose values keep a range from getting a second voter.
 func (r *Replica) ListUnreadableKeys() []string { return r.engine.ListUnreadableKeys() }
 
-// CountUncopiedValues is [antientropy.Engine.CountUncopiedValues].
-func (r *Replica) CountUncopiedValues() int { return r.engine.CountUncopiedValues() }
-
 // DeleteUnreadableKeys deletes and returns the subset of keys that ListUnreadableKeys would return, where this node is the sole voter.
 func (r *Replica) DeleteUnreadableKeys(keys []string) []string {
 	return r.engine.DeleteUnreadableKeys(keys)

@@ -155,6 +155,7 @@ func addReplicaMetrics(c *collector) {
 	c.AddCounter("dropped_keys", "Keys removed by one-way resyncs.", func(s *snapshot) float64 { return float64(s.replica.DroppedKeys) })
 	c.AddCounter("purged_keys", "Tombstones and promises purged.", func(s *snapshot) float64 { return float64(s.replica.Purges) })
 	c.AddCounter("repaired_values", "Corrupt values replaced from a neighbor.", func(s *snapshot) float64 { return float64(s.replica.RepairedValues) })
+	c.AddGauge("corrupt_values", "Corrupt values that no neighbor has replaced yet.", func(s *snapshot) float64 { return float64(s.replica.CorruptValues) })
 	c.AddCounter("translated_cursors", "Cursors adopted from a copy's source.", func(s *snapshot) float64 { return float64(s.replica.TranslatedCursors) })
 	c.AddCounter("suspicions", "Times that a neighbor stopped answering.", func(s *snapshot) float64 { return float64(s.replica.Suspicions) })
 	c.AddGauge("open_proposals", "Proposals that wait for a quorum.", func(s *snapshot) float64 { return float64(s.replica.OpenProposals) })

@@ -30,8 +30,8 @@ type NodeUsage struct {
 	RangeIndexBytes map[uint64]int64 `json:"range_index_bytes,omitempty"`
 	// UnreadableKeyCount counts the keys that an UnreadableKeys would list.
 	UnreadableKeyCount int `json:"unreadable_keys,omitempty"`
-	// UncopiedValueCount counts the corrupt values that await their repair in ranges that lack a voter.
-	UncopiedValueCount int `json:"uncopied_values,omitempty"`
+	// CorruptValueCount counts the values that await their repair.
+	CorruptValueCount int `json:"uncopied_values,omitempty"`
 	// OverdueKeyCount counts the keys that were due to expire over 2 s ago.
 	OverdueKeyCount int `json:"overdue_keys"`
 	// CredentialExpiry is zero without credentials.

@@ -65,6 +65,8 @@ type Stats struct {
 	Purges      uint64
 	// RepairedValues counts the corrupt values replaced from a neighbor.
 	RepairedValues uint64
+	// CorruptValues is the number of those that await their repair now.
+	CorruptValues int
 	// TranslatedCursors counts the cursors adopted from a copy's source.
 	TranslatedCursors uint64
 	// MaxCursorDistance is the most entries by which a cursor trails a neighbor's log.
@@ -157,6 +159,7 @@ func New(config Config) *Engine {
 // GetStats returns the current counters.
 func (e *Engine) GetStats() Stats {
 	stats := e.stats
+	stats.CorruptValues = len(e.repairs.versions)
 	for _, state := range e.ranges {
 		for _, s := range state.streams {
 			if head := s.peer.Witness.Position.Entry; head > s.cursor.Entry {

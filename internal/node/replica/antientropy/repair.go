@@ -43,16 +43,6 @@ func (e *Engine) HandleCorruptValue(key string) {
 	queue.keys.PushBack(key)
 }
 
-// CountUncopiedValues returns the corrupt values that await their repair in ranges that lack a voter. No learner can copy those from this node.
-func (e *Engine) CountUncopiedValues() (count int) {
-	for key := range e.repairs.versions {
-		if state := role.FindSlot(e.ranges, ring.HashKey(key)); state != nil && state.IsVoter && len(state.Voters) < ring.ReplicaCount {
-			count++
-		}
-	}
-	return count
-}
-
 // repairValues asks a random neighbor of each range for the next corrupt values. It leaves the last of the disk's reserve to deletes.
 func (e *Engine) repairValues() {
 	queue := &e.repairs
