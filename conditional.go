@@ -114,7 +114,7 @@ func (c *Client) CompareAndDelete(ctx context.Context, key string, version Versi
 // must have no side effect. Other calls of this client for key wait for it. A key takes about 500 contended updates a second.
 func (c *Client) Update(ctx context.Context, key string, compute func(Item) ([]byte, error), options ...UpdateOption) (Item, error) {
 	change, err := newChange(nil, options)
-	result := c.swapItem(ctx, key, err, func(item Item) (_ Change, err error) {
+	result := c.swapItem(ctx, &conditional.Call{Key: key}, err, func(item Item) (_ Change, err error) {
 		change.Value, err = compute(item)
 		return change, err
 	})
@@ -124,18 +124,19 @@ func (c *Client) Update(ctx context.Context, key string, compute func(Item) ([]b
 // Swap is Update with a function that also chooses the deadline. It returns the item that the saved run of compute got, and
 // the item that it left. After an error of compute, both are the item that it got.
 func (c *Client) Swap(ctx context.Context, key string, compute func(Item) (Change, error)) (previous, current Item, err error) {
-	result := c.swapItem(ctx, key, nil, compute)
+	result := c.swapItem(ctx, &conditional.Call{Key: key}, nil, compute)
 	return cloneItem(result.Previous), cloneItem(result.Current), result.Err
 }
 
 func (c *Client) swapWithTTL(ctx context.Context, key string, compute func(Item) (Change, error)) (previous Item, hadTTL bool, err error) {
-	result := c.swapItem(ctx, key, nil, compute)
+	result := c.swapItem(ctx, &conditional.Call{Key: key, ExpiresOverdueKey: true}, nil, compute)
 	return convertItem(result.Previous), result.HadTTL, result.Err
 }
 
-func (c *Client) swapItem(ctx context.Context, key string, optionError error, compute func(Item) (Change, error)) conditional.Result {
+// swapItem runs call, whose Decide it sets.
+func (c *Client) swapItem(ctx context.Context, call *conditional.Call, optionError error, compute func(Item) (Change, error)) conditional.Result {
 	decisions := make(chan func(), 1)
-	call := &conditional.Call{Key: key, Decide: func(item view.Item, respond func(conditional.Change, error)) {
+	call.Decide = func(item view.Item, respond func(conditional.Change, error)) {
 		// Only the loop sends, and an earlier decision that still waits is void.
 		select {
 		case <-decisions:
@@ -146,7 +147,7 @@ func (c *Client) swapItem(ctx context.Context, key string, optionError error, co
 			change.Value = bytes.Clone(change.Value)
 			c.loop.Post(func() { respond(conditional.Change(change), err) })
 		}
-	}}
+	}
 	return c.runCallWithDecisions(ctx, "update", call, optionError, decisions)
 }
 

@@ -99,15 +99,26 @@ func (c *Client) Send(ctx context.Context, address, id string, body []byte, opti
 func (c *Client) Call(ctx context.Context, address, id string, body []byte, options ...SendOption) ([]byte, error) {
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
+	waitForReply, err := c.startCall(ctx, address, id, body, options)
+	if err != nil {
+		return nil, err
+	}
+	return waitForReply()
+}
+
+// startCall returns once the message is saved.
+func (c *Client) startCall(ctx context.Context, address, id string, body []byte, options []SendOption) (waitForReply func() ([]byte, error), _ error) {
 	key, version, err := c.sendMessage(ctx, address, id, body, options)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := runWrite(ctx, c, nil, func(done func([]byte, error)) func(error) { return c.sender.WaitForReply(key, version, done) })
-	if err != nil {
-		return nil, fmt.Errorf("wait for the reply to message %.64q of %.64q: %w", id, address, outcome.NewUnknownError(err))
-	}
-	return bytes.Clone(reply), nil
+	return func() ([]byte, error) {
+		reply, err := runWrite(ctx, c, nil, func(done func([]byte, error)) func(error) { return c.sender.WaitForReply(key, version, done) })
+		if err != nil {
+			return nil, fmt.Errorf("wait for the reply to message %.64q of %.64q: %w", id, address, outcome.NewUnknownError(err))
+		}
+		return bytes.Clone(reply), nil
+	}, nil
 }
 
 func (c *Client) sendMessage(ctx context.Context, address, id string, body []byte, options []SendOption) (key string, version record.Version, err error) {

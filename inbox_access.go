@@ -15,6 +15,11 @@ func (writerAccess) SendOnce(batch *Batch, address, id string, body []byte, dedu
 	batch.mail.SendOnce(address, id, body, deduplication)
 }
 
+// StartCall is Client.Call of caller up to the save of the message.
+func (clientAccess) StartCall(ctx context.Context, caller *Client, address, id string, body []byte, options []SendOption) (waitForReply func() ([]byte, error), _ error) {
+	return caller.startCall(ctx, address, id, body, options)
+}
+
 // StartSubscribe orders a Writer.Subscribe before the caller's later calls. done runs on the loop.
 func (a writerAccess) StartSubscribe(address string, done func(error)) {
 	w := a.writer

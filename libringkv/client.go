@@ -6,6 +6,7 @@ package main
 import "C"
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
@@ -17,7 +18,10 @@ import (
 )
 
 // client is the target of a ringkv_client.
-type client struct{ *ringkv.Client }
+type client struct {
+	*ringkv.Client
+	writes *namelessWrites
+}
 
 func splitAddresses(list string) []string {
 	return strings.FieldsFunc(list, func(letter rune) bool { return letter == ',' || unicode.IsSpace(letter) })
@@ -37,7 +41,7 @@ func startConnect(next request) {
 		if connected, err := ringkv.Connect(context.Background(), config); err != nil {
 			next.future.complete(err)
 		} else {
-			next.future.completeOpen(client{connected}, 0, nil)
+			next.future.completeOpen(client{connected, &namelessWrites{timeout: cmp.Or(config.Timeout, ringkv.DefaultTimeout), lastWrites: map[string]chan struct{}{}}}, 0, nil)
 		}
 	}()
 }
@@ -50,11 +54,21 @@ func (c client) startOperation(operation C.bridge_operation, next request) {
 		return
 	}
 	arguments := next.copyStrings()
+	switch operation {
+	case C.BRIDGE_CREATE, C.BRIDGE_COMPARE_AND_SWAP:
+		c.writes.startWrite(arguments[0], next.future, func(ctx context.Context) (func() error, error) {
+			return nil, c.writeConditionally(ctx, operation == C.BRIDGE_CREATE, arguments, next)
+		})
+		return
+	case C.BRIDGE_SEND, C.BRIDGE_CALL:
+		c.startMessage(operation == C.BRIDGE_CALL, arguments, next)
+		return
+	}
 	go func() {
 		switch operation {
 		case C.BRIDGE_CLOSE:
-			failureReports.settleObserved()
-			next.future.complete(c.Close())
+			err := c.writes.waitForAll()
+			next.future.complete(cmp.Or(c.Close(), err))
 		case C.BRIDGE_FETCH:
 			items, err := c.GetMany(context.Background(), arguments...)
 			next.future.complete(err, items...)
@@ -64,10 +78,6 @@ func (c client) startOperation(operation C.bridge_operation, next request) {
 			next.future.complete(err, item)
 		case C.BRIDGE_SCAN:
 			c.scanPage(arguments, next)
-		case C.BRIDGE_CREATE, C.BRIDGE_COMPARE_AND_SWAP:
-			c.writeConditionally(operation == C.BRIDGE_CREATE, arguments, next)
-		case C.BRIDGE_SEND, C.BRIDGE_CALL:
-			c.sendMessage(operation == C.BRIDGE_CALL, arguments, next)
 		case C.BRIDGE_OPEN_VIEW:
 			c.openView(int64(next.numbers[0]), next.future)
 		case C.BRIDGE_OPEN_WRITER:

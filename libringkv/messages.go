@@ -11,6 +11,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	internalclient "github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/client/inbox"
 )
 
 // scanPage runs a BRIDGE_SCAN.
@@ -34,8 +35,8 @@ func (c client) scanPage(arguments []string, next request) {
 	next.future.complete(failure)
 }
 
-// writeConditionally runs a BRIDGE_CREATE or a BRIDGE_COMPARE_AND_SWAP.
-func (c client) writeConditionally(isCreate bool, arguments []string, next request) {
+// writeConditionally runs a BRIDGE_CREATE or a BRIDGE_COMPARE_AND_SWAP, and adds its result to the future.
+func (c client) writeConditionally(ctx context.Context, isCreate bool, arguments []string, next request) error {
 	var options []ringkv.UpdateOption
 	if next.numbers[0] == C.RINGKV_KEEP_TTL {
 		options = append(options, ringkv.KeepTTL())
@@ -43,7 +44,7 @@ func (c client) writeConditionally(isCreate bool, arguments []string, next reque
 		options = append(options, ringkv.TTL(next.getDuration(0)))
 	}
 	var err error
-	ctx, saved := context.Background(), ringkv.Item{Key: arguments[0]}
+	saved := ringkv.Item{Key: arguments[0]}
 	switch expected := (ringkv.Version{Generation: uint64(next.numbers[1]), Counter: uint64(next.numbers[2])}); {
 	case isCreate:
 		saved.Version, err = c.Create(ctx, saved.Key, []byte(arguments[1]), options...)
@@ -57,12 +58,14 @@ func (c client) writeConditionally(isCreate bool, arguments []string, next reque
 	} else if conflict, isConflict := errors.AsType[*ringkv.ConflictError](err); isConflict {
 		next.future.addItem(conflict.Item)
 	}
-	c.waitForMirrors()
-	next.future.complete(err, saved)
+	if c.waitForMirrors(); err == nil {
+		next.future.addItem(saved)
+	}
+	return err
 }
 
-// sendMessage runs a BRIDGE_SEND or a BRIDGE_CALL.
-func (c client) sendMessage(isCall bool, arguments []string, next request) {
+// startMessage starts a BRIDGE_SEND or a BRIDGE_CALL. A close waits for the message of a call, but not for its reply.
+func (c client) startMessage(isCall bool, arguments []string, next request) {
 	var options []ringkv.SendOption
 	if next.numbers[0] != 0 {
 		options = append(options, ringkv.DeduplicateFor(next.getDuration(0)))
@@ -74,12 +77,22 @@ func (c client) sendMessage(isCall bool, arguments []string, next request) {
 		options = append(options, ringkv.MaxInboxKeys(int(next.numbers[2])))
 	}
 	address, body, id := arguments[0], []byte(arguments[1]), arguments[2]
-	if !isCall {
-		next.future.complete(c.Send(context.Background(), address, id, body, options...))
-		return
-	}
-	reply, err := c.Call(context.Background(), address, id, body, options...)
-	next.future.complete(err, ringkv.Item{Key: address, Value: reply, Found: true})
+	c.writes.startWrite(inbox.GetKey(address, id), next.future, func(ctx context.Context) (func() error, error) {
+		if !isCall {
+			return nil, c.Send(ctx, address, id, body, options...)
+		}
+		waitForReply, err := internalclient.GetTarget(c.Client).StartCall(ctx, c.Client, address, id, body, options)
+		if err != nil {
+			return nil, err
+		}
+		return func() error {
+			reply, err := waitForReply()
+			if err == nil {
+				next.future.addItem(ringkv.Item{Key: address, Value: reply, Found: true})
+			}
+			return err
+		}, nil
+	})
 }
 
 func (w *writer) takeMessages(result future) {

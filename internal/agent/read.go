@@ -204,8 +204,7 @@ func (r *reader) outputRead(keys []string, format readFormat) error {
 // readItems fills the empty buffer from the view, or else from the cluster. The keys of ttls come from the cluster,
 // with their remaining TTL. The caller must call releaseReply.
 func (r *reader) readItems(buffer []ringkv.Item, keys []string, format readFormat, ttls map[string]time.Duration) ([]ringkv.Item, error) {
-	r.stream.Tracker.Track(keys)
-	items := r.view.AppendItems(buffer, keys...)
+	items := r.readView(buffer, keys)
 	for index := 0; index < len(items) && len(ttls) > 0; index++ {
 		if _, needsTTL := ttls[items[index].Key]; needsTTL {
 			items[index].Lag = ringkv.UnwatchedLag
@@ -218,6 +217,14 @@ func (r *reader) readItems(buffer []ringkv.Item, keys []string, format readForma
 		r.stream.ObserveValue(len(items[index].Value))
 	}
 	return items, nil
+}
+
+// readView fills the empty buffer from the view, and tracks keys.
+func (r *reader) readView(buffer []ringkv.Item, keys []string) []ringkv.Item {
+	r.stream.Tracker.Track(keys)
+	items := r.view.AppendItems(buffer, keys...)
+	r.stream.Tracker.HandleViewRead(items)
+	return items
 }
 
 // listFetchedIndexes returns the indexes of the items that the view lacks, and of all that share a tag

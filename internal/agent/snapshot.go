@@ -61,8 +61,7 @@ func (r *reader) takeSnapshot(reads readList) (taken snapshot) {
 	}
 	if taken.err != nil {
 		// Only the reads that need an unavailable range fail.
-		r.stream.Tracker.Track(keys)
-		taken.items = r.view.AppendItems(taken.items[:0], keys...)
+		taken.items = r.readView(taken.items[:0], keys)
 		remaining := taken
 		for _, readKeys := range keysByRead {
 			if read := remaining.cutItems(len(readKeys)); !r.cache.MarkCached(readKeys) {

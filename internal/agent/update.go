@@ -179,7 +179,13 @@ func (c *connection) updateOwnedKey(key string, command update) (found keyState,
 		case err != nil && (!isRefused || refusal.Found || refusal.Owner != "" && refusal.Owner != c.session.GetWriter().Name()):
 			return found, err
 		}
-		found.hasTTL = access.HasTTL(read)
+		if found.hasTTL = access.HasTTL(read); found.hasTTL {
+			if isDeleted, err := c.deleteIfOverdue(key, found.Version); err != nil {
+				return found, err
+			} else if isDeleted {
+				continue
+			}
+		}
 		decided, err := command.decide(&found.Item)
 		if err != nil || decided.kind == changeNothing {
 			return found, err
@@ -202,6 +208,23 @@ func (c *connection) updateOwnedKey(key string, command update) (found keyState,
 			return found, err
 		}
 	}
+}
+
+// deleteIfOverdue expires key, which the writer has just saved with version, if its deadline has passed. Its errors are definite for the command.
+func (c *connection) deleteIfOverdue(key string, version ringkv.Version) (isDeleted bool, _ error) {
+	ctx, cancel := c.newCallContext()
+	defer cancel()
+	item, ttl, err := c.server.client.GetTTL(ctx, key)
+	if err != nil || item.Version == version && ttl > time.Nanosecond {
+		return false, err
+	}
+	if item.Version == version {
+		_, err = c.runWrite(func(writer *ringkv.Writer) *ringkv.Future { return writer.DeleteAsync(key) })
+	}
+	if errors.Is(err, ringkv.ErrOutcomeUnknown) {
+		err = fmt.Errorf("%w: %s", ringkv.ErrUnavailable, err.Error())
+	}
+	return true, err
 }
 
 // runWrite is submitWrite for one future, and returns its outcome. It outputs nothing, so the connection may hold a lock. The future is nil if nothing was submitted.

@@ -20,12 +20,19 @@ const maxTrackedKeys = 1 << 18
 // A nil Tracker tracks nothing.
 type Tracker struct {
 	feed *Feed
-	// keys has the position of the tracker in the index's list for each.
-	keys map[string]int
+	keys map[string]trackedKey
 	// invalidatedKeys and isFlushDue are the messages that have not been output.
 	invalidatedKeys []string
 	isFlushDue      bool
 	wake            func()
+}
+
+type trackedKey struct {
+	// position is that of the tracker in the index's list for the key.
+	position int32
+	// Once isRead is set, version is that of the value which the client has, or zero if it has none.
+	isRead  bool
+	version ringkv.Version
 }
 
 // trackerIndex has the trackers of each key, so that a change or an unwatched prefix costs nothing for the others.
@@ -61,16 +68,18 @@ func (t *Tracker) addKey(key string) {
 	if _, isTracked := t.keys[key]; !isTracked {
 		key = strings.Clone(key)
 		trackers, _ := t.feed.trackers.Get(key)
-		t.keys[key] = len(trackers)
+		t.keys[key] = trackedKey{position: int32(len(trackers))}
 		t.feed.trackers.Set(key, append(trackers, t))
 	}
 }
 
 func (t *Tracker) removeKey(key string) {
 	trackers, _ := t.feed.trackers.Get(key)
-	position, last := t.keys[key], len(trackers)-1
+	position, last := int(t.keys[key].position), len(trackers)-1
 	invariant.Check(position <= last && trackers[position] == t, "the index lacks a tracker of key %q", key)
-	trackers[last].keys[key], trackers[position] = position, trackers[last]
+	moved := trackers[last].keys[key]
+	moved.position = int32(position)
+	trackers[last].keys[key], trackers[position] = moved, trackers[last]
 	delete(t.keys, key)
 	if trackers[last] = nil; last == 0 {
 		t.feed.trackers.Delete(key)
@@ -83,7 +92,7 @@ func (t *Tracker) discardKeys() {
 	for key := range t.keys {
 		t.removeKey(key)
 	}
-	t.keys, t.invalidatedKeys, t.isFlushDue = map[string]int{}, nil, true
+	t.keys, t.invalidatedKeys, t.isFlushDue = map[string]trackedKey{}, nil, true
 	t.wake()
 }
 
@@ -97,7 +106,7 @@ func (t *Tracker) invalidateKey(key string) {
 
 // NewTracker returns a tracker that calls wake, which must not block, when TakeInvalidations has something to return.
 func (f *Feed) NewTracker(wake func()) *Tracker {
-	t := &Tracker{feed: f, keys: map[string]int{}, wake: wake}
+	t := &Tracker{feed: f, keys: map[string]trackedKey{}, wake: wake}
 	f.listenerCount.Add(1)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -130,6 +139,30 @@ func (t *Tracker) Track(keys []string) {
 	}
 	for _, key := range keys {
 		t.addKey(key)
+	}
+}
+
+// HandleViewRead follows a read of tracked keys from the view. A view makes a value readable just before it announces
+// the change, so this invalidates each of items that differs from an earlier read.
+func (t *Tracker) HandleViewRead(items []ringkv.Item) {
+	if t == nil {
+		return
+	}
+	t.feed.mutex.Lock()
+	defer t.feed.mutex.Unlock()
+	for index := range items {
+		item, version := &items[index], ringkv.Version{}
+		if item.Found {
+			version = item.Version
+		}
+		switch tracked, isTracked := t.keys[item.Key]; {
+		case !isTracked || item.Lag == ringkv.UnwatchedLag:
+		case !tracked.isRead:
+			// An assignment replaces the key of the map, and that of item is borrowed.
+			t.keys[strings.Clone(item.Key)] = trackedKey{tracked.position, true, version}
+		case tracked.version != version:
+			t.invalidateKey(item.Key)
+		}
 	}
 }
 

@@ -46,17 +46,21 @@ func (a *attempt) applyChange(call *Call, change Change, err error, expiryID uin
 	// The delete of an absent key writes too: only a tombstone supersedes a record that is pending at the voter outside the quorum.
 	added := callResult{call: call, Result: Result{Err: err, Previous: a.item, HadTTL: a.expiry.TTL > 0}, isWrite: err == nil}
 	if added.isWrite {
-		a.writeCount++
-		a.item = view.Item{Key: call.Key, Value: change.Value, Found: change.Value != nil, Version: record.Version{Generation: a.generation, Counter: a.writeCount}}
-		switch {
-		case !a.item.Found || change.TTL == 0 && !change.KeepsTTL:
-			a.expiry = record.Expiry{}
-		case change.TTL > 0:
-			a.expiry = record.Expiry{ID: expiryID, TTL: change.TTL}
-		}
+		a.writeItem(call.Key, change, expiryID)
 	}
 	added.Current = a.item
 	a.outcomes = append(a.outcomes, added)
+}
+
+func (a *attempt) writeItem(key string, change Change, expiryID uint64) {
+	a.writeCount++
+	a.item = view.Item{Key: key, Value: change.Value, Found: change.Value != nil, Version: record.Version{Generation: a.generation, Counter: a.writeCount}}
+	switch {
+	case !a.item.Found || change.TTL == 0 && !change.KeepsTTL:
+		a.expiry = record.Expiry{}
+	case change.TTL > 0:
+		a.expiry = record.Expiry{ID: expiryID, TTL: change.TTL}
+	}
 }
 
 // hasWrite reports whether call changes the key if a is saved.

@@ -63,6 +63,8 @@ type Call struct {
 	Decide func(current view.Item, respond func(Change, error))
 	// IsCreate fails the call with writer.ErrExists if the key has a value, whoever owns it.
 	IsCreate bool
+	// ExpiresOverdueKey first deletes an unowned value whose deadline has passed, so that the call finds none.
+	ExpiresOverdueKey bool
 	// IgnoresValue allows a Result whose Previous has no Value.
 	IgnoresValue bool
 	// SendTimeout, unless zero, ends the call with session.ErrUnavailable at each multiple of it at which no node may have appended its write.

@@ -38,6 +38,8 @@ type updater struct {
 	uncertain []*attempt
 	// readDecision is the first write that was decided on the last read.
 	readDecision decision
+	// overdueExpiryID is the last Expiry.ID whose deadline a read has shown to have passed.
+	overdueExpiryID uint64
 }
 
 // decision is the change that call has chosen for the record with version.
@@ -122,13 +124,19 @@ func (u *updater) HandleNewest(reply *wire.PrepareReply) {
 	if item.Found {
 		u.current.expiry = newest.Expiry
 	}
+	if newest.IsOverdue() {
+		u.overdueExpiryID = newest.Expiry.ID
+	}
 	u.decideCalls(u.current, 0, func(decided *attempt) {
 		u.client.setRefusedAbsentKey(u.key, !item.Found && decided.writeCount == 0)
 		// An uncertain attempt that newest precedes could still be saved, unless a record of this generation is.
 		isSettled := !slices.ContainsFunc(u.uncertain, func(sent *attempt) bool { return newest.Version.Generation < sent.generation })
 		switch needsWrite := decided.writeCount > 0 || !isSettled; {
-		case !needsWrite && isSaved:
+		case !needsWrite && isSaved && (newest.Version.IsZero() || len(newest.Value) != int(newest.ValueLength)):
+			// The results show no value.
 			u.completeAttempt(decided)
+		case !needsWrite && isSaved:
+			u.publishAttempt(decided, newest)
 		case !needsWrite || item.Owner != "" && !isSaved:
 			u.current = nil
 			u.proposal.Prepare(readQuery)
@@ -201,6 +209,11 @@ func (u *updater) decideCalls(decided *attempt, index int, done func(*attempt)) 
 		return
 	}
 	call := u.calls[index]
+	if call.ExpiresOverdueKey && decided.expiry.TTL > 0 && decided.expiry.ID == u.overdueExpiryID && decided.item.Owner == "" {
+		decided.writeItem(call.Key, Change{}, 0)
+		u.decideCalls(decided, index, done)
+		return
+	}
 	respond := func(change Change, err error) {
 		if u.current != decided {
 			return
@@ -220,7 +233,7 @@ func (u *updater) decideCalls(decided *attempt, index int, done func(*attempt)) 
 	}
 }
 
-// publishAttempt completes applied, from which saved descends, once the client's reads reflect it.
+// publishAttempt completes applied, from which saved descends or which has only read it, once the client's reads reflect it.
 func (u *updater) publishAttempt(applied *attempt, saved record.Record) {
 	proposal := u.proposal
 	u.client.config.Dispatcher.PublishSaved(saved, applied.startTime, func() {

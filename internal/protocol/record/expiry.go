@@ -51,6 +51,9 @@ func (h *Header) EndsRetentionOf(previous *Header) bool {
 // HasDeadline reports whether each replica keeps a deadline for h, once that is saved.
 func (h *Header) HasDeadline() bool { return h.Expiry.TTL > 0 || h.IsRetained() }
 
+// IsOverdue reports whether h is a value whose deadline has passed. h must come from a read, which gives the remaining TTL, from a nanosecond on.
+func (h *Header) IsOverdue() bool { return h.IsLive() && h.Expiry.TTL == 1 }
+
 // Ending is what the expiry of a record leaves in its tombstone.
 type Ending struct {
 	ExpiryID     uint64

@@ -88,11 +88,47 @@ static void test_messages(ringkv_client *client) {
     CHECK(ringkv_close_writer(zone) == RINGKV_OK);
 }
 
+static void test_subscription_order(ringkv_client *client) {
+    ringkv_writer *zone;
+    ringkv_future *subscription, *taken;
+    char text[32];
+    CHECK(ringkv_open_writer(client, "ordered", NULL, &zone) == RINGKV_OK);
+    for (int index = 0; index < 21; index++) {
+        snprintf(text, sizeof text, "{ordered-%d}", index);
+        ringkv_bytes address = to_bytes(text);
+        CHECK(ringkv_put(zone, address, address, NULL) == RINGKV_OK && ringkv_subscribe(zone, address, &subscription) == RINGKV_OK);
+        if (index < 20) CHECK((index % 2 ? ringkv_release(zone, address, NULL, NULL) : ringkv_unsubscribe(zone, address)) == RINGKV_OK);
+        CHECK(finish_operation(RINGKV_OK, &subscription) == RINGKV_OK && RUN(ringkv_send(client, address, address, address, NULL, &future)) == RINGKV_OK);
+    }
+    CHECK(is_equal(receive_message(zone, &taken).address, "{ordered-20}"));
+    ringkv_free_future(taken);
+    CHECK(ringkv_close_writer(zone) == RINGKV_OK);
+}
+
+static void test_close_waits_for_writes(ringkv_client *observer, const char *addresses) {
+    ringkv_bytes keys[] = {to_bytes("inbox/{closing}/send"), to_bytes("inbox/{closing}/call"), to_bytes("closing")};
+    ringkv_client *client = connect_client(addresses);
+    CHECK(ringkv_send(client, to_bytes("{closing}"), to_bytes("send"), keys[0], NULL, NULL) == RINGKV_OK);
+    CHECK(ringkv_call(client, to_bytes("{closing}"), to_bytes("call"), keys[1], NULL, NULL) == RINGKV_OK);
+    CHECK(ringkv_create(client, keys[2], to_bytes("first"), 0, NULL) == RINGKV_OK);
+    CHECK(ringkv_close(client) == RINGKV_OK);
+    for (int index = 0; index < 3; index++) CHECK(RUN(ringkv_create(observer, keys[index], keys[index], 0, &future)) == RINGKV_EXISTS);
+
+    /* The second call fails, and nobody has seen that. */
+    client = connect_client(addresses);
+    CHECK(ringkv_create(client, to_bytes("twice"), to_bytes("first"), 0, NULL) == RINGKV_OK && ringkv_create(client, to_bytes("twice"), to_bytes("second"), 0, NULL) == RINGKV_OK);
+    CHECK(ringkv_close(client) == RINGKV_EXISTS);
+    CHECK(is_equal(get_items(ringkv_create(observer, to_bytes("twice"), keys[0], 0, &future), RINGKV_EXISTS, 1)->value, "first"));
+    ringkv_free_future(future);
+}
+
 int main(int count, char **arguments) {
     CHECK(count == 2);
     ringkv_client *client = connect_client(arguments[1]);
     test_conditional_writes_and_scans(client);
     test_messages(client);
+    test_subscription_order(client);
+    test_close_waits_for_writes(client, arguments[1]);
     CHECK(ringkv_close(client) == RINGKV_OK);
     return 0;
 }
