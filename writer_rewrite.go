@@ -38,3 +38,10 @@ func (a writerAccess) RefuseMail(keys []string) {
 		a.writer.mailbox.RefuseCommit(refused)
 	})
 }
+
+// GetIncarnation returns a number that each recovery of the cluster raises.
+func (a writerAccess) GetIncarnation() (incarnation uint64) {
+	c := a.writer.client
+	c.loop.Call(func() { incarnation = c.session.GetRing().Incarnation })
+	return incarnation
+}

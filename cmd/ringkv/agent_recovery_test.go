@@ -1,6 +1,7 @@
 package main
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,6 +27,7 @@ func TestAgentReopensItsWriterAfterEachRecovery(t *testing.T) {
 	c.openSetupWriter("other")
 	for _, value := range []string{"first", "second"} {
 		require.NoError(t, client.Set(ctx, "key", value, 0).Err())
+		require.Equal(t, value, client.Get(ctx, "key").Val())
 		connectionID, mark := client.ClientID(ctx).Val(), client.Do(ctx, "RKV.MARK").Val()
 		c.recoverFromFirstNode("--any-epoch")
 		waitUntil(t, "the agent has closed the connection", func() bool {
@@ -34,10 +36,26 @@ func TestAgentReopensItsWriterAfterEachRecovery(t *testing.T) {
 		})
 		require.ErrorContains(t, client.Do(ctx, "RKV.FLUSH", mark).Err(), "the cluster was recovered")
 		require.NoError(t, client.Do(ctx, "RKV.FLUSH", client.Do(ctx, "RKV.MARK").Val()).Err())
+		require.NotContains(t, client.Info(ctx).Val(), "evicted_keys:0\r", "the cache may have values that the recovery has undone")
 		require.Equal(t, value, client.Get(ctx, "key").Val())
 	}
 	require.NoError(t, client.Set(ctx, "key", "last", 0).Err())
 	require.Contains(t, client.Do(ctx, "RKV.WRITERS", "other", "WITHSTATE").String(), "recovered")
+}
+
+func TestAgentReportsARecoveryDuringItsStop(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, 3, ""), t.Context()
+	flags := []string{"--writer", "zone", "--state-dir", t.TempDir()}
+	agent, client := c.connectAgent(flags...)
+	mark := client.Do(ctx, "RKV.MARK").Val()
+	require.NoError(t, client.Do(ctx, "RKV.SETASYNC", "key", "value").Err())
+	agent.sendSignal(syscall.SIGTERM)
+	agent.requireSuccess()
+	c.recoverFromFirstNode("--any-epoch")
+	c.connectAgent(append(flags, "--listen", client.Options().Addr)...)
+	waitUntil(t, "the client has reconnected", func() bool { return client.Ping(ctx).Err() == nil })
+	require.ErrorContains(t, client.Do(ctx, "RKV.FLUSH", mark).Err(), "the cluster was recovered")
 }
 
 func TestAgentStaysFencedIfItsEpochIsUncertain(t *testing.T) {

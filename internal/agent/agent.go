@@ -273,7 +273,13 @@ func (s *server) acceptConnections(ctx context.Context, listener *socket.Listene
 	group.Go(func() { s.runProbes(ctx) })
 	s.connectionGroup.resetContext(ctx)
 	group.Go(func() {
-		s.sharedWriter.Supervise(ctx, func(task func()) { s.connectionGroup.runExclusively(ctx, task) })
+		s.sharedWriter.Supervise(ctx, func(task func()) {
+			s.connectionGroup.runExclusively(ctx, func() {
+				// The view serves values that the recovery has undone until it has reloaded them.
+				s.cache.EvictTo(-1)
+				task()
+			})
+		})
 	})
 	for id := int64(order.BacklogID + 1); ctx.Err() == nil; id++ {
 		var (

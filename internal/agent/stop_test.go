@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
@@ -35,4 +36,20 @@ func TestLeaseOutlivesACleanStopOfTheAgent(t *testing.T) {
 	requireReply(t, successor, []any{[]any{"returning", returningEpoch, int64(1), "alive"}}, "RKV.WRITERS", "returning", "WITHSTATE")
 	requireReply(t, successor, "1", "GET", "returning/presence")
 	requireReply(t, successor, "OK", "RKV.OPEN", "returning", "IFEPOCH", returningEpoch)
+}
+
+// An agent frees its listen address before it stores its epoch for the last time. Here both agents have the port 0.
+func TestStartWaitsForTheExitOfThePreviousAgent(t *testing.T) {
+	t.Parallel()
+	config := agent.Config{
+		Client:     ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses()},
+		WriterName: "zone", StateDirectory: t.TempDir(), WriteTimeout: testTimeout,
+	}
+	previous := launchAgent(t, config)
+	time.AfterFunc(300*time.Millisecond, previous.stop)
+	successor := launchAgent(t, config)
+	previous.stop()
+	config.StateDirectory = copyStateDirectory(t, config.StateDirectory)
+	successor.stop()
+	requireReply(t, connectRedis(t, redis.Options{Addr: startAgent(t, config)}), "OK", "SET", "key", "value")
 }

@@ -3,6 +3,7 @@
 package writers
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
@@ -22,12 +24,16 @@ type epochFile struct {
 	WriterName    string `json:"writer"`
 	ListenAddress string `json:"listen"`
 	Epoch         uint64 `json:"epoch"`
+	// Incarnation is the cluster's when Epoch was opened.
+	Incarnation uint64 `json:"incarnation,omitempty"`
 	// RetryID is set from before an open until its epoch is stored. Epoch is zero if that open has no condition.
 	RetryID uint64 `json:"retry_id,omitempty"`
 	// Writes is set from a stop of the agent until its next run can take a write. So a crash leaves every mark unknown.
 	Writes *storedWriteLog `json:"writes,omitempty"`
 
 	path string
+	// lock is open from before the first read of the file until after the last write.
+	lock *os.File
 }
 
 // newEpochFile creates SharedConfig.StateDirectory.
@@ -50,6 +56,30 @@ func newEpochFile(config SharedConfig, clusterID uint64) (*epochFile, error) {
 	return &epochFile{ClusterID: clusterID, WriterName: config.Name, ListenAddress: address, path: path}, nil
 }
 
+const (
+	// lockTimeout exceeds the time for which a stopping agent waits for the cluster with the default timeouts.
+	lockTimeout      = time.Minute
+	lockPollInterval = 10 * time.Millisecond
+)
+
+// acquireLock waits for a predecessor, which frees the listen address before it stores its epoch for the last time.
+func (f *epochFile) acquireLock(ctx context.Context) error {
+	lock, err := vfs.OpenPrivateFile(strings.TrimSuffix(f.path, ".json")+".lock", false)
+	if err != nil {
+		return fmt.Errorf(unwritableFormat, filepath.Dir(f.path), err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
+	defer cancel()
+	for err = vfs.TryExclusiveLock(lock); errors.Is(err, vfs.ErrLocked) && ctx.Err() == nil; err = vfs.TryExclusiveLock(lock) {
+		time.Sleep(lockPollInterval)
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("wait for the exit of the previous agent of %q: lock %s: %w", f.WriterName, lock.Name(), err), lock.Close())
+	}
+	f.lock = lock
+	return nil
+}
+
 // loadEpoch leaves Epoch and RetryID zero if the file does not exist.
 func (f *epochFile) loadEpoch() error {
 	contents, err := os.ReadFile(f.path)
@@ -62,7 +92,7 @@ func (f *epochFile) loadEpoch() error {
 	if err := json.Unmarshal(contents, &stored); err != nil || stored.Epoch == 0 && stored.RetryID == 0 {
 		return fmt.Errorf("%s holds no valid epoch: if no other process serves %q, start once with --take-over", f.path, f.WriterName)
 	}
-	f.Epoch, f.RetryID, f.Writes = stored.Epoch, stored.RetryID, stored.Writes
+	f.Epoch, f.Incarnation, f.RetryID, f.Writes = stored.Epoch, stored.Incarnation, stored.RetryID, stored.Writes
 	return nil
 }
 

@@ -51,7 +51,8 @@ func NewShared(cluster *ringkv.Client, config SharedConfig) *Shared {
 }
 
 // Open opens SharedConfig.Name, if that is set. If the name has moved past the stored epoch, it leaves Shared.writer nil.
-func (s *Shared) Open(ctx context.Context) error {
+// After a success the caller must call Close.
+func (s *Shared) Open(ctx context.Context) (err error) {
 	if s.config.Name == "" {
 		return nil
 	}
@@ -59,6 +60,14 @@ func (s *Shared) Open(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf(unwritableFormat, s.config.StateDirectory, err)
 	}
+	if err := file.acquireLock(ctx); err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, file.lock.Close())
+		}
+	}()
 	if err = file.loadEpoch(); s.config.ShouldTakeOver {
 		// Another process may have had the name, and its writes are not in the stored log.
 		file.Epoch, file.RetryID, file.Writes = 0, 0, nil
@@ -93,7 +102,11 @@ func (s *Shared) openAndStoreEpoch(ctx context.Context, options ...ringkv.Writer
 	if err != nil {
 		return err
 	}
-	file.Writes = nil
+	incarnation := client.GetTarget(opened).GetIncarnation()
+	if file.Writes != nil && file.Incarnation != incarnation {
+		s.state.writes.addKnownFailure(errRecoveredWrites)
+	}
+	file.Incarnation, file.Writes = incarnation, nil
 	if err := file.storeEpoch(opened.Epoch(), 0); err != nil {
 		return errors.Join(fmt.Errorf("store the epoch of writer %q: %w", s.config.Name, err), opened.Close())
 	}
@@ -122,6 +135,9 @@ func (s *Shared) closeWriter(state *nameState, writer *ringkv.Writer) error {
 
 // Close follows the end of all connections. It returns the last failure of this run, unless a flush has reported it.
 func (s *Shared) Close() error {
+	if s.epochFile != nil {
+		defer s.epochFile.lock.Close()
+	}
 	if s.writer == nil {
 		return nil
 	}
