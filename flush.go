@@ -34,11 +34,6 @@ func (a writerAccess) NewCursor() *client.FlushCursor {
 	return a.writer.failures.NewCursor(callerSource)
 }
 
-// TrackWrite makes log record the failure of write. The writer must have WriterOptions.IsUntracked.
-func (writerAccess) TrackWrite(write *Future, log *client.FailureLog, source client.Source) {
-	write.trackFailure(log, source)
-}
-
 // UntrackWrite keeps every flush that starts later from reporting the failure of write.
 func (writerAccess) UntrackWrite(write *Future) { write.untrackFailure() }
 

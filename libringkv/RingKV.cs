@@ -167,13 +167,18 @@ namespace RingKV
         {
 #if NETCOREAPP3_0_OR_GREATER
             var context = System.Runtime.Loader.AssemblyLoadContext.GetLoadContext(typeof(OpenHandles).Assembly);
-            if (context.IsCollectible) context.Unloading += _ => HandleUnload();
+            if (context.IsCollectible) context.Unloading += _ => { if (!IsProcessExiting()) HandleUnload(); };
 #else
             // The default domain ends with its process, which must leave a lease to lapse as a crash does.
             if (AppDomain.CurrentDomain.IsDefaultAppDomain()) GC.SuppressFinalize(this);
             else AppDomain.CurrentDomain.DomainUnload += (sender, arguments) => HandleUnload();
 #endif
         }
+
+#if NETCOREAPP3_0_OR_GREATER
+        // .NET also raises Unloading for every context at the end of the process, before any public sign of that.
+        static bool IsProcessExiting() => Array.Exists(new System.Diagnostics.StackTrace().GetFrames(), frame => frame.GetMethod()?.Name == "OnProcessExit");
+#endif
 
         // It runs in an unload only, once the domain's threads have ended, and so none has a pointer into a reader.
         ~OpenHandles() { DisposeHandles(handle => true); }

@@ -85,7 +85,7 @@ func (w *writer) startOperation(operation C.bridge_operation, next request) {
 	case C.BRIDGE_REFUSE_COMMIT:
 		w.refuseCommit(next.copyStrings())
 	case C.BRIDGE_SUBSCRIBE:
-		go func() { w.completeOperation(next.future, w.Subscribe(context.Background(), key)) }()
+		internalclient.GetTarget(w.Writer).StartSubscribe(key, func(err error) { go w.completeOperation(next.future, err) })
 	case C.BRIDGE_UNSUBSCRIBE:
 		w.Unsubscribe(key)
 	case C.BRIDGE_TAKE_MESSAGES:

@@ -6,12 +6,8 @@ import (
 	"sync"
 )
 
-const (
-	// maxFailures bounds a FailureLog, which then merges its two oldest entries.
-	maxFailures = 4096
-	// NoSource is the source of a failure that no cursor owns.
-	NoSource Source = -1
-)
+// maxFailures bounds a FailureLog, which then merges its two oldest entries.
+const maxFailures = 4096
 
 // Source identifies who issued a write, or who asks for its outcome.
 type Source int64
@@ -35,8 +31,6 @@ type failure struct {
 	err                         error
 	// mergedCount is the number of its writes beyond one.
 	mergedCount int
-	// isReported is set once a cursor has covered the failure.
-	isReported bool
 	// settlement is the FailureLog.settlementCount at which a cursor first settled the failure, or zero.
 	settlement uint64
 }
@@ -114,27 +108,8 @@ func mergeFailures(older, newer failure) failure {
 		merged = older
 	}
 	merged.firstSequence, merged.lastSequence = older.firstSequence, max(older.lastSequence, newer.lastSequence)
-	merged.mergedCount, merged.isReported = older.mergedCount+newer.mergedCount+1, older.isReported && newer.isReported
+	merged.mergedCount = older.mergedCount + newer.mergedCount + 1
 	return merged
-}
-
-// UnsettledFailure is a failure that a new cursor would get.
-type UnsettledFailure struct {
-	Err error
-	// IsReported is set if FlushCursor.ReportFailures has covered the failure.
-	IsReported bool
-}
-
-// ListUnsettled returns the failures that a new cursor would get, and reports none.
-func (l *FailureLog) ListUnsettled() (unsettled []UnsettledFailure) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, entry := range l.failures {
-		if entry.settlement == 0 {
-			unsettled = append(unsettled, UnsettledFailure{entry.err, entry.isReported})
-		}
-	}
-	return unsettled
 }
 
 // FlushCursor is what one source has been told of a FailureLog. It is safe for concurrent use.
@@ -173,7 +148,7 @@ func (c *FlushCursor) ReportFailures(lastSequence uint64) error {
 		if isSettled || entry.firstSequence > lastSequence {
 			continue
 		}
-		firstError, entry.isReported = cmp.Or(firstError, entry.err), entry.isReported || entry.lastSequence <= lastSequence
+		firstError = cmp.Or(firstError, entry.err)
 		if entry.source == c.source {
 			ownError = cmp.Or(ownError, entry.err)
 		}
@@ -185,15 +160,8 @@ func (c *FlushCursor) ReportFailures(lastSequence uint64) error {
 // SettleReports settles the failures that the cursor has reported. The source must have received the last result of ReportFailures.
 func (c *FlushCursor) SettleReports() {
 	c.log.mutex.Lock()
-	lastSequence := c.reportedSequence
-	c.log.mutex.Unlock()
-	c.SettleFailures(lastSequence)
-}
-
-// SettleFailures settles the failures of the writes up to lastSequence, which any cursor of the log must have reported.
-func (c *FlushCursor) SettleFailures(lastSequence uint64) {
-	c.log.mutex.Lock()
 	defer c.log.mutex.Unlock()
+	lastSequence := c.reportedSequence
 	c.settledSequence = max(c.settledSequence, lastSequence)
 	c.log.settlementCount++
 	for index := range c.log.failures {

@@ -58,6 +58,7 @@ func TestLibrary(t *testing.T) {
 		"C# zones": func(t *testing.T) {
 			f.testZones(t, "mono", f.compileManaged(t, rootDirectory+"examples/zones-csharp/Zones.cs"))
 		},
+		"C# unload":      f.testCollectibleContext,
 		"managed heap":   f.testManagedRuntimes,
 		"table, address": func(t *testing.T) { f.testTable(t, "address,undefined") },
 		"table, thread":  func(t *testing.T) { f.testTable(t, "thread") },
@@ -314,6 +315,34 @@ func (f fixture) testZones(t *testing.T, command ...string) {
 	require.Contains(t, output, "released at step 40, acquired at step 40")
 	// The last reports show changes that were written after the kill. A phase has 2 s, since a view may lag by 1 s.
 	require.Regexp(t, `zone-3 restarts\n  zone-1: 19 players, [1-9]\d+ market.*\n  zone-2: 21 players, [1-9]\d+ market.*\n  zone-3: 20 players.*\n\nevery write was saved`, output)
+}
+
+func (f fixture) testCollectibleContext(t *testing.T) {
+	if sdks, err := exec.Command("dotnet", "--list-sdks").Output(); err != nil || len(sdks) == 0 {
+		t.Skip("the .NET SDK is not installed")
+	}
+	directory := t.TempDir()
+	sources, err := filepath.Abs(".")
+	require.NoError(t, err)
+	project := fmt.Sprintf(`<Project Sdk="Microsoft.NET.Sdk"><ItemGroup><Compile Include="%[1]s/testdata/Collectible.cs;%[1]s/%[2]sRingKV.cs"/></ItemGroup>
+<PropertyGroup><TargetFramework>net$(BundledNETCoreAppTargetFrameworkVersion)</TargetFramework><OutputType>Exe</OutputType><UseAppHost>false</UseAppHost>
+<AllowUnsafeBlocks>true</AllowUnsafeBlocks><InvariantGlobalization>true</InvariantGlobalization><NuGetAudit>false</NuGetAudit></PropertyGroup></Project>`, sources, sourceDirectory)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "zone.csproj"), []byte(project), 0o600))
+	f.run(t, "env", "DOTNET_SYSTEM_GLOBALIZATION_INVARIANT=1", "DOTNET_CLI_TELEMETRY_OPTOUT=1", "DOTNET_GENERATE_ASPNET_CERTIFICATE=false", "DOTNET_CLI_HOME="+directory,
+		"dotnet", "build", "--disable-build-servers", "-o", filepath.Join(directory, "output"), directory)
+	addresses, _ := f.startCluster(t)
+	client, err := ringkv.Connect(t.Context(), ringkv.Config{Addresses: strings.Split(addresses, ","), Timeout: programTimeout})
+	require.NoError(t, err)
+	defer client.Close()
+	for ending, expected := range map[string]ringkv.WriterState{"unload": ringkv.WriterClosed, "exit": ringkv.WriterLeaseLapsed} {
+		f.run(t, "dotnet", filepath.Join(directory, "output", "zone.dll"), addresses, ending, ending)
+		for event, err := range client.WatchWriters(t.Context(), ending) {
+			if require.NoError(t, err); event.State != ringkv.WriterAlive {
+				require.Equal(t, expected, event.State, ending)
+				break
+			}
+		}
+	}
 }
 
 // testManagedRuntimes runs on Mono, and on .NET if it is installed.
