@@ -33,9 +33,12 @@ func getAddressFilePath(stateDirectory string, clusterID uint64, name string) st
 
 // load ignores an incomplete last line, whose add has not returned.
 func (f *addressFile) load(path string) error {
-	contents, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("read the addresses with delivered messages: %w", err)
+	var contents []byte
+	// A writer without messages needs no state directory. In one that the agent cannot reach, every add has failed.
+	if _, err := os.Stat(path); err == nil {
+		if contents, err = os.ReadFile(path); err != nil {
+			return fmt.Errorf("read the addresses with delivered messages: %w", err)
+		}
 	}
 	addresses := map[string]bool{}
 	for line := range strings.Lines(string(contents)) {

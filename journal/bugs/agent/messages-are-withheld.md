@@ -9,6 +9,8 @@
 | A closed connection's `RKV.UNSUBSCRIBE` or refused `EXEC` ended a newer subscription | Only writes were ordered across connections | Both go through the order of writes |
 | A release got `EXISTS` or `UNAVAILABLE`, in Go and C too | The submission ended the subscription | A failure starts it again |
 
+**A wrong first fix.** The new subscription waited for the last operation in its key's queue, which could be the cancelled release itself. The tester's script showed that.
+
 **Options.** Assigning each message to one cursor would keep the old distribution over connections, but an abandoned cursor could then take messages.
 
 **Cost.** Programs must change. Several receivers of one `--writer` each get every message, so one thread should receive and distribute them.

@@ -1,4 +1,4 @@
-# A client received and sent messages beyond its prefixes
+# A client received and sent messages beyond its prefixes (partly open)
 
 **Found by** the relay tester, a model.
 
@@ -8,6 +8,6 @@
 
 **Fix.** `RKV.RECEIVE` returns only the addresses that the client may acknowledge. A command may name a key under `outbox/ringkv/` only if the client covers all of `inbox/`.
 
-**What remains.** A credential that reaches the nodes directly can still write an entry, and a writer with a wider credential that opens or adopts its name delivers it.
+**What remains.** A credential that reaches the nodes directly can still write an entry, and a writer with a wider credential that opens or adopts its name delivers it. Refusing at delivery would strand the entries that an operator delivers, so the nodes must check the address when the entry is written. That was not built.
 
-**Test.** `TestCommandsWithoutAWriterAreLimitedByTheClientsCredential`.
+**Test.** `TestCommandsWithoutAWriterAreLimitedByTheClientsCredential`. `TestOutboxEntryOfANarrowCredentialStaysWithinItsPrefixes` is expected to fail.

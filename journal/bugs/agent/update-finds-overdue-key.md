@@ -1,0 +1,17 @@
+# Updates found a key after its deadline
+
+**Found by** a review of the code's assumptions, a model, in a comparison with Valkey.
+
+**How it showed.** 30 ms after the deadline, `INCR` and `SET KEEPTTL` succeeded and were then deleted, `PERSIST` and `EXPIRE` revived the key, `SET NX` failed, and `GETDEL` returned the value.
+
+**Cause.** A key exists until the nodes have saved its delete, and no command looked at the remaining TTL.
+
+**Options.** Treating the key as absent without a write would let a replica with a later deadline show it again. Waiting for the nodes' delete would stall a rate limiter at each window.
+
+**Fix.** An update that finds no time remaining deletes the key itself, and then runs. A put with `IfAbsent` that such a value refuses, in any client, retries until the nodes have deleted it, since another name may own it.
+
+**Cost.** An update of an owned key with a TTL takes one more read. `SET NX` of an overdue owned key waits for its delete, up to 2 s.
+
+**Not changed.** Reads, `DEL` and `SET XX` of an owned key may still find the value, as the manual says of reads.
+
+**Test.** `TestUpdatesFindNoOverdueValue`.
