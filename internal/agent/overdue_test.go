@@ -2,12 +2,10 @@ package agent_test
 
 import (
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
@@ -41,30 +39,5 @@ func TestUpdatesFindNoOverdueValue(t *testing.T) {
 				}
 			}
 		}
-	}
-}
-
-func TestReadFollowsTheReplyOfARefusedUpdate(t *testing.T) {
-	t.Parallel()
-	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses()}
-	config := agent.Config{Client: cluster, UnownedPrefixes: []string{""}, WriteTimeout: testTimeout}
-	writer, reader := connectRedis(t, redis.Options{Addr: startAgent(t, config)}), connectRedis(t, redis.Options{Addr: startAgent(t, config)})
-	requireReply(t, writer, 1, "INCR", "counter")
-	requireReply(t, reader, "1", "GET", "counter")
-	var group sync.WaitGroup
-	defer group.Wait()
-	const lastCount = 300
-	group.Go(func() {
-		for range lastCount - 1 {
-			assert.NoError(t, writer.Incr(t.Context(), "counter").Err())
-		}
-	})
-	for shown := 0; shown < lastCount && !t.Failed(); {
-		var err error
-		shown, err = reader.Do(t.Context(), "SET", "counter", 0, "NX", "GET").Int()
-		require.NoError(t, err)
-		read, err := reader.Get(t.Context(), "counter").Int()
-		require.NoError(t, err)
-		require.GreaterOrEqual(t, read, shown)
 	}
 }

@@ -4,7 +4,7 @@
 
 | how it showed | cause | fix | test |
 |---|---|---|---|
-| `SET NX GET` returned the winner, and the next `GET` nil | A conditional call that wrote nothing did not publish the record that it had read | It does, as a write does | `TestReadFollowsTheReplyOfARefusedUpdate` |
+| `SET NX GET` returned the winner, and the next `GET` nil | A conditional call that wrote nothing did not publish the record that it had read | It does, as a write does | `TestViewReflectsTheItemOfARefusedConditionalWrite` |
 | 1.5% of changes were in a reply before their `invalidate` | A view stores a value, and then announces it | The tracker keeps the version that it has served, and invalidates a different one | `TestReadOfAnUnannouncedChangeIsInvalidatedFirst` |
 | `RKV.CAS` ran before an earlier `RKV.SETASYNC` of its key | Only reads waited for those | `RKV.CAS` and `RKV.SUBSCRIBE` wait too | `TestAsyncWrites` |
 
