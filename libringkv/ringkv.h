@@ -116,7 +116,7 @@ ringkv_status ringkv_connect(const ringkv_config *config, ringkv_client **client
 ringkv_status ringkv_connect_in_rack(const ringkv_config *config, const char *rack, ringkv_client **client);
 /* Is ringkv_connect_in_rack where config->addresses lists "ringkv relay" processes. The client then dials no node. */
 ringkv_status ringkv_connect_to_relays(const ringkv_config *config, const char *rack, ringkv_client **client);
-/* Blocks until the writers are flushed, and returns their first error. Views keep their
+/* Blocks until the writers are flushed and the sends and conditional writes are complete, and returns the first error that ringkv_wait has not. Views keep their
  * contents, with growing lag. Views and writers must still be closed, before or after. */
 ringkv_status ringkv_close(ringkv_client *client);
 /* Exchanges one tick's messages: sends the writes so far, and returns once the views have what has arrived. It does not wait for the network.
@@ -143,7 +143,7 @@ typedef struct ringkv_scan_options {
 /* Reads the keys under prefix that have a value from the cluster, in key order. It is no snapshot. options may be NULL. */
 ringkv_status ringkv_scan(ringkv_client *client, ringkv_bytes prefix, const ringkv_scan_options *options, ringkv_future **future);
 
-/* Conditional writes of keys without an owner. They need no writer, and concurrent calls have no order. None is applied twice.
+/* Conditional writes of keys without an owner. They need no writer. Those of one key apply in call order, but have no order with a writer's. None is applied twice.
  * The result is one item: with key and version, or after RINGKV_EXISTS or RINGKV_CONFLICT the newest one.
  * ttl_milliseconds is a new time to live, 0 for none, or RINGKV_KEEP_TTL. The version 0.0 matches a key without a value. */
 
@@ -310,8 +310,8 @@ typedef struct ringkv_message {
 ringkv_status ringkv_send(ringkv_client *client, ringkv_bytes address, ringkv_bytes id, ringkv_bytes body, const ringkv_send_options *options, ringkv_future **future);
 /* Is ringkv_send that also waits for the acknowledgement, for the client's timeout. The result is one item, whose value is the reply. */
 ringkv_status ringkv_call(ringkv_client *client, ringkv_bytes address, ringkv_bytes id, ringkv_bytes body, const ringkv_send_options *options, ringkv_future **future);
-/* Delivers the pending and later messages of address. Call it after each successful acquisition of address. A release,
- * a delete, and a failed commit of address with RINGKV_ACK or RINGKV_SEND end the subscription. */
+/* Delivers the pending and later messages of address. Call it after each successful acquisition of address. A release or
+ * a delete that does not fail, and a failed commit of address with RINGKV_ACK or RINGKV_SEND, end the subscription. */
 ringkv_status ringkv_subscribe(ringkv_writer *writer, ringkv_bytes address, ringkv_future **future);
 ringkv_status ringkv_unsubscribe(ringkv_writer *writer, ringkv_bytes address);
 /* Takes the messages that have arrived since the last call. On RINGKV_OK, *future is complete. future must not be NULL. */
