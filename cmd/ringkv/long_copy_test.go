@@ -40,7 +40,7 @@ func TestStreamedExportOutlastsItsSnapshotsAndANode(t *testing.T) {
 		c.addNode(address, "--memory-bytes", "256MiB")
 	}
 	c.run("init").requireSuccess()
-	const keyCount, batchKeyCount = 20_000, 400
+	const keyCount, batchKeyCount, maxWriteCount = 20_000, 400, 80_000
 	zone, writeCount := c.openSetupWriter("zone"), 0
 	getKey := func(index int) string { return strconv.Itoa(index%keyCount) + strings.Repeat("k", 1000) }
 	writeBatch := func() {
@@ -66,7 +66,7 @@ func TestStreamedExportOutlastsItsSnapshotsAndANode(t *testing.T) {
 	summary, err := backup.ExportToStream(t.Context(), backup.ExportConfig{
 		Header: getBackupHeader(current), Source: client.NewCutReader(current, time.Hour, waitTimeout), Logger: slog.Default(),
 		OnProgress: func(int64) {
-			if writeCount < 2*keyCount {
+			if writeCount < maxWriteCount {
 				if writeBatch(); writeCount == keyCount+25*batchKeyCount {
 					c.nodes[0].kill()
 				}
@@ -75,6 +75,7 @@ func TestStreamedExportOutlastsItsSnapshotsAndANode(t *testing.T) {
 	}, output)
 	require.NoError(t, err)
 	require.Greater(t, writeCount, keyCount+16_000)
+	require.Less(t, writeCount, maxWriteCount, "the export ended only after the writes")
 	require.Greater(t, summary.RoundCount, uint64(1))
 
 	restored := startCluster(t, 3, "")

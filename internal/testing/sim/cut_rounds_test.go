@@ -89,8 +89,8 @@ func TestArchivedTTLIsWhatTheNodesHaveLeft(t *testing.T) {
 }
 
 // startManyKeys saves keyCount keys, and returns a function that overwrites or deletes the next count of them.
-func (s *scenario) startManyKeys(keyCount int) (changeKeys func(count int)) {
-	owner, nextIndex := s.startWriter("owner"), 0
+func (s *scenario) startManyKeys(owner *client, keyCount int) (changeKeys func(count int)) {
+	nextIndex := 0
 	for index := range keyCount {
 		s.settings.keys = append(s.settings.keys, fmt.Sprint("q/", index))
 		s.saveThroughClient(owner, history.Put, fmt.Sprint("q/", index))
@@ -106,7 +106,7 @@ func (s *scenario) startManyKeys(keyCount int) (changeKeys func(count int)) {
 // Over the whole copy more keys change than the nodes can remember, and one node dies.
 func TestFirstCutAndResyncAreCompletedByChanges(t *testing.T) {
 	runDirectedSeeds(t, 2, 3, func(drawn *settings) { drawn.node.ChangeSetBytes = 1 << 10 }, func(s *scenario) {
-		changeKeys, w := s.startManyKeys(200), newArchive(s.cluster).addArchiver()
+		changeKeys, w := s.startManyKeys(s.startWriter("owner"), 200), newArchive(s.cluster).addArchiver()
 		w.budgetBytes = 1
 		completeCopy := func(onThirdRound func()) {
 			for roundCount, cutCount := 0, len(w.cuts); len(w.cuts) == cutCount; roundCount++ {
@@ -129,10 +129,11 @@ func TestFirstCutAndResyncAreCompletedByChanges(t *testing.T) {
 	})
 }
 
-// Only c and b are left for the third cut. c has missed the second, and must list what changed before it too.
+// Only c and b are left for the third cut, and b lacks the last changes. c must list them, although it has missed the cut before.
 func TestExportKeepsItsSlotsIfAVoterMissedACutAndAnotherDies(t *testing.T) {
 	runDirected(t, 3, func(s *scenario) {
-		changeKeys, process := s.startManyKeys(8), s.StartProcess("exporter")
+		owner, process := s.startWriter("owner"), s.StartProcess("exporter")
+		changeKeys := s.startManyKeys(owner, 8)
 		records, base := map[string]history.CutRecord{}, cut.NewExport(1)
 		runRound := func() {
 			coordinator := cut.NewCoordinator(cut.Config{Loop: process, Network: process, Ring: s.ring, RequestTimeout: 200 * millisecond})
@@ -159,6 +160,7 @@ func TestExportKeepsItsSlotsIfAVoterMissedACutAndAnotherDies(t *testing.T) {
 		s.Partition([]string{"exporter"}, []string{s.c.address})
 		runRound()
 		s.Heal()
+		s.Partition([]string{s.b.address}, append(listAddressesOf([]*machine{s.a, s.c}), owner.address))
 		changeKeys(3)
 		s.stopNode(s.a, killProcess)
 		runRound()
