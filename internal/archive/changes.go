@@ -72,7 +72,7 @@ type Batch struct {
 // GetCut returns the cut at which b ends.
 func (b *Batch) GetCut() Cut { return b.runs.getCut() }
 
-// Scan yields the newest entry of each key of b, in the order by slot, then key.
+// Scan yields the newest entry of each key of b, in the order by slot, then key. A snapshot also has the recent tombstones with former owners.
 func (b *Batch) Scan(ctx context.Context) iter.Seq2[Entry, error] {
 	selection := b.selection
 	if b.start.partial == b.GetCut().getReference() {
@@ -80,7 +80,10 @@ func (b *Batch) Scan(ctx context.Context) iter.Seq2[Entry, error] {
 			selection.Interval.Start = next
 		}
 	}
-	return b.runs.scan(ctx, selection, b.IsSnapshot)
+	if b.IsSnapshot {
+		return b.runs.scan(ctx, selection, retainedTombstones)
+	}
+	return b.runs.scan(ctx, selection, allTombstones)
 }
 
 func (b *Batch) getEnd() cursor {

@@ -132,11 +132,15 @@ func (s runSet) listCutIDs(after uint64) []uint64 {
 func (a *Archive) writeRun(ctx context.Context, run manifest, inputs runSet) error {
 	partCount := int(min(inputs.getBytes()/int64(filesPerPart*a.limits.FileBytes)+1, maxPartCount, int64(runtime.GOMAXPROCS(0))))
 	writers, partFiles := make([]*FileWriter, partCount), make([][]File, partCount)
+	filter := allTombstones
+	if run.Level == baseLevel {
+		filter = noTombstones
+	}
 	group, groupContext := errgroup.WithContext(ctx)
 	for index := range writers {
 		writers[index] = datafile.NewWriter(a.bucket, runID{run.Level, run.Cut.Sequence}.getFilePrefix(), a.limits)
 		group.Go(func() (err error) {
-			for entry, err := range inputs.scan(groupContext, Selection{Interval: GetPartition(index, partCount)}, run.Level == baseLevel) {
+			for entry, err := range inputs.scan(groupContext, Selection{Interval: GetPartition(index, partCount)}, filter) {
 				if err == nil {
 					err = writers[index].Add(groupContext, entry)
 				}

@@ -162,6 +162,9 @@ func (h *history) drawEntry() Entry {
 	if h.random.IntN(3) > 0 {
 		entry.Owner = record.Writer{Name: fmt.Sprint("zone-", h.random.IntN(3)), Epoch: h.random.Uint64N(9)}
 	}
+	if entry.Version.Counter == 0 {
+		entry.Lineage.FormerOwners[0] = record.HashName(fmt.Sprint(entry.Version))
+	}
 	if entry.IsDeleted = h.random.IntN(4) == 0; entry.IsDeleted {
 		return entry
 	}

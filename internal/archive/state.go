@@ -47,13 +47,24 @@ func (s runSet) getBytes() (byteCount int64) {
 	return byteCount
 }
 
-// scan yields the newest entry of each selected key. A state omits the keys that have neither a value nor an owner.
-func (s runSet) scan(ctx context.Context, selection Selection, isState bool) iter.Seq2[Entry, error] {
+// tombstoneFilter selects the entries with neither a value nor an owner that a scan yields.
+type tombstoneFilter uint8
+
+const (
+	allTombstones tombstoneFilter = iota
+	// retainedTombstones have former owners, and may be younger than record.MinTombstoneRetention.
+	retainedTombstones
+	noTombstones
+)
+
+// scan yields the newest entry of each selected key.
+func (s runSet) scan(ctx context.Context, selection Selection, filter tombstoneFilter) iter.Seq2[Entry, error] {
 	var inputs []datafile.Input
 	source := prefetchedBucket{s.archive.bucket, downloads{}}
 	for _, run := range s.runs {
 		if maps.Copy(source.downloads, run.downloads); len(run.Files) > 0 {
-			inputs = append(inputs, datafile.Input{Files: run.Files, Age: s.getCut().Age - run.Cut.Age})
+			age := s.getCut().Age - run.Cut.Age
+			inputs = append(inputs, datafile.Input{Files: run.Files, Age: age, IsPastRetention: filter == retainedTombstones && age > record.MinTombstoneRetention})
 		}
 	}
 	return func(yield func(Entry, error) bool) {
@@ -61,7 +72,8 @@ func (s runSet) scan(ctx context.Context, selection Selection, isState bool) ite
 			if errors.Is(err, ErrDamaged) {
 				err = s.explainDamage(ctx, err)
 			}
-			if (err != nil || !isState || !entry.IsDeleted || entry.Owner.Name != "") && !yield(entry, err) {
+			isSelected := !entry.IsTombstone() || filter == allTombstones || filter == retainedTombstones && !entry.Lineage.IsZero()
+			if (err != nil || isSelected) && !yield(entry, err) {
 				return
 			}
 		}
@@ -167,5 +179,5 @@ func (s *State) GetCut() Cut { return s.runs.getCut() }
 
 // Scan yields the selected keys that have a value or an owner, in the order by slot, then key. An error is the last element.
 func (s *State) Scan(ctx context.Context, selection Selection) iter.Seq2[Entry, error] {
-	return s.runs.scan(ctx, selection, true)
+	return s.runs.scan(ctx, selection, noTombstones)
 }

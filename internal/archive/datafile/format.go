@@ -34,8 +34,13 @@ type Entry struct {
 	TTL time.Duration
 	// Checksum is copied from the record in the cluster. It covers the record's stored bytes, not Value.
 	Checksum uint32
-	Value    []byte
+	// Lineage is the record's. It is zero in a file of release 0.5.
+	Lineage record.Lineage
+	Value   []byte
 }
+
+// IsTombstone reports whether the key of e has neither a value nor an owner.
+func (e *Entry) IsTombstone() bool { return e.IsDeleted && e.Owner.Name == "" }
 
 // File describes a data file to the manifest that lists it.
 type File struct {

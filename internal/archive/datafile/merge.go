@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv/internal/archive/bucket"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -29,6 +30,8 @@ type Input struct {
 	Files []File
 	// Age is subtracted from each TTL.
 	Age time.Duration
+	// IsPastRetention clears the lineage of each tombstone.
+	IsPastRetention bool
 }
 
 // Selection limits a merge. Its zero value selects everything.
@@ -162,6 +165,9 @@ func Merge(ctx context.Context, source bucket.Bucket, inputs []Input, selection 
 			if entry := cursor.entry; cursor.position != last {
 				if last = cursor.position; entry.TTL > 0 {
 					entry.TTL = max(entry.TTL-cursor.Age, time.Nanosecond)
+				}
+				if cursor.IsPastRetention && entry.IsTombstone() {
+					entry.Lineage = record.Lineage{}
 				}
 				if !selection.OmitsValues && !entry.IsDeleted {
 					if entry.Value, err = cursor.reader.readValue(ctx); err != nil {

@@ -33,6 +33,11 @@ type section struct {
 	buffer   []byte
 }
 
+// getBytes returns block, which is buffered.
+func (s *section) getBytes(block extent) []byte {
+	return s.buffer[block.start-s.buffered.start : block.end-s.buffered.start]
+}
+
 // fileReader iterates over the entries that one file has in an interval.
 type fileReader struct {
 	bucket bucket.Bucket
@@ -47,6 +52,8 @@ type fileReader struct {
 	decoder                  FieldDecoder
 	pageValues               []byte
 	valueOffset, valueLength int
+	// lineages has those of the remaining headers, and is nil if the page has none.
+	lineages []byte
 }
 
 // FileError is an ErrDamaged of the data file Name.
@@ -144,7 +151,7 @@ func (r *fileReader) readBlock(ctx context.Context, source *section, block exten
 			return nil, err
 		}
 	}
-	if data, err = DecodeBlock(source.buffer[block.start-source.buffered.start : block.end-source.buffered.start]); err != nil {
+	if data, err = DecodeBlock(source.getBytes(block)); err != nil {
 		return nil, r.newDamageError(fmt.Errorf("block at offset %d: %w", block.start, err))
 	}
 	return data, nil
@@ -152,8 +159,14 @@ func (r *fileReader) readBlock(ctx context.Context, source *section, block exten
 
 func (r *fileReader) loadHeaders(ctx context.Context) (err error) {
 	r.pageValues, r.valueOffset, r.valueLength = nil, 0, 0
-	r.decoder.Data, err = r.readBlock(ctx, &r.headers, r.pages[0].headers)
-	return err
+	block := r.pages[0].headers
+	if r.decoder.Data, err = r.readBlock(ctx, &r.headers, block); err != nil {
+		return err
+	}
+	if r.lineages, err = decodeLineageFrame(r.headers.getBytes(block)); err != nil {
+		return r.newDamageError(fmt.Errorf("block at offset %d: %w", block.start, err))
+	}
+	return nil
 }
 
 // readEntry returns the next entry of the selected pages, without its value.
@@ -168,7 +181,7 @@ func (r *fileReader) readEntry(ctx context.Context) (entry Entry, isFound bool, 
 		}
 	}
 	r.valueOffset += r.valueLength
-	if entry, r.valueLength = readHeader(&r.decoder); r.decoder.IsInvalid {
+	if entry, r.valueLength = readHeader(&r.decoder); r.decoder.IsInvalid || !r.readLineage(&entry.Lineage) {
 		return Entry{}, false, r.newDamageError(errors.New("a header is malformed"))
 	}
 	return entry, true, nil

@@ -33,8 +33,8 @@ type Writer struct {
 	next                             File
 	valueBlocks, headerBlocks, index []byte
 	// The next page.
-	firstPosition   wire.ScanPosition
-	headers, values []byte
+	firstPosition             wire.ScanPosition
+	headers, lineages, values []byte
 }
 
 // NewWriter returns a Writer whose files have random names that start with namePrefix.
@@ -63,7 +63,7 @@ func (w *Writer) Add(ctx context.Context, entry Entry) error {
 		w.next.FirstKey = []byte(entry.Key)
 	}
 	w.headers, w.values = appendHeader(w.headers, &entry), append(w.values, entry.Value...)
-	if len(w.headers)+len(w.values) < w.limits.PageBytes {
+	if w.lineages = entry.Lineage.AppendTo(w.lineages); len(w.headers)+len(w.lineages)+len(w.values) < w.limits.PageBytes {
 		return nil
 	}
 	if w.endPage(); len(w.valueBlocks)+len(w.headerBlocks) < w.limits.FileBytes {
@@ -74,10 +74,10 @@ func (w *Writer) Add(ctx context.Context, entry Entry) error {
 
 func (w *Writer) endPage() {
 	headerOffset, valueOffset := len(w.headerBlocks), len(w.valueBlocks)
-	w.headerBlocks, w.valueBlocks = AppendBlock(w.headerBlocks, w.headers), AppendBlock(w.valueBlocks, w.values)
+	w.headerBlocks, w.valueBlocks = AppendBlock(appendLineageFrame(w.headerBlocks, w.lineages), w.headers), AppendBlock(w.valueBlocks, w.values)
 	w.index = appendString(appendIntegers(w.index, uint64(w.firstPosition.Slot)), w.firstPosition.Key)
 	w.index = appendIntegers(w.index, uint64(len(w.headerBlocks)-headerOffset), uint64(len(w.valueBlocks)-valueOffset))
-	w.headers, w.values = w.headers[:0], w.values[:0]
+	w.headers, w.lineages, w.values = w.headers[:0], w.lineages[:0], w.values[:0]
 }
 
 func (w *Writer) endFile(ctx context.Context) error {

@@ -200,11 +200,11 @@ func getPageBytes(entry *archive.Entry) int {
 // convertEntry makes an ephemeral key absent, since its writer does not run in the standby.
 func convertEntry(archived *archive.Entry) follower.Entry {
 	if archived.IsEphemeral {
-		return follower.Entry{Key: archived.Key}
+		return follower.Entry{Key: archived.Key, Lineage: archived.Lineage}
 	}
-	entry := follower.Entry{Key: archived.Key, Owner: archived.Owner}
+	entry := follower.Entry{Key: archived.Key, Owner: archived.Owner, Lineage: record.Lineage{FormerOwners: archived.Lineage.FormerOwners}}
 	if !archived.IsDeleted {
-		entry.TTL = archived.TTL
+		entry.TTL, entry.Lineage.Author = archived.TTL, archived.Lineage.Author
 		if entry.Value, entry.IsCompressed = record.CompressValue(archived.Value); entry.Value == nil {
 			entry.Value = []byte{}
 		}

@@ -155,7 +155,7 @@ func (l *lane) WriteChanges(records []record.Record, done func()) {
 }
 
 func (l *lane) convertRecord(changed *record.Record) (entry archive.Entry, err error) {
-	entry = archive.Entry{Key: changed.Key, Version: changed.Version, Owner: changed.Owner, Checksum: changed.Checksum, IsDeleted: !changed.IsLive()}
+	entry = archive.Entry{Key: changed.Key, Version: changed.Version, Owner: changed.Owner, Lineage: changed.Lineage, Checksum: changed.Checksum, IsDeleted: !changed.IsLive()}
 	if entry.IsDeleted {
 		return entry, nil
 	}

@@ -36,8 +36,9 @@ type Cut struct {
 
 // Entry is the record of a key at a cut.
 type Entry struct {
-	Key   string
-	Owner record.Writer
+	Key     string
+	Owner   record.Writer
+	Lineage record.Lineage
 	// Value holds the stored bytes, and is nil for an absent key.
 	Value        []byte
 	IsCompressed bool
@@ -61,7 +62,7 @@ func (f *Follower) writeEntries(entries []Entry, done func(error)) {
 		onResult := func(result writer.Result) { handleResult(group[0].Key, result.Err) }
 		members := make([]writer.Operation, len(group))
 		for index, entry := range group {
-			members[index] = writer.NewCopy(entry.Key, entry.Value, entry.IsCompressed, writer.Timer{TTL: entry.TTL}, entry.Owner, onResult)
+			members[index] = writer.NewCopy(entry.Key, entry.Value, entry.IsCompressed, writer.Timer{TTL: entry.TTL}, entry.Owner, entry.Lineage, onResult)
 		}
 		remainingCount++
 		if commit := (&writer.Operation{Handler: writer.HandlerFunc(onResult)}); len(members) == 1 {

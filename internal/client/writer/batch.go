@@ -136,7 +136,7 @@ func (b *batch) assignVersions(identity record.Writer, key *keyState, first *Ope
 		b.releaseGenerations = append(b.releaseGenerations[max(len(b.releaseGenerations)-maxUncertainProposals, 0):], version.Generation)
 	}
 	if copied, isCopy := b.tail.Handler.(copyHandler); isCopy {
-		b.record.Owner, b.record.Lineage = copied.owner, record.Lineage{}
+		b.record.Owner, b.record.Lineage = copied.owner, copied.lineage
 	}
 }
 

@@ -133,7 +133,8 @@ func (r *differenceReader) readAhead(source *bufferedCursor) {
 		source.Start, source.isReading = page.Interval.End, false
 		if source.mode != modeChanges {
 			r.chargePage(page)
-			page.removeAbsentKeys()
+			// A standby needs the former owners in a retained tombstone.
+			page.removeRecords((*record.Header).IsPurgeable)
 		}
 		if len(page.Records) > 0 || source.mode != modeChanges {
 			source.pages = append(source.pages, page)

@@ -167,8 +167,8 @@ func (p *Page) truncateAt(end wire.ScanPosition) (rest Page) {
 // IsAbsent reports whether the key of header has neither a value nor an owner.
 func IsAbsent(header *record.Header) bool { return !header.IsLive() && header.Owner.Name == "" }
 
-func (p *Page) removeAbsentKeys() {
-	p.Records = slices.DeleteFunc(p.Records, func(listed record.Record) bool { return IsAbsent(&listed.Header) })
+func (p *Page) removeRecords(isRemoved func(*record.Header) bool) {
+	p.Records = slices.DeleteFunc(p.Records, func(listed record.Record) bool { return isRemoved(&listed.Header) })
 }
 
 func (r *pairReader) handleFailure(source *cursor, voter *link, isPinned bool, cause error, retry func()) {

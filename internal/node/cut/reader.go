@@ -92,7 +92,7 @@ func (r *reader) deliverPage(source *cursor, page Page) {
 	source.Start = page.Interval.End
 	r.isYielding = r.isYielding || r.selection.Yields && page.NeedsNewCut
 	if r.selection.Since == (wire.CutNumber{}) {
-		page.removeAbsentKeys()
+		page.removeRecords(IsAbsent)
 	}
 	r.onPage(page, func() {
 		if !r.isActive() {

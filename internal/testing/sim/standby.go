@@ -252,7 +252,7 @@ func (r *standbyRun) checkTag(cl *client, observer standbyObserver, items []view
 	r.failf("%s read %+v, which no cut has", cl.address, items)
 }
 
-// checkPromotedKeys requires every voter to reach the promoted cut, with its owners and no lineage.
+// checkPromotedKeys requires every voter to reach the promoted cut, with its owners and lineages. The retention of a tombstone may have ended.
 func (r *standbyRun) checkPromotedKeys() {
 	for _, key := range r.settings.keys {
 		expected := r.primary.getEntry(r.promotedSequence, key)
@@ -264,7 +264,8 @@ func (r *standbyRun) checkPromotedKeys() {
 				state, _ := voter.node.GetStore().Get(key)
 				saved := state.Saved
 				return len(state.Pending) > 0 || saved.IsLive() != (expected.Value != nil) || saved.Checksum != record.ComputeChecksum(expected.Value) ||
-					saved.Owner != expected.Owner || saved.Expiry.TTL != expected.TTL || !saved.Lineage.IsZero()
+					saved.Owner != expected.Owner || saved.Expiry.TTL != expected.TTL ||
+					saved.Lineage != expected.Lineage && !saved.IsVacant()
 			})
 		})
 	}

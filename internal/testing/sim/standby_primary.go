@@ -77,6 +77,9 @@ func (p *primaryModel) runWrites() {
 			written.Value = fmt.Appendf(nil, "%d %*s", len(p.writes[key]), c.random.IntN(c.settings.maxPaddingBytes), "")
 			written.TTL = pickElement(c.random, 0, 0, 0, 0, 0, 0, longTTL, c.settings.faultDuration)
 		}
+		if c.random.IntN(4) == 0 {
+			written.Lineage.FormerOwners[0] = record.HashName(fmt.Sprint("former-", len(p.writes[key])))
+		}
 		if c.random.IntN(3) > 0 {
 			p.writes[key] = append(p.writes[key], written)
 		}
