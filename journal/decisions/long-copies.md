@@ -60,11 +60,25 @@ A cut that has no reading in common with the last, as the first of 0.6, makes al
 Summing a measured difference for each cut would add up its errors, 172,800 times a day. A manifest instead has the offsets of up to eight clocks, which are never adjusted. Snapshots are not opened at one instant,
 so a stored TTL gains the time that their round took, and 300 ms. With 100 ms, 3 of about 60 runs of the test read a later deadline from another voter after a full stop: voters adopt a deadline only if it is 250 ms earlier.
 
+## Checks
+
+Processes ran on a shared machine with a load average of 60 to 100, once for each figure. The load is 10,000 writes/s to 150,000 keys, on three nodes of 256 MiB.
+
+| check | result |
+|---|---|
+| First cut of 200 MB behind 80 Mbit/s | 35 and 38 s, and 32 s if the writes go to 1,000 keys. 0.5 had none in 60 s |
+| Export of the same to the bucket | 19 and 22 rounds, 197 MiB |
+| First cut of 100 MB, while a node and then the coordinator are killed | 23 s, with 114 MB uploaded. After a later resync every version equaled the cluster's |
+| Export of 10 MB to a pipe of 1 MB/s; of 60 KB/s | 10 rounds in 14 s; an error that names the destination, after 103 s |
+| With no load, an upgrade from 0.5 of each node, and then each worker, beside a follower of 0.5 | Both releases exported after each node. The first coordinator of 0.6 corrected a TTL from 6.3 s too long to 0.4 s, and the follower went on |
+| The simulator | No violation in 5,000 seeds. The last 2,000 had 1,377 backups of several rounds and 312 incomplete cuts |
+
 ## Cost and what remains
 
 - While a copy runs, the destination takes the changes of the copied slots too. A backup of several rounds is larger, is of an instant near its end, and is read twice in each pass of `import`, which holds a page of each round.
 - The changed keys of exports and of an incomplete archive take up to half of a node's free memory, and each save during one pays for an insertion. Changed keys now count against the limit of snapshots.
 - If two voters of a range both forget their changes, an export copies that range again. The archive compares its headers.
+- An export's open pages, up to 32 MiB, and one part of an upload must be written before the nodes forget their changes. That is minutes at the design load, and about 7 s in the checks above (both computed). A destination that stalls for longer makes it copy again, and fail at the fourth time.
 - One slot, and so one tag, must still be read within the life of a snapshot.
 - After an outage of a range, all its keys with a TTL are stored again, and appear in the change stream with their old versions.
 - An outage of the workers now counts toward `--retention` and `--thin-after`, for as long as the nodes keep their changes, which is 2 hours at most.
