@@ -81,3 +81,16 @@ func TestStatusOfADamagedArchiveNamesTheLastIntactCut(t *testing.T) {
 	require.Contains(t, status.stdout.String(), "newest cut      1, of "+intactTime)
 	require.Contains(t, status.stdout.String(), filepath.Base(files[0]))
 }
+
+func TestWorkerWithoutItsBucketLeavesUntilThatReturns(t *testing.T) {
+	t.Parallel()
+	c, url, link := startCluster(t, 3, ""), t.TempDir(), filepath.Join(t.TempDir(), "mount")
+	coordinator := c.startWorker(url)
+	require.NoError(t, os.Symlink(url, link))
+	isolated := c.startWorker(link)
+	require.NoError(t, os.Remove(link))
+	isolated.waitForLog("reach the bucket")
+	waitUntil(t, "one worker remains", func() bool { return coordinator.getMetric("workers") == 1 })
+	require.NoError(t, os.Symlink(url, link))
+	waitUntil(t, "both workers run", func() bool { return coordinator.getMetric("workers") == 2 })
+}

@@ -159,6 +159,10 @@ func (w *Worker) getShare() (workerIndex, workerCount int) {
 
 // runMembership joins the workers as their newest, and returns why that membership has ended.
 func (w *Worker) runMembership(ctx context.Context) error {
+	// A member gets shares and merges, which the others would have to wait for.
+	if _, err := w.archive.GetNewestSequence(ctx); err != nil {
+		return fmt.Errorf("reach the bucket: %w", err)
+	}
 	joined, err := joinWorkers(ctx, w.client, w.archive.GetID())
 	if err != nil {
 		return fmt.Errorf("join the other workers: %w", err)
@@ -180,12 +184,12 @@ func (w *Worker) runMembership(ctx context.Context) error {
 }
 
 // followCoordinator writes the shares that it is assigned, until this worker is the coordinator or is no member.
-// It fails when ctx ends, or if the coordinator's cuts do not arrive in this worker's bucket.
+// It fails when ctx ends, or if the coordinator's cuts do not arrive in this worker's bucket, or that keeps failing.
 func (w *Worker) followCoordinator(ctx context.Context, joined *member) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	// missingCuts belongs to the one running share.
-	missingCuts := map[uint64]bool{}
+	// These belong to the one running share. failureCount counts the checks in a row that had no answer, from failureTime on.
+	missingCuts, failureCount, failureTime := map[uint64]bool{}, 0, time.Time{}
 	var current assignment
 	var share sync.WaitGroup
 	cancelShare := func() {}
@@ -206,9 +210,16 @@ func (w *Worker) followCoordinator(ctx context.Context, joined *member) error {
 				switch err := w.answerAssignment(shareContext, joined, &next); {
 				case err == nil:
 					clear(missingCuts)
+					failureCount = 0
 				case errors.Is(err, archive.ErrDamaged):
 					if missingCuts[next.BaseSequence] = true; len(missingCuts) > maxMissingCuts {
 						stop(fmt.Errorf("%w; this URL lacks their cuts, so it is a copy of their archive: %w", errOtherArchive, err))
+					}
+				default:
+					if failureCount++; failureCount == 1 {
+						failureTime = time.Now()
+					} else if failureCount >= resignFailureCount && time.Since(failureTime) >= resignDelay {
+						stop(fmt.Errorf("its bucket has not answered in %d rounds: %w", failureCount, err))
 					}
 				}
 			})

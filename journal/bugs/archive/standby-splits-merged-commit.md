@@ -22,7 +22,7 @@ The run was repeated with a build of 0.5 that logs each split, and with the two 
 
 | build | splits | partial reads |
 |---|---|---|
-| 0.5 | In 4 merges of 2 to 23 cuts, and in 1 single cut | Each at the time of a split, with keys 1 to 60 commits apart |
+| 0.5 | In 4 merges of 2 to 23 cuts, and in 1 single cut | Those printed came at the times of splits, with keys 1 to 60 commits apart |
 | With the fix | In none of 1,809 merges, and in 5 single cuts | Only at the times of those cuts, as far as the checker printed them |
 
 Each delivered message leaves up to three deleted keys, so a tag can pass 256 changes between two commits of its player. The small distances came just after faults, when outboxes probably delivered a backlog.
