@@ -109,7 +109,7 @@ func (a *Archive) Changes(ctx context.Context, config ChangesConfig) iter.Seq2[B
 			return
 		}
 		for core, err := range a.core.ReadChanges(ctx, archive.ChangesConfig{
-			After: string(config.After), StartTime: config.StartTime, Follows: !config.EndsAtNewestCut, Incarnation: config.Incarnation,
+			After: string(config.After), StartTime: config.StartTime, Follows: !config.EndsAtNewestCut, Incarnation: config.Incarnation, IncludesAdoptedKeys: true,
 			Selection: archive.Selection{Prefix: config.Prefix, Interval: archive.GetPartition(config.Partition, count)},
 		}) {
 			var batch Batch

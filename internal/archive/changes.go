@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/archive/bucket"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
@@ -48,6 +49,8 @@ type ChangesConfig struct {
 	Follows bool
 	// Incarnation is one that the consumer accepts after a RecoveredError.
 	Incarnation uint64
+	// IncludesAdoptedKeys adds to a batch the keys that an adoption has given to another name without a write. Such batches cannot be appended.
+	IncludesAdoptedKeys bool
 	// ReadClock, if set, gives the times of the Observations.
 	ReadClock func() time.Duration
 }
@@ -67,6 +70,8 @@ type Batch struct {
 	runs        runSet
 	selection   Selection
 	start       cursor
+	// newAdoptions has those of the cut that the consumer may not know, by name. It is empty without ChangesConfig.IncludesAdoptedKeys.
+	newAdoptions map[string]record.Adoptions
 }
 
 // GetCut returns the cut at which b ends.
@@ -83,7 +88,11 @@ func (b *Batch) Scan(ctx context.Context) iter.Seq2[Entry, error] {
 	if b.IsSnapshot {
 		return b.runs.scan(ctx, selection, retainedTombstones)
 	}
-	return b.runs.scan(ctx, selection, allTombstones)
+	changes := b.runs.scan(ctx, selection, allTombstones)
+	if len(b.newAdoptions) > 0 {
+		return uniteScans(changes, b.scanAdoptedKeys(ctx, selection))
+	}
+	return changes
 }
 
 func (b *Batch) getEnd() cursor {
@@ -130,7 +139,8 @@ type changeReader struct {
 	position cursor
 	// started is the cut of which the consumer had a part at first. Its keys may have that cut's values until a batch passes it.
 	started cutReference
-	owners  ownerTable
+	// owners is the table of the last batch, or of a cut up to the first position.
+	owners ownerTable
 	// newest is the last cut that is known to exist, and isNewestKnown whether a catalog was read.
 	newest        uint64
 	isNewestKnown bool
@@ -144,6 +154,9 @@ func (a *Archive) ReadChanges(ctx context.Context, config ChangesConfig) iter.Se
 		reader := changeReader{archive: a, config: config, position: position, started: position.partial}
 		if err == nil {
 			err = reader.checkCursor(ctx)
+		}
+		if err == nil && config.IncludesAdoptedKeys {
+			reader.owners, err = a.readOwnersUpTo(ctx, position.complete.sequence)
 		}
 		for err == nil && (config.Follows || !reader.isNewestKnown || reader.position.complete.sequence < reader.newest) {
 			var next []runSet
@@ -222,10 +235,14 @@ func (r *changeReader) startBatch(ctx context.Context, runs runSet) (batch *Batc
 	if previous.sequence > 0 && cut.Incarnation > r.position.incarnation && cut.Incarnation != r.config.Incarnation {
 		return nil, &RecoveredError{cut.Incarnation}
 	}
-	if r.owners, err = r.archive.readOwners(ctx, cut, r.owners); err != nil {
+	known := r.owners
+	if r.owners, err = r.archive.readOwners(ctx, cut, known); err != nil {
 		return nil, err
 	}
 	batch = &Batch{ownerTable: r.owners, IsSnapshot: previous.sequence == 0, Observation: r.observation, runs: runs, selection: r.config.Selection, start: r.position}
+	if r.config.IncludesAdoptedKeys && !batch.IsSnapshot {
+		batch.newAdoptions = r.owners.listAdoptionsSince(known)
+	}
 	r.position = batch.getEnd()
 	return batch, nil
 }

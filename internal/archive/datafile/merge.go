@@ -41,6 +41,8 @@ type Selection struct {
 	Prefix   string
 	// OmitsValues leaves every Value nil, and reads none.
 	OmitsValues bool
+	// IsOwnerSelected, unless nil, is asked of the newest entry of each key, before its value is read.
+	IsOwnerSelected func(record.Writer) bool
 }
 
 // getInterval narrows Interval to the slot of a prefix with a whole tag, since all of its keys have that tag.
@@ -118,10 +120,10 @@ func (h *cursorHeap) Pop() any {
 }
 
 // openCursors returns a cursor for each of inputs that has a selected entry.
-func openCursors(ctx context.Context, source bucket.Bucket, inputs []Input, interval wire.ScanInterval, prefix string) (cursors cursorHeap, err error) {
+func openCursors(ctx context.Context, source bucket.Bucket, inputs []Input, interval wire.ScanInterval, selection Selection) (cursors cursorHeap, err error) {
 	template := fileReader{bucket: source, maxReadBytes: min(maxReadBytes, readAheadBytes/int64(max(len(inputs), 1)))}
-	// Without a prefix nearly every block is needed.
-	if template.firstReadBytes = template.maxReadBytes; prefix != "" {
+	// Without a prefix or an owner nearly every block is needed.
+	if template.firstReadBytes = template.maxReadBytes; selection.Prefix != "" || selection.IsOwnerSelected != nil {
 		template.firstReadBytes = minReadBytes
 	}
 	opened := make([]*inputCursor, len(inputs))
@@ -132,7 +134,7 @@ func openCursors(ctx context.Context, source bucket.Bucket, inputs []Input, inte
 		input.Files = files[sort.Search(len(files), func(index int) bool { return files[index].GetLastPosition().Compare(interval.Start) >= 0 }):]
 		group.Go(func() error {
 			cursor := &inputCursor{Input: input, rank: rank, template: template}
-			isFound, err := cursor.advance(ctx, interval, prefix)
+			isFound, err := cursor.advance(ctx, interval, selection.Prefix)
 			if isFound {
 				opened[rank] = cursor
 			}
@@ -158,12 +160,12 @@ func Merge(ctx context.Context, source bucket.Bucket, inputs []Input, selection 
 		if interval.Start.Compare(interval.End) >= 0 {
 			return
 		}
-		cursors, err := openCursors(ctx, source, inputs, interval, selection.Prefix)
+		cursors, err := openCursors(ctx, source, inputs, interval, selection)
 		// No key has that slot, while "" is a key.
 		for last := (wire.ScanPosition{Slot: ring.SlotCount}); err == nil && len(cursors) > 0; {
 			cursor := cursors[0]
-			if entry := cursor.entry; cursor.position != last {
-				if last = cursor.position; entry.TTL > 0 {
+			if entry := cursor.entry; cursor.position != last && (selection.IsOwnerSelected == nil || selection.IsOwnerSelected(entry.Owner)) {
+				if entry.TTL > 0 {
 					entry.TTL = max(entry.TTL-cursor.Age, time.Nanosecond)
 				}
 				if cursor.IsPastRetention && entry.IsTombstone() {
@@ -180,6 +182,7 @@ func Merge(ctx context.Context, source bucket.Bucket, inputs []Input, selection 
 					return
 				}
 			}
+			last = cursor.position
 			var isFound bool
 			if isFound, err = cursor.advance(ctx, interval, selection.Prefix); isFound {
 				heap.Fix(&cursors, 0)
