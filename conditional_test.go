@@ -201,4 +201,17 @@ func TestUnsentConditionalWriteEndsAtTheTimeoutDespiteALaterDeadline(t *testing.
 		require.ErrorIs(t, err, ringkv.ErrUnavailable)
 	}
 	require.NoError(t, ctx.Err())
+	require.EqualValues(t, 5, client.Stats().FailedWrites)
+}
+
+func TestUnmetConditionIsNoFailedWrite(t *testing.T) {
+	client, zone := startWriter(t, ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}, "zone")
+	requirePut(t, zone, "key", "value")
+	_, err := zone.Put(t.Context(), "key", nil, ringkv.IfAbsent())
+	require.ErrorIs(t, err, ringkv.ErrExists)
+	_, err = zone.Delete(t.Context(), "absent", ringkv.IfExists())
+	require.ErrorIs(t, err, ringkv.ErrNotFound)
+	_, err = client.Create(t.Context(), "key", nil)
+	require.ErrorIs(t, err, ringkv.ErrExists)
+	require.Zero(t, client.Stats().FailedWrites)
 }

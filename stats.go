@@ -36,7 +36,8 @@ type Stats struct {
 	// CrossRackBytes is the part of both that was exchanged with nodes or relays outside Config.Rack. It is zero without a rack.
 	CrossRackBytes uint64
 
-	// SavedWrites and FailedWrites count the calls that passed validation, Acquire included.
+	// SavedWrites and FailedWrites count the calls that passed validation, Acquire included. An unmet condition, or a refusal
+	// of a conditional write for the state of its key, is no failure.
 	SavedWrites, FailedWrites uint64
 	// CoalescedWrites is the part of SavedWrites that a later write replaced before it was sent.
 	CoalescedWrites uint64

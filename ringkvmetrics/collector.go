@@ -39,7 +39,7 @@ func NewCollector(client *ringkv.Client, views ...*ringkv.View) prometheus.Colle
 		func(s *snapshot) float64 { return s.HedgeDelay.Seconds() })
 	c.AddCounter("saved_writes", "Writes and acquisitions that were saved.", func(s *snapshot) float64 { return float64(s.SavedWrites) })
 	c.AddHistogram("save_seconds", "Time that those took, with their queueing and retries.", func(s *snapshot) *latency.Histogram { return (*latency.Histogram)(&s.SaveLatency) })
-	c.AddCounter("failed_writes", "Writes and acquisitions that failed.", func(s *snapshot) float64 { return float64(s.FailedWrites) })
+	c.AddCounter("failed_writes", "Writes and acquisitions that failed, other than for an unmet condition.", func(s *snapshot) float64 { return float64(s.FailedWrites) })
 	c.AddCounter("coalesced_writes", "Writes replaced by a later one before they were sent.", func(s *snapshot) float64 { return float64(s.CoalescedWrites) })
 	c.AddCounter("sent_value_bytes", "Bytes of values in writes, after compression or as deltas.", func(s *snapshot) float64 { return float64(s.SentValueBytes) })
 	c.AddCounter("hedges", "Requests sent to a second replica because the first was slow.", func(s *snapshot) float64 { return float64(s.Hedges) })

@@ -138,10 +138,10 @@ func (c *Client) Submit(call *Call) {
 		c.completeCall(call, Result{Err: fmt.Errorf("%w: key of %d bytes exceeds the limit of %d", session.ErrTooLarge, len(call.Key), record.MaxKeyBytes)})
 		return
 	case c.config.Session.GetRing().FormatVersion < wire.FormatVersion5:
-		c.completeCall(call, Result{Err: fmt.Errorf("%w: a conditional write needs every node to run 0.5 or later", session.ErrUnavailable)})
+		c.failCall(call, fmt.Errorf("%w: a conditional write needs every node to run 0.5 or later", session.ErrUnavailable))
 		return
 	case c.config.Session.GetRing().Standby.IsFollowing:
-		c.completeCall(call, Result{Err: session.ErrStandby})
+		c.failCall(call, session.ErrStandby)
 		return
 	case c.id == 0:
 		c.id = c.config.Loop.Random().Uint64() | 1
@@ -174,6 +174,14 @@ func (c *Client) scheduleSendTimeout(call *Call) {
 func (c *Client) Cancel(call *Call, cause error) {
 	if !call.isDone {
 		c.updaters[call.Key].cancelCall(call, cause)
+	}
+}
+
+// failCall completes call with cause, which is no decision about its key.
+func (c *Client) failCall(call *Call, cause error) {
+	if !call.isDone {
+		c.config.Dispatcher.CountFailure(cause)
+		c.completeCall(call, Result{Err: cause})
 	}
 }
 

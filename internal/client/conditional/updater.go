@@ -192,7 +192,7 @@ func (u *updater) failUncertainCalls(hidden ...*attempt) {
 	for _, sent := range hidden {
 		for _, pending := range sent.outcomes {
 			if pending.isWrite {
-				u.client.completeCall(pending.call, Result{Err: outcome.NewUnknownError(errHidden)})
+				u.client.failCall(pending.call, outcome.NewUnknownError(errHidden))
 			}
 		}
 	}
@@ -288,7 +288,7 @@ func (u *updater) failCall(call *Call, cause error) {
 	if u.mayBeAppended(call) {
 		cause = outcome.NewUnknownError(cause)
 	}
-	u.client.completeCall(call, Result{Err: cause})
+	u.client.failCall(call, cause)
 }
 
 func (u *updater) cancelCall(call *Call, cause error) {

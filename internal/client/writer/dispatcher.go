@@ -22,6 +22,7 @@ package writer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -146,6 +147,13 @@ func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer,
 		d.writers = append(d.writers, newWriter(d, opened, adoptions, options))
 		done(d.writers[len(d.writers)-1], nil)
 	})
+}
+
+// CountFailure follows a call that has ended with err. An unmet condition is an answer, and no failure.
+func (d *Dispatcher) CountFailure(err error) {
+	if !errors.Is(err, ErrExists) && !errors.Is(err, ErrNotFound) {
+		d.stats.FailedWrites++
+	}
 }
 
 // GetStats returns the current counters.

@@ -261,8 +261,8 @@ func (w *Writer) completeOperation(operation *Operation, result Result) {
 	if result.Err == nil {
 		w.dispatcher.stats.SavedWrites++
 		w.dispatcher.stats.SaveLatency.Add(w.dispatcher.loop.Now() - operation.submittedAt)
-	} else {
-		w.dispatcher.stats.FailedWrites++
+	} else if operation.Kind != KindProposal {
+		w.dispatcher.CountFailure(result.Err)
 	}
 	for member := range operation.ListMembers {
 		if member.isExplicitAcquisition() {
