@@ -25,7 +25,7 @@ type scanDelivery struct {
 	writer *Writer
 	// laterWrites has the keys whose values are yet to be delivered. It is nil if the program gets no values. writer.mutex guards it.
 	laterWrites map[string]laterWrite
-	// confirmations has the writer.Result.Confirmation of each yielded key that is yet to be delivered.
+	// confirmations has the confirmation of each lost or blocked key that is yielded, and yet to be delivered.
 	confirmations map[string]*writer.Operation
 }
 
@@ -91,7 +91,7 @@ func (d *scanDelivery) recordWrite(operation *writer.Operation) {
 	}
 }
 
-// setConfirmation follows an acquisition of key whose writer.Result has confirmation, which may be nil.
+// setConfirmation follows an acquisition of key. confirmation is nil unless the key is lost or blocked.
 func (d *scanDelivery) setConfirmation(key string, confirmation *writer.Operation) {
 	if delete(d.confirmations, key); confirmation != nil {
 		d.confirmations[key] = confirmation

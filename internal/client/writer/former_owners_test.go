@@ -296,7 +296,8 @@ func TestConfirmationEndsNoLaterLoss(t *testing.T) {
 	c.requireResults(w, "put k a", nil)
 	resume := func(value string) *writer.Operation {
 		c.overwrite("k", value, otherWriter)
-		return c.runOperation(w, &writer.Operation{Kind: writer.KindResume, Key: "k", IsProvisional: true}).Confirmation
+		resumption := &writer.Operation{Kind: writer.KindResume, Key: "k", IsProvisional: true}
+		return resumption.NewConfirmation(c.runOperation(w, resumption))
 	}
 	first, second := resume("first"), resume("second")
 	require.ErrorIs(t, c.runOperation(w, first).Err, writer.ErrNotOwner)

@@ -17,10 +17,10 @@ type Result struct {
 	Version record.Version
 	// WasLive reports whether the key had a value before the operation.
 	WasLive bool
+	// NeedsConfirmation says that the key of a provisional resumption is lost or blocked.
+	NeedsConfirmation bool
 	// Acquired is the record that an acquisition or KindReleaseKeepingValue saved.
 	Acquired *record.Record
-	// Confirmation, unless nil, makes the key of a provisional resumption writable. Submit it once the application has the value.
-	Confirmation *Operation
 }
 
 // Handler receives the Result of an Operation, once, on the loop. It may be called
@@ -78,7 +78,7 @@ type Operation struct {
 	IsNeverCancelled bool
 	// IsInternal marks a write that the application has not made, for which no Flush waits.
 	IsInternal bool
-	// IsProvisional marks a KindResume whose result the application may never get. A lost or blocked key stays so until Result.Confirmation.
+	// IsProvisional marks a KindResume whose result the application may never get. A lost or blocked key stays so until its NewConfirmation is submitted.
 	IsProvisional bool
 
 	// isSuperseded marks an operation whose Value counts in Dispatcher.supersededBytes, or is freed if isValueFreed.
@@ -95,7 +95,7 @@ type Operation struct {
 	sequence      uint64
 	// commit is set in an operation with members, and in each of them.
 	commit *commit
-	// confirmed is set in a Result.Confirmation.
+	// confirmed is set in a result of NewConfirmation.
 	confirmed *provisionalRead
 	// buffer holds Value after CopyValue.
 	buffer *values.Buffer

@@ -2,7 +2,6 @@ package writer
 
 import (
 	"github.com/helmsgate/ringkv/internal/client/writer/ownership"
-	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
 // A scan acquires keys ahead of its caller, which may stop before it gets them. So its resumptions are provisional: the record of a
@@ -17,11 +16,12 @@ type provisionalRead struct {
 	value    ownership.DeliveredValue
 }
 
-// newConfirmation returns Result.Confirmation for resumption, which has saved acquired. It has no Handler yet.
-func (w *Writer) newConfirmation(resumption *Operation, acquired *record.Header) *Operation {
-	if !acquired.HasFormerOwner(w.identity.Name) && !w.IsBlocked(resumption.Key) {
+// NewConfirmation returns the operation that makes the key of o, a provisional resumption that has ended with result, writable.
+// It is nil unless result.NeedsConfirmation, and has no Handler yet. Submit it once the application has the value.
+func (o *Operation) NewConfirmation(result Result) *Operation {
+	if !result.NeedsConfirmation {
 		return nil
 	}
-	value := ownership.DeliveredValue{Length: acquired.ValueLength, Checksum: acquired.Checksum}
-	return &Operation{Kind: KindResume, Key: resumption.Key, confirmed: &provisionalRead{resumption.sequence, value}}
+	value := ownership.DeliveredValue{Length: result.Acquired.ValueLength, Checksum: result.Acquired.Checksum}
+	return &Operation{Kind: KindResume, Key: o.Key, confirmed: &provisionalRead{o.sequence, value}}
 }

@@ -270,7 +270,7 @@ func (w *Writer) completeOperation(operation *Operation, result Result) {
 		}
 	}
 	if operation.IsProvisional && result.Err == nil {
-		result.Confirmation = w.newConfirmation(operation, &result.Acquired.Header)
+		result.NeedsConfirmation = result.Acquired.HasFormerOwner(w.identity.Name) || w.IsBlocked(operation.Key)
 	}
 	operation.Handler.HandleResult(result)
 	if !operation.IsInternal {
