@@ -82,10 +82,14 @@ func TestStockOfOneHundredSellsOneHundred(t *testing.T) {
 
 // serveShop sells the stock at address, one for each message, until ctx ends.
 func serveShop(ctx context.Context, t *testing.T, zone *redis.Client, address string, stock int) {
+	var cursor any = 0
 	for ctx.Err() == nil {
-		messages, err := zone.Do(t.Context(), "RKV.RECEIVE", "BLOCK", 50).Slice()
-		assert.NoError(t, err)
-		for _, message := range messages {
+		received, err := zone.Do(t.Context(), "RKV.RECEIVE", cursor, "BLOCK", 50).Slice()
+		if !assert.NoError(t, err) {
+			return
+		}
+		cursor = received[0]
+		for _, message := range received[1].([]any) {
 			reply := "sold out"
 			if stock > 0 {
 				stock, reply = stock-1, "sold"

@@ -12,7 +12,7 @@ import (
 func TestEntryThatIsListedAfterItsAbsentMarkerIsDelivered(t *testing.T) {
 	const payee = "z/{payee}"
 	runDirected(t, 3, func(s *scenario) {
-		e := &messageExchange{cluster: s.cluster, players: []string{payee}, isStopped: true}
+		e := &messageExchange{cluster: s.cluster, tokens: map[string]string{}, players: []string{payee}, isStopped: true}
 		z := e.openZone(s.startClient(), "zone")
 		s.requireThat("the open", func() bool { return z.owner != nil && z.mailbox.Outbox.IsIdle() })
 		entry, err := inbox.NewEntry("payer", "t1", payee, []byte("t1"))
