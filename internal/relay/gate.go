@@ -88,7 +88,11 @@ func (g *gate) handleMessage(inbound *channel.Channel, message wire.Message) {
 	}
 	switch message := message.(type) {
 	case *wire.Hello:
-		inbound.Send(wire.NewRingUpdate(g.cache.ring, message.RingVersion))
+		if refusal := checkCluster(g.cache.ring, message.ClusterID); refusal != nil {
+			g.refuseClient(inbound, refusal)
+		} else {
+			inbound.Send(wire.NewRingUpdate(g.cache.ring, message.RingVersion))
+		}
 	case *wire.OpenStream:
 		g.openStream(sender, message)
 	case *wire.StreamRequest:
@@ -105,11 +109,15 @@ func (g *gate) handleMessage(inbound *channel.Channel, message wire.Message) {
 		}
 	default:
 		if eventloop.IsType[*wire.Read](message) || !g.router.Dispatch(inbound, message) {
-			inbound.Send(&wire.Refusal{Reason: fmt.Sprintf("a relay does not itself answer a message of kind %d", message.Kind())})
-			inbound.Close()
-			g.handleClose(inbound)
+			g.refuseClient(inbound, &wire.Refusal{Reason: fmt.Sprintf("a relay does not itself answer a message of kind %d", message.Kind())})
 		}
 	}
+}
+
+func (g *gate) refuseClient(inbound *channel.Channel, refusal *wire.Refusal) {
+	inbound.Send(refusal)
+	inbound.Close()
+	g.handleClose(inbound)
 }
 
 func (g *gate) handleClose(inbound *channel.Channel) {

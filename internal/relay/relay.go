@@ -144,9 +144,11 @@ func (r *Relay) FindProblem() error {
 		return errors.New("the relay is shutting down")
 	case r.session.GetRing() == nil:
 		return r.session.Explain(errors.New("the relay has no ring yet"))
-	default:
-		return nil
 	}
+	if cause := r.session.FindOtherCluster(); cause != nil {
+		return fmt.Errorf("the relay reaches only another cluster than its own; restart it if that has replaced its own: %w", cause)
+	}
+	return nil
 }
 
 // HandleMessage implements eventloop.Handler.
@@ -171,10 +173,18 @@ func (r *Relay) refuse(connection eventloop.Connection, refusal *wire.Refusal) {
 	r.HandleClose(connection, refusal.ToError())
 }
 
+// checkCluster returns the Refusal for a client that expects another cluster than that of current, or nil. A zero expectedID accepts any.
+func checkCluster(current *ring.Ring, expectedID uint64) *wire.Refusal {
+	if current == nil || expectedID == 0 || expectedID == current.ClusterID {
+		return nil
+	}
+	return &wire.Refusal{Cause: wire.RefusalWrongCluster, Reason: fmt.Sprintf("the relay serves cluster %d, not %d", current.ClusterID, expectedID)}
+}
+
 func (r *Relay) handleProbe(connection eventloop.Connection, probe *wire.RelayProbe) {
 	current := r.session.GetRing()
-	if current != nil && probe.ClusterID != 0 && probe.ClusterID != current.ClusterID {
-		r.refuse(connection, &wire.Refusal{Cause: wire.RefusalWrongCluster, Reason: fmt.Sprintf("the relay serves cluster %d, not %d", current.ClusterID, probe.ClusterID)})
+	if refusal := checkCluster(current, probe.ClusterID); refusal != nil {
+		r.refuse(connection, refusal)
 		return
 	}
 	now := r.loop.Now()

@@ -72,6 +72,27 @@ func (s *Session) Explain(err error) error {
 	return fmt.Errorf("%w: %s", err, strings.Join(reasons, "; "))
 }
 
+// FindOtherCluster returns a refusal by a node of another cluster, or nil if there is none or a node of the Session's own cluster is connected.
+func (s *Session) FindOtherCluster() error {
+	var refusing *peer
+	for _, target := range s.peers {
+		if target.isEstablished {
+			return nil
+		}
+		if errors.Is(target.failure.cause, ErrWrongCluster) && (refusing == nil || target.id < refusing.id) {
+			refusing = target
+		}
+	}
+	switch {
+	case refusing != nil:
+		return refusing.failure.cause
+	case errors.Is(s.discovery.failure.cause, ErrWrongCluster):
+		return s.discovery.failure.cause
+	default:
+		return nil
+	}
+}
+
 // DescribeDiscovery says why address has sent no ring, if no dial of it has failed.
 func (s *Session) DescribeDiscovery(address string) string {
 	for _, dial := range s.discovery.dials {
