@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/helmsgate/ringkv"
@@ -19,6 +20,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/inbox"
 	"github.com/helmsgate/ringkv/internal/runtime/connlimit"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
+	"github.com/helmsgate/ringkv/internal/runtime/tlswatch"
 	"github.com/helmsgate/ringkv/internal/runtime/transport"
 )
 
@@ -53,9 +55,10 @@ type access struct {
 	socket net.Conn
 	// slot is pinned once the connection is authenticated.
 	slot *connlimit.Slot
-	// counted and identity are nil without TLS.
+	// counted, identity and handshake are nil without TLS.
 	counted         *socket.Counting
 	identity        *security.Identity
+	handshake       *tlswatch.Handshake
 	isAuthenticated bool
 }
 
@@ -67,27 +70,35 @@ func (s *server) secureSocket(ctx context.Context, accepted net.Conn, slot *conn
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	counted := &socket.Counting{Conn: accepted}
-	secured := tls.Server(counted, s.tlsConfig)
-	if err := secured.HandshakeContext(ctx); err != nil {
+	secured, handshake := tls.Server(counted, s.tlsConfig), &tlswatch.Handshake{}
+	if err := secured.HandshakeContext(handshake.NewContext(ctx)); err != nil {
 		return access{}, err
 	}
 	identity, err := security.GetPeerIdentity(secured.ConnectionState())
-	return access{server: s, socket: secured, slot: slot, counted: counted, identity: &identity}, err
+	return access{server: s, socket: secured, slot: slot, counted: counted, identity: &identity, handshake: handshake}, err
 }
 
-// cancelAtExpiry calls cancel when the certificate of a TLS client expires, unless stop is called first.
-// The first call of stop reports whether it has expired.
-func (a *access) cancelAtExpiry(cancel context.CancelFunc) (stop func() (hasExpired bool)) {
+// cancelWhenUntrusted calls cancel when the certificate of a TLS client expires, or the agent's credentials no longer cover
+// the connection, unless stop is called first. stop reports whether that has happened.
+func (a *access) cancelWhenUntrusted(cancel context.CancelFunc) (stop func() (isUntrusted bool)) {
 	secured, isTLS := a.socket.(*tls.Conn)
 	if !isTLS {
 		return func() bool { return false }
 	}
 	certificate := secured.ConnectionState().PeerCertificates[0]
-	timer := time.AfterFunc(time.Until(certificate.NotAfter), func() {
-		a.server.config.Logger.Warn("closing a connection whose credential has expired", "client", secured.RemoteAddr(), "credential", certificate.Subject.CommonName)
+	var isUntrusted atomic.Bool
+	end := func(cause error) {
+		a.server.config.Logger.Warn("closing a connection", "client", secured.RemoteAddr(), "credential", certificate.Subject.CommonName, "error", cause)
+		isUntrusted.Store(true)
 		cancel()
-	})
-	return func() bool { return !timer.Stop() }
+	}
+	timer := time.AfterFunc(time.Until(certificate.NotAfter), func() { end(errors.New("its credential has expired")) })
+	stopWatch := a.handshake.WatchConnection(certificate, end)
+	return func() bool {
+		timer.Stop()
+		stopWatch()
+		return isUntrusted.Load()
+	}
 }
 
 // isKeyExhausted reports whether the connection must end, because its TLS keys have reached their usage limit.

@@ -61,15 +61,15 @@ func (s *server) serveConnection(serverContext context.Context, accepted net.Con
 		}
 		return
 	}
-	stopExpiryTimer := secured.cancelAtExpiry(cancel)
+	stopTrustWatch := secured.cancelWhenUntrusted(cancel)
 	c := s.newConnection(ctx, cancel, secured, gate)
 	c.executeRequests()
 	c.discardTransaction(true)
 	c.stream.EndOutput()
 	ending := writers.EndingLost
-	if hasExpired := stopExpiryTimer(); c.hasQuit {
+	if isUntrusted := stopTrustWatch(); c.hasQuit {
 		ending = writers.EndingQuit
-	} else if hasExpired || secured.isKeyExhausted() || serverContext.Err() != nil {
+	} else if isUntrusted || secured.isKeyExhausted() || serverContext.Err() != nil {
 		ending = writers.EndingByAgent
 	}
 	c.stream.Close()

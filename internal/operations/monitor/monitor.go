@@ -78,9 +78,13 @@ func Start(config Config) (*Server, error) {
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	publicPaths := []string{"/health", "/ready"}
+	trust := &trustWatcher{}
 	s.server = &http.Server{
-		Handler:           config.Credentials.AuthorizeHTTP(pinConnections(mux, publicPaths...), publicPaths...),
-		ConnContext:       addSlotToContext,
+		Handler: config.Credentials.AuthorizeHTTP(pinConnections(mux, publicPaths...), publicPaths...),
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return trust.addConnection(addSlotToContext(ctx, connection), connection)
+		},
+		ConnState:         trust.handleState,
 		ReadHeaderTimeout: readTimeout,
 		WriteTimeout:      writeTimeout,
 		IdleTimeout:       idleTimeout,

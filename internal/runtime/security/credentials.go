@@ -18,9 +18,8 @@ import (
 	"time"
 )
 
-// Credentials is one credential file, which every TLS handshake reads again. A
-// nil *Credentials means none, and all of its methods work. They are safe for
-// concurrent use.
+// Credentials is one credential file, which every TLS handshake reads again. It ends the connections that a new
+// version does not cover (connections.go). A nil *Credentials means none, and all of its methods work. They are safe for concurrent use.
 type Credentials struct {
 	path   string
 	logger *slog.Logger
@@ -32,6 +31,8 @@ type Credentials struct {
 	// warningTime is when the expiry was last logged. loadedExpiry is when current expires.
 	warningTime  time.Time
 	loadedExpiry atomic.Pointer[time.Time]
+
+	open connectionSet
 }
 
 // credentialFile is one immutable version of the file.
@@ -142,8 +143,8 @@ func (c *Credentials) newClientTLS(serverRole Role) *tls.Config {
 		DynamicRecordSizingDisabled: true,
 		InsecureSkipVerify:          true, //nolint:gosec // verifyServer checks the chain, and the role in place of the host name.
 		VerifyConnection:            func(state tls.ConnectionState) error { return c.verifyServer(state, serverRole) },
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			return &c.reloadFile().keyPair, nil
+		GetClientCertificate: func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &c.loadForHandshake(request.Context(), true).keyPair, nil
 		},
 	}
 }
@@ -175,8 +176,8 @@ func (c *Credentials) newServerTLS(clientAuth tls.ClientAuthType) *tls.Config {
 	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
-		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-			file := c.reloadFile()
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			file := c.loadForHandshake(hello.Context(), false)
 			return &tls.Config{
 				MinVersion:                  tls.VersionTLS13,
 				DynamicRecordSizingDisabled: true,

@@ -139,6 +139,12 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 	return identity, nil
 }
 
+// GetCertificateIdentity returns the identity in a verified certificate, or the zero Identity if it has no valid one.
+func GetCertificateIdentity(certificate *x509.Certificate) Identity {
+	identity, _ := parseIdentity(certificate)
+	return identity
+}
+
 // GetPeerIdentity returns the identity of the client of a connection that was
 // accepted with [Credentials.GetServerTLS] or [Credentials.GetHTTPTLS].
 func GetPeerIdentity(state tls.ConnectionState) (Identity, error) {

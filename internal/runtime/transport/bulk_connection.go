@@ -88,6 +88,7 @@ func (c *bulkConnection) serve(result handshakeResult, maxFrameBytes int) {
 	}
 	if certificate != nil {
 		_ = stream.SetDeadline(certificate.NotAfter) // It fails only on a closed stream, which the next read reports.
+		defer result.cipher.handshake.WatchConnection(certificate, c.fail)()
 	}
 	loop, received := c.network.loop, make(chan *bulkFrame)
 	var markerFrame []byte // It precedes the messages that were queued during the handshake.

@@ -8,6 +8,8 @@ import (
 	"io"
 	"net"
 	"os"
+
+	"github.com/helmsgate/ringkv/internal/runtime/tlswatch"
 )
 
 const (
@@ -27,6 +29,7 @@ type cipherStream struct {
 	net.Conn
 	session         *tls.Conn
 	peerCertificate *x509.Certificate
+	handshake       tlswatch.Handshake
 	isDetached      bool
 	input, output   []byte
 	encryptedBytes  int64

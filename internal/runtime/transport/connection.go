@@ -43,6 +43,8 @@ type Connection struct {
 	markers       eventloop.MarkerCursor
 	// timer ends the connection when the peer's certificate expires, or its linger.
 	timer eventloop.Timer
+	// stopWatch is nil unless a change of the credentials can end the connection.
+	stopWatch func()
 
 	// isClosed ends Send and the delivery of messages.
 	isClosed, isWriteClosed, isUnflushed bool
@@ -185,6 +187,9 @@ func (c *Connection) release() {
 	if c.timer != nil {
 		c.timer.Stop()
 	}
+	if c.stopWatch != nil {
+		c.stopWatch()
+	}
 	if c.socket != nil {
 		c.socket.close()
 		c.socket = nil
@@ -252,6 +257,13 @@ func (c *Connection) establish(result handshakeResult) {
 	if certificate := c.GetPeerCertificate(); certificate != nil {
 		c.setTimer(time.Until(certificate.NotAfter), func() {
 			c.refuse(fmt.Errorf("certificate %q expired at %s", certificate.Subject.CommonName, certificate.NotAfter.Format(time.RFC3339)))
+		})
+		c.stopWatch = c.cipher.handshake.WatchConnection(certificate, func(cause error) {
+			c.loop.Call(func() {
+				// A Refusal would tell the peer not to retry, although its own file may already hold a trusted credential.
+				c.network.reportRefusal(c.remoteAddress, cause)
+				c.fail(cause)
+			})
 		})
 	}
 	c.handleBytes(nil) // the TLS handshake may have read past its last record

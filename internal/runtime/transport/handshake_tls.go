@@ -87,8 +87,8 @@ func (n *Network) runServerTLS(ctx context.Context, cipher *cipherStream) error 
 // runTLS runs the handshake of session, which is on top of s, through paced.
 func (s *cipherStream) runTLS(paced *pacedStream, session *tls.Conn) error {
 	s.Conn, s.session = paced, session
-	// runHandshakeStep closes the socket when paced.ctx ends. HandshakeContext would close s on a goroutine that outlives it.
-	err := session.Handshake()
+	// runHandshakeStep closes the socket when paced.ctx ends. With that context, the session would close s on a goroutine that outlives it.
+	err := session.HandshakeContext(s.handshake.NewContext(context.Background()))
 	paced.stopPacing()
 	if s.Conn = paced.Conn; err != nil {
 		return classifyTLSError(err)
