@@ -7,16 +7,27 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
-// getPermissions returns what both the client's credential and caller, which may be nil, permit.
-func (w *Writer) getPermissions(caller *security.Identity) (permissions writer.Permissions) {
-	var identities []security.Identity
+// getPermissions returns what the client's credential, each of its connected relays, and caller, which may be nil, all permit.
+// It is for a call whose first step cannot be undone, and whose later steps may pass through another relay.
+func (w *Writer) getPermissions(caller *security.Identity) writer.Permissions {
+	var relays []security.Identity
+	if w.client.relays != nil {
+		for _, certificate := range w.client.relays.ListCertificates() {
+			relays = append(relays, security.GetCertificateIdentity(certificate))
+		}
+	}
+	return w.intersectPermissions(caller, relays)
+}
+
+// intersectPermissions returns what the client's credential, identities, and caller, which may be nil, all permit.
+func (w *Writer) intersectPermissions(caller *security.Identity, identities []security.Identity) (permissions writer.Permissions) {
 	if w.client.credentials != nil {
 		identities = append(identities, w.client.credentials.GetIdentity())
 	}
 	if caller != nil {
 		identities = append(identities, *caller)
 		if !caller.CanUseAllWriters() {
-			// The node adds the patterns of the client's credential.
+			// The node adds the patterns of a relay's credential, and the relay or the node those of the client's.
 			permissions.WriterPatterns = [][]string{caller.WriterNames}
 		}
 	}

@@ -34,7 +34,7 @@ func (w *Writer) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error]
 
 func (w *Writer) scanKeys(ctx context.Context, prefix string, caller *security.Identity, delivery *scanDelivery) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
-		scan := keyScan{writer: w, yield: yield, delivery: delivery, permissions: w.getPermissions(caller), cancelled: map[string]*Future{}}
+		scan := keyScan{writer: w, yield: yield, delivery: delivery, permissions: w.intersectPermissions(caller, nil), cancelled: map[string]*Future{}}
 		err := scan.yieldKeys(ctx, func(timeout time.Duration) ([]string, error) {
 			if len(prefix) > MaxKeyBytes {
 				return nil, newTooLargeError("prefix", len(prefix), MaxKeyBytes)

@@ -153,7 +153,11 @@ func (l *link) handleStatus(status *wire.RelayStatus) {
 		return
 	}
 	wasHealthy, previousSilence, roundTrip := l.answeredProbeTime != 0 && l.findProblem(l.probeTime) == problemNone, l.status.NodeSilence, now-l.probeTime
+	isFirstAnswer := l.answeredProbeTime == 0
 	l.status, l.answeredProbeTime, l.shortestRoundTrip = *status, l.probeTime, min(l.shortestRoundTrip, roundTrip)
+	if isFirstAnswer {
+		s.updateCertificates()
+	}
 	if !wasHealthy || roundTrip > s.timeout.get(now)+2*l.shortestRoundTrip {
 		l.healthySince = now
 	}

@@ -6,11 +6,13 @@ package relays
 
 import (
 	"cmp"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -85,6 +87,8 @@ type Selector struct {
 	// crossRackBytes covers the links that have ended.
 	crossRackBytes uint64
 	isClosed       bool
+	// certificates is the result of ListCertificates.
+	certificates atomic.Pointer[[]*x509.Certificate]
 }
 
 // relay is one element of Config.Addresses.
@@ -344,10 +348,11 @@ func (s *Selector) reportFailure(target *relay, cause error) {
 }
 
 func (r *relay) closeLink() {
-	if r.link != nil {
-		r.link.selector.crossRackBytes += r.link.countCrossRackBytes()
-		r.link.connection.Close()
+	if closed := r.link; closed != nil {
+		closed.selector.crossRackBytes += closed.countCrossRackBytes()
+		closed.connection.Close()
 		r.link = nil
+		closed.selector.updateCertificates()
 	}
 }
 
