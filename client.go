@@ -25,6 +25,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
@@ -87,6 +88,8 @@ type clientAccess struct {
 	Probe func(ctx context.Context) error
 	// GetManyWithTTL is Client.GetMany with the result of Client.GetTTL for each key.
 	GetManyWithTTL func(ctx context.Context, keys []string) ([]Item, []time.Duration, error)
+	// GetManyWithHeaders is Client.GetMany with view.Reader.GetWithHeaders.
+	GetManyWithHeaders func(ctx context.Context, keys []string) ([]Item, []record.Header, error)
 	// RefusedWriteCount counts the writes that the caller has failed without a Writer.
 	RefusedWriteCount *atomic.Uint64
 	// IsStandby reports whether the client's ring belongs to a standby.
@@ -267,7 +270,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{config: config, credentials: credentials, closed: make(chan struct{}), writers: map[*Writer]struct{}{}}
 	c.closing, c.beginClose = context.WithCancel(context.Background())
 	c.loop, c.callbacks = startLoop()
-	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.swapWithTTL, c.scanSavedKeys, c.visitStoredSizes, c.probeRange, c.getManyWithTTL, &c.refusedWriteCount, c.isStandby})
+	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.swapWithTTL, c.scanSavedKeys, c.visitStoredSizes, c.probeRange, c.getManyWithTTL, c.getManyWithHeaders, &c.refusedWriteCount, c.isStandby})
 	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: clientTLS, LocalAddress: config.LocalAddress})
 	watcher := &connectWatcher{client: c, addresses: addresses, causes: map[string]error{}, result: make(chan error, 1)}
 	c.loop.Call(func() {

@@ -135,3 +135,11 @@ func (c *Client) getManyWithTTL(ctx context.Context, keys []string) ([]Item, []t
 	})
 	return convertItemSlice(items), ttls, err
 }
+
+func (c *Client) getManyWithHeaders(ctx context.Context, keys []string) ([]Item, []record.Header, error) {
+	headers := make([]record.Header, len(keys))
+	items, err := callLoop(ctx, c, func(done func([]view.Item, error)) func(error) {
+		return c.reader.GetWithHeaders(keys, headers, c.getReadTimeout(ctx), done)
+	})
+	return convertItemSlice(items), headers, err
+}

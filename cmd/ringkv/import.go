@@ -35,6 +35,7 @@ type importFlags struct {
 	takesIdleKeys                         bool
 	isExact, isMerge, isDryRun            bool
 	releasingName                         string
+	sourceClusterID                       uint64
 	prefix, sourceURL, writerName         string
 }
 
@@ -44,9 +45,10 @@ func newImportCommand() *cobra.Command {
 		Use:   "import FILE | s3://BUCKET/KEY | --from redis://HOST:PORT --writer NAME|--released",
 		Short: "Write the keys of a backup, or of Redis or Valkey, to a cluster of any size",
 		Long: `Check the whole source against the cluster, then write its keys under their owners' names.
-Existing keys that the source has are overwritten, and others are kept. The same command
-resumes an interrupted import of a file. To restore one player while the zones run, use
---released --prefix PREFIX --exact, which also deletes the keys that the backup lacks.`,
+Existing keys that the source has are overwritten. --exact deletes the others, and --merge
+keeps them. The same command resumes an interrupted import of a file. To restore everything,
+stop all programs and use --exact. To restore one player while the zones run, use
+--released --prefix PREFIX --exact.`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			if command.Flags().Changed("from") {
 				return requireArguments(0, 0)(command, arguments)
@@ -54,8 +56,8 @@ resumes an interrupted import of a file. To restore one player while the zones r
 			if command.Flags().Changed("writer") || options.skipsOtherTypes {
 				return errors.New("--writer and --skip-other-types require --from")
 			}
-			if (options.isExact || options.isMerge) && (!options.isReleased || options.prefix == "") {
-				return errors.New("--exact and --merge require --released and a --prefix that is not empty")
+			if command.Flags().Changed("prefix") && options.prefix == "" && options.isExact {
+				return errors.New("--prefix is empty: omit it to replace all keys")
 			}
 			return requireBackupFile(false)(command, arguments)
 		},
@@ -71,10 +73,11 @@ resumes an interrupted import of a file. To restore one player while the zones r
 	flags.BoolVar(&options.isForced, "force", false,
 		"fence live processes that hold an owner's name, take keys from other owners, and restore a retired owner's keys as released")
 	flags.BoolVar(&options.isReleased, "released", false,
-		"write the keys with no owner, and fence nobody; --force then only takes the keys that a live writer owns")
+		"write the keys with no owner; unless --exact replaces all keys, nobody is then fenced, and --force only takes the keys that a live writer owns")
 	flags.StringVar(&options.prefix, "prefix", "", "import only the keys that start with `PREFIX`")
-	flags.BoolVar(&options.isExact, "exact", false, "with --released and --prefix, delete the keys under PREFIX that the backup lacks, instead of refusing the import")
-	flags.BoolVar(&options.isMerge, "merge", false, "with --released and --prefix, keep the keys under PREFIX that the backup lacks, instead of refusing the import")
+	flags.BoolVar(&options.isExact, "exact", false, "delete the keys, under any --prefix, that the backup lacks, instead of refusing the import")
+	flags.BoolVar(&options.isMerge, "merge", false, "keep the keys, under any --prefix, that the backup lacks, instead of refusing the import")
+	flags.Uint64Var(&options.sourceClusterID, "from-cluster", 0, "with --exact, accept the backup of the other cluster with this `ID`, although it replaces all keys")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check the import, list the keys that it would create, update or delete, and change nothing")
 	flags.StringVar(&options.sourceURL, "from", "",
 		"copy the string keys of the Redis or Valkey server or cluster at `URL`, redis[s]://[USER@]HOST:PORT[/DB] or valkey[s]://..., with the password in $"+redisPasswordVariable)
@@ -97,28 +100,30 @@ func (f *importFlags) runImport(ctx context.Context, run func(backup.Destination
 		}
 		return f.cluster.runClient(ctx, func(client *ringkv.Client) error {
 			return run(backup.NewClusterDestination(backup.DestinationConfig{
-				Client: client, Admin: adminClient, Identity: credentials.GetIdentity(), IsForced: f.isForced, TakesIdleKeys: f.isReleased || f.takesIdleKeys,
-				ReleasingName: f.releasingName, IsDryRun: f.isDryRun, Timeout: f.cluster.timeout,
+				Client: client, Admin: adminClient, Identity: credentials.GetIdentity(), IsForced: f.isForced, TakesIdleKeys: f.isReleased || f.isExact || f.takesIdleKeys,
+				Prefix: f.prefix, ReplacesAllKeys: f.isExact && f.prefix == "", ReleasingName: f.releasingName, IsDryRun: f.isDryRun, Timeout: f.cluster.timeout,
 			}), current)
 		})
 	})
 }
 
-// getSurplusPolicy refuses by default to restore part of a prefix, which could keep an item and refund its price.
+// getSurplusPolicy refuses by default to roll back some keys and keep later ones, which could keep an item and refund its price.
 func (f *importFlags) getSurplusPolicy() backup.SurplusPolicy {
 	switch {
 	case f.isExact:
 		return backup.DeleteSurplus
-	case f.isReleased && f.prefix != "" && !f.isMerge:
+	case f.isMerge:
+		return backup.KeepSurplus
+	case f.isReleased && f.prefix != "":
 		return backup.RefuseSurplus
 	default:
-		return backup.KeepSurplus
+		return backup.RefuseSurplusOfRollback
 	}
 }
 
 func (f *importFlags) getImportConfig(destination backup.Destination, current *ring.Ring, bar progressBar) backup.ImportConfig {
 	config := backup.ImportConfig{
-		Cluster: getBackupHeader(current), Destination: destination, Prefix: f.prefix, IsReleased: f.isReleased,
+		Cluster: getBackupHeader(current), Destination: destination, Prefix: f.prefix, IsReleased: f.isReleased, AcceptedClusterID: f.sourceClusterID,
 		PageTimeout: f.cluster.timeout, Logger: newWarningLogger(), OnProgress: bar.update,
 	}
 	if f.isDryRun {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,18 +16,13 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
-type restoreFlags struct {
-	importFlags
-	sourceClusterID uint64
-}
-
 // pointRestoreFlags are those that --follow excludes.
-var pointRestoreFlags = []string{"time", "prefix", "force", "released", "dry-run", "from-cluster"}
+var pointRestoreFlags = []string{"time", "cut", "prefix", "force", "released", "dry-run", "from-cluster"}
 
 func newRestoreCommand() *cobra.Command {
-	options := restoreFlags{importFlags: importFlags{takesIdleKeys: true}}
+	options := importFlags{isExact: true}
 	command := &cobra.Command{
-		Use:   "restore URL --time TIME | --follow",
+		Use:   "restore URL --time TIME | --cut NUMBER | --follow",
 		Short: "Return one player, or every key, to an earlier state from an archive, or feed a standby",
 		Long: `Make the keys equal to those at the newest restore point up to TIME: keys that were created
 since are deleted. Everything is checked before the first write, and only keys that differ
@@ -40,9 +36,10 @@ while the other runs.`,
 	options.cluster = newClusterFlags(command, defaultPageTimeout, "writing one page of keys")
 	flags := command.Flags()
 	timeText := flags.String("time", "", "`TIME` in RFC 3339, such as 2030-01-31T14:05:00Z, or "+latestTime)
+	cutSequence := flags.Uint64("cut", 0, "restore the cut with this `NUMBER`, in place of --time")
 	flags.StringVar(&options.prefix, "prefix", "", "restore only the keys that start with `PREFIX`")
-	flags.BoolVar(&options.isForced, "force", false, "take keys from live writers and, unless the keys are released, fence the processes that hold their owners' names")
-	flags.BoolVar(&options.isReleased, "released", false, "write the keys with no owner, and fence nobody (default true with --prefix)")
+	flags.BoolVar(&options.isForced, "force", false, "take keys from live writers, and fence the owners of the restored keys or, without --prefix, every writer")
+	flags.BoolVar(&options.isReleased, "released", false, "write the keys with no owner (default true with --prefix)")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check the restore, list the keys that it would create, update or delete, and change nothing")
 	flags.Uint64Var(&options.sourceClusterID, "from-cluster", 0, "accept the archive of the other cluster with this `ID`, although there are keys to overwrite")
 	follows := flags.Bool("follow", false, "apply the archive and each new cut to a cluster from ringkv init --standby")
@@ -60,45 +57,55 @@ while the other runs.`,
 			}
 			return followArchive(command.Context(), options.cluster, config)
 		}
-		if !flags.Changed("time") || flags.Changed("incarnation") {
-			return errors.New("expected either --time, or --follow with an optional --incarnation")
+		if flags.Changed("time") == (*cutSequence > 0) || flags.Changed("incarnation") {
+			return errors.New("expected either --time, or --follow with an optional --incarnation; a --cut above 0 may replace --time")
 		}
-		instant, err := parsePointTime("time", *timeText)
-		if err != nil {
-			return err
+		var instant time.Time
+		if *cutSequence == 0 {
+			if instant, err = parsePointTime("time", *timeText); err != nil {
+				return err
+			}
+		}
+		if flags.Changed("prefix") && options.prefix == "" {
+			return errors.New("--prefix is empty: omit it to restore all keys")
 		}
 		if !flags.Changed("released") {
 			options.isReleased = options.prefix != ""
 		}
-		return options.restoreKeys(command.Context(), arguments[0], instant)
+		return options.restoreKeys(command.Context(), arguments[0], instant, *cutSequence)
 	}
 	return command
 }
 
-func (f *restoreFlags) restoreKeys(ctx context.Context, url string, instant time.Time) error {
+// restoreKeys restores the cut with cutSequence or, if that is zero, the restore point of instant.
+func (f *importFlags) restoreKeys(ctx context.Context, url string, instant time.Time, cutSequence uint64) error {
 	source, err := archive.Open(ctx, url)
 	if err != nil {
 		return err
 	}
-	state, err := source.OpenStateAt(ctx, instant)
+	var state *archive.State
+	if cutSequence > 0 {
+		state, err = source.OpenState(ctx, cutSequence)
+	} else {
+		state, err = source.OpenStateAt(ctx, instant)
+	}
 	if err != nil {
 		return err
 	}
 	return f.runImport(ctx, func(destination backup.Destination, current *ring.Ring) error {
-		if sourceID := source.GetClusterID(); sourceID != current.ClusterID && sourceID != f.sourceClusterID {
-			if hasKeys, err := backup.HasKeys(ctx, destination, f.prefix); err != nil {
-				return err
-			} else if hasKeys {
-				return fmt.Errorf("the archive is of cluster %d, not of cluster %d, which has keys under %q: --from-cluster %[1]d overwrites and deletes them",
-					sourceID, current.ClusterID, f.prefix)
-			}
-		}
 		fmt.Fprintf(stderr, "restore point: cut %d, of %s\n", state.GetCut().Sequence, formatCutTime(state.GetCut()))
+		releaseHold, err := f.holdPoint(ctx, state)
+		if err != nil {
+			return err
+		}
 		bar := newProgressBar("restore")
 		config := f.getImportConfig(destination, current, bar)
 		config.Path = url
-		summary, err := backup.Restore(ctx, config, state)
-		if bar.clear(); err != nil || f.isDryRun {
+		summary, err := backup.Restore(ctx, config, state, source.GetClusterID())
+		if bar.clear(); errors.Is(err, backup.ErrIncomplete) {
+			return fmt.Errorf("%w; --cut %d selects the same point", err, state.GetCut().Sequence)
+		}
+		if releaseHold(); err != nil || f.isDryRun {
 			return err
 		}
 		fmt.Fprintf(stdout, "restored %d keys, deleted %d, and left %d unchanged\n", summary.KeyCount-summary.ResumedKeyCount, summary.DeletedKeyCount, summary.ResumedKeyCount)
@@ -107,4 +114,23 @@ func (f *restoreFlags) restoreKeys(ctx context.Context, url string, instant time
 		}
 		return nil
 	})
+}
+
+// holdPoint keeps the workers from thinning state. A bucket that is full or read-only must not prevent a restore, so it only causes a warning.
+func (f *importFlags) holdPoint(ctx context.Context, state *archive.State) (release func(), err error) {
+	if f.isDryRun {
+		return func() {}, nil
+	}
+	releaseHold, err := state.Hold(ctx)
+	if errors.Is(err, archive.ErrNoRestorePoint) || ctx.Err() != nil {
+		return nil, cmp.Or(err, ctx.Err())
+	} else if err != nil {
+		newWarningLogger().Warn("cannot hold the restore point, so stop the archive's workers until the restore has ended", "error", err)
+		return func() {}, nil
+	}
+	return func() {
+		if err := releaseHold(context.WithoutCancel(ctx)); err != nil {
+			newWarningLogger().Warn("cannot release the restore point, whose hold ends by itself", "error", err)
+		}
+	}, nil
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/operations/backup"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // scriptedArchive has the cuts that a test chooses, one for each minute of 2030-01-01T00.
@@ -176,7 +175,7 @@ func TestRestoreReleasesAnAbsentKeyThatWasAcquiredSince(t *testing.T) {
 
 	cluster.run("restore", history.url, "--time", "latest").requireSuccess()
 	_, err = cluster.openWriter("zone-1").AcquireGroup(t.Context(), []string{"{alice}/gold", "{alice}/sword"})
-	knownissue.Expect(t, "zone-2", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
 
 // The restore holds the name zone-2 if an earlier page had one of its keys.

@@ -24,7 +24,6 @@ const (
 	membersPrefix     = archive.ReservedPrefix + "members/"
 	assignmentsPrefix = archive.ReservedPrefix + "assignments/"
 	resultsPrefix     = archive.ReservedPrefix + "results/"
-	writerNamePrefix  = "ringkv-archive-"
 
 	// lease is the time after which the others replace a worker that has died or is paused.
 	lease = 2 * time.Second
@@ -87,7 +86,7 @@ type member struct {
 
 // joinWorkers returns a member that follows all present ones. The caller must call leave.
 func joinWorkers(ctx context.Context, client *ringkv.Client, archiveID uint64) (_ *member, err error) {
-	m := &member{name: writerNamePrefix + strings.ToLower(rand.Text()[:12]), archiveID: archiveID, changes: make(chan struct{}, 1)}
+	m := &member{name: archive.WorkerNamePrefix + strings.ToLower(rand.Text()[:12]), archiveID: archiveID, changes: make(chan struct{}, 1)}
 	m.view, err = client.NewView(ringkv.ViewConfig{OnChange: func(ringkv.Item) {
 		select {
 		case m.changes <- struct{}{}:
@@ -165,7 +164,7 @@ func (m *member) putValueAsync(prefix string, value any) {
 // It ignores a key that an application has written there.
 func (m *member) readValue(prefix, name string, value any) bool {
 	item, _ := m.view.Get(prefix + name)
-	return item.Found && item.Owner == name && strings.HasPrefix(name, writerNamePrefix) && json.Unmarshal(item.Value, value) == nil
+	return item.Found && item.Owner == name && strings.HasPrefix(name, archive.WorkerNamePrefix) && json.Unmarshal(item.Value, value) == nil
 }
 
 type namedMembership struct {

@@ -46,6 +46,8 @@ type Options struct {
 	Lease time.Duration
 	// RefusesEphemeralKeys makes the writer treat ephemeral keys as if it had no Lease.
 	RefusesEphemeralKeys bool
+	// AddsNoFormerOwner keeps a name from losing the keys that the writer takes from it. Every process of that name must be fenced.
+	AddsNoFormerOwner bool
 	// IsConditional makes OpenWriter fail with ErrFenced unless the name is at ExpectedEpoch.
 	IsConditional bool
 	ExpectedEpoch uint64

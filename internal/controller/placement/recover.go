@@ -134,10 +134,17 @@ type Incarnation struct {
 	IsWriterTableExact bool
 }
 
+// recoverySkipDivisor makes the first recovery skip at least 2^27 generations.
+const recoverySkipDivisor = 4
+
 // StartIncarnation returns the first placement of next. p is the placement of the longest surviving log.
 func (p *Placement) StartIncarnation(next Incarnation) (*Placement, error) {
 	base, first := *p, *next.Ring
 	first.Version, first.Incarnation, first.FormatVersion = next.FirstVersion, next.FirstVersion, wire.FormatVersion
+	if !first.Standby.IsFollowing {
+		// Otherwise later writes would repeat the versions of the undone ones.
+		first.Standby.FirstGeneration += first.Standby.DrawSkipDistance(recoverySkipDivisor, next.Request.ID)
+	}
 	base.Ring, base.Members, base.IncarnationVersion = &first, deriveMembers(next.Ring, p.Members, next.IsWriterTableExact), next.FirstVersion
 	base.LastRangeEpoch, base.LastNodeID = next.FirstVersion, max(p.LastNodeID, first.Nodes[len(first.Nodes)-1].ID)
 	// A source may be a disk that an earlier recovery has retired.

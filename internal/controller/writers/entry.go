@@ -113,7 +113,8 @@ func (t *Table) isFullyFenced(writer Identity) bool {
 
 // mayLackEntry reports whether epoch has outlived a recovery by release 0.4, which may have lost its entry and did not end it.
 func (t *Table) mayLackEntry(epoch uint64) bool {
-	return ring.GetRecoveryNumber(epoch) < ring.GetRecoveryNumber(t.LastWriterEpoch) && epoch >= t.recovery.FirstWriterEpoch
+	// A skip follows every such recovery, and raises the number without one.
+	return ring.GetRecoveryNumber(epoch) < ring.GetRecoveryNumber(cmp.Or(t.Skips.FirstEpoch, t.LastWriterEpoch)) && epoch >= t.recovery.FirstWriterEpoch
 }
 
 // EpochEnd says why an epoch ends.

@@ -100,6 +100,8 @@ func (r *Registry) RunCommand(command wire.Command, done func(wire.CommandReply)
 		r.watchWriters(command, done)
 	case wire.ActionGetStandby, wire.ActionSaveStandby, wire.ActionPromote:
 		r.runStandbyCommand(command, done)
+	case wire.ActionSkipVersions:
+		r.skipVersions(command, done)
 	case wire.ActionListWriters, wire.ActionListAdoptions:
 		r.Leader.ProposeChange(Change{}, func(reply wire.CommandReply) {
 			if reply.Status == wire.StatusOK && command.Action == wire.ActionListWriters {

@@ -12,8 +12,6 @@ import (
 // A standby's progress is in the table, so that the entry which ends a follower's epoch also ends its updates and its right to promote.
 
 const (
-	// generationStep separates the generations of a standby from the generations of its primary. One key would need 450 billion forced acquisitions to cross it.
-	generationStep = 1 << 52
 	// maxFirstGeneration keeps the counter of a recovered version, which includes a generation, below the counter of a copy. It allows 512 promotions in a row.
 	maxFirstGeneration = 1 << 61
 )
@@ -45,13 +43,13 @@ func (t *Table) DescribeStandby() *wire.StandbyState {
 	return &wire.StandbyState{Progress: t.Standby.Progress, HasFollower: isOpen, HasPromoter: isOpen && follower.Epoch == t.Standby.PromoterEpoch, IsPromoted: t.isPromoted()}
 }
 
-func (t *Table) isPromoted() bool { return t.standby.Merge(t.Standby.Decided).EpochOffset != 0 }
+func (t *Table) isPromoted() bool { return t.standby.Merge(t.Standby.Decided).IsPromoted() }
 
 // runStandbyCommand runs wire.ActionGetStandby, wire.ActionSaveStandby or wire.ActionPromote.
 func (r *Registry) runStandbyCommand(command wire.Command, done replyFunc) {
 	var change Change
 	switch {
-	case r.Table.standby == ring.Standby{}:
+	case !r.Table.standby.IsFollowing && !r.Table.isPromoted():
 		done(wire.NewFailure(wire.StatusInvalid, "cluster %d is no standby: form one with ringkv init --standby", r.Leader.GetRing().ClusterID))
 		return
 	case (command.Action == wire.ActionSaveStandby) != (command.StandbyUpdate != nil):
@@ -98,7 +96,7 @@ func (t *Table) applyStandbyChange(change *StandbyChange) wire.CommandReply {
 	case update.AnnouncesPromotion:
 		t.Standby.PromoterEpoch = change.Epoch
 	case update.Progress.SourceFirstGeneration >= maxFirstGeneration:
-		return wire.NewFailure(wire.StatusInvalid, "the primary descends from %d promotions, which is the limit: restore it into a new cluster", maxFirstGeneration/generationStep)
+		return wire.NewFailure(wire.StatusInvalid, "the primary descends from %d promotions, which is the limit: restore it into a new cluster", maxFirstGeneration/ring.GenerationStep)
 	case change.Epoch > t.Standby.UpdateEpoch || update.Number > t.Standby.UpdateNumber:
 		t.applyStandbyUpdate(change.Epoch, update)
 	}
@@ -108,7 +106,7 @@ func (t *Table) applyStandbyChange(change *StandbyChange) wire.CommandReply {
 func (t *Table) applyStandbyUpdate(epoch uint64, update *wire.StandbyUpdate) {
 	standby := &t.Standby
 	standby.Progress, standby.UpdateEpoch, standby.UpdateNumber = update.Progress, epoch, update.Number
-	standby.Decided.FirstGeneration = update.Progress.SourceFirstGeneration + generationStep
+	standby.Decided.FirstGeneration = update.Progress.SourceFirstGeneration + ring.GenerationStep
 	if update.Adoptions != nil {
 		standby.Adoptions = *update.Adoptions
 	}

@@ -27,6 +27,7 @@ type Table struct {
 	RecentOpens []RecentOpen     `json:"RecentOpens,omitempty"`
 	Adoptions   record.Adoptions `json:"Adoptions,omitempty"`
 	Standby     Standby          `json:"Standby,omitzero"`
+	Skips       Skips            `json:"Skips,omitzero"`
 
 	// formatVersion, recovery and standby are set by Configure and ConfigureStandby.
 	formatVersion uint8
@@ -49,6 +50,7 @@ type Change struct {
 	// UnusedAdoptions has the name and last epoch of adoptions that cover no record of any voter.
 	UnusedAdoptions []Identity     `json:"UnusedAdoptions,omitempty"`
 	Standby         *StandbyChange `json:"Standby,omitempty"`
+	Skip            *SkipChange    `json:"Skip,omitempty"`
 }
 
 // ListNames returns the names whose entries c may alter.
@@ -117,6 +119,9 @@ func (t *Table) ApplyChange(change *Change) wire.CommandReply {
 	}
 	if change.Standby != nil {
 		return t.applyStandbyChange(change.Standby)
+	}
+	if change.Skip != nil {
+		return t.applySkip(change.Skip)
 	}
 	if change.Adoption != nil {
 		return t.applyAdoption(change.Adoption)

@@ -108,6 +108,11 @@ type memoryDestination struct {
 	remainingPageCount int
 }
 
+func (*memoryDestination) RecordOwners([]Entry)                        {}
+func (*memoryDestination) SkipVersions(context.Context, uint64) error  { return nil }
+func (*memoryDestination) FenceWriters(context.Context) error          { return nil }
+func (*memoryDestination) SettleWrites(context.Context) error          { return nil }
+func (*memoryDestination) DeliverMessages(context.Context) error       { return nil }
 func (*memoryDestination) CheckEntries(context.Context, []Entry) error { return nil }
 func (*memoryDestination) CheckCluster(context.Context) error          { return nil }
 

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
 // ChangeKind says what the write of an entry does to its key.
@@ -32,14 +32,14 @@ type Change struct {
 // ListChanges implements Destination.
 func (d *clusterDestination) ListChanges(ctx context.Context, entries []Entry) (changes []Change, err error) {
 	var mutex sync.Mutex
-	err = d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, ttl time.Duration) error {
+	err = d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, header record.Header) error {
 		kind := ChangeUpdate
 		switch {
 		case existing.Found && entry.IsAbsent:
 			kind = ChangeDelete
 		case !existing.Found && !entry.IsAbsent:
 			kind = ChangeCreate
-		case existing.Owner == entry.Owner && ttl == entry.TTL && bytes.Equal(existing.Value, entry.Value):
+		case existing.Owner == entry.Owner && header.Expiry.TTL == entry.TTL && !header.IsEphemeral && bytes.Equal(existing.Value, entry.Value):
 			return nil
 		}
 		mutex.Lock()
@@ -52,12 +52,6 @@ func (d *clusterDestination) ListChanges(ctx context.Context, entries []Entry) (
 }
 
 // ScanKeys implements Destination.
-func (d *clusterDestination) ScanKeys(ctx context.Context, prefix string) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
-		for item, err := range client.GetTarget(d.Client).ScanSavedKeys(ctx, prefix) {
-			if !yield(item.Key, err) {
-				return
-			}
-		}
-	}
+func (d *clusterDestination) ScanKeys(ctx context.Context, prefix string) iter.Seq2[ringkv.Item, error] {
+	return client.GetTarget(d.Client).ScanSavedKeys(ctx, prefix)
 }

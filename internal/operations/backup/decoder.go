@@ -22,6 +22,8 @@ type decoder struct {
 	fileState
 	version uint16
 	header  Header
+	// hasCutID is set only in singleCutFormatVersion.
+	hasCutID bool
 	// round is that of the last page. It is zero in a file without rounds.
 	round admin.ExportRound
 	// pageStart describes the file before the last page.
@@ -61,7 +63,7 @@ func newDecoder(input io.Reader) (*decoder, error) {
 	if payload[0] != kindHeader || len(payload) != headerBytes {
 		return nil, d.newDamageError("expected the header block")
 	}
-	d.fileState = state
+	d.fileState, d.hasCutID = state, d.version == singleCutFormatVersion && binary.LittleEndian.Uint64(payload[17:]) != 0
 	d.header = Header{ClusterID: binary.LittleEndian.Uint64(payload[1:]), Incarnation: binary.LittleEndian.Uint64(payload[9:])}
 	return d, nil
 }

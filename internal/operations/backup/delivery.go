@@ -86,7 +86,9 @@ func (d *clusterDestination) listOutboxKeys(ctx context.Context) (map[string][]s
 		if err != nil {
 			return nil, err
 		}
-		items = append(items, item)
+		if item.Found {
+			items = append(items, item)
+		}
 	}
 	if err := d.resolveOwners(ctx, items); err != nil {
 		return nil, err
@@ -114,4 +116,39 @@ func (d *clusterDestination) deliverOutbox(ctx context.Context, name string, uno
 		return err
 	}
 	return writer.Close()
+}
+
+// releasesOutboxKeys reports whether the import leaves outbox keys without an owner.
+func (d *clusterDestination) releasesOutboxKeys() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(d.outboxOwners)), func(name string) bool { return name == "" || d.retiredNames[name] })
+}
+
+// checkOutboxes returns an error if the import would write an outbox entry without an owner, and could not deliver it once.
+func (d *clusterDestination) checkOutboxes() error {
+	switch {
+	case !d.releasesOutboxKeys():
+		return nil
+	case d.Prefix != "":
+		return fmt.Errorf("the prefix %q has outbox keys that would get no owner, and their messages are exact only in a restore of all keys", d.Prefix)
+	case !d.canUseReleasingName() || !d.Identity.CanWriteKey(inbox.MessagePrefix) || !d.Identity.CanWriteKey(inbox.OutboxPrefix):
+		return fmt.Errorf("%w: credential %q may not deliver the outbox entries that get no owner, which needs the prefixes %q and %q and the writer %q",
+			ringkv.ErrDenied, d.Identity.Name, inbox.MessagePrefix, inbox.OutboxPrefix, d.releasingName)
+	}
+	return nil
+}
+
+// DeliverMessages implements Destination.
+func (d *clusterDestination) DeliverMessages(ctx context.Context) error {
+	if !d.releasesOutboxKeys() {
+		return nil
+	}
+	keys, err := d.listOutboxKeys(ctx)
+	if err != nil {
+		return err
+	}
+	writer, err := d.addWriter(ctx, d.releasingName)()
+	if err != nil {
+		return err
+	}
+	return client.GetTarget(writer).DeliverOutbox(ctx, keys[""])
 }

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -16,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -49,6 +49,9 @@ type DestinationConfig struct {
 	IsForced bool
 	// TakesIdleKeys takes the keys of every name that no live process holds, also without IsForced.
 	TakesIdleKeys bool
+	// Prefix starts every selected key. ReplacesAllKeys says that the import leaves no other key in the cluster, so that it fences every name.
+	Prefix          string
+	ReplacesAllKeys bool
 	// ReleasingName, unless empty, writes the entries that have no owner.
 	ReleasingName string
 	// IsDryRun omits the one check that opens writers.
@@ -60,9 +63,17 @@ type clusterDestination struct {
 	DestinationConfig
 	// releasingName is unique to this import, unless the credential covers only releasingWriterName itself.
 	releasingName string
-	startTime     time.Time
-	// checkedNames holds the writer names of the checked entries, and retiredNames the retired ones among them.
+	// A read is current if it has every write that was saved before minReadTime. Once isSettled, readEntries waits for that.
+	minReadTime time.Time
+	isSettled   bool
+	// checkedNames holds the writer names that the import may open, and retiredNames the retired ones among them.
 	checkedNames, retiredNames map[string]bool
+	// unfencedNames has the checked names whose last epoch may still save a write.
+	unfencedNames []string
+	// outboxOwners has the owners of the entries that are outbox keys.
+	outboxOwners   map[string]bool
+	replacesValues bool
+	recovery       ring.Recovery
 	// displacedOwners maps each name that the import takes keys from to one of those keys.
 	displacedOwners map[string]string
 	// epochs has the last known epoch of the checked names. Unless IsForced, the import opens a name only at that epoch.
@@ -91,9 +102,9 @@ func newClusterDestination(config DestinationConfig) *clusterDestination {
 		releasingName = releasingWriterName
 	}
 	created := &clusterDestination{
-		releasingName: cmp.Or(config.ReleasingName, releasingName), startTime: time.Now(), epochs: map[string]uint64{}, checkSlots: make(chan struct{}, admin.MaxConcurrentNameChecks),
+		releasingName: cmp.Or(config.ReleasingName, releasingName), minReadTime: time.Now(), epochs: map[string]uint64{}, checkSlots: make(chan struct{}, admin.MaxConcurrentNameChecks),
 		DestinationConfig: config, checkedNames: map[string]bool{}, retiredNames: map[string]bool{}, displacedOwners: map[string]string{},
-		slotGrowths: make([]growth, ring.SlotCount), writers: map[string]func() (*ringkv.Writer, error){},
+		outboxOwners: map[string]bool{}, slotGrowths: make([]growth, ring.SlotCount), writers: map[string]func() (*ringkv.Writer, error){},
 	}
 	created.reloadAdoptions()
 	return created
@@ -101,23 +112,6 @@ func newClusterDestination(config DestinationConfig) *clusterDestination {
 
 func (d *clusterDestination) getWriterName(entry Entry) string {
 	return cmp.Or(entry.Owner, d.releasingName)
-}
-
-// FilterUnsavedEntries implements Destination.
-func (d *clusterDestination) FilterUnsavedEntries(ctx context.Context, entries []Entry, maxAge time.Duration) (unsaved []Entry, err error) {
-	var mutex sync.Mutex
-	err = d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, ttl time.Duration) error {
-		hasSameTTL := (ttl > 0) == (entry.TTL > 0) && entry.TTL-maxAge <= ttl && ttl <= entry.TTL
-		isSaved := existing.Lag < time.Since(d.startTime) && hasSameTTL &&
-			existing.Found != entry.IsAbsent && existing.Owner == entry.Owner && bytes.Equal(existing.Value, entry.Value)
-		if !isSaved {
-			mutex.Lock()
-			defer mutex.Unlock()
-			unsaved = append(unsaved, entry)
-		}
-		return nil
-	})
-	return unsaved, err
 }
 
 // WriteEntries implements Destination.
@@ -135,7 +129,7 @@ func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) 
 		}
 		if name := d.getWriterName(entries[index]); d.writers[name] == nil {
 			unopenedNames[name] = true
-			d.writers[name] = sync.OnceValues(func() (*ringkv.Writer, error) { return d.openWriter(ctx, name) })
+			d.addWriter(ctx, name)
 		}
 	}
 	// A process may have started since CheckCluster.
@@ -203,14 +197,26 @@ func (d *clusterDestination) getLease() time.Duration {
 	return max(d.Timeout, time.Duration(min(len(d.checkedNames), maxOpenWriters))*leasePerOpenWriter)
 }
 
+// addWriter returns the function that opens name at its first call.
+func (d *clusterDestination) addWriter(ctx context.Context, name string) func() (*ringkv.Writer, error) {
+	if d.writers[name] == nil {
+		d.writers[name] = sync.OnceValues(func() (*ringkv.Writer, error) { return d.openWriter(ctx, name) })
+	}
+	return d.writers[name]
+}
+
 func (d *clusterDestination) openWriter(ctx context.Context, name string) (*ringkv.Writer, error) {
 	maxCachedKeys := max(minCachedKeys, sharedCachedKeys/max(1, len(d.checkedNames)))
-	options := []ringkv.WriterOption{admin.MarkAsTool, admin.WithToolLease(d.getLease(), len(d.displacedOwners) > 0), ringkv.WithMaxCachedKeys(maxCachedKeys)}
+	options := []ringkv.WriterOption{
+		admin.MarkAsTool, admin.WithToolLease(d.getLease(), len(d.displacedOwners) > 0), ringkv.WithMaxCachedKeys(maxCachedKeys),
+		func(options *client.WriterOptions) { options.AddsNoFormerOwner = d.ReplacesAllKeys },
+	}
 	if d.IsForced {
 		return d.Client.OpenWriter(ctx, name, options...)
 	}
 	epoch, isKnown := d.epochs[name]
-	if isKnown {
+	// After such a recovery, every earlier process has ended, and the guard below detects a later one.
+	if isKnown && !d.recovery.RefusesEpoch(epoch) {
 		options = append(options, ringkv.IfEpoch(epoch))
 	}
 	var opened *ringkv.Writer

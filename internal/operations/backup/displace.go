@@ -178,7 +178,7 @@ type displacedState struct {
 func (d *clusterDestination) findDisplacedOwners(ctx context.Context, entries []Entry) (owners map[string]bool, states map[string]displacedState, err error) {
 	var mutex sync.Mutex
 	owners, states = map[string]bool{}, map[string]displacedState{}
-	err = d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, _ time.Duration) error {
+	err = d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, _ record.Header) error {
 		if existing.Owner == "" || existing.Owner == d.getWriterName(entry) {
 			return nil
 		}

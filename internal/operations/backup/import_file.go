@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -64,8 +65,15 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 		importProgress: importProgress{Cluster: config.Cluster, Prefix: []byte(config.Prefix), IsReleased: config.IsReleased, StartTime: time.Now()},
 		path:           config.Path + ProgressSuffix, logger: config.Logger, isDisabled: bucket.IsURL(config.Path),
 	}
+	header, isCut, err := describeBackup(io.NewSectionReader(file, 0, fileBytes))
+	if err != nil {
+		return Summary{}, fmt.Errorf("%s: %w; nothing was changed", config.Path, err)
+	}
+	if !isCut && config.Surplus == RefuseSurplusOfRollback {
+		config.Surplus = KeepSurplus // The file has only some of its cluster's keys.
+	}
 	source := pageSource{
-		name: config.Path, size: fileBytes, onSaved: progress.save,
+		name: config.Path, clusterID: header.ClusterID, size: fileBytes, onSaved: progress.save,
 		visitPages: func(ctx context.Context, visit func([]Entry, int64) error) error {
 			read, err := visitFilePages(ctx, io.NewSectionReader(file, 0, fileBytes), visit)
 			progress.FileChecksum = read.checksum
@@ -76,15 +84,36 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 			return offset <= progress.Offset, time.Since(progress.StartTime)
 		},
 	}
+	if config.Surplus == DeleteSurplus && config.Prefix == "" {
+		if !isCut {
+			return Summary{}, fmt.Errorf("%s is no consistent cut of a whole cluster, so --exact needs a --prefix", config.Path)
+		}
+		if err := source.checkSourceCluster(ctx, config, "the backup"); err != nil {
+			return Summary{}, err
+		}
+	}
 	// The check reports a file that is damaged.
 	if isRecent(progress.path, config.MaxResumeAge) && source.visitPages(ctx, func([]Entry, int64) error { return nil }) == nil {
 		progress.load()
+		source.isResumed = progress.Offset > 0
 	}
 	summary, err := importPages(ctx, config, source)
 	if summary.FileBytes = fileBytes; summary.KeyCount > 0 && config.OnChange == nil {
 		err = errors.Join(err, progress.remove())
 	}
 	return summary, err
+}
+
+// describeBackup also reports whether file is a consistent cut of a whole cluster, which no FileWriter makes.
+func describeBackup(file io.Reader) (header Header, isCut bool, err error) {
+	input, err := newDecoder(file)
+	if err != nil {
+		return Header{}, false, err
+	}
+	if _, err := input.readPage(); err != nil && !errors.Is(err, io.EOF) {
+		return Header{}, false, err
+	}
+	return input.header, input.hasCutID || input.roundCount > 0, nil
 }
 
 // progressFile persists an importProgress if its directory is writable.

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,13 +10,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/dustin/go-humanize"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/archive"
+	"github.com/helmsgate/ringkv/internal/client/inbox"
 	"github.com/helmsgate/ringkv/internal/protocol/footprint"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -58,6 +59,19 @@ func (g *growth) add(other growth) {
 	g.logBytes += other.logBytes
 }
 
+// RecordOwners implements Destination.
+func (d *clusterDestination) RecordOwners(entries []Entry) {
+	for _, entry := range entries {
+		d.checkedNames[d.getWriterName(entry)] = true
+		if !entry.IsAbsent && strings.HasPrefix(entry.Key, inbox.OutboxPrefix) {
+			d.outboxOwners[entry.Owner] = true
+		}
+	}
+}
+
+// ReplacesValues implements Destination.
+func (d *clusterDestination) ReplacesValues() bool { return d.replacesValues }
+
 // CheckEntries implements Destination.
 func (d *clusterDestination) CheckEntries(ctx context.Context, entries []Entry) error {
 	for _, entry := range entries {
@@ -68,7 +82,7 @@ func (d *clusterDestination) CheckEntries(ctx context.Context, entries []Entry) 
 		d.checkedNames[name] = true
 	}
 	var mutex sync.Mutex
-	return d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, _ time.Duration) error {
+	return d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, _ record.Header) error {
 		isDisplacing := existing.Owner != "" && existing.Owner != d.getWriterName(entry)
 		// An interrupted import may not have released the key.
 		if isDisplacing && !d.IsForced && !d.TakesIdleKeys && !strings.HasPrefix(existing.Owner, releasingWriterName) {
@@ -78,35 +92,12 @@ func (d *clusterDestination) CheckEntries(ctx context.Context, entries []Entry) 
 		mutex.Lock()
 		defer mutex.Unlock()
 		d.slotGrowths[ring.HashKey(entry.Key)].add(added)
+		d.replacesValues = d.replacesValues || existing.Found && (entry.IsAbsent || !bytes.Equal(existing.Value, entry.Value))
 		if isDisplacing {
 			d.displacedOwners[existing.Owner] = entry.Key
 		}
 		return nil
 	})
-}
-
-// readEntries calls visit, concurrently, with each entry and with the item and the remaining TTL of its key.
-// The Owner of an adopted key is its adopter, also while its record names the former one.
-func (d *clusterDestination) readEntries(ctx context.Context, entries []Entry, visit func(Entry, ringkv.Item, time.Duration) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentChecks)
-	for batch := range slices.Chunk(entries, checkBatchLength) {
-		group.Go(func() error {
-			keys := make([]string, len(batch))
-			for index, entry := range batch {
-				keys[index] = entry.Key
-			}
-			items, ttls, err := client.GetTarget(d.Client).GetManyWithTTL(ctx, keys)
-			if err == nil {
-				err = d.resolveOwners(ctx, items)
-			}
-			for index := 0; err == nil && index < len(items); index++ {
-				err = visit(batch[index], items[index], ttls[index])
-			}
-			return err
-		})
-	}
-	return group.Wait()
 }
 
 func getStoredBytes(value []byte) int64 {
@@ -116,7 +107,7 @@ func getStoredBytes(value []byte) int64 {
 
 // CheckCluster implements Destination.
 func (d *clusterDestination) CheckCluster(ctx context.Context) error {
-	if len(d.checkedNames) == 0 {
+	if len(d.checkedNames) == 0 && !d.ReplacesAllKeys {
 		return nil
 	}
 	var openEpochs map[string]uint64
@@ -144,18 +135,32 @@ func (d *clusterDestination) CheckCluster(ctx context.Context) error {
 	if err := d.findRetiredNames(ctx); err != nil {
 		return err
 	}
-	return d.checkRetiredNames()
+	return cmp.Or(d.checkRetiredNames(), d.checkOutboxes())
 }
 
-// recordEpochs sets d.epochs, and returns those that are open. It precedes checkLiveWriters, so that a process which that misses has a later epoch.
+// recordEpochs sets d.epochs and d.unfencedNames, and returns the open epochs. It precedes checkLiveWriters, so that a process which that misses has a later epoch.
 func (d *clusterDestination) recordEpochs(ctx context.Context) (openEpochs map[string]uint64, err error) {
-	if d.IsForced {
-		return nil, nil
+	current, err := d.Admin.GetRing(ctx)
+	if err != nil {
+		return nil, err
 	}
-	openEpochs = map[string]uint64{}
+	d.recovery, openEpochs = current.Recovery, map[string]uint64{}
 	events, err := d.Client.NewWriterWatch("").Poll(ctx)
 	for _, event := range events {
-		if d.checkedNames[event.Name] && event.State != ringkv.WriterAdopted {
+		// Any running writer could change a restored key, also one that owns none now.
+		if d.ReplacesAllKeys && event.IsAlive && !strings.HasPrefix(event.Name, archive.WorkerNamePrefix) {
+			if err := d.Identity.CheckWriterName(event.Name); err != nil {
+				return nil, fmt.Errorf("fence the open writer %q: %w", event.Name, err)
+			}
+			d.checkedNames[event.Name] = true
+		}
+		if !d.checkedNames[event.Name] {
+			continue
+		}
+		if event.IsAlive {
+			d.unfencedNames = append(d.unfencedNames, event.Name)
+		}
+		if event.State != ringkv.WriterAdopted && !d.IsForced {
 			if d.epochs[event.Name] = event.Epoch; event.State == ringkv.WriterAlive {
 				openEpochs[event.Name] = event.Epoch
 			}
@@ -166,6 +171,11 @@ func (d *clusterDestination) recordEpochs(ctx context.Context) (openEpochs map[s
 
 // checkLiveWriters returns an error if a live process holds one of names, and the import may not fence it or take its keys.
 func (d *clusterDestination) checkLiveWriters(ctx context.Context, names map[string]bool, openEpochs map[string]uint64) error {
+	if d.IsForced {
+		// Only this name can stop a forced import.
+		names = maps.Clone(names)
+		maps.DeleteFunc(names, func(name string, _ bool) bool { return name != d.releasingName })
+	}
 	if len(names) == 0 {
 		return nil
 	}
@@ -175,7 +185,7 @@ func (d *clusterDestination) checkLiveWriters(ctx context.Context, names map[str
 		case name == d.releasingName && d.checkedNames[name] && d.ReleasingName == "":
 			return fmt.Errorf("another import is writing as %q: wait until it has ended", name)
 		case d.IsForced:
-		case name == d.ReleasingName:
+		case name == d.ReleasingName || d.ReplacesAllKeys:
 			return fmt.Errorf("a live process holds the writer name %q: --force fences it", name)
 		case d.checkedNames[name]:
 			return fmt.Errorf("a live process holds the writer name %q: --released restores the keys without an owner, and --force fences that process", name)
@@ -197,11 +207,6 @@ func (d *clusterDestination) listLiveWriters(ctx context.Context, names map[stri
 			return err
 		})
 		return liveNames, err
-	}
-	if d.IsForced {
-		// Only this name can stop a forced import, so the refusal of another must not end the check.
-		names = maps.Clone(names)
-		maps.DeleteFunc(names, func(name string, _ bool) bool { return name != d.releasingName })
 	}
 	return d.Admin.FilterConnectedWritersByName(ctx, names, d.Timeout)
 }

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,37 +10,32 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
-// Restore makes the keys under config.Prefix equal to the keys in state, with the checks of an import. It writes only the keys
-// that differ, so repeating it continues an interrupted run. Summary.ResumedKeyCount counts the others.
-func Restore(ctx context.Context, config ImportConfig, state *archive.State) (Summary, error) {
+// Restore makes the keys under config.Prefix equal to the keys in state, of the cluster with clusterID, with the checks of an import.
+// It writes only the keys that differ, so repeating it continues an interrupted run. Summary.ResumedKeyCount counts the others.
+func Restore(ctx context.Context, config ImportConfig, state *archive.State, clusterID uint64) (Summary, error) {
 	startTime := time.Now()
 	config.Surplus = DeleteSurplus
-	return importPages(ctx, config, pageSource{
-		name: config.Path, size: ring.SlotCount, isEmptinessMeant: true,
+	source := pageSource{
+		name: config.Path, clusterID: clusterID, size: ring.SlotCount, isEmptinessMeant: true,
 		visitPages: func(ctx context.Context, visit func([]Entry, int64) error) error {
 			return visitStatePages(ctx, state, config.Prefix, visit)
 		},
 		mayBeSaved: func(int64) (bool, time.Duration) { return true, time.Since(startTime) },
 		onSaved:    func(int64) error { return nil },
-	})
+	}
+	if err := source.checkSourceCluster(ctx, config, "the archive"); err != nil {
+		return Summary{}, err
+	}
+	return importPages(ctx, config, source)
 }
 
 // DeletePrefix deletes the keys under config.Prefix, with the checks of an import. It fails if there are none, or if a writer creates one meanwhile.
 func DeletePrefix(ctx context.Context, config ImportConfig) (Summary, error) {
 	config.Surplus = DeleteSurplus
 	return importPages(ctx, config, pageSource{
-		name: "delete", isEmptinessMeant: true, visitPages: func(context.Context, func([]Entry, int64) error) error { return nil },
+		name: "delete", clusterID: config.Cluster.ClusterID, isEmptinessMeant: true, keepsAbsentKeys: true,
+		visitPages: func(context.Context, func([]Entry, int64) error) error { return nil },
 	})
-}
-
-// HasKeys reports whether destination has a key under prefix that a restore could overwrite or delete.
-func HasKeys(ctx context.Context, destination Destination, prefix string) (bool, error) {
-	for key, err := range destination.ScanKeys(ctx, prefix) {
-		if err != nil || !strings.HasPrefix(key, archive.ReservedPrefix) {
-			return err == nil, err
-		}
-	}
-	return false, nil
 }
 
 // visitStatePages passes pages of the entries under prefix to visit, each with its last slot. It reads one page ahead.

@@ -24,17 +24,26 @@ const (
 	RefuseSurplus
 	// DeleteSurplus deletes them.
 	DeleteSurplus
+	// RefuseSurplusOfRollback is RefuseSurplus if the import replaces a value, and otherwise KeepSurplus.
+	RefuseSurplusOfRollback
 )
 
 // surplusFinder compares the keys of a destination with the keys of a backup. It holds 8 bytes for each key of the backup.
 type surplusFinder struct {
-	config    ImportConfig
-	keyHashes []uint64
+	config ImportConfig
+	// includesAbsentKeys makes a key with an owner and no value count too.
+	includesAbsentKeys bool
+	keyHashes          []uint64
+}
+
+// isExact reports whether the import must leave no surplus key.
+func (f *surplusFinder) isExact() bool {
+	return f.config.Surplus == RefuseSurplus || f.config.Surplus == DeleteSurplus
 }
 
 // addBackupEntries must see every selected entry of the backup before another method is called.
 func (f *surplusFinder) addBackupEntries(entries []Entry) {
-	if f.config.Surplus == KeepSurplus {
+	if !f.isExact() {
 		return
 	}
 	for _, entry := range entries {
@@ -50,8 +59,10 @@ func (f *surplusFinder) visitSurplus(ctx context.Context, visit func(context.Con
 		defer func() { deletes = nil }()
 		return runWithTimeout(ctx, f.config.PageTimeout, func(ctx context.Context) error { return visit(ctx, deletes) })
 	}
-	for key, err := range f.config.Destination.ScanKeys(ctx, f.config.Prefix) {
-		if _, isInBackup := slices.BinarySearch(f.keyHashes, xxh3.HashString(key)); err == nil && !isInBackup && !strings.HasPrefix(key, archive.ReservedPrefix) {
+	for item, err := range f.config.Destination.ScanKeys(ctx, f.config.Prefix) {
+		key := item.Key
+		_, isInBackup := slices.BinarySearch(f.keyHashes, xxh3.HashString(key))
+		if err == nil && !isInBackup && (item.Found || f.includesAbsentKeys) && !strings.HasPrefix(key, archive.ReservedPrefix) {
 			if deletes = append(deletes, Entry{Key: key, IsAbsent: true}); len(deletes) == maxPageEntries {
 				err = visitPage()
 			}
@@ -109,12 +120,4 @@ func (f *surplusFinder) deleteSurplus(ctx context.Context) (keyCount uint64, err
 		return f.config.Destination.WriteEntries(ctx, deletes)
 	})
 	return keyCount, err
-}
-
-// verifyResult follows the last write. A writer may have created a key since checkSurplus.
-func (f *surplusFinder) verifyResult(ctx context.Context) error {
-	if f.config.Surplus == KeepSurplus {
-		return nil
-	}
-	return f.requireNoSurplus(ctx, "a writer has created them during the import; stop it, and then restore again, or import again with --exact")
 }

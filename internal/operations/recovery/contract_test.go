@@ -241,6 +241,9 @@ type collectingDestination struct {
 	entries map[string]backup.Entry
 }
 
+func (collectingDestination) RecordOwners([]backup.Entry)                        {}
+func (collectingDestination) SkipVersions(context.Context, uint64) error         { return nil }
+func (collectingDestination) DeliverMessages(context.Context) error              { return nil }
 func (collectingDestination) CheckEntries(context.Context, []backup.Entry) error { return nil }
 func (collectingDestination) CheckCluster(context.Context) error                 { return nil }
 

@@ -1,17 +1,34 @@
 package ring
 
-// Standby describes a cluster that was formed as a standby, also after its promotion. It is zero for any other.
+const (
+	// GenerationStep separates the generations of a standby from the generations of its primary. One key would need 450 billion forced acquisitions to cross it.
+	GenerationStep = 1 << 52
+	// maxSkippedGenerations keeps all skips together within what the copy of a transactional record can say of its original: see record.Version.GetCopyVersion.
+	maxSkippedGenerations = 1 << 29
+)
+
+// Standby describes a cluster that was formed as a standby, also after its promotion.
+// In any other it is zero, until an import from another cluster or a recovery makes the versions skip.
 type Standby struct {
 	// IsFollowing means that only record.StandbyWriterName may write. The promotion clears it.
 	IsFollowing bool `json:"IsFollowing,omitempty"`
 	// FirstGeneration is the lowest generation of any record, and exceeds every generation of the primary. It is zero until a follower has started.
 	FirstGeneration uint64 `json:"FirstGeneration,omitempty"`
 	// EpochOffset is zero until the promotion. It is part of every later writer epoch, and exceeds every epoch of the primary.
+	// An import from another cluster raises it too, and makes it odd in a cluster that was never a standby.
 	EpochOffset uint64 `json:"EpochOffset,omitempty"`
 }
 
 // IsPromoted reports whether the cluster was a standby, and is none any more.
-func (s Standby) IsPromoted() bool { return !s.IsFollowing && s.EpochOffset != 0 }
+func (s Standby) IsPromoted() bool {
+	return !s.IsFollowing && s.EpochOffset != 0 && s.EpochOffset%2 == 0
+}
+
+// DrawSkipDistance returns by how much FirstGeneration rises in a skip: between a share of 1/divisor of what remains of maxSkippedGenerations, and twice that.
+func (s Standby) DrawSkipDistance(divisor, randomNumber uint64) uint64 {
+	minDistance := (maxSkippedGenerations - min(s.FirstGeneration%GenerationStep, maxSkippedGenerations)) / divisor
+	return minDistance + randomNumber%max(minDistance, 1)
+}
 
 // Merge returns s with the later decisions in other. No field goes back.
 func (s Standby) Merge(other Standby) Standby {

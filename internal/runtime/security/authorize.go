@@ -156,6 +156,8 @@ func (i *Identity) canSendCommand(command *wire.Command) bool {
 		return true
 	case wire.ActionRenewLease, wire.ActionCloseWriter:
 		return i.CanUseWriter(command.Writer.Name)
+	case wire.ActionSkipVersions:
+		return i.CanUseWriter(command.Name)
 	case wire.ActionAdopt:
 		return i.CanUseWriter(command.Writer.Name) && i.CanUseWriter(command.Name)
 	default:

@@ -206,7 +206,7 @@ func TestArchiveRestores(t *testing.T) {
 		_, err = backup.Restore(t.Context(), backup.ImportConfig{
 			Destination: backup.NewClusterDestination(backup.DestinationConfig{Client: client, Admin: adminClient}),
 			PageTimeout: waitTimeout, Logger: slog.New(slog.DiscardHandler), OnProgress: func(int64, int64) {},
-		}, state)
+		}, state, source.GetClusterID())
 		require.NoError(t, err)
 		checkKeys(t, client, expected.Keys)
 		checkMessages(t, client, expected.Keys)

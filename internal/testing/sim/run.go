@@ -11,6 +11,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // Options selects what a run logs. Logging does not change the run.
@@ -68,6 +69,12 @@ func runRandomScenario(drawn settings, options Options) Result {
 		}
 		if hasArchive {
 			startArchive(c)
+		}
+		// One of eleven seeds imports from another cluster, which makes the generations and epochs skip.
+		if seed%11 == 5 {
+			c.After(drawDuration(c.random, 0, c.settings.duration), func() {
+				c.operator.runCommand(wire.Command{Action: wire.ActionSkipVersions, ClusterID: 2}, func(*wire.CommandReply) {})
+			})
 		}
 		c.advanceTime(c.settings.duration)
 		if load.isStopped, c.settings.drawsConditions = true, false; trades != nil {

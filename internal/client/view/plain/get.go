@@ -6,6 +6,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/view/barrier"
 	"github.com/helmsgate/ringkv/internal/client/view/query"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -21,6 +22,11 @@ func (r *Reader) Get(keys []string, done func([]query.Item, error)) (cancel func
 // Before done, it sets each element of ttls, unless that is nil, to its key's remaining time to live, or zero.
 func (r *Reader) GetWithTimeout(keys []string, ttls []time.Duration, timeout time.Duration, done func([]query.Item, error)) (cancel func(cause error)) {
 	return r.startKeyRead(&keyRead{keys: keys, ttls: ttls}, timeout, done)
+}
+
+// GetWithHeaders is GetWithTimeout that sets each element of headers to its key's header, with the remaining time to live.
+func (r *Reader) GetWithHeaders(keys []string, headers []record.Header, timeout time.Duration, done func([]query.Item, error)) (cancel func(cause error)) {
+	return r.startKeyRead(&keyRead{keys: keys, headers: headers}, timeout, done)
 }
 
 // Probe is Get of no key in the range of a random slot. No node counts it as a read.
@@ -67,6 +73,8 @@ type keyRead struct {
 	items []query.Item
 	// ttls, if set, receives the remaining time to live of each key.
 	ttls []time.Duration
+	// headers, if set, receives the header of each key.
+	headers []record.Header
 }
 
 // distribute reads the keys at indexes, all ranges in parallel.
@@ -87,7 +95,7 @@ func (k *keyRead) distribute(indexes []int) {
 
 func (k *keyRead) readPage(target *barrier.Route, indexes []int) {
 	keyCount, isAtomic := k.planRequest(indexes)
-	request := wire.Read{Keys: make([]string, keyCount), IsAtomic: isAtomic, IgnoresTTL: k.ttls == nil, MaxBytes: maxPageBytes}
+	request := wire.Read{Keys: make([]string, keyCount), IsAtomic: isAtomic, IgnoresTTL: k.ttls == nil && k.headers == nil, MaxBytes: maxPageBytes}
 	for position := range request.Keys {
 		request.Keys[position] = k.keys[indexes[position]]
 	}
@@ -99,6 +107,8 @@ func (k *keyRead) readPage(target *barrier.Route, indexes []int) {
 				return err
 			} else if k.ttls != nil {
 				k.ttls[indexes[position]] = saved.Expiry.TTL
+			} else if k.headers != nil {
+				k.headers[indexes[position]] = saved.Header
 			}
 		}
 		if remaining := indexes[len(reply.Records):]; len(remaining) > 0 {

@@ -38,6 +38,8 @@ type Scanner struct {
 	// itemCount is the number of items returned.
 	itemCount int
 	barrier   wire.BarrierMode
+	// includesOwnedAbsentKeys adds the keys that have an owner and no value.
+	includesOwnedAbsentKeys bool
 }
 
 // scannedRecord is a key with a value, which stays compressed until it is returned.
@@ -70,9 +72,10 @@ func (r *Reader) NewRangeScanner(prefix string, options query.ScanOptions) *Scan
 }
 
 // NewSavedKeyScanner returns a Scanner without values that runs a barrier for each page, so it sees every write that was saved before the scan.
+// It also returns the keys that have an owner and no value.
 func (r *Reader) NewSavedKeyScanner(prefix string) *Scanner {
 	scanner := r.NewRangeScanner(prefix, query.ScanOptions{OmitsValues: true})
-	scanner.barrier = wire.BarrierRequired
+	scanner.barrier, scanner.includesOwnedAbsentKeys = wire.BarrierRequired, true
 	return scanner
 }
 
@@ -128,7 +131,7 @@ func (s *Scanner) readPage(read *operation, cursor *scanCursor) {
 			if !s.options.OmitsValues || !saved.IsLive() {
 				s.reader.views.ApplyRecord(saved, read.startTime)
 			}
-			if saved.IsLive() && s.options.IsAfterStart(saved.Key) {
+			if (saved.IsLive() || s.includesOwnedAbsentKeys && !saved.IsVacant()) && s.options.IsAfterStart(saved.Key) {
 				cursor.records = append(cursor.records, scannedRecord{saved, watermark})
 			}
 		}
@@ -173,7 +176,7 @@ func (s *Scanner) takeItems() (items []query.Item, hasMore bool, err error) {
 	hasMore = s.mergeRecords()
 	for byteCount := 0; len(s.merged) > 0 && byteCount < scanBufferBytes; s.merged = s.merged[1:] {
 		next := s.merged[0]
-		item := query.Item{Key: next.Key, Found: true, Version: next.Version, Owner: next.Owner.Name, Lag: next.watermark}
+		item := query.Item{Key: next.Key, Found: next.IsLive(), Version: next.Version, Owner: next.Owner.Name, Lag: next.watermark}
 		if !s.options.OmitsValues {
 			if item, err = decodeItem(next.Record, next.watermark); err != nil {
 				return nil, false, err

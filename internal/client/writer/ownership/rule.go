@@ -49,6 +49,8 @@ type Call struct {
 	// IsProvisional marks a resumption whose result the application may never get. Delivered, unless nil, is such a result that it has got.
 	IsProvisional bool
 	Delivered     *DeliveredValue
+	// AddsNoFormerOwner says that the name which has the key now does not lose it.
+	AddsNoFormerOwner bool
 	// IsRead says that phase 1 asked for no promise, so that the reply's status is no refusal.
 	IsRead bool
 	// IsTooOld says that a loss of the key since the start of the call can have left no record.
@@ -121,6 +123,9 @@ func (c *Call) canResumeLostKey(newest *record.Header) bool {
 // GetFormerOwners returns the former owners in the records of a call that replaces newest. A loss outlasts a provisional
 // resumption, and a delete or a release with IfAbsent, which only tests that the key has no value.
 func (c *Call) GetFormerOwners(newest *record.Header) record.FormerOwners {
+	if c.AddsNoFormerOwner {
+		newest = &record.Header{Lineage: record.Lineage{FormerOwners: newest.Lineage.FormerOwners}}
+	}
 	keepsLoss := c.IsProvisional || c.Condition == IfAbsent && (c.Kind == KindDelete || c.Kind == KindReleaseKeepingValue)
 	if keepsLoss && c.HasLostKey(newest) {
 		return newest.GetNextFormerOwnersWith(c.Writer.Name)
