@@ -159,6 +159,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 
 | file | subject | superseded |
 |---|---|---|
+| [game-of-recipes.md](measurements/game-of-recipes.md) | One game with messages, the archive, a standby and the manual's recipes, on 0.5 and 0.6 | |
 | [benchmark.md](measurements/benchmark.md) | The benchmark's method | |
 | [one-harness.md](measurements/one-harness.md) | promisecheck and the catch-up timer on the benchmark's processes and faults | |
 | [baseline.md](measurements/baseline.md) | The first passing run | |

@@ -59,7 +59,9 @@ func (c *cluster) close() {
 	requireNoError(c.group.Close())
 	for _, p := range c.group.GetProcesses() {
 		for _, crash := range p.GetCrashes() {
-			c.history.addViolation("process-exit", "", "%s: %v", p.Addresses[0], crash)
+			if !c.isGame || !isConnectTimeout(crash) {
+				c.history.addViolation("process-exit", "", "%s: %v", p.Addresses[0], crash)
+			}
 		}
 	}
 }
@@ -79,7 +81,7 @@ func getClientConfig(addresses []string) ringkv.Config {
 }
 
 // startNodes starts the initial nodes and forms the cluster.
-func (c *cluster) startNodes() {
+func (c *cluster) startNodes(initFlags ...string) {
 	c.group = harness.NewGroup(harness.GroupConfig{
 		Directory: c.directory, Environment: []string{"GOMAXPROCS=2"}, IsIdentified: c.firewall != nil,
 		HasVolumes: c.hasSlowDisks || c.hasFullDisks, VolumeBytes: volumeBytes,
@@ -91,7 +93,7 @@ func (c *cluster) startNodes() {
 	for _, node := range c.nodes {
 		c.startNode(node)
 	}
-	requireNoError(c.runCommand(context.Background(), "init", "--timeout", "60s"))
+	requireNoError(c.runCommand(context.Background(), append([]string{"init", "--timeout", "60s"}, initFlags...)...))
 }
 
 func (c *cluster) createNode() *process {

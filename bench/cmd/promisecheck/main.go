@@ -34,6 +34,8 @@ type options struct {
 	hasOverload, isSoak              bool
 	isSafetyOnly                     bool
 	libraryHost                      string
+	isGame                           bool
+	zoneKinds, recipeNames           string
 }
 
 // requireNoError ends the program if the check itself cannot go on. Its child processes end with it.
@@ -60,6 +62,10 @@ func main() {
 	if os.Getenv(applicationVariable) != "" {
 		runApplication()
 	}
+	if len(os.Args) == 3 && os.Args[1] == gameProgramArgument {
+		runGameProgram(os.Args[2])
+		return
+	}
 	c := &cluster{history: newHistory()}
 	flag.StringVar(&c.binary, "binary", "ringkv", "path of the ringkv binary")
 	flag.Uint64Var(&c.seed, "seed", 1, "seed of the faults and the workload")
@@ -81,6 +87,9 @@ func main() {
 	flag.BoolVar(&c.isSoak, "soak", false, "never restart 2 nodes, keep the node count, and check that resource use levels off")
 	flag.BoolVar(&c.isSafetyOnly, "safety-only", false, "print the violations that a slow machine can cause, but exit with 1 only for others")
 	flag.StringVar(&c.profileName, "profile", "mixed", "the load: mixed, deletes, large, hot or edits")
+	flag.BoolVar(&c.isGame, "game", false, "play one game with messages, the archive and a standby, and run the manual's recipes between faults")
+	flag.StringVar(&c.zoneKinds, "zones", "go,go,c,go-redis,ioredis,redis-py", "with -game, the client of each zone")
+	flag.StringVar(&c.recipeNames, "recipes", strings.Join(slices.Sorted(maps.Keys(recipes)), ","), "with -game, the recipes to run")
 	parentDirectory := flag.String("directory", "", "parent of the run's directory (default: the temporary directory)")
 	flag.Parse()
 	var exists bool
@@ -103,6 +112,10 @@ func main() {
 	}
 	if c.hasTLS {
 		c.generateCredentials()
+	}
+
+	if c.isGame {
+		runGame(c)
 	}
 
 	records := createArchive(c.history, filepath.Join(c.directory, "history"))

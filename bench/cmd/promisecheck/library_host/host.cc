@@ -12,6 +12,7 @@
 #include <optional>
 #include <string>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "ringkv.h"
@@ -71,6 +72,8 @@ int64_t get_option(const Command &command, const char *name) {
 
 ringkv_write get_write(const Command &command) {
     if (command[0] == "DEL") return {RINGKV_DELETE, get_bytes(command[1]), {}, {}};
+    if (command[0] == "RKV.ACK") return {RINGKV_ACK, get_bytes(command[2]), {}, {}};
+    if (command[0] == "RKV.SEND") return {RINGKV_SEND, get_bytes(command[1]), get_bytes(command[3]), {}};
     ringkv_put_options options = {get_option(command, "PX"), command.back() == "EPHEMERAL"};
     if (command.size() == 2 || command[2] == "PX") return {RINGKV_RELEASE_KEEP_VALUE, get_bytes(command[1]), {}, options};
     return {command[0] == "SET" ? RINGKV_PUT : RINGKV_RELEASE, get_bytes(command[1]), get_bytes(command[2]), options};
@@ -133,6 +136,19 @@ struct Connection {
         return reply;
     }
 
+    // Replies as RKV.RECEIVE does, with a constant cursor, and with each message's token in place of its ID.
+    std::string take_messages() {
+        require_ok(ringkv_get_writer_error(writer));
+        Future future = run_call(ringkv_take_messages, writer);
+        size_t count;
+        const ringkv_message *messages = ringkv_get_messages(future.get(), &count);
+        std::string reply = "*2\r\n$1\r\n0\r\n" + format_number('*', count);
+        for (const ringkv_message *message = messages; message < messages + count; message++) {
+            reply += "*3\r\n" + format_bytes(message->address) + format_bytes(message->token) + format_bytes(message->body);
+        }
+        return reply;
+    }
+
     // Polls for up to 1 ms, and returns the first read that shows a change. That one is the likeliest to be torn.
     std::string read_view(const std::vector<ringkv_bytes> &keys) {
         std::vector<ringkv_item> first(keys.size()), items(keys.size());
@@ -168,6 +184,7 @@ struct Connection {
             ringkv_bytes prefix = {command[3].data(), command[3].size() - 1};
             return "*2\r\n$1\r\n0\r\n" + format_result(run_call(ringkv_load_own_keys, writer, prefix), true);
         }
+        if (name == "RKV.RECEIVE") return take_messages();
         if (name == "RKV.WRITERS") return poll_writers(command[1]);
         if (name == "RKV.WRITER") return "*2\r\n$-1\r\n" + format_number(':', ringkv_get_epoch(writer));
         if (name == "MULTI") {
@@ -183,7 +200,10 @@ struct Connection {
             if (ringkv_wait(done.get(), 0) != RINGKV_PENDING) require_ok(ringkv_get_writer_error(writer));
         } else if (name == "RKV.WATCH") {
             run_call(ringkv_watch_prefix, view, keys[0]);
+        } else if (name == "RKV.SUBSCRIBE") {
+            run_call(ringkv_subscribe, writer, keys[0]);
         } else if (name == "RKV.OPEN") {
+            if (writer != nullptr) ringkv_close_writer(std::exchange(writer, nullptr));
             ringkv_writer_options options = {static_cast<uint64_t>(get_option(command, "IFEPOCH")), get_option(command, "LEASE")};
             require_ok(ringkv_open_writer(client, command[1].c_str(), &options, &writer));
             ringkv_future *future;
@@ -237,6 +257,7 @@ int main(int, char **arguments) {
     require_ok(ringkv_open_view(client, 0, &view));
     sockaddr_un address = {AF_UNIX, {}};
     std::snprintf(address.sun_path, sizeof address.sun_path, "%s", arguments[1]);
+    unlink(address.sun_path);  // A killed host leaves its socket.
     int listener = socket(AF_UNIX, SOCK_STREAM, 0);
     if (bind(listener, reinterpret_cast<sockaddr *>(&address), sizeof address) != 0 || listen(listener, 16) != 0) {
         std::perror(arguments[1]);
