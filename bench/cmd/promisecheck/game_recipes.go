@@ -129,7 +129,7 @@ func (r *gameRun) restorePlayer(isImport bool) {
 	if isImport {
 		arguments = append(arguments, "--released")
 	}
-	r.repeatCommand(append(arguments, "--prefix", address)...)
+	r.runRecipeCommand(append(arguments, "--prefix", address)...)
 
 	selectPlayer := func(state *game.State) *game.State {
 		return &game.State{Players: map[string]*game.Player{address: state.Players[address]}}
@@ -152,7 +152,7 @@ func (r *gameRun) restoreAllKeys(isImport bool) {
 		arguments = append(arguments, "--force")
 	}
 	startTime := time.Now()
-	r.repeatCommand(arguments...)
+	r.runRecipeCommand(arguments...)
 
 	r.model = p.model.postponeDeadlines(startTime.Sub(p.endTime))
 	r.checkRestoredState(minState, r.readState(listStateKeys()...), p.state)
@@ -185,7 +185,7 @@ func (r *gameRun) killRandomZone() *gameProgram {
 
 func (r *gameRun) retireZone() {
 	zone := r.killRandomZone()
-	r.repeatCommand("writer", "retire", zone.writerName)
+	r.runRecipeCommand("writer", "retire", zone.writerName)
 	zone.writerName = r.createWriterName(zone.kind)
 }
 
@@ -228,7 +228,7 @@ func (r *gameRun) promoteStandby() {
 	r.repeatUntilSuccess("last cuts", func(ctx context.Context) error { return r.readCuts(ctx, true) })
 	last := r.readNewestCut(nil)
 	r.follower.ExpectExit()
-	r.repeatCommand("promote")
+	r.runRecipeCommand("promote")
 	r.waitUntilHealthy()
 
 	r.model = r.model.postponeDeadlines(-r.cuts.outageDuration)

@@ -166,6 +166,33 @@ func (r *gameRun) repeatCommand(arguments ...string) {
 	r.repeatUntilSuccess(arguments[0], func(ctx context.Context) error { return r.runCommand(ctx, arguments...) })
 }
 
+// runRecipeCommand is repeatCommand. In a third of the calls it first kills one attempt, and in another third the primary's nodes have a fault meanwhile.
+func (r *gameRun) runRecipeCommand(arguments ...string) {
+	random := forkRandom(r.random)
+	delay := getRandomDuration(random, []time.Duration{300 * time.Millisecond, 2 * time.Second}[random.IntN(2)])
+	switch random.IntN(3) {
+	case 0:
+		ctx, cancel := context.WithTimeout(context.Background(), delay)
+		defer cancel()
+		err := r.runCommand(ctx, arguments...)
+		r.history.addEvent("  ringkv %s, with a kill after %v: %.500v", arguments[0], delay, err)
+		if err == nil {
+			return
+		}
+		r.recordFault("command-kill")
+	case 1:
+		defer r.waitUntilHealthy()
+		defer startTask(func(ctx context.Context) {
+			ctx, cancel := context.WithTimeout(ctx, faultPeriod)
+			defer cancel()
+			if sleepUntilDone(ctx, delay) {
+				r.injectProcessFault(ctx, random)
+			}
+		})()
+	}
+	r.repeatCommand(arguments...)
+}
+
 func (r *gameRun) waitUntilHealthy() { r.repeatCommand("status", "--wait") }
 
 func (r *gameRun) getNextSequence() int {
