@@ -104,7 +104,7 @@ func printTop(summary activity.Summary) error {
 	addUsages(summary.Prefixes)
 	rows = append(rows, "", rateColumns+"\tCLIENT\tWRITERS")
 	for _, client := range summary.Clients {
-		rows = append(rows, formatRates(client.Rates)+"\t"+client.Address+"\t"+client.FormatWriters())
+		rows = append(rows, formatRates(client.Rates)+"\t"+printable.Quote(client.Address)+"\t"+client.FormatWriters())
 	}
 	return printTable(append(rows, "", rateColumns+"\t", formatRates(summary.Total)+"\tin all"))
 }
@@ -128,7 +128,7 @@ that wait on the nodes for it to read. Its lag is the highest of its views.`,
 		}
 		rows := []string{"CLIENT\tKEYS\tPREFIXES\tBACKLOG\tLAG\tWRITES/S\tREADS/S\tDELIVERIES/S\tPROCESS\tWRITERS"}
 		for _, client := range summary.Clients {
-			rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s", client.Address, client.WatchedKeyCount, client.WatchedPrefixCount, client.BacklogKeyCount,
+			rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s", printable.Quote(client.Address), client.WatchedKeyCount, client.WatchedPrefixCount, client.BacklogKeyCount,
 				client.FormatLag(), activity.FormatRate(client.Writes), activity.FormatRate(client.Reads), activity.FormatRate(client.Deliveries),
 				printable.Quote(cmp.Or(client.Process, "-")), client.FormatWriters()))
 		}

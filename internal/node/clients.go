@@ -102,6 +102,7 @@ func (n *Node) handleHello(connection eventloop.Connection, hello *wire.Hello) {
 		return
 	}
 	if hello.IsCheckOnly {
+		n.relays.recordHeartbeat(connection, hello, n.config.Loop.Now())
 		return
 	}
 	if reason := n.findClientRefusal(hello); reason != "" {

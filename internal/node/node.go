@@ -97,6 +97,7 @@ type Node struct {
 	broadcaster *broadcaster
 	channels    *channel.Acceptor
 	readers     map[uint64]Reader
+	relays      relaySet
 	writers     connectedWriters
 	// announcementTimer is set while the clients have not been told of the newest ring.
 	announcementTimer eventloop.Timer
@@ -107,7 +108,7 @@ type Node struct {
 // New opens the data directory and starts the node. It must run on the loop.
 func New(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	n := &Node{config: config, readers: map[uint64]Reader{}, writers: newConnectedWriters()}
+	n := &Node{config: config, readers: map[uint64]Reader{}, relays: newRelaySet(), writers: newConnectedWriters()}
 	n.broadcaster = newBroadcaster(config.Loop, &n.clients)
 	var channelHandler eventloop.Handler = n
 	if config.AuthorizeChannels != nil {
@@ -271,6 +272,7 @@ func (n *Node) HandleClose(connection eventloop.Connection, cause error) {
 	}
 	n.channels.HandleClose(connection, cause)
 	n.removeReader(connection, cause)
+	delete(n.relays.addresses, connection)
 	n.clients.remove(connection)
 	n.writers.removeConnection(connection)
 	n.replica.HandleClose(connection)

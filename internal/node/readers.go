@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/channel"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
-// unresponsiveReaderRetention is how long a reader stays listed after its connection has timed out.
-// Its process may be paused, or its machine gone.
+// unresponsiveReaderRetention is how long a reader stays listed after its connection has timed out, or its relay has failed.
+// Its process may be paused or cut off, or its machine gone.
 const unresponsiveReaderRetention = 5 * time.Minute
 
 // Reader is the last lag report of one client.
@@ -19,8 +20,9 @@ type Reader struct {
 	wire.LagReport
 	// ReportTime is the loop time of its arrival.
 	ReportTime time.Duration
-	// Connection may have been closed since.
+	// Connection may have been closed since. Address is its Node.DescribeClientAddress.
 	Connection eventloop.Connection
+	Address    string
 }
 
 // Readers yields each client that reports its lag to this node, by ID.
@@ -30,11 +32,12 @@ func (n *Node) handleLagReport(connection eventloop.Connection, report *wire.Lag
 	if id := n.GetClientID(connection); id == 0 || len(report.Receivers) == 0 {
 		delete(n.readers, id)
 	} else {
-		n.readers[id] = Reader{*report, n.config.Loop.Now(), connection}
+		address, _ := n.DescribeClientAddress(connection)
+		n.readers[id] = Reader{*report, n.config.Loop.Now(), connection, address}
 	}
 }
 
-// removeReader forgets the report that came on connection: at once if the client ended it, and later if it timed out.
+// removeReader forgets the report that came on connection: at once if the client ended it, and otherwise later.
 func (n *Node) removeReader(connection eventloop.Connection, cause error) {
 	id := n.GetClientID(connection)
 	remove := func() {
@@ -42,8 +45,8 @@ func (n *Node) removeReader(connection eventloop.Connection, cause error) {
 			delete(n.readers, id)
 		}
 	}
-	var timeout interface{ Timeout() bool }
-	if n.readers[id].Connection == connection && errors.As(cause, &timeout) && timeout.Timeout() {
+	isRelayFailure := channel.IsChannel(connection) && !errors.Is(cause, channel.ErrClosed)
+	if n.readers[id].Connection == connection && (isRelayFailure || eventloop.IsTimeout(cause)) {
 		n.config.Loop.After(unresponsiveReaderRetention, remove)
 	} else {
 		remove()

@@ -12,12 +12,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
-const (
-	// maxQueuedBytes is the backlog to a node from which a client that adds to it loses its channel. At twice that, all would lose the connection.
-	maxQueuedBytes = 32 << 20
-	// connectInterval is the time between two dials of a running node that no client asks for.
-	connectInterval = time.Second
-)
+// maxQueuedBytes is the backlog to a node from which a client that adds to it loses its channel. At twice that, all would lose the connection.
+const maxQueuedBytes = 32 << 20
 
 // forwarder joins each channel of a client with one to the node that it names. It stays connected to every running node, so that the clients
 // of a failed relay wait for no handshake. These are not the cache's connections, so a load delays no reply to a write.
@@ -31,6 +27,9 @@ type forwarder struct {
 	outbound     map[*channel.Channel]*channel.Channel
 	connectTime  time.Duration
 	messageCount uint64
+	// listenAddress and isStopping are sent in each Hello. With an empty listenAddress, the Hello is not repeated.
+	listenAddress string
+	isStopping    bool
 }
 
 // carrier is the connection to one node.
@@ -61,13 +60,17 @@ func (f *forwarder) handleRing(current *ring.Ring) {
 	}
 }
 
+// connectToNodes dials the running nodes that no client has asked for, and sends the others a heartbeat.
 func (f *forwarder) connectToNodes(now time.Duration) {
 	if now < f.connectTime {
 		return
 	}
-	f.connectTime = now + connectInterval
+	f.connectTime = now + wire.RelayHeartbeatInterval
 	for index := range f.ring.Nodes {
-		if member := &f.ring.Nodes[index]; member.State.IsRunning() {
+		member := &f.ring.Nodes[index]
+		if open := f.carriers[member.ID]; open != nil && f.listenAddress != "" {
+			open.sendHello()
+		} else if member.State.IsRunning() {
 			f.findOrDialCarrier(member)
 		}
 	}
@@ -77,7 +80,7 @@ func (f *forwarder) findOrDialCarrier(member *ring.Node) *carrier {
 	if f.carriers[member.ID] == nil {
 		added := &carrier{forwarder: f, node: member.ID, address: member.Address}
 		added.connection = f.network.Dial(member.Address, added)
-		added.connection.Send(&wire.Hello{ClusterID: f.ring.ClusterID, Node: member.ID, IsCheckOnly: true})
+		added.sendHello()
 		added.channels, f.carriers[member.ID] = channel.NewSet(f.loop, added.connection), added
 	}
 	return f.carriers[member.ID]
@@ -97,7 +100,7 @@ func (f *forwarder) forwardToNode(inbound *channel.Channel, message wire.Message
 	}
 	if queuedBytes := outbound.GetQueuedBytes(); queuedBytes > maxQueuedBytes {
 		inbound.CloseWithReason(fmt.Sprintf("the relay has %d bytes queued for that node, limit %d", queuedBytes, maxQueuedBytes))
-		f.handleClose(inbound)
+		f.handleClose(inbound, "the relay has too many bytes queued")
 		return
 	}
 	f.passMessage(inbound, outbound, message)
@@ -111,9 +114,10 @@ func (f *forwarder) passMessage(source, target *channel.Channel, message wire.Me
 	}
 }
 
-func (f *forwarder) handleClose(inbound *channel.Channel) {
+// handleClose passes reason to the node. It is empty unless the client may still be running.
+func (f *forwarder) handleClose(inbound *channel.Channel, reason string) {
 	if outbound := f.outbound[inbound]; outbound != nil {
-		outbound.Close()
+		outbound.CloseWithReason(reason)
 		delete(f.outbound, inbound)
 	}
 }
@@ -125,6 +129,11 @@ func (h *replyHandler) HandleMessage(outbound eventloop.Connection, message wire
 func (h *replyHandler) HandleClose(_ eventloop.Connection, cause error) {
 	h.inbound.CloseWithReason("at the relay: " + cause.Error())
 	delete(h.forwarder.outbound, h.inbound)
+}
+
+func (c *carrier) sendHello() {
+	f := c.forwarder
+	c.connection.Send(&wire.Hello{ClusterID: f.ring.ClusterID, Node: c.node, IsCheckOnly: true, RelayAddress: f.listenAddress, IsRelayStopping: f.isStopping})
 }
 
 func (c *carrier) HandleMessage(_ eventloop.Connection, message wire.Message) {

@@ -127,7 +127,13 @@ func New(config Config) *Relay {
 }
 
 // Drain makes the clients change to another relay, if they have one.
-func (r *Relay) Drain() { r.isDraining = true }
+func (r *Relay) Drain() {
+	r.isDraining = true
+	r.forwarder.isStopping, r.forwarder.connectTime = true, 0
+}
+
+// SetListenAddress has the nodes list the relay for operators, under address.
+func (r *Relay) SetListenAddress(address string) { r.forwarder.listenAddress = address }
 
 // GetStats returns the current state.
 func (r *Relay) GetStats() Stats {
@@ -273,10 +279,13 @@ func (h channelHandler) HandleMessage(connection eventloop.Connection, message w
 	}
 }
 
-func (h channelHandler) HandleClose(connection eventloop.Connection, _ error) {
-	inbound := connection.(*channel.Channel)
+func (h channelHandler) HandleClose(connection eventloop.Connection, cause error) {
+	inbound, reason := connection.(*channel.Channel), ""
+	if eventloop.IsTimeout(cause) {
+		reason = "the client's connection to the relay has timed out"
+	}
 	h.gate.handleClose(inbound)
-	h.forwarder.handleClose(inbound)
+	h.forwarder.handleClose(inbound, reason)
 }
 
 // ringListener implements session.Listener. It follows the Reader, so the cache has each ring before the gate.

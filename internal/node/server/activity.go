@@ -9,7 +9,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/node"
 	"github.com/helmsgate/ringkv/internal/operations/activity"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/runtime/channel"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/latency"
 )
@@ -100,7 +99,7 @@ func (r *activityRecorder) getReaderLags() (lags map[uint64]time.Duration, silen
 		if silence := r.loop.Now() - reader.ReportTime; silence <= maxReportSilence {
 			lags[id] = reader.Lag
 		} else {
-			silent = append(silent, activity.SilentReader{ID: id, Address: channel.GetRemoteAddress(reader.Connection), Process: reader.Process, Lag: reader.Lag + silence, Silence: silence, Receivers: reader.Receivers})
+			silent = append(silent, activity.SilentReader{ID: id, Address: reader.Address, Process: reader.Process, Lag: reader.Lag + silence, Silence: silence, Receivers: reader.Receivers})
 		}
 	}
 	return lags, activity.SelectSilentReaders(silent)
@@ -111,10 +110,19 @@ func (r *activityRecorder) newReport() activity.Report {
 	var lags map[uint64]time.Duration
 	lags, report.SilentReaders = r.getReaderLags()
 	readers := maps.Collect(r.node.Readers())
+	isRelaySilent := map[string]bool{}
+	for address, heartbeatTime := range r.node.Relays() {
+		relay := activity.Relay{Address: address, Silence: report.Time - heartbeatTime}
+		report.Relays, isRelaySilent[address] = append(report.Relays, relay), relay.IsSilent()
+	}
 	for connection, id := range r.node.Clients() {
+		address, relayAddress := r.node.DescribeClientAddress(connection)
+		if isRelaySilent[relayAddress] {
+			continue // The client may have left that relay, which cannot say so.
+		}
 		stats := r.node.GetFeed().GetClientStats(connection)
 		report.Clients = append(report.Clients, activity.Client{
-			ID: id, Address: channel.GetRemoteAddress(connection), Writers: r.node.ListWriterNames(connection, activity.MaxWriterNames), Lag: lags[id], Process: readers[id].Process,
+			ID: id, Address: address, Writers: r.node.ListWriterNames(connection, activity.MaxWriterNames), Lag: lags[id], Process: readers[id].Process,
 			WatchedKeyCount: stats.WatchedKeyCount, WatchedPrefixCount: stats.WatchedPrefixCount, BacklogKeyCount: stats.BacklogKeyCount,
 		})
 	}

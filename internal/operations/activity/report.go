@@ -37,6 +37,7 @@ type Report struct {
 	Keys, Prefixes []Usage
 	Clients        []Client
 	SilentReaders  []SilentReader `json:",omitempty"`
+	Relays         []Relay        `json:",omitempty"`
 	// History is oldest first.
 	History []Point
 	// Time is the node's clock when it reported, and ArrivalTime the reader's when the report arrived.
@@ -87,6 +88,8 @@ type Summary struct {
 	Keys, Prefixes []Usage
 	// Clients has the highest lag first.
 	Clients []Client
+	// Relays has the silent ones first.
+	Relays []Relay
 	// History is oldest first.
 	History  []ClusterPoint
 	PageURLs map[ring.NodeID]string
@@ -96,7 +99,7 @@ type Summary struct {
 
 // MergeReports returns the summary of reports, which were requested at requestTime.
 func MergeReports(reports []*Report, requestTime time.Time) Summary {
-	summary := Summary{PageURLs: map[ring.NodeID]string{}, Clients: []Client{}, History: mergeHistories(reports, requestTime)}
+	summary := Summary{PageURLs: map[ring.NodeID]string{}, Clients: []Client{}, Relays: mergeRelays(reports), History: mergeHistories(reports, requestTime)}
 	keys, prefixes, clientIndexes := usageTable{}, usageTable{}, map[uint64]int{}
 	addClient := func(client Client) {
 		if _, isListed := clientIndexes[client.ID]; !isListed {

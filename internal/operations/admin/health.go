@@ -203,6 +203,10 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 		problem := fmt.Sprintf("%d of %d ranges cannot save writes: %s", len(unproven), len(status.Ranges), adviseOnUnwritableRanges(unproven, silentVoters, lacksDirectory))
 		status.IsHealthy, status.Problems = false, slices.Insert(status.Problems, 0, problem)
 	}
+	if len(silentVoters) > 0 && len(answers.moveWaits) == 0 {
+		// No probe reaches a node at an address that the command does not know.
+		status.Problems = append(status.Problems, "only if a silent node was restarted on a new address: it may be waiting for --moved-from, and its log then says so")
+	}
 	status.Problems = slices.Insert(status.Problems, 0, answers.moveWaits...)
 }
 
@@ -234,5 +238,5 @@ func adviseOnUnwritableRanges(unwritable []*wire.RangeStatus, silentVoters []str
 	if silentVoters = slices.Compact(silentVoters); len(silentVoters) > maxNamedNodes {
 		silentVoters = append(silentVoters[:maxNamedNodes], fmt.Sprintf("and %d more", len(silentVoters)-maxNamedNodes))
 	}
-	return "start or reconnect " + strings.Join(silentVoters, ", ") + "; keep the other voters running; one that waits on a new address needs --moved-from"
+	return "start or reconnect " + strings.Join(silentVoters, ", ") + "; keep the other voters running"
 }

@@ -83,6 +83,7 @@ func TestStatusNamesTheOutgoingVoterOfAnUnwritableRange(t *testing.T) {
 	defer client.Close()
 	client.completeStatus(t.Context(), status)
 	require.Contains(t, status.Problems[0], "start or reconnect "+stopped[0]+";")
+	require.NotContains(t, status.Problems[0], "--moved-from", "nothing shows that the node has moved")
 }
 
 func TestStatusWarnsOfAReplacedMember(t *testing.T) {

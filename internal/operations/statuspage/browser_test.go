@@ -89,7 +89,7 @@ func newSummary(nodeCount int) activity.Summary {
 	}
 	summary.Keys[1].Name, summary.Keys[2].Name = []byte(markup), make([]byte, 1024)
 	summary.Clients[1].Process = markup
-	summary.Clients[0].Writers, summary.Clients[0].Lag = []string{markup}, 4*time.Second
+	summary.Clients[0].Writers, summary.Relays = []string{markup}, []activity.Relay{{Address: markup}}
 	for index := range activity.PointCount {
 		load := activity.Load{SavedWritesPerSecond: float64(140_000 + index%7*2000), SaveP99: time.Duration(2+index%3) * time.Millisecond, ReaderLag: 24 * time.Millisecond}
 		summary.History = append(summary.History, activity.ClusterPoint{Load: load, KeyCount: 2e8, LiveBytes: 2 << 40, HasAllRanges: true})
@@ -106,9 +106,15 @@ func TestPageInABrowser(t *testing.T) {
 			var isHung atomic.Bool
 			status.Store(newStatus(nodeCount))
 			page := NewHandler(Config{
-				Address:     formatAddress(0),
-				GetStatus:   func(context.Context) (*wire.ClusterStatus, error) { return status.Load(), nil },
-				GetActivity: func(context.Context, int) (activity.Summary, error) { return newSummary(nodeCount), nil },
+				Address:   formatAddress(0),
+				GetStatus: func(context.Context) (*wire.ClusterStatus, error) { return status.Load(), nil },
+				GetActivity: func(context.Context, int) (activity.Summary, error) {
+					summary := newSummary(nodeCount)
+					if !status.Load().IsHealthy {
+						summary.Clients[0].Lag = 4 * time.Second
+					}
+					return summary, nil
+				},
 			})
 			server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 				if isHung.Load() {
@@ -131,6 +137,7 @@ func TestPageInABrowser(t *testing.T) {
 			failed.Ranges[50].Copies = []wire.CopyStatus{{Address: markup, RemainingBytes: 1}}
 			status.Store(failed)
 			b.waitForFirstLine("Outage: writes fail for 2% of keys")
+			require.Equal(t, "true", b.evaluateText(`unwritable.offsetTop < problems.offsetTop`), "the ranges precede their causes")
 			require.Equal(t, formatAddress(19), b.evaluateText("getSelection()"))
 			require.NotEqual(t, "0", b.evaluateText("Math.min(scrollY, nodes.scrollTop)"))
 			require.Equal(t, "42,43,1", b.evaluateText(`[...nodes.querySelectorAll("tbody tr")].slice(0, 3).map(row => row.dataset.key)`))
@@ -199,6 +206,7 @@ func TestBrowserKeepsAnOutageInTheGraphsAfterNodesRestart(t *testing.T) {
 		return history
 	}
 	status, summary := newStatus(nodeCount), newSummary(nodeCount)
+	summary.Clients[0].Lag = 4 * time.Second
 	status.Nodes[0].State, status.Ranges[0].Voters = ring.NodeMaintenance, status.Ranges[0].Voters[1:]
 	var history atomic.Pointer[[]activity.ClusterPoint]
 	history.Store(new(newHistory(0, 800, 800, 0, 0)))
@@ -219,4 +227,18 @@ func TestBrowserKeepsAnOutageInTheGraphsAfterNodesRestart(t *testing.T) {
 	history.Store(new(newHistory(1, -1, -1, -1, 400)))
 	b.waitForCondition(`graphs.children[2].querySelector("b").innerText === "400"`)
 	require.Equal(t, "M56 0.0L56 0.0L57 20.0L58 20.0L59 10.0", b.evaluateText(`graphs.children[2].querySelector("path").getAttribute("d")`))
+}
+
+func TestBrowserWarnsOfALaggingReader(t *testing.T) {
+	t.Parallel()
+	summary := newSummary(4)
+	summary.Clients[0].Lag, summary.Clients[0].IsSilent = 6*time.Minute, true
+	server := httptest.NewServer(NewHandler(Config{
+		GetStatus:   func(context.Context) (*wire.ClusterStatus, error) { return newStatus(4), nil },
+		GetActivity: func(context.Context, int) (activity.Summary, error) { return summary, nil },
+	}))
+	t.Cleanup(server.Close)
+	b := openPage(t, server.URL, 1280)
+	b.waitForFirstLine("Writes work, but a reader lags")
+	require.Equal(t, "degraded,failed", b.evaluateText(`[document.querySelector("main h1"), graphs.children[4].querySelector("b")].map(element => element.className)`))
 }

@@ -40,6 +40,7 @@ type pageData struct {
 	Drawing           drawing
 	Keys              []activity.Usage
 	Clients           []clientRow
+	Relays            []activity.Relay
 	// SlowClientCount is a lower bound, since each node reports only its slowest clients.
 	SlowClientCount int
 	SilentNodeCount int
@@ -57,7 +58,7 @@ type clientRow struct {
 }
 
 func (h *handler) newPageData(status *wire.ClusterStatus, summary activity.Summary) pageData {
-	problems := slices.Concat(status.Problems, status.Warnings)
+	problems := slices.Concat(status.Problems, describeSilentRelays(summary.Relays), status.Warnings)
 	unwritable := slices.DeleteFunc(slices.Clone(status.Ranges), func(current wire.RangeStatus) bool { return current.IsWritable })
 	openCount := min(len(problems), maxOpenProblems)
 	if len(unwritable) > 0 {
@@ -65,11 +66,11 @@ func (h *handler) newPageData(status *wire.ClusterStatus, summary activity.Summa
 	}
 	h.history = activity.ExtendHistory(h.history, summary.History)
 	data := pageData{
-		Address: h.config.Address, Status: status, Verdict: getVerdict(status),
+		Address: h.config.Address, Status: status, Verdict: getVerdict(status, summary),
 		Problems: problems[:openCount], MoreProblems: problems[openCount:], UnwritableRanges: unwritable,
 		Graphs: drawGraphs(h.history, summary.Clients), Handoff: h.handoffs.update(status, time.Now()), Drawing: drawRing(status),
 		Keys:    activity.SelectBusiest(summary.Keys, activity.ByLargestShare, summary.Total, maxTableRows),
-		Clients: selectClients(summary), SilentNodeCount: len(summary.SilentNodes),
+		Clients: selectClients(summary), Relays: summary.Relays, SilentNodeCount: len(summary.SilentNodes),
 	}
 	for _, client := range summary.Clients {
 		if client.Lag > slowLag {
@@ -89,6 +90,24 @@ func (h *handler) newPageData(status *wire.ClusterStatus, summary activity.Summa
 	}
 	slices.SortStableFunc(data.Nodes, func(a, b nodeRow) int { return cmp.Compare(getRank(a), getRank(b)) })
 	return data
+}
+
+func listSilentRelays(relays []activity.Relay) (addresses []string) {
+	for _, relay := range relays {
+		if relay.IsSilent() {
+			addresses = append(addresses, relay.Address)
+		}
+	}
+	return addresses
+}
+
+// describeSilentRelays returns one problem, or none.
+func describeSilentRelays(relays []activity.Relay) []string {
+	addresses := listSilentRelays(relays)
+	if len(addresses) == 0 {
+		return nil
+	}
+	return []string{"no node hears these relays, so their clients are cut off unless they have another: " + joinNames(addresses)}
 }
 
 // selectClients returns the slow clients, in up to half of the rows, and then the busiest.

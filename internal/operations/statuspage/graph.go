@@ -17,6 +17,8 @@ const graphHeight = 20
 // graph is the current value of one figure, and a line of its history from zero to Peak.
 type graph struct {
 	Title, Value, Peak, Path string
+	// IsFailed colors Value.
+	IsFailed bool
 }
 
 // series describes one graph. getValue reports false for a point that has no value.
@@ -52,7 +54,9 @@ func drawGraphs(history []activity.ClusterPoint, clients []activity.Client) (gra
 	if history = slices.Clone(history); len(history) > 0 && len(clients) > 0 {
 		history[len(history)-1].ReaderLag = clients[0].Lag
 	}
-	return append(graphs, readerLagSeries.drawGraph(history))
+	readerLag := readerLagSeries.drawGraph(history)
+	readerLag.IsFailed = len(history) > 0 && history[len(history)-1].ReaderLag > slowLag
+	return append(graphs, readerLag)
 }
 
 func (s series) drawGraph(history []activity.ClusterPoint) graph {

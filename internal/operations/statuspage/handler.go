@@ -41,9 +41,11 @@ var (
 
 func formatBytes(count float64) string { return humanize.IBytes(uint64(max(count, 0))) }
 
-// quoteList names the first maxTableRows of names.
-func quoteList(names []string) string {
-	text := printable.Quote(strings.Join(names[:min(len(names), maxTableRows)], ", "))
+func quoteList(names []string) string { return printable.Quote(joinNames(names)) }
+
+// joinNames names the first maxTableRows of names.
+func joinNames(names []string) string {
+	text := strings.Join(names[:min(len(names), maxTableRows)], ", ")
 	if len(names) > maxTableRows {
 		text += fmt.Sprintf(" and %d more", len(names)-maxTableRows)
 	}
@@ -60,6 +62,7 @@ var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
 	"formatByteRate":         formatBytes,
 	"formatRate":             activity.FormatRate,
 	"roundLag":               func(lag time.Duration) time.Duration { return lag.Round(time.Millisecond) },
+	"roundSilence":           func(silence time.Duration) time.Duration { return silence.Round(time.Second) },
 	"getSharePercent":        func(slotCount int) float64 { return 100 * float64(slotCount) / ring.SlotCount },
 	"describeNodeState":      admin.DescribeNodeState,
 	"describeControllerRole": admin.DescribeControllerRole,

@@ -47,17 +47,17 @@ func TestArcsJoinAcrossSlotZeroAndDoNotOverlap(t *testing.T) {
 
 func TestVerdictTellsAMoveFromLostRedundancyFromAnOutage(t *testing.T) {
 	status := newStatus(4)
-	require.Equal(t, "Writes work. The cluster is healthy", getVerdict(status).Text)
+	require.Equal(t, "Writes work. The cluster is healthy", getVerdict(status, activity.Summary{}).Text)
 	status.IsHealthy, status.Ranges[0].Learners = false, []string{formatAddress(3)}
-	require.Contains(t, getVerdict(status).Text, "routine move")
+	require.Contains(t, getVerdict(status, activity.Summary{}).Text, "routine move")
 	status.Nodes[0].HasAnswered = false
-	require.Equal(t, "Writes work, but 75% of keys have lost redundancy", getVerdict(status).Text)
+	require.Equal(t, "Writes work, but 75% of keys have lost redundancy", getVerdict(status, activity.Summary{}).Text)
 	status.Nodes[1].IsIndexFull = true
-	require.Contains(t, getVerdict(status).Text, "creating a key fails for 50% of keys")
+	require.Contains(t, getVerdict(status, activity.Summary{}).Text, "creating a key fails for 50% of keys")
 	status.Nodes[1].IsIndexFull, status.Leader = false, ""
-	require.Contains(t, getVerdict(status).Text, "no leader")
+	require.Contains(t, getVerdict(status, activity.Summary{}).Text, "no leader")
 	status.Ranges[0].IsWritable = false
-	require.Equal(t, "Outage: writes fail for 25% of keys", getVerdict(status).Text)
+	require.Equal(t, "Outage: writes fail for 25% of keys", getVerdict(status, activity.Summary{}).Text)
 }
 
 func TestHandoffHasOneProgressForAllItsCopies(t *testing.T) {
@@ -100,7 +100,7 @@ func TestPageOfAnOutageWithoutALeaderHasItsFactsInText(t *testing.T) {
 		GetStatus:   func(context.Context) (*wire.ClusterStatus, error) { return status, nil },
 		GetActivity: func(context.Context, int) (activity.Summary, error) { return summary, nil },
 	}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
-	for _, expected := range []string{"slots 3276-6552, with the voters ringkv-1.example:7000, ", "run ringkv recover</li></ul>\n<details id=\"unwritable\"", "at least 17", "150 GiB"} {
+	for _, expected := range []string{"slots 3276-6552, with the voters ringkv-1.example:7000, ", "run ringkv recover</li></ul>\n<section id=\"graphs\"", "at least 17", "150 GiB"} {
 		require.Contains(t, response.Body.String(), expected)
 	}
 }

@@ -24,7 +24,14 @@ type Hello struct {
 	IsCheckOnly bool
 	// IsTool marks a client of the operator's command line, which a held cluster serves.
 	IsTool bool
+	// RelayAddress is the listen address of a relay, which repeats this Hello, with IsCheckOnly, in each RelayHeartbeatInterval.
+	// Only operators read it. IsRelayStopping says that the relay's silence will be no failure. Format version 5 lacks both.
+	RelayAddress    string
+	IsRelayStopping bool
 }
+
+// RelayHeartbeatInterval is the time between two Hellos of a relay to a node.
+const RelayHeartbeatInterval = time.Second
 
 // Transcode implements Message.
 func (m *Hello) Transcode(c *Codec) {
@@ -32,7 +39,9 @@ func (m *Hello) Transcode(c *Codec) {
 	Integer(c, &m.Node)
 	Integer(c, &m.RingVersion)
 	Integer(c, &m.ClientID)
-	c.Flags(&m.IsCheckOnly, &m.IsTool)
+	if c.Flags(&m.IsCheckOnly, &m.IsTool, &m.IsRelayStopping); c.HasOptionalFields() {
+		c.Key(&m.RelayAddress)
+	}
 }
 
 // RingUpdate announces the sender's ring. A client that lacks Version and did

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"time"
 
@@ -100,7 +101,9 @@ func Start(config Config) (*Server, error) {
 			MaxBytes: config.MemoryBytes / 100 * cachePercent,
 			Feed:     feed.Config{Limits: feed.Limits{MaxUnsentChanges: int(config.MemoryBytes / changeDivisor / unsentChangeBytes)}},
 		})
-		s.listener, err = s.network.Listen(config.ListenAddress, s.relay)
+		if s.listener, err = s.network.Listen(config.ListenAddress, s.relay); err == nil {
+			s.relay.SetListenAddress(formatListenAddress(s.listener.GetAddress(), host))
+		}
 	})
 	if err == nil && config.HTTPAddress != "" {
 		err = s.startHTTP(config)
@@ -109,6 +112,18 @@ func Start(config Config) (*Server, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
+}
+
+// formatListenAddress adds hostName to a bound address that relays on other hosts may have too.
+func formatListenAddress(address, hostName string) string {
+	switch bound, _ := netip.ParseAddrPort(address); {
+	case bound.Addr().IsUnspecified():
+		return fmt.Sprintf("%.64s:%d", hostName, bound.Port())
+	case bound.Addr().IsLoopback():
+		return fmt.Sprintf("%s on %.64s", address, hostName)
+	default:
+		return address
+	}
 }
 
 func (s *Server) startHTTP(config Config) (err error) {

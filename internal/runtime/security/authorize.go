@@ -103,7 +103,9 @@ func (i *Identity) canSend(message wire.Message) bool {
 		return i.Role == RoleNode
 	}
 	switch message := message.(type) {
-	case *wire.Hello, *wire.Refusal, *wire.InspectHealth, *wire.InspectActivity, *wire.RelayProbe:
+	case *wire.Hello:
+		return message.RelayAddress == "" || i.Role == RoleRelay
+	case *wire.Refusal, *wire.InspectHealth, *wire.InspectActivity, *wire.RelayProbe:
 		return true
 	case *wire.OpenChannel, *wire.CloseChannel, *wire.Forwarded:
 		// The messages in a channel are checked again, by the authorizer of channels.

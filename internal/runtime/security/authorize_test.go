@@ -207,6 +207,13 @@ func TestWriterIsLimitedToItsNamesAndPrefixes(t *testing.T) {
 	}
 }
 
+func TestOnlyARelayListsItselfAsOne(t *testing.T) {
+	heartbeat := &wire.Hello{IsCheckOnly: true, RelayAddress: "relay1:7100"}
+	for role, isAllowed := range map[Role]bool{RoleRelay: true, RoleWriter: false, RoleReadOnly: false} {
+		require.Equal(t, isAllowed, (&Identity{Role: role}).canSend(heartbeat), role)
+	}
+}
+
 func TestRolesAllowOnlyTheirKinds(t *testing.T) {
 	cluster := generateTestCluster(t)
 	address, server := startEchoServer(t, cluster.loadCredentials("node"))
