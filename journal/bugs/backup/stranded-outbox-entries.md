@@ -29,3 +29,6 @@ Nodes that deliver entries would need commits across ranges.
 
 **Tests.** `TestEveryEndOfANameDeliversItsOutboxOnce`, `TestStatusNamesStrandedEntriesAndOneCommandDeliversThem`, `TestCloseReportsAnOutboxThatItCannotDeliver`, `TestAbsentMarkerOfAnotherNameBlocksNoTransfer`,
 `TestEntryThatIsListedAfterItsAbsentMarkerIsDelivered` and `TestRestoreDeliversTheEntriesThatItWritesWithoutAnOwner`.
+
+**Scripts.** Those that trade through an agent ran as adapted copies, with the IDs and cursors of 0.6 and otherwise the same checks. `released-import-strands-payments` looked for an entry after the import, which now delivers it, so its copy looks in the import's dry run.
+The two that import in place pass with the refusal, and also with `--exact`.
