@@ -12,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 )
 
@@ -362,4 +363,24 @@ func TestSessionThatIsCutOffHasOneConnectionForEachNode(t *testing.T) {
 	require.False(t, f.world.RunUntil(time.Minute, func() bool { return network.openCount > len(f.nodes) }))
 	f.world.Heal()
 	f.connectAllNodes()
+}
+
+func TestSessionDialsASilentNodeLessAndLessOften(t *testing.T) {
+	f := newFixture(t, getAddress(1))
+	network := f.restartSession(0)
+	f.connectAllNodes()
+	f.nodes[1].Pause()
+	countDials := func(duration time.Duration) int {
+		previousCount := network.dialCount
+		for end := f.world.Now() + duration; f.world.Now() < end; f.world.RunFor(100 * time.Millisecond) {
+			f.Connect(1)
+			f.Probe(1)
+		}
+		return network.dialCount - previousCount
+	}
+	earlyCount := countDials(time.Minute)
+	lateCount := countDials(time.Minute)
+	knownissue.Expect(t, "dials in the second minute", func(t require.TestingT) {
+		require.LessOrEqual(t, lateCount, earlyCount/2, "dials in the second minute")
+	})
 }

@@ -3,6 +3,7 @@ package view
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/record/recordtest"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
@@ -95,4 +97,26 @@ func TestLagCoversADeltaThatOvertakesTheFirstLoadOfItsAnchor(t *testing.T) {
 	require.GreaterOrEqual(t, item.Lag, delay)
 	c.World.Heal()
 	c.waitForValue(v, "k/1", string(value))
+}
+
+func TestReadOfATagBelowTheLimitSucceedsWhateverItsDeltas(t *testing.T) {
+	const keyCount, valueBytes = 200, 20_000
+	c := startDefaultClient(t, feed.Config{})
+	random, keys := rand.NewChaCha8([32]byte{}), []string{"{player}0", "{player}z"}
+	for index := range keyCount {
+		key, value := fmt.Sprint("{player}item/", index), make([]byte, valueBytes)
+		_, _ = random.Read(value)
+		c.Put(key, bytes.Clone(value))
+		_, _ = random.Read(value[:valueBytes*2/5])
+		c.PutDelta(key, value)
+		keys = append(keys, key)
+	}
+	var commitForever func()
+	commitForever = func() {
+		c.CommitAtOnce(map[string][]byte{keys[0]: []byte("gold"), keys[1]: []byte("level")})
+		c.World.After(200*time.Microsecond, commitForever)
+	}
+	commitForever()
+	_, err := c.getItems(keys...)
+	knownissue.Expect(t, "exceed one reply", func(t require.TestingT) { require.NoError(t, err) })
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 func TestViewDoesNotShowAnExpiredTombstoneAgain(t *testing.T) {
@@ -63,4 +64,19 @@ func TestExpiredTombstonesAreBounded(t *testing.T) {
 		require.False(t, expired.contains(fmt.Sprint(generationSize-1), version))
 		require.True(t, expired.contains(fmt.Sprint(generationSize), version))
 	}
+}
+
+func TestTombstonesTakeNoRoomFromANewWatch(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	v := c.reader.NewView(Options{MaxBytes: 100 << 10})
+	require.NoError(t, c.watchPrefix(v, "order/"))
+	for index := range 2000 {
+		c.Put(fmt.Sprint("order/", index), []byte("value"))
+		c.World.RunFor(time.Millisecond)
+		c.Delete(fmt.Sprint("order/", index), "")
+	}
+	c.World.RunFor(time.Second)
+	keys := c.putKeys("player/", 20, []byte("value"))
+	err := c.watchKeys(v, keys...)
+	knownissue.Expect(t, "exceed MaxBytes", func(t require.TestingT) { require.NoError(t, err) })
 }

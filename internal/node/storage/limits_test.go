@@ -13,6 +13,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
@@ -294,4 +295,38 @@ func TestDropSpanFreesSlotsOfPendingKeysAndDuringReplay(t *testing.T) {
 		h.closeStore()
 		require.NoError(t, h.openStore())
 	}
+}
+
+func TestEditsThatTheStoreAdmitsLeaveItsIndexRoomForCopies(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 1 << 20, MemoryBytes: 4 << 20})
+	var anchors []record.Record
+	for h.store.CheckSpace(formatKey(len(anchors)), 30) == nil {
+		anchors = append(anchors, h.makeRecord(formatKey(len(anchors)), record.Version{Generation: 1, Counter: 1}, 30))
+		if h.store.AppendSaved(anchors[len(anchors)-1]); len(anchors)%500 == 0 {
+			h.waitUntilDurable()
+		}
+	}
+	for position, anchor := range anchors {
+		if h.store.CheckSpace(anchor.Key, 40) == nil {
+			h.store.AppendSaved(h.makeDelta(anchor, 10))
+		}
+		if position%500 == 0 {
+			h.waitUntilDurable()
+		}
+	}
+	knownissue.Expect(t, "the index has no room", func(t require.TestingT) { require.False(t, h.store.IsIndexExhausted(), "the index has no room") })
+}
+
+func TestRetainedLogFitsInItsShareOfTheSizingRule(t *testing.T) {
+	// The rule allows the retention once, and 16 segments.
+	const segmentBytes, retentionBytes = 16 << 10, 32 * 16 << 10
+	h, highestBytes := startHarness(t, 1, Config{SegmentBytes: segmentBytes, LogRetentionBytes: retentionBytes}), int64(0)
+	for range 20_000 {
+		h.overwriteValue("key", 1)
+		h.waitUntilDurable()
+		highestBytes = max(highestBytes, h.store.GetStats().DiskBytes)
+	}
+	knownissue.Expect(t, "bytes of the files", func(t require.TestingT) {
+		require.LessOrEqual(t, highestBytes, int64(retentionBytes+16*segmentBytes), "bytes of the files")
+	})
 }

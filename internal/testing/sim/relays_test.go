@@ -45,12 +45,18 @@ type relayRun struct {
 
 func runWithRelays(t *testing.T, relayCount int, tuning relay.Config, steps func(r *relayRun)) {
 	t.Helper()
+	runWithAdjustedRelays(t, relayCount, tuning, func(*settings) {}, steps)
+}
+
+func runWithAdjustedRelays(t *testing.T, relayCount int, tuning relay.Config, adjust func(*settings), steps func(r *relayRun)) {
+	t.Helper()
 	t.Parallel()
 	drawn := drawSettings(1)
 	drawn.useProductionTimeouts()
 	drawn.world = simnet.Config{Seed: 1, NetworkDelay: simnet.Delay{Minimum: 50 * microsecond, Maximum: 200 * microsecond}}
 	drawn.node.Storage.SegmentBytes, drawn.node.Storage.LogRetentionBytes, drawn.node.Storage.MaxRetainedEntries = 1<<20, 1<<20, 1<<16
 	drawn.nodeCount, drawn.rackCount, drawn.relayCount, drawn.relay, drawn.directClientShare = 6, 0, relayCount, tuning, 1
+	adjust(&drawn)
 	result := runScenario(drawn, Options{}, func(c *cluster) {
 		r := &relayRun{cluster: c, t: t, owner: c.startWriter("owner")}
 		c.settings.directClientShare = 0
