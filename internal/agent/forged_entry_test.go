@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -11,7 +12,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/agent"
 	"github.com/helmsgate/ringkv/internal/client/inbox"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -30,16 +30,27 @@ func TestOutboxEntryOfANarrowCredentialStaysWithinItsPrefixes(t *testing.T) {
 
 	entry, err := inbox.NewEntry("1", "id", "guild/{1}", []byte("gold"))
 	require.NoError(t, err)
-	_, putError := openWriter(t, narrow, "chat").Put(t.Context(), entry.Key, entry.Value)
+	chat := openWriter(t, narrow, "chat")
+	_, err = chat.Put(t.Context(), entry.Key, entry.Value)
+	require.ErrorIs(t, err, ringkv.ErrDenied)
+
+	// The credential still sends to its own inboxes, also a body that is compressed.
+	for _, body := range []string{"hello", strings.Repeat("hello", 10_000)} {
+		var batch ringkv.Batch
+		batch.Put("inbox/chat/{0}", nil)
+		batch.Send("chat/{1}", []byte(body))
+		require.NoError(t, chat.Commit(t.Context(), &batch))
+	}
+
 	client := connectRedis(t, redis.Options{Addr: startAgent(t, agent.Config{Client: wide, WriteTimeout: testTimeout}), TLSConfig: loadClientTLS(t, narrow.CredentialsFile)})
 	requireReply(t, client, "OK", "RKV.OPEN", "chat")
 	require.Eventually(t, func() bool {
 		keys, err := client.Do(t.Context(), "RKV.SCAN", inbox.OutboxPrefix).Slice()
 		return err == nil && len(keys) == 0
 	}, testTimeout, pollInterval)
-	messages, err := client.Do(t.Context(), "RKV.SCAN", "inbox/guild/").Slice()
-	require.NoError(t, err)
-	knownissue.Expect(t, "a message beyond the prefixes", func(t require.TestingT) {
-		require.Empty(t, messages, "a message beyond the prefixes, after a put with the error %v", putError)
-	})
+	for prefix, expectedCount := range map[string]int{"inbox/guild/": 0, "inbox/chat/{1}/": 2} {
+		messages, err := client.Do(t.Context(), "RKV.SCAN", prefix).Slice()
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, len(messages), prefix)
+	}
 }

@@ -34,10 +34,10 @@ const DefaultDeduplication = 24 * time.Hour
 
 const (
 	// MessagePrefix starts the key of each message and receipt.
-	MessagePrefix = "inbox/"
+	MessagePrefix = record.MessagePrefix
 	// OutboxPrefix starts the keys that a writer's outbox owns.
 	OutboxPrefix = record.OutboxPrefix
-	entryPrefix  = OutboxPrefix + "entry/"
+	entryPrefix  = record.OutboxEntryPrefix
 	markerPrefix = OutboxPrefix + "marker/"
 )
 
@@ -192,18 +192,17 @@ func requireAbsent(newest record.Record) error {
 // NewEntry returns the member of a commit of tag that sends body to address. id must be unique, and have no slash.
 func NewEntry(tag, id, address string, body []byte) (writer.Operation, error) {
 	err := cmp.Or(CheckAddress(address), checkLength("body", len(body), MaxBodyBytes), checkLength("tag", len(tag), MaxAddressBytes))
-	value := append(append(binary.AppendUvarint(nil, uint64(len(address))), address...), body...)
+	value := record.EncodeOutboxEntry(address, body)
 	return writer.Operation{Kind: writer.KindPut, Key: formatOutboxKey(entryPrefix, tag, id), Value: value, IsInternal: true}, err
 }
 
 var errMalformedEntry = errors.New("the value is no outbox entry")
 
 func parseEntry(value []byte) (address string, body []byte, err error) {
-	addressLength, length := binary.Uvarint(value)
-	if length <= 0 || addressLength > uint64(len(value)-length) {
+	address, body, ok := record.ParseOutboxEntry(value)
+	if !ok {
 		return "", nil, errMalformedEntry
 	}
-	address, body = string(value[length:][:addressLength]), value[length:][addressLength:]
 	return address, body, CheckAddress(address)
 }
 

@@ -1,4 +1,4 @@
-# A client received and sent messages beyond its prefixes (partly open)
+# A client received and sent messages beyond its prefixes
 
 **Found by** the relay tester, a model.
 
@@ -8,6 +8,6 @@
 
 **Fix.** `RKV.RECEIVE` returns only the addresses that the client may acknowledge. A command may name a key under `outbox/ringkv/` only if the client covers all of `inbox/`.
 
-**What remains.** A credential that reaches the nodes directly can still write an entry, and a writer with a wider credential that opens or adopts its name delivers it. Refusing at delivery would strand the entries that an operator delivers, so the nodes must check the address when the entry is written. That was not built.
+A credential that reached the nodes directly could still write an entry, which a wider writer delivered after it had opened or adopted the name. Refusing at delivery would strand the entries that an operator delivers. So a node reads the address in an entry, and denies the write unless the credential covers that inbox. It reads nothing for a credential that covers all of `inbox/`. Entries that were written before the upgrade are not checked.
 
-**Test.** `TestCommandsWithoutAWriterAreLimitedByTheClientsCredential`. `TestOutboxEntryOfANarrowCredentialStaysWithinItsPrefixes` is expected to fail.
+**Test.** `TestCommandsWithoutAWriterAreLimitedByTheClientsCredential`, `TestOutboxEntryOfANarrowCredentialStaysWithinItsPrefixes`.
