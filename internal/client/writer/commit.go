@@ -371,10 +371,7 @@ func (c *commit) observeHolder(q *keyQueue, newest *record.Header) {
 	q.replacedHolder = ownership.GetHolder(newest)
 }
 
-// fitCommitSize returns an error if records exceed the limits of a commit. It first resolves their deltas if need be, whose stored bytes may exceed their values.
+// fitCommitSize returns an error if records exceed the limits of a commit. It first resolves their deltas if need be.
 func fitCommitSize(records []record.Record) error {
-	for index := 0; index < len(records) && wire.CountRecordBytes(records) > record.MaxCommitBytes; index++ {
-		_ = records[index].ResolveDelta() // A record that does not decode stays as it is.
-	}
-	return checkCommitSize(len(records), wire.CountRecordBytes(records))
+	return checkCommitSize(len(records), wire.FitCommitSize(records))
 }

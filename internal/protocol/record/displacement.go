@@ -1,5 +1,5 @@
 package record
 
 // DisplacementGap is the least distance between the generations of a forced acquisition and of the record that it takes
-// from another name. A writer of format version 4 knows no former owners, and tells a loss from an expiry by this gap.
+// from another name. A writer whose forced acquisition is unanswered tells by the distance how often the key can have changed hands since.
 const DisplacementGap = 10_000

@@ -44,6 +44,15 @@ func CountRecordBytes(records []record.Record) (total int) {
 	return total
 }
 
+// FitCommitSize resolves the deltas of records, whose stored bytes may exceed their values, until CountRecordBytes is at most record.MaxCommitBytes.
+// It returns that count, which exceeds the limit if the values do.
+func FitCommitSize(records []record.Record) int {
+	for index := 0; index < len(records) && CountRecordBytes(records) > record.MaxCommitBytes; index++ {
+		_ = records[index].ResolveDelta() // A record that does not decode stays as it is.
+	}
+	return CountRecordBytes(records)
+}
+
 // GetValueBytes returns the size by which flow control counts m.
 func (m *Write) GetValueBytes() int { return len(m.Record.Value) + CountRecordBytes(m.Members) }
 

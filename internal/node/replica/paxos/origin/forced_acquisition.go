@@ -111,6 +111,11 @@ func (a *forcedAcquisition) newRecord(key string, reply *wire.PrepareReply) reco
 }
 
 func (a *forcedAcquisition) writeRecords() {
+	if len(a.records) > 1 && wire.FitCommitSize(a.records) > record.MaxCommitBytes {
+		// The values have grown since the writer's phase 1, whose repetition reports their size.
+		a.finish(wire.StatusPreempted)
+		return
+	}
 	for index := 0; len(a.records) > 1 && index < len(a.records); index++ {
 		chain, next := a.records[index].Chain, &a.records[(index+1)%len(a.records)]
 		chain.NextKey, chain.NextVersion = next.Key, next.Version
