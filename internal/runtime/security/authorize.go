@@ -114,7 +114,7 @@ func (i *Identity) canSend(message wire.Message) bool {
 		return i.CanOperate() || i.canSendCommand(message)
 	case *wire.Write:
 		for written := range message.ListRecords {
-			if owner := written.Owner.Name; !i.CanWriteKey(written.Key) || owner != "" && !i.CanUseWriter(owner) {
+			if owner := written.Owner.Name; !i.canWriteRecord(written) || owner != "" && !i.CanUseWriter(owner) {
 				return false
 			}
 		}
