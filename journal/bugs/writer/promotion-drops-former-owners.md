@@ -14,6 +14,6 @@ The lineages of a page are a skippable zstd frame before its headers, so the arc
 **Cost.** An entry with a lineage takes 9 to 41 more bytes before compression, and each other entry of its page one. The standby's index holds the lineages and the retained tombstones, as its primary's does.
 
 **Not covered.** What a worker of 0.5 has written or merged has no lineage. With a `--tombstone-retention` above an hour, or an archive whose `--retention` is under an hour, a first copy lacks the older tombstones.
-A backup file has no lineage, and `restore` does not apply an archive's.
+A backup file has no lineage, and `restore` does not apply an archive's. That is a known issue.
 
 **Tests.** `TestFormerOwnerRevivesNoKeyAfterAPromotion` on real processes, `TestSnapshotHasATombstoneOnlyWithinItsRetention` and `TestLineageFrameLeavesTheHeadersReadableAndDetectsDamage`. The models of the archive and of a standby's primary draw lineages.
