@@ -91,6 +91,9 @@ func runRestoreBesideStaleNode(t *testing.T, waitsForExclusion bool) {
 	require.Equal(t, isStaleExcluded, slices.Contains(arguments, "--accept-data-loss"))
 	if c.run(arguments...).requireSuccess(); isStaleExcluded {
 		c.run("resume").requireSuccess()
+	} else {
+		restored.waitForLog("was given up by ringkv recover")
+		c.startOnEmptyDisk(restored)
 	}
 	c.requireConvergence()
 	require.Equal(t, "new\n", c.run("get", "key").requireSuccess())

@@ -239,6 +239,9 @@ func (c *Controller) HasBeenReached() bool { return c.client.HasBeenReached() }
 // DescribeStop returns why a recovery has stopped the node, or "".
 func (c *Controller) DescribeStop() string { return c.participant.DescribeStop() }
 
+// GetAdmittedDiskID returns the ID under which a ring last admitted the node's data directory, or zero.
+func (c *Controller) GetAdmittedDiskID() uint64 { return c.identity.GetAdmission().DiskID }
+
 // CheckRing reports whether the host may adopt next, which is newer than its ring.
 func (c *Controller) CheckRing(next *ring.Ring) bool { return c.participant.CheckRing(next) }
 

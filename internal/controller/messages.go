@@ -110,6 +110,9 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 		HasLeader: c.client.GetLeaderAddress() != "",
 		Padding:   rpc.ProbePadding[:min(len(request.Padding), rpc.PaddingBytes)],
 	}
+	if reply.IsNewDisk {
+		reply.AdmittedDiskID = c.identity.GetAdmission().DiskID
+	}
 	if reply.ClusterID == 0 {
 		reply.ExpectedClusterID, reply.Uptime = c.founder.GetExpectedClusterID(), c.config.Loop.Now()-c.startedAt
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/recovery"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -242,4 +243,85 @@ func TestLostNodesStopAtAnIncarnationThatHasNoLeader(t *testing.T) {
 		require.True(t, c.world.RunUntil(time.Minute, func() bool { return !slices.ContainsFunc(lost, (*testNode).isServing) }))
 		c.requireRetired(lost, 1)
 	})
+}
+
+// startCorrupted restarts the node under a new disk ID, as its host does after it has found corruption.
+func (n *testNode) startCorrupted() {
+	n.crash()
+	n.durableDisk.id = n.cluster.world.Random().Uint64() | 1
+	n.start()
+}
+
+// requireNeverAdmitted checks that node has stopped, and that no ring has had its disk, which would let it drop its slots.
+func (c *testCluster) requireNeverAdmitted(node *testNode) {
+	c.t.Helper()
+	require.Contains(c.t, node.controller.DescribeStop(), recovery.RetiredReason)
+	for _, adopted := range c.rings {
+		require.Nil(c.t, adopted.FindNodeByDisk(node.disk.id), "ring version %d", adopted.Version)
+	}
+}
+
+func TestLostDirectoryWithANewDiskIDIsNeverAdmitted(t *testing.T) {
+	for name, run := range map[string]func(c *testCluster, survivor, lost *testNode){
+		"returns after a lossy recovery": func(c *testCluster, survivor, lost *testNode) {
+			c.recoverThrough(survivor)
+			lost.startCorrupted()
+		},
+		"returns after a lossless recovery": func(c *testCluster, survivor, lost *testNode) {
+			c.requireDone(survivor, c.planRecovery(false))
+			lost.startCorrupted()
+		},
+		"returns on a new address": func(c *testCluster, survivor, lost *testNode) {
+			c.recoverThrough(survivor)
+			lost.address, lost.joinAddresses = "moved:1", []string{survivor.address}
+			lost.startCorrupted()
+		},
+		"runs during a second recovery": func(c *testCluster, survivor, lost *testNode) {
+			c.requireDone(survivor, c.planRecovery(true))
+			lost.startCorrupted()
+			c.world.RunFor(5 * time.Second)
+			c.requireDone(survivor, c.planRecovery(true))
+			lost.crash()
+			c.requireDone(survivor, newResumeCommand(survivor))
+			lost.start()
+		},
+		"is found to be rolled back": func(c *testCluster, survivor, lost *testNode) {
+			c.recoverThrough(survivor)
+			c.world.Partition([]string{lost.address}, listAddresses(c.listNodes((*testNode).isRunning)))
+			lost.start()
+			c.world.RunFor(time.Second)
+			lost.process.After(0, func() { lost.InvalidateDisk(nil) })
+			c.world.RunFor(time.Second)
+			c.world.Heal()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, func(t *testing.T, seed uint64) {
+				c, survivor, _, lost := startClusterOfThree(t, seed)
+				lost.crash()
+				c.world.RunFor(10 * time.Second)
+				run(c, survivor, lost)
+				c.world.RunFor(30 * time.Second)
+				c.requireNeverAdmitted(lost)
+			})
+		})
+	}
+}
+
+func TestResumeIsRefusedWhileALostDirectoryRuns(t *testing.T) {
+	for _, isMoved := range []bool{false, true} {
+		for _, start := range []func(*testNode){(*testNode).start, (*testNode).startCorrupted} {
+			c, survivor, _, lost := startClusterOfThree(t, 1)
+			lost.crash()
+			c.requireDone(survivor, c.planRecovery(true))
+			if isMoved {
+				lost.address, lost.joinAddresses = "moved:1", []string{survivor.address}
+			}
+			start(lost)
+			c.world.RunFor(10 * time.Second)
+			require.Contains(t, c.sendCommand(survivor, newResumeCommand(survivor)).Message, "gave up "+lost.address)
+			lost.crash()
+			c.requireDone(survivor, newResumeCommand(survivor))
+		}
+	}
 }

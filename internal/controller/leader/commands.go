@@ -1,6 +1,9 @@
 package leader
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/helmsgate/ringkv/internal/controller/status"
@@ -53,12 +56,13 @@ func (l *Leader) RunCommand(command wire.Command, done rpc.ReplyFunc) {
 func (l *Leader) resumeCluster(command wire.Command, done rpc.ReplyFunc) {
 	var addresses []string
 	if l.term.GetRing().Recovery.IsHeld {
-		addresses = l.term.GetPlacement().ListLostAddresses()
+		addresses = slices.AppendSeq(l.term.GetPlacement().ListLostAddresses(), maps.Keys(l.nodes.GetRetiredSenders()))
+		addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
 	}
 	l.config.Caller.InspectNodes(addresses, &wire.Inspect{Recovery: &wire.RecoveryStep{}}, func(results []rpc.Inspection) {
 		var running []string
 		for _, result := range results {
-			if result.Err == nil && l.term.GetPlacement().IsRetired(result.Reply.DiskID) && (result.Reply.Recovery == nil || !result.Reply.Recovery.IsStopped) {
+			if result.Err == nil && l.hasRetiredDirectory(result) && (result.Reply.Recovery == nil || !result.Reply.Recovery.IsStopped) {
 				running = append(running, result.Address)
 			}
 		}
@@ -69,6 +73,13 @@ func (l *Leader) resumeCluster(command wire.Command, done rpc.ReplyFunc) {
 			l.planner.queueCommand(command, done)
 		}
 	})
+}
+
+// hasRetiredDirectory reports whether the node that has answered with result runs on a directory that a recovery has given up.
+func (l *Leader) hasRetiredDirectory(result rpc.Inspection) bool {
+	reply := result.Reply
+	return reply.DiskID != 0 && l.term.GetRing().FindNodeByDisk(reply.DiskID) == nil &&
+		(l.term.GetPlacement().IsRetired(cmp.Or(reply.AdmittedDiskID, reply.DiskID)) || l.nodes.GetRetiredSenders()[result.Address] == reply.DiskID)
 }
 
 // confirmIncarnation answers a wire.ActionRecover that has formed this leader's group, once the group has grown as far as the running nodes allow.

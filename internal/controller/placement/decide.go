@@ -40,6 +40,8 @@ type Observation struct {
 	IsIdentifiedByAddress bool
 	Address, Rack         string
 	Report                wire.NodeReport
+	// AdmittedDiskID is the ID under which a ring last admitted its data directory, or zero.
+	AdmittedDiskID uint64
 }
 
 // Inputs is everything, beside the current placement, that decides the next.

@@ -55,11 +55,22 @@ func (d *planner) mayReturnElsewhere(node *ring.Node) bool {
 		})
 }
 
+// hasRetiredDirectory reports whether node runs, under a new disk ID, on a directory that a recovery has given up, perhaps in this decision.
+// Its session may precede the recovery. Later heartbeats are refused by recovery.IsRetiredSender.
+func (d *planner) hasRetiredDirectory(node *ring.Node) bool {
+	observed := d.getObservation(node.ID)
+	if observed.AdmittedDiskID == 0 {
+		return node.DiskID == ring.RetiredDiskID && observed.Report.StoredBytes > 0
+	}
+	return node.DiskID == ring.RetiredDiskID && !observed.IsIdentifiedByAddress || d.IsRetired(observed.AdmittedDiskID) ||
+		slices.ContainsFunc(d.retiredDisks, func(retired RetiredDisk) bool { return retired.DiskID == observed.AdmittedDiskID })
+}
+
 // admitDisks gives the ring the new disk IDs whose predecessors no range needs.
 func (d *planner) admitDisks() {
 	for index := range d.Ring.Nodes {
 		node := &d.Ring.Nodes[index]
-		if !d.hasOtherDisk(node) || d.mayReturnElsewhere(node) ||
+		if !d.hasOtherDisk(node) || d.hasRetiredDirectory(node) || d.mayReturnElsewhere(node) ||
 			slices.ContainsFunc(d.Ring.Ranges, func(current ring.Range) bool { return d.needsDisk(&current, node.ID) }) {
 			continue
 		}

@@ -81,8 +81,8 @@ func (p *Participant) StopAsRetired(ringVersion uint64) {
 // CheckRing reports whether the host may adopt next, which is newer than its ring. If a recovery has given up this
 // node's disk, the node also stops, unless the new incarnation is still held: the operator may yet choose this side.
 func (p *Participant) CheckRing(next *ring.Ring) bool {
-	current := p.config.Host.GetRing()
-	isRetired := current != nil && p.config.Identity.IsAdmitted() && next.FindNodeByDisk(p.config.Identity.GetDiskID()) == nil &&
+	current, admittedDiskID := p.config.Host.GetRing(), p.config.Identity.GetAdmission().DiskID
+	isRetired := current != nil && admittedDiskID != 0 && !next.HasEitherDisk(p.config.Identity.GetDiskID(), admittedDiskID) &&
 		(next.Incarnation != current.Incarnation || next.IsAdmitted(p.config.Identity.GetNodeID(), ring.RetiredDiskID))
 	if isRetired && !next.Recovery.IsHeld {
 		p.config.Loop.Defer(func() { p.StopAsRetired(next.Version) })

@@ -1,6 +1,7 @@
 package sessions
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/raft"
@@ -83,7 +84,7 @@ func (a *announcer) probeRetiredDisks() {
 		a.retiredWindow.AddRequest(func(finish func()) {
 			// An announcement would make any other node at that address join.
 			rpc.Call(a.config.Caller, retired.Address, &wire.Inspect{}, a.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
-				if a.openProbeCount--; err == nil && reply.DiskID == retired.DiskID && !a.term.HasEnded() {
+				if a.openProbeCount--; err == nil && cmp.Or(reply.AdmittedDiskID, reply.DiskID) == retired.DiskID && !a.term.HasEnded() {
 					rpc.Call(a.config.Caller, retired.Address, a.newAnnouncement(), a.config.DemoteAfter, func(*wire.InspectReply, error) {})
 				}
 				finish()

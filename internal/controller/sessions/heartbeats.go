@@ -43,7 +43,12 @@ func (t *Table) checkSender(heartbeat *wire.Heartbeat) *wire.Redirect {
 	switch {
 	case heartbeat.ClusterID != 0 && heartbeat.ClusterID != current.ClusterID:
 		return &wire.Redirect{Refusal: identity.DescribeOtherCluster(heartbeat.ClusterID, t.config.Address, current.ClusterID)}
-	case heartbeat.RingVersion > current.Version, recovery.IsRetiredSender(t.term.GetPlacement(), heartbeat) && current.Recovery.IsHeld:
+	case heartbeat.RingVersion > current.Version:
+		return &wire.Redirect{}
+	case recovery.IsRetiredSender(t.term.GetPlacement(), heartbeat) && current.Recovery.IsHeld:
+		if len(t.retiredSenders) < ring.MaxNodeCount && len(heartbeat.Address) <= maxNameBytes {
+			t.retiredSenders[heartbeat.Address] = heartbeat.Report.DiskID
+		}
 		return &wire.Redirect{}
 	case recovery.IsRetiredSender(t.term.GetPlacement(), heartbeat):
 		return recovery.NewRetiredRedirect(current)
@@ -59,6 +64,9 @@ func (t *Table) checkSender(heartbeat *wire.Heartbeat) *wire.Redirect {
 		return nil
 	}
 }
+
+// GetRetiredSenders returns the disk ID at each address from which a directory that a recovery has given up has asked to join. The caller must not change it.
+func (t *Table) GetRetiredSenders() map[string]uint64 { return t.retiredSenders }
 
 // HandleUsage keeps usage for the session on connection, if there is one.
 func (t *Table) HandleUsage(connection eventloop.Connection, usage *wire.NodeUsage) {

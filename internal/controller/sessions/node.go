@@ -87,6 +87,7 @@ func (n *Node) Observe() placement.Observation {
 	report.Usage = n.session.usage
 	observed := n.table.detector.ObserveReporting(n.health, report)
 	observed.IsIdentifiedByAddress, observed.Address, observed.Rack = heartbeat.Node != n.id, heartbeat.Address, heartbeat.Rack
+	observed.AdmittedDiskID = heartbeat.AdmittedDiskID
 	return observed
 }
 

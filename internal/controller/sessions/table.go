@@ -50,6 +50,8 @@ type Table struct {
 	// lastProbe numbers the calls of RequestReports. A heartbeat that repeats it was sent after the last call.
 	lastProbe    uint64
 	awaitedNodes map[ring.NodeID]bool
+	// retiredSenders has the disk ID of each address from which a directory that a recovery has given up has sent a heartbeat during the hold.
+	retiredSenders map[string]uint64
 	// ringTransfers is not the announcer's window, so that the transfers of a mass join do not keep a node from finding the leader.
 	ringTransfers *rpc.Window
 	announcer     *announcer
@@ -62,6 +64,7 @@ func NewTable(config Config) *Table {
 	t := &Table{
 		config: &config, term: config.Term, detector: health.NewFailureDetector(config.Config, config.Term.IsAfterFullRestart()),
 		nodes: map[nodeKey]*Node{}, sessions: map[eventloop.Connection]*session{}, ringTransfers: rpc.NewWindow(config.Config),
+		retiredSenders: map[string]uint64{},
 	}
 	t.announcer = &announcer{config: t.config, term: t.term, table: t, window: rpc.NewWindow(config.Config), retiredWindow: rpc.NewWindow(config.Config)}
 	t.prober = &addressProber{config: t.config, term: t.term, table: t, window: rpc.NewWindow(config.Config)}

@@ -13,3 +13,8 @@ func GetRecoveryNumber(ringVersion uint64) uint64 { return ringVersion >> groupS
 func GetNextGroupVersion(ringVersion, stepCount uint64) uint64 {
 	return (GetRecoveryNumber(ringVersion) + stepCount) << groupShift
 }
+
+// HasEitherDisk reports whether a member has a directory by its present diskID, or by admittedDiskID, the ID of its last admission.
+func (r *Ring) HasEitherDisk(diskID, admittedDiskID uint64) bool {
+	return r.FindNodeByDisk(diskID) != nil || admittedDiskID != diskID && r.FindNodeByDisk(admittedDiskID) != nil
+}

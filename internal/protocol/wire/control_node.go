@@ -213,6 +213,8 @@ type InspectReply struct {
 	ExpectedClusterID uint64        `json:",omitempty"`
 	// IsNewDisk means that no ring has admitted DiskID, as far as the sender knows.
 	IsNewDisk bool `json:",omitempty"`
+	// AdmittedDiskID is, beside IsNewDisk, the ID under which a ring last admitted the sender's directory, or zero.
+	AdmittedDiskID uint64 `json:",omitempty"`
 	// Recovery answers Inspect.Recovery, and comes with these two fields of a NodeReport.
 	Recovery                *RecoveryReport `json:",omitempty"`
 	IsDiskFull, IsIndexFull bool            `json:",omitempty"`

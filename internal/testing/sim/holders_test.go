@@ -38,7 +38,11 @@ func (s *scenario) listWaitingNodes(holder *machine) (waiting []*machine) {
 func (s *scenario) overrideWaits(holder *machine) {
 	s.t.Helper()
 	if len(s.listWaitingNodes(holder)) > 0 {
-		if s.recoverWithout(false, holder); !holder.isRunning() {
+		hasDirectory := holder.isRunning() && holder.node.GetController().GetAdmittedDiskID() != 0
+		if s.recoverWithout(false, holder); hasDirectory {
+			s.requireThat("the stop of the node whose directory was given up", holder.isStopped)
+			s.replaceRetiredDisks()
+		} else if !holder.isRunning() {
 			s.replaceDisk(holder, vfs.NewMemory())
 		}
 	}

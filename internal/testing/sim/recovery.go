@@ -86,7 +86,7 @@ func (c *cluster) replaceRetiredDisks() {
 	for _, m := range c.listMachines((*machine).isStopped) {
 		switch diskID := m.node.GetReport().DiskID; {
 		case c.ring.FindNodeByDisk(diskID) != nil:
-		case slices.Contains(c.lostDiskIDs, diskID):
+		case slices.Contains(c.lostDiskIDs, diskID), slices.Contains(c.lostDiskIDs, m.node.GetController().GetAdmittedDiskID()):
 			c.replaceDisk(m, vfs.NewMemory())
 			c.startNode(m)
 		case m.node.GetRing() != nil && m.node.GetRing().FindNodeByDisk(diskID) != nil:
@@ -98,11 +98,12 @@ func (c *cluster) replaceRetiredDisks() {
 	}
 }
 
-// hasOutdatedDiskOfLostMember reports whether a recovery has given up the member at the address of m, and m has a ring of an earlier incarnation.
+// hasOutdatedDiskOfLostMember reports whether a recovery has given up the member at the address of m, and m has a ring of an earlier incarnation, or has taken a new disk ID.
 // For example, m was restored to a directory whose disk ID the ring had already replaced, so that the recovery named another.
 func (c *cluster) hasOutdatedDiskOfLostMember(m *machine) bool {
 	member, own := c.ring.FindNodeByAddress(m.advertisedAddress), m.node.GetRing()
-	return member != nil && member.DiskID == ring.RetiredDiskID && own != nil && own.Incarnation < c.ring.Incarnation
+	return member != nil && member.DiskID == ring.RetiredDiskID &&
+		(own != nil && own.Incarnation < c.ring.Incarnation || m.node.GetController().GetAdmittedDiskID() != m.node.GetReport().DiskID)
 }
 
 // checkEarlierEpochs follows the end of a hold without --any-epoch. No writer of earlier may write or look alive, and none that
