@@ -76,6 +76,10 @@ spec:
             - name: ZONE
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
+            # Created after init. A pod that then starts on an empty volume forms no second cluster.
+            - name: RINGKV_CLUSTER_ID
+              valueFrom:
+                configMapKeyRef: {name: ringkv-cluster, key: id, optional: true}
             - {name: DOMAIN, value: "ringkv.$(POD_NAMESPACE).svc"}
           args:
             - node

@@ -63,19 +63,28 @@ func newAgentCommand() *cobra.Command {
 	return command
 }
 
-// getDefaultStateDirectory follows the XDG Base Directory Specification. Without a home
-// directory, as in the container image, it returns the system's directory.
-func getDefaultStateDirectory() string {
+// getStateHome follows the XDG Base Directory Specification. Without a home directory, as in the container image, it returns systemStateHome.
+func getStateHome() string {
 	base := os.Getenv("XDG_STATE_HOME")
 	if runtime.GOOS == "windows" {
 		base = os.Getenv("LOCALAPPDATA")
 	}
-	if base == "" {
-		home := os.Getenv("HOME")
-		if home == "" || home == "/" {
-			return "/var/lib/ringkv"
-		}
-		base = filepath.Join(home, ".local", "state")
+	if base != "" {
+		return base
+	}
+	if home := os.Getenv("HOME"); home != "" && home != "/" {
+		return filepath.Join(home, ".local", "state")
+	}
+	return systemStateHome
+}
+
+const systemStateHome = "/var/lib"
+
+// getDefaultStateDirectory returns the agent's directory under getStateHome.
+func getDefaultStateDirectory() string {
+	base := getStateHome()
+	if base == systemStateHome && os.Getenv("XDG_STATE_HOME") == "" {
+		return "/var/lib/ringkv"
 	}
 	// The last release used the name of the binary. Its directory may be a mounted volume, so it stays in use.
 	directory, releasedDirectory := filepath.Join(base, "ringkv-agent"), filepath.Join(base, "ringkv")

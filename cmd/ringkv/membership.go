@@ -28,7 +28,8 @@ func newInitCommand() *cobra.Command {
 		Long: `Form a cluster from the nodes in --cluster, which are their advertised addresses.
 It waits for them to listen, and returns when the cluster is healthy. Later nodes
 join by starting. If the nodes are one cluster already, it changes nothing.
-Nodes with empty data directories form a new, empty cluster, unless one has --cluster-id.`,
+Nodes with empty data directories form a new, empty cluster, unless one has --cluster-id,
+or has recorded a volume that is not mounted now.`,
 		Args: requireArguments(0, 0),
 	}
 	cluster := newClusterFlags(command, 2*time.Minute, "the command")

@@ -3,6 +3,9 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,6 +15,9 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
+
+// clusterIDVariable lets a unit or a manifest gain the ID after init, with no change of its arguments.
+const clusterIDVariable = "RINGKV_CLUSTER_ID"
 
 func newNodeCommand() *cobra.Command {
 	var config server.Config
@@ -36,6 +42,14 @@ node and stop it.`,
 			if config.Credentials, err = security.Load(credentialsPath, config.Logger); err != nil {
 				return err
 			}
+			if value := os.Getenv(clusterIDVariable); value != "" && !command.Flags().Changed("cluster-id") {
+				if err := command.Flags().Set("cluster-id", strings.TrimFunc(value, isPadding)); err != nil {
+					return fmt.Errorf("$%s: %w", clusterIDVariable, err)
+				}
+			}
+			if err := trackVolume(&config, getStateHome()); err != nil {
+				return err
+			}
 			return runNode(command.Context(), config)
 		},
 	}
@@ -44,7 +58,7 @@ node and stop it.`,
 	flags.StringVar(&config.ListenAddress, "listen", defaultClusterAddress, "`HOST:PORT` for clients and other nodes")
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`HOST:PORT` that identifies this node and that others connect to (default --listen)")
 	flags.StringArrayVar(&config.JoinAddresses, "join", nil, "`HOST:PORT,...` of nodes of the cluster")
-	flags.Uint64Var(&config.ClusterID, "cluster-id", 0, "`ID` of the existing cluster; the node joins no other, and init refuses it even if --data-dir is empty")
+	flags.Uint64Var(&config.ClusterID, "cluster-id", 0, "`ID` of the existing cluster, or $"+clusterIDVariable+"; the node joins no other, and init refuses it even if --data-dir is empty")
 	flags.StringVar(&config.Rack, "rack", "", "`NAME` of the failure domain; a range's replicas go to different racks")
 	flags.StringVar(&config.HTTPAddress, "http", "", "`HOST:PORT` for the status page, /metrics, /health, /ready and /debug/pprof/")
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", 5*time.Minute, "time after which the neighbors of an unreachable node take over its arc")

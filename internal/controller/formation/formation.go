@@ -134,7 +134,7 @@ func findExistingCluster(results []rpc.Inspection, clusterID uint64) *wire.Comma
 		case reply.ClusterID != 0:
 			return new(newAlreadyFormedFailure(result.Address, reply.ClusterID))
 		case reply.ExpectedClusterID != 0 && reply.ExpectedClusterID != clusterID:
-			return new(wire.NewFailure(wire.StatusInvalid, "node %s has an empty data directory, but its --cluster-id or a running node expects it in cluster %d: "+
+			return new(wire.NewFailure(wire.StatusInvalid, "node %s has an empty data directory, but its --cluster-id, the record of its volume or a running node expects it in cluster %d: "+
 				"if its volume is not mounted, mount it and restart the node", result.Address, reply.ExpectedClusterID))
 		}
 	}

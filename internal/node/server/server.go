@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/env"
@@ -47,6 +48,8 @@ type Config struct {
 	Rack          string
 	// ClusterID, unless zero, is the existing cluster that the node must be in.
 	ClusterID uint64
+	// OnCluster, if set, runs once, on its own goroutine, when the node has a ring of its cluster. Close waits for it.
+	OnCluster func(clusterID uint64)
 	// FormerAddress confirms that DataDirectory was moved from the node at that address, or at AnyFormerAddress, and that its source never starts again.
 	FormerAddress string
 
@@ -69,6 +72,7 @@ type Config struct {
 
 // Server is a running storage node.
 type Server struct {
+	callbacks   sync.WaitGroup
 	config      Config
 	descriptors descriptorBudget
 	memory      memoryBudget
@@ -139,7 +143,7 @@ func (s *Server) openNode(ctx context.Context) error {
 		CheckStoredNode:     func(stored *ring.Ring, diskID uint64) error { return s.checkMove(ctx, stored, diskID) },
 		AuthorizeChannels:   s.authorize,
 		OnFailure:           s.reportFailure,
-		OnRing:              s.resolveRing,
+		OnRing:              s.handleRing,
 		OnWrite:             recorder.writes.AddRecord,
 		GetCredentialExpiry: s.config.Credentials.GetLoadedExpiry,
 		OnSaved:             recorder.savedCounts.AddEvent,
@@ -164,6 +168,14 @@ func (s *Server) openNode(ctx context.Context) error {
 
 func (s *Server) authorize(handler eventloop.Handler) eventloop.Handler {
 	return s.config.Credentials.Authorize(handler, s.config.Logger)
+}
+
+func (s *Server) handleRing(current *ring.Ring, self ring.NodeID) {
+	if onCluster := s.config.OnCluster; onCluster != nil {
+		s.config.OnCluster = nil
+		s.callbacks.Go(func() { onCluster(current.ClusterID) })
+	}
+	s.resolveRing(current, self)
 }
 
 // maxResolvedRingNodes is the size up to which every node looks up every other. The lookups grow with its square.
@@ -197,6 +209,7 @@ func (s *Server) Drain() {
 
 // Close stops the node and frees its ports and its data directory.
 func (s *Server) Close() error {
+	defer s.callbacks.Wait()
 	var httpErr, nodeErr error
 	if s.monitor != nil {
 		httpErr = s.monitor.Close()
