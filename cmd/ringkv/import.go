@@ -32,7 +32,7 @@ type importFlags struct {
 	cluster                               *clusterFlags
 	maxResumeAge                          *time.Duration
 	isForced, isReleased, skipsOtherTypes bool
-	takesIdleKeys                         bool
+	takesIdleKeys, deletesWithheldKeys    bool
 	isExact, isMerge, isDryRun            bool
 	releasingName                         string
 	sourceClusterID                       uint64
@@ -94,9 +94,14 @@ func (f *importFlags) runImport(ctx context.Context, run func(backup.Destination
 	if err != nil {
 		return err
 	}
-	return f.cluster.runWithRing(ctx, func(_ context.Context, adminClient *admin.Client, current *ring.Ring) error {
+	return f.cluster.runWithRing(ctx, func(timeoutContext context.Context, adminClient *admin.Client, current *ring.Ring) error {
 		if current.Standby.IsFollowing && !f.isDryRun {
 			return ringkv.ErrStandby
+		}
+		if !f.isDryRun && !f.deletesWithheldKeys {
+			if err := checkWithheldKeys(timeoutContext, adminClient, current); err != nil {
+				return err
+			}
 		}
 		return f.cluster.runClient(ctx, func(client *ringkv.Client) error {
 			return run(backup.NewClusterDestination(backup.DestinationConfig{

@@ -64,7 +64,7 @@ func (f *recoverFlags) isLossless() bool { return f.areDisksNotRestored && !f.ac
 
 func (f *recoverFlags) runRecover(ctx context.Context) error {
 	operator := &recovery.Operator{
-		LostAddresses: slices.Compact(slices.Sorted(slices.Values(splitList(f.lostLists...)))), PreferredSources: splitList(f.sourceLists...),
+		LostAddresses: splitList(f.lostLists...), PreferredSources: splitList(f.sourceLists...),
 		AreDisksNotRestored: f.areDisksNotRestored, StepTimeout: f.cluster.timeout, OnProgress: newCommandProgress("recover").report,
 	}
 	err := admin.CheckAddresses(slices.Concat(operator.LostAddresses, operator.PreferredSources))
@@ -138,21 +138,43 @@ func (f *recoverFlags) acceptDataLoss(ctx context.Context, operator *recovery.Op
 	printWriterTable(outcome.Result)
 	printLostNodes(plan.LostAddresses, "was")
 	printRanges(plan.Ranges, "restarted")
-	fmt.Fprintf(stdout, "%s lists the differences in %s\n", plan.Directory, recovery.KeyListName)
-	err = operator.DeleteWithheldKeys(ctx, plan, func(path string) error { return f.importDeletes(ctx, path) }, func(key string) { printUnreadableKey(key, "was") })
-	paths, listErr := plan.ListBackups()
-	for _, path := range paths {
-		fmt.Fprintln(stdout, "saved", path)
+	plans, err := plan.ListEffectivePlans()
+	if err != nil {
+		return fmt.Errorf("the cluster is recovered, but the files of an earlier recover are missing: %w", err)
 	}
-	if err = errors.Join(err, listErr); err == nil {
+	for _, effective := range plans {
+		fmt.Fprintf(stdout, "%s lists the differences in %s\n", effective.Directory, recovery.KeyListName)
+	}
+	err = operator.DeleteWithheldKeys(ctx, plan, func(path string) error { return f.importDeletes(ctx, path) }, func(key string) { printUnreadableKey(key, "was") })
+	for _, effective := range plans {
+		paths, listError := effective.ListBackups()
+		for _, path := range paths {
+			fmt.Fprintln(stdout, "saved", path)
+		}
+		err = errors.Join(err, listError)
+	}
+	if err == nil {
 		fmt.Fprintln(stdout, "import what you need, and then run ringkv resume")
+	}
+	return err
+}
+
+// checkWithheldKeys refuses a writing command until recover has deleted its withheld keys, since that would delete the command's writes too.
+// A node may not have the ring that follows those deletes yet, so the leader decides.
+func checkWithheldKeys(ctx context.Context, client *admin.Client, current *ring.Ring) error {
+	if !current.Recovery.HasWithheldKeys {
+		return nil
+	}
+	status, err := client.GetStatus(ctx)
+	if err == nil && (status.Recovery == nil || status.Recovery.HasWithheldKeys) {
+		err = errors.New("ringkv recover has yet to delete its withheld keys, which would undo this write: first repeat that command with the same --save-to; nothing was changed")
 	}
 	return err
 }
 
 // importDeletes takes each key of the backup at path from its owner, and deletes it.
 func (f *recoverFlags) importDeletes(ctx context.Context, path string) error {
-	options := importFlags{cluster: f.cluster, isForced: true, isReleased: true}
+	options := importFlags{cluster: f.cluster, isForced: true, isReleased: true, deletesWithheldKeys: true}
 	return options.runImport(ctx, func(destination backup.Destination, current *ring.Ring) error {
 		summary, err := backup.Import(ctx, backup.ImportConfig{
 			Path: path, Cluster: getBackupHeader(current), Destination: destination, IsReleased: true,

@@ -306,6 +306,14 @@ func TestRecoveryFromASnapshotRevivesNoKeyAndSavesTheLaterWrites(t *testing.T) {
 	require.NoError(t, err)
 	c.run("resume").requireFailure("withheld keys")
 	c.run(append(slices.Clone(arguments[:5]), t.TempDir())...).requireFailure("pass the same --save-to")
+	// The repetition would delete what these commands write.
+	for _, write := range [][]string{
+		{"import", "--released", findSavedFile(t, saveDirectory, recovery.WithheldBackupName)},
+		{"put", "--writer", "support", "--take-ownership", "{alice}/gold", "1"},
+		{"put", "--writer", "zone", "--force", "{alice}/gold", "1"},
+	} {
+		c.run(write...).requireFailure("yet to delete its withheld keys")
+	}
 	require.Contains(t, c.run(arguments...).requireSuccess(), "deleted 2 withheld keys")
 	c.run("resume").requireSuccess()
 	c.startOnEmptyDisk(c.nodes[1])
@@ -323,6 +331,38 @@ func TestRecoveryFromASnapshotRevivesNoKeyAndSavesTheLaterWrites(t *testing.T) {
 	c.run("import", "--released", findSavedFile(t, saveDirectory, "*.newer.backup")).requireSuccess()
 	c.requireConvergence()
 	require.Subset(t, c.readValues(), map[string]string{"{alice}/gold": "100", "{bob}/gold": "new", "{carol}/gold": "new"})
+}
+
+func TestSecondRecoveryNamesTheBackupsOfAnUnfinishedOne(t *testing.T) {
+	t.Parallel()
+	c := startSnapshotBesideDamagedDisk(t)
+	arguments := c.waitForAdvisedCommand()
+	operator := recovery.Operator{Admin: admin.NewClient(c.addresses, nil), LostAddresses: splitList(arguments[2]), StepTimeout: waitTimeout, OnProgress: func(int, string) {}}
+	defer operator.Admin.Close()
+	_, err := operator.StartIncarnation(t.Context(), arguments[5])
+	require.NoError(t, err)
+	withheldPath, newerPath := findSavedFile(t, arguments[5], recovery.WithheldBackupName), findSavedFile(t, arguments[5], "*.newer.backup")
+
+	// Another --lost starts a second incarnation.
+	arguments[2] = c.nodes[1].address
+	output := c.run(arguments...).requireSuccess()
+	require.NotContains(t, output, "an earlier run has started")
+	for _, expected := range []string{"deleted 2 withheld keys", "saved " + withheldPath, "saved " + newerPath} {
+		require.Contains(t, output, expected)
+	}
+}
+
+func TestRecoverAcceptsAnySpellingOfAnAddress(t *testing.T) {
+	t.Parallel()
+	c := startSnapshotBesideDamagedDisk(t)
+	arguments := append(c.waitForAdvisedCommand(), "--source", c.nodes[2].address)
+	mapped := slices.Clone(arguments)
+	for _, index := range []int{2, len(mapped) - 1} {
+		mapped[index] = strings.ReplaceAll(mapped[index], "127.0.0.1", "[::FFFF:127.0.0.1]")
+	}
+	require.NotEqual(t, arguments, mapped)
+	require.Contains(t, c.run(mapped...).requireSuccess(), "restarted from "+c.nodes[2].address)
+	require.Contains(t, c.run(arguments...).requireSuccess(), "an earlier run has started")
 }
 
 func TestRecoveryFromTheChosenDamagedDiskKeepsTheLaterWrites(t *testing.T) {

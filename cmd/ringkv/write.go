@@ -45,14 +45,21 @@ func (f *writeFlags) writeKey(ctx context.Context, key string, write writeFunc) 
 	timeoutContext, cancel := f.cluster.withTimeout(ctx)
 	defer cancel()
 	return f.cluster.runClient(timeoutContext, func(client *ringkv.Client) error {
-		if f.isForced {
-			return f.openAndWrite(timeoutContext, client, key, write)
-		}
 		operator, err := f.cluster.newAdminClient()
 		if err != nil {
 			return err
 		}
 		defer operator.Close()
+		current, err := operator.GetRing(timeoutContext)
+		if err == nil {
+			err = checkWithheldKeys(timeoutContext, operator, current)
+		}
+		if err != nil {
+			return err
+		}
+		if f.isForced {
+			return f.openAndWrite(timeoutContext, client, key, write)
+		}
 		deadline, _ := timeoutContext.Deadline()
 		err = operator.OpenFreeName(ctx, f.writerName, deadline, func(ctx context.Context, guard admin.WriterOption) error {
 			return f.openAndWrite(ctx, client, key, write, guard)

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/operations/backup"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/transport"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
@@ -46,6 +48,23 @@ func (o *Operator) sendRequest(ctx context.Context, request wire.RecoveryRequest
 	return o.Admin.Recover(ctx, request, o.OnProgress)
 }
 
+// surveyDisks also replaces each of o.LostAddresses and o.PreferredSources by the spelling that its member advertises.
+func (o *Operator) surveyDisks(ctx context.Context) (*admin.DiskSurvey, error) {
+	survey, err := o.Admin.SurveyDisks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, addresses := range [][]string{o.LostAddresses, o.PreferredSources} {
+		for index, address := range addresses {
+			if member := survey.Ring.FindNodeByAddress(address); member != nil {
+				addresses[index] = member.Address
+			}
+		}
+	}
+	o.LostAddresses = slices.Compact(slices.Sorted(slices.Values(o.LostAddresses)))
+	return survey, nil
+}
+
 // buildRequest returns a request without sources for the ring of survey.
 func (o *Operator) buildRequest(survey *admin.DiskSurvey) (wire.RecoveryRequest, error) {
 	request := wire.RecoveryRequest{ID: rand.Uint64() | 1, Incarnation: survey.Ring.Incarnation}
@@ -72,7 +91,7 @@ func (o *Operator) buildRequest(survey *admin.DiskSurvey) (wire.RecoveryRequest,
 // RetireDisks gives up the lost disks without a new incarnation, and waits until every range saves writes.
 // It fails with admin.ErrNeedsDataLoss if those disks may have had the only copy of a saved write.
 func (o *Operator) RetireDisks(ctx context.Context) error {
-	survey, err := o.Admin.SurveyDisks(ctx)
+	survey, err := o.surveyDisks(ctx)
 	if err != nil {
 		return err
 	}
@@ -100,7 +119,7 @@ type Preview struct {
 
 // PreviewRecovery compares the copies, and changes nothing.
 func (o *Operator) PreviewRecovery(ctx context.Context) (preview Preview, err error) {
-	survey, err := o.Admin.SurveyDisks(ctx)
+	survey, err := o.surveyDisks(ctx)
 	if err != nil {
 		return preview, err
 	}
@@ -192,14 +211,14 @@ func (o *Operator) StartIncarnation(ctx context.Context, saveDirectory string) (
 }
 
 func (o *Operator) attemptIncarnation(ctx context.Context, saveDirectory string) (Outcome, error) {
-	survey, err := o.Admin.SurveyDisks(ctx)
+	survey, err := o.surveyDisks(ctx)
 	if err != nil {
 		return Outcome{}, err
 	}
 	last := survey.Ring.Recovery
 	lastPlan, err := loadPlan(saveDirectory, last.ID)
 	switch {
-	case err == nil && slices.Equal(lastPlan.LostAddresses, o.LostAddresses) && len(ListSilentMembers(survey)) == 0 && !survey.HasStoppedMember():
+	case err == nil && slices.EqualFunc(lastPlan.LostAddresses, o.LostAddresses, ring.IsSameAddress) && len(ListSilentMembers(survey)) == 0 && !survey.HasStoppedMember():
 		return Outcome{Plan: lastPlan, IsRepeated: true, Result: wire.RecoveryResult{IsWriterTableExact: last.IsWriterTableExact()}}, nil
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return Outcome{}, err
@@ -233,7 +252,7 @@ func (o *Operator) DeleteWithheldKeys(ctx context.Context, plan *Plan, importDel
 		saveCopies := func(address string, keys []string) error { return o.saveIntactCopies(ctx, plan, address, keys) }
 		return o.Admin.DeleteUnreadableKeys(ctx, saveCopies, onUnreadableKey)
 	}
-	survey, err := o.Admin.SurveyDisks(ctx)
+	survey, err := o.surveyDisks(ctx)
 	if err != nil {
 		return err
 	}
@@ -242,12 +261,14 @@ func (o *Operator) DeleteWithheldKeys(ctx context.Context, plan *Plan, importDel
 	} else if !last.HasWithheldKeys {
 		return deleteUnreadableKeys(ctx)
 	}
-	paths, err := plan.listDeletePaths()
+	plans, err := plan.ListEffectivePlans()
 	if err == nil {
 		err = o.waitUntilWritable(ctx, deleteUnreadableKeys)
 	}
-	for index := 0; err == nil && index < len(paths); index++ {
-		err = importDeletes(paths[index])
+	for _, effective := range plans {
+		if err == nil && effective.hasWithheldKeys() {
+			err = importDeletes(filepath.Join(effective.Directory, deletesName))
+		}
 	}
 	if err == nil {
 		ctx, cancel := o.withStepTimeout(ctx)

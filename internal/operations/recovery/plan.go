@@ -75,21 +75,17 @@ func (p *Plan) hasWithheldKeys() bool {
 	return slices.ContainsFunc(p.Ranges, func(planned RangePlan) bool { return planned.CountWithheldKeys() > 0 })
 }
 
-// listDeletePaths returns the files that delete the withheld keys of p, and of the unfinished recoveries before it.
-func (p *Plan) listDeletePaths() (paths []string, err error) {
-	if p.UnfinishedID != 0 {
-		earlier, err := loadPlan(filepath.Dir(p.Directory), p.UnfinishedID)
-		if err == nil {
-			paths, err = earlier.listDeletePaths()
-		}
+// ListEffectivePlans returns the unfinished recoveries before p, oldest first, and then p. The deletes of each are due, so the operator needs the backups of each.
+func (p *Plan) ListEffectivePlans() ([]*Plan, error) {
+	plans := []*Plan{p}
+	for plans[0].UnfinishedID != 0 {
+		earlier, err := loadPlan(filepath.Dir(p.Directory), plans[0].UnfinishedID)
 		if err != nil {
 			return nil, err
 		}
+		plans = slices.Insert(plans, 0, earlier)
 	}
-	if p.hasWithheldKeys() {
-		paths = append(paths, filepath.Join(p.Directory, deletesName))
-	}
-	return paths, nil
+	return plans, nil
 }
 
 // ListBackups returns the paths of the backups of p.
