@@ -91,6 +91,9 @@ func (f *Feed) serveRead(connection eventloop.Connection, request *wire.Read, ar
 		for index, key := range request.Keys {
 			saved, _ := f.store.PeekSaved(0, key)
 			reply.Records = append(reply.Records, saved)
+			if request.NeedsHiddenTombstones && saved.Version.IsZero() && f.hasTombstone(key) {
+				reply.HiddenTombstoneIndexes = append(reply.HiddenTombstoneIndexes, uint32(index))
+			}
 			if remainingBytes -= computeRecordBytes(key, saved.ValueLength); remainingBytes <= 0 && !continuesGroup(request, index, -remainingBytes) {
 				break
 			}
@@ -107,6 +110,12 @@ func (f *Feed) serveRead(connection eventloop.Connection, request *wire.Read, ar
 	} else {
 		f.sendWithValues(connection, reply)
 	}
+}
+
+// hasTombstone is storage.Store.HasTombstone. The cache of a relay hides no tombstone, and lacks that method.
+func (f *Feed) hasTombstone(key string) bool {
+	store, hidesTombstones := f.store.(interface{ HasTombstone(key string) bool })
+	return hidesTombstones && store.HasTombstone(key)
 }
 
 // sendReply lets other messages overtake a reply with a large value.

@@ -53,6 +53,13 @@ func (s *Store) PeekSaved(handle Handle, key string) (saved record.Record, hasVa
 	return saved, saved.MatchesValueLength(saved.Value)
 }
 
+// HasTombstone reports whether the saved record of key is a tombstone, also if [Store.PeekSaved] hides it.
+func (s *Store) HasTombstone(key string) bool {
+	var lookup index.Lookup
+	s.index.FindKeyAt(0, key, &lookup)
+	return lookup.State.Saved.Deleted
+}
+
 // AttachAnchor gives saved, a result of [Store.PeekSaved] that is still valid, its whole value if that is a delta record
 // whose two parts are in memory. It reports whether it did.
 func (s *Store) AttachAnchor(saved *record.Record) bool {

@@ -35,6 +35,8 @@ type Read struct {
 	IsAtomic bool
 	// IgnoresTTL accepts a remaining TTL of Keys that may be too long, in place of StatusUnavailable.
 	IgnoresTTL bool
+	// NeedsHiddenTombstones asks for ReadReply.HiddenTombstoneIndexes. A node of release 0.5 ignores it.
+	NeedsHiddenTombstones bool
 
 	IsScan bool
 	// A page starts at StartKey. If IsReverse, it descends from the key before StartKey, or from the last one if that is empty.
@@ -57,7 +59,7 @@ func (m *Read) Transcode(c *Codec) {
 	c.Span(&m.Span)
 	Integer(c, &m.Barrier)
 	List(c, &m.Keys, (*Codec).Key)
-	c.Flags(&m.IsScan, &m.IsAtomic, &m.IgnoresTTL, &m.OmitsValues)
+	c.Flags(&m.IsScan, &m.IsAtomic, &m.IgnoresTTL, &m.OmitsValues, &m.NeedsHiddenTombstones)
 	c.Key(&m.Prefix)
 	c.Key(&m.StartKey)
 	Integer(c, &m.MaxBytes)
@@ -83,6 +85,8 @@ type ReadReply struct {
 	// NextKey is the StartKey of the next page, if HasMore.
 	NextKey string
 	HasMore bool
+	// HiddenTombstoneIndexes has the index of each of Records that has a zero version, although the node retains its tombstone.
+	HiddenTombstoneIndexes []uint32
 }
 
 // Transcode implements Message.
@@ -93,4 +97,7 @@ func (m *ReadReply) Transcode(c *Codec) {
 	c.Flags(&m.IsStale, &m.HasMore, &m.IsOverloaded)
 	List(c, &m.Records, (*Codec).Record)
 	c.Key(&m.NextKey)
+	if c.HasRequiredFields(len(m.HiddenTombstoneIndexes) > 0) {
+		List(c, &m.HiddenTombstoneIndexes, Integer[uint32])
+	}
 }

@@ -25,6 +25,7 @@ func (r *Reader) GetWithTimeout(keys []string, ttls []time.Duration, timeout tim
 }
 
 // GetWithHeaders is GetWithTimeout that sets each element of headers to its key's header, with the remaining time to live.
+// Of a tombstone that readers no longer see, the header has only Deleted.
 func (r *Reader) GetWithHeaders(keys []string, headers []record.Header, timeout time.Duration, done func([]query.Item, error)) (cancel func(cause error)) {
 	return r.startKeyRead(&keyRead{keys: keys, headers: headers}, timeout, done)
 }
@@ -96,6 +97,7 @@ func (k *keyRead) distribute(indexes []int) {
 func (k *keyRead) readPage(target *barrier.Route, indexes []int) {
 	keyCount, isAtomic := k.planRequest(indexes)
 	request := wire.Read{Keys: make([]string, keyCount), IsAtomic: isAtomic, IgnoresTTL: k.ttls == nil && k.headers == nil, MaxBytes: maxPageBytes}
+	request.NeedsHiddenTombstones = k.headers != nil
 	for position := range request.Keys {
 		request.Keys[position] = k.keys[indexes[position]]
 	}
@@ -110,6 +112,12 @@ func (k *keyRead) readPage(target *barrier.Route, indexes []int) {
 			} else if k.headers != nil {
 				k.headers[indexes[position]] = saved.Header
 			}
+		}
+		for _, position := range reply.HiddenTombstoneIndexes {
+			if k.headers == nil || int(position) >= len(reply.Records) {
+				return fmt.Errorf("got a tombstone at index %d of %d records, which the request has not asked for", position, len(reply.Records))
+			}
+			k.headers[indexes[position]].Deleted = true
 		}
 		if remaining := indexes[len(reply.Records):]; len(remaining) > 0 {
 			k.readPage(target, remaining)
