@@ -95,3 +95,32 @@ func TestNameReturnsToItsStateAfterAnImportIsKilled(t *testing.T) {
 	ended := waitForEvent(func(event ringkv.WriterEvent) bool { return event.State != ringkv.WriterAlive })
 	require.Equal(t, ringkv.WriterClosed, ended.State)
 }
+
+// The end of a relay closes all connections of its clients together. Here it stays down, so only the lease shows that the zone runs.
+func TestCommandsRefuseALeasedWriterThatNoNodeLists(t *testing.T) {
+	t.Parallel()
+	c, ctx, path := startCluster(t, 3, ""), t.Context(), filepath.Join(t.TempDir(), "backup")
+	relays, addresses := c.startRelays(1)
+	client, err := ringkv.Connect(ctx, ringkv.Config{Relays: addresses, Timeout: waitTimeout})
+	require.NoError(t, err)
+	for _, name := range []string{"zone-1", "zone-2"} {
+		zone, err := client.OpenWriter(ctx, name, ringkv.WithLease(time.Hour))
+		require.NoError(t, err)
+		_, err = zone.Put(ctx, "player/"+name, []byte("saved"))
+		require.NoError(t, err)
+	}
+	c.run("export", path).requireSuccess()
+	expected := c.readAll()
+	relays[0].kill()
+
+	c.run("put", "--writer", "zone-1", "player/zone-1", "edited").requireFailure("lease")
+	c.run("delete", "--prefix", "player/").requireFailure("live writer")
+	c.run("delete", "--prefix", "player/zone-2").requireFailure("live writer")
+	c.run("import", path).requireFailure("a live process holds")
+	require.NotContains(t, c.run("writer", "list").requireSuccess(), "idle")
+	require.Equal(t, expected, c.readAll())
+
+	c.run("relay", "--listen", addresses[0]).waitForLog("relay started")
+	c.run("put", "--force", "--writer", "zone-1", "player/zone-1", "edited").requireSuccess()
+	_ = client.Close() // zone-1 is fenced.
+}

@@ -210,8 +210,6 @@ func (*testNode) ForgetWriters(uint64, func(record.Writer) bool, func(_, _ uint6
 
 func (n *testNode) GetWriterFence(string) (uint64, time.Duration) { return 0, n.process.Now() }
 
-func (*testNode) GetAnnouncedEpoch(string) uint64 { return 0 }
-
 func (*testNode) HasForgottenWriters() bool { return false }
 
 func (*testNode) FindAdoptedRecords(_ record.Adoptions, done func(record.Adoptions)) { done(nil) }

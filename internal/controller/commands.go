@@ -32,7 +32,7 @@ func (c *Controller) runCommand(command wire.Command, done rpc.ReplyFunc) {
 	case command.Action == wire.ActionDescribeDiskWait:
 		done(wire.CommandReply{
 			IsDone: true, Message: status.DescribeDiskWaits(c.config.Host.GetRing(), c.config.Address, c.getReport().DiskWaits),
-			ReconnectionWait: c.reconnections.getRemainingWait(c.config.Loop.Now()), AnnouncedEpoch: c.config.Host.GetAnnouncedEpoch(command.Name),
+			ReconnectionWait: c.reconnections.getRemainingWait(c.config.Loop.Now()),
 		})
 	case command.Action == wire.ActionGetStandbyLag || command.Action == wire.ActionReportStandbyLag:
 		done(c.exchangeStandbyLag(&command))

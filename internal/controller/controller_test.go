@@ -490,7 +490,7 @@ func TestWriterEpochs(t *testing.T) {
 	first, second := c.openWriter("a"), c.openWriter("b")
 	retirement := c.repeatUntilDone(wire.Command{Action: wire.ActionRetireWriter, Name: "a"}).Epoch
 	require.True(t, first < second && second < retirement)
-	require.Equal(t, []wire.WriterStatus{{Name: "a", Epoch: retirement, IsRetired: true}, {Name: "b", Epoch: second, NeedsClose: true}},
+	require.Equal(t, []wire.WriterStatus{{Name: "a", Epoch: retirement, IsRetired: true, IsClosed: true}, {Name: "b", Epoch: second, NeedsClose: true}},
 		c.runCommand(wire.Command{Action: wire.ActionListWriters}).Writers)
 	caller := rpc.NewCaller(&env.Config{Loop: c.operator, Network: c.operator}, nil)
 	for name, expected := range map[string]wire.Status{

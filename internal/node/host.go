@@ -57,8 +57,6 @@ func (h host) GetWriterFence(name string) (uint64, time.Duration) {
 	return h.replica.GetWriterFence(name)
 }
 
-func (h host) GetAnnouncedEpoch(name string) uint64 { return h.writers.highestEpochs[name] }
-
 func (h host) HasForgottenWriters() bool { return h.replica.HasForgottenWriters() }
 
 func (h host) FindAdoptedRecords(adoptions record.Adoptions, done func(record.Adoptions)) {

@@ -48,8 +48,6 @@ type Host interface {
 	GetDiskStallTime() time.Duration
 	// ListNeighbors returns the neighbors that were heard within maxSilence, and the others that the node depends on.
 	ListNeighbors(maxSilence time.Duration) (answering, silent []ring.NodeID)
-	// GetAnnouncedEpoch returns the highest epoch of name that a writer has sent to this process, or zero if it remembers none.
-	GetAnnouncedEpoch(name string) uint64
 	// FindAdoptedRecords fences adoptions, and calls done with those that cover a record of this node. A later call ends an earlier one.
 	FindAdoptedRecords(adoptions record.Adoptions, done func(held record.Adoptions))
 	// ConfirmDisk says that the leader's ring has the current disk ID, and that

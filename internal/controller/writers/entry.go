@@ -189,7 +189,10 @@ func (t *Table) applyLeaseRestoration(lost *LeaseRestoration) {
 }
 
 func (e Entry) describeStatus(name string) wire.WriterStatus {
-	return wire.WriterStatus{Name: name, Epoch: e.Epoch, IsRetired: e.IsRetired, NeedsClose: e.isOpen() && e.LeaseMilliseconds == 0}
+	return wire.WriterStatus{
+		Name: name, Epoch: e.Epoch, IsRetired: e.IsRetired, NeedsClose: e.isOpen() && e.LeaseMilliseconds == 0,
+		IsClosed: !e.isOpen(), IsLeased: e.isOpen() && e.LeaseMilliseconds > 0 && !e.IsTool,
+	}
 }
 
 func (t *Table) listWriters() (writers []wire.WriterStatus) {

@@ -68,7 +68,7 @@ func (r *Registry) watchWriters(command wire.Command, done replyFunc) {
 	}
 	r.Leader.ProposeChange(Change{}, func(reply wire.CommandReply) {
 		if current, exists := r.Table.Writers.Find(command.Name); exists && reply.Status == wire.StatusOK {
-			reply.Events = []wire.WriterEvent{current.Describe(command.Name)}
+			reply.Events, reply.IsLeased = []wire.WriterEvent{current.Describe(command.Name)}, current.describeStatus(command.Name).IsLeased
 		}
 		reply.Adoptions = r.Table.listAdoptions(command.Name)
 		done(reply)

@@ -44,6 +44,8 @@ type Client struct {
 	network        *transport.Network
 	// relays is nil unless the calls go through relays, in place of network.
 	relays *relays.Selector
+	// stoppedWriters has each record.Writer for which a writerCheck has waited in vain, so that a command waits once for it, and not for each batch of keys.
+	stoppedWriters sync.Map
 	// idleCallers belongs to the loop.
 	idleCallers map[string][]*eventloop.Caller
 }

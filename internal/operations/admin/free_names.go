@@ -13,6 +13,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
@@ -27,7 +28,7 @@ const (
 	MaxConcurrentNameChecks = 16
 )
 
-// ErrNameHeld is the failure of OpenFreeName for a name that a process uses on an open connection.
+// ErrNameHeld is the failure of OpenFreeName for a name whose writer runs, as writerCheck defines that.
 var ErrNameHeld = errors.New("a live process holds the writer name")
 
 // WriterOption is assignable to ringkv.WriterOption.
@@ -59,7 +60,9 @@ func (c *Client) OpenFreeName(ctx context.Context, name string, deadline time.Ti
 		if err := runWithDeadline(func(ctx context.Context) (err error) { epoch, err = c.checkName(ctx, check); return err }); err != nil {
 			return fmt.Errorf("check whether a process holds the writer name %q: %w", name, err)
 		}
-		if check.connected[name] {
+		if check.leasedNames[name] {
+			return fmt.Errorf("%w %q, or its lease has yet to lapse", ErrNameHeld, name)
+		} else if check.connected[name] {
 			return fmt.Errorf("%w %q", ErrNameHeld, name)
 		}
 		// Both epochs precede the check. After a preemption, the controller compares preemption.Epoch.
@@ -74,16 +77,19 @@ func (c *Client) OpenFreeName(ctx context.Context, name string, deadline time.Ti
 	}
 }
 
-// FilterConnectedWriters returns the subset of names that a process uses on an open connection, sorted.
-// It waits for the writers of openEpochs, which has the epoch of each of names that the controller has reported as open, or is nil.
-func (c *Client) FilterConnectedWriters(ctx context.Context, names map[string]bool, openEpochs map[string]uint64) ([]string, error) {
-	sorted, check := slices.Sorted(maps.Keys(names)), &writerCheck{openEpochs: openEpochs}
-	// A writer credential may ask only about a single name.
-	if len(sorted) == 1 {
-		check.onlyName = sorted[0]
+// FilterConnectedWriters returns the subset of names whose writers run, sorted.
+func (c *Client) FilterConnectedWriters(ctx context.Context, names map[string]bool) ([]string, error) {
+	if len(names) == 1 {
+		return c.FilterConnectedWritersByName(ctx, names, 0)
 	}
-	err := c.findConnectedWriters(ctx, check)
-	return slices.DeleteFunc(sorted, func(name string) bool { return !check.connected[name] }), err
+	statuses, err := c.ListWriterNames(ctx)
+	if err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(statuses, func(name string, _ wire.WriterStatus) bool { return !names[name] })
+	check := newTableCheck(statuses)
+	err = c.findConnectedWriters(ctx, check)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(names)), func(name string) bool { return !check.connected[name] }), err
 }
 
 // FilterConnectedWritersByName is FilterConnectedWriters for a credential that may not list names: it gets each epoch from the controller.
@@ -138,15 +144,18 @@ func visitChecks(ctx context.Context, checks []*writerCheck, timeout time.Durati
 	return group.Wait()
 }
 
-// writerCheck is the state of one search for connected writers.
+// writerCheck is the state of one search for running writers. A writer runs if it has a live lease, or if a node lists it.
+// An open epoch without a lease also runs until no node has listed it for reconnectionTimeout, since all of
+// its connections can end together, for example with its relay. A tool's lease does not count: an interrupted command may be repeated at once.
 type writerCheck struct {
 	// onlyName, unless empty, is the one name that the nodes are asked about.
 	onlyName string
 	// openEpochs has the checked names that were open before the first request to a node. It may be nil.
 	openEpochs map[string]uint64
-	connected  map[string]bool
-	// announcedEpoch is the highest epoch of onlyName that a node had received before it listed its writers.
-	announcedEpoch uint64
+	// leasedNames has those of openEpochs with an application's lease. It may be nil.
+	leasedNames map[string]bool
+	// connected has the names whose writers are known to run.
+	connected map[string]bool
 	// addresses, startTime and needsReconnectionWait are set by the first poll.
 	addresses             []string
 	startTime             time.Time
@@ -157,15 +166,31 @@ type writerCheck struct {
 	timeoutCount int
 }
 
-// hasUnannouncedWriter reports whether an open epoch may be missing from the nodes' lists although its process runs:
-// its open has yet to reach a node, or the nodes that knew it have stopped.
-func (w *writerCheck) hasUnannouncedWriter() bool {
-	for name, epoch := range w.openEpochs {
-		if !w.connected[name] && epoch > w.announcedEpoch {
-			return true
+// newTableCheck returns a check of all names, which waits for the open ones of statuses.
+func newTableCheck(statuses map[string]wire.WriterStatus) *writerCheck {
+	check := &writerCheck{openEpochs: map[string]uint64{}, leasedNames: map[string]bool{}}
+	for name, status := range statuses {
+		if !status.IsClosed && !status.IsRetired {
+			check.openEpochs[name] = status.Epoch
+		}
+		if status.IsLeased {
+			check.leasedNames[name] = true
 		}
 	}
-	return false
+	return check
+}
+
+// listUnannouncedWriters returns the open epochs of check that are known neither to run nor to have stopped.
+func (c *Client) listUnannouncedWriters(check *writerCheck) (unannounced []record.Writer) {
+	for name, epoch := range check.openEpochs {
+		open := record.Writer{Name: name, Epoch: epoch}
+		if check.connected[name] {
+			c.stoppedWriters.Delete(open)
+		} else if _, hasStopped := c.stoppedWriters.Load(open); !hasStopped {
+			unannounced = append(unannounced, open)
+		}
+	}
+	return unannounced
 }
 
 // checkName returns the controller's epoch of check.onlyName, or zero, from before it runs findConnectedWriters.
@@ -176,7 +201,7 @@ func (c *Client) checkName(ctx context.Context, check *writerCheck) (epoch uint6
 	return epoch, c.findConnectedWriters(ctx, check)
 }
 
-// readEpoch returns the controller's epoch of check.onlyName, or zero, and sets check.openEpochs.
+// readEpoch returns the controller's epoch of check.onlyName, or zero, and sets check.openEpochs and check.leasedNames.
 func (c *Client) readEpoch(ctx context.Context, check *writerCheck) (epoch uint64, err error) {
 	reply, err := c.RunCommand(ctx, wire.Command{Action: wire.ActionWatchWriters, Name: check.onlyName, NeedsAdoptions: true}, nil)
 	if err != nil {
@@ -187,7 +212,7 @@ func (c *Client) readEpoch(ctx context.Context, check *writerCheck) (epoch uint6
 			continue
 		}
 		if epoch = event.Epoch; event.IsAlive && event.State == wire.WriterAlive {
-			check.openEpochs = map[string]uint64{event.Name: epoch}
+			check.openEpochs, check.leasedNames = map[string]uint64{event.Name: epoch}, map[string]bool{event.Name: reply.IsLeased}
 		}
 	}
 	return epoch, nil
@@ -209,6 +234,7 @@ func (c *Client) startCheck(ctx context.Context, check *writerCheck) error {
 		return err
 	}
 	check.addresses, check.connected, check.startTime = listRunningAddresses(currentRing), map[string]bool{}, time.Now()
+	maps.Copy(check.connected, check.leasedNames)
 	check.needsReconnectionWait, err = c.pollNodes(ctx, check)
 	return err
 }
@@ -217,7 +243,7 @@ func (c *Client) startCheck(ctx context.Context, check *writerCheck) error {
 func (c *Client) finishCheck(ctx context.Context, check *writerCheck) error {
 	ctx, cancel := extendDeadline(ctx, reconnectionTimeout+inspectWritersTimeout)
 	defer cancel()
-	for check.waitDuration < reconnectionTimeout && !check.connected[check.onlyName] && (check.needsReconnectionWait || check.hasUnannouncedWriter()) {
+	for (len(c.listUnannouncedWriters(check)) > 0 || check.needsReconnectionWait) && check.waitDuration < reconnectionTimeout && !check.connected[check.onlyName] {
 		if err := clock.Sleep(ctx, getPollDelay(time.Since(check.startTime))); err != nil {
 			return fmt.Errorf("wait for running writers to reconnect: %w", err)
 		}
@@ -225,6 +251,9 @@ func (c *Client) finishCheck(ctx context.Context, check *writerCheck) error {
 		if _, err := c.pollNodes(ctx, check); err != nil {
 			return err
 		}
+	}
+	for _, stopped := range c.listUnannouncedWriters(check) {
+		c.stoppedWriters.Store(stopped, true)
 	}
 	return nil
 }
@@ -257,7 +286,6 @@ func extendDeadline(ctx context.Context, extension time.Duration) (context.Conte
 type writerList struct {
 	names            []string
 	reconnectionWait time.Duration
-	announcedEpoch   uint64
 }
 
 // pollNodes repeats collectConnectedWriters while no node answers in time, until ctx ends.
@@ -277,13 +305,12 @@ func (c *Client) pollNodes(ctx context.Context, check *writerCheck) (needsReconn
 }
 
 // collectConnectedWriters adds the answers of the nodes at addresses to check. It fails only if none answers.
-// One node may be the only one that knew a writer. For a name that the controller does not hold open, needsReconnectionWait takes most nodes.
+// needsReconnectionWait means that most nodes have just started or lost a member, so that the wait also covers a name that the controller lacks.
 func (c *Client) collectConnectedWriters(ctx context.Context, addresses []string, check *writerCheck, timeout time.Duration) (needsReconnectionWait bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	isOpen := check.openEpochs[check.onlyName] != 0
 	lists, err := callEach(ctx, addresses, func(ctx context.Context, address string) (*writerList, error) {
-		return c.listNodeWriters(ctx, address, check.onlyName, isOpen)
+		return c.listNodeWriters(ctx, address, check.onlyName)
 	})
 	answerCount, waitingCount := 0, 0
 	for _, list := range lists {
@@ -292,31 +319,24 @@ func (c *Client) collectConnectedWriters(ctx context.Context, addresses []string
 			if answerCount++; list.reconnectionWait > 0 {
 				waitingCount++
 			}
-			check.announcedEpoch = max(check.announcedEpoch, list.announcedEpoch)
 			for _, name := range list.names {
 				check.connected[name] = true
 			}
 		}
 	}
-	return 2*waitingCount > answerCount || waitingCount > 0 && (isOpen || check.onlyName == ""), err
+	return 2*waitingCount > answerCount, err
 }
 
-// listNodeWriters asks the node at address. It sets announcedEpoch only if needsEpoch.
-func (c *Client) listNodeWriters(ctx context.Context, address, onlyName string, needsEpoch bool) (*writerList, error) {
-	request := &wire.InspectWriters{Name: onlyName}
-	listed, err := callNode[*wire.InspectWritersReply](ctx, c, address, request)
+// listNodeWriters asks the node at address.
+func (c *Client) listNodeWriters(ctx context.Context, address, onlyName string) (*writerList, error) {
+	listed, err := callNode[*wire.InspectWritersReply](ctx, c, address, &wire.InspectWriters{Name: onlyName})
 	if err != nil {
 		return nil, err
 	}
-	// The names count even if a later call fails.
+	// The names count even if the second call fails.
 	list := &writerList{names: listed.Names}
-	if reply, err := callNode[*wire.CommandReply](ctx, c, address, &wire.Command{Action: wire.ActionDescribeDiskWait, Name: onlyName}); err == nil {
-		if list.reconnectionWait = reply.ReconnectionWait; needsEpoch && reply.AnnouncedEpoch != 0 && len(list.names) == 0 {
-			// The announcement may have followed the first list.
-			if listed, err = callNode[*wire.InspectWritersReply](ctx, c, address, request); err == nil {
-				list.names, list.announcedEpoch = listed.Names, reply.AnnouncedEpoch
-			}
-		}
+	if reply, err := callNode[*wire.CommandReply](ctx, c, address, &wire.Command{Action: wire.ActionDescribeDiskWait}); err == nil {
+		list.reconnectionWait = reply.ReconnectionWait
 	}
 	return list, nil
 }

@@ -20,7 +20,7 @@ const maxConcurrentCloses = 64
 // WriterState is one row of the list of writers.
 type WriterState struct {
 	wire.WriterStatus
-	// IsConnected means that a process uses the name on an open connection. It is advisory.
+	// IsConnected means that a process uses the name on an open connection, or has a live lease of it. It is advisory.
 	IsConnected bool `json:"connected"`
 }
 
@@ -47,7 +47,7 @@ func (c *Client) ListWriters(ctx context.Context) ([]WriterState, error) {
 	if err != nil {
 		return nil, err
 	}
-	check := &writerCheck{}
+	check := newTableCheck(names)
 	if err := c.findConnectedWriters(ctx, check); err != nil {
 		return nil, err
 	}

@@ -43,23 +43,20 @@ func TestWriterListHasConnectedNameThatControllerLacks(t *testing.T) {
 }
 
 // connectToRestartedNodes starts three nodes, of which restartedCount report a reconnection wait that is about to end.
-// The first node lists the name "zone" from its second answer on, and so does the controller. Watches report openNames at epoch 1.
+// The first node lists the name "zone" from its second answer on, and so does the controller, which first reports openNames at epoch 1.
 func connectToRestartedNodes(t *testing.T, restartedCount int, openNames ...string) *Client {
 	var events []wire.WriterEvent
+	var writers []wire.WriterStatus
 	for _, name := range openNames {
-		events = append(events, wire.WriterEvent{Name: name, Epoch: 1, IsAlive: true})
+		events, writers = append(events, wire.WriterEvent{Name: name, Epoch: 1, IsAlive: true}), append(writers, wire.WriterStatus{Name: name, Epoch: 1})
 	}
 	var current *ring.Ring
 	var nodes []*scriptedNode
-	var writers []wire.WriterStatus
 	for index := range 3 {
 		var names []string
 		nodes = append(nodes, &scriptedNode{
 			answerCommand: func(command *wire.Command) wire.CommandReply {
 				reply := wire.CommandReply{IsDone: true, Writers: writers, Events: events}
-				if command.Name == "crashed" {
-					reply.AnnouncedEpoch = 1
-				}
 				if command.Action == wire.ActionListWriters {
 					writers = []wire.WriterStatus{{Name: "unchecked", Epoch: 2}, {Name: "zone", Epoch: 1}}
 				} else if index < restartedCount {
@@ -123,17 +120,23 @@ func TestWriterCheckWaitsForAnOpenThatHasReachedNoNode(t *testing.T) {
 	isConnected, err := connectToRestartedNodes(t, 0, "zone").isWriterConnected(t.Context(), "zone")
 	require.NoError(t, err)
 	require.True(t, isConnected)
-	names, err := connectToRestartedNodes(t, 0).FilterConnectedWriters(t.Context(), map[string]bool{"free": true, "zone": true}, map[string]uint64{"zone": 1})
+	names, err := connectToRestartedNodes(t, 0, "zone").FilterConnectedWriters(t.Context(), map[string]bool{"free": true, "zone": true})
 	require.NoError(t, err)
 	require.Equal(t, []string{"zone"}, names)
 }
 
-func TestWriterCheckDoesNotWaitForACrashedWriter(t *testing.T) {
-	check := &writerCheck{onlyName: "crashed"}
-	epoch, err := connectToRestartedNodes(t, 0, "crashed").checkName(t.Context(), check)
-	require.NoError(t, err)
-	require.EqualValues(t, 1, epoch)
-	require.Zero(t, check.waitDuration)
+// No node has restarted, and none can tell a crashed writer from one that changes its relay.
+func TestWriterCheckWaitsOnceForEachUnannouncedEpoch(t *testing.T) {
+	t.Parallel()
+	client, first, second := connectToRestartedNodes(t, 0, "crashed"), &writerCheck{onlyName: "crashed"}, &writerCheck{onlyName: "crashed"}
+	for _, check := range []*writerCheck{first, second} {
+		epoch, err := client.checkName(t.Context(), check)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, epoch)
+		require.False(t, check.connected["crashed"])
+	}
+	require.GreaterOrEqual(t, first.waitDuration, reconnectionTimeout)
+	require.Zero(t, second.waitDuration)
 }
 
 func TestOpenAfterAWaitHasTheRestOfItsTimeout(t *testing.T) {
@@ -220,7 +223,6 @@ func TestLastPollStartsAtTheReconnectionTimeoutBesideASilentNode(t *testing.T) {
 	}
 }
 
-// The nodes have received the epoch of "crashed", so only the restart is a reason to wait.
 func TestCheckOfAnAnnouncedNameWaitsAfterTheRestartOfAMinority(t *testing.T) {
 	t.Parallel()
 	check := &writerCheck{onlyName: "crashed"}

@@ -134,7 +134,7 @@ func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) 
 	}
 	// A process may have started since CheckCluster.
 	maps.DeleteFunc(unopenedNames, func(name string, _ bool) bool { _, isGuarded := d.epochs[name]; return isGuarded || d.IsForced })
-	if err := d.checkLiveWriters(ctx, unopenedNames, nil); err != nil {
+	if err := d.checkLiveWriters(ctx, unopenedNames); err != nil {
 		return err
 	}
 	var (

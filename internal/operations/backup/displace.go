@@ -152,7 +152,7 @@ func (d *clusterDestination) checkDisplacedOwners(ctx context.Context, owners ma
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return d.checkLiveWriters(ctx, unopenedNames, nil)
+	return d.checkLiveWriters(ctx, unopenedNames)
 }
 
 // checkEpoch fails if writer is fenced. A listing asks a quorum, of which one node has any fence that an open has completed,

@@ -42,11 +42,12 @@ type growth struct {
 }
 
 // estimateGrowth returns what entry, written as owner, adds to a replica that holds existing.
-func estimateGrowth(entry Entry, owner string, existing ringkv.Item) growth {
+func estimateGrowth(entry Entry, owner string, existing ringkv.Item, header record.Header) growth {
 	valueBytes, replacedBytes := getStoredBytes(entry.Value), getStoredBytes(existing.Value)
 	checkpointBytes := footprint.EstimateCheckpointBytes(len(entry.Key), len(owner), entry.TTL > 0)
 	added := growth{diskBytes: (valueBytes - replacedBytes) * diskFillPercent / 100, logBytes: replacedBytes + logCheckpointFactor*checkpointBytes}
-	if !existing.Found && existing.Owner == "" {
+	// A tombstone has an index entry, which the write reuses.
+	if header.Version.IsZero() && !header.Deleted {
 		added.diskBytes += checkpointBytes
 		added.indexBytes = footprint.EstimateIndexBytes(len(entry.Key), entry.TTL > 0)
 	}
@@ -82,13 +83,13 @@ func (d *clusterDestination) CheckEntries(ctx context.Context, entries []Entry) 
 		d.checkedNames[name] = true
 	}
 	var mutex sync.Mutex
-	return d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, _ record.Header) error {
+	return d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, header record.Header) error {
 		isDisplacing := existing.Owner != "" && existing.Owner != d.getWriterName(entry)
 		// An interrupted import may not have released the key.
 		if isDisplacing && !d.IsForced && !d.TakesIdleKeys && !strings.HasPrefix(existing.Owner, releasingWriterName) {
 			return newOwnedError(entry.Key, existing.Owner)
 		}
-		added := estimateGrowth(entry, d.getWriterName(entry), existing)
+		added := estimateGrowth(entry, d.getWriterName(entry), existing, header)
 		mutex.Lock()
 		defer mutex.Unlock()
 		d.slotGrowths[ring.HashKey(entry.Key)].add(added)
@@ -110,7 +111,6 @@ func (d *clusterDestination) CheckCluster(ctx context.Context) error {
 	if len(d.checkedNames) == 0 && !d.ReplacesAllKeys {
 		return nil
 	}
-	var openEpochs map[string]uint64
 	err := runWithTimeout(ctx, d.Timeout, func(ctx context.Context) error {
 		status, err := d.Admin.GetStatus(ctx)
 		if err != nil {
@@ -119,8 +119,7 @@ func (d *clusterDestination) CheckCluster(ctx context.Context) error {
 		if err := d.checkCapacity(status); err != nil {
 			return err
 		}
-		openEpochs, err = d.recordEpochs(ctx)
-		return err
+		return d.recordEpochs(ctx)
 	})
 	if err != nil {
 		return err
@@ -129,7 +128,7 @@ func (d *clusterDestination) CheckCluster(ctx context.Context) error {
 	for name := range d.displacedOwners {
 		names[name] = true
 	}
-	if err := d.checkLiveWriters(ctx, names, openEpochs); err != nil {
+	if err := d.checkLiveWriters(ctx, names); err != nil {
 		return err
 	}
 	if err := d.findRetiredNames(ctx); err != nil {
@@ -138,19 +137,19 @@ func (d *clusterDestination) CheckCluster(ctx context.Context) error {
 	return cmp.Or(d.checkRetiredNames(), d.checkOutboxes())
 }
 
-// recordEpochs sets d.epochs and d.unfencedNames, and returns the open epochs. It precedes checkLiveWriters, so that a process which that misses has a later epoch.
-func (d *clusterDestination) recordEpochs(ctx context.Context) (openEpochs map[string]uint64, err error) {
+// recordEpochs sets d.epochs and d.unfencedNames. It precedes checkLiveWriters, so that a process which that misses has a later epoch.
+func (d *clusterDestination) recordEpochs(ctx context.Context) error {
 	current, err := d.Admin.GetRing(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	d.recovery, openEpochs = current.Recovery, map[string]uint64{}
+	d.recovery = current.Recovery
 	events, err := d.Client.NewWriterWatch("").Poll(ctx)
 	for _, event := range events {
 		// Any running writer could change a restored key, also one that owns none now.
 		if d.ReplacesAllKeys && event.IsAlive && !strings.HasPrefix(event.Name, archive.WorkerNamePrefix) {
 			if err := d.Identity.CheckWriterName(event.Name); err != nil {
-				return nil, fmt.Errorf("fence the open writer %q: %w", event.Name, err)
+				return fmt.Errorf("fence the open writer %q: %w", event.Name, err)
 			}
 			d.checkedNames[event.Name] = true
 		}
@@ -161,16 +160,14 @@ func (d *clusterDestination) recordEpochs(ctx context.Context) (openEpochs map[s
 			d.unfencedNames = append(d.unfencedNames, event.Name)
 		}
 		if event.State != ringkv.WriterAdopted && !d.IsForced {
-			if d.epochs[event.Name] = event.Epoch; event.State == ringkv.WriterAlive {
-				openEpochs[event.Name] = event.Epoch
-			}
+			d.epochs[event.Name] = event.Epoch
 		}
 	}
-	return openEpochs, err
+	return err
 }
 
 // checkLiveWriters returns an error if a live process holds one of names, and the import may not fence it or take its keys.
-func (d *clusterDestination) checkLiveWriters(ctx context.Context, names map[string]bool, openEpochs map[string]uint64) error {
+func (d *clusterDestination) checkLiveWriters(ctx context.Context, names map[string]bool) error {
 	if d.IsForced {
 		// Only this name can stop a forced import.
 		names = maps.Clone(names)
@@ -179,7 +176,7 @@ func (d *clusterDestination) checkLiveWriters(ctx context.Context, names map[str
 	if len(names) == 0 {
 		return nil
 	}
-	liveNames, err := d.listLiveWriters(ctx, names, openEpochs)
+	liveNames, err := d.listLiveWriters(ctx, names)
 	for _, name := range liveNames {
 		switch {
 		case name == d.releasingName && d.checkedNames[name] && d.ReleasingName == "":
@@ -200,10 +197,10 @@ func (d *clusterDestination) checkLiveWriters(ctx context.Context, names map[str
 }
 
 // listLiveWriters asks for each name by itself if the credential may not list them all.
-func (d *clusterDestination) listLiveWriters(ctx context.Context, names map[string]bool, openEpochs map[string]uint64) (liveNames []string, err error) {
+func (d *clusterDestination) listLiveWriters(ctx context.Context, names map[string]bool) (liveNames []string, err error) {
 	if d.Identity.CanOperate() {
 		err = runWithTimeout(ctx, d.Timeout, func(ctx context.Context) (err error) {
-			liveNames, err = d.Admin.FilterConnectedWriters(ctx, names, openEpochs)
+			liveNames, err = d.Admin.FilterConnectedWriters(ctx, names)
 			return err
 		})
 		return liveNames, err

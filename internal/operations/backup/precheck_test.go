@@ -12,6 +12,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
@@ -19,7 +20,7 @@ import (
 // The values take 5 MiB, and the checkpoints of their keys over 130.
 func TestCapacityCheckCountsKeysAndTheLog(t *testing.T) {
 	destination := clusterDestination{slotGrowths: make([]growth, ring.SlotCount)}
-	added := estimateGrowth(Entry{Key: strings.Repeat("k", 53), Value: []byte("8 bytes.")}, "zone-1", ringkv.Item{})
+	added := estimateGrowth(Entry{Key: strings.Repeat("k", 53), Value: []byte("8 bytes.")}, "zone-1", ringkv.Item{}, record.Header{})
 	for number := range 600_000 {
 		destination.slotGrowths[number%ring.SlotCount].add(added)
 	}
@@ -61,4 +62,12 @@ func TestClusterCheckTimesOutAtASilentNode(t *testing.T) {
 	defer adminClient.Close()
 	destination := clusterDestination{DestinationConfig: DestinationConfig{Admin: adminClient, Timeout: time.Millisecond}, checkedNames: map[string]bool{"zone": true}}
 	require.ErrorIs(t, destination.CheckCluster(t.Context()), context.DeadlineExceeded)
+}
+
+func TestCapacityCheckCountsNoIndexEntryForAKeyWithATombstone(t *testing.T) {
+	entry := Entry{Key: "key", Value: []byte("value")}
+	require.Positive(t, estimateGrowth(entry, "zone-1", ringkv.Item{}, record.Header{}).indexBytes)
+	added := estimateGrowth(entry, "zone-1", ringkv.Item{}, record.Header{Deleted: true})
+	require.Zero(t, added.indexBytes)
+	require.Positive(t, added.diskBytes)
 }

@@ -207,8 +207,6 @@ type CommandReply struct {
 	RecoveryRefusal RecoveryRefusal `json:",omitempty"`
 	// ReconnectionWait is, for ActionDescribeDiskWait, for how much longer the receiver's InspectWritersReply may lack a running writer.
 	ReconnectionWait time.Duration `json:",omitempty"`
-	// AnnouncedEpoch is, for ActionDescribeDiskWait, the highest epoch of its Name that a writer has sent to the receiver's process, or zero.
-	AnnouncedEpoch uint64 `json:",omitempty"`
 	// RemainingSlots counts the slots that a leaving node still has a role in.
 	RemainingSlots int            `json:",omitempty"`
 	Epoch          uint64         `json:",omitempty"`
@@ -220,6 +218,8 @@ type CommandReply struct {
 	NeedsConfirmation bool `json:",omitempty"`
 	// IsNameKnown means that the Name of ActionListWriters may have been opened, even if Writers lacks it.
 	IsNameKnown bool `json:",omitempty"`
+	// IsLeased is, for ActionWatchWriters with NeedsAdoptions, the WriterStatus.IsLeased of its Name.
+	IsLeased bool `json:",omitempty"`
 	// MayBeApplied means that a duplicate of a refused ActionAdopt may have won, before the adopter's epoch ended.
 	MayBeApplied bool `json:",omitempty"`
 	// Adoptions has those from and to the name that opens, adopts or is retired.
@@ -329,4 +329,7 @@ type WriterStatus struct {
 	IsRetired bool   `json:"retired"`
 	// NeedsClose means that the epoch is open and has no lease, so a crash does not end it.
 	NeedsClose bool `json:"needs_close"`
+	// IsClosed means that the epoch has ended, and IsLeased that it is an application's, and has a live lease. A leader of release 0.5 sets neither.
+	IsClosed bool `json:"closed,omitempty"`
+	IsLeased bool `json:"leased,omitempty"`
 }

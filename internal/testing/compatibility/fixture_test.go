@@ -170,7 +170,7 @@ func readControlState(t *testing.T, client *admin.Client) expectedState {
 	writers, err := client.ListWriters(ctx)
 	require.NoError(t, err)
 	for _, writer := range writers {
-		writer.NeedsClose = false // The released fixtures do not record it.
+		writer.NeedsClose, writer.IsClosed, writer.IsLeased = false, false, false // The released fixtures do not record them.
 		state.Writers = append(state.Writers, writer.WriterStatus)
 	}
 	return state
