@@ -22,7 +22,7 @@ func TestInitRefusesNodesWhoseVolumesAreNotMounted(t *testing.T) {
 	if mountPoint, _ := vfs.FindMountPoint("/dev/shm"); mountPoint != "/dev/shm" {
 		t.Skip("/dev/shm is no mount point")
 	}
-	volume, err := os.MkdirTemp("/dev/shm", "ringkv-test")
+	volume, err := os.MkdirTemp("/dev/shm", "ringkv-test") //nolint:usetesting // The directory must be on another file system.
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(volume)) })
 	stateHome, addresses := t.TempDir(), allocateAddresses(3)

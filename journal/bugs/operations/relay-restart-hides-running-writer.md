@@ -16,3 +16,5 @@ A command remembers the epochs that it has waited for, or it would wait again fo
 A leader of 0.5 reports no leases, so under it only the 3 s apply. A writer without a lease whose only relay stays down for longer still counts as stopped.
 
 **Tests.** `TestCommandsRefuseALeasedWriterThatNoNodeLists`, and `TestWriterCheckWaitsOnceForEachUnannouncedEpoch`, which replaces a test that required no wait for an announced epoch.
+
+**Adapted script.** `restore-skips-ephemeral-key` restores before the lease of a killed zone has lapsed, so its copy passes `--force`, and is otherwise unchanged.
