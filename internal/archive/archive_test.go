@@ -365,11 +365,13 @@ func TestTimeSelectsTheNewestCutUpToIt(t *testing.T) {
 	h.clockOffset = 0
 	h.publishRandomCuts(30)
 	maintainArchive(t, h.archive, 1000*testCutInterval, 120*testCutInterval)
-	for requested, expected := range map[uint64]uint64{16: 16, 19: 16, 21: 20, 40: 40, 50: 50, 90: 50, 121: 121, 133: 133, 150: 150, 170: 150} {
+	for requested, expected := range map[uint64]uint64{16: 16, 19: 16, 21: 20, 40: 40, 50: 50, 121: 121, 133: 133, 150: 150, 170: 150} {
 		state, err := h.archive.OpenStateAt(t.Context(), getCutTime(requested).Add(testCutInterval/2))
 		require.NoError(t, err)
 		require.Equal(t, expected, state.GetCut().Sequence, "time of cut %d", requested)
 	}
+	_, err = h.archive.OpenStateAt(t.Context(), getCutTime(90))
+	require.ErrorContains(t, err, "between cut 50, of 2030-01-01T00:00:50Z, and cut 51, of 2031-01-01T00:00:51Z")
 	_, err = h.archive.OpenStateAt(t.Context(), getCutTime(15))
 	require.ErrorContains(t, err, "before the oldest restore point, of 2030-01-01T00:00:16Z")
 	_, err = h.archive.OpenStateAt(t.Context(), getCutTime(300))

@@ -143,6 +143,25 @@ func TestWrongClockGivesTheRightCutOrAnError(t *testing.T) {
 	}
 }
 
+func TestTimeThatAClockHasJumpedOverIsRefused(t *testing.T) {
+	const jump = 3600 * testCutInterval
+	for name, test := range map[string]struct {
+		clockOffsets []time.Duration
+		instant      time.Time
+	}{
+		"ahead for good":     {[]time.Duration{0, jump}, getCutTime(38)},
+		"behind for a while": {[]time.Duration{0, -jump, 0}, getCutTime(1).Add(-jump / 2)},
+	} {
+		h := newHistory(t, newMemoryBucket(), 1)
+		for _, h.clockOffset = range test.clockOffsets {
+			h.publishRandomCuts(20)
+		}
+		_, err := h.archive.OpenStateAt(t.Context(), test.instant)
+		require.ErrorIs(t, err, ErrNoRestorePoint, name)
+		require.ErrorContains(t, err, "restore --cut", name)
+	}
+}
+
 func TestHeldPointOutlastsThinningAndExpiry(t *testing.T) {
 	store := newMemoryBucket()
 	h := newHistory(t, store, 1)

@@ -103,7 +103,7 @@ func (s *timeSearch) hasClockPassed(index int) bool {
 //
 // After a clock has gone back, several intervals of cuts can have such a point. For example, a clock that was an hour behind for a moment gave
 // one cut a time before every instant of that hour. The point that is closest to instant is right unless another's clock has shown instant too,
-// or it precedes another and no clock has. Nothing then tells which clock was wrong.
+// or no clock has. Nothing then tells which clock was wrong, or a jump of a clock from an outage of the nodes.
 func (c *catalog) findCutAt(ctx context.Context, instant time.Time) (uint64, error) {
 	search := timeSearch{ctx: ctx, points: c.listPoints(), instant: instant, cuts: map[int]Cut{}}
 	candidates := search.listCandidates()
@@ -115,6 +115,7 @@ func (c *catalog) findCutAt(ctx context.Context, instant time.Time) (uint64, err
 		return search.readPoint(first).Time.Compare(search.readPoint(second).Time)
 	})
 	cut, isPassed, newest := search.readPoint(closest), search.hasClockPassed(closest), search.readPoint(search.points.getLength()-1)
+	next := search.readFirstIntact(closest + 1)
 	rival := slices.IndexFunc(candidates, func(index int) bool {
 		return index != closest && (search.hasClockPassed(index) || !isPassed && index > closest)
 	})
@@ -130,6 +131,9 @@ func (c *catalog) findCutAt(ctx context.Context, instant time.Time) (uint64, err
 		other := search.readPoint(candidates[rival])
 		return 0, fmt.Errorf("%w: a worker's clock has gone back, so %s may mean cut %d, of %s, or cut %d, of %s; choose one with restore --cut",
 			ErrNoRestorePoint, formatTime(instant), cut.Sequence, formatTime(cut.Time), other.Sequence, formatTime(other.Time))
+	case !isPassed && next.Sequence > 0 && instant.After(cut.Time):
+		return 0, fmt.Errorf("%w: no cut counts the time at %s: the nodes were stopped, or a worker's clock has jumped, between cut %d, of %s, and cut %d, of %s; choose one with restore --cut",
+			ErrNoRestorePoint, formatTime(instant), cut.Sequence, formatTime(cut.Time), next.Sequence, formatTime(next.Time))
 	}
 	complete, err := c.findCompleteCut(ctx, cut.Sequence)
 	switch {

@@ -11,7 +11,9 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
@@ -21,6 +23,8 @@ type directoryBucket struct {
 	root string
 	// requiredName is set by RequireObject.
 	requiredName string
+	// timeout limits each call, and is zero for requestTimeout.
+	timeout time.Duration
 	// durableDirectories has the paths that this process has created and synced.
 	durableDirectories sync.Map
 }
@@ -33,7 +37,7 @@ func (b *directoryBucket) getPath(name string) string {
 // A file system that is not mounted has no file, and nothing else tells it from an empty one.
 func RequireObject(source Bucket, name string) Bucket {
 	if directory, isDirectory := source.(*directoryBucket); isDirectory {
-		return &directoryBucket{root: directory.root, requiredName: name}
+		return &directoryBucket{root: directory.root, requiredName: name, timeout: directory.timeout}
 	}
 	return source
 }
@@ -48,11 +52,13 @@ func (b *directoryBucket) checkMounted() error {
 	return nil
 }
 
-// Create links a complete file to its name, which unlike a rename fails if that is taken.
 func (b *directoryBucket) Create(ctx context.Context, name string, data []byte) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
+	_, err := runFileCall(ctx, b, name, func(ctx context.Context) (any, error) { return nil, b.createFile(ctx, name, data) })
+	return err
+}
+
+// createFile links a complete file to its name, which unlike a rename fails if that is taken.
+func (b *directoryBucket) createFile(ctx context.Context, name string, data []byte) error {
 	path := b.getPath(name)
 	directory := filepath.Dir(path)
 	if _, isDurable := b.durableDirectories.Load(directory); !isDurable {
@@ -72,7 +78,8 @@ func (b *directoryBucket) Create(ctx context.Context, name string, data []byte) 
 	}
 	defer os.Remove(file.Name())
 	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	// Once ctx has ended, Create may have returned, and its caller may have changed data.
+	if err := errors.Join(err, file.Sync(), file.Close(), ctx.Err()); err != nil {
 		return err
 	}
 	if err := os.Link(file.Name(), path); errors.Is(err, fs.ErrExist) {
@@ -95,17 +102,17 @@ func (b *directoryBucket) convertFileError(path string, err error) error {
 }
 
 func (b *directoryBucket) Read(ctx context.Context, name string) ([]byte, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	data, err := os.ReadFile(b.getPath(name))
-	return data, b.convertFileError(b.getPath(name), err)
+	return runFileCall(ctx, b, name, func(context.Context) ([]byte, error) {
+		data, err := os.ReadFile(b.getPath(name))
+		return data, b.convertFileError(b.getPath(name), err)
+	})
 }
 
 func (b *directoryBucket) ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
+	return runFileCall(ctx, b, name, func(context.Context) ([]byte, error) { return b.readFileRange(name, offset, length) })
+}
+
+func (b *directoryBucket) readFileRange(name string, offset, length int64) ([]byte, error) {
 	file, err := os.Open(b.getPath(name))
 	if err != nil {
 		return nil, b.convertFileError(b.getPath(name), err)
@@ -118,21 +125,27 @@ func (b *directoryBucket) ReadRange(ctx context.Context, name string, offset, le
 
 func (b *directoryBucket) List(ctx context.Context, directory string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
-		entries, err := os.ReadDir(b.getPath(directory))
-		if errors.Is(err, fs.ErrNotExist) {
-			err = b.checkMounted()
-		}
-		if err = errors.Join(err, ctx.Err()); err != nil {
+		entries, err := runFileCall(ctx, b, directory, func(context.Context) ([]fs.DirEntry, error) {
+			entries, err := os.ReadDir(b.getPath(directory))
+			if errors.Is(err, fs.ErrNotExist) {
+				err = b.checkMounted()
+			}
+			return entries, err
+		})
+		if err != nil {
 			yield(Object{}, err)
 			return
 		}
-		for _, entry := range entries {
+		for _, entry := range slices.DeleteFunc(entries, fs.DirEntry.IsDir) {
 			// A file that was deleted since ReadDir is still listed. Its successor may not be.
-			object := Object{Name: entry.Name()}
-			if info, err := entry.Info(); err == nil {
-				object.Bytes = info.Size()
-			}
-			if !entry.IsDir() && !yield(object, nil) {
+			object, err := runFileCall(ctx, b, directory, func(context.Context) (Object, error) {
+				object := Object{Name: entry.Name()}
+				if info, err := entry.Info(); err == nil {
+					object.Bytes = info.Size()
+				}
+				return object, nil
+			})
+			if !yield(object, err) || err != nil {
 				return
 			}
 		}
@@ -140,11 +153,9 @@ func (b *directoryBucket) List(ctx context.Context, directory string) iter.Seq2[
 }
 
 func (b *directoryBucket) Delete(ctx context.Context, name string) error {
-	if err := ctx.Err(); err != nil {
-		return err
+	_, err := runFileCall(ctx, b, name, func(context.Context) (any, error) { return nil, os.Remove(b.getPath(name)) })
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	if err := os.Remove(b.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return err
 }
