@@ -11,7 +11,6 @@ import (
 	"io"
 	"path"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -20,9 +19,6 @@ import (
 // An upload holds one part in memory, and takes no data while it sends that. So parts start at the least size that S3 accepts,
 // and each is larger than the last. An object has at most 10,000 parts, so 1.3 TB.
 const firstPartBytes, partGrowthBytes = 5 << 20, 25 << 10
-
-// readAheadBytes is the size of each request of an ObjectReader.
-const readAheadBytes = 16 << 20
 
 // abortTimeout bounds the request that frees the parts of a failed upload.
 const abortTimeout = 10 * time.Second
@@ -44,10 +40,6 @@ type ObjectReader struct {
 	parent     *s3Bucket
 	name, etag string
 	size       int64
-	// buffer has the bytes from bufferOffset on, so that small reads in sequence share a request.
-	mutex        sync.Mutex
-	buffer       []byte
-	bufferOffset int64
 }
 
 // OpenObject returns the object at url, s3://BUCKET/KEY, and its size. A read fails if it has been replaced since.
@@ -69,23 +61,19 @@ func OpenObject(ctx context.Context, url string) (*ObjectReader, int64, error) {
 	return &ObjectReader{ctx: ctx, parent: parent, name: name, etag: info.ETag, size: info.Size}, info.Size, nil
 }
 
-// ReadAt implements io.ReaderAt.
+// ReadAt implements io.ReaderAt. Each call is one request for the bytes of data, so the caller buffers small reads.
 func (r *ObjectReader) ReadAt(data []byte, offset int64) (count int, err error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for ; count < len(data); offset = r.bufferOffset + int64(len(r.buffer)) {
-		if offset >= r.size {
-			return count, io.EOF
+	if length := min(int64(len(data)), r.size-offset); length > 0 {
+		fetched, err := r.parent.readVersion(r.ctx, r.name, r.etag, offset, length)
+		if errors.Is(err, ErrExists) {
+			return 0, fmt.Errorf("the object %s was replaced while it was read", r.name)
+		} else if err != nil {
+			return 0, err
 		}
-		if offset < r.bufferOffset || offset >= r.bufferOffset+int64(len(r.buffer)) {
-			r.bufferOffset = offset
-			if r.buffer, err = r.parent.readVersion(r.ctx, r.name, r.etag, offset, min(readAheadBytes, r.size-offset)); errors.Is(err, ErrExists) {
-				return count, fmt.Errorf("the object %s was replaced while it was read", r.name)
-			} else if err != nil {
-				return count, err
-			}
-		}
-		count += copy(data[count:], r.buffer[offset-r.bufferOffset:])
+		count = copy(data, fetched)
+	}
+	if count < len(data) {
+		return count, io.EOF
 	}
 	return count, nil
 }

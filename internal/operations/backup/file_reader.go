@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bufio"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -18,12 +19,15 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
+// readAheadBytes is the size of each sequential read of a backup. In a bucket, every read is a request.
+const readAheadBytes = 16 << 20
+
 // visitFilePages calls visit with each key of the backup once, in pages, each with how many bytes are read after it. It returns the last state.
 func visitFilePages(ctx context.Context, file *io.SectionReader, visit func([]Entry, int64) error) (fileState, error) {
 	// The decoder verifies that count when it reaches the trailer.
 	var tail [12]byte
 	_, tailError := file.ReadAt(tail[:], max(0, file.Size()-int64(len(tail))))
-	input, err := newDecoder(file)
+	input, err := newDecoder(bufio.NewReaderSize(file, int(min(readAheadBytes, file.Size()))))
 	if err != nil {
 		return fileState{}, err
 	}
