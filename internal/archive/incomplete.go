@@ -21,6 +21,8 @@ type Progress struct {
 	Missing []ring.Span `json:"missing,omitempty"`
 	// Clocks relates Cut.Age to the clocks of some nodes.
 	Clocks []wire.NodeClock `json:"clocks,omitempty"`
+	// HasAgeGap says that every TTL of the stale slots must be stored again.
+	HasAgeGap bool `json:"has_age_gap,omitempty"`
 }
 
 // getManifestID returns manifest.ArchiveID for a run that ends at cut. Release 0.5 would restore an incomplete cut, and so must refuse it.

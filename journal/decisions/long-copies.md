@@ -80,7 +80,7 @@ Processes ran on a shared machine with a load average of 60 to 100, once for eac
 - If two voters of a range both forget their changes, an export copies that range again. The archive compares its headers.
 - An export's open pages, up to 32 MiB, and one part of an upload must be written before the nodes forget their changes. That is minutes at the design load, and about 7 s in the checks above (both computed). A destination that stalls for longer makes it copy again, and fail at the fourth time.
 - One slot, and so one tag, must still be read within the life of a snapshot.
-- After an outage of a range, all its keys with a TTL are stored again, and appear in the change stream with their old versions.
+- After an outage of a range, or [a gap in the age](../bugs/archive/standby-deadlines-include-an-outage.md), its keys with a TTL are stored again, and appear in the change stream with their old versions.
 - An outage of the workers now counts toward `--retention` and `--thin-after`, for as long as the nodes keep their changes, which is 2 hours at most.
-- A voter that answers a round over a third of a second late lengthens the TTLs of that round by as much. Clocks of nodes that run at different rates are followed by their median.
+- A round of the archive whose answers take over 0.3 s is [repeated once](../bugs/archive/late-round-lengthens-ttls.md). If that is late too, its TTLs are longer by as much. Clocks of nodes that run at different rates are followed by their median.
 - None of this has run at the size of the design load.

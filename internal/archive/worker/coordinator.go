@@ -181,13 +181,14 @@ func (c *coordinator) writeCut(ctx context.Context, names []string) (draft archi
 	all, err := c.collectShares(ctx, assigned)
 	draft.Files, draft.Age = all.files, marked.Age
 	draft.Progress = archive.Progress{Stale: all.skipped, Missing: marked.ListMissing(all.skipped), Clocks: marked.Clocks}
+	draft.Progress.HasAgeGap = marked.HasAgeGap && len(all.skipped) > 0
 	return draft, all, err
 }
 
 // planCopy gives plan, of a cut at cutTime, its age and its stale slots.
 func (c *coordinator) planCopy(plan *cut.Plan, cutTime time.Time) {
 	last, progress := c.publisher.GetLastCut(), c.publisher.GetProgress()
-	plan.ContinueCopy(cut.Round{Stale: progress.Stale, Age: last.Age, Clocks: progress.Clocks}, c.publisher.GetAge(cutTime))
+	plan.ContinueCopy(cut.Round{Stale: progress.Stale, Age: last.Age, Clocks: progress.Clocks, HasAgeGap: progress.HasAgeGap}, c.publisher.GetAge(cutTime))
 	plan.Missing = progress.Missing
 	addedCount := plan.Stale.CountSlots() - cut.Spans(progress.Stale).CountSlots()
 	if last.IsIncomplete && (addedCount > 0 || c.budget == copyBudget{}) {

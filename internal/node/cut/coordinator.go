@@ -45,6 +45,8 @@ type Coordinator struct {
 	parts        []Part
 	renewalTimer eventloop.Timer
 	isClosed     bool
+	// isClaimSlow says that the last cut of MarkCut had a margin above maxTTLMargin.
+	isClaimSlow bool
 }
 
 // NewCoordinator returns a coordinator with no cut.

@@ -202,10 +202,11 @@ func (p *Plan) listDifferingKeys(current, archived []record.Record) (differing [
 
 // isTTLCurrent reports whether the archive's TTL of a record still covers what the nodes have left, with little excess.
 // It does not if the range was down while the age rose, or was running while the age stood still.
+// If both stood still, only HasAgeGap shows that a standby needs the TTL again.
 func (p *Plan) isTTLCurrent(current, archived *record.Record) bool {
 	if current.IsLive() && current.Expiry.TTL > 0 {
 		excess := archived.Expiry.TTL - p.Elapsed - p.AddTTLMargin(current.Expiry.TTL)
-		return excess >= -maxTTLShortfall && excess <= maxTTLExcess
+		return !p.HasAgeGap && excess >= -maxTTLShortfall && excess <= maxTTLExcess
 	}
 	return true
 }

@@ -60,9 +60,11 @@ func (p *Participant) getCopyLimitBytes() int64 {
 }
 
 // needsNewCut reports whether the export should end its round, while the node can still keep its changed keys through the next.
+// A node of release 0.5 keeps none, so while the ring may have one, a new cut could cost the export all that it has copied.
 func (p *Participant) needsNewCut(export *series) bool {
 	trees := export.changes.trees
-	return len(trees) > 0 && (export.capture.snapshot.IsNearLimits() || trees[len(trees)-1].memoryBytes > p.getCopyLimitBytes()/4)
+	return len(trees) > 0 && p.host.GetRing().FormatVersion >= wire.FormatVersion6 &&
+		(export.capture.snapshot.IsNearLimits() || trees[len(trees)-1].memoryBytes > p.getCopyLimitBytes()/4)
 }
 
 func (p *Participant) discardExports(isDiscarded func(*series) bool) {

@@ -23,6 +23,8 @@ type Round struct {
 	// Age is the clock of the copy's TTLs, and Clocks its references. See measureAge.
 	Age    time.Duration
 	Clocks []wire.NodeClock
+	// HasAgeGap says that Age may have stood still since the stale slots were copied. A standby's deadlines have not, so a resync stores every TTL again.
+	HasAgeGap bool `json:",omitempty"`
 	// TTLMargin exceeds the time between two snapshots of the cut. With it, a TTL that runs down by Age does not end early.
 	TTLMargin time.Duration
 }
@@ -69,16 +71,17 @@ func (p *Plan) adoptAnswers(ended *round) {
 	p.Parts, p.readings, p.TTLMargin = ended.parts, ended.readings, minTTLMargin+ended.lastAnswerTime-ended.startTime
 }
 
-// ContinueCopy sets the stale slots and the age of p, for a copy that has the Stale, Age and Clocks of base.
-// The age is defaultAge if every slot is stale, or if no clock has a reading.
+// ContinueCopy sets the stale slots and the age of p, for a copy that has the Stale, Age, Clocks and HasAgeGap of base.
+// The age is defaultAge if no clock has a reading, or if the clocks are far ahead of it and no slot's changes are known.
 func (p *Plan) ContinueCopy(base Round, defaultAge time.Duration) {
 	p.Stale = base.Stale.Union(p.getUntrackedSlots()...)
 	age, isKnown := measureAge(base.Clocks, p.readings)
 	if !isKnown && len(p.readings) > 0 {
 		p.Stale = getAllSlots()
 	}
-	if !isKnown || len(p.getUntrackedSlots().Invert()) == 0 {
-		age, base.Clocks = defaultAge, nil
+	p.HasAgeGap = base.HasAgeGap && len(base.Stale) > 0
+	if !isKnown || len(p.getUntrackedSlots().Invert()) == 0 && age > defaultAge+maxClockError {
+		age, base.Clocks, p.HasAgeGap = defaultAge, nil, true
 	}
 	p.Age = max(age, base.Age)
 	p.Elapsed, p.Clocks = p.Age-base.Age, updateReferences(base.Clocks, p.readings, p.Age)

@@ -21,6 +21,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 const busyKeyCount = 200
@@ -31,6 +32,7 @@ type busySource struct {
 	// A page has one record, and changesPerPage keys change during it. A cut needs a successor after snapshotLimit changes, and is lost after four times as many.
 	changesPerPage float64
 	snapshotLimit  int
+	keysPerTag     int
 	// failPage may return an error for the page with that number.
 	failPage func(number int) error
 
@@ -43,8 +45,12 @@ type busySource struct {
 }
 
 func newBusySource(seed uint64, changesPerPage float64) *busySource {
+	return newTaggedSource(seed, changesPerPage, 3)
+}
+
+func newTaggedSource(seed uint64, changesPerPage float64, keysPerTag int) *busySource {
 	s := &busySource{
-		random: rand.New(rand.NewPCG(seed, 1)), changesPerPage: changesPerPage, snapshotLimit: 10,
+		random: rand.New(rand.NewPCG(seed, 1)), changesPerPage: changesPerPage, snapshotLimit: 10, keysPerTag: keysPerTag,
 		failPage: func(int) error { return nil }, records: map[string]record.Record{}, changeCounts: []int{0},
 	}
 	for range 2 * busyKeyCount {
@@ -55,7 +61,7 @@ func newBusySource(seed uint64, changesPerPage float64) *busySource {
 
 func (s *busySource) changeKey() {
 	index := s.random.IntN(busyKeyCount)
-	changed := record.Record{Key: fmt.Sprintf("{%d}/%d", index/3, index), Value: fmt.Append(nil, len(s.changedKeys))}
+	changed := record.Record{Key: fmt.Sprintf("{%d}/%d", index/s.keysPerTag, index), Value: fmt.Append(nil, len(s.changedKeys))}
 	changed.Header = record.Header{
 		Version: record.Version{Generation: 1, Counter: 1}, Owner: record.Writer{Name: "zone", Epoch: 1 + s.random.Uint64N(2)},
 		Checksum: record.ComputeChecksum(changed.Value), IsEphemeral: s.random.IntN(8) == 0, Expiry: record.Expiry{TTL: time.Duration(s.random.IntN(2)) * 1000 * time.Hour},
@@ -196,4 +202,84 @@ func TestEveryBitFlipInABackupOfSeveralRoundsIsRefused(t *testing.T) {
 		_, err := visitFilePages(t.Context(), io.NewSectionReader(bytes.NewReader(flipped), 0, int64(len(data))), func([]Entry, int64) error { return nil })
 		require.Error(t, err, "offset %d", offset)
 	}
+}
+
+// countingReader counts what would be the requests to a bucket.
+type countingReader struct {
+	io.ReaderAt
+	readCount, byteCount int
+}
+
+func (r *countingReader) ReadAt(data []byte, offset int64) (int, error) {
+	r.readCount, r.byteCount = r.readCount+1, r.byteCount+len(data)
+	return r.ReaderAt.ReadAt(data, offset)
+}
+
+func TestMergeOfRoundsReadsEachPageOnceMore(t *testing.T) {
+	source := newBusySource(1, 0.4)
+	for key, held := range source.records {
+		held.Value = make([]byte, 20<<10)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(held.Value) // It cannot fail.
+		held.Checksum = record.ComputeChecksum(held.Value)
+		source.records[key] = held
+	}
+	var output bytes.Buffer
+	summary, err := ExportToStream(t.Context(), source.getConfig(""), &output)
+	require.NoError(t, err)
+	require.Greater(t, summary.RoundCount, uint64(3))
+	input := &countingReader{ReaderAt: bytes.NewReader(output.Bytes())}
+	_, err = visitFilePages(t.Context(), io.NewSectionReader(input, 0, summary.FileBytes), func([]Entry, int64) error { return nil })
+	require.NoError(t, err)
+	require.LessOrEqual(t, input.byteCount, 2*output.Len())
+	// The trailer, the whole file, and the pages, which have one entry each.
+	require.LessOrEqual(t, input.readCount, 2+int(summary.KeyCount))
+}
+
+// oneSlotSource ends no read early, since a reader finishes the slot that it has begun.
+type oneSlotSource struct{ *busySource }
+
+func (s oneSlotSource) ReadCut(ctx context.Context, selection cut.Selection, writePage func(cut.Page) error) error {
+	selection.Yields = false
+	return s.busySource.ReadCut(ctx, selection, writePage)
+}
+
+// The same keys and changes are exported if they have many tags.
+func TestExportCopiesATagThatOutlastsASnapshot(t *testing.T) {
+	source := newTaggedSource(1, 0.4, busyKeyCount)
+	config := source.getConfig("")
+	config.Source = oneSlotSource{source}
+	_, err := ExportToStream(t.Context(), config, io.Discard)
+	knownissue.Expect(t, "no progress in 4 rounds", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// stallingDestination is also the source. At every 60th write so many keys change that the nodes drop their snapshots and their changed keys.
+type stallingDestination struct {
+	*busySource
+	writeCount        int
+	hasDroppedChanges bool
+}
+
+func (d *stallingDestination) Write(data []byte) (int, error) {
+	if d.writeCount++; d.writeCount%60 == 0 {
+		for range 5 * d.snapshotLimit {
+			d.changeKey()
+		}
+		d.hasDroppedChanges = true
+	}
+	return len(data), nil
+}
+
+func (d *stallingDestination) TakeCut(ctx context.Context, base cut.Round) (admin.ExportRound, error) {
+	if d.hasDroppedChanges {
+		base.Stale, d.hasDroppedChanges = cut.GetSpans(cut.AllKeys), false
+	}
+	return d.busySource.TakeCut(ctx, base)
+}
+
+func TestExportOutlastsRepeatedStallsOfItsDestination(t *testing.T) {
+	destination := &stallingDestination{busySource: newBusySource(1, 0)}
+	config := destination.getConfig("")
+	config.Source = destination
+	_, err := ExportToStream(t.Context(), config, destination)
+	knownissue.Expect(t, "no progress in 4 rounds", func(t require.TestingT) { require.NoError(t, err) })
 }

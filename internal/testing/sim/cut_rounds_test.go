@@ -10,6 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/cut"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // requireArchivedTTL publishes a cut, whose TTL for the key must be what the voters have left, or up to a second more.
@@ -88,6 +89,101 @@ func TestArchivedTTLIsWhatTheNodesHaveLeft(t *testing.T) {
 	}
 }
 
+// A standby's deadlines run through an outage in which both the nodes' TTLs and the age stand still. Only a new entry corrects them.
+func TestResyncStoresEveryTTLAgainOnlyAfterAGapInTheAge(t *testing.T) {
+	for name, test := range map[string]struct {
+		disturb func(w *archiver)
+		hasGap  bool
+	}{
+		"no clock is in common": {hasGap: true, disturb: func(w *archiver) { w.base.Clocks = nil }},
+		"the clocks are ahead, and no changes are known": {hasGap: true, disturb: func(w *archiver) {
+			for index := range w.base.Clocks {
+				w.base.Clocks[index].Time -= time.Hour
+			}
+			w.incarnation++
+		}},
+		"only the changes are unknown": {disturb: func(w *archiver) { w.incarnation++ }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDirectedSeeds(t, 2, 3, func(*settings) {}, func(s *scenario) {
+				w, owner := s.startArchiver(), s.startWriter("owner")
+				var keys []string
+				for index := range 12 {
+					s.key = fmt.Sprint("q/", index)
+					keys, s.settings.keys = append(keys, s.key), append(s.settings.keys, s.key)
+					s.putExpiring(owner, time.Hour)
+				}
+				s.publishCut(w)
+				// The resync does not compare this field, and a new entry resets it.
+				for _, key := range keys {
+					marked := w.records[key]
+					marked.IsEphemeral = true
+					w.records[key] = marked
+				}
+				test.disturb(w)
+				w.budgetBytes = 1
+				for cutCount := len(w.cuts); len(w.cuts) == cutCount; {
+					s.publishCut(w)
+				}
+				require.Positive(s.t, s.counts[IncompleteCuts])
+				for _, key := range keys {
+					require.Equal(s.t, test.hasGap, !w.records[key].IsEphemeral, "whether %s was stored again", key)
+					s.saveThroughClient(owner, history.Delete, key)
+				}
+				s.publishCut(w)
+				require.False(s.t, w.base.HasAgeGap)
+			})
+		})
+	}
+}
+
+// delayClaimReplies holds the answers of all nodes but the first to each of the next roundCount claims of w, for delay.
+func (s *scenario) delayClaimReplies(w *archiver, roundCount int, delay time.Duration) {
+	w.requestTimeout = 2 * delay
+	w.closeCoordinator()
+	releaseTimes, claimCounts := map[wire.NodeClock]time.Duration{}, map[string]int{}
+	var shouldHold func(from, to string, message wire.Message) bool
+	shouldHold = func(from, _ string, message wire.Message) bool {
+		reply, isReply := message.(*wire.SnapshotReply)
+		if !isReply || reply.Clock.ID == 0 || from == s.machines[0].address {
+			return false
+		}
+		if releaseTimes[reply.Clock] == 0 && claimCounts[from] < roundCount {
+			releaseTimes[reply.Clock], claimCounts[from] = s.Now()+delay, claimCounts[from]+1
+			s.After(delay, func() { s.HoldMessages(shouldHold) })
+		}
+		return s.Now() < releaseTimes[reply.Clock]
+	}
+	s.HoldMessages(shouldHold)
+}
+
+func TestOneLateRoundLengthensNoArchivedTTL(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		w, owner := s.startArchiver(), s.startWriter("owner")
+		for range 2 {
+			s.putExpiring(owner, time.Hour)
+			s.delayClaimReplies(w, 1, 2*time.Second)
+			s.requireArchivedTTL(w)
+		}
+		s.saveThroughClient(owner, history.Delete, s.key)
+	})
+}
+
+func TestConsecutiveLateRoundsLengthenNoArchivedTTL(t *testing.T) {
+	var excess time.Duration
+	runDirectedSeeds(t, 1, 3, func(*settings) {}, func(s *scenario) {
+		w, owner := s.startArchiver(), s.startWriter("owner")
+		s.putExpiring(owner, time.Hour)
+		s.delayClaimReplies(w, 2, 2*time.Second)
+		s.publishCut(w)
+		excess = w.records[s.key].Expiry.TTL - s.a.node.GetStore().GetRemainingTTL(s.key, s.getState(s.a).Saved.Expiry)
+		s.saveThroughClient(owner, history.Delete, s.key)
+	})
+	knownissue.Expect(t, "the excess of the archived TTL", func(t require.TestingT) {
+		require.LessOrEqual(t, excess, time.Second, "the excess of the archived TTL")
+	})
+}
+
 // startManyKeys saves keyCount keys, and returns a function that overwrites or deletes the next count of them.
 func (s *scenario) startManyKeys(owner *client, keyCount int) (changeKeys func(count int)) {
 	nextIndex := 0
@@ -164,5 +260,34 @@ func TestExportKeepsItsSlotsIfAVoterMissedACutAndAnotherDies(t *testing.T) {
 		changeKeys(3)
 		s.stopNode(s.a, killProcess)
 		runRound()
+	})
+}
+
+func TestNodesAskForNoNewCutWhileOneMayKeepNoChanges(t *testing.T) {
+	runDirectedSeeds(t, 1, 3, func(drawn *settings) { drawn.node.ChangeSetBytes = 4 << 10 }, func(s *scenario) {
+		changeKeys, process := s.startManyKeys(s.startWriter("owner"), 24), s.StartProcess("exporter")
+		coordinator := cut.NewCoordinator(cut.Config{Loop: process, Network: process, Ring: s.ring, PageKeyCount: 1})
+		defer coordinator.Close()
+		var results []error
+		awaitResult := func() {
+			s.requireThat("the coordinator", func() bool { return len(results) > 0 })
+			require.Equal(s.t, []error{nil}, results)
+			results = nil
+		}
+		coordinator.TakeCut(cut.NewExport(1), func(_ cut.Round, err error) { results = append(results, err) })
+		awaitResult()
+		changeKeys(24)
+		for _, version := range []uint8{wire.FormatVersion5, wire.FormatVersion6} {
+			for _, m := range s.machines {
+				m.node.GetRing().FormatVersion = version
+			}
+			needsNewCut := false
+			coordinator.ReadCut(cut.Selection{Intervals: allKeys.Intervals, Yields: true}, func(page cut.Page, done func()) {
+				needsNewCut = needsNewCut || page.NeedsNewCut
+				done()
+			}, func(err error) { results = append(results, err) })
+			awaitResult()
+			require.Equal(s.t, version == wire.FormatVersion6, needsNewCut, "format version %d", version)
+		}
 	})
 }

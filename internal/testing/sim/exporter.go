@@ -93,7 +93,9 @@ func (e *exporter) readRound() {
 		e.endBackup()
 		return
 	}
+	needsNewCut := false
 	reading.ReadCut(selection, func(page cut.Page, done func()) {
+		needsNewCut = needsNewCut || page.NeedsNewCut
 		switch c.random.IntN(64) {
 		case 0:
 			e.resumeCut()
@@ -105,11 +107,16 @@ func (e *exporter) readRound() {
 		}
 	}, func(err error) {
 		c.logf("exporter read cut %v: %v: %v", e.round.Number, e.current.Records, err)
+		unreadChanged, unreadStale := e.round.ListUnread(e.intervals)
 		switch {
-		case errors.Is(err, cut.ErrLost), err == nil && selection.Yields && len(cut.ListMissingIntervals(e.intervals)) > 0:
+		case errors.Is(err, cut.ErrLost):
 			e.startRound()
 		case err != nil:
 			e.resumeCut()
+		case len(unreadChanged) > 0 || selection.Yields && len(unreadStale) > 0 && !needsNewCut:
+			c.fail(fmt.Errorf("%w: a read that no node asked to end omits %v", history.ErrInconsistentCut, slices.Concat(unreadChanged, unreadStale)))
+		case selection.Yields && len(unreadStale) > 0:
+			e.startRound()
 		default:
 			e.readRound()
 		}
