@@ -82,7 +82,7 @@ addresses=$(list_addresses 17101 3)
 for port in 17101 17102 17103; do start_node new "$port" "$addresses"; done
 run_command new init --timeout 60s
 for backup in "$directory"/*.backup; do
-  run_command new import --force "$backup"
+  run_command new import --force --merge "$backup"
   # The scan must reflect the import, which another client wrote.
   sleep 1
   "$directory/new/upgrade" imported "$addresses"
