@@ -8,7 +8,7 @@ and [Architecture](../docs/architecture.md) describes today's. The last column m
 Each bug found since `544aa63` has a file in the directory of its component, named for its symptom: who found it, how it showed, its cause, the attempts, the fix with its cost, and its test.
 Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/known-issues.md), in "(a limit)" or "(partly a limit)" if [no system avoids it](decisions/limits.md), and says so if it was not reproduced.
 
-[agent](bugs/agent), [backup](bugs/backup), [c-library](bugs/c-library), [controller](bugs/controller), [operations](bugs/operations), [recovery](bugs/recovery), [replication](bugs/replication), [storage](bugs/storage), [testing](bugs/testing), [view](bugs/view), [writer](bugs/writer)
+[agent](bugs/agent), [archive](bugs/archive), [backup](bugs/backup), [c-library](bugs/c-library), [controller](bugs/controller), [operations](bugs/operations), [recovery](bugs/recovery), [relay](bugs/relay), [replication](bugs/replication), [security](bugs/security), [storage](bugs/storage), [testing](bugs/testing), [view](bugs/view), [writer](bugs/writer)
 
 ## Writes and ownership
 
