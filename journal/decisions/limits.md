@@ -70,7 +70,7 @@ Promise 3 yields because the late acquisition keeps every write of the owner, wh
 | case | verdict and reason | test |
 |---|---|---|
 | A bucket loses all of its newest objects (0.6, proposed) | Limit. What remains is, byte for byte, the archive of workers that stopped then, and a reader may have no cluster to ask. The restore prints the time of its cut. The loss of a manifest beside its receipt, or before a later cut, is an error, and a running worker continues with a resync | `TestLossOfTheNewestManifestIsAnError`, `TestRunningWorkersRepairTheirArchive` |
-| A time that only a wrong clock has shown (0.6, proposed) | Limit. A clock that jumps an hour ahead and stays there writes the same times as a right one after an hour without workers. Where two clocks have shown the time, the restore refuses it | `TestWrongClockGivesTheRightCutOrAnError` |
+| A time that only a wrong clock has shown (0.6) | The reviewer rejected the proposal: [a time that a clock has jumped over is now refused](../bugs/archive/clock-jump-selects-an-old-cut.md). A time that a wrong clock has shown, and no other, still selects its cut | `TestWrongClockGivesTheRightCutOrAnError`, `TestTimeThatAClockHasJumpedOverIsRefused` |
 | A value in a stored file turns corrupt (0.6, proposed) | Limit until a worker reads it, since nothing else shows it. The status counts its cut until then: up to a merge for a new file, and a twentieth of the retention for a base. Reading all data more often would shorten that and not end it, and was not built. A restore fails, and returns no wrong value | `TestMergeThatFindsACorruptValueStartsANewBase`, `TestDamageToAnyObjectGivesAnErrorOrTheRightState` |
 
 ## The bug behind two limits
