@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // copyArchive copies the directory url while worker is paused.
@@ -93,4 +95,21 @@ func TestWorkerWithoutItsBucketLeavesUntilThatReturns(t *testing.T) {
 	waitUntil(t, "one worker remains", func() bool { return coordinator.getMetric("workers") == 1 })
 	require.NoError(t, os.Symlink(url, link))
 	waitUntil(t, "both workers run", func() bool { return coordinator.getMetric("workers") == 2 })
+}
+
+func TestRestoreIntoTheSourceNoticesThatTheBucketLostItsNewestCuts(t *testing.T) {
+	t.Parallel()
+	c, url := startCluster(t, 3, ""), t.TempDir()
+	worker := c.startWorker(url)
+	waitForArchive(t, url, map[string][2]string{})
+	copyURL := copyArchive(t, worker, url)
+	c.writeKeys("zone", 1)
+	waitForArchive(t, url, c.readUnreservedKeys())
+	require.NoError(t, worker.Pause())
+	defer worker.sendSignal(syscall.SIGCONT)
+	restore := c.run("restore", copyURL, "--time", "latest", "--force", "--dry-run")
+	exitCode := restore.waitForExit()
+	knownissue.Expect(t, "the restore accepts an old cut as the latest", func(t require.TestingT) {
+		require.NotZero(t, exitCode, "the restore accepts an old cut as the latest")
+	})
 }

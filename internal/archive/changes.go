@@ -51,6 +51,8 @@ type ChangesConfig struct {
 	Incarnation uint64
 	// IncludesAdoptedKeys adds to a batch the keys that an adoption has given to another name without a write. Such batches cannot be appended.
 	IncludesAdoptedKeys bool
+	// YieldsSteps gives each step of a completed resync as a batch. Such a batch is no consistent cut, but brings each slot that it changes to one.
+	YieldsSteps bool
 	// ReadClock, if set, gives the times of the Observations.
 	ReadClock func() time.Duration
 }
@@ -65,6 +67,8 @@ type Observation struct {
 type Batch struct {
 	ownerTable
 	IsSnapshot bool
+	// CompleteSequence is the first complete cut from that of the batch on. It is a later one only with ChangesConfig.YieldsSteps.
+	CompleteSequence uint64
 	// Observation is the last one before the batch was found.
 	Observation Observation
 	runs        runSet
@@ -141,6 +145,8 @@ type changeReader struct {
 	started cutReference
 	// owners is the table of the last batch, or of a cut up to the first position.
 	owners ownerTable
+	// completion is the cut at which the last result of planCompletion ends.
+	completion Cut
 	// newest is the last cut that is known to exist, and isNewestKnown whether a catalog was read.
 	newest        uint64
 	isNewestKnown bool
@@ -231,15 +237,23 @@ func (r *changeReader) startBatch(ctx context.Context, runs runSet) (batch *Batc
 			return nil, err
 		}
 	}
+	// No step is given of a resync that a recovery would keep the consumer from finishing.
+	complete := cut
+	if cut.IsIncomplete {
+		complete = r.completion
+	}
 	// A cursor within a batch has the incarnation of that batch's end, which may be later than that of cut.
-	if previous.sequence > 0 && cut.Incarnation > r.position.incarnation && cut.Incarnation != r.config.Incarnation {
-		return nil, &RecoveredError{cut.Incarnation}
+	if previous.sequence > 0 && complete.Incarnation > r.position.incarnation && complete.Incarnation != r.config.Incarnation {
+		return nil, &RecoveredError{complete.Incarnation}
 	}
 	known := r.owners
 	if r.owners, err = r.archive.readOwners(ctx, cut, known); err != nil {
 		return nil, err
 	}
-	batch = &Batch{ownerTable: r.owners, IsSnapshot: previous.sequence == 0, Observation: r.observation, runs: runs, selection: r.config.Selection, start: r.position}
+	batch = &Batch{
+		ownerTable: r.owners, IsSnapshot: previous.sequence == 0, CompleteSequence: complete.Sequence, Observation: r.observation,
+		runs: runs, selection: r.config.Selection, start: r.position,
+	}
 	if r.config.IncludesAdoptedKeys && !batch.IsSnapshot {
 		batch.newAdoptions = r.owners.listAdoptionsSince(known)
 	}
@@ -361,7 +375,7 @@ func (r *changeReader) planChanges(ctx context.Context, current *catalog) (ids [
 	return ids, next, err
 }
 
-// planCompletion reads the runs of the one batch that leads past incomplete, which follows the position. There is none before a complete cut.
+// planCompletion reads the runs that lead past incomplete, which follows the position. There are none before a complete cut.
 func (r *changeReader) planCompletion(ctx context.Context, current *catalog, incomplete Cut) (ids []runID, next []runSet, err error) {
 	after := r.position.complete.sequence
 	last, err := current.findNextCompleteCut(ctx, incomplete, r.newest)
@@ -369,12 +383,33 @@ func (r *changeReader) planCompletion(ctx context.Context, current *catalog, inc
 		r.newest = after
 		return nil, nil, nil
 	}
-	if err == nil {
+	if err == nil && r.config.YieldsSteps {
+		ids, err = current.planSteps(after, last)
+	} else if err == nil {
 		ids, err = current.planCompletion(after, last)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
 	runs, err := r.archive.readRuns(ctx, ids, after)
-	return ids, []runSet{runs}, err
+	if r.completion = runs.getCut(); !r.config.YieldsSteps {
+		return ids, []runSet{runs}, err
+	}
+	for _, run := range slices.Backward(runs.runs) {
+		next = append(next, runSet{r.archive, []manifest{run}})
+	}
+	return ids, next, err
+}
+
+// planSteps returns the shortest runs, the newest first, from the cut after through last.
+func (c *catalog) planSteps(after, last uint64) (ids []runID, err error) {
+	for after < last {
+		id := c.findShortestRun(after + 1)
+		if id.sequence > last {
+			return nil, fmt.Errorf("%w: no run has cut %d", ErrDamaged, after+1)
+		}
+		ids, after = append(ids, id), id.sequence
+	}
+	slices.Reverse(ids)
+	return ids, nil
 }

@@ -65,6 +65,12 @@ func (a *Archive) CheckCursor(text string, selection Selection) error {
 	return err
 }
 
+// GetStartedSequence returns the cut of the batch that the cursor text is within, or zero if it is between two batches.
+func (a *Archive) GetStartedSequence(text string, selection Selection) (uint64, error) {
+	parsed, err := a.parseCursor(text, selection)
+	return parsed.partial.sequence, err
+}
+
 // parseCursor accepts the empty text as the position before all keys.
 func (a *Archive) parseCursor(text string, selection Selection) (parsed cursor, err error) {
 	if text == "" {

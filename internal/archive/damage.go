@@ -70,29 +70,66 @@ func (a *Archive) MarkDamage(ctx context.Context, cause error) error {
 	return err
 }
 
-// markDamage stores the result of confirmDamage among the horizons, where every worker finds it.
+// markDamage stores the result of confirmDamage among the horizons, where every worker finds it. That ends every cursor,
+// so of a redundant run it only deletes the manifest: readers then use the inputs, and the maintenance merges them again.
 func (a *Archive) markDamage(ctx context.Context, planRuns runPlanner, cause error) (checkResult, error) {
 	result, err := a.confirmDamage(ctx, planRuns, cause)
-	if err == nil && result.cause != nil {
+	if err != nil || result.cause == nil {
+		return result, err
+	}
+	isRedundant, err := a.isRunRedundant(ctx, result.run, cause)
+	if isRedundant {
+		err = a.bucket.Delete(ctx, result.run.getManifestName())
+	} else if err == nil {
 		err = createEmptyObject(ctx, a.bucket, getHorizonName(result.run.sequence, damagedSuffix))
 	}
 	return result, err
 }
 
+// isRunRedundant reports whether the runs that id was merged from are stored and intact. For a base, those are the chain without it.
+func (a *Archive) isRunRedundant(ctx context.Context, id runID, cause error) (bool, error) {
+	if id.level == cutLevel {
+		return false, nil
+	}
+	current, err := a.readCatalog(ctx)
+	if err != nil {
+		return false, err
+	}
+	var replacements []runID
+	if id.level == baseLevel {
+		current.sequences[baseLevel] = slices.DeleteFunc(current.sequences[baseLevel], func(sequence uint64) bool { return sequence == id.sequence })
+		replacements = current.planNewestState()
+	} else {
+		replacements = current.listInputs(id)
+	}
+	result, err := current.checkRuns(ctx, replacements, getSuspectName(cause))
+	return len(replacements) > 0 && err == nil && result.cause == nil, err
+}
+
+// HasDamageFrom reports whether a worker has marked the cut with sequence, or a later one, as damaged. No cursor gets past such a cut.
+func (a *Archive) HasDamageFrom(ctx context.Context, sequence uint64) (bool, error) {
+	current, err := a.readHorizons(ctx)
+	return slices.ContainsFunc(current.damagedCuts, func(damaged uint64) bool { return damaged >= sequence }), err
+}
+
+// getSuspectName returns the file that cause names, if any.
+func getSuspectName(cause error) string {
+	if fileError, isOfFile := errors.AsType[*datafile.FileError](cause); isOfFile {
+		return fileError.Name
+	}
+	return ""
+}
+
 // confirmDamage reports damage only if two checks in a row find it in the same run, each with a new catalog. So it blames no run
 // that was thinned or rolled back during a check, and no single wrong response. It reads all of the file that cause names, if any.
 func (a *Archive) confirmDamage(ctx context.Context, planRuns runPlanner, cause error) (checkResult, error) {
-	var suspectName string
-	if fileError, isOfFile := errors.AsType[*datafile.FileError](cause); isOfFile {
-		suspectName = fileError.Name
-	}
 	var previous checkResult
 	for range maxCheckCount {
 		current, err := a.readCatalog(ctx)
 		if err != nil {
 			return checkResult{}, err
 		}
-		result, err := current.checkRuns(ctx, planRuns(current), suspectName)
+		result, err := current.checkRuns(ctx, planRuns(current), getSuspectName(cause))
 		if err != nil || result.cause == nil || result.run == previous.run {
 			return result, err
 		}

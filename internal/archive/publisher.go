@@ -45,9 +45,11 @@ type Publisher struct {
 	// damagedCuts are those that p has taken into account.
 	damagedCuts []uint64
 	// intact is the newest complete cut that is not known to be damaged.
-	intact    Cut
-	progress  Progress
-	needsBase bool
+	intact Cut
+	// lastComplete is the Cut.LastComplete of the next cut.
+	lastComplete uint64
+	progress     Progress
+	needsBase    bool
 }
 
 // NewPublisher returns a Publisher that continues after the newest cut. It checks the end of the chain, which a bucket is the most likely to have lost.
@@ -61,9 +63,9 @@ func (a *Archive) NewPublisher(ctx context.Context) (*Publisher, error) {
 	}
 	var publisher *Publisher
 	err = a.useCatalog(ctx, func(current *catalog) (_ uint64, err error) {
-		publisher = &Publisher{archive: a, ageTime: time.Now(), damagedCuts: current.damagedCuts}
-		if current.newest == 0 {
-			return 0, nil
+		publisher = &Publisher{archive: a, ageTime: time.Now(), damagedCuts: current.damagedCuts, lastComplete: current.newest}
+		if publisher.intact, err = current.findIntactCut(ctx); err != nil || current.newest == 0 {
+			return 0, err
 		}
 		if current.isMarkedDamaged(current.newest) {
 			return 0, publisher.loadDamagedChain(ctx, current)
@@ -78,11 +80,8 @@ func (p *Publisher) loadChain(ctx context.Context, current *catalog) error {
 	if err != nil {
 		return err
 	}
-	if p.last, p.intact, p.progress = run.Cut, run.Cut, run.Progress; p.last.IsIncomplete {
-		// Damage that the last cut does not depend on must not stop the copy.
-		if p.intact, err = current.findCompleteCut(ctx, p.last.LastComplete); err != nil && !errors.Is(err, ErrDamaged) {
-			return err
-		}
+	if p.last, p.progress = run.Cut, run.Progress; p.last.IsIncomplete {
+		p.lastComplete = p.last.LastComplete
 	}
 	p.writers, err = p.archive.readWriters(ctx, p.last)
 	return err
@@ -91,22 +90,37 @@ func (p *Publisher) loadChain(ctx context.Context, current *catalog) error {
 // loadDamagedChain takes from the newest readable manifest what a base must continue: the age, the incarnation and the clock's interval.
 func (p *Publisher) loadDamagedChain(ctx context.Context, current *catalog) error {
 	points := current.listPoints()
-	for index := points.getLength() - 1; index >= 0 && p.intact.Sequence == 0; index-- {
-		isMarked := current.isMarkedDamaged(points.getSequence(index))
-		if isMarked && p.last.Sequence > 0 {
-			continue
-		}
+	for index := points.getLength() - 1; index >= 0 && p.last.Sequence == 0; index-- {
 		cut, err := current.readCut(ctx, points.getSequence(index))
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			return err
 		}
-		if p.last = cmp.Or(p.last, cut); !isMarked && !cut.IsIncomplete {
-			p.intact = cut
-		}
+		p.last = cut
+	}
+	if p.last.IsIncomplete && p.last.Sequence == current.newest {
+		p.lastComplete = p.last.LastComplete
 	}
 	// No reader, also of 0.5, takes the next cut for a successor of one without an ID.
 	p.last.Sequence, p.last.ID, p.last.WritersName, p.needsBase = current.newest, 0, "", true
 	return nil
+}
+
+// findIntactCut returns the newest complete cut that is not known to be damaged, or the zero Cut.
+func (c *catalog) findIntactCut(ctx context.Context) (Cut, error) {
+	points := c.listPoints()
+	for index := points.getLength() - 1; index >= 0; index-- {
+		if c.isMarkedDamaged(points.getSequence(index)) {
+			continue
+		}
+		switch cut, err := c.readCut(ctx, points.getSequence(index)); {
+		case errors.Is(err, ErrDamaged):
+		case err != nil || !cut.IsIncomplete:
+			return cut, err
+		default:
+			index = min(index, points.findIndex(cut.LastComplete+1))
+		}
+	}
+	return Cut{}, nil
 }
 
 // NeedsBase reports whether the last cut cannot be restored. The next draft must then have every key, in files for a Destination with IsBase.
@@ -142,7 +156,7 @@ func (p *Publisher) Publish(ctx context.Context, draft Draft) (Cut, error) {
 		cut.Age = draft.Age
 	}
 	if len(draft.Progress.Stale) > 0 {
-		cut.IsIncomplete, cut.LastComplete = true, p.intact.Sequence
+		cut.IsIncomplete, cut.LastComplete = true, p.lastComplete
 	}
 	if cut.ClockStart == 0 || cut.Time.Before(p.last.Time) {
 		cut.ClockStart = cut.Sequence
@@ -160,7 +174,7 @@ func (p *Publisher) Publish(ctx context.Context, draft Draft) (Cut, error) {
 	}
 	p.last, p.progress, p.writers, p.ageTime, p.needsBase = cut, draft.Progress, writers, draft.Time, false
 	if !cut.IsIncomplete {
-		p.intact = cut
+		p.intact, p.lastComplete = cut, cut.Sequence
 	}
 	return cut, nil
 }

@@ -34,7 +34,8 @@ type Cut struct {
 	// LastWriterEpoch is at least the owner's epoch in every record. FirstGeneration is copied from ring.Standby.
 	LastWriterEpoch uint64 `json:"last_writer_epoch,string"`
 	FirstGeneration uint64 `json:"first_generation,string,omitempty"`
-	// IsIncomplete marks a step of a long copy, which is no restore point. LastComplete is then the last intact cut that is one, or zero.
+	// IsIncomplete marks a step of a long copy, which is no restore point. LastComplete is then the cut before the steps, or zero.
+	// That cut may be damaged: a reader that went back to an intact one would silently restore an older state than it was asked for.
 	IsIncomplete bool   `json:"incomplete,omitempty"`
 	LastComplete uint64 `json:"last_complete,omitempty"`
 }

@@ -159,11 +159,15 @@ func (i *inventory) listIntactCuts() (cuts []*Cut, newestDamage error) {
 			}
 		}
 		chains[sequence] = next
-		if newestDamage = cmp.Or(next.damage, next.run.writersDamage); newestDamage == nil && c.isMarkedDamaged(sequence) {
-			newestDamage = fmt.Errorf("%w: a worker has found that in cut %d", ErrDamaged, findLastUpTo(c.damagedCuts, sequence))
+		damage := cmp.Or(next.damage, next.run.writersDamage)
+		if damage == nil && c.isMarkedDamaged(sequence) {
+			damage = fmt.Errorf("%w: a worker has found that in cut %d", ErrDamaged, findLastUpTo(c.damagedCuts, sequence))
 		}
-		if newestDamage == nil && !next.run.Cut.IsIncomplete {
-			cuts = append(cuts, &next.run.Cut)
+		// Only a complete cut ends the damage, and no step of the repair.
+		if damage != nil {
+			newestDamage = damage
+		} else if !next.run.Cut.IsIncomplete {
+			cuts, newestDamage = append(cuts, &next.run.Cut), nil
 		}
 	}
 	return cuts, newestDamage

@@ -69,9 +69,9 @@ Promise 3 yields because the late acquisition keeps every write of the owner, wh
 
 | case | verdict and reason | test |
 |---|---|---|
-| A bucket loses all of its newest objects (0.6, proposed) | Limit. What remains is, byte for byte, the archive of workers that stopped then, and a reader may have no cluster to ask. The restore prints the time of its cut. The loss of a manifest beside its receipt, or before a later cut, is an error, and a running worker continues with a resync | `TestLossOfTheNewestManifestIsAnError`, `TestRunningWorkersRepairTheirArchive` |
+| A bucket loses all of its newest objects, and the reader has no source cluster to ask (0.6) | Limit. What remains is, byte for byte, the archive of workers that stopped then. The restore prints the time of its cut. The loss of a manifest beside its receipt, or before a later cut, is an error, and a running worker continues with a resync. The reviewer, a model, accepted this only for such a reader: a restore into the source could ask its nodes, and that it does not is a known issue | `TestLossOfTheNewestManifestIsAnError`, `TestRunningWorkersRepairTheirArchive` |
 | A time that only a wrong clock has shown (0.6) | The reviewer rejected the proposal: [a time that a clock has jumped over is now refused](../bugs/archive/clock-jump-selects-an-old-cut.md). A time that a wrong clock has shown, and no other, still selects its cut | `TestWrongClockGivesTheRightCutOrAnError`, `TestTimeThatAClockHasJumpedOverIsRefused` |
-| A value in a stored file turns corrupt (0.6, proposed) | Limit until a worker reads it, since nothing else shows it. The status counts its cut until then: up to a merge for a new file, and a twentieth of the retention for a base. Reading all data more often would shorten that and not end it, and was not built. A restore fails, and returns no wrong value | `TestMergeThatFindsACorruptValueStartsANewBase`, `TestDamageToAnyObjectGivesAnErrorOrTheRightState` |
+| A value in a stored file turns corrupt (0.6) | Rejected by the reviewer, and a known issue. The proposal said that the status counts its cut for at most a twentieth of the retention. That was false: no worker reads a file again once it is merged or precedes the newest base, and one that did would find the value. A restore fails, and returns no wrong value | `TestStatusOmitsAPointWhoseValueTurnsCorruptAfterItsMerge`, `TestDamageToAnyObjectGivesAnErrorOrTheRightState` |
 
 ## The bug behind two limits
 

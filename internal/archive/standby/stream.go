@@ -42,24 +42,30 @@ type foundBatch struct {
 
 // stream implements follower.Stream. One goroutine finds the cuts, and another reads their pages, so that neither waits for the bucket's latency in turn with the writes.
 type stream struct {
-	ctx             context.Context
-	cancel          context.CancelFunc
-	loop            *transport.Loop
+	ctx    context.Context
+	cancel context.CancelFunc
+	loop   *transport.Loop
+	// startedSequence is the newest cut, which may be a step of a resync, of which the standby may have records.
 	startedSequence uint64
-	prefetchBudget  *semaphore.Weighted
-	batches         chan result[foundBatch]
-	pages           chan result[*follower.Page]
+	// requiredSequence is the cut that the standby needs to reach next, or zero before its first copy. It belongs to readBatches.
+	requiredSequence uint64
+	prefetchBudget   *semaphore.Weighted
+	batches          chan result[foundBatch]
+	pages            chan result[*follower.Page]
 }
 
 // openStream reads source, or ends at once if that is nil. Unless follows, the stream ends at the newest cut, or before a recovery.
 func openStream(ctx context.Context, loop *transport.Loop, source *archive.Archive, progress wire.StandbyProgress, follows bool, onRecovery func(error)) *stream {
 	s := &stream{
-		loop: loop, startedSequence: progress.StartedSequence, prefetchBudget: semaphore.NewWeighted(maxPrefetchedBytes),
+		loop: loop, startedSequence: getStartedSequence(source, progress), prefetchBudget: semaphore.NewWeighted(maxPrefetchedBytes),
 		batches: make(chan result[foundBatch], maxMergedBatches), pages: make(chan result[*follower.Page]),
+	}
+	if progress.Cursor != "" {
+		s.requiredSequence = max(progress.AppliedSequence+1, progress.StartedSequence)
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	config := archive.ChangesConfig{
-		After: progress.Cursor, Follows: follows, Incarnation: progress.AcceptedIncarnation, ReadClock: loop.Now, Selection: allKeys,
+		After: progress.Cursor, Follows: follows, Incarnation: progress.AcceptedIncarnation, ReadClock: loop.Now, Selection: allKeys, YieldsSteps: true,
 	}
 	go func() {
 		err := s.findBatches(source, config)
@@ -69,8 +75,19 @@ func openStream(ctx context.Context, loop *transport.Loop, source *archive.Archi
 		}
 		sendResult(s.ctx, s.batches, foundBatch{}, err)
 	}()
-	go func() { sendResult(s.ctx, s.pages, nil, s.readBatches()) }()
+	go func() { sendResult(s.ctx, s.pages, nil, s.explainDamage(source, s.readBatches())) }()
 	return s
+}
+
+// getStartedSequence prefers the cut of the cursor, since progress.StartedSequence names the end of a resync from its first step on.
+func getStartedSequence(source *archive.Archive, progress wire.StandbyProgress) uint64 {
+	if source != nil {
+		// ReadChanges reports an invalid cursor.
+		if sequence, err := source.GetStartedSequence(progress.Cursor, allKeys); err == nil && sequence > 0 {
+			return min(sequence, progress.StartedSequence)
+		}
+	}
+	return progress.StartedSequence
 }
 
 func sendResult[T any](ctx context.Context, results chan<- result[T], value T, err error) {
@@ -150,6 +167,7 @@ func (s *stream) readBatches() (err error) {
 		if readError != nil {
 			return fmt.Errorf("read cut %d: %w", waiting[count-1].GetCut().Sequence, readError)
 		}
+		s.requiredSequence = waiting[count-1].GetCut().Sequence + 1
 		for _, batch := range waiting[:count] {
 			s.prefetchBudget.Release(batch.prefetchedBytes)
 		}
@@ -159,11 +177,23 @@ func (s *stream) readBatches() (err error) {
 	return err
 }
 
+// explainDamage makes damage final once the workers have given up the chain. Until then it may be an outage of the bucket, or be repaired.
+func (s *stream) explainDamage(source *archive.Archive, cause error) error {
+	if !errors.Is(cause, archive.ErrDamaged) || s.requiredSequence == 0 {
+		return cause
+	}
+	if isFinal, err := source.HasDamageFrom(s.ctx, s.requiredSequence); err != nil || !isFinal {
+		return cause
+	}
+	return fmt.Errorf("%w: %w", archive.ErrCursorExpired, cause)
+}
+
 // countRequiredBatches returns how many of batches it takes to reach the cut s.startedSequence, or zero if they end before it.
 func (s *stream) countRequiredBatches(batches []foundBatch) int {
 	return 1 + slices.IndexFunc(batches, func(batch foundBatch) bool { return batch.GetCut().Sequence >= s.startedSequence })
 }
 
+// readPages gives the steps of a resync as pages of the cut that completes it. So the standby is at no cut until then, and cannot be promoted.
 func (s *stream) readPages(batches []foundBatch) error {
 	batch := mergeBatches(batches)
 	var observations []follower.Observation
@@ -172,7 +202,7 @@ func (s *stream) readPages(batches []foundBatch) error {
 	}
 	archived, writers := batch.GetCut(), batch.GetWriters()
 	cut := &follower.Cut{
-		Sequence: archived.Sequence, LastWriterEpoch: archived.LastWriterEpoch, FirstGeneration: archived.FirstGeneration,
+		Sequence: batch.CompleteSequence, LastWriterEpoch: archived.LastWriterEpoch, FirstGeneration: archived.FirstGeneration,
 		Adoptions: writers.Adoptions, RetiredNames: writers.RetiredNames,
 	}
 	page := &follower.Page{Cut: cut, StartCursor: batch.GetStartCursor(), Observations: observations}
@@ -188,7 +218,9 @@ func (s *stream) readPages(batches []foundBatch) error {
 		page.Entries = append(page.Entries, convertEntry(&entry))
 		pageBytes, lastKey = pageBytes+getPageBytes(&entry), entry.Key
 	}
-	page.EndCursor = batch.GetCursor()
+	if !archived.IsIncomplete {
+		page.EndCursor = batch.GetCursor()
+	}
 	sendResult(s.ctx, s.pages, page, nil)
 	return s.ctx.Err()
 }

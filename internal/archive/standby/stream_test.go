@@ -27,6 +27,8 @@ type testArchive struct {
 	publisher   *archive.Publisher
 	url         string
 	incarnation uint64
+	// progress is that of the next cuts.
+	progress archive.Progress
 }
 
 func newTestArchive(t *testing.T) *testArchive { return openTestArchive(t, t.TempDir()) }
@@ -38,7 +40,7 @@ func openTestArchive(t *testing.T, url string) *testArchive {
 	require.NoError(t, err)
 	loop := transport.NewLoop()
 	t.Cleanup(loop.Close)
-	return &testArchive{source, t, loop, publisher, url, 0}
+	return &testArchive{source, t, loop, publisher, url, 0, archive.Progress{}}
 }
 
 func (a *testArchive) publishCuts(count int) {
@@ -55,7 +57,7 @@ func (a *testArchive) publishCut(entries ...archive.Entry) {
 	}
 	files, err := output.Close(a.t.Context())
 	require.NoError(a.t, err)
-	_, err = a.publisher.Publish(a.t.Context(), archive.Draft{Incarnation: a.incarnation, Time: time.Now(), Files: files})
+	_, err = a.publisher.Publish(a.t.Context(), archive.Draft{Incarnation: a.incarnation, Time: time.Now(), Files: files, Progress: a.progress})
 	require.NoError(a.t, err)
 }
 
@@ -81,8 +83,13 @@ func TestStreamStartsAtTheCutThatAPredecessorHasStarted(t *testing.T) {
 	progress := wire.StandbyProgress{Cursor: first.EndCursor, AppliedSequence: 1, StartedSequence: maxMergedBatches + 10}
 	merged := a.readPage(a.openStream(progress, false))
 	require.GreaterOrEqual(t, merged.Cut.Sequence, progress.StartedSequence)
-	again := a.readPage(a.openStream(wire.StandbyProgress{Cursor: merged.StartCursor}, false))
-	require.LessOrEqual(t, again.Cut.Sequence, uint64(maxMergedBatches+1), "the start cursor is still at cut 1")
+	var sequences []uint64
+	for batch, err := range a.ReadChanges(t.Context(), archive.ChangesConfig{After: merged.StartCursor, Selection: allKeys}) {
+		require.NoError(t, err)
+		sequences = append(sequences, batch.GetCut().Sequence)
+	}
+	require.Len(t, sequences, 2*maxMergedBatches)
+	require.EqualValues(t, 2, sequences[0], "the start cursor is still at cut 1")
 
 	progress.StartedSequence = 3 * maxMergedBatches
 	_, err := receiveResult(t.Context(), a.openStream(progress, false).pages)

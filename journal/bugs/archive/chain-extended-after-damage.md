@@ -23,7 +23,7 @@ The status first checked only the newest cut, and so counted older points whose 
 The status reads up to 175,000 manifests at the default flags, which was not timed.
 The cut of a new base lists no deletes, since the keys of the damaged cut are unknown. So every earlier cursor and standby ends there with an error, also one that 0.5 would have kept current.
 
-**Left.** A corrupt value in a base shows only at the next base. A descriptor that is lost stops the cuts, and is not written again: an unmounted directory looks the same.
+**Left.** A corrupt value in the newest base shows only at the next base, and one in an older or merged file only to a reader, which is a known issue. A descriptor that is lost stops the cuts, and is not written again: an unmounted directory looks the same.
 
 **Tests.** `TestEveryReportedPointRestoresExactlyUnderBucketFaults` (200 seeds once, 12 in CI), `TestRunningWorkersRepairTheirArchive`, `TestWorkerOfACopyIsRefusedAndDamagesNothing`,
 `TestMergeThatFindsACorruptValueStartsANewBase`, `TestLossOfTheNewestManifestIsAnError`, `TestStatusOfADamagedArchiveNamesTheLastIntactCut`.

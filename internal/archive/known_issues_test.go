@@ -1,0 +1,77 @@
+package archive
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/archive/datafile"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+)
+
+func TestStatusOmitsAPointWhoseValueTurnsCorruptAfterItsMerge(t *testing.T) {
+	store := newMemoryBucket()
+	h := newHistory(t, store, 1)
+	h.publishCut(Entry{Key: "key", Value: []byte("value")})
+	h.publishValues(8)
+	maintainArchive(t, h.archive, unlimitedAge, unlimitedAge)
+	for name, data := range store.objects {
+		if strings.HasPrefix(name, runID{cutLevel, 1}.getFilePrefix()) {
+			store.objects[name] = bytes.Replace(data, []byte("value"), []byte("wrong"), 1)
+		}
+	}
+	state, err := h.archive.OpenState(t.Context(), 1)
+	require.NoError(t, err)
+	_, err = collectEntries(state.Scan(t.Context(), Selection{}))
+	require.ErrorIs(t, err, ErrDamaged)
+	for range 10 {
+		h.publishValues(5)
+		h.checkNewestState()
+		maintainArchive(t, h.archive, 100*testCutInterval, unlimitedAge)
+	}
+	status, err := h.archive.GetStatus(t.Context())
+	require.NoError(t, err)
+	knownissue.Expect(t, "the status counts cut 1", func(t require.TestingT) {
+		require.Greater(t, status.Oldest.Sequence, uint64(1), "the status counts cut 1")
+	})
+}
+
+func TestAdoptionMakesAConsumerReadNoUnrelatedKeys(t *testing.T) {
+	store := newMemoryBucket()
+	h := newHistory(t, store, 1)
+	h.archive.limits = datafile.Limits{PageBytes: 4 << 10, FileBytes: 1 << 20}
+	entries := []Entry{{Key: "player", Owner: record.Writer{Name: "zone-1", Epoch: 1}, Value: []byte("x")}}
+	for range 10_000 {
+		entries = append(entries, Entry{Key: fmt.Sprint("unrelated/", h.random.Uint64()), Value: []byte("x")})
+	}
+	h.publishCut(slices.Clone(entries)...)
+	reader := consumer{config: ChangesConfig{Selection: Selection{Prefix: "market/"}, IncludesAdoptedKeys: true}}
+	require.NoError(t, reader.consumeChanges(h, math.MaxInt))
+	h.draft.Adoptions = record.Adoptions{{Name: "zone-1", LastEpoch: 1, Owner: "zone-2"}}
+	h.publishCut()
+	store.readBytes = 0
+	require.NoError(t, reader.consumeChanges(h, math.MaxInt))
+	knownissue.Expect(t, "read over a byte for each unrelated key", func(t require.TestingT) {
+		require.Less(t, store.readBytes, len(entries), "the consumer has read over a byte for each unrelated key")
+	})
+}
+
+func TestCurrentCursorSurvivesTheLossOfAFileThatItHasPassed(t *testing.T) {
+	store := newMemoryBucket()
+	h := newHistory(t, store, 1)
+	h.publishValues(2)
+	h.publishCut(Entry{Key: "key", IsDeleted: true})
+	var reader consumer
+	require.NoError(t, reader.consumeChanges(h, math.MaxInt))
+	store.deleteFiles(t, runID{cutLevel, 1})
+	h.checkNewestState()
+	h.publishEmptyCut()
+	err := reader.consumeChanges(h, math.MaxInt)
+	knownissue.Expect(t, "the archive has no changes from there to its base", func(t require.TestingT) { require.NoError(t, err) })
+}
