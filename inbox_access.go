@@ -69,6 +69,12 @@ func (a writerAccess) FilterUnsettled(addresses []string) []string {
 	return addresses
 }
 
+// IsBlocked reports whether the writes of key fail until it is acquired, as after a failed commit.
+func (a writerAccess) IsBlocked(key string) (isBlocked bool) {
+	a.writer.client.loop.Call(func() { isBlocked = a.writer.core.IsBlocked(key) })
+	return isBlocked
+}
+
 // IsMessagePending reports whether address is subscribed, and has a pending message with id, or one that has expired since its delivery.
 func (a writerAccess) IsMessagePending(address, id string) bool {
 	_, isPending := a.writer.mailbox.Queue.FindMessage(address, id)

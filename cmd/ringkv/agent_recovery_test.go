@@ -43,6 +43,23 @@ func TestAgentReopensItsWriterAfterEachRecovery(t *testing.T) {
 	require.Contains(t, client.Do(ctx, "RKV.WRITERS", "other", "WITHSTATE").String(), "recovered")
 }
 
+func TestAgentReportsARecoveryToANameThatIsOpenedAgain(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, 3, ""), t.Context()
+	_, pool := c.connectAgent()
+	client := pool.Conn()
+	defer client.Close()
+	require.NoError(t, client.Do(ctx, "RKV.OPEN", "zone").Err())
+	mark := client.Do(ctx, "RKV.MARK").Val()
+	require.NoError(t, client.Do(ctx, "RKV.SETASYNC", "key", "value").Err())
+	require.NoError(t, client.Do(ctx, "RKV.OPEN", "zone").Err())
+	require.NoError(t, client.Do(ctx, "RKV.FLUSH", mark).Err())
+	c.recoverFromFirstNode("--any-epoch")
+	waitUntil(t, "the name is open again", func() bool { return client.Do(ctx, "RKV.OPEN", "zone").Err() == nil })
+	require.ErrorContains(t, client.Do(ctx, "RKV.FLUSH", mark).Err(), "the cluster was recovered")
+	require.NoError(t, client.Do(ctx, "RKV.FLUSH", client.Do(ctx, "RKV.MARK").Val()).Err())
+}
+
 func TestAgentReportsARecoveryDuringItsStop(t *testing.T) {
 	t.Parallel()
 	c, ctx := startCluster(t, 3, ""), t.Context()

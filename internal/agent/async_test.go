@@ -210,12 +210,23 @@ func testReopenKeepsWrites(t *testing.T, config agent.Config) {
 func testReopenAfterFence(t *testing.T, config agent.Config) {
 	config.WriterName = ""
 	zone := connectRaw(t, startAgent(t, config))
-	zone.requireReplyLine("RKV.OPEN fenced", "+OK")
-	mark := zone.getMark()
-	zone.queueRefusedWrite()
-	successor := openWriter(t, config.Client, "fenced")
+	var (
+		mark      string
+		successor *ringkv.Writer
+	)
+	// Only the fence can fail the write. An agent that has learned of it already refuses the write at once.
+	for reply := ""; reply != "+OK\r\n"; {
+		zone.requireReplyLine("RKV.OPEN fenced", "+OK")
+		mark, successor = zone.getMark(), openWriter(t, config.Client, "fenced")
+		putValue(t, successor, "fenced", "successor")
+		zone.send("RKV.SETASYNC fenced 1\r\n")
+		var err error
+		reply, err = zone.reader.ReadString('\n')
+		require.NoError(t, err)
+		require.Regexp(t, `^(\+OK|-FENCED)`, reply)
+	}
 	zone.requireReplyLine(fmt.Sprint("RKV.OPEN fenced IFEPOCH ", successor.Epoch()), "+OK")
-	zone.requireReplyLine("RKV.FLUSH "+mark, "-")
+	zone.requireReplyLine("RKV.FLUSH "+mark, "-UNKNOWN")
 	mark = zone.getMark()
 	zone.requireReplyLine("RKV.FLUSH "+mark, "+OK")
 

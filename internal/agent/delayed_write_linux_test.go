@@ -127,7 +127,7 @@ func TestDelayedWriteOfAnotherNameIsRefused(t *testing.T) {
 	// The key "second" is not the writer name that the other connection has opened.
 	delayed.send("SET deleted old\r\nRKV.ACQUIRE gold\r\nRKV.RELEASE gold old\r\nSET second own\r\n")
 	require.NoError(t, delayed.CloseWrite())
-	delayed.requireLines("-ERR another connection", "-ERR another connection", "-ERR another connection", "+OK")
+	delayed.requireLines("-ERR another connection", "-ERR an acquisition", "-ERR another connection", "+OK")
 	requireReply(t, current, []any{"new", nil, "own"}, "MGET", "gold", "deleted", "second")
 }
 
@@ -227,7 +227,7 @@ func TestRefusedCommandDoesNotBlockAHalfClosedConnection(t *testing.T) {
 	}
 	time.Sleep(retransmissionTimeout)
 	owner.corkSocket()
-	owner.send("RKV.RELEASE player final\r\nSET polled final\r\nRKV.ACQUIRE released\r\nRKV.OPEN owner\r\n")
+	owner.send("RKV.RELEASE player final\r\nSET polled final\r\nSET released old\r\nRKV.OPEN owner\r\n")
 	require.NoError(t, owner.CloseWrite())
 	owner.requireLines("+OK", "+OK", "-ERR another connection", "+OK")
 }

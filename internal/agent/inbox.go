@@ -84,9 +84,7 @@ func (c *connection) startSubscriptionChange() (writer *ringkv.Writer, complete 
 		complete, err = c.gate.startCall([]string{inbox.GetPrefix(c.keys[0])})
 	}
 	if err == nil {
-		// Either change ends the deliveries so far.
-		c.session.CheckDeliveries(c.keys, nil, c.gate.order.closeCount.Load())
-		c.session.ForgetDeliveries(c.keys)()
+		c.session.EndDeliveries(c.keys[0])
 	}
 	return writer, complete, err
 }
@@ -117,7 +115,7 @@ func (c *connection) runReceive(arguments [][]byte) (err error) {
 	if len(arguments) != 1 && (len(arguments) != 3 || parseKeyword(arguments[1]) != "BLOCK") {
 		return errReceiveSyntax
 	}
-	receiver := writers.Receiver{GetCloseCount: c.gate.order.closeCount.Load, CanReceive: func(address string) bool {
+	receiver := writers.Receiver{CanReceive: func(address string) bool {
 		return c.access.checkKeys(address, inbox.GetPrefix(address)) == nil
 	}}
 	if text, isValid := string(arguments[0]), false; text != "0" {

@@ -19,7 +19,9 @@ func TestMessagesSurviveLostAndRepeatedCommands(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, agent.Config){
 		"repeated-trade":   testRepeatedTradeIsSavedOnce,
 		"restart":          testRestartBlocksDeliveredAddresses,
-		"close":            testCloseBlocksSkippedAcknowledgement,
+		"skipped":          testWriteThatSkipsADeliveryIsRefused,
+		"repeated-saves":   testRepeatedSavesUndoNoTransaction,
+		"abandoned":        testClosedConnectionEndsNoLoss,
 		"refused-command":  testRefusedCommandBlocksItsTransaction,
 		"refused-exec":     testRefusedExecEndsItsTransaction,
 		"closed-commands":  testClosedConnectionEndsNoSubscription,
@@ -86,7 +88,7 @@ func testRestartBlocksDeliveredAddresses(t *testing.T, config agent.Config) {
 			}
 			return zone
 		}
-		zone, gifted, idle := connectZone(), "gifted/{"+name+"}", "idle/{"+name+"}"
+		zone, gifted, idle := connectZone(), "gifted/{"+name+"}", "idle/{idle-"+name+"}"
 		for _, address := range []string{gifted, idle} {
 			requireReply(t, zone, "OK", "SET", address, "100")
 			requireReply(t, zone, "OK", "RKV.SUBSCRIBE", address)
@@ -103,6 +105,7 @@ func testRestartBlocksDeliveredAddresses(t *testing.T, config agent.Config) {
 			zone = connectZone()
 			requireErrorCode(t, zone, "UNSUBSCRIBED", "RKV.RECEIVE", messages.cursor)
 			requireErrorCode(t, zone, "NOTOWNER", "SET", gifted, "110")
+			requireErrorCode(t, zone, "NOTOWNER", "SET", gifted+"/gold", "110")
 			requireReply(t, zone, "OK", "SET", idle, "100")
 		}
 		require.Equal(t, "100", acquireValue(t, zone, gifted))
@@ -119,36 +122,131 @@ func testRestartBlocksDeliveredAddresses(t *testing.T, config agent.Config) {
 	}
 }
 
-func testCloseBlocksSkippedAcknowledgement(t *testing.T, config agent.Config) {
-	const address = "player/{closed}"
+func testWriteThatSkipsADeliveryIsRefused(t *testing.T, config agent.Config) {
+	const address, gold = "player/{skipped}", "player/{skipped}/gold"
 	agentAddress := startAgent(t, config)
 	zone := connectOwner(t, agentAddress, address)
+	requireReply(t, zone, "OK", "SET", address, "0")
 	for id := range 3 {
 		requireReply(t, zone, "OK", "RKV.SEND", address, id, "")
 	}
 	messages := newReceiver(t, zone)
 	acknowledge := func(id any) error {
-		return runTransaction(t, zone, []any{"SET", address, "applied"}, []any{"RKV.ACK", address, id})
+		return runTransaction(t, zone, []any{"MSET", address, "applied", gold, "applied"}, []any{"RKV.ACK", address, id})
 	}
 	ids := messages.receiveIDs(3)
-	for _, saveState := range []func() error{
-		func() error { return zone.Do(t.Context(), "SET", address, "applied").Err() },
-		func() error { return zone.Do(t.Context(), "RKV.RELEASE", address, "applied").Err() },
+	requireRefusals := func(keys ...string) {
+		for _, key := range keys {
+			for _, command := range [][]any{{"SET", key, "applied"}, {"RKV.SETASYNC", key, "applied"}, {"MSET", key, "applied"}, {"INCR", key}, {"DEL", key}, {"RKV.RELEASE", key, "applied"}} {
+				requireErrorCode(t, zone, "NOTOWNER", command...)
+			}
+		}
+	}
+	for _, endSubscription := range []func() error{
 		func() error { return zone.Do(t.Context(), "RKV.SUBSCRIBE", address).Err() },
 		func() error { return acknowledge(ids[1]) },
 	} {
-		requireReply(t, zone, "OK", "SET", address, "0")
-		connectRaw(t, agentAddress).closeAndWait()
-		require.Regexp(t, "^NOTOWNER ", saveState())
+		requireRefusals(address, gold)
+		require.Regexp(t, "^NOTOWNER ", endSubscription())
+		requireRefusals(address, gold)
+		require.Nil(t, acquireValue(t, zone, gold))
+		requireReply(t, zone, 0, "DEL", gold)
 		require.Equal(t, "0", acquireValue(t, zone, address))
 		requireReply(t, zone, "OK", "RKV.SUBSCRIBE", address)
 		ids = messages.receiveIDs(3)
 	}
-	connectRaw(t, agentAddress).closeAndWait()
+	// A client may apply a delivered message after an acquisition. A refusal leaves the subscription, and a close changes nothing.
+	acquireValue(t, zone, address)
 	for _, id := range ids {
+		requireRefusals(address, gold)
+		connectRaw(t, agentAddress).closeAndWait()
 		require.NoError(t, acknowledge(id))
 	}
 	requireReply(t, zone, "OK", "SET", address, "applied")
+}
+
+func testRepeatedSavesUndoNoTransaction(t *testing.T, config agent.Config) {
+	const player, friend = "player/{repeated}", "friend/{repeated-friend}"
+	running := launchAgent(t, config)
+	zone := connectOwner(t, running.address, player)
+	// runCommands sends commands on a new connection, and leaves the earlier ones open.
+	runCommands := func(commands [][]any, expected string) {
+		t.Helper()
+		client := connectRedis(t, redis.Options{Addr: running.address})
+		replies, err := client.Pipelined(t.Context(), func(pipeline redis.Pipeliner) error {
+			for _, command := range commands {
+				pipeline.Do(t.Context(), command...)
+			}
+			return nil
+		})
+		require.NoError(t, err, replies)
+		require.Equal(t, expected, client.Get(t.Context(), player).Val())
+	}
+	requireReply(t, zone, "OK", "RKV.SEND", player, "gift", "")
+	require.NoError(t, runTransaction(t, zone, []any{"SET", friend, ""}, []any{"RKV.SEND", player, "transfer", ""}))
+	var commands [][]any
+	for index, id := range newReceiver(t, zone).receiveIDs(2) {
+		commands = append(commands, []any{"MULTI"}, []any{"SET", player, 110 + 10*index}, []any{"RKV.ACK", player, id}, []any{"EXEC"})
+	}
+	for index, save := range []string{"SET", "RKV.SETASYNC"} {
+		commands = append(commands, []any{save, player, 120 - 10*index}, []any{"MULTI"}, []any{"SET", player, 110 - 10*index}, []any{"RKV.SEND", friend, index, ""}, []any{"EXEC"})
+	}
+	runCommands(commands, "100")
+	commands = append([][]any{{"SET", player, 0}}, commands...)
+	for range 2 {
+		runCommands(commands, "100")
+		runCommands(commands[len(commands)-5:], "100")
+		running.stop()
+		running = launchAgent(t, config)
+	}
+	zone = connectRedis(t, redis.Options{Addr: running.address})
+	require.Eventually(t, func() bool { return len(zone.Do(t.Context(), "RKV.SCAN", "outbox/ringkv/").Val().([]any)) == 0 }, testTimeout, pollInterval)
+	require.Len(t, zone.Do(t.Context(), "RKV.SCAN", "inbox/"+friend).Val(), 2)
+	requireReply(t, zone, "OK", "SET", player, 100)
+	require.Regexp(t, "^ERR nothing was written", runTransaction(t, zone, []any{"SET", player, 0}, []any{"RKV.ACK", player, "never-sent"}))
+}
+
+func testClosedConnectionEndsNoLoss(t *testing.T, config agent.Config) {
+	const key = "player/{abandoned}"
+	address := startAgent(t, config)
+	zone := connectRedis(t, redis.Options{Addr: address})
+	requireReply(t, zone, "OK", "SET", key, "stale")
+	other := openWriter(t, config.Client, "other")
+	_, err := other.Acquire(t.Context(), key, ringkv.Force())
+	require.NoError(t, err)
+	_, err = other.Release(t.Context(), key, []byte("saved"))
+	require.NoError(t, err)
+	for _, command := range []string{"RKV.ACQUIRE", "RKV.MACQUIRE"} {
+		closed := connectRaw(t, address)
+		// Only the close ends the wait of RKV.RECEIVE.
+		closed.send("RKV.RECEIVE 0 BLOCK 0\r\n" + command + " " + key + "\r\n")
+		require.NoError(t, closed.CloseWrite())
+		closed.requireLines("*2", "$", "", "*0", "-ERR an acquisition needs an open connection")
+		requireErrorCode(t, zone, "NOTOWNER", "SET", key, "stale")
+	}
+	require.Equal(t, "saved", acquireValue(t, zone, key))
+}
+
+func TestCloseCancelsAnIncompleteAcquisition(t *testing.T) {
+	t.Parallel()
+	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
+	config := ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: testTimeout}
+	address := startAgent(t, agent.Config{Client: config, WriterName: "zone", WriteTimeout: testTimeout})
+	zone, closed, other := connectRaw(t, address), connectRaw(t, address), openWriter(t, config, "other")
+	zone.requireReplyLine("SET player stale", "+OK")
+	_, err := other.Acquire(t.Context(), "player", ringkv.Force())
+	require.NoError(t, err)
+	_, err = other.Release(t.Context(), "player", []byte("saved"))
+	require.NoError(t, err)
+	require.NoError(t, cluster.StopNode(1))
+	require.NoError(t, cluster.StopNode(2))
+	// The agent outputs the first reply once it waits for the second.
+	closed.requireReplyLine("PING\r\nRKV.ACQUIRE player", "+PONG")
+	require.NoError(t, closed.Close())
+	zone.requireReplyLine("PING\r\nSET player stale", "+PONG")
+	require.NoError(t, cluster.StartNode(1))
+	require.NoError(t, cluster.StartNode(2))
+	zone.requireLines("-NOTOWNER")
 }
 
 func testRefusedCommandBlocksItsTransaction(t *testing.T, config agent.Config) {
@@ -196,5 +294,5 @@ func testClosedConnectionEndsNoSubscription(t *testing.T, config agent.Config) {
 	closed.requireLines("$4", "done", "*2", "$", "", "*0", "-ERR another connection", "+OK", "+QUEUED", "+QUEUED", "-ERR another connection")
 	requireReply(t, zone, "OK", "RKV.SEND", address, "gift", "")
 	require.Equal(t, []any{"gift"}, messages.receiveIDs(1))
-	requireReply(t, zone, "OK", "SET", address, "1")
+	require.NoError(t, runTransaction(t, zone, []any{"SET", address, "1"}, []any{"RKV.ACK", address, "gift"}))
 }

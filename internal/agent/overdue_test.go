@@ -23,14 +23,14 @@ func TestUpdatesFindNoOverdueValue(t *testing.T) {
 			reply, value any
 		}{
 			{[]any{"INCR"}, 1, "1"}, {[]any{"SET", "new", "KEEPTTL"}, "OK", "new"}, {[]any{"SET", "new", "NX"}, "OK", "new"},
-			{[]any{"PERSIST"}, 0, nil}, {[]any{"EXPIRE", 100}, 0, nil}, {[]any{"GETDEL"}, nil, nil}, {[]any{"DELIFEQ", 7}, 0, nil},
+			{[]any{"SET", "new", "XX"}, nil, nil}, {[]any{"PERSIST"}, 0, nil}, {[]any{"EXPIRE", 100}, 0, nil}, {[]any{"GETDEL"}, nil, nil}, {[]any{"DELIFEQ", 7}, 0, nil},
 		} {
 			// A replica that learns of the save late has a later deadline, and the nodes may delete the key in time. Neither happens several times in a row.
 			for attempt, matchCount := 0, 0; matchCount < 4; attempt++ {
 				require.Less(t, attempt, 100, "%v finds the overdue value under %s", test.command, prefix)
 				key := fmt.Sprint(prefix, index, "/", attempt)
 				requireReply(t, client, "OK", "SET", key, 7, "PX", 1)
-				time.Sleep(time.Duration(10+attempt) * time.Millisecond)
+				time.Sleep(time.Duration(10+attempt/10) * time.Millisecond)
 				reply := client.Do(t.Context(), append([]any{test.command[0], key}, test.command[1:]...)...)
 				require.Contains(t, []error{nil, redis.Nil}, reply.Err())
 				isMatch := fmt.Sprint(reply.Val(), client.Do(t.Context(), "GET", key).Val()) == fmt.Sprint(test.reply, test.value) && client.PTTL(t.Context(), key).Val() < 0

@@ -21,8 +21,14 @@ const maxUnownedDeletes = 16
 
 // submitWrite is submitOperation for a write that stores the client's state. It must not hide a lost acknowledgement.
 func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future, onDone func(error), acknowledgements ...writers.Acknowledgement) ([]*ringkv.Future, error) {
+	if _, err := c.getWriter(c.keys...); err == nil {
+		if err := c.session.CheckDeliveries(c.keys, acknowledgements); err != nil {
+			return nil, c.countRefusal(err)
+		}
+	}
 	return c.submitOperation(func(writer *ringkv.Writer) []*ringkv.Future {
-		c.session.CheckDeliveries(c.keys, acknowledgements, c.gate.order.closeCount.Load())
+		defer c.session.RecordAcknowledgements(acknowledgements)
+		c.keyHistory.recordWrites(c.keys)
 		return submit(writer)
 	}, onDone)
 }
@@ -191,51 +197,6 @@ func countDeletedKeys(futures []*ringkv.Future) (deletedCount int64) {
 		}
 	}
 	return deletedCount
-}
-
-func (c *connection) runAcquire(arguments [][]byte) error {
-	var options []ringkv.AcquireOption
-	if len(arguments) == 2 {
-		if parseKeyword(arguments[1]) != "FORCE" {
-			return fmt.Errorf("%w: got %.16q, expected FORCE", errSyntax, arguments[1])
-		}
-		options = append(options, ringkv.Force())
-	}
-	return c.startAcquire(formatItem, options)
-}
-
-// startAcquire makes the current command's reply wait for the acquisition of its keys.
-func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOption) error {
-	if err := c.server.checkOwnedKeys(c.keys); err != nil {
-		return err
-	}
-	var items []ringkv.Item
-	keys, stream := slices.Clone(c.keys), c.stream
-	// An estimate that does not fit would evict the cache. The connection may always hold one acquired reply outside the budget.
-	byteCount, share := len(keys)*stream.GetExpectedValueBytes(), c.server.budget.GetShare(budget.Pipelines)
-	stream.WaitWhile(func() bool { return stream.HasPending() && !share.HasCapacity(int64(byteCount)) })
-	futures, err := c.submitOperation(func(writer *ringkv.Writer) []*ringkv.Future {
-		return []*ringkv.Future{writer.AcquireGroupAsync(keys, options...)}
-	}, nil)
-	if err != nil {
-		return err
-	}
-	output := func() error {
-		for index := range items {
-			stream.ObserveValue(len(items[index].Value))
-		}
-		writeItems(c.output, items, format, stream.FlushIfFull)
-		return nil
-	}
-	forgetDeliveries := c.session.ForgetDeliveries(keys)
-	stream.StartCall(&pipeline.Pending{Keys: keys, ByteCount: byteCount, HoldsValues: stream.HasPending(), Output: output}, func() (err error) {
-		c.waitOrCancel(futures...)
-		if items, err = futures[0].WaitItems(context.Background(), keys...); err == nil {
-			forgetDeliveries()
-		}
-		return err
-	})
-	return nil
 }
 
 // parseRelease parses key [value] [EX seconds | PX milliseconds]. It returns a copy of the value, or nil if there is none.

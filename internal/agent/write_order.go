@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -31,8 +30,8 @@ type writeOrder struct {
 	// mutex guards table. It is taken after submissions.
 	mutex sync.Mutex
 	table *order.Table
-	// closeCount is the value of table, for those that may hold the mutex.
-	closeCount atomic.Uint64
+	// acquisitions has the gate of each incomplete RKV.ACQUIRE, by its *ringkv.Future.
+	acquisitions sync.Map
 }
 
 // writeGate is one connection's part of writeOrder. Its waits run on the connection's goroutine.
@@ -58,7 +57,6 @@ func (o *writeOrder) runLocked(run func()) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	run()
-	o.closeCount.Store(o.table.GetCloseCount())
 }
 
 func (o *writeOrder) getUptime() time.Duration { return time.Since(o.startedAt) }
@@ -82,7 +80,7 @@ func (o *writeOrder) acceptConnection(listener *socket.Listener, id int64) (net.
 		verifiedAt = max(verifiedAt-max(socket.GetConnectionAge(gate.tcpSocket)-order.MinClientTimeout, 0), 0)
 	}
 	gate.state = o.table.AddConnection(id, verifiedAt, o.hangups.TakeEvents(), gate.wake, gate.scanner.HasSubmittedAllWrites)
-	o.closeCount.Store(o.table.GetCloseCount())
+	o.cancelAbandonedAcquisitions()
 	return accepted, gate, nil
 }
 
@@ -91,7 +89,10 @@ func (o *writeOrder) collectHangups(endedIDs ...int64) {
 	if len(endedIDs) > 0 || o.hangups.HasEvents() {
 		o.submissions.Lock()
 		defer o.submissions.Unlock()
-		o.runLocked(func() { o.table.HandleHangups(append(o.hangups.TakeEvents(), endedIDs...)...) })
+		o.runLocked(func() {
+			o.table.HandleHangups(append(o.hangups.TakeEvents(), endedIDs...)...)
+			o.cancelAbandonedAcquisitions()
+		})
 	}
 }
 

@@ -40,8 +40,6 @@ type Table struct {
 	// closed has the connections whose client has hung up and whose commands still run, in the order of their ranks.
 	closed      []*Connection
 	hangupCount int64
-	// closeCount counts the accepted connections that are closed or removed.
-	closeCount uint64
 	// earliestRank is the lowest Connection.earliestRank in closed.
 	earliestRank rank
 	// targets has those with an incomplete write or a lock.
@@ -120,19 +118,12 @@ func (t *Table) AddConnection(id int64, connectedAt time.Duration, hangupIDs []i
 }
 
 func (c *Connection) markClosed(closeRank rank) {
-	c.countClose()
+	c.isClosed = true
 	c.closeRank, c.earliestRank = closeRank, closeRank
 }
 
-func (c *Connection) countClose() {
-	if !c.isClosed && c.id != BacklogID {
-		c.table.closeCount++
-	}
-	c.isClosed = true
-}
-
-// GetCloseCount returns the number of connections that have closed so far, each of which may have lost commands.
-func (t *Table) GetCloseCount() uint64 { return t.closeCount }
+// IsClosed reports whether the client has hung up.
+func (c *Connection) IsClosed() bool { return c.isClosed }
 
 func (t *Table) findEarliestRank() {
 	if len(t.closed) > 0 {
@@ -166,7 +157,7 @@ func (t *Table) HandleHangups(ids ...int64) {
 func (c *Connection) Remove() {
 	invariant.Check(c.lock == nil, "connection %d ends with a lock", c.id)
 	delete(c.table.open, c.id)
-	c.countClose()
+	c.isClosed = true
 	c.table.removeClosed(c.id)
 }
 

@@ -29,6 +29,8 @@ type writerName struct {
 	state nameState
 	// turn has an element during an open.
 	turn chan struct{}
+	// incarnation is the cluster's at the name's last open. turn guards it.
+	incarnation uint64
 	// The mutex of Names guards the rest. referenceCount counts the opens and the connections that use the name.
 	referenceCount int
 	// writer is the name's newest, or nil.

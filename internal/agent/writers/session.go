@@ -117,6 +117,11 @@ func (s *Session) openWriter(entry *writerName, options []ringkv.WriterOption, r
 	}); err != nil {
 		return nil, err
 	}
+	if incarnation := client.GetTarget(opened).GetIncarnation(); incarnation != entry.incarnation {
+		// Before the name's first open it has no mark, so that fails no flush.
+		entry.state.writes.addKnownFailure(errRecoveredWrites)
+		entry.incarnation = incarnation
+	}
 	if err := s.config.Shared.startInbox(&entry.state, opened); err != nil {
 		return nil, err
 	}

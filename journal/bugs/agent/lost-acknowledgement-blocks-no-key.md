@@ -7,17 +7,21 @@ A command that was refused before it was queued left its key writable. An `EXEC`
 
 **Cause.** Keys were blocked only by a transaction that the agent had queued to its end.
 
-**Options.** Refusing every write of an address with an unacknowledged delivery is exact, but fails saves and trades that race with a delivery in a healthy agent.
+**Options.** A first fix blocked an address only if a connection had closed since the delivery. The tester of the agent's fixes, a model, applied a gift twice after a reset on one side,
+after a close before the delivery, and in a key beside the address. Any unrelated close also blocked addresses. No event at the agent marks the loss of a command, so that rule is deleted.
 Reading the inbox before each first write of an epoch needs no local state, but adds a round trip for programs without messages.
 
-**Fix.** The agent knows what it has delivered, and sees the events that lose a command.
+**Fix.** The agent knows what it has delivered, and all keys of a commit have the address's tag.
 
-- After any connection closes, a write that skips an earlier delivery blocks its address.
+- While a delivered message is unacknowledged, a write of its tag is refused, unless it acknowledges the tag's oldest messages. That blocks no key, so the acknowledgement can follow.
+- While such an address is blocked, so is each key of its tag that the client has not acquired since.
 - Addresses with deliveries are synced to the state directory before the reply, and the name's next writer starts with them blocked.
 - Each command of a transaction is recorded before any check, and the reader keeps the keys of a refused one. A close inside a transaction blocks its keys.
 - The name of a command needs no memory, and `EXEC` ends its transaction whatever its reply.
 
-**Cost.** One sync for a reply with a new address. A program that holds a message unacknowledged must acquire again if it writes the address after any connection has closed.
-After a crash, addresses with recent messages are blocked although those were acknowledged. An agent with another state directory blocks nothing. Other keys of an unread transaction are a [limit](../../decisions/limits.md).
+**Cost.** One sync for a reply with a new address. A save, release or trade that races with a delivery to its tag fails, also in a healthy agent, and after a failed trade the program acquires again.
+After a crash, addresses with recent messages are blocked although those were acknowledged. The payer of an unread transaction is a [limit](../../decisions/limits.md).
+
+**Open.** An agent with another state directory blocks nothing. A blocked address stays in the file until the name acquires it.
 
 **Tests.** `TestMessagesSurviveLostAndRepeatedCommands`, and `testCommandMemory` in `TestAgent`.

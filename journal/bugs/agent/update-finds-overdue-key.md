@@ -12,6 +12,9 @@
 
 **Cost.** An update of an owned key with a TTL takes one more read. `SET NX` of an overdue owned key waits for its delete, up to 2 s.
 
-**Not changed.** Reads, `DEL` and `SET XX` of an owned key may still find the value, as the manual says of reads.
+**`SET XX`.** The tester of the agent's fixes, a model, found that it revived an overdue owned key, since it was a put. It now reads the deadline first, and runs as an update if that has passed.
+That costs each `SET XX` of an owned key one read, which is not pipelined.
 
-**Test.** `TestUpdatesFindNoOverdueValue`.
+**Open.** `DEL` counts an overdue owned key, and `RKV.SET`, `RKV.SETASYNC` and `RKV.DEL` with `XX` find it. A read before each would end their pipelining, so the writer should check its cached deadline instead.
+
+**Tests.** `TestUpdatesFindNoOverdueValue`, and `TestDeleteCountsNoOverdueKey` for the open part.
