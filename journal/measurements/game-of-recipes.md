@@ -1,7 +1,7 @@
 # One game that uses the features together
 
 Each feature of 0.5 had been tested alone, and most of its losses lay where two meet: a restore and an outbox, a scan and a gift, a TTL and an outage.
-A model that wrote none of the fixes added [`promisecheck -game`](../../bench/cmd/promisecheck/README.md#game). All runs were on one machine with 32 cores and a load average of 36 to 110.
+A model that wrote none of the fixes added [`promisecheck -game`](../../bench/cmd/promisecheck/README.md#game). All runs were on one machine with 32 cores and a load average of 36 to 250.
 
 ## It fails on 0.5
 
@@ -22,6 +22,20 @@ The flags were `-game -nodes 4 -relays 2 -replace-after 5m -zones go,go,go`, sin
 
 With `DEDUPLICATE 1` added to the `RKV.SEND` of a transaction, the agent forgets its ID after 1 ms. ioredis then repeated a saved transaction, and the second round of seed 13 found one debit with two credits.
 `go -C bench test ./cmd/promisecheck/game` shows that each invariant of a cut can fail.
+
+## It passes on 0.6
+
+All runs had the six zones and every recipe, and `-safety-only`. None had a violation but `coverage`, for up to two recipes that a slow run did not reach.
+
+| commit | runs | result |
+|---|---|---|
+| 033e5faf | The flags of CI, 5 at once, one of them on 2 cores | 148 to 155 s, at a load of about 165 |
+| 06abb5d7 | The same | 153 to 167 s, at a load of about 245 |
+| 033e5faf | Seeds 31 to 33, for 240 s | 58 rounds, 4,363 checked cuts, 55,935 saved ledger entries |
+| 607e1792 | Seeds 41 to 43, for 200 s, and the command of CI | 57 rounds, 4,362 checked cuts, 50,898 saved ledger entries |
+
+One stall is untraced. In an earlier run, six zones acquired and released one player at once, 2 s after two nodes and a relay had resumed, and one agent's `RKV.MACQUIRE` failed after 5 s with `UNAVAILABLE`.
+Six Go writers that did only that, with no fault, waited about 1 s in 2 of 585 rounds, and never longer. On 0.5 they did in 2 of 575.
 
 ## Choices
 
