@@ -18,6 +18,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/cut"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/operations/backup"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
@@ -174,4 +175,12 @@ func TestArchivedTTLFollowsTheNodesThroughOutages(t *testing.T) {
 	}
 	c.getStatus("--wait")
 	requireArchivedTTL("an outage of the nodes")
+}
+
+func TestPromotionBeforeTheFirstCutNamesItsCause(t *testing.T) {
+	t.Parallel()
+	scripted := newScriptedArchive(t, 7)
+	scripted.draft.Progress.Stale = []ring.Span{{First: 7, Last: 9}}
+	scripted.publishCut()
+	startStandby(t, 3, "").run("promote", "--force", scripted.url).requireFailure("the standby has no cut yet")
 }

@@ -89,6 +89,8 @@ func (t *Table) applyStandbyChange(change *StandbyChange) wire.CommandReply {
 	case update == nil && t.isPromoted():
 	case change.Epoch == 0 || change.Epoch != follower.Epoch || !follower.isOpen():
 		return wire.NewFailure(wire.StatusFenced, "epoch %d of the follower has ended", change.Epoch)
+	case update == nil && t.Standby.Progress.AppliedSequence == 0 && t.Standby.Progress.StartedSequence == 0:
+		return wire.NewFailure(wire.StatusInvalid, "the standby has no cut yet: it needs an archive whose first copy is complete")
 	case update == nil && !t.Standby.Progress.IsAtCut():
 		return wire.NewFailure(wire.StatusInvalid, "the standby has only a part of cut %d, and needs its archive for the rest", t.Standby.Progress.StartedSequence)
 	case update == nil:

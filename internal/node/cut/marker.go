@@ -2,6 +2,7 @@ package cut
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -22,7 +23,7 @@ type archiveState struct {
 	series
 	// changesEnd is the time at which changes is dropped.
 	changesEnd time.Duration
-	// isCopying is that of the last claim.
+	// isCopying gives changes the memory limit of a copy. See updateCopying.
 	isCopying bool
 }
 
@@ -101,9 +102,18 @@ func (p *Participant) handleClaim(connection eventloop.Connection, command *wire
 		})
 		return
 	}
-	a.retention, a.changesEnd, a.isCopying = command.Duration, p.loop.Now()+changeRetention, command.IsCopying
+	a.retention, a.changesEnd = command.Duration, p.loop.Now()+changeRetention
 	a.changes.dropPublished(command.Since)
+	p.updateCopying(command, a.capture.ranges)
 	p.describeCut(&a.series, connection, command)
+}
+
+// updateCopying follows a claim of the ranges voted. A copy lasts from its first round, of which the coordinator cannot know beforehand,
+// until the changes that were made during it fit the ordinary limit with room to spare. Otherwise their loss would start the next resync.
+func (p *Participant) updateCopying(claim *wire.SnapshotCommand, voted []wire.SnapshotRange) {
+	a := &p.archive
+	a.isCopying = claim.IsCopying || a.isCopying && a.changes.getMemoryBytes() > p.maxChangeSetBytes/2 ||
+		slices.ContainsFunc(voted, func(candidate wire.SnapshotRange) bool { return !a.changes.hasChanges(candidate.Span, claim.Since) })
 }
 
 // expireChanges reports whether a snapshot or a change set of the archive remains.
