@@ -91,3 +91,17 @@ func TestDeltasWithAMissingAnchorCostOneLoad(t *testing.T) {
 	c.waitForValue(v, "key", string(value))
 	c.waitUntil("the request's end", func() bool { return p.deltaLoads == nil })
 }
+
+func TestViewOfFormatVersion5GetsNoDeltaWhileItLoads(t *testing.T) {
+	c, _, editFor := startEdits(t)
+	c.process.FormatVersion = wire.FormatVersion5
+	v := c.reader.NewView(Options{})
+	v.WatchPrefix("edited/", func(error) {})
+	for range 100 {
+		editFor(10 * time.Millisecond)
+		for _, p := range v.partitions {
+			require.Empty(t, p.deltaLoads)
+		}
+	}
+	require.Positive(t, v.GetBytes())
+}

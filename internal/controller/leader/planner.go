@@ -141,10 +141,8 @@ func (p *planner) collectInputs() *placement.Inputs {
 		}
 	}
 	p.nodes.ObserveNodes(inputs)
-	// A controller replica of format version 4 would drop Member.IsLagging.
-	if p.lag.UpdateFindings(p.term.GetPlacement()); p.term.GetState().FormatVersion >= wire.FormatVersion5 {
-		inputs.Lag = p.lag.GetFindings()
-	}
+	p.lag.UpdateFindings(p.term.GetPlacement())
+	inputs.Lag = p.lag.GetFindings()
 	now, startedAt := p.config.Loop.Now(), map[uint64]time.Duration{}
 	for index := range p.term.GetRing().Ranges {
 		if current := &p.term.GetRing().Ranges[index]; len(current.Previous) > 0 {

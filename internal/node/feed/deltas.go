@@ -13,9 +13,10 @@ import (
 // omittedAnchorDivisor charges a share of an omitted anchor to the credit, which so still bounds the work that waits in a client.
 const omittedAnchorDivisor = 16
 
-// takesDeltas reports whether the view of s awaits no earlier record of key.
+// takesDeltas reports whether the view of s awaits no earlier record of key. A view of format version 5
+// loads a key again for each delta whose anchor it lacks, so it gets none while it loads.
 func (s *stream) takesDeltas(key string) bool {
-	return !s.largeChanges[key]
+	return !s.largeChanges[key] && (s.openRequestCount == 0 || s.client.connection.GetFormatVersion() >= wire.FormatVersion6)
 }
 
 // canOmitAnchor reports whether saved follows heldAnchor, and has a small delta in memory.

@@ -19,8 +19,10 @@ import (
 const anchorMarker = "the start of an anchor"
 
 // putAnchor saves a value on which deltas can build.
-func (c *testCluster) putAnchor(key string) record.Record {
-	value := slices.Concat([]byte(anchorMarker), bytes.Repeat([]byte(key), anchorBytes/len(key)))
+func (c *testCluster) putAnchor(key string) record.Record { return c.putSizedAnchor(key, anchorBytes) }
+
+func (c *testCluster) putSizedAnchor(key string, byteCount int) record.Record {
+	value := slices.Concat([]byte(anchorMarker), bytes.Repeat([]byte(key), byteCount/len(key)))
 	return c.buildWrite(key, c.put(1, key, value), 1, value).Record
 }
 
@@ -107,14 +109,17 @@ func TestOriginRefusesADeltaThatDoesNotDecode(t *testing.T) {
 
 func TestNodeThatIsBehindGetsDeltasWithoutTheirAnchors(t *testing.T) {
 	const keyCount = 40
-	for name, isLearner := range map[string]bool{"voter": false, "learner": true} {
+	for name, test := range map[string]struct {
+		isLearner   bool
+		anchorBytes int
+	}{"voter": {false, anchorBytes}, "learner": {true, anchorBytes}, "small anchors": {false, record.MinOmittedAnchorBytes - 100}} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, Config{})
 			var anchors []record.Record
 			for index := range keyCount {
-				anchors = append(anchors, c.putAnchor(fmt.Sprint("key/", index)))
+				anchors = append(anchors, c.putSizedAnchor(fmt.Sprint("key/", index), test.anchorBytes))
 			}
-			if isLearner {
+			if test.isLearner {
 				c.demoteThirdVoter()
 				c.waitUntilCaughtUp(3, 4)
 			}
@@ -129,7 +134,7 @@ func TestNodeThatIsBehindGetsDeltasWithoutTheirAnchors(t *testing.T) {
 			c.waitUntil("the edits at node 3", func() bool {
 				return !slices.ContainsFunc(anchors, func(anchor record.Record) bool { return c.getSaved(3, anchor.Key).Version.Counter != 2 })
 			})
-			require.Less(t, c.peerBytes-previousBytes, keyCount*anchorBytes/4)
+			require.Less(t, c.peerBytes-previousBytes, keyCount*test.anchorBytes/4)
 			c.requireIntact(3, newEdit(anchors[0], 2))
 		})
 	}

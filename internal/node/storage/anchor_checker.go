@@ -151,11 +151,3 @@ func (c *AnchorChecker) startDecodings(task *anchorTask) {
 		}
 	})
 }
-
-// GetOmittableAnchor returns the version of the anchor that a copy of a key with the state held should omit, or zero.
-func (s *Store) GetOmittableAnchor(held record.State) record.Version {
-	if anchor := new(held.GetNewest()).GetOfferedAnchor(); int(anchor.Length) >= s.config.MinOmittedAnchorBytes {
-		return anchor.Version
-	}
-	return record.Version{}
-}

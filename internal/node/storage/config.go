@@ -45,8 +45,6 @@ type Config struct {
 	// shrinks as the others grow, and [Store.CheckSpace] refuses new keys once the index has 3/4 of it.
 	// The caller bounds the values that are not durable. Default unlimited.
 	MemoryBytes int64
-	// MinOmittedAnchorBytes is by default record.MinOmittedAnchorBytes.
-	MinOmittedAnchorBytes int
 	// MaxOpenFiles bounds the descriptors of idle files. Other segments are reopened for each use. Default 16,384.
 	MaxOpenFiles int
 	// SegmentBytes is the size of a segment file. Default 16 MiB.
@@ -80,7 +78,6 @@ func (c *Config) applyDefaults() error {
 	c.MaxRetainedEntries = cmp.Or(c.MaxRetainedEntries, 1<<20)
 	c.CacheBytes = cmp.Or(c.CacheBytes, 128<<20)
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, 1<<60)
-	c.MinOmittedAnchorBytes = cmp.Or(c.MinOmittedAnchorBytes, record.MinOmittedAnchorBytes)
 	c.MaxOpenFiles = cmp.Or(c.MaxOpenFiles, 16384)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 16<<20)
 	c.MaxConcurrentSyncs = cmp.Or(c.MaxConcurrentSyncs, 1)

@@ -97,8 +97,10 @@ func TestTruncatedMessagesAreMalformedAndUnknownFieldsAreIgnored(t *testing.T) {
 		if err != nil {
 			continue // a generated span can be reversed
 		}
+		validCount := 0
 		for length := range encoded {
 			if prefix, err := codec.Decode(encoded[:length]); err == nil {
+				validCount++
 				// Only trailing fields may be missing, and they decode as zeros.
 				reencoded := codec.Encode(nil, prefix)
 				require.Equal(t, encoded[:length], reencoded[:length], "kind %d, first %d bytes", encoded[0], length)
@@ -107,6 +109,7 @@ func TestTruncatedMessagesAreMalformedAndUnknownFieldsAreIgnored(t *testing.T) {
 				require.ErrorIs(t, err, ErrMalformed, "kind %d, first %d bytes", encoded[0], length)
 			}
 		}
+		require.LessOrEqual(t, validCount, 2, "kind %d may end only before the fields of format versions 5 and 6", encoded[0])
 		extended, err := codec.Decode(append(slices.Clone(encoded), make([]byte, 32)...))
 		require.NoError(t, err, "kind %d with trailing bytes", encoded[0])
 		require.Equal(t, expected, extended, "kind %d with trailing bytes", encoded[0])

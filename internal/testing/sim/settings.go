@@ -107,8 +107,7 @@ func drawSettings(seed uint64) settings {
 		s.useProductionTimeouts()
 	}
 	// Edited values have 280 to 600 bytes, so a quarter of the seeds omit only some anchors.
-	minAnchorBytes := [...]int{1, 1, 1, 400}[seed/3%4]
-	s.writer.MinOmittedAnchorBytes, s.node.Storage.MinOmittedAnchorBytes = minAnchorBytes, minAnchorBytes
+	s.writer.MinOmittedAnchorBytes = [...]int{1, 1, 1, 400}[seed/3%4]
 	return s
 }
 

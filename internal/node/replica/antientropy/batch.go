@@ -163,7 +163,7 @@ func (e *Engine) buildFetch(values []resync.MissingValue) *wire.Fetch {
 		held, _ := e.store.Get(value.Key)
 		request.Keys[index] = wire.HeldKey{Key: value.Key, Saved: held.Saved.Version, Pending: held.GetNewest().Version}
 		if !value.NeedsAnchor {
-			request.Keys[index].Anchor = wire.ComputeAnchorTag(e.store.GetOmittableAnchor(held))
+			request.Keys[index].Anchor = resync.ComputeHeldAnchorTag(held)
 		}
 	}
 	return request

@@ -29,10 +29,16 @@ func NewMissingValue(store *storage.Store, state *wire.KeyState) MissingValue {
 	return MissingValue{Key: state.Key, ValueBytes: CountMissingBytes(store, state.Key, &state.Saved) + CountMissingBytes(store, state.Key, &state.Pending)}
 }
 
+// ComputeHeldAnchorTag returns the tag of the anchor that a copy of a key with the state held may omit. That includes
+// small anchors, which a commit or a writer of format version 5 can omit too.
+func ComputeHeldAnchorTag(held record.State) wire.AnchorTag {
+	return wire.ComputeAnchorTag(new(held.GetNewest()).GetOfferedAnchor().Version)
+}
+
 // CountMissingBytes returns the value bytes that a fetch of header brings, which exclude an anchor that store holds.
 func CountMissingBytes(store *storage.Store, key string, header *record.Header) int {
 	if header.IsDelta() {
-		if held, _ := store.Get(key); wire.ComputeAnchorTag(store.GetOmittableAnchor(held)).MatchesAnchor(header) {
+		if held, _ := store.Get(key); ComputeHeldAnchorTag(held).MatchesAnchor(header) {
 			return int(header.ValueLength - header.Anchor.Length)
 		}
 	}
