@@ -134,22 +134,27 @@ func testWidenedClientDelivers(t *testing.T, c securedCluster) {
 	_, sender := startWriter(t, config, "zone-client")
 	require.ErrorIs(t, commitSend(t, sender, "client/{payer}", "client/{payee}"), ringkv.ErrDenied)
 	c.issueCredential(t, "widened", security.RoleWriter, "client/", "outbox/", "inbox/")
-	require.NoError(t, commitSend(t, sender, "client/{payer}", "client/{payee}"))
+	sendUntilPermitted(t, sender, "client/{payer}", "client/{payee}")
 	receiveMessage(t, payee)
+}
+
+// sendUntilPermitted repeats commitSend until the connections have followed a widened credential.
+func sendUntilPermitted(t *testing.T, sender *ringkv.Writer, key, address string) {
+	ctx := newSetupContext(t)
+	for err := commitSend(t, sender, key, address); err != nil; err = commitSend(t, sender, key, address) {
+		require.NoError(t, ctx.Err())
+		require.ErrorIs(t, err, ringkv.ErrDenied)
+		time.Sleep(50 * time.Millisecond)
+	}
 }
 
 func testWidenedRelayDelivers(t *testing.T, c securedCluster) {
 	_, payee := startWriter(t, c.getConfig(), "relay-payee")
 	requireSubscription(t, payee, "relay/{payee}")
 	_, sender := startWriter(t, c.getConfig(c.startRelay(t, c.issueCredential(t, "site", security.RoleRelay, "relay/", "outbox/"), "")), "zone-relay")
-	err := commitSend(t, sender, "relay/{payer}", "relay/{payee}")
-	require.ErrorIs(t, err, ringkv.ErrDenied)
+	require.ErrorIs(t, commitSend(t, sender, "relay/{payer}", "relay/{payee}"), ringkv.ErrDenied)
 	c.issueCredential(t, "site", security.RoleRelay, "relay/", "outbox/", "inbox/")
-	for ctx := newSetupContext(t); err != nil; err = commitSend(t, sender, "relay/{payer}", "relay/{payee}") {
-		require.NoError(t, ctx.Err())
-		require.ErrorIs(t, err, ringkv.ErrDenied)
-		time.Sleep(50 * time.Millisecond)
-	}
+	sendUntilPermitted(t, sender, "relay/{payer}", "relay/{payee}")
 	receiveMessage(t, payee)
 }
 
