@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/archive"
@@ -234,14 +235,34 @@ func (c *coordinator) collectShares(ctx context.Context, assigned *assignment) (
 		// The stale slots may all be in other shares.
 		lateTime = lateTime.Add(stepDuration)
 	}
-	for index := 1; index < len(assigned.Workers); index++ {
-		share, err := c.awaitShare(ctx, assigned, index, lateTime)
-		if err != nil {
-			return all, err
+	shares := make([]writtenShare, len(assigned.Workers))
+	for index := 1; index < len(shares) && err == nil; index++ {
+		shares[index], err = c.awaitShare(ctx, assigned, index, lateTime)
+	}
+	missing := findMissingShares(shares, func(index int) bool {
+		return err != nil || c.hasFiles(ctx, assigned, assigned.Workers[index], shares[index].files)
+	})
+	for index, share := range shares {
+		if missing[index] && err == nil {
+			c.stats.hedgedShareCount.Add(1)
+			share, err = c.writeShare(ctx, assigned, index)
 		}
 		all = writtenShare{append(all.files, share.files...), append(all.writers, share.writers...), all.skipped.Union(share.skipped...)}
 	}
-	return all, nil
+	return all, err
+}
+
+// findMissingShares marks the shares of other workers that isStored rejects. Its calls run at once, since each takes a request to the bucket.
+func findMissingShares(shares []writtenShare, isStored func(index int) bool) []bool {
+	missing := make([]bool, len(shares))
+	var checks sync.WaitGroup
+	for index, share := range shares {
+		if len(share.files) > 0 && len(share.writers) == 0 {
+			checks.Go(func() { missing[index] = !isStored(index) })
+		}
+	}
+	checks.Wait()
+	return missing
 }
 
 // awaitShare returns the share with index from its worker or, if that is first, from a hedge that starts at lateTime.
@@ -253,7 +274,7 @@ func (c *coordinator) awaitShare(ctx context.Context, assigned *assignment, inde
 	for name, isAnswered := assigned.Workers[index], false; ; {
 		var answer result
 		if !isAnswered && c.joined.readValue(resultsPrefix, name, &answer) && answer.Number == assigned.Plan.Number {
-			if isAnswered = true; answer.Error == "" && c.hasFiles(ctx, assigned, name, answer.Files) {
+			if isAnswered = true; answer.Error == "" {
 				if cancelHedge(); hedgeErrors != nil && <-hedgeErrors == nil {
 					hedged.discard(ctx)
 				}

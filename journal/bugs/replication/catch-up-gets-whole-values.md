@@ -36,5 +36,12 @@ A name is a 4-byte tag and only a hint, in trailing fields that 0.5 ignores. So 
 **Cost.** About 4 bytes for each key of a fetch or a reload, and 8 bytes of memory for each key of an open request. A node reads each named anchor from its disk, [as a voter does](../storage/delta-on-corrupt-anchor.md).
 A view still gets a whole value, once, if the source has the delta only on its disk.
 
+**What the tester of this fix, a model, found.**
+
+- A fetch named no anchor under 4 KiB, although a commit with one larger member omits those too, as does any writer of 0.5. A restarted node had not caught up after 536 MB. A fetch now names every anchor, and needs 1 s and 5 MB.
+- A view of 0.5 loads a key again for each delta that it cannot apply, so its first load took 40 s instead of 9. It again gets whole values while it loads, and needs 8 s. `TestViewOfFormatVersion5GetsNoDeltaWhileItLoads` covers that.
+- Neighbors of 0.5 answer with whole values, so the first node of an upgrade can still fail to catch up. The upgrade steps give the threshold.
+- After a cut of 15 s, a view of 100,000 keys of 3.5 KB lagged for 20 s more, because the deltas had left the source's memory. That stays.
+
 **Tests.** `TestNodeThatIsBehindGetsDeltasWithoutTheirAnchors`, `TestViewCatchesUpUnderEditsWithoutLoadingItsAnchorsAgain` and `TestFirstLoadUnderEditsTakesAboutItsTransferTime` fail without the fix.
 `TestDeltasWithAMissingAnchorCostOneLoad` covers the single load.

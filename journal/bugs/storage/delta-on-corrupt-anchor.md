@@ -1,4 +1,4 @@
-# A voter acknowledged a delta on an anchor that it could not read
+# A voter acknowledged a delta on an anchor that it could not read (partly open)
 
 **Found by** the storage tester, a model. [deltas.md](../../decisions/deltas.md#costs) had listed it as a cost, and with it that a modified client can save a delta that does not decode.
 
@@ -37,6 +37,9 @@ A cell has the visible p50 / p99 in ms, and the server's µs for a write.
 
 In the quiet run at 76,600, the nodes sent each other 2.2 times the bytes of 0.5, and wrote 1.3 times the bytes. A workload without deltas takes none of these paths.
 The reads of the origin and of the other voters are in series, and a neighbor's later proposals wait for them. A write with a large anchor also waits for an origin whose disk hangs, until its hedge.
+
+**Anchor reads can saturate a disk (open).** The tester of this fix, a model, made 2,000 edits a second of 100 KB on disks of 125 MB/s. Edits took 2 to 4.7 s, another writer's small puts up to 2.7 s, and a voter lagged by 14 s. 0.5 took under 30 ms.
+The reads are the price of the rule. The stall of others is not: admission counts a delta's bytes, and must count its anchor's, in units that the client's windows share. `TestAdmittedDeltasTakeUnderASecondOfAnchorReads` is expected to fail.
 
 **Tests.** `TestAcknowledgedDeltaIsIntactOnBothVoters`, `TestRepairTakesAnAnchorFromAnotherRecord` and `TestOriginRefusesADeltaThatDoesNotDecode` fail without the fix.
 `TestDeltaNeedsAnAnchorThatWasJustReadFromTheDisk`, `TestNodeWithACorruptAnchorFetchesTheWholeRecord` and `TestOnlyALargeAnchorIsOmitted` cover the new paths.
