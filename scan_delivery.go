@@ -4,19 +4,10 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
-)
-
-// laterWrite is the strongest write of a key that the program has submitted since a scan's acquisition of it.
-type laterWrite uint8
-
-const (
-	laterWriteNone laterWrite = iota
-	// laterWritePlain is refused if the key is lost or blocked, and laterWriteAcquiring is not.
-	laterWritePlain
-	laterWriteAcquiring
 )
 
 // scanDelivery follows the keys of one Scan or Adopt from their acquisition until the program has them. Only then
@@ -24,7 +15,7 @@ const (
 type scanDelivery struct {
 	writer *Writer
 	// laterWrites has the keys whose values are yet to be delivered. It is nil if the program gets no values. writer.mutex guards it.
-	laterWrites map[string]laterWrite
+	laterWrites map[string]laterWrites
 	// confirmations has the confirmation of each lost or blocked key that is yielded, and yet to be delivered.
 	confirmations map[string]*writer.Operation
 }
@@ -37,7 +28,7 @@ func (a writerAccess) NewScanDelivery(hasValues bool) *scanDelivery {
 	if hasValues {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		d.laterWrites, w.scanDeliveries = map[string]laterWrite{}, append(w.scanDeliveries, d)
+		d.laterWrites, w.scanDeliveries = map[string]laterWrites{}, append(w.scanDeliveries, d)
 	}
 	return d
 }
@@ -73,36 +64,73 @@ func (d *scanDelivery) trackKey(key string) {
 	if d.laterWrites != nil {
 		d.writer.mutex.Lock()
 		defer d.writer.mutex.Unlock()
-		d.laterWrites[key] = laterWriteNone
+		d.laterWrites[key] = laterWrites{}
 	}
 }
 
-// recordWrite follows the submission of operation. It needs writer.mutex.
-func (d *scanDelivery) recordWrite(operation *writer.Operation) {
-	for member := range operation.ListMembers {
-		earlier, isTracked := d.laterWrites[member.Key]
-		switch {
-		case !isTracked || member.IsProvisional || member.IsInternal:
-		case member.Kind.Acquires() || member.Condition == writer.IfAbsent:
-			d.laterWrites[member.Key] = laterWriteAcquiring
-		default:
-			d.laterWrites[member.Key] = max(earlier, laterWritePlain)
+// recordWrite follows the submission of future. It needs writer.mutex.
+func (d *scanDelivery) recordWrite(future *Future) {
+	for member := range future.operation.ListMembers {
+		if writes, isTracked := d.laterWrites[member.Key]; isTracked && !member.IsProvisional && !member.IsInternal {
+			writes.addWrite(future, member)
+			d.laterWrites[member.Key] = writes
 		}
 	}
 }
 
-// setConfirmation follows an acquisition of key. confirmation is nil unless the key is lost or blocked.
-func (d *scanDelivery) setConfirmation(key string, confirmation *writer.Operation) {
-	if delete(d.confirmations, key); confirmation != nil {
+// recordAcquisition follows the end of acquisition, and reports whether the program has submitted a write of its key since.
+// Even a refused write counts, because a failed commit blocks the key for the confirmation of any earlier acquisition.
+func (d *scanDelivery) recordAcquisition(acquisition *Future) (hasLaterWrite bool) {
+	key := acquisition.operation.Key
+	delete(d.confirmations, key)
+	if confirmation := acquisition.operation.NewConfirmation(acquisition.result); confirmation != nil {
 		d.confirmations[key] = confirmation
+	}
+	d.writer.mutex.Lock()
+	defer d.writer.mutex.Unlock()
+	writes, isTracked := d.laterWrites[key]
+	if isTracked && acquisition.result.Err == nil {
+		writes.acquiredValue = acquisition.result.GetDeliveredValue()
+		d.laterWrites[key] = writes
+	}
+	return writes.hasWrite
+}
+
+// WaitForWrites waits, for up to Config.Timeout, for the outcomes of the writes that the program has submitted for undelivered keys.
+func (d *scanDelivery) WaitForWrites() {
+	var futures []*Future
+	d.writer.mutex.Lock()
+	for _, writes := range d.laterWrites {
+		futures = append(futures, writes.futures...)
+	}
+	d.writer.mutex.Unlock()
+	client := d.writer.client
+	client.loop.AddWaiter()
+	defer client.loop.RemoveWaiter()
+	timeout := time.After(client.config.Timeout)
+	for _, future := range futures {
+		select {
+		case <-future.Done():
+		case <-timeout:
+			return
+		}
 	}
 }
 
-// IsOutdated reports whether a write of the program may have replaced the value of key that the scan has acquired.
+// IsOutdated reports whether a complete write of the program may have replaced the value of key that the scan has acquired.
 func (d *scanDelivery) IsOutdated(key string) bool {
 	d.writer.mutex.Lock()
 	defer d.writer.mutex.Unlock()
-	return d.laterWrites[key] == laterWriteAcquiring || d.laterWrites[key] == laterWritePlain && d.confirmations[key] == nil
+	writes := d.laterWrites[key]
+	return writes.mayReplaceValue(false)
+}
+
+// MayBecomeOutdated is IsOutdated, and also counts each incomplete write that can be saved.
+func (d *scanDelivery) MayBecomeOutdated(key string) bool {
+	d.writer.mutex.Lock()
+	defer d.writer.mutex.Unlock()
+	writes := d.laterWrites[key]
+	return writes.mayReplaceValue(d.confirmations[key] == nil || writes.mayEndRefusal)
 }
 
 // ConfirmKey says that the program has got key. If that is lost or blocked, the writes that are submitted later may write it.

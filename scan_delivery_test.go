@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -14,6 +15,8 @@ func TestScanDelivery(t *testing.T) {
 	config := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
 	for name, run := range map[string]func(*testing.T, ringkv.Config){
 		"own writes": testScanYieldsLaterOwnWrites, "lost keys": testOnlyYieldedLostKeysAreWritable, "blocked keys": testOnlyYieldedBlockedKeysAreWritable,
+		"failed commit": testKeyOfAFailedCommitIsWritableOnceYielded, "outcomes": testOnlySavedWritesOutdateCollectedItems,
+		"two results": testOnlyAnotherValueOutdatesASecondResult,
 	} {
 		t.Run(name, func(t *testing.T) { run(t, config) })
 	}
@@ -82,4 +85,88 @@ func testOnlyYieldedBlockedKeysAreWritable(t *testing.T, config ringkv.Config) {
 	batch.Put(keys[0], nil)
 	batch.Put(keys[3], nil)
 	require.ErrorContains(t, zone.Commit(t.Context(), &batch), keys[3], "the error names the blocked key")
+}
+
+func testKeyOfAFailedCommitIsWritableOnceYielded(t *testing.T, config ringkv.Config) {
+	_, zone := startWriter(t, config, "ticking")
+	_, neighbor := startWriter(t, config, "ticking-neighbor")
+	keys := putKeys(t, zone, "{ticking}/", 6)
+	_, err := neighbor.AcquireGroup(t.Context(), keys, ringkv.Force())
+	require.NoError(t, err)
+	yieldedCount := 0
+	for item, err := range zone.Adopt(t.Context(), neighbor.Name(), neighbor.Epoch()) {
+		require.NoError(t, err)
+		requirePut(t, zone, item.Key, item.Key)
+		if yieldedCount++; yieldedCount < len(keys) {
+			var batch ringkv.Batch
+			batch.Put(keys[yieldedCount], []byte("outdated"))
+			batch.Send("{other}", nil)
+			require.ErrorIs(t, zone.Commit(t.Context(), &batch), ringkv.ErrNotOwner)
+		}
+	}
+	require.Equal(t, len(keys), yieldedCount)
+}
+
+func requireItemCount(t *testing.T, items iter.Seq2[ringkv.Item, error], expectedCount int) {
+	t.Helper()
+	itemCount := 0
+	for _, err := range items {
+		require.NoError(t, err)
+		itemCount++
+	}
+	require.Equal(t, expectedCount, itemCount)
+}
+
+func testOnlySavedWritesOutdateCollectedItems(t *testing.T, config ringkv.Config) {
+	_, zone := startWriter(t, config, "collecting")
+	keys := putKeys(t, zone, "{collected}/", 5)
+	delivery := client.GetTarget(zone).NewScanDelivery(true)
+	defer delivery.Close()
+	requireItemCount(t, delivery.Scan(t.Context(), "{collected}/", nil), len(keys))
+
+	zone.PutAsync(keys[0], nil, ringkv.IfAbsent())
+	var batch ringkv.Batch
+	batch.Put(keys[1], nil)
+	batch.Put(keys[2], nil, ringkv.IfAbsent())
+	zone.CommitAsync(&batch)
+	zone.PutAsync(keys[3], []byte("saved"))
+	require.True(t, delivery.MayBecomeOutdated(keys[3]))
+	requirePut(t, zone, keys[4], "saved before a refusal")
+	zone.PutAsync(keys[4], nil, ringkv.IfAbsent())
+	delivery.WaitForWrites()
+	for index, key := range keys {
+		require.Equal(t, index >= 3, delivery.IsOutdated(key), key)
+		require.Equal(t, index >= 3, delivery.MayBecomeOutdated(key), key)
+	}
+	require.ErrorIs(t, zone.Flush(t.Context()), ringkv.ErrExists)
+}
+
+func testOnlyAnotherValueOutdatesASecondResult(t *testing.T, config ringkv.Config) {
+	_, zone := startWriter(t, config, "twice")
+	keys := putKeys(t, zone, "{twice}/", 3)
+	takeKeys := func(name string, keys []string) *ringkv.Writer {
+		_, neighbor := startWriter(t, config, name)
+		_, err := neighbor.AcquireGroup(t.Context(), keys, ringkv.Force())
+		require.NoError(t, err)
+		return neighbor
+	}
+	neighbor := takeKeys("twice-first", keys)
+	earlier, later := client.GetTarget(zone).NewScanDelivery(true), client.GetTarget(zone).NewScanDelivery(true)
+	defer earlier.Close()
+	defer later.Close()
+	requireItemCount(t, earlier.Adopt(t.Context(), neighbor.Name(), neighbor.Epoch(), nil), len(keys))
+	neighbor = takeKeys("twice-second", keys[2:])
+	requirePut(t, neighbor, keys[2], "newer")
+	requireItemCount(t, later.Adopt(t.Context(), neighbor.Name(), neighbor.Epoch(), nil), 1)
+	requireItemCount(t, later.Scan(t.Context(), "{twice}/", nil), len(keys))
+
+	for _, key := range keys {
+		later.ConfirmKey(key)
+	}
+	zone.PutAsync(keys[1], []byte("newer"))
+	for index, key := range keys {
+		require.Equal(t, index > 0, earlier.MayBecomeOutdated(key), key)
+	}
+	earlier.ConfirmKey(keys[0])
+	requirePut(t, zone, keys[0], "writable")
 }

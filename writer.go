@@ -227,7 +227,7 @@ func (w *Writer) enqueueFuture(future *Future) error {
 		return err
 	}
 	for _, delivery := range w.scanDeliveries {
-		delivery.recordWrite(&future.operation)
+		delivery.recordWrite(future)
 	}
 	// Posting under the mutex orders the write before any later Flush or Cancel.
 	if w.submitted = append(w.submitted, future); len(w.submitted) == 1 {

@@ -307,7 +307,7 @@ func (s *keyScan) listIncompleteKeys() (keys []string) {
 // It does so only once: a write during the repetition comes from another goroutine, and is concurrent with the scan.
 func (s *keyScan) yieldFirstKey() error {
 	key, first := s.keys[0], s.window[0]
-	if s.delivery.setConfirmation(key, first.operation.NewConfirmation(first.result)); first != s.repeated && s.delivery.IsOutdated(key) {
+	if hasLaterWrite := s.delivery.recordAcquisition(first); hasLaterWrite && first != s.repeated {
 		s.cancelAcquisition(first)
 		s.repeated = s.startAcquisition(key)
 		s.window[0] = s.repeated

@@ -251,7 +251,8 @@ ringkv_status ringkv_release_with_options(ringkv_writer *writer, ringkv_bytes ke
 /* Takes a key that is absent, released or owned by this name; with is_forced, any key. The result is its newest item. */
 ringkv_status ringkv_acquire(ringkv_writer *writer, ringkv_bytes key, int32_t is_forced, ringkv_future **future);
 /* Acquires the keys under prefix that this name owns. The result has their items, in key order.
- * It omits the keys that you write while it runs. A lost key becomes writable when ringkv_get_result returns it. */
+ * It omits the keys that you write while it runs, unless those writes are refused.
+ * A lost key becomes writable when ringkv_get_result returns it. */
 ringkv_status ringkv_load_own_keys(ringkv_writer *writer, ringkv_bytes prefix, ringkv_future **future);
 /* Completes after every earlier write, with the first error among them. It omits a write if ringkv_wait has returned
  * its outcome, or the outcome of a flush that covered it. So the error of a future that was freed before that is repeated,

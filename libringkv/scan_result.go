@@ -17,7 +17,9 @@ import (
 
 // scanDelivery decides which lost or blocked keys of a scan become writable.
 type scanDelivery interface {
+	WaitForWrites()
 	IsOutdated(key string) bool
+	MayBecomeOutdated(key string) bool
 	ConfirmKey(key string)
 	Close()
 }
@@ -29,7 +31,8 @@ type scanResult struct {
 	keys     []string
 }
 
-// collectItems completes result with the items of sequence, also after an error. It omits the keys that the program has written meanwhile.
+// collectItems completes result with the items of sequence, also after an error. It omits each key for which
+// a write of the program may have been saved meanwhile. A refused write omits nothing.
 func (w *writer) collectItems(delivery scanDelivery, sequence iter.Seq2[ringkv.Item, error], result future, classify func(error) error) {
 	var (
 		items   []ringkv.Item
@@ -42,6 +45,7 @@ func (w *writer) collectItems(delivery scanDelivery, sequence iter.Seq2[ringkv.I
 	}
 	// A range that is late yields its keys last.
 	slices.SortFunc(items, func(a, b ringkv.Item) int { return strings.Compare(a.Key, b.Key) })
+	delivery.WaitForWrites()
 	collected := &scanResult{writer: w, delivery: delivery}
 	for index, item := range items {
 		if items[index].Value = nil; !delivery.IsOutdated(item.Key) {
@@ -66,7 +70,7 @@ func (r *scanResult) startOperation(_ C.bridge_operation, next request) {
 	}
 	var outdatedKeys []string
 	for _, key := range r.keys {
-		if r.delivery.IsOutdated(key) {
+		if r.delivery.MayBecomeOutdated(key) {
 			outdatedKeys = append(outdatedKeys, key)
 		} else {
 			r.delivery.ConfirmKey(key)

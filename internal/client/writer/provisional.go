@@ -22,6 +22,18 @@ func (o *Operation) NewConfirmation(result Result) *Operation {
 	if !result.NeedsConfirmation {
 		return nil
 	}
-	value := ownership.DeliveredValue{Length: result.Acquired.ValueLength, Checksum: result.Acquired.Checksum}
-	return &Operation{Kind: KindResume, Key: o.Key, confirmed: &provisionalRead{o.sequence, value}}
+	return &Operation{Kind: KindResume, Key: o.Key, confirmed: &provisionalRead{o.sequence, result.GetDeliveredValue()}}
+}
+
+// GetDeliveredValue identifies the value of r, the result of a successful acquisition.
+func (r Result) GetDeliveredValue() ownership.DeliveredValue {
+	return ownership.DeliveredValue{Length: r.Acquired.ValueLength, Checksum: r.Acquired.Checksum}
+}
+
+// GetConfirmedValue returns the value that the application has got, if o is a result of NewConfirmation.
+func (o *Operation) GetConfirmedValue() (value ownership.DeliveredValue, isConfirmation bool) {
+	if o.confirmed == nil {
+		return value, false
+	}
+	return o.confirmed.value, true
 }

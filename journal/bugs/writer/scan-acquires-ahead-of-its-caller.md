@@ -18,7 +18,7 @@ The `ErrOutcomeUnknown` of a scan that may have ended a loss is deleted.
 |---|---|
 | Go | When the sequence yields it |
 | The agent | When a reply lists it, on a connection whose input has not ended. A key that `MATCH` filters, or whose `RKV.ADOPT` fails, stays lost |
-| C and C# | At the first `ringkv_get_result`, which takes its place in the queue of requests. The result omits a key that the program wrote while the call ran. One that it wrote after the completion is blocked, since its item can no longer be omitted |
+| C and C# | At the first `ringkv_get_result`, which takes its place in the queue of requests. The result omits a key that the program [may have saved](scan-misjudges-later-writes.md) while the call ran. One that it wrote after the completion is blocked, since its item can no longer be omitted |
 | `Acquire` | When it succeeds. An acquisition of a lost key whose outcome is unknown had the same fault, and now blocks the key in that writer |
 
 **Rejected on paper.** A block in the writer's memory alone ends with the agent, whose clients outlive it. Acquiring each lost key at its turn takes several round trips for each in sequence.
