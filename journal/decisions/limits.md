@@ -50,19 +50,19 @@ All 17 are limits. Six proofs needed a further premise, the merge was refused, a
 | Two of three restart beside a dead one | Limit, with a further premise. Two intact disks equal two restored ones. With at most one restored disk the pair could go on, but P7 has no such bound, and snapshots are usually restored together | `TestTwoReplicasOfThreeThatRestartTogetherWaitForTheThirdOrForRecover` |
 | Two excluded replicas of 5 return beside two hung disks | **Stays a bug.** The proof for a second failed replica needs partners that hear nothing. These run and answer, and a group of 3 [uses such an answer](../bugs/controller/exclusion-beside-stalled-disk.md). That its rule fails for 5 does not show that every rule does | `TestExcludedReplicasOfFiveReturnBesideTwoStalledDisks` |
 
-## A Force of unknown outcome can follow the owner's later writes
+## A cancelled Force can follow the owner's later writes
 
 Three promises cannot all hold, on a network whose delay has no known bound and with no synchronized clocks:
 
-1. A call returns when its context ends.
+1. A call returns when it is cancelled, at a time that it could not know before.
 2. A `Force` prevails over an owner that writes more often than the acquirer's round trip, and that owner does not wait for the round trip.
 3. After the call has returned, it takes no effect that follows a later write of the owner.
 
 By 2, some request R of the acquirer must take the key although the owner has saved writes since R was sent, with no further answer from the acquirer: the owner would either wait for that answer, or write again before it arrives.
-Take two runs in which R travels equally long, and the owner writes meanwhile. In the first, the context ends just after R was sent, and by 1 the call returns. In the second it does not end.
+Take two runs in which R travels equally long, and the owner writes meanwhile. In the first, the call is cancelled just after R was sent, and by 1 it returns. In the second it is not.
 Any cancellation can arrive after R, so the nodes see the same messages in both runs until R takes effect. It does in the second, and so in the first, against 3.
 
-A deadline in R on the node's clock would close only the case of a known deadline, and only if the call returned after the latest time at which that clock can reach it. It does nothing for a cancelled context or a crashed caller.
+The proof covers a cancellation and a crashed caller. The proposal also claimed a context's deadline, and the reviewer, a model, rejected that: a deadline could travel in R, on the node's clock. That case is a [known issue](../bugs/writer/force-takes-a-key-after-its-deadline.md).
 Promise 3 yields because the late acquisition keeps every write of the owner, who gets `ErrNotOwner` as after any `Force`. Only a contended call sends such a request.
 
 ### The archive

@@ -1,6 +1,6 @@
 # A forced acquisition takes a key after its deadline (open)
 
-**Found by** the reviewer, a model, in the proof of a proposed [limit](../../decisions/limits.md#a-force-of-unknown-outcome-can-follow-the-owners-later-writes). The writer tester, a model, had shown the behavior on real processes.
+**Found by** the reviewer, a model, in the proof of a proposed [limit](../../decisions/limits.md#a-cancelled-force-can-follow-the-owners-later-writes). The writer tester, a model, had shown the behavior on real processes.
 
 **How it shows.** A contended `Force` returns `ErrOutcomeUnknown` at its context's deadline. The owner saves further writes, and then loses the key to the request that was still in the network. Its writes are kept.
 
