@@ -5,6 +5,7 @@ import (
 	"sort"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/helmsgate/ringkv"
@@ -70,18 +71,10 @@ func (c *keyChecker) findLastSaved(deadline time.Duration) *write {
 	return nil
 }
 
-// canCountAsFormerOwner reports whether the name of w has written the key before its end, or so many names that the list of former owners can have overflowed.
-func (c *keyChecker) canCountAsFormerOwner(w *write) bool {
-	names := map[string]bool{}
-	return c.findLastWrite(w.End, func(other *write) bool {
-		names[other.Session.Name] = true
-		return other.Session.Name == w.Session.Name || len(names) > maxListedLosers
-	}) != nil
-}
-
 // checkRefusals checks that a key that is the name's own, or is absent and was never the name's, is not refused.
 // The refusal of a commit or an AcquireGroup counts only for the key that its error names.
 func (c *keyChecker) checkRefusals() {
+	getLosses := sync.OnceValue(c.findPossibleLosses)
 	for _, w := range c.writes {
 		mayBeForOtherKey := (w.CommitID != 0 || w.isAcquire()) && !strings.Contains(w.Error, strconv.Quote(w.Key))
 		if !w.IsNotOwner || mayBeForOtherKey || c.history.writers.canBeFenced(w.Session, w.End) {
@@ -97,7 +90,7 @@ func (c *keyChecker) checkRefusals() {
 		var lastState state
 		isExplained := false
 		if last := c.findLastSaved(w.Start); last != nil {
-			canBeFormerOwner := last.Session.Name != w.Session.Name && c.canCountAsFormerOwner(w)
+			canBeFormerOwner := last.Session.Name != w.Session.Name && getLosses().canCountAsFormerOwner(w)
 			lastState, isExplained = getState(last), canBeFormerOwner || last.Kind != kindDelete && canRefuse(last)
 		}
 		if !isExplained && !c.hasLaterWrite(lastState, w.End, canRefuse) {
