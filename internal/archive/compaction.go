@@ -134,7 +134,7 @@ func (a *Archive) writeRun(ctx context.Context, run manifest, inputs runSet) err
 	writers, partFiles := make([]*FileWriter, partCount), make([][]File, partCount)
 	filter := allTombstones
 	if run.Level == baseLevel {
-		filter = noTombstones
+		filter = retainedTombstonesWithTTL
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	for index := range writers {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/archive/datafile"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -54,17 +55,25 @@ const (
 	allTombstones tombstoneFilter = iota
 	// retainedTombstones have former owners, and may be younger than record.MinTombstoneRetention.
 	retainedTombstones
+	// retainedTombstonesWithTTL have their remaining retention as Entry.TTL. Without it, each base would restart their retention.
+	retainedTombstonesWithTTL
 	noTombstones
 )
 
 // scan yields the newest entry of each selected key.
 func (s runSet) scan(ctx context.Context, selection Selection, filter tombstoneFilter) iter.Seq2[Entry, error] {
-	var inputs []datafile.Input
+	var (
+		inputs       []datafile.Input
+		tombstoneTTL time.Duration
+	)
+	isRetainedOnly := filter == retainedTombstones || filter == retainedTombstonesWithTTL
+	if isRetainedOnly {
+		tombstoneTTL = record.MinTombstoneRetention
+	}
 	source := prefetchedBucket{s.archive.bucket, downloads{}}
 	for _, run := range s.runs {
 		if maps.Copy(source.downloads, run.downloads); len(run.Files) > 0 {
-			age := s.getCut().Age - run.Cut.Age
-			inputs = append(inputs, datafile.Input{Files: run.Files, Age: age, IsPastRetention: filter == retainedTombstones && age > record.MinTombstoneRetention})
+			inputs = append(inputs, datafile.Input{Files: run.Files, Age: s.getCut().Age - run.Cut.Age, TombstoneTTL: tombstoneTTL})
 		}
 	}
 	return func(yield func(Entry, error) bool) {
@@ -72,7 +81,10 @@ func (s runSet) scan(ctx context.Context, selection Selection, filter tombstoneF
 			if errors.Is(err, ErrDamaged) {
 				err = s.explainDamage(ctx, err)
 			}
-			isSelected := !entry.IsTombstone() || filter == allTombstones || filter == retainedTombstones && !entry.Lineage.IsZero()
+			isSelected := !entry.IsTombstone() || filter == allTombstones || isRetainedOnly && !entry.Lineage.IsZero() && entry.TTL > time.Nanosecond
+			if entry.IsTombstone() && filter != retainedTombstonesWithTTL {
+				entry.TTL = 0
+			}
 			if (err != nil || isSelected) && !yield(entry, err) {
 				return
 			}

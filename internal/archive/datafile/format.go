@@ -30,7 +30,7 @@ type Entry struct {
 	// Owner is the record's. An adoption may have given the key to another name.
 	Owner                  record.Writer
 	IsDeleted, IsEphemeral bool
-	// TTL is what remained at the cut, or zero for none.
+	// TTL is what remained at the cut, or zero for none. In a tombstone of a base it is the remaining retention.
 	TTL time.Duration
 	// Checksum is copied from the record in the cluster. It covers the record's stored bytes, not Value.
 	Checksum uint32

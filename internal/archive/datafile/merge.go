@@ -30,8 +30,8 @@ type Input struct {
 	Files []File
 	// Age is subtracted from each TTL.
 	Age time.Duration
-	// IsPastRetention clears the lineage of each tombstone.
-	IsPastRetention bool
+	// TombstoneTTL is the TTL, before Age is subtracted, of each tombstone that stores none.
+	TombstoneTTL time.Duration
 }
 
 // Selection limits a merge. Its zero value selects everything.
@@ -165,11 +165,11 @@ func Merge(ctx context.Context, source bucket.Bucket, inputs []Input, selection 
 		for last := (wire.ScanPosition{Slot: ring.SlotCount}); err == nil && len(cursors) > 0; {
 			cursor := cursors[0]
 			if entry := cursor.entry; cursor.position != last && (selection.IsOwnerSelected == nil || selection.IsOwnerSelected(entry.Owner)) {
+				if entry.IsTombstone() && entry.TTL == 0 {
+					entry.TTL = cursor.TombstoneTTL
+				}
 				if entry.TTL > 0 {
 					entry.TTL = max(entry.TTL-cursor.Age, time.Nanosecond)
-				}
-				if cursor.IsPastRetention && entry.IsTombstone() {
-					entry.Lineage = record.Lineage{}
 				}
 				if !selection.OmitsValues && !entry.IsDeleted {
 					if entry.Value, err = cursor.reader.readValue(ctx); err != nil {
