@@ -154,19 +154,25 @@ func writeWhetherChanged(reply *resp.Buffer, _ *keyState, decided change) {
 	reply.WriteFlag(decided.kind != changeNothing)
 }
 
-// changeIfFound returns a decision that gives an existing key kind and ttl, with its present value.
-func changeIfFound(kind changeKind, ttl time.Duration) func(*ringkv.Item) (change, error) {
+// decideDelete deletes an absent key too. The tombstone of an unowned one keeps an earlier write of unknown outcome from being applied later.
+func decideDelete(*ringkv.Item) (change, error) { return change{kind: changeDelete}, nil }
+
+// deleteCommand replies whether its key had a value.
+var deleteCommand = update{decide: decideDelete, writeReply: func(reply *resp.Buffer, found *keyState, _ change) { reply.WriteFlag(found.Found) }}
+
+// setDeadlineIfFound returns a decision that gives an existing key ttl, with its present value.
+func setDeadlineIfFound(ttl time.Duration) func(*ringkv.Item) (change, error) {
 	return func(current *ringkv.Item) (change, error) {
 		if !current.Found {
 			return change{}, nil
 		}
-		return change{kind: kind, value: current.Value, ttl: ttl}, nil
+		return change{kind: changeDeadline, value: current.Value, ttl: ttl}, nil
 	}
 }
 
 func (c *connection) runGetAndDelete([][]byte) error {
 	return c.runUpdate(update{
-		decide:     changeIfFound(changeDelete, 0),
+		decide:     decideDelete,
 		writeReply: func(reply *resp.Buffer, found *keyState, _ change) { reply.WriteValue(&found.Item) },
 	})
 }
@@ -226,15 +232,15 @@ func newExpireCommand(unit time.Duration) func(*connection, [][]byte) error {
 		case count > int64(ringkv.MaxTTL/unit):
 			return fmt.Errorf("invalid expire time: a TTL is at most %v", ringkv.MaxTTL)
 		case count <= 0:
-			return c.runUpdate(update{decide: changeIfFound(changeDelete, 0), writeReply: writeWhetherChanged})
+			return c.runUpdate(deleteCommand)
 		}
-		return c.runUpdate(update{decide: changeIfFound(changeDeadline, time.Duration(count)*unit), writeReply: writeWhetherChanged})
+		return c.runUpdate(update{decide: setDeadlineIfFound(time.Duration(count)*unit), writeReply: writeWhetherChanged})
 	}
 }
 
 func (c *connection) runPersist([][]byte) error {
 	return c.runUpdate(update{
-		decide:     changeIfFound(changeDeadline, 0),
+		decide:     setDeadlineIfFound(0),
 		writeReply: func(reply *resp.Buffer, found *keyState, _ change) { reply.WriteFlag(found.hasTTL) },
 	})
 }

@@ -187,7 +187,8 @@ func (c *connection) updateOwnedKey(key string, command update) (found keyState,
 			}
 		}
 		decided, err := command.decide(&found.Item)
-		if err != nil || decided.kind == changeNothing {
+		// The name's later writes of an owned key follow its earlier ones, so an absent key needs no tombstone.
+		if err != nil || decided.kind == changeNothing || decided.kind == changeDelete && !found.Found {
 			return found, err
 		}
 		var options []ringkv.PutOption

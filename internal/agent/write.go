@@ -65,7 +65,7 @@ func (c *connection) startWrite(pending *pipeline.Pending, submit func(*ringkv.W
 
 func (c *connection) runDelete([][]byte) error {
 	if len(c.keys) == 1 && c.server.isUnowned(c.keys[0]) {
-		return c.runUpdate(update{decide: changeIfFound(changeDelete, 0), writeReply: writeWhetherChanged})
+		return c.runUpdate(deleteCommand)
 	}
 	batchSize := max(int(c.server.budget.GetShare(budget.Writes).GetMaxBytes()/bytesPerBatchedDelete), pipeline.MaxPendingReplies)
 	if len(c.keys) > batchSize || slices.ContainsFunc(c.keys, c.server.isUnowned) {
@@ -160,7 +160,7 @@ func (c *connection) deleteUnownedKeys(progress *deletion) {
 		var group sync.WaitGroup
 		for index, key := range c.keys {
 			group.Go(func() {
-				found[index], errs[index] = c.server.updateUnownedKey(ctx, key, changeIfFound(changeDelete, 0))
+				found[index], errs[index] = c.server.updateUnownedKey(ctx, key, decideDelete)
 			})
 		}
 		group.Wait()
