@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
+
+	"github.com/helmsgate/ringkv/internal/client/writer"
 )
 
 // This file has what the agent and the C library need of messages beyond the public methods.
@@ -73,6 +76,15 @@ func (a writerAccess) FilterUnsettled(addresses []string) []string {
 func (a writerAccess) IsBlocked(key string) (isBlocked bool) {
 	a.writer.client.loop.Call(func() { isBlocked = a.writer.core.IsBlocked(key) })
 	return isBlocked
+}
+
+// DropBlockedKeys is DropKey for each yielded key that is blocked. A later block follows the scan's acquisition, so ConfirmKey does not end it.
+func (d *scanDelivery) DropBlockedKeys() {
+	if w := d.writer; len(d.confirmations) > 0 {
+		w.client.loop.Call(func() {
+			maps.DeleteFunc(d.confirmations, func(key string, _ *writer.Operation) bool { return w.core.IsBlocked(key) })
+		})
+	}
 }
 
 // IsMessagePending reports whether address is subscribed, and has a pending message with id, or one that has expired since its delivery.

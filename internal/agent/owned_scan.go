@@ -34,15 +34,18 @@ type scanSource struct {
 	keyPrefixes string
 }
 
-// keyDelivery decides which lost or blocked keys of a scan become writable.
+// keyDelivery decides which lost keys of a scan become writable.
 type keyDelivery interface {
+	DropBlockedKeys()
 	ConfirmKey(key string)
 	DropKey(key string)
 	Close()
 }
 
 // confirmKeys precedes a reply that lists keys. If the connection's input has ended, its client may have timed out, and the keys stay lost.
+// A blocked key always stays blocked, since the reply has no value to replace the client's state of it.
 func (c *connection) confirmKeys(delivery keyDelivery, keys []string) {
+	delivery.DropBlockedKeys()
 	settleKey := delivery.ConfirmKey
 	if c.input.HasEnded() {
 		settleKey = delivery.DropKey

@@ -57,4 +57,5 @@ type emptyDelivery struct{}
 
 func (emptyDelivery) ConfirmKey(string) {}
 func (emptyDelivery) DropKey(string)    {}
+func (emptyDelivery) DropBlockedKeys()  {}
 func (emptyDelivery) Close()            {}
