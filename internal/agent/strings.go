@@ -234,7 +234,7 @@ func newExpireCommand(unit time.Duration) func(*connection, [][]byte) error {
 		case count <= 0:
 			return c.runUpdate(deleteCommand)
 		}
-		return c.runUpdate(update{decide: setDeadlineIfFound(time.Duration(count)*unit), writeReply: writeWhetherChanged})
+		return c.runUpdate(update{decide: setDeadlineIfFound(time.Duration(count) * unit), writeReply: writeWhetherChanged})
 	}
 }
 
