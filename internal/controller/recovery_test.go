@@ -30,6 +30,11 @@ func (c *testCluster) planRecovery(acceptsDataLoss bool, cutOff ...*testNode) wi
 			request.Lost = append(request.Lost, wire.LostDisk{Node: member.ID, DiskID: member.DiskID})
 		}
 	}
+	if acceptsDataLoss {
+		for _, node := range survivors {
+			request.ComparedDiskIDs = append(request.ComparedDiskIDs, node.disk.id)
+		}
+	}
 	isIntact := func(id ring.NodeID) bool { return !placement.IsLost(newest, request.Lost, id) }
 	for _, current := range newest.Ranges {
 		if source := (wire.RangeSource{Epoch: current.Epoch}); acceptsDataLoss && placement.HasLostQuorum(&current, isIntact) {

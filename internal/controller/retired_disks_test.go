@@ -276,6 +276,14 @@ func TestLostDirectoryWithANewDiskIDIsNeverAdmitted(t *testing.T) {
 			lost.address, lost.joinAddresses = "moved:1", []string{survivor.address}
 			lost.startCorrupted()
 		},
+		"starts after the comparison": func(c *testCluster, survivor, lost *testNode) {
+			command := c.planRecovery(true)
+			lost.startCorrupted()
+			c.requireDone(survivor, command)
+			lost.crash()
+			c.requireDone(survivor, newResumeCommand(survivor))
+			lost.start()
+		},
 		"runs during a second recovery": func(c *testCluster, survivor, lost *testNode) {
 			c.requireDone(survivor, c.planRecovery(true))
 			lost.startCorrupted()

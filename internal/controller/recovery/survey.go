@@ -47,8 +47,9 @@ func newSurvey(request *wire.RecoveryRequest, own *ring.Ring, results []rpc.Insp
 	}
 	for _, result := range results {
 		isSource := slices.ContainsFunc(request.Sources, func(source wire.RangeSource) bool { return source.DiskID == result.Reply.DiskID })
-		// A directory that the ring had already given up keeps its data, also under a new disk ID.
-		isNew := result.Reply.IsNewDisk && !strings.HasSuffix(result.Reply.Wait, RetiredReason) &&
+		isCompared := len(request.ComparedDiskIDs) == 0 || slices.Contains(request.ComparedDiskIDs, result.Reply.DiskID)
+		// A directory that the command has not compared, or that the ring had already given up, keeps its data, also under a new disk ID.
+		isNew := result.Reply.IsNewDisk && isCompared && !strings.HasSuffix(result.Reply.Wait, RetiredReason) &&
 			(result.Reply.AdmittedDiskID == 0 || s.ring.FindNodeByDisk(result.Reply.AdmittedDiskID) != nil)
 		if member := s.ring.FindNodeByAddress(result.Reply.Address); member != nil && s.survivors[member.ID].Reply == nil &&
 			(isNew || isSource) && s.ring.FindNodeByDisk(result.Reply.DiskID) == nil {

@@ -149,6 +149,9 @@ func (o *Operator) chooseSources(ctx context.Context, survey *admin.DiskSurvey, 
 		return nil, wire.RecoveryResult{}, err
 	}
 	request.AcceptsDataLoss, request.Sources = true, ListSources(plans)
+	for _, survivor := range inputs.Survivors {
+		request.ComparedDiskIDs = append(request.ComparedDiskIDs, survivor.DiskID)
+	}
 	dryRun := *request
 	dryRun.IsDryRun = true
 	result, err := o.sendRequest(ctx, dryRun)

@@ -33,6 +33,9 @@ type RecoveryRequest struct {
 	AcceptsDataLoss bool `json:",omitempty"`
 	// Sources must have each range that has lost its quorum.
 	Sources []RangeSource `json:",omitempty"`
+	// ComparedDiskIDs has the disks from which the Sources were chosen. No other disk that the ring lacks is admitted, since that would erase it.
+	// A command of release 0.5 leaves it empty, which allows any.
+	ComparedDiskIDs []uint64 `json:",omitempty"`
 	// HasWithheldKeys is copied to ring.Recovery.HasWithheldKeys.
 	HasWithheldKeys bool `json:",omitempty"`
 	// IsDryRun changes nothing, and gets the result or the refusal of the request.

@@ -37,6 +37,11 @@ func (c *cluster) planRecovery(lostAddresses []string, acceptsDataLoss bool) *wi
 			request.Lost = append(request.Lost, wire.LostDisk{Node: member.ID, DiskID: member.DiskID})
 		}
 	}
+	if acceptsDataLoss {
+		for _, m := range c.listMachines((*machine).isRunning) {
+			request.ComparedDiskIDs = append(request.ComparedDiskIDs, m.node.GetReport().DiskID)
+		}
+	}
 	isIntact := func(id ring.NodeID) bool { return !placement.IsLost(newest, request.Lost, id) }
 	for _, current := range newest.Ranges {
 		if acceptsDataLoss && placement.HasLostQuorum(&current, isIntact) {
@@ -98,12 +103,13 @@ func (c *cluster) replaceRetiredDisks() {
 	}
 }
 
-// hasOutdatedDiskOfLostMember reports whether a recovery has given up the member at the address of m, and m has a ring of an earlier incarnation, or has taken a new disk ID.
+// hasOutdatedDiskOfLostMember reports whether a recovery has given up the member at the address of m, and m has a ring of an earlier incarnation, or a used directory with a new disk ID.
 // For example, m was restored to a directory whose disk ID the ring had already replaced, so that the recovery named another.
 func (c *cluster) hasOutdatedDiskOfLostMember(m *machine) bool {
 	member, own := c.ring.FindNodeByAddress(m.advertisedAddress), m.node.GetRing()
-	return member != nil && member.DiskID == ring.RetiredDiskID &&
-		(own != nil && own.Incarnation < c.ring.Incarnation || m.node.GetController().GetAdmittedDiskID() != m.node.GetReport().DiskID)
+	admittedDiskID, report := m.node.GetController().GetAdmittedDiskID(), m.node.GetReport()
+	hasNewDiskID := admittedDiskID != report.DiskID && (admittedDiskID != 0 || report.StoredBytes > 0)
+	return member != nil && member.DiskID == ring.RetiredDiskID && (own != nil && own.Incarnation < c.ring.Incarnation || hasNewDiskID)
 }
 
 // checkEarlierEpochs follows the end of a hold without --any-epoch. No writer of earlier may write or look alive, and none that
