@@ -26,12 +26,17 @@ func IsRetiredSender(current *placement.Placement, heartbeat *wire.Heartbeat) bo
 	case heartbeat.Report.StoredBytes == 0:
 		return false
 	}
-	// Only an admitted directory has keys, so corruption has taken the admission. It may have taken the ring too, and then only the address is left.
+	// Only an admitted directory has keys, so corruption has taken the admission. It may have taken the ring too, and then only the address is left,
+	// and the part of the disk ID that identifies the directory.
 	member := current.Ring.FindNodeByAddress(heartbeat.Address)
 	wasLost := slices.ContainsFunc(current.RetiredDisks, func(retired placement.RetiredDisk) bool {
 		return ring.IsSameAddress(retired.Address, heartbeat.Address)
 	})
-	return member != nil && member.DiskID == ring.RetiredDiskID || current.Ring.Recovery.ID != 0 && isEarlier && (member == nil || wasLost)
+	isReplaced := current.Ring.Recovery.ID != 0 && isEarlier
+	if member == nil {
+		return wasLost || isReplaced
+	}
+	return member.DiskID == ring.RetiredDiskID || wasLost && isReplaced && !ring.IsSameDirectory(member.DiskID, heartbeat.Report.DiskID)
 }
 
 // HasReplaced reports whether current belongs to a later incarnation than ringVersion, and is no longer held.

@@ -8,6 +8,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 func TestDirectoryThatHasLostItsAdmissionIsRetiredOnlyIfItHasKeys(t *testing.T) {
@@ -18,6 +19,9 @@ func TestDirectoryThatHasLostItsAdmissionIsRetiredOnlyIfItHasKeys(t *testing.T) 
 	require.True(t, isRetired("c:1", 0, 1))
 	require.False(t, isRetired("c:1", 0, 0), "an empty directory")
 	require.False(t, isRetired("b:1", 0, 1), "a member that was not given up")
+	current.RetiredDisks = []placement.RetiredDisk{{DiskID: 5, Address: "left:1"}}
+	require.True(t, isRetired("left:1", 0, 1), "a node that has left after a lossless recovery")
+	require.False(t, isRetired("left:1", 0, 0), "an empty directory")
 
 	current.Ring.Recovery.ID, current.IncarnationVersion = 1, 100
 	require.True(t, isRetired("moved:1", 99, 1))
@@ -26,4 +30,23 @@ func TestDirectoryThatHasLostItsAdmissionIsRetiredOnlyIfItHasKeys(t *testing.T) 
 	current.RetiredDisks = []placement.RetiredDisk{{DiskID: 7, Address: "b:1"}}
 	require.True(t, isRetired("b:1", 0, 1))
 	require.False(t, isRetired("b:1", 100, 1), "a member of the present incarnation")
+}
+
+// isRetiredAtLostAddress judges a directory with keys, but no admission and no ring, at an address that a lossy recovery once gave up.
+func isRetiredAtLostAddress(memberDiskID, senderDiskID uint64) bool {
+	current := placement.NewInitial(1, []ring.Node{{Address: "a:1", DiskID: memberDiskID}, {Address: "b:1", DiskID: 3}, {Address: "c:1", DiskID: 5}})
+	current.Ring.Recovery.ID, current.IncarnationVersion, current.RetiredDisks = 1, 100, []placement.RetiredDisk{{DiskID: 7, Address: "a:1"}}
+	return IsRetiredSender(current, &wire.Heartbeat{Address: "a:1", Report: wire.NodeReport{DiskID: senderDiskID, StoredBytes: 1}})
+}
+
+func TestMemberThatHasLostItsAdmissionIsKnownByItsDirectory(t *testing.T) {
+	memberDiskID := ring.NewDiskID(100, 1<<40)
+	require.False(t, isRetiredAtLostAddress(memberDiskID, ring.NewDiskID(100, 1<<50)))
+	require.True(t, isRetiredAtLostAddress(memberDiskID, ring.NewDiskID(200, 1<<50)), "another directory")
+}
+
+func TestMemberWithADiskIDOfTheLastReleaseIsKnownByItsDirectory(t *testing.T) {
+	const randomDiskID = 0x9e3779b97f4a7c15
+	isRetired := isRetiredAtLostAddress(randomDiskID, ring.NewDiskID(100, 1<<50))
+	knownissue.Expect(t, "counts as given up", func(t require.TestingT) { require.False(t, isRetired, "the member counts as given up") })
 }
