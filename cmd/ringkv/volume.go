@@ -18,7 +18,15 @@ import (
 type volumeRecord struct {
 	DataDirectory string `json:"data_dir"`
 	MountPoint    string `json:"mount_point"`
+	VolumeID      string `json:"volume_id"`
 	ClusterID     uint64 `json:"cluster_id,string"`
+}
+
+// isMounted reports whether r.MountPoint has the recorded volume, and not a plain directory or another volume.
+func (r *volumeRecord) isMounted() bool {
+	mountPoint, _ := vfs.FindMountPoint(r.MountPoint)
+	volumeID, err := vfs.GetVolumeID(r.MountPoint)
+	return err == nil && mountPoint == r.MountPoint && volumeID == r.VolumeID
 }
 
 // trackVolume sets config.ClusterID if the recorded volume of config.DataDirectory is not mounted, so that init refuses the node.
@@ -36,13 +44,11 @@ func trackVolume(config *server.Config, stateHome string) error {
 	stored, err := loadVolumeRecord(path)
 	if err != nil {
 		config.Logger.Warn("cannot tell whether the data directory's volume is mounted: set --cluster-id", "error", err)
-	} else if stored != nil {
-		if mountPoint, _ := vfs.FindMountPoint(stored.MountPoint); mountPoint != stored.MountPoint {
-			config.Logger.Warn("the data directory's volume is not mounted, so the node joins only its cluster: mount it and restart, or else delete the record",
-				"mount_point", stored.MountPoint, "cluster_id", stored.ClusterID, "record", path)
-			config.ClusterID = stored.ClusterID
-			return nil
-		}
+	} else if stored != nil && !stored.isMounted() {
+		config.Logger.Warn("the data directory's volume is not mounted, so the node joins only its cluster: mount it and restart, or else delete the record",
+			"mount_point", stored.MountPoint, "cluster_id", stored.ClusterID, "record", path)
+		config.ClusterID = stored.ClusterID
+		return nil
 	}
 	logger := config.Logger
 	config.OnCluster = func(clusterID uint64) {
@@ -74,7 +80,11 @@ func storeVolumeRecord(path, directory string, clusterID uint64) error {
 	if err != nil || mountPoint == filepath.Dir(mountPoint) {
 		return err
 	}
-	encoded, err := json.Marshal(volumeRecord{DataDirectory: directory, MountPoint: mountPoint, ClusterID: clusterID})
+	volumeID, err := vfs.GetVolumeID(mountPoint)
+	if err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(volumeRecord{DataDirectory: directory, MountPoint: mountPoint, VolumeID: volumeID, ClusterID: clusterID})
 	if err == nil {
 		err = (vfs.OS{}).MakeDirectory(filepath.Dir(path))
 	}

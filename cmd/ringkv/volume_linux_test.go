@@ -49,9 +49,14 @@ func TestInitRefusesNodesWhoseVolumesAreNotMounted(t *testing.T) {
 	stored, err := loadVolumeRecord(paths[0])
 	require.NoError(t, err)
 	require.Equal(t, "/dev/shm", stored.MountPoint)
-	stored.MountPoint = t.TempDir()
-	encoded, err := json.Marshal(stored)
+	plainDirectory, otherVolume := *stored, *stored
+	plainDirectory.MountPoint = t.TempDir()
+	otherVolume.VolumeID, err = vfs.GetVolumeID(plainDirectory.MountPoint)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(paths[0], encoded, 0o600))
-	runInitOnEmptyDirectories().requireFailure(fmt.Sprint("expects it in cluster ", stored.ClusterID))
+	for _, changed := range []volumeRecord{plainDirectory, otherVolume} {
+		encoded, err := json.Marshal(changed)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(paths[0], encoded, 0o600))
+		runInitOnEmptyDirectories().requireFailure(fmt.Sprint("expects it in cluster ", stored.ClusterID))
+	}
 }

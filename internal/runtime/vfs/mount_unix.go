@@ -8,7 +8,7 @@ import (
 	"syscall"
 )
 
-// FindMountPoint returns the highest ancestor of path, or path itself, that is on the file system of path. path is absolute, and exists.
+// FindMountPoint returns the root of the mount that has path, which may be path itself. path is absolute, and exists.
 func FindMountPoint(path string) (string, error) {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
@@ -23,7 +23,7 @@ func FindMountPoint(path string) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		if parentInfo.Sys().(*syscall.Stat_t).Dev != info.Sys().(*syscall.Stat_t).Dev {
+		if isMountRoot(path) || parentInfo.Sys().(*syscall.Stat_t).Dev != info.Sys().(*syscall.Stat_t).Dev {
 			break
 		}
 	}

@@ -6,3 +6,6 @@ import "path/filepath"
 func FindMountPoint(path string) (string, error) {
 	return filepath.VolumeName(path) + string(filepath.Separator), nil
 }
+
+// GetVolumeID returns "": only Linux tells two volumes at one mount point apart.
+func GetVolumeID(string) (string, error) { return "", nil }
