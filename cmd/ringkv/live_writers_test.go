@@ -117,10 +117,28 @@ func TestCommandsRefuseALeasedWriterThatNoNodeLists(t *testing.T) {
 	c.run("delete", "--prefix", "player/").requireFailure("live writer")
 	c.run("delete", "--prefix", "player/zone-2").requireFailure("live writer")
 	c.run("import", path).requireFailure("a live process holds")
+	c.run("writer", "retire", "zone-1").requireFailure("--force")
 	require.NotContains(t, c.run("writer", "list").requireSuccess(), "idle")
 	require.Equal(t, expected, c.readAll())
 
 	c.run("relay", "--listen", addresses[0]).waitForLog("relay started")
 	c.run("put", "--force", "--writer", "zone-1", "player/zone-1", "edited").requireSuccess()
 	_ = client.Close() // zone-1 is fenced.
+}
+
+func TestRetirementOfAConnectedWriterNeedsForce(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, "")
+	zone := c.openWriter("zone")
+	_, err := zone.Put(t.Context(), "player", []byte("first"))
+	require.NoError(t, err)
+	c.run("writer", "retire", "zone").requireFailure("a live process holds")
+	_, err = zone.Put(t.Context(), "player", []byte("second"))
+	require.NoError(t, err)
+
+	require.Contains(t, c.run("writer", "retire", "--force", "zone").requireSuccess(), "released 1 keys")
+	// The fenced process is still connected.
+	require.Contains(t, c.run("writer", "retire", "zone").requireSuccess(), "released 0 keys")
+	_, err = zone.Put(t.Context(), "player", []byte("third"))
+	require.ErrorIs(t, err, ringkv.ErrFenced)
 }

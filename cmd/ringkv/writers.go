@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -107,15 +108,27 @@ func newWriterRetireCommand() *cobra.Command {
 		Use:   "retire NAME",
 		Short: "Fence a writer name permanently and release its keys",
 		Long: `Fence a writer name permanently, deliver its outbox, and release its keys with their values,
-so that any writer can acquire them. Repeat the command if it was interrupted.`,
+so that any writer can acquire them. The name of a running writer needs --force.
+Repeat the command if it was interrupted.`,
 		Args: requireArguments(1, 1),
 	}
 	cluster := newClusterFlags(command, 10*time.Minute, "the command")
+	isForced := command.Flags().Bool("force", false, "retire the name even if its writer runs")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
 			if err := client.DiscoverNodes(ctx); err != nil {
 				return err
 			}
+			if !*isForced {
+				if err := client.CheckRetirement(ctx, arguments[0]); errors.Is(err, admin.ErrNameHeld) {
+					return fmt.Errorf("%w: stop it, or pass --force to fence it permanently", err)
+				} else if err != nil {
+					return err
+				}
+			}
+			// The check may have waited past the deadline of ctx.
+			ctx, cancel := cluster.withTimeout(command.Context())
+			defer cancel()
 			releasedCount, err := client.RetireWriter(ctx, arguments[0])
 			if err == nil {
 				fmt.Fprintf(stdout, "retired writer %q and released %d keys\n", arguments[0], releasedCount)

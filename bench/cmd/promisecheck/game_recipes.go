@@ -185,7 +185,8 @@ func (r *gameRun) killRandomZone() *gameProgram {
 
 func (r *gameRun) retireZone() {
 	zone := r.killRandomZone()
-	r.runRecipeCommand("writer", "retire", zone.writerName)
+	// Without --force, an attempt that runRecipeCommand kills would only have waited for the dead zone.
+	r.runRecipeCommand("writer", "retire", "--force", zone.writerName)
 	zone.writerName = r.createWriterName(zone.kind)
 }
 

@@ -79,7 +79,12 @@ func (c *Client) OpenFreeName(ctx context.Context, name string, deadline time.Ti
 
 // FilterConnectedWriters returns the subset of names whose writers run, sorted.
 func (c *Client) FilterConnectedWriters(ctx context.Context, names map[string]bool) ([]string, error) {
-	if len(names) == 1 {
+	currentRing, err := c.GetRing(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A list of names shows leases only from format version 6 on.
+	if len(names) == 1 || currentRing.FormatVersion < wire.FormatVersion6 {
 		return c.FilterConnectedWritersByName(ctx, names, 0)
 	}
 	statuses, err := c.ListWriterNames(ctx)
@@ -232,6 +237,17 @@ func (c *Client) startCheck(ctx context.Context, check *writerCheck) error {
 	currentRing, err := c.GetRing(ctx)
 	if err != nil {
 		return err
+	}
+	if currentRing.FormatVersion < wire.FormatVersion6 && check.openEpochs[check.onlyName] != 0 {
+		// A node of release 0.5 neither sets nor forwards IsLeased. An open epoch then counts as leased, also a tool's,
+		// unless NeedsClose proves the opposite. Only an operator may read that, and through no relay.
+		var status wire.WriterStatus
+		if (c.credentials == nil || c.credentials.GetIdentity().CanOperate()) && c.relays == nil {
+			if status, err = c.getWriterStatus(ctx, check.onlyName); err != nil {
+				return err
+			}
+		}
+		check.leasedNames[check.onlyName] = !status.NeedsClose
 	}
 	check.addresses, check.connected, check.startTime = listRunningAddresses(currentRing), map[string]bool{}, time.Now()
 	maps.Copy(check.connected, check.leasedNames)

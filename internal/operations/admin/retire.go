@@ -25,6 +25,27 @@ const (
 	listTimeout = 10 * time.Second
 )
 
+// CheckRetirement fails with ErrNameHeld if the writer of name runs. A retired name passes, although a node may still list its fenced process.
+func (c *Client) CheckRetirement(ctx context.Context, name string) error {
+	status, err := c.getWriterStatus(ctx, name)
+	if err != nil || status.IsRetired {
+		return err
+	}
+	return c.OpenFreeName(ctx, name, time.Time{}, func(context.Context, WriterOption) error { return nil })
+}
+
+// getWriterStatus returns the zero value if the controller lacks name.
+func (c *Client) getWriterStatus(ctx context.Context, name string) (wire.WriterStatus, error) {
+	listed, err := c.RunCommand(ctx, wire.Command{Action: wire.ActionListWriters, Name: name}, nil)
+	if err != nil {
+		return wire.WriterStatus{}, err
+	}
+	if index := slices.IndexFunc(listed.Writers, func(status wire.WriterStatus) bool { return status.Name == name }); index >= 0 {
+		return listed.Writers[index], nil
+	}
+	return wire.WriterStatus{}, nil
+}
+
 // RetireWriter fences name permanently, delivers its outbox, releases its other keys with their newest values,
 // and returns their number. Repeating it finishes an interrupted call.
 func (c *Client) RetireWriter(ctx context.Context, name string) (int64, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/clock"
@@ -79,6 +80,7 @@ func connectToRestartedNodes(t *testing.T, restartedCount int, openNames ...stri
 	addresses, loop := startScriptedNodes(t, nodes...)
 	loop.Call(func() {
 		current = placement.NewInitial(1, []ring.Node{{Address: addresses[0], DiskID: 1}, {Address: addresses[1], DiskID: 3}, {Address: addresses[2], DiskID: 5}}).Ring
+		current.FormatVersion = wire.FormatVersion
 	})
 	client := NewClient(addresses, nil)
 	t.Cleanup(func() { client.Close() })
@@ -223,12 +225,16 @@ func TestLastPollStartsAtTheReconnectionTimeoutBesideASilentNode(t *testing.T) {
 	}
 }
 
-func TestCheckOfAnAnnouncedNameWaitsAfterTheRestartOfAMinority(t *testing.T) {
+// The client has already waited for the epoch, so only the restarts decide whether it waits again.
+func TestCheckOfAStoppedWriterWaitsAgainOnlyAfterTheRestartOfAMajority(t *testing.T) {
 	t.Parallel()
-	check := &writerCheck{onlyName: "crashed"}
-	_, err := connectToRestartedNodes(t, 1, "crashed").checkName(t.Context(), check)
-	require.NoError(t, err)
-	require.GreaterOrEqual(t, check.waitDuration, reconnectionTimeout)
+	for restartedCount, isWaitExpected := range map[int]bool{1: false, 2: true} {
+		client, check := connectToRestartedNodes(t, restartedCount, "crashed"), &writerCheck{onlyName: "crashed"}
+		client.stoppedWriters.Store(record.Writer{Name: "crashed", Epoch: 1}, true)
+		_, err := client.checkName(t.Context(), check)
+		require.NoError(t, err)
+		require.Equal(t, isWaitExpected, check.waitDuration >= reconnectionTimeout, "%d restarted nodes", restartedCount)
+	}
 }
 
 // droppingNode omits the reply to its first request for writers.
@@ -265,4 +271,35 @@ func TestPollIsRepeatedIfNoNodeAnswersInTime(t *testing.T) {
 	// Writers could not reconnect while no node answered, so their time starts again.
 	require.GreaterOrEqual(t, check.startTime.Sub(firstStart), inspectWritersTimeout)
 	require.Zero(t, check.waitDuration)
+}
+
+// The replies have only the fields of release 0.5, and no node lists a writer.
+func TestLeaseCountsAsRunningUnderFormatVersion5(t *testing.T) {
+	t.Parallel()
+	var current *ring.Ring
+	node := &scriptedNode{
+		answerCommand: func(command *wire.Command) wire.CommandReply {
+			return wire.CommandReply{
+				IsDone: true, Writers: []wire.WriterStatus{{Name: command.Name, Epoch: 1, NeedsClose: command.Name == "crashed"}},
+				Events: []wire.WriterEvent{{Name: command.Name, Epoch: 1, IsAlive: command.Name != "closed"}},
+			}
+		},
+		answerOther: func(message wire.Message) wire.Message {
+			if _, isHello := message.(*wire.Hello); isHello {
+				return wire.NewRingUpdate(current, 0)
+			}
+			return &wire.InspectWritersReply{}
+		},
+	}
+	addresses, loop := startScriptedNodes(t, node, node, node)
+	loop.Call(func() {
+		current = placement.NewInitial(1, []ring.Node{{Address: addresses[0], DiskID: 1}, {Address: addresses[1], DiskID: 3}, {Address: addresses[2], DiskID: 5}}).Ring
+		current.FormatVersion = wire.FormatVersion5
+	})
+	client := NewClient(addresses, nil)
+	defer client.Close()
+	names, err := client.FilterConnectedWriters(t.Context(), map[string]bool{"closed": true, "crashed": true, "leased": true})
+	require.NoError(t, err)
+	require.Equal(t, []string{"leased"}, names)
+	require.ErrorIs(t, client.CheckRetirement(t.Context(), "leased"), ErrNameHeld)
 }
