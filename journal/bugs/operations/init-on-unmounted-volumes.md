@@ -13,7 +13,11 @@ The systemd unit keeps the record in `/var/lib/ringkv-node`. A pod has no state 
 
 **Cost.** One small file for each data directory outside the root file system. Neither the unit nor the manifest has run under systemd or a kubelet.
 
-**What remains.** Without the ID, `init` forms a cluster if no node has a record of a missing mount: another empty volume is mounted there, the volume was a bind mount within one file system or a directory mount on Windows,
-or the state directory is gone too. In the first and the last case the nodes have the files of a deliberate new start.
+**Second attempt.** The first record compared only device numbers. The tester of the recovery's fixes, a model, showed that it missed a bind mount within one file system. It also missed another empty volume.
+`statx` now finds the mount's root, and the record has that root's inode and creation time, or the file system's ID where there is no such time. Device numbers may change at a reboot.
+A directory that is itself bind-mounted, as by systemd, therefore counts as another volume once it is deleted and created again, until the record is deleted.
+
+**What remains.** Without the ID, `init` forms a cluster if the record is lost, or if the same volume was emptied. The nodes then have the files of a deliberate new start.
+Windows, which is for development, stores no record. Linux before 5.8 does not report bind mounts. The test may not mount, so only the tester's script covers those.
 
 **Test.** `TestInitRefusesNodesWhoseVolumesAreNotMounted`.

@@ -13,7 +13,7 @@ A tool's lease does not count, since an interrupted import could not be repeated
 A command remembers the epochs that it has waited for, or it would wait again for each batch of keys.
 
 **Cost.** A command on a crashed writer's name or keys waits 3 s once, and so does `writer list` while any such name is open. With a lease it is refused until that lapses, and so is an agent without a stored epoch.
-A leader of 0.5 reports no leases, so under it only the 3 s apply. A writer without a lease whose only relay stays down for longer still counts as stopped.
+A writer without a lease whose only relay stays down for longer still counts as stopped.
 
 **Tests.** `TestCommandsRefuseALeasedWriterThatNoNodeLists`, and `TestWriterCheckWaitsOnceForEachUnannouncedEpoch`, which replaces a test that required no wait for an announced epoch.
 

@@ -13,7 +13,7 @@ The planner refuses such a disk as well, because one decision could retire the o
 A corrupt directory that runs during a lossy recovery still takes part: it is compared and saved first, and may be the source.
 
 **Cost.** After `recover --disks-not-restored`, a node that runs on a corrupt or outdated directory stops, and needs the empty directory that the command asks for. It used to rejoin by itself.
-So does a directory at a once lost address whose corruption has taken both its admission and its ring, after any lossy recovery: nothing shows its age.
+So did a member at a once lost address whose corruption had taken its admission and its ring, which was [a bug](corrupt-member-stops-as-given-up.md).
 The simulator's operator now replaces such disks, which seed 8847 needed. Its `overrideWaits` and `TestRestoredDirectoryFormsNoQuorumWithAStaleNode` relied on the rejoining, and now require the stop and replace the disk.
 
 **Tests.** `TestLostDirectoryWithANewDiskIDIsNeverAdmitted`, `TestDirectoryThatHasLostItsAdmissionIsRetiredOnlyIfItHasKeys`, `TestResumeIsRefusedWhileALostDirectoryRuns`.
