@@ -193,6 +193,7 @@ func TestChecksOfManyNamesShareTheirWait(t *testing.T) {
 	addresses, loop := startScriptedNodes(t, node, node, node)
 	loop.Call(func() {
 		current = placement.NewInitial(1, []ring.Node{{Address: addresses[0], DiskID: 1}, {Address: addresses[1], DiskID: 3}, {Address: addresses[2], DiskID: 5}}).Ring
+		current.FormatVersion = wire.FormatVersion
 	})
 	client := NewClient(addresses, nil)
 	defer client.Close()
