@@ -62,7 +62,7 @@ func TestEveryEndOfANameDeliversItsOutboxOnce(t *testing.T) {
 	cluster.requireKeys(messageKeys...)
 
 	leaveOutbox("retired")
-	require.Contains(t, cluster.run("writer", "retire", "retired").requireSuccess(), "released 0 keys")
+	require.Contains(t, cluster.run("writer", "retire", "--force", "retired").requireSuccess(), "released 0 keys")
 	cluster.requireKeys(messageKeys...)
 
 	require.NoError(t, leaveOutbox("crashed-1").Close())

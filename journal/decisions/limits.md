@@ -33,7 +33,7 @@ All 17 are limits. Six proofs needed a further premise, the merge was refused, a
 
 | case | verdict and reason | test |
 |---|---|---|
-| `init` on empty volumes | A node [records its volume](../bugs/operations/init-on-unmounted-volumes.md), so an unmounted one is refused. An empty volume in its place, or the loss of that record too, leaves a node with the files and flags of a deliberate new start, which no program can tell apart. `--cluster-id` closes that, and the mounts that the record misses; the manual and `deploy/` set it | `TestInitRefusesNodesWhoseVolumesAreNotMounted`, `TestInitFormsANewClusterWhileEveryVolumeIsUnmounted`, `TestInitOnEmptyDirectoriesSaysThatTheClusterIsNew` |
+| `init` on empty volumes | Limit only for a lost record, or the same volume emptied: the node then has the files and flags of a deliberate new start. A node [records its volume](../bugs/operations/init-on-unmounted-volumes.md), so a missing mount, or another volume in its place, is refused. `--cluster-id` closes the rest; the manual and `deploy/` set it | `TestInitRefusesNodesWhoseVolumesAreNotMounted`, `TestInitFormsANewClusterWhileEveryVolumeIsUnmounted`, `TestInitOnEmptyDirectoriesSaysThatTheClusterIsNew` |
 | Nodes that move together wait | Limit, with a further premise. "Snapshots whose originals start later" covers only a move of all nodes, since restarted originals would wait for an unmoved witness. For two voters, most replicas, or one beside a dead voter, take originals that keep running behind a partition: they have a quorum, and the copies would form another | `TestNodesThatMoveTogetherWaitForMovedFrom` |
 | Directories that a move left behind | Limit, with a further premise. They see a full stop only because the moved cluster sends them nothing. It could probe its former addresses, as it does those of lost nodes. That would shorten a split, but prevent none: the probe may be late or cut off, and a start after a full stop cannot wait for a message that never comes. So it would change no promise, and was not built | `TestDirectoriesLeftBehindByAMoveFormASecondCluster` |
 
