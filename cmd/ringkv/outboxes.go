@@ -12,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/operations/backup"
 	"github.com/helmsgate/ringkv/internal/operations/printable"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
 // maxNamedEntries limits the outbox entries that a warning names.
@@ -49,8 +50,12 @@ is fenced, and the names keep their other keys. Repeat the command if it was int
 }
 
 func (f *clusterFlags) runWithStrandedOutboxes(ctx context.Context, adminClient *admin.Client, run func(*backup.StrandedOutboxes) error) error {
+	credentials, err := security.Load(f.credentialsPath, nil)
+	if err != nil {
+		return err
+	}
 	return f.runClient(ctx, func(client *ringkv.Client) error {
-		stranded, err := backup.FindStrandedOutboxes(ctx, backup.DestinationConfig{Client: client, Admin: adminClient, Timeout: f.timeout})
+		stranded, err := backup.FindStrandedOutboxes(ctx, backup.DestinationConfig{Client: client, Admin: adminClient, Identity: credentials.GetIdentity(), Timeout: f.timeout})
 		if err != nil {
 			return fmt.Errorf("list the outboxes: %w", err)
 		}

@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -16,7 +18,10 @@ import (
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/archive"
 	"github.com/helmsgate/ringkv/internal/client/inbox"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/operations/backup"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 func TestRestoreOfAllKeysEndsEveryEarlierWriter(t *testing.T) {
@@ -235,4 +240,78 @@ func TestRestoreBeforeResumeOpensTheOwners(t *testing.T) {
 	cluster.run("restore", history.url, "--time", "latest").requireSuccess()
 	cluster.run("resume").requireSuccess()
 	cluster.waitForContents(map[string][2]string{"gold": {"zone", "archived"}})
+}
+
+func TestComparisonsOfARestoreSeeEveryEarlierAdoption(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := startCluster(t, 3, ""), t.Context()
+	zone := cluster.openWriter("zone-1")
+	putValues(t, zone, map[string]string{"gold": "1"})
+	require.NoError(t, zone.Close())
+	config, _ := cluster.newImportConfig("", false)
+	destination := config.Destination
+	entries := []backup.Entry{{Key: "gold", Owner: "zone-1", Value: []byte("1")}}
+	require.NoError(t, destination.SettleWrites(ctx))
+	require.NoError(t, destination.VerifyEntries(ctx, entries, 0))
+
+	// The adoption is only in the controller, as for a key that its adopter has not rewritten yet.
+	adopter, operator, epoch := cluster.openWriter("zone-2"), admin.NewClient(cluster.addresses, nil), zone.Epoch()
+	defer operator.Close()
+	_, err := operator.RunCommand(ctx, wire.Command{
+		Action: wire.ActionAdopt, Writer: record.Writer{Name: adopter.Name(), Epoch: adopter.Epoch()}, Name: "zone-1", ExpectedEpoch: &epoch,
+	}, nil)
+	require.NoError(t, err)
+	require.NoError(t, destination.SettleWrites(ctx))
+	unsaved, err := destination.FilterUnsavedEntries(ctx, entries, 0)
+	require.NoError(t, err)
+	require.Equal(t, entries, unsaved)
+	require.ErrorContains(t, destination.VerifyEntries(ctx, entries, 0), `key "gold" was changed`)
+}
+
+func TestRestoreFromAnotherClusterGivesEqualKeysNewVersions(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := startCluster(t, 3, ""), t.Context()
+	client, zone := cluster.connect(), cluster.openWriter("zone")
+	putValues(t, zone, map[string]string{"owned": "0"})
+	require.NoError(t, zone.Close())
+	staleVersion, err := client.Create(ctx, "unowned", []byte("0"))
+	require.NoError(t, err)
+	sourceID := cluster.getStatus().ClusterID + 1
+	history := newScriptedArchive(t, sourceID)
+	history.publishCut(newArchiveEntry("owned", "zone", "0"), newArchiveEntry("unowned", "", "0"))
+	restoreAndReadVersions := func() (versions []ringkv.Version) {
+		cluster.waitUntilNoWriterIsConnected()
+		cluster.requireConvergence()
+		cluster.run("restore", history.url, "--cut", "1", "--from-cluster", strconv.FormatUint(sourceID, 10)).requireSuccess()
+		cluster.requireConvergence()
+		items, err := client.GetMany(ctx, "owned", "unowned")
+		require.NoError(t, err)
+		for _, item := range items {
+			require.GreaterOrEqual(t, item.Version.Generation, uint64(1<<24), item.Key)
+			versions = append(versions, item.Version)
+		}
+		return versions
+	}
+	require.Equal(t, restoreAndReadVersions(), restoreAndReadVersions(), "a repetition writes no key")
+	_, err = client.CompareAndSwap(ctx, "unowned", staleVersion, []byte("stale"))
+	require.ErrorAs(t, err, new(*ringkv.ConflictError))
+}
+
+func TestImportOfFormatVersion1KeepsLaterKeysOnlyWithMerge(t *testing.T) {
+	t.Parallel()
+	cluster, path := startCluster(t, 3, ""), filepath.Join(t.TempDir(), "backup")
+	content, err := os.ReadFile("../../internal/testing/compatibility/testdata/0.1/backup.ringkv")
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	cluster.run("import", path, "--released").requireSuccess()
+	cluster.requireConvergence()
+	changedKey := slices.Min(slices.Collect(maps.Keys(cluster.readAll())))
+	_, err = cluster.connect().Update(t.Context(), changedKey, func(ringkv.Item) ([]byte, error) { return []byte("paid"), nil })
+	require.NoError(t, err)
+	cluster.run("put", "--writer", "shop", "later", "1").requireSuccess()
+	cluster.requireConvergence()
+
+	cluster.run("import", path, "--released").requireFailure(`["later"]`)
+	cluster.run("import", path, "--released", "--exact").requireFailure("no consistent cut")
+	cluster.run("import", path, "--released", "--merge").requireSuccess()
 }

@@ -33,7 +33,8 @@ func (d *clusterDestination) isStale(item ringkv.Item) bool {
 func (d *clusterDestination) FilterUnsavedEntries(ctx context.Context, entries []Entry, maxAge time.Duration) (unsaved []Entry, err error) {
 	var mutex sync.Mutex
 	err = d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, header record.Header) error {
-		if ttl := header.Expiry.TTL; d.isStale(existing) || !matchesEntry(entry, existing, header) || ttl < entry.TTL-maxAge || ttl > entry.TTL {
+		precedesSkip := !header.Version.IsZero() && header.Version.Generation < d.minGeneration
+		if ttl := header.Expiry.TTL; precedesSkip || d.isStale(existing) || !matchesEntry(entry, existing, header) || ttl < entry.TTL-maxAge || ttl > entry.TTL {
 			mutex.Lock()
 			defer mutex.Unlock()
 			unsaved = append(unsaved, entry)

@@ -11,13 +11,17 @@ import (
 	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/client/inbox"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// StrandedOutboxes is the outbox keys that no open writer will finish: those without an owner, and those of names whose last epoch has ended.
+// StrandedOutboxes is the outbox keys that no open writer will finish: those without an owner, and those of names whose last epoch
+// has ended or is a tool's. A tool does not resume the outbox of its name, and its lease outlasts a killed process by minutes.
 type StrandedOutboxes struct {
 	destination *clusterDestination
 	// keys has the sorted entries and markers of each owner. The empty name has those without one.
 	keys map[string][]string
+	// toolNames has the owners whose open epoch is a tool's.
+	toolNames map[string]bool
 }
 
 // FindStrandedOutboxes reads the outbox keys of the cluster of config, and changes nothing.
@@ -27,16 +31,43 @@ func FindStrandedOutboxes(ctx context.Context, config DestinationConfig) (*Stran
 	if err != nil || len(keys) == 0 {
 		return &StrandedOutboxes{}, err
 	}
+	stranded := &StrandedOutboxes{destination: d, keys: keys}
 	err = runWithTimeout(ctx, d.Timeout, func(ctx context.Context) error {
 		events, err := d.Client.NewWriterWatch("").Poll(ctx)
+		if err != nil {
+			return err
+		}
+		openNames := map[string]bool{}
 		for _, event := range events {
-			if d.epochs[event.Name] = event.Epoch; event.State == ringkv.WriterAlive {
-				delete(keys, event.Name)
+			if d.epochs[event.Name] = event.Epoch; event.State == ringkv.WriterAlive && len(keys[event.Name]) > 0 {
+				openNames[event.Name] = true
 			}
 		}
+		stranded.toolNames, err = d.filterToolNames(ctx, openNames)
+		stranded.SelectOwners(func(name string) bool { return !openNames[name] || stranded.toolNames[name] })
 		return err
 	})
-	return &StrandedOutboxes{destination: d, keys: keys}, err
+	return stranded, err
+}
+
+// filterToolNames returns the subset of openNames that a tool has opened with a lease.
+// It finds none for a credential that may not list the names, or while a leader of release 0.5 may omit wire.WriterStatus.IsLeased.
+func (d *clusterDestination) filterToolNames(ctx context.Context, openNames map[string]bool) (map[string]bool, error) {
+	if len(openNames) == 0 || !d.Identity.CanOperate() {
+		return nil, nil
+	}
+	current, err := d.Admin.GetRing(ctx)
+	if err != nil || current.FormatVersion < wire.FormatVersion6 {
+		return nil, err
+	}
+	statuses, err := d.Admin.ListWriterNames(ctx)
+	toolNames := map[string]bool{}
+	for name, status := range statuses {
+		if openNames[name] && !status.IsClosed && !status.NeedsClose && !status.IsLeased {
+			toolNames[name] = true
+		}
+	}
+	return toolNames, err
 }
 
 // ListEntries returns the sorted keys of the undelivered messages.
@@ -55,13 +86,21 @@ func (s *StrandedOutboxes) SelectOwners(isSelected func(name string) bool) {
 
 // Deliver opens each owner's name as a tool, and delivers its outbox. It fences no process. Repeating it finishes an interrupted call.
 func (s *StrandedOutboxes) Deliver(ctx context.Context) error {
-	if len(s.keys) == 0 {
-		return nil
-	}
 	d := s.destination
+	if d == nil {
+		return nil // No outbox has a key.
+	}
 	names, err := d.Admin.ListWriterNames(ctx)
 	if err != nil {
 		return err
+	}
+	maps.DeleteFunc(s.toolNames, func(name string, _ bool) bool { return len(s.keys[name]) == 0 })
+	var heldNames []string
+	if len(s.toolNames) > 0 {
+		// A tool that starts after this check has a later epoch than d.epochs, so deliverOutbox does not fence it.
+		if heldNames, err = d.listLiveWriters(ctx, s.toolNames); err != nil {
+			return err
+		}
 	}
 	var errs []error
 	// The keys without an owner come last: such a marker can be deleted only after its entry.
@@ -69,6 +108,8 @@ func (s *StrandedOutboxes) Deliver(ctx context.Context) error {
 		switch {
 		case name == "":
 			err = d.deliverOutbox(ctx, d.releasingName, s.keys[name])
+		case slices.Contains(heldNames, name):
+			err = fmt.Errorf("%w %q for another command: repeat this one after it", admin.ErrNameHeld, name)
 		case names[name].IsRetired:
 			_, err = d.Admin.RetireWriter(ctx, name)
 		default:

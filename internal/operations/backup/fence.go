@@ -15,7 +15,10 @@ import (
 func (d *clusterDestination) SkipVersions(ctx context.Context, sourceClusterID uint64) error {
 	for name := range d.checkedNames {
 		if d.Identity.CanUseWriter(name) {
-			return runWithTimeout(ctx, d.Timeout, func(ctx context.Context) error { return d.Admin.SkipVersions(ctx, sourceClusterID, name) })
+			return runWithTimeout(ctx, d.Timeout, func(ctx context.Context) (err error) {
+				d.minGeneration, err = d.Admin.SkipVersions(ctx, sourceClusterID, name)
+				return err
+			})
 		}
 	}
 	return nil // There is no key to write.
@@ -66,6 +69,8 @@ func (d *clusterDestination) SettleWrites(ctx context.Context) error {
 			return fmt.Errorf("settle the pending writes: %w", err)
 		}
 	}
+	// An adoption changes the owners of keys without a write.
+	d.reloadAdoptions()
 	d.isSettled = true
 	return nil
 }

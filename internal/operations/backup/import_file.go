@@ -65,11 +65,11 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 		importProgress: importProgress{Cluster: config.Cluster, Prefix: []byte(config.Prefix), IsReleased: config.IsReleased, StartTime: time.Now()},
 		path:           config.Path + ProgressSuffix, logger: config.Logger, isDisabled: bucket.IsURL(config.Path),
 	}
-	header, isCut, err := describeBackup(io.NewSectionReader(file, 0, fileBytes))
+	header, isCut, isPartial, err := describeBackup(io.NewSectionReader(file, 0, fileBytes))
 	if err != nil {
 		return Summary{}, fmt.Errorf("%s: %w; nothing was changed", config.Path, err)
 	}
-	if !isCut && config.Surplus == RefuseSurplusOfRollback {
+	if isPartial && config.Surplus == RefuseSurplusOfRollback {
 		config.Surplus = KeepSurplus // The file has only some of its cluster's keys.
 	}
 	source := pageSource{
@@ -105,15 +105,17 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 }
 
 // describeBackup also reports whether file is a consistent cut of a whole cluster, which no FileWriter makes.
-func describeBackup(file io.Reader) (header Header, isCut bool, err error) {
+// isPartial says that a FileWriter has made it. In oldestFormatVersion, an export of a whole cluster is neither.
+func describeBackup(file io.Reader) (header Header, isCut, isPartial bool, err error) {
 	input, err := newDecoder(file)
 	if err != nil {
-		return Header{}, false, err
+		return Header{}, false, false, err
 	}
 	if _, err := input.readPage(); err != nil && !errors.Is(err, io.EOF) {
-		return Header{}, false, err
+		return Header{}, false, false, err
 	}
-	return input.header, input.hasCutID || input.roundCount > 0, nil
+	isCut = input.hasCutID || input.roundCount > 0
+	return input.header, isCut, !isCut && input.version != oldestFormatVersion, nil
 }
 
 // progressFile persists an importProgress if its directory is writable.
