@@ -81,3 +81,21 @@ func TestRecoveryRepeatsNoUndoneVersionOfAKeyBeyondItsSkip(t *testing.T) {
 	}).Err)
 	knownissue.Expect(t, "repeated generation", func(t require.TestingT) { require.Greater(t, next, undone+1000, "repeated generation") })
 }
+
+func TestRecoveryRepeatsNoUndoneVersionAfterManyImports(t *testing.T) {
+	t.Parallel()
+	var undone, next uint64
+	require.NoError(t, runScenario(drawDirectedSettings(1, 5), Options{}, func(c *cluster) {
+		voters := c.listVoters(c.settings.keys[0])
+		s := &scenario{cluster: c, t: t, key: c.settings.keys[0], a: voters[0], b: voters[1], c: voters[2]}
+		for index := range uint64(400) {
+			reply := s.awaitReply(func(done func(*wire.CommandReply)) {
+				s.operator.runCommand(wire.Command{Action: wire.ActionSkipVersions, ClusterID: 7 + index%2}, done)
+			})
+			require.True(t, reply.IsDone, reply.Message)
+			s.requireThat("the ring at the origin", func() bool { return s.a.node.GetRing().Standby.EpochOffset == reply.Epoch })
+		}
+		undone, next = s.undoNextGeneration(s.a.node.GetRing().Standby.FirstGeneration + 1000)
+	}).Err)
+	knownissue.Expect(t, "repeated generation", func(t require.TestingT) { require.Greater(t, next, undone+1000, "repeated generation") })
+}
