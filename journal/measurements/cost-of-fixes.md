@@ -25,3 +25,17 @@ An earlier series showed a larger cost. No change since was made for speed, so t
 
 The median commit of a node's log rose from 0.45 to 0.56 ms, measured at `eb98b45`. The likely cause is the [check that the log still exists](../bugs/storage/deleted-log-acknowledges.md), which no run has isolated.
 The costs in availability are the upgrade steps of the [changelog](../../CHANGELOG.md).
+
+## 0.6 against 0.5
+
+`helmsgate-small` with `--data-share 0.01 --warmup 3 --server-cpus 0-11 --cpus-per-node 2`, on an idle machine of 32 cores with one disk. The builds alternated, three runs each. No run had a failed write or a violation.
+The data is a hundredth of the workload's, so these compare two builds and meet no target.
+
+| run | build | visible p50, ms | p99 | p99 in the fault | server µs for a write |
+|---|---|---|---|---|---|
+| 15,300 writes/s for 30 s, with its kill | 0.5 | 1.63, 1.61, 1.64 | 5.3, 4.5, 5.1 | 43.8, 26.6, 10.8 | 310, 312, 313 |
+| | 77b5be66 | 1.61, 1.61, 1.47 | 5.0, 4.6, 3.8 | 16.0, 17.9, 26.8 | 313, 311, 309 |
+| 76,600 writes/s for 8 s, no fault | 0.5 | 3.90, 3.15, 3.31 | 10.2, 6.6, 7.0 | | 77, 78, 78 |
+| | 342e7a65 | 3.34, 3.49, 3.17 | 6.9, 7.4, 6.7 | | 78, 78, 77 |
+
+The first run of 0.5 at 76,600 had 8% steal. The differences are within the noise. This workload has no deltas, whose [cost](../bugs/storage/delta-on-corrupt-anchor.md) is real.
