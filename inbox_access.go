@@ -93,6 +93,11 @@ func (a writerAccess) IsMessagePending(address, id string) bool {
 	return isPending || a.CheckMessageID(address, id) != nil
 }
 
+// IsMessageTaken reports whether the pending message of address with id has been in a result of ListMessages.
+func (a writerAccess) IsMessageTaken(address, id string) bool {
+	return a.writer.mailbox.Queue.IsTaken(address, id)
+}
+
 // CheckMessageID returns why FindMessage refuses id, if that is because a delivered message with id has expired.
 func (a writerAccess) CheckMessageID(address, id string) error {
 	return a.writer.mailbox.Queue.CheckID(address, id)

@@ -58,7 +58,7 @@ func (s *stagedWrites) addMail(writer *ringkv.Writer) error {
 	}
 	for index, staged := range s.acknowledgements {
 		message, isFound := writer.FindMessage(staged.Address, staged.ID)
-		if !isFound {
+		if !isFound || !client.GetTarget(writer).IsMessageTaken(staged.Address, staged.ID) {
 			if err := client.GetTarget(writer).CheckMessageID(staged.Address, staged.ID); err != nil {
 				return fmt.Errorf("nothing was written: %w; acquire the keys again, and repeat RKV.SUBSCRIBE", err)
 			}

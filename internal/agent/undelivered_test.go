@@ -76,3 +76,17 @@ func TestRepeatedAckLeavesAReceivedMessageWithAReusedID(t *testing.T) {
 	err := runTransaction(t, zone, transaction...)
 	knownissue.Expect(t, "acknowledged the second message", func(t require.TestingT) { require.Error(t, err, "the repetition has acknowledged the second message") })
 }
+
+func TestAckLeavesAMessageThatWasNotReceived(t *testing.T) {
+	t.Parallel()
+	const address = "player/{bob}"
+	zone, _ := startZoneAgent(t)
+	requireReply(t, zone, "OK", "SET", address, "0")
+	requireReply(t, zone, "OK", "RKV.SEND", address, "daily", "sword")
+	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", address)
+	require.ErrorContains(t, runTransaction(t, zone, []any{"SET", address, "potion"}, []any{"RKV.ACK", address, "daily"}), "was not received")
+	require.Equal(t, "0", zone.Do(t.Context(), "RKV.ACQUIRE", address).Val().([]any)[0])
+	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", address)
+	require.Equal(t, []any{"daily"}, newReceiver(t, zone).receiveIDs(1))
+	require.NoError(t, runTransaction(t, zone, []any{"SET", address, "sword"}, []any{"RKV.ACK", address, "daily"}))
+}

@@ -92,6 +92,14 @@ func (q *Queue) FindMessage(address, id string) (Message, bool) {
 	return Message{}, false
 }
 
+// IsTaken reports whether the pending message of address with id counts as taken.
+func (q *Queue) IsTaken(address, id string) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	found := q.pending[address][id]
+	return found != nil && found.sequence <= q.takenSequence
+}
+
 // CheckID returns an error if id may stand for a message of address that has expired since it was taken. A caller
 // that keeps only IDs would otherwise acknowledge a new message with that ID in its place.
 func (q *Queue) CheckID(address, id string) error {
