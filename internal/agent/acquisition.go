@@ -76,7 +76,6 @@ func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOpt
 		writeItems(c.output, items, format, stream.FlushIfFull)
 		return nil
 	}
-	c.keyHistory.endRepetition(keys)
 	recordAcquisition := c.session.NewAcquisitionRecorder(keys)
 	stream.StartCall(&pipeline.Pending{Keys: keys, ByteCount: byteCount, HoldsValues: stream.HasPending(), Output: output}, func() (err error) {
 		c.waitOrCancel(futures...)

@@ -149,28 +149,16 @@ func (c *connection) submitCommit(writes *stagedWrites) (future *ringkv.Future, 
 	if err == nil && len(writes.sends) > 0 {
 		err = c.access.checkPrefixes(inbox.OutboxPrefix, inbox.GuardPrefix)
 	}
-	var isRepetition bool
 	if err = cmp.Or(c.server.checkOwnedKeys(c.keys), err); err == nil {
-		isRepetition, err = c.detectRepetition(writes)
-	}
-	if err == nil && !isRepetition {
 		err = writes.addMail(writer)
 	}
 	if err != nil {
 		return nil, c.countRefusal(err)
 	}
-	submit := func(writer *ringkv.Writer) []*ringkv.Future {
+	if _, err := c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
 		future, writes.isSubmitted = writer.CommitAsync(&writes.batch), true
 		return []*ringkv.Future{future}
-	}
-	if isRepetition {
-		// Its values were saved before, so they hold the effect of no unacknowledged message.
-		c.keyHistory.recordWrites(c.keys)
-		_, err = c.submitOperation(submit, nil)
-	} else {
-		_, err = c.submitWrite(submit, nil, writes.acknowledgements...)
-	}
-	if err != nil {
+	}, nil, writes.acknowledgements...); err != nil {
 		return nil, err
 	}
 	if pipeline.IsClosed(future.Done()) {

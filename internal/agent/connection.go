@@ -36,7 +36,6 @@ type connection struct {
 	gate          *writeGate
 	session       *writers.Session
 	transaction   transaction
-	keyHistory    keyHistory
 	// subscription is nil until RKV.WATCH, and writerWatch until RKV.WRITERS with BLOCK.
 	subscription *notify.Subscription
 	writerWatch  *writerWatch

@@ -20,7 +20,7 @@ func TestMessagesSurviveLostAndRepeatedCommands(t *testing.T) {
 		"repeated-trade":   testRepeatedTradeIsSavedOnce,
 		"restart":          testRestartBlocksDeliveredAddresses,
 		"skipped":          testWriteThatSkipsADeliveryIsRefused,
-		"repeated-saves":   testRepeatedSavesUndoNoTransaction,
+		"duplicate":        testDuplicateTransactionWritesNothing,
 		"abandoned":        testClosedConnectionEndsNoLoss,
 		"refused-command":  testRefusedCommandBlocksItsTransaction,
 		"refused-exec":     testRefusedExecEndsItsTransaction,
@@ -165,45 +165,16 @@ func testWriteThatSkipsADeliveryIsRefused(t *testing.T, config agent.Config) {
 	requireReply(t, zone, "OK", "SET", address, "applied")
 }
 
-func testRepeatedSavesUndoNoTransaction(t *testing.T, config agent.Config) {
-	const player, friend = "player/{repeated}", "friend/{repeated-friend}"
-	running := launchAgent(t, config)
-	zone := connectOwner(t, running.address, player)
-	// runCommands sends commands on a new connection, and leaves the earlier ones open.
-	runCommands := func(commands [][]any, expected string) {
-		t.Helper()
-		client := connectRedis(t, redis.Options{Addr: running.address})
-		replies, err := client.Pipelined(t.Context(), func(pipeline redis.Pipeliner) error {
-			for _, command := range commands {
-				pipeline.Do(t.Context(), command...)
-			}
-			return nil
-		})
-		require.NoError(t, err, replies)
-		require.Equal(t, expected, client.Get(t.Context(), player).Val())
-	}
-	requireReply(t, zone, "OK", "RKV.SEND", player, "gift", "")
-	require.NoError(t, runTransaction(t, zone, []any{"SET", friend, ""}, []any{"RKV.SEND", player, "transfer", ""}))
-	var commands [][]any
-	for index, id := range newReceiver(t, zone).receiveIDs(2) {
-		commands = append(commands, []any{"MULTI"}, []any{"SET", player, 110 + 10*index}, []any{"RKV.ACK", player, id}, []any{"EXEC"})
-	}
-	for index, save := range []string{"SET", "RKV.SETASYNC"} {
-		commands = append(commands, []any{save, player, 120 - 10*index}, []any{"MULTI"}, []any{"SET", player, 110 - 10*index}, []any{"RKV.SEND", friend, index, ""}, []any{"EXEC"})
-	}
-	runCommands(commands, "100")
-	commands = append([][]any{{"SET", player, 0}}, commands...)
-	for range 2 {
-		runCommands(commands, "100")
-		runCommands(commands[len(commands)-5:], "100")
-		running.stop()
-		running = launchAgent(t, config)
-	}
-	zone = connectRedis(t, redis.Options{Addr: running.address})
-	require.Eventually(t, func() bool { return len(zone.Do(t.Context(), "RKV.SCAN", "outbox/ringkv/").Val().([]any)) == 0 }, testTimeout, pollInterval)
-	require.Len(t, zone.Do(t.Context(), "RKV.SCAN", "inbox/"+friend).Val(), 2)
-	requireReply(t, zone, "OK", "SET", player, 100)
-	require.Regexp(t, "^ERR nothing was written", runTransaction(t, zone, []any{"SET", player, 0}, []any{"RKV.ACK", player, "never-sent"}))
+// A pool's connection that has once written a key may get the retry of a transaction, with other values.
+func testDuplicateTransactionWritesNothing(t *testing.T, config agent.Config) {
+	const player, friend = "player/{duplicate}", "friend/{duplicate-friend}"
+	address := launchAgent(t, config).address
+	first, second := connectRedis(t, redis.Options{Addr: address}), connectRaw(t, address)
+	second.requireReplyLine("SET "+player+" 100", "+OK")
+	require.NoError(t, runTransaction(t, first, []any{"SET", player, 90}, []any{"RKV.SEND", friend, "order", "10"}))
+	second.send("MULTI\r\nSET " + player + " 80\r\nRKV.SEND " + friend + " order 10\r\nEXEC\r\n")
+	second.requireLines("+OK", "+QUEUED", "+QUEUED", "-EXISTS")
+	require.Equal(t, "90", acquireValue(t, first, player))
 }
 
 func testClosedConnectionEndsNoLoss(t *testing.T, config agent.Config) {

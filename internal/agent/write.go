@@ -28,7 +28,6 @@ func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future, o
 	}
 	return c.submitOperation(func(writer *ringkv.Writer) []*ringkv.Future {
 		defer c.session.RecordAcknowledgements(acknowledgements)
-		c.keyHistory.recordWrites(c.keys)
 		return submit(writer)
 	}, onDone)
 }

@@ -53,14 +53,9 @@ func (m *Mail) SendOnce(address, id string, body []byte, deduplication time.Dura
 // GuardPrefix starts the key of each guard. It is outside OutboxPrefix, whose keys have an owner.
 const GuardPrefix = "outbox/ringkv-sent/"
 
-// GetGuardKey returns the key that a commit of tag creates when it sends id to address with SendOnce.
-func GetGuardKey(tag, address, id string) string {
-	digest := sha256.Sum256([]byte(GetKey(address, id)))
-	return formatOutboxKey(GuardPrefix, tag, hex.EncodeToString(digest[:16]))
-}
-
 func newGuard(tag string, sent Message) writer.Operation {
-	key := GetGuardKey(tag, sent.Address, sent.ID)
+	digest := sha256.Sum256([]byte(GetKey(sent.Address, sent.ID)))
+	key := formatOutboxKey(GuardPrefix, tag, hex.EncodeToString(digest[:16]))
 	return writer.NewOverwrite(key, []byte{}, writer.Timer{TTL: sent.deduplication}, func(newest record.Record) error {
 		if newest.IsLive() {
 			return fmt.Errorf("%w: an earlier commit has been saved, and has sent message %.64q to %.64q", writer.ErrExists, sent.ID, sent.Address)

@@ -1,4 +1,4 @@
-# A repeated save undid a saved transaction (partly open)
+# A repeated save undid a saved transaction (open)
 
 **Found by** the tester of the agent's fixes, a model.
 
@@ -9,12 +9,12 @@
 **Options.** Refusing the `SET` needs to know which replies the client has read, also after a crash. Writing the keys of every repeated transaction again would let a late repetition replace the state of later trades.
 A repair after `EXISTS` comes too late, since the failed commit blocks the rest of the repeated commands.
 
-**Fix.** A client repeats its commands in order, at the start of a connection. So if a connection has written a key of a transaction, and has neither acquired that key nor sent new mail with it, the agent waits for those writes and reads the guards and receipts.
-If the mail is saved, the transaction writes its keys again without it, and answers `OK`, as Valkey would. The later repeated commands then run too. Any other repetition is refused as before.
+**A failed attempt,** a33b22da. If a connection had written a key of a transaction whose guards and receipts were saved, the transaction wrote its keys again without its mail, and answered `OK`. That passed the tester's scripts.
 
-**Cost.** One read, with no pipelining, before a connection's first such transaction of a key. Past 16,384 tagged keys on a connection, each transaction of another key takes that read. The history takes up to about 300 KB a connection, outside `--max-bytes`.
-A program that repeats a transaction by hand, behind a newer plain write of its key, now gets the order that it has sent.
+The next tester, a model, lost gold with it and no fault. A pool's connection that had once written the key took a retry with other values for such a repetition, so a player paid twice for one message. Two receivers both applied one gift.
+A connection that had written 16,384 keys took every duplicate for one, and a late duplicate replaced a newer trade. The old bug needs a reset, so the attempt was removed.
 
-**Open.** The `SET` stays if the transaction is never repeated, or if its repetition fails.
+**Not tried.** A digest of the writes in the guard and the receipt would exclude other values, but not a late duplicate, and a message from an outbox leaves no receipt.
+Blocking the keys of recent commits with mail after a close would refuse the `SET` instead.
 
-**Tests.** `TestMessagesSurviveLostAndRepeatedCommands/repeated-saves`, and `TestRepeatedSaveWithoutItsTransactionUndoesNothing` for the open part.
+**Tests.** `TestRepeatedSaveWithoutItsTransactionUndoesNothing` is expected to fail. `TestMessagesSurviveLostAndRepeatedCommands/duplicate` fails with the attempt.
