@@ -73,7 +73,7 @@ type Config struct {
 
 // identity is stored with the data that it names.
 type identity struct {
-	// DiskID is a result of ring.NewDiskID, and changes whenever the data directory has lost data.
+	// DiskID is random, and changes whenever the data directory has lost data.
 	DiskID uint64 `json:"DiskID"`
 }
 
@@ -204,7 +204,7 @@ func (n *Node) putMetadata(name string, value any) {
 
 // replaceDiskID takes the node out of every range, until the controller admits the new ID.
 func (n *Node) replaceDiskID() {
-	diskID := ring.NewDiskID(n.store.GetDirectoryID(), n.config.Loop.Random().Uint64())
+	diskID := n.config.Loop.Random().Uint64() | 1
 	n.identity.DiskID, n.durableDiskID = diskID, 0
 	n.putMetadata(identityMetadataName, n.identity)
 	n.store.Sync(func() {

@@ -26,8 +26,7 @@ func IsRetiredSender(current *placement.Placement, heartbeat *wire.Heartbeat) bo
 	case heartbeat.Report.StoredBytes == 0:
 		return false
 	}
-	// Only an admitted directory has keys, so corruption has taken the admission. It may have taken the ring too, and then only the address is left,
-	// and the part of the disk ID that identifies the directory.
+	// Only an admitted directory has keys, so corruption has taken the admission. It may have taken the ring too, and then only the address is left.
 	member := current.Ring.FindNodeByAddress(heartbeat.Address)
 	wasLost := slices.ContainsFunc(current.RetiredDisks, func(retired placement.RetiredDisk) bool {
 		return ring.IsSameAddress(retired.Address, heartbeat.Address)
@@ -36,7 +35,7 @@ func IsRetiredSender(current *placement.Placement, heartbeat *wire.Heartbeat) bo
 	if member == nil {
 		return wasLost || isReplaced
 	}
-	return member.DiskID == ring.RetiredDiskID || wasLost && isReplaced && !ring.IsSameDirectory(member.DiskID, heartbeat.Report.DiskID)
+	return member.DiskID == ring.RetiredDiskID || wasLost && isReplaced
 }
 
 // HasReplaced reports whether current belongs to a later incarnation than ringVersion, and is no longer held.

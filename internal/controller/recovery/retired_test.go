@@ -32,21 +32,10 @@ func TestDirectoryThatHasLostItsAdmissionIsRetiredOnlyIfItHasKeys(t *testing.T) 
 	require.False(t, isRetired("b:1", 100, 1), "a member of the present incarnation")
 }
 
-// isRetiredAtLostAddress judges a directory with keys, but no admission and no ring, at an address that a lossy recovery once gave up.
-func isRetiredAtLostAddress(memberDiskID, senderDiskID uint64) bool {
-	current := placement.NewInitial(1, []ring.Node{{Address: "a:1", DiskID: memberDiskID}, {Address: "b:1", DiskID: 3}, {Address: "c:1", DiskID: 5}})
+// The heartbeat of such a member equals that of the directory which was given up, and which must stop.
+func TestMemberThatHasLostItsAdmissionAndItsRingRejoins(t *testing.T) {
+	current := placement.NewInitial(1, []ring.Node{{Address: "a:1", DiskID: 9}, {Address: "b:1", DiskID: 3}, {Address: "c:1", DiskID: 5}})
 	current.Ring.Recovery.ID, current.IncarnationVersion, current.RetiredDisks = 1, 100, []placement.RetiredDisk{{DiskID: 7, Address: "a:1"}}
-	return IsRetiredSender(current, &wire.Heartbeat{Address: "a:1", Report: wire.NodeReport{DiskID: senderDiskID, StoredBytes: 1}})
-}
-
-func TestMemberThatHasLostItsAdmissionIsKnownByItsDirectory(t *testing.T) {
-	memberDiskID := ring.NewDiskID(100, 1<<40)
-	require.False(t, isRetiredAtLostAddress(memberDiskID, ring.NewDiskID(100, 1<<50)))
-	require.True(t, isRetiredAtLostAddress(memberDiskID, ring.NewDiskID(200, 1<<50)), "another directory")
-}
-
-func TestMemberWithADiskIDOfTheLastReleaseIsKnownByItsDirectory(t *testing.T) {
-	const randomDiskID = 0x9e3779b97f4a7c15
-	isRetired := isRetiredAtLostAddress(randomDiskID, ring.NewDiskID(100, 1<<50))
+	isRetired := IsRetiredSender(current, &wire.Heartbeat{Address: "a:1", Report: wire.NodeReport{DiskID: 11, StoredBytes: 1}})
 	knownissue.Expect(t, "counts as given up", func(t require.TestingT) { require.False(t, isRetired, "the member counts as given up") })
 }

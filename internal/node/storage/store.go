@@ -8,8 +8,6 @@
 package storage
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -177,12 +175,6 @@ func (s *Store) GetLastSyncTime() time.Duration { return s.log.GetLastSyncTime()
 // removed ones, and knows no earlier log epoch. The flag survives restarts
 // until [Store.ClearDamage].
 func (s *Store) IsDamaged() bool { return s.isDamaged }
-
-// GetDirectoryID returns a random number that lasts as long as the data directory's format file. It does not reveal the salt.
-func (s *Store) GetDirectoryID() uint64 {
-	digest := sha256.Sum256(binary.LittleEndian.AppendUint64(nil, s.directory.GetSalt()))
-	return binary.LittleEndian.Uint64(digest[:])
-}
 
 // ClearDamage is the mutation that clears [Store.IsDamaged]. A restart before a
 // checkpoint has replaced the damaged files finds the damage again.

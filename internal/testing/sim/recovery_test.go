@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/client/writer"
-	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
@@ -107,25 +106,6 @@ func TestRecoveryEndsEveryWriterAndServesOnlyToolsUntilResume(t *testing.T) {
 		require.Equal(s.t, wire.WriterEvent{Name: "zone", Epoch: ended.GetIdentity().Epoch, State: wire.WriterRecovered}, *last)
 		require.NotNil(s.t, s.openWith(zone, "zone", writer.Options{IsConditional: true, ExpectedEpoch: ended.GetIdentity().Epoch}))
 		require.Equal(s.t, saved.Content, s.saveThroughClient(zone, history.Resume, s.key).Content)
-	})
-}
-
-func TestNewDiskIDKeepsTheIdentityOfItsDirectory(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
-		replaceDisk := func(disk *vfs.Memory) (previousID, nextID uint64) {
-			previousID = s.b.node.GetReport().DiskID
-			s.stopNode(s.b, killProcess)
-			s.replaceDisk(s.b, disk)
-			s.startNode(s.b)
-			s.requireThat("a new disk ID", func() bool { nextID = s.b.node.GetReport().DiskID; return nextID != 0 && nextID != previousID })
-			s.waitUntilHealthy()
-			return previousID, nextID
-		}
-		backup := snapshot{contents: s.b.disk.Clone()}
-		s.createKey()
-		s.advanceTime(s.settings.node.Controller.DemoteAfter)
-		require.True(s.t, ring.IsSameDirectory(replaceDisk(backup.restoreContents())), "a restored copy")
-		require.False(s.t, ring.IsSameDirectory(replaceDisk(vfs.NewMemory())), "an empty directory")
 	})
 }
 

@@ -7,13 +7,12 @@ After a lossless recovery and `leave`, a lost directory with the same block join
 
 **Cause.** That block has both the admission and the ring, so the leader judged by the address alone. For a node that had left, it did so only after a lossy recovery.
 
-**Fix.** 24 bits of every disk ID come from a hash of the salt in the `format` file, which has two copies. A sender whose ID shares them with the member's is that member's directory, and rejoins.
-A directory with keys and no admission, at a lost address that no member has, stops after either kind of recovery.
+**Fix, in part.** A lost directory whose node has left now stops, by its address.
 
-**Rejected.** The admission in the `format` file: a node that is rolled back to 0.5 would take the changed blocks for corruption.
+**A failed attempt,** ceb9825e. 24 bits of every disk ID came from the salt in the `format` file, and a sender that shared them with the member rejoined. A snapshot has the salt of its original.
+So the next tester, a model, recovered onto a snapshot, and returned the original with that bad block: it was erased, with the only copy of 200 keys.
+Comparing with the retired IDs too would miss those that 0.5 has drawn. The attempt was removed, since a member that stops loses nothing.
 
-**Cost.** Two IDs of one directory have 39 random bits, not 63. One in 2^24 lost directories with that block, at a member's address, passes for the member.
+**Open.** The member still stops. The admission must survive a bad block, for example in both copies of `format`.
 
-**Open.** An ID that 0.5 has drawn is wholly random, so such a member still stops, and needs an empty directory. `status` calls it down, and only its log has the remedy.
-
-**Tests.** `TestMemberThatHasLostItsAdmissionIsKnownByItsDirectory`, `TestNewDiskIDKeepsTheIdentityOfItsDirectory`, `TestDirectoryThatHasLostItsAdmissionIsRetiredOnlyIfItHasKeys`.
+**Tests.** `TestDirectoryThatHasLostItsAdmissionIsRetiredOnlyIfItHasKeys`, which requires the stop of such a sender. `TestMemberThatHasLostItsAdmissionAndItsRingRejoins` is expected to fail.
