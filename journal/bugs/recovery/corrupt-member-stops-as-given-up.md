@@ -1,4 +1,4 @@
-# One bad block stopped a member, or erased a lost directory
+# One bad block stopped a member, or erased a lost directory (partly open)
 
 **Found by** the tester of the recovery's fixes, a model.
 
@@ -13,6 +13,6 @@ After a lossless recovery and `leave`, a lost directory with the same block join
 So the next tester, a model, recovered onto a snapshot, and returned the original with that bad block: it was erased, with the only copy of 200 keys.
 Comparing with the retired IDs too would miss those that 0.5 has drawn. The attempt was removed, since a member that stops loses nothing.
 
-**Open.** The member still stops. The admission must survive a bad block, for example in both copies of `format`.
+**Open.** The member still stops, and `status` calls it down. Its admission must survive a bad block. The `format` file was rejected for that: a node that is rolled back to 0.5 would take the changed blocks for corruption.
 
 **Tests.** `TestDirectoryThatHasLostItsAdmissionIsRetiredOnlyIfItHasKeys`, which requires the stop of such a sender. `TestMemberThatHasLostItsAdmissionAndItsRingRejoins` is expected to fail.
