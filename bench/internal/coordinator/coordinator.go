@@ -49,6 +49,7 @@ func Listen(address string, processCount int) (*Server, error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /time", func(writer http.ResponseWriter, _ *http.Request) { writeTime(writer, s.getTime()) })
 	mux.HandleFunc("GET /barrier/{name}/{process}", s.handleBarrier)
+	mux.HandleFunc("GET /barrier/{name}", s.handleBarrier)
 	s.httpServer = &http.Server{Handler: mux, ReadHeaderTimeout: readHeaderTimeout}
 	go func() { _ = s.httpServer.Serve(listener) }()
 	return s, nil
@@ -88,7 +89,7 @@ func (s *Server) handleBarrier(writer http.ResponseWriter, request *http.Request
 	}
 }
 
-// recordArrival returns nil if name would exceed maxBarrierCount.
+// recordArrival returns nil if name would exceed maxBarrierCount. An empty process only waits, and is not counted.
 func (s *Server) recordArrival(name, process string) *barrier {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -100,7 +101,7 @@ func (s *Server) recordArrival(name, process string) *barrier {
 		current = &barrier{arrivals: map[string]bool{}, released: make(chan struct{})}
 		s.barriers[name] = current
 	}
-	if len(current.arrivals) < s.processCount {
+	if process != "" && len(current.arrivals) < s.processCount {
 		if current.arrivals[process] = true; len(current.arrivals) == s.processCount {
 			current.releasedAt = s.getTime()
 			close(current.released)

@@ -3,13 +3,17 @@ package workload
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 )
 
 // Zipf selects ranks 0 to n-1 with probability proportional to (rank+1)^-skew.
 // Unlike rand.Zipf, it accepts a skew of 1 or less. It is safe for concurrent use.
-type Zipf struct{ cumulativeWeights []float64 }
+type Zipf struct {
+	cumulativeWeights []float64
+	// firstRanks has the lowest rank of each of its equal parts of the total weight. A draw so needs no binary search,
+	// whose cache misses take most of the time to build a large schedule.
+	firstRanks []int32
+}
 
 type zipfParameters struct {
 	rankCount int
@@ -26,10 +30,15 @@ func NewZipf(rankCount int, skew float64) *Zipf {
 	if zipf, isCached := cached.(*Zipf); isCached {
 		return zipf
 	}
-	zipf, sum := &Zipf{make([]float64, rankCount)}, 0.0
+	zipf, sum := &Zipf{make([]float64, rankCount), make([]int32, rankCount)}, 0.0
 	for rank := range rankCount {
 		sum += math.Pow(float64(rank+1), -skew)
 		zipf.cumulativeWeights[rank] = sum
+	}
+	rank := 0
+	for part := range zipf.firstRanks {
+		rank = zipf.findRank(rank, float64(part)/float64(rankCount))
+		zipf.firstRanks[part] = int32(rank)
 	}
 	zipfCache.Store(parameters, zipf)
 	return zipf
@@ -37,7 +46,16 @@ func NewZipf(rankCount int, skew float64) *Zipf {
 
 // DrawRank returns a random rank.
 func (z *Zipf) DrawRank(random *rand.Rand) int {
-	rank, _ := slices.BinarySearch(z.cumulativeWeights, random.Float64()*z.cumulativeWeights[len(z.cumulativeWeights)-1])
+	share := random.Float64()
+	return z.findRank(int(z.firstRanks[int(share*float64(len(z.firstRanks)-1))]), share)
+}
+
+// findRank returns the lowest rank from firstRank on whose cumulative weight reaches share of the total.
+func (z *Zipf) findRank(firstRank int, share float64) int {
+	rank, weight := firstRank, share*z.cumulativeWeights[len(z.cumulativeWeights)-1]
+	for z.cumulativeWeights[rank] < weight {
+		rank++
+	}
 	return rank
 }
 
