@@ -16,8 +16,9 @@ const viewMaxBytes = 64 << 30
 
 type client struct {
 	*ringkv.View
-	connection *ringkv.Client
-	localItems []ringkv.Item
+	connection    *ringkv.Client
+	localItems    []ringkv.Item
+	writerOptions []ringkv.WriterOption
 	// tickInterval is zero once the view knows the phase of the ticks.
 	tickInterval time.Duration
 	// stopPolling is nil without the option poll.
@@ -55,10 +56,14 @@ func (c *Cluster) Connect(ctx context.Context, config target.ClientConfig) (targ
 		return nil, errors.Join(err, connection.Close())
 	}
 	view.SetTick(time.Now(), c.tickInterval)
-	if c.isPolled {
-		return &client{View: view, connection: connection, stopPolling: startPolling(connection, c.tickInterval)}, nil
+	connected := &client{View: view, connection: connection, tickInterval: c.tickInterval}
+	if c.lease != 0 {
+		connected.writerOptions = []ringkv.WriterOption{ringkv.WithLease(c.lease)}
 	}
-	return &client{View: view, connection: connection, tickInterval: c.tickInterval}, nil
+	if c.isPolled {
+		connected.tickInterval, connected.stopPolling = 0, startPolling(connection, c.tickInterval)
+	}
+	return connected, nil
 }
 
 // startPolling stands for a game loop, whose own wake-ups thus count as the library's.
@@ -122,7 +127,7 @@ func (c *client) Close() {
 type writer struct{ *ringkv.Writer }
 
 func (c *client) OpenWriter(ctx context.Context, config target.WriterConfig) (target.Writer, error) {
-	opened, err := c.connection.OpenWriter(ctx, config.Name)
+	opened, err := c.connection.OpenWriter(ctx, config.Name, c.writerOptions...)
 	return writer{opened}, err
 }
 

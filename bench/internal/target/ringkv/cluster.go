@@ -68,6 +68,8 @@ type Cluster struct {
 	tickInterval time.Duration
 	// isPolled has each client call Client.Poll once in tickInterval.
 	isPolled bool
+	// lease, unless zero, is passed to ringkv.WithLease for each writer.
+	lease time.Duration
 	// credentialsDirectory is empty without TLS.
 	credentialsDirectory string
 	operatorCredentials  *security.Credentials
@@ -90,6 +92,7 @@ func (c *Cluster) newOptions() *flag.FlagSet {
 	options.BoolVar(&c.prefersRack, "prefer-rack", true, "give clients and relays a rack, if the nodes have racks")
 	options.DurationVar(&c.tickInterval, "tick", 0, "ask for deliveries once in this interval, aligned with the first tick")
 	options.BoolVar(&c.isPolled, "poll", false, "send and receive only once in the interval of the option tick")
+	options.DurationVar(&c.lease, "lease", 0, "open each writer with a lease of this duration")
 	return options
 }
 
