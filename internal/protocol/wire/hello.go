@@ -54,6 +54,8 @@ type RingUpdate struct {
 	// PassTime is how long a node needs to answer each of its clients once. It is zero unless it has hundreds of them.
 	// A client allows that much more for an answer, and spaces its optional requests by it.
 	PassTime time.Duration
+	// IdleWindow, in an answer to a Hello of format version 6, bounds the window of a client that has had no recent reply. See GetRequestCost.
+	IdleWindow int
 }
 
 // NewRingUpdate returns the update that brings a receiver from knownVersion to current.
@@ -91,8 +93,9 @@ func (m *RingUpdate) ResolveRing(current *ring.Ring) (*ring.Ring, error) {
 // Transcode implements Message.
 func (m *RingUpdate) Transcode(c *Codec) {
 	Integer(c, &m.Version)
-	if c.transcodeRingAndDeltas(&m.Ring, &m.Deltas); c.HasOptionalFields() {
-		Integer(c, &m.PassTime)
+	c.transcodeRingAndDeltas(&m.Ring, &m.Deltas)
+	if Integer(c, &m.PassTime); c.HasRequiredFields(m.IdleWindow > 0) {
+		Integer(c, &m.IdleWindow)
 	}
 }
 

@@ -41,6 +41,7 @@ func (*Write) Kind() Kind                  { return 7 }
 func (*WriteReply) Kind() Kind             { return 8 }
 func (*Fence) Kind() Kind                  { return 9 }
 func (*FenceReply) Kind() Kind             { return 10 }
+func (*WindowRequest) Kind() Kind          { return 11 }
 func (*ListOwnedReply) Kind() Kind         { return 12 }
 func (*Read) Kind() Kind                   { return 13 }
 func (*ReadReply) Kind() Kind              { return 14 }
@@ -60,6 +61,7 @@ func (*ListOwned) Kind() Kind              { return 33 }
 func (*ExtendedListOwnedReply) Kind() Kind { return 34 }
 func (*ForceAcquire) Kind() Kind           { return 35 }
 func (*ForceAcquireReply) Kind() Kind      { return 36 }
+func (*WindowGrant) Kind() Kind            { return 37 }
 func (*WatchLimit) Kind() Kind             { return 38 }
 func (*CloseWriter) Kind() Kind            { return 39 }
 func (*PeerHello) Kind() Kind              { return 40 }
@@ -151,6 +153,7 @@ var constructors = [256]func() Message{
 	8:   newMessage[WriteReply],
 	9:   newMessage[Fence],
 	10:  newMessage[FenceReply],
+	11:  newMessage[WindowRequest],
 	12:  newMessage[ListOwnedReply],
 	13:  newMessage[Read],
 	14:  newMessage[ReadReply],
@@ -170,6 +173,7 @@ var constructors = [256]func() Message{
 	34:  newMessage[ExtendedListOwnedReply],
 	35:  newMessage[ForceAcquire],
 	36:  newMessage[ForceAcquireReply],
+	37:  newMessage[WindowGrant],
 	38:  newMessage[WatchLimit],
 	39:  newMessage[CloseWriter],
 	40:  newMessage[PeerHello],

@@ -105,7 +105,7 @@ func (i *Identity) canSend(message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.Hello:
 		return message.RelayAddress == "" || i.Role == RoleRelay
-	case *wire.Refusal, *wire.InspectHealth, *wire.InspectActivity, *wire.RelayProbe:
+	case *wire.Refusal, *wire.InspectHealth, *wire.InspectActivity, *wire.RelayProbe, *wire.WindowRequest:
 		return true
 	case *wire.OpenChannel, *wire.CloseChannel, *wire.Forwarded:
 		// The messages in a channel are checked again, by the authorizer of channels.
