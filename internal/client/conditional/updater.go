@@ -152,6 +152,13 @@ func (u *updater) HandleNewest(reply *wire.PrepareReply) {
 	})
 }
 
+// HidesOutcome implements writer.Proposer.
+func (u *updater) HidesOutcome(reply *wire.PrepareReply) bool {
+	newest := record.Record{Key: u.key, Header: reply.Newest, Value: reply.Value}
+	log := readLog(&newest, reply.Floor)
+	return u.current.findVerdict(&newest, &log, u.client.id) == verdictUnknown
+}
+
 func (u *updater) getIncarnation() uint64 { return u.client.config.Session.GetRing().Incarnation }
 
 func decodeItem(newest *record.Record) (item view.Item, err error) {

@@ -17,20 +17,12 @@ func (q *keyQueue) startRound() {
 	q.attempts.StartRound(q.writer.newSequence())
 }
 
-// awaitsLastReplies reports whether the writer is fenced but not closed, and has recent attempts
-// outstanding. If those are refused too, the batch fails definitely.
-func (q *keyQueue) awaitsLastReplies() bool {
-	w, d := q.writer, q.writer.dispatcher
-	return w.IsFenced() && q.attempts.IsOutstanding() && q.batch.isUncertain() &&
-		d.loop.Now() < q.attempts.GetSendTime()+d.config.FenceTimeout
-}
-
 // Advance implements flow.Queue. It sends the next attempt, or arranges to. It frees q if no operation remains.
 func (q *keyQueue) Advance() {
 	w, d := q.writer, q.writer.dispatcher
 	q.waiter.StopWaiting()
-	if q.awaitsLastReplies() {
-		d.requests.SetDeadline(&q.waiter, q.attempts.GetSendTime()+d.config.FenceTimeout)
+	if q.continueAwaitingReplies() {
+		d.requests.ClearDeadline(&q.waiter)
 		return
 	}
 	if q.batch.tail != nil && q.batch.tail.isDone && !q.batch.isUncertain() && q.batch.tail.commit == nil {
@@ -167,11 +159,16 @@ func (q *keyQueue) handleReply(answered *flow.Request, reply wire.Message) {
 		if status == wire.StatusOK && answered.BatchID != q.batch.id {
 			q.completePrefix(answered)
 		}
-		q.batch.countReply(answered.BatchID, status)
 	case isPrepareReply && answered.BatchID == 0:
 		status = prepareReply.Status
 	}
+	if answered.BatchID != 0 {
+		q.batch.countReply(answered.BatchID, status)
+	}
 	if answered.Round != q.attempts.GetRound() {
+		if status == wire.StatusOK && answered.BatchID != 0 && answered.BatchID == q.batch.id && q.completeLateSave() || q.isAwaitingReplies {
+			q.Advance()
+		}
 		return
 	}
 	if status == wire.StatusOK && answered.Lane != router.LaneLargeValue {
@@ -203,7 +200,9 @@ func (q *keyQueue) handleRefusal(answered *flow.Request, status wire.Status) {
 			q.Advance()
 		}
 	case wire.StatusNotOwner, wire.StatusDenied, wire.StatusInvalid:
-		q.failBatch(outcome.NewStatusError(answered.GetNodeID(), status))
+		if !q.startAwaitingReplies() {
+			q.failBatch(outcome.NewStatusError(answered.GetNodeID(), status))
+		}
 		q.Advance()
 	case wire.StatusPreempted:
 		if answered.BatchID == 0 && q.attempts.IsOutstanding() {

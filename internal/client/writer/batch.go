@@ -33,6 +33,8 @@ type batch struct {
 	wasPreparedAbsent bool
 	// mustSendAnchor is set once the origin or its voters may have lacked the anchor of a record of the batch.
 	mustSendAnchor bool
+	// mayBeAppended is set once a Write of the batch has been lost, or answered with anything but a refusal.
+	mayBeAppended bool
 	// uncertainCount is the number of Writes of the batch that no node has refused.
 	uncertainCount int32
 }
@@ -56,9 +58,12 @@ func (b *batch) contains(operation *Operation) bool {
 // isUncertain reports whether a node may have appended a record of the batch.
 func (b *batch) isUncertain() bool { return b.uncertainCount > 0 }
 
+// isUndecided reports whether the batch is uncertain only because Writes are outstanding.
+func (b *batch) isUndecided() bool { return b.isUncertain() && !b.mayBeAppended }
+
 func (b *batch) clear() {
 	b.tail, b.id, b.uncertainCount, b.record = nil, 0, 0, record.Record{}
-	b.prefixes, b.releaseGenerations, b.mustSendAnchor = nil, nil, false
+	b.prefixes, b.releaseGenerations, b.mustSendAnchor, b.mayBeAppended = nil, nil, false, false
 }
 
 // setPrepared follows a phase 1 that has found newest.
@@ -202,15 +207,17 @@ func (b *batch) countSend() (id uint64) {
 	return b.id
 }
 
-// countReply applies the status of a request for the record with id, which may be of an earlier batch.
+// countReply applies the status of a request for the record with id, which may be of an earlier batch. A lost request has StatusUnknown.
 func (b *batch) countReply(id uint64, status wire.Status) {
-	if status == wire.StatusOK || status == wire.StatusUnknown {
+	index := b.findPrefix(id)
+	switch {
+	case index < 0 && id != b.id:
 		return
-	}
-	if index := b.findPrefix(id); index >= 0 {
+	case status == wire.StatusOK || status == wire.StatusUnknown:
+		b.mayBeAppended = true
+		return
+	case index >= 0:
 		b.prefixes[index].uncertainCount--
-	} else if id != b.id {
-		return
 	}
 	b.uncertainCount--
 	invariant.Check(b.uncertainCount >= 0, "more Writes of a batch are refused than were sent")

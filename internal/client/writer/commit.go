@@ -207,13 +207,13 @@ func (c *commit) propose(w *Writer) {
 	mayBeApplied := c.isUncertain() && !c.isUnapplied
 	switch {
 	case mayBeApplied && c.laterOwner != nil:
-		c.fail(w, c.laterOwner)
+		c.failAfterReplies(w, c.laterOwner)
 		return
 	case !c.isUncertain() || c.members[0].Kind == KindAcquire:
 		// Repeating an acquisition changes no value.
 		c.proposals, mayBeApplied = nil, false
 	case mayBeApplied && !c.deletesOnly() || len(c.proposals) == maxUncertainProposals:
-		c.fail(w, errOutcomeHidden)
+		c.failAfterReplies(w, errOutcomeHidden)
 		return
 	}
 	count := len(c.members)

@@ -58,7 +58,6 @@ type Config struct {
 	// RequestTimeout (10 s) is the least age at which a request that a live node ignores counts as lost.
 	RequestTimeout time.Duration
 	// FenceTimeout (1 s) bounds the wait of OpenWriter for the nodes that it does not need, and separates two checks of a writer's epoch.
-	// It also bounds the wait of a fenced writer for its last replies.
 	FenceTimeout time.Duration
 	// MaxCreateAge (30 minutes) is the age from which a call without IfAbsent creates no key. It is at most half of the nodes' tombstone retention.
 	MaxCreateAge time.Duration

@@ -45,7 +45,7 @@ func (q *keyQueue) forceAtOrigin(sentAt time.Duration) bool {
 	}
 	for _, id := range d.listHeaderSources(d.session.GetRing().FindRange(q.key.slot)) {
 		d.readHeaders(id, keys, func(headers []record.Header) {
-			if !isRead && q.isWaitingIn(round) {
+			if !isRead && q.writer == w && q.isWaitingIn(round) {
 				isRead = true
 				q.sendForceAcquire(id, queues, w.newForceAcquire(queues, headers))
 			}
@@ -80,20 +80,25 @@ func (q *keyQueue) sendForceAcquire(id ring.NodeID, queues []*keyQueue, request 
 		q.Advance()
 		return
 	}
-	round, batchID, sentAt := q.attempts.GetRound(), q.batch.countSend(), q.writer.dispatcher.loop.Now()
-	q.writer.dispatcher.requests.SendRequest(id, func(requestID uint64) wire.Message {
+	w, round, batchID, sentAt := q.writer, q.attempts.GetRound(), q.batch.countSend(), q.writer.dispatcher.loop.Now()
+	w.dispatcher.requests.SendRequest(id, func(requestID uint64) wire.Message {
 		request.RequestID = requestID
 		return request
 	}, func(message wire.Message) {
-		reply, isReply := message.(*wire.ForceAcquireReply)
-		if isReply {
-			q.batch.countReply(batchID, reply.Status)
-		}
-		if !q.isWaitingIn(round) {
+		if q.writer != w {
+			// Another writer, whose rounds and batches have the same numbers, may have reused q.
 			return
 		}
-		if isReply && reply.Status == wire.StatusOK && len(reply.Records) == len(queues) {
+		reply, isReply := message.(*wire.ForceAcquireReply)
+		if !isReply {
+			reply = &wire.ForceAcquireReply{Status: wire.StatusUnknown}
+		}
+		q.batch.countReply(batchID, reply.Status)
+		switch isWaiting := q.isWaitingIn(round); {
+		case isWaiting && reply.Status == wire.StatusOK && len(reply.Records) == len(queues):
 			q.completeForcedBatch(queues, reply.Records, sentAt)
+		case !isWaiting && !q.isAwaitingReplies:
+			return
 		}
 		q.Advance()
 	})

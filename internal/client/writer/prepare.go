@@ -57,7 +57,9 @@ func (q *keyQueue) needsNewest() bool {
 // handlePrepared starts phase 2 under the generation of reply, or fails the batch.
 func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) prepareOutcome {
 	if p := q.getProposal(); p != nil {
-		p.handleNewest(q, *reply)
+		if !q.batch.isUndecided() || !p.HidesOutcome(reply) || !q.startAwaitingReplies() {
+			p.handleNewest(q, *reply)
+		}
 		return outcomeAdvance
 	}
 	call, newest := q.describeCall(), reply.Newest
@@ -83,8 +85,9 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) prepareOutcome {
 		return q.refuseBatch(&call, reply, err)
 	}
 	if err := call.CheckEphemeralOwner(q.key.name, newest); err != nil {
-		q.key.setRefused(true)
-		q.failBatch(err)
+		if q.key.setRefused(true); !q.startAwaitingReplies() {
+			q.failBatch(err)
+		}
 		return outcomeAdvance
 	}
 	if q.key.setRefused(false); reply.Status != wire.StatusOK {

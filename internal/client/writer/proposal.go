@@ -13,6 +13,8 @@ type Proposer interface {
 	// HandleNewest gets the answer to each Proposal.Prepare, and to its repetition after a preempted write. It is a promise
 	// if its status is wire.StatusOK, and otherwise a read of a saved record. The Proposal then waits for Prepare, Write or Stop.
 	HandleNewest(reply *wire.PrepareReply)
+	// HidesOutcome reports whether HandleNewest would end with an unknown outcome for reply, if a node has appended the last Write.
+	HidesOutcome(reply *wire.PrepareReply) bool
 }
 
 // Query is the part of a wire.Prepare that a Proposer chooses.

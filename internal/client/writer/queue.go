@@ -31,6 +31,8 @@ type keyQueue struct {
 	isConfirmingRefusal bool
 	// hasReservation is set from a Prepare with priority until endReservation.
 	hasReservation bool
+	// isAwaitingReplies is set while a failure waits for the outstanding Writes of batch (late_replies.go).
+	isAwaitingReplies bool
 
 	waiter     flow.Waiter
 	activeLink intrusive.Link[keyQueue]
@@ -61,7 +63,7 @@ func (q *keyQueue) formBatch(now time.Duration) {
 
 func (q *keyQueue) clearBatch() {
 	q.batch.clear()
-	q.isConfirmingRefusal = false
+	q.isConfirmingRefusal, q.isAwaitingReplies = false, false
 }
 
 // startNextBatch starts on the operations that remain. A generation is kept only after a saved write that the writer owns, and not

@@ -36,6 +36,9 @@ func (q *keyQueue) refuseBatch(call *ownership.Call, reply *wire.PrepareReply, c
 		q.startRound()
 		return outcomeRetry
 	}
+	if !q.head.isPureRead() && q.startAwaitingReplies() {
+		return outcomeAdvance
+	}
 	isLost := q.head.Kind != KindAcquire && call.HasLostKey(&reply.Newest)
 	// The other members of a commit have run phase 1, unless checkOwners has prevented that.
 	key.setRefused(!call.IsRefusedByNode(reply) || q.head.commit != nil && q.head.Kind != KindAcquire)

@@ -78,9 +78,6 @@ func (a *Attempts) HasFailed() bool { return a.failureCount > 0 }
 // GetFullNode returns the last node that answered StatusNoSpace since ClearFailures, or zero.
 func (a *Attempts) GetFullNode() ring.NodeID { return a.fullNode }
 
-// GetSendTime returns the time of the last attempt.
-func (a *Attempts) GetSendTime() time.Duration { return a.sentAt }
-
 // GetHedgeTime returns the earliest time for a hedge.
 func (a *Attempts) GetHedgeTime() time.Duration { return a.hedgeAt }
 
