@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/testing/versiontest"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -46,18 +47,22 @@ func testCompareAndSwap(t *testing.T, config ringkv.Config) {
 	_, err = connectClient(t, config).Create(ctx, "name", []byte("bob"))
 	exists, _ := errors.AsType[*ringkv.ExistsError](err)
 	require.ErrorIs(t, err, ringkv.ErrExists)
-	require.Equal(t, ringkv.Item{Key: "name", Value: []byte{}, Found: true, Version: first}, exists.Item)
+	require.Equal(t, ringkv.Item{Key: "name", Value: []byte{}, Found: true, Version: exists.Item.Version}, exists.Item)
+	versiontest.RequireVersionOrCopy(t, first, exists.Item.Version, "")
 
-	second, err := client.CompareAndSwap(ctx, "name", first, []byte("alice"))
-	require.NoError(t, err)
+	second := versiontest.RequireSwap(t, first, func(expected ringkv.Version) (ringkv.Version, error) {
+		return client.CompareAndSwap(ctx, "name", expected, []byte("alice"))
+	})
 	for _, stale := range []ringkv.Version{first, {}} {
 		_, err = client.CompareAndDelete(ctx, "name", stale)
 		conflict, _ := errors.AsType[*ringkv.ConflictError](err)
 		require.ErrorIs(t, err, ringkv.ErrConflict)
-		require.Equal(t, ringkv.Item{Key: "name", Value: []byte("alice"), Found: true, Version: second}, conflict.Item)
+		require.Equal(t, ringkv.Item{Key: "name", Value: []byte("alice"), Found: true, Version: conflict.Item.Version}, conflict.Item)
+		versiontest.RequireVersionOrCopy(t, second, conflict.Item.Version, "")
 	}
-	_, err = client.CompareAndDelete(ctx, "name", second)
-	require.NoError(t, err)
+	versiontest.RequireSwap(t, second, func(expected ringkv.Version) (ringkv.Version, error) {
+		return client.CompareAndDelete(ctx, "name", expected)
+	})
 	_, err = client.CompareAndSwap(ctx, "name", second, nil)
 	require.ErrorIs(t, err, ringkv.ErrConflict)
 	_, err = client.CompareAndSwap(ctx, "name", ringkv.Version{}, []byte("carol"))
@@ -84,8 +89,9 @@ func testConditionalWritesRespectOwners(t *testing.T, config ringkv.Config) {
 
 	version, err := writer.Release(ctx, "owned", nil)
 	require.NoError(t, err)
-	_, err = client.CompareAndDelete(ctx, "owned", version)
-	require.NoError(t, err)
+	versiontest.RequireSwap(t, version, func(expected ringkv.Version) (ringkv.Version, error) {
+		return client.CompareAndDelete(ctx, "owned", expected)
+	})
 	_, err = writer.Put(ctx, "owned", nil)
 	require.ErrorIs(t, err, ringkv.ErrNotOwner, "the author of the deleted value is a former owner")
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/testing/versiontest"
 )
 
 func TestDataCommands(t *testing.T) {
@@ -29,7 +30,8 @@ func TestDataCommands(t *testing.T) {
 	require.Equal(t, "12\n", cluster.run("get", "market/iron").requireSuccess())
 	require.Equal(t, "\n", cluster.run("get", "market/empty").requireSuccess())
 	item := decodeJSON[itemJSON](t, cluster.run("get", "--json", "market/gold").requireSuccess())
-	require.Equal(t, []string{"a\x1b[2J\nb", strings.TrimSpace(saved), "market"}, []string{*item.Value, item.Version, item.Owner})
+	require.Equal(t, []string{"a\x1b[2J\nb", "market"}, []string{*item.Value, item.Owner})
+	versiontest.RequireVersionOrCopy(t, versiontest.Parse(t, strings.TrimSpace(saved)), versiontest.Parse(t, item.Version), item.Owner)
 	require.Equal(t, "market/empty\t\nmarket/gold\t\"a\\x1b[2J\\nb\"\nmarket/iron\t12\n", cluster.run("scan", "market/").requireSuccess())
 
 	cluster.run("put", "--writer", "zone", "market/iron", "13").requireFailure("--take-ownership")

@@ -15,6 +15,7 @@ import (
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
 	"github.com/helmsgate/ringkv/internal/runtime/security"
+	"github.com/helmsgate/ringkv/internal/testing/versiontest"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -121,15 +122,28 @@ func testUnownedPrefix(t *testing.T, config agent.Config) {
 
 func testCompareAndSwap(t *testing.T, config agent.Config) {
 	client := connectRedis(t, redis.Options{Addr: startAgent(t, config)})
-	first, err := client.Do(t.Context(), "RKV.CAS", "swapped", "0.0", "").Text()
-	require.NoError(t, err)
-	require.Equal(t, []any{"", first}, client.Do(t.Context(), "RKV.GET", "swapped").Val().([]any)[:2])
+	readItem := func() ringkv.Item {
+		reply := client.Do(t.Context(), "RKV.GET", "swapped").Val().([]any)
+		return ringkv.Item{Value: []byte(reply[0].(string)), Version: versiontest.Parse(t, reply[1].(string))}
+	}
+	requireSwap := func(written ringkv.Version, value ...any) ringkv.Version {
+		return versiontest.RequireSwap(t, written, func(expected ringkv.Version) (ringkv.Version, error) {
+			saved, err := client.Do(t.Context(), append([]any{"RKV.CAS", "swapped", expected.String()}, value...)...).Text()
+			if redis.HasErrorPrefix(err, "CONFLICT") {
+				return expected, &ringkv.ConflictError{Item: readItem()}
+			}
+			require.NoError(t, err)
+			return versiontest.Parse(t, saved), nil
+		})
+	}
+	first, item := requireSwap(ringkv.Version{}, ""), readItem()
+	require.Empty(t, item.Value)
+	versiontest.RequireVersionOrCopy(t, first, item.Version, "")
 	requireErrorCode(t, client, "CONFLICT", "RKV.CAS", "swapped", "0.0", "refused")
-	second, err := client.Do(t.Context(), "RKV.CAS", "swapped", first, "second").Text()
-	require.NoError(t, err)
-	requireErrorCode(t, client, "CONFLICT", "RKV.CAS", "swapped", first)
+	second := requireSwap(first, "second")
+	requireErrorCode(t, client, "CONFLICT", "RKV.CAS", "swapped", first.String())
 	requireReply(t, client, "second", "GET", "swapped")
-	require.NoError(t, client.Do(t.Context(), "RKV.CAS", "swapped", second).Err())
+	requireSwap(second)
 	requireReply(t, client, nil, "GET", "swapped")
 	requireReply(t, client, "OK", "SET", "has owner", "1")
 	requireErrorCode(t, client, "NOTOWNER", "RKV.CAS", "has owner", "0.0", "refused")

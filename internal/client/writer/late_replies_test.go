@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/conditional"
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
@@ -15,8 +16,8 @@ import (
 // lateReplyDelay is far longer than any hedge or retry takes, and shorter than the request timeout.
 const lateReplyDelay = 5 * time.Second
 
-// startHedgedCall submits operation, and holds its first Write and the hedge of that. The result is nil while the call is incomplete.
-func (c *scriptedCluster) startHedgedCall(w *writer.Writer, operation *writer.Operation) (getResult func() *writer.Result, held []heldWrite) {
+// holdHedgedWrite runs submit, and holds the first Write of its call and the hedge of that.
+func (c *scriptedCluster) holdHedgedWrite(submit func()) (held []heldWrite) {
 	c.intercept = func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
 		if read, isRead := message.(*wire.ReadHeaders); isRead {
 			connection.Send(&wire.ReadHeadersReply{RequestID: read.RequestID})
@@ -27,12 +28,17 @@ func (c *scriptedCluster) startHedgedCall(w *writer.Writer, operation *writer.Op
 		}
 		return isWrite
 	}
-	var result *writer.Result
-	operation.Handler = writer.HandlerFunc(func(completed writer.Result) { result = &completed })
-	w.Submit(operation)
+	submit()
 	c.runUntil(func() bool { return len(held) == 2 })
 	c.intercept = nil
-	return func() *writer.Result { return result }, held
+	return held
+}
+
+// startHedgedCall is holdHedgedWrite for operation. The result is nil while the call is incomplete.
+func (c *scriptedCluster) startHedgedCall(w *writer.Writer, operation *writer.Operation) (getResult func() *writer.Result, held []heldWrite) {
+	var result *writer.Result
+	operation.Handler = writer.HandlerFunc(func(completed writer.Result) { result = &completed })
+	return func() *writer.Result { return result }, c.holdHedgedWrite(func() { w.Submit(operation) })
 }
 
 // runHedgedCalls runs each kind of call of an owner, with a first Write and a hedge that the test answers.
@@ -141,4 +147,23 @@ func TestCloseEndsTheWaitForALateReply(t *testing.T) {
 	c.world.RunFor(lateReplyDelay)
 	w.Close()
 	requireOnly(t, getResult().Err, writer.ErrOutcomeUnknown)
+}
+
+// The other writer's record has no log of conditional writes, so it does not show whether the call was applied.
+func TestHedgedConditionalWriteWaitsForItsLastReply(t *testing.T) {
+	for lastStatus, expected := range map[wire.Status]error{wire.StatusPreempted: writer.ErrExists, wire.StatusUnknown: writer.ErrOutcomeUnknown} {
+		c, w := startWriter(t)
+		c.requireResults(w, "put other a", nil)
+		client := conditional.NewClient(conditional.Config{Loop: c.client, Session: c.session, Dispatcher: c.dispatcher})
+		var result *conditional.Result
+		held := c.holdHedgedWrite(func() {
+			client.Submit(conditional.NewCreate("k", conditional.Change{Value: []byte("a")}, func(completed conditional.Result) { result = &completed }))
+		})
+		c.overwrite("k", "", otherWriter)
+		held[1].save()
+		c.world.RunFor(lateReplyDelay)
+		held[0].answer(lastStatus)
+		c.runUntil(func() bool { return result != nil })
+		requireOnly(t, result.Err, expected)
+	}
 }

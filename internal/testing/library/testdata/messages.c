@@ -29,6 +29,23 @@ static void subscribe(ringkv_writer *writer, ringkv_bytes address) {
     CHECK(RUN(ringkv_acquire(writer, address, 0, &future)) == RINGKV_OK && RUN(ringkv_subscribe(writer, address, &future)) == RINGKV_OK);
 }
 
+/* Replaces the value that has the version of item, or deletes it if value is NULL. A recovery may have saved current again, under a later version. */
+static void require_swap(ringkv_client *client, ringkv_bytes key, ringkv_item item, const char *current, const char *value) {
+    for (;;) {
+        CHECK((value ? ringkv_compare_and_swap(client, key, item.generation, item.counter, to_bytes(value), RINGKV_KEEP_TTL, &future)
+                     : ringkv_compare_and_delete(client, key, item.generation, item.counter, &future)) == RINGKV_OK);
+        ringkv_status status = ringkv_wait(future, -1);
+        if (status == RINGKV_OK) {
+            ringkv_free_future(future);
+            return;
+        }
+        uint64_t expected_generation = item.generation;
+        item = *get_items(RINGKV_OK, RINGKV_CONFLICT, 1);
+        CHECK(item.generation > expected_generation && is_equal(item.value, current));
+        ringkv_free_future(future);
+    }
+}
+
 static void test_conditional_writes_and_scans(ringkv_client *client) {
     ringkv_bytes key = to_bytes("name/b");
     CHECK(RUN(ringkv_create(client, to_bytes("name/a"), to_bytes("a"), 0, &future)) == RINGKV_OK);
@@ -37,7 +54,7 @@ static void test_conditional_writes_and_scans(ringkv_client *client) {
     ringkv_item item = *get_items(ringkv_create(client, key, to_bytes("bob"), 0, &future), RINGKV_EXISTS, 1);
     CHECK(is_equal(item.value, "alice"));
     ringkv_free_future(future);
-    CHECK(RUN(ringkv_compare_and_swap(client, key, item.generation, item.counter, to_bytes("carol"), RINGKV_KEEP_TTL, &future)) == RINGKV_OK);
+    require_swap(client, key, item, "alice", "carol");
     get_items(ringkv_fetch_ttl(client, key, &future), RINGKV_OK, 1);
     CHECK(ringkv_get_ttl(future) > 0);
     ringkv_free_future(future);
@@ -47,7 +64,7 @@ static void test_conditional_writes_and_scans(ringkv_client *client) {
     ringkv_free_future(future);
     item = *get_items(ringkv_compare_and_delete(client, key, item.generation, item.counter, &future), RINGKV_CONFLICT, 1);
     ringkv_free_future(future);
-    CHECK(RUN(ringkv_compare_and_delete(client, key, item.generation, item.counter, &future)) == RINGKV_OK);
+    require_swap(client, key, item, "carol", NULL);
     get_items(ringkv_scan(client, to_bytes("name/"), NULL, &future), RINGKV_OK, 2);
     ringkv_free_future(future);
 }
