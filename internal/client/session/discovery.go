@@ -26,7 +26,7 @@ type discovery struct {
 }
 
 // secondDialDivisor divides Config.ProbeTimeout into the wait before a second dial of an address that is no member's.
-// That may be a load balancer, which has passed the first one to a paused node.
+// That may be a load balancer, which has passed the first one to a paused node. Each further dial waits 4 times as long.
 const secondDialDivisor = 5
 
 // discoveryDial is one connection that asks an address for its ring.
@@ -92,11 +92,11 @@ func (d *discovery) dialNextAddress() {
 
 // listBusyAddresses returns the addresses that must not be dialed again now.
 func (d *discovery) listBusyAddresses() map[string]bool {
-	s, busyAddresses := d.session, map[string]bool{}
+	s, busyAddresses, dialCounts := d.session, map[string]bool{}, map[string]int{}
 	for _, dial := range d.dials {
-		_, isSecond := busyAddresses[dial.address]
-		busyAddresses[dial.address] = isSecond || s.loop.Now()-dial.dialedAt < s.config.ProbeTimeout/secondDialDivisor ||
+		busyAddresses[dial.address] = s.loop.Now()-dial.dialedAt < s.config.ProbeTimeout/secondDialDivisor<<(2*dialCounts[dial.address]) ||
 			s.ring != nil && s.ring.FindNodeByAddress(dial.address) != nil
+		dialCounts[dial.address]++
 	}
 	for _, target := range s.peers {
 		if target.connection != nil {
@@ -111,8 +111,8 @@ func (d *discovery) dialAddress(address string) {
 	dial := &discoveryDial{discovery: d, address: address, dialedAt: s.loop.Now()}
 	dial.connection = s.config.Network.Dial(address, dial)
 	dial.connection.Send(s.newHello(0))
-	dial.timer = eventloop.AfterSilence(s.loop, dial.connection, s.config.ProbeTimeout, func() {
-		dial.fail(fmt.Errorf("no ring within %v: %s", s.config.ProbeTimeout, dial.describeWait()))
+	dial.timer = eventloop.AfterSilence(s.loop, dial.connection, eventloop.NewSilenceTimeouts(s.config.ProbeTimeout), func(silence time.Duration) {
+		dial.fail(fmt.Errorf("no ring within %v: %s", silence.Round(s.config.SuspectAfter), dial.describeWait()))
 	})
 	d.dials, d.dialedAt = append(d.dials, dial), dial.dialedAt
 }

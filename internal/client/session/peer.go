@@ -90,8 +90,9 @@ func (p *peer) probe() {
 	p.probeTimer = s.loop.After(s.config.SuspectAfter+2*p.passTime, func() {
 		p.announceSuspicion()
 		p.isSilent = true
-		p.probeTimer = eventloop.AfterSilence(s.loop, p.connection, s.config.ProbeTimeout-s.config.SuspectAfter, func() {
-			p.disconnect(fmt.Errorf("no answer within %v", s.config.ProbeTimeout))
+		timeouts := eventloop.DrawSilenceTimeouts(s.loop, s.config.ProbeTimeout-s.config.SuspectAfter, p.failureCount)
+		p.probeTimer = eventloop.AfterSilence(s.loop, p.connection, timeouts, func(silence time.Duration) {
+			p.disconnect(fmt.Errorf("no answer within %v", (s.config.SuspectAfter + silence).Round(s.config.SuspectAfter)))
 		})
 		s.discovery.start()
 	})

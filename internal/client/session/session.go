@@ -41,6 +41,7 @@ type Config struct {
 	// SuspectAfter (200 ms) is how long a Hello may go unanswered before its node is suspected.
 	SuspectAfter time.Duration
 	// ProbeTimeout (5 s) is how long an established connection may be silent after a Hello before it is closed.
+	// One whose peer's kernel still acknowledges has at least eventloop.ReachableTimeoutFactor times as long.
 	ProbeTimeout time.Duration
 	// SuspicionDuration (450 ms) is how long one hint or report keeps a node suspected.
 	SuspicionDuration time.Duration
@@ -184,7 +185,7 @@ func (s *Session) HasReportedItself(id ring.NodeID) bool {
 }
 
 // Probe checks the connection to node id, if there is one. The node becomes
-// suspected after SuspectAfter of silence, and is disconnected after ProbeTimeout.
+// suspected after SuspectAfter of silence, and is disconnected as Config.ProbeTimeout describes.
 func (s *Session) Probe(id ring.NodeID) { s.getPeer(id).probe() }
 
 // GetStats returns the current counters.

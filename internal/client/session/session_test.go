@@ -12,7 +12,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 )
 
@@ -301,6 +300,10 @@ func (n *countingNetwork) Dial(address string, handler eventloop.Handler) eventl
 	return counted
 }
 
+func (c *countedConnection) CheckReachability(timeout time.Duration) bool {
+	return eventloop.CheckReachability(c.Connection, timeout)
+}
+
 func (c *countedConnection) Close() {
 	c.network.openCount--
 	c.Connection.Close()
@@ -378,9 +381,23 @@ func TestSessionDialsASilentNodeLessAndLessOften(t *testing.T) {
 		}
 		return network.dialCount - previousCount
 	}
-	earlyCount := countDials(time.Minute)
-	lateCount := countDials(time.Minute)
-	knownissue.Expect(t, "dials in the second minute", func(t require.TestingT) {
-		require.LessOrEqual(t, lateCount, earlyCount/2, "dials in the second minute")
-	})
+	require.Zero(t, countDials(25*time.Second), "dials in the first 25 s")
+	earlyCount := countDials(135 * time.Second)
+	require.Equal(t, 2, earlyCount, "dials in the next 135 s")
+	require.LessOrEqual(t, countDials(160*time.Second), earlyCount/2, "dials in the 160 s after those")
+}
+
+func TestSessionLeavesAnUnreachableNodeAfterProbeTimeout(t *testing.T) {
+	for name, startFault := range map[string]func(*fixture){
+		"power loss":         func(f *fixture) { f.nodes[1].PowerOff() },
+		"lost requests":      func(f *fixture) { f.world.Block("client", getAddress(1)) },
+		"lost replies":       func(f *fixture) { f.world.Block(getAddress(1), "client") },
+		"pause and then off": func(f *fixture) { f.nodes[1].Pause(); f.world.After(4*time.Second, f.nodes[1].PowerOff) },
+	} {
+		f := newConnectedFixture(t)
+		startFault(f)
+		f.Probe(1)
+		f.world.RunFor(5*time.Second + time.Millisecond)
+		require.Equal(t, []ring.NodeID{1}, f.disconnects, name)
+	}
 }

@@ -174,6 +174,11 @@ func (c *Channel) GetPath() eventloop.Path {
 	return eventloop.Path{}
 }
 
+// CheckReachability implements eventloop.ReachabilityChecker, for the carrier. A relay ends the channels to a node that it cannot reach.
+func (c *Channel) CheckReachability(timeout time.Duration) bool {
+	return eventloop.CheckReachability(c.set.carrier, timeout)
+}
+
 // GetPeerCertificate returns the carrier's, or nil without TLS.
 func (c *Channel) GetPeerCertificate() *x509.Certificate {
 	if secured, isSecured := c.set.carrier.(interface{ GetPeerCertificate() *x509.Certificate }); isSecured {

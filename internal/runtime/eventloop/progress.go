@@ -77,7 +77,7 @@ func (p *Progress) RecordArrival(now time.Duration, isPartial bool) {
 	}
 }
 
-// stallTimer is the Timer of AfterStall.
+// stallTimer is the Timer of AfterStall and AfterSilence.
 type stallTimer struct{ current Timer }
 
 func (t *stallTimer) Stop() { t.current.Stop() }
@@ -96,15 +96,4 @@ func AfterStall(loop Loop, timeout time.Duration, getProgressTime func() time.Du
 	}
 	timer.current = loop.After(timeout, checkProgress)
 	return timer
-}
-
-// AfterSilence runs callback once connection has been established, and has received no byte, for timeout.
-// The caller must stop the timer when the connection ends.
-func AfterSilence(loop Loop, connection Connection, timeout time.Duration, callback func()) Timer {
-	return AfterStall(loop, timeout, func() time.Duration {
-		if progress := connection.GetProgress(); progress.Phase == PhaseEstablished {
-			return progress.ReceivedAt
-		}
-		return loop.Now()
-	}, callback)
 }

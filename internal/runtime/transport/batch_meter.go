@@ -13,6 +13,8 @@ const (
 	meterWindow = 50 * time.Millisecond
 	// maxBatchInterval limits the time that one batch counts for.
 	maxBatchInterval = 3 * time.Millisecond
+	// maxClientReadTime limits the reads of clients in one batch, so that neighbors and timers wait no longer however many clients do.
+	maxClientReadTime = maxBatchInterval
 	// bulkChunkInterval is the batch time that allows one more chunk of bulk messages.
 	bulkChunkInterval = 500 * time.Microsecond
 )

@@ -69,7 +69,7 @@ func (n *Network) DialBulk(address string, handler eventloop.Handler) eventloop.
 	c := n.newBulkConnection(address, handler)
 	c.isDialed = true
 	n.loop.goroutines.Go(func() {
-		if result, err := n.connect(c.ctx, address, true, func(eventloop.Phase) {}); err != nil {
+		if result, err := n.connect(c.ctx, address, true, func(eventloop.Phase) {}, func() {}); err != nil {
 			c.fail(err)
 		} else {
 			c.serve(result, wire.MaxMessageBytes)

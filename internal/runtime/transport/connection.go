@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -34,6 +35,8 @@ type Connection struct {
 	// listener counts an accepted connection until its release.
 	slot       *connlimit.Slot
 	cancelDial context.CancelFunc
+	// hasConnected says that the peer's kernel has answered the dial. The dial's goroutine sets it.
+	hasConnected atomic.Bool
 	// socket is nil before the handshake ends and after release.
 	socket socket
 	// cipher is nil without TLS.
@@ -48,7 +51,7 @@ type Connection struct {
 
 	// isClosed ends Send and the delivery of messages.
 	isClosed, isWriteClosed, isUnflushed bool
-	// isClient marks an accepted connection on which a client's Hello has arrived.
+	// isClient marks an accepted connection on which a client's Hello or RelayProbe has arrived.
 	isClient bool
 	// refusal is the Refusal that the peer sent, as an error.
 	refusal error
@@ -90,6 +93,14 @@ func (c *Connection) GetPath() eventloop.Path {
 		return eventloop.Path{}
 	}
 	return c.socket.getPath()
+}
+
+// CheckReachability implements [eventloop.ReachabilityChecker]. During the handshake, Config.PeerTimeout detects an unreachable peer.
+func (c *Connection) CheckReachability(timeout time.Duration) bool {
+	if c.socket == nil {
+		return !c.isClosed && c.hasConnected.Load()
+	}
+	return c.socket.checkReachability(timeout)
 }
 
 // GetQueuedBytes implements [eventloop.Connection].

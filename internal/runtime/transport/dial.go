@@ -29,7 +29,7 @@ func (n *Network) Dial(address string, handler eventloop.Handler) eventloop.Conn
 		defer cancel()
 		result, err := n.connect(ctx, address, false, func(phase eventloop.Phase) {
 			n.loop.Call(func() { connection.progress.EnterPhase(phase, readClock()) })
-		})
+		}, func() { connection.hasConnected.Store(true) })
 		if err != nil {
 			n.loop.Call(func() { connection.fail(err) })
 		} else if !n.loop.Call(func() { connection.establish(result) }) {
@@ -69,14 +69,18 @@ func (n *Network) WaitForLookup(ctx context.Context, address string) {
 	}
 }
 
-// connect blocks until a connection to address is ready for frames. It reports the phases before that to onPhase.
-func (n *Network) connect(ctx context.Context, address string, isBulk bool, onPhase func(eventloop.Phase)) (handshakeResult, error) {
+// connect blocks until a connection to address is ready for frames. It reports the phases before that to onPhase,
+// and calls onConnect when the peer's kernel has answered.
+func (n *Network) connect(ctx context.Context, address string, isBulk bool, onPhase func(eventloop.Phase), onConnect func()) (handshakeResult, error) {
 	stream, err := n.dialAddress(ctx, address, onPhase)
 	if err != nil {
 		return handshakeResult{}, err
 	}
 	tcpStream, _ := stream.(*net.TCPConn)
-	return n.runHandshake(ctx, tcpStream, isBulk, n.config.ClientTLS != nil, func(ctx context.Context, cipher *cipherStream) error {
+	onConnect()
+	// The peer is reachable, and another dial would only join the end of its queue of connections to accept.
+	preambleTimeout := eventloop.ReachableTimeoutFactor * n.config.HandshakeTimeout
+	return n.runHandshake(ctx, tcpStream, preambleTimeout, isBulk, n.config.ClientTLS != nil, func(ctx context.Context, cipher *cipherStream) error {
 		onPhase(eventloop.PhaseHandshake)
 		return n.runClientTLS(ctx, cipher)
 	})

@@ -104,7 +104,7 @@ func TestFailedHandshakeNamesItsCause(t *testing.T) {
 		{"ringkv\xc8\x00", "wire format 200", testTimeout, ErrIncompatible},
 		{"HTTP/1.1 400", "not ringkv", testTimeout, ErrIncompatible},
 		{string(encodePreamble(modeTLS)), "requires credentials", testTimeout, ErrCredentials},
-		{"", "not completed within 500ms", 500 * time.Millisecond, context.DeadlineExceeded},
+		{"", "not completed within 1.8s", 1800 * time.Millisecond / eventloop.ReachableTimeoutFactor, context.DeadlineExceeded},
 	} {
 		client := newRecordingHandler()
 		dialAndSend(NewNetwork(loop, Config{HandshakeTimeout: testCase.timeout}), startRawServer(t, []byte(testCase.greeting)), client)

@@ -117,7 +117,8 @@ func (c *Connection) deliverMessage(encoded []byte) {
 	case *wire.Refusal:
 		c.refusal = fmt.Errorf("%w: %s", ErrRefused, m.Reason)
 	}
-	if _, isHello := wire.Unwrap(message).(*wire.Hello); isHello {
+	switch wire.Unwrap(message).(type) {
+	case *wire.Hello, *wire.RelayProbe:
 		c.markClient()
 	}
 	c.handler.HandleMessage(c, message)

@@ -63,11 +63,11 @@ type handshakeResult struct {
 }
 
 // runHandshake blocks until stream is ready for frames or ctx ends. It calls runTLS if usesTLS. On failure it closes stream.
-func (n *Network) runHandshake(ctx context.Context, stream *net.TCPConn, isBulk, usesTLS bool,
+func (n *Network) runHandshake(ctx context.Context, stream *net.TCPConn, preambleTimeout time.Duration, isBulk, usesTLS bool,
 	runTLS func(context.Context, *cipherStream) error,
 ) (handshakeResult, error) {
 	result := handshakeResult{stream: stream}
-	err := runHandshakeStep(ctx, stream, n.config.HandshakeTimeout, func(context.Context) (err error) {
+	err := runHandshakeStep(ctx, stream, preambleTimeout, func(context.Context) (err error) {
 		if err = n.configureStream(stream); err == nil {
 			result.formatVersion, result.isBulk, err = exchangePreambles(stream, usesTLS, isBulk)
 		}

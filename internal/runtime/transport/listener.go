@@ -13,8 +13,12 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/oserror"
 )
 
-// acceptRetryDelay follows a failed accept, which usually means no free descriptor.
-const acceptRetryDelay = 50 * time.Millisecond
+const (
+	// acceptRetryDelay follows a failed accept, which usually means no free descriptor.
+	acceptRetryDelay = 50 * time.Millisecond
+	// maxAcceptsPerBatch plaintext handshakes take about maxClientReadTime. Further connections wait in the kernel, at no cost.
+	maxAcceptsPerBatch = 32
+)
 
 // Listener accepts connections. Its methods are safe on any goroutine.
 type Listener struct {
@@ -64,7 +68,7 @@ func (l *Listener) Close() error {
 }
 
 func (l *Listener) acceptConnections(ctx context.Context) {
-	for {
+	for startedCount := 0; ; {
 		stream, err := l.socket.AcceptTCP()
 		switch {
 		case errors.Is(err, net.ErrClosed):
@@ -72,8 +76,13 @@ func (l *Listener) acceptConnections(ctx context.Context) {
 		case err != nil:
 			l.reportRefusal("unknown", err)
 			time.Sleep(acceptRetryDelay)
+		case isClosedByPeer(stream):
+			_ = stream.Close()
 		default:
 			l.startHandshake(ctx, stream)
+			if startedCount++; startedCount%maxAcceptsPerBatch == 0 {
+				l.network.loop.postAndWait(func() {})
+			}
 		}
 	}
 }
@@ -98,7 +107,7 @@ func (l *Listener) startHandshake(ctx context.Context, stream *net.TCPConn) {
 
 func (l *Listener) admitConnection(ctx context.Context, stream *net.TCPConn, slot *connlimit.Slot) {
 	network, remoteAddress := l.network, stream.RemoteAddr().String()
-	result, err := network.runHandshake(ctx, stream, false, network.config.ServerTLS != nil, network.runServerTLS)
+	result, err := network.runHandshake(ctx, stream, network.config.HandshakeTimeout, false, network.config.ServerTLS != nil, network.runServerTLS)
 	if err != nil {
 		slot.Release()
 		// A peer that only connects and leaves is a port probe or a cancelled dial.
@@ -112,7 +121,7 @@ func (l *Listener) admitConnection(ctx context.Context, stream *net.TCPConn, slo
 		slot.Release()
 		return
 	}
-	if !network.loop.Call(func() {
+	if !network.loop.postAndWait(func() {
 		connection := network.addConnection(remoteAddress, l.handler)
 		connection.slot = slot
 		connection.establish(result)

@@ -108,6 +108,22 @@ func (l *Loop) Post(callback func()) {
 	}
 }
 
+// postAndWait is Call in the poller's next batch. Thousands of goroutines in Call would each run a batch, and the poller,
+// which reads the neighbors, would wait for the lock behind them all.
+func (l *Loop) postAndWait(callback func()) (hasRun bool) {
+	finished := make(chan struct{})
+	l.Post(func() {
+		callback()
+		hasRun = true
+		close(finished)
+	})
+	select {
+	case <-finished:
+	case <-l.done:
+	}
+	return hasRun
+}
+
 // appendPosted reports whether callback is the first that awaits a batch. The caller holds postMutex.
 func (l *Loop) appendPosted(callback func()) (isFirst bool) {
 	if l.isClosed.Load() {

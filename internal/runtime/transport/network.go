@@ -42,8 +42,8 @@ type Config struct {
 	MaxBufferedBytes int
 	// MaxConnections limits the connections of one listener. Default 16,384.
 	MaxConnections int
-	// HandshakeTimeout limits the time to connect to an IP address, and then that to get the peer's preamble.
-	// A lookup and the TLS handshake have their own limits. Default 5 s.
+	// HandshakeTimeout limits the time to connect to an IP address, and that to get the preamble of an accepted peer. A dialed
+	// one has eventloop.ReachableTimeoutFactor times as long. A lookup and the TLS handshake have their own limits. Default 5 s.
 	HandshakeTimeout time.Duration
 	// PeerTimeout ends a connection whose peer's kernel acknowledges nothing, or
 	// accepts no bytes, for this long. Default 10 s.

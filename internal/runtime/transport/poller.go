@@ -33,6 +33,8 @@ type socket interface {
 	makeSecondary()
 	// getPath returns zero where the platform does not report it.
 	getPath() eventloop.Path
+	// checkReachability is eventloop.ReachabilityChecker.CheckReachability. It is true where the platform does not report it.
+	checkReachability(timeout time.Duration) bool
 	// closeWrite ends the stream after the bytes taken so far.
 	closeWrite()
 	close()

@@ -63,6 +63,8 @@ const (
 	busyWaitCount  = 50
 	// maxNeighborReadCount reads take half of a neighbor's default credit.
 	maxNeighborReadCount = 16
+	// acknowledgementMargin allows for the delayed acknowledgement of the request with which a silence began.
+	acknowledgementMargin = 250 * time.Millisecond
 )
 
 var blockingPollerCount atomic.Int64
@@ -247,6 +249,8 @@ type epollSocket struct {
 	epollDescriptor  int
 	id               int32
 	isAwaitingOutput bool
+	// hasShortKeepalive is set from checkReachability until the next arrival.
+	hasShortKeepalive bool
 	// bulkChunkCount counts the chunks that were written ahead of bulk messages since the last wait for output.
 	bulkChunkCount int
 }
@@ -270,7 +274,7 @@ func (s *epollSocket) handleEvent(events uint32) {
 	}
 	fragmentLimit := c.bulk.getReceivedBytes() + uint64(s.poller.loop.getBulkChunkCount()*readBufferBytes/2)
 	isFull := s.receiveBytes()
-	for ; isFull && readCount > 1 && !c.isClosed && c.bulk.getReceivedBytes() < fragmentLimit; readCount-- {
+	for ; isFull && readCount > 1 && !c.isClosed && !c.isClient && c.bulk.getReceivedBytes() < fragmentLimit; readCount-- {
 		isFull = s.receiveBytes()
 	}
 	s.poller.hasBacklog = s.poller.hasBacklog || isFull
@@ -288,6 +292,10 @@ func (s *epollSocket) receiveBytes() (isFull bool) {
 	case length == 0:
 		s.connection.handleSocketError(io.EOF)
 	default:
+		if s.hasShortKeepalive {
+			s.hasShortKeepalive = false
+			s.setKeepaliveIdleTime(s.connection.network.config.PeerTimeout / 2)
+		}
 		s.connection.handleBytes(buffer[:length])
 		return int(length) == len(buffer)
 	}
@@ -349,6 +357,20 @@ func (s *epollSocket) getPath() eventloop.Path {
 		ShortestRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond, SmoothedRoundTrip: time.Duration(info.Rtt) * time.Microsecond,
 		RetransmissionCount: info.Total_retrans,
 	}
+}
+
+func (s *epollSocket) checkReachability(timeout time.Duration) bool {
+	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if !s.hasShortKeepalive {
+		s.hasShortKeepalive = true
+		s.setKeepaliveIdleTime(timeout / 2)
+	}
+	// Without a retransmission or a keepalive outstanding, an old acknowledgement only means that nothing was sent.
+	return err != nil || info.Retransmits == 0 && info.Probes == 0 || time.Duration(info.Last_ack_recv)*time.Millisecond < timeout-acknowledgementMargin
+}
+
+func (s *epollSocket) setKeepaliveIdleTime(idleTime time.Duration) {
+	_ = unix.SetsockoptInt(s.descriptor, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, max(int(idleTime/time.Second), 1)) // Config.PeerTimeout remains.
 }
 
 func (s *epollSocket) closeWrite() {

@@ -132,4 +132,6 @@ func (*portableSocket) makeSecondary() {}
 
 func (*portableSocket) getPath() eventloop.Path { return eventloop.Path{} }
 
+func (*portableSocket) checkReachability(time.Duration) bool { return true }
+
 func (s *portableSocket) close() { _ = s.stream.Close() }

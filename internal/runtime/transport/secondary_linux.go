@@ -14,6 +14,9 @@ type secondarySockets struct {
 	// isWatched says that the poller's instance reports this one.
 	isWatched bool
 	events    [512]unix.EpollEvent
+	// pendingEvents is the part of events that is still to be handled. The kernel has moved those sockets
+	// to the end of its queue, so another poll could pass over the same ones again and again.
+	pendingEvents []unix.EpollEvent
 }
 
 // makeSecondary implements socket. If the kernel refuses, the socket stays in the poller's own instance.
@@ -36,16 +39,22 @@ func (s *epollSocket) makeSecondary() {
 	}
 }
 
-// handleSecondaryEvents handles the ready sockets, and returns their count.
-func (p *epollPoller) handleSecondaryEvents() int {
-	secondary := p.secondary
-	events := secondary.events[:max(pollEpoll(secondary.descriptor, secondary.events[:]), 0)]
-	for _, event := range events {
+// handleSecondaryEvents handles the ready sockets in turn, and returns their count. A server stops after maxClientReadTime.
+func (p *epollPoller) handleSecondaryEvents() (count int) {
+	secondary, deadline := p.secondary, readClockUpperBound()+maxClientReadTime
+	if len(secondary.pendingEvents) == 0 {
+		secondary.pendingEvents = secondary.events[:max(pollEpoll(secondary.descriptor, secondary.events[:]), 0)]
+	}
+	for _, event := range secondary.pendingEvents {
 		if ready := p.sockets[event.Fd]; ready != nil {
 			ready.handleEvent(event.Events)
 		}
+		if count++; p.loop.meter.isEnabled && readClockUpperBound() >= deadline {
+			break
+		}
 	}
-	return len(events)
+	secondary.pendingEvents = secondary.pendingEvents[count:]
+	return count
 }
 
 func (p *epollPoller) watchSecondarySockets(isWatched bool) {

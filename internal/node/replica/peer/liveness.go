@@ -80,6 +80,7 @@ func (s *Set) GetSuspicionCount() uint64 { return s.suspicionCount }
 // which this process did not run, and which says nothing about them. diskAllowance is the silence that a slow disk explains.
 func (s *Set) CheckPeers(now, lateness, diskAllowance time.Duration) {
 	s.diskAllowance = diskAllowance
+	timeouts := eventloop.NewSilenceTimeouts(2 * s.config.RequestTimeout)
 	for _, neighbor := range s.peers {
 		state := &neighbor.liveness
 		neighbor.checkProgress()
@@ -92,7 +93,7 @@ func (s *Set) CheckPeers(now, lateness, diskAllowance time.Duration) {
 		if state.waitingSince != 0 {
 			silence = now - state.waitingSince - s.diskAllowance
 		}
-		if silence > 2*s.config.RequestTimeout {
+		if neighbor.Link != nil && timeouts.HasExpired(neighbor.Link.Connection, silence) {
 			s.Disconnect(neighbor)
 		}
 		// Under load answers overlap, so typicalWait can be far below the round trip: a neighbor

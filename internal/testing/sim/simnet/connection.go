@@ -219,6 +219,13 @@ func (e *endpoint) GetPath() eventloop.Path {
 	return eventloop.Path{ShortestRoundTrip: e.shortestDelay + e.peer.shortestDelay}
 }
 
+// CheckReachability implements eventloop.ReachabilityChecker. The kernel of a paused or busy process acknowledges, as does one with held messages.
+func (e *endpoint) CheckReachability(time.Duration) bool {
+	world, receiver := e.world, cmp.Or(e.peer.process, e.world.processes[e.remoteAddress])
+	return receiver.isRunning() && !world.IsBlocked(e.localAddress, e.remoteAddress) && !world.IsBlocked(e.remoteAddress, e.peer.remoteAddress) &&
+		(world.ShouldStall == nil || !world.ShouldStall(e.localAddress, e.remoteAddress, e.peer.progress.ReceivedBytes))
+}
+
 func (e *endpoint) scheduleDelivery() {
 	if e.firstPacket == len(e.packets) {
 		e.packets, e.firstPacket = e.packets[:0], 0
