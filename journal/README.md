@@ -31,6 +31,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [open-promises.md](decisions/open-promises.md) | A listing settles the open promises, so no create appears after it | |
 | [expiry.md](decisions/expiry.md) | Deadlines, expiry in batches, and purges | Its window of 16 expiries, by its own "Expiry in batches" |
 | [takeover.md](decisions/takeover.md) | Leases and adoption | The spread of fences, by [writer-lifecycle.md](decisions/writer-lifecycle.md). The owners in a backup, by [consistent-backup.md](decisions/consistent-backup.md#adoptions) |
+| [lease-renewals.md](decisions/lease-renewals.md) | One renewal for a client, one batch for a node, and a connection of their own | |
 | [mass-restart.md](decisions/mass-restart.md) | Fences that answer the listing of an outbox, and the wait for slow nodes | |
 | [writer-lifecycle.md](decisions/writer-lifecycle.md) | Guarded opens and confirmed fences | |
 | [writer-names.md](decisions/writer-names.md) | The cost and the limits of many writer names | The controller's eviction of names, by [writer-lifecycle.md](decisions/writer-lifecycle.md#forgotten-names) |

@@ -1,13 +1,11 @@
 package controller
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
@@ -47,16 +45,4 @@ func TestExcludedReplicasOfFiveReturnBesideTwoStalledDisks(t *testing.T) {
 	majority[0].resumeDisk()
 	require.Positive(t, c.tryOpenWriter(majority[2]))
 	knownissue.Expect(t, "commits nothing", func(t require.TestingT) { require.Positive(t, epoch, "the controller commits nothing") })
-}
-
-func TestNoLeaseLapsesAtTheStartOfAPartitionFromMostNodes(t *testing.T) {
-	c := startHealthyCluster(t, 1, 9)
-	c.runCommand(wire.Command{Action: wire.ActionOpenWriter, Name: "zone", Lease: time.Second})
-	leader := c.getLeader()
-	minority := append(c.listFollowers()[:2], leader)
-	c.world.Partition(listAddresses(minority), listAddresses(c.listNodes(func(node *testNode) bool { return !slices.Contains(minority, node) })))
-	c.world.RunFor(6 * time.Second)
-	knownissue.Expect(t, "state of the writer", func(t require.TestingT) {
-		require.Equal(t, wire.WriterAlive, leader.controller.member.GetState().Writers.Get("zone").State, "state of the writer")
-	})
 }

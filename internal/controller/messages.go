@@ -15,7 +15,8 @@ import (
 func (c *Controller) AddRoutes(router *eventloop.Router) {
 	router.AddRouteForAll(c.handleMessage, new(wire.Heartbeat), new(wire.NodeUsage), new(wire.DiskWaits), new(wire.RaftEnvelope),
 		new(wire.ExtendedRaftEnvelope), new(wire.Inspect), new(wire.Locate),
-		new(wire.ForwardedCommand), new(wire.Command), new(wire.OpenWriter), new(wire.FenceBatchReply))
+		new(wire.ForwardedCommand), new(wire.Command), new(wire.OpenWriter), new(wire.FenceBatchReply), new(wire.RenewLeases),
+		new(wire.ForwardedRenewals), new(wire.RenewalPoll))
 }
 
 // handleMessage handles a message on an accepted connection.
@@ -36,6 +37,18 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 	case *wire.FenceBatchReply:
 		if current := c.getLeader(); current != nil {
 			current.HandleFenceReply(connection, message)
+		}
+	case *wire.RenewLeases:
+		c.client.ForwardRenewal(connection, message)
+	case *wire.ForwardedRenewals:
+		if current := c.getLeader(); current != nil {
+			connection.Send(current.GetWriters().RenewLeases(&message.RenewLeases))
+		} else {
+			c.sendRedirect(connection)
+		}
+	case *wire.RenewalPoll:
+		if current := c.getLeader(); current != nil {
+			current.GetWriters().HandlePollAnswer(message)
 		}
 	case *wire.NodeUsage:
 		if current := c.getLeader(); current != nil {

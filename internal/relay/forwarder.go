@@ -21,8 +21,8 @@ type forwarder struct {
 	loop    eventloop.Loop
 	network eventloop.Network
 	ring    *ring.Ring
-	// carriers has the open connections.
-	carriers map[ring.NodeID]*carrier
+	// carriers has the open connections. Those of renewalCarriers have the channels that start with a wire.RenewLeases, which so waits behind no write.
+	carriers, renewalCarriers map[ring.NodeID]*carrier
 	// outbound has the channel to a node for each channel of a client.
 	outbound     map[*channel.Channel]*channel.Channel
 	connectTime  time.Duration
@@ -34,7 +34,9 @@ type forwarder struct {
 
 // carrier is the connection to one node.
 type carrier struct {
-	forwarder  *forwarder
+	forwarder *forwarder
+	// table is the map of the forwarder that has it.
+	table      map[ring.NodeID]*carrier
 	node       ring.NodeID
 	address    string
 	connection eventloop.Connection
@@ -48,14 +50,19 @@ type replyHandler struct {
 }
 
 func newForwarder(loop eventloop.Loop, network eventloop.Network) *forwarder {
-	return &forwarder{loop: loop, network: network, carriers: map[ring.NodeID]*carrier{}, outbound: map[*channel.Channel]*channel.Channel{}}
+	return &forwarder{
+		loop: loop, network: network, carriers: map[ring.NodeID]*carrier{}, renewalCarriers: map[ring.NodeID]*carrier{},
+		outbound: map[*channel.Channel]*channel.Channel{},
+	}
 }
 
 func (f *forwarder) handleRing(current *ring.Ring) {
 	f.ring = current
-	for _, id := range slices.Sorted(maps.Keys(f.carriers)) {
-		if open, member := f.carriers[id], current.FindNode(id); member == nil || member.Address != open.address {
-			open.fail(fmt.Errorf("node %d is no longer at %s", id, open.address))
+	for _, table := range []map[ring.NodeID]*carrier{f.carriers, f.renewalCarriers} {
+		for _, id := range slices.Sorted(maps.Keys(table)) {
+			if open, member := table[id], current.FindNode(id); member == nil || member.Address != open.address {
+				open.fail(fmt.Errorf("node %d is no longer at %s", id, open.address))
+			}
 		}
 	}
 }
@@ -71,19 +78,19 @@ func (f *forwarder) connectToNodes(now time.Duration) {
 		if open := f.carriers[member.ID]; open != nil && f.listenAddress != "" {
 			open.sendHello()
 		} else if member.State.IsRunning() {
-			f.findOrDialCarrier(member)
+			f.findOrDialCarrier(f.carriers, member)
 		}
 	}
 }
 
-func (f *forwarder) findOrDialCarrier(member *ring.Node) *carrier {
-	if f.carriers[member.ID] == nil {
-		added := &carrier{forwarder: f, node: member.ID, address: member.Address}
+func (f *forwarder) findOrDialCarrier(table map[ring.NodeID]*carrier, member *ring.Node) *carrier {
+	if table[member.ID] == nil {
+		added := &carrier{forwarder: f, table: table, node: member.ID, address: member.Address}
 		added.connection = f.network.Dial(member.Address, added)
 		added.sendHello()
-		added.channels, f.carriers[member.ID] = channel.NewSet(f.loop, added.connection), added
+		added.channels, table[member.ID] = channel.NewSet(f.loop, added.connection), added
 	}
-	return f.carriers[member.ID]
+	return table[member.ID]
 }
 
 // forwardToNode dials only the addresses of the ring, whatever a client names.
@@ -95,7 +102,11 @@ func (f *forwarder) forwardToNode(inbound *channel.Channel, message wire.Message
 			inbound.CloseWithReason(fmt.Sprintf("version %d of the ring, which the relay has, has no node at that address", f.ring.Version))
 			return
 		}
-		outbound = f.findOrDialCarrier(member).channels.Open(channel.GetRemoteAddress(inbound.GetCarrier()), inbound.GetFormatVersion(), &replyHandler{f, inbound})
+		table := f.carriers
+		if eventloop.IsType[*wire.RenewLeases](message) {
+			table = f.renewalCarriers
+		}
+		outbound = f.findOrDialCarrier(table, member).channels.Open(channel.GetRemoteAddress(inbound.GetCarrier()), inbound.GetFormatVersion(), &replyHandler{f, inbound})
 		f.outbound[inbound] = outbound
 	}
 	if queuedBytes := outbound.GetQueuedBytes(); queuedBytes > maxQueuedBytes {
@@ -148,6 +159,6 @@ func (c *carrier) HandleClose(_ eventloop.Connection, cause error) { c.fail(caus
 
 func (c *carrier) fail(cause error) {
 	c.connection.Close()
-	delete(c.forwarder.carriers, c.node)
+	delete(c.table, c.node)
 	c.channels.Fail(cause)
 }

@@ -1,4 +1,4 @@
-// Package control is a client's link to the controller: its commands, the closes that it must report, and its watches of writer names.
+// Package control is a client's link to the controller: its commands, its renewals of leases, the closes that it must report, and its watches of writer names.
 package control
 
 import (
@@ -31,7 +31,9 @@ type Client struct {
 	// commands is keyed by request ID.
 	commands map[uint64]*commandCall
 	// withdrawals holds the unanswered closes of writers and of failed opens, oldest first.
-	withdrawals []*withdrawal
+	withdrawals   []*withdrawal
+	renewalGroups []*renewalGroup
+	renewalLink   renewalLink
 	// lastLatency is the latency of the last answer to a request with HedgeDelay, as of lastAnswerTime.
 	lastLatency, lastAnswerTime time.Duration
 	isClosed                    bool
@@ -39,11 +41,16 @@ type Client struct {
 
 // NewClient returns a Client that sends through connections. The caller adds it as a listener of connections.
 func NewClient(loop eventloop.Loop, connections *session.Session) *Client {
-	return &Client{loop: loop, session: connections, commands: map[uint64]*commandCall{}}
+	c := &Client{loop: loop, session: connections, commands: map[uint64]*commandCall{}}
+	c.renewalLink.client = c
+	return c
 }
 
 // Close ends all further attempts.
-func (c *Client) Close() { c.isClosed = true }
+func (c *Client) Close() {
+	c.isClosed = true
+	c.renewalLink.close()
+}
 
 // GetHedgeDelay returns how long a request that was first sent at startTime waits for its next attempt. A duplicate costs the leader as much
 // as the original, so the wait follows the request's age and the last latency. See journal/decisions/many-clients.md.
@@ -194,11 +201,15 @@ func (call *commandCall) finish(reply *wire.CommandReply, err error) {
 
 // HandleMessage implements session.Listener.
 func (c *Client) HandleMessage(id ring.NodeID, message wire.Message) bool {
-	reply, isReply := message.(*wire.CommandReply)
-	if isReply {
+	switch reply := message.(type) {
+	case *wire.CommandReply:
 		c.handleReply(id, reply)
+	case *wire.RenewLeasesReply:
+		c.handleRenewalReply(id, reply, false)
+	default:
+		return false
 	}
-	return isReply
+	return true
 }
 
 // HandleRing implements session.Listener.

@@ -13,6 +13,9 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
+// GetWriters returns the receiver of the nodes' renewals.
+func (l *Leader) GetWriters() *writers.Registry { return l.writers }
+
 // writerLeader implements writers.Leader.
 type writerLeader struct {
 	config  *Config
@@ -45,16 +48,16 @@ func (l writerLeader) QueryNode(address string, command *wire.Command, timeout t
 	})
 }
 
-// CanReceiveRenewals reports whether at least half of the members report to this leader. A client repeats its renewal through random
-// nodes, so it then soon finds one. For example, if slow lookups keep four of five nodes from a new leader, no lease lapses.
-func (l writerLeader) CanReceiveRenewals() bool {
-	memberCount, reportingCount := 0, 0
+func (l writerLeader) ListReportingNodes() (reporting []ring.NodeID, requiredCount int) {
+	memberCount := 0
 	for _, node := range l.term.GetRing().Nodes {
 		if l.nodes.FindNode(node.ID).IsReporting() {
-			memberCount, reportingCount = memberCount+1, reportingCount+1
+			memberCount, reporting = memberCount+1, append(reporting, node.ID)
 		} else if node.State != ring.NodeReplaced && node.State != ring.NodeMaintenance {
 			memberCount++
 		}
 	}
-	return l.nodes.HasAnnouncedToAll() && 2*reportingCount >= memberCount
+	return reporting, (memberCount + 1) / 2
 }
+
+func (l writerLeader) HasAnnouncedToAll() bool { return l.nodes.HasAnnouncedToAll() }

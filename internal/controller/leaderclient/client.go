@@ -52,6 +52,7 @@ type Config struct {
 type Client struct {
 	config   *Config
 	commands *commandQueue
+	renewals *renewalQueue
 	// link is nil between attempts.
 	link        *leaderLink
 	timer       eventloop.Timer
@@ -94,6 +95,8 @@ type leaderCandidate struct {
 func New(config Config) *Client {
 	c := &Client{config: &config}
 	c.commands = &commandQueue{config: c.config, client: c, pending: map[uint64]*pendingCommand{}}
+	c.renewals = &renewalQueue{config: c.config, client: c, sent: map[uint64]renewalBatch{}}
+	c.renewals.task = eventloop.NewTask(config.Loop, c.renewals.sendBatch)
 	return c
 }
 
@@ -129,6 +132,7 @@ func (c *Client) Stop() {
 	if c.link != nil {
 		c.link.connection.Close()
 		c.link = nil
+		c.renewals.failBatches()
 	}
 }
 
@@ -230,6 +234,11 @@ func (c *Client) handleMessage(message wire.Message) {
 		connection := c.link.connection
 		c.config.Host.FenceWriters(message.Fences)
 		c.config.Store.Sync(func() { connection.Send(&wire.FenceBatchReply{Sequence: message.Sequence}) })
+	case *wire.RenewLeasesReply:
+		c.renewals.handleReply(message)
+	case *wire.RenewalPoll:
+		c.renewals.sendBatch()
+		c.link.connection.Send(message)
 	case *wire.ForwardedReply:
 		c.commands.finishCommand(message.Reply.RequestID, message.Reply)
 	}

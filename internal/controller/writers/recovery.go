@@ -34,9 +34,8 @@ func (t *Table) EndEarlierWriters() {
 	}
 }
 
-// getLease returns the time after which name lapses without a renewal, or zero.
-func (t *Table) getLease(name string) time.Duration {
-	current := t.Writers.Get(name)
+// getLease returns the time after which the name of current lapses without a renewal, or zero.
+func (t *Table) getLease(current Entry) time.Duration {
 	if current.isOpen() || current.RecoveredLeaseMilliseconds == 0 || t.recovery.IsHeld {
 		return time.Duration(current.LeaseMilliseconds) * time.Millisecond
 	}

@@ -34,8 +34,10 @@ type Leader interface {
 	// ProposeChange passes done the result of change once it is applied, or the failure to propose it. An empty change
 	// proves leadership. It does not call done if the leader stops first.
 	ProposeChange(change Change, done func(wire.CommandReply))
-	// CanReceiveRenewals reports whether a client that repeats its renewal through random nodes would soon reach the leader.
-	CanReceiveRenewals() bool
+	// ListReportingNodes returns the members that have a session with a recent heartbeat, and the count of half of the members.
+	ListReportingNodes() (reporting []ring.NodeID, requiredCount int)
+	// HasAnnouncedToAll reports whether the leader's first announcement to each member has started.
+	HasAnnouncedToAll() bool
 	// IsNodeIntact reports whether node id reports, on the disk that the ring has admitted.
 	IsNodeIntact(id ring.NodeID) bool
 	// FindSession returns the session of node id, with a nil connection if it has none.

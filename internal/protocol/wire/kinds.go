@@ -104,6 +104,8 @@ func (*ExpiryProposal) Kind() Kind         { return 78 }
 func (*NodeUsage) Kind() Kind              { return 79 }
 func (*Command) Kind() Kind                { return 80 }
 func (*CommandReply) Kind() Kind           { return 81 }
+func (*RenewLeases) Kind() Kind            { return 82 }
+func (*RenewLeasesReply) Kind() Kind       { return 83 }
 func (*InspectDisk) Kind() Kind            { return 90 }
 func (*InspectDiskReply) Kind() Kind       { return 91 }
 func (*ListCopy) Kind() Kind               { return 92 }
@@ -134,6 +136,8 @@ func (*RelayReply) Kind() Kind             { return 131 }
 func (*TunnelFrame) Kind() Kind            { return 132 }
 func (*ExtendedRaftEnvelope) Kind() Kind   { return 148 }
 func (*DiskWaits) Kind() Kind              { return 149 }
+func (*ForwardedRenewals) Kind() Kind      { return 150 }
+func (*RenewalPoll) Kind() Kind            { return 151 }
 func (*OpenChannel) Kind() Kind            { return 160 }
 func (*CloseChannel) Kind() Kind           { return 161 }
 func (*Forwarded) Kind() Kind              { return 162 }
@@ -216,6 +220,8 @@ var constructors = [256]func() Message{
 	79:  newMessage[NodeUsage],
 	80:  newMessage[Command],
 	81:  newMessage[CommandReply],
+	82:  newMessage[RenewLeases],
+	83:  newMessage[RenewLeasesReply],
 	90:  newMessage[InspectDisk],
 	91:  newMessage[InspectDiskReply],
 	92:  newMessage[ListCopy],
@@ -246,6 +252,8 @@ var constructors = [256]func() Message{
 	132: newMessage[TunnelFrame],
 	148: newMessage[ExtendedRaftEnvelope],
 	149: newMessage[DiskWaits],
+	150: newMessage[ForwardedRenewals],
+	151: newMessage[RenewalPoll],
 	160: newMessage[OpenChannel],
 	161: newMessage[CloseChannel],
 	162: newMessage[Forwarded],

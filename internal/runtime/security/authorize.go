@@ -131,6 +131,8 @@ func (i *Identity) canSend(message wire.Message) bool {
 	case *wire.ListOwned:
 		return i.CanUseWriter(message.Writer.Name) && (message.Adopted.Name == "" || i.CanUseWriter(message.Adopted.Name)) &&
 			!slices.ContainsFunc(message.Following, func(adopted record.Writer) bool { return !i.CanUseWriter(adopted.Name) })
+	case *wire.RenewLeases:
+		return i.CanOperate() || !slices.ContainsFunc(message.Writers, func(renewed record.Writer) bool { return !i.CanUseWriter(renewed.Name) })
 	case *wire.CloseWriter:
 		return i.CanUseWriter(message.Writer.Name)
 	case *wire.InspectWriters:
@@ -205,6 +207,8 @@ func newDeniedReply(request wire.Message) wire.Message {
 		return &wire.OpenWriterReply{RequestID: request.RequestID, Status: wire.StatusDenied}
 	case *wire.Fence:
 		return &wire.FenceReply{RequestID: request.RequestID, Status: wire.StatusDenied}
+	case *wire.RenewLeases:
+		return &wire.RenewLeasesReply{RequestID: request.RequestID, Status: wire.StatusDenied}
 	case *wire.ListOwned:
 		return &wire.ListOwnedReply{RequestID: request.RequestID, Status: wire.StatusDenied}
 	case *wire.Command:

@@ -182,6 +182,7 @@ func TestWriterIsLimitedToItsNamesAndPrefixes(t *testing.T) {
 		{&wire.Command{RequestID: 9, Action: wire.ActionAdopt, Writer: own, Name: foreign.Name}, deniedCommand},
 		{&wire.Command{RequestID: 9, Action: wire.ActionAdopt, Writer: foreign, Name: own.Name}, deniedCommand},
 		{&wire.Command{RequestID: 9, Action: wire.ActionRenewLease, Writer: foreign}, deniedCommand},
+		{&wire.RenewLeases{RequestID: 9, Writers: []record.Writer{own, foreign}}, &wire.RenewLeasesReply{RequestID: 9, Status: wire.StatusDenied}},
 		{&wire.Command{RequestID: 9, Action: wire.ActionCloseWriter, Writer: foreign}, deniedCommand},
 		{&wire.ForceAcquire{Writer: foreign, Members: []wire.KeyGeneration{{Key: "player/1"}}}, &wire.ForceAcquireReply{Status: wire.StatusDenied}},
 		{&wire.ForceAcquire{Writer: own, Members: []wire.KeyGeneration{{Key: "player/1"}, {Key: "guild/1"}}}, &wire.ForceAcquireReply{Status: wire.StatusDenied}},
@@ -196,6 +197,7 @@ func TestWriterIsLimitedToItsNamesAndPrefixes(t *testing.T) {
 		&wire.OpenWriter{Name: "market"}, &wire.ListOwned{Writer: own, Following: []record.Writer{own}},
 		&wire.ForceAcquire{Writer: own, Members: []wire.KeyGeneration{{Key: "player/1"}}},
 		&wire.InspectWriters{Name: own.Name}, &wire.Command{Action: wire.ActionAdopt, Writer: own, Name: "zone-2"},
+		&wire.RenewLeases{Writers: []record.Writer{own}},
 		&wire.Command{Action: wire.ActionRenewLease, Writer: own}, &wire.Command{Action: wire.ActionCloseWriter, Writer: own},
 	}
 	client := sendMessages(t, credentials, address, allowed...)

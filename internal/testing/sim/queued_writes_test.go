@@ -30,7 +30,7 @@ func TestQueuedWritesOnASlowLinkCostNoLease(t *testing.T) {
 		isFenced = r.RunUntil(10*time.Second, idle.IsStopped)
 		loader.process.Kill()
 	})
-	knownissue.Expect(t, "the idle writer is fenced", func(t require.TestingT) { require.False(t, isFenced, "the idle writer is fenced") })
+	require.False(t, isFenced, "the idle writer is fenced")
 }
 
 func TestPolledClientSavesTwoCommitsOfAKeyInEachTick(t *testing.T) {

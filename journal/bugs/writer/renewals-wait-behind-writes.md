@@ -1,11 +1,11 @@
-# Lease renewals wait behind writes on a slow link (open)
+# Live writers were fenced because their renewals waited behind writes
 
-**Found by** the core tester, a model.
+**Found by** the core tester, a model: idle writers with a lease of 2 s were fenced while their client had 20 MB of puts queued on a slow uplink, or while other clients filled their relay's.
 
-**How it showed.** A client on 5 Mbit/s kept 2,000 puts of 10 KB pending, and its writers with leases of 2 s were fenced within 16 s, in all 5 runs. Behind a relay with 50 Mbit/s, the bursts of 20 clients fenced 15 to 20 writers of an idle one, in all 3 runs. With few pending puts the links were as full, and no lease lapsed.
+**Cause.** A renewal shared its connection, and a relay's connection to the node, with the writes. A queue that grew by more than the lease separated two renewals by as much, and every hedge met another such queue.
 
-**Cause,** read and not traced. A renewal shares its connection with the writes, at a client and at a relay. The windows follow the load of a node, and nothing bounds them by the time that a link needs for them.
+**Fix.** A client with a lease has one more connection, which carries only renewals, and a relay passes those on connections of their own. [The decision](../../decisions/lease-renewals.md) lists the other options.
 
-**Not fixed.** A priority at the client alone would leave the relay's queue. Either the outstanding bytes follow the measured delay, or commands get their own connection on both hops.
+**Cost.** One connection for each such client, at a node or a relay, and up to one more from each relay to each node.
 
-**Test.** `TestQueuedWritesOnASlowLinkCostNoLease` is expected to fail.
+**Tests.** `TestQueuedWritesOnASlowLinkCostNoLease` and `TestQueuedWritesCostNoLeaseThroughARelay`. Both scripts of the tester, at 5 and 50 Mbit/s, now end with 0 of 20 writers fenced.

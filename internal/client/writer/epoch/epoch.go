@@ -91,8 +91,8 @@ type Epoch struct {
 	registry *Registry
 	identity record.Writer
 	options  Options
-	// cancelRenewal is nil without a lease.
-	cancelRenewal func(cause error)
+	// stopRenewals is nil before startRenewals.
+	stopRenewals func()
 	// isRegistered is set while the Epoch is in Registry.epochs.
 	isRegistered bool
 	// isOpened is set once the open can no longer fail, and isUnconfirmed during confirmOpen.
@@ -126,9 +126,6 @@ func (e *Epoch) Close(failOperations func()) {
 	invariant.Check(index >= 0, "the registered epoch %v is not in its registry", e.identity)
 	r.epochs, e.isRegistered = slices.Delete(r.epochs, index, index+1), false
 	e.Stop(fmt.Errorf("writer %q is %w", e.identity.Name, session.ErrClosed))
-	if e.cancelRenewal != nil {
-		e.cancelRenewal(e.stopCause)
-	}
 	r.control.CancelCommands(e, e.stopCause)
 	r.control.WithdrawOpen(e.newCloseCommand())
 	failOperations()
@@ -177,6 +174,9 @@ func (e *Epoch) Stop(cause error) {
 	if e.stopCause == nil {
 		e.stopCause = cause
 		close(e.stopped)
+		if e.stopRenewals != nil {
+			e.stopRenewals()
+		}
 	}
 }
 

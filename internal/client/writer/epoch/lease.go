@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// renewalsPerLease is how often a lease is renewed, and attemptsPerRenewal how often an unanswered renewal is repeated meanwhile.
-	renewalsPerLease, attemptsPerRenewal = 4, 4
+	// renewalsPerLease is how often a lease is renewed.
+	renewalsPerLease = 4
 	// A parked loop delays both the timer of a renewal and the reply to the last one, each by at most 1/parksPerLease of the lease.
 	// Two renewals are then at most half of the lease and a round trip apart.
 	parksPerLease = 8
@@ -18,8 +18,8 @@ const (
 	maxRenewalIntervalMultiple = 3
 )
 
-// scheduleRenewal keeps the lease until the writer is closed or fenced. Without a lease, it shows the controller that the process runs.
-func (e *Epoch) scheduleRenewal() {
+// startRenewals keeps the lease until the writer is closed or fenced. Without a lease, it shows the controller that the process runs.
+func (e *Epoch) startRenewals() {
 	r := e.registry
 	interval := e.options.Lease / renewalsPerLease
 	if interval == 0 {
@@ -31,19 +31,7 @@ func (e *Epoch) scheduleRenewal() {
 	if e.options.Lease > 0 {
 		r.session.GetTickSchedule().LimitParkTime(r.loop.Now(), e.options.Lease/parksPerLease)
 	}
-	timer := r.loop.After(interval, func() {
-		if e.stopCause != nil {
-			return
-		}
-		e.cancelRenewal = r.control.RunCommand(e.newRenewalCommand(), interval/attemptsPerRenewal,
-			func(_ *wire.CommandReply, err error) {
-				if errors.Is(err, outcome.ErrFenced) {
-					e.MarkFenced()
-				}
-				e.scheduleRenewal()
-			})
-	})
-	e.cancelRenewal = func(error) { timer.Stop() }
+	e.stopRenewals = r.control.StartRenewals(&control.Renewal{Writer: e.identity, Lease: e.options.Lease, Interval: interval, OnEnded: e.MarkFenced})
 }
 
 // confirmOpen tells the controller that Open succeeds, and calls done once that has committed or the writer has stopped. Until then the

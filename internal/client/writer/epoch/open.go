@@ -212,7 +212,7 @@ func (o *opening) handleEpoch(message wire.Message, sentAt time.Duration) {
 		o.epoch = r.addEpoch(record.Writer{Name: o.request.Name, Epoch: reply.Epoch}, o.options)
 		o.adoptions = reply.Adoptions
 		if o.needsConfirmation = reply.NeedsConfirmation; o.options.Lease > 0 || o.needsConfirmation {
-			o.epoch.scheduleRenewal()
+			o.epoch.startRenewals()
 		}
 		o.fenceDeadline = r.loop.Now() + r.fenceTimeout
 		o.nextQueryAt = o.fenceDeadline

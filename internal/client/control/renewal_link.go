@@ -1,0 +1,83 @@
+package control
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+)
+
+// renewalLink is a connection to one node that carries only the renewals of leases. So none waits behind queued writes,
+// at the client or at a relay. Each method takes the interval of the calling renewalGroup.
+type renewalLink struct {
+	client *Client
+	node   ring.NodeID
+	// connection is nil while the link is closed. dialTime is when the last one was dialed.
+	connection eventloop.Connection
+	dialTime   time.Duration
+	// isAwaitingAnswer is set from a renewal at unansweredSince until the leader answers any.
+	isAwaitingAnswer bool
+	unansweredSince  time.Duration
+}
+
+// connect dials node id if the link is closed, at most once in each interval.
+func (l *renewalLink) connect(id ring.NodeID, interval time.Duration) {
+	c := l.client
+	if node := c.session.GetRing().FindNode(id); l.connection == nil && node != nil && c.loop.Now()-l.dialTime >= interval {
+		l.node, l.dialTime, l.connection = id, c.loop.Now(), c.session.DialSeparately(node, l)
+	}
+}
+
+func (l *renewalLink) close() {
+	if l.connection != nil {
+		l.connection.Close()
+	}
+	l.connection, l.isAwaitingAnswer = nil, false
+}
+
+// isOverdue reports whether the link has lacked an answer for interval.
+func (l *renewalLink) isOverdue(interval time.Duration) bool {
+	return l.isAwaitingAnswer && l.client.loop.Now()-l.unansweredSince >= interval
+}
+
+// sendRenewal reports false, and sends nothing, unless the link is established. It first leaves a node that has failed.
+func (l *renewalLink) sendRenewal(request *wire.RenewLeases, interval time.Duration) bool {
+	c := l.client
+	// While every node is suspected, no other is better, and all clients would dial at once.
+	if l.isOverdue(interval) && c.session.IsSuspected(l.node) && !c.session.IsSuspected(c.ChooseNode()) {
+		l.close()
+	}
+	if l.connection == nil || l.connection.GetFormatVersion() < wire.FormatVersion6 {
+		return false
+	}
+	if !l.isAwaitingAnswer {
+		l.isAwaitingAnswer, l.unansweredSince = true, c.loop.Now()
+	}
+	l.connection.Send(request)
+	return true
+}
+
+// handleOtherAnswer moves an overdue link to node id, through which a hedge has reached the leader.
+func (l *renewalLink) handleOtherAnswer(id ring.NodeID, interval time.Duration) {
+	if l.isOverdue(interval) {
+		l.close()
+		l.connect(id, interval)
+	}
+}
+
+// HandleMessage implements eventloop.Handler.
+func (l *renewalLink) HandleMessage(_ eventloop.Connection, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.RenewLeasesReply:
+		l.isAwaitingAnswer = l.isAwaitingAnswer && message.Status != wire.StatusOK
+		l.client.handleRenewalReply(l.node, message, true)
+	case *wire.Refusal:
+		l.close()
+	}
+}
+
+// HandleClose implements eventloop.Handler.
+func (l *renewalLink) HandleClose(eventloop.Connection, error) {
+	l.connection, l.isAwaitingAnswer = nil, false
+}
