@@ -189,7 +189,7 @@ func (c *Client) runCallWithDecisions(ctx context.Context, name string, call *co
 // convertRefusal returns the public form of err.
 func convertRefusal(key string, err error) error {
 	if refusal, isNotOwner := errors.AsType[*writer.NotOwnerError](err); isNotOwner {
-		return &NotOwnerError{Key: key, Owner: refusal.Owner, Found: refusal.IsLive}
+		return &NotOwnerError{Key: key, Owner: refusal.Owner, Found: refusal.IsLive, isAdopted: refusal.IsAdopted}
 	}
 	return err
 }

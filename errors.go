@@ -54,10 +54,12 @@ type NotOwnerError struct {
 	Owner string
 	// Found reports whether the key had a value.
 	Found bool
+
+	isAdopted bool
 }
 
 func (e *NotOwnerError) Error() string {
-	return (&writer.NotOwnerError{Owner: e.Owner, IsLive: e.Found}).Error()
+	return (&writer.NotOwnerError{Owner: e.Owner, IsLive: e.Found, IsAdopted: e.isAdopted}).Error()
 }
 
 // Unwrap returns ErrNotOwner.

@@ -151,7 +151,7 @@ func (f *Future) describeError(cause error) error {
 		key, cause = member.Key, member.Cause
 	}
 	if refusal, isNotOwner := errors.AsType[*writer.NotOwnerError](cause); isNotOwner {
-		cause = &NotOwnerError{Key: key, Owner: refusal.Owner, Found: refusal.IsLive}
+		cause = convertRefusal(key, refusal)
 	}
 	return fmt.Errorf("%v %.64q: %w", f.operation.Kind, key, cause)
 }

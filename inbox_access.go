@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
-
-	"github.com/helmsgate/ringkv/internal/client/writer"
 )
 
 // This file has what the agent and the C library need of messages beyond the public methods.
@@ -78,19 +75,15 @@ func (a writerAccess) IsBlocked(key string) (isBlocked bool) {
 	return isBlocked
 }
 
-// DropBlockedKeys is DropKey for each yielded key that is blocked. A later block follows the scan's acquisition, so ConfirmKey does not end it.
-func (d *scanDelivery) DropBlockedKeys() {
-	if w := d.writer; len(d.confirmations) > 0 {
-		w.client.loop.Call(func() {
-			maps.DeleteFunc(d.confirmations, func(key string, _ *writer.Operation) bool { return w.core.IsBlocked(key) })
-		})
-	}
-}
-
 // IsMessagePending reports whether address is subscribed, and has a pending message with id, or one that has expired since its delivery.
 func (a writerAccess) IsMessagePending(address, id string) bool {
 	_, isPending := a.writer.mailbox.Queue.FindMessage(address, id)
 	return isPending || a.CheckMessageID(address, id) != nil
+}
+
+// GetMessageGeneration returns the number that tells message from the others of its address and ID.
+func (writerAccess) GetMessageGeneration(message Message) uint64 {
+	return message.received.GetGeneration()
 }
 
 // IsMessageTaken reports whether the pending message of address with id has been in a result of ListMessages.

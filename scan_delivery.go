@@ -14,23 +14,31 @@ import (
 // does a lost or blocked key become writable. One goroutine at a time may use it.
 type scanDelivery struct {
 	writer *Writer
-	// laterWrites has the keys whose values are yet to be delivered. It is nil if the program gets no values. writer.mutex guards it.
+	// laterWrites has the keys whose values are yet to be delivered. Both maps are nil if the program gets no values. writer.mutex guards it.
 	laterWrites map[string]laterWrites
 	// confirmations has the confirmation of each lost or blocked key that is yielded, and yet to be delivered.
 	confirmations map[string]*writer.Operation
 }
 
-// NewScanDelivery is for a caller that collects the keys of a scan, and their values if hasValues, before it passes them
+// NewScanDelivery is for a caller that collects the keys of a scan and their values before it passes them
 // to the program. It must call ConfirmKey for each key that it passes on, and then Close.
-func (a writerAccess) NewScanDelivery(hasValues bool) *scanDelivery {
+func (a writerAccess) NewScanDelivery() *scanDelivery {
 	w := a.writer
-	d := &scanDelivery{writer: w, confirmations: map[string]*writer.Operation{}}
-	if hasValues {
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		d.laterWrites, w.scanDeliveries = map[string]laterWrites{}, append(w.scanDeliveries, d)
-	}
+	d := &scanDelivery{writer: w, laterWrites: map[string]laterWrites{}, confirmations: map[string]*writer.Operation{}}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.scanDeliveries = append(w.scanDeliveries, d)
 	return d
+}
+
+// ScanUnconfirmed is scanDelivery.Scan for a program that gets no values. So a lost or blocked key stays so.
+func (a writerAccess) ScanUnconfirmed(ctx context.Context, prefix string, caller *security.Identity) iter.Seq2[Item, error] {
+	return (&scanDelivery{writer: a.writer}).Scan(ctx, prefix, caller)
+}
+
+// AdoptUnconfirmed is scanDelivery.Adopt for a program as in ScanUnconfirmed.
+func (a writerAccess) AdoptUnconfirmed(ctx context.Context, name string, epoch uint64, caller *security.Identity) iter.Seq2[Item, error] {
+	return (&scanDelivery{writer: a.writer}).Adopt(ctx, name, epoch, caller)
 }
 
 // Scan is Writer.Scan for a caller whose identity, unless nil, restricts it beyond the client's credential.
@@ -46,7 +54,7 @@ func (d *scanDelivery) Adopt(ctx context.Context, name string, epoch uint64, cal
 // deliverItems returns the sequence that start returns, and confirms each of its keys just before it yields it.
 func (w *Writer) deliverItems(start func(*scanDelivery) iter.Seq2[Item, error]) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
-		d := writerAccess{w}.NewScanDelivery(true)
+		d := writerAccess{w}.NewScanDelivery()
 		defer d.Close()
 		for item, err := range start(d) {
 			if err == nil {
@@ -83,7 +91,7 @@ func (d *scanDelivery) recordWrite(future *Future) {
 func (d *scanDelivery) recordAcquisition(acquisition *Future) (hasLaterWrite bool) {
 	key := acquisition.operation.Key
 	delete(d.confirmations, key)
-	if confirmation := acquisition.operation.NewConfirmation(acquisition.result); confirmation != nil {
+	if confirmation := acquisition.operation.NewConfirmation(acquisition.result); confirmation != nil && d.confirmations != nil {
 		d.confirmations[key] = confirmation
 	}
 	d.writer.mutex.Lock()

@@ -120,7 +120,7 @@ func requireItemCount(t *testing.T, items iter.Seq2[ringkv.Item, error], expecte
 func testOnlySavedWritesOutdateCollectedItems(t *testing.T, config ringkv.Config) {
 	_, zone := startWriter(t, config, "collecting")
 	keys := putKeys(t, zone, "{collected}/", 5)
-	delivery := client.GetTarget(zone).NewScanDelivery(true)
+	delivery := client.GetTarget(zone).NewScanDelivery()
 	defer delivery.Close()
 	requireItemCount(t, delivery.Scan(t.Context(), "{collected}/", nil), len(keys))
 
@@ -151,7 +151,7 @@ func testOnlyAnotherValueOutdatesASecondResult(t *testing.T, config ringkv.Confi
 		return neighbor
 	}
 	neighbor := takeKeys("twice-first", keys)
-	earlier, later := client.GetTarget(zone).NewScanDelivery(true), client.GetTarget(zone).NewScanDelivery(true)
+	earlier, later := client.GetTarget(zone).NewScanDelivery(), client.GetTarget(zone).NewScanDelivery()
 	defer earlier.Close()
 	defer later.Close()
 	requireItemCount(t, earlier.Adopt(t.Context(), neighbor.Name(), neighbor.Epoch(), nil), len(keys))

@@ -91,10 +91,10 @@ func (w *writer) startOperation(operation C.bridge_operation, next request) {
 	case C.BRIDGE_TAKE_MESSAGES:
 		w.takeMessages(next.future)
 	case C.BRIDGE_LOAD_OWN:
-		delivery := internalclient.GetTarget(w.Writer).NewScanDelivery(true)
+		delivery := internalclient.GetTarget(w.Writer).NewScanDelivery()
 		go w.collectItems(delivery, delivery.Scan(context.Background(), key, nil), next.future, func(err error) error { return err })
 	case C.BRIDGE_ADOPT:
-		delivery := internalclient.GetTarget(w.Writer).NewScanDelivery(true)
+		delivery := internalclient.GetTarget(w.Writer).NewScanDelivery()
 		go w.collectItems(delivery, delivery.Adopt(context.Background(), key, uint64(next.numbers[0]), nil), next.future, classifyAdoptionError)
 	case C.BRIDGE_FLUSH:
 		// The errors that a flush without a future would cover remain for the next one.

@@ -58,6 +58,7 @@ func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOpt
 	if c.gate.isClosed() {
 		return c.countRefusal(errAbandonedAcquisition)
 	}
+	endProtection := c.server.history.StartAcquisition(keys)
 	futures, err := c.submitOperation(func(writer *ringkv.Writer) []*ringkv.Future {
 		future := writer.AcquireGroupAsync(keys, options...)
 		c.gate.order.acquisitions.Store(future, c.gate)
@@ -82,6 +83,7 @@ func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOpt
 		c.gate.order.acquisitions.Delete(futures[0])
 		if items, err = futures[0].WaitItems(context.Background(), keys...); err == nil {
 			recordAcquisition()
+			endProtection()
 		}
 		return err
 	})

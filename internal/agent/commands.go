@@ -187,6 +187,11 @@ func (c *connection) dispatchCommand(next resp.Request) error {
 	if c.transaction.isOpen() && found.flags&flagImmediate == 0 {
 		return c.queueRequest(next, found)
 	}
+	if found.flags&(flagAsync|flagWrite) != 0 {
+		if err := c.checkRepetition(appendWrites(nil, found, string(name), arguments)); err != nil {
+			return err
+		}
+	}
 	c.resetKeys()
 	c.keys = slices.Grow(c.keys, min(found.keyCount, len(arguments)))
 	for _, key := range found.listKeys(arguments) {

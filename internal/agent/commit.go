@@ -27,10 +27,10 @@ type stagedWrites struct {
 	// inboxKeys has the keys, or their prefixes, that its acknowledgements and messages write.
 	inboxKeys        []string
 	acknowledgements []writers.Acknowledgement
-	// acknowledgementReplies has an element for each of acknowledgements.
-	acknowledgementReplies [][]byte
-	sends                  []stagedSend
-	isSubmitted            bool
+	// acknowledgementArguments has an element for each of acknowledgements.
+	acknowledgementArguments []stagedAcknowledgement
+	sends                    []stagedSend
+	isSubmitted              bool
 }
 
 // stagedReply is OK, or for a DEL the number of its keys that had a value.

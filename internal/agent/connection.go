@@ -7,6 +7,7 @@ import (
 	"net"
 
 	"github.com/helmsgate/ringkv/internal/agent/budget"
+	"github.com/helmsgate/ringkv/internal/agent/history"
 	"github.com/helmsgate/ringkv/internal/agent/notify"
 	"github.com/helmsgate/ringkv/internal/agent/pipeline"
 	"github.com/helmsgate/ringkv/internal/agent/resp"
@@ -34,6 +35,7 @@ type connection struct {
 	memory        memory
 	reader        reader
 	gate          *writeGate
+	historySource *history.Connection
 	session       *writers.Session
 	transaction   transaction
 	// subscription is nil until RKV.WATCH, and writerWatch until RKV.WRITERS with BLOCK.
@@ -81,7 +83,7 @@ func (s *server) serveConnection(serverContext context.Context, accepted net.Con
 }
 
 func (s *server) newConnection(ctx context.Context, cancel context.CancelFunc, secured access, gate *writeGate) *connection {
-	c := &connection{server: s, id: gate.id, ctx: ctx, cancel: cancel, access: secured, gate: gate}
+	c := &connection{server: s, id: gate.id, ctx: ctx, cancel: cancel, access: secured, gate: gate, historySource: &history.Connection{ID: gate.id}}
 	source, timeout := io.Reader(secured.socket), s.config.WriteTimeout
 	if s.config.WriterName != "" {
 		source = gate.scanner.Wrap(source)

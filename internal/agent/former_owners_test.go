@@ -160,7 +160,7 @@ func TestCommandThatReadsItsKeyEndsNoLoss(t *testing.T) {
 	connection.requireReplyLine("SET earlier/99 2 KEEPTTL", "+OK")
 }
 
-func TestLostKeyIsWritableOnlyOnceAReplyHasListedIt(t *testing.T) {
+func TestLostKeyIsWritableOnlyOnceAReplyHasItsValue(t *testing.T) {
 	t.Parallel()
 	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
 	config := agent.Config{Client: cluster, WriterName: "zone", WriteTimeout: testTimeout, StateDirectory: t.TempDir(), ShouldTakeOver: true}
@@ -180,7 +180,9 @@ func TestLostKeyIsWritableOnlyOnceAReplyHasListedIt(t *testing.T) {
 
 	running := launchAgent(t, config)
 	requireReply(t, connectRedis(t, redis.Options{Addr: running.address}), []any{"0", []any{"b"}}, "RKV.OWNED", "0", "MATCH", "*b", "COUNT", "10")
+	connectRaw(t, running.address).requireReplyLine("SET b old", "-NOTOWNER")
 	connectRaw(t, running.address).requireReplyLine("SET c old", "-NOTOWNER")
+	acquireValue(t, connectRedis(t, redis.Options{Addr: running.address}), "b")
 	running.stop()
 	connection := connectRaw(t, startAgent(t, config))
 	connection.requireReplyLine("SET a new", "+OK")

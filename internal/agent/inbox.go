@@ -129,7 +129,8 @@ func (c *connection) runReceive(arguments [][]byte) (err error) {
 			return err
 		}
 	}
-	if _, err := c.getWriter(); err != nil {
+	writer, err := c.getWriter()
+	if err != nil {
 		return err
 	}
 	var (
@@ -146,7 +147,7 @@ func (c *connection) runReceive(arguments [][]byte) (err error) {
 	for _, message := range messages {
 		c.output.WriteArray(3)
 		c.output.WriteString(message.Address)
-		c.output.WriteString(message.ID)
+		c.output.WriteString(formatToken(writer, message))
 		c.output.WriteBytes(message.Body)
 		c.stream.FlushIfFull()
 	}

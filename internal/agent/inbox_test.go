@@ -38,16 +38,36 @@ func (r *receiver) receiveMessages(options ...any) []any {
 	return reply[1].([]any)
 }
 
-// receiveIDs waits for count messages.
-func (r *receiver) receiveIDs(count int) (ids []any) {
+// receiveTokens waits for count messages.
+func (r *receiver) receiveTokens(count int) (tokens []any) {
 	r.t.Helper()
-	for len(ids) < count {
+	for len(tokens) < count {
 		for _, message := range r.receiveMessages("BLOCK", 0) {
-			ids = append(ids, message.([]any)[1])
+			tokens = append(tokens, message.([]any)[1])
 		}
 	}
-	require.Len(r.t, ids, count)
+	require.Len(r.t, tokens, count)
+	return tokens
+}
+
+// receiveIDs is receiveTokens for the senders' IDs.
+func (r *receiver) receiveIDs(count int) (ids []any) {
+	r.t.Helper()
+	for _, token := range r.receiveTokens(count) {
+		id, _, _ := strings.Cut(token.(string), "@")
+		ids = append(ids, id)
+	}
 	return ids
+}
+
+// requireMessage waits for one message, and returns its token.
+func (r *receiver) requireMessage(address, id, body string) (token any) {
+	r.t.Helper()
+	messages := r.receiveMessages("BLOCK", 0)
+	token = messages[0].([]any)[1]
+	require.Equal(r.t, []any{[]any{address, token, body}}, messages)
+	require.Regexp(r.t, "^"+id+`@\d+$`, token)
+	return token
 }
 
 func runTransaction(t *testing.T, client *redis.Client, commands ...[]any) error {
@@ -67,17 +87,17 @@ func testGift(t *testing.T, config agent.Config) {
 	requireReply(t, shop, "OK", "RKV.SEND", bob, "order/1", "10 gold", "DEDUPLICATE", 3_600_000, "EX", 3600, "MAXKEYS", 1)
 	requireReply(t, shop, "OK", "RKV.SEND", bob, "order/1", "a duplicate")
 	requireErrorCode(t, shop, "OVERLOADED", "RKV.SEND", bob, "order/2", "refused", "MAXKEYS", 1)
-	zone, gift := connectOwner(t, zoneAddress, bob), []any{[]any{bob, "order/1", "10 gold"}}
+	zone := connectOwner(t, zoneAddress, bob)
 	messages := newReceiver(t, zone)
-	require.Equal(t, gift, messages.receiveMessages("BLOCK", 0))
+	token := messages.requireMessage(bob, "order/1", "10 gold")
 	require.Empty(t, messages.receiveMessages("BLOCK", 1))
 
 	require.NoError(t, zone.Do(t.Context(), "RKV.ACQUIRE", bob).Err())
 	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", bob)
-	require.Equal(t, gift, messages.receiveMessages("BLOCK", 0))
-	require.NoError(t, runTransaction(t, zone, []any{"SET", bob, "10"}, []any{"RKV.ACK", bob, "order/1", "thanks"}))
+	require.Equal(t, token, messages.requireMessage(bob, "order/1", "10 gold"))
+	require.NoError(t, runTransaction(t, zone, []any{"SET", bob, "10"}, []any{"RKV.ACK", bob, token, "thanks"}))
 	requireReply(t, shop, "thanks", "RKV.CALL", bob, "order/1", "10 gold")
-	require.Error(t, runTransaction(t, zone, []any{"SET", bob, "20"}, []any{"RKV.ACK", bob, "order/1"}))
+	require.Error(t, runTransaction(t, zone, []any{"SET", bob, "20"}, []any{"RKV.ACK", bob, token}))
 	requireReply(t, zone, "10", "GET", bob)
 	require.Empty(t, messages.receiveMessages())
 }
@@ -108,7 +128,7 @@ func testTrade(t *testing.T, config agent.Config) {
 func testFailedAcknowledgementBlocksItsKeys(t *testing.T, config agent.Config) {
 	const address = "player/{blocked}"
 	zone := connectOwner(t, startAgent(t, config), address)
-	for _, refused := range [][]any{{"RKV.ACK", address, "unknown"}, {"SET", "other tag", "1"}, {"SET", "unowned/{blocked}", "1"}, {"SET", address, "1", "EX", "never"}} {
+	for _, refused := range [][]any{{"RKV.ACK", address, "unknown@1"}, {"RKV.ACK", address, "no token"}, {"SET", "other tag", "1"}, {"SET", "unowned/{blocked}", "1"}, {"SET", address, "1", "EX", "never"}} {
 		require.Error(t, runTransaction(t, zone, refused, []any{"SET", address, "1"}, []any{"RKV.SEND", "player/{payee}", "payment", "gold"}), "%v", refused)
 		for _, command := range [][]any{{"INCR", address}, {"SET", address, "1"}} {
 			requireErrorCode(t, zone, "NOTOWNER", command...)
@@ -132,7 +152,7 @@ func testClosedReceiverTakesNoMessage(t *testing.T, config agent.Config) {
 	closed.requireLines("*2", "$", "", "*0")
 	requireReply(t, zone, "OK", "RKV.SEND", address, "1", "")
 	connectRaw(t, agentAddress).requireReplyLine(fmt.Sprintf("RKV.RECEIVE %s BLOCK 0", messages.cursor), "*2")
-	require.Equal(t, []any{"1"}, messages.receiveIDs(1))
+	messages.requireMessage(address, "1", "")
 	require.Empty(t, messages.receiveMessages())
 }
 
@@ -159,18 +179,22 @@ func TestAckOfAnExpiredMessageLeavesANewOneWithItsID(t *testing.T) {
 	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
 	zone := connectOwner(t, startAgent(t, agent.Config{Client: cluster, WriterName: "zone", WriteTimeout: testTimeout, StateDirectory: t.TempDir()}), bob)
 	messages := newReceiver(t, zone)
+	var tokens []any
 	sendAndReceive := func(body string, options ...any) (isReceived bool) {
 		requireReply(t, zone, "OK", append([]any{"RKV.SEND", bob, "daily", body}, options...)...)
-		return len(messages.receiveMessages("BLOCK", 100)) > 0
+		for _, message := range messages.receiveMessages("BLOCK", 100) {
+			tokens, isReceived = append(tokens, message.([]any)[1]), true
+		}
+		return isReceived
 	}
 	// The first message may expire before its delivery, and the second is a duplicate until the first has expired.
 	for !sendAndReceive("potion", "PX", 200) {
 	}
 	for !sendAndReceive("sword") {
 	}
-	require.ErrorContains(t, runTransaction(t, zone, []any{"SET", bob, "potion"}, []any{"RKV.ACK", bob, "daily"}), "has expired")
+	require.ErrorContains(t, runTransaction(t, zone, []any{"SET", bob, "potion"}, []any{"RKV.ACK", bob, tokens[0]}), "has expired")
 	require.NoError(t, zone.Do(t.Context(), "RKV.ACQUIRE", bob).Err())
 	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", bob)
-	require.Equal(t, []any{[]any{bob, "daily", "sword"}}, messages.receiveMessages("BLOCK", 0))
-	require.NoError(t, runTransaction(t, zone, []any{"SET", bob, "sword"}, []any{"RKV.ACK", bob, "daily"}))
+	token := messages.requireMessage(bob, "daily", "sword")
+	require.NoError(t, runTransaction(t, zone, []any{"SET", bob, "sword"}, []any{"RKV.ACK", bob, token}))
 }

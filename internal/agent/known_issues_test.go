@@ -20,24 +20,12 @@ func newZoneConfig(t *testing.T) agent.Config {
 	return agent.Config{Client: cluster, WriterName: "zone", WriteTimeout: testTimeout, StateDirectory: t.TempDir()}
 }
 
-func TestRepeatedSaveWithoutItsTransactionUndoesNothing(t *testing.T) {
-	t.Parallel()
-	address := startAgent(t, newZoneConfig(t))
-	original, repeating := connectRaw(t, address), connectRaw(t, address)
-	original.send("SET {payer} 100\r\nMULTI\r\nSET {payer} 90\r\nRKV.SEND {payee} 1 10\r\nEXEC\r\n")
-	original.requireLines("+OK", "+OK", "+QUEUED", "+QUEUED", "*2", "+OK", "+OK")
-	original.closeAndWait()
-	repeating.requireReplyLine("SET {payer} 100", "")
-	balance := acquireValue(t, connectRedis(t, redis.Options{Addr: address}), "{payer}")
-	knownissue.Expect(t, "the payer's balance", func(t require.TestingT) { require.Equal(t, "90", balance, "the payer's balance") })
-}
-
 // stopAfterDelivery stops an agent that has delivered a message of address, and has no acknowledgement.
 func stopAfterDelivery(t *testing.T, config agent.Config, address string) {
 	running := launchAgent(t, config)
 	zone := connectOwner(t, running.address, address)
 	requireReply(t, zone, "OK", "RKV.SEND", address, "gift", "10")
-	newReceiver(t, zone).receiveIDs(1)
+	newReceiver(t, zone).receiveTokens(1)
 	running.stop()
 }
 

@@ -95,7 +95,7 @@ func testRestartBlocksDeliveredAddresses(t *testing.T, config agent.Config) {
 		}
 		requireReply(t, zone, "OK", "RKV.SEND", gifted, "gift", "10")
 		messages := newReceiver(t, zone)
-		messages.receiveIDs(1)
+		messages.receiveTokens(1)
 		if isCrash {
 			config.StateDirectory = copyStateDirectory(t, config.StateDirectory)
 		}
@@ -110,12 +110,14 @@ func testRestartBlocksDeliveredAddresses(t *testing.T, config agent.Config) {
 		}
 		require.Equal(t, "100", acquireValue(t, zone, gifted))
 		requireReply(t, zone, "OK", "RKV.SUBSCRIBE", gifted)
-		newReceiver(t, zone).receiveIDs(1)
+		token := newReceiver(t, zone).requireMessage(gifted, "gift", "10")
 		// A pipeline of go-redis would use another connection.
-		for _, command := range [][]any{{"MULTI"}, {"SET", gifted, "110"}, {"RKV.ACK", gifted, "gift"}, {"EXEC"}} {
+		for _, command := range [][]any{{"MULTI"}, {"SET", gifted, "110"}, {"RKV.ACK", gifted, token}, {"EXEC"}} {
 			require.NoError(t, zone.Do(t.Context(), command...).Err())
 		}
 		require.Eventually(t, func() bool { return len(newReceiver(t, zone).receiveMessages()) == 0 }, testTimeout, pollInterval)
+		// Until an acquisition, the client could repeat the refused saves.
+		require.Equal(t, "110", acquireValue(t, zone, gifted))
 		running.stop()
 		requireReply(t, connectZone(), "OK", "SET", gifted, "110")
 		running.stop()
@@ -134,7 +136,7 @@ func testWriteThatSkipsADeliveryIsRefused(t *testing.T, config agent.Config) {
 	acknowledge := func(id any) error {
 		return runTransaction(t, zone, []any{"MSET", address, "applied", gold, "applied"}, []any{"RKV.ACK", address, id})
 	}
-	ids := messages.receiveIDs(3)
+	ids := messages.receiveTokens(3)
 	requireRefusals := func(keys ...string) {
 		for _, key := range keys {
 			for _, command := range [][]any{{"SET", key, "applied"}, {"RKV.SETASYNC", key, "applied"}, {"MSET", key, "applied"}, {"INCR", key}, {"DEL", key}, {"RKV.RELEASE", key, "applied"}} {
@@ -153,7 +155,7 @@ func testWriteThatSkipsADeliveryIsRefused(t *testing.T, config agent.Config) {
 		requireReply(t, zone, 0, "DEL", gold)
 		require.Equal(t, "0", acquireValue(t, zone, address))
 		requireReply(t, zone, "OK", "RKV.SUBSCRIBE", address)
-		ids = messages.receiveIDs(3)
+		ids = messages.receiveTokens(3)
 	}
 	// A client may apply a delivered message after an acquisition. A refusal leaves the subscription, and a close changes nothing.
 	acquireValue(t, zone, address)
@@ -261,9 +263,9 @@ func testClosedConnectionEndsNoSubscription(t *testing.T, config agent.Config) {
 	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", address)
 	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", callee)
 	messages := newReceiver(t, zone)
-	require.NoError(t, runTransaction(t, zone, []any{"SET", callee, ""}, []any{"RKV.ACK", callee, messages.receiveIDs(1)[0], "done"}))
+	require.NoError(t, runTransaction(t, zone, []any{"SET", callee, ""}, []any{"RKV.ACK", callee, messages.receiveTokens(1)[0], "done"}))
 	closed.requireLines("$4", "done", "*2", "$", "", "*0", "-ERR another connection", "+OK", "+QUEUED", "+QUEUED", "-ERR another connection")
 	requireReply(t, zone, "OK", "RKV.SEND", address, "gift", "")
-	require.Equal(t, []any{"gift"}, messages.receiveIDs(1))
-	require.NoError(t, runTransaction(t, zone, []any{"SET", address, "1"}, []any{"RKV.ACK", address, "gift"}))
+	token := messages.requireMessage(address, "gift", "")
+	require.NoError(t, runTransaction(t, zone, []any{"SET", address, "1"}, []any{"RKV.ACK", address, token}))
 }

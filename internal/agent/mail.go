@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv"
@@ -14,14 +16,30 @@ import (
 
 // This file has the acknowledgements and the messages of a transaction.
 
-// stageAcknowledgement takes address id [reply]. The writer looks the message up at EXEC.
+// formatToken returns the ID of message, @ and a number that no other message with its address and ID has.
+func formatToken(writer *ringkv.Writer, message ringkv.Message) string {
+	return message.ID + "@" + strconv.FormatUint(client.GetTarget(writer).GetMessageGeneration(message), 10)
+}
+
+// stagedAcknowledgement has the last two arguments of RKV.ACK.
+type stagedAcknowledgement struct {
+	token string
+	reply []byte
+}
+
+// stageAcknowledgement takes address token [reply]. The writer looks the message up at EXEC.
 func (s *stagedWrites) stageAcknowledgement(arguments [][]byte) error {
-	staged := writers.Acknowledgement{Address: string(arguments[0]), ID: string(arguments[1])}
+	token := string(arguments[1])
+	separator := strings.LastIndexByte(token, '@')
+	if separator < 0 {
+		return fmt.Errorf("%w: the token is %.64q, expected id@number from the reply of RKV.RECEIVE", errSyntax, token)
+	}
+	staged := writers.Acknowledgement{Address: string(arguments[0]), ID: token[:separator]}
 	var reply []byte
 	if len(arguments) > 2 {
 		reply = bytes.Clone(arguments[2])
 	}
-	s.acknowledgements, s.acknowledgementReplies = append(s.acknowledgements, staged), append(s.acknowledgementReplies, reply)
+	s.acknowledgements, s.acknowledgementArguments = append(s.acknowledgements, staged), append(s.acknowledgementArguments, stagedAcknowledgement{token, reply})
 	s.inboxKeys = append(s.inboxKeys, inbox.GetKey(staged.Address, staged.ID))
 	s.byteCount, s.replies = s.byteCount+len(reply), append(s.replies, stagedReply{})
 	return nil
@@ -58,13 +76,14 @@ func (s *stagedWrites) addMail(writer *ringkv.Writer) error {
 	}
 	for index, staged := range s.acknowledgements {
 		message, isFound := writer.FindMessage(staged.Address, staged.ID)
-		if !isFound || !client.GetTarget(writer).IsMessageTaken(staged.Address, staged.ID) {
+		arguments := s.acknowledgementArguments[index]
+		if !isFound || formatToken(writer, message) != arguments.token || !client.GetTarget(writer).IsMessageTaken(staged.Address, staged.ID) {
 			if err := client.GetTarget(writer).CheckMessageID(staged.Address, staged.ID); err != nil {
 				return fmt.Errorf("nothing was written: %w; acquire the keys again, and repeat RKV.SUBSCRIBE", err)
 			}
-			return fmt.Errorf("nothing was written: the message %.64q of %.64q is acknowledged, or was not received since RKV.SUBSCRIBE", staged.ID, staged.Address)
+			return fmt.Errorf("nothing was written: the message %.64q of %.64q is acknowledged, or was not received since RKV.SUBSCRIBE", arguments.token, staged.Address)
 		}
-		s.batch.Ack(message, s.acknowledgementReplies[index])
+		s.batch.Ack(message, arguments.reply)
 	}
 	for _, staged := range s.sends {
 		client.GetTarget(writer).SendOnce(&s.batch, staged.address, staged.id, staged.body, staged.deduplication)

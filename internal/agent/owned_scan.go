@@ -34,35 +34,13 @@ type scanSource struct {
 	keyPrefixes string
 }
 
-// keyDelivery decides which lost keys of a scan become writable.
-type keyDelivery interface {
-	DropBlockedKeys()
-	ConfirmKey(key string)
-	DropKey(key string)
-	Close()
-}
-
-// confirmKeys precedes a reply that lists keys. If the connection's input has ended, its client may have timed out, and the keys stay lost.
-// A blocked key always stays blocked, since the reply has no value to replace the client's state of it.
-func (c *connection) confirmKeys(delivery keyDelivery, keys []string) {
-	delivery.DropBlockedKeys()
-	settleKey := delivery.ConfirmKey
-	if c.input.HasEnded() {
-		settleKey = delivery.DropKey
-	}
-	for _, key := range keys {
-		settleKey(key)
-	}
-}
-
 // ownedCursor is an unfinished Writer.Scan. Its ID is good for one command, on any connection.
 type ownedCursor struct {
-	id       uint64
-	source   scanSource
-	next     func() (ringkv.Item, error, bool)
-	cancel   context.CancelFunc
-	stop     func()
-	delivery keyDelivery
+	id     uint64
+	source scanSource
+	next   func() (ringkv.Item, error, bool)
+	cancel context.CancelFunc
+	stop   func()
 	// window follows the scan's own, and so estimates the values that the scan holds.
 	window listing.ScanWindow
 	// err is the error that ended the scan after the keys of the last reply.
@@ -71,15 +49,13 @@ type ownedCursor struct {
 
 func (s *server) newOwnedCursor(source scanSource, caller *security.Identity) *ownedCursor {
 	ctx, cancel := context.WithCancel(client.WithStallTimeout(context.Background(), s.config.WriteTimeout))
-	delivery := client.GetTarget(source.writer).NewScanDelivery(false)
-	next, stop := iter.Pull2(delivery.Scan(ctx, source.prefix, caller))
-	return &ownedCursor{source: source, next: next, cancel: cancel, stop: stop, delivery: delivery}
+	next, stop := iter.Pull2(client.GetTarget(source.writer).ScanUnconfirmed(ctx, source.prefix, caller))
+	return &ownedCursor{source: source, next: next, cancel: cancel, stop: stop}
 }
 
 func (c *ownedCursor) close() {
 	c.cancel()
 	c.stop()
-	c.delivery.Close()
 }
 
 // ownedCursorTable holds the cursors between commands, oldest first.
@@ -166,6 +142,7 @@ func (l *scanLimiter) runInSlot(ctx context.Context, stallTimeout time.Duration,
 }
 
 // runScanOwned implements RKV.OWNED, which is SCAN over the keys that the connection's writer owns. It acquires them.
+// Its reply has no values to replace the client's state, so a lost or blocked key stays so.
 func (c *connection) runScanOwned(arguments [][]byte) error {
 	writer, err := c.getWriter()
 	if err != nil {
@@ -206,7 +183,7 @@ func (c *connection) runScanOwned(arguments [][]byte) error {
 			c.server.ownedScans.runInSlot(c.ctx, config.WriteTimeout/2, readKeys)
 		}
 	})
-	if c.confirmKeys(scan.delivery, keys); hasMore {
+	if hasMore {
 		nextID = c.server.ownedCursors.putCursor(scan, config.MaxBytes/2)
 	} else {
 		scan.close()
@@ -231,8 +208,6 @@ func (c *ownedCursor) readKeys(options scanOptions) (keys []string, hasMore bool
 		}
 		if c.window.RecordValue(len(item.Value)); matchPattern(item.Key, options.pattern) {
 			keys = append(keys, item.Key)
-		} else {
-			c.delivery.DropKey(item.Key)
 		}
 	}
 	return keys, true, nil

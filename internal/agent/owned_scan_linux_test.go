@@ -56,7 +56,7 @@ func countSuccessesInSlots(t *testing.T, c *connection, expectedError error, res
 		results = results[1:]
 		return ringkv.Item{Key: "key"}, err, true
 	}
-	id := c.server.ownedCursors.putCursor(&ownedCursor{source: scanSource{writer: c.session.GetWriter()}, next: next, cancel: func() {}, stop: func() {}, delivery: emptyDelivery{}}, 0)
+	id := c.server.ownedCursors.putCursor(&ownedCursor{source: scanSource{writer: c.session.GetWriter()}, next: next, cancel: func() {}, stop: func() {}}, 0)
 	require.ErrorIs(t, c.runScanOwned([][]byte{fmt.Append(nil, id)}), expectedError)
 	require.Empty(t, results)
 	require.Empty(t, c.server.ownedScans.slots)

@@ -40,7 +40,7 @@ func TestOnlyAScanThatSucceedsRestartsTheTimeout(t *testing.T) {
 
 func TestScanThatFailsAfterSomeKeysLeavesItsErrorToTheNextCall(t *testing.T) {
 	results := []error{nil, ringkv.ErrUnavailable}
-	scan := ownedCursor{delivery: emptyDelivery{}, next: func() (ringkv.Item, error, bool) {
+	scan := ownedCursor{next: func() (ringkv.Item, error, bool) {
 		err := results[0]
 		results = results[1:]
 		return ringkv.Item{Key: "key"}, err, true
@@ -51,11 +51,3 @@ func TestScanThatFailsAfterSomeKeysLeavesItsErrorToTheNextCall(t *testing.T) {
 		require.Equal(t, expected == nil, hasMore && len(keys) == 1)
 	}
 }
-
-// emptyDelivery is the keyDelivery of a scan without lost keys.
-type emptyDelivery struct{}
-
-func (emptyDelivery) ConfirmKey(string) {}
-func (emptyDelivery) DropKey(string)    {}
-func (emptyDelivery) DropBlockedKeys()  {}
-func (emptyDelivery) Close()            {}

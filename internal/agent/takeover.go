@@ -126,10 +126,8 @@ func (c *connection) runAdopt(arguments [][]byte) error {
 		keys         []string
 		partialError error
 	)
-	delivery := client.GetTarget(adopter).NewScanDelivery(false)
-	defer delivery.Close()
 	c.stream.RunBlockingCall(func() {
-		for item, itemError := range delivery.Adopt(c.ctx, name, epoch, c.access.identity) {
+		for item, itemError := range client.GetTarget(adopter).AdoptUnconfirmed(c.ctx, name, epoch, c.access.identity) {
 			if partialError = itemError; itemError == nil {
 				keys = append(keys, item.Key)
 			}
@@ -139,7 +137,6 @@ func (c *connection) runAdopt(arguments [][]byte) error {
 	if partialError != nil && (!isPartial || !allowsPartial) {
 		return partialError
 	}
-	c.confirmKeys(delivery, keys)
 	c.stream.OutputInvalidations()
 	if allowsPartial {
 		if c.output.WriteArray(2); partialError == nil {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent/history"
 	"github.com/helmsgate/ringkv/internal/agent/resp"
 )
 
@@ -18,6 +20,8 @@ type transaction struct {
 	writes                      stagedWrites
 	mail                        mailKeys
 	size                        commandSize
+	// values has the last write of each key with a {tag}.
+	values []history.Write
 	// snapshot answers the read that is being executed.
 	snapshot snapshot
 }
@@ -40,6 +44,17 @@ func (t *transaction) isOpen() bool {
 func (t *transaction) abortIfOpen() {
 	if t.isOpen() {
 		*t = transaction{state: transactionAborted, mail: t.mail}
+	}
+}
+
+// addValues ignores the keys that no commit has room for.
+func (t *transaction) addValues(writes []history.Write) {
+	for _, write := range writes {
+		t.values = slices.DeleteFunc(t.values, func(earlier history.Write) bool { return earlier.Key == write.Key })
+		if len(t.values) < ringkv.MaxBatchKeys {
+			write.Key = strings.Clone(write.Key)
+			t.values = append(t.values, write)
+		}
 	}
 }
 
@@ -91,6 +106,7 @@ func (c *connection) queueRequest(next resp.Request, found *command) error {
 	case stage != nil && len(open.trailingReads) > 0:
 		return errors.New("a read between two writes is not allowed in MULTI: move it before the first or after the last, or " + plainPipelineAdvice)
 	case stage != nil:
+		open.addValues(appendWrites(nil, found, string(next.Arguments[0]), next.Arguments[1:]))
 		return stage(&open.writes, next.Arguments[1:])
 	case len(open.writes.replies) == 0:
 		open.leadingReads.addRequest(next)
@@ -114,7 +130,15 @@ func (c *connection) runExec([][]byte) error {
 		return errors.New("EXEC without MULTI")
 	case finished.state == transactionAborted:
 		return errTransactionAborted
-	case readCount == 0 && writeCount > 0:
+	}
+	recordValues := c.checkRepetition
+	if finished.mail.hasMail {
+		recordValues = c.recordMailCommit
+	}
+	if err := recordValues(finished.values); err != nil {
+		return err
+	}
+	if readCount == 0 && writeCount > 0 {
 		// Pipelined transactions that only write run concurrently. A failure replaces the whole reply.
 		return c.startCommit(&finished.writes, true)
 	}

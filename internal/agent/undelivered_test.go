@@ -8,7 +8,6 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -55,8 +54,11 @@ func TestListingWithoutValuesEndsNoLoss(t *testing.T) {
 	_, err = neighbor.Put(t.Context(), "key", []byte("new"))
 	require.NoError(t, err)
 	requireReply(t, zone, []any{"key"}, "RKV.ADOPT", neighbor.Name(), neighbor.Epoch())
-	err = zone.Do(t.Context(), "SET", "key", "old").Err()
-	knownissue.Expect(t, "the client has not read the key", func(t require.TestingT) { require.Error(t, err, "the client has not read the key") })
+	requireErrorCode(t, zone, "NOTOWNER", "SET", "key", "old")
+	requireReply(t, zone, []any{"0", []any{"key"}}, "RKV.OWNED", 0)
+	require.Regexp(t, "^NOTOWNER .* must acquire it", zone.Do(t.Context(), "SET", "key", "old").Err())
+	require.Equal(t, "new", acquireValue(t, zone, "key"))
+	requireReply(t, zone, "OK", "SET", "key", "newer")
 }
 
 func TestRepeatedAckLeavesAReceivedMessageWithAReusedID(t *testing.T) {
@@ -66,15 +68,18 @@ func TestRepeatedAckLeavesAReceivedMessageWithAReusedID(t *testing.T) {
 	requireReply(t, zone, "OK", "SET", address, "0")
 	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", address)
 	requireReply(t, zone, "OK", "RKV.SEND", address, "daily", "potion", "DEDUPLICATE", 100)
-	messages, transaction := newReceiver(t, zone), [][]any{{"SET", address, "potion"}, {"RKV.ACK", address, "daily"}}
-	messages.receiveIDs(1)
+	messages := newReceiver(t, zone)
+	transaction := [][]any{{"SET", address, "potion"}, {"RKV.ACK", address, messages.requireMessage(address, "daily", "potion")}}
 	require.NoError(t, runTransaction(t, zone, transaction...))
 	// The second message is a duplicate until the receipt of the first has expired.
 	for isReceived := false; !isReceived; isReceived = len(messages.receiveMessages("BLOCK", 100)) > 0 {
 		requireReply(t, zone, "OK", "RKV.SEND", address, "daily", "sword")
 	}
-	err := runTransaction(t, zone, transaction...)
-	knownissue.Expect(t, "acknowledged the second message", func(t require.TestingT) { require.Error(t, err, "the repetition has acknowledged the second message") })
+	require.ErrorContains(t, runTransaction(t, zone, transaction...), "is acknowledged")
+	acquireValue(t, zone, address)
+	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", address)
+	token := messages.requireMessage(address, "daily", "sword")
+	require.NoError(t, runTransaction(t, zone, []any{"SET", address, "sword"}, []any{"RKV.ACK", address, token}))
 }
 
 func TestAckLeavesAMessageThatWasNotReceived(t *testing.T) {
@@ -84,9 +89,12 @@ func TestAckLeavesAMessageThatWasNotReceived(t *testing.T) {
 	requireReply(t, zone, "OK", "SET", address, "0")
 	requireReply(t, zone, "OK", "RKV.SEND", address, "daily", "sword")
 	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", address)
-	require.ErrorContains(t, runTransaction(t, zone, []any{"SET", address, "potion"}, []any{"RKV.ACK", address, "daily"}), "was not received")
+	token := newReceiver(t, zone).requireMessage(address, "daily", "sword")
+	acquireValue(t, zone, address)
+	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", address)
+	require.ErrorContains(t, runTransaction(t, zone, []any{"SET", address, "potion"}, []any{"RKV.ACK", address, token}), "was not received")
 	require.Equal(t, "0", zone.Do(t.Context(), "RKV.ACQUIRE", address).Val().([]any)[0])
 	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", address)
-	require.Equal(t, []any{"daily"}, newReceiver(t, zone).receiveIDs(1))
-	require.NoError(t, runTransaction(t, zone, []any{"SET", address, "sword"}, []any{"RKV.ACK", address, "daily"}))
+	require.Equal(t, []any{token}, newReceiver(t, zone).receiveTokens(1))
+	require.NoError(t, runTransaction(t, zone, []any{"SET", address, "sword"}, []any{"RKV.ACK", address, token}))
 }

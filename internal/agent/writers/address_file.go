@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
@@ -26,9 +28,9 @@ type addressFile struct {
 }
 
 // getAddressFilePath does not depend on --listen, since the clients of a name may move to another agent.
-func getAddressFilePath(stateDirectory string, clusterID uint64, name string) string {
+func getAddressFilePath(stateDirectory, kind string, clusterID uint64, name string) string {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %q", clusterID, name))
-	return filepath.Join(stateDirectory, fmt.Sprintf("addresses-%x.txt", digest[:12]))
+	return filepath.Join(stateDirectory, fmt.Sprintf("%s-%x.txt", kind, digest[:12]))
 }
 
 // load ignores an incomplete last line, whose add has not returned.
@@ -37,7 +39,7 @@ func (f *addressFile) load(path string) error {
 	// A writer without messages needs no state directory. In one that the agent cannot reach, every add has failed.
 	if _, err := os.Stat(path); err == nil {
 		if contents, err = os.ReadFile(path); err != nil {
-			return fmt.Errorf("read the addresses with delivered messages: %w", err)
+			return fmt.Errorf("read the keys that the writer must block: %w", err)
 		}
 	}
 	addresses := map[string]bool{}
@@ -53,6 +55,8 @@ func (f *addressFile) load(path string) error {
 	*f = addressFile{path: path, addresses: addresses, compactedCount: len(addresses)}
 	return nil
 }
+
+func (f *addressFile) listAddresses() []string { return slices.Collect(maps.Keys(f.addresses)) }
 
 func (f *addressFile) isDueForCompaction() bool {
 	return len(f.addresses) > 2*f.compactedCount+minCompactedAddresses
@@ -77,10 +81,7 @@ func (f *addressFile) add(addresses []string) error {
 		return nil
 	}
 	if !f.canAppend {
-		for address := range f.addresses {
-			addresses = append(addresses, address)
-		}
-		return f.replace(addresses)
+		return f.replace(append(f.listAddresses(), addresses...))
 	}
 	file, err := os.OpenFile(f.path, os.O_WRONLY|os.O_APPEND, 0)
 	if err == nil {

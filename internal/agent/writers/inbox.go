@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,7 +21,7 @@ var errEndedSubscriptions = resp.CodedError("UNSUBSCRIBED the subscriptions of t
 // lost, the next write of a key with the address's tag would save the effect of a message that is delivered again. No event
 // at the agent marks that loss, so Session.CheckDeliveries refuses every such write while the message is unacknowledged.
 type inbox struct {
-	// fileMutex guards file, and is taken before mutex. So no write waits for a sync. A change of writer needs both.
+	// fileMutex guards the files, and is taken before mutex. So no write waits for a sync. A change of writer needs both.
 	fileMutex, mutex sync.Mutex
 	// writer is the name's newest, or nil. logID is in the cursors of its present subscriptions.
 	writer *ringkv.Writer
@@ -32,17 +31,22 @@ type inbox struct {
 	hasDeliveries atomic.Bool
 	// file has at least the addresses that the next writer must block.
 	file addressFile
+	// protectedFile has at least the keys that isProtected accepts, which the next writer blocks without the rest of their tags.
+	protectedFile addressFile
+	isProtected   func(key string) bool
 }
 
-// start makes writer the name's, and blocks the addresses of which an earlier writer may have lost an acknowledgement.
-func (i *inbox) start(writer *ringkv.Writer, path string) error {
+// start makes writer the name's, and blocks the addresses of which an earlier writer may have lost an acknowledgement,
+// and the keys of which a client may repeat an outdated write.
+func (i *inbox) start(writer *ringkv.Writer, isProtected func(string) bool, getPath func(kind string) string) error {
 	i.fileMutex.Lock()
 	defer i.fileMutex.Unlock()
-	if err := i.file.load(path); err != nil {
+	if err := errors.Join(i.file.load(getPath("addresses")), i.protectedFile.load(getPath("protected"))); err != nil {
 		return err
 	}
+	i.isProtected = isProtected
 	i.setWriter(writer)
-	client.GetTarget(writer).RefuseMail(slices.Collect(maps.Keys(i.file.addresses)))
+	client.GetTarget(writer).RefuseMail(slices.Concat(i.file.listAddresses(), i.protectedFile.listAddresses()))
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	for address := range i.file.addresses {
@@ -62,7 +66,8 @@ func (i *inbox) stop(writer *ringkv.Writer) (err error) {
 	i.fileMutex.Lock()
 	defer i.fileMutex.Unlock()
 	if i.writer == writer {
-		err, i.file = i.compactFile(), addressFile{}
+		err = errors.Join(i.compactFile(), i.compactProtectedFile())
+		i.file, i.protectedFile = addressFile{}, addressFile{}
 		i.setWriter(nil)
 	}
 	return err
@@ -73,7 +78,7 @@ func (i *inbox) compactFile() error {
 	if len(i.file.addresses) == 0 || i.writer.Err() != nil {
 		return nil
 	}
-	err := i.file.replace(client.GetTarget(i.writer).FilterUnsettled(slices.Collect(maps.Keys(i.file.addresses))))
+	err := i.file.replace(client.GetTarget(i.writer).FilterUnsettled(i.file.listAddresses()))
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	for tag, found := range i.delivered {
@@ -81,6 +86,36 @@ func (i *inbox) compactFile() error {
 		i.deleteTagIfEmpty(tag)
 	}
 	return err
+}
+
+// compactProtectedFile forgets the keys that are neither protected nor blocked.
+func (i *inbox) compactProtectedFile() error {
+	if len(i.protectedFile.addresses) == 0 || i.writer.Err() != nil {
+		return nil
+	}
+	keys := i.protectedFile.listAddresses()
+	protectedKeys := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !i.isProtected(key) })
+	return i.protectedFile.replace(append(protectedKeys, client.GetTarget(i.writer).FilterUnsettled(keys)...))
+}
+
+// StoreProtectedKeys returns once the name's next writer would block keys.
+func (s *Session) StoreProtectedKeys(keys []string) (err error) {
+	if len(keys) == 0 {
+		return nil
+	}
+	i := &s.state.inbox
+	i.fileMutex.Lock()
+	defer i.fileMutex.Unlock()
+	if s.writer != i.writer {
+		return fmt.Errorf("%w: the name %.64q was opened again", ringkv.ErrFenced, s.writer.Name())
+	}
+	if i.protectedFile.isDueForCompaction() {
+		err = i.compactProtectedFile()
+	}
+	if err = errors.Join(err, i.protectedFile.add(keys)); err != nil {
+		return fmt.Errorf("a transaction with RKV.ACK or RKV.SEND needs a writable --state-dir: %w", err)
+	}
+	return nil
 }
 
 // checkCursor returns the position of cursor, of which the zero value is the start of the subscriptions of writer.

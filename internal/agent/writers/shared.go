@@ -32,6 +32,8 @@ type SharedConfig struct {
 	// Option applies to every writer of the agent.
 	Option ringkv.WriterOption
 	Logger *slog.Logger
+	// IsProtected reports whether a write that a client repeats could undo a commit of key with mail.
+	IsProtected func(key string) bool
 }
 
 // Shared is the writer of all connections under --writer.
@@ -119,7 +121,9 @@ func (s *Shared) openAndStoreEpoch(ctx context.Context, options ...ringkv.Writer
 
 // startInbox precedes the first use of opened, which it closes after an error.
 func (s *Shared) startInbox(state *nameState, opened *ringkv.Writer) error {
-	if err := state.inbox.start(opened, getAddressFilePath(s.config.StateDirectory, s.client.ClusterID(), opened.Name())); err != nil {
+	if err := state.inbox.start(opened, s.config.IsProtected, func(kind string) string {
+		return getAddressFilePath(s.config.StateDirectory, kind, s.client.ClusterID(), opened.Name())
+	}); err != nil {
 		return errors.Join(err, opened.Close())
 	}
 	return nil

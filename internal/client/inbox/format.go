@@ -122,6 +122,9 @@ func ParseToken(token string) Message {
 	return Message{Address: address, ID: id, kind: parsed.kind, deduplication: parsed.deduplication, generation: binary.BigEndian.Uint64(parsed.Body)}
 }
 
+// GetGeneration returns the number that tells m from the other messages of its Address and ID.
+func (m *Message) GetGeneration() uint64 { return m.generation }
+
 func (m *Message) isPending() bool { return m.kind != 0 && m.kind != kindReceipt }
 
 // CheckAddress returns an error unless address can have an inbox.

@@ -10,6 +10,6 @@
 
 **Fix.** A closed connection starts no acquisition. A close cancels the incomplete ones before any later write is submitted, and the writer blocks a key whose loss may have ended.
 
-**Cost.** A half-closed client, such as `nc -N`, gets an error from `RKV.ACQUIRE`. A reply that is lost after the agent has sent it still ends the loss, so a client must repeat an acquisition that has no reply.
+**Cost.** A half-closed client, such as `nc -N`, gets an error from `RKV.ACQUIRE`. A reply that is lost after the agent has sent it still ends the loss, so a client must repeat an acquisition that has no reply. That is a [limit](../../decisions/limits.md).
 
 **Tests.** `TestMessagesSurviveLostAndRepeatedCommands/abandoned` and `TestCloseCancelsAnIncompleteAcquisition`.

@@ -10,7 +10,8 @@
 
 **Cost.** After a new `RKV.SUBSCRIBE`, a client must receive a message again before it acknowledges it.
 
-**Still open.** If any `RKV.RECEIVE` of the writer has listed the new message, the repetition looks exactly like its acknowledgement. That needs a token in `RKV.RECEIVE` and `RKV.ACK`, as in C.
-To remember the acknowledged IDs instead would fill the bounded set of expired IDs, which then refuses every ID of a busy address. `TestRepeatedAckLeavesAReceivedMessageWithAReusedID` shows it.
+**A second fix.** If any `RKV.RECEIVE` of the writer had listed the new message, the repetition still looked like its acknowledgement. So `RKV.RECEIVE` now returns a token, the ID with the message's generation, and `RKV.ACK` takes that.
+It has the ID's position in the reply, so a program that passes the field on needs no change. One that reads the ID cuts it at the last `@`. To remember the acknowledged IDs instead would not outlast a restart.
+Four of the testers' scripts had a literal ID in `RKV.ACK`, and ran with the token in its place.
 
-**Test.** `TestAckLeavesAMessageThatWasNotReceived`.
+**Tests.** `TestAckLeavesAMessageThatWasNotReceived` and `TestRepeatedAckLeavesAReceivedMessageWithAReusedID`.

@@ -1,4 +1,4 @@
-# A repeated save undid a saved transaction (open)
+# A repeated save undid a saved transaction
 
 **Found by** the tester of the agent's fixes, a model.
 
@@ -14,7 +14,15 @@ A repair after `EXISTS` comes too late, since the failed commit blocks the rest 
 The next tester, a model, lost gold with it and no fault. A pool's connection that had once written the key took a retry with other values for such a repetition, so a player paid twice for one message. Two receivers both applied one gift.
 A connection that had written 16,384 keys took every duplicate for one, and a late duplicate replaced a newer trade. The old bug needs a reset, so the attempt was removed.
 
-**Not tried.** A digest of the writes in the guard and the receipt would exclude other values, but not a late duplicate, and a message from an outbox leaves no receipt.
-Blocking the keys of recent commits with mail after a close would refuse the `SET` instead.
+**Rejected.** A digest of the writes in the guard would exclude other values, but not a late duplicate. To block the keys of recent commits with mail after a close misses a reset that only the client sees.
+To block them for every newer connection would refuse a save of most players whenever a pool grows.
 
-**Tests.** `TestRepeatedSaveWithoutItsTransactionUndoesNothing` is expected to fail. `TestMessagesSurviveLostAndRepeatedCommands/duplicate` fails with the attempt.
+**Fix.** A repetition has the bytes of its original, so the agent remembers a hash of the key and value of each recent plain write of a tagged key, also of a refused one. It refuses a write if the key last had that value before a commit with mail,
+and the original's connection has closed or had sent it before this connection's first write. An acquisition ends that. The history does not outlast the agent, so those keys are stored before the commit, and the name's next writer blocks them.
+
+**Cost.** A hash and a map entry for each write of a tagged key. One durable write for the first commit with mail of a key. A key that returns to an earlier value on a new connection gets `NOTOWNER` with no fault, and so do the stored keys after any restart.
+
+**Bounds.** The original must be among its connection's last 65,536 writes of tagged keys, at the default `--max-bytes`. An `RKV.ACQUIRE` on another connection before the repetition ends the protection, so a program must not reload a key while it has a write of it outstanding.
+
+**Tests.** `TestRepeatedSaveWithoutItsTransactionUndoesNothing`, `TestRepetitionOfARefusedSaveUndoesNoAcknowledgement`, `TestPoolReturnsAKeyToAnEarlierValueUntilAConnectionCloses`, and those of package `history`.
+`TestMessagesSurviveLostAndRepeatedCommands/duplicate` fails with the first attempt. Its case `restart` now acquires the address before its last stop, since its refused saves could be repeated. The tester's two scripts pass unchanged.
