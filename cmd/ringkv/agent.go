@@ -32,7 +32,7 @@ func newAgentCommand() *cobra.Command {
 	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:6379", "`HOST:PORT` or unix:PATH for Redis clients")
 	flags.StringVar(&config.WriterName, "writer", "", "writer `NAME` of every connection")
 	flags.StringArrayVar(&config.UnownedPrefixes, "unowned-prefix", nil, "`PREFIX` of keys that have no owner, which any agent updates atomically (repeatable)")
-	flags.StringVar(&config.StateDirectory, "state-dir", getDefaultStateDirectory(), "`DIRECTORY` that keeps the epoch of --writer, and the addresses with delivered messages, across restarts")
+	flags.StringVar(&config.StateDirectory, "state-dir", getDefaultStateDirectory(), "`DIRECTORY` that keeps the epoch of --writer across restarts")
 	flags.DurationVar(&config.Lease, "lease", 0, "lease of --writer, after which a dead agent is fenced and reported (default: none)")
 	flags.BoolVar(&config.ShouldTakeOver, "take-over", false, "take --writer from a live process, or back from one that opened it after this agent")
 	flags.DurationVar(&config.WriteTimeout, "write-timeout", agent.DefaultWriteTimeout, "time after which a write fails")

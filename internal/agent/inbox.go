@@ -80,7 +80,7 @@ func newSendCommand(awaitsReply bool) func(*connection, [][]byte) error {
 // startSubscriptionChange orders a change of the subscription of connection.keys among the commands of closed connections, as a write of its inbox.
 // The caller passes its outcome to complete.
 func (c *connection) startSubscriptionChange() (writer *ringkv.Writer, complete func(error) error, err error) {
-	if writer, err = c.getWriter(c.keys...); err == nil {
+	if writer, err = c.getLoadedWriter(); err == nil {
 		complete, err = c.gate.startCall([]string{inbox.GetPrefix(c.keys[0])})
 	}
 	if err == nil {

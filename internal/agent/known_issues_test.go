@@ -2,7 +2,6 @@ package agent_test
 
 import (
 	"fmt"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -18,38 +17,6 @@ import (
 func newZoneConfig(t *testing.T) agent.Config {
 	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses()}
 	return agent.Config{Client: cluster, WriterName: "zone", WriteTimeout: testTimeout, StateDirectory: t.TempDir()}
-}
-
-// stopAfterDelivery stops an agent that has delivered a message of address, and has no acknowledgement.
-func stopAfterDelivery(t *testing.T, config agent.Config, address string) {
-	running := launchAgent(t, config)
-	zone := connectOwner(t, running.address, address)
-	requireReply(t, zone, "OK", "RKV.SEND", address, "gift", "10")
-	newReceiver(t, zone).receiveTokens(1)
-	running.stop()
-}
-
-func TestAgentWithAnotherStateDirectoryBlocksDeliveredAddresses(t *testing.T) {
-	t.Parallel()
-	config := newZoneConfig(t)
-	stopAfterDelivery(t, config, "{player}")
-	config.WriterName, config.StateDirectory = "", t.TempDir()
-	zone := connectRedis(t, redis.Options{Addr: startAgent(t, config)})
-	requireReply(t, zone, "OK", "RKV.OPEN", "zone")
-	err := zone.Do(t.Context(), "SET", "{player}", "110").Err()
-	knownissue.Expect(t, "the write of the address", func(t require.TestingT) { require.Error(t, err, "the write of the address") })
-}
-
-func TestAgentForgetsABlockedAddressThatAnotherNameHasTaken(t *testing.T) {
-	t.Parallel()
-	config := newZoneConfig(t)
-	stopAfterDelivery(t, config, "{player}")
-	_, err := openWriter(t, config.Client, "other").Acquire(t.Context(), "{player}", ringkv.Force())
-	require.NoError(t, err)
-	launchAgent(t, config).stop()
-	paths, err := filepath.Glob(filepath.Join(config.StateDirectory, "addresses-*"))
-	require.NoError(t, err)
-	knownissue.Expect(t, "the stored addresses", func(t require.TestingT) { require.Empty(t, paths, "the stored addresses") })
 }
 
 func TestDeleteCountsNoOverdueKey(t *testing.T) {

@@ -19,12 +19,22 @@ const bytesPerBatchedDelete = 8 << 10
 // maxUnownedDeletes is the batch size of a DEL with unowned keys, each of which may read a value.
 const maxUnownedDeletes = 16
 
+// getLoadedWriter is getWriter of connection.keys, once the writer blocks those of them that its predecessors have marked.
+func (c *connection) getLoadedWriter() (*ringkv.Writer, error) {
+	writer, err := c.getWriter(c.keys...)
+	if err == nil {
+		err = c.session.LoadBlockedKeys(c.keys)
+	}
+	return writer, err
+}
+
 // submitWrite is submitOperation for a write that stores the client's state. It must not hide a lost acknowledgement.
 func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future, onDone func(error), acknowledgements ...writers.Acknowledgement) ([]*ringkv.Future, error) {
-	if _, err := c.getWriter(c.keys...); err == nil {
-		if err := c.session.CheckDeliveries(c.keys, acknowledgements); err != nil {
-			return nil, c.countRefusal(err)
-		}
+	if _, err := c.getLoadedWriter(); err != nil {
+		return nil, c.countRefusal(err)
+	}
+	if err := c.session.CheckDeliveries(c.keys, acknowledgements); err != nil {
+		return nil, c.countRefusal(err)
 	}
 	return c.submitOperation(func(writer *ringkv.Writer) []*ringkv.Future {
 		defer c.session.RecordAcknowledgements(acknowledgements)
@@ -34,7 +44,7 @@ func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future, o
 
 // submitOperation is writeGate.submitWrite for connection.keys, if the connection may write them.
 func (c *connection) submitOperation(submit func(*ringkv.Writer) []*ringkv.Future, onDone func(error)) (futures []*ringkv.Future, _ error) {
-	writer, err := c.getWriter(c.keys...)
+	writer, err := c.getLoadedWriter()
 	if err == nil {
 		err = c.memory.waitForWriteCapacity()
 	}

@@ -1,6 +1,7 @@
 package writers
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent/resp"
 	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
 var errEndedSubscriptions = resp.CodedError("UNSUBSCRIBED the subscriptions of the cursor have ended, as at a restart of the agent: send RKV.RECEIVE 0, and then acquire and subscribe again")
@@ -21,102 +23,159 @@ var errEndedSubscriptions = resp.CodedError("UNSUBSCRIBED the subscriptions of t
 // lost, the next write of a key with the address's tag would save the effect of a message that is delivered again. No event
 // at the agent marks that loss, so Session.CheckDeliveries refuses every such write while the message is unacknowledged.
 type inbox struct {
-	// fileMutex guards the files, and is taken before mutex. So no write waits for a sync. A change of writer needs both.
-	fileMutex, mutex sync.Mutex
+	// mutex is taken after the locks of markers.
+	mutex sync.Mutex
 	// writer is the name's newest, or nil. logID is in the cursors of its present subscriptions.
 	writer *ringkv.Writer
 	logID  string
 	// delivered is indexed by tag. hasDeliveries is set unless it is empty.
 	delivered     map[string]*tagDeliveries
 	hasDeliveries atomic.Bool
-	// file has at least the addresses that the next writer must block.
-	file addressFile
-	// protectedFile has at least the keys that isProtected accepts, which the next writer blocks without the rest of their tags.
-	protectedFile addressFile
-	isProtected   func(key string) bool
+	// markers belongs to writer, and has at least the keys that the next writer must block.
+	markers *markerSet
+	// isProtected is SharedConfig.IsProtected.
+	isProtected func(key string) bool
 }
 
-// start makes writer the name's, and blocks the addresses of which an earlier writer may have lost an acknowledgement,
-// and the keys of which a client may repeat an outdated write.
-func (i *inbox) start(writer *ringkv.Writer, isProtected func(string) bool, getPath func(kind string) string) error {
-	i.fileMutex.Lock()
-	defer i.fileMutex.Unlock()
-	if err := errors.Join(i.file.load(getPath("addresses")), i.protectedFile.load(getPath("protected"))); err != nil {
-		return err
-	}
+// start makes writer the name's, and starts to block the keys that earlier writers have marked.
+func (i *inbox) start(cluster *ringkv.Client, writer *ringkv.Writer, isProtected func(string) bool) {
+	markers := newMarkerSet(cluster, writer.Name(), func(inherited []marker) { i.blockKeys(writer, inherited) })
+	ctx, cancel := context.WithCancel(context.Background())
+	markers.stopListing = cancel
+	i.mutex.Lock()
+	previous, previousMarkers := i.writer, i.markers
+	i.setWriter(writer, markers)
 	i.isProtected = isProtected
-	i.setWriter(writer)
-	client.GetTarget(writer).RefuseMail(slices.Concat(i.file.listAddresses(), i.protectedFile.listAddresses()))
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	for address := range i.file.addresses {
-		i.addDelivery(Acknowledgement{Address: address})
+	i.mutex.Unlock()
+	if previous != nil && errors.Is(previous.Err(), ringkv.ErrRecovered) {
+		// The recovery may have lost a marker, and kept its message.
+		i.blockKeys(writer, previousMarkers.listHeldMarkers())
 	}
-	return nil
+	if writer.Epoch() == 1 {
+		// The name has had no earlier writer.
+		markers.isListed.Store(true)
+	} else {
+		go markers.listMarkers(ctx, writer)
+	}
 }
 
-func (i *inbox) setWriter(writer *ringkv.Writer) {
+// blockKeys blocks the rest of an address's tag too.
+func (i *inbox) blockKeys(writer *ringkv.Writer, inherited []marker) {
+	keys := make([]string, len(inherited))
+	for index := range inherited {
+		keys[index] = inherited[index].key
+	}
+	client.GetTarget(writer).RefuseMail(keys)
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.writer, i.logID, i.delivered = writer, newLogID(), map[string]*tagDeliveries{}
+	for _, found := range inherited {
+		if found.kind == kindDelivery && i.writer == writer {
+			i.addDelivery(Acknowledgement{Address: found.key})
+		}
+	}
+}
+
+// setWriter needs the mutex.
+func (i *inbox) setWriter(writer *ringkv.Writer, markers *markerSet) {
+	if i.markers != nil {
+		i.markers.stopListing()
+	}
+	i.writer, i.markers, i.logID, i.delivered = writer, markers, newLogID(), map[string]*tagDeliveries{}
+}
+
+// getMarkers fails unless writer is the name's newest.
+func (i *inbox) getMarkers(writer *ringkv.Writer) (*markerSet, error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.writer != writer {
+		return nil, fmt.Errorf("%w: the name %.64q was opened again", ringkv.ErrFenced, writer.Name())
+	}
+	return i.markers, nil
 }
 
 // stop precedes the close of writer.
 func (i *inbox) stop(writer *ringkv.Writer) (err error) {
-	i.fileMutex.Lock()
-	defer i.fileMutex.Unlock()
-	if i.writer == writer {
-		err = errors.Join(i.compactFile(), i.compactProtectedFile())
-		i.file, i.protectedFile = addressFile{}, addressFile{}
-		i.setWriter(nil)
+	if markers, _ := i.getMarkers(writer); markers != nil {
+		err = i.compactMarkers(writer, markers, true)
 	}
-	return err
-}
-
-// compactFile forgets the addresses whose messages are all acknowledged. The file of a fenced writer belongs to its successor.
-func (i *inbox) compactFile() error {
-	if len(i.file.addresses) == 0 || i.writer.Err() != nil {
-		return nil
-	}
-	err := i.file.replace(client.GetTarget(i.writer).FilterUnsettled(i.file.listAddresses()))
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	for tag, found := range i.delivered {
-		found.removeAddresses(func(address string) bool { return !i.file.addresses[address] })
-		i.deleteTagIfEmpty(tag)
+	if i.writer == writer {
+		i.setWriter(nil, nil)
 	}
 	return err
 }
 
-// compactProtectedFile forgets the keys that are neither protected nor blocked.
-func (i *inbox) compactProtectedFile() error {
-	if len(i.protectedFile.addresses) == 0 || i.writer.Err() != nil {
+// compactMarkers keeps those of the keys that are blocked or protected, or have a pending message. The markers of a fenced writer belong to its successor.
+func (i *inbox) compactMarkers(writer *ringkv.Writer, markers *markerSet, isFinal bool) error {
+	if writer.Err() != nil {
 		return nil
 	}
-	keys := i.protectedFile.listAddresses()
-	protectedKeys := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !i.isProtected(key) })
-	return i.protectedFile.replace(append(protectedKeys, client.GetTarget(i.writer).FilterUnsettled(keys)...))
+	return markers.compactMarkers(isFinal, func(held []marker) map[marker]bool {
+		keys, isUnsettled, isNeeded := make([]string, len(held)), map[string]bool{}, map[marker]bool{}
+		for index := range held {
+			keys[index] = held[index].key
+		}
+		for _, key := range client.GetTarget(writer).FilterUnsettled(keys) {
+			isUnsettled[key] = true
+		}
+		i.mutex.Lock()
+		// A writer that has stopped has no subscriptions left, and so no pending messages.
+		isCurrent, isProtected := i.writer == writer && writer.Err() == nil, i.isProtected
+		for _, m := range held {
+			if tag := ring.GetTag(m.key); isCurrent && m.kind == kindDelivery && !isUnsettled[m.key] && i.delivered[tag] != nil {
+				i.delivered[tag].removeAddresses(func(address string) bool { return address == m.key })
+				i.deleteTagIfEmpty(tag)
+			}
+		}
+		i.mutex.Unlock()
+		for _, m := range held {
+			isNeeded[m] = !isCurrent || isUnsettled[m.key] || m.kind == kindProtection && isProtected(m.key)
+		}
+		return isNeeded
+	})
 }
 
-// StoreProtectedKeys returns once the name's next writer would block keys.
-func (s *Session) StoreProtectedKeys(keys []string) (err error) {
-	if len(keys) == 0 {
-		return nil
-	}
-	i := &s.state.inbox
-	i.fileMutex.Lock()
-	defer i.fileMutex.Unlock()
-	if s.writer != i.writer {
-		return fmt.Errorf("%w: the name %.64q was opened again", ringkv.ErrFenced, s.writer.Name())
-	}
-	if i.protectedFile.isDueForCompaction() {
-		err = i.compactProtectedFile()
-	}
-	if err = errors.Join(err, i.protectedFile.add(keys)); err != nil {
-		return fmt.Errorf("a transaction with RKV.ACK or RKV.SEND needs a writable --state-dir: %w", err)
+// LoadBlockedKeys precedes each write, acquisition and subscription of keys. It returns nil once the markers of their tags are in effect. It outputs nothing.
+func (s *Session) LoadBlockedKeys(keys []string) error {
+	var markers *markerSet
+	for _, key := range keys {
+		tag := ring.GetTag(key)
+		if tag == "" {
+			continue
+		}
+		if markers == nil {
+			var err error
+			if markers, err = s.state.inbox.getMarkers(s.writer); err != nil || markers.isListed.Load() {
+				return err
+			}
+		}
+		if err := markers.loadTag(s.config.Context, s.config.Timeout, tag); err != nil {
+			return cmp.Or(s.writer.Err(), err)
+		}
 	}
 	return nil
 }
+
+// addMarkers returns nil once the name's next writer would block keys.
+func (s *Session) addMarkers(kind markerKind, keys []string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	markers, err := s.state.inbox.getMarkers(s.writer)
+	if err = cmp.Or(err, s.LoadBlockedKeys(keys)); err != nil {
+		return err
+	}
+	if err := s.state.inbox.compactMarkers(s.writer, markers, false); err != nil {
+		s.config.Shared.logFailedCompaction(s.writer, err)
+	}
+	ctx, cancel := context.WithTimeout(s.config.Context, s.config.Timeout)
+	defer cancel()
+	return markers.addMarkers(ctx, kind, keys)
+}
+
+// StoreProtectedKeys precedes the submission of a commit with mail, of whose keys a client could repeat an earlier write.
+func (s *Session) StoreProtectedKeys(keys []string) error { return s.addMarkers(kindProtection, keys) }
 
 // checkCursor returns the position of cursor, of which the zero value is the start of the subscriptions of writer.
 func (i *inbox) checkCursor(writer *ringkv.Writer, cursor Position) (Position, error) {
@@ -139,25 +198,20 @@ func (i *inbox) invalidateCursors() {
 }
 
 // addDeliveries must succeed before a reply has messages.
-func (i *inbox) addDeliveries(writer *ringkv.Writer, messages []ringkv.Message) error {
-	i.fileMutex.Lock()
-	defer i.fileMutex.Unlock()
-	if writer != i.writer {
-		return errEndedSubscriptions
-	}
+func (s *Session) addDeliveries(messages []ringkv.Message) error {
 	addresses := make([]string, len(messages))
 	for index := range messages {
 		addresses[index] = messages[index].Address
 	}
-	var err error
-	if i.file.isDueForCompaction() {
-		err = i.compactFile()
+	if err := s.addMarkers(kindDelivery, addresses); err != nil {
+		return err
 	}
-	if err = errors.Join(err, i.file.add(addresses)); err != nil {
-		return fmt.Errorf("RKV.RECEIVE needs a writable --state-dir: %w", err)
-	}
+	i := &s.state.inbox
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
+	if s.writer != i.writer {
+		return errEndedSubscriptions
+	}
 	for _, message := range messages {
 		i.addDelivery(Acknowledgement{message.Address, message.ID})
 	}
@@ -184,7 +238,7 @@ func (s *Session) Receive(ctx context.Context, receiver Receiver) (messages []ri
 		i.invalidateCursors()
 	}
 	if len(messages) > 0 {
-		err = i.addDeliveries(s.writer, messages)
+		err = s.addDeliveries(messages)
 	}
 	return messages, cursor, err
 }

@@ -122,9 +122,7 @@ func (s *Session) openWriter(entry *writerName, options []ringkv.WriterOption, r
 		entry.state.writes.addKnownFailure(errRecoveredWrites)
 		entry.incarnation = incarnation
 	}
-	if err := s.config.Shared.startInbox(&entry.state, opened); err != nil {
-		return nil, err
-	}
+	entry.state.inbox.start(s.config.Shared.client, opened, s.config.Shared.config.IsProtected)
 	s.config.Names.setWriter(entry, opened)
 	return opened, nil
 }

@@ -112,27 +112,19 @@ func (s *Shared) openAndStoreEpoch(ctx context.Context, options ...ringkv.Writer
 	if err := file.storeEpoch(opened.Epoch(), 0); err != nil {
 		return errors.Join(fmt.Errorf("store the epoch of writer %q: %w", s.config.Name, err), opened.Close())
 	}
-	if err := s.startInbox(&s.state, opened); err != nil {
-		return err
-	}
+	s.state.inbox.start(s.client, opened, s.config.IsProtected)
 	s.writer = opened
 	return nil
 }
 
-// startInbox precedes the first use of opened, which it closes after an error.
-func (s *Shared) startInbox(state *nameState, opened *ringkv.Writer) error {
-	if err := state.inbox.start(opened, s.config.IsProtected, func(kind string) string {
-		return getAddressFilePath(s.config.StateDirectory, kind, s.client.ClusterID(), opened.Name())
-	}); err != nil {
-		return errors.Join(err, opened.Close())
-	}
-	return nil
+func (s *Shared) logFailedCompaction(writer *ringkv.Writer, err error) {
+	s.config.Logger.Warn("the name's next writer may block addresses whose messages are acknowledged", "writer", writer.Name(), "error", err)
 }
 
-// closeWriter closes a writer that has had startInbox.
+// closeWriter closes a writer that has had inbox.start.
 func (s *Shared) closeWriter(state *nameState, writer *ringkv.Writer) error {
 	if err := state.inbox.stop(writer); err != nil {
-		s.config.Logger.Warn("the name's next writer may block addresses whose messages are acknowledged", "writer", writer.Name(), "error", err)
+		s.logFailedCompaction(writer, err)
 	}
 	return writer.Close()
 }

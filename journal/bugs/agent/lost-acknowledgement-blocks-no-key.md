@@ -15,13 +15,11 @@ Reading the inbox before each first write of an epoch needs no local state, but 
 
 - While a delivered message is unacknowledged, a write of its tag is refused, unless it acknowledges the tag's oldest messages. That blocks no key, so the acknowledgement can follow.
 - While such an address is blocked, so is each key of its tag that the client has not acquired since.
-- Addresses with deliveries are synced to the state directory before the reply, and the name's next writer starts with them blocked.
+- Addresses with deliveries get a [marker](state-directory-hides-blocked-keys.md) before the reply, and the name's next writer starts with them blocked.
 - Each command of a transaction is recorded before any check, and the reader keeps the keys of a refused one. A close inside a transaction blocks its keys.
 - The name of a command needs no memory, and `EXEC` ends its transaction whatever its reply.
 
-**Cost.** One sync for a reply with a new address. A save, release or trade that races with a delivery to its tag fails, also in a healthy agent, and after a failed trade the program acquires again.
+**Cost.** One conditional write for a reply with a new address. A save, release or trade that races with a delivery to its tag fails, also in a healthy agent, and after a failed trade the program acquires again.
 After a crash, addresses with recent messages are blocked although those were acknowledged. The payer of an unread transaction is a [limit](../../decisions/limits.md).
-
-**Open.** An agent with another state directory blocks nothing. A blocked address stays in the file until the name acquires it.
 
 **Tests.** `TestMessagesSurviveLostAndRepeatedCommands`, and `testCommandMemory` in `TestAgent`.

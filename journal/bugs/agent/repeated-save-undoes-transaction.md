@@ -18,7 +18,7 @@ A connection that had written 16,384 keys took every duplicate for one, and a la
 To block them for every newer connection would refuse a save of most players whenever a pool grows.
 
 **Fix.** A repetition has the bytes of its original, so the agent remembers a hash of the key and value of each recent plain write of a tagged key, also of a refused one. It refuses a write if the key last had that value before a commit with mail,
-and the original's connection has closed or had sent it before this connection's first write. An acquisition ends that. The history does not outlast the agent, so those keys are stored before the commit, and the name's next writer blocks them.
+and the original's connection has closed or had sent it before this connection's first write. An acquisition ends that. The history does not outlast the agent, so those keys get a [marker](state-directory-hides-blocked-keys.md) before the commit, and the name's next writer blocks them.
 
 **Cost.** A hash and a map entry for each write of a tagged key. One durable write for the first commit with mail of a key. A key that returns to an earlier value on a new connection gets `NOTOWNER` with no fault, and so do the stored keys after any restart.
 
