@@ -125,10 +125,10 @@ func (c *connection) runExec([][]byte) error {
 		}
 	}()
 	readCount, writeCount := len(finished.leadingReads)+len(finished.trailingReads), len(finished.writes.replies)
-	switch {
-	case finished.state == transactionNone:
+	switch finished.state {
+	case transactionNone:
 		return errors.New("EXEC without MULTI")
-	case finished.state == transactionAborted:
+	case transactionAborted:
 		return errTransactionAborted
 	}
 	recordValues := c.checkRepetition
