@@ -12,7 +12,7 @@ import (
 // This file keeps a write that a client repeats from undoing a later transaction with mail. See package history.
 
 const (
-	// bytesPerRememberedWrite of Config.MaxBytes add one write to the window of server.history, which so takes about 2% of them.
+	// bytesPerRememberedWrite of Config.MaxBytes add one write to the window of server.history, which so takes up to 2% of them.
 	bytesPerRememberedWrite = 16 << 10
 	minRememberedWrites     = 4096
 )

@@ -13,8 +13,6 @@ package history
 import (
 	"cmp"
 	"hash/maphash"
-	"maps"
-	"slices"
 	"sync"
 )
 
@@ -43,27 +41,56 @@ type Connection struct {
 	firstSequence, lastSequence uint64
 }
 
+// keyHistory is shared by the remembered writes of one key.
+type keyHistory struct {
+	hash       uint64
+	writeCount int
+	// mailSequence is that of the key's last commit with mail, or zero after an acquisition.
+	mailSequence uint64
+}
+
 type pastWrite struct {
-	keyHash, sequence uint64
-	source            *Connection
+	digest, sequence uint64
+	key              *keyHistory
+	source           *Connection
+}
+
+func (w *pastWrite) isSuperseded() bool { return w.sequence < w.key.mailSequence }
+
+// writeQueue is a ring buffer.
+type writeQueue struct {
+	writes      []*pastWrite
+	oldestIndex int
+}
+
+// pushWrite returns the oldest write if that does not fit in capacity, and otherwise nil.
+func (q *writeQueue) pushWrite(added *pastWrite, capacity int) (evicted *pastWrite) {
+	if len(q.writes) < capacity {
+		q.writes = append(q.writes, added)
+		return nil
+	}
+	evicted, q.writes[q.oldestIndex] = q.writes[q.oldestIndex], added
+	q.oldestIndex = (q.oldestIndex + 1) % capacity
+	return evicted
 }
 
 // Table holds the recent writes without mail. It is safe for concurrent use.
 type Table struct {
-	// windowSize is the number of writes that are always remembered.
-	windowSize uint64
+	windowSize int
 
 	mutex    sync.Mutex
 	sequence uint64
-	// writes is indexed by Write.digest.
-	writes map[uint64]pastWrite
-	// mailSequences has the hash of each key in writes, with the sequence of its last commit with mail, or zero.
-	mailSequences map[uint64]uint64
+	// writes is indexed by Write.digest, and keys by hashKey.
+	writes map[uint64]*pastWrite
+	keys   map[uint64]*keyHistory
+	// recent has the newest writes. retained has older, superseded ones that their own connection has not left behind by windowSize.
+	// So the load of other connections does not displace the writes of a client that is still reconnecting.
+	recent, retained writeQueue
 }
 
-// NewTable returns a table that remembers the newest windowSize writes, and at most three times as many.
+// NewTable returns a table that remembers the newest windowSize writes, and at most twice as many.
 func NewTable(windowSize int) *Table {
-	return &Table{windowSize: uint64(windowSize), writes: map[uint64]pastWrite{}, mailSequences: map[uint64]uint64{}}
+	return &Table{windowSize: windowSize, writes: map[uint64]*pastWrite{}, keys: map[uint64]*keyHistory{}}
 }
 
 // AddWrites records a command of source without mail, unless one of its writes is a repetition, whose key it then returns.
@@ -73,27 +100,41 @@ func (t *Table) AddWrites(source *Connection, writes []Write, isClosed func(id i
 	defer t.mutex.Unlock()
 	source.firstSequence = cmp.Or(source.firstSequence, t.sequence+1)
 	for _, write := range writes {
-		if past, exists := t.writes[write.digest]; exists && past.source != source && t.isSuperseded(past) &&
+		if past, exists := t.writes[write.digest]; exists && past.source != source && past.isSuperseded() &&
 			(past.sequence < source.firstSequence || isClosed(past.source.ID)) {
 			return write.Key, true
 		}
 	}
 	for _, write := range writes {
-		keyHash := hashKey(write.Key)
-		t.sequence++
-		t.writes[write.digest], source.lastSequence = pastWrite{keyHash, t.sequence, source}, t.sequence
-		if _, exists := t.mailSequences[keyHash]; !exists {
-			t.mailSequences[keyHash] = 0
-		}
-		if uint64(len(t.writes)) > 3*t.windowSize {
-			t.compactWrites()
-		}
+		t.addWrite(source, write)
 	}
 	return "", false
 }
 
-func (t *Table) isSuperseded(past pastWrite) bool {
-	return past.sequence < t.mailSequences[past.keyHash]
+func (t *Table) addWrite(source *Connection, write Write) {
+	keyHash := hashKey(write.Key)
+	key := t.keys[keyHash]
+	if key == nil {
+		key = &keyHistory{hash: keyHash}
+		t.keys[keyHash] = key
+	}
+	t.sequence++
+	key.writeCount++
+	added := &pastWrite{write.digest, t.sequence, key, source}
+	t.writes[write.digest], source.lastSequence = added, t.sequence
+	evicted := t.recent.pushWrite(added, t.windowSize)
+	if evicted != nil && t.writes[evicted.digest] == evicted && evicted.isSuperseded() && evicted.sequence+uint64(t.windowSize) > evicted.source.lastSequence {
+		evicted = t.retained.pushWrite(evicted, t.windowSize)
+	}
+	if evicted == nil {
+		return
+	}
+	if t.writes[evicted.digest] == evicted {
+		delete(t.writes, evicted.digest)
+	}
+	if evicted.key.writeCount--; evicted.key.writeCount == 0 {
+		delete(t.keys, evicted.key.hash)
+	}
 }
 
 // AddMailCommit precedes the submission of a commit with mail. It returns the keys that a repetition could now undo.
@@ -102,14 +143,12 @@ func (t *Table) AddMailCommit(writes []Write) (protectedKeys []string) {
 	defer t.mutex.Unlock()
 	t.sequence++
 	for _, write := range writes {
-		keyHash := hashKey(write.Key)
-		if _, exists := t.mailSequences[keyHash]; exists {
-			t.mailSequences[keyHash], protectedKeys = t.sequence, append(protectedKeys, write.Key)
+		if key := t.keys[hashKey(write.Key)]; key != nil {
+			key.mailSequence, protectedKeys = t.sequence, append(protectedKeys, write.Key)
 		}
 		if past, exists := t.writes[write.digest]; exists {
 			// A write of the commit's own value undoes nothing.
 			past.sequence = t.sequence
-			t.writes[write.digest] = past
 		}
 	}
 	return protectedKeys
@@ -119,7 +158,8 @@ func (t *Table) AddMailCommit(writes []Write) (protectedKeys []string) {
 func (t *Table) IsProtected(key string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.mailSequences[hashKey(key)] != 0
+	found := t.keys[hashKey(key)]
+	return found != nil && found.mailSequence != 0
 }
 
 // StartAcquisition precedes an acquisition of keys. Call the result if that succeeds: the client's later values then follow from the saved ones.
@@ -131,37 +171,9 @@ func (t *Table) StartAcquisition(keys []string) (recordSuccess func()) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		for _, key := range keys {
-			if sequence, exists := t.mailSequences[hashKey(key)]; exists && sequence <= startSequence {
-				t.mailSequences[hashKey(key)] = 0
+			if found := t.keys[hashKey(key)]; found != nil && found.mailSequence <= startSequence {
+				found.mailSequence = 0
 			}
 		}
 	}
-}
-
-// compactWrites keeps the newest writes, and as many superseded ones that were in the window at their connection's last write.
-// So the load of other connections does not displace the writes of a client that is still reconnecting.
-func (t *Table) compactWrites() {
-	var olderSequences []uint64
-	isRecent := func(past pastWrite) bool { return past.sequence+t.windowSize > t.sequence }
-	mayBeRepeated := func(past pastWrite) bool {
-		return t.isSuperseded(past) && past.sequence+t.windowSize > past.source.lastSequence
-	}
-	for _, past := range t.writes {
-		if !isRecent(past) && mayBeRepeated(past) {
-			olderSequences = append(olderSequences, past.sequence)
-		}
-	}
-	var minSequence uint64
-	if excessCount := len(olderSequences) - int(t.windowSize); excessCount > 0 {
-		slices.Sort(olderSequences)
-		minSequence = olderSequences[excessCount-1] + 1
-	}
-	maps.DeleteFunc(t.writes, func(_ uint64, past pastWrite) bool {
-		return !isRecent(past) && (!mayBeRepeated(past) || past.sequence < minSequence)
-	})
-	mailSequences := map[uint64]uint64{}
-	for _, past := range t.writes {
-		mailSequences[past.keyHash] = t.mailSequences[past.keyHash]
-	}
-	t.mailSequences = mailSequences
 }

@@ -41,13 +41,13 @@ func TestLoadOfOtherConnectionsDisplacesNoSupersededWrite(t *testing.T) {
 		key := fmt.Sprint(index)
 		isRefused(table, busy, key, "100")
 		table.AddMailCommit(listPut(key, "90"))
-		require.LessOrEqual(t, max(len(table.writes), len(table.mailSequences)), 3*windowSize)
+		require.LessOrEqual(t, max(len(table.writes), len(table.keys)), 2*windowSize)
 		require.True(t, isRefused(table, &Connection{}, key, "100") && isRefused(table, &Connection{}, "gold", "100"))
 	}
 	require.False(t, table.IsProtected("0"))
 	for index := range 100 * windowSize {
 		isRefused(table, &Connection{}, fmt.Sprint(index), "80")
 		table.AddMailCommit(listPut(fmt.Sprint(index), "70"))
-		require.LessOrEqual(t, len(table.writes), 3*windowSize)
+		require.LessOrEqual(t, len(table.writes), 2*windowSize)
 	}
 }

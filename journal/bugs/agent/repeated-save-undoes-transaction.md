@@ -22,7 +22,7 @@ and the original's connection has closed or had sent it before this connection's
 
 **Cost.** A hash and a map entry for each write of a tagged key. One durable write for the first commit with mail of a key. A key that returns to an earlier value on a new connection gets `NOTOWNER` with no fault, and so do the stored keys after any restart.
 
-**Bounds.** The original must be among its connection's last 65,536 writes of tagged keys, at the default `--max-bytes`. An `RKV.ACQUIRE` on another connection before the repetition ends the protection, so a program must not reload a key while it has a write of it outstanding.
+**Bounds.** The original must be among the agent's last 65,536 writes of tagged keys, at the default `--max-bytes`. As many older ones stay if their own connection has been silent since. An `RKV.ACQUIRE` on another connection before the repetition ends the protection, so a program must not reload a key while it has a write of it outstanding.
 
 **Tests.** `TestRepeatedSaveWithoutItsTransactionUndoesNothing`, `TestRepetitionOfARefusedSaveUndoesNoAcknowledgement`, `TestPoolReturnsAKeyToAnEarlierValueUntilAConnectionCloses`, and those of package `history`.
 `TestMessagesSurviveLostAndRepeatedCommands/duplicate` fails with the first attempt. Its case `restart` now acquires the address before its last stop, since its refused saves could be repeated. The tester's two scripts pass unchanged.
