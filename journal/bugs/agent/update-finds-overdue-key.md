@@ -15,6 +15,7 @@
 **`SET XX`.** The tester of the agent's fixes, a model, found that it revived an overdue owned key, since it was a put. It now reads the deadline first, and runs as an update if that has passed.
 That costs each `SET XX` of an owned key one read, which is not pipelined.
 
-**Open.** `DEL` counts an overdue owned key, and `RKV.SET`, `RKV.SETASYNC` and `RKV.DEL` with `XX` find it. A read before each would end their pipelining, so the writer should check its cached deadline instead.
+**Open.** `DEL` counts an overdue owned key, and `RKV.SET`, `RKV.SETASYNC` and `RKV.DEL` with `XX` find it. A read before each would end their pipelining, and `RKV.SETASYNC` would wait in an outage. The writer's cached deadline misses a key that it has not cached, since phase 1 returns the whole TTL and not what remains.
+Not yet tried: a flag in `PrepareReply` for an overdue value, and a phase 1 before each delete or `IfExists` of a key that `mayHaveExpired`.
 
 **Tests.** `TestUpdatesFindNoOverdueValue`, and `TestDeleteCountsNoOverdueKey` for the open part.
