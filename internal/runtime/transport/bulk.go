@@ -114,11 +114,16 @@ func (c *Connection) handleFragment(data []byte) {
 
 // acknowledgeFragments answers, with one frame, the fragments of one read.
 func (c *Connection) acknowledgeFragments() {
-	if c.bulk == nil || c.bulk.unacknowledgedBytes == 0 || c.isClosed {
-		return
+	if bulk := c.bulk; bulk != nil && bulk.unacknowledgedBytes > 0 {
+		c.sendAcknowledgement(bulk.unacknowledgedBytes)
+		bulk.unacknowledgedBytes = 0
 	}
-	c.lastChunk = appendFrameHeader(c.getOpenChunk(), frameAcknowledgement, c.bulk.unacknowledgedBytes)
-	c.queuedBytes += frameHeaderBytes
-	c.bulk.unacknowledgedBytes = 0
-	c.checkQueue(nil, frameHeaderBytes)
+}
+
+func (c *Connection) sendAcknowledgement(byteCount int) {
+	if !c.isClosed {
+		c.lastChunk = appendFrameHeader(c.getOpenChunk(), frameAcknowledgement, byteCount)
+		c.queuedBytes += frameHeaderBytes
+		c.checkQueue(nil, frameHeaderBytes)
+	}
 }

@@ -66,7 +66,8 @@ type Connection struct {
 	// usualChunkBytes follows the recent peak, so that a chunk is rarely copied to grow it.
 	usualChunkBytes int
 
-	parser frameParser
+	parser      frameParser
+	reservation reservation
 	// progress lacks the counters of bulk.
 	progress eventloop.Progress
 	// bulk is nil until the first bulk message in either direction.
@@ -177,6 +178,7 @@ func (c *Connection) startLinger() {
 		return
 	}
 	c.isClosed = true
+	c.endReservation()
 	c.setTimer(lingerTimeout, c.release)
 	c.scheduleFlush()
 }
@@ -191,6 +193,7 @@ func (c *Connection) setTimer(delay time.Duration, callback func()) {
 // release frees the socket and the buffers at once. It is idempotent.
 func (c *Connection) release() {
 	c.isClosed = true
+	c.endReservation()
 	delete(c.loop.connections, c)
 	if c.cancelDial != nil {
 		c.cancelDial()
@@ -395,4 +398,5 @@ func (c *Connection) finishRead() {
 	isPartial := c.parser.partialFrame != nil || c.parser.fragmentBytes > 0 || c.bulk != nil && c.bulk.parser.partialFrame != nil
 	c.progress.RecordArrival(readClockUpperBound(), isPartial)
 	c.acknowledgeFragments()
+	c.reserveMemory()
 }

@@ -68,7 +68,9 @@ func (c *Connection) parseFrames(parser *frameParser, data []byte) {
 		parser.partialFrame, data = c.loop.buffers.AppendBytes(parser.partialFrame, data[:length]), data[length:]
 		c.network.countBufferedBytes(cap(parser.partialFrame) - countedBytes)
 		if frame := parser.partialFrame; c.getFrameSize(parser, frame) == len(frame) && !c.isClosed {
-			parser.partialFrame = nil
+			if parser.partialFrame = nil; c.reservation.parser == parser {
+				c.endReservation()
+			}
 			c.handleFrame(parser, frame)
 			c.loop.buffers.ReturnBuffer(frame)
 		}
@@ -117,8 +119,7 @@ func (c *Connection) deliverMessage(encoded []byte) {
 	case *wire.Refusal:
 		c.refusal = fmt.Errorf("%w: %s", ErrRefused, m.Reason)
 	}
-	switch wire.Unwrap(message).(type) {
-	case *wire.Hello, *wire.RelayProbe:
+	if wire.IsClientGreeting(message) {
 		c.markClient()
 	}
 	c.handler.HandleMessage(c, message)

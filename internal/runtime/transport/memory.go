@@ -19,16 +19,16 @@ func (c *Connection) getBufferedBytes() int {
 func (n *Network) countBufferedBytes(addedBytes int) {
 	if n.addedBytes += addedBytes; n.addedBytes > n.config.MaxBufferedBytes/sweepDivisor {
 		n.addedBytes = 0
-		// Clients go first: a lost link to a neighbor would delay every write.
-		if n.shedConnections(func(c *Connection) bool { return c.isClient }) {
+		// A message with a reservation is about to end, and a lost link to a neighbor would delay every write.
+		if n.shedConnections(func(c *Connection) bool { return c.isClient && !c.reservation.isGranted() }) &&
+			n.shedConnections(func(c *Connection) bool { return c.isClient }) {
 			n.shedConnections(func(*Connection) bool { return true })
 		}
 	}
 }
 
 // shedConnections closes connections that isCandidate accepts and that hold at least the average of
-// those, until the total is within the limit, and reports whether it is still past it. They close in the
-// random order of a map: the largest is often the message that is nearest to its end.
+// those, until the total is within the limit, and reports whether it is still past it.
 func (n *Network) shedConnections(isCandidate func(*Connection) bool) (isExceeded bool) {
 	for {
 		totalBytes, candidateBytes, candidateCount := 0, 0, 0

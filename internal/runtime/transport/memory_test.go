@@ -1,7 +1,10 @@
 package transport
 
 import (
+	"io"
+	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,5 +55,86 @@ func TestSendQueuesAndPartialFramesShareOneLimit(t *testing.T) {
 		}
 		requireWithinLimit()
 		require.Empty(t, client.causes)
+	})
+}
+
+// startLargeMessage connects as a client, and sends the first half of a message of messageBytes. The result sends the rest.
+func startLargeMessage(t *testing.T, address string, messageBytes int) (stream net.Conn, finishMessage func()) {
+	stream, frame := dialRaw(t, address), encodeFrames(&wire.PrepareReply{Value: make([]byte, messageBytes)})
+	_, err := stream.Write(append(encodePreamble(modePlaintext), encodeFrames(&wire.Hello{})...))
+	require.NoError(t, err)
+	canFinish := make(chan struct{})
+	go func() {
+		_, _ = stream.Write(frame[:len(frame)/2]) // The test notices a missing message.
+		select {
+		case <-canFinish:
+			_, _ = stream.Write(frame[len(frame)/2:])
+		case <-t.Context().Done():
+		}
+	}()
+	return stream, func() { close(canFinish) }
+}
+
+func waitUntilReservationCounts(t *testing.T, network *Network, grantedCount, waitingCount int) {
+	t.Helper()
+	require.Eventually(t, func() (isReached bool) {
+		network.loop.Call(func() {
+			isReached = network.reservations.granted.Len() == grantedCount && network.reservations.waiting.Len() == waitingCount
+		})
+		return isReached
+	}, testTimeout, time.Millisecond)
+}
+
+// disableReservationChecks lets a test call checkReservations itself.
+func disableReservationChecks(network *Network) *Network {
+	network.reservations.hasCheckTimer = true
+	return network
+}
+
+func TestLargeMessagesBeyondTheLimitWaitInTheirSocketsAndAllArrive(t *testing.T) {
+	const limitBytes, messageBytes, clientCount = 8 << 20, 1 << 20, 24
+	runWithEachPoller(t, func(t *testing.T, startLoop func() *Loop) {
+		network, server := disableReservationChecks(NewNetwork(startLoop(), Config{MaxBufferedBytes: limitBytes})), newRecordingHandler()
+		address := startListener(t, network, server)
+		var finishers []func()
+		for index := range clientCount {
+			_, finishMessage := startLargeMessage(t, address, messageBytes)
+			finishers = append(finishers, finishMessage)
+			waitUntilReservationCounts(t, network, min(index+1, 2), max(index-1, 0))
+		}
+		for _, finishMessage := range finishers {
+			finishMessage()
+		}
+		for range 2 * clientCount {
+			receiveValue(t, server.messages)
+		}
+		waitUntilReservationCounts(t, network, 0, 0)
+		require.Empty(t, server.causes)
+	})
+}
+
+func TestStalledLargeMessageLosesItsMemoryToOneThatWaits(t *testing.T) {
+	const messageBytes = 100 << 10
+	runWithEachPoller(t, func(t *testing.T, startLoop func() *Loop) {
+		network, server := disableReservationChecks(NewNetwork(startLoop(), Config{MaxBufferedBytes: 3 * messageBytes})), newRecordingHandler()
+		address := startListener(t, network, server)
+		startLargeMessage(t, address, messageBytes)
+		waitUntilReservationCounts(t, network, 1, 0)
+		require.Eventually(t, func() bool { return getStats(network).ReceivedBytes > messageBytes/2 }, testTimeout, time.Millisecond)
+		waiting, finishMessage := startLargeMessage(t, address, messageBytes)
+		waitUntilReservationCounts(t, network, 1, 1)
+		finishMessage()
+		// The first check may still see progress.
+		for checkCount := range maxStalledCheckCount + 1 {
+			require.True(t, checkCount == maxStalledCheckCount || len(server.causes) == 0, "closed after %d checks", checkCount)
+			network.loop.Call(network.checkReservations)
+		}
+		require.ErrorContains(t, receiveValue(t, server.causes), "others wait for its memory")
+		for range 3 {
+			receiveValue(t, server.messages)
+		}
+		// The waiting client has not found the server silent.
+		_, err := io.ReadFull(waiting, make([]byte, preambleBytes+maxStalledCheckCount*frameHeaderBytes))
+		require.NoError(t, err)
 	})
 }

@@ -76,6 +76,7 @@ type Network struct {
 	cutClock   *eventloop.CutClock
 	// aheadAddresses holds the addresses of the last ResolveAhead.
 	aheadAddresses map[string]bool
+	reservations   reservationQueue
 	// addedBytes counts what connections have buffered since their total was last computed.
 	addedBytes int
 	// nextLogTime is the earliest time of the next logged refusal.

@@ -31,6 +31,8 @@ type socket interface {
 	write(data []byte) (int, error)
 	// makeSecondary makes the socket's events follow the other sockets' events in each batch, where the platform can.
 	makeSecondary()
+	// setReading stops or resumes the delivery of bytes. An error of the stream may still deliver those that precede it.
+	setReading(isReading bool)
 	// getPath returns zero where the platform does not report it.
 	getPath() eventloop.Path
 	// checkReachability is eventloop.ReachabilityChecker.CheckReachability. It is true where the platform does not report it.

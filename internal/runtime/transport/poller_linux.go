@@ -246,9 +246,9 @@ type epollSocket struct {
 	connection *Connection
 	descriptor int
 	// epollDescriptor is the instance that watches the socket.
-	epollDescriptor  int
-	id               int32
-	isAwaitingOutput bool
+	epollDescriptor                    int
+	id                                 int32
+	isAwaitingOutput, isReadingStopped bool
 	// hasShortKeepalive is set from checkReachability until the next arrival.
 	hasShortKeepalive bool
 	// bulkChunkCount counts the chunks that were written ahead of bulk messages since the last wait for output.
@@ -268,21 +268,26 @@ func (s *epollSocket) handleEvent(events uint32) {
 	}
 	// A node finishes the writes that are under way before it takes new ones. If it read a neighbor no faster
 	// than each client, a saturated node would queue proposals, votes and pulls in that socket.
-	c, readCount := s.connection, 1
-	if s.poller.loop.meter.isEnabled && !c.isClient {
-		readCount = maxNeighborReadCount
-	}
+	c, startBytes := s.connection, s.connection.progress.ReceivedBytes
 	fragmentLimit := c.bulk.getReceivedBytes() + uint64(s.poller.loop.getBulkChunkCount()*readBufferBytes/2)
-	isFull := s.receiveBytes()
-	for ; isFull && readCount > 1 && !c.isClosed && !c.isClient && c.bulk.getReceivedBytes() < fragmentLimit; readCount-- {
-		isFull = s.receiveBytes()
+	isFull := s.receiveBytes(c.getReadLimit())
+	for isFull && !c.isClosed && !s.isReadingStopped && c.bulk.getReceivedBytes() < fragmentLimit && c.progress.ReceivedBytes-startBytes < s.getBatchBytes() {
+		isFull = s.receiveBytes(c.getReadLimit())
 	}
 	s.poller.hasBacklog = s.poller.hasBacklog || isFull
 }
 
-// receiveBytes reads once, and reports whether that filled the buffer.
-func (s *epollSocket) receiveBytes() (isFull bool) {
-	buffer := s.poller.readBuffer
+// getBatchBytes returns the number of bytes after which a batch stops reading the socket.
+func (s *epollSocket) getBatchBytes() uint64 {
+	if s.poller.loop.meter.isEnabled && !s.connection.isClient {
+		return maxNeighborReadCount * readBufferBytes
+	}
+	return readBufferBytes
+}
+
+// receiveBytes reads once, and reports whether that returned maxBytes.
+func (s *epollSocket) receiveBytes(maxBytes int) (isFull bool) {
+	buffer := s.poller.readBuffer[:maxBytes]
 	length, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(s.descriptor),
 		uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
 	switch {
@@ -307,11 +312,19 @@ func (s *epollSocket) setAwaitingOutput(isAwaiting bool) error {
 	return s.control(unix.EPOLL_CTL_MOD)
 }
 
-func (s *epollSocket) getEvents() uint32 {
-	if s.isAwaitingOutput {
-		return unix.EPOLLIN | unix.EPOLLOUT
+func (s *epollSocket) setReading(isReading bool) {
+	s.isReadingStopped = !isReading
+	_ = s.control(unix.EPOLL_CTL_MOD) // allocates nothing, so it cannot fail
+}
+
+func (s *epollSocket) getEvents() (events uint32) {
+	if !s.isReadingStopped {
+		events |= unix.EPOLLIN
 	}
-	return unix.EPOLLIN
+	if s.isAwaitingOutput {
+		events |= unix.EPOLLOUT
+	}
+	return events
 }
 
 func (s *epollSocket) control(operation int) error {

@@ -64,21 +64,38 @@ type portableSocket struct {
 	connection *Connection
 	// isWriting is set while a goroutine writes what the kernel did not take at once.
 	isWriting, isWriteClosed bool
+	// resumed is nil unless reading is stopped, and is closed when it resumes.
+	resumed chan struct{}
 	// readError ended the stream during that write.
 	readError error
 }
 
 func (s *portableSocket) readUntilError() {
 	buffer := make([]byte, readBufferBytes/4)
-	var length int
-	deliverBytes := func() { s.connection.handleBytes(buffer[:length]) }
+	var resumed chan struct{}
+	length, maxBytes := 0, len(buffer)
+	deliverBytes := func() {
+		s.connection.handleBytes(buffer[:length])
+		resumed, maxBytes = s.resumed, min(s.connection.getReadLimit(), len(buffer))
+	}
 	for {
 		var err error
-		if length, err = s.stream.Read(buffer); err != nil {
+		if length, err = s.stream.Read(buffer[:maxBytes]); err != nil {
 			s.loop.Call(func() { s.handleReadError(err) })
 			return
 		}
-		s.loop.Call(deliverBytes)
+		if s.loop.Call(deliverBytes); resumed != nil {
+			<-resumed
+		}
+	}
+}
+
+func (s *portableSocket) setReading(isReading bool) {
+	if isReading {
+		close(s.resumed)
+		s.resumed = nil
+	} else {
+		s.resumed = make(chan struct{})
 	}
 }
 

@@ -50,6 +50,10 @@ type endpoint struct {
 	localAddress, remoteAddress string
 	peer                        *endpoint
 	isClosed                    bool
+	// isClient marks an accepted connection on which a message for which wire.IsClientGreeting holds has arrived.
+	isAccepted, isClient bool
+	// writeBatchNumber is the resources.batchNumber of the last packet.
+	writeBatchNumber uint64
 
 	packets     []packet
 	firstPacket int
@@ -78,7 +82,7 @@ func (p *Process) Dial(address string, handler eventloop.Handler) eventloop.Conn
 		address = p.world.ResolveAddress(p.address, address)
 	}
 	local := &endpoint{world: p.world, process: p, handler: handler, localAddress: p.address, remoteAddress: address}
-	remote := &endpoint{world: p.world, localAddress: address, remoteAddress: p.address, peer: local}
+	remote := &endpoint{world: p.world, localAddress: address, remoteAddress: p.address, peer: local, isAccepted: true}
 	local.peer, local.isClosed = remote, p.isCrashed
 	local.delivery.callback, remote.delivery.callback = local.deliverPacket, remote.deliverPacket
 	if !p.isCrashed {
@@ -189,6 +193,7 @@ func (e *endpoint) fail(cause error) {
 }
 
 func (e *endpoint) enqueue(next packet) {
+	e.chargeWrite()
 	next.arrival = max(next.arrival, e.process.chargeMessage(e.world.now, next.byteCount)) + e.drawDelay()
 	e.packets = append(e.packets, next)
 	e.queuedBytes += next.byteCount
@@ -247,7 +252,7 @@ func (e *endpoint) deliverPacket() {
 		case !e.canDeliver(first.message):
 			world.stalled = append(world.stalled, e)
 			return
-		case e.transmitSegment(first) || deliveredBytes == 0 && e.peer.process.waitForCPU(&e.delivery):
+		case e.transmitSegment(first) || deliveredBytes == 0 && e.waitForReceiver():
 			return
 		}
 		next := *first
@@ -348,6 +353,7 @@ func (e *endpoint) receivePacket(next packet) {
 		if e.world.OnDeliver != nil {
 			e.world.OnDeliver(e.remoteAddress, e.localAddress, next.message)
 		}
+		e.isClient = e.isClient || e.isAccepted && wire.IsClientGreeting(next.message)
 		e.handler.HandleMessage(e, next.message)
 		overwriteBorrowed(next.message)
 	}

@@ -17,6 +17,10 @@ const (
 type Hardware struct {
 	// MessageTime and KibibyteTime are the CPU time to send or receive a message, and each KiB of it.
 	MessageTime, KibibyteTime time.Duration
+	// SocketTime is the time of a finite CPU for one turn of reading a connection, and for one batch's write to it.
+	SocketTime time.Duration
+	// ClientBatchTime makes a finite CPU a server's: it runs all other ready events after each such time for its clients and accepts.
+	ClientBatchTime time.Duration
 	// ConnectionTime is the time of a finite CPU to dial or accept a connection.
 	ConnectionTime time.Duration
 	// HandshakeTime is how long each dial of the process stays in eventloop.PhaseHandshake.
@@ -31,6 +35,15 @@ type Hardware struct {
 	SyncTime           time.Duration
 	// IsSyncSerial makes a durable request wait for the running flush, and share the next one.
 	IsSyncSerial bool
+}
+
+// NewServerHardware returns about the costs of a node or relay that gets cpuShare of a core. At 0.1 a small request and its reply take 0.3 ms.
+func NewServerHardware(cpuShare float64) Hardware {
+	scale := func(duration time.Duration) time.Duration { return time.Duration(float64(duration) / cpuShare) }
+	return Hardware{
+		MessageTime: scale(3 * time.Microsecond), KibibyteTime: scale(time.Microsecond), SocketTime: scale(12 * time.Microsecond),
+		ConnectionTime: scale(150 * time.Microsecond), ClientBatchTime: 3 * time.Millisecond,
+	}
 }
 
 // resource serves one request at a time.
@@ -52,9 +65,14 @@ func (r *resource) reserveBytes(now time.Duration, byteCount, bytesPerSecond int
 // resources is the state of a process's Hardware.
 type resources struct {
 	cpu, egress, ingress, disk resource
-	// runQueue holds the events that wait for cpu. A call of runNextEvent is scheduled while it is not empty.
-	runQueue  deque.Deque[*event]
-	nextStall time.Duration
+	// runQueue and clientQueue hold the events that wait for cpu. A call of runNextEvent is scheduled while either has one.
+	runQueue, clientQueue deque.Deque[*event]
+	// Under Hardware.ClientBatchTime, a batch runs the first batchEventCount events of runQueue, and then clientQueue until clientBatchEnd.
+	batchEventCount int
+	clientBatchEnd  time.Duration
+	// batchNumber changes with each batch, or else with each event that finds cpu idle.
+	batchNumber uint64
+	nextStall   time.Duration
 	// ioEnd is when the disk requests of the running blocking work end.
 	ioEnd time.Duration
 	// flushEnd is the end of the last flush under Hardware.IsSyncSerial.
@@ -93,23 +111,73 @@ func (p *Process) hasFiniteCPU() bool {
 }
 
 // waitForCPU reports whether it has queued next, because the CPU is busy. p may be nil.
-func (p *Process) waitForCPU(next *event) bool {
-	if !p.hasFiniteCPU() || p.world.runningQueued == next || p.resources.runQueue.Len() == 0 && p.resources.cpu.freeAt <= p.world.now {
+func (p *Process) waitForCPU(next *event, isClient bool) bool {
+	if !p.hasFiniteCPU() || p.world.runningQueued == next {
 		return false
 	}
-	if p.resources.runQueue.PushBack(next); p.resources.runQueue.Len() == 1 {
-		p.world.After(p.resources.cpu.freeAt-p.world.now, p.runNextEvent)
+	r := &p.resources
+	if r.runQueue.Len()+r.clientQueue.Len() == 0 {
+		if r.batchNumber++; r.cpu.freeAt <= p.world.now {
+			return false
+		}
+		p.world.After(r.cpu.freeAt-p.world.now, p.runNextEvent)
+	}
+	if isClient && p.Hardware.ClientBatchTime > 0 {
+		r.clientQueue.PushBack(next)
+	} else {
+		r.runQueue.PushBack(next)
 	}
 	return true
 }
 
 func (p *Process) runNextEvent() {
-	world, queue := p.world, &p.resources.runQueue
+	world, r := p.world, &p.resources
+	queue := p.chooseQueue()
 	world.runningQueued = queue.Front()
 	world.runEvent(world.runningQueued)
 	world.runningQueued = nil
-	if queue.PopFront(); queue.Len() > 0 {
-		world.After(p.resources.cpu.freeAt-world.now, p.runNextEvent)
+	if queue.PopFront(); r.runQueue.Len()+r.clientQueue.Len() > 0 {
+		world.After(r.cpu.freeAt-world.now, p.runNextEvent)
+	}
+}
+
+// chooseQueue returns the queue of the next event. One of the two has an event.
+func (p *Process) chooseQueue() *deque.Deque[*event] {
+	r, now := &p.resources, p.world.now
+	if r.batchEventCount == 0 && r.clientBatchEnd == 0 {
+		r.clientBatchEnd = now + p.Hardware.ClientBatchTime
+	}
+	if r.batchEventCount == 0 && (r.clientQueue.Len() == 0 || now > r.clientBatchEnd) {
+		r.batchEventCount, r.clientBatchEnd = r.runQueue.Len(), 0
+		r.batchNumber++
+	}
+	if r.batchEventCount == 0 {
+		return &r.clientQueue
+	}
+	r.batchEventCount--
+	return &r.runQueue
+}
+
+// waitForReceiver reports whether it has queued the delivery of e at its receiver, and otherwise charges that for a read.
+func (e *endpoint) waitForReceiver() bool {
+	receiver, isClient := e.peer.process, e.peer.isClient
+	if listening := e.world.processes[e.remoteAddress]; receiver == nil && listening.isRunning() && listening.Hardware.ClientBatchTime > 0 {
+		receiver, isClient = listening, true
+	}
+	if receiver.waitForCPU(&e.delivery, isClient) {
+		return true
+	}
+	if receiver != nil && receiver.Hardware.SocketTime > 0 {
+		receiver.resources.cpu.reserve(e.world.now, receiver.Hardware.SocketTime)
+	}
+	return false
+}
+
+// chargeWrite charges the sender of e for the first packet of each batch.
+func (e *endpoint) chargeWrite() {
+	if p := e.process; p != nil && p.Hardware.SocketTime > 0 && e.writeBatchNumber != p.resources.batchNumber {
+		e.writeBatchNumber = p.resources.batchNumber
+		p.resources.cpu.reserve(e.world.now, p.Hardware.SocketTime)
 	}
 }
 

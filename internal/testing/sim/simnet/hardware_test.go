@@ -44,3 +44,22 @@ func TestDiskRequestsShareBandwidthAndOverlapTheirSyncs(t *testing.T) {
 	require.True(t, world.RunUntil(time.Minute, func() bool { return doneCount == 4 }))
 	require.InDelta(t, 1.3, world.Now().Seconds(), 0.01)
 }
+
+func TestServerHardwareServesANeighborAheadOfWaitingClients(t *testing.T) {
+	const clientCount = 1000
+	world, handler, neighborHandler := NewWorld(Config{Seed: 1}), &countingHandler{}, &countingHandler{}
+	server, clients := world.StartProcess("server"), world.StartProcess("clients")
+	server.Hardware = NewServerHardware(0.1)
+	server.Listen(handler)
+	world.StartProcess("neighbor").Listen(&eventloop.HandlerFuncs{})
+	neighbor := server.Dial("neighbor", neighborHandler).(*endpoint).peer
+	for range clientCount {
+		clients.Dial("server", &countingHandler{}).Send(&wire.Hello{})
+	}
+	world.RunFor(100 * time.Millisecond)
+	neighbor.Send(&wire.PeerHello{})
+	world.RunFor(10 * time.Millisecond)
+	require.Equal(t, 1, neighborHandler.messageCount)
+	require.True(t, world.RunUntil(time.Minute, func() bool { return handler.messageCount == clientCount }))
+	require.InDelta(t, 1.7, world.Now().Seconds(), 0.15, "seconds for %d accepts and reads", clientCount)
+}

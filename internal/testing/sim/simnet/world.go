@@ -170,7 +170,7 @@ func (w *World) runEvent(next *event) {
 			return
 		}
 		// Blocking work has a thread of its own.
-		if next.work == nil && process.waitForCPU(next) {
+		if next.work == nil && process.waitForCPU(next, false) {
 			return
 		}
 	}
