@@ -58,7 +58,7 @@ If two voters list a range's changes, they have run since the last cut, so its T
 A cut that has no reading in common with the last, as the first of 0.6, makes all slots stale. The age is the existing `Cut.Age`, so readers and merges of 0.5 compute the same TTLs.
 
 Summing a measured difference for each cut would add up its errors, 172,800 times a day. A manifest instead has the offsets of up to eight clocks, which are never adjusted. Snapshots are not opened at one instant,
-so a stored TTL gains the time that their round took, and 300 ms. With 100 ms, 3 of about 60 runs of the test read a later deadline from another voter after a full stop: voters adopt a deadline only if it is 250 ms earlier.
+so TTLs are [computed for the end of the round](../bugs/archive/late-round-lengthens-ttls.md), and gain the error of that and 300 ms. With 100 ms, 3 of about 60 runs of the test read a later deadline from another voter after a full stop: voters adopt a deadline only if it is 250 ms earlier.
 
 ## Checks
 
@@ -82,5 +82,5 @@ Processes ran on a shared machine with a load average of 60 to 100, once for eac
 - One slot, and so one tag, must still be read within the life of a snapshot.
 - After an outage of a range, or [a gap in the age](../bugs/archive/standby-deadlines-include-an-outage.md), its keys with a TTL are stored again, and appear in the change stream with their old versions.
 - An outage of the workers now counts toward `--retention` and `--thin-after`, for as long as the nodes keep their changes, which is 2 hours at most.
-- A round of the archive whose answers take over 0.3 s is [repeated once](../bugs/archive/late-round-lengthens-ttls.md). If that is late too, its TTLs are longer by as much. Clocks of nodes that run at different rates are followed by their median.
+- A voter whose round trips all take over 0.3 s [lengthens the TTLs](../bugs/archive/late-round-lengthens-ttls.md) of a cut. Clocks of nodes that run at different rates are followed by their median.
 - None of this has run at the size of the design load.

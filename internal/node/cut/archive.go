@@ -24,16 +24,7 @@ func (c *Coordinator) MarkCut(last wire.CutNumber, isResync, isCopying bool, don
 	clock.Raise(&wire.Marker{ClusterID: c.config.Ring.ClusterID, Number: plan.Number})
 	c.id = plan.Number.Nonce
 	claim := c.newRound(wire.SnapshotClaim, func(claimed *round, err error) {
-		c.adoptParts(claimed, err, func(err error) {
-			plan.adoptAnswers(claimed)
-			if err == nil {
-				// One repetition removes the excess of a voter that was late once. More would stop the archive of a slow cluster.
-				wasSlow := c.isClaimSlow
-				if c.isClaimSlow = plan.TTLMargin > maxTTLMargin; c.isClaimSlow && !wasSlow {
-					c.MarkCut(last, isResync, isCopying, done)
-					return
-				}
-			}
+		c.completePlan(&plan, claimed, err, func(err error) {
 			if c.config.Ring.FormatVersion < wire.FormatVersion6 {
 				// A node of release 0.5 lists no remaining TTL in a resync, so the age is not yet reliable.
 				plan.readings = nil

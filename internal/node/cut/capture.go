@@ -3,6 +3,7 @@ package cut
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -28,7 +29,9 @@ type capture struct {
 	// isDurable says that the disk has the snapshot, and the cut number.
 	isDurable bool
 	// unsettled has the version of each pending record of the snapshot, until its slot is valid or invalid.
-	unsettled    map[string]record.Version
+	unsettled map[string]record.Version
+	// saveDelays has the time from the snapshot to the save of each record that has left unsettled.
+	saveDelays   map[string]time.Duration
 	invalidSlots []ring.Slot
 	intentSlots  []ring.Slot
 	// onSettled is set while a coordinator waits, and settleTimer until that wait has timed out.
@@ -39,7 +42,7 @@ type capture struct {
 func (p *Participant) openCapture(target wire.SnapshotTarget) *capture {
 	c := &capture{
 		loop: p.loop, target: target, ranges: p.listVotedRanges(), openTime: p.loop.Now(),
-		unsettled: map[string]record.Version{},
+		unsettled: map[string]record.Version{}, saveDelays: map[string]time.Duration{},
 	}
 	c.snapshot = p.host.OpenSnapshot(func() {
 		c.isDurable = true
@@ -80,9 +83,19 @@ func (c *capture) handleSaved(slot ring.Slot, key string, saved record.Version) 
 	if saved.Generation != pending.Generation {
 		c.invalidSlots = append(c.invalidSlots, slot)
 	}
+	c.saveDelays[strings.Clone(key)] = c.loop.Now() - c.openTime
 	if delete(c.unsettled, key); len(c.unsettled) == 0 {
 		c.loop.Defer(c.checkSettlement)
 	}
+}
+
+// getTimeToDeadline returns the time from the snapshot to the deadline of listed, whose TTL starts only when it is saved.
+func (c *capture) getTimeToDeadline(listed *record.Record) time.Duration {
+	remaining := c.snapshot.GetRemainingTTL(listed.Key, listed.Expiry)
+	if remaining < listed.Expiry.TTL {
+		return remaining
+	}
+	return max(remaining, min(listed.Expiry.TTL+c.saveDelays[listed.Key], record.MaxTTL))
 }
 
 // awaitSettlement calls onSettled once the snapshot is durable, and either no record is unsettled or timeout has passed.

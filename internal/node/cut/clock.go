@@ -20,8 +20,6 @@ const (
 	maxClockError = 500 * time.Millisecond
 	// minTTLMargin covers the error of the age, and the 250 ms by which the deadlines of two voters may differ.
 	minTTLMargin = 300 * time.Millisecond
-	// maxTTLMargin keeps a stored TTL within a second of the nodes'. The time between two snapshots can count twice: in the margin, and in the age.
-	maxTTLMargin = 600 * time.Millisecond
 	// A resync keeps a TTL that is up to maxTTLShortfall shorter, or up to maxTTLExcess longer, than a new copy of it.
 	maxTTLShortfall, maxTTLExcess = 40 * time.Millisecond, 300 * time.Millisecond
 )

@@ -45,8 +45,8 @@ type Coordinator struct {
 	parts        []Part
 	renewalTimer eventloop.Timer
 	isClosed     bool
-	// isClaimSlow says that the last cut of MarkCut had a margin above maxTTLMargin.
-	isClaimSlow bool
+	// snapshotAges is Round.SnapshotAges of the cut.
+	snapshotAges map[ring.NodeID]time.Duration
 }
 
 // NewCoordinator returns a coordinator with no cut.
@@ -141,8 +141,7 @@ func (c *Coordinator) holdAndCapture(links []*link, holdLimit time.Duration, pla
 			if err != nil {
 				c.discardOn(held.responders)
 			}
-			plan.adoptAnswers(captured)
-			c.adoptParts(captured, err, done)
+			c.completePlan(plan, captured, err, done)
 		})
 		capture.command.Counter, capture.command.Since = plan.Number.Counter, plan.Since
 		c.startRound(held.responders, capture)
@@ -157,7 +156,7 @@ func excludeLinks(links, excluded []*link) []*link {
 
 // ResumeCut finds the snapshots of the cut of resumed. It fails if a range has fewer than two.
 func (c *Coordinator) ResumeCut(resumed Round, done func(error)) {
-	c.id, c.series = resumed.Number.Nonce, resumed.Series
+	c.id, c.series, c.snapshotAges = resumed.Number.Nonce, resumed.Series, resumed.SnapshotAges
 	c.startRound(c.links, c.newRound(wire.SnapshotRenew, func(renewed *round, err error) { c.adoptParts(renewed, err, done) }))
 }
 

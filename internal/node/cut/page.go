@@ -104,7 +104,7 @@ func (p *Participant) serveRead(connection eventloop.Connection, request *wire.R
 	reply.NeedsNewCut = used.id != 0 && p.needsNewCut(used)
 	for index := range reply.Records {
 		if listed := &reply.Records[index]; listed.Expiry.TTL > 0 {
-			listed.Expiry.TTL = source.snapshot.GetRemainingTTL(listed.Key, listed.Expiry)
+			listed.Expiry.TTL = source.getTimeToDeadline(listed)
 		}
 	}
 	if request.OmitsValues {

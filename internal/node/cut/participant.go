@@ -157,6 +157,7 @@ func (p *Participant) handleCommand(connection eventloop.Connection, command *wi
 			export.lastUse = p.loop.Now()
 		}
 		if renewed := p.useSeries(command.Target); renewed != nil {
+			reply.ReplyTime = p.loop.Now()
 			renewed.capture.describeValidity(reply)
 		} else {
 			reply.Status, reply.Reason = wire.StatusWrongNode, missingSnapshotReason

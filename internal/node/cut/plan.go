@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -25,8 +26,10 @@ type Round struct {
 	Clocks []wire.NodeClock
 	// HasAgeGap says that Age may have stood still since the stale slots were copied. A standby's deadlines have not, so a resync stores every TTL again.
 	HasAgeGap bool `json:",omitempty"`
-	// TTLMargin exceeds the time between two snapshots of the cut. With it, a TTL that runs down by Age does not end early.
+	// TTLMargin exceeds the error of Age. With it, a TTL that runs down by Age does not end early.
 	TTLMargin time.Duration
+	// SnapshotAges has the time from a node's snapshot to the instant of the cut's TTLs, unless that is negligible. See clockOffset.
+	SnapshotAges map[ring.NodeID]time.Duration `json:",omitempty"`
 }
 
 // Plan is what any coordinator needs to read a cut. It can be encoded as JSON.
@@ -39,7 +42,7 @@ type Plan struct {
 	Elapsed time.Duration
 	// Parts covers every slot, in order.
 	Parts []Part
-	// readings has the clock of each node of format version 6 at its snapshot.
+	// readings has the clock of each node of format version 6 at the instant of the TTLs.
 	readings []wire.NodeClock
 }
 
@@ -66,11 +69,6 @@ func (p *Plan) ListMissing(stale Spans) Spans {
 	return stale.Intersect(p.Missing)
 }
 
-// adoptAnswers completes p by the round that has taken its snapshots.
-func (p *Plan) adoptAnswers(ended *round) {
-	p.Parts, p.readings, p.TTLMargin = ended.parts, ended.readings, minTTLMargin+ended.lastAnswerTime-ended.startTime
-}
-
 // ContinueCopy sets the stale slots and the age of p, for a copy that has the Stale, Age, Clocks and HasAgeGap of base.
 // The age is defaultAge if no clock has a reading, or if the clocks are far ahead of it and no slot's changes are known.
 func (p *Plan) ContinueCopy(base Round, defaultAge time.Duration) {
@@ -87,7 +85,7 @@ func (p *Plan) ContinueCopy(base Round, defaultAge time.Duration) {
 	p.Elapsed, p.Clocks = p.Age-base.Age, updateReferences(base.Clocks, p.readings, p.Age)
 }
 
-// AddTTLMargin returns the TTL that a copy stores if a snapshot of r has remaining, which is zero for none.
+// AddTTLMargin returns the TTL that a copy stores if a page of r has remaining, which is zero for none.
 func (r *Round) AddTTLMargin(remaining time.Duration) time.Duration {
 	if remaining == 0 {
 		return 0

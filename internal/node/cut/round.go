@@ -29,9 +29,9 @@ type round struct {
 	// responders holds the nodes that answered before the end, and parts what they vote in.
 	responders []*link
 	parts      []Part
-	// readings has the clocks of the responders, which were read from startTime to lastAnswerTime.
-	readings                  []wire.NodeClock
-	startTime, lastAnswerTime time.Duration
+	// offsets has an element for each of responders. It has a meaning only if the command takes snapshots.
+	offsets   []*clockOffset
+	startTime time.Duration
 
 	answersByEpoch                    map[uint64]*rangeAnswers
 	quorumSlotCount, trackedSlotCount int
@@ -72,10 +72,7 @@ func (r *round) addResult(responder *link, reply *wire.SnapshotReply, err error)
 		r.failures = append(r.failures, err)
 		return
 	}
-	r.responders, r.lastAnswerTime = append(r.responders, responder), responder.Loop.Now()
-	if reply.Clock.ID != 0 {
-		r.readings = append(r.readings, reply.Clock)
-	}
+	r.responders, r.offsets = append(r.responders, responder), append(r.offsets, newClockOffset(responder, reply, r.startTime))
 	for _, voted := range reply.Ranges {
 		group := r.answersByEpoch[voted.Epoch]
 		if group == nil {

@@ -45,6 +45,7 @@ func (p *Participant) describeCut(s *series, connection eventloop.Connection, co
 	described := s.capture
 	described.awaitSettlement(command.SettleTimeout, func() {
 		reply := &wire.SnapshotReply{RequestID: command.RequestID, Clock: wire.NodeClock{Node: described.target.Node, ID: p.clockID, Time: described.openTime}}
+		reply.ReplyTime = p.loop.Now()
 		described.describeValidity(reply)
 		for _, voted := range reply.Ranges {
 			if s.changes.hasChanges(voted.Span, command.Since) {

@@ -180,6 +180,8 @@ type SnapshotReply struct {
 	Clock NodeClock
 	// NeedsNewCut answers a read of an export. It says that the snapshot or the changed keys approach a limit.
 	NeedsNewCut bool
+	// ReplyTime accompanies Clock, and answers SnapshotRenew. It is the reading of that clock as the reply was sent.
+	ReplyTime time.Duration
 }
 
 // Transcode implements Message.
@@ -203,5 +205,6 @@ func (m *SnapshotReply) Transcode(c *Codec) {
 		Integer(c, &m.Clock.ID)
 		Integer(c, &m.Clock.Time)
 		c.Flags(&m.NeedsNewCut)
+		Integer(c, &m.ReplyTime)
 	}
 }

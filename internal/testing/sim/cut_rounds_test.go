@@ -2,11 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/node/cut"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
@@ -137,46 +140,96 @@ func TestResyncStoresEveryTTLAgainOnlyAfterAGapInTheAge(t *testing.T) {
 	}
 }
 
-// delayClaimReplies holds the answers of all nodes but the first to each of the next roundCount claims of w, for delay.
-func (s *scenario) delayClaimReplies(w *archiver, roundCount int, delay time.Duration) {
+// delayClockReplies holds the next replyCount readings of the clock of each node but the first, for delay. The answer to a claim of w is one.
+func (s *scenario) delayClockReplies(w *archiver, replyCount int, delay time.Duration) {
 	w.requestTimeout = 2 * delay
 	w.closeCoordinator()
-	releaseTimes, claimCounts := map[wire.NodeClock]time.Duration{}, map[string]int{}
+	type reading struct {
+		address   string
+		replyTime time.Duration
+	}
+	releaseTimes, replyCounts := map[reading]time.Duration{}, map[string]int{}
 	var shouldHold func(from, to string, message wire.Message) bool
 	shouldHold = func(from, _ string, message wire.Message) bool {
 		reply, isReply := message.(*wire.SnapshotReply)
-		if !isReply || reply.Clock.ID == 0 || from == s.machines[0].address {
+		if !isReply || reply.ReplyTime == 0 || from == s.machines[0].address {
 			return false
 		}
-		if releaseTimes[reply.Clock] == 0 && claimCounts[from] < roundCount {
-			releaseTimes[reply.Clock], claimCounts[from] = s.Now()+delay, claimCounts[from]+1
+		held := reading{from, reply.ReplyTime}
+		if releaseTimes[held] == 0 && replyCounts[from] < replyCount {
+			releaseTimes[held], replyCounts[from] = s.Now()+delay, replyCounts[from]+1
 			s.After(delay, func() { s.HoldMessages(shouldHold) })
 		}
-		return s.Now() < releaseTimes[reply.Clock]
+		return s.Now() < releaseTimes[held]
 	}
 	s.HoldMessages(shouldHold)
 }
 
-func TestOneLateRoundLengthensNoArchivedTTL(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
+// holdMessagesFor holds the messages that isSelected accepts until duration has passed. A request of w outlasts that.
+func (s *scenario) holdMessagesFor(w *archiver, duration time.Duration, isSelected func(from, to string) bool) {
+	w.requestTimeout = 5 * duration
+	w.closeCoordinator()
+	s.HoldMessages(func(from, to string, _ wire.Message) bool { return isSelected(from, to) })
+	s.After(duration, func() { s.HoldMessages(func(string, string, wire.Message) bool { return false }) })
+}
+
+func TestConsecutiveLateRoundsLengthenNoArchivedTTL(t *testing.T) {
+	const delay = 2 * time.Second
+	for name, delayRound := range map[string]func(s *scenario, w *archiver){
+		"one late reply":    func(s *scenario, w *archiver) { s.delayClockReplies(w, 1, delay) },
+		"four late replies": func(s *scenario, w *archiver) { s.delayClockReplies(w, 4, delay) },
+		"two late snapshots": func(s *scenario, w *archiver) {
+			s.holdMessagesFor(w, delay, func(_, to string) bool { return to == s.b.address || to == s.c.address })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDirectedSeeds(t, 3, 3, func(*settings) {}, func(s *scenario) {
+				w, owner := s.startArchiver(), s.startWriter("owner")
+				for range 2 {
+					// The TTL is stored by a late round, and then runs down through a late one and a timely one.
+					s.putExpiring(owner, time.Hour)
+					s.advanceTime(time.Second)
+					for range 2 {
+						delayRound(s, w)
+						s.requireArchivedTTL(w)
+					}
+					s.requireArchivedTTL(w)
+				}
+				s.saveThroughClient(owner, history.Delete, s.key)
+			})
+		})
+	}
+}
+
+func TestTTLOfARecordThatIsSavedAfterItsSnapshotEndsNoEarlier(t *testing.T) {
+	runDirectedSeeds(t, 3, 3, func(*settings) {}, func(s *scenario) {
 		w, owner := s.startArchiver(), s.startWriter("owner")
-		for range 2 {
-			s.putExpiring(owner, time.Hour)
-			s.delayClaimReplies(w, 1, 2*time.Second)
-			s.requireArchivedTTL(w)
+		s.putExpiring(owner, time.Minute)
+		isNode := func(address string) bool {
+			return slices.ContainsFunc(s.machines, func(m *machine) bool { return m.address == address })
 		}
+		s.holdMessagesFor(w, time.Second, func(from, to string) bool { return isNode(from) && isNode(to) })
+		put := owner.submitTimedPut(s.key, writer.Timer{TTL: time.Hour})
+		s.advanceTime(50 * millisecond)
+		s.publishCut(w)
+		require.Equal(s.t, history.Saved, s.awaitOutcome(put))
+		if archived := w.records[s.key].Expiry.TTL; archived > 2*time.Minute {
+			require.GreaterOrEqual(s.t, archived, s.a.node.GetStore().GetRemainingTTL(s.key, s.getState(s.a).Saved.Expiry))
+		}
+		s.requireArchivedTTL(w)
 		s.saveThroughClient(owner, history.Delete, s.key)
 	})
 }
 
-func TestConsecutiveLateRoundsLengthenNoArchivedTTL(t *testing.T) {
+func TestVotersThatAlwaysAnswerLateLengthenNoArchivedTTL(t *testing.T) {
 	var excess time.Duration
 	runDirectedSeeds(t, 1, 3, func(*settings) {}, func(s *scenario) {
 		w, owner := s.startArchiver(), s.startWriter("owner")
 		s.putExpiring(owner, time.Hour)
-		s.delayClaimReplies(w, 2, 2*time.Second)
+		s.delayClockReplies(w, math.MaxInt, time.Second)
 		s.publishCut(w)
 		excess = w.records[s.key].Expiry.TTL - s.a.node.GetStore().GetRemainingTTL(s.key, s.getState(s.a).Saved.Expiry)
+		require.Positive(s.t, excess)
 		s.saveThroughClient(owner, history.Delete, s.key)
 	})
 	knownissue.Expect(t, "the excess of the archived TTL", func(t require.TestingT) {

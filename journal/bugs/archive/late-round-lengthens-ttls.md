@@ -1,13 +1,19 @@
-# One late round lengthened archived TTLs by seconds
+# Late rounds lengthened archived TTLs by seconds
 
 **Found by** the tester of the cuts' fixes, a model. Release 0.5 has it too.
 
 **How it showed.** Two of eight nodes were paused for 13 s. The archived TTLs of the keys that other ranges saved meanwhile were 3 to 5 s too long.
 
-**Cause.** A stored TTL gains the time to its round's last answer. The round that spanned the end of the pause had all keys of the pause.
+**Cause.** A stored TTL gained the time to its round's last answer, since the coordinator did not know when each snapshot was opened.
 
-**Fix.** `MarkCut` takes another cut if the answers took over 300 ms, unless those of the cut before did too. Repeating until a round is fast would leave a slow cluster without an archive, which is worse than a TTL that is too long.
+**First attempt.** A late round was repeated once. That left two late rounds in a row, and exports. Repeating until a round is fast would leave a cluster with slow flushes without an archive.
 
-**Cost.** One more claim when a cluster turns slow. Two late rounds in a row, and a late cut of an export, still lengthen TTLs: `TestConsecutiveLateRoundsLengthenNoArchivedTTL` is a known issue.
+**Fix.** Each answer has the node's clock at its snapshot and at the reply, which bounds the clock's offset. A slow flush or a pending record does not widen the bounds. If they are over 230 ms apart, the coordinator reads that node's clock again, up to four times.
+The TTLs from each node and the age are then computed for one instant, the end of the round, and the margin has only the remaining error. A record that was pending in a snapshot starts its TTL at its save; without that, it ended early. The repetition is deleted.
 
-**Test.** `TestOneLateRoundLengthensNoArchivedTTL` fails on every seed without the fix. On real processes the largest excess was 0.31 s.
+**Cost.** Up to four more round trips for a cut, if a voter's round trip exceeds 230 ms.
+
+**What remains.** If five exchanges in a row with one voter are slow, the TTLs of that cut gain up to twice the fastest of them: `TestVotersThatAlwaysAnswerLateLengthenNoArchivedTTL`.
+A late request and a late reply look the same, so no coordinator can bound an offset more closely than its fastest round trip. The alternatives are a TTL that ends early, or no cut while the network is slow.
+
+**Tests.** `TestConsecutiveLateRoundsLengthenNoArchivedTTL` fails without the further readings, or without the subtraction. `TestTTLOfARecordThatIsSavedAfterItsSnapshotEndsNoEarlier` fails without the time of the save.

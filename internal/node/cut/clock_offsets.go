@@ -1,0 +1,98 @@
+package cut
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+const (
+	// maxOffsetError keeps a stored TTL within a second of the nodes'. It can count three times: in the TTL, in its margin, and in a later age.
+	maxOffsetError = 230 * time.Millisecond
+	// maxClockProbeCount bounds the delay of a cut in a network that is always slower than that.
+	maxClockProbeCount = 4
+	// A snapshot age below minSnapshotAge is omitted, which keeps the plan of a large cluster small.
+	minSnapshotAge = 10 * time.Millisecond
+)
+
+// clockOffset bounds the difference of a node's clock and the coordinator's.
+//
+// The snapshots of a cut can be seconds apart, and their answers later still. So its TTLs and its age are those of one instant, at
+// which the coordinator has all answers. For example, A opens its snapshot 2 s before that instant, and B, which was paused, just
+// before it. A key that has 10 s left in the snapshot of A has 8 s in that of B, and the cut has 8 s from either.
+type clockOffset struct {
+	voter *link
+	// opened is the reading at the snapshot. A node of release 0.5 gives none, and then only the distance of the bounds has a meaning.
+	opened       wire.NodeClock
+	lower, upper time.Duration
+}
+
+// newClockOffset follows reply, to a command of sendTime that has opened a snapshot.
+func newClockOffset(voter *link, reply *wire.SnapshotReply, sendTime time.Duration) *clockOffset {
+	return &clockOffset{voter, reply.Clock, reply.ReplyTime - voter.Loop.Now(), reply.Clock.Time - sendTime}
+}
+
+func (o *clockOffset) getError() time.Duration { return max(o.upper-o.lower, 0) }
+
+// narrowBounds reads the node's clock up to probeCount times, until the error is small or a request fails, and then calls done.
+func (o *clockOffset) narrowBounds(probeCount int, done func()) {
+	if o.opened.ID == 0 || o.getError() <= maxOffsetError || probeCount == 0 {
+		done()
+		return
+	}
+	sendTime := o.voter.Loop.Now()
+	o.voter.sendCommand(wire.SnapshotCommand{Action: wire.SnapshotRenew}, o.voter.coordinator.config.RequestTimeout, func(reply *wire.SnapshotReply, err error) {
+		if err != nil {
+			done()
+			return
+		}
+		o.lower, o.upper = max(o.lower, reply.ReplyTime-o.voter.Loop.Now()), min(o.upper, reply.ReplyTime-sendTime)
+		o.narrowBounds(probeCount-1, done)
+	})
+}
+
+// completePlan follows the round that has taken the snapshots of plan, and ended with err.
+func (c *Coordinator) completePlan(plan *Plan, ended *round, err error, done func(error)) {
+	c.adoptParts(ended, err, func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		remainingCount := len(ended.offsets)
+		for _, offset := range ended.offsets {
+			offset.narrowBounds(maxClockProbeCount, func() {
+				if remainingCount--; remainingCount == 0 {
+					plan.setInstant(ended.offsets, c.config.Loop.Now())
+					plan.Parts, c.snapshotAges = ended.parts, plan.SnapshotAges
+					done(nil)
+				}
+			})
+		}
+	})
+}
+
+// setInstant makes now the instant of the TTLs of p. It takes the earliest reading that each clock can have, which shortens no TTL.
+func (p *Plan) setInstant(offsets []*clockOffset, now time.Duration) {
+	p.TTLMargin, p.SnapshotAges = minTTLMargin, map[ring.NodeID]time.Duration{}
+	for _, offset := range offsets {
+		p.TTLMargin = max(p.TTLMargin, minTTLMargin+offset.getError())
+		if reading := offset.opened; reading.ID != 0 {
+			reading.Time = now + offset.lower
+			p.readings = append(p.readings, reading)
+			if age := reading.Time - offset.opened.Time; age >= minSnapshotAge {
+				p.SnapshotAges[offset.voter.node] = age
+			}
+		}
+	}
+}
+
+// runDownTTLs subtracts elapsed from each TTL of records, and leaves an overdue one positive.
+func runDownTTLs(records []record.Record, elapsed time.Duration) {
+	for index := range records {
+		if expiry := &records[index].Expiry; expiry.TTL > 0 {
+			expiry.TTL = max(expiry.TTL-elapsed, time.Nanosecond)
+		}
+	}
+}
