@@ -9,6 +9,7 @@
 //	data/LEVEL/SEQUENCE-*  the data files of a run
 //	writers/SEQUENCE-*     the adoptions and retirements from that cut on
 //	horizons/*             how far thinning and expiry have come, and where the chain is damaged
+//	corrupt/SEQUENCE-*     the data files that a scrub has found damaged
 //	holds/SEQUENCE-*       the runs that a restore still reads
 //
 // A run of level 0 is one cut, one of level 1 merges 64 cuts, and one of level 2 merges 64 of those. A base has every key.

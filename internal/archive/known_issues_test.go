@@ -1,11 +1,9 @@
 package archive
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,33 +12,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
-
-func TestStatusOmitsAPointWhoseValueTurnsCorruptAfterItsMerge(t *testing.T) {
-	store := newMemoryBucket()
-	h := newHistory(t, store, 1)
-	h.publishCut(Entry{Key: "key", Value: []byte("value")})
-	h.publishValues(8)
-	maintainArchive(t, h.archive, unlimitedAge, unlimitedAge)
-	for name, data := range store.objects {
-		if strings.HasPrefix(name, runID{cutLevel, 1}.getFilePrefix()) {
-			store.objects[name] = bytes.Replace(data, []byte("value"), []byte("wrong"), 1)
-		}
-	}
-	state, err := h.archive.OpenState(t.Context(), 1)
-	require.NoError(t, err)
-	_, err = collectEntries(state.Scan(t.Context(), Selection{}))
-	require.ErrorIs(t, err, ErrDamaged)
-	for range 10 {
-		h.publishValues(5)
-		h.checkNewestState()
-		maintainArchive(t, h.archive, 100*testCutInterval, unlimitedAge)
-	}
-	status, err := h.archive.GetStatus(t.Context())
-	require.NoError(t, err)
-	knownissue.Expect(t, "the status counts cut 1", func(t require.TestingT) {
-		require.Greater(t, status.Oldest.Sequence, uint64(1), "the status counts cut 1")
-	})
-}
 
 func TestAdoptionMakesAConsumerReadNoUnrelatedKeys(t *testing.T) {
 	store := newMemoryBucket()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -30,7 +31,7 @@ type MaintenanceConfig struct {
 }
 
 // RunMaintenance compacts, thins and expires the archive until ctx ends. It logs failures and tries again.
-// The workers take turns to merge, and the first also makes the bases, deletes, and checks that the newest cut has all its objects.
+// The workers take turns to merge and to scrub, and the first also makes the bases, deletes, and checks that the newest cut has all its objects.
 func (a *Archive) RunMaintenance(ctx context.Context, config MaintenanceConfig) {
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -63,6 +64,18 @@ func (a *Archive) RunMaintenance(ctx context.Context, config MaintenanceConfig) 
 				return cmp.Or(err, checked.cause)
 			}
 			return clock.Sleep(ctx, time.Duration(checked.objectCount)*checkDelayPerObject)
+		})
+	})
+	group.Go(func() {
+		repeat(func(workerIndex, workerCount int) error {
+			startTime := time.Now()
+			err := a.scrubRuns(ctx, workerIndex, workerCount, scrubPauseFactor, func(damage error) {
+				config.Logger.Error("a file of the archive is damaged, and the restore points that need it are lost", "error", damage)
+			})
+			if err != nil {
+				return fmt.Errorf("scrub: %w", err)
+			}
+			return clock.Sleep(ctx, config.Retention/basesPerRetention-time.Since(startTime))
 		})
 	})
 	retention := retentionEnforcer{archive: a, retention: config.Retention, thinAfter: config.ThinAfter}

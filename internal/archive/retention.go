@@ -141,6 +141,9 @@ func (r *retentionEnforcer) deleteObsoleteObjects(ctx context.Context, current *
 			return sequence < firstNeeded && !held.writers[sequence], sequence >= firstNeeded
 		}))
 	}
+	errs = append(errs, deletion.deleteListed(ctx, corruptDirectory, func(sequence uint64) (isObsolete, isLast bool) {
+		return sequence < current.expired, sequence >= current.expired
+	}))
 	for _, sequence := range current.damagedCuts {
 		if sequence < current.expired {
 			deletion.group.Go(func() error { return r.archive.bucket.Delete(ctx, getHorizonName(sequence, damagedSuffix)) })

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,7 +28,7 @@ type Status struct {
 }
 
 // GetStatus lists every object and reads every manifest, so its time grows with their number.
-// It finds each object that is missing or truncated. Of a corrupt data file it knows only once a worker has read that.
+// It finds each object that is missing or truncated. Of a corrupt data file it knows only once a scrub has read that.
 func (a *Archive) GetStatus(ctx context.Context) (Status, error) {
 	checked, err := a.takeInventory(ctx)
 	if err != nil {
@@ -49,6 +50,8 @@ func (a *Archive) GetStatus(ctx context.Context) (Status, error) {
 type inventory struct {
 	catalog  *catalog
 	readTime time.Time
+	// corruptMarks is the result of listCorruptMarks.
+	corruptMarks map[string]bool
 
 	mutex     sync.Mutex
 	byteCount int64
@@ -69,6 +72,9 @@ type checkedRun struct {
 func (a *Archive) takeInventory(ctx context.Context) (*inventory, error) {
 	taken := &inventory{objectBytes: map[uint64]int64{}, runs: map[runID]*checkedRun{}}
 	err := taken.listObjects(ctx, a)
+	if err == nil {
+		taken.corruptMarks, err = a.listCorruptMarks(ctx)
+	}
 	for isFinal := false; err == nil && !isFinal; {
 		taken.readTime = time.Now()
 		if taken.catalog, err = a.readCatalog(ctx); err != nil {
@@ -100,24 +106,20 @@ func (i *inventory) listObjects(ctx context.Context, a *Archive) error {
 }
 
 // listUncheckedRuns returns the runs of the catalog that were not checked, or have failed once.
-func (i *inventory) listUncheckedRuns() (ids []runID) {
-	points := i.catalog.listPoints()
-	for index := range points.getLength() {
-		for id := (runID{cutLevel, points.getSequence(index)}); id.level <= baseLevel; id.level++ {
-			if run := i.runs[id]; i.catalog.hasRun(id) && (run == nil || run.failureCount == 1) {
-				ids = append(ids, id)
-			}
-		}
-	}
-	return ids
+func (i *inventory) listUncheckedRuns() []runID {
+	return slices.DeleteFunc(i.catalog.listPointRuns(), func(id runID) bool { return i.runs[id] != nil && i.runs[id].failureCount != 1 })
 }
 
-// checkRun asks for each object that the listing lacks, which may be newer than that.
+// checkRun asks for each object that the listing lacks, which may be newer than that. It reads each marked file, which may have been restored.
 func (i *inventory) checkRun(ctx context.Context, id runID) error {
 	a, run := i.catalog.archive, new(checkedRun)
 	run.manifest, run.damage = a.readManifest(ctx, id)
 	for _, file := range run.Files {
-		if run.damage == nil && i.objectBytes[xxh3.HashString(file.Name)] != file.Bytes {
+		switch {
+		case run.damage != nil:
+		case i.corruptMarks[getCorruptMarkName(id, file)]:
+			run.damage = a.checkWholeFile(ctx, file)
+		case i.objectBytes[xxh3.HashString(file.Name)] != file.Bytes:
 			run.damage = datafile.CheckIndex(ctx, a.bucket, file)
 		}
 	}
