@@ -1,15 +1,18 @@
 package main
 
 import (
+	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/internal/archive"
 )
 
 // copyArchive copies the directory url while worker is paused.
@@ -104,12 +107,19 @@ func TestRestoreIntoTheSourceNoticesThatTheBucketLostItsNewestCuts(t *testing.T)
 	waitForArchive(t, url, map[string][2]string{})
 	copyURL := copyArchive(t, worker, url)
 	c.writeKeys("zone", 1)
-	waitForArchive(t, url, c.readUnreservedKeys())
-	require.NoError(t, worker.Pause())
-	defer worker.sendSignal(syscall.SIGCONT)
-	restore := c.run("restore", copyURL, "--time", "latest", "--force", "--dry-run")
-	exitCode := restore.waitForExit()
-	knownissue.Expect(t, "the restore accepts an old cut as the latest", func(t require.TestingT) {
-		require.NotZero(t, exitCode, "the restore accepts an old cut as the latest")
+	newest, _ := waitForArchive(t, url, c.readUnreservedKeys())
+	waitUntil(t, "the cluster has recorded the cut", func() bool {
+		var recorded struct{ Sequence uint64 }
+		return json.Unmarshal([]byte(c.readAll()[archive.LastCutKey][1]), &recorded) == nil && recorded.Sequence >= newest.Sequence
 	})
+	worker.kill()
+
+	old, _, err := readNewestCut(t.Context(), copyURL)
+	require.NoError(t, err)
+	for _, instant := range []string{"latest", old.Time.Add(time.Nanosecond).Format(time.RFC3339Nano)} {
+		c.run("restore", copyURL, "--time", instant, "--force").requireFailure("the bucket has lost objects")
+	}
+	c.run("restore", url, "--time", "latest", "--force", "--dry-run").requireSuccess()
+	c.run("restore", copyURL, "--time", old.Time.Format(time.RFC3339Nano), "--force", "--dry-run").requireSuccess()
+	c.run("restore", copyURL, "--cut", fmt.Sprint(old.Sequence), "--force", "--dry-run").requireSuccess()
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/archive"
 	"github.com/helmsgate/ringkv/internal/archive/standby"
 	"github.com/helmsgate/ringkv/internal/operations/backup"
@@ -93,6 +94,13 @@ func (f *importFlags) restoreKeys(ctx context.Context, url string, instant time.
 		return err
 	}
 	return f.runImport(ctx, func(destination backup.Destination, current *ring.Ring) error {
+		if cutSequence == 0 && current.ClusterID == source.GetClusterID() {
+			if err := f.checkLastCut(ctx, source, instant); errors.Is(err, archive.ErrDamaged) {
+				return fmt.Errorf("%w; --cut %d restores its newest point all the same; nothing was changed", err, state.GetCut().Sequence)
+			} else if err != nil {
+				return err
+			}
+		}
 		fmt.Fprintf(stderr, "restore point: cut %d, of %s\n", state.GetCut().Sequence, formatCutTime(state.GetCut()))
 		releaseHold, err := f.holdPoint(ctx, state)
 		if err != nil {
@@ -113,6 +121,19 @@ func (f *importFlags) restoreKeys(ctx context.Context, url string, instant time.
 			fmt.Fprintln(stderr, "keys outside the prefix are unchanged: messages since that point are not delivered again, and the other side of a trade stays as it is")
 		}
 		return nil
+	})
+}
+
+// checkLastCut compares source with the last cut that the cluster has recorded.
+func (f *importFlags) checkLastCut(ctx context.Context, source *archive.Archive, instant time.Time) error {
+	return f.cluster.runClient(ctx, func(client *ringkv.Client) error {
+		timeoutContext, cancel := f.cluster.withTimeout(ctx)
+		defer cancel()
+		item, err := client.Get(timeoutContext, archive.LastCutKey)
+		if err != nil {
+			return fmt.Errorf("read the last cut that the cluster has published, which --cut does not need: %w", err)
+		}
+		return source.CheckLastCut(ctx, item.Value, instant)
 	})
 }
 

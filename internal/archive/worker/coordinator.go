@@ -49,6 +49,8 @@ type coordinator struct {
 // runRounds returns when ctx ends, or another worker should be the coordinator.
 func (c *coordinator) runRounds(ctx context.Context) error {
 	c.requestTimeout = minRequestTimeout
+	recorder := c.startLastCutRecorder(ctx)
+	defer recorder.close()
 	var err error
 	for lastSuccess := time.Now(); ctx.Err() == nil; {
 		names, index := c.joined.listWorkers()
@@ -61,6 +63,9 @@ func (c *coordinator) runRounds(ctx context.Context) error {
 		}
 		startTime := time.Now()
 		err = c.runRound(ctx, startTime, c.joined.selectShareWorkers(names))
+		if err == nil {
+			recorder.submitCut(c.publisher.GetLastCut())
+		}
 		switch {
 		case ctx.Err() != nil:
 		case err == nil:
