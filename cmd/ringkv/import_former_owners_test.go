@@ -7,19 +7,68 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
+
+func requireNoCallError(t *testing.T) func(any, error) {
+	return func(_ any, err error) {
+		t.Helper()
+		require.NoError(t, err)
+	}
+}
+
+// sellKeys leaves a key in each state that can make the name seller a former owner, and returns those keys.
+func (c *testCluster) sellKeys() []string {
+	seller, buyer, ctx, requireSuccess := c.openWriter("seller"), c.openWriter("buyer"), c.t.Context(), requireNoCallError(c.t)
+	keys := []string{"sold", "deleted", "absent", "sold and released", "released", "adopted"}
+	for _, key := range keys {
+		requireSuccess(seller.Put(ctx, key, []byte("1")))
+	}
+	for _, key := range keys[:4] {
+		requireSuccess(buyer.Acquire(ctx, key, ringkv.Force()))
+	}
+	requireSuccess(buyer.Delete(ctx, "deleted"))
+	requireSuccess(buyer.Delete(ctx, "absent"))
+	requireSuccess(buyer.Acquire(ctx, "absent"))
+	requireSuccess(buyer.Release(ctx, "sold and released", nil))
+	requireSuccess(seller.Release(ctx, "released", nil))
+	require.NoError(c.t, seller.Close())
+	for _, err := range buyer.Adopt(ctx, "seller", seller.Epoch()) {
+		require.NoError(c.t, err)
+	}
+	return keys
+}
+
+func (c *testCluster) requireNoRevival(keys []string) {
+	seller, buyer, ctx, requireSuccess := c.openWriter("seller"), c.openWriter("buyer"), c.t.Context(), requireNoCallError(c.t)
+	for _, key := range keys {
+		requireSuccess(buyer.Acquire(ctx, key))
+		requireSuccess(buyer.Delete(ctx, key))
+		_, err := seller.Put(ctx, key, []byte("revived"))
+		require.ErrorIs(c.t, err, ringkv.ErrNotOwner, key)
+		requireSuccess(buyer.Put(ctx, key, []byte("new")))
+	}
+}
 
 func TestFormerOwnerRevivesNoKeyInAnImportedCluster(t *testing.T) {
 	t.Parallel()
-	source, destination, path := startCluster(t, 3, ""), startCluster(t, 3, ""), filepath.Join(t.TempDir(), "backup")
-	source.run("put", "--writer", "seller", "sword", "1").requireSuccess()
-	source.run("put", "--writer", "buyer", "--take-ownership", "sword", "2").requireSuccess()
+	source, path, url := startCluster(t, 3, ""), filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	keys := source.sellKeys()
 	source.run("export", path).requireSuccess()
-	destination.run("import", path).requireSuccess()
-	destination.run("delete", "--writer", "buyer", "sword").requireSuccess()
-	_, err := destination.openWriter("seller").Put(t.Context(), "sword", []byte("1"))
-	knownissue.Expect(t, "the sold key is created again", func(t require.TestingT) {
-		require.ErrorIs(t, err, ringkv.ErrNotOwner, "the sold key is created again")
-	})
+	expected := source.readUnreservedKeys()
+	source.startWorker(url)
+	waitForArchive(t, url, expected)
+	for name, arguments := range map[string][]string{
+		"import": {"import", path}, "released": {"import", "--released", path}, "restore": {"restore", url, "--time", "latest"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			destination := startCluster(t, 3, "")
+			destination.run(arguments...).requireSuccess()
+			destination.requireNoRevival(keys)
+		})
+	}
+
+	// A tombstone of the backup is no delete.
+	source.run("put", "--writer", "other", "deleted", "new").requireSuccess()
+	source.run("import", "--merge", "--force", path).requireSuccess()
+	require.Equal(t, [2]string{"other", "new"}, source.readUnreservedKeys()["deleted"])
 }

@@ -193,3 +193,8 @@ func (s *State) GetCut() Cut { return s.runs.getCut() }
 func (s *State) Scan(ctx context.Context, selection Selection) iter.Seq2[Entry, error] {
 	return s.runs.scan(ctx, selection, noTombstones)
 }
+
+// ScanWithTombstones is Scan that also yields the deleted keys whose former owners are retained at the cut.
+func (s *State) ScanWithTombstones(ctx context.Context, selection Selection) iter.Seq2[Entry, error] {
+	return s.runs.scan(ctx, selection, retainedTombstones)
+}

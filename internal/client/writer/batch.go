@@ -140,6 +140,7 @@ func (b *batch) assignVersions(identity record.Writer, key *keyState, first *Ope
 		// A generation that was dropped here makes the outcome unknown if its record is found.
 		b.releaseGenerations = append(b.releaseGenerations[max(len(b.releaseGenerations)-maxUncertainProposals, 0):], version.Generation)
 	}
+	key.addImportedLineage(&b.record.Header)
 	if copied, isCopy := b.tail.Handler.(copyHandler); isCopy {
 		b.record.Owner, b.record.Lineage = copied.owner, copied.lineage
 	}

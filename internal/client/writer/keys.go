@@ -46,6 +46,13 @@ func (k *keyState) getLineage() (lineage record.Lineage) {
 	return lineage
 }
 
+// addImportedLineage applies Options.GetImportedLineage to next, a record of the key's queue.
+func (k *keyState) addImportedLineage(next *record.Header) {
+	if getLineage := k.queue.writer.options.GetImportedLineage; getLineage != nil {
+		next.AddLineage(getLineage(k.name))
+	}
+}
+
 // setGeneration follows a phase 1 that has granted version, for records that list formerOwners.
 func (k *keyState) setGeneration(version record.Version, formerOwners record.FormerOwners, isTransactional bool) {
 	k.version, k.isTransactional = version, isTransactional

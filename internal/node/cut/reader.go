@@ -6,6 +6,7 @@ import (
 
 	"github.com/gammazero/deque"
 
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
@@ -48,7 +49,7 @@ type reader struct {
 }
 
 // ReadCut passes the pages that cover selection to onPage, from all ranges in parallel and in no order, and then calls done.
-// A page has every key with a value or an owner. onPage must call its own done when it can take another page.
+// A page has every key with a value, an owner or a former owner. onPage must call its own done when it can take another page.
 func (c *Coordinator) ReadCut(selection Selection, onPage func(page Page, done func()), done func(error)) {
 	invariant.Check(c.parts != nil, "cut %x is read before it was taken", c.id)
 	r := &reader{pairReader: pairReader{Coordinator: c, done: done}, selection: selection, onPage: onPage}
@@ -92,7 +93,7 @@ func (r *reader) deliverPage(source *cursor, page Page) {
 	source.Start = page.Interval.End
 	r.isYielding = r.isYielding || r.selection.Yields && page.NeedsNewCut
 	if r.selection.Since == (wire.CutNumber{}) {
-		page.removeRecords(IsAbsent)
+		page.removeRecords((*record.Header).IsPurgeable)
 	}
 	r.onPage(page, func() {
 		if !r.isActive() {

@@ -145,7 +145,7 @@ func (d *decoder) readPage() (page, error) {
 		if !isValid {
 			return page{}, d.newDamageError("malformed entries")
 		}
-		state.entryCount += uint64(len(result.entries))
+		state.entryCount += result.countKeys()
 		d.pageStart, d.fileState, result.hasOnlyChanges = d.fileState, state, kind == kindChanges
 		return result, nil
 	case kindTrailer:

@@ -90,6 +90,8 @@ type clusterDestination struct {
 	writers map[string]func() (*ringkv.Writer, error)
 	// entryCount counts the entries since the writers were last closed.
 	entryCount int
+	// lineages has the Entry.Lineage of each key that is being written, unless that is zero. The client's loop reads it.
+	lineages atomic.Pointer[map[string]record.Lineage]
 }
 
 // NewClusterDestination returns a Destination that writes to a cluster.
@@ -109,6 +111,7 @@ func newClusterDestination(config DestinationConfig) *clusterDestination {
 		outboxOwners: map[string]bool{}, slotGrowths: make([]growth, ring.SlotCount), writers: map[string]func() (*ringkv.Writer, error){},
 	}
 	created.reloadAdoptions()
+	created.setLineages(nil)
 	return created
 }
 
@@ -116,34 +119,41 @@ func (d *clusterDestination) getWriterName(entry Entry) string {
 	return cmp.Or(entry.Owner, d.releasingName)
 }
 
-// WriteEntries implements Destination.
-func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) error {
+// prepareWriters precedes the writes of entries. It returns a copy of them without the retired owners.
+func (d *clusterDestination) prepareWriters(ctx context.Context, entries []Entry) ([]Entry, error) {
 	if len(d.writers) >= maxOpenWriters || d.entryCount >= maxEntriesBeforeReopen {
 		if err := d.closeWriters(); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	d.entryCount += len(entries)
 	entries, unopenedNames := slices.Clone(entries), map[string]bool{}
 	for index := range entries {
 		if d.retiredNames[entries[index].Owner] {
-			entries[index].Owner = ""
+			entries[index].removeOwner()
 		}
 		if name := d.getWriterName(entries[index]); d.writers[name] == nil {
 			unopenedNames[name] = true
 			d.addWriter(ctx, name)
 		}
 	}
+	d.setLineages(entries)
 	// A process may have started since CheckCluster.
 	maps.DeleteFunc(unopenedNames, func(name string, _ bool) bool { _, isGuarded := d.epochs[name]; return isGuarded || d.IsForced })
-	if err := d.checkLiveWriters(ctx, unopenedNames); err != nil {
+	return entries, d.checkLiveWriters(ctx, unopenedNames)
+}
+
+// WriteEntries implements Destination.
+func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) error {
+	entries, err := d.prepareWriters(ctx, entries)
+	if err != nil {
 		return err
 	}
 	var (
 		mutex   sync.Mutex
 		refused []Entry
 	)
-	err := d.visitEntries(ctx, entries, func(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
+	err = d.visitEntries(ctx, entries, func(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
 		// An existing key needs an explicit acquisition, and a new one is spared that write.
 		err := writeOwnedEntry(ctx, writer, entry)
 		refusal, isRefused := errors.AsType[*ringkv.NotOwnerError](err)
@@ -211,7 +221,9 @@ func (d *clusterDestination) openWriter(ctx context.Context, name string) (*ring
 	maxCachedKeys := max(minCachedKeys, sharedCachedKeys/max(1, len(d.checkedNames)))
 	options := []ringkv.WriterOption{
 		admin.MarkAsTool, admin.WithToolLease(d.getLease(), len(d.displacedOwners) > 0), ringkv.WithMaxCachedKeys(maxCachedKeys),
-		func(options *client.WriterOptions) { options.AddsNoFormerOwner = d.ReplacesAllKeys },
+		func(options *client.WriterOptions) {
+			options.AddsNoFormerOwner, options.GetImportedLineage = d.ReplacesAllKeys, d.getLineage
+		},
 	}
 	if d.IsForced {
 		return d.Client.OpenWriter(ctx, name, options...)

@@ -17,7 +17,7 @@ import (
 type fileState struct {
 	offset   int64
 	checksum uint32
-	// entryCount includes the entries that a later round replaces.
+	// entryCount includes the entries that a later round replaces, and no tombstones.
 	entryCount, roundCount uint64
 }
 
@@ -85,7 +85,7 @@ func (e *encoder) writePage(source page) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.failure == nil {
-		e.entryCount += uint64(len(source.entries))
+		e.entryCount += source.countKeys()
 		kind := kindPage
 		if source.hasOnlyChanges {
 			kind = kindChanges

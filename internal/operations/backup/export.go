@@ -47,6 +47,8 @@ type Summary struct {
 type ExportConfig struct {
 	Path   string
 	Header Header
+	// IsHeld says that the cluster has been recovered with a loss of data, and not yet resumed.
+	IsHeld bool
 	Source Source
 	// MaxResumeAge is the time after its last write within which a partial file is continued.
 	MaxResumeAge time.Duration
@@ -59,7 +61,7 @@ type ExportConfig struct {
 // PartialSuffix, continues a recent such file as far as the nodes know what has changed since, and renames
 // it when it is complete and durable.
 func Export(ctx context.Context, config ExportConfig) (Summary, error) {
-	if err := checkReplaceable(config.Path, config.Header.ClusterID); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := checkReplaceable(config.Path, config.Header, config.IsHeld); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return Summary{}, err
 	}
 	file, err := openPartialFile(config.Path + PartialSuffix)

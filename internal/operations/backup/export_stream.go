@@ -19,7 +19,7 @@ func ExportToBucket(ctx context.Context, config ExportConfig) (summary Summary, 
 	existing, existingBytes, err := bucket.OpenObject(ctx, config.Path)
 	if err == nil {
 		if existingBytes > 0 {
-			err = checkBackupOfCluster(io.NewSectionReader(existing, 0, existingBytes), config.Path, config.Header.ClusterID)
+			err = checkBackupOfCluster(io.NewSectionReader(existing, 0, existingBytes), config.Path, config.Header, config.IsHeld)
 		}
 		_ = existing.Close() // The object is only read.
 	}

@@ -141,7 +141,11 @@ func (s *busySource) requireLastCut(t *testing.T, data []byte) {
 	expected, actual := map[string]Entry{}, map[string]Entry{}
 	for key, held := range s.snapshot {
 		if !held.IsEphemeral {
-			expected[key] = Entry{Key: key, Value: held.Value, Owner: s.round.Adoptions["zone"].ResolveOwner(held.Owner), TTL: max(0, held.Expiry.TTL-s.round.Age)}
+			entry := Entry{Key: key, Value: held.Value, Owner: s.round.Adoptions["zone"].ResolveOwner(held.Owner), TTL: max(0, held.Expiry.TTL-s.round.Age)}
+			if entry.Owner != held.Owner.Name {
+				entry.Lineage.FormerOwners[0] = record.HashName(held.Owner.Name)
+			}
+			expected[key] = entry
 		}
 	}
 	_, err := visitFilePages(t.Context(), io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), func(entries []Entry, _ int64) error {

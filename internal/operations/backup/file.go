@@ -66,9 +66,10 @@ func checkRegularFile(path string) error {
 	return err
 }
 
-// checkReplaceable accepts no file at path, an empty one, or a backup of clusterID. The backup of another
+// checkReplaceable accepts no file at path, an empty one, or a backup of the cluster of next. The backup of another
 // cluster may be all that is left of it, and a scheduled export of its empty successor must not replace it.
-func checkReplaceable(path string, clusterID uint64) error {
+// If isHeld, the same holds for a backup from before the last recovery.
+func checkReplaceable(path string, next Header, isHeld bool) error {
 	if target, err := os.Readlink(path); err == nil {
 		return fmt.Errorf("%s is a symbolic link to %s, which would not get the backup: name the file itself", path, target)
 	}
@@ -83,17 +84,20 @@ func checkReplaceable(path string, clusterID uint64) error {
 		return err
 	}
 	defer func() { _ = file.Close() }() // The file is only read.
-	return checkBackupOfCluster(file, path, clusterID)
+	return checkBackupOfCluster(file, path, next, isHeld)
 }
 
-func checkBackupOfCluster(file io.Reader, path string, clusterID uint64) error {
+func checkBackupOfCluster(file io.Reader, path string, next Header, isHeld bool) error {
 	existing, err := newDecoder(file)
 	if err != nil {
 		return fmt.Errorf("%s exists, and is not a backup of this cluster (%w): delete it, or choose another name", path, err)
 	}
-	if existing.header.ClusterID != clusterID {
+	if existing.header.ClusterID != next.ClusterID {
 		return fmt.Errorf("%s is a backup of cluster %d, not of cluster %d: delete it, or choose another name",
-			path, existing.header.ClusterID, clusterID)
+			path, existing.header.ClusterID, next.ClusterID)
+	}
+	if isHeld && existing.header.Incarnation < next.Incarnation {
+		return fmt.Errorf("%s is a backup from before ringkv recover, and may have keys that the cluster has lost: choose another name until ringkv resume", path)
 	}
 	return nil
 }

@@ -64,7 +64,8 @@ func (d *decoder) visitPages(ctx context.Context, visit func(page) error) error 
 }
 
 func resolveOwner(entry *Entry, last *admin.ExportRound) {
-	entry.Owner, entry.ownerEpoch = last.Adoptions[entry.Owner].ResolveOwner(record.Writer{Name: entry.Owner, Epoch: entry.ownerEpoch}), 0
+	entry.applyAdoption(last.Adoptions[entry.Owner].ResolveOwner(record.Writer{Name: entry.Owner, Epoch: entry.ownerEpoch}))
+	entry.ownerEpoch = 0
 }
 
 // pageLocation is where a page that has entries is in its file.
@@ -113,7 +114,7 @@ func mergeRounds(ctx context.Context, file io.ReaderAt, input *decoder, visit fu
 		cursor, _ := m.cursors.PopMin()
 		entry, position := cursor.entries[0], cursor.position
 		isNewest := previous == nil || *previous != position
-		if previous = &position; isNewest && cursor.number >= m.copyNumbers[position.Slot] && (!entry.IsAbsent || entry.Owner != "") {
+		if previous = &position; isNewest && cursor.number >= m.copyNumbers[position.Slot] && (!entry.IsAbsent || entry.Owner != "" || entry.isTombstone) {
 			if resolveOwner(&entry, &last); entry.TTL > 0 {
 				entry.TTL = max(entry.TTL-max(0, last.Age-cursor.age-cursor.ttlMargin), time.Nanosecond)
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/helmsgate/ringkv/internal/archive"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -21,7 +22,7 @@ type FileWriter struct {
 
 // NewFileWriter starts a backup at path, which it replaces under the same conditions as Export. The caller must call Publish or Discard.
 func NewFileWriter(path string, header Header) (*FileWriter, error) {
-	if err := checkReplaceable(path, header.ClusterID); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := checkReplaceable(path, header, false); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
 	file, err := openPartialFile(path + PartialSuffix)
@@ -76,14 +77,20 @@ type pageBuilder struct {
 	output    *encoder
 	next      page
 	pageBytes int
+	// isCut makes a record with only former owners a tombstone. In other files it deletes its key.
+	isCut bool
 }
 
 func (b *pageBuilder) addRecord(stored record.Record) error {
-	// The writer of an ephemeral key is not part of a backup.
-	if stored.IsEphemeral && !b.next.hasOnlyChanges {
+	if stored.Key == archive.LastCutKey {
 		return nil
-	} else if stored.IsEphemeral {
-		stored = record.Record{Key: stored.Key, Header: record.Header{Deleted: true}}
+	}
+	// The writer of an ephemeral key is not part of a backup.
+	if stored.IsEphemeral {
+		stored = record.Record{Key: stored.Key, Header: record.Header{Deleted: true, Lineage: stored.Lineage}}
+		if !b.isCut || !b.next.hasOnlyChanges && !stored.IsRetained() {
+			return nil
+		}
 	}
 	if b.pageBytes >= targetPageBytes || len(b.next.entries) == maxPageEntries {
 		if err := b.endPage(wire.GetScanPosition(stored.Key)); err != nil {
@@ -94,6 +101,7 @@ func (b *pageBuilder) addRecord(stored record.Record) error {
 	if err != nil {
 		return fmt.Errorf("key %q: %w", stored.Key, err)
 	}
+	entry.isTombstone = b.isCut && stored.IsRetained()
 	b.next.entries = append(b.next.entries, entry)
 	b.pageBytes += len(entry.Key) + len(entry.Owner) + len(entry.Value)
 	return nil
@@ -108,7 +116,7 @@ func (b *pageBuilder) endPage(end wire.ScanPosition) error {
 }
 
 func convertRecord(saved record.Record) (Entry, error) {
-	entry := Entry{Key: saved.Key, Owner: saved.Owner.Name, ownerEpoch: saved.Owner.Epoch, IsAbsent: !saved.IsLive(), TTL: saved.Expiry.TTL}
+	entry := Entry{Key: saved.Key, Owner: saved.Owner.Name, ownerEpoch: saved.Owner.Epoch, IsAbsent: !saved.IsLive(), TTL: saved.Expiry.TTL, Lineage: saved.Lineage}
 	if entry.IsAbsent {
 		return entry, nil
 	}

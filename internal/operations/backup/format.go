@@ -30,7 +30,7 @@ import (
 const (
 	magic         = "ringkv-backup\n"
 	formatVersion = 3
-	// singleCutFormatVersion has no rounds and no epochs.
+	// singleCutFormatVersion has no rounds, no epochs and no lineages.
 	singleCutFormatVersion = 2
 	// oldestFormatVersion has no cut ID in its header, and no start in its pages.
 	oldestFormatVersion = 1
@@ -75,6 +75,10 @@ type Entry struct {
 	Value    []byte
 	// TTL is what remained of the value's time to live when it was read, or zero if it has none.
 	TTL time.Duration
+	// Lineage has the names that have lost the key, and the one that has released it.
+	Lineage record.Lineage
+	// isTombstone marks a deleted key of a cut, which is there only for its Lineage. An import neither counts nor deletes it.
+	isTombstone bool
 	// ownerEpoch is set only within a page, whose Owner is the record's. The adoptions of the last round resolve the two.
 	ownerEpoch uint64
 }
@@ -83,7 +87,8 @@ type Entry struct {
 const (
 	flagAbsent = 1
 	// flagExpiring is followed by the TTL.
-	flagExpiring = 2
+	flagExpiring  = 2
+	flagTombstone = 3
 )
 
 // page is all the entries of an interval or, if hasOnlyChanges, the changed ones. A deleted key is then absent and has no owner.
@@ -91,6 +96,16 @@ type page struct {
 	entries        []Entry
 	interval       wire.ScanInterval
 	hasOnlyChanges bool
+}
+
+// countKeys returns the number of entries that are no tombstones.
+func (p *page) countKeys() (keyCount uint64) {
+	for index := range p.entries {
+		if !p.entries[index].isTombstone {
+			keyCount++
+		}
+	}
+	return keyCount
 }
 
 func appendField[T string | []byte](buffer []byte, field T) []byte {
@@ -105,6 +120,8 @@ func appendPage(buffer []byte, source page) []byte {
 	buffer = appendPosition(appendPosition(buffer, source.interval.Start), source.interval.End)
 	for _, entry := range source.entries {
 		switch {
+		case entry.isTombstone:
+			buffer = append(buffer, flagTombstone)
 		case entry.IsAbsent:
 			buffer = append(buffer, flagAbsent)
 		case entry.TTL > 0:
@@ -113,7 +130,7 @@ func appendPage(buffer []byte, source page) []byte {
 			buffer = append(buffer, 0)
 		}
 		buffer = appendField(appendField(appendField(buffer, entry.Key), entry.Owner), entry.Value)
-		buffer = binary.AppendUvarint(buffer, entry.ownerEpoch)
+		buffer = entry.Lineage.AppendTo(binary.AppendUvarint(buffer, entry.ownerEpoch))
 	}
 	return buffer
 }
@@ -126,8 +143,8 @@ func decodePage(data []byte, version uint16) (result page, isValid bool) {
 	}
 	result.interval.End = decoder.ReadPosition()
 	for len(decoder.Data) > 0 && len(result.entries) < maxPageEntries {
-		flags := decoder.ReadInteger(flagExpiring)
-		entry := Entry{IsAbsent: flags == flagAbsent}
+		flags := decoder.ReadInteger(flagTombstone)
+		entry := Entry{IsAbsent: flags == flagAbsent || flags == flagTombstone, isTombstone: flags == flagTombstone}
 		if flags == flagExpiring {
 			entry.TTL = time.Duration(decoder.ReadInteger(uint64(record.MaxTTL)))
 		}
@@ -136,6 +153,8 @@ func decodePage(data []byte, version uint16) (result page, isValid bool) {
 		entry.Value = decoder.ReadField(record.MaxValueBytes)
 		if version > singleCutFormatVersion {
 			entry.ownerEpoch = decoder.ReadInteger(math.MaxUint64)
+			length := entry.Lineage.Parse(decoder.Data)
+			decoder.Data, decoder.IsInvalid = decoder.Data[length:], decoder.IsInvalid || length == 0
 		}
 		result.entries = append(result.entries, entry)
 	}

@@ -47,6 +47,10 @@ type Destination interface {
 	ScanKeys(ctx context.Context, prefix string) iter.Seq2[ringkv.Item, error]
 	// WriteEntries returns once all entries are saved. Repeating it is harmless.
 	WriteEntries(ctx context.Context, entries []Entry) error
+	// CheckTombstones is CheckEntries for WriteTombstones.
+	CheckTombstones(ctx context.Context, tombstones []Entry) error
+	// WriteTombstones adds the former owners of tombstones to their keys. It leaves a key that has a value or an owner unchanged.
+	WriteTombstones(ctx context.Context, tombstones []Entry) error
 }
 
 // ImportConfig configures Import.
@@ -95,14 +99,25 @@ type pageSource struct {
 	keepsAbsentKeys bool
 }
 
-// visitSelectedEntries passes the selected entries of each page to visit.
-func (s pageSource) visitSelectedEntries(ctx context.Context, config ImportConfig, visit func(ctx context.Context, entries []Entry, offset int64) error) error {
+// visitSelectedEntries passes the selected entries of each page to visit, after it has passed any tombstones to visitTombstones, which may be nil.
+func (s pageSource) visitSelectedEntries(
+	ctx context.Context, config ImportConfig, visitTombstones func(Destination, context.Context, []Entry) error,
+	visit func(ctx context.Context, entries []Entry, offset int64) error,
+) error {
 	return s.visitPages(ctx, func(entries []Entry, offset int64) error {
 		entries = slices.DeleteFunc(entries, func(entry Entry) bool { return !strings.HasPrefix(entry.Key, config.Prefix) })
+		entries, tombstones := splitTombstones(entries)
 		for index := 0; config.IsReleased && index < len(entries); index++ {
-			entries[index].Owner = ""
+			entries[index].removeOwner()
 		}
-		return runWithTimeout(ctx, config.PageTimeout, func(ctx context.Context) error { return visit(ctx, entries, offset) })
+		return runWithTimeout(ctx, config.PageTimeout, func(ctx context.Context) error {
+			if len(tombstones) > 0 && visitTombstones != nil {
+				if err := visitTombstones(config.Destination, ctx, tombstones); err != nil {
+					return err
+				}
+			}
+			return visit(ctx, entries, offset)
+		})
 	})
 }
 
@@ -185,7 +200,7 @@ func importPages(ctx context.Context, config ImportConfig, source pageSource) (s
 
 // checkPages returns the number of selected entries, or the reason to refuse them.
 func checkPages(ctx context.Context, config ImportConfig, source pageSource, surplus *surplusFinder) (keyCount uint64, err error) {
-	err = source.visitSelectedEntries(ctx, config, func(ctx context.Context, entries []Entry, offset int64) error {
+	err = source.visitSelectedEntries(ctx, config, Destination.CheckTombstones, func(ctx context.Context, entries []Entry, offset int64) error {
 		defer config.OnProgress(offset, 2*source.size)
 		keyCount += uint64(len(entries))
 		surplus.addBackupEntries(entries)
@@ -199,7 +214,7 @@ func checkPages(ctx context.Context, config ImportConfig, source pageSource, sur
 	if err == nil && config.Surplus == RefuseSurplusOfRollback && config.Destination.ReplacesValues() {
 		// A pass of its own spares an import into an empty cluster the memory.
 		surplus.config.Surplus = RefuseSurplus
-		err = source.visitSelectedEntries(ctx, config, func(_ context.Context, entries []Entry, _ int64) error {
+		err = source.visitSelectedEntries(ctx, config, nil, func(_ context.Context, entries []Entry, _ int64) error {
 			surplus.addBackupEntries(entries)
 			return nil
 		})
@@ -224,7 +239,7 @@ func checkPages(ctx context.Context, config ImportConfig, source pageSource, sur
 
 // writePages writes the entries that the destination lacks, and returns the number of the others.
 func writePages(ctx context.Context, config ImportConfig, source pageSource) (unchangedCount uint64, err error) {
-	err = source.visitSelectedEntries(ctx, config, func(ctx context.Context, entries []Entry, offset int64) error {
+	err = source.visitSelectedEntries(ctx, config, Destination.WriteTombstones, func(ctx context.Context, entries []Entry, offset int64) error {
 		defer config.OnProgress(source.size+offset, 2*source.size)
 		unsaved, err := source.filterUnsavedEntries(ctx, config.Destination, entries, offset)
 		if unchangedCount += uint64(len(entries) - len(unsaved)); err != nil || len(unsaved) == 0 {
@@ -243,7 +258,7 @@ func verifyPages(ctx context.Context, config ImportConfig, source pageSource, su
 	if err := config.Destination.SettleWrites(ctx); err != nil {
 		return err
 	}
-	err := source.visitSelectedEntries(ctx, config, func(ctx context.Context, entries []Entry, offset int64) error {
+	err := source.visitSelectedEntries(ctx, config, nil, func(ctx context.Context, entries []Entry, offset int64) error {
 		_, maxAge := source.mayBeSaved(offset)
 		return config.Destination.VerifyEntries(ctx, entries, maxAge)
 	})

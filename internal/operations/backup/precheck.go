@@ -73,14 +73,22 @@ func (d *clusterDestination) RecordOwners(entries []Entry) {
 // ReplacesValues implements Destination.
 func (d *clusterDestination) ReplacesValues() bool { return d.replacesValues }
 
-// CheckEntries implements Destination.
-func (d *clusterDestination) CheckEntries(ctx context.Context, entries []Entry) error {
+// checkPermissions adds the writer names of entries to d.checkedNames, unless the credential may not write them.
+func (d *clusterDestination) checkPermissions(entries []Entry) error {
 	for _, entry := range entries {
 		name := d.getWriterName(entry)
 		if !d.Identity.CanUseWriter(name) || !d.Identity.CanWriteKey(entry.Key) {
 			return fmt.Errorf("%w: credential %q may not write key %q as writer %q", ringkv.ErrDenied, d.Identity.Name, entry.Key, name)
 		}
 		d.checkedNames[name] = true
+	}
+	return nil
+}
+
+// CheckEntries implements Destination.
+func (d *clusterDestination) CheckEntries(ctx context.Context, entries []Entry) error {
+	if err := d.checkPermissions(entries); err != nil {
+		return err
 	}
 	var mutex sync.Mutex
 	return d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, header record.Header) error {

@@ -54,17 +54,21 @@ func visitStatePages(ctx context.Context, state *archive.State, prefix string, v
 		defer close(pages)
 		var entries []Entry
 		pageBytes := 0
-		for stored, err := range state.Scan(ctx, archive.Selection{Prefix: prefix}) {
+		for stored, err := range state.ScanWithTombstones(ctx, archive.Selection{Prefix: prefix}) {
 			if err == nil && (pageBytes >= targetPageBytes || len(entries) == maxPageEntries) {
 				err, entries, pageBytes = sendPage(entries), nil, 0
 			}
 			if err != nil {
 				return err
 			}
+			entry := Entry{Key: stored.Key, IsAbsent: true, Lineage: stored.Lineage, isTombstone: true}
 			// The writer of an ephemeral key is not restored.
-			if !stored.IsEphemeral {
-				entries = append(entries, Entry{Key: stored.Key, Owner: state.ResolveOwner(stored), IsAbsent: stored.IsDeleted, Value: stored.Value, TTL: stored.TTL})
-				pageBytes += len(stored.Key) + len(stored.Value)
+			if !stored.IsEphemeral && !stored.IsTombstone() {
+				entry = Entry{Key: stored.Key, Owner: stored.Owner.Name, IsAbsent: stored.IsDeleted, Value: stored.Value, TTL: stored.TTL, Lineage: stored.Lineage}
+				entry.applyAdoption(state.ResolveOwner(stored))
+			}
+			if !entry.isTombstone || !entry.Lineage.FormerOwners.IsEmpty() {
+				entries, pageBytes = append(entries, entry), pageBytes+len(entry.Key)+len(entry.Value)
 			}
 		}
 		if len(entries) == 0 {

@@ -152,6 +152,36 @@ func (h *Header) buildFormerOwners(taker, loser NameHash) (next FormerOwners) {
 	return next
 }
 
+// AddLineage adds imported, which the key has had in a backup, to h, which an import is about to write. For example, if the
+// backup lists zone-1, and the import takes the key from zone-2, h lists both.
+func (h *Header) AddLineage(imported Lineage) {
+	if h.IsLive() && h.Owner.Name == "" {
+		h.Lineage.Author = cmp.Or(imported.Author, h.Lineage.Author)
+	}
+	present := &h.Lineage.FormerOwners
+	if imported.FormerOwners.IsEmpty() || *present == imported.FormerOwners {
+		return
+	}
+	if present.IsEmpty() {
+		*present = imported.FormerOwners
+		return
+	}
+	var names []NameHash
+	hasOverflowed := false
+	for _, former := range slices.Concat(imported.FormerOwners[:], present[:]) {
+		if former.isOverflowMarker() {
+			hasOverflowed = true
+		} else if former != 0 && !slices.Contains(names, former) {
+			names = append(names, former)
+		}
+	}
+	if hasOverflowed || len(names) > MaxFormerOwners {
+		names = append(names[:min(len(names), MaxFormerOwners-1)], newOverflowMarker(h.getHolder()))
+	}
+	*present = FormerOwners{}
+	copy(present[:], names)
+}
+
 // HasValidLineage reports whether a writer may send the Lineage of h.
 func (h *Header) HasValidLineage() bool {
 	return h.Lineage.Author == 0 || h.IsLive() && h.Owner.Name == ""

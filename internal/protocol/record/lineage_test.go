@@ -94,3 +94,26 @@ func TestLineageEncodingIsParsedOnlyWhole(t *testing.T) {
 	}
 	require.Zero(t, new(Lineage).Parse([]byte("\x0a"+strings.Repeat("x", 40))), "five former owners")
 }
+
+func TestImportedLineageKeepsEveryFormerOwnerOfBothSides(t *testing.T) {
+	passKey := func(prefix string, nameCount int) (header Header, losers []string) {
+		for index := range nameCount {
+			name := fmt.Sprint(prefix, index)
+			header, losers = Header{Owner: Writer{Name: name}, Lineage: Lineage{FormerOwners: header.GetNextFormerOwners(name)}}, append(losers, name)
+		}
+		return Header{Owner: Writer{Name: "owner"}, Lineage: Lineage{FormerOwners: header.GetNextFormerOwners("owner")}}, losers
+	}
+	for importedCount := range 2 * MaxFormerOwners {
+		for presentCount := range 2 * MaxFormerOwners {
+			imported, importedLosers := passKey("source-", importedCount)
+			written, presentLosers := passKey("destination-", presentCount)
+			written.AddLineage(imported.Lineage)
+			deleted := Header{Deleted: true, Lineage: Lineage{FormerOwners: written.GetNextFormerOwners("owner")}}
+			for _, loser := range append(importedLosers, presentLosers...) {
+				require.True(t, deleted.HasFormerOwner(loser), "%s, of %d and %d", loser, importedCount, presentCount)
+			}
+			require.False(t, deleted.HasFormerOwner("owner"))
+			require.Equal(t, importedCount+presentCount > MaxFormerOwners, deleted.HasFormerOwner("other"))
+		}
+	}
+}
