@@ -102,6 +102,7 @@ An export to a bucket or to standard output ("-") is not resumed.`,
 			summary, err := exportCluster(command.Context(), backup.ExportConfig{
 				Path:         path,
 				Header:       getBackupHeader(current),
+				IsHeld:       current.Recovery.IsHeld,
 				Source:       source,
 				MaxResumeAge: *maxResumeAge,
 				Logger:       newWarningLogger(),

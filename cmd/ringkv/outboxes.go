@@ -29,7 +29,12 @@ is fenced, and the names keep their other keys. Repeat the command if it was int
 	cluster := newClusterFlags(command, defaultPageTimeout, "a wait without progress")
 	isDryRun := command.Flags().Bool("dry-run", false, "list the outbox entries, and change nothing")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		return cluster.runAdmin(command.Context(), func(_ context.Context, client *admin.Client) error {
+		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
+			if !*isDryRun {
+				if err := requireNoWithheldKeys(ctx, client); err != nil {
+					return err
+				}
+			}
 			return cluster.runWithStrandedOutboxes(command.Context(), client, func(stranded *backup.StrandedOutboxes) error {
 				entries := stranded.ListEntries()
 				if *isDryRun {

@@ -189,6 +189,8 @@ func TestRecoverRestartsRangesFromTheLastReplica(t *testing.T) {
 	c.run("recover", "--lost", lostList, "--disks-not-restored").requireFailure("is not lost")
 	c.run("recover", "--lost", "127.0.0.1:1").requireFailure("no member advertises")
 	c.run("recover", "--accept-data-loss").requireFailure("requires --save-to")
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	c.run("export", backupPath).requireSuccess()
 	for _, lost := range c.nodes[1:] {
 		lost.kill()
 	}
@@ -211,6 +213,7 @@ func TestRecoverRestartsRangesFromTheLastReplica(t *testing.T) {
 		c.startOnEmptyDisk(lost)
 	}
 	c.run("put", "--timeout", "1m", "--writer", "tool", "held", "value").requireSuccess()
+	c.run("export", backupPath).requireFailure("is a backup from before ringkv recover")
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	client, err := ringkv.Connect(ctx, ringkv.Config{Addresses: c.addresses, CredentialsFile: c.getCredentials("operator")})
@@ -311,6 +314,7 @@ func TestRecoveryFromASnapshotRevivesNoKeyAndSavesTheLaterWrites(t *testing.T) {
 		{"import", "--released", findSavedFile(t, saveDirectory, recovery.WithheldBackupName)},
 		{"put", "--writer", "support", "--take-ownership", "{alice}/gold", "1"},
 		{"put", "--writer", "zone", "--force", "{alice}/gold", "1"},
+		{"writer", "deliver"}, {"writer", "retire", "--force", "zone"}, {"writer", "close", "--force", "zone"},
 	} {
 		c.run(write...).requireFailure("yet to delete its withheld keys")
 	}

@@ -57,6 +57,15 @@ func describeWriter(listed admin.WriterState) string {
 	}
 }
 
+// requireNoWithheldKeys precedes a delivery or a release. A withheld outbox entry may have been delivered already.
+func requireNoWithheldKeys(ctx context.Context, client *admin.Client) error {
+	current, err := client.GetRing(ctx)
+	if err != nil {
+		return err
+	}
+	return checkWithheldKeys(ctx, client, current)
+}
+
 func newWriterCloseCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "close PREFIX",
@@ -71,6 +80,11 @@ off or paused is fenced.`,
 	isForced := command.Flags().Bool("force", false, "close the names instead of listing them")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
+			if *isForced {
+				if err := requireNoWithheldKeys(ctx, client); err != nil {
+					return err
+				}
+			}
 			writers, err := client.ListWriters(ctx)
 			if err != nil {
 				return err
@@ -117,6 +131,9 @@ Repeat the command if it was interrupted.`,
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
 			if err := client.DiscoverNodes(ctx); err != nil {
+				return err
+			}
+			if err := requireNoWithheldKeys(ctx, client); err != nil {
 				return err
 			}
 			if !*isForced {
