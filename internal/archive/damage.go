@@ -79,14 +79,40 @@ func (a *Archive) markDamage(ctx context.Context, planRuns runPlanner, cause err
 	}
 	isRedundant, err := a.isRunRedundant(ctx, result.run, cause)
 	if isRedundant {
-		err = a.bucket.Delete(ctx, result.run.getManifestName())
+		err = a.deleteRedundantRun(ctx, result.run)
 	} else if err == nil {
 		err = createEmptyObject(ctx, a.bucket, getHorizonName(result.run.sequence, damagedSuffix))
 	}
 	return result, err
 }
 
-// isRunRedundant reports whether the runs that id was merged from are stored and intact. For a base, those are the chain without it.
+// deleteRedundantRun deletes the manifest of id, unless its inputs have become obsolete. A worker may pause here while another merges
+// the run again, and a bucket has no conditional delete. So the horizons must not pass those inputs until the request has ended.
+func (a *Archive) deleteRedundantRun(ctx context.Context, id runID) error {
+	release, err := a.holdHorizons(ctx)
+	if err != nil {
+		return err
+	}
+	current, err := a.readCatalog(ctx)
+	if err == nil {
+		replacements := current.listReplacements(id)
+		if len(replacements) > 0 && !slices.ContainsFunc(replacements, func(input runID) bool { return !current.hasRun(input) }) {
+			err = a.bucket.Delete(ctx, id.getManifestName())
+		}
+	}
+	return errors.Join(err, release(context.WithoutCancel(ctx)))
+}
+
+// listReplacements returns the runs that id was merged from. For a base, those are the chain without it, which it removes from c.
+func (c *catalog) listReplacements(id runID) []runID {
+	if id.level != baseLevel {
+		return c.listInputs(id)
+	}
+	c.sequences[baseLevel] = slices.DeleteFunc(c.sequences[baseLevel], func(sequence uint64) bool { return sequence == id.sequence })
+	return c.planNewestState()
+}
+
+// isRunRedundant reports whether the replacements of id are stored and intact.
 func (a *Archive) isRunRedundant(ctx context.Context, id runID, cause error) (bool, error) {
 	if id.level == cutLevel {
 		return false, nil
@@ -95,13 +121,7 @@ func (a *Archive) isRunRedundant(ctx context.Context, id runID, cause error) (bo
 	if err != nil {
 		return false, err
 	}
-	var replacements []runID
-	if id.level == baseLevel {
-		current.sequences[baseLevel] = slices.DeleteFunc(current.sequences[baseLevel], func(sequence uint64) bool { return sequence == id.sequence })
-		replacements = current.planNewestState()
-	} else {
-		replacements = current.listInputs(id)
-	}
+	replacements := current.listReplacements(id)
 	result, err := current.checkRuns(ctx, replacements, getSuspectName(cause))
 	return len(replacements) > 0 && err == nil && result.cause == nil, err
 }

@@ -25,8 +25,10 @@ type hold struct {
 	Cut  Cut       `json:"cut"`
 	Runs []heldRun `json:"runs"`
 	// Age is that of the newest cut when the hold was created.
-	Age  time.Duration `json:"age"`
-	name string
+	Age time.Duration `json:"age"`
+	// StopsHorizons marks the hold of a repair, which has no Cut and no Runs.
+	StopsHorizons bool `json:"stops_horizons,omitempty"`
+	name          string
 }
 
 type heldRun struct {
@@ -75,6 +77,29 @@ func (s *State) Hold(ctx context.Context) (release func(context.Context) error, 
 		return nil, errors.Join(err, release(ctx))
 	}
 	return release, nil
+}
+
+// holdHorizons stops thinning and expiry until release, or for holdDuration.
+func (a *Archive) holdHorizons(ctx context.Context) (release func(context.Context) error, err error) {
+	held := hold{StopsHorizons: true, name: holdDirectory + "/" + formatSequence(0) + "-" + rand.Text()}
+	current, err := a.readCatalog(ctx)
+	if err == nil {
+		held.Age, err = current.readNewestAge(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	release = func(ctx context.Context) error { return a.bucket.Delete(ctx, held.name) }
+	if err := createObject(ctx, a.bucket, held.name, held); err != nil && !errors.Is(err, bucket.ErrExists) {
+		return nil, errors.Join(err, release(context.WithoutCancel(ctx)))
+	}
+	return release, nil
+}
+
+// areHorizonsHeld reports whether a result of holdHorizons is in force.
+func (a *Archive) areHorizonsHeld(ctx context.Context) (bool, error) {
+	holds, err := a.readHolds(ctx, func(sequence uint64) bool { return sequence == 0 })
+	return slices.ContainsFunc(holds, func(held hold) bool { return held.StopsHorizons }), err
 }
 
 // readNewestAge returns the Age of the newest cut whose manifest is intact.
@@ -138,7 +163,7 @@ func (a *Archive) collectHeldObjects(ctx context.Context, newestAge time.Duratio
 		for _, id := range held.listRuns() {
 			objects.runs[id] = true
 		}
-		if objects.writers[held.Cut.getWritersSequence()] = true; err == nil && len(held.Runs) > 0 && newestAge-held.Age >= holdDuration {
+		if objects.writers[held.Cut.getWritersSequence()] = true; err == nil && (len(held.Runs) > 0 || held.StopsHorizons) && newestAge-held.Age >= holdDuration {
 			err = a.bucket.Delete(ctx, held.name)
 		}
 	}

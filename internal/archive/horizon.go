@@ -53,11 +53,14 @@ func (a *Archive) isCutTrusted(ctx context.Context, sequence uint64) (bool, erro
 	return err == nil && sequence > current.getLastObsoleteCut(), err
 }
 
-// raiseHorizon stores sequence under suffix, if it is above previous. The new object sorts
+// raiseHorizon stores sequence under suffix, if it is above previous and no repair holds the horizons. The new object sorts
 // after the old one and is created before that is deleted, so a listing has at least one of them.
 func (a *Archive) raiseHorizon(ctx context.Context, suffix string, previous, sequence uint64) error {
 	if sequence <= previous {
 		return nil
+	}
+	if isHeld, err := a.areHorizonsHeld(ctx); isHeld || err != nil {
+		return err
 	}
 	if err := createEmptyObject(ctx, a.bucket, getHorizonName(sequence, suffix)); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -131,5 +132,40 @@ func TestDamagedMergeWithoutIntactInputsNeedsABase(t *testing.T) {
 		h.restartPublisher()
 		require.True(t, h.publisher.NeedsBase())
 		require.Contains(t, store.objects, runID{cutLevel + 1, 4}.getManifestName())
+	}
+}
+
+func TestPausedWorkerDeletesNoRunWhoseInputsAreGone(t *testing.T) {
+	merged := runID{cutLevel + 1, testFanIn}
+	for name, isPausePoint := range map[string]func(operation, name string) bool{
+		"before its hold": func(operation, name string) bool {
+			return operation == "create" && strings.HasPrefix(name, holdDirectory)
+		},
+		"before its delete": func(operation, name string) bool { return operation == "delete" && name == merged.getManifestName() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := newMemoryBucket()
+			h := newHistory(t, store, 1)
+			h.publishValues(testFanIn + 2)
+			maintainArchive(t, h.archive, unlimitedAge, unlimitedAge)
+			store.deleteFiles(t, merged)
+			var hasPaused atomic.Bool
+			store.beforeRequest = func(operation, name string) error {
+				if isPausePoint(operation, name) && !hasPaused.Swap(true) {
+					// Another worker repairs the run, and thins its inputs.
+					h.checkNewestState()
+					maintainArchive(t, h.archive, unlimitedAge, testCutInterval)
+				}
+				return nil
+			}
+			h.checkNewestState()
+			require.True(t, hasPaused.Load())
+
+			maintainArchive(t, h.archive, unlimitedAge, testCutInterval)
+			h.requireState(testFanIn + 2)
+			current, err := h.archive.readHorizons(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, horizons{thinned: testFanIn}, current)
+		})
 	}
 }
