@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -27,7 +26,9 @@ func (e *Entry) applyAdoption(adopter string) {
 
 // removeOwner makes e a key that its Owner has released.
 func (e *Entry) removeOwner() {
-	e.Owner, e.Lineage.Author = "", cmp.Or(record.HashName(e.Owner), e.Lineage.Author)
+	if e.Owner != "" {
+		e.Owner, e.Lineage.Author = "", record.HashName(e.Owner)
+	}
 }
 
 // splitTombstones reuses the memory of entries for others.
