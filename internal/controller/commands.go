@@ -47,11 +47,10 @@ func (c *Controller) runCommand(command wire.Command, done rpc.ReplyFunc) {
 			"if its volume is not mounted, mount it and restart the node", c.config.Address, c.founder.GetExpectedClusterID()))
 	case command.Action == wire.ActionStatus && c.member.GetClusterID() == 0:
 		done(wire.NewFailure(wire.StatusUnavailable, "node %s has not joined a cluster; to form one, run ringkv init", c.config.Address))
-	case (command.Action == wire.ActionOpenWriter || command.Action == wire.ActionRetireWriter || command.Action == wire.ActionAdopt) &&
+	case len(command.Writer.Name) > record.MaxWriterNameBytes, (command.Action == wire.ActionOpenWriter || command.Action == wire.ActionRetireWriter || command.Action == wire.ActionAdopt) &&
 		(command.Name == "" || len(command.Name) > record.MaxWriterNameBytes || !utf8.ValidString(command.Name)):
 		done(wire.NewFailure(wire.StatusInvalid, "writer name must be 1 to %d bytes of UTF-8", record.MaxWriterNameBytes))
-	case command.Lease < 0 || command.Action == wire.ActionAdopt && (command.ExpectedEpoch == nil || command.Writer.Name == "" ||
-		len(command.Writer.Name) > record.MaxWriterNameBytes || command.Writer.Name == command.Name):
+	case command.Lease < 0 || command.Action == wire.ActionAdopt && (command.ExpectedEpoch == nil || command.Writer.Name == "" || command.Writer.Name == command.Name):
 		done(wire.NewFailure(wire.StatusInvalid, "a lease must not be negative, and an adoption needs an epoch and two different names"))
 	case command.Action == wire.ActionWatchWriters:
 		c.watchWriters(command, done)
@@ -77,6 +76,19 @@ func (c *Controller) handleForwardedCommand(connection eventloop.Connection, mes
 	default:
 		c.sendRedirect(connection)
 	}
+}
+
+func (c *Controller) handleForwardedWriterCommand(connection eventloop.Connection, message *wire.ForwardedWriterCommand) {
+	current := c.getLeader()
+	if current == nil {
+		c.sendRedirect(connection)
+		return
+	}
+	requestID := message.Command.RequestID
+	current.RunCommand(message.Command, func(reply wire.CommandReply) {
+		reply.RequestID = requestID
+		connection.Send(&wire.ForwardedWriterReply{Reply: reply})
+	})
 }
 
 // watchWriters answers a client's wire.ActionWatchWriters from this node's mirror, which needs the cursors of format version 5.

@@ -1,12 +1,15 @@
 package controller
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -28,4 +31,50 @@ func TestNoLeaseLapsesAtTheStartOfAPartitionFromMostNodes(t *testing.T) {
 	c.world.RunFor(lease * 3 / 4)
 	require.Equal(t, wire.WriterAlive, getState(), "the start of the partition has counted against the lease")
 	require.True(t, c.world.RunUntil(3*lease, func() bool { return getState() == wire.WriterLeaseLapsed }), "the lease does not run again")
+}
+
+func TestConcurrentOpensAndClosesShareEntriesAndGetTheirOwnReplies(t *testing.T) {
+	const nameCount = 1500
+	c := startHealthyCluster(t, 1, 5)
+	leader := c.getLeader()
+	runCommands := func(newCommand func(index int) wire.Command) []wire.CommandReply {
+		replies, replyCount, firstIndex := make([]wire.CommandReply, nameCount), 0, leader.controller.member.GetAppliedIndex()
+		for index := range nameCount {
+			c.startCommand(c.nodes[index%len(c.nodes)], newCommand(index), func(reply wire.CommandReply) { replies[index], replyCount = reply, replyCount+1 })
+		}
+		require.True(t, c.world.RunUntil(time.Second, func() bool { return replyCount == nameCount }))
+		require.Less(t, leader.controller.member.GetAppliedIndex()-firstIndex, uint64(nameCount/10), "entries")
+		return replies
+	}
+	getName := func(index int) string { return fmt.Sprint("zone-", index) }
+	opens := runCommands(func(index int) wire.Command {
+		// Every third open has a condition that fails.
+		return wire.Command{Action: wire.ActionOpenWriter, Name: getName(index), ExpectedEpoch: new(uint64(index % 3 / 2))}
+	})
+	for index, reply := range opens {
+		require.Equal(t, index%3 == 2, reply.Status == wire.StatusFenced, "open %d: %s", index, reply.Message)
+		require.Equal(t, leader.controller.member.GetState().Writers.Get(getName(index)).Epoch, reply.Epoch)
+	}
+	runCommands(func(index int) wire.Command {
+		return wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: getName(index), Epoch: opens[index].Epoch}, IsStopped: true}
+	})
+	c.world.RunFor(time.Second)
+	for _, node := range c.nodes {
+		for name, entry := range node.controller.member.GetState().Writers.All() {
+			require.Equal(t, wire.WriterEvent{Name: name, Epoch: entry.Epoch, State: wire.WriterClosed}, entry.Describe(name))
+		}
+	}
+	oversized := wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: strings.Repeat("x", record.MaxWriterNameBytes+1), Epoch: 1}}
+	require.Equal(t, wire.StatusInvalid, c.sendAttempt(leader, oversized).Status)
+}
+
+func TestRefusedOpensKeepNoLease(t *testing.T) {
+	const lease = time.Second
+	c := startHealthyCluster(t, 1, 3)
+	epoch := c.runCommand(wire.Command{Action: wire.ActionOpenWriter, Name: "zone", Lease: lease}).Epoch
+	for range 5 {
+		require.Equal(t, wire.StatusFenced, c.sendAttempt(c.nodes[0], wire.Command{Action: wire.ActionOpenWriter, Name: "zone", ExpectedEpoch: new(epoch + 7)}).Status)
+		c.world.RunFor(lease / 4)
+	}
+	require.Equal(t, wire.WriterLeaseLapsed, c.getLeader().controller.member.GetState().Writers.Get("zone").State)
 }

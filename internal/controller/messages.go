@@ -16,7 +16,7 @@ func (c *Controller) AddRoutes(router *eventloop.Router) {
 	router.AddRouteForAll(c.handleMessage, new(wire.Heartbeat), new(wire.NodeUsage), new(wire.DiskWaits), new(wire.RaftEnvelope),
 		new(wire.ExtendedRaftEnvelope), new(wire.Inspect), new(wire.Locate),
 		new(wire.ForwardedCommand), new(wire.Command), new(wire.OpenWriter), new(wire.FenceBatchReply), new(wire.RenewLeases),
-		new(wire.ForwardedRenewals), new(wire.RenewalPoll))
+		new(wire.ForwardedRenewals), new(wire.RenewalPoll), new(wire.ForwardedWriterCommand))
 }
 
 // handleMessage handles a message on an accepted connection.
@@ -71,6 +71,8 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 		c.handleInspect(connection, message)
 	case *wire.ForwardedCommand:
 		c.handleForwardedCommand(connection, message)
+	case *wire.ForwardedWriterCommand:
+		c.handleForwardedWriterCommand(connection, message)
 	case *wire.Command:
 		c.runCommand(*message, func(reply wire.CommandReply) {
 			reply.RequestID = message.RequestID

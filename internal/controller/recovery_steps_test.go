@@ -89,13 +89,15 @@ func TestSealedReplicasCommitNothing(t *testing.T) {
 	}
 }
 
-// The former leader has logged many opens alone. The other two have then committed a retirement in a later term.
+// The former leader has logged many opens and queries alone. The other two have then committed a retirement in a later term.
 func TestRecoveryPrefersALaterTermToALongerLog(t *testing.T) {
 	c := startClusterWithZone(t, 3)
 	former, followers := c.getLeader(), c.listFollowers()
 	c.world.Partition([]string{former.address}, listAddresses(followers))
 	for range 50 {
+		// Opens share entries, while each list has its own.
 		c.startCommand(former, wire.Command{Action: wire.ActionOpenWriter, Name: "zone"}, func(wire.CommandReply) {})
+		c.startCommand(former, wire.Command{Action: wire.ActionListAdoptions}, func(wire.CommandReply) {})
 	}
 	c.world.RunFor(5 * time.Second)
 	c.requireDone(followers[0], zoneCommands["retirement"])

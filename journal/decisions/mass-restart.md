@@ -46,8 +46,34 @@ Both changes, on 60 storage and 42 load machines, with 2,500 clients, 25,000 nam
 
 I had expected more, from a first local run that went from 20.5 to 7.4 s. There the clients' process was the limit, and on separate machines the leader is.
 
+## The leader's work for a name
+
+The leader was saturated for 6 s of that restart, which is about 240 µs for each name. A name takes a close, a refused open that learns its epoch, an open and a confirmation, and a leased one a second close that waits for its fence.
+Each was a JSON command, and all but one a Raft entry, whose proposal and application also visited every member. Its profile was flat, so these changed together, in format 6:
+
+- The opens, confirmations and closes that arrive during a commit share the next entry, in a binary encoding. A full batch of 512 does not wait, up to 8 at once.
+- A node forwards those commands in a binary encoding.
+- The recent opens have an index. Each open used to search all 4,096 three times.
+- The leader lists the pending fences once for all nodes with the same progress, sends 2,048 in a batch, and confirms a backlog without a pause.
+- A repeated close adds no entry, and the second close of a leased name follows the answer to the first.
+- The table of names has a hash map beside its tree.
+
+With 9 nodes and 2,000 clients on 16 CPUs of a busy machine, 50,000 names have leases of 2 s. All are closed at once, and each client then opens its 25 in turn. Both builds have the [batched renewals](lease-renewals.md). Two alternating runs of each:
+
+| | before | after |
+|---|---|---|
+| The first opens, s | 14.7, 12.4 | 8.2, 7.5 |
+| The leader process's CPU for each, µs | 224, 203 | 88, 98 |
+| The closes and opens, s | 42.2, 42.2 | 13.7, 13.4 |
+| The leader process's CPU for each, µs | 414, 415 | 187, 172 |
+| Elections | 2, 2 | 0, 0 |
+| Leases that lapsed | 130, 301 | 0, 0 |
+
+The first four changes alone gave 86 and 203 µs in one run. The last two did not measurably lower the time of 100,000 names: 27.7 s before the hash map and the refusal of a close that is already queued, and 29.1 s with them.
+
 ## What stands in the way
 
-The controller's leader is saturated for 6 s of such a restart, which is about 240 µs for each name, and 130 µs for a first open. **By extrapolation,** 100,000 names need 24 s, against a goal of 10.
-A name takes a close, a refused open that learns its epoch, an open and a confirmation, each a command of its own, and three of them a Raft entry.
-The leader's profile on one machine is flat: decoding JSON 19%, applying entries 14%, snapshots 10% off the loop, the search of recent opens 6%. So the next step is one command and one entry for many names, which a relay could collect.
+100,000 names took 12 s to open there, and 29 to 31 s to close and open, against a goal of 10. The leader's loop is still the limit, with a flat profile of cache misses: applying entries 35%, commands 13%, system calls 14%, decoding 10% and renewals 6%.
+
+Each open also sends its own fence to every node, which is 24 million requests at the target. With 32 nodes and direct clients, that was the limit, and the leader was 39% busy. The reply is how an open learns that its outbox is empty.
+Concurrent opens could share those messages. To omit them for a closed name, the controller would have to record that its outbox was empty. Neither is built.

@@ -18,10 +18,13 @@ type withdrawal struct {
 	name     string
 	hasEpoch bool
 	cancel   func(cause error)
+	// onEnd, unless nil, follows its answer or its abandonment.
+	onEnd func()
 }
 
 // WithdrawOpen sends command until it is answered. Past its limit, it abandons the oldest withdrawal of the same kind.
-func (c *Client) WithdrawOpen(command wire.Command) {
+// done follows either.
+func (c *Client) WithdrawOpen(command wire.Command, done func()) {
 	added, limit := &withdrawal{name: command.Writer.Name, hasEpoch: command.Writer.Epoch != 0}, maxUnreportedOpens
 	if added.hasEpoch {
 		limit = maxUnreportedCloses
@@ -38,7 +41,27 @@ func (c *Client) WithdrawOpen(command wire.Command) {
 	c.withdrawals = append(c.withdrawals, added)
 	added.cancel = c.RunCommand(command, HedgeDelay, func(*wire.CommandReply, error) {
 		c.withdrawals = slices.DeleteFunc(c.withdrawals, func(other *withdrawal) bool { return other == added })
+		if done(); added.onEnd != nil {
+			added.onEnd()
+		}
 	})
+}
+
+// RunCommandAfterWithdrawal is RunCommand, but first waits for an unanswered WithdrawOpen of the name of command.Writer.
+func (c *Client) RunCommandAfterWithdrawal(command wire.Command, done func(*wire.CommandReply, error)) (cancel func(cause error)) {
+	index := slices.IndexFunc(c.withdrawals, func(pending *withdrawal) bool { return pending.name == command.Writer.Name && pending.onEnd == nil })
+	if index < 0 {
+		return c.RunCommand(command, HedgeDelay, done)
+	}
+	pending := c.withdrawals[index]
+	cancelStep := func(cause error) {
+		if pending.onEnd != nil {
+			pending.onEnd = nil
+			done(nil, cause)
+		}
+	}
+	pending.onEnd = func() { cancelStep = c.RunCommand(command, HedgeDelay, done) }
+	return func(cause error) { cancelStep(cause) }
 }
 
 // IsWithdrawing reports whether a WithdrawOpen of name is unanswered.

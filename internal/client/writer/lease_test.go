@@ -12,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // interceptRenewals passes each renewal to handle, and sends the reply that it returns, if any.
@@ -120,4 +121,50 @@ func TestEachWriterRenewsByItselfBesideNodesOfRelease5(t *testing.T) {
 	}
 	c.world.RunFor(2 * time.Second)
 	require.Equal(t, map[string]int{"zone-1": 4, "zone-2": 4}, renewalCounts)
+}
+
+func TestRenewalsLastUntilTheCloseIsAnswered(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	zone := c.openWriter("zone", writer.Options{Lease: 2 * time.Second})
+	renewalCount, answersClose := 0, false
+	c.interceptRenewals(func(*scriptedNode, *wire.RenewLeases) *wire.RenewLeasesReply {
+		renewalCount++
+		return &wire.RenewLeasesReply{}
+	})
+	interceptRenewal := c.intercept
+	c.intercept = func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+		command, isCommand := message.(*wire.Command)
+		if isCommand && answersClose {
+			connection.Send(&wire.CommandReply{RequestID: command.RequestID, IsDone: true})
+		}
+		return isCommand || interceptRenewal(node, connection, message)
+	}
+	zone.Close()
+	c.world.RunFor(2 * time.Second)
+	require.Equal(t, 4, renewalCount)
+	answersClose = true
+	c.runUntil(func() bool { return !c.control.IsWithdrawing("zone") })
+	c.world.RunFor(time.Millisecond)
+	renewalCount = 0
+	c.world.RunFor(2 * time.Second)
+	require.Zero(t, renewalCount)
+}
+
+func TestOpensOfAClientShareTheirFences(t *testing.T) {
+	const writerCount = 10
+	c, fenceCount, openedCount := newScriptedCluster(t, writer.Config{}), 0, 0
+	c.intercept = func(_ *scriptedNode, _ eventloop.Connection, message wire.Message) bool {
+		if eventloop.IsType[*wire.Fence](message) {
+			fenceCount++
+		}
+		return false
+	}
+	for index := range writerCount {
+		c.dispatcher.OpenWriter(fmt.Sprint("zone-", index), writer.Options{}, func(_ *writer.Writer, err error) {
+			require.NoError(t, err)
+			openedCount++
+		})
+	}
+	c.runUntil(func() bool { return openedCount == writerCount })
+	knownissue.Expect(t, "fence messages", func(t require.TestingT) { require.Less(t, fenceCount, writerCount*len(c.nodes), "fence messages") })
 }

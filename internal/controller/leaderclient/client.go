@@ -239,6 +239,8 @@ func (c *Client) handleMessage(message wire.Message) {
 	case *wire.RenewalPoll:
 		c.renewals.sendBatch()
 		c.link.connection.Send(message)
+	case *wire.ForwardedWriterReply:
+		c.commands.finishCommand(message.Reply.RequestID, message.Reply)
 	case *wire.ForwardedReply:
 		c.commands.finishCommand(message.Reply.RequestID, message.Reply)
 	}

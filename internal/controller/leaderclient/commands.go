@@ -65,8 +65,14 @@ func (q *commandQueue) forwardCommand(command wire.Command, done rpc.ReplyFunc) 
 }
 
 func (q *commandQueue) sendCommand(id uint64) {
-	if q.client.GetLeaderAddress() != "" {
-		q.client.link.connection.Send(q.pending[id].message)
+	if q.client.GetLeaderAddress() == "" {
+		return
+	}
+	connection, message := q.client.link.connection, q.pending[id].message
+	if message.Command.Action.IsWriterLifecycle() && connection.GetFormatVersion() >= wire.FormatVersion6 {
+		connection.Send(&wire.ForwardedWriterCommand{Command: message.Command})
+	} else {
+		connection.Send(message)
 	}
 }
 

@@ -22,13 +22,31 @@ func (r *Registry) closeWriter(command wire.Command, done replyFunc) {
 	case command.IsStopped:
 		change.EndCause = endByStop
 	}
-	r.Leader.ProposeChange(change, func(reply wire.CommandReply) {
-		if command.IsUnused || command.IsStopped && command.Lease == 0 {
-			done(reply)
-		} else {
-			r.fences.waitForFence(command.Writer.Name, func() { done(reply) })
+	writer, finish := Identity(command.Writer), done
+	if !command.IsUnused && (!command.IsStopped || command.Lease != 0) {
+		finish = func(reply wire.CommandReply) {
+			if reply.Status == wire.StatusOK {
+				r.fences.waitForFence(writer.Name, func() { done(wire.CommandReply{IsDone: true}) })
+			} else {
+				done(reply)
+			}
 		}
-	})
+	}
+	switch {
+	case change.Writer != nil || change.EndCause == endByLapse:
+		r.changes.proposeChange(change, finish)
+	case r.hasLoadedNames && r.Table.HasEnded(writer):
+		// An end is final, so a repeated close needs no commit. Only a lapse can still change a recovered name.
+		finish(wire.CommandReply{IsDone: true})
+	case r.closingWriters[writer]:
+		done(wire.CommandReply{Status: wire.StatusOverloaded, Message: "an earlier close of the epoch awaits its commit"})
+	default:
+		r.closingWriters[writer] = true
+		r.changes.proposeChange(change, func(reply wire.CommandReply) {
+			delete(r.closingWriters, writer)
+			finish(reply)
+		})
+	}
 }
 
 // applyWithdrawal ends the epoch of the open of change, or keeps that open from being applied.

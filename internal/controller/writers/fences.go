@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// maxWritersPerEntry keeps an entry, and a wire.FenceBatch, under the size of a Raft message.
+	// maxWritersPerEntry keeps an entry under the size of a Raft message.
 	maxWritersPerEntry = 512
+	// maxFencesPerBatch bounds the time for which a wire.FenceBatch occupies a node's loop.
+	maxFencesPerBatch = 2048
 	// maxFenceWaiters limits the closes of one name whose replies wait for its fence.
 	maxFenceWaiters = 8
 )
@@ -112,27 +114,34 @@ func (t *fenceTracker) scheduleStep() {
 	}
 }
 
-// listFences returns up to maxWritersPerEntry of the fences after sequence first, up to last, and the sequence that they cover.
-func (t *fenceTracker) listFences(first, last uint64) (fences []record.Writer, covered uint64) {
+// listFences returns up to maxCount of the fences after sequence first, up to last, and the sequence that they cover.
+func (t *fenceTracker) listFences(first, last uint64, maxCount int) (fences []record.Writer, covered uint64) {
 	t.pending.Ascend(first+1, func(sequence uint64, pending *pendingFence) bool {
 		if sequence <= last {
 			fences, covered = append(fences, pending.fence), sequence
 		}
-		return sequence < last && len(fences) < maxWritersPerEntry
+		return sequence < last && len(fences) < maxCount
 	})
 	return fences, covered
 }
 
-// sendFences keeps one batch outstanding in each session.
+// sendFences keeps one batch outstanding in each session. Sessions with the same progress share a batch.
 func (t *fenceTracker) sendFences() {
+	batches := map[uint64]*wire.FenceBatch{}
 	for _, node := range t.registry.Leader.GetRing().Nodes {
 		connection, progress, _ := t.registry.Leader.FindSession(node.ID)
 		if connection == nil || progress.storedSequence < progress.sentSequence {
 			continue
 		}
-		if fences, covered := t.listFences(progress.sentSequence, t.lastSequence); len(fences) > 0 {
-			progress.sentSequence = covered
-			connection.Send(&wire.FenceBatch{Sequence: covered, Fences: fences})
+		batch := batches[progress.sentSequence]
+		if batch == nil {
+			batch = &wire.FenceBatch{}
+			batch.Fences, batch.Sequence = t.listFences(progress.sentSequence, t.lastSequence, maxFencesPerBatch)
+			batches[progress.sentSequence] = batch
+		}
+		if len(batch.Fences) > 0 {
+			progress.sentSequence = batch.Sequence
+			connection.Send(batch)
 		}
 	}
 }
@@ -168,7 +177,7 @@ func (t *fenceTracker) confirmFences() {
 		}
 	}
 	var confirmed []Identity
-	fences, _ := t.listFences(0, stored)
+	fences, _ := t.listFences(0, stored, maxWritersPerEntry)
 	for _, fence := range fences {
 		confirmed = append(confirmed, Identity(fence))
 	}
@@ -176,6 +185,9 @@ func (t *fenceTracker) confirmFences() {
 		t.registry.Leader.ProposeChange(Change{ConfirmedFences: confirmed}, func(reply wire.CommandReply) {
 			// After a failure, the next tick tries again.
 			if t.isProposing = false; reply.Status == wire.StatusOK {
+				if len(confirmed) == maxWritersPerEntry {
+					t.confirmFences()
+				}
 				t.scheduleStep()
 			}
 		})

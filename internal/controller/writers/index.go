@@ -18,6 +18,8 @@ type writerIndex struct {
 	retiredNames   btree.Set[string]
 	// open has the epochs of the open and retired names.
 	open *btree.BTreeG[record.Writer]
+	// recentOpenCounts counts the elements of Table.RecentOpens with each OpenID.
+	recentOpenCounts map[uint64]int
 }
 
 type evictionKey struct {
@@ -64,6 +66,10 @@ func (t *Table) getWriterIndex() *writerIndex {
 		return t.writerIndex
 	}
 	t.writerIndex = &writerIndex{evictable: btree.NewBTreeGOptions(evictionKey.isBefore, btree.Options{NoLocks: true}), open: record.NewWritersByEpoch()}
+	t.writerIndex.recentOpenCounts = map[uint64]int{}
+	for _, open := range t.RecentOpens {
+		t.writerIndex.recentOpenCounts[open.OpenID]++
+	}
 	for name, current := range t.Writers.All() {
 		if current.ChangeNumber == 0 {
 			t.WriterChangeCount++

@@ -75,7 +75,8 @@ func (t *leaseTable) continueRound(round *lapseRound) {
 	r.Loop.After(r.Loop.Now()-round.startedAt, func() {
 		if lapsed := t.listLapsedWriters(round.leaseTime); t.round == round && len(lapsed) > 0 && !r.isStopped {
 			r.Logger.Info("writer leases have lapsed", "count", len(lapsed), "first_name", lapsed[0].Name)
-			r.Leader.ProposeChange(Change{EndedWriters: lapsed}, func(wire.CommandReply) { t.endRound(round) })
+			// It follows the queued closes, whose names must not lapse.
+			r.changes.proposeChange(Change{EndedWriters: lapsed}, func(wire.CommandReply) { t.endRound(round) })
 		} else {
 			t.endRound(round)
 		}

@@ -83,17 +83,16 @@ func (r *Registry) renewEpoch(writer Identity) wire.Status {
 }
 
 // renewLease runs wire.ActionRenewLease. Only a confirmation needs a commit: a deposed leader knows less, and so reports an end only if there was one.
-func (r *Registry) renewLease(command wire.Command, done replyFunc) {
-	writer := Identity(command.Writer)
+func (r *Registry) renewLease(writer Identity, isConfirmation bool, done replyFunc) {
 	switch status, current := r.renewEpoch(writer), r.Table.Writers.Get(writer.Name); {
 	case status == wire.StatusFenced:
 		done(wire.NewFailure(wire.StatusFenced, "epoch %d of writer name %q has ended", writer.Epoch, writer.Name))
 	case status != wire.StatusOK:
 		done(wire.NewFailure(wire.StatusUnavailable, "the controller leader does not know epoch %d of writer name %q", writer.Epoch, writer.Name))
-	case command.IsConfirmation && current.IsUnconfirmed:
-		r.Leader.ProposeChange(Change{ConfirmedOpen: &writer}, func(reply wire.CommandReply) {
+	case isConfirmation && current.IsUnconfirmed:
+		r.changes.proposeChange(Change{ConfirmedOpen: &writer}, func(reply wire.CommandReply) {
 			if reply.Status == wire.StatusOK {
-				r.renewLease(command, done)
+				r.renewLease(writer, true, done)
 			} else {
 				done(reply)
 			}

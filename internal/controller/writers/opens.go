@@ -60,19 +60,27 @@ func (r *Registry) openWriter(command wire.Command, done replyFunc) {
 		done(reply)
 		return
 	}
-	r.Leader.ProposeChange(Change{Writer: change}, done)
+	r.changes.proposeChange(Change{Writer: change}, done)
 }
 
 // findRecentOpen returns the epoch that openID received, or zero.
 func (t *Table) findRecentOpen(openID uint64) uint64 {
-	if index := slices.IndexFunc(t.RecentOpens, func(open RecentOpen) bool { return open.OpenID == openID }); index >= 0 {
-		return t.RecentOpens[index].Epoch
+	if t.getWriterIndex().recentOpenCounts[openID] == 0 {
+		return 0
 	}
-	return 0
+	return t.RecentOpens[slices.IndexFunc(t.RecentOpens, func(open RecentOpen) bool { return open.OpenID == openID })].Epoch
 }
 
 func (t *Table) addRecentOpen(open RecentOpen) {
-	t.RecentOpens = append(t.RecentOpens[max(0, len(t.RecentOpens)+1-MaxRecentOpens):], open)
+	counts := t.getWriterIndex().recentOpenCounts
+	for ; len(t.RecentOpens) >= MaxRecentOpens; t.RecentOpens = t.RecentOpens[1:] {
+		oldest := t.RecentOpens[0].OpenID
+		if counts[oldest]--; counts[oldest] == 0 {
+			delete(counts, oldest)
+		}
+	}
+	t.RecentOpens = append(t.RecentOpens, open)
+	counts[open.OpenID]++
 }
 
 // findResumableEpoch returns the epoch after which nobody but a tool has opened or adopted the name of change, or zero.

@@ -60,10 +60,13 @@ type Config struct {
 // Registry runs the commands on writer names in one leader's term, times their leases, and spreads their fences.
 type Registry struct {
 	Config
+	changes   *changeQueue
 	leases    *leaseTable
 	watches   *writerWatches
 	fences    *fenceTracker
 	startedAt time.Duration
+	// closingWriters have a close that is not applied yet. Its hedges must not lengthen the queue that has made it late.
+	closingWriters map[Identity]bool
 	// hasAllFences means that Host has every confirmed fence.
 	hasAllFences bool
 	// hasLoadedNames means that loadNames has ended.
@@ -75,8 +78,9 @@ type replyFunc = func(wire.CommandReply)
 
 // NewRegistry starts a Registry for a new leader.
 func NewRegistry(config Config) *Registry {
-	r := &Registry{Config: config, startedAt: config.Loop.Now()}
+	r := &Registry{Config: config, startedAt: config.Loop.Now(), closingWriters: map[Identity]bool{}}
 	r.leases, r.watches, r.fences = newLeaseTable(r), newWriterWatches(r), &fenceTracker{registry: r, sequences: map[string]uint64{}}
+	r.changes = &changeQueue{registry: r}
 	(&adoptionSweep{registry: r}).scheduleQuery()
 	r.LoadNames()
 	return r
@@ -91,7 +95,7 @@ func (r *Registry) RunCommand(command wire.Command, done func(wire.CommandReply)
 	case wire.ActionOpenWriter, wire.ActionRetireWriter:
 		r.openWriter(command, done)
 	case wire.ActionRenewLease:
-		r.renewLease(command, done)
+		r.renewLease(Identity(command.Writer), command.IsConfirmation, done)
 	case wire.ActionCloseWriter:
 		r.closeWriter(command, done)
 	case wire.ActionCheckFences:
@@ -123,6 +127,7 @@ func (r *Registry) RunCommand(command wire.Command, done func(wire.CommandReply)
 
 // HandleChange follows a change that the Table has applied without a refusal.
 func (r *Registry) HandleChange(change *Change) {
+	r.changes.lastApplied = change.Batch
 	names := change.ListNames()
 	for _, name := range names {
 		r.leases.handleChange(name)

@@ -51,10 +51,16 @@ type Change struct {
 	UnusedAdoptions []Identity     `json:"UnusedAdoptions,omitempty"`
 	Standby         *StandbyChange `json:"Standby,omitempty"`
 	Skip            *SkipChange    `json:"Skip,omitempty"`
+	Batch           *ChangeBatch   `json:"Batch,omitempty"`
 }
 
-// ListNames returns the names whose entries c may alter.
-func (c *Change) ListNames() (names []string) {
+// ListNames returns the names whose entries c, which is applied, may have altered.
+func (c *Change) ListNames() []string { return c.appendNames(nil) }
+
+func (c *Change) appendNames(names []string) []string {
+	if c.Batch != nil {
+		names = c.Batch.appendNames(names)
+	}
 	if c.Writer != nil {
 		names = append(names, c.Writer.Name)
 	}
@@ -98,6 +104,9 @@ func (t *Table) Clone() Table {
 
 // ApplyChange returns the result for the proposer.
 func (t *Table) ApplyChange(change *Change) wire.CommandReply {
+	if change.Batch != nil {
+		t.applyBatch(change.Batch)
+	}
 	for _, writer := range change.EndedWriters {
 		if t.formatVersion >= wire.FormatVersion3 {
 			t.applyEpochEnd(writer, change.EndCause)

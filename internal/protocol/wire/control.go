@@ -30,9 +30,7 @@ func (m *OpenWriter) Transcode(c *Codec) {
 	Integer(c, &m.ExpectedEpoch)
 	c.Flags(&m.IsConditional)
 	Integer(c, &m.Lease)
-	Integer(c, &m.Guard.SeenEpoch)
-	Integer(c, &m.Guard.RetryID)
-	c.Flags(&m.Guard.IsTool, &m.Guard.CanConfirm)
+	TranscodeOpenGuard(c, &m.Guard)
 }
 
 // GetCommand returns the equivalent Command.

@@ -138,6 +138,8 @@ func (*ExtendedRaftEnvelope) Kind() Kind   { return 148 }
 func (*DiskWaits) Kind() Kind              { return 149 }
 func (*ForwardedRenewals) Kind() Kind      { return 150 }
 func (*RenewalPoll) Kind() Kind            { return 151 }
+func (*ForwardedWriterCommand) Kind() Kind { return 152 }
+func (*ForwardedWriterReply) Kind() Kind   { return 153 }
 func (*OpenChannel) Kind() Kind            { return 160 }
 func (*CloseChannel) Kind() Kind           { return 161 }
 func (*Forwarded) Kind() Kind              { return 162 }
@@ -254,6 +256,8 @@ var constructors = [256]func() Message{
 	149: newMessage[DiskWaits],
 	150: newMessage[ForwardedRenewals],
 	151: newMessage[RenewalPoll],
+	152: newMessage[ForwardedWriterCommand],
+	153: newMessage[ForwardedWriterReply],
 	160: newMessage[OpenChannel],
 	161: newMessage[CloseChannel],
 	162: newMessage[Forwarded],

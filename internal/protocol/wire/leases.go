@@ -21,12 +21,12 @@ type RenewLeases struct {
 // Transcode implements Message.
 func (m *RenewLeases) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
-	List(c, &m.Writers, transcodeRenewedWriter)
+	List(c, &m.Writers, TranscodeUncachedWriter)
 	Integer(c, &m.MaxDelay)
 }
 
-// transcodeRenewedWriter has the encoding of Codec.Writer, without its cache of names, which suits only a few.
-func transcodeRenewedWriter(c *Codec, writer *record.Writer) {
+// TranscodeUncachedWriter has the encoding of Codec.Writer, without its cache of names, which suits only a few.
+func TranscodeUncachedWriter(c *Codec, writer *record.Writer) {
 	Integer(c, &writer.Epoch)
 	c.String(&writer.Name)
 }
@@ -46,8 +46,8 @@ type RenewLeasesReply struct {
 func (m *RenewLeasesReply) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
 	Integer(c, &m.Status)
-	List(c, &m.EndedWriters, transcodeRenewedWriter)
-	List(c, &m.UnknownWriters, transcodeRenewedWriter)
+	List(c, &m.EndedWriters, TranscodeUncachedWriter)
+	List(c, &m.UnknownWriters, TranscodeUncachedWriter)
 }
 
 // RenewalPoll asks a node, in its session with the controller leader, to send the renewals that it holds, and then

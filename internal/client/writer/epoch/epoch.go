@@ -91,7 +91,7 @@ type Epoch struct {
 	registry *Registry
 	identity record.Writer
 	options  Options
-	// stopRenewals is nil before startRenewals.
+	// stopRenewals does nothing before startRenewals.
 	stopRenewals func()
 	// isRegistered is set while the Epoch is in Registry.epochs.
 	isRegistered bool
@@ -106,11 +106,13 @@ type Epoch struct {
 
 // NewNameless returns the Epoch of record.NamelessWriter, which needs no open, no check and no Close.
 func (r *Registry) NewNameless() *Epoch {
-	return &Epoch{registry: r, identity: record.NamelessWriter, stopped: make(chan struct{})}
+	return &Epoch{registry: r, identity: record.NamelessWriter, stopped: make(chan struct{}), stopRenewals: func() {}}
 }
 
 func (r *Registry) addEpoch(identity record.Writer, options Options) *Epoch {
-	added := &Epoch{registry: r, identity: identity, options: options, isRegistered: true, emptyOutboxCounts: map[uint64]uint8{}, stopped: make(chan struct{})}
+	added := &Epoch{
+		registry: r, identity: identity, options: options, isRegistered: true, emptyOutboxCounts: map[uint64]uint8{}, stopped: make(chan struct{}), stopRenewals: func() {},
+	}
 	r.epochs = append(r.epochs, added)
 	r.scheduleEpochChecks()
 	return added
@@ -125,9 +127,12 @@ func (e *Epoch) Close(failOperations func()) {
 	index := slices.Index(r.epochs, e)
 	invariant.Check(index >= 0, "the registered epoch %v is not in its registry", e.identity)
 	r.epochs, e.isRegistered = slices.Delete(r.epochs, index, index+1), false
+	// The renewals go on until the controller has the close, so that a late one does not make the name lapse.
+	stopRenewals := e.stopRenewals
+	e.stopRenewals = func() {}
 	e.Stop(fmt.Errorf("writer %q is %w", e.identity.Name, session.ErrClosed))
 	r.control.CancelCommands(e, e.stopCause)
-	r.control.WithdrawOpen(e.newCloseCommand())
+	r.control.WithdrawOpen(e.newCloseCommand(), stopRenewals)
 	failOperations()
 	for _, node := range r.session.GetRing().Nodes {
 		r.session.SendAfterEarlier(node.ID, &wire.CloseWriter{Writer: e.identity})
@@ -174,9 +179,7 @@ func (e *Epoch) Stop(cause error) {
 	if e.stopCause == nil {
 		e.stopCause = cause
 		close(e.stopped)
-		if e.stopRenewals != nil {
-			e.stopRenewals()
-		}
+		e.stopRenewals()
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 	maxRenewalIntervalMultiple = 3
 )
 
-// startRenewals keeps the lease until the writer is closed or fenced. Without a lease, it shows the controller that the process runs.
+// startRenewals keeps the lease until the writer is fenced, or its close is answered. Without a lease, it shows the controller that the process runs.
 func (e *Epoch) startRenewals() {
 	r := e.registry
 	interval := e.options.Lease / renewalsPerLease
@@ -66,11 +66,11 @@ func (e *Epoch) newCloseCommand() wire.Command {
 	}
 }
 
-// ConfirmClose repeats the report of Close, until every range has fenced the writer.
+// ConfirmClose repeats the report of Close, until every range has fenced the writer. It follows the answer to that report, and so needs no commit.
 func (e *Epoch) ConfirmClose(done func(error)) (cancel func(cause error)) {
 	command := e.newCloseCommand()
 	command.Lease = e.options.Lease
-	return e.registry.control.RunCommand(command, control.HedgeDelay, func(_ *wire.CommandReply, err error) { done(err) })
+	return e.registry.control.RunCommandAfterWithdrawal(command, func(_ *wire.CommandReply, err error) { done(err) })
 }
 
 // RunCommand sends command to the controller, and also fails when e closes. If e is stopped, it sends nothing, and calls done before it returns.

@@ -55,6 +55,8 @@ type opening struct {
 	fenceStates       map[ring.NodeID]fenceState
 	// outstandingCount is the number of nodes in fenceOutstanding.
 	outstandingCount int
+	// awaitedNode is the last that awaitsReachableNode has found. It spares most replies a search of all nodes.
+	awaitedNode ring.NodeID
 	// arePredecessorsStopped is the controller's answer, for which the next query starts at nextQueryAt.
 	arePredecessorsStopped bool
 	nextQueryAt            time.Duration
@@ -136,7 +138,7 @@ func (o *opening) cancel(cause error) {
 		o.epoch.Close(func() {})
 		o.request.OpenID = r.drawID()
 	} else if o.isSent {
-		r.control.WithdrawOpen(wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: o.request.Name}, OpenID: o.request.OpenID, IsUnused: true})
+		r.control.WithdrawOpen(wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: o.request.Name}, OpenID: o.request.OpenID, IsUnused: true}, func() {})
 		o.request.OpenID = r.drawID()
 	} else if r.isUpgradeUnfinished() {
 		cause = fmt.Errorf("a client of this release writes only once every node runs it, and ringkv status names those that do not: %w", cause)
@@ -216,7 +218,7 @@ func (o *opening) handleEpoch(message wire.Message, sentAt time.Duration) {
 		}
 		o.fenceDeadline = r.loop.Now() + r.fenceTimeout
 		o.nextQueryAt = o.fenceDeadline
-		o.fenceStates = map[ring.NodeID]fenceState{}
+		o.fenceStates = make(map[ring.NodeID]fenceState, len(r.session.GetRing().Nodes))
 		o.sendFences()
 	case wire.StatusPreempted:
 		// A name that the controller has evicted has no live process.
@@ -332,9 +334,20 @@ func (o *opening) awaitsReachableNode() bool {
 	if o.outstandingCount == 0 {
 		return false
 	}
-	return slices.ContainsFunc(o.registry.session.GetRing().Nodes, func(node ring.Node) bool {
-		return o.fenceStates[node.ID] == fenceOutstanding && !o.registry.session.IsSuspected(node.ID)
-	})
+	isAwaited := func(id ring.NodeID) bool {
+		return o.fenceStates[id] == fenceOutstanding && !o.registry.session.IsSuspected(id)
+	}
+	if isAwaited(o.awaitedNode) {
+		return true
+	}
+	// The last fence to be sent tends to be the last one answered.
+	for _, node := range slices.Backward(o.registry.session.GetRing().Nodes) {
+		if isAwaited(node.ID) {
+			o.awaitedNode = node.ID
+			return true
+		}
+	}
+	return false
 }
 
 func (o *opening) hasFencedQuorum(voters []ring.NodeID) bool {
