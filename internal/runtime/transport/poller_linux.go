@@ -268,21 +268,21 @@ func (s *epollSocket) handleEvent(events uint32) {
 	}
 	// A node finishes the writes that are under way before it takes new ones. If it read a neighbor no faster
 	// than each client, a saturated node would queue proposals, votes and pulls in that socket.
-	c, startBytes := s.connection, s.connection.progress.ReceivedBytes
+	c, startBytes, startTime := s.connection, s.connection.progress.ReceivedBytes, readClockUpperBound()
 	fragmentLimit := c.bulk.getReceivedBytes() + uint64(s.poller.loop.getBulkChunkCount()*readBufferBytes/2)
 	isFull := s.receiveBytes(c.getReadLimit())
-	for isFull && !c.isClosed && !s.isReadingStopped && c.bulk.getReceivedBytes() < fragmentLimit && c.progress.ReceivedBytes-startBytes < s.getBatchBytes() {
+	for isFull && !c.isClosed && c.bulk.getReceivedBytes() < fragmentLimit && s.canReadMore(c.progress.ReceivedBytes-startBytes, startTime) {
 		isFull = s.receiveBytes(c.getReadLimit())
 	}
 	s.poller.hasBacklog = s.poller.hasBacklog || isFull
 }
 
-// getBatchBytes returns the number of bytes after which a batch stops reading the socket.
-func (s *epollSocket) getBatchBytes() uint64 {
-	if s.poller.loop.meter.isEnabled && !s.connection.isClient {
-		return maxNeighborReadCount * readBufferBytes
+// canReadMore reports whether the running batch may read the socket again, after readBytes since startTime.
+func (s *epollSocket) canReadMore(readBytes uint64, startTime time.Duration) bool {
+	if s.connection.isClient {
+		return !s.isReadingStopped && readBytes < readBufferBytes && readClockUpperBound()-startTime < maxClientReadTime
 	}
-	return readBufferBytes
+	return s.poller.loop.meter.isEnabled && readBytes < maxNeighborReadCount*readBufferBytes
 }
 
 // receiveBytes reads once, and reports whether that returned maxBytes.

@@ -12,6 +12,8 @@ import (
 const (
 	// maxUnreservedBytes is the largest message that needs no reservation, and the size of a read while a connection waits.
 	maxUnreservedBytes = 8 << 10
+	// clientReadBytes is the size of any other read outside a reserved message. A relay's requests in it take about maxClientReadTime.
+	clientReadBytes = 32 << 10
 	// reservableDivisor is the inverse of the share of Config.MaxBufferedBytes that may be reserved.
 	reservableDivisor = 2
 	// reservationCheckInterval is the period of checkReservations while a connection waits.
@@ -43,14 +45,17 @@ type reservationQueue struct {
 
 // getReadLimit returns how many bytes of c may be read next. It keeps small what a connection has in memory when it starts to wait.
 func (c *Connection) getReadLimit() int {
-	switch r, queue := &c.reservation, &c.network.reservations; {
-	case !c.isClient || queue.waiting.Len() == 0:
+	if !c.isClient {
 		return readBufferBytes
-	case r.isGranted():
-		return min(max(c.getFrameSize(r.parser, r.parser.partialFrame)-len(r.parser.partialFrame), maxUnreservedBytes), readBufferBytes)
-	default:
-		return maxUnreservedBytes
 	}
+	limit := clientReadBytes
+	if c.network.reservations.waiting.Len() > 0 {
+		limit = maxUnreservedBytes
+	}
+	if r := &c.reservation; r.isGranted() {
+		limit = max(limit, c.getFrameSize(r.parser, r.parser.partialFrame)-len(r.parser.partialFrame))
+	}
+	return min(limit, readBufferBytes)
 }
 
 // reserveMemory follows a read. If that has ended inside a large message, it reserves the message's buffer, or stops reading.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"testing"
@@ -48,6 +49,29 @@ func TestBatchEndsAfterItsTimeForClients(t *testing.T) {
 			require.Equal(t, 1, receiveValue(t, batchSizes), "clients in a batch after a %T", greeting)
 		}
 	}
+}
+
+func TestBatchReadsOnlyPartOfARelaysBacklog(t *testing.T) {
+	const messageCount, messageBytes = 12, 4 << 10
+	network, server := NewNetwork(NewLoop(), Config{}), newRecordingHandler()
+	defer network.loop.Close()
+	stream := dialRaw(t, startListener(t, network, server))
+	_, err := stream.Write(append(encodePreamble(modePlaintext), encodeFrames(&wire.Hello{})...))
+	require.NoError(t, err)
+	receiveValue(t, server.messages)
+	batchSizes, batchSize := make(chan int, messageCount), 0
+	network.loop.Call(func() {
+		network.loop.EnableServerMode()
+		server.onMessage = func(eventloop.Connection, wire.Message) {
+			if batchSize++; batchSize == 1 {
+				time.Sleep(maxClientReadTime + 2*MaxClockOvershoot)
+				network.loop.Defer(func() { batchSizes <- batchSize; batchSize = 0 })
+			}
+		}
+		_, err = stream.Write(bytes.Repeat(encodeFrames(&wire.PrepareReply{Value: make([]byte, messageBytes)}), messageCount))
+	})
+	require.NoError(t, err)
+	require.LessOrEqual(t, receiveValue(t, batchSizes), clientReadBytes/messageBytes)
 }
 
 func TestListenerAcceptsFewConnectionsAheadOfItsLoopAndSkipsClosedOnes(t *testing.T) {

@@ -34,5 +34,10 @@ func readSuspendClock() time.Duration { return readMonotonicClock() }
 // readUnslewedClock returns the performance counter, which no time service adjusts.
 func readUnslewedClock() time.Duration { return readMonotonicClock() }
 
-// setUserTimeout keeps the system's retransmission limit.
-func setUserTimeout(syscall.RawConn, time.Duration) error { return nil }
+// setUserTimeout makes the kernel end a connection whose sent bytes stay unacknowledged for timeout.
+func setUserTimeout(raw syscall.RawConn, timeout time.Duration) error {
+	return raw.Control(func(handle uintptr) {
+		// On failure, keepalive and protocol timeouts remain.
+		_ = windows.SetsockoptInt(windows.Handle(handle), windows.IPPROTO_TCP, windows.TCP_MAXRT, max(int(timeout.Seconds()), 1))
+	})
+}
