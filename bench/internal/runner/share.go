@@ -181,6 +181,7 @@ func (r *shareRunner) generateShareLoad(ctx context.Context) error {
 		group.Go(func() error { return r.recordRemoteIssues(groupContext, class) })
 	}
 	group.Go(func() error { return r.sampleRoundTrips(groupContext) })
+	group.Go(func() error { return r.sampleClientCounters(groupContext) })
 	if r.share.RestartTime != 0 {
 		group.Go(func() error { return r.restartApplications(groupContext) })
 	}
@@ -211,6 +212,25 @@ func (r *shareRunner) sampleRoundTrips(ctx context.Context) error {
 			r.result.Seconds[at/time.Second].RoundTrip.Record(roundTrip)
 		}
 		at = r.clock.getTime() + roundTripInterval
+	}
+	return ctx.Err()
+}
+
+// sampleClientCounters omits what a client counts between its last sample and its restart.
+func (r *shareRunner) sampleClientCounters(ctx context.Context) error {
+	previous := map[*session]map[string]float64{}
+	for second := 0; second <= int(r.Workload.DurationSeconds) && r.clock.sleepUntil(ctx, time.Duration(second)*time.Second); second++ {
+		gains := map[string]float64{}
+		for _, node := range r.applications {
+			if current := node.session.Load(); current != nil {
+				counters := current.client.GetCounters()
+				addCounters(gains, subtractCounters(counters, previous[current]))
+				previous[current] = counters
+			}
+		}
+		if second > 0 {
+			r.result.Seconds[second-1].ClientCounters = gains
+		}
 	}
 	return ctx.Err()
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/bench/internal/check"
 	"github.com/helmsgate/ringkv/bench/internal/histogram"
+	"github.com/helmsgate/ringkv/bench/internal/target"
 )
 
 const maxMergedExampleCount = 20
@@ -172,6 +173,10 @@ func (s *ShareSecond) addSecond(other *ShareSecond) {
 	s.FailedCount += other.FailedCount
 	s.AcknowledgedCount += other.AcknowledgedCount
 	s.MaxLag = max(s.MaxLag, other.MaxLag)
+	if s.ClientCounters == nil {
+		s.ClientCounters = map[string]float64{}
+	}
+	addCounters(s.ClientCounters, other.ClientCounters)
 }
 
 // sumVisible returns the samples of all classes.
@@ -195,7 +200,7 @@ func (s *ShareSecond) findWorstNode() (worstIndex int, milliseconds float64) {
 
 // printTimeline logs one row for each second. Times are in milliseconds.
 func (m *Merger) printTimeline(logger *log.Logger) {
-	logger.Print("second   saved  failed late_p99 save_p50 save_p99 visible_p50 visible_p99 visible_max  lag_max worst_node its_p99 round_trip_p99 median_process_save_p99 worst_process its_save_p99")
+	logger.Print("second   saved  failed late_p99 save_p50 save_p99 visible_p50 visible_p99 visible_max  lag_max worst_node its_p99 round_trip_p99 median_process_save_p99 worst_process its_save_p99 relay_changes source_changes")
 	for second := range m.total.Seconds {
 		row, saves := &m.total.Seconds[second], computeSpread(m.saveP99s[second])
 		if row.Save.GetCount() == 0 {
@@ -203,10 +208,11 @@ func (m *Merger) printTimeline(logger *log.Logger) {
 		}
 		visible := row.sumVisible()
 		worstIndex, worstP99 := row.findWorstNode()
-		logger.Printf("%6d %7d %7d %8.1f %8.1f %8.1f %11.1f %11.1f %11.0f %8d %10d %7.0f %14.1f %23.1f %13d %12.1f", second, row.AcknowledgedCount, row.FailedCount,
+		logger.Printf("%6d %7d %7d %8.1f %8.1f %8.1f %11.1f %11.1f %11.0f %8d %10d %7.0f %14.1f %23.1f %13d %12.1f %13.0f %14.0f", second, row.AcknowledgedCount, row.FailedCount,
 			row.Lateness.GetQuantileMilliseconds(0.99), row.Save.GetQuantileMilliseconds(0.5), row.Save.GetQuantileMilliseconds(0.99),
 			visible.GetQuantileMilliseconds(0.5), visible.GetQuantileMilliseconds(0.99), visible.GetQuantileMilliseconds(1),
-			row.MaxLag.Milliseconds(), worstIndex, worstP99, row.RoundTrip.GetQuantileMilliseconds(0.99), saves.Half, saves.LastProcess, saves.Last)
+			row.MaxLag.Milliseconds(), worstIndex, worstP99, row.RoundTrip.GetQuantileMilliseconds(0.99), saves.Half, saves.LastProcess, saves.Last,
+			row.ClientCounters[target.RelayChanges], row.ClientCounters[target.SourceChanges])
 	}
 }
 
@@ -238,6 +244,7 @@ func (s *ShareResult) summarizeRun(excluded []Period) *MergedResult {
 			ReadsPerSecond: divideRounded(float64(s.ReadCount), seconds), DeliveriesPerSecond: divideRounded(float64(s.DeliveryCount), seconds),
 			ClientCPUPerWrite:  divideRounded(float64(s.CPUTime.Microseconds()), savedCount),
 			ConvergenceSeconds: roundNumber(s.ConvergenceTime.Seconds()),
+			ClientCounters:     all.ClientCounters,
 			ErrorCounts:        s.ErrorCounts, FirstErrors: s.FirstErrors,
 			ViolationCounts: s.ViolationCounts, ViolationExamples: s.ViolationExamples[:min(len(s.ViolationExamples), maxMergedExampleCount)],
 		},

@@ -62,6 +62,8 @@ type ShareSecond struct {
 	// AcknowledgedCount is the number of writes saved during this second, whenever they were scheduled.
 	AcknowledgedCount int64
 	MaxLag            time.Duration
+	// ClientCounters has what the counters of the process's clients gained during this second.
+	ClientCounters map[string]float64
 }
 
 // CoarseHistogram counts durations to within 9%. Bucket 0 has all up to coarseMinimum.

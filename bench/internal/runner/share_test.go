@@ -73,6 +73,7 @@ func TestTwoLoadProcessesMergeIntoOneRun(t *testing.T) {
 		require.Positive(t, figure, "%+v", result)
 	}
 
+	require.Positive(t, result.ClientCounters[target.ClientBytes])
 	require.EqualValues(t, 2, result.Phases[phaseConnect].RequestCount)
 	require.Positive(t, result.Phases[phaseLoad].RequestP50)
 

@@ -75,6 +75,8 @@ const (
 	ResyncedBytes, FetchedBytes = "resynced_bytes", "fetched_bytes"
 	// ClientBytes is the bytes that a client has sent and received, and CrossRackBytes the part that has left its rack.
 	ClientBytes, CrossRackBytes = "client_bytes", "cross_rack_bytes"
+	// RelayChanges counts the moves of a client's views to another relay, and SourceChanges those of one range to another node.
+	RelayChanges, SourceChanges = "relay_changes", "source_changes"
 )
 
 // Resizer is a Cluster whose membership can change.

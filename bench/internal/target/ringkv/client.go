@@ -112,7 +112,7 @@ func (c *client) GetCounters() map[string]float64 {
 		target.ClientBytes: float64(stats.SentBytes + stats.ReceivedBytes), target.CrossRackBytes: float64(stats.CrossRackBytes),
 		"coalesced_writes": float64(stats.CoalescedWrites), "hedged_writes": float64(stats.Hedges), "retries": float64(stats.Retries),
 		"sent_value_bytes": float64(stats.SentValueBytes),
-		"hedged_reads":     float64(stats.HedgedReads), "source_changes": float64(stats.SourceChanges), "relay_changes": float64(stats.RelayChanges),
+		"hedged_reads":     float64(stats.HedgedReads), target.SourceChanges: float64(stats.SourceChanges), target.RelayChanges: float64(stats.RelayChanges),
 	}
 }
 
