@@ -1,6 +1,10 @@
 package router
 
-import "time"
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
 
 // Each client probes for itself, and most when all nodes are late. So thousands of clients could fill a node with probes,
 // and with the moves that follow them, and so keep it late. See journal/decisions/many-clients.md.
@@ -9,8 +13,11 @@ const (
 	passesPerProbe = 32
 	// maxProbeBurst is one probe for each range of a node.
 	maxProbeBurst = 3
-	// roundTripFactor times the round trip to a node with many clients is the least lateness for which a range moves there.
-	roundTripFactor = 4
+	// A move takes roundTripFactor round trips to the next source, and one more for each keysPerRoundTrip keys of the range,
+	// since the round trip of a busy node is a turn of its loop, in which it subscribes about that many.
+	roundTripFactor, keysPerRoundTrip = 4, 1024
+	// A move of up to maxUnprobedKeys keys costs a node with few clients about as much as a probe.
+	maxUnprobedKeys = wire.MaxKeysPerRequest
 	// A round trip stays valid for roundTripLifetimeFactor times its length, so a slow node is probed less often.
 	roundTripLifetimeFactor = 8
 )
@@ -26,16 +33,36 @@ func (r *Router) takeProbeTurn(target *node) bool {
 	return true
 }
 
-// hasShownSpeed reports whether next is worth a move from a source that is late since deadline, and otherwise has that checked again.
-// A node with many clients must first answer a probe. In a mass start all are seconds behind, and each move would add a load to their queues.
-func (r *Router) hasShownSpeed(next *node, deadline, now time.Duration) bool {
-	if r.session.GetPassTime(next.id) == 0 {
-		return true
+func (r *Router) isLarge(target *Range) bool { return r.streams.CountKeys(target) > maxUnprobedKeys }
+
+func estimateMoveTime(keyCount int, roundTrip time.Duration) time.Duration {
+	return roundTrip * time.Duration(roundTripFactor+keyCount/keysPerRoundTrip)
+}
+
+// isMoveDue reports whether current has waited for its source, which is late since deadline, for timeout and for as long as a move to next
+// would take. Otherwise it has that checked again. next must first answer a probe, unless the move costs no more than that.
+// In a mass start or after an outage all voters are seconds behind, and each move would add a load to their queues.
+func (r *Router) isMoveDue(current *Range, next *node, deadline, timeout, now time.Duration) bool {
+	hasTimedOut, keyCount := r.hasPassed(deadline+timeout, now), r.streams.CountKeys(current)
+	passTime := r.session.GetPassTime(next.id)
+	switch {
+	case passTime > 0 && !hasTimedOut:
+		return false
+	case passTime == 0 && keyCount <= maxUnprobedKeys:
+		return hasTimedOut
 	}
-	roundTrip, isAnswered := r.session.MeasureRoundTrip(next.id, deadline-roundTripLifetimeFactor*next.roundTrip)
+	// At a node with few clients the probe overlaps the timeout, so that it adds nothing to a failover.
+	r.session.Connect(next.id)
+	roundTrip, isAnswered := r.session.MeasureRoundTrip(next.id, max(deadline-roundTripLifetimeFactor*next.roundTrip, next.remeasureTime))
 	if !isAnswered {
-		return r.hasPassed(now+r.config.SilenceMargin, now)
+		return r.hasPassed(now+min(max(roundTrip, confirmationDelay/2), r.config.SilenceMargin), now)
 	}
 	next.roundTrip = roundTrip
-	return r.hasPassed(deadline+roundTripFactor*roundTrip, now)
+	dueTime := deadline + estimateMoveTime(keyCount, roundTrip)
+	// One stall of next, or of the client, must not cause a long wait. But the source may have shared it, and gets time to catch up too.
+	if interval := max(monitorInterval, passesPerProbe*passTime); dueTime-now > monitorInterval && now-next.remeasureTime >= interval {
+		next.remeasureTime, next.recoveryTime = now, now+min(roundTrip/roundTripFactor, r.config.StaleAfter)
+		r.deadlineTask.RunAt(now + confirmationDelay)
+	}
+	return r.hasPassed(max(dueTime, next.recoveryTime), now) && hasTimedOut
 }

@@ -64,7 +64,10 @@ func (r *Router) sampleDelays(now time.Duration) {
 		r.typicalDelay = cmp.Or(r.typicalDelay, sample)
 		sample = min(sample, maxSampleFactor*r.getDelay(measured, now)+r.config.SilenceMargin)
 		measured.delay.Add(now, sample, r.typicalDelay)
-		total, count = total+sample, count+1
+		// An outage is not typical, or the timeouts would be seconds after it.
+		if now-measured.deadline <= r.config.StaleAfter {
+			total, count = total+sample, count+1
+		}
 	}
 	if count > 0 {
 		r.typicalDelay += (total/count - r.typicalDelay) / typicalSampleCount

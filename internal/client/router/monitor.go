@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/latency"
 )
 
@@ -102,8 +103,8 @@ func (r *Router) checkHeartbeat(current *Range, serving *voter, now time.Duratio
 		return false
 	}
 	next := r.chooseSource(current, serving.id, now)
-	if next.voter == nil || !r.hasPassed(max(deadline+r.getTimeout(next.voter, now), serving.deadline+current.minTimeout), now) ||
-		!r.hasShownSpeed(next.node, serving.deadline, now) {
+	if next.voter == nil || !r.hasPassed(serving.deadline+current.minTimeout, now) ||
+		!r.isMoveDue(current, next.node, serving.deadline, deadline-serving.deadline+r.getTimeout(next.voter, now), now) {
 		return false
 	}
 	if current.confirmationTime = confirmationTime; confirmationTime == 0 {
@@ -116,11 +117,20 @@ func (r *Router) checkHeartbeat(current *Range, serving *voter, now time.Duratio
 	r.RecordReadFailure(current, serving.id)
 	serving.wasLeftOverdue, serving.isOverdue = true, true
 	r.stats.Timeouts++
-	if !r.streams.IsFollowing(current) {
-		current.raiseTimeout(serving.node, now)
-	}
+	r.backOffIfFutile(current, serving.deadline, now)
 	r.MoveRange(current, next.id)
 	return true
+}
+
+// backOffIfFutile precedes a move away from a source that is late since deadline. The last move has not helped if it has not reconciled, or if it
+// was a large and recent one. The clients of a source all move together, so the backoff of a large range is random: the first to move then slow the probes of the rest.
+func (r *Router) backOffIfFutile(current *Range, deadline, now time.Duration) {
+	isLarge := r.isLarge(current)
+	if !r.streams.IsFollowing(current) || isLarge && now-current.moveTime < maxMinTimeout+current.minTimeout {
+		if current.raiseTimeout(deadline, now); isLarge {
+			current.minTimeout = eventloop.DrawDuration(r.loop, current.minTimeout, 2*current.minTimeout)
+		}
+	}
 }
 
 // isReceiving reports whether the overdue batch of serving is probably a large one that is still arriving. That is
@@ -131,31 +141,41 @@ func (r *Router) isReceiving(current *Range, serving *voter, now time.Duration) 
 		!r.hasPassed(r.session.GetProgress(serving.id).ReceivedAt+monitorInterval, now)
 }
 
-// raiseTimeout follows a move away from late that gained nothing. For example, a batch that came 50 ms late makes the range wait 200 ms for the next ones.
-func (t *Range) raiseTimeout(late *node, now time.Duration) {
-	t.minTimeout, t.minTimeoutTime = min(max(t.minTimeout, falseAlarmFactor*(now-late.deadline)), maxMinTimeout), now
+// raiseTimeout follows a move that gained nothing, away from a source that was late since deadline. For example, a batch that came 50 ms late makes the range wait 200 ms for the next ones.
+func (t *Range) raiseTimeout(deadline, now time.Duration) {
+	t.minTimeout, t.minTimeoutTime = min(max(t.minTimeout, falseAlarmFactor*(now-deadline)), maxMinTimeout), now
 }
 
 // checkBarrier asks the other voters for a barrier while serving is late with one, or with a batch. It is left only for
 // a voter that is clearly faster, since in an overloaded range all are late, and a move would only restart the reconcile.
+// If the range is large or has yet to reconcile, serving is late only since the last move, and the range waits for its minTimeout.
 func (r *Router) checkBarrier(current *Range, serving *voter, now time.Duration) {
+	var startTime, minTimeout time.Duration
 	getDueTime := func() time.Duration {
-		return min(cmp.Or(serving.barrierTime, math.MaxInt64), serving.deadline+r.config.SilenceMargin)
+		return max(min(cmp.Or(serving.barrierTime, math.MaxInt64), serving.deadline+r.config.SilenceMargin), startTime)
 	}
 	if !r.hasPassed(getDueTime(), now) {
 		return
+	}
+	if !r.streams.IsFollowing(current) || r.isLarge(current) {
+		startTime, minTimeout = current.moveTime, current.minTimeout
 	}
 	for _, next := range current.readOrder {
 		if next == serving || r.hasFailed(next, now) || serving.hasBacklog && r.hadBacklog(current, next, now) {
 			continue
 		}
-		if timeout := r.getTimeout(next, now); r.hasPassed(getDueTime()+timeout, now) && r.hasShownSpeed(next.node, getDueTime(), now) {
+		if timeout := max(r.getTimeout(next, now), minTimeout); r.isMoveDue(current, next.node, getDueTime(), timeout, now) {
 			r.moveAfterProbe(current, next, func(lag, probeTime time.Duration) bool {
+				now := r.loop.Now()
 				// A stream's lag peaks at up to two barriers: beside a probe of 240 ms, a healthy
 				// source reaches 480 ms. The allowance for that is bounded, to keep the lag under 1 s.
-				isBetter := latency.IsClearlySlower(lag, probeTime+min(probeTime, r.config.StaleAfter/2)) ||
+				isBetter := latency.IsClearlySlower(min(lag, now-startTime), probeTime+min(probeTime, r.config.StaleAfter/2)) ||
 					r.session.HasReportedItself(serving.id) && !latency.IsClearlySlower(probeTime, r.config.StaleAfter)
-				return isBetter && r.loop.Now()-timeout >= getDueTime()
+				isNeeded := isBetter && now-timeout >= getDueTime()
+				if isNeeded {
+					r.backOffIfFutile(current, getDueTime(), now)
+				}
+				return isNeeded
 			})
 		}
 	}

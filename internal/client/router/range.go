@@ -23,11 +23,13 @@ type Range struct {
 
 	// source feeds the range's views, or is zero. It may have stopped voting, or be session.RelayID.
 	source ring.NodeID
+	// moveTime is when MoveRange chose it.
+	moveTime time.Duration
 	// relayBreaker follows the streams that a relay has refused.
 	relayBreaker Breaker
 	// confirmationTime is when an overdue source is checked for the last time, or zero.
 	confirmationTime time.Duration
-	// minTimeout is the lateness that recent false alarms have shown to be usual in the range. It last changed at minTimeoutTime.
+	// minTimeout is the lateness that recent false alarms and futile moves have shown to be usual in the range. It last changed at minTimeoutTime.
 	minTimeout, minTimeoutTime time.Duration
 	// loadProbeTime, unless zero, is when leaveQueuedSource probes next.
 	loadProbeTime time.Duration
@@ -86,7 +88,7 @@ func (r *Router) FindRange(slot ring.Slot) *Range {
 	return r.ranges[sort.Search(len(r.ranges), func(index int) bool { return r.ranges[index].span.Last >= slot })]
 }
 
-func (r *Router) updateRanges(current *ring.Ring) {
+func (r *Router) updateRanges(current *ring.Ring, isChanged []bool) {
 	for _, known := range r.nodes {
 		known.ranges = nil
 	}
@@ -104,6 +106,12 @@ func (r *Router) updateRanges(current *ring.Ring) {
 		ranges[index], updated.index, updated.isReplaced = updated, index, false
 		r.updateVoters(updated, current, placement.Voters, arcs)
 		r.orderVoters(updated, preferred[index])
+		if isChanged[index] {
+			// Most refusals of writes end with a change of their range.
+			for _, member := range updated.voters {
+				member.writeBreakers = [LaneCount]Breaker{}
+			}
+		}
 	}
 	r.ranges = ranges
 }
@@ -115,8 +123,6 @@ func (r *Router) updateVoters(target *Range, current *ring.Ring, ids []ring.Node
 		updated, member := cmp.Or(target.findVoter(id), &voter{node: r.getNode(id)}), current.FindNode(id)
 		updated.isDown = member == nil || !member.State.IsRunning()
 		updated.isLocal = r.session.IsLocal(member)
-		// Most refusals of writes end with a change of the ring.
-		updated.writeBreakers = [LaneCount]Breaker{}
 		voters[index], target.arcs[index], updated.ranges = updated, arcs[id], append(updated.ranges, target)
 	}
 	target.voters = voters

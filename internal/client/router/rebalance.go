@@ -18,6 +18,7 @@ func (r *Router) rebalance(now time.Duration) {
 	r.rebalanceTime = now + time.Duration(r.loop.Random().Int64N(int64(2*r.config.RebalanceInterval)))
 	var moved *Range
 	var target *voter
+	isReturn := false
 	firstIndex := r.loop.Random().IntN(len(r.ranges))
 	for offset := range r.ranges {
 		current := r.ranges[(firstIndex+offset)%len(r.ranges)]
@@ -25,8 +26,8 @@ func (r *Router) rebalance(now time.Duration) {
 		if serving == nil || !r.streams.IsSettled(current) {
 			continue
 		}
-		if better, isReturn := r.findBetterVoter(current, serving, now); better != nil {
-			if moved, target = current, better; !isReturn {
+		if better, isPreferred := r.findBetterVoter(current, serving, now); better != nil {
+			if moved, target, isReturn = current, better, isPreferred; !isReturn {
 				break
 			}
 		}
@@ -39,8 +40,31 @@ func (r *Router) rebalance(now time.Duration) {
 			margin += 2 * r.getDelay(serving.node, now)
 		}
 		r.moveAfterProbe(moved, target, func(lag, probeTime time.Duration) bool {
-			return r.streams.IsSettled(moved) && (probeTime < lag+margin || r.session.HasReportedItself(moved.source))
+			return r.streams.IsSettled(moved) && (probeTime < lag+margin || r.session.HasReportedItself(moved.source)) &&
+				r.isWorthItsCost(moved, serving, target, isReturn || margin > 0, probeTime)
 		})
+	}
+}
+
+// isWorthItsCost reports whether current should now make an optional move to next, which has answered in probeTime. A large range leaves at once only a
+// source that reports itself, or whose last batch took longer than the move would. Otherwise it draws, since all clients of a node want to move at the
+// same time. Each then sends about maxUnprobedKeys keys in a Config.RebalanceInterval: a range of 5,000 keys moves after 4 s on average.
+func (r *Router) isWorthItsCost(current *Range, serving, next *voter, isReturn bool, probeTime time.Duration) bool {
+	keyCount, now := r.streams.CountKeys(current), r.loop.Now()
+	switch {
+	case keyCount <= maxUnprobedKeys:
+		return true
+	case serving.transitTime > max(estimateMoveTime(keyCount, probeTime), current.minTimeout):
+		r.backOffIfFutile(current, now-serving.transitTime, now)
+		return true
+	case probeTime > 2*serving.transitTime+rackMargin || current.minTimeout >= r.config.SilenceMargin ||
+		next.remeasureTime != 0 && now-next.remeasureTime < delayHalfLife:
+		// next is busy, as with the moves of other clients, or the last moves have not helped, or next has lately stalled too.
+		return false
+	case r.session.HasReportedItself(serving.id):
+		return true
+	default:
+		return (isReturn || latency.IsClearlySlower(serving.transitTime, probeTime)) && r.loop.Random().IntN(keyCount) < maxUnprobedKeys
 	}
 }
 

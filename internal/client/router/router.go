@@ -86,8 +86,8 @@ type node struct {
 	writeLatency latency.Estimate
 	// probeBudgetTime is when its budget of probes is whole again.
 	probeBudgetTime time.Duration
-	// roundTrip is the last that hasShownSpeed has measured.
-	roundTrip time.Duration
+	// roundTrip is the last that isMoveDue has measured. It takes no probe from before remeasureTime, and allows no move before recoveryTime.
+	roundTrip, remeasureTime, recoveryTime time.Duration
 	source
 }
 
@@ -155,8 +155,8 @@ func (r *Router) HandleSuspicion(id ring.NodeID) {
 }
 
 // HandleRing implements session.Listener.
-func (r *Router) HandleRing(_, current *ring.Ring) {
-	r.updateRanges(current)
+func (r *Router) HandleRing(previous, current *ring.Ring) {
+	r.updateRanges(current, current.ListChangedRanges(previous))
 	r.nodes = slices.DeleteFunc(r.nodes, func(known *node) bool {
 		hasLeft := len(known.ranges) == 0 && known.streamCount == 0
 		if hasLeft {

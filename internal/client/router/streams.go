@@ -28,6 +28,8 @@ type Streams interface {
 	GetWatermark(target *Range) time.Duration
 	// LacksCursor reports whether a view of target has cursors, but none in the log of node id.
 	LacksCursor(target *Range, id ring.NodeID) bool
+	// CountKeys returns the number of keys that the views have in target. A move sends up to that many to the new source.
+	CountKeys(target *Range) int
 	// DescribeLoad returns the state of the requests of the streams of target.
 	DescribeLoad(target *Range) Load
 	// ProbeVoter asks node id for a barrier in target. done gets the reply, or nil after a failure.
@@ -117,7 +119,7 @@ func (r *Router) MoveRange(target *Range, id ring.NodeID) {
 	if target.source != 0 {
 		r.stats.SourceChanges++
 	}
-	target.source, target.confirmationTime, target.loadProbeTime = id, 0, 0
+	target.source, target.moveTime, target.confirmationTime, target.loadProbeTime = id, r.loop.Now(), 0, 0
 	chosen := target.findVoter(id)
 	chosen.readBreaker.allowRequests()
 	chosen.barrierTime, chosen.wasLeftOverdue, chosen.hasBacklog = 0, false, false
@@ -170,12 +172,20 @@ func (r *Router) RecordUpdate(target *Range, update *wire.StreamUpdate, now time
 	}
 }
 
+// RecordQueuedUpdate follows an update without IsStale, on a stream of target whose first request waits at the source, as behind the
+// subscriptions of other clients. The source's barriers work, and a move would only put the stream at the end of another queue.
+func (r *Router) RecordQueuedUpdate(target *Range, watermark time.Duration) {
+	if serving := target.findVoter(target.source); serving != nil && watermark > serving.barrierTime {
+		serving.barrierTime, serving.hasBacklog = 0, false
+	}
+}
+
 // RecordOutgoingUpdate follows an update on a stream of node id that target left at leftAt. If it was left for its silence, it has
 // answered sooner than the new source could take over, and gets the range back. If its answer is stale, the new source gets Config.StaleAfter.
 func (r *Router) RecordOutgoingUpdate(target *Range, id ring.NodeID, watermark, leftAt, now time.Duration) {
 	previous := target.findVoter(id)
 	if previous != nil && previous.wasLeftOverdue && (now-watermark <= r.config.StaleAfter || now-leftAt > r.config.StaleAfter) {
-		target.raiseTimeout(previous.node, now)
+		target.raiseTimeout(previous.deadline, now)
 		r.MoveRange(target, id)
 	}
 }
@@ -191,7 +201,7 @@ func (r *Router) RecordLateUpdate(id ring.NodeID, watermark, now time.Duration) 
 	for _, affected := range sender.ranges {
 		if previous := affected.findVoter(id); previous.wasLeftOverdue && !r.streams.IsFollowing(affected) {
 			previous.readBreaker.allowRequests()
-			affected.raiseTimeout(sender, now)
+			affected.raiseTimeout(sender.deadline, now)
 		}
 	}
 }

@@ -169,6 +169,8 @@ func (s *sourceSet) handleStreamUpdate(p *partition, update *wire.StreamUpdate) 
 		s.failStream(p)
 	case p.startedRequest != 0 || update.IsStale:
 		s.reader.router.RecordUpdate(p.route.Range, update, s.batchTime)
+	default:
+		s.reader.router.RecordQueuedUpdate(p.route.Range, update.Watermark)
 	}
 }
 

@@ -67,6 +67,13 @@ func (s routedStreams) GetWatermark(target *router.Range) time.Duration {
 	return oldest
 }
 
+func (s routedStreams) CountKeys(target *router.Range) (keyCount int) {
+	for _, v := range s.views {
+		keyCount += v.partitions[target.GetIndex()].applier.entryCount
+	}
+	return keyCount
+}
+
 func (s routedStreams) DescribeLoad(target *router.Range) (load router.Load) {
 	for _, v := range s.views {
 		if p := v.partitions[target.GetIndex()]; p.source != nil {

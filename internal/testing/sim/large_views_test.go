@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/client/view"
+	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+)
+
+// startLargeViews gives each client of r a view of keysPerView keys. They are long, since a simulated CPU is charged by the byte.
+func (r *manyClientsRun) startLargeViews(keysPerView int) (views []*view.View) {
+	keys := formatKeys(strings.Repeat("k", 200), keysPerView)
+	for _, core := range r.cores {
+		watching, isLoaded := core.Reader.NewView(view.Options{}), false
+		watching.Watch(keys, func(err error) { require.NoError(r.t, err); isLoaded = true })
+		r.waitUntil("the load", func() bool { return isLoaded })
+		views = append(views, watching)
+	}
+	r.advanceTime(2 * time.Second)
+	return views
+}
+
+func (r *manyClientsRun) countSourceChanges() (count int) {
+	for _, core := range r.cores {
+		count += int(core.Reader.GetStats().SourceChanges)
+	}
+	return count
+}
+
+func hasLagOver(views []*view.View, limit time.Duration) bool {
+	return slices.ContainsFunc(views, func(watching *view.View) bool { return watching.GetLag() > limit })
+}
+
+// The subscriptions of all views take each node 3 s of CPU time.
+func TestLargeViewsBecomeCurrentAfterAPauseOfAllNodes(t *testing.T) {
+	t.Parallel()
+	const clientCount = 150
+	r := startManyClientsRun(t, 3, clientCount, 0)
+	views := r.startLargeViews(1000)
+	for _, m := range r.machines {
+		m.process.Hardware = simnet.Hardware{MessageTime: 50 * microsecond, KibibyteTime: 300 * microsecond}
+	}
+	r.advanceTime(2 * time.Second)
+	require.False(t, hasLagOver(views, time.Second), "before the pause")
+
+	initialCount := r.countSourceChanges()
+	for _, m := range r.machines {
+		m.process.Pause()
+		r.After(7*time.Second, m.process.Resume)
+	}
+	r.advanceTime(7 * time.Second)
+	require.Equal(t, initialCount, r.countSourceChanges(), "no view moves to a silent node")
+	r.advanceTime(time.Second)
+	for range 40 {
+		r.advanceTime(200 * millisecond)
+		require.False(t, hasLagOver(views, time.Second))
+	}
+}
+
+// During the pause of all nodes each client measures a round trip of seconds, which says nothing about a later move.
+func TestLargeViewsLeaveASilentSourceSoonAfterAPauseOfAllNodes(t *testing.T) {
+	t.Parallel()
+	r := startManyClientsRun(t, 3, 12, 0)
+	views := r.startLargeViews(2000)
+	for _, m := range r.machines {
+		m.process.Pause()
+		r.After(2*time.Second, m.process.Resume)
+	}
+	r.advanceTime(4 * time.Second)
+
+	initialCount := r.countSourceChanges()
+	r.machines[2].process.Pause()
+	require.False(t, r.RunUntil(2*time.Second, func() bool { return hasLagOver(views, 500*millisecond) }))
+	require.Greater(t, r.countSourceChanges(), initialCount)
+}
