@@ -45,6 +45,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [sources.md](decisions/sources.md) | Sources by measured delay, and overlapping streams | Its backoff, by [failover.md](decisions/failover.md); the silence of the other sources, by [router.md](decisions/router.md) |
 | [failover.md](decisions/failover.md) | Broadcasts, timeouts and recoveries after a failure | |
 | [load-progress.md](decisions/load-progress.md) | Timeouts by progress, and loads on a congested link | |
+| [view-moves.md](decisions/view-moves.md) | Moves between relays and sources that weigh the reload | |
 | [delivery.md](decisions/delivery.md) | The work and the messages for each delivery | Its choice of sources, by [sources.md](decisions/sources.md) |
 | [range-scans.md](decisions/range-scans.md) | Pages by key, ordered views, and why a whole scan was slow | |
 | [view-eviction.md](decisions/view-eviction.md) | What a view does when writes outgrow its memory | |

@@ -54,7 +54,8 @@ type Core struct {
 // the client's reads reflect it.
 func New(config Config) Core {
 	var reader *view.Reader
-	config.Relays.ListLargePrefixes = func() []string { return reader.ListLargePrefixes(wire.MaxPreloadedPrefixes) }
+	config.Relays.ListLargePrefixes = func() []string { return reader.ListLargePrefixes() }
+	config.Relays.CountReloadKeys = func() int { return reader.CountReloadKeys() }
 	connections, selector := newSession(config.Session, config.Relays)
 	routes := router.New(config.Session.Loop, connections, config.Router)
 	config.View.Loop, config.View.Session, config.View.Router = config.Session.Loop, connections, routes

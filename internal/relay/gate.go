@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gammazero/deque"
+
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -38,6 +40,8 @@ type gate struct {
 	dueRanges   []int
 	releaseTask *eventloop.Task
 
+	intake intake
+
 	// streamBytes is the memory of the streams, with their subscriptions and held messages.
 	streamBytes int64
 	// evictionTime is the earliest time of the next evictStreams.
@@ -53,6 +57,8 @@ type gate struct {
 type client struct {
 	channel *channel.Channel
 	streams map[uint64]*stream
+	// unread holds the messages that wait for the client's turn in the intake.
+	unread deque.Deque[heldMessage]
 }
 
 func (c *client) listStreams() []*stream {
@@ -67,7 +73,8 @@ func newGate(config *Config, reader *view.Reader) *gate {
 	// Config.MaxBytes limits the subscriptions.
 	tuning.StaleAfter, tuning.MaxSubscriptions = config.StaleAfter, math.MaxInt
 	tuning.MaxPinnedBytes = cmp.Or(tuning.MaxPinnedBytes, int(config.MaxBytes/8))
-	g.feed = feed.New(tuning)
+	tuning.RunIntake, g.intake.immediateCost = g.runIntake, cmp.Or(tuning.SliceKeys, wire.MaxKeysPerRequest)
+	g.intake.remainingCost, g.feed = g.intake.immediateCost, feed.New(tuning)
 	g.feed.AddRoutes(&g.router)
 	g.releaseTask = eventloop.NewTask(g.loop, g.releaseMessages)
 	return g
@@ -93,23 +100,30 @@ func (g *gate) handleMessage(inbound *channel.Channel, message wire.Message) {
 		} else {
 			inbound.Send(wire.NewRingUpdate(g.cache.ring, message.RingVersion))
 		}
+	case *wire.OpenStream, *wire.StreamRequest, *wire.SetTick, *wire.CloseStream:
+		g.receiveStreamMessage(sender, message)
+	default:
+		if eventloop.IsType[*wire.Read](message) || !g.router.Dispatch(inbound, message) {
+			g.refuseClient(inbound, &wire.Refusal{Reason: fmt.Sprintf("a relay does not itself answer a message of kind %d", message.Kind())})
+		}
+	}
+}
+
+func (g *gate) handleStreamMessage(sender *client, received heldMessage) {
+	switch message := received.message.(type) {
 	case *wire.OpenStream:
-		g.openStream(sender, message)
+		g.openStream(sender, message, received)
 	case *wire.StreamRequest:
 		if target := sender.streams[message.StreamID]; target != nil {
-			g.handleRequest(target, message)
+			g.handleRequest(target, message, received)
 		}
 	case *wire.SetTick:
 		if target := sender.streams[message.StreamID]; target != nil {
-			g.holdMessage(target, message)
+			g.holdMessage(target, received)
 		}
 	case *wire.CloseStream:
 		if target := sender.streams[message.StreamID]; target != nil {
 			g.closeStream(target)
-		}
-	default:
-		if eventloop.IsType[*wire.Read](message) || !g.router.Dispatch(inbound, message) {
-			g.refuseClient(inbound, &wire.Refusal{Reason: fmt.Sprintf("a relay does not itself answer a message of kind %d", message.Kind())})
 		}
 	}
 }
@@ -126,6 +140,9 @@ func (g *gate) handleClose(inbound *channel.Channel) {
 		return
 	}
 	g.feed.HandleClose(inbound)
+	for closed.unread.Len() > 0 {
+		g.takeUnreadMessage(closed)
+	}
 	for _, open := range closed.listStreams() {
 		g.closeStream(open)
 	}
@@ -156,6 +173,7 @@ func (g *gate) handleRing(current *ring.Ring) {
 		}
 	}
 	if isNewIncarnation {
+		g.intake.releases.Clear()
 		g.cache.reset(g.reader.NewMirror(g, g.config.DeliveryInterval))
 	}
 	g.feed.SetSharedBarrier(g.cache.findSharedBarrier())

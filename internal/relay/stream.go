@@ -2,9 +2,7 @@ package relay
 
 import (
 	"cmp"
-	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -35,7 +33,9 @@ type stream struct {
 	span            ring.Span
 	// subscriptions is as of the last request that has arrived. The cache has a reference for each.
 	subscriptions map[watchTarget]bool
-	held          deque.Deque[heldMessage]
+	// subscriptionBytes is their part of gate.streamBytes.
+	subscriptionBytes int64
+	held              deque.Deque[heldMessage]
 	// isWaiting is set while the stream is in its rangeQueue.
 	isWaiting, isOpenInFeed bool
 }
@@ -47,6 +47,16 @@ type heldMessage struct {
 	byteCount   int64
 	// loadedCount of a request's keys or prefixes are known to be loaded.
 	loadedCount int
+}
+
+func newHeldMessage(message wire.Message, arrivalTime time.Duration) heldMessage {
+	held := heldMessage{message: message, arrivalTime: arrivalTime, byteCount: heldOverheadBytes}
+	if request, isRequest := message.(*wire.StreamRequest); isRequest {
+		for _, named := range request.Keys {
+			held.byteCount += watchTarget{name: named.Key}.computeBytes()
+		}
+	}
+	return held
 }
 
 // rangeQueue holds the streams that wait for one range.
@@ -85,7 +95,7 @@ func (g *gate) canServe(s *stream) bool {
 	return s.incarnation == g.cache.ring.Incarnation && s.span.Last <= g.cache.ring.FindRange(s.span.First).Last
 }
 
-func (g *gate) openStream(owner *client, request *wire.OpenStream) {
+func (g *gate) openStream(owner *client, request *wire.OpenStream, received heldMessage) {
 	if duplicate := owner.streams[request.StreamID]; duplicate != nil {
 		g.failStream(duplicate, wire.StatusInvalid)
 		return
@@ -93,11 +103,11 @@ func (g *gate) openStream(owner *client, request *wire.OpenStream) {
 	opened := &stream{client: owner, id: request.StreamID, incarnation: request.Incarnation, span: request.Span, subscriptions: map[watchTarget]bool{}}
 	owner.streams[opened.id] = opened
 	g.streamBytes += streamOverheadBytes
-	g.holdMessage(opened, request)
+	g.holdMessage(opened, received)
 }
 
 // handleRequest changes the cache's references at once, so that loads overlap, and so that an unwatch ends the wait for a load.
-func (g *gate) handleRequest(s *stream, request *wire.StreamRequest) {
+func (g *gate) handleRequest(s *stream, request *wire.StreamRequest, received heldMessage) {
 	operation := request.Operation
 	isOutsideSpan := func(held wire.KeyVersion) bool { return !s.span.Contains(ring.HashKey(held.Key)) }
 	if len(request.Keys) > wire.MaxKeysPerRequest || !operation.HasPrefixes() && slices.ContainsFunc(request.Keys, isOutsideSpan) {
@@ -109,10 +119,12 @@ func (g *gate) handleRequest(s *stream, request *wire.StreamRequest) {
 		switch target := (watchTarget{name: held.Key, isPrefix: operation.HasPrefixes()}); {
 		case operation.IsAddition() && !s.subscriptions[target]:
 			s.subscriptions[target] = true
-			g.streamBytes += subscriptionCopies * target.computeBytes()
+			g.addSubscriptionBytes(s, subscriptionCopies*target.computeBytes())
 			addsToCache = g.cache.acquire(target) || addsToCache
 		case operation.IsRemoval() && s.subscriptions[target]:
-			g.unsubscribe(s, target)
+			delete(s.subscriptions, target)
+			g.addSubscriptionBytes(s, -subscriptionCopies*target.computeBytes())
+			g.cache.release(target)
 		}
 	}
 	if operation.IsAddition() {
@@ -126,25 +138,20 @@ func (g *gate) handleRequest(s *stream, request *wire.StreamRequest) {
 	}
 	if request.ReplayAge > 0 && s.isOpenInFeed && s.held.Len() > 0 {
 		// The prefixes and keys that the cache already had need not wait for the load of the others.
-		g.replayChanges(s, request.ReplayAge)
+		g.replayChanges(s, request.ReplayAge+g.loop.Now()-received.arrivalTime)
 	}
-	g.holdMessage(s, request)
+	g.holdMessage(s, received)
 }
 
-func (g *gate) unsubscribe(s *stream, target watchTarget) {
-	delete(s.subscriptions, target)
-	g.streamBytes -= subscriptionCopies * target.computeBytes()
-	g.cache.release(target)
+func (g *gate) addSubscriptionBytes(s *stream, byteCount int64) {
+	s.subscriptionBytes += byteCount
+	g.streamBytes += byteCount
 }
 
-// holdMessage passes message to the feed after the stream's earlier ones, and at once if it can.
-func (g *gate) holdMessage(s *stream, message wire.Message) {
-	added := heldMessage{message: message, arrivalTime: g.loop.Now(), byteCount: heldOverheadBytes}
+// holdMessage passes added to the feed after the stream's earlier ones, and at once if it can.
+func (g *gate) holdMessage(s *stream, added heldMessage) {
 	isAddition := !s.isOpenInFeed
-	if request, isRequest := message.(*wire.StreamRequest); isRequest {
-		for _, held := range request.Keys {
-			added.byteCount += watchTarget{name: held.Key}.computeBytes()
-		}
+	if request, isRequest := added.message.(*wire.StreamRequest); isRequest {
 		isAddition = request.Operation.IsAddition()
 	}
 	if (isAddition || s.held.Len() > wire.MaxOpenStreamRequests) && g.getUsedBytes() > g.config.MaxBytes {
@@ -330,22 +337,9 @@ func (g *gate) closeStream(s *stream) {
 	for s.held.Len() > 0 {
 		g.dropFirstMessage(s)
 	}
-	for _, target := range slices.SortedFunc(maps.Keys(s.subscriptions), compareTargets) {
-		g.unsubscribe(s, target)
-	}
+	g.releaseSubscriptions(s)
 	g.streamBytes -= streamOverheadBytes
 	delete(s.client.streams, s.id)
-}
-
-func compareTargets(left, right watchTarget) int {
-	switch {
-	case left.isPrefix == right.isPrefix:
-		return strings.Compare(left.name, right.name)
-	case left.isPrefix:
-		return 1
-	default:
-		return -1
-	}
 }
 
 func (g *gate) failStream(s *stream, status wire.Status) {

@@ -44,11 +44,15 @@ type link struct {
 	relay      *relay
 	connection eventloop.Connection
 	channels   *channel.Set
+	// silenceTimeouts end the link.
+	silenceTimeouts eventloop.SilenceTimeouts
 
 	// probeTime is when the last probe was sent, and answeredProbeTime when the one of status was, or zero.
 	probeTime, answeredProbeTime time.Duration
 	status                       wire.RelayStatus
 	shortestRoundTrip            time.Duration
+	// preloadTime is when a probe last named the prefixes to preload.
+	preloadTime time.Duration
 	// healthySince is the first of the consecutive answers without a problem, or the last answer.
 	healthySince time.Duration
 	// problem is the last result of updateProblem, which has had that value since problemTime.
@@ -60,6 +64,7 @@ type link struct {
 
 func newLink(s *Selector, target *relay) *link {
 	l := &link{selector: s, relay: target, shortestRoundTrip: math.MaxInt64}
+	l.silenceTimeouts = eventloop.DrawSilenceTimeouts(s.loop, s.scaleInterval(silenceFactor), target.failureCount)
 	l.connection = s.config.Network.Dial(target.address, l)
 	l.channels = channel.NewSet(s.loop, l.connection)
 	l.probeAfter(0, s.loop.Now())
@@ -74,6 +79,8 @@ func (l *link) getTimeout(now time.Duration) time.Duration {
 	return l.selector.timeout.get(now)
 }
 
+func (l *link) isInUse() bool { return l == l.selector.active || l == l.selector.source }
+
 func (l *link) isProbing() bool { return l.probeTime != l.answeredProbeTime }
 
 // probeAfter sends a probe if the last one is answered, and at least interval old.
@@ -81,8 +88,8 @@ func (l *link) probeAfter(interval, now time.Duration) {
 	if !l.isProbing() && now-l.probeTime >= max(interval, 1) {
 		config := &l.selector.config
 		probe := config.NewProbe()
-		if l != l.selector.active && config.ListLargePrefixes != nil {
-			probe.PreloadedPrefixes = config.ListLargePrefixes()
+		if l != l.selector.source && config.ListLargePrefixes != nil && now-l.preloadTime >= l.selector.scaleInterval(urgentProbeFactor) {
+			probe.PreloadedPrefixes, l.preloadTime = config.ListLargePrefixes(), now
 		}
 		l.probeTime = now
 		l.connection.Send(probe)
@@ -100,7 +107,7 @@ func (l *link) getDueTime(now time.Duration) time.Duration {
 
 func (l *link) isSilent(now time.Duration) bool {
 	progress := l.connection.GetProgress()
-	return l.isProbing() && progress.Phase == eventloop.PhaseEstablished && now-max(l.probeTime, progress.ReceivedAt) >= l.selector.scaleInterval(silenceFactor)
+	return l.isProbing() && progress.Phase == eventloop.PhaseEstablished && l.silenceTimeouts.HasExpired(l.connection, now-max(l.probeTime, progress.ReceivedAt))
 }
 
 // isAnswering reports whether the relay can take a client, although it may be cut off from the nodes.
@@ -147,7 +154,8 @@ func (l *link) HandleMessage(_ eventloop.Connection, message wire.Message) {
 
 func (l *link) handleStatus(status *wire.RelayStatus) {
 	s, now := l.selector, l.selector.loop.Now()
-	if active := s.active; active != nil && active != l && active.status.RelayID == status.RelayID {
+	isSameRelay := func(used *link) bool { return used != nil && used.status.RelayID == status.RelayID }
+	if !l.isInUse() && (isSameRelay(s.active) || isSameRelay(s.source)) {
 		l.relay.closeLink()
 		l.relay.duplicateTime = now
 		return
@@ -172,12 +180,12 @@ func (l *link) handleStatus(status *wire.RelayStatus) {
 	} else {
 		l.relay.failure, l.relay.failureCount = nil, 0
 	}
-	if s.rankByRack(l) && s.active == nil && s.changeCount == 0 {
+	if s.rankByRack(l) && s.source == nil && s.changeCount == 0 {
 		// A client's first relay loads all its keys, so the client first tries the addresses whose rack it does not know.
 		l.relay.closeLink()
 	}
 	// The usual answer needs no check before the next probe.
-	if l != s.active || l.findProblem(now) != l.problem {
+	if !l.isInUse() || l.findProblem(now) != l.problem {
 		s.task.Defer()
 	}
 }

@@ -1,5 +1,6 @@
 // Package relays is a client's side of relays. Its Selector is the client's network: it keeps connections to two
-// relays, uses one for everything, and changes to the other when that is clearly better.
+// relays, uses one for everything, and changes to the other when that is clearly better. The views change later than the
+// requests to nodes, if their reload would take longer than the client has waited (source.go).
 //
 // It is a deterministic state machine: call every method on the loop.
 package relays
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/channel"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
@@ -40,6 +42,8 @@ type Config struct {
 	NewProbe func() *wire.RelayProbe
 	// ListLargePrefixes, if set, returns the wire.RelayProbe.PreloadedPrefixes of a standby.
 	ListLargePrefixes func() []string
+	// CountReloadKeys, if set, returns the number of watched keys that a standby may have to load from the nodes.
+	CountReloadKeys func() int
 	// OnActivate follows the choice of a relay, and the end of the connections through the previous one.
 	OnActivate func()
 	// OnError, if set, receives each failure of an address.
@@ -51,13 +55,15 @@ type Config struct {
 	MinTimeout time.Duration
 	// ReturnDelay (30 s) is the least time for which a relay must be healthy before a client that prefers it returns.
 	ReturnDelay time.Duration
+	// ReloadTimePerKey (4 µs) is the CPU time that a relay needs for a client's key that it lacks.
+	ReloadTimePerKey time.Duration
 }
 
 // The intervals of a Selector, in multiples of Config.ProbeInterval.
 const (
 	// A standby is probed every second, or every 200 ms while the relay in use has a problem.
 	standbyProbeFactor, urgentProbeFactor = 25, 5
-	// A dial delays the next one by 200 ms, and a link that is silent for 5 s ends.
+	// A dial delays the next one by 200 ms, and a link that is silent for 5 s ends, unless the relay's kernel acknowledges.
 	dialDelayFactor, silenceFactor = 5, 125
 	// An address is dialed again within 500 ms, or within 5 s while another relay is in use.
 	urgentBackoffFactor, maxBackoffFactor = 12, 125
@@ -65,7 +71,7 @@ const (
 
 // Stats is a snapshot of a Selector.
 type Stats struct {
-	// Address is the address of the relay in use, or "".
+	// Address is the address of the relay that feeds the views, or "". ChangeCount counts the times that they have left or lost one.
 	Address     string
 	ChangeCount uint64
 	// CrossRackBytes counts the bytes sent to and received from the relays outside Config.Rack.
@@ -78,12 +84,13 @@ type Selector struct {
 	loop   eventloop.Loop
 	// relays is in the client's order of preference, which is random so that clients spread evenly. The remote ones are last.
 	relays []*relay
-	// active is the link in use, or nil.
-	active      *link
-	timeout     timeout
-	returnDelay time.Duration
-	task        *eventloop.Task
-	changeCount uint64
+	// active is the link of the channels to nodes since activationTime, and source that of the views. Either may be nil.
+	active, source *link
+	activationTime time.Duration
+	timeout        timeout
+	returnDelay    time.Duration
+	task           *eventloop.Task
+	changeCount    uint64
 	// crossRackBytes covers the links that have ended.
 	crossRackBytes uint64
 	isClosed       bool
@@ -113,6 +120,7 @@ func New(config Config) *Selector {
 	config.ProbeInterval = cmp.Or(config.ProbeInterval, 40*time.Millisecond)
 	config.MinTimeout = cmp.Or(config.MinTimeout, 60*time.Millisecond)
 	config.ReturnDelay = cmp.Or(config.ReturnDelay, 30*time.Second)
+	config.ReloadTimePerKey = cmp.Or(config.ReloadTimePerKey, 4*time.Microsecond)
 	s := &Selector{config: config, loop: config.Loop, timeout: timeout{minimum: config.MinTimeout}}
 	for index := range max(len(config.Addresses), healthyLinkCount) {
 		s.relays = append(s.relays, &relay{address: config.Addresses[index%len(config.Addresses)]})
@@ -126,7 +134,7 @@ func New(config Config) *Selector {
 
 // Close ends all connections.
 func (s *Selector) Close() {
-	s.isClosed, s.active = true, nil
+	s.isClosed, s.active, s.source = true, nil, nil
 	s.task.Stop()
 	for _, target := range s.relays {
 		target.closeLink()
@@ -139,18 +147,22 @@ func (s *Selector) GetStats() Stats {
 	for _, target := range s.relays {
 		stats.CrossRackBytes += target.link.countCrossRackBytes()
 	}
-	if s.active != nil {
-		stats.Address = s.active.relay.address
+	if s.source != nil {
+		stats.Address = s.source.relay.address
 	}
 	return stats
 }
 
 // Dial implements eventloop.Network. address names a node in the ring, or wire.RelayAddress.
 func (s *Selector) Dial(address string, handler eventloop.Handler) eventloop.Connection {
-	if s.active == nil {
+	carrier := s.active
+	if address == wire.RelayAddress {
+		carrier = s.source
+	}
+	if carrier == nil {
 		return newFailedConnection(s.loop, handler, s.newUnavailableError())
 	}
-	return s.active.channels.Open(address, wire.FormatVersion, handler)
+	return carrier.channels.Open(address, wire.FormatVersion, handler)
 }
 
 // DialBulk implements eventloop.Network.
@@ -190,19 +202,21 @@ func (s *Selector) scaleInterval(factor time.Duration) time.Duration {
 // checkLinks runs at every probe interval, and after each event of a link.
 func (s *Selector) checkLinks() {
 	now := s.loop.Now()
-	if better, reason := s.findBetterLink(now); better != nil {
-		s.activateLink(better, reason)
+	better, reason := s.findBetterLink(now)
+	if better != nil {
+		s.activateLink(better, now)
 	}
+	sourceDueTime := s.updateSource(better != nil && reason == problemNone, now)
 	if s.isClosed {
 		return
 	}
 	s.rotateLastLink(now)
 	s.adjustLinks(now)
-	isUrgent, nextTime := s.active == nil || s.active.findProblem(now) != problemNone, now+s.config.ProbeInterval
+	isUrgent, nextTime := s.active == nil || s.active.findProblem(now) != problemNone, min(now+s.config.ProbeInterval, sourceDueTime)
 	for _, target := range s.relays {
 		switch probed := target.link; {
 		case probed == nil:
-		case probed == s.active:
+		case probed.isInUse():
 			probed.probeAfter(s.config.ProbeInterval, now)
 			if dueTime := probed.getDueTime(now); dueTime > now {
 				nextTime = min(nextTime, dueTime)
@@ -220,8 +234,8 @@ func (s *Selector) checkLinks() {
 
 // findBetterLink returns the link to change to, or nil. It leaves a relay only for one that has shown, since the problem began, that it
 // lacks that problem. So a client that has itself stalled stays, as do all clients while the nodes or all relays are in trouble.
-func (s *Selector) findBetterLink(now time.Duration) (better *link, reason string) {
-	current := problemDisconnected
+func (s *Selector) findBetterLink(now time.Duration) (better *link, current problem) {
+	current = problemDisconnected
 	if s.active != nil {
 		current = s.active.updateProblem(now)
 	}
@@ -237,16 +251,16 @@ func (s *Selector) findBetterLink(now time.Duration) (better *link, reason strin
 		}
 		isAwaitingLocal = isAwaitingLocal || s.active != nil && !target.isRemote && candidate.isProbing()
 		if s.active == nil && (better == nil || candidate.findProblem(now) < better.findProblem(now)) ||
-			s.active != nil && better == nil && s.isBetter(candidate, current, now) {
+			s.active != nil && better == nil && s.isBetter(candidate, s.active, now) {
 			better = candidate
 		}
 	}
-	return better, current.String()
+	return better, current
 }
 
-// isBetter compares candidate, which answers, with the link in use, which has current as its worst problem.
-func (s *Selector) isBetter(candidate *link, current problem, now time.Duration) bool {
-	active := s.active
+// isBetter compares candidate, which answers, with active, a link in use whose problem is up to date.
+func (s *Selector) isBetter(candidate, active *link, now time.Duration) bool {
+	current := active.problem
 	if current == problemNone {
 		return candidate.findProblem(now) == problemNone && now-candidate.healthySince >= s.returnDelay
 	}
@@ -265,20 +279,19 @@ func (s *Selector) isBetter(candidate *link, current problem, now time.Duration)
 	}
 }
 
-func (s *Selector) activateLink(next *link, reason string) {
+var errRelayChanged = errors.New("the client has changed to another relay")
+
+// activateLink moves the channels to nodes. Their requests are repeated, which costs next no load.
+func (s *Selector) activateLink(next *link, now time.Duration) {
 	previous := s.active
-	if s.active = next; previous != nil || s.changeCount > 0 {
-		s.config.Logger.Warn("changing to another relay", "address", next.relay.address, "reason", reason)
-	}
-	if previous != nil {
-		s.changeCount++
-		previous.channels.Fail(errors.New("the client has changed to another relay"))
+	if s.active, s.activationTime = next, now; previous != nil {
+		previous.channels.FailMatching(errRelayChanged, func(open *channel.Channel) bool { return open.GetAddress() != wire.RelayAddress })
 	}
 	next.problem, next.isSampled = problemNone, true
 	s.config.OnActivate()
 }
 
-// adjustLinks keeps the link in use, and the links of the first healthy relays. A recent dial delays further dials, but
+// adjustLinks keeps the links in use, and the links of the first healthy relays. A recent dial delays further dials, but
 // closes no link: its address may be silent, as in a lost rack, and the client would then have no standby.
 func (s *Selector) adjustLinks(now time.Duration) {
 	healthyCount, recentDialCount, linkCount := 0, 0, 0
@@ -289,7 +302,7 @@ func (s *Selector) adjustLinks(now time.Duration) {
 	}
 	for _, target := range s.relays {
 		if healthyCount >= healthyLinkCount {
-			if target.link != s.active {
+			if target.link != nil && !target.link.isInUse() {
 				target.closeLink()
 			}
 			continue
@@ -336,9 +349,12 @@ func (s *Selector) failLink(failed *link, cause error) {
 	s.task.Defer()
 	if failed == s.active {
 		s.active = nil
-		s.changeCount++
-		failed.channels.Fail(fmt.Errorf("relay %s: %w", target.address, cause))
 	}
+	if failed == s.source {
+		s.source = nil
+		s.changeCount++
+	}
+	failed.channels.Fail(fmt.Errorf("relay %s: %w", target.address, cause))
 }
 
 func (s *Selector) reportFailure(target *relay, cause error) {

@@ -154,9 +154,26 @@ func (r *Reader) SetStandbyLag(history *standbylag.History) {
 	}
 }
 
-// ListLargePrefixes returns up to maxCount loaded prefixes of the views that have over Config.StepKeys keys, largest first.
-func (r *Reader) ListLargePrefixes(maxCount int) (names []string) {
-	var large []*prefix.Watch
+// ListLargePrefixes returns up to wire.MaxPreloadedPrefixes loaded prefixes of the views that have over Config.StepKeys keys, largest first.
+func (r *Reader) ListLargePrefixes() (names []string) {
+	for _, watch := range r.listLargeWatches() {
+		names = append(names, watch.Prefix)
+	}
+	return names
+}
+
+// CountReloadKeys returns the number of keys in the views, less those under the result of ListLargePrefixes.
+func (r *Reader) CountReloadKeys() (keyCount int) {
+	for _, current := range r.router.ListRanges() {
+		keyCount += routedStreams{r}.CountKeys(current)
+	}
+	for _, watch := range r.listLargeWatches() {
+		keyCount -= watch.GetMemberCount()
+	}
+	return max(keyCount, 0)
+}
+
+func (r *Reader) listLargeWatches() (large []*prefix.Watch) {
 	for _, v := range r.views {
 		for _, watch := range v.prefixes.ListByID() {
 			if watch != nil && watch.References.IsWatched() && watch.IsListed() && watch.GetMemberCount() > r.config.StepKeys {
@@ -165,10 +182,7 @@ func (r *Reader) ListLargePrefixes(maxCount int) (names []string) {
 		}
 	}
 	slices.SortStableFunc(large, func(left, right *prefix.Watch) int { return right.GetMemberCount() - left.GetMemberCount() })
-	for _, watch := range large[:min(len(large), maxCount)] {
-		names = append(names, watch.Prefix)
-	}
-	return names
+	return large[:min(len(large), wire.MaxPreloadedPrefixes)]
 }
 
 // Close fails every read and watch in progress. Views keep their contents, with growing lag.

@@ -73,6 +73,9 @@ type Config struct {
 	ScanSpan func(span ring.Span, startKey string, visit func(key string, slot ring.Slot, state record.State) bool)
 	// GetBatchInterval, unless nil, returns the time between two reads of the clients' connections.
 	GetBatchInterval func() time.Duration
+	// RunIntake, unless nil, is the owner's part of each slice of loads: the preparation of requests, for a cost of about maxCost keys.
+	// It follows the feed's subscriptions, and precedes its comparisons. After hasMore or ScheduleIntake it is called again.
+	RunIntake func(maxCost int) (cost int, hasMore bool)
 	// IsOverloaded, unless nil, returns wire.ReadReply.IsOverloaded.
 	IsOverloaded func() bool
 	// OnDelivery and OnRead, unless nil, see each record that is being sent to a view, and in answer to a plain read.

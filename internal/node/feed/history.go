@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"iter"
 	"slices"
 	"sort"
 	"time"
@@ -19,7 +20,12 @@ type recentChange struct {
 	logEntry  uint64
 	anchorTag wire.AnchorTag
 	slot      ring.Slot
+	// previousEnd is one past the sequence of the change before it in its bucket, or zero.
+	previousEnd uint64
 }
+
+// bucketSlotCount is about the span of a range in a ring of 240 nodes.
+const bucketSlotCount = 256
 
 // changeHistory is a ring buffer of the node's last changes, numbered from zero. It
 // tells a view that comes from another source what it may have missed.
@@ -30,6 +36,8 @@ type changeHistory struct {
 	nextSequence uint64
 	// firstCompleteEntry is the lowest log entry from which no change has been evicted.
 	firstCompleteEntry uint64
+	// bucketEnds has, for each bucketSlotCount slots, one past the sequence of their last change, or zero.
+	bucketEnds [ring.SlotCount / bucketSlotCount]uint64
 	// spans holds the slots in which the node votes, in order.
 	spans       []votedSpan
 	incarnation uint64
@@ -43,6 +51,8 @@ type votedSpan struct {
 
 // add returns the sequence number of change.
 func (h *changeHistory) add(change recentChange) uint64 {
+	bucketEnd := &h.bucketEnds[change.slot/bucketSlotCount]
+	change.previousEnd, *bucketEnd = *bucketEnd, h.nextSequence+1
 	if len(h.changes) < h.limit {
 		h.changes = append(h.changes, change)
 	} else {
@@ -61,6 +71,20 @@ func (h *changeHistory) get(sequence uint64) *recentChange {
 }
 
 func (h *changeHistory) getFirstSequence() uint64 { return h.nextSequence - uint64(len(h.changes)) }
+
+// listSequences yields the changes from the retained sequence first on in the buckets that overlap span, each bucket's newest first.
+// A relay's history covers every range, and a client that moves there has a replay for each.
+func (h *changeHistory) listSequences(span ring.Span, first uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for _, end := range h.bucketEnds[span.First/bucketSlotCount : span.Last/bucketSlotCount+1] {
+			for ; end > first; end = h.get(end - 1).previousEnd {
+				if !yield(end - 1) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // setVotedSpans starts the history of the slots that the node has gained. A node that does not vote in a slot changes its records
 // without calling HandleSaved. For example, if its slots change from 0-99 to 50-149, then 50-99 keep their history.

@@ -82,10 +82,13 @@ func (s *Set) HandleMessage(message wire.Message) bool {
 }
 
 // Fail ends every present channel at both ends, and gives cause to their handlers before it returns.
-func (s *Set) Fail(cause error) {
+func (s *Set) Fail(cause error) { s.FailMatching(cause, func(*Channel) bool { return true }) }
+
+// FailMatching is Fail for the channels that match.
+func (s *Set) FailMatching(cause error, matches func(*Channel) bool) {
 	for _, id := range slices.Sorted(maps.Keys(s.channels)) {
 		// An earlier handler may have closed it.
-		if failed := s.channels[id]; failed != nil {
+		if failed := s.channels[id]; failed != nil && matches(failed) {
 			failed.Close()
 			failed.handler.HandleClose(failed, cause)
 		}

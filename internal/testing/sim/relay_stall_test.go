@@ -10,7 +10,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/relay"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
@@ -41,47 +40,85 @@ func (r *relayRun) measureVisibleLatency(views []*view.View, duration time.Durat
 	return maxLatency
 }
 
-// The clients of the stalled relay change to the other one after relays.Config.MinTimeout, whatever their loads cost there.
-func TestStallOfARelayDelaysTheClientsOfAnotherByLessThanItsDuration(t *testing.T) {
+// loadedRelays has two relays with finite CPUs. The first has 15 clients with 6,000 keys each, and the other two with only the prefix "hot/".
+type loadedRelays struct {
+	*relayRun
+	first, other           *relayMachine
+	firstViews, otherViews []*view.View
+	// reader is a client of first.
+	reader *client
+}
+
+func runWithLoadedRelays(t *testing.T, steps func(r *loadedRelays)) {
 	testutil.SkipIfShort(t, "a simulated load of 90,000 watched keys")
 	const clientCount, keyCount, keysPerClient, valueBytes = 15, 30_000, 6000, 400
-	const stallTime = 120 * millisecond
-	var maxLatency time.Duration
-	runWithRelays(t, 2, relay.Config{}, func(r *relayRun) {
+	runWithRelays(t, 2, relay.Config{}, func(base *relayRun) {
+		r := &loadedRelays{relayRun: base, first: base.relays[0], other: base.relays[1]}
 		r.OnSend, r.OnDeliver = nil, nil
 		r.startLoadWriter("cold", keyCount, valueBytes)
-		keys, stalled, other := formatKeys("cold/", keyCount), r.relays[0], r.relays[1]
-		otherViews := r.startReadersAt(other, 2)
-		// stallRelay gives the relay new clients with minTimeout, and returns the latency of otherViews and the number of clients that have left.
-		stallRelay := func(minTimeout time.Duration) (latency time.Duration, changeCount int) {
-			r.settings.relaySelector.MinTimeout = minTimeout
-			stalled.process.Hardware, other.process.Hardware = simnet.Hardware{}, simnet.Hardware{}
-			loadedCount := 0
-			for index, watching := range r.startReadersAt(stalled, clientCount) {
-				watching.Watch(keys[index*keysPerClient%keyCount:][:keysPerClient], func(err error) {
-					require.NoError(t, err)
-					loadedCount++
-				})
-			}
-			r.requireWithin(10*time.Second, "every load", func() bool { return loadedCount == clientCount })
-			for _, m := range r.relays {
-				m.process.Hardware = simnet.Hardware{MessageTime: 20 * microsecond, KibibyteTime: 40 * microsecond}
-			}
-			require.Less(t, r.measureVisibleLatency(otherViews, 2*time.Second), 20*millisecond, "before the stall")
-			firstCount := other.relay.GetStats().ClientCount
-			stalled.process.Pause()
-			r.After(stallTime, stalled.process.Resume)
-			latency = r.measureVisibleLatency(otherViews, 2*time.Second)
-			changeCount = other.relay.GetStats().ClientCount - firstCount
-			t.Logf("MinTimeout %v: %d clients have left, latency %v", minTimeout, changeCount, latency)
-			return latency, changeCount
+		keys, loadedCount := formatKeys("cold/", keyCount), 0
+		r.otherViews, r.firstViews = r.startReadersAt(r.other, 2), r.startReadersAt(r.first, clientCount)
+		r.reader = r.clients[len(r.clients)-1]
+		for index, watching := range r.firstViews {
+			watching.Watch(keys[index*keysPerClient%keyCount:][:keysPerClient], func(err error) {
+				require.NoError(t, err)
+				loadedCount++
+			})
 		}
-		latency, changeCount := stallRelay(time.Second)
-		require.Zero(t, changeCount)
-		require.Less(t, latency, 20*millisecond)
-		maxLatency, _ = stallRelay(0)
+		r.requireWithin(10*time.Second, "every load", func() bool { return loadedCount == clientCount })
+		for _, m := range r.relays {
+			m.process.Hardware = simnet.Hardware{MessageTime: 20 * microsecond, KibibyteTime: 40 * microsecond}
+		}
+		require.Less(t, r.measureVisibleLatency(r.otherViews, time.Second), 20*millisecond, "before the fault")
+		steps(r)
 	})
-	knownissue.Expect(t, "at the relay that did not stall", func(t require.TestingT) {
-		require.Less(t, maxLatency, stallTime, "simulated latency at the relay that did not stall")
+}
+
+// measurePlainRead returns the time of a request that r.reader sends to a node.
+func (r *loadedRelays) measurePlainRead() time.Duration {
+	startTime, isDone := r.Now(), false
+	r.reader.reader.Get([]string{"unwatched"}, func(_ []view.Item, err error) {
+		require.NoError(r.t, err)
+		isDone = true
+	})
+	r.requireWithin(10*time.Second, "the read", func() bool { return isDone })
+	return r.Now() - startTime
+}
+
+func TestStallOfARelayDelaysTheClientsOfAnotherByLessThanItsDuration(t *testing.T) {
+	runWithLoadedRelays(t, func(r *loadedRelays) {
+		const stallTime = 120 * millisecond
+		r.first.process.Pause()
+		r.After(stallTime, r.first.process.Resume)
+		require.Less(t, r.measureVisibleLatency(r.otherViews, 2*time.Second), 20*millisecond)
+		require.Equal(t, len(r.otherViews), r.other.relay.GetStats().ClientCount, "a stall that is shorter than the reload moves no view")
+
+		r.advanceTime(15 * time.Second)
+		r.first.process.Pause()
+		r.After(300*millisecond, r.first.process.Resume)
+		require.Less(t, r.measurePlainRead(), 150*millisecond, "a request to a node does not wait for the views")
+		r.advanceTime(time.Second)
+		require.Equal(t, len(r.otherViews), r.other.relay.GetStats().ClientCount)
+	})
+}
+
+func TestClientsOfADeadRelayMoveInTimeAndLoadInSlices(t *testing.T) {
+	runWithLoadedRelays(t, func(r *loadedRelays) {
+		// The slices grow with the time of the loop's other work.
+		r.other.process.Hardware = simnet.NewServerHardware(1)
+		r.first.process.PowerOff()
+		startTime, previous, maxStepKeys := r.Now(), r.other.relay.GetStats(), 0
+		recordStep := func() (clientCount int) {
+			current := r.other.relay.GetStats()
+			maxStepKeys, previous = max(maxStepKeys, current.CachedWatchCount-previous.CachedWatchCount), current
+			return current.ClientCount
+		}
+		r.requireWithin(500*millisecond, "the move of every view", func() bool { return recordStep() == len(r.firstViews)+len(r.otherViews) })
+		r.requireWithin(5*time.Second, "every reload", func() bool {
+			recordStep()
+			return !hasLagOver(r.firstViews, r.Now()-startTime-100*millisecond)
+		})
+		require.Positive(t, maxStepKeys)
+		require.Less(t, maxStepKeys, 2000, "keys that the relay has added in one event")
 	})
 }

@@ -45,6 +45,8 @@ func (s *settings) drawRelayTuning(random *rand.Rand) {
 		ProbeInterval: pickElement(random, 4*millisecond, 10*millisecond), MinTimeout: pickElement(random, 4*millisecond, 15*millisecond),
 		ReturnDelay: pickElement(random, 20*millisecond, time.Second),
 	}
+	// The few keys of a simulated client must be enough to keep its views and its writes at different relays.
+	s.relaySelector.ReloadTimePerKey = s.relay.DeliveryInterval / 10
 }
 
 func (c *cluster) addRelays() {
