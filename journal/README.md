@@ -8,7 +8,7 @@ and [Architecture](../docs/architecture.md) describes today's. The last column m
 Each bug found since `544aa63` has a file in the directory of its component, named for its symptom: who found it, how it showed, its cause, the attempts, the fix with its cost, and its test.
 Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/known-issues.md), in "(a limit)" or "(partly a limit)" if [no system avoids it](decisions/limits.md), and says so if it was not reproduced.
 
-[agent](bugs/agent), [archive](bugs/archive), [backup](bugs/backup), [c-library](bugs/c-library), [controller](bugs/controller), [operations](bugs/operations), [recovery](bugs/recovery), [relay](bugs/relay), [replication](bugs/replication), [security](bugs/security), [storage](bugs/storage), [testing](bugs/testing), [view](bugs/view), [writer](bugs/writer)
+[agent](bugs/agent), [archive](bugs/archive), [backup](bugs/backup), [c-library](bugs/c-library), [controller](bugs/controller), [operations](bugs/operations), [recovery](bugs/recovery), [relay](bugs/relay), [replication](bugs/replication), [security](bugs/security), [storage](bugs/storage), [testing](bugs/testing), [transport](bugs/transport), [view](bugs/view), [writer](bugs/writer)
 
 ## Writes and ownership
 
@@ -126,6 +126,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | file | subject | superseded |
 |---|---|---|
 | [handshakes.md](decisions/handshakes.md) | Mass starts with TLS, and the dials of a client that is cut off | |
+| [connection-storms.md](decisions/connection-storms.md) | Silent connections, accepts, a batch's time for clients, and memory for large messages | |
 | [host-names.md](decisions/host-names.md) | Lookups beside dials, readiness and the Kubernetes manifest | |
 | [health.md](decisions/health.md) | Whether a range can save a write | |
 | [activity.md](decisions/activity.md) | Top keys, clients and the status page | |
