@@ -80,13 +80,11 @@ func TestLaggingVoterIsNamedAndNeverReplaced(t *testing.T) {
 	require.Empty(t, c.getLeader().controller.GetLaggingAddress())
 }
 
-func TestLagDemotesNoNodeUnlessOneAloneIsTheCause(t *testing.T) {
+func TestLagDemotesNoNodeUnlessItsNeighborsAreFaster(t *testing.T) {
 	for name, prepare := range map[string]func(c *lagCluster){
-		"a neighbor lags":          func(c *lagCluster) { c.neighbor.lag = testLag },
-		"a distant node lags":      func(c *lagCluster) { c.distant.lag = 2 * time.Second },
-		"a neighbor nearly lags":   func(c *lagCluster) { c.slow.lag, c.neighbor.lag = 1200*time.Millisecond, 900*time.Millisecond },
-		"a neighbor is overloaded": func(c *lagCluster) { c.neighbor.isOverloaded = true },
-		"another link stalls":      func(c *lagCluster) { c.stallLinkOutside(c.slow) },
+		"a neighbor lags":                       func(c *lagCluster) { c.neighbor.lag = testLag },
+		"the link between its neighbors stalls": func(c *lagCluster) { c.stallLinkBeside(c.slow) },
+		"a neighbor nearly lags":                func(c *lagCluster) { c.slow.lag, c.neighbor.lag = 1200*time.Millisecond, 900*time.Millisecond },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startLagCluster(t)
@@ -97,11 +95,41 @@ func TestLagDemotesNoNodeUnlessOneAloneIsTheCause(t *testing.T) {
 	}
 }
 
-// stallLinkOutside makes a link between two voters of a range without excluded count as stalling at once.
-func (c *lagCluster) stallLinkOutside(excluded *testNode) {
-	ranges := excluded.disk.ring.Ranges
-	voters := ranges[slices.IndexFunc(ranges, func(other ring.Range) bool { return !other.HasVoter(getNodeID(excluded)) })].Voters
-	reporter := c.listNodes(func(node *testNode) bool { return getNodeID(node) == voters[0] })[0]
+func TestLoadAndSlowNodesElsewhereDoNotProtectASlowNode(t *testing.T) {
+	for name, prepare := range map[string]func(c *lagCluster){
+		"a distant node lags":      func(c *lagCluster) { c.distant.lag = 2 * time.Second },
+		"a neighbor is overloaded": func(c *lagCluster) { c.neighbor.isOverloaded = true },
+		"every node is overloaded": func(c *lagCluster) {
+			for _, node := range c.nodes {
+				node.isOverloaded = true
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startLagCluster(t)
+			c.slow.lag = testLag
+			c.world.RunFor(time.Second)
+			prepare(c)
+			require.True(t, c.isDemotedWithin(c.slow, 5*time.Second))
+			c.world.RunFor(5 * time.Second)
+			c.requireThreeVoters()
+		})
+	}
+}
+
+func (c *testCluster) requireThreeVoters() {
+	for _, described := range c.getLeader().disk.ring.Ranges {
+		require.Len(c.t, described.Voters, ring.ReplicaCount)
+	}
+}
+
+// stallLinkBeside makes the link between the two other voters of a range of node count as stalling, once node has reported.
+func (c *lagCluster) stallLinkBeside(node *testNode) {
+	c.world.RunFor(time.Second)
+	ranges := node.disk.ring.Ranges
+	voters := ranges[slices.IndexFunc(ranges, func(other ring.Range) bool { return other.HasVoter(getNodeID(node)) })].Voters
+	voters = slices.DeleteFunc(slices.Clone(voters), func(id ring.NodeID) bool { return id == getNodeID(node) })
+	reporter := c.listNodes(func(other *testNode) bool { return getNodeID(other) == voters[0] })[0]
 	reporter.silentNeighbors = voters[1:2]
 	reporter.controller.impairments.SetStallTime(voters[1], time.Minute)
 }
@@ -192,7 +220,7 @@ func TestRangeWithoutAQuorumDoesNotWaitForASlowLearner(t *testing.T) {
 	require.True(t, c.world.RunUntil(500*time.Millisecond, c.hasSpare))
 }
 
-func TestOnlyOneNodeIsDemotedForLag(t *testing.T) {
+func TestOnlyOneOfNineNodesIsDemotedForLag(t *testing.T) {
 	c := startLagCluster(t)
 	c.slow.lag = testLag
 	require.True(t, c.isDemotedWithin(c.slow, 5*time.Second))

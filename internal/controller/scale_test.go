@@ -12,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 var scaleNodeCount = flag.Int("nodes", 100, "cluster size in TestTenthOfNodesFailsAndJoins")
@@ -53,6 +54,27 @@ func TestTenthOfNodesFailsAndJoins(t *testing.T) {
 		c.addNode().start()
 	}
 	runChange("join", time.Second)
+}
+
+// Each version reaches every client. Only a range without a quorum gets its versions at once.
+func TestLargeClusterSpacesTheRingVersionsThatAreNotUrgent(t *testing.T) {
+	testutil.SkipIfShort(t, "a cluster of 240 nodes")
+	c := startHealthyCluster(t, 1, 240)
+	nodes := c.listNodes(func(node *testNode) bool { return !slices.Contains(c.newest.Controllers, getNodeID(node)) })
+	firstVersion := c.newest.Version
+	for index := range 20 {
+		nodes[10*index].crash()
+		c.world.RunFor(250 * time.Millisecond)
+	}
+	c.world.RunFor(5 * time.Second)
+	require.LessOrEqual(t, c.newest.Version-firstVersion, uint64(8))
+
+	degraded := c.newest.Ranges[slices.IndexFunc(c.newest.Ranges, func(shared ring.Range) bool {
+		return len(shared.Voters) == ring.QuorumSize && !slices.ContainsFunc(shared.Voters, func(id ring.NodeID) bool { return slices.Contains(c.newest.Controllers, id) })
+	})]
+	c.listNodes(func(node *testNode) bool { return node.address == c.newest.FindNode(degraded.Voters[0]).Address })[0].crash()
+	require.True(t, c.world.RunUntil(3*time.Second, func() bool { return len(c.newest.FindRange(degraded.First).Learners) > len(degraded.Learners) }))
+	require.True(t, c.world.RunUntil(300*time.Millisecond, func() bool { return len(c.newest.FindRange(degraded.First).Voters) == ring.ReplicaCount }))
 }
 
 // Each Locate is a new connection, and a controller replica that is flooded with them cannot elect a leader.

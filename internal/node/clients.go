@@ -135,10 +135,10 @@ func (n *Node) computePassTime() time.Duration {
 	return max(time.Duration(n.clients.socketCount)*cmp.Or(n.config.PassTimePerClient, 20*time.Microsecond)-usualPassTime, 0)
 }
 
-// announcementDelayPerNode delays the announcement of a ring that changes none of this
-// node's ranges. A client may be connected to every node, and then still gets only about
-// 1,000 such announcements per second. The nodes of a changed range announce it at once.
-const announcementDelayPerNode = time.Millisecond
+// The voters of a changed range announce a ring at once, and a client that dials one gets it with the answer to its Hello.
+// Every other node waits for announcementDelayPerPair times the square of the node count, up to maxAnnouncementDelay:
+// 7 ms with 6 nodes, and 12 s with 240. A client that is connected to all 240 so gets 20 such announcements in a second.
+const announcementDelayPerPair, maxAnnouncementDelay = 200 * time.Microsecond, 30 * time.Second
 
 // announceRing tells the clients of the ring that follows previous. The first one also answers their Hello.
 func (n *Node) announceRing(previous *ring.Ring) {
@@ -150,7 +150,8 @@ func (n *Node) announceRing(previous *ring.Ring) {
 	case n.hasChangedRange(previous):
 		n.broadcastRingVersion()
 	case n.announcementTimer == nil:
-		n.announcementTimer = n.config.Loop.After(time.Duration(len(n.ring.Nodes))*announcementDelayPerNode, n.broadcastRingVersion)
+		delay := time.Duration(len(n.ring.Nodes)*len(n.ring.Nodes)) * announcementDelayPerPair
+		n.announcementTimer = n.config.Loop.After(min(delay, maxAnnouncementDelay), n.broadcastRingVersion)
 	}
 }
 
@@ -166,13 +167,13 @@ func (n *Node) broadcastRingVersion() {
 
 // hasChangedRange reports whether a range in which the node votes, or voted in previous, differs between the two rings.
 func (n *Node) hasChangedRange(previous *ring.Ring) bool {
-	if n.id == 0 || previous.Incarnation != n.ring.Incarnation {
-		return true
-	}
 	hasOwnRangeNotIn := func(source, other *ring.Ring) bool {
-		return slices.ContainsFunc(source.Ranges, func(current ring.Range) bool {
-			return current.HasVoter(n.id) && !current.Equal(other.FindRange(current.First))
-		})
+		for index, isChanged := range source.ListChangedRanges(other) {
+			if isChanged && source.Ranges[index].HasVoter(n.id) {
+				return true
+			}
+		}
+		return false
 	}
-	return hasOwnRangeNotIn(previous, n.ring) || hasOwnRangeNotIn(n.ring, previous)
+	return n.id == 0 || previous.Incarnation != n.ring.Incarnation || hasOwnRangeNotIn(previous, n.ring) || hasOwnRangeNotIn(n.ring, previous)
 }

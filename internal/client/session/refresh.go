@@ -89,7 +89,7 @@ func (s *Session) adoptRing(current *ring.Ring) {
 		case target.isEstablished && previous.Incarnation != current.Incarnation && target.announcedVersion < current.Incarnation:
 			// It may be a lost node that still follows the old controller.
 			target.disconnect(fmt.Errorf("node %d has not joined incarnation %d", node.ID, current.Incarnation))
-		case target.isSilent:
+		case target.isSilent && previous != nil && current.HasNodeChanged(previous, node.ID):
 			target.redial()
 		}
 	}

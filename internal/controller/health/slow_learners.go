@@ -48,8 +48,8 @@ func (d *LagDetector) IsHeardByVoter(id ring.NodeID, shared *ring.Range) bool {
 }
 
 // findSlowLearners returns the planned voters that are behind as learners, and copy slowly.
-// It also returns the one that has done so for Config.DemoteAfter, if there is no other, or else zero.
-func (d *LagDetector) findSlowLearners(current *placement.Placement) (slow []ring.NodeID, stalled ring.NodeID) {
+// It also returns those that have done so for Config.DemoteAfter, unless more are slow than may be demoted.
+func (d *LagDetector) findSlowLearners(current *placement.Placement) (slow, stalled []ring.NodeID) {
 	now, copiedBytes, copies := d.config.Loop.Now(), map[ring.NodeID]int64{}, map[ring.NodeID]*copyProgress{}
 	for index := range current.Ring.Ranges {
 		shared := &current.Ring.Ranges[index]
@@ -83,8 +83,8 @@ func (d *LagDetector) findSlowLearners(current *placement.Placement) (slow []rin
 		}
 	}
 	d.copies = copies
-	if slices.Sort(slow); len(slow) == 1 && now-copies[slow[0]].slowSince >= d.config.DemoteAfter {
-		stalled = slow[0]
+	if slices.Sort(slow); len(slow) <= current.GetMaxLaggingCount() {
+		stalled = placement.FilterIDs(slow, func(id ring.NodeID) bool { return now-copies[id].slowSince >= d.config.DemoteAfter })
 	}
 	return slow, stalled
 }

@@ -2,7 +2,6 @@
 package leader
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -56,7 +55,7 @@ func Start(config *Config, term *raft.Term) *Leader {
 		ScheduleDecision: scheduleDecision, HandleAnswer: func() { l.status.CheckProgress() },
 	})
 	l.lag = health.NewLagDetector(config.Config, l.nodes.FindAdmittedReport)
-	if id := term.GetPlacement().FindLaggingNode(); id != 0 {
+	for _, id := range term.GetPlacement().ListLaggingNodes() {
 		l.lag.ResumeDemotion(id, term.GetState().Outages[id].Demoted)
 	}
 	statusConfig := &status.Config{
@@ -139,10 +138,12 @@ func (l *Leader) HandleTick() {
 	l.planner.handleTick(hasChanged)
 }
 
-// GetLaggingAddress returns the address of the node that is demoted for lag, or else of a learner that does not catch up, or "".
+// GetLaggingAddress returns the address of the first node that is demoted as slow, or else of a learner that does not catch up, or "".
 func (l *Leader) GetLaggingAddress() string {
-	if node := l.term.GetRing().FindNode(cmp.Or(l.term.GetPlacement().FindLaggingNode(), l.lag.GetFindings().StalledLearner)); node != nil {
-		return node.Address
+	for _, id := range slices.Concat(l.term.GetPlacement().ListLaggingNodes(), l.lag.GetFindings().StalledLearners) {
+		if node := l.term.GetRing().FindNode(id); node != nil {
+			return node.Address
+		}
 	}
 	return ""
 }

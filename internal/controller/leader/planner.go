@@ -26,6 +26,10 @@ type queuedCommand struct {
 // pause between decisions puts more steps into one version. journal/decisions/scale.md has the measurements.
 const maxNodeVersionsPerHeartbeat = 10_000
 
+// A version is announced by every node to every client, so its cost grows with the square of the cluster's size. From
+// fullSpacingNodeCount nodes on, a version that is not urgent follows the last one by a whole heartbeat interval.
+const fullSpacingNodeCount = 240
+
 // planner runs the placement decisions. A decision is scheduled, then computed off the loop, then proposed. One runs at a time.
 type planner struct {
 	config   *Config
@@ -37,7 +41,9 @@ type planner struct {
 	recorder *recorder
 
 	needsDecision, isDeciding bool
-	decidedAt                 time.Duration
+	// proposedAt is the time of the last ring version. isDeferring means that a decision is scheduled for a change that could wait.
+	decidedAt, proposedAt time.Duration
+	isDeferring           bool
 	// nodesWithoutRoom is the result of the last placement.Decide.
 	nodesWithoutRoom []ring.NodeID
 	// commands wait for the next decision.
@@ -62,6 +68,20 @@ func (p *planner) queueCommand(command wire.Command, done rpc.ReplyFunc) {
 // getVersionInterval returns the least time between two ring versions.
 func (p *planner) getVersionInterval() time.Duration {
 	return p.config.GetHeartbeatInterval() * time.Duration(len(p.term.GetRing().Nodes)) / maxNodeVersionsPerHeartbeat
+}
+
+// deferChange reports whether the next version that is not urgent must wait, and then schedules a decision for that time.
+func (p *planner) deferChange() bool {
+	nodeCount := time.Duration(min(len(p.term.GetRing().Nodes), fullSpacingNodeCount))
+	delay := p.proposedAt + p.config.GetHeartbeatInterval()*nodeCount*nodeCount/(fullSpacingNodeCount*fullSpacingNodeCount) - p.config.Loop.Now()
+	if delay > 0 && !p.isDeferring {
+		p.isDeferring = true
+		p.config.Loop.After(delay, func() {
+			p.isDeferring = false
+			p.scheduleDecision()
+		})
+	}
+	return delay > 0
 }
 
 // scheduleDecision starts a decision after a delay that lets related reports arrive.
@@ -100,9 +120,12 @@ func (p *planner) startDecision() {
 			// Committed, the change would stop every replica.
 			p.config.Logger.Error("dropped an invalid ring change", "error", err)
 			p.finishDecision(commands, replies, wire.NewFailure(wire.StatusUnavailable, "invalid ring change: %v", err))
-		case change == nil && len(commands) == 0:
+		case len(commands) == 0 && (change == nil || !placement.IsUrgent(current, change, inputs) && p.deferChange()):
 			p.finishDecision(nil, nil, wire.CommandReply{})
 		default:
+			if change != nil {
+				p.proposedAt = p.config.Loop.Now()
+			}
 			p.term.Propose(replicated.Entry{Placement: change, Positions: p.nodes.CollectLearnerPositions(change)}, func(result wire.CommandReply) {
 				p.finishDecision(commands, replies, result)
 			})

@@ -120,7 +120,7 @@ func Decide(current *Placement, inputs *Inputs) (change *Change, replies []wire.
 	d.updateTargets()
 	d.replaceExpiredNodes()
 	d.replaceUnreachableNodes()
-	d.updateLaggingNode()
+	d.updateLaggingNodes()
 	for index := range d.Ring.Ranges {
 		d.decideRange(&d.Ring.Ranges[index], d.advanceRange)
 	}

@@ -22,11 +22,16 @@ func (d *planner) findImpairedNodes() (impaired map[ring.NodeID]bool, cutNodes m
 	cutNodes = d.listCutLinks(impaired)
 	// Each node in turn is kept unless it is cut from one that was kept, so no node is demoted needlessly. Nodes
 	// with few cuts go first. Among equals, one that is impaired or replaced already goes last, which keeps the choice stable.
+	// Starved nodes follow all others: a fast node between two of them has the most cuts, since both answer it late.
 	getRank := func(id ring.NodeID) int {
+		rank := 2 * len(cutNodes[id])
 		if d.Members[id].IsImpaired || d.Members[id].IsReplaced {
-			return 2*len(cutNodes[id]) + 1
+			rank++
 		}
-		return 2 * len(cutNodes[id])
+		if slices.Contains(d.inputs.Lag.StarvedNodes, id) {
+			rank += 2 * ring.MaxNodeCount
+		}
+		return rank
 	}
 	kept := map[ring.NodeID]bool{}
 	for _, id := range slices.SortedFunc(maps.Keys(cutNodes), func(a, b ring.NodeID) int { return cmp.Or(getRank(a)-getRank(b), cmp.Compare(a, b)) }) {

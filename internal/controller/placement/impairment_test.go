@@ -47,6 +47,17 @@ func TestOneEndOfCutLinkIsDemoted(t *testing.T) {
 	m.requireHealthy()
 }
 
+func TestFastNodeBetweenTwoStarvedOnesKeepsItsVotes(t *testing.T) {
+	m := newPlacementModel(t, 1, 3, 0)
+	m.lag.StarvedNodes = []ring.NodeID{1, 3}
+	m.cutLinks(2, 1, 3)
+	m.settle()
+	require.NotContains(t, m.listDownNodes(), ring.NodeID(2))
+	for _, current := range m.current.Ring.Ranges {
+		require.True(t, current.HasVoter(2))
+	}
+}
+
 func TestReportFromBeforeRestartDemotesNobody(t *testing.T) {
 	m := newPlacementModel(t, 1, 3, 0)
 	m.getNode(1).IsSteady, m.getNode(1).Report.UnreachableNodes = true, []ring.NodeID{2}

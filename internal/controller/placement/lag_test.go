@@ -21,7 +21,7 @@ func TestLaggingLearnerRestoresAQuorumBeforeASpare(t *testing.T) {
 			m.getNode(node.ID).IsSteady, m.getNode(node.ID).Report.UnreachableNodes = false, voters
 		}
 	}
-	m.lag.Node = slow
+	m.lag.Nodes = []ring.NodeID{slow}
 	m.settle()
 	require.Equal(t, voters[1:], m.current.Ring.Ranges[0].Voters)
 	require.Len(t, m.current.Ring.Ranges[0].Learners, 2, "the lagging node and a spare")
@@ -45,7 +45,7 @@ func TestDemotionsForLagAmongFailuresLoseNoWrite(t *testing.T) {
 		for range 150 {
 			switch m.random.IntN(12) {
 			case 0:
-				m.lag.Node = drawNode()
+				m.lag.Nodes = []ring.NodeID{drawNode(), drawNode()}
 			case 1:
 				m.lag = LagFindings{DegradedEpochs: []uint64{m.current.Ring.Ranges[0].Epoch}}
 			case 2:

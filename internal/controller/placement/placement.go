@@ -35,7 +35,7 @@ type Member struct {
 	IsReplaced      bool `json:"IsReplaced"`
 	// IsImpaired means that the node reports, and IsDown because of its disk or a cut link.
 	IsImpaired bool `json:"IsImpaired,omitempty"`
-	// IsLagging means that the node cannot keep up, and votes only where a quorum needs it. At most one member has it.
+	// IsLagging means that the node cannot keep up, and votes only where a quorum needs it.
 	IsLagging bool `json:"IsLagging,omitempty"`
 	// IsQueued means that the node IsInMaintenance, but keeps its votes and is not safe to stop until a neighbor's maintenance ends.
 	IsQueued bool `json:"IsQueued,omitempty"`

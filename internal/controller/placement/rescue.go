@@ -37,10 +37,12 @@ func (d *planner) startRescueCopy(current *ring.Range, budget *copyBudget) {
 	hasRackQuorum := d.HasUnplannedRackQuorum(current)
 	isExpired := func(id ring.NodeID) bool { return d.getObservation(id).IsExpired && !d.Members[id].IsInMaintenance }
 	size, isKnown := d.estimateSize(current.Span)
-	isPreventive := !lacksQuorum && d.needsSpareForLag(current)
+	// A demotion has counted on a spare, so its copy starts in an overload too.
+	isDemotion := !lacksQuorum && d.lacksDemotedVoter(current)
+	isPreventive := !lacksQuorum && !isDemotion && d.needsSpareForLag(current)
 	liveVoters := d.listLiveNodes(current.Voters)
 	switch staying := FilterIDs(liveVoters, func(id ring.NodeID) bool { return !d.Members[id].IsStopping() }); {
-	case lacksQuorum, hasRackQuorum, isPreventive:
+	case lacksQuorum, hasRackQuorum, isDemotion, isPreventive:
 	case len(staying) < len(liveVoters) && slices.ContainsFunc(current.Target, isExpired):
 		liveVoters = staying
 	case slices.ContainsFunc(current.Target, needsSpare):
@@ -70,6 +72,9 @@ func (d *planner) startRescueCopy(current *ring.Range, budget *copyBudget) {
 		isFilling := !lacksQuorum && !hasRackQuorum && d.lacksVoterForFullIndex(current) && !d.fitsIndex(id, budget.planned[id].add(size), spareStartPercent)
 		return budget.receiving[id] < d.inputs.MaxCopiesPerNode && !isBusy && !isFilling
 	})
+	if fast := FilterIDs(spares, func(id ring.NodeID) bool { return !d.inputs.Lag.isSlow(id) }); len(fast) > 0 {
+		spares = fast
+	}
 	if isKnown && len(spares) > 0 {
 		spare := slices.MinFunc(spares, func(a, b ring.NodeID) int {
 			return cmp.Or(cmp.Compare(budget.receiving[a], budget.receiving[b]), cmp.Compare(budget.held[a].valueBytes, budget.held[b].valueBytes))

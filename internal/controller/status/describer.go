@@ -125,7 +125,7 @@ func (d *describer) describeNodes(cluster *wire.ClusterStatus, neededNodes map[r
 				}
 			}
 		}
-		node.IsLagging = d.term.GetPlacement().Members[node.ID].IsLagging || node.ID == d.config.Lag.GetFindings().StalledLearner
+		node.IsLagging = d.term.GetPlacement().Members[node.ID].IsLagging || slices.Contains(d.config.Lag.GetFindings().StalledLearners, node.ID)
 		node.IsSeparated = d.term.GetRing().IsAdmitted(node.ID, ring.RetiredDiskID)
 		if problem := d.findNodeProblem(node, neededNodes[node.ID], slices.Contains(keptForRack, node.ID)); problem != "" {
 			problems = append(problems, "node "+node.Address+" "+problem)
@@ -164,7 +164,7 @@ func (d *describer) findNodeProblem(node *wire.NodeStatus, isNeeded, isKeptForRa
 		return "is in maintenance: when it runs again, run ringkv maintenance stop " + node.Address
 	case d.term.GetRing().IsAdmitted(node.ID, ring.RetiredDiskID):
 		return "was given up by ringkv recover: start it with an empty data directory, or run ringkv leave " + node.Address
-	case node.State == ring.NodeDown && node.ID == d.config.Lag.GetFindings().StalledLearner:
+	case node.State == ring.NodeDown && slices.Contains(d.config.Lag.GetFindings().StalledLearners, node.ID):
 		return "counts as down, because only its neighbors hear it: repair its link or CPU, or its path to the controller leader"
 	case node.State == ring.NodeDown && isNeeded:
 		return "is down, and holds a range that cannot save writes: start it with its data directory"

@@ -13,8 +13,10 @@ const (
 	entryRateWindow = 3 * time.Second
 	// pauseWindow limits a sample of lateness, and so the time for which one pause is reported.
 	pauseWindow = time.Second
-	// Writes that meet no queue are saved within idleSyncCount syncs, the one in flight and their own, plus maxIdleDelay.
+	// Writes that meet no queue are saved within idleSyncCount syncs, the one in flight and their own, plus a round trip and maxIdleDelay.
 	idleSyncCount, maxIdleDelay = 2, 4 * time.Millisecond
+	// A queue that stands delays every write, whereas other processes on the CPUs delay only some. So minUnqueuedPercent of the writes show headroom.
+	minUnqueuedPercent = 25
 )
 
 // speedMeter measures what tells a slow node from one that is as fast as its neighbors, and lags only because of the load.
@@ -32,13 +34,23 @@ type logSample struct {
 	// saveCount writes of clients had been saved, with latencies that sum to saveTime.
 	saveCount uint64
 	saveTime  time.Duration
+	// unqueuedCount is the part of saveCount that was saved between two ticks with a mean latency that shows no queue.
+	unqueuedCount uint64
 }
 
-// addTick records a tick that ran lateness after its time, when the log ended at entry.
-func (m *speedMeter) addTick(now, lateness time.Duration, entry uint64, saves *latency.Histogram) {
+// addTick records a tick that ran lateness after its time, when the log ended at entry. idleLatency is the longest save that meets no queue.
+func (m *speedMeter) addTick(now, lateness, idleLatency time.Duration, entry uint64, saves *latency.Histogram) {
 	m.lateness.Window = pauseWindow
 	m.lateness.Add(now, min(lateness, pauseWindow))
-	m.samples.PushBack(logSample{now, entry, saves.GetCount(), saves.GetSum()})
+	sample := logSample{time: now, entry: entry, saveCount: saves.GetCount(), saveTime: saves.GetSum()}
+	if m.samples.Len() > 0 {
+		previous := m.samples.Back()
+		sample.unqueuedCount = previous.unqueuedCount
+		if addedCount := sample.saveCount - previous.saveCount; sample.saveTime-previous.saveTime < time.Duration(addedCount)*idleLatency {
+			sample.unqueuedCount += addedCount
+		}
+	}
+	m.samples.PushBack(sample)
 	for m.samples.Len() > 1 && now-m.samples.At(1).time >= entryRateWindow {
 		m.samples.PopFront()
 	}
@@ -54,14 +66,25 @@ func (r *Replica) GetEntryRate() uint64 {
 	return uint64(float64(last.entry-min(first.entry, last.entry)) / max(last.time-first.time, time.Second).Seconds())
 }
 
-// HasHeadroom reports whether the node has recently saved writes of clients, and those met no queue at it or at one other voter.
+// HasHeadroom reports whether the node has recently saved writes of clients, and those met no standing queue at it or at one other voter.
 func (r *Replica) HasHeadroom() bool {
 	samples := &r.ticker.speed.samples
 	if samples.Len() == 0 {
 		return false
 	}
 	first, last := samples.Front(), samples.Back()
-	return last.saveTime-first.saveTime < time.Duration(last.saveCount-first.saveCount)*(idleSyncCount*r.node.Disk.GetLatency()+maxIdleDelay)
+	return 100*(last.unqueuedCount-first.unqueuedCount) > minUnqueuedPercent*(last.saveCount-first.saveCount)
+}
+
+// getIdleLatency returns the longest time in which a write is saved that meets no queue at this node or at its nearest neighbor.
+func (r *Replica) getIdleLatency() time.Duration {
+	var roundTrip time.Duration
+	for _, neighbor := range r.node.Peers.List() {
+		if link := neighbor.Link; link != nil && link.ShortestRoundTrip != 0 && (roundTrip == 0 || link.ShortestRoundTrip < roundTrip) {
+			roundTrip = link.ShortestRoundTrip
+		}
+	}
+	return idleSyncCount*r.node.Disk.GetLatency() + roundTrip + maxIdleDelay
 }
 
 // GetStallTime returns the longest recent time for which the node waited for a sync, or did not run.

@@ -68,7 +68,7 @@ func (r *Replica) handleTick() {
 	if head := node.Store.GetHead(); head != t.lastHead {
 		t.lastHead, t.activeUntil = head, now+2*r.config.IdlePullInterval
 	}
-	t.speed.addTick(now, lateness, t.lastHead.Entry, r.voter.GetSaveLatency())
+	t.speed.addTick(now, lateness, r.getIdleLatency(), t.lastHead.Entry, r.voter.GetSaveLatency())
 	r.observeStall(now, lateness)
 	t.rate = tickIdle
 	pullInterval := r.config.IdlePullInterval

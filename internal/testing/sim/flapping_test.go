@@ -8,12 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
-// A node's fault lasts for the start of each flapPeriod. The backoff of a demotion for lag, 21 s and then 42 s, allows maxDemotionCount in flapDuration.
+// A node's fault lasts for the start of each flapPeriod. The backoff allows maxDemotionCount in flapDuration.
 const flapPeriod, flapDuration, maxDemotionCount = 10 * time.Second, time.Minute, 2
 
 // countDemotions calls setFault for a voter that is not the leader, at the start of each flapPeriod and faultDuration later.
@@ -52,7 +51,6 @@ func countDemotions(t *testing.T, faultDuration time.Duration, setFault func(s *
 	return demotionCount, downCount
 }
 
-// Only health.LagDetector has a backoff. A node that is down for silence is up again at its next heartbeat.
 func TestNodeThatIsRepeatedlyStarvedOfCPUIsPromotedWithBackoff(t *testing.T) {
 	t.Parallel()
 	starveCPU := func(stallTime time.Duration) func(*scenario, bool) {
@@ -71,12 +69,10 @@ func TestNodeThatIsRepeatedlyStarvedOfCPUIsPromotedWithBackoff(t *testing.T) {
 
 	demotionCount, downCount = countDemotions(t, 6*time.Second, starveCPU(6*time.Second))
 	require.Equal(t, demotionCount, downCount)
-	knownissue.Expect(t, "demotions in a minute", func(t require.TestingT) {
-		require.LessOrEqual(t, demotionCount, maxDemotionCount, "demotions in a minute")
-	})
+	require.LessOrEqual(t, demotionCount, maxDemotionCount, "demotions in a minute")
 }
 
-// The node keeps reaching the leader, so it is down as impaired. It is up again at the first probe that it answers in time.
+// The node keeps reaching the leader, so it is down as impaired.
 func TestNodeThatRepeatedlyAnswersItsNeighborsLateIsPromotedWithBackoff(t *testing.T) {
 	t.Parallel()
 	delayAnswers := func(s *scenario, isActive bool) {
@@ -89,7 +85,5 @@ func TestNodeThatRepeatedlyAnswersItsNeighborsLateIsPromotedWithBackoff(t *testi
 
 	demotionCount, downCount := countDemotions(t, 6*time.Second, delayAnswers)
 	require.Equal(t, demotionCount, downCount)
-	knownissue.Expect(t, "demotions in a minute", func(t require.TestingT) {
-		require.LessOrEqual(t, demotionCount, maxDemotionCount, "demotions in a minute")
-	})
+	require.LessOrEqual(t, demotionCount, maxDemotionCount, "demotions in a minute")
 }

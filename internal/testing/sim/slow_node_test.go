@@ -11,7 +11,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
@@ -131,21 +130,29 @@ func TestNeighborOfASlowNodeCanDie(t *testing.T) {
 	}
 }
 
-// With a round trip of 20 ms, no neighbor reports headroom, so the slow node keeps its votes.
-func TestNeighborOfANearlySufficientLinkCanDieInASlowNetwork(t *testing.T) {
-	var maxLag time.Duration
-	runSlowNodeScenario(t, 6, 0, func(r *slowNodeRun) {
-		r.slow.process.Hardware = slowHardware["nearly sufficient link"]
+// The other voters' writes take a round trip of 20 ms, or often wait for a CPU. Neither is a queue.
+func TestNeighborOfANearlySufficientLinkCanDieAlthoughAllWritesAreSlow(t *testing.T) {
+	run := func(r *slowNodeRun) {
+		r.slow.process.Hardware.LinkBytesPerSecond = slowHardware["nearly sufficient link"].LinkBytesPerSecond
 		r.advanceTime(10 * time.Second)
 		r.stopNode(r.neighbor, losePower)
-		for end := r.Now() + 10*time.Second; r.Now() < end && r.err == nil; r.advanceTime(50 * millisecond) {
-			maxLag = max(maxLag, r.watching.GetLag())
-		}
-	}, func(drawn *settings) {
-		drawn.world.NetworkDelay = simnet.Delay{Minimum: 10 * millisecond, Maximum: 10 * millisecond}
+		r.requireFastWrites(10*time.Second, time.Second)
+	}
+	t.Run("slow network", func(t *testing.T) {
+		runSlowNodeScenario(t, 6, 0, run, func(drawn *settings) {
+			drawn.world.NetworkDelay = simnet.Delay{Minimum: 10 * millisecond, Maximum: 10 * millisecond}
+		})
 	})
-	knownissue.Expect(t, "lag after the neighbor's death", func(t require.TestingT) {
-		require.Less(t, maxLag, 8*time.Second, "lag after the neighbor's death")
+	t.Run("busy CPUs", func(t *testing.T) {
+		runSlowNodeScenario(t, 6, 0, func(r *slowNodeRun) {
+			for _, m := range r.machines {
+				m.process.Hardware = simnet.Hardware{
+					MessageTime: microsecond, StallTime: simnet.Delay{Minimum: 10 * millisecond, Maximum: 60 * millisecond},
+					StallInterval: simnet.Delay{Minimum: 20 * millisecond, Maximum: 150 * millisecond},
+				}
+			}
+			run(r)
+		})
 	})
 }
 
@@ -249,7 +256,6 @@ func TestSlowNodeWithoutASpareKeepsItsVotes(t *testing.T) {
 func TestOverloadDemotesNoNode(t *testing.T) {
 	for name, hardware := range map[string][2]simnet.Hardware{
 		"link": {{LinkBytesPerSecond: 8 << 20}, {LinkBytesPerSecond: 3 << 20}},
-		"disk": {{DiskBytesPerSecond: 12 << 20}, {DiskBytesPerSecond: 4 << 20}},
 		"cpu":  {{MessageTime: 30 * microsecond, KibibyteTime: 40 * microsecond}, {MessageTime: 60 * microsecond, KibibyteTime: 100 * microsecond}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -266,6 +272,34 @@ func TestOverloadDemotesNoNode(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Its syncs take seconds, so it saves no write in time. Without a spare, its neighbor's death would leave the range at its speed.
+func TestNeighborOfASlowDiskCanDieInAnOverload(t *testing.T) {
+	runSlowNodeScenario(t, 6, 0, func(r *slowNodeRun) {
+		for _, m := range r.machines {
+			m.process.Hardware = simnet.Hardware{DiskBytesPerSecond: 12 << 20}
+		}
+		r.slow.process.Hardware, r.loud.writesPerSecond = simnet.Hardware{DiskBytesPerSecond: 4 << 20}, 0
+		for _, w := range r.loud.writers {
+			w.setClosedLoop(500)
+		}
+		countSavedInOneSecond := func() float64 {
+			firstCount := r.countRecords()
+			r.advanceTime(time.Second)
+			return float64(r.countRecords() - firstCount)
+		}
+		r.advanceTime(2 * time.Second)
+		rate := countSavedInOneSecond()
+		r.waitFor("a demotion", 7*time.Second, func() bool { return !r.isVoting(r.slow) })
+		r.waitFor("the spares' votes", 15*time.Second, r.hasAllVoters)
+		require.Greater(t, countSavedInOneSecond(), 0.6*rate)
+		r.stopNode(r.neighbor, losePower)
+		for range 5 {
+			require.Greater(t, countSavedInOneSecond(), 0.4*rate)
+			require.Less(t, r.watching.GetLag(), time.Second)
+		}
+	})
 }
 
 // Probes pass, so only the pulls show these faults.

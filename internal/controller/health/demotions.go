@@ -1,0 +1,133 @@
+package health
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+)
+
+// Every way of being slow adds to one penalty, which sets the hold: the least time for which the node stays a learner.
+// A lag adds lagPenalty. An outage that the process survives adds outagePenalty: it was starved, cut off, or its disk had stalled.
+// For example, a node votes at once after one pause, and 21 s after the end of a second one. Demotions for lag last 21 s, then 42 s.
+
+const (
+	// The shortest hold is minHoldMultiple times Config.DemoteAfter. A node may be demoted just as its
+	// fault ends, and the cluster must still be healthy within 30 s.
+	minHoldMultiple = 7
+	// The shortest hold needs a penalty of lagPenalty, and each further lagPenalty doubles it, up to maxHoldDoublings times.
+	lagPenalty, outagePenalty, maxHoldDoublings = 2, 1, 4
+)
+
+// demotionHistory is the backoff of one node.
+type demotionHistory struct {
+	penalty int
+	// The present or last demotion began at demotedAt, or was last prolonged then. It ends no earlier than holdEndsAt.
+	demotedAt, holdEndsAt time.Duration
+	// downAt is the last time within an outage that the process has survived, and penalizedAt the last such time or time as demoted.
+	downAt, penalizedAt time.Duration
+	// silentAt is the end of the last of those outages in which the leader did not hear it.
+	silentAt  time.Duration
+	isDemoted bool
+	// isInOutage means that the penalty includes the present outage.
+	isInOutage bool
+}
+
+func (d *LagDetector) getMinHold() time.Duration { return minHoldMultiple * d.config.DemoteAfter }
+
+// computeHold takes a penalty of at least lagPenalty.
+func (d *LagDetector) computeHold(penalty int) time.Duration {
+	return d.getMinHold() << min(penalty/lagPenalty-1, maxHoldDoublings)
+}
+
+func (d *LagDetector) ensureDemotionHistory(id ring.NodeID) *demotionHistory {
+	if d.demotions[id] == nil {
+		d.demotions[id] = &demotionHistory{}
+	}
+	return d.demotions[id]
+}
+
+// ResumeDemotion continues the demotion of node id, which has lasted for elapsed under earlier leaders, with the shortest hold.
+func (d *LagDetector) ResumeDemotion(id ring.NodeID, elapsed time.Duration) {
+	now := d.config.Loop.Now()
+	d.nodes[id] = &lagHistory{lastAt: now}
+	d.demotions[id] = &demotionHistory{penalty: lagPenalty, demotedAt: now - elapsed, holdEndsAt: now - elapsed + d.getMinHold(), penalizedAt: now, isDemoted: true}
+}
+
+// GetDemotedTime returns for how long node id has been demoted, up to the shortest hold, or zero.
+func (d *LagDetector) GetDemotedTime(id ring.NodeID) time.Duration {
+	if history := d.demotions[id]; history != nil && history.isDemoted {
+		return min(d.config.Loop.Now()-history.demotedAt, d.getMinHold())
+	}
+	return 0
+}
+
+// recordOutages penalizes each node that counts as down, and reports from the process that it had before. A restart opens a new log epoch.
+func (d *LagDetector) recordOutages(current *placement.Placement) {
+	now := d.config.Loop.Now()
+	for _, node := range current.Ring.Nodes {
+		report, flags := d.findReport(node.ID), current.Members[node.ID]
+		logEpoch, isKnown := d.logEpochs[node.ID]
+		switch {
+		case report == nil:
+		case !flags.IsDown:
+			d.logEpochs[node.ID] = report.Position.LogEpoch
+		case isKnown && logEpoch == report.Position.LogEpoch && !flags.IsInMaintenance:
+			history := d.ensureDemotionHistory(node.ID)
+			if !history.isInOutage && !history.isDemoted {
+				history.penalty += outagePenalty
+			}
+			history.isInOutage, history.downAt, history.penalizedAt = true, now, now
+			if !flags.IsImpaired {
+				history.silentAt = now
+			}
+		}
+	}
+}
+
+// updateDemotions records the start and the end of each demotion. A penalty ends once the node has voted for twice its next hold.
+func (d *LagDetector) updateDemotions(current *placement.Placement) {
+	d.recordOutages(current)
+	now := d.config.Loop.Now()
+	for _, id := range current.ListLaggingNodes() {
+		history := d.ensureDemotionHistory(id)
+		if !history.isDemoted {
+			if !d.hasRepeatedOutage(id) {
+				history.penalty += lagPenalty
+			}
+			hold := d.computeHold(history.penalty)
+			d.config.Logger.Warn("node lags behind its neighbors, and gives up its votes", "address", current.Ring.FindNode(id).Address, "min_duration", hold)
+			history.demotedAt, history.holdEndsAt = now, now+hold
+		}
+		if history.downAt > history.demotedAt {
+			history.demotedAt, history.holdEndsAt = history.downAt, max(history.holdEndsAt, history.downAt+d.getMinHold())
+		}
+		history.penalizedAt = now
+	}
+	for id, history := range d.demotions {
+		history.isDemoted, history.isInOutage = current.Members[id].IsLagging, history.isInOutage && current.Members[id].IsDown
+		if now-history.penalizedAt > 2*d.computeHold(history.penalty+lagPenalty) {
+			delete(d.demotions, id)
+		}
+	}
+}
+
+// hasRepeatedOutage reports whether node id has just survived an outage, with a penalty that calls for a hold.
+func (d *LagDetector) hasRepeatedOutage(id ring.NodeID) bool {
+	history := d.demotions[id]
+	return history != nil && history.penalty >= lagPenalty && history.downAt != 0 && d.config.Loop.Now()-history.downAt < d.config.DemoteAfter
+}
+
+// isStarved reports whether node id stalls, or has been silent within the shortest hold although its process ran.
+func (d *LagDetector) isStarved(id ring.NodeID) bool {
+	if report := d.findReport(id); report != nil && report.StallTime > MinRelativeLag {
+		return true
+	}
+	history := d.demotions[id]
+	return history != nil && history.silentAt != 0 && d.config.Loop.Now()-history.silentAt < d.getMinHold()
+}
+
+// mustStayDemoted reports whether the hold of the demoted node id lasts, or it has lagged recently.
+func (d *LagDetector) mustStayDemoted(id ring.NodeID) bool {
+	return d.config.Loop.Now() < d.demotions[id].holdEndsAt || d.hasLagged(id)
+}
