@@ -22,6 +22,7 @@ type AnchorChecker struct {
 	// decodesDeltas also applies each delta to its anchor. That runs off the loop, since a few bytes can stand for a large value.
 	decodesDeltas bool
 	tasks         deque.Deque[*anchorTask]
+	reads         segment.ReadQueue
 	isRunning     bool
 }
 
@@ -104,7 +105,7 @@ func (c *AnchorChecker) startReads(task *anchorTask) {
 	if task.isBusy = len(reads) > 0; !task.isBusy {
 		return
 	}
-	s.reader.ReadValues(reads, segment.MaxReadsPerCall, func() {
+	s.reader.QueueReads(&c.reads, reads, func() {
 		for position := range reads {
 			task.intactAnchors[reads[position].Location] = reads[position].Err == nil
 		}

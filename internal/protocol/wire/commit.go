@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/helmsgate/ringkv/internal/protocol/record"
+import (
+	"iter"
+
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+)
 
 // Query is what a Proposal with a Promise asks for in place of that promise.
 type Query uint8
@@ -55,6 +59,16 @@ func FitCommitSize(records []record.Record) int {
 
 // GetValueBytes returns the size by which flow control counts m.
 func (m *Write) GetValueBytes() int { return len(m.Record.Value) + CountRecordBytes(m.Members) }
+
+// CountOmittedAnchorBytes returns the bytes of the anchors that records omit, which each voter reads from its disk.
+func CountOmittedAnchorBytes(records iter.Seq[*record.Record]) (total int) {
+	for listed := range records {
+		if listed.OmitsAnchor(listed.Value) {
+			total += int(listed.Anchor.Length)
+		}
+	}
+	return total
+}
 
 // ListRecords yields Record and each of Members.
 func (m *Write) ListRecords(yield func(*record.Record) bool) {

@@ -3,7 +3,10 @@ package segment
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
+
+	"github.com/gammazero/deque"
 
 	"github.com/helmsgate/ringkv/internal/node/storage/datadir"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -50,6 +53,9 @@ type Reader struct {
 	table        *Table
 	waiting      []readJob
 	runningCount int
+	// readyQueues have jobs, and take turns. queuedRunningBytes is the size of their jobs that have left them and not ended.
+	readyQueues        deque.Deque[*ReadQueue]
+	queuedRunningBytes int
 }
 
 type readJob struct {
@@ -96,6 +102,12 @@ func (r *Reader) ReadValues(reads []Read, jobCount int, done func()) {
 		})
 		return
 	}
+	r.createJobs(reads, slices.Chunk(reads, (len(reads)+jobCount-1)/jobCount), func(job readJob) { r.waiting = append(r.waiting, job) }, done)
+	r.startReadJobs()
+}
+
+// createJobs sorts reads, and passes a job for each of its parts to add. done runs after the last of them.
+func (r *Reader) createJobs(reads []Read, parts iter.Seq[[]Read], add func(readJob), done func()) {
 	slices.SortStableFunc(reads, func(a, b Read) int { return cmp.Compare(a.Location, b.Location) })
 	for index := range reads {
 		reads[index].Segment = r.table.byID[reads[index].Location.GetSegmentID()]
@@ -110,11 +122,10 @@ func (r *Reader) ReadValues(reads []Read, jobCount int, done func()) {
 			done()
 		}
 	}
-	for part := range slices.Chunk(reads, (len(reads)+jobCount-1)/jobCount) {
+	for part := range parts {
 		remainingCount++
-		r.waiting = append(r.waiting, readJob{part, finishJob})
+		add(readJob{part, finishJob})
 	}
-	r.startReadJobs()
 }
 
 func (r *Reader) startReadJobs() {

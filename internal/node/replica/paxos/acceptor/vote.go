@@ -26,7 +26,7 @@ func (a *Acceptor) handleProposals(c *exchange.Channel, message *wire.Exchange) 
 			a.queueVote(unqueued)
 			unqueued = unsyncedVote{}
 		}
-		vote := unsyncedVote{Vote: wire.Vote{ID: received.ID}, channel: c, creditBytes: exchange.GetProposalBytes(received)}
+		vote := unsyncedVote{Vote: wire.Vote{ID: received.ID}, channel: c, creditBytes: c.GetProposalCredit(received)}
 		switch state := role.FindEpoch(a.ranges, received.RangeEpoch); {
 		case !isUsable || !state.CanVote() || !state.HasVoter(c.Peer.ID) ||
 			received.Proposer.Epoch < a.fences.GetFence(received.Proposer.Name) ||

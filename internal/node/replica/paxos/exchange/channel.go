@@ -20,7 +20,7 @@ const maxExchangeBytes = 32 << 10
 // ProposalHeaderBytes is the credit that a proposal uses for each key, beside that key and its value.
 const ProposalHeaderBytes = 128
 
-// GetProposalBytes returns the credit that sent uses.
+// GetProposalBytes returns about the encoded size of sent.
 func GetProposalBytes(sent *wire.Proposal) int {
 	return ProposalHeaderBytes + len(sent.Record.Key) + len(sent.Record.Value) + wire.CountRecordBytes(sent.Members)
 }
@@ -71,6 +71,15 @@ func (c *Channel) GetSyncTime() time.Duration { return c.syncTime }
 // SetSyncTime records the wire.Exchange.SyncTime of the neighbor.
 func (c *Channel) SetSyncTime(syncTime time.Duration) { c.syncTime = syncTime }
 
+// GetProposalCredit returns the credit that proposed uses, at either end. From format version 6 it includes the anchors that the neighbor must read.
+func (c *Channel) GetProposalCredit(proposed *wire.Proposal) int {
+	anchorBytes := wire.CountOmittedAnchorBytes(proposed.ListRecords)
+	if anchorBytes > 0 && c.Link.GetFormatVersion() >= wire.FormatVersion6 {
+		return GetProposalBytes(proposed) + anchorBytes
+	}
+	return GetProposalBytes(proposed)
+}
+
 // HasCredit reports whether the neighbor may be sent another proposal.
 func (c *Channel) HasCredit() bool { return c.usedCreditBytes < c.set.getCreditBytes() }
 
@@ -94,7 +103,7 @@ func (c *Channel) AddProposal(proposed *wire.Proposal, stageID uint64) {
 	if stageID != 0 {
 		sent.StageID, sent.Record.Value, sent.Members = stageID, nil, omitValues(proposed.Members)
 	}
-	c.addUsedCredit(GetProposalBytes(proposed))
+	c.addUsedCredit(c.GetProposalCredit(proposed))
 	c.lastSentID = max(c.lastSentID, proposed.ID)
 	c.Peer.ExpectAnswer()
 	c.addOutgoingBytes(GetProposalBytes(sent))
