@@ -123,8 +123,16 @@ func (n *Node) handleHello(connection eventloop.Connection, hello *wire.Hello) {
 		return // announceRing answers once the node has joined.
 	}
 	update := wire.NewRingUpdate(n.ring, hello.RingVersion)
-	update.PassTime = n.computePassTime()
+	update.PassTime, update.IdleWindow = n.computePassTime(), n.getIdleWindow(connection)
 	connection.Send(update)
+}
+
+// getIdleWindow returns zero if the client of connection, or its relay, lacks wire.WindowRequest.
+func (n *Node) getIdleWindow(connection eventloop.Connection) int {
+	if connection.GetFormatVersion() < wire.FormatVersion6 {
+		return 0
+	}
+	return n.replica.GetIdleWindow(len(n.clients.ids))
 }
 
 // usualPassTime is the part of a pass that the timeouts of every client allow for.
@@ -145,7 +153,7 @@ func (n *Node) announceRing(previous *ring.Ring) {
 	switch {
 	case previous == nil:
 		for _, connection := range n.clients.connections {
-			connection.Send(&wire.RingUpdate{Version: n.ring.Version, Ring: n.ring, PassTime: n.computePassTime()})
+			connection.Send(&wire.RingUpdate{Version: n.ring.Version, Ring: n.ring, PassTime: n.computePassTime(), IdleWindow: n.getIdleWindow(connection)})
 		}
 	case n.hasChangedRange(previous):
 		n.broadcastRingVersion()

@@ -69,6 +69,9 @@ func (n *Node) addWriterRoutes() {
 		}
 		n.replica.HandleFence(connection, request)
 	})
+	eventloop.AddRoute(&n.router, func(connection eventloop.Connection, request *wire.WindowRequest) {
+		n.replica.HandleWindowRequest(connection, request)
+	})
 	eventloop.AddRoute(&n.router, n.writers.handleCloseWriter)
 	eventloop.AddRoute(&n.router, func(connection eventloop.Connection, request *wire.InspectWriters) {
 		connection.Send(&wire.InspectWritersReply{Names: n.writers.listNames(request.Name)})

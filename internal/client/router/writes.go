@@ -44,6 +44,10 @@ type Origins interface {
 type Outstanding struct {
 	// IsFull says that the lane's window has no room.
 	IsFull bool
+	// IsPaused says that the node takes no new work of the lane until the client's turn.
+	IsPaused bool
+	// MaxCost is the highest cost of a request for which the client need not ask first.
+	MaxCost int
 	// OldestSentAt is the time of the oldest request without a large value, and OldestLargeSentAt of the oldest with one. Zero means none.
 	OldestSentAt, OldestLargeSentAt time.Duration
 	LastReplyAt                     time.Duration
@@ -54,8 +58,11 @@ func (r *Router) SetOrigins(origins Origins) { r.origins = origins }
 
 // Write describes the next request for one key.
 type Write struct {
-	Slot ring.Slot
-	Lane Lane
+	Slot       ring.Slot
+	Lane       Lane
+	ValueBytes int
+	// PreparedBy, unless zero, has just run phase 1. It takes phase 2 during a pause too, since its promise would not last until the next turn.
+	PreparedBy ring.NodeID
 	// IsTransactional is set for a commit, and for a key that has been in one.
 	IsTransactional bool
 	// Attempts lists the nodes that have the same request outstanding. Refusers lists those that last refused it, the latest first.
@@ -110,8 +117,12 @@ func (r *Router) describeOrigin(next *voter, write *Write, now time.Duration) ca
 		return candidate{}
 	}
 	outstanding := r.origins.GetOutstanding(next.id, write.Lane)
+	if outstanding.IsPaused && (next.id != write.PreparedBy || write.Lane == LaneLargeValue) {
+		return candidate{}
+	}
 	described := candidate{
-		voter: next, latency: r.measureLatency(next.node, outstanding, now), isFull: outstanding.IsFull, retryAt: next.writeBreakers[write.Lane].retryAt,
+		voter: next, latency: r.measureLatency(next.node, outstanding, now), retryAt: next.writeBreakers[write.Lane].retryAt,
+		isFull: outstanding.IsFull || wire.GetRequestCost(write.ValueBytes) > outstanding.MaxCost,
 	}
 	if index := slices.Index(write.Refusers, next.id); index >= 0 {
 		// A later refusal weighs more, so that retries visit the voters in turn.

@@ -29,6 +29,8 @@ type peer struct {
 	announcedVersion uint64
 	// passTime is the last wire.RingUpdate.PassTime.
 	passTime time.Duration
+	// idleWindow is the last wire.RingUpdate.IdleWindow that the connection has carried.
+	idleWindow int
 
 	probeTimer, backoffTimer eventloop.Timer
 	failureCount             int
@@ -165,6 +167,9 @@ func (p *peer) handleRingUpdate(update *wire.RingUpdate) {
 	}
 	p.roundTrip.recordAnswer(s.loop.Now())
 	p.passTime = min(update.PassTime, maxPassTime)
+	if update.IdleWindow > 0 || !p.isEstablished {
+		p.idleWindow = update.IdleWindow
+	}
 	if p.id == RelayID && !p.isEstablished && s.onRelayConnected != nil {
 		s.loop.Defer(s.onRelayConnected)
 	}

@@ -56,7 +56,7 @@ func (q *keyQueue) Advance() {
 	}
 	valueBytes := q.getValueBytes()
 	requestLane := router.ChooseLane(valueBytes)
-	target := q.chooseOrigin(requestLane, now)
+	target := q.chooseOrigin(requestLane, valueBytes, now)
 	switch {
 	case q.attempts.IsOutstanding():
 		write := q.attempts.DescribeWrite(q.key.slot, requestLane, q.isTransactional())
@@ -69,7 +69,7 @@ func (q *keyQueue) Advance() {
 		q.sendAttempt(target, now)
 		q.scheduleAttempt()
 	default:
-		d.requests.WaitForWindow(&q.waiter, q.key.slot, requestLane, &w.flowGroup, q.attempts.HasFailed(), now)
+		d.requests.WaitForWindow(&q.waiter, q.key.slot, requestLane, &w.flowGroup, q.attempts.HasFailed() || q.attempts.IsBetweenPhases(), now)
 	}
 }
 
@@ -124,8 +124,7 @@ func (q *keyQueue) sendAttempt(target router.Origin, now time.Duration) {
 	valueBytes := q.getValueBytes()
 	sent := d.requests.AddAttempt(target, valueBytes, now)
 	sent.Key, sent.Round = q.key, q.attempts.GetRound()
-	// A window that this request fills will make the next one wait.
-	incarnation, hasBacklog := d.session.GetRing().Incarnation, sent.FillsWindow()
+	incarnation, hasBacklog := d.session.GetRing().Incarnation, sent.HasBacklog()
 	if isPrepare {
 		d.stats.Prepares++
 		q.promises.CountPrepare()
@@ -185,6 +184,9 @@ func (q *keyQueue) handleReply(answered *flow.Request, reply wire.Message) {
 			q.retryAttempt(answered.GetNodeID(), wire.StatusUnknown)
 			return
 		}
+		if !q.key.version.IsZero() {
+			q.attempts.SetPreparedBy(answered.GetNodeID())
+		}
 	default:
 		q.handleRefusal(answered, status)
 		return
@@ -224,12 +226,26 @@ func (q *keyQueue) handleRefusal(answered *flow.Request, status wire.Status) {
 	}
 }
 
-func (q *keyQueue) chooseOrigin(requestLane router.Lane, now time.Duration) router.Origin {
-	write := q.attempts.DescribeWrite(q.key.slot, requestLane, q.isTransactional())
-	return q.writer.dispatcher.router.ChooseOrigin(&write, now)
+// chooseOrigin also asks the chosen voter for room, if the first attempt of a large value needs that.
+func (q *keyQueue) chooseOrigin(requestLane router.Lane, valueBytes int, now time.Duration) router.Origin {
+	d, write := q.writer.dispatcher, q.attempts.DescribeWrite(q.key.slot, requestLane, q.isTransactional())
+	write.ValueBytes = valueBytes
+	target := d.router.ChooseOrigin(&write, now)
+	if !target.HasRoom && !q.attempts.IsOutstanding() {
+		d.requests.RequestWindow(target.ID, valueBytes)
+	}
+	return target
 }
 
 // CanAdvance implements flow.Queue.
 func (q *keyQueue) CanAdvance(requestLane router.Lane, now time.Duration) bool {
-	return q.writer.IsStopped() || q.chooseOrigin(requestLane, now).HasRoom
+	if q.writer.IsStopped() {
+		return true
+	}
+	if requestLane != router.LaneLargeValue {
+		return q.chooseOrigin(requestLane, 0, now).HasRoom
+	}
+	// Later writes of the key may have moved it to another lane.
+	valueBytes := q.getValueBytes()
+	return router.ChooseLane(valueBytes) != requestLane || q.chooseOrigin(requestLane, valueBytes, now).HasRoom
 }

@@ -202,6 +202,9 @@ func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
 		requestID = message.RequestID
 	case *wire.OpenWriterReply:
 		requestID = message.RequestID
+	case *wire.WindowGrant:
+		d.requests.HandleGrant(id, message)
+		return true
 	default:
 		return false
 	}

@@ -207,6 +207,14 @@ func (r *Replica) HandlePrepare(connection eventloop.Connection, request *wire.P
 	r.admission.HandlePrepare(connection, request)
 }
 
+// HandleWindowRequest is [admission.Controller.HandleWindowRequest].
+func (r *Replica) HandleWindowRequest(connection eventloop.Connection, request *wire.WindowRequest) {
+	r.admission.HandleWindowRequest(connection, request)
+}
+
+// GetIdleWindow is [admission.Controller.GetIdleWindow].
+func (r *Replica) GetIdleWindow(clientCount int) int { return r.admission.GetIdleWindow(clientCount) }
+
 // HandleForceAcquire runs both phases for a writer. The voter bounds such requests itself, so they bypass admission.
 func (r *Replica) HandleForceAcquire(connection eventloop.Connection, request *wire.ForceAcquire) {
 	r.voter.HandleForceAcquire(connection, request)

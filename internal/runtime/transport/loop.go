@@ -57,7 +57,9 @@ type Loop struct {
 	connections map[*Connection]struct{}
 	unflushed   []*Connection
 	meter       batchMeter
-	tick        eventloop.TickSchedule
+	// unreadClientCount stays zero where the poller has no secondary sockets.
+	unreadClientCount int
+	tick              eventloop.TickSchedule
 	// resumeTimer is nil before the first Poll.
 	resumeTimer eventloop.Timer
 	serving     servingState
@@ -91,6 +93,9 @@ func (*Loop) Now() time.Duration { return readClock() }
 // GetTimeUpperBound returns a time from Now to Now plus [MaxClockOvershoot]. It is
 // cheaper than Now, and suits an age that must not be understated.
 func (*Loop) GetTimeUpperBound() time.Duration { return readClockUpperBound() }
+
+// GetUnreadClientCount implements [eventloop.InputMeter].
+func (l *Loop) GetUnreadClientCount() int { return l.unreadClientCount }
 
 // Random implements [eventloop.Loop].
 func (l *Loop) Random() *rand.Rand { return l.random }

@@ -17,6 +17,8 @@ type secondarySockets struct {
 	// pendingEvents is the part of events that is still to be handled. The kernel has moved those sockets
 	// to the end of its queue, so another poll could pass over the same ones again and again.
 	pendingEvents []unix.EpollEvent
+	// isPollFull says that the last poll filled events, so that the kernel probably has further ready sockets.
+	isPollFull bool
 }
 
 // makeSecondary implements socket. If the kernel refuses, the socket stays in the poller's own instance.
@@ -44,6 +46,7 @@ func (p *epollPoller) handleSecondaryEvents() (count int) {
 	secondary, deadline := p.secondary, readClockUpperBound()+maxClientReadTime
 	if len(secondary.pendingEvents) == 0 {
 		secondary.pendingEvents = secondary.events[:max(pollEpoll(secondary.descriptor, secondary.events[:]), 0)]
+		secondary.isPollFull = len(secondary.pendingEvents) == len(secondary.events)
 	}
 	for _, event := range secondary.pendingEvents {
 		if ready := p.sockets[event.Fd]; ready != nil {
@@ -54,6 +57,9 @@ func (p *epollPoller) handleSecondaryEvents() (count int) {
 		}
 	}
 	secondary.pendingEvents = secondary.pendingEvents[count:]
+	if p.loop.unreadClientCount = len(secondary.pendingEvents); secondary.isPollFull {
+		p.loop.unreadClientCount += len(secondary.events)
+	}
 	return count
 }
 

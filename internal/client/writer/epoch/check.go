@@ -17,7 +17,10 @@ func (r *Registry) scheduleEpochChecks() {
 	r.hasEpochCheckTimer = true
 	r.loop.After(r.fenceTimeout, func() {
 		r.hasEpochCheckTimer = false
-		r.repeatFences(r.control.ChooseNode())
+		// The checks of thousands of clients would alone saturate a slow node.
+		if id := r.control.ChooseNode(); !r.requests.IsOverloaded(id, r.fenceTimeout) {
+			r.repeatFences(id)
+		}
 		r.scheduleEpochChecks()
 	})
 }

@@ -20,12 +20,12 @@ type fairQueue struct {
 type groupWaiters struct {
 	link  intrusive.Link[groupWaiters]
 	group *Group
-	// retries holds the keys whose write has already waited once and then failed. They precede firstAttempts, so that a write
+	// retries holds the keys whose write has already waited once, and then failed or completed phase 1. They precede firstAttempts, so that a write
 	// that meets three refusals in a change of the ring does not wait four times behind the whole backlog.
 	retries, firstAttempts intrusive.List[Waiter]
 }
 
-func (f *fairQueue) add(waiter *Waiter, group *Group, isRetry bool) {
+func (f *fairQueue) add(waiter *Waiter, group *Group, isStarted bool) {
 	waiters := f.byGroup[group]
 	if waiters == nil {
 		if f.byGroup == nil {
@@ -35,7 +35,7 @@ func (f *fairQueue) add(waiter *Waiter, group *Group, isRetry bool) {
 		f.byGroup[group] = waiters
 		f.turns.PushBack(&waiters.link, waiters)
 	}
-	if isRetry {
+	if isStarted {
 		waiters.retries.PushBack(&waiter.link, waiter)
 	} else {
 		waiters.firstAttempts.PushBack(&waiter.link, waiter)

@@ -6,11 +6,9 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 	"github.com/helmsgate/ringkv/internal/runtime/intrusive"
 )
-
-// initialWindow applies to a node until its first reply.
-const initialWindow = 256 << 10
 
 // origin is the flow control of one node.
 type origin struct {
@@ -20,6 +18,13 @@ type origin struct {
 	requests, largeRequests intrusive.List[Request]
 	// outstandingCosts should stay below windows, which the node sets. See wire.GetRequestCost.
 	outstandingCosts, windows [router.LaneCount]int
+	// windowEnds has the time from which an unused window falls to the node's idle window.
+	windowEnds [router.LaneCount]time.Duration
+	// smallPauseEnd and largePauseEnd are zero unless the node has paused those lanes. pauseTask, which may be nil, runs at the earlier.
+	smallPauseEnd, largePauseEnd time.Duration
+	pauseTask                    *eventloop.Task
+	// isRequestingWindow is set while a wire.WindowRequest is outstanding, and isAwaited while Table.awaitedOrigins has the node.
+	isRequestingWindow, isAwaited bool
 	// routes holds the routes of the current ring in which the node votes.
 	routes         []*route
 	nextRouteIndex int
@@ -31,7 +36,7 @@ func (t *Table) getOrigin(id ring.NodeID) *origin {
 	if target == nil {
 		target = &origin{id: id}
 		for index := range target.windows {
-			target.windows[index] = min(initialWindow, t.config.MaxWindow)
+			target.windows[index] = min(maxInitialWindow, t.config.MaxWindow)
 		}
 		t.origins[id] = target
 	}
@@ -73,7 +78,9 @@ func (o *origin) getSilence(requests *intrusive.List[Request], now time.Duration
 // GetOutstanding implements router.Origins.
 func (t *Table) GetOutstanding(id ring.NodeID, requestLane router.Lane) router.Outstanding {
 	target := t.getOrigin(id)
-	outstanding := router.Outstanding{IsFull: target.isFull(requestLane), LastReplyAt: target.lastReplyAt}
+	outstanding := router.Outstanding{
+		IsFull: target.isFull(requestLane), IsPaused: target.isPaused(requestLane), MaxCost: t.getMaxCost(target, requestLane), LastReplyAt: target.lastReplyAt,
+	}
 	if oldest := target.requests.GetFirst(); oldest != nil {
 		outstanding.OldestSentAt = oldest.SentAt
 	}
@@ -83,7 +90,14 @@ func (t *Table) GetOutstanding(id ring.NodeID, requestLane router.Lane) router.O
 	return outstanding
 }
 
-// IsFull reports whether the outstanding requests of requestLane fill the window of node id.
+// IsOverloaded reports whether node id has paused the client's small writes, or has answered no request for maxSilence.
+func (t *Table) IsOverloaded(id ring.NodeID, maxSilence time.Duration) bool {
+	target := t.origins[id]
+	return target != nil && (target.isPaused(router.LaneNoValue) || target.getSilence(&target.requests, t.loop.Now()) >= maxSilence)
+}
+
+// IsFull reports whether the window of node id has no room for a request of requestLane.
 func (t *Table) IsFull(id ring.NodeID, requestLane router.Lane) bool {
-	return t.getOrigin(id).isFull(requestLane)
+	target := t.getOrigin(id)
+	return target.isFull(requestLane) || target.isPaused(requestLane)
 }

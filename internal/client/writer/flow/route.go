@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/router"
@@ -8,15 +9,24 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
-// minPollInterval is the least time between two checks for a usable voter that no reply has caused.
-const minPollInterval = time.Millisecond
+const (
+	// minPollInterval is the least time between two checks for a usable voter that no reply has caused.
+	minPollInterval = time.Millisecond
+	// All routes together poll as often as maxPollingRouteCount would alone, however many ranges have waiting keys.
+	maxPollingRouteCount = 4
+	// maxPausedBackoff replaces router.Config.MaxRetryDelay beside a voter that has paused the client, whose keys wait for seconds anyway.
+	maxPausedBackoff = 4 * time.Second
+)
 
 // route holds the keys of one range that wait until a voter takes a request. A waiting key has no timer and sends nothing, and its writes coalesce.
 type route struct {
-	table *Table
-	lanes [router.LaneCount]routeLane
+	table  *Table
+	voters []*origin
+	lanes  [router.LaneCount]routeLane
 	// resumeTask runs resumeWaitingKeys when time alone may have made a voter usable.
 	resumeTask *eventloop.Task
+	// isPolling is set from schedulePoll until resumeTask runs.
+	isPolling bool
 }
 
 type routeLane struct {
@@ -29,24 +39,35 @@ type routeLane struct {
 func (t *Table) getRoute(slot ring.Slot) *route {
 	current := t.session.GetRing()
 	if current != t.routeRing {
-		clear(t.routes)
-		for _, target := range t.origins {
-			target.routes = nil
-		}
-		t.routeRing = current
+		t.dropChangedRoutes(current)
 	}
 	placement := current.FindRange(slot)
-	found := t.routes[placement]
+	found := t.routes[placement.Span]
 	if found == nil {
 		found = &route{table: t}
 		found.resumeTask = eventloop.NewTask(t.loop, found.resumeWaitingKeys)
 		for _, id := range placement.Voters {
 			voter := t.getOrigin(id)
-			voter.routes = append(voter.routes, found)
+			voter.routes, found.voters = append(voter.routes, found), append(found.voters, voter)
 		}
-		t.routes[placement] = found
+		t.routes[placement.Span] = found
 	}
 	return found
+}
+
+// dropChangedRoutes keeps the routes whose ranges have the same span and voters in current. The keys of the others must advance.
+func (t *Table) dropChangedRoutes(current *ring.Ring) {
+	t.routeRing = current
+	for span, known := range t.routes {
+		if placement := current.FindRange(span.First); placement.Span == span &&
+			slices.EqualFunc(known.voters, placement.Voters, func(voter *origin, id ring.NodeID) bool { return voter.id == id }) {
+			continue
+		}
+		delete(t.routes, span)
+		for _, voter := range known.voters {
+			voter.routes = slices.DeleteFunc(voter.routes, func(other *route) bool { return other == known })
+		}
+	}
 }
 
 // DrawBackoff returns the delay of a retry after failureCount failures.
@@ -55,18 +76,51 @@ func (t *Table) DrawBackoff(failureCount int) time.Duration {
 }
 
 // WaitForWindow makes waiter advance once it has its turn and a voter of slot takes requests of requestLane. The waiters of
-// one group take turns with the other groups, and within it those with isRetry go first.
-func (t *Table) WaitForWindow(waiter *Waiter, slot ring.Slot, requestLane router.Lane, group *Group, isRetry bool, now time.Duration) {
+// one group take turns with the other groups, and within it those with isStarted go first.
+func (t *Table) WaitForWindow(waiter *Waiter, slot ring.Slot, requestLane router.Lane, group *Group, isStarted bool, now time.Duration) {
 	t.ClearDeadline(waiter)
 	r := t.getRoute(slot)
 	waiting := &r.lanes[requestLane].waiting
 	if waiting.getFirst() == nil {
-		r.resumeTask.RunAt(now + minPollInterval)
+		r.schedulePoll(requestLane, 0, now)
 	}
-	waiting.add(waiter, group, isRetry)
+	waiting.add(waiter, group, isStarted)
+}
+
+// schedulePoll has the waiting keys checked after a backoff for pollCount, or later if many routes poll. A connection, the end of a backoff and
+// the silence of a full voter have no event. The end of a pause has one, so keys that every voter has paused cost nothing.
+func (r *route) schedulePoll(requestLane router.Lane, pollCount int, now time.Duration) {
+	pausedCount, maxBackoff := 0, r.table.router.GetConfig().MaxRetryDelay
+	for _, voter := range r.voters {
+		if voter.isPaused(requestLane) {
+			pausedCount, maxBackoff = pausedCount+1, maxPausedBackoff
+		}
+	}
+	if pausedCount == len(r.voters) {
+		return
+	}
+	delay := minPollInterval + eventloop.DrawBackoff(r.table.loop, time.Millisecond, maxBackoff, pollCount)/4
+	if !r.isPolling {
+		r.isPolling = true
+		r.table.pollingRouteCount++
+	}
+	r.resumeTask.RunAt(now + delay*time.Duration(max(r.table.pollingRouteCount, maxPollingRouteCount))/maxPollingRouteCount)
+}
+
+func (r *route) hasWaitingKeys() bool {
+	for index := range r.lanes {
+		if r.lanes[index].waiting.getFirst() != nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *route) resumeWaitingKeys() {
+	if r.isPolling {
+		r.isPolling = false
+		r.table.pollingRouteCount--
+	}
 	for index := range router.LaneCount {
 		r.resumeLane(index)
 	}
@@ -78,8 +132,7 @@ func (r *route) resumeLane(requestLane router.Lane) {
 	for first := state.waiting.getFirst(); first != nil; first = state.waiting.getFirst() {
 		now := t.loop.Now()
 		if !first.queue.CanAdvance(requestLane, now) {
-			// A connection, the end of a backoff and the silence of a full voter have no event.
-			r.resumeTask.RunAt(now + minPollInterval + t.DrawBackoff(state.pollCount)/4)
+			r.schedulePoll(requestLane, state.pollCount, now)
 			state.pollCount++
 			return
 		}
@@ -92,7 +145,7 @@ func (r *route) resumeLane(requestLane router.Lane) {
 // resumeRoutes follows a change in the capacity of target for requestLane.
 func resumeRoutes(target *origin, requestLane router.Lane) {
 	// The first route changes with each call, so that none keeps the capacity for itself.
-	for range target.routes {
+	for remainingCount := len(target.routes); remainingCount > 0 && len(target.routes) > 0; remainingCount-- {
 		target.nextRouteIndex = (target.nextRouteIndex + 1) % len(target.routes)
 		if next := target.routes[target.nextRouteIndex]; next.lanes[requestLane].waiting.getFirst() != nil {
 			if next.resumeLane(requestLane); target.isFull(requestLane) {

@@ -1,11 +1,12 @@
 // Package flow is the flow control of a client's writers. It holds their outstanding requests (table.go), the window of
-// each node (origin.go), and the keys that wait for a window (route.go) or for a deadline (schedule.go).
+// each node (origin.go, window.go), and the keys that wait for a window (route.go) or for a deadline (schedule.go).
 //
 // For example, a node grants a window of 256 KiB, and 300 keys each have a put of 1 KiB. The puts that do not fit wait in
 // their range's route, without a timer, and each reply sends the next. It knows nothing of operations or ownership.
 package flow
 
 import (
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/router"
@@ -43,10 +44,14 @@ type Table struct {
 	origins  map[ring.NodeID]*origin
 	requests map[uint64]*Request
 	// routes holds the ranges of routeRing for which a key has waited.
-	routes    map[*ring.Range]*route
+	routes    map[ring.Span]*route
 	routeRing *ring.Ring
-	// checkTimer is set while any request is outstanding.
-	checkTimer   eventloop.Timer
+	// pollingRouteCount counts the routes with isPolling.
+	pollingRouteCount int
+	// awaitedOrigins holds each origin that has had a request since the last checkOrigins.
+	awaitedOrigins []*origin
+	// checkTask is scheduled while any request is outstanding.
+	checkTask    *eventloop.Task
 	isClosed     bool
 	freeRequests bufferpool.FreeList[Request]
 }
@@ -76,16 +81,19 @@ func (r *Request) GetNodeID() ring.NodeID { return r.origin.id }
 // GetReplyTime returns when the reply to r arrived.
 func (r *Request) GetReplyTime() time.Duration { return r.origin.lastReplyAt }
 
-// FillsWindow reports whether the next request of the lane of r would wait.
-func (r *Request) FillsWindow() bool { return r.origin.isFull(r.Lane) }
+// HasBacklog reports whether the next request of the lane of r would wait, and r is not the client's only one for that node.
+func (r *Request) HasBacklog() bool {
+	return r.origin.isFull(r.Lane) && (r.origin.outstandingCosts[r.Lane] > wire.GetRequestCost(r.valueBytes) ||
+		slices.ContainsFunc(r.origin.routes, (*route).hasWaitingKeys))
+}
 
 // NewTable returns an empty Table.
 func NewTable(config Config) *Table {
 	t := &Table{
 		schedule: schedule{loop: config.Loop}, config: config, session: config.Session, router: config.Router,
-		origins: map[ring.NodeID]*origin{}, routes: map[*ring.Range]*route{}, requests: map[uint64]*Request{},
+		origins: map[ring.NodeID]*origin{}, routes: map[ring.Span]*route{}, requests: map[uint64]*Request{},
 	}
-	t.onTimer = t.runDueWaiters
+	t.onTimer, t.checkTask = t.runDueWaiters, eventloop.NewTask(config.Loop, t.checkOrigins)
 	return t
 }
 
@@ -97,7 +105,9 @@ func (t *Table) GetRequestCount() int { return len(t.requests) }
 
 // AddAttempt registers an attempt with a value of valueBytes to target. The caller sends it.
 func (t *Table) AddAttempt(target router.Origin, valueBytes int, now time.Duration) *Request {
-	added := t.addRequest(t.getOrigin(target.ID), valueBytes, now)
+	receiver := t.getOrigin(target.ID)
+	t.restartIdleWindow(receiver, router.ChooseLane(valueBytes), now)
+	added := t.addRequest(receiver, valueBytes, now)
 	added.breaker = target.Breaker
 	t.router.RecordSend(target.Breaker, valueBytes, now)
 	return added
@@ -120,9 +130,10 @@ func (t *Table) addRequest(target *origin, valueBytes int, now time.Duration) *R
 	if added.Lane == router.LaneLargeValue {
 		added.transferBytes = target.outstandingCosts[router.LaneLargeValue]
 	}
-	if t.checkTimer == nil {
-		t.checkTimer = t.loop.After(checkInterval, t.checkOrigins)
+	if !target.isAwaited {
+		target.isAwaited, t.awaitedOrigins = true, append(t.awaitedOrigins, target)
 	}
+	t.checkTask.RunAt(now + checkInterval)
 	return added
 }
 
@@ -153,6 +164,7 @@ func (t *Table) FreeRequest(ended *Request) { t.freeRequests.ReturnObject(ended,
 // HandleDisconnect loses the requests of node id, and lets the keys that wait for it choose another voter.
 func (t *Table) HandleDisconnect(id ring.NodeID) {
 	if target := t.origins[id]; target != nil {
+		target.smallPauseEnd, target.largePauseEnd, target.windowEnds = 0, 0, [router.LaneCount]time.Duration{}
 		for _, lost := range target.listRequests() {
 			t.loseRequest(lost)
 		}
@@ -189,11 +201,16 @@ func (t *Table) applyFlowControl(answered *Request, reply wire.Message) {
 	}
 	target := answered.origin
 	if window > 0 {
-		target.windows[answered.Lane] = min(window, t.config.MaxWindow)
+		t.setWindow(target, answered.Lane, window, target.lastReplyAt)
 	}
 	switch status {
-	case wire.StatusUnavailable, wire.StatusWrongNode, wire.StatusOverloaded:
+	case wire.StatusUnavailable, wire.StatusWrongNode:
 		t.router.RecordRefusal(answered.breaker, answered.valueBytes)
+	case wire.StatusOverloaded:
+		// A backoff would outlast a short pause, and waste the turn that follows it.
+		if !target.isPaused(answered.Lane) {
+			t.router.RecordRefusal(answered.breaker, answered.valueBytes)
+		}
 	case wire.StatusNoSpace:
 		// A node with a full index still takes changes of the keys that it has. Only a Write has a value.
 		if answered.valueBytes > 0 {

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,8 +10,8 @@ import (
 )
 
 const (
-	// checkInterval is the period of checkOrigins.
-	checkInterval = 50 * time.Millisecond
+	// checkInterval is the period of checkOrigins. That grows to maxCheckInterval with the silence of nodes that have many clients.
+	checkInterval, maxCheckInterval = 50 * time.Millisecond, 500 * time.Millisecond
 	// minCrowdedSilence is described at shouldProbe.
 	minCrowdedSilence = 250 * time.Millisecond
 	// timeoutFactor multiplies the usual limit of latency to give a timeout.
@@ -22,38 +23,47 @@ const (
 // checkOrigins probes nodes that have stopped answering, and gives up on old requests.
 func (t *Table) checkOrigins() {
 	now := t.loop.Now()
-	var awaitedIDs []ring.NodeID
-	for id, target := range t.origins {
-		if target.requests.GetLength()+target.largeRequests.GetLength() > 0 {
-			awaitedIDs = append(awaitedIDs, id)
-		}
-	}
-	slices.Sort(awaitedIDs)
-	for _, id := range awaitedIDs {
-		target := t.getOrigin(id)
+	t.awaitedOrigins = slices.DeleteFunc(t.awaitedOrigins, func(target *origin) bool {
+		target.isAwaited = target.requests.GetLength()+target.largeRequests.GetLength() > 0
+		return !target.isAwaited
+	})
+	slices.SortFunc(t.awaitedOrigins, func(a, b *origin) int { return cmp.Compare(a.id, b.id) })
+	interval := maxCheckInterval
+	for _, target := range t.awaitedOrigins {
+		id := target.id
 		for _, requests := range []*intrusive.List[Request]{&target.requests, &target.largeRequests} {
 			for oldest := requests.GetFirst(); oldest != nil && now-oldest.SentAt > t.getTimeout(oldest); oldest = requests.GetFirst() {
 				t.loseRequest(oldest)
 			}
-			if t.shouldProbe(id, target.getSilence(requests, now), now) {
+			if requests.GetLength() == 0 {
+				continue
+			}
+			silence := target.getSilence(requests, now)
+			if t.shouldProbe(id, silence, now) {
 				t.session.Probe(id)
+			}
+			if interval = min(interval, max(checkInterval, silence/4)); !t.isCrowded(id) {
+				interval = checkInterval
 			}
 		}
 	}
-	t.checkTimer = nil
 	if len(t.requests) > 0 && !t.isClosed {
-		t.checkTimer = t.loop.After(checkInterval, t.checkOrigins)
+		t.checkTask.RunAt(now + interval)
 	}
 }
 
-// shouldProbe reports whether to probe node id, which has answered no request for silence. If it has many clients, or may have them
-// behind relays, it must have sent nothing for longer than a heartbeat, and for half of silence. A request that waits 2 s then causes 4 probes, not 40.
+// isCrowded reports whether node id has many clients, or may have them behind relays.
+func (t *Table) isCrowded(id ring.NodeID) bool {
+	return t.session.GetPassTime(id) > 0 || t.session.UsesRelay()
+}
+
+// shouldProbe reports whether to probe node id, which has answered no request for silence. If it is crowded,
+// it must have sent nothing for longer than a heartbeat, and for half of silence. A request that waits 2 s then causes 4 probes, not 40.
 func (t *Table) shouldProbe(id ring.NodeID, silence, now time.Duration) bool {
-	passTime := t.session.GetPassTime(id)
-	if passTime == 0 && !t.session.UsesRelay() {
+	if !t.isCrowded(id) {
 		return silence >= checkInterval
 	}
-	return min(silence, now-t.session.GetProgress(id).ReceivedAt) >= max(minCrowdedSilence+2*passTime, silence/2)
+	return min(silence, now-t.session.GetProgress(id).ReceivedAt) >= max(minCrowdedSilence+2*t.session.GetPassTime(id), silence/2)
 }
 
 // getTimeout returns the age at which outstanding counts as lost.

@@ -3,6 +3,7 @@
 package retry
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -50,9 +51,11 @@ type Attempts struct {
 	refusers [ring.ReplicaCount - 1]ring.NodeID
 	// fullNode is the last node that answered StatusNoSpace, or zero.
 	fullNode ring.NodeID
+	// preparedBy is the node whose phase 1 precedes the next attempt, or zero.
+	preparedBy ring.NodeID
 	// failureCount and hedgeCount set the next backoff and hedge delay. The types keep a key's queue in its size class.
-	failureCount      int32
-	hedgeCount, count uint16
+	failureCount      uint16
+	hedgeCount, count uint8
 }
 
 // StartRound disowns the outstanding attempts.
@@ -60,7 +63,7 @@ func (a *Attempts) StartRound(round uint64) { a.round, a.count, a.hedgeCount = r
 
 // ClearFailures starts on other operations.
 func (a *Attempts) ClearFailures() {
-	a.failureCount, a.fullNode, a.refusers = 0, 0, [len(a.refusers)]ring.NodeID{}
+	a.failureCount, a.fullNode, a.preparedBy, a.refusers = 0, 0, 0, [len(a.refusers)]ring.NodeID{}
 }
 
 // GetRound returns the argument of the last StartRound.
@@ -71,6 +74,12 @@ func (a *Attempts) ListNodes() []ring.NodeID { return a.nodes[:a.count] }
 
 // IsOutstanding reports whether any node has a request of this round.
 func (a *Attempts) IsOutstanding() bool { return a.count > 0 }
+
+// SetPreparedBy follows a successful phase 1 at node id. See router.Write.PreparedBy.
+func (a *Attempts) SetPreparedBy(id ring.NodeID) { a.preparedBy = id }
+
+// IsBetweenPhases reports whether the promise of SetPreparedBy still awaits its record.
+func (a *Attempts) IsBetweenPhases() bool { return a.preparedBy != 0 }
 
 // HasFailed reports whether an attempt was refused or lost since ClearFailures.
 func (a *Attempts) HasFailed() bool { return a.failureCount > 0 }
@@ -83,7 +92,7 @@ func (a *Attempts) GetHedgeTime() time.Duration { return a.hedgeAt }
 
 // DescribeWrite returns the request of the round, for the router to choose its next origin.
 func (a *Attempts) DescribeWrite(slot ring.Slot, requestLane router.Lane, isTransactional bool) router.Write {
-	return router.Write{Slot: slot, Lane: requestLane, IsTransactional: isTransactional, Attempts: a.ListNodes(), Refusers: a.refusers[:]}
+	return router.Write{Slot: slot, Lane: requestLane, IsTransactional: isTransactional, Attempts: a.ListNodes(), Refusers: a.refusers[:], PreparedBy: a.preparedBy}
 }
 
 // AddAttempt follows a request to node id.
@@ -103,10 +112,13 @@ func (a *Attempts) RemoveAttempt(id ring.NodeID) {
 
 // AddFailure follows an attempt that node id refused with status, or lost. The retry backs off if backoffCount is positive.
 func (a *Attempts) AddFailure(id ring.NodeID, status wire.Status) (backoffCount int) {
+	if status != wire.StatusOverloaded || id == a.preparedBy {
+		a.preparedBy = 0
+	}
 	if status == wire.StatusNoSpace {
 		a.fullNode = id
 	}
-	if a.failureCount++; status == wire.StatusPreempted {
+	if a.failureCount = min(a.failureCount+1, math.MaxInt16); status == wire.StatusPreempted {
 		// The preferred origin is the likeliest to hold the batch's record.
 		clear(a.refusers[:])
 	} else {

@@ -1,6 +1,6 @@
 // Package admission stands between writers and the proposer. It bounds the requests that are
-// open at once (limit.go), serves the waiting connections in turn, and gives each a window,
-// so that an overload waits in the clients, where writes coalesce and can be withdrawn.
+// open at once (limit.go), serves the waiting connections in turn, and gives each a window, which is zero
+// for those beyond its queue (turns.go). An overload so waits in the clients, where writes coalesce and can be withdrawn.
 package admission
 
 import (
@@ -25,6 +25,10 @@ const (
 	queuedCostFactor = 2
 	// The memory of queued values is reused while queues come and go, and freed once none has had a request for idleValueTime.
 	idleValueTime = time.Second
+	// queuedRequestBytes bounds the memory of a queued request beyond its value, which is mostly its key.
+	queuedRequestBytes = 1536
+	// recentRequestCount is about the number of requests in flow.recentCost.
+	recentRequestCount = 32
 )
 
 // Proposer runs admitted requests. It must send exactly one reply to each, on the given connection.
@@ -37,7 +41,7 @@ type Proposer interface {
 	GetDiskLatency() time.Duration
 }
 
-// Limits tunes a Controller. A zero field takes its default. Costs are in the unit of wire.GetRequestCost.
+// Limits tunes a Controller. A zero field takes its default. Costs are in the unit of wire.GetRequestCost, plus the anchors that voters must read.
 type Limits struct {
 	// MinOpenCost (256 KiB) is the lowest value of the adaptive limit. The highest is 128 times that.
 	MinOpenCost int
@@ -52,6 +56,8 @@ type Stats struct {
 	RequestsQueued, RequestsShed uint64
 	// QueuedCost and OpenCostLimit are in the units of wire.GetRequestCost.
 	QueuedCost, OpenCostLimit int
+	// PausedFlowCount counts the windows that are zero. A client has one for small and one for large values.
+	PausedFlowCount int
 }
 
 // Controller admits the Prepare and Write requests of one node.
@@ -67,6 +73,9 @@ type Controller struct {
 	limiter  limiter
 	pause    pauseBudget
 	overload overloadMeter
+	// input may be nil. crowdedSince is zero, or since when it has reported many unread sockets. Backlogs are among those until backlogCrowdEnd.
+	input                         eventloop.InputMeter
+	crowdedSince, backlogCrowdEnd time.Duration
 	// small and large keep requests apart by the size of their value, so that neither waits for the other.
 	small, large class
 	admitTask    *eventloop.Task
@@ -84,8 +93,11 @@ type Controller struct {
 
 // class is the state of the requests of one size.
 type class struct {
+	turns
 	flows                map[eventloop.Connection]*flow
 	openCost, queuedCost int
+	// queuedBytes bounds the memory of the queued requests.
+	queuedBytes int
 	// busyFlowCount is the number of flows with an open or queued request.
 	busyFlowCount int
 	// waitingFlows holds the flows with queued requests, in the order of their turns.
@@ -94,6 +106,7 @@ type class struct {
 
 // flow is the requests of one class from one connection.
 type flow struct {
+	flowTurn
 	connection eventloop.Connection
 	class      *class
 	// cost is the total cost of the open and queued requests.
@@ -101,13 +114,15 @@ type flow struct {
 	// peakCost is the highest recent cost, reached at peakTime.
 	peakCost int
 	peakTime time.Duration
-	queue    deque.Deque[queuedRequest]
+	// recentCost and recentAnchorBytes are decaying sums over its requests. A client's windows do not count anchors.
+	recentCost, recentAnchorBytes int
+	queue                         deque.Deque[queuedRequest]
 }
 
 type queuedRequest struct {
-	message     wire.Message
-	cost        int
-	arrivalTime time.Duration
+	message          wire.Message
+	cost, valueBytes int
+	arrivalTime      time.Duration
 }
 
 // New returns a Controller in front of proposer.
@@ -115,6 +130,7 @@ func New(loop eventloop.Loop, proposer Proposer, limits Limits) *Controller {
 	limits.MinOpenCost = cmp.Or(limits.MinOpenCost, 256<<10)
 	limits.MaxQueuedCost = cmp.Or(limits.MaxQueuedCost, 64<<20)
 	c := &Controller{loop: loop, proposer: proposer, limits: limits, limiter: newLimiter(limits.MinOpenCost, proposer.GetDiskLatency)}
+	c.input, _ = loop.(eventloop.InputMeter)
 	c.small.flows, c.large.flows = map[eventloop.Connection]*flow{}, map[eventloop.Connection]*flow{}
 	c.admitTask, c.trimTask = eventloop.NewTask(loop, c.admitWaiting), eventloop.NewTask(loop, c.trimValues)
 	return c
@@ -124,17 +140,18 @@ func New(loop eventloop.Loop, proposer Proposer, limits Limits) *Controller {
 func (c *Controller) GetStats() Stats {
 	stats := c.stats
 	stats.QueuedCost, stats.OpenCostLimit = c.small.queuedCost+c.large.queuedCost, c.limiter.getLimit()
+	stats.PausedFlowCount = c.small.getPausedCount() + c.large.getPausedCount()
 	return stats
 }
 
 // HandleWrite admits, queues or refuses request.
 func (c *Controller) HandleWrite(connection eventloop.Connection, request *wire.Write) {
-	c.handleRequest(connection, request, request.GetValueBytes(), request.HasBacklog)
+	c.handleRequest(connection, request, request.GetValueBytes(), wire.CountOmittedAnchorBytes(request.ListRecords), request.HasBacklog)
 }
 
 // HandlePrepare admits, queues or refuses request.
 func (c *Controller) HandlePrepare(connection eventloop.Connection, request *wire.Prepare) {
-	c.handleRequest(connection, request, 0, request.HasBacklog)
+	c.handleRequest(connection, request, 0, 0, request.HasBacklog)
 }
 
 // HandleClose drops the queued requests of connection, whose replies nobody would get.
@@ -144,46 +161,69 @@ func (c *Controller) HandleClose(connection eventloop.Connection) {
 			for closed.queue.Len() > 0 {
 				closed.addCost(-closed.popRequest().cost)
 			}
+			if closed.state == stateGranted {
+				c.admitTask.Defer()
+			}
+			closed.setState(stateActive)
+			closed.canPause = false
 			delete(class.flows, connection)
 		}
 	}
 }
 
-func (c *Controller) handleRequest(connection eventloop.Connection, message wire.Message, valueBytes int, hasBacklog bool) {
-	class, cost := &c.small, wire.GetRequestCost(valueBytes)
-	if valueBytes > wire.BulkValueBytes {
-		class = &c.large
-	} else if hasBacklog {
+func (c *Controller) handleRequest(connection eventloop.Connection, message wire.Message, valueBytes, anchorBytes int, hasBacklog bool) {
+	class, cost := c.getClass(valueBytes > wire.BulkValueBytes), wire.GetRequestCost(valueBytes)+anchorBytes
+	if class == &c.small && hasBacklog {
 		// The queue may be in the socket buffers or on the link, and so never reach the limit.
 		c.limiter.round.isLimited = true
 	}
-	source := class.flows[connection]
-	if source == nil {
-		source = &flow{connection: connection, class: class}
-		class.flows[connection] = source
-	}
-	now := c.loop.GetTimeUpperBound()
+	source, now := class.getFlow(connection), c.loop.GetTimeUpperBound()
+	source.countAnchorBytes(cost, anchorBytes)
+	isGranted := c.countArrival(source, cost, hasBacklog, now)
 	if source.cost+cost >= source.peakCost || now-source.peakTime > max(peakLifetimeFactor*c.limiter.getTargetLatency(), minPeakLifetime) {
 		source.peakCost, source.peakTime = source.cost+cost, now
 	}
 	isAdmitted := class.queuedCost == 0 && class.openCost < c.getLimit(class)
-	c.overload.countRequest(now, hasBacklog || !isAdmitted)
-	switch {
-	case isAdmitted:
-		source.addCost(cost)
-		c.dispatchRequest(source, message, cost, now)
-	case c.canQueue(source):
-		c.stats.RequestsQueued++
-		c.lastQueueTime = now
-		c.trimTask.RunAt(now + idleValueTime)
-		source.addCost(cost)
-		class.queuedCost += cost
-		if source.queue.PushBack(queuedRequest{c.retainRequest(message), cost, now}); source.queue.Len() == 1 {
-			class.waitingFlows.PushBack(source)
+	c.overload.countRequest(now, hasBacklog || !isAdmitted || class.getPausedCount() > 0)
+	if source.canPause && !isGranted && c.isCrowded(source, hasBacklog, now) || !isAdmitted && !c.canQueue(source) {
+		if source.canPause {
+			c.pauseFlow(source, cost, now)
 		}
-	default:
 		c.refuseRequest(source, message)
+		return
 	}
+	if !isGranted && source.backlogCost == 0 && class.getPausedCount() > 0 {
+		class.owedCost = min(class.owedCost+cost/bypassDivisor, turnCost)
+	}
+	if source.addCost(cost); isAdmitted {
+		c.dispatchRequest(source, message, cost, now)
+		return
+	}
+	c.stats.RequestsQueued++
+	c.lastQueueTime = now
+	c.trimTask.RunAt(now + idleValueTime)
+	class.queuedCost += cost
+	class.queuedBytes += queuedRequestBytes + valueBytes
+	if source.queue.PushBack(queuedRequest{c.retainRequest(message), cost, valueBytes, now}); source.queue.Len() == 1 {
+		class.waitingFlows.PushBack(source)
+	}
+}
+
+func (c *Controller) getClass(isLarge bool) *class {
+	if isLarge {
+		return &c.large
+	}
+	return &c.small
+}
+
+func (c *class) getFlow(connection eventloop.Connection) *flow {
+	source := c.flows[connection]
+	if source == nil {
+		source = &flow{connection: connection, class: c}
+		source.canPause = connection.GetFormatVersion() >= wire.FormatVersion6
+		c.flows[connection] = source
+	}
+	return source
 }
 
 // getLimit returns the open cost at which class admits no more.
@@ -199,11 +239,11 @@ func (c *Controller) getLimit(class *class) int {
 
 // canQueue keeps half of a class's memory for the flows that have nothing queued.
 func (c *Controller) canQueue(source *flow) bool {
-	maxCost := c.limits.MaxQueuedCost / 2
+	maxBytes := c.limits.MaxQueuedCost / 2
 	if source.queue.Len() > 0 {
-		maxCost /= 2
+		maxBytes /= 2
 	}
-	return source.class.queuedCost < maxCost
+	return source.class.queuedBytes < maxBytes
 }
 
 // getWindow returns the cost that source should have outstanding: an equal share, or more
@@ -211,6 +251,13 @@ func (c *Controller) canQueue(source *flow) bool {
 // cannot fill the link and the socket buffers, where no queue is visible and none takes turns.
 func (c *Controller) getWindow(source *flow) int {
 	class := source.class
+	if source.canPause && class.getPausedCount() > 0 {
+		if class == &c.large {
+			return 1 // The next value does not fit, so the client asks for a turn.
+		} else if source.hasTurn {
+			return turnWindow
+		}
+	}
 	// One limit is open, and as much again covers the way to the client and back. What waits here instead shrinks that part.
 	limit := c.getLimit(class)
 	total := limit + max(0, min(limit, c.limits.MaxQueuedCost/8)-queuedCostFactor*class.queuedCost)
@@ -220,7 +267,20 @@ func (c *Controller) getWindow(source *flow) int {
 	idleShare := max(total/max(len(class.flows), 1), 1)
 	// Each doubling takes a round trip, so a slow disk needs a larger start.
 	startWindow := min(idleShare, c.limits.MinOpenCost*int(1+diskLatencyFactor*c.proposer.GetDiskLatency()/targetQueueDelay))
-	return min(share, max(2*source.peakCost, startWindow))
+	return source.subtractAnchorShare(min(share, max(2*source.peakCost, startWindow)))
+}
+
+func (f *flow) countAnchorBytes(cost, anchorBytes int) {
+	f.recentCost += cost - f.recentCost/recentRequestCount
+	f.recentAnchorBytes += anchorBytes - (f.recentAnchorBytes+recentRequestCount-1)/recentRequestCount
+}
+
+// subtractAnchorShare converts cost to the unit of the client's window. For example, 1 MiB of deltas on anchors of 100 KiB are 10 requests, or 40 KiB.
+func (f *flow) subtractAnchorShare(cost int) int {
+	if f.recentAnchorBytes == 0 {
+		return cost
+	}
+	return max(int(int64(cost)*int64(f.recentCost-f.recentAnchorBytes)/int64(f.recentCost)), 1)
 }
 
 func (c *Controller) admitWaiting() {
@@ -231,6 +291,8 @@ func (c *Controller) admitWaiting() {
 	}
 	c.admitQueued(&c.small)
 	c.admitQueued(&c.large)
+	c.grantTurns(&c.small)
+	c.grantTurns(&c.large)
 }
 
 // admitQueued takes one request of each waiting flow in turn.
@@ -269,7 +331,7 @@ func (c *Controller) retainRequest(message wire.Message) wire.Message {
 func (c *Controller) releaseRequest(message wire.Message) {
 	if retained, isWrite := message.(*wire.Write); isWrite {
 		// Idle and queued values share one bound.
-		c.values.MaxBytes = max(0, c.limits.MaxQueuedCost-c.small.queuedCost-c.large.queuedCost)
+		c.values.MaxBytes = max(0, c.limits.MaxQueuedCost-c.small.queuedBytes-c.large.queuedBytes)
 		c.values.ReturnBuffer(retained.Record.Value)
 		c.freeWrites.ReturnObject(retained, maxFreeCount)
 	}
@@ -297,7 +359,7 @@ func (c *Controller) dispatchRequest(source *flow, message wire.Message, cost in
 
 func (c *Controller) refuseRequest(source *flow, message wire.Message) {
 	c.stats.RequestsShed++
-	window := max(min(c.getWindow(source), source.cost), 1)
+	window := max(min(c.getWindow(source), source.subtractAnchorShare(source.cost)), 1)
 	switch request := message.(type) {
 	case *wire.Write:
 		source.connection.Send(&wire.WriteReply{RequestID: request.RequestID, Status: wire.StatusOverloaded, Window: window})
@@ -319,5 +381,6 @@ func (f *flow) addCost(cost int) {
 func (f *flow) popRequest() queuedRequest {
 	request := f.queue.PopFront()
 	f.class.queuedCost -= request.cost
+	f.class.queuedBytes -= queuedRequestBytes + request.valueBytes
 	return request
 }

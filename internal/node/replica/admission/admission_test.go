@@ -72,6 +72,9 @@ func (c *testClient) fillWindow() {
 	}
 }
 
+// GetFormatVersion makes the client one that cannot be paused. turns_test.go has the others.
+func (*testClient) GetFormatVersion() uint8 { return wire.FormatVersion5 }
+
 func (c *testClient) Send(message wire.Message) {
 	reply := *message.(*wire.WriteReply)
 	delay := 100 * time.Microsecond

@@ -9,7 +9,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/replica/admission"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // Each voter reads the anchor of an admitted delta, and later writes wait for those reads.
@@ -21,12 +20,13 @@ func TestAdmittedDeltasTakeUnderASecondOfAnchorReads(t *testing.T) {
 		Version: record.Version{Generation: 1, Counter: 2}, ValueLength: anchorBytes + deltaBytes,
 		Anchor: record.Anchor{Version: record.Version{Generation: 1, Counter: 1}, Length: anchorBytes},
 	}
-	client := &testClient{path: path, controller: controller}
+	client := &testClient{path: path, controller: controller, outstandingCount: 1000}
 	for range 1000 {
 		controller.HandleWrite(client, &wire.Write{Record: record.Record{Key: "key", Header: header, Value: make([]byte, deltaBytes)}})
 	}
 	require.Positive(t, path.requestCount)
-	knownissue.Expect(t, "admitted anchor bytes", func(t require.TestingT) {
-		require.Less(t, path.requestCount*anchorBytes, diskBytesPerSecond, "admitted anchor bytes")
-	})
+	require.Less(t, path.requestCount*anchorBytes, diskBytesPerSecond, "admitted anchor bytes")
+
+	path.world.RunFor(2 * time.Second)
+	require.Less(t, client.window/wire.GetRequestCost(deltaBytes)*anchorBytes, diskBytesPerSecond, "anchor bytes of the client's window")
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/node/replica/admission"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // The node could answer all of them in a second, and none can have a smaller window.
@@ -19,7 +18,5 @@ func TestTenThousandClientsWithOneRequestEachAreNotRefused(t *testing.T) {
 		clients = append(clients, path.startClient(controller, 500, 1))
 	}
 	require.Positive(t, path.measure(3*time.Second, clients...))
-	knownissue.Expect(t, "refuses requests within their windows", func(t require.TestingT) {
-		require.Zero(t, controller.GetStats().RequestsShed, "the node refuses requests within their windows")
-	})
+	require.Zero(t, controller.GetStats().RequestsShed, "the node refuses requests within their windows")
 }

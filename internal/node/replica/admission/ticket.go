@@ -35,23 +35,27 @@ func (t *ticket) SendBulk(reply wire.Message) { t.finishRequest(reply).SendBulk(
 // finishRequest sets the window in reply, frees t, and returns the connection to send reply on.
 func (t *ticket) finishRequest(reply wire.Message) eventloop.Connection {
 	invariant.Check(t.flow != nil, "second reply %T to one request", reply)
-	c, source := t.controller, t.flow
+	c, source, now := t.controller, t.flow, t.controller.loop.GetTimeUpperBound()
+	c.endTurn(source, now)
 	var status wire.Status
 	switch reply := reply.(type) {
 	case *wire.WriteReply:
 		status, reply.Window = reply.Status, c.getWindow(source)
 	case *wire.PrepareReply:
-		status, reply.Window = reply.Status, c.getWindow(source)
+		if status, reply.Window = reply.Status, c.getWindow(source); status == wire.StatusOK {
+			// A refusal of phase 2 would waste the promise.
+			source.grantedCost = min(source.grantedCost+t.cost, turnCost)
+		}
 	}
 	class := source.class
 	// An immediate reply has measured no part of the write path.
 	if class == &c.small && status == wire.StatusOK && t != c.dispatched {
 		c.limiter.round.isLimited = c.limiter.round.isLimited || class.queuedCost > 0
-		c.limiter.addSample(t.cost, class.openCost, t.admittedAt, c.loop.GetTimeUpperBound())
+		c.limiter.addSample(t.cost, class.openCost, t.admittedAt, now)
 	}
 	class.openCost -= t.cost
 	source.addCost(-t.cost)
-	if class.waitingFlows.Len() > 0 {
+	if class.waitingFlows.Len()+class.getPausedCount() > 0 {
 		c.admitTask.Defer()
 	}
 	c.freeTickets.ReturnObject(t, maxFreeCount)

@@ -141,6 +141,9 @@ func (p *Process) runNextEvent() {
 	}
 }
 
+// GetUnreadClientCount implements eventloop.InputMeter. It is zero without Hardware.ClientBatchTime.
+func (p *Process) GetUnreadClientCount() int { return p.resources.clientQueue.Len() }
+
 // chooseQueue returns the queue of the next event. One of the two has an event.
 func (p *Process) chooseQueue() *deque.Deque[*event] {
 	r, now := &p.resources, p.world.now

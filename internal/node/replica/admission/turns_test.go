@@ -1,0 +1,134 @@
+package admission_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/node/replica/admission"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+)
+
+// pausableClient is a testClient that follows wire.WindowGrant. It ignores the timeout of a pause.
+type pausableClient struct {
+	testClient
+	isPaused, isStopped bool
+	// messageCount counts the messages in both directions.
+	messageCount int
+}
+
+// startWarmController returns a path of 5,000 writes/s, whose latency the controller has measured under a light load.
+func startWarmController() (*writePath, *admission.Controller) {
+	path := newWritePath(200*time.Microsecond, time.Millisecond)
+	controller := admission.New(path.loop, path, admission.Limits{})
+	light := path.startClient(controller, 0, 1)
+	path.world.RunFor(time.Second)
+	light.maxOutstanding = 0
+	return path, controller
+}
+
+func (p *writePath) startPausableClients(controller *admission.Controller, clientCount, maxOutstanding int) (clients []*pausableClient) {
+	for range clientCount {
+		client := &pausableClient{testClient: testClient{path: p, controller: controller, window: controller.GetIdleWindow(10_000), maxOutstanding: maxOutstanding}}
+		p.loop.After(0, client.fillWindow)
+		clients = append(clients, client)
+	}
+	return clients
+}
+
+func (*pausableClient) GetFormatVersion() uint8 { return wire.FormatVersion6 }
+
+func (*pausableClient) GetProgress() eventloop.Progress { return eventloop.Progress{} }
+
+func (c *pausableClient) fillWindow() {
+	for !c.isPaused && c.outstandingCount < c.maxOutstanding && c.outstandingCount*wire.GetRequestCost(0) < c.window {
+		c.outstandingCount++
+		c.messageCount++
+		c.controller.HandleWrite(c, &wire.Write{RequestID: uint64(c.path.loop.Now()), HasBacklog: c.maxOutstanding > 1 && c.outstandingCount*wire.GetRequestCost(0) >= c.window})
+	}
+}
+
+func (c *pausableClient) Send(message wire.Message) {
+	c.messageCount++
+	c.path.loop.After(100*time.Microsecond, func() {
+		switch message := message.(type) {
+		case *wire.WindowGrant:
+			if c.isPaused = message.Window == 0; !c.isPaused {
+				c.window = message.Window
+			}
+		case *wire.WriteReply:
+			if c.outstandingCount, c.window = c.outstandingCount-1, message.Window; message.Status == wire.StatusOK {
+				c.savedCount++
+				c.maxLatency = max(c.maxLatency, c.path.loop.Now()-time.Duration(message.RequestID))
+			}
+		}
+		if !c.isStopped {
+			c.fillWindow()
+		}
+	})
+}
+
+// measureTurns returns the writes that clients save in each second of duration, and the messages for each write.
+func (p *writePath) measureTurns(duration time.Duration, clients []*pausableClient) (rate, messagesPerWrite float64) {
+	for _, client := range clients {
+		client.savedCount, client.messageCount, client.maxLatency = 0, 0, 0
+	}
+	p.world.RunFor(duration)
+	savedCount, messageCount := 0, 0
+	for _, client := range clients {
+		savedCount, messageCount = savedCount+client.savedCount, messageCount+client.messageCount
+	}
+	return float64(savedCount) / duration.Seconds(), float64(messageCount) / float64(savedCount)
+}
+
+func TestPausedClientsCostNothingAndEachGetsATurn(t *testing.T) {
+	for name, test := range map[string]struct{ backloggedCount, singleCount int }{
+		"backlogs": {1500, 0}, "single writes": {0, 5000}, "both": {300, 3000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path, controller := startWarmController()
+			clients := append(path.startPausableClients(controller, test.backloggedCount, 1<<20), path.startPausableClients(controller, test.singleCount, 1)...)
+			path.world.RunFor(5 * time.Second)
+			rate, messagesPerWrite := path.measureTurns(25*time.Second, clients)
+			require.Greater(t, rate, 4900.0)
+			require.Less(t, messagesPerWrite, 3.0, "a request and its reply are 2")
+			for index, client := range clients {
+				require.Positive(t, client.savedCount, "client %d", index)
+				require.Less(t, client.maxLatency, 2*time.Second, "simulated time at the node, which is far below a timeout")
+			}
+		})
+	}
+}
+
+func TestClientWithOneWritePassesPausedBacklogs(t *testing.T) {
+	path, controller := startWarmController()
+	path.startPausableClients(controller, 10_000, 1<<20)
+	quiet := path.startPausableClients(controller, 1, 1)
+	path.world.RunFor(2 * time.Second)
+	require.Positive(t, quiet[0].savedCount, "it is paused behind all others at the start")
+	path.world.RunFor(5 * time.Second)
+	rate, _ := path.measureTurns(2*time.Second, quiet)
+	require.Greater(t, rate, 20.0)
+	require.Greater(t, controller.GetStats().PausedFlowCount, 9900)
+}
+
+func TestStoppedAndClosedClientsKeepNoTurn(t *testing.T) {
+	path, controller := startWarmController()
+	clients := path.startPausableClients(controller, 1500, 1<<20)
+	path.world.RunFor(time.Second)
+	for index, client := range clients {
+		if client.isStopped = index%3 > 0; index%3 == 1 {
+			controller.HandleClose(client)
+		}
+	}
+	rate, _ := path.measureTurns(5*time.Second, clients)
+	require.Greater(t, rate, 4500.0)
+	for _, client := range clients {
+		client.isStopped = true
+		controller.HandleClose(client)
+	}
+	path.world.RunFor(time.Second)
+	require.Zero(t, controller.GetStats().PausedFlowCount)
+}
