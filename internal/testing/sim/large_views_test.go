@@ -78,3 +78,21 @@ func TestLargeViewsLeaveASilentSourceSoonAfterAPauseOfAllNodes(t *testing.T) {
 	require.False(t, r.RunUntil(2*time.Second, func() bool { return hasLagOver(views, 500*millisecond) }))
 	require.Greater(t, r.countSourceChanges(), initialCount)
 }
+
+// Every view loses its stream, and each node then has seconds of subscriptions to apply, during which its answers are late.
+func TestLargeViewsBecomeCurrentAfterAllHaveLostTheirStreams(t *testing.T) {
+	t.Parallel()
+	r := startManyClientsRun(t, 3, 150, 0)
+	views := r.startLargeViews(1000)
+	for _, m := range r.machines {
+		m.process.Hardware = simnet.NewServerHardware(0.3)
+		m.process.Hardware.KibibyteTime = 300 * microsecond
+	}
+	initialCount := r.countSourceChanges()
+	r.Partition(r.addresses, r.listAddresses())
+	r.advanceTime(8 * time.Second)
+	r.Heal()
+	r.advanceTime(20 * time.Second)
+	t.Logf("%d moves", r.countSourceChanges()-initialCount)
+	require.False(t, r.RunUntil(3*time.Second, func() bool { return hasLagOver(views, time.Second) }))
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/relay"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
@@ -121,4 +122,16 @@ func TestClientsOfADeadRelayMoveInTimeAndLoadInSlices(t *testing.T) {
 		require.Positive(t, maxStepKeys)
 		require.Less(t, maxStepKeys, 2000, "keys that the relay has added in one event")
 	})
+}
+
+// The relay's CPU is charged for each byte that it loads from the nodes and sends to the moved views, and no slice bounds those.
+func TestClientsOfADeadRelayAreCurrentWithinOneSecond(t *testing.T) {
+	var hasLag bool
+	runWithLoadedRelays(t, func(r *loadedRelays) {
+		r.first.process.PowerOff()
+		r.advanceTime(1100 * millisecond)
+		hasLag = hasLagOver(r.firstViews, time.Second)
+		r.requireWithin(5*time.Second, "every reload", func() bool { return !hasLagOver(r.firstViews, time.Second) })
+	})
+	knownissue.Expect(t, "lag of the moved views", func(t require.TestingT) { require.False(t, hasLag, "lag of the moved views") })
 }
