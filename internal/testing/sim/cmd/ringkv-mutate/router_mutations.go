@@ -21,7 +21,7 @@ var routerMutations = []mutation{
 	// Streams.
 	newMutation("router-ignores-a-silent-source", monitorFile, "if !r.hasPassed(deadline, now) ||", "if true || !r.hasPassed(deadline, now) ||").
 		caughtBy("TestSlowNetworkWidensTheSilenceMargin"),
-	newMutation("router-leaves-a-source-for-one-as-stale", monitorFile, "return isBetter && ", "return (true || isBetter) && ").caughtBy("TestViewsKeepTheirSourcesWhenAllLinksAreLong"),
+	newMutation("router-leaves-a-source-for-one-as-stale", monitorFile, ":= isBetter && ", ":= (true || isBetter) && ").caughtBy("TestViewsKeepTheirSourcesWhenAllLinksAreLong"),
 	disableCondition("router-ignores-cursors", "client/router/streams.go", "r.streams.LacksCursor(target, next.id)").caughtBy("TestRangeThatLosesItsSourceMovesToAVoterWhoseLogItHasACursorIn"),
 	// Racks.
 	skipStatement("router-writes-to-any-rack", "client/router/writes.go", "slices.SortStableFunc(order, compareLocality)").caughtBy("TestClientsLeaveTheirRackOnlyDuringAFault"),
