@@ -231,14 +231,19 @@ func (d *Dispatcher) HandleDisconnect(id ring.NodeID) {
 // HandleSuspicion implements session.Listener.
 func (d *Dispatcher) HandleSuspicion(ring.NodeID) {}
 
-// HandleRing implements session.Listener.
+// HandleRing implements session.Listener. The keys of unchanged ranges keep their backoffs, and their turns for a window.
 func (d *Dispatcher) HandleRing(previous, current *ring.Ring) {
 	d.requests.PruneOrigins(current)
 	d.listBackoff.PruneNodes(current)
 	d.epochs.HandleRing(current)
+	isChanged := current.ListChangedRanges(previous)
+	if !slices.Contains(isChanged, true) {
+		return
+	}
 	for _, writer := range append(slices.Clip(d.writers), d.nameless) {
 		for _, queue := range writer.activeQueues.ListElements() {
 			switch slot := queue.key.slot; {
+			case !isChanged[current.FindRangeIndex(slot)]:
 			case !queue.attempts.IsOutstanding():
 				queue.Advance()
 			case previous != nil && !slices.Equal(previous.FindRange(slot).Voters, current.FindRange(slot).Voters):
