@@ -28,3 +28,15 @@ At the target, leases of 2 s need 200,000 renewals a second. Each was a command 
 
 A renewal can reach the leader later by the node's wait: 1 ms with 5 nodes, and 48 ms with 240. A dead writer lapses later by as much, at most.
 Until every node and the client's relay run 0.6, each writer renews by itself, as before.
+
+## Runs
+
+One run each, on 16 CPUs of a busy machine, with 100,000 leases of 2 s. The leader's process needs a third of a core once all are open.
+
+| clients | faults, in turn | lapsed leases |
+|---|---|---|
+| 2,000, at 9 nodes | All nodes pause for 5 s; the leader pauses for 5 s; the leader is killed | 0 |
+| 2,500, through 3 relays to 5 nodes | Nodes and relays are stopped for three quarters of the time, in pauses of up to 150 ms; the three faults above; a relay is killed | 0 |
+| 10,000, through 4 relays to 5 nodes | None | Thousands, and the opens did not end in 100 s |
+
+The last run probably lacked CPUs, which was not confirmed: 2,500 such clients use 4 cores, and the 10,000 shared 11 with the relays. 10,000 clients remain to be run on separate machines.
