@@ -134,8 +134,8 @@ type Incarnation struct {
 	IsWriterTableExact bool
 }
 
-// recoverySkipDivisor makes the first recovery skip at least 2^27 generations.
-const recoverySkipDivisor = 4
+// minRecoverySkip exceeds the generations that a key can take between two recoveries: it would need 28 billion forced acquisitions.
+const minRecoverySkip = 1 << 48
 
 // StartIncarnation returns the first placement of next. p is the placement of the longest surviving log.
 func (p *Placement) StartIncarnation(next Incarnation) (*Placement, error) {
@@ -143,7 +143,11 @@ func (p *Placement) StartIncarnation(next Incarnation) (*Placement, error) {
 	first.Version, first.Incarnation, first.FormatVersion = next.FirstVersion, next.FirstVersion, wire.FormatVersion
 	if !first.Standby.IsFollowing {
 		// Otherwise later writes would repeat the versions of the undone ones.
-		first.Standby.FirstGeneration += first.Standby.DrawSkipDistance(recoverySkipDivisor, next.Request.ID)
+		distance, err := first.Standby.DrawSkipDistance(minRecoverySkip, next.Request.ID)
+		if err != nil {
+			return nil, err
+		}
+		first.Standby.FirstGeneration += distance
 	}
 	base.Ring, base.Members, base.IncarnationVersion = &first, deriveMembers(next.Ring, p.Members, next.IsWriterTableExact), next.FirstVersion
 	base.LastRangeEpoch, base.LastNodeID = next.FirstVersion, max(p.LastNodeID, first.Nodes[len(first.Nodes)-1].ID)

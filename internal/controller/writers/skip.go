@@ -10,10 +10,10 @@ import (
 // in both. That is random, since a backup does not say how far its source has skipped.
 
 const (
-	// skipDivisor gives the first skip 2^24 possible distances, so a given version of the source matches with a probability of at most 2^-24.
-	skipDivisor = 32
+	// minImportSkip gives a skip 2^36 possible distances, so a given version of the source matches with a probability of at most 2^-36.
+	minImportSkip = 1 << 36
 	// epochSkipShift makes the distance of the epochs span thousands of their groups.
-	epochSkipShift = 20
+	epochSkipShift = 8
 )
 
 // Skips is what the Table keeps of wire.ActionSkipVersions, beside Standby.Decided.
@@ -52,7 +52,10 @@ func (t *Table) applySkip(change *SkipChange) wire.CommandReply {
 		return wire.NewFailure(wire.StatusInvalid, "the cluster is a standby")
 	case t.Skips.FirstEpoch != 0 && change.ClusterID == t.Skips.LastClusterID:
 	default:
-		distance := decided.DrawSkipDistance(skipDivisor, change.RandomNumber)
+		distance, err := decided.DrawSkipDistance(minImportSkip, change.RandomNumber)
+		if err != nil {
+			return wire.NewFailure(wire.StatusInvalid, "%v", err)
+		}
 		epochDistance := distance << epochSkipShift
 		if decided.EpochOffset == 0 {
 			epochDistance++ // Only a promotion makes the offset even.

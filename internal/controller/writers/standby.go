@@ -11,11 +11,6 @@ import (
 
 // A standby's progress is in the table, so that the entry which ends a follower's epoch also ends its updates and its right to promote.
 
-const (
-	// maxFirstGeneration keeps the counter of a recovered version, which includes a generation, below the counter of a copy. It allows 512 promotions in a row.
-	maxFirstGeneration = 1 << 61
-)
-
 // Standby is the part of the Table that a follower writes.
 type Standby struct {
 	Progress wire.StandbyProgress `json:"Progress"`
@@ -97,8 +92,8 @@ func (t *Table) applyStandbyChange(change *StandbyChange) wire.CommandReply {
 		t.applyPromotion(change.Epoch)
 	case update.AnnouncesPromotion:
 		t.Standby.PromoterEpoch = change.Epoch
-	case update.Progress.SourceFirstGeneration >= maxFirstGeneration:
-		return wire.NewFailure(wire.StatusInvalid, "the primary descends from %d promotions, which is the limit: restore it into a new cluster", maxFirstGeneration/ring.GenerationStep)
+	case update.Progress.SourceFirstGeneration >= ring.MaxFirstGeneration:
+		return wire.NewFailure(wire.StatusInvalid, "the primary descends from %d promotions, which is the limit: restore it into a new cluster", ring.MaxFirstGeneration/ring.GenerationStep)
 	case change.Epoch > t.Standby.UpdateEpoch || update.Number > t.Standby.UpdateNumber:
 		t.applyStandbyUpdate(change.Epoch, update)
 	}

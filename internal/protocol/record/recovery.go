@@ -21,13 +21,14 @@ func (h Header) GetRecoveredVersion(generation uint64) Version {
 	return Version{Generation: generation, Counter: recoveredCounterBase + h.GetOriginalGeneration()}
 }
 
-// GetOriginalGeneration is Header.GetOriginalGeneration for a reader that has only the version. The two kinds of copies have disjoint counters.
+// GetOriginalGeneration is Header.GetOriginalGeneration modulo distanceModulus, which all copies of a
+// record share, for a reader that has only the version. The two kinds of copies have disjoint counters.
 func (v Version) GetOriginalGeneration() uint64 {
-	return Header{Version: v, Transactional: v.Counter >= copyMarker}.GetOriginalGeneration()
+	return Header{Version: v, Transactional: v.Counter >= copyMarker}.GetOriginalGeneration() % distanceModulus
 }
 
 // GetOriginalGeneration returns the generation of the delete, release or transactional record that a recovered
-// record is a copy of. For any other record it returns h.Version.Generation.
+// record is a copy of. For any other record it returns h.Version.Generation. For a distant copy it can be too high, as in Version.GetOriginal.
 func (h Header) GetOriginalGeneration() uint64 {
 	if h.Transactional {
 		return h.Version.GetOriginal().Generation

@@ -1,10 +1,12 @@
 package ring
 
+import "fmt"
+
 const (
 	// GenerationStep separates the generations of a standby from the generations of its primary. One key would need 450 billion forced acquisitions to cross it.
 	GenerationStep = 1 << 52
-	// maxSkippedGenerations keeps all skips together within what the copy of a transactional record can say of its original: see record.Version.GetCopyVersion.
-	maxSkippedGenerations = 1 << 29
+	// MaxFirstGeneration keeps the counter of a recovered version, which includes a generation, below the counter of a copy. It allows 512 promotions in a row.
+	MaxFirstGeneration = 1 << 61
 )
 
 // Standby describes a cluster that was formed as a standby, also after its promotion.
@@ -24,10 +26,12 @@ func (s Standby) IsPromoted() bool {
 	return !s.IsFollowing && s.EpochOffset != 0 && s.EpochOffset%2 == 0
 }
 
-// DrawSkipDistance returns by how much FirstGeneration rises in a skip: between a share of 1/divisor of what remains of maxSkippedGenerations, and twice that.
-func (s Standby) DrawSkipDistance(divisor, randomNumber uint64) uint64 {
-	minDistance := (maxSkippedGenerations - min(s.FirstGeneration%GenerationStep, maxSkippedGenerations)) / divisor
-	return minDistance + randomNumber%max(minDistance, 1)
+// DrawSkipDistance returns by how much FirstGeneration rises in a skip: between minDistance and twice that. It fails once that or EpochOffset is too high for a skip.
+func (s Standby) DrawSkipDistance(minDistance, randomNumber uint64) (uint64, error) {
+	if max(s.FirstGeneration, s.EpochOffset) >= MaxFirstGeneration {
+		return 0, fmt.Errorf("recoveries, promotions and imports have raised the generations to %d and the epochs to %d, past the limit of 2^61: restore the cluster into a new one", s.FirstGeneration, s.EpochOffset)
+	}
+	return minDistance + randomNumber%minDistance, nil
 }
 
 // Merge returns s with the later decisions in other. No field goes back.

@@ -2,39 +2,42 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
+
+// skipVersions is the start of an import from the cluster with clusterID.
+func (s *scenario) skipVersions(clusterID uint64) {
+	reply := s.awaitReply(func(done func(*wire.CommandReply)) {
+		s.operator.runCommand(wire.Command{Action: wire.ActionSkipVersions, ClusterID: clusterID}, done)
+	})
+	require.True(s.t, reply.IsDone, reply.Message)
+	s.requireThat("the ring at the origin", func() bool { return s.a.node.GetRing().Standby.EpochOffset == reply.Epoch })
+}
 
 func TestSkipRaisesVersionsAndEpochsOnceForEachSource(t *testing.T) {
 	runDirected(t, 3, func(s *scenario) {
-		skipVersions := func(clusterID uint64) {
-			reply := s.awaitReply(func(done func(*wire.CommandReply)) {
-				s.operator.runCommand(wire.Command{Action: wire.ActionSkipVersions, ClusterID: clusterID}, done)
-			})
-			require.True(s.t, reply.IsDone, reply.Message)
-			s.requireThat("the ring at the origin", func() bool { return s.a.node.GetRing().Standby.EpochOffset == reply.Epoch })
-		}
 		earlier := s.startWriter("earlier")
 		s.saveThroughClient(earlier, history.Put, s.key)
-		skipVersions(7)
+		s.skipVersions(7)
 		skipped := s.a.node.GetRing().Standby
-		require.Greater(s.t, skipped.FirstGeneration, uint64(1<<20))
+		require.Greater(s.t, skipped.FirstGeneration, uint64(1<<36))
 		require.Greater(s.t, s.startWriter("later").writer.GetIdentity().Epoch, uint64(1<<40))
 		s.saveThroughClient(earlier, history.Put, s.key)
 		require.GreaterOrEqual(s.t, s.acquireVersion(s.a, earlier.writer.GetIdentity()).Generation, skipped.FirstGeneration)
 
-		skipVersions(7)
+		s.skipVersions(7)
 		require.Equal(s.t, skipped, s.a.node.GetRing().Standby)
 		for clusterID := range uint64(40) {
-			skipVersions(100 + clusterID)
+			s.skipVersions(100 + clusterID)
 		}
-		require.Greater(s.t, s.a.node.GetRing().Standby.FirstGeneration, skipped.FirstGeneration)
-		require.LessOrEqual(s.t, s.a.node.GetRing().Standby.FirstGeneration, uint64(1<<29))
+		require.GreaterOrEqual(s.t, s.a.node.GetRing().Standby.FirstGeneration, skipped.FirstGeneration+40<<36, "no skip shortens a later one")
 		promotion := s.awaitReply(func(done func(*wire.CommandReply)) {
 			s.operator.runCommand(wire.Command{Action: wire.ActionPromote}, done)
 		})
@@ -71,31 +74,75 @@ func TestRecoveryRepeatsNoUndoneVersion(t *testing.T) {
 	})
 }
 
-func TestRecoveryRepeatsNoUndoneVersionOfAKeyBeyondItsSkip(t *testing.T) {
-	t.Parallel()
-	var undone, next uint64
-	require.NoError(t, runScenario(drawDirectedSettings(1, 5), Options{}, func(c *cluster) {
-		voters := c.listVoters(c.settings.keys[0])
-		s := &scenario{cluster: c, t: t, key: c.settings.keys[0], a: voters[0], b: voters[1], c: voters[2]}
-		undone, next = s.undoNextGeneration(1 << 28)
-	}).Err)
-	knownissue.Expect(t, "repeated generation", func(t require.TestingT) { require.Greater(t, next, undone+1000, "repeated generation") })
+func TestRecoveryRepeatsNoUndoneVersionOfAKeyWithManyGenerations(t *testing.T) {
+	runDirectedOnce(t, 5, func(s *scenario) {
+		undone, next := s.undoNextGeneration(1 << 28)
+		require.Greater(s.t, next, undone+1000)
+	})
 }
 
 func TestRecoveryRepeatsNoUndoneVersionAfterManyImports(t *testing.T) {
-	t.Parallel()
-	var undone, next uint64
-	require.NoError(t, runScenario(drawDirectedSettings(1, 5), Options{}, func(c *cluster) {
-		voters := c.listVoters(c.settings.keys[0])
-		s := &scenario{cluster: c, t: t, key: c.settings.keys[0], a: voters[0], b: voters[1], c: voters[2]}
+	runDirectedOnce(t, 5, func(s *scenario) {
 		for index := range uint64(400) {
-			reply := s.awaitReply(func(done func(*wire.CommandReply)) {
-				s.operator.runCommand(wire.Command{Action: wire.ActionSkipVersions, ClusterID: 7 + index%2}, done)
-			})
-			require.True(t, reply.IsDone, reply.Message)
-			s.requireThat("the ring at the origin", func() bool { return s.a.node.GetRing().Standby.EpochOffset == reply.Epoch })
+			s.skipVersions(7 + index%2)
 		}
-		undone, next = s.undoNextGeneration(s.a.node.GetRing().Standby.FirstGeneration + 1000)
+		undone, next := s.undoNextGeneration(s.a.node.GetRing().Standby.FirstGeneration + 1000)
+		require.Greater(s.t, next, undone+1000)
+	})
+}
+
+// A compare-and-swap also matches the version of a tombstone.
+func TestExpiryAfterASkipRepeatsNoEarlierVersion(t *testing.T) {
+	runContentionSeed(t, 1, func(c contention) {
+		keys := listGroupKeys(1)
+		s := &scenario{cluster: c.cluster, t: t, key: keys[0], a: c.machines[0]}
+		require.NoError(t, c.runCall(c.startWriter("owner"), writer.Operation{Timer: writer.Timer{TTL: 3 * time.Second}}, keys))
+		s.skipVersions(7)
+		require.False(t, s.getState(s.a).Saved.IsExpiry())
+		require.True(t, c.RunUntil(callTimeout, func() bool { return s.getState(s.a).Saved.IsExpiry() }))
+		require.GreaterOrEqual(t, s.getState(s.a).Saved.Version.Generation, s.a.node.GetRing().Standby.FirstGeneration)
+	})
+}
+
+// runDirectedOnce is runDirected with one seed.
+func runDirectedOnce(t *testing.T, nodeCount int, steps func(s *scenario)) {
+	t.Parallel()
+	require.NoError(t, runScenario(drawDirectedSettings(1, nodeCount), Options{}, func(c *cluster) {
+		voters := c.listVoters(c.settings.keys[0])
+		steps(&scenario{cluster: c, t: t, key: c.settings.keys[0], a: voters[0], b: voters[1], c: voters[2]})
 	}).Err)
-	knownissue.Expect(t, "repeated generation", func(t require.TestingT) { require.Greater(t, next, undone+1000, "repeated generation") })
+}
+
+// The recovery of the commit runs in generations beyond the skip, so its copies are distant from their originals.
+func TestCommitThatIsInterruptedAcrossASkipStaysAtomic(t *testing.T) {
+	type builder = func(record.Record, int) record.Record
+	copyAfterSkip := func(s *scenario, original record.Record, offset uint64) record.Record {
+		original.Version = original.GetRecoveredVersion(s.a.node.GetRing().Standby.FirstGeneration + offset)
+		return original
+	}
+	for name, test := range map[string]struct {
+		expected []int
+		store    func(s *scenario, m *machine, intents []record.Record)
+	}{
+		"one member is copied and saved": {newBalances, func(s *scenario, m *machine, intents []record.Record) {
+			storePending(m, intents...)
+			storeSaved(m, copyAfterSkip(s, intents[2], 1))
+		}},
+		"one member is copied and pending": {newBalances, func(s *scenario, m *machine, intents []record.Record) {
+			storePending(m, intents...)
+			storePending(m, copyAfterSkip(s, intents[2], 1<<30+7))
+		}},
+		"one member is missing": {oldBalances, func(s *scenario, m *machine, intents []record.Record) {
+			storePending(m, intents[0], copyAfterSkip(s, intents[1], 1))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testCrashState(t, test.expected, func(s *scenario, intents []record.Record, _ builder) {
+				s.skipVersions(7)
+				for _, m := range s.machines {
+					test.store(s, m, intents)
+				}
+			})
+		})
+	}
 }

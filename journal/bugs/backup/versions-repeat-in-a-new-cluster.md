@@ -1,4 +1,4 @@
-# An old version matched another value after a restore or a recovery (partly open)
+# An old version matched another value after a restore or a recovery
 
 **Found by** the tester who followed up the leads, and for a recovery by the clients tester, both models.
 
@@ -10,10 +10,10 @@
 The distance is random because a backup does not say how far its source has skipped. So a stale version matches with a probability of at most 2^-24, and never if its generation is below the skip. A lossy recovery skips 2^27 to 2^28 generations.
 
 **Wrong guess.** The first plan skipped 2^44 generations. But a recovery's copy of an intent stores its distance from the original in 30 bits, so a commit that was in flight across such a skip would lose its proof. A promotion's 2^52 is safe only because it precedes every record.
-All skips therefore share 2^29 generations, and each takes a share of the rest.
+All skips therefore shared 2^29 generations, and each took a share of the rest.
 
-**Open.** A recovery does not help a key whose generation is beyond the skip. At the first recovery that takes 134 million conditional writes or acquisitions of one key, and at each further one about three fifths as many. A larger skip needs another encoding of the copies, which clients of 0.5 decode too.
+That protected no key whose generation was beyond the skip, and imports used up the share. The [second fix](imports-exhaust-the-skip.md) removed that bound, and has the present distances.
 
 **Cost.** Afterwards a version takes 3 or 4 more bytes on the wire, and an epoch 6. A backup of another cluster is refused until every node runs 0.6. Any credential with a writer name may cause a skip.
 
-**Tests.** `TestNoVersionOrEpochOfTheSourceMatchesInANewCluster`, `TestSkipRaisesVersionsAndEpochsOnceForEachSource`, `TestRecoveryRepeatsNoUndoneVersion`, and one of eleven seeds of the simulator. `TestRecoveryRepeatsNoUndoneVersionOfAKeyBeyondItsSkip` is expected to fail.
+**Tests.** `TestNoVersionOrEpochOfTheSourceMatchesInANewCluster`, `TestSkipRaisesVersionsAndEpochsOnceForEachSource`, `TestRecoveryRepeatsNoUndoneVersion`, and one of eleven seeds of the simulator.

@@ -281,7 +281,7 @@ func (x *Expirer) collectExpiries(claimed *deque.Deque[storage.Handle], count in
 		case held.Saved.Transactional || held.Promise != held.Saved.GetOriginalGeneration():
 			x.expireKey(state, key, handle)
 		default:
-			state.expiries.addKey(wire.ExpiringKey{Key: key, Generation: held.Promise + 1, Version: held.Saved.Version, Ending: held.Saved.GetEnding()}, handle)
+			state.expiries.addKey(wire.ExpiringKey{Key: key, Generation: x.proposer.GetNextGeneration(held), Version: held.Saved.Version, Ending: held.Saved.GetEnding()}, handle)
 			if len(state.expiries.keys) == maxExpiryBatchKeys {
 				x.prepareExpiries(state)
 			}

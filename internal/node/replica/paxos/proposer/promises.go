@@ -18,11 +18,16 @@ type PrepareResult struct {
 	Newest record.Record
 }
 
+// GetNextGeneration returns the generation that this node proposes for a key of which it holds held.
+func (pr *Proposer) GetNextGeneration(held record.State) uint64 {
+	return max(held.Promise+1, pr.node.Ring.Standby.FirstGeneration)
+}
+
 // ProposePromise runs phase 1 for the next generation of key. For example, A holds the promise 4 and the record 4.1, and B holds 4.2 as pending.
 // The result is generation 5, with 4.2 as the newest record.
 func (pr *Proposer) ProposePromise(state *Range, key string, proposer record.Writer, needsValue bool, done func(PrepareResult)) {
 	handle, held := pr.store.Find(key)
-	generation := max(held.Promise+1, pr.node.Ring.Standby.FirstGeneration)
+	generation := pr.GetNextGeneration(held)
 	handle, _ = pr.store.AppendPromiseAt(handle, key, generation)
 	p := pr.proposals.newProposal()
 	p.Proposal = wire.Proposal{Proposer: proposer, Promise: generation, Record: record.Record{Key: key, Header: held.GetNewest()}}

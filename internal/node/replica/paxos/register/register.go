@@ -108,7 +108,8 @@ func (s *Store) AppendPending(state *role.Range, lookup *storage.Lookup, pending
 	return appended, location
 }
 
-// NewBatchTombstone returns the record that every voter derives from expiring. A batch holds only keys whose value has the preceding generation.
+// NewBatchTombstone returns the record that every voter derives from expiring. A batch holds only keys whose value has the preceding generation,
+// or precedes a skip of the cluster's generations. The counter then names too high a generation, which proves nothing to a writer.
 func NewBatchTombstone(expiring *wire.ExpiringKey) record.Header {
 	return record.NewExpiryTombstone(expiring.Generation, expiring.Generation-1, expiring.Ending)
 }

@@ -30,7 +30,7 @@ func (r *commitRecovery) prepareFrom(key string) {
 	for held, _ := r.Store.Get(key); held.GetNewest().IsIntent() && len(keys) < record.MaxCommitKeys; {
 		chain := held.GetNewest().Chain
 		held, _ = r.Store.Get(chain.NextKey)
-		if held.GetNewest().Version.GetOriginal() != chain.NextVersion.GetOriginal() || chain.NextKey == key || slices.Contains(r.keys, chain.NextKey) {
+		if !held.GetNewest().Version.HasSameOriginal(chain.NextVersion) || chain.NextKey == key || slices.Contains(r.keys, chain.NextKey) {
 			break
 		}
 		keys = append(keys, chain.NextKey)
@@ -101,7 +101,7 @@ func (r *commitRecovery) decideOutcome() {
 			r.prepareFrom(chain.NextKey)
 		case next.Newest.ProvesCommit(chain.NextVersion):
 			r.rewriteAsSaved(intents)
-		case next.Newest.IsIntent() && next.Newest.Version.GetOriginal() == chain.NextVersion.GetOriginal():
+		case next.Newest.IsIntent() && next.Newest.Version.HasSameOriginal(chain.NextVersion):
 			intents = append(intents, next.Newest)
 			continue
 		default:
@@ -190,7 +190,6 @@ func newAbsenceRecord(key string, absentSince, generation uint64) record.Record 
 // restoreSaved writes the newest saved record of a quorum over intent. If the witness
 // descends from the commit, that record is the member itself, and otherwise its predecessor.
 func (r *commitRecovery) restoreSaved(intent record.Record, done func(wire.Status)) {
-	original := intent.Version.GetOriginal()
 	r.Proposer.ReadQuorumSaved(r.state, intent.Key, func(status wire.Status, saved record.Record) {
 		isBehind := saved.Version.Compare(intent.Chain.Previous) < 0
 		if status != wire.StatusOK || !r.state.CanVote() || isBehind && !intent.Chain.WasAbsent {
@@ -198,12 +197,12 @@ func (r *commitRecovery) restoreSaved(intent record.Record, done func(wire.Statu
 			return
 		}
 		r.Proposer.ProposePromise(r.state, intent.Key, record.Writer{}, false, func(result proposer.PrepareResult) {
-			if result.Status != wire.StatusOK || !result.Newest.IsIntent() || result.Newest.Version.GetOriginal() != original {
+			if result.Status != wire.StatusOK || !result.Newest.IsIntent() || !result.Newest.Version.HasSameOriginal(intent.Version) {
 				done(result.Status)
 				return
 			}
 			if isBehind || saved.Version.IsZero() {
-				saved = newAbsenceRecord(intent.Key, original.Generation, result.Generation)
+				saved = newAbsenceRecord(intent.Key, intent.Version.GetOriginal().Generation, result.Generation)
 			} else {
 				saved.Version = saved.GetRecoveredVersion(result.Generation)
 			}
