@@ -114,7 +114,7 @@ func (w *Writer) CommitAsync(batch *Batch) *Future {
 // AcquireGroup is Acquire for all keys or none, which must have one {tag}. The
 // items are in the order of keys, and hold no part of a commit without the rest.
 func (w *Writer) AcquireGroup(ctx context.Context, keys []string, options ...AcquireOption) ([]Item, error) {
-	future, result := w.writeGroup(ctx, newGroupAcquisition(keys, options))
+	future, result := w.writeGroup(ctx, w.newGroupAcquisition(keys, w.addTimeoutOption(ctx, options)))
 	if result.Err != nil {
 		return nil, result.Err
 	}
@@ -123,13 +123,13 @@ func (w *Writer) AcquireGroup(ctx context.Context, keys []string, options ...Acq
 
 // AcquireGroupAsync starts an AcquireGroup and never blocks. [Future.WaitItems] returns the items.
 func (w *Writer) AcquireGroupAsync(keys []string, options ...AcquireOption) *Future {
-	return w.submitGroup(newGroupAcquisition(keys, options), true)
+	return w.submitGroup(w.newGroupAcquisition(keys, options), true)
 }
 
-func newGroupAcquisition(keys []string, options []AcquireOption) []writer.Operation {
+func (w *Writer) newGroupAcquisition(keys []string, options []AcquireOption) []writer.Operation {
 	var batch Batch
 	for _, key := range keys {
-		batch.addOperation(newAcquisition(key, options))
+		batch.addOperation(w.newAcquisition(key, options))
 	}
 	return batch.operations
 }

@@ -73,20 +73,39 @@ func (w *Writer) Err() error { return w.core.Err() }
 // write that a previous owner is ever told is saved. It fails with ErrNotOwner if another name
 // owns the key, unless given [Force]. An absent key stays absent, but other names can no longer create it.
 func (w *Writer) Acquire(ctx context.Context, key string, options ...AcquireOption) (Item, error) {
-	return newAcquiredItem(w.write(ctx, newAcquisition(key, options)))
+	return newAcquiredItem(w.write(ctx, w.newAcquisition(key, w.addTimeoutOption(ctx, options))))
 }
 
 // AcquireAsync starts an Acquire and never blocks. [Future.WaitItem] returns the item.
 func (w *Writer) AcquireAsync(key string, options ...AcquireOption) *Future {
-	return w.submitAsync(newAcquisition(key, options))
+	return w.submitAsync(w.newAcquisition(key, options))
 }
 
-func newAcquisition(key string, options []AcquireOption) writer.Operation {
-	applied := client.AcquireOptions{Mode: record.AcquireExplicit}
+// addTimeoutOption returns options for a blocking call, which the deadline of ctx or else Config.Timeout ends once it was sent.
+func (w *Writer) addTimeoutOption(ctx context.Context, options []AcquireOption) []AcquireOption {
+	return append(slices.Clip(options), func(applied *client.AcquireOptions) {
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			applied.Timeout = max(time.Until(deadline), time.Nanosecond)
+		} else {
+			applied.Timeout = w.client.config.Timeout
+		}
+	})
+}
+
+func (w *Writer) newAcquisition(key string, options []AcquireOption) writer.Operation {
+	applied, startTime := client.AcquireOptions{Mode: record.AcquireExplicit}, w.client.loop.Now()
 	for _, option := range options {
 		option(&applied)
 	}
-	return writer.Operation{Kind: writer.KindAcquire, Key: key, Mode: applied.Mode, CanDisplace: applied.CanDisplace}
+	acquisition := writer.Operation{Kind: writer.KindAcquire, Key: key, Mode: applied.Mode}
+	if applied.Mode == record.AcquireForce {
+		acquisition.ForceLimits = &writer.ForceLimits{CanDisplace: applied.CanDisplace}
+		// A distant deadline would overflow.
+		if applied.Timeout > 0 && applied.Timeout <= record.MaxTTL {
+			acquisition.ForceLimits.Deadline = startTime + applied.Timeout
+		}
+	}
+	return acquisition
 }
 
 // Put writes value and returns once it is saved. It acquires a key that this name owns, or an absent one without an owner.

@@ -9,6 +9,7 @@ import (
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent/budget"
 	"github.com/helmsgate/ringkv/internal/agent/pipeline"
+	"github.com/helmsgate/ringkv/internal/client"
 )
 
 // An acquisition makes a lost or blocked key writable, which is right only if the client gets the value. The agent cannot
@@ -59,6 +60,7 @@ func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOpt
 		return c.countRefusal(errAbandonedAcquisition)
 	}
 	endProtection := c.server.history.StartAcquisition(keys)
+	options = append(options, func(applied *client.AcquireOptions) { applied.Timeout = c.server.config.WriteTimeout })
 	futures, err := c.submitOperation(func(writer *ringkv.Writer) []*ringkv.Future {
 		future := writer.AcquireGroupAsync(keys, options...)
 		c.gate.order.acquisitions.Store(future, c.gate)

@@ -99,4 +99,6 @@ func newSession(config session.Config, tuning relays.Config) (connections *sessi
 type AcquireOptions struct {
 	Mode        record.AcquireMode
 	CanDisplace func(owner record.Writer) bool
+	// Timeout, unless zero, is the least time after which the caller gives up. See writer.ForceLimits.Deadline.
+	Timeout time.Duration
 }

@@ -131,7 +131,7 @@ func (b *batch) assignVersions(identity record.Writer, key *keyState, first *Ope
 	}
 	b.record.Version, b.versionAssignedAt = version, now
 	b.tail.anchor.AssignVersion(&b.record)
-	if b.record.Lineage = key.getLineage(); !b.tail.Kind.ClearsOwner() {
+	if b.record.Lineage = key.getLineage(!b.tail.Kind.ClearsOwner()); !b.tail.Kind.ClearsOwner() {
 		b.record.Owner = identity
 	} else {
 		if !b.record.Deleted && !b.tail.IsOverwrite() {

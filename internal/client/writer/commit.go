@@ -360,15 +360,15 @@ func (q *keyQueue) failCommit(cause error) {
 
 // observeHolder follows phase 1 of the member that leads q, in an uncertain acquisition. That takes all keys or none,
 // so one key that another name still has as before shows for every key that no proposal was applied.
-func (c *commit) observeHolder(q *keyQueue, newest *record.Header) {
-	w, resolved := q.writer, q.writer.adoptions.ResolveOwner(*newest)
+func (c *commit) observeHolder(q *keyQueue, reply *wire.PrepareReply) {
+	w, newest, resolved := q.writer, &reply.Newest, q.writer.adoptions.ResolveOwner(reply.Newest)
 	switch isUnchanged := q.replacedHolder.IsUnchanged(newest, w.identity.Name); {
 	case isUnchanged:
 		c.isUnapplied = c.isUnapplied || newest.Owner.Name != w.identity.Name
 	case !w.identity.CanAcquire(resolved, record.AcquireExplicit):
 		c.laterOwner = &MemberError{Key: q.key.name, Cause: &NotOwnerError{Owner: resolved.Owner.Name, IsLive: resolved.IsLive()}}
 	}
-	q.replacedHolder = ownership.GetHolder(newest)
+	q.replacedHolder = ownership.GetHolder(reply)
 }
 
 // fitCommitSize returns an error if records exceed the limits of a commit. It first resolves their deltas if need be.

@@ -3,6 +3,7 @@ package writer
 import (
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/writer/ownership"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
@@ -10,6 +11,21 @@ import (
 
 // originTimeoutFactor times the duration of a preempted write covers a read and an acquisition at the origin.
 const originTimeoutFactor = 4
+
+// ForceLimits restricts an acquisition with record.AcquireForce. The zero ForceLimits does not.
+type ForceLimits struct {
+	// CanDisplace, unless it is nil, accepts the owners that may lose the key. It runs on the loop.
+	CanDisplace func(owner record.Writer) bool
+	// Deadline, unless zero, is the time on the loop's clock at which the caller gives up. The acquisition follows no later write of the owner.
+	Deadline time.Duration
+}
+
+func (o *Operation) getForceLimits() ForceLimits {
+	if o.ForceLimits == nil {
+		return ForceLimits{}
+	}
+	return *o.ForceLimits
+}
 
 // listForcedQueues returns the queue of each key of the batch or commit that q sends, if that takes a key from another name by force.
 func (q *keyQueue) listForcedQueues() (queues []*keyQueue) {
@@ -44,10 +60,10 @@ func (q *keyQueue) forceAtOrigin(sentAt time.Duration) bool {
 		keys[index] = queue.key.name
 	}
 	for _, id := range d.listHeaderSources(d.session.GetRing().FindRange(q.key.slot)) {
-		d.readHeaders(id, keys, func(headers []record.Header) {
+		d.readHeaders(id, keys, func(reply *wire.ReadHeadersReply) {
 			if !isRead && q.writer == w && q.isWaitingIn(round) {
 				isRead = true
-				q.sendForceAcquire(id, queues, w.newForceAcquire(queues, headers))
+				q.sendForceAcquire(id, queues, w.newForceAcquire(queues, reply))
 			}
 		})
 	}
@@ -61,15 +77,20 @@ func (q *keyQueue) isWaitingIn(round uint64) bool {
 	return !q.isRetired && q.attempts.GetRound() == round && !q.attempts.IsOutstanding() && !q.writer.IsStopped()
 }
 
-// newForceAcquire returns the request for the keys of queues, which have headers. It returns nil if one has changed
+// newForceAcquire returns the request for the keys of queues, after read. It returns nil if one may have changed
 // hands since phase 1, because an attempt that may have been saved must not be repeated against a later owner.
-func (w *Writer) newForceAcquire(queues []*keyQueue, headers []record.Header) *wire.ForceAcquire {
+func (w *Writer) newForceAcquire(queues []*keyQueue, read *wire.ReadHeadersReply) *wire.ForceAcquire {
+	headers := read.Headers
 	request := &wire.ForceAcquire{Incarnation: w.dispatcher.session.GetRing().Incarnation, Writer: w.identity, HasLease: w.HasLease()}
 	for index, queue := range queues {
 		if !queue.replacedHolder.IsUnchanged(&headers[index], w.identity.Name) || w.adoptions.IsOrphan(headers[index]) {
 			return nil
 		}
 		request.Members = append(request.Members, wire.KeyGeneration{Key: queue.key.name, Generation: headers[index].GetOriginalGeneration()})
+	}
+	if deadline := queues[0].head.getForceLimits().Deadline; deadline != 0 && read.Clock != 0 {
+		// The origin's clock has advanced since its reply, so it passes this time before the call's deadline.
+		request.Deadline = ownership.ComputeEarliestExpiry(read.Clock, max(deadline-w.dispatcher.loop.Now(), time.Nanosecond))
 	}
 	return request
 }
@@ -79,6 +100,9 @@ func (q *keyQueue) sendForceAcquire(id ring.NodeID, queues []*keyQueue, request 
 	if request == nil {
 		q.Advance()
 		return
+	}
+	for _, queue := range queues {
+		queue.replacedHolder.ForgetValue()
 	}
 	w, round, batchID, sentAt := q.writer, q.attempts.GetRound(), q.batch.countSend(), q.writer.dispatcher.loop.Now()
 	w.dispatcher.requests.SendRequest(id, func(requestID uint64) wire.Message {
@@ -109,7 +133,7 @@ func (q *keyQueue) completeForcedBatch(queues []*keyQueue, saved []record.Record
 	results := make([]Result, len(saved))
 	for index, queue := range queues {
 		acquired := &saved[index]
-		queue.key.setGeneration(acquired.Version, acquired.Lineage.FormerOwners, acquired.Transactional)
+		queue.key.setGeneration(acquired.Version, acquired.Lineage, acquired.Transactional)
 		results[index] = Result{Version: acquired.Version, Acquired: acquired}
 	}
 	if c := q.head.commit; c != nil {

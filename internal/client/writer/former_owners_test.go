@@ -316,3 +316,17 @@ func TestExpiryOfTheKeptDeadlineProvesNoSave(t *testing.T) {
 	})
 	require.ErrorIs(t, c.runOperation(w, put).Err, writer.ErrOutcomeUnknown)
 }
+
+func TestUnansweredForceTakesNoKeyThatIsCreatedAfterTheRetention(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{MaxCreateAge: 10 * time.Second})
+	w := c.openWriter("zone", writer.Options{})
+	c.overwrite("k", "first", otherWriter)
+	c.loseNextReply(true, func() {
+		c.takeAndDelete("k")
+		c.purgeKey("k")
+		c.overwrite("k", "second", otherWriter)
+		c.refusePrepares(11 * time.Second)
+	})
+	requireOnly(t, c.runOperation(w, &writer.Operation{Kind: writer.KindAcquire, Key: "k", Mode: record.AcquireForce}).Err, writer.ErrOutcomeUnknown)
+	require.Equal(t, otherWriter, c.getRegister("k").newest.Owner)
+}

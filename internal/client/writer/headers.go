@@ -16,12 +16,12 @@ func (d *Dispatcher) listHeaderSources(placement *ring.Range) []ring.NodeID {
 }
 
 // readHeaders passes visit the saved records of keys, which share a range, if voter id answers. The voter may be behind.
-func (d *Dispatcher) readHeaders(id ring.NodeID, keys []string, visit func([]record.Header)) {
+func (d *Dispatcher) readHeaders(id ring.NodeID, keys []string, visit func(*wire.ReadHeadersReply)) {
 	d.requests.SendRequest(id, func(requestID uint64) wire.Message {
 		return &wire.ReadHeaders{RequestID: requestID, Incarnation: d.session.GetRing().Incarnation, Keys: keys}
 	}, func(message wire.Message) {
 		if reply, isReply := message.(*wire.ReadHeadersReply); isReply && len(reply.Headers) == len(keys) {
-			visit(reply.Headers)
+			visit(reply)
 		}
 	})
 }
@@ -48,7 +48,7 @@ func (c *commit) checkOwners(w *Writer) {
 	d := w.dispatcher
 	for _, id := range d.listHeaderSources(d.session.GetRing().FindRange(ring.HashKey(keys[0]))) {
 		c.isChecking = true
-		d.readHeaders(id, keys, endCheck)
+		d.readHeaders(id, keys, func(reply *wire.ReadHeadersReply) { endCheck(reply.Headers) })
 	}
 	if c.isChecking {
 		d.loop.After(d.router.GetConfig().MaxRetryDelay, func() { endCheck(nil) })

@@ -23,8 +23,8 @@ type keyState struct {
 	queue *keyQueue
 	// expiryID is the Expiry.ID of the newest known record, or zero.
 	expiryID uint64
-	// formerOwners is the list in the records under the generation of version, or nil if it is empty.
-	formerOwners *record.FormerOwners
+	// lineage is that of the owned records under the generation of version, or nil if it is zero.
+	lineage *record.Lineage
 	// Before updateOnlyUntil the writer's saved value cannot expire, so an absent key was taken by another name, and is not
 	// created. It is forever after a refusal for a loss, which keeps a tick loop that ignores errors refused past the retention.
 	updateOnlyUntil time.Duration
@@ -39,9 +39,12 @@ type keyState struct {
 }
 
 // getLineage returns the Lineage of the key's next record, without an Author.
-func (k *keyState) getLineage() (lineage record.Lineage) {
-	if k.formerOwners != nil {
-		lineage.FormerOwners = *k.formerOwners
+func (k *keyState) getLineage(hasOwner bool) (lineage record.Lineage) {
+	if k.lineage != nil {
+		lineage = *k.lineage
+	}
+	if !hasOwner {
+		lineage.SetOwnedSince(0)
 	}
 	return lineage
 }
@@ -53,11 +56,11 @@ func (k *keyState) addImportedLineage(next *record.Header) {
 	}
 }
 
-// setGeneration follows a phase 1 that has granted version, for records that list formerOwners.
-func (k *keyState) setGeneration(version record.Version, formerOwners record.FormerOwners, isTransactional bool) {
+// setGeneration follows a phase 1 that has granted version, for records with lineage.
+func (k *keyState) setGeneration(version record.Version, lineage record.Lineage, isTransactional bool) {
 	k.version, k.isTransactional = version, isTransactional
-	if k.formerOwners = nil; !formerOwners.IsEmpty() {
-		k.formerOwners = new(formerOwners)
+	if k.lineage = nil; !lineage.IsZero() {
+		k.lineage = new(lineage)
 	}
 }
 

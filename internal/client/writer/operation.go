@@ -61,8 +61,8 @@ type Operation struct {
 	Value   []byte
 	Timer   Timer
 	Handler Handler
-	// CanDisplace, unless it is nil, limits AcquireForce to the owners that it accepts. It runs on the loop.
-	CanDisplace func(owner record.Writer) bool
+	// ForceLimits may be nil.
+	ForceLimits *ForceLimits
 	Kind        Kind
 	// Mode is AcquireExplicit or AcquireForce for KindAcquire, and otherwise ignored.
 	Mode         record.AcquireMode

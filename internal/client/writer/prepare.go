@@ -62,6 +62,10 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) prepareOutcome {
 		}
 		return outcomeAdvance
 	}
+	if q.replacedHolder != nil && q.isTooOld(q.head) {
+		// The key may have been deleted since, and its former owners purged.
+		q.replacedHolder.ForgetValue()
+	}
 	call, newest := q.describeCall(), reply.Newest
 	if c := q.head.commit; c != nil && c.inspectNewest(q, &call, reply) {
 		return outcomeAdvance
@@ -104,15 +108,19 @@ func (q *keyQueue) acceptPromise(call *ownership.Call, reply *wire.PrepareReply)
 	w, newest, now := q.writer, &reply.Newest, q.writer.dispatcher.loop.Now()
 	invariant.Check(reply.Generation >= newest.Version.Generation, "key %q got generation %d, below its version %v", q.key.name, reply.Generation, newest.Version)
 	if q.isConfirmingRefusal = false; q.isUncertain() && q.head.commit != nil && q.head.Kind == KindAcquire {
-		q.head.commit.observeHolder(q, newest)
-	} else if !q.isUncertain() || q.replacedHolder.IsUnchanged(newest, w.identity.Name) {
-		q.replacedHolder = ownership.GetHolder(newest)
+		q.head.commit.observeHolder(q, reply)
+	} else if q.head.Kind == KindAcquire && (!q.isUncertain() || q.replacedHolder.IsUnchanged(newest, w.identity.Name)) {
+		q.replacedHolder = ownership.GetHolder(reply)
 	}
 	mayBeSaved := q.key.observeNewest(call, reply, now)
 	for _, prefix := range q.batch.prefixes {
 		prefix.tail.mayHaveOwnRecord = mayBeSaved
 	}
-	q.key.setGeneration(record.Version{Generation: reply.Generation}, call.GetFormerOwners(newest), newest.Transactional)
+	lineage := record.Lineage{FormerOwners: call.GetFormerOwners(newest)}
+	if w.dispatcher.session.GetRing().FormatVersion >= wire.FormatVersion6 {
+		lineage.SetOwnedSince(newest.GetNextOwnedSince(w.identity.Name, reply.Generation))
+	}
+	q.key.setGeneration(record.Version{Generation: reply.Generation}, lineage, newest.Transactional)
 	q.batch.setPrepared(newest)
 	if q.head.Kind.RewritesNewest() {
 		if newest.IsLive() && record.ComputeChecksum(reply.Value) != newest.Checksum {

@@ -21,8 +21,8 @@ type keyQueue struct {
 	attempts   retry.Attempts
 	contention retry.Contention
 	promises   retry.PromiseTracker
-	// replacedHolder describes the newest record before the first attempt of an acquisition.
-	replacedHolder ownership.Holder
+	// replacedHolder describes the newest record before the first attempt of an acquisition. It is nil before the first acquisition.
+	replacedHolder *ownership.Holder
 	// extendAt is the earliest time for extendBatch.
 	extendAt time.Duration
 	// isRetired marks the sender of a commit that is complete.

@@ -58,10 +58,10 @@ func (f *FormerOwners) IsEmpty() bool { return f[0] == 0 }
 // IsFull reports whether a writer of 0.5, which sets no overflow marker, may have dropped a name of f.
 func (f *FormerOwners) IsFull() bool { return f[MaxFormerOwners-1] != 0 }
 
-// Lineage says which names have had a key. It is zero until the key is released or changes owners.
+// Lineage says which names have had a key. It is zero until the key is released, or another name acquires it or tries to by force.
 // journal/decisions/former-owners.md has the reasons.
 type Lineage struct {
-	// Author is the name that wrote a released value. Any other record has none.
+	// Author is the name that wrote a released value. In a record with an owner, it is the result of Header.GetOwnedSince.
 	Author NameHash
 	// FormerOwners is copied by every later record, including a tombstone and a recovery's copy.
 	FormerOwners FormerOwners
@@ -184,7 +184,7 @@ func (h *Header) AddLineage(imported Lineage) {
 
 // HasValidLineage reports whether a writer may send the Lineage of h.
 func (h *Header) HasValidLineage() bool {
-	return h.Lineage.Author == 0 || h.IsLive() && h.Owner.Name == ""
+	return h.Lineage.Author == 0 || h.IsLive() && h.Owner.Name == "" || h.GetOwnedSince() != 0
 }
 
 // IsVacant reports whether the key of h has neither a value nor an owner.

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/helmsgate/ringkv/internal/protocol/record"
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+)
 
 // ForceAcquire asks a voter to run both phases of a forced acquisition of Members, which share a tag if they are several.
 // It takes all or none, and only while each is in its generation, so a delayed copy takes nothing from a later owner.
@@ -12,6 +16,8 @@ type ForceAcquire struct {
 	Members     []KeyGeneration
 	// HasLease lets the writer take an ephemeral key.
 	HasLease bool
+	// Deadline, unless zero, is the time on the origin's clock by which phase 1 must be complete. It needs format version 6.
+	Deadline time.Duration
 }
 
 // KeyGeneration is a key, and the record.Header.GetOriginalGeneration of its newest record.
@@ -29,10 +35,12 @@ func (m *ForceAcquire) Transcode(c *Codec) {
 		c.Key(&member.Key)
 		Integer(c, &member.Generation)
 	})
-	c.Flags(&m.HasLease)
+	if c.Flags(&m.HasLease); c.HasRequiredFields(m.Deadline != 0) {
+		Integer(c, &m.Deadline)
+	}
 }
 
-// ForceAcquireReply answers ForceAcquire. Status is as in WriteReply, and StatusPreempted also if a generation has ended.
+// ForceAcquireReply answers ForceAcquire. Status is as in WriteReply, and StatusPreempted also if a generation has ended or the deadline has passed.
 type ForceAcquireReply struct {
 	RequestID uint64
 	Status    Status

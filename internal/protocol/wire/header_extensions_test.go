@@ -12,8 +12,8 @@ import (
 func TestHeaderWithAReservedExtensionIsRefused(t *testing.T) {
 	var codec Codec
 	encoded := codec.Encode(nil, &ReadHeadersReply{Headers: []record.Header{{Version: record.Version{Generation: 1}, Checksum: math.MaxUint32}}})
-	// The last byte of the checksum's varint has its bits 28 to 34.
-	encoded[len(encoded)-1] |= 1 << (34 - 28)
+	// The last byte of the checksum's varint has its bits 28 to 34, and one byte of the clock follows.
+	encoded[len(encoded)-2] |= 1 << (34 - 28)
 	_, err := codec.Decode(encoded)
 	require.ErrorContains(t, err, "extension bits")
 }

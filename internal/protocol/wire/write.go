@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/helmsgate/ringkv/internal/protocol/record"
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+)
 
 // Prepare asks a voter to run phase 1 for a key.
 type Prepare struct {
@@ -237,10 +241,14 @@ type ReadHeadersReply struct {
 	RequestID uint64
 	// Headers has one for each key, with what remains of its TTL. It is empty if the node cannot answer.
 	Headers []record.Header
+	// Clock is the time on the node's clock, for ForceAcquire.Deadline. It is zero if the node or a relay has format version 5.
+	Clock time.Duration
 }
 
 // Transcode implements Message.
 func (m *ReadHeadersReply) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
-	List(c, &m.Headers, (*Codec).Header)
+	if List(c, &m.Headers, (*Codec).Header); c.HasOptionalFields() {
+		Integer(c, &m.Clock)
+	}
 }

@@ -1,4 +1,4 @@
-# One forced acquisition takes a key twice around an expiry (open)
+# One forced acquisition took a key twice around an expiry
 
 **Found by** the tester of the writer's fixes, a model, on real processes. 0.5 has it too, and [the fix of the double take](one-force-takes-a-key-twice.md) left it.
 
@@ -8,6 +8,12 @@
 
 **Rejected on paper.** Comparing `Expiry.ID` too. Each renewal of a TTL draws a new one, so every unanswered `Force` against an owner that renews its lock would end as unknown.
 
-**Why it is open.** It needs the same [counter of the changes of owner](force-mistakes-its-promises-for-a-take-back.md), which an expiry would have to keep.
+A mark in the record that creates the key again fails too: after a second expiry the key has no former owner, and nothing tells its creator to write one.
 
-**Test.** `TestUnansweredForceDoesNotTakeAKeyThatIsCreatedAfterItsExpiry`, a known issue.
+**Fix.** The call needs evidence that the owner has kept the key. An owner that it has preempted [writes since when it has had it](force-mistakes-its-promises-for-a-take-back.md).
+Without that, a value with a TTL must be the same value, or be at most one generation above the call's promise, since an expiry and a create take one each.
+That also applies after a `ForceAcquire`, which may take a later value with a TTL, and to a call that has outlasted half of the retention.
+
+**Cost.** In those cases an unanswered `Force` ends as unknown if the owner has no such mark, and has taken two generations since, or inherited the gap of a `ForceAcquire`. That needs an owner of 0.5, or a recovery in between.
+
+**Tests.** `TestUnansweredForceDoesNotTakeAKeyThatIsCreatedAfterItsExpiry`, `TestUnansweredForceAtAnOriginDoesNotTakeAKeyThatIsCreatedAfterItsExpiry` and `TestUnansweredForceTakesNoKeyThatIsCreatedAfterTheRetention`.

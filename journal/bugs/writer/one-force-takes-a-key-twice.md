@@ -9,8 +9,8 @@
 **Fix.** Each forced acquisition skips 10,000 generations. If the lineage could hide the exchange, the call is repeated only while the owner's record is less than two such gaps above the last one that the call has seen.
 A counter of owner changes would be exact, but needs a new field on the wire and on disk.
 
-**Cost.** A former owner's unanswered `Force` ends as unknown if two of its own promises pass unseen while the owner keeps writing. That is a [known issue](force-mistakes-its-promises-for-a-take-back.md).
+**Cost.** A former owner's unanswered `Force` ends as unknown if two of its own promises pass unseen while the owner keeps writing. That was [fixed later](force-mistakes-its-promises-for-a-take-back.md).
 
-**Not covered.** If the key expires between the two, and its earlier owner creates it again without force, the record shows nothing. The call then takes that new value, which is a [known issue](force-takes-a-key-twice-after-its-expiry.md).
+**Not covered.** If the key expires between the two, and its earlier owner creates it again without force, the record shows nothing. The call then took that new value, which was [fixed later](force-takes-a-key-twice-after-its-expiry.md).
 
 **Test.** `TestUnansweredForceIsNotRepeatedAfterTheOwnerHasTakenTheKeysBack`.

@@ -18,8 +18,8 @@ type SentWrite struct {
 	FirstVersion record.Version
 	// ReleaseGenerations holds each generation under which a release or a delete was sent.
 	ReleaseGenerations []uint64
-	// ReplacedHolder and ReplacedExpiryID describe the newest record before the first Write. The former also follows its holder's later records.
-	ReplacedHolder   Holder
+	// ReplacedHolder and ReplacedExpiryID describe the newest record before the first Write. The former is set for an acquisition, and follows its holder's later records.
+	ReplacedHolder   *Holder
 	ReplacedExpiryID uint64
 	// IsCancelled says that the last operation has reported its outcome as unknown.
 	IsCancelled bool
@@ -27,24 +27,43 @@ type SentWrite struct {
 
 func (c *Call) isUnanswered() bool { return c.Sent.Record != nil }
 
-// Holder identifies the name that has a key, how it got the key, and the generation of the record that showed so.
+// Holder describes the newest record of a key at a phase 1 of an acquisition.
 type Holder struct {
-	Name       string
-	lineage    record.Lineage
-	generation uint64
+	Name    string
+	lineage record.Lineage
+	// generation is the record's, and promise the one that phase 1 has granted.
+	generation, promise uint64
+	// expiryID is zero if the value that the acquisition takes cannot expire.
+	expiryID uint64
 }
 
-// GetHolder returns the Holder of the key of newest.
-func GetHolder(newest *record.Header) Holder {
-	return Holder{newest.Owner.Name, newest.Lineage, newest.Version.Generation}
+// unknownExpiryID is the expiry ID of no value.
+const unknownExpiryID = record.RetentionExpiryID
+
+// GetHolder returns the Holder of the key of reply.
+func GetHolder(reply *wire.PrepareReply) *Holder {
+	newest := &reply.Newest
+	return &Holder{newest.Owner.Name, newest.Lineage, newest.Version.Generation, reply.Generation, newest.GetExpiryID()}
 }
 
-// IsUnchanged reports whether newest proves that acquirer has not had the key since h. If it took the key and the holder took it
-// back, the lineage can be as before. But each forced acquisition skips record.DisplacementGap generations, so that takes two gaps.
+// ForgetValue allows for the removal of any value without a trace. For example, a wire.ForceAcquire may take a later value of the holder, with a TTL.
+func (h *Holder) ForgetValue() { h.expiryID = unknownExpiryID }
+
+// IsUnchanged reports whether newest proves that acquirer has not had the key since h. An owner that the acquirer has preempted says so in its records.
+//
+// A recovery's copy and a record of a writer of 0.5 do not, and can have the earlier lineage although the holder has got the key back. If it has
+// created the key again, the expiry and the create have each taken a generation. If it has used force, that and this call have each left a gap.
 func (h *Holder) IsUnchanged(newest *record.Header, acquirer string) bool {
+	if newest.Owner.Name != h.Name {
+		return false
+	}
+	if since := newest.GetOwnedSince(); since != 0 {
+		return since < h.promise
+	}
+	generation := newest.Version.Generation
+	mayBeCreatedAgain := h.expiryID != 0 && newest.GetExpiryID() != h.expiryID && generation > h.promise+1
 	wouldChangeLineage := record.HashName(acquirer) != 0 && !newest.HasFormerOwner(acquirer)
-	return newest.Owner.Name == h.Name && newest.Lineage == h.lineage &&
-		(wouldChangeLineage || newest.Version.Generation < h.generation+2*record.DisplacementGap)
+	return newest.Lineage == h.lineage && !mayBeCreatedAgain && (wouldChangeLineage || generation < h.generation+2*record.DisplacementGap)
 }
 
 // getAcquireMode returns the mode of the leading acquisition, which forces no owner that CanDisplace rejects. Its repetition changes no value, but must not force a later owner.

@@ -64,6 +64,9 @@ func (a *forcedAcquisition) checkRequest() wire.Status {
 	if len(members) == 0 || len(members) > record.MaxCommitKeys {
 		return wire.StatusInvalid
 	}
+	if a.isOverdue() {
+		return wire.StatusPreempted
+	}
 	for _, member := range members {
 		held, _ := o.store.Get(member.Key)
 		if held.Saved.GetOriginalGeneration() > member.Generation {
@@ -75,6 +78,11 @@ func (a *forcedAcquisition) checkRequest() wire.Status {
 		return wire.StatusOverloaded
 	}
 	return wire.StatusOK
+}
+
+// isOverdue reports whether the caller may have given up. A phase 1 that ends now could return a write that the owner has made since.
+func (a *forcedAcquisition) isOverdue() bool {
+	return a.request.Deadline != 0 && a.origin.node.Loop.Now() >= a.request.Deadline
 }
 
 func (a *forcedAcquisition) handlePrepared(index int, reply *wire.PrepareReply) {
@@ -91,6 +99,8 @@ func (a *forcedAcquisition) handlePrepared(index int, reply *wire.PrepareReply) 
 	case a.remainingCount > 0:
 	case a.status != wire.StatusOK:
 		a.finish(a.status)
+	case a.isOverdue():
+		a.finish(wire.StatusPreempted)
 	default:
 		a.writeRecords()
 	}

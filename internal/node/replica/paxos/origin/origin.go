@@ -86,7 +86,7 @@ func (o *Origin) admitRequest(writer record.Writer) wire.Status {
 
 // HandleReadHeaders answers from memory, if this node could originate a proposal for the keys.
 func (o *Origin) HandleReadHeaders(connection eventloop.Connection, request *wire.ReadHeaders) {
-	reply := &wire.ReadHeadersReply{RequestID: request.RequestID}
+	reply := &wire.ReadHeadersReply{RequestID: request.RequestID, Clock: o.node.Loop.Now()}
 	defer connection.Send(reply)
 	for _, key := range request.Keys {
 		if state := o.findWriterRange(ring.HashKey(key), request.Incarnation); !state.CanVote() || !state.HasReachableQuorum() || len(request.Keys) > record.MaxCommitKeys {

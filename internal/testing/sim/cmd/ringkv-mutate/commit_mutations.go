@@ -19,7 +19,7 @@ var commitMutations = []mutation{
 		{"node/replica/antientropy/purge.go", "limit.barrierEntry != 0 && state.getConfirmedEntry() >= limit.barrierEntry", "true"},
 		{"node/replica/antientropy/stream.go", "Held: s.settledCursor", "Held: s.heldCursor"},
 	}},
-	newMutation("commit-flag-is-not-inherited", prepareFile, "(newest), newest.Transactional)", "(newest), false)"),
+	newMutation("commit-flag-is-not-inherited", prepareFile, "lineage, newest.Transactional)", "lineage, false)"),
 	disableCondition("commit-is-repeated-blindly", "client/writer/commit.go", "!c.isUnapplied"),
 	disableCondition("commit-fed-from-inconsistent-slot", "node/feed/groups.go", "!f.replica.IsSlotConsistent(next.slot)"),
 	newMutation("commit-read-from-inconsistent-slot", "node/feed/groups.go", "if !request.IsAtomic || !slices", "if true || !slices"),
