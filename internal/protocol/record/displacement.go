@@ -21,11 +21,11 @@ func (h *Header) GetOwnedSince() uint64 {
 
 // GetNextOwnedSince returns GetOwnedSince for the records that name writes over h, in generation.
 func (h *Header) GetNextOwnedSince(name string, generation uint64) uint64 {
-	switch since, gap := h.GetOwnedSince(), generation-h.Version.Generation; {
+	switch since, gap := h.GetOwnedSince(), generation-h.GetOriginalGeneration(); {
 	case h.Owner.Name != name:
 		return 0
 	case since == 0 && gap >= DisplacementGap && gap < maxInheritedGap && HashName(name) != 0:
-		return h.Version.Generation
+		return h.GetOriginalGeneration()
 	default:
 		return since
 	}

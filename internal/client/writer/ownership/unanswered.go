@@ -60,10 +60,9 @@ func (h *Holder) IsUnchanged(newest *record.Header, acquirer string) bool {
 	if since := newest.GetOwnedSince(); since != 0 {
 		return since < h.promise
 	}
-	generation := newest.Version.Generation
-	mayBeCreatedAgain := h.expiryID != 0 && newest.GetExpiryID() != h.expiryID && generation > h.promise+1
+	mayBeCreatedAgain := h.expiryID != 0 && newest.GetExpiryID() != h.expiryID && newest.GetOriginalGeneration() > h.promise+1
 	wouldChangeLineage := record.HashName(acquirer) != 0 && !newest.HasFormerOwner(acquirer)
-	return newest.Lineage == h.lineage && !mayBeCreatedAgain && (wouldChangeLineage || generation < h.generation+2*record.DisplacementGap)
+	return newest.Lineage == h.lineage && !mayBeCreatedAgain && (wouldChangeLineage || newest.Version.Generation < h.generation+2*record.DisplacementGap)
 }
 
 // getAcquireMode returns the mode of the leading acquisition, which forces no owner that CanDisplace rejects. Its repetition changes no value, but must not force a later owner.

@@ -114,6 +114,10 @@ func (a *forcedAcquisition) newRecord(key string, reply *wire.PrepareReply) reco
 	}
 	acquired.Version, acquired.Owner = record.Version{Generation: reply.Generation, Counter: 1}, a.request.Writer
 	acquired.Lineage = record.Lineage{FormerOwners: newest.GetNextFormerOwners(a.request.Writer.Name)}
+	if a.origin.node.Ring.FormatVersion >= wire.FormatVersion6 {
+		// The writer may own some keys of a group already.
+		acquired.Lineage.SetOwnedSince(newest.GetNextOwnedSince(a.request.Writer.Name, reply.Generation))
+	}
 	if acquired.Transactional = newest.Transactional || len(a.records) > 1; acquired.Transactional {
 		acquired.Chain = &record.IntentChain{Previous: newest.Version, WasAbsent: newest.IsPurgeable()}
 	}
