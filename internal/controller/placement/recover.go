@@ -134,7 +134,7 @@ type Incarnation struct {
 	IsWriterTableExact bool
 }
 
-// minRecoverySkip exceeds the generations that a key can take between two recoveries: it would need 28 billion forced acquisitions.
+// minRecoverySkip exceeds the generations that a key can take between two recoveries: it would need 18 billion forced acquisitions.
 const minRecoverySkip = 1 << 48
 
 // StartIncarnation returns the first placement of next. p is the placement of the longest surviving log.

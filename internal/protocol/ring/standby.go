@@ -3,7 +3,7 @@ package ring
 import "fmt"
 
 const (
-	// GenerationStep separates the generations of a standby from the generations of its primary. One key would need 450 billion forced acquisitions to cross it.
+	// GenerationStep separates the generations of a standby from the generations of its primary. One key would need 300 billion forced acquisitions to cross it.
 	GenerationStep = 1 << 52
 	// MaxFirstGeneration keeps the counter of a recovered version, which includes a generation, below the counter of a copy. It allows 512 promotions in a row.
 	MaxFirstGeneration = 1 << 61

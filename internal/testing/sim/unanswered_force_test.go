@@ -69,6 +69,25 @@ func TestFormerOwnersUnansweredForceSucceedsAfterUnseenPromises(t *testing.T) {
 	}
 }
 
+// An acquirer of format version 5 repeats an unanswered call only while the lineage is as before.
+func TestOnlyAForceOfFormatVersion6ChangesTheLineageOfItsPreemptedOwner(t *testing.T) {
+	for _, formatVersion := range []uint8{wire.FormatVersion5, wire.FormatVersion6} {
+		runContentionSeed(t, 1, func(c contention) {
+			owner, keys := c.startWriter("owner"), listGroupKeys(1)
+			require.NoError(t, c.runCall(owner, putTemplate, keys))
+			c.operator.process.FormatVersion = formatVersion
+			request := &wire.Prepare{RequestID: 1, Incarnation: c.ring.Incarnation, Key: keys[0], Writer: c.startWriter("acquirer").writer.GetIdentity(), Mode: record.AcquireForce}
+			c.operator.sendRequest(c.machines[0].address, request, func(wire.Message) {})
+			c.advanceTime(20 * millisecond)
+			require.NoError(t, c.runCall(owner, putTemplate, keys))
+			c.advanceTime(20 * millisecond)
+			held, _ := c.machines[0].node.GetStore().Get(keys[0])
+			require.Greater(t, held.Saved.Version.Generation, uint64(record.DisplacementGap))
+			require.Equal(t, formatVersion == wire.FormatVersion5, held.Saved.Lineage.IsZero())
+		})
+	}
+}
+
 // After a second expiry, the key has no trace of the acquirer.
 func TestUnansweredForceDoesNotTakeAKeyThatIsCreatedAfterItsExpiry(t *testing.T) {
 	for _, expiryCount := range []int{1, 2} {

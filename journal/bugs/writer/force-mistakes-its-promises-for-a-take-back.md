@@ -15,7 +15,8 @@ On real processes 17 of 78,825 calls still failed, against 8 of 27,213 beside th
 **Fix.** The preempted owner says so itself. When its phase 1 finds its own record a gap below its new generation, its records carry that record's generation as "owned since". The acquirer compares that with its promise, which is exact.
 An owned record has no author, so the value uses that field, which every format and every client of 0.5 already carries. Calls whose hedges were merely outstanding now [wait for them](outstanding-hedge-hides-a-refusal.md).
 
-**Cost.** After a failed `Force`, the key's records are 8 or 9 bytes longer, and it has a lineage in the index, until its owner changes. A contended acquirer of 0.5 sees that as a change once: it needs another round, or ends as unknown if it has lost a reply.
+**Cost.** After a failed `Force`, the key's records are 8 or 9 bytes longer, and it has a lineage in the index, until its owner changes.
+An acquirer of 0.5 takes that for a change of owner, and one of its calls ended as unknown in a live upgrade. So only a request of wire 6 leaves the gap of 15,000 that makes an owner write the value.
 An owner of 0.5 writes no such value, nor does any before all nodes run 0.6, nor a recovery. Against their records the rule of the two gaps remains.
 
 **Test.** `TestFormerOwnersUnansweredForceSucceedsAfterUnseenPromises`.

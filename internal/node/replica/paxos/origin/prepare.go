@@ -22,19 +22,22 @@ func canPrepare(request *wire.Prepare, held record.State, isAfterBarrier bool) b
 }
 
 // getLeastGeneration returns the generation that request needs to replace newest, or zero if any will do.
-// For example, a forced acquisition of another name's record 7.3 needs generation 7 + record.DisplacementGap.
-func getLeastGeneration(request *wire.Prepare, newest record.Header) uint64 {
+// For example, a forced acquisition of another name's record 7.3 needs generation 7 + record.ExtendedGap.
+func getLeastGeneration(connection eventloop.Connection, request *wire.Prepare, newest record.Header) uint64 {
 	owner := newest.Owner
 	isDisplacing := request.Mode == record.AcquireForce && owner.Name != request.Writer.Name
 	if owner.Name == "" || !isDisplacing && !request.NeedsGap {
 		return 0
 	}
+	if connection.GetFormatVersion() >= wire.FormatVersion6 {
+		return newest.Version.Generation + record.ExtendedGap
+	}
 	return newest.Version.Generation + record.DisplacementGap
 }
 
 // skipGenerations makes the next generation of the key high enough for request to replace newest.
-func (o *Origin) skipGenerations(request *wire.Prepare, newest record.Header) {
-	if least := getLeastGeneration(request, newest); least != 0 && o.proposer.FindSlot(ring.HashKey(request.Key)).CanVote() {
+func (o *Origin) skipGenerations(connection eventloop.Connection, request *wire.Prepare, newest record.Header) {
+	if least := getLeastGeneration(connection, request, newest); least != 0 && o.proposer.FindSlot(ring.HashKey(request.Key)).CanVote() {
 		o.store.AppendPromise(request.Key, least-1)
 	}
 }
@@ -82,11 +85,11 @@ func (o *Origin) HandlePrepare(connection eventloop.Connection, request *wire.Pr
 			connection.Send(reply)
 			return false
 		}
-		o.skipGenerations(request, held.GetNewest())
+		o.skipGenerations(connection, request, held.GetNewest())
 		o.proposer.AcquireGeneration(state, request.Key, request.Writer, request.NeedsValue, request.NeedsSaved, func(result proposer.PrepareResult) {
-			if result.Status == wire.StatusOK && result.Generation < getLeastGeneration(request, result.Newest.Header) {
+			if result.Status == wire.StatusOK && result.Generation < getLeastGeneration(connection, request, result.Newest.Header) {
 				// Only the other voter had the record.
-				o.skipGenerations(request, result.Newest.Header)
+				o.skipGenerations(connection, request, result.Newest.Header)
 				result = proposer.PrepareResult{Status: wire.StatusPreempted}
 			} else if result.Status == wire.StatusPreempted {
 				held, _ := o.store.Get(request.Key)

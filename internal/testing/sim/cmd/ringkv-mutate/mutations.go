@@ -137,7 +137,7 @@ var mutations = []mutation{
 	skipStatement("moved-node-is-not-located", "controller/identity/addresses.go", "b.locateNodes(current, replicaNodes)"),
 
 	// Clients.
-	newMutation("forced-acquisition-leaves-no-gap", "node/replica/paxos/origin/prepare.go", "newest.Version.Generation + record.DisplacementGap", "0"),
+	newMutation("forced-acquisition-leaves-no-gap", "node/replica/paxos/origin/prepare.go", "newest.Version.Generation + record.ExtendedGap", "0"),
 	disableCondition("origin-that-is-behind-leaves-no-gap", "node/replica/paxos/origin/prepare.go", "result.Generation < getLeastGeneration(request, result.Newest.Header)"),
 	skipStatement("refused-group-preempts-its-owner", "client/writer/commit.go", "c.checkOwners(w)"),
 	newMutation("retry-creates-absent-key", ownershipRuleFile, "return errNoTrace", "isAllowed = true"),
