@@ -138,7 +138,7 @@ var mutations = []mutation{
 
 	// Clients.
 	newMutation("forced-acquisition-leaves-no-gap", "node/replica/paxos/origin/prepare.go", "newest.Version.Generation + record.ExtendedGap", "0"),
-	disableCondition("origin-that-is-behind-leaves-no-gap", "node/replica/paxos/origin/prepare.go", "result.Generation < getLeastGeneration(request, result.Newest.Header)"),
+	disableCondition("origin-that-is-behind-leaves-no-gap", "node/replica/paxos/origin/prepare.go", "result.Generation < getLeastGeneration(connection, request, result.Newest.Header)"),
 	skipStatement("refused-group-preempts-its-owner", "client/writer/commit.go", "c.checkOwners(w)"),
 	newMutation("retry-creates-absent-key", ownershipRuleFile, "return errNoTrace", "isAllowed = true"),
 	newMutation("recovered-tombstone-proves-too-much", unansweredFile, "newest.GetOriginalGeneration() < c.Sent.FirstVersion.Generation", "newest.Deleted"),
