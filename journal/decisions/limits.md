@@ -64,8 +64,13 @@ By 2, some request R of the acquirer must take the key although the owner has sa
 Take two runs in which R travels equally long, and the owner writes meanwhile. In the first, the call is cancelled just after R was sent, and by 1 it returns. In the second it is not.
 Any cancellation can arrive after R, so the nodes see the same messages in both runs until R takes effect. It does in the second, and so in the first, against 3.
 
-The proof covers a cancellation and a crashed caller. The proposal also claimed a context's deadline, and the reviewer, a model, rejected that: a deadline could travel in R, on the node's clock. That case is a [known issue](../bugs/writer/force-takes-a-key-after-its-deadline.md).
+The proof covers a cancellation and a crashed caller. The proposal also claimed a context's deadline, and the reviewer, a model, rejected that: a deadline could travel in R, on the node's clock. It [now does](../bugs/writer/force-takes-a-key-after-its-deadline.md).
 Promise 3 yields because the late acquisition keeps every write of the owner, who gets `ErrNotOwner` as after any `Force`. Only a contended call sends such a request.
+
+## A recovery skips a finite distance (proposed)
+
+The generations of undone writes are on lost disks only, so a recovery cannot read them, and must guess a bound. Two histories that differ only in how far the lost voters have counted leave the same survivors, and so get the same skip.
+The skip is 2^48 of the 2^61 generations, which leaves room for 4,000 recoveries. At 1,000 forced acquisitions a second in one slot, a key passes it after 217 days. A conditional write takes 15,000 times less.
 
 ### The archive
 
