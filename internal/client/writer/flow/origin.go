@@ -90,10 +90,10 @@ func (t *Table) GetOutstanding(id ring.NodeID, requestLane router.Lane) router.O
 	return outstanding
 }
 
-// IsOverloaded reports whether node id has paused the client's small writes, or has answered no request for maxSilence.
+// IsOverloaded reports whether node id has paused the client's small writes, or is crowded and has answered no request for maxSilence.
 func (t *Table) IsOverloaded(id ring.NodeID, maxSilence time.Duration) bool {
 	target := t.origins[id]
-	return target != nil && (target.isPaused(router.LaneNoValue) || target.getSilence(&target.requests, t.loop.Now()) >= maxSilence)
+	return target != nil && (target.isPaused(router.LaneNoValue) || t.isCrowded(id) && target.getSilence(&target.requests, t.loop.Now()) >= maxSilence)
 }
 
 // IsFull reports whether the window of node id has no room for a request of requestLane.
