@@ -99,7 +99,10 @@ func (r *route) schedulePoll(requestLane router.Lane, pollCount int, now time.Du
 	if pausedCount == len(r.voters) {
 		return
 	}
-	delay := minPollInterval + eventloop.DrawBackoff(r.table.loop, time.Millisecond, maxBackoff, pollCount)/4
+	delay := minPollInterval
+	if pollCount > 0 {
+		delay += eventloop.DrawBackoff(r.table.loop, time.Millisecond, maxBackoff, pollCount-1) / 4
+	}
 	if !r.isPolling {
 		r.isPolling = true
 		r.table.pollingRouteCount++
@@ -132,8 +135,8 @@ func (r *route) resumeLane(requestLane router.Lane) {
 	for first := state.waiting.getFirst(); first != nil; first = state.waiting.getFirst() {
 		now := t.loop.Now()
 		if !first.queue.CanAdvance(requestLane, now) {
-			r.schedulePoll(requestLane, state.pollCount, now)
 			state.pollCount++
+			r.schedulePoll(requestLane, state.pollCount, now)
 			return
 		}
 		state.pollCount = 0
