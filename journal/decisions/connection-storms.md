@@ -32,7 +32,12 @@ Single runs on 8 shared vCPUs, at a load average of 80 to 200. They precede the 
 
 Only two rules were measured alone. The reservation is the only change that matters in the last row.
 Without the first rule, `TestSlowNodesWithManyClientsRecoverFromAPause` saves nothing in 20 s, and with it the backlog ends in 8 s.
-What remains of a recovery is in the write path: for each write saved, clients sent up to 5 hedges and 5 requests for phase 1.
+
+With the windows that nodes grant, at `55cb134f`, the first row is 56%, and the backlog of the pause of 7 s at 0.07 CPU ends in 10 s.
+After an outage of all 6 nodes, 1,000 clients with TLS are current in 3.7 s, with 1.04 dials for a connection.
+
+The healthy path showed no cost above the noise, which was high. In 9 pairs of `helmsgate-small.json` at twice its load, the median p99 was 230 ms with the changes and 119 without, and single runs had 19 to 3,424 ms and 41 to 1,606.
+On two saturated cores, 4 pairs saved 45,300 writes/s with the limit of 3 ms and 44,600 without it.
 
 ## Not done
 
