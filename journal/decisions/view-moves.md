@@ -21,9 +21,9 @@ The figures are the visible p99 of the fault's worst second, in ms.
 
 | fault | before | after |
 |---|---|---|
-| A relay pauses for 150 ms: 9 times before, and 6 after | 207 to 995, and once 3,785. Saves 137 to 954. Lag up to 4.1 s | 166 to 199. Saves 70 to 135. Lag under 0.25 s |
-| A rack is lost with its relay | 338, and 1,147 with 30 nodes. Saves 242 and 724 | 836 and 1,008. Saves 153 and 403, which include the repeated ones. Lag 1.6 and 1.8 s |
-| Its return | 37 to 193 | 78 and 115 |
+| A relay pauses for 150 ms: 9 times each | 207 to 995, and once 3,785. Saves 137 to 954. Lag up to 4.1 s | 166 to 199. Saves 70 to 136. Lag under 0.25 s |
+| A rack is lost with its relay | 338, and 1,147 with 30 nodes. Saves 242 and 724 | 696 to 1,008. Saves 148 to 403, which include the repeated ones. Lag 1.3 to 1.8 s |
+| Its return | 37 to 193 | 52 to 115 |
 | `relay/faults.json`: pause; partition | 202 to 573; 126 to 602 | 549 and 586; 336 and 444 |
 
 So a stall is much cheaper, and a death costs the moved views the wait. The 4.4 s of a rack's return at 60 nodes did not appear here, before or after.
@@ -71,7 +71,9 @@ Three nodes on one CPU, paused for 7 s under 400 views:
 | 8,000 | About 60 s, and not in 45 s | About 12 s |
 | 12,000 | Not run | About 11 s |
 
-`peak-silent-kill.json` had a worst second of 33 and 87 ms, against 32 and 51 before. In the slower pair the healthy p99 was 43 against 28, on a busy machine.
+With all rules, and with connections that outlast the pause, views of 5,000 keys were current within 5 s. Views of 8,000 keys also recovered from a restart of all nodes.
+
+With the first three, `peak-silent-kill.json` had a worst second of 33 and 87 ms, against 32 and 51 before. In the slower pair the healthy p99 was 43 against 28, on a busy machine.
 
 ## What remains
 

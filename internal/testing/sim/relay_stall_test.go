@@ -124,7 +124,7 @@ func TestClientsOfADeadRelayMoveInTimeAndLoadInSlices(t *testing.T) {
 	})
 }
 
-// The relay's CPU is charged for each byte that it loads from the nodes and sends to the moved views, and no slice bounds those.
+// The views first wait for the dead relay, and the next one then loads 30,000 keys for them.
 func TestClientsOfADeadRelayAreCurrentWithinOneSecond(t *testing.T) {
 	var hasLag bool
 	runWithLoadedRelays(t, func(r *loadedRelays) {

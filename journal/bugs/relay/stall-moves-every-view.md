@@ -1,4 +1,4 @@
-# A short stall of one relay delayed the clients of the others
+# A short stall of one relay delayed the clients of the others (partly open)
 
 **Found by** a developer, a model, in a run of a quarter of the target, and then in the simulator.
 
@@ -12,5 +12,7 @@ Its own clients then left it too. Each moved client also made it scan its whole 
 **Fix.** Requests to nodes change their relay as soon as before. Views wait for as long as their reload would take, up to 400 ms. A relay takes requests in slices, from each client in turn, and a replay visits only its own slots.
 
 **Cost.** The views of a relay that has died silently, or is cut off, wait up to 340 ms longer. So the pause and the partition of `relay/faults.json` miss their goal of 200 ms. A client probes two relays for up to 2 minutes after a stall.
+
+**What remains.** After a relay's silent death the moved views lag by over 1 s on slow CPUs: `TestClientsOfADeadRelayAreCurrentWithinOneSecond`. A standby that cached all their keys would avoid the load, at twice the records from the nodes.
 
 **Tests.** `TestStallOfARelayDelaysTheClientsOfAnotherByLessThanItsDuration`, `TestClientsOfADeadRelayMoveInTimeAndLoadInSlices`.

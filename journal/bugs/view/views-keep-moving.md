@@ -14,4 +14,4 @@ and with a stale update that nothing cleared before the stream's first request. 
 **Cost.** A range of over 256 keys sends a probe for each late heartbeat. It waits for a few round trips of the next voter, which matters only if that is slow or distant, and for 200 ms if it is silent too.
 It returns to a preferred node later: after 4 s with 5,000 keys.
 
-**Tests.** `TestLargeViewsBecomeCurrentAfterAPauseOfAllNodes`. `TestLargeViewsLeaveASilentSourceSoonAfterAPauseOfAllNodes` guards the failover.
+**Tests.** `TestLargeViewsBecomeCurrentAfterAPauseOfAllNodes`, `TestLargeViewsBecomeCurrentAfterAllHaveLostTheirStreams`. `TestLargeViewsLeaveASilentSourceSoonAfterAPauseOfAllNodes` guards the failover.
