@@ -33,6 +33,21 @@ func TestEverySecondPauseDoublesTheHold(t *testing.T) {
 	runPause(0)
 	c.world.RunFor(time.Minute)
 	runPause(0)
+	for range 4 {
+		c.world.RunFor(25 * time.Second)
+		runPause(21)
+	}
+}
+
+func TestStalledDiskIsPenalizedOnceForItsOutageAndItsLag(t *testing.T) {
+	c := startLagCluster(t)
+	for range 2 {
+		c.slow.isDiskStalled, c.slow.lag = true, testLag
+		c.world.RunFor(8 * time.Second)
+		c.slow.resumeDisk()
+		c.slow.lag = 0
+		c.waitUntilHealthy(27 * time.Second)
+	}
 }
 
 func TestRestartsCauseNoHold(t *testing.T) {

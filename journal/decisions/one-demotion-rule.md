@@ -12,7 +12,7 @@ A silent node must still lose its votes after 3 s, since it may be dead. So the 
 | option | why not |
 |---|---|
 | Hold after every outage | One reboot or pause would start a copy of all its ranges. A new log epoch shows a restart, and a first pause is free |
-| Double the hold at every outage | A third pause would leave the cluster unhealthy for over 30 s, which the simulator requires of any run. An outage counts half, so that takes a fourth, spread over a minute |
+| Double the hold at every outage | A third pause would leave the cluster unhealthy for over 30 s, which the simulator requires of any run. An outage counts half, and after a hold only if it ends within 21 s of it. So that takes a fourth, and two such recurrences |
 | Keep a slow voter until its spare has caught up | A removal needs the two that remain to pull each other. If the slow one is among them after a neighbor's death, that never ends |
 | No limit on held nodes | Their load goes to the others, which then lag in turn. A fifth is a guess that was not varied |
 | Keep a held node marked as down between its pauses | Being down also starts its replacement. So it still costs two versions for each pause, which change no range |

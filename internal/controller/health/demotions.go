@@ -74,7 +74,9 @@ func (d *LagDetector) recordOutages(current *placement.Placement) {
 			d.logEpochs[node.ID] = report.Position.LogEpoch
 		case isKnown && logEpoch == report.Position.LogEpoch && !flags.IsInMaintenance:
 			history := d.ensureDemotionHistory(node.ID)
-			if !history.isInOutage && !history.isDemoted {
+			// A longer hold helps only if voting is the cause, so a late recurrence repeats the last hold.
+			isAdded := history.penalty < lagPenalty || now-history.penalizedAt < d.getMinHold()
+			if isAdded && !history.isInOutage && !history.isDemoted {
 				history.penalty += outagePenalty
 			}
 			history.isInOutage, history.downAt, history.penalizedAt = true, now, now
@@ -92,7 +94,10 @@ func (d *LagDetector) updateDemotions(current *placement.Placement) {
 	for _, id := range current.ListLaggingNodes() {
 		history := d.ensureDemotionHistory(id)
 		if !history.isDemoted {
-			if !d.hasRepeatedOutage(id) {
+			if d.hasRecentOutage(id) {
+				// The outage has been counted, and explains any lag.
+				history.penalty = max(history.penalty, lagPenalty)
+			} else {
 				history.penalty += lagPenalty
 			}
 			hold := d.computeHold(history.penalty)
@@ -112,10 +117,15 @@ func (d *LagDetector) updateDemotions(current *placement.Placement) {
 	}
 }
 
-// hasRepeatedOutage reports whether node id has just survived an outage, with a penalty that calls for a hold.
-func (d *LagDetector) hasRepeatedOutage(id ring.NodeID) bool {
+// hasRecentOutage reports whether node id has survived an outage within Config.DemoteAfter.
+func (d *LagDetector) hasRecentOutage(id ring.NodeID) bool {
 	history := d.demotions[id]
-	return history != nil && history.penalty >= lagPenalty && history.downAt != 0 && d.config.Loop.Now()-history.downAt < d.config.DemoteAfter
+	return history != nil && history.downAt != 0 && d.config.Loop.Now()-history.downAt < d.config.DemoteAfter
+}
+
+// hasRepeatedOutage reports whether node id has a recent outage, and a penalty that calls for a hold.
+func (d *LagDetector) hasRepeatedOutage(id ring.NodeID) bool {
+	return d.hasRecentOutage(id) && d.demotions[id].penalty >= lagPenalty
 }
 
 // isStarved reports whether node id stalls, or has been silent within the shortest hold although its process ran.
