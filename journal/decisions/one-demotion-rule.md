@@ -42,3 +42,16 @@ The encoding was not the cost: an announcement has only the version, and one nod
 | Time for the load | 45 s | 45 s |
 
 Of 182 overload seeds from 73000000, two save under 75% of capacity, as [before](lagging-voters.md#a-link-that-nearly-suffices), and none demotes a healthy node.
+
+## A slow node, and then its neighbor's death
+
+The stress test's slowest write after the kill was 0.1 to 0.2 s in three runs on the busy machine, and under 0.1 s on 8 CPUs of its own, with a slow link or CPU. Before the new test for headroom, two of three runs gave 30 s, at a higher load average.
+
+`peak-slow-*-then-neighbor` in a tmpfs, on 16 CPUs. The figure is the worst second in ms, of single runs:
+
+| | before | after |
+|---|---|---|
+| A fifth of the data, load factor 1: disk; link; CPU | 64; 63; 146 | 57; 62; 43 |
+| All data, load factor 3: disk | Not compared | **5,964**, with a p50 of 56 ms over the whole run |
+
+**The last stays open,** and was not traced. From the code: the spares' paced copies have not ended at the kill. The held node may join only once the neighbor counts as down, after 3.3 s, and a range that so gets three voters drops its spare.

@@ -11,6 +11,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
@@ -153,6 +154,25 @@ func TestNeighborOfANearlySufficientLinkCanDieAlthoughAllWritesAreSlow(t *testin
 			}
 			run(r)
 		})
+	})
+}
+
+// The range has two voters until a spare has its copy, so it then waits for that copy, or for the slow node's return.
+func TestNeighborOfASlowNodeCanDieBeforeTheSparesVote(t *testing.T) {
+	var maxLag time.Duration
+	runSlowNodeScenario(t, 6, 0, func(r *slowNodeRun) {
+		for _, m := range r.machines {
+			m.process.Hardware = simnet.Hardware{DiskBytesPerSecond: 8 << 20}
+		}
+		r.slow.process.Hardware = slowHardware["flush"]
+		r.waitFor("a demotion", 8*time.Second, func() bool { return !r.isVoting(r.slow) })
+		r.stopNode(r.neighbor, killProcess)
+		for end := r.Now() + 2*time.Second; r.Now() < end && r.err == nil; r.advanceTime(50 * millisecond) {
+			maxLag = max(maxLag, r.watching.GetLag())
+		}
+	})
+	knownissue.Expect(t, "lag after the neighbor's death", func(t require.TestingT) {
+		require.Less(t, maxLag, time.Second, "lag after the neighbor's death")
 	})
 }
 
