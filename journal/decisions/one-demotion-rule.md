@@ -52,6 +52,6 @@ The stress test's slowest write after the kill was 0.1 to 0.2 s in three runs on
 | | before | after |
 |---|---|---|
 | A fifth of the data, load factor 1: disk; link; CPU | 64; 63; 146 | 57; 62; 43 |
-| All data, load factor 3: disk | Not compared | **5,964**, with a p50 of 56 ms over the whole run |
+| All data, load factor 3: disk | 16,384 | **5,964 and 14,484.** All three runs were near or past saturation, with a p50 of 56 to 1,311 ms |
 
 **The last stays open,** and was not traced. From the code: the spares' paced copies have not ended at the kill. The held node may join only once the neighbor counts as down, after 3.3 s, and a range that so gets three voters drops its spare.
