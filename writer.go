@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -44,7 +45,7 @@ type Writer struct {
 	scanDeliveries []*scanDelivery
 	// submitted holds the futures that the loop has yet to take, and spare its other buffer.
 	submitted, spare []*Future
-	// onSubmitted is takeSubmitted, bound once.
+	// onSubmitted takes the first submittedStepCount futures. One call of it is posted for each such step.
 	onSubmitted func()
 }
 
@@ -249,16 +250,25 @@ func (w *Writer) enqueueFuture(future *Future) error {
 		delivery.recordWrite(future)
 	}
 	// Posting under the mutex orders the write before any later Flush or Cancel.
-	if w.submitted = append(w.submitted, future); len(w.submitted) == 1 {
+	if w.submitted = append(w.submitted, future); len(w.submitted)%submittedStepCount == 1 {
 		needsRun = w.client.loop.PostQuietly(w.onSubmitted)
 	}
 	return nil
 }
 
-func (w *Writer) takeSubmitted() {
+// submittedStepCount makes a burst of writes many posted callbacks, between which the loop handles input and timers.
+const submittedStepCount = 32
+
+func (w *Writer) takeSubmitted() { w.takeFirstSubmitted(math.MaxInt) }
+
+func (w *Writer) takeFirstSubmitted(maxCount int) {
 	w.mutex.Lock()
 	futures := w.submitted
-	w.submitted = w.spare
+	if len(futures) > maxCount {
+		futures, w.submitted = futures[:maxCount:maxCount], futures[maxCount:]
+	} else {
+		w.submitted = w.spare
+	}
 	w.mutex.Unlock()
 	for _, future := range futures {
 		w.mailbox.Submit(&future.operation)
@@ -376,7 +386,7 @@ func (c *Client) openWriter(ctx context.Context, name string, options []WriterOp
 	}
 	opened := &Writer{client: c, core: core, unyieldedKeys: map[record.Writer]unyieldedKeys{}, isUntracked: settings.IsUntracked}
 	opened.writerHandle, opened.errorQueue.handler = client.NewHandle(writerAccess{opened}), settings.ErrorHandler
-	opened.onSubmitted = opened.takeSubmitted
+	opened.onSubmitted = func() { opened.takeFirstSubmitted(submittedStepCount) }
 	c.loop.Call(func() { opened.openMailbox(settings.IsTool) })
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -8,7 +8,6 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	internalclient "github.com/helmsgate/ringkv/internal/client"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -36,5 +35,5 @@ func TestTimersRunWhileTheLoopTakesABurstOfWrites(t *testing.T) {
 	close(isSubmitted)
 	hasRun := <-isInterleaved
 	require.NoError(t, writer.Flush(newSetupContext(t)))
-	knownissue.Expect(t, "no timer ran", func(t require.TestingT) { require.True(t, hasRun, "no timer ran during the burst") })
+	require.True(t, hasRun, "no timer ran during the burst")
 }

@@ -119,7 +119,7 @@ func (p *clientPoller) runBatch() bool {
 		p.isBusy.Store(isBusy && now < p.windowEnd+activityWindow)
 		p.waitCount, p.windowEnd = 0, now+activityWindow
 	}
-	return p.loop.CallAhead(p.onEvents)
+	return p.loop.callForEvents(p.onEvents)
 }
 
 func (p *clientPoller) serveUntilRequested() bool {

@@ -18,6 +18,9 @@ import (
 // maxPooledBytes bounds the idle buffers that the connections of a loop share. An idle connection holds none.
 const maxPooledBytes = 16 << 20
 
+// maxPostedPerBatch keeps a backlog of posted callbacks from delaying input and timers.
+const maxPostedPerBatch = 256
+
 // Loop runs callbacks one at a time. It is a lock, not a goroutine: the
 // goroutine that observes an event takes the lock and runs one batch, which is
 // the ready events, then the deferred callbacks, then one write for each
@@ -48,15 +51,17 @@ type Loop struct {
 	// mutex is held during a batch, and guards the fields below.
 	mutex       sync.Mutex
 	sparePosted []func()
-	deferred    []func()
-	timers      timerQueue
-	workers     workerPool
-	random      *rand.Rand
-	codec       wire.Codec
-	buffers     bufferpool.Pool
-	connections map[*Connection]struct{}
-	unflushed   []*Connection
-	meter       batchMeter
+	// takenPostCount counts the callbacks that have left posted.
+	takenPostCount int64
+	deferred       []func()
+	timers         timerQueue
+	workers        workerPool
+	random         *rand.Rand
+	codec          wire.Codec
+	buffers        bufferpool.Pool
+	connections    map[*Connection]struct{}
+	unflushed      []*Connection
+	meter          batchMeter
 	// unreadClientCount stays zero where the poller has no secondary sockets.
 	unreadClientCount int
 	tick              eventloop.TickSchedule
@@ -144,7 +149,28 @@ func (l *Loop) appendPosted(callback func()) (isFirst bool) {
 // that they take. Calling it from a callback deadlocks.
 func (l *Loop) Call(callback func()) bool {
 	l.mutex.Lock()
+	l.drainPosted()
 	return l.runBatchAndUnlock(callback, true)
+}
+
+// callForEvents is CallAhead for a poller, which also overtakes a backlog of posted callbacks.
+func (l *Loop) callForEvents(callback func()) bool {
+	l.mutex.Lock()
+	return l.runBatchAndUnlock(callback, l.shouldRunPosted())
+}
+
+// drainPosted runs batches until the next one reaches the last callback posted so far. It releases the mutex, which the caller holds, after each.
+func (l *Loop) drainPosted() {
+	if !l.hasPosted.Load() {
+		return
+	}
+	l.postMutex.Lock()
+	endCount := l.takenPostCount + int64(len(l.posted))
+	l.postMutex.Unlock()
+	for endCount-l.takenPostCount > maxPostedPerBatch {
+		l.runBatchAndUnlock(func() {}, true)
+		l.mutex.Lock()
+	}
 }
 
 func (l *Loop) runBatchAndUnlock(callback func(), runsPosted bool) bool {
@@ -191,7 +217,9 @@ func (l *Loop) Close() {
 		l.postMutex.Lock()
 		l.isClosed.Store(true)
 		l.postMutex.Unlock()
-		l.runPosted()
+		for l.hasPosted.Load() {
+			l.runPosted()
+		}
 		l.finishBatch()
 		for connection := range l.connections {
 			connection.release()
@@ -210,9 +238,15 @@ func (l *Loop) runPosted() {
 	}
 	l.postMutex.Lock()
 	callbacks := l.posted
-	l.posted = l.sparePosted
-	l.hasPosted.Store(false)
-	l.hasUrgentPost.Store(false)
+	if len(callbacks) > maxPostedPerBatch {
+		callbacks, l.posted = callbacks[:maxPostedPerBatch:maxPostedPerBatch], callbacks[maxPostedPerBatch:]
+		l.poller.wake()
+	} else {
+		l.posted = l.sparePosted
+		l.hasPosted.Store(false)
+		l.hasUrgentPost.Store(false)
+	}
+	l.takenPostCount += int64(len(callbacks))
 	l.postMutex.Unlock()
 	for _, callback := range callbacks {
 		callback()

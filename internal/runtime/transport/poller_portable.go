@@ -30,9 +30,9 @@ func (p *portablePoller) run() {
 	for isOpen := true; isOpen; {
 		select {
 		case <-p.wakeups:
-			isOpen = p.loop.Call(func() {})
+			isOpen = p.loop.callForEvents(func() {})
 		case <-p.timer.C:
-			isOpen = p.loop.Call(p.loop.runExpiredTimers)
+			isOpen = p.loop.callForEvents(p.loop.runExpiredTimers)
 		}
 	}
 }
@@ -81,10 +81,10 @@ func (s *portableSocket) readUntilError() {
 	for {
 		var err error
 		if length, err = s.stream.Read(buffer[:maxBytes]); err != nil {
-			s.loop.Call(func() { s.handleReadError(err) })
+			s.loop.callForEvents(func() { s.handleReadError(err) })
 			return
 		}
-		if s.loop.Call(deliverBytes); resumed != nil {
+		if s.loop.callForEvents(deliverBytes); resumed != nil {
 			<-resumed
 		}
 	}
@@ -121,7 +121,7 @@ func (s *portableSocket) write(data []byte) (int, error) {
 	s.isWriting = true
 	s.loop.goroutines.Go(func() {
 		_, err := s.stream.Write(remainder)
-		s.loop.Call(func() { s.finishWrite(err) })
+		s.loop.callForEvents(func() { s.finishWrite(err) })
 	})
 	return length + len(remainder), nil
 }

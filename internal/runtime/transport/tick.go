@@ -54,14 +54,24 @@ func (l *Loop) Poll(delay time.Duration) {
 // CallAhead is Call that may overtake the callbacks of PostQuietly, if those can wait for the next Poll.
 func (l *Loop) CallAhead(callback func()) bool {
 	l.mutex.Lock()
-	return l.runBatchAndUnlock(callback, !l.expectsPoll() || l.hasUrgentPost.Load())
+	runsPosted := l.shouldRunPosted()
+	if runsPosted {
+		l.drainPosted()
+	}
+	return l.runBatchAndUnlock(callback, runsPosted)
 }
+
+// shouldRunPosted reports false if the posted callbacks can wait for the next Poll.
+func (l *Loop) shouldRunPosted() bool { return !l.expectsPoll() || l.hasUrgentPost.Load() }
 
 // CallAndServe is CallAhead for a callback that sends a request and adds a waiter. If the loop was parked, the caller then runs its batches until
 // isDone, for up to maxServeTime or until another goroutine runs one. The reply thus wakes only the caller's thread, and the poller's sockets and timer stay as they are.
 func (l *Loop) CallAndServe(callback func(), isDone func() bool, maxServeTime time.Duration) bool {
 	l.mutex.Lock()
-	runsPosted := !l.expectsPoll() || l.hasUrgentPost.Load()
+	runsPosted := l.shouldRunPosted()
+	if runsPosted {
+		l.drainPosted()
+	}
 	parking, canPark := l.poller.(parkingPoller)
 	if !canPark || !l.tick.IsParked() || l.serving != servingNone || l.isClosed.Load() || !parking.prepareInputWait() {
 		return l.runBatchAndUnlock(callback, runsPosted)
