@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/client/writer"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
@@ -106,4 +107,29 @@ func TestRetryDoesNotWaitBehindTheBacklogAgain(t *testing.T) {
 	c.waitFor(calls...)
 	require.Equal(t, 2, refusalCount)
 	require.Less(t, calls[0].latency, calls[len(calls)-1].latency/10, "simulated time")
+}
+
+func TestWaitingKeysCostNoMoreInManyRangesThanInFew(t *testing.T) {
+	countEvents := func(rangeCount int) uint64 {
+		c, w := startWriter(t)
+		c.window = wire.GetRequestCost(0)
+		c.publishRing(func(changed *ring.Ring) {
+			whole, slotCount := changed.Ranges[0], ring.SlotCount/rangeCount
+			changed.Ranges = nil
+			for index := range rangeCount {
+				whole.Span, whole.Epoch = ring.Span{First: ring.Slot(index * slotCount), Last: ring.Slot((index+1)*slotCount - 1)}, whole.Epoch+1
+				changed.Ranges = append(changed.Ranges, whole)
+			}
+		})
+		c.runLoad(w, 2000, 0)
+		for _, node := range c.nodes {
+			node.replyDelay = 9 * time.Second
+		}
+		c.submitPuts(w, 2000, "waits")
+		c.world.RunFor(4 * time.Second)
+		firstCount := c.world.GetEventCount()
+		c.world.RunFor(4 * time.Second)
+		return c.world.GetEventCount() - firstCount
+	}
+	require.Less(t, countEvents(256), 2*countEvents(4))
 }
