@@ -92,8 +92,9 @@ func (r *writerCrowd) requireSaved(timeout time.Duration) {
 	require.NoError(r.t, r.err)
 }
 
-// measureCreates has each of writers keep pendingCount new keys in flight. It returns the later rate, and the clients' messages for each key.
-func (r *writerCrowd) measureCreates(writers []*loadWriter, pendingCount uint64) (rate, messagesPerKey float64) {
+// measureCreates has each of writers keep pendingCount new keys in flight. It returns the rate after warmUpTime, and the clients' messages for each key.
+// The first writer's maxLatency then covers the same period.
+func (r *writerCrowd) measureCreates(writers []*loadWriter, pendingCount uint64, warmUpTime time.Duration) (rate, messagesPerKey float64) {
 	const duration = 3 * time.Second
 	countSaved := func() (count uint64) {
 		for _, w := range writers {
@@ -105,9 +106,10 @@ func (r *writerCrowd) measureCreates(writers []*loadWriter, pendingCount uint64)
 		w.lastWrites = make([]uint64, 2000)
 		w.setClosedLoop(pendingCount)
 	}
-	r.advanceTime(duration)
+	r.advanceTime(warmUpTime)
 	firstCount := countSaved()
 	r.messageCount = 0
+	r.writers[0].maxLatency = 0
 	r.advanceTime(duration)
 	savedCount := float64(countSaved() - firstCount)
 	for _, w := range writers {
@@ -121,18 +123,19 @@ func TestBulkLoadOfManyClientsKeepsTheRateOfAFew(t *testing.T) {
 		for _, m := range r.machines {
 			m.process.Hardware = simnet.NewServerHardware(0.03)
 		}
-		fewRate, _ := r.measureCreates(r.writers[1:21], 50)
+		fewRate, _ := r.measureCreates(r.writers[1:21], 50, 3*time.Second)
 		r.requireSaved(5 * time.Second)
 		quiet := r.writers[0]
-		quiet.thinkTime, quiet.maxLatency = 100*millisecond, 0
+		quiet.thinkTime = 100 * millisecond
 		quiet.setClosedLoop(1)
-		manyRate, messagesPerKey := r.measureCreates(r.writers[21:], 12)
+		// The nodes must first read every client's first window.
+		manyRate, messagesPerKey := r.measureCreates(r.writers[21:], 60, 10*time.Second)
 		quiet.setClosedLoop(0)
 		r.t.Logf("%.0f and %.0f keys/s, %.1f messages for a key, quiet writer's latency %v", fewRate, manyRate, messagesPerKey, quiet.maxLatency)
 		require.Greater(r.t, manyRate, fewRate/2)
-		require.Less(r.t, messagesPerKey, 5.0)
-		r.requireSaved(20 * time.Second)
-		require.Less(r.t, quiet.maxLatency, 5*time.Second, "the first pass over all sockets takes 3 s")
+		require.Less(r.t, messagesPerKey, 3.5, "the two phases are 2")
+		require.Positive(r.t, quiet.maxLatency, "the quiet writer has saved nothing")
+		require.Less(r.t, quiet.maxLatency, 5*time.Second)
 	})
 }
 

@@ -26,9 +26,9 @@ type origin struct {
 	// isRequestingWindow is set while a wire.WindowRequest is outstanding, and isAwaited while Table.awaitedOrigins has the node.
 	isRequestingWindow, isAwaited bool
 	// routes holds the routes of the current ring in which the node votes.
-	routes         []*route
-	nextRouteIndex int
-	lastReplyAt    time.Duration
+	routes                     []*route
+	nextRouteIndex             int
+	lastAttemptAt, lastReplyAt time.Duration
 }
 
 func (t *Table) getOrigin(id ring.NodeID) *origin {

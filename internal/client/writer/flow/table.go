@@ -22,6 +22,9 @@ import (
 // maxFreeRequests bounds the free list.
 const maxFreeRequests = 4096
 
+// maxBurstGap is below every hedge delay, so a write that follows a hedged one is no burst.
+const maxBurstGap = time.Millisecond
+
 // Config configures a Table.
 type Config struct {
 	Loop    eventloop.Loop
@@ -69,6 +72,8 @@ type Request struct {
 	origin     *origin
 	breaker    *router.Breaker
 	valueBytes int
+	// isInBurst says that an attempt went to the same node just before, and that its lane has another outstanding there.
+	isInBurst bool
 	// transferBytes is the cost that the node had outstanding in router.LaneLargeValue, with this request.
 	transferBytes int
 	// done receives the reply to a request that is no attempt, or nil if it was lost.
@@ -81,10 +86,9 @@ func (r *Request) GetNodeID() ring.NodeID { return r.origin.id }
 // GetReplyTime returns when the reply to r arrived.
 func (r *Request) GetReplyTime() time.Duration { return r.origin.lastReplyAt }
 
-// HasBacklog reports whether the next request of the lane of r would wait, and r is not the client's only one for that node.
+// HasBacklog reports whether the next request of the lane of r would wait, and r is part of a burst or has keys waiting behind it.
 func (r *Request) HasBacklog() bool {
-	return r.origin.isFull(r.Lane) && (r.origin.outstandingCosts[r.Lane] > wire.GetRequestCost(r.valueBytes) ||
-		slices.ContainsFunc(r.origin.routes, (*route).hasWaitingKeys))
+	return r.origin.isFull(r.Lane) && (r.isInBurst || slices.ContainsFunc(r.origin.routes, (*route).hasWaitingKeys))
 }
 
 // NewTable returns an empty Table.
@@ -108,6 +112,8 @@ func (t *Table) AddAttempt(target router.Origin, valueBytes int, now time.Durati
 	receiver := t.getOrigin(target.ID)
 	t.restartIdleWindow(receiver, router.ChooseLane(valueBytes), now)
 	added := t.addRequest(receiver, valueBytes, now)
+	added.isInBurst = now-receiver.lastAttemptAt < maxBurstGap && receiver.outstandingCosts[added.Lane] > wire.GetRequestCost(valueBytes)
+	receiver.lastAttemptAt = now
 	added.breaker = target.Breaker
 	t.router.RecordSend(target.Breaker, valueBytes, now)
 	return added

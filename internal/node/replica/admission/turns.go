@@ -65,6 +65,8 @@ type flowTurn struct {
 	canPause bool
 	// hasTurn is set from a backlog's grant until the next pause, or until the flow is idle.
 	hasTurn bool
+	// hasBacklog says that a request has reported one since the last grant. Several requests at once show none: a slow node also reads those that were hedged.
+	hasBacklog bool
 	// requestedCost is the window of the next grant, which reserves that much.
 	requestedCost int
 	// grantedCost is what the flow may still add to a queue that pauses others.
@@ -133,17 +135,17 @@ func (c *Controller) countArrival(source *flow, cost int, hasBacklog bool, now t
 		source.setState(stateActive)
 		c.admitTask.Defer()
 	} else if idleTime := now - source.activeAt; source.cost == 0 && idleTime > minPeakLifetime {
-		if source.hasTurn, source.backlogCost = false, 0; idleTime > grantedCostLifetime {
+		if source.hasTurn, source.hasBacklog, source.backlogCost = false, false, 0; idleTime > grantedCostLifetime {
 			source.grantedCost = 0
 		}
 	}
 	isGranted = source.grantedCost > 0
 	source.activeAt, source.grantedCost = now, max(source.grantedCost-cost, 0)
 	if source.class.getPausedCount() == 0 {
-		source.backlogCost = 0
+		source.hasBacklog, source.backlogCost = false, 0
 	}
-	if source.class == &c.small && (hasBacklog || source.cost > 0 || now < source.pauseEnd) {
-		source.backlogCost += cost
+	if source.class == &c.small && (hasBacklog || source.cost > 0) {
+		source.hasBacklog, source.backlogCost = source.hasBacklog || hasBacklog, source.backlogCost+cost
 	}
 	return isGranted
 }
@@ -180,7 +182,7 @@ func (c *Controller) isCrowded(source *flow, hasBacklog bool, now time.Duration)
 func (c *Controller) pauseFlow(source *flow, cost int, now time.Duration) {
 	switch {
 	case source.state == statePausedBacklogged:
-	case source.backlogCost > 0:
+	case source.hasBacklog || source.backlogCost >= turnCost:
 		source.setState(statePausedBacklogged)
 		source.requestedCost = turnWindow
 	case source.state != statePausedQuiet:
@@ -256,7 +258,7 @@ func (c *Controller) grantTurn(next *flow, requestID uint64, now time.Duration) 
 		grantedCost = turnCost
 	}
 	next.setState(stateGranted)
-	next.grantedCost, next.backlogCost, next.pauseEnd, next.activeAt = grantedCost, 0, 0, now
+	next.grantedCost, next.hasBacklog, next.backlogCost, next.pauseEnd, next.activeAt = grantedCost, false, 0, 0, now
 	if class.owedCost > 0 {
 		class.owedCost -= grantedCost
 	}
