@@ -80,6 +80,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [shared-watermark.md](decisions/shared-watermark.md) | One watermark for a relay's unchanged streams | |
 | [compression.md](decisions/compression.md) | Compressing values in the client | |
 | [overload.md](decisions/overload.md) | Admission and windows | Its probes and slow-disk modes, by its own "Measuring the disk instead of guessing" |
+| [paused-clients.md](decisions/paused-clients.md) | Windows of zero, and turns for thousands of waiting clients | |
 | [slow-parts.md](decisions/slow-parts.md) | Slow disks, slow links and large values | The rule of the bulk window, by [lag.md](decisions/lag.md#the-bulk-window) |
 | [cleaner-pace.md](decisions/cleaner-pace.md) | The cleaner's pace, the scrub's period, and work on the loop that grew with the data | |
 

@@ -38,8 +38,18 @@ A cell has the visible p50 / p99 in ms, and the server's µs for a write.
 In the quiet run at 76,600, the nodes sent each other 2.2 times the bytes of 0.5, and wrote 1.3 times the bytes. A workload without deltas takes none of these paths.
 The reads of the origin and of the other voters are in series, and a neighbor's later proposals wait for them. A write with a large anchor also waits for an origin whose disk hangs, until its hedge.
 
-**Anchor reads can saturate a disk (open).** The tester of this fix, a model, made 2,000 edits a second of 100 KB on disks of 125 MB/s. Edits took 2 to 4.7 s, another writer's small puts up to 2.7 s, and a voter lagged by 14 s. 0.5 took under 30 ms.
-The reads are the price of the rule. The stall of others is not: admission counts a delta's bytes, and must count its anchor's, in units that the client's windows share. `TestAdmittedDeltasTakeUnderASecondOfAnchorReads` is expected to fail.
+**Anchor reads can saturate a disk.** The tester of this fix, a model, made 2,000 edits a second of 100 KB on disks of 125 MB/s. Edits took 2 to 4.7 s, another writer's small puts up to 2.7 s, and a voter lagged by 14 s. 0.5 took under 30 ms.
+The reads are the price of the rule. The stall of others is not. Three changes bound it, each measured with that load on a shared machine:
+
+| build | slowest small put in a second, typical | slowest edit | a voter's lag |
+|---|---|---|---|
+| Before | 950 ms | 3.5 s | 4 s |
+| Admission counts the anchors, and converts each window to the client's unit | 430 ms | 1.3 s | 19 s |
+| A neighbor's credit counts them too, on links of format version 6 | 650 ms | 2.1 s | 5 s |
+| At most 1 MiB of anchor reads is at the disk, and their callers take turns (2 runs) | 140 and 170 ms | 0.9 s | None reported, and 8 s |
+
+Without the last, syncs waited behind up to 16 MB of reads, and admission probably took that for the disk's latency and raised its limit. `TestAdmittedDeltasTakeUnderASecondOfAnchorReads` covers the first change.
+No read was removed, since every way to do so trusts an earlier read. So such edits still coalesce to the rate that the disk reads, and **the third voter can still fall behind** while that lasts. That has no test.
 
 **Tests.** `TestAcknowledgedDeltaIsIntactOnBothVoters`, `TestRepairTakesAnAnchorFromAnotherRecord` and `TestOriginRefusesADeltaThatDoesNotDecode` fail without the fix.
 `TestDeltaNeedsAnAnchorThatWasJustReadFromTheDisk`, `TestNodeWithACorruptAnchorFetchesTheWholeRecord` and `TestOnlyALargeAnchorIsOmitted` cover the new paths.
