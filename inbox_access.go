@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"slices"
 	"time"
 )
@@ -15,9 +16,20 @@ func (writerAccess) SendOnce(batch *Batch, address, id string, body []byte, dedu
 	batch.mail.SendOnce(address, id, body, deduplication)
 }
 
+// AddOverwrite adds a key without an owner that lasts for ttl to a batch with an Ack or a Send.
+func (writerAccess) AddOverwrite(batch *Batch, key string, value []byte, ttl time.Duration) {
+	batch.mail.AddOverwrite(key, value, ttl)
+}
+
 // StartCall is Client.Call of caller up to the save of the message.
 func (clientAccess) StartCall(ctx context.Context, caller *Client, address, id string, body []byte, options []SendOption) (waitForReply func() ([]byte, error), _ error) {
 	return caller.startCall(ctx, address, id, body, options)
+}
+
+// FindSpan returns the slots of the range that has key.
+func (clientAccess) FindSpan(caller *Client, key string) (span ring.Span) {
+	caller.loop.Call(func() { span = caller.session.GetRing().FindRange(ring.HashKey(key)).Span })
+	return span
 }
 
 // StartSubscribe orders a Writer.Subscribe before the caller's later calls. done runs on the loop.
@@ -58,6 +70,11 @@ func (a writerAccess) ListMessages(ctx context.Context, sequence uint64) (messag
 		case <-ctx.Done():
 		}
 	}
+}
+
+// RequeueMessages makes ListMessages return the pending messages of the selected addresses again, after every earlier sequence.
+func (a writerAccess) RequeueMessages(isSelected map[string]bool) {
+	a.writer.mailbox.Queue.RequeueMessages(isSelected)
 }
 
 // FilterUnsettled returns those of addresses that have a pending message, or are blocked after a failed commit. It overwrites addresses.

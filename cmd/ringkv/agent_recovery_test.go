@@ -75,6 +75,30 @@ func TestAgentReportsARecoveryDuringItsStop(t *testing.T) {
 	require.ErrorContains(t, client.Do(ctx, "RKV.FLUSH", mark).Err(), "the cluster was recovered")
 }
 
+func TestAgentSavesAMarkerAgainThatARecoveryHasLost(t *testing.T) {
+	t.Parallel()
+	const markerPrefix = "outbox/ringkv-blocked/"
+	c, ctx := startCluster(t, 3, ""), t.Context()
+	flags := []string{"--writer", "zone", "--state-dir", t.TempDir(), "--unowned-prefix", markerPrefix}
+	agent, client := c.connectAgent(flags...)
+	for _, command := range [][]any{{"SET", "{bob}", "100"}, {"RKV.SUBSCRIBE", "{bob}"}, {"RKV.SEND", "{bob}", "gift", "10"}, {"RKV.RECEIVE", 0, "BLOCK", 0}} {
+		require.NoError(t, client.Do(ctx, command...).Err())
+	}
+	listMarkers := func() []string {
+		keys, _ := client.Do(ctx, "RKV.SCAN", markerPrefix, "KEYSONLY").StringSlice()
+		return keys
+	}
+	// A delete stands for the loss.
+	require.EqualValues(t, 1, client.Del(ctx, listMarkers()...).Val())
+	c.recoverFromFirstNode("--any-epoch")
+	waitUntil(t, "the marker is saved again", func() bool { return len(listMarkers()) == 1 })
+	agent.sendSignal(syscall.SIGTERM)
+	agent.requireSuccess()
+	c.connectAgent(append(flags, "--listen", client.Options().Addr)...)
+	waitUntil(t, "the client has reconnected", func() bool { return client.Ping(ctx).Err() == nil })
+	require.ErrorContains(t, client.Set(ctx, "{bob}", "110", 0).Err(), "NOTOWNER")
+}
+
 func TestAgentStaysFencedIfItsEpochIsUncertain(t *testing.T) {
 	t.Parallel()
 	c, ctx := startCluster(t, 3, ""), t.Context()

@@ -85,7 +85,7 @@ func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOpt
 		c.gate.order.acquisitions.Delete(futures[0])
 		if items, err = futures[0].WaitItems(context.Background(), keys...); err == nil {
 			recordAcquisition()
-			endProtection()
+			endProtection(listValues(items))
 		}
 		return err
 	})

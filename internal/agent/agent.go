@@ -179,7 +179,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if isTCP {
 		s.tlsConfig = credentials.GetServerTLS()
 	}
-	s.writeOrder = writeOrder{hangups: hangups, startedAt: s.startedAt, timeout: config.WriteTimeout, table: order.New(order.Config{
+	s.writeOrder = writeOrder{hangups: hangups, history: s.history, startedAt: s.startedAt, timeout: config.WriteTimeout, table: order.New(order.Config{
 		HasDelayedCloses: isTCP, StallTimeout: config.WriteTimeout, MaxSupersededTargets: config.supersededTargetLimit,
 	})}
 

@@ -188,9 +188,7 @@ func (c *connection) dispatchCommand(next resp.Request) error {
 		return c.queueRequest(next, found)
 	}
 	if found.flags&(flagAsync|flagWrite) != 0 {
-		if err := c.checkRepetition(appendWrites(nil, found, string(name), arguments)); err != nil {
-			return err
-		}
+		c.setWrites(appendWrites(nil, found, string(name), arguments))
 	}
 	c.resetKeys()
 	c.keys = slices.Grow(c.keys, min(found.keyCount, len(arguments)))

@@ -155,10 +155,14 @@ func (c *connection) submitCommit(writes *stagedWrites) (future *ringkv.Future, 
 	if err != nil {
 		return nil, c.countRefusal(err)
 	}
-	if _, err := c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
+	if err := c.checkDeliveries(writes.acknowledgements, len(writes.isLive) == 0 && writes.countMailKeys() == 0); err != nil {
+		return nil, err
+	}
+	if _, err := c.submitOperation(func(writer *ringkv.Writer) []*ringkv.Future {
+		defer c.session.RecordAcknowledgements(writes.acknowledgements)
 		future, writes.isSubmitted = writer.CommitAsync(&writes.batch), true
 		return []*ringkv.Future{future}
-	}, nil, writes.acknowledgements...); err != nil {
+	}, nil); err != nil {
 		return nil, err
 	}
 	if pipeline.IsClosed(future.Done()) {

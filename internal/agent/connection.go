@@ -7,7 +7,6 @@ import (
 	"net"
 
 	"github.com/helmsgate/ringkv/internal/agent/budget"
-	"github.com/helmsgate/ringkv/internal/agent/history"
 	"github.com/helmsgate/ringkv/internal/agent/notify"
 	"github.com/helmsgate/ringkv/internal/agent/pipeline"
 	"github.com/helmsgate/ringkv/internal/agent/resp"
@@ -35,7 +34,6 @@ type connection struct {
 	memory        memory
 	reader        reader
 	gate          *writeGate
-	historySource *history.Connection
 	session       *writers.Session
 	transaction   transaction
 	// subscription is nil until RKV.WATCH, and writerWatch until RKV.WRITERS with BLOCK.
@@ -83,7 +81,7 @@ func (s *server) serveConnection(serverContext context.Context, accepted net.Con
 }
 
 func (s *server) newConnection(ctx context.Context, cancel context.CancelFunc, secured access, gate *writeGate) *connection {
-	c := &connection{server: s, id: gate.id, ctx: ctx, cancel: cancel, access: secured, gate: gate, historySource: &history.Connection{ID: gate.id}}
+	c := &connection{server: s, id: gate.id, ctx: ctx, cancel: cancel, access: secured, gate: gate}
 	source, timeout := io.Reader(secured.socket), s.config.WriteTimeout
 	if s.config.WriterName != "" {
 		source = gate.scanner.Wrap(source)
@@ -161,8 +159,12 @@ func (c *connection) reserveArgument(byteCount, argumentCount int, arguments [][
 
 // executeRequest runs or starts one command, and puts its reply in order.
 func (c *connection) executeRequest(next resp.Request) {
-	if err := c.dispatchCommand(next); err != nil {
+	err := c.dispatchCommand(next)
+	if c.gate.recordWrites(); err != nil {
 		c.access.logIfDenied(err)
+		if c.access.isAuthenticated && len(next.Arguments) > 0 && string(resp.ConvertToUpper(next.Arguments[0])) == "RKV.SETASYNC" {
+			c.session.RecordRefusedWrite(err)
+		}
 		if c.transaction.abortIfOpen(); len(next.Arguments) > 0 && string(next.Arguments[0]) == "EXEC" {
 			// A client takes any reply to EXEC for the end of its transaction.
 			c.discardTransaction(true)

@@ -19,6 +19,38 @@ func newZoneConfig(t *testing.T) agent.Config {
 	return agent.Config{Client: cluster, WriterName: "zone", WriteTimeout: testTimeout, StateDirectory: t.TempDir()}
 }
 
+func TestRepeatedAcquisitionAfterARestartLetsNoSaveUndoATransaction(t *testing.T) {
+	t.Parallel()
+	const pipeline = "RKV.ACQUIRE {payer}; SET {payer} 100; MULTI; SET {payer} 90; RKV.SEND {payee} 1 10; EXEC"
+	config := newZoneConfig(t)
+	running := launchAgent(t, config)
+	connectRaw(t, running.address).runUnread(pipeline)
+	running.stop()
+	address := startAgent(t, config)
+	connectRaw(t, address).runUnread(pipeline)
+	gold := acquireValue(t, connectRedis(t, redis.Options{Addr: address}), "{payer}")
+	knownissue.Expect(t, "the payer's gold", func(t require.TestingT) { require.Equal(t, "90", gold, "the payer's gold") })
+}
+
+func TestMarkerOfAnAddressDoesNotOutliveItsName(t *testing.T) {
+	t.Parallel()
+	config := newZoneConfig(t)
+	stopAfterDelivery(t, config, "{player}")
+	_, err := openWriter(t, config.Client, "other").Acquire(t.Context(), "{player}", ringkv.Force())
+	require.NoError(t, err)
+	config.WriterName = ""
+	reader := connectRedis(t, redis.Options{Addr: startAgent(t, config)})
+	keys, err := reader.Do(t.Context(), "RKV.SCAN", "outbox/ringkv-blocked/", "KEYSONLY").StringSlice()
+	require.NoError(t, err)
+	permanentCount := 0
+	for _, key := range keys {
+		if reader.TTL(t.Context(), key).Val() == -1 {
+			permanentCount++
+		}
+	}
+	knownissue.Expect(t, "markers without a deadline", func(t require.TestingT) { require.Zero(t, permanentCount, "markers without a deadline") })
+}
+
 func TestDeleteCountsNoOverdueKey(t *testing.T) {
 	t.Parallel()
 	zone := connectRedis(t, redis.Options{Addr: startAgent(t, newZoneConfig(t))})

@@ -116,10 +116,12 @@ func testRestartBlocksDeliveredAddresses(t *testing.T, config agent.Config) {
 			require.NoError(t, zone.Do(t.Context(), command...).Err())
 		}
 		require.Eventually(t, func() bool { return len(newReceiver(t, zone).receiveMessages()) == 0 }, testTimeout, pollInterval)
-		// Until an acquisition, the client could repeat the refused saves.
 		require.Equal(t, "110", acquireValue(t, zone, gifted))
 		running.stop()
-		requireReply(t, connectZone(), "OK", "SET", gifted, "110")
+		// The delivery no longer blocks the tag. The client could repeat its saves of the address with that acquisition.
+		zone = connectZone()
+		requireReply(t, zone, "OK", "SET", gifted+"/gold", "110")
+		requireErrorCode(t, zone, "NOTOWNER", "SET", gifted, "100")
 		running.stop()
 	}
 }

@@ -69,9 +69,11 @@ func (s *stagedWrites) stageSend(arguments [][]byte) (err error) {
 	return nil
 }
 
+func (s *stagedWrites) countMailKeys() int { return len(s.acknowledgements) + 2*len(s.sends) }
+
 // addMail adds the acknowledgements and the sends to the batch, if writer has delivered each acknowledged message and that is still pending.
 func (s *stagedWrites) addMail(writer *ringkv.Writer) error {
-	if keyCount := len(s.acknowledgements) + 2*len(s.sends); keyCount >= ringkv.MaxBatchKeys {
+	if keyCount := s.countMailKeys(); keyCount >= ringkv.MaxBatchKeys {
 		return fmt.Errorf("%w: the acknowledgements and messages take %d of a commit's %d keys", ringkv.ErrTooLarge, keyCount, ringkv.MaxBatchKeys)
 	}
 	for index, staged := range s.acknowledgements {

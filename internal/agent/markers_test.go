@@ -2,7 +2,11 @@ package agent_test
 
 import (
 	"fmt"
+	"log/slog"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
@@ -10,6 +14,7 @@ import (
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
 	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
 // stopAfterDelivery stops an agent that has delivered a message of address, and has no acknowledgement.
@@ -78,6 +83,12 @@ func TestAcknowledgedAddressesLeaveABoundedNumberOfMarkers(t *testing.T) {
 	t.Parallel()
 	const batchSize, batchCount = 260, 5
 	config := newZoneConfig(t)
+	var hasFailedCompaction atomic.Bool
+	config.Logger = slog.New(slog.NewTextHandler(logHook(func(line string) {
+		if strings.Contains(line, "may block addresses") {
+			hasFailedCompaction.Store(true)
+		}
+	}), nil))
 	zone := connectRedis(t, redis.Options{Addr: startAgent(t, config), ReadTimeout: testTimeout})
 	messages := newReceiver(t, zone)
 	runPipeline := func(add func(redis.Pipeliner) error) {
@@ -108,5 +119,99 @@ func TestAcknowledgedAddressesLeaveABoundedNumberOfMarkers(t *testing.T) {
 			})
 		}
 	}
-	require.Less(t, countMarkers(t, config.Client), batchSize*batchCount)
+	// A compaction leaves only the markers of its own batch and the next, unless its deletes time out.
+	maxCount := 2 * batchSize
+	if hasFailedCompaction.Load() {
+		maxCount = batchSize*batchCount - 1
+	}
+	require.LessOrEqual(t, countMarkers(t, config.Client), maxCount)
+}
+
+func TestMarkerOfATransactionExpiresWithItsMessageID(t *testing.T) {
+	t.Parallel()
+	config := newZoneConfig(t)
+	address := startAgent(t, config)
+	connectRaw(t, address).runUnread("SET {a} 100; MULTI; MSET {a} 90 {a}/new 90; RKV.SEND {payee} 1 10 DEDUPLICATE 600000; EXEC")
+	require.Equal(t, 1, countMarkers(t, config.Client))
+	zone := connectRedis(t, redis.Options{Addr: address})
+	keys, err := zone.Do(t.Context(), "RKV.SCAN", "outbox/ringkv-blocked/", "KEYSONLY").StringSlice()
+	require.NoError(t, err)
+	require.Len(t, keys, 1)
+	require.InDelta(t, 400, zone.TTL(t.Context(), keys[0]).Val().Seconds(), 210)
+}
+
+func TestKeysOfALargeTransactionShareMarkers(t *testing.T) {
+	t.Parallel()
+	const keyCount = ringkv.MaxBatchKeys - 5
+	formatPairs := func(value int) (pairs string) {
+		for index := range keyCount {
+			pairs += fmt.Sprintf(" {a}/%d %d", index, value)
+		}
+		return pairs
+	}
+	config := newZoneConfig(t)
+	running := launchAgent(t, config)
+	connectRaw(t, running.address).runUnread("MSET" + formatPairs(100) + "; MULTI; MSET" + formatPairs(90) + "; RKV.SEND {payee} 1 10; EXEC")
+	running.stop()
+	require.Equal(t, 3, countMarkers(t, config.Client))
+	zone := connectRedis(t, redis.Options{Addr: startAgent(t, config)})
+	for index := range keyCount {
+		requireErrorCode(t, zone, "NOTOWNER", "SET", fmt.Sprint("{a}/", index), "100")
+	}
+	require.Equal(t, "90", acquireValue(t, zone, "{a}/0"))
+}
+
+func TestAddressOfAnotherNameBlocksNoKeyThatWasAcquiredSince(t *testing.T) {
+	t.Parallel()
+	config := newZoneConfig(t)
+	stopAfterDelivery(t, config, "{guild}/alice")
+	_, err := openWriter(t, config.Client, "other").Acquire(t.Context(), "{guild}/alice", ringkv.Force())
+	require.NoError(t, err)
+	zone := connectRedis(t, redis.Options{Addr: startAgent(t, config)})
+	require.NoError(t, zone.Do(t.Context(), "RKV.ACQUIRE", "{guild}/bob").Err())
+	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", "{guild}/bob")
+	requireReply(t, zone, "OK", "RKV.SEND", "{guild}/bob", "gift", "10")
+	token := newReceiver(t, zone).requireMessage("{guild}/bob", "gift", "10")
+	connectRaw(t, zone.Options().Addr).runUnread(fmt.Sprintf("MULTI; SET {guild}/bob 10; RKV.ACK {guild}/bob %s; EXEC", token))
+	requireErrorCode(t, zone, "NOTOWNER", "SET", "{guild}/bank", "10")
+	require.Equal(t, "10", acquireValue(t, zone, "{guild}/bob"))
+}
+
+func TestAcquiredAddressIsReleasedDespiteADelivery(t *testing.T) {
+	t.Parallel()
+	zone := connectOwner(t, startAgent(t, newZoneConfig(t)), "{bob}")
+	requireReply(t, zone, "OK", "RKV.SEND", "{bob}", "gift", "10")
+	newReceiver(t, zone).receiveTokens(1)
+	requireErrorCode(t, zone, "NOTOWNER", "RKV.RELEASE", "{bob}")
+	require.Equal(t, "0", acquireValue(t, zone, "{bob}"))
+	requireErrorCode(t, zone, "NOTOWNER", "RKV.RELEASE", "{bob}", "10")
+	acquireValue(t, zone, "{bob}/gold")
+	require.ErrorContains(t, runTransaction(t, zone, []any{"RKV.RELEASE", "{bob}"}, []any{"SET", "{bob}/gold", "10"}), "NOTOWNER")
+	requireReply(t, zone, "OK", "RKV.RELEASE", "{bob}/gold")
+	require.NoError(t, runTransaction(t, zone, []any{"RKV.RELEASE", "{bob}"}))
+}
+
+func TestMessageWithoutAMarkerIsDeliveredOnceAfterTheOutage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a timeout and a restart of the nodes")
+	}
+	t.Parallel()
+	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
+	config := agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses()}, WriterName: "zone", WriteTimeout: 5 * time.Second, StateDirectory: t.TempDir()}
+	zone := connectRedis(t, redis.Options{Addr: startAgent(t, config), ReadTimeout: testTimeout})
+	// A subscription completes with its earlier messages queued. Only the first address gets its marker before the outage.
+	subscribeWithGift := func(address string) {
+		requireReply(t, zone, "OK", "RKV.SEND", address, "gift", "10")
+		requireReply(t, zone, "OK", "SET", address, "0")
+		requireReply(t, zone, "OK", "RKV.SUBSCRIBE", address)
+	}
+	subscribeWithGift("{marked}")
+	newReceiver(t, zone).receiveTokens(1)
+	subscribeWithGift("{unmarked}")
+	stopNodes(t, cluster)
+	messages := newReceiver(t, zone)
+	messages.requireMessage("{marked}", "gift", "10")
+	startNodes(t, cluster)
+	messages.requireMessage("{unmarked}", "gift", "10")
+	require.Empty(t, messages.receiveMessages())
 }

@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent/history"
@@ -40,12 +41,29 @@ func appendWrites(writes []history.Write, found *command, name string, arguments
 		}
 	case "DEL", "UNLINK", "GETDEL", "DELIFEQ", "RKV.DEL":
 		for _, key := range arguments[:min(max(found.keyCount, 1), len(arguments))] {
-			if ring.HasTag(borrowKey(key)) {
-				writes = append(writes, history.NewDelete(borrowKey(key)))
-			}
+			writes = appendDelete(writes, borrowKey(key))
 		}
 	}
 	return writes
+}
+
+func appendDelete(writes []history.Write, key string) []history.Write {
+	if !ring.HasTag(key) {
+		return writes
+	}
+	return append(writes, history.NewDelete(key))
+}
+
+// listValues returns the writes that would give the keys of items their present values.
+func listValues(items []ringkv.Item) (values []history.Write) {
+	for index := range items {
+		if item := &items[index]; !item.Found {
+			values = appendDelete(values, item.Key)
+		} else if ring.HasTag(item.Key) {
+			values = append(values, history.NewPut(item.Key, item.Value))
+		}
+	}
+	return values
 }
 
 // selectPermittedWrites keeps a client from affecting the keys that it may not write. It overwrites writes.
@@ -53,30 +71,56 @@ func (c *connection) selectPermittedWrites(writes []history.Write) []history.Wri
 	return slices.DeleteFunc(writes, func(write history.Write) bool { return c.access.checkKeys(write.Key) != nil })
 }
 
-// checkRepetition precedes every other check of a command or a transaction without mail.
-func (c *connection) checkRepetition(writes []history.Write) error {
-	if writes = c.selectPermittedWrites(writes); len(writes) == 0 {
+// setWrites precedes a command or a transaction without mail. Its first submission checks and records writes, or else recordWrites does.
+func (c *connection) setWrites(writes []history.Write) {
+	c.gate.writes = c.selectPermittedWrites(writes)
+}
+
+// checkRepetition needs writeOrder.submissions, until the submission of writeGate.writes.
+func (g *writeGate) checkRepetition() error {
+	if len(g.writes) == 0 {
 		return nil
 	}
-	if key, isRepeated := c.server.history.AddWrites(c.historySource, writes, c.server.isConnectionClosed); isRepeated {
-		return c.countRefusal(fmt.Errorf("%w: this write of %.64q repeats one of another connection, and would undo a later transaction with RKV.ACK or RKV.SEND: acquire the key again", ringkv.ErrNotOwner, key))
+	if key, isRepeated := g.order.history.CheckWrites(g.historySource, g.writes); isRepeated {
+		return fmt.Errorf("%w: this write of %.64q may repeat one of another connection, and would undo a later transaction with RKV.ACK or RKV.SEND: acquire the key again", ringkv.ErrNotOwner, key)
 	}
 	return nil
 }
 
-// recordMailCommit precedes the submission of a transaction with mail. The history ends with the agent, so the name's next writer blocks the keys that it protects.
-func (c *connection) recordMailCommit(writes []history.Write) error {
+// recordWrites moves writeGate.writes to the history.
+func (g *writeGate) recordWrites() {
+	if len(g.writes) > 0 {
+		g.order.history.AddWrites(g.historySource, g.writes)
+	}
+	g.writes = nil
+}
+
+// addMailCommit waits for the submission of each write that has passed checkRepetition, so that the commit follows it.
+func (g *writeGate) addMailCommit(writes []history.Write) (protectedKeys []string) {
+	g.order.submissions.Lock()
+	defer g.order.submissions.Unlock()
+	return g.order.history.AddMailCommit(g.historySource, writes)
+}
+
+// recordMailCommit precedes the submission of a transaction with mail. The history ends with the agent, so the commit gets markers of the keys that it protects.
+func (c *connection) recordMailCommit(finished *transaction) error {
 	if _, err := c.getWriter(); err != nil {
 		// The transaction fails for that reason.
 		return nil
 	}
-	return c.countRefusal(c.session.StoreProtectedKeys(c.server.history.AddMailCommit(c.selectPermittedWrites(writes))))
+	protectedKeys := c.gate.addMailCommit(c.selectPermittedWrites(finished.values))
+	writes := &finished.writes
+	freeCount := ringkv.MaxBatchKeys - writes.batch.Len() - writes.countMailKeys()
+	return c.countRefusal(c.session.AddProtection(&writes.batch, protectedKeys, freeCount, writes.getDeduplication()))
 }
 
-// isConnectionClosed reports whether the client of the connection with id has hung up by now.
-func (s *server) isConnectionClosed(id int64) bool {
-	s.writeOrder.collectHangups()
-	isClosing := slices.Contains(s.writeOrder.listClosedIDs(), id)
-	_, isServed := s.connectionCancels.Load(id)
-	return isClosing || !isServed
+// getDeduplication returns the time for which the cluster refuses a repetition of the commit. That of an acknowledgement is unknown, and counts as the default.
+func (s *stagedWrites) getDeduplication() (longest time.Duration) {
+	if len(s.acknowledgements) > 0 {
+		longest = ringkv.DefaultDeduplication
+	}
+	for _, staged := range s.sends {
+		longest = max(longest, staged.deduplication)
+	}
+	return longest
 }

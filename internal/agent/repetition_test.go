@@ -3,6 +3,7 @@ package agent_test
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -67,15 +68,42 @@ func TestRepetitionOfARefusedSaveUndoesNoAcknowledgement(t *testing.T) {
 	require.Equal(t, "110", acquireValue(t, zone, "{bob}"))
 }
 
-func TestPoolReturnsAKeyToAnEarlierValueUntilAConnectionCloses(t *testing.T) {
+// Neither connection closes, and the second is the older one.
+func TestPoolRestoresAnEarlierValueOnlyAfterARefusalAndAnAcquisition(t *testing.T) {
 	t.Parallel()
 	address := startAgent(t, newZoneConfig(t))
-	first, second := connectRaw(t, address), connectRaw(t, address)
+	second, first := connectRaw(t, address), connectRaw(t, address)
 	second.requireReplyLine("SET {other} idle", "+OK")
-	first.runUnread("SET {bob} idle; MULTI; SET {bob} trading; RKV.SEND {payee} 1 10; EXEC")
+	first.runUnread("SET {bob} idle; MULTI; SET {bob} trading; RKV.SEND {payee} 1 10; EXEC; RKV.ACQUIRE {bob}")
+	zone := connectRedis(t, redis.Options{Addr: address})
+	mark := zone.Do(t.Context(), "RKV.MARK").Val()
+	second.requireReplyLine("RKV.SETASYNC {bob} idle", "-NOTOWNER")
+	requireErrorCode(t, zone, "NOTOWNER", "RKV.FLUSH", mark)
+	require.Equal(t, "trading", acquireValue(t, zone, "{bob}"))
 	second.requireReplyLine("SET {bob} idle", "+OK")
-	second.runUnread("MULTI; SET {bob} trading; RKV.SEND {payee} 2 10; EXEC")
-	second.closeAndWait()
-	first.requireReplyLine("SET {bob} idle", "-NOTOWNER")
-	connectRaw(t, address).requireReplyLine("SET {bob} fighting", "+OK")
+}
+
+func TestConcurrentRepetitionsUndoNoTransaction(t *testing.T) {
+	t.Parallel()
+	const playerCount = 24
+	address := startAgent(t, newZoneConfig(t))
+	var sources []*rawConnection
+	for range 2 {
+		for range playerCount {
+			source := connectRaw(t, address)
+			source.requireReplyLine("SET {position} 1", "+OK")
+			sources = append(sources, source)
+		}
+	}
+	var group sync.WaitGroup
+	for index, source := range sources {
+		group.Go(func() {
+			source.runUnread(fmt.Sprintf("SET {%d} 100; MULTI; SET {%[1]d} 90; RKV.SEND {payee} 1 10; EXEC", index%playerCount))
+		})
+	}
+	group.Wait()
+	zone := connectRedis(t, redis.Options{Addr: address})
+	for index := range playerCount {
+		require.Equal(t, "90", acquireValue(t, zone, fmt.Sprintf("{%d}", index)))
+	}
 }

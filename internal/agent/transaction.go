@@ -131,11 +131,9 @@ func (c *connection) runExec([][]byte) error {
 	case transactionAborted:
 		return errTransactionAborted
 	}
-	recordValues := c.checkRepetition
-	if finished.mail.hasMail {
-		recordValues = c.recordMailCommit
-	}
-	if err := recordValues(finished.values); err != nil {
+	if !finished.mail.hasMail {
+		c.setWrites(finished.values)
+	} else if err := c.recordMailCommit(&finished); err != nil {
 		return err
 	}
 	if readCount == 0 && writeCount > 0 {

@@ -28,18 +28,20 @@ func (c *connection) getLoadedWriter() (*ringkv.Writer, error) {
 	return writer, err
 }
 
+func (c *connection) checkDeliveries(acknowledgements []writers.Acknowledgement, keepsValue bool) error {
+	_, err := c.getLoadedWriter()
+	if err == nil {
+		err = c.session.CheckDeliveries(c.keys, acknowledgements, keepsValue)
+	}
+	return c.countRefusal(err)
+}
+
 // submitWrite is submitOperation for a write that stores the client's state. It must not hide a lost acknowledgement.
-func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future, onDone func(error), acknowledgements ...writers.Acknowledgement) ([]*ringkv.Future, error) {
-	if _, err := c.getLoadedWriter(); err != nil {
-		return nil, c.countRefusal(err)
+func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future, onDone func(error)) ([]*ringkv.Future, error) {
+	if err := c.checkDeliveries(nil, false); err != nil {
+		return nil, err
 	}
-	if err := c.session.CheckDeliveries(c.keys, acknowledgements); err != nil {
-		return nil, c.countRefusal(err)
-	}
-	return c.submitOperation(func(writer *ringkv.Writer) []*ringkv.Future {
-		defer c.session.RecordAcknowledgements(acknowledgements)
-		return submit(writer)
-	}, onDone)
+	return c.submitOperation(submit, onDone)
 }
 
 // submitOperation is writeGate.submitWrite for connection.keys, if the connection may write them.
@@ -144,6 +146,12 @@ func (c *connection) runWideDelete(batchSize int) error {
 }
 
 func (c *connection) deleteOwnedKeys(progress *deletion) {
+	if c.gate.writes == nil {
+		// A commit with mail may have followed the previous batch.
+		for _, key := range c.keys {
+			c.gate.writes = appendDelete(c.gate.writes, key)
+		}
+	}
 	futures, err := c.submitWrite(c.submitDeletes, nil)
 	if progress.hasStopped = err != nil; err != nil {
 		progress.AddResult(err)
@@ -226,6 +234,14 @@ func (c *connection) runRelease(arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	pending := &pipeline.Pending{ByteCount: len(value), Output: c.stream.OutputOK}
-	return c.startWrite(pending, func(writer *ringkv.Writer) *ringkv.Future { return writer.ReleaseAsync(c.keys[0], value, options...) })
+	if err := c.checkDeliveries(nil, value == nil); err != nil {
+		return err
+	}
+	futures, err := c.submitOperation(func(writer *ringkv.Writer) []*ringkv.Future {
+		return []*ringkv.Future{writer.ReleaseAsync(c.keys[0], value, options...)}
+	}, nil)
+	if err == nil {
+		c.stream.StartWrites(&pipeline.Pending{Keys: slices.Clone(c.keys), ByteCount: len(value), Output: c.stream.OutputOK}, futures)
+	}
+	return err
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent/history"
 	"github.com/helmsgate/ringkv/internal/agent/order"
 	"github.com/helmsgate/ringkv/internal/agent/pipeline"
 	"github.com/helmsgate/ringkv/internal/agent/resp"
@@ -25,8 +26,9 @@ type writeOrder struct {
 	startedAt time.Time
 	timeout   time.Duration
 
-	// submissions is held for reading from a write's check until its submission, and for writing while connections become closed.
+	// submissions is held for reading from a write's check until its submission, and for writing while connections become closed or history gets a commit with mail.
 	submissions sync.RWMutex
+	history     *history.Table
 	// mutex guards table. It is taken after submissions.
 	mutex sync.Mutex
 	table *order.Table
@@ -44,6 +46,9 @@ type writeGate struct {
 	tcpSocket *net.TCPConn
 	// scanner gets no input without --writer.
 	scanner *resp.WriteScanner
+	// writes has the values of the current command until writeOrder.history has them, under historySource.
+	writes        []history.Write
+	historySource *history.Connection
 
 	// The connection sets these once it is served.
 	ctx    context.Context
@@ -74,7 +79,7 @@ func (o *writeOrder) acceptConnection(listener *socket.Listener, id int64) (net.
 	if err := o.hangups.AddSocket(accepted.(syscall.Conn), id); err != nil {
 		return nil, nil, errors.Join(err, accepted.Close())
 	}
-	gate, verifiedAt := &writeGate{order: o, id: id, woken: make(chan struct{}, 1), scanner: resp.NewWriteScanner(isWriteCommand)}, o.getUptime()
+	gate, verifiedAt := &writeGate{order: o, id: id, historySource: &history.Connection{}, woken: make(chan struct{}, 1), scanner: resp.NewWriteScanner(isWriteCommand)}, o.getUptime()
 	if gate.tcpSocket, _ = accepted.(*net.TCPConn); gate.tcpSocket != nil {
 		// No client has given up within MinClientTimeout, which also covers the kernel's rounding of the age.
 		verifiedAt = max(verifiedAt-max(socket.GetConnectionAge(gate.tcpSocket)-order.MinClientTimeout, 0), 0)
@@ -205,7 +210,7 @@ func (g *writeGate) tryWrite(writer any, targets []order.Target, submit func()) 
 		g.order.collectHangups()
 	}
 	for {
-		if write, err = g.order.checkAndSubmit(g.state, writer, targets, submit); !errors.Is(err, order.ErrUnverified) {
+		if write, err = g.checkAndSubmit(writer, targets, submit); !errors.Is(err, order.ErrUnverified) {
 			return write, err
 		}
 		g.verifyOpen()
@@ -213,20 +218,27 @@ func (g *writeGate) tryWrite(writer any, targets []order.Target, submit func()) 
 }
 
 // checkAndSubmit calls submit outside the mutex if it can, since that compresses the value.
-func (o *writeOrder) checkAndSubmit(state *order.Connection, writer any, targets []order.Target, submit func()) (write *order.Write, err error) {
+func (g *writeGate) checkAndSubmit(writer any, targets []order.Target, submit func()) (write *order.Write, err error) {
+	o := g.order
 	o.submissions.RLock()
 	defer o.submissions.RUnlock()
+	if err := g.checkRepetition(); err != nil {
+		return nil, err
+	}
 	var isSubmitted bool
 	o.runLocked(func() {
-		if write, err = state.StartWrite(writer, targets, o.getUptime()); err == nil && o.table.MayHaveClosedConnections() {
+		if write, err = g.state.StartWrite(writer, targets, o.getUptime()); err == nil && o.table.MayHaveClosedConnections() {
 			submit()
 			isSubmitted = true
 		}
 	})
-	if err == nil && !isSubmitted {
+	if err != nil {
+		return nil, err
+	}
+	if g.recordWrites(); !isSubmitted {
 		submit()
 	}
-	return write, err
+	return write, nil
 }
 
 func (g *writeGate) verifyOpen() {

@@ -27,8 +27,9 @@ All 17 are limits. Six proofs needed a further premise, the merge was refused, a
 | A C reader that never ends its tick | Limit, with a further premise. Memory alone proves nothing: a frozen snapshot could serve that reader for ever. But its lag would pass 1 s in a healthy cluster, so valid items, bounded memory and fresh reads exclude each other. The error names the missing call, which ends it | `TestReaderThatNeverEndsItsTickIsRefusedUntilItDoes` |
 | Convergence after a large backlog | Limit. The backlog has no bound, and a link has a rate. The test used to accept half of the link and now requires 90%: 40 MB over 10 Mbit/s take 33 s, of which the link needs 32 (simulated). With small values the CPU sets the rate, at [about 700,000 keys a second](../../docs/performance-paths.md#catch-up), so over 20 million missed keys would pass 30 s on any link (extrapolated) | `TestLargeBacklogConvergesAtTheRateOfTheLink` |
 | An update that its client repeats (0.6) | Limit. `DECR k`, a close and `DECR k` on a new connection are the bytes of one call with a retry, and of two calls of which the first timed out. The commands of Redis have no field for an ID. With go-redis at its defaults and a pause of 6 s, Valkey also takes two from the stock and returns nil for `GETDEL`. `RKV.CAS` and messages can be repeated | none: it is the absence of a behavior |
-| A `SET` after an `RKV.ACQUIRE` whose reply was sent and lost (0.6) | Limit. `valkey-cli RKV.ACQUIRE k` and then `valkey-cli SET k v` must succeed. A client that has lost the reply and saves its old state sends the same bytes and closes at the same point, and `SET` has no field for a proof of the read. That client has an error, or repeats the acquisition by itself | none: it is the absence of a behavior |
-| A repeated `SET` that follows an `RKV.ACQUIRE`, or tens of thousands of its connection's later writes (0.6) | Limit. After an acquisition, a program may give the key any value on any connection, so the repetition has the bytes of a valid write. And the agent cannot know which replies a client has read, so an exact history would have no bound | `TestRepeatedSaveWithoutItsTransactionUndoesNothing` |
+| A `SET` after an `RKV.ACQUIRE` whose reply was sent and lost (0.6) | Limit, accepted by the agent's second tester, a model. `valkey-cli RKV.ACQUIRE k` and then `valkey-cli SET k v` must succeed. A client that has lost the reply and saves its old state sends the same bytes and closes at the same point, and `SET` has no field for a proof of the read. That client has an error, or repeats the acquisition by itself | none: it is the absence of a behavior |
+| A repeated `SET` after tens of thousands of its connection's later writes (0.6) | Limit, accepted by the same tester. The agent cannot know which replies a client has read, so an exact history would have no bound. That does not cover eviction by other connections' writes, which is a known issue | `TestLoadOfOtherConnectionsDisplacesNoSupersededWrite` |
+| A repeated `SET` after its own refusal and an `RKV.ACQUIRE`, with no transaction between (0.6) | Proposed limit. A refused write must have a remedy, and this sequence is the remedy. A client that repeats `RKV.ACQUIRE`, `SET` and a trade sends it if its second attempt is also cut off, exactly before the trade. A longer remedy would only need more such attempts. The earlier proposal, for any acquisition, was rejected and [fixed](../bugs/agent/repetition-depends-on-closes.md) | `TestPoolRestoresAnEarlierValueOnlyAfterARefusalAndAnAcquisition` |
 | The payer's `SET` after a transaction with `RKV.SEND` that the agent has not read (0.6) | Limit. The agent sees the same `SET` whether or not an earlier transaction named that key, and the client has an error. A lost `RKV.ACK` is no limit: the agent knows of the delivery, and [refuses the writes of its tag](../bugs/agent/lost-acknowledgement-blocks-no-key.md) | `TestMessagesSurviveLostAndRepeatedCommands` |
 
 ### Identity

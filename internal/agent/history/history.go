@@ -3,15 +3,14 @@
 // For example, a client sends SET gold 100, and then a transaction that sets 90 and sends 10. It gets neither reply, and repeats
 // both on a new connection. The transaction is refused as a duplicate, so the SET must be refused too.
 //
-// A write has no ID, so it counts as a repetition if all of these hold:
-//   - The key was last given this value before a commit with mail, and has not been acquired since that commit.
-//   - That write came from another connection, which has closed or had sent it before this connection's first write.
+// A write has no ID, so it counts as a repetition if the key was last given its value before a commit with mail, unless
+// its own connection has sent both. No close is evidence, since the agent may learn of it late or never.
 //
-// So the connections of a pool can return a key to an earlier value once they are in use.
+// A client may repeat an acquisition with the write, so an acquisition ends the protection of a key only if it
+// follows a refusal, and no commit with mail has followed that refusal.
 package history
 
 import (
-	"cmp"
 	"hash/maphash"
 	"sync"
 )
@@ -35,27 +34,34 @@ func NewPut(key string, value []byte) Write {
 // NewDelete returns the delete of key.
 func NewDelete(key string) Write { return Write{key, hashKey(key)} }
 
-// Connection is the source of writes. The mutex of the Table guards its sequences.
-type Connection struct {
-	ID                          int64
-	firstSequence, lastSequence uint64
-}
+// Connection is the source of writes. The mutex of the Table guards its sequence.
+type Connection struct{ lastSequence uint64 }
 
 // keyHistory is shared by the remembered writes of one key.
 type keyHistory struct {
 	hash       uint64
 	writeCount int
-	// mailSequence is that of the key's last commit with mail, or zero after an acquisition.
+	// mailSequence and mailSource belong to the key's last commit with mail, and hasRefusal is set if a repetition has followed it.
 	mailSequence uint64
+	mailSource   *Connection
+	hasRefusal   bool
+	// savedDigest is the value of that commit, or of a later acquisition. A write of it undoes nothing.
+	savedDigest uint64
+	// acquiredSequence is the last that precedes an acquisition which has ended the protection.
+	acquiredSequence uint64
 }
 
 type pastWrite struct {
 	digest, sequence uint64
 	key              *keyHistory
 	source           *Connection
+	// isRefused is set by a repetition. The client may repeat that too, so the next commit with mail supersedes it despite an acquisition.
+	isRefused bool
 }
 
-func (w *pastWrite) isSuperseded() bool { return w.sequence < w.key.mailSequence }
+func (w *pastWrite) isSuperseded() bool {
+	return max(w.sequence, w.key.acquiredSequence) < w.key.mailSequence && (w.isRefused || w.key.acquiredSequence < w.sequence)
+}
 
 // writeQueue is a ring buffer.
 type writeQueue struct {
@@ -93,22 +99,37 @@ func NewTable(windowSize int) *Table {
 	return &Table{windowSize: windowSize, writes: map[uint64]*pastWrite{}, keys: map[uint64]*keyHistory{}}
 }
 
-// AddWrites records a command of source without mail, unless one of its writes is a repetition, whose key it then returns.
-// Call it even if the command is refused for another reason, since its repetition may not be. isClosed gets a Connection.ID.
-func (t *Table) AddWrites(source *Connection, writes []Write, isClosed func(id int64) bool) (repeatedKey string, isRepeated bool) {
+// CheckWrites returns the key of a repetition among writes, which source must then not submit.
+// The caller must exclude AddMailCommit from this call until the submission.
+func (t *Table) CheckWrites(source *Connection, writes []Write) (repeatedKey string, isRepeated bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	source.firstSequence = cmp.Or(source.firstSequence, t.sequence+1)
 	for _, write := range writes {
-		if past, exists := t.writes[write.digest]; exists && past.source != source && past.isSuperseded() &&
-			(past.sequence < source.firstSequence || isClosed(past.source.ID)) {
-			return write.Key, true
+		if t.refuseIfRepeated(source, write) {
+			repeatedKey, isRepeated = write.Key, true
 		}
 	}
-	for _, write := range writes {
-		t.addWrite(source, write)
+	return repeatedKey, isRepeated
+}
+
+func (t *Table) refuseIfRepeated(source *Connection, write Write) (isRepeated bool) {
+	past := t.writes[write.digest]
+	if past == nil || !past.isSuperseded() || write.digest == past.key.savedDigest || past.source == source && past.key.mailSource == source {
+		return false
 	}
-	return "", false
+	past.isRefused, past.key.hasRefusal = true, true
+	return true
+}
+
+// AddWrites records a command of source without mail, except for its repetitions. Call it even if the command is refused, since its repetition may not be.
+func (t *Table) AddWrites(source *Connection, writes []Write) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, write := range writes {
+		if !t.refuseIfRepeated(source, write) {
+			t.addWrite(source, write)
+		}
+	}
 }
 
 func (t *Table) addWrite(source *Connection, write Write) {
@@ -120,7 +141,7 @@ func (t *Table) addWrite(source *Connection, write Write) {
 	}
 	t.sequence++
 	key.writeCount++
-	added := &pastWrite{write.digest, t.sequence, key, source}
+	added := &pastWrite{digest: write.digest, sequence: t.sequence, key: key, source: source}
 	t.writes[write.digest], source.lastSequence = added, t.sequence
 	evicted := t.recent.pushWrite(added, t.windowSize)
 	if evicted != nil && t.writes[evicted.digest] == evicted && evicted.isSuperseded() && evicted.sequence+uint64(t.windowSize) > evicted.source.lastSequence {
@@ -138,41 +159,49 @@ func (t *Table) addWrite(source *Connection, write Write) {
 }
 
 // AddMailCommit precedes the submission of a commit with mail. It returns the keys that a repetition could now undo.
-func (t *Table) AddMailCommit(writes []Write) (protectedKeys []string) {
+func (t *Table) AddMailCommit(source *Connection, writes []Write) (protectedKeys []string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.sequence++
 	for _, write := range writes {
 		if key := t.keys[hashKey(write.Key)]; key != nil {
-			key.mailSequence, protectedKeys = t.sequence, append(protectedKeys, write.Key)
-		}
-		if past, exists := t.writes[write.digest]; exists {
-			// A write of the commit's own value undoes nothing.
-			past.sequence = t.sequence
+			key.mailSequence, key.mailSource, key.hasRefusal = t.sequence, source, false
+			key.savedDigest, protectedKeys = write.digest, append(protectedKeys, write.Key)
 		}
 	}
 	return protectedKeys
 }
 
-// IsProtected reports whether AddMailCommit has returned key, which has been neither acquired nor forgotten since.
+// IsProtected reports whether AddMailCommit has returned key, whose protection has not ended since.
 func (t *Table) IsProtected(key string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	found := t.keys[hashKey(key)]
-	return found != nil && found.mailSequence != 0
+	return found != nil && found.mailSequence > found.acquiredSequence
 }
 
-// StartAcquisition precedes an acquisition of keys. Call the result if that succeeds: the client's later values then follow from the saved ones.
-func (t *Table) StartAcquisition(keys []string) (recordSuccess func()) {
+// StartAcquisition precedes an acquisition of keys. If that succeeds, call the result with their values, whose writes undo nothing.
+func (t *Table) StartAcquisition(keys []string) (recordSuccess func(values []Write)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	startSequence := t.sequence
-	return func() {
+	var refused []*keyHistory
+	for _, key := range keys {
+		if found := t.keys[hashKey(key)]; found != nil && found.hasRefusal {
+			refused = append(refused, found)
+		}
+	}
+	return func(values []Write) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		for _, key := range keys {
-			if found := t.keys[hashKey(key)]; found != nil && found.mailSequence <= startSequence {
-				found.mailSequence = 0
+		for _, found := range refused {
+			if found.mailSequence <= startSequence {
+				found.acquiredSequence, found.hasRefusal = max(found.acquiredSequence, startSequence), false
+			}
+		}
+		for _, value := range values {
+			if found := t.keys[hashKey(value.Key)]; found != nil && found.mailSequence <= startSequence {
+				found.savedDigest = value.digest
 			}
 		}
 	}

@@ -16,7 +16,7 @@ func (s *Session) WaitForWindow() { s.window.makeRoom(s.config.Context, s.config
 // AsyncWrite is a write that outlives its reply.
 type AsyncWrite struct {
 	Future *ringkv.Future
-	// Err is set if the write has failed at once. The reply reports that, and no flush does.
+	// Err is set if the write has failed at once. The caller passes it to RecordRefusedWrite.
 	Err error
 
 	session *Session
@@ -42,6 +42,13 @@ func (s *Session) PutAsync(key string, value []byte, options []ringkv.PutOption)
 	}
 	s.incomplete[key] = write.Future
 	return write
+}
+
+// RecordRefusedWrite makes the flushes of earlier marks fail with err, the reply to an asynchronous write. A client may not read that reply.
+func (s *Session) RecordRefusedWrite(err error) {
+	if s.writer != nil {
+		s.state.writes.addKnownFailure(err)
+	}
 }
 
 // HandleCompletion is safe on any goroutine.

@@ -18,11 +18,22 @@ type Acknowledgement struct{ Address, ID string }
 // tagDeliveries holds the delivered messages of one tag that no submitted commit acknowledges. The keys
 // of a commit have one tag, so the tag's keys include those of any lost transaction that acknowledges one.
 type tagDeliveries struct {
-	// deliveries holds Acknowledgement values, oldest first. An empty ID stands for the deliveries of an earlier writer.
+	// deliveries holds delivery values, oldest first. An empty ID stands for the deliveries of an earlier writer.
 	deliveries list.List
 	elements   map[Acknowledgement]*list.Element
-	// acquiredKeys has the keys of the tag that a client has acquired since the newest delivery.
-	acquiredKeys map[string]bool
+	// deliveryCount numbers the deliveries from 1, and acquiredAt has its value at the last acquisition of each key of the tag.
+	deliveryCount uint64
+	acquiredAt    map[string]uint64
+}
+
+type delivery struct {
+	Acknowledgement
+	number uint64
+}
+
+// isAcquiredSince reports whether a client has replaced its state of key since the delivery of element.
+func (d *tagDeliveries) isAcquiredSince(key string, element *list.Element) bool {
+	return d.acquiredAt[key] >= element.Value.(delivery).number
 }
 
 func (d *tagDeliveries) removeDelivery(removed Acknowledgement) {
@@ -45,14 +56,26 @@ func (i *inbox) addDelivery(added Acknowledgement) {
 	tag := ring.GetTag(added.Address)
 	found := i.delivered[tag]
 	if found == nil {
-		found = &tagDeliveries{elements: map[Acknowledgement]*list.Element{}, acquiredKeys: map[string]bool{}}
+		found = &tagDeliveries{elements: map[Acknowledgement]*list.Element{}, acquiredAt: map[string]uint64{}}
 		i.delivered[tag] = found
 	}
 	if found.elements[added] == nil {
-		found.elements[added] = found.deliveries.PushBack(added)
-		clear(found.acquiredKeys)
+		found.deliveryCount++
+		found.elements[added] = found.deliveries.PushBack(delivery{added, found.deliveryCount})
 	}
 	i.hasDeliveries.Store(true)
+}
+
+// hasDelivery ignores the deliveries of earlier writers.
+func (i *inbox) hasDelivery(address string) bool {
+	if found := i.delivered[ring.GetTag(address)]; found != nil {
+		for delivered := range found.elements {
+			if delivered.Address == address && delivered.ID != "" {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (i *inbox) deleteTagIfEmpty(tag string) {
@@ -64,7 +87,7 @@ func (i *inbox) deleteTagIfEmpty(tag string) {
 
 // findSkippedDelivery returns a message whose effect a write of key with acknowledgements may hold, but does not acknowledge.
 // For example, with messages 1 to 3 delivered, a write may acknowledge 1, or 1 and 2, since clients apply them in order.
-func (i *inbox) findSkippedDelivery(key string, acknowledgements []Acknowledgement) (_ Acknowledgement, isFound bool) {
+func (i *inbox) findSkippedDelivery(key string, acknowledgements []Acknowledgement, keepsValue bool) (_ Acknowledgement, isFound bool) {
 	tag, access := ring.GetTag(key), client.GetTarget(i.writer)
 	found := i.delivered[tag]
 	if found == nil {
@@ -73,15 +96,17 @@ func (i *inbox) findSkippedDelivery(key string, acknowledgements []Acknowledgeme
 	defer i.deleteTagIfEmpty(tag)
 	acknowledgedCount := 0
 	for element := found.deliveries.Front(); element != nil; {
-		delivered := element.Value.(Acknowledgement)
+		delivered, isAcquired := element.Value.(delivery).Acknowledgement, found.isAcquiredSince(key, element)
 		switch element = element.Next(); {
 		case slices.Contains(acknowledgements, delivered):
 			if acknowledgedCount++; acknowledgedCount == len(acknowledgements) {
 				return Acknowledgement{}, false
 			}
+		case keepsValue && isAcquired:
+			// The release saves no effect, and may end the subscription as RKV.UNSUBSCRIBE would.
 		case access.IsMessagePending(delivered.Address, delivered.ID):
 			return delivered, true
-		case found.acquiredKeys[key] && delivered.Address != key:
+		case isAcquired && delivered.Address != key:
 			// The subscription has ended, and the client has replaced its state of key.
 		case access.IsBlocked(delivered.Address):
 			return delivered, true
@@ -105,11 +130,12 @@ func (i *inbox) runWithDeliveries(writer *ringkv.Writer, run func()) {
 }
 
 // CheckDeliveries precedes a write of keys with acknowledgements. Its refusal blocks no key, so the acknowledgement may still follow.
-func (s *Session) CheckDeliveries(keys []string, acknowledgements []Acknowledgement) (err error) {
+// keepsValue is set if the write has only releases without a value.
+func (s *Session) CheckDeliveries(keys []string, acknowledgements []Acknowledgement, keepsValue bool) (err error) {
 	i := &s.state.inbox
 	i.runWithDeliveries(s.writer, func() {
 		for _, key := range keys {
-			if skipped, isFound := i.findSkippedDelivery(key, acknowledgements); isFound && s.writer.Err() == nil {
+			if skipped, isFound := i.findSkippedDelivery(key, acknowledgements, keepsValue); isFound && s.writer.Err() == nil {
 				err = fmt.Errorf("%w: a write of %.64q could save the effect of an unacknowledged message of %.64q: acknowledge the tag's messages in order, or acquire its keys and subscribe again",
 					ringkv.ErrNotOwner, key, skipped.Address)
 				return
@@ -139,7 +165,7 @@ func (s *Session) NewAcquisitionRecorder(keys []string) func() {
 		i.runWithDeliveries(writer, func() {
 			for _, key := range keys {
 				if found := i.delivered[ring.GetTag(key)]; found != nil {
-					found.acquiredKeys[key] = true
+					found.acquiredAt[key] = found.deliveryCount
 				}
 			}
 		})
@@ -154,8 +180,8 @@ func (s *Session) EndDeliveries(address string) {
 		if found == nil {
 			return
 		}
-		for delivered := range found.elements {
-			if !found.acquiredKeys[address] && delivered.Address == address && access.IsMessagePending(address, delivered.ID) {
+		for delivered, element := range found.elements {
+			if !found.isAcquiredSince(address, element) && delivered.Address == address && access.IsMessagePending(address, delivered.ID) {
 				access.RefuseMail([]string{address})
 			}
 		}

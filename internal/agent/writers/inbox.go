@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent/resp"
@@ -33,6 +34,9 @@ type inbox struct {
 	hasDeliveries atomic.Bool
 	// markers belongs to writer, and has at least the keys that the next writer must block.
 	markers *markerSet
+	// withheld has the addresses whose messages wait for a marker, and requeueCount counts the ends of such waits.
+	withheld     map[string]bool
+	requeueCount atomic.Uint64
 	// isProtected is SharedConfig.IsProtected.
 	isProtected func(key string) bool
 }
@@ -40,8 +44,6 @@ type inbox struct {
 // start makes writer the name's, and starts to block the keys that earlier writers have marked.
 func (i *inbox) start(cluster *ringkv.Client, writer *ringkv.Writer, isProtected func(string) bool) {
 	markers := newMarkerSet(cluster, writer.Name(), func(inherited []marker) { i.blockKeys(writer, inherited) })
-	ctx, cancel := context.WithCancel(context.Background())
-	markers.stopListing = cancel
 	i.mutex.Lock()
 	previous, previousMarkers := i.writer, i.markers
 	i.setWriter(writer, markers)
@@ -49,28 +51,35 @@ func (i *inbox) start(cluster *ringkv.Client, writer *ringkv.Writer, isProtected
 	i.mutex.Unlock()
 	if previous != nil && errors.Is(previous.Err(), ringkv.ErrRecovered) {
 		// The recovery may have lost a marker, and kept its message.
-		i.blockKeys(writer, previousMarkers.listHeldMarkers())
+		held := previousMarkers.listHeldMarkers()
+		i.blockKeys(writer, held)
+		i.mutex.Lock()
+		i.withholdAddresses(writer, markers, listMarkedKeys(slices.DeleteFunc(held, func(m marker) bool { return m.kind != kindDelivery })))
+		i.mutex.Unlock()
 	}
 	if writer.Epoch() == 1 {
 		// The name has had no earlier writer.
 		markers.isListed.Store(true)
 	} else {
-		go markers.listMarkers(ctx, writer)
+		go markers.listMarkers(writer)
 	}
+}
+
+func listMarkedKeys(markers []marker) (keys []string) {
+	for _, m := range markers {
+		keys = append(keys, m.listKeys()...)
+	}
+	return keys
 }
 
 // blockKeys blocks the rest of an address's tag too.
 func (i *inbox) blockKeys(writer *ringkv.Writer, inherited []marker) {
-	keys := make([]string, len(inherited))
-	for index := range inherited {
-		keys[index] = inherited[index].key
-	}
-	client.GetTarget(writer).RefuseMail(keys)
+	client.GetTarget(writer).RefuseMail(listMarkedKeys(inherited))
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	for _, found := range inherited {
 		if found.kind == kindDelivery && i.writer == writer {
-			i.addDelivery(Acknowledgement{Address: found.key})
+			i.addDelivery(Acknowledgement{Address: found.listKeys()[0]})
 		}
 	}
 }
@@ -78,9 +87,10 @@ func (i *inbox) blockKeys(writer *ringkv.Writer, inherited []marker) {
 // setWriter needs the mutex.
 func (i *inbox) setWriter(writer *ringkv.Writer, markers *markerSet) {
 	if i.markers != nil {
-		i.markers.stopListing()
+		i.markers.cancel()
 	}
 	i.writer, i.markers, i.logID, i.delivered = writer, markers, newLogID(), map[string]*tagDeliveries{}
+	i.withheld = map[string]bool{}
 }
 
 // getMarkers fails unless writer is the name's newest.
@@ -96,7 +106,7 @@ func (i *inbox) getMarkers(writer *ringkv.Writer) (*markerSet, error) {
 // stop precedes the close of writer.
 func (i *inbox) stop(writer *ringkv.Writer) (err error) {
 	if markers, _ := i.getMarkers(writer); markers != nil {
-		err = i.compactMarkers(writer, markers, true)
+		err = errors.Join(i.saveLostMarkers(writer, markers), i.compactMarkers(writer, markers, true))
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
@@ -112,25 +122,23 @@ func (i *inbox) compactMarkers(writer *ringkv.Writer, markers *markerSet, isFina
 		return nil
 	}
 	return markers.compactMarkers(isFinal, func(held []marker) map[marker]bool {
-		keys, isUnsettled, isNeeded := make([]string, len(held)), map[string]bool{}, map[marker]bool{}
-		for index := range held {
-			keys[index] = held[index].key
-		}
-		for _, key := range client.GetTarget(writer).FilterUnsettled(keys) {
+		isUnsettled, isNeeded := map[string]bool{}, map[marker]bool{}
+		for _, key := range client.GetTarget(writer).FilterUnsettled(listMarkedKeys(held)) {
 			isUnsettled[key] = true
 		}
 		i.mutex.Lock()
 		// A writer that has stopped has no subscriptions left, and so no pending messages.
 		isCurrent, isProtected := i.writer == writer && writer.Err() == nil, i.isProtected
 		for _, m := range held {
-			if tag := ring.GetTag(m.key); isCurrent && m.kind == kindDelivery && !isUnsettled[m.key] && i.delivered[tag] != nil {
-				i.delivered[tag].removeAddresses(func(address string) bool { return address == m.key })
+			key := m.listKeys()[0]
+			if tag := ring.GetTag(key); isCurrent && m.kind == kindDelivery && !isUnsettled[key] && i.delivered[tag] != nil {
+				i.delivered[tag].removeAddresses(func(address string) bool { return address == key })
 				i.deleteTagIfEmpty(tag)
 			}
 		}
 		i.mutex.Unlock()
 		for _, m := range held {
-			isNeeded[m] = !isCurrent || isUnsettled[m.key] || m.kind == kindProtection && isProtected(m.key)
+			isNeeded[m] = !isCurrent || slices.ContainsFunc(m.listKeys(), func(key string) bool { return isUnsettled[key] || m.kind == kindProtection && isProtected(key) })
 		}
 		return isNeeded
 	})
@@ -150,32 +158,42 @@ func (s *Session) LoadBlockedKeys(keys []string) error {
 				return err
 			}
 		}
-		if err := markers.loadTag(s.config.Context, s.config.Timeout, tag); err != nil {
+		if err := markers.loadTag(s.config.Context, s.writer, s.config.Timeout, tag); err != nil {
 			return cmp.Or(s.writer.Err(), err)
 		}
 	}
 	return nil
 }
 
-// addMarkers returns nil once the name's next writer would block keys.
-func (s *Session) addMarkers(kind markerKind, keys []string) error {
-	if len(keys) == 0 {
-		return nil
-	}
+// getCompactedMarkers precedes the addition of a marker.
+func (s *Session) getCompactedMarkers() (*markerSet, error) {
 	markers, err := s.state.inbox.getMarkers(s.writer)
-	if err = cmp.Or(err, s.LoadBlockedKeys(keys)); err != nil {
-		return err
+	if err != nil {
+		return nil, err
 	}
 	if err := s.state.inbox.compactMarkers(s.writer, markers, false); err != nil {
 		s.config.Shared.logFailedCompaction(s.writer, err)
 	}
-	ctx, cancel := context.WithTimeout(s.config.Context, s.config.Timeout)
-	defer cancel()
-	return markers.addMarkers(ctx, kind, keys)
+	return markers, nil
 }
 
-// StoreProtectedKeys precedes the submission of a commit with mail, of whose keys a client could repeat an earlier write.
-func (s *Session) StoreProtectedKeys(keys []string) error { return s.addMarkers(kindProtection, keys) }
+// AddProtection adds markers that last for at least minTTL to batch, which has mail. A client could repeat an earlier write of keys.
+// The commit has room for freeCount more keys. If that allows, each key has its own marker, which its next commit replaces.
+func (s *Session) AddProtection(batch *ringkv.Batch, keys []string, freeCount int, minTTL time.Duration) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	markers, err := s.getCompactedMarkers()
+	if err != nil {
+		return err
+	}
+	slices.Sort(keys)
+	for chunk := range slices.Chunk(keys, (len(keys)-1)/max(freeCount, 1)+1) {
+		key, value, ttl := markers.addProtection(chunk, minTTL)
+		client.GetTarget(s.writer).AddOverwrite(batch, key, value, ttl)
+	}
+	return nil
+}
 
 // checkCursor returns the position of cursor, of which the zero value is the start of the subscriptions of writer.
 func (i *inbox) checkCursor(writer *ringkv.Writer, cursor Position) (Position, error) {
@@ -197,27 +215,6 @@ func (i *inbox) invalidateCursors() {
 	i.logID = newLogID()
 }
 
-// addDeliveries must succeed before a reply has messages.
-func (s *Session) addDeliveries(messages []ringkv.Message) error {
-	addresses := make([]string, len(messages))
-	for index := range messages {
-		addresses[index] = messages[index].Address
-	}
-	if err := s.addMarkers(kindDelivery, addresses); err != nil {
-		return err
-	}
-	i := &s.state.inbox
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if s.writer != i.writer {
-		return errEndedSubscriptions
-	}
-	for _, message := range messages {
-		i.addDelivery(Acknowledgement{message.Address, message.ID})
-	}
-	return nil
-}
-
 // Receiver selects the messages of one reply.
 type Receiver struct {
 	Cursor Position
@@ -230,15 +227,22 @@ type Receiver struct {
 func (s *Session) Receive(ctx context.Context, receiver Receiver) (messages []ringkv.Message, _ Position, _ error) {
 	i := &s.state.inbox
 	cursor, err := i.checkCursor(s.writer, receiver.Cursor)
-	for isLast := false; err == nil && !isLast; isLast = len(messages) > 0 || ctx.Err() != nil {
-		messages, cursor.Sequence, err = client.GetTarget(s.writer).ListMessages(ctx, cursor.Sequence)
+	for isLast := false; err == nil && !isLast; {
+		requeueCount := i.requeueCount.Load()
+		var next uint64
+		messages, next, err = client.GetTarget(s.writer).ListMessages(ctx, cursor.Sequence)
 		messages = slices.DeleteFunc(messages, func(message ringkv.Message) bool { return !receiver.CanReceive(message.Address) })
+		if len(messages) > 0 {
+			messages, err = s.addDeliveries(messages, requeueCount)
+		}
+		if errors.Is(err, errRequeued) {
+			err = nil
+		} else {
+			cursor.Sequence, isLast = next, len(messages) > 0 || ctx.Err() != nil
+		}
 	}
 	if errors.Is(err, ringkv.ErrViewFull) {
 		i.invalidateCursors()
-	}
-	if len(messages) > 0 {
-		err = s.addDeliveries(messages)
 	}
 	return messages, cursor, err
 }

@@ -1,12 +1,14 @@
 package writers
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,7 +31,7 @@ const (
 	maxMarkerReadKeys = 1024
 	// maxLoadedTags bounds markerSet.loadedTags.
 	maxLoadedTags = 1 << 16
-	// markerRetryDelay follows a failed listing.
+	// markerRetryDelay follows a failed listing or save.
 	markerRetryDelay = time.Second
 	// markerCompactionTimeout bounds the delay that a compaction adds to a command or a close.
 	markerCompactionTimeout = 2 * time.Second
@@ -41,22 +43,46 @@ type markerKind string
 const (
 	// kindDelivery marks an address with a delivered message, whose acknowledgement may be lost.
 	kindDelivery markerKind = "delivery"
-	// kindProtection marks a key of a commit with mail, which a repeated write could undo.
+	// kindProtection marks the keys of a commit with mail that a repeated write could undo. The commit itself saves it, with a deadline.
 	kindProtection markerKind = "protection"
 )
 
-// marker makes the next writer of a name block key.
+// marker makes the next writer of a name block keys of one tag.
 type marker struct {
 	kind markerKind
-	key  string
+	// quotedKeys is the concatenation of strconv.Quote of each key.
+	quotedKeys string
+}
+
+func newMarker(kind markerKind, keys ...string) marker {
+	var quoted []byte
+	for _, key := range keys {
+		quoted = strconv.AppendQuote(quoted, key)
+	}
+	return marker{kind, string(quoted)}
+}
+
+// listKeys omits a malformed suffix.
+func (m marker) listKeys() (keys []string) {
+	for rest := m.quotedKeys; ; {
+		quoted, err := strconv.QuotedPrefix(rest)
+		if err != nil {
+			return keys
+		}
+		key, _ := strconv.Unquote(quoted) // QuotedPrefix has checked it.
+		keys, rest = append(keys, key), rest[len(quoted):]
+	}
 }
 
 type markerState struct {
+	// version is zero for a marker that only this writer's commits save.
 	version ringkv.Version
-	// isDurable is set from this writer's save of the marker until its attempt to delete it. No other writer deletes that version.
+	// isDurable is set from this writer's save of a delivery marker until its attempt to delete it. No other writer deletes that version.
 	isDurable bool
 	// isInherited is set if only an earlier writer has saved it.
 	isInherited bool
+	// ttl is the longest that this writer's commits have given it.
+	ttl time.Duration
 }
 
 // markerSet has the markers of one writer's name. They are keys without an owner, so the name's next writer finds them at any agent. Each is
@@ -67,13 +93,12 @@ type markerSet struct {
 	name, prefix, authorID string
 	// onInherit gets each marker of an earlier writer once, before loadTag returns for its tag.
 	onInherit func([]marker)
-	// stopListing ends listMarkers, and isListed is set once that has succeeded.
-	stopListing context.CancelFunc
-	isListed    atomic.Bool
-	// hasFailedLoad is set once loadTag has failed.
-	hasFailedLoad atomic.Bool
+	// ctx ends the retries in the background. isListed is set once listMarkers has succeeded.
+	ctx      context.Context
+	cancel   context.CancelFunc
+	isListed atomic.Bool
 
-	// compaction is held for reading during addMarkers, and is taken before mutex.
+	// compaction is held for reading during saveDeliveryMarkers and addProtection, and is taken before mutex.
 	compaction sync.RWMutex
 	mutex      sync.Mutex
 	states     map[marker]markerState
@@ -82,31 +107,45 @@ type markerSet struct {
 	// Until isListed, inherited has the arguments of onInherit, and loadedTags the tags that need no further read.
 	inherited  map[marker]bool
 	loadedTags map[string]bool
+	// failedLoads has the error of each range in which loadTag has failed, until probeRange succeeds.
+	failedLoads map[ring.Span]error
 }
 
 func newMarkerSet(cluster *ringkv.Client, name string, onInherit func([]marker)) *markerSet {
 	digest := sha256.Sum256([]byte(name))
+	ctx, cancel := context.WithCancel(context.Background())
 	return &markerSet{
-		client: cluster, name: name, prefix: fmt.Sprintf("%s%x/", markerPrefix, digest[:12]), authorID: newLogID(), onInherit: onInherit, stopListing: func() {},
-		states: map[marker]markerState{}, inherited: map[marker]bool{}, loadedTags: map[string]bool{},
+		client: cluster, name: name, prefix: fmt.Sprintf("%s%x/", markerPrefix, digest[:12]), authorID: newLogID(), onInherit: onInherit, ctx: ctx, cancel: cancel,
+		states: map[marker]markerState{}, inherited: map[marker]bool{}, loadedTags: map[string]bool{}, failedLoads: map[ring.Span]error{},
 	}
 }
 
 func (s *markerSet) getTagPrefix(tag string) string { return s.prefix + "{" + tag + "}/" }
 
 func (s *markerSet) getKey(m marker) string {
-	digest := sha256.Sum256([]byte(m.key))
-	return fmt.Sprintf("%s%s-%x", s.getTagPrefix(ring.GetTag(m.key)), m.kind, digest[:16])
+	digest := sha256.Sum256([]byte(m.quotedKeys))
+	return fmt.Sprintf("%s%s-%x", s.getTagPrefix(ring.GetTag(m.listKeys()[0])), m.kind, digest[:16])
 }
 
-// listMarkers loads the markers of all tags, and repeats that until it succeeds, ctx ends or writer stops.
-func (s *markerSet) listMarkers(ctx context.Context, writer *ringkv.Writer) {
-	for s.loadPrefix(ctx, s.prefix) != nil {
-		select {
-		case <-time.After(markerRetryDelay):
-		case <-ctx.Done():
-			return
-		case <-writer.Done():
+func (s *markerSet) formatValue(m marker) []byte {
+	return fmt.Appendf(nil, "%s %s %s", s.authorID, m.kind, m.quotedKeys)
+}
+
+// waitForRetry returns false once markerSet.ctx has ended or writer has stopped.
+func (s *markerSet) waitForRetry(writer *ringkv.Writer) bool {
+	select {
+	case <-time.After(markerRetryDelay):
+		return true
+	case <-s.ctx.Done():
+	case <-writer.Done():
+	}
+	return false
+}
+
+// listMarkers loads the markers of all tags, and repeats that until it succeeds.
+func (s *markerSet) listMarkers(writer *ringkv.Writer) {
+	for s.loadPrefix(s.ctx, s.prefix) != nil {
+		if !s.waitForRetry(writer) {
 			return
 		}
 	}
@@ -116,8 +155,9 @@ func (s *markerSet) listMarkers(ctx context.Context, writer *ringkv.Writer) {
 	s.inherited, s.loadedTags = nil, nil
 }
 
-// loadTag returns nil once onInherit has had the markers of tag. After a failure it waits for a tenth of timeout, since its callers are pipelines.
-func (s *markerSet) loadTag(ctx context.Context, timeout time.Duration, tag string) error {
+// loadTag returns nil once onInherit has had the markers of tag. Its callers are pipelines, so it
+// fails at once in a range that has failed, and meanwhile waits for a tenth of timeout in the others.
+func (s *markerSet) loadTag(ctx context.Context, writer *ringkv.Writer, timeout time.Duration, tag string) error {
 	s.mutex.Lock()
 	isLoaded := s.isListed.Load() || s.loadedTags[tag]
 	s.mutex.Unlock()
@@ -125,13 +165,22 @@ func (s *markerSet) loadTag(ctx context.Context, timeout time.Duration, tag stri
 	if isLoaded || len(tag) > ringkv.MaxAddressBytes {
 		return nil
 	}
-	if s.hasFailedLoad.Load() {
+	prefix := s.getTagPrefix(tag)
+	span := client.GetTarget(s.client).FindSpan(s.client, prefix)
+	s.mutex.Lock()
+	err := s.failedLoads[span]
+	if len(s.failedLoads) > 0 {
 		timeout /= 10
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	if err := s.loadPrefix(ctx, s.getTagPrefix(tag)); err != nil && !s.isListed.Load() {
-		s.hasFailedLoad.Store(true)
+	s.mutex.Unlock()
+	if err == nil {
+		loadContext, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		if err = s.loadPrefix(loadContext, prefix); err != nil && ctx.Err() == nil {
+			s.probeRange(writer, span, prefix, err)
+		}
+	}
+	if err != nil && !s.isListed.Load() {
 		return fmt.Errorf("%w: the blocked keys of the tag %.64q are unknown: %s", ringkv.ErrUnavailable, tag, err.Error())
 	}
 	s.mutex.Lock()
@@ -143,6 +192,26 @@ func (s *markerSet) loadTag(ctx context.Context, timeout time.Duration, tag stri
 		s.loadedTags[tag] = true
 	}
 	return nil
+}
+
+// probeRange keeps cause in failedLoads until a load of prefix, which is in span, has succeeded in the background.
+func (s *markerSet) probeRange(writer *ringkv.Writer, span ring.Span, prefix string, cause error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failedLoads[span] != nil {
+		return
+	}
+	s.failedLoads[span] = cause
+	go func() {
+		for !s.isListed.Load() && s.loadPrefix(s.ctx, prefix) != nil {
+			if !s.waitForRetry(writer) {
+				return
+			}
+		}
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.failedLoads, span)
+	}()
 }
 
 // loadPrefix finds every marker under prefix that was saved before the call.
@@ -173,7 +242,7 @@ func (s *markerSet) inheritMarkers(items []ringkv.Item) {
 		if s.isListed.Load() || len(fields) < 3 || fields[0] == s.authorID {
 			continue
 		}
-		if found := (marker{markerKind(fields[1]), fields[2]}); s.getKey(found) == item.Key && !s.inherited[found] {
+		if found := (marker{markerKind(fields[1]), fields[2]}); len(found.listKeys()) > 0 && s.getKey(found) == item.Key && !s.inherited[found] {
 			s.inherited[found], s.states[found], markers = true, markerState{version: item.Version, isInherited: true}, append(markers, found)
 		}
 	}
@@ -182,14 +251,41 @@ func (s *markerSet) inheritMarkers(items []ringkv.Item) {
 	}
 }
 
-// addMarkers returns nil once each of keys has a saved marker of kind. Their tags must be loaded.
-func (s *markerSet) addMarkers(ctx context.Context, kind markerKind, keys []string) error {
+// addProtection returns the key, the value and the TTL with which a commit saves the marker of keys.
+func (s *markerSet) addProtection(keys []string, minTTL time.Duration) (key string, value []byte, ttl time.Duration) {
+	added := newMarker(kindProtection, keys...)
+	s.compaction.RLock()
+	defer s.compaction.RUnlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := markerState{version: s.states[added].version, ttl: max(s.states[added].ttl, minTTL)}
+	s.states[added] = state
+	return s.getKey(added), s.formatValue(added), state.ttl
+}
+
+// selectMarked returns the set of those addresses that have a saved delivery marker.
+func (s *markerSet) selectMarked(addresses []string) map[string]bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isMarked := map[string]bool{}
+	for _, address := range addresses {
+		if s.states[newMarker(kindDelivery, address)].isDurable {
+			isMarked[address] = true
+		}
+	}
+	return isMarked
+}
+
+// saveDeliveryMarkers returns nil once each of addresses has one. Their tags must have been loaded.
+func (s *markerSet) saveDeliveryMarkers(ctx context.Context, timeout time.Duration, addresses []string) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	s.compaction.RLock()
 	defer s.compaction.RUnlock()
 	missing := map[marker]bool{}
 	s.mutex.Lock()
-	for _, key := range keys {
-		if added := (marker{kind, key}); !s.states[added].isDurable {
+	for _, address := range addresses {
+		if added := newMarker(kindDelivery, address); !s.states[added].isDurable {
 			missing[added] = true
 		}
 	}
@@ -208,7 +304,7 @@ func (s *markerSet) addMarkers(ctx context.Context, kind markerKind, keys []stri
 }
 
 func (s *markerSet) saveMarker(ctx context.Context, added marker) error {
-	value := fmt.Appendf(nil, "%s %s %s", s.authorID, added.kind, added.key)
+	value := s.formatValue(added)
 	item, err := s.client.Update(ctx, s.getKey(added), func(ringkv.Item) ([]byte, error) { return value, nil })
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -264,8 +360,8 @@ func (s *markerSet) compactMarkers(isFinal bool, selectNeeded func([]marker) map
 	}
 	for _, held := range inherited {
 		group.Go(func() error {
-			item, err := s.client.Get(ctx, held.key)
-			if err != nil || item.Owner == s.name {
+			items, err := s.client.GetMany(ctx, held.listKeys()...)
+			if err != nil || slices.ContainsFunc(items, func(item ringkv.Item) bool { return item.Owner == s.name }) {
 				return err
 			}
 			return s.deleteMarker(ctx, held, states[held].version)
@@ -280,7 +376,16 @@ func (s *markerSet) compactMarkers(isFinal bool, selectNeeded func([]marker) map
 
 // deleteMarker leaves a later version, which a successor of the writer may need.
 func (s *markerSet) deleteMarker(ctx context.Context, deleted marker, version ringkv.Version) error {
-	_, err := s.client.CompareAndDelete(ctx, s.getKey(deleted), version)
+	var err error
+	if deleted.kind == kindProtection {
+		var item ringkv.Item
+		if item, err = s.client.Get(ctx, s.getKey(deleted)); bytes.Equal(item.Value, s.formatValue(deleted)) {
+			version = item.Version
+		}
+	}
+	if err == nil && version != (ringkv.Version{}) {
+		_, err = s.client.CompareAndDelete(ctx, s.getKey(deleted), version)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil && !errors.Is(err, ringkv.ErrConflict) {

@@ -75,6 +75,21 @@ func (q *Queue) listAfter(sequence uint64) (messages []Message) {
 	return messages
 }
 
+// RequeueMessages delivers the pending messages of the selected addresses again, in their order.
+func (q *Queue) RequeueMessages(isSelected map[string]bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for element, count := q.deliveries.Front(), q.deliveries.Len(); count > 0; count-- {
+		moved := element.Value.(*delivery)
+		if element = element.Next(); isSelected[moved.Address] {
+			q.lastSequence++
+			moved.sequence = q.lastSequence
+			q.deliveries.MoveToBack(moved.element)
+		}
+	}
+	q.signalReady()
+}
+
 // HasMessages reports whether address has a pending message.
 func (q *Queue) HasMessages(address string) bool {
 	q.mutex.Lock()

@@ -26,3 +26,5 @@ and the original's connection has closed or had sent it before this connection's
 
 **Tests.** `TestRepeatedSaveWithoutItsTransactionUndoesNothing`, `TestRepetitionOfARefusedSaveUndoesNoAcknowledgement`, `TestPoolReturnsAKeyToAnEarlierValueUntilAConnectionCloses`, and those of package `history`.
 `TestMessagesSurviveLostAndRepeatedCommands/duplicate` fails with the first attempt. Its case `restart` now acquires the address before its last stop, since its refused saves could be repeated. The tester's two scripts pass unchanged.
+
+**Later.** This rule still lost data, and was [replaced](repetition-depends-on-closes.md), with the pool's test.

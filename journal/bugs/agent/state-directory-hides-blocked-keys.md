@@ -20,3 +20,5 @@ With 2 of 7 nodes stopped, writes of the other tags took 1 to 5 ms, and once 61 
 
 **Tests.** `TestAgentWithAnotherStateDirectoryBlocksDeliveredAddresses`, `TestAgentForgetsABlockedAddressThatAnotherNameHasTaken` and `TestAcknowledgedAddressesLeaveABoundedNumberOfMarkers`.
 The second looked for the file, and now counts the markers.
+
+**Later.** Most of those costs were [removed](markers-stall-and-outlive.md).
