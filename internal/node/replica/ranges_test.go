@@ -4,11 +4,34 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
+
+func TestNewEpochOfTheSameVotersDelaysNoWrite(t *testing.T) {
+	c := startCluster(t, Config{})
+	generation := c.put(1, "k", testValue)
+	measureWrite := func(counter uint64) time.Duration {
+		startTime := c.world.Now()
+		require.Equal(t, wire.StatusOK, c.write(1, "k", generation, counter, testValue))
+		return c.world.Now() - startTime
+	}
+	var slowest time.Duration
+	for counter := range uint64(10) {
+		slowest = max(slowest, measureWrite(counter+2))
+	}
+	// Only the origin has the new ring.
+	next := *c.ring
+	next.Version, next.Ranges = next.Version+1, slices.Clone(next.Ranges)
+	next.Ranges[0].Epoch++
+	c.ring = &next
+	c.nodes[1].AdoptRing(&next)
+	require.Less(t, measureWrite(12), slowest*3/2)
+}
 
 func TestFormerLearnerFreesItsCopyOnlyInRackOfRunningVoter(t *testing.T) {
 	const keyCount = 50

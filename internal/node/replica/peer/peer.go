@@ -70,8 +70,10 @@ type Link struct {
 	incoming, outgoing bulkConnection
 	// sentRingVersion is the newest ring sent, whole or as deltas.
 	sentRingVersion uint64
-	lastRequestID   uint64
-	replyHandlers   map[uint64]func(wire.PeerReplyMessage)
+	// knownRingVersion is the newest that the neighbor is known to have.
+	knownRingVersion uint64
+	lastRequestID    uint64
+	replyHandlers    map[uint64]func(wire.PeerReplyMessage)
 }
 
 // IsOpen reports whether both ends have exchanged their PeerHello.
@@ -120,10 +122,11 @@ func (l *Link) handleReply(reply wire.PeerReplyMessage) {
 	}
 }
 
-// OfferRing sends the ring to a neighbor that has the older version neighborVersion.
+// OfferRing sends the ring to a neighbor that may lack it. The neighbor has at least neighborVersion, which may be zero.
 func (p *Peer) OfferRing(neighborVersion uint64) {
-	if current := p.set.ring; max(neighborVersion, p.Link.sentRingVersion) < current.Version {
+	p.Link.knownRingVersion = max(p.Link.knownRingVersion, neighborVersion)
+	if current := p.set.ring; max(p.Link.knownRingVersion, p.Link.sentRingVersion) < current.Version {
 		p.Link.sentRingVersion = current.Version
-		p.Link.Send(wire.NewRingUpdate(current, neighborVersion))
+		p.Link.Send(wire.NewRingUpdate(current, p.Link.knownRingVersion))
 	}
 }

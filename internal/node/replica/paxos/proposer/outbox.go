@@ -12,9 +12,25 @@ import (
 // outbox holds the proposals of one range that one voter has not been sent.
 type outbox struct {
 	peer *peer.Peer
-	// isSubscribed says that the voter has pulled this range epoch on its present link.
+	// isSubscribed says that the voter has pulled this range epoch on its present link, or an earlier one of each slot.
 	isSubscribed bool
 	proposals    deque.Deque[*proposal]
+}
+
+// createOutbox keeps the subscription of a voter that had one for every slot of current in the ranges previous. The ring then
+// precedes the first proposal on its link. A pull of the new epoch would follow a sync and three more messages, while no write is saved.
+func createOutbox(current *role.Range, neighbor *peer.Peer, previous []*Range) *outbox {
+	subscribedSlotCount := 0
+	for _, state := range previous {
+		if queue := state.findOutbox(neighbor); queue != nil && queue.isSubscribed {
+			subscribedSlotCount += state.CountSharedSlots(current.Span)
+		}
+	}
+	created := &outbox{peer: neighbor, isSubscribed: neighbor.IsUsable() && subscribedSlotCount == current.CountSlots()}
+	if created.isSubscribed {
+		neighbor.OfferRing(0)
+	}
+	return created
 }
 
 func (o *outbox) takeProposal() *proposal {

@@ -52,8 +52,10 @@ type Proposer struct {
 	stager       *staging.Stager
 	timeouts     *timeouts.Estimator
 
-	ranges    []*Range
-	proposals proposalTable
+	ranges []*Range
+	// incarnation is that of the ring of ranges.
+	incarnation uint64
+	proposals   proposalTable
 	// Proposals up to syncingID are covered by a Sync, and those up to durableID are durable.
 	syncingID, durableID uint64
 	openProposalBytes    int
@@ -89,10 +91,14 @@ func (pr *Proposer) GetStats() *Stats { return &pr.stats }
 
 // HandleRanges adopts the ranges of the node. RestartProposals must follow.
 func (pr *Proposer) HandleRanges() {
+	previous := pr.ranges
+	if pr.incarnation != pr.node.Ring.Incarnation {
+		previous, pr.incarnation = nil, pr.node.Ring.Incarnation
+	}
 	role.UpdateStates(&pr.ranges, pr.node.Ranges, func(current *role.Range) *Range {
 		state := &Range{Range: current, proposed: wire.ProposalRun{LogEpoch: pr.store.GetHead().LogEpoch}}
 		for _, neighbor := range current.OtherVoters {
-			state.outboxes = append(state.outboxes, &outbox{peer: neighbor})
+			state.outboxes = append(state.outboxes, createOutbox(current, neighbor, previous))
 		}
 		return state
 	})
