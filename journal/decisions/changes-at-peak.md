@@ -43,7 +43,7 @@ It now restarts the history only in the slots that it gains. A view also preferr
 | And the choice by cursor, at a load average of 85 | 500 ms, 65 | 858 ms, 108 |
 
 The remaining comparisons follow from ranges so small that all three voters change before the view gets a new cursor (simulated). A split or merge also restarts a view's streams, instead of keeping them until the new ones have reconciled.
-That is the probable cause of a doubling's worst second, which is its first, with a lag of 500 ms. Neither was changed.
+That is the probable cause of a doubling's worst second, which is its first, with a lag of 500 ms. [Splits were changed later](splits-at-peak.md).
 
 ## An early spare for a dead node
 

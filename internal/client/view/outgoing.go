@@ -18,30 +18,42 @@ type outgoingStream struct {
 	stream
 	// startTime is when the partition left it. Its records follow every absence that the view knew before.
 	startTime time.Duration
+	// split is set if the stream has the span of a range that has been split. The partition cannot return to it.
+	split *splitStream
 }
 
-// moveStream prepares the partition for the source id. A stream that is up to date becomes the outgoing one.
+// moveStream prepares the partition for the source id.
 func (p *partition) moveStream(id ring.NodeID) {
 	switch {
-	case p.outgoing.source != nil && p.outgoing.source.id == id:
+	case p.outgoing.source != nil && p.outgoing.split == nil && p.outgoing.source.id == id:
 		p.closeStream()
 		p.stream, p.outgoing = p.outgoing.stream, outgoingStream{}
 		p.view.reader.sources.addPartition(p.source, p)
 		p.sendTick()
-	case p.isVerified() && p.requests.Len()+p.listings.Len() == 0 && p.values.isEmpty() && !p.publisher.stage.HasParts() && p.publisher.stage.IsEmpty():
-		invariant.Check(p.outgoing.source == nil, "stream %d has reconciled beside an outgoing one", p.streamID)
-		p.view.reader.sources.removePartition(p)
-		p.stream, p.outgoing = newStream(p), outgoingStream{p.stream, p.view.loop.Now()}
 	default:
-		p.closeStream()
+		p.leaveStream()
 	}
 }
 
-func (p *partition) closeOutgoing() {
-	if p.outgoing.source != nil {
-		p.view.reader.sources.endStream(&p.outgoing.stream)
-		p.outgoing = outgoingStream{}
+// leaveStream makes the stream the outgoing one if it is up to date, and otherwise closes it.
+func (p *partition) leaveStream() {
+	if !p.isVerified() || p.requests.Len()+p.listings.Len() > 0 || !p.values.isEmpty() || p.publisher.stage.HasParts() || !p.publisher.stage.IsEmpty() {
+		p.closeStream()
+		return
 	}
+	invariant.Check(p.outgoing.source == nil, "stream %d has reconciled beside an outgoing one", p.streamID)
+	p.view.reader.sources.removePartition(p)
+	p.stream, p.outgoing = newStream(p), outgoingStream{stream: p.stream, startTime: p.view.loop.Now()}
+}
+
+func (p *partition) closeOutgoing() {
+	if p.outgoing.source == nil {
+		return
+	}
+	if !p.leaveSplitStream() {
+		p.view.reader.sources.endStream(&p.outgoing.stream)
+	}
+	p.outgoing = outgoingStream{}
 }
 
 // handleOutgoingUpdate applies all of update, or ends its stream.

@@ -116,7 +116,7 @@ func (p *partition) advanceStream(remainingKeys *int) {
 			p.view.editor.SetWatermark(p.index, lag.NoWatermark)
 		}
 		return
-	case p.source == nil && !p.openStream():
+	case p.source == nil && (!p.takeTurnAfterSplit() || !p.openStream()):
 		return
 	}
 	if p.reconciler.advance(remainingKeys); p.reconciler.phase == phaseSubscribing {

@@ -221,7 +221,14 @@ func (r *Reader) HandleDisconnect(id ring.NodeID) {
 }
 
 // HandleSuspicion implements session.Listener.
-func (r *Reader) HandleSuspicion(id ring.NodeID) { r.calls.HandleSuspicion(id) }
+func (r *Reader) HandleSuspicion(id ring.NodeID) {
+	r.calls.HandleSuspicion(id)
+	if len(r.sources.splitStreamsByID) > 0 {
+		for _, v := range r.views {
+			v.sendTask.Defer()
+		}
+	}
+}
 
 // HandleRing implements session.Listener.
 func (r *Reader) HandleRing(previous, current *ring.Ring) {

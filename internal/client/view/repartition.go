@@ -10,6 +10,7 @@ import (
 
 // repartition follows a change of the reader's routes. A partition whose span has changed takes the most cautious state
 // of the partitions that it overlaps, and reconciles. For example, two that merge at the watermarks 90 and 100 continue from 90.
+// One that lies inside a single former partition gets its changes from that one's stream meanwhile. See splitStream.
 func (v *View) repartition() {
 	previous, routes := v.partitions, v.reader.routes.ListRoutes()
 	partitions, watermarks := make([]*partition, len(routes)), make([]lag.Partition, len(routes))
@@ -32,6 +33,9 @@ func (v *View) repartition() {
 	v.editor.SetPartitions(watermarks)
 	for _, p := range previous {
 		if p.route.IsReplaced() {
+			p.splitOutgoing(slices.DeleteFunc(slices.Clone(v.listPartitions(p.route.Span)), func(part *partition) bool {
+				return part.isEmpty() || !p.route.Span.Contains(part.route.Span.First) || !p.route.Span.Contains(part.route.Span.Last)
+			}))
 			p.closeStreams()
 			p.unblockSubscribers()
 			p.listings.Discard()

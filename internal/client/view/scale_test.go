@@ -151,7 +151,7 @@ func TestSplitNeedsNoComparison(t *testing.T) {
 	c.splitFirstRange()
 	c.Put("player/00001/0", []byte("new"))
 	c.waitForValue(v, "player/00001/0", "new")
-	c.World.RunFor(100 * time.Millisecond)
+	c.World.RunFor(2 * time.Second)
 	require.EqualValues(t, 2, c.reader.GetStats().Reconciles)
 	require.Zero(t, c.reader.GetStats().Comparisons)
 }

@@ -28,6 +28,8 @@ type sourceSet struct {
 	reader             *Reader
 	sourcesByID        map[ring.NodeID]*source
 	partitionsByStream map[uint64]*partition
+	// splitStreamsByID has the streams whose element of partitionsByStream has been replaced by its parts.
+	splitStreamsByID map[uint64]*splitStream
 	// batchTime is the arrival of the batch that is being applied, or zero. batchCount includes that batch.
 	batchTime  time.Duration
 	batchCount uint64
@@ -37,7 +39,9 @@ type sourceSet struct {
 }
 
 func newSourceSet(reader *Reader) *sourceSet {
-	return &sourceSet{reader: reader, sourcesByID: map[ring.NodeID]*source{}, partitionsByStream: map[uint64]*partition{}}
+	return &sourceSet{
+		reader: reader, sourcesByID: map[ring.NodeID]*source{}, partitionsByStream: map[uint64]*partition{}, splitStreamsByID: map[uint64]*splitStream{},
+	}
 }
 
 func (s *sourceSet) attachPartition(id ring.NodeID, p *partition) (attached *source, streamID uint64) {
@@ -134,6 +138,10 @@ func (s *sourceSet) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
 		case p.outgoing.source == sender && p.outgoing.streamID == update.StreamID:
 			if p.handleOutgoingUpdate(update); p.outgoing.source != nil {
 				s.reader.router.RecordOutgoingUpdate(p.route.Range, id, update.Watermark, p.outgoing.startTime, now)
+			}
+		default:
+			if split := s.splitStreamsByID[update.StreamID]; split != nil && split.partitions[0].outgoing.source == sender {
+				split.handleUpdate(update)
 			}
 		}
 	}

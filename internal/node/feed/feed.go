@@ -271,7 +271,7 @@ func (f *Feed) HandleRing() {
 	f.history.setVotedSpans(f.replica.ListVotedSpans(), f.replica.GetRing().Incarnation, f.store.GetHead().Entry)
 	for _, subscriber := range f.clients {
 		for _, candidate := range slices.Clone(subscriber.streams) {
-			if _, isServing := f.getBarrierStart(candidate.incarnation, candidate.span); !isServing {
+			if _, isServing := f.getStreamBarrierStart(candidate); !isServing {
 				f.failStream(candidate, wire.StatusWrongNode)
 			}
 		}
@@ -285,12 +285,6 @@ func (f *Feed) getBarrierStart(incarnation uint64, span ring.Span) (start time.D
 		return 0, false
 	}
 	return f.replica.GetBarrierStart(span.First)
-}
-
-// runBarrier calls done once the barrier that mode asks for has ended.
-func (f *Feed) runBarrier(span ring.Span, mode wire.BarrierMode, done func(mayServe bool)) {
-	f.stats.Barriers++
-	f.replica.RunBarrier(span.First, func(ok bool) { done(ok || mode == wire.BarrierOptional) })
 }
 
 // recordOverheadBytes approximates an encoded record without its key and value.

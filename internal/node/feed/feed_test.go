@@ -125,7 +125,7 @@ func TestReadWithoutQuorumFollowsItsBarrierMode(t *testing.T) {
 }
 
 func TestRingChangeEndsStreams(t *testing.T) {
-	for name, rangeCountAndRotation := range map[string][2]int{"split": {2, 0}, "demotion": {1, 1}} {
+	for name, rangeCountAndRotation := range map[string][2]int{"split that takes a part": {2, 0}, "demotion": {1, 1}} {
 		c := connect(startCluster(feed.Config{}), "client")
 		c.watchEverything()
 		c.Repartition(rangeCountAndRotation[0], rangeCountAndRotation[1])
@@ -133,6 +133,20 @@ func TestRingChangeEndsStreams(t *testing.T) {
 		require.Equal(t, wire.StatusWrongNode, c.status, name)
 		require.Zero(t, c.GetStats().Subscriptions, name)
 	}
+}
+
+func TestBarrierOfASplitStreamCoversEveryPart(t *testing.T) {
+	c := connect(startCluster(feed.Config{}), "client")
+	c.watchEverything()
+	c.Nodes[0].ExtraBarrierDelay = 50 * time.Millisecond
+	previousCount := c.GetStats().Barriers
+	c.send(&wire.StreamRequest{StreamID: 1, RequestID: 2, Operation: wire.LoadKeys, Barrier: wire.BarrierRequired})
+	// Node 1 votes in both parts, and the first barrier is still waiting.
+	c.Repartition(2, 3)
+	c.World.RunFor(time.Second)
+	require.Equal(t, wire.StatusOK, c.status)
+	require.Equal(t, 1, c.GetStats().Streams)
+	require.Equal(t, previousCount+2, c.GetStats().Barriers)
 }
 
 func TestSlowClientGetsNewestVersionAndSlowsNoOther(t *testing.T) {

@@ -61,7 +61,7 @@ func (f *Feed) addSharedWatermark(c *client) {
 	f.batch.SharedWatermark, f.batch.HasSharedWatermark = c.convertTime(f.sharedBarrier.Start), true
 	for index := 0; invariant.IsEnabled && index < len(c.streams); index++ {
 		s := c.streams[index]
-		start, _ := f.getBarrierStart(s.incarnation, s.span)
+		start, _ := f.getStreamBarrierStart(s)
 		invariant.Check(s.isActive || s.getWatermark() == s.barrierStart, "stream %d has a backlog, and is not active", s.id)
 		invariant.Check(start >= f.sharedBarrier.Start || f.sharedBarrier.HasExceptions, "stream %d has not reached the shared barrier", s.id)
 	}

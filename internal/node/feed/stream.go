@@ -149,7 +149,7 @@ func (f *Feed) refreshBarrier(s *stream) bool {
 	if s.isClosed {
 		return false
 	}
-	start, isServing := f.getBarrierStart(s.incarnation, s.span)
+	start, isServing := f.getStreamBarrierStart(s)
 	if !isServing {
 		f.failStream(s, wire.StatusWrongNode)
 		return false
