@@ -119,6 +119,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [lagging-voters.md](decisions/lagging-voters.md) | Demoting a voter that cannot keep up | |
 | [repair-floor.md](decisions/repair-floor.md) | A floor for repair | |
 | [changes-at-peak.md](decisions/changes-at-peak.md) | Resizes and second failures at peak: the queue of a copy, the history for views, an early spare, the pacing of exports | |
+| [splits-at-peak.md](decisions/splits-at-peak.md) | Streams and subscriptions that outlast a split, and the first second of a doubling | |
 | [scale.md](decisions/scale.md) | What 60 and 1,000 nodes broke | |
 | [thousand-machines.md](decisions/thousand-machines.md) | Formation, mass joins and a change of leader on 1,000 small machines | |
 
