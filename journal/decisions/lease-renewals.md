@@ -19,7 +19,7 @@ At the target, leases of 2 s need 200,000 renewals a second. Each was a command 
 ## Rules
 
 - A client sends at a fixed rate, whether or not the last renewal is answered. So a long round trip widens no gap at the leader.
-- Hedges use the ordinary connections, and prefer nodes that have had no attempt. The first waits a sixteenth of the lease, or twice the last latency, and later ones a third of the time without an answer. After 1.5 s of a lease of 2 s, only the regular renewals remain.
+- Hedges use the ordinary connections, and prefer nodes that have had no attempt. The first waits a sixteenth of the lease, or twice the last latency, and later ones a third of the time without an answer. One hedge always follows each regular renewal, which [may have taken a dead link](../bugs/writer/shared-renewals-fence-live-writers.md).
 - A node sends at most one batch in 0.2 ms times the node count, so the leader gets at most 5,000 a second. It holds a renewal for at most a 32nd of the lease.
 - A leader that under half of the members report to renews, but answers that it is unavailable. Otherwise a client could stay with a deposed leader until its successor ends the lease.
 - The lease clock is checked apart from the commit of a lapse. A pause during that commit used to count against every lease.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -17,6 +18,8 @@ const (
 	hedgesPerRenewal = 4
 	// Later repeats wait for 1/hedgeAgeDivisor of the time without an answer. With a lease of 2 s, 8 attempts precede the lapse.
 	hedgeAgeDivisor = 3
+	// maxRenewalBytes bounds the writers of one message. A server reads a message of over 8 KiB only after the large values that wait for memory.
+	maxRenewalBytes = 7 << 10
 )
 
 // Renewal describes the renewals of one epoch.
@@ -40,6 +43,8 @@ type renewalGroup struct {
 	renewals          []*Renewal
 	request           wire.RenewLeases
 	timer, hedgeTimer eventloop.Timer
+	// byteCount is the sum of getRenewalBytes over renewals.
+	byteCount int
 	// triedNodes got an attempt since the last answer, the first of them at unansweredSince.
 	triedNodes      []ring.NodeID
 	unansweredSince time.Duration
@@ -51,7 +56,7 @@ type renewalGroup struct {
 func (c *Client) StartRenewals(added *Renewal) (stop func()) {
 	isLeased := added.Lease > 0
 	index := slices.IndexFunc(c.renewalGroups, func(g *renewalGroup) bool {
-		return g.interval == added.Interval && g.isLeased == isLeased && len(g.renewals) < wire.MaxRenewedWriters
+		return g.interval == added.Interval && g.isLeased == isLeased && len(g.renewals) < wire.MaxRenewedWriters && g.byteCount+getRenewalBytes(added) <= maxRenewalBytes
 	})
 	if index < 0 {
 		g := &renewalGroup{client: c, interval: added.Interval, isLeased: isLeased}
@@ -61,7 +66,13 @@ func (c *Client) StartRenewals(added *Renewal) (stop func()) {
 	}
 	g := c.renewalGroups[index]
 	g.renewals, g.request.Writers = append(g.renewals, added), append(g.request.Writers, added.Writer)
+	g.byteCount += getRenewalBytes(added)
 	return func() { g.removeRenewal(added) }
+}
+
+// getRenewalBytes bounds the encoding of a writer: its name, the name's length and its epoch.
+func getRenewalBytes(renewal *Renewal) int {
+	return len(renewal.Writer.Name) + binary.MaxVarintLen16 + binary.MaxVarintLen64
 }
 
 func (g *renewalGroup) removeRenewal(removed *Renewal) {
@@ -70,6 +81,7 @@ func (g *renewalGroup) removeRenewal(removed *Renewal) {
 		return
 	}
 	g.renewals, g.request.Writers = slices.Delete(g.renewals, index, index+1), slices.Delete(g.request.Writers, index, index+1)
+	g.byteCount -= getRenewalBytes(removed)
 	if removed.cancelCommand != nil {
 		removed.cancelCommand(session.ErrClosed)
 	}
@@ -110,7 +122,8 @@ func (g *renewalGroup) scheduleHedge(id ring.NodeID) {
 		g.hedgeTimer.Stop()
 	}
 	delay := max(g.interval/hedgesPerRenewal, (c.loop.Now()-g.unansweredSince)/hedgeAgeDivisor, min(2*g.latency, g.interval/2))
-	g.hedgeTimer = c.loop.After(delay, func() {
+	// The next renewal replaces this timer, and may take a link that has failed, so one hedge must precede it.
+	g.hedgeTimer = c.loop.After(min(delay, g.interval-g.interval/hedgesPerRenewal), func() {
 		if !c.isClosed {
 			c.session.Probe(id)
 			g.sendOnSession()
@@ -142,7 +155,7 @@ func (g *renewalGroup) sendOnSession() {
 	}
 }
 
-// runCommands renews each epoch by itself, since a node or the relay runs release 0.5.
+// runCommands renews each epoch by itself, since a node or the relay runs release 0.5, or has denied one of the names.
 func (g *renewalGroup) runCommands() {
 	for _, renewal := range g.renewals {
 		if renewal.cancelCommand == nil {
@@ -170,6 +183,10 @@ func (c *Client) handleRenewalReply(id ring.NodeID, reply *wire.RenewLeasesReply
 		if g.stopHedges(); g.isLeased && !isOnLink {
 			c.renewalLink.handleOtherAnswer(id, g.interval)
 		}
+	}
+	if reply.Status == wire.StatusDenied {
+		g.stopHedges()
+		g.runCommands()
 	}
 	for _, ended := range reply.EndedWriters {
 		if index := slices.Index(g.request.Writers, ended); index >= 0 {
