@@ -26,16 +26,24 @@ func (s *Selector) rotateLastLink(now time.Duration) {
 		}
 		linkCount++
 	}
+	// An only address may be a load balancer's, whose next choice may be a relay that runs.
+	if len(s.config.Addresses) == 1 && s.active != nil && usableCount == 0 && stalled != nil {
+		s.failStalledDial(stalled, now)
+	}
 	if next == nil || usableCount >= healthyLinkCount {
 		return
 	}
 	if linkCount == maxLinkCount && stalled != nil {
-		s.failLink(stalled, fmt.Errorf("no answer within %v", (now-stalled.probeTime).Round(time.Millisecond)))
+		s.failStalledDial(stalled, now)
 		linkCount--
 	}
 	if linkCount == maxLinkCount-1 {
 		next.link = newLink(s, next)
 	}
+}
+
+func (s *Selector) failStalledDial(stalled *link, now time.Duration) {
+	s.failLink(stalled, fmt.Errorf("no answer within %v", (now-stalled.probeTime).Round(time.Millisecond)))
 }
 
 func (l *link) isRecentDial(now time.Duration) bool {
