@@ -202,6 +202,8 @@ func (n *testNode) ListNeighbors(time.Duration) (answering, silent []ring.NodeID
 	return nil, n.silentNeighbors
 }
 
+func (*testNode) HandleOpenFences(eventloop.Connection, *wire.OpenFences) {}
+
 func (*testNode) FenceWriters([]record.Writer) {}
 
 func (*testNode) ForgetWriters(uint64, func(record.Writer) bool, func(_, _ uint64) []record.Writer) bool {

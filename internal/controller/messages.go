@@ -16,7 +16,7 @@ func (c *Controller) AddRoutes(router *eventloop.Router) {
 	router.AddRouteForAll(c.handleMessage, new(wire.Heartbeat), new(wire.NodeUsage), new(wire.DiskWaits), new(wire.RaftEnvelope),
 		new(wire.ExtendedRaftEnvelope), new(wire.Inspect), new(wire.Locate),
 		new(wire.ForwardedCommand), new(wire.Command), new(wire.OpenWriter), new(wire.FenceBatchReply), new(wire.RenewLeases),
-		new(wire.ForwardedRenewals), new(wire.RenewalPoll), new(wire.ForwardedWriterCommand))
+		new(wire.ForwardedRenewals), new(wire.RenewalPoll), new(wire.ForwardedWriterCommand), new(wire.OpenFencesReply))
 }
 
 // handleMessage handles a message on an accepted connection.
@@ -37,6 +37,10 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 	case *wire.FenceBatchReply:
 		if current := c.getLeader(); current != nil {
 			current.HandleFenceReply(connection, message)
+		}
+	case *wire.OpenFencesReply:
+		if current := c.getLeader(); current != nil {
+			current.GetWriters().HandleOpenFencesReply(connection, message)
 		}
 	case *wire.RenewLeases:
 		c.client.ForwardRenewal(connection, message)

@@ -8,6 +8,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 // host routes the callbacks of a node's parts. It implements env.Host and replica.Host.
@@ -48,6 +49,13 @@ func (h host) ListNeighbors(maxSilence time.Duration) (answering, silent []ring.
 }
 
 func (h host) FenceWriters(fences []record.Writer) { h.replica.FenceWriters(fences) }
+
+func (h host) HandleOpenFences(connection eventloop.Connection, request *wire.OpenFences) {
+	for _, writer := range request.Writers {
+		h.writers.recordEpoch(writer)
+	}
+	h.replica.HandleOpenFences(connection, request)
+}
 
 func (h host) ForgetWriters(maxEpoch uint64, isForgettable func(record.Writer) bool, listOpen func(firstEpoch, lastEpoch uint64) []record.Writer) bool {
 	return h.replica.ForgetWriters(maxEpoch, isForgettable, listOpen)

@@ -91,12 +91,7 @@ func (w *connectedWriters) add(connection eventloop.Connection, writer record.Wr
 		return
 	}
 	w.lastConnection, w.lastWriter = connection, writer
-	if writer.Epoch > w.highestEpochs[writer.Name] {
-		if len(w.highestEpochs) >= maxRememberedNames {
-			clear(w.highestEpochs)
-		}
-		w.highestEpochs[writer.Name] = writer.Epoch
-	}
+	w.recordEpoch(writer)
 	epochs := w.epochs[connection]
 	if epochs == nil {
 		epochs = map[string]uint64{}
@@ -106,6 +101,16 @@ func (w *connectedWriters) add(connection eventloop.Connection, writer record.Wr
 		if epochs[writer.Name] = writer.Epoch; !isListed {
 			w.entryCount++
 		}
+	}
+}
+
+// recordEpoch makes the lower epochs of the name of writer count as fenced.
+func (w *connectedWriters) recordEpoch(writer record.Writer) {
+	if writer.Epoch > w.highestEpochs[writer.Name] {
+		if len(w.highestEpochs) >= maxRememberedNames {
+			clear(w.highestEpochs)
+		}
+		w.highestEpochs[writer.Name] = writer.Epoch
 	}
 }
 

@@ -71,9 +71,39 @@ With 9 nodes and 2,000 clients on 16 CPUs of a busy machine, 50,000 names have l
 
 The first four changes alone gave 86 and 203 µs in one run. The last two did not measurably lower the time of 100,000 names: 27.7 s before the hash map and the refusal of a close that is already queued, and 29.1 s with them.
 
+## The fences of an open
+
+Each open sent its own fence to every node, which is 24 million requests at the target. Each node then passed that one name to its neighbors.
+
+| option | verdict |
+|---|---|
+| No fence for a new or closed name | Not built. The fence's reply shows that the outbox is empty, so the controller would have to record that. It does nothing for a restart after a crash |
+| One message for a client's concurrent opens | Not built. It gains at most the names of one client, and nothing if it opens them in turn |
+| **The leader sends the fences of all opens, in rounds** | Chosen, for rings of over 8 nodes. Nothing new is stored, and the argument is the old one: the same fence is durable at the same quorums before the same check of the outbox. Any other result makes the client fence every node itself |
+| The client's fences to 8 nodes go beside the round | Failed: it saved under a fifth of the nodes' CPU. Those fences came first, and so spread between neighbors one name at a time |
+| **They follow the round** | Chosen |
+
+With 48 nodes on 16 CPUs of a busy machine and data in a tmpfs, 200 direct clients connect and open 25 names each in turn, close, and do so again. Two alternating runs:
+
+| | before | after |
+|---|---|---|
+| The first opens, s | 2.3, 4.5 | 1.7, 1.5 |
+| CPU of all nodes for them, s | 17.4, 17.3 | 9.4, 9.2 |
+| The closes, s | 0.4, 0.3 | 0.5, 0.6 |
+| The second opens, s | 2.0, 1.8 | 1.6, 1.7 |
+| CPU of all nodes for them, s | 16.9, 14.0 | 9.8, 9.9 |
+
+**Simulated,** 180 opens on 32 nodes send 1,440 fences of their own instead of 5,760, and fewer than 1,440 messages of rounds. The target would have 800,000 fences, and about 5,000 messages of rounds a second. That size was not run.
+
+The costs, in a ring of over 8 nodes:
+
+- An open takes one more command at the leader, and waits up to 0.2 ms times the node count for its round.
+- A new name waits up to 2 s instead of 1 s while a range has no quorum.
+- An idle writer is at first known to 4 to 8 nodes instead of all, and to a further random one each second. A command that reaches none of them within its wait counts a writer without a lease as crashed.
+
 ## What stands in the way
 
 100,000 names took 12 s to open there, and 29 to 31 s to close and open, against a goal of 10. The leader's loop is still the limit, with a flat profile of cache misses: applying entries 35%, commands 13%, system calls 14%, decoding 10% and renewals 6%.
 
-Each open also sends its own fence to every node, which is 24 million requests at the target. With 32 nodes and direct clients, that was the limit, and the leader was 39% busy. The reply is how an open learns that its outbox is empty.
-Concurrent opens could share those messages. To omit them for a closed name, the controller would have to record that its outbox was empty. Neither is built.
+Each close still sends every connected node a message, which needs no reply and no write. Without it, a command could find a closed writer live until its connections end.
+Every node also stores two fences for each name that restarts, in batches.

@@ -59,6 +59,8 @@ type Config struct {
 	RequestTimeout time.Duration
 	// FenceTimeout (1 s) bounds the wait of OpenWriter for the nodes that it does not need, and separates two checks of a writer's epoch.
 	FenceTimeout time.Duration
+	// MaxOwnFences (8) is the number of nodes past which OpenWriter leaves its fences to the controller's leader.
+	MaxOwnFences int
 	// MaxCreateAge (30 minutes) is the age from which a call without IfAbsent creates no key. It is at most half of the nodes' tombstone retention.
 	MaxCreateAge time.Duration
 	// MaxWindow (16 MiB) bounds the window that a node grants for one lane.
@@ -121,6 +123,7 @@ const maxFreeQueues = 4096
 func NewDispatcher(config Config) *Dispatcher {
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, 10*time.Second)
 	config.FenceTimeout = cmp.Or(config.FenceTimeout, time.Second)
+	config.MaxOwnFences = cmp.Or(config.MaxOwnFences, 8)
 	config.MaxCreateAge = cmp.Or(config.MaxCreateAge, record.MinTombstoneRetention/2)
 	config.MinOmittedAnchorBytes = cmp.Or(config.MinOmittedAnchorBytes, record.MinOmittedAnchorBytes)
 	config.MaxWindow = cmp.Or(config.MaxWindow, 16<<20)
@@ -129,7 +132,7 @@ func NewDispatcher(config Config) *Dispatcher {
 		Loop: d.loop, Session: d.session, Router: d.router, RequestTimeout: config.RequestTimeout, MaxWindow: config.MaxWindow,
 		OnLost: func(attempt *flow.Request) { passReply(attempt, nil) },
 	})
-	d.epochs = epoch.NewRegistry(epoch.Config{Loop: d.loop, Session: d.session, Control: config.Control, Requests: d.requests, FenceTimeout: config.FenceTimeout})
+	d.epochs = epoch.NewRegistry(epoch.Config{Loop: d.loop, Session: d.session, Control: config.Control, Requests: d.requests, FenceTimeout: config.FenceTimeout, MaxOwnFences: config.MaxOwnFences})
 	d.router.SetOrigins(d.requests)
 	d.nameless = newWriter(d, d.epochs.NewNameless(), nil, Options{})
 	d.session.AddListener(d)

@@ -2,6 +2,7 @@ package writer_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,7 +83,7 @@ func TestUnansweredRenewalsReachEveryNodeAndBackOff(t *testing.T) {
 	c.world.RunFor(2 * time.Second)
 	clear(attemptCounts)
 	c.world.RunFor(2 * time.Second)
-	require.Equal(t, 4, attemptCounts[1]+attemptCounts[2]+attemptCounts[3])
+	require.Equal(t, 8, attemptCounts[1]+attemptCounts[2]+attemptCounts[3], "one renewal and one hedge in each interval")
 }
 
 func TestRenewalsLeaveANodeThatDoesNotReachTheLeader(t *testing.T) {
@@ -150,21 +151,102 @@ func TestRenewalsLastUntilTheCloseIsAnswered(t *testing.T) {
 	require.Zero(t, renewalCount)
 }
 
-func TestOpensOfAClientShareTheirFences(t *testing.T) {
+func TestRenewalsLeaveASilentNodeAfterALongOutage(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	var lastID, silentID ring.NodeID
+	hasLeader, answerCount := true, 0
+	c.interceptRenewals(func(node *scriptedNode, _ *wire.RenewLeases) *wire.RenewLeasesReply {
+		if lastID = node.id; !hasLeader || node.id == silentID {
+			return nil
+		}
+		answerCount++
+		return &wire.RenewLeasesReply{}
+	})
+	c.openWriter("zone", writer.Options{Lease: 2 * time.Second})
+	c.world.RunFor(2 * time.Second)
+	hasLeader, silentID = false, lastID
+	c.world.RunFor(30 * time.Second)
+	hasLeader, answerCount = true, 0
+	c.world.RunFor(2 * time.Second)
+	require.Positive(t, answerCount)
+}
+
+func TestDeniedNameStopsNoRenewalOfAnother(t *testing.T) {
+	c, renewalCounts := newScriptedCluster(t, writer.Config{}), map[string]int{}
+	c.openWriter("zone", writer.Options{Lease: 2 * time.Second})
+	c.openWriter("market", writer.Options{Lease: 2 * time.Second})
+	c.interceptRenewals(func(*scriptedNode, *wire.RenewLeases) *wire.RenewLeasesReply {
+		return &wire.RenewLeasesReply{Status: wire.StatusDenied}
+	})
+	interceptRenewal := c.intercept
+	c.intercept = func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+		command, isCommand := message.(*wire.Command)
+		if isCommand {
+			reply := &wire.CommandReply{RequestID: command.RequestID, IsDone: true}
+			if renewalCounts[command.Writer.Name]++; command.Writer.Name == "market" {
+				reply.Status = wire.StatusDenied
+			}
+			connection.Send(reply)
+		}
+		return isCommand || interceptRenewal(node, connection, message)
+	}
+	c.world.RunFor(2*time.Second + 100*time.Millisecond)
+	require.Equal(t, 4, renewalCounts["zone"])
+}
+
+func TestRenewalOfManyNamesIsSplitIntoSmallMessages(t *testing.T) {
+	const writerCount = 100
+	c, isRenewed := newScriptedCluster(t, writer.Config{}), map[string]bool{}
+	c.interceptRenewals(func(_ *scriptedNode, request *wire.RenewLeases) *wire.RenewLeasesReply {
+		require.Less(t, len(wire.EncodeFields(request.Transcode)), 8<<10)
+		for _, renewed := range request.Writers {
+			isRenewed[renewed.Name] = true
+		}
+		return &wire.RenewLeasesReply{}
+	})
+	for index := range writerCount {
+		c.openWriter(fmt.Sprint(strings.Repeat("z", 200), index), writer.Options{Lease: 2 * time.Second})
+	}
+	c.world.RunFor(time.Second)
+	require.Len(t, isRenewed, writerCount)
+}
+
+func TestClosesOfAClientShareTheirMessages(t *testing.T) {
 	const writerCount = 10
-	c, fenceCount, openedCount := newScriptedCluster(t, writer.Config{}), 0, 0
+	c, messageCount := newScriptedCluster(t, writer.Config{}), 0
+	var writers []*writer.Writer
+	for index := range writerCount {
+		writers = append(writers, c.openWriter(fmt.Sprint("zone-", index), writer.Options{}))
+	}
 	c.intercept = func(_ *scriptedNode, _ eventloop.Connection, message wire.Message) bool {
-		if eventloop.IsType[*wire.Fence](message) {
-			fenceCount++
+		if eventloop.IsType[*wire.CloseWriter](message) {
+			messageCount++
 		}
 		return false
 	}
-	for index := range writerCount {
-		c.dispatcher.OpenWriter(fmt.Sprint("zone-", index), writer.Options{}, func(_ *writer.Writer, err error) {
-			require.NoError(t, err)
-			openedCount++
-		})
+	for _, open := range writers {
+		open.Close()
 	}
-	c.runUntil(func() bool { return openedCount == writerCount })
-	knownissue.Expect(t, "fence messages", func(t require.TestingT) { require.Less(t, fenceCount, writerCount*len(c.nodes), "fence messages") })
+	c.world.RunFor(time.Second)
+	knownissue.Expect(t, "close messages", func(t require.TestingT) { require.Less(t, messageCount, writerCount*len(c.nodes), "close messages") })
+}
+
+func TestRenewalsLeaveASilentNodeBehindABacklog(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	isSessionConnection, answerCount := map[eventloop.Connection]bool{}, 0
+	var lastID, silentID ring.NodeID
+	c.intercept = func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+		isSessionConnection[connection] = isSessionConnection[connection] || eventloop.IsType[*wire.Fence](message)
+		request, isRenewal := message.(*wire.RenewLeases)
+		if isRenewal && (silentID == 0 || node.id != silentID && !isSessionConnection[connection]) {
+			lastID, answerCount = node.id, answerCount+1
+			connection.Send(&wire.RenewLeasesReply{RequestID: request.RequestID})
+		}
+		return isRenewal
+	}
+	c.openWriter("zone", writer.Options{Lease: 2 * time.Second})
+	c.world.RunFor(2 * time.Second)
+	silentID, answerCount = lastID, 0
+	c.world.RunFor(2 * time.Second)
+	knownissue.Expect(t, "answered renewals", func(t require.TestingT) { require.Positive(t, answerCount, "answered renewals") })
 }

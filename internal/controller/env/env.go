@@ -50,6 +50,8 @@ type Host interface {
 	ListNeighbors(maxSilence time.Duration) (answering, silent []ring.NodeID)
 	// FindAdoptedRecords fences adoptions, and calls done with those that cover a record of this node. A later call ends an earlier one.
 	FindAdoptedRecords(adoptions record.Adoptions, done func(held record.Adoptions))
+	// HandleOpenFences answers request on connection.
+	HandleOpenFences(connection eventloop.Connection, request *wire.OpenFences)
 	// ConfirmDisk says that the leader's ring has the current disk ID, and that
 	// the leader knows no position that the disk lacks. It follows AdoptRing of
 	// that ring, once for each process and disk ID.

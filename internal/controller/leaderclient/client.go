@@ -234,6 +234,8 @@ func (c *Client) handleMessage(message wire.Message) {
 		connection := c.link.connection
 		c.config.Host.FenceWriters(message.Fences)
 		c.config.Store.Sync(func() { connection.Send(&wire.FenceBatchReply{Sequence: message.Sequence}) })
+	case *wire.OpenFences:
+		c.config.Host.HandleOpenFences(c.link.connection, message)
 	case *wire.RenewLeasesReply:
 		c.renewals.handleReply(message)
 	case *wire.RenewalPoll:

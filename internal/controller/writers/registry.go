@@ -60,11 +60,12 @@ type Config struct {
 // Registry runs the commands on writer names in one leader's term, times their leases, and spreads their fences.
 type Registry struct {
 	Config
-	changes   *changeQueue
-	leases    *leaseTable
-	watches   *writerWatches
-	fences    *fenceTracker
-	startedAt time.Duration
+	changes    *changeQueue
+	leases     *leaseTable
+	watches    *writerWatches
+	fences     *fenceTracker
+	openFences *openFencer
+	startedAt  time.Duration
 	// closingWriters have a close that is not applied yet. Its hedges must not lengthen the queue that has made it late.
 	closingWriters map[Identity]bool
 	// hasAllFences means that Host has every confirmed fence.
@@ -80,7 +81,7 @@ type replyFunc = func(wire.CommandReply)
 func NewRegistry(config Config) *Registry {
 	r := &Registry{Config: config, startedAt: config.Loop.Now(), closingWriters: map[Identity]bool{}}
 	r.leases, r.watches, r.fences = newLeaseTable(r), newWriterWatches(r), &fenceTracker{registry: r, sequences: map[string]uint64{}}
-	r.changes = &changeQueue{registry: r}
+	r.changes, r.openFences = &changeQueue{registry: r}, &openFencer{registry: r, waiters: map[record.Writer]replyFunc{}}
 	(&adoptionSweep{registry: r}).scheduleQuery()
 	r.LoadNames()
 	return r
@@ -95,7 +96,11 @@ func (r *Registry) RunCommand(command wire.Command, done func(wire.CommandReply)
 	case wire.ActionOpenWriter, wire.ActionRetireWriter:
 		r.openWriter(command, done)
 	case wire.ActionRenewLease:
-		r.renewLease(Identity(command.Writer), command.IsConfirmation, done)
+		if command.NeedsFences && r.renewEpoch(Identity(command.Writer)) == wire.StatusOK {
+			r.openFences.fenceOpen(command.Writer, done)
+		} else {
+			r.renewLease(Identity(command.Writer), command.IsConfirmation, done)
+		}
 	case wire.ActionCloseWriter:
 		r.closeWriter(command, done)
 	case wire.ActionCheckFences:

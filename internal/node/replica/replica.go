@@ -225,6 +225,11 @@ func (r *Replica) HandleFence(connection eventloop.Connection, request *wire.Fen
 	r.voter.HandleFence(connection, request)
 }
 
+// HandleOpenFences is HandleFence for the writers of one round of the controller leader.
+func (r *Replica) HandleOpenFences(connection eventloop.Connection, request *wire.OpenFences) {
+	r.voter.HandleOpenFences(connection, request)
+}
+
 // HandleClose handles the end of any connection.
 func (r *Replica) HandleClose(connection eventloop.Connection) {
 	r.admission.HandleClose(connection)

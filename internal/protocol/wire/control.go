@@ -142,6 +142,8 @@ type Command struct {
 	Lease time.Duration `json:",omitempty"`
 	// IsConfirmation says in ActionRenewLease that the OpenWriter of Writer succeeds. The reply follows the commit of that.
 	IsConfirmation bool `json:",omitempty"`
+	// NeedsFences asks the leader, in ActionRenewLease, to send the Fence of Writer to every node. It needs format version 6.
+	NeedsFences bool `json:",omitempty"`
 	// IsLapse makes ActionCloseWriter report a leased Writer as WriterLeaseLapsed.
 	IsLapse bool `json:",omitempty"`
 	// IsStopped says that ActionCloseWriter comes from Writer itself, which sends no more writes. The reply then waits for the fence only if Lease is set.
@@ -212,6 +214,10 @@ type CommandReply struct {
 	Writers        []WriterStatus `json:",omitempty"`
 	// ArePredecessorsStopped means, for ActionRenewLease, that every earlier epoch of the name has stopped or is fenced in every range.
 	ArePredecessorsStopped bool `json:",omitempty"`
+	// HasFencedQuorums means, for Command.NeedsFences, that a quorum of every range has stored the fence, and has
+	// found no key in the name's outbox, except that UncheckedOutboxSpans still need a listing.
+	HasFencedQuorums     bool        `json:",omitempty"`
+	UncheckedOutboxSpans []ring.Span `json:",omitempty"`
 	// NeedsConfirmation is, for ActionOpenWriter, OpenWriterReply.NeedsConfirmation.
 	NeedsConfirmation bool `json:",omitempty"`
 	// IsNameKnown means that the Name of ActionListWriters may have been opened, even if Writers lacks it.

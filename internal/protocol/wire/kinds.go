@@ -140,6 +140,8 @@ func (*ForwardedRenewals) Kind() Kind      { return 150 }
 func (*RenewalPoll) Kind() Kind            { return 151 }
 func (*ForwardedWriterCommand) Kind() Kind { return 152 }
 func (*ForwardedWriterReply) Kind() Kind   { return 153 }
+func (*OpenFences) Kind() Kind             { return 154 }
+func (*OpenFencesReply) Kind() Kind        { return 155 }
 func (*OpenChannel) Kind() Kind            { return 160 }
 func (*CloseChannel) Kind() Kind           { return 161 }
 func (*Forwarded) Kind() Kind              { return 162 }
@@ -258,6 +260,8 @@ var constructors = [256]func() Message{
 	151: newMessage[RenewalPoll],
 	152: newMessage[ForwardedWriterCommand],
 	153: newMessage[ForwardedWriterReply],
+	154: newMessage[OpenFences],
+	155: newMessage[OpenFencesReply],
 	160: newMessage[OpenChannel],
 	161: newMessage[CloseChannel],
 	162: newMessage[Forwarded],

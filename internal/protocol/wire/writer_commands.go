@@ -26,7 +26,7 @@ func (m *ForwardedWriterCommand) Transcode(c *Codec) {
 	TranscodeUncachedWriter(c, &command.Writer)
 	Integer(c, &command.OpenID)
 	Integer(c, &command.Lease)
-	c.Flags(&command.IsConfirmation, &command.IsLapse, &command.IsStopped, &command.IsUnused)
+	c.Flags(&command.IsConfirmation, &command.IsLapse, &command.IsStopped, &command.IsUnused, &command.NeedsFences)
 	Optional(c, &command.ExpectedEpoch, Integer)
 	Optional(c, &command.Guard, TranscodeOpenGuard)
 }
@@ -43,8 +43,9 @@ func (m *ForwardedWriterReply) Transcode(c *Codec) {
 	Integer(c, &reply.Status)
 	c.String(&reply.Message)
 	Integer(c, &reply.Epoch)
-	c.Flags(&reply.IsDone, &reply.NeedsConfirmation, &reply.ArePredecessorsStopped)
+	c.Flags(&reply.IsDone, &reply.NeedsConfirmation, &reply.ArePredecessorsStopped, &reply.HasFencedQuorums)
 	List(c, (*[]record.Adoption)(&reply.Adoptions), transcodeAdoption)
+	List(c, &reply.UncheckedOutboxSpans, (*Codec).Span)
 }
 
 // TranscodeOpenGuard transcodes guard.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 func TestSendQueuesAndPartialFramesShareOneLimit(t *testing.T) {
@@ -137,4 +138,24 @@ func TestStalledLargeMessageLosesItsMemoryToOneThatWaits(t *testing.T) {
 		_, err := io.ReadFull(waiting, make([]byte, preambleBytes+maxStalledCheckCount*frameHeaderBytes))
 		require.NoError(t, err)
 	})
+}
+
+func TestMediumMessageDoesNotWaitForSlowLargeOnes(t *testing.T) {
+	loop := NewLoop()
+	t.Cleanup(loop.Close)
+	network := disableReservationChecks(NewNetwork(loop, Config{MaxBufferedBytes: 8 << 20}))
+	address := startListener(t, network, newRecordingHandler())
+	for index := range 3 {
+		startLargeMessage(t, address, 1<<20)
+		waitUntilReservationCounts(t, network, min(index+1, 2), max(index-1, 0))
+	}
+	startLargeMessage(t, address, 64<<10)
+	var grantedCount, waitingCount int
+	require.Eventually(t, func() bool {
+		loop.Call(func() {
+			grantedCount, waitingCount = network.reservations.granted.Len(), network.reservations.waiting.Len()
+		})
+		return grantedCount+waitingCount == 4
+	}, testTimeout, time.Millisecond)
+	knownissue.Expect(t, "waiting messages", func(t require.TestingT) { require.Equal(t, 1, waitingCount, "waiting messages") })
 }

@@ -106,6 +106,8 @@ func drawSettings(seed uint64) settings {
 	if seed%1000 == 999 {
 		s.useProductionTimeouts()
 	}
+	// In half of the seeds, the leader sends the fences of opens, as in a large ring.
+	s.writer.MaxOwnFences = [...]int{0, 1}[seed/2%2]
 	// Edited values have 280 to 600 bytes, so a quarter of the seeds omit only some anchors.
 	s.writer.MinOmittedAnchorBytes = [...]int{1, 1, 1, 400}[seed/3%4]
 	return s

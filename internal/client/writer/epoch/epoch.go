@@ -29,6 +29,8 @@ type Config struct {
 	Requests *flow.Table
 	// FenceTimeout bounds the wait of an open for the nodes that it does not need, and separates two checks of an epoch.
 	FenceTimeout time.Duration
+	// MaxOwnFences is the number of nodes past which an open leaves its fences to the controller's leader.
+	MaxOwnFences int
 }
 
 // Registry holds the epochs of one Session, from the controller's answer until their Close.
@@ -38,6 +40,7 @@ type Registry struct {
 	control      *control.Client
 	requests     *flow.Table
 	fenceTimeout time.Duration
+	maxOwnFences int
 	epochs       []*Epoch
 	// hasEpochCheckTimer is set while a check of epochs is scheduled.
 	hasEpochCheckTimer bool
@@ -50,7 +53,9 @@ type Registry struct {
 
 // NewRegistry returns an empty Registry.
 func NewRegistry(config Config) *Registry {
-	return &Registry{loop: config.Loop, session: config.Session, control: config.Control, requests: config.Requests, fenceTimeout: config.FenceTimeout}
+	return &Registry{
+		loop: config.Loop, session: config.Session, control: config.Control, requests: config.Requests, fenceTimeout: config.FenceTimeout, maxOwnFences: config.MaxOwnFences,
+	}
 }
 
 // Close ends the opens that wait for an epoch, and closes every Epoch.

@@ -19,8 +19,6 @@ import (
 const (
 	// minConnectDelay is the first wait for a connection to any node.
 	minConnectDelay = 500 * time.Microsecond
-	// maxSurplusFenceWait bounds the wait for the other nodes once every range has its quorum. A large cluster always has a slow node.
-	maxSurplusFenceWait = 100 * time.Millisecond
 	// maxInterruptedOpens bounds Registry.interruptedOpens.
 	maxInterruptedOpens = 256
 )
@@ -57,6 +55,9 @@ type opening struct {
 	outstandingCount int
 	// awaitedNode is the last that awaitsReachableNode has found. It spares most replies a search of all nodes.
 	awaitedNode ring.NodeID
+	// ownNodes, unless nil, are the only nodes that the open fences itself. isFencedByLeader is wire.CommandReply.HasFencedQuorums.
+	ownNodes                           []ring.NodeID
+	isAwaitingLeader, isFencedByLeader bool
 	// arePredecessorsStopped is the controller's answer, for which the next query starts at nextQueryAt.
 	arePredecessorsStopped bool
 	nextQueryAt            time.Duration
@@ -132,7 +133,7 @@ func (o *opening) cancel(cause error) {
 	}
 	// A retry gets another OpenID, so that it has neither the epoch that is withdrawn, nor the withdrawal's fence.
 	if o.epoch != nil {
-		if unfenced := o.findUnfencedRange(); unfenced != nil {
+		if unfenced := o.findUnfencedRange(); unfenced != nil && !o.isAwaitingLeader && !o.isFencedByLeader {
 			cause = fmt.Errorf("slots %d-%d have no quorum that has fenced the name's earlier writer, which may still save there: %w", unfenced.First, unfenced.Last, cause)
 		}
 		o.epoch.Close(func() {})
@@ -218,7 +219,8 @@ func (o *opening) handleEpoch(message wire.Message, sentAt time.Duration) {
 		}
 		o.fenceDeadline = r.loop.Now() + r.fenceTimeout
 		o.nextQueryAt = o.fenceDeadline
-		o.fenceStates = make(map[ring.NodeID]fenceState, len(r.session.GetRing().Nodes))
+		o.fenceStates = map[ring.NodeID]fenceState{}
+		o.requestLeaderFences()
 		o.sendFences()
 	case wire.StatusPreempted:
 		// A name that the controller has evicted has no live process.
@@ -262,11 +264,15 @@ func (o *opening) newFencedError(currentEpoch uint64) error {
 // range has a quorum that refuses the predecessors.
 func (o *opening) sendFences() {
 	r := o.registry
-	if o.epoch.stopCause == nil {
+	if o.isFencedByLeader && !o.isAnnounced() && r.loop.Now() >= o.fenceDeadline {
+		o.ownNodes = nil
+	}
+	if o.epoch.stopCause == nil && !o.isAwaitingLeader {
 		nodes := r.session.GetRing().Nodes
 		for index := range nodes {
-			if state := o.fenceStates[nodes[index].ID]; state != fenceDone && state != fenceOutstanding && nodes[index].State.IsRunning() {
-				o.sendFence(nodes[index].ID)
+			id := nodes[index].ID
+			if state := o.fenceStates[id]; state != fenceDone && state != fenceOutstanding && nodes[index].State.IsRunning() && (o.ownNodes == nil || slices.Contains(o.ownNodes, id)) {
+				o.sendFence(id)
 			}
 		}
 	}
@@ -274,7 +280,7 @@ func (o *opening) sendFences() {
 	switch {
 	case o.done != nil && !o.epoch.isOpened:
 		if o.findUnfencedRange() == nil {
-			o.fenceDeadline = min(o.fenceDeadline, r.loop.Now()+maxSurplusFenceWait)
+			o.fenceDeadline = min(o.fenceDeadline, r.loop.Now()+wire.MaxSurplusFenceWait)
 		}
 		o.queryPredecessors()
 		o.setTimer(control.RetryDelay, o.sendFences)
@@ -286,7 +292,7 @@ func (o *opening) sendFences() {
 // queryPredecessors asks the controller whether the open needs the fences that it lacks. An Options.Epoch may be one that has ended.
 func (o *opening) queryPredecessors() {
 	loop := o.registry.loop
-	if o.cancelQuery != nil || loop.Now() < o.nextQueryAt || o.options.Epoch != 0 {
+	if o.cancelQuery != nil || loop.Now() < o.nextQueryAt || o.options.Epoch != 0 || o.ownNodes != nil {
 		return
 	}
 	o.cancelQuery = o.epoch.RunCommand(o.epoch.newRenewalCommand(), func(reply *wire.CommandReply, err error) {
@@ -350,23 +356,10 @@ func (o *opening) awaitsReachableNode() bool {
 	return false
 }
 
-func (o *opening) hasFencedQuorum(voters []ring.NodeID) bool {
-	fencedCount := 0
-	for _, id := range voters {
-		if o.fenceStates[id] == fenceDone {
-			fencedCount++
-		}
-	}
-	return fencedCount >= ring.QuorumSize
-}
-
 // findUnfencedRange returns a range in which no quorum has confirmed the fence, or nil.
 func (o *opening) findUnfencedRange() *ring.Range {
-	ranges := o.registry.session.GetRing().Ranges
-	for index := range ranges {
-		if placement := &ranges[index]; !o.hasFencedQuorum(placement.Voters) || placement.IsSwapping() && !o.hasFencedQuorum(placement.Previous) {
-			return placement
-		}
+	if o.isFencedByLeader && o.isAnnounced() {
+		return nil
 	}
-	return nil
+	return o.registry.session.GetRing().FindRangeWithoutQuorum(func(id ring.NodeID) bool { return o.fenceStates[id] == fenceDone })
 }

@@ -153,6 +153,11 @@ func (v *Voter) HandleFence(connection eventloop.Connection, request *wire.Fence
 	v.lister.HandleFence(connection, request)
 }
 
+// HandleOpenFences is HandleFence for the writers of one round of the controller leader.
+func (v *Voter) HandleOpenFences(connection eventloop.Connection, request *wire.OpenFences) {
+	v.lister.HandleOpenFences(connection, request)
+}
+
 // AddRoutes makes router pass the writers' reads to the voter. They need no admission.
 func (v *Voter) AddRoutes(router *eventloop.Router) {
 	eventloop.AddRoute(router, v.lister.HandleListOwned)

@@ -147,13 +147,7 @@ func (l *Lister) HandleListOwned(connection eventloop.Connection, request *wire.
 
 // countEmptyLists returns how many of the first of adopted own no record in state. It examines as many keys as one page does.
 func (l *Lister) countEmptyLists(state *rangeState, adopted []record.Writer) int {
-	hasPending := map[string]bool{}
-	l.store.ScanUnsettled(func(key string) {
-		held, _ := l.store.Get(key)
-		for _, pending := range held.Pending {
-			hasPending[pending.Owner.Name] = true
-		}
-	})
+	hasPending := l.findPendingOwners("")
 	budget := 4 * l.config.BatchKeyCount
 	for index, last := range adopted {
 		isEmpty := !hasPending[last.Name]

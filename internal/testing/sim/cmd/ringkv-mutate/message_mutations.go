@@ -27,6 +27,10 @@ var messageMutations = []mutation{
 	disableCondition("fence-ignores-a-promise-of-the-outbox", listerFile, "l.store.HasOpenOutboxPromise(state.Span)").caughtBy("TestOutboxOmitsNoLateEntry"),
 	newMutation("fence-ignores-a-key-of-the-outbox", listerFile, "state.canVote() && !hasKey", "state.canVote() && (hasKey || true)").caughtBy("TestOutboxHasTheEntries"),
 	newMutation("fence-answers-for-an-adopted-outbox", "client/writer/listing/listing.go", "len(l.owners) == 1 &&", "true &&").caughtBy("TestOutboxHasTheEntries"),
+	disableCondition("round-ignores-a-saved-outbox-key", "node/replica/paxos/listing/open_fences.go", "l.hasSavedOutboxKey(writer.Name)").caughtBy("TestLeaderFencesOmitNoSaved"),
+	newMutation("round-ignores-a-pending-outbox-key", "node/replica/paxos/listing/open_fences.go", "hasPendingEntry[writer.Name]", "hasPendingEntry == nil").caughtBy("TestLeaderFencesOmitNoPending"),
+	newMutation("round-ignores-a-promise-of-the-outbox", "node/replica/paxos/listing/open_fences.go", "!l.mayAwaitPromise(state, record.OutboxPrefix)", "true").caughtBy("TestLeaderFencesOmitNoLate"),
+	newMutation("round-needs-no-quorum", "controller/writers/open_fences.go", "return round.isFenced[id]", "return true").caughtBy("TestLeaderFencesNeedAQuorum"),
 	newMutation("marker-is-deleted-first", outboxFile, "func (t *transfer) deleteEntry() {\n", "func (t *transfer) deleteEntry() {\nt.entryKey, t.markerKey = max(t.entryKey, t.markerKey), min(t.entryKey, t.markerKey)\n"),
 	disableCondition("adoption-ends-a-loss", ownershipRuleFile, "!newest.IsVacant() && c.Condition != IfAbsent && c.HasLostKey(&reply.Newest)"),
 }
