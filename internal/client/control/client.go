@@ -3,6 +3,7 @@ package control
 
 import (
 	"cmp"
+	"container/list"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,10 +31,13 @@ type Client struct {
 	session *session.Session
 	// commands is keyed by request ID.
 	commands map[uint64]*commandCall
-	// withdrawals holds the unanswered closes of writers and of failed opens, oldest first.
-	withdrawals   []*withdrawal
-	renewalGroups []*renewalGroup
-	renewalLink   renewalLink
+	// ownedCommands has those of RunCommandFor by owner, oldest first. With the next three, it keeps the cost of a close independent of the other writers.
+	ownedCommands map[any][]*commandCall
+	// withdrawals holds the unanswered closes of writers and of failed opens by name, and the two lists by kind. Each has the oldest first.
+	withdrawals                       map[string][]*withdrawal
+	unreportedCloses, unreportedOpens list.List
+	renewalGroups                     []*renewalGroup
+	renewalLink                       renewalLink
 	// lastLatency is the latency of the last answer to a request with HedgeDelay, as of lastAnswerTime.
 	lastLatency, lastAnswerTime time.Duration
 	isClosed                    bool
@@ -41,7 +45,7 @@ type Client struct {
 
 // NewClient returns a Client that sends through connections. The caller adds it as a listener of connections.
 func NewClient(loop eventloop.Loop, connections *session.Session) *Client {
-	c := &Client{loop: loop, session: connections, commands: map[uint64]*commandCall{}}
+	c := &Client{loop: loop, session: connections, commands: map[uint64]*commandCall{}, ownedCommands: map[any][]*commandCall{}, withdrawals: map[string][]*withdrawal{}}
 	c.renewalLink.client = c
 	return c
 }
@@ -135,7 +139,7 @@ func (c *Client) RunCommandAt(id ring.NodeID, command wire.Command, timeout time
 
 // CancelCommands fails the calls of RunCommandFor owner with cause.
 func (c *Client) CancelCommands(owner any, cause error) {
-	for _, call := range c.listCalls(func(call *commandCall) bool { return call.owner == owner }) {
+	for _, call := range slices.Clone(c.ownedCommands[owner]) {
 		call.finish(nil, cause)
 	}
 }
@@ -154,6 +158,9 @@ func (c *Client) listCalls(isSelected func(*commandCall) bool) (calls []*command
 func (c *Client) startCommand(call *commandCall) (cancel func(cause error)) {
 	call.client, call.command.RequestID, call.startTime = c, c.session.NewRequestID(), c.loop.Now()
 	c.commands[call.command.RequestID] = call
+	if call.owner != nil {
+		c.ownedCommands[call.owner] = append(c.ownedCommands[call.owner], call)
+	}
 	call.sendAttempt()
 	return func(cause error) {
 		if call.overload != "" {
@@ -194,8 +201,18 @@ func (call *commandCall) stopTimer() {
 func (call *commandCall) finish(reply *wire.CommandReply, err error) {
 	if call.client.commands[call.command.RequestID] == call {
 		delete(call.client.commands, call.command.RequestID)
+		removeFromGroup(call.client.ownedCommands, call.owner, call)
 		call.stopTimer()
 		call.done(reply, err)
+	}
+}
+
+// removeFromGroup removes element from groups[key], and that key with its last element.
+func removeFromGroup[Key, Element comparable](groups map[Key][]Element, key Key, element Element) {
+	if remaining := slices.DeleteFunc(groups[key], func(other Element) bool { return other == element }); len(remaining) > 0 {
+		groups[key] = remaining
+	} else {
+		delete(groups, key)
 	}
 }
 

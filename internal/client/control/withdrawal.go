@@ -15,9 +15,7 @@ const maxUnreportedOpens = 256
 
 // withdrawal repeats the wire.ActionCloseWriter of a closed writer or a failed open until the controller has applied it.
 type withdrawal struct {
-	name     string
-	hasEpoch bool
-	cancel   func(cause error)
+	cancel func(cause error)
 	// onEnd, unless nil, follows its answer or its abandonment.
 	onEnd func()
 }
@@ -25,22 +23,18 @@ type withdrawal struct {
 // WithdrawOpen sends command until it is answered. Past its limit, it abandons the oldest withdrawal of the same kind.
 // done follows either.
 func (c *Client) WithdrawOpen(command wire.Command, done func()) {
-	added, limit := &withdrawal{name: command.Writer.Name, hasEpoch: command.Writer.Epoch != 0}, maxUnreportedOpens
-	if added.hasEpoch {
-		limit = maxUnreportedCloses
+	added, name, queue, limit := &withdrawal{}, command.Writer.Name, &c.unreportedOpens, maxUnreportedOpens
+	if command.Writer.Epoch != 0 {
+		queue, limit = &c.unreportedCloses, maxUnreportedCloses
 	}
-	for _, pending := range slices.Backward(c.withdrawals) {
-		if pending.hasEpoch != added.hasEpoch {
-			continue
-		}
-		if limit--; limit == 0 {
-			pending.cancel(session.ErrOverloaded)
-			break
-		}
+	if queue.Len() >= limit {
+		queue.Front().Value.(*withdrawal).cancel(session.ErrOverloaded)
 	}
-	c.withdrawals = append(c.withdrawals, added)
+	element := queue.PushBack(added)
+	c.withdrawals[name] = append(c.withdrawals[name], added)
 	added.cancel = c.RunCommand(command, HedgeDelay, func(*wire.CommandReply, error) {
-		c.withdrawals = slices.DeleteFunc(c.withdrawals, func(other *withdrawal) bool { return other == added })
+		queue.Remove(element)
+		removeFromGroup(c.withdrawals, name, added)
 		if done(); added.onEnd != nil {
 			added.onEnd()
 		}
@@ -49,11 +43,11 @@ func (c *Client) WithdrawOpen(command wire.Command, done func()) {
 
 // RunCommandAfterWithdrawal is RunCommand, but first waits for an unanswered WithdrawOpen of the name of command.Writer.
 func (c *Client) RunCommandAfterWithdrawal(command wire.Command, done func(*wire.CommandReply, error)) (cancel func(cause error)) {
-	index := slices.IndexFunc(c.withdrawals, func(pending *withdrawal) bool { return pending.name == command.Writer.Name && pending.onEnd == nil })
+	index := slices.IndexFunc(c.withdrawals[command.Writer.Name], func(pending *withdrawal) bool { return pending.onEnd == nil })
 	if index < 0 {
 		return c.RunCommand(command, HedgeDelay, done)
 	}
-	pending := c.withdrawals[index]
+	pending := c.withdrawals[command.Writer.Name][index]
 	cancelStep := func(cause error) {
 		if pending.onEnd != nil {
 			pending.onEnd = nil
@@ -66,7 +60,7 @@ func (c *Client) RunCommandAfterWithdrawal(command wire.Command, done func(*wire
 
 // IsWithdrawing reports whether a WithdrawOpen of name is unanswered.
 func (c *Client) IsWithdrawing(name string) bool {
-	return slices.ContainsFunc(c.withdrawals, func(pending *withdrawal) bool { return pending.name == name })
+	return len(c.withdrawals[name]) > 0
 }
 
 // WaitForWithdrawals calls done once the controller has applied every close and withdrawn every failed open, possibly before it returns. cancel calls done with cause.
