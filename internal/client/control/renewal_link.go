@@ -41,11 +41,16 @@ func (l *renewalLink) isOverdue(interval time.Duration) bool {
 	return l.isAwaitingAnswer && l.client.loop.Now()-l.unansweredSince >= interval
 }
 
+// isDialOverdue reports whether the link has lacked its format version for interval. The kernel of a paused node accepts a dial.
+func (l *renewalLink) isDialOverdue(interval time.Duration) bool {
+	return l.connection != nil && l.connection.GetFormatVersion() < wire.FormatVersion6 && l.client.loop.Now()-l.dialTime >= interval
+}
+
 // sendRenewal reports false, and sends nothing, unless the link is established. It first leaves a node that has failed.
 func (l *renewalLink) sendRenewal(request *wire.RenewLeases, interval time.Duration) bool {
 	c := l.client
 	// While every node is suspected, no other is better, and all clients would dial at once.
-	if l.isOverdue(interval) && c.session.IsSuspected(l.node) && !c.session.IsSuspected(c.ChooseNode()) {
+	if (l.isOverdue(interval) || l.isDialOverdue(interval)) && c.session.IsSuspected(l.node) && !c.session.IsSuspected(c.ChooseNode()) {
 		l.close()
 	}
 	if l.connection == nil || l.connection.GetFormatVersion() < wire.FormatVersion6 {

@@ -26,7 +26,7 @@ type discovery struct {
 }
 
 // secondDialDivisor divides Config.ProbeTimeout into the wait before a second dial of an address that is no member's.
-// That may be a load balancer, which has passed the first one to a paused node. Each further dial waits 4 times as long.
+// That may be a load balancer, which has passed the first one to a paused node. Each further dial waits twice as long.
 const secondDialDivisor = 5
 
 // discoveryDial is one connection that asks an address for its ring.
@@ -94,7 +94,7 @@ func (d *discovery) dialNextAddress() {
 func (d *discovery) listBusyAddresses() map[string]bool {
 	s, busyAddresses, dialCounts := d.session, map[string]bool{}, map[string]int{}
 	for _, dial := range d.dials {
-		busyAddresses[dial.address] = s.loop.Now()-dial.dialedAt < s.config.ProbeTimeout/secondDialDivisor<<(2*dialCounts[dial.address]) ||
+		busyAddresses[dial.address] = s.loop.Now()-dial.dialedAt < s.config.ProbeTimeout/secondDialDivisor<<dialCounts[dial.address] ||
 			s.ring != nil && s.ring.FindNodeByAddress(dial.address) != nil
 		dialCounts[dial.address]++
 	}
