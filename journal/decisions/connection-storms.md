@@ -13,7 +13,7 @@ Three collapses had one cause: a slow server's work grew with the clients that w
 | A dial waits 30 s for the preamble once the kernel has accepted it | It is in the listener's queue, and another would join the end |
 | A batch reads clients for 3 ms, 32 KiB at a time, and the next continues with the others | Neighbors, the controller's replicas and timers wait for one batch. A relay's standby clients now count as clients too |
 | A listener accepts 32 connections between two batches, and first drops those that are closed. Their handshakes end in the poller's batch | Each had run a batch of its own, and the poller waited for the lock behind thousands |
-| A client's message of over 8 KiB is read only with memory reserved for all of it, in order of arrival | Every message that is read also ends. It needs nothing of the client, so it holds for those of 0.5 |
+| A client's message of over 8 KiB is read only with memory reserved for all of it, in order of arrival at [its pool](../bugs/transport/slow-senders-hold-every-reservation.md) | Every message that is read also ends. It needs nothing of the client, so it holds for those of 0.5 |
 
 None measures a load and steers by it, so none is a feedback loop.
 
@@ -53,6 +53,7 @@ On two saturated cores, 4 pairs saved 45,300 writes/s with the limit of 3 ms and
 
 - Behind a proxy that acknowledges and passes nothing on, a connection is replaced after 30 s or more instead of 5 s. Traffic leaves it after 200 ms, as before.
 - Windows and macOS do not report acknowledgements here. Their kernels end a dead peer's connection after 10 s, where the client did after 5 s. Neither was run.
+- A large message waits behind the slow senders of its pool.
 - While a large message waits, the small ones behind it on that connection wait too. One that makes no progress for 5 s is closed if others wait.
 
 ## Socket writes

@@ -18,7 +18,7 @@ const (
 	hedgesPerRenewal = 4
 	// Later repeats wait for 1/hedgeAgeDivisor of the time without an answer. With a lease of 2 s, 8 attempts precede the lapse.
 	hedgeAgeDivisor = 3
-	// maxRenewalBytes bounds the writers of one message. A server reads a message of over 8 KiB only after the large values that wait for memory.
+	// maxRenewalBytes bounds the writers of one message. At a server, a message of over 8 KiB may wait for memory behind values.
 	maxRenewalBytes = 7 << 10
 )
 

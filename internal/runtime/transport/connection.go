@@ -53,6 +53,8 @@ type Connection struct {
 	isClosed, isWriteClosed, isUnflushed bool
 	// isClient marks an accepted connection on which a client's Hello or RelayProbe has arrived.
 	isClient bool
+	// isRelay marks one whose Hello has named a relay's address.
+	isRelay bool
 	// refusal is the Refusal that the peer sent, as an error.
 	refusal error
 

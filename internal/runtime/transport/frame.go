@@ -116,6 +116,8 @@ func (c *Connection) deliverMessage(encoded []byte) {
 	case *wire.Marker:
 		c.handleMarker(m)
 		return
+	case *wire.Hello:
+		c.isRelay = c.isRelay || m.RelayAddress != ""
 	case *wire.Refusal:
 		c.refusal = fmt.Errorf("%w: %s", ErrRefused, m.Reason)
 	}

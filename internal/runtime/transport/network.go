@@ -76,7 +76,7 @@ type Network struct {
 	cutClock   *eventloop.CutClock
 	// aheadAddresses holds the addresses of the last ResolveAhead.
 	aheadAddresses map[string]bool
-	reservations   reservationQueue
+	reservations   *reservationState
 	// addedBytes counts what connections have buffered since their total was last computed.
 	addedBytes int
 	// nextLogTime is the earliest time of the next logged refusal.
@@ -93,7 +93,10 @@ func NewNetwork(loop *Loop, config Config) *Network {
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 5*time.Second)
 	config.PeerTimeout = cmp.Or(config.PeerTimeout, 10*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	return &Network{loop: loop, config: config, resolver: newResolver(loop), handshakes: processHandshakes, cutClock: eventloop.NewCutClock(true)}
+	return &Network{
+		loop: loop, config: config, resolver: newResolver(loop), handshakes: processHandshakes, cutClock: eventloop.NewCutClock(true),
+		reservations: newReservationState(config.MaxBufferedBytes),
+	}
 }
 
 // GetStats returns the totals. It may be called only on the loop.

@@ -1,32 +1,47 @@
 package transport
 
 import (
+	"cmp"
 	"container/list"
 	"fmt"
+	"math"
 	"math/bits"
 	"time"
 )
 
 // A server reads a client's large message only once it has reserved memory for all of it. Other messages wait in their sockets,
-// in the order of their arrival, so every message that is read also ends. See journal/decisions/connection-storms.md.
+// in the order of their arrival at their pool, so every message that is read also ends. See journal/decisions/connection-storms.md.
 const (
 	// maxUnreservedBytes is the largest message that needs no reservation, and the size of a read while a connection waits.
 	maxUnreservedBytes = 8 << 10
 	// clientReadBytes is the size of any other read outside a reserved message. A relay's requests in it take about maxClientReadTime.
 	clientReadBytes = 32 << 10
-	// reservableDivisor is the inverse of the share of Config.MaxBufferedBytes that may be reserved.
-	reservableDivisor = 2
 	// reservationCheckInterval is the period of checkReservations while a connection waits.
 	reservationCheckInterval = time.Second
 	// A connection that receives under minReservedProgressBytes in maxStalledCheckCount checks loses its reservation to those that wait.
 	minReservedProgressBytes, maxStalledCheckCount = 16 << 10, 5
 )
 
+// reservationPools divides the memory that may be reserved, so that slow senders delay no much smaller message, and no relay, whose
+// connection carries many clients. A message takes the first pool that accepts it and has space, or else waits at the first that accepts it.
+var reservationPools = [...]struct {
+	isForRelays   bool
+	maxFrameBytes int
+	// divisor is the inverse of the pool's share of Config.MaxBufferedBytes.
+	divisor int
+}{
+	{isForRelays: true, maxFrameBytes: math.MaxInt, divisor: 8},
+	{maxFrameBytes: 128 << 10, divisor: 16},
+	{maxFrameBytes: 1 << 20, divisor: 16},
+	{maxFrameBytes: math.MaxInt, divisor: 2},
+}
+
 // reservation is a connection's claim on memory for the partial frame of parser. The zero value is none.
 type reservation struct {
 	parser    *frameParser
 	byteCount int
-	// element is in reservationQueue.waiting if isWaiting, and otherwise in reservationQueue.granted.
+	// element is in queue.waiting if isWaiting, and otherwise in queue.granted.
+	queue     *reservationQueue
 	element   *list.Element
 	isWaiting bool
 	// stalledCheckCount counts the checks since the connection had received checkedBytes.
@@ -36,11 +51,31 @@ type reservation struct {
 
 func (r *reservation) isGranted() bool { return r.parser != nil && !r.isWaiting }
 
-// reservationQueue holds the connections of a Network that have a reservation, oldest first.
+// reservationQueue holds the connections that have a reservation in one pool, oldest first.
 type reservationQueue struct {
-	granted, waiting list.List
-	grantedBytes     int
-	hasCheckTimer    bool
+	granted, waiting       list.List
+	grantedBytes, maxBytes int
+}
+
+// reservationState has a Network's queue for each of reservationPools.
+type reservationState struct {
+	queues        [len(reservationPools)]reservationQueue
+	hasCheckTimer bool
+}
+
+func newReservationState(maxBufferedBytes int) *reservationState {
+	state := &reservationState{}
+	for index, pool := range reservationPools {
+		state.queues[index].maxBytes = maxBufferedBytes / pool.divisor
+	}
+	return state
+}
+
+func (s *reservationState) countWaiting() (waitingCount int) {
+	for index := range s.queues {
+		waitingCount += s.queues[index].waiting.Len()
+	}
+	return waitingCount
 }
 
 // getReadLimit returns how many bytes of c may be read next. It keeps small what a connection has in memory when it starts to wait.
@@ -49,7 +84,7 @@ func (c *Connection) getReadLimit() int {
 		return readBufferBytes
 	}
 	limit := clientReadBytes
-	if c.network.reservations.waiting.Len() > 0 {
+	if c.network.reservations.countWaiting() > 0 {
 		limit = maxUnreservedBytes
 	}
 	if r := &c.reservation; r.isGranted() {
@@ -71,65 +106,81 @@ func (c *Connection) reserveMemory() {
 	if frameBytes <= maxUnreservedBytes {
 		return
 	}
-	n, queue := c.network, &c.network.reservations
 	c.reservation = reservation{parser: parser, byteCount: 1 << bits.Len(uint(frameBytes-1))} // the capacity of a pooled buffer
-	if queue.waiting.Len() == 0 && n.canGrant(c) {
-		n.grantReservation(c)
-		return
+	var firstQueue *reservationQueue
+	for index, pool := range reservationPools {
+		if pool.isForRelays && !c.isRelay || frameBytes > pool.maxFrameBytes {
+			continue
+		}
+		queue := &c.network.reservations.queues[index]
+		if queue.waiting.Len() == 0 && queue.canGrant(c) {
+			queue.grantReservation(c)
+			return
+		}
+		firstQueue = cmp.Or(firstQueue, queue)
 	}
-	c.reservation.element, c.reservation.isWaiting = queue.waiting.PushBack(c), true
+	c.reservation.queue, c.reservation.element, c.reservation.isWaiting = firstQueue, firstQueue.waiting.PushBack(c), true
 	c.socket.setReading(false)
-	n.scheduleReservationCheck()
+	c.network.scheduleReservationCheck()
 }
 
-func (n *Network) canGrant(c *Connection) bool {
-	return n.reservations.grantedBytes == 0 || n.reservations.grantedBytes+c.reservation.byteCount <= n.config.MaxBufferedBytes/reservableDivisor
+func (q *reservationQueue) canGrant(c *Connection) bool {
+	return q.grantedBytes == 0 || q.grantedBytes+c.reservation.byteCount <= q.maxBytes
 }
 
-func (n *Network) grantReservation(c *Connection) {
+func (q *reservationQueue) grantReservation(c *Connection) {
 	r := &c.reservation
-	r.element, r.isWaiting, r.checkedBytes = n.reservations.granted.PushBack(c), false, c.progress.ReceivedBytes
-	n.reservations.grantedBytes += r.byteCount
+	r.queue, r.element, r.isWaiting, r.checkedBytes = q, q.granted.PushBack(c), false, c.progress.ReceivedBytes
+	q.grantedBytes += r.byteCount
 }
 
 // endReservation follows the end of the reserved frame or of c, and resumes the connections that then fit.
 func (c *Connection) endReservation() {
-	n, queue, ended := c.network, &c.network.reservations, c.reservation
+	queue, ended := c.reservation.queue, c.reservation
+	if queue == nil {
+		return
+	}
 	if c.reservation = (reservation{}); ended.isWaiting {
 		queue.waiting.Remove(ended.element)
 		c.socket.setReading(true)
-	} else if ended.isGranted() {
+	} else {
 		queue.granted.Remove(ended.element)
 		queue.grantedBytes -= ended.byteCount
 	}
-	for first := queue.waiting.Front(); first != nil && n.canGrant(first.Value.(*Connection)); first = queue.waiting.Front() {
+	for first := queue.waiting.Front(); first != nil && queue.canGrant(first.Value.(*Connection)); first = queue.waiting.Front() {
 		resumed := queue.waiting.Remove(first).(*Connection)
-		n.grantReservation(resumed)
+		queue.grantReservation(resumed)
 		resumed.socket.setReading(true)
 	}
 }
 
 func (n *Network) scheduleReservationCheck() {
-	if queue := &n.reservations; !queue.hasCheckTimer && queue.waiting.Len() > 0 {
-		queue.hasCheckTimer = true
+	if state := n.reservations; !state.hasCheckTimer && state.countWaiting() > 0 {
+		state.hasCheckTimer = true
 		n.loop.After(reservationCheckInterval, func() {
-			queue.hasCheckTimer = false
+			state.hasCheckTimer = false
 			n.checkReservations()
 			n.scheduleReservationCheck()
 		})
 	}
 }
 
-// checkReservations shows the waiting clients that the server runs, and closes the connections that hold memory without progress.
 func (n *Network) checkReservations() {
-	waitingConnections := listConnections(&n.reservations.waiting)
+	for index := range n.reservations.queues {
+		n.checkReservationQueue(&n.reservations.queues[index])
+	}
+}
+
+// checkReservationQueue shows the waiting clients that the server runs, and closes the connections that hold their memory without progress.
+func (n *Network) checkReservationQueue(queue *reservationQueue) {
+	waitingConnections := listConnections(&queue.waiting)
 	if len(waitingConnections) == 0 {
 		return
 	}
 	for _, waiting := range waitingConnections {
 		waiting.sendAcknowledgement(0)
 	}
-	for _, holder := range listConnections(&n.reservations.granted) {
+	for _, holder := range listConnections(&queue.granted) {
 		r := &holder.reservation
 		if r.stalledCheckCount++; holder.progress.ReceivedBytes-r.checkedBytes >= minReservedProgressBytes {
 			r.stalledCheckCount, r.checkedBytes = 0, holder.progress.ReceivedBytes
