@@ -47,9 +47,11 @@ func TestSlowSendersDelayNoSmallerMessageAndNoRelay(t *testing.T) {
 			runWithEachPoller(t, func(t *testing.T, startLoop func() *Loop) {
 				network, address, server := startSlowSenders(t, startLoop(), test.slowBytes)
 				stream := dialRaw(t, address)
-				frames := encodeFrames(&wire.Hello{RelayAddress: test.relayAddress}, &wire.PrepareReply{Value: make([]byte, test.otherBytes)})
-				go func() { _, _ = stream.Write(append(encodePreamble(modePlaintext), frames...)) }() // The test notices a missing message.
-				receiveValue(t, server.messages)
+				_, err := stream.Write(append(encodePreamble(modePlaintext), encodeFrames(&wire.Hello{RelayAddress: test.relayAddress})...))
+				require.NoError(t, err)
+				receiveValue(t, server.messages) // Reads before the Hello have no limit.
+				frame := encodeFrames(&wire.PrepareReply{Value: make([]byte, test.otherBytes)})
+				go func() { _, _ = stream.Write(frame) }() // The test notices a missing message.
 				receiveValue(t, server.messages)
 				_, waitingCount := countReservations(network)
 				require.Equal(t, 1, waitingCount)
