@@ -70,6 +70,10 @@ func (r editReader) checkScan(ctx context.Context, client *ringkv.Client) error 
 func editSharedKey(ctx context.Context, writer *ringkv.Writer, number int) error {
 	key := getEditedKey("shared", number)
 	item, err := writer.Acquire(ctx, key, ringkv.Force())
+	// The other release's forced acquisition can overtake this one, and another call settles the outcome.
+	for attemptCount := 1; attemptCount < 3 && isOvertaken(err); attemptCount++ {
+		item, err = writer.Acquire(ctx, key, ringkv.Force())
+	}
 	if err != nil {
 		return err
 	}
@@ -80,6 +84,11 @@ func editSharedKey(ctx context.Context, writer *ringkv.Writer, number int) error
 		err = nil
 	}
 	return errors.Join(err, editReader{}.checkItems(item))
+}
+
+// isOvertaken reports whether err is an unknown outcome whose cause is another owner. Only its text names that cause.
+func isOvertaken(err error) bool {
+	return errors.Is(err, ringkv.ErrOutcomeUnknown) && strings.Contains(err.Error(), ringkv.ErrNotOwner.Error())
 }
 
 // startEdits starts the steps that write and read edited values. finish follows their end, and checks that they covered deltas.
