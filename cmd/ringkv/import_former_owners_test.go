@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 
@@ -71,4 +72,32 @@ func TestFormerOwnerRevivesNoKeyInAnImportedCluster(t *testing.T) {
 	source.run("put", "--writer", "other", "deleted", "new").requireSuccess()
 	source.run("import", "--merge", "--force", path).requireSuccess()
 	require.Equal(t, [2]string{"other", "new"}, source.readUnreservedKeys()["deleted"])
+}
+
+func TestRestoreAddsFormerOwnersToKeysThatAreOtherwiseUnchanged(t *testing.T) {
+	t.Parallel()
+	source, destination, path, url := startCluster(t, 3, ""), startCluster(t, 3, ""), filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	seller, buyer, ctx, requireSuccess := source.openWriter("seller"), source.openWriter("buyer"), t.Context(), requireNoCallError(t)
+	keys := []string{"owned", "released", "author"}
+	for _, key := range keys {
+		requireSuccess(buyer.Put(ctx, key, []byte("1")))
+	}
+	requireSuccess(buyer.Release(ctx, "released", nil))
+	requireSuccess(buyer.Release(ctx, "author", nil))
+	source.run("export", path).requireSuccess()
+	destination.run("import", path).requireSuccess()
+
+	for _, key := range keys {
+		requireSuccess(seller.Acquire(ctx, key, ringkv.Force()))
+	}
+	requireSuccess(buyer.Acquire(ctx, "owned", ringkv.Force()))
+	requireSuccess(buyer.Acquire(ctx, "released", ringkv.Force()))
+	requireSuccess(buyer.Release(ctx, "released", nil))
+	requireSuccess(seller.Release(ctx, "author", nil))
+	expected := source.readUnreservedKeys()
+	source.startWorker(url)
+	waitForArchive(t, url, expected)
+	clusterID := fmt.Sprint(source.getStatus().ClusterID)
+	destination.run("restore", url, "--time", "latest", "--force", "--from-cluster", clusterID).requireSuccess()
+	destination.requireNoRevival(keys)
 }

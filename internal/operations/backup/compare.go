@@ -34,7 +34,8 @@ func (d *clusterDestination) FilterUnsavedEntries(ctx context.Context, entries [
 	var mutex sync.Mutex
 	err = d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, header record.Header) error {
 		precedesSkip := !header.Version.IsZero() && header.Version.Generation < d.minGeneration
-		if ttl := header.Expiry.TTL; precedesSkip || d.isStale(existing) || !matchesEntry(entry, existing, header) || ttl < entry.TTL-maxAge || ttl > entry.TTL {
+		if ttl := header.Expiry.TTL; precedesSkip || d.isStale(existing) || !matchesEntry(entry, existing, header) || ttl < entry.TTL-maxAge || ttl > entry.TTL ||
+			!containsLineage(existing, header, entry.Lineage) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			unsaved = append(unsaved, entry)

@@ -31,6 +31,18 @@ func (e *Entry) removeOwner() {
 	}
 }
 
+// containsLineage reports whether the key of existing and header has the names of imported. An adoption or a retirement counts as in an export.
+func containsLineage(existing ringkv.Item, header record.Header, imported record.Lineage) bool {
+	present := Entry{Owner: header.Owner.Name, Lineage: header.Lineage}
+	if existing.Owner == "" {
+		present.removeOwner()
+	} else {
+		present.applyAdoption(existing.Owner)
+	}
+	header.Owner.Name, header.Lineage = present.Owner, present.Lineage
+	return header.ContainsLineage(imported)
+}
+
 // splitTombstones reuses the memory of entries for others.
 func splitTombstones(entries []Entry) (others, tombstones []Entry) {
 	for index := range entries {

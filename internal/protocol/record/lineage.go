@@ -182,6 +182,16 @@ func (h *Header) AddLineage(imported Lineage) {
 	copy(present[:], names)
 }
 
+// ContainsLineage reports whether h has every name that AddLineage would take from imported.
+func (h *Header) ContainsLineage(imported Lineage) bool {
+	if h.IsLive() && h.Owner.Name == "" && imported.Author != 0 && imported.Author != h.Lineage.Author {
+		return false
+	}
+	present := &h.Lineage.FormerOwners
+	return present.findOverflowMarker() != 0 ||
+		!slices.ContainsFunc(imported.FormerOwners[:], func(former NameHash) bool { return former != 0 && !slices.Contains(present[:], former) })
+}
+
 // HasValidLineage reports whether a writer may send the Lineage of h.
 func (h *Header) HasValidLineage() bool {
 	return h.Lineage.Author == 0 || h.IsLive() && h.Owner.Name == "" || h.GetOwnedSince() != 0
