@@ -58,7 +58,7 @@ If two voters list a range's changes, they have run since the last cut, so its T
 A cut that has no reading in common with the last, as the first of 0.6, makes all slots stale. The age is the existing `Cut.Age`, so readers and merges of 0.5 compute the same TTLs.
 
 Summing a measured difference for each cut would add up its errors, 172,800 times a day. A manifest instead has the offsets of up to eight clocks, which are never adjusted. Snapshots are not opened at one instant,
-so TTLs are [computed for the end of the round](../bugs/archive/late-round-lengthens-ttls.md), and gain the error of that and 300 ms. With 100 ms, 3 of about 60 runs of the test read a later deadline from another voter after a full stop: voters adopt a deadline only if it is 250 ms earlier.
+so TTLs are [computed for the first of them](../bugs/archive/late-round-lengthens-ttls.md), and gain the error of that and 300 ms. With 100 ms, 3 of about 60 runs of the test read a later deadline from another voter after a full stop: voters adopt a deadline only if it is 250 ms earlier.
 
 ## Checks
 

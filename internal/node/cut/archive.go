@@ -25,6 +25,14 @@ func (c *Coordinator) MarkCut(last wire.CutNumber, isResync, isCopying bool, don
 	c.id = plan.Number.Nonce
 	claim := c.newRound(wire.SnapshotClaim, func(claimed *round, err error) {
 		c.completePlan(&plan, claimed, err, func(err error) {
+			if err == nil {
+				// One repetition replaces a cut whose TTLs are outdated at its end. More would stop the archive of a slow cluster.
+				wasSlow := c.isClaimSlow
+				if c.isClaimSlow = c.config.Loop.Now()-plan.instant > maxClaimDuration; c.isClaimSlow && !wasSlow {
+					c.MarkCut(last, isResync, isCopying, done)
+					return
+				}
+			}
 			if c.config.Ring.FormatVersion < wire.FormatVersion6 {
 				// A node of release 0.5 lists no remaining TTL in a resync, so the age is not yet reliable.
 				plan.readings = nil

@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"math"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -13,15 +14,17 @@ const (
 	maxOffsetError = 230 * time.Millisecond
 	// maxClockProbeCount bounds the delay of a cut in a network that is always slower than that.
 	maxClockProbeCount = 4
-	// A snapshot age below minSnapshotAge is omitted, which keeps the plan of a large cluster small.
-	minSnapshotAge = 10 * time.Millisecond
+	// A snapshot delay below minSnapshotDelay is omitted, which keeps the plan of a large cluster small. minTTLMargin covers it.
+	minSnapshotDelay = 10 * time.Millisecond
+	// maxClaimDuration is the time from the instant of a cut's TTLs to the end of its round, above which the archive prefers another cut.
+	maxClaimDuration = 400 * time.Millisecond
 )
 
 // clockOffset bounds the difference of a node's clock and the coordinator's.
 //
-// The snapshots of a cut can be seconds apart, and their answers later still. So its TTLs and its age are those of one instant, at
-// which the coordinator has all answers. For example, A opens its snapshot 2 s before that instant, and B, which was paused, just
-// before it. A key that has 10 s left in the snapshot of A has 8 s in that of B, and the cut has 8 s from either.
+// The snapshots of a cut can be seconds apart, and their answers later still. So its TTLs and its age are those of one instant, that of
+// its first snapshot. For example, A opens its snapshot 2 s before B, which was paused. A key that has 10 s left in the snapshot of A has
+// 8 s in that of B, and the cut has 10 s from either. A later instant would shorten the TTL of a key that is renewed after the snapshot of A.
 type clockOffset struct {
 	voter *link
 	// opened is the reading at the snapshot. A node of release 0.5 gives none, and then only the distance of the bounds has a meaning.
@@ -64,8 +67,8 @@ func (c *Coordinator) completePlan(plan *Plan, ended *round, err error, done fun
 		for _, offset := range ended.offsets {
 			offset.narrowBounds(maxClockProbeCount, func() {
 				if remainingCount--; remainingCount == 0 {
-					plan.setInstant(ended.offsets, c.config.Loop.Now())
-					plan.Parts, c.snapshotAges = ended.parts, plan.SnapshotAges
+					plan.setInstant(ended.offsets)
+					plan.Parts, c.snapshotDelays = ended.parts, plan.SnapshotDelays
 					done(nil)
 				}
 			})
@@ -73,26 +76,30 @@ func (c *Coordinator) completePlan(plan *Plan, ended *round, err error, done fun
 	})
 }
 
-// setInstant makes now the instant of the TTLs of p. It takes the earliest reading that each clock can have, which shortens no TTL.
-func (p *Plan) setInstant(offsets []*clockOffset, now time.Duration) {
-	p.TTLMargin, p.SnapshotAges = minTTLMargin, map[ring.NodeID]time.Duration{}
+// setInstant makes the first snapshot the instant of the TTLs of p. It takes the earliest time that this can have,
+// and the earliest reading that each clock can have then, which shortens no TTL.
+func (p *Plan) setInstant(offsets []*clockOffset) {
+	p.TTLMargin, p.SnapshotDelays, p.instant = minTTLMargin, map[ring.NodeID]time.Duration{}, math.MaxInt64
+	for _, offset := range offsets {
+		p.instant = min(p.instant, offset.opened.Time-offset.upper)
+	}
 	for _, offset := range offsets {
 		p.TTLMargin = max(p.TTLMargin, minTTLMargin+offset.getError())
 		if reading := offset.opened; reading.ID != 0 {
-			reading.Time = now + offset.lower
+			reading.Time = p.instant + offset.lower
 			p.readings = append(p.readings, reading)
-			if age := reading.Time - offset.opened.Time; age >= minSnapshotAge {
-				p.SnapshotAges[offset.voter.node] = age
+			if delay := offset.opened.Time - reading.Time; delay >= minSnapshotDelay {
+				p.SnapshotDelays[offset.voter.node] = delay
 			}
 		}
 	}
 }
 
-// runDownTTLs subtracts elapsed from each TTL of records, and leaves an overdue one positive.
-func runDownTTLs(records []record.Record, elapsed time.Duration) {
+// extendTTLs adds delay to each TTL of records. An overdue one may have had that much left.
+func extendTTLs(records []record.Record, delay time.Duration) {
 	for index := range records {
 		if expiry := &records[index].Expiry; expiry.TTL > 0 {
-			expiry.TTL = max(expiry.TTL-elapsed, time.Nanosecond)
+			expiry.TTL = min(expiry.TTL+delay, record.MaxTTL)
 		}
 	}
 }

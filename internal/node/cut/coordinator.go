@@ -45,8 +45,10 @@ type Coordinator struct {
 	parts        []Part
 	renewalTimer eventloop.Timer
 	isClosed     bool
-	// snapshotAges is Round.SnapshotAges of the cut.
-	snapshotAges map[ring.NodeID]time.Duration
+	// snapshotDelays is Round.SnapshotDelays of the cut.
+	snapshotDelays map[ring.NodeID]time.Duration
+	// isClaimSlow says that the last round of MarkCut took over maxClaimDuration.
+	isClaimSlow bool
 }
 
 // NewCoordinator returns a coordinator with no cut.
@@ -156,7 +158,7 @@ func excludeLinks(links, excluded []*link) []*link {
 
 // ResumeCut finds the snapshots of the cut of resumed. It fails if a range has fewer than two.
 func (c *Coordinator) ResumeCut(resumed Round, done func(error)) {
-	c.id, c.series, c.snapshotAges = resumed.Number.Nonce, resumed.Series, resumed.SnapshotAges
+	c.id, c.series, c.snapshotDelays = resumed.Number.Nonce, resumed.Series, resumed.SnapshotDelays
 	c.startRound(c.links, c.newRound(wire.SnapshotRenew, func(renewed *round, err error) { c.adoptParts(renewed, err, done) }))
 }
 

@@ -60,7 +60,7 @@ type differenceReader struct {
 // an unchanged key too. It begins no stale slot once those have taken about budgetBytes, which is positive, and passes done the skipped ones.
 // Calls for several intervals of one plan may overlap. After cancel there is no further call.
 func (c *Coordinator) ReadDifference(plan Plan, interval wire.ScanInterval, budgetBytes int64, consumer Consumer, done func(skipped Spans, err error)) (cancel func()) {
-	c.id, c.parts, c.snapshotAges = plan.Number.Nonce, plan.Parts, plan.SnapshotAges
+	c.id, c.parts, c.snapshotDelays = plan.Number.Nonce, plan.Parts, plan.SnapshotDelays
 	r := &differenceReader{plan: plan, consumer: consumer, budgetBytes: budgetBytes}
 	r.pairReader = pairReader{Coordinator: c, done: func(err error) { done(r.skipped, err) }}
 	stale := plan.GetStaleSlots()

@@ -95,7 +95,7 @@ func (r *pairReader) readPage(source *cursor, request wire.ReadSnapshot, done fu
 			if err != nil {
 				r.handleFailure(source, voter, pinned != nil, err, func() { r.readPage(source, request, done) })
 			} else if r.isActive() {
-				runDownTTLs(reply.Records, r.snapshotAges[voter.node])
+				extendTTLs(reply.Records, r.snapshotDelays[voter.node])
 				next(page.mergeReply(reply))
 			}
 		})

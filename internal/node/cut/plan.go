@@ -28,8 +28,8 @@ type Round struct {
 	HasAgeGap bool `json:",omitempty"`
 	// TTLMargin exceeds the error of Age. With it, a TTL that runs down by Age does not end early.
 	TTLMargin time.Duration
-	// SnapshotAges has the time from a node's snapshot to the instant of the cut's TTLs, unless that is negligible. See clockOffset.
-	SnapshotAges map[ring.NodeID]time.Duration `json:",omitempty"`
+	// SnapshotDelays has the time from the instant of the cut's TTLs to a node's snapshot, unless that is negligible. See clockOffset.
+	SnapshotDelays map[ring.NodeID]time.Duration `json:",omitempty"`
 }
 
 // Plan is what any coordinator needs to read a cut. It can be encoded as JSON.
@@ -42,7 +42,8 @@ type Plan struct {
 	Elapsed time.Duration
 	// Parts covers every slot, in order.
 	Parts []Part
-	// readings has the clock of each node of format version 6 at the instant of the TTLs.
+	// instant is the time of the TTLs on the coordinator's clock. readings has the clock of each node of format version 6 at that time.
+	instant  time.Duration
 	readings []wire.NodeClock
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/node/cut"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
@@ -201,23 +202,114 @@ func TestConsecutiveLateRoundsLengthenNoArchivedTTL(t *testing.T) {
 	}
 }
 
+// publishLateCut makes w accept its next round however late that ends, since it repeats only the first late one.
+func (s *scenario) publishLateCut(w *archiver) {
+	w.requestTimeout = 10 * time.Second
+	w.closeCoordinator()
+	s.setSyncTime(time.Second)
+	s.publishCut(w)
+	s.setSyncTime(millisecond)
+	s.advanceTime(2 * time.Second)
+}
+
 func TestTTLOfARecordThatIsSavedAfterItsSnapshotEndsNoEarlier(t *testing.T) {
 	runDirectedSeeds(t, 3, 3, func(*settings) {}, func(s *scenario) {
 		w, owner := s.startArchiver(), s.startWriter("owner")
-		s.putExpiring(owner, time.Minute)
 		isNode := func(address string) bool {
 			return slices.ContainsFunc(s.machines, func(m *machine) bool { return m.address == address })
 		}
-		s.holdMessagesFor(w, time.Second, func(from, to string) bool { return isNode(from) && isNode(to) })
+		s.publishLateCut(w)
+		// The only pair of voters then includes the origin of the put.
+		s.stopNode(s.c, killProcess)
+		s.putExpiring(owner, time.Minute)
+		s.HoldMessages(func(from, to string, _ wire.Message) bool { return isNode(from) && isNode(to) })
+		s.After(time.Second, func() { s.HoldMessages(func(string, string, wire.Message) bool { return false }) })
 		put := owner.submitTimedPut(s.key, writer.Timer{TTL: time.Hour})
 		s.advanceTime(50 * millisecond)
 		s.publishCut(w)
 		require.Equal(s.t, history.Saved, s.awaitOutcome(put))
-		if archived := w.records[s.key].Expiry.TTL; archived > 2*time.Minute {
-			require.GreaterOrEqual(s.t, archived, s.a.node.GetStore().GetRemainingTTL(s.key, s.getState(s.a).Saved.Expiry))
-		}
+		require.Greater(s.t, w.records[s.key].Expiry.TTL, time.Hour+900*millisecond)
 		s.requireArchivedTTL(w)
 		s.saveThroughClient(owner, history.Delete, s.key)
+	})
+}
+
+// A renewal after the snapshots is in no cut, so a TTL that ran down until the end of the round would be one that the key never had.
+func TestLateRoundShortensNoTTLBelowThatOfItsSnapshots(t *testing.T) {
+	const flushTime = 2 * time.Second
+	for name, readTTL := range map[string]func(s *scenario, w *archiver) time.Duration{
+		"archive": func(s *scenario, w *archiver) time.Duration {
+			s.publishCut(w)
+			return w.records[s.key].Expiry.TTL
+		},
+		"export": func(s *scenario, _ *archiver) time.Duration {
+			round, exported := s.exportKey()
+			return round.AddTTLMargin(exported.Expiry.TTL)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDirectedSeeds(t, 2, 3, func(*settings) {}, func(s *scenario) {
+				w, owner := s.startArchiver(), s.startWriter("owner")
+				s.publishLateCut(w)
+				s.putExpiring(owner, time.Hour)
+				s.setSyncTime(flushTime)
+				startTime := s.Now()
+				ttl := readTTL(s, w)
+				require.GreaterOrEqual(s.t, s.Now()-startTime, flushTime/2)
+				require.GreaterOrEqual(s.t, ttl, time.Hour)
+				require.LessOrEqual(s.t, ttl, time.Hour+time.Second)
+				s.setSyncTime(millisecond)
+				s.advanceTime(2 * flushTime)
+				s.saveThroughClient(owner, history.Delete, s.key)
+			})
+		})
+	}
+}
+
+// exportKey returns the round of a new export, and its record of s.key.
+func (s *scenario) exportKey() (round cut.Round, exported record.Record) {
+	process := s.StartProcess(fmt.Sprint("exporter-", s.Now()))
+	coordinator := cut.NewCoordinator(cut.Config{Loop: process, Network: process, Ring: s.ring, RequestTimeout: 10 * time.Second})
+	defer coordinator.Close()
+	var results []error
+	coordinator.TakeCut(cut.NewExport(1<<63+lastSeries.Add(1)), func(taken cut.Round, err error) {
+		require.NoError(s.t, err)
+		round = taken
+		coordinator.ReadCut(allKeys, func(page cut.Page, done func()) {
+			if index := slices.IndexFunc(page.Records, func(read record.Record) bool { return read.Key == s.key }); index >= 0 {
+				exported = page.Records[index]
+			}
+			done()
+		}, func(err error) { results = append(results, err) })
+	})
+	s.requireThat("the export", func() bool { return len(results) > 0 })
+	require.NoError(s.t, results[0])
+	return round, exported
+}
+
+func TestConsecutiveRoundsOfDistantSnapshotsLengthenNoArchivedTTL(t *testing.T) {
+	var excess time.Duration
+	runDirectedSeeds(t, 1, 3, func(*settings) {}, func(s *scenario) {
+		w, owner := s.startArchiver(), s.startWriter("owner")
+		s.putExpiring(owner, time.Minute)
+		s.publishLateCut(w)
+		// Only a opens its snapshot before the renewal.
+		isSeparated := func(from, to string) bool {
+			return from == s.a.address && to != w.process.GetAddress() || from == w.process.GetAddress() && to != s.a.address
+		}
+		s.HoldMessages(func(from, to string, _ wire.Message) bool { return isSeparated(from, to) })
+		awaitResult := s.startRound(w)
+		s.advanceTime(2 * time.Second)
+		s.putExpiring(owner, time.Hour)
+		s.HoldMessages(func(string, string, wire.Message) bool { return false })
+		require.NoError(s.t, awaitResult())
+		excess = w.records[s.key].Expiry.TTL - time.Hour
+		require.Positive(s.t, excess)
+		s.requireArchivedTTL(w)
+		s.saveThroughClient(owner, history.Delete, s.key)
+	})
+	knownissue.Expect(t, "the excess of the archived TTL", func(t require.TestingT) {
+		require.LessOrEqual(t, excess, time.Second, "the excess of the archived TTL")
 	})
 }
 
