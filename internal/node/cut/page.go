@@ -103,8 +103,13 @@ func (p *Participant) serveRead(connection eventloop.Connection, request *wire.R
 	}
 	reply.NeedsNewCut = used.id != 0 && p.needsNewCut(used)
 	for index := range reply.Records {
-		if listed := &reply.Records[index]; listed.Expiry.TTL > 0 {
+		listed := &reply.Records[index]
+		if listed.Expiry.TTL > 0 {
 			listed.Expiry.TTL = source.getTimeToDeadline(listed)
+		}
+		if listed.GetOwnedSince() != 0 {
+			// The generation has no meaning in a copy, which may also drop the owner and so turn it into an Author.
+			listed.Lineage.SetOwnedSince(0)
 		}
 	}
 	if request.OmitsValues {

@@ -11,6 +11,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/testing/history"
 )
 
 // pauseAtWriteReply runs until a node answers a Write of caller with status. It replaces that by StatusUnknown, and pauses caller.
@@ -170,4 +171,22 @@ func TestForceTakesNoKeyAfterItsDeadline(t *testing.T) {
 	}
 	require.Positive(t, savedCount)
 	require.Positive(t, overdueCount)
+}
+
+// A standby or an import would take the generation for an Author, which nodes refuse in a tombstone, and those of format version 5 with an owner.
+func TestCutHasNoGenerationSinceWhichAKeyIsOwned(t *testing.T) {
+	runDirectedSeeds(t, 1, 3, func(*settings) {}, func(s *scenario) {
+		owner := s.startWriter("owner")
+		s.saveThroughClient(owner, history.Put, s.key)
+		request := &wire.Prepare{RequestID: 1, Incarnation: s.ring.Incarnation, Key: s.key, Writer: s.startWriter("acquirer").writer.GetIdentity(), Mode: record.AcquireForce}
+		s.operator.sendRequest(s.a.address, request, func(wire.Message) {})
+		s.advanceTime(100 * millisecond)
+		s.saveThroughClient(owner, history.Put, s.key)
+		s.advanceTime(100 * millisecond)
+		saved := s.getState(s.a).Saved
+		require.NotZero(t, saved.GetOwnedSince())
+		_, exported := s.exportKey()
+		require.Equal(t, saved.Version, exported.Version)
+		require.Zero(t, exported.Lineage)
+	})
 }
