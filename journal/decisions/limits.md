@@ -68,10 +68,13 @@ Any cancellation can arrive after R, so the nodes see the same messages in both 
 The proof covers a cancellation and a crashed caller. The proposal also claimed a context's deadline, and the reviewer, a model, rejected that: a deadline could travel in R, on the node's clock. It [now does](../bugs/writer/force-takes-a-key-after-its-deadline.md).
 Promise 3 yields because the late acquisition keeps every write of the owner, who gets `ErrNotOwner` as after any `Force`. Only a contended call sends such a request.
 
-## A recovery skips a finite distance (proposed)
+## A recovery skips a finite distance (rejected)
 
 The generations of undone writes are on lost disks only, so a recovery cannot read them, and must guess a bound. Two histories that differ only in how far the lost voters have counted leave the same survivors, and so get the same skip.
 The skip is 2^48 of the 2^61 generations, which leaves room for 4,000 recoveries. At 1,000 forced acquisitions a second in one slot, a key passes it after 217 days. A conditional write takes 15,000 times less.
+
+The reviewer, a model, rejected this as a limit: voters could refuse a generation 2^48 above `FirstGeneration`, which turns the wrong answer into an error. That is not built. Expiries and the recovery of pending records need new generations too,
+so the refusal needs a reserve for them, a status that clients of 0.5 accept, and a way out for the operator. It is a known issue: `TestRecoveryRepeatsNoUndoneVersionBeyondItsSkip`.
 
 ### The archive
 
@@ -79,8 +82,8 @@ The skip is 2^48 of the 2^61 generations, which leaves room for 4,000 recoveries
 |---|---|---|
 | A bucket loses all of its newest objects, and the reader has no source cluster to ask (0.6) | Limit. What remains is, byte for byte, the archive of workers that stopped then. The restore prints the time of its cut. The loss of a manifest beside its receipt, or before a later cut, is an error, and a running worker continues with a resync. The reviewer, a model, accepted this only for such a reader: a restore into the source [asks that](../bugs/archive/latest-selects-an-old-cut.md) | `TestLossOfTheNewestManifestIsAnError`, `TestRunningWorkersRepairTheirArchive` |
 | A time that only a wrong clock has shown (0.6) | The reviewer rejected the proposal: [a time that a clock has jumped over is now refused](../bugs/archive/clock-jump-selects-an-old-cut.md). A time that a wrong clock has shown, and no other, still selects its cut | `TestWrongClockGivesTheRightCutOrAnError`, `TestTimeThatAClockHasJumpedOverIsRefused` |
-| Every round trip to a voter takes over 0.3 s (0.6) | Proposed limit, and a known issue until it is reviewed. Take two runs with a round trip of 2 s, spent on the request in one and on the reply in the other, and a node's clock shifted to match. The coordinator sees the same messages, while a key has 2 s less left in the second. One stored TTL ends early in the first, or is 2 s too long in the second, unless there is no cut | `TestVotersThatAlwaysAnswerLateLengthenNoArchivedTTL` |
-| A value in a stored file turns corrupt (0.6) | The reviewer rejected the first proposal, since no worker read a merged file again. A [scrub](../bugs/archive/status-counts-corrupt-points.md) now does. Proposed limit: the status counts the cut until the scrub reaches the file, since a file can turn corrupt just after any read. A restore fails, and returns no wrong value | `TestStatusOmitsAPointWhoseValueTurnsCorruptAfterItsMerge`, `TestDamageToAnyObjectGivesAnErrorOrTheRightState` |
+| Every round trip to a voter takes over about 1 s (0.6) | Limit, for an error of one round trip, which is as far as the reviewer, a model, accepted it. An excess of over a second from faster round trips, or of more than one round trip, stays a known issue. Take two runs with a round trip of 2 s, spent on the request in one and on the reply in the other, and a node's clock shifted to match. The coordinator sees the same messages, while a key has 2 s less left in the second. One stored TTL ends early in the first, or is 2 s too long in the second, unless there is no cut | `TestVotersThatAlwaysAnswerLateLengthenNoArchivedTTL` |
+| A value in a stored file turns corrupt (0.6) | The reviewer rejected the first proposal, since no worker read a merged file again. A [scrub](../bugs/archive/status-counts-corrupt-points.md) now does. Limit, which the reviewer accepted: the status counts the cut until the scrub reaches the file, since a file can turn corrupt just after any read. A restore fails, and returns no wrong value | `TestStatusOmitsAPointWhoseValueTurnsCorruptAfterItsMerge`, `TestDamageToAnyObjectGivesAnErrorOrTheRightState` |
 
 ## The bug behind two limits
 

@@ -10,6 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // skipVersions is the start of an import from the cluster with clusterID.
@@ -57,7 +58,13 @@ func (s *scenario) undoNextGeneration(generation uint64) (undone, next uint64) {
 	s.requireThat("three copies", func() bool {
 		return s.getState(s.b).Saved.Version == version && s.getState(s.c).Saved.Version == version
 	})
+	return s.undoWriteAfter(func() {})
+}
+
+// undoWriteAfter stops c, calls prepare, and lets a recovery undo the next write. Its results are those of undoNextGeneration.
+func (s *scenario) undoWriteAfter(prepare func()) (undone, next uint64) {
 	s.stopNode(s.c, killProcess)
+	prepare()
 	lost := s.acquireVersion(s.a, firstWriter)
 	s.saveWrite(s.a, firstWriter, history.Put, lost)
 	s.destroyMachine(s.a)
@@ -78,6 +85,20 @@ func TestRecoveryRepeatsNoUndoneVersionOfAKeyWithManyGenerations(t *testing.T) {
 	runDirectedOnce(t, 5, func(s *scenario) {
 		undone, next := s.undoNextGeneration(1 << 28)
 		require.Greater(s.t, next, undone+1000)
+	})
+}
+
+// The promise stands for the forced acquisitions that would reach it.
+func TestRecoveryRepeatsNoUndoneVersionBeyondItsSkip(t *testing.T) {
+	const promise = 1 << 52
+	var undone, next uint64
+	runDirectedOnce(t, 5, func(s *scenario) {
+		s.saveWrite(s.a, firstWriter, history.Put, s.acquireVersion(s.a, firstWriter))
+		undone, next = s.undoWriteAfter(func() { s.a.node.GetStore().AppendPromise(s.key, promise) })
+		require.Greater(s.t, undone, uint64(promise))
+	})
+	knownissue.Expect(t, "the first generation after the recovery", func(t require.TestingT) {
+		require.Greater(t, next, undone, "the first generation after the recovery")
 	})
 }
 
