@@ -13,9 +13,9 @@ const (
 	passesPerProbe = 32
 	// maxProbeBurst is one probe for each range of a node.
 	maxProbeBurst = 3
-	// A move takes roundTripFactor round trips to the next source, and one more for each keysPerRoundTrip keys of the range,
-	// since the round trip of a busy node is a turn of its loop, in which it subscribes about that many.
-	roundTripFactor, keysPerRoundTrip = 4, 1024
+	// A move takes roundTripFactor round trips to the next source, and a turn of that node's loop for each keysPerTurn keys of the range.
+	// At most maxTurnCount turns count: they multiply the error of one probe, and a prefix is current before its keys have been compared.
+	roundTripFactor, keysPerTurn, maxTurnCount = 4, 1024, 8
 	// A move of up to maxUnprobedKeys keys costs a node with few clients about as much as a probe.
 	maxUnprobedKeys = wire.MaxKeysPerRequest
 	// A round trip stays valid for roundTripLifetimeFactor times its length, so a slow node is probed less often.
@@ -35,8 +35,10 @@ func (r *Router) takeProbeTurn(target *node) bool {
 
 func (r *Router) isLarge(target *Range) bool { return r.streams.CountKeys(target) > maxUnprobedKeys }
 
-func estimateMoveTime(keyCount int, roundTrip time.Duration) time.Duration {
-	return roundTrip * time.Duration(roundTripFactor+keyCount/keysPerRoundTrip)
+// estimateMoveTime takes the excess of roundTrip over the network's for a turn of the loop of next.
+func (r *Router) estimateMoveTime(keyCount int, next *node, roundTrip time.Duration) time.Duration {
+	turnTime := max(roundTrip-r.session.GetShortestRoundTrip(next.id), 0)
+	return roundTripFactor*roundTrip + time.Duration(min(keyCount/keysPerTurn, maxTurnCount))*turnTime
 }
 
 // isMoveDue reports whether current has waited for its source, which is late since deadline, for timeout and for as long as a move to next
@@ -58,7 +60,7 @@ func (r *Router) isMoveDue(current *Range, next *node, deadline, timeout, now ti
 		return r.hasPassed(now+min(max(roundTrip, confirmationDelay/2), r.config.SilenceMargin), now)
 	}
 	next.roundTrip = roundTrip
-	dueTime := deadline + estimateMoveTime(keyCount, roundTrip)
+	dueTime := deadline + r.estimateMoveTime(keyCount, next, roundTrip)
 	// One stall of next, or of the client, must not cause a long wait. But the source may have shared it, and gets time to catch up too.
 	if interval := max(monitorInterval, passesPerProbe*passTime); dueTime-now > monitorInterval && now-next.remeasureTime >= interval {
 		next.remeasureTime, next.recoveryTime = now, now+min(roundTrip/roundTripFactor, r.config.StaleAfter)

@@ -54,7 +54,7 @@ func (r *Router) isWorthItsCost(current *Range, serving, next *voter, isReturn b
 	switch {
 	case keyCount <= maxUnprobedKeys:
 		return true
-	case serving.transitTime > max(estimateMoveTime(keyCount, probeTime), current.minTimeout):
+	case serving.transitTime > max(r.estimateMoveTime(keyCount, next.node, probeTime), current.minTimeout):
 		r.backOffIfFutile(current, now-serving.transitTime, now)
 		return true
 	case probeTime > 2*serving.transitTime+rackMargin || current.minTimeout >= r.config.SilenceMargin ||

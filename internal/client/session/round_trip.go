@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -10,6 +11,8 @@ import (
 type roundTrip struct {
 	sentAt, answeredAt time.Duration
 	isOutstanding      bool
+	// shortest is the minimum of all answered ones, or zero.
+	shortest time.Duration
 }
 
 func (r *roundTrip) recordHello(now time.Duration) {
@@ -21,6 +24,7 @@ func (r *roundTrip) recordHello(now time.Duration) {
 func (r *roundTrip) recordAnswer(now time.Duration) {
 	if r.isOutstanding {
 		r.answeredAt, r.isOutstanding = now, false
+		r.shortest = min(cmp.Or(r.shortest, now-r.sentAt), now-r.sentAt)
 	}
 }
 
@@ -39,6 +43,11 @@ func (s *Session) MeasureRoundTrip(id ring.NodeID, since time.Duration) (elapsed
 		return 0, false
 	}
 	return s.loop.Now() - last.sentAt, false
+}
+
+// GetShortestRoundTrip returns the part of a round trip to node id that is the network's, or zero before its first answer.
+func (s *Session) GetShortestRoundTrip(id ring.NodeID) time.Duration {
+	return s.getPeer(id).roundTrip.shortest
 }
 
 // GetPassTime returns the wire.RingUpdate.PassTime of node id, as of its last answer to a probe or its last announcement.

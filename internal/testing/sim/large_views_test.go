@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/view"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
 // startLargeViews gives each client of r a view of keysPerView keys. They are long, since a simulated CPU is charged by the byte.
@@ -95,4 +96,37 @@ func TestLargeViewsBecomeCurrentAfterAllHaveLostTheirStreams(t *testing.T) {
 	r.advanceTime(20 * time.Second)
 	t.Logf("%d moves", r.countSourceChanges()-initialCount)
 	require.False(t, r.RunUntil(3*time.Second, func() bool { return hasLagOver(views, time.Second) }))
+}
+
+// The round trip to the next voter is the network's, or else that of a node that has become slower since the first probes.
+func TestViewOfALargePrefixLeavesASilentSourceWithinABoundedTime(t *testing.T) {
+	t.Parallel()
+	testutil.SkipIfShort(t, "a simulated load of 60,000 keys")
+	r := startManyClientsRun(t, 3, 0, 0)
+	load := openLoop{cluster: r.cluster, random: r.random, writesPerSecond: 300, writers: []*loadWriter{r.startLoadWriter("large", 60_000, 8)}}
+	load.runTick()
+	process := r.StartProcess("distant")
+	setRoundTrip := func(roundTrip time.Duration) {
+		process.Hardware.LinkDelay = simnet.Delay{Minimum: roundTrip / 2, Maximum: roundTrip / 2}
+	}
+	setRoundTrip(16 * millisecond)
+	reader, isLoaded := r.connectProcess(process).Reader, false
+	watching := reader.NewView(view.Options{})
+	watching.WatchPrefix("large/", func(err error) { require.NoError(t, err); isLoaded = true })
+	r.waitUntil("the load", func() bool { return isLoaded })
+	requireFailovers := func(maxLag time.Duration) {
+		initialCount, peakLag := reader.GetStats().SourceChanges, time.Duration(0)
+		for _, m := range r.machines {
+			r.advanceTime(6 * time.Second)
+			m.process.Pause()
+			r.RunUntil(1500*millisecond, func() bool { peakLag = max(peakLag, watching.GetLag()); return false })
+			m.process.Resume()
+		}
+		t.Logf("peak lag %v", peakLag)
+		require.Less(t, peakLag, maxLag, "simulated time")
+		require.Greater(t, reader.GetStats().SourceChanges, initialCount)
+	}
+	requireFailovers(200 * millisecond)
+	setRoundTrip(46 * millisecond)
+	requireFailovers(700 * millisecond)
 }
