@@ -60,6 +60,8 @@ type link struct {
 	problemTime time.Duration
 	// isSampled lets its delays raise the timeout. It is set from its activation until it has recovered as a standby.
 	isSampled bool
+	// stalls starts anew whenever the requests to nodes change their relay.
+	stalls stallSum
 }
 
 func newLink(s *Selector, target *relay) *link {
@@ -169,6 +171,7 @@ func (l *link) handleStatus(status *wire.RelayStatus) {
 	if !wasHealthy || roundTrip > s.timeout.get(now)+2*l.shortestRoundTrip {
 		l.healthySince = now
 	}
+	l.recordStall(max(roundTrip-l.shortestRoundTrip, status.NodeSilence), now)
 	if l.isSampled {
 		if s.timeout.recordDelay(roundTrip-l.shortestRoundTrip, now); status.NodeSilence < previousSilence && previousSilence > s.config.MinTimeout {
 			s.timeout.recordDelay(previousSilence, now)

@@ -287,7 +287,10 @@ func (s *Selector) activateLink(next *link, now time.Duration) {
 	if s.active, s.activationTime = next, now; previous != nil {
 		previous.channels.FailMatching(errRelayChanged, func(open *channel.Channel) bool { return open.GetAddress() != wire.RelayAddress })
 	}
-	next.problem, next.isSampled = problemNone, true
+	next.problem, next.isSampled, next.stalls.total = problemNone, true, 0
+	if s.source != nil {
+		s.source.stalls.total = 0
+	}
 	s.config.OnActivate()
 }
 

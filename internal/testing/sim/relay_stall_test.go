@@ -135,3 +135,24 @@ func TestClientsOfADeadRelayAreCurrentWithinOneSecond(t *testing.T) {
 	})
 	knownissue.Expect(t, "lag of the moved views", func(t require.TestingT) { require.False(t, hasLag, "lag of the moved views") })
 }
+
+// Each stall is shorter than the reload, which the clients estimate at 360 ms.
+func TestViewsLeaveARelayWhoseStallsAddUpToTheirReload(t *testing.T) {
+	runWithLoadedRelays(t, func(r *loadedRelays) {
+		r.other.process.Hardware = simnet.NewServerHardware(1)
+		countMovesAfterStalls := func(stallCount int, stalled ...*relayMachine) int {
+			const stallTime = 250 * millisecond
+			for range stallCount {
+				for _, m := range stalled {
+					m.process.Pause()
+					r.After(stallTime, m.process.Resume)
+				}
+				r.advanceTime(3 * stallTime)
+			}
+			return r.other.relay.GetStats().ClientCount - len(r.otherViews)
+		}
+		require.Zero(t, countMovesAfterStalls(1, r.first), "after one stall")
+		require.Zero(t, countMovesAfterStalls(2, r.first, r.other), "after stalls of both relays")
+		require.Equal(t, len(r.firstViews), countMovesAfterStalls(5, r.first))
+	})
+}
