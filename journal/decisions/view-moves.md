@@ -10,6 +10,7 @@ A move has the next source subscribe to every watched key, and no rule weighed t
 |---|---|
 | Requests to nodes leave a silent relay after its timeout, as before. The views stay until they have waited for 4 µs times their keys times the relay's clients, and for 400 ms at most. Preloaded prefixes do not count | `client/relays/source.go` |
 | A client whose views and requests are at two relays probes both. The requests return as to any preferred relay, or else the views follow after 60 to 120 s | the same |
+| [The stalls of the views' relay add up](../bugs/relay/views-stay-at-stalling-relay.md) toward that wait | the same |
 | A relay takes the requests of streams in the feed's slices, one from each client in turn. That paces its loads from the nodes too. It releases closed streams in the same slices | `relay/intake.go` |
 | A replay visits only the history of its stream's slots, and counts toward the slice | `node/feed/history.go` |
 
@@ -45,7 +46,7 @@ A count of the moves by their cause showed what sustained them, in the state tha
 | A source is late with a barrier only since it was chosen, if the range is large or has yet to reconcile. Such a range waits for its `minTimeout` | `checkBarrier` |
 | A move raises that as a false alarm does, if the last one has not reconciled, or was large and recent. A large range's backoff is random | `backOffIfFutile` |
 | A current update ends the suspicion of a source, also while the stream waits in its queue | `RecordQueuedUpdate` |
-| A **large** range, of over 256 keys, moves only to a voter that has answered a probe, and only after 4 of its round trips and one more for each 1,024 keys. The probe overlaps the timeout. It had applied only from 500 clients on | `isMoveDue` |
+| A **large** range, of over 256 keys, moves only to a voter that has answered a probe, and only after 4 of its round trips and [a turn of its loop](../bugs/view/large-view-waits-for-silent-node.md) for each 1,024 keys, up to 8. The probe overlaps the timeout. It had applied only from 500 clients on | `isMoveDue` |
 | If that voter has stalled too, the source gets a quarter of that stall to catch up, and 400 ms at most | the same |
 | An optional move of a large range needs an idle voter that has not stalled for 8 s. Unless the source is slower than the move, or reports itself, it has a probability of 256 over the keys in each interval | `isWorthItsCost` |
 | A source that is over 400 ms late does not raise the typical delay | `sampleDelays` |
