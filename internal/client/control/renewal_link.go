@@ -19,6 +19,9 @@ type renewalLink struct {
 	// isAwaitingAnswer is set from a renewal at unansweredSince until the leader answers any.
 	isAwaitingAnswer bool
 	unansweredSince  time.Duration
+	// heardAt is the time of the last reply of any status. silentNodeCount counts the nodes that the link has left for silence since the leader last answered on it.
+	heardAt         time.Duration
+	silentNodeCount int
 }
 
 // connect dials node id if the link is closed, at most once in each interval.
@@ -46,9 +49,29 @@ func (l *renewalLink) isDialOverdue(interval time.Duration) bool {
 	return l.connection != nil && l.connection.GetFormatVersion() < wire.FormatVersion6 && l.client.loop.Now()-l.dialTime >= interval
 }
 
+// probeNode sends an empty renewal, which the node refuses itself. That tells a silent node from a late leader, also while the probes of the Session wait behind writes.
+func (l *renewalLink) probeNode() {
+	if l.isAwaitingAnswer {
+		l.connection.Send(&wire.RenewLeases{})
+	}
+}
+
+// leaveSilentNode moves the link if its node has answered neither renewals nor probes for interval.
+// That time doubles with each move, since all nodes may be paused.
+func (l *renewalLink) leaveSilentNode(interval time.Duration) {
+	c := l.client
+	if !l.isAwaitingAnswer || (c.loop.Now()-max(l.unansweredSince, l.heardAt))>>l.silentNodeCount < interval {
+		return
+	}
+	l.silentNodeCount++
+	l.close()
+	l.connect(c.ChooseNodeAmong(func(id ring.NodeID) bool { return id != l.node }), interval)
+}
+
 // sendRenewal reports false, and sends nothing, unless the link is established. It first leaves a node that has failed.
 func (l *renewalLink) sendRenewal(request *wire.RenewLeases, interval time.Duration) bool {
 	c := l.client
+	l.leaveSilentNode(interval)
 	// While every node is suspected, no other is better, and all clients would dial at once.
 	if (l.isOverdue(interval) || l.isDialOverdue(interval)) && c.session.IsSuspected(l.node) && !c.session.IsSuspected(c.ChooseNode()) {
 		l.close()
@@ -75,7 +98,9 @@ func (l *renewalLink) handleOtherAnswer(id ring.NodeID, interval time.Duration) 
 func (l *renewalLink) HandleMessage(_ eventloop.Connection, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.RenewLeasesReply:
-		l.isAwaitingAnswer = l.isAwaitingAnswer && message.Status != wire.StatusOK
+		if l.heardAt = l.client.loop.Now(); message.Status == wire.StatusOK {
+			l.isAwaitingAnswer, l.silentNodeCount = false, 0
+		}
 		l.client.handleRenewalReply(l.node, message, true)
 	case *wire.Refusal:
 		l.close()

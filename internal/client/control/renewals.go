@@ -126,6 +126,7 @@ func (g *renewalGroup) scheduleHedge(id ring.NodeID) {
 	g.hedgeTimer = c.loop.After(min(delay, g.interval-g.interval/hedgesPerRenewal), func() {
 		if !c.isClosed {
 			c.session.Probe(id)
+			c.renewalLink.probeNode()
 			g.sendOnSession()
 		}
 	})

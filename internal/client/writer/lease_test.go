@@ -16,11 +16,13 @@ import (
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
-// interceptRenewals passes each renewal to handle, and sends the reply that it returns, if any.
+// interceptRenewals passes each renewal to handle, and sends the reply that it returns, if any. It refuses an empty one, as a node does.
 func (c *scriptedCluster) interceptRenewals(handle func(node *scriptedNode, request *wire.RenewLeases) *wire.RenewLeasesReply) {
 	c.intercept = func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
 		request, isRenewal := message.(*wire.RenewLeases)
-		if isRenewal {
+		if isRenewal && len(request.Writers) == 0 {
+			connection.Send(&wire.RenewLeasesReply{Status: wire.StatusInvalid})
+		} else if isRenewal {
 			if reply := handle(node, request); reply != nil {
 				reply.RequestID = request.RequestID
 				connection.Send(reply)
@@ -247,6 +249,25 @@ func TestRenewalsLeaveASilentNodeBehindABacklog(t *testing.T) {
 	c.openWriter("zone", writer.Options{Lease: 2 * time.Second})
 	c.world.RunFor(2 * time.Second)
 	silentID, answerCount = lastID, 0
-	c.world.RunFor(2 * time.Second)
-	knownissue.Expect(t, "answered renewals", func(t require.TestingT) { require.Positive(t, answerCount, "answered renewals") })
+	c.world.RunFor(2*time.Second - 100*time.Millisecond)
+	require.Positive(t, answerCount)
+}
+
+func TestRenewalLinkIsRedialedRarelyWithoutAnswers(t *testing.T) {
+	for answersProbes, maxLinkCount := range map[bool]int{true: 1, false: 8} {
+		c, links := newScriptedCluster(t, writer.Config{}), map[eventloop.Connection]bool{}
+		c.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+			request, isRenewal := message.(*wire.RenewLeases)
+			if isRenewal && len(request.Writers) == 0 {
+				if links[connection] = true; answersProbes {
+					connection.Send(&wire.RenewLeasesReply{Status: wire.StatusInvalid})
+				}
+			}
+			return isRenewal
+		}
+		c.openWriter("zone", writer.Options{Lease: 2 * time.Second})
+		c.world.RunFor(time.Minute)
+		require.NotEmpty(t, links)
+		require.LessOrEqual(t, len(links), maxLinkCount, "answersProbes=%t", answersProbes)
+	}
 }
