@@ -222,7 +222,7 @@ func (t *Table) refuseDowngradedNode(connection eventloop.Connection) {
 // IsSameProgress reports whether two heartbeats lead to the same decisions.
 func IsSameProgress(a, b *wire.Heartbeat) bool {
 	return a.IsConfirmed == b.IsConfirmed && a.ReplicaID == b.ReplicaID && a.Report.IsFull() == b.Report.IsFull() &&
-		len(a.Report.DiskWaits) == len(b.Report.DiskWaits) && a.Report.IsOverloaded == b.Report.IsOverloaded &&
+		len(a.Report.DiskWaits) == len(b.Report.DiskWaits) && a.Report.IsOverloaded == b.Report.IsOverloaded && a.Report.HasHeadroom == b.Report.HasHeadroom &&
 		a.Report.IsDiskStalled == b.Report.IsDiskStalled && slices.Equal(a.Report.UnreachableNodes, b.Report.UnreachableNodes) &&
 		slices.EqualFunc(a.Report.Ranges, b.Report.Ranges, func(x, y wire.RangeReport) bool {
 			return x.Epoch == y.Epoch && x.IsCaughtUp == y.IsCaughtUp && (x.Lag > placement.MaxHealthyLag) == (y.Lag > placement.MaxHealthyLag)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -15,8 +16,9 @@ const (
 	pauseWindow = time.Second
 	// Writes that meet no queue are saved within idleSyncCount syncs, the one in flight and their own, plus a round trip and maxIdleDelay.
 	idleSyncCount, maxIdleDelay = 2, 4 * time.Millisecond
-	// A queue that stands delays every write, whereas other processes on the CPUs delay only some. So minUnqueuedPercent of the writes show headroom.
-	minUnqueuedPercent = 25
+	// A queue that stands delays every write, whereas other processes on the CPUs delay only some. So a node has headroom if
+	// over minUnqueuedPercent of the writes of entryRateWindow met no queue, and at no time in it all writes of standingQueueTime did.
+	minUnqueuedPercent, standingQueueTime = 25, 250 * time.Millisecond
 )
 
 // speedMeter measures what tells a slow node from one that is as fast as its neighbors, and lags only because of the load.
@@ -26,6 +28,8 @@ type speedMeter struct {
 	lateness latency.Peak
 	// stalledAt is the last tick at which the node was stalled for at least half of its GetStallTime.
 	stalledAt time.Duration
+	// Every save since the tick queuedSince has met a queue, unless it is zero. queueStoodAt is the last tick at which that had lasted for standingQueueTime.
+	queuedSince, queueStoodAt time.Duration
 }
 
 type logSample struct {
@@ -48,6 +52,11 @@ func (m *speedMeter) addTick(now, lateness, idleLatency time.Duration, entry uin
 		sample.unqueuedCount = previous.unqueuedCount
 		if addedCount := sample.saveCount - previous.saveCount; sample.saveTime-previous.saveTime < time.Duration(addedCount)*idleLatency {
 			sample.unqueuedCount += addedCount
+			m.queuedSince = 0
+		} else if addedCount > 0 {
+			if m.queuedSince = cmp.Or(m.queuedSince, now); now-m.queuedSince >= standingQueueTime {
+				m.queueStoodAt = now
+			}
 		}
 	}
 	m.samples.PushBack(sample)
@@ -67,13 +76,19 @@ func (r *Replica) GetEntryRate() uint64 {
 }
 
 // HasHeadroom reports whether the node has recently saved writes of clients, and those met no standing queue at it or at one other voter.
-func (r *Replica) HasHeadroom() bool {
-	samples := &r.ticker.speed.samples
-	if samples.Len() == 0 {
+func (r *Replica) HasHeadroom() bool { return r.ticker.speed.hasHeadroom() }
+
+// hasStandingQueue reports whether a queue has stood at any time within entryRateWindow.
+func (m *speedMeter) hasStandingQueue() bool {
+	return m.samples.Len() > 0 && m.queueStoodAt > m.samples.Front().time
+}
+
+func (m *speedMeter) hasHeadroom() bool {
+	if m.samples.Len() == 0 {
 		return false
 	}
-	first, last := samples.Front(), samples.Back()
-	return 100*(last.unqueuedCount-first.unqueuedCount) > minUnqueuedPercent*(last.saveCount-first.saveCount)
+	first, last := m.samples.Front(), m.samples.Back()
+	return !m.hasStandingQueue() && 100*(last.unqueuedCount-first.unqueuedCount) > minUnqueuedPercent*(last.saveCount-first.saveCount)
 }
 
 // getIdleLatency returns the longest time in which a write is saved that meets no queue at this node or at its nearest neighbor.

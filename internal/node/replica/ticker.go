@@ -30,8 +30,8 @@ type ticker struct {
 	lastHead     record.Position
 	nextDiskHint time.Duration
 	speed        speedMeter
-	// isOverloaded is the result of IsOverloaded at the last tick.
-	isOverloaded bool
+	// isOverloaded and hasStandingQueue are the results of IsOverloaded and speed.hasStandingQueue at the last tick.
+	isOverloaded, hasStandingQueue bool
 }
 
 func (r *Replica) getTickInterval() time.Duration {
@@ -98,10 +98,12 @@ func (r *Replica) handleTick() {
 	r.voter.HandleTick(now, wasPaused)
 }
 
-// reportOverload tells the controller of an overload at once, since it may be about to demote a neighbor.
+// reportOverload tells the controller of an overload or a standing queue at once, since it may be about to demote a neighbor.
 func (r *Replica) reportOverload() {
-	wasOverloaded := r.ticker.isOverloaded
-	if r.ticker.isOverloaded = r.IsOverloaded(); r.ticker.isOverloaded && !wasOverloaded {
+	t := &r.ticker
+	wasOverloaded, hadStandingQueue := t.isOverloaded, t.hasStandingQueue
+	t.isOverloaded, t.hasStandingQueue = r.IsOverloaded(), t.speed.hasStandingQueue()
+	if t.isOverloaded && !wasOverloaded || t.hasStandingQueue && !hadStandingQueue {
 		r.config.Host.HandleProgress()
 	}
 }
