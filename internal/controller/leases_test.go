@@ -78,3 +78,27 @@ func TestRefusedOpensKeepNoLease(t *testing.T) {
 	}
 	require.Equal(t, wire.WriterLeaseLapsed, c.getLeader().controller.member.GetState().Writers.Get("zone").State)
 }
+
+// The nodes still answer the leader's poll. It may already be deposed, and another leader would then get the renewals.
+func TestLeaderThatCannotCommitLogsNoLapse(t *testing.T) {
+	const lease = time.Second
+	c := startHealthyCluster(t, 1, 5)
+	c.runCommand(wire.Command{Action: wire.ActionOpenWriter, Name: "zone", Lease: lease})
+	leader := c.getLeader()
+	opened := leader.controller.member.GetState().Writers.Get("zone")
+	renewal := wire.Command{Action: wire.ActionRenewLease, Writer: record.Writer{Name: "zone", Epoch: opened.Epoch}, Lease: lease}
+	c.runCommand(renewal)
+	c.world.RunFor(lease - 100*time.Millisecond)
+	c.world.HoldMessages(func(from, _ string, message wire.Message) bool {
+		_, isRaft := message.(*wire.RaftEnvelope)
+		_, isExtended := message.(*wire.ExtendedRaftEnvelope)
+		return from == leader.address && (isRaft || isExtended)
+	})
+	c.world.RunFor(300 * time.Millisecond)
+	c.startCommand(leader, renewal, func(wire.CommandReply) {})
+	c.world.RunFor(10 * time.Millisecond)
+	c.world.HoldMessages(nil)
+	c.world.RunFor(lease / 2)
+	require.Same(t, leader, c.getLeader())
+	require.Equal(t, wire.WriterAlive, leader.controller.member.GetState().Writers.Get("zone").State)
+}

@@ -119,7 +119,8 @@ var mutations = []mutation{
 	disableCondition("uncertain-epoch-is-accepted", "protocol/ring/recovery.go", "epoch < r.FirstCertainEpoch"),
 	disableCondition("earlier-ephemeral-key-stays", "controller/leaderclient/fences.go", "owner.Epoch < current.Recovery.FirstWriterEpoch"),
 	disableCondition("recovery-keeps-the-waits", "controller/recovery/participant.go", "isTrusted && !p.config.Identity.SkipsDiskVerification()"),
-	newMutation("lease-lapses-without-leader", "controller/writers/lapses.go", "r.Leader.ProposeChange(Change{}, func(proof", "func(done replyFunc) { done(wire.CommandReply{}) }(func(proof"),
+	newMutation("lease-lapses-without-leader", "controller/writers/lapses.go", "r.Leader.ProposeChange(Change{}, func(proof", "func(done replyFunc) { done(wire.CommandReply{}) }(func(proof").
+		caughtBy("TestLeaderThatCannotCommitLogsNoLapse"),
 	{name: "adoption-fences-nothing", replacements: []replacement{
 		{"node/host.go", "h.replica.FenceWriters(fences)", ""},
 		{"node/replica/paxos/listing/listing.go", "Epoch: adopted.Epoch + 1}", "Epoch: adopted.Epoch}"},
