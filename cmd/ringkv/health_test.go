@@ -39,7 +39,7 @@ func writeToEachRange(t *testing.T, writer *ringkv.Writer, status wire.ClusterSt
 }
 
 // requireHealthMatchesWrites compares the command, and the metric and page of observer, with
-// real writes, in an interval during which the ring and the leader stay the same.
+// real writes, in an interval during which the ring, the leader and the writable ranges stay the same.
 func (c *testCluster) requireHealthMatchesWrites(writer *ringkv.Writer, observer *testNode, expectsFailures bool) (status wire.ClusterStatus) {
 	t := c.t
 	t.Helper()
@@ -51,7 +51,8 @@ func (c *testCluster) requireHealthMatchesWrites(writer *ringkv.Writer, observer
 		_, metrics = fetchURL(t, http.DefaultClient, "http://"+observer.httpAddress+"/metrics")
 		_, page = fetchURL(t, http.DefaultClient, "http://"+observer.httpAddress+"/")
 		status = c.getStatus()
-		return status.RingVersion == before.RingVersion && status.Leader == before.Leader
+		return status.RingVersion == before.RingVersion && status.Leader == before.Leader &&
+			slices.EqualFunc(status.Ranges, before.Ranges, func(a, b wire.RangeStatus) bool { return a.IsWritable == b.IsWritable })
 	})
 	failedCount := 0
 	for index, current := range status.Ranges {

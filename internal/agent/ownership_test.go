@@ -122,6 +122,7 @@ func testConditionalOpen(t *testing.T, config agent.Config) {
 
 func testHalfClosedConnectionFinishesWrites(t *testing.T, config agent.Config) {
 	const writeCount = 3000
+	config.WriteTimeout, config.Client.Timeout = testTimeout, testTimeout
 	connection := connectRaw(t, startAgent(t, config))
 	var commands strings.Builder
 	for index := range writeCount {
