@@ -40,6 +40,7 @@ Alternating runs on an idle 32-vCPU virtual machine, with all nodes on one disk.
 
 **The goal is still missed when the disk slows down.** In four of the five runs it did so after 5 to 13 s of copies, at 650 to 1,500 MiB/s of reads and writes: a write then took 3 to 9 ms instead of 0.5, and the disk moved about 570 MiB/s.
 The load alone takes 350 of those. Copies cannot yield the rest, since their floor is twice the incoming writes, and each node's window is at least a chunk for each transfer.
+`TestResizeOnDisksThatSlowDownDelaysNoWriteForLong` shows it with three nodes that leave: the slowest write takes 266 ms, and the moves 4.8 s. With an initial rate and a fixed floor of 1 MiB/s, that is 139 ms and 42 s.
 
 The run of 5,440 ms had the same disk figures, and did not recur. Its highest lag of 271 ms argues against a stopped range. Its falling staircase is that of
 [an overload](../measurements/table-at-peak.md#two-neighbors-return-6160-ms), whose deficit falls on the busiest writer. That is an inference: the run has no figures by class.
