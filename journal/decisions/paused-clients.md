@@ -41,7 +41,7 @@ The burst of large values now takes 5 s, with 1,450 MB sent in the 10 s in which
 
 - A value above 64 KiB takes a round trip more if it exceeds 16 MiB divided by the node's clients, unless the client has just sent one as large.
 - After 1 s without a write, a client of a node with over 2,000 clients starts from two requests for each voter and lane.
-- Backlogs take turns of 32 requests, so with 10,000 of them one waits for a whole pass: about a minute at 2,400 writes a second. A quiet writer in the same client waits as long.
+- Backlogs take turns of 32 requests, so with 10,000 of them one waits for a whole pass: about a minute at 2,400 writes a second. A quiet writer in the same client waits as long. Clients with few writes get [shorter turns](../bugs/writer/turns-starve-some-clients.md).
 - A paused client learns of a fence from another node, or at its turn.
 
 ## Not changed

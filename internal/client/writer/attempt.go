@@ -232,7 +232,7 @@ func (q *keyQueue) chooseOrigin(requestLane router.Lane, valueBytes int, now tim
 	write.ValueBytes = valueBytes
 	target := d.router.ChooseOrigin(&write, now)
 	if !target.HasRoom && !q.attempts.IsOutstanding() {
-		d.requests.RequestWindow(target.ID, valueBytes)
+		d.requests.RequestWindow(target.ID, q.key.slot, valueBytes)
 	}
 	return target
 }

@@ -155,3 +155,43 @@ func TestBurstOfLargeValuesIsSentOnce(t *testing.T) {
 		require.Less(r.t, r.valueBytes, clientCount*valueBytes*11/10)
 	})
 }
+
+func TestLargeValueIsSentBesideAStreamOfSmallerOnes(t *testing.T) {
+	runWithWriterCrowd(t, 10, 8<<20, []int{0, 3}, func(r *writerCrowd) {
+		stream := r.writers[0]
+		stream.process.Hardware = simnet.Hardware{LinkBytesPerSecond: 10 << 20}
+		stream.valueBytes, stream.lastWrites = 80<<10, make([]uint64, 48)
+		large := &loadWriter{cluster: r.cluster, writer: stream.writer, name: "large", valueBytes: 3 << 20, lastWrites: make([]uint64, 3)}
+		stream.setClosedLoop(12)
+		r.advanceTime(time.Second)
+		for range large.lastWrites {
+			large.submitPut()
+			r.advanceTime(1500 * millisecond)
+			require.Zero(r.t, large.pendingCount, "the link needs 0.3 s for the value")
+		}
+		require.Less(r.t, stream.maxLatency, 1500*millisecond)
+	})
+}
+
+func TestSilentClientsDelayALargeValueByNoMoreThanTwoGrantTimeouts(t *testing.T) {
+	runWithWriterCrowd(t, 100, 4<<20, []int{0, 3}, func(r *writerCrowd) {
+		for _, m := range r.machines {
+			m.process.Hardware = simnet.Hardware{LinkBytesPerSecond: 100 << 20, DiskBytesPerSecond: 20 << 20}
+		}
+		for _, w := range r.writers {
+			w.valueBytes = 512 << 10
+			w.submitPut()
+		}
+		r.advanceTime(100 * millisecond)
+		var liveWriters []*loadWriter
+		for index, w := range r.writers {
+			if index%10 == 9 {
+				liveWriters = append(liveWriters, w)
+			} else {
+				w.process.Pause()
+			}
+		}
+		r.writers = liveWriters
+		r.requireSaved(3 * time.Second)
+	})
+}

@@ -25,6 +25,10 @@ type origin struct {
 	pauseTask                    *eventloop.Task
 	// isRequestingWindow is set while a wire.WindowRequest is outstanding, and isAwaited while Table.awaitedOrigins has the node.
 	isRequestingWindow, isAwaited bool
+	// requestingRoute, which may be nil, caused the last wire.WindowRequest. It uses a grant first, so that smaller values of other routes cannot fill it.
+	requestingRoute *route
+	// largeGrantAt is when the values of the last grant for router.LaneLargeValue had been sent.
+	largeGrantAt time.Duration
 	// routes holds the routes of the current ring in which the node votes.
 	routes                     []*route
 	nextRouteIndex             int

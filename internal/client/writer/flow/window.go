@@ -58,16 +58,20 @@ func (t *Table) getMaxCost(target *origin, requestLane router.Lane) int {
 	}
 }
 
-// RequestWindow asks node id, which may be zero, for room for a value of valueBytes, if only that keeps the value from being sent.
-func (t *Table) RequestWindow(id ring.NodeID, valueBytes int) {
+// RequestWindow asks node id, which may be zero, for room for a value of valueBytes in slot, if only that keeps the value from being sent.
+func (t *Table) RequestWindow(id ring.NodeID, slot ring.Slot, valueBytes int) {
 	if id == 0 || router.ChooseLane(valueBytes) != router.LaneLargeValue {
 		return
 	}
 	target, cost := t.getOrigin(id), wire.GetRequestCost(valueBytes)
-	if target.isRequestingWindow || target.largeRequests.GetLength() > 0 || cost <= t.getMaxCost(target, router.LaneLargeValue) {
+	if target.isRequestingWindow || cost <= max(target.outstandingCosts[router.LaneLargeValue], t.getMaxCost(target, router.LaneLargeValue)) {
 		return
 	}
-	target.isRequestingWindow = true
+	// A wire.WindowRequest would overtake the values of the last grant, and cancel their reservation.
+	if oldest := target.largeRequests.GetFirst(); oldest != nil && oldest.SentAt <= target.largeGrantAt {
+		return
+	}
+	target.isRequestingWindow, target.requestingRoute = true, t.getRoute(slot)
 	t.SendRequest(id, func(requestID uint64) wire.Message {
 		return &wire.WindowRequest{RequestID: requestID, Cost: cost, IsLarge: true}
 	}, func(wire.Message) { target.isRequestingWindow = false })
@@ -90,6 +94,9 @@ func (t *Table) HandleGrant(id ring.NodeID, grant *wire.WindowGrant) {
 		return
 	}
 	*target.getPauseEnd(lanes[0]) = 0
+	if grant.IsLarge {
+		target.largeGrantAt = math.MaxInt64 // The values that this grant sends must not cause a wire.WindowRequest.
+	}
 	isUsed := false
 	for _, requestLane := range lanes {
 		t.setWindow(target, requestLane, grant.Window, now)
@@ -97,8 +104,14 @@ func (t *Table) HandleGrant(id ring.NodeID, grant *wire.WindowGrant) {
 	t.HandleReply(id, grant.RequestID, grant)
 	for _, requestLane := range lanes {
 		previousCost := target.outstandingCosts[requestLane]
+		if grant.IsLarge && target.requestingRoute != nil {
+			target.requestingRoute.resumeLane(requestLane)
+		}
 		resumeRoutes(target, requestLane)
 		isUsed = isUsed || target.outstandingCosts[requestLane] > previousCost
+	}
+	if grant.IsLarge {
+		target.largeGrantAt = t.loop.Now()
 	}
 	if !isUsed {
 		for _, requestLane := range lanes {

@@ -192,7 +192,7 @@ func (c *Controller) handleRequest(connection eventloop.Connection, message wire
 		c.refuseRequest(source, message)
 		return
 	}
-	if !isGranted && source.backlogCost == 0 && class.getPausedCount() > 0 {
+	if !isGranted && (source.backlogCost == 0 || !source.canPause) && class.getPausedCount() > 0 {
 		class.owedCost = min(class.owedCost+cost/bypassDivisor, turnCost)
 	}
 	if source.addCost(cost); isAdmitted {

@@ -57,6 +57,7 @@ type testClient struct {
 	window, outstandingCount, maxOutstanding int
 	savedCount, refusedCount                 int
 	maxLatency                               time.Duration
+	hasBacklog                               bool
 }
 
 func (p *writePath) startClient(controller *admission.Controller, valueBytes, maxOutstanding int) *testClient {
@@ -68,7 +69,7 @@ func (p *writePath) startClient(controller *admission.Controller, valueBytes, ma
 func (c *testClient) fillWindow() {
 	for c.outstandingCount < c.maxOutstanding && c.outstandingCount*wire.GetRequestCost(len(c.value)) < c.window {
 		c.outstandingCount++
-		c.controller.HandleWrite(c, &wire.Write{RequestID: uint64(c.path.loop.Now()), Record: record.Record{Value: c.value}})
+		c.controller.HandleWrite(c, &wire.Write{RequestID: uint64(c.path.loop.Now()), Record: record.Record{Value: c.value}, HasBacklog: c.hasBacklog})
 	}
 }
 

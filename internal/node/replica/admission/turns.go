@@ -19,10 +19,12 @@ const (
 	maxBackloggedFlowCount = 64
 	// The sockets are crowded once minQueuedFlowCount of them have stayed unread for minCrowdedTime, which is longer than a tick's burst takes.
 	minCrowdedTime = 100 * time.Millisecond
-	// turnWindow is the window of a flow of small requests during its turn. A backlog's turn ends after turnCost.
+	// turnWindow is the window of a flow of small requests during its turn. A backlog's turn ends after at most turnCost.
 	turnWindow, turnCost = 64 << 10, 128 << 10
 	// Paused flows are granted at least 1/bypassDivisor of the cost that passes them.
 	bypassDivisor = 4
+	// While minQueuedFlowCount quiet flows are paused, a flow without a turn joins them after maxBypassCount requests.
+	maxBypassCount = 4
 	// A pause ends by itself, in case that its connection has failed silently. The clients that return so are about 20 a second.
 	minPauseTimeout, pauseTimeoutPerFlow = time.Second, 50 * time.Millisecond
 	// longGrantTimeout is the silence after which the room for a large value, or behind minDelayingSocketCount unread sockets, is granted to another flow.
@@ -45,6 +47,8 @@ type turns struct {
 	reservedCost int
 	// owedCost, while positive, allows a grant although the queue is not short.
 	owedCost int
+	// nextResetTime is the earliest time for resetPauses.
+	nextResetTime time.Duration
 }
 
 // turnState says which list of turns holds a flow.
@@ -65,14 +69,18 @@ type flowTurn struct {
 	canPause bool
 	// hasTurn is set from a backlog's grant until the next pause, or until the flow is idle.
 	hasTurn bool
+	// isOwedTurn says that the last grant was subtracted from owedCost.
+	isOwedTurn bool
 	// hasBacklog says that a request has reported one since the last grant. Several requests at once show none: a slow node also reads those that were hedged.
 	hasBacklog bool
 	// requestedCost is the window of the next grant, which reserves that much.
 	requestedCost int
 	// grantedCost is what the flow may still add to a queue that pauses others.
 	grantedCost int
-	// backlogCost counts the requests that had others beside or behind them, since the last grant and while any flow was paused.
+	// backlogCost counts the requests that had others beside or behind them, since the last grant and while any flow was paused. In a turn it also counts all later ones.
 	backlogCost int
+	// bypassCount counts the requests toward maxBypassCount, since the last grant or idle period.
+	bypassCount int
 	// pauseEnd is when the client's pause times out. activeAt is the time of the last request, reply or grant.
 	pauseEnd, activeAt time.Duration
 }
@@ -81,6 +89,15 @@ func (t *turns) getPausedCount() int { return t.quietFlows.GetLength() + t.backl
 
 func (f *flow) isPaused() bool {
 	return f.state == statePausedQuiet || f.state == statePausedBacklogged
+}
+
+// getTurnCost returns the backlogCost at which f is paused. The turn of a client that does not fill turnWindow is one request more than it has at once.
+// A pass over the paused flows then takes a time in proportion to the requests that wait in their clients.
+func (f *flow) getTurnCost() int {
+	if !f.hasTurn || f.hasBacklog {
+		return turnCost
+	}
+	return min(f.peakCost+wire.GetRequestCost(0), turnCost)
 }
 
 // setState moves f to the end of the list of state.
@@ -112,7 +129,8 @@ func (c *Controller) HandleWindowRequest(connection eventloop.Connection, reques
 	source := class.getFlow(connection)
 	if source.state == stateGranted {
 		source.setState(stateActive)
-		source.hasTurn, source.grantedCost = false, 0
+		// One request stays granted. A hedge cannot wait for a turn, and so would be refused each time.
+		source.hasTurn, source.grantedCost = false, 1
 		c.admitTask.Defer()
 	}
 	if request.Cost <= 0 {
@@ -135,7 +153,7 @@ func (c *Controller) countArrival(source *flow, cost int, hasBacklog bool, now t
 		source.setState(stateActive)
 		c.admitTask.Defer()
 	} else if idleTime := now - source.activeAt; source.cost == 0 && idleTime > minPeakLifetime {
-		if source.hasTurn, source.hasBacklog, source.backlogCost = false, false, 0; idleTime > grantedCostLifetime {
+		if source.hasTurn, source.hasBacklog, source.backlogCost, source.bypassCount = false, false, 0, 0; idleTime > grantedCostLifetime {
 			source.grantedCost = 0
 		}
 	}
@@ -144,7 +162,10 @@ func (c *Controller) countArrival(source *flow, cost int, hasBacklog bool, now t
 	if source.class.getPausedCount() == 0 {
 		source.hasBacklog, source.backlogCost = false, 0
 	}
-	if source.class == &c.small && (hasBacklog || source.cost > 0) {
+	if source.bypassCount++; source.class == &c.large || source.class.quietFlows.GetLength() < minQueuedFlowCount {
+		source.bypassCount = 0
+	}
+	if source.class == &c.small && (hasBacklog || source.cost > 0 || source.hasTurn && source.backlogCost > 0) {
 		source.hasBacklog, source.backlogCost = source.hasBacklog || hasBacklog, source.backlogCost+cost
 	}
 	return isGranted
@@ -201,13 +222,25 @@ func (c *Controller) sendPause(source *flow, requestID uint64, now time.Duration
 	c.admitTask.Defer()
 }
 
-// endTurn precedes each reply to source. It pauses a backlog that has had its turn, or that has none and crowds the queue.
+// endTurn precedes each reply to source. It pauses a backlog that has had its turn, or a flow that has none and delays the paused ones.
 func (c *Controller) endTurn(source *flow, now time.Duration) {
-	if source.activeAt = now; !source.canPause || source.backlogCost == 0 || source.class.getPausedCount() == 0 {
+	if source.activeAt = now; !source.canPause || source.class.getPausedCount() == 0 {
 		return
 	}
-	if source.backlogCost >= turnCost || !source.hasTurn && source.class.waitingFlows.Len() >= maxBackloggedFlowCount {
-		c.pauseFlow(source, turnWindow, now)
+	isCrowding := source.bypassCount >= maxBypassCount || source.backlogCost > 0 && source.class.waitingFlows.Len() >= maxBackloggedFlowCount
+	if source.backlogCost >= source.getTurnCost() || !source.hasTurn && isCrowding {
+		source.refundTurn()
+		c.pauseFlow(source, min(source.peakCost+wire.GetRequestCost(0), turnWindow), now)
+	}
+}
+
+// refundTurn returns the unused cost of a short turn, so that the other backlogs get it.
+func (f *flow) refundTurn() {
+	if !f.hasTurn || f.hasBacklog {
+		return
+	}
+	if f.class.quietLead += f.grantedCost; f.isOwedTurn {
+		f.class.owedCost += f.grantedCost
 	}
 }
 
@@ -258,8 +291,8 @@ func (c *Controller) grantTurn(next *flow, requestID uint64, now time.Duration) 
 		grantedCost = turnCost
 	}
 	next.setState(stateGranted)
-	next.grantedCost, next.hasBacklog, next.backlogCost, next.pauseEnd, next.activeAt = grantedCost, false, 0, 0, now
-	if class.owedCost > 0 {
+	next.grantedCost, next.hasBacklog, next.backlogCost, next.bypassCount, next.pauseEnd, next.activeAt = grantedCost, false, 0, 0, 0, now
+	if next.isOwedTurn = class.owedCost > 0; next.isOwedTurn {
 		class.owedCost -= grantedCost
 	}
 	next.connection.Send(&wire.WindowGrant{RequestID: requestID, Window: next.requestedCost, IsLarge: class == &c.large})
@@ -282,6 +315,20 @@ func (c *Controller) expireGrants(class *class, now time.Duration) {
 			first.setState(stateGranted)
 		} else {
 			first.setState(stateActive)
+			if class == &c.large && class.queuedCost == 0 && now >= class.nextResetTime {
+				c.resetPauses(class, now)
+			}
 		}
+	}
+}
+
+// resetPauses ends the pauses of class, in their order. The live clients ask again, and the silent ones get no grant.
+// For example, a host with 200 paused clients fails. They then delay the others by one longGrantTimeout, instead of one for each 16 MiB.
+func (c *Controller) resetPauses(class *class, now time.Duration) {
+	class.nextResetTime = now + longGrantTimeout
+	for _, paused := range append(class.quietFlows.ListElements(), class.backloggedFlows.ListElements()...) {
+		paused.setState(stateActive)
+		paused.pauseEnd = 0
+		paused.connection.Send(&wire.WindowGrant{IsLarge: class == &c.large})
 	}
 }

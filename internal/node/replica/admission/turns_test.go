@@ -9,6 +9,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/replica/admission"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // pausableClient is a testClient that follows wire.WindowGrant. It ignores the timeout of a pause.
@@ -131,4 +132,76 @@ func TestStoppedAndClosedClientsKeepNoTurn(t *testing.T) {
 	}
 	path.world.RunFor(time.Second)
 	require.Zero(t, controller.GetStats().PausedFlowCount)
+}
+
+// measureLongestGap returns the longest time in which one of clients saves no write, to the next second.
+func (p *writePath) measureLongestGap(duration time.Duration, clients []*pausableClient) (longestGap time.Duration) {
+	gaps := make([]time.Duration, len(clients))
+	for range duration / time.Second {
+		p.measureTurns(time.Second, clients)
+		for index, client := range clients {
+			if gaps[index] += time.Second; client.savedCount > 0 {
+				gaps[index] = 0
+			}
+			longestGap = max(longestGap, gaps[index])
+		}
+	}
+	return longestGap
+}
+
+func TestClientsWithFewWritesWaitInProportionToThem(t *testing.T) {
+	for writeCount, clientCount := range map[int]int{2: 2500, 5: 1500} {
+		path, controller := startWarmController()
+		clients := path.startPausableClients(controller, clientCount, writeCount)
+		meanWait := time.Duration(clientCount*writeCount) * path.serviceTime
+		require.LessOrEqual(t, path.measureLongestGap(12*time.Second, clients), 4*meanWait, "%d writes in each client", writeCount)
+		rate, _ := path.measureTurns(time.Second, clients)
+		require.Greater(t, rate, 4500.0)
+	}
+}
+
+func TestEachOfThousandsOfBacklogsGetsATurnWithinTheClientTimeout(t *testing.T) {
+	path, controller := startWarmController()
+	longestGap := path.measureLongestGap(15*time.Second, path.startPausableClients(controller, 2500, 1<<20))
+	knownissue.Expect(t, "a backlog waits for over 10 s", func(t require.TestingT) {
+		require.Less(t, longestGap, 10*time.Second, "a backlog waits for over 10 s")
+	})
+}
+
+func TestPausedClientsGetTurnsBesideClientsThatCannotBePaused(t *testing.T) {
+	path, controller := startWarmController()
+	for range 1500 {
+		path.startClient(controller, 3000, 4).hasBacklog = true
+	}
+	path.world.RunFor(time.Second)
+	clients := path.startPausableClients(controller, 10, 2)
+	require.LessOrEqual(t, path.measureLongestGap(6*time.Second, clients), time.Second)
+}
+
+func TestClientsWithOneWriteDoNotKeepPassingPausedOnes(t *testing.T) {
+	path, controller := startWarmController()
+	passing := path.startPausableClients(controller, 200, 1)
+	path.world.RunFor(time.Second)
+	path.startPausableClients(controller, 1500, 2)
+	path.world.RunFor(5 * time.Second)
+	rate, _ := path.measureTurns(3*time.Second, passing)
+	require.Less(t, rate, 1500.0, "an equal share of 200 clients is about 600 writes/s")
+}
+
+func TestReturnedTurnStillCoversOneHedge(t *testing.T) {
+	path, controller := startWarmController()
+	for range 1500 {
+		path.startClient(controller, 3000, 1)
+	}
+	path.world.RunFor(time.Second)
+	hedging := &pausableClient{testClient: testClient{path: path, controller: controller}, isStopped: true}
+	controller.HandleWrite(hedging, &wire.Write{})
+	for step := 0; hedging.messageCount < 3; step++ {
+		require.Less(t, step, 1000, "expected a pause, a refusal and a grant")
+		path.world.RunFor(time.Millisecond)
+	}
+	controller.HandleWindowRequest(hedging, &wire.WindowRequest{})
+	controller.HandleWrite(hedging, &wire.Write{})
+	path.world.RunFor(time.Second)
+	require.Equal(t, 1, hedging.savedCount)
 }
