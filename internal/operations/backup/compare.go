@@ -34,7 +34,7 @@ func (d *clusterDestination) FilterUnsavedEntries(ctx context.Context, entries [
 	var mutex sync.Mutex
 	err = d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, header record.Header) error {
 		precedesSkip := !header.Version.IsZero() && header.Version.Generation < d.minGeneration
-		if ttl := header.Expiry.TTL; precedesSkip || d.isStale(existing) || !matchesEntry(entry, existing, header) || ttl < entry.TTL-maxAge || ttl > entry.TTL ||
+		if ttl := header.Expiry.TTL; precedesSkip || !matchesEntry(entry, existing, header) || ttl < entry.TTL-maxAge || ttl > entry.TTL ||
 			!containsLineage(existing, header, entry.Lineage) {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -74,7 +74,12 @@ func (d *clusterDestination) readEntries(ctx context.Context, entries []Entry, v
 			for index, entry := range batch {
 				keys[index] = entry.Key
 			}
-			items, headers, err := d.readKeys(ctx, keys)
+			var items []ringkv.Item
+			var headers []record.Header
+			err := runWithTimeout(ctx, d.Timeout, func(ctx context.Context) (err error) {
+				items, headers, err = d.readKeys(ctx, keys)
+				return err
+			})
 			if err == nil {
 				err = d.resolveOwners(ctx, items)
 			}
@@ -90,7 +95,7 @@ func (d *clusterDestination) readEntries(ctx context.Context, entries []Entry, v
 func (d *clusterDestination) readKeys(ctx context.Context, keys []string) ([]ringkv.Item, []record.Header, error) {
 	for {
 		items, headers, err := client.GetTarget(d.Client).GetManyWithHeaders(ctx, keys)
-		if err != nil || !d.isSettled || !slices.ContainsFunc(items, d.isStale) {
+		if err != nil || !slices.ContainsFunc(items, d.isStale) {
 			return items, headers, err
 		}
 		if err := clock.Sleep(ctx, staleReadDelay); err != nil {

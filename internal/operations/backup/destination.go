@@ -63,9 +63,8 @@ type clusterDestination struct {
 	DestinationConfig
 	// releasingName is unique to this import, unless the credential covers only releasingWriterName itself.
 	releasingName string
-	// A read is current if it has every write that was saved before minReadTime. Once isSettled, readEntries waits for that.
+	// A read is current if it has every write that was saved before minReadTime. readEntries waits for that.
 	minReadTime time.Time
-	isSettled   bool
 	// minGeneration is set by SkipVersions. A version below it may equal one of the source cluster, so its key is written even if it matches.
 	minGeneration uint64
 	// checkedNames holds the writer names that the import may open, and retiredNames the retired ones among them.

@@ -71,6 +71,5 @@ func (d *clusterDestination) SettleWrites(ctx context.Context) error {
 	}
 	// An adoption changes the owners of keys without a write.
 	d.reloadAdoptions()
-	d.isSettled = true
 	return nil
 }
