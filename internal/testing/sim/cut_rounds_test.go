@@ -403,6 +403,8 @@ func TestExportKeepsItsSlotsIfAVoterMissedACutAndAnotherDies(t *testing.T) {
 		s.Heal()
 		s.Partition([]string{s.b.address}, append(listAddressesOf([]*machine{s.a, s.c}), owner.address))
 		changeKeys(3)
+		// c cannot ask b, so only a can tell it that the last write is saved. The cut would rightly fail without that.
+		s.advanceTime(100 * millisecond)
 		s.stopNode(s.a, killProcess)
 		runRound()
 	})
