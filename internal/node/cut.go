@@ -44,7 +44,7 @@ func (h cutHost) IsVoting(slot ring.Slot) bool {
 
 func (h cutHost) ScanUnsettled(visit func(key string)) { h.store.ScanUnsettled(visit) }
 
-func (h cutHost) PaceExportRead(start func() (keyCount, valueBytes int)) {
+func (h cutHost) PaceExportRead(start func(done func()) (keyCount, valueBytes int)) {
 	h.replica.PaceExportRead(start)
 }
 

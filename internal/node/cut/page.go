@@ -28,27 +28,28 @@ func getSpan(interval wire.ScanInterval) (span ring.Span, isValid bool) {
 func (p *Participant) handleRead(connection eventloop.Connection, request *wire.ReadSnapshot) {
 	switch isCopy := request.Selection == wire.SelectAll && !request.OmitsValues; {
 	case p.openReadCount >= maxOpenReads:
-		p.serveRead(connection, request)
+		p.serveRead(connection, request, func() {})
 	case !isCopy:
 		p.openReadCount++
-		if p.queuedReads.PushBack(func() { p.serveRead(connection, request) }); p.queuedReads.Len() == 1 {
+		if p.queuedReads.PushBack(func() { p.serveRead(connection, request, func() {}) }); p.queuedReads.Len() == 1 {
 			p.loop.After(0, p.serveQueuedRead)
 		}
 	// An export and the first cut of an archive copy all values. The second voter of a page, which gets Known, sends few.
 	case len(request.Known) == 0:
 		p.paceRead(connection, request)
 	default:
-		p.serveRead(connection, request)
+		p.serveRead(connection, request, func() {})
 	}
 }
 
 func (p *Participant) paceRead(connection eventloop.Connection, request *wire.ReadSnapshot) {
 	p.openReadCount++
-	p.host.PaceExportRead(func() (keyCount, valueBytes int) {
+	p.host.PaceExportRead(func(done func()) (keyCount, valueBytes int) {
 		if p.openReadCount--; p.isClosed {
+			done()
 			return 0, 0
 		}
-		records := p.serveRead(connection, request)
+		records := p.serveRead(connection, request, done)
 		for index := range records {
 			valueBytes += int(records[index].ValueLength)
 		}
@@ -66,8 +67,8 @@ func (p *Participant) serveQueuedRead() {
 	}
 }
 
-// serveRead returns the records of its reply, whose values may follow later.
-func (p *Participant) serveRead(connection eventloop.Connection, request *wire.ReadSnapshot) []record.Record {
+// serveRead returns the records of its reply, whose values may follow later. It calls done after the reply.
+func (p *Participant) serveRead(connection eventloop.Connection, request *wire.ReadSnapshot, done func()) []record.Record {
 	reply := &wire.SnapshotReply{RequestID: request.RequestID}
 	span, isValid := getSpan(request.Interval)
 	var source *capture
@@ -91,6 +92,7 @@ func (p *Participant) serveRead(connection eventloop.Connection, request *wire.R
 	}
 	if reply.Status != wire.StatusOK {
 		connection.Send(reply)
+		done()
 		return nil
 	}
 	switch request.Selection {
@@ -114,6 +116,7 @@ func (p *Participant) serveRead(connection eventloop.Connection, request *wire.R
 	}
 	if request.OmitsValues {
 		connection.SendBulk(reply)
+		done()
 		return reply.Records
 	}
 	p.openReadCount++
@@ -123,6 +126,7 @@ func (p *Participant) serveRead(connection eventloop.Connection, request *wire.R
 			reply = &wire.SnapshotReply{RequestID: request.RequestID, Status: wire.StatusUnavailable}
 		}
 		connection.SendBulk(reply)
+		done()
 	})
 	return reply.Records
 }

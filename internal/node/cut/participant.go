@@ -56,8 +56,8 @@ type Host interface {
 	IsVoting(slot ring.Slot) bool
 	// ScanUnsettled visits the keys that have a pending record.
 	ScanUnsettled(visit func(key string))
-	// PaceExportRead calls start, which returns the size of what it reads, once the clients' writes allow.
-	PaceExportRead(start func() (keyCount, valueBytes int))
+	// PaceExportRead calls start, which returns the size of what it reads, once the clients' writes allow. start must call done when that read has ended.
+	PaceExportRead(start func(done func()) (keyCount, valueBytes int))
 	// GetCopyLimitBytes returns the memory that the changed keys of all exports, and of an incomplete archive, may take.
 	GetCopyLimitBytes() int64
 	// OpenSnapshot takes a snapshot now, and calls onReadable later.

@@ -266,7 +266,7 @@ func (r *Replica) DeleteUnreadableKeys(keys []string) []string {
 }
 
 // PaceExportRead is antientropy.Engine.PaceExportRead.
-func (r *Replica) PaceExportRead(start func() (keyCount, valueBytes int)) {
+func (r *Replica) PaceExportRead(start func(done func()) (keyCount, valueBytes int)) {
 	r.engine.PaceExportRead(start)
 }
 

@@ -16,23 +16,28 @@ const (
 	severeSlowdown, severeRateDivisor = 400, 3
 	// maxExportWaitMultiple times Config.IdlePullInterval bounds the wait of a read, which must not reach the exporter's timeout.
 	maxExportWaitMultiple = 5
+	// While clients write, no read starts if maxRunningExportBytes are at the disk, not even an overdue one: a sync waits behind them.
+	maxRunningExportBytes = 256 << 10
 )
 
 // exportQueue holds the reads of all exports that wait for their pacer.
 type exportQueue struct {
 	pacer pacer
 	reads deque.Deque[exportRead]
+	// runningBytes is the size of the reads that have started and not ended.
+	runningBytes int
 	// activeUntil is the time until which an export counts as running.
 	activeUntil time.Duration
 }
 
 type exportRead struct {
-	start    func() (keyCount, valueBytes int)
+	start    func(done func()) (keyCount, valueBytes int)
 	deadline time.Duration
 }
 
 // PaceExportRead calls start, which returns the size of what it reads, now or within a second by default. The caller bounds the waiting reads.
-func (e *Engine) PaceExportRead(start func() (keyCount, valueBytes int)) {
+// start must call done, possibly at once, when its read has ended.
+func (e *Engine) PaceExportRead(start func(done func()) (keyCount, valueBytes int)) {
 	queue, now := &e.exports, e.loop.Now()
 	if now >= queue.activeUntil {
 		queue.pacer.rate, queue.pacer.nextRequest = minExportRate, now
@@ -45,11 +50,19 @@ func (e *Engine) PaceExportRead(start func() (keyCount, valueBytes int)) {
 
 func (e *Engine) startExportReads() {
 	for queue := &e.exports; queue.reads.Len() > 0; {
-		isPaced := e.hasNearbyClientWrites() && e.loop.Now() < queue.reads.Front().deadline
-		if isPaced && !queue.pacer.admitRequest() {
+		hasWrites := e.hasNearbyClientWrites()
+		isPaced := hasWrites && e.loop.Now() < queue.reads.Front().deadline
+		if hasWrites && queue.runningBytes >= maxRunningExportBytes || isPaced && !queue.pacer.admitRequest() {
 			return
 		}
-		keyCount, valueBytes := queue.reads.PopFront().start()
+		var keyCount, valueBytes int
+		keyCount, valueBytes = queue.reads.PopFront().start(func() {
+			e.loop.Defer(func() {
+				queue.runningBytes -= valueBytes
+				e.startExportReads()
+			})
+		})
+		queue.runningBytes += valueBytes
 		queue.pacer.chargeReply(isPaced, 0, keyCount*entryCostBytes+valueBytes)
 	}
 }
