@@ -49,7 +49,7 @@ The reads are the price of the rule. The stall of others is not. Three changes b
 | At most 1 MiB of anchor reads is at the disk, and their callers take turns (2 runs) | 140 and 170 ms | 0.9 s | None reported, and 8 s |
 
 Without the last, syncs waited behind up to 16 MB of reads, and admission probably took that for the disk's latency and raised its limit. `TestAdmittedDeltasTakeUnderASecondOfAnchorReads` covers the first change.
-No read was removed, since every way to do so trusts an earlier read. So such edits still coalesce to the rate that the disk reads, and **the third voter can still fall behind** while that lasts. That has no test.
+No read was removed, since every way to do so trusts an earlier read. So such edits still coalesce to the rate that the disk reads, and **the third voter can still fall behind** while that lasts. `TestEditsOfLargeValuesAreFastOnASlowDisk` shows the slow edits.
 
 **Tests.** `TestAcknowledgedDeltaIsIntactOnBothVoters`, `TestRepairTakesAnAnchorFromAnotherRecord` and `TestOriginRefusesADeltaThatDoesNotDecode` fail without the fix.
 `TestDeltaNeedsAnAnchorThatWasJustReadFromTheDisk`, `TestNodeWithACorruptAnchorFetchesTheWholeRecord` and `TestOnlyALargeAnchorIsOmitted` cover the new paths.
