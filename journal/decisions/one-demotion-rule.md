@@ -13,7 +13,7 @@ A silent node must still lose its votes after 3 s, since it may be dead. So the 
 |---|---|
 | Hold after every outage | One reboot or pause would start a copy of all its ranges. A new log epoch shows a restart, and a first pause is free |
 | Double the hold at every outage | A third pause would leave the cluster unhealthy for over 30 s, which the simulator requires of any run. An outage counts half, and after a hold only if it ends within 21 s of it. So that takes a fourth, and two such recurrences |
-| Keep a slow voter until its spare has caught up | A removal needs the two that remain to pull each other. If the slow one is among them after a neighbor's death, that never ends |
+| Keep a slow voter until its spare has caught up | A removal needs the two that remain to pull each other. If the slow one is among them after a neighbor's death, that never ends. A node that is held only for outages [does vote meanwhile](../bugs/controller/held-node-leaves-two-voters.md) |
 | No limit on held nodes | Their load goes to the others, which then lag in turn. A fifth is a guess that was not varied |
 | Keep a held node marked as down between its pauses | Being down also starts its replacement. So it still costs two versions for each pause, which change no range |
 
@@ -54,4 +54,4 @@ The stress test's slowest write after the kill was 0.1 to 0.2 s in three runs on
 | A fifth of the data, load factor 1: disk; link; CPU | 64; 63; 146 | 57; 62; 43 |
 | All data, load factor 3: disk | 16,384 | **5,964 and 14,484.** All three runs were near or past saturation, with a p50 of 56 to 1,311 ms |
 
-**The last stays open,** and was not traced. From the code: the spares' paced copies have not ended at the kill. The held node may join only once the neighbor counts as down, after 3.3 s, and a range that so gets three voters drops its spare.
+**The last stays open,** and was not traced. From the code: the spares' paced copies have not ended at the kill. The held node may join only once the neighbor counts as down, after 3.3 s, and a range that so got three voters dropped its spare. It now keeps the spare, and these runs were not repeated.

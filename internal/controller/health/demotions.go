@@ -1,15 +1,17 @@
 package health
 
 import (
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// Every way of being slow adds to one penalty, which sets the hold: the least time for which the node stays a learner.
+// Every way of being slow adds to one penalty, which sets the hold: the least time for which spares replace the node.
 // A lag adds lagPenalty. An outage that the process survives adds outagePenalty: it was starved, cut off, or its disk had stalled.
-// For example, a node votes at once after one pause, and 21 s after the end of a second one. Demotions for lag last 21 s, then 42 s.
+// For example, a node is not held after one pause, and for 21 s after the end of a second one. Demotions for lag last 21 s, then 42 s.
 
 const (
 	// The shortest hold is minHoldMultiple times Config.DemoteAfter. A node may be demoted just as its
@@ -31,6 +33,10 @@ type demotionHistory struct {
 	isDemoted bool
 	// isInOutage means that the penalty includes the present outage.
 	isInOutage bool
+	// allowsInterimVotes means that outages have caused the demotion, and that the node has not lagged as an interim voter.
+	allowsInterimVotes bool
+	// interimSince is the time from which it is one of placement.LagFindings.InterimVoters, or zero.
+	interimSince time.Duration
 }
 
 func (d *LagDetector) getMinHold() time.Duration { return minHoldMultiple * d.config.DemoteAfter }
@@ -48,10 +54,14 @@ func (d *LagDetector) ensureDemotionHistory(id ring.NodeID) *demotionHistory {
 }
 
 // ResumeDemotion continues the demotion of node id, which has lasted for elapsed under earlier leaders, with the shortest hold.
-func (d *LagDetector) ResumeDemotion(id ring.NodeID, elapsed time.Duration) {
+// A node that votes in current may be an interim voter.
+func (d *LagDetector) ResumeDemotion(current *ring.Ring, id ring.NodeID, elapsed time.Duration) {
 	now := d.config.Loop.Now()
 	d.nodes[id] = &lagHistory{lastAt: now}
-	d.demotions[id] = &demotionHistory{penalty: lagPenalty, demotedAt: now - elapsed, holdEndsAt: now - elapsed + d.getMinHold(), penalizedAt: now, isDemoted: true}
+	d.demotions[id] = &demotionHistory{
+		penalty: lagPenalty, demotedAt: now - elapsed, holdEndsAt: now - elapsed + d.getMinHold(), penalizedAt: now, isDemoted: true,
+		allowsInterimVotes: slices.ContainsFunc(current.Ranges, func(shared ring.Range) bool { return shared.HasVoter(id) }),
+	}
 }
 
 // GetDemotedTime returns for how long node id has been demoted, up to the shortest hold, or zero.
@@ -94,6 +104,7 @@ func (d *LagDetector) updateDemotions(current *placement.Placement) {
 	for _, id := range current.ListLaggingNodes() {
 		history := d.ensureDemotionHistory(id)
 		if !history.isDemoted {
+			history.allowsInterimVotes, history.interimSince = d.hasRecentOutage(id), 0
 			if d.hasRecentOutage(id) {
 				// The outage has been counted, and explains any lag.
 				history.penalty = max(history.penalty, lagPenalty)
@@ -108,6 +119,7 @@ func (d *LagDetector) updateDemotions(current *placement.Placement) {
 			history.demotedAt, history.holdEndsAt = history.downAt, max(history.holdEndsAt, history.downAt+d.getMinHold())
 		}
 		history.penalizedAt = now
+		d.updateInterimVotes(current, id)
 	}
 	for id, history := range d.demotions {
 		history.isDemoted, history.isInOutage = current.Members[id].IsLagging, history.isInOutage && current.Members[id].IsDown
@@ -116,6 +128,26 @@ func (d *LagDetector) updateDemotions(current *placement.Placement) {
 		}
 	}
 }
+
+// updateInterimVotes lets the demoted node id vote once it has caught up after an outage, until it has lagged for Config.DemoteAfter.
+// The spares get one heartbeat interval first, in which they copy a small range and so save the ring versions of a swap.
+func (d *LagDetector) updateInterimVotes(current *placement.Placement, id ring.NodeID) {
+	now, history, report := d.config.Loop.Now(), d.demotions[id], d.findReport(id)
+	isBehind := func(progress wire.RangeReport) bool { return progress.Lag > placement.MaxHealthyLag }
+	switch {
+	case current.Members[id].IsDown || history.downAt != 0 && now-history.downAt < d.config.GetHeartbeatInterval():
+		history.interimSince = 0
+	case history.interimSince == 0:
+		if history.allowsInterimVotes && report != nil && !slices.ContainsFunc(report.Ranges, isBehind) {
+			history.interimSince = now
+		}
+	case d.keepsLagging(id) && d.nodes[id].observedAt-history.interimSince >= d.config.DemoteAfter:
+		history.allowsInterimVotes, history.interimSince = false, 0
+	}
+}
+
+// isInterimVoter takes the ID of a demoted node.
+func (d *LagDetector) isInterimVoter(id ring.NodeID) bool { return d.demotions[id].interimSince != 0 }
 
 // hasRecentOutage reports whether node id has survived an outage within Config.DemoteAfter.
 func (d *LagDetector) hasRecentOutage(id ring.NodeID) bool {

@@ -160,6 +160,7 @@ func (d *LagDetector) UpdateFindings(current *placement.Placement) (hasChanged b
 	d.updateHistories(current)
 	d.updateDemotions(current)
 	now, next := d.config.Loop.Now(), placement.LagFindings{Nodes: placement.FilterIDs(current.ListLaggingNodes(), d.mustStayDemoted)}
+	next.InterimVoters = placement.FilterIDs(next.Nodes, d.isInterimVoter)
 	next.Nodes = append(next.Nodes, d.listSlowVoters(current)...)
 	for _, node := range current.Ring.Nodes {
 		if !current.Members[node.ID].IsLagging && d.hasRepeatedOutage(node.ID) {

@@ -56,7 +56,7 @@ func Start(config *Config, term *raft.Term) *Leader {
 	})
 	l.lag = health.NewLagDetector(config.Config, l.nodes.FindAdmittedReport)
 	for _, id := range term.GetPlacement().ListLaggingNodes() {
-		l.lag.ResumeDemotion(id, term.GetState().Outages[id].Demoted)
+		l.lag.ResumeDemotion(term.GetRing(), id, term.GetState().Outages[id].Demoted)
 	}
 	statusConfig := &status.Config{
 		Config: config.Config, Term: term, Identity: config.Identity, Nodes: l.nodes, Lag: l.lag, GetStandbyLag: config.GetStandbyLag,

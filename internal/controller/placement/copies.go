@@ -25,7 +25,7 @@ func (d *planner) startCopies() {
 		var ranges []*ring.Range
 		for index := range d.Ring.Ranges {
 			current := &d.Ring.Ranges[index]
-			if (len(current.Voters) < ring.ReplicaCount) != isDegraded || IsSettled(current) || !d.hasCopySource(current) {
+			if d.isDegraded(current) != isDegraded || IsSettled(current) || !d.hasCopySource(current) {
 				continue
 			}
 			ranges = append(ranges, current)

@@ -10,6 +10,7 @@ import (
 // A member that IsLagging gives up its votes wherever two others remain, and follows its ranges as a learner. Spares vote instead.
 // It does not count as down, so it keeps its arc. For example, if C lags in a range of A, B and C, the voters become A and B, and
 // then A, B and the spare D. If A fails before D has its copy, the first of C and D to catch up restores the quorum.
+// If C is one of LagFindings.InterimVoters, it votes while D copies, and a swap then replaces it.
 
 // nodesPerLaggingNode limits the demoted members to a fifth, since the others take their load.
 const nodesPerLaggingNode = 5
@@ -18,6 +19,8 @@ const nodesPerLaggingNode = 5
 type LagFindings struct {
 	// Nodes are to stay demoted, or to be demoted where that is possible, in this order.
 	Nodes []ring.NodeID
+	// InterimVoters are demoted for their outages, and have caught up since. They vote in each range until a spare can.
+	InterimVoters []ring.NodeID
 	// RecentlyLagging have lagged in the last seconds. StarvedNodes stall, or have just survived an outage. Neither makes a good spare.
 	RecentlyLagging, StarvedNodes []ring.NodeID
 	// DegradedEpochs has the ranges of two voters in which one keeps lagging, or stays overloaded. They get a spare that is not overloaded.
@@ -114,7 +117,26 @@ func (d *planner) hasSparesFor(id ring.NodeID, budget *copyBudget, allowsSlowSpa
 	})
 }
 
-// lacksDemotedVoter reports whether current, which has fewer than three voters, lacks the vote of a member that IsLagging, or relies on it.
+// isInterimVoter reports whether node id is demoted, but may vote until a spare can.
+func (d *planner) isInterimVoter(id ring.NodeID) bool {
+	return d.getHealth(id) == healthLagging && slices.Contains(d.inputs.Lag.InterimVoters, id)
+}
+
+// findDemotedVoter returns the one of three voters of current that IsLagging, or zero.
+func (d *planner) findDemotedVoter(current *ring.Range) ring.NodeID {
+	index := slices.IndexFunc(current.Voters, func(id ring.NodeID) bool { return d.Members[id].IsLagging })
+	if index < 0 || len(current.Voters) < ring.ReplicaCount {
+		return 0
+	}
+	return current.Voters[index]
+}
+
+// isDegraded reports whether current has fewer than three voters, not counting a demoted one.
+func (d *planner) isDegraded(current *ring.Range) bool {
+	return len(current.Voters) < ring.ReplicaCount || d.findDemotedVoter(current) != 0
+}
+
+// lacksDemotedVoter reports whether current, which isDegraded, lacks the vote of a member that IsLagging, or relies on it.
 func (d *planner) lacksDemotedVoter(current *ring.Range) bool {
 	return slices.ContainsFunc(ListInvolvedNodes(current), func(id ring.NodeID) bool { return d.Members[id].IsLagging })
 }

@@ -46,6 +46,7 @@ func TestDemotionsForLagAmongFailuresLoseNoWrite(t *testing.T) {
 			switch m.random.IntN(12) {
 			case 0:
 				m.lag.Nodes = []ring.NodeID{drawNode(), drawNode()}
+				m.lag.InterimVoters = m.lag.Nodes[:m.random.IntN(3)]
 			case 1:
 				m.lag = LagFindings{DegradedEpochs: []uint64{m.current.Ring.Ranges[0].Epoch}}
 			case 2:

@@ -22,7 +22,7 @@ const (
 // The learner joins as any other, and is swapped out when the target's nodes are back.
 func (d *planner) addSpareLearners(budget *copyBudget) {
 	for index := range d.Ring.Ranges {
-		if current := &d.Ring.Ranges[index]; len(current.Voters) < ring.ReplicaCount && d.hasCopySource(current) {
+		if current := &d.Ring.Ranges[index]; d.isDegraded(current) && d.hasCopySource(current) {
 			d.decideRange(current, func(current *ring.Range) { d.startRescueCopy(current, budget) })
 		}
 	}
@@ -40,7 +40,7 @@ func (d *planner) startRescueCopy(current *ring.Range, budget *copyBudget) {
 	// A demotion has counted on a spare, so its copy starts in an overload too.
 	isDemotion := !lacksQuorum && d.lacksDemotedVoter(current)
 	isPreventive := !lacksQuorum && !isDemotion && d.needsSpareForLag(current)
-	liveVoters := d.listLiveNodes(current.Voters)
+	liveVoters := d.listLiveNodes(removeID(current.Voters, d.findDemotedVoter(current)))
 	switch staying := FilterIDs(liveVoters, func(id ring.NodeID) bool { return !d.Members[id].IsStopping() }); {
 	case lacksQuorum, hasRackQuorum, isDemotion, isPreventive:
 	case len(staying) < len(liveVoters) && slices.ContainsFunc(current.Target, isExpired):

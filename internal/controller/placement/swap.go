@@ -23,12 +23,12 @@ func (d *planner) canStay(ids []ring.NodeID, current *ring.Range) bool {
 	return d.areCurrent(FilterIDs(ids, func(id ring.NodeID) bool { return d.getHealth(id) != healthFull }), current)
 }
 
-// findOutgoingVoter returns a voter outside Target that successor can replace now, or zero.
+// findOutgoingVoter returns a voter, demoted or outside Target, that successor can replace now, or zero.
 // It prefers one whose replacement leaves no two voters in a rack, and reports whether it found one.
 func (d *planner) findOutgoingVoter(current *ring.Range, successor ring.NodeID) (outgoing ring.NodeID, isSpread bool) {
 	for _, id := range current.Voters {
 		staying := removeID(current.Voters, id)
-		if slices.Contains(current.Target, id) || !d.getHealth(id).isLive() || !d.canStay(staying, current) {
+		if slices.Contains(current.Target, id) && !d.Members[id].IsLagging || !d.getHealth(id).isLive() || !d.canStay(staying, current) {
 			continue
 		}
 		if len(d.listInOtherRacks([]ring.NodeID{successor}, staying)) > 0 {
@@ -43,7 +43,7 @@ func (d *planner) findOutgoingVoter(current *ring.Range, successor ring.NodeID) 
 }
 
 func (d *planner) canSucceed(id ring.NodeID, current *ring.Range) bool {
-	return slices.Contains(current.Target, id) && d.getHealth(id) == healthGood
+	return (slices.Contains(current.Target, id) || d.findDemotedVoter(current) != 0) && d.getHealth(id) == healthGood
 }
 
 // prepareSwap makes a learner that can replace a voter Joining, if there is one.
@@ -86,7 +86,9 @@ func (d *planner) advanceSwap(current *ring.Range) {
 	hasFailed := d.getHealth(incoming) == healthDown || d.getHealth(incoming) == healthFull || d.getHealth(incoming) == healthLagging
 	switch {
 	case d.isCaughtUp(incoming, current):
-		current.Previous = nil
+		if current.Previous = nil; d.Members[outgoing].IsLagging {
+			current.Learners = addID(current.Learners, outgoing)
+		}
 	// The incoming voter may have voted, so the old three cannot simply return. It is removed like any other voter, once
 	// the two that stay have fully pulled each other: until then a write may be on only one of them and the outgoing voter.
 	case hasFailed && !slices.ContainsFunc(staying, func(id ring.NodeID) bool { return !d.getHealth(id).isLive() || !d.isCaughtUp(id, current) }):

@@ -45,7 +45,7 @@ func (d *planner) advanceRange(current *ring.Range) {
 	}
 	current.Learners = FilterIDs(current.Learners, func(id ring.NodeID) bool {
 		return id == current.Joining || slices.Contains(current.Target, id) ||
-			len(current.Voters) < ring.ReplicaCount && d.getHealth(id) != healthDown && !d.isSurplusLearner(id, current) && !d.mustFreeIndex(id, current)
+			d.isDegraded(current) && d.getHealth(id) != healthDown && !d.isSurplusLearner(id, current) && !d.mustFreeIndex(id, current)
 	})
 }
 
@@ -56,7 +56,8 @@ func (d *planner) isSurplusLearner(id ring.NodeID, current *ring.Range) bool {
 		observed := d.getObservation(voter)
 		return observed.IsSteady && !observed.IsSuspected && (observed.Report.IsFull() || d.isCaughtUp(voter, current))
 	})
-	return len(current.Previous) == 0 && len(steadyVoters) == ring.QuorumSize && d.mustYieldToOtherRack(id, current) && d.findExchangedVoter(id, current) == 0
+	return len(current.Previous) == 0 && len(current.Voters) == ring.QuorumSize && len(steadyVoters) == ring.QuorumSize &&
+		d.mustYieldToOtherRack(id, current) && d.findExchangedVoter(id, current) == 0
 }
 
 func (d *planner) isCaughtUp(id ring.NodeID, current *ring.Range) bool {
@@ -82,7 +83,7 @@ func (d *planner) findFailedVoter(voters []ring.NodeID) ring.NodeID {
 	sorted := slices.Clone(voters)
 	slices.SortStableFunc(sorted, func(a, b ring.NodeID) int { return cmp.Compare(d.getHealth(a), d.getHealth(b)) })
 	secondWorst, worst := d.getHealth(sorted[1]), d.getHealth(sorted[2])
-	if worst == healthGood || worst == healthUnknown || !secondWorst.isLive() ||
+	if worst == healthGood || worst == healthUnknown || !secondWorst.isLive() || d.isInterimVoter(sorted[2]) ||
 		worst == healthFull && secondWorst == healthFull {
 		return 0
 	}
@@ -171,13 +172,13 @@ func (d *planner) hasQuorum(current *ring.Range) bool {
 }
 
 // canJoin reports whether a learner may become a voter. One that lags or is in maintenance may
-// only if the range has no quorum without it.
+// only if the range has no quorum without it, or as an interim voter.
 func (d *planner) canJoin(id ring.NodeID, current *ring.Range) bool {
 	switch d.getHealth(id) {
 	case healthGood:
 		return true
 	case healthLagging, healthMaintenance:
-		return !d.hasQuorum(current)
+		return !d.hasQuorum(current) || d.isInterimVoter(id)
 	default:
 		return false
 	}
@@ -187,6 +188,9 @@ func (d *planner) startAddition(current *ring.Range) {
 	candidates := FilterIDs(current.Learners, func(id ring.NodeID) bool {
 		return d.canJoin(id, current) && !d.mustFreeIndex(id, current) && (!d.mustYieldToOtherRack(id, current) || d.canExchange(id, current))
 	})
+	if slices.ContainsFunc(candidates, func(id ring.NodeID) bool { return d.getHealth(id) == healthGood && d.isCaughtUp(id, current) }) {
+		candidates = FilterIDs(candidates, func(id ring.NodeID) bool { return !d.isInterimVoter(id) })
+	}
 	// A removed voter returns only if its successor cannot join.
 	targeted := FilterIDs(candidates, func(id ring.NodeID) bool {
 		return slices.Contains(current.Target, id) && !slices.Contains(d.inputs.Lag.SlowLearners, id)

@@ -178,7 +178,7 @@ func (d *describer) findNodeProblem(node *wire.NodeStatus, isNeeded, isKeptForRa
 	case node.State == ring.NodeDown:
 		return fmt.Sprintf("is down: start it; it is replaced after %v of silence, or by ringkv leave %s", d.config.ReplaceAfter, node.Address)
 	case node.IsLagging:
-		return "cannot keep up with its neighbors, and votes again once it does: repair its link, disk or CPU, or run ringkv leave " + node.Address
+		return "cannot keep up with its neighbors, or has had repeated outages, so spares take its votes until it is steady: repair its link, disk or CPU, or run ringkv leave " + node.Address
 	case !node.HasAnswered:
 		return "did not answer with a confirmed disk"
 	case record.GetUsage().UnreadableKeyCount > 0:
