@@ -8,7 +8,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-const maxReadHedgeDelay = 500 * time.Millisecond
+// maxReadHedgeDelay is as high as the default for writes. Below the latency of an overload, it would have every read hedged.
+const maxReadHedgeDelay = 5 * time.Second
 
 // The penalties of reads and streams. Direct evidence outweighs a neighbor's hint.
 const (

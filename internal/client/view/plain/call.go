@@ -36,6 +36,9 @@ type call struct {
 	// needsBarrier makes every attempt wire.BarrierRequired. The caller asks for it with that mode in request, or with onlyNode.
 	needsBarrier bool
 	attempts     []*attempt
+	// sentCount includes the attempts that have failed. hedgeTime is the result of computeHedgeTime for the last one.
+	sentCount int
+	hedgeTime time.Duration
 	// task sends the next attempt, or ends the call at its deadline.
 	task      *eventloop.Task
 	deadline  time.Duration
@@ -68,7 +71,7 @@ func (c *call) sendAttempt() {
 		return
 	}
 	if c.isReceivingPage() {
-		c.task.RunAt(min(now+s.router.GetReadHedgeDelay(c.request.Barrier), c.deadline))
+		c.task.RunAt(c.computeHedgeTime(now, s.router.GetReadHedgeDelay(c.request.Barrier)))
 		return
 	}
 	id, readyTime := s.router.ChooseReader(c.route.Range, func(id ring.NodeID) bool {
@@ -93,7 +96,18 @@ func (c *call) sendAttempt() {
 	c.request.RequestID, c.request.Barrier = sent.requestID, sent.barrier
 	s.session.Send(id, &c.request)
 	hedgeDelay := s.router.GetReadHedgeDelay(c.request.Barrier) + s.session.GetPassTime(id)
-	c.task.RunAt(min(now+hedgeDelay*time.Duration(len(c.attempts)), c.deadline))
+	c.sentCount++
+	c.hedgeTime = c.computeHedgeTime(now, hedgeDelay*time.Duration(len(c.attempts)))
+	c.task.RunAt(c.hedgeTime)
+}
+
+// computeHedgeTime returns the end of delay. Until c has sent a request for each voter, it reserves half of the remaining time for
+// the others. For example, with a timeout of 10 s and a delay of 5 s, the voters are asked at 0 s, 5 s and 7.5 s.
+func (c *call) computeHedgeTime(now, delay time.Duration) time.Duration {
+	if c.sentCount < ring.ReplicaCount {
+		return min(now+delay, c.deadline-(c.deadline-now)/2)
+	}
+	return min(now+delay, c.deadline)
 }
 
 // isReceivingPage reports whether c asks for several records, and their reply is probably arriving.
@@ -139,9 +153,13 @@ func (c *call) handleFailure(failed *attempt, cause error) {
 	if c.lastError == nil || !errors.Is(cause, errDisconnected) {
 		c.lastError = cause
 	}
-	if c.onlyNode != 0 {
+	switch {
+	case c.onlyNode != 0:
 		c.fail(cause)
-	} else {
+	case len(c.attempts) > 0 && c.sentCount >= ring.ReplicaCount:
+		// A repeated request beside an open attempt is a hedge, so it waits for the hedge delay.
+		c.task.RunAt(c.hedgeTime)
+	default:
 		c.task.Defer()
 	}
 }
