@@ -47,12 +47,30 @@ func TestRepeatedSaveWithoutItsTransactionUndoesNothing(t *testing.T) {
 			repeating = connectRaw(t, running.address)
 		}
 		zone := connectRedis(t, redis.Options{Addr: running.address})
+		mark := zone.Do(t.Context(), "RKV.MARK").Val()
 		for index, save := range saves {
 			repeating.runUnread(fmt.Sprintf(save, getKey(index)) + "; GET " + getKey(index))
 			require.Equal(t, "90", acquireValue(t, zone, getKey(index)), "%s after the fault %s", save, fault)
 			repeating.requireReplyLine("SET "+getKey(index)+" 100", "+OK")
 		}
+		// RKV.SETASYNC of a blocked key may reply OK and fail later. The agent's stop returns that failure unless a flush has reported it.
+		requireErrorCode(t, zone, "NOTOWNER", "RKV.FLUSH", mark)
 	}
+}
+
+func TestRepeatedSaveRestoresNoDeletedKeyAfterTwoRestarts(t *testing.T) {
+	t.Parallel()
+	config := newZoneConfig(t)
+	running := launchAgent(t, config)
+	connectRaw(t, running.address).runUnread("SET {seller}/item 1; MULTI; DEL {seller}/item; RKV.SEND {buyer} 1 item; EXEC")
+	for range 2 {
+		running.stop()
+		running = launchAgent(t, config)
+		connectRaw(t, running.address).requireReplyLine("SET {seller}/item 1", "-NOTOWNER")
+	}
+	zone := connectRedis(t, redis.Options{Addr: running.address})
+	require.NoError(t, zone.Do(t.Context(), "RKV.ACQUIRE", "{seller}/item").Err())
+	requireReply(t, zone, "OK", "SET", "{seller}/item", "1")
 }
 
 // The agent refuses the save at first, because the gift is delivered.

@@ -326,8 +326,9 @@ func (s *markerSet) isDueForCompaction() bool {
 	return len(s.states) > 2*s.compactedCount+minCompactedMarkers
 }
 
-// compactMarkers deletes the markers that selectNeeded omits, and the inherited ones whose keys the name does not own. A marker
-// that it fails to delete only blocks a key needlessly. It does nothing unless isFinal or isDueForCompaction.
+// compactMarkers deletes the markers that selectNeeded omits, and the inherited ones whose keys the name does not own, except
+// a kindProtection marker of a key without an owner, which expires.
+// A marker that it fails to delete only blocks a key needlessly. It does nothing unless isFinal or isDueForCompaction.
 func (s *markerSet) compactMarkers(isFinal bool, selectNeeded func([]marker) map[marker]bool) error {
 	if !isFinal && !s.isDueForCompaction() {
 		return nil
@@ -361,7 +362,11 @@ func (s *markerSet) compactMarkers(isFinal bool, selectNeeded func([]marker) map
 	for _, held := range inherited {
 		group.Go(func() error {
 			items, err := s.client.GetMany(ctx, held.listKeys()...)
-			if err != nil || slices.ContainsFunc(items, func(item ringkv.Item) bool { return item.Owner == s.name }) {
+			// A repeated write could take a protected key that has no owner, such as one that the commit deleted.
+			isWritable := func(item ringkv.Item) bool {
+				return item.Owner == s.name || item.Owner == "" && held.kind == kindProtection
+			}
+			if err != nil || slices.ContainsFunc(items, isWritable) {
 				return err
 			}
 			return s.deleteMarker(ctx, held, states[held].version)

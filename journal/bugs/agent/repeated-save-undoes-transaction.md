@@ -28,3 +28,22 @@ and the original's connection has closed or had sent it before this connection's
 `TestMessagesSurviveLostAndRepeatedCommands/duplicate` fails with the first attempt. Its case `restart` now acquires the address before its last stop, since its refused saves could be repeated. The tester's two scripts pass unchanged.
 
 **Later.** This rule still lost data, and was [replaced](repetition-depends-on-closes.md), with the pool's test.
+
+## Four more triggers
+
+**Found by** the agent's third tester, a model.
+
+**Fixed: two restarts.** A client sent `SET item`, and a trade with `DEL item` and `RKV.SEND`. After two clean restarts of the agent, the repeated `SET` created the sold item again.
+The second writer had deleted the inherited marker, since the name did not own the deleted key. A protection marker now stays while one of its keys has no owner.
+The cost: such a key, also a released one, stays blocked across restarts until it is acquired or the marker expires. The test is `TestRepeatedSaveRestoresNoDeletedKeyAfterTwoRestarts`.
+
+**Open.** Each needs a change of the rule, not of a few lines. The causes are the tester's, from the code.
+
+| steps | cause | test |
+|---|---|---|
+| ioredis has `SET 99`, `RKV.ACQUIRE`, `SET 100` and a trade that sets 90 outstanding. One reset repeats all. The payer has 100, and the payee 10 | The refusal of the first `SET` lets the repeated acquisition end the protection of every write of the key. The proposed limit covers only the refused write | `TestRefusalOfOneSaveLetsNoOtherUndoATransaction` |
+| ioredis sends `SET item 1 EX 3`, and a trade that pays and sets `item 1` without a TTL. One reset repeats both. The paid item expires | `history.Write.digest` omits the options, so the `SET` equals `savedDigest`. `EPHEMERAL` and a longer TTL should behave alike (not run) | `TestRepeatedSaveRestoresNoDeadlineThatATransactionRemoved` |
+| A trade is pending only at a node that is cut off. The agent crashes, and the node returns just after its restart. The repeated `SET` gets `OK`, and the trade `EXISTS`. About one attempt in four doubled the gold of 16 to 81 trades | The marker is in the commit, which the node saves after `listMarkers` has read the saved keys. `isListed` does not wait for the outbox's listing, which settles such commits | none: the steps depend on timing |
+
+**A test that failed once.** `RKV.SETASYNC` of a blocked key is refused at once, or replies `OK` and fails just after. In the second case the agent's stop returns the failure, since no flush has reported it.
+`TestRepeatedSaveWithoutItsTransactionUndoesNothing` allowed only the first. It now requires `NOTOWNER` from a flush, which holds in both.
