@@ -9,6 +9,8 @@ const (
 	diskLatencyFactor = 3
 	// averageRoundCount damps the base latency and the usual throughput, so that the start of a spike barely moves them.
 	averageRoundCount = 32
+	// The variation is a mean over variationRoundCount rounds. maxVariation bounds the queue that one congested range of several can so hide.
+	variationRoundCount, maxVariation = 16, 100 * time.Millisecond
 	// After maxStarvedRoundCount rounds in sequence at a low limit and below the usual throughput, the path itself is slow.
 	maxStarvedRoundCount = 4
 	// A load that meets no limit may burst to what it brings in burstTime, and at least to minHeadroom times its throughput.
@@ -26,9 +28,12 @@ type limiter struct {
 	// costPerSecond is the throughput for which the limit provides, and usualCostPerSecond the mean of the rounds that met no limit.
 	costPerSecond, usualCostPerSecond float64
 	// baseLatency is the latency of the path without a queue.
-	baseLatency       time.Duration
-	round             round
-	starvedRoundCount int
+	baseLatency time.Duration
+	// variation is by how much the mean latency exceeds the lowest of the last two rounds. A standing queue delays every request, and adds none.
+	// A machine that stalls now and then does, and needs a higher limit for the same throughput.
+	variation, lastMinLatency time.Duration
+	round                     round
+	starvedRoundCount         int
 	// cutTime is when the limit was last cut. Requests that were admitted earlier give no latency sample.
 	cutTime time.Duration
 }
@@ -37,7 +42,7 @@ type limiter struct {
 type round struct {
 	startTime, firstSampleTime time.Duration
 	savedCost, sampleCount     int
-	totalLatency               time.Duration
+	totalLatency, minLatency   time.Duration
 	// isLimited is set if a request had to wait, here or in its client.
 	isLimited bool
 }
@@ -50,7 +55,7 @@ func newLimiter(minLimit int, getDiskLatency func() time.Duration) limiter {
 }
 
 func (l *limiter) getTargetLatency() time.Duration {
-	return max(2*l.baseLatency, diskLatencyFactor*l.getDiskLatency()) + targetQueueDelay
+	return max(2*l.baseLatency, 2*l.variation, diskLatencyFactor*l.getDiskLatency()) + targetQueueDelay
 }
 
 // getLimit adds minLimit, which gives equal shares to nodes that meet at one resource.
@@ -74,9 +79,9 @@ func (l *limiter) addSample(cost, openCost int, admittedAt, now time.Duration) {
 		l.costPerSecond = min(l.costPerSecond, minHeadroom*max(float64(openCost)/latency.Seconds(), l.usualCostPerSecond))
 	}
 	if r.sampleCount++; r.sampleCount == 1 {
-		r.firstSampleTime = now
+		r.firstSampleTime, r.minLatency = now, now-admittedAt
 	}
-	r.totalLatency += now - admittedAt
+	r.totalLatency, r.minLatency = r.totalLatency+now-admittedAt, min(r.minLatency, now-admittedAt)
 	if duration := now - r.firstSampleTime; duration >= targetQueueDelay && duration*time.Duration(r.sampleCount) >= r.totalLatency {
 		l.endRound(max(r.totalLatency/time.Duration(r.sampleCount), 1), now)
 		l.round = round{startTime: now}
@@ -86,6 +91,8 @@ func (l *limiter) addSample(cost, openCost int, admittedAt, now time.Duration) {
 func (l *limiter) endRound(latency, now time.Duration) {
 	throughput := float64(l.round.savedCost) / (now - l.round.startTime).Seconds()
 	l.updateBaseLatency(latency, throughput)
+	l.variation += (min(latency-min(l.round.minLatency, l.lastMinLatency), maxVariation) - l.variation) / variationRoundCount
+	l.lastMinLatency = l.round.minLatency
 	switch {
 	case latency > l.getTargetLatency():
 		l.costPerSecond, l.cutTime = min(l.costPerSecond, throughput), now
