@@ -79,6 +79,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | [relay-rack-loss.md](decisions/relay-rack-loss.md) | A client whose relays are lost with their rack | |
 | [shared-watermark.md](decisions/shared-watermark.md) | One watermark for a relay's unchanged streams | |
 | [compression.md](decisions/compression.md) | Compressing values in the client | |
+| [varying-latency.md](decisions/varying-latency.md) | The admission limit beside machines that stall | |
 | [overload.md](decisions/overload.md) | Admission and windows | Its probes and slow-disk modes, by its own "Measuring the disk instead of guessing" |
 | [paused-clients.md](decisions/paused-clients.md) | Windows of zero, and turns for thousands of waiting clients | |
 | [slow-parts.md](decisions/slow-parts.md) | Slow disks, slow links and large values | The rule of the bulk window, by [lag.md](decisions/lag.md#the-bulk-window) |
@@ -164,6 +165,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 
 | file | subject | superseded |
 |---|---|---|
+| [full-target.md](measurements/full-target.md) | A quarter and all of the target, after the fixes of the collapses | |
 | [game-of-recipes.md](measurements/game-of-recipes.md) | One game with messages, the archive, a standby and the manual's recipes, on 0.5 and 0.6 | |
 | [benchmark.md](measurements/benchmark.md) | The benchmark's method | |
 | [one-harness.md](measurements/one-harness.md) | promisecheck and the catch-up timer on the benchmark's processes and faults | |
