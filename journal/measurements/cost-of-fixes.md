@@ -39,3 +39,15 @@ The data is a hundredth of the workload's, so these compare two builds and meet 
 | | 342e7a65 | 3.34, 3.49, 3.17 | 6.9, 7.4, 6.7 | | 78, 78, 77 |
 
 The first run of 0.5 at 76,600 had 8% steal. The differences are within the noise. This workload has no deltas, whose [cost](../bugs/storage/delta-on-corrupt-anchor.md) is real.
+
+## After the fixes of the collapses
+
+`helmsgate-small --data-share 0.01` on an idle machine, with 2 CPUs for each node and a real disk: three alternating runs of 0.5, and of `b6b440d7` with [the admission limit's variation](../decisions/varying-latency.md). The runs last 6 and 15 s, so they meet no target. None had a violation.
+
+| | 0.5 | after |
+|---|---|---|
+| 76,600 writes/s: p99, ms | 9.2, 6.5, 5.5 | 6.8, 6.4, 6.6 |
+| – server µs for a write | 77, 78, 78 | 79, 78, 79 |
+| 15,300 writes/s: p99, ms | 3.6, 3.6, 3.4 | 3.7, 3.7, 3.2 |
+| – the worst second of a node's kill | 21, 21, 17 | 12, 22, 18 |
+| – server µs for a write | 313, 306, 310 | 316, 315, 312 |
