@@ -61,7 +61,7 @@ No write failed, all 7.6 million keys were right at the end, and no read was wro
 
 | miss | measurement | what would change it |
 |---|---|---|
-| The run collapses | **Clients hedged 62 million reads for 9.9 million,** and 0.4 million writes for 11 million. The round trip's p99 was 0.7 s in the first second | Reads that add no load when all voters are slow. That this alone ends the collapse is a guess |
+| The run collapses | **Clients hedged 62 million reads for 9.9 million,** and 0.4 million writes for 11 million. The round trip's p99 was 0.7 s in the first second | [Reads that add no load](../bugs/view/read-hedges-sustain-overload.md) when all voters are slow, which came after these runs. That this alone ends the collapse is a guess |
 | A million writes a second on such machines | A tunnel took 2.2 cores at the same segment rate in both runs. A node and a relay exchange about 12 writes a second, so nearly every message is a packet: about 20,000 for a node at the target, computed, against about 10,000 that three nodes of a machine each sent | Fewer relays with several cores each, or a delivery gap beyond 17 ms where packets queue |
 | Relays saturate in an overload | A quarter of a relay's CPU time is `gate.releaseMessages`, which checks the held watches of a range again each time, and 16% the router's checks of its sources | A check that resumes where it stopped |
 | A p99 of 33 ms, and the worst seconds of faults | No run of this size was healthy, so neither was measured. The load machines were saturated too: the generator was seconds late | More machines than 2,048 vCPUs, or quieter ones |
