@@ -103,7 +103,7 @@ var mutations = []mutation{
 	newMutation("outgoing-voter-serves-no-full-pull", "node/replica/antientropy/source.go", "state.IsOutgoing && state.Trust == role.TrustFull", "false"),
 	newMutation("barrier-pulls-outgoing-voter", "node/replica/antientropy/stream.go", " && state.HasVoter(pulledStream.peer.ID)", ""),
 	newMutation("swap-is-abandoned-without-full-pull", "controller/placement/swap.go", ".isLive() || !d.isCaughtUp(id, current)", ".isLive()"),
-	newMutation("swap-ends-without-full-pull", "controller/placement/swap.go", "case d.isCaughtUp(incoming, current):\n\t\tcurrent.Previous = nil\n\t//", "case true:\n\t\tcurrent.Previous = nil\n\t//"),
+	newMutation("swap-ends-without-full-pull", "controller/placement/swap.go", "case d.isCaughtUp(incoming, current):\n\t\tif ", "case true:\n\t\tif "),
 
 	// Takeover.
 	newMutation("second-adopter-wins-too", "controller/writers/adoptions.go", "case index >= 0 && (t.Adoptions[index].Owner != adopter.Name || t.Adoptions[index].DecisionEpoch != target.Epoch):", "case false:"),
