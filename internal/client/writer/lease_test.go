@@ -271,3 +271,28 @@ func TestRenewalLinkIsRedialedRarelyWithoutAnswers(t *testing.T) {
 		require.LessOrEqual(t, len(links), maxLinkCount, "answersProbes=%t", answersProbes)
 	}
 }
+
+func TestRenewalsLeaveANodeWithoutALeaderBehindABacklog(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	isSessionConnection, answerCount := map[eventloop.Connection]bool{}, 0
+	var lastID, cutOffID ring.NodeID
+	c.intercept = func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+		isSessionConnection[connection] = isSessionConnection[connection] || eventloop.IsType[*wire.Fence](message)
+		request, isRenewal := message.(*wire.RenewLeases)
+		switch {
+		case !isRenewal || cutOffID != 0 && isSessionConnection[connection]:
+		case node.id == cutOffID:
+			connection.Send(&wire.RenewLeasesReply{RequestID: request.RequestID, Status: wire.StatusUnavailable})
+		default:
+			lastID, answerCount = node.id, answerCount+1
+			connection.Send(&wire.RenewLeasesReply{RequestID: request.RequestID})
+		}
+		return isRenewal
+	}
+	c.openWriter("zone", writer.Options{Lease: 2 * time.Second})
+	c.world.RunFor(2 * time.Second)
+	require.Positive(t, answerCount)
+	cutOffID, answerCount = lastID, 0
+	c.world.RunFor(2*time.Second - 100*time.Millisecond)
+	knownissue.Expect(t, "answered renewals", func(t require.TestingT) { require.Positive(t, answerCount, "answered renewals") })
+}

@@ -24,6 +24,7 @@ const (
 
 // reservationPools divides the memory that may be reserved, so that slow senders delay no much smaller message, and no relay, whose
 // connection carries many clients. A message takes the first pool that accepts it and has space, or else waits at the first that accepts it.
+// Freed space goes to the oldest waiting message that its pool accepts, wherever that waits.
 var reservationPools = [...]struct {
 	isForRelays   bool
 	maxFrameBytes int
@@ -44,6 +45,8 @@ type reservation struct {
 	queue     *reservationQueue
 	element   *list.Element
 	isWaiting bool
+	// waitNumber orders the waiting reservations of all pools.
+	waitNumber uint64
 	// stalledCheckCount counts the checks since the connection had received checkedBytes.
 	stalledCheckCount int
 	checkedBytes      uint64
@@ -55,18 +58,20 @@ func (r *reservation) isGranted() bool { return r.parser != nil && !r.isWaiting 
 type reservationQueue struct {
 	granted, waiting       list.List
 	grantedBytes, maxBytes int
+	poolIndex              int
 }
 
 // reservationState has a Network's queue for each of reservationPools.
 type reservationState struct {
 	queues        [len(reservationPools)]reservationQueue
+	waitCount     uint64
 	hasCheckTimer bool
 }
 
 func newReservationState(maxBufferedBytes int) *reservationState {
 	state := &reservationState{}
 	for index, pool := range reservationPools {
-		state.queues[index].maxBytes = maxBufferedBytes / pool.divisor
+		state.queues[index].poolIndex, state.queues[index].maxBytes = index, maxBufferedBytes/pool.divisor
 	}
 	return state
 }
@@ -108,11 +113,12 @@ func (c *Connection) reserveMemory() {
 	}
 	c.reservation = reservation{parser: parser, byteCount: 1 << bits.Len(uint(frameBytes-1))} // the capacity of a pooled buffer
 	var firstQueue *reservationQueue
-	for index, pool := range reservationPools {
-		if pool.isForRelays && !c.isRelay || frameBytes > pool.maxFrameBytes {
+	state := c.network.reservations
+	for index := range state.queues {
+		queue := &state.queues[index]
+		if !queue.canAccept(c) {
 			continue
 		}
-		queue := &c.network.reservations.queues[index]
 		if queue.waiting.Len() == 0 && queue.canGrant(c) {
 			queue.grantReservation(c)
 			return
@@ -120,8 +126,27 @@ func (c *Connection) reserveMemory() {
 		firstQueue = cmp.Or(firstQueue, queue)
 	}
 	c.reservation.queue, c.reservation.element, c.reservation.isWaiting = firstQueue, firstQueue.waiting.PushBack(c), true
+	state.waitCount++
+	c.reservation.waitNumber = state.waitCount
 	c.socket.setReading(false)
 	c.network.scheduleReservationCheck()
+}
+
+func (q *reservationQueue) canAccept(c *Connection) bool {
+	pool := reservationPools[q.poolIndex]
+	return (c.isRelay || !pool.isForRelays) && c.reservation.byteCount <= pool.maxFrameBytes
+}
+
+// findOldestWaiter returns the oldest connection at the front of any queue that the pool of target accepts, or nil.
+func (s *reservationState) findOldestWaiter(target *reservationQueue) (oldest *Connection) {
+	for index := range s.queues {
+		if first := s.queues[index].waiting.Front(); first != nil {
+			if c := first.Value.(*Connection); target.canAccept(c) && (oldest == nil || c.reservation.waitNumber < oldest.reservation.waitNumber) {
+				oldest = c
+			}
+		}
+	}
+	return oldest
 }
 
 func (q *reservationQueue) canGrant(c *Connection) bool {
@@ -147,10 +172,17 @@ func (c *Connection) endReservation() {
 		queue.granted.Remove(ended.element)
 		queue.grantedBytes -= ended.byteCount
 	}
-	for first := queue.waiting.Front(); first != nil && queue.canGrant(first.Value.(*Connection)); first = queue.waiting.Front() {
-		resumed := queue.waiting.Remove(first).(*Connection)
-		queue.grantReservation(resumed)
-		resumed.socket.setReading(true)
+	c.network.reservations.resumeWaiters()
+}
+
+func (s *reservationState) resumeWaiters() {
+	for index := range s.queues {
+		queue := &s.queues[index]
+		for resumed := s.findOldestWaiter(queue); resumed != nil && queue.canGrant(resumed); resumed = s.findOldestWaiter(queue) {
+			resumed.reservation.queue.waiting.Remove(resumed.reservation.element)
+			queue.grantReservation(resumed)
+			resumed.socket.setReading(true)
+		}
 	}
 }
 

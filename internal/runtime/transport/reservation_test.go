@@ -72,3 +72,18 @@ func TestSlowSendersDelayNoMessageOfTheirSize(t *testing.T) {
 	finishMessage()
 	knownissue.Expect(t, "further waiting messages", func(t require.TestingT) { require.Zero(t, addedCount, "further waiting messages") })
 }
+
+func TestFreedPoolResumesAMessageThatWaitsAtASmallerOne(t *testing.T) {
+	loop := NewLoop()
+	t.Cleanup(loop.Close)
+	network, server := disableReservationChecks(NewNetwork(loop, Config{MaxBufferedBytes: 8 << 20})), newRecordingHandler()
+	address := startListener(t, network, server)
+	_, finishLargestMessage := startLargeMessage(t, address, 3_000_000)
+	waitUntilReservationTotal(t, network, 1)
+	startLargeMessage(t, address, 1_000_000)
+	waitUntilReservationTotal(t, network, 2)
+	startLargeMessage(t, address, 1_000_000)
+	require.Equal(t, 1, waitUntilReservationTotal(t, network, 3))
+	finishLargestMessage()
+	require.Zero(t, waitUntilReservationTotal(t, network, 2))
+}

@@ -17,3 +17,6 @@ The longest put of 64 KB fell from 11,679 to 15 ms, and was 9 ms after the sende
 **Open.** A message still waits behind slow ones of its own pool: a server cannot tell a fast sender before it has read from it. `TestSlowSendersDelayNoMessageOfTheirSize` shows that.
 
 **Test.** `TestSlowSendersDelayNoSmallerMessageAndNoRelay`.
+
+**A regression of that fix.** The tester of the second fixes, a model, found that a waiting message stayed at its small pool, while new ones passed it in the large pool. With 80 senders of 1 MB at a relay, 425 puts ended instead of 770, and up to 19 timed out.
+Freed space now goes to the oldest waiter that its pool accepts. `TestFreedPoolResumesAMessageThatWaitsAtASmallerOne` shows it.

@@ -9,3 +9,5 @@
 **Cost.** One connection for each such client, at a node or a relay, and up to one more from each relay to each node.
 
 **Tests.** `TestQueuedWritesOnASlowLinkCostNoLease` and `TestQueuedWritesCostNoLeaseThroughARelay`. Both scripts of the tester, at 5 and 50 Mbit/s, now end with 0 of 20 writers fenced.
+
+**Open.** The tester of the second fixes, a model, cut one node off from the leader behind such a backlog, and 2 to 6 of 20 live leases lapsed. That node still answers, so the link never leaves it. Leaving after one interval of refusals would make every client redial in each long election, and was not tried. `TestRenewalsLeaveANodeWithoutALeaderBehindABacklog` shows it.
