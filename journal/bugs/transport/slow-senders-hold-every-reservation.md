@@ -18,5 +18,6 @@ The longest put of 64 KB fell from 11,679 to 15 ms, and was 9 ms after the sende
 
 **Test.** `TestSlowSendersDelayNoSmallerMessageAndNoRelay`.
 
-**A regression of that fix.** The tester of the second fixes, a model, found that a waiting message stayed at its small pool, while new ones passed it in the large pool. With 80 senders of 1 MB at a relay, 425 puts ended instead of 770, and up to 19 timed out.
+**A regression of that fix.** The tester of the second fixes, a model, found that a waiting message stayed at its small pool, while new ones passed it in the large pool.
 Freed space now goes to the oldest waiter that its pool accepts. `TestFreedPoolResumesAMessageThatWaitsAtASmallerOne` shows it.
+We both took that for the cause of a halved rate and of timeouts with 80 senders of 1 MB. It was not: a bisection found [another change](../writer/turns-starve-some-clients.md#silent-clients).

@@ -11,9 +11,9 @@ Test: `TestLargeValueIsSentBesideAStreamOfSmallerOnes`.
 ## Silent clients
 
 After a host with 200 paused clients stopped, another client's put of 2 MB took 18 s: each silent client held its grant for 1 s, 8 at a time.
-When a grant expires beside an empty queue, the node now ends all pauses of large values, and only live clients ask again.
-That costs three messages for each live paused client, at most once a second, and keeps their order only roughly.
-Test: `TestSilentClientsDelayALargeValueByNoMoreThanTwoGrantTimeouts`.
+**Open.** A fix ended all pauses of large values when a grant expired beside an empty queue, so that only live clients asked again. It was removed, because the grants of slow, live senders expire too.
+With 80 senders of 1 MB on one link of 100 Mbit/s to a relay, 319 to 453 puts ended in 75 s with it, some by their timeout, and 771 without it. Why that halves the rate was not traced.
+Test, expected to fail: `TestSilentClientsDelayALargeValueByNoMoreThanTwoGrantTimeouts`.
 
 ## Clients of 0.5
 

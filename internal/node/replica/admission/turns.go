@@ -47,8 +47,6 @@ type turns struct {
 	reservedCost int
 	// owedCost, while positive, allows a grant although the queue is not short.
 	owedCost int
-	// nextResetTime is the earliest time for resetPauses.
-	nextResetTime time.Duration
 }
 
 // turnState says which list of turns holds a flow.
@@ -315,20 +313,6 @@ func (c *Controller) expireGrants(class *class, now time.Duration) {
 			first.setState(stateGranted)
 		} else {
 			first.setState(stateActive)
-			if class == &c.large && class.queuedCost == 0 && now >= class.nextResetTime {
-				c.resetPauses(class, now)
-			}
 		}
-	}
-}
-
-// resetPauses ends the pauses of class, in their order. The live clients ask again, and the silent ones get no grant.
-// For example, a host with 200 paused clients fails. They then delay the others by one longGrantTimeout, instead of one for each 16 MiB.
-func (c *Controller) resetPauses(class *class, now time.Duration) {
-	class.nextResetTime = now + longGrantTimeout
-	for _, paused := range append(class.quietFlows.ListElements(), class.backloggedFlows.ListElements()...) {
-		paused.setState(stateActive)
-		paused.pauseEnd = 0
-		paused.connection.Send(&wire.WindowGrant{IsLarge: class == &c.large})
 	}
 }
