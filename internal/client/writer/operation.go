@@ -90,6 +90,8 @@ type Operation struct {
 	isDone  bool
 	// isBlocked marks an operation that fails with ErrBlocked once it leads its queue.
 	isBlocked bool
+	// preventsParking marks an operation that was queued behind one that it cannot replace. It is a waiter of the eventloop.TickSchedule.
+	preventsParking bool
 	// reservedBytes is this operation's share of Writer.memory.
 	reservedBytes int32
 	sequence      uint64

@@ -40,7 +40,10 @@ type keyQueue struct {
 
 // removeOperation takes operation out of the queue, and releases its memory.
 func (q *keyQueue) removeOperation(operation *Operation) {
-	q.unlinkOperation(operation)
+	if q.unlinkOperation(operation); operation.preventsParking {
+		operation.preventsParking = false
+		q.writer.dispatcher.session.GetTickSchedule().RemoveWaiter()
+	}
 	q.writer.releaseBytes(operation, operation.reservedBytes)
 	if operation.isSuperseded {
 		q.writer.dispatcher.supersededBytes -= int64(operation.countValueBytes())

@@ -179,6 +179,10 @@ func (w *Writer) enqueueOperation(operation *Operation) *keyQueue {
 	key := w.keys.getOrAddKey(operation.Key)
 	if key.queue != nil {
 		key.queue.appendOperation(operation)
+		if operation.preventsParking = operation.previous != nil && !operation.canReplace(operation.previous); operation.preventsParking {
+			// A parked client makes one round trip in a tick, so the queue would grow with every further operation of that tick.
+			w.dispatcher.session.GetTickSchedule().AddWaiter()
+		}
 		if key.queue.supersedePrevious(operation); key.queue.head == operation {
 			// A handler has submitted it before the empty queue was freed. It may need a phase 1 that its predecessor has spared.
 			key.queue.startNextBatch(true)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/relay"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 func TestQueuedWritesOnASlowLinkCostNoLease(t *testing.T) {
@@ -31,28 +30,4 @@ func TestQueuedWritesOnASlowLinkCostNoLease(t *testing.T) {
 		loader.process.Kill()
 	})
 	require.False(t, isFenced, "the idle writer is fenced")
-}
-
-func TestPolledClientSavesTwoCommitsOfAKeyInEachTick(t *testing.T) {
-	const tickInterval, tickCount = 33 * millisecond, 100
-	r, _ := startTickRun(t, tickInterval)
-	var owner *writer.Writer
-	r.dispatchers[0].OpenWriter("zone", writer.Options{}, func(opened *writer.Writer, err error) {
-		require.NoError(t, err)
-		owner = opened
-	})
-	require.True(t, r.RunUntil(10*time.Second, func() bool { return owner != nil }))
-	pendingCount := 0
-	for range tickCount {
-		for range 2 {
-			pendingCount++
-			members := []writer.Operation{{Key: "{player}/gold", Value: []byte("1"), IsAsync: true}, {Key: "{player}/items", Value: []byte("2"), IsAsync: true}}
-			r.submitMembers(owner, members, func(results []writer.Result) {
-				require.NoError(t, results[0].Err)
-				pendingCount--
-			})
-		}
-		r.advanceTime(tickInterval)
-	}
-	knownissue.Expect(t, "pending commits", func(t require.TestingT) { require.Less(t, pendingCount, 20, "pending commits") })
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	clientcore "github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
@@ -91,4 +93,62 @@ func TestPolledClientsLeaveOnlyAFailedNode(t *testing.T) {
 		require.Less(t, writes.Hedges, writes.SavedWrites/100)
 	}
 	r.requireLowLatency(3, r.machines[1].process.PowerOff)
+}
+
+// Each load needs more than one round trip in a tick, except that of puts, which coalesce.
+func TestPolledClientKeepsUpWithItsWrites(t *testing.T) {
+	t.Parallel()
+	const tickInterval, tickCount, maxPendingTicks = 33 * millisecond, 40, 4
+	for name, test := range map[string]struct {
+		writesPerTick int
+		newMembers    func(index int) []writer.Operation
+		staysParked   bool
+	}{
+		"commits of one key": {writesPerTick: 3, newMembers: func(index int) []writer.Operation {
+			return []writer.Operation{{Key: "{player}/gold"}, {Key: fmt.Sprint("{player}/item/", index)}}
+		}},
+		"acquisitions and releases of one key": {writesPerTick: 2, newMembers: func(index int) []writer.Operation {
+			return []writer.Operation{{Key: "key", Kind: []writer.Kind{writer.KindAcquire, writer.KindRelease}[index%2]}}
+		}},
+		"keys beyond the window": {writesPerTick: 40, newMembers: func(index int) []writer.Operation {
+			return []writer.Operation{{Key: fmt.Sprint("key/", index)}}
+		}},
+		"puts of one key": {writesPerTick: 3, staysParked: true, newMembers: func(int) []writer.Operation { return []writer.Operation{{Key: "key"}} }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startLatencyRun(t, latencySettings{nodeCount: 3})
+			process := r.StartProcess("zone")
+			core := clientcore.New(clientcore.Config{
+				Session: session.Config{Loop: process, Network: process, Addresses: r.listAddresses()},
+				Writer:  writer.Config{MaxWindow: 4 * wire.GetRequestCost(0)},
+			})
+			require.True(t, r.RunUntil(10*time.Second, func() bool { return core.Session.GetRing() != nil }))
+			var owner *writer.Writer
+			core.Dispatcher.OpenWriter("zone", writer.Options{}, func(opened *writer.Writer, err error) {
+				require.NoError(t, err)
+				owner = opened
+			})
+			require.True(t, r.RunUntil(10*time.Second, func() bool { return owner != nil }))
+			schedule := core.Session.GetTickSchedule()
+			r.startGameLoop(process, schedule, tickInterval)
+			r.advanceTime(2 * tickInterval)
+
+			submittedCount, savedCount := 0, 0
+			for range tickCount {
+				for range test.writesPerTick {
+					r.submitMembers(owner, test.newMembers(submittedCount), func(results []writer.Result) {
+						require.NoError(t, results[0].Err)
+						savedCount++
+					})
+					submittedCount++
+				}
+				r.advanceTime(tickInterval)
+				require.LessOrEqual(t, submittedCount-savedCount, maxPendingTicks*test.writesPerTick, "pending writes")
+				require.True(t, schedule.IsParked() || !test.staysParked, "the client is not parked")
+			}
+			r.advanceTime(time.Second)
+			require.Equal(t, submittedCount, savedCount)
+			require.True(t, schedule.IsParked(), "the idle client is not parked")
+		})
+	}
 }

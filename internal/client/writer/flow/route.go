@@ -25,7 +25,8 @@ type route struct {
 	lanes  [router.LaneCount]routeLane
 	// resumeTask runs resumeWaitingKeys when time alone may have made a voter usable.
 	resumeTask *eventloop.Task
-	// isPolling is set from schedulePoll until resumeTask runs.
+	// isPolling is set from schedulePoll until resumeTask runs. The route is then a waiter of the eventloop.TickSchedule,
+	// since a parked client would send only one window in a tick.
 	isPolling bool
 }
 
@@ -106,6 +107,7 @@ func (r *route) schedulePoll(requestLane router.Lane, pollCount int, now time.Du
 	if !r.isPolling {
 		r.isPolling = true
 		r.table.pollingRouteCount++
+		r.table.session.GetTickSchedule().AddWaiter()
 	}
 	r.resumeTask.RunAt(now + delay*time.Duration(max(r.table.pollingRouteCount, maxPollingRouteCount))/maxPollingRouteCount)
 }
@@ -123,6 +125,7 @@ func (r *route) resumeWaitingKeys() {
 	if r.isPolling {
 		r.isPolling = false
 		r.table.pollingRouteCount--
+		r.table.session.GetTickSchedule().RemoveWaiter()
 	}
 	for index := range router.LaneCount {
 		r.resumeLane(index)
