@@ -10,9 +10,10 @@ import (
 // next Poll, which the caller expects after nextPollDelay. That saves most of the client's CPU time, and delays each write, result
 // and change by up to one tick. With [View.SetTick], the changes arrive just in time.
 //
-// A blocking call, such as Get, Put, Watch or Flush, needs no Poll: the client runs as usual until it returns. So does a
-// client whose next Poll is late by half of nextPollDelay, until that call comes. It waits no longer than 150 ms, or an eighth of
-// the shortest lease that one of its writers has had. A stalled application thus keeps its leases, and its views stay current.
+// A blocking call, such as Get, Put, Watch or Flush, needs no Poll: the client runs as usual until it returns. It also does while
+// writes have a backlog, such as several commits of one key. So does a client whose next Poll is late by half of nextPollDelay,
+// until that call comes. It waits no longer than 150 ms, or an eighth of the shortest lease that one of its writers has had.
+// A stalled application thus keeps its leases, and its views stay current.
 func (c *Client) Poll(nextPollDelay time.Duration) { c.loop.Poll(nextPollDelay) }
 
 // maxServeTime bounds how long a read of a polled client blocks its thread, and thus how late it notices the end of its context.
