@@ -93,7 +93,7 @@ func (a *Archive) deleteRedundantRun(ctx context.Context, id runID) error {
 	if err != nil {
 		return err
 	}
-	current, err := a.readCatalog(ctx)
+	current, err := a.readRepairCatalog(ctx)
 	if err == nil {
 		replacements := current.listReplacements(id)
 		if len(replacements) > 0 && !slices.ContainsFunc(replacements, func(input runID) bool { return !current.hasRun(input) }) {
@@ -101,6 +101,15 @@ func (a *Archive) deleteRedundantRun(ctx context.Context, id runID) error {
 		}
 	}
 	return errors.Join(err, release(context.WithoutCancel(ctx)))
+}
+
+// readRepairCatalog returns a catalog in which each announced horizon has risen: see raiseHorizon.
+func (a *Archive) readRepairCatalog(ctx context.Context) (*catalog, error) {
+	current, err := a.readCatalog(ctx)
+	if err == nil {
+		current.horizons, err = a.listHorizons(ctx, true)
+	}
+	return current, err
 }
 
 // listReplacements returns the runs that id was merged from. For a base, those are the chain without it, which it removes from c.
@@ -117,7 +126,7 @@ func (a *Archive) isRunRedundant(ctx context.Context, id runID, cause error) (bo
 	if id.level == cutLevel {
 		return false, nil
 	}
-	current, err := a.readCatalog(ctx)
+	current, err := a.readRepairCatalog(ctx)
 	if err != nil {
 		return false, err
 	}

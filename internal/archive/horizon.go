@@ -1,12 +1,17 @@
 package archive
 
-import "context"
+import (
+	"context"
+	"strings"
+)
 
 const (
 	horizonDirectory = "horizons"
 	thinnedSuffix    = "-thinned"
 	expiredSuffix    = "-expired"
 	damagedSuffix    = "-damaged"
+	// announcedInfix precedes the suffix of a horizon that may rise at any time. It sorts before each suffix, so a listing has the announcement or the horizon.
+	announcedInfix = "-announced"
 )
 
 // horizons say which objects are obsolete. They only rise, and are stored before any deletion.
@@ -27,12 +32,20 @@ type horizons struct {
 // getLastObsoleteCut returns the cut after which every cut has its own run.
 func (h horizons) getLastObsoleteCut() uint64 { return max(h.thinned, h.expired) }
 
-func (a *Archive) readHorizons(ctx context.Context) (read horizons, err error) {
+func (a *Archive) readHorizons(ctx context.Context) (horizons, error) {
+	return a.listHorizons(ctx, false)
+}
+
+func (a *Archive) listHorizons(ctx context.Context, includesAnnounced bool) (read horizons, err error) {
 	for object, err := range a.bucket.List(ctx, horizonDirectory) {
 		if err != nil {
 			return horizons{}, err
 		}
-		switch sequence, suffix, _ := parseSequence(object.Name); suffix {
+		sequence, suffix, _ := parseSequence(object.Name)
+		if includesAnnounced {
+			suffix = strings.TrimPrefix(suffix, announcedInfix)
+		}
+		switch suffix {
 		case thinnedSuffix:
 			read.thinned = max(read.thinned, sequence)
 		case expiredSuffix:
@@ -53,19 +66,43 @@ func (a *Archive) isCutTrusted(ctx context.Context, sequence uint64) (bool, erro
 	return err == nil && sequence > current.getLastObsoleteCut(), err
 }
 
-// raiseHorizon stores sequence under suffix, if it is above previous and no repair holds the horizons. The new object sorts
-// after the old one and is created before that is deleted, so a listing has at least one of them.
-func (a *Archive) raiseHorizon(ctx context.Context, suffix string, previous, sequence uint64) error {
-	if sequence <= previous {
+// raiseHorizon stores the sequence of the last of replacements under suffix, unless a repair holds the horizons. replacements has the runs
+// that stand for what becomes obsolete, and may be empty. The new object sorts after the old one and is created before that is deleted,
+// so a listing has at least one of them.
+//
+// A repair creates its hold, reads the announcements, deletes a run, and releases the hold. This announces, reads the holds, and then
+// reads the replacements. So the repair finds the announcement, or this finds the hold, or the delete has ended before the last step.
+func (a *Archive) raiseHorizon(ctx context.Context, suffix string, replacements []runID) error {
+	if len(replacements) == 0 {
 		return nil
 	}
+	sequence := replacements[len(replacements)-1].sequence
+	// The first check only spares a repair a useless announcement.
 	if isHeld, err := a.areHorizonsHeld(ctx); isHeld || err != nil {
+		return err
+	}
+	if err := createEmptyObject(ctx, a.bucket, getHorizonName(sequence, announcedInfix+suffix)); err != nil {
+		return err
+	}
+	if isHeld, err := a.areHorizonsHeld(ctx); isHeld || err != nil {
+		return err
+	}
+	if _, err := a.readManifests(ctx, replacements); err != nil {
 		return err
 	}
 	if err := createEmptyObject(ctx, a.bucket, getHorizonName(sequence, suffix)); err != nil {
 		return err
 	}
-	return a.bucket.Delete(ctx, getHorizonName(previous, suffix))
+	for object, err := range a.bucket.List(ctx, horizonDirectory) {
+		if listed, listedSuffix, _ := parseSequence(object.Name); err == nil &&
+			(listed < sequence && listedSuffix == suffix || listed <= sequence && listedSuffix == announcedInfix+suffix) {
+			err = a.bucket.Delete(ctx, horizonDirectory+"/"+object.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func getHorizonName(sequence uint64, suffix string) string {

@@ -169,3 +169,95 @@ func TestPausedWorkerDeletesNoRunWhoseInputsAreGone(t *testing.T) {
 		})
 	}
 }
+
+// pausePoint stops a worker at one request, until resume is closed.
+type pausePoint struct {
+	operation, name  string
+	hasPaused        atomic.Bool
+	isPaused, resume chan struct{}
+}
+
+// startUntil runs work until it reaches p or ends. The result lets it continue, and waits for its end.
+func (p *pausePoint) startUntil(work func()) (finish func()) {
+	p.isPaused, p.resume = make(chan struct{}), make(chan struct{})
+	isDone := make(chan struct{})
+	go func() {
+		defer close(isDone)
+		work()
+	}()
+	select {
+	case <-p.isPaused:
+	case <-isDone:
+	}
+	return func() {
+		close(p.resume)
+		<-isDone
+	}
+}
+
+func (p *pausePoint) handleRequest(operation, name string) {
+	if operation == p.operation && strings.HasPrefix(name, p.name) && !p.hasPaused.Swap(true) {
+		close(p.isPaused)
+		<-p.resume
+	}
+}
+
+// One worker pauses before it deletes a damaged run, a second before it thins that run's inputs, and a third merges the run again.
+func TestTwoPausedWorkersDeleteNoRunWhoseInputsAreGone(t *testing.T) {
+	merged := runID{cutLevel + 1, testFanIn}
+	for name, test := range map[string]struct {
+		operation, name string
+		startsFirst     bool
+	}{
+		"thinning has found no hold":       {"create", getHorizonName(testFanIn, thinnedSuffix), true},
+		"thinning is about to begin":       {"create", horizonDirectory, true},
+		"thinning has read the second run": {"list", holdDirectory, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := newMemoryBucket()
+			h := newHistory(t, store, 1)
+			h.publishValues(testFanIn + 2)
+			maintainArchive(t, h.archive, unlimitedAge, unlimitedAge)
+			thinning, repair := &pausePoint{operation: test.operation, name: test.name}, &pausePoint{operation: "delete", name: merged.getManifestName()}
+			thinning.hasPaused.Store(true)
+			store.beforeRequest = func(operation, name string) error {
+				thinning.handleRequest(operation, name)
+				repair.handleRequest(operation, name)
+				return nil
+			}
+			startThinning := func() (finish func()) {
+				current, err := h.archive.readCatalog(t.Context())
+				require.NoError(t, err)
+				thinning.hasPaused.Store(false)
+				return thinning.startUntil(func() {
+					_ = (&retentionEnforcer{archive: h.archive, thinAfter: testCutInterval}).thinCuts(t.Context(), current, h.publisher.GetLastCut())
+				})
+			}
+			var finishThinning func()
+			if test.startsFirst {
+				finishThinning = startThinning()
+			}
+			store.deleteFiles(t, merged)
+			finishRepair := repair.startUntil(h.checkNewestState)
+			h.checkNewestState()
+			maintainArchive(t, h.archive, unlimitedAge, unlimitedAge)
+			if !test.startsFirst {
+				finishThinning = startThinning()
+			}
+			finishRepair()
+			finishThinning()
+
+			// Damage that follows the announcement is beyond repair, and then the workers know that they need a base.
+			if h.restartPublisher(); h.publisher.NeedsBase() {
+				require.False(t, repair.hasPaused.Load(), "the run was merged again, and then lost")
+				return
+			}
+			maintainArchive(t, h.archive, unlimitedAge, testCutInterval)
+			h.requireState(testFanIn + 2)
+			current, err := h.archive.readHorizons(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, horizons{thinned: testFanIn}, current)
+			require.NotContains(t, store.objects, getHorizonName(testFanIn, announcedInfix+thinnedSuffix))
+		})
+	}
+}

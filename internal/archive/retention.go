@@ -64,7 +64,8 @@ func (r *retentionEnforcer) loadBaseCuts(ctx context.Context, current *catalog) 
 
 // thinCuts gives up the cuts that are older than thinAfter, as far as runs of level 1 cover them. The newest cut always stays.
 func (r *retentionEnforcer) thinCuts(ctx context.Context, current *catalog, newest Cut) error {
-	thinned, cutCount := current.thinned, r.archive.getCutCount(cutLevel+1)
+	var replacements []runID
+	cutCount := r.archive.getCutCount(cutLevel + 1)
 	for next := (current.getLastObsoleteCut()/cutCount + 1) * cutCount; next < newest.Sequence; next += cutCount {
 		id := runID{cutLevel + 1, next}
 		if current.getMergeStart(id) == next {
@@ -82,9 +83,9 @@ func (r *retentionEnforcer) thinCuts(ctx context.Context, current *catalog, newe
 		if newest.Age-run.Cut.Age < r.thinAfter {
 			break
 		}
-		thinned = next
+		replacements = append(replacements, id)
 	}
-	return r.archive.raiseHorizon(ctx, thinnedSuffix, current.thinned, thinned)
+	return r.archive.raiseHorizon(ctx, thinnedSuffix, replacements)
 }
 
 // expireRuns gives up everything before the newest base that is older than the retention.
@@ -95,7 +96,10 @@ func (r *retentionEnforcer) expireRuns(ctx context.Context, current *catalog, ne
 			expired = max(expired, sequence)
 		}
 	}
-	return r.archive.raiseHorizon(ctx, expiredSuffix, current.expired, expired)
+	if expired <= current.expired {
+		return nil
+	}
+	return r.archive.raiseHorizon(ctx, expiredSuffix, []runID{{baseLevel, expired}})
 }
 
 // writeBase stores the state at newest, if the last base is old enough.
