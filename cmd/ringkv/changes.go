@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/archive"
 	"github.com/helmsgate/ringkv/internal/operations/printable"
 	"github.com/helmsgate/ringkv/ringkvarchive"
 )
@@ -69,11 +70,15 @@ func printArchivedChanges(ctx context.Context, url string, config ringkvarchive.
 	if err != nil {
 		return err
 	}
+	core, err := archive.Open(ctx, url)
+	if err != nil {
+		return err
+	}
 	output := bufio.NewWriter(os.Stdout)
-	encoder := json.NewEncoder(printable.NewWriter(output))
+	printer := changePrinter{core: core, encoder: json.NewEncoder(printable.NewWriter(output)), cursor: config.After}
 	for batch, err := range source.Changes(ctx, config) {
 		if err == nil {
-			err = errors.Join(encodeBatch(encoder, batch), output.Flush())
+			err = errors.Join(printer.printBatch(ctx, batch), output.Flush())
 		}
 		if err != nil {
 			return err
@@ -82,12 +87,33 @@ func printArchivedChanges(ctx context.Context, url string, config ringkvarchive.
 	return nil
 }
 
-// encodeBatch holds each line back until it knows whether another follows.
-func encodeBatch(encoder *json.Encoder, batch ringkvarchive.Batch) error {
+// emptyBatchesPerCheck is the number of empty batches for which a changePrinter lists the bases once.
+const emptyBatchesPerCheck = 64
+
+// changePrinter prints batches, and keeps the cursor of its consumer from expiring while no key changes.
+type changePrinter struct {
+	core    *archive.Archive
+	encoder *json.Encoder
+	// cursor is the last that the consumer has.
+	cursor          ringkvarchive.Cursor
+	emptyBatchCount int
+}
+
+// needsCursor reports whether the empty batch must give the consumer its cursor.
+func (p *changePrinter) needsCursor(ctx context.Context, batch ringkvarchive.Batch) (bool, error) {
+	// A consumer without a cursor has no key either, and starts again with a snapshot.
+	if p.emptyBatchCount++; p.cursor == "" || p.emptyBatchCount%emptyBatchesPerCheck != 1 {
+		return false, nil
+	}
+	return p.core.HasBaseBetween(ctx, string(p.cursor), string(batch.Cursor))
+}
+
+// printBatch holds each line back until it knows whether another follows.
+func (p *changePrinter) printBatch(ctx context.Context, batch ringkvarchive.Batch) error {
 	var line changeJSON
 	for change, err := range batch.All() {
 		if line.Cursor != "" {
-			err = errors.Join(err, encoder.Encode(line))
+			err = errors.Join(err, p.encoder.Encode(line))
 		}
 		if err != nil {
 			return err
@@ -100,8 +126,12 @@ func encodeBatch(encoder *json.Encoder, batch ringkvarchive.Batch) error {
 		}
 	}
 	if line.Cursor == "" {
-		return nil
+		if needsCursor, err := p.needsCursor(ctx, batch); !needsCursor || err != nil {
+			return err
+		}
+		// No archive has this key, and every consumer accepts the delete of a key that it never saw.
+		line = changeJSON{itemJSON: newItemJSON(ringkv.Item{Key: archive.LastCutKey, Lag: max(time.Since(batch.Time), 0)}), Time: batch.Time}
 	}
-	line.Cursor, line.EndsCut = batch.Cursor, true
-	return encoder.Encode(line)
+	line.Cursor, line.EndsCut, p.cursor = batch.Cursor, true, batch.Cursor
+	return p.encoder.Encode(line)
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -76,6 +77,16 @@ func (a *Archive) parseCursor(text string, selection Selection) (parsed cursor, 
 	if text == "" {
 		return cursor{archiveID: a.descriptor.ID, selectionHash: hashSelection(selection)}, nil
 	}
+	if parsed, err = a.decodeCursor(text); err != nil {
+		return cursor{}, err
+	}
+	if parsed.selectionHash != hashSelection(selection) {
+		return cursor{}, fmt.Errorf("%w: it was made for another prefix or partition, and would miss the earlier changes of these keys; start without a cursor", ErrCursorInvalid)
+	}
+	return parsed, nil
+}
+
+func (a *Archive) decodeCursor(text string) (parsed cursor, err error) {
 	encoded, hasPrefix := strings.CutPrefix(text, cursorPrefix)
 	data, err := base64.RawURLEncoding.DecodeString(encoded)
 	bodyLength := len(data) - 4
@@ -89,8 +100,16 @@ func (a *Archive) parseCursor(text string, selection Selection) (parsed cursor, 
 	if parsed.nextKey = string(decoder.Data); decoder.IsInvalid || parsed.archiveID != a.descriptor.ID {
 		return cursor{}, fmt.Errorf("%w: it belongs to another archive", ErrCursorInvalid)
 	}
-	if parsed.selectionHash != hashSelection(selection) {
-		return cursor{}, fmt.Errorf("%w: it was made for another prefix or partition, and would miss the earlier changes of these keys; start without a cursor", ErrCursorInvalid)
-	}
 	return parsed, nil
+}
+
+// HasBaseBetween reports whether the cursor older will expire before the cursor newer, since a base separates them.
+func (a *Archive) HasBaseBetween(ctx context.Context, older, newer string) (bool, error) {
+	first, firstErr := a.decodeCursor(older)
+	last, lastErr := a.decodeCursor(newer)
+	if err := errors.Join(firstErr, lastErr); err != nil {
+		return false, err
+	}
+	bases, err := a.listRuns(ctx, baseLevel, -1)
+	return findLastUpTo(bases, last.complete.sequence) > first.complete.sequence, err
 }
