@@ -3,6 +3,7 @@ package main
 import (
 	"crypto/rand"
 	"maps"
+	"math"
 	"path/filepath"
 	"strconv"
 	"testing"
@@ -11,6 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 func TestExportOfOneNodeNeedsNoQuorum(t *testing.T) {
@@ -46,4 +50,24 @@ func TestExportOfOneNodeNeedsNoQuorum(t *testing.T) {
 	restored.requireConvergence()
 	require.True(t, maps.Equal(expected, restored.readAll()), "the restored keys differ")
 	require.InDelta(t, time.Hour, restored.getTTL("session"), float64(5*time.Minute))
+}
+
+func TestNodeReadsTheNewestRecordOfAReplacedKey(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, "")
+	for _, value := range []string{"first", "second"} {
+		cluster.run("put", "--writer", "zone", "key", value).requireSuccess()
+	}
+	cluster.requireConvergence()
+	client := admin.NewClient(cluster.addresses, nil)
+	defer client.Close()
+	disk, err := client.InspectDisk(t.Context(), cluster.addresses[0], math.MaxUint64)
+	require.NoError(t, err)
+	records, err := disk.ReadRecords(t.Context(), []wire.KeyVersion{
+		{Key: "key", Version: record.Version{Generation: 1, Counter: 1}}, {Key: "key", Version: wire.NewestVersion}, {Key: "absent", Version: wire.NewestVersion},
+	})
+	require.NoError(t, err)
+	require.True(t, records[0].IsReplaced)
+	require.Equal(t, "second", string(records[1].Value))
+	require.False(t, records[2].IsReplaced || records[2].IsUnreadable || records[2].IsLive())
 }

@@ -55,11 +55,14 @@ func TestFormerOwnerRevivesNoKeyInAnImportedCluster(t *testing.T) {
 	source, path, url := startCluster(t, 3, ""), filepath.Join(t.TempDir(), "backup"), t.TempDir()
 	keys := source.sellKeys()
 	source.run("export", path).requireSuccess()
+	source.requireConvergence()
+	source.run("export", "--node", source.addresses[0], path+"-node").requireSuccess()
 	expected := source.readUnreservedKeys()
 	source.startWorker(url)
 	waitForArchive(t, url, expected)
 	for name, arguments := range map[string][]string{
 		"import": {"import", path}, "released": {"import", "--released", path}, "restore": {"restore", url, "--time", "latest"},
+		"node": {"import", path + "-node"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			destination := startCluster(t, 3, "")
@@ -70,8 +73,10 @@ func TestFormerOwnerRevivesNoKeyInAnImportedCluster(t *testing.T) {
 
 	// A tombstone of the backup is no delete.
 	source.run("put", "--writer", "other", "deleted", "new").requireSuccess()
-	source.run("import", "--merge", "--force", path).requireSuccess()
-	require.Equal(t, [2]string{"other", "new"}, source.readUnreservedKeys()["deleted"])
+	for _, imported := range []string{path, path + "-node"} {
+		source.run("import", "--merge", "--force", imported).requireSuccess()
+		require.Equal(t, [2]string{"other", "new"}, source.readUnreservedKeys()["deleted"])
+	}
 }
 
 func TestRestoreAddsFormerOwnersToKeysThatAreOtherwiseUnchanged(t *testing.T) {

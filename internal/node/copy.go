@@ -81,6 +81,9 @@ func (i *inspector) readCopy(request *wire.ReadCopy, reply replyFunc) {
 		requested := request.Records[len(records)]
 		found := record.Record{Key: requested.Key, Header: record.Header{Version: requested.Version}}
 		state, _ := i.node.store.Get(requested.Key)
+		if requested.Version == wire.NewestVersion {
+			requested.Version, found.Version = state.GetNewest().Version, record.Version{}
+		}
 		for _, held := range append([]record.Header{state.Saved}, state.Pending...) {
 			if held.Version == requested.Version {
 				found.Header = held
@@ -93,7 +96,7 @@ func (i *inspector) readCopy(request *wire.ReadCopy, reply replyFunc) {
 		page := &wire.ReadCopyReply{Records: make([]wire.CopiedRecord, len(records))}
 		for index, read := range records {
 			switch copied := &page.Records[index]; {
-			case errs == nil || errs[index] == nil:
+			case errs == nil || errs[index] == nil || read.Version.IsZero():
 				copied.Record = read
 			case vfs.IsOutOfDescriptors(errs[index]):
 				reply(&wire.ReadCopyReply{Status: wire.StatusOverloaded})

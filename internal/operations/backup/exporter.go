@@ -177,7 +177,7 @@ func (e *exporter) readPages(ctx context.Context, selection cut.Selection) (reco
 
 // writeCutPage splits read into pages of bounded decompressed size.
 func writeCutPage(output *encoder, read cut.Page, hasOnlyChanges bool) error {
-	pages := pageBuilder{output: output, isCut: true, next: page{interval: read.Interval, hasOnlyChanges: hasOnlyChanges}}
+	pages := pageBuilder{output: output, keepsTombstones: true, next: page{interval: read.Interval, hasOnlyChanges: hasOnlyChanges}}
 	for _, stored := range read.Records {
 		if err := pages.addRecord(stored); err != nil {
 			return err

@@ -44,6 +44,9 @@ func NewFileWriter(path string, header Header) (*FileWriter, error) {
 	return w, nil
 }
 
+// KeepTombstones makes a later record that has only former owners restore those, as in a cut, instead of deleting its key.
+func (w *FileWriter) KeepTombstones() { w.pages.keepsTombstones = true }
+
 // AddRecord appends stored, which must follow the previous record in the order by slot, then key.
 func (w *FileWriter) AddRecord(stored record.Record) error { return w.pages.addRecord(stored) }
 
@@ -77,8 +80,8 @@ type pageBuilder struct {
 	output    *encoder
 	next      page
 	pageBytes int
-	// isCut makes a record with only former owners a tombstone. In other files it deletes its key.
-	isCut bool
+	// keepsTombstones makes a record with only former owners a tombstone. In other files it deletes its key.
+	keepsTombstones bool
 }
 
 func (b *pageBuilder) addRecord(stored record.Record) error {
@@ -88,7 +91,7 @@ func (b *pageBuilder) addRecord(stored record.Record) error {
 	// The writer of an ephemeral key is not part of a backup.
 	if stored.IsEphemeral {
 		stored = record.Record{Key: stored.Key, Header: record.Header{Deleted: true, Lineage: stored.Lineage}}
-		if !b.isCut || !b.next.hasOnlyChanges && !stored.IsRetained() {
+		if !b.keepsTombstones || !b.next.hasOnlyChanges && !stored.IsRetained() {
 			return nil
 		}
 	}
@@ -101,7 +104,7 @@ func (b *pageBuilder) addRecord(stored record.Record) error {
 	if err != nil {
 		return fmt.Errorf("key %q: %w", stored.Key, err)
 	}
-	entry.isTombstone = b.isCut && stored.IsRetained()
+	entry.isTombstone = b.keepsTombstones && stored.IsRetained()
 	b.next.entries = append(b.next.entries, entry)
 	b.pageBytes += len(entry.Key) + len(entry.Owner) + len(entry.Value)
 	return nil

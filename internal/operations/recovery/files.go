@@ -12,7 +12,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/operations/backup"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
-	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
@@ -167,43 +166,4 @@ func (f *differenceFiles) publish(ctx context.Context, listFile *os.File) error 
 		}
 	}
 	return errors.Join(f.keyList.Flush(), listFile.Sync(), vfs.SyncDirectory(f.directory))
-}
-
-// ExportDisk writes the newest record of each key that reader holds to a backup at path. The result is no consistent cut.
-// It omits each key whose value is corrupt, and passes it to onUnreadable. It fails if a key changes before its value is read.
-func ExportDisk(ctx context.Context, reader DiskReader, path string, header backup.Header, onUnreadable func(key string)) (backup.Summary, error) {
-	file, err := backup.NewFileWriter(path, header)
-	if err != nil {
-		return backup.Summary{}, err
-	}
-	defer file.Discard()
-	copies := []Copy{{DiskReader: reader}}
-	batcher := recordBatcher{onRecord: func(copied wire.CopiedRecord) error {
-		switch {
-		case copied.IsReplaced:
-			return fmt.Errorf("key %q has changed during the export: the node still takes writes, so export the cluster instead", copied.Key)
-		case copied.IsUnreadable:
-			onUnreadable(copied.Key)
-			return nil
-		default:
-			return file.AddRecord(copied.Record)
-		}
-	}}
-	err = visitSlots(ctx, ring.Span{Last: ring.SlotCount - 1}, copies, func(slot *slotStates) error {
-		for _, key := range slot.listKeys() {
-			if newest := slot.states[key][0].GetNewest(); isExported(newest) {
-				if err := batcher.addRecord(ctx, difference{holder: &copies[0], key: key, header: newest}); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	})
-	if err == nil {
-		err = batcher.flush(ctx)
-	}
-	if err != nil {
-		return backup.Summary{}, err
-	}
-	return file.Publish()
 }

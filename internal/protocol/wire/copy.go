@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"math"
+
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
@@ -91,6 +93,9 @@ func (m *ListCopyReply) Transcode(c *Codec) {
 	})
 	m.Next.transcode(c)
 }
+
+// NewestVersion makes ReadCopy return the newest record of a key, which is zero if the disk has none. A node of release 0.5 answers IsReplaced.
+var NewestVersion = record.Version{Generation: math.MaxUint64}
 
 // ReadCopy asks the disk DiskID for the values of Records, which are headers from ListCopy. Another disk answers StatusWrongNode.
 type ReadCopy struct {
