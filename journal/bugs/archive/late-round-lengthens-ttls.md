@@ -1,4 +1,4 @@
-# Late rounds lengthened archived TTLs by seconds
+# Late rounds lengthened archived TTLs by seconds (partly open)
 
 **Found by** the tester of the cuts' fixes, a model. Release 0.5 has it too.
 
@@ -10,14 +10,23 @@
 
 **Second attempt.** TTLs were computed for the end of the round. The tester of forced acquisitions, a model, found that this shortened them: a key that was renewed to 4 s five times a second got 2.6 s beside two paused nodes. The record was the snapshot's, and its renewals were in no cut.
 
-**Fix.** Each answer has the node's clock at its snapshot and at the reply, which bounds the clock's offset. A slow flush or a pending record does not widen the bounds. If they are over 230 ms apart, the coordinator reads that node's clock again, up to four times.
+**Third attempt.** Each answer has the node's clock at its snapshot and at the reply, which bounds the clock's offset. A slow flush or a pending record does not widen the bounds. If they are over 230 ms apart, the coordinator reads that node's clock again, up to four times.
 The TTLs from each node and the age are then computed for one instant, that of the first snapshot, and the margin has only the remaining error. So no TTL is below its snapshot's, and a late round changes no later cut.
 A record that was pending in a snapshot starts its TTL at its save; without that, it ended early. The archive repeats a round that ends over 400 ms after its instant, unless the one before did too.
 
-**Cost.** Up to four more round trips for a cut, if a voter's round trip exceeds 230 ms. One more claim when a cluster turns slow.
+That left the error without a bound. Five slow exchanges in a row added up to twice the fastest of them, and a key that was saved between two distant snapshots gained their distance.
 
-**What remains.** If five exchanges in a row with one voter are slow, the TTLs of that cut gain up to twice the fastest of them: `TestVotersThatAlwaysAnswerLateLengthenNoArchivedTTL`.
-A late request and a late reply look the same, so no coordinator can bound an offset more closely than its fastest round trip. The alternatives are a TTL that ends early, or no cut while the network is slow.
-If the snapshots of two rounds in a row are far apart, a key that is saved between two snapshots gains up to their distance, in that cut only: `TestConsecutiveRoundsOfDistantSnapshotsLengthenNoArchivedTTL`. An age for each range would remove that.
+**Fix.** A cut omits each voter whose offset is uncertain by over 230 ms, or whose snapshot may be over 400 ms after the first. If a slot then lacks a quorum, the round fails and is repeated.
+So a TTL exceeds the nodes' by at most 300 + 3 × 230 ms, and that of a key that a snapshot has saved exceeds what it was given by at most 300 + 230 + 400 ms. Slow flushes count toward neither bound.
+The snapshots of an export show one instant, so a single round needs no clocks. An export that has nothing to lose therefore accepts slow round trips, stores each TTL as its node gives it, and stays with that cut.
+
+TTLs in the time base of their own node were rejected: every manifest would need a reference for every node, and a node's death would still move its keys to another clock through a round trip.
+
+**Cost.** A late request and a late reply look the same, so the only exact answer to slow round trips is no cut. While two voters of a range are that slow, the archive has no restore point, and its alert fires after a minute.
+An export over such a link fails if it outlasts a snapshot. An omitted voter can cost its range a resync. A slow voter adds up to four round trips to a cut. The archive applies the bounds once every node runs 0.6.
+
+**What remains.** A put that is pending in a snapshot has the nodes' deadline, which is its TTL after its save. So it gains the time from the cut to that save, in that cut only: `TestPutThatIsSavedLongAfterItsCutGainsNoTTL`.
+A bound on that time would stop the archive of a cluster with slow flushes. Without that time the TTL ends early in later cuts, unless the key is stored again, which a pair of other voters need not do. An exact fix stores the given TTL beside the remaining one, in pages, archives and backups.
 
 **Tests.** `TestLateRoundShortensNoTTLBelowThatOfItsSnapshots` fails with the second attempt, for the archive and for an export. `TestConsecutiveLateRoundsLengthenNoArchivedTTL` bounds the excess. `TestTTLOfARecordThatIsSavedAfterItsSnapshotEndsNoEarlier` fails without the time of the save.
+Without the bounds, these fail: `TestVotersThatAlwaysAnswerLateLengthenNoArchivedTTL`, `TestConsecutiveRoundsOfDistantSnapshotsLengthenNoArchivedTTL`, `TestOneVoterThatAlwaysAnswersLateIsOmittedFromCuts` and `TestExportWithSlowRoundTripsHasOneRoundWithTheNodesTTLs`.

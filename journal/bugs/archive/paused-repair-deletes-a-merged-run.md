@@ -9,6 +9,6 @@
 **Fix.** The worker creates a hold that stops thinning and expiry, checks the inputs again, deletes, and releases the hold. A late delete then costs another merge.
 
 **Cost.** A listing of the holds before a horizon rises. A worker that dies within those few requests stops thinning and expiry for 7 days, or until its object under `holds/` is deleted.
-The fix does not cover a second worker that pauses at the same time, between that listing and its horizon, or a worker of 0.5 that thins.
+The fix does not cover a worker of 0.5 that thins. A second worker that pauses at the same time needed [another](two-paused-workers-lose-a-merged-run.md).
 
 **Test.** `TestPausedWorkerDeletesNoRunWhoseInputsAreGone`.
