@@ -57,6 +57,10 @@ The build is `5a2251ec` with that fix, and leases have 60 s. One storage machine
 
 No write failed, all 7.6 million keys were right at the end, and no read was wrong or understated its lag. The one violation is that convergence. 4.6 million cold reads and 2.1 million watches timed out.
 
+## The rerun
+
+Written before it. Do the bounded read hedges, and relays whose checks follow the changes, end the collapse of the second run? It repeats that run's workload on as many machines, and stops after 7 minutes.
+
 ## What stands in the way
 
 | miss | measurement | what would change it |
