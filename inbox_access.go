@@ -16,11 +16,6 @@ func (writerAccess) SendOnce(batch *Batch, address, id string, body []byte, dedu
 	batch.mail.SendOnce(address, id, body, deduplication)
 }
 
-// AddOverwrite adds a key without an owner that lasts for ttl to a batch with an Ack or a Send.
-func (writerAccess) AddOverwrite(batch *Batch, key string, value []byte, ttl time.Duration) {
-	batch.mail.AddOverwrite(key, value, ttl)
-}
-
 // StartCall is Client.Call of caller up to the save of the message.
 func (clientAccess) StartCall(ctx context.Context, caller *Client, address, id string, body []byte, options []SendOption) (waitForReply func() ([]byte, error), _ error) {
 	return caller.startCall(ctx, address, id, body, options)

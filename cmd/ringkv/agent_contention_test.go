@@ -83,6 +83,7 @@ func TestStockOfOneHundredSellsOneHundred(t *testing.T) {
 // serveShop sells the stock at address, one for each message, until ctx ends.
 func serveShop(ctx context.Context, t *testing.T, zone *redis.Client, address string, stock int) {
 	var cursor any = 0
+	barrier := zone.Do(t.Context(), "RKV.BARRIER").Val()
 	for ctx.Err() == nil {
 		received, err := zone.Do(t.Context(), "RKV.RECEIVE", cursor, "BLOCK", 50).Slice()
 		if !assert.NoError(t, err) {
@@ -97,6 +98,7 @@ func serveShop(ctx context.Context, t *testing.T, zone *redis.Client, address st
 			transaction := zone.TxPipeline()
 			transaction.Set(t.Context(), address, stock, 0)
 			transaction.Do(t.Context(), "RKV.ACK", address, message.([]any)[1], reply)
+			transaction.Do(t.Context(), "RKV.AFTER", barrier)
 			_, err := transaction.Exec(t.Context())
 			assert.NoError(t, err)
 		}

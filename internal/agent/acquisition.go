@@ -59,7 +59,7 @@ func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOpt
 	if c.gate.isClosed() {
 		return c.countRefusal(errAbandonedAcquisition)
 	}
-	endProtection := c.server.history.StartAcquisition(keys)
+	c.invalidateBarriers(keys)
 	options = append(options, func(applied *client.AcquireOptions) { applied.Timeout = c.server.config.WriteTimeout })
 	futures, err := c.submitOperation(func(writer *ringkv.Writer) []*ringkv.Future {
 		future := writer.AcquireGroupAsync(keys, options...)
@@ -85,7 +85,6 @@ func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOpt
 		c.gate.order.acquisitions.Delete(futures[0])
 		if items, err = futures[0].WaitItems(context.Background(), keys...); err == nil {
 			recordAcquisition()
-			endProtection(listValues(items))
 		}
 		return err
 	})

@@ -21,10 +21,10 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent/barrier"
 	"github.com/helmsgate/ringkv/internal/agent/budget"
 	"github.com/helmsgate/ringkv/internal/agent/cache"
 	"github.com/helmsgate/ringkv/internal/agent/cursors"
-	"github.com/helmsgate/ringkv/internal/agent/history"
 	"github.com/helmsgate/ringkv/internal/agent/notify"
 	"github.com/helmsgate/ringkv/internal/agent/order"
 	"github.com/helmsgate/ringkv/internal/agent/socket"
@@ -102,7 +102,7 @@ type server struct {
 	cache        *cache.Cache
 	feed         *notify.Feed
 	writeOrder   writeOrder
-	history      *history.Table
+	barriers     *barrier.Table
 	sharedWriter *writers.Shared
 	writerNames  *writers.Names
 	cursors      *cursors.Table
@@ -148,7 +148,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	s := &server{config: config, maxSocketCount: maxSocketCount, startedAt: time.Now(), overflowed: make(chan struct{}, 1), refusedRecords: make(chan map[string]int64, 1)}
 	s.cursors = cursors.NewTable(int(min(max(config.MaxBytes/cursorDivisor, minCursorBytes), maxCursorBytes)))
-	s.history = history.NewTable(int(max(config.MaxBytes/bytesPerRememberedWrite, minRememberedWrites)))
+	s.barriers = barrier.NewTable(int(max(config.MaxBytes/bytesPerRememberedKey, minRememberedKeys)))
 	s.ownedScans.slots = make(chan struct{}, maxOwnedScans)
 	if s.passwordHash, err = loadPasswordHash(config.PasswordFile); err != nil {
 		return err
@@ -179,7 +179,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if isTCP {
 		s.tlsConfig = credentials.GetServerTLS()
 	}
-	s.writeOrder = writeOrder{hangups: hangups, history: s.history, startedAt: s.startedAt, timeout: config.WriteTimeout, table: order.New(order.Config{
+	s.writeOrder = writeOrder{hangups: hangups, startedAt: s.startedAt, timeout: config.WriteTimeout, table: order.New(order.Config{
 		HasDelayedCloses: isTCP, StallTimeout: config.WriteTimeout, MaxSupersededTargets: config.supersededTargetLimit,
 	})}
 
@@ -221,7 +221,7 @@ func (s *server) openViewAndWriter(ctx context.Context, credentials *security.Cr
 	s.writerNames, s.sharedWriter = writers.NewNames(), writers.NewShared(s.client, writers.SharedConfig{
 		Name: config.WriterName, StateDirectory: config.StateDirectory, ListenAddress: config.ListenAddress, Lease: config.Lease, ShouldTakeOver: config.ShouldTakeOver,
 		Addresses: config.Client.Addresses, Relays: config.Client.Relays, Credentials: credentials, OpenTimeout: cmp.Or(config.Client.Timeout, config.WriteTimeout),
-		Option: s.configureWriter, Logger: config.Logger, IsProtected: s.history.IsProtected,
+		Option: s.configureWriter, Logger: config.Logger,
 	})
 	return s.sharedWriter.Open(ctx)
 }

@@ -101,6 +101,8 @@ func listCommands() map[string]*command {
 		"RKV.UNSUBSCRIBE": {1, 1, 1, 0, (*connection).runUnsubscribe},
 		"RKV.RECEIVE":     {0, 3, 0, flagBarrier, (*connection).runReceive},
 		"RKV.ACK":         {2, 3, 0, flagAsync, (*connection).runAcknowledge},
+		"RKV.BARRIER":     {0, 0, 0, 0, (*connection).runBarrier},
+		"RKV.AFTER":       {1, 1, 0, flagAsync, (*connection).runAfter},
 
 		"RKV.WATCH":   {1, 1, 0, 0, (*connection).runWatch},
 		"RKV.UNWATCH": {1, 1, 0, flagBarrier, (*connection).runUnwatch},
@@ -147,6 +149,20 @@ func (c *command) listKeys(arguments [][]byte) [][]byte {
 	return arguments[:min(c.keyCount, len(arguments))]
 }
 
+// listWrittenKeys returns the keys that the command name writes or acquires. arguments may be invalid, or have nil for a dropped one.
+func (c *command) listWrittenKeys(name string, arguments [][]byte) (keys [][]byte) {
+	switch {
+	case c.flags&(flagAsync|flagWrite) == 0 || name == "RKV.SEND" || name == "RKV.CALL" || name == "RKV.AFTER" || name == "RKV.ADOPT":
+		return nil
+	case name == "MSET":
+		for pair := range slices.Chunk(arguments, 2) {
+			keys = append(keys, pair[0])
+		}
+		return keys
+	}
+	return arguments[:min(max(c.keyCount, 1), len(arguments))]
+}
+
 func isWriteCommand(name []byte) bool {
 	found := commands[string(name)]
 	return found != nil && found.flags&(flagAsync|flagWrite) != 0
@@ -161,13 +177,12 @@ var errSyntax = errors.New("syntax error")
 
 func (c *connection) dispatchCommand(next resp.Request) error {
 	if len(next.Arguments) == 0 {
+		c.recordCommand(nil, "", nil, true)
 		return next.Err
 	}
 	name, arguments := resp.ConvertToUpper(next.Arguments[0]), next.Arguments[1:]
 	found, isKnown := commands[string(name)]
-	if isKnown && c.transaction.isOpen() {
-		c.transaction.mail.addCommand(found, string(name), arguments)
-	}
+	c.recordCommand(found, string(name), arguments, next.Err != nil)
 	switch {
 	case next.Err != nil:
 		return next.Err
@@ -186,9 +201,6 @@ func (c *connection) dispatchCommand(next resp.Request) error {
 	}
 	if c.transaction.isOpen() && found.flags&flagImmediate == 0 {
 		return c.queueRequest(next, found)
-	}
-	if found.flags&(flagAsync|flagWrite) != 0 {
-		c.setWrites(appendWrites(nil, found, string(name), arguments))
 	}
 	c.resetKeys()
 	c.keys = slices.Grow(c.keys, min(found.keyCount, len(arguments)))

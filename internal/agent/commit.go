@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent/barrier"
 	"github.com/helmsgate/ringkv/internal/agent/pipeline"
 	"github.com/helmsgate/ringkv/internal/agent/resp"
 	"github.com/helmsgate/ringkv/internal/agent/writers"
@@ -30,7 +31,9 @@ type stagedWrites struct {
 	// acknowledgementArguments has an element for each of acknowledgements.
 	acknowledgementArguments []stagedAcknowledgement
 	sends                    []stagedSend
-	isSubmitted              bool
+	// barrier is nil without RKV.AFTER.
+	barrier     *barrier.Barrier
+	isSubmitted bool
 }
 
 // stagedReply is OK, or for a DEL the number of its keys that had a value.
@@ -52,6 +55,7 @@ var stagingFunctions = map[string]func(*stagedWrites, [][]byte) error{
 	"RKV.RELEASE": (*stagedWrites).stageRelease,
 	"RKV.SET":     (*stagedWrites).stageConditionalSet,
 	"RKV.ACK":     (*stagedWrites).stageAcknowledgement,
+	"RKV.AFTER":   (*stagedWrites).stageBarrier,
 	"RKV.SEND":    (*stagedWrites).stageSend,
 	"RKV.DEL":     (*stagedWrites).stageConditionalDelete,
 }

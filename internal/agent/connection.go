@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 
+	"github.com/helmsgate/ringkv/internal/agent/barrier"
 	"github.com/helmsgate/ringkv/internal/agent/budget"
 	"github.com/helmsgate/ringkv/internal/agent/notify"
 	"github.com/helmsgate/ringkv/internal/agent/pipeline"
@@ -34,6 +35,7 @@ type connection struct {
 	memory        memory
 	reader        reader
 	gate          *writeGate
+	barriers      *barrier.Connection
 	session       *writers.Session
 	transaction   transaction
 	// subscription is nil until RKV.WATCH, and writerWatch until RKV.WRITERS with BLOCK.
@@ -81,7 +83,7 @@ func (s *server) serveConnection(serverContext context.Context, accepted net.Con
 }
 
 func (s *server) newConnection(ctx context.Context, cancel context.CancelFunc, secured access, gate *writeGate) *connection {
-	c := &connection{server: s, id: gate.id, ctx: ctx, cancel: cancel, access: secured, gate: gate}
+	c := &connection{server: s, id: gate.id, ctx: ctx, cancel: cancel, access: secured, gate: gate, barriers: s.barriers.NewConnection(uint64(gate.id))}
 	source, timeout := io.Reader(secured.socket), s.config.WriteTimeout
 	if s.config.WriterName != "" {
 		source = gate.scanner.Wrap(source)
@@ -159,8 +161,7 @@ func (c *connection) reserveArgument(byteCount, argumentCount int, arguments [][
 
 // executeRequest runs or starts one command, and puts its reply in order.
 func (c *connection) executeRequest(next resp.Request) {
-	err := c.dispatchCommand(next)
-	if c.gate.recordWrites(); err != nil {
+	if err := c.dispatchCommand(next); err != nil {
 		c.access.logIfDenied(err)
 		if c.access.isAuthenticated && len(next.Arguments) > 0 && string(resp.ConvertToUpper(next.Arguments[0])) == "RKV.SETASYNC" {
 			c.session.RecordRefusedWrite(err)

@@ -70,12 +70,18 @@ func (r *receiver) requireMessage(address, id, body string) (token any) {
 	return token
 }
 
+// runTransaction adds a new barrier to commands.
 func runTransaction(t *testing.T, client *redis.Client, commands ...[]any) error {
+	barrier, err := client.Do(t.Context(), "RKV.BARRIER").Result()
+	if err != nil {
+		return err
+	}
 	transaction := client.TxPipeline()
 	for _, command := range commands {
 		transaction.Do(t.Context(), command...)
 	}
-	_, err := transaction.Exec(t.Context())
+	transaction.Do(t.Context(), "RKV.AFTER", barrier)
+	_, err = transaction.Exec(t.Context())
 	return err
 }
 

@@ -19,43 +19,6 @@ func newZoneConfig(t *testing.T) agent.Config {
 	return agent.Config{Client: cluster, WriterName: "zone", WriteTimeout: testTimeout, StateDirectory: t.TempDir()}
 }
 
-func TestRepeatedAcquisitionAfterARestartLetsNoSaveUndoATransaction(t *testing.T) {
-	t.Parallel()
-	const pipeline = "RKV.ACQUIRE {payer}; SET {payer} 100; MULTI; SET {payer} 90; RKV.SEND {payee} 1 10; EXEC"
-	config := newZoneConfig(t)
-	running := launchAgent(t, config)
-	connectRaw(t, running.address).runUnread(pipeline)
-	running.stop()
-	address := startAgent(t, config)
-	connectRaw(t, address).runUnread(pipeline)
-	gold := acquireValue(t, connectRedis(t, redis.Options{Addr: address}), "{payer}")
-	knownissue.Expect(t, "the payer's gold", func(t require.TestingT) { require.Equal(t, "90", gold, "the payer's gold") })
-}
-
-func TestRefusalOfOneSaveLetsNoOtherUndoATransaction(t *testing.T) {
-	t.Parallel()
-	address := startAgent(t, newZoneConfig(t))
-	for range 2 {
-		source := connectRaw(t, address)
-		for _, commands := range []string{"SET {payer} 99", "RKV.ACQUIRE {payer}", "SET {payer} 100", "MULTI; SET {payer} 90; RKV.SEND {payee} 1 10; EXEC"} {
-			source.runUnread(commands)
-		}
-	}
-	gold := acquireValue(t, connectRedis(t, redis.Options{Addr: address}), "{payer}")
-	knownissue.Expect(t, "the payer's gold", func(t require.TestingT) { require.Equal(t, "90", gold, "the payer's gold") })
-}
-
-func TestRepeatedSaveRestoresNoDeadlineThatATransactionRemoved(t *testing.T) {
-	t.Parallel()
-	address := startAgent(t, newZoneConfig(t))
-	connectRaw(t, address).runUnread("SET {payer}/item 1 EX 1000; MULTI; SET {payer}/item 1; RKV.SEND {payee} 1 10; EXEC")
-	repeating := connectRedis(t, redis.Options{Addr: address})
-	_ = repeating.Do(t.Context(), "SET", "{payer}/item", "1", "EX", 1000).Err() // A refusal would be correct.
-	ttl, err := repeating.Do(t.Context(), "TTL", "{payer}/item").Int()
-	require.NoError(t, err)
-	knownissue.Expect(t, "the item's TTL", func(t require.TestingT) { require.Equal(t, -1, ttl, "the item's TTL") })
-}
-
 func TestMarkerOfAnAddressDoesNotOutliveItsName(t *testing.T) {
 	t.Parallel()
 	config := newZoneConfig(t)

@@ -112,16 +112,17 @@ func testRestartBlocksDeliveredAddresses(t *testing.T, config agent.Config) {
 		requireReply(t, zone, "OK", "RKV.SUBSCRIBE", gifted)
 		token := newReceiver(t, zone).requireMessage(gifted, "gift", "10")
 		// A pipeline of go-redis would use another connection.
-		for _, command := range [][]any{{"MULTI"}, {"SET", gifted, "110"}, {"RKV.ACK", gifted, token}, {"EXEC"}} {
+		barrier := zone.Do(t.Context(), "RKV.BARRIER").Val()
+		for _, command := range [][]any{{"MULTI"}, {"SET", gifted, "110"}, {"RKV.ACK", gifted, token}, {"RKV.AFTER", barrier}, {"EXEC"}} {
 			require.NoError(t, zone.Do(t.Context(), command...).Err())
 		}
 		require.Eventually(t, func() bool { return len(newReceiver(t, zone).receiveMessages()) == 0 }, testTimeout, pollInterval)
 		require.Equal(t, "110", acquireValue(t, zone, gifted))
 		running.stop()
-		// The delivery no longer blocks the tag. The client could repeat its saves of the address with that acquisition.
+		// The delivery no longer blocks the tag.
 		zone = connectZone()
 		requireReply(t, zone, "OK", "SET", gifted+"/gold", "110")
-		requireErrorCode(t, zone, "NOTOWNER", "SET", gifted, "100")
+		requireReply(t, zone, "OK", "SET", gifted, "110")
 		running.stop()
 	}
 }
@@ -176,8 +177,8 @@ func testDuplicateTransactionWritesNothing(t *testing.T, config agent.Config) {
 	first, second := connectRedis(t, redis.Options{Addr: address}), connectRaw(t, address)
 	second.requireReplyLine("SET "+player+" 100", "+OK")
 	require.NoError(t, runTransaction(t, first, []any{"SET", player, 90}, []any{"RKV.SEND", friend, "order", "10"}))
-	second.send("MULTI\r\nSET " + player + " 80\r\nRKV.SEND " + friend + " order 10\r\nEXEC\r\n")
-	second.requireLines("+OK", "+QUEUED", "+QUEUED", "-EXISTS")
+	second.send("MULTI\r\nSET " + player + " 80\r\nRKV.SEND " + friend + " order 10\r\nRKV.AFTER " + second.getBarrier() + "\r\nEXEC\r\n")
+	second.requireLines("+OK", "+QUEUED", "+QUEUED", "+QUEUED", "-EXISTS")
 	require.Equal(t, "90", acquireValue(t, first, player))
 }
 
@@ -258,15 +259,16 @@ func testClosedConnectionEndsNoSubscription(t *testing.T, config agent.Config) {
 	agentAddress := startAgent(t, config)
 	zone, closed := connectOwner(t, agentAddress, address), connectRaw(t, agentAddress)
 	requireReply(t, zone, "OK", "SET", callee, "")
+	barrier := closed.getBarrier()
 	// RKV.RECEIVE waits for the call, so the later commands run only after its acknowledgement.
-	closed.send("RKV.CALL " + callee + " 1 x\r\nRKV.RECEIVE 0\r\nRKV.UNSUBSCRIBE " + address + "\r\nMULTI\r\nSET " + address + " 1\r\nRKV.SEND {payee} late 1\r\nEXEC\r\n")
+	closed.send("RKV.CALL " + callee + " 1 x\r\nRKV.RECEIVE 0\r\nRKV.UNSUBSCRIBE " + address + "\r\nMULTI\r\nSET " + address + " 1\r\nRKV.SEND {payee} late 1\r\nRKV.AFTER " + barrier + "\r\nEXEC\r\n")
 	require.NoError(t, closed.CloseWrite())
 	acquireValue(t, zone, address)
 	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", address)
 	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", callee)
 	messages := newReceiver(t, zone)
 	require.NoError(t, runTransaction(t, zone, []any{"SET", callee, ""}, []any{"RKV.ACK", callee, messages.receiveTokens(1)[0], "done"}))
-	closed.requireLines("$4", "done", "*2", "$", "", "*0", "-ERR another connection", "+OK", "+QUEUED", "+QUEUED", "-ERR another connection")
+	closed.requireLines("$4", "done", "*2", "$", "", "*0", "-ERR another connection", "+OK", "+QUEUED", "+QUEUED", "+QUEUED", "-CONFLICT")
 	requireReply(t, zone, "OK", "RKV.SEND", address, "gift", "")
 	token := messages.requireMessage(address, "gift", "")
 	require.NoError(t, runTransaction(t, zone, []any{"SET", address, "1"}, []any{"RKV.ACK", address, token}))

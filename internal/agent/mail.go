@@ -93,7 +93,7 @@ func (s *stagedWrites) addMail(writer *ringkv.Writer) error {
 	return nil
 }
 
-// mailKeys follows the keys of a transaction with RKV.ACK or RKV.SEND, even once it is aborted. If it fails before it reaches
+// mailKeys follows the keys of a transaction, even once it is aborted. If one with RKV.ACK or RKV.SEND fails before it reaches
 // the writer, they must be blocked all the same: a pipelined SET would save the message's effect without its acknowledgement.
 type mailKeys struct {
 	keys    []string
@@ -102,23 +102,8 @@ type mailKeys struct {
 
 // addCommand records a command of the transaction, before any check. Of a refused request, it gets the arguments that the reader has kept.
 func (m *mailKeys) addCommand(found *command, name string, arguments [][]byte) {
-	keys := arguments[:min(len(arguments), 1)]
-	switch {
-	case found.flags&(flagAsync|flagWrite) == 0:
-		return
-	case name == "RKV.ACK":
-		m.hasMail = true
-	case name == "RKV.SEND" || name == "RKV.CALL":
-		m.hasMail, keys = true, nil
-	case name == "MSET":
-		keys = nil
-		for pair := range slices.Chunk(arguments, 2) {
-			keys = append(keys, pair[0])
-		}
-	case found.keyCount > 1:
-		keys = arguments
-	}
-	for _, key := range keys {
+	m.hasMail = m.hasMail || name == "RKV.ACK" || name == "RKV.SEND" || name == "RKV.CALL"
+	for _, key := range found.listWrittenKeys(name, arguments) {
 		if key != nil && len(m.keys) < ringkv.MaxBatchKeys && len(key) <= ringkv.MaxKeyBytes && !slices.Contains(m.keys, borrowKey(key)) {
 			m.keys = append(m.keys, string(key))
 		}

@@ -44,20 +44,19 @@ func TestAgentWithAnotherStateDirectoryBlocksDeliveredAddresses(t *testing.T) {
 	zone := connectOwner(t, running.address, "{player}")
 	requireReply(t, zone, "OK", "RKV.SEND", "{player}", "gift", "10")
 	newReceiver(t, zone).receiveTokens(1)
-	connectRaw(t, running.address).runUnread("SET {payer} 100; MULTI; SET {payer} 90; RKV.SEND {payee} 1 10; EXEC")
 	// The first agent goes on running, as on a host that is cut off. Its stop must not take the markers from its successors.
 	for range 2 {
 		config.WriterName, config.StateDirectory = "", t.TempDir()
 		zone = connectRedis(t, redis.Options{Addr: startAgent(t, config)})
 		requireReply(t, zone, "OK", "RKV.OPEN", "zone")
-		for _, key := range []string{"{player}", "{player}/gold", "{payer}"} {
+		for _, key := range []string{"{player}", "{player}/gold"} {
 			requireErrorCode(t, zone, "NOTOWNER", "SET", key, "100")
 		}
-		requireReply(t, zone, "OK", "SET", "{payer}/name", "alice")
+		requireReply(t, zone, "OK", "SET", "{payer}", "alice")
 		running.stop()
 	}
-	require.Equal(t, "90", acquireValue(t, zone, "{payer}"))
-	requireReply(t, zone, "OK", "SET", "{payer}", "100")
+	require.Equal(t, "0", acquireValue(t, zone, "{player}"))
+	requireReply(t, zone, "OK", "SET", "{player}", "100")
 }
 
 func TestAgentForgetsABlockedAddressThatAnotherNameHasTaken(t *testing.T) {
@@ -106,11 +105,12 @@ func TestAcknowledgedAddressesLeaveABoundedNumberOfMarkers(t *testing.T) {
 			}
 			return nil
 		})
+		barrier := zone.Do(t.Context(), "RKV.BARRIER").Val()
 		for receivedCount := 0; receivedCount < batchSize; {
 			runPipeline(func(pipeline redis.Pipeliner) error {
 				for _, message := range messages.receiveMessages("BLOCK", 0) {
 					address, token := message.([]any)[0], message.([]any)[1]
-					for _, command := range [][]any{{"MULTI"}, {"SET", address, "1"}, {"RKV.ACK", address, token}, {"EXEC"}} {
+					for _, command := range [][]any{{"MULTI"}, {"SET", address, "1"}, {"RKV.ACK", address, token}, {"RKV.AFTER", barrier}, {"EXEC"}} {
 						pipeline.Do(t.Context(), command...)
 					}
 					receivedCount++
@@ -127,40 +127,6 @@ func TestAcknowledgedAddressesLeaveABoundedNumberOfMarkers(t *testing.T) {
 	require.LessOrEqual(t, countMarkers(t, config.Client), maxCount)
 }
 
-func TestMarkerOfATransactionExpiresWithItsMessageID(t *testing.T) {
-	t.Parallel()
-	config := newZoneConfig(t)
-	address := startAgent(t, config)
-	connectRaw(t, address).runUnread("SET {a} 100; MULTI; MSET {a} 90 {a}/new 90; RKV.SEND {payee} 1 10 DEDUPLICATE 600000; EXEC")
-	require.Equal(t, 1, countMarkers(t, config.Client))
-	zone := connectRedis(t, redis.Options{Addr: address})
-	keys, err := zone.Do(t.Context(), "RKV.SCAN", "outbox/ringkv-blocked/", "KEYSONLY").StringSlice()
-	require.NoError(t, err)
-	require.Len(t, keys, 1)
-	require.InDelta(t, 400, zone.TTL(t.Context(), keys[0]).Val().Seconds(), 210)
-}
-
-func TestKeysOfALargeTransactionShareMarkers(t *testing.T) {
-	t.Parallel()
-	const keyCount = ringkv.MaxBatchKeys - 5
-	formatPairs := func(value int) (pairs string) {
-		for index := range keyCount {
-			pairs += fmt.Sprintf(" {a}/%d %d", index, value)
-		}
-		return pairs
-	}
-	config := newZoneConfig(t)
-	running := launchAgent(t, config)
-	connectRaw(t, running.address).runUnread("MSET" + formatPairs(100) + "; MULTI; MSET" + formatPairs(90) + "; RKV.SEND {payee} 1 10; EXEC")
-	running.stop()
-	require.Equal(t, 3, countMarkers(t, config.Client))
-	zone := connectRedis(t, redis.Options{Addr: startAgent(t, config)})
-	for index := range keyCount {
-		requireErrorCode(t, zone, "NOTOWNER", "SET", fmt.Sprint("{a}/", index), "100")
-	}
-	require.Equal(t, "90", acquireValue(t, zone, "{a}/0"))
-}
-
 func TestAddressOfAnotherNameBlocksNoKeyThatWasAcquiredSince(t *testing.T) {
 	t.Parallel()
 	config := newZoneConfig(t)
@@ -172,7 +138,7 @@ func TestAddressOfAnotherNameBlocksNoKeyThatWasAcquiredSince(t *testing.T) {
 	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", "{guild}/bob")
 	requireReply(t, zone, "OK", "RKV.SEND", "{guild}/bob", "gift", "10")
 	token := newReceiver(t, zone).requireMessage("{guild}/bob", "gift", "10")
-	connectRaw(t, zone.Options().Addr).runUnread(fmt.Sprintf("MULTI; SET {guild}/bob 10; RKV.ACK {guild}/bob %s; EXEC", token))
+	require.NoError(t, runTransaction(t, zone, []any{"SET", "{guild}/bob", "10"}, []any{"RKV.ACK", "{guild}/bob", token}))
 	requireErrorCode(t, zone, "NOTOWNER", "SET", "{guild}/bank", "10")
 	require.Equal(t, "10", acquireValue(t, zone, "{guild}/bob"))
 }

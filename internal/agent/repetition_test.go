@@ -8,120 +8,128 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
 )
 
-// runUnread sends commands, whose lines end with a semicolon, and returns once the agent has run them.
-func (c *rawConnection) runUnread(commands string) {
+// runCommands sends commands, whose lines end with a semicolon, and returns the lines of their replies.
+func (c *rawConnection) runCommands(commands string) (lines []string) {
 	c.t.Helper()
 	c.send(strings.ReplaceAll(commands, "; ", "\r\n") + "\r\nECHO end\r\n")
 	for {
 		line, err := c.reader.ReadString('\n')
 		if require.NoError(c.t, err); line == "end\r\n" {
-			return
+			return lines[:len(lines)-1]
 		}
+		lines = append(lines, strings.TrimSuffix(line, "\r\n"))
 	}
 }
 
-func TestRepeatedSaveWithoutItsTransactionUndoesNothing(t *testing.T) {
+// requireLastLine is runCommands with a check of the start of the last line.
+func (c *rawConnection) requireLastLine(commands, prefix string) {
+	c.t.Helper()
+	lines := c.runCommands(commands)
+	require.Regexp(c.t, "^\\"+prefix, lines[len(lines)-1], commands)
+}
+
+func (c *rawConnection) getBarrier() string { return c.runCommands("RKV.BARRIER")[1] }
+
+// formatTrade returns a transaction that sets key to gold, and sends a message with that ID.
+func formatTrade(key string, gold int, barrier string) string {
+	return fmt.Sprintf("MULTI; SET %s %d; RKV.SEND {payee} %[2]d 10; RKV.AFTER %s; EXEC", key, gold, barrier)
+}
+
+func TestTransactionBehindAnyUnprovenWriteIsRefused(t *testing.T) {
+	t.Parallel()
+	address := startAgent(t, newZoneConfig(t))
+	source, other, zone := connectRaw(t, address), connectRaw(t, address), connectRedis(t, redis.Options{Addr: address})
+	for index, save := range []string{
+		"set K 100", "SET K 100 KEEPTTL", "SETNX K 100", "SETEX K 1000 100", "PSETEX K 1000000 100", "RKV.SET K 100 NX", "MSET K/other 1 K 100", "RKV.SETASYNC K 100; GET K",
+		"DEL other K", "UNLINK K", "GETDEL K", "DELIFEQ K 100", "RKV.DEL K XX", "INCR K", "DECRBY K 1", "EXPIRE K 1000", "PERSIST K", "RKV.CAS K 1.1 100", "RKV.RELEASE K 100",
+		"MULTI; SET K 100; EXEC", "MULTI; GET K; DEL K; EXEC", "MULTI; SET K 100; UNKNOWN; EXEC",
+	} {
+		key := fmt.Sprintf("{%d}", index)
+		save = strings.ReplaceAll(save, " K", " "+key)
+		save = strings.ReplaceAll(save, key+"EEPTTL", "KEEPTTL")
+		pipeline := save + "; RKV.BARRIER; " + formatTrade(key, 90, source.getBarrier())
+		source.requireLastLine(pipeline, "-CONFLICT")
+		source.requireReplyLine("SET "+key+" 90", "-NOTOWNER")
+		connectRaw(t, address).requireLastLine(pipeline, "-CONFLICT")
+
+		// Another connection's barrier follows the write, but proves no read of its reply.
+		acquireValue(t, zone, key)
+		source.requireLastLine(formatTrade(key, 90, other.getBarrier()), "-CONFLICT")
+		require.NotEqual(t, "90", acquireValue(t, zone, key))
+		source.requireLastLine(formatTrade(key, 90, source.getBarrier()), "+OK")
+	}
+}
+
+func TestBarrierServesPipelinedTransactionsBesideOtherCommands(t *testing.T) {
+	t.Parallel()
+	address := startAgent(t, newZoneConfig(t))
+	source, other := connectRaw(t, address), connectRaw(t, address)
+	source.requireReplyLine("SET {payer} 100", "+OK")
+	barrier := source.getBarrier()
+	trades := formatTrade("{payer}", 90, barrier) + "; SET {payer}/position 1; GET {payer}; MULTI; DEL {payer}; DISCARD; " + formatTrade("{payer}", 80, barrier)
+	source.requireLastLine(trades, "+OK")
+	// A transaction without mail ignores its barrier.
+	source.requireLastLine("MULTI; SET {payer}/position 2; RKV.AFTER "+barrier+"; EXEC", "+OK")
+	source.requireLastLine("MULTI; RKV.AFTER "+barrier+"; EXEC", "+OK")
+	other.requireLastLine(formatTrade("{payer}", 90, barrier), "-EXISTS")
+	require.Equal(t, "80", acquireValue(t, connectRedis(t, redis.Options{Addr: address}), "{payer}"))
+	other.requireReplyLine("SET {payer} 100", "+OK")
+}
+
+func TestTransactionWithoutAValidBarrierBlocksItsKeys(t *testing.T) {
 	t.Parallel()
 	config := newZoneConfig(t)
 	running := launchAgent(t, config)
-	saves := []string{"SET %s 100", "SET %s 100 KEEPTTL", "SETEX %s 1000 100", "RKV.SETASYNC %s 100", "MSET %s 100", "DEL %s", "GETDEL %s", "MULTI; SET %s 100; EXEC"}
-	for _, fault := range []string{"unseen-reset", "close", "stop", "crash"} {
-		// The agent has each original connection still open, unless the fault closes it.
-		original := connectRaw(t, running.address)
-		getKey := func(index int) string { return fmt.Sprintf("{%s-%d}", fault, index) }
-		for index, save := range saves {
-			original.runUnread(fmt.Sprintf(save+"; MULTI; SET %[1]s 90; RKV.SEND {payee} 1 10; EXEC", getKey(index)))
-		}
-		repeating := connectRaw(t, running.address)
-		switch fault {
-		case "close":
-			original.closeAndWait()
-		case "crash":
-			config.StateDirectory = copyStateDirectory(t, config.StateDirectory)
-			fallthrough
-		case "stop":
-			running.stop()
-			running = launchAgent(t, config)
-			repeating = connectRaw(t, running.address)
-		}
-		zone := connectRedis(t, redis.Options{Addr: running.address})
-		mark := zone.Do(t.Context(), "RKV.MARK").Val()
-		for index, save := range saves {
-			repeating.runUnread(fmt.Sprintf(save, getKey(index)) + "; GET " + getKey(index))
-			require.Equal(t, "90", acquireValue(t, zone, getKey(index)), "%s after the fault %s", save, fault)
-			repeating.requireReplyLine("SET "+getKey(index)+" 100", "+OK")
-		}
-		// RKV.SETASYNC of a blocked key may reply OK and fail later. The agent's stop returns that failure unless a flush has reported it.
-		requireErrorCode(t, zone, "NOTOWNER", "RKV.FLUSH", mark)
+	earlier := connectRaw(t, running.address).getBarrier()
+	running.stop()
+	address := startAgent(t, config)
+	source := connectRaw(t, address)
+	requireRefusal := func(key, commands, prefix string) {
+		source.requireLastLine(commands, prefix)
+		source.requireReplyLine("SET "+key+" 90", "-NOTOWNER")
 	}
-}
+	requireRefusal("{missing}", "MULTI; SET {missing} 90; RKV.SEND {payee} 1 10; EXEC", "-ERR .* needs RKV.AFTER")
+	requireRefusal("{malformed}", formatTrade("{malformed}", 90, "1-2"), "-EXECABORT")
+	requireRefusal("{earlier}", formatTrade("{earlier}", 90, earlier), "-UNKNOWN")
 
-func TestRepeatedSaveRestoresNoDeletedKeyAfterTwoRestarts(t *testing.T) {
-	t.Parallel()
-	config := newZoneConfig(t)
-	running := launchAgent(t, config)
-	connectRaw(t, running.address).runUnread("SET {seller}/item 1; MULTI; DEL {seller}/item; RKV.SEND {buyer} 1 item; EXEC")
-	for range 2 {
-		running.stop()
-		running = launchAgent(t, config)
-		connectRaw(t, running.address).requireReplyLine("SET {seller}/item 1", "-NOTOWNER")
-	}
-	zone := connectRedis(t, redis.Options{Addr: running.address})
-	require.NoError(t, zone.Do(t.Context(), "RKV.ACQUIRE", "{seller}/item").Err())
-	requireReply(t, zone, "OK", "SET", "{seller}/item", "1")
-}
+	barrier := source.getBarrier()
+	acquireValue(t, connectRedis(t, redis.Options{Addr: address}), "{acquired}")
+	requireRefusal("{acquired}", formatTrade("{acquired}", 90, barrier), "-CONFLICT .* acquired")
 
-// The agent refuses the save at first, because the gift is delivered.
-func TestRepetitionOfARefusedSaveUndoesNoAcknowledgement(t *testing.T) {
-	t.Parallel()
-	address := startAgent(t, newZoneConfig(t))
-	zone, original := connectOwner(t, address, "{bob}"), connectRaw(t, address)
-	requireReply(t, zone, "OK", "RKV.SEND", "{bob}", "gift", "10")
-	token := newReceiver(t, zone).requireMessage("{bob}", "gift", "10")
-	original.requireReplyLine("SET {bob} 100", "-NOTOWNER")
-	original.runUnread(fmt.Sprintf("MULTI; SET {bob} 110; RKV.ACK {bob} %s; EXEC", token))
-	connectRaw(t, address).requireReplyLine("SET {bob} 100", "-NOTOWNER")
-	require.Equal(t, "110", acquireValue(t, zone, "{bob}"))
-}
-
-// Neither connection closes, and the second is the older one.
-func TestPoolRestoresAnEarlierValueOnlyAfterARefusalAndAnAcquisition(t *testing.T) {
-	t.Parallel()
-	address := startAgent(t, newZoneConfig(t))
-	second, first := connectRaw(t, address), connectRaw(t, address)
-	second.requireReplyLine("SET {other} idle", "+OK")
-	first.runUnread("SET {bob} idle; MULTI; SET {bob} trading; RKV.SEND {payee} 1 10; EXEC; RKV.ACQUIRE {bob}")
-	zone := connectRedis(t, redis.Options{Addr: address})
-	mark := zone.Do(t.Context(), "RKV.MARK").Val()
-	second.requireReplyLine("RKV.SETASYNC {bob} idle", "-NOTOWNER")
-	requireErrorCode(t, zone, "NOTOWNER", "RKV.FLUSH", mark)
-	require.Equal(t, "trading", acquireValue(t, zone, "{bob}"))
-	second.requireReplyLine("SET {bob} idle", "+OK")
+	source.send(fmt.Sprintf("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$%d\r\n%s\r\n", ringkv.MaxValueBytes+1, strings.Repeat("x", ringkv.MaxValueBytes+1)))
+	source.requireLines("-ERR")
+	requireRefusal("{unread}", formatTrade("{unread}", 90, barrier), "-CONFLICT .* unread")
 }
 
 func TestConcurrentRepetitionsUndoNoTransaction(t *testing.T) {
 	t.Parallel()
 	const playerCount = 24
 	address := startAgent(t, newZoneConfig(t))
-	var sources []*rawConnection
-	for range 2 {
-		for range playerCount {
-			source := connectRaw(t, address)
-			source.requireReplyLine("SET {position} 1", "+OK")
-			sources = append(sources, source)
-		}
-	}
+	barrier := connectRaw(t, address).getBarrier()
 	var group sync.WaitGroup
-	for index, source := range sources {
-		group.Go(func() {
-			source.runUnread(fmt.Sprintf("SET {%d} 100; MULTI; SET {%[1]d} 90; RKV.SEND {payee} 1 10; EXEC", index%playerCount))
-		})
+	for index := range 2 * playerCount {
+		source, key, save := connectRaw(t, address), fmt.Sprintf("{%d}", index/2), ""
+		if index/2%2 == 0 {
+			save = "SET " + key + " 100; "
+		}
+		group.Go(func() { source.runCommands(save + formatTrade(key, 90, barrier)) })
 	}
 	group.Wait()
 	zone := connectRedis(t, redis.Options{Addr: address})
 	for index := range playerCount {
-		require.Equal(t, "90", acquireValue(t, zone, fmt.Sprintf("{%d}", index)))
+		key := fmt.Sprintf("{%d}", index)
+		gold := acquireValue(t, zone, key)
+		require.Equal(t, gold == "90", countSentMessages(t, zone, key) == 1, "%s has %v", key, gold)
 	}
+}
+
+// countSentMessages counts the messages of the saved transactions of a key that is its own tag.
+func countSentMessages(t *testing.T, zone *redis.Client, key string) int {
+	guards, err := zone.Do(t.Context(), "RKV.SCAN", "outbox/ringkv-sent/"+key, "LIMIT", 10_000, "KEYSONLY").Slice()
+	require.NoError(t, err)
+	return len(guards)
 }

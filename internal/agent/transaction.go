@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/agent/history"
 	"github.com/helmsgate/ringkv/internal/agent/resp"
 )
 
@@ -20,8 +18,6 @@ type transaction struct {
 	writes                      stagedWrites
 	mail                        mailKeys
 	size                        commandSize
-	// values has the last write of each key with a {tag}.
-	values []history.Write
 	// snapshot answers the read that is being executed.
 	snapshot snapshot
 }
@@ -44,17 +40,6 @@ func (t *transaction) isOpen() bool {
 func (t *transaction) abortIfOpen() {
 	if t.isOpen() {
 		*t = transaction{state: transactionAborted, mail: t.mail}
-	}
-}
-
-// addValues ignores the keys that no commit has room for.
-func (t *transaction) addValues(writes []history.Write) {
-	for _, write := range writes {
-		t.values = slices.DeleteFunc(t.values, func(earlier history.Write) bool { return earlier.Key == write.Key })
-		if len(t.values) < ringkv.MaxBatchKeys {
-			write.Key = strings.Clone(write.Key)
-			t.values = append(t.values, write)
-		}
 	}
 }
 
@@ -106,7 +91,6 @@ func (c *connection) queueRequest(next resp.Request, found *command) error {
 	case stage != nil && len(open.trailingReads) > 0:
 		return errors.New("a read between two writes is not allowed in MULTI: move it before the first or after the last, or " + plainPipelineAdvice)
 	case stage != nil:
-		open.addValues(appendWrites(nil, found, string(next.Arguments[0]), next.Arguments[1:]))
 		return stage(&open.writes, next.Arguments[1:])
 	case len(open.writes.replies) == 0:
 		open.leadingReads.addRequest(next)
@@ -124,6 +108,11 @@ func (c *connection) runExec([][]byte) error {
 			c.refuseMail(&finished.mail)
 		}
 	}()
+	if !finished.mail.hasMail {
+		for _, key := range finished.mail.keys {
+			c.recordWrite(key)
+		}
+	}
 	readCount, writeCount := len(finished.leadingReads)+len(finished.trailingReads), len(finished.writes.replies)
 	switch finished.state {
 	case transactionNone:
@@ -131,10 +120,10 @@ func (c *connection) runExec([][]byte) error {
 	case transactionAborted:
 		return errTransactionAborted
 	}
-	if !finished.mail.hasMail {
-		c.setWrites(finished.values)
-	} else if err := c.recordMailCommit(&finished); err != nil {
-		return err
+	if finished.mail.hasMail {
+		if err := c.checkBarrier(&finished.writes); err != nil {
+			return c.countRefusal(err)
+		}
 	}
 	if readCount == 0 && writeCount > 0 {
 		// Pipelined transactions that only write run concurrently. A failure replaces the whole reply.

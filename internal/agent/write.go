@@ -146,12 +146,6 @@ func (c *connection) runWideDelete(batchSize int) error {
 }
 
 func (c *connection) deleteOwnedKeys(progress *deletion) {
-	if c.gate.writes == nil {
-		// A commit with mail may have followed the previous batch.
-		for _, key := range c.keys {
-			c.gate.writes = appendDelete(c.gate.writes, key)
-		}
-	}
 	futures, err := c.submitWrite(c.submitDeletes, nil)
 	if progress.hasStopped = err != nil; err != nil {
 		progress.AddResult(err)

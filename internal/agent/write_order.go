@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/agent/history"
 	"github.com/helmsgate/ringkv/internal/agent/order"
 	"github.com/helmsgate/ringkv/internal/agent/pipeline"
 	"github.com/helmsgate/ringkv/internal/agent/resp"
@@ -26,9 +25,8 @@ type writeOrder struct {
 	startedAt time.Time
 	timeout   time.Duration
 
-	// submissions is held for reading from a write's check until its submission, and for writing while connections become closed or history gets a commit with mail.
+	// submissions is held for reading from a write's check until its submission, and for writing while connections become closed.
 	submissions sync.RWMutex
-	history     *history.Table
 	// mutex guards table. It is taken after submissions.
 	mutex sync.Mutex
 	table *order.Table
@@ -46,9 +44,6 @@ type writeGate struct {
 	tcpSocket *net.TCPConn
 	// scanner gets no input without --writer.
 	scanner *resp.WriteScanner
-	// writes has the values of the current command until writeOrder.history has them, under historySource.
-	writes        []history.Write
-	historySource *history.Connection
 
 	// The connection sets these once it is served.
 	ctx    context.Context
@@ -79,7 +74,7 @@ func (o *writeOrder) acceptConnection(listener *socket.Listener, id int64) (net.
 	if err := o.hangups.AddSocket(accepted.(syscall.Conn), id); err != nil {
 		return nil, nil, errors.Join(err, accepted.Close())
 	}
-	gate, verifiedAt := &writeGate{order: o, id: id, historySource: &history.Connection{}, woken: make(chan struct{}, 1), scanner: resp.NewWriteScanner(isWriteCommand)}, o.getUptime()
+	gate, verifiedAt := &writeGate{order: o, id: id, woken: make(chan struct{}, 1), scanner: resp.NewWriteScanner(isWriteCommand)}, o.getUptime()
 	if gate.tcpSocket, _ = accepted.(*net.TCPConn); gate.tcpSocket != nil {
 		// No client has given up within MinClientTimeout, which also covers the kernel's rounding of the age.
 		verifiedAt = max(verifiedAt-max(socket.GetConnectionAge(gate.tcpSocket)-order.MinClientTimeout, 0), 0)
@@ -222,9 +217,6 @@ func (g *writeGate) checkAndSubmit(writer any, targets []order.Target, submit fu
 	o := g.order
 	o.submissions.RLock()
 	defer o.submissions.RUnlock()
-	if err := g.checkRepetition(); err != nil {
-		return nil, err
-	}
 	var isSubmitted bool
 	o.runLocked(func() {
 		if write, err = g.state.StartWrite(writer, targets, o.getUptime()); err == nil && o.table.MayHaveClosedConnections() {
@@ -235,7 +227,7 @@ func (g *writeGate) checkAndSubmit(writer any, targets []order.Target, submit fu
 	if err != nil {
 		return nil, err
 	}
-	if g.recordWrites(); !isSubmitted {
+	if !isSubmitted {
 		submit()
 	}
 	return write, nil

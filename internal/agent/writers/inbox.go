@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent/resp"
@@ -37,24 +36,21 @@ type inbox struct {
 	// withheld has the addresses whose messages wait for a marker, and requeueCount counts the ends of such waits.
 	withheld     map[string]bool
 	requeueCount atomic.Uint64
-	// isProtected is SharedConfig.IsProtected.
-	isProtected func(key string) bool
 }
 
 // start makes writer the name's, and starts to block the keys that earlier writers have marked.
-func (i *inbox) start(cluster *ringkv.Client, writer *ringkv.Writer, isProtected func(string) bool) {
-	markers := newMarkerSet(cluster, writer.Name(), func(inherited []marker) { i.blockKeys(writer, inherited) })
+func (i *inbox) start(cluster *ringkv.Client, writer *ringkv.Writer) {
+	markers := newMarkerSet(cluster, writer.Name(), func(inherited []string) { i.blockKeys(writer, inherited) })
 	i.mutex.Lock()
 	previous, previousMarkers := i.writer, i.markers
 	i.setWriter(writer, markers)
-	i.isProtected = isProtected
 	i.mutex.Unlock()
 	if previous != nil && errors.Is(previous.Err(), ringkv.ErrRecovered) {
 		// The recovery may have lost a marker, and kept its message.
 		held := previousMarkers.listHeldMarkers()
 		i.blockKeys(writer, held)
 		i.mutex.Lock()
-		i.withholdAddresses(writer, markers, listMarkedKeys(slices.DeleteFunc(held, func(m marker) bool { return m.kind != kindDelivery })))
+		i.withholdAddresses(writer, markers, held)
 		i.mutex.Unlock()
 	}
 	if writer.Epoch() == 1 {
@@ -65,21 +61,14 @@ func (i *inbox) start(cluster *ringkv.Client, writer *ringkv.Writer, isProtected
 	}
 }
 
-func listMarkedKeys(markers []marker) (keys []string) {
-	for _, m := range markers {
-		keys = append(keys, m.listKeys()...)
-	}
-	return keys
-}
-
 // blockKeys blocks the rest of an address's tag too.
-func (i *inbox) blockKeys(writer *ringkv.Writer, inherited []marker) {
-	client.GetTarget(writer).RefuseMail(listMarkedKeys(inherited))
+func (i *inbox) blockKeys(writer *ringkv.Writer, addresses []string) {
+	client.GetTarget(writer).RefuseMail(addresses)
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	for _, found := range inherited {
-		if found.kind == kindDelivery && i.writer == writer {
-			i.addDelivery(Acknowledgement{Address: found.listKeys()[0]})
+	for _, address := range addresses {
+		if i.writer == writer {
+			i.addDelivery(Acknowledgement{Address: address})
 		}
 	}
 }
@@ -116,29 +105,26 @@ func (i *inbox) stop(writer *ringkv.Writer) (err error) {
 	return err
 }
 
-// compactMarkers keeps those of the keys that are blocked or protected, or have a pending message. The markers of a fenced writer belong to its successor.
+// compactMarkers keeps those of the addresses that are blocked, or have a pending message. The markers of a fenced writer belong to its successor.
 func (i *inbox) compactMarkers(writer *ringkv.Writer, markers *markerSet, isFinal bool) error {
 	if writer.Err() != nil {
 		return nil
 	}
-	return markers.compactMarkers(isFinal, func(held []marker) map[marker]bool {
-		isUnsettled, isNeeded := map[string]bool{}, map[marker]bool{}
-		for _, key := range client.GetTarget(writer).FilterUnsettled(listMarkedKeys(held)) {
-			isUnsettled[key] = true
+	return markers.compactMarkers(isFinal, func(held []string) map[string]bool {
+		isNeeded := map[string]bool{}
+		for _, address := range client.GetTarget(writer).FilterUnsettled(slices.Clone(held)) {
+			isNeeded[address] = true
 		}
 		i.mutex.Lock()
+		defer i.mutex.Unlock()
 		// A writer that has stopped has no subscriptions left, and so no pending messages.
-		isCurrent, isProtected := i.writer == writer && writer.Err() == nil, i.isProtected
-		for _, m := range held {
-			key := m.listKeys()[0]
-			if tag := ring.GetTag(key); isCurrent && m.kind == kindDelivery && !isUnsettled[key] && i.delivered[tag] != nil {
-				i.delivered[tag].removeAddresses(func(address string) bool { return address == key })
+		isCurrent := i.writer == writer && writer.Err() == nil
+		for _, address := range held {
+			isNeeded[address] = isNeeded[address] || !isCurrent
+			if tag := ring.GetTag(address); !isNeeded[address] && i.delivered[tag] != nil {
+				i.delivered[tag].removeAddresses(func(other string) bool { return other == address })
 				i.deleteTagIfEmpty(tag)
 			}
-		}
-		i.mutex.Unlock()
-		for _, m := range held {
-			isNeeded[m] = !isCurrent || slices.ContainsFunc(m.listKeys(), func(key string) bool { return isUnsettled[key] || m.kind == kindProtection && isProtected(key) })
 		}
 		return isNeeded
 	})
@@ -175,24 +161,6 @@ func (s *Session) getCompactedMarkers() (*markerSet, error) {
 		s.config.Shared.logFailedCompaction(s.writer, err)
 	}
 	return markers, nil
-}
-
-// AddProtection adds markers that last for at least minTTL to batch, which has mail. A client could repeat an earlier write of keys.
-// The commit has room for freeCount more keys. If that allows, each key has its own marker, which its next commit replaces.
-func (s *Session) AddProtection(batch *ringkv.Batch, keys []string, freeCount int, minTTL time.Duration) error {
-	if len(keys) == 0 {
-		return nil
-	}
-	markers, err := s.getCompactedMarkers()
-	if err != nil {
-		return err
-	}
-	slices.Sort(keys)
-	for chunk := range slices.Chunk(keys, (len(keys)-1)/max(freeCount, 1)+1) {
-		key, value, ttl := markers.addProtection(chunk, minTTL)
-		client.GetTarget(s.writer).AddOverwrite(batch, key, value, ttl)
-	}
-	return nil
 }
 
 // checkCursor returns the position of cursor, of which the zero value is the start of the subscriptions of writer.

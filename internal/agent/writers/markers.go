@@ -1,14 +1,12 @@
 package writers
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,7 +20,7 @@ import (
 )
 
 const (
-	// markerPrefix starts the key of each marker, which continues with a hash of the name, the {tag} of the marked key and a hash of the marker.
+	// markerPrefix starts the key of each marker, which continues with a hash of the name, the {tag} of the marked address and a hash of it.
 	markerPrefix = "outbox/ringkv-blocked/"
 	// minCompactedMarkers is the growth of a markerSet below which it is not compacted.
 	minCompactedMarkers = 1024
@@ -37,98 +35,55 @@ const (
 	markerCompactionTimeout = 2 * time.Second
 )
 
-// markerKind is the reason for a marker.
-type markerKind string
-
-const (
-	// kindDelivery marks an address with a delivered message, whose acknowledgement may be lost.
-	kindDelivery markerKind = "delivery"
-	// kindProtection marks the keys of a commit with mail that a repeated write could undo. The commit itself saves it, with a deadline.
-	kindProtection markerKind = "protection"
-)
-
-// marker makes the next writer of a name block keys of one tag.
-type marker struct {
-	kind markerKind
-	// quotedKeys is the concatenation of strconv.Quote of each key.
-	quotedKeys string
-}
-
-func newMarker(kind markerKind, keys ...string) marker {
-	var quoted []byte
-	for _, key := range keys {
-		quoted = strconv.AppendQuote(quoted, key)
-	}
-	return marker{kind, string(quoted)}
-}
-
-// listKeys omits a malformed suffix.
-func (m marker) listKeys() (keys []string) {
-	for rest := m.quotedKeys; ; {
-		quoted, err := strconv.QuotedPrefix(rest)
-		if err != nil {
-			return keys
-		}
-		key, _ := strconv.Unquote(quoted) // QuotedPrefix has checked it.
-		keys, rest = append(keys, key), rest[len(quoted):]
-	}
-}
-
 type markerState struct {
-	// version is zero for a marker that only this writer's commits save.
 	version ringkv.Version
-	// isDurable is set from this writer's save of a delivery marker until its attempt to delete it. No other writer deletes that version.
+	// isDurable is set from this writer's save of it until its attempt to delete it. No other writer deletes that version.
 	isDurable bool
 	// isInherited is set if only an earlier writer has saved it.
 	isInherited bool
-	// ttl is the longest that this writer's commits have given it.
-	ttl time.Duration
 }
 
-// markerSet has the markers of one writer's name. They are keys without an owner, so the name's next writer finds them at any agent. Each is
-// in the range of the key that it marks, so an outage holds up only its own tags. It is safe for concurrent use.
+// markerSet has the markers of one writer's name. Each makes the name's next writer block an address with a delivered message, whose
+// acknowledgement may be lost. They are keys without an owner, so that writer finds them at any agent. Each is saved before the
+// delivery, and in the range of its address, so an outage holds up only its own tags. It is safe for concurrent use.
 type markerSet struct {
 	client *ringkv.Client
 	// prefix starts the keys of the name's markers, and their values start with authorID if this writer has saved them.
 	name, prefix, authorID string
-	// onInherit gets each marker of an earlier writer once, before loadTag returns for its tag.
-	onInherit func([]marker)
+	// onInherit gets the address of each marker of an earlier writer once, before loadTag returns for its tag.
+	onInherit func([]string)
 	// ctx ends the retries in the background. isListed is set once listMarkers has succeeded.
 	ctx      context.Context
 	cancel   context.CancelFunc
 	isListed atomic.Bool
 
-	// compaction is held for reading during saveDeliveryMarkers and addProtection, and is taken before mutex.
+	// compaction is held for reading during saveDeliveryMarkers, and is taken before mutex.
 	compaction sync.RWMutex
 	mutex      sync.Mutex
-	states     map[marker]markerState
+	states     map[string]markerState
 	// compactedCount is the number of markers that the last compaction has left, or that were inherited since.
 	compactedCount int
 	// Until isListed, inherited has the arguments of onInherit, and loadedTags the tags that need no further read.
-	inherited  map[marker]bool
+	inherited  map[string]bool
 	loadedTags map[string]bool
 	// failedLoads has the error of each range in which loadTag has failed, until probeRange succeeds.
 	failedLoads map[ring.Span]error
 }
 
-func newMarkerSet(cluster *ringkv.Client, name string, onInherit func([]marker)) *markerSet {
+func newMarkerSet(cluster *ringkv.Client, name string, onInherit func([]string)) *markerSet {
 	digest := sha256.Sum256([]byte(name))
 	ctx, cancel := context.WithCancel(context.Background())
 	return &markerSet{
 		client: cluster, name: name, prefix: fmt.Sprintf("%s%x/", markerPrefix, digest[:12]), authorID: newLogID(), onInherit: onInherit, ctx: ctx, cancel: cancel,
-		states: map[marker]markerState{}, inherited: map[marker]bool{}, loadedTags: map[string]bool{}, failedLoads: map[ring.Span]error{},
+		states: map[string]markerState{}, inherited: map[string]bool{}, loadedTags: map[string]bool{}, failedLoads: map[ring.Span]error{},
 	}
 }
 
 func (s *markerSet) getTagPrefix(tag string) string { return s.prefix + "{" + tag + "}/" }
 
-func (s *markerSet) getKey(m marker) string {
-	digest := sha256.Sum256([]byte(m.quotedKeys))
-	return fmt.Sprintf("%s%s-%x", s.getTagPrefix(ring.GetTag(m.listKeys()[0])), m.kind, digest[:16])
-}
-
-func (s *markerSet) formatValue(m marker) []byte {
-	return fmt.Appendf(nil, "%s %s %s", s.authorID, m.kind, m.quotedKeys)
+func (s *markerSet) getKey(address string) string {
+	digest := sha256.Sum256([]byte(address))
+	return fmt.Sprintf("%s%x", s.getTagPrefix(ring.GetTag(address)), digest[:16])
 }
 
 // waitForRetry returns false once markerSet.ctx has ended or writer has stopped.
@@ -236,31 +191,16 @@ func (s *markerSet) loadPrefix(ctx context.Context, prefix string) error {
 func (s *markerSet) inheritMarkers(items []ringkv.Item) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	var markers []marker
+	var addresses []string
 	for _, item := range items {
-		fields := strings.SplitN(string(item.Value), " ", 3)
-		if s.isListed.Load() || len(fields) < 3 || fields[0] == s.authorID {
-			continue
-		}
-		if found := (marker{markerKind(fields[1]), fields[2]}); len(found.listKeys()) > 0 && s.getKey(found) == item.Key && !s.inherited[found] {
-			s.inherited[found], s.states[found], markers = true, markerState{version: item.Version, isInherited: true}, append(markers, found)
+		authorID, address, _ := strings.Cut(string(item.Value), " ")
+		if !s.isListed.Load() && authorID != s.authorID && s.getKey(address) == item.Key && !s.inherited[address] {
+			s.inherited[address], s.states[address], addresses = true, markerState{version: item.Version, isInherited: true}, append(addresses, address)
 		}
 	}
-	if s.compactedCount += len(markers); len(markers) > 0 {
-		s.onInherit(markers)
+	if s.compactedCount += len(addresses); len(addresses) > 0 {
+		s.onInherit(addresses)
 	}
-}
-
-// addProtection returns the key, the value and the TTL with which a commit saves the marker of keys.
-func (s *markerSet) addProtection(keys []string, minTTL time.Duration) (key string, value []byte, ttl time.Duration) {
-	added := newMarker(kindProtection, keys...)
-	s.compaction.RLock()
-	defer s.compaction.RUnlock()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	state := markerState{version: s.states[added].version, ttl: max(s.states[added].ttl, minTTL)}
-	s.states[added] = state
-	return s.getKey(added), s.formatValue(added), state.ttl
 }
 
 // selectMarked returns the set of those addresses that have a saved delivery marker.
@@ -269,7 +209,7 @@ func (s *markerSet) selectMarked(addresses []string) map[string]bool {
 	defer s.mutex.Unlock()
 	isMarked := map[string]bool{}
 	for _, address := range addresses {
-		if s.states[newMarker(kindDelivery, address)].isDurable {
+		if s.states[address].isDurable {
 			isMarked[address] = true
 		}
 	}
@@ -282,11 +222,11 @@ func (s *markerSet) saveDeliveryMarkers(ctx context.Context, timeout time.Durati
 	defer cancel()
 	s.compaction.RLock()
 	defer s.compaction.RUnlock()
-	missing := map[marker]bool{}
+	missing := map[string]bool{}
 	s.mutex.Lock()
 	for _, address := range addresses {
-		if added := newMarker(kindDelivery, address); !s.states[added].isDurable {
-			missing[added] = true
+		if !s.states[address].isDurable {
+			missing[address] = true
 		}
 	}
 	s.mutex.Unlock()
@@ -303,8 +243,8 @@ func (s *markerSet) saveDeliveryMarkers(ctx context.Context, timeout time.Durati
 	return err
 }
 
-func (s *markerSet) saveMarker(ctx context.Context, added marker) error {
-	value := s.formatValue(added)
+func (s *markerSet) saveMarker(ctx context.Context, added string) error {
+	value := []byte(s.authorID + " " + added)
 	item, err := s.client.Update(ctx, s.getKey(added), func(ringkv.Item) ([]byte, error) { return value, nil })
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -314,7 +254,7 @@ func (s *markerSet) saveMarker(ctx context.Context, added marker) error {
 	return err
 }
 
-func (s *markerSet) listHeldMarkers() []marker {
+func (s *markerSet) listHeldMarkers() []string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.Collect(maps.Keys(s.states))
@@ -326,10 +266,9 @@ func (s *markerSet) isDueForCompaction() bool {
 	return len(s.states) > 2*s.compactedCount+minCompactedMarkers
 }
 
-// compactMarkers deletes the markers that selectNeeded omits, and the inherited ones whose keys the name does not own, except
-// a kindProtection marker of a key without an owner, which expires.
+// compactMarkers deletes the markers that selectNeeded omits, and the inherited ones whose address the name does not own.
 // A marker that it fails to delete only blocks a key needlessly. It does nothing unless isFinal or isDueForCompaction.
-func (s *markerSet) compactMarkers(isFinal bool, selectNeeded func([]marker) map[marker]bool) error {
+func (s *markerSet) compactMarkers(isFinal bool, selectNeeded func([]string) map[string]bool) error {
 	if !isFinal && !s.isDueForCompaction() {
 		return nil
 	}
@@ -346,10 +285,10 @@ func (s *markerSet) compactMarkers(isFinal bool, selectNeeded func([]marker) map
 	var (
 		group     errgroup.Group
 		isNeeded  = selectNeeded(slices.Collect(maps.Keys(states)))
-		inherited []marker
+		inherited []string
 	)
 	group.SetLimit(maxMarkerCalls)
-	startDelete := func(deleted marker) {
+	startDelete := func(deleted string) {
 		group.Go(func() error { return s.deleteMarker(ctx, deleted, states[deleted].version) })
 	}
 	for held, state := range states {
@@ -361,12 +300,7 @@ func (s *markerSet) compactMarkers(isFinal bool, selectNeeded func([]marker) map
 	}
 	for _, held := range inherited {
 		group.Go(func() error {
-			items, err := s.client.GetMany(ctx, held.listKeys()...)
-			// A repeated write could take a protected key that has no owner, such as one that the commit deleted.
-			isWritable := func(item ringkv.Item) bool {
-				return item.Owner == s.name || item.Owner == "" && held.kind == kindProtection
-			}
-			if err != nil || slices.ContainsFunc(items, isWritable) {
+			if item, err := s.client.Get(ctx, held); err != nil || item.Owner == s.name {
 				return err
 			}
 			return s.deleteMarker(ctx, held, states[held].version)
@@ -380,17 +314,8 @@ func (s *markerSet) compactMarkers(isFinal bool, selectNeeded func([]marker) map
 }
 
 // deleteMarker leaves a later version, which a successor of the writer may need.
-func (s *markerSet) deleteMarker(ctx context.Context, deleted marker, version ringkv.Version) error {
-	var err error
-	if deleted.kind == kindProtection {
-		var item ringkv.Item
-		if item, err = s.client.Get(ctx, s.getKey(deleted)); bytes.Equal(item.Value, s.formatValue(deleted)) {
-			version = item.Version
-		}
-	}
-	if err == nil && version != (ringkv.Version{}) {
-		_, err = s.client.CompareAndDelete(ctx, s.getKey(deleted), version)
-	}
+func (s *markerSet) deleteMarker(ctx context.Context, deleted string, version ringkv.Version) error {
+	_, err := s.client.CompareAndDelete(ctx, s.getKey(deleted), version)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil && !errors.Is(err, ringkv.ErrConflict) {

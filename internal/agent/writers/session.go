@@ -52,6 +52,15 @@ func NewSession(config SessionConfig) *Session {
 // GetWriter returns nil if the connection has none.
 func (s *Session) GetWriter() *ringkv.Writer { return s.writer }
 
+// GetWriterID returns a random string that no other writer of any agent has.
+func (s *Session) GetWriterID() (string, error) {
+	markers, err := s.state.inbox.getMarkers(s.writer)
+	if err != nil {
+		return "", err
+	}
+	return markers.authorID, nil
+}
+
 // GetLease returns the lease of the writer that Open has opened, or zero.
 func (s *Session) GetLease() time.Duration { return s.lease }
 
@@ -122,7 +131,7 @@ func (s *Session) openWriter(entry *writerName, options []ringkv.WriterOption, r
 		entry.state.writes.addKnownFailure(errRecoveredWrites)
 		entry.incarnation = incarnation
 	}
-	entry.state.inbox.start(s.config.Shared.client, opened, s.config.Shared.config.IsProtected)
+	entry.state.inbox.start(s.config.Shared.client, opened)
 	s.config.Names.setWriter(entry, opened)
 	return opened, nil
 }

@@ -32,8 +32,6 @@ type SharedConfig struct {
 	// Option applies to every writer of the agent.
 	Option ringkv.WriterOption
 	Logger *slog.Logger
-	// IsProtected reports whether a write that a client repeats could undo a commit of key with mail.
-	IsProtected func(key string) bool
 }
 
 // Shared is the writer of all connections under --writer.
@@ -112,7 +110,7 @@ func (s *Shared) openAndStoreEpoch(ctx context.Context, options ...ringkv.Writer
 	if err := file.storeEpoch(opened.Epoch(), 0); err != nil {
 		return errors.Join(fmt.Errorf("store the epoch of writer %q: %w", s.config.Name, err), opened.Close())
 	}
-	s.state.inbox.start(s.client, opened, s.config.IsProtected)
+	s.state.inbox.start(s.client, opened)
 	s.writer = opened
 	return nil
 }

@@ -21,8 +21,6 @@ type Mail struct {
 	sends     []Message
 	// guards has the sends of SendOnce, without their bodies.
 	guards []Message
-	// overwrites has the members of AddOverwrite.
-	overwrites []writer.Operation
 	// err describes the first invalid acknowledgement or ID.
 	err error
 }
@@ -66,13 +64,8 @@ func newGuard(tag string, sent Message) writer.Operation {
 	})
 }
 
-// AddOverwrite adds a key without an owner that has the commit's tag, and lasts for ttl. It retains value.
-func (m *Mail) AddOverwrite(key string, value []byte, ttl time.Duration) {
-	m.overwrites = append(m.overwrites, writer.NewOverwrite(key, value, writer.Timer{TTL: ttl}, func(record.Record) error { return nil }))
-}
-
 // GetCount returns the number of keys that m adds to a commit.
-func (m *Mail) GetCount() int { return len(m.acks) + len(m.sends) + len(m.guards) + len(m.overwrites) }
+func (m *Mail) GetCount() int { return len(m.acks) + len(m.sends) + len(m.guards) }
 
 // Commit is a commit with mail.
 type Commit struct {
@@ -86,7 +79,7 @@ type Commit struct {
 // NewCommit returns the members of a commit of writes and m. newID returns a unique ID without a slash. checkKey, unless nil, tests
 // whether the writer may write a key. The Commit is valid after an error too.
 func (m *Mail) NewCommit(writes []writer.Operation, newID func() string, checkKey func(string) error) (*Commit, []writer.Operation, error) {
-	created, members := &Commit{Writes: make([]writer.Operation, len(writes))}, slices.Concat(writes, m.acks, m.overwrites)
+	created, members := &Commit{Writes: make([]writer.Operation, len(writes))}, slices.Concat(writes, m.acks)
 	isWritten := make(map[string]bool, len(writes))
 	for index := range writes {
 		created.Writes[index].Key, isWritten[writes[index].Key] = writes[index].Key, true

@@ -47,3 +47,5 @@ The cost: such a key, also a released one, stays blocked across restarts until i
 
 **A test that failed once.** `RKV.SETASYNC` of a blocked key is refused at once, or replies `OK` and fails just after. In the second case the agent's stop returns the failure, since no flush has reported it.
 `TestRepeatedSaveWithoutItsTransactionUndoesNothing` allowed only the first. It now requires `NOTOWNER` from a flush, which holds in both.
+
+**Later.** [Barriers](repetition-needs-a-proof.md) closed the open cases, and replaced the history and its tests.

@@ -22,3 +22,5 @@ And the superseded writes of other connections can evict one from the history.
 
 **Tests.** Those of package `history`, `TestConcurrentRepetitionsUndoNoTransaction`, and `TestPoolRestoresAnEarlierValueOnlyAfterARefusalAndAnAcquisition`, which replaces a test that required two of the bugs.
 `TestMessagesSurviveLostAndRepeatedCommands/restart` required that an acquisition ends the protection. It now shows the end of the delivery's block with another key of the tag.
+
+**Later.** [Barriers](repetition-needs-a-proof.md) replaced this rule and its tests.

@@ -7,9 +7,10 @@ client.on("error", (error) => console.error("ioredis:", error.message));
 
 async function runCommands(commands) {
   if (commands.length === 1) return client.call(...commands[0]);
+  const barrier = await client.call("RKV.BARRIER");
   const transaction = client.multi();
   for (const command of commands) transaction.call(...command);
-  for (const [error] of await transaction.exec()) {
+  for (const [error] of await transaction.call("RKV.AFTER", barrier).exec()) {
     if (error) throw error;
   }
   return null;

@@ -15,7 +15,7 @@ import (
 
 // redisClient is a stock Redis client.
 type redisClient interface {
-	// runCommands returns the reply of one command, or runs several as a transaction.
+	// runCommands returns the reply of one command, or runs several as a transaction. For an agent, it adds a barrier from the same connection.
 	runCommands(commands [][]string) (any, error)
 }
 
@@ -61,11 +61,18 @@ func (c goRedisClient) runCommands(commands [][]string) (any, error) {
 	if len(commands) == 1 {
 		return c.client.Do(ctx, convertArguments(commands[0])...).Result()
 	}
-	transaction := c.client.TxPipeline()
+	connection := c.client.Conn()
+	defer connection.Close()
+	barrier, err := connection.Do(ctx, "RKV.BARRIER").Result()
+	if err != nil {
+		return nil, err
+	}
+	transaction := connection.TxPipeline()
 	for _, command := range commands {
 		transaction.Do(ctx, convertArguments(command)...)
 	}
-	_, err := transaction.Exec(ctx)
+	transaction.Do(ctx, "RKV.AFTER", barrier)
+	_, err = transaction.Exec(ctx)
 	return nil, err
 }
 

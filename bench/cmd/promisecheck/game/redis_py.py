@@ -11,10 +11,12 @@ client = redis.Redis(unix_socket_path=sys.argv[1])
 def run_commands(commands):
     if len(commands) == 1:
         return client.execute_command(*commands[0])
-    transaction = client.pipeline()
-    for command in commands:
-        transaction.execute_command(*command)
-    transaction.execute()
+    with client.pipeline() as transaction:
+        barrier = transaction.immediate_execute_command("RKV.BARRIER")
+        for command in commands:
+            transaction.execute_command(*command)
+        transaction.execute_command("RKV.AFTER", barrier)
+        transaction.execute()
     return None
 
 

@@ -1,0 +1,108 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent/barrier"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
+)
+
+// This file refuses a transaction with mail behind a write that its client may repeat, which would undo it. See package barrier.
+
+const (
+	// bytesPerRememberedKey of Config.MaxBytes add one key to server.barriers, which so takes up to 2% of them.
+	bytesPerRememberedKey = 8 << 10
+	minRememberedKeys     = 8192
+)
+
+var (
+	errMissingBarrier = errors.New("a transaction with RKV.ACK or RKV.SEND needs RKV.AFTER barrier, with the reply of an RKV.BARRIER that follows the connection's other writes of its keys: nothing was written, so acquire the keys again")
+	errEarlierBarrier = fmt.Errorf("%w: the barrier is of an earlier writer, as before a restart of the agent, which may have saved this transaction: acquire the keys again, and send a new RKV.BARRIER", ringkv.ErrOutcomeUnknown)
+)
+
+// runBarrier need not wait for the earlier commands, since its reply follows theirs.
+func (c *connection) runBarrier([][]byte) error {
+	writerID, err := c.getWriterID()
+	if err == nil {
+		c.reply.WriteString(c.barriers.NewBarrier(writerID).String())
+	}
+	return err
+}
+
+func (c *connection) getWriterID(keys ...string) (string, error) {
+	if _, err := c.getWriter(keys...); err != nil {
+		return "", err
+	}
+	return c.session.GetWriterID()
+}
+
+func (*connection) runAfter([][]byte) error {
+	return errors.New("RKV.AFTER is allowed only in MULTI, beside RKV.ACK or RKV.SEND")
+}
+
+// stageBarrier takes the argument of RKV.AFTER.
+func (s *stagedWrites) stageBarrier(arguments [][]byte) error {
+	parsed, isValid := barrier.Parse(string(arguments[0]))
+	if !isValid {
+		return fmt.Errorf("%w: the barrier is %.64q, expected a reply of RKV.BARRIER", errSyntax, arguments[0])
+	}
+	s.barrier, s.replies = &parsed, append(s.replies, stagedReply{})
+	return nil
+}
+
+// recordWrite ignores a key without a {tag}, which is in no commit with mail.
+func (c *connection) recordWrite(key string) {
+	if ring.HasTag(key) {
+		c.barriers.RecordWrite(key)
+	}
+}
+
+// recordCommand precedes every check of a command, since its repetition may pass that. found is nil for an unknown name.
+// The reader has dropped arguments if isTruncated is set.
+func (c *connection) recordCommand(found *command, name string, arguments [][]byte, isTruncated bool) {
+	if isTruncated && (found == nil || found.flags&flagRead == 0) {
+		c.barriers.RecordUnknownWrite()
+	}
+	switch {
+	case found == nil:
+	case c.transaction.isOpen():
+		c.transaction.mail.addCommand(found, name, arguments)
+	case name != "RKV.ACQUIRE" && name != "RKV.MACQUIRE":
+		for _, key := range found.listWrittenKeys(name, arguments) {
+			c.recordWrite(borrowKey(key))
+		}
+	}
+}
+
+// invalidateBarriers precedes the submission of an acquisition of keys.
+func (c *connection) invalidateBarriers(keys []string) {
+	// Without a writer the acquisition fails.
+	if writerID, err := c.getWriterID(keys...); err == nil {
+		for _, key := range keys {
+			if ring.HasTag(key) {
+				c.server.barriers.RecordAcquisition(writerID, key)
+			}
+		}
+	}
+}
+
+// checkBarrier precedes the commit of writes, which have mail.
+//
+// A new writer lacks the blocks of its predecessor, so it refuses an earlier barrier: the transaction may build on one that has failed.
+func (c *connection) checkBarrier(writes *stagedWrites) error {
+	writerID, err := c.getWriterID()
+	switch {
+	case err != nil:
+		return err
+	case writes.barrier == nil:
+		return errMissingBarrier
+	case writes.barrier.WriterID != writerID:
+		return errEarlierBarrier
+	}
+	if err := c.barriers.CheckKeys(*writes.barrier, writes.keys); err != nil {
+		return fmt.Errorf("%w: %w: nothing was written, so acquire the keys again, and then send RKV.BARRIER and the transaction on one connection", ringkv.ErrConflict, err)
+	}
+	return nil
+}

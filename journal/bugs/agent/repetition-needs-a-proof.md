@@ -1,0 +1,37 @@
+# No history of values recognizes a repeated save
+
+**Found by** three testers of the agent, all models, each in the [previous](repeated-save-undoes-transaction.md) [fix](repetition-depends-on-closes.md).
+
+**How it showed.** A `SET` that a client repeated undid the saved trade behind it: after an acquisition, with another TTL, after a late commit, or after an eviction. And a pool that restored an earlier value got `NOTOWNER` with no fault.
+
+**Cause.** A repetition and a new write have the same bytes. The agent saved the transaction while the earlier write could still be repeated, and then had to guess.
+
+**Fix.** The transaction proves that no earlier write can be repeated. `RKV.BARRIER` returns a position, and `RKV.AFTER` presents it. The agent refuses the transaction if its connection has sent a write of its keys that the barrier does not cover.
+A client repeats in order, so every attempt that has the write before the transaction is refused, and an attempt without it means that the client has read its reply. That needs no state across connections or restarts.
+Package `history`, the markers of transactions and the overwrites of a commit's mail are deleted.
+
+**Designs that failed on paper.**
+
+| design | hole |
+|---|---|
+| A barrier of any connection covers the writes that were answered before it | ioredis sends `SET` on one connection, takes the barrier on a second, and trades on the first. A pool that has read the reply sends the same bytes. So a barrier covers only its own connection, and a pool must keep that for the transaction |
+| A key's version as the proof | `SET` returns none, a version from another connection proves no read, and a refused write changes no version although its repetition may succeed |
+| A barrier only where the connection has written the keys | A program would work until its pool or its load changed |
+| Refuse every barrier of another connection | No repeated transaction would complete, or get `EXISTS` |
+| Count only writes | Trade 1 fails, trade 2 builds on it, and the program acquires the key. The repetition of trade 2 is then saved. So a barrier must follow the acquisitions of all connections, and belong to the present writer, which has the blocks |
+
+**Cost.** Programs change: one round trip to the agent for each transaction with mail, or for each batch of them, and a pool must keep its connection. go-redis then repeats no such transaction by itself.
+A save between the barrier and the transaction costs a refusal and a reload. A transaction that is repeated after a restart gets `UNKNOWN`, and no longer `EXISTS`.
+A write of a tagged key costs a hash of the key and a map entry, where it cost a hash of the value too. No commit saves a marker, and a restart blocks no key of a saved transaction.
+
+**What stays.** A write that is outstanding on another connection, and a plain write that holds the effect of a failed transaction: see the [limits](../../decisions/limits.md).
+
+**The markers of deliveries** lack the hole of the late commit, by the code. One is confirmed as saved before its delivery, so every later listing finds it. A late save marks an address without a delivery.
+A late delete names a version, which the next save replaces.
+
+**Tests.** `TestRandomResetsAndRepetitionsConserveGold` and `TestTransactionBehindAnyUnprovenWriteIsRefused` fail without the check of the keys. `TestTableAgreesWithAnUnboundedLog` compares the bounded table with a complete log.
+`TestTransactionWithoutAValidBarrierBlocksItsKeys` and `TestBarrierServesPipelinedTransactionsBesideOtherCommands` cover the other forms. The tests of the history and of its markers are deleted with them.
+`testClosedConnectionEndsNoSubscription` now expects `CONFLICT` for the closed connection's transaction, which an acquisition has overtaken.
+
+**Scripts.** The testers' scripts ran as copies with barriers. Those with a save and a trade in one pipeline keep it, follow the manual after the refusal, and must end with exactly one trade.
+A second mode reads the save's reply first, and loses that of the transaction.
