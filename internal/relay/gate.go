@@ -39,6 +39,7 @@ type gate struct {
 	ranges      []rangeQueue
 	dueRanges   []int
 	releaseTask *eventloop.Task
+	keyWaits    loadWaits
 
 	intake intake
 
@@ -157,7 +158,7 @@ func (g *gate) handleRing(current *ring.Ring) {
 	isNewIncarnation := previous == nil || previous.Incarnation != current.Incarnation
 	hasSameSpans := !isNewIncarnation && slices.EqualFunc(previous.Ranges, current.Ranges, func(left, right ring.Range) bool { return left.Span == right.Span })
 	if !hasSameSpans {
-		g.ranges, g.dueRanges = make([]rangeQueue, len(current.Ranges)), nil
+		g.ranges, g.dueRanges, g.keyWaits = make([]rangeQueue, len(current.Ranges)), nil, nil
 	}
 	for _, told := range g.clients {
 		told.channel.Send(&wire.RingUpdate{Version: current.Version})
@@ -165,10 +166,10 @@ func (g *gate) handleRing(current *ring.Ring) {
 			continue
 		}
 		for _, open := range told.listStreams() {
-			if open.isWaiting = false; isNewIncarnation || open.isOpenInFeed && !g.canServe(open) {
+			if open.heap = nil; isNewIncarnation || open.isOpenInFeed && !g.canServe(open) {
 				g.failStream(open, wire.StatusWrongNode)
 			} else if open.held.Len() > 0 {
-				g.awaitRange(open)
+				g.wakeStream(open)
 			}
 		}
 	}
@@ -182,6 +183,7 @@ func (g *gate) handleRing(current *ring.Ring) {
 // HandleChange implements view.MirrorObserver.
 func (g *gate) HandleChange(slot ring.Slot, key string, isTransactional bool, keptAnchor record.Version) {
 	g.cache.advanceHead()
+	g.HandleKeyLoad(key)
 	if g.stats.ReceivedRecords++; isTransactional {
 		g.feed.HandleTransactionalSaved(slot, key)
 	} else {

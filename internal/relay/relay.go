@@ -59,6 +59,7 @@ type Config struct {
 // Stats is a snapshot of a Relay's state and counters.
 type Stats struct {
 	Session session.Stats
+	Router  router.Stats
 	Feed    feed.Stats
 	// ClientCount counts the clients that use the relay, and not those that keep it as their standby.
 	ClientCount int
@@ -73,6 +74,8 @@ type Stats struct {
 	StaleRangeCount, UnreachableRangeCount int
 	// ReceivedRecords counts the changes and first loads that have reached the cache.
 	ReceivedRecords, ForwardedMessages, RefusedWatches uint64
+	// MessageChecks counts the tests of whether the cache can answer a stream's message.
+	MessageChecks uint64
 }
 
 // Relay handles the connections that its server accepts.
@@ -81,6 +84,7 @@ type Relay struct {
 	loop    eventloop.Loop
 	id      uint64
 	session *session.Session
+	router  *router.Router
 	reader  *view.Reader
 
 	acceptor     *channel.Acceptor
@@ -111,7 +115,8 @@ func New(config Config) *Relay {
 	config.Session.Loop, config.Session.Network, config.Session.Logger = config.Loop, config.Network, config.Logger
 	config.Session.Addresses, config.Session.ClusterID = config.Addresses, config.ClusterID
 	r.session = session.New(config.Session)
-	config.View.Loop, config.View.Session, config.View.Router = config.Loop, r.session, router.New(config.Loop, r.session, config.Router)
+	r.router = router.New(config.Loop, r.session, config.Router)
+	config.View.Loop, config.View.Session, config.View.Router = config.Loop, r.session, r.router
 	r.reader = view.NewReader(config.View)
 	r.session.AddListener(ringListener{r})
 
@@ -138,7 +143,7 @@ func (r *Relay) SetListenAddress(address string) { r.forwarder.listenAddress = a
 // GetStats returns the current state.
 func (r *Relay) GetStats() Stats {
 	stats := r.gate.getStats()
-	stats.Session, stats.ForwardedMessages = r.session.GetStats(), r.forwarder.messageCount
+	stats.Session, stats.Router, stats.ForwardedMessages = r.session.GetStats(), r.router.GetStats(), r.forwarder.messageCount
 	stats.Lag, stats.StaleRangeCount, stats.UnreachableRangeCount = r.lag, r.staleRangeCount, r.unreachableRangeCount
 	return stats
 }

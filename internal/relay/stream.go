@@ -36,8 +36,11 @@ type stream struct {
 	// subscriptionBytes is their part of gate.streamBytes.
 	subscriptionBytes int64
 	held              deque.Deque[heldMessage]
-	// isWaiting is set while the stream is in its rangeQueue.
-	isWaiting, isOpenInFeed bool
+	isOpenInFeed      bool
+	// While it has held messages, the stream is at heapIndex of the heap for its wait, and at queueIndex of rangeQueue.streams.
+	wait                  wait
+	heap                  *waitHeap
+	heapIndex, queueIndex int
 }
 
 // heldMessage is a message that the feed has yet to get.
@@ -62,7 +65,10 @@ func newHeldMessage(message wire.Message, arrivalTime time.Duration) heldMessage
 // rangeQueue holds the streams that wait for one range.
 type rangeQueue struct {
 	streams []*stream
-	isDue   bool
+	// Each of them is also in one of these, or in gate.keyWaits. optionalWaits has those with wait.endsIfStale.
+	watermarkWaits, optionalWaits waitHeap
+	prefixWaits                   loadWaits
+	isDue                         bool
 	// Requests that arrived from firstArrival to lastArrival need a barrier that has not been started. Both are zero if there is none.
 	firstArrival, lastArrival time.Duration
 	// barrierTime is when the last barrier was started, and gap is the shortest that one of those requests allows.
@@ -81,13 +87,17 @@ func (s *stream) isLoading() bool {
 	return isRequest && request.Operation.IsAddition() && s.held.Front().loadedCount < len(request.Keys)
 }
 
-func (s *stream) isWatching(target watchTarget) bool {
+// findSubscription returns target if s has subscribed to it, or else a prefix of s that covers the key target.
+func (s *stream) findSubscription(target watchTarget) (subscription watchTarget, exists bool) {
+	if s.subscriptions[target] {
+		return target, true
+	}
 	for length := 0; length <= len(target.name) && !target.isPrefix; length++ {
-		if s.subscriptions[watchTarget{name: target.name[:length], isPrefix: true}] {
-			return true
+		if covering := (watchTarget{name: target.name[:length], isPrefix: true}); s.subscriptions[covering] {
+			return covering, true
 		}
 	}
-	return s.subscriptions[target]
+	return watchTarget{}, false
 }
 
 // canServe reports false while the client and the relay have different rings. Each learns the newer one soon.
@@ -125,6 +135,9 @@ func (g *gate) handleRequest(s *stream, request *wire.StreamRequest, received he
 			delete(s.subscriptions, target)
 			g.addSubscriptionBytes(s, -subscriptionCopies*target.computeBytes())
 			g.cache.release(target)
+			if s.heap != nil && s.wait.isLoad && s.wait.target == target {
+				g.wakeStream(s)
+			}
 		}
 	}
 	if operation.IsAddition() {
@@ -161,8 +174,8 @@ func (g *gate) holdMessage(s *stream, added heldMessage) {
 	s.held.PushBack(added)
 	g.streamBytes += added.byteCount
 	g.stats.HeldRequestCount++
-	if !s.isWaiting && !g.passReadyMessages(s) {
-		g.awaitRange(s)
+	if s.heap == nil {
+		g.passReadyMessages(s)
 	}
 }
 
@@ -171,26 +184,30 @@ func (g *gate) dropFirstMessage(s *stream) {
 	g.stats.HeldRequestCount--
 }
 
-// passReadyMessages reports whether s has no message left.
-func (g *gate) passReadyMessages(s *stream) (isEmpty bool) {
+// passReadyMessages requires that s waits for nothing, and starts the wait of the first message that is left.
+func (g *gate) passReadyMessages(s *stream) {
 	for s.held.Len() > 0 {
 		next := s.held.Front()
-		if !g.prepareMessage(s, &next) {
+		g.stats.MessageChecks++
+		if awaited, isReady := g.prepareMessage(s, &next); !isReady {
 			s.held.Set(0, next)
-			return false
+			g.startWait(s, awaited)
+			return
 		}
 		g.dropFirstMessage(s)
 		s.isOpenInFeed = true
 		g.router.Dispatch(s.client.channel, next.message)
 	}
-	return true
 }
 
-// prepareMessage reports whether the cache can answer next, and then turns it into the message for the feed.
-func (g *gate) prepareMessage(s *stream, next *heldMessage) (isReady bool) {
+// prepareMessage reports whether the cache can answer next, and then turns it into the message for the feed. Otherwise it returns what next waits for.
+func (g *gate) prepareMessage(s *stream, next *heldMessage) (awaited wait, isReady bool) {
 	watermark, hasWatermark := g.cache.mirror.GetWatermark(s.span.First)
-	if !hasWatermark || !g.canServe(s) {
-		return false
+	if !g.canServe(s) {
+		return wait{watermark: noWatermark}, false
+	}
+	if !hasWatermark {
+		return wait{watermark: anyWatermark}, false
 	}
 	switch message := next.message.(type) {
 	case *wire.OpenStream:
@@ -205,12 +222,15 @@ func (g *gate) prepareMessage(s *stream, next *heldMessage) (isReady bool) {
 		}
 		// A watermark past the arrival is a barrier: the cache has every write that was saved before the client sent the request.
 		isBehind := watermark <= next.arrivalTime && (message.Barrier >= wire.BarrierRequired || message.Barrier == wire.BarrierOptional && !g.isStale(watermark))
-		if !g.checkLoaded(s, message, &next.loadedCount) || isBehind {
-			return false
+		if missing, isLoaded := g.checkLoaded(s, message, &next.loadedCount); !isLoaded {
+			return wait{isLoad: true, target: missing}, false
+		}
+		if isBehind {
+			return wait{watermark: next.arrivalTime, endsIfStale: message.Barrier == wire.BarrierOptional}, false
 		}
 		message.Barrier, message.Since = wire.BarrierNone, g.cache.filterCursor(message.Since)
 	}
-	return true
+	return wait{}, true
 }
 
 // replayChanges has the feed send the changes of the last age, for what s has subscribed to there. It goes no further back than the cache's
@@ -226,9 +246,9 @@ func (g *gate) isStale(watermark time.Duration) bool {
 	return g.loop.Now()-watermark > g.config.StaleAfter
 }
 
-// checkLoaded reports whether the cache has the keys or prefixes of request, from loadedCount on, which it advances.
+// checkLoaded reports whether the cache has the keys or prefixes of request, from loadedCount on, which it advances, or else the subscription that it awaits.
 // It removes those that s has unwatched in a later request, since the cache may never load them.
-func (g *gate) checkLoaded(s *stream, request *wire.StreamRequest, loadedCount *int) bool {
+func (g *gate) checkLoaded(s *stream, request *wire.StreamRequest, loadedCount *int) (missing watchTarget, isComplete bool) {
 	queue := &g.ranges[g.findRangeIndex(s)]
 	for !request.Operation.IsRemoval() && *loadedCount < len(request.Keys) {
 		target := watchTarget{name: request.Keys[*loadedCount].Key, isPrefix: request.Operation.HasPrefixes()}
@@ -238,28 +258,22 @@ func (g *gate) checkLoaded(s *stream, request *wire.StreamRequest, loadedCount *
 		} else if s.subscriptions[target] {
 			isLoaded = g.cache.mirror.HasListed(target.name, s.span.First)
 		}
-		switch {
-		case isLoaded:
+		if isLoaded {
 			if target.isPrefix && queue.isListing {
 				queue.isListing, queue.listedTime = false, g.loop.Now()
 			}
 			*loadedCount++
-		case s.subscriptions[target] || s.isWatching(target):
+		} else if subscription, exists := s.findSubscription(target); exists {
 			queue.isListing = queue.isListing || target.isPrefix
-			return false
-		default:
+			return subscription, false
+		} else {
 			request.Keys = slices.Delete(request.Keys, *loadedCount, *loadedCount+1)
 		}
 	}
-	return true
+	return watchTarget{}, true
 }
 
 func (g *gate) findRangeIndex(s *stream) int { return g.cache.ring.FindRangeIndex(s.span.First) }
-
-func (g *gate) awaitRange(s *stream) {
-	queue := &g.ranges[g.findRangeIndex(s)]
-	s.isWaiting, queue.streams = true, append(queue.streams, s)
-}
 
 // requestBarrier has the watermark of the range of s pass the present time sooner than it would by itself.
 func (g *gate) requestBarrier(s *stream, mode wire.BarrierMode) {
@@ -274,38 +288,6 @@ func (g *gate) requestBarrier(s *stream, mode wire.BarrierMode) {
 	queue.firstArrival, queue.lastArrival = cmp.Or(queue.firstArrival, now), now
 	g.markRangeDue(index)
 	g.releaseTask.RunAt(now + barrierMargin)
-}
-
-func (g *gate) markRangeDue(index int) {
-	if queue := &g.ranges[index]; !queue.isDue {
-		queue.isDue, g.dueRanges = true, append(g.dueRanges, index)
-	}
-}
-
-// HandleProgress implements view.MirrorObserver.
-func (g *gate) HandleProgress(rangeIndex int) {
-	if len(g.ranges[rangeIndex].streams) > 0 {
-		g.markRangeDue(rangeIndex)
-		g.releaseTask.Defer()
-	}
-}
-
-func (g *gate) releaseMessages() {
-	due := g.dueRanges
-	g.dueRanges = nil
-	for _, index := range due {
-		queue := &g.ranges[index]
-		queue.isDue = false
-		// A load can pass the limit, and end, between two checks of the state.
-		if slices.ContainsFunc(queue.streams, (*stream).isLoading) && g.isOverWatchLimit() {
-			g.refuseLoadingStreams(queue.streams, map[*client]bool{})
-		}
-		queue.streams = slices.DeleteFunc(queue.streams, func(waiting *stream) bool {
-			waiting.isWaiting = !g.passReadyMessages(waiting)
-			return !waiting.isWaiting
-		})
-		g.startBarrier(index)
-	}
 }
 
 // startBarrier starts at most one barrier at a time in a range, for all requests so far. It starts none in a stale
@@ -331,8 +313,8 @@ func (g *gate) startBarrier(index int) {
 	}
 }
 
-// closeStream leaves s in its rangeQueue, with no message.
 func (g *gate) closeStream(s *stream) {
+	g.endWait(s)
 	g.router.Dispatch(s.client.channel, &wire.CloseStream{StreamID: s.id})
 	for s.held.Len() > 0 {
 		g.dropFirstMessage(s)

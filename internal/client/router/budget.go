@@ -45,7 +45,7 @@ func (r *Router) estimateMoveTime(keyCount int, next *node, roundTrip time.Durat
 // would take. Otherwise it has that checked again. next must first answer a probe, unless the move costs no more than that.
 // In a mass start or after an outage all voters are seconds behind, and each move would add a load to their queues.
 func (r *Router) isMoveDue(current *Range, next *node, deadline, timeout, now time.Duration) bool {
-	hasTimedOut, keyCount := r.hasPassed(deadline+timeout, now), r.streams.CountKeys(current)
+	hasTimedOut, keyCount := current.hasPassed(deadline+timeout, now), r.streams.CountKeys(current)
 	passTime := r.session.GetPassTime(next.id)
 	switch {
 	case passTime > 0 && !hasTimedOut:
@@ -57,14 +57,14 @@ func (r *Router) isMoveDue(current *Range, next *node, deadline, timeout, now ti
 	r.session.Connect(next.id)
 	roundTrip, isAnswered := r.session.MeasureRoundTrip(next.id, max(deadline-roundTripLifetimeFactor*next.roundTrip, next.remeasureTime))
 	if !isAnswered {
-		return r.hasPassed(now+min(max(roundTrip, confirmationDelay/2), r.config.SilenceMargin), now)
+		return current.hasPassed(now+min(max(roundTrip, confirmationDelay/2), r.config.SilenceMargin), now)
 	}
 	next.roundTrip = roundTrip
 	dueTime := deadline + r.estimateMoveTime(keyCount, next, roundTrip)
 	// One stall of next, or of the client, must not cause a long wait. But the source may have shared it, and gets time to catch up too.
 	if interval := max(monitorInterval, passesPerProbe*passTime); dueTime-now > monitorInterval && now-next.remeasureTime >= interval {
 		next.remeasureTime, next.recoveryTime = now, now+min(roundTrip/roundTripFactor, r.config.StaleAfter)
-		r.deadlineTask.RunAt(now + confirmationDelay)
+		current.checkTime = min(current.checkTime, now+confirmationDelay)
 	}
-	return r.hasPassed(max(dueTime, next.recoveryTime), now) && hasTimedOut
+	return current.hasPassed(max(dueTime, next.recoveryTime), now) && hasTimedOut
 }

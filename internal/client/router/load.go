@@ -109,7 +109,7 @@ func (r *Router) isDeliveringLoad(current *Range, now time.Duration) bool {
 	if load.HasCompleted {
 		timeout = loadedSilenceTimeout
 	}
-	return (load.IsLargeFirstLoad || isCongested(progress, now)) && !r.hasPassed(progress.ReceivedAt+timeout, now)
+	return (load.IsLargeFirstLoad || isCongested(progress, now)) && !current.hasPassed(progress.ReceivedAt+timeout, now)
 }
 
 func isCongested(progress eventloop.Progress, now time.Duration) bool {

@@ -15,6 +15,8 @@ import (
 const (
 	// monitorInterval is the longest time between two checks while there are views.
 	monitorInterval = 200 * time.Millisecond
+	// lateCheckInterval replaces it for a range whose source is late or suspected.
+	lateCheckInterval = 25 * time.Millisecond
 	// confirmationDelay lets the loop read its connections once more, in case the client was the one that stalled.
 	confirmationDelay = 2 * time.Millisecond
 	// A false alarm raises a range's minTimeout to falseAlarmFactor times the source's lateness.
@@ -42,13 +44,18 @@ func (r *Router) monitorSources() {
 	}
 }
 
-// checkDeadlines skips the ranges of punctual sources. In a large ring, some deadline is always near.
+// checkDeadlines checks the ranges of the sources that have become overdue since its last run. From then on each has its
+// own timer, so that in an overload, when all are late, the deadline or the update of one range costs no check of the others.
 func (r *Router) checkDeadlines() {
 	now := r.loop.Now()
 	r.sampleDelays(now)
 	for _, serving := range r.nodes {
-		if serving.servedCount > 0 && (serving.needsCheck || r.hasPassed(serving.deadline+r.config.SilenceMargin, now)) {
-			serving.needsCheck = false
+		switch dueTime := serving.deadline + r.config.SilenceMargin; {
+		case serving.servedCount == 0 || serving.checkedDeadline == serving.deadline:
+		case now < dueTime:
+			r.deadlineTask.RunAt(dueTime)
+		default:
+			serving.checkedDeadline = serving.deadline
 			for _, current := range serving.ranges {
 				if current.source == serving.id {
 					r.checkRange(current, now)
@@ -59,16 +66,42 @@ func (r *Router) checkDeadlines() {
 	r.rebalance(now)
 }
 
-// hasPassed reports whether deadline has passed, and otherwise has checkDeadlines run then.
-func (r *Router) hasPassed(deadline, now time.Duration) bool {
+// hasPassed reports whether deadline has passed, and otherwise has the range checked then, if its source is late.
+func (t *Range) hasPassed(deadline, now time.Duration) bool {
 	if now < deadline {
-		r.deadlineTask.RunAt(deadline)
+		t.checkTime = min(t.checkTime, deadline)
 	}
 	return now >= deadline
 }
 
+// getCheckTask returns the task that checks current alone.
+func (r *Router) getCheckTask(current *Range) *eventloop.Task {
+	if current.checkTask == nil {
+		current.checkTask = eventloop.NewTask(r.loop, func() {
+			if r.streams != nil && !current.isReplaced {
+				now := r.loop.Now()
+				r.sampleDelays(now)
+				r.checkRange(current, now)
+			}
+		})
+	}
+	return current.checkTask
+}
+
+// scheduleCheck has current checked at checkTime if its source is late or suspected, and otherwise once that is overdue.
+func (r *Router) scheduleCheck(current *Range, checkTime, now time.Duration) {
+	switch serving := current.findVoter(current.source); {
+	case serving == nil:
+	case serving.barrierTime != 0 || now >= serving.deadline+r.config.SilenceMargin || r.session.IsSuspected(serving.id):
+		r.getCheckTask(current).RunAt(checkTime)
+	default:
+		r.deadlineTask.RunAt(serving.deadline + r.config.SilenceMargin)
+	}
+}
+
 // checkRange reports whether any view watches current.
 func (r *Router) checkRange(current *Range, now time.Duration) bool {
+	r.stats.RangeChecks++
 	isWatched, hasOpenStream := r.streams.ReopenStreams(current)
 	switch serving := current.findVoter(current.source); {
 	case !isWatched:
@@ -80,12 +113,13 @@ func (r *Router) checkRange(current *Range, now time.Duration) bool {
 		if now-current.minTimeoutTime >= timeoutHalfLife && r.streams.IsFollowing(current) {
 			current.minTimeout, current.minTimeoutTime = current.minTimeout/2, now
 		}
-		serving.needsCheck = serving.needsCheck || serving.barrierTime != 0 || r.session.IsSuspected(serving.id)
+		current.checkTime = now + lateCheckInterval
 		if r.isDeliveringLoad(current, now) {
 			r.leaveQueuedSource(current, serving, now)
 		} else if !r.checkHeartbeat(current, serving, now) {
 			r.checkBarrier(current, serving, now)
 		}
+		r.scheduleCheck(current, current.checkTime, now)
 	}
 	return isWatched
 }
@@ -99,11 +133,11 @@ func (r *Router) checkHeartbeat(current *Range, serving *voter, now time.Duratio
 		// Without a neighbor's hint, the node may only have been late to send.
 		deadline += r.config.SilenceMargin
 	}
-	if !r.hasPassed(deadline, now) || r.isReceiving(current, serving, now) {
+	if !current.hasPassed(deadline, now) || r.isReceiving(current, serving, now) {
 		return false
 	}
 	next := r.chooseSource(current, serving.id, now)
-	if next.voter == nil || !r.hasPassed(serving.deadline+current.minTimeout, now) ||
+	if next.voter == nil || !current.hasPassed(serving.deadline+current.minTimeout, now) ||
 		!r.isMoveDue(current, next.node, serving.deadline, deadline-serving.deadline+r.getTimeout(next.voter, now), now) {
 		return false
 	}
@@ -111,7 +145,7 @@ func (r *Router) checkHeartbeat(current *Range, serving *voter, now time.Duratio
 		current.confirmationTime = now + confirmationDelay
 		r.session.Probe(serving.id)
 	}
-	if !r.hasPassed(max(current.confirmationTime, next.retryAt), now) {
+	if !current.hasPassed(max(current.confirmationTime, next.retryAt), now) {
 		return false
 	}
 	r.RecordReadFailure(current, serving.id)
@@ -138,7 +172,7 @@ func (r *Router) backOffIfFutile(current *Range, deadline, now time.Duration) {
 func (r *Router) isReceiving(current *Range, serving *voter, now time.Duration) bool {
 	hadBacklog := func(other *voter) bool { return other.backlogTime != 0 && now-other.backlogTime < backlogRetention }
 	return now-serving.deadline < maxMinTimeout && slices.ContainsFunc(current.voters, hadBacklog) &&
-		!r.hasPassed(r.session.GetProgress(serving.id).ReceivedAt+monitorInterval, now)
+		!current.hasPassed(r.session.GetProgress(serving.id).ReceivedAt+monitorInterval, now)
 }
 
 // raiseTimeout follows a move that gained nothing, away from a source that was late since deadline. For example, a batch that came 50 ms late makes the range wait 200 ms for the next ones.
@@ -154,7 +188,7 @@ func (r *Router) checkBarrier(current *Range, serving *voter, now time.Duration)
 	getDueTime := func() time.Duration {
 		return max(min(cmp.Or(serving.barrierTime, math.MaxInt64), serving.deadline+r.config.SilenceMargin), startTime)
 	}
-	if !r.hasPassed(getDueTime(), now) {
+	if !current.hasPassed(getDueTime(), now) {
 		return
 	}
 	if !r.streams.IsFollowing(current) || r.isLarge(current) {

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
 
 // Range is the client's state for one range of the ring. It lasts until a split or merge changes its span.
@@ -33,6 +34,9 @@ type Range struct {
 	minTimeout, minTimeoutTime time.Duration
 	// loadProbeTime, unless zero, is when leaveQueuedSource probes next.
 	loadProbeTime time.Duration
+	// checkTask is nil until the range first needs a check of its own. checkTime is the earliest deadline that the last check has met.
+	checkTask *eventloop.Task
+	checkTime time.Duration
 }
 
 // voter is the state of one node in one Range.

@@ -45,6 +45,8 @@ type Stats struct {
 	SourceChanges uint64
 	// Timeouts counts the source changes for an overdue source, and Probes the barriers that a suspected one was asked for.
 	Timeouts, Probes uint64
+	// RangeChecks counts the monitor's checks of a range's source.
+	RangeChecks uint64
 }
 
 // Router holds all that one client knows of the speed and the health of the voters.
@@ -68,7 +70,7 @@ type Router struct {
 	writeRate                                 requestRate
 
 	streams Streams
-	// monitorTask checks all ranges, and deadlineTask only those whose source may be overdue.
+	// monitorTask checks all ranges, and deadlineTask only those whose source has become overdue.
 	monitorTask, deadlineTask *eventloop.Task
 	rebalanceTime             time.Duration
 	// typicalDelay is a long moving average over all sources, as of sampleTime.
@@ -150,8 +152,11 @@ func (r *Router) HandleDisconnect(id ring.NodeID) {
 
 // HandleSuspicion implements session.Listener.
 func (r *Router) HandleSuspicion(id ring.NodeID) {
-	r.probeSuspect(r.getNode(id))
-	r.monitorTask.Defer()
+	suspect := r.getNode(id)
+	r.probeSuspect(suspect)
+	for _, affected := range suspect.ranges {
+		r.getCheckTask(affected).Defer()
+	}
 }
 
 // HandleRing implements session.Listener.

@@ -51,8 +51,8 @@ type source struct {
 	sampledBytes uint64
 	// peakDelay is the highest since the last sample.
 	peakDelay time.Duration
-	// needsCheck means that one of its ranges may need a move before its deadline has passed.
-	needsCheck bool
+	// checkedDeadline is the last deadline that checkDeadlines has found overdue.
+	checkedDeadline time.Duration
 	// isOverdue means that a range has left it for its silence since the last RecordLateUpdate.
 	isOverdue bool
 }
@@ -124,6 +124,7 @@ func (r *Router) MoveRange(target *Range, id ring.NodeID) {
 	chosen.readBreaker.allowRequests()
 	chosen.barrierTime, chosen.wasLeftOverdue, chosen.hasBacklog = 0, false, false
 	r.streams.MoveStreams(target)
+	r.scheduleCheck(target, target.moveTime+lateCheckInterval, target.moveTime)
 }
 
 // SetStreamCounts follows each change in the streams of node id: it has streamCount, of which servedCount are not outgoing.
@@ -166,7 +167,7 @@ func (r *Router) RecordUpdate(target *Range, update *wire.StreamUpdate, now time
 		if serving.barrierTime, serving.hasBacklog = max(update.Watermark, 1), !update.IsStale; serving.hasBacklog {
 			serving.backlogTime = now
 		}
-		r.monitorTask.Defer()
+		r.getCheckTask(target).Defer()
 	case update.Watermark > serving.barrierTime:
 		serving.barrierTime, serving.hasBacklog = 0, false
 	}

@@ -210,6 +210,8 @@ func (a *applier) applyAbsence(found *table.Lookup) {
 		v.editor.ReplaceEntry(found, table.NewAbsentEntry(key, 0))
 		if !state.References.IsWatched() {
 			v.tombstones.add(key, record.Version{})
+		} else if v.mirror != nil {
+			v.mirror.observer.HandleKeyLoad(key)
 		}
 	}
 	if previous.IsVisible() && (previous.IsFound() || previous.GetOwner() != "") {

@@ -30,7 +30,11 @@ type MirrorObserver interface {
 	// HandleChange precedes any watermark that covers the change. isTransactional says that the key must be sent with the other changed keys of its slot.
 	// keptAnchor, unless zero, is the version of an anchor that the new record and the one before it share.
 	HandleChange(slot ring.Slot, key string, isTransactional bool, keptAnchor record.Version)
-	// HandleProgress reports that the range at rangeIndex of the ring may have loaded keys, listed a prefix or advanced its watermark.
+	// HandleKeyLoad reports that a watched key has been loaded as absent. Any other load is a change.
+	HandleKeyLoad(key string)
+	// HandlePrefixLoad reports that the range at rangeIndex of the ring has listed prefix.
+	HandlePrefixLoad(rangeIndex int, prefix string)
+	// HandleProgress reports that the range at rangeIndex of the ring may have grown, or advanced its watermark.
 	HandleProgress(rangeIndex int)
 }
 
@@ -95,6 +99,14 @@ func (m *Mirror) Peek(key string) (saved record.Record, isLoaded bool) {
 // HasListed reports whether the range of slot has loaded every key under prefix, which must be watched.
 func (m *Mirror) HasListed(prefix string, slot ring.Slot) bool {
 	return !m.findPartition(slot).listings.IsOpen(m.view.prefixes.FindWatch(prefix))
+}
+
+// IsLoading reports whether the MirrorObserver has yet to hear of the load of the watched key or prefix name, in the range of slot.
+func (m *Mirror) IsLoading(name string, isPrefix bool, slot ring.Slot) bool {
+	if isPrefix {
+		return !m.HasListed(name, slot)
+	}
+	return !m.view.table.LookUp(name).Entry.IsVisible()
 }
 
 // GetWatermark returns a loop time before which the loaded keys of the range of slot have every saved write. There is none before its first stream.

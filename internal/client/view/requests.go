@@ -151,6 +151,9 @@ func (p *partition) completeListings() {
 		if p.listings.Complete(watch); watch.IsListed() {
 			p.view.editor.PublishPrefix(watch)
 		}
+		if m := p.view.mirror; m != nil {
+			m.observer.HandlePrefixLoad(p.index, watch.Prefix)
+		}
 		p.view.sendTask.Defer()
 	}
 }

@@ -19,7 +19,7 @@ var routerMutations = []mutation{
 		caughtBy("TestAWriteIsHedgedOnlyToAClearlyFasterVoter"),
 	disableCondition("router-ignores-a-node-that-reports-itself", "client/router/writes.go", "r.session.HasReportedItself(next.id)").caughtBy("TestOnlyTheNodeItselfCanAskToBeAvoided"),
 	// Streams.
-	newMutation("router-ignores-a-silent-source", monitorFile, "if !r.hasPassed(deadline, now) ||", "if true || !r.hasPassed(deadline, now) ||").
+	newMutation("router-ignores-a-silent-source", monitorFile, "if !current.hasPassed(deadline, now) ||", "if true || !current.hasPassed(deadline, now) ||").
 		caughtBy("TestSlowNetworkWidensTheSilenceMargin"),
 	newMutation("router-leaves-a-source-for-one-as-stale", monitorFile, ":= isBetter && ", ":= (true || isBetter) && ").caughtBy("TestViewsKeepTheirSourcesWhenAllLinksAreLong"),
 	disableCondition("router-ignores-cursors", "client/router/streams.go", "r.streams.LacksCursor(target, next.id)").caughtBy("TestRangeThatLosesItsSourceMovesToAVoterWhoseLogItHasACursorIn"),
