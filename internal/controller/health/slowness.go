@@ -25,6 +25,8 @@ const (
 	// If the other has headroom, an equal voter would gain on its backlog, and so log over stagnantEntryPercent.
 	// If the other is overloaded and lacks headroom, it has no capacity for the clients of a voter that logs over overloadedEntryPercent.
 	overloadedEntryPercent, slowEntryPercent, stagnantEntryPercent = 20, 33, 60
+	// An equal voter logs as little as 63% in a spike, but only one that cannot carry its load falls longLag behind another with headroom.
+	longLagEntryPercent, longLag = 70, 5 * time.Second
 	// A voter that lags, and stalls for over minSlowStall and delayRatio times as long as another, is slower. A CPU quota stalls for up to 100 ms.
 	minSlowStall = 50 * time.Millisecond
 )
@@ -95,6 +97,8 @@ func stallsLonger(report, other *wire.NodeReport) bool {
 func isSlower(report, other *wire.NodeReport, delay time.Duration) bool {
 	entryPercent, isStalling := uint64(slowEntryPercent), stallsLonger(report, other)
 	switch {
+	case other.HasHeadroom && delay >= longLag:
+		entryPercent = longLagEntryPercent
 	case other.HasHeadroom:
 		entryPercent = stagnantEntryPercent
 	case other.IsOverloaded:
