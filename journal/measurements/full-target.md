@@ -10,7 +10,7 @@ Written before the runs. One machine with 32 vCPUs holds about a sixteenth of `m
 
 Each run stops after 7 minutes, or once a load process has failed.
 
-**A million writes a second was not reached.** The keys now load, but the run then collapses, on a network that is limited in packets.
+**A million writes a second was not reached.** The keys now load, but the run then saves 100,000 to 150,000 a second, on a network that is limited in packets.
 
 ## The machines
 
@@ -61,13 +61,30 @@ No write failed, all 7.6 million keys were right at the end, and no read was wro
 
 Written before it. Do the bounded read hedges, and relays whose checks follow the changes, end the collapse of the second run? It repeats that run's workload on as many machines, and stops after 7 minutes.
 
+**They raise the rate by 2.5 times, but the cluster stays overloaded.** The build was `18f45a96` with the relay's fix, on all 240 nodes. For this run the benchmark did not wait for a healthy cluster after the load, which the slowest machines prevent.
+These were other machines than before, so the comparison is rough.
+
+| phase | time; before | half; 90%; last machine | single requests, p50 / p99 | the machines wait for |
+|---|---|---|---|---|
+| Open 100,000 writers | **10 s**; 71 | 7.7; 8.5; 10.2 s | A client: 6.3 / 8.6 s | Not traced |
+| Load of 7.6 million keys | 35 s; 40 | 34.3; 34.5; 34.9 s | A write: 2.6 / 24 s | The slowest ranges |
+| First load of the views | 31 s; 52 | 10.8; 13.5; 30.8 s | A client: 8.3 / 20 s | Not traced |
+| Writes, seconds 3 to 10 | **95,000 of 150,000 writes/s**; 38,000 | All behind | Visible: 3.5 s / beyond the run. A plain round trip's p99: 0.8 s | The tunnels, at 230,000 segments a second. A storage machine computes for 10%, sends for 30%, and loses 16% to its host (55% at the 90th percentile) |
+| Seconds 32 to 38 | 146,000 of 450,000 writes/s | | | The same. The rate rose with the load, where it had collapsed |
+| The backlog drains; the replicas converge | About 55 s; 20 s | | | |
+
+Clients hedged 4.9 million reads instead of 62 million. 1.6 million cold reads and 0.7 million watches timed out. No write failed or was lost. About 19 nodes at a time counted as down, and a relay's loop was 70% busy.
+
+**The checker reported 15,242 violations, all in the one load process whose machine lost 73 to 86% of its time.** 9,041 were `unissued_write_visible`, and 6,201 `undelivered_write`.
+They are probably the checker's own, by reading. A goroutine marks the writes of other processes as issued 10 s before their time, and the checker rejects a delivery that overtakes it, although its bytes are those of a scheduled write. It then counts that write as undelivered. That was not reproduced.
+
 ## What stands in the way
 
 | miss | measurement | what would change it |
 |---|---|---|
-| The run collapses | **Clients hedged 62 million reads for 9.9 million,** and 0.4 million writes for 11 million. The round trip's p99 was 0.7 s in the first second | [Reads that add no load](../bugs/view/read-hedges-sustain-overload.md) when all voters are slow, which came after these runs. That this alone ends the collapse is a guess |
+| The run collapses | **Clients hedged 62 million reads for 9.9 million,** and 0.4 million writes for 11 million. The round trip's p99 was 0.7 s in the first second | [Reads that add no load](../bugs/view/read-hedges-sustain-overload.md) when all voters are slow, which the rerun had. It still saved under two thirds of the load |
 | A million writes a second on such machines | A tunnel took 2.2 cores at the same segment rate in both runs. A node and a relay exchange about 12 writes a second, so nearly every message is a packet: about 20,000 for a node at the target, computed, against about 10,000 that three nodes of a machine each sent | Fewer relays with several cores each, or a delivery gap beyond 17 ms where packets queue |
-| Relays saturate in an overload | A quarter of a relay's CPU time is `gate.releaseMessages`, which checks the held watches of a range again each time, and 16% the router's checks of its sources | A check that resumes where it stopped |
+| Relays saturate in an overload | A quarter of a relay's CPU time is `gate.releaseMessages`, which checks the held watches of a range again each time, and 16% the router's checks of its sources | Fixed before the rerun, whose two profiles of relays have a third in system calls |
 | A p99 of 33 ms, and the worst seconds of faults | No run of this size was healthy, so neither was measured. The load machines were saturated too: the generator was seconds late | More machines than 2,048 vCPUs, or quieter ones |
 | 10,000 writes/s for each core | 3,200 on 18 machines at `7df5840e`: 0.6 of a core for a node, and 0.7 of relays. System calls are 35 and 40% of that, and the rest is flat | Fewer packets, as above |
 | A restart within 10 s | The opens alone took 32 s. [Fences in shared rounds](../decisions/mass-restart.md) came after this build | |
@@ -77,7 +94,7 @@ Written before it. Do the bounded read hedges, and relays whose checks follow th
 - I scaled only the writes for the second run, and so measured the same collapse twice. A run without cold reads would have tested the guess above.
 - The benchmark waits for a healthy cluster, which one very slow machine prevents. That idled 2,000 cores for over two minutes.
 - Two runs of the quarter were lost to ports that the previous run still held, and two results were merged before their last process had ended.
-- The clusters took 801 core-hours.
+- The clusters took 801 core-hours, and the rerun 328.
 
 ## Two cases on one machine
 
