@@ -22,17 +22,19 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv/internal/archive/bucket"
 	"github.com/helmsgate/ringkv/internal/archive/datafile"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
 const (
 	// ReservedPrefix starts the keys through which the workers coordinate. They are neither archived nor restored.
-	ReservedPrefix = "ringkv-archive/"
+	ReservedPrefix = record.ArchivePrefix
 
 	formatVersion  = 3
 	descriptorName = "archive"
@@ -139,7 +141,11 @@ func createOrOpen(ctx context.Context, target bucket.Bucket, initial descriptor)
 	if opened.descriptor.ClusterID != initial.ClusterID {
 		return nil, fmt.Errorf("the archive is of cluster %d, not of cluster %d: choose another URL", opened.descriptor.ClusterID, initial.ClusterID)
 	}
-	return opened, checkBucket(ctx, target)
+	// Only a worker frees a full volume. A directory, which alone fails so, has passed this check at the archive's creation.
+	if err := checkBucket(ctx, target); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return opened, err
+	}
+	return opened, nil
 }
 
 func createDescriptor(ctx context.Context, target bucket.Bucket, initial descriptor) error {
@@ -212,9 +218,9 @@ func (a *Archive) GetID() uint64 { return a.descriptor.ID }
 // GetClusterID returns the cluster whose history this is.
 func (a *Archive) GetClusterID() uint64 { return a.descriptor.ClusterID }
 
-// createEmptyObject makes sure that name exists, which is all that the object says.
+// createEmptyObject makes sure that name exists, which is all that the object says. It takes no block, so a full volume can raise its horizons.
 func createEmptyObject(ctx context.Context, target bucket.Bucket, name string) error {
-	if err := target.Create(ctx, name, []byte{0}); !errors.Is(err, bucket.ErrExists) {
+	if err := target.Create(ctx, name, nil); !errors.Is(err, bucket.ErrExists) {
 		return err
 	}
 	return nil

@@ -186,7 +186,8 @@ func TestDamageToAnyObjectGivesAnErrorOrTheRightState(t *testing.T) {
 		original := store.objects[name]
 		variants := [][]byte{nil, {}, original[:len(original)/2], make([]byte, len(original)), store.objects[names[h.random.IntN(len(names))]]}
 		for range 10 {
-			flipped := bytes.Clone(original)
+			flipped := make([]byte, max(1, len(original))) // An empty marker gains a byte.
+			copy(flipped, original)
 			flipped[h.random.IntN(len(flipped))] ^= 1 << h.random.IntN(8)
 			variants = append(variants, flipped)
 		}

@@ -333,7 +333,8 @@ func (n *Node) GetReport() wire.NodeReport {
 	stats := n.store.GetStats()
 	report := wire.NodeReport{
 		DiskID: n.durableDiskID, Position: n.store.GetDurable(), IsDiskFull: n.store.IsDiskFull(), IsIndexFull: n.store.IsIndexExhausted(),
-		StoredBytes: stats.LiveBytes, FreeBytes: stats.FreeBytes, Accepting: n.replica.ListAcceptingRanges(), DiskWaits: n.replica.ListDiskWaits(),
+		StoredBytes: stats.LiveBytes, FreeBytes: stats.FreeBytes, ReclaimableBytes: n.store.GetReclaimableBytes(),
+		Accepting: n.replica.ListAcceptingRanges(), DiskWaits: n.replica.ListDiskWaits(),
 		StallTime: n.replica.GetStallTime(), StallAge: n.replica.GetStallAge(), EntryRate: n.replica.GetEntryRate(),
 		IsOverloaded: n.replica.IsOverloaded(), HasHeadroom: n.replica.HasHeadroom(),
 		Usage: wire.NodeUsage{

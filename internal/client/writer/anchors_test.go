@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -183,5 +184,38 @@ func TestOnlyALargeAnchorIsOmitted(t *testing.T) {
 		sent := e.put("key", 8)
 		require.True(t, sent.IsDelta())
 		require.Equal(t, isOmitted, sent.OmitsAnchor(sent.Value), "%d bytes", valueBytes)
+	}
+}
+
+// reportLimits puts another key, whose reply has limits.
+func (e *editor) reportLimits(limits record.DeltaLimits) {
+	e.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+		write, isWrite := message.(*wire.Write)
+		if isWrite {
+			e.intercept = nil
+			connection.Send(&wire.WriteReply{RequestID: write.RequestID, Status: wire.StatusOverloaded, DeltaLimits: limits})
+		}
+		return isWrite
+	}
+	e.put("other", 0)
+}
+
+func TestWriterOmitsTheDeltasThatANodeHasNoRoomFor(t *testing.T) {
+	for limits, expected := range map[record.DeltaLimits][3]bool{
+		0: {true, true, true}, record.NoFirstDeltas: {false, true, true}, record.NoLargeDeltas: {true, true, false}, record.NoDeltas: {},
+	} {
+		e := startEditor(t, writer.Options{})
+		isDelta := func(key string, changedBytes int) bool { sent := e.put(key, changedBytes); return sent.IsDelta() }
+		e.put("unedited", 0)
+		e.put("edited", 0)
+		require.True(t, isDelta("edited", 10))
+		e.reportLimits(limits)
+		require.Equal(t, expected, [3]bool{isDelta("unedited", 10), isDelta("edited", 10), isDelta("edited", editedValueBytes/5)}, "limits %b", limits)
+		for range 2 {
+			e.world.RunFor(time.Minute)
+			e.put("other", 0)
+		}
+		e.put("later", 0)
+		require.True(t, isDelta("later", editedValueBytes/5), "limits %b", limits)
 	}
 }

@@ -155,6 +155,7 @@ func (q *keyQueue) handleReply(answered *flow.Request, reply wire.Message) {
 	switch {
 	case isWriteReply && answered.BatchID != 0:
 		status = writeReply.Status
+		q.writer.anchors.RecordLimits(writeReply.DeltaLimits, q.writer.dispatcher.loop.Now)
 		if status == wire.StatusOK && answered.BatchID != q.batch.id {
 			q.completePrefix(answered)
 		}

@@ -35,7 +35,7 @@ type Capacity struct {
 func GetCapacity(report *wire.NodeReport) Capacity {
 	capacity := Capacity{IndexBytes: report.Usage.IndexLimitBytes}
 	if report.FreeBytes > 0 || report.IsDiskFull {
-		capacity.DiskBytes = report.StoredBytes + max(1, report.FreeBytes)
+		capacity.DiskBytes = report.StoredBytes + report.ReclaimableBytes + max(1, report.FreeBytes)
 	}
 	return capacity
 }

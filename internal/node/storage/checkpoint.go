@@ -275,7 +275,7 @@ func (w *checkpointWriter) writeNextFrame() {
 	s := w.store
 	stepBytes, delay := min(checkpointStepBytes, s.segments.GetStepBytes()), checkpointStepDelay
 	sliceEnd := len(w.buffer) + checkpointSliceBytes
-	if s.checkpoints.replayCost > maxReplayCost/2 || s.space.IsFull() {
+	if s.checkpoints.replayCost > maxReplayCost/2 || s.space.IsNearlyFull() {
 		stepBytes, delay, sliceEnd = 8*stepBytes, 0, math.MaxInt
 	}
 	// The margin makes a frame with a typical last key end just before a block boundary.

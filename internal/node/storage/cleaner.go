@@ -85,7 +85,8 @@ func (c *cleaner) startIfDue() {
 		return
 	}
 	c.phase = cleanerScanning
-	s.space.SelectVictims(s.log.GetActive().ID, func(victims *segment.Victims) {
+	// A move logs the state of its key, and again in the footer of its segment.
+	s.space.SelectVictims(s.log.GetActive().ID, 2*s.index.GetEncodedBytes(), func(victims *segment.Victims) {
 		if victims.IsEmpty() {
 			c.phase = cleanerIdle
 		} else {

@@ -77,10 +77,12 @@ func (h *harness) saveDelta(previous record.Record, deltaBytes int) record.Recor
 
 // checkLiveBytes compares the segments' counts with the distinct locations in the index.
 func (h *harness) checkLiveBytes() {
-	lengths, totalBytes := map[Location]uint32{}, int64(0)
+	lengths, totalBytes, deltaBytes := map[Location]uint32{}, int64(0), int64(0)
 	h.store.index.ScanCells(func(id index.CellID) {
 		var state index.State
-		h.store.index.LoadState(id, &state)
+		if h.store.index.LoadState(id, &state); state.Saved.IsDelta() {
+			deltaBytes += int64(state.Saved.ValueLength - state.Saved.Anchor.Length)
+		}
 		for position := range state.GetRecordCount() {
 			header, value := state.GetHeader(position), state.GetValue(position)
 			lengths[value.AnchorLocation], lengths[value.Location] = header.Anchor.Length, header.ValueLength-header.Anchor.Length
@@ -90,6 +92,8 @@ func (h *harness) checkLiveBytes() {
 		totalBytes += int64(length)
 	}
 	require.Equal(h.t, totalBytes, h.store.GetStats().LiveBytes)
+	_, countedBytes := h.store.index.GetDeltaBytes()
+	require.Equal(h.t, deltaBytes, countedBytes)
 }
 
 func TestRandomDeltasAndCrashesMatchModel(t *testing.T) {

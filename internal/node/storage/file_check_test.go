@@ -190,7 +190,7 @@ func TestDiskWithoutSpaceForLargerCheckpointsIsCleaned(t *testing.T) {
 	h.world.RunFor(20 * time.Second)
 	h.disk.SetCapacity(h.disk.GetUsedBytes() + 1)
 	h.store.space.MeasureFreeBytes(func() {}, func() {})
-	h.world.RunFor(10 * time.Second)
+	h.waitUntil(func() bool { return h.store.GetStats().FreeBytes == 1 })
 	require.False(t, h.store.IsDiskFull())
 	h.store.AppendPromise(strings.Repeat("k", 500), 1)
 	require.True(t, h.store.IsDiskFull())

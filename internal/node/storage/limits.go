@@ -2,8 +2,11 @@ package storage
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/helmsgate/ringkv/internal/node/storage/index"
+	"github.com/helmsgate/ringkv/internal/protocol/footprint"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
 // The shares of Config.MemoryBytes. The cache gets what the others leave.
@@ -21,6 +24,14 @@ const (
 	// from another replica may take it to maxIndexSixteenths, so that it can hold what those have admitted.
 	admittedIndexSixteenths = 12
 	maxIndexSixteenths      = 14
+	// Between the two limits, a client's record may enlarge the entry of its key up to 1/growthIndexDivisor past the first.
+	growthIndexDivisor = 12
+	// The keys of the archive's workers may take it 1/workerIndexDivisor past the first, so that a full cluster stays archived.
+	workerIndexDivisor = 8
+	// Deltas get 1/minDeltaIndexDivisor of the first limit, and more while the index has room for the share of a failed neighbor.
+	minDeltaIndexDivisor = 32
+	// Large deltas get 1/largeDeltaDiskDivisor of the disk.
+	largeDeltaDiskDivisor = 20
 	// An index that was past those limits at Open may still grow by 1/restartIndexDivisor of the memory, so that the node catches up.
 	restartIndexDivisor = 64
 	// The gaps in the index count toward its limits only past 1/gapMemoryDivisor of the memory, or maxGapBytes. A sweep then closes them.
@@ -108,6 +119,11 @@ func (s *Store) IsDiskLow() bool { return s.space.IsLow() }
 // GetHeadroomShareBytes returns what one origin may have under way, so that the values of all origins fit the disk's headroom.
 func (s *Store) GetHeadroomShareBytes() int { return int(s.config.SegmentBytes / 4) }
 
+// GetReclaimableBytes returns the space in the segment files that further values can get: all but the values, the reserve and the shortest log.
+func (s *Store) GetReclaimableBytes() int64 {
+	return max(0, s.space.GetUnreservedBytes()-minCheckpointSegments*s.config.SegmentBytes-s.segments.GetLiveBytes())
+}
+
 // HasRoomToDouble reports whether the index and the disk have room for as many keys and values again.
 func (s *Store) HasRoomToDouble() bool {
 	indexBytes, _ := s.getIndexBytes()
@@ -135,12 +151,48 @@ func (s *Store) IsIndexExhausted() bool {
 // of key that appends valueBytes. A full disk admits a promise or a tombstone for a held key, which
 // a checkpoint has room for, except while the log waits for a checkpoint to free its next file.
 func (s *Store) CheckSpace(key string, valueBytes int) error {
-	return s.checkLimits(key, valueBytes, s.IsDiskFull(), s.IsIndexFull())
+	return s.checkLimits(key, valueBytes, s.IsDiskFull(), s.IsIndexFull() && !s.HasWorkerRoom(key))
+}
+
+// HasWorkerRoom reports whether key belongs to the archive's workers, and fits their part of the index's headroom.
+func (s *Store) HasWorkerRoom(key string) bool {
+	indexBytes, _ := s.getIndexBytes()
+	limitBytes := s.getIndexLimitBytes()
+	return strings.HasPrefix(key, record.ArchivePrefix) && indexBytes <= limitBytes+limitBytes/workerIndexDivisor
+}
+
+// HasRoomForRecord reports whether a client's record written may replace newest. A first timer, lineage or delta enlarges the
+// entry of a held key, which must leave the headroom for copies. A delete is always admitted, since it frees the entry in the end.
+func (s *Store) HasRoomForRecord(newest *record.Header, written *record.Record) bool {
+	if written.IsVacant() || footprint.GetRecordIndexBytes(&written.Header) <= footprint.GetRecordIndexBytes(newest) {
+		return true
+	}
+	indexBytes, _ := s.getIndexBytes()
+	limitBytes := s.getIndexLimitBytes()
+	return indexBytes <= limitBytes+limitBytes/growthIndexDivisor || s.HasWorkerRoom(written.Key)
+}
+
+// GetDeltaLimits returns the deltas that writers should omit. Unlike keys and values, deltas are optional, so they
+// yield before [Store.HasRoomForRecord] refuses one, and before they take the room that the sizing rules keep for a failed neighbor.
+func (s *Store) GetDeltaLimits() (limits record.DeltaLimits) {
+	indexBytes, _ := s.getIndexBytes()
+	limitBytes := s.getIndexLimitBytes()
+	deltaIndexBytes, deltaValueBytes := s.index.GetDeltaBytes()
+	if indexBytes > limitBytes/4*3 && deltaIndexBytes > limitBytes/minDeltaIndexDivisor {
+		limits |= record.NoFirstDeltas
+	}
+	if indexBytes > limitBytes+limitBytes/growthIndexDivisor/2 {
+		limits |= record.NoDeltas
+	}
+	if deltaValueBytes > (s.space.GetDiskBytes()+s.space.GetFreeBytes())/largeDeltaDiskDivisor {
+		limits |= record.NoLargeDeltas
+	}
+	return limits
 }
 
 // CheckHeadroom is [Store.CheckSpace] for a change that another replica has admitted. It may take the disk's headroom only if usesDiskHeadroom.
 func (s *Store) CheckHeadroom(key string, valueBytes int, usesDiskHeadroom bool) error {
-	return s.checkLimits(key, valueBytes, s.IsDiskFull() && (!usesDiskHeadroom || s.IsDiskExhausted()), s.IsIndexExhausted())
+	return s.checkLimits(key, valueBytes, s.IsDiskFull() && (!usesDiskHeadroom || s.IsDiskExhausted()), s.IsIndexExhausted() && !strings.HasPrefix(key, record.ArchivePrefix))
 }
 
 func (s *Store) checkLimits(key string, valueBytes int, isDiskFull, isIndexFull bool) error {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"syscall"
 	"testing"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/runtime/vfs"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
@@ -43,7 +43,11 @@ func TestFullDiskRefusesNewKeysAndKeepsItsReserve(t *testing.T) {
 				h.world.RunFor(100 * time.Microsecond)
 			}
 		}
-		h.waitUntilDurable()
+		// The cleaner may have made room meanwhile.
+		for h.waitUntilDurable(); h.store.CheckSpace("new", 0) == nil; keyCount++ {
+			h.overwriteValue(fmt.Sprint("key/", keyCount), 1000)
+			h.waitUntilDurable()
+		}
 		require.ErrorIs(t, h.store.CheckSpace("new", 0), ErrDiskFull)
 		h.killProcess(false, seed)
 		require.NoError(t, h.openStore())
@@ -298,35 +302,98 @@ func TestDropSpanFreesSlotsOfPendingKeysAndDuringReplay(t *testing.T) {
 }
 
 func TestEditsThatTheStoreAdmitsLeaveItsIndexRoomForCopies(t *testing.T) {
-	h := startHarness(t, 1, Config{SegmentBytes: 1 << 20, MemoryBytes: 4 << 20})
-	var anchors []record.Record
-	for h.store.CheckSpace(formatKey(len(anchors)), 30) == nil {
-		anchors = append(anchors, h.makeRecord(formatKey(len(anchors)), record.Version{Generation: 1, Counter: 1}, 30))
-		if h.store.AppendSaved(anchors[len(anchors)-1]); len(anchors)%500 == 0 {
-			h.waitUntilDurable()
-		}
+	edits := map[string]func(*harness, *record.Record){
+		"delta":   func(h *harness, edited *record.Record) { *edited = h.makeDelta(*edited, 10) },
+		"TTL":     func(_ *harness, edited *record.Record) { edited.Expiry = record.Expiry{ID: 1, TTL: time.Hour} },
+		"lineage": func(_ *harness, edited *record.Record) { edited.Lineage.FormerOwners[0] = record.HashName("zone") },
 	}
-	for position, anchor := range anchors {
-		if h.store.CheckSpace(anchor.Key, 40) == nil {
-			h.store.AppendSaved(h.makeDelta(anchor, 10))
+	for name, edit := range edits {
+		h := startHarness(t, 1, Config{SegmentBytes: 1 << 20, MemoryBytes: 4 << 20})
+		var saved []record.Record
+		for h.store.CheckSpace(formatKey(len(saved)), 30) == nil {
+			saved = append(saved, h.makeRecord(formatKey(len(saved)), record.Version{Generation: 1, Counter: 1}, 30))
+			if h.store.AppendSaved(saved[len(saved)-1]); len(saved)%500 == 0 {
+				h.waitUntilDurable()
+			}
 		}
-		if position%500 == 0 {
-			h.waitUntilDurable()
+		admittedCount := 0
+		for position, previous := range saved {
+			edited := previous
+			edit(h, &edited)
+			if edited.Version.Counter++; h.store.HasRoomForRecord(&previous.Header, &edited) {
+				before := h.store.getMemoryUse().IndexBytes
+				require.True(t, h.store.AppendSaved(edited))
+				require.Equal(t, footprint.GetRecordIndexBytes(&edited.Header), h.store.getMemoryUse().IndexBytes-before, name)
+				admittedCount++
+			} else {
+				require.NotZero(t, h.store.GetDeltaLimits()&record.NoDeltas, name)
+			}
+			require.True(t, h.store.HasRoomForRecord(&edited.Header, &edited), name)
+			require.True(t, h.store.HasRoomForRecord(&previous.Header, &record.Record{Header: record.Header{Deleted: true, Lineage: edited.Lineage}}), name)
+			if position%500 == 0 {
+				h.waitUntilDurable()
+			}
 		}
+		require.Greater(t, admittedCount, len(saved)/8, name)
+		require.False(t, h.store.IsIndexExhausted(), name)
 	}
-	knownissue.Expect(t, "the index has no room", func(t require.TestingT) { require.False(t, h.store.IsIndexExhausted(), "the index has no room") })
 }
 
+// The rule allows the retention once, and 16 segments. Each commit here is mostly padding.
 func TestRetainedLogFitsInItsShareOfTheSizingRule(t *testing.T) {
-	// The rule allows the retention once, and 16 segments.
-	const segmentBytes, retentionBytes = 16 << 10, 32 * 16 << 10
-	h, highestBytes := startHarness(t, 1, Config{SegmentBytes: segmentBytes, LogRetentionBytes: retentionBytes}), int64(0)
-	for range 20_000 {
+	const segmentBytes, retentionBytes = 64 << 10, 16 * 64 << 10
+	h := startHarness(t, 1, Config{SegmentBytes: segmentBytes, LogRetentionBytes: retentionBytes})
+	h.disk.SetCapacity(retentionBytes + 16*segmentBytes)
+	for count := range 10_000 {
+		require.False(t, h.store.IsDiskFull(), "write %d", count)
 		h.overwriteValue("key", 1)
 		h.waitUntilDurable()
-		highestBytes = max(highestBytes, h.store.GetStats().DiskBytes)
 	}
-	knownissue.Expect(t, "bytes of the files", func(t require.TestingT) {
-		require.LessOrEqual(t, highestBytes, int64(retentionBytes+16*segmentBytes), "bytes of the files")
-	})
+}
+
+func TestLargeDeltasAreLimitedOnceTheyTakeTheirShareOfTheDisk(t *testing.T) {
+	const diskBytes, deltaBytes = 4 << 20, 2000
+	h := startHarness(t, 1, Config{SegmentBytes: 64 << 10})
+	h.disk.SetCapacity(diskBytes)
+	h.world.RunFor(2 * time.Second)
+	keyCount := 0
+	for ; h.store.GetDeltaLimits() == 0; keyCount++ {
+		h.store.AppendSaved(h.makeDelta(h.makeRecord(formatKey(keyCount), record.Version{Generation: 1, Counter: 1}, 2*deltaBytes), deltaBytes))
+		h.waitUntilDurable()
+	}
+	require.InEpsilon(t, diskBytes/largeDeltaDiskDivisor, keyCount*deltaBytes, 0.1)
+	require.Equal(t, record.NoLargeDeltas, h.store.GetDeltaLimits())
+}
+
+func TestGarbageCountsAsRoomForFurtherValues(t *testing.T) {
+	const segmentBytes, diskBytes = 64 << 10, 8 << 20
+	h := startHarness(t, 1, Config{SegmentBytes: segmentBytes, LogRetentionBytes: 16 * segmentBytes})
+	h.disk.SetCapacity(diskBytes)
+	for count := range 4000 {
+		h.overwriteValue(formatKey(count*count%701), 8000)
+		h.waitUntilDurable()
+	}
+	h.world.RunFor(time.Minute)
+	stats := h.store.GetStats()
+	require.Less(t, stats.LiveBytes+stats.FreeBytes, int64(diskBytes-16*segmentBytes))
+	require.InDelta(t, diskBytes-12*segmentBytes, stats.LiveBytes+stats.FreeBytes+h.store.GetReclaimableBytes(), 2*segmentBytes)
+}
+
+// A move of such a value logs more than its bytes.
+func TestOverwritesOfSmallValuesFitADiskOfTheSizingRule(t *testing.T) {
+	const segmentBytes, keyCount, keyBytes, valueBytes = 64 << 10, 12_000, 30, 40
+	h := startHarness(t, 1, Config{SegmentBytes: segmentBytes, LogRetentionBytes: segmentBytes})
+	h.disk.SetCapacity(keyCount*3/4*(2*valueBytes+160+4*keyBytes) + 17*segmentBytes)
+	random := rand.New(rand.NewPCG(1, 2))
+	for count := range 8 * keyCount {
+		number := count
+		if count >= keyCount {
+			number = random.IntN(keyCount)
+		}
+		require.False(t, h.store.IsDiskFull(), "write %d", count)
+		if h.overwriteValue(fmt.Sprintf("%0*d", keyBytes, number), valueBytes); count%200 == 0 {
+			h.waitUntilDurable()
+			h.world.RunFor(20 * time.Millisecond)
+		}
+	}
 }

@@ -61,8 +61,8 @@ func (s *Store) recycleEmptySegments() {
 		}
 	}
 	r.covered = slices.DeleteFunc(r.covered, func(covered *segment.Segment) bool {
-		// A full disk gives up the retained entries that a restart would otherwise rebuild.
-		isReclaimable := covered.LastEntry <= s.history.GetTruncated() || s.space.IsFull()
+		// Before a write has to wait, the disk gives up the retained entries that a restart would otherwise rebuild.
+		isReclaimable := covered.LastEntry <= s.history.GetTruncated() || s.space.IsNearlyFull()
 		if isReclaimable {
 			s.segments.MarkReclaimable(covered)
 		}

@@ -2,6 +2,8 @@
 // its index by these sizes, and an import predicts by them whether its keys fit.
 package footprint
 
+import "github.com/helmsgate/ringkv/internal/protocol/record"
+
 const (
 	// SlotBytes and OwnerBytes are what the first key of a slot, and of an epoch of a writer, adds to the index.
 	SlotBytes, OwnerBytes = 160, 320
@@ -13,7 +15,7 @@ const (
 	CheckpointFileCount = 2
 
 	// These follow the layout of the index, whose tests compare them with its counts.
-	cellHeaderBytes, cellAlignment, timerBytes = 56, 4, 40
+	cellHeaderBytes, cellAlignment, timerBytes, lineageBytes, deltaBytes = 56, 4, 40, 48, 48
 )
 
 // EstimateIndexBytes returns what each key adds to the index, without its slot, its owner, its lineage and its delta.
@@ -24,6 +26,20 @@ func EstimateIndexBytes(keyLength int, hasTimer bool) int64 {
 		keyBytes += timerBytes
 	}
 	return keyBytes
+}
+
+// GetRecordIndexBytes returns what the timer, the lineage and the delta of saved add to the index entry of its key.
+func GetRecordIndexBytes(saved *record.Header) (recordBytes int64) {
+	if saved.HasTimer() || saved.IsRetained() {
+		recordBytes += timerBytes
+	}
+	if !saved.Lineage.IsZero() {
+		recordBytes += lineageBytes
+	}
+	if saved.IsDelta() {
+		recordBytes += deltaBytes
+	}
+	return recordBytes
 }
 
 // EstimateCheckpointBytes returns what each key adds to the checkpoint files, with the room that they keep for growth.

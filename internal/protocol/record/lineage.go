@@ -17,6 +17,8 @@ const (
 	MinTombstoneRetention = time.Hour
 	// ImportWriterPrefix starts the names under which an import writes the keys that have no owner.
 	ImportWriterPrefix = "ringkv-import"
+	// ArchivePrefix starts the keys through which the archive's workers coordinate.
+	ArchivePrefix = "ringkv-archive/"
 )
 
 // NameHash stands for a writer name in a Lineage, which so has a fixed size and no pointer. Zero means none.

@@ -31,6 +31,8 @@ type NodeReport struct {
 	IsOverloaded, HasHeadroom bool
 	// FreeBytes is zero or negative if unknown.
 	StoredBytes, FreeBytes int64
+	// ReclaimableBytes is the garbage, retained log and spare files that yield to further values. It is zero from a node of 0.5.
+	ReclaimableBytes int64
 	// Ranges has one element for each range in which the node is a voter or a learner.
 	Ranges []RangeReport
 	// Accepting lists the ranges in which the node can vote for a write now.
@@ -108,6 +110,9 @@ func (m *Heartbeat) Transcode(c *Codec) {
 		Integer(c, &m.Report.EntryRate)
 		c.Flags(&m.Report.IsOverloaded, &m.Report.HasHeadroom)
 		List(c, &m.Report.HeardNodes, Integer)
+	}
+	if c.HasOptionalFields() {
+		Integer(c, &m.Report.ReclaimableBytes)
 	}
 }
 

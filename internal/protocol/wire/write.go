@@ -101,13 +101,17 @@ type WriteReply struct {
 	// Window, if positive, is the cost of requests like this one at which the client should
 	// send no more until a reply arrives. See GetRequestCost.
 	Window int
+	// DeltaLimits applies to the writer's next puts. A client of 0.5 ignores it.
+	DeltaLimits record.DeltaLimits
 }
 
 // Transcode implements Message.
 func (m *WriteReply) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
 	Integer(c, &m.Status)
-	Integer(c, &m.Window)
+	if Integer(c, &m.Window); c.HasRequiredFields(m.DeltaLimits != 0) {
+		Integer(c, &m.DeltaLimits)
+	}
 }
 
 // Fence makes a node refuse, durably, every lower epoch of Writer's name.

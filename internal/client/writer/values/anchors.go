@@ -40,12 +40,15 @@ type cachedAnchor struct {
 	key  string
 	anchor
 	failureCount, remainingSkipCount int
+	// hasServedDelta says that this or an earlier anchor of the key has.
+	hasServedDelta bool
 }
 
 // AnchorCache holds the anchors of the most recently written keys. The zero AnchorCache is empty. It is safe for concurrent use.
 // Concurrent puts of one key may choose their anchors in another order than their records are sent in, which only costs bytes.
 type AnchorCache struct {
 	sampler anchorSampler
+	limits  deltaLimits
 
 	mutex sync.Mutex
 	byKey map[string]*cachedAnchor
@@ -68,12 +71,12 @@ func (c *AnchorCache) EncodeValue(key string, value []byte, isPut bool) Stored {
 		c.dropAnchor(key)
 		return CopyValue(value, true)
 	}
-	previous, isSkipped := anchor{}, true
+	previous, isSkipped, limits := anchor{}, true, c.limits.getLimits()
 	if c.sampler.isSampled(key, len(value)) {
-		previous, isSkipped = c.findAnchor(key)
+		previous, isSkipped = c.findAnchor(key, limits)
 	}
 	if previous.state != nil {
-		if stored, isEncoded := previous.encodeDelta(value); isEncoded {
+		if stored, isEncoded := previous.encodeDelta(value, limits); isEncoded {
 			c.sampler.countDelta(len(value))
 			c.countDelta(key, len(stored.Bytes)-len(previous.stored))
 			return stored
@@ -88,10 +91,16 @@ func (c *AnchorCache) EncodeValue(key string, value []byte, isPut bool) Stored {
 
 // getMaxDeltaBytes returns the size above which a new anchor lowers the mean cost of a put. For example, after an
 // anchor of 1,000 bytes and deltas of 100, 200 and 300, that is 400. A delta never has more than half of its anchor's size.
-func (a *anchor) getMaxDeltaBytes() int { return min(len(a.stored)/2, a.sentBytes/a.putCount) }
+func (a *anchor) getMaxDeltaBytes(limits record.DeltaLimits) int {
+	divisor := 2
+	if limits&record.NoLargeDeltas != 0 {
+		divisor = record.LargeDeltaDivisor
+	}
+	return min(len(a.stored)/divisor, a.sentBytes/a.putCount)
+}
 
 // encodeDelta returns the stored bytes of a delta record for value, and reports whether it has one.
-func (a *anchor) encodeDelta(value []byte) (_ Stored, isEncoded bool) {
+func (a *anchor) encodeDelta(value []byte, limits record.DeltaLimits) (_ Stored, isEncoded bool) {
 	// The record keeps the whole anchor, which must not be much more than the value needs.
 	if len(value) < a.valueLength-a.valueLength/4 {
 		return Stored{}, false
@@ -99,7 +108,7 @@ func (a *anchor) encodeDelta(value []byte) (_ Stored, isEncoded bool) {
 	e := deltaEncoders.Get().(*deltaEncoder)
 	defer deltaEncoders.Put(e)
 	err := record.WithValue(record.Header{Compressed: a.isCompressed}, a.stored, func(anchorValue []byte) error {
-		if e.encoded, isEncoded = e.AppendDelta(e.encoded[:0], anchorValue, value, a.getMaxDeltaBytes()); !isEncoded {
+		if e.encoded, isEncoded = e.AppendDelta(e.encoded[:0], anchorValue, value, a.getMaxDeltaBytes(limits)); !isEncoded {
 			return nil
 		}
 		// No node decodes a delta, so this is the last check before it counts as saved.
@@ -118,10 +127,16 @@ func (c *cachedAnchor) getBytes() int64 {
 }
 
 // findAnchor returns the anchor of key, or the zero anchor. isSkipped says that this put is not to become one.
-func (c *AnchorCache) findAnchor(key string) (found anchor, isSkipped bool) {
+func (c *AnchorCache) findAnchor(key string, limits record.DeltaLimits) (found anchor, isSkipped bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	cached := c.byKey[key]
+	if limits&record.NoDeltas != 0 || limits&record.NoFirstDeltas != 0 && (cached == nil || !cached.hasServedDelta) {
+		if cached != nil {
+			c.removeKey(cached)
+		}
+		return anchor{}, true
+	}
 	if cached == nil {
 		return anchor{}, false
 	}
@@ -145,6 +160,7 @@ func (c *AnchorCache) countDelta(key string, deltaBytes int) {
 	defer c.mutex.Unlock()
 	if cached := c.byKey[key]; cached != nil {
 		cached.sentBytes, cached.putCount, cached.failureCount = cached.sentBytes+deltaBytes, cached.putCount+1, 0
+		cached.hasServedDelta = true
 	}
 }
 

@@ -57,7 +57,7 @@ func (r *Range) IsOverHeadroom(openBytes int) bool {
 // hasSpace assumes that neighbor holds key if store does.
 func hasSpace(store *storage.Store, neighbor *peer.Peer, key string, valueBytes int) bool {
 	space := neighbor.GetSpace()
-	if !space.IsDiskFull && !space.IsIndexFull {
+	if !space.IsDiskFull && (!space.IsIndexFull || store.HasWorkerRoom(key)) {
 		return true
 	}
 	_, isHeld := store.Get(key)

@@ -35,6 +35,18 @@ func (x *Index) MayHoldDelta(id CellID) bool {
 	return x.deltas.count > 0 && (id == 0 || !x.cells.isUsed(id) || x.findDelta(x.cells.getCell(id)) != nil)
 }
 
+// GetDeltaBytes returns what the saved deltas take beyond whole values: in the index, and on the disk.
+func (x *Index) GetDeltaBytes() (indexBytes, valueBytes int64) {
+	return int64(x.deltas.count) * deltaBytes, x.deltaValueBytes
+}
+
+func getDeltaValueBytes(saved *record.Header) int64 {
+	if !saved.IsDelta() {
+		return 0
+	}
+	return int64(saved.ValueLength) - int64(saved.Anchor.Length)
+}
+
 // getSavedValue returns the locations of the saved value of source.
 func (x *Index) getSavedValue(source cell) ValueReference {
 	if stored := x.findDelta(source); stored != nil {

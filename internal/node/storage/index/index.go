@@ -45,6 +45,8 @@ type Index struct {
 	keyCount int
 	// encodedBytes estimates the size of all keys in a checkpoint.
 	encodedBytes int64
+	// deltaValueBytes is the size of the saved deltas without their anchors.
+	deltaValueBytes int64
 }
 
 // indexPhase says where new keys come from. Before phaseServing the ordered sets are
@@ -203,6 +205,7 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 	target.set64(cellPromise, next.Promise)
 	target.set64(cellGeneration, saved.Version.Generation)
 	target.set64(cellCounter, saved.Version.Counter)
+	x.deltaValueBytes += getDeltaValueBytes(saved) - getDeltaValueBytes(&lookup.State.Saved)
 	x.storeSavedValue(id, &saved.Anchor, &next.SavedValue)
 	target.set32(cellChecksum, saved.Checksum)
 	target.set32(cellLength, length)
@@ -285,6 +288,7 @@ func (x *Index) RemoveCell(id CellID, state *State) {
 		x.removeTimer(target)
 	}
 	x.storeLineage(id, &record.Lineage{})
+	x.deltaValueBytes -= getDeltaValueBytes(&state.Saved)
 	x.storeSavedValue(id, &record.Anchor{}, &ValueReference{})
 	if x.queue.hasRemovedCell = true; x.cells.isAloneInChunk(id) {
 		x.applySetChanges()

@@ -91,6 +91,7 @@ func (x *Index) MergeParts(parts []*Part, runner TaskRunner) {
 		}
 		x.keyCount += part.keys.keyCount
 		x.encodedBytes += part.keys.encodedBytes
+		x.deltaValueBytes += part.keys.deltaValueBytes
 	}
 	if len(parts) > 0 {
 		x.ranges[0].firstChunk = 0 // The log's keys may fill any gap.

@@ -162,6 +162,11 @@ func (s *Space) GetDiskBytes() int64 {
 	return int64(len(s.table.list)+len(s.pool)+len(s.discarded)) * s.table.segmentBytes
 }
 
+// GetUnreservedBytes is GetDiskBytes without the reserve.
+func (s *Space) GetUnreservedBytes() int64 {
+	return s.GetDiskBytes() - reserveFileCount*s.table.segmentBytes
+}
+
 // GetRecycledCount returns the number of calls of RecycleFile that returned a file.
 func (s *Space) GetRecycledCount() int64 { return s.recycledCount }
 

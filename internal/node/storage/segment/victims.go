@@ -51,11 +51,17 @@ func (s *Space) getBacklogBytes() int64 {
 	if s.freeBytes > table.liveBytes {
 		limitPercent = spareGarbagePercent
 	}
-	availableBytes := s.freeBytes + int64(len(s.pool)+len(s.discarded)-reserveFileCount)*table.segmentBytes
-	missingBytes := headroomUnits*s.getBacklogUnitBytes() - availableBytes
 	limitBytes := max(table.liveBytes*limitPercent/100+table.segmentBytes, s.GetSpareGarbageBytes())
-	return max(0, table.garbageBytes-limitBytes, min(table.garbageBytes, missingBytes))
+	return max(0, table.garbageBytes-limitBytes, min(table.garbageBytes, s.getMissingHeadroomBytes()))
 }
+
+func (s *Space) getMissingHeadroomBytes() int64 {
+	availableBytes := s.freeBytes + int64(len(s.pool)+len(s.discarded)-reserveFileCount)*s.table.segmentBytes
+	return headroomUnits*s.getBacklogUnitBytes() - availableBytes
+}
+
+// IsNearlyFull reports that the disk is full, or lacks the space that the cleaner keeps available.
+func (s *Space) IsNearlyFull() bool { return s.IsFull() || s.getMissingHeadroomBytes() > 0 }
 
 // GetCleaningStepCount returns how many steps the cleaner may have in flight: one, and one more for each unit of backlog.
 // For example, beside 100 GB of values, it reaches 8 at 2.8 GB of garbage past the limit, or at 3.6 GB of available space.
@@ -104,8 +110,12 @@ func selectBest(candidates []candidate, count int) *Victims {
 
 // SelectVictims passes to done the segments whose cleaning frees the most, for longest, for each byte moved.
 // active is the active log segment. It scores the segments in short steps, and sorts them off the loop.
-func (s *Space) SelectVictims(active ID, done func(*Victims)) {
+//
+// movesLogBytes is what the log would take for the moves of all values. Unless the disk is full, a segment whose moves would log more than it frees
+// waits for spareGarbagePercent. For example, the move of a value of 40 bytes logs about 150, which only a later checkpoint frees.
+func (s *Space) SelectVictims(active ID, movesLogBytes int64, done func(*Victims)) {
 	acceptsOnlySparse, now := s.getBacklogBytes() == 0, s.executor.Loop.Now()
+	minGarbagePercent := min(spareGarbagePercent, 100*movesLogBytes/max(1, s.table.liveBytes))
 	var parts [][]candidate
 	s.table.ScanSegments(func(segments []*Segment, next func()) {
 		var part []candidate
@@ -115,6 +125,9 @@ func (s *Space) SelectVictims(active ID, done func(*Victims)) {
 			}
 			score := float64(listed.getGarbageBytes()) / float64(listed.LiveBytes)
 			if !s.isFull {
+				if 100*listed.getGarbageBytes() < minGarbagePercent*listed.LiveBytes {
+					continue
+				}
 				score *= float64(1 + max(active, listed.CreatedDuring) - listed.CreatedDuring)
 			}
 			part = append(part, candidate{listed.ID, score})

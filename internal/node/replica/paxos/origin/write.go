@@ -109,6 +109,9 @@ func (o *Origin) checkWrite(state *proposer.Range, request *wire.Write, held rec
 	if version := request.Record.Version; register.IsSuperseded(held, version) || version.Generation-held.Promise > maxGenerationLead {
 		return wire.StatusPreempted
 	}
+	if newest := held.GetNewest(); !o.store.HasRoomForRecord(&newest, &request.Record) {
+		return wire.StatusNoSpace
+	}
 	return wire.StatusOK
 }
 
@@ -117,5 +120,5 @@ func (o *Origin) answerWrite(connection eventloop.Connection, request *wire.Writ
 	if status != wire.StatusOK {
 		o.refusedCount++
 	}
-	connection.Send(&wire.WriteReply{RequestID: request.RequestID, Status: status})
+	connection.Send(&wire.WriteReply{RequestID: request.RequestID, Status: status, DeltaLimits: o.store.GetDeltaLimits()})
 }

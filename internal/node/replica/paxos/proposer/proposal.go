@@ -141,7 +141,7 @@ func (pr *Proposer) endProposal(p *proposal, status wire.Status) {
 		if status != wire.StatusOK {
 			status = wire.StatusUnknown // The record is appended, so a recovery may still save it.
 		}
-		pr.reply = wire.WriteReply{RequestID: p.requestID, Status: status}
+		pr.reply = wire.WriteReply{RequestID: p.requestID, Status: status, DeltaLimits: pr.store.GetDeltaLimits()}
 		p.client.Send(&pr.reply)
 	}
 	pr.proposals.recycleIfUnused(p)
