@@ -123,6 +123,13 @@ func (w *Writer) Delete(ctx context.Context, key string, options ...PutOption) (
 	return Version(result.Version), result.Err
 }
 
+// TakeAndDelete is Writer.Acquire and Writer.Delete in one write, for tools. It stores no value, so a full disk saves it. With force, a distant owner that keeps writing can starve it.
+func (a writerAccess) TakeAndDelete(ctx context.Context, key string, options ...AcquireOption) error {
+	operation := a.writer.newAcquisition(key, options)
+	operation.Kind = writer.KindDelete
+	return a.writer.write(ctx, operation).Err
+}
+
 // Release writes finalValue and releases the ownership of key, so that any writer can Acquire it.
 // A nil finalValue keeps the key's value, or its absence, and its deadline. Any other, even an empty one, is
 // written as by Put, which clears the deadline. The option [TTL] sets a new deadline in both cases.

@@ -20,13 +20,15 @@ func newDeleteCommand() *cobra.Command {
 	write, flags := newWriteFlags(command), command.Flags()
 	prefix := flags.String("prefix", "", "delete every key that starts with `PREFIX`; --force also takes the keys of live writers")
 	isDryRun := flags.Bool("dry-run", false, "with --prefix, check the deletes, list the keys, and change nothing")
+	forgetsOwners := flags.Bool("forget-owners", false,
+		"with --prefix, free the keys' index entries at once; no tombstone then keeps a former owner's put from creating a key again")
 	command.Args = func(command *cobra.Command, arguments []string) error {
 		switch {
 		case *prefix != "" && write.takesOwnership && !write.isForced:
 			return errors.New("with --prefix, the keys of a writer that is not running are taken anyway, and --force takes the others")
 		case *prefix != "":
 			return requireArguments(0, 0)(command, arguments)
-		case flags.Changed("prefix") || *isDryRun:
+		case flags.Changed("prefix") || *isDryRun || *forgetsOwners:
 			return errors.New("expected a --prefix that is not empty")
 		default:
 			markRequired(command, "writer")
@@ -40,6 +42,7 @@ func newDeleteCommand() *cobra.Command {
 			}
 			return deletePrefix(command.Context(), importFlags{
 				cluster: write.cluster, prefix: *prefix, releasingName: write.writerName, isForced: write.isForced, isDryRun: *isDryRun, takesIdleKeys: true,
+				forgetsOwners: *forgetsOwners,
 			})
 		}
 		return write.writeKey(command.Context(), arguments[0], func(ctx context.Context, writer *ringkv.Writer) (ringkv.Version, error) {

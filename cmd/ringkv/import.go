@@ -33,6 +33,7 @@ type importFlags struct {
 	maxResumeAge                          *time.Duration
 	isForced, isReleased, skipsOtherTypes bool
 	takesIdleKeys, deletesWithheldKeys    bool
+	forgetsOwners                         bool
 	isExact, isMerge, isDryRun            bool
 	releasingName                         string
 	sourceClusterID                       uint64
@@ -106,7 +107,7 @@ func (f *importFlags) runImport(ctx context.Context, run func(backup.Destination
 		return f.cluster.runClient(ctx, func(client *ringkv.Client) error {
 			return run(backup.NewClusterDestination(backup.DestinationConfig{
 				Client: client, Admin: adminClient, Identity: credentials.GetIdentity(), IsForced: f.isForced, TakesIdleKeys: f.isReleased || f.isExact || f.takesIdleKeys,
-				Prefix: f.prefix, ReplacesAllKeys: f.isExact && f.prefix == "", ReleasingName: f.releasingName, IsDryRun: f.isDryRun, Timeout: f.cluster.timeout,
+				ForgetsOwners: f.forgetsOwners, Prefix: f.prefix, ReplacesAllKeys: f.isExact && f.prefix == "", ReleasingName: f.releasingName, IsDryRun: f.isDryRun, Timeout: f.cluster.timeout,
 			}), current)
 		})
 	})

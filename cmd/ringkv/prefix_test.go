@@ -46,3 +46,18 @@ func TestDiskUsageAndDeleteOfAPrefix(t *testing.T) {
 	putValues(t, zone, map[string]string{"\x1b:x": "2"})
 	cluster.waitForContents(map[string][2]string{"\x1b:x": {"zone", "2"}})
 }
+
+func TestDeleteOfAPrefixRefusesTheFormerOwnerUnlessItForgetsOwners(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, "")
+	for _, prefix := range []string{"kept/", "forgotten/"} {
+		cluster.run("put", "--writer", "zone", prefix+"owned", "1").requireSuccess()
+		cluster.run("put", "--writer", "zone", "--release", prefix+"released", "1").requireSuccess()
+	}
+	require.Equal(t, "deleted 2 keys\n", cluster.run("delete", "--prefix", "kept/").requireSuccess())
+	require.Equal(t, "deleted 2 keys\n", cluster.run("delete", "--prefix", "forgotten/", "--forget-owners").requireSuccess())
+	for _, name := range []string{"owned", "released"} {
+		cluster.run("put", "--writer", "zone", "kept/"+name, "2").requireFailure("--take-ownership")
+		cluster.run("put", "--writer", "zone", "forgotten/"+name, "2").requireSuccess()
+	}
+}

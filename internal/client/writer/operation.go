@@ -64,7 +64,7 @@ type Operation struct {
 	// ForceLimits may be nil.
 	ForceLimits *ForceLimits
 	Kind        Kind
-	// Mode is AcquireExplicit or AcquireForce for KindAcquire, and otherwise ignored.
+	// Mode is AcquireExplicit or AcquireForce for KindAcquire, and for a KindDelete that takes its key without writing the value again.
 	Mode         record.AcquireMode
 	Condition    Condition
 	IsCompressed bool
@@ -113,7 +113,7 @@ const OperationOverheadBytes = 256
 
 // isCoalescible reports whether o leaves its own Condition met, so that a run of such operations succeeds or fails together.
 func (o *Operation) isCoalescible() bool {
-	return (o.Kind == KindPut && o.Condition != IfAbsent || o.Kind == KindDelete && o.Condition == 0) && o.commit == nil
+	return (o.Kind == KindPut && o.Condition != IfAbsent || o.Kind == KindDelete && o.Condition == 0 && o.Mode == record.AcquireImplicit) && o.commit == nil
 }
 
 // canReplace reports whether the record of o, which may be nil, can also stand for previous.
@@ -132,8 +132,11 @@ func (o *Operation) isExplicitAcquisition() bool {
 }
 
 func (o *Operation) getMode() record.AcquireMode {
-	if o.Kind == KindAcquire {
+	switch o.Kind {
+	case KindAcquire:
 		return max(o.Mode, record.AcquireExplicit)
+	case KindDelete:
+		return o.Mode
 	}
 	return record.AcquireImplicit
 }

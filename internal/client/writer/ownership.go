@@ -13,7 +13,7 @@ func (q *keyQueue) describeCall() ownership.Call {
 		Writer: w.identity, Adoptions: w.adoptions.Resolver, HasLease: w.HasLease(), AddsNoFormerOwner: w.options.AddsNoFormerOwner,
 		Kind: head.Kind, Condition: head.Condition, Mode: head.getMode(), CanDisplace: head.getForceLimits().CanDisplace, IsInternal: head.IsInternal, IsOverwrite: head.IsOverwrite(),
 		IsProvisional: head.IsProvisional, IsRead: q.key.isRefused, IsTooOld: q.isTooOld(head), HasCachedLoss: now < q.getUpdateOnlyUntil(),
-		Age: now - last.submittedAt, KeepsExpiry: last.Timer.KeptExpiry != nil,
+		DropsFormerOwners: w.options.DropsFormerOwners, Age: now - last.submittedAt, KeepsExpiry: last.Timer.KeptExpiry != nil,
 	}
 	if head.confirmed != nil {
 		call.Delivered = &head.confirmed.value

@@ -48,6 +48,8 @@ type Options struct {
 	RefusesEphemeralKeys bool
 	// AddsNoFormerOwner keeps a name from losing the keys that the writer takes from it. Every process of that name must be fenced.
 	AddsNoFormerOwner bool
+	// DropsFormerOwners makes the records of the writer list no former owner, so that its tombstones are purged at once.
+	DropsFormerOwners bool
 	// GetImportedLineage, if set, is called on the loop for each record. Its result is added to that record's lineage.
 	GetImportedLineage func(key string) record.Lineage
 	// IsConditional makes OpenWriter fail with ErrFenced unless the name is at ExpectedEpoch.

@@ -54,6 +54,8 @@ type DestinationConfig struct {
 	ReplacesAllKeys bool
 	// ReleasingName, unless empty, writes the entries that have no owner.
 	ReleasingName string
+	// ForgetsOwners leaves no tombstone that refuses the former owners of a deleted key.
+	ForgetsOwners bool
 	// IsDryRun omits the one check that opens writers.
 	IsDryRun bool
 }
@@ -74,7 +76,9 @@ type clusterDestination struct {
 	// outboxOwners has the owners of the entries that are outbox keys.
 	outboxOwners   map[string]bool
 	replacesValues bool
-	recovery       ring.Recovery
+	// hasOtherWrites says that a checked entry is no delete. hasFullDisk is the result of CheckCluster.
+	hasOtherWrites, hasFullDisk bool
+	recovery                    ring.Recovery
 	// displacedOwners maps each name that the import takes keys from to one of those keys.
 	displacedOwners map[string]string
 	// epochs has the last known epoch of the checked names. Unless IsForced, the import opens a name only at that epoch.
@@ -160,6 +164,8 @@ func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) 
 			return err
 		}
 		switch {
+		case d.IsForced && d.hasFullDisk && entry.isDelete():
+			return takeAndDelete(ctx, writer, entry.Key, ringkv.Force())
 		case d.IsForced:
 			return acquireAndWrite(ctx, writer, entry, ringkv.Force())
 		case refusal.Owner == "":
@@ -221,7 +227,7 @@ func (d *clusterDestination) openWriter(ctx context.Context, name string) (*ring
 	options := []ringkv.WriterOption{
 		admin.MarkAsTool, admin.WithToolLease(d.getLease(), len(d.displacedOwners) > 0), ringkv.WithMaxCachedKeys(maxCachedKeys),
 		func(options *client.WriterOptions) {
-			options.AddsNoFormerOwner, options.GetImportedLineage = d.ReplacesAllKeys, d.getLineage
+			options.AddsNoFormerOwner, options.DropsFormerOwners, options.GetImportedLineage = d.ReplacesAllKeys, d.ForgetsOwners, d.getLineage
 		},
 	}
 	if d.IsForced {
@@ -261,7 +267,17 @@ func (d *clusterDestination) closeWriters() error {
 	return errors.Join(errs...)
 }
 
+// isDelete reports whether e leaves its key with neither a value nor an owner.
+func (e *Entry) isDelete() bool { return e.IsAbsent && e.Owner == "" }
+
+func takeAndDelete(ctx context.Context, writer *ringkv.Writer, key string, options ...ringkv.AcquireOption) error {
+	return client.GetTarget(writer).TakeAndDelete(ctx, key, options...)
+}
+
 func acquireAndWrite(ctx context.Context, writer *ringkv.Writer, entry Entry, options ...ringkv.AcquireOption) error {
+	if entry.isDelete() && len(options) == 0 {
+		return takeAndDelete(ctx, writer, entry.Key)
+	}
 	if _, err := writer.Acquire(ctx, entry.Key, options...); err != nil {
 		return err
 	}

@@ -77,6 +77,10 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 		return err
 	}
 	owners, states, err := d.findDisplacedOwners(ctx, entries)
+	var writers map[string]record.Writer
+	if err == nil {
+		writers, err = d.readWritersOfDeletes(ctx, entries, states)
+	}
 	if err == nil {
 		err = d.checkDisplacedOwners(ctx, owners)
 	}
@@ -91,6 +95,12 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 		read, isDisplacing := states[entry.Key]
 		if !isDisplacing {
 			return acquireAndWrite(ctx, writer, entry)
+		}
+		if entry.isDelete() {
+			// No second check can precede this change. A process that has started since the first one has a later epoch.
+			return takeAndDelete(ctx, writer, entry.Key, admin.ForceOnlyFrom(func(owner record.Writer) bool {
+				return owner == writers[entry.Key] && adoptions[owner.Name].ResolveOwner(owner) == read.owner
+			}))
 		}
 		item, err := writer.Acquire(ctx, entry.Key, admin.ForceOnlyFrom(func(owner record.Writer) bool {
 			return adoptions[owner.Name].ResolveOwner(owner) == read.owner
@@ -127,6 +137,22 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 		return nil
 	})
 	return errors.Join(err, finishError)
+}
+
+// readWritersOfDeletes returns the name and epoch in the record of each key of states that entries delete.
+func (d *clusterDestination) readWritersOfDeletes(ctx context.Context, entries []Entry, states map[string]displacedState) (map[string]record.Writer, error) {
+	var keys []wire.KeyVersion
+	for _, entry := range entries {
+		if read, isDisplacing := states[entry.Key]; isDisplacing && entry.isDelete() {
+			keys = append(keys, wire.KeyVersion{Key: entry.Key, Version: read.version})
+		}
+	}
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, ownerTimeout)
+	defer cancel()
+	return d.Admin.ReadOwners(ctx, keys)
 }
 
 // checkDisplacedOwners returns an error if another process holds one of owners. The nodes also list the names that
@@ -168,10 +194,11 @@ func checkEpoch(ctx context.Context, writer *ringkv.Writer) error {
 	return nil
 }
 
-// displacedState is the owner of a key, and a digest of its value, when that owner was checked.
+// displacedState is the owner of a key, a digest of its value and its version, when that owner was checked.
 type displacedState struct {
-	owner  string
-	digest uint64
+	owner   string
+	digest  uint64
+	version record.Version
 }
 
 // findDisplacedOwners returns the other names that own keys of entries now, and the state of each such key.
@@ -187,7 +214,7 @@ func (d *clusterDestination) findDisplacedOwners(ctx context.Context, entries []
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		owners[existing.Owner], states[entry.Key] = true, displacedState{existing.Owner, xxh3.Hash(existing.Value)}
+		owners[existing.Owner], states[entry.Key] = true, displacedState{existing.Owner, xxh3.Hash(existing.Value), record.Version(existing.Version)}
 		return nil
 	})
 	return owners, states, err

@@ -76,7 +76,8 @@ func (d *clusterDestination) CheckTombstones(ctx context.Context, tombstones []E
 		if !existing.Found {
 			mutex.Lock()
 			defer mutex.Unlock()
-			d.slotGrowths[ring.HashKey(tombstone.Key)].add(estimateGrowth(tombstone, "", existing, header))
+			d.hasOtherWrites = true
+			d.slotGrowths[ring.HashKey(tombstone.Key)].add(d.estimateGrowth(tombstone, existing, header))
 		}
 		return nil
 	})

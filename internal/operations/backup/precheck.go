@@ -16,6 +16,7 @@ import (
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/archive"
 	"github.com/helmsgate/ringkv/internal/client/inbox"
+	"github.com/helmsgate/ringkv/internal/client/writer/ownership"
 	"github.com/helmsgate/ringkv/internal/protocol/footprint"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -32,6 +33,8 @@ const (
 	maxLogGrowthBytes   = 384 << 20
 	// Values need diskFillPercent of their size, so that the cleaner has room.
 	diskFillPercent = 125
+	// An import may enlarge the entries of held keys by 1/uncheckedIndexDivisor of the index's limit, also past it, as a client's writes do.
+	uncheckedIndexDivisor = 100
 )
 
 // growth is what entries add to each of their replicas.
@@ -39,17 +42,42 @@ type growth struct {
 	diskBytes, indexBytes int64
 	// logBytes are reclaimed later.
 	logBytes int64
+	// heldIndexBytes is for the timers and lineages of keys that have an index entry.
+	heldIndexBytes int64
 }
 
-// estimateGrowth returns what entry, written as owner, adds to a replica that holds existing.
-func estimateGrowth(entry Entry, owner string, existing ringkv.Item, header record.Header) growth {
+// predictHeader returns the timer and the lineage that entry has once it has replaced header.
+func (d *clusterDestination) predictHeader(entry Entry, header record.Header) record.Header {
+	name := d.getWriterName(entry)
+	call := ownership.Call{Writer: record.Writer{Name: name}, AddsNoFormerOwner: d.ReplacesAllKeys, DropsFormerOwners: d.ForgetsOwners}
+	next := record.Header{
+		Version: record.Version{Generation: 1, Counter: 1}, Owner: record.Writer{Name: entry.Owner}, Deleted: entry.IsAbsent,
+		Lineage: record.Lineage{FormerOwners: call.GetFormerOwners(&header)},
+	}
+	if entry.TTL > 0 {
+		next.Expiry = record.Expiry{ID: 1, TTL: entry.TTL}
+	}
+	if entry.Owner == "" && !entry.IsAbsent {
+		next.Lineage.Author = record.HashName(name)
+	}
+	next.AddLineage(entry.Lineage)
+	return next
+}
+
+// estimateGrowth returns what entry adds to a replica that holds existing.
+func (d *clusterDestination) estimateGrowth(entry Entry, existing ringkv.Item, header record.Header) growth {
+	owner, next := d.getWriterName(entry), d.predictHeader(entry, header)
+	recordBytes := max(0, footprint.GetRecordIndexBytes(&next)-footprint.GetRecordIndexBytes(&header))
 	valueBytes, replacedBytes := getStoredBytes(entry.Value), getStoredBytes(existing.Value)
 	checkpointBytes := footprint.EstimateCheckpointBytes(len(entry.Key), len(owner), entry.TTL > 0)
 	added := growth{diskBytes: (valueBytes - replacedBytes) * diskFillPercent / 100, logBytes: replacedBytes + logCheckpointFactor*checkpointBytes}
 	// A tombstone has an index entry, which the write reuses.
 	if header.Version.IsZero() && !header.Deleted {
 		added.diskBytes += checkpointBytes
-		added.indexBytes = footprint.EstimateIndexBytes(len(entry.Key), entry.TTL > 0)
+		added.indexBytes = footprint.EstimateIndexBytes(len(entry.Key), false) + recordBytes
+	} else {
+		added.diskBytes += footprint.CheckpointFileCount * recordBytes
+		added.heldIndexBytes = recordBytes
 	}
 	return added
 }
@@ -58,6 +86,7 @@ func (g *growth) add(other growth) {
 	g.diskBytes += other.diskBytes
 	g.indexBytes += other.indexBytes
 	g.logBytes += other.logBytes
+	g.heldIndexBytes += other.heldIndexBytes
 }
 
 // RecordOwners implements Destination.
@@ -97,10 +126,11 @@ func (d *clusterDestination) CheckEntries(ctx context.Context, entries []Entry) 
 		if isDisplacing && !d.IsForced && !d.TakesIdleKeys && !strings.HasPrefix(existing.Owner, releasingWriterName) {
 			return newOwnedError(entry.Key, existing.Owner)
 		}
-		added := estimateGrowth(entry, d.getWriterName(entry), existing, header)
+		added := d.estimateGrowth(entry, existing, header)
 		mutex.Lock()
 		defer mutex.Unlock()
 		d.slotGrowths[ring.HashKey(entry.Key)].add(added)
+		d.hasOtherWrites = d.hasOtherWrites || !entry.isDelete()
 		d.replacesValues = d.replacesValues || existing.Found && (entry.IsAbsent || !bytes.Equal(existing.Value, entry.Value))
 		if isDisplacing {
 			d.displacedOwners[existing.Owner] = entry.Key
@@ -222,8 +252,9 @@ func (d *clusterDestination) checkCapacity(status *wire.ClusterStatus) error {
 		return errors.New("the controller has no leader, so no writer can be opened")
 	}
 	nodeGrowths := map[string]growth{}
+	d.hasFullDisk = slices.ContainsFunc(status.Nodes, func(member wire.NodeStatus) bool { return member.IsDiskFull })
 	for _, target := range status.Ranges {
-		if !target.IsWritable {
+		if !target.IsWritable && (d.hasOtherWrites || !canSaveDeletes(status, &target)) {
 			return fmt.Errorf("slots %d-%d cannot save a write now: see ringkv status", target.FirstSlot, target.LastSlot)
 		}
 		// A node that is down or copying gets the keys later.
@@ -239,17 +270,45 @@ func (d *clusterDestination) checkCapacity(status *wire.ClusterStatus) error {
 	}
 	for _, member := range status.Nodes {
 		required := nodeGrowths[member.Address]
-		required.diskBytes += min(required.logBytes, maxLogGrowthBytes)
-		if member.HasAnswered && required.diskBytes > member.FreeBytes {
-			return fmt.Errorf("node %s needs about %s of disk space for the keys, and has %s free",
-				member.Address, humanize.IBytes(uint64(required.diskBytes)), humanize.IBytes(uint64(member.FreeBytes)))
+		if d.hasOtherWrites {
+			// The log of deletes fits in the reserve of a full disk.
+			required.diskBytes += min(required.logBytes, maxLogGrowthBytes)
 		}
-		if required.indexBytes > 0 && member.IndexLimitBytes > 0 {
-			required.indexBytes += int64(len(d.checkedNames)) * footprint.OwnerBytes
-			if freeBytes := max(0, member.IndexLimitBytes-member.IndexBytes); required.indexBytes > freeBytes {
-				return fmt.Errorf("node %s needs %s of index memory for the new keys, and has %s free: raise --memory-bytes, or add nodes",
-					member.Address, humanize.IBytes(uint64(required.indexBytes)), humanize.IBytes(uint64(freeBytes)))
+		if err := d.checkNodeSpace(&member, required); err != nil {
+			if !d.hasOtherWrites && required.heldIndexBytes > 0 {
+				err = fmt.Errorf("%w; a deleted key keeps a tombstone that refuses its former owners, which delete --prefix --forget-owners omits", err)
 			}
+			return err
+		}
+	}
+	return nil
+}
+
+// canSaveDeletes reports whether a range that is not writable has a quorum of voters that answer, of which one has a full disk.
+func canSaveDeletes(status *wire.ClusterStatus, target *wire.RangeStatus) bool {
+	answeringCount, hasFullDisk := 0, false
+	for _, member := range status.Nodes {
+		if member.HasAnswered && slices.Contains(target.Voters, member.Address) {
+			answeringCount, hasFullDisk = answeringCount+1, hasFullDisk || member.IsDiskFull
+		}
+	}
+	return hasFullDisk && answeringCount >= ring.QuorumSize
+}
+
+// checkNodeSpace returns an error if required does not fit the disk or the index of member.
+func (d *clusterDestination) checkNodeSpace(member *wire.NodeStatus, required growth) error {
+	if member.HasAnswered && required.diskBytes > member.FreeBytes {
+		return fmt.Errorf("node %s needs about %s of disk space for the keys, and has %s free",
+			member.Address, humanize.IBytes(uint64(required.diskBytes)), humanize.IBytes(uint64(member.FreeBytes)))
+	}
+	if required.heldIndexBytes > member.IndexLimitBytes/uncheckedIndexDivisor {
+		required.indexBytes += required.heldIndexBytes
+	}
+	if required.indexBytes > 0 && member.IndexLimitBytes > 0 {
+		required.indexBytes += int64(len(d.checkedNames)) * footprint.OwnerBytes
+		if freeBytes := max(0, member.IndexLimitBytes-member.IndexBytes); required.indexBytes > freeBytes {
+			return fmt.Errorf("node %s needs %s of index memory for the keys, and has %s free: raise --memory-bytes, or add nodes",
+				member.Address, humanize.IBytes(uint64(required.indexBytes)), humanize.IBytes(uint64(freeBytes)))
 		}
 	}
 	return nil

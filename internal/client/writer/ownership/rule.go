@@ -51,6 +51,8 @@ type Call struct {
 	Delivered     *DeliveredValue
 	// AddsNoFormerOwner says that the name which has the key now does not lose it.
 	AddsNoFormerOwner bool
+	// DropsFormerOwners says that no name has lost the key afterwards.
+	DropsFormerOwners bool
 	// IsRead says that phase 1 asked for no promise, so that the reply's status is no refusal.
 	IsRead bool
 	// IsTooOld says that a loss of the key since the start of the call can have left no record.
@@ -80,6 +82,9 @@ func (c *Call) CheckNewest(reply *wire.PrepareReply) error {
 		isAllowed = isOwnName && !c.Adoptions.IsOrphan(reply.Newest) && (!c.HasLostKey(&reply.Newest) || c.canResumeLostKey(&reply.Newest))
 	case c.isUnanswered() && c.IsOwnAttempt(&reply.Newest):
 		isAllowed = true
+	case c.Kind == KindDelete && c.Mode != record.AcquireImplicit:
+		// A repetition must not delete a value that has followed a saved attempt.
+		isAllowed = newest.IsVacant() || (!c.isUnanswered() || c.IsUnsaved(reply)) && c.Writer.CanAcquire(newest, c.limitMode(&reply.Newest))
 	case c.Condition == IfExists && !newest.IsLive():
 		return outcome.ErrNotFound
 	case c.Condition == IfAbsent && newest.IsLive():
@@ -123,6 +128,9 @@ func (c *Call) canResumeLostKey(newest *record.Header) bool {
 // GetFormerOwners returns the former owners in the records of a call that replaces newest. A loss outlasts a provisional
 // resumption, and a delete or a release with IfAbsent, which only tests that the key has no value.
 func (c *Call) GetFormerOwners(newest *record.Header) record.FormerOwners {
+	if c.DropsFormerOwners {
+		return record.FormerOwners{}
+	}
 	if c.AddsNoFormerOwner {
 		newest = &record.Header{Lineage: record.Lineage{FormerOwners: newest.Lineage.FormerOwners}}
 	}

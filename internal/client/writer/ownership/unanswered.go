@@ -68,7 +68,15 @@ func (h *Holder) IsUnchanged(newest *record.Header, acquirer string) bool {
 // getAcquireMode returns the mode of the leading acquisition, which forces no owner that CanDisplace rejects. Its repetition changes no value, but must not force a later owner.
 // The writer decides that for all members of a commit together.
 func (c *Call) getAcquireMode(newest *record.Header) record.AcquireMode {
-	if c.isUnanswered() && !c.Sent.ReplacedHolder.IsUnchanged(newest, c.Writer.Name) || c.CanDisplace != nil && !c.CanDisplace(newest.Owner) {
+	if c.isUnanswered() && !c.Sent.ReplacedHolder.IsUnchanged(newest, c.Writer.Name) {
+		return record.AcquireExplicit
+	}
+	return c.limitMode(newest)
+}
+
+// limitMode returns c.Mode, without force if CanDisplace rejects the owner of newest.
+func (c *Call) limitMode(newest *record.Header) record.AcquireMode {
+	if c.CanDisplace != nil && !c.CanDisplace(newest.Owner) {
 		return record.AcquireExplicit
 	}
 	return c.Mode
