@@ -22,7 +22,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +29,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/archive/bucket"
 	"github.com/helmsgate/ringkv/internal/archive/datafile"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
 
 const (
@@ -142,7 +142,7 @@ func createOrOpen(ctx context.Context, target bucket.Bucket, initial descriptor)
 		return nil, fmt.Errorf("the archive is of cluster %d, not of cluster %d: choose another URL", opened.descriptor.ClusterID, initial.ClusterID)
 	}
 	// Only a worker frees a full volume. A directory, which alone fails so, has passed this check at the archive's creation.
-	if err := checkBucket(ctx, target); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+	if err := checkBucket(ctx, target); !vfs.IsNoSpace(err) || vfs.IsOutOfDescriptors(err) {
 		return opened, err
 	}
 	return opened, nil
