@@ -13,8 +13,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/record/recordtest"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
@@ -99,17 +99,25 @@ func TestLagCoversADeltaThatOvertakesTheFirstLoadOfItsAnchor(t *testing.T) {
 	c.waitForValue(v, "k/1", string(value))
 }
 
+// The tag's keys and values take almost 4 MiB. Each record has the longest anchor and almost the longest delta that a writer gives it,
+// and nearly a whole reply of other keys precedes them.
 func TestReadOfATagBelowTheLimitSucceedsWhateverItsDeltas(t *testing.T) {
-	const keyCount, valueBytes = 200, 20_000
+	const keyCount, valueBytes = 200, 20_940
 	c := startDefaultClient(t, feed.Config{})
 	random, keys := rand.NewChaCha8([32]byte{}), []string{"{player}0", "{player}z"}
 	for index := range keyCount {
-		key, value := fmt.Sprint("{player}item/", index), make([]byte, valueBytes)
-		_, _ = random.Read(value)
-		c.Put(key, bytes.Clone(value))
-		_, _ = random.Read(value[:valueBytes*2/5])
-		c.PutDelta(key, value)
+		key, anchor := fmt.Sprint("{player}item/", index), make([]byte, valueBytes*4/3)
+		_, _ = random.Read(anchor)
+		c.Put(key, bytes.Clone(anchor))
+		_, _ = random.Read(anchor[:len(anchor)/2-100])
+		require.InDelta(t, record.MaxDeltaRecordFactor*valueBytes, c.PutDelta(key, anchor[:valueBytes]).ValueLength, 200)
 		keys = append(keys, key)
+	}
+	for index := 0; len(keys) == keyCount+2; index++ {
+		if key := fmt.Sprint("other/", index); c.reader.router.FindRange(ring.HashKey(key)) == c.reader.router.FindRange(ring.HashKey(keys[0])) {
+			c.Put(key, newRandomValue(1<<20-1000))
+			keys = append(keys, key)
+		}
 	}
 	var commitForever func()
 	commitForever = func() {
@@ -117,6 +125,7 @@ func TestReadOfATagBelowTheLimitSucceedsWhateverItsDeltas(t *testing.T) {
 		c.World.After(200*time.Microsecond, commitForever)
 	}
 	commitForever()
-	_, err := c.getItems(keys...)
-	knownissue.Expect(t, "exceed one reply", func(t require.TestingT) { require.NoError(t, err) })
+	items, err := c.getItems(keys...)
+	require.NoError(t, err)
+	require.Len(t, items[2].Value, valueBytes)
 }

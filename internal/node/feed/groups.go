@@ -18,6 +18,9 @@ const (
 	maxGroupBytes = 12 << 20
 	// maxReadBarriers bounds the barriers that a plain read runs to find its slots consistent.
 	maxReadBarriers = 8
+	// maxReadExcessBytes covers the keys and values of a whole commit as delta records, with their overhead. With
+	// maxReplyBytes before it and the largest value behind it, a reply has about 13 MiB, which is under wire.MaxMessageBytes.
+	maxReadExcessBytes = record.MaxDeltaRecordFactor*record.MaxCommitBytes + wire.MaxKeysPerRequest*recordOverheadBytes
 )
 
 // group is the keys of one slot that wait to be sent.
@@ -418,6 +421,6 @@ func (f *Feed) serveConsistentRead(connection eventloop.Connection, request *wir
 
 // continuesGroup reports whether a reply that is excessBytes past its limit still takes the key after index.
 func continuesGroup(request *wire.Read, index, excessBytes int) bool {
-	return request.IsAtomic && index+1 < len(request.Keys) && excessBytes < record.MaxCommitBytes &&
+	return request.IsAtomic && index+1 < len(request.Keys) && excessBytes < maxReadExcessBytes &&
 		ring.HasTag(request.Keys[index]) && ring.HashKey(request.Keys[index]) == ring.HashKey(request.Keys[index+1])
 }

@@ -25,6 +25,10 @@ type Anchor struct {
 // from its disk, which costs more than receiving and writing a smaller one. Views get deltas of any size.
 const MinOmittedAnchorBytes = 4 << 10
 
+// MaxDeltaRecordFactor times the length of its value bounds the stored bytes of a writer's delta record:
+// the anchor has at most 4/3 of that length, and the delta at most half of the anchor's.
+const MaxDeltaRecordFactor = 2
+
 // maxCheapExpansion bounds the bytes that IsDecodable decodes for each stored byte.
 const maxCheapExpansion = 16
 
