@@ -130,7 +130,7 @@ func NewDispatcher(config Config) *Dispatcher {
 	d := &Dispatcher{config: config, loop: config.Loop, session: config.Session, router: config.Router}
 	d.requests = flow.NewTable(flow.Config{
 		Loop: d.loop, Session: d.session, Router: d.router, RequestTimeout: config.RequestTimeout, MaxWindow: config.MaxWindow,
-		OnLost: func(attempt *flow.Request) { passReply(attempt, nil) },
+		OnLost: func(attempt *flow.Request) { passReply(attempt, nil) }, IsAwaited: isAwaited,
 	})
 	d.epochs = epoch.NewRegistry(epoch.Config{Loop: d.loop, Session: d.session, Control: config.Control, Requests: d.requests, FenceTimeout: config.FenceTimeout, MaxOwnFences: config.MaxOwnFences})
 	d.router.SetOrigins(d.requests)

@@ -105,7 +105,7 @@ func (q *keyQueue) sendForceAcquire(id ring.NodeID, queues []*keyQueue, request 
 		queue.replacedHolder.ForgetValue()
 	}
 	w, round, batchID, sentAt := q.writer, q.attempts.GetRound(), q.batch.countSend(), q.writer.dispatcher.loop.Now()
-	w.dispatcher.requests.SendRequest(id, func(requestID uint64) wire.Message {
+	w.dispatcher.requests.SendKeyRequest(id, q.key, func(requestID uint64) wire.Message {
 		request.RequestID = requestID
 		return request
 	}, func(message wire.Message) {

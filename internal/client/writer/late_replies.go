@@ -1,8 +1,16 @@
 package writer
 
+import "github.com/helmsgate/ringkv/internal/client/writer/flow"
+
 // A call ends with ErrOutcomeUnknown only once one of its Writes is lost or appended. While they are merely outstanding, its failure waits for
 // their replies, and phase 1 then runs again. For example, a former owner's put goes to A, and a hedge to B. A refuses it, and phase 1 finds
-// another owner. The put fails with ErrNotOwner once B has refused it too. A timeout or a closed connection loses a request, which bounds the wait.
+// another owner. The put fails with ErrNotOwner once B has refused it too. A timeout, a closed connection or a silent node loses a request, which bounds the wait.
+
+// isAwaited implements flow.Config.IsAwaited.
+func isAwaited(outstanding *flow.Request) bool {
+	queue := outstanding.Key.(*keyState).queue
+	return queue != nil && queue.isAwaitingReplies
+}
 
 // getSender returns the queue that sends the Writes of the leading operations of q. It is nil before the first proposal of a commit.
 func (q *keyQueue) getSender() *keyQueue {

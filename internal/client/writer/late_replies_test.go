@@ -103,6 +103,38 @@ func TestHedgedCallWhoseWriteIsLostEndsUnknown(t *testing.T) {
 	}
 }
 
+// The held Write may have been saved before the takeover, so the call must not report a refusal.
+func TestHedgedCallStopsWaitingForASilentNode(t *testing.T) {
+	for _, status := range []wire.Status{wire.StatusPreempted, wire.StatusFenced, wire.StatusDenied} {
+		t.Run(fmt.Sprint(status), func(t *testing.T) {
+			runHedgedCalls(t, func(t *testing.T, c *scriptedCluster, getResult func() *writer.Result, held []heldWrite) {
+				c.overwrite("{a}0", "theirs", otherWriter)
+				held[0].node.Pause()
+				held[1].answer(status)
+				c.world.RunFor(700 * time.Millisecond)
+				require.Nil(t, getResult(), "a short pause must leave the outcome open")
+				c.world.RunFor(500 * time.Millisecond)
+				require.NotNil(t, getResult())
+				requireOnly(t, getResult().Err, writer.ErrOutcomeUnknown)
+			})
+		})
+	}
+}
+
+func TestHedgedCallWaitsForALiveNodeBesideASilentOne(t *testing.T) {
+	runHedgedCalls(t, func(t *testing.T, c *scriptedCluster, getResult func() *writer.Result, held []heldWrite) {
+		c.overwrite("{a}0", "theirs", otherWriter)
+		held[1].answer(wire.StatusPreempted)
+		c.world.RunFor(100 * time.Millisecond)
+		held[1].node.Pause()
+		c.session.Probe(held[1].node.id)
+		c.world.RunFor(lateReplyDelay)
+		held[0].answer(wire.StatusPreempted)
+		c.runUntil(func() bool { return getResult() != nil })
+		requireOnly(t, getResult().Err, writer.ErrNotOwner)
+	})
+}
+
 func TestLateReplyCompletesAWriteThatPrecededATakeover(t *testing.T) {
 	for _, isCommit := range []bool{false, true} {
 		c, w := startWriter(t)

@@ -36,6 +36,8 @@ type Config struct {
 	MaxWindow int
 	// OnLost gets each attempt that has timed out, or whose connection has closed.
 	OnLost func(attempt *Request)
+	// IsAwaited reports whether a call can do nothing but wait for the reply to a request with a Key. At a silent node, that has a shorter timeout.
+	IsAwaited func(outstanding *Request) bool
 }
 
 // Table holds the outstanding requests of all writers of one Session.
@@ -121,8 +123,13 @@ func (t *Table) AddAttempt(target router.Origin, valueBytes int, now time.Durati
 
 // SendRequest sends the message that build returns to node id. done gets the reply, or nil if it is lost.
 func (t *Table) SendRequest(id ring.NodeID, build func(requestID uint64) wire.Message, done func(reply wire.Message)) {
+	t.SendKeyRequest(id, nil, build, done)
+}
+
+// SendKeyRequest is SendRequest with the Request.Key for Config.IsAwaited.
+func (t *Table) SendKeyRequest(id ring.NodeID, key any, build func(requestID uint64) wire.Message, done func(reply wire.Message)) {
 	added := t.addRequest(t.getOrigin(id), 0, t.loop.Now())
-	added.done = done
+	added.Key, added.done = key, done
 	t.session.Send(id, build(added.ID))
 }
 

@@ -16,6 +16,8 @@ const (
 	minCrowdedSilence = 250 * time.Millisecond
 	// timeoutFactor multiplies the usual limit of latency to give a timeout.
 	timeoutFactor = 4
+	// Config.RequestTimeout divided by silenceDivisor is the silence of a node after which its awaited requests count as lost.
+	silenceDivisor = 10
 	// maxTransferTimePerByte lets a large value cross a shared 10 Mbit/s link several times before its timeout.
 	maxTransferTimePerByte = 8 * time.Microsecond
 )
@@ -35,6 +37,9 @@ func (t *Table) checkOrigins() {
 			for oldest := requests.GetFirst(); oldest != nil && now-oldest.SentAt > t.getTimeout(oldest); oldest = requests.GetFirst() {
 				t.loseRequest(oldest)
 			}
+			if t.isSilent(target, requests, now) {
+				t.loseAwaitedRequests(requests)
+			}
 			if requests.GetLength() == 0 {
 				continue
 			}
@@ -49,6 +54,21 @@ func (t *Table) checkOrigins() {
 	}
 	if len(t.requests) > 0 && !t.isClosed {
 		t.checkTask.RunAt(now + interval)
+	}
+}
+
+// isSilent reports whether target is suspected, and has sent nothing for a part of Config.RequestTimeout although it had one of requests.
+func (t *Table) isSilent(target *origin, requests *intrusive.List[Request], now time.Duration) bool {
+	minSilence := t.config.RequestTimeout / silenceDivisor
+	return target.getSilence(requests, now) >= minSilence && t.session.IsSuspected(target.id) && now-t.session.GetProgress(target.id).ReceivedAt >= minSilence
+}
+
+// loseAwaitedRequests gives up on those of requests that keep a call from ending.
+func (t *Table) loseAwaitedRequests(requests *intrusive.List[Request]) {
+	for _, outstanding := range requests.ListElements() {
+		if outstanding.Key != nil && t.config.IsAwaited(outstanding) {
+			t.loseRequest(outstanding)
+		}
 	}
 }
 
