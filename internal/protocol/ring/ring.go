@@ -26,8 +26,11 @@ func HashKey(key string) Slot {
 	if tag := GetTag(key); tag != "" {
 		key = tag
 	}
-	return Slot(xxh3.HashString(key) >> 48)
+	return HashWholeKey(key)
 }
+
+// HashWholeKey returns the slot that key would have if its tag were not special.
+func HashWholeKey(key string) Slot { return Slot(xxh3.HashString(key) >> 48) }
 
 // NodeID identifies a storage node within its cluster. Zero means none.
 type NodeID uint32

@@ -8,7 +8,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/relay"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
@@ -31,5 +30,5 @@ func TestKeysOfOneTagExpireWithinTwoSeconds(t *testing.T) {
 			expiredCount += m.node.GetReplica().GetStats().Expiries
 		}
 	})
-	knownissue.Expect(t, "expired keys", func(t require.TestingT) { require.EqualValues(t, keyCount, expiredCount, "expired keys") })
+	require.EqualValues(t, keyCount, expiredCount, "expired keys")
 }

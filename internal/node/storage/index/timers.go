@@ -20,6 +20,7 @@ type timer struct {
 	deadline    time.Duration
 	expiry      record.Expiry
 	slot        ring.Slot
+	keyHash     ring.Slot
 	isEphemeral bool
 	isRetained  bool
 	isClaimed   bool
@@ -102,7 +103,7 @@ func (x *Index) storeTimer(id CellID, next *State) (flag uint32) {
 		x.removeTimer(target)
 		return 0
 	}
-	stored := timer{id: id, ownerID: x.getOwnerID(target), deadline: next.Deadline, expiry: next.Saved.Expiry, slot: target.getSlot()}
+	stored := timer{id: id, ownerID: x.getOwnerID(target), deadline: next.Deadline, expiry: next.Saved.Expiry, slot: target.getSlot(), keyHash: ring.HashWholeKey(x.BorrowKey(id))}
 	stored.isEphemeral, stored.isRetained = next.Saved.IsEphemeral && stored.ownerID != 0, next.Saved.IsRetained()
 	if position := x.getOwnerReference(target); target.hasFlag(cellTimed) {
 		stored.isClaimed = x.timers.getTimer(position).isClaimed
@@ -128,7 +129,8 @@ func (x *Index) GetTimerCount() int { return x.timers.count }
 // DueKey is a visible key whose deadline has passed, or whose ephemeral record's owner is fenced.
 type DueKey struct {
 	Handle CellID
-	Slot   ring.Slot
+	// KeyHash is the result of ring.HashWholeKey.
+	Slot, KeyHash ring.Slot
 	// Lateness is the time since the deadline, or since the first scan that found the owner fenced.
 	Lateness    time.Duration
 	IsEphemeral bool
@@ -158,7 +160,7 @@ func (x *Index) ScanDueTimers(end, maxCount int, now time.Duration, needsOnlyEph
 					dueTime = min(dueTime, current.deadline)
 				}
 			}
-			if dueTime <= now && !x.isDropped(current.id) && claim(DueKey{current.id, current.slot, now - dueTime, current.isEphemeral, current.isRetained, current.isClaimed}) {
+			if dueTime <= now && !x.isDropped(current.id) && claim(DueKey{current.id, current.slot, current.keyHash, now - dueTime, current.isEphemeral, current.isRetained, current.isClaimed}) {
 				current.isClaimed = true
 			}
 		}

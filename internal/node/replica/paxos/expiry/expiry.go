@@ -207,20 +207,25 @@ func (x *Expirer) claimKey(due storage.DueKey) bool {
 
 // claimTombstone is claimKey for a retained tombstone. Its end is never urgent, so it is not overdue, and no other voter takes over.
 func (x *Expirer) claimTombstone(state *rangeState, due storage.DueKey) bool {
-	if due.IsClaimed || !state.isOwnSlot(due.Slot) || state.reachableCount < ring.QuorumSize || x.claimedTombstones.Len() >= maxClaimedKeys {
+	if due.IsClaimed || !x.isAssigned(state, due) || state.reachableCount < ring.QuorumSize || x.claimedTombstones.Len() >= maxClaimedKeys {
 		return false
 	}
 	x.claimedTombstones.PushBack(due.Handle)
 	return true
 }
 
-// isOwnSlot reports whether rankVoter has assigned slot to this voter.
-func (state *rangeState) isOwnSlot(slot ring.Slot) bool {
-	return uint32(slot)%state.reachableCount == state.rank
+// isAssigned reports whether rankVoter has assigned due to this voter. The keys of one tag are divided too,
+// since one voter has only a third of the range's rate. A node of release 0.5 divides by slot, and all voters must agree.
+func (x *Expirer) isAssigned(state *rangeState, due storage.DueKey) bool {
+	hash := due.Slot
+	if x.node.Ring.FormatVersion >= wire.FormatVersion6 {
+		hash = due.KeyHash
+	}
+	return uint32(hash)%state.reachableCount == state.rank
 }
 
-// rankVoter divides the slots of state among its reachable voters, so that they rarely preempt each other.
-// For example, the second of three voters expires the keys of the slots 1, 4, 7 and so on.
+// rankVoter divides the keys of state among its reachable voters, so that they rarely preempt each other.
+// For example, the second of three voters expires the keys with the hashes 1, 4, 7 and so on.
 func (x *Expirer) rankVoter(state *rangeState) {
 	state.reachableCount, state.rank = 1, 0
 	for _, neighbor := range state.OtherVoters {
@@ -232,12 +237,12 @@ func (x *Expirer) rankVoter(state *rangeState) {
 	}
 }
 
-// isOwnExpiry reports whether this voter expires due: a key of its own slot, or a late key of another voter within takeoverLimit.
+// isOwnExpiry reports whether this voter expires due: a key that is assigned to it, or a late key of another voter within takeoverLimit.
 func (x *Expirer) isOwnExpiry(state *rangeState, due storage.DueKey) bool {
-	if state.isOwnSlot(due.Slot) {
+	if x.isAssigned(state, due) {
 		return state.reachableCount >= ring.QuorumSize
 	}
-	// The voter of the slot may have a later deadline, after a restart or a copy.
+	// The voter of the key may have a later deadline, after a restart or a copy.
 	if due.Lateness < x.requestTimeout/2+time.Duration(state.rank)*x.requestTimeout/4 {
 		return false
 	}
