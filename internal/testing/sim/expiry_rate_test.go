@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -81,8 +82,9 @@ func TestEphemeralKeyOvertakesOverdueKeysWhichTheStatusShows(t *testing.T) {
 		zone, savedCount := c.openCoreWriter("zone", writer.Options{Lease: time.Minute}), 0
 		zone.Submit(&writer.Operation{Key: "presence", Timer: writer.Timer{IsEphemeral: true}, Handler: c.countSaves(&savedCount)})
 		c.waitUntil("the ephemeral key", func() bool { return savedCount == 1 })
-		// All keys are in one slot, so one voter is responsible for them, and for the ephemeral key.
-		c.storeExpiringKeys("presence", keyCount)
+		// One voter is responsible for all keys, and for the ephemeral key.
+		keys := slices.DeleteFunc(formatKeys("{presence}", 4*keyCount), func(key string) bool { return ring.HashWholeKey(key)%3 != ring.HashWholeKey("presence")%3 })
+		c.storeKeysWithTTL(keys[:keyCount], false)
 		c.advanceTime(1200 * millisecond)
 		zone.Close()
 		c.waitUntil("the end of the ephemeral key", func() bool {
@@ -121,10 +123,15 @@ func TestTombstonesOfCommitsArePurgedWhileOthersExpire(t *testing.T) {
 
 // storeExpiringKeys gives every running node keyCount keys of one slot, with a TTL of a second.
 func (c *cluster) storeExpiringKeys(tag string, keyCount int) {
+	c.storeKeysWithTTL(formatKeys("{"+tag+"}", keyCount), false)
+}
+
+// storeKeysWithTTL gives every running node keys, with a TTL of a second.
+func (c *cluster) storeKeysWithTTL(keys []string, isTransactional bool) {
+	header := record.Header{Version: record.Version{Generation: 1, Counter: 1}, Expiry: record.Expiry{ID: 1, TTL: time.Second}, Transactional: isTransactional}
 	for _, m := range c.machines {
-		for number := 0; number < keyCount && m.isRunning(); number++ {
-			header := record.Header{Version: record.Version{Generation: 1, Counter: 1}, Expiry: record.Expiry{ID: 1, TTL: time.Second}}
-			m.node.GetStore().AppendSaved(record.Record{Key: fmt.Sprintf("{%s}%d", tag, number), Header: header})
+		for index := 0; index < len(keys) && m.isRunning(); index++ {
+			m.node.GetStore().AppendSaved(record.Record{Key: keys[index], Header: header})
 		}
 	}
 }
