@@ -14,6 +14,8 @@ type ExpiringKey struct {
 	// Version and Ending describe the value or the retained tombstone that has expired.
 	Version record.Version
 	record.Ending
+	// IsTransactional needs FormatVersion6. A promise then also confirms Version, as QueryConfirm does.
+	IsTransactional bool
 }
 
 // ExpiryProposal is a [Proposal] that runs one phase for many keys of a range. A Vote in an
@@ -39,12 +41,18 @@ func (m *ExpiryProposal) Transcode(c *Codec) {
 		c.Version(&expiring.Version)
 		Integer(c, &expiring.ExpiryID)
 	})
-	if c.HasRequiredFields(slices.ContainsFunc(m.Keys, func(expiring ExpiringKey) bool { return !expiring.FormerOwners.IsEmpty() })) {
+	hasTransactionalKey := slices.ContainsFunc(m.Keys, func(expiring ExpiringKey) bool { return expiring.IsTransactional })
+	if c.HasRequiredFields(hasTransactionalKey || slices.ContainsFunc(m.Keys, func(expiring ExpiringKey) bool { return !expiring.FormerOwners.IsEmpty() })) {
 		for index := range m.Keys {
 			lineage := record.Lineage{FormerOwners: m.Keys[index].FormerOwners}
 			if c.transcodeLineage(&lineage); c.isDecoding {
 				m.Keys[index].FormerOwners = lineage.FormerOwners
 			}
+		}
+	}
+	if c.HasRequiredFields(hasTransactionalKey) {
+		for index := range m.Keys {
+			c.Flags(&m.Keys[index].IsTransactional)
 		}
 	}
 }

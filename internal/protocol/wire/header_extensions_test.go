@@ -36,6 +36,7 @@ func TestEveryMessageKeepsTheLineage(t *testing.T) {
 		&PullReply{States: []KeyState{{Saved: header}}},
 		&PullReply{States: []KeyState{{Pending: header}}},
 		&ExpiryProposal{Keys: []ExpiringKey{{}, {Ending: record.Ending{FormerOwners: header.Lineage.FormerOwners}}}},
+		&ExpiryProposal{Keys: []ExpiringKey{{}, {IsTransactional: true}}},
 	} {
 		for _, version := range []uint8{MinFormatVersion, FormatVersion} {
 			codec := Codec{ReceiverVersion: version}

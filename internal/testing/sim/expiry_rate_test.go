@@ -101,7 +101,7 @@ func TestEphemeralKeyOvertakesOverdueKeysWhichTheStatusShows(t *testing.T) {
 	})
 }
 
-// Each expiry of a transactional key leaves its slot inconsistent until the next barrier, so some slot always is.
+// A purge must not wait for a moment at which no transactional key of its range is changing.
 func TestTombstonesOfCommitsArePurgedWhileOthersExpire(t *testing.T) {
 	t.Parallel()
 	runSlowDiskScenario(t, 3, func(c *cluster) {

@@ -8,6 +8,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/replica/role"
 	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -39,6 +40,10 @@ func (a *Acceptor) voteOnExpiries(vote *unsyncedVote, state *role.Range, receive
 		handle, held := a.store.Find(expiring.Key)
 		if expiring.Generation < held.Promise || received.IsPromise && expiring.Generation == held.Promise {
 			vote.PromisedGeneration = held.Promise
+			return
+		}
+		if received.IsPromise && expiring.IsTransactional && (held.Saved.Version != expiring.Version || !state.IsSlotConsistent(ring.HashKey(expiring.Key))) {
+			// The tombstone would erase the proof of a commit that this voter may not have saved whole.
 			return
 		}
 		isReplaced := held.GetNewest().Version.Compare(expiring.Version) > 0

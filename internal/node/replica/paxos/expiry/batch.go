@@ -2,6 +2,8 @@ package expiry
 
 import (
 	"github.com/helmsgate/ringkv/internal/node/storage"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -19,6 +21,17 @@ type expiryBatch struct {
 
 func (b *expiryBatch) addKey(expiring wire.ExpiringKey, handle storage.Handle) {
 	b.keys, b.handles = append(b.keys, expiring), append(b.handles, handle)
+}
+
+func newExpiringKey(key string, generation uint64, expired *record.Header) wire.ExpiringKey {
+	return wire.ExpiringKey{Key: key, Generation: generation, Version: expired.Version, Ending: expired.GetEnding(), IsTransactional: expired.Transactional}
+}
+
+// canBatch reports whether key, of which this voter holds held, may expire in a batch. Phase 1 of a transactional key needs
+// two voters that have its record saved in a consistent slot (proposer.AcquireGeneration). This is one, and the voter that promises is the other.
+func (x *Expirer) canBatch(state *rangeState, key string, held *record.State) bool {
+	return held.Promise == held.Saved.GetOriginalGeneration() &&
+		(!held.Saved.Transactional || x.node.Ring.FormatVersion >= wire.FormatVersion6 && state.IsSlotConsistent(ring.HashKey(key)))
 }
 
 // prepareExpiries runs phase 1 for the keys that state has collected.

@@ -15,6 +15,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/replica/paxos/fence"
 	"github.com/helmsgate/ringkv/internal/node/replica/paxos/proposer"
 	"github.com/helmsgate/ringkv/internal/node/replica/paxos/recovery"
+	"github.com/helmsgate/ringkv/internal/node/replica/paxos/register"
 	"github.com/helmsgate/ringkv/internal/node/replica/paxos/timeouts"
 	"github.com/helmsgate/ringkv/internal/node/replica/role"
 	"github.com/helmsgate/ringkv/internal/node/storage"
@@ -283,10 +284,10 @@ func (x *Expirer) collectExpiries(claimed *deque.Deque[storage.Handle], count in
 		case len(held.Pending) > 0 || x.config.Recoverer.IsRecoveringLocally(key) || !x.hasExpired(handle, key, held.Saved) ||
 			state == nil || x.proposer.CheckChange(state.Range, key, 0) != wire.StatusOK:
 			x.store.ReleaseClaim(handle)
-		case held.Saved.Transactional || held.Promise != held.Saved.GetOriginalGeneration():
+		case !x.canBatch(state, key, &held):
 			x.expireKey(state, key, handle)
 		default:
-			state.expiries.addKey(wire.ExpiringKey{Key: key, Generation: x.proposer.GetNextGeneration(held), Version: held.Saved.Version, Ending: held.Saved.GetEnding()}, handle)
+			state.expiries.addKey(newExpiringKey(key, x.proposer.GetNextGeneration(held), &held.Saved), handle)
 			if len(state.expiries.keys) == maxExpiryBatchKeys {
 				x.prepareExpiries(state)
 			}
@@ -309,8 +310,7 @@ func (x *Expirer) expireKey(state *rangeState, key string, handle storage.Handle
 			onEnd(wire.StatusPreempted)
 			return
 		}
-		tombstone := record.NewExpiryTombstone(result.Generation, result.Newest.GetOriginalGeneration(), result.Newest.GetEnding())
-		tombstone.Transactional = result.Newest.Transactional
+		tombstone := register.NewTombstone(new(newExpiringKey(key, result.Generation, &result.Newest.Header)), result.Newest.GetOriginalGeneration())
 		x.proposer.ProposeOwnRecord(state.Range, record.Record{Key: key, Header: tombstone}, onEnd)
 	})
 }

@@ -111,7 +111,17 @@ func (s *Store) AppendPending(state *role.Range, lookup *storage.Lookup, pending
 // NewBatchTombstone returns the record that every voter derives from expiring. A batch holds only keys whose value has the preceding generation,
 // or precedes a skip of the cluster's generations. The counter then names too high a generation, which proves nothing to a writer.
 func NewBatchTombstone(expiring *wire.ExpiringKey) record.Header {
-	return record.NewExpiryTombstone(expiring.Generation, expiring.Generation-1, expiring.Ending)
+	return NewTombstone(expiring, expiring.Generation-1)
+}
+
+// NewTombstone returns the record that ends expiring, which was written in endedGeneration. A transactional one names its predecessor,
+// as a writer's delete does. Its slot so stays consistent, and neither its readers nor its next expiries wait for a barrier.
+func NewTombstone(expiring *wire.ExpiringKey, endedGeneration uint64) record.Header {
+	tombstone := record.NewExpiryTombstone(expiring.Generation, endedGeneration, expiring.Ending)
+	if tombstone.Transactional = expiring.IsTransactional; tombstone.Transactional {
+		tombstone.Chain = &record.IntentChain{Previous: expiring.Version}
+	}
+	return tombstone
 }
 
 // AppendTombstone is AppendPending for one key of a batch of expiries. handle is the index entry of expiring.Key.
