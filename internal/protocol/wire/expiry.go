@@ -34,25 +34,22 @@ func (m *ExpiryProposal) Transcode(c *Codec) {
 	Integer(c, &m.PreviousID)
 	Integer(c, &m.RangeEpoch)
 	Integer(c, &m.LogEpoch)
-	c.Flags(&m.IsPromise)
+	hasKeyFlags := slices.ContainsFunc(m.Keys, func(expiring ExpiringKey) bool { return expiring.IsTransactional })
+	c.Flags(&m.IsPromise, &hasKeyFlags)
 	List(c, &m.Keys, func(c *Codec, expiring *ExpiringKey) {
 		c.Key(&expiring.Key)
 		Integer(c, &expiring.Generation)
 		c.Version(&expiring.Version)
-		Integer(c, &expiring.ExpiryID)
+		if Integer(c, &expiring.ExpiryID); hasKeyFlags {
+			c.Flags(&expiring.IsTransactional)
+		}
 	})
-	hasTransactionalKey := slices.ContainsFunc(m.Keys, func(expiring ExpiringKey) bool { return expiring.IsTransactional })
-	if c.HasRequiredFields(hasTransactionalKey || slices.ContainsFunc(m.Keys, func(expiring ExpiringKey) bool { return !expiring.FormerOwners.IsEmpty() })) {
+	if c.HasRequiredFields(slices.ContainsFunc(m.Keys, func(expiring ExpiringKey) bool { return !expiring.FormerOwners.IsEmpty() })) {
 		for index := range m.Keys {
 			lineage := record.Lineage{FormerOwners: m.Keys[index].FormerOwners}
 			if c.transcodeLineage(&lineage); c.isDecoding {
 				m.Keys[index].FormerOwners = lineage.FormerOwners
 			}
-		}
-	}
-	if c.HasRequiredFields(hasTransactionalKey) {
-		for index := range m.Keys {
-			c.Flags(&m.Keys[index].IsTransactional)
 		}
 	}
 }
