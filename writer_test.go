@@ -261,7 +261,7 @@ func testExpiredContext(t *testing.T, config ringkv.Config) {
 func TestWritesWithoutAQuorum(t *testing.T) {
 	cluster := ringkvtest.Start(t, ringkvtest.Config{})
 	config := ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: time.Second}
-	_, writer := startWriter(t, config, "zone", ringkv.WithMaxPendingBytes(3500))
+	client, writer := startWriter(t, config, "zone", ringkv.WithMaxPendingBytes(3500))
 	require.NoError(t, cluster.StopNode(0))
 	requirePut(t, writer, "blocking", "saved on two nodes")
 	require.NoError(t, cluster.StopNode(1))
@@ -273,6 +273,8 @@ func TestWritesWithoutAQuorum(t *testing.T) {
 	_, err = writer.Put(shortContext, "refused", nil)
 	require.ErrorIs(t, err, ringkv.ErrUnavailable)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+	// The loop frees the key's queue just after it has ended the call.
+	require.Eventually(t, func() bool { return client.Stats().PendingBytes == 0 }, time.Minute, time.Millisecond)
 	retried := writer.PutAsync("retried", []byte(strings.Repeat("v", 200)))
 	writer.PutAsync("retried too", nil)
 	_, err = writer.PutAsync("overloaded", []byte(strings.Repeat("v", 200))).Wait(t.Context())
