@@ -12,6 +12,9 @@
 | The tombstone of a transactional key named no predecessor. So it left its slot inconsistent, and readers and further expiries waited for a barrier | It names the expired version, as a writer's delete does | | 3.4 | 260 |
 | A transactional key took three proposals of its own, also with 1,000 tags | It expires in a batch | | 1.6 | 139 |
 
+With a load average of 150 to 290 on the machine's 32 CPUs, three further runs with commits took 1.5, 2.1 and 2.2 s, and three with 1,000 tags 1.5, 2.3 and 2.7 s. Plain keys took 1.3 s.
+So the tag no longer matters, but keys of commits have less margin. Pulls list each of their tombstones, which is a guess at the cause.
+
 **Why the batch is safe.** [Rule 4](../../decisions/atomic-commits.md#rules) needs two voters that durably have the record saved in a consistent slot, before a record of a new generation exists.
 That fact never becomes false, so it need not follow the promise. The origin checks it before its promise, the other voter refuses to promise without it, and each then syncs. A refused batch falls back to single expiries.
 
