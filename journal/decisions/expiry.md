@@ -144,6 +144,8 @@ That was not timed by itself. The loops are still about 80% busy during such an 
 
 No random seed caught a batch that ignored promises, so a directed test does. Without the restart of open tombstones in a new range epoch, a demotion left 70 of them to recoveries.
 
+Transactional keys have since [joined the batches](../bugs/replication/one-tag-expires-late.md), and voters divide the keys by their whole hash, not by slot.
+
 ## Purges without feedback
 
 The step of a purge followed the number of candidates, so a million tombstones went in steps of 500. It is now 129, plus one for each new candidate. That still exceeds any

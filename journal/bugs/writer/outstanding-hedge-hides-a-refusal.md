@@ -10,7 +10,7 @@ The same held for deletes, releases, commits, acquisitions, conditional writes a
 **Fix.** While no Write of a call is lost or appended, its failure waits for the outstanding ones, and phase 1 then runs again. A late success completes the call. That replaces the fenced writer's own wait.
 Waiting before phase 1 would be simpler, but would also delay the calls that succeed beside a dead node.
 
-**Cost.** If such a Write is at a node that has stopped, the failure and the key's later calls wait until its connection closes or the request times out, after 10 s. Then the outcome is unknown, as before.
+**Cost.** If such a Write is at a node that has stopped, the failure and the key's later calls wait until its connection closes or the request times out, after 10 s, which [is now 1 s](paused-node-stalls-refused-writes.md). Then the outcome is unknown, as before.
 
 **Not covered.** A voter that has yet to learn of the takeover appends the Write. It cannot tell whether a phase 1 has returned that record, so the outcome is unknown.
 
