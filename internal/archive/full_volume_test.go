@@ -2,12 +2,12 @@ package archive
 
 import (
 	"context"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/archive/bucket"
+	"github.com/helmsgate/ringkv/internal/runtime/oserror"
 )
 
 // fullBucket creates only objects that take no block.
@@ -15,7 +15,7 @@ type fullBucket struct{ bucket.Bucket }
 
 func (b fullBucket) Create(ctx context.Context, name string, data []byte) error {
 	if len(data) > 0 {
-		return syscall.ENOSPC
+		return oserror.NoSpace
 	}
 	return b.Bucket.Create(ctx, name, data)
 }
@@ -33,7 +33,7 @@ func TestShorterRetentionFreesAFullVolume(t *testing.T) {
 	enforcer := retentionEnforcer{archive: reopened, retention: 10 * testCutInterval, thinAfter: 10 * testCutInterval}
 	for range 2 {
 		if err := enforcer.runPass(t.Context()); err != nil {
-			require.ErrorIs(t, err, syscall.ENOSPC)
+			require.ErrorIs(t, err, oserror.NoSpace)
 		}
 	}
 	require.Less(t, len(store.objects), objectCount/2)
