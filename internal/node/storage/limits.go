@@ -26,6 +26,8 @@ const (
 	maxIndexSixteenths      = 14
 	// Between the two limits, a client's record may enlarge the entry of its key up to 1/growthIndexDivisor past the first.
 	growthIndexDivisor = 12
+	// A retained tombstone, which frees its entry in the end, may do so up to 1/tombstoneIndexDivisor.
+	tombstoneIndexDivisor = 10
 	// The keys of the archive's workers may take it 1/workerIndexDivisor past the first, so that a full cluster stays archived.
 	workerIndexDivisor = 8
 	// Deltas get 1/minDeltaIndexDivisor of the first limit, and more while the index has room for the share of a failed neighbor.
@@ -162,14 +164,17 @@ func (s *Store) HasWorkerRoom(key string) bool {
 }
 
 // HasRoomForRecord reports whether a client's record written may replace newest. A first timer, lineage or delta enlarges the
-// entry of a held key, which must leave the headroom for copies. A delete is always admitted, since it frees the entry in the end.
+// entry of a held key, which must leave the headroom for copies. A delete does so only if it has former owners.
 func (s *Store) HasRoomForRecord(newest *record.Header, written *record.Record) bool {
-	if written.IsVacant() || footprint.GetRecordIndexBytes(&written.Header) <= footprint.GetRecordIndexBytes(newest) {
+	if footprint.GetRecordIndexBytes(&written.Header) <= footprint.GetRecordIndexBytes(newest) {
 		return true
 	}
 	indexBytes, _ := s.getIndexBytes()
-	limitBytes := s.getIndexLimitBytes()
-	return indexBytes <= limitBytes+limitBytes/growthIndexDivisor || s.HasWorkerRoom(written.Key)
+	limitBytes, divisor := s.getIndexLimitBytes(), int64(growthIndexDivisor)
+	if written.IsVacant() {
+		divisor = tombstoneIndexDivisor
+	}
+	return indexBytes <= limitBytes+limitBytes/divisor || s.HasWorkerRoom(written.Key)
 }
 
 // GetDeltaLimits returns the deltas that writers should omit. Unlike keys and values, deltas are optional, so they

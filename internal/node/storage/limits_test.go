@@ -397,3 +397,21 @@ func TestOverwritesOfSmallValuesFitADiskOfTheSizingRule(t *testing.T) {
 		}
 	}
 }
+
+func TestRetainedTombstonesLeaveAnIndexRoomForCopies(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 1 << 20, MemoryBytes: 2 << 20})
+	moved := record.Header{Version: record.Version{Generation: 1, Counter: 1}, Owner: record.Writer{Name: "zone-2", Epoch: 1}}
+	moved.Lineage.FormerOwners[0] = record.HashName("zone-1")
+	keyCount := 0
+	for ; !h.store.IsIndexFull(); keyCount++ {
+		h.store.AppendSaved(record.Record{Key: fmt.Sprint("{tag}/", keyCount), Header: moved})
+	}
+	for number := range keyCount {
+		tombstone := record.Record{Key: fmt.Sprint("{tag}/", number), Header: record.Header{Version: record.Version{Generation: 1, Counter: 2}, Deleted: true}}
+		require.True(t, h.store.HasRoomForRecord(&moved, &tombstone))
+		if tombstone.Lineage = moved.Lineage; h.store.HasRoomForRecord(&moved, &tombstone) {
+			h.store.AppendSaved(tombstone)
+		}
+	}
+	require.False(t, h.store.IsIndexExhausted())
+}

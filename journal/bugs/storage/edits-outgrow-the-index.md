@@ -8,7 +8,7 @@ A delta record also keeps its anchor on the disk, up to 1.5 times its value. And
 
 **Fix.**
 
-- An origin refuses a record that enlarges its entry once the index is at 108%, which leaves the rest to copies. A delete is always admitted.
+- An origin refuses a record that enlarges its entry once the index is at 108%, which leaves the rest to copies. The retained tombstone of a key that has changed owners adds a timer, and is admitted up to 110%. Any other delete always is.
 - Deltas yield first. A `WriteReply` carries `DeltaLimits`, which the writer applies for 10 to 20 s: no first delta past 75% (once deltas take 3%), none past 104%, and no delta over a tenth of its anchor once deltas take a twentieth of the disk.
   Keys that have deltas keep them at 75%, so the share of a failed neighbor does not multiply the traffic.
 - A heartbeat reports the garbage, retained log and spare files, which count as capacity.
@@ -16,10 +16,8 @@ A delta record also keeps its anchor on the disk, up to 1.5 times its value. And
 **Rejected.** A node cannot store a delta whole: two origins would give one version different headers. Reserving 136 bytes for every key would halve the keys of a node.
 Copying held keys past the limit leaves a new replica stuck, and the memory unbounded.
 
-**Cost.** At 108%, a key's first TTL, release or change of owner waits for space, as does a first delta from a client of 0.5, which ignores the limits. A node that is short of space gets more bytes from its writers.
+**Cost.** At 108%, a key's first TTL, release or change of owner waits for space, as does a first delta from a client of 0.5, which ignores the limits. At 110%, so does the delete of a key that has changed owners, unless it comes from `delete --prefix --forget-owners`. A node that is short of space gets more bytes from its writers.
 No share of the memory fits the rule of 0.5 to keys with TTLs: the rule gave the index 127 bytes for 4/3 of 92. So it now has a term for them.
 
-**Left.** The deletes of keys that have changed owners add a timer each until `--tombstone-retention`, also past 108%.
-
-**Tests.** `TestEditsThatTheStoreAdmitsLeaveItsIndexRoomForCopies`, `TestVoterCopiesANearlyFullIndexAfterEditsOfAllKeys`, `TestWriterOmitsTheDeltasThatANodeHasNoRoomFor`,
+**Tests.** `TestEditsThatTheStoreAdmitsLeaveItsIndexRoomForCopies`, `TestRetainedTombstonesLeaveAnIndexRoomForCopies`, `TestVoterCopiesANearlyFullIndexAfterEditsOfAllKeys`, `TestWriterOmitsTheDeltasThatANodeHasNoRoomFor`,
 `TestLargeDeltasAreLimitedOnceTheyTakeTheirShareOfTheDisk` and `TestGarbageCountsAsRoomForFurtherValues`.
