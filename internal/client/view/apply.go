@@ -70,6 +70,8 @@ func (a *applier) receiveRecord(saved *record.Record, presence wire.ValuePresenc
 	}
 	p.values.supersedeValues(saved)
 	switch {
+	case p.view.tombstones.skipRecord(p, saved, keyTag):
+		return nil
 	case presence == wire.ValueOmitted:
 		p.publisher.confirmStaged(saved.Key)
 	case presence == wire.ValueIncluded && p.publisher.mustStage(saved):

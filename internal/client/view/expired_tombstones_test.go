@@ -9,7 +9,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 func TestViewDoesNotShowAnExpiredTombstoneAgain(t *testing.T) {
@@ -77,6 +76,41 @@ func TestTombstonesTakeNoRoomFromANewWatch(t *testing.T) {
 	}
 	c.World.RunFor(time.Second)
 	keys := c.putKeys("player/", 20, []byte("value"))
-	err := c.watchKeys(v, keys...)
-	knownissue.Expect(t, "exceed MaxBytes", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, c.watchKeys(v, keys...))
+}
+
+// churnKeys creates and deletes count keys under "order/", whose tombstones take about 300 KB for 2,000.
+func (c *testClient) churnKeys(count int) {
+	for index := range count {
+		c.Put(fmt.Sprint("order/gone-", index), []byte("value"))
+		c.Delete(fmt.Sprint("order/gone-", index), "")
+	}
+}
+
+func TestTombstonesOfTheNodesTakeNoRoomFromAFirstListing(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	c.churnKeys(2000)
+	keys := c.putKeys("order/live-", 300, []byte("value"))
+	c.World.RunFor(time.Second)
+	v := c.reader.NewView(Options{MaxBytes: 100 << 10})
+	require.NoError(t, c.watchPrefix(v, "order/"))
+	for _, key := range keys {
+		item, _ := v.Get(key)
+		require.True(t, item.Found, key)
+	}
+}
+
+func TestTombstonesOfAnOutageEvictNoWatch(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	c.putKeys("order/live-", 100, []byte("value"))
+	v := c.reader.NewView(Options{MaxBytes: 100 << 10})
+	require.NoError(t, c.watchPrefix(v, "order/"))
+	c.process.Pause()
+	c.churnKeys(5000)
+	c.process.ResetConnections("")
+	c.World.RunFor(time.Second)
+	c.process.Resume()
+	c.World.RunFor(3 * time.Second)
+	require.False(t, v.HasEvictedWatches())
+	require.Less(t, v.GetLag(), time.Second)
 }

@@ -35,12 +35,14 @@ func (m *memoryLimit) staysOverLimit() bool {
 
 // getProjectedBytes returns the size that the view reaches once its streams have published what they have sent.
 func (m *memoryLimit) getProjectedBytes() int64 {
-	v := m.view
-	size := v.GetBytes()
-	for _, p := range v.partitions {
+	return max(m.view.GetBytes()+m.getStagedBytes(), m.view.expansion.refusedBytes)
+}
+
+func (m *memoryLimit) getStagedBytes() (size int64) {
+	for _, p := range m.view.partitions {
 		size += p.publisher.stage.GetSize().AddedBytes
 	}
-	return max(size, v.expansion.refusedBytes)
+	return size
 }
 
 func (m *memoryLimit) isOverLimit() bool {
@@ -55,6 +57,9 @@ func (m *memoryLimit) newFullError() error {
 
 func (m *memoryLimit) failNewestWatches() {
 	waiters := m.view.waiters
+	if waiters.Len() > 0 {
+		m.view.tombstones.expire(m.view.loop.Now())
+	}
 	m.keepsReleaseStart = m.keepsReleaseStart && waiters.Len() > 0 && m.isOverLimit()
 	for waiting := range waiters.ListNewestFirst {
 		if !m.staysOverLimit() {

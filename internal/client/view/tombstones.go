@@ -1,11 +1,13 @@
 package view
 
 import (
+	"math"
 	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/helmsgate/ringkv/internal/client/view/table"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
@@ -27,11 +29,39 @@ func (t *tombstones) add(key string, version record.Version) {
 	t.queue = append(t.queue, tombstone{key: strings.Clone(key), version: version, arrivalTime: t.view.loop.Now()})
 }
 
-// expire removes those that are older than Config.TombstoneRetention. Half way to an eviction, it no longer waits for that.
-func (t *tombstones) expire(now time.Duration) {
+// canExpire reports whether the stream of p has passed the tombstone of key. Until then it may still send an older value.
+func (t *tombstones) canExpire(p *partition, key string) bool {
+	return p.isVerified() && t.view.prefixes.IsUnderLoaded(key)
+}
+
+// maxKeptDivisor is the share of Options.MaxBytes up to which a view takes tombstones that it could not expire.
+const maxKeptDivisor = 16
+
+// skipRecord reports whether saved, from the stream of p, is the tombstone of an unknown key for which the view has no room. It then counts
+// as the key's absence, as after a purge. For example, a reconcile or a first listing names thousands of keys that came and went.
+func (t *tombstones) skipRecord(p *partition, saved *record.Record, keyTag table.Tag) bool {
 	v := t.view
-	for len(t.queue) > 0 && now > t.queue[0].arrivalTime &&
-		(now-t.queue[0].arrivalTime > v.reader.config.TombstoneRetention || v.GetBytes() > v.eviction.maxBytes/2) {
+	if saved.Version.IsZero() || !saved.IsVacant() || v.options.MaxBytes <= 0 {
+		return false
+	}
+	size := v.GetBytes() + p.publisher.stage.GetSize().AddedBytes
+	if size <= v.options.MaxBytes/maxKeptDivisor || size <= v.options.MaxBytes && t.canExpire(p, saved.Key) ||
+		v.table.LookUpTag(keyTag, saved.Key).Entry != nil || p.publisher.stage.FindRecord(saved.Key) != nil || p.values.hasKey(saved.Key) {
+		return false
+	}
+	p.closeOutgoing()
+	p.applier.recordAbsence(v.loop.Now())
+	t.expired.add(saved.Key, saved.Version, v.options.MaxBytes)
+	return true
+}
+
+// expire removes those that are older than Config.TombstoneRetention, and as many more as take the view past Options.MaxBytes.
+func (t *tombstones) expire(now time.Duration) {
+	v, maxBytes := t.view, int64(math.MaxInt64)
+	if len(t.queue) > 0 && v.options.MaxBytes > 0 {
+		maxBytes = v.options.MaxBytes - v.memory.getStagedBytes()
+	}
+	for count := len(t.queue); count > 0 && (now-t.queue[0].arrivalTime > v.reader.config.TombstoneRetention || v.GetBytes() > maxBytes); count-- {
 		oldest := t.queue[0]
 		t.queue = t.queue[1:]
 		found := v.table.LookUp(oldest.key)
@@ -42,8 +72,7 @@ func (t *tombstones) expire(now time.Duration) {
 		if state.IsOverlay && p.source != nil {
 			state.IsOverlay, state.MinRequestID = false, p.queueRefresh(oldest.key)
 		}
-		// Until the stream has passed the tombstone, it may still send an older value.
-		if !p.isVerified() || !found.Entry.IsVisible() || !v.prefixes.IsUnderLoaded(oldest.key) {
+		if !found.Entry.IsVisible() || !t.canExpire(p, oldest.key) {
 			t.add(oldest.key, oldest.version)
 			continue
 		}

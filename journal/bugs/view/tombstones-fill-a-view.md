@@ -1,11 +1,13 @@
-# Tombstones fill a view that has few keys (open)
+# Tombstones refused watches, and evicted a prefix
 
-**Found by** the tester of clients and connectors, a model.
+**Found by** the clients' tester, a model.
 
-**How it showed.** A view of 1 MB watched a prefix with 1,000 live keys, 278 KB, and 1,000 deletes a second. At least 163 of 200 further watches failed with `ErrViewFull`. With 4,000 deletes a second, a pause of 5 s evicted the prefix.
+**How it showed.** A view of 1 MB had 280 KB of short-lived keys. At 1,000 deletes a second, most new watches failed with `ErrViewFull`. A pause of 5 s evicted the prefix, and its next watch was refused.
 
-**Cause.** A view drops tombstones early only while it is above `MaxBytes`, so it stays at that limit, and a new watch finds no room. A catch-up keeps all its tombstones until the partition is verified. A first load also gets the nodes' unpurged tombstones.
+**Cause.** Tombstones expired early only down to `MaxBytes`, and not before a watch was judged. Those of a reconcile or a first listing cannot expire until it ends, and it names every key that came and went.
 
-**Not fixed.** Tombstones should yield before a watch is refused or evicted.
+**Fix.** A view expires tombstones before it judges a watch. The tombstone of a key that it does not have counts as an absence, as after a purge, if the view is past `MaxBytes`, or is past a sixteenth of it and could not expire that tombstone.
 
-**Test.** `TestTombstonesTakeNoRoomFromANewWatch` is expected to fail. No test shows the eviction.
+**Cost.** Such a key reads as version 0.0, and `Changes` omits it. Up to a sixteenth of `MaxBytes` can still be tombstones during a first listing, and those of a range that is verifying keys expire only afterwards.
+
+**Tests.** `TestTombstonesTakeNoRoomFromANewWatch`, `TestTombstonesOfTheNodesTakeNoRoomFromAFirstListing`, `TestTombstonesOfAnOutageEvictNoWatch`.
