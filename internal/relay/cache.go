@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"container/list"
 	"errors"
 	"slices"
 	"time"
@@ -55,6 +56,7 @@ type cache struct {
 	// unused has, oldest first, the watches that have had no stream at some time.
 	unused     deque.Deque[unusedWatch]
 	watchBytes int64
+	pending    pendingKeys
 }
 
 // reset starts with an empty mirror. It follows a new incarnation, whose versions may be lower than those that the old mirror has.
@@ -64,6 +66,7 @@ func (c *cache) reset(mirror *view.Mirror) {
 	}
 	c.mirror, c.watches, c.watchBytes = mirror, map[watchTarget]cachedWatch{}, 0
 	c.unused.Clear()
+	c.pending = pendingKeys{elements: map[string]*list.Element{}, queues: make([]list.List, len(c.ring.Ranges))}
 }
 
 func (c *cache) getBytes() int64 {
@@ -73,17 +76,17 @@ func (c *cache) getBytes() int64 {
 	return c.mirror.GetBytes() + c.watchBytes
 }
 
-// acquire adds a stream to those that watch target, and reports whether the nodes must be asked for it.
+// acquire adds a stream to those that watch target, and reports whether the nodes have yet to be asked for it.
 func (c *cache) acquire(target watchTarget) (isNew bool) {
 	watch, exists := c.watches[target]
 	watch.streamCount++
 	if c.watches[target] = watch; exists {
-		return false
+		return c.isPending(target)
 	}
 	if c.watchBytes += target.computeBytes(); target.isPrefix {
 		c.mirror.WatchPrefix(target.name)
 	} else {
-		c.mirror.WatchKey(target.name)
+		c.addKey(target.name)
 	}
 	return true
 }
@@ -91,7 +94,12 @@ func (c *cache) acquire(target watchTarget) (isNew bool) {
 func (c *cache) release(target watchTarget) {
 	watch := c.watches[target]
 	invariant.Check(watch.streamCount > 0, "release of %v, which no stream watches", target)
-	if watch.streamCount--; watch.streamCount == 0 {
+	if watch.streamCount--; watch.streamCount == 0 && c.isPending(target) {
+		c.forgetWatch(target)
+		c.removePendingKey(target.name)
+		return
+	}
+	if watch.streamCount == 0 {
 		watch.releasedEntry = c.advanceHead()
 		if watch.releasedAt = c.loop.GetTimeUpperBound(); !watch.isQueued {
 			watch.isQueued = true

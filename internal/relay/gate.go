@@ -49,9 +49,10 @@ type gate struct {
 	evictionTime time.Duration
 	// preloadTime is the earliest time at which preloadPrefixes acts.
 	preloadTime time.Duration
-	// mayHavePreloads is set from a preload until a shortage of memory finds nothing left to free.
-	mayHavePreloads bool
-	stats           Stats
+	shortage    nodeShortage
+	// releaseWaits has the streams whose watches wait for the cache to free memory.
+	releaseWaits waitHeap
+	stats        Stats
 }
 
 // client is one channel to the relay itself.
@@ -158,7 +159,8 @@ func (g *gate) handleRing(current *ring.Ring) {
 	isNewIncarnation := previous == nil || previous.Incarnation != current.Incarnation
 	hasSameSpans := !isNewIncarnation && slices.EqualFunc(previous.Ranges, current.Ranges, func(left, right ring.Range) bool { return left.Span == right.Span })
 	if !hasSameSpans {
-		g.ranges, g.dueRanges, g.keyWaits = make([]rangeQueue, len(current.Ranges)), nil, nil
+		g.ranges, g.dueRanges, g.keyWaits, g.releaseWaits = make([]rangeQueue, len(current.Ranges)), nil, nil, nil
+		g.cache.repartitionPendingKeys()
 	}
 	for _, told := range g.clients {
 		told.channel.Send(&wire.RingUpdate{Version: current.Version})
@@ -175,6 +177,7 @@ func (g *gate) handleRing(current *ring.Ring) {
 	}
 	if isNewIncarnation {
 		g.intake.releases.Clear()
+		g.shortage = nodeShortage{}
 		g.cache.reset(g.reader.NewMirror(g, g.config.DeliveryInterval))
 	}
 	g.feed.SetSharedBarrier(g.cache.findSharedBarrier())
@@ -194,6 +197,7 @@ func (g *gate) HandleChange(slot ring.Slot, key string, isTransactional bool, ke
 // checkState runs at every Config.CheckInterval.
 func (g *gate) checkState(now time.Duration) {
 	for index := range g.ranges {
+		g.checkNodeLimit(index)
 		g.HandleProgress(index)
 	}
 	g.feed.SetSharedBarrier(g.cache.findSharedBarrier())

@@ -16,16 +16,19 @@ const evictionIntervalFactor = 10
 
 func (g *gate) getUsedBytes() int64 { return g.cache.getBytes() + g.streamBytes }
 
-// isOverWatchLimit frees the unused watches first. The mirror frees a prefix in steps, during which a preloaded one must not fail a client's watch.
+// isOverWatchLimit frees the unused watches first. The cache does that in steps, during which new watches wait instead of failing.
 func (g *gate) isOverWatchLimit() bool {
 	if g.getUsedBytes() > g.config.MaxBytes/2 {
 		g.cache.removeUnused(0)
 		g.preloadTime = g.loop.Now() + g.config.Retention
-		if g.mayHavePreloads = g.mayHavePreloads && g.cache.mirror.IsReleasing(); g.mayHavePreloads {
-			return g.getUsedBytes() > g.config.MaxBytes
-		}
 	}
-	return g.getUsedBytes() > g.config.MaxBytes/2
+	return g.getUsedBytes() > g.config.MaxBytes/2 && !g.isAwaitingRelease()
+}
+
+// isAwaitingRelease reports whether the cache is past the limit of new watches, and is freeing memory that may make room.
+func (g *gate) isAwaitingRelease() bool {
+	usedBytes := g.getUsedBytes()
+	return usedBytes > g.config.MaxBytes/2 && usedBytes <= g.config.MaxBytes && (g.cache.unused.Len() > 0 || g.cache.mirror.IsReleasing())
 }
 
 // preloadPrefixes caches prefixes as unused watches, which last for Config.Retention and are freed first. So that a prefix
@@ -34,7 +37,6 @@ func (g *gate) preloadPrefixes(prefixes []string, now time.Duration) {
 	if len(prefixes) == 0 || now < g.preloadTime {
 		return
 	}
-	g.mayHavePreloads = true
 	for _, prefix := range prefixes {
 		target := watchTarget{name: prefix, isPrefix: true}
 		g.cache.acquire(target)
@@ -42,20 +44,23 @@ func (g *gate) preloadPrefixes(prefixes []string, now time.Duration) {
 	}
 }
 
-// refuseWatches fails the incomplete watches of target. It lifts the limit at once, so that each later watch gets an answer of its own.
-func (g *gate) refuseWatches(target *client) {
+// ownLimit is the refusal for the relay's own memory.
+var ownLimit = wire.WatchLimit{RefusesKeys: true, RefusesPrefixes: true}
+
+// refuseWatches fails the incomplete watches of target that limit refuses. It lifts the limit at once, so that each later watch gets an answer of its own.
+func (g *gate) refuseWatches(target *client, limit wire.WatchLimit) {
 	g.stats.RefusedWatches++
-	target.channel.Send(&wire.WatchLimit{RefusesKeys: true, RefusesPrefixes: true})
+	target.channel.Send(&wire.WatchLimit{RefusesKeys: true, RefusesPrefixes: limit.RefusesPrefixes})
 	target.channel.Send(&wire.WatchLimit{})
 }
 
-// refuseLoadingStreams returns the streams that await a load. It refuses the watches of their clients, unless refused has them, and adds them to it.
-func (g *gate) refuseLoadingStreams(streams []*stream, refused map[*client]bool) (loading []*stream) {
+// refuseLoadingStreams returns the streams that await a load which limit refuses. It refuses the watches of their clients, unless refused has them, and adds them to it.
+func (g *gate) refuseLoadingStreams(streams []*stream, limit wire.WatchLimit, refused map[*client]bool) (loading []*stream) {
 	for _, waiting := range streams {
-		if waiting.isLoading() {
+		if request := waiting.findLoadingRequest(); request != nil && (limit.RefusesPrefixes || !request.Operation.HasPrefixes()) {
 			if loading = append(loading, waiting); !refused[waiting.client] {
 				refused[waiting.client] = true
-				g.refuseWatches(waiting.client)
+				g.refuseWatches(waiting.client, limit)
 			}
 		}
 	}
@@ -63,14 +68,18 @@ func (g *gate) refuseLoadingStreams(streams []*stream, refused map[*client]bool)
 }
 
 func (g *gate) enforceLimits(now time.Duration) {
-	g.cache.removeUnused(g.config.Retention)
-	if !g.isOverWatchLimit() {
+	g.cache.removeUnused(g.getRetention(now))
+	isOverLimit := g.isOverWatchLimit()
+	if !g.isAwaitingRelease() {
+		g.wakeStreams(&g.releaseWaits)
+	}
+	if !isOverLimit {
 		return
 	}
 	var loading []*stream
 	refused := map[*client]bool{}
 	for index := range g.ranges {
-		loading = append(loading, g.refuseLoadingStreams(g.ranges[index].streams, refused)...)
+		loading = append(loading, g.refuseLoadingStreams(g.ranges[index].streams, ownLimit, refused)...)
 	}
 	if g.getUsedBytes() > g.config.MaxBytes && now >= g.evictionTime {
 		g.evictionTime = now + evictionIntervalFactor*g.config.CheckInterval

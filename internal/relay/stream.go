@@ -68,7 +68,9 @@ type rangeQueue struct {
 	// Each of them is also in one of these, or in gate.keyWaits. optionalWaits has those with wait.endsIfStale.
 	watermarkWaits, optionalWaits waitHeap
 	prefixWaits                   loadWaits
-	isDue                         bool
+	// nodeLimit is the last result of checkNodeLimit.
+	nodeLimit wire.WatchLimit
+	isDue     bool
 	// Requests that arrived from firstArrival to lastArrival need a barrier that has not been started. Both are zero if there is none.
 	firstArrival, lastArrival time.Duration
 	// barrierTime is when the last barrier was started, and gap is the shortest that one of those requests allows.
@@ -78,13 +80,15 @@ type rangeQueue struct {
 	listedTime time.Duration
 }
 
-// isLoading reports whether the stream waits for the cache to load what it has subscribed to.
-func (s *stream) isLoading() bool {
+// findLoadingRequest returns the first held message if that waits for the cache to load what it subscribes to, or else nil.
+func (s *stream) findLoadingRequest() *wire.StreamRequest {
 	if s.held.Len() == 0 {
-		return false
+		return nil
 	}
-	request, isRequest := s.held.Front().message.(*wire.StreamRequest)
-	return isRequest && request.Operation.IsAddition() && s.held.Front().loadedCount < len(request.Keys)
+	if request, isRequest := s.held.Front().message.(*wire.StreamRequest); isRequest && request.Operation.IsAddition() && s.held.Front().loadedCount < len(request.Keys) {
+		return request
+	}
+	return nil
 }
 
 // findSubscription returns target if s has subscribed to it, or else a prefix of s that covers the key target.
@@ -141,9 +145,10 @@ func (g *gate) handleRequest(s *stream, request *wire.StreamRequest, received he
 		}
 	}
 	if operation.IsAddition() {
-		limit := g.cache.mirror.GetWatchLimit(s.span.First)
-		if isNodeFull := limit.RefusesPrefixes || limit.RefusesKeys && !operation.HasPrefixes(); addsToCache && isNodeFull || g.isOverWatchLimit() {
-			g.refuseWatches(s.client)
+		if limit := g.checkNodeLimit(g.findRangeIndex(s)); g.isOverWatchLimit() {
+			g.refuseWatches(s.client, ownLimit)
+		} else if addsToCache && (limit.RefusesPrefixes || limit.RefusesKeys && !operation.HasPrefixes()) {
+			g.refuseWatches(s.client, limit)
 		}
 	}
 	if request.Barrier != wire.BarrierNone {
@@ -220,6 +225,9 @@ func (g *gate) prepareMessage(s *stream, next *heldMessage) (awaited wait, isRea
 			g.replayChanges(s, message.ReplayAge+g.loop.Now()-next.arrivalTime)
 			message.ReplayAge = 0
 		}
+		if message.Operation.IsAddition() && next.loadedCount < len(message.Keys) && g.isAwaitingRelease() {
+			return wait{isRelease: true}, false
+		}
 		// A watermark past the arrival is a barrier: the cache has every write that was saved before the client sent the request.
 		isBehind := watermark <= next.arrivalTime && (message.Barrier >= wire.BarrierRequired || message.Barrier == wire.BarrierOptional && !g.isStale(watermark))
 		if missing, isLoaded := g.checkLoaded(s, message, &next.loadedCount); !isLoaded {
@@ -255,6 +263,7 @@ func (g *gate) checkLoaded(s *stream, request *wire.StreamRequest, loadedCount *
 		isLoaded := false
 		if !target.isPrefix {
 			_, isLoaded = g.cache.mirror.Peek(target.name)
+			isLoaded = isLoaded && (!g.cache.isPending(target) || !s.subscriptions[target] || g.cache.retainLoadedKey(target.name))
 		} else if s.subscriptions[target] {
 			isLoaded = g.cache.mirror.HasListed(target.name, s.span.First)
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/invariant"
 )
 
-// A stream with held messages waits for one event: a watermark, the load of one key or prefix, or a new ring. Only that event, or
+// A stream with held messages waits for one event: a watermark, the load of one key or prefix, a release of memory, or a new ring. Only that event, or
 // the stream's own unwatch, has it checked again. So an update costs as much as it changes, however many streams wait in its range.
 
 // anyWatermark is below every watermark, and noWatermark above.
@@ -22,6 +22,8 @@ type wait struct {
 	watermark time.Duration
 	// endsIfStale says that a stale range need not reach watermark.
 	endsIfStale bool
+	// isRelease replaces the other fields.
+	isRelease bool
 }
 
 // waitHeap implements heap.Interface, with the lowest stream.wait.watermark first.
@@ -72,6 +74,8 @@ func (g *gate) startWait(s *stream, awaited wait) {
 			(*waits)[awaited.target.name] = new(waitHeap)
 		}
 		heap.Push((*waits)[awaited.target.name], s)
+	case awaited.isRelease:
+		heap.Push(&g.releaseWaits, s)
 	case awaited.endsIfStale:
 		heap.Push(&queue.optionalWaits, s)
 	default:
@@ -119,7 +123,7 @@ func (g *gate) HandlePrefixLoad(rangeIndex int, prefix string) {
 
 // HandleProgress implements view.MirrorObserver.
 func (g *gate) HandleProgress(rangeIndex int) {
-	if len(g.ranges[rangeIndex].streams) > 0 {
+	if len(g.ranges[rangeIndex].streams) > 0 || g.cache.pending.queues[rangeIndex].Len() > 0 {
 		g.markRangeDue(rangeIndex)
 		g.releaseTask.Defer()
 	}
@@ -136,10 +140,12 @@ func (g *gate) releaseMessages() {
 	g.dueRanges = nil
 	for _, index := range due {
 		queue := &g.ranges[index]
+		g.checkNodeLimit(index)
+		g.cache.watchPendingKeys(index, g.HandleKeyLoad)
 		queue.isDue = false
 		// A load can pass the limit, and end, between two checks of the state.
 		if len(queue.streams) > 0 && g.isOverWatchLimit() {
-			g.refuseLoadingStreams(queue.streams, map[*client]bool{})
+			g.refuseLoadingStreams(queue.streams, ownLimit, map[*client]bool{})
 		}
 		if watermark, hasWatermark := g.cache.mirror.GetWatermark(g.cache.ring.Ranges[index].First); hasWatermark {
 			if g.resumeStreams(&queue.watermarkWaits, watermark); g.isStale(watermark) {
@@ -167,7 +173,7 @@ func (g *gate) resumeStreams(waiting *waitHeap, watermark time.Duration) {
 func (g *gate) checkLoadWaits(queue *rangeQueue) {
 	for _, s := range queue.streams {
 		if target := s.wait.target; s.wait.isLoad {
-			invariant.Check(s.subscriptions[target] && g.cache.mirror.IsLoading(target.name, target.isPrefix, s.span.First),
+			invariant.Check(s.subscriptions[target] && (g.cache.isPending(target) || g.cache.mirror.IsLoading(target.name, target.isPrefix, s.span.First)),
 				"stream %d waits for %v, which is loaded or unwatched", s.id, target)
 		}
 	}

@@ -224,14 +224,20 @@ func (a *applier) applyAbsence(found *table.Lookup) {
 // insertEntry adds an entry whose key the view lacks.
 func (a *applier) insertEntry(keyTag table.Tag, added *table.Entry, state table.State) table.Lookup {
 	a.entryCount++
-	a.partition.mirrored.addKey(added.GetKey())
+	if m := a.partition.view.mirror; m != nil {
+		m.keyBytes += int64(len(added.GetKey()))
+		a.partition.mirrored.addKey(added.GetKey())
+	}
 	return a.partition.view.editor.InsertEntry(keyTag, added, state)
 }
 
 func (a *applier) removeEntry(found *table.Lookup) {
 	invariant.Check(a.entryCount > 0, "key %q leaves a partition that counts no entry", found.Entry.GetKey())
 	a.entryCount--
-	a.partition.mirrored.removeKey(found.Entry.GetKey())
+	if m := a.partition.view.mirror; m != nil {
+		m.keyBytes -= int64(len(found.Entry.GetKey()))
+		a.partition.mirrored.removeKey(found.Entry.GetKey())
+	}
 	a.partition.view.editor.RemoveEntry(found)
 }
 

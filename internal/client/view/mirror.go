@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gammazero/deque"
 	"github.com/tidwall/btree"
 
 	"github.com/helmsgate/ringkv/internal/client/view/lag"
@@ -23,6 +24,8 @@ import (
 type Mirror struct {
 	view     *View
 	observer MirrorObserver
+	// keyBytes is the size of the copies that mirroredPartition.orderedKeys has, or would have after a ScanKeys.
+	keyBytes int64
 }
 
 // MirrorObserver runs in the middle of a change, so it may only read the Mirror, or defer its work.
@@ -44,7 +47,18 @@ type mirroredPartition struct {
 	orderedKeys *btree.Set[string]
 	// barrierRequestID is the last request of StartBarrier.
 	barrierRequestID uint64
+	// openWatches has the requests of WatchKey that may be incomplete, oldest first. openWatchCost is their sum.
+	openWatches   deque.Deque[openWatch]
+	openWatchCost int
 }
+
+type openWatch struct {
+	requestID uint64
+	cost      int
+}
+
+// A range has up to maxOpenWatchCost of keys that its source has yet to answer, or maxRefusedWatchCost once that refuses new watches.
+const maxOpenWatchCost, maxRefusedWatchCost = wire.MaxOpenStreamRequests * wire.MaxKeysPerRequest, wire.MaxKeysPerRequest
 
 // NewMirror returns a Mirror that watches nothing. Its sources deliver changes once in each tickInterval.
 func (r *Reader) NewMirror(observer MirrorObserver, tickInterval time.Duration) *Mirror {
@@ -59,17 +73,44 @@ func (r *Reader) NewMirror(observer MirrorObserver, tickInterval time.Duration) 
 func (m *Mirror) Close() { m.view.Close() }
 
 // GetBytes returns the memory of the records.
-func (m *Mirror) GetBytes() int64 { return m.view.GetBytes() }
+func (m *Mirror) GetBytes() int64 { return m.view.GetBytes() + m.keyBytes }
 
 // IsReleasing reports whether GetBytes still includes keys of a prefix that is no longer watched.
 func (m *Mirror) IsReleasing() bool { return m.view.memory.isReleasing() }
 
-// WatchKey subscribes to key, which must not be watched, and starts to load it.
+// CanWatchKey reports whether a further key in the range of slot leaves its source room for the stream.
+// A source that refuses new watches still gets keys, since the clients of a failed relay cannot withdraw theirs.
+func (m *Mirror) CanWatchKey(slot ring.Slot) bool {
+	p := m.findPartition(slot)
+	for open := &p.mirrored.openWatches; open.Len() > 0 && !p.requests.HasRequestThrough(open.Front().requestID); {
+		p.mirrored.openWatchCost -= open.PopFront().cost
+	}
+	if p.source == nil || p.source.watchLimit.IsFull {
+		return false
+	}
+	return p.mirrored.openWatchCost < maxRefusedWatchCost || !p.source.watchLimit.RefusesKeys && p.mirrored.openWatchCost < maxOpenWatchCost
+}
+
+// GetLastRequestID returns the last request of any range.
+func (m *Mirror) GetLastRequestID() uint64 { return m.view.lastRequestID }
+
+// HasCompleted reports whether the range of slot has no incomplete request up to requestID.
+func (m *Mirror) HasCompleted(slot ring.Slot, requestID uint64) bool {
+	return !m.findPartition(slot).requests.HasRequestThrough(requestID)
+}
+
+// WatchKey subscribes to key, which must not be watched, and starts to load it. It follows CanWatchKey.
 func (m *Mirror) WatchKey(key string) {
 	found := m.view.table.LookUp(key)
 	m.view.subscriptions.watchKey(&found, key)
 	found = m.view.table.LookUp(key)
 	found.GetState().References.Settle()
+	p := m.view.findPartition(found.Tag)
+	added, open := openWatch{p.requests.GetLast().RequestID, wire.ComputeWatchCost(key)}, &p.mirrored.openWatches
+	if p.mirrored.openWatchCost += added.cost; open.Len() > 0 && open.Back().requestID == added.requestID {
+		added.cost += open.PopBack().cost
+	}
+	open.PushBack(added)
 }
 
 // UnwatchKey undoes WatchKey.

@@ -11,10 +11,13 @@ import (
 // The last sixteenth of the first half is for prefixes, which an agent cannot replace with plain reads. They have it however many keys a failover brings.
 // For example, with MaxSubscriptions at 3,200, new watches of keys may take 1,500, and new prefixes another 100.
 func (f *Feed) getWatchLimit() wire.WatchLimit {
-	prefixLimit, count := f.config.MaxSubscriptions/2, f.subscriptions.count+f.subscribingKeyCount
+	prefixLimit, count := f.config.MaxSubscriptions/2, f.subscriptions.cost+f.subscribingCost
 	keyLimit := prefixLimit - prefixLimit/16
 	maxKeys := min(keyLimit, f.neighborRoom)
-	return wire.WatchLimit{MaxKeys: maxKeys, RefusesKeys: count > maxKeys, RefusesPrefixes: count > prefixLimit && f.subscriptions.prefixCount > prefixLimit-keyLimit}
+	return wire.WatchLimit{
+		MaxKeys: maxKeys, RefusesKeys: count > maxKeys, RefusesPrefixes: count > prefixLimit && f.subscriptions.prefixCost > prefixLimit-keyLimit,
+		IsFull: count > f.config.MaxSubscriptions-f.config.MaxSubscriptions/8,
+	}
 }
 
 // roomStepCount rounds down the room that neighbors are told of, so that it rarely changes.
@@ -26,7 +29,7 @@ func (f *Feed) ExchangeWatchRoom(neighborRoom int) (ownRoom int) {
 		f.neighborRoom = neighborRoom
 		f.liftWatchLimits()
 	}
-	ownRoom = max(f.config.MaxSubscriptions-f.subscriptions.count-f.subscribingKeyCount, 0)
+	ownRoom = max(f.config.MaxSubscriptions-f.subscriptions.cost-f.subscribingCost, 0)
 	return ownRoom - ownRoom%max(f.config.MaxSubscriptions/roomStepCount, 1)
 }
 
@@ -47,7 +50,7 @@ func (f *Feed) checkWatchLimit(c *client) {
 func (f *Feed) liftWatchLimits() {
 	limit := f.getWatchLimit()
 	f.limitedClients = slices.DeleteFunc(f.limitedClients, func(c *client) bool {
-		if !limit.RefusesKeys || c.watchLimit.RefusesPrefixes && !limit.RefusesPrefixes {
+		if !limit.RefusesKeys || c.watchLimit.RefusesPrefixes && !limit.RefusesPrefixes || c.watchLimit.IsFull && !limit.IsFull {
 			c.watchLimit = limit
 			c.connection.Send(&limit)
 		}

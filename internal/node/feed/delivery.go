@@ -169,6 +169,7 @@ func (f *Feed) addChanges(s *stream, creditBytes int, needsProgress bool) int {
 	count := 0
 	for ; count < min(len(s.changes), f.config.SliceKeys) && selected.remainingBytes > 0; count++ {
 		next := &s.changes[count]
+		f.addChangeCost(s, -wire.ComputeWatchCost(next.key))
 		if s.isIndexed {
 			delete(s.changedKeys, next.key)
 		}
@@ -177,7 +178,6 @@ func (f *Feed) addChanges(s *stream, creditBytes int, needsProgress bool) int {
 		}
 		f.selectChange(&selected, next)
 	}
-	f.unsentChangeCount -= count
 	if count == len(s.changes) {
 		if s.isIndexed && cap(s.changes) > 2*f.config.SliceKeys {
 			// Neither a slice nor a map shrinks after a backlog.

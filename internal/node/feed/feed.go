@@ -109,11 +109,13 @@ type Config struct {
 type Limits struct {
 	// MaxOpenReadBytes (256 MiB) limits the values that plain reads are waiting for.
 	MaxOpenReadBytes int
-	// MaxSubscriptions (16 million) limits the watched keys and prefixes. New watches are refused from half of it.
+	// MaxSubscriptions (16 million) limits the watched keys and prefixes, each of which counts as its wire.ComputeWatchCost. New watches are refused from half of it.
 	MaxSubscriptions int
 	// MaxUnsentChanges (2 million) is the number of queued changes from which a stream with more than
 	// its share of them ends. The total then stays below twice that.
 	MaxUnsentChanges int
+	// MaxHistoryKeyBytes (64 MiB) limits the keys of the recent changes, besides Config.ReplayLength.
+	MaxHistoryKeyBytes int
 	// MaxPinnedBytes (128 MiB) is the memory of the groups that are being sent in parts, from which further ones wait for their turn.
 	MaxPinnedBytes int
 }
@@ -158,9 +160,9 @@ type Feed struct {
 	// pinningStreams wait, oldest first, until pinnedBytes is below Limits.MaxPinnedBytes.
 	pinningStreams []*stream
 	pinnedBytes    int
-	// subscribingLoads are the requests whose subscriptions, subscribingKeyCount in all, are not yet applied.
-	subscribingLoads    deque.Deque[*load]
-	subscribingKeyCount int
+	// subscribingLoads are the requests whose subscriptions, subscribingCost in all, are not yet applied.
+	subscribingLoads deque.Deque[*load]
+	subscribingCost  int
 	// neighborRoom is the last argument of ExchangeWatchRoom.
 	neighborRoom int
 	// limitedClients have been told to watch no more keys.
@@ -184,8 +186,8 @@ type Feed struct {
 
 	// openReads and openReadBytes count the plain reads that wait for a barrier or the disk.
 	openReads, openReadBytes int
-	// unsentChangeCount is the sum of the lengths of all streams' changes.
-	unsentChangeCount int
+	// unsentChangeCost is the sum of all streams' changeCost.
+	unsentChangeCost int
 }
 
 // New returns a Feed with no clients.
@@ -197,6 +199,7 @@ func New(config Config) *Feed {
 	config.MaxUpdateBytes = cmp.Or(config.MaxUpdateBytes, maxGroupBytes)
 	config.CreditBytes = cmp.Or(config.CreditBytes, 1<<20)
 	config.MaxChangedKeys = cmp.Or(config.MaxChangedKeys, 1<<16)
+	config.MaxHistoryKeyBytes = cmp.Or(config.MaxHistoryKeyBytes, 64<<20)
 	config.ReplayLength = cmp.Or(config.ReplayLength, 1<<16)
 	config.LargeValueBytes = cmp.Or(config.LargeValueBytes, wire.BulkValueBytes)
 	config.SliceKeys = cmp.Or(config.SliceKeys, 256)
@@ -208,7 +211,7 @@ func New(config Config) *Feed {
 		neighborRoom:        math.MaxInt,
 		clientsByConnection: map[eventloop.Connection]*client{},
 		subscriptions:       newSubscriptionIndex(),
-		history:             changeHistory{limit: config.ReplayLength},
+		history:             changeHistory{limit: config.ReplayLength, maxKeyBytes: config.MaxHistoryKeyBytes},
 	}
 	f.flushTask = eventloop.NewTask(f.loop, f.flushChanges)
 	f.largeValueTask = eventloop.NewTask(f.loop, f.sendLargeValues)

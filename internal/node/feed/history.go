@@ -32,8 +32,10 @@ const bucketSlotCount = 256
 type changeHistory struct {
 	changes []recentChange
 	limit   int
-	// nextSequence is the number of the next change.
-	nextSequence uint64
+	// keyBytes is the size of the keys of the retained changes.
+	keyBytes, maxKeyBytes int
+	// firstSequence is the number of the oldest retained change, and nextSequence that of the next change.
+	firstSequence, nextSequence uint64
 	// firstCompleteEntry is the lowest log entry from which no change has been evicted.
 	firstCompleteEntry uint64
 	// bucketEnds has, for each bucketSlotCount slots, one past the sequence of their last change, or zero.
@@ -53,13 +55,17 @@ type votedSpan struct {
 func (h *changeHistory) add(change recentChange) uint64 {
 	bucketEnd := &h.bucketEnds[change.slot/bucketSlotCount]
 	change.previousEnd, *bucketEnd = *bucketEnd, h.nextSequence+1
+	for h.keyBytes += len(change.key); h.countChanges() == h.limit || h.keyBytes > h.maxKeyBytes && h.countChanges() > 0; h.firstSequence++ {
+		evicted := h.get(h.firstSequence)
+		h.firstCompleteEntry, h.keyBytes = max(h.firstCompleteEntry, evicted.logEntry+1), h.keyBytes-len(evicted.key)
+		evicted.key = ""
+	}
 	if len(h.changes) < h.limit {
 		h.changes = append(h.changes, change)
 	} else {
-		evicted := h.get(h.nextSequence)
-		h.firstCompleteEntry = max(h.firstCompleteEntry, evicted.logEntry+1)
-		*evicted = change
-		prefetch.LoadAhead(evicted)
+		replaced := h.get(h.nextSequence)
+		*replaced = change
+		prefetch.LoadAhead(replaced)
 	}
 	h.nextSequence++
 	return h.nextSequence - 1
@@ -70,7 +76,7 @@ func (h *changeHistory) get(sequence uint64) *recentChange {
 	return &h.changes[sequence%uint64(h.limit)]
 }
 
-func (h *changeHistory) getFirstSequence() uint64 { return h.nextSequence - uint64(len(h.changes)) }
+func (h *changeHistory) countChanges() int { return int(h.nextSequence - h.firstSequence) }
 
 // listSequences yields the changes from the retained sequence first on in the buckets that overlap span, each bucket's newest first.
 // A relay's history covers every range, and a client that moves there has a replay for each.
@@ -115,8 +121,8 @@ func (h *changeHistory) setVotedSpans(spans []ring.Span, incarnation, headEntry 
 
 // findSequence returns the first retained change for which isIncluded, which must be monotonic, holds.
 func (h *changeHistory) findSequence(isIncluded func(*recentChange) bool) uint64 {
-	first := h.getFirstSequence()
-	return first + uint64(sort.Search(len(h.changes), func(offset int) bool { return isIncluded(h.get(first + uint64(offset))) }))
+	first := h.firstSequence
+	return first + uint64(sort.Search(h.countChanges(), func(offset int) bool { return isIncluded(h.get(first + uint64(offset))) }))
 }
 
 // findPosition returns the first change since the log, which now ends at head, reached

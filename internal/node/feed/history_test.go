@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,4 +30,20 @@ func TestHistoryRestartsOnlyInTheSlotsThatANodeGains(t *testing.T) {
 
 	history.setVotedSpans([]ring.Span{{First: 0, Last: 149}}, 2, 40)
 	require.False(t, isComplete(50, 99, 40), "a new incarnation")
+}
+
+func TestHistoryOfLongKeysIsLimitedInBytes(t *testing.T) {
+	history := changeHistory{limit: 8, maxKeyBytes: 300}
+	for entry := range uint64(20) {
+		history.add(recentChange{key: strings.Repeat("k", 100), logEntry: entry})
+	}
+	retainedBytes := 0
+	for _, recent := range history.changes {
+		retainedBytes += len(recent.key)
+	}
+	require.Equal(t, 300, retainedBytes)
+	for sinceEntry := range uint64(20) {
+		_, isComplete := history.findPosition(ring.Span{}, record.Position{Entry: sinceEntry}, record.Position{Entry: 20})
+		require.Equal(t, sinceEntry >= 17, isComplete, "since entry %d", sinceEntry)
+	}
 }

@@ -25,6 +25,8 @@ type stream struct {
 	// them too, and no key is added twice. A stream that keeps up needs no index.
 	isIndexed bool
 	changes   []change
+	// changeCost is their sum of wire.ComputeWatchCost.
+	changeCost int
 	// barrierStart is the replica's barrier when the stream last looked. Every
 	// change that the barrier covers has been queued.
 	barrierStart time.Duration
@@ -170,7 +172,7 @@ func (f *Feed) failStream(s *stream, status wire.Status) {
 // closeStream leaves the subscriptions of s, which may be many, to later slices.
 func (f *Feed) closeStream(s *stream) {
 	s.isClosed = true
-	f.unsentChangeCount -= len(s.changes)
+	f.unsentChangeCost, s.changeCost = f.unsentChangeCost-s.changeCost, 0
 	s.changes, s.changedKeys, s.largeChanges, s.loads = nil, nil, nil, nil
 	s.largeValues.Clear()
 	if s.groups.awaitsPinning {
@@ -206,16 +208,21 @@ func (f *Feed) markChanged(s *stream, changed change) {
 		return
 	}
 	if queuedCount+s.largeValues.Len() >= f.config.MaxChangedKeys ||
-		f.unsentChangeCount >= f.config.MaxUnsentChanges && queuedCount > f.config.MaxUnsentChanges/f.stats.Streams {
+		f.unsentChangeCost >= f.config.MaxUnsentChanges && s.changeCost > f.config.MaxUnsentChanges/f.stats.Streams {
 		f.handleOverflow(s, changed.key)
 		return
 	}
 	changed.barrierStart = s.barrierStart
 	s.changes = append(s.changes, changed)
-	f.unsentChangeCount++
+	f.addChangeCost(s, wire.ComputeWatchCost(changed.key))
 	if queuedCount == 0 || queuedCount+1 == f.config.SliceKeys {
 		f.scheduleDelivery(s)
 	}
+}
+
+func (f *Feed) addChangeCost(s *stream, cost int) {
+	s.changeCost += cost
+	f.unsentChangeCost += cost
 }
 
 // handleOverflow ends s, or drops the change of key, for which s has no capacity.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/prefixes"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 // subscriptionIndex finds the streams that watch a key, directly or by prefix.
@@ -14,8 +15,8 @@ type subscriptionIndex struct {
 	streamsByPrefix map[string][]spanStreams
 	prefixLengths   prefixes.Lengths
 	keySlots        slotFilter
-	// count includes prefixCount.
-	count, prefixCount int
+	// count counts the keys and prefixes, and cost is their sum of wire.ComputeWatchCost, which includes prefixCost.
+	count, cost, prefixCost int
 }
 
 // spanStreams is the streams of one span that watch one prefix. A relay's client has a stream for each of up to 1,000 ranges,
@@ -85,7 +86,7 @@ func (x *subscriptionIndex) addKey(subscriber *stream, key string) {
 	subscriber.keys[key] = true
 	x.streamsByKey[key] = append(x.streamsByKey[key], subscriber)
 	x.keySlots.addKey(ring.HashKey(key))
-	x.count++
+	x.count, x.cost = x.count+1, x.cost+wire.ComputeWatchCost(key)
 }
 
 func (x *subscriptionIndex) removeKey(subscriber *stream, key string) {
@@ -95,7 +96,7 @@ func (x *subscriptionIndex) removeKey(subscriber *stream, key string) {
 	delete(subscriber.keys, key)
 	storeList(x.streamsByKey, key, removeElement(x.streamsByKey[key], subscriber))
 	x.keySlots.removeKey(ring.HashKey(key))
-	x.count--
+	x.count, x.cost = x.count-1, x.cost-wire.ComputeWatchCost(key)
 }
 
 func (x *subscriptionIndex) addPrefix(subscriber *stream, prefix string) {
@@ -110,7 +111,8 @@ func (x *subscriptionIndex) addPrefix(subscriber *stream, prefix string) {
 		x.streamsByPrefix[prefix] = append(groups, spanStreams{subscriber.span, []*stream{subscriber}})
 	}
 	x.prefixLengths.Add(prefix)
-	x.count, x.prefixCount = x.count+1, x.prefixCount+1
+	cost := wire.ComputeWatchCost(prefix)
+	x.count, x.cost, x.prefixCost = x.count+1, x.cost+cost, x.prefixCost+cost
 }
 
 func (x *subscriptionIndex) removePrefix(subscriber *stream, prefix string) {
@@ -124,7 +126,8 @@ func (x *subscriptionIndex) removePrefix(subscriber *stream, prefix string) {
 		storeList(x.streamsByPrefix, prefix, slices.Delete(groups, index, index+1))
 	}
 	x.prefixLengths.Remove(prefix)
-	x.count, x.prefixCount = x.count-1, x.prefixCount-1
+	cost := wire.ComputeWatchCost(prefix)
+	x.count, x.cost, x.prefixCost = x.count-1, x.cost-cost, x.prefixCost-cost
 }
 
 func findSpan(groups []spanStreams, span ring.Span) (index int) {

@@ -38,5 +38,5 @@ func TestAChangeVisitsOnlyThePrefixStreamsOfItsSlot(t *testing.T) {
 		require.True(t, index.removeSome(closed, 1))
 	}
 	require.Empty(t, index.streamsByPrefix)
-	require.Zero(t, index.count+index.prefixCount)
+	require.Zero(t, index.count+index.cost+index.prefixCost)
 }

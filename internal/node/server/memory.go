@@ -3,6 +3,7 @@ package server
 import (
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/node/replica/admission"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
 const (
@@ -10,8 +11,8 @@ const (
 	MinMemoryBytes = 256 << 20
 	// fixedBytes covers the program, stacks, pooled buffers and the neighbors' credit.
 	fixedBytes = 64 << 20
-	// trackedKeyBytes estimates one subscription, or one unsent change, with its key.
-	trackedKeyBytes = 160
+	// historyDivisor gives the keys of the feed's recent changes a part of fixedBytes in the smallest node.
+	historyDivisor = 32
 	// openCostFactor is the ratio of the highest limit of open requests to admission.Limits.MinOpenCost.
 	openCostFactor = 128
 )
@@ -40,8 +41,8 @@ func getMemoryBudget(totalBytes int64) memoryBudget {
 		// Small and large requests each have a limit of open ones.
 		admission: admission.Limits{MinOpenCost: min(eighth/openCostFactor, 256<<10), MaxQueuedCost: min(eighth, 64<<20)},
 		feed: feed.Limits{
-			MaxOpenReadBytes: eighth, MaxPinnedBytes: eighth / 2, MaxUnsentChanges: eighth / trackedKeyBytes,
-			MaxSubscriptions: int(min(subscriptionBytes/trackedKeyBytes, 1<<24)),
+			MaxOpenReadBytes: eighth, MaxPinnedBytes: eighth / 2, MaxUnsentChanges: eighth / wire.WatchBytes,
+			MaxSubscriptions: int(min(subscriptionBytes/wire.WatchBytes, 1<<24)), MaxHistoryKeyBytes: int(totalBytes / historyDivisor),
 		},
 	}
 }

@@ -129,14 +129,23 @@ func (m *StreamRequest) Transcode(c *Codec) {
 // WatchLimit tells a client whether a node takes new watches. It precedes the answer to each request that subscribes past
 // the limit, which the node carries out all the same, and follows once there is room again.
 type WatchLimit struct {
+	// MaxKeys is in the units of ComputeWatchCost.
 	MaxKeys                      int
 	RefusesKeys, RefusesPrefixes bool
+	// IsFull says that the node will soon end the streams that subscribe to more. Format version 5 lacks it.
+	IsFull bool
 }
+
+// WatchBytes is a node's memory for a watch whose name has up to 64 bytes.
+const WatchBytes = 160
+
+// ComputeWatchCost returns the memory for a watch of the key or prefix name, in multiples of WatchBytes.
+func ComputeWatchCost(name string) int { return 1 + (len(name)+WatchBytes-1-64)/WatchBytes }
 
 // Transcode implements Message.
 func (m *WatchLimit) Transcode(c *Codec) {
 	Integer(c, &m.MaxKeys)
-	c.Flags(&m.RefusesKeys, &m.RefusesPrefixes)
+	c.Flags(&m.RefusesKeys, &m.RefusesPrefixes, &m.IsFull)
 }
 
 // CloseStream ends a stream. It has no reply.

@@ -15,6 +15,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/operations/monitor"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/relay"
 	"github.com/helmsgate/ringkv/internal/runtime/connlimit"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
@@ -25,11 +26,9 @@ import (
 const (
 	// MinMemoryBytes is the least memory in which a relay can pass on a burst of the largest values.
 	MinMemoryBytes = 256 << 20
-	// Of its memory, a relay gives 2/5 to records and watches, an eighth to connections and a sixteenth to unsent changes.
+	// Of its memory, a relay gives 2/5 to records and watches, an eighth to connections, a sixteenth to unsent changes, and half of that to the keys of recent ones.
 	// The rest is for the program and the garbage collector, since each change of a record leaves the old one behind.
-	cachePercent, connectionDivisor, changeDivisor = 40, 8, 16
-	// unsentChangeBytes estimates one unsent change with its key.
-	unsentChangeBytes = 160
+	cachePercent, connectionDivisor, changeDivisor, historyDivisor = 40, 8, 16, 32
 
 	// maxClients is the limit of a process that has descriptors to spare.
 	maxClients = 16384
@@ -99,7 +98,9 @@ func Start(config Config) (*Server, error) {
 			},
 			OnRing:   func(current *ring.Ring) { s.network.ResolveAhead(current.Nodes) },
 			MaxBytes: config.MemoryBytes / 100 * cachePercent,
-			Feed:     feed.Config{Limits: feed.Limits{MaxUnsentChanges: int(config.MemoryBytes / changeDivisor / unsentChangeBytes)}},
+			Feed: feed.Config{Limits: feed.Limits{
+				MaxUnsentChanges: int(config.MemoryBytes / changeDivisor / wire.WatchBytes), MaxHistoryKeyBytes: int(config.MemoryBytes / historyDivisor),
+			}},
 		})
 		if s.listener, err = s.network.Listen(config.ListenAddress, s.relay); err == nil {
 			s.relay.SetListenAddress(formatListenAddress(s.listener.GetAddress(), host))

@@ -1,0 +1,25 @@
+# One client's watches stopped every view of its relay
+
+**Found by** the relay tester, a model.
+
+**How it showed.** A client repeated a refused watch of 120,000 keys, or kept watching and unwatching new ones. A range then stopped for all clients of the relay, for up to 43 s.
+Also, a watch of a prefix was refused for the memory of another that nobody had watched for 3 s.
+
+**Cause.** The relay subscribed to every key before it looked at the node's limit, and kept refused and unwatched keys for 30 s. At its capacity the node ended the relay's stream, and each new stream asked for the same keys.
+The relay frees a prefix in steps, and waited for that only after a preload.
+
+**Fix.**
+
+- A key goes to the node only while that has under 16,384 unanswered, under 256 once it refuses watches, and none once it reports that it is seven eighths full. A key that waits for that leaves with its last client.
+- When a node refuses, the relay ends its unused watches, and keeps none until 30 s after the last refusal. If the node still refuses once it has answered that, the relay refuses the watches that await a load there.
+- A watch that finds the relay past its own limit waits for any release in progress.
+
+**Rejected.** Sending nothing to a node that refuses: the clients of a failed relay cannot withdraw their keys, and the node's second half is for them.
+
+**Cost.** For those 30 s the relay preloads nothing, and a restarted client's keys are loaded again. A watch that takes a node past its limit now fails, as it does without a relay.
+A node of 0.5 does not report that it is full. Prefixes are not paced, so tens of thousands of concurrent watches of prefixes can still end the stream until their client withdraws them.
+
+**Left open.** At a cut-off site, a cached key still waits behind an uncached one, and a new client can choose the relay that lacks its keys.
+For the first, the client must mark a request as a first load: a relay cannot tell one from the verification of a readable absent key, which it must not skip. For the second, a client that has had a watermark from one relay needs a barrier at the next.
+
+**Tests.** `TestWatchesThatOneClientHasEndedStopNoOtherViewOfItsRelay`, `TestWatchPastTheCapacityOfANodeStopsNoOtherViewOfItsRelay`, `TestPrefixThatNobodyWatchesRefusesNoOtherAtARelay`.
