@@ -202,7 +202,7 @@ func (q *keyQueue) handleRefusal(answered *flow.Request, status wire.Status) {
 		if !q.attempts.IsOutstanding() {
 			q.Advance()
 		}
-	case wire.StatusNotOwner, wire.StatusDenied, wire.StatusInvalid:
+	case wire.StatusNotOwner, wire.StatusDenied, wire.StatusInvalid, wire.StatusNoGeneration:
 		if !q.startAwaitingReplies() {
 			q.failBatch(outcome.NewStatusError(answered.GetNodeID(), status))
 		}

@@ -134,20 +134,17 @@ type Incarnation struct {
 	IsWriterTableExact bool
 }
 
-// minRecoverySkip exceeds the generations that a key can take between two recoveries: it would need 18 billion forced acquisitions.
-const minRecoverySkip = 1 << 48
-
 // StartIncarnation returns the first placement of next. p is the placement of the longest surviving log.
 func (p *Placement) StartIncarnation(next Incarnation) (*Placement, error) {
 	base, first := *p, *next.Ring
 	first.Version, first.Incarnation, first.FormatVersion = next.FirstVersion, next.FirstVersion, wire.FormatVersion
 	if !first.Standby.IsFollowing {
 		// Otherwise later writes would repeat the versions of the undone ones.
-		distance, err := first.Standby.DrawSkipDistance(minRecoverySkip, next.Request.ID)
+		generation, err := first.Standby.DrawRecoveredGeneration(next.Request.ID)
 		if err != nil {
 			return nil, err
 		}
-		first.Standby.FirstGeneration += distance
+		first.Standby.FirstGeneration = generation
 	}
 	base.Ring, base.Members, base.IncarnationVersion = &first, deriveMembers(next.Ring, p.Members, next.IsWriterTableExact), next.FirstVersion
 	base.LastRangeEpoch, base.LastNodeID = next.FirstVersion, max(p.LastNodeID, first.Nodes[len(first.Nodes)-1].ID)

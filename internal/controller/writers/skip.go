@@ -52,7 +52,7 @@ func (t *Table) applySkip(change *SkipChange) wire.CommandReply {
 		return wire.NewFailure(wire.StatusInvalid, "the cluster is a standby")
 	case t.Skips.FirstEpoch != 0 && change.ClusterID == t.Skips.LastClusterID:
 	default:
-		distance, err := decided.DrawSkipDistance(minImportSkip, change.RandomNumber)
+		distance, err := decided.DrawImportDistance(minImportSkip, change.RandomNumber)
 		if err != nil {
 			return wire.NewFailure(wire.StatusInvalid, "%v", err)
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // skipVersions is the start of an import from the cluster with clusterID.
@@ -88,17 +87,33 @@ func TestRecoveryRepeatsNoUndoneVersionOfAKeyWithManyGenerations(t *testing.T) {
 	})
 }
 
-// The promise stands for the forced acquisitions that would reach it.
-func TestRecoveryRepeatsNoUndoneVersionBeyondItsSkip(t *testing.T) {
-	const promise = 1 << 52
-	var undone, next uint64
+// lastWriterGeneration is the last that a writer gets in a new cluster. A promise stands for the forced acquisitions that would reach it.
+const lastWriterGeneration = 3<<47 - 1
+
+func TestRecoveryRepeatsNoUndoneVersionOfTheLastGeneration(t *testing.T) {
 	runDirectedOnce(t, 5, func(s *scenario) {
 		s.saveWrite(s.a, firstWriter, history.Put, s.acquireVersion(s.a, firstWriter))
-		undone, next = s.undoWriteAfter(func() { s.a.node.GetStore().AppendPromise(s.key, promise) })
-		require.Greater(s.t, undone, uint64(promise))
+		undone, next := s.undoWriteAfter(func() { s.a.node.GetStore().AppendPromise(s.key, lastWriterGeneration-1) })
+		require.EqualValues(s.t, lastWriterGeneration, undone)
+		require.Greater(s.t, next, undone+1<<47)
 	})
-	knownissue.Expect(t, "the first generation after the recovery", func(t require.TestingT) {
-		require.Greater(t, next, undone, "the first generation after the recovery")
+}
+
+func TestKeyWithoutGenerationsRefusesWritersAndStillExpires(t *testing.T) {
+	runContentionSeed(t, 1, func(c contention) {
+		keys := listGroupKeys(1)
+		s := &scenario{cluster: c.cluster, t: t, key: keys[0], a: c.machines[0]}
+		owner, other := c.startWriter("owner"), c.startWriter("other")
+		for _, m := range s.listVoters(s.key) {
+			m.node.GetStore().AppendPromise(s.key, lastWriterGeneration-100)
+		}
+		require.NoError(t, c.runCall(owner, writer.Operation{Timer: writer.Timer{TTL: 5 * time.Second}}, keys))
+		// The gap of the first forced acquisition ends in the reserve, so phase 2 is refused. Phase 1 refuses the others.
+		for range 3 {
+			require.ErrorContains(t, c.runCall(other, forceTemplate, keys), "no version left for the key")
+		}
+		require.LessOrEqual(t, s.getState(s.a).Saved.Version.Generation, uint64(lastWriterGeneration))
+		require.True(t, c.RunUntil(callTimeout, func() bool { return s.getState(s.a).Saved.IsExpiry() }))
 	})
 }
 

@@ -116,6 +116,8 @@ func NewStatusError(id ring.NodeID, status wire.Status) error {
 		return ErrNotOwner
 	case wire.StatusDenied:
 		return deniedError{}
+	case wire.StatusNoGeneration:
+		return fmt.Errorf("%w: node %d has no version left for the key, after billions of forced acquisitions in its slot: restore the cluster into a new one", session.ErrUnavailable, id)
 	default:
 		return fmt.Errorf("%w: node %d rejected the request as invalid", session.ErrUnavailable, id)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node/replica/paxos/staging"
 	"github.com/helmsgate/ringkv/internal/node/storage"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
@@ -108,6 +109,8 @@ func (o *Origin) checkWrite(state *proposer.Range, request *wire.Write, held rec
 	}
 	if version := request.Record.Version; register.IsSuperseded(held, version) || version.Generation-held.Promise > maxGenerationLead {
 		return wire.StatusPreempted
+	} else if ring.IsReservedGeneration(version.Generation) {
+		return wire.StatusNoGeneration
 	}
 	if newest := held.GetNewest(); !o.store.HasRoomForRecord(&newest, &request.Record) {
 		return wire.StatusNoSpace
