@@ -16,25 +16,38 @@ import (
 	"github.com/helmsgate/ringkv/internal/runtime/security"
 )
 
-// runWithStandby completes config with the connection to the cluster, and calls run.
-func runWithStandby(ctx context.Context, cluster *clusterFlags, config *standby.Config, run func() error) (err error) {
+// runWithStandby completes config with the connection to the cluster, and calls run. If waits, it outlasts an outage of the cluster and --timeout.
+func runWithStandby(ctx context.Context, cluster *clusterFlags, config *standby.Config, waits bool, run func() error) (err error) {
 	if config.Addresses, err = cluster.getAddresses(); err != nil {
 		return err
 	}
 	if config.Credentials, err = security.Load(cluster.credentialsPath, config.Logger); err != nil {
 		return err
 	}
-	return cluster.runWithRing(ctx, func(_ context.Context, client *admin.Client, current *ring.Ring) error {
+	return cluster.runAdmin(ctx, func(requestContext context.Context, client *admin.Client) (err error) {
+		var current *ring.Ring
+		if waits {
+			current, err = client.WaitForRing(ctx, func(cause error) { config.Logger.Warn("waiting for the standby", "error", cause) })
+		} else {
+			current, err = client.GetRing(requestContext)
+		}
+		if err != nil {
+			return err
+		}
 		config.Admin, config.ClusterID = client, current.ClusterID
 		return run()
 	})
 }
 
 func followArchive(ctx context.Context, cluster *clusterFlags, config standby.Config) error {
-	return runWithStandby(ctx, cluster, &config, func() error {
+	err := runWithStandby(ctx, cluster, &config, true, func() error {
 		go config.Credentials.WatchExpiry(ctx)
 		return standby.Follow(ctx, config)
 	})
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
 }
 
 func newPromoteCommand() *cobra.Command {
@@ -59,7 +72,7 @@ command continues an interrupted promotion.`,
 		}
 		ctx, cancel := cluster.withTimeout(command.Context())
 		defer cancel()
-		return runWithStandby(ctx, cluster, &config.Config, func() error {
+		return runWithStandby(ctx, cluster, &config.Config, false, func() error {
 			sequence, err := standby.Promote(ctx, config)
 			if err == nil {
 				_, err = fmt.Fprintf(stdout, "cluster %d is promoted at cut %d, and accepts writes\n", config.ClusterID, sequence)

@@ -46,3 +46,18 @@ func TestCurrentCursorSurvivesTheLossOfAFileThatItHasPassed(t *testing.T) {
 	err := reader.consumeChanges(h, math.MaxInt)
 	knownissue.Expect(t, "the archive has no changes from there to its base", func(t require.TestingT) { require.NoError(t, err) })
 }
+
+// A follower is such a consumer, and its standby can be promoted only at a whole cut.
+func TestConsumerCompletesItsCutAfterARecoveryAndThinning(t *testing.T) {
+	h := newHistory(t, newMemoryBucket(), 1)
+	h.publishValues(1)
+	var reader consumer
+	require.NoError(t, reader.consumeChanges(h, math.MaxInt))
+	h.publishCut(Entry{Key: "{tag}a", Value: []byte("x")}, Entry{Key: "{tag}b", Value: []byte("x")})
+	require.NoError(t, reader.consumeChanges(h, 1))
+	h.draft.Incarnation = 5
+	h.publishValues(2 * testFanIn)
+	maintainArchive(t, h.archive, unlimitedAge, testCutInterval)
+	require.ErrorIs(t, reader.consumeChanges(h, math.MaxInt), ErrRecovered)
+	knownissue.Expect(t, "the rest of the cut", func(t require.TestingT) { require.Contains(t, reader.table, "{tag}b", "the rest of the cut") })
+}

@@ -81,6 +81,9 @@ func (s *Server) AddBucket(name string) *Bucket {
 	return added
 }
 
+// AddAlias serves existing under name too.
+func (s *Server) AddAlias(name string, existing *Bucket) { s.buckets.Store(name, existing) }
+
 // SetFaults makes chooseFault decide each later request, one at a time. It may be nil, and must not call b.
 func (b *Bucket) SetFaults(chooseFault func() Fault) {
 	b.mutex.Lock()

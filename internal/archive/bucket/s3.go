@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"iter"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -85,6 +87,14 @@ func (b *s3Bucket) convertError(name string, err error) error {
 		err = ErrTruncated
 	}
 	return fmt.Errorf("s3://%s/%s: %w", b.name, b.getKey(name), err)
+}
+
+// IsOutage reports whether err says that the bucket is unreachable or failing, and not that it has refused the request.
+func IsOutage(err error) bool {
+	_, isConnectionError := errors.AsType[*url.Error](err)
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return errors.Is(err, ErrTimeout) || isConnectionError && !isUntrusted || response.StatusCode >= http.StatusInternalServerError
 }
 
 // runRequest calls attempt until it has a complete response. byteCount is the size of the transfer, as far as that is known.

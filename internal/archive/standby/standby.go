@@ -72,7 +72,7 @@ func (c *Config) openArchive(ctx context.Context, progress wire.StandbyProgress)
 }
 
 // Follow applies the archive to the standby, or waits while another process does, through any outage of either.
-// It returns nil once ctx ends or the standby is promoted.
+// It returns nil once the standby is promoted. The result after the end of ctx has no meaning.
 func Follow(ctx context.Context, config Config) error {
 	state, err := config.getState(ctx)
 	if err != nil {
@@ -82,6 +82,10 @@ func Follow(ctx context.Context, config Config) error {
 		return fmt.Errorf("cluster %d has been promoted, and follows no archive any more", config.ClusterID)
 	}
 	source, err := config.openArchive(ctx, state.Progress)
+	for delay := minRetryDelay; bucket.IsOutage(err) && clock.Sleep(ctx, delay) == nil; delay = min(2*delay, maxRetryDelay) {
+		config.Logger.Warn("waiting for the bucket", "error", err)
+		source, err = config.openArchive(ctx, state.Progress)
+	}
 	if err != nil {
 		return err
 	}

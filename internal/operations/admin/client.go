@@ -110,6 +110,18 @@ func (c *Client) GetRing(ctx context.Context) (*ring.Ring, error) {
 	return newest, nil
 }
 
+// WaitForRing repeats GetRing until it succeeds or fails permanently, and passes the first other failure to onWait.
+func (c *Client) WaitForRing(ctx context.Context, onWait func(cause error)) (current *ring.Ring, err error) {
+	var once sync.Once
+	err = retryUntilDone(ctx, func() (err error) {
+		if current, err = c.GetRing(ctx); err != nil && !isPermanent(err) {
+			once.Do(func() { onWait(err) })
+		}
+		return err
+	})
+	return current, err
+}
+
 func (c *Client) getRingFrom(ctx context.Context, address string) (*ring.Ring, error) {
 	update, err := callWithTimeout[*wire.RingUpdate](ctx, c, address, &wire.Hello{ClusterID: c.pinnedClusterID})
 	if errors.Is(err, errNoAnswer) || err == nil && update.Ring == nil {
