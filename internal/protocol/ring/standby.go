@@ -38,7 +38,7 @@ func (s Standby) IsPromoted() bool {
 	return !s.IsFollowing && s.EpochOffset != 0 && s.EpochOffset%2 == 0
 }
 
-// IsReservedGeneration reports whether no writer may use generation. A key or a slot reaches that after 8 billion forced acquisitions at the earliest.
+// IsReservedGeneration reports whether no writer may use generation. A key or a slot reaches that after 9 billion forced acquisitions at the earliest.
 func IsReservedGeneration(generation uint64) bool {
 	return generation%generationBlockSize >= reserveOffset
 }
