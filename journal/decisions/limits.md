@@ -73,8 +73,7 @@ Promise 3 yields because the late acquisition keeps every write of the owner, wh
 The generations of undone writes are on lost disks only, so a recovery cannot read them, and must guess a bound. Two histories that differ only in how far the lost voters have counted leave the same survivors, and so get the same skip.
 The skip is 2^48 of the 2^61 generations, which leaves room for 4,000 recoveries. At 1,000 forced acquisitions a second in one slot, a key passes it after 217 days. A conditional write takes 15,000 times less.
 
-The reviewer, a model, rejected this as a limit: voters could refuse a generation 2^48 above `FirstGeneration`, which turns the wrong answer into an error. That is not built. Expiries and the recovery of pending records need new generations too,
-so the refusal needs a reserve for them, a status that clients of 0.5 accept, and a way out for the operator. It is a known issue: `TestRecoveryRepeatsNoUndoneVersionBeyondItsSkip`.
+The reviewer, a model, rejected this as a limit: voters could refuse a generation 2^48 above `FirstGeneration`, which turns the wrong answer into an error. They [now do](../bugs/recovery/a-key-outgrows-the-skip.md).
 
 ### The archive
 

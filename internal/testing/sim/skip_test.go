@@ -108,7 +108,7 @@ func TestKeyWithoutGenerationsRefusesWritersAndStillExpires(t *testing.T) {
 			m.node.GetStore().AppendPromise(s.key, lastWriterGeneration-100)
 		}
 		require.NoError(t, c.runCall(owner, writer.Operation{Timer: writer.Timer{TTL: 5 * time.Second}}, keys))
-		// The gap of the first forced acquisition ends in the reserve, so phase 2 is refused. Phase 1 refuses the others.
+		// The gap of the first forced acquisition ends in the reserve, so its write and each later one are refused.
 		for range 3 {
 			require.ErrorContains(t, c.runCall(other, forceTemplate, keys), "no version left for the key")
 		}

@@ -17,7 +17,7 @@ A batch of expiries ignored the skip, so a tombstone could repeat an undone vers
 
 **Rejected.** An exact encoding: the distance and the original's counter need 84 bits. A node's recovery that stays below the skip: a writer's promise may already be above it.
 
-**What remains.** A version can repeat if one key, or the deleted keys of one slot in turn, take 2^48 generations between two recoveries, which is 18 billion forced acquisitions.
+**What remains.** A key could still take 2^48 generations between two recoveries, until [origins refused that](../recovery/a-key-outgrows-the-skip.md).
 A commit that is interrupted across a skip, on a key whose previous record precedes another skip, is misjudged with a probability of 2^-29. So is a reused message ID after a skip.
 
 **Cost.** After a skip a version takes 5 or 6 more bytes on the wire than at generation 1. Past 2^61 a skip is refused, which takes over 4,000 recoveries or 65,000 changes of the source.

@@ -9,8 +9,8 @@
 **Fix.** Generations are divided into blocks of 2^49, and a recovery starts in the next one. Nothing leaves its block before that:
 
 - An import is refused if it could start past the middle of the block.
-- An origin refuses both phases of a writer in the last quarter. One request advances by at most 2^20, so none can jump over that. The check needs no ring, so a node with an old one refuses nothing wrongly.
-- That quarter remains for expiries and for recoveries of pending records, which take one generation each and have no new work once writers are refused.
+- An origin refuses each write in the last quarter. One request advances by at most 2^20, so none can jump over that. The check needs no ring, so a node with an old one refuses nothing wrongly.
+- That quarter remains for expiries and for recoveries of pending records, which take one generation each and have no new work once writers are refused. The phase 1 of a refused call also takes one, so crossing it needs 2^47 such calls in a row.
 
 A promotion skips eight blocks, so it is exact too, unless the primary has had eight recoveries after the standby's last cut. An import still relies on a random distance, since a backup does not name its source's block.
 
