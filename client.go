@@ -65,7 +65,8 @@ type Config struct {
 	// Timeout bounds the wait for an unavailable cluster in Connect, OpenWriter and a Writer's blocking calls, and
 	// the time without progress in a watch, when their context has no deadline. A blocking write that is
 	// still unsent or refused after Timeout fails with ErrUnavailable whatever its
-	// context. An asynchronous write has no timeout. The default is DefaultTimeout.
+	// context. An asynchronous write has no such timeout, but creates no key once its TTL or 30 minutes have passed without a reply.
+	// The default is DefaultTimeout.
 	Timeout time.Duration
 	// DisableCompression stores every value as it is. That saves the writers' and
 	// readers' CPU time, and costs network and disk bytes for compressible values.

@@ -9,7 +9,8 @@ import (
 // ErrOutcomeUnknown mean that the write was not applied and never will be.
 var (
 	// ErrUnavailable means that too few nodes could be reached, or that the
-	// context ended before any had taken the write. A retry may succeed.
+	// context ended before any had taken the write. A retry may succeed. An OpenWriter
+	// or Adopt can match both this and ErrOutcomeUnknown, and may then have had an effect.
 	ErrUnavailable = session.ErrUnavailable
 	// ErrNotOwner means that the key belongs to another writer name, or that it was
 	// released or lost and has not been acquired again. See [NotOwnerError].
@@ -20,6 +21,7 @@ var (
 	ErrExists = writer.ErrExists
 	// ErrFenced means that a later process opened the writer's name, that the name was adopted
 	// or retired, or that the writer's lease lapsed. Every later call on the writer fails too.
+	// Only from [Writer.Adopt] can it instead mean that the adopted name's epoch is not the given one.
 	ErrFenced = writer.ErrFenced
 	// ErrOverloaded means that the writer is at its limit on pending bytes.
 	ErrOverloaded = session.ErrOverloaded
@@ -31,7 +33,8 @@ var (
 	// ErrClosed means that the client, writer or view was closed.
 	ErrClosed = session.ErrClosed
 	// ErrOutcomeUnknown means that the write may have been applied, or may still be.
-	// A later successful write or Acquire of the key settles it.
+	// A later successful write or Acquire of the key by the same writer settles it.
+	// A cancelled acquisition with Force can still follow later writes of the key's owner.
 	ErrOutcomeUnknown = writer.ErrOutcomeUnknown
 )
 

@@ -85,8 +85,8 @@ func (o PutOption) applyToMessage(options *sendOptions) (err error) {
 }
 
 // Send saves a message for whoever owns address, a key with a {tag}, now or later. It needs no Writer. The message is applied
-// exactly once however often it is sent: a Send whose id the address has seen succeeds, and the first body stays. So repeat it
-// after any error. With [TTL], the message expires unless it is acknowledged in that time.
+// exactly once however often it is sent, until [DeduplicateFor] after its acknowledgement: a Send whose id the address has seen succeeds, and
+// the first body stays. So repeat it after any error. With [TTL], the message expires unless it is acknowledged in that time, which frees its id.
 func (c *Client) Send(ctx context.Context, address, id string, body []byte, options ...SendOption) error {
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()

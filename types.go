@@ -78,7 +78,7 @@ func IfExists() PutOption { return PutOption{condition: writer.IfExists} }
 func IfAbsent() PutOption { return PutOption{condition: writer.IfAbsent} }
 
 // TTL makes the cluster delete the key once ttl has passed since the write was saved: never earlier, and in a healthy
-// cluster within 2 s. Acquire keeps that deadline, another TTL replaces it, and a Put without one clears it.
+// cluster within 2 s, unless over 100,000 keys of its range are due at once. Acquire keeps that deadline, another TTL replaces it, and a Put without one clears it.
 func TTL(ttl time.Duration) PutOption {
 	if ttl == 0 {
 		ttl = -1 // A Timer with no TTL is valid.

@@ -211,7 +211,7 @@ typedef struct ringkv_writer_options {
 ringkv_status ringkv_open_writer(ringkv_client *client, const char *name, const ringkv_writer_options *options, ringkv_writer **writer);
 /* Returns 0 if writer is NULL. */
 uint64_t ringkv_get_epoch(ringkv_writer *writer);
-/* Blocks for a flush, and returns its error. The name keeps its keys. */
+/* Blocks for a flush and for the delivery of the name's outbox, and returns their error. A fence alone is none. The name keeps its keys. */
 ringkv_status ringkv_close_writer(ringkv_writer *writer);
 /* The future completes with RINGKV_CLOSED or RINGKV_FENCED, once the writer is that. In a healthy
  * cluster it follows the fence within 2 s, also if the writer is idle. It may outlive the writer. */

@@ -1,7 +1,7 @@
 // Package ringkvarchive reads the changes of a cluster from the archive that "ringkv archive run" writes. It needs no cluster.
 //
 // A batch has the newest record of each key that changed between two consistent cuts, so a table to which whole batches
-// are applied is always a state that the cluster could have had. Versions between two cuts are coalesced: a program that
+// are applied has whole commits, and no write without those that its client had seen. Versions between two cuts are coalesced: a program that
 // needs every event writes each under a key of its own. A change may repeat.
 package ringkvarchive
 
