@@ -1,9 +1,7 @@
 package agent_test
 
 import (
-	"fmt"
 	"testing"
-	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
@@ -36,18 +34,4 @@ func TestMarkerOfAnAddressDoesNotOutliveItsName(t *testing.T) {
 		}
 	}
 	knownissue.Expect(t, "markers without a deadline", func(t require.TestingT) { require.Zero(t, permanentCount, "markers without a deadline") })
-}
-
-func TestDeleteCountsNoOverdueKey(t *testing.T) {
-	t.Parallel()
-	zone := connectRedis(t, redis.Options{Addr: startAgent(t, newZoneConfig(t))})
-	var deletedCount int64
-	// The nodes may delete a key first.
-	for attempt := 0; attempt < 200 && deletedCount == 0; attempt++ {
-		key := fmt.Sprint("session/", attempt)
-		requireReply(t, zone, "OK", "SET", key, "", "PX", 1)
-		time.Sleep(10 * time.Millisecond)
-		deletedCount = zone.Del(t.Context(), key).Val()
-	}
-	knownissue.Expect(t, "the reply of DEL", func(t require.TestingT) { require.Zero(t, deletedCount, "the reply of DEL") })
 }

@@ -24,6 +24,7 @@ func TestUpdatesFindNoOverdueValue(t *testing.T) {
 		}{
 			{[]any{"INCR"}, 1, "1"}, {[]any{"SET", "new", "KEEPTTL"}, "OK", "new"}, {[]any{"SET", "new", "NX"}, "OK", "new"},
 			{[]any{"SET", "new", "XX"}, nil, nil}, {[]any{"PERSIST"}, 0, nil}, {[]any{"EXPIRE", 100}, 0, nil}, {[]any{"GETDEL"}, nil, nil}, {[]any{"DELIFEQ", 7}, 0, nil},
+			{[]any{"DEL"}, 0, nil},
 		} {
 			// A replica that learns of the save late has a later deadline, and the nodes may delete the key in time. Neither happens several times in a row.
 			for attempt, matchCount := 0, 0; matchCount < 4; attempt++ {

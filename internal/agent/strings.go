@@ -104,15 +104,7 @@ func (c *connection) runSetIfAbsent(arguments [][]byte) error {
 
 // setValue replies with writeOutcome, unless options has GET.
 func (c *connection) setValue(value []byte, options setOptions, writeOutcome func(reply *resp.Buffer, isWritten bool)) error {
-	isPut := !options.needsRead() && !c.server.isUnowned(c.keys[0])
-	if isPut && options.condition == "XX" {
-		// A put would find an overdue value, which an update first deletes.
-		isOverdue, err := c.isKeyOverdue(c.keys[0])
-		if isPut = !isOverdue; err != nil {
-			return c.countRefusal(err)
-		}
-	}
-	if isPut {
+	if !options.needsRead() && !c.server.isUnowned(c.keys[0]) {
 		pending := &pipeline.Pending{ByteCount: len(value), Output: func() error { writeOutcome(c.output, true); return nil }}
 		if options.condition != "" {
 			pending.OutputUnmet = func() { writeOutcome(c.output, false) }

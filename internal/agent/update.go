@@ -211,18 +211,6 @@ func (c *connection) updateOwnedKey(key string, command update) (found keyState,
 	}
 }
 
-// isKeyOverdue reports whether key, which the connection may write, has a value whose deadline has passed.
-func (c *connection) isKeyOverdue(key string) (isOverdue bool, err error) {
-	if _, err := c.getWriter(key); err != nil {
-		return false, err
-	}
-	ctx, cancel := c.newCallContext()
-	defer cancel()
-	var ttl time.Duration
-	c.stream.RunBlockingCall(func() { _, ttl, err = c.server.client.GetTTL(ctx, key) })
-	return ttl == time.Nanosecond, err
-}
-
 // deleteIfOverdue expires key, which the writer has just saved with version, if its deadline has passed. Its errors are definite for the command.
 func (c *connection) deleteIfOverdue(key string, version ringkv.Version) (isDeleted bool, _ error) {
 	ctx, cancel := c.newCallContext()

@@ -83,12 +83,14 @@ func (k *keyState) setUpdateOnlyUntil(until time.Duration) { k.updateOnlyUntil =
 
 // observeNewest records what call replaces. That is the record of reply unless an earlier attempt was saved, and it reports whether one may have been.
 func (k *keyState) observeNewest(call *ownership.Call, reply *wire.PrepareReply, now time.Duration) (mayBeSaved bool) {
+	// A delete takes the place of the expiry of an overdue value.
+	isLive := reply.Newest.IsLive() && (!reply.IsOverdue || call.Kind != KindDelete || call.Condition != 0)
 	switch newest := &reply.Newest; {
 	case call.Sent.Record == nil:
-		k.isLive, k.expiryID = newest.IsLive(), newest.GetExpiryID()
+		k.isLive, k.expiryID = isLive, newest.GetExpiryID()
 		return false
 	case call.IsUnsaved(reply):
-		k.isLive = newest.IsLive()
+		k.isLive = isLive
 		return false
 	case newest.IsVacant() && !call.IsOwnAttempt(newest):
 		k.isLive = k.isLive && !k.mayHaveExpired(k.expiryID, now)

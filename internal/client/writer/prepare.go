@@ -51,7 +51,8 @@ func (q *keyQueue) getPrepareMode() record.AcquireMode {
 // needsNewest reports whether the leading operation must run phase 1 even if the key has a generation.
 func (q *keyQueue) needsNewest() bool {
 	return q.head.Kind.RewritesNewest() || q.head.Kind == KindRelease && q.key.isEphemeral || !q.head.Condition.IsMet(q.key.isLive) ||
-		q.head.isBlocked || q.head.IsOverwrite()
+		q.head.isBlocked || q.head.IsOverwrite() ||
+		(q.head.Kind == KindDelete || q.head.Condition == IfExists) && q.key.mayHaveExpired(q.key.expiryID, q.writer.dispatcher.loop.Now())
 }
 
 // handlePrepared starts phase 2 under the generation of reply, or fails the batch.
@@ -82,6 +83,12 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) prepareOutcome {
 	if reply.Status == wire.StatusNotOwner && newest.Owner.Name != name && q.writer.adoptions.ResolveOwner(newest).Owner.Name == name && !q.head.IsInherited {
 		// Nodes do not know of adoptions.
 		q.head.IsInherited = true
+		q.startRound()
+		return outcomeRetry
+	}
+	if q.head.Condition == IfExists && !q.isUncertain() && (reply.IsOverdue || newest.IsOverdue()) {
+		// A refusal could precede a read of the value. So the call waits for the nodes' delete, with reads that do not preempt it.
+		q.key.setRefused(true)
 		q.startRound()
 		return outcomeRetry
 	}

@@ -56,6 +56,8 @@ type PrepareReply struct {
 	Window int
 	// IsSaved, with StatusOK, says that the origin knows Newest to be saved.
 	IsSaved bool
+	// IsOverdue, with StatusOK, says that the deadline of Newest has passed at the origin. Only a refusal has the remaining TTL in Newest.
+	IsOverdue bool
 }
 
 // Transcode implements Message.
@@ -68,7 +70,7 @@ func (m *PrepareReply) Transcode(c *Codec) {
 	c.Bytes(&m.Value)
 	Integer(c, &m.Window)
 	if c.HasOptionalFields() {
-		c.Flags(&m.IsSaved)
+		c.Flags(&m.IsSaved, &m.IsOverdue)
 	}
 }
 

@@ -12,10 +12,12 @@
 
 **Cost.** An update of an owned key with a TTL takes one more read. `SET NX` of an overdue owned key waits for its delete, up to 2 s.
 
-**`SET XX`.** The tester of the agent's fixes, a model, found that it revived an overdue owned key, since it was a put. It now reads the deadline first, and runs as an update if that has passed.
-That costs each `SET XX` of an owned key one read, which is not pipelined.
+**`SET XX`.** The tester of the agent's fixes, a model, found that it revived an overdue owned key, since it was a put. A read of the deadline before it fixed that, and ended its pipelining.
 
-**Open.** `DEL` counts an overdue owned key, and `RKV.SET`, `RKV.SETASYNC` and `RKV.DEL` with `XX` find it. A read before each would end their pipelining, and `RKV.SETASYNC` would wait in an outage. The writer's cached deadline misses a key that it has not cached, since phase 1 returns the whole TTL and not what remains.
-Not yet tried: a flag in `PrepareReply` for an overdue value, and a phase 1 before each delete or `IfExists` of a key that `mayHaveExpired`.
+**`DEL`, and the other forms of `XX`,** still found an overdue owned key, since phase 1 returns the whole TTL and a cached generation skips it.
+`PrepareReply.IsOverdue` now says that the deadline has passed at the origin, and a delete or `IfExists` runs phase 1 if its key may have expired. That replaces the read of `SET XX`.
+A delete then reports no value, and its tombstone makes that true. `IfExists` waits for the nodes' delete as `IfAbsent` does: after an immediate refusal, a read or a replica with a later deadline could show the value again.
 
-**Tests.** `TestUpdatesFindNoOverdueValue`, and `TestDeleteCountsNoOverdueKey` for the open part.
+That costs those calls one more round trip in the last 1/32 of a TTL, or if the writer has only acquired a key with a TTL. `IfExists` of an overdue key waits for up to 2 s. A node or relay of 0.5 passes no flag.
+
+**Tests.** `TestUpdatesFindNoOverdueValue`, and `TestDeletesAndUpdatesFindNoOverdueValue`, which fails without the flag.

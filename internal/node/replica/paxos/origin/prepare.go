@@ -97,6 +97,9 @@ func (o *Origin) HandlePrepare(connection eventloop.Connection, request *wire.Pr
 			}
 			reply.Status, reply.Generation, reply.Floor = result.Status, result.Generation, result.Floor
 			reply.Newest, reply.Value = result.Newest.Header, result.Newest.Value
+			if reply.Newest.Expiry.TTL > 0 {
+				reply.IsOverdue = o.store.GetRemainingTTL(request.Key, reply.Newest.Expiry) == 1
+			}
 			if request.Writer == record.NamelessWriter {
 				held, _ := o.store.Get(request.Key)
 				reply.IsSaved = held.Saved.Version == reply.Newest.Version
