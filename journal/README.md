@@ -152,6 +152,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | file | subject | superseded |
 |---|---|---|
 | [limits.md](decisions/limits.md) | Which known issues no system can avoid, and the proof of each | |
+| [caveats.md](decisions/caveats.md) | The manual's contradictions, and which of its caveats have a safe default | |
 | [simulator.md](decisions/simulator.md) | The simulator's design and first findings | |
 | [short-tests.md](decisions/short-tests.md) | What `-short` runs, and why compilation decides its time | |
 | [long-simulation.md](measurements/long-simulation.md) | Runs of up to a million seeds | |
@@ -166,6 +167,7 @@ Its title ends in "(open)" or "(partly open)" if it has a [known issue](../docs/
 | file | subject | superseded |
 |---|---|---|
 | [full-target.md](measurements/full-target.md) | A quarter and all of the target, after the fixes of the collapses | |
+| [two-terabytes.md](measurements/two-terabytes.md) | 2 TB on 216 nodes, and a replacement beside a second failure | |
 | [game-of-recipes.md](measurements/game-of-recipes.md) | One game with messages, the archive, a standby and the manual's recipes, on 0.5 and 0.6 | |
 | [benchmark.md](measurements/benchmark.md) | The benchmark's method | |
 | [one-harness.md](measurements/one-harness.md) | promisecheck and the catch-up timer on the benchmark's processes and faults | |

@@ -84,6 +84,19 @@ The reviewer, a model, rejected this as a limit: voters could refuse a generatio
 | Every round trip to a voter takes over about 1 s (0.6) | No limit any more: such a cut is [refused](../bugs/archive/late-round-lengthens-ttls.md), which the proof shows to be the only exact answer. Take two runs with a round trip of 2 s, spent on the request in one and on the reply in the other, and a node's clock shifted to match. The coordinator sees the same messages, while a key has 2 s less left in the second. One stored TTL ends early in the first, or is 2 s too long in the second, unless there is no cut | `TestVotersThatAlwaysAnswerLateLengthenNoArchivedTTL` |
 | A value in a stored file turns corrupt (0.6) | The reviewer rejected the first proposal, since no worker read a merged file again. A [scrub](../bugs/archive/status-counts-corrupt-points.md) now does. Limit, which the reviewer accepted: the status counts the cut until the scrub reaches the file, since a file can turn corrupt just after any read. A restore fails, and returns no wrong value | `TestStatusOmitsAPointWhoseValueTurnsCorruptAfterItsMerge`, `TestDamageToAnyObjectGivesAnErrorOrTheRightState` |
 
+## Limits whose fix would be a new feature
+
+These were stated in the manual with no proof. Each is proposed as a limit, and none has been reviewed yet.
+
+| case | reason |
+|---|---|
+| A restore of one player undoes one side of a trade | The operator asks for this player's keys as they were, and for no other key to change. If the player has traded since, no state has both that and the conserved gold. A transitive restore of all partners is another command, and a store of opaque values cannot compute a compensation |
+| A Windows node syncs no directory | Windows documents `FlushFileBuffers` for files and volumes, and a volume needs an administrator. Reports of its effect on a directory conflict, and Wine cannot show a power loss, so a call would be an unverified promise that could also stop every node. Windows is a platform for development |
+| A virtual machine is restored with its memory | A and B save a write that C has not yet received. B dies, and A returns to its state of before the write, with its memory. A and C then see what they would see if A had been paused and B had died before the write, and there P2 requires them to serve. Only the hypervisor knows better, and Linux gives a process no portable way to ask |
+| A flood without credentials interrupts handshakes | Until a handshake ends, a client with a credential and one without send the same bytes, so a bounded node must drop some of each. Quotas for each credential and a revocation list would be features; a new authority withdraws a credential |
+| A credential that may send can alter pending messages | A message is a key under `inbox/`, and a credential grants writes by prefix. The right to create a key and not to change it would be a new kind of permission |
+| A view past twice `MaxBytes` evicts watches | Other processes can grow the watched keys without bound. Bounded memory, fresh reads and reads that are always served then exclude each other. [One had to yield](view-eviction.md), and this one tells the program |
+
 ## The bug behind two limits
 
 Both proofs end when a lost node meets a node of the recovery. The new test of the restored disk went one step further, and started such a node. 100 simulated seconds later, the lost node still served.
