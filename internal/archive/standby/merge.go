@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/helmsgate/ringkv/internal/archive"
+	"github.com/helmsgate/ringkv/internal/client/follower"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
@@ -26,28 +27,52 @@ func countMergeable(ctx context.Context, batches []foundBatch, minCount, maxCoun
 	return minCount, nil
 }
 
-// keepsTagsWhole reports whether the changes of each tag of batch fit in one commit of the standby, and in one page.
+// tagSize is the size of the changes of one tag.
+type tagSize struct{ keyCount, byteCount int }
+
+func (s tagSize) add(key string, value []byte) tagSize {
+	return tagSize{s.keyCount + 1, s.byteCount + len(key) + len(value)}
+}
+
+func (s tagSize) fitsInCommit() bool {
+	return s.keyCount <= record.MaxCommitKeys && s.byteCount <= record.MaxCommitBytes
+}
+
+// keepsTagsWhole reports whether the changes of each tag of batch fit in one commit of the standby.
 // Otherwise a reader could see a part of a commit of the primary, however small that was.
 func keepsTagsWhole(ctx context.Context, batch *archive.Batch) (bool, error) {
-	type tagSize struct{ keyCount, byteCount int }
-	tags, slot, slotBytes := map[string]tagSize{}, ring.HashKey(""), 0
+	tags, slot := map[string]tagSize{}, ring.HashKey("")
 	for entry, err := range batch.Scan(ctx) {
 		if err != nil {
 			return false, err
 		}
 		if next := ring.HashKey(entry.Key); next != slot {
 			clear(tags)
-			slot, slotBytes = next, 0
-		}
-		if slotBytes += getPageBytes(&entry); slotBytes > maxPageBytes-targetPageBytes {
-			return false, nil
+			slot = next
 		}
 		tag := ring.GetTag(entry.Key)
 		// A value is stored in at most its own length.
-		size := tagSize{tags[tag].keyCount + 1, tags[tag].byteCount + len(entry.Key) + len(entry.Value)}
-		if tags[tag] = size; tag != "" && (size.keyCount > record.MaxCommitKeys || size.byteCount > record.MaxCommitBytes) {
+		if tags[tag] = tags[tag].add(entry.Key, entry.Value); tag != "" && !tags[tag].fitsInCommit() {
 			return false, nil
 		}
 	}
 	return true, nil
+}
+
+// separateSmallTags returns as small the entries of those tags of slot that still fit in one commit, which later keys of slot may continue.
+func separateSmallTags(entries []follower.Entry, slot ring.Slot) (others, small []follower.Entry) {
+	tags := map[string]tagSize{}
+	for _, entry := range entries {
+		if tag := ring.GetTag(entry.Key); tag != "" && ring.HashKey(entry.Key) == slot {
+			tags[tag] = tags[tag].add(entry.Key, entry.Value)
+		}
+	}
+	for _, entry := range entries {
+		if size, isInSlot := tags[ring.GetTag(entry.Key)]; isInSlot && size.fitsInCommit() {
+			small = append(small, entry)
+		} else {
+			others = append(others, entry)
+		}
+	}
+	return others, small
 }

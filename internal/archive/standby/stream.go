@@ -22,7 +22,8 @@ const (
 	maxMergedBatches = 64
 	// maxPrefetchedBytes bounds the files that are read ahead. A larger batch is read as it is scanned.
 	maxPrefetchedBytes = 256 << 20
-	// A page ends with the slot in which it reaches targetPageBytes, or within a slot at maxPageBytes. An entry counts entryOverheadBytes beside its key and value.
+	// A page ends with the slot in which it reaches targetPageBytes, or within a slot at maxPageBytes, where the slot's small tags move to the next page.
+	// An entry counts entryOverheadBytes beside its key and value.
 	targetPageBytes, maxPageBytes, entryOverheadBytes = 16 << 20, 128 << 20, 1 << 10
 )
 
@@ -206,14 +207,26 @@ func (s *stream) readPages(batches []foundBatch) error {
 		Adoptions: writers.Adoptions, RetiredNames: writers.RetiredNames,
 	}
 	page := &follower.Page{Cut: cut, StartCursor: batch.GetStartCursor(), Observations: observations}
-	pageBytes, lastKey := 0, ""
+	// previousSlotKey is the last key before the slot of lastKey.
+	pageBytes, lastKey, previousSlotKey := 0, "", ""
 	for entry, err := range batch.Scan(s.ctx) {
 		if err != nil {
 			return err
 		}
-		if pageBytes >= maxPageBytes || pageBytes >= targetPageBytes && ring.HashKey(entry.Key) != ring.HashKey(lastKey) {
+		isNewSlot := ring.HashKey(entry.Key) != ring.HashKey(lastKey)
+		if isNewSlot {
+			previousSlotKey = lastKey
+		}
+		if pageBytes >= maxPageBytes || pageBytes >= targetPageBytes && isNewSlot {
+			next := &follower.Page{Cut: cut, StartCursor: batch.GetStartCursor()}
+			if previousSlotKey != "" {
+				next.StartCursor = batch.GetCursorAfter(previousSlotKey)
+			}
+			if !isNewSlot {
+				page.Entries, next.Entries = separateSmallTags(page.Entries, ring.HashKey(lastKey))
+			}
 			sendResult(s.ctx, s.pages, page, nil)
-			page, pageBytes = &follower.Page{Cut: cut, StartCursor: batch.GetCursorAfter(lastKey)}, 0
+			page, pageBytes = next, 0
 		}
 		page.Entries = append(page.Entries, convertEntry(&entry))
 		pageBytes, lastKey = pageBytes+getPageBytes(&entry), entry.Key

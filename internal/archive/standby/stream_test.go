@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -183,4 +184,41 @@ func TestStartedCutOfALostHistoryStopsTheFollower(t *testing.T) {
 	copied.publishCuts(2)
 	_, err := receiveResult(t.Context(), copied.openStream(progress, false).pages)
 	require.ErrorIs(t, err, archive.ErrCursorInvalid)
+}
+
+func TestCrowdedSlotSplitsNoSmallTag(t *testing.T) {
+	smallTag := ""
+	for index := 0; smallTag == "" || ring.HashKey(smallTag) != ring.HashKey("{large}"); index++ {
+		smallTag = fmt.Sprintf("{small-%d}", index)
+	}
+	a := newTestArchive(t)
+	a.publishCuts(1)
+	cursor := a.readWaitingBatches("")[0].EndCursor
+	smallKeys := []string{"a/" + smallTag, "z/" + smallTag}
+	entries := []archive.Entry{{Key: smallKeys[0], Value: []byte{1}}}
+	for index := range maxPageBytes / entryOverheadBytes {
+		entries = append(entries, archive.Entry{Key: fmt.Sprintf("m/{large}/%06d", index), Value: []byte{1}})
+	}
+	entries = append(entries, archive.Entry{Key: smallKeys[1], Value: []byte{1}})
+	a.publishCut(entries...)
+
+	// countSmallKeys returns the count for each page.
+	countSmallKeys := func(pages []*follower.Page) (counts []int, entryCount int) {
+		for _, page := range pages {
+			count := 0
+			for _, entry := range page.Entries {
+				if entryCount++; slices.Contains(smallKeys, entry.Key) {
+					count++
+				}
+			}
+			counts = append(counts, count)
+		}
+		return counts, entryCount
+	}
+	pages := a.readWaitingBatches(cursor)
+	counts, entryCount := countSmallKeys(pages)
+	require.Equal(t, []int{0, 2}, counts)
+	require.Equal(t, len(entries), entryCount)
+	counts, _ = countSmallKeys(a.readWaitingBatches(pages[1].StartCursor))
+	require.Equal(t, []int{0, 2}, counts, "a successor that starts at the last page")
 }

@@ -29,4 +29,9 @@ Each delivered message leaves up to three deleted keys, so a tag can pass 256 ch
 Two runs with the keys adjacent had 40 splits, none between them, and no partial read. So the five reads fit a split and nothing else that was seen. Whether it was of a merge or of one cut cannot be told any more.
 One cut is the bound that S3 states, and a backlog of messages can reach it.
 
-**Left.** One stored cut with over 112 MiB of changes in a slot is divided into pages, also within a small tag of that slot.
+## A crowded slot
+
+**Found by** the author of that fix, a model, by reading. One stored cut with over 112 MiB of changes in a slot was divided into pages, also within a small tag of that slot. About 115,000 changes of one large tag suffice.
+
+**Fix.** A page that ends within a slot passes that slot's small tags on to the next page, whose cursor is the slot's start. The check of merges no longer needs a bound for a slot.
+A follower now holds all small tags of one slot, and a successor applies such a slot again from its start. `TestCrowdedSlotSplitsNoSmallTag` fails without the fix.
