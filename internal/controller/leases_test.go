@@ -102,3 +102,34 @@ func TestLeaderThatCannotCommitLogsNoLapse(t *testing.T) {
 	require.Same(t, leader, c.getLeader())
 	require.Equal(t, wire.WriterAlive, leader.controller.member.GetState().Writers.Get("zone").State)
 }
+
+func TestDeposedLeaderConfirmsNoRenewal(t *testing.T) {
+	for _, nodeCount := range []int{3, 4, 6} {
+		c := startHealthyCluster(t, 1, nodeCount)
+		writer := record.Writer{Name: "zone", Epoch: c.runCommand(wire.Command{Action: wire.ActionOpenWriter, Name: "zone", Lease: time.Minute}).Epoch}
+		deposed, followers := c.getLeader(), c.listFollowers()
+		renewBothWays := func(node *testNode) []wire.Status {
+			return []wire.Status{
+				node.controller.getLeader().GetWriters().RenewLeases(&wire.RenewLeases{Writers: []record.Writer{writer}}).Status,
+				c.sendAttempt(node, wire.Command{Action: wire.ActionRenewLease, Writer: writer, Lease: time.Minute}).Status,
+			}
+		}
+		for range 30 {
+			c.world.RunFor(100 * time.Millisecond)
+			require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusOK}, renewBothWays(deposed))
+		}
+
+		// The deposed leader keeps half of the nodes, but a minority of the replicas.
+		majority := followers[:len(followers)/2+1]
+		others := c.listNodes(func(node *testNode) bool { return !slices.Contains(majority, node) })
+		c.world.Partition(listAddresses(majority), listAddresses(others))
+		var successors []*testNode
+		require.True(t, c.world.RunUntil(5*time.Second, func() bool {
+			successors = c.listNodes(func(node *testNode) bool { return node != deposed && node.controller.getLeader() != nil })
+			return len(successors) > 0
+		}))
+		require.NotNil(t, deposed.controller.getLeader(), "the term has ended, with %d nodes", nodeCount)
+		require.Equal(t, []wire.Status{wire.StatusUnavailable, wire.StatusUnavailable}, renewBothWays(deposed), "%d nodes", nodeCount)
+		require.Equal(t, []wire.Status{wire.StatusOK, wire.StatusOK}, renewBothWays(successors[0]), "%d nodes", nodeCount)
+	}
+}

@@ -60,4 +60,6 @@ func (l writerLeader) ListReportingNodes() (reporting []ring.NodeID, requiredCou
 	return reporting, (memberCount + 1) / 2
 }
 
+func (l writerLeader) HasRecentQuorum() bool { return l.term.HasRecentQuorum() }
+
 func (l writerLeader) HasAnnouncedToAll() bool { return l.nodes.HasAnnouncedToAll() }

@@ -59,6 +59,8 @@ type replica struct {
 	leader Leader
 	// proposedQueuedNodes has the queued members of that leader's last placement.Change, which may not be applied yet.
 	proposedQueuedNodes []ring.NodeID
+	// answerTimes has the time of each follower's last answer to this replica as its leader, unless their connection has closed since.
+	answerTimes map[uint64]time.Duration
 
 	timer eventloop.Timer
 	// isTicking says whether timer is the leader's tick or the election timer.
@@ -76,7 +78,7 @@ type replica struct {
 func newReplica(member *Member, storage *raftStorage, snapshot *raftpb.Snapshot, isRestarted bool) (*replica, error) {
 	r := &replica{
 		member: member, config: member.config, id: storage.header.ReplicaID,
-		storage: storage, isRestarted: isRestarted,
+		storage: storage, isRestarted: isRestarted, answerTimes: map[uint64]time.Duration{},
 	}
 	storage.buildSnapshot = r.getSnapshotForFollower
 	if snapshot != nil {
@@ -183,6 +185,7 @@ func (r *replica) handleTimer() {
 // handlePeerClose campaigns early if the connection to the leader has failed. If the
 // leader is alive, the other followers refuse the pre-vote and nothing changes.
 func (r *replica) handlePeerClose(id uint64) {
+	delete(r.answerTimes, id)
 	if timeout := r.getElectionTimeout(); !r.isTicking && id == r.node.BasicStatus().Lead && r.getLeaderAddress() != "" {
 		r.leaderHeardAt = r.config.Loop.Now() - 2*r.getLeaderTimeout()
 		r.scheduleCampaign(timeout/64, timeout/8)
@@ -213,6 +216,8 @@ func (r *replica) stepMessage(message *raftpb.Message) {
 		r.postponeCampaign(r.getLeaderTimeout(), timeout/2)
 	} else if message.GetType() == raftpb.MsgVote && status.GetVote() == message.GetFrom() {
 		r.postponeCampaign(timeout, timeout/2)
+	} else if status.RaftState == raft.StateLeader && message.GetTerm() == status.GetTerm() && isAnswerToLeader(message) {
+		r.answerTimes[message.GetFrom()] = now
 	}
 	r.handleRaftChange()
 	if r.leader != nil && message.GetType() == raftpb.MsgAppResp {
@@ -226,6 +231,10 @@ func isVoteRequest(message *raftpb.Message) bool {
 
 func isFromLeader(message *raftpb.Message) bool {
 	return message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgHeartbeat || message.GetType() == raftpb.MsgSnap
+}
+
+func isAnswerToLeader(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgAppResp || message.GetType() == raftpb.MsgHeartbeatResp
 }
 
 // handleRaftChange must follow every call that may change the RawNode.
@@ -242,6 +251,7 @@ func (r *replica) handleRaftChange() {
 			r.setTimer(timeout / ticksPerElectionTimeout)
 		} else {
 			r.stopLeader()
+			clear(r.answerTimes)
 			r.scheduleCampaign(timeout, timeout/2)
 		}
 	}

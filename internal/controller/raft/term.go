@@ -80,6 +80,22 @@ func (t *Term) GetMatchIndex(id uint64) uint64 { return t.replica.getMatchIndex(
 // GetLeaderTimeout returns the silence after which a follower gives up this leader.
 func (t *Term) GetLeaderTimeout() time.Duration { return t.replica.getLeaderTimeout() }
 
+// HasRecentQuorum reports whether a majority of the voters has answered within GetLeaderTimeout. Otherwise they may have elected
+// another leader, although Raft ends this term only up to four election timeouts after their last answers. No safety property depends on it.
+func (t *Term) HasRecentQuorum() bool {
+	r, voterCount, recentCount := t.replica, 0, 0
+	for _, peer := range r.state.Replicas {
+		if peer.IsLearner {
+			continue
+		}
+		voterCount++
+		if answerTime, hasAnswered := r.answerTimes[peer.ID]; peer.ID == r.id || hasAnswered && r.config.Loop.Now()-answerTime < r.getLeaderTimeout() {
+			recentCount++
+		}
+	}
+	return recentCount > voterCount/2
+}
+
 // IsAfterFullRestart reports whether this replica may have restarted together with
 // all other nodes, which may still be starting: it has not yet seen a leader for long.
 // With Identity.SkipsDiskVerification, the operator has given up waiting for them.

@@ -89,6 +89,8 @@ func (r *Registry) renewLease(writer Identity, isConfirmation bool, done replyFu
 		done(wire.NewFailure(wire.StatusFenced, "epoch %d of writer name %q has ended", writer.Epoch, writer.Name))
 	case status != wire.StatusOK:
 		done(wire.NewFailure(wire.StatusUnavailable, "the controller leader does not know epoch %d of writer name %q", writer.Epoch, writer.Name))
+	case !isConfirmation && !r.Leader.HasRecentQuorum():
+		done(wire.NewFailure(wire.StatusUnavailable, "the controller leader has no recent answer from a majority of the replicas"))
 	case isConfirmation && current.IsUnconfirmed:
 		r.changes.proposeChange(Change{ConfirmedOpen: &writer}, func(reply wire.CommandReply) {
 			if reply.Status == wire.StatusOK {
@@ -118,8 +120,7 @@ func (r *Registry) RenewLeases(request *wire.RenewLeases) *wire.RenewLeasesReply
 			reply.UnknownWriters = append(reply.UnknownWriters, writer)
 		}
 	}
-	if t.isChecking && !t.isClockRunning {
-		// The other nodes may have a later leader, which the clients find by their hedges.
+	if !r.Leader.HasRecentQuorum() {
 		reply.Status = wire.StatusUnavailable
 	}
 	return reply

@@ -36,6 +36,9 @@ type Leader interface {
 	ProposeChange(change Change, done func(wire.CommandReply))
 	// ListReportingNodes returns the members that have a session with a recent heartbeat, and the count of half of the members.
 	ListReportingNodes() (reporting []ring.NodeID, requiredCount int)
+	// HasRecentQuorum is false from about the earliest time at which a successor can be elected. The leader then still renews leases, but
+	// answers StatusUnavailable, so that the clients repeat their renewals through other nodes before a successor ends those leases.
+	HasRecentQuorum() bool
 	// HasAnnouncedToAll reports whether the leader's first announcement to each member has started.
 	HasAnnouncedToAll() bool
 	// IsNodeIntact reports whether node id reports, on the disk that the ring has admitted.
