@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/client/router"
@@ -70,7 +69,7 @@ type Stats struct {
 	HeldRequestCount int
 	// Lag is the highest lag of any range.
 	Lag time.Duration
-	// UnreachableRangeCount is the part of StaleRangeCount of which no voter answers.
+	// UnreachableRangeCount is the part of StaleRangeCount of which no quorum of voters answers.
 	StaleRangeCount, UnreachableRangeCount int
 	// ReceivedRecords counts the changes and first loads that have reached the cache.
 	ReceivedRecords, ForwardedMessages, RefusedWatches uint64
@@ -235,7 +234,7 @@ func (r *Relay) checkState() {
 	r.forwarder.connectToNodes(now)
 }
 
-// countUnreachableRanges omits a range that lags although a voter answers. Its nodes are overloaded or lack a quorum, which no other relay helps.
+// countUnreachableRanges omits a range that lags although a quorum of its voters answers. Its nodes are overloaded, which no other relay helps.
 func (r *Relay) countUnreachableRanges(now time.Duration) (count int) {
 	if r.staleRangeCount == 0 {
 		return 0
@@ -244,7 +243,13 @@ func (r *Relay) countUnreachableRanges(now time.Duration) (count int) {
 		return r.session.IsConnected(id) && now-r.session.GetProgress(id).ReceivedAt <= r.config.StaleAfter
 	}
 	for _, current := range r.session.GetRing().Ranges {
-		if !slices.ContainsFunc(current.Voters, isHeard) {
+		heardCount := 0
+		for _, id := range current.Voters {
+			if isHeard(id) {
+				heardCount++
+			}
+		}
+		if heardCount < ring.QuorumSize {
 			count++
 		}
 	}

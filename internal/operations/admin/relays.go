@@ -91,7 +91,7 @@ func findRelayProblem(status *wire.RelayStatus) error {
 	case status.NodeSilence > maxHealthyRelayLag:
 		return fmt.Errorf("no node has answered for %v", status.NodeSilence.Round(time.Second))
 	case status.UnreachableRangeCount > 0:
-		return fmt.Errorf("it reaches no voter of %d ranges", status.UnreachableRangeCount)
+		return fmt.Errorf("it reaches no quorum of %d ranges", status.UnreachableRangeCount)
 	case status.Lag > maxHealthyRelayLag:
 		return errors.New("a range lags although its nodes answer; see the status of the cluster")
 	case status.UsedBytes > status.MaxBytes/2:

@@ -114,7 +114,7 @@ type RelayStatus struct {
 	Rack string
 	// NodeSilence is the time since the relay last heard from any node.
 	NodeSilence time.Duration
-	// UnreachableRangeCount counts the ranges that lag at the relay, and of which no voter has lately sent it anything.
+	// UnreachableRangeCount counts the ranges that lag at the relay, and of which no quorum of voters has lately sent it anything.
 	UnreachableRangeCount int
 	// IsBusy says that the relay is loading for many streams, and so may be slow to answer.
 	IsBusy bool

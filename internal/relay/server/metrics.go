@@ -29,7 +29,7 @@ func (s *Server) newCollector() prometheus.Collector {
 	c.AddGauge("ring_version", "Version of the relay's ring, or 0.", func(s *snapshot) float64 { return float64(s.Session.RingVersion) })
 	c.AddGauge("lag_seconds", "Highest lag of any range in the cache.", func(s *snapshot) float64 { return s.Lag.Seconds() })
 	c.AddGauge("stale_ranges", "Ranges that lag by over a second, or have yet to be reached.", func(s *snapshot) float64 { return float64(s.StaleRangeCount) })
-	c.AddGauge("unreachable_ranges", "Stale ranges of which no voter answers the relay.", func(s *snapshot) float64 { return float64(s.UnreachableRangeCount) })
+	c.AddGauge("unreachable_ranges", "Stale ranges of which no quorum of voters answers the relay.", func(s *snapshot) float64 { return float64(s.UnreachableRangeCount) })
 	c.AddGauge("cached_watches", "Distinct keys and prefixes in the cache.", func(s *snapshot) float64 { return float64(s.CachedWatchCount) })
 	c.AddGauge("subscriptions", "Keys and prefixes that clients watch, summed over their streams.", func(s *snapshot) float64 { return float64(s.Feed.Subscriptions) })
 	c.AddGauge("streams", "Open streams of clients.", func(s *snapshot) float64 { return float64(s.Feed.Streams) })

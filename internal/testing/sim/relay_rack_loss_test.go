@@ -88,3 +88,22 @@ func TestAClientReachesDistantRelays(t *testing.T) {
 		r.requireWithin(10*time.Second, "the first relay", func() bool { return reader.relays.GetStats().Address != "" })
 	})
 }
+
+func TestAClientLeavesARelayThatReachesOneVoterOfEachRange(t *testing.T) {
+	runWithAdjustedRelays(t, 2, relay.Config{}, func(drawn *settings) { drawn.nodeCount = 3 }, func(r *relayRun) {
+		reader, _ := r.startReader("key/")
+		r.advanceTime(2 * time.Second)
+		cutOff := r.findRelay(reader)
+		healthy, addresses := r.relays[1-slices.Index(r.relays, cutOff)], r.listAddresses()
+		r.Partition([]string{cutOff.address, addresses[0]}, append(addresses[1:], healthy.address))
+		// Each stall of the healthy relay sends the client back.
+		for range 3 {
+			r.advanceTime(4 * time.Second)
+			require.Same(r.t, healthy, r.findRelay(reader))
+			require.Positive(r.t, cutOff.relay.GetStats().UnreachableRangeCount)
+			healthy.process.Pause()
+			r.advanceTime(time.Second)
+			healthy.process.Resume()
+		}
+	})
+}
