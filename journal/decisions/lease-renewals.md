@@ -13,7 +13,7 @@ At the target, leases of 2 s need 200,000 renewals a second. Each was a command 
 | **A client lists its writers in one message, and a node joins its clients' lists** | Chosen. The leader's rules stay the same, and it keeps no new state. A renewal costs it one lookup in a map |
 | Any write of a client renews its leases | Rejected. An idle client behind a full relay sends none |
 | Renewals pass the queued writes of their connection | Rejected. The kernel's buffer still holds seconds of a slow link |
-| **A connection that carries only renewals** | Chosen. It stays with one node, and moves once it has had no answer for an interval, if another node has answered or its own is suspected |
+| **A connection that carries only renewals** | Chosen. It stays with one node, and moves once the leader has not answered on it for an interval. That time doubles with each move |
 | Dial that connection only once a renewal is late | Rejected. All clients would shake hands in an overload |
 
 ## Rules
@@ -21,7 +21,7 @@ At the target, leases of 2 s need 200,000 renewals a second. Each was a command 
 - A client sends at a fixed rate, whether or not the last renewal is answered. So a long round trip widens no gap at the leader.
 - Hedges use the ordinary connections, and prefer nodes that have had no attempt. The first waits a sixteenth of the lease, or twice the last latency, and later ones a third of the time without an answer. One hedge always follows each regular renewal, which [may have taken a dead link](../bugs/writer/shared-renewals-fence-live-writers.md).
 - A node sends at most one batch in 0.2 ms times the node count, so the leader gets at most 5,000 a second. It holds a renewal for at most a 32nd of the lease.
-- A leader that under half of the members report to renews, but answers that it is unavailable. Otherwise a client could stay with a deposed leader until its successor ends the lease.
+- A leader that no majority of the replicas has answered for one leader timeout renews, but answers that it is unavailable. Otherwise a client could [stay with a deposed leader](../bugs/controller/deposed-leader-confirms-renewals.md) until its successor ends the lease.
 - The lease clock is checked apart from the commit of a lapse. A pause during that commit used to count against every lease.
 
 ## Cost

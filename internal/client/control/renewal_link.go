@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -19,9 +20,8 @@ type renewalLink struct {
 	// isAwaitingAnswer is set from a renewal at unansweredSince until the leader answers any.
 	isAwaitingAnswer bool
 	unansweredSince  time.Duration
-	// heardAt is the time of the last reply of any status. silentNodeCount counts the nodes that the link has left for silence since the leader last answered on it.
-	heardAt         time.Duration
-	silentNodeCount int
+	// failedNodes has the nodes that leaveFailedNode has left since the leader last answered on the link, oldest first.
+	failedNodes []ring.NodeID
 }
 
 // connect dials node id if the link is closed, at most once in each interval.
@@ -49,29 +49,24 @@ func (l *renewalLink) isDialOverdue(interval time.Duration) bool {
 	return l.connection != nil && l.connection.GetFormatVersion() < wire.FormatVersion6 && l.client.loop.Now()-l.dialTime >= interval
 }
 
-// probeNode sends an empty renewal, which the node refuses itself. That tells a silent node from a late leader, also while the probes of the Session wait behind writes.
-func (l *renewalLink) probeNode() {
-	if l.isAwaitingAnswer {
-		l.connection.Send(&wire.RenewLeases{})
-	}
-}
-
-// leaveSilentNode moves the link if its node has answered neither renewals nor probes for interval.
-// That time doubles with each move, since all nodes may be paused.
-func (l *renewalLink) leaveSilentNode(interval time.Duration) {
+// leaveFailedNode moves the link if the leader has not answered on it for interval, whether its node or relay is silent or lacks the leader.
+// It needs no hedge or probe, which may wait behind writes. That time doubles with each move, since there may be no leader.
+func (l *renewalLink) leaveFailedNode(interval time.Duration) {
 	c := l.client
-	if !l.isAwaitingAnswer || (c.loop.Now()-max(l.unansweredSince, l.heardAt))>>l.silentNodeCount < interval {
+	timeout := interval << len(l.failedNodes)
+	if hasMoveFailed := len(l.failedNodes) > 0 && l.isDialOverdue(timeout); !hasMoveFailed && !l.isOverdue(timeout) {
 		return
 	}
-	l.silentNodeCount++
+	l.failedNodes = append(l.failedNodes, l.node)
 	l.close()
-	l.connect(c.ChooseNodeAmong(func(id ring.NodeID) bool { return id != l.node }), interval)
+	recent := l.failedNodes[max(len(l.failedNodes)-len(c.session.GetRing().Nodes)+1, 0):]
+	l.connect(c.ChooseNodeAmong(func(id ring.NodeID) bool { return !slices.Contains(recent, id) }), interval)
 }
 
 // sendRenewal reports false, and sends nothing, unless the link is established. It first leaves a node that has failed.
 func (l *renewalLink) sendRenewal(request *wire.RenewLeases, interval time.Duration) bool {
 	c := l.client
-	l.leaveSilentNode(interval)
+	l.leaveFailedNode(interval)
 	// While every node is suspected, no other is better, and all clients would dial at once.
 	if (l.isOverdue(interval) || l.isDialOverdue(interval)) && c.session.IsSuspected(l.node) && !c.session.IsSuspected(c.ChooseNode()) {
 		l.close()
@@ -98,8 +93,8 @@ func (l *renewalLink) handleOtherAnswer(id ring.NodeID, interval time.Duration) 
 func (l *renewalLink) HandleMessage(_ eventloop.Connection, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.RenewLeasesReply:
-		if l.heardAt = l.client.loop.Now(); message.Status == wire.StatusOK {
-			l.isAwaitingAnswer, l.silentNodeCount = false, 0
+		if message.Status == wire.StatusOK {
+			l.isAwaitingAnswer, l.failedNodes = false, nil
 		}
 		l.client.handleRenewalReply(l.node, message, true)
 	case *wire.Refusal:

@@ -31,6 +31,8 @@ type Renewal struct {
 	OnEnded func()
 	// cancelCommand is set while a command of runCommands is open.
 	cancelCommand func(cause error)
+	// lastNode has answered the last of those commands.
+	lastNode ring.NodeID
 }
 
 // renewalGroup renews up to wire.MaxRenewedWriters epochs with one message in each interval. That message takes the client's
@@ -126,7 +128,6 @@ func (g *renewalGroup) scheduleHedge(id ring.NodeID) {
 	g.hedgeTimer = c.loop.After(min(delay, g.interval-g.interval/hedgesPerRenewal), func() {
 		if !c.isClosed {
 			c.session.Probe(id)
-			c.renewalLink.probeNode()
 			g.sendOnSession()
 		}
 	})
@@ -157,15 +158,21 @@ func (g *renewalGroup) sendOnSession() {
 }
 
 // runCommands renews each epoch by itself, since a node or the relay runs release 0.5, or has denied one of the names.
+// Consecutive commands start at different nodes, since a deposed leader of release 0.5 answers StatusOK for seconds.
 func (g *renewalGroup) runCommands() {
+	c := g.client
 	for _, renewal := range g.renewals {
 		if renewal.cancelCommand == nil {
-			command := wire.Command{Action: wire.ActionRenewLease, Writer: renewal.Writer, Lease: renewal.Lease}
-			renewal.cancelCommand = g.client.RunCommand(command, g.interval/hedgesPerRenewal, func(_ *wire.CommandReply, err error) {
-				if renewal.cancelCommand = nil; errors.Is(err, ErrFenced) {
+			call := &commandCall{
+				command:    wire.Command{Action: wire.ActionRenewLease, Writer: renewal.Writer, Lease: renewal.Lease},
+				hedgeDelay: g.interval / hedgesPerRenewal, node: c.ChooseNodeAmong(func(id ring.NodeID) bool { return id != renewal.lastNode }),
+			}
+			call.done = func(_ *wire.CommandReply, err error) {
+				if renewal.cancelCommand, renewal.lastNode = nil, call.node; errors.Is(err, ErrFenced) {
 					renewal.OnEnded()
 				}
-			})
+			}
+			renewal.cancelCommand = c.startCommand(call)
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package relays
 
 import (
+	"time"
+
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/channel"
@@ -21,7 +23,7 @@ func (s *Selector) DialSeparately(address string, handler eventloop.Handler) eve
 		return newFailedConnection(s.loop, handler, s.newUnavailableError())
 	}
 	var channels *channel.Set
-	carrier := s.config.Network.Dial(s.active.relay.address, &eventloop.HandlerFuncs{
+	carrier := s.config.Network.Dial(s.chooseSeparateLink().relay.address, &eventloop.HandlerFuncs{
 		OnMessage: func(message wire.Message) { channels.HandleMessage(message) },
 		OnClose:   func(cause error) { channels.Fail(cause) },
 	})
@@ -31,6 +33,28 @@ func (s *Selector) DialSeparately(address string, handler eventloop.Handler) eve
 	opened := &separateChannel{handler: handler}
 	opened.Channel = channels.Open(address, wire.FormatVersion, opened)
 	return opened
+}
+
+// chooseSeparateLink returns the active link or, while that is late by over Config.MinTimeout, an equally healthy one that is less late.
+// It ignores the raised timeout, which can exceed a lease: a separate connection costs its relay no load of keys.
+func (s *Selector) chooseSeparateLink() *link {
+	chosen, now := s.active, s.loop.Now()
+	for _, target := range s.relays {
+		if other := target.link; other != nil && other.isAnswering(now) && other.findProblem(now) <= chosen.findProblem(now) &&
+			other.connection.GetFormatVersion() >= chosen.connection.GetFormatVersion() &&
+			chosen.getCurrentDelay(now) > max(other.getCurrentDelay(now), s.config.MinTimeout) {
+			chosen = other
+		}
+	}
+	return chosen
+}
+
+// getCurrentDelay returns the lateness of the unanswered probe, or the last reported silence of the nodes if that is longer.
+func (l *link) getCurrentDelay(now time.Duration) time.Duration {
+	if l.isProbing() {
+		return max(now-l.probeTime-l.shortestRoundTrip, l.status.NodeSilence)
+	}
+	return l.status.NodeSilence
 }
 
 // Close implements eventloop.Connection.

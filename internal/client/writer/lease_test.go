@@ -2,6 +2,7 @@ package writer_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,13 +17,11 @@ import (
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
-// interceptRenewals passes each renewal to handle, and sends the reply that it returns, if any. It refuses an empty one, as a node does.
+// interceptRenewals passes each renewal to handle, and sends the reply that it returns, if any.
 func (c *scriptedCluster) interceptRenewals(handle func(node *scriptedNode, request *wire.RenewLeases) *wire.RenewLeasesReply) {
 	c.intercept = func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
 		request, isRenewal := message.(*wire.RenewLeases)
-		if isRenewal && len(request.Writers) == 0 {
-			connection.Send(&wire.RenewLeasesReply{Status: wire.StatusInvalid})
-		} else if isRenewal {
+		if isRenewal {
 			if reply := handle(node, request); reply != nil {
 				reply.RequestID = request.RequestID
 				connection.Send(reply)
@@ -124,6 +123,23 @@ func TestEachWriterRenewsByItselfBesideNodesOfRelease5(t *testing.T) {
 	}
 	c.world.RunFor(2 * time.Second)
 	require.Equal(t, map[string]int{"zone-1": 4, "zone-2": 4}, renewalCounts)
+}
+
+func TestConsecutiveSingleRenewalsGoToDifferentNodes(t *testing.T) {
+	c, renewedAt := newScriptedCluster(t, writer.Config{}), []ring.NodeID{}
+	c.ring.FormatVersion = wire.FormatVersion5
+	c.startClient("second-client", writer.Config{})
+	c.openWriter("zone", writer.Options{Lease: 2 * time.Second})
+	c.intercept = func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+		command, isCommand := message.(*wire.Command)
+		if isCommand {
+			renewedAt = append(renewedAt, node.id)
+			connection.Send(&wire.CommandReply{RequestID: command.RequestID, IsDone: true})
+		}
+		return isCommand
+	}
+	c.world.RunFor(20 * time.Second)
+	require.Len(t, slices.Compact(renewedAt), 40)
 }
 
 func TestRenewalsLastUntilTheCloseIsAnswered(t *testing.T) {
@@ -253,22 +269,21 @@ func TestRenewalsLeaveASilentNodeBehindABacklog(t *testing.T) {
 	require.Positive(t, answerCount)
 }
 
-func TestRenewalLinkIsRedialedRarelyWithoutAnswers(t *testing.T) {
-	for answersProbes, maxLinkCount := range map[bool]int{true: 1, false: 8} {
-		c, links := newScriptedCluster(t, writer.Config{}), map[eventloop.Connection]bool{}
-		c.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
-			request, isRenewal := message.(*wire.RenewLeases)
-			if isRenewal && len(request.Writers) == 0 {
-				if links[connection] = true; answersProbes {
-					connection.Send(&wire.RenewLeasesReply{Status: wire.StatusInvalid})
-				}
+// Only a renewal link starts with a Hello that is a check.
+func TestRenewalLinkIsRedialedRarelyWithoutALeader(t *testing.T) {
+	for _, reply := range []*wire.RenewLeasesReply{nil, {Status: wire.StatusUnavailable}} {
+		c, dialedIDs := newScriptedCluster(t, writer.Config{}), []ring.NodeID{}
+		c.world.OnSend = func(_, _ string, message wire.Message) {
+			if hello, isHello := message.(*wire.Hello); isHello && hello.IsCheckOnly {
+				dialedIDs = append(dialedIDs, hello.Node)
 			}
-			return isRenewal
 		}
+		c.interceptRenewals(func(*scriptedNode, *wire.RenewLeases) *wire.RenewLeasesReply { return reply })
 		c.openWriter("zone", writer.Options{Lease: 2 * time.Second})
 		c.world.RunFor(time.Minute)
-		require.NotEmpty(t, links)
-		require.LessOrEqual(t, len(links), maxLinkCount, "answersProbes=%t", answersProbes)
+		require.GreaterOrEqual(t, len(dialedIDs), 3)
+		require.LessOrEqual(t, len(dialedIDs), 8, "reply=%v", reply)
+		require.ElementsMatch(t, []ring.NodeID{1, 2, 3}, dialedIDs[:3], "a node is dialed twice before another is tried")
 	}
 }
 
@@ -294,5 +309,5 @@ func TestRenewalsLeaveANodeWithoutALeaderBehindABacklog(t *testing.T) {
 	require.Positive(t, answerCount)
 	cutOffID, answerCount = lastID, 0
 	c.world.RunFor(2*time.Second - 100*time.Millisecond)
-	knownissue.Expect(t, "answered renewals", func(t require.TestingT) { require.Positive(t, answerCount, "answered renewals") })
+	require.Positive(t, answerCount, "answered renewals")
 }

@@ -130,3 +130,25 @@ func TestLeasesLastThroughARelayOfRelease5(t *testing.T) {
 		process.Kill()
 	})
 }
+
+// The first stalls raise the clients' timeout for a relay above the lease.
+func TestLeasesOutlastAlternatingStallsOfRelays(t *testing.T) {
+	runWithAdjustedRelays(t, 2, relay.Config{}, func(drawn *settings) { drawn.nodeCount = 3 }, func(r *relayRun) {
+		r.OnSend, r.OnDeliver = nil, nil
+		var cores []clientcore.Core
+		for range 8 {
+			leased, _ := r.startReader("key/")
+			cores = append(cores, leased.core)
+		}
+		writers := openLeasedWriters(r.t, r.World, cores, 1)
+		r.advanceTime(manualLease)
+		for index, stallTime := range []time.Duration{600 * millisecond, 2500 * millisecond, 3 * time.Second, 5 * time.Second} {
+			r.relays[index%2].process.Pause()
+			r.advanceTime(stallTime)
+			r.relays[index%2].process.Resume()
+			r.advanceTime(300 * millisecond)
+		}
+		r.advanceTime(manualLease)
+		require.Zero(r.t, countStoppedWriters(writers))
+	})
+}

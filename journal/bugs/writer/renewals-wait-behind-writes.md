@@ -10,4 +10,7 @@
 
 **Tests.** `TestQueuedWritesOnASlowLinkCostNoLease` and `TestQueuedWritesCostNoLeaseThroughARelay`. Both scripts of the tester, at 5 and 50 Mbit/s, now end with 0 of 20 writers fenced.
 
-**Open.** The tester of the second fixes, a model, cut one node off from the leader behind such a backlog, and 2 to 6 of 20 live leases lapsed. That node still answers, so the link never leaves it. Leaving after one interval of refusals would make every client redial in each long election, and was not tried. `TestRenewalsLeaveANodeWithoutALeaderBehindABacklog` shows it.
+**A node without a leader.** The tester of the second fixes, a model, cut one node off from the leader behind such a backlog, and 2 to 6 of 20 live leases lapsed. That node still answered the link's probes, so the link never left it.
+Its refusals are no signal either: it notices the loss of the leader too late for a lease of 2 s. The link now moves after one interval without the leader's answer, to a node that it has not tried. That time doubles with each move, and the probes are deleted.
+So every client with a lease redials in an election or a stall of the leader: once after a quarter of the lease, and at most 7 times in a minute with a lease of 2 s.
+`TestRenewalsLeaveANodeWithoutALeaderBehindABacklog` shows the fix. `TestRenewalLinkIsRedialedRarelyWithoutALeader` replaces a test that allowed no redial while a node answered probes, which was this bug.
