@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/vfs"
 )
 
 // These match the description of a wait in a status, and capture the waiting node. holderWaitPattern also captures the awaited ones.
@@ -119,7 +120,7 @@ func (f *injector) recoverAbsentDisks(acceptsDataLoss bool) {
 				f.recoverAbsentDisks(true)
 			}
 		case acceptsDataLoss:
-			f.operator.resumeCluster(request, false, func(reply *wire.CommandReply) {
+			f.resumeAfterRecovery(request, func(reply *wire.CommandReply) {
 				finish(reply)
 				f.repeatLostMaintenanceStop()
 			})
@@ -127,6 +128,28 @@ func (f *injector) recoverAbsentDisks(acceptsDataLoss bool) {
 			f.counts[LosslessRecoveries]++
 			finish(reply)
 		}
+	})
+}
+
+var runningLostNodePattern = regexp.MustCompile(`gave up (.+), which runs with its data directory`)
+
+// resumeAfterRecovery runs resume. If that names lost nodes that still run, it restarts them with empty directories, and repeats the command.
+func (f *injector) resumeAfterRecovery(request *wire.RecoveryRequest, done func(*wire.CommandReply)) {
+	f.operator.resumeCluster(request, false, func(reply *wire.CommandReply) {
+		match := runningLostNodePattern.FindStringSubmatch(reply.Message)
+		if match == nil {
+			done(reply)
+			return
+		}
+		for address := range strings.SplitSeq(match[1], " and ") {
+			if member := f.ring.FindNodeByAddress(address); member != nil && member.DiskID != ring.RetiredDiskID {
+				f.fail(fmt.Errorf("%w: %s", errNeedlessStop, reply.Message))
+			} else if target := f.findAdvertiser(address); target != nil && target.isRunning() {
+				f.replaceDisk(target, vfs.NewMemory())
+				f.startNode(target)
+			}
+		}
+		f.resumeAfterRecovery(request, done)
 	})
 }
 

@@ -64,3 +64,18 @@ func TestOperatorReplacesTheOutdatedDiskOfALostMember(t *testing.T) {
 		s.requireFinalContent(saved.Content)
 	})
 }
+
+func TestOperatorStopsALostNodeThatDelaysTheResumption(t *testing.T) {
+	runDirectedOnce(t, 3, func(s *scenario) {
+		created, _ := s.createKey()
+		s.stopNode(s.a, killProcess)
+		request := s.recoverWithout(true, s.a)
+		s.startNode(s.a)
+		s.advanceTime(100 * millisecond)
+		var reply *wire.CommandReply
+		(&injector{cluster: s.cluster}).resumeAfterRecovery(request, func(got *wire.CommandReply) { reply = got })
+		s.requireThat("the end of the command", func() bool { return reply != nil })
+		require.True(s.t, reply.IsDone, reply.Message)
+		s.requireFinalContent(created.Content)
+	})
+}
