@@ -31,6 +31,6 @@ const (
 	StatusAnchorMissing
 	// StatusStandby refuses an OpenWriter in a standby. It needs format version 5.
 	StatusStandby
-	// StatusNoGeneration refuses a Write with a ring.IsReservedGeneration. A client of release 0.5 repeats the request until its timeout.
+	// StatusNoGeneration refuses a Prepare or a Write with a ring.IsReservedGeneration. A client of release 0.5 repeats the request until its timeout.
 	StatusNoGeneration
 )

@@ -108,10 +108,17 @@ func TestKeyWithoutGenerationsRefusesWritersAndStillExpires(t *testing.T) {
 			m.node.GetStore().AppendPromise(s.key, lastWriterGeneration-100)
 		}
 		require.NoError(t, c.runCall(owner, writer.Operation{Timer: writer.Timer{TTL: 5 * time.Second}}, keys))
-		// The gap of the first forced acquisition ends in the reserve, so its write and each later one are refused.
-		for range 3 {
-			require.ErrorContains(t, c.runCall(other, forceTemplate, keys), "no version left for the key")
+		// The gap of the first forced acquisition ends in the reserve, so its write is refused. Later calls get no promise.
+		require.ErrorContains(t, c.runCall(other, forceTemplate, keys), "no version left for the key")
+		s.advanceTime(100 * millisecond)
+		promise := s.getState(s.a).Promise
+		for _, caller := range []*client{other, owner} {
+			for range 2 {
+				require.ErrorContains(t, c.runCall(caller, forceTemplate, keys), "no version left for the key")
+			}
 		}
+		s.advanceTime(100 * millisecond)
+		require.Equal(t, promise, s.getState(s.a).Promise)
 		require.LessOrEqual(t, s.getState(s.a).Saved.Version.Generation, uint64(lastWriterGeneration))
 		require.True(t, c.RunUntil(callTimeout, func() bool { return s.getState(s.a).Saved.IsExpiry() }))
 	})

@@ -80,8 +80,12 @@ func (o *Origin) HandlePrepare(connection eventloop.Connection, request *wire.Pr
 			reply.Newest = held.Saved
 			return true
 		}
-		if !o.reservations.AdmitPrepare(request, held) {
+		if ring.IsReservedGeneration(o.proposer.GetNextGeneration(held)) {
+			reply.Status = wire.StatusNoGeneration
+		} else if !o.reservations.AdmitPrepare(request, held) {
 			reply.Status = wire.StatusPreempted
+		}
+		if reply.Status != wire.StatusOK {
 			connection.Send(reply)
 			return false
 		}
