@@ -120,6 +120,15 @@ func TestTLSClientsAreLimitedByTheirCredentials(t *testing.T) {
 		require.ErrorContains(t, client.Do(t.Context(), command...).Err(), "permission denied", command)
 	}
 	requireDenied(connectTo(sharedAddress, filepath.Join(directory, "read-only.pem")), "SET", "guild/1", "refused")
+	shared := connectTo(sharedAddress, filepath.Join(directory, "agent.pem"))
+	mark, err := shared.Do(t.Context(), "RKV.MARK").Text()
+	require.NoError(t, err)
+	for _, name := range []string{"read-only.pem", "zone.pem"} {
+		requireDenied(connectTo(sharedAddress, filepath.Join(directory, name)), "RKV.SETASYNC", "player/1", "from a client without the name")
+	}
+	requireReply(t, shared, "OK", "RKV.FLUSH", mark)
+	requireDenied(shared, "RKV.SETASYNC", "market/1", "from a client with the name")
+	requireDenied(shared, "RKV.FLUSH", mark)
 	requireDenied(reader, "RKV.OPEN", "zone-1")
 	requireDenied(connectTo(sharedAddress, filepath.Join(directory, "zone.pem")), "SET", "player/1", "under the agent's writer name")
 	requireDenied(zone, "RKV.OPEN", "zone-2")

@@ -164,7 +164,10 @@ func (c *connection) executeRequest(next resp.Request) {
 	if err := c.dispatchCommand(next); err != nil {
 		c.access.logIfDenied(err)
 		if c.access.isAuthenticated && len(next.Arguments) > 0 && string(resp.ConvertToUpper(next.Arguments[0])) == "RKV.SETASYNC" {
-			c.session.RecordRefusedWrite(err)
+			// A client that may not use the name has no write of it to lose.
+			if writer := c.session.GetWriter(); writer != nil && c.access.checkWriterName(writer.Name()) == nil {
+				c.session.RecordRefusedWrite(err)
+			}
 		}
 		if c.transaction.abortIfOpen(); len(next.Arguments) > 0 && string(next.Arguments[0]) == "EXEC" {
 			// A client takes any reply to EXEC for the end of its transaction.
