@@ -171,6 +171,8 @@ type ListOwned struct {
 	Adopted record.Writer
 	// Following has further adopted writers, which the voter fences too, and whose records it looks for.
 	Following []record.Writer
+	// OmitsEphemeral leaves out ephemeral records, as Adopted does. A node or a relay of release 0.5 ignores it.
+	OmitsEphemeral bool
 }
 
 // Transcode implements Message.
@@ -181,7 +183,9 @@ func (m *ListOwned) Transcode(c *Codec) {
 	c.Key(&m.Prefix)
 	c.Key(&m.StartKey)
 	c.Writer(&m.Adopted)
-	List(c, &m.Following, (*Codec).Writer)
+	if List(c, &m.Following, (*Codec).Writer); c.HasOptionalFields() {
+		c.Flags(&m.OmitsEphemeral)
+	}
 }
 
 // ListOwnedReply answers ListOwned with one page of keys, in order.

@@ -193,7 +193,7 @@ func (l *listing) requestPage(listed *rangeListing, cursor *listCursor) {
 			RequestID: requestID, Writer: l.lister.epoch.GetIdentity(), Adopted: l.owners[listed.ownerIndex], RangeEpoch: listed.Epoch, Prefix: l.prefix, StartKey: cursor.startKey,
 		}
 		if l.listsAsOwner(listed, cursor) {
-			request.Writer, request.Adopted = l.unfenced, record.Writer{}
+			request.Writer, request.Adopted, request.OmitsEphemeral = l.unfenced, record.Writer{}, true
 		}
 		if cursor.startKey == "" {
 			request.Following = l.listFollowingOwners(listed)

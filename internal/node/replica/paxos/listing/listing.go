@@ -168,8 +168,10 @@ func (l *Lister) countEmptyLists(state *rangeState, adopted []record.Writer) int
 func (l *Lister) listOwnedKeys(span ring.Span, request *wire.ListOwned, reply *wire.ExtendedListOwnedReply) {
 	startKey, budget := max(request.StartKey, request.Prefix), 4*l.config.BatchKeyCount
 	last := cmp.Or(request.Adopted, record.Writer{Name: request.Writer.Name, Epoch: math.MaxUint64})
+	// An ephemeral value is never adopted.
+	omitsEphemeral := request.OmitsEphemeral || request.Adopted.Name != ""
 	isListed := func(header record.Header) bool {
-		return header.Owner.Name == last.Name && header.Owner.Epoch <= last.Epoch
+		return header.Owner.Name == last.Name && header.Owner.Epoch <= last.Epoch && !(header.IsEphemeral && omitsEphemeral)
 	}
 	l.store.ScanOwner(last.Name, startKey, func(key string, slot ring.Slot, held record.State) bool {
 		if !strings.HasPrefix(key, request.Prefix) {
