@@ -83,8 +83,8 @@ func (k *keyState) setUpdateOnlyUntil(until time.Duration) { k.updateOnlyUntil =
 
 // observeNewest records what call replaces. That is the record of reply unless an earlier attempt was saved, and it reports whether one may have been.
 func (k *keyState) observeNewest(call *ownership.Call, reply *wire.PrepareReply, now time.Duration) (mayBeSaved bool) {
-	// A delete takes the place of the expiry of an overdue value.
-	isLive := reply.Newest.IsLive() && (!reply.IsOverdue || call.Kind != KindDelete || call.Condition != 0)
+	// A delete takes the place of the expiry of an overdue value or an orphan.
+	isLive := reply.Newest.IsLive() && (!call.IsExpiring(reply) || call.Kind != KindDelete || call.Condition != 0)
 	switch newest := &reply.Newest; {
 	case call.Sent.Record == nil:
 		k.isLive, k.expiryID = isLive, newest.GetExpiryID()

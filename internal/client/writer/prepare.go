@@ -86,11 +86,10 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) prepareOutcome {
 		q.startRound()
 		return outcomeRetry
 	}
-	if q.head.Condition == IfExists && !q.isUncertain() && (reply.IsOverdue || newest.IsOverdue()) {
-		// A refusal could precede a read of the value. So the call waits for the nodes' delete, with reads that do not preempt it.
-		q.key.setRefused(true)
-		q.startRound()
-		return outcomeRetry
+	// A scan skips an orphan instead, and the read within an agent's update must not report it.
+	isInternalReadOfOrphan := call.Kind == KindResume && call.IsInternal && call.Adoptions.IsOrphan(newest)
+	if !q.isUncertain() && (call.Condition == IfExists && call.IsExpiring(reply) || isInternalReadOfOrphan) {
+		return q.awaitExpiry()
 	}
 	if err := q.checkNewest(&call, reply); err != nil {
 		return q.refuseBatch(&call, reply, err)
@@ -108,6 +107,14 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) prepareOutcome {
 	}
 	q.acceptPromise(&call, reply)
 	return outcomeAdvance
+}
+
+// awaitExpiry makes the leading operations wait for the nodes' delete of the key's value, with reads that do not preempt it.
+// An answer that the key is absent could otherwise precede a read of the value.
+func (q *keyQueue) awaitExpiry() prepareOutcome {
+	q.key.setRefused(true)
+	q.startRound()
+	return outcomeRetry
 }
 
 // acceptPromise starts phase 2 under the generation of reply, whose record call may replace.

@@ -24,10 +24,8 @@ func (q *keyQueue) refuseBatch(call *ownership.Call, reply *wire.PrepareReply, c
 		q.startRound()
 		return outcomeRetry
 	}
-	if errors.Is(cause, ErrExists) && reply.Newest.IsOverdue() {
-		// The nodes are about to delete the value, and a refusal has not preempted that.
-		q.startRound()
-		return outcomeRetry
+	if errors.Is(cause, ErrExists) && call.IsExpiring(reply) {
+		return q.awaitExpiry()
 	}
 	if reply.Status == wire.StatusOK && !q.isConfirmingRefusal && !newest.Version.IsZero() && !newest.Transactional && q.head.commit == nil {
 		// The record may be pending at one voter, and be lost with it. For example, a predecessor's release must not

@@ -21,9 +21,15 @@ func (s *scenario) submitAfterDeadline(owner *client, kind history.Kind, conditi
 			s.advanceTime(millisecond / 4)
 		}
 	}
+	return s.submitWithCondition(owner, kind, condition, result)
+}
+
+// submitWithCondition starts a write of the key, which stores its outcome in result. A resumption is internal, as in an agent's update.
+func (s *scenario) submitWithCondition(owner *client, kind history.Kind, condition history.Condition, result *writer.Result) *history.Write {
 	write := s.recordWrite(owner.address, owner.writer.GetIdentity(), kind, s.key)
 	write.Condition = condition
 	operation := new(newOperation(write))
+	operation.IsInternal = kind == history.Resume
 	operation.Handler = writer.HandlerFunc(func(got writer.Result) {
 		*result = got
 		owner.finishWrite(write, got)

@@ -109,6 +109,11 @@ func (c *Call) CheckNewest(reply *wire.PrepareReply) error {
 	return nil
 }
 
+// IsExpiring reports whether the nodes are about to delete the value of reply: its deadline has passed, or it is an orphan.
+func (c *Call) IsExpiring(reply *wire.PrepareReply) bool {
+	return reply.IsOverdue || reply.Newest.IsOverdue() || c.Adoptions.IsOrphan(reply.Newest)
+}
+
 // HasLostKey reports whether newest, to which no adoption has been applied, or the cache proves that another name has taken the key.
 func (c *Call) HasLostKey(newest *record.Header) bool {
 	name := c.Writer.Name
