@@ -55,10 +55,10 @@ func TestHeirFindsNoEphemeralValueOfAFencedWriter(t *testing.T) {
 					var result writer.Result
 					heir, _ := s.startHeir(isAdopter)
 					s.awaitOutcome(s.submitWithCondition(heir, test.kind, test.condition, &result))
-					if expected, isRefusal := test.err.(*writer.NotOwnerError); isRefusal {
+					if test.kind == history.Resume {
 						var refusal *writer.NotOwnerError
 						require.ErrorAs(s.t, result.Err, &refusal)
-						require.Equal(s.t, expected, refusal)
+						require.Equal(s.t, test.err, refusal)
 					} else {
 						require.ErrorIs(s.t, result.Err, test.err)
 					}

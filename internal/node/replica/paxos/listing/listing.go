@@ -171,7 +171,7 @@ func (l *Lister) listOwnedKeys(span ring.Span, request *wire.ListOwned, reply *w
 	// An ephemeral value is never adopted.
 	omitsEphemeral := request.OmitsEphemeral || request.Adopted.Name != ""
 	isListed := func(header record.Header) bool {
-		return header.Owner.Name == last.Name && header.Owner.Epoch <= last.Epoch && !(header.IsEphemeral && omitsEphemeral)
+		return header.Owner.Name == last.Name && header.Owner.Epoch <= last.Epoch && (!header.IsEphemeral || !omitsEphemeral)
 	}
 	l.store.ScanOwner(last.Name, startKey, func(key string, slot ring.Slot, held record.State) bool {
 		if !strings.HasPrefix(key, request.Prefix) {
