@@ -24,15 +24,9 @@ func (c *Coordinator) MarkCut(last wire.CutNumber, isResync, isCopying bool, don
 	clock.Raise(&wire.Marker{ClusterID: c.config.Ring.ClusterID, Number: plan.Number})
 	c.id = plan.Number.Nonce
 	claim := c.newRound(wire.SnapshotClaim, func(claimed *round, err error) {
-		c.measureClocks(claimed, err, func(err error) {
-			// A node of release 0.5 gives no reading of its clock.
-			if err == nil && c.config.Ring.FormatVersion >= wire.FormatVersion6 {
-				err = c.omitImpreciseVoters(claimed)
-			}
+		c.completePlan(&plan, claimed, err, func(err error) {
 			if err == nil {
-				plan.setInstant(claimed.offsets)
-				plan.Parts, c.snapshotDelays = claimed.parts, plan.SnapshotDelays
-				// One repetition replaces a cut whose TTLs are outdated at its end. More would stop the archive of a cluster with slow flushes.
+				// One repetition replaces a cut whose TTLs are outdated at its end. More would stop the archive of a slow cluster.
 				wasSlow := c.isClaimSlow
 				if c.isClaimSlow = c.config.Loop.Now()-plan.instant > maxClaimDuration; c.isClaimSlow && !wasSlow {
 					c.MarkCut(last, isResync, isCopying, done)

@@ -1,10 +1,7 @@
 package cut
 
 import (
-	"errors"
-	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/protocol/record"
@@ -12,15 +9,10 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-// errImpreciseClocks reports a slot with fewer than two voters whose snapshots are within maxOffsetError and maxSnapshotDelay.
-var errImpreciseClocks = errors.New("the cut's TTLs could be over a second too long")
-
 const (
 	// maxOffsetError keeps a stored TTL within a second of the nodes'. It can count three times: in the TTL, in its margin, and in a later age.
 	maxOffsetError = 230 * time.Millisecond
-	// maxSnapshotDelay keeps the TTL of a key that is saved between two snapshots within a second of what it was given, with its margin.
-	maxSnapshotDelay = 400 * time.Millisecond
-	// maxClockProbeCount bounds the wait for a voter that always answers more slowly than maxOffsetError.
+	// maxClockProbeCount bounds the delay of a cut in a network that is always slower than that.
 	maxClockProbeCount = 4
 	// A snapshot delay below minSnapshotDelay is omitted, which keeps the plan of a large cluster small. minTTLMargin covers it.
 	minSnapshotDelay = 10 * time.Millisecond
@@ -35,7 +27,6 @@ const (
 // 8 s in that of B, and the cut has 10 s from either. A later instant would shorten the TTL of a key that is renewed after the snapshot of A.
 type clockOffset struct {
 	voter *link
-	reply *wire.SnapshotReply
 	// opened is the reading at the snapshot. A node of release 0.5 gives none, and then only the distance of the bounds has a meaning.
 	opened       wire.NodeClock
 	lower, upper time.Duration
@@ -43,7 +34,7 @@ type clockOffset struct {
 
 // newClockOffset follows reply, to a command of sendTime that has opened a snapshot.
 func newClockOffset(voter *link, reply *wire.SnapshotReply, sendTime time.Duration) *clockOffset {
-	return &clockOffset{voter, reply, reply.Clock, reply.ReplyTime - voter.Loop.Now(), reply.Clock.Time - sendTime}
+	return &clockOffset{voter, reply.Clock, reply.ReplyTime - voter.Loop.Now(), reply.Clock.Time - sendTime}
 }
 
 func (o *clockOffset) getError() time.Duration { return max(o.upper-o.lower, 0) }
@@ -65,8 +56,8 @@ func (o *clockOffset) narrowBounds(probeCount int, done func()) {
 	})
 }
 
-// measureClocks follows the round that has taken the snapshots of a cut, and ended with err.
-func (c *Coordinator) measureClocks(ended *round, err error, done func(error)) {
+// completePlan follows the round that has taken the snapshots of plan, and ended with err.
+func (c *Coordinator) completePlan(plan *Plan, ended *round, err error, done func(error)) {
 	c.adoptParts(ended, err, func(err error) {
 		if err != nil {
 			done(err)
@@ -76,6 +67,8 @@ func (c *Coordinator) measureClocks(ended *round, err error, done func(error)) {
 		for _, offset := range ended.offsets {
 			offset.narrowBounds(maxClockProbeCount, func() {
 				if remainingCount--; remainingCount == 0 {
+					plan.setInstant(ended.offsets)
+					plan.Parts, c.snapshotDelays = ended.parts, plan.SnapshotDelays
 					done(nil)
 				}
 			})
@@ -83,48 +76,13 @@ func (c *Coordinator) measureClocks(ended *round, err error, done func(error)) {
 	})
 }
 
-// omitImpreciseVoters leaves ended with the voters whose snapshots are within maxOffsetError and maxSnapshotDelay. It fails if a slot then has no quorum.
-func (c *Coordinator) omitImpreciseVoters(ended *round) error {
-	var reason string
-	precise := slices.DeleteFunc(slices.Clone(ended.offsets), func(offset *clockOffset) bool {
-		if offset.getError() > maxOffsetError {
-			reason = fmt.Sprintf("round trips to node %s take %v, and may take %v", offset.voter.Address, offset.getError().Round(time.Millisecond), maxOffsetError)
-		}
-		return offset.getError() > maxOffsetError
-	})
-	instant := getInstant(precise)
-	precise = slices.DeleteFunc(precise, func(offset *clockOffset) bool {
-		delay := offset.opened.Time - offset.lower - instant
-		if delay > maxSnapshotDelay {
-			reason = fmt.Sprintf("node %s took its snapshot up to %v after the first, and may take %v", offset.voter.Address, delay.Round(time.Millisecond), maxSnapshotDelay)
-		}
-		return delay > maxSnapshotDelay
-	})
-	if len(precise) == len(ended.offsets) {
-		return nil
-	}
-	narrowed := *ended
-	if narrowed.retainVoters(precise) != nil {
-		return fmt.Errorf("%w: %s", errImpreciseClocks, reason)
-	}
-	c.discardOn(excludeLinks(ended.responders, narrowed.responders))
-	*ended, c.parts = narrowed, narrowed.parts
-	return nil
-}
-
-// getInstant returns the earliest time that the first snapshot of offsets can have.
-func getInstant(offsets []*clockOffset) time.Duration {
-	instant := time.Duration(math.MaxInt64)
-	for _, offset := range offsets {
-		instant = min(instant, offset.opened.Time-offset.upper)
-	}
-	return instant
-}
-
 // setInstant makes the first snapshot the instant of the TTLs of p. It takes the earliest time that this can have,
 // and the earliest reading that each clock can have then, which shortens no TTL.
 func (p *Plan) setInstant(offsets []*clockOffset) {
-	p.TTLMargin, p.SnapshotDelays, p.instant = minTTLMargin, map[ring.NodeID]time.Duration{}, getInstant(offsets)
+	p.TTLMargin, p.SnapshotDelays, p.instant = minTTLMargin, map[ring.NodeID]time.Duration{}, math.MaxInt64
+	for _, offset := range offsets {
+		p.instant = min(p.instant, offset.opened.Time-offset.upper)
+	}
 	for _, offset := range offsets {
 		p.TTLMargin = max(p.TTLMargin, minTTLMargin+offset.getError())
 		if reading := offset.opened; reading.ID != 0 {

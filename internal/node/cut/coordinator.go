@@ -103,22 +103,22 @@ func (c *Coordinator) TakeCut(base Round, onTaken func(Round, error)) {
 	}
 	c.id = c.config.Loop.Random().Uint64() | 1
 	plan := Plan{Round: Round{Series: base.Series, Number: wire.CutNumber{Counter: base.Number.Counter + 1, Nonce: c.id}, Since: base.Since}}
-	done := func(captured *round, err error) {
+	done := func(err error) {
 		if err == nil {
-			err = c.completeExportPlan(&plan, base, captured)
+			plan.ContinueCopy(base, base.Age)
 		}
 		onTaken(plan.Round, err)
 	}
 	// The first probe connects and finds the live nodes, so that the second one measures only a round trip.
 	connect := c.newRound(wire.SnapshotProbe, func(connected *round, err error) {
 		if err != nil {
-			done(nil, err)
+			done(err)
 			return
 		}
 		start := c.config.Loop.Now()
 		probe := c.newRound(wire.SnapshotProbe, func(probed *round, err error) {
 			if err != nil {
-				done(nil, err)
+				done(err)
 				return
 			}
 			holdLimit := min(4*(c.config.Loop.Now()-start)+c.config.HoldMargin, MaxHoldDuration)
@@ -130,12 +130,12 @@ func (c *Coordinator) TakeCut(base Round, onTaken func(Round, error)) {
 	c.startRound(c.links, connect)
 }
 
-func (c *Coordinator) holdAndCapture(links []*link, holdLimit time.Duration, plan *Plan, done func(captured *round, err error)) {
+func (c *Coordinator) holdAndCapture(links []*link, holdLimit time.Duration, plan *Plan, done func(error)) {
 	hold := &round{command: wire.SnapshotCommand{Action: wire.SnapshotHold, Duration: holdLimit}, timeout: holdLimit, gracePeriod: holdLimit / 4}
 	hold.done = func(held *round, err error) {
 		if err != nil {
 			c.discardOn(links)
-			done(nil, err)
+			done(err)
 			return
 		}
 		// This is the time T of the package comment. A node that answers later may have begun its hold after T.
@@ -143,37 +143,13 @@ func (c *Coordinator) holdAndCapture(links []*link, holdLimit time.Duration, pla
 			if err != nil {
 				c.discardOn(held.responders)
 			}
-			c.measureClocks(captured, err, func(err error) { done(captured, err) })
+			c.completePlan(plan, captured, err, done)
 		})
 		capture.command.Counter, capture.command.Since = plan.Number.Counter, plan.Since
 		c.startRound(held.responders, capture)
 		c.discardOn(excludeLinks(links, held.responders))
 	}
 	c.startRound(links, hold)
-}
-
-// completeExportPlan sets the TTLs' instant and the stale slots of plan, which follows base.
-//
-// The snapshots of a hold need no clocks, unless another round precedes or follows them. So an export that has nothing to lose accepts
-// imprecise clocks, and takes each TTL as its node gives it.
-func (c *Coordinator) completeExportPlan(plan *Plan, base Round, captured *round) error {
-	err := c.omitImpreciseVoters(captured)
-	switch {
-	case err == nil:
-		plan.setInstant(captured.offsets)
-		c.snapshotDelays = plan.SnapshotDelays
-		for _, omitted := range excludeLinks(c.links, captured.responders) {
-			plan.OmittedNodes = append(plan.OmittedNodes, omitted.node)
-		}
-	case len(base.Clocks) == 0:
-		plan.TTLMargin, plan.IsImprecise, base.Stale, c.snapshotDelays = minTTLMargin, true, getAllSlots(), nil
-	default:
-		c.discardOn(captured.responders)
-		return err
-	}
-	plan.Parts = captured.parts
-	plan.ContinueCopy(base, base.Age)
-	return nil
 }
 
 func excludeLinks(links, excluded []*link) []*link {
@@ -183,8 +159,7 @@ func excludeLinks(links, excluded []*link) []*link {
 // ResumeCut finds the snapshots of the cut of resumed. It fails if a range has fewer than two.
 func (c *Coordinator) ResumeCut(resumed Round, done func(error)) {
 	c.id, c.series, c.snapshotDelays = resumed.Number.Nonce, resumed.Series, resumed.SnapshotDelays
-	links := excludeLinks(c.links, c.findLinks(resumed.OmittedNodes))
-	c.startRound(links, c.newRound(wire.SnapshotRenew, func(renewed *round, err error) { c.adoptParts(renewed, err, done) }))
+	c.startRound(c.links, c.newRound(wire.SnapshotRenew, func(renewed *round, err error) { c.adoptParts(renewed, err, done) }))
 }
 
 func (c *Coordinator) adoptParts(ended *round, err error, done func(error)) {

@@ -30,10 +30,6 @@ type Round struct {
 	TTLMargin time.Duration
 	// SnapshotDelays has the time from the instant of the cut's TTLs to a node's snapshot, unless that is negligible. See clockOffset.
 	SnapshotDelays map[ring.NodeID]time.Duration `json:",omitempty"`
-	// OmittedNodes has the nodes whose snapshots a resumed export must not read, since their delays are unknown or too long.
-	OmittedNodes []ring.NodeID `json:",omitempty"`
-	// IsImprecise says that the round of an export has no clocks, so the next one must copy every slot again.
-	IsImprecise bool `json:",omitempty"`
 }
 
 // Plan is what any coordinator needs to read a cut. It can be encoded as JSON.

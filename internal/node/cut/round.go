@@ -73,10 +73,6 @@ func (r *round) addResult(responder *link, reply *wire.SnapshotReply, err error)
 		return
 	}
 	r.responders, r.offsets = append(r.responders, responder), append(r.offsets, newClockOffset(responder, reply, r.startTime))
-	r.addAnswers(responder, reply)
-}
-
-func (r *round) addAnswers(responder *link, reply *wire.SnapshotReply) {
 	for _, voted := range reply.Ranges {
 		group := r.answersByEpoch[voted.Epoch]
 		if group == nil {
@@ -96,22 +92,6 @@ func (r *round) endRound() {
 	if r.graceTimer != nil {
 		r.graceTimer.Stop()
 	}
-	r.done(r, r.collectParts())
-}
-
-// retainVoters leaves the ended round with only the answers of retained, a subset of offsets.
-func (r *round) retainVoters(retained []*clockOffset) error {
-	r.answersByEpoch, r.responders, r.parts, r.quorumSlotCount, r.trackedSlotCount = map[uint64]*rangeAnswers{}, nil, nil, 0, 0
-	for _, offset := range retained {
-		r.responders = append(r.responders, offset.voter)
-		r.addAnswers(offset.voter, offset.reply)
-	}
-	r.offsets = retained
-	return r.collectParts()
-}
-
-// collectParts sets parts, and fails unless they cover every slot.
-func (r *round) collectParts() error {
 	for _, epoch := range slices.Sorted(maps.Keys(r.answersByEpoch)) {
 		r.parts = append(r.parts, r.answersByEpoch[epoch].parts...)
 	}
@@ -123,7 +103,8 @@ func (r *round) collectParts() error {
 		}
 	}
 	if nextSlot == ring.SlotCount && r.quorumSlotCount == ring.SlotCount {
-		return nil
+		r.done(r, nil)
+		return
 	}
 	err := fmt.Errorf("%w: fewer than %d voters of one epoch answered for slot %d", ErrNoQuorum, ring.QuorumSize, nextSlot)
 	for _, group := range r.answersByEpoch {
@@ -131,5 +112,5 @@ func (r *round) collectParts() error {
 			err = fmt.Errorf("%w: slot %d had a write that was preempted, or not saved in time", ErrNoQuorum, nextSlot)
 		}
 	}
-	return errors.Join(append([]error{err}, r.failures[:min(len(r.failures), maxReportedFailures)]...)...)
+	r.done(r, errors.Join(append([]error{err}, r.failures[:min(len(r.failures), maxReportedFailures)]...)...))
 }

@@ -91,9 +91,8 @@ func (r *CutReader) applyTimeout(ctx context.Context) (context.Context, context.
 // TakeCut starts the round that continues from base, as cut.Coordinator.TakeCut does. It waits for every range to have a quorum.
 func (r *CutReader) TakeCut(ctx context.Context, base cut.Round) (round ExportRound, err error) {
 	// A voter that was only late for one cut may list the changes for the next, which costs less than a new copy of its ranges.
-	// Likewise, the next cut may have the precise clocks that a second round needs.
 	for range maxUntrackedCuts {
-		if round.Round, err = r.takeSnapshots(ctx, &base); err != nil || slices.Equal(round.Stale, base.Stale) && !round.IsImprecise {
+		if round.Round, err = r.takeSnapshots(ctx, &base); err != nil || slices.Equal(round.Stale, base.Stale) {
 			break
 		}
 	}

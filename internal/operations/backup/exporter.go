@@ -98,8 +98,6 @@ func (e *exporter) recordSetback(cause error) error {
 	switch e.setbackCount++; {
 	case e.laggingRoundCount >= maxLaggingRoundCount:
 		return fmt.Errorf("%w: %w", errSlowDestination, cause)
-	case e.setbackCount >= maxSetbackCount && e.round.IsImprecise:
-		return fmt.Errorf("the export outlasts one cut, and round trips to the nodes are too slow to keep its TTLs exact over several: run it closer to them: %w", cause)
 	case e.setbackCount >= maxSetbackCount:
 		return fmt.Errorf("no progress in %d rounds, because of failures or because %w: %w", e.setbackCount, errSlowDestination, cause)
 	}
@@ -147,7 +145,7 @@ func (e *exporter) readRound(ctx context.Context) error {
 	// If the changes alone take a whole round, one cut may still last: the same keys may be changing again and again.
 	isLagging := e.laggingRoundCount >= maxLaggingRoundCount
 	if e.backlogCount = changeCount; err == nil && (changeCount == 0 || isLagging) {
-		_, _, err = e.readPages(ctx, cut.Selection{Intervals: stale, Yields: !isLagging && !e.round.IsImprecise})
+		_, _, err = e.readPages(ctx, cut.Selection{Intervals: stale, Yields: !isLagging})
 	}
 	return err
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/node/cut"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
-	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
@@ -143,11 +142,7 @@ func TestResyncStoresEveryTTLAgainOnlyAfterAGapInTheAge(t *testing.T) {
 }
 
 // delayClockReplies holds the next replyCount readings of the clock of each node but the first, for delay. The answer to a claim of w is one.
-func (s *scenario) delayClockReplies(w *archiver, replyCount int, delay time.Duration) (endDelay func()) {
-	return s.delayClockRepliesOf(s.machines[1:], w, replyCount, delay)
-}
-
-func (s *scenario) delayClockRepliesOf(machines []*machine, w *archiver, replyCount int, delay time.Duration) (endDelay func()) {
+func (s *scenario) delayClockReplies(w *archiver, replyCount int, delay time.Duration) {
 	w.requestTimeout = 2 * delay
 	w.closeCoordinator()
 	type reading struct {
@@ -158,7 +153,7 @@ func (s *scenario) delayClockRepliesOf(machines []*machine, w *archiver, replyCo
 	var shouldHold func(from, to string, message wire.Message) bool
 	shouldHold = func(from, _ string, message wire.Message) bool {
 		reply, isReply := message.(*wire.SnapshotReply)
-		if !isReply || reply.ReplyTime == 0 || !slices.Contains(listAddressesOf(machines), from) {
+		if !isReply || reply.ReplyTime == 0 || from == s.machines[0].address {
 			return false
 		}
 		held := reading{from, reply.ReplyTime}
@@ -169,10 +164,6 @@ func (s *scenario) delayClockRepliesOf(machines []*machine, w *archiver, replyCo
 		return s.Now() < releaseTimes[held]
 	}
 	s.HoldMessages(shouldHold)
-	return func() {
-		replyCount = 0
-		s.advanceTime(2 * delay)
-	}
 }
 
 // holdMessagesFor holds the messages that isSelected accepts until duration has passed. A request of w outlasts that.
@@ -221,43 +212,25 @@ func (s *scenario) publishLateCut(w *archiver) {
 	s.advanceTime(2 * time.Second)
 }
 
-// archivePendingPut publishes a cut whose snapshots have a put with a TTL of an hour, which is saved a second later.
-func (s *scenario) archivePendingPut(w *archiver, owner *client) {
-	isNode := func(address string) bool {
-		return slices.ContainsFunc(s.machines, func(m *machine) bool { return m.address == address })
-	}
-	s.publishLateCut(w)
-	// The only pair of voters then includes the origin of the put.
-	s.stopNode(s.c, killProcess)
-	s.putExpiring(owner, time.Minute)
-	s.HoldMessages(func(from, to string, _ wire.Message) bool { return isNode(from) && isNode(to) })
-	s.After(time.Second, func() { s.HoldMessages(func(string, string, wire.Message) bool { return false }) })
-	put := owner.submitTimedPut(s.key, writer.Timer{TTL: time.Hour})
-	s.advanceTime(50 * millisecond)
-	s.publishCut(w)
-	require.Equal(s.t, history.Saved, s.awaitOutcome(put))
-}
-
 func TestTTLOfARecordThatIsSavedAfterItsSnapshotEndsNoEarlier(t *testing.T) {
 	runDirectedSeeds(t, 3, 3, func(*settings) {}, func(s *scenario) {
 		w, owner := s.startArchiver(), s.startWriter("owner")
-		s.archivePendingPut(w, owner)
+		isNode := func(address string) bool {
+			return slices.ContainsFunc(s.machines, func(m *machine) bool { return m.address == address })
+		}
+		s.publishLateCut(w)
+		// The only pair of voters then includes the origin of the put.
+		s.stopNode(s.c, killProcess)
+		s.putExpiring(owner, time.Minute)
+		s.HoldMessages(func(from, to string, _ wire.Message) bool { return isNode(from) && isNode(to) })
+		s.After(time.Second, func() { s.HoldMessages(func(string, string, wire.Message) bool { return false }) })
+		put := owner.submitTimedPut(s.key, writer.Timer{TTL: time.Hour})
+		s.advanceTime(50 * millisecond)
+		s.publishCut(w)
+		require.Equal(s.t, history.Saved, s.awaitOutcome(put))
 		require.Greater(s.t, w.records[s.key].Expiry.TTL, time.Hour+900*millisecond)
 		s.requireArchivedTTL(w)
 		s.saveThroughClient(owner, history.Delete, s.key)
-	})
-}
-
-func TestPutThatIsSavedLongAfterItsCutGainsNoTTL(t *testing.T) {
-	var excess time.Duration
-	runDirectedSeeds(t, 1, 3, func(*settings) {}, func(s *scenario) {
-		w, owner := s.startArchiver(), s.startWriter("owner")
-		s.archivePendingPut(w, owner)
-		excess = w.records[s.key].Expiry.TTL - time.Hour
-		s.saveThroughClient(owner, history.Delete, s.key)
-	})
-	knownissue.Expect(t, "the excess of the archived TTL", func(t require.TestingT) {
-		require.LessOrEqual(t, excess, time.Second, "the excess of the archived TTL")
 	})
 }
 
@@ -270,8 +243,7 @@ func TestLateRoundShortensNoTTLBelowThatOfItsSnapshots(t *testing.T) {
 			return w.records[s.key].Expiry.TTL
 		},
 		"export": func(s *scenario, _ *archiver) time.Duration {
-			round, exported, err := s.exportKey(newExportBase())
-			require.NoError(s.t, err)
+			round, exported := s.exportKey()
 			return round.AddTTLMargin(exported.Expiry.TTL)
 		},
 	} {
@@ -294,17 +266,15 @@ func TestLateRoundShortensNoTTLBelowThatOfItsSnapshots(t *testing.T) {
 	}
 }
 
-// exportKey returns the round of an export that follows base, and its record of s.key.
-func (s *scenario) exportKey(base cut.Round) (round cut.Round, exported record.Record, err error) {
+// exportKey returns the round of a new export, and its record of s.key.
+func (s *scenario) exportKey() (round cut.Round, exported record.Record) {
 	process := s.StartProcess(fmt.Sprint("exporter-", s.Now()))
-	coordinator := cut.NewCoordinator(cut.Config{Loop: process, Network: process, Ring: s.ring, RequestTimeout: 10 * time.Second, HoldMargin: time.Second})
+	coordinator := cut.NewCoordinator(cut.Config{Loop: process, Network: process, Ring: s.ring, RequestTimeout: 10 * time.Second})
 	defer coordinator.Close()
 	var results []error
-	coordinator.TakeCut(base, func(taken cut.Round, err error) {
-		if round = taken; err != nil {
-			results = append(results, err)
-			return
-		}
+	coordinator.TakeCut(cut.NewExport(1<<63+lastSeries.Add(1)), func(taken cut.Round, err error) {
+		require.NoError(s.t, err)
+		round = taken
 		coordinator.ReadCut(allKeys, func(page cut.Page, done func()) {
 			if index := slices.IndexFunc(page.Records, func(read record.Record) bool { return read.Key == s.key }); index >= 0 {
 				exported = page.Records[index]
@@ -313,13 +283,13 @@ func (s *scenario) exportKey(base cut.Round) (round cut.Round, exported record.R
 		}, func(err error) { results = append(results, err) })
 	})
 	s.requireThat("the export", func() bool { return len(results) > 0 })
-	return round, exported, results[0]
+	require.NoError(s.t, results[0])
+	return round, exported
 }
 
-func newExportBase() cut.Round { return cut.NewExport(1<<63 + lastSeries.Add(1)) }
-
 func TestConsecutiveRoundsOfDistantSnapshotsLengthenNoArchivedTTL(t *testing.T) {
-	runDirectedSeeds(t, 2, 3, func(*settings) {}, func(s *scenario) {
+	var excess time.Duration
+	runDirectedSeeds(t, 1, 3, func(*settings) {}, func(s *scenario) {
 		w, owner := s.startArchiver(), s.startWriter("owner")
 		s.putExpiring(owner, time.Minute)
 		s.publishLateCut(w)
@@ -332,70 +302,30 @@ func TestConsecutiveRoundsOfDistantSnapshotsLengthenNoArchivedTTL(t *testing.T) 
 		s.advanceTime(2 * time.Second)
 		s.putExpiring(owner, time.Hour)
 		s.HoldMessages(func(string, string, wire.Message) bool { return false })
-		require.ErrorContains(s.t, awaitResult(), "after the first, and may take 400ms")
+		require.NoError(s.t, awaitResult())
+		excess = w.records[s.key].Expiry.TTL - time.Hour
+		require.Positive(s.t, excess)
 		s.requireArchivedTTL(w)
 		s.saveThroughClient(owner, history.Delete, s.key)
+	})
+	knownissue.Expect(t, "the excess of the archived TTL", func(t require.TestingT) {
+		require.LessOrEqual(t, excess, time.Second, "the excess of the archived TTL")
 	})
 }
 
 func TestVotersThatAlwaysAnswerLateLengthenNoArchivedTTL(t *testing.T) {
-	runDirectedSeeds(t, 2, 3, func(*settings) {}, func(s *scenario) {
+	var excess time.Duration
+	runDirectedSeeds(t, 1, 3, func(*settings) {}, func(s *scenario) {
 		w, owner := s.startArchiver(), s.startWriter("owner")
 		s.putExpiring(owner, time.Hour)
-		endDelay := s.delayClockReplies(w, math.MaxInt, time.Second)
-		for range 3 {
-			require.ErrorContains(s.t, s.startRound(w)(), "TTLs could be over a second too long: round trips to node")
-		}
-		endDelay()
-		s.requireArchivedTTL(w)
-		require.Zero(s.t, s.counts[ArchiveResyncs])
-		s.saveThroughClient(owner, history.Delete, s.key)
-	})
-}
-
-// The grace period of a round, which grows with its timeout, lets the late answer arrive.
-func TestOneVoterThatAlwaysAnswersLateIsOmittedFromCuts(t *testing.T) {
-	runDirectedSeeds(t, 2, 3, func(*settings) {}, func(s *scenario) {
-		w, owner := s.startArchiver(), s.startWriter("owner")
-		s.putExpiring(owner, time.Hour)
-		s.advanceTime(time.Second)
-		endDelay := s.delayClockRepliesOf(s.machines[:1], w, math.MaxInt, 500*millisecond)
-		w.requestTimeout = time.Minute
+		s.delayClockReplies(w, math.MaxInt, time.Second)
 		s.publishCut(w)
-		require.Less(s.t, w.base.TTLMargin, 530*millisecond)
-		require.NotContains(s.t, w.base.SnapshotDelays, s.machines[0].node.GetID())
-		round, _, err := s.exportKey(newExportBase())
-		require.NoError(s.t, err)
-		require.Equal(s.t, []ring.NodeID{s.machines[0].node.GetID()}, round.OmittedNodes)
-		endDelay()
-		s.requireArchivedTTL(w)
+		excess = w.records[s.key].Expiry.TTL - s.a.node.GetStore().GetRemainingTTL(s.key, s.getState(s.a).Saved.Expiry)
+		require.Positive(s.t, excess)
 		s.saveThroughClient(owner, history.Delete, s.key)
 	})
-}
-
-func TestExportWithSlowRoundTripsHasOneRoundWithTheNodesTTLs(t *testing.T) {
-	runDirectedSeeds(t, 2, 3, func(*settings) {}, func(s *scenario) {
-		w, owner := s.startArchiver(), s.startWriter("owner")
-		s.putExpiring(owner, time.Hour)
-		precise, _, err := s.exportKey(newExportBase())
-		require.NoError(s.t, err)
-		require.False(s.t, precise.IsImprecise)
-
-		endDelay := s.delayClockReplies(w, math.MaxInt, 1500*millisecond)
-		_, _, err = s.exportKey(precise.GetBase(allKeys.Intervals))
-		require.ErrorContains(s.t, err, "TTLs could be over a second too long")
-
-		for base, index := newExportBase(), 0; index < 2; index++ {
-			remaining := s.a.node.GetStore().GetRemainingTTL(s.key, s.getState(s.a).Saved.Expiry)
-			round, exported, err := s.exportKey(base)
-			require.NoError(s.t, err)
-			require.True(s.t, round.IsImprecise)
-			require.Equal(s.t, ring.SlotCount, round.Stale.CountSlots())
-			require.InDelta(s.t, remaining, exported.Expiry.TTL, float64(250*millisecond))
-			base = round.GetBase(allKeys.Intervals)
-		}
-		endDelay()
-		s.saveThroughClient(owner, history.Delete, s.key)
+	knownissue.Expect(t, "the excess of the archived TTL", func(t require.TestingT) {
+		require.LessOrEqual(t, excess, time.Second, "the excess of the archived TTL")
 	})
 }
 
