@@ -81,17 +81,17 @@ The reviewer, a model, rejected this as a limit: voters could refuse a generatio
 |---|---|---|
 | A bucket loses all of its newest objects, and the reader has no source cluster to ask (0.6) | Limit. What remains is, byte for byte, the archive of workers that stopped then. The restore prints the time of its cut. The loss of a manifest beside its receipt, or before a later cut, is an error, and a running worker continues with a resync. The reviewer, a model, accepted this only for such a reader: a restore into the source [asks that](../bugs/archive/latest-selects-an-old-cut.md) | `TestLossOfTheNewestManifestIsAnError`, `TestRunningWorkersRepairTheirArchive` |
 | A time that only a wrong clock has shown (0.6) | The reviewer rejected the proposal: [a time that a clock has jumped over is now refused](../bugs/archive/clock-jump-selects-an-old-cut.md). A time that a wrong clock has shown, and no other, still selects its cut | `TestWrongClockGivesTheRightCutOrAnError`, `TestTimeThatAClockHasJumpedOverIsRefused` |
-| Every round trip to a voter takes over about 1 s (0.6) | No limit any more: such a cut is [refused](../bugs/archive/late-round-lengthens-ttls.md), which the proof shows to be the only exact answer. Take two runs with a round trip of 2 s, spent on the request in one and on the reply in the other, and a node's clock shifted to match. The coordinator sees the same messages, while a key has 2 s less left in the second. One stored TTL ends early in the first, or is 2 s too long in the second, unless there is no cut | `TestVotersThatAlwaysAnswerLateLengthenNoArchivedTTL` |
+| Every round trip to a voter takes over about 1 s (0.6) | Limit, for an error of one round trip, which is as far as the reviewer, a model, accepted it. An excess of over a second from faster round trips, or of more than one round trip, stays a known issue. Take two runs with a round trip of 2 s, spent on the request in one and on the reply in the other, and a node's clock shifted to match. The coordinator sees the same messages, while a key has 2 s less left in the second. One stored TTL ends early in the first, or is 2 s too long in the second, unless there is no cut | `TestVotersThatAlwaysAnswerLateLengthenNoArchivedTTL` |
 | A value in a stored file turns corrupt (0.6) | The reviewer rejected the first proposal, since no worker read a merged file again. A [scrub](../bugs/archive/status-counts-corrupt-points.md) now does. Limit, which the reviewer accepted: the status counts the cut until the scrub reaches the file, since a file can turn corrupt just after any read. A restore fails, and returns no wrong value | `TestStatusOmitsAPointWhoseValueTurnsCorruptAfterItsMerge`, `TestDamageToAnyObjectGivesAnErrorOrTheRightState` |
 
 ## Limits whose fix would be a new feature
 
-These were stated in the manual with no proof. Each is proposed as a limit, and none has been reviewed yet.
+These were stated in the manual with no proof. A reviewer, a model, accepted five. It noted that the flood's proof ignores limits for each address, which would be a feature too.
 
 | case | reason |
 |---|---|
 | A restore of one player undoes one side of a trade | The operator asks for this player's keys as they were, and for no other key to change. If the player has traded since, no state has both that and the conserved gold. A transitive restore of all partners is another command, and a store of opaque values cannot compute a compensation |
-| A Windows node syncs no directory | Windows documents `FlushFileBuffers` for files and volumes, and a volume needs an administrator. Reports of its effect on a directory conflict, and Wine cannot show a power loss, so a call would be an unverified promise that could also stop every node. Windows is a platform for development |
+| A Windows node syncs no directory | **Rejected:** a flush whose error is ignored would be no feature, and could stop no node. The proposal was: Windows documents `FlushFileBuffers` for files and volumes, and a volume needs an administrator. Reports of its effect on a directory conflict, and Wine cannot show a power loss, so a call would be an unverified promise that could also stop every node. Windows is a platform for development |
 | A virtual machine is restored with its memory | A and B save a write that C has not yet received. B dies, and A returns to its state of before the write, with its memory. A and C then see what they would see if A had been paused and B had died before the write, and there P2 requires them to serve. Only the hypervisor knows better, and Linux gives a process no portable way to ask |
 | A flood without credentials interrupts handshakes | Until a handshake ends, a client with a credential and one without send the same bytes, so a bounded node must drop some of each. Quotas for each credential and a revocation list would be features; a new authority withdraws a credential |
 | A credential that may send can alter pending messages | A message is a key under `inbox/`, and a credential grants writes by prefix. The right to create a key and not to change it would be a new kind of permission |

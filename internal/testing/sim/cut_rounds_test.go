@@ -212,25 +212,43 @@ func (s *scenario) publishLateCut(w *archiver) {
 	s.advanceTime(2 * time.Second)
 }
 
+// archivePendingPut publishes a cut whose snapshots have a put with a TTL of an hour, which is saved a second later.
+func (s *scenario) archivePendingPut(w *archiver, owner *client) {
+	isNode := func(address string) bool {
+		return slices.ContainsFunc(s.machines, func(m *machine) bool { return m.address == address })
+	}
+	s.publishLateCut(w)
+	// The only pair of voters then includes the origin of the put.
+	s.stopNode(s.c, killProcess)
+	s.putExpiring(owner, time.Minute)
+	s.HoldMessages(func(from, to string, _ wire.Message) bool { return isNode(from) && isNode(to) })
+	s.After(time.Second, func() { s.HoldMessages(func(string, string, wire.Message) bool { return false }) })
+	put := owner.submitTimedPut(s.key, writer.Timer{TTL: time.Hour})
+	s.advanceTime(50 * millisecond)
+	s.publishCut(w)
+	require.Equal(s.t, history.Saved, s.awaitOutcome(put))
+}
+
 func TestTTLOfARecordThatIsSavedAfterItsSnapshotEndsNoEarlier(t *testing.T) {
 	runDirectedSeeds(t, 3, 3, func(*settings) {}, func(s *scenario) {
 		w, owner := s.startArchiver(), s.startWriter("owner")
-		isNode := func(address string) bool {
-			return slices.ContainsFunc(s.machines, func(m *machine) bool { return m.address == address })
-		}
-		s.publishLateCut(w)
-		// The only pair of voters then includes the origin of the put.
-		s.stopNode(s.c, killProcess)
-		s.putExpiring(owner, time.Minute)
-		s.HoldMessages(func(from, to string, _ wire.Message) bool { return isNode(from) && isNode(to) })
-		s.After(time.Second, func() { s.HoldMessages(func(string, string, wire.Message) bool { return false }) })
-		put := owner.submitTimedPut(s.key, writer.Timer{TTL: time.Hour})
-		s.advanceTime(50 * millisecond)
-		s.publishCut(w)
-		require.Equal(s.t, history.Saved, s.awaitOutcome(put))
+		s.archivePendingPut(w, owner)
 		require.Greater(s.t, w.records[s.key].Expiry.TTL, time.Hour+900*millisecond)
 		s.requireArchivedTTL(w)
 		s.saveThroughClient(owner, history.Delete, s.key)
+	})
+}
+
+func TestPutThatIsSavedLongAfterItsCutGainsNoTTL(t *testing.T) {
+	var excess time.Duration
+	runDirectedSeeds(t, 1, 3, func(*settings) {}, func(s *scenario) {
+		w, owner := s.startArchiver(), s.startWriter("owner")
+		s.archivePendingPut(w, owner)
+		excess = w.records[s.key].Expiry.TTL - time.Hour
+		s.saveThroughClient(owner, history.Delete, s.key)
+	})
+	knownissue.Expect(t, "the excess of the archived TTL", func(t require.TestingT) {
+		require.LessOrEqual(t, excess, time.Second, "the excess of the archived TTL")
 	})
 }
 

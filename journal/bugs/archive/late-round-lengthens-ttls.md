@@ -16,7 +16,7 @@ A record that was pending in a snapshot starts its TTL at its save; without that
 
 That left the error without a bound. Five slow exchanges in a row added up to twice the fastest of them, and a key that was saved between two distant snapshots gained their distance.
 
-**Fix.** A cut omits each voter whose offset is uncertain by over 230 ms, or whose snapshot may be over 400 ms after the first. If a slot then lacks a quorum, the round fails and is repeated.
+**Fourth attempt,** 859fae5b, which was reverted. A cut omits each voter whose offset is uncertain by over 230 ms, or whose snapshot may be over 400 ms after the first. If a slot then lacks a quorum, the round fails and is repeated.
 So a TTL exceeds the nodes' by at most 300 + 3 × 230 ms, and that of a key that a snapshot has saved exceeds what it was given by at most 300 + 230 + 400 ms. Slow flushes count toward neither bound.
 The snapshots of an export show one instant, so a single round needs no clocks. An export that has nothing to lose therefore accepts slow round trips, stores each TTL as its node gives it, and stays with that cut.
 
@@ -25,8 +25,11 @@ TTLs in the time base of their own node were rejected: every manifest would need
 **Cost.** A late request and a late reply look the same, so the only exact answer to slow round trips is no cut. While two voters of a range are that slow, the archive has no restore point, and its alert fires after a minute.
 An export over such a link fails if it outlasts a snapshot. An omitted voter can cost its range a resync. A slow voter adds up to four round trips to a cut. The archive applies the bounds once every node runs 0.6.
 
-**What remains.** A put that is pending in a snapshot has the nodes' deadline, which is its TTL after its save. So it gains the time from the cut to that save, in that cut only: `TestPutThatIsSavedLongAfterItsCutGainsNoTTL`.
+**Why it was reverted.** Its tester, a model, put one rack of three 250 ms away, which the manual allows. The death of one near node then stopped the archive, and failed an export and its repetition, although no key had a TTL. 0.5 did neither.
+Each restart of a near node also cost a resync of all slots. No backup is worse than a TTL that is a second too long. A refusal would have to depend on the keys that it affects.
+
+**What remains.** Slow round trips and two late rounds in a row lengthen TTLs, as after the third attempt. A put that is pending in a snapshot has the nodes' deadline, which is its TTL after its save. So it gains the time from the cut to that save, in that cut only: `TestPutThatIsSavedLongAfterItsCutGainsNoTTL`.
 A bound on that time would stop the archive of a cluster with slow flushes. Without that time the TTL ends early in later cuts, unless the key is stored again, which a pair of other voters need not do. An exact fix stores the given TTL beside the remaining one, in pages, archives and backups.
 
 **Tests.** `TestLateRoundShortensNoTTLBelowThatOfItsSnapshots` fails with the second attempt, for the archive and for an export. `TestConsecutiveLateRoundsLengthenNoArchivedTTL` bounds the excess. `TestTTLOfARecordThatIsSavedAfterItsSnapshotEndsNoEarlier` fails without the time of the save.
-Without the bounds, these fail: `TestVotersThatAlwaysAnswerLateLengthenNoArchivedTTL`, `TestConsecutiveRoundsOfDistantSnapshotsLengthenNoArchivedTTL`, `TestOneVoterThatAlwaysAnswersLateIsOmittedFromCuts` and `TestExportWithSlowRoundTripsHasOneRoundWithTheNodesTTLs`.
+`TestVotersThatAlwaysAnswerLateLengthenNoArchivedTTL` and `TestConsecutiveRoundsOfDistantSnapshotsLengthenNoArchivedTTL` are expected to fail.
