@@ -43,7 +43,7 @@ func TestChangesRenewTheCursorOfAnIdlePrefix(t *testing.T) {
 	publishEmptyCuts()
 	require.Empty(t, start(first).requireSuccess(), "no base follows the cursor")
 
-	history.maintainUntil(func() bool { return hasObject(history.url, "runs/base/*") })
+	history.maintainUntil(func() bool { return hasObject(history.url, "runs/base/????????????????") })
 	publishEmptyCuts()
 	renewed := decodeChanges(t, start(first).requireSuccess())
 	require.Equal(t, []string{archive.LastCutKey + " deleted;"}, describeChanges(renewed))
