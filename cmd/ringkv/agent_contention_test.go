@@ -81,7 +81,9 @@ func TestStockOfOneHundredSellsOneHundred(t *testing.T) {
 }
 
 // serveShop sells the stock at address, one for each message, until ctx ends.
-func serveShop(ctx context.Context, t *testing.T, zone *redis.Client, address string, stock int) {
+func serveShop(ctx context.Context, t *testing.T, pool *redis.Client, address string, stock int) {
+	zone := pool.Conn()
+	defer zone.Close()
 	var cursor any = 0
 	barrier := zone.Do(t.Context(), "RKV.BARRIER").Val()
 	for ctx.Err() == nil {

@@ -59,10 +59,14 @@ func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOpt
 	if c.gate.isClosed() {
 		return c.countRefusal(errAbandonedAcquisition)
 	}
-	c.invalidateBarriers(keys)
+	writerID, err := c.getWriterID(keys...)
+	if err != nil {
+		return c.countRefusal(err)
+	}
 	options = append(options, func(applied *client.AcquireOptions) { applied.Timeout = c.server.config.WriteTimeout })
 	futures, err := c.submitOperation(func(writer *ringkv.Writer) []*ringkv.Future {
-		future := writer.AcquireGroupAsync(keys, options...)
+		var future *ringkv.Future
+		c.server.submitAcquisition(writerID, keys, func() { future = writer.AcquireGroupAsync(keys, options...) })
 		c.gate.order.acquisitions.Store(future, c.gate)
 		if c.gate.state.IsClosed() {
 			future.Cancel()

@@ -95,20 +95,22 @@ type Config struct {
 
 // server is the state that all connections share.
 type server struct {
-	config       Config
-	client       *ringkv.Client
-	view         *ringkv.View
-	budget       *budget.Budget
-	cache        *cache.Cache
-	feed         *notify.Feed
-	writeOrder   writeOrder
-	barriers     *barrier.Table
-	sharedWriter *writers.Shared
-	writerNames  *writers.Names
-	cursors      *cursors.Table
-	ownedCursors ownedCursorTable
-	keyCounter   keyCounter
-	ownedScans   scanLimiter
+	config     Config
+	client     *ringkv.Client
+	view       *ringkv.View
+	budget     *budget.Budget
+	cache      *cache.Cache
+	feed       *notify.Feed
+	writeOrder writeOrder
+	barriers   *barrier.Table
+	// barrierSubmissions is held for reading from the last check of a barrier until its commit's submission, and for writing while an acquisition is submitted.
+	barrierSubmissions sync.RWMutex
+	sharedWriter       *writers.Shared
+	writerNames        *writers.Names
+	cursors            *cursors.Table
+	ownedCursors       ownedCursorTable
+	keyCounter         keyCounter
+	ownedScans         scanLimiter
 	// overflowed wakes runMaintenance when a change has taken the view past the limit.
 	overflowed chan struct{}
 	// refusedRecords gives it the sizes, by key, of unpublished records that did not fit.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent/barrier"
+	"github.com/helmsgate/ringkv/internal/agent/resp"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 )
 
@@ -17,9 +18,12 @@ const (
 	minRememberedKeys     = 8192
 )
 
+// barrierAdvice ends the error of each refusal, which blocks the transaction's keys and ends their subscriptions.
+const barrierAdvice = "acquire the keys and subscribe again, and then send RKV.BARRIER and the transaction on one connection"
+
 var (
-	errMissingBarrier = errors.New("a transaction with RKV.ACK or RKV.SEND needs RKV.AFTER barrier, with the reply of an RKV.BARRIER that follows the connection's other writes of its keys: nothing was written, so acquire the keys again")
-	errEarlierBarrier = fmt.Errorf("%w: the barrier is of an earlier writer, as before a restart of the agent, which may have saved this transaction: acquire the keys again, and send a new RKV.BARRIER", ringkv.ErrOutcomeUnknown)
+	errMissingBarrier = errors.New("a transaction with RKV.ACK or RKV.SEND needs RKV.AFTER barrier, with the reply of an RKV.BARRIER that follows the connection's other writes of its keys: nothing was written, so " + barrierAdvice)
+	errForeignBarrier = fmt.Errorf("%w: the barrier is of another connection or an earlier writer, which may have saved this transaction: %s", ringkv.ErrOutcomeUnknown, barrierAdvice)
 )
 
 // runBarrier need not wait for the earlier commands, since its reply follows theirs.
@@ -76,19 +80,19 @@ func (c *connection) recordCommand(found *command, name string, arguments [][]by
 	}
 }
 
-// invalidateBarriers precedes the submission of an acquisition of keys.
-func (c *connection) invalidateBarriers(keys []string) {
-	// Without a writer the acquisition fails.
-	if writerID, err := c.getWriterID(keys...); err == nil {
-		for _, key := range keys {
-			if ring.HasTag(key) {
-				c.server.barriers.RecordAcquisition(writerID, key)
-			}
+// submitAcquisition calls submit, which acquires keys and so ends their blocks, and invalidates the earlier barriers of writerID for them.
+func (s *server) submitAcquisition(writerID string, keys []string, submit func()) {
+	s.barrierSubmissions.Lock()
+	defer s.barrierSubmissions.Unlock()
+	for _, key := range keys {
+		if ring.HasTag(key) {
+			s.barriers.RecordAcquisition(writerID, key)
 		}
 	}
+	submit()
 }
 
-// checkBarrier precedes the commit of writes, which have mail.
+// checkBarrier precedes the waits of writes, which have mail.
 //
 // A new writer lacks the blocks of its predecessor, so it refuses an earlier barrier: the transaction may build on one that has failed.
 func (c *connection) checkBarrier(writes *stagedWrites) error {
@@ -98,11 +102,28 @@ func (c *connection) checkBarrier(writes *stagedWrites) error {
 		return err
 	case writes.barrier == nil:
 		return errMissingBarrier
-	case writes.barrier.WriterID != writerID:
-		return errEarlierBarrier
+	case writes.barrier.WriterID != writerID || !c.barriers.HasIssued(*writes.barrier):
+		return errForeignBarrier
 	}
+	return c.checkBarrierKeys(writes)
+}
+
+func (c *connection) checkBarrierKeys(writes *stagedWrites) error {
 	if err := c.barriers.CheckKeys(*writes.barrier, writes.keys); err != nil {
-		return fmt.Errorf("%w: %w: nothing was written, so acquire the keys again, and then send RKV.BARRIER and the transaction on one connection", ringkv.ErrConflict, err)
+		return resp.CodedError(fmt.Sprintf("CONFLICT %v: nothing was written, so %s", err, barrierAdvice))
 	}
+	return nil
+}
+
+// submitBehindBarrier calls submit, which commits writes, unless they have mail and an acquisition has overtaken them since checkBarrier.
+func (c *connection) submitBehindBarrier(writes *stagedWrites, submit func()) error {
+	if writes.countMailKeys() > 0 {
+		c.server.barrierSubmissions.RLock()
+		defer c.server.barrierSubmissions.RUnlock()
+		if err := c.checkBarrierKeys(writes); err != nil {
+			return err
+		}
+	}
+	submit()
 	return nil
 }

@@ -162,12 +162,15 @@ func (c *connection) submitCommit(writes *stagedWrites) (future *ringkv.Future, 
 	if err := c.checkDeliveries(writes.acknowledgements, len(writes.isLive) == 0 && writes.countMailKeys() == 0); err != nil {
 		return nil, err
 	}
+	var barrierError error
 	if _, err := c.submitOperation(func(writer *ringkv.Writer) []*ringkv.Future {
-		defer c.session.RecordAcknowledgements(writes.acknowledgements)
-		future, writes.isSubmitted = writer.CommitAsync(&writes.batch), true
+		if barrierError = c.submitBehindBarrier(writes, func() { future, writes.isSubmitted = writer.CommitAsync(&writes.batch), true }); barrierError != nil {
+			return nil
+		}
+		c.session.RecordAcknowledgements(writes.acknowledgements)
 		return []*ringkv.Future{future}
-	}, nil); err != nil {
-		return nil, err
+	}, nil); err != nil || barrierError != nil {
+		return nil, cmp.Or(err, c.countRefusal(barrierError))
 	}
 	if pipeline.IsClosed(future.Done()) {
 		if _, err := future.Wait(c.ctx); errors.Is(err, ringkv.ErrMixedTags) {

@@ -72,11 +72,13 @@ func (r *receiver) requireMessage(address, id, body string) (token any) {
 
 // runTransaction adds a new barrier to commands.
 func runTransaction(t *testing.T, client *redis.Client, commands ...[]any) error {
-	barrier, err := client.Do(t.Context(), "RKV.BARRIER").Result()
+	connection := client.Conn()
+	defer connection.Close()
+	barrier, err := connection.Do(t.Context(), "RKV.BARRIER").Result()
 	if err != nil {
 		return err
 	}
-	transaction := client.TxPipeline()
+	transaction := connection.TxPipeline()
 	for _, command := range commands {
 		transaction.Do(t.Context(), command...)
 	}

@@ -89,9 +89,9 @@ func TestAcknowledgedAddressesLeaveABoundedNumberOfMarkers(t *testing.T) {
 		}
 	}), nil))
 	zone := connectRedis(t, redis.Options{Addr: startAgent(t, config), ReadTimeout: testTimeout})
-	messages := newReceiver(t, zone)
+	messages, trader := newReceiver(t, zone), connectRedis(t, *zone.Options()).Conn()
 	runPipeline := func(add func(redis.Pipeliner) error) {
-		_, err := zone.Pipelined(t.Context(), add)
+		_, err := trader.Pipelined(t.Context(), add)
 		require.NoError(t, err)
 	}
 	for batch := range batchCount {
@@ -105,7 +105,7 @@ func TestAcknowledgedAddressesLeaveABoundedNumberOfMarkers(t *testing.T) {
 			}
 			return nil
 		})
-		barrier := zone.Do(t.Context(), "RKV.BARRIER").Val()
+		barrier := trader.Do(t.Context(), "RKV.BARRIER").Val()
 		for receivedCount := 0; receivedCount < batchSize; {
 			runPipeline(func(pipeline redis.Pipeliner) error {
 				for _, message := range messages.receiveMessages("BLOCK", 0) {

@@ -112,6 +112,12 @@ func (z *repeatingZone) resetConnection() {
 	}
 	z.exchangeCalls(runCount, z.random.IntN(runCount+1)*z.random.IntN(2))
 	z.connection.send(partial)
+	// ioredis fails a transaction whose first reply it has read, and repeats the later calls.
+	if len(z.calls) > 0 && strings.HasPrefix(z.calls[0].commands, "MULTI") && z.random.IntN(2) == 0 {
+		dropped := z.calls[0]
+		z.calls = z.calls[1:]
+		dropped.handleReply([]string{"-aborted"})
+	}
 	// Otherwise only the client sees the reset.
 	if z.random.IntN(2) == 0 {
 		require.NoError(z.t, z.connection.CloseWrite())

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
 // runCommands sends commands, whose lines end with a semicolon, and returns the lines of their replies.
@@ -54,11 +56,11 @@ func TestTransactionBehindAnyUnprovenWriteIsRefused(t *testing.T) {
 		pipeline := save + "; RKV.BARRIER; " + formatTrade(key, 90, source.getBarrier())
 		source.requireLastLine(pipeline, "-CONFLICT")
 		source.requireReplyLine("SET "+key+" 90", "-NOTOWNER")
-		connectRaw(t, address).requireLastLine(pipeline, "-CONFLICT")
+		connectRaw(t, address).requireLastLine(pipeline, "-UNKNOWN")
 
 		// Another connection's barrier follows the write, but proves no read of its reply.
 		acquireValue(t, zone, key)
-		source.requireLastLine(formatTrade(key, 90, other.getBarrier()), "-CONFLICT")
+		source.requireLastLine(formatTrade(key, 90, other.getBarrier()), "-UNKNOWN")
 		require.NotEqual(t, "90", acquireValue(t, zone, key))
 		source.requireLastLine(formatTrade(key, 90, source.getBarrier()), "+OK")
 	}
@@ -75,7 +77,7 @@ func TestBarrierServesPipelinedTransactionsBesideOtherCommands(t *testing.T) {
 	// A transaction without mail ignores its barrier.
 	source.requireLastLine("MULTI; SET {payer}/position 2; RKV.AFTER "+barrier+"; EXEC", "+OK")
 	source.requireLastLine("MULTI; RKV.AFTER "+barrier+"; EXEC", "+OK")
-	other.requireLastLine(formatTrade("{payer}", 90, barrier), "-EXISTS")
+	other.requireLastLine(formatTrade("{payer}", 90, other.getBarrier()), "-EXISTS")
 	require.Equal(t, "80", acquireValue(t, connectRedis(t, redis.Options{Addr: address}), "{payer}"))
 	other.requireReplyLine("SET {payer} 100", "+OK")
 }
@@ -109,14 +111,21 @@ func TestConcurrentRepetitionsUndoNoTransaction(t *testing.T) {
 	t.Parallel()
 	const playerCount = 24
 	address := startAgent(t, newZoneConfig(t))
-	barrier := connectRaw(t, address).getBarrier()
-	var group sync.WaitGroup
+	var (
+		group   sync.WaitGroup
+		barrier string
+	)
 	for index := range 2 * playerCount {
 		source, key, save := connectRaw(t, address), fmt.Sprintf("{%d}", index/2), ""
 		if index/2%2 == 0 {
 			save = "SET " + key + " 100; "
 		}
-		group.Go(func() { source.runCommands(save + formatTrade(key, 90, barrier)) })
+		// The second connection of a player repeats the commands of the first.
+		if index%2 == 0 {
+			barrier = source.getBarrier()
+		}
+		commands := save + formatTrade(key, 90, barrier)
+		group.Go(func() { source.runCommands(commands) })
 	}
 	group.Wait()
 	zone := connectRedis(t, redis.Options{Addr: address})
@@ -125,6 +134,37 @@ func TestConcurrentRepetitionsUndoNoTransaction(t *testing.T) {
 		gold := acquireValue(t, zone, key)
 		require.Equal(t, gold == "90", countSentMessages(t, zone, key) == 1, "%s has %v", key, gold)
 	}
+}
+
+func TestRepeatedTransactionSavesNoEffectOfADroppedOne(t *testing.T) {
+	t.Parallel()
+	address := startAgent(t, newZoneConfig(t))
+	source, zone := connectRaw(t, address), connectRedis(t, redis.Options{Addr: address})
+	source.requireReplyLine("SET {payer} 100", "+OK")
+	barrier := source.getBarrier()
+	// The agent has only the start of the first trade when the client repeats the second.
+	source.requireReplyLine("MULTI", "+OK")
+	source.requireReplyLine("SET {payer} 90", "+QUEUED")
+	connectRaw(t, address).requireLastLine(formatTrade("{payer}", 80, barrier), "-UNKNOWN .* subscribe again")
+	require.Equal(t, "100", acquireValue(t, zone, "{payer}"))
+}
+
+func TestAcquisitionThatOvertakesAWaitingTransactionRefusesIt(t *testing.T) {
+	t.Parallel()
+	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
+	address := startAgent(t, agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: testTimeout}, WriterName: "zone", WriteTimeout: testTimeout})
+	source, zone := connectRaw(t, address), connectRedis(t, redis.Options{Addr: address})
+	source.requireReplyLine("SET {payer} 100", "+OK")
+	// A transaction with a read waits for the earlier replies after the first check of its barrier. The acquisition comes before or during that wait.
+	source.send("RKV.CALL {callee} 1 x\r\nMULTI\r\nGET {payer}\r\nSET {payer} 80\r\nRKV.SEND {payee} 1 10\r\nRKV.AFTER " + source.getBarrier() + "\r\nEXEC\r\n")
+	requireReply(t, zone, "OK", "SET", "{callee}", "0")
+	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", "{callee}")
+	token := newReceiver(t, zone).receiveTokens(1)[0]
+	require.Equal(t, "100", acquireValue(t, zone, "{payer}"))
+	require.NoError(t, runTransaction(t, zone, []any{"SET", "{callee}", "1"}, []any{"RKV.ACK", "{callee}", token}))
+	source.requireLastLine("", "-CONFLICT .* acquired")
+	require.Equal(t, "100", acquireValue(t, zone, "{payer}"))
+	source.requireReplyLine("SET {payer} 100", "+OK")
 }
 
 // countSentMessages counts the messages of the saved transactions of a key that is its own tag.

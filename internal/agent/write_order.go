@@ -125,12 +125,15 @@ func hashKeys(keys []string) []order.Target {
 func mayBeApplied(err error) bool { return err == nil || errors.Is(err, ringkv.ErrOutcomeUnknown) }
 
 // submitWrite calls submit, which must not block, once writer may write keys. submit returns one future for all of
-// them, or one for each. onDone, unless nil, is called with the outcome of each future, on any goroutine.
+// them, one for each, or none if it has submitted nothing. onDone, unless nil, is called with the outcome of each future, on any goroutine.
 func (g *writeGate) submitWrite(writer *ringkv.Writer, keys []string, submit func() []*ringkv.Future, onDone func(error)) (futures []*ringkv.Future, _ error) {
 	targets := hashKeys(keys)
 	write, err := g.startWrite(writer, targets, func() { futures = submit() })
 	if err != nil {
 		return nil, describeOrderError(err, "key", keys)
+	}
+	if len(futures) == 0 {
+		g.order.completeWrite(write, targets, ringkv.ErrConflict)
 	}
 	for index, future := range futures {
 		written := targets

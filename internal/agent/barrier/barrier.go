@@ -7,6 +7,9 @@
 // For example, a connection sends SET gold 100, gets a barrier, and sends a transaction of gold with it, which is allowed.
 // If it sends that SET between the barrier and the transaction, the transaction is refused, also in each repetition of both.
 //
+// Only the barrier's connection may present it. A client can drop one transaction and repeat the next, which builds on it.
+// On one connection the agent runs both, so the failure of the first blocks the second.
+//
 // A barrier must also follow the acquisitions of the keys, on any connection. An acquisition ends the block of a failed
 // transaction, which keeps out its repetition and the transactions that build on it.
 package barrier
@@ -78,7 +81,7 @@ func hashAcquisition(writerID, key string) uint64 {
 	return xxh3.HashStringSeed(key, xxh3.HashString(writerID))
 }
 
-// RecordAcquisition precedes the submission of an acquisition of key.
+// RecordAcquisition accompanies the submission of an acquisition of key.
 func (t *Table) RecordAcquisition(writerID, key string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -133,25 +136,24 @@ func (c *Connection) NewBarrier(writerID string) Barrier {
 // ErrUnknownKeys is the result of CheckKeys if the table lacks the key of a command that the barrier does not cover.
 var ErrUnknownKeys = errors.New("the barrier precedes too many writes or acquisitions to remember, or a command that was refused unread")
 
-// CheckKeys returns nil only if barrier follows the connection's writes of keys, and its writer's acquisitions of them.
+// HasIssued reports whether barrier is from c, given that it is from this run of the agent.
+func (c *Connection) HasIssued(barrier Barrier) bool { return barrier.connectionID == c.id }
+
+// CheckKeys takes a barrier that c has issued. It returns nil only if that follows the connection's writes of keys, and its writer's acquisitions of them.
 func (c *Connection) CheckKeys(barrier Barrier, keys []string) error {
-	provenSequence, cause := barrier.sequence, " after the barrier"
-	if barrier.connectionID != c.id {
-		provenSequence, cause = 0, ", and the barrier is from another connection"
-	}
 	t := c.table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, key := range keys {
-		if t.writes.getSequence(c.hashWrite(key)) > provenSequence {
-			return fmt.Errorf("this connection has written %.64q%s", key, cause)
+		if t.writes.getSequence(c.hashWrite(key)) > barrier.sequence {
+			return fmt.Errorf("this connection has written %.64q after the barrier", key)
 		}
 		if t.acquisitions.getSequence(hashAcquisition(barrier.WriterID, key)) > barrier.sequence {
 			return fmt.Errorf("%.64q was acquired after the barrier", key)
 		}
 	}
-	mayLackWrite := max(provenSequence+1, c.firstSequence) <= min(c.lastSequence, t.writes.droppedSequence)
-	if mayLackWrite || c.unknownSequence > provenSequence || t.acquisitions.droppedSequence > barrier.sequence {
+	mayLackWrite := max(barrier.sequence+1, c.firstSequence) <= min(c.lastSequence, t.writes.droppedSequence)
+	if mayLackWrite || c.unknownSequence > barrier.sequence || t.acquisitions.droppedSequence > barrier.sequence {
 		return ErrUnknownKeys
 	}
 	return nil

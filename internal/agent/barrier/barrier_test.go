@@ -48,12 +48,11 @@ func TestTableAgreesWithAnUnboundedLog(t *testing.T) {
 			case choice < 60 || issued == nil:
 				issued = append(issued, issuedBarrier{connections[index].NewBarrier(writerID).String(), index, len(log)})
 			default:
-				chosen, provenLength := issued[max(len(issued)-1-random.IntN(8), 0)], 0
-				if chosen.connectionIndex == index {
-					provenLength = chosen.logLength
-				}
+				chosen := issued[max(len(issued)-1-random.IntN(8), 0)]
 				barrier, isValid := Parse(chosen.text)
 				require.True(t, isValid)
+				require.Equal(t, chosen.connectionIndex == index, connections[index].HasIssued(barrier))
+				index, provenLength := chosen.connectionIndex, chosen.logLength
 				isUnsafe := slices.Contains(log[provenLength:], event{index, "", key}) || slices.Contains(log[provenLength:], event{index, "", ""}) ||
 					slices.ContainsFunc(log[chosen.logLength:], func(e event) bool { return e.writerID == barrier.WriterID && e.key == key })
 				switch err := connections[index].CheckKeys(barrier, []string{"unused", key}); {
@@ -83,7 +82,4 @@ func TestWritesOfOtherConnectionsInvalidateNoBarrier(t *testing.T) {
 		loader.RecordWrite(strconv.Itoa(index))
 	}
 	require.NoError(t, trader.CheckKeys(barrier, []string{"gold"}))
-	reconnected := table.NewConnection(3)
-	reconnected.RecordWrite("position")
-	require.NoError(t, reconnected.CheckKeys(barrier, []string{"gold"}))
 }
