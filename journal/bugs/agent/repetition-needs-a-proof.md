@@ -35,3 +35,14 @@ A late delete names a version, which the next save replaces.
 
 **Scripts.** The testers' scripts ran as copies with barriers. Those with a save and a trade in one pipeline keep it, follow the manual after the refusal, and must end with exactly one trade.
 A second mode reads the save's reply first, and loses that of the transaction.
+
+## Three more ways, found by the barrier's tester, a model
+
+**A dropped transaction.** Default ioredis fails a transaction whose reply to `MULTI` it has read, and repeats the later ones on its next connection. The second trade held both payments, and only its own message was sent. That also happened if the agent had read the first trade in full, and blocked its keys a moment too late.
+So the rejected design above was right: only the barrier's connection may present it. A repeated transaction gets `UNKNOWN`, and the program acquires its keys and sends it again, as after any error. `TestRepeatedTransactionSavesNoEffectOfADroppedOne` fails without that, and so does the random test, which now drops transactions.
+
+**An acquisition that overtakes.** The check preceded the transaction's waits, so an `RKV.ACQUIRE` in one of them ended a failed trade's block unnoticed. The check is now repeated, under a lock that covers the submissions of both: `TestAcquisitionThatOvertakesAWaitingTransactionRefusesIt`.
+
+**The errors' advice** omitted `RKV.SUBSCRIBE`, so a program that followed it got no more messages.
+
+**A late original** remains. Under packet loss, the `SET` of a connection that go-redis has closed can arrive after its repetition and a later trade. That is the [limit of writes over TCP](../../decisions/limits.md#clients), which the history of values had narrowed: 4 of 7 runs lost gold, against none of 6.
