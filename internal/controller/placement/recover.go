@@ -132,12 +132,14 @@ type Incarnation struct {
 	// FirstVersion is a result of ring.GetNextGroupVersion. It becomes the number of the incarnation, and the base of every counter.
 	FirstVersion       uint64
 	IsWriterTableExact bool
+	// FormatVersion is the newest that all Survivors support.
+	FormatVersion uint8
 }
 
 // StartIncarnation returns the first placement of next. p is the placement of the longest surviving log.
 func (p *Placement) StartIncarnation(next Incarnation) (*Placement, error) {
 	base, first := *p, *next.Ring
-	first.Version, first.Incarnation, first.FormatVersion = next.FirstVersion, next.FirstVersion, wire.FormatVersion
+	first.Version, first.Incarnation, first.FormatVersion = next.FirstVersion, next.FirstVersion, max(first.FormatVersion, next.FormatVersion)
 	if !first.Standby.IsFollowing {
 		// Otherwise later writes would repeat the versions of the undone ones.
 		generation, err := first.Standby.DrawRecoveredGeneration(next.Request.ID)

@@ -169,10 +169,11 @@ func (s *survey) buildState(firstVersion uint64) (*replicated.State, error) {
 	newest.Standby = newest.Standby.Merge(recovered.Standby.Decided)
 	next := placement.Incarnation{
 		Ring: &newest, Request: s.request, Survivors: map[ring.NodeID]placement.Observation{},
-		FirstVersion: firstVersion, IsWriterTableExact: s.getResult().IsWriterTableExact,
+		FirstVersion: firstVersion, IsWriterTableExact: s.getResult().IsWriterTableExact, FormatVersion: wire.FormatVersion,
 	}
 	for id, survivor := range s.survivors {
 		reply := survivor.Reply
+		next.FormatVersion = min(next.FormatVersion, reply.FormatVersion)
 		next.Survivors[id] = placement.Observation{
 			IsReporting: true, Address: reply.Address, Rack: reply.Rack,
 			Report: wire.NodeReport{DiskID: reply.DiskID, IsDiskFull: reply.IsDiskFull, IsIndexFull: reply.IsIndexFull},
