@@ -112,7 +112,7 @@ func (c *coordinator) runRound(ctx context.Context, startTime time.Time, names [
 		}
 		intact := c.publisher.GetIntactCut()
 		if intact.Sequence != c.stats.getSequence() {
-			c.stats.recordCut(intact.Sequence, getCutAge(intact))
+			c.stats.recordIntactCut(intact)
 		}
 		if c.publisher.NeedsBase() {
 			c.config.Logger.Error("the archive is damaged, so every key is copied into a new base", "last_intact_cut", intact.Sequence)

@@ -29,6 +29,16 @@ func (s *stats) recordCut(sequence uint64, age time.Duration) {
 	s.sequence, s.cutTime = sequence, time.Now().Add(-age)
 }
 
+// recordIntactCut records a cut that another process has taken, with its age by the wall clock.
+// The zero Cut has no time, so the age continues: a change of the coordinator must not hide that there is no restore point.
+func (s *stats) recordIntactCut(intact archive.Cut) {
+	age := s.getCutAge()
+	if intact.Sequence > 0 {
+		age = max(0, time.Since(intact.Time))
+	}
+	s.recordCut(intact.Sequence, age)
+}
+
 // recordRound follows the publication of a cut whose round took duration.
 func (s *stats) recordRound(sequence uint64, duration time.Duration) {
 	s.recordCut(sequence, duration)

@@ -91,17 +91,10 @@ func Open(ctx context.Context, config Config) (w *Worker, err error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open archive %s: %w", config.URL, err), w.client.Close())
 	}
-	w.stats.recordCut(publisher.GetIntactCut().Sequence, getCutAge(publisher.GetIntactCut()))
+	w.stats.recordCut(0, 0)
+	w.stats.recordIntactCut(publisher.GetIntactCut())
 	w.cluster = connectCluster(config.Client.Addresses, w.client.ClusterID(), config.Credentials)
 	return w, nil
-}
-
-// getCutAge returns the age of a cut that another process has taken, by the wall clock. It is zero for the zero Cut.
-func getCutAge(last archive.Cut) time.Duration {
-	if last.Sequence == 0 {
-		return 0
-	}
-	return max(0, time.Since(last.Time))
 }
 
 // Close ends all connections. Run must have returned.
