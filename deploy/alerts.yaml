@@ -17,6 +17,21 @@ groups:
         annotations:
           summary: "No node of {{ $labels.job }} is ready, so none reports the unavailable ranges."
           description: "Run ringkv status, and start the stopped nodes. /ready of a running node names what it waits for."
+      - alert: RingkvClusterAwaitsResume
+        expr: max by (job) (ringkv_cluster_awaits_resume) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster {{ $labels.job }} has been recovered, and serves no client."
+          description: "Finish the recovery's steps, and run ringkv resume."
+      # A node that copies ranges is not ready either. RingkvNoNodeReady covers a job without a ready node.
+      - alert: RingkvNodeNotReady
+        expr: (ringkv_ready == 0 unless changes(ringkv_learner_copied_bytes[5m]) > 0) and on (job) ringkv_ready == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but has not been ready for 10 minutes, and copies nothing."
+          description: "Its /ready and ringkv status name the cause, such as a firewall before its --listen port."
       - alert: RingkvRangeDegraded
         expr: max by (job) (ringkv_cluster_degraded_ranges) > 0
         for: 15m
@@ -132,7 +147,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The relay {{ $labels.instance }} reaches no voter of some ranges, or of any."
+          summary: "The relay {{ $labels.instance }} reaches no quorum of some ranges, or no node."
           description: "Check its network and its log. Its clients have changed to another relay, if they have one that reaches the nodes."
       - alert: RingkvRelayLag
         expr: ringkv_relay_lag_seconds > 1 unless ringkv_relay_unreachable_ranges > 0

@@ -129,3 +129,25 @@ tests:
       - expr: 'ALERTS{alertname="RingkvUnrepairedValues"}'
         eval_time: 2m
         exp_samples: [{labels: 'ALERTS{alertname="RingkvUnrepairedValues", alertstate="firing", instance="b", job="ringkv", severity="critical"}', value: 1}]
+  - name: a cluster that awaits resume raises an alert, although its nodes are ready
+    interval: 1m
+    input_series:
+      - {series: 'ringkv_ready{job="ringkv", instance="a"}', values: 1x10}
+      - {series: 'ringkv_cluster_awaits_resume{job="ringkv", instance="a"}', values: 1x10}
+      - {series: 'ringkv_cluster_awaits_resume{job="ringkv-staging", instance="b"}', values: 1 1 0x8}
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 6m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvClusterAwaitsResume", alertstate="firing", job="ringkv", severity="critical"}', value: 1}]
+  - name: one node that is not ready raises an alert, unless it copies ranges
+    interval: 1m
+    input_series:
+      - {series: 'ringkv_ready{job="ringkv", instance="a"}', values: 1x20}
+      - {series: 'ringkv_ready{job="ringkv", instance="b"}', values: 0x20}
+      - {series: 'ringkv_learner_copied_bytes{job="ringkv", instance="b"}', values: 0x20}
+      - {series: 'ringkv_ready{job="ringkv", instance="c"}', values: 0x20}
+      - {series: 'ringkv_learner_copied_bytes{job="ringkv", instance="c"}', values: 0+1000x20}
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 15m
+        exp_samples: [{labels: 'ALERTS{alertname="RingkvNodeNotReady", alertstate="firing", job="ringkv", instance="b", severity="warning"}', value: 1}]

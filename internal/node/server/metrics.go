@@ -133,6 +133,7 @@ func addStateMetrics(c *collector) {
 	c.AddGauge("cluster_degraded_ranges", "Ranges of the ring with 2 voters.", func(s *snapshot) float64 { return float64(s.degradedRangeCount) })
 	c.AddGauge("cluster_unavailable_ranges", "Ranges that cannot save a write now, as this node finds by asking their voters.", func(s *snapshot) float64 { return float64(s.unavailableRangeCount) })
 	c.AddLabeledFlag("cluster_lagging_node", "Set by the controller leader for the node that is demoted because it cannot keep up.", "node", func(s *snapshot) string { return s.laggingAddress })
+	c.AddFlag("cluster_awaits_resume", "Whether the cluster has been recovered with a loss of data, and serves no client until ringkv resume.", func(s *snapshot) bool { return s.ring != nil && s.ring.Recovery.IsHeld })
 	c.AddGauge("cluster_down_nodes", "Nodes that are down and not yet replaced.", func(s *snapshot) float64 { return float64(s.downNodeCount) })
 }
 
