@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,7 +38,7 @@ func (r *Replica) GetRangeStatuses() []RangeStatus {
 		statuses = append(statuses, RangeStatus{
 			Range: state.Range, IsVoter: state.IsVoter, IsCaughtUp: progress.IsCaughtUp,
 			IsServing: state.IsVoter && start != 0 && state.HasAdoptedDeadlines(), CopiedBytes: progress.CopiedBytes,
-			Lag: r.node.Loop.Now() - max(start, r.startTime),
+			Lag: r.node.Loop.Now() - max(cmp.Or(start, state.LagStart), r.startTime),
 		})
 	}
 	return statuses
@@ -100,6 +101,9 @@ func (r *Replica) SetRing(current *ring.Ring, self ring.NodeID, diskID uint64) {
 			if isVoter || state.IsOutgoing {
 				r.inheritTrust(state, previousRanges)
 			}
+			if isVoter {
+				state.LagStart = findLagStart(state, previousRanges, node.Loop.Now())
+			}
 			if isVoter && previous != nil && previous.Incarnation == current.Incarnation {
 				inheritBarrier(state, previousRanges)
 			}
@@ -136,6 +140,20 @@ func (r *Replica) SetRing(current *ring.Ring, self ring.NodeID, diskID uint64) {
 	})
 	r.checkVerification()
 	r.markActive()
+}
+
+// initialVoterLag is the lag of a voter that has just gained a range. It serves no read before its first barrier, so it must not count as current.
+const initialVoterLag = time.Second
+
+// findLagStart returns the LagStart of state, which a voter gains at now. A new epoch of slots in which it has voted keeps their lag.
+func findLagStart(state *role.Range, previousRanges []*role.Range, now time.Duration) time.Duration {
+	start := now - initialVoterLag
+	for _, previous := range previousRanges {
+		if previous.IsVoter && previous.Overlaps(state.Span) {
+			start = min(start, cmp.Or(previous.Barriers.GetStart().Time, previous.LagStart))
+		}
+	}
+	return start
 }
 
 // inheritBarrier lets a voter that served every slot of state go on serving them.

@@ -87,3 +87,31 @@ func TestFormerLearnerKeepsItsCopyUnlessTheRangeHasTwoSettledVoters(t *testing.T
 		require.Len(t, c.listSaved(4), 1, "%+v", descriptor)
 	}
 }
+
+func TestLagOfAVoterWithoutABarrierCountsFromItsFirstVote(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.demoteThirdVoter()
+	c.nodes[4].replica.ConfirmDisk()
+	c.waitUntilCaughtUp(4)
+	advanceTime := func(duration time.Duration) {
+		for end := c.world.Now() + duration; c.world.Now() < end; {
+			step := min(end, c.world.Now()+time.Second)
+			c.waitUntil("the next second", func() bool { return c.world.Now() >= step })
+		}
+	}
+	advanceTime(time.Minute)
+	c.cutPower(1)
+	c.cutPower(2)
+	gainTime := c.world.Now()
+	for epoch := uint64(10); epoch < 13; epoch++ {
+		next := *c.ring
+		next.Version, next.Ranges = next.Version+1, slices.Clone(next.Ranges)
+		next.Ranges[0].Epoch, next.Ranges[0].Voters, next.Ranges[0].Learners = epoch, []ring.NodeID{1, 2, 4}, nil
+		c.ring = &next
+		c.nodes[4].AdoptRing(&next)
+		status := c.nodes[4].replica.GetRangeStatuses()[0]
+		require.False(t, status.IsServing)
+		require.InDelta(t, c.world.Now()-gainTime+initialVoterLag, status.Lag, float64(10*time.Millisecond))
+		advanceTime(5 * time.Second)
+	}
+}

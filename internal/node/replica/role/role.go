@@ -4,6 +4,7 @@ package role
 
 import (
 	"slices"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/node/replica/barrier"
 	"github.com/helmsgate/ringkv/internal/node/replica/disk"
@@ -71,6 +72,8 @@ type Range struct {
 	OtherVoters []*peer.Peer
 	Barriers    *barrier.Tracker
 	Deadlines   DeadlineStatus
+	// LagStart is the loop time from which a voter's lag counts until its first barrier.
+	LagStart time.Duration
 }
 
 // NewRange returns the node's part in descriptor. It does not add it to Ranges.
