@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"os"
 	"os/signal"
 	"syscall"
@@ -140,12 +139,16 @@ func exportNode(ctx context.Context, cluster *clusterFlags, address, path string
 		return fmt.Errorf("--node: %w", err)
 	}
 	return cluster.runAdmin(ctx, func(requestContext context.Context, client *admin.Client) error {
-		disk, err := client.InspectDisk(requestContext, address, math.MaxUint64)
+		disk, err := client.InspectDisk(requestContext, address, 0)
 		if err != nil {
 			return err
 		}
+		header := backup.Header{ClusterID: disk.ClusterID, Incarnation: disk.Incarnation}
+		if err := backup.CheckReplaceableByNode(path, header, disk.Ring != nil && disk.Ring.Recovery.IsHeld); err != nil {
+			return err
+		}
 		omittedCount := 0
-		summary, err := recovery.ExportDisk(ctx, disk, path, backup.Header{ClusterID: disk.ClusterID, Incarnation: disk.Incarnation}, func(key string) {
+		summary, err := recovery.ExportDisk(ctx, disk, path, header, func(key string) {
 			omittedCount++
 			fmt.Fprintf(stderr, "omitted key %q: the node cannot read its value\n", key)
 		})

@@ -71,3 +71,20 @@ func TestNodeReadsTheNewestRecordOfAReplacedKey(t *testing.T) {
 	require.Equal(t, "second", string(records[1].Value))
 	require.False(t, records[2].IsReplaced || records[2].IsUnreadable || records[2].IsLive())
 }
+
+func TestExportOfOneNodeReplacesNoBackupThatMayHaveOtherKeys(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startCluster(t, 3, ""), t.TempDir()
+	clusterPath, nodePath := filepath.Join(directory, "cluster"), filepath.Join(directory, "node")
+	exportNode := func(path string) *process { return cluster.run("export", "--node", cluster.addresses[0], path) }
+	cluster.run("put", "--writer", "zone", "key", "value").requireSuccess()
+	cluster.run("export", clusterPath).requireSuccess()
+	exportNode(clusterPath).requireFailure("is no export of one node")
+	exportNode(nodePath).requireSuccess()
+	exportNode(nodePath).requireSuccess()
+
+	cluster.nodes[1].kill()
+	cluster.nodes[2].kill()
+	cluster.run("recover", "--lost", cluster.addresses[1]+","+cluster.addresses[2], "--accept-data-loss", "--save-to", filepath.Join(directory, "saved")).requireSuccess()
+	exportNode(nodePath).requireFailure("from before ringkv recover")
+}

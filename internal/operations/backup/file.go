@@ -87,6 +87,25 @@ func checkReplaceable(path string, next Header, isHeld bool) error {
 	return checkBackupOfCluster(file, path, next, isHeld)
 }
 
+// CheckReplaceableByNode is checkReplaceable for the export of one node, which also must not replace the backup of a whole cluster.
+func CheckReplaceableByNode(path string, next Header, isHeld bool) error {
+	if err := checkReplaceable(path, next, isHeld); err != nil {
+		return err
+	}
+	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 {
+		return nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // The file is only read.
+	if _, _, isPartial, err := describeBackup(file); err != nil || !isPartial {
+		return fmt.Errorf("%s is no export of one node, and may have keys that this node lacks: delete it, or choose another name", path)
+	}
+	return nil
+}
+
 func checkBackupOfCluster(file io.Reader, path string, next Header, isHeld bool) error {
 	existing, err := newDecoder(file)
 	if err != nil {
