@@ -33,7 +33,7 @@ type importFlags struct {
 	maxResumeAge                          *time.Duration
 	isForced, isReleased, skipsOtherTypes bool
 	takesIdleKeys, deletesWithheldKeys    bool
-	forgetsOwners                         bool
+	forgetsOwners, acceptsUnfinished      bool
 	isExact, isMerge, isDryRun            bool
 	releasingName                         string
 	sourceClusterID                       uint64
@@ -79,6 +79,7 @@ stop all programs and use --exact. To restore one player while the zones run, us
 	flags.BoolVar(&options.isExact, "exact", false, "delete the keys, under any --prefix, that the backup lacks, instead of refusing the import")
 	flags.BoolVar(&options.isMerge, "merge", false, "keep the keys, under any --prefix, that the backup lacks, instead of refusing the import")
 	flags.Uint64Var(&options.sourceClusterID, "from-cluster", 0, "with --exact, accept the backup of the other cluster with this `ID`, although it replaces all keys")
+	flags.BoolVar(&options.acceptsUnfinished, "accept-unfinished", false, "accept a backup that was taken within an unfinished restore or import")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check the import, list the keys that it would create, update or delete, and change nothing")
 	flags.StringVar(&options.sourceURL, "from", "",
 		"copy the string keys of the Redis or Valkey server or cluster at `URL`, redis[s]://[USER@]HOST:PORT[/DB] or valkey[s]://..., with the password in $"+redisPasswordVariable)
@@ -130,7 +131,7 @@ func (f *importFlags) getSurplusPolicy() backup.SurplusPolicy {
 func (f *importFlags) getImportConfig(destination backup.Destination, current *ring.Ring, bar progressBar) backup.ImportConfig {
 	config := backup.ImportConfig{
 		Cluster: getBackupHeader(current), Destination: destination, Prefix: f.prefix, IsReleased: f.isReleased, AcceptedClusterID: f.sourceClusterID,
-		PageTimeout: f.cluster.timeout, Logger: newWarningLogger(), OnProgress: bar.update,
+		AcceptsUnfinished: f.acceptsUnfinished, PageTimeout: f.cluster.timeout, Logger: newWarningLogger(), OnProgress: bar.update,
 	}
 	if f.isDryRun {
 		config.OnProgress = func(int64, int64) {}

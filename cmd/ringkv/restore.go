@@ -18,7 +18,7 @@ import (
 )
 
 // pointRestoreFlags are those that --follow excludes.
-var pointRestoreFlags = []string{"time", "cut", "prefix", "force", "released", "dry-run", "from-cluster"}
+var pointRestoreFlags = []string{"time", "cut", "prefix", "force", "released", "dry-run", "from-cluster", "accept-unfinished"}
 
 func newRestoreCommand() *cobra.Command {
 	options := importFlags{isExact: true}
@@ -41,6 +41,7 @@ while the other runs.`,
 	flags.StringVar(&options.prefix, "prefix", "", "restore only the keys that start with `PREFIX`")
 	flags.BoolVar(&options.isForced, "force", false, "take keys from live writers, and fence the owners of the restored keys or, without --prefix, every writer")
 	flags.BoolVar(&options.isReleased, "released", false, "write the keys with no owner (default true with --prefix)")
+	flags.BoolVar(&options.acceptsUnfinished, "accept-unfinished", false, "accept a restore point within an unfinished restore or import")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "check the restore, list the keys that it would create, update or delete, and change nothing")
 	flags.Uint64Var(&options.sourceClusterID, "from-cluster", 0, "accept the archive of the other cluster with this `ID`, although there are keys to overwrite")
 	follows := flags.Bool("follow", false, "apply the archive and each new cut to a cluster from ringkv init --standby")

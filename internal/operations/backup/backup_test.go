@@ -113,6 +113,8 @@ func (*memoryDestination) SkipVersions(context.Context, uint64) error  { return 
 func (*memoryDestination) FenceWriters(context.Context) error          { return nil }
 func (*memoryDestination) SettleWrites(context.Context) error          { return nil }
 func (*memoryDestination) DeliverMessages(context.Context) error       { return nil }
+func (*memoryDestination) WriteMarker(context.Context, string) error   { return nil }
+func (*memoryDestination) DeleteMarker(context.Context, string) error  { return nil }
 func (*memoryDestination) CheckEntries(context.Context, []Entry) error { return nil }
 func (*memoryDestination) CheckCluster(context.Context) error          { return nil }
 

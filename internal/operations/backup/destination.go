@@ -76,9 +76,9 @@ type clusterDestination struct {
 	// outboxOwners has the owners of the entries that are outbox keys.
 	outboxOwners   map[string]bool
 	replacesValues bool
-	// hasOtherWrites says that a checked entry is no delete. hasFullDisk is the result of CheckCluster.
-	hasOtherWrites, hasFullDisk bool
-	recovery                    ring.Recovery
+	// hasOtherWrites says that a checked entry is no delete. hasFullDisk and hasFullIndex are results of CheckCluster.
+	hasOtherWrites, hasFullDisk, hasFullIndex bool
+	recovery                                  ring.Recovery
 	// displacedOwners maps each name that the import takes keys from to one of those keys.
 	displacedOwners map[string]string
 	// epochs has the last known epoch of the checked names. Unless IsForced, the import opens a name only at that epoch.

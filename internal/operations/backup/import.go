@@ -34,6 +34,9 @@ type Destination interface {
 	FenceWriters(ctx context.Context) error
 	// SettleWrites returns once each earlier write is saved or never will be. Later reads of the destination show the saved ones.
 	SettleWrites(ctx context.Context) error
+	// WriteMarker precedes the first write, and saves the marker with key. DeleteMarker follows the last write.
+	WriteMarker(ctx context.Context, key string) error
+	DeleteMarker(ctx context.Context, key string) error
 	// DeliverMessages follows the last write. It delivers the outbox entries that were written without an owner.
 	DeliverMessages(ctx context.Context) error
 	// FilterUnsavedEntries returns the entries that it cannot show to be stored as they are.
@@ -67,6 +70,8 @@ type ImportConfig struct {
 	Surplus    SurplusPolicy
 	// AcceptedClusterID is another cluster whose keys may replace all keys under Prefix.
 	AcceptedClusterID uint64
+	// AcceptsUnfinished accepts a source from within an unfinished import.
+	AcceptsUnfinished bool
 	// OnChange, if set, makes the import a dry run, which passes it each change and writes nothing.
 	OnChange func(Change)
 	// MaxResumeAge is the time after its last progress within which an import is continued.
@@ -93,6 +98,8 @@ type pageSource struct {
 	onSaved func(offset int64) error
 	// isEmptinessMeant says that a prefix without a key in the source is no mistake, so that its surplus keys are deleted.
 	isEmptinessMeant bool
+	// isPartial says that the source is no cut of a whole cluster. A marker is then an ordinary key.
+	isPartial bool
 	// isResumed says that an interrupted run has saved some pages.
 	isResumed bool
 	// keepsAbsentKeys leaves a surplus key without a value to its owner.
@@ -105,7 +112,15 @@ func (s pageSource) visitSelectedEntries(
 	visit func(ctx context.Context, entries []Entry, offset int64) error,
 ) error {
 	return s.visitPages(ctx, func(entries []Entry, offset int64) error {
-		entries = slices.DeleteFunc(entries, func(entry Entry) bool { return !strings.HasPrefix(entry.Key, config.Prefix) })
+		for index := 0; !s.isPartial && index < len(entries); index++ {
+			if err := config.checkMarker(entries[index]); err != nil {
+				return err
+			}
+		}
+		entries = slices.DeleteFunc(entries, func(entry Entry) bool {
+			// An export of release 0.5 does not omit archive.LastCutKey.
+			return !strings.HasPrefix(entry.Key, config.Prefix) || entry.Key == archive.LastCutKey || !s.isPartial && isMarkerKey(entry.Key)
+		})
 		entries, tombstones := splitTombstones(entries)
 		for index := 0; config.IsReleased && index < len(entries); index++ {
 			entries[index].removeOwner()
@@ -138,7 +153,7 @@ func (s pageSource) checkSourceCluster(ctx context.Context, config ImportConfig,
 		if err != nil {
 			return err
 		}
-		if item.Found && !strings.HasPrefix(item.Key, archive.ReservedPrefix) {
+		if item.Found && !isReservedKey(item.Key, config.Prefix) {
 			return fmt.Errorf("%s is of cluster %d, not of cluster %d, which has keys under %q: --from-cluster %[2]d overwrites and deletes them",
 				description, s.clusterID, config.Cluster.ClusterID, config.Prefix)
 		}
@@ -182,8 +197,13 @@ func importPages(ctx context.Context, config ImportConfig, source pageSource) (s
 	if config.OnChange != nil {
 		return summary, nil
 	}
+	markerKeys := config.listMarkerKeys(source)
+	err = config.writeMarker(ctx, markerKeys)
 	// The deletes come first, so that an interruption cannot leave a purchase both refunded and delivered.
-	if summary.DeletedKeyCount, err = surplus.deleteSurplus(ctx); err == nil {
+	if err == nil {
+		summary.DeletedKeyCount, err = surplus.deleteSurplus(ctx)
+	}
+	if err == nil {
 		summary.ResumedKeyCount, err = writePages(ctx, config, source)
 	}
 	if err == nil && surplus.isExact() {
@@ -191,6 +211,9 @@ func importPages(ctx context.Context, config ImportConfig, source pageSource) (s
 	}
 	if err == nil {
 		err = config.Destination.DeliverMessages(ctx)
+	}
+	if err == nil {
+		err = config.deleteMarkers(ctx, markerKeys)
 	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("%w; %w", err, ErrIncomplete)

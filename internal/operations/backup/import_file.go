@@ -73,7 +73,7 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 		config.Surplus = KeepSurplus // The file has only some of its cluster's keys.
 	}
 	source := pageSource{
-		name: config.Path, clusterID: header.ClusterID, size: fileBytes, onSaved: progress.save,
+		name: config.Path, clusterID: header.ClusterID, size: fileBytes, isPartial: isPartial, onSaved: progress.save,
 		visitPages: func(ctx context.Context, visit func([]Entry, int64) error) error {
 			read, err := visitFilePages(ctx, io.NewSectionReader(file, 0, fileBytes), visit)
 			progress.FileChecksum = read.checksum

@@ -253,6 +253,7 @@ func (d *clusterDestination) checkCapacity(status *wire.ClusterStatus) error {
 	}
 	nodeGrowths := map[string]growth{}
 	d.hasFullDisk = slices.ContainsFunc(status.Nodes, func(member wire.NodeStatus) bool { return member.IsDiskFull })
+	d.hasFullIndex = slices.ContainsFunc(status.Nodes, func(member wire.NodeStatus) bool { return member.IsIndexFull })
 	for _, target := range status.Ranges {
 		if !target.IsWritable && (d.hasOtherWrites || !canSaveDeletes(status, &target)) {
 			return fmt.Errorf("slots %d-%d cannot save a write now: see ringkv status", target.FirstSlot, target.LastSlot)

@@ -108,3 +108,16 @@ func TestCapacityCheckAdmitsOnlyDeletesOnFullDisks(t *testing.T) {
 	require.NoError(t, checkChangesOfHeldKeys(DestinationConfig{ForgetsOwners: true}, Entry{Key: "key", IsAbsent: true}, 50_000, member))
 	require.ErrorContains(t, checkChangesOfHeldKeys(DestinationConfig{}, Entry{Key: "key", Value: []byte("value")}, 1, member), "cannot save a write")
 }
+
+func TestCapacityCheckCountsTheLineagesOfNewKeys(t *testing.T) {
+	estimateBytes := func(entry Entry) int64 {
+		entry.Key = "key"
+		return newClusterDestination(DestinationConfig{}).estimateGrowth(entry, ringkv.Item{}, record.Header{}).indexBytes
+	}
+	owned := Entry{Value: []byte("value"), Owner: "zone-1"}
+	released := owned
+	released.removeOwner()
+	tombstone := Entry{IsAbsent: true, isTombstone: true, Lineage: record.Lineage{FormerOwners: record.FormerOwners{record.HashName("zone-1")}}}
+	require.Greater(t, estimateBytes(released), estimateBytes(owned))
+	require.Greater(t, estimateBytes(tombstone), estimateBytes(released))
+}

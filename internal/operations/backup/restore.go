@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,6 +26,10 @@ func Restore(ctx context.Context, config ImportConfig, state *archive.State, clu
 	}
 	if err := source.checkSourceCluster(ctx, config, "the archive"); err != nil {
 		return Summary{}, err
+	}
+	// The pages have only the keys under config.Prefix.
+	if err := config.checkStateMarkers(ctx, state); err != nil {
+		return Summary{}, fmt.Errorf("%s: %w; nothing was changed", source.name, err)
 	}
 	return importPages(ctx, config, source)
 }

@@ -36,6 +36,12 @@ type surplusFinder struct {
 	keyHashes          []uint64
 }
 
+// isReservedKey reports whether key belongs to the archive's workers or to imports, and so is no surplus key.
+// A prefix of only markers selects them, so that an operator can abandon an import.
+func isReservedKey(key, prefix string) bool {
+	return strings.HasPrefix(key, archive.ReservedPrefix) || isMarkerKey(key) && !isMarkerKey(prefix)
+}
+
 // isExact reports whether the import must leave no surplus key.
 func (f *surplusFinder) isExact() bool {
 	return f.config.Surplus == RefuseSurplus || f.config.Surplus == DeleteSurplus
@@ -62,7 +68,7 @@ func (f *surplusFinder) visitSurplus(ctx context.Context, visit func(context.Con
 	for item, err := range f.config.Destination.ScanKeys(ctx, f.config.Prefix) {
 		key := item.Key
 		_, isInBackup := slices.BinarySearch(f.keyHashes, xxh3.HashString(key))
-		if err == nil && !isInBackup && (item.Found || f.includesAbsentKeys) && !strings.HasPrefix(key, archive.ReservedPrefix) {
+		if err == nil && !isInBackup && (item.Found || f.includesAbsentKeys) && !isReservedKey(key, f.config.Prefix) {
 			if deletes = append(deletes, Entry{Key: key, IsAbsent: true}); len(deletes) == maxPageEntries {
 				err = visitPage()
 			}
