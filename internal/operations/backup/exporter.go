@@ -163,7 +163,6 @@ func (e *exporter) readPages(ctx context.Context, selection cut.Selection) (reco
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		warnOfMarkers(e.config.Logger, read.Records)
 		e.intervals, recordCount, needsNewCut = append(e.intervals, read.Interval), recordCount+len(read.Records), needsNewCut || read.NeedsNewCut
 		if !hasOnlyChanges {
 			slotCount += int64(read.Interval.End.Slot - read.Interval.Start.Slot)

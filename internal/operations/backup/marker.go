@@ -10,7 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/archive"
-	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/node/cut"
 )
 
 // An import of all keys is not atomic. So it saves a marker key before its first write, and deletes it after its last. A cut with a write
@@ -63,13 +63,22 @@ func (c ImportConfig) checkStateMarkers(ctx context.Context, state *archive.Stat
 	return nil
 }
 
-// warnOfMarkers tells the user of an export that an import may refuse its records.
-func warnOfMarkers(logger *slog.Logger, records []record.Record) {
-	for index := range records {
-		if stored := &records[index]; isMarkerKey(stored.Key) && stored.IsLive() {
-			logger.Warn("the cluster is within an unfinished restore or import, so this backup may need --accept-unfinished: finish that command, or delete its key", "key", stored.Key)
+// MarkerWarningSource is a Source that tells the user of an export that an import may refuse its records.
+type MarkerWarningSource struct {
+	Source
+	Logger *slog.Logger
+}
+
+// ReadCut implements Source.
+func (s MarkerWarningSource) ReadCut(ctx context.Context, selection cut.Selection, writePage func(cut.Page) error) error {
+	return s.Source.ReadCut(ctx, selection, func(read cut.Page) error {
+		for index := range read.Records {
+			if stored := &read.Records[index]; isMarkerKey(stored.Key) && stored.IsLive() {
+				s.Logger.Warn("the cluster is within an unfinished restore or import, so this backup may need --accept-unfinished: finish that command, or delete its key", "key", stored.Key)
+			}
 		}
-	}
+		return writePage(read)
+	})
 }
 
 // writeMarker saves the last of markerKeys, if there is one.
