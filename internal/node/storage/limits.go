@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/helmsgate/ringkv/internal/node/storage/index"
-	"github.com/helmsgate/ringkv/internal/protocol/footprint"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
@@ -24,10 +23,8 @@ const (
 	// from another replica may take it to maxIndexSixteenths, so that it can hold what those have admitted.
 	admittedIndexSixteenths = 12
 	maxIndexSixteenths      = 14
-	// Between the two limits, a client's record may enlarge the entry of its key up to 1/growthIndexDivisor past the first.
-	growthIndexDivisor = 12
-	// A retained tombstone, which frees its entry in the end, may do so up to 1/tombstoneIndexDivisor.
-	tombstoneIndexDivisor = 10
+	// Writers are asked for no delta once the index is 1/maxDeltaIndexDivisor past the first limit.
+	maxDeltaIndexDivisor = 24
 	// The keys of the archive's workers may take it 1/workerIndexDivisor past the first, so that a full cluster stays archived.
 	workerIndexDivisor = 8
 	// Deltas get 1/minDeltaIndexDivisor of the first limit, and more while the index has room for the share of a failed neighbor.
@@ -163,22 +160,8 @@ func (s *Store) HasWorkerRoom(key string) bool {
 	return strings.HasPrefix(key, record.ArchivePrefix) && indexBytes <= limitBytes+limitBytes/workerIndexDivisor
 }
 
-// HasRoomForRecord reports whether a client's record written may replace newest. A first timer, lineage or delta enlarges the
-// entry of a held key, which must leave the headroom for copies. A delete does so only if it has former owners.
-func (s *Store) HasRoomForRecord(newest *record.Header, written *record.Record) bool {
-	if footprint.GetRecordIndexBytes(&written.Header) <= footprint.GetRecordIndexBytes(newest) {
-		return true
-	}
-	indexBytes, _ := s.getIndexBytes()
-	limitBytes, divisor := s.getIndexLimitBytes(), int64(growthIndexDivisor)
-	if written.IsVacant() {
-		divisor = tombstoneIndexDivisor
-	}
-	return indexBytes <= limitBytes+limitBytes/divisor || s.HasWorkerRoom(written.Key)
-}
-
 // GetDeltaLimits returns the deltas that writers should omit. Unlike keys and values, deltas are optional, so they
-// yield before [Store.HasRoomForRecord] refuses one, and before they take the room that the sizing rules keep for a failed neighbor.
+// yield before they take the headroom for copies, or the room that the sizing rules keep for a failed neighbor.
 func (s *Store) GetDeltaLimits() (limits record.DeltaLimits) {
 	indexBytes, _ := s.getIndexBytes()
 	limitBytes := s.getIndexLimitBytes()
@@ -186,7 +169,7 @@ func (s *Store) GetDeltaLimits() (limits record.DeltaLimits) {
 	if indexBytes > limitBytes/4*3 && deltaIndexBytes > limitBytes/minDeltaIndexDivisor {
 		limits |= record.NoFirstDeltas
 	}
-	if indexBytes > limitBytes+limitBytes/growthIndexDivisor/2 {
+	if indexBytes > limitBytes+limitBytes/maxDeltaIndexDivisor {
 		limits |= record.NoDeltas
 	}
 	if deltaValueBytes > (s.space.GetDiskBytes()+s.space.GetFreeBytes())/largeDeltaDiskDivisor {

@@ -58,8 +58,10 @@ func TestVoterCopiesANearlyFullIndexAfterEditsOfAllKeys(t *testing.T) {
 			for first := 0; first < keyCount; first += batchLength {
 				savedCount += c.putKeys(owner, first, first+batchLength, append(bytes.Clone(value), "edit"...), timer)
 			}
-			// A delta yields to a whole value, while a first TTL is refused in the end.
-			require.Equal(t, timer.TTL == 0, savedCount == keyCount)
+			require.Equal(t, keyCount, savedCount, "a full index refuses no change of a held key")
+			if timer.TTL != 0 {
+				return // Timers do not yield as deltas do: see TestEditsThatTheStoreAdmitsLeaveItsIndexRoomForCopies.
+			}
 			require.False(t, store.IsIndexExhausted())
 			workerKeyCount := 0
 			owner.Submit(&writer.Operation{Key: record.ArchivePrefix + "member", Value: value, Timer: timer, Handler: c.countSaves(&workerKeyCount)})

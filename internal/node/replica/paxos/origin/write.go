@@ -112,9 +112,6 @@ func (o *Origin) checkWrite(state *proposer.Range, request *wire.Write, held rec
 	} else if ring.IsReservedGeneration(version.Generation) {
 		return wire.StatusNoGeneration
 	}
-	if newest := held.GetNewest(); !o.store.HasRoomForRecord(&newest, &request.Record) {
-		return wire.StatusNoSpace
-	}
 	return wire.StatusOK
 }
 
