@@ -141,8 +141,11 @@ func createOrOpen(ctx context.Context, target bucket.Bucket, initial descriptor)
 	if opened.descriptor.ClusterID != initial.ClusterID {
 		return nil, fmt.Errorf("the archive is of cluster %d, not of cluster %d: choose another URL", opened.descriptor.ClusterID, initial.ClusterID)
 	}
-	// Only a worker frees a full volume. A directory, which alone fails so, has passed this check at the archive's creation.
-	if err := checkBucket(ctx, target); !vfs.IsNoSpace(err) || vfs.IsOutOfDescriptors(err) {
+	if err = checkBucket(ctx, target); err == nil {
+		err = createHorizonDirectory(ctx, target)
+	}
+	// Only a worker frees a full directory, which has passed checkBucket at the archive's creation.
+	if !vfs.IsNoSpace(err) || vfs.IsOutOfDescriptors(err) {
 		return opened, err
 	}
 	return opened, nil

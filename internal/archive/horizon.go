@@ -2,7 +2,10 @@ package archive
 
 import (
 	"context"
+	"math/rand/v2"
 	"strings"
+
+	"github.com/helmsgate/ringkv/internal/archive/bucket"
 )
 
 const (
@@ -103,6 +106,15 @@ func (a *Archive) raiseHorizon(ctx context.Context, suffix string, replacements 
 		}
 	}
 	return nil
+}
+
+// createHorizonDirectory takes the block of horizonDirectory while a file system still has one. Listings of the horizons ignore its probe.
+func createHorizonDirectory(ctx context.Context, target bucket.Bucket) error {
+	name := getHorizonName(rand.Uint64(), "-probe")
+	if err := createEmptyObject(ctx, target, name); err != nil {
+		return err
+	}
+	return target.Delete(ctx, name)
 }
 
 func getHorizonName(sequence uint64, suffix string) string {
