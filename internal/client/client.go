@@ -98,7 +98,7 @@ func newSession(config session.Config, tuning relays.Config) (connections *sessi
 // AcquireOptions holds the fields of a writer.Operation that the options of an acquisition set.
 type AcquireOptions struct {
 	Mode        record.AcquireMode
-	CanDisplace func(owner record.Writer) bool
+	CanDisplace func(owner record.Writer, version record.Version) bool
 	// Timeout, unless zero, is the least time after which the caller gives up. See writer.ForceLimits.Deadline.
 	Timeout time.Duration
 }

@@ -14,8 +14,8 @@ const originTimeoutFactor = 4
 
 // ForceLimits restricts an acquisition with record.AcquireForce. The zero ForceLimits does not.
 type ForceLimits struct {
-	// CanDisplace, unless it is nil, accepts the owners that may lose the key. It runs on the loop.
-	CanDisplace func(owner record.Writer) bool
+	// CanDisplace, unless it is nil, accepts the owner and the version of a newest record that the call may replace. It runs on the loop.
+	CanDisplace func(owner record.Writer, version record.Version) bool
 	// Deadline, unless zero, is the time on the loop's clock at which the caller gives up. The acquisition follows no later write of the owner.
 	Deadline time.Duration
 }

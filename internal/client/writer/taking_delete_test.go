@@ -33,9 +33,29 @@ func TestTakingDeleteLeavesTheKeyOfARejectedOwner(t *testing.T) {
 	c, w := startWriter(t)
 	c.overwrite("k", "sword", otherWriter)
 	operation := newTakingDelete(record.AcquireForce)
-	operation.ForceLimits = &writer.ForceLimits{CanDisplace: func(record.Writer) bool { return false }}
+	operation.ForceLimits = &writer.ForceLimits{CanDisplace: func(record.Writer, record.Version) bool { return false }}
 	require.ErrorIs(t, c.runOperation(w, operation).Err, writer.ErrNotOwner)
 	require.Equal(t, "sword", c.getValue("k"))
+}
+
+func TestTakingDeleteLeavesALaterValueOfTheSameEpoch(t *testing.T) {
+	for _, isChanged := range []bool{false, true} {
+		c, w := startWriter(t)
+		c.overwrite("k", "sword", otherWriter)
+		readVersion := c.getRegister("k").newest.Version
+		if isChanged {
+			c.overwrite("k", "shield", otherWriter)
+		}
+		operation := newTakingDelete(record.AcquireForce)
+		operation.ForceLimits = &writer.ForceLimits{CanDisplace: func(_ record.Writer, version record.Version) bool { return version == readVersion }}
+		if err := c.runOperation(w, operation).Err; isChanged {
+			require.ErrorIs(t, err, writer.ErrNotOwner)
+			require.Equal(t, "shield", c.getValue("k"))
+		} else {
+			require.NoError(t, err)
+			require.Empty(t, c.getValue("k"))
+		}
+	}
 }
 
 func TestUnansweredTakingDeleteIsRepeatedOnlyIfNoValueHasFollowedIt(t *testing.T) {

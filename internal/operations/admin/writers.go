@@ -107,8 +107,8 @@ func WithToolLease(timeout time.Duration, takesEphemeralKeys bool) WriterOption 
 	}
 }
 
-// ForceOnlyFrom is ringkv.Force for the owners that canDisplace accepts. Any other owner keeps its key, and the result is ringkv.ErrNotOwner.
-func ForceOnlyFrom(canDisplace func(owner record.Writer) bool) func(*client.AcquireOptions) {
+// ForceOnlyFrom is ringkv.Force for a record whose owner and version canDisplace accepts. Otherwise the owner keeps its key, and the result is ringkv.ErrNotOwner.
+func ForceOnlyFrom(canDisplace func(owner record.Writer, version record.Version) bool) func(*client.AcquireOptions) {
 	return func(options *client.AcquireOptions) {
 		options.Mode, options.CanDisplace = record.AcquireForce, canDisplace
 	}

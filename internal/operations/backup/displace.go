@@ -69,7 +69,7 @@ func (d *clusterDestination) resolveOwners(ctx context.Context, items []ringkv.I
 }
 
 // displaceOwners writes entries, whose keys belonged to other names, unless a process holds one of those.
-// The second check sees each process that can have written a key, and precedes any change of a value.
+// The second check sees each process that can have written a key, and precedes any change of a value but a delete.
 func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry) error {
 	d.reloadAdoptions()
 	adoptions, err := d.getAdoptions(ctx)
@@ -77,10 +77,6 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 		return err
 	}
 	owners, states, err := d.findDisplacedOwners(ctx, entries)
-	var writers map[string]record.Writer
-	if err == nil {
-		writers, err = d.readWritersOfDeletes(ctx, entries, states)
-	}
 	if err == nil {
 		err = d.checkDisplacedOwners(ctx, owners)
 	}
@@ -97,12 +93,9 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 			return acquireAndWrite(ctx, writer, entry)
 		}
 		if entry.isDelete() {
-			// No second check can precede this change. A process that has started since the first one has a later epoch.
-			return takeAndDelete(ctx, writer, entry.Key, admin.ForceOnlyFrom(func(owner record.Writer) bool {
-				return owner == writers[entry.Key] && adoptions[owner.Name].ResolveOwner(owner) == read.owner
-			}))
+			return takeAndDelete(ctx, writer, entry.Key, admin.ForceOnlyFrom(read.canDelete))
 		}
-		item, err := writer.Acquire(ctx, entry.Key, admin.ForceOnlyFrom(func(owner record.Writer) bool {
+		item, err := writer.Acquire(ctx, entry.Key, admin.ForceOnlyFrom(func(owner record.Writer, _ record.Version) bool {
 			return adoptions[owner.Name].ResolveOwner(owner) == read.owner
 		}))
 		if err != nil {
@@ -137,22 +130,6 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 		return nil
 	})
 	return errors.Join(err, finishError)
-}
-
-// readWritersOfDeletes returns the name and epoch in the record of each key of states that entries delete.
-func (d *clusterDestination) readWritersOfDeletes(ctx context.Context, entries []Entry, states map[string]displacedState) (map[string]record.Writer, error) {
-	var keys []wire.KeyVersion
-	for _, entry := range entries {
-		if read, isDisplacing := states[entry.Key]; isDisplacing && entry.isDelete() {
-			keys = append(keys, wire.KeyVersion{Key: entry.Key, Version: read.version})
-		}
-	}
-	if len(keys) == 0 {
-		return nil, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, ownerTimeout)
-	defer cancel()
-	return d.Admin.ReadOwners(ctx, keys)
 }
 
 // checkDisplacedOwners returns an error if another process holds one of owners. The nodes also list the names that
@@ -199,6 +176,12 @@ type displacedState struct {
 	owner   string
 	digest  uint64
 	version record.Version
+}
+
+// canDelete reports whether version is the one that was read before the owner's check. A delete takes its key in the same write, so no
+// second check precedes it. The epoch would prove nothing: an owner that was only cut off returns with the same one.
+func (s displacedState) canDelete(_ record.Writer, version record.Version) bool {
+	return version == s.version
 }
 
 // findDisplacedOwners returns the other names that own keys of entries now, and the state of each such key.

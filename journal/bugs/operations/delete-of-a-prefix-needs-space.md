@@ -7,16 +7,18 @@ Each tombstone listed the former owner, and so had a lineage and a timer, 88 byt
 
 **Fix.**
 
-- A delete of a tool takes its key in the same write. The check for a process that has started meanwhile cannot follow that write, so the delete displaces only the epoch that was read before the check of live writers.
+- A delete of a tool takes its key in the same write. The check for a process that has started meanwhile cannot follow that write, so the delete replaces only the version that was read before the check of live writers.
+  It first compared only the epoch. The tester of the fix, a model, cut a zone off and let it return with the same epoch during the command, which deleted all 5,000 values that the zone then saved.
   With `--force` and no full disk it still acquires first, since only an acquisition is safe from starvation by a distant owner.
 - The check counts the lineages and timers of existing keys, past 1% of the index's limit. An operation with only deletes needs no room for the log, and accepts a quorum with full disks.
 - `--forget-owners` writes tombstones without former owners, which are purged at once. The refusal names it.
 
 **Rejected.** Omitting the former owner by default would let a game server that outlives its agent create a deleted key again. Deleting under each owner's name would fence a process that is only cut off, with all of its other keys.
 
-**Cost.** A delete of many keys of another name is refused on a nearly full index without one of the two flags. Each page reads its owners' epochs, and saves one write for each key.
+**Cost.** A delete of many keys of another name is refused on a nearly full index without one of the two flags. A key that a recovery copies between the read and the delete has a new version, so the command fails and must be repeated.
+A key that a returning owner has not written yet can still be deleted, as if the owner had returned after the command.
 
 **Left.** `delete --take-ownership KEY` still acquires, so a full disk needs `--prefix`.
 
-**Tests.** `TestDeleteTakesAKeyWithoutWritingItsValue`, `TestUnansweredTakingDeleteIsRepeatedOnlyIfNoValueHasFollowedIt`, `TestCapacityCheckCountsTheLineagesAndTombstonesOfHeldKeys`,
+**Tests.** `TestDeleteTakesAKeyWithoutWritingItsValue`, `TestTakingDeleteLeavesALaterValueOfTheSameEpoch`, `TestUnansweredTakingDeleteIsRepeatedOnlyIfNoValueHasFollowedIt`, `TestCapacityCheckCountsTheLineagesAndTombstonesOfHeldKeys`,
 `TestCapacityCheckAdmitsOnlyDeletesOnFullDisks` and `TestDeleteOfAPrefixRefusesTheFormerOwnerUnlessItForgetsOwners`.

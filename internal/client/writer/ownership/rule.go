@@ -42,8 +42,8 @@ type Call struct {
 	Condition Condition
 	// Mode is the strongest way in which the call may take its key.
 	Mode record.AcquireMode
-	// CanDisplace, unless it is nil, limits record.AcquireForce to the owners that it accepts.
-	CanDisplace func(owner record.Writer) bool
+	// CanDisplace, unless it is nil, limits record.AcquireForce to a newest record whose owner and version it accepts.
+	CanDisplace func(owner record.Writer, version record.Version) bool
 	// IsInternal marks a call whose result the application does not get, and IsOverwrite one that leaves no name in the record.
 	IsInternal, IsOverwrite bool
 	// IsProvisional marks a resumption whose result the application may never get. Delivered, unless nil, is such a result that it has got.

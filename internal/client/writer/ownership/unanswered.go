@@ -74,9 +74,9 @@ func (c *Call) getAcquireMode(newest *record.Header) record.AcquireMode {
 	return c.limitMode(newest)
 }
 
-// limitMode returns c.Mode, without force if CanDisplace rejects the owner of newest.
+// limitMode returns c.Mode, without force if CanDisplace rejects newest.
 func (c *Call) limitMode(newest *record.Header) record.AcquireMode {
-	if c.CanDisplace != nil && !c.CanDisplace(newest.Owner) {
+	if c.CanDisplace != nil && !c.CanDisplace(newest.Owner, newest.Version) {
 		return record.AcquireExplicit
 	}
 	return c.Mode
