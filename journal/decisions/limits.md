@@ -91,7 +91,7 @@ These were stated in the manual with no proof. A reviewer, a model, accepted fiv
 | case | reason |
 |---|---|
 | A restore of one player undoes one side of a trade | The operator asks for this player's keys as they were, and for no other key to change. If the player has traded since, no state has both that and the conserved gold. A transitive restore of all partners is another command, and a store of opaque values cannot compute a compensation |
-| A Windows node syncs no directory | **Rejected:** a flush whose error is ignored would be no feature, and could stop no node. The proposal was: Windows documents `FlushFileBuffers` for files and volumes, and a volume needs an administrator. Reports of its effect on a directory conflict, and Wine cannot show a power loss, so a call would be an unverified promise that could also stop every node. Windows is a platform for development |
+| A Windows node syncs no directory | **Rejected:** a flush whose error is ignored would be no feature, and could stop no node. It is [now made](../bugs/storage/windows-syncs-no-directory.md). The proposal was: Windows documents `FlushFileBuffers` for files and volumes, and a volume needs an administrator. Reports of its effect on a directory conflict, and Wine cannot show a power loss, so a call would be an unverified promise that could also stop every node. Windows is a platform for development |
 | A virtual machine is restored with its memory | A and B save a write that C has not yet received. B dies, and A returns to its state of before the write, with its memory. A and C then see what they would see if A had been paused and B had died before the write, and there P2 requires them to serve. Only the hypervisor knows better, and Linux gives a process no portable way to ask |
 | A flood without credentials interrupts handshakes | Until a handshake ends, a client with a credential and one without send the same bytes, so a bounded node must drop some of each. Quotas for each credential and a revocation list would be features; a new authority withdraws a credential |
 | A credential that may send can alter pending messages | A message is a key under `inbox/`, and a credential grants writes by prefix. The right to create a key and not to change it would be a new kind of permission |

@@ -5,24 +5,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"syscall"
 )
 
 const directoryMode = 0o700
-
-// SyncDirectory makes earlier creations, renames and removals in directory durable.
-// It needs read permission, and does nothing on Windows, which has no such call.
-func SyncDirectory(directory string) error {
-	if runtime.GOOS == "windows" {
-		return nil
-	}
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
 
 // MakeDirectory creates directory and its parents, if they are absent, and passes each ancestor
 // to syncDirectory, which is [SyncDirectory] except in tests. It does so for an existing

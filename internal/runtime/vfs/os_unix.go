@@ -114,3 +114,12 @@ func IsPrivate(file *os.File) (bool, error) {
 	status, _ := info.Sys().(*syscall.Stat_t)
 	return info.Mode()&^fileMode == 0 && int(status.Uid) == os.Geteuid() && status.Nlink == 1, nil
 }
+
+// SyncDirectory makes earlier creations, renames and removals in directory durable. It needs read permission.
+func SyncDirectory(directory string) error {
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

@@ -115,3 +115,18 @@ func (f *osFile) ReadAt(buffer []byte, offset int64) error {
 	}
 	return err
 }
+
+// SyncDirectory asks the file system to make earlier changes of directory durable. It never fails, because
+// Windows documents that request only for files, and needs write access, which an ancestor may deny.
+func SyncDirectory(directory string) error {
+	_ = flushDirectory(directory)
+	return nil
+}
+
+func flushDirectory(directory string) error {
+	file, err := os.OpenFile(directory, os.O_WRONLY|windows.FILE_FLAG_BACKUP_SEMANTICS, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
