@@ -54,6 +54,7 @@ func (p *partition) inheritState(overlapping []*partition) {
 	isFirst := true
 	for _, other := range overlapping {
 		p.applier.recordAbsence(other.applier.absenceTime)
+		p.load.hasCompleted = p.load.hasCompleted || other.load.hasCompleted
 		p.listings.Inherit(&other.listings, p.route.Span)
 		switch {
 		case other.getWatermark() == lag.NoWatermark:

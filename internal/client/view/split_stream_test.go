@@ -64,3 +64,27 @@ func TestWatchInAPartOfASplitDoesNotWaitForItsTurn(t *testing.T) {
 	require.Less(t, c.World.Now()-startTime, minSplitInterval/2)
 	require.EqualValues(t, 1, c.reader.GetStats().Reconciles)
 }
+
+func TestLoadedKeysAreNoFirstLoadAfterASplitOrMerge(t *testing.T) {
+	for _, rangeCounts := range [][2]int{{1, 2}, {2, 1}} {
+		c := startDefaultClient(t, feed.Config{})
+		c.Repartition(rangeCounts[0], 0)
+		keys := c.putKeys("key/", 4000, []byte("old"))
+		v := c.startView(keys...)
+		c.World.RunFor(time.Second)
+		c.Repartition(rangeCounts[1], 0)
+		var reconciling *partition
+		for index := 0; reconciling == nil; index++ {
+			require.Less(t, index, 20_000, "no change has arrived during a reconcile")
+			c.Put(keys[index%len(keys)], []byte("changed"))
+			c.World.RunFor(100 * time.Microsecond)
+			for _, p := range v.partitions {
+				if len(v.partitions) == rangeCounts[1] && p.source != nil && p.isLoading() && p.loadedRecordCount > 0 {
+					reconciling = p
+				}
+			}
+		}
+		c.Nodes[reconciling.source.id-1].Process.Pause()
+		c.requireChangesWithin(time.Second, v, keys)
+	}
+}
