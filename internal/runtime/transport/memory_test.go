@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"testing"
@@ -60,8 +61,12 @@ func TestSendQueuesAndPartialFramesShareOneLimit(t *testing.T) {
 
 // startLargeMessage connects as a client, and sends the first half of a message of messageBytes. The result sends the rest.
 func startLargeMessage(t *testing.T, address string, messageBytes int) (stream net.Conn, finishMessage func()) {
+	return startLargeMessageAfter(t, address, &wire.Hello{}, messageBytes)
+}
+
+func startLargeMessageAfter(t *testing.T, address string, hello *wire.Hello, messageBytes int) (stream net.Conn, finishMessage func()) {
 	stream, frame := dialRaw(t, address), encodeFrames(&wire.PrepareReply{Value: make([]byte, messageBytes)})
-	_, err := stream.Write(append(encodePreamble(modePlaintext), encodeFrames(&wire.Hello{})...))
+	_, err := stream.Write(append(encodePreamble(modePlaintext), encodeFrames(hello)...))
 	require.NoError(t, err)
 	canFinish := make(chan struct{})
 	go func() {
@@ -122,27 +127,46 @@ func TestLargeMessagesBeyondTheLimitWaitInTheirSocketsAndAllArrive(t *testing.T)
 }
 
 func TestStalledLargeMessageLosesItsMemoryToOneThatWaits(t *testing.T) {
-	const messageBytes = 1 << 20
-	runWithEachPoller(t, func(t *testing.T, startLoop func() *Loop) {
-		network, server := disableReservationChecks(NewNetwork(startLoop(), Config{MaxBufferedBytes: 3 * messageBytes})), newRecordingHandler()
-		address := startListener(t, network, server)
-		startLargeMessage(t, address, messageBytes)
-		waitUntilReservationCounts(t, network, 1, 0)
-		require.Eventually(t, func() bool { return getStats(network).ReceivedBytes > messageBytes/2 }, testTimeout, time.Millisecond)
-		waiting, finishMessage := startLargeMessage(t, address, messageBytes)
-		waitUntilReservationCounts(t, network, 1, 1)
-		finishMessage()
-		// The first check may still see progress.
-		for checkCount := range maxStalledCheckCount + 1 {
-			require.True(t, checkCount == maxStalledCheckCount || len(server.causes) == 0, "closed after %d checks", checkCount)
-			network.loop.Call(network.checkReservations)
+	for poolIndex, pool := range reservationPools {
+		// Such a message fits this pool and the later ones, and waits at this one.
+		hello, messageBytes := &wire.Hello{}, min(pool.maxFrameBytes, 2<<20)*3/4
+		if pool.isForRelays {
+			hello.RelayAddress, messageBytes = "relay:7000", 100<<10
 		}
-		require.ErrorContains(t, receiveValue(t, server.causes), "others wait for its memory")
-		for range 3 {
-			receiveValue(t, server.messages)
-		}
-		// The waiting client has not found the server silent.
-		_, err := io.ReadFull(waiting, make([]byte, preambleBytes+maxStalledCheckCount*frameHeaderBytes))
-		require.NoError(t, err)
-	})
+		t.Run(fmt.Sprint("pool ", poolIndex), func(t *testing.T) {
+			runWithEachPoller(t, func(t *testing.T, startLoop func() *Loop) {
+				requireStalledMessageEviction(t, startLoop(), poolIndex, hello, messageBytes)
+			})
+		})
+	}
+}
+
+func requireStalledMessageEviction(t *testing.T, loop *Loop, poolIndex int, hello *wire.Hello, messageBytes int) {
+	network, server := disableReservationChecks(NewNetwork(loop, Config{MaxBufferedBytes: 64 << 20})), newRecordingHandler()
+	for index := range network.reservations.queues {
+		network.reservations.queues[index].maxBytes = 0 // Each pool then holds one message.
+	}
+	address, holderCount := startListener(t, network, server), len(reservationPools)-poolIndex
+	for index := range holderCount {
+		startLargeMessageAfter(t, address, hello, messageBytes)
+		waitUntilReservationCounts(t, network, index+1, 0)
+	}
+	require.Eventually(t, func() bool { return int(getStats(network).ReceivedBytes) > holderCount*messageBytes/2 }, testTimeout, time.Millisecond)
+	waiting, finishMessage := startLargeMessageAfter(t, address, hello, messageBytes)
+	waitUntilReservationCounts(t, network, holderCount, 1)
+	finishMessage()
+	// The first check may still see progress.
+	for checkCount := range maxStalledCheckCount + 1 {
+		require.True(t, checkCount == maxStalledCheckCount || len(server.causes) == 0, "closed after %d checks", checkCount)
+		network.loop.Call(network.checkReservations)
+	}
+	require.ErrorContains(t, receiveValue(t, server.causes), "others wait for its memory")
+	// These are the Hellos, and the message that has waited.
+	for range holderCount + 2 {
+		receiveValue(t, server.messages)
+	}
+	// The waiting client has not found the server silent.
+	_, err := io.ReadFull(waiting, make([]byte, preambleBytes+maxStalledCheckCount*frameHeaderBytes))
+	require.NoError(t, err)
+	require.Empty(t, server.causes, "a pool at which nobody waits has closed a connection")
 }
