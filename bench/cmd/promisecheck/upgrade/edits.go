@@ -66,12 +66,31 @@ func (r editReader) checkScan(ctx context.Context, client *ringkv.Client) error 
 	return nil
 }
 
+// forceCounts counts the steps of editSharedKey, and the forced acquisitions that they have repeated.
+type forceCounts struct{ stepCount, repeatCount int }
+
+// checkRepeatCount allows repeats only to the process named "new". Its rival is of 0.5, against whose
+// keys about 1 in 10,000 forced acquisitions has an unknown outcome. The bound leaves room for chance.
+func (c *forceCounts) checkRepeatCount(name string) error {
+	maxRepeatCount := 0
+	if name == "new" {
+		maxRepeatCount = 2 + c.stepCount/2500
+	}
+	fmt.Printf("%s shared edits: %d of %d forced acquisitions repeated\n", name, c.repeatCount, c.stepCount)
+	if c.repeatCount > maxRepeatCount {
+		return fmt.Errorf("%d of %d forced acquisitions had an unknown outcome, expected at most %d", c.repeatCount, c.stepCount, maxRepeatCount)
+	}
+	return nil
+}
+
 // editSharedKey takes a key by force, and edits it until another process may have taken it.
-func editSharedKey(ctx context.Context, writer *ringkv.Writer, number int) error {
+func editSharedKey(ctx context.Context, writer *ringkv.Writer, number int, counts *forceCounts) error {
+	counts.stepCount++
 	key := getEditedKey("shared", number)
 	item, err := writer.Acquire(ctx, key, ringkv.Force())
 	// The other release's forced acquisition can overtake this one, and another call settles the outcome.
 	for attemptCount := 1; attemptCount < 3 && isOvertaken(err); attemptCount++ {
+		counts.repeatCount++
 		item, err = writer.Acquire(ctx, key, ringkv.Force())
 	}
 	if err != nil {
@@ -105,7 +124,8 @@ func (l *load) startEdits(ctx context.Context, config ringkv.Config, socketPaths
 		_, err := writer.Put(ctx, key, value)
 		return err
 	})
-	l.repeatStep(ctx, "shared edits", 5*time.Millisecond, func(ctx context.Context, number int) error { return editSharedKey(ctx, l.writer, number) })
+	var counts forceCounts
+	l.repeatStep(ctx, "shared edits", 5*time.Millisecond, func(ctx context.Context, number int) error { return editSharedKey(ctx, l.writer, number, &counts) })
 
 	var keys []string
 	for index := range editedKeyCount {
@@ -153,6 +173,6 @@ func (l *load) startEdits(ctx context.Context, config ringkv.Config, socketPaths
 				return fmt.Errorf("reader %d has value %d of key %q, expected a later one than its first", index, reader[key], key)
 			}
 		}
-		return client.Close()
+		return errors.Join(counts.checkRepeatCount(l.name), client.Close())
 	}
 }
