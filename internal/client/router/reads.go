@@ -6,10 +6,19 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/runtime/latency"
 )
 
 // maxReadHedgeDelay is as high as the default for writes. Below the latency of an overload, it would have every read hedged.
 const maxReadHedgeDelay = 5 * time.Second
+
+// If most reads go to one slow voter, the hedge delay adapts to that voter, and only a hedge can show that another is faster.
+// So one in readsPerEarlyHedge of the reads that have waited for EarlyHedgeDelay is hedged then. Each such hedge that is
+// clearly faster allows two more, up to maxEarlyHedgeBurst, and their replies lower the hedge delay.
+const (
+	EarlyHedgeDelay                        = 100 * time.Millisecond
+	readsPerEarlyHedge, maxEarlyHedgeBurst = 32, 64
+)
 
 // The penalties of reads and streams. Direct evidence outweighs a neighbor's hint.
 const (
@@ -86,6 +95,22 @@ func (r *Router) isRecent(eventTime, now time.Duration) bool {
 // GetReadHedgeDelay returns how long a plain read with barrier waits for one voter before it also asks another.
 func (r *Router) GetReadHedgeDelay(barrier wire.BarrierMode) time.Duration {
 	return r.getReadLatency(barrier).getUsualLimit()
+}
+
+// TakeEarlyHedge reports whether a read that has waited for EarlyHedgeDelay may be hedged now, and charges for that.
+func (r *Router) TakeEarlyHedge() bool {
+	if r.earlyHedgeCredit++; r.earlyHedgeCredit <= 0 {
+		return false
+	}
+	r.earlyHedgeCredit -= readsPerEarlyHedge
+	return true
+}
+
+// RecordEarlyHedgeReply follows the reply to an early hedge that was sent at sentAt, and has overtaken the request of firstSentAt.
+func (r *Router) RecordEarlyHedgeReply(firstSentAt, sentAt time.Duration) {
+	if now := r.loop.Now(); latency.IsClearlySlower(now-firstSentAt, now-sentAt) {
+		r.earlyHedgeCredit = min(r.earlyHedgeCredit+2*readsPerEarlyHedge, maxEarlyHedgeBurst*readsPerEarlyHedge)
+	}
 }
 
 // RecordReadLatency follows the reply to a plain read with barrier that was sent at sentAt.

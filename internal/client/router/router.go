@@ -68,6 +68,8 @@ type Router struct {
 	// A read with a barrier takes a round trip between nodes longer, so it has an estimate of its own.
 	writeLatency, readLatency, barrierLatency clusterLatency
 	writeRate                                 requestRate
+	// earlyHedgeCredit is the budget of TakeEarlyHedge, in reads.
+	earlyHedgeCredit int
 
 	streams Streams
 	// monitorTask checks all ranges, and deadlineTask only those whose source has become overdue.

@@ -78,3 +78,27 @@ func TestReadLeavesAPausedVoterQuicklyAfterAnOverload(t *testing.T) {
 	c.getItem("key")
 	require.Less(t, c.World.Now()-startTime, 20*time.Millisecond, "simulated time")
 }
+
+func TestReadsLeaveTheOneVoterThatStaysSlow(t *testing.T) {
+	for _, delay := range []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second} {
+		c := startClient(t, feedtest.NewCluster(1, 3, feed.Config{}), clientAddress, Config{ReadTimeout: 10 * time.Second})
+		c.Put("key", []byte("value"))
+		c.World.RunFor(10 * time.Millisecond)
+		c.countReadRequests(50)
+		slow := c.findSourceNode("key")
+		c.DiskDelay = simnet.Delay{Minimum: delay, Maximum: delay}
+		c.DiskReadShare = 1
+		c.countReadRequests(10)
+		c.World.OnDeliver = func(_, to string, message wire.Message) {
+			if _, isRead := message.(*wire.Read); isRead {
+				if c.DiskReadShare = 0; to == slow.Address {
+					c.DiskReadShare = 1
+				}
+			}
+		}
+		c.countReadRequests(100)
+		startTime := c.World.Now()
+		c.countReadRequests(10)
+		require.Less(t, (c.World.Now()-startTime)/10, 30*time.Millisecond, "simulated time of a read beside a voter that takes %v", delay)
+	}
+}

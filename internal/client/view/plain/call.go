@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/router"
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/view/barrier"
 	"github.com/helmsgate/ringkv/internal/protocol/ring"
@@ -39,6 +40,8 @@ type call struct {
 	// sentCount includes the attempts that have failed. hedgeTime is the result of computeHedgeTime for the last one.
 	sentCount int
 	hedgeTime time.Duration
+	// isEarlyHedgeNext says that task runs before hedgeTime, for a hedge that needs Router.TakeEarlyHedge.
+	isEarlyHedgeNext bool
 	// task sends the next attempt, or ends the call at its deadline.
 	task      *eventloop.Task
 	deadline  time.Duration
@@ -47,17 +50,20 @@ type call struct {
 
 // attempt is a request that one node has yet to answer.
 type attempt struct {
-	call      *call
-	requestID uint64
-	node      ring.NodeID
-	barrier   wire.BarrierMode
-	sentClock uint64
-	sentTime  time.Duration
+	call         *call
+	requestID    uint64
+	node         ring.NodeID
+	barrier      wire.BarrierMode
+	sentClock    uint64
+	sentTime     time.Duration
+	isEarlyHedge bool
 }
 
 // sendAttempt asks the best voter that has no open attempt.
 func (c *call) sendAttempt() {
 	s, now := c.set, c.set.loop.Now()
+	isEarlyHedge := c.isEarlyHedgeNext && now < c.hedgeTime
+	c.isEarlyHedgeNext = false
 	if backlogTime := c.getBacklogTime(); backlogTime != 0 {
 		c.deadline = max(c.deadline, backlogTime+c.timeout)
 	}
@@ -78,6 +84,10 @@ func (c *call) sendAttempt() {
 		return c.onlyNode != 0 && id != c.onlyNode ||
 			slices.ContainsFunc(c.attempts, func(open *attempt) bool { return open.node == id })
 	})
+	if isEarlyHedge && (readyTime > now || !s.router.TakeEarlyHedge()) {
+		c.task.RunAt(c.hedgeTime)
+		return
+	}
 	if readyTime > now {
 		c.task.RunAt(min(readyTime, c.deadline))
 		return
@@ -87,7 +97,7 @@ func (c *call) sendAttempt() {
 	}
 	sent := &attempt{
 		call: c, requestID: s.session.NewRequestID(), node: id, sentClock: s.routes.AdvanceClock(), sentTime: now,
-		barrier: c.route.SelectBarrier(id, 0, c.ownWriteClock),
+		barrier: c.route.SelectBarrier(id, 0, c.ownWriteClock), isEarlyHedge: isEarlyHedge,
 	}
 	if c.needsBarrier {
 		sent.barrier = wire.BarrierRequired
@@ -98,7 +108,18 @@ func (c *call) sendAttempt() {
 	hedgeDelay := s.router.GetReadHedgeDelay(c.request.Barrier) + s.session.GetPassTime(id)
 	c.sentCount++
 	c.hedgeTime = c.computeHedgeTime(now, hedgeDelay*time.Duration(len(c.attempts)))
+	if earlyTime := now + router.EarlyHedgeDelay + s.session.GetPassTime(id); c.sentCount == 1 && earlyTime < c.hedgeTime {
+		c.isEarlyHedgeNext = true
+		c.task.RunAt(earlyTime)
+		return
+	}
 	c.task.RunAt(c.hedgeTime)
+}
+
+// hedgeNow sends the next attempt without a delay.
+func (c *call) hedgeNow() {
+	c.isEarlyHedgeNext = false
+	c.task.Defer()
 }
 
 // computeHedgeTime returns the end of delay. Until c has sent a request for each voter, it reserves half of the remaining time for
@@ -160,7 +181,7 @@ func (c *call) handleFailure(failed *attempt, cause error) {
 		// A repeated request beside an open attempt is a hedge, so it waits for the hedge delay.
 		c.task.RunAt(c.hedgeTime)
 	default:
-		c.task.Defer()
+		c.hedgeNow()
 	}
 }
 

@@ -125,6 +125,9 @@ func (s *Calls) HandleReply(id ring.NodeID, reply *wire.ReadReply) {
 		c.route.RecordObservation(id, s.routes.AdvanceClock())
 		s.router.RecordReadLatency(answered.barrier, answered.sentTime)
 	}
+	if answered.isEarlyHedge {
+		s.router.RecordEarlyHedgeReply(c.attempts[0].sentTime, answered.sentTime)
+	}
 	if overtaken := c.attempts[0].node; overtaken != id && overtaken != c.route.GetSource() {
 		// Without a stream there are no heartbeats, so this is the only sign of silence.
 		s.session.Probe(overtaken)
@@ -145,7 +148,7 @@ func (s *Calls) HandleDisconnect(id ring.NodeID) {
 func (s *Calls) HandleSuspicion(id ring.NodeID) {
 	for _, open := range listInOrder(s.attempts) {
 		if open.node == id {
-			open.call.task.Defer()
+			open.call.hedgeNow()
 		}
 	}
 }
