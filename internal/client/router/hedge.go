@@ -17,6 +17,8 @@ const (
 	hedgeTimePerByte = 8 * time.Nanosecond
 	// Two checks of a large value's link are at least 1/linkCheckDivisor of its age apart.
 	linkCheckDivisor = 8
+	// The silence that a slow transfer allows decays to zero in slowTransferDecayFactor times its length.
+	slowTransferDecayFactor = 16
 )
 
 // GetWriteHedgeDelay returns how long a write waits for its origin before the first ShouldHedge.
@@ -37,7 +39,8 @@ type Hedge struct {
 }
 
 // ShouldHedge reports whether every node that has an attempt is measured to be clearly slower than the target.
-// An attempt at a node that is not suspected also needs room in the target's window, and with a large value, a failed link.
+// An attempt at a node that is not suspected also needs room in the target's window. A large value needs a failed link,
+// or a report by a node: the client's own probes are also late when its uplink is full.
 func (r *Router) ShouldHedge(hedge *Hedge, now time.Duration) bool {
 	target := r.origins.GetOutstanding(hedge.Target, hedge.Lane)
 	// An overloaded target has old requests before their replies say so.
@@ -45,7 +48,8 @@ func (r *Router) ShouldHedge(hedge *Hedge, now time.Duration) bool {
 	targetLatency := r.measureLatency(r.getNode(hedge.Target), target, now)
 	for _, id := range hedge.Attempts {
 		outstanding := r.origins.GetOutstanding(id, hedge.Lane)
-		if !r.session.IsSuspected(id) && (hedge.Lane == LaneLargeValue && !r.checkLinkFailure(hedge, id, outstanding, now) || target.IsFull) {
+		if hedge.Lane == LaneLargeValue && !r.session.IsReported(id) && !r.checkLinkFailure(hedge, id, outstanding, now) ||
+			target.IsFull && !r.session.IsSuspected(id) {
 			return false
 		}
 		// Half of this request's own wait counts, for a node that answers all others.
@@ -60,7 +64,7 @@ func (r *Router) ShouldHedge(hedge *Hedge, now time.Duration) bool {
 // a probe. The age of a large value says nothing: on a slow link it waits for seconds at a healthy node, which acknowledges its bytes.
 // For example, 70,000 bytes sent at 0 ms cause both probes at 8.3 ms, and a hedge at 16.6 ms.
 func (r *Router) checkLinkFailure(hedge *Hedge, id ring.NodeID, outstanding Outstanding, now time.Duration) bool {
-	minSilence := minLinkSilence + time.Duration(hedge.ValueBytes)*hedgeTimePerByte
+	minSilence := max(minLinkSilence+time.Duration(hedge.ValueBytes)*hedgeTimePerByte, r.measureTransferTime(id, hedge.SentAt, now))
 	silentSince := max(cmp.Or(outstanding.OldestLargeSentAt, hedge.SentAt), r.session.GetProgress(id).ReceivedAt)
 	silence, earliestCheck := now-silentSince, now+(now-hedge.SentAt)/linkCheckDivisor
 	if silence < minSilence/2 {
@@ -71,4 +75,14 @@ func (r *Router) checkLinkFailure(hedge *Hedge, id ring.NodeID, outstanding Outs
 	wait, isAnswered := r.session.MeasureRoundTrip(id, silentSince)
 	targetRoundTrip, hasTargetAnswered := r.session.MeasureRoundTrip(hedge.Target, silentSince)
 	return silence >= minSilence && !isAnswered && hasTargetAnswered && latency.IsClearlySlower(wait, targetRoundTrip)
+}
+
+// measureTransferTime returns for how long large values have lately advanced without arriving, up to loadSilenceTimeout. It includes
+// the one that node id was sent at sentAt. A duplicate would take as long, and a full link silences a connection with each lost segment.
+func (r *Router) measureTransferTime(id ring.NodeID, sentAt, now time.Duration) time.Duration {
+	if progress := r.session.GetProgress(id); progress.BulkDeliveredBytes < progress.BulkQueuedBytes {
+		transferTime := min(progress.ReceivedAt-sentAt, loadSilenceTimeout)
+		r.slowTransferEnd = max(r.slowTransferEnd, progress.ReceivedAt+slowTransferDecayFactor*transferTime)
+	}
+	return (r.slowTransferEnd - now) / slowTransferDecayFactor
 }

@@ -70,6 +70,8 @@ type Router struct {
 	writeRate                                 requestRate
 	// earlyHedgeCredit is the budget of TakeEarlyHedge, in reads.
 	earlyHedgeCredit int
+	// slowTransferEnd is when the silence that the slowest recent transfer of a large value allows has decayed to zero.
+	slowTransferEnd time.Duration
 
 	streams Streams
 	// monitorTask checks all ranges, and deadlineTask only those whose source has become overdue.

@@ -50,10 +50,9 @@ type peer struct {
 	hintsIgnoredUntil time.Duration
 }
 
-func (p *peer) isSuspected() bool {
-	now := p.session.loop.Now()
-	return p.isSilent || now < p.reportedUntil || now < p.hintedUntil
-}
+func (p *peer) isSuspected() bool { return p.isSilent || p.isReported() }
+
+func (p *peer) isReported() bool { return p.session.loop.Now() < max(p.reportedUntil, p.hintedUntil) }
 
 func (p *peer) findNode() *ring.Node {
 	if p.session.ring == nil {

@@ -177,6 +177,12 @@ func (s *Session) IsSuspected(id ring.NodeID) bool {
 	return target != nil && target.isSuspected()
 }
 
+// IsReported reports whether node id or a neighbor has just asked for it to be avoided. Unlike silence, the client's own link cannot cause that.
+func (s *Session) IsReported(id ring.NodeID) bool {
+	target := s.peers[id]
+	return target != nil && target.isReported()
+}
+
 // HasReportedItself reports whether node id has just asked to be avoided: it is
 // draining, is cut off from its neighbors, or waits for its disk.
 func (s *Session) HasReportedItself(id ring.NodeID) bool {

@@ -63,3 +63,22 @@ func TestLargeValueIsNotHedgedBesideASlowPart(t *testing.T) {
 		})
 	}
 }
+
+// On a full uplink, probes are late, and each lost segment silences one connection while the others answer.
+func TestLargeValueIsNotHedgedWhileItsFullUplinkLosesSegments(t *testing.T) {
+	for _, stallTime := range []time.Duration{100 * time.Millisecond, 600 * time.Millisecond} {
+		c, w := startWriter(t)
+		c.runLoad(w, 12, time.Millisecond)
+		c.client.Hardware.LinkBytesPerSecond = 1 << 20
+		for index := range 30 {
+			c.world.After(time.Duration(index+1)*time.Second, func() { c.client.StallRandomConnection(stallTime) })
+		}
+		c.putLargeValues(w, 2<<20)
+		require.Zero(t, c.dispatcher.GetStats().Hedges, "stalls of %v", stallTime)
+
+		c.client.Hardware.LinkBytesPerSecond = 0
+		c.world.RunFor(time.Minute)
+		c.world.Block("client", "node2:7000")
+		require.Less(t, c.putLargeValues(w, 70_000), 40*time.Millisecond, "simulated time after the uplink has recovered")
+	}
+}
