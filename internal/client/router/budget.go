@@ -57,7 +57,7 @@ func (r *Router) isMoveDue(current *Range, next *node, deadline, timeout, now ti
 	r.session.Connect(next.id)
 	roundTrip, isAnswered := r.session.MeasureRoundTrip(next.id, max(deadline-roundTripLifetimeFactor*next.roundTrip, next.remeasureTime))
 	if !isAnswered {
-		return current.hasPassed(now+min(max(roundTrip, confirmationDelay/2), r.config.SilenceMargin), now)
+		return current.hasPassed(r.getProbeCheckTime(roundTrip, now), now)
 	}
 	next.roundTrip = roundTrip
 	dueTime := deadline + r.estimateMoveTime(keyCount, next, roundTrip)
@@ -67,4 +67,9 @@ func (r *Router) isMoveDue(current *Range, next *node, deadline, timeout, now ti
 		current.checkTime = min(current.checkTime, now+confirmationDelay)
 	}
 	return current.hasPassed(max(dueTime, next.recoveryTime), now) && hasTimedOut
+}
+
+// getProbeCheckTime returns when to look again for the answer to a probe that has waited for elapsed.
+func (r *Router) getProbeCheckTime(elapsed, now time.Duration) time.Duration {
+	return now + min(max(elapsed, confirmationDelay/2), r.config.SilenceMargin)
 }

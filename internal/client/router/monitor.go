@@ -137,8 +137,12 @@ func (r *Router) checkHeartbeat(current *Range, serving *voter, now time.Duratio
 		return false
 	}
 	next := r.chooseSource(current, serving.id, now)
-	if next.voter == nil || !current.hasPassed(serving.deadline+current.minTimeout, now) ||
-		!r.isMoveDue(current, next.node, serving.deadline, deadline-serving.deadline+r.getTimeout(next.voter, now), now) {
+	if next.voter == nil || !current.hasPassed(serving.deadline+current.minTimeout, now) {
+		return false
+	}
+	// Both run, so that the probe overlaps the timeout.
+	isDue := r.isMoveDue(current, next.node, serving.deadline, deadline-serving.deadline+r.getTimeout(next.voter, now), now)
+	if r.mayShareDelay(current, serving, next.node, now) || !isDue {
 		return false
 	}
 	if current.confirmationTime = confirmationTime; confirmationTime == 0 {
@@ -154,6 +158,20 @@ func (r *Router) checkHeartbeat(current *Range, serving *voter, now time.Duratio
 	r.backOffIfFutile(current, serving.deadline, now)
 	r.MoveRange(current, next.id)
 	return true
+}
+
+// mayShareDelay reports whether the client's own link may be why serving is late, and then has current checked again. That is ruled out by a node's
+// report, or by a probe of next that was clearly faster. isMoveDue probes for all but the small ranges at nodes with few clients.
+func (r *Router) mayShareDelay(current *Range, serving *voter, next *node, now time.Duration) bool {
+	if r.session.IsReported(serving.id) || r.isLarge(current) || r.session.GetPassTime(next.id) > 0 {
+		return false
+	}
+	r.session.Connect(next.id)
+	roundTrip, isAnswered := r.session.MeasureRoundTrip(next.id, serving.deadline)
+	if !isAnswered {
+		return !current.hasPassed(r.getProbeCheckTime(roundTrip, now), now)
+	}
+	return !current.hasPassed(serving.deadline+latency.GetClearlySlower(roundTrip), now)
 }
 
 // backOffIfFutile precedes a move away from a source that is late since deadline. The last move has not helped if it has not reconciled, or if it

@@ -208,12 +208,26 @@ func TestViewsSpreadEvenlyAndReturnToARestartedNode(t *testing.T) {
 	require.Equal(t, expected, countStreams())
 }
 
+// Equally slow probes prevent any move, unless the nodes are reported. The timeouts then grow until one source can answer.
 func TestSlowNetworkWidensTheSilenceMargin(t *testing.T) {
-	c := startDefaultClient(t, feed.Config{})
-	c.World.Config.NetworkDelay = simnet.Delay{Minimum: 60 * time.Millisecond, Maximum: 90 * time.Millisecond}
-	c.Put("key", []byte("value"))
-	require.Equal(t, "value", readValue(c.startView("key"), "key"))
-	require.NotZero(t, c.reader.GetStats().Timeouts)
+	for _, isReported := range []bool{false, true} {
+		c := startDefaultClient(t, feed.Config{})
+		c.Put("key", []byte("value"))
+		c.waitUntil("a ring", func() bool { return c.reader.session.GetRing() != nil })
+		for _, member := range c.Nodes {
+			c.reader.session.Connect(member.ID)
+		}
+		c.World.RunFor(10 * time.Millisecond)
+		for _, member := range c.Nodes {
+			if isReported {
+				member.SendHint(member.ID)
+			}
+		}
+		c.World.RunFor(5 * time.Millisecond)
+		c.World.Config.NetworkDelay = simnet.Delay{Minimum: 60 * time.Millisecond, Maximum: 90 * time.Millisecond}
+		require.Equal(t, "value", readValue(c.startView("key"), "key"))
+		require.Equal(t, isReported, c.reader.GetStats().Timeouts > 0, "timeouts")
+	}
 }
 
 func TestReadFailsRatherThanGoBackAfterASplit(t *testing.T) {
