@@ -87,24 +87,28 @@ func printArchivedChanges(ctx context.Context, url string, config ringkvarchive.
 	return nil
 }
 
-// emptyBatchesPerCheck is the number of empty batches for which a changePrinter lists the bases once.
-const emptyBatchesPerCheck = 64
+// A changePrinter lists the bases at empty batches whose cuts are an eighth of their age apart, within these bounds.
+// So a consumer that is far behind makes few requests, and still checks at the end of its run.
+const minBaseCheckInterval, maxBaseCheckInterval = time.Second, 30 * time.Second
 
 // changePrinter prints batches, and keeps the cursor of its consumer from expiring while no key changes.
 type changePrinter struct {
 	core    *archive.Archive
 	encoder *json.Encoder
 	// cursor is the last that the consumer has.
-	cursor          ringkvarchive.Cursor
-	emptyBatchCount int
+	cursor ringkvarchive.Cursor
+	// checkedCutTime is the time of the last batch at which the bases were listed.
+	checkedCutTime time.Time
 }
 
 // needsCursor reports whether the empty batch must give the consumer its cursor.
 func (p *changePrinter) needsCursor(ctx context.Context, batch ringkvarchive.Batch) (bool, error) {
+	checkInterval := min(max(time.Since(batch.Time)/8, minBaseCheckInterval), maxBaseCheckInterval)
 	// A consumer without a cursor has no key either, and starts again with a snapshot.
-	if p.emptyBatchCount++; p.cursor == "" || p.emptyBatchCount%emptyBatchesPerCheck != 1 {
+	if p.cursor == "" || batch.Time.Sub(p.checkedCutTime).Abs() < checkInterval {
 		return false, nil
 	}
+	p.checkedCutTime = batch.Time
 	return p.core.HasBaseBetween(ctx, string(p.cursor), string(batch.Cursor))
 }
 

@@ -33,21 +33,22 @@ func TestChangesRenewTheCursorOfAnIdlePrefix(t *testing.T) {
 	start := func(after changeJSON) *process {
 		return startProcess(t, nil, "changes", history.url, "--prefix", "idle", "--after", string(after.Cursor))
 	}
-	publishEmptyCuts := func() {
-		for range emptyBatchesPerCheck + 1 {
+	publishEmptyCuts := func(cutCount int) {
+		for range cutCount {
 			history.publishCut()
 		}
 	}
 	history.publishCut(newArchiveEntry("idle", "zone", "1"))
+	publishEmptyCuts(56)
 	first := decodeChanges(t, start(changeJSON{}).requireSuccess())[0]
-	publishEmptyCuts()
+	publishEmptyCuts(9)
 	require.Empty(t, start(first).requireSuccess(), "no base follows the cursor")
 
 	history.maintainUntil(func() bool { return hasObject(history.url, "runs/base/????????????????") })
-	publishEmptyCuts()
 	renewed := decodeChanges(t, start(first).requireSuccess())
 	require.Equal(t, []string{archive.LastCutKey + " deleted;"}, describeChanges(renewed))
 
+	publishEmptyCuts(65)
 	history.maintainUntil(func() bool { return hasObject(history.url, "horizons/????????????????-expired") })
 	start(first).requireFailure("the cursor has expired")
 	history.publishCut(newArchiveEntry("idle", "zone", "2"))

@@ -10,6 +10,8 @@
 
 **Fix.** Once a base follows the consumer's cursor, an empty batch prints a delete of `ringkv-archive/last-cut`, which no archive has. Consumers already accept the delete of a key that they never saw.
 
-**Cost.** One line in a twentieth of the retention, whose key is outside the prefix. One listing for 64 empty batches.
+**Second attempt.** The first fix looked for a base in every 64th empty batch. A tester of the archive, a model, found that a retention of 24 cuts ends before that. The checks now follow the cuts' times: an eighth of their age apart, and from 1 to 30 s.
+
+**Cost.** One line in a twentieth of the retention, whose key is outside the prefix. Up to one listing a second for a current consumer of an idle prefix, and one for 30 s of a backlog.
 
 **Test.** `TestChangesRenewTheCursorOfAnIdlePrefix`.
