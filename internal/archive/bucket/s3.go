@@ -91,10 +91,26 @@ func (b *s3Bucket) convertError(name string, err error) error {
 
 // IsOutage reports whether err says that the bucket is unreachable or failing, and not that it has refused the request.
 func IsOutage(err error) bool {
-	_, isConnectionError := errors.AsType[*url.Error](err)
-	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	response, _ := errors.AsType[minio.ErrorResponse](err)
-	return errors.Is(err, ErrTimeout) || isConnectionError && !isUntrusted || response.StatusCode >= http.StatusInternalServerError
+	_, isOutage := errors.AsType[outageError](err)
+	return isOutage || errors.Is(err, ErrTimeout)
+}
+
+// outageError is the failure of a request that was not refused.
+type outageError struct{ error }
+
+func (e outageError) Unwrap() error { return e.error }
+
+// isRefusal reports whether the failure err of a request would recur until the request or the configuration changes.
+func isRefusal(err error) bool {
+	switch response := minio.ToErrorResponse(err); response.StatusCode {
+	case http.StatusRequestTimeout, http.StatusTooManyRequests:
+		return false
+	case http.StatusNotFound:
+		return response.XMLName.Local != ""
+	default:
+		_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		return isUntrusted || response.StatusCode >= http.StatusMultipleChoices && response.StatusCode < http.StatusInternalServerError
+	}
 }
 
 // runRequest calls attempt until it has a complete response. byteCount is the size of the transfer, as far as that is known.
@@ -114,11 +130,15 @@ func (b *s3Bucket) runRequest(ctx context.Context, name string, byteCount int64,
 			err = fmt.Errorf("%w within %v", ErrTimeout, timeout)
 		}
 	}
+	isOutage := err != nil && !isRefusal(err)
 	// The library gives that code to any 404, such as that of a gateway without a route.
 	if response := minio.ToErrorResponse(err); response.Code == minio.NoSuchKey && response.XMLName.Local == "" {
 		err = errors.New("the response has status 404 and no error document of S3")
 	}
-	return b.convertError(name, err)
+	if err = b.convertError(name, err); isOutage && !errors.Is(err, ErrNotFound) {
+		return outageError{err}
+	}
+	return err
 }
 
 func (b *s3Bucket) Create(ctx context.Context, name string, data []byte) error {

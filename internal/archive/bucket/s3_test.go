@@ -2,6 +2,9 @@ package bucket
 
 import (
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -64,6 +67,41 @@ func TestFaultyResponseGivesTheRightResultOrAnError(t *testing.T) {
 	count, err := countObjects(t, source, "a")
 	require.ErrorIs(t, err, ErrUnordered)
 	require.Zero(t, count, "a caller may take the first object for the lowest")
+}
+
+func TestOnlyARefusalIsNoOutage(t *testing.T) {
+	formatError := func(code string) string { return "<Error><Code>" + code + "</Code></Error>" }
+	for _, test := range []struct {
+		status   int
+		body     string
+		isOutage bool
+	}{
+		{http.StatusOK, "truncated", true},
+		{http.StatusNotFound, "no route", true},
+		{http.StatusRequestTimeout, "", true},
+		{http.StatusTooManyRequests, formatError("SlowDown"), true},
+		{http.StatusBadGateway, "", true},
+		{http.StatusForbidden, formatError("AccessDenied"), false},
+		{http.StatusUnauthorized, "", false},
+		{http.StatusNotFound, formatError("NoSuchBucket"), false},
+		{http.StatusNotFound, formatError("NoSuchKey"), false},
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			if test.status == http.StatusOK {
+				response.Header().Set("Content-Length", "100")
+			}
+			response.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+			response.WriteHeader(test.status)
+			_, _ = io.WriteString(response, test.body)
+		}))
+		t.Cleanup(server.Close)
+		(&archivetest.MinIO{Address: server.Listener.Addr().String()}).SetEnvironment(t)
+		source, err := openS3("outages")
+		require.NoError(t, err)
+		_, err = source.Read(t.Context(), "a")
+		require.Error(t, err)
+		require.Equal(t, test.isOutage, IsOutage(err), "status %d: %v", test.status, err)
+	}
 }
 
 func TestUnmountedDirectoryProvesNoAbsence(t *testing.T) {
