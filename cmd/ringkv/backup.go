@@ -96,6 +96,9 @@ An export to a bucket or to standard output ("-") is not resumed.`,
 			return exportNode(command.Context(), cluster, *nodeAddress, path)
 		}
 		return cluster.runWithRing(command.Context(), func(_ context.Context, client *admin.Client, current *ring.Ring) error {
+			if current.Standby.IsFollowing {
+				newWarningLogger().Warn("the export of a standby is no consistent cut, since a follower applies each cut in parts; import --exact needs a --prefix for it")
+			}
 			bar, source := newProgressBar("export"), client.NewCutReader(current, *maxResumeAge, cluster.timeout)
 			source.IgnoresAdoptions = *ignoresAdoptions
 			summary, err := exportCluster(command.Context(), backup.ExportConfig{

@@ -436,6 +436,22 @@ func TestExportOfAStandbyGivesAdoptedKeysToTheirAdopter(t *testing.T) {
 	require.ElementsMatch(t, []string{"player/{alice}/gold", "player/{alice}/sword"}, scanOwnedKeys(t, restored.openSetupWriter("zone")))
 }
 
+func TestExportOfAStandbyIsACutOnlyAfterItsPromotion(t *testing.T) {
+	t.Parallel()
+	scripted, secondary, path := newScriptedArchive(t, 7), startStandby(t, 3, ""), filepath.Join(t.TempDir(), "backup")
+	scripted.publishCut(newArchiveEntry("key", "zone", "1"))
+	secondary.startFollower(scripted.url)
+	secondary.waitForAppliedCut(1)
+	export := secondary.run("export", path)
+	export.waitForLog("no consistent cut")
+	export.requireSuccess()
+	secondary.run("promote", "--force").requireSuccess()
+	secondary.getStatus("--wait")
+	secondary.run("import", path, "--exact").requireFailure("no consistent cut")
+	secondary.run("export", path).requireSuccess()
+	secondary.run("import", path, "--exact").requireSuccess()
+}
+
 func TestInterruptedFirstCopyContinuesAtItsCut(t *testing.T) {
 	t.Parallel()
 	scripted, secondary, expected := newScriptedArchive(t, 7), startStandby(t, 3, ""), map[string][2]string{}

@@ -37,6 +37,8 @@ type ExportRound struct {
 	cut.Round
 	// Adoptions is by adopted name.
 	Adoptions map[string]record.Adoptions
+	// IsOfStandby says that a follower may have applied only a part of a cut of the primary, so that the backup is no consistent cut.
+	IsOfStandby bool `json:",omitempty"`
 }
 
 // CutReader takes and reads the consistent cuts of one export, of one cluster and incarnation. It is not safe for concurrent use.
@@ -97,6 +99,7 @@ func (r *CutReader) TakeCut(ctx context.Context, base cut.Round) (round ExportRo
 		}
 	}
 	if err == nil {
+		round.IsOfStandby = r.config.Ring.Standby.IsFollowing
 		round.Adoptions, err = r.listAdoptions(ctx)
 	}
 	return round, err

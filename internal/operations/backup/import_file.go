@@ -105,7 +105,7 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 }
 
 // describeBackup also reports whether file is a consistent cut of a whole cluster, which no FileWriter makes.
-// isPartial says that a FileWriter has made it. In oldestFormatVersion, an export of a whole cluster is neither.
+// isPartial says that a FileWriter has made it. The export of a standby is neither, nor is one of a whole cluster in oldestFormatVersion.
 func describeBackup(file io.Reader) (header Header, isCut, isPartial bool, err error) {
 	input, err := newDecoder(file)
 	if err != nil {
@@ -114,8 +114,8 @@ func describeBackup(file io.Reader) (header Header, isCut, isPartial bool, err e
 	if _, err := input.readPage(); err != nil && !errors.Is(err, io.EOF) {
 		return Header{}, false, false, err
 	}
-	isCut = input.hasCutID || input.roundCount > 0
-	return input.header, isCut, !isCut && input.version != oldestFormatVersion, nil
+	hasCut := input.hasCutID || input.roundCount > 0
+	return input.header, hasCut && !input.round.IsOfStandby, !hasCut && input.version != oldestFormatVersion, nil
 }
 
 // progressFile persists an importProgress if its directory is writable.
