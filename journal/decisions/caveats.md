@@ -20,9 +20,9 @@ A reader of 0.5 who wrote none of it, a model, listed 27 places where two pages 
 | `--disks-not-restored` | No default is involved: the cluster waits, and the flag states a fact that only the operator knows |
 | A lost node that is only cut off; `--any-epoch`; `--serve-withheld-keys` | The first is a [limit](limits.md#rollbacks-and-recoveries), and the others are off by default |
 | "Stop no node while a range saves no writes" | A process cannot refuse a kill. A stop then costs a wait, and no saved write |
-| `promote` fences no primary | The clusters never connect, and a promotion must work while the primary is unreachable. **Open:** with an `--interval` of over 3 s, it can miss a primary that still writes its archive |
+| `promote` fences no primary | The clusters never connect, and a promotion must work while the primary is unreachable. Its check for a primary that still writes its archive [follows the spacing of the cuts](../bugs/archive/promote-misses-a-slow-archive.md) |
 | A new standby accepts any archive; a replicated bucket; early expiry; former owners | An empty cluster has nothing to compare with, and loses nothing. A replica of a bucket cannot say how old it is. The last two are fixed |
-| The export of a standby, of one node, or with `--ignore-adoptions` | Each is what remains when no cut exists. `import --exact` refuses the file of one node |
+| The export of a standby, of one node, or with `--ignore-adoptions` | Each is what remains when no cut exists. Without a prefix, `import --exact` refuses the file of one node, and [that of a standby](../bugs/backup/export-of-a-standby-passes-as-a-cut.md) |
 | `import` keeps later keys, and checks no cluster; a Redis import is no snapshot | The first two are fixed. Redis has no snapshot that a client can read key by key, and an import fails if a server restarts or moves a slot |
 | A restore of one player | A proposed [limit](limits.md#limits-whose-fix-would-be-a-new-feature) |
 | `restore` deletes later keys, and is not atomic | The deletes are the safe default, since a kept key duplicates gold. It now fences all writers first, and compares at its end |

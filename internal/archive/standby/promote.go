@@ -21,8 +21,10 @@ type PromotionConfig struct {
 }
 
 const (
-	// quietDuration is the time without a new cut after which the primary counts as stopped. quietPollInterval is that between two checks.
-	quietDuration, quietPollInterval = 3 * time.Second, 250 * time.Millisecond
+	// The primary counts as stopped after twice the spacing of its cuts without a new one, and at least minQuietDuration.
+	// A promotion that would have to wait for over maxQuietDuration is refused.
+	minQuietDuration, maxQuietDuration = 3 * time.Second, 30 * time.Second
+	quietPollInterval                  = 250 * time.Millisecond
 )
 
 // Promote applies the rest of the archive, admits writers, and returns the cut that the cluster starts from. Repeating it is harmless.
@@ -65,9 +67,19 @@ func suggestSkip(err error, state *wire.StandbyState) error {
 	return err
 }
 
-// awaitLastCut returns once source has had no new cut for quietDuration, or has any if isForced. It fails at a cut that appears later than that after the call.
+// getQuietDuration returns the time without a new cut after which the primary of source counts as stopped.
+func getQuietDuration(ctx context.Context, source *archive.Archive, newest uint64) (time.Duration, error) {
+	spacing, err := source.ReadCutSpacing(ctx, newest)
+	if err == nil && 2*spacing > maxQuietDuration {
+		err = fmt.Errorf("the last cuts are %v apart, too far to check whether the primary still runs: stop that and its workers, and add --force", spacing.Round(time.Second))
+	}
+	return max(2*spacing, minQuietDuration), err
+}
+
+// awaitLastCut returns once source has had no new cut for the result of getQuietDuration, or has any if isForced. It fails at a cut that appears later than that after the call.
 func awaitLastCut(ctx context.Context, source *archive.Archive, isForced bool) error {
 	var newest uint64
+	var quietDuration time.Duration
 	for startTime, changeTime := time.Now(), time.Now(); ; {
 		requestTime := time.Now()
 		sequence, err := source.GetNewestSequence(ctx)
@@ -78,7 +90,12 @@ func awaitLastCut(ctx context.Context, source *archive.Archive, isForced bool) e
 			return errors.New("the archive has no cut yet")
 		case isForced:
 			return nil
-		case sequence != newest && newest != 0 && requestTime.Sub(startTime) > quietDuration:
+		case newest == 0:
+			newest, changeTime = sequence, time.Now()
+			if quietDuration, err = getQuietDuration(ctx, source, newest); err != nil {
+				return err
+			}
+		case sequence != newest && requestTime.Sub(startTime) > quietDuration:
 			return fmt.Errorf("the archive still advances, to cut %d, so its primary runs: stop that and its workers, or add --force", sequence)
 		case sequence != newest:
 			newest, changeTime = sequence, time.Now()
