@@ -114,3 +114,42 @@ func TestTombstonesOfAnOutageEvictNoWatch(t *testing.T) {
 	require.False(t, v.HasEvictedWatches())
 	require.Less(t, v.GetLag(), time.Second)
 }
+
+func TestTombstonesOfCommitsLeaveRoomForAReconcile(t *testing.T) {
+	for _, liveCount := range []int{10, 400} {
+		c := startDefaultClient(t, feed.Config{})
+		c.putKeys("order/live-", liveCount, []byte("value"))
+		v := c.reader.NewView(Options{MaxBytes: 100 << 10})
+		require.NoError(t, c.watchPrefix(v, "order/"))
+		for index := range 2000 {
+			c.Commit(fmt.Sprint("order/{tag}/", index+1), []byte("value"), fmt.Sprint("order/{tag}/", index))
+			c.World.RunFor(time.Millisecond)
+		}
+		c.World.RunFor(time.Second)
+		for _, p := range v.partitions {
+			p.cursors = nil
+			p.closeStreams()
+		}
+		v.sendTask.Defer()
+		require.NoError(t, c.watchKeys(v, listAbsentKeys(50)...), "%d live keys", liveCount)
+		c.World.RunFor(time.Second)
+		require.False(t, v.HasEvictedWatches(), "%d live keys", liveCount)
+		require.Less(t, v.GetLag(), time.Second)
+	}
+}
+
+func TestTombstonesOfAScanEvictNoWatch(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	c.churnKeys(3000)
+	keys := c.putKeys("order/live-", 100, []byte("value"))
+	c.World.RunFor(time.Second)
+	v := c.reader.NewView(Options{MaxBytes: 100 << 10})
+	require.NoError(t, c.watchPrefix(v, "order/"))
+	c.World.RunFor(time.Second)
+	v.OrderPlainReads()
+	scanned, _ := c.collectKeys(t, "order/", ScanOptions{}, func() { require.LessOrEqual(t, v.GetBytes(), v.options.MaxBytes) })
+	require.ElementsMatch(t, keys, scanned)
+	require.LessOrEqual(t, v.GetBytes(), v.options.MaxBytes)
+	c.World.RunFor(time.Second)
+	require.False(t, v.HasEvictedWatches())
+}

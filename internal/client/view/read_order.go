@@ -22,7 +22,7 @@ type readViews struct{ reader *Reader }
 func (s readViews) ApplyRecord(saved *record.Record, startTime time.Duration) {
 	for _, v := range s.reader.views {
 		// The record must not reach a view without the rest of a commit.
-		if !saved.Version.IsZero() && !v.overlays.mayFollowCommit(saved) {
+		if !saved.Version.IsZero() && !v.overlays.mayFollowCommit(saved) && !v.tombstones.skipsPlainRead(saved) {
 			v.overlays.applyOverlay(saved, startTime)
 		}
 	}

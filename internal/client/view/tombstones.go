@@ -15,8 +15,10 @@ import (
 type tombstones struct {
 	view *View
 	// queue is oldest first.
-	queue   []tombstone
-	expired expiredTombstones
+	queue []tombstone
+	// queueBytes estimates the entries of queue, including those that were replaced since.
+	queueBytes int64
+	expired    expiredTombstones
 }
 
 type tombstone struct {
@@ -27,6 +29,25 @@ type tombstone struct {
 
 func (t *tombstones) add(key string, version record.Version) {
 	t.queue = append(t.queue, tombstone{key: strings.Clone(key), version: version, arrivalTime: t.view.loop.Now()})
+	t.queueBytes += estimateTombstoneBytes(key)
+}
+
+func estimateTombstoneBytes(key string) int64 { return int64(table.EntryOverheadBytes + len(key)) }
+
+// freeBytesDivisor limits tombstones to a share of the bytes that the other entries leave free.
+// The rest is for a reconcile, in which none can expire, and which stages a copy of each that a commit wrote.
+const freeBytesDivisor = 4
+
+// exceedsShare reports whether the tombstones have more than their share of a view that may hold maxBytes.
+func (t *tombstones) exceedsShare(maxBytes int64) bool {
+	return t.view.GetBytes()+(freeBytesDivisor-1)*t.queueBytes > maxBytes
+}
+
+// skipsPlainRead reports whether saved, from a plain read, is the tombstone of an unknown key for which the view has no room.
+// For example, a scan returns every tombstone that the nodes have yet to purge.
+func (t *tombstones) skipsPlainRead(saved *record.Record) bool {
+	v := t.view
+	return saved.IsVacant() && v.options.MaxBytes > 0 && t.exceedsShare(v.options.MaxBytes) && v.table.LookUp(saved.Key).Entry == nil
 }
 
 // canExpire reports whether the stream of p has passed the tombstone of key. Until then it may still send an older value.
@@ -55,15 +76,15 @@ func (t *tombstones) skipRecord(p *partition, saved *record.Record, keyTag table
 	return true
 }
 
-// expire removes those that are older than Config.TombstoneRetention, and as many more as take the view past Options.MaxBytes.
+// expire removes those that are older than Config.TombstoneRetention, and as many more as exceed their share of Options.MaxBytes.
 func (t *tombstones) expire(now time.Duration) {
 	v, maxBytes := t.view, int64(math.MaxInt64)
 	if len(t.queue) > 0 && v.options.MaxBytes > 0 {
 		maxBytes = v.options.MaxBytes - v.memory.getStagedBytes()
 	}
-	for count := len(t.queue); count > 0 && (now-t.queue[0].arrivalTime > v.reader.config.TombstoneRetention || v.GetBytes() > maxBytes); count-- {
+	for count := len(t.queue); count > 0 && (now-t.queue[0].arrivalTime > v.reader.config.TombstoneRetention || t.exceedsShare(maxBytes)); count-- {
 		oldest := t.queue[0]
-		t.queue = t.queue[1:]
+		t.queue, t.queueBytes = t.queue[1:], t.queueBytes-estimateTombstoneBytes(oldest.key)
 		found := v.table.LookUp(oldest.key)
 		if found.Entry == nil || found.Entry.GetVersion() != oldest.version || found.GetState().References.IsWatched() {
 			continue

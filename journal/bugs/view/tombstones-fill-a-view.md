@@ -11,3 +11,17 @@
 **Cost.** Such a key reads as version 0.0, and `Changes` omits it. Up to a sixteenth of `MaxBytes` can still be tombstones during a first listing, and those of a range that is verifying keys expire only afterwards.
 
 **Tests.** `TestTombstonesTakeNoRoomFromANewWatch`, `TestTombstonesOfTheNodesTakeNoRoomFromAFirstListing`, `TestTombstonesOfAnOutageEvictNoWatch`.
+
+## Tombstones still filled the view
+
+**Found by** a tester of that fix, a model.
+
+**How it showed.** A view of 4 MiB had 400 live keys, and commits deleted 4,000 a second. A restart of its relay evicted the prefix, or every watch failed and restarted the reconcile, so that the lag grew without a bound. One `Scan` also evicted such a prefix.
+
+**Cause.** Tombstones stayed until the view was at `MaxBytes`. A reconcile can expire none, and stages a copy of each that a commit wrote. A plain read stored every tombstone that it returned.
+
+**Fix.** Tombstones have a quarter of the bytes that the other entries leave free. Past that, a plain read stores none for an unknown key.
+
+**Cost.** Deleted keys read as version 0.0 sooner. Past that share, a plain read of such a key waits for the watermark of an ordered view, as it does after a commit.
+
+**Tests.** `TestTombstonesOfCommitsLeaveRoomForAReconcile`, `TestTombstonesOfAScanEvictNoWatch`.
