@@ -41,7 +41,7 @@ func (g *gate) checkNodeLimit(index int) wire.WatchLimit {
 			limit = wire.WatchLimit{}
 		}
 	}
-	limit.MaxKeys = 0
+	limit.MaxKeys, limit.FreeCount = 0, 0
 	if limit != queue.nodeLimit && limit.RefusesKeys {
 		g.refuseLoadingStreams(queue.streams, limit, map[*client]bool{})
 	}

@@ -57,8 +57,12 @@ type openWatch struct {
 	cost      int
 }
 
-// A range has up to maxOpenWatchCost of keys that its source has yet to answer, or maxRefusedWatchCost once that refuses new watches.
-const maxOpenWatchCost, maxRefusedWatchCost = wire.MaxOpenStreamRequests * wire.MaxKeysPerRequest, wire.MaxKeysPerRequest
+const (
+	// maxOpenWatchCost limits the keys of a range that its source has yet to answer.
+	maxOpenWatchCost = wire.MaxOpenStreamRequests * wire.MaxKeysPerRequest
+	// freeCountDivisor limits them to a share of wire.WatchLimit.FreeCount once the source refuses new watches. Other ranges and relays use that room too.
+	freeCountDivisor = 8
+)
 
 // NewMirror returns a Mirror that watches nothing. Its sources deliver changes once in each tickInterval.
 func (r *Reader) NewMirror(observer MirrorObserver, tickInterval time.Duration) *Mirror {
@@ -88,7 +92,11 @@ func (m *Mirror) CanWatchKey(slot ring.Slot) bool {
 	if p.source == nil || p.source.watchLimit.IsFull {
 		return false
 	}
-	return p.mirrored.openWatchCost < maxRefusedWatchCost || !p.source.watchLimit.RefusesKeys && p.mirrored.openWatchCost < maxOpenWatchCost
+	maxCost := maxOpenWatchCost
+	if limit := p.source.watchLimit; limit.RefusesKeys {
+		maxCost = min(maxCost, max(limit.FreeCount/freeCountDivisor, wire.MaxKeysPerRequest))
+	}
+	return p.mirrored.openWatchCost < maxCost
 }
 
 // GetLastRequestID returns the last request of any range.

@@ -11,13 +11,22 @@ import (
 // The last sixteenth of the first half is for prefixes, which an agent cannot replace with plain reads. They have it however many keys a failover brings.
 // For example, with MaxSubscriptions at 3,200, new watches of keys may take 1,500, and new prefixes another 100.
 func (f *Feed) getWatchLimit() wire.WatchLimit {
-	prefixLimit, count := f.config.MaxSubscriptions/2, f.subscriptions.cost+f.subscribingCost
+	prefixLimit, cost, freeCount := f.config.MaxSubscriptions/2, f.subscriptions.cost+f.subscribingCost, f.countFreeSubscriptions()
 	keyLimit := prefixLimit - prefixLimit/16
 	maxKeys := min(keyLimit, f.neighborRoom)
 	return wire.WatchLimit{
-		MaxKeys: maxKeys, RefusesKeys: count > maxKeys, RefusesPrefixes: count > prefixLimit && f.subscriptions.prefixCost > prefixLimit-keyLimit,
-		IsFull: count > f.config.MaxSubscriptions-f.config.MaxSubscriptions/8,
+		MaxKeys: maxKeys, RefusesKeys: cost > maxKeys, RefusesPrefixes: cost > prefixLimit && f.subscriptions.prefixCost > prefixLimit-keyLimit,
+		IsFull: freeCount < f.config.MaxSubscriptions/fullDivisor, FreeCount: freeCount,
 	}
+}
+
+// fullDivisor leaves wire.WatchLimit.IsFull unset while a node has the accepted keys of two nodes, which are 15/16 of MaxSubscriptions.
+const fullDivisor = 32
+
+// countFreeSubscriptions returns how many more subscriptions the node takes before it ends streams. A long name counts once here,
+// because nodes of 0.5 accepted watches by their number, and a view cannot withdraw an accepted watch.
+func (f *Feed) countFreeSubscriptions() int {
+	return max(f.config.MaxSubscriptions-f.subscriptions.count-f.subscribingCount, 0)
 }
 
 // roomStepCount rounds down the room that neighbors are told of, so that it rarely changes.

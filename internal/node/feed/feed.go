@@ -109,7 +109,7 @@ type Config struct {
 type Limits struct {
 	// MaxOpenReadBytes (256 MiB) limits the values that plain reads are waiting for.
 	MaxOpenReadBytes int
-	// MaxSubscriptions (16 million) limits the watched keys and prefixes, each of which counts as its wire.ComputeWatchCost. New watches are refused from half of it.
+	// MaxSubscriptions (16 million) limits the watched keys and prefixes. New watches are refused once their sum of wire.ComputeWatchCost is half of it.
 	MaxSubscriptions int
 	// MaxUnsentChanges (2 million) is the number of queued changes from which a stream with more than
 	// its share of them ends. The total then stays below twice that.
@@ -160,9 +160,9 @@ type Feed struct {
 	// pinningStreams wait, oldest first, until pinnedBytes is below Limits.MaxPinnedBytes.
 	pinningStreams []*stream
 	pinnedBytes    int
-	// subscribingLoads are the requests whose subscriptions, subscribingCost in all, are not yet applied.
-	subscribingLoads deque.Deque[*load]
-	subscribingCost  int
+	// subscribingLoads are the requests whose subscriptions are not yet applied. subscribingCount and subscribingCost are their sums.
+	subscribingLoads                  deque.Deque[*load]
+	subscribingCount, subscribingCost int
 	// neighborRoom is the last argument of ExchangeWatchRoom.
 	neighborRoom int
 	// limitedClients have been told to watch no more keys.

@@ -134,6 +134,8 @@ type WatchLimit struct {
 	RefusesKeys, RefusesPrefixes bool
 	// IsFull says that the node will soon end the streams that subscribe to more. Format version 5 lacks it.
 	IsFull bool
+	// FreeCount is the number of further subscriptions from which the node ends them. It is zero from a relay, and in format version 5.
+	FreeCount int
 }
 
 // WatchBytes is a node's memory for a watch whose name has up to 64 bytes.
@@ -146,6 +148,9 @@ func ComputeWatchCost(name string) int { return 1 + (len(name)+WatchBytes-1-64)/
 func (m *WatchLimit) Transcode(c *Codec) {
 	Integer(c, &m.MaxKeys)
 	c.Flags(&m.RefusesKeys, &m.RefusesPrefixes, &m.IsFull)
+	if c.HasOptionalFields() {
+		Integer(c, &m.FreeCount)
+	}
 }
 
 // CloseStream ends a stream. It has no reply.

@@ -23,3 +23,17 @@ A node of 0.5 does not report that it is full. Prefixes are not paced, so tens o
 For the first, the client must mark a request as a first load: a relay cannot tell one from the verification of a readable absent key, which it must not skip. For the second, a client that has had a watermark from one relay needs a barrier at the next.
 
 **Tests.** `TestWatchesThatOneClientHasEndedStopNoOtherViewOfItsRelay`, `TestWatchPastTheCapacityOfANodeStopsNoOtherViewOfItsRelay`, `TestPrefixThatNobodyWatchesRefusesNoOtherAtARelay`.
+
+## The pacing stopped or slowed a failover
+
+**Found by** a tester of that fix, a model.
+
+**How it showed.** One of two relays stopped. With 49,000 keys each on nodes of 256 MiB, a third of the views never became current. With 40,000 keys and a round trip of 20 ms, they lagged by over 2 s.
+
+**Cause.** Two accepted loads take up to 15/16 of a node, which reported itself full at 7/8. Past its limit of new watches, it got 256 keys in each round trip.
+
+**Fix.** A node is full at 31/32, and reports its free subscriptions in each `WatchLimit`. A range may have an eighth of those unanswered, and at least 256.
+
+**Cost.** More than eight ranges and relays that all load at once at a nearly full node can pass its capacity, and it then ends a stream.
+
+**Test.** `TestMirrorLoadsTheKeysOfTwoNodesInFewRounds`.
