@@ -19,12 +19,41 @@ func TestReadsOfOneConnection(t *testing.T) {
 	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
 	for name, test := range map[string]func(*testing.T, agent.Config){
 		"GET after TTL":              testGetFollowsTTL,
+		"GET after a condition":      testGetFollowsUnmetCondition,
 		"TTL in a transaction":       testTTLInTransaction,
 		"invalidation while blocked": testInvalidationWhileBlocked,
 		"SCAN after a read":          testScanOmitsAKeyReadAsAbsent,
 		"second watch of one prefix": testSecondWatchListsEveryKey,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, agent.Config{Client: cluster, WriterName: "agent"}) })
+	}
+}
+
+// testGetFollowsUnmetCondition creates and deletes a key in commits with a large value, which reach the view late.
+func testGetFollowsUnmetCondition(t *testing.T, config agent.Config) {
+	config.WriterName, config.WriteTimeout = "bidder", testTimeout
+	connection, writer := connectRaw(t, startAgent(t, config)), openWriter(t, config.Client, "auctioneer")
+	connection.requireLastLine("RKV.WATCH {auction}", "+OK")
+	largeValue := make([]byte, 2<<20)
+	_, _ = rand.Read(largeValue)
+	for _, commands := range []struct{ create, replace string }{
+		{"SET {auction}lot 1 NX", "SET {auction}lot 1 XX"},
+		{"SETNX {auction}lot 1", "RKV.DEL {auction}lot XX"},
+		{"MULTI; RKV.SET {auction}lot 1 NX; SET {auction}bid 1; EXEC", "MULTI; RKV.SET {auction}lot 1 XX; SET {auction}bid 1; EXEC"},
+	} {
+		var creation, deletion ringkv.Batch
+		creation.Put("{auction}lot", []byte("listed"))
+		deletion.Delete("{auction}lot")
+		for _, step := range []struct {
+			batch             *ringkv.Batch
+			command, expected string
+		}{{&creation, commands.create, "listed"}, {&deletion, commands.replace, "$-1"}} {
+			step.batch.Put("{auction}catalog", largeValue)
+			_, err := writer.CommitAsync(step.batch).Wait(t.Context())
+			require.NoError(t, err)
+			lines := connection.runCommands(step.command + "; GET {auction}lot")
+			require.Equal(t, step.expected, lines[len(lines)-1], "%s: %q", step.command, lines)
+		}
 	}
 }
 

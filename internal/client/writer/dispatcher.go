@@ -54,6 +54,8 @@ type Config struct {
 	OnSaved func(saved record.Record, startTime time.Duration, done func())
 	// OnCommitted takes its place for the records of a commit.
 	OnCommitted func(records []record.Record, startTime time.Duration, done func())
+	// IsExistenceBehind, if set, delays the answer to an unmet condition while the client's reads of key would contradict it.
+	IsExistenceBehind func(key string, newest *record.Header) bool
 
 	// RequestTimeout (10 s) is the least age at which a request that a live node ignores counts as lost.
 	RequestTimeout time.Duration

@@ -89,7 +89,7 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) prepareOutcome {
 	// A scan skips an orphan instead, and the read within an agent's update must not report it.
 	isInternalReadOfOrphan := call.Kind == KindResume && call.IsInternal && call.Adoptions.IsOrphan(newest)
 	if !q.isUncertain() && (call.Condition == IfExists && call.IsExpiring(reply) || isInternalReadOfOrphan) {
-		return q.awaitExpiry()
+		return q.repeatRead()
 	}
 	if err := q.checkNewest(&call, reply); err != nil {
 		return q.refuseBatch(&call, reply, err)
@@ -109,9 +109,9 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) prepareOutcome {
 	return outcomeAdvance
 }
 
-// awaitExpiry makes the leading operations wait for the nodes' delete of the key's value, with reads that do not preempt it.
+// repeatRead makes the leading operations wait for the nodes' delete of the key's value, or for the client's view, with reads that preempt no write.
 // An answer that the key is absent could otherwise precede a read of the value.
-func (q *keyQueue) awaitExpiry() prepareOutcome {
+func (q *keyQueue) repeatRead() prepareOutcome {
 	q.key.setRefused(true)
 	q.startRound()
 	return outcomeRetry

@@ -25,7 +25,7 @@ func (q *keyQueue) refuseBatch(call *ownership.Call, reply *wire.PrepareReply, c
 		return outcomeRetry
 	}
 	if errors.Is(cause, ErrExists) && call.IsExpiring(reply) {
-		return q.awaitExpiry()
+		return q.repeatRead()
 	}
 	if reply.Status == wire.StatusOK && !q.isConfirmingRefusal && !newest.Version.IsZero() && !newest.Transactional && q.head.commit == nil {
 		// The record may be pending at one voter, and be lost with it. For example, a predecessor's release must not
@@ -33,6 +33,10 @@ func (q *keyQueue) refuseBatch(call *ownership.Call, reply *wire.PrepareReply, c
 		q.isConfirmingRefusal = true
 		q.startRound()
 		return outcomeRetry
+	}
+	if isBehind := w.dispatcher.config.IsExistenceBehind; isBehind != nil && (errors.Is(cause, ErrNotFound) || errors.Is(cause, ErrExists)) &&
+		!q.head.IsInternal && !q.isUncertain() && isBehind(key.name, &reply.Newest) {
+		return q.repeatRead()
 	}
 	if !q.head.isPureRead() && q.startAwaitingReplies() {
 		return outcomeAdvance
