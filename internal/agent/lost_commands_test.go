@@ -255,7 +255,15 @@ func testCloseInTransactionBlocksItsKeys(t *testing.T, config agent.Config) {
 }
 
 func testClosedConnectionEndsNoSubscription(t *testing.T, config agent.Config) {
-	const address, callee = "player/{late}", "callee/{late}"
+	// An acquisition outdates the barrier. After a SET, the transaction passes that check, and its commit is superseded.
+	checkLateTransaction(t, config, "acquired", []any{"RKV.ACQUIRE", "player/{acquired}"}, "-CONFLICT")
+	config.WriterName += "-written"
+	checkLateTransaction(t, config, "written", []any{"SET", "player/{written}", "0"}, "-ERR another connection")
+}
+
+// checkLateTransaction expects refusal for a closed connection's transaction of player/{tag}, which another connection's command overtakes.
+func checkLateTransaction(t *testing.T, config agent.Config, tag string, command []any, refusal string) {
+	address, callee := "player/{"+tag+"}", "callee/{"+tag+"}"
 	agentAddress := startAgent(t, config)
 	zone, closed := connectOwner(t, agentAddress, address), connectRaw(t, agentAddress)
 	requireReply(t, zone, "OK", "SET", callee, "")
@@ -263,12 +271,12 @@ func testClosedConnectionEndsNoSubscription(t *testing.T, config agent.Config) {
 	// RKV.RECEIVE waits for the call, so the later commands run only after its acknowledgement.
 	closed.send("RKV.CALL " + callee + " 1 x\r\nRKV.RECEIVE 0\r\nRKV.UNSUBSCRIBE " + address + "\r\nMULTI\r\nSET " + address + " 1\r\nRKV.SEND {payee} late 1\r\nRKV.AFTER " + barrier + "\r\nEXEC\r\n")
 	require.NoError(t, closed.CloseWrite())
-	acquireValue(t, zone, address)
+	require.NoError(t, zone.Do(t.Context(), command...).Err())
 	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", address)
 	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", callee)
 	messages := newReceiver(t, zone)
 	require.NoError(t, runTransaction(t, zone, []any{"SET", callee, ""}, []any{"RKV.ACK", callee, messages.receiveTokens(1)[0], "done"}))
-	closed.requireLines("$4", "done", "*2", "$", "", "*0", "-ERR another connection", "+OK", "+QUEUED", "+QUEUED", "+QUEUED", "-CONFLICT")
+	closed.requireLines("$4", "done", "*2", "$", "", "*0", "-ERR another connection", "+OK", "+QUEUED", "+QUEUED", "+QUEUED", refusal)
 	requireReply(t, zone, "OK", "RKV.SEND", address, "gift", "")
 	token := messages.requireMessage(address, "gift", "")
 	require.NoError(t, runTransaction(t, zone, []any{"SET", address, "1"}, []any{"RKV.ACK", address, token}))

@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -111,28 +112,32 @@ func TestConcurrentRepetitionsUndoNoTransaction(t *testing.T) {
 	t.Parallel()
 	const playerCount = 24
 	address := startAgent(t, newZoneConfig(t))
-	var (
-		group   sync.WaitGroup
-		barrier string
-	)
-	for index := range 2 * playerCount {
-		source, key, save := connectRaw(t, address), fmt.Sprintf("{%d}", index/2), ""
-		if index/2%2 == 0 {
-			save = "SET " + key + " 100; "
+	var group sync.WaitGroup
+	isConfirmed := make([]bool, playerCount)
+	for index := range playerCount {
+		original, repetition, key := connectRaw(t, address), connectRaw(t, address), fmt.Sprintf("{%d}", index)
+		commands := formatTrade(key, 90, original.getBarrier())
+		if index%3 == 0 {
+			commands = "SET " + key + " 100; " + commands
 		}
-		// The second connection of a player repeats the commands of the first.
-		if index%2 == 0 {
-			barrier = source.getBarrier()
+		runOriginal := func() { isConfirmed[index] = slices.Contains(original.runCommands(commands), "*3") }
+		if index%3 == 1 {
+			// A concurrent repetition may block the key first, so only these trades must succeed.
+			runOriginal()
+			require.True(t, isConfirmed[index], key)
+		} else {
+			group.Go(runOriginal)
 		}
-		commands := save + formatTrade(key, 90, barrier)
-		group.Go(func() { source.runCommands(commands) })
+		group.Go(func() { repetition.runCommands(commands) })
 	}
 	group.Wait()
-	zone := connectRedis(t, redis.Options{Addr: address})
+	source, zone := connectRaw(t, address), connectRedis(t, redis.Options{Addr: address})
 	for index := range playerCount {
 		key := fmt.Sprintf("{%d}", index)
-		gold := acquireValue(t, zone, key)
-		require.Equal(t, gold == "90", countSentMessages(t, zone, key) == 1, "%s has %v", key, gold)
+		require.Equal(t, isConfirmed[index], acquireValue(t, zone, key) == "90", key)
+		source.requireLastLine(formatTrade(key, 90, source.getBarrier()), map[bool]string{true: "-EXISTS", false: "+OK"}[isConfirmed[index]])
+		require.Equal(t, "90", acquireValue(t, zone, key))
+		require.Equal(t, 1, countSentMessages(t, zone, key), key)
 	}
 }
 
