@@ -24,7 +24,7 @@ Package `history`, the markers of transactions and the overwrites of a commit's 
 A save between the barrier and the transaction costs a refusal and a reload. A transaction that is repeated after a restart gets `UNKNOWN`, and no longer `EXISTS`.
 A write of a tagged key costs a hash of the key and a map entry, where it cost a hash of the value too. No commit saves a marker, and a restart blocks no key of a saved transaction.
 
-**What stays.** A write that is outstanding on another connection, and a plain write that holds the effect of a failed transaction: see the [limits](../../decisions/limits.md).
+**What stays.** A write whose reply the program has not awaited on another connection is a [limit](../../decisions/limits.md). A plain write that holds the effect of a failed transaction is open: see below.
 
 **The markers of deliveries** lack the hole of the late commit, by the code. One is confirmed as saved before its delivery, so every later listing finds it. A late save marks an address without a delivery.
 A late delete names a version, which the next save replaces.
@@ -46,3 +46,23 @@ So the rejected design above was right: only the barrier's connection may presen
 **The errors' advice** omitted `RKV.SUBSCRIBE`, so a program that followed it got no more messages.
 
 **A late original** remains. Under packet loss, the `SET` of a connection that go-redis has closed can arrive after its repetition and a later trade. That is the [limit of writes over TCP](../../decisions/limits.md#clients), which the history of values had narrowed: 4 of 7 runs lost gold, against none of 6.
+
+## Open: a repeated `SET` after the acquisition that ends a block
+
+A reviewer, a model, rejected this as a limit, since the proof argued cost. A client reads the error of a transaction with `RKV.ACK`, and loses the replies to the `SET` behind it and to its `RKV.ACQUIRE`.
+The first `SET` got `NOTOWNER`. Its repetition follows the acquisition, and saves the gift, which is then delivered again. The manual forbids that `SET` before `EXEC` has succeeded.
+
+These rules were tried on paper, and none was built. Each applies only to an acquisition whose connection has had a write of the key refused during the block.
+
+| rule | verdict |
+|---|---|
+| Refuse it once, or until an `RKV.BARRIER` has come between | Not exact. The client can lose that reply too, and repeats the same bytes |
+| Refuse it if it arrived before the refusal was sent | Not exact. A later arrival proves no read |
+| End the block only for its connection | Not exact. A pool's next `SET` uses another, and gets `NOTOWNER` with no fault |
+| Require a barrier of its connection, from after that write, as an argument | Exact for a client that repeats in order, but not small. `NOTOWNER` and then `RKV.ACQUIRE` is the documented remedy since 0.5, so every program's error path would fail until it is changed, and a pool would have to keep a connection for it |
+
+None helps where a restart ends the block of a failed `RKV.SEND`. That needs a marker, which cannot be saved in the outage that fails the transaction.
+So it is a known issue, with `TestRepeatedWriteSavesNoEffectOfAFailedTransaction` for the acquisition. The last rule is the one to build.
+
+**Two tests were too weak,** by the same review. `TestConcurrentRepetitionsUndoNoTransaction` passed if every trade was refused, and now ends with exactly one for each player.
+`testClosedConnectionEndsNoSubscription` reaches a superseded commit again, beside the outdated barrier.
