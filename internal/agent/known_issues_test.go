@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -34,4 +35,24 @@ func TestMarkerOfAnAddressDoesNotOutliveItsName(t *testing.T) {
 		}
 	}
 	knownissue.Expect(t, "markers without a deadline", func(t require.TestingT) { require.Zero(t, permanentCount, "markers without a deadline") })
+}
+
+func TestRepeatedWriteSavesNoEffectOfAFailedTransaction(t *testing.T) {
+	t.Parallel()
+	address := startAgent(t, newZoneConfig(t))
+	zone, source := connectOwner(t, address, "{player}"), connectRaw(t, address)
+	requireReply(t, zone, "OK", "RKV.SEND", "{player}", "gift", "10")
+	token := newReceiver(t, zone).requireMessage("{player}", "gift", "10")
+	source.requireLastLine(fmt.Sprint("MULTI; SET {player} 110; RKV.ACK {player} ", token, "; EXEC"), "-ERR .* needs RKV.AFTER")
+	// The client has read the transaction's error. It loses the replies to these commands, and repeats them.
+	const repeated = "SET {player} 110; RKV.ACQUIRE {player}"
+	require.Regexp(t, "^-NOTOWNER", source.runCommands(repeated)[0])
+	source.closeAndWait()
+	connectRaw(t, address).runCommands(repeated)
+	gold := acquireValue(t, zone, "{player}")
+	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", "{player}")
+	newReceiver(t, zone).requireMessage("{player}", "gift", "10")
+	knownissue.Expect(t, "the gift is saved and delivered again", func(t require.TestingT) {
+		require.NotEqual(t, "110", gold, "the gift is saved and delivered again")
+	})
 }
