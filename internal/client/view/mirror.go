@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -61,7 +62,7 @@ const (
 	// maxOpenWatchCost limits the keys of a range that its source has yet to answer.
 	maxOpenWatchCost = wire.MaxOpenStreamRequests * wire.MaxKeysPerRequest
 	// freeCountDivisor limits them to a share of wire.WatchLimit.FreeCount once the source refuses new watches. Other ranges and relays use that room too.
-	freeCountDivisor = 8
+	freeCountDivisor = 4
 )
 
 // NewMirror returns a Mirror that watches nothing. Its sources deliver changes once in each tickInterval.
@@ -94,7 +95,8 @@ func (m *Mirror) CanWatchKey(slot ring.Slot) bool {
 	}
 	maxCost := maxOpenWatchCost
 	if limit := p.source.watchLimit; limit.RefusesKeys {
-		maxCost = min(maxCost, max(limit.FreeCount/freeCountDivisor, wire.MaxKeysPerRequest))
+		// A node of 0.5 sends no FreeCount. It has about MaxKeys free when it starts to refuse.
+		maxCost = min(maxCost, max(cmp.Or(limit.FreeCount, limit.MaxKeys)/freeCountDivisor, wire.MaxKeysPerRequest))
 	}
 	return p.mirrored.openWatchCost < maxCost
 }

@@ -49,11 +49,22 @@ func TestMirrorLoadsTheKeysOfTwoNodesInFewRounds(t *testing.T) {
 		require.True(t, m.CanWatchKey(0), "after %d keys", watchedCount)
 		loadRound()
 	}
-	require.Less(t, roundCount, 20)
+	require.Less(t, roundCount, 10)
 	for m.CanWatchKey(0) {
 		loadRound()
 	}
 	require.Less(t, watchedCount, maxSubscriptions)
+}
+
+func TestMirrorSizesItsWindowByMaxKeysWithoutFreeCount(t *testing.T) {
+	c, m, _ := startMirror(t, 32_000)
+	c.waitUntil("the first request", func() bool { return m.HasCompleted(0, m.GetLastRequestID()) })
+	c.reader.sources.handleWatchLimit(m.findPartition(0).source.id, &wire.WatchLimit{MaxKeys: 15_000, RefusesKeys: true})
+	watchedCount := 0
+	for ; m.CanWatchKey(0); watchedCount++ {
+		m.WatchKey(fmt.Sprint("key/", watchedCount))
+	}
+	require.Equal(t, 15_000/freeCountDivisor, watchedCount)
 }
 
 // loadLongKeys loads as many keys of 1,000 bytes as a node of 0.5 accepted, and returns the cost of those that the nodes feed.

@@ -32,8 +32,10 @@ For the first, the client must mark a request as a first load: a relay cannot te
 
 **Cause.** Two accepted loads take up to 15/16 of a node, which reported itself full at 7/8. Past its limit of new watches, it got 256 keys in each round trip.
 
-**Fix.** A node is full at 31/32, and reports its free subscriptions in each `WatchLimit`. A range may have an eighth of those unanswered, and at least 256.
+**Fix.** A node is full at 31/32, and reports its free subscriptions in each `WatchLimit`. A range may have a quarter of those unanswered, and at least 256. For a node of 0.5, its limit of new watches replaces that number.
 
-**Cost.** More than eight ranges and relays that all load at once at a nearly full node can pass its capacity, and it then ends a stream.
+**First attempt.** With an eighth, a nearly full node at a round trip of 50 ms still lagged by 1.3 s. A node of 0.5 still got 256 keys a round trip, and lagged by 2.3 s.
 
-**Test.** `TestMirrorLoadsTheKeysOfTwoNodesInFewRounds`.
+**Cost.** More than four ranges and relays that all load at once at a nearly full node can pass its capacity, and it then ends a stream.
+
+**Tests.** `TestMirrorLoadsTheKeysOfTwoNodesInFewRounds`, `TestMirrorSizesItsWindowByMaxKeysWithoutFreeCount`.
