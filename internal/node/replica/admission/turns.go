@@ -30,6 +30,8 @@ const (
 	// longGrantTimeout is the silence after which the room for a large value, or behind minDelayingSocketCount unread sockets, is granted to another flow.
 	longGrantTimeout       = time.Second
 	minDelayingSocketCount = 32
+	// Behind unread sockets, a grant for small requests lasts at least grantDelayFactor times turns.grantDelay.
+	grantDelayFactor = 2
 	// grantedCostLifetime exceeds the time for which a request waits in a crowded socket.
 	grantedCostLifetime = 10 * time.Second
 	// maxRequestedCost exceeds the cost of every valid request.
@@ -45,6 +47,8 @@ type turns struct {
 	// grantedFlows have sent nothing since their grant, and reservedCost is the sum of their requestedCost.
 	grantedFlows intrusive.List[flow]
 	reservedCost int
+	// grantDelay is the time from the last answered grant until its first request was read.
+	grantDelay time.Duration
 	// owedCost, while positive, allows a grant although the queue is not short.
 	owedCost int
 }
@@ -71,6 +75,8 @@ type flowTurn struct {
 	isOwedTurn bool
 	// hasBacklog says that a request has reported one since the last grant. Several requests at once show none: a slow node also reads those that were hedged.
 	hasBacklog bool
+	// grantedAt is the time of a grant that no request has followed, or zero.
+	grantedAt time.Duration
 	// requestedCost is the window of the next grant, which reserves that much.
 	requestedCost int
 	// grantedCost is what the flow may still add to a queue that pauses others.
@@ -125,6 +131,7 @@ func (c *Controller) GetIdleWindow(clientCount int) int {
 func (c *Controller) HandleWindowRequest(connection eventloop.Connection, request *wire.WindowRequest) {
 	class, now := c.getClass(request.IsLarge), c.loop.GetTimeUpperBound()
 	source := class.getFlow(connection)
+	source.grantedAt = 0
 	if source.state == stateGranted {
 		source.setState(stateActive)
 		// One request stays granted. A hedge cannot wait for a turn, and so would be refused each time.
@@ -147,10 +154,13 @@ func (c *Controller) HandleWindowRequest(connection eventloop.Connection, reques
 
 // countArrival follows each request of source. It reports whether a grant covers it.
 func (c *Controller) countArrival(source *flow, cost int, hasBacklog bool, now time.Duration) (isGranted bool) {
+	if source.grantedAt != 0 {
+		source.class.grantDelay, source.grantedAt = now-source.grantedAt, 0
+	}
 	if source.state == stateGranted {
 		source.setState(stateActive)
 		c.admitTask.Defer()
-	} else if idleTime := now - source.activeAt; source.cost == 0 && idleTime > minPeakLifetime {
+	} else if idleTime := now - source.activeAt; source.cost == 0 && idleTime > max(minPeakLifetime, c.getMaxReadDelay()) {
 		if source.hasTurn, source.hasBacklog, source.backlogCost, source.bypassCount = false, false, 0, 0; idleTime > grantedCostLifetime {
 			source.grantedCost = 0
 		}
@@ -289,6 +299,7 @@ func (c *Controller) grantTurn(next *flow, requestID uint64, now time.Duration) 
 		grantedCost = turnCost
 	}
 	next.setState(stateGranted)
+	next.grantedAt = now
 	next.grantedCost, next.hasBacklog, next.backlogCost, next.bypassCount, next.pauseEnd, next.activeAt = grantedCost, false, 0, 0, 0, now
 	if next.isOwedTurn = class.owedCost > 0; next.isOwedTurn {
 		class.owedCost -= grantedCost
@@ -297,9 +308,22 @@ func (c *Controller) grantTurn(next *flow, requestID uint64, now time.Duration) 
 	return grantedCost
 }
 
+// getMaxReadDelay returns how long a request may have waited in its socket, or zero if few are unread.
+// A shorter silence does not show that a flow is idle or has stopped.
+func (c *Controller) getMaxReadDelay() time.Duration {
+	if c.countUnreadSockets() < minDelayingSocketCount {
+		return 0
+	}
+	return min(max(longGrantTimeout, grantDelayFactor*c.small.grantDelay), grantedCostLifetime)
+}
+
 func (c *Controller) getGrantTimeout(class *class) time.Duration {
-	if class == &c.large || c.countUnreadSockets() >= minDelayingSocketCount {
+	if class == &c.large {
 		return longGrantTimeout
+	}
+	if delay := c.getMaxReadDelay(); delay > 0 {
+		// A grant that expires while its answer is in a socket is replaced by another, which delays every answer further.
+		return delay
 	}
 	return 2 * c.limiter.getTargetLatency()
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/node/replica/admission"
@@ -18,6 +19,10 @@ type pausableClient struct {
 	isPaused, isStopped bool
 	// messageCount counts the messages in both directions.
 	messageCount int
+	// answerDelay is added to the time from a message until the controller reads the answer.
+	answerDelay time.Duration
+	// hasUnansweredGrant is set for that time after a grant.
+	hasUnansweredGrant bool
 }
 
 // startWarmController returns a path of 5,000 writes/s, whose latency the controller has measured under a light load.
@@ -53,9 +58,13 @@ func (c *pausableClient) fillWindow() {
 
 func (c *pausableClient) Send(message wire.Message) {
 	c.messageCount++
-	c.path.loop.After(100*time.Microsecond, func() {
+	if grant, isGrant := message.(*wire.WindowGrant); isGrant && grant.Window > 0 {
+		c.hasUnansweredGrant = true
+	}
+	c.path.loop.After(100*time.Microsecond+c.answerDelay, func() {
 		switch message := message.(type) {
 		case *wire.WindowGrant:
+			c.hasUnansweredGrant = c.hasUnansweredGrant && message.Window == 0
 			if c.isPaused = message.Window == 0; !c.isPaused {
 				c.window = message.Window
 			}
@@ -204,4 +213,31 @@ func TestReturnedTurnStillCoversOneHedge(t *testing.T) {
 	controller.HandleWrite(hedging, &wire.Write{})
 	path.world.RunFor(time.Second)
 	require.Equal(t, 1, hedging.savedCount)
+}
+
+// unreadSocketsLoop reports enough unread sockets to delay requests, and too few to pause a client.
+type unreadSocketsLoop struct{ eventloop.Loop }
+
+func (unreadSocketsLoop) GetUnreadClientCount() int { return 100 }
+
+func TestDelayInSocketsNeitherExpiresGrantsNorRestartsTurns(t *testing.T) {
+	const turnWindow, turnRequestCount = 64 << 10, 32
+	path := newWritePath(200*time.Microsecond, time.Millisecond)
+	controller := admission.New(unreadSocketsLoop{path.loop}, path, admission.Limits{})
+	clients := path.startPausableClients(controller, 3000, 1<<20)
+	path.world.RunFor(2 * time.Second)
+	for _, client := range clients {
+		client.answerDelay = 2500 * time.Millisecond
+	}
+	path.world.RunFor(8 * time.Second)
+	rate, _ := path.measureTurns(15*time.Second, clients)
+	require.Positive(t, rate)
+	grantCount, maxSavedCount := 0, 0
+	for _, client := range clients {
+		if maxSavedCount = max(maxSavedCount, client.savedCount); client.hasUnansweredGrant {
+			grantCount++
+		}
+	}
+	assert.LessOrEqual(t, grantCount, controller.GetStats().OpenCostLimit/turnWindow+1, "unanswered grants")
+	assert.Less(t, maxSavedCount, 2*turnRequestCount, "writes of one client, while most have had no turn")
 }
