@@ -24,7 +24,8 @@ const (
 	// since a fetched record takes one entry, and a proposed one takes two.
 	// If the other has headroom, an equal voter would gain on its backlog, and so log over stagnantEntryPercent.
 	// If the other is overloaded and lacks headroom, it has no capacity for the clients of a voter that logs over overloadedEntryPercent.
-	overloadedEntryPercent, slowEntryPercent, stagnantEntryPercent = 20, 33, 60
+	// A voter on a link of 10 Mbit/s logs under 20% while the others work off a spike.
+	overloadedEntryPercent, slowEntryPercent, stagnantEntryPercent = 15, 33, 60
 	// An equal voter logs as little as 63% in a spike, but only one that cannot carry its load falls longLag behind another with headroom.
 	longLagEntryPercent, longLag = 70, 5 * time.Second
 	// A voter that lags, and stalls for over minSlowStall and delayRatio times as long as another, is slower. A CPU quota stalls for up to 100 ms.
