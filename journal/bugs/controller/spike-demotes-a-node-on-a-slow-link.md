@@ -2,7 +2,7 @@
 
 **Found by** a model, when a longer heartbeat changed the schedule of seed 1040 of `TestOverloadOnFiniteHardwareEndsWithItsCause`.
 
-**How it showed.** One of 4 nodes has a link of 10 Mbit/s. It lost its votes just after a spike, in 5 of 16 world seeds with that load.
+**How it showed.** One of 4 nodes has a link of 10 Mbit/s. It lost its votes just after a spike, in 5 of 16 world seeds with that load, and in 4 before that heartbeat.
 
 **Cause.** While its neighbors worked off the backlog, their entry rate rose from 2,200 to 3,500 a second, and its own fell from 780 to 670. That is 19%, and the limit in an overload was 20%.
 

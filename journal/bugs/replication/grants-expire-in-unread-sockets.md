@@ -2,7 +2,7 @@
 
 **Found by** a model, when a longer heartbeat changed the schedule of `TestBulkLoadOfManyClientsKeepsTheRateOfAFew`.
 
-**How it showed.** Of 16 world seeds, 5 sent over 3.5 messages for a key, and in 2 of those the quiet writer waited for 5 s or saved nothing. The load saved 2,700 to 3,900 keys a second.
+**How it showed.** Of 16 world seeds, 5 sent over 3.5 messages for a key, and in 2 of those the quiet writer waited for 5 s or saved nothing. The load saved 2,700 to 3,900 keys a second. Before that heartbeat, 3 or 4 of 16 failed too.
 
 **Cause.** Two rules took a silence of 1 s for a client's own, although the node needed longer to read all sockets. A grant expired and was replaced, so a node granted more turns than it served,
 and its unread sockets rose to over 800. And a backlog counted as idle at each read, which restarted its turn.
