@@ -142,7 +142,13 @@ func (g *renewalGroup) stopHedges() {
 // sendOnSession prefers a node that has had no attempt.
 func (g *renewalGroup) sendOnSession() {
 	c := g.client
-	id := c.ChooseNodeAmong(func(id ring.NodeID) bool { return !slices.Contains(g.triedNodes, id) && !c.session.IsSuspected(id) })
+	isUntried := func(id ring.NodeID) bool { return !slices.Contains(g.triedNodes, id) && !c.session.IsSuspected(id) }
+	id := c.ChooseNodeAmong(isUntried)
+	if id == 0 && len(g.triedNodes) > 1 {
+		// Random choices could stay on the side without a leader for a whole lease, so a new round begins.
+		g.triedNodes = slices.Delete(g.triedNodes, 0, len(g.triedNodes)-1)
+		id = c.ChooseNodeAmong(isUntried)
+	}
 	if id == 0 {
 		id = c.ChooseNode()
 	}
