@@ -87,6 +87,20 @@ func TestUnansweredRenewalsReachEveryNodeAndBackOff(t *testing.T) {
 	require.Equal(t, 8, attemptCounts[1]+attemptCounts[2]+attemptCounts[3], "one renewal and one hedge in each interval")
 }
 
+func TestRefusedRenewalsKeepReachingEveryNode(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	lastIndexes, attemptCount, longestGap := map[ring.NodeID]int{}, 0, 0
+	c.interceptRenewals(func(node *scriptedNode, _ *wire.RenewLeases) *wire.RenewLeasesReply {
+		attemptCount++
+		longestGap, lastIndexes[node.id] = max(longestGap, attemptCount-lastIndexes[node.id]), attemptCount
+		return &wire.RenewLeasesReply{Status: wire.StatusUnavailable}
+	})
+	c.openWriter("zone", writer.Options{Lease: 2 * time.Second})
+	c.world.RunFor(5 * time.Minute)
+	require.Len(t, lastIndexes, len(c.nodes))
+	require.LessOrEqual(t, longestGap, 2*len(c.nodes), "the attempts between two at one node, which span at most two rounds")
+}
+
 func TestRenewalsLeaveANodeThatDoesNotReachTheLeader(t *testing.T) {
 	c := newScriptedCluster(t, writer.Config{})
 	var lastID, failedID ring.NodeID

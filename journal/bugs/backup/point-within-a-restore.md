@@ -15,3 +15,5 @@ An import without `--exact` has a marker of its own, because it may keep the key
 There is no marker with `--prefix` or `--merge`, with a credential that may not write it, or from a command of 0.5. While a node has a full disk or index, the command warns and runs without one, since it may be what frees the space.
 
 **Test.** `TestStateWithinAnImportIsRestoredOnlyOnRequest`, `TestDeleteOfTheMarkerAbandonsAnImport` and `TestImportOfOneNodesKeysKeepsTheMarker`.
+
+**Open,** found by the tester of this fix, a model. `promote` ignores the marker, and ended with 188 of 30,000 keys restored: `TestPromotionWithinAnUnfinishedRestoreIsReported`. No fix was tried yet.

@@ -11,3 +11,6 @@ A leader of 0.5 has no such check, so a client of 0.6 never starts two consecuti
 **Cost.** While the leader hears no majority for over 1 s, as with flushes of that length, clients repeat their renewals as in an election. A client of 0.5 can still be fenced beside a deposed leader of 0.5.
 
 **Tests.** `TestDeposedLeaderConfirmsNoRenewal` and `TestConsecutiveSingleRenewalsGoToDifferentNodes`.
+
+**A remainder,** found by the tester of this fix, a model. An even split still fenced about 1 in 500 writers, since a renewal that had tried every node then chose at random. It now begins a new round of the nodes.
+With the tester's patch of the same rule, 16 splits of 300 clients fenced none, against 8. The test is `TestRefusedRenewalsKeepReachingEveryNode`.
