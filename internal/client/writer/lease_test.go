@@ -98,7 +98,8 @@ func TestRefusedRenewalsKeepReachingEveryNode(t *testing.T) {
 	c.openWriter("zone", writer.Options{Lease: 2 * time.Second})
 	c.world.RunFor(5 * time.Minute)
 	require.Len(t, lastIndexes, len(c.nodes))
-	require.LessOrEqual(t, longestGap, 2*len(c.nodes), "the attempts between two at one node, which span at most two rounds")
+	// A gap spans at most two rounds. A round has an interval for each other node, with one renewal and one hedge.
+	require.LessOrEqual(t, longestGap, 2*2*(len(c.nodes)-1), "the attempts between two at one node")
 }
 
 func TestRenewalsLeaveANodeThatDoesNotReachTheLeader(t *testing.T) {
