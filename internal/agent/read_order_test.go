@@ -39,6 +39,9 @@ func testGetFollowsUnmetCondition(t *testing.T, config agent.Config) {
 	for _, commands := range []struct{ create, replace string }{
 		{"SET {auction}lot 1 NX", "SET {auction}lot 1 XX"},
 		{"SETNX {auction}lot 1", "RKV.DEL {auction}lot XX"},
+		{"SETNX {auction}lot 1", "GETDEL {auction}lot"},
+		{"SETNX {auction}lot 1", "PERSIST {auction}lot"},
+		{"SETNX {auction}lot 1", "SET {auction}lot 1 XX GET"},
 		{"MULTI; RKV.SET {auction}lot 1 NX; SET {auction}bid 1; EXEC", "MULTI; RKV.SET {auction}lot 1 XX; SET {auction}bid 1; EXEC"},
 	} {
 		var creation, deletion ringkv.Batch

@@ -34,8 +34,10 @@ func (q *keyQueue) refuseBatch(call *ownership.Call, reply *wire.PrepareReply, c
 		q.startRound()
 		return outcomeRetry
 	}
-	if isBehind := w.dispatcher.config.IsExistenceBehind; isBehind != nil && (errors.Is(cause, ErrNotFound) || errors.Is(cause, ErrExists)) &&
-		!q.head.IsInternal && !q.isUncertain() && isBehind(key.name, &reply.Newest) {
+	// The internal KindResume of an update reports an absent key by its refusal.
+	reportsExistence := !q.head.IsInternal && (errors.Is(cause, ErrNotFound) || errors.Is(cause, ErrExists)) ||
+		q.head.IsInternal && q.head.Kind == KindResume && errors.Is(cause, ErrNotOwner) && !newest.IsLive()
+	if isBehind := w.dispatcher.config.IsExistenceBehind; isBehind != nil && reportsExistence && !q.isUncertain() && isBehind(key.name, &reply.Newest) {
 		return q.repeatRead()
 	}
 	if !q.head.isPureRead() && q.startAwaitingReplies() {

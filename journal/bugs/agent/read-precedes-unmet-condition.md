@@ -13,3 +13,5 @@ Passing the record to the view would not do: phase 1 returns no value, and a mem
 **Cost.** Such a refusal takes further round trips until the view has caught up, or has loaded the key. If that takes over `--write-timeout`, it gets `UNAVAILABLE`. A condition that is met costs nothing.
 
 **Test.** `testGetFollowsUnmetCondition` failed in 4 of 5 runs without the fix.
+
+**Updates had it too,** as the tester of this fix, a model, found: `GETDEL`, `PERSIST` and others take an absence from the refusal of an internal read, which did not wait. It now does, and the test covers three of them.
