@@ -51,3 +51,15 @@ The first run of 0.5 at 76,600 had 8% steal. The differences are within the nois
 | 15,300 writes/s: p99, ms | 3.6, 3.6, 3.4 | 3.7, 3.7, 3.2 |
 | – the worst second of a node's kill | 21, 21, 17 | 12, 22, 18 |
 | – server µs for a write | 313, 306, 310 | 316, 315, 312 |
+
+## After the fixes of space, relays and the agent
+
+The same runs, of 0.5 and `b1a89e16`. The host stole 0.5 to 11%, and more from 0.5, so the latencies compare only roughly. No run had a violation or a failed write.
+
+| | 0.5 | after |
+|---|---|---|
+| 76,600 writes/s: p99, ms | 12.2, 9.7, 7.7 | 10.1, 7.8, 7.1 |
+| – server µs for a write | 75, 76, 77 | 77, 76, 78 |
+| 15,300 writes/s: p99, ms | 4.9, 4.3, 3.8 | 4.2, 3.8, 5.0 |
+| – the worst second of a node's kill | 10, 11, 13 | 20, 14, 9 |
+| – server µs for a write | 309, 303, 306 | 314, 307, 307 |
