@@ -48,11 +48,13 @@ type History struct {
 	*workload.Schedule
 	violations *Violations
 	outcomes   []outcome
+	// getTime is set if any write is Remote.
+	getTime func() time.Duration
 }
 
 // NewHistory returns the history of a class whose initial keys are saved.
 func NewHistory(schedule *workload.Schedule, violations *Violations) *History {
-	return &History{schedule, violations, make([]outcome, len(schedule.Writes))}
+	return &History{Schedule: schedule, violations: violations, outcomes: make([]outcome, len(schedule.Writes))}
 }
 
 // RecordIssue must be called before write number is passed to the store.
@@ -108,7 +110,7 @@ func (h *History) ResolveItem(keyIndex int, item *target.Item, previous Observat
 		return Observation{}, false
 	}
 	if number != 0 {
-		if h.GetState(number) == Unissued {
+		if !h.mayBeIssued(number) {
 			h.reportKey(UnissuedWrite, keyIndex, "write %d is visible and was not issued", number)
 			return Observation{}, false
 		}
@@ -140,7 +142,7 @@ func (h *History) markObserved(number int32) {
 
 func (h *History) resolveAbsence(keyIndex int, previous Observation) (Observation, bool) {
 	last := h.LastWrites[keyIndex]
-	mayBeDeleted := last != 0 && h.Writes[last].Kind == workload.Delete && h.GetState(int(last)) != Unissued
+	mayBeDeleted := last != 0 && h.Writes[last].Kind == workload.Delete && h.mayBeIssued(int(last))
 	mayBeUncreated := keyIndex >= h.Class.KeyCount && previous.Number == 0
 	switch {
 	case mayBeUncreated:

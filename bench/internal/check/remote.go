@@ -6,6 +6,9 @@ import "time"
 // this time of its schedule is not listed, and counts as saved at the threshold.
 const SlowSaveThreshold = 50 * time.Millisecond
 
+// remoteIssueLead is how long before its scheduled time another process's write counts as issued.
+const remoteIssueLead = 10 * time.Second
+
 // Evidence is what one load process knows about one class that the checks of the other processes need.
 type Evidence struct {
 	// Exceptions lists the process's own writes that failed, or were saved after SlowSaveThreshold.
@@ -30,8 +33,22 @@ type Claim struct {
 	UnsavedUntil time.Duration
 }
 
-// RecordRemoteIssue records that another process may issue write number from now on.
-func (h *History) RecordRemoteIssue(number int) { h.outcomes[number].state.Store(uint32(Remote)) }
+// RecordRemoteWrites must be called before the first read. Other processes issue the writes of the keys that isRemoteKey
+// selects, at their scheduled times by the clock getTime.
+func (h *History) RecordRemoteWrites(isRemoteKey func(keyIndex int) bool, getTime func() time.Duration) {
+	h.getTime = getTime
+	for number := 1; number < len(h.Writes); number++ {
+		if isRemoteKey(int(h.Writes[number].KeyIndex)) {
+			h.outcomes[number].state.Store(uint32(Remote))
+		}
+	}
+}
+
+// mayBeIssued reports whether write number may have been passed to the store.
+func (h *History) mayBeIssued(number int) bool {
+	state := h.GetState(number)
+	return state != Unissued && (state != Remote || h.getTime() >= h.Writes[number].At-remoteIssueLead)
+}
 
 // recordClaim keeps the latest time before which a Remote write must not have been saved.
 func (h *History) recordClaim(number int32, unsavedUntil time.Duration) {

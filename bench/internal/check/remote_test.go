@@ -9,6 +9,29 @@ import (
 	"github.com/helmsgate/ringkv/bench/internal/target"
 )
 
+// recordRemoteKey gives key 0 to another process, and stops the clock at now.
+func (f *fixture) recordRemoteKey(now time.Duration) {
+	f.RecordRemoteWrites(func(keyIndex int) bool { return keyIndex == 0 }, func() time.Duration { return now })
+}
+
+// The verdict depends on the clock alone, so a process that is short of CPU time reports no false violation.
+func TestRemoteWriteIsVisibleOnlyNearItsScheduledTime(t *testing.T) {
+	for number, expected := range map[int]Kind{firstUpdate: UnissuedWrite, deletion: MissingKey} {
+		for _, earliness := range []time.Duration{remoteIssueLead + 1, remoteIssueLead, -time.Hour} {
+			f := newFixture()
+			f.recordRemoteKey(f.Writes[number].At - earliness)
+			item := &target.Item{}
+			if number != deletion {
+				item = f.newItem(number, 1)
+			}
+			_, isValid := f.ResolveItem(0, item, Observation{})
+			counts, _ := f.violations.GetSummary()
+			require.Equal(t, earliness <= remoteIssueLead, isValid)
+			require.Equal(t, !isValid, counts[expected] == 1)
+		}
+	}
+}
+
 func TestEvidenceOfTwoProcesses(t *testing.T) {
 	const clockError = 5 * time.Millisecond
 	for name, test := range map[string]struct {
@@ -31,9 +54,7 @@ func TestEvidenceOfTwoProcesses(t *testing.T) {
 			owner, reader, merged := newFixture(), newFixture(), newFixture()
 			owner.RecordIssue(firstUpdate, time.Second)
 			owner.RecordCompletion(firstUpdate, time.Second+test.saveLatency, test.writeError)
-			for _, number := range []int{firstUpdate, secondUpdate, deletion} {
-				reader.RecordRemoteIssue(number)
-			}
+			reader.recordRemoteKey(0)
 			reader.subscriber.CheckRemoteRead(0, reader.newItem(test.readNumber, 1), Observation{}, test.coveredTime)
 			localCounts, _ := reader.violations.GetSummary()
 			require.Empty(t, localCounts)
@@ -51,7 +72,7 @@ func TestEvidenceOfTwoProcesses(t *testing.T) {
 
 func TestFinalRemoteWriteMustReachSubscribers(t *testing.T) {
 	f := newFixture()
-	f.RecordRemoteIssue(firstUpdate)
+	f.recordRemoteKey(0)
 	require.True(t, f.subscriber.IsCaughtUp())
 	f.RecordFinalWrite(f.CheckFinalValue(0, f.newItem(firstUpdate, 1), time.Minute))
 	f.subscriber.Finish()

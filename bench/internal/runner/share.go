@@ -20,8 +20,6 @@ const (
 	barrierTimeout = 10 * time.Minute
 	// defaultStartDelay is the time from the last process's readiness to the start.
 	defaultStartDelay = 2 * time.Second
-	// remoteIssueLead is how long before its scheduled time another process's write counts as issued.
-	remoteIssueLead = 10 * time.Second
 	// roundTripInterval is the time between two samples of the network's round trip.
 	roundTripInterval = 20 * time.Millisecond
 	// One in filledSampleStride of the keys that Fill saved is read after the run. It is a prime, so every writer has some.
@@ -108,6 +106,9 @@ func RunShare(ctx context.Context, config Config, share Share) (*ShareResult, er
 	if err := r.prepare(); err != nil {
 		return nil, err
 	}
+	for _, class := range r.classes {
+		class.RecordRemoteWrites(func(keyIndex int) bool { return !r.isLocalKey(class, keyIndex) }, r.clock.getTime)
+	}
 	for _, step := range []func(context.Context) error{r.loadShare, r.scheduleStart, r.generateShareLoad, r.checkShare} {
 		if err := step(ctx); err != nil {
 			return nil, err
@@ -177,9 +178,6 @@ func (r *shareRunner) scheduleStart(ctx context.Context) (err error) {
 func (r *shareRunner) generateShareLoad(ctx context.Context) error {
 	cpuTimeBefore := getProcessCPUTime()
 	group, groupContext := errgroup.WithContext(ctx)
-	for _, class := range r.classes {
-		group.Go(func() error { return r.recordRemoteIssues(groupContext, class) })
-	}
 	group.Go(func() error { return r.sampleRoundTrips(groupContext) })
 	group.Go(func() error { return r.sampleClientCounters(groupContext) })
 	if r.share.RestartTime != 0 {
@@ -233,23 +231,6 @@ func (r *shareRunner) sampleClientCounters(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
-}
-
-func (r *shareRunner) recordRemoteIssues(ctx context.Context, class *class) error {
-	horizon := time.Duration(-1)
-	for number := 1; number < len(class.Writes); number++ {
-		write := &class.Writes[number]
-		if write.At > horizon {
-			if !r.clock.sleepUntil(ctx, write.At-remoteIssueLead) {
-				return ctx.Err()
-			}
-			horizon = write.At + 10*time.Millisecond
-		}
-		if !r.isLocalKey(class, int(write.KeyIndex)) {
-			class.RecordRemoteIssue(number)
-		}
-	}
-	return nil
 }
 
 // checkShare checks the final state of the keys that this process wrote or saw. Process 0 also compares the replicas.
