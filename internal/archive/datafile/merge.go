@@ -43,6 +43,12 @@ type Selection struct {
 	OmitsValues bool
 	// IsOwnerSelected, unless nil, is asked of the newest entry of each key, before its value is read.
 	IsOwnerSelected func(record.Writer) bool
+	// RequiresTTL selects only the keys whose newest entry is a value with a TTL.
+	RequiresTTL bool
+}
+
+func (s Selection) hasEntry(entry *Entry) bool {
+	return (s.IsOwnerSelected == nil || s.IsOwnerSelected(entry.Owner)) && (!s.RequiresTTL || entry.TTL > 0 && !entry.IsDeleted)
 }
 
 // getInterval narrows Interval to the slot of a prefix with a whole tag, since all of its keys have that tag.
@@ -164,7 +170,7 @@ func Merge(ctx context.Context, source bucket.Bucket, inputs []Input, selection 
 		// No key has that slot, while "" is a key.
 		for last := (wire.ScanPosition{Slot: ring.SlotCount}); err == nil && len(cursors) > 0; {
 			cursor := cursors[0]
-			if entry := cursor.entry; cursor.position != last && (selection.IsOwnerSelected == nil || selection.IsOwnerSelected(entry.Owner)) {
+			if entry := cursor.entry; cursor.position != last && selection.hasEntry(&entry) {
 				if entry.IsTombstone() && entry.TTL == 0 {
 					entry.TTL = cursor.TombstoneTTL
 				}

@@ -35,7 +35,7 @@ func (a *testArchive) publishSteps(count int) {
 
 // readAllPages returns the pages after progress, and the error that ends them.
 func (a *testArchive) readAllPages(progress wire.StandbyProgress) (pages []*follower.Page, err error) {
-	s := openStream(a.t.Context(), a.loop, a.Archive, progress, false, func(error) {})
+	s := a.openStream(progress, false)
 	defer s.Close()
 	for {
 		page, err := receiveResult(a.t.Context(), s.pages)

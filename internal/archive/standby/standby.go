@@ -191,9 +191,7 @@ func (r *runner) runFollower(ctx context.Context, source *archive.Archive, promo
 				if !promotes {
 					r.config.Logger.Info("applying the archive", "applied_cut", progress.AppliedSequence)
 				}
-				return openStream(ctx, r.loop, source, progress, !promotes, func(cause error) {
-					r.config.Logger.Warn("the promotion omits the cuts after a recovery of the primary", "cause", cause)
-				})
+				return openStream(ctx, r.loop, source, progress, !promotes, r.config.Logger)
 			},
 		}, func(err error) { errs <- err })
 	})

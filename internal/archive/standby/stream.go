@@ -1,10 +1,12 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 
 	"golang.org/x/sync/semaphore"
@@ -50,19 +52,25 @@ type stream struct {
 	startedSequence uint64
 	// requiredSequence is the cut that the standby needs to reach next, or zero before its first copy. It belongs to readBatches.
 	requiredSequence uint64
-	prefetchBudget   *semaphore.Weighted
-	batches          chan result[foundBatch]
-	pages            chan result[*follower.Page]
+	// appliedSequence is the cut that the standby has after the pages so far, or zero within a cut. appliedCursor follows it. Both belong to readBatches.
+	appliedSequence uint64
+	appliedCursor   string
+	prefetchBudget  *semaphore.Weighted
+	batches         chan result[foundBatch]
+	pages           chan result[*follower.Page]
 }
 
-// openStream reads source, or ends at once if that is nil. Unless follows, the stream ends at the newest cut, or before a recovery.
-func openStream(ctx context.Context, loop *transport.Loop, source *archive.Archive, progress wire.StandbyProgress, follows bool, onRecovery func(error)) *stream {
+// openStream reads source, or ends at once if that is nil. Unless follows, the stream ends at the newest cut, or before a recovery, with the pages of restartTTLs.
+func openStream(ctx context.Context, loop *transport.Loop, source *archive.Archive, progress wire.StandbyProgress, follows bool, logger *slog.Logger) *stream {
 	s := &stream{
 		loop: loop, startedSequence: getStartedSequence(source, progress), prefetchBudget: semaphore.NewWeighted(maxPrefetchedBytes),
 		batches: make(chan result[foundBatch], maxMergedBatches), pages: make(chan result[*follower.Page]),
 	}
 	if progress.Cursor != "" {
 		s.requiredSequence = max(progress.AppliedSequence+1, progress.StartedSequence)
+	}
+	if progress.IsAtCut() {
+		s.appliedSequence, s.appliedCursor = progress.AppliedSequence, progress.Cursor
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	config := archive.ChangesConfig{
@@ -71,12 +79,18 @@ func openStream(ctx context.Context, loop *transport.Loop, source *archive.Archi
 	go func() {
 		err := s.findBatches(source, config)
 		if !follows && errors.Is(err, archive.ErrRecovered) {
-			onRecovery(err)
+			logger.Warn("the promotion omits the cuts after a recovery of the primary", "cause", err)
 			err = io.EOF
 		}
 		sendResult(s.ctx, s.batches, foundBatch{}, err)
 	}()
-	go func() { sendResult(s.ctx, s.pages, nil, s.explainDamage(source, s.readBatches())) }()
+	go func() {
+		err := s.explainDamage(source, s.readBatches())
+		if errors.Is(err, io.EOF) && source != nil && s.appliedSequence > 0 {
+			err = cmp.Or(s.restartTTLs(source, logger), err)
+		}
+		sendResult(s.ctx, s.pages, nil, err)
+	}()
 	return s
 }
 
@@ -201,11 +215,7 @@ func (s *stream) readPages(batches []foundBatch) error {
 	for _, merged := range batches {
 		observations = append(observations, follower.Observation(merged.Observation))
 	}
-	archived, writers := batch.GetCut(), batch.GetWriters()
-	cut := &follower.Cut{
-		Sequence: batch.CompleteSequence, LastWriterEpoch: archived.LastWriterEpoch, FirstGeneration: archived.FirstGeneration,
-		Adoptions: writers.Adoptions, RetiredNames: writers.RetiredNames,
-	}
+	cut := convertCut(batch.CompleteSequence, batch.GetCut(), batch.GetWriters())
 	page := &follower.Page{Cut: cut, StartCursor: batch.GetStartCursor(), Observations: observations}
 	// previousSlotKey is the last key before the slot of lastKey.
 	pageBytes, lastKey, previousSlotKey := 0, "", ""
@@ -231,11 +241,19 @@ func (s *stream) readPages(batches []foundBatch) error {
 		page.Entries = append(page.Entries, convertEntry(&entry))
 		pageBytes, lastKey = pageBytes+getPageBytes(&entry), entry.Key
 	}
-	if !archived.IsIncomplete {
+	if s.appliedSequence = 0; !batch.GetCut().IsIncomplete {
 		page.EndCursor = batch.GetCursor()
+		s.appliedSequence, s.appliedCursor = cut.Sequence, page.EndCursor
 	}
 	sendResult(s.ctx, s.pages, page, nil)
 	return s.ctx.Err()
+}
+
+func convertCut(sequence uint64, archived archive.Cut, writers archive.Writers) *follower.Cut {
+	return &follower.Cut{
+		Sequence: sequence, LastWriterEpoch: archived.LastWriterEpoch, FirstGeneration: archived.FirstGeneration,
+		Adoptions: writers.Adoptions, RetiredNames: writers.RetiredNames,
+	}
 }
 
 func getPageBytes(entry *archive.Entry) int {

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"slices"
 	"testing"
@@ -63,7 +64,7 @@ func (a *testArchive) publishCut(entries ...archive.Entry) {
 }
 
 func (a *testArchive) openStream(progress wire.StandbyProgress, follows bool) *stream {
-	return openStream(a.t.Context(), a.loop, a.Archive, progress, follows, nil)
+	return openStream(a.t.Context(), a.loop, a.Archive, progress, follows, slog.New(slog.DiscardHandler))
 }
 
 func (a *testArchive) readPage(s *stream) *follower.Page {

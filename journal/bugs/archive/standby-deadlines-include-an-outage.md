@@ -11,6 +11,6 @@
 **Fix.** A cut whose age is not measured by the nodes' clocks has `HasAgeGap`, and its resync stores every key with a TTL. The manifest of an incomplete cut passes that on, until no slot is stale.
 A resync of everything now keeps the nodes' clocks if they are at most 500 ms ahead of the coordinator's, so it has no gap.
 
-**Cost.** After a full stop, or an outage of the workers that outlasts all change sets, every key with a TTL is uploaded once more. A promotion before that resync has completed still counts the outage, as one during the outage does.
+**Cost.** After a full stop, or an outage of the workers that outlasts all change sets, every key with a TTL is uploaded once more. A promotion before that resync has completed [needed its own fix](promotion-counts-the-outage.md).
 
 **Test.** `TestResyncStoresEveryTTLAgainOnlyAfterAGapInTheAge`, in which the resync takes several cuts. Both cases with a gap fail without the fix. On real processes, 16 outages in a row left the standby's TTLs right.

@@ -1,0 +1,55 @@
+package standby
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/archive"
+	"github.com/helmsgate/ringkv/internal/client/follower"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
+
+// applyExpiringKeys publishes a first cut in which every key has a TTL of an hour, and returns the progress after it.
+func (a *testArchive) applyExpiringKeys() wire.StandbyProgress {
+	var entries []archive.Entry
+	for _, name := range []string{"deleted", "ephemeral", "persisted", "unchanged"} {
+		entries = append(entries, archive.Entry{Key: "{tag}/" + name, Value: []byte(name), TTL: time.Hour, IsEphemeral: name == "ephemeral"})
+	}
+	a.publishCut(entries...)
+	pages, _ := a.readAllPages(wire.StandbyProgress{})
+	return wire.StandbyProgress{Cursor: pages[0].EndCursor, AppliedSequence: 1, StartedSequence: 1}
+}
+
+func TestPromotionEndsWithTheTTLsOfItsCut(t *testing.T) {
+	a := newTestArchive(t)
+	progress := a.applyExpiringKeys()
+	firstAge := a.publisher.GetLastCut().Age
+	a.publishCut(archive.Entry{Key: "{tag}/deleted", IsDeleted: true}, archive.Entry{Key: "{tag}/persisted", Value: []byte("2")})
+	expected := []follower.Entry{{Key: "{tag}/unchanged", Value: []byte("unchanged"), TTL: time.Hour - (a.publisher.GetLastCut().Age - firstAge)}}
+	// The promotion omits the cuts after a recovery.
+	a.incarnation++
+	a.publishCut(archive.Entry{Key: "{tag}/unchanged", Value: []byte("3"), TTL: time.Minute})
+
+	pages, err := a.readAllPages(progress)
+	require.ErrorIs(t, err, io.EOF)
+	require.Len(t, pages, 2)
+	require.Equal(t, &follower.Page{Cut: pages[0].Cut, Entries: expected, StartCursor: pages[0].EndCursor}, pages[1])
+
+	repeated, err := a.readAllPages(wire.StandbyProgress{Cursor: pages[0].EndCursor, AppliedSequence: 2, StartedSequence: 2})
+	require.ErrorIs(t, err, io.EOF)
+	require.Equal(t, pages[1:], repeated)
+}
+
+func TestLostFileOfAnAppliedCutStopsNoPromotion(t *testing.T) {
+	a := newTestArchive(t)
+	progress := a.applyExpiringKeys()
+	require.NoError(t, os.RemoveAll(filepath.Join(a.url, "data")))
+	pages, err := a.readAllPages(progress)
+	require.ErrorIs(t, err, io.EOF)
+	require.Empty(t, pages)
+}
