@@ -17,6 +17,7 @@ one system call stops watching, and the only timer is for the moment at which th
 | While a blocking call is open, except a long poll | A `Get` on the game's thread would wait for a poll that cannot come |
 | While a socket has a backlog, or a large value is in transit | It would advance by one window in a tick |
 | While writes wait for a window, or behind a write of their key that they cannot replace | [Their queue would grow](../bugs/writer/poll-queues-commits.md) by all that exceeds one round trip in a tick |
+| While a stream of a view reconciles | [A failover would take seconds](../bugs/view/polled-view-reconciles-by-ticks.md) |
 
 Lag needs no rule. It is computed from the clock when an item is read, and a watermark that waits in a socket only makes it higher.
 

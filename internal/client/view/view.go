@@ -67,7 +67,9 @@ type View struct {
 
 	// sendTask sends queued requests, and completes waiters.
 	sendTask *eventloop.Task
-	isClosed bool
+	// preventsParking says that the view is a waiter of the eventloop.TickSchedule.
+	preventsParking bool
+	isClosed        bool
 }
 
 // NewView returns a view that watches nothing.
@@ -129,6 +131,7 @@ func (v *View) stop() {
 	for _, p := range v.partitions {
 		p.closeStreams()
 	}
+	v.setPreventsParking(false)
 	v.waiters.Close(errViewClosed)
 }
 
@@ -163,15 +166,29 @@ func (v *View) sendRequests() {
 	}
 	v.ContinueUnwatching()
 	v.waiters.ContinueSettling()
-	remainingKeys := v.reader.config.StepKeys
+	remainingKeys, isReconciling := v.reader.config.StepKeys, false
 	for _, p := range v.partitions {
 		p.advanceStream(&remainingKeys)
 		p.unblockSubscribers()
+		isReconciling = isReconciling || p.source != nil && !p.reconciler.isDone()
 	}
+	v.setPreventsParking(isReconciling && !v.isClosed)
 	if remainingKeys <= 0 {
 		v.sendTask.Yield()
 	}
 	v.checkWaiters()
+}
+
+// setPreventsParking keeps a polled client running while a stream reconciles. That takes a round trip for each
+// window of keys, and the view's lag and the client's own commits wait for it.
+func (v *View) setPreventsParking(preventsParking bool) {
+	switch schedule := v.reader.session.GetTickSchedule(); {
+	case preventsParking && !v.preventsParking:
+		schedule.AddWaiter()
+	case !preventsParking && v.preventsParking:
+		schedule.RemoveWaiter()
+	}
+	v.preventsParking = preventsParking
 }
 
 // checkWaiters completes the waiters that are ready, and fails the newest watches

@@ -11,6 +11,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/writer"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
+	"github.com/helmsgate/ringkv/internal/relay"
 	"github.com/helmsgate/ringkv/internal/testing/testutil"
 )
 
@@ -151,4 +152,29 @@ func TestPolledClientKeepsUpWithItsWrites(t *testing.T) {
 			require.True(t, schedule.IsParked(), "the idle client is not parked")
 		})
 	}
+}
+
+// The comparison with the next relay takes many round trips, each of which would cost a parked client a tick.
+func TestPolledViewReconcilesBetweenTicks(t *testing.T) {
+	const tickInterval, keyCount = 100 * millisecond, 10_000
+	runWithRelays(t, 2, relay.Config{}, func(r *relayRun) {
+		reader, watching := r.startReader("hot/")
+		isLoaded := false
+		watching.Watch(formatKeys("absent/", keyCount), func(err error) {
+			require.NoError(t, err)
+			isLoaded = true
+		})
+		r.requireWithin(10*time.Second, "the load", func() bool { return isLoaded })
+		schedule := reader.session.GetTickSchedule()
+		r.startGameLoop(reader.process, schedule, tickInterval)
+		r.advanceTime(2 * time.Second)
+		require.True(t, schedule.IsParked(), "the idle client is not parked")
+
+		r.findRelay(reader).process.PowerOff()
+		failureTime := r.Now()
+		r.requireWithin(20*time.Second, "the reconcile", func() bool { return watching.GetLag() < r.Now()-failureTime-tickInterval })
+		require.Less(t, r.Now()-failureTime, 6*tickInterval, "the time until the view is current")
+		r.advanceTime(3 * tickInterval)
+		require.True(t, schedule.IsParked(), "the client is not parked after the reconcile")
+	})
 }
