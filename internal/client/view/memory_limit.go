@@ -2,7 +2,12 @@ package view
 
 import (
 	"fmt"
+
+	"github.com/helmsgate/ringkv/internal/client/view/commit"
 )
+
+// The staged records of incomplete or failed watches may take Options.MaxBytes over discardDivisor without a restart of their streams.
+const discardDivisor = 16
 
 // memoryLimit fails the newest watches while the view is past Options.MaxBytes. For example, a view with a limit of 4 MiB is loading two
 // watches when it passes that. The later one fails, and the earlier one completes if the release of the later one's keys makes room.
@@ -61,25 +66,49 @@ func (m *memoryLimit) failNewestWatches() {
 		m.view.tombstones.expire(m.view.loop.Now())
 	}
 	m.keepsReleaseStart = m.keepsReleaseStart && waiters.Len() > 0 && m.isOverLimit()
+	isFirstFailure := true
 	for waiting := range waiters.ListNewestFirst {
 		if !m.staysOverLimit() {
 			return
 		}
 		if waiting.CanOverflow {
 			waiters.Complete(waiting, m.newFullError())
-			m.discardStagedRecords()
+			if m.view.expansion.forgetRefusal(); isFirstFailure {
+				m.discardStagedRecords()
+			}
+			isFirstFailure = false
 		}
 	}
 }
 
-// discardStagedRecords restarts the streams whose staged records add to the view, so that the next watch does not fail for them.
+// discardStagedRecords restarts the streams that have staged much for incomplete or failed watches, so that the next watch does not fail for that.
+// The records of loaded watches are no reason: the next stream would stage them again, and repeated failures would keep it from reconciling.
 func (m *memoryLimit) discardStagedRecords() {
 	v := m.view
-	v.expansion.forgetRefusal()
-	for _, p := range v.partitions {
-		if p.publisher.stage.GetSize().AddedBytes > 0 {
+	sizes, total := make([]int64, len(v.partitions)), int64(0)
+	for index, p := range v.partitions {
+		sizes[index] = m.countDiscardableBytes(&p.publisher.stage)
+		total += sizes[index]
+	}
+	for index, p := range v.partitions {
+		// The size of the further parts of an update is unknown.
+		if stage := &p.publisher.stage; stage.GetSize().AddedBytes > 0 && (stage.HasParts() || sizes[index] > 0 && total > v.options.MaxBytes/discardDivisor) {
 			p.closeStream()
 			v.sendTask.Defer()
 		}
 	}
+}
+
+// countDiscardableBytes returns the size of the records of stage that no loaded watch covers.
+func (m *memoryLimit) countDiscardableBytes(stage *commit.Stage) (size int64) {
+	v := m.view
+	for staged := range stage.ListRecords {
+		if staged.Entry == nil || v.prefixes.IsUnderLoaded(staged.Key) {
+			continue
+		}
+		if found := v.table.LookUp(staged.Key); found.Entry == nil || !found.GetState().References.HasSettled() {
+			size += staged.Entry.GetBytes()
+		}
+	}
+	return size
 }
