@@ -56,6 +56,7 @@ func New(config Config) Core {
 	var reader *view.Reader
 	config.Relays.ListLargePrefixes = func() []string { return reader.ListLargePrefixes() }
 	config.Relays.CountReloadKeys = func() int { return reader.CountReloadKeys() }
+	config.Relays.IsAwaitingFirstData = func() bool { return reader.IsAwaitingFirstData() }
 	connections, selector := newSession(config.Session, config.Relays)
 	routes := router.New(config.Session.Loop, connections, config.Router)
 	config.View.Loop, config.View.Session, config.View.Router = config.Session.Loop, connections, routes

@@ -44,6 +44,8 @@ type Config struct {
 	ListLargePrefixes func() []string
 	// CountReloadKeys, if set, returns the number of watched keys that a standby may have to load from the nodes.
 	CountReloadKeys func() int
+	// IsAwaitingFirstData, if set, reports whether a watch is incomplete, and a relay that is cut off could serve it after a change of relay.
+	IsAwaitingFirstData func() bool
 	// OnActivate follows the choice of a relay, and the end of the connections through the previous one.
 	OnActivate func()
 	// OnError, if set, receives each failure of an address.
@@ -88,6 +90,7 @@ type Selector struct {
 	active, source *link
 	activationTime time.Duration
 	timeout        timeout
+	search         cacheSearch
 	returnDelay    time.Duration
 	task           *eventloop.Task
 	changeCount    uint64
@@ -207,7 +210,7 @@ func (s *Selector) checkLinks() {
 		s.activateLink(better, now)
 	}
 	sourceDueTime := s.updateSource(better != nil && reason == problemNone, now)
-	if s.isClosed {
+	if s.searchCaches(now); s.isClosed {
 		return
 	}
 	s.rotateLastLink(now)

@@ -3,6 +3,7 @@ package view
 import (
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client/session"
 	"github.com/helmsgate/ringkv/internal/client/view/barrier"
 	"github.com/helmsgate/ringkv/internal/client/view/lag"
 	"github.com/helmsgate/ringkv/internal/client/view/prefix"
@@ -170,6 +171,10 @@ func (p *partition) closeStreams() {
 func (p *partition) handleUpdate(update *wire.StreamUpdate) error {
 	v := p.view
 	invariant.Check(p.source.id == p.route.GetSource(), "stream %d is from node %d, and its range's source is %d", p.streamID, p.source.id, p.route.GetSource())
+	if p.source.id == session.RelayID && p.getWatermark() == lag.NoWatermark && update.StartedRequest == 0 && len(update.Records) == 0 && update.IsOrdinary() && !update.HasDroppedChanges {
+		// The watermark of this update covers no readable key. Without it, another relay can serve the first load with no barrier.
+		return nil
+	}
 	p.route.RecordObservation(p.source.id, v.reader.routes.AdvanceClock())
 	p.reportProgress()
 	if p.getWatermark() == lag.NoWatermark {

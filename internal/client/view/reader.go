@@ -173,6 +173,13 @@ func (r *Reader) CountReloadKeys() (keyCount int) {
 	return max(keyCount, 0)
 }
 
+// IsAwaitingFirstData reports whether a view watches anything, and the client has yet to read or write.
+func (r *Reader) IsAwaitingFirstData() bool {
+	return !r.routes.HasObservations() && slices.ContainsFunc(r.views, func(v *View) bool {
+		return slices.ContainsFunc(v.partitions, func(p *partition) bool { return !p.isEmpty() })
+	})
+}
+
 func (r *Reader) listLargeWatches() (large []*prefix.Watch) {
 	for _, v := range r.views {
 		for _, watch := range v.prefixes.ListByID() {

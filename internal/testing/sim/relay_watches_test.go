@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -89,41 +90,51 @@ func TestPrefixThatNobodyWatchesRefusesNoOtherAtARelay(t *testing.T) {
 	})
 }
 
-func TestCutOffRelayServesACachedKeyAfterARequestForAnother(t *testing.T) {
-	isLoaded := false
-	runWithRelays(t, 1, relay.Config{}, func(r *relayRun) {
-		r.saveKeys([]string{"{player}/cached"}, []byte("value"))
-		r.startReader("{player}/cached")
-		r.Partition(r.listRelayAddresses(), r.listAddresses())
-		r.advanceTime(time.Second)
-		watching := r.startClient().reader.NewView(view.Options{})
-		watching.Watch([]string{"{player}/other"}, func(error) {})
-		r.advanceTime(time.Second)
-		watching.Watch([]string{"{player}/cached"}, func(err error) { isLoaded = err == nil })
-		r.advanceTime(10 * time.Second)
-		r.Heal()
+// watchThrough returns the view of a new client that has loaded keys while it could reach none of excluded.
+func (r *relayRun) watchThrough(excluded, keys []string) *view.View {
+	r.t.Helper()
+	reader, isLoaded := r.startClient(), false
+	r.Partition([]string{reader.address}, excluded)
+	watching := reader.reader.NewView(view.Options{})
+	watching.Watch(keys, func(err error) {
+		require.NoError(r.t, err)
+		isLoaded = true
 	})
-	knownissue.Expect(t, "the cached key is not loaded", func(t require.TestingT) { require.True(t, isLoaded, "the cached key is not loaded") })
+	r.requireWithin(5*time.Second, "the watch", func() bool { return isLoaded })
+	return watching
 }
 
-func TestNewClientsOfACutOffSiteFindTheRelayThatHasTheirKeys(t *testing.T) {
-	const clientCount = 10
-	loadedCount := 0
-	runWithRelays(t, 2, relay.Config{}, func(r *relayRun) {
-		r.saveKeys(formatKeys("key/", 10), []byte("value"))
-		r.startReader("key/")
-		r.advanceTime(time.Second)
-		r.Partition(r.listRelayAddresses(), r.listAddresses())
+func TestRelayLeavesAFullNodeForAVoterWithRoom(t *testing.T) {
+	testutil.SkipIfShort(t, "watches of 16,000 keys")
+	const maxSubscriptions, keyCount = 12_000, 5400
+	var movedLag time.Duration
+	runWithAdjustedRelays(t, 2, relay.Config{}, func(drawn *settings) { drawn.node.Feed.MaxSubscriptions = maxSubscriptions }, func(r *relayRun) {
+		countSubscriptions := func(voter *machine) int { return voter.node.GetFeed().GetStats().Subscriptions }
+		voters, relayAddresses := r.listVoters("{tag}"), r.listRelayAddresses()
 		r.advanceTime(3 * time.Second)
-		for range clientCount {
-			r.startClient().reader.NewView(view.Options{}).WatchPrefix("key/", func(err error) {
-				if err == nil {
-					loadedCount++
-				}
-			})
-		}
+		first := r.watchThrough(relayAddresses[1:], formatKeys("{tag}/first/", keyCount))
+		slices.SortStableFunc(voters, func(left, right *machine) int { return countSubscriptions(right) - countSubscriptions(left) })
+		full, second, third := voters[0].address, voters[1].address, voters[2].address
+		r.Partition(relayAddresses[1:], []string{full, third})
+		r.advanceTime(3 * time.Second)
+		moved := r.watchThrough(relayAddresses[:1], formatKeys("{tag}/second/", keyCount))
+		r.settings.directClientShare = 1
+		r.watchThrough([]string{full, second}, formatKeys("{tag}/direct/", keyCount))
+
+		// The direct client fails over to the source of the first relay. Then the client of the second relay adds its keys there.
+		r.Heal()
+		r.Partition(relayAddresses[1:], []string{full, third})
+		r.Partition([]string{r.clients[len(r.clients)-1].address}, []string{second, third})
 		r.advanceTime(10 * time.Second)
+		require.Equal(t, 2*keyCount, countSubscriptions(voters[0]))
+		require.Less(t, moved.GetLag(), time.Second)
+		// This refusal makes the relay pace its keys. Otherwise the node would end its stream, which then moves.
+		first.Watch([]string{"{tag}/refused"}, func(err error) { require.ErrorIs(t, err, view.ErrWatchLimit) })
+		r.advanceTime(time.Second)
+		r.stopRelay(r.relays[1], killProcess)
+		r.advanceTime(20 * time.Second)
+		movedLag = moved.GetLag()
 		r.Heal()
 	})
-	knownissue.Expect(t, "loaded views", func(t require.TestingT) { require.Equal(t, clientCount, loadedCount, "loaded views") })
+	knownissue.Expect(t, "lag of the moved view", func(t require.TestingT) { require.Less(t, movedLag, time.Second, "lag of the moved view") })
 }

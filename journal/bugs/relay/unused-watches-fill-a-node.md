@@ -21,6 +21,7 @@ A node of 0.5 does not report that it is full. Prefixes are not paced, so tens o
 
 **Left open.** At a cut-off site, a cached key still waits behind an uncached one, and a new client can choose the relay that lacks its keys.
 For the first, the client must mark a request as a first load: a relay cannot tell one from the verification of a readable absent key, which it must not skip. For the second, a client that has had a watermark from one relay needs a barrier at the next.
+[A later fix](new-client-misses-the-cache-of-its-site.md) covers the second for a client's first watch.
 
 **Tests.** `TestWatchesThatOneClientHasEndedStopNoOtherViewOfItsRelay`, `TestWatchPastTheCapacityOfANodeStopsNoOtherViewOfItsRelay`, `TestPrefixThatNobodyWatchesRefusesNoOtherAtARelay`.
 
@@ -39,3 +40,6 @@ For the first, the client must mark a request as a first load: a relay cannot te
 **Cost.** More than four ranges and relays that all load at once at a nearly full node can pass its capacity, and it then ends a stream.
 
 **Tests.** `TestMirrorLoadsTheKeysOfTwoNodesInFewRounds`, `TestMirrorSizesItsWindowByMaxKeysWithoutFreeCount`.
+
+**Left open.** A relay that paces its keys waits at a full node, although another voter has room: `TestRelayLeavesAFullNodeForAVoterWithRoom`. It does not know the other voters' room.
+A blind move would restart the stream that all its clients share, again and again if no voter can hold its keys, which is the bug above.

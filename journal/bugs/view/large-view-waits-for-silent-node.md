@@ -12,5 +12,7 @@ A bound alone would have left 12 round trips, which is 240 ms there.
 **Cost.** A client whose every probe of a node has met a queue takes that for the network, and waits for only 4 round trips. Views of 5,000 and 8,000 keys are still current within 5 s of a pause of all nodes.
 
 **What remains.** The 4 round trips. A relay at that distance has a lag of 0.23 to 0.26 s, against 0.19 before moves were weighed.
+In the simulator, a change took 150 ms to reach the client of a relay at a round trip of 20 ms, and 360 ms at 80 ms: `TestDistantRelayLeavesASilentNodeWithinTwoHundredMilliseconds`.
+A range of 100 keys, whose move is not weighed, took 340 ms there, so a lower factor would not be enough.
 
 **Test.** `TestViewOfALargePrefixLeavesASilentSourceWithinABoundedTime`.

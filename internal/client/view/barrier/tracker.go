@@ -8,6 +8,7 @@ package barrier
 
 import (
 	"maps"
+	"slices"
 	"sort"
 	"time"
 
@@ -61,6 +62,13 @@ func (t *Tracker) GetIncarnation() uint64 { return t.incarnation }
 // IsOfPresentIncarnation reports whether a request that was first sent at startTime can have no result from before a recovery.
 func (t *Tracker) IsOfPresentIncarnation(startTime time.Duration) bool {
 	return startTime > t.incarnationTime
+}
+
+// HasObservations reports whether the client has seen data of any range, or has written. Until then, any source may answer without a barrier.
+func (t *Tracker) HasObservations() bool {
+	return slices.ContainsFunc(t.routes, func(current *Route) bool {
+		return max(current.lastSourceClock, current.otherSourceClock, current.ownWriteClock) != 0
+	})
 }
 
 // AdvanceClock returns the clock of a new event.
