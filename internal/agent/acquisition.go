@@ -63,10 +63,12 @@ func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOpt
 	if err != nil {
 		return c.countRefusal(err)
 	}
+	blocked := c.selectBlockedKeys(keys)
+	defer c.server.sharedWriter.StoreBlocks(blocked)(nil)
 	options = append(options, func(applied *client.AcquireOptions) { applied.Timeout = c.server.config.WriteTimeout })
 	futures, err := c.submitOperation(func(writer *ringkv.Writer) []*ringkv.Future {
 		var future *ringkv.Future
-		c.server.submitAcquisition(writerID, keys, func() { future = writer.AcquireGroupAsync(keys, options...) })
+		c.submitAcquisition(writerID, keys, blocked, func() { future = writer.AcquireGroupAsync(keys, options...) })
 		c.gate.order.acquisitions.Store(future, c.gate)
 		if c.gate.state.IsClosed() {
 			future.Cancel()

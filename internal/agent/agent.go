@@ -25,6 +25,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/agent/budget"
 	"github.com/helmsgate/ringkv/internal/agent/cache"
 	"github.com/helmsgate/ringkv/internal/agent/cursors"
+	"github.com/helmsgate/ringkv/internal/agent/duplicate"
 	"github.com/helmsgate/ringkv/internal/agent/notify"
 	"github.com/helmsgate/ringkv/internal/agent/order"
 	"github.com/helmsgate/ringkv/internal/agent/socket"
@@ -103,7 +104,8 @@ type server struct {
 	feed       *notify.Feed
 	writeOrder writeOrder
 	barriers   *barrier.Table
-	// barrierSubmissions is held for reading from the last check of a barrier until its commit's submission, and for writing while an acquisition is submitted.
+	duplicates *duplicate.Table
+	// barrierSubmissions is held for reading from the last check of a barrier or of duplicates until that write's submission, and for writing while an acquisition is submitted.
 	barrierSubmissions sync.RWMutex
 	sharedWriter       *writers.Shared
 	writerNames        *writers.Names
@@ -150,7 +152,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	s := &server{config: config, maxSocketCount: maxSocketCount, startedAt: time.Now(), overflowed: make(chan struct{}, 1), refusedRecords: make(chan map[string]int64, 1)}
 	s.cursors = cursors.NewTable(int(min(max(config.MaxBytes/cursorDivisor, minCursorBytes), maxCursorBytes)))
-	s.barriers = barrier.NewTable(int(max(config.MaxBytes/bytesPerRememberedKey, minRememberedKeys)))
+	rememberedKeyCount := int(max(config.MaxBytes/bytesPerRememberedKey, minRememberedKeys))
+	s.barriers, s.duplicates = barrier.NewTable(rememberedKeyCount), duplicate.NewTable(rememberedKeyCount/2)
 	s.ownedScans.slots = make(chan struct{}, maxOwnedScans)
 	if s.passwordHash, err = loadPasswordHash(config.PasswordFile); err != nil {
 		return err
@@ -223,7 +226,7 @@ func (s *server) openViewAndWriter(ctx context.Context, credentials *security.Cr
 	s.writerNames, s.sharedWriter = writers.NewNames(), writers.NewShared(s.client, writers.SharedConfig{
 		Name: config.WriterName, StateDirectory: config.StateDirectory, ListenAddress: config.ListenAddress, Lease: config.Lease, ShouldTakeOver: config.ShouldTakeOver,
 		Addresses: config.Client.Addresses, Relays: config.Client.Relays, Credentials: credentials, OpenTimeout: cmp.Or(config.Client.Timeout, config.WriteTimeout),
-		Option: s.configureWriter, Logger: config.Logger,
+		Option: s.configureWriter, RefusesRepetitions: s.duplicates.RefusesRepetitions, Logger: config.Logger,
 	})
 	return s.sharedWriter.Open(ctx)
 }
@@ -257,6 +260,7 @@ func (s *server) runMaintenance(ctx context.Context) {
 		case stagedBytes = <-s.refusedRecords:
 		case <-ticker.C:
 			s.feed.RunMaintenance()
+			s.sharedWriter.RemoveEndedBlocks()
 		case <-s.overflowed:
 		case <-ctx.Done():
 		}

@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent/barrier"
@@ -13,9 +14,11 @@ import (
 // This file refuses a transaction with mail behind a write that its client may repeat, which would undo it. See package barrier.
 
 const (
-	// bytesPerRememberedKey of Config.MaxBytes add one key to server.barriers, which so takes up to 2% of them.
+	// bytesPerRememberedKey of Config.MaxBytes add one key to server.barriers, and half of one to server.duplicates. Together they take up to 5% of them.
 	bytesPerRememberedKey = 8 << 10
 	minRememberedKeys     = 8192
+	// maxTransactionWrites bounds mailKeys.writes, which an aborted transaction keeps.
+	maxTransactionWrites = 4 * ringkv.MaxBatchKeys
 )
 
 // barrierAdvice ends the error of each refusal, which blocks the transaction's keys and ends their subscriptions.
@@ -69,24 +72,31 @@ func (c *connection) recordCommand(found *command, name string, arguments [][]by
 	if isTruncated && (found == nil || found.flags&flagRead == 0) {
 		c.barriers.RecordUnknownWrite()
 	}
-	switch {
+	switch c.writes, c.hasMail = nil, false; {
 	case found == nil:
 	case c.transaction.isOpen():
-		c.transaction.mail.addCommand(found, name, arguments)
+		mail := &c.transaction.mail
+		if mail.addCommand(found, name, arguments); len(mail.writes) < maxTransactionWrites {
+			mail.writes = c.appendWrites(mail.writes, found, name, arguments)
+		}
 	case name != "RKV.ACQUIRE" && name != "RKV.MACQUIRE":
 		for _, key := range found.listWrittenKeys(name, arguments) {
 			c.recordWrite(borrowKey(key))
 		}
+		c.setWrites(c.appendWrites(nil, found, name, arguments))
 	}
 }
 
 // submitAcquisition calls submit, which acquires keys and so ends their blocks, and invalidates the earlier barriers of writerID for them.
-func (s *server) submitAcquisition(writerID string, keys []string, submit func()) {
+// blocked is the result of selectBlockedKeys.
+func (c *connection) submitAcquisition(writerID string, keys, blocked []string, submit func()) {
+	s := c.server
 	s.barrierSubmissions.Lock()
 	defer s.barrierSubmissions.Unlock()
 	for _, key := range keys {
 		if ring.HasTag(key) {
 			s.barriers.RecordAcquisition(writerID, key)
+			c.duplicates.RecordAcquisition(key, slices.Contains(blocked, key))
 		}
 	}
 	submit()

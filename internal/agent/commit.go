@@ -32,8 +32,9 @@ type stagedWrites struct {
 	acknowledgementArguments []stagedAcknowledgement
 	sends                    []stagedSend
 	// barrier is nil without RKV.AFTER.
-	barrier     *barrier.Barrier
-	isSubmitted bool
+	barrier *barrier.Barrier
+	// done is nil until the commit is submitted, and closed once it is complete.
+	done <-chan struct{}
 }
 
 // stagedReply is OK, or for a DEL the number of its keys that had a value.
@@ -164,9 +165,10 @@ func (c *connection) submitCommit(writes *stagedWrites) (future *ringkv.Future, 
 	}
 	var barrierError error
 	if _, err := c.submitOperation(func(writer *ringkv.Writer) []*ringkv.Future {
-		if barrierError = c.submitBehindBarrier(writes, func() { future, writes.isSubmitted = writer.CommitAsync(&writes.batch), true }); barrierError != nil {
+		if barrierError = c.submitBehindBarrier(writes, func() { future = writer.CommitAsync(&writes.batch) }); barrierError != nil {
 			return nil
 		}
+		writes.done = future.Done()
 		c.session.RecordAcknowledgements(writes.acknowledgements)
 		return []*ringkv.Future{future}
 	}, nil); err != nil || barrierError != nil {

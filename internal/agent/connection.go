@@ -8,6 +8,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/agent/barrier"
 	"github.com/helmsgate/ringkv/internal/agent/budget"
+	"github.com/helmsgate/ringkv/internal/agent/duplicate"
 	"github.com/helmsgate/ringkv/internal/agent/notify"
 	"github.com/helmsgate/ringkv/internal/agent/pipeline"
 	"github.com/helmsgate/ringkv/internal/agent/resp"
@@ -36,6 +37,7 @@ type connection struct {
 	reader        reader
 	gate          *writeGate
 	barriers      *barrier.Connection
+	duplicates    *duplicate.Connection
 	session       *writers.Session
 	transaction   transaction
 	// subscription is nil until RKV.WATCH, and writerWatch until RKV.WRITERS with BLOCK.
@@ -45,6 +47,9 @@ type connection struct {
 
 	// keys has the keys of the current command. The keys of a read point into its request.
 	keys []string
+	// writes has its writes of keys with a {tag}, and hasMail is set if it is the EXEC of a transaction with RKV.ACK or RKV.SEND.
+	writes  []duplicate.Write
+	hasMail bool
 	// isReceivingRead is set while the arguments of a command that reads keys arrive.
 	isReceivingRead bool
 }
@@ -84,6 +89,7 @@ func (s *server) serveConnection(serverContext context.Context, accepted net.Con
 
 func (s *server) newConnection(ctx context.Context, cancel context.CancelFunc, secured access, gate *writeGate) *connection {
 	c := &connection{server: s, id: gate.id, ctx: ctx, cancel: cancel, access: secured, gate: gate, barriers: s.barriers.NewConnection(uint64(gate.id))}
+	c.duplicates = s.duplicates.NewConnection(gate.id)
 	source, timeout := io.Reader(secured.socket), s.config.WriteTimeout
 	if s.config.WriterName != "" {
 		source = gate.scanner.Wrap(source)

@@ -1,7 +1,6 @@
 package agent_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -37,22 +36,19 @@ func TestMarkerOfAnAddressDoesNotOutliveItsName(t *testing.T) {
 	knownissue.Expect(t, "markers without a deadline", func(t require.TestingT) { require.Zero(t, permanentCount, "markers without a deadline") })
 }
 
-func TestRepeatedWriteSavesNoEffectOfAFailedTransaction(t *testing.T) {
+func TestRepeatedWriteSavesNoEffectOfAnEarlierWritersTransaction(t *testing.T) {
 	t.Parallel()
-	address := startAgent(t, newZoneConfig(t))
-	zone, source := connectOwner(t, address, "{player}"), connectRaw(t, address)
-	requireReply(t, zone, "OK", "RKV.SEND", "{player}", "gift", "10")
-	token := newReceiver(t, zone).requireMessage("{player}", "gift", "10")
-	source.requireLastLine(fmt.Sprint("MULTI; SET {player} 110; RKV.ACK {player} ", token, "; EXEC"), "-ERR .* needs RKV.AFTER")
-	// The client has read the transaction's error. It loses the replies to these commands, and repeats them.
-	const repeated = "SET {player} 110; RKV.ACQUIRE {player}"
-	require.Regexp(t, "^-NOTOWNER", source.runCommands(repeated)[0])
-	source.closeAndWait()
-	connectRaw(t, address).runCommands(repeated)
-	gold := acquireValue(t, zone, "{player}")
-	requireReply(t, zone, "OK", "RKV.SUBSCRIBE", "{player}")
-	newReceiver(t, zone).requireMessage("{player}", "gift", "10")
-	knownissue.Expect(t, "the gift is saved and delivered again", func(t require.TestingT) {
-		require.NotEqual(t, "110", gold, "the gift is saved and delivered again")
+	config := newZoneConfig(t)
+	config.WriterName = ""
+	address := startAgent(t, config)
+	source, next := connectRaw(t, address), connectRaw(t, address)
+	source.requireLastLine("RKV.OPEN zone; SET {payer} 100", "+OK")
+	source.requireLastLine("MULTI; SET {payer} 90; RKV.SEND {payee} 1 10; EXEC", "-ERR .* needs RKV.AFTER")
+	// The client loses this reply, and repeats the command.
+	source.requireReplyLine("SET {payer} 90", "-NOTOWNER")
+	next.runCommands("RKV.OPEN zone; SET {payer} 90")
+	gold := next.runCommands("RKV.ACQUIRE {payer}")[2]
+	knownissue.Expect(t, "the payment is saved without its message", func(t require.TestingT) {
+		require.Equal(t, "100", gold, "the payment is saved without its message")
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent/duplicate"
 	"github.com/helmsgate/ringkv/internal/agent/writers"
 	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/client/inbox"
@@ -97,17 +98,32 @@ func (s *stagedWrites) addMail(writer *ringkv.Writer) error {
 // the writer, they must be blocked all the same: a pipelined SET would save the message's effect without its acknowledgement.
 type mailKeys struct {
 	keys    []string
+	writes  []duplicate.Write
 	hasMail bool
+	hasSend bool
 }
 
 // addCommand records a command of the transaction, before any check. Of a refused request, it gets the arguments that the reader has kept.
 func (m *mailKeys) addCommand(found *command, name string, arguments [][]byte) {
-	m.hasMail = m.hasMail || name == "RKV.ACK" || name == "RKV.SEND" || name == "RKV.CALL"
+	m.hasSend = m.hasSend || name == "RKV.SEND" || name == "RKV.CALL"
+	m.hasMail = m.hasMail || m.hasSend || name == "RKV.ACK"
 	for _, key := range found.listWrittenKeys(name, arguments) {
 		if key != nil && len(m.keys) < ringkv.MaxBatchKeys && len(key) <= ringkv.MaxKeyBytes && !slices.Contains(m.keys, borrowKey(key)) {
 			m.keys = append(m.keys, string(key))
 		}
 	}
+}
+
+// storeBlocks is Shared.StoreBlocks for a transaction that may fail. An acknowledgement needs none, since its address has a marker.
+func (c *connection) storeBlocks(mail *mailKeys) (release func(commitDone <-chan struct{})) {
+	var keys []string
+	if mail.hasSend {
+		keys = slices.DeleteFunc(slices.Clone(mail.keys), func(key string) bool {
+			_, err := c.getWriter(key)
+			return err != nil
+		})
+	}
+	return c.server.sharedWriter.StoreBlocks(keys)
 }
 
 // refuseMail follows a transaction that has submitted no commit. A client can block only the keys that it may write.

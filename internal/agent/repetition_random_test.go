@@ -14,7 +14,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/agent"
 )
 
-const initialGold = 1000
+const initialGold, minSavedCount = 1000, 5
 
 // repeatingZone is a program whose client repeats every call without a reply on its next connection, as ioredis does.
 // It waits for no reply, and its memory runs ahead of its transactions.
@@ -158,7 +158,8 @@ func TestRandomResetsAndRepetitionsConserveGold(t *testing.T) {
 			z.connection.requireReplyLine(fmt.Sprint("SET ", z.players[index].key, " ", initialGold), "+OK")
 		}
 		z.barrier = z.connection.getBarrier()
-		for range 50 {
+		// Most trades meet a reset, so the faults go on until enough are confirmed.
+		for round := 0; round < 50 || z.savedCount < minSavedCount && round < 1000; round++ {
 			for range z.random.IntN(8) {
 				z.addRandomCall()
 			}
@@ -176,7 +177,7 @@ func TestRandomResetsAndRepetitionsConserveGold(t *testing.T) {
 			gold := acquireValue(t, zone, player.key)
 			require.Equal(t, strconv.Itoa(initialGold-countSentMessages(t, zone, player.key)), gold, "the gold of %s", player.key)
 		}
-		require.Positive(t, z.savedCount, "the confirmed trades of seed %d", seed)
+		require.GreaterOrEqual(t, z.savedCount, minSavedCount, "the confirmed trades of seed %d", seed)
 		z.flushWrites()
 		z.running.stop()
 	}

@@ -61,7 +61,9 @@ func (c *connection) runDiscard([][]byte) error {
 // discardTransaction ends the open transaction, if there is one. Unless the client has chosen that, it hasFailed.
 func (c *connection) discardTransaction(hasFailed bool) {
 	if hasFailed {
+		release := c.storeBlocks(&c.transaction.mail)
 		c.refuseMail(&c.transaction.mail)
+		release(nil)
 	}
 	c.transaction = transaction{}
 }
@@ -103,12 +105,15 @@ func (c *connection) queueRequest(next resp.Request, found *command) error {
 func (c *connection) runExec([][]byte) error {
 	finished := c.transaction
 	c.transaction = transaction{}
+	release := c.storeBlocks(&finished.mail)
 	defer func() {
-		if !finished.writes.isSubmitted {
+		if finished.writes.done == nil {
 			c.refuseMail(&finished.mail)
 		}
+		release(finished.writes.done)
 	}()
-	if !finished.mail.hasMail {
+	c.setWrites(finished.mail.writes)
+	if c.hasMail = finished.mail.hasMail; !c.hasMail {
 		for _, key := range finished.mail.keys {
 			c.recordWrite(key)
 		}

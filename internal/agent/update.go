@@ -165,8 +165,11 @@ func (s *server) updateUnownedKey(ctx context.Context, key string, decide func(*
 // the name's other writes, while ownership excludes the writes of other names. Only an expiry can come between, and then it starts again.
 func (c *connection) updateOwnedKey(key string, command update) (found keyState, _ error) {
 	for {
+		// This read saves none of the command's writes.
+		writes := c.writes
+		c.writes = nil
 		read, err := c.runWrite(func(writer *ringkv.Writer) *ringkv.Future { return client.GetTarget(writer).ResumeAsync(key) })
-		if read == nil {
+		if c.writes = writes; read == nil {
 			return found, err
 		}
 		access := client.GetTarget(c.session.GetWriter())

@@ -1,10 +1,12 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent/budget"
@@ -50,10 +52,27 @@ func (c *connection) submitOperation(submit func(*ringkv.Writer) []*ringkv.Futur
 	if err == nil {
 		err = c.memory.waitForWriteCapacity()
 	}
-	if err == nil {
-		futures, err = c.gate.submitWrite(writer, c.keys, func() []*ringkv.Future { return submit(writer) }, onDone)
+	if err != nil {
+		return nil, c.countRefusal(err)
 	}
-	return futures, c.countRefusal(err)
+	var (
+		recordSave     func()
+		duplicateError error
+		unsavedCount   atomic.Int64
+	)
+	futures, err = c.gate.submitWrite(writer, c.keys, func() (submitted []*ringkv.Future) {
+		submitted, recordSave, duplicateError = c.submitUnlessDuplicate(func() []*ringkv.Future { return submit(writer) })
+		unsavedCount.Store(int64(len(submitted)))
+		return submitted
+	}, func(err error) {
+		if err == nil && recordSave != nil && unsavedCount.Add(-1) == 0 {
+			recordSave()
+		}
+		if onDone != nil {
+			onDone(err)
+		}
+	})
+	return futures, c.countRefusal(cmp.Or(err, duplicateError))
 }
 
 // countRefusal returns err, which unless nil has kept a write from the cluster.
@@ -146,6 +165,7 @@ func (c *connection) runWideDelete(batchSize int) error {
 }
 
 func (c *connection) deleteOwnedKeys(progress *deletion) {
+	c.selectDeletes()
 	futures, err := c.submitWrite(c.submitDeletes, nil)
 	if progress.hasStopped = err != nil; err != nil {
 		progress.AddResult(err)

@@ -145,6 +145,13 @@ func (s *Session) CheckDeliveries(keys []string, acknowledgements []Acknowledgem
 	return err
 }
 
+// IsBlocked reports whether a failed transaction or a delivered message may refuse a write of key.
+func (s *Session) IsBlocked(key string) (hasDeliveries bool) {
+	i := &s.state.inbox
+	i.runWithDeliveries(s.writer, func() { hasDeliveries = i.delivered[ring.GetTag(key)] != nil })
+	return hasDeliveries || client.GetTarget(s.writer).IsBlocked(key)
+}
+
 // RecordAcknowledgements follows the submission of their commit. If that fails, the writer blocks its keys.
 func (s *Session) RecordAcknowledgements(acknowledgements []Acknowledgement) {
 	i := &s.state.inbox

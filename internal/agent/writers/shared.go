@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +32,9 @@ type SharedConfig struct {
 	OpenTimeout       time.Duration
 	// Option applies to every writer of the agent.
 	Option ringkv.WriterOption
-	Logger *slog.Logger
+	// RefusesRepetitions reports whether a key that is no longer blocked still refuses a repeated write.
+	RefusesRepetitions func(key string) bool
+	Logger             *slog.Logger
 }
 
 // Shared is the writer of all connections under --writer.
@@ -43,6 +46,7 @@ type Shared struct {
 	state     nameState
 	epochFile *epochFile
 	isFenced  atomic.Bool
+	blocks    blockFile
 }
 
 // NewShared returns a writer that is not open yet.
@@ -73,6 +77,9 @@ func (s *Shared) Open(ctx context.Context) (err error) {
 		file.Epoch, file.RetryID, file.Writes = 0, 0, nil
 	} else if err != nil {
 		return err
+	}
+	if err := s.blocks.loadKeys(strings.TrimSuffix(file.path, ".json")+".blocks", s.config.Logger); err != nil {
+		return fmt.Errorf("read the blocked keys of writer %q: %w", s.config.Name, err)
 	}
 	s.epochFile = file
 	if file.Writes != nil {
@@ -111,6 +118,7 @@ func (s *Shared) openAndStoreEpoch(ctx context.Context, options ...ringkv.Writer
 		return errors.Join(fmt.Errorf("store the epoch of writer %q: %w", s.config.Name, err), opened.Close())
 	}
 	s.state.inbox.start(s.client, opened)
+	s.blocks.setWriter(opened)
 	s.writer = opened
 	return nil
 }
@@ -118,6 +126,15 @@ func (s *Shared) openAndStoreEpoch(ctx context.Context, options ...ringkv.Writer
 func (s *Shared) logFailedCompaction(writer *ringkv.Writer, err error) {
 	s.config.Logger.Warn("the name's next writer may block addresses whose messages are acknowledged", "writer", writer.Name(), "error", err)
 }
+
+// StoreBlocks makes the agent's next writer block keys, until the caller has called release, and RemoveEndedBlocks finds them writable.
+// commitDone is nil, or the Done of the commit whose failure would block them.
+func (s *Shared) StoreBlocks(keys []string) (release func(commitDone <-chan struct{})) {
+	return s.blocks.addKeys(keys)
+}
+
+// RemoveEndedBlocks undoes StoreBlocks for the keys that are writable. It is safe on any goroutine.
+func (s *Shared) RemoveEndedBlocks() { s.blocks.removeEndedBlocks(s.config.RefusesRepetitions) }
 
 // closeWriter closes a writer that has had inbox.start.
 func (s *Shared) closeWriter(state *nameState, writer *ringkv.Writer) error {
@@ -135,6 +152,8 @@ func (s *Shared) Close() error {
 	if s.writer == nil {
 		return nil
 	}
+	s.RemoveEndedBlocks()
+	s.blocks.closeFile()
 	err := s.closeWriter(&s.state, s.writer)
 	s.state.writes.waitForWrites(context.Background())
 	s.epochFile.Writes = s.state.writes.exportState()

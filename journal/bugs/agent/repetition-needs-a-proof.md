@@ -47,7 +47,7 @@ So the rejected design above was right: only the barrier's connection may presen
 
 **A late original** remains. Under packet loss, the `SET` of a connection that go-redis has closed can arrive after its repetition and a later trade. That is the [limit of writes over TCP](../../decisions/limits.md#clients), which the history of values had narrowed: 4 of 7 runs lost gold, against none of 6.
 
-## Open: a repeated `SET` after the acquisition that ends a block
+## Left open: a repeated `SET` after the acquisition that ends a block
 
 A reviewer, a model, rejected this as a limit, since the proof argued cost. A client reads the error of a transaction with `RKV.ACK`, and loses the replies to the `SET` behind it and to its `RKV.ACQUIRE`.
 The first `SET` got `NOTOWNER`. Its repetition follows the acquisition, and saves the gift, which is then delivered again. The manual forbids that `SET` before `EXEC` has succeeded.
@@ -63,6 +63,8 @@ These rules were tried on paper, and none was built. Each applies only to an acq
 
 None helps where a restart ends the block of a failed `RKV.SEND`. That needs a marker, which cannot be saved in the outage that fails the transaction.
 So it is a known issue, with `TestRepeatedWriteSavesNoEffectOfAFailedTransaction` for the acquisition. The last rule is the one to build.
+
+**Later.** [Another rule](copies-of-a-write.md) fixed this and the late original.
 
 **Two tests were too weak,** by the same review. `TestConcurrentRepetitionsUndoNoTransaction` passed if every trade was refused, and now ends with exactly one for each player.
 `testClosedConnectionEndsNoSubscription` reaches a superseded commit again, beside the outdated barrier.
