@@ -208,7 +208,7 @@ func TestReleasedImportRestoresOnePlayerAndFencesNobody(t *testing.T) {
 	putAll("0", "online", "other")
 	_, err := zone.Release(ctx, "offline/gold", []byte("0"))
 	require.NoError(t, err)
-	cluster.run("put", "--writer", "stopped-zone", "--take-ownership", "stranded/gold", "0").requireSuccess()
+	cluster.run("put", "--writer", "stopped-zone", "--take-ownership", "--force", "stranded/gold", "0").requireSuccess()
 	cluster.requireConvergence()
 
 	cluster.run("import", "--released", "--prefix", "offline/", path).requireSuccess()
@@ -257,13 +257,13 @@ func TestToolsReplaceAnEphemeralKeyOnlyWhenForced(t *testing.T) {
 	}
 	cluster.requireConvergence()
 	cluster.run("import", "--released", path).requireFailure("live writer")
-	cluster.run("release", "--writer", "support", "--take-ownership", "data/0").requireFailure("ephemeral")
+	cluster.run("release", "--writer", "support", "--take-ownership", "--force", "data/0").requireFailure("ephemeral")
 	require.Equal(t, [2]string{"presence", "ephemeral"}, cluster.readAll()["data/0"])
 
 	cluster.run("import", "--force", "--prefix", "data/0", path).requireSuccess()
 	cluster.run("import", "--force", "--released", "--prefix", "data/1", path).requireSuccess()
-	cluster.run("put", "--writer", "support", "--take-ownership", "--release", "data/2", "new").requireSuccess()
-	cluster.run("delete", "--writer", "support", "--take-ownership", "data/3").requireSuccess()
+	cluster.run("put", "--writer", "support", "--take-ownership", "--force", "--release", "data/2", "new").requireSuccess()
+	cluster.run("delete", "--writer", "support", "--take-ownership", "--force", "data/3").requireSuccess()
 	expected["data/1"], expected["data/2"] = [2]string{"", "1"}, [2]string{"", "new"}
 	delete(expected, "data/3")
 	cluster.requireConvergence()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,8 +32,8 @@ func newWriteFlags(command *cobra.Command) *writeFlags {
 	write := &writeFlags{cluster: newClusterFlags(command, defaultRequestTimeout, "the write")}
 	flags := command.Flags()
 	flags.StringVar(&write.writerName, "writer", "", "`NAME` of the writer that owns the key")
-	flags.BoolVar(&write.isForced, "force", false, "use the name even if a live process holds it, which fences that process")
-	flags.BoolVar(&write.takesOwnership, "take-ownership", false, "take the key even if it was released or another writer owns it")
+	flags.BoolVar(&write.isForced, "force", false, "use the name even if a live process holds it, which fences that process, and let --take-ownership take a running writer's key")
+	flags.BoolVar(&write.takesOwnership, "take-ownership", false, "take the key even if it was released or another writer owns it; the key of a running writer also needs --force")
 	return write
 }
 
@@ -58,11 +59,11 @@ func (f *writeFlags) writeKey(ctx context.Context, key string, write writeFunc) 
 			return err
 		}
 		if f.isForced {
-			return f.openAndWrite(timeoutContext, client, key, write)
+			return f.openAndWrite(timeoutContext, client, operator, key, write)
 		}
 		deadline, _ := timeoutContext.Deadline()
 		err = operator.OpenFreeName(ctx, f.writerName, deadline, func(ctx context.Context, guard admin.WriterOption) error {
-			return f.openAndWrite(ctx, client, key, write, guard)
+			return f.openAndWrite(ctx, client, operator, key, write, guard)
 		})
 		if errors.Is(err, admin.ErrNameHeld) {
 			return fmt.Errorf("%w; --force fences it", err)
@@ -71,17 +72,25 @@ func (f *writeFlags) writeKey(ctx context.Context, key string, write writeFunc) 
 	})
 }
 
-func (f *writeFlags) openAndWrite(ctx context.Context, client *ringkv.Client, key string, write writeFunc, options ...ringkv.WriterOption) error {
+func (f *writeFlags) openAndWrite(
+	ctx context.Context, client *ringkv.Client, operator *admin.Client, key string, write writeFunc, options ...ringkv.WriterOption,
+) error {
 	options = append(options, admin.MarkAsTool, admin.WithToolLease(f.cluster.timeout, f.takesOwnership && !f.keepsValue))
 	writer, err := client.OpenWriter(ctx, f.writerName, options...)
 	if err != nil {
 		return err
 	}
-	if f.takesOwnership {
-		if _, err := writer.Acquire(ctx, key, ringkv.Force()); err != nil {
-			return err
-		}
+	var waitDuration time.Duration
+	if f.takesOwnership && f.isForced {
+		_, err = writer.Acquire(ctx, key, ringkv.Force())
+	} else if f.takesOwnership {
+		waitDuration, err = takeIdleKey(ctx, operator, writer, key)
 	}
+	if err != nil {
+		return err
+	}
+	ctx, cancel := admin.ExtendDeadline(ctx, waitDuration)
+	defer cancel()
 	saved, err := write(ctx, writer)
 	if errors.Is(err, ringkv.ErrNotOwner) && !errors.Is(err, ringkv.ErrDenied) {
 		return fmt.Errorf("%w; --take-ownership takes the key", err)

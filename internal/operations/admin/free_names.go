@@ -257,7 +257,7 @@ func (c *Client) startCheck(ctx context.Context, check *writerCheck) error {
 
 // finishCheck repeats the poll while a running writer may be missing, until one has started reconnectionTimeout after the first.
 func (c *Client) finishCheck(ctx context.Context, check *writerCheck) error {
-	ctx, cancel := extendDeadline(ctx, reconnectionTimeout+inspectWritersTimeout)
+	ctx, cancel := ExtendDeadline(ctx, reconnectionTimeout+inspectWritersTimeout)
 	defer cancel()
 	for (len(c.listUnannouncedWriters(check)) > 0 || check.needsReconnectionWait) && check.waitDuration < reconnectionTimeout && !check.connected[check.onlyName] {
 		if err := clock.Sleep(ctx, getPollDelay(time.Since(check.startTime))); err != nil {
@@ -283,8 +283,8 @@ func getPollDelay(elapsed time.Duration) time.Duration {
 	return reconnectionPollInterval
 }
 
-// extendDeadline returns a context whose deadline is extension after the deadline of ctx. It follows a cancellation of ctx only before the earlier deadline.
-func extendDeadline(ctx context.Context, extension time.Duration) (context.Context, context.CancelFunc) {
+// ExtendDeadline returns a context whose deadline is extension after the deadline of ctx. It follows a cancellation of ctx only before the earlier deadline.
+func ExtendDeadline(ctx context.Context, extension time.Duration) (context.Context, context.CancelFunc) {
 	deadline, hasDeadline := ctx.Deadline()
 	if !hasDeadline {
 		return context.WithCancel(ctx)

@@ -51,7 +51,7 @@ func (c *Client) ListWriters(ctx context.Context) ([]WriterState, error) {
 	if err := c.findConnectedWriters(ctx, check); err != nil {
 		return nil, err
 	}
-	ctx, cancel := extendDeadline(ctx, check.waitDuration)
+	ctx, cancel := ExtendDeadline(ctx, check.waitDuration)
 	defer cancel()
 	connected := check.connected
 	states := []WriterState{}
