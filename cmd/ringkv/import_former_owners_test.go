@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/operations/backup"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 )
 
 func requireNoCallError(t *testing.T) func(any, error) {
@@ -105,4 +107,34 @@ func TestRestoreAddsFormerOwnersToKeysThatAreOtherwiseUnchanged(t *testing.T) {
 	clusterID := fmt.Sprint(source.getStatus().ClusterID)
 	destination.run("restore", url, "--time", "latest", "--force", "--from-cluster", clusterID).requireSuccess()
 	destination.requireNoRevival(keys)
+}
+
+// The writers of an import with many names cache fewer keys than a page has, so that a write after an acquisition reads the key again.
+func TestImportReturnsKeysToAnOwnerThatHadLostThem(t *testing.T) {
+	t.Parallel()
+	const keyCount, nameCount = 1200, 40
+	cluster, ctx := startCluster(t, 3, ""), t.Context()
+	var current, imported, others []backup.Entry
+	for index := range keyCount {
+		key, lost := fmt.Sprint("player/", index), record.Lineage{FormerOwners: record.FormerOwners{record.HashName("adopter")}}
+		current = append(current, backup.Entry{Key: key, Owner: "later", Value: []byte("2")})
+		imported = append(imported, backup.Entry{Key: key, Owner: "adopter", Value: []byte("1"), IsAbsent: index%2 == 1, Lineage: lost})
+	}
+	for index := range nameCount {
+		others = append(others, backup.Entry{Owner: fmt.Sprint("service-", index)})
+	}
+	for _, entries := range [][]backup.Entry{current, imported} {
+		cluster.waitUntilNoWriterIsConnected()
+		config, client := cluster.newImportConfig("", true)
+		config.Destination.RecordOwners(others)
+		require.NoError(t, config.Destination.CheckEntries(ctx, entries))
+		require.NoError(t, config.Destination.CheckCluster(ctx))
+		require.NoError(t, config.Destination.WriteEntries(ctx, entries))
+		require.NoError(t, client.Close())
+	}
+	adopter := cluster.openWriter("adopter")
+	for _, entry := range imported[:2] {
+		_, err := adopter.Put(ctx, entry.Key, []byte("stale"))
+		require.ErrorIs(t, err, ringkv.ErrNotOwner, entry.Key)
+	}
 }

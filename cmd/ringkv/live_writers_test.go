@@ -12,6 +12,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/operations/backup"
 )
 
 // The pause of the agent stands for its backoff, so the commands reach the nodes first unless the machine is very slow.
@@ -141,4 +142,28 @@ func TestRetirementOfAConnectedWriterNeedsForce(t *testing.T) {
 	require.Contains(t, c.run("writer", "retire", "zone").requireSuccess(), "released 0 keys")
 	_, err = zone.Put(t.Context(), "player", []byte("third"))
 	require.ErrorIs(t, err, ringkv.ErrFenced)
+}
+
+// The zone has no lease, so it counts as stopped while its relay is down. It returns with the epoch that the import has checked.
+func TestImportRefusesAWriterThatHasReturnedSinceItsCheck(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, 3, ""), t.Context()
+	relays, addresses := c.startRelays(1)
+	client, err := ringkv.Connect(ctx, ringkv.Config{Relays: addresses, Timeout: waitTimeout})
+	require.NoError(t, err)
+	defer func() { _ = client.Close() }() // The relay may have ended first.
+	zone, err := client.OpenWriter(ctx, "zone")
+	require.NoError(t, err)
+	putValues(t, zone, map[string]string{"gold": "1"})
+	relays[0].kill()
+
+	config, _ := c.newImportConfig("", false)
+	entries := []backup.Entry{{Key: "gold", Owner: "zone", Value: []byte("0")}}
+	require.NoError(t, config.Destination.CheckEntries(ctx, entries))
+	waitUntil(t, "the zone counts as stopped", func() bool { return config.Destination.CheckCluster(ctx) == nil })
+	c.run("relay", "--listen", addresses[0]).waitForLog("relay started")
+	putValues(t, zone, map[string]string{"gold": "2"})
+
+	require.ErrorContains(t, config.Destination.WriteEntries(ctx, entries), "a live process holds")
+	putValues(t, zone, map[string]string{"gold": "3"})
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -71,8 +70,8 @@ type clusterDestination struct {
 	minGeneration uint64
 	// checkedNames holds the writer names that the import may open, and retiredNames the retired ones among them.
 	checkedNames, retiredNames map[string]bool
-	// unfencedNames has the checked names whose last epoch may still save a write.
-	unfencedNames []string
+	// unfencedNames has the checked names whose last epoch may still save a write, until the import opens them.
+	unfencedNames map[string]bool
 	// outboxOwners has the owners of the entries that are outbox keys.
 	outboxOwners   map[string]bool
 	replacesValues bool
@@ -95,6 +94,8 @@ type clusterDestination struct {
 	entryCount int
 	// lineages has the Entry.Lineage of each key that is being written, unless that is zero. The client's loop reads it.
 	lineages atomic.Pointer[map[string]record.Lineage]
+	// acquiringKeys has the keys within acquireBeforeWrite.
+	acquiringKeys sync.Map
 }
 
 // NewClusterDestination returns a Destination that writes to a cluster.
@@ -111,7 +112,7 @@ func newClusterDestination(config DestinationConfig) *clusterDestination {
 	created := &clusterDestination{
 		releasingName: cmp.Or(config.ReleasingName, releasingName), minReadTime: time.Now(), epochs: map[string]uint64{}, checkSlots: make(chan struct{}, admin.MaxConcurrentNameChecks),
 		DestinationConfig: config, checkedNames: map[string]bool{}, retiredNames: map[string]bool{}, displacedOwners: map[string]string{},
-		outboxOwners: map[string]bool{}, slotGrowths: make([]growth, ring.SlotCount), writers: map[string]func() (*ringkv.Writer, error){},
+		unfencedNames: map[string]bool{}, outboxOwners: map[string]bool{}, slotGrowths: make([]growth, ring.SlotCount), writers: map[string]func() (*ringkv.Writer, error){},
 	}
 	created.reloadAdoptions()
 	created.setLineages(nil)
@@ -130,20 +131,21 @@ func (d *clusterDestination) prepareWriters(ctx context.Context, entries []Entry
 		}
 	}
 	d.entryCount += len(entries)
-	entries, unopenedNames := slices.Clone(entries), map[string]bool{}
+	entries, unguardedNames := slices.Clone(entries), map[string]bool{}
 	for index := range entries {
 		if d.retiredNames[entries[index].Owner] {
 			entries[index].removeOwner()
 		}
 		if name := d.getWriterName(entries[index]); d.writers[name] == nil {
-			unopenedNames[name] = true
+			// A process may have started since CheckCluster, which an open at a known epoch detects. One that was only cut off returns with that epoch.
+			if _, isGuarded := d.epochs[name]; !d.IsForced && (!isGuarded || d.unfencedNames[name]) {
+				unguardedNames[name] = true
+			}
 			d.addWriter(ctx, name)
 		}
 	}
 	d.setLineages(entries)
-	// A process may have started since CheckCluster.
-	maps.DeleteFunc(unopenedNames, func(name string, _ bool) bool { _, isGuarded := d.epochs[name]; return isGuarded || d.IsForced })
-	return entries, d.checkLiveWriters(ctx, unopenedNames)
+	return entries, d.checkLiveWriters(ctx, unguardedNames)
 }
 
 // WriteEntries implements Destination.
@@ -167,9 +169,9 @@ func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) 
 		case d.IsForced && d.hasFullDisk && entry.isDelete():
 			return takeAndDelete(ctx, writer, entry.Key, ringkv.Force())
 		case d.IsForced:
-			return acquireAndWrite(ctx, writer, entry, ringkv.Force())
+			return d.acquireAndWrite(ctx, writer, entry, ringkv.Force())
 		case refusal.Owner == "":
-			return acquireAndWrite(ctx, writer, entry)
+			return d.acquireAndWrite(ctx, writer, entry)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -217,6 +219,7 @@ func (d *clusterDestination) getLease() time.Duration {
 // addWriter returns the function that opens name at its first call.
 func (d *clusterDestination) addWriter(ctx context.Context, name string) func() (*ringkv.Writer, error) {
 	if d.writers[name] == nil {
+		delete(d.unfencedNames, name)
 		d.writers[name] = sync.OnceValues(func() (*ringkv.Writer, error) { return d.openWriter(ctx, name) })
 	}
 	return d.writers[name]
@@ -274,11 +277,11 @@ func takeAndDelete(ctx context.Context, writer *ringkv.Writer, key string, optio
 	return client.GetTarget(writer).TakeAndDelete(ctx, key, options...)
 }
 
-func acquireAndWrite(ctx context.Context, writer *ringkv.Writer, entry Entry, options ...ringkv.AcquireOption) error {
+func (d *clusterDestination) acquireAndWrite(ctx context.Context, writer *ringkv.Writer, entry Entry, options ...ringkv.AcquireOption) error {
 	if entry.isDelete() && len(options) == 0 {
 		return takeAndDelete(ctx, writer, entry.Key)
 	}
-	if _, err := writer.Acquire(ctx, entry.Key, options...); err != nil {
+	if _, err := d.acquireBeforeWrite(ctx, writer, entry.Key, options...); err != nil {
 		return err
 	}
 	return writeOwnedEntry(ctx, writer, entry)

@@ -90,12 +90,12 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 	err = d.visitEntries(ctx, entries, func(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
 		read, isDisplacing := states[entry.Key]
 		if !isDisplacing {
-			return acquireAndWrite(ctx, writer, entry)
+			return d.acquireAndWrite(ctx, writer, entry)
 		}
 		if entry.isDelete() {
 			return takeAndDelete(ctx, writer, entry.Key, admin.ForceOnlyFrom(read.canDelete))
 		}
-		item, err := writer.Acquire(ctx, entry.Key, admin.ForceOnlyFrom(func(owner record.Writer, _ record.Version) bool {
+		item, err := d.acquireBeforeWrite(ctx, writer, entry.Key, admin.ForceOnlyFrom(func(owner record.Writer, _ record.Version) bool {
 			return adoptions[owner.Name].ResolveOwner(owner) == read.owner
 		}))
 		if err != nil {

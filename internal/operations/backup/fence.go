@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,7 +27,7 @@ func (d *clusterDestination) SkipVersions(ctx context.Context, sourceClusterID u
 
 // FenceWriters implements Destination. It opens each name as a tool, so its state returns afterwards.
 func (d *clusterDestination) FenceWriters(ctx context.Context) error {
-	names := slices.DeleteFunc(d.unfencedNames, func(name string) bool { return d.retiredNames[name] })
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(d.unfencedNames)), func(name string) bool { return d.retiredNames[name] })
 	for chunk := range slices.Chunk(names, maxOpenWriters) {
 		if err := d.closeWriters(); err != nil {
 			return err

@@ -64,7 +64,19 @@ func (d *clusterDestination) setLineages(entries []Entry) {
 	d.lineages.Store(&lineages)
 }
 
-func (d *clusterDestination) getLineage(key string) record.Lineage { return (*d.lineages.Load())[key] }
+func (d *clusterDestination) getLineage(key string) record.Lineage {
+	if _, isAcquiring := d.acquiringKeys.Load(key); isAcquiring {
+		return record.Lineage{}
+	}
+	return (*d.lineages.Load())[key]
+}
+
+// acquireBeforeWrite adds no imported lineage, which can list the name of writer and would then refuse the write that follows.
+func (d *clusterDestination) acquireBeforeWrite(ctx context.Context, writer *ringkv.Writer, key string, options ...ringkv.AcquireOption) (ringkv.Item, error) {
+	d.acquiringKeys.Store(key, true)
+	defer d.acquiringKeys.Delete(key)
+	return writer.Acquire(ctx, key, options...)
+}
 
 // CheckTombstones implements Destination.
 func (d *clusterDestination) CheckTombstones(ctx context.Context, tombstones []Entry) error {

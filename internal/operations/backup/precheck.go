@@ -195,7 +195,7 @@ func (d *clusterDestination) recordEpochs(ctx context.Context) error {
 			continue
 		}
 		if event.IsAlive {
-			d.unfencedNames = append(d.unfencedNames, event.Name)
+			d.unfencedNames[event.Name] = true
 		}
 		if event.State != ringkv.WriterAdopted && !d.IsForced {
 			d.epochs[event.Name] = event.Epoch
