@@ -176,6 +176,7 @@ func (f *importFlags) importRedis(ctx context.Context) error {
 	return f.runImport(ctx, func(destination backup.Destination, _ *ring.Ring) error {
 		summary, err := backup.ImportRedis(ctx, backup.RedisConfig{
 			Source: source, Owner: f.writerName, Prefix: f.prefix, SkipsOtherTypes: f.skipsOtherTypes, Destination: destination, PageTimeout: f.cluster.timeout,
+			Logger: newWarningLogger(),
 		})
 		if err != nil {
 			return err

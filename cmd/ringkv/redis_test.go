@@ -178,6 +178,10 @@ type interferingDestination struct {
 func (interferingDestination) CheckEntries(context.Context, []backup.Entry) error { return nil }
 func (interferingDestination) CheckCluster(context.Context) error                 { return nil }
 
+func (interferingDestination) ListMarkers(context.Context) ([]backup.Marker, error) { return nil, nil }
+func (interferingDestination) WriteMarker(context.Context, backup.Marker) error     { return nil }
+func (interferingDestination) DeleteMarker(context.Context, string) error           { return nil }
+
 func (d interferingDestination) WriteEntries(context.Context, []backup.Entry) error {
 	d.interfere()
 	return nil

@@ -63,7 +63,11 @@ command continues an interrupted promotion.`,
 	cluster, flags := newClusterFlags(command, noTimeout, "the command"), command.Flags()
 	flags.BoolVar(&config.IsForced, "force", false, "promote although the archive advances; the primary's later writes are not in this cluster")
 	flags.BoolVar(&config.SkipsArchive, "skip-archive", false, "promote at the last cut that a follower has applied, for an archive that is unreachable or damaged")
+	acceptsUnfinished := flags.Bool("accept-unfinished", false, "promote although the last cut is within an unfinished restore, import or delete of a prefix")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if !*acceptsUnfinished {
+			config.CheckKeys = cluster.requireNoMarker
+		}
 		if len(arguments) > 0 {
 			if trimPadding(&arguments[0]); config.SkipsArchive {
 				return errors.New("--skip-archive takes no URL")

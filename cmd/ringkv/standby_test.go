@@ -21,10 +21,8 @@ import (
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/archive"
 	"github.com/helmsgate/ringkv/internal/archive/archivetest"
-	"github.com/helmsgate/ringkv/internal/operations/backup"
 	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/standbylag"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 const followerLog = "applying the archive"
@@ -452,17 +450,6 @@ func TestExportOfAStandbyIsACutOnlyAfterItsPromotion(t *testing.T) {
 	secondary.run("import", path, "--exact").requireFailure("no consistent cut")
 	secondary.run("export", path).requireSuccess()
 	secondary.run("import", path, "--exact").requireSuccess()
-}
-
-func TestPromotionWithinAnUnfinishedRestoreIsReported(t *testing.T) {
-	t.Parallel()
-	scripted, secondary := newScriptedArchive(t, 7), startStandby(t, 3, "")
-	scripted.publishCut(newArchiveEntry(backup.MarkerPrefix+"exact", "", "2030-01-31T14:05:00Z"))
-	promotion := secondary.run("promote", scripted.url, "--force")
-	promotion.waitForExit()
-	knownissue.Expect(t, "the log of the promotion", func(t require.TestingT) {
-		require.Contains(t, promotion.stderr.String(), "unfinished", "the log of the promotion")
-	})
 }
 
 func TestInterruptedFirstCopyContinuesAtItsCut(t *testing.T) {

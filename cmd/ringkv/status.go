@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -17,7 +18,11 @@ import (
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
-const maxPrintedProblems = 20
+const (
+	maxPrintedProblems = 20
+	// A problem of over maxRepeatedProblems nodes takes one line.
+	maxRepeatedProblems = 3
+)
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -48,6 +53,7 @@ With --relays, show those relays instead.`,
 				return err
 			}
 			cluster.addOutboxWarning(ctx, client, status)
+			cluster.addMarkerWarnings(ctx, status)
 			if recovery.AddAdvice(ctx, client, status); *isJSON {
 				return printJSON(status)
 			}
@@ -66,6 +72,28 @@ func printTable(rows []string) error {
 	return table.Flush()
 }
 
+// groupProblems returns status.Problems, with one line for those that differ only in the address of their node.
+func groupProblems(status *wire.ClusterStatus) (lines []string) {
+	causes, addressesByCause := make([]string, len(status.Problems)), map[string][]string{}
+	for index, problem := range status.Problems {
+		for _, member := range status.Nodes {
+			if before, after, isFound := strings.Cut(problem, " "+member.Address+" "); isFound && causes[index] == "" {
+				causes[index] = before + "\x00" + strings.ReplaceAll(after, member.Address, "\x00")
+				addressesByCause[causes[index]] = append(addressesByCause[causes[index]], member.Address)
+			}
+		}
+	}
+	for index, problem := range status.Problems {
+		switch addresses := addressesByCause[causes[index]]; {
+		case len(addresses) <= maxRepeatedProblems:
+			lines = append(lines, problem)
+		case slices.Index(causes, causes[index]) == index:
+			lines = append(lines, fmt.Sprintf("%s (also %s)", problem, strings.Join(addresses[1:], ", ")))
+		}
+	}
+	return lines
+}
+
 func printStatus(status *wire.ClusterStatus, showsAllRanges bool) error {
 	health := "NOT HEALTHY"
 	if status.IsHealthy {
@@ -75,9 +103,10 @@ func printStatus(status *wire.ClusterStatus, showsAllRanges bool) error {
 	if status.Standby != nil {
 		fmt.Fprintln(stdout, formatStandby(status.Standby))
 	}
-	for index, problem := range status.Problems {
+	problems := groupProblems(status)
+	for index, problem := range problems {
 		if index == maxPrintedProblems {
-			fmt.Fprintf(stdout, "  and %d more; see --json\n", len(status.Problems)-index)
+			fmt.Fprintf(stdout, "  and %d more; see --json\n", len(problems)-index)
 			break
 		}
 		fmt.Fprintln(stdout, "  -", printable.Quote(problem))

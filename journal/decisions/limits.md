@@ -84,6 +84,24 @@ The reviewer, a model, rejected this as a limit: voters could refuse a generatio
 | Every round trip to a voter takes over about 1 s (0.6) | Limit, for an error of one round trip, which is as far as the reviewer, a model, accepted it. An excess of over a second from faster round trips, or of more than one round trip, stays a known issue. Take two runs with a round trip of 2 s, spent on the request in one and on the reply in the other, and a node's clock shifted to match. The coordinator sees the same messages, while a key has 2 s less left in the second. One stored TTL ends early in the first, or is 2 s too long in the second, unless there is no cut | `TestVotersThatAlwaysAnswerLateLengthenNoArchivedTTL` |
 | A value in a stored file turns corrupt (0.6) | The reviewer rejected the first proposal, since no worker read a merged file again. A [scrub](../bugs/archive/status-counts-corrupt-points.md) now does. Limit, which the reviewer accepted: the status counts the cut until the scrub reaches the file, since a file can turn corrupt just after any read. A restore fails, and returns no wrong value | `TestStatusOmitsAPointWhoseValueTurnsCorruptAfterItsMerge`, `TestDamageToAnyObjectGivesAnErrorOrTheRightState` |
 
+## A state from within an unmarked run
+
+Proposed in 0.6, and not yet reviewed. `restore`, `import` and `promote` cannot report a state from within a run of release 0.5.
+
+An import of 0.5 opens each owner's name as a tool, and makes ordinary puts and deletes. Take two histories of a cluster in which `zone` owns `a` and `b`.
+In the first, an import of 0.5 is to write both, and is killed after `a`. In the second, an import of 0.5 has a backup with only `a`, and succeeds.
+Both send the same opens and writes up to a cut that follows the write of `a`, since no request says what remains. So that cut, and every backup and standby made from it, can be the same bytes.
+The first must be refused and the second accepted. Only the `.progress` file on the importing machine differs, which no reader of the state has. Refusing every state from 0.5 would break the promise that backups and archives of every release open.
+
+The same argument covers a command of 0.6 that cannot save its marker, but that one says so:
+
+| case | why it runs without a marker |
+|---|---|
+| Its credential may not write under `ringkv-import/{unfinished}/`, or use the name `ringkv-import` | The credential is the operator's bound on what it writes. A marker among its own keys would be a key that the application never wrote |
+| A node has a full disk or index | A marker is a new key, and the command may be the only way to free the space |
+
+These two are choices and no proofs: the command could refuse instead, and would then break a program of 0.5, or the way out of a full cluster.
+
 ## Limits whose fix would be a new feature
 
 These were stated in the manual with no proof. A reviewer, a model, accepted five. It noted that the flood's proof ignores limits for each address, which would be a feature too.

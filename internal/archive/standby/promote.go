@@ -18,6 +18,8 @@ type PromotionConfig struct {
 	Config
 	// IsForced omits the check that the archive has stopped. SkipsArchive also omits the cuts that no follower has applied.
 	IsForced, SkipsArchive bool
+	// CheckKeys, if set, runs while the standby has its last cut and no follower can write. An error leaves it a standby.
+	CheckKeys func(context.Context) error
 }
 
 const (
@@ -50,6 +52,14 @@ func Promote(ctx context.Context, config PromotionConfig) (sequence uint64, err 
 	}
 	r := newRunner(config.Config)
 	defer r.close()
+	if config.CheckKeys != nil {
+		r.checkPromotion = func(done func(error)) {
+			go func() {
+				err := config.CheckKeys(ctx)
+				r.loop.Post(func() { done(err) })
+			}()
+		}
+	}
 	if err = r.runFollowers(ctx, source, true, follower.IsTransient); err != nil {
 		return 0, explainError(err, r.getProgress())
 	}

@@ -130,6 +130,8 @@ type runner struct {
 	core   client.Core
 	// progress is the last that a follower of this process has reported. It belongs to the loop.
 	progress wire.StandbyProgress
+	// checkPromotion is follower.Config.CheckPromotion.
+	checkPromotion func(done func(error))
 }
 
 func (r *runner) getProgress() (progress wire.StandbyProgress) {
@@ -186,7 +188,8 @@ func (r *runner) runFollower(ctx context.Context, source *archive.Archive, promo
 	r.loop.Call(func() {
 		running = follower.Start(follower.Config{
 			Loop: r.loop, Core: r.core, ArchiveURL: r.config.URL, AcceptedIncarnation: r.config.AcceptedIncarnation, Promotes: promotes,
-			OnProgress: func(progress wire.StandbyProgress) { r.progress = progress },
+			CheckPromotion: r.checkPromotion,
+			OnProgress:     func(progress wire.StandbyProgress) { r.progress = progress },
 			OpenStream: func(progress wire.StandbyProgress) follower.Stream {
 				if !promotes {
 					r.config.Logger.Info("applying the archive", "applied_cut", progress.AppliedSequence)

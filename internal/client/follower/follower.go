@@ -47,6 +47,8 @@ type Config struct {
 	// Promotes fences a running follower instead of waiting for its end, and promotes the standby at the end of the stream.
 	// It fails with a transient error if that follower promotes too.
 	Promotes bool
+	// CheckPromotion, if set, is called once the last cut is saved. It calls done on the loop, with an error to prevent the promotion.
+	CheckPromotion func(done func(error))
 	// Lease (2 s) is the time after which a spare replaces a follower that has died or is paused.
 	Lease time.Duration
 	// OnProgress, if set, gets the progress at the start and after each cut.
@@ -189,7 +191,11 @@ func (f *Follower) reportProgress() {
 
 func (f *Follower) handlePage(page *Page, err error) {
 	if errors.Is(err, io.EOF) && f.config.Promotes {
-		f.runCommand(wire.Command{Action: wire.ActionPromote}, func(*wire.CommandReply) { f.Stop(nil) })
+		if f.config.CheckPromotion == nil {
+			f.promote(nil)
+		} else {
+			f.config.CheckPromotion(f.promote)
+		}
 		return
 	}
 	if !f.canContinue(err) {
@@ -210,6 +216,13 @@ func (f *Follower) handlePage(page *Page, err error) {
 			}
 		})
 	})
+}
+
+// promote ends f, with checkError unless that is nil.
+func (f *Follower) promote(checkError error) {
+	if f.canContinue(checkError) {
+		f.runCommand(wire.Command{Action: wire.ActionPromote}, func(*wire.CommandReply) { f.Stop(nil) })
+	}
 }
 
 // finishPage follows the save of the entries of page.

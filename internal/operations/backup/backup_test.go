@@ -113,10 +113,12 @@ func (*memoryDestination) SkipVersions(context.Context, uint64) error  { return 
 func (*memoryDestination) FenceWriters(context.Context) error          { return nil }
 func (*memoryDestination) SettleWrites(context.Context) error          { return nil }
 func (*memoryDestination) DeliverMessages(context.Context) error       { return nil }
-func (*memoryDestination) WriteMarker(context.Context, string) error   { return nil }
+func (*memoryDestination) WriteMarker(context.Context, Marker) error   { return nil }
 func (*memoryDestination) DeleteMarker(context.Context, string) error  { return nil }
 func (*memoryDestination) CheckEntries(context.Context, []Entry) error { return nil }
 func (*memoryDestination) CheckCluster(context.Context) error          { return nil }
+
+func (*memoryDestination) ListMarkers(context.Context) ([]Marker, error) { return nil, nil }
 
 func (*memoryDestination) FilterUnsavedEntries(context.Context, []Entry, time.Duration) ([]Entry, error) {
 	return nil, nil
@@ -437,4 +439,23 @@ func TestExportRefusesASymbolicLink(t *testing.T) {
 		_, err := exportEntries(t, link, 1, &memorySource{entries[:3], 5, unlimited})
 		require.ErrorContains(t, err, "is a symbolic link to "+target)
 	}
+}
+
+// standbySource is a memorySource before its promotion.
+type standbySource struct{ memorySource }
+
+func (s *standbySource) TakeCut(ctx context.Context, base cut.Round) (admin.ExportRound, error) {
+	round, err := s.memorySource.TakeCut(ctx, base)
+	round.IsOfStandby = true
+	return round, err
+}
+
+func TestExportAfterAPromotionResumesNoCutOfTheStandby(t *testing.T) {
+	entries, path := generateEntries(20, 10), filepath.Join(t.TempDir(), "backup")
+	_, err := exportEntries(t, path, 1, &standbySource{memorySource{entries, 4, 2}})
+	require.ErrorIs(t, err, errInterrupted)
+	summary, err := exportEntries(t, path, 1, &memorySource{entries, 4, unlimited})
+	require.NoError(t, err)
+	require.False(t, summary.HasEarlierCut)
+	requireContents(t, path, entries)
 }

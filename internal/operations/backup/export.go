@@ -49,7 +49,9 @@ type ExportConfig struct {
 	Header Header
 	// IsHeld says that the cluster has been recovered with a loss of data, and not yet resumed.
 	IsHeld bool
-	Source Source
+	// IsStandby says that the cluster has not been promoted yet.
+	IsStandby bool
+	Source    Source
 	// MaxResumeAge is the time after its last write within which a partial file is continued.
 	MaxResumeAge time.Duration
 	Logger       *slog.Logger
@@ -120,8 +122,8 @@ func (e *exporter) resumeFile(ctx context.Context, file *os.File) error {
 	if input == nil || input.roundCount == 0 {
 		return nil
 	}
-	if !isRecentEnough {
-		e.config.Logger.Warn("starting over: the interrupted export is too old")
+	if !isRecentEnough || input.round.IsOfStandby && !e.config.IsStandby {
+		e.config.Logger.Warn("starting over: the interrupted export is too old, or from before the promotion")
 		e.config.Source.DiscardCut(ctx)
 		return ctx.Err()
 	}

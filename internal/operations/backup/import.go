@@ -34,8 +34,12 @@ type Destination interface {
 	FenceWriters(ctx context.Context) error
 	// SettleWrites returns once each earlier write is saved or never will be. Later reads of the destination show the saved ones.
 	SettleWrites(ctx context.Context) error
-	// WriteMarker precedes the first write, and saves the marker with key. DeleteMarker follows the last write.
-	WriteMarker(ctx context.Context, key string) error
+	// ListMarkers returns the saved markers, or none if the destination may not write markers.
+	ListMarkers(ctx context.Context) ([]Marker, error)
+	// HasRunStopped reports whether the process that has saved marker no longer runs. It applies its own timeouts.
+	HasRunStopped(ctx context.Context, marker Marker) (bool, error)
+	// WriteMarker precedes the first write, and DeleteMarker follows the last.
+	WriteMarker(ctx context.Context, marker Marker) error
 	DeleteMarker(ctx context.Context, key string) error
 	// DeliverMessages follows the last write. It delivers the outbox entries that were written without an owner.
 	DeliverMessages(ctx context.Context) error
@@ -89,6 +93,8 @@ type pageSource struct {
 	name string
 	// clusterID identifies the cluster that the entries come from.
 	clusterID uint64
+	// getID, unless nil, tells the source from the others of that cluster. It is valid once visitPages has returned.
+	getID func() string
 	// visitPages passes pages of entries to visit, each with how much of size is read after it.
 	visitPages func(ctx context.Context, visit func(entries []Entry, offset int64) error) error
 	size       int64
@@ -104,6 +110,13 @@ type pageSource struct {
 	isResumed bool
 	// keepsAbsentKeys leaves a surplus key without a value to its owner.
 	keepsAbsentKeys bool
+}
+
+func (s pageSource) formatID() string {
+	if s.getID == nil {
+		return ""
+	}
+	return fmt.Sprintf("%s of cluster %d", s.getID(), s.clusterID)
 }
 
 // visitSelectedEntries passes the selected entries of each page to visit, after it has passed any tombstones to visitTombstones, which may be nil.
@@ -191,30 +204,33 @@ func importPages(ctx context.Context, config ImportConfig, source pageSource) (s
 			err = config.Destination.SettleWrites(ctx)
 		}
 	}
+	run := markedRun{
+		Marker: newMarker(config.Prefix, source.formatID(), config.Surplus == DeleteSurplus), isExact: surplus.isExact(),
+		destination: config.Destination, timeout: config.PageTimeout, logger: config.Logger,
+	}
+	// An earlier attempt may have stopped after its last delete.
+	if errors.Is(err, errEmptyPrefix) && source.isEmptinessMeant && config.OnChange == nil {
+		err = errors.Join(err, run.deleteCompletedMarkers(ctx))
+	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("%s: %w; nothing was changed", source.name, err)
 	}
 	if config.OnChange != nil {
 		return summary, nil
 	}
-	markerKeys := config.listMarkerKeys(source)
-	err = config.writeMarker(ctx, markerKeys)
-	// The deletes come first, so that an interruption cannot leave a purchase both refunded and delivered.
-	if err == nil {
-		summary.DeletedKeyCount, err = surplus.deleteSurplus(ctx)
-	}
-	if err == nil {
-		summary.ResumedKeyCount, err = writePages(ctx, config, source)
-	}
-	if err == nil && surplus.isExact() {
-		err = verifyPages(ctx, config, source, surplus)
-	}
-	if err == nil {
-		err = config.Destination.DeliverMessages(ctx)
-	}
-	if err == nil {
-		err = config.deleteMarkers(ctx, markerKeys)
-	}
+	err = run.execute(ctx, func() (err error) {
+		// The deletes come first, so that an interruption cannot leave a purchase both refunded and delivered.
+		if summary.DeletedKeyCount, err = surplus.deleteSurplus(ctx); err == nil {
+			summary.ResumedKeyCount, err = writePages(ctx, config, source)
+		}
+		if err == nil && surplus.isExact() {
+			err = verifyPages(ctx, config, source, surplus)
+		}
+		if err == nil {
+			err = config.Destination.DeliverMessages(ctx)
+		}
+		return err
+	})
 	if err != nil {
 		return Summary{}, fmt.Errorf("%w; %w", err, ErrIncomplete)
 	}
@@ -291,7 +307,9 @@ func verifyPages(ctx context.Context, config ImportConfig, source pageSource, su
 	return surplus.requireNoSurplus(ctx, "a writer or a sender has created them meanwhile: stop it; an import then needs --exact")
 }
 
-func newEmptyPrefixError(prefix string) error { return fmt.Errorf("no key starts with %q", prefix) }
+var errEmptyPrefix = errors.New("no key starts with")
+
+func newEmptyPrefixError(prefix string) error { return fmt.Errorf("%w %q", errEmptyPrefix, prefix) }
 
 // checkBeforeWrites makes the last checks, once destination has checked the keyCount keys under prefix.
 func checkBeforeWrites(ctx context.Context, destination Destination, prefix string, keyCount uint64) error {

@@ -74,6 +74,7 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 	}
 	source := pageSource{
 		name: config.Path, clusterID: header.ClusterID, size: fileBytes, isPartial: isPartial, onSaved: progress.save,
+		getID: func() string { return fmt.Sprintf("file %08x of %d bytes", progress.FileChecksum, fileBytes) },
 		visitPages: func(ctx context.Context, visit func([]Entry, int64) error) error {
 			read, err := visitFilePages(ctx, io.NewSectionReader(file, 0, fileBytes), visit)
 			progress.FileChecksum = read.checksum

@@ -33,6 +33,6 @@ func TestImportOmitsTheLastCutThatAnOlderExportHasSaved(t *testing.T) {
 }
 
 func TestImportOfOneNodesKeysKeepsTheMarker(t *testing.T) {
-	marker := Entry{Key: exactMarkerKey, Value: []byte("2030-01-31T14:05:00Z")}
+	marker := Entry{Key: MarkerPrefix + "0", Value: []byte("2030-01-31T14:05:00Z")}
 	require.Equal(t, []Entry{marker}, importOnePage(t, true, marker))
 }

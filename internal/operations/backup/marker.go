@@ -2,52 +2,132 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/archive"
+	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/node/cut"
+	"github.com/helmsgate/ringkv/internal/runtime/clock"
 )
 
-// An import of all keys is not atomic. So it saves a marker key before its first write, and deletes it after its last. A cut with a write
-// has all that the writing process had saved before, so every restore point and backup from in between has the marker, and is refused.
-const (
-	// MarkerPrefix starts the marker keys. Their value is the time at which the first unfinished run began, in RFC 3339.
-	MarkerPrefix = "ringkv-import/{unfinished}/"
-	// An import that may keep other keys does not complete one with DeleteSurplus, so each has its own marker.
-	exactMarkerKey = MarkerPrefix + "exact"
-	plainMarkerKey = MarkerPrefix + "plain"
-)
+// MarkerPrefix starts the key of each Marker.
+const MarkerPrefix = "ringkv-import/{unfinished}/"
 
-// errNoSpaceForMarker does not fail an import, which may be what frees the space.
-var errNoSpaceForMarker = errors.New("a node has a full disk or index")
+// markerFormat is that of a marker's value. Its fields are startTime, prefix, source, deletesSurplus and writerName.
+const markerFormat = "%s prefix=%q source=%q exact=%t writer=%q"
 
-func isMarkerKey(key string) bool { return strings.HasPrefix(key, MarkerPrefix) }
+// Marker describes a run that changes keys in several steps: an import, a restore, or the delete of a prefix.
+// The run saves it before its first write, and deletes it after its last. A cut with a write has all that the
+// writing process had saved before, so every restore point, backup and standby from in between has the marker.
+type Marker struct {
+	key string
+	// startTime, in RFC 3339, is that of the first attempt.
+	startTime string
+	// prefix starts every key that the run changes, and source identifies what it copies.
+	prefix, source string
+	deletesSurplus bool
+	// writerName is a name that the latest attempt has opened.
+	writerName string
+}
 
-// listMarkerKeys returns the markers that the import of source deletes at its end, of which the last is its own.
-// It returns none unless the import makes the destination a copy of a whole cluster.
-func (c ImportConfig) listMarkerKeys(source pageSource) []string {
-	switch {
-	case c.Prefix != "" || c.Surplus == KeepSurplus || source.isPartial:
-		return nil
-	case c.Surplus == DeleteSurplus:
-		return []string{plainMarkerKey, exactMarkerKey}
-	default:
-		return []string{plainMarkerKey}
+// newMarker returns a marker whose key only a repetition of the same run shares.
+func newMarker(prefix, source string, deletesSurplus bool) Marker {
+	return Marker{
+		key:    fmt.Sprintf("%s%016x", MarkerPrefix, xxh3.HashString(fmt.Sprintf("%q %q %t", prefix, source, deletesSurplus))),
+		prefix: prefix, source: source, deletesSurplus: deletesSurplus, startTime: time.Now().UTC().Format(time.RFC3339Nano),
 	}
 }
 
-// checkMarker returns an error if entry, of a cut, is a marker.
+// decodeMarker takes a value in another format for that of an exact run of all keys.
+func decodeMarker(key string, value []byte) Marker {
+	m := Marker{key: key}
+	if _, err := fmt.Sscanf(string(value), markerFormat, &m.startTime, &m.prefix, &m.source, &m.deletesSurplus, &m.writerName); err != nil {
+		return Marker{key: key, startTime: m.startTime, deletesSurplus: true}
+	}
+	return m
+}
+
+func (m Marker) encode() []byte {
+	return fmt.Appendf(nil, markerFormat, m.startTime, m.prefix, m.source, m.deletesSurplus, m.writerName)
+}
+
+// String describes the run.
+func (m Marker) String() string {
+	if m.prefix == "" {
+		return fmt.Sprintf("an unfinished restore or import of all keys, which began at %.40q", m.startTime)
+	}
+	return fmt.Sprintf("an unfinished restore, import or delete of the keys under %.100q, which began at %.40q", m.prefix, m.startTime)
+}
+
+// FormatWarning describes the run to the operator of the cluster that has m.
+func (m Marker) FormatWarning() string {
+	return fmt.Sprintf("the cluster is within %v, so its backups need --accept-unfinished: "+
+		"unless that command still runs, repeat it, or abandon it with ringkv delete --prefix %.100q", m, m.key)
+}
+
+// overlaps reports whether the run can change a key under prefix.
+func (m Marker) overlaps(prefix string) bool {
+	return strings.HasPrefix(m.prefix, prefix) || strings.HasPrefix(prefix, m.prefix)
+}
+
+// completes reports whether the success of m's run leaves nothing of the earlier run half done.
+// isExact says that m's run has verified that the keys under its prefix equal its source.
+func (m Marker) completes(earlier Marker, isExact bool) bool {
+	return strings.HasPrefix(earlier.prefix, m.prefix) && (isExact || earlier.source == m.source && !earlier.deletesSurplus)
+}
+
+func isMarkerKey(key string) bool { return strings.HasPrefix(key, MarkerPrefix) }
+
+// ListMarkers returns the markers that cluster has saved before the call.
+func ListMarkers(ctx context.Context, cluster *ringkv.Client) ([]Marker, error) {
+	for {
+		markers, isComplete, err := readMarkers(ctx, cluster)
+		if err == nil && isComplete {
+			return markers, nil
+		}
+		if err == nil {
+			err = clock.Sleep(ctx, staleReadDelay)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("list the keys under %q: %w", MarkerPrefix, err)
+		}
+	}
+}
+
+// readMarkers reads the value of each saved marker. isComplete is false if a read was stale, or followed a delete.
+func readMarkers(ctx context.Context, cluster *ringkv.Client) (markers []Marker, isComplete bool, err error) {
+	for listed, err := range client.GetTarget(cluster).ScanSavedKeys(ctx, MarkerPrefix) {
+		if err != nil {
+			return nil, false, err
+		}
+		if !listed.Found {
+			continue
+		}
+		item, err := cluster.Get(ctx, listed.Key)
+		if err != nil || !item.Found {
+			return nil, false, err
+		}
+		markers = append(markers, decodeMarker(item.Key, item.Value))
+	}
+	return markers, true, nil
+}
+
+// checkMarker returns an error if entry, of a cut, is the marker of a run that overlaps c.Prefix.
 func (c ImportConfig) checkMarker(entry Entry) error {
 	if !isMarkerKey(entry.Key) || entry.IsAbsent || c.AcceptsUnfinished {
 		return nil
 	}
-	return fmt.Errorf("this state is from within an unfinished restore or import, which began at %.40q, so it has only a part of that one's keys: "+
-		"choose a point before that time or after its end, or pass --accept-unfinished", entry.Value)
+	if marker := decodeMarker(entry.Key, entry.Value); marker.overlaps(c.Prefix) {
+		return fmt.Errorf("this state is from within %v, so it has only a part of that one's changes: "+
+			"choose a point before that time or after its end, or pass --accept-unfinished", marker)
+	}
+	return nil
 }
 
 // checkStateMarkers is checkMarker for the keys of state.
@@ -74,77 +154,9 @@ func (s MarkerWarningSource) ReadCut(ctx context.Context, selection cut.Selectio
 	return s.Source.ReadCut(ctx, selection, func(read cut.Page) error {
 		for index := range read.Records {
 			if stored := &read.Records[index]; isMarkerKey(stored.Key) && stored.IsLive() {
-				s.Logger.Warn("the cluster is within an unfinished restore or import, so this backup may need --accept-unfinished: finish that command, or delete its key", "key", stored.Key)
+				s.Logger.Warn("the cluster is within an unfinished restore or import, or the delete of a prefix, so this backup may need --accept-unfinished: see ringkv status", "key", stored.Key)
 			}
 		}
 		return writePage(read)
 	})
-}
-
-// writeMarker saves the last of markerKeys, if there is one.
-func (c ImportConfig) writeMarker(ctx context.Context, markerKeys []string) error {
-	if len(markerKeys) == 0 {
-		return nil
-	}
-	err := runWithTimeout(ctx, c.PageTimeout, func(ctx context.Context) error { return c.Destination.WriteMarker(ctx, markerKeys[len(markerKeys)-1]) })
-	if errors.Is(err, errNoSpaceForMarker) {
-		c.Logger.Warn("cannot mark the cluster as incomplete, so use no backup or restore point from before this command has succeeded", "error", err)
-		return nil
-	}
-	return err
-}
-
-func (c ImportConfig) deleteMarkers(ctx context.Context, markerKeys []string) error {
-	for _, key := range markerKeys {
-		if err := runWithTimeout(ctx, c.PageTimeout, func(ctx context.Context) error { return c.Destination.DeleteMarker(ctx, key) }); err != nil {
-			return fmt.Errorf("delete key %q: %w", key, err)
-		}
-	}
-	return nil
-}
-
-func (d *clusterDestination) canWriteMarker(key string) bool {
-	return d.canUseReleasingName() && d.Identity.CanWriteKey(key)
-}
-
-// WriteMarker implements Destination.
-func (d *clusterDestination) WriteMarker(ctx context.Context, key string) error {
-	switch {
-	case !d.canWriteMarker(key):
-		return nil // Such a credential imports only a part of the cluster's keys.
-	case d.hasFullDisk || d.hasFullIndex:
-		return errNoSpaceForMarker
-	}
-	writer, err := d.addWriter(ctx, d.releasingName)()
-	if err != nil {
-		return err
-	}
-	// An interrupted run may still own key.
-	existing, err := writer.Acquire(ctx, key, ringkv.Force())
-	if err != nil {
-		return fmt.Errorf("acquire key %q: %w", key, err)
-	}
-	if !existing.Found {
-		existing.Value = []byte(time.Now().UTC().Format(time.RFC3339Nano))
-	}
-	_, err = PutReleased(ctx, writer, key, existing.Value)
-	return err
-}
-
-// DeleteMarker implements Destination.
-func (d *clusterDestination) DeleteMarker(ctx context.Context, key string) error {
-	if !d.canWriteMarker(key) {
-		return nil
-	}
-	// The read must show the write of WriteMarker.
-	d.minReadTime = time.Now()
-	items, _, err := d.readKeys(ctx, []string{key})
-	if err != nil || !items[0].Found && items[0].Owner == "" {
-		return err
-	}
-	writer, err := d.addWriter(ctx, d.releasingName)()
-	if err != nil {
-		return err
-	}
-	return takeAndDelete(ctx, writer, key, ringkv.Force())
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"regexp"
 	"time"
 
@@ -25,6 +26,7 @@ type RedisConfig struct {
 	Destination     Destination
 	// PageTimeout bounds the time to read and then check or write one page, unless it is zero.
 	PageTimeout time.Duration
+	Logger      *slog.Logger
 }
 
 // RedisSummary describes a finished ImportRedis. It may count a key twice if the source changed meanwhile.
@@ -56,7 +58,15 @@ func ImportRedis(ctx context.Context, config RedisConfig) (RedisSummary, error) 
 	if err != nil {
 		return RedisSummary{}, fmt.Errorf("%s: %w; nothing was imported", config.Source.Addr, err)
 	}
-	summary, err := visitRedisPages(ctx, config, source, config.Destination.WriteEntries)
+	var summary RedisSummary
+	run := markedRun{
+		Marker:      newMarker(config.Prefix, fmt.Sprintf("database %d of %s", config.Source.DB, config.Source.Addr), false),
+		destination: config.Destination, timeout: config.PageTimeout, logger: config.Logger,
+	}
+	err = run.execute(ctx, func() (err error) {
+		summary, err = visitRedisPages(ctx, config, source, config.Destination.WriteEntries)
+		return err
+	})
 	if err != nil {
 		return RedisSummary{}, fmt.Errorf("%s: %w; the import is incomplete, and can be repeated", config.Source.Addr, err)
 	}

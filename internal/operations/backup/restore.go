@@ -18,6 +18,7 @@ func Restore(ctx context.Context, config ImportConfig, state *archive.State, clu
 	config.Surplus = DeleteSurplus
 	source := pageSource{
 		name: config.Path, clusterID: clusterID, size: ring.SlotCount, isEmptinessMeant: true,
+		getID: func() string { return fmt.Sprint("cut ", state.GetCut().Sequence) },
 		visitPages: func(ctx context.Context, visit func([]Entry, int64) error) error {
 			return visitStatePages(ctx, state, config.Prefix, visit)
 		},

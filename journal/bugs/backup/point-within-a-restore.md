@@ -16,4 +16,4 @@ There is no marker with `--prefix` or `--merge`, with a credential that may not 
 
 **Test.** `TestStateWithinAnImportIsRestoredOnlyOnRequest`, `TestDeleteOfTheMarkerAbandonsAnImport` and `TestImportOfOneNodesKeysKeepsTheMarker`.
 
-**Open,** found by the tester of this fix, a model. `promote` ignores the marker, and ended with 188 of 30,000 keys restored: `TestPromotionWithinAnUnfinishedRestoreIsReported`. No fix was tried yet.
+[A later fix](unmarked-runs-and-promotion.md) marks every run, and makes `promote` check.
