@@ -78,7 +78,8 @@ func (s *Sender) Send(message Outgoing, done func(record.Version, error)) (cance
 				done(record.Version{}, result.Err)
 			}
 		})
-		if call.IgnoresValue = true; !isUncertain {
+		// A message past its deadline is about to be deleted, so it cannot stand for this one.
+		if call.IgnoresValue, call.ExpiresOverdueKey = true, true; !isUncertain {
 			call.SendTimeout = s.SendTimeout
 		}
 		s.Conditional.Submit(call)

@@ -2,12 +2,15 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/client/inbox"
 	"github.com/helmsgate/ringkv/internal/client/view"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -69,5 +72,41 @@ func TestSubscriptionThatOutgrowsItsViewEndsWithAnError(t *testing.T) {
 		require.ErrorIs(s.t, overflow, view.ErrFull)
 		require.Empty(s.t, z.mailbox.Queue.TakeMessages())
 		e.checkDelivery()
+	})
+}
+
+func TestSendReplacesAMessageWhoseDeadlineHasPassed(t *testing.T) {
+	const address = "z/{payee}"
+	runDirected(t, 3, func(s *scenario) {
+		cl := s.startWriter("shop")
+		sender := &inbox.Sender{Loop: cl.process, Conditional: cl.newConditionalClient(), Reader: cl.reader}
+		sendMessage := func(id string, ttl time.Duration) (saved record.Version) {
+			message, err := inbox.NewOutgoing(address, id, nil, inbox.SendOptions{TTL: ttl})
+			require.NoError(s.t, err)
+			sender.Send(message, func(version record.Version, err error) {
+				require.NoError(s.t, err)
+				saved = version
+			})
+			s.requireThat("the send", func() bool { return !saved.IsZero() })
+			return saved
+		}
+		for number := range 5 {
+			id := fmt.Sprint("gift-", number)
+			key, first := inbox.GetKey(address, id), sendMessage(id, time.Second)
+			require.Equal(s.t, first, sendMessage(id, 0), "a repetition before the deadline")
+			s.advanceTime(200 * millisecond)
+			s.requireThat("the deadline at every voter", func() bool {
+				return !slices.ContainsFunc(s.listVoters(key), func(m *machine) bool {
+					_, held := m.node.GetStore().Find(key)
+					return held.Saved.IsLive() && m.node.GetStore().GetRemainingTTL(key, held.Saved.Expiry) > 1
+				})
+			})
+			second := sendMessage(id, 0)
+			s.advanceTime(time.Second)
+			for _, m := range s.listVoters(key) {
+				_, held := m.node.GetStore().Find(key)
+				require.True(s.t, held.Saved.IsLive(), "the second message %s of version %v is lost", id, second)
+			}
+		}
 	})
 }
