@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/node/feed"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 	"github.com/helmsgate/ringkv/internal/runtime/eventloop"
 )
@@ -37,4 +38,43 @@ func TestPlainReadWaitsForTheOrderedView(t *testing.T) {
 			c.waitUntil("the read", func() bool { return isDone })
 		}
 	}
+}
+
+// The view and the refusal both have no value, and the one between them is still in the stream.
+func TestRefusalWaitsForItsVersion(t *testing.T) {
+	for _, isPrefix := range []bool{false, true} {
+		c := startDefaultClient(t, feed.Config{})
+		v := c.startView()
+		if v.OrderPlainReads(); isPrefix {
+			require.NoError(t, c.watchPrefix(v, offerKey))
+		} else {
+			require.NoError(t, c.watchKeys(v, offerKey))
+		}
+		c.World.HoldMessages(func(_, _ string, message wire.Message) bool { return eventloop.IsType[*wire.FeedBatch](message) })
+		c.Put(offerKey, []byte("sold"))
+		c.World.RunFor(20 * time.Millisecond)
+		hasReached := v.reader.IsExistenceBehind(offerKey, c.Delete(offerKey, "").Version)
+		require.NotNil(t, hasReached)
+		c.World.RunFor(20 * time.Millisecond)
+		require.False(t, hasReached())
+		c.World.Heal()
+		c.waitUntil("the tombstone", hasReached)
+		item, _ := v.Get(offerKey)
+		require.False(t, item.Found)
+	}
+}
+
+func TestFirstLoadAfterARefusalAsksForABarrier(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	v := c.startView(goldKey)
+	v.OrderPlainReads()
+	require.Nil(t, v.reader.IsExistenceBehind(offerKey, c.Put(offerKey, []byte("new")).Version))
+	hasBarrier := false
+	c.World.HoldMessages(func(_, _ string, message wire.Message) bool {
+		request, isRequest := message.(*wire.StreamRequest)
+		hasBarrier = hasBarrier || isRequest && request.Barrier != wire.BarrierNone
+		return false
+	})
+	require.NoError(t, c.watchKeys(v, offerKey))
+	require.True(t, hasBarrier)
 }

@@ -1,17 +1,21 @@
 package view
 
-import "github.com/helmsgate/ringkv/internal/protocol/record"
+import (
+	"github.com/helmsgate/ringkv/internal/protocol/record"
+	"github.com/helmsgate/ringkv/internal/protocol/wire"
+)
 
-// IsExistenceBehind reports whether the view of OrderPlainReads may still show a state of key from before
-// newest, with a value where that has none or the reverse. For example, it has a value whose tombstone is newest.
-func (r *Reader) IsExistenceBehind(key string, newest *record.Header) bool {
+// IsExistenceBehind follows a write's refusal that tells its caller whether key, at version, has a value. With OrderPlainReads, later reads and
+// loads of key ask for a barrier. It returns nil unless that view may still show an earlier state, and otherwise the test of its having reached version.
+func (r *Reader) IsExistenceBehind(key string, version record.Version) (hasReached func() bool) {
 	v := r.orderedView
 	if v == nil || v.isClosed {
-		return false
+		return nil
 	}
-	held := v.table.LookUp(key).Entry
-	if held == nil && !newest.IsLive() || held != nil && held.IsVisible() && held.IsFound() == newest.IsLive() {
-		return false
+	r.routes.RecordOwnWrite(key)
+	observed := observedReply{view: v, arrivalTime: v.loop.Now(), versions: []wire.KeyVersion{{Key: key, Version: version}}}
+	if observed.hasReached() {
+		return nil
 	}
-	return (&observedReply{view: v}).isBehind(key, newest.Version)
+	return func() bool { return v.isClosed || observed.hasReached() }
 }

@@ -89,3 +89,20 @@ func TestUnmetConditionFailsItsWholeCommitAndNamesItsKey(t *testing.T) {
 	require.Equal(t, "{a}order", member.Key)
 	require.Empty(t, c.writes)
 }
+
+func TestOneReadRefusesTheCreatesThatPrecededIt(t *testing.T) {
+	c, w := startWriter(t)
+	c.requireResults(w, "create lock holder", nil)
+	var refused []*call
+	for range 50 {
+		refused = append(refused, c.submit(w, "create lock waiter"))
+	}
+	release, claim := c.submit(w, "remove lock"), c.submit(w, "create lock next")
+	c.waitFor(release, claim)
+	for _, waiter := range refused {
+		require.ErrorIs(t, waiter.Err, writer.ErrExists)
+	}
+	require.NoError(t, errors.Join(release.Err, claim.Err))
+	require.Equal(t, "next", c.getValue("lock"))
+	require.Less(t, c.dispatcher.GetStats().Prepares, uint64(10))
+}

@@ -54,8 +54,8 @@ type Config struct {
 	OnSaved func(saved record.Record, startTime time.Duration, done func())
 	// OnCommitted takes its place for the records of a commit.
 	OnCommitted func(records []record.Record, startTime time.Duration, done func())
-	// IsExistenceBehind, if set, delays the answer to an unmet condition while the client's reads of key would contradict it.
-	IsExistenceBehind func(key string, newest *record.Header) bool
+	// IsExistenceBehind, if set, sees each refusal that tells whether key, at version, has a value. Unless it returns nil, the answer waits for hasReached.
+	IsExistenceBehind func(key string, version record.Version) (hasReached func() bool)
 
 	// RequestTimeout (10 s) is the least age at which a request that a live node ignores counts as lost.
 	RequestTimeout time.Duration

@@ -23,6 +23,8 @@ type keyQueue struct {
 	promises   retry.PromiseTracker
 	// replacedHolder describes the newest record before the first attempt of an acquisition. It is nil before the first acquisition.
 	replacedHolder *ownership.Holder
+	// awaitedRefusal is set while the refusal of the leading operations waits for the client's view.
+	awaitedRefusal *awaitedRefusal
 	// extendAt is the earliest time for extendBatch.
 	extendAt time.Duration
 	// isRetired marks the sender of a commit that is complete.
@@ -66,7 +68,7 @@ func (q *keyQueue) formBatch(now time.Duration) {
 
 func (q *keyQueue) clearBatch() {
 	q.batch.clear()
-	q.isConfirmingRefusal, q.isAwaitingReplies = false, false
+	q.isConfirmingRefusal, q.isAwaitingReplies, q.awaitedRefusal = false, false, nil
 }
 
 // startNextBatch starts on the operations that remain. A generation is kept only after a saved write that the writer owns, and not
@@ -129,10 +131,7 @@ func (q *keyQueue) failBatch(cause error) {
 		q.failCommit(cause)
 		return
 	}
-	last := q.findBatchTail()
-	for last != q.head && q.isExempt(last, cause) {
-		last = last.previous
-	}
+	last := q.findRefusedTail(cause)
 	if q.batch.isUncertain() && (!outcome.IsRefusal(cause) || !last.isPureRead()) {
 		q.key.setUpdateOnlyUntil(q.getUpdateOnlyUntil())
 		cause = outcome.NewUnknownError(cause)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/client/writer/outcome"
 	"github.com/helmsgate/ringkv/internal/client/writer/ownership"
+	"github.com/helmsgate/ringkv/internal/protocol/record"
 	"github.com/helmsgate/ringkv/internal/protocol/wire"
 )
 
@@ -34,10 +35,10 @@ func (q *keyQueue) refuseBatch(call *ownership.Call, reply *wire.PrepareReply, c
 		q.startRound()
 		return outcomeRetry
 	}
-	// The internal KindResume of an update reports an absent key by its refusal.
+	// The internal KindResume of an update reports an absent key, or another owner's value, by its refusal.
 	reportsExistence := !q.head.IsInternal && (errors.Is(cause, ErrNotFound) || errors.Is(cause, ErrExists)) ||
-		q.head.IsInternal && q.head.Kind == KindResume && errors.Is(cause, ErrNotOwner) && !newest.IsLive()
-	if isBehind := w.dispatcher.config.IsExistenceBehind; isBehind != nil && reportsExistence && !q.isUncertain() && isBehind(key.name, &reply.Newest) {
+		q.head.IsInternal && q.head.Kind == KindResume && errors.Is(cause, ErrNotOwner)
+	if reportsExistence && !q.isUncertain() && q.awaitView(&reply.Newest) {
 		return q.repeatRead()
 	}
 	if !q.head.isPureRead() && q.startAwaitingReplies() {
@@ -52,11 +53,53 @@ func (q *keyQueue) refuseBatch(call *ownership.Call, reply *wire.PrepareReply, c
 	return outcomeAdvance
 }
 
+// awaitedRefusal is an answer of phase 1 that the client's view had not reached. Later answers that agree with it do not replace it,
+// since the view might never be level with a key that keeps changing.
+type awaitedRefusal struct {
+	isLive     bool
+	round      uint64
+	hasReached func() bool
+}
+
+// awaitView reports whether the refusal of the leading operations for newest must wait, because the client's reads could still go back from it.
+func (q *keyQueue) awaitView(newest *record.Header) bool {
+	if awaited := q.awaitedRefusal; awaited != nil && awaited.isLive == newest.IsLive() {
+		return !awaited.hasReached()
+	}
+	q.awaitedRefusal = nil
+	if observe := q.writer.dispatcher.config.IsExistenceBehind; observe != nil {
+		if hasReached := observe(q.key.name, newest.Version); hasReached != nil {
+			q.awaitedRefusal = &awaitedRefusal{isLive: newest.IsLive(), round: q.attempts.GetRound(), hasReached: hasReached}
+		}
+	}
+	return q.awaitedRefusal != nil
+}
+
+// findRefusedTail returns the last operation that fails with cause. One value refutes all the consecutive puts with IfAbsent that preceded its read.
+func (q *keyQueue) findRefusedTail(cause error) *Operation {
+	last := q.findBatchTail()
+	for errors.Is(cause, ErrExists) && !q.isUncertain() && last.isPutIfAbsent() && last.next.isPutIfAbsent() && !q.isExempt(last.next, cause) {
+		last = last.next
+	}
+	for last != q.head && q.isExempt(last, cause) {
+		last = last.previous
+	}
+	return last
+}
+
+func (o *Operation) isPutIfAbsent() bool {
+	return o != nil && o.Kind == KindPut && o.Condition == IfAbsent && o.commit == nil && !o.isBlocked
+}
+
 // isExempt reports whether operation, which would be in the batch that fails with cause, gets a phase 1 of its own.
 func (q *keyQueue) isExempt(operation *Operation, cause error) bool {
 	if q.batch.isUncertain() && q.batch.contains(operation) {
 		return false
 	}
-	// The phase 1 of this round may have read the key before a later operation was submitted.
-	return outcome.IsRefusal(cause) && operation.sequence > q.attempts.GetRound() || errors.Is(cause, ownership.ErrTooOld) && !q.isTooOld(operation)
+	// The phase 1 of that round may have read the key before a later operation was submitted.
+	round := q.attempts.GetRound()
+	if q.awaitedRefusal != nil {
+		round = q.awaitedRefusal.round
+	}
+	return outcome.IsRefusal(cause) && operation.sequence > round || errors.Is(cause, ownership.ErrTooOld) && !q.isTooOld(operation)
 }

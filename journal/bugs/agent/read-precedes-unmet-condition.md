@@ -15,3 +15,14 @@ Passing the record to the view would not do: phase 1 returns no value, and a mem
 **Test.** `testGetFollowsUnmetCondition` failed in 4 of 5 runs without the fix.
 
 **Updates had it too,** as the tester of this fix, a model, found: `GETDEL`, `PERSIST` and others take an absence from the refusal of an internal read, which did not wait. It now does, and the test covers three of them.
+
+**Three paths remained,** as the fourth tester of the clients, a model, found. The fix had a rule of its own, which compared existence, where plain reads compare versions.
+
+| path | stale reads before | after |
+|---|---|---|
+| The agent had not cached the key, and loaded it from its relay's cache | 430 of 600 | 0 of 600 |
+| The view had an earlier absence, and the value between the two was still in the stream | 10 in 36 | 0 in 169 |
+| `SET NX KEEPTTL` found another name's value | 45 of 55 | not run again |
+
+A refusal now follows the rule of a plain read: it waits until the view has its version, or a later watermark, and later loads of the key ask for a barrier. It keeps its first version as the target, or a key that keeps changing would starve it.
+That costs a wait for the next watermark if a watched prefix covers the key, and the view has never had its tombstone. The tests are `TestRefusalWaitsForItsVersion` and `TestFirstLoadAfterARefusalAsksForABarrier`.
