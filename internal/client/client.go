@@ -63,7 +63,7 @@ func New(config Config) Core {
 	reader = view.NewReader(config.View)
 	config.Writer.Loop, config.Writer.Session, config.Writer.OnSaved = config.Session.Loop, connections, reader.HandleOwnWrite
 	config.Writer.OnCommitted, config.Writer.Router = reader.HandleOwnCommit, routes
-	config.Writer.IsExistenceBehind = reader.IsExistenceBehind
+	config.Writer.ObserveRefusal = reader.ObserveRefusal
 	if observe := config.OnSaved; observe != nil {
 		config.Writer.OnCommitted = func(records []record.Record, startTime time.Duration, done func()) {
 			for _, saved := range records {

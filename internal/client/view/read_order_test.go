@@ -53,7 +53,10 @@ func TestRefusalWaitsForItsVersion(t *testing.T) {
 		c.World.HoldMessages(func(_, _ string, message wire.Message) bool { return eventloop.IsType[*wire.FeedBatch](message) })
 		c.Put(offerKey, []byte("sold"))
 		c.World.RunFor(20 * time.Millisecond)
-		hasReached := v.reader.IsExistenceBehind(offerKey, c.Delete(offerKey, "").Version)
+		// The view takes the tombstone of a commit only from its stream.
+		tombstone := c.Delete(offerKey, "").Header
+		tombstone.Transactional = true
+		hasReached := v.reader.ObserveRefusal(offerKey, &tombstone, v.loop.Now())
 		require.NotNil(t, hasReached)
 		c.World.RunFor(20 * time.Millisecond)
 		require.False(t, hasReached())
@@ -64,11 +67,21 @@ func TestRefusalWaitsForItsVersion(t *testing.T) {
 	}
 }
 
+func TestRefusalForASavedTombstoneWaitsForNoStream(t *testing.T) {
+	c, v := startCommitView(t)
+	v.OrderPlainReads()
+	c.World.HoldMessages(func(_, _ string, message wire.Message) bool { return eventloop.IsType[*wire.FeedBatch](message) })
+	c.World.RunFor(time.Millisecond)
+	require.Nil(t, v.reader.ObserveRefusal(offerKey, new(c.Delete(offerKey, "").Header), v.loop.Now()))
+	item, _ := v.Get(offerKey)
+	require.False(t, item.Found)
+}
+
 func TestFirstLoadAfterARefusalAsksForABarrier(t *testing.T) {
 	c := startDefaultClient(t, feed.Config{})
 	v := c.startView(goldKey)
 	v.OrderPlainReads()
-	require.Nil(t, v.reader.IsExistenceBehind(offerKey, c.Put(offerKey, []byte("new")).Version))
+	require.Nil(t, v.reader.ObserveRefusal(offerKey, new(c.Put(offerKey, []byte("new")).Header), v.loop.Now()))
 	hasBarrier := false
 	c.World.HoldMessages(func(_, _ string, message wire.Message) bool {
 		request, isRequest := message.(*wire.StreamRequest)

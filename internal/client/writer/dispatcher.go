@@ -54,8 +54,8 @@ type Config struct {
 	OnSaved func(saved record.Record, startTime time.Duration, done func())
 	// OnCommitted takes its place for the records of a commit.
 	OnCommitted func(records []record.Record, startTime time.Duration, done func())
-	// IsExistenceBehind, if set, sees each refusal that tells whether key, at version, has a value. Unless it returns nil, the answer waits for hasReached.
-	IsExistenceBehind func(key string, version record.Version) (hasReached func() bool)
+	// ObserveRefusal, if set, sees each refusal that tells a call that began at startTime whether key has a value. Unless it returns nil, the answer waits for hasReached.
+	ObserveRefusal func(key string, newest *record.Header, startTime time.Duration) (hasReached func() bool)
 
 	// RequestTimeout (10 s) is the least age at which a request that a live node ignores counts as lost.
 	RequestTimeout time.Duration

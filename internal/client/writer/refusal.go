@@ -67,8 +67,8 @@ func (q *keyQueue) awaitView(newest *record.Header) bool {
 		return !awaited.hasReached()
 	}
 	q.awaitedRefusal = nil
-	if observe := q.writer.dispatcher.config.IsExistenceBehind; observe != nil {
-		if hasReached := observe(q.key.name, newest.Version); hasReached != nil {
+	if observe := q.writer.dispatcher.config.ObserveRefusal; observe != nil {
+		if hasReached := observe(q.key.name, newest, q.head.submittedAt); hasReached != nil {
 			q.awaitedRefusal = &awaitedRefusal{isLive: newest.IsLive(), round: q.attempts.GetRound(), hasReached: hasReached}
 		}
 	}

@@ -25,4 +25,8 @@ Passing the record to the view would not do: phase 1 returns no value, and a mem
 | `SET NX KEEPTTL` found another name's value | 45 of 55 | not run again |
 
 A refusal now follows the rule of a plain read: it waits until the view has its version, or a later watermark, and later loads of the key ask for a barrier. It keeps its first version as the target, or a key that keeps changing would starve it.
-That costs a wait for the next watermark if a watched prefix covers the key, and the view has never had its tombstone. The tests are `TestRefusalWaitsForItsVersion` and `TestFirstLoadAfterARefusalAsksForABarrier`.
+The tests are `TestRefusalWaitsForItsVersion` and `TestFirstLoadAfterARefusalAsksForABarrier`.
+
+**The wait had cost availability,** as the same tester found. `INCR` of an expired counter got `UNAVAILABLE` while the view lagged (12 of 12), and so did `SET NX` under a prefix that was loading (11 of 20).
+The view now takes a tombstone from the refusal, as it does from a plain read, and a watermark ends the second wait. Both scripts pass (`TestRefusalForASavedTombstoneWaitsForNoStream`).
+A refusal for a value, or for the tombstone of a commit, still waits for a view that lags.
